@@ -1,0 +1,45 @@
+// Package codec is the one encoding of everything signed, sent or stored:
+// deterministic CBOR, decoded under fixed limits.
+package codec
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// maxElements bounds every decoded list. The longest is a package's listing,
+// at a million files and their folders.
+const maxElements = 1 << 21
+
+var (
+	encoder = must(cbor.CoreDetEncOptions().EncMode())
+	decoder = must(cbor.DecOptions{
+		DupMapKey:        cbor.DupMapKeyEnforcedAPF,
+		IndefLength:      cbor.IndefLengthForbidden,
+		TagsMd:           cbor.TagsForbidden,
+		MaxNestedLevels:  16,
+		MaxArrayElements: maxElements,
+		MaxMapPairs:      1 << 16,
+	}.DecMode())
+)
+
+// Encode returns v's only encoding. It panics if T can't be encoded, which is
+// a mistake in the program.
+func Encode[T any](v T) []byte { return must(encoder.Marshal(v)) }
+
+// Decode parses data, all of it, as a T.
+func Decode[T any](data []byte) (T, error) {
+	var v T
+	if err := decoder.Unmarshal(data, &v); err != nil {
+		return v, fmt.Errorf("malformed message: %w", err)
+	}
+	return v, nil
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
