@@ -1,0 +1,55 @@
+package listing
+
+import (
+	"encoding/binary"
+)
+
+// The encoding starts with magic and then the version. docs/files.md gives
+// the layout. It is a stream of varints and not CBOR so that a million entries
+// are decoded in one pass, with no second copy of them in memory.
+const (
+	magic   = "baton-listing"
+	version = 1
+)
+
+// Encode returns the only encoding of l, which must be valid.
+func (l *Listing) Encode() []byte {
+	out := append([]byte(magic), version)
+	for _, text := range []string{l.Name, l.Title, l.Note} {
+		out = appendText(out, text)
+	}
+	out = binary.AppendUvarint(out, uint64(len(l.Entries)))
+	var last, lastFile Entry
+	for _, e := range l.Entries {
+		shared := sharedPrefix(last.Name, e.Name)
+		out = append(out, byte(e.Kind))
+		out = binary.AppendVarint(out, int64(e.Parent-last.Parent))
+		out = binary.AppendUvarint(out, uint64(shared))
+		out = appendText(out, e.Name[shared:])
+		switch e.Kind {
+		case File:
+			out = binary.AppendUvarint(out, uint64(e.Mode^lastFile.Mode))
+			out = binary.AppendVarint(out, e.Size-lastFile.Size)
+			out = binary.AppendVarint(out, e.ModTime-lastFile.ModTime)
+			lastFile = e
+		case Folder:
+			out = binary.AppendUvarint(out, uint64(e.Mode))
+		case Link:
+			out = appendText(out, e.Target)
+		}
+		last = e
+	}
+	return out
+}
+
+func appendText(out []byte, text string) []byte {
+	return append(binary.AppendUvarint(out, uint64(len(text))), text...)
+}
+
+func sharedPrefix(a, b string) int {
+	n := 0
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
+}

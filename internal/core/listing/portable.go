@@ -1,0 +1,143 @@
+package listing
+
+import (
+	"fmt"
+	"iter"
+	"path"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+
+	"baton/internal/core/printable"
+)
+
+// maxWarnings keeps a flaw that every frame's name shares from filling the screen.
+const maxWarnings = 100
+
+// Warnings returns a printable line for each name that some common file
+// system refuses, each pair of names that one takes for the same, and each
+// link that leaves the package. Past 100, a last line counts the rest.
+func (l *Listing) Warnings() []string {
+	var (
+		lines []string
+		more  int
+	)
+	warn := func(i int, text string) {
+		if len(lines) == maxWarnings {
+			more++
+			return
+		}
+		lines = append(lines, printable.Text(l.Path(i))+": "+text)
+	}
+	for first, second := range l.Clashes() {
+		warn(second, "Windows or macOS takes this for the same name as "+printable.Text(l.Path(first)))
+	}
+	for i, e := range l.Entries {
+		if rule := BrokenRule(l.Base(i)); rule != "" {
+			warn(i, rule)
+		}
+		if l.Leaves(i) {
+			warn(i, "the link points outside the package, to "+printable.Text(e.Target)+"; only the link travels")
+		}
+	}
+	if more > 0 {
+		lines = append(lines, fmt.Sprintf("and %d more warnings about names and links", more))
+	}
+	return lines
+}
+
+// BrokenRule says why a common file system refuses or alters name, or returns "".
+func BrokenRule(name string) string {
+	if rule := WindowsRule(name); rule != "" {
+		return rule
+	}
+	if len(name) > 255 {
+		return "Linux allows at most 255 bytes in a name"
+	}
+	return ""
+}
+
+var deviceName = regexp.MustCompile(`^(?i:con|prn|aux|nul|conin\$|conout\$|(com|lpt)[1-9¹²³]) *(\.|$)`)
+
+// WindowsRule says why Windows can't store name as it is, or returns "".
+func WindowsRule(name string) string {
+	for i := range len(name) {
+		if c := name[i]; c < ' ' || strings.IndexByte(`<>:"\|?*`, c) >= 0 {
+			return "Windows does not allow " + printable.Text(name[i:i+1]) + " in a name"
+		}
+	}
+	switch {
+	case !utf8.ValidString(name):
+		return "Windows and macOS allow only names that are valid UTF-8"
+	case strings.HasSuffix(name, ".") || strings.HasSuffix(name, " "):
+		return "Windows does not allow a dot or a space at the end of a name"
+	case deviceName.MatchString(name):
+		return "Windows reserves this name for a device"
+	}
+	return ""
+}
+
+// Clashes yields pairs of entries in one folder whose names differ only in
+// case, in how accents are composed, or in dots and spaces at the end. Where
+// more than two do, each is paired with the first.
+func (l *Listing) Clashes() iter.Seq2[int, int] {
+	return func(yield func(first, second int) bool) {
+		type key struct {
+			parent int32
+			folded string
+		}
+		seen := make(map[key]int)
+		for i := 1; i < len(l.Entries); i++ {
+			k := key{l.Entries[i].Parent, fold(l.Entries[i].Name)}
+			first, clash := seen[k]
+			if !clash {
+				seen[k] = i
+			} else if !yield(first, i) {
+				return
+			}
+		}
+	}
+}
+
+func fold(name string) string {
+	name = strings.TrimRight(name, ". ")
+	if IsASCII(name) {
+		return strings.ToLower(name)
+	}
+	return norm.NFD.String(cases.Fold().String(norm.NFD.String(name)))
+}
+
+// IsASCII reports whether name has no byte above 127.
+func IsASCII(name string) bool {
+	return !strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf })
+}
+
+// Leaves reports whether entry i is a link that may lead out of the package.
+// A ".." after a name counts, since that name can be a link too.
+func (l *Listing) Leaves(i int) bool {
+	e := l.Entries[i]
+	if e.Kind != Link {
+		return false
+	}
+	target := strings.ReplaceAll(e.Target, `\`, "/")
+	if path.IsAbs(target) || len(target) > 1 && target[1] == ':' {
+		return true
+	}
+	folder, descended := e.Parent, false
+	for name := range strings.SplitSeq(target, "/") {
+		switch name {
+		case "", ".":
+		case "..":
+			if folder == 0 || descended {
+				return true
+			}
+			folder = l.Entries[folder].Parent
+		default:
+			descended = true
+		}
+	}
+	return false
+}

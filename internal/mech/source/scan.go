@@ -1,0 +1,219 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/mech/tree"
+)
+
+// foundEvery is how many files pass between two calls of [Options.Found].
+const foundEvery = 1024
+
+// Options adjust a scan. Scan calls the functions, which may be nil, from its
+// caller's goroutine.
+type Options struct {
+	Title, Note string
+	Exclude     []string        // see [listing.Pattern]
+	Warn        func(string)    // gets printable lines: skipped junk and the listing's warnings
+	Found       func(files int) // gets the count so far
+}
+
+// Scan lists the file or folder at path, and opens each file once to see that
+// it can be read. If anything can't be sent, the error, of class
+// [fault.Local], names all of it.
+func Scan(ctx context.Context, path string, opts Options) (*Source, error) {
+	if opts.Warn == nil {
+		opts.Warn = func(string) {}
+	}
+	if opts.Found == nil {
+		opts.Found = func(int) {}
+	}
+	s, err := locate(path, opts)
+	if err != nil {
+		return nil, err
+	}
+	defer s.tree.Release()
+	var problems tree.Problems
+	if err := s.findNames(ctx, opts, &problems); err != nil {
+		return nil, err
+	}
+	s.marks = make([]mark, len(s.listing.Entries))
+	err = tree.Each(ctx, len(s.marks), func(i int) error {
+		if err := s.examine(i); err != nil {
+			problems.AddError(s.tree.Path(i), err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	heading := "can't send " + printable.Text(path)
+	if err := problems.Err(heading); err != nil {
+		return nil, fault.WithHint(err, "fix these, or leave them out with --exclude")
+	}
+	if err := s.listing.Validate(); err != nil {
+		return nil, fault.Local.Errorf("%s: %w", heading, err)
+	}
+	for _, warning := range s.listing.Warnings() {
+		opts.Warn(warning)
+	}
+	s.layout = s.listing.Layout()
+	return s, nil
+}
+
+// locate returns a source that lists only the top. A link there is followed,
+// since the user named it.
+func locate(path string, opts Options) (*Source, error) {
+	if err := listing.CheckLabels(opts.Title, opts.Note); err != nil {
+		return nil, fault.Usage.Wrap(err)
+	}
+	w, err := newWalker(path, opts.Exclude)
+	if err != nil {
+		return nil, err
+	}
+	info, err := os.Lstat(w.top)
+	if err != nil {
+		return nil, tree.Failure("send", path, err)
+	}
+	kind := tree.KindOf(info.Mode())
+	if kind == 0 {
+		return nil, tree.Failure("send", path, special(info.Mode()))
+	}
+	l := &listing.Listing{Name: w.name, Title: opts.Title, Note: opts.Note, Entries: []listing.Entry{{Kind: kind}}}
+	return &Source{listing: l, tree: tree.New(w.top, l), walker: w}, nil
+}
+
+func newWalker(path string, exclude []string) (w walker, err error) {
+	if path == "" {
+		return w, fault.Usage.Errorf("the path to send is empty")
+	}
+	for _, text := range exclude {
+		pattern, err := listing.ParsePattern(text)
+		if err != nil {
+			return w, err
+		}
+		w.exclude = append(w.exclude, pattern)
+	}
+	if w.top, err = filepath.EvalSymlinks(path); err == nil {
+		w.top, err = filepath.Abs(w.top)
+	}
+	if err != nil {
+		return w, tree.Failure("send", path, err)
+	}
+	if w.name = filepath.Base(path); w.name == "." || w.name == ".." {
+		w.name = filepath.Base(w.top)
+	}
+	if w.name == string(filepath.Separator) {
+		return w, fault.Usage.Errorf("%s has no name to arrive under; send a folder in it", printable.Text(path))
+	}
+	return w, nil
+}
+
+func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Problems) error {
+	l := s.listing
+	if l.Entries[0].Kind != listing.Folder {
+		opts.Found(1)
+		return nil
+	}
+	files, skipped := 0, junkTally{}
+	err := s.walker.walk(ctx, visitor{
+		entry: func(e listing.Entry) error {
+			if len(l.Entries) == listing.MaxEntries {
+				return tree.Failure("send", s.walker.top,
+					fmt.Errorf("it holds more than %d files and folders; send it in parts", listing.MaxEntries))
+			}
+			if l.Entries = append(l.Entries, e); e.Kind == listing.File {
+				if files++; files%foundEvery == 0 {
+					opts.Found(files)
+				}
+			}
+			return nil
+		},
+		problem: func(path string, err error) error {
+			problems.AddError(path, err)
+			return nil
+		},
+		junk: skipped.add,
+	})
+	if err != nil {
+		return err
+	}
+	opts.Found(files)
+	skipped.report(opts.Warn)
+	return nil
+}
+
+// examine fills in entry i.
+func (s *Source) examine(i int) (err error) {
+	e := &s.listing.Entries[i]
+	var info fs.FileInfo
+	switch e.Kind {
+	case listing.Link:
+		e.Target, err = s.tree.Readlink(i)
+		return err
+	case listing.Folder:
+		info, err = s.tree.Lstat(i)
+	case listing.File:
+		info, err = s.openAndStat(i)
+	}
+	if err != nil {
+		return err
+	}
+	if tree.KindOf(info.Mode()) != e.Kind {
+		return errChanged
+	}
+	e.Mode = uint16(info.Mode().Perm())
+	if e.Kind == listing.File {
+		e.Size, e.ModTime, s.marks[i] = info.Size(), modTime(info), markOf(info)
+	}
+	return nil
+}
+
+func (s *Source) openAndStat(i int) (fs.FileInfo, error) {
+	f, err := s.tree.Open(i)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return f.Stat()
+}
+
+// modTime is in nanoseconds since 1970. Times before 1678 and after 2262 stop at those years.
+func modTime(info fs.FileInfo) int64 {
+	return max(int64(info.ModTime().Sub(time.Unix(0, 0))), math.MinInt64+1)
+}
+
+// A junkTally notes where each kind of junk was skipped first, and how often.
+type junkTally map[string]struct {
+	first string
+	count int
+}
+
+func (t junkTally) add(folder, name string) {
+	seen := t[name]
+	if seen.count++; seen.count == 1 {
+		seen.first = filepath.Join(folder, name)
+	}
+	t[name] = seen
+}
+
+func (t junkTally) report(warn func(string)) {
+	for _, name := range slices.Sorted(maps.Keys(t)) {
+		what := printable.Text(t[name].first)
+		if more := t[name].count - 1; more > 0 {
+			what += fmt.Sprintf(" and %d more of that name", more)
+		}
+		warn("skipped " + what + ": programs keep their own notes there")
+	}
+}

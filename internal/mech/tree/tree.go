@@ -1,0 +1,193 @@
+// Package tree reaches the entries of a listing on disk. It holds what reading
+// a source and writing a destination have in common.
+package tree
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+)
+
+const (
+	// A tree keeps this many folders open, and its user this many files.
+	maxFolders = 16
+	MaxFiles   = 16
+
+	workers = 16  // also hides the round trips of a network share
+	batch   = 128 // entries that a worker takes at a time
+)
+
+// ReadOnly are the flags for reading. They don't wait, should a FIFO have
+// taken a file's place.
+const ReadOnly = os.O_RDONLY | syscall.O_NONBLOCK
+
+// A Parent is the folder around an entry. For all entries but the first it is
+// an [os.Root], so a link can't lead out of it.
+type Parent interface {
+	Lstat(name string) (fs.FileInfo, error)
+	OpenFile(name string, flag int, perm fs.FileMode) (*os.File, error)
+	Readlink(name string) (string, error)
+}
+
+// A Tree is a listing's entries at a place on disk. It is safe for concurrent use.
+type Tree struct {
+	listing *listing.Listing
+	top     string
+	folders *Pool[int32, *os.Root]
+	files   *Pool[int, *os.File]
+}
+
+// New returns the tree whose entry 0 is at top. It opens nothing yet.
+func New(top string, l *listing.Listing) *Tree {
+	t := &Tree{listing: l, top: top}
+	t.folders = NewPool(maxFolders, t.openFolder)
+	t.files = NewPool(MaxFiles, t.Open)
+	return t
+}
+
+func (t *Tree) openFolder(i int32) (*os.Root, error) {
+	top, err := os.OpenRoot(t.top)
+	if err != nil || i == 0 {
+		return top, err
+	}
+	defer top.Close()
+	return top.OpenRoot(t.listing.Inner(int(i)))
+}
+
+// Path returns where entry i is.
+func (t *Tree) Path(i int) string { return filepath.Join(t.top, t.listing.Inner(i)) }
+
+// InFolder calls use with the folder that is entry i.
+func (t *Tree) InFolder(i int32, use func(*os.Root) error) error { return t.folders.Use(i, use) }
+
+// At calls use with the folder around entry i and the entry's name there.
+func (t *Tree) At(i int, use func(parent Parent, name string) error) error {
+	if i == 0 {
+		return use(byPath{}, t.top)
+	}
+	e := &t.listing.Entries[i]
+	return t.InFolder(e.Parent, func(folder *os.Root) error { return use(folder, e.Name) })
+}
+
+// byPath reaches entry 0 without opening the folder around it, which the user
+// may not be allowed to read.
+type byPath struct{}
+
+func (byPath) Lstat(name string) (fs.FileInfo, error) { return os.Lstat(name) }
+func (byPath) Readlink(name string) (string, error)   { return os.Readlink(name) }
+func (byPath) OpenFile(name string, flag int, perm fs.FileMode) (*os.File, error) {
+	return os.OpenFile(name, flag, perm)
+}
+
+// Open opens entry i for reading.
+func (t *Tree) Open(i int) (f *os.File, err error) {
+	err = t.At(i, func(parent Parent, name string) error {
+		f, err = parent.OpenFile(name, ReadOnly, 0)
+		return err
+	})
+	return f, err
+}
+
+// Lstat describes entry i as it is now.
+func (t *Tree) Lstat(i int) (info fs.FileInfo, err error) {
+	err = t.At(i, func(parent Parent, name string) error {
+		info, err = parent.Lstat(name)
+		return err
+	})
+	return info, err
+}
+
+// Readlink returns the target of the link that is entry i, with slashes.
+func (t *Tree) Readlink(i int) (target string, err error) {
+	err = t.At(i, func(parent Parent, name string) error {
+		target, err = parent.Readlink(name)
+		return err
+	})
+	return filepath.ToSlash(target), err
+}
+
+// ErrShort means that a file ends before the size in the listing.
+var ErrShort = errors.New("the file has become shorter")
+
+// ReadAt fills p from the file that is entry i.
+func (t *Tree) ReadAt(i int, p []byte, off int64) error {
+	err := t.files.Use(i, func(f *os.File) error {
+		_, err := f.ReadAt(p, off)
+		return err
+	})
+	if errors.Is(err, io.EOF) {
+		return ErrShort
+	}
+	return err
+}
+
+// Release closes what the tree keeps open. It is opened again when needed.
+func (t *Tree) Release() {
+	// Nothing was written through these handles.
+	_ = t.files.Drain()
+	_ = t.folders.Drain()
+}
+
+// Each calls visit for 0 to n-1, several at a time, until one returns an error.
+func Each(ctx context.Context, n int, visit func(i int) error) error {
+	group, running := errgroup.WithContext(ctx)
+	step := max(1, min(batch, n/workers))
+	var next atomic.Int64
+	for range min(workers, n) {
+		group.Go(func() error {
+			for {
+				end := int(next.Add(int64(step)))
+				for i := end - step; i < end; i++ {
+					if i >= n || running.Err() != nil {
+						return nil
+					}
+					if err := visit(i); err != nil {
+						return err
+					}
+				}
+			}
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// EachSpan cuts p, which stands at off in the contents, at the files'
+// boundaries and calls use for each part.
+func EachSpan(layout listing.Layout, p []byte, off int64, use func(i int, part []byte, fileOff int64) error) error {
+	r := listing.Range{Off: off, Length: int64(len(p))}
+	if !layout.Holds(r) {
+		return fault.Other.Errorf("%d bytes at %d lie outside the package's contents", len(p), off)
+	}
+	for s := range layout.Spans(r) {
+		if err := use(s.Entry, p[s.From:s.To], s.FileOff); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// KindOf returns the kind of an entry with this mode, or 0 if it can't travel.
+func KindOf(mode fs.FileMode) listing.Kind {
+	switch mode.Type() {
+	case 0:
+		return listing.File
+	case fs.ModeDir:
+		return listing.Folder
+	case fs.ModeSymlink:
+		return listing.Link
+	}
+	return 0
+}
