@@ -1,0 +1,74 @@
+// Package crypt encrypts and decrypts pieces and wraps their keys. Only senders
+// and recipients import it.
+package crypt
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"log/slog"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/merkle"
+)
+
+// NonceBytes is the length of the nonce that leads a sealed piece.
+const NonceBytes = 12
+
+// A Key is a package key or a listing key. It never prints.
+type Key [32]byte
+
+// PackageKey returns the key of the offer with the given salt. The sender can
+// compute it again at any time, so no package key is ever stored.
+func PackageKey(sender *identity.Key, salt digest.Hash) Key {
+	return Key(sender.Derive("package key", salt[:]))
+}
+
+// Listing returns the key of the listing's pieces, given the package key.
+func (k Key) Listing() Key { return Key(digest.Sum("listing key", k[:])) }
+
+// Commitment returns what the offer says of k. AES-GCM alone would let one
+// piece open under two keys.
+func (k Key) Commitment() digest.Hash { return digest.Sum("key commitment", k[:]) }
+
+// Plain returns the part of a sealed piece that holds its plaintext while it
+// is sealed or opened in place.
+func Plain(sealed []byte) []byte { return sealed[NonceBytes : len(sealed)-aes.BlockSize] }
+
+// Seal encrypts plain, the piece at index, into sealed, which is longer by
+// geometry.Overhead. plain may be Plain(sealed).
+//
+// The nonce is a keyed hash of the plaintext. So sealing again gives the same
+// bytes, and other plaintext never meets the same key and nonce.
+func (k Key) Seal(sealed, plain []byte, index int) {
+	nonce := merkle.Keyed(digest.Sum("nonce key", k[:], digest.Number(index)), plain)
+	copy(sealed, nonce[:NonceBytes])
+	k.piece(index).Seal(sealed[:NonceBytes], nonce[:NonceBytes], plain, nil)
+}
+
+// Open decrypts the piece at index into plain, which may be Plain(sealed).
+func (k Key) Open(plain, sealed []byte, index int) error {
+	if _, err := k.piece(index).Open(plain[:0], sealed[:NonceBytes], sealed[NonceBytes:], nil); err != nil {
+		return fault.Integrity.Errorf("piece %d does not open under the key that the sender committed to", index)
+	}
+	return nil
+}
+
+func (k Key) piece(index int) cipher.AEAD {
+	key := digest.Sum("piece key", k[:], digest.Number(index))
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // the key has a valid length
+	}
+	gcm, err := cipher.NewGCM(block)
+	if err != nil {
+		panic(err) // AES has GCM's block size
+	}
+	return gcm
+}
+
+func (Key) String() string { return "(secret)" }
+
+// LogValue implements [slog.LogValuer].
+func (k Key) LogValue() slog.Value { return slog.StringValue(k.String()) }

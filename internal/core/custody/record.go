@@ -1,0 +1,58 @@
+// Package custody is how a relay says what it holds, and how others check it.
+package custody
+
+import (
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/merkle"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+)
+
+// A Nonce makes an answer fresh.
+type Nonce [16]byte
+
+// A Record is a relay's one cumulative statement on a delivery: it has checked
+// and synced these lots. It is both custody receipt and provider record.
+type Record struct {
+	_        struct{} `cbor:",toarray"`
+	Delivery delivery.ID
+	Boot     roster.Boot
+	Seq      uint64 // rises with each change under one Boot
+	Lots     delivery.LotSet
+	Roots    digest.Hash // merkle.Subset of Lots
+	Nonce    Nonce       // the asker's, or zero in an announcement
+}
+
+// Kind implements [signed.Body].
+func (Record) Kind() signed.Kind { return "custody" }
+
+// Open verifies a relay's record on a delivery that has the given number of lots.
+func Open(m signed.Message, network identity.ID, id delivery.ID, lots int) (Record, error) {
+	record, err := signed.Open[Record](m, network)
+	if err == nil && (record.Delivery != id || !record.Lots.Below(lots)) {
+		return Record{}, fault.Integrity.Errorf("relay %s signed for lots that are not of delivery %s", m.Author.ID().Short(), id.Short())
+	}
+	return record, err
+}
+
+// Binds reports whether an opened record is for the lots with these roots.
+func (r Record) Binds(lotRoots []digest.Hash) bool {
+	return r.Roots == merkle.Subset(r.Delivery, r.Lots, func(lot int) digest.Hash { return lotRoots[lot] })
+}
+
+// A RollCall is the attachment of a certificate: the answers to one nonce.
+type RollCall struct {
+	_        struct{} `cbor:",toarray"`
+	Nonce    Nonce
+	Receipts []Receipt
+}
+
+// A Receipt is a signed [Record], and where its relay was found.
+type Receipt struct {
+	_      struct{} `cbor:",toarray"`
+	Addr   string
+	Record signed.Message
+}

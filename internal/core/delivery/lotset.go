@@ -1,0 +1,84 @@
+package delivery
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+	"slices"
+)
+
+// MaxLots bounds a delivery's lots, and so every [LotSet]. 16 TB needs 65,240.
+const MaxLots = 1 << 17
+
+// A LotSet is an immutable set of lot indexes. The zero value is empty.
+//
+// It is encoded as the gaps between its members, in varints. A relay holds
+// about one lot in a hundred of a large delivery, which makes a byte a lot.
+type LotSet struct{ sorted []int32 }
+
+// Lots returns the set of the given lots.
+func Lots(lots ...int) LotSet { return CollectLots(slices.Values(lots)) }
+
+// CollectLots returns the set of the lots in seq.
+func CollectLots(seq iter.Seq[int]) LotSet {
+	var sorted []int32
+	for lot := range seq {
+		sorted = append(sorted, int32(lot))
+	}
+	slices.Sort(sorted)
+	return LotSet{slices.Compact(sorted)}
+}
+
+// Len returns the number of lots in s.
+func (s LotSet) Len() int { return len(s.sorted) }
+
+// Has reports whether lot is in s.
+func (s LotSet) Has(lot int) bool {
+	_, found := slices.BinarySearch(s.sorted, int32(lot))
+	return found
+}
+
+// Below reports whether every lot in s is less than limit.
+func (s LotSet) Below(limit int) bool {
+	return len(s.sorted) == 0 || int(s.sorted[len(s.sorted)-1]) < limit
+}
+
+// Equal reports whether s and other hold the same lots.
+func (s LotSet) Equal(other LotSet) bool { return slices.Equal(s.sorted, other.sorted) }
+
+// At returns the lot at position i in rising order.
+func (s LotSet) At(i int) int { return int(s.sorted[i]) }
+
+// All yields the lots in rising order.
+func (s LotSet) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for _, lot := range s.sorted {
+			if !yield(int(lot)) {
+				return
+			}
+		}
+	}
+}
+
+// MarshalBinary implements [encoding.BinaryMarshaler].
+func (s LotSet) MarshalBinary() ([]byte, error) {
+	data, next := []byte{}, int32(0)
+	for _, lot := range s.sorted {
+		data, next = binary.AppendUvarint(data, uint64(lot-next)), lot+1
+	}
+	return data, nil
+}
+
+// UnmarshalBinary implements [encoding.BinaryUnmarshaler].
+func (s *LotSet) UnmarshalBinary(data []byte) error {
+	s.sorted = nil
+	for next := uint64(0); len(data) > 0; {
+		gap, n := binary.Uvarint(data)
+		if n <= 0 || gap >= MaxLots-next {
+			return errors.New("malformed set of lots")
+		}
+		s.sorted = append(s.sorted, int32(next+gap))
+		next, data = next+gap+1, data[n:]
+	}
+	return nil
+}

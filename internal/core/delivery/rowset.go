@@ -1,0 +1,42 @@
+package delivery
+
+import "math/bits"
+
+// MaxRows bounds the rows of a stripe, which are the pieces of a lot.
+const MaxRows = 256
+
+// A RowSet is a have-list: the rows of one lot that somebody has.
+type RowSet [MaxRows / 8]byte
+
+// Add puts row in s.
+func (s *RowSet) Add(row int) { s[row/8] |= 1 << (row % 8) }
+
+// Remove takes row out of s.
+func (s *RowSet) Remove(row int) { s[row/8] &^= 1 << (row % 8) }
+
+// Has reports whether row is in s.
+func (s RowSet) Has(row int) bool { return s[row/8]&(1<<(row%8)) != 0 }
+
+// Len returns the number of rows in s.
+func (s RowSet) Len() (n int) {
+	for _, b := range s {
+		n += bits.OnesCount8(b)
+	}
+	return n
+}
+
+// Union returns the rows that are in s or in other.
+func (s RowSet) Union(other RowSet) RowSet {
+	for i := range s {
+		s[i] |= other[i]
+	}
+	return s
+}
+
+// FirstRows returns the set of rows 0 to n-1.
+func FirstRows(n int) (s RowSet) {
+	for row := range n {
+		s.Add(row)
+	}
+	return s
+}

@@ -1,0 +1,77 @@
+package geometry
+
+import "baton/internal/core/delivery"
+
+const (
+	// A row of 1 MiB pieces is 70 MiB, so a client holds several rows at once.
+	largestPiece = 1 << 20
+	// Below this a piece costs more in requests and syncs than in bytes.
+	smallestPiece = 128 << 10
+
+	fullData, fullParity = 64, 6
+
+	// A package aims for this many stripes, so that mending one lot takes a
+	// small share of the upload's time.
+	stripesWanted   = 32
+	leastStripeRows = 16
+
+	// Plan tries this many row counts, and takes the one with the least padding.
+	rowChoices = 8
+)
+
+// Plan returns the geometry for a package.
+func Plan(listingBytes, contentBytes int64) (Geometry, error) {
+	g := Geometry{
+		ListingBytes: listingBytes, ContentBytes: contentBytes,
+		PieceBytes: largestPiece, Data: fullData, Parity: fullParity, StripeRows: delivery.MaxRows,
+	}
+	if err := g.Validate(); err != nil {
+		return Geometry{}, err
+	}
+	if narrow := g.withPiece(smallestPiece); narrow.Pieces() < fullData {
+		g.Data, g.Parity = narrow.Pieces(), narrowParity(narrow.Pieces())
+		g = g.inRows(1)
+	} else {
+		g = g.leastPadded()
+	}
+	g.StripeRows = min(max(divUp(g.Rows(), stripesWanted), leastStripeRows), delivery.MaxRows)
+	return g, nil
+}
+
+// narrowParity keeps a one-stripe package of data lots at least as safe as a
+// 6 TB one in full stripes.
+func narrowParity(data int) int {
+	switch {
+	case data <= 4:
+		return 3
+	case data <= 16:
+		return 4
+	default:
+		return 5
+	}
+}
+
+func (g Geometry) leastPadded() Geometry {
+	best := g.inRows(g.Rows())
+	for rows := g.Rows() + 1; rows < g.Rows()+rowChoices; rows++ {
+		if c := g.inRows(rows); c.PieceBytes >= smallestPiece && c.UploadBytes() < best.UploadBytes() {
+			best = c
+		}
+	}
+	return best
+}
+
+// inRows returns g with the smallest pieces that fit it in rows.
+func (g Geometry) inRows(rows int) Geometry {
+	least := divUp(g.ListingBytes+g.ContentBytes, int64(rows*g.Data))
+	g = g.withPiece(int(divUp(least, Align)) * Align)
+	for g.Rows() > rows {
+		g.PieceBytes += Align
+	}
+	return g
+}
+
+func (g Geometry) withPiece(pieceBytes int) Geometry {
+	g.PieceBytes = pieceBytes
+	return g
+}

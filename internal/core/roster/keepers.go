@@ -1,0 +1,52 @@
+package roster
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+)
+
+// KeeperCount is how many keepers a delivery has, where there are that many volunteers.
+const KeeperCount = 8
+
+// Rank returns a relay's score for a delivery in rendezvous hashing. Serials
+// and ids are random, so a quick mix of the two is as good as a hash.
+func Rank(id delivery.ID, serial network.Serial) uint64 {
+	x := binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(serial[:])
+	x = (x ^ x>>32) * 0x9e3779b97f4a7c15
+	x ^= binary.BigEndian.Uint64(id[8:]) + binary.BigEndian.Uint64(serial[8:])
+	x = (x ^ x>>29) * 0xbf58476d1ce4e5b9
+	return x ^ x>>32
+}
+
+// Keepers returns a delivery's keepers, best first.
+func (r *Roster) Keepers(id delivery.ID) []Relay {
+	return r.Ranked(id, KeeperCount, func(Relay) bool { return true })
+}
+
+// Ranked returns the n usable relays of different volunteers that rank highest
+// for a delivery, best first. A draining relay is never among them.
+func (r *Roster) Ranked(id delivery.ID, n int, usable func(Relay) bool) []Relay {
+	best := make([]Relay, 0, n+1)
+	worse := func(a Relay, rank uint64) int { return cmp.Compare(rank, Rank(id, a.Serial)) }
+	for i := range r.relays {
+		relay := &r.relays[i]
+		rank := Rank(id, relay.Serial)
+		if len(best) == n && worse(best[n-1], rank) <= 0 || relay.Draining || !usable(*relay) {
+			continue
+		}
+		at, _ := slices.BinarySearchFunc(best, rank, worse)
+		rival := slices.IndexFunc(best, func(b Relay) bool { return b.Volunteer == relay.Volunteer })
+		if rival >= at {
+			best = slices.Delete(best, rival, rival+1)
+		} else if rival >= 0 {
+			continue
+		}
+		best = slices.Insert(best, at, *relay)
+		best = best[:min(len(best), n)]
+	}
+	return best
+}

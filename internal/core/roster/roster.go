@@ -1,0 +1,60 @@
+// Package roster is the list of a network's relays, and the ranking that makes
+// some of them a delivery's keepers.
+package roster
+
+import (
+	"slices"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+)
+
+// A Boot is random, and new at each start of a relay. Only what a relay signed
+// under its current one counts.
+type Boot [8]byte
+
+// A Relay is one entry of the roster.
+type Relay struct {
+	_         struct{} `cbor:",toarray"`
+	ID        identity.ID
+	Serial    network.Serial
+	Volunteer string
+	Region    string
+	Addr      string
+	Boot      Boot
+	Capacity  int64 // bytes that it offers
+	Free      int64 // of those, roughly; 0 while it can't write
+	Uplink    int64 // declared, in bytes a second
+	Draining  bool  // it serves, but takes no lots and counts as no copy
+}
+
+// Peer returns what is needed to call r.
+func (r Relay) Peer() network.Peer { return network.Peer{ID: r.ID, Addr: r.Addr} }
+
+// A Roster is the relays that were up at one moment. It never changes, so it is
+// safe for concurrent use.
+type Roster struct {
+	relays []Relay
+	index  map[identity.ID]int
+}
+
+// New returns the roster of relays, which must have distinct ids. It keeps the slice.
+func New(relays []Relay) *Roster {
+	slices.SortFunc(relays, func(a, b Relay) int { return identity.Compare(a.ID, b.ID) })
+	index := make(map[identity.ID]int, len(relays))
+	for i := range relays {
+		index[relays[i].ID] = i
+	}
+	return &Roster{relays, index}
+}
+
+// Relays returns all relays, ordered by id. The caller must not change them.
+func (r *Roster) Relays() []Relay { return r.relays }
+
+// Get returns the relay with id.
+func (r *Roster) Get(id identity.ID) (Relay, bool) {
+	if i, ok := r.index[id]; ok {
+		return r.relays[i], true
+	}
+	return Relay{}, false
+}

@@ -1,0 +1,131 @@
+// Package statement defines what senders, recipients and record nodes sign
+// about a delivery. A delivery's record is a growing set of these.
+//
+// Bulky or restricted data is an attachment: a statement holds only its hash.
+package statement
+
+import (
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+)
+
+// The limits of a delivery.
+const (
+	MaxRecipients = 1000
+	MaxCopies     = 16
+)
+
+// AttachmentHash returns the hash by which a statement names an attachment.
+func AttachmentHash(attachment []byte) digest.Hash { return digest.Sum("attachment", attachment) }
+
+// An Offer opens a delivery, and its hash is the delivery's id. It takes
+// effect with a quorum of votes.
+type Offer struct {
+	_          struct{}    `cbor:",toarray"`
+	Salt       digest.Hash // random; the package key derives from it and the sender's secret
+	Geometry   geometry.Geometry
+	Copies     int
+	PackageKey digest.Hash   // commitment
+	ListingKey digest.Hash   // commitment
+	Expires    time.Duration // from the handoff; 0 is never
+	Keep       time.Duration // after the last recipient signs
+	Time       int64         // Unix milliseconds by the author's clock, here and below: shown, never trusted
+	Member     network.Membership
+}
+
+// Recipients names recipients, the first ones or added ones. It takes effect
+// with a quorum of votes.
+type Recipients struct {
+	_        struct{} `cbor:",toarray"`
+	Delivery delivery.ID
+	Seq      int // the sender numbers its statements after the offer, from 1
+	Time     int64
+	Named    []Recipient
+}
+
+// A Recipient is one entry of [Recipients].
+type Recipient struct {
+	_          struct{} `cbor:",toarray"`
+	ID         identity.ID
+	Ticket     identity.Signature // the sender's, on a [Ticket]
+	PackageKey digest.Hash        // attachment: the wrapped package key
+	ListingKey digest.Hash        // attachment: the wrapped listing key
+}
+
+// A Seal gives a delivery its root. It takes effect with a quorum of votes, and
+// a node votes for one seal per offer.
+type Seal struct {
+	_        struct{} `cbor:",toarray"`
+	Delivery delivery.ID
+	Seq      int
+	Root     digest.Hash
+	LotRoots digest.Hash // attachment: digest.Join of all lot roots
+}
+
+// A Certificate is the handoff: one roll call showed enough holders for every
+// lot. It takes effect with a quorum of votes.
+type Certificate struct {
+	_        struct{} `cbor:",toarray"`
+	Delivery delivery.ID
+	Seq      int
+	Time     int64
+	Root     digest.Hash
+	Receipts digest.Hash // attachment: an encoded custody.RollCall
+}
+
+// Terms replaces the offer's Expires and Keep. It takes effect with a quorum
+// of votes.
+type Terms struct {
+	_        struct{} `cbor:",toarray"`
+	Delivery delivery.ID
+	Seq      int
+	Time     int64
+	Expires  time.Duration
+	Keep     time.Duration
+}
+
+// A Revoke takes back the naming of recipients in statements up to Seq. It
+// also withdraws a [Recipients] on which the vote split.
+type Revoke struct {
+	_        struct{} `cbor:",toarray"`
+	Delivery delivery.ID
+	Seq      int
+	Time     int64
+	Revoked  []identity.ID
+}
+
+// A Cancel ends a delivery. It also withdraws a [Certificate] on which the
+// vote split.
+type Cancel struct {
+	_        struct{} `cbor:",toarray"`
+	Delivery delivery.ID
+	Seq      int
+	Time     int64
+}
+
+// Kind implements [signed.Body].
+func (Offer) Kind() signed.Kind { return "offer" }
+
+// Kind implements [signed.Body].
+func (Recipients) Kind() signed.Kind { return "recipients" }
+
+// Kind implements [signed.Body].
+func (Seal) Kind() signed.Kind { return "seal" }
+
+// Kind implements [signed.Body].
+func (Certificate) Kind() signed.Kind { return "certificate" }
+
+// Kind implements [signed.Body].
+func (Terms) Kind() signed.Kind { return "terms" }
+
+// Kind implements [signed.Body].
+func (Revoke) Kind() signed.Kind { return "revoke" }
+
+// Kind implements [signed.Body].
+func (Cancel) Kind() signed.Kind { return "cancel" }

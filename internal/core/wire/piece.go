@@ -1,0 +1,53 @@
+package wire
+
+import (
+	"fmt"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+)
+
+// PiecePattern is the route of [PiecePath].
+const PiecePattern = "/v1/piece/{delivery}/{lot}/{row}"
+
+// PiecePath returns where a piece is put and got. The body is the sealed piece.
+func PiecePath(id delivery.ID, lot, row int) string {
+	return fmt.Sprintf("/v1/piece/%s/%d/%d", id, lot, row)
+}
+
+// PieceHeader is the HTTP header that carries, in base64, the [PutPiece] or
+// [GetPiece] of a request and the [PieceVoucher] of a reply.
+const PieceHeader = "Baton-Piece"
+
+// A PutPiece goes with a piece from the sender.
+type PutPiece struct {
+	Signature identity.Signature // on statement.Piece
+}
+
+// A GetPiece asks for a piece, or for a range of it.
+type GetPiece struct {
+	Ticket   *identity.Signature `cbor:",omitempty"` // a recipient's
+	Voucher  bool                `cbor:",omitempty"` // the asker lacks the lot's piece hashes
+	Offset   int                 `cbor:",omitempty"`
+	Length   int                 // 0, with Voucher, asks for the voucher alone
+	Priority Priority            `cbor:",omitempty"` // a relay's; a recipient's is always Receiving
+}
+
+// A PieceVoucher is what a piece can be checked against: the head of a lot that
+// is signed for, or else the sender's signature on the piece.
+type PieceVoucher struct {
+	Head      *custody.Head       `cbor:",omitempty"`
+	Signature *identity.Signature `cbor:",omitempty"`
+}
+
+// A Priority orders the work of a busy relay, highest first.
+type Priority int
+
+// The priorities.
+const (
+	Handoff    Priority = iota // holders filling a new lot
+	Repair                     // a lot that is short
+	Receiving                  // a recipient
+	Endangered                 // a lot close to loss, or one that holds up a roll call
+)

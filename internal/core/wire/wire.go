@@ -1,0 +1,68 @@
+// Package wire lists the calls between baton's programs, with their messages
+// and size limits. Messages are CBOR maps, so a later version can add fields.
+package wire
+
+import (
+	"errors"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/statement"
+)
+
+// A Call is one request and its reply. A body past its limit is refused unread.
+type Call[Request, Reply any] struct {
+	Path            string
+	MaxRequestBytes int64
+	MaxReplyBytes   int64
+}
+
+// None is the message of a call that needs none.
+type None struct{}
+
+// A Code says why a peer refused.
+type Code string
+
+// The codes.
+const (
+	Malformed   Code = "malformed"   // unreadable, oversized or wrongly signed
+	Forbidden   Code = "forbidden"   // not for this caller
+	Unknown     Code = "unknown"     // the peer does not have it
+	Conflict    Code = "conflict"    // it contradicts what the peer has, for good
+	Released    Code = "released"    // the delivery has ended; Release proves it
+	Busy        Code = "busy"        // ask again soon
+	Full        Code = "full"        // no space, or over quota
+	Unavailable Code = "unavailable" // starting, no quorum, or a failing disk
+)
+
+// A Refusal is a peer's answer that it won't do what was asked. Nothing in it
+// is verified: the peer may lie.
+type Refusal struct {
+	Code       Code
+	Reason     string
+	RetryAfter time.Duration     `cbor:",omitempty"`
+	Release    statement.Release `cbor:",omitempty"`
+}
+
+// Refuse returns a refusal with this code.
+func (c Code) Refuse(reason string) *Refusal { return &Refusal{Code: c, Reason: reason} }
+
+// Has reports whether err is a refusal with this code.
+func (c Code) Has(err error) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.Code == c
+}
+
+func (r *Refusal) Error() string { return string(r.Code) + ": " + r.Reason }
+
+// Class sorts a refusal for [fault.ClassOf].
+func (r *Refusal) Class() fault.Class {
+	switch r.Code {
+	case Busy, Full, Unavailable:
+		return fault.Later
+	case Unknown, Forbidden:
+		return fault.NotFound
+	default:
+		return fault.Other
+	}
+}

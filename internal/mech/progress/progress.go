@@ -1,0 +1,136 @@
+// Package progress joins a long command to whoever watches it. The work reports
+// to a Tracker, a display reads it, and it ends work that has stalled.
+package progress
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"baton/internal/core/fault"
+)
+
+// A Snapshot is the state of the work at one moment.
+type Snapshot struct {
+	Delivery    string // its id, once known
+	Phase       string
+	Done, Total int64  // bytes; Total is 0 in a phase that has no measure
+	Waiting     string // the passing trouble that holds the work up, or ""
+}
+
+// A Tracker is safe for concurrent use.
+type Tracker struct {
+	warn func(string)
+
+	mu    sync.Mutex
+	state Snapshot
+	moved time.Time
+}
+
+// New returns a tracker that passes warnings to warn.
+func New(warn func(message string)) *Tracker { return &Tracker{warn: warn, moved: time.Now()} }
+
+// Snapshot returns the present state.
+func (t *Tracker) Snapshot() Snapshot {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.state
+}
+
+// Warn tells the user of something that does not stop the work.
+func (t *Tracker) Warn(message string) { t.warn(message) }
+
+// Name says which delivery the work is on.
+func (t *Tracker) Name(delivery string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.state.Delivery = delivery
+}
+
+// Phase starts the next part of the work, which counts as progress.
+func (t *Tracker) Phase(name string, totalBytes int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.state, t.moved = Snapshot{Delivery: t.state.Delivery, Phase: name, Total: totalBytes}, time.Now()
+}
+
+// Advance adds finished bytes to the phase. It counts as progress also for 0.
+func (t *Tracker) Advance(bytes int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.state.Done += bytes
+	t.state.Waiting, t.moved = "", time.Now()
+}
+
+// Wait says what holds the work up, until the next progress.
+func (t *Tracker) Wait(reason string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.state.Waiting = reason
+}
+
+// Limit returns a context that ends after timeout without progress. Its cause
+// is then of class [fault.Later]. A timeout of 0 is none.
+func (t *Tracker) Limit(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if timeout > 0 {
+		go func() { cancel(t.awaitStall(ctx, timeout)) }()
+	}
+	return ctx, func() { cancel(nil) }
+}
+
+func (t *Tracker) awaitStall(ctx context.Context, timeout time.Duration) error {
+	for {
+		t.mu.Lock()
+		left, state := timeout-time.Since(t.moved), t.state
+		t.mu.Unlock()
+		if left <= 0 && state.Waiting != "" {
+			return fault.Later.Errorf("no progress for %s: %s", timeout, state.Waiting)
+		} else if left <= 0 {
+			return fault.Later.Errorf("no progress for %s while %s", timeout, state.Phase)
+		}
+		if err := Sleep(ctx, left); err != nil {
+			return err
+		}
+	}
+}
+
+// Retry calls try until it gives anything but an error of class [fault.Later],
+// and shows each such error as what the work waits for. When ctx ends, it
+// returns the cause.
+func (t *Tracker) Retry(ctx context.Context, try func() error) error {
+	const first, longest = 50 * time.Millisecond, 2 * time.Second
+	for pause := first; ; pause = min(2*pause, longest) {
+		err := try()
+		if err != nil && ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if !fault.Later.Has(err) {
+			return err
+		}
+		t.Wait(err.Error())
+		if err := Sleep(ctx, pause/2+rand.N(pause)); err != nil {
+			return err
+		}
+	}
+}
+
+// Await is [Tracker.Retry] for a call with a result.
+func Await[T any](ctx context.Context, t *Tracker, try func() (T, error)) (result T, err error) {
+	err = t.Retry(ctx, func() (err error) {
+		result, err = try()
+		return err
+	})
+	return result, err
+}
+
+// Sleep waits for d. If ctx ends first, it returns the cause.
+func Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

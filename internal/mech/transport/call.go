@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+)
+
+// callTimeout bounds a call whose caller set no deadline, and a peer's time to
+// send or take a message.
+const callTimeout = time.Minute
+
+// Do makes one call. Its errors are those of [Client.Send], and name the peer.
+func Do[Request, Reply any](ctx context.Context, c *Client, peer network.Peer, call wire.Call[Request, Reply], request Request) (Reply, error) {
+	if _, bounded := ctx.Deadline(); !bounded {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+	}
+	var none Reply
+	req, err := NewRequest(ctx, http.MethodPost, peer, call.Path, bytes.NewReader(codec.Encode(request)))
+	if err != nil {
+		return none, err
+	}
+	resp, err := c.Send(req) //nolint:bodyclose // readMessage closes it
+	if err != nil {
+		return none, Blame(peer, err)
+	}
+	reply, err := readMessage[Reply](resp, call.MaxReplyBytes)
+	return reply, Blame(peer, fault.Later.Wrap(err))
+}
+
+// Blame names peer in err. It returns nil for nil.
+func Blame(peer network.Peer, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s at %s: %w", peer.ID.Short(), shown(peer.Addr), err)
+}
+
+// Handle serves call on mux. from is the identity that the caller proved; it is
+// for serve to decide what that identity may do. An error is sent as by [Refuse].
+func Handle[Request, Reply any](mux *http.ServeMux, call wire.Call[Request, Reply], serve func(ctx context.Context, from identity.ID, request Request) (Reply, error)) {
+	mux.HandleFunc(http.MethodPost+" "+call.Path, func(w http.ResponseWriter, r *http.Request) {
+		control := http.NewResponseController(w)
+		_ = control.SetReadDeadline(time.Now().Add(callTimeout))
+		request, err := decodeBody[Request](r.Body, r.ContentLength, call.MaxRequestBytes)
+		if err != nil {
+			Refuse(w, wire.Malformed.Refuse(err.Error()))
+			return
+		}
+		_ = control.SetReadDeadline(time.Time{})
+		reply, err := serve(r.Context(), Caller(r), request)
+		if err != nil {
+			Refuse(w, err)
+			return
+		}
+		writeMessage(w, http.StatusOK, codec.Encode(reply))
+	})
+}
+
+// Refuse answers with err: a [*wire.Refusal] as it is, an error of class
+// [fault.Integrity] as [wire.Malformed], and any other as [wire.Unavailable].
+func Refuse(w http.ResponseWriter, err error) {
+	refusal, ok := errors.AsType[*wire.Refusal](err)
+	if !ok {
+		refusal = wire.Unavailable.Refuse(shown(err.Error()))
+		if fault.Integrity.Has(err) {
+			refusal.Code = wire.Malformed
+		}
+	}
+	status := http.StatusBadRequest
+	if refusal.Class() == fault.Later {
+		status = http.StatusServiceUnavailable
+	}
+	writeMessage(w, status, codec.Encode(refusal))
+}
+
+func writeMessage(w http.ResponseWriter, status int, body []byte) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(callTimeout))
+	w.Header().Set("Content-Type", "application/cbor")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // a caller that left needs no answer
+}

@@ -1,0 +1,146 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/printable"
+	"baton/internal/core/wire"
+)
+
+const (
+	dialTimeout     = 10 * time.Second
+	idleTimeout     = 90 * time.Second
+	maxRefusalBytes = 16 << 10
+	maxReasonBytes  = 512
+)
+
+// ErrWrongKey means that another identity answered at a peer's address.
+var ErrWrongKey = errors.New("another key answers at this address")
+
+// A Client calls peers as one identity. It keeps connections for reuse, and is
+// safe for concurrent use.
+type Client struct {
+	tls  *tls.Config
+	link *Link
+	pool *http.Transport
+}
+
+// NewClient returns a client that proves key and uses link.
+func NewClient(key *identity.Key, link *Link) *Client {
+	c := &Client{tls: tlsConfig(key), link: link}
+	c.pool = &http.Transport{
+		DialContext:            c.dial,
+		DisableCompression:     true,
+		MaxIdleConns:           MaxFlows(),
+		MaxIdleConnsPerHost:    MaxFlows(),
+		IdleConnTimeout:        idleTimeout,
+		MaxResponseHeaderBytes: 64 << 10,
+	}
+	return c
+}
+
+// Link returns the link that c uses.
+func (c *Client) Link() *Link { return c.link }
+
+// Close drops the connections that are not in use.
+func (c *Client) Close() { c.pool.CloseIdleConnections() }
+
+// poolHost names a peer in URLs. Connections are pooled by this name, so one is
+// reused only for the same id at the same address.
+func poolHost(peer network.Peer) string {
+	return digest.Hash(peer.ID).String() + "." + hex.EncodeToString([]byte(peer.Addr))
+}
+
+func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error) {
+	idHex, addrHex, _ := strings.Cut(strings.TrimSuffix(hostPort, ":80"), ".")
+	want, idErr := digest.Parse(idHex)
+	addr, addrErr := hex.DecodeString(addrHex)
+	if err := errors.Join(idErr, addrErr); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	raw, err := (&net.Dialer{Control: tune}).DialContext(ctx, "tcp", string(addr))
+	if err != nil {
+		return nil, err
+	}
+	config := c.tls.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		got, err := provenID(state)
+		if err == nil && got != identity.ID(want) {
+			return ErrWrongKey
+		}
+		return err
+	}
+	conn := secure(raw, c.link, tls.Client, config)
+	if err := conn.tls.HandshakeContext(ctx); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+// NewRequest returns a request to peer, for [Client.Send].
+func NewRequest(ctx context.Context, method string, peer network.Peer, path string, body io.Reader) (*http.Request, error) {
+	req, err := http.NewRequestWithContext(ctx, method, "http://"+poolHost(peer)+path, body)
+	if err != nil {
+		return nil, err
+	}
+	req.Host = "baton"
+	req.Header["User-Agent"] = []string{""}
+	// Every call is idempotent. This marks it so, without sending a header, and
+	// net/http repeats it if a pooled connection turns out to be closed.
+	req.Header["Idempotency-Key"] = nil
+	return req, nil
+}
+
+// Send returns the peer's reply if it is a success. Otherwise the error is a
+// [*wire.Refusal] with printable text or, if no answer came, of class [fault.Later].
+func (c *Client) Send(req *http.Request) (*http.Response, error) {
+	resp, err := c.pool.RoundTrip(req)
+	if err != nil {
+		return nil, fault.Later.Wrap(err)
+	}
+	if resp.StatusCode == http.StatusOK {
+		return resp, nil
+	}
+	refusal, err := readMessage[wire.Refusal](resp, maxRefusalBytes)
+	if err != nil {
+		return nil, fault.Later.Errorf("HTTP status %d: %w", resp.StatusCode, err)
+	}
+	refusal.Code, refusal.Reason = wire.Code(shown(string(refusal.Code))), shown(refusal.Reason)
+	return nil, &refusal
+}
+
+func shown(text string) string { return printable.Text(text[:min(len(text), maxReasonBytes)]) }
+
+func readMessage[T any](resp *http.Response, limit int64) (T, error) {
+	defer resp.Body.Close()
+	return decodeBody[T](resp.Body, resp.ContentLength, limit)
+}
+
+// decodeBody takes memory only as the bytes arrive, not on the peer's word.
+func decodeBody[T any](body io.Reader, length, limit int64) (T, error) {
+	var none T
+	if length < 0 || length > limit {
+		return none, fmt.Errorf("a message of %d bytes, where 0 to %d are allowed", length, limit)
+	}
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return none, err
+	}
+	return codec.Decode[T](data)
+}

@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A Link is a program's whole line to the network. It counts and limits the
+// socket bytes of every client and server that shares it, with no exempt
+// address. The zero value has no limit.
+type Link struct {
+	up, down       throttle
+	sent, received atomic.Int64
+}
+
+// NewLink returns a link with the given limits in bytes a second; 0 is none.
+func NewLink(upLimit, downLimit int64) *Link {
+	return &Link{up: newThrottle(upLimit), down: newThrottle(downLimit)}
+}
+
+// Sent returns the bytes written to sockets so far.
+func (l *Link) Sent() int64 { return l.sent.Load() }
+
+// Received returns the bytes read from sockets so far.
+func (l *Link) Received() int64 { return l.received.Load() }
+
+const (
+	// A throttled flow moves this much of a second's bytes in one turn.
+	turnsPerSecond  = 250
+	burstsPerSecond = 10
+	// Handshakes and small calls are this short. They are counted, but go ahead
+	// of the pieces that wait, or a full link would look like a dead peer.
+	expressBytes = 2048
+)
+
+type throttle struct {
+	limiter   *rate.Limiter // nil for no limit
+	turnBytes int
+}
+
+func newThrottle(limit int64) throttle {
+	if limit <= 0 {
+		return throttle{}
+	}
+	turn := int(min(max(limit/turnsPerSecond, 2*expressBytes), batchBytes))
+	return throttle{rate.NewLimiter(rate.Limit(limit), max(turn, int(limit/burstsPerSecond))), turn}
+}
+
+func (t throttle) turn(p []byte) []byte {
+	if t.limiter == nil {
+		return p
+	}
+	return p[:min(len(p), t.turnBytes)]
+}
+
+// take spends n bytes. It waits for them unless they may go ahead.
+func (t throttle) take(n int, express bool, closed <-chan struct{}) {
+	if t.limiter == nil || n == 0 {
+		return
+	}
+	now := time.Now()
+	reservation := t.limiter.ReserveN(now, n)
+	if wait := reservation.DelayFrom(now); wait > 0 && !express {
+		select {
+		case <-time.After(wait):
+		case <-closed:
+			reservation.Cancel()
+		}
+	}
+}
+
+func (l *Link) write(conn net.Conn, p []byte, closed <-chan struct{}) (written int, err error) {
+	for written < len(p) && err == nil {
+		turn := l.up.turn(p[written:])
+		l.up.take(len(turn), len(p) <= expressBytes, closed)
+		var n int
+		n, err = conn.Write(turn)
+		l.sent.Add(int64(n))
+		written += n
+	}
+	return written, err
+}
+
+func (l *Link) read(conn net.Conn, p []byte, closed <-chan struct{}) (int, error) {
+	turn := l.down.turn(p)
+	n, err := conn.Read(turn)
+	l.received.Add(int64(n))
+	l.down.take(n, n <= expressBytes && n < len(turn), closed)
+	return n, err
+}

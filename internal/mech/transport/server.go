@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"baton/internal/core/identity"
+)
+
+// headerTimeout bounds a handshake and a request's headers.
+const headerTimeout = 15 * time.Second
+
+// Listen opens addr for [Serve].
+func Listen(ctx context.Context, addr string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: tune}).Listen(ctx, "tcp", addr)
+}
+
+// A Server answers peers as one identity.
+type Server struct {
+	Key      *identity.Key
+	Link     *Link
+	Handler  http.Handler
+	MaxConns int // further connections wait in the kernel's queue
+	Log      *slog.Logger
+}
+
+// Serve answers on listener until ctx ends, and then closes every connection.
+func (s Server) Serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler:           s.Handler,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout + headerTimeout, // so that the client closes first
+		MaxHeaderBytes:    8 << 10,
+		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	config := tlsConfig(s.Key)
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := provenID(state)
+		return err
+	}
+	err := server.Serve(secureListener{netutil.LimitListener(listener, s.MaxConns), s.Link, config})
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+type connKey struct{}
+
+// Caller returns the identity that a request's sender proved to a [Server].
+func Caller(r *http.Request) identity.ID {
+	id, _ := provenID(r.Context().Value(connKey{}).(*secureConn).tls.ConnectionState()) // checked in the handshake
+	return id
+}
+
+type secureListener struct {
+	net.Listener
+	link   *Link
+	config *tls.Config
+}
+
+func (l secureListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return secure(conn, l.link, tls.Server, l.config), nil
+}
