@@ -1,0 +1,108 @@
+// Package buffer lends page-aligned byte buffers from a fixed budget, so that a
+// program's memory does not depend on its load.
+package buffer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// PageBytes is the alignment of every buffer's address and capacity.
+const PageBytes = 4096
+
+// RoundUp returns what a buffer of n bytes takes of a budget: whole pages.
+func RoundUp(n int) int { return max(1, (n+PageBytes-1)/PageBytes) * PageBytes }
+
+// New returns a page-aligned buffer of n zero bytes that belongs to no pool.
+func New(n int) []byte {
+	size := RoundUp(n)
+	raw := make([]byte, size+PageBytes)
+	skip := int(-uintptr(unsafe.Pointer(&raw[0])) % PageBytes) //nolint:gosec // the address is only read
+	return raw[skip : skip+n : skip+size]
+}
+
+// A Pool keeps its lent and idle buffers together within a budget. It allocates
+// only on demand, and is safe for concurrent use.
+type Pool struct {
+	budget int
+	room   *semaphore.Weighted // the budget less what is lent
+
+	mu    sync.Mutex
+	idle  map[int][][]byte // by capacity
+	owned int              // bytes lent or idle
+}
+
+// NewPool returns a pool of at most budgetBytes.
+func NewPool(budgetBytes int) *Pool {
+	return &Pool{budget: budgetBytes, room: semaphore.NewWeighted(int64(budgetBytes)), idle: map[int][][]byte{}}
+}
+
+// Get lends a buffer of length n and capacity [RoundUp](n), with any contents.
+// Callers that find the budget spent wait in order, until ctx ends.
+func (p *Pool) Get(ctx context.Context, n int) ([]byte, error) {
+	if RoundUp(n) > p.budget {
+		return nil, fmt.Errorf("a buffer of %d bytes exceeds the budget of %d", n, p.budget)
+	}
+	if err := p.room.Acquire(ctx, int64(RoundUp(n))); err != nil {
+		return nil, err
+	}
+	return p.take(n), nil
+}
+
+// TryGet is [Pool.Get], but reports false where that would wait.
+func (p *Pool) TryGet(n int) ([]byte, bool) {
+	if !p.room.TryAcquire(int64(RoundUp(n))) {
+		return nil, false
+	}
+	return p.take(n), true
+}
+
+func (p *Pool) take(n int) []byte {
+	if b := p.reuse(RoundUp(n)); b != nil {
+		return b[:n]
+	}
+	return New(n)
+}
+
+// reuse returns an idle buffer, or nil after it has made room for a new one.
+func (p *Pool) reuse(size int) []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.idle[size]) > 0 {
+		return p.pop(size)
+	}
+	p.owned += size
+	for other := range p.idle {
+		for p.owned > p.budget && len(p.idle[other]) > 0 {
+			p.owned -= cap(p.pop(other))
+		}
+	}
+	return nil
+}
+
+func (p *Pool) pop(size int) []byte {
+	list := p.idle[size]
+	last := len(list) - 1
+	b := list[last]
+	list[last] = nil
+	if p.idle[size] = list[:last]; last == 0 {
+		delete(p.idle, size)
+	}
+	return b
+}
+
+// Put takes back a lent buffer, exactly once. Its length may have changed, but
+// not its start or capacity. Put of nil does nothing.
+func (p *Pool) Put(b []byte) {
+	if b == nil {
+		return
+	}
+	p.mu.Lock()
+	p.idle[cap(b)] = append(p.idle[cap(b)], b)
+	p.mu.Unlock()
+	p.room.Release(int64(cap(b)))
+}
