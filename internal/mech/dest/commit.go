@@ -1,0 +1,151 @@
+package dest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"baton/internal/core/listing"
+	"baton/internal/mech/tree"
+)
+
+const (
+	// fewEntries are synced one by one. Syncing the whole file system instead
+	// would also wait for what other programs have written.
+	fewEntries = 256
+
+	// timeSlack is FAT's rounding.
+	timeSlack = 2 * time.Second
+
+	lostModes = "this file system does not keep file modes"
+	lostTimes = "this file system does not keep modification times"
+)
+
+// Commit gives the package its final name, and returns that path. The caller
+// must have written and verified every wanted byte. Once Commit returns nil
+// the package survives a power cut. A folder that is already there keeps what
+// the package does not have, and the files that are equal.
+func (d *Dest) Commit(ctx context.Context) (path string, err error) {
+	if d.Existing() {
+		err = d.syncExisting(ctx)
+	} else {
+		err = d.commitStage(ctx)
+	}
+	if err != nil {
+		return "", err
+	}
+	d.committed = true
+	return d.final.tree.Path(0), nil
+}
+
+func (d *Dest) commitStage(ctx context.Context) error {
+	if err := d.stage.complete(ctx); err != nil {
+		return err
+	}
+	if err := d.sync(ctx, d.stage.tree, true); err != nil {
+		return err
+	}
+	plan, err := d.plan(ctx, d.stage.tree)
+	if err != nil {
+		return err
+	}
+	if err := d.area.mark(sealedMark); err != nil {
+		return err
+	}
+	if err := d.publish(ctx, plan); err != nil {
+		return err
+	}
+	d.stage = nil
+	return nil
+}
+
+// syncExisting syncs a tree that anyone may have put there a moment ago.
+func (d *Dest) syncExisting(ctx context.Context) error {
+	if err := d.sync(ctx, d.final.tree, false); err != nil {
+		return err
+	}
+	return tree.Failure("sync", d.area.dirPath, d.volume.syncFolder(d.area.dirPath))
+}
+
+func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {
+	defer t.Release()
+	if len(d.listing.Entries) > fewEntries && d.volume.isLocal(d.area.dirPath) {
+		return tree.Failure("sync", d.final.tree.Path(0), d.volume.syncAll(d.area.lock.Path()))
+	}
+	return tree.Each(ctx, len(d.listing.Entries), func(i int) error {
+		var err error
+		switch kind := d.listing.Entries[i].Kind; {
+		case !d.only.Has(i):
+		case kind == listing.Folder:
+			err = d.volume.syncFolder(t.Path(i))
+		case kind == listing.File:
+			if err = d.volume.syncFile(t.Path(i)); !written && errors.Is(err, fs.ErrPermission) {
+				err = nil // Windows syncs only what may be written
+			}
+		}
+		return tree.Failure("sync", d.final.tree.Path(i), err)
+	})
+}
+
+// complete gives the files their times and modes, and then makes the links.
+func (s *stage) complete(ctx context.Context) error {
+	if err := s.release(); err != nil {
+		return err
+	}
+	defer s.tree.Release()
+	for _, step := range []struct {
+		kind   listing.Kind
+		finish func(i int, folder *os.Root, name string) error
+	}{{listing.File, s.finishFile}, {listing.Link, s.makeLink}} {
+		err := s.eachLeaf(ctx, func(i int) error {
+			if s.listing.Entries[i].Kind != step.kind {
+				return nil
+			}
+			return s.failure("finish", i, s.at(i, func(folder *os.Root, name string) error {
+				return step.finish(i, folder, name)
+			}))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *stage) finishFile(i int, folder *os.Root, name string) error {
+	e := &s.listing.Entries[i]
+	mode, modTime := fs.FileMode(e.Mode), time.Unix(0, e.ModTime)
+	if e.Size == 0 {
+		f, err := s.volume.openFile(folder, name, os.O_RDONLY|os.O_CREATE, mode|0o600)
+		if err != nil {
+			return err
+		}
+		_ = f.Close() // nothing was written
+	}
+	timeErr := s.volume.chtimes(folder, name, modTime)
+	info, err := folder.Lstat(name)
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() || info.Size() != e.Size {
+		return fmt.Errorf("it holds %d bytes of %d", info.Size(), e.Size)
+	}
+	if timeErr != nil || info.ModTime().Sub(modTime).Abs() > timeSlack {
+		s.warn.once(lostTimes, s.area.dirPath)
+	}
+	has := info.Mode().Perm()
+	if mode&0o200 == 0 && s.volume.chmod(folder, name, has&^0o222) != nil || (has^mode)&0o100 != 0 {
+		s.warn.once(lostModes, s.area.dirPath)
+	}
+	return nil
+}
+
+func (s *stage) makeLink(i int, folder *os.Root, name string) error {
+	if err := folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.volume.symlink(folder, s.listing.Entries[i].Target, name)
+}

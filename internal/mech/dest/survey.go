@@ -1,0 +1,164 @@
+package dest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/mech/tree"
+)
+
+const overwriteHint = "receive into another folder, move these away, or replace them with --overwrite"
+
+// A finding is what has an entry's name in a tree on disk.
+type finding uint8
+
+const (
+	unwanted     finding = iota
+	absent               // nothing, or its folder isn't there
+	alike                // the same kind, size and link target
+	otherContent         // the findings from here on are conflicts
+	otherSize
+	otherTarget
+	isFile
+	isEmptyFolder
+	isLink
+	isSpecial
+	isFullFolder // never replaced
+)
+
+// findings has a finding for each entry.
+type findings []finding
+
+func (f findings) complete() bool {
+	for _, found := range f {
+		if found != unwanted && found != alike {
+			return false
+		}
+	}
+	return true
+}
+
+// reachable reports whether the folder around entry i is there, as a real folder.
+func (f findings) reachable(l *listing.Listing, i int) bool {
+	return i == 0 || f[l.Entries[i].Parent] == alike
+}
+
+func (f finding) describe(e *listing.Entry) string {
+	switch f {
+	case absent:
+		return "missing"
+	case otherContent:
+		return "has other content"
+	case otherSize:
+		return fmt.Sprintf("has another size than the package's %d bytes", e.Size)
+	case otherTarget:
+		return "is a link to something other than " + printable.Text(e.Target)
+	}
+	what := map[finding]string{
+		isFile: "a file", isEmptyFolder: "a folder", isLink: "a link", isSpecial: "a special file",
+		isFullFolder: "a folder with things in it, which is never replaced,",
+	}[f]
+	return fmt.Sprintf("is %s where the package has a %s", what, e.Kind)
+}
+
+// survey compares a tree on disk with the shape. It follows no link and reads no file.
+func (s *shape) survey(ctx context.Context, t *tree.Tree) (findings, error) {
+	defer t.Release()
+	found := make(findings, len(s.listing.Entries))
+	look := func(i int) (err error) {
+		if found[i] = absent; found.reachable(s.listing, i) {
+			if found[i], err = s.look(t, i); err != nil {
+				return tree.Failure("examine", t.Path(i), err)
+			}
+		}
+		return nil
+	}
+	if err := s.eachFolder(ctx, look); err != nil {
+		return nil, err
+	}
+	return found, s.eachLeaf(ctx, look)
+}
+
+// eachFolder visits the wanted folders, each after the one around it.
+func (s *shape) eachFolder(ctx context.Context, visit func(i int) error) error {
+	for i := range s.listing.Entries {
+		if s.listing.Entries[i].Kind != listing.Folder || !s.only.Has(i) {
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := visit(i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachLeaf visits the wanted files and links, several at a time.
+func (s *shape) eachLeaf(ctx context.Context, visit func(i int) error) error {
+	return tree.Each(ctx, len(s.listing.Entries), func(i int) error {
+		if s.listing.Entries[i].Kind == listing.Folder || !s.only.Has(i) {
+			return nil
+		}
+		return visit(i)
+	})
+}
+
+func (s *shape) look(t *tree.Tree, i int) (finding, error) {
+	info, err := t.Lstat(i)
+	if errors.Is(err, fs.ErrNotExist) {
+		return absent, nil
+	} else if err != nil {
+		return absent, err
+	}
+	e, kind := &s.listing.Entries[i], tree.KindOf(info.Mode())
+	switch {
+	case kind == listing.Folder && e.Kind != kind:
+		if inside, err := os.ReadDir(t.Path(i)); err != nil || len(inside) > 0 {
+			return isFullFolder, err
+		}
+		return isEmptyFolder, nil
+	case kind != e.Kind:
+		return map[listing.Kind]finding{0: isSpecial, listing.File: isFile, listing.Link: isLink}[kind], nil
+	case kind == listing.File && info.Size() != e.Size:
+		return otherSize, nil
+	case kind == listing.Link:
+		if target, err := t.Readlink(i); err != nil || target != e.Target {
+			return otherTarget, err
+		}
+	}
+	return alike, nil
+}
+
+// refuseConflicts lists everything in the way that may not be replaced. Before
+// the content is here, a file of the right size is no reason to refuse, but it
+// is named beside those that are: it may be the next one.
+func (d *Dest) refuseConflicts(found findings, uncompared bool) error {
+	var problems tree.Problems
+	for i, f := range found {
+		if f == isFullFolder || f >= otherContent && !d.overwrite {
+			problems.Add(d.final.tree.Path(i), f.describe(&d.listing.Entries[i]))
+		}
+	}
+	err := problems.Err("these are in the way, and nothing was changed")
+	if err == nil {
+		return nil
+	}
+	if uncompared && !d.overwrite {
+		var doubts tree.Problems
+		for i, f := range found {
+			if f == alike && d.listing.Entries[i].Size > 0 {
+				doubts.Add(d.final.tree.Path(i), "has the right size")
+			}
+		}
+		err = errors.Join(err, doubts.Err("these are in the way too if their content differs"))
+	}
+	return fault.WithHint(err, overwriteHint)
+}
