@@ -1,0 +1,88 @@
+package disk
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"baton/internal/core/printable"
+)
+
+// A Holder is the process that holds a lock.
+type Holder struct {
+	PID  int    `json:"pid"`
+	What string `json:"what"`
+}
+
+// A LockedError means that another process, or another caller in this one,
+// holds the lock.
+type LockedError struct {
+	Holder Holder // zero if it has not named itself yet
+}
+
+func (e *LockedError) Error() string {
+	if e.Holder.PID == 0 {
+		return "in use by another baton process"
+	}
+	return fmt.Sprintf("in use by %s (process %d)", printable.Text(e.Holder.What), e.Holder.PID)
+}
+
+// A lock is tried this often, since [HolderOf] takes it for an instant.
+const (
+	lockTries = 5
+	lockPause = 10 * time.Millisecond
+)
+
+// Lock takes the lock at path for the work named by what, or fails at once with
+// a [*LockedError]. The lock ends with unlock or with the process, however that
+// ends. The caller must keep unlock reachable for as long as it needs the lock.
+func Lock(path, what string) (unlock func(), err error) {
+	lock := flock.New(path)
+	for range lockTries {
+		locked, err := lock.TryLock()
+		if err != nil {
+			return nil, err
+		}
+		if locked {
+			name(path, Holder{os.Getpid(), what})
+			return func() { _ = lock.Unlock() }, nil
+		}
+		time.Sleep(lockPause)
+	}
+	return nil, &LockedError{readHolder(path)}
+}
+
+// HolderOf returns who holds the lock at path, if anyone does. It creates nothing.
+func HolderOf(path string) (holder Holder, held bool) {
+	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
+	free, err := lock.TryRLock()
+	_ = lock.Unlock()
+	if free || err != nil {
+		return Holder{}, false
+	}
+	return readHolder(path), true
+}
+
+// holderPath is apart from the lock, because Windows lets nobody read a locked file.
+func holderPath(path string) string { return path + ".holder" }
+
+// name writes over the last holder's name in place, which needs no free space.
+// If even that fails, the lock still holds.
+func name(path string, holder Holder) {
+	file, err := os.OpenFile(holderPath(path), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		_ = json.NewEncoder(file).Encode(holder)
+		_ = file.Close()
+	}
+}
+
+func readHolder(path string) (holder Holder) {
+	if file, err := os.Open(holderPath(path)); err == nil {
+		_ = json.NewDecoder(file).Decode(&holder) // the first line; a longer, older one may trail it
+		_ = file.Close()
+	}
+	return holder
+}
