@@ -1,0 +1,12 @@
+// Baton hands huge files to volunteer relays, so that recipients can fetch
+// them after the sender has gone offline. It also runs the network's nodes.
+package main
+
+import (
+	"os"
+
+	"baton/internal/cli"
+	"baton/internal/cli/program"
+)
+
+func main() { os.Exit(program.Run(cli.Root())) }

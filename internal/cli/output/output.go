@@ -1,0 +1,97 @@
+// Package output writes a command's results to standard output, as text or as
+// JSON lines, and everything else to standard error.
+package output
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+)
+
+const jsonFlag = "json"
+
+// AddFlag gives root and all its commands the flag --json.
+func AddFlag(root *cobra.Command) {
+	root.PersistentFlags().Bool(jsonFlag, false, "write one JSON object a line; the last line is the result")
+}
+
+// A Printer writes for one command.
+type Printer struct {
+	Out, Err io.Writer
+	JSON     bool
+}
+
+// For returns cmd's printer.
+func For(cmd *cobra.Command) Printer {
+	flag := cmd.Flag(jsonFlag)
+	return Printer{Out: cmd.OutOrStdout(), Err: cmd.ErrOrStderr(), JSON: flag != nil && flag.Value.String() == "true"}
+}
+
+// Result writes text and a newline or, with --json, the struct value as one
+// line whose field "type" is kind.
+func (p Printer) Result(kind string, value any, text string) error {
+	if p.JSON {
+		return p.writeJSON(kind, value)
+	}
+	_, err := fmt.Fprintln(p.Out, Safe(strings.TrimSuffix(text, "\n")))
+	return err
+}
+
+// List writes a table of items under header or, with --json, a line for each.
+// An empty list writes nothing.
+func List[T any](p Printer, kind string, items []T, header []string, cells func(T) []string) error {
+	if !p.JSON && len(items) > 0 {
+		return p.Result(kind, nil, Table(items, header, cells))
+	}
+	for _, item := range items {
+		if err := p.writeJSON(kind, item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Table lays items out in columns. header may be nil.
+func Table[T any](items []T, header []string, cells func(T) []string) string {
+	var text strings.Builder
+	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	if header != nil {
+		fmt.Fprintln(columns, strings.Join(header, "\t"))
+	}
+	for _, item := range items {
+		fmt.Fprintln(columns, strings.TrimRight(strings.Join(cells(item), "\t"), "\t"))
+	}
+	_ = columns.Flush() // a Builder never fails
+	return text.String()
+}
+
+// Notef tells the user something that is no result.
+func (p Printer) Notef(format string, args ...any) {
+	fmt.Fprintln(p.Err, Safe(fmt.Sprintf(format, args...)))
+}
+
+// Warn tells the user of something that does not stop the command.
+func (p Printer) Warn(message string) { p.Notef("baton: warning: %s", message) }
+
+func (p Printer) writeJSON(kind string, value any) error {
+	var object bytes.Buffer
+	encoder := json.NewEncoder(&object)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value); err != nil {
+		return err
+	}
+	fields, isObject := strings.CutPrefix(object.String(), "{")
+	if !isObject {
+		return fmt.Errorf("a result of type %T is no JSON object", value)
+	}
+	if !strings.HasPrefix(fields, "}") {
+		fields = "," + fields
+	}
+	_, err := fmt.Fprintf(p.Out, `{"type":%q%s`, kind, escapeJSON(fields))
+	return err
+}

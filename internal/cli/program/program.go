@@ -1,0 +1,91 @@
+// Package program runs a tree of commands as a process. It owns signals, the
+// form of error messages, and exit codes.
+package program
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+)
+
+// Interrupted is the exit code of a command that a signal cut short.
+const Interrupted = 130
+
+// Run runs the command that the process's arguments name, and returns the exit
+// code. SIGINT or SIGTERM ends the command's context: it should clean up and
+// return, with nil if that is its normal way to stop. A second signal kills it.
+func Run(root *cobra.Command) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	output.AddFlag(root)
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.InitDefaultCompletionCmd()
+	var started bool
+	prepare(root, &started)
+
+	cmd, err := root.ExecuteContextC(ctx)
+	printer := output.For(cmd)
+	switch {
+	case err == nil:
+		return 0
+	case ctx.Err() != nil:
+		printer.Notef("%s: interrupted", root.Name())
+		return Interrupted
+	case !started:
+		err = usageError(cmd, err)
+	}
+	printer.Notef("%s: %s", root.Name(), strings.TrimSpace(err.Error()))
+	if hint := fault.Hint(err); hint != "" {
+		printer.Notef("%s: hint: %s", root.Name(), hint)
+	}
+	return int(fault.ClassOf(err))
+}
+
+// prepare makes every command note its start, since all that fails before is
+// wrong usage. A group of commands refuses to run by itself.
+func prepare(cmd *cobra.Command, started *bool) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*started = true
+			return run(cmd, args)
+		}
+	} else if cmd.Run == nil {
+		cmd.Args, cmd.RunE, cmd.SuggestionsMinimumDistance = cobra.ArbitraryArgs, refuseGroup, 2
+	}
+	for _, child := range cmd.Commands() {
+		prepare(child, started)
+	}
+}
+
+func refuseGroup(cmd *cobra.Command, args []string) error {
+	if len(args) == 0 {
+		cmd.PrintErrln(cmd.UsageString())
+		return fault.Usage.Errorf("a command is needed")
+	}
+	err := fault.Usage.Errorf("unknown command %.40q", args[0])
+	if similar := cmd.SuggestionsFor(args[0]); len(similar) > 0 {
+		return fault.WithHint(err, "did you mean `"+cmd.CommandPath()+" "+similar[0]+"`?")
+	}
+	return err
+}
+
+func usageError(cmd *cobra.Command, err error) error {
+	hint := fault.Hint(err)
+	if hint == "" {
+		hint = "usage: " + cmd.UseLine() + "; see `" + cmd.CommandPath() + " --help`"
+	}
+	if identity.IsSecret(err.Error()) {
+		err = fault.Usage.Errorf("an argument is a secret key, which does not belong on a command line")
+	}
+	return fault.WithHint(fault.Usage.Wrap(err), hint)
+}

@@ -1,0 +1,47 @@
+package program
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/units"
+	"baton/internal/mech/progress"
+)
+
+const timeoutFlag = "timeout"
+
+// How long a command goes on without progress, unless --timeout says otherwise.
+const (
+	// Patient is for work that waits out any passing trouble.
+	Patient time.Duration = 0
+	// Query leaves room for one slow answer within the promised 15 s.
+	Query = 11 * time.Second
+)
+
+// AddTimeoutFlag gives root and all its commands the flag --timeout.
+func AddTimeoutFlag(root *cobra.Command) {
+	root.PersistentFlags().Var(new(units.Duration), timeoutFlag, "give up with exit code 75 after this long without progress")
+}
+
+// Track runs work while showing its progress. It ends work that makes none for
+// as long as --timeout says, or else for patience.
+func Track[T any](cmd *cobra.Command, patience time.Duration, work func(context.Context, *progress.Tracker) (T, error)) (T, error) {
+	if flag := cmd.Flag(timeoutFlag); flag != nil && flag.Changed {
+		if timeout, ok := flag.Value.(*units.Duration); ok {
+			patience = time.Duration(*timeout)
+		}
+	}
+	tracker, stop := output.For(cmd).Watch()
+	defer stop()
+	ctx, cancel := tracker.Limit(cmd.Context(), patience)
+	defer cancel()
+	result, err := work(ctx, tracker)
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	return result, err
+}

@@ -1,0 +1,89 @@
+// Package units reads and writes sizes, rates and durations as people type
+// them. Each type is a pflag value.
+package units
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+)
+
+// A Size is a number of bytes, typed like 500MB, 2TB or 64MiB.
+type Size int64
+
+// A Rate is in bytes a second, typed like 200Mbit or 25MB. 0 is no limit.
+type Rate int64
+
+// quantity matches a number, a prefix such as M or Mi, and a unit.
+var quantity = regexp.MustCompile(`(?i)^(\d+(?:\.\d+)?) ?([kmgtp]i?)?([a-z/]*)$`)
+
+// parseQuantity returns text's number times its prefix, and the unit after it.
+func parseQuantity(text string) (value float64, unit string, ok bool) {
+	parts := quantity.FindStringSubmatch(strings.TrimSpace(text))
+	if parts == nil {
+		return 0, "", false
+	}
+	value, err := strconv.ParseFloat(parts[1], 64)
+	if prefix := strings.ToLower(parts[2]); prefix != "" {
+		base := 1000.0
+		if len(prefix) == 2 {
+			base = 1024
+		}
+		value *= math.Pow(base, float64(strings.IndexByte("kmgtp", prefix[0])+1))
+	}
+	return value, parts[3], err == nil && value < math.MaxInt64
+}
+
+// Set implements pflag.Value.
+func (s *Size) Set(text string) error {
+	value, unit, ok := parseQuantity(text)
+	if !ok || (unit != "" && !strings.EqualFold(unit, "B")) {
+		return fmt.Errorf("%.40q is not a size such as 500MB, 2TB or 64MiB", text)
+	}
+	*s = Size(math.Round(value))
+	return nil
+}
+
+// String rounds the size for people to read.
+func (s Size) String() string {
+	if s == 0 {
+		return "0"
+	}
+	return humanize.Bytes(uint64(max(s, 0)))
+}
+
+// Type implements pflag.Value.
+func (Size) Type() string { return "SIZE" }
+
+// Set implements pflag.Value.
+func (r *Rate) Set(text string) error {
+	value, unit, ok := parseQuantity(text)
+	switch unit = strings.TrimSuffix(unit, "/s"); {
+	case unit == "b" && text != strings.ToLower(text):
+		return fmt.Errorf("%.40q could mean bits or bytes: write it like 200Mbit or 25MB", text)
+	case unit == "bps", strings.EqualFold(unit, "bit"), strings.EqualFold(unit, "bits"):
+		value /= 8
+	case unit != "" && unit != "Bps" && !strings.EqualFold(unit, "B"):
+		ok = false
+	}
+	if !ok || (value > 0 && value < 1) {
+		return fmt.Errorf("%.40q is not a rate such as 200Mbit or 25MB", text)
+	}
+	*r = Rate(math.Round(value))
+	return nil
+}
+
+// String rounds the rate for people to read.
+func (r Rate) String() string {
+	if r == 0 {
+		return "0"
+	}
+	return Size(r).String() + "/s"
+}
+
+// Type implements pflag.Value.
+func (Rate) Type() string { return "RATE" }

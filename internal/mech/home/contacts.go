@@ -1,0 +1,126 @@
+package home
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/gofrs/flock"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/printable"
+)
+
+const maxNameBytes = 128
+
+// Contacts are the user's own names for ids. No server can change them.
+type Contacts map[string]identity.ID
+
+// Contacts returns the contacts as they are now.
+func (h *Home) Contacts() (Contacts, error) {
+	contacts, err := load[Contacts](h.path(contactsFile))
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && contacts == nil) {
+		return Contacts{}, nil
+	}
+	return contacts, err
+}
+
+// EditContacts applies edit, and stores the result unless edit fails. Edits by
+// several commands at once take turns, so none is lost.
+func (h *Home) EditContacts(edit func(Contacts) error) error {
+	lock := flock.New(h.path(contactsFile + ".lock"))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	contacts, err := h.Contacts()
+	if err != nil {
+		return err
+	}
+	if err := edit(contacts); err != nil {
+		return err
+	}
+	return store(h.path(contactsFile), contacts)
+}
+
+// Add gives id a name. It never points a name that is in use at another id.
+func (c Contacts) Add(name string, id identity.ID) error {
+	if err := CheckName(name); err != nil {
+		return err
+	}
+	if old, taken := c[name]; taken && old != id {
+		return fault.WithHint(fault.Usage.Errorf("the contact %q is already %s", name, old), "remove it first with `baton contact remove`")
+	}
+	c[name] = id
+	return nil
+}
+
+// Remove forgets a name.
+func (c Contacts) Remove(name string) error {
+	if _, known := c[name]; !known {
+		return unknownContact(name)
+	}
+	delete(c, name)
+	return nil
+}
+
+// Names returns the names in order.
+func (c Contacts) Names() []string { return slices.Sorted(maps.Keys(c)) }
+
+// NameOf returns the first of id's names, or "".
+func (c Contacts) NameOf(id identity.ID) string {
+	var first string
+	for name, named := range c {
+		if named == id && (first == "" || name < first) {
+			first = name
+		}
+	}
+	return first
+}
+
+// Resolve returns the id that who stands for: a contact's name, or an id.
+func (c Contacts) Resolve(who string) (identity.ID, error) {
+	if id, known := c[strings.TrimSpace(who)]; known {
+		return id, nil
+	}
+	id, err := identity.ParseID(who)
+	if err != nil && !looksLikeID(who) {
+		return id, unknownContact(who)
+	}
+	return id, err
+}
+
+// CheckName reports whether name can stand in a list of recipients, and can't
+// be taken for an id.
+func CheckName(name string) error {
+	switch {
+	case looksLikeID(name):
+		return fault.Usage.Errorf("a contact's name can't be an id or a key: give the name first, then the id")
+	case name == "" || len(name) > maxNameBytes || !utf8.ValidString(name):
+		return fault.Usage.Errorf("a contact's name is 1 to %d bytes of UTF-8", maxNameBytes)
+	case name != strings.TrimSpace(name) || strings.Contains(name, ",") || name[0] == '@':
+		return fault.Usage.Errorf("the name \"%s\" has a comma, starts with @, or has a space at one end", printable.Text(name))
+	}
+	return nil
+}
+
+// looksLikeID tells a damaged id, or a secret, from a name.
+func looksLikeID(text string) bool {
+	const shortestID = 40
+	_, err := identity.ParseID(text)
+	word := strings.ToLower(strings.TrimSpace(text))
+	return err == nil || identity.IsSecret(text) ||
+		(strings.HasPrefix(word, "id") && len(word) >= shortestID && !strings.Contains(word, " "))
+}
+
+func unknownContact(name string) error {
+	if identity.IsSecret(name) {
+		name = "(a secret key)"
+	}
+	return fault.WithHint(fault.Usage.Errorf("%.80q is neither a contact nor an id", name),
+		"see `baton contact list`, or add one with `baton contact add NAME ID`")
+}
