@@ -48,6 +48,7 @@ type RollCall struct {
 	_        struct{} `cbor:",toarray"`
 	Nonce    Nonce
 	Receipts []Receipt
+	Share    int // most lots of a stripe for which one volunteer counts; see placement.Credit
 }
 
 // A Receipt is a signed [Record], and where its relay was found.

@@ -1,0 +1,202 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/roster"
+)
+
+// What speaks against a relay, in units of one more lot of the same stripe on it.
+const (
+	costRegion    = 0.75 // for each holder of the lot in its region
+	costPair      = 0.6  // for each other lot that it shares with a holder of this one
+	costSameSet   = 2    // for each other lot that would have the same holders
+	costOverShare = 1e4  // its volunteer has its share of the stripe
+	costOverRoom  = 1e3  // its disk has space, but its uplink can't keep more repaired
+)
+
+const (
+	// A pick compares this many relays at a time, and stops at a flawless one.
+	sampleSize = 16
+	// After this many samples it takes one with small flaws, or searches them all.
+	samples = 4
+	// Bounds on the lots of a stripe that a relay takes, against the median relay.
+	leastPace, mostPace = 1.0 / 16, 2
+)
+
+// A norm is what is usual on a roster.
+type norm struct {
+	share        int
+	room, uplink float64 // medians
+}
+
+func (p *Placer) normal() *norm {
+	if p.norm != nil {
+		return p.norm
+	}
+	// The roster is ordered by id, so its first relays are a fair sample.
+	relays := p.roster.Relays()
+	relays = relays[:min(len(relays), samples*sampleSize)]
+	rooms, uplinks := make([]int64, 0, len(relays)), make([]int64, 0, len(relays))
+	for i := range relays {
+		if room := Room(&relays[i]); room > 0 {
+			rooms, uplinks = append(rooms, room), append(uplinks, uplink(&relays[i]))
+		}
+	}
+	p.norm = &norm{Share(p.cfg.Geometry, p.cfg.Copies, p.roster), median(rooms), median(uplinks)}
+	return p.norm
+}
+
+func median(values []int64) float64 {
+	if len(values) == 0 {
+		return 1
+	}
+	slices.Sort(values)
+	return float64(values[len(values)/2])
+}
+
+// Pick chooses one more holder for lot, and notes it. The relay has space for
+// the lot, and its volunteer holds no copy of it. If there is no such relay,
+// the error says why and is of class [fault.Later].
+func (p *Placer) Pick(lot int) (roster.Relay, error) {
+	s, relays := p.newSearch(lot), p.roster.Relays()
+	if p.cfg.Spread > 0 && len(p.pool) >= p.cfg.Spread {
+		s.among(len(p.pool), func(i int) {
+			if relay, up := p.roster.Get(p.pool[i]); up {
+				s.consider(&relay)
+			}
+		})
+	}
+	if s.cost >= poolCost {
+		s.among(len(relays), func(i int) { s.consider(&relays[i]) })
+	}
+	if math.IsInf(s.cost, 1) {
+		return roster.Relay{}, s.whyNone()
+	}
+	p.Note(lot, s.best)
+	p.pending[s.best.ID] += s.bytes
+	return s.best, nil
+}
+
+// An upload looks beyond its pool once the best relay in it costs this much.
+const poolCost = 4
+
+// A search finds the relay that costs least, by weighted lot among equals.
+type search struct {
+	*Placer
+	column  int
+	bytes   int64
+	regions []string  // of the lot's holders
+	held    []columns // what each of them holds
+
+	best         roster.Relay
+	cost, weight float64 // best's cost, and the weight of all that cost as much
+}
+
+func (p *Placer) newSearch(lot int) *search {
+	g := p.cfg.Geometry
+	stripe := g.Stripe(lot)
+	if p.view.stripe != stripe {
+		p.view.load(stripe, p.stripes[stripe])
+	}
+	s := &search{Placer: p, column: g.Column(lot), bytes: g.LotBytes(lot), cost: math.Inf(1)}
+	held := p.stripes[stripe]
+	for i := range held {
+		if held[i].column == s.column {
+			s.regions, s.held = append(s.regions, held[i].region), append(s.held, p.view.byRelay[held[i].id])
+		}
+	}
+	return s
+}
+
+// among visits enough of n relays: all of a few, and samples of many.
+func (s *search) among(n int, visit func(i int)) {
+	if n > samples*sampleSize {
+		for range samples {
+			for range sampleSize {
+				visit(s.rng.IntN(n))
+			}
+			if s.cost == 0 {
+				return
+			}
+		}
+		if s.cost < costOverRoom {
+			return
+		}
+	}
+	for i := range n {
+		visit(i)
+	}
+}
+
+func (s *search) consider(r *roster.Relay) {
+	pending, ofVolunteer := s.pending[r.ID], s.view.byVolunteer[r.Volunteer]
+	if r.Draining || r.Free < s.bytes+pending || ofVolunteer.has(s.column) || s.excluded[r.ID] {
+		return
+	}
+	room, ofRelay := Room(r)-pending, s.view.byRelay[r.ID]
+	cost := s.loadCost(r, room, ofRelay.count()) + s.overlapCost(r, ofRelay)
+	if ofVolunteer.count() >= s.normal().share {
+		cost += costOverShare
+	}
+	if room < s.bytes {
+		cost += costOverRoom
+	}
+	if cost < s.cost {
+		s.cost, s.weight = cost, 0
+	}
+	if cost == s.cost {
+		weight := float64(max(room, s.bytes))
+		if s.weight += weight; s.rng.Float64()*s.weight < weight {
+			s.best = *r
+		}
+	}
+}
+
+// loadCost grows with the lots of the stripe that r holds: faster if it is
+// short of room, or too slow for an upload.
+func (s *search) loadCost(r *roster.Relay, room int64, lots int) float64 {
+	usual := s.normal()
+	pace := min(max(float64(room)/usual.room, leastPace), mostPace)
+	speed := float64(uplink(r)) / usual.uplink
+	if s.cfg.Spread == 0 || speed >= 1 {
+		return float64(lots) / pace
+	}
+	return float64(lots)/min(pace, speed) + max(0, 0.5/speed-1)
+}
+
+// overlapCost grows with what would fail together with r.
+func (s *search) overlapCost(r *roster.Relay, ofRelay columns) (cost float64) {
+	withAll := ofRelay
+	for i, held := range s.held {
+		if s.regions[i] == r.Region {
+			cost += costRegion
+		}
+		cost += costPair * float64(held.and(ofRelay).count())
+		withAll = withAll.and(held)
+	}
+	if len(s.held) > 1 {
+		cost += costSameSet * float64(withAll.count())
+	}
+	return cost
+}
+
+func (s *search) whyNone() error {
+	if err := Feasible(s.cfg.Geometry, max(s.cfg.Copies, len(s.held)+1), s.roster); err != nil {
+		return err
+	}
+	full, silent := 0, 0
+	for _, r := range s.roster.Relays() {
+		switch {
+		case r.Draining || s.view.byVolunteer[r.Volunteer].has(s.column):
+		case s.excluded[r.ID]:
+			silent++
+		default:
+			full++
+		}
+	}
+	return fault.Later.Errorf("no relay can take copy %d of a lot: of the other volunteers' relays, %d are full and %d are busy or not answering",
+		len(s.held)+1, full, silent)
+}

@@ -1,0 +1,135 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/core/roster"
+)
+
+// A Config describes the delivery that a Placer places.
+type Config struct {
+	Geometry geometry.Geometry
+	Copies   int
+	// Spread is the number of relays that an upload keeps to while they have
+	// room; see [HandoffSpread]. An upload also avoids slow relays. Repair uses
+	// 0, which is any number of relays, slow ones too.
+	Spread int
+}
+
+// A Placer chooses holders for the lots of one delivery. It is not safe for
+// concurrent use. The same calls with the same random source give the same picks.
+type Placer struct {
+	cfg    Config
+	rng    *rand.Rand
+	roster *roster.Roster
+	norm   *norm // of roster; worked out when first needed
+
+	stripes  map[int][]holding
+	excluded map[identity.ID]bool
+	// pending is what was picked for a relay and its roster entry doesn't show yet.
+	pending map[identity.ID]int64
+	// pool is the relays that an upload uses, and poolLots what each holds.
+	pool     []identity.ID
+	poolLots map[identity.ID]int
+	view     stripeView
+}
+
+// A holding is one copy of a lot.
+type holding struct {
+	id                identity.ID
+	volunteer, region string
+	column            int
+}
+
+// New returns a Placer that knows of no holders yet. It takes constant time.
+func New(cfg Config, r *roster.Roster, rng *rand.Rand) *Placer {
+	return &Placer{
+		cfg: cfg, rng: rng, roster: r, view: stripeView{stripe: -1},
+		stripes: map[int][]holding{}, excluded: map[identity.ID]bool{},
+		pending: map[identity.ID]int64{}, poolLots: map[identity.ID]int{},
+	}
+}
+
+// SetRoster makes later picks come from r. Holders stay noted until dropped.
+func (p *Placer) SetRoster(r *roster.Roster) {
+	for id := range p.pending {
+		before, _ := p.roster.Get(id)
+		if after, ok := r.Get(id); !ok || after.Free != before.Free {
+			delete(p.pending, id)
+		}
+	}
+	p.roster, p.norm = r, nil
+}
+
+// Exclude keeps a relay from being picked. What it holds stays noted.
+func (p *Placer) Exclude(id identity.ID) { p.excluded[id] = true }
+
+// Readmit undoes [Placer.Exclude].
+func (p *Placer) Readmit(id identity.ID) { delete(p.excluded, id) }
+
+// Note records that relay holds lot already. Noting it twice changes nothing.
+func (p *Placer) Note(lot int, relay roster.Relay) {
+	if p.find(lot, relay.ID) >= 0 {
+		return
+	}
+	g := p.cfg.Geometry
+	stripe, h := g.Stripe(lot), holding{relay.ID, relay.Volunteer, relay.Region, g.Column(lot)}
+	if p.stripes[stripe] == nil {
+		p.stripes[stripe] = make([]holding, 0, g.Width()*p.cfg.Copies)
+	}
+	p.stripes[stripe] = append(p.stripes[stripe], h)
+	if p.view.stripe == stripe {
+		p.view.add(h)
+	}
+	if p.cfg.Spread > 0 {
+		if p.poolLots[relay.ID]++; p.poolLots[relay.ID] == 1 {
+			p.pool = append(p.pool, relay.ID)
+		}
+	}
+}
+
+// Drop records that a relay no longer holds lot.
+func (p *Placer) Drop(lot int, id identity.ID) {
+	at, stripe := p.find(lot, id), p.cfg.Geometry.Stripe(lot)
+	if at < 0 {
+		return
+	}
+	p.stripes[stripe] = slices.Delete(p.stripes[stripe], at, at+1)
+	if p.view.stripe == stripe {
+		p.view.stripe = -1
+	}
+	if p.pending[id] -= p.cfg.Geometry.LotBytes(lot); p.pending[id] <= 0 {
+		delete(p.pending, id)
+	}
+	if p.poolLots[id]--; p.poolLots[id] <= 0 {
+		delete(p.poolLots, id)
+		p.pool = slices.DeleteFunc(p.pool, func(member identity.ID) bool { return member == id })
+	}
+}
+
+func (p *Placer) find(lot int, id identity.ID) int {
+	held, column := p.stripes[p.cfg.Geometry.Stripe(lot)], p.cfg.Geometry.Column(lot)
+	for i := range held {
+		if held[i].column == column && held[i].id == id {
+			return i
+		}
+	}
+	return -1
+}
+
+// Share returns the share for a roll call to state and to pass to [Credit]. It
+// is the roster's [Share], raised where needed so that every noted holder counts.
+func (p *Placer) Share() int {
+	share := p.normal().share
+	for _, held := range p.stripes {
+		var v stripeView
+		v.load(0, held)
+		for _, columns := range v.byVolunteer {
+			share = max(share, columns.count())
+		}
+	}
+	return share
+}

@@ -1,0 +1,75 @@
+// Package placement chooses the relays that hold a lot, and counts the copies
+// that a lot has. Senders, keepers, record nodes and the simulator share it.
+package placement
+
+import (
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
+	"baton/internal/core/roster"
+)
+
+const (
+	// MeanLife is how long a relay is expected to stay. All that it holds must
+	// be copied once in that time.
+	MeanLife = 20 * time.Hour
+	// Repair may take one part in this many of a relay's uplink.
+	repairPart = 3
+	// assumedUplink, 100 Mbit/s, stands in for an uplink that was not declared.
+	assumedUplink = 12_500_000
+	// A declared uplink is cut to this, 100 Gbit/s, so that sums over a roster can't overflow.
+	mostUplink = 12_500_000_000
+	// mostSpread keeps a clean roll call within minutes at 5% churn an hour.
+	mostSpread = 384
+)
+
+func uplink(r *roster.Relay) int64 {
+	if r.Uplink <= 0 {
+		return assumedUplink
+	}
+	return min(r.Uplink, mostUplink)
+}
+
+// Usable returns the bytes that r can hold and still keep up with repair: the
+// lesser of its disk and what a third of its uplink moves in a mean life.
+func Usable(r *roster.Relay) int64 {
+	if r.Draining {
+		return 0
+	}
+	return max(0, min(r.Capacity, uplink(r)*int64(MeanLife/time.Second)/repairPart))
+}
+
+// Room returns the part of r's usable capacity that is free.
+func Room(r *roster.Relay) int64 {
+	used := r.Capacity - min(max(r.Free, 0), r.Capacity)
+	return max(0, Usable(r)-used)
+}
+
+// HandoffSpread returns how many relays an upload should use: enough for each
+// copy in a stripe to have its own, and few enough for a roll call to find them
+// all alive at once.
+func HandoffSpread(g geometry.Geometry, copies int) int {
+	return min(g.Width()*copies*5/4, mostSpread)
+}
+
+// Feasible reports whether r has enough volunteers for the copies. If not, the
+// error is of class [fault.Later]. Space is for admission to judge.
+func Feasible(_ geometry.Geometry, copies int, r *roster.Roster) error {
+	volunteers := make(map[string]bool, copies)
+	for _, relay := range r.Relays() {
+		if !relay.Draining {
+			volunteers[relay.Volunteer] = true
+		}
+		if len(volunteers) >= copies {
+			return nil
+		}
+	}
+	return tooFewVolunteers(len(volunteers), copies)
+}
+
+func tooFewVolunteers(have, copies int) error {
+	return fault.WithHint(
+		fault.Later.Errorf("only %d of %d volunteers are up; each copy needs a relay of a different volunteer", have, copies),
+		"try again when more volunteers are up, or ask for fewer --copies")
+}
