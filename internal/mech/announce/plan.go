@@ -1,0 +1,147 @@
+package announce
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+)
+
+// failuresToGiveUp in a row make the next in rank a keeper too.
+const failuresToGiveUp = 2
+
+// A keeper is a relay that gets announcements.
+type keeper struct {
+	peer     network.Peer
+	listed   roster.Boot // by the roster
+	answered roster.Boot // by its last reply
+	epoch    int         // rises with each restart, which empties it
+	busy     bool
+	failures int
+	notUntil time.Time
+}
+
+func (k *keeper) givenUp() bool { return k != nil && k.failures >= failuresToGiveUp }
+
+// A batch is one request.
+type batch struct {
+	keeper *keeper
+	peer   network.Peer
+	epoch  int
+	items  []item
+}
+
+type item struct {
+	holding   *holding
+	telling   *telling
+	version   uint64
+	withGrant bool
+}
+
+// plan returns the requests to start now, and counts them as in flight.
+func (a *Announcer) plan(r *roster.Roster, now time.Time) []batch {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if r != a.roster || a.rerank {
+		a.follow(r)
+	}
+	if a.inFlight == maxInFlight {
+		return nil
+	}
+	due := map[*keeper][]item{}
+	for _, h := range a.held {
+		if !h.changedAt.IsZero() && now.Sub(h.changedAt) >= a.debounce/2 && now.Sub(h.newsAt) >= a.debounce {
+			h.version, h.newsAt, h.changedAt = h.version+1, h.changedAt.Add(a.debounce/2), time.Time{}
+		}
+		if h.told == nil {
+			a.rank(h)
+		}
+		for id, t := range h.told {
+			if k := a.keepers[id]; !k.busy && !now.Before(k.notUntil) && t.due(h, k, now) {
+				due[k] = append(due[k], item{h, t, h.version, t.version == 0 || t.epoch != k.epoch})
+			}
+		}
+	}
+	return a.pick(due)
+}
+
+func (t *telling) due(h *holding, k *keeper, now time.Time) bool {
+	stale := t.version != h.version || t.epoch != k.epoch || now.After(t.refresh) || now.After(t.doubtAt)
+	return stale && h.version > 0 && !now.Before(t.notUntil)
+}
+
+// pick serves the keepers with the latest news first. Those that are failing
+// come last and leave one request free, so they can't hold up the others.
+func (a *Announcer) pick(due map[*keeper][]item) (batches []batch) {
+	newestFirst := func(x, y item) int { return y.holding.newsAt.Compare(x.holding.newsAt) }
+	for _, items := range due {
+		slices.SortFunc(items, newestFirst)
+	}
+	order := slices.SortedFunc(maps.Keys(due), func(x, y *keeper) int {
+		if x.failures != y.failures {
+			return x.failures - y.failures
+		}
+		return newestFirst(due[x][0], due[y][0])
+	})
+	for _, k := range order {
+		if a.inFlight == maxInFlight || k.failures > 0 && a.inFlight == maxInFlight-1 {
+			break
+		}
+		k.busy, a.inFlight = true, a.inFlight+1
+		batches = append(batches, batch{k, k.peer, k.epoch, due[k][:min(len(due[k]), wire.MaxAnnouncements)]})
+	}
+	return batches
+}
+
+// follow ranks every delivery's keepers anew.
+func (a *Announcer) follow(r *roster.Roster) {
+	a.roster, a.rerank = r, false
+	for id, k := range a.keepers {
+		relay, listed := r.Get(id)
+		if !listed {
+			delete(a.keepers, id)
+			continue
+		}
+		if relay.Boot != k.listed && relay.Boot != k.answered {
+			k.epoch, k.answered = k.epoch+1, relay.Boot
+		}
+		if relay.Boot != k.listed || relay.Addr != k.peer.Addr {
+			k.failures, k.notUntil = 0, time.Time{}
+		}
+		k.peer, k.listed = relay.Peer(), relay.Boot
+	}
+	for _, h := range a.held {
+		a.rank(h)
+	}
+}
+
+// rank picks h's keepers. One that was given up stays among them, to be tried
+// now and then, beside the relay that stands in for it.
+func (a *Announcer) rank(h *holding) {
+	var passed []roster.Relay
+	chosen := a.roster.Ranked(h.id, roster.KeeperCount, func(relay roster.Relay) bool {
+		givenUp := a.keepers[relay.ID].givenUp()
+		if givenUp {
+			passed = append(passed, relay)
+		}
+		return !givenUp
+	})
+	if len(chosen) == roster.KeeperCount {
+		lowest := roster.Rank(h.id, chosen[len(chosen)-1].Serial)
+		passed = slices.DeleteFunc(passed, func(relay roster.Relay) bool { return roster.Rank(h.id, relay.Serial) < lowest })
+	}
+	told := make(map[identity.ID]*telling, len(chosen))
+	for _, relay := range append(chosen, passed...) {
+		if a.keepers[relay.ID] == nil {
+			a.keepers[relay.ID] = &keeper{peer: relay.Peer(), listed: relay.Boot}
+		}
+		if told[relay.ID] = h.told[relay.ID]; told[relay.ID] == nil {
+			told[relay.ID] = &telling{}
+		}
+	}
+	h.told = told
+}

@@ -1,0 +1,134 @@
+// Package lookup finds the holders of a delivery's lots, through its keepers
+// or without them.
+package lookup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+const (
+	// answersWanted keepers are merged, so two that lie or lag hide nothing.
+	answersWanted = 3
+	// attemptTimeout bounds one lookup or publication.
+	attemptTimeout = 20 * time.Second
+	// The slower keepers get as long again as the lookup has taken, plus one of
+	// these: little if every lot has a holder by then, more if not.
+	lingerCovered = 50 * time.Millisecond
+	lingerShort   = 2 * time.Second
+)
+
+// A Finder looks up one delivery. Each of its calls makes one attempt. An error
+// for which [wire.Released] holds comes with a release that was checked; any
+// other is of class [fault.Later].
+type Finder struct {
+	Client   *transport.Client
+	Network  *network.Network
+	Delivery *statement.Admitted
+	Ticket   identity.Signature // a recipient's; zero for the sender or a relay
+}
+
+// Find merges the answers of a few keepers, and asks more of them while a lot
+// has no holder. A lot may still have none in the result.
+func (f Finder) Find(ctx context.Context, r *roster.Roster) (Holders, error) {
+	return f.find(ctx, r, delivery.LotSet{})
+}
+
+// FindStripe is [Finder.Find] for the lots of one stripe.
+func (f Finder) FindStripe(ctx context.Context, r *roster.Roster, stripe int) (Holders, error) {
+	g := f.Delivery.Geometry
+	lots := make([]int, g.Width())
+	for column := range lots {
+		lots[column] = g.Lot(stripe, column)
+	}
+	return f.find(ctx, r, delivery.Lots(lots...))
+}
+
+func (f Finder) find(ctx context.Context, r *roster.Roster, lots delivery.LotSet) (Holders, error) {
+	start := time.Now()
+	request := wire.LookupRequest{Delivery: f.Delivery.ID, Ticket: f.Ticket, Lots: lots}
+	calls := startCalls(ctx, f, r, wire.Lookup, request, answersWanted)
+	defer calls.stop()
+	found, answers, covered := claims{}, 0, false
+	var holders Holders
+	for !covered || answers < answersWanted {
+		reply, ok := calls.next()
+		if !ok {
+			break
+		}
+		for _, m := range reply.Records[:min(len(reply.Records), len(r.Relays()))] {
+			f.take(found, r, m, "")
+		}
+		answers++
+		holders = found.holders()
+		if covered = f.covered(holders, lots); covered {
+			calls.endWithin(time.Since(start) + lingerCovered)
+			continue
+		}
+		calls.launch(2)
+		if answers >= answersWanted {
+			calls.endWithin(time.Since(start) + lingerShort)
+		}
+	}
+	if calls.released != nil || len(found) == 0 {
+		return Holders{}, calls.failure("no keeper knows a holder")
+	}
+	return holders, nil
+}
+
+func (f Finder) covered(h Holders, lots delivery.LotSet) bool {
+	if lots.Len() > 0 {
+		return !slices.ContainsFunc(slices.Collect(lots.All()), func(lot int) bool { return !h.covers(lot) })
+	}
+	for lot := range f.Delivery.Geometry.Lots() {
+		if !h.covers(lot) {
+			return false
+		}
+	}
+	return true
+}
+
+// Publish gives the receipts of a clean roll call to the keepers, with the next
+// in rank standing in for those that fail. It returns nil once most have them.
+func (f Finder) Publish(ctx context.Context, r *roster.Roster, receipts []signed.Message) error {
+	keepers := len(r.Keepers(f.Delivery.ID))
+	calls := startCalls(ctx, f, r, wire.Publish, wire.PublishRequest{Grant: f.Delivery.Grant, Receipts: receipts}, keepers)
+	defer calls.stop()
+	for range keepers/2 + 1 {
+		if _, ok := calls.next(); !ok {
+			return calls.failure("too few keepers took the list of holders")
+		}
+	}
+	return nil
+}
+
+// ReleaseIn returns the release that err carries, if it is a valid one for the
+// delivery.
+func ReleaseIn(err error, net *network.Network, id delivery.ID) (statement.Release, bool) {
+	refusal, ok := errors.AsType[*wire.Refusal](err)
+	if !ok || refusal.Code != wire.Released || refusal.Release.Check(net, id) != nil {
+		return nil, false
+	}
+	return refusal.Release, true
+}
+
+// passing reports trouble whose cause is only quoted, since a peer's refusal
+// must not decide what the caller does.
+func passing(what string, cause error) error {
+	if cause == nil {
+		return fault.Later.Errorf("%s", what)
+	}
+	return fault.Later.Errorf("%s: %s", what, cause.Error())
+}
