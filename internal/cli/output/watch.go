@@ -44,12 +44,13 @@ func (p Printer) watchWithBar() (*progress.Tracker, func()) {
 	p.Err = screen // warnings appear above the bar
 	tracker := progress.New(p.Warn)
 	var pace meter
-	bar := screen.MustAdd(0, mpb.BarFillerFunc(func(w io.Writer, room decor.Statistics) error {
+	draw := mpb.BarFillerFunc(func(w io.Writer, room decor.Statistics) error {
 		state := tracker.Snapshot()
 		pace.observe(state, time.Now())
 		_, err := io.WriteString(w, barLine(state, &pace, room.AvailableWidth))
 		return err
-	}))
+	})
+	bar := screen.AddBar(0, mpb.BarFillerTrim(), mpb.BarFillerMiddleware(func(mpb.BarFiller) mpb.BarFiller { return draw }))
 	return tracker, func() {
 		bar.Abort(true)
 		screen.Wait()
