@@ -1,0 +1,183 @@
+package fetch
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+)
+
+const (
+	// maxHolders bounds what lying keepers can add to one lot.
+	maxHolders = 64
+	// A relay that failed rests, for twice as long each time.
+	firstRest, longestRest = 250 * time.Millisecond, 8 * time.Second
+	// A relay's record of being slow fades over this many of its own piece
+	// times, so trying it again takes a small share of the flows.
+	forgiveAfter = 16
+)
+
+// A relay is what the fetcher has seen of one holder. The directory's lock guards it.
+type relay struct {
+	peer     network.Peer
+	active   []time.Time   // when its running attempts began
+	pace     time.Duration // its recent time for a piece; 0 if unknown
+	paceAt   time.Time
+	warm     bool // it has answered, so a connection is likely open
+	failures int  // in a row
+	restEnd  time.Time
+	trouble  error // why it rests
+	shunned  bool  // it has sent wrong bytes
+	audited  time.Time
+}
+
+// A directory knows each lot's holders, and chooses among them.
+type directory struct {
+	mu     sync.Mutex
+	relays map[identity.ID]*relay
+	lots   [][]*relay
+}
+
+func newDirectory(lots int) *directory {
+	return &directory{relays: map[identity.ID]*relay{}, lots: make([][]*relay, lots)}
+}
+
+func (d *directory) add(found Holders) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for lot := range d.lots {
+		for _, peer := range found.Of(lot) {
+			r := d.relays[peer.ID]
+			if r == nil {
+				r = &relay{}
+				d.relays[peer.ID] = r
+			}
+			if r.peer != peer {
+				r.peer, r.failures, r.restEnd = peer, 0, time.Time{}
+			}
+			if !slices.Contains(d.lots[lot], r) {
+				d.lots[lot] = append(d.lots[lot][max(0, len(d.lots[lot])+1-maxHolders):], r)
+			}
+		}
+	}
+}
+
+// A choice is the result of [directory.pick].
+type choice struct {
+	relay *relay // nil if there is none to ask now
+	peer  network.Peer
+	busy  bool // a holder said that it will have time soon
+}
+
+// pick starts an attempt on the holder of p that should finish it first, leaving
+// out those in asked. It notes in p why resting holders were passed over.
+func (d *directory) pick(p *piece, asked []*relay, normal norms, now time.Time) (c choice) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	least := math.Inf(1)
+	for _, r := range d.lots[p.Lot] {
+		switch {
+		case slices.Contains(asked, r) || p.gaveUpOn(r):
+		case now.Before(r.restEnd):
+			p.note(r, r.peer, r.trouble)
+			c.busy = c.busy || wire.Busy.Has(r.trouble)
+		default:
+			if cost := r.cost(normal, now); cost < least {
+				least, c.relay, c.peer = cost, r, r.peer
+			}
+		}
+	}
+	if c.relay != nil {
+		c.relay.active = append(c.relay.active, now)
+	}
+	return c
+}
+
+// cost estimates how long r would take over one more piece.
+func (r *relay) cost(normal norms, now time.Time) float64 {
+	// A shunned relay comes after all others. Its pieces are checked like any,
+	// and it may have the only good copy of one.
+	const lastResort = 1e6
+	pace := float64(normal.piece)
+	if r.pace > 0 {
+		pace += float64(r.pace-normal.piece) * math.Exp2(-float64(now.Sub(r.paceAt))/float64(forgiveAfter*max(r.pace, normal.piece)))
+	}
+	if len(r.active) > 0 {
+		pace = max(pace, float64(now.Sub(r.active[0])))
+	}
+	cost := pace * float64(len(r.active)+1)
+	if !r.warm {
+		cost += float64(2 * normal.roundTrip)
+	}
+	if r.shunned {
+		cost *= lastResort
+	}
+	return cost * float64(r.failures+1)
+}
+
+// finish ends an attempt that began at began. pace is the time that it took or
+// would have taken for a piece, or 0 if it shows none. err is nil for an attempt
+// that succeeded or was overtaken.
+func (d *directory) finish(r *relay, lot int, began time.Time, pace time.Duration, err error, now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i := slices.Index(r.active, began); i >= 0 {
+		r.active = slices.Delete(r.active, i, i+1)
+	}
+	if pace > 0 && r.pace > 0 {
+		r.pace, r.paceAt = (r.pace+pace)/2, now
+	} else if pace > 0 {
+		r.pace, r.paceAt = pace, now
+	}
+	refusal, _ := errors.AsType[*wire.Refusal](err)
+	switch {
+	case err == nil:
+	case errors.Is(err, errWrongBytes):
+		r.shunned = true
+	case wire.Unknown.Has(err):
+		d.lots[lot] = slices.DeleteFunc(d.lots[lot], func(held *relay) bool { return held == r })
+	case wire.Busy.Has(err):
+		r.trouble, r.restEnd = err, now.Add(min(max(refusal.RetryAfter, firstRest/8), longestRest))
+	case !now.Before(r.restEnd): // attempts that fail together count once
+		r.trouble, r.restEnd = err, now.Add(min(firstRest<<min(r.failures, 8), longestRest))
+		r.failures++
+	}
+}
+
+// answered notes that r gave what it was asked for.
+func (d *directory) answered(r *relay) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	r.warm, r.failures = true, 0
+}
+
+// mayAudit reports whether r is due another audit, and whether it is its first.
+func (d *directory) mayAudit(r *relay, now time.Time) (due, first bool) {
+	const gap = 100 * time.Millisecond
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	due, first = now.Sub(r.audited) >= gap, r.audited.IsZero()
+	if due {
+		r.audited = now
+	}
+	return due, first
+}
+
+// promising reports whether p has a holder that did not fail when last asked.
+func (d *directory) promising(p *piece) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(d.lots[p.Lot], func(r *relay) bool { return r.failures == 0 && !p.gaveUpOn(r) })
+}
+
+// hopeless reports whether every known holder of p has shown that it has no good copy.
+func (d *directory) hopeless(p *piece) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !slices.ContainsFunc(d.lots[p.Lot], func(r *relay) bool { return !p.refutes(r) })
+}

@@ -1,0 +1,104 @@
+package fetch
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/merkle"
+	"baton/internal/core/wire"
+	"baton/internal/mech/holder"
+)
+
+// maxCachedLots keeps the hashes in memory under 32 MiB. Those of a whole 16 TB
+// package would take 512 MiB.
+const maxCachedLots = 4096
+
+// A hashCache holds the checked piece hashes of the lots that were seen last.
+type hashCache struct {
+	mu    sync.Mutex
+	lots  map[int][]digest.Hash
+	order []int
+}
+
+func newHashCache() *hashCache { return &hashCache{lots: map[int][]digest.Hash{}} }
+
+func (c *hashCache) get(lot int) []digest.Hash {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lots[lot]
+}
+
+func (c *hashCache) put(lot int, hashes []digest.Hash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lots[lot] != nil {
+		return
+	}
+	c.lots[lot], c.order = hashes, append(c.order, lot)
+	if len(c.order) > maxCachedLots {
+		delete(c.lots, c.order[0])
+		c.order = c.order[1:]
+	}
+}
+
+// learn checks a voucher against the lot's root, and returns its piece hashes.
+func (f *Fetcher) learn(lot int, voucher wire.PieceVoucher) ([]digest.Hash, error) {
+	if voucher.Head == nil {
+		return nil, wire.Unavailable.Refuse("it is still fetching the lot")
+	}
+	if !f.isRoot(lot, voucher.Head.Pieces) {
+		return nil, errWrongBytes
+	}
+	f.hashes.put(lot, voucher.Head.Pieces)
+	return voucher.Head.Pieces, nil
+}
+
+func (f *Fetcher) isRoot(lot int, hashes []digest.Hash) bool {
+	return len(hashes) == f.cfg.Geometry.LotRows(lot) && merkle.Lot(f.cfg.Delivery, lot, hashes) == f.cfg.LotRoots[lot]
+}
+
+// Hashes returns a lot's checked piece hashes, which the caller must not change.
+// If no holder gives them promptly, the error is of class [fault.Later].
+func (f *Fetcher) Hashes(ctx context.Context, lot int) ([]digest.Hash, error) {
+	if hashes := f.hashes.get(lot); hashes != nil {
+		return hashes, nil
+	}
+	if err := f.search.ready(ctx); err != nil {
+		return nil, err
+	}
+	p := &piece{Piece: holder.Piece{Delivery: f.cfg.Delivery, Lot: lot}}
+	if _, err := f.probe(ctx, p, hasty); err != nil {
+		return nil, err
+	}
+	if hashes := f.hashes.get(lot); hashes != nil {
+		return hashes, nil
+	}
+	return nil, fault.Later.Errorf("no holder of lot %d answers", lot)
+}
+
+// probe reports whether a holder of p's lot answers with its hashes.
+func (f *Fetcher) probe(ctx context.Context, p *piece, m mood) (bool, error) {
+	if err := f.window.enterProbe(ctx); err != nil {
+		return false, err
+	}
+	defer f.window.leaveProbe()
+	winner, err := (&race{Fetcher: f, piece: p, mood: m, flows: 1}).run(ctx)
+	return winner != nil, err
+}
+
+// Warm opens connections to the holders of a stripe in the background, so that
+// a long link has no handshakes left to do when its pieces are asked for.
+func (f *Fetcher) Warm(stripe int) {
+	if g := f.cfg.Geometry; f.window.roundTrip() >= longLink {
+		for column := range g.Data {
+			f.background(func(ctx context.Context) {
+				ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+				defer cancel()
+				_, _ = f.Hashes(ctx, g.Lot(stripe, column)) // Run asks again for what is missing
+			})
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/fault"
+)
+
+// lossRounds is how many wide searches in a row must find a row beyond repair
+// before it is reported as lost.
+const lossRounds = 2
+
+// mend gets the pieces of a row that its holders did not give at once. It
+// returns when it has them, when they are shown to be lost, or when ctx ends.
+func (r *run) mend(ctx context.Context, w *row, take sink) error {
+	for round, lost := 0, 0; len(w.missing) > 0; round++ {
+		searching := r.search.ask(round > 0)
+		if r.hasRest(w) {
+			if err := r.rebuild(ctx, w, take); err != nil || len(w.missing) == 0 {
+				return err
+			}
+		}
+		if err := await(ctx, searching.done); err != nil {
+			return err
+		}
+		if err := r.retry(ctx, w, round, take); err != nil || len(w.missing) == 0 {
+			return err
+		}
+		if p := r.beyondRepair(w); p == nil || !searching.wide || searching.err != nil {
+			lost = 0
+			r.cfg.Progress.Wait(fmt.Sprintf("no holder gives %s right now: %s", r.name(w.missing[0]), w.missing[0].account()))
+		} else if lost++; lost == lossRounds {
+			return fault.Integrity.Errorf("%s can't be recovered, and too little of its row is left to rebuild it: %s", r.name(p), p.account())
+		}
+	}
+	return nil
+}
+
+func (r *run) name(p *piece) string {
+	return fmt.Sprintf("piece %d (lot %d, row %d)", r.cfg.Geometry.Index(p.Lot, p.Row), p.Lot, p.Row)
+}
+
+// retry asks the holders again, with patience, and then turns to parity.
+func (r *run) retry(ctx context.Context, w *row, round int, take sink) (err error) {
+	// Wrong bytes may be the fault of the wire, or healed since the audit.
+	for _, p := range w.missing {
+		p.retries = min(round, 1)
+	}
+	if w.missing, err = r.gather(ctx, w.missing, patient, take); err != nil || len(w.missing) == 0 {
+		return err
+	}
+	probes, probeCtx := errgroup.WithContext(ctx)
+	for _, p := range w.pieces {
+		if !slices.Contains(w.missing, p) && !r.has(p) && (round > 0 || !r.holders.promising(p)) {
+			probes.Go(func() error {
+				_, err := r.probe(probeCtx, p, patient)
+				return err
+			})
+		}
+	}
+	if err := probes.Wait(); err != nil {
+		return err
+	}
+	return r.rebuild(ctx, w, take)
+}
+
+// has reports whether the job can make p without the network.
+func (r *run) has(p *piece) bool {
+	g := r.cfg.Geometry
+	return r.job.Has != nil && g.Column(p.Lot) < g.Data && r.job.Has(g.Index(p.Lot, p.Row))
+}
+
+// hasRest reports whether rebuilding a piece of w takes no more traffic than
+// fetching it would.
+func (r *run) hasRest(w *row) bool {
+	return !slices.ContainsFunc(w.pieces[:r.cfg.Geometry.Data], func(p *piece) bool {
+		return !slices.Contains(w.missing, p) && !r.has(p)
+	})
+}
+
+// beyondRepair returns a missing piece that could not be had even if every
+// holder that is out of reach came back, or nil.
+func (r *run) beyondRepair(w *row) *piece {
+	var gone []*piece
+	for _, p := range w.pieces {
+		if (slices.Contains(w.missing, p) || !r.has(p)) && r.holders.hopeless(p) {
+			gone = append(gone, p)
+		}
+	}
+	i := slices.IndexFunc(gone, func(p *piece) bool { return slices.Contains(w.missing, p) })
+	if i < 0 || len(gone) <= r.cfg.Geometry.Parity {
+		return nil
+	}
+	return gone[i]
+}

@@ -1,0 +1,211 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/wire"
+)
+
+// ErrReleased means that a relay has proved that the delivery is over.
+var ErrReleased = fault.NotFound.Errorf("the delivery has ended, and the relays have deleted it")
+
+var errOvertaken = errors.New("another holder was faster")
+
+// A mood says when a race gives up on holders that are slow.
+type mood int
+
+const (
+	hasty   mood = iota // once all are late: parity will do better
+	patient             // once all have stalled
+)
+
+const (
+	maxRivals = 3 // attempts on one piece at once
+	// busyWait is how long a piece keeps its place in the window for a busy holder.
+	busyWait = 2 * time.Second
+)
+
+// A race gets one piece from whichever holder gives it first. It asks one, and
+// another when those asked have failed or are late.
+type race struct {
+	*Fetcher
+	piece *piece
+	mood  mood
+	size  int // the bytes to ask for; 0 for the lot's hashes alone
+	flows int
+	pad   func(sealed []byte) // completes a piece longer than size
+
+	running []*attempt
+	asked   []*relay
+	ended   chan *attempt
+}
+
+// run returns the attempt that won, whose buffer the caller puts back, or nil if
+// no holder gives the piece now. An error ends the whole fetch.
+func (r *race) run(ctx context.Context) (*attempt, error) {
+	r.ended = make(chan *attempt, maxRivals)
+	defer r.callOff()
+	began := time.Now()
+	tick := time.NewTicker(r.window.tick())
+	defer tick.Stop()
+	for {
+		if hope, err := r.steer(ctx, began); err != nil || !hope {
+			return nil, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-tick.C:
+		case a := <-r.ended:
+			if err := r.finish(a); a.err == nil {
+				return a, nil
+			} else if err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// steer asks another holder if one is needed, and reports whether to go on.
+func (r *race) steer(ctx context.Context, began time.Time) (hope bool, err error) {
+	now := time.Now()
+	normal, onTime := r.window.norms(now), false
+	for _, a := range r.running {
+		r.watch(a, now)
+		onTime = onTime || !a.sample(now).late(normal)
+	}
+	if onTime || len(r.running) > 0 && !r.window.mayAskSecond(now) {
+		return true, nil
+	}
+	if len(r.running) == maxRivals {
+		r.running[0].cancel(errStalled)
+		return true, nil
+	}
+	sealed, ok, err := r.takeBuffer(ctx)
+	if !ok {
+		return true, err
+	}
+	now = time.Now()
+	c := r.holders.pick(r.piece, r.asked, normal, now)
+	if c.relay == nil {
+		r.pool.Put(sealed)
+		return c.busy && now.Sub(began) < busyWait || len(r.running) > 0 && r.mood == patient, nil
+	}
+	r.start(ctx, &attempt{relay: c.relay, peer: c.peer, sealed: sealed, size: int64(r.size), began: now, markAt: now})
+	return true, nil
+}
+
+// takeBuffer waits only in a race that holds no buffer, so races can't deadlock.
+func (r *race) takeBuffer(ctx context.Context) (sealed []byte, ok bool, err error) {
+	switch n := r.cfg.Geometry.SealedBytes(); {
+	case r.size == 0:
+		return nil, true, nil
+	case len(r.running) > 0:
+		sealed, ok = r.pool.TryGet(n)
+		return sealed, ok, nil
+	default:
+		sealed, err = r.pool.Get(ctx, n)
+		return sealed, err == nil, err
+	}
+}
+
+func (r *race) start(ctx context.Context, a *attempt) {
+	ctx, a.cancel = context.WithCancelCause(ctx)
+	a.second = len(r.running) > 0
+	r.running, r.asked = append(r.running, a), append(r.asked, a.relay)
+	r.window.begin(a)
+	go func() {
+		if a.err = r.get(ctx, a); a.err != nil && ctx.Err() != nil {
+			a.err = context.Cause(ctx)
+		}
+		r.ended <- a
+	}()
+}
+
+// watch ends an attempt that has stalled, and reports one that gets further than
+// any before it as a sign of life.
+func (r *race) watch(a *attempt, now time.Time) {
+	got := a.got.Load()
+	if got >= a.mark+stallBytes {
+		a.mark, a.markAt = got, now
+	} else if now.Sub(a.markAt) > stallTime {
+		a.cancel(errStalled)
+	}
+	if got >= r.piece.most+stallBytes {
+		r.piece.most = got
+		r.cfg.Progress.Advance(0)
+	}
+}
+
+// finish books an attempt that has ended. It keeps the buffer of one that succeeded.
+func (r *race) finish(a *attempt) error {
+	now := time.Now()
+	a.cancel(nil)
+	r.running = slices.DeleteFunc(r.running, func(other *attempt) bool { return other == a })
+	s, whole := a.sample(now), r.size == r.cfg.Geometry.SealedBytes()
+	r.window.end(a, s, whole && a.err == nil)
+
+	pace, failure := time.Duration(0), a.err
+	switch {
+	case a.err == nil:
+		r.holders.answered(a.relay)
+		if whole {
+			pace = s.elapsed
+		}
+	case errors.Is(a.err, errOvertaken):
+		failure = nil
+		if s.late(r.window.norms(now)) {
+			pace = s.pace()
+		}
+	case errors.Is(a.err, errStalled):
+		pace = s.pace()
+	}
+	r.holders.finish(a.relay, r.piece.Lot, a.began, pace, failure, now)
+	if a.err == nil {
+		return nil
+	}
+	r.pool.Put(a.sealed)
+	return r.blame(a, now)
+}
+
+// blame draws the consequences of a failed attempt.
+func (r *race) blame(a *attempt, now time.Time) error {
+	if errors.Is(a.err, errOvertaken) {
+		a.err = errStalled
+	}
+	r.piece.note(a.relay, a.peer, a.err)
+	refusal, _ := errors.AsType[*wire.Refusal](a.err)
+	switch {
+	case wire.Released.Has(a.err) && refusal.Release.Check(r.cfg.Network, r.cfg.Delivery) == nil:
+		return ErrReleased
+	case wire.Busy.Has(a.err):
+		r.asked = slices.DeleteFunc(r.asked, func(asked *relay) bool { return asked == a.relay })
+	case errors.Is(a.err, errWrongBytes):
+		due, first := r.holders.mayAudit(a.relay, now)
+		if first {
+			r.cfg.Progress.Warn(fmt.Sprintf("relay %s sent wrong bytes; other holders are asked first from now on", a.peer.ID.Short()))
+		}
+		if at := r.piece.Piece; due {
+			r.background(func(ctx context.Context) { r.cfg.Relays.Audit(ctx, a.peer, at) })
+		}
+	}
+	return nil
+}
+
+// callOff ends the attempts that are still running.
+func (r *race) callOff() {
+	for _, a := range r.running {
+		a.cancel(errOvertaken)
+	}
+	for len(r.running) > 0 {
+		a := <-r.ended
+		if _ = r.finish(a); a.err == nil { // the next piece meets a release again
+			r.pool.Put(a.sealed)
+		}
+	}
+}

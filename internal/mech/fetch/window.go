@@ -1,0 +1,225 @@
+package fetch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// longLink is the round trip from which handshakes and slow start matter.
+	longLink = 10 * time.Millisecond
+	// The bytes in flight are three times what the link holds, within these
+	// bounds. A kill loses the part of them that has arrived.
+	leastWindowBytes, mostWindowBytes = 32 << 20, 96 << 20
+	// A range below this costs more in its request than a flow gains.
+	leastRangeBytes = 64 << 10
+	// recentSamples is how many finished attempts the norms rest on.
+	recentSamples = 32
+)
+
+// A window lets pieces start, in order, while the flows and bytes in flight are
+// within what the link needs. It also sees all attempts, and so knows the norms.
+type window struct {
+	pieceBytes int
+	received   atomic.Int64
+	turn       chan struct{} // held by the first in line
+	freed      chan struct{}
+	probes     chan struct{}
+
+	mu            sync.Mutex
+	tuner         tuner
+	flows, pieces int // in flight
+	waiting       bool
+	attempts      map[*attempt]struct{}
+	times, firsts recent // of finished attempts: in all, and to the first bytes
+	guess         time.Duration
+	normal        norms
+	normalAt      time.Time
+}
+
+func newWindow(pieceBytes, maxFlows int, roundTrip time.Duration, now time.Time) *window {
+	return &window{
+		pieceBytes: pieceBytes, guess: roundTrip, tuner: newTuner(maxFlows, roundTrip, now),
+		turn: make(chan struct{}, 1), freed: make(chan struct{}, 1), probes: make(chan struct{}, max(1, min(64, maxFlows/2))),
+		attempts: map[*attempt]struct{}{},
+	}
+}
+
+// enter waits for room for a piece of size bytes, with left pieces to go, and
+// returns the flows that it may use.
+func (w *window) enter(ctx context.Context, size, left int) (flows int, err error) {
+	select {
+	case w.turn <- struct{}{}:
+		defer func() { <-w.turn }()
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+	for {
+		if flows = w.admit(size, left, time.Now()); flows > 0 {
+			return flows, nil
+		}
+		select {
+		case <-w.freed:
+		case <-time.After(w.tick()):
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
+		}
+	}
+}
+
+func (w *window) admit(size, left int, now time.Time) (flows int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	roundTrip := w.roundTripLocked()
+	limit := w.tuner.update(w.received.Load(), roundTrip, now)
+	bytes := min(max(int(3*w.tuner.rate*roundTrip.Seconds()), leastWindowBytes), mostWindowBytes)
+
+	// Ranges get shorter towards the end, so that the last pieces fill the flows.
+	rangeBytes := bytes / limit
+	if roundTrip >= longLink {
+		perFlow := w.tuner.rate / float64(limit)
+		rangeBytes = min(rangeBytes, max((left+w.pieces)*w.pieceBytes/limit, int(2*perFlow*roundTrip.Seconds())))
+	}
+	rangeBytes = max(rangeBytes, leastRangeBytes)
+	flows = min(max((size+rangeBytes*3/4)/rangeBytes, 1), limit)
+
+	w.waiting = w.pieces > 0 && (w.flows+flows > limit || w.pieces*w.pieceBytes >= bytes+bytes/4)
+	if w.waiting {
+		w.tuner.full = true
+		return 0
+	}
+	w.flows, w.pieces = w.flows+flows, w.pieces+1
+	return flows
+}
+
+func (w *window) leave(flows int) {
+	w.mu.Lock()
+	w.flows, w.pieces = w.flows-flows, w.pieces-1
+	w.mu.Unlock()
+	select {
+	case w.freed <- struct{}{}:
+	default:
+	}
+}
+
+func (w *window) enterProbe(ctx context.Context) error {
+	select {
+	case w.probes <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (w *window) leaveProbe() { <-w.probes }
+
+func (w *window) begin(a *attempt) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.attempts[a] = struct{}{}
+}
+
+// end forgets an attempt, and learns from one that brought a whole piece.
+func (w *window) end(a *attempt, s sample, whole bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.attempts, a)
+	if whole {
+		w.times.add(s.elapsed)
+		w.firsts.add(s.first)
+	}
+}
+
+func (w *window) roundTrip() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.roundTripLocked()
+}
+
+func (w *window) roundTripLocked() time.Duration {
+	if len(w.firsts.values) < recentSamples/4 {
+		return w.guess
+	}
+	return quantile(w.firsts.values, 0.25)
+}
+
+// tick returns how often a race looks at its attempts.
+func (w *window) tick() time.Duration {
+	return min(max(w.roundTrip()/4, leastPatience/4), leastPatience)
+}
+
+// norms returns how attempts fare now.
+func (w *window) norms(now time.Time) norms {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now.Sub(w.normalAt) >= leastPatience/10 {
+		w.normal, w.normalAt = w.measure(now), now
+	}
+	return w.normal
+}
+
+func (w *window) measure(now time.Time) norms {
+	n := norms{roundTrip: w.roundTripLocked(), ending: !w.waiting}
+	var expected, quiet []time.Duration
+	for a := range w.attempts {
+		if s := a.sample(now); s.got > 0 && int(s.size) == w.pieceBytes {
+			expected, quiet = append(expected, s.elapsed+s.left()), append(quiet, s.elapsed-s.latest)
+		}
+	}
+	switch {
+	case len(w.times.values) > 0:
+		n.piece = quantile(w.times.values, 0.5)
+	case len(expected) > maxRivals:
+		n.piece = quantile(expected, 0.25)
+	default:
+		n.piece = 4*n.roundTrip + time.Duration(w.pieceBytes)*time.Second/slowestGuess
+	}
+	// A new connection takes three round trips, and one more if a packet is lost.
+	n.silence = leastPatience + 4*n.roundTrip
+	if len(w.firsts.values) > 0 {
+		n.silence = max(n.silence, 2*quantile(w.firsts.values, 0.75))
+	}
+	if len(expected) > maxRivals {
+		// When even the best attempts are slow, so is the user's own link.
+		n.silence = max(n.silence, 4*quantile(quiet, 0.25))
+		if w.waiting {
+			n.piece = max(n.piece, quantile(expected, 0.25))
+		}
+	}
+	return n
+}
+
+// mayAskSecond reports whether another piece may be fetched twice at once.
+func (w *window) mayAskSecond(now time.Time) bool {
+	normal := w.norms(now)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	seconds := 0
+	for a := range w.attempts {
+		if a.second && !a.sample(now).late(normal) {
+			seconds++
+		}
+	}
+	return len(w.attempts) < w.tuner.most && seconds < max(4, w.pieces/2)
+}
+
+// recent holds the last [recentSamples] values.
+type recent struct {
+	values []time.Duration
+	next   int
+}
+
+func (r *recent) add(d time.Duration) {
+	if len(r.values) < recentSamples {
+		r.values = append(r.values, d)
+		return
+	}
+	r.values[r.next], r.next = d, (r.next+1)%recentSamples
+}
+
+func quantile(values []time.Duration, q float64) time.Duration {
+	return slices.Sorted(slices.Values(values))[int(q*float64(len(values)))]
+}
