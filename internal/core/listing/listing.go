@@ -13,7 +13,7 @@ import (
 
 // The limits of a listing. [Listing.Validate] enforces all but the first.
 const (
-	MaxEncodedBytes = 320 << 20 // what the other limits allow, rounded up
+	MaxEncodedBytes = 336 << 20 // what the other limits allow, rounded up
 	MaxEntries      = 1 << 21   // a million files, each in its own folder
 	MaxContentBytes = 1 << 50
 	MaxNameBytes    = 765 // 255 UTF-16 units, the most on NTFS and APFS, as UTF-8

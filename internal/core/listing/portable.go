@@ -2,6 +2,7 @@ package listing
 
 import (
 	"fmt"
+	"hash/maphash"
 	"iter"
 	"path"
 	"regexp"
@@ -85,17 +86,20 @@ func WindowsRule(name string) string {
 // more than two do, each is paired with the first.
 func (l *Listing) Clashes() iter.Seq2[int, int] {
 	return func(yield func(first, second int) bool) {
+		// Hashes take a fraction of the memory of folded names. The seed keeps
+		// a sender from making them collide, and has no other effect.
 		type key struct {
 			parent int32
 			folded string
 		}
-		seen := make(map[key]int)
+		keyOf := func(i int) key { return key{l.Entries[i].Parent, fold(l.Entries[i].Name)} }
+		seed, seen := maphash.MakeSeed(), make(map[uint64]int32, len(l.Entries))
 		for i := 1; i < len(l.Entries); i++ {
-			k := key{l.Entries[i].Parent, fold(l.Entries[i].Name)}
-			first, clash := seen[k]
-			if !clash {
-				seen[k] = i
-			} else if !yield(first, i) {
+			k := keyOf(i)
+			hash := maphash.Comparable(seed, k)
+			if first, ok := seen[hash]; !ok {
+				seen[hash] = int32(i)
+			} else if keyOf(int(first)) == k && !yield(int(first), i) {
 				return
 			}
 		}

@@ -28,6 +28,7 @@ const (
 // An area is the locked temporary folder of one package.
 type area struct {
 	dir     *os.Root // the folder that the package arrives in; nil once closed
+	since   *os.File // dir again, open from the start so that syncAll reports every failed write
 	dirPath string
 	name    string
 	lock    *flock.Flock
@@ -47,6 +48,10 @@ func openArea(dir string, id digest.Hash, v volume, warn *warner) (*area, error)
 		return nil, tree.Failure("receive into", dir, err)
 	}
 	a.lock = flock.New(a.path(lockName))
+	if a.since, err = a.dir.Open("."); err != nil {
+		a.close()
+		return nil, tree.Failure("receive into", dir, err)
+	}
 	if err := a.claim(warn); err != nil {
 		a.close()
 		return nil, err
@@ -66,7 +71,7 @@ func makeDurable(dir string, v volume) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil { //nolint:gosec // the user's umask decides
 		return err
 	}
-	return v.syncFolder(parent)
+	return v.syncFolder(tree.ByPath, parent)
 }
 
 func (a *area) claim(warn *warner) error {
@@ -116,7 +121,7 @@ func (a *area) inner(name string) string { return filepath.Join(a.name, name) }
 func (a *area) path(name string) string  { return filepath.Join(a.dirPath, a.name, name) }
 
 func (a *area) has(name string) bool {
-	if a.dir == nil {
+	if a.closed() {
 		return false
 	}
 	_, err := a.dir.Lstat(a.inner(name))
@@ -130,7 +135,7 @@ func (a *area) mark(name string) error {
 	}
 	err := a.dir.WriteFile(a.inner(name), nil, 0o600)
 	if err == nil {
-		err = a.volume.syncFolder(a.path(""))
+		err = a.volume.syncFolder(a.dir, a.name)
 	}
 	return tree.Failure("write", a.path(name), err)
 }
@@ -156,7 +161,7 @@ func (a *area) reset() error {
 // remove deletes the area and closes it. The marks go first, so that a kill
 // can't leave them on a tree with files missing.
 func (a *area) remove() error {
-	if a.dir == nil {
+	if a.closed() {
 		return nil
 	}
 	defer a.close()
@@ -172,9 +177,17 @@ func (a *area) remove() error {
 }
 
 func (a *area) close() {
-	if a.dir != nil {
+	if !a.closed() {
 		_ = a.lock.Close()
+		_ = a.since.Close()
 		_ = a.dir.Close()
 		a.dir = nil
 	}
+}
+
+func (a *area) closed() bool { return a.dir == nil }
+
+// syncDir makes the names in the folder that the package arrives in durable.
+func (a *area) syncDir() error {
+	return tree.Failure("sync", a.dirPath, a.volume.syncFolder(a.dir, "."))
 }

@@ -29,9 +29,12 @@ const (
 // the package survives a power cut. A folder that is already there keeps what
 // the package does not have, and the files that are equal.
 func (d *Dest) Commit(ctx context.Context) (path string, err error) {
-	if d.Existing() {
+	switch {
+	case d.area.closed():
+		err = fs.ErrClosed
+	case d.Existing():
 		err = d.syncExisting(ctx)
-	} else {
+	default:
 		err = d.commitStage(ctx)
 	}
 	if err != nil {
@@ -47,6 +50,9 @@ func (d *Dest) commitStage(ctx context.Context) error {
 	}
 	if err := d.sync(ctx, d.stage.tree, true); err != nil {
 		return err
+	}
+	if err := d.volume.syncFolder(d.area.dir, d.area.inner(treeName)); err != nil {
+		return tree.Failure("sync", d.area.path(treeName), err)
 	}
 	plan, err := d.plan(ctx, d.stage.tree)
 	if err != nil {
@@ -67,22 +73,22 @@ func (d *Dest) syncExisting(ctx context.Context) error {
 	if err := d.sync(ctx, d.final.tree, false); err != nil {
 		return err
 	}
-	return tree.Failure("sync", d.area.dirPath, d.volume.syncFolder(d.area.dirPath))
+	return d.area.syncDir()
 }
 
 func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {
 	defer t.Release()
 	if len(d.listing.Entries) > fewEntries && d.volume.isLocal(d.area.dirPath) {
-		return tree.Failure("sync", d.final.tree.Path(0), d.volume.syncAll(d.area.lock.Path()))
+		return tree.Failure("sync", d.final.tree.Path(0), d.volume.syncAll(d.area.since))
 	}
 	return tree.Each(ctx, len(d.listing.Entries), func(i int) error {
 		var err error
 		switch kind := d.listing.Entries[i].Kind; {
 		case !d.only.Has(i):
 		case kind == listing.Folder:
-			err = d.volume.syncFolder(t.Path(i))
+			err = t.At(i, d.volume.syncFolder)
 		case kind == listing.File:
-			if err = d.volume.syncFile(t.Path(i)); !written && errors.Is(err, fs.ErrPermission) {
+			if err = t.At(i, d.volume.syncFile); !written && errors.Is(err, fs.ErrPermission) {
 				err = nil // Windows syncs only what may be written
 			}
 		}
@@ -119,7 +125,7 @@ func (s *stage) finishFile(i int, folder *os.Root, name string) error {
 	e := &s.listing.Entries[i]
 	mode, modTime := fs.FileMode(e.Mode), time.Unix(0, e.ModTime)
 	if e.Size == 0 {
-		f, err := s.volume.openFile(folder, name, os.O_RDONLY|os.O_CREATE, mode|0o600)
+		f, err := s.openIn(folder, name, i, os.O_CREATE)
 		if err != nil {
 			return err
 		}

@@ -9,8 +9,10 @@ package dest
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 
 	"baton/internal/core/digest"
@@ -73,8 +75,7 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 			return nil, err
 		}
 	}
-	only := opts.Only.Hash()
-	id := digest.Sum("temporary area", []byte(opts.Tag), only[:], l.Encode())
+	id := digest.Sum("temporary area", []byte(opts.Tag), digest.Join([]digest.Hash{l.Hash(), opts.Only.Hash()}))
 	var err error
 	if d.area, err = openArea(dir, id, v, d.warn); err != nil {
 		return nil, err
@@ -102,8 +103,11 @@ func (d *Dest) begin(ctx context.Context) error {
 	if !d.resumed && found.complete() {
 		return nil
 	}
-	if err := d.refuseConflicts(found, true); err != nil {
+	if err := d.refuseConflicts(ctx, found, true); err != nil {
 		return err
+	}
+	if strings.HasPrefix(d.listing.Name, ".") {
+		d.warn.once("the sender chose a hidden name, such as programs keep their settings under", d.final.tree.Path(0))
 	}
 	return d.startStage(ctx)
 }
@@ -138,6 +142,9 @@ func (d *Dest) StatePath() string { return d.area.path(stateName) }
 // WriteAt stores p at off in the contents, dropping the bytes of files that
 // are not wanted. They are durable only after Commit. It does not keep p.
 func (d *Dest) WriteAt(p []byte, off int64) error {
+	if d.area.closed() {
+		return fs.ErrClosed
+	}
 	if d.Existing() {
 		return errNotWritable
 	}
@@ -147,6 +154,9 @@ func (d *Dest) WriteAt(p []byte, off int64) error {
 // ReadAt fills p with the contents from off on, with zeros where nothing was
 // written yet. The parts of p that belong to unwanted files stay as they are.
 func (d *Dest) ReadAt(p []byte, off int64) error {
+	if d.area.closed() {
+		return fs.ErrClosed
+	}
 	if d.Existing() {
 		return d.final.ReadAt(p, off)
 	}
@@ -171,7 +181,7 @@ func (d *Dest) Conflicts(bad []Range) error {
 // Replace turns an existing Dest, opened with Overwrite, into an empty and
 // writable one. Commit then replaces the files that differ.
 func (d *Dest) Replace(ctx context.Context) error {
-	if !d.Existing() || !d.overwrite {
+	if !d.Existing() || !d.overwrite || d.area.closed() {
 		return errors.New("only an existing package that may be overwritten can be replaced")
 	}
 	return d.startStage(ctx)

@@ -5,17 +5,16 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"baton/internal/mech/buffer"
 )
 
 const (
-	blockBytes  = 4096 // what a direct write's address, offset and length are multiples of
+	blockBytes  = buffer.PageBytes // what a direct write's address, offset and length are multiples of
 	bounceBytes = 1 << 20
 )
 
-var bounces = sync.Pool{New: func() any {
-	raw := make([]byte, bounceBytes+blockBytes)
-	return (*[bounceBytes]byte)(raw[-address(raw)&(blockBytes-1):])
-}}
+var bounces = sync.Pool{New: func() any { return (*[bounceBytes]byte)(buffer.New(bounceBytes)) }}
 
 func address(p []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(p))) } //nolint:gosec // only its alignment is used
 

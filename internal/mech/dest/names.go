@@ -107,33 +107,33 @@ func (t *nameTrial) clash(i int) {
 // readBack finds names that were stored otherwise than they were given, as FAT
 // does with a dot at the end.
 func (t *nameTrial) readBack() error {
-	if err := t.compareNames(t.area.path(treeName), []int32{0}); err != nil {
-		return err
+	tops, err := tree.New(t.area.path(treeName), t.listing).Names(0, 0)
+	if err != nil {
+		return t.failure("create", 0, err)
 	}
+	t.compareNames(tops, []int32{0})
 	for folder, children := range t.children() {
-		if t.doubtful[folder] && !t.refused[folder] {
-			if err := t.compareNames(t.tree.Path(int(folder)), children); err != nil {
-				return err
-			}
+		if !t.doubtful[folder] || t.refused[folder] || !t.only.Has(int(folder)) {
+			continue
 		}
+		names, err := t.tree.Names(int(folder), 0)
+		if err != nil {
+			return t.failure("create", int(folder), err)
+		}
+		t.compareNames(names, children)
 	}
 	return nil
 }
 
-func (t *nameTrial) compareNames(folder string, entries []int32) error {
-	there, err := os.ReadDir(folder)
-	if err != nil {
-		return tree.Failure("read", folder, err)
-	}
+func (t *nameTrial) compareNames(names []string, entries []int32) {
 	// HFS+ stores accents decomposed, and finds the file under either form.
-	stored := make(map[string]bool, len(there))
-	for _, e := range there {
-		stored[norm.NFD.String(e.Name())] = true
+	stored := make(map[string]bool, len(names))
+	for _, name := range names {
+		stored[norm.NFD.String(name)] = true
 	}
-	for _, i := range entries {
-		if !t.refused[i] && !stored[norm.NFD.String(t.listing.Base(int(i)))] {
-			t.problems.Add(t.listing.Path(int(i)), "would be stored under another name here")
+	for _, entry := range entries {
+		if i := int(entry); t.only.Has(i) && !t.refused[i] && !stored[norm.NFD.String(t.listing.Base(i))] {
+			t.problems.Add(t.listing.Path(i), "would be stored under another name here")
 		}
 	}
-	return nil
 }

@@ -119,8 +119,7 @@ func (s *stage) tryLinks() error {
 	return errors.Join(unfit(&problems), s.area.clear(probe))
 }
 
-// tryLargest gives the largest file its length, which shows a limit on file
-// sizes whatever the free space.
+// tryLargest finds a limit on file sizes, which no free space would cure.
 func (s *stage) tryLargest() error {
 	i, ok := s.most(func(e *listing.Entry) int64 { return e.Size })
 	if !ok {
@@ -131,16 +130,7 @@ func (s *stage) tryLargest() error {
 		return s.failure("create", i, err)
 	}
 	defer f.Close()
-	info, err := f.Stat()
-	if size := s.listing.Entries[i].Size; err == nil && info.Size() < size {
-		if err = s.volume.resize(f, size); err == nil {
-			err = s.volume.resize(f, info.Size()) // without holes, it would count as used
-		}
-	}
-	if isFull(err) {
-		return nil // checkSpace gives the figures
-	}
-	return s.failure("create", i, err)
+	return s.failure("create", i, s.volume.trySize(f, s.listing.Entries[i].Size))
 }
 
 // checkSpace counts each file in whole blocks and at its full length, since

@@ -36,7 +36,7 @@ func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	if err != nil {
 		return nil, err
 	}
-	return found, d.refuseConflicts(found, false)
+	return found, d.refuseConflicts(ctx, found, false)
 }
 
 // moved reports whether an earlier run gave entry i its final name.
@@ -79,8 +79,8 @@ func (d *Dest) publish(ctx context.Context, plan findings) error {
 			return err
 		}
 	}
-	if err := d.volume.syncFolder(d.area.dirPath); err != nil {
-		return tree.Failure("sync", d.area.dirPath, err)
+	if err := d.area.syncDir(); err != nil {
+		return err
 	}
 	return d.area.clear(readyMark, sealedMark)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -31,6 +32,19 @@ type stage struct {
 	// that one that is deleted meanwhile can't come back with holes.
 	made   []atomic.Bool
 	direct atomic.Bool
+
+	// The kernel lets one thread at a time create in a folder, or write to a
+	// file through the page cache, and the others spin. Here they sleep instead.
+	creating, writing turns
+}
+
+// turns holds a lock for each entry, which it shares with some others.
+type turns [64]sync.Mutex
+
+func (t *turns) take(entry int) *sync.Mutex {
+	turn := &t[entry%len(t)]
+	turn.Lock()
+	return turn
 }
 
 // A handle names an open file.
@@ -63,15 +77,22 @@ func (s *stage) at(i int, use func(folder *os.Root, name string) error) error {
 	return use(folder, s.listing.Name)
 }
 
-// openFile opens entry i for writing. A new file gets its mode as far as the
-// umask allows, but stays writable until the commit.
 func (s *stage) openFile(i, flag int) (f *os.File, err error) {
-	mode := fs.FileMode(s.listing.Entries[i].Mode) | 0o600
 	err = s.at(i, func(folder *os.Root, name string) error {
-		f, err = s.volume.openFile(folder, name, os.O_RDWR|syscall.O_NONBLOCK|flag, mode)
+		f, err = s.openIn(folder, name, i, flag)
 		return err
 	})
 	return f, err
+}
+
+// openIn opens entry i for writing. A new file gets its mode as far as the
+// umask allows, but stays writable until the commit.
+func (s *stage) openIn(folder *os.Root, name string, i, flag int) (*os.File, error) {
+	e := &s.listing.Entries[i]
+	if flag&os.O_CREATE != 0 {
+		defer s.creating.take(int(e.Parent)).Unlock()
+	}
+	return s.volume.openFile(folder, name, os.O_RDWR|syscall.O_NONBLOCK|flag, fs.FileMode(e.Mode)|0o600)
 }
 
 func (s *stage) open(h handle) (*os.File, error) {
@@ -88,16 +109,24 @@ func (s *stage) open(h handle) (*os.File, error) {
 	}
 	if size := s.listing.Entries[h.entry].Size; first && size >= largeFileBytes {
 		if err := s.volume.reserve(f, size); err != nil && !unsupported(err) {
-			return nil, errors.Join(err, f.Close())
+			_ = f.Close()
+			return nil, err
 		}
+	}
+	if s.isDirect(h.entry) {
+		stopReadahead(f)
 	}
 	s.made[h.entry].Store(true)
 	return f, nil
 }
 
+func (s *stage) isDirect(i int) bool {
+	return s.listing.Entries[i].Size >= largeFileBytes && s.direct.Load()
+}
+
 func (s *stage) write(i int, p []byte, off int64) error {
 	var err error
-	if s.direct.Load() && s.listing.Entries[i].Size >= largeFileBytes {
+	if s.isDirect(i) {
 		err = s.writeDirect(i, p, off)
 	} else {
 		err = s.writeThrough(handle{entry: i}, p, off)
@@ -109,7 +138,13 @@ func (s *stage) writeThrough(h handle, p []byte, off int64) error {
 	if len(p) == 0 {
 		return nil
 	}
-	return s.files.Use(h, func(f *os.File) error { return s.volume.write(f, p, off) })
+	return s.files.Use(h, func(f *os.File) error {
+		if !h.direct {
+			defer startWriteback(f, off, len(p))
+			defer s.writing.take(h.entry).Unlock()
+		}
+		return s.volume.write(f, p, off)
+	})
 }
 
 func (s *stage) read(i int, p []byte, off int64) error {
@@ -130,7 +165,7 @@ func (s *stage) failure(action string, i int, err error) error {
 		return nil
 	}
 	hint := "what has arrived is kept: run the same command again once this is fixed"
-	if isTooLarge(err) {
+	if errors.Is(err, syscall.EFBIG) {
 		err = fmt.Errorf("its %d bytes are over the file size limit of this file system or process: %w",
 			s.listing.Entries[i].Size, tree.Cause(err))
 		hint = "receive onto a file system other than FAT32, or raise ulimit -f"

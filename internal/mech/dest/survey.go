@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
-	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/mech/tree"
 )
-
-const overwriteHint = "receive into another folder, move these away, or replace them with --overwrite"
 
 // A finding is what has an entry's name in a tree on disk.
 type finding uint8
@@ -121,7 +117,7 @@ func (s *shape) look(t *tree.Tree, i int) (finding, error) {
 	e, kind := &s.listing.Entries[i], tree.KindOf(info.Mode())
 	switch {
 	case kind == listing.Folder && e.Kind != kind:
-		if inside, err := os.ReadDir(t.Path(i)); err != nil || len(inside) > 0 {
+		if inside, err := t.Names(i, 1); err != nil || len(inside) > 0 {
 			return isFullFolder, err
 		}
 		return isEmptyFolder, nil
@@ -135,30 +131,4 @@ func (s *shape) look(t *tree.Tree, i int) (finding, error) {
 		}
 	}
 	return alike, nil
-}
-
-// refuseConflicts lists everything in the way that may not be replaced. Before
-// the content is here, a file of the right size is no reason to refuse, but it
-// is named beside those that are: it may be the next one.
-func (d *Dest) refuseConflicts(found findings, uncompared bool) error {
-	var problems tree.Problems
-	for i, f := range found {
-		if f == isFullFolder || f >= otherContent && !d.overwrite {
-			problems.Add(d.final.tree.Path(i), f.describe(&d.listing.Entries[i]))
-		}
-	}
-	err := problems.Err("these are in the way, and nothing was changed")
-	if err == nil {
-		return nil
-	}
-	if uncompared && !d.overwrite {
-		var doubts tree.Problems
-		for i, f := range found {
-			if f == alike && d.listing.Entries[i].Size > 0 {
-				doubts.Add(d.final.tree.Path(i), "has the right size")
-			}
-		}
-		err = errors.Join(err, doubts.Err("these are in the way too if their content differs"))
-	}
-	return fault.WithHint(err, overwriteHint)
 }

@@ -2,8 +2,6 @@ package dest
 
 import (
 	"context"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -88,31 +86,35 @@ func (v *View) Conflicts(bad []Range) error {
 // Extra returns the paths in the tree that the package does not have, leaving
 // out junk such as .DS_Store and whatever lies inside an extra folder.
 func (v *View) Extra(ctx context.Context) ([]string, error) {
+	return v.extra(ctx, func(int) bool { return true })
+}
+
+func (v *View) extra(ctx context.Context, lookIn func(folder int) bool) (extra []string, err error) {
+	defer v.tree.Release()
 	children := v.children()
-	var extra []string
-	err := v.eachFolder(ctx, func(i int) error {
-		there, err := os.ReadDir(v.tree.Path(i))
-		there = slices.DeleteFunc(there, func(e fs.DirEntry) bool {
-			_, listed := slices.BinarySearchFunc(children[int32(i)], e.Name(), func(child int32, name string) int {
-				return strings.Compare(v.listing.Entries[child].Name, name)
-			})
-			return listed || listing.IsJunk(e.Name())
-		})
-		for _, e := range there {
-			extra = append(extra, filepath.Join(v.tree.Path(i), e.Name()))
+	byName := func(child int32, name string) int { return strings.Compare(v.listing.Entries[child].Name, name) }
+	err = v.eachFolder(ctx, func(i int) error {
+		if !lookIn(i) {
+			return nil
+		}
+		names, err := v.tree.Names(i, 0)
+		for _, name := range names {
+			if _, listed := slices.BinarySearchFunc(children[int32(i)], name, byName); !listed && !listing.IsJunk(name) {
+				extra = append(extra, filepath.Join(v.tree.Path(i), name))
+			}
 		}
 		return tree.Failure("read", v.tree.Path(i), err)
 	})
+	slices.Sort(extra)
 	return extra, err
 }
 
-// children returns the wanted entries in each folder, in the order of their names.
+// children returns the entries in each folder, in the order of their names.
 func (s *shape) children() map[int32][]int32 {
 	children := make(map[int32][]int32)
 	for i := 1; i < len(s.listing.Entries); i++ {
-		if parent := s.listing.Entries[i].Parent; s.only.Has(i) {
-			children[parent] = append(children[parent], int32(i))
-		}
+		parent := s.listing.Entries[i].Parent
+		children[parent] = append(children[parent], int32(i))
 	}
 	return children
 }

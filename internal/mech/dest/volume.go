@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"baton/internal/mech/tree"
 )
 
 // A volume is the calls in which file systems differ.
@@ -24,14 +26,15 @@ type volume interface {
 	replace(dir *os.Root, from, to string) error
 	renameNew(dir *os.Root, from, to string) error // fails if to exists
 
+	trySize(f *os.File, size int64) error // fails with EFBIG if f could never be this long
 	resize(f *os.File, size int64) error
 	reserve(f *os.File, size int64) error
 	write(f *os.File, p []byte, off int64) error
 
 	// What syncFile wrote is durable after a later syncFolder.
-	syncFile(path string) error
-	syncFolder(path string) error
-	syncAll(path string) error // everything on path's file system
+	syncFile(parent tree.Parent, name string) error
+	syncFolder(parent tree.Parent, name string) error
+	syncAll(f *os.File) error // f's whole file system; reports writes that failed since f was opened
 }
 
 // space is what a file system has free, and has in all. A total is 0 if unknown.
@@ -87,9 +90,9 @@ func unsupported(err error) bool {
 	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENOLCK)
 }
 
-// withFile opens path for the length of use.
-func withFile(path string, flag int, use func(*os.File) error) error {
-	f, err := os.OpenFile(path, flag, 0) //nolint:gosec // a path in the destination
+// withFile opens a file for the length of use.
+func withFile(parent tree.Parent, name string, flag int, use func(*os.File) error) error {
+	f, err := parent.OpenFile(name, flag, 0)
 	if err != nil {
 		return err
 	}

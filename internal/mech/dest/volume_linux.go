@@ -2,6 +2,7 @@ package dest
 
 import (
 	"errors"
+	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -23,16 +24,26 @@ func (disk) isLocal(dir string) bool {
 	return false
 }
 
-func (disk) reserve(f *os.File, size int64) error {
-	for {
-		if err := unix.Fallocate(int(f.Fd()), 0, 0, size); !errors.Is(err, unix.EINTR) {
-			return err
-		}
-	}
+// fits seeks, which Linux refuses past the file system's limit. Truncating
+// would tell as well, but FAT and exFAT then write all those zeros.
+func fits(f *os.File, size int64) bool {
+	_, err := f.Seek(size, io.SeekStart)
+	return !errors.Is(err, unix.EINVAL)
 }
 
-func (disk) syncAll(path string) error {
-	return withFile(path, os.O_RDONLY, func(f *os.File) error { return unix.Syncfs(int(f.Fd())) })
+func (disk) reserve(f *os.File, size int64) error {
+	return uninterrupted(func() error { return unix.Fallocate(int(f.Fd()), 0, 0, size) })
+}
+
+func (disk) syncAll(f *os.File) error { return unix.Syncfs(int(f.Fd())) }
+
+// stopReadahead keeps reads from caching blocks that direct writes are about to fill.
+func stopReadahead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
+
+// startWriteback sends written bytes on their way to the disk, so that little
+// is left for the final sync. That sync reports any failure.
+func startWriteback(f *os.File, off int64, length int) {
+	_ = unix.SyncFileRange(int(f.Fd()), off, int64(length), unix.SYNC_FILE_RANGE_WRITE)
 }
 
 func renameExclusive(fromFolder int, from string, toFolder int, to string) error {

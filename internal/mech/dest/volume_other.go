@@ -7,8 +7,14 @@ import (
 	"os"
 )
 
-const directFlag = 0
+const (
+	directFlag      = 0
+	maxFATFileBytes = 1<<32 - 1
+)
 
-func (disk) isLocal(string) bool                  { return false }
-func (disk) reserve(f *os.File, size int64) error { return f.Truncate(size) }
-func (disk) syncAll(string) error                 { return errors.ErrUnsupported }
+func startWriteback(*os.File, int64, int) {}
+func stopReadahead(*os.File)              {}
+
+func (disk) isLocal(string) bool           { return false }
+func (disk) reserve(*os.File, int64) error { return errors.ErrUnsupported }
+func (disk) syncAll(*os.File) error        { return errors.ErrUnsupported }

@@ -46,12 +46,14 @@ func (disk) renameNew(dir *os.Root, from, to string) error {
 
 // syncFile leaves flushing the drive's cache, which on macOS is a call of its
 // own and slow, to syncFolder.
-func (disk) syncFile(path string) error {
-	return withFile(path, tree.ReadOnly, func(f *os.File) error { return unix.Fsync(int(f.Fd())) })
+func (disk) syncFile(parent tree.Parent, name string) error {
+	return withFile(parent, name, tree.ReadOnly, func(f *os.File) error {
+		return uninterrupted(func() error { return unix.Fsync(int(f.Fd())) })
+	})
 }
 
-func (disk) syncFolder(path string) error {
-	if err := withFile(path, tree.ReadOnly, (*os.File).Sync); !unsupported(err) {
+func (disk) syncFolder(parent tree.Parent, name string) error {
+	if err := withFile(parent, name, tree.ReadOnly, (*os.File).Sync); !unsupported(err) {
 		return err
 	}
 	return nil
@@ -62,5 +64,21 @@ func allocated(info fs.FileInfo) int64 {
 	return stat.Blocks * 512
 }
 
-func isFull(err error) bool     { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
-func isTooLarge(err error) bool { return errors.Is(err, unix.EFBIG) }
+func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+func (disk) trySize(f *os.File, size int64) error {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_FSIZE, &limit) == nil && uint64(size) > limit.Cur || !fits(f, size) {
+		return unix.EFBIG
+	}
+	return nil
+}
+
+// uninterrupted repeats a call that a signal cut short, as happens on FUSE.
+func uninterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}

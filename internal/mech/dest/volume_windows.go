@@ -4,8 +4,12 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"strings"
+	"syscall"
 
 	"golang.org/x/sys/windows"
+
+	"baton/internal/mech/tree"
 )
 
 func (disk) space(dir string) (space, error) {
@@ -22,24 +26,24 @@ func (disk) renameNew(dir *os.Root, from, to string) error { return renameIfFree
 
 // syncFile lifts a file's read-only attribute meanwhile, since only a file
 // that is open for writing can be flushed.
-func (disk) syncFile(path string) error {
-	info, err := os.Lstat(path)
+func (disk) syncFile(parent tree.Parent, name string) error {
+	info, err := parent.Lstat(name)
 	if err != nil {
 		return err
 	}
 	if mode := info.Mode().Perm(); mode&0o200 == 0 {
-		if err := os.Chmod(path, mode|0o200); err != nil {
+		if err := parent.Chmod(name, mode|0o200); err != nil {
 			return err
 		}
-		return errors.Join(withFile(path, os.O_WRONLY, (*os.File).Sync), os.Chmod(path, mode))
+		return errors.Join(withFile(parent, name, os.O_WRONLY, (*os.File).Sync), parent.Chmod(name, mode))
 	}
-	return withFile(path, os.O_WRONLY, (*os.File).Sync)
+	return withFile(parent, name, os.O_WRONLY, (*os.File).Sync)
 }
 
 // syncFolder flushes the folder where the file system lets it be opened for
 // writing, as NTFS does.
-func (disk) syncFolder(path string) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|windows.O_FILE_FLAG_BACKUP_SEMANTICS, 0)
+func (disk) syncFolder(parent tree.Parent, name string) error {
+	f, err := parent.OpenFile(name, os.O_WRONLY|windows.O_FILE_FLAG_BACKUP_SEMANTICS, 0)
 	if err != nil {
 		return nil //nolint:nilerr // there is no other way to ask
 	}
@@ -56,6 +60,11 @@ func isFull(err error) bool {
 	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL)
 }
 
-func isTooLarge(err error) bool {
-	return errors.Is(err, windows.ERROR_FILE_TOO_LARGE) || errors.Is(err, windows.ERROR_FILE_SYSTEM_LIMITATION)
+func (disk) trySize(f *os.File, size int64) error {
+	var kind [windows.MAX_PATH + 1]uint16
+	err := windows.GetVolumeInformationByHandle(windows.Handle(f.Fd()), nil, 0, nil, nil, nil, &kind[0], uint32(len(kind)))
+	if err == nil && size > maxFATFileBytes && strings.HasPrefix(windows.UTF16ToString(kind[:]), "FAT") {
+		return syscall.EFBIG
+	}
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -191,7 +190,7 @@ func (s *Source) openAndStat(i int) (fs.FileInfo, error) {
 
 // modTime is in nanoseconds since 1970. Times before 1678 and after 2262 stop at those years.
 func modTime(info fs.FileInfo) int64 {
-	return max(int64(info.ModTime().Sub(time.Unix(0, 0))), math.MinInt64+1)
+	return int64(info.ModTime().Sub(time.Unix(0, 0)))
 }
 
 // A junkTally notes where each kind of junk was skipped first, and how often.

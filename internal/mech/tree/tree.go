@@ -37,6 +37,7 @@ type Parent interface {
 	Lstat(name string) (fs.FileInfo, error)
 	OpenFile(name string, flag int, perm fs.FileMode) (*os.File, error)
 	Readlink(name string) (string, error)
+	Chmod(name string, mode fs.FileMode) error
 }
 
 // A Tree is a listing's entries at a place on disk. It is safe for concurrent use.
@@ -73,18 +74,21 @@ func (t *Tree) InFolder(i int32, use func(*os.Root) error) error { return t.fold
 // At calls use with the folder around entry i and the entry's name there.
 func (t *Tree) At(i int, use func(parent Parent, name string) error) error {
 	if i == 0 {
-		return use(byPath{}, t.top)
+		return use(ByPath, t.top)
 	}
 	e := &t.listing.Entries[i]
 	return t.InFolder(e.Parent, func(folder *os.Root) error { return use(folder, e.Name) })
 }
 
-// byPath reaches entry 0 without opening the folder around it, which the user
-// may not be allowed to read.
+// ByPath is the Parent of any path. It reaches entry 0 without opening the
+// folder around it, which the user may not be allowed to read.
+var ByPath Parent = byPath{}
+
 type byPath struct{}
 
-func (byPath) Lstat(name string) (fs.FileInfo, error) { return os.Lstat(name) }
-func (byPath) Readlink(name string) (string, error)   { return os.Readlink(name) }
+func (byPath) Chmod(name string, mode fs.FileMode) error { return os.Chmod(name, mode) }
+func (byPath) Lstat(name string) (fs.FileInfo, error)    { return os.Lstat(name) }
+func (byPath) Readlink(name string) (string, error)      { return os.Readlink(name) }
 func (byPath) OpenFile(name string, flag int, perm fs.FileMode) (*os.File, error) {
 	return os.OpenFile(name, flag, perm)
 }
@@ -105,6 +109,20 @@ func (t *Tree) Lstat(i int) (info fs.FileInfo, err error) {
 		return err
 	})
 	return info, err
+}
+
+// Names returns up to limit names in the folder that is entry i, or all for 0.
+func (t *Tree) Names(i, limit int) ([]string, error) {
+	folder, err := t.Open(i)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	names, err := folder.Readdirnames(limit)
+	if errors.Is(err, io.EOF) {
+		return nil, nil
+	}
+	return names, err
 }
 
 // Readlink returns the target of the link that is entry i, with slashes.
