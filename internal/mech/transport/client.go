@@ -74,7 +74,7 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	raw, err := (&net.Dialer{Control: tune}).DialContext(ctx, "tcp", string(addr))
+	raw, err := dialTCP(ctx, string(addr))
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,9 @@ func NewRequest(ctx context.Context, method string, peer network.Peer, path stri
 // [*wire.Refusal] with printable text or, if no answer came, of class [fault.Later].
 func (c *Client) Send(req *http.Request) (*http.Response, error) {
 	resp, err := c.pool.RoundTrip(req)
-	if err != nil {
+	if errors.Is(err, ErrProxyRefused) {
+		return nil, err
+	} else if err != nil {
 		return nil, fault.Later.Wrap(err)
 	}
 	if resp.StatusCode == http.StatusOK {
@@ -121,8 +123,14 @@ func (c *Client) Send(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, fault.Later.Errorf("HTTP status %d: %w", resp.StatusCode, err)
 	}
-	refusal.Code, refusal.Reason = wire.Code(shown(string(refusal.Code))), shown(refusal.Reason)
-	return nil, &refusal
+	return nil, Printable(&refusal)
+}
+
+// Printable returns a peer's refusal with text that is short and safe to show.
+func Printable(refusal *wire.Refusal) *wire.Refusal {
+	safe := *refusal
+	safe.Code, safe.Reason = wire.Code(shown(string(safe.Code))), shown(safe.Reason)
+	return &safe
 }
 
 func shown(text string) string { return printable.Text(text[:min(len(text), maxReasonBytes)]) }

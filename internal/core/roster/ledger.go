@@ -1,0 +1,129 @@
+package roster
+
+import (
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+)
+
+// maxChanges bounds a ledger's history. A follower that is further behind gets
+// the whole view.
+const maxChanges = 1 << 15
+
+type changeKind uint8
+
+const (
+	entryChanged changeKind = iota
+	spaceChanged
+	released
+)
+
+type change struct {
+	_    struct{} `cbor:",toarray"`
+	Kind changeKind
+	ID   [32]byte // a relay's, or a released delivery's
+}
+
+// A Ledger is a record node's view with its latest changes, from which it tells
+// each follower only what that one lacks. It is not safe for concurrent use.
+type Ledger struct {
+	view    View
+	at      Cursor
+	parent  Cursor   // the state in which this epoch began
+	changes []change // the last one made at.Version
+}
+
+// A SavedLedger is a [Ledger] as it is stored.
+type SavedLedger struct {
+	At      Cursor
+	Relays  []Relay
+	Changes []change
+}
+
+// NewLedger goes on from saved, which may be zero, under a new epoch. Followers
+// that had seen no more than was saved still get deltas.
+func NewLedger(epoch Epoch, saved SavedLedger) *Ledger {
+	return &Ledger{
+		view: New(saved.Relays).View(), changes: saved.Changes,
+		at: Cursor{Epoch: epoch, Version: saved.At.Version}, parent: saved.At,
+	}
+}
+
+// Save returns a copy of l.
+func (l *Ledger) Save() SavedLedger {
+	return SavedLedger{At: l.at, Relays: l.view.list(), Changes: slices.Clone(l.changes)}
+}
+
+// View returns the current view, which the caller must not change.
+func (l *Ledger) View() View { return l.view }
+
+// Cursor names the current state.
+func (l *Ledger) Cursor() Cursor { return l.at }
+
+// Put lists relay. It is no change if relay is listed just so.
+func (l *Ledger) Put(relay Relay) {
+	old, listed := l.view[relay.ID]
+	l.view[relay.ID] = relay
+	if !listed || !sameButSpace(old, relay) {
+		l.note(entryChanged, relay.ID)
+	} else if old.Free != relay.Free {
+		l.note(spaceChanged, relay.ID)
+	}
+}
+
+// Drop takes a relay off the list.
+func (l *Ledger) Drop(id identity.ID) {
+	if _, listed := l.view[id]; listed {
+		delete(l.view, id)
+		l.note(entryChanged, id)
+	}
+}
+
+// Release notes a hint for followers that a delivery has ended.
+func (l *Ledger) Release(id delivery.ID) { l.note(released, id) }
+
+func (l *Ledger) note(kind changeKind, id [32]byte) {
+	if len(l.changes) >= maxChanges {
+		l.changes = slices.Clone(l.changes[maxChanges/2:])
+	}
+	l.changes = append(l.changes, change{Kind: kind, ID: id})
+	l.at.Version++
+}
+
+// Covers reports whether [Ledger.Since] can answer from with less than the whole view.
+func (l *Ledger) Covers(from Cursor) bool {
+	head := l.at
+	if from.Epoch != head.Epoch {
+		head = l.parent
+	}
+	return from.Epoch == head.Epoch && from.Epoch != Epoch{} &&
+		from.Version <= head.Version && l.at.Version-from.Version <= uint64(len(l.changes))
+}
+
+// Since returns what changed after from, and the deliveries released since.
+// With a full delta, hints were lost.
+func (l *Ledger) Since(from Cursor) (d Delta, hints []delivery.ID) {
+	if !l.Covers(from) {
+		return Delta{Full: true, Up: l.view.list()}, nil
+	}
+	whole := map[identity.ID]bool{}
+	for _, c := range l.changes[uint64(len(l.changes))-(l.at.Version-from.Version):] {
+		if c.Kind == released {
+			hints = append(hints, c.ID)
+		} else {
+			whole[c.ID] = whole[c.ID] || c.Kind == entryChanged
+		}
+	}
+	for id, all := range whole {
+		switch relay, listed := l.view[id]; {
+		case !listed:
+			d.Gone = append(d.Gone, id)
+		case all:
+			d.Up = append(d.Up, relay)
+		default:
+			d.Space = append(d.Space, Space{ID: id, Free: relay.Free})
+		}
+	}
+	return d, hints
+}

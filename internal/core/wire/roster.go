@@ -1,0 +1,65 @@
+package wire
+
+import (
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+)
+
+// The calls that keep the roster.
+var (
+	// CheckIn puts a relay in a record node's view, or changes its entry.
+	CheckIn = Call[CheckInRequest, None]{"/v1/roster/check-in", 4 << 10, 64}
+	// Watch asks a record node what changed in its view. A relay's is also its sign of life.
+	Watch = Call[WatchRequest, WatchReply]{"/v1/roster/watch", 1 << 10, 24 << 20}
+	// DialBack is served by a relay. It shows that the relay can be called.
+	DialBack = Call[None, roster.Boot]{"/v1/roster/dial-back", 64, 64}
+)
+
+// Unreachable refuses a check-in whose address failed the dial-back.
+const Unreachable Code = "unreachable"
+
+// A CheckInRequest describes the calling relay.
+type CheckInRequest struct {
+	Member   network.Membership
+	Addr     string // with no host, the caller's own address stands in
+	Boot     roster.Boot
+	Capacity int64
+	Free     int64
+	Uplink   int64
+	Draining bool `cbor:",omitempty"`
+	Backlog  Backlog
+	Time     int64 // the relay's clock, in Unix seconds; only ever warned about
+}
+
+// A Backlog counts the lots that keepers know to be short of copies.
+type Backlog struct {
+	_          struct{} `cbor:",toarray"`
+	Lots       int
+	Endangered int // of those, the ones close to loss
+}
+
+// A WatchRequest asks for the changes after From.
+type WatchRequest struct {
+	From roster.Cursor
+	Wait bool        `cbor:",omitempty"` // hold the reply until there is news, or for Interval
+	Boot roster.Boot `cbor:",omitzero"`  // a relay's
+}
+
+// A WatchReply brings the caller's copy of a view up to At.
+type WatchReply struct {
+	At       roster.Cursor
+	Delta    roster.Delta  `cbor:",omitzero"`
+	Settled  bool          `cbor:",omitempty"` // see roster.Opinion
+	Released []delivery.ID `cbor:",omitempty"` // hints, for relays in the view
+	CheckIn  bool          `cbor:",omitempty"` // the calling relay must check in again
+	Interval time.Duration // the longest that the next reply is held
+	Backlog  Backlog       // of all relays in the view
+	Time     int64         // the node's clock, in Unix seconds; only ever warned about
+}
+
+// ClockTolerance is how far clocks may differ before a warning. Nothing else
+// depends on it.
+const ClockTolerance = time.Minute

@@ -1,0 +1,139 @@
+package follow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+const (
+	reportEvery    = 500 * time.Millisecond
+	leastReportGap = 100 * time.Millisecond
+	checkInTimeout = 15 * time.Second // the record node's dial-back is part of it
+)
+
+var errNotYet = errors.New("it has not checked in yet")
+
+// CheckInNow has the relay's report read at once, and sent if it has changed
+// enough to matter. It does not block.
+func (f *Follower) CheckInNow() { f.report.raise() }
+
+// reportLoop starts the check-ins: the first, and one for each real change.
+func (f *Follower) reportLoop(ctx context.Context) {
+	ticker := time.NewTicker(reportEvery)
+	defer ticker.Stop()
+	for first := true; ctx.Err() == nil; first = false {
+		if f.tell(f.config.Report(), first) {
+			for _, l := range f.links {
+				l.due.raise()
+			}
+			pause(ctx, max(leastReportGap, f.pace().Push/2))
+		}
+		select {
+		case <-ticker.C:
+		case <-f.report:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// tell makes now the report that check-ins carry, if it is news.
+func (f *Follower) tell(now Report, first bool) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	told := f.told
+	if !first && !roster.SpaceMoved(told.Free, now.Free, f.config.Node.Relay.Capacity, len(f.Roster().Relays())) {
+		now.Free = told.Free
+	}
+	if !first && now.Free == told.Free && now.Draining == told.Draining &&
+		!countMoved(told.Backlog, now.Backlog) && !countMoved(told.Endangered, now.Endangered) {
+		return false
+	}
+	f.told = now
+	return true
+}
+
+// countMoved reports a change of more than an eighth.
+func countMoved(told, now int) bool { return 8*max(now-told, told-now) > told }
+
+// checkInLoop repeats each check-in that is due until the node takes it.
+func (f *Follower) checkInLoop(ctx context.Context, l *link) {
+	for l.due.wait(ctx) {
+		for failures := 0; ctx.Err() == nil; failures++ {
+			err := f.checkIn(ctx, l)
+			if err == nil {
+				break
+			}
+			pace := f.pace()
+			if refusal, ok := errors.AsType[*wire.Refusal](err); ok && refusal.Code != wire.Busy {
+				pace.Push = pace.CheckIn / 2 // a person has to mend this
+			}
+			pause(ctx, backoff(failures, pace))
+		}
+	}
+}
+
+func (f *Follower) checkIn(ctx context.Context, l *link) error {
+	call, cancel := context.WithTimeout(ctx, checkInTimeout)
+	defer cancel()
+	_, err := transport.Do(call, l.client, l.peer, wire.CheckIn, f.checkInRequest())
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if refused(err) && !refused(l.checkInErr) {
+		f.config.Log.Warn("a record node refuses this relay", "err", err)
+	}
+	l.checkInErr = err
+	return err
+}
+
+// refused reports whether a record node has turned the relay down, which is more than passing trouble.
+func refused(err error) bool {
+	return wire.Unreachable.Has(err) || wire.Forbidden.Has(err) || wire.Conflict.Has(err)
+}
+
+func (f *Follower) checkInRequest() wire.CheckInRequest {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	settings := f.config.Node.Relay
+	uplink := settings.Uplink
+	if settings.UploadLimit > 0 {
+		uplink = min(uplink, settings.UploadLimit)
+	}
+	return wire.CheckInRequest{
+		Member: settings.Member, Addr: settings.Addr, Boot: f.config.Boot,
+		Capacity: settings.Capacity, Free: f.told.Free, Uplink: uplink, Draining: f.told.Draining,
+		Backlog: wire.Backlog{Lots: f.told.Backlog, Endangered: f.told.Endangered}, Time: time.Now().Unix(),
+	}
+}
+
+// Reachability returns nil if enough record nodes have called this relay back
+// and list it. Otherwise it says why they don't.
+func (f *Follower) Reachability() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var refusal, silence error
+	accepted := 0
+	for _, l := range f.links {
+		switch {
+		case refused(l.checkInErr):
+			refusal = l.checkInErr
+		case l.checkInErr != nil || l.watchErr != nil:
+			silence = cmp.Or(l.watchErr, l.checkInErr)
+		default:
+			accepted++
+		}
+	}
+	if accepted > f.views.net.Faulty {
+		return nil
+	}
+	return fmt.Errorf("%d of %d record nodes list this relay: %w", accepted, len(f.links), cmp.Or(refusal, silence))
+}

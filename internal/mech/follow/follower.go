@@ -1,0 +1,224 @@
+package follow
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/mech/disk"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/transport"
+)
+
+// A Config is what a [Follower] needs.
+type Config struct {
+	Node   *nodedir.Node
+	Client *transport.Client
+	Boot   roster.Boot
+	Log    *slog.Logger
+	Report func() Report // called twice a second, so it must be cheap
+	Notice func(Notice)  // called from several goroutines; it must not block
+}
+
+// A Report is what a relay tells the record nodes beside its settings.
+type Report struct {
+	Free                int64
+	Draining            bool
+	Backlog, Endangered int // lots, as a keeper
+}
+
+// A Notice is a hint from one record node, which may lie.
+type Notice struct {
+	Released []delivery.ID // ask whether these have ended
+	Reset    bool          // hints may have been lost: ask about every delivery
+}
+
+// A Follower keeps a relay on the roster, and the roster in the relay. It is
+// safe for concurrent use.
+type Follower struct {
+	config  Config
+	links   []*link
+	current atomic.Pointer[roster.Roster]
+	fresh   atomic.Bool
+
+	remerge, resave, report, refresh signal
+
+	mu        sync.Mutex
+	views     *views
+	changed   chan struct{}
+	refreshed chan struct{} // closed at the end of the next refresh to begin
+	left      map[identity.ID]time.Time
+	told      Report
+	clockOff  bool
+}
+
+// New returns a follower that starts from the roster in the node's store.
+func New(config Config) *Follower {
+	f := &Follower{
+		config: config, left: map[identity.ID]time.Time{},
+		remerge: newSignal(), resave: newSignal(), report: newSignal(), refresh: newSignal(),
+		changed: make(chan struct{}), refreshed: make(chan struct{}),
+	}
+	f.views = loadViews(config.Node.Network, f.cacheFile())
+	f.current.Store(f.views.merged)
+	for _, s := range f.views.sources {
+		client := transport.NewClient(config.Node.Key, config.Client.Link())
+		f.links = append(f.links, &link{source: s, client: client, due: newSignal(), checkInErr: errNotYet})
+	}
+	return f
+}
+
+func (f *Follower) cacheFile() string { return filepath.Join(f.config.Node.StoreDir, "roster.cbor") }
+
+// Mount answers dial-backs on mux.
+func (f *Follower) Mount(mux *http.ServeMux) {
+	transport.Handle(mux, wire.DialBack, func(context.Context, identity.ID, wire.None) (roster.Boot, error) {
+		return f.config.Boot, nil
+	})
+}
+
+// Run checks in and follows the record nodes until ctx ends. The relay must be
+// listening by then.
+func (f *Follower) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	for _, l := range f.links {
+		defer l.client.Close()
+		group.Go(func() { f.watchLoop(ctx, l) })
+		group.Go(func() { f.checkInLoop(ctx, l) })
+	}
+	for _, loop := range []func(context.Context){f.mergeLoop, f.saveLoop, f.reportLoop, f.refreshLoop} {
+		group.Go(func() { loop(ctx) })
+	}
+	group.Wait()
+	return nil
+}
+
+// Roster returns the latest roster. While too few record nodes answer, that is
+// the last one that they agreed on.
+func (f *Follower) Roster() *roster.Roster { return f.current.Load() }
+
+// Fresh reports whether enough record nodes answer. If not, this relay's own
+// link may be at fault.
+func (f *Follower) Fresh() bool { return f.fresh.Load() }
+
+// Changed returns a channel that is closed at the next change of
+// [Follower.Roster] or [Follower.Fresh].
+func (f *Follower) Changed() <-chan struct{} {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.changed
+}
+
+func (f *Follower) pace() roster.Pace {
+	return roster.PaceFor(f.config.Node.Network.Timers, len(f.Roster().Relays()))
+}
+
+// mergeLoop lets the news of several record nodes share one merge.
+func (f *Follower) mergeLoop(ctx context.Context) {
+	for f.remerge.wait(ctx) {
+		f.merge()
+		pause(ctx, f.pace().Push/4)
+	}
+}
+
+func (f *Follower) merge() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	before, fresh := f.views.merged, f.views.enough()
+	f.views.merge()
+	f.warnOfClock()
+	if f.views.merged == before && fresh == f.Fresh() {
+		return
+	}
+	if f.fresh.Swap(fresh) && !fresh {
+		f.config.Log.Warn("too few record nodes answer; keeping the last roster", "relays", len(before.Relays()))
+	}
+	f.noteLeavers(before)
+	f.current.Store(f.views.merged)
+	close(f.changed)
+	f.changed = make(chan struct{})
+	f.resave.raise()
+}
+
+func (f *Follower) noteLeavers(before *roster.Roster) {
+	maps.DeleteFunc(f.left, func(_ identity.ID, at time.Time) bool { return !f.lately(at) })
+	for _, relay := range before.Relays() {
+		if _, stays := f.views.merged.Get(relay.ID); !stays {
+			f.left[relay.ID] = time.Now()
+		}
+	}
+}
+
+func (f *Follower) lately(at time.Time) bool {
+	return time.Since(at) < max(f.config.Node.Network.Timers.Grace, f.pace().Down)
+}
+
+func (f *Follower) warnOfClock() {
+	warning := ClockWarning(f.views.clockOffset())
+	if warning != "" && !f.clockOff {
+		f.config.Log.Warn("the clock is off", "detail", warning)
+	}
+	f.clockOff = warning != ""
+}
+
+// saveLoop keeps the roster in the store, and never writes where the store is
+// missing. A failure only makes the next start slower, and the relay reports
+// its own disk's trouble.
+func (f *Follower) saveLoop(ctx context.Context) {
+	const leastGap = time.Second
+	for f.resave.wait(ctx) {
+		f.mu.Lock()
+		data := f.views.encode()
+		f.mu.Unlock()
+		if f.config.Node.CheckStore() == nil {
+			_ = disk.WriteFile(f.cacheFile(), data, 0o600)
+		}
+		pause(ctx, max(leastGap, 20*f.pace().Push))
+	}
+}
+
+// A signal wakes one goroutine, once for any number of raises.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait reports false once ctx has ended.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+// backoff returns the pause after some failures in a row: random, so that relays
+// don't return in step, and longer on a large network.
+func backoff(failures int, pace roster.Pace) time.Duration {
+	const first, leastMost = 50 * time.Millisecond, time.Second
+	most := min(first<<min(failures, 10), max(leastMost, 2*pace.Push))
+	return most/2 + rand.N(most/2) //nolint:gosec // jitter
+}

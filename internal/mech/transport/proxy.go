@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"baton/internal/core/fault"
+)
+
+// maxProxyReplyBytes bounds a proxy's answer to CONNECT.
+const maxProxyReplyBytes = 16 << 10
+
+// ErrProxyRefused means that the proxy's settings are wrong, so waiting won't help.
+var ErrProxyRefused = errors.New("the proxy can't be used")
+
+// dialTCP connects to addr, through the proxy in HTTPS_PROXY unless NO_PROXY
+// names addr. No address is exempt by itself, loopback included.
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	dialer := &net.Dialer{Control: tune}
+	proxy, err := ProxyFor(addr)
+	if err != nil {
+		return nil, err
+	}
+	if proxy == nil {
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", proxy.Host)
+	if err != nil {
+		return nil, fmt.Errorf("proxy %s: %w", proxy.Host, err)
+	}
+	if proxy.Scheme == "https" {
+		conn = tls.Client(conn, &tls.Config{ServerName: proxy.Hostname(), MinVersion: tls.VersionTLS12})
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
+	if err = connect(conn, proxy, addr); !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("proxy %s: %w", proxy.Host, err)
+	}
+	return conn, nil
+}
+
+// connect asks the proxy on conn for a tunnel. The peer says nothing before the
+// handshake, so the reader can't take bytes of the tunnel.
+func connect(conn net.Conn, proxy *url.URL, addr string) error {
+	req := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: addr}, Host: addr, Header: http.Header{}}
+	if proxy.User != nil {
+		password, _ := proxy.User.Password()
+		req.Header.Set("Proxy-Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(proxy.User.Username()+":"+password)))
+	}
+	if err := req.Write(conn); err != nil {
+		return err
+	}
+	resp, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxProxyReplyBytes)), req) //nolint:bodyclose // the body is the tunnel
+	switch {
+	case err != nil:
+		return errors.New(shown(err.Error()))
+	case resp.StatusCode == http.StatusProxyAuthRequired:
+		return fault.WithHint(fmt.Errorf("%w: it rejects the user name or password (HTTP 407)", ErrProxyRefused),
+			"set HTTPS_PROXY to http://USER:PASSWORD@HOST:PORT")
+	case resp.StatusCode/100 != 2:
+		return fmt.Errorf("no tunnel (HTTP %d)", resp.StatusCode)
+	}
+	return nil
+}
+
+// ProxyFor returns the proxy that the environment sets for addr, or nil. Its
+// errors never repeat the variable, which may hold a password.
+func ProxyFor(addr string) (*url.URL, error) {
+	setting := environment("HTTPS_PROXY")
+	if setting == "" || exempt(addr, environment("NO_PROXY")) {
+		return nil, nil
+	}
+	if !strings.Contains(setting, "://") {
+		setting = "http://" + setting
+	}
+	proxy, err := url.Parse(setting)
+	if err != nil || proxy.Hostname() == "" || proxy.Scheme != "http" && proxy.Scheme != "https" || len(proxy.Path) > 1 || proxy.RawQuery+proxy.Fragment != "" {
+		return nil, fmt.Errorf("%w: HTTPS_PROXY is not like http://USER:PASSWORD@HOST:PORT", ErrProxyRefused)
+	}
+	if proxy.Port() == "" {
+		proxy.Host = net.JoinHostPort(proxy.Hostname(), map[string]string{"http": "80", "https": "443"}[proxy.Scheme])
+	}
+	return proxy, nil
+}
+
+func environment(name string) string {
+	if value := os.Getenv(name); value != "" {
+		return value
+	}
+	return os.Getenv(strings.ToLower(name))
+}
+
+// exempt reports whether a NO_PROXY list names addr: by "*", an IP range, or an
+// address or domain with an optional port.
+func exempt(addr, list string) bool {
+	host, port, _ := net.SplitHostPort(strings.ToLower(addr))
+	ip, _ := netip.ParseAddr(host)
+	for entry := range strings.FieldsSeq(strings.ToLower(strings.ReplaceAll(list, ",", " "))) {
+		if prefix, err := netip.ParsePrefix(entry); entry == "*" || err == nil && prefix.Contains(ip) {
+			return true
+		}
+		if name, only, err := net.SplitHostPort(entry); err == nil && only == port {
+			entry = name
+		}
+		domain := strings.TrimLeft(entry, "*.")
+		if host == domain || !ip.IsValid() && strings.HasSuffix(host, "."+domain) || domain == "localhost" && ip.IsLoopback() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,47 @@
+package registry
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"baton/internal/core/roster"
+)
+
+type metrics struct {
+	checkIns       *prometheus.CounterVec
+	polls, dropped prometheus.Counter
+}
+
+func newMetrics() metrics {
+	return metrics{
+		checkIns: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "baton_roster_check_ins_total", Help: "Check-ins, by result."}, []string{"result"}),
+		polls:    prometheus.NewCounter(prometheus.CounterOpts{Name: "baton_roster_polls_total", Help: "Answers to followers of the roster."}),
+		dropped:  prometheus.NewCounter(prometheus.CounterOpts{Name: "baton_roster_dropped_total", Help: "Relays dropped from this node's view."}),
+	}
+}
+
+// Collectors returns the service's metrics.
+func (s *Service) Collectors() []prometheus.Collector {
+	gauge := func(name, help string, value func() int64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_roster_" + name, Help: help}, func() float64 {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return float64(value())
+		})
+	}
+	sum := func(of func(roster.Relay) int64) func() int64 {
+		return func() (total int64) {
+			for _, relay := range s.ledger.View() {
+				total += of(relay)
+			}
+			return total
+		}
+	}
+	return []prometheus.Collector{
+		s.metrics.checkIns, s.metrics.polls, s.metrics.dropped,
+		gauge("relays", "Relays in this node's view.", func() int64 { return int64(len(s.members)) }),
+		gauge("capacity_bytes", "Space that they offer.", sum(func(r roster.Relay) int64 { return r.Capacity })),
+		gauge("free_bytes", "Space that they report free.", sum(func(r roster.Relay) int64 { return r.Free })),
+		gauge("backlog_lots", "Lots that keepers report short of copies.", func() int64 { return int64(s.backlog.Lots) }),
+		gauge("endangered_lots", "Lots that keepers report close to loss.", func() int64 { return int64(s.backlog.Endangered) }),
+	}
+}

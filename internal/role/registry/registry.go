@@ -1,0 +1,206 @@
+// Package registry is the roster's part of a record node. It admits the relays
+// that check in with an invite and can be called back, drops the silent ones,
+// and tells followers what changed. Its view is its own: followers merge the
+// views of all record nodes.
+package registry
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/transport"
+)
+
+// A Config is what a [Service] needs.
+type Config struct {
+	Node   *nodedir.Node
+	Client *transport.Client
+	Log    *slog.Logger
+	// Withdrawn reports whether an invite was withdrawn. It is asked about every
+	// relay each second, and must not call the service.
+	Withdrawn func(network.Serial) bool
+}
+
+// A Service keeps one record node's view. It is safe for concurrent use.
+type Service struct {
+	config    Config
+	timers    network.Timers
+	dialer    *transport.Client // apart from config.Client, so that each dial-back is a new connection
+	strangers *rate.Limiter     // on the entries of whole views sent to callers that are no relays
+	changed   chan struct{}     // the ledger has news
+	metrics   metrics
+
+	mu        sync.Mutex
+	ledger    *roster.Ledger
+	members   map[identity.ID]*member // those in the ledger's view
+	claims    map[network.Serial]claim
+	dialing   map[network.Serial]bool
+	published uint64        // the version for which polls were last woken
+	news      chan struct{} // closed at the next such wake
+	snapshot  *roster.Roster
+	snapshotV uint64
+	backlog   wire.Backlog
+	warmUp    time.Duration // left until every live relay has had time to check in
+	suspicion bool          // most relays are silent at once
+	clockOff  bool
+}
+
+// A member is what the service knows of a listed relay beside its entry.
+type member struct {
+	asked   string        // the address as the relay gave it
+	source  netip.Addr    // whence it checked in
+	proven  time.Time     // its last good dial-back; zero if it is only known from the disk
+	failing bool          // its last dial-back failed, so its polls are no sign of life
+	silence time.Duration // counted only while this node runs
+	backlog wire.Backlog
+	offset  time.Duration // of this node's clock from the relay's
+}
+
+// A claim ties an invite to the relay that spent it.
+type claim struct {
+	_      struct{} `cbor:",toarray"`
+	Relay  identity.ID
+	Absent time.Duration // for how long that relay has been out of the view
+}
+
+// New returns the service, with the view that the node's store holds.
+func New(config Config) *Service {
+	s := &Service{
+		config: config, timers: config.Node.Network.Timers,
+		dialer:    transport.NewClient(config.Node.Key, config.Client.Link()),
+		strangers: rate.NewLimiter(4*roster.MaxRelays, 16*roster.MaxRelays),
+		changed:   make(chan struct{}, 1), news: make(chan struct{}),
+		members: map[identity.ID]*member{}, claims: map[network.Serial]claim{}, dialing: map[network.Serial]bool{},
+		metrics: newMetrics(),
+	}
+	saved := s.load()
+	var epoch roster.Epoch
+	rand.Read(epoch[:])
+	s.ledger = roster.NewLedger(epoch, saved.Ledger)
+	for id := range s.ledger.View() {
+		s.members[id] = &member{}
+	}
+	for _, c := range saved.Claims {
+		s.claims[c.Serial] = c.Claim
+	}
+	s.published, s.warmUp = s.ledger.Cursor().Version, s.pace().Down
+	return s
+}
+
+type sourceKey struct{}
+
+// Mount serves the roster's calls on mux.
+func (s *Service) Mount(mux *http.ServeMux) {
+	calls := http.NewServeMux()
+	transport.Handle(calls, wire.CheckIn, s.checkIn)
+	transport.Handle(calls, wire.Watch, s.watch)
+	withSource := func(w http.ResponseWriter, r *http.Request) {
+		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // of a TCP connection
+		calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, remote.Addr().Unmap())))
+	}
+	mux.HandleFunc(wire.CheckIn.Path, withSource)
+	mux.HandleFunc(wire.Watch.Path, withSource)
+}
+
+func sourceOf(ctx context.Context) netip.Addr { return ctx.Value(sourceKey{}).(netip.Addr) }
+
+// Run drops silent relays, wakes followers and saves the view, until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	var group errgroup.Group
+	for _, loop := range []func(context.Context){s.sweepLoop, s.pushLoop, s.saveLoop} {
+		group.Go(func() error { loop(ctx); return nil })
+	}
+	return group.Wait()
+}
+
+// Roster returns this node's own view.
+func (s *Service) Roster() *roster.Roster {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if version := s.ledger.Cursor().Version; s.snapshot == nil || s.snapshotV != version {
+		s.snapshot, s.snapshotV = s.ledger.View().Roster(), version
+	}
+	return s.snapshot
+}
+
+// Backlog returns the lots that wait for repair, as keepers report them. No
+// volunteer counts for more than the next one, so one liar can't stop admission.
+func (s *Service) Backlog() (lots, endangered int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	short, critical := map[string]int{}, map[string]int{}
+	for id, m := range s.members {
+		if m.backlog != (wire.Backlog{}) {
+			volunteer := s.ledger.View()[id].Volunteer
+			short[volunteer] += m.backlog.Lots
+			critical[volunteer] += m.backlog.Endangered
+		}
+	}
+	return trimmedSum(short), trimmedSum(critical)
+}
+
+func trimmedSum(counts map[string]int) int {
+	var sum, first, second int
+	for _, n := range counts {
+		sum += n
+		first, second = max(first, n), max(second, min(first, n))
+	}
+	return sum - first + second
+}
+
+// NoteRelease tells every relay, soon, to ask whether a delivery has ended.
+func (s *Service) NoteRelease(id delivery.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ledger.Release(id)
+	s.announce()
+}
+
+// pace needs s.mu, as do the other small methods below.
+func (s *Service) pace() roster.Pace { return roster.PaceFor(s.timers, len(s.members)) }
+
+func (s *Service) announce() {
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Service) setBacklog(m *member, backlog wire.Backlog) {
+	s.backlog.Lots += backlog.Lots - m.backlog.Lots
+	s.backlog.Endangered += backlog.Endangered - m.backlog.Endangered
+	m.backlog = backlog
+}
+
+func (s *Service) drop(id identity.ID, why string) {
+	s.setBacklog(s.members[id], wire.Backlog{})
+	delete(s.members, id)
+	s.ledger.Drop(id)
+	s.announce()
+	s.metrics.dropped.Inc()
+	s.config.Log.Info("relay left the view", "relay", id.Short(), "why", why)
+}
+
+// pause waits for d, and reports whether ctx is still alive.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
