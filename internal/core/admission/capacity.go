@@ -18,8 +18,8 @@ const (
 	// What is promised must also fit in this much of what is left when the
 	// largest volunteer has gone.
 	survivorPercent = 90
-	// Copies need different volunteers, so the largest few count for at most
-	// this many times the next one.
+	// A repair needs room on a volunteer that lacks the lot, so the largest few
+	// volunteers count for at most this many times the next one.
 	outsize = 2
 )
 
@@ -46,17 +46,27 @@ func Measure(r *roster.Roster, copies int, lotBytes int64) Capacity {
 		return c
 	}
 	sizes := slices.Sorted(maps.Values(byVolunteer))
-	largest := min(sizes[len(sizes)-1], outsize*sizes[len(sizes)-copies])
-	var total int64
-	for _, size := range sizes {
-		total += min(size, largest)
-	}
-	if len(sizes) == copies { // each holds every lot
-		c.Limit = percent(sizes[0]*int64(copies), fillPercent)
-	} else {
-		c.Limit = min(percent(total, fillPercent), percent(total-largest, survivorPercent))
+	c.Limit = percent(fit(sizes, copies), fillPercent)
+	if len(sizes) > copies {
+		c.Limit = min(c.Limit, percent(fit(sizes[:len(sizes)-1], copies), survivorPercent))
 	}
 	return c
+}
+
+// fit returns the most that volunteers of these rising sizes can store. None
+// holds two copies of a lot, so space beyond one copy of everything is idle.
+func fit(sizes []int64, copies int) int64 {
+	most := outsize * sizes[len(sizes)-copies]
+	var rest int64
+	for _, size := range sizes {
+		rest += min(size, most)
+	}
+	oneCopy := rest / int64(copies)
+	for full := 1; full < copies; full++ {
+		rest -= min(sizes[len(sizes)-full], most)
+		oneCopy = min(oneCopy, rest/int64(copies-full))
+	}
+	return oneCopy * int64(copies)
 }
 
 // Stored returns the bytes that a delivery takes on all relays together.

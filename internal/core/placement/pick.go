@@ -13,8 +13,9 @@ const (
 	costRegion    = 0.75 // for each holder of the lot in its region
 	costPair      = 0.6  // for each other lot that it shares with a holder of this one
 	costSameSet   = 2    // for each other lot that would have the same holders
-	costOverShare = 1e4  // its volunteer has its share of the stripe
+	costReserve   = 500  // it has only its reserve left
 	costOverRoom  = 1e3  // its disk has space, but its uplink can't keep more repaired
+	costOverShare = 1e4  // its volunteer has its share of the stripe
 )
 
 const (
@@ -23,7 +24,10 @@ const (
 	// After this many samples it takes one with small flaws, or searches them all.
 	samples = 4
 	// Bounds on the lots of a stripe that a relay takes, against the median relay.
-	leastPace, mostPace = 1.0 / 16, 2
+	leastPace, mostPace = 1.0 / 16, 16
+	// One part in this many of each relay fills last. A repair needs room on a
+	// volunteer that lacks the lot, so room that is all in few places is no use.
+	reservePart = 5
 )
 
 // A norm is what is usual on a roster.
@@ -137,12 +141,15 @@ func (s *search) consider(r *roster.Relay) {
 		return
 	}
 	room, ofRelay := Room(r)-pending, s.view.byRelay[r.ID]
-	cost := s.loadCost(r, room, ofRelay.count()) + s.overlapCost(r, ofRelay)
+	pace, slowness := s.pace(r, room)
+	cost := (float64(ofRelay.count())+s.overlapCost(r, ofRelay))/pace + slowness
 	if ofVolunteer.count() >= s.normal().share {
 		cost += costOverShare
 	}
 	if room < s.bytes {
 		cost += costOverRoom
+	} else if room < Usable(r)/reservePart {
+		cost += costReserve
 	}
 	if cost < s.cost {
 		s.cost, s.weight = cost, 0
@@ -155,16 +162,16 @@ func (s *search) consider(r *roster.Relay) {
 	}
 }
 
-// loadCost grows with the lots of the stripe that r holds: faster if it is
-// short of room, or too slow for an upload.
-func (s *search) loadCost(r *roster.Relay, room int64, lots int) float64 {
+// pace returns how many lots of a stripe r should take for each that the median
+// relay takes, and the lots by which an upload gives the others a head start.
+func (s *search) pace(r *roster.Relay, room int64) (pace, slowness float64) {
 	usual := s.normal()
-	pace := min(max(float64(room)/usual.room, leastPace), mostPace)
+	pace = min(max(float64(room)/usual.room, leastPace), mostPace)
 	speed := float64(uplink(r)) / usual.uplink
 	if s.cfg.Spread == 0 || speed >= 1 {
-		return float64(lots) / pace
+		return pace, 0
 	}
-	return float64(lots)/min(pace, speed) + max(0, 0.5/speed-1)
+	return min(pace, speed), max(0, 1/speed-2)
 }
 
 // overlapCost grows with what would fail together with r.
