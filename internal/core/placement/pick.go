@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 )
 
@@ -66,13 +67,12 @@ func median(values []int64) float64 {
 // the error says why and is of class [fault.Later].
 func (p *Placer) Pick(lot int) (roster.Relay, error) {
 	s, relays := p.newSearch(lot), p.roster.Relays()
-	if p.cfg.Spread > 0 && len(p.pool) >= p.cfg.Spread {
-		s.among(len(p.pool), func(i int) {
-			if relay, up := p.roster.Get(p.pool[i]); up {
-				s.consider(&relay)
-			}
-		})
-	}
+	pool := p.fullPool()
+	s.among(len(pool), func(i int) {
+		if relay, up := p.roster.Get(pool[i]); up {
+			s.consider(&relay)
+		}
+	})
 	if s.cost >= poolCost {
 		s.among(len(relays), func(i int) { s.consider(&relays[i]) })
 	}
@@ -82,6 +82,18 @@ func (p *Placer) Pick(lot int) (roster.Relay, error) {
 	p.Note(lot, s.best)
 	p.pending[s.best.ID] += s.bytes
 	return s.best, nil
+}
+
+// fullPool returns the relays to keep to, or none while the delivery may spread.
+func (p *Placer) fullPool() []identity.ID {
+	switch {
+	case p.cfg.Spread > 0 && len(p.pool) >= p.cfg.Spread:
+		return p.pool
+	case len(p.cfg.Pool) >= HandoffSpread(p.cfg.Geometry, p.cfg.Copies):
+		return p.cfg.Pool
+	default:
+		return nil
+	}
 }
 
 // An upload looks beyond its pool once the best relay in it costs this much.

@@ -17,6 +17,10 @@ type Config struct {
 	// room; see [HandoffSpread]. An upload also avoids slow relays. Repair uses
 	// 0, which is any number of relays, slow ones too.
 	Spread int
+	// Pool is for repair before the handoff: the relays that hold lots of the
+	// delivery. Picks keep to them while they are many enough and have room,
+	// or repair would spread the delivery too wide for any roll call.
+	Pool []identity.ID
 }
 
 // A Placer chooses holders for the lots of one delivery. It is not safe for
