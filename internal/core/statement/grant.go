@@ -52,7 +52,13 @@ func (g Grant) Open(net *network.Network) (*Admitted, error) {
 	if err := checkQuorum(net, g.Votes, func(v Vote) bool { return v.Delivery == id && v.For == digest.Hash(id) }); err != nil {
 		return nil, err
 	}
-	return &Admitted{Offer: offer, ID: id, Sender: g.Offer.Author.ID(), Grant: g, network: net.ID}, nil
+	return g.Trust(net, offer), nil
+}
+
+// Trust is [Grant.Open] for a grant that was checked earlier, and whose offer
+// the caller has decoded.
+func (g Grant) Trust(net *network.Network, offer Offer) *Admitted {
+	return &Admitted{Offer: offer, ID: g.ID(), Sender: g.Offer.Author.ID(), Grant: g, network: net.ID}
 }
 
 // A Ticket lets one recipient read a delivery from relays. Only its signature

@@ -1,0 +1,166 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+)
+
+const (
+	proofHeader = "baton proof 1\n"
+	// MaxProofBytes bounds a proof, and any message that carries a whole record.
+	MaxProofBytes = 32 << 20
+)
+
+// A View is a record node's word that, after it learned Nonce, its set of a
+// delivery had exactly this digest.
+type View struct {
+	_        struct{} `cbor:",toarray"`
+	Delivery delivery.ID
+	Nonce    custody.Nonce
+	Digest   digest.Hash
+}
+
+// Stored is a record node's word that it has synced the entries with this digest.
+type Stored struct {
+	_        struct{} `cbor:",toarray"`
+	Delivery delivery.ID
+	Digest   digest.Hash
+}
+
+// Kind implements [signed.Body].
+func (View) Kind() signed.Kind { return "view" }
+
+// Kind implements [signed.Body].
+func (Stored) Kind() signed.Kind { return "stored" }
+
+// An Answer is the outcome of a read: the union of a quorum's sets, and the
+// signatures which show that nothing was left out and that a quorum now has it.
+type Answer struct {
+	_        struct{} `cbor:",toarray"`
+	Network  identity.ID
+	Delivery delivery.ID
+	Nonce    custody.Nonce
+	Entries  []Entry // by hash
+	Views    []SignedView
+	Stored   []signed.Message // on the union, from nodes whose view lacks some of it
+}
+
+// A SignedView is a [View] and the entries that it covers.
+type SignedView struct {
+	_     struct{} `cbor:",toarray"`
+	View  signed.Message
+	Holds []byte // one bit for each of the answer's entries, lowest first
+}
+
+// VerifyProof checks what [Record.Proof] wrote, with no call to anyone. Its
+// errors are of class [fault.Integrity].
+func VerifyProof(data []byte, net *network.Network) (*Record, error) {
+	body, headed := bytes.CutPrefix(data, []byte(proofHeader))
+	if !headed || len(data) > MaxProofBytes {
+		return nil, fault.Integrity.Errorf("not a proof of format 1")
+	}
+	answer, err := codec.Decode[Answer](body)
+	if err != nil || !bytes.Equal(codec.Encode(answer), body) {
+		return nil, fault.Integrity.Errorf("the proof is damaged or cut short")
+	}
+	r, err := answer.Open(net)
+	if err == nil && r == nil {
+		return nil, fault.Integrity.Errorf("the proof holds no record")
+	}
+	return r, err
+}
+
+// Open checks a and returns its record, or nil if a quorum showed none. It is
+// for the caller to check that a.Delivery and a.Nonce are its own.
+func (a *Answer) Open(net *network.Network) (*Record, error) {
+	if a.Network != net.ID {
+		return nil, fault.Integrity.Errorf("the record is of network %s, not of %s", a.Network.Short(), net.ID.Short())
+	}
+	set, err := NewSet(net, a.Delivery).Add(a.Entries...)
+	if err != nil {
+		return nil, fault.Integrity.Wrap(err)
+	}
+	synced, err := a.checkViews(net)
+	if err != nil {
+		return nil, err
+	}
+	stored := Stored{Delivery: a.Delivery, Digest: set.Digest()}
+	for _, m := range a.Stored {
+		if err := cmp.Or(synced.add(net, m), CheckVote(net, m, m.Author.ID(), stored)); err != nil {
+			return nil, err
+		}
+	}
+	if len(synced) < net.Quorum() {
+		return nil, fault.Integrity.Errorf("%d record nodes signed for the whole record; %d are needed", len(synced), net.Quorum())
+	}
+	return a.record(set), nil
+}
+
+func (a *Answer) record(set *Set) *Record {
+	r := set.Record()
+	if r != nil {
+		r.answer = a
+	}
+	return r
+}
+
+// checkViews returns the nodes whose view is the whole of the answer.
+func (a *Answer) checkViews(net *network.Network) (whole voterSet, err error) {
+	if len(a.Views) != net.Quorum() {
+		return nil, fault.Integrity.Errorf("%d record nodes answered; %d are due", len(a.Views), net.Quorum())
+	}
+	hashes := hashesOf(a.Entries)
+	if !slices.IsSortedFunc(hashes, digest.Compare) || len(slices.Compact(slices.Clone(hashes))) != len(hashes) {
+		return nil, fault.Integrity.Errorf("the record's statements are out of order")
+	}
+	whole, viewers, covered := voterSet{}, voterSet{}, map[digest.Hash]bool{}
+	for _, v := range a.Views {
+		held := pick(hashes, v.Holds)
+		if !bytes.Equal(bitmap(hashes, held), v.Holds) || len(held) == 0 && len(hashes) > 0 {
+			return nil, fault.Integrity.Errorf("a record node's view does not fit the record")
+		}
+		view := View{Delivery: a.Delivery, Nonce: a.Nonce, Digest: digestOf(slices.Collect(maps.Keys(held)))}
+		if err := cmp.Or(viewers.add(net, v.View), CheckVote(net, v.View, v.View.Author.ID(), view)); err != nil {
+			return nil, err
+		}
+		maps.Copy(covered, held)
+		if len(held) == len(hashes) {
+			whole[v.View.Author.ID()] = true
+		}
+	}
+	if len(covered) != len(hashes) {
+		return nil, fault.Integrity.Errorf("the record holds a statement that no record node showed")
+	}
+	return whole, nil
+}
+
+func pick(hashes []digest.Hash, bits []byte) map[digest.Hash]bool {
+	held := map[digest.Hash]bool{}
+	for i, hash := range hashes {
+		if i/8 < len(bits) && bits[i/8]&(1<<(i%8)) != 0 {
+			held[hash] = true
+		}
+	}
+	return held
+}
+
+func bitmap(hashes []digest.Hash, held map[digest.Hash]bool) []byte {
+	bits := make([]byte, (len(hashes)+7)/8)
+	for i, hash := range hashes {
+		if held[hash] {
+			bits[i/8] |= 1 << (i % 8)
+		}
+	}
+	return bits
+}

@@ -1,0 +1,202 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// ErrConflict means that a node will never vote for a statement.
+var ErrConflict = errors.New("the record node can't vote for it")
+
+// budgets bounds what a node votes for in one delivery, and so the size of its
+// record. Recipients and Revoke count by the ids that they list.
+var budgets = map[signed.Kind]int{
+	kindRecipients:  2 * statement.MaxRecipients,
+	kindRevoke:      4 * statement.MaxRecipients,
+	kindSeal:        64,
+	kindCertificate: 64,
+	kindTerms:       256,
+}
+
+// A Ballot is all that one record node knows of a delivery: the shared set, and
+// its own notes. Methods that change it return a copy.
+//
+// Every time in it is a reading of the node's own clock, which never runs back.
+type Ballot struct {
+	Node identity.ID
+	Set  *Set
+	Notes
+}
+
+// Notes are the part of a [Ballot] that is the node's own.
+type Notes struct {
+	Open    []Proposal    `cbor:",omitempty"`
+	Heard   time.Duration // the sender's last sign of life
+	Handoff time.Duration // when it learned of the certificate
+	Settled time.Duration // when it last learned who must sign, or who has
+}
+
+// A Proposal is a statement that may have a quorum of votes which the node has
+// not seen. The node voted for it, or may have before it lost its disk.
+type Proposal struct {
+	_         struct{} `cbor:",toarray"`
+	Statement signed.Message
+	Since     time.Duration
+}
+
+// Merge returns b with the entries of set, learned at now.
+func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
+	old := b.Set
+	if b.Set = old.Merge(set); b.Set == old {
+		return b
+	}
+	certified := slices.ContainsFunc(old.items(), func(it *item) bool { return it.kind() == kindCertificate })
+	for _, it := range b.Set.slots {
+		if old.holds(it) {
+			continue
+		}
+		if NeedsVotes(it.kind()) {
+			b.Heard = now
+		}
+		switch it.kind() {
+		case kindCertificate:
+			if !certified {
+				b.Handoff, b.Settled = now, now
+			}
+		case kindRecipients, kindRevoke:
+			b.Settled = now
+		case kindComplete:
+			if _, again := old.slots[it.slot]; !again {
+				b.Settled = now
+			}
+		}
+	}
+	return b.without(func(p Proposal) bool { return b.Set.slots[p.Statement.Hash()] != nil })
+}
+
+func (b Ballot) without(drop func(Proposal) bool) Ballot {
+	b.Open = slices.DeleteFunc(slices.Clone(b.Open), drop)
+	return b
+}
+
+// Vote returns the ballot that the node must sync before it signs a vote for
+// the sender's statement m. The caller has checked m's attachments with
+// [CheckAttachments]. Its errors are [ErrConflict] and those of [Set.Add].
+func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
+	it, err := b.proposed(m)
+	if err != nil || b.Set.holds(it) {
+		return b, err
+	}
+	known := b.known()
+	if it.kind() != kindRevoke { // which promises nothing, and may free the others to release
+		if r := b.Set.Record(); b.ReleaseVote() != nil || r.Release != nil || r.State == Cancelled {
+			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
+		}
+	}
+	if err := checkRoot(it, known); err != nil {
+		return b, err
+	}
+	if err := checkBudget(it, known); err != nil {
+		return b, err
+	}
+	b = b.without(func(p Proposal) bool { return p.Statement.Hash() == it.hash })
+	b.Open, b.Heard = append(b.Open, Proposal{Statement: m, Since: now}), now
+	return b, nil
+}
+
+// Adopt returns b with a peer's open proposal m, if the sender signed it. A
+// starting node adopts them all, in case it voted for one and forgot.
+func (b Ballot) Adopt(m signed.Message, now time.Duration) Ballot {
+	it, err := b.proposed(m)
+	known := b.known()
+	if err == nil && checkBudget(it, known) == nil && !slices.ContainsFunc(known, func(k *item) bool { return k.hash == it.hash }) {
+		b.Open = append(slices.Clip(b.Open), Proposal{Statement: m, Since: now})
+	}
+	return b
+}
+
+func (b Ballot) proposed(m signed.Message) (*item, error) {
+	if _, votable := budgets[m.Kind]; !votable {
+		return nil, fault.Integrity.Errorf("a %.32q message is not put to the vote", m.Kind)
+	}
+	it, err := parse(Entry{Statement: m})
+	if err != nil {
+		return nil, err
+	}
+	return it, b.Set.checkStatement(it)
+}
+
+// known returns the statements in effect and the open ones.
+func (b Ballot) known() []*item {
+	items := slices.Clone(b.Set.items())
+	for _, p := range b.Open {
+		if it, err := parse(Entry{Statement: p.Statement}); err == nil {
+			items = append(items, it)
+		}
+	}
+	return items
+}
+
+// checkRoot allows a delivery one root. The same seal may be signed again under
+// another number, as a sender does that was killed.
+func checkRoot(it *item, known []*item) error {
+	var root digest.Hash
+	switch b := it.body.(type) {
+	case statement.Seal:
+		root = b.Root
+	case statement.Certificate:
+		root = b.Root
+	default:
+		return nil
+	}
+	for _, k := range known { // those in effect come first
+		if seal, ok := k.body.(statement.Seal); ok {
+			if seal.Root != root {
+				return fmt.Errorf("%w: the delivery is sealed with another root", ErrConflict)
+			}
+			return nil
+		}
+	}
+	if it.kind() == kindCertificate {
+		return fmt.Errorf("%w: the seal", ErrContext)
+	}
+	return nil
+}
+
+func checkBudget(it *item, known []*item) error {
+	spent, named := 0, map[identity.ID]bool{}
+	count := func(k *item) {
+		switch b := k.body.(type) {
+		case statement.Recipients:
+			spent += len(b.Named)
+			for _, r := range b.Named {
+				named[r.ID] = true
+			}
+		case statement.Revoke:
+			spent += len(b.Revoked)
+		default:
+			spent++
+		}
+	}
+	count(it)
+	for _, k := range known {
+		if k.kind() == it.kind() && k.hash != it.hash {
+			count(k)
+		}
+	}
+	if len(named) > statement.MaxRecipients {
+		return fmt.Errorf("%w: a delivery has at most %d recipients", ErrConflict, statement.MaxRecipients)
+	}
+	if spent > budgets[it.kind()] {
+		return fmt.Errorf("%w: the delivery has used up its %d %s entries", ErrConflict, budgets[it.kind()], it.kind())
+	}
+	return nil
+}

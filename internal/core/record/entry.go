@@ -1,0 +1,111 @@
+// Package record holds the rules of a delivery's record: which statements
+// belong in it, what they add up to, how a record node votes, when data may be
+// released, and what makes a proof. docs/record.md gives the reasoning.
+package record
+
+import (
+	"errors"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// ErrContext means that a statement rests on one that the set lacks: the
+// offer, the seal, or the naming of its author.
+var ErrContext = errors.New("the record lacks what the statement rests on")
+
+// An Entry is a statement in effect. Its name is the statement's hash, so two
+// entries that differ only in their votes are the same.
+type Entry struct {
+	_         struct{} `cbor:",toarray"`
+	Statement signed.Message
+	Votes     []signed.Message // exactly a quorum if [NeedsVotes], and otherwise none
+}
+
+// The kinds of statement in a record.
+var (
+	kindOffer       = statement.Offer{}.Kind()
+	kindRecipients  = statement.Recipients{}.Kind()
+	kindSeal        = statement.Seal{}.Kind()
+	kindCertificate = statement.Certificate{}.Kind()
+	kindTerms       = statement.Terms{}.Kind()
+	kindRevoke      = statement.Revoke{}.Kind()
+	kindCancel      = statement.Cancel{}.Kind()
+	kindCollected   = statement.Collected{}.Kind()
+	kindProgress    = statement.Progress{}.Kind()
+	kindFailed      = statement.Failed{}.Kind()
+	kindComplete    = statement.Complete{}.Kind()
+	kindRelease     = statement.ReleaseVote{}.Kind()
+)
+
+// NeedsVotes reports whether a statement of this kind takes effect only with a
+// quorum of votes.
+func NeedsVotes(kind signed.Kind) bool {
+	_, budgeted := budgets[kind]
+	return budgeted || kind == kindOffer
+}
+
+// Group pairs each of messages with the votes for it that are among them. A
+// statement that needs votes and has too few is returned in open. Nothing is
+// verified.
+func Group(net *network.Network, messages []signed.Message) (entries []Entry, open []signed.Message) {
+	votes := map[digest.Hash][]signed.Message{}
+	var statements []signed.Message
+	for _, m := range messages {
+		if vote, err := signed.Decode[statement.Vote](m); err == nil {
+			votes[vote.For] = append(votes[vote.For], m)
+		} else {
+			statements = append(statements, m)
+		}
+	}
+	for _, m := range statements {
+		switch got := votes[m.Hash()]; {
+		case !NeedsVotes(m.Kind):
+			entries = append(entries, Entry{Statement: m})
+		case len(got) >= net.Quorum():
+			entries = append(entries, Entry{Statement: m, Votes: got[:net.Quorum()]})
+		default:
+			open = append(open, m)
+		}
+	}
+	return entries, open
+}
+
+// CheckVote reports whether m is voter's signature on exactly body.
+func CheckVote[T signed.Body](net *network.Network, m signed.Message, voter identity.ID, body T) error {
+	if m.Author.ID() != voter || m.Hash() != signed.Attach(m.Author, body, m.Signature).Hash() {
+		return fault.Integrity.Errorf("record node %s signed another %s than was due", voter.Short(), body.Kind())
+	}
+	return m.Verify(net.ID)
+}
+
+// checkVotes accepts exactly a quorum of signatures on body, so that a proof
+// has no room for unchecked bytes.
+func checkVotes[T signed.Body](net *network.Network, votes []signed.Message, body T) error {
+	if len(votes) != net.Quorum() {
+		return fault.Integrity.Errorf("%d votes where %d are due", len(votes), net.Quorum())
+	}
+	voters := voterSet{}
+	for _, m := range votes {
+		if err := errors.Join(voters.add(net, m), CheckVote(net, m, m.Author.ID(), body)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A voterSet collects distinct record nodes.
+type voterSet map[identity.ID]bool
+
+func (v voterSet) add(net *network.Network, m signed.Message) error {
+	id := m.Author.ID()
+	if v[id] || !net.IsRecordNode(id) {
+		return fault.Integrity.Errorf("%s signed twice, or is no record node of this network", id.Short())
+	}
+	v[id] = true
+	return nil
+}

@@ -1,0 +1,4 @@
+package record
+
+// MaxAttachmentBytes bounds an attachment.
+const MaxAttachmentBytes = 8 << 20

@@ -1,0 +1,157 @@
+package record
+
+import (
+	"cmp"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// MaxSeq bounds the numbers that senders and recipients give their statements.
+const MaxSeq = 1 << 30
+
+// An item is a decoded entry. It never changes.
+type item struct {
+	Entry
+	hash     digest.Hash
+	author   identity.ID
+	body     signed.Body
+	delivery delivery.ID
+	seq      int
+	time     int64
+	// A set keeps one item for each slot, the one that ranks highest. That bounds
+	// what an author can add, and sets still merge in any order to one result.
+	slot digest.Hash
+	rank int64
+}
+
+func (it *item) kind() signed.Kind { return it.Statement.Kind }
+
+func (it *item) outranks(other *item) bool {
+	return cmp.Or(cmp.Compare(it.rank, other.rank), digest.Compare(it.hash, other.hash)) > 0
+}
+
+// compareItems puts each statement after those that it rests on, and the
+// statements of one author in the order of their numbers.
+func compareItems(a, b *item) int {
+	if c := cmp.Or(cmp.Compare(stage(a.kind()), stage(b.kind())), cmp.Compare(a.seq, b.seq), cmp.Compare(a.time, b.time)); c != 0 {
+		return c
+	}
+	return digest.Compare(a.hash, b.hash)
+}
+
+func stage(kind signed.Kind) int {
+	switch {
+	case kind == kindOffer:
+		return 0
+	case NeedsVotes(kind):
+		return 1
+	default:
+		return 2
+	}
+}
+
+var decoders = map[signed.Kind]func(signed.Message) (signed.Body, error){
+	kindOffer:       decodeAs[statement.Offer],
+	kindRecipients:  decodeAs[statement.Recipients],
+	kindSeal:        decodeAs[statement.Seal],
+	kindCertificate: decodeAs[statement.Certificate],
+	kindTerms:       decodeAs[statement.Terms],
+	kindRevoke:      decodeAs[statement.Revoke],
+	kindCancel:      decodeAs[statement.Cancel],
+	kindCollected:   decodeAs[statement.Collected],
+	kindProgress:    decodeAs[statement.Progress],
+	kindFailed:      decodeAs[statement.Failed],
+	kindComplete:    decodeAs[statement.Complete],
+	kindRelease:     decodeAs[statement.ReleaseVote],
+}
+
+func decodeAs[T signed.Body](m signed.Message) (signed.Body, error) { return signed.Decode[T](m) }
+
+// parse decodes e and checks its limits, but no signature.
+func parse(e Entry) (*item, error) {
+	decode, known := decoders[e.Statement.Kind]
+	if !known {
+		return nil, fault.Integrity.Errorf("a %.32q message is no part of a record", e.Statement.Kind)
+	}
+	body, err := decode(e.Statement)
+	if err != nil {
+		return nil, err
+	}
+	it := &item{Entry: e, hash: e.Statement.Hash(), author: e.Statement.Author.ID(), body: body, seq: 1}
+	step, ok := it.describe()
+	if !ok || it.seq < 1 || it.seq > MaxSeq {
+		return nil, fault.Integrity.Errorf("a %s statement lies outside the format's limits", it.kind())
+	}
+	it.slot = it.hash // the votes bound these
+	if !NeedsVotes(it.kind()) {
+		it.slot = digest.Sum("slot", []byte(it.kind()), it.author[:], digest.Number(step))
+	}
+	return it, nil
+}
+
+// describe fills in the fields that come from the body. It returns which of
+// its author's slots for the kind the item takes, and whether it is within limits.
+func (it *item) describe() (step int, ok bool) {
+	switch b := it.body.(type) {
+	case statement.Offer:
+		it.delivery = delivery.ID(it.hash)
+	case statement.Recipients:
+		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
+		return 0, len(b.Named) > 0 && len(b.Named) <= statement.MaxRecipients
+	case statement.Seal:
+		it.delivery, it.seq = b.Delivery, b.Seq
+	case statement.Certificate:
+		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
+	case statement.Terms:
+		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
+		return 0, b.Expires >= 0 && b.Keep >= 0
+	case statement.Revoke:
+		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
+		return 0, len(b.Revoked) > 0 && len(b.Revoked) <= statement.MaxRecipients
+	case statement.Cancel:
+		it.delivery, it.seq, it.time, it.rank = b.Delivery, b.Seq, b.Time, ^b.Time
+	case statement.Collected:
+		it.delivery, it.time, it.rank = b.Delivery, b.Time, ^b.Time
+	case statement.Complete:
+		it.delivery, it.time, it.rank = b.Delivery, b.Time, ^b.Time
+	case statement.Failed:
+		it.delivery, it.seq, it.time, it.rank = b.Delivery, b.Seq, b.Time, int64(b.Seq)
+	case statement.Progress:
+		it.delivery, it.seq, it.time, it.rank = b.Delivery, b.Seq, b.Time, int64(b.Seq)
+		return b.Step, b.Step >= 0 && b.Step <= statement.ProgressSteps
+	case statement.ReleaseVote:
+		it.delivery, it.rank = b.Delivery, ^int64(b.Seen)
+		return 0, b.Reason == statement.Delivered || b.Reason == statement.Cancelled ||
+			b.Reason == statement.Expired || b.Reason == statement.Abandoned
+	}
+	return 0, true
+}
+
+// attachments returns the hashes of the attachments that it names.
+func (it *item) attachments() (hashes []digest.Hash) {
+	switch b := it.body.(type) {
+	case statement.Recipients:
+		for _, r := range b.Named {
+			hashes = append(hashes, r.PackageKey, r.ListingKey)
+		}
+	case statement.Seal:
+		hashes = append(hashes, b.LotRoots)
+	case statement.Certificate:
+		hashes = append(hashes, b.Receipts)
+	}
+	return hashes
+}
+
+// Attachments returns the hashes of the attachments that m names.
+func Attachments(m signed.Message) []digest.Hash {
+	it, err := parse(Entry{Statement: m})
+	if err != nil {
+		return nil
+	}
+	return it.attachments()
+}

@@ -1,0 +1,92 @@
+package record
+
+import (
+	"maps"
+	"slices"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+)
+
+// A Reading gathers the record nodes' replies to one nonce into an [Answer].
+// It is not safe for concurrent use.
+type Reading struct {
+	nonce    custody.Nonce
+	union    *Set
+	verified map[digest.Hash]Entry // also those that the union has outdated
+	views    []heldView
+	stored   []signed.Message
+}
+
+type heldView struct {
+	view signed.Message
+	held map[digest.Hash]bool
+}
+
+// NewReading starts a read.
+func NewReading(net *network.Network, id delivery.ID, nonce custody.Nonce) *Reading {
+	return &Reading{nonce: nonce, union: NewSet(net, id), verified: map[digest.Hash]Entry{}}
+}
+
+// AddView takes one node's reply. After an error, r is as it was: a node that
+// withholds or invents a statement loses only its own say.
+func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry) error {
+	hashes := hashesOf(entries)
+	held := make(map[digest.Hash]bool, len(hashes))
+	var fresh []Entry
+	for i, hash := range hashes {
+		held[hash] = true
+		if _, known := r.verified[hash]; !known {
+			fresh = append(fresh, entries[i])
+		}
+	}
+	if err := CheckVote(r.union.net, view, node, View{Delivery: r.union.id, Nonce: r.nonce, Digest: digestOf(hashes)}); err != nil {
+		return err
+	}
+	union, items, err := r.union.add(fresh, func(*item) bool { return false })
+	if err != nil {
+		return err
+	}
+	for _, it := range items {
+		r.verified[it.hash] = it.Entry
+	}
+	r.union, r.views = union, append(r.views, heldView{view, held})
+	return nil
+}
+
+// Union returns the merged sets.
+func (r *Reading) Union() *Set { return r.union }
+
+// Blind reports whether some node showed nothing of a record that exists. It
+// may not know the reader yet, and so may have more than it showed.
+func (r *Reading) Blind() bool {
+	return r.union.Len() > 0 && slices.ContainsFunc(r.views, func(v heldView) bool { return len(v.held) == 0 })
+}
+
+// Whole reports whether node's view already held all that was read.
+func (r *Reading) Whole(node identity.ID) bool {
+	return slices.ContainsFunc(r.views, func(v heldView) bool {
+		return v.view.Author.ID() == node && len(v.held) == len(r.verified)
+	})
+}
+
+// AddStored takes the checked [Stored] of a node whose view was not whole.
+func (r *Reading) AddStored(m signed.Message) { r.stored = append(r.stored, m) }
+
+// Answer returns the outcome and its record, which is nil if there is none.
+// The caller has added a quorum of views, and seen to it that a quorum has the union.
+func (r *Reading) Answer() (*Answer, *Record) {
+	hashes := slices.SortedFunc(maps.Keys(r.verified), digest.Compare)
+	a := &Answer{Network: r.union.net.ID, Delivery: r.union.id, Nonce: r.nonce, Stored: r.stored}
+	for _, hash := range hashes {
+		a.Entries = append(a.Entries, r.verified[hash])
+	}
+	for _, v := range r.views {
+		a.Views = append(a.Views, SignedView{View: v.view, Holds: bitmap(hashes, v.held)})
+	}
+	return a, a.record(r.union)
+}

@@ -1,0 +1,205 @@
+package record
+
+import (
+	"time"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/statement"
+)
+
+// A State is where a delivery stands.
+type State string
+
+// The states of a delivery.
+const (
+	Uploading State = "uploading"
+	InCustody State = "in_custody"
+	Delivered State = "delivered" // someone has signed for it, and so has every recipient who is not revoked
+	Cancelled State = "cancelled"
+	Expired   State = "expired" // released for lack of time, before or after the handoff
+)
+
+// A RecipientState is where one recipient stands.
+type RecipientState string
+
+// The states of a recipient. Complete is final, also against a revocation.
+const (
+	Waiting   RecipientState = "waiting"
+	Receiving RecipientState = "receiving"
+	Complete  RecipientState = "complete"
+	Failed    RecipientState = "failed"
+	Revoked   RecipientState = "revoked"
+)
+
+// A Record is what a delivery's statements in effect add up to. Callers must
+// not change it.
+type Record struct {
+	ID            delivery.ID
+	Admitted      *statement.Admitted
+	Sender        identity.ID
+	State         State
+	Seal          *statement.Seal        // nil until the upload is whole
+	Certificate   *statement.Certificate // nil until the handoff
+	Expires, Keep time.Duration
+	Recipients    []Recipient // in the order of their first naming
+	NextSeq       int         // for the sender's next statement
+	Release       statement.Release
+
+	index  map[identity.ID]int
+	answer *Answer
+}
+
+// A Recipient is one recipient's part of a [Record].
+type Recipient struct {
+	statement.Recipient
+	State      RecipientState
+	Step       int   // twentieths verified
+	Collected  bool  // it has signed for the package key
+	Time       int64 // of the statement that gave it its state, by its author's clock
+	NextSeq    int   // for its next progress or failure
+	Statements int   // of its own, on record
+
+	namedAt int // Seq of its latest naming
+}
+
+// Recipient returns the recipient with id, if it was ever named.
+func (r *Record) Recipient(id identity.ID) (Recipient, bool) {
+	for _, recipient := range r.Recipients {
+		if recipient.ID == id {
+			return recipient, true
+		}
+	}
+	return Recipient{}, false
+}
+
+// Proof returns the record as a file for [VerifyProof]. It is nil for a record
+// that no quorum vouched for.
+func (r *Record) Proof() []byte {
+	if r.answer == nil {
+		return nil
+	}
+	return append([]byte(proofHeader), codec.Encode(r.answer)...)
+}
+
+// Record returns what s adds up to, or nil if s is empty.
+func (s *Set) Record() *Record { return s.fold(s.items()) }
+
+// fold needs items in the order of compareItems.
+func (s *Set) fold(items []*item) *Record {
+	a := s.admitted
+	if a == nil {
+		return nil
+	}
+	r := &Record{ID: s.id, Admitted: a, Sender: a.Sender, Expires: a.Expires, Keep: a.Keep, NextSeq: 1, index: map[identity.ID]int{}}
+	for _, it := range items {
+		if it.kind() != kindOffer && (NeedsVotes(it.kind()) || it.kind() == kindCancel) {
+			r.foldSender(it)
+		}
+	}
+	for _, it := range items {
+		if at, named := r.index[it.author]; named {
+			r.Recipients[at].fold(it)
+		}
+	}
+	for _, it := range items {
+		r.foldLast(it)
+	}
+	if len(r.Release) < s.net.Quorum() {
+		r.Release = nil
+	}
+	r.State = r.state()
+	return r
+}
+
+func (r *Record) foldSender(it *item) {
+	r.NextSeq = max(r.NextSeq, it.seq+1)
+	switch b := it.body.(type) {
+	case statement.Recipients:
+		for _, named := range b.Named {
+			at, known := r.index[named.ID]
+			if !known {
+				at, r.index[named.ID] = len(r.Recipients), len(r.Recipients)
+				r.Recipients = append(r.Recipients, Recipient{})
+			}
+			r.Recipients[at] = Recipient{Recipient: named, State: Waiting, Time: b.Time, NextSeq: 1, namedAt: b.Seq}
+		}
+	case statement.Seal:
+		if r.Seal == nil {
+			r.Seal = &b
+		}
+	case statement.Terms:
+		r.Expires, r.Keep = b.Expires, b.Keep
+	case statement.Cancel:
+		r.State = Cancelled
+	}
+}
+
+func (r *Recipient) fold(it *item) {
+	state := Receiving
+	switch b := it.body.(type) {
+	case statement.Collected:
+		r.Collected = true
+		if r.State != Waiting {
+			state = ""
+		}
+	case statement.Progress:
+		r.Step, r.NextSeq = max(r.Step, b.Step), b.Seq+1
+	case statement.Failed:
+		state, r.NextSeq = Failed, b.Seq+1
+	case statement.Complete:
+		state, r.Step = Complete, statement.ProgressSteps
+	default:
+		return
+	}
+	r.Statements++
+	if state != "" && r.State != Complete {
+		r.State, r.Time = state, it.time
+	}
+}
+
+// foldLast takes the statements whose effect depends on all the others.
+func (r *Record) foldLast(it *item) {
+	switch b := it.body.(type) {
+	case statement.Certificate:
+		if r.Certificate == nil && r.Seal != nil && r.Seal.Root == b.Root {
+			r.Certificate = &b
+		}
+	case statement.Revoke:
+		for _, id := range b.Revoked {
+			if at, named := r.index[id]; named && r.Recipients[at].namedAt <= b.Seq && r.Recipients[at].State != Complete {
+				r.Recipients[at].State, r.Recipients[at].Time = Revoked, b.Time
+			}
+		}
+	case statement.ReleaseVote:
+		r.Release = append(r.Release, it.Statement)
+	}
+}
+
+func (r *Record) state() State {
+	switch {
+	case r.State == Cancelled:
+		return Cancelled
+	case r.Certificate != nil && r.allSigned():
+		return Delivered
+	case r.Release != nil:
+		return Expired
+	case r.Certificate != nil:
+		return InCustody
+	default:
+		return Uploading
+	}
+}
+
+// allSigned is false while everyone is revoked: nobody has the package, and the
+// sender may be about to name someone else.
+func (r *Record) allSigned() (anyone bool) {
+	for _, recipient := range r.Recipients {
+		if recipient.State != Complete && recipient.State != Revoked {
+			return false
+		}
+		anyone = anyone || recipient.State == Complete
+	}
+	return anyone
+}

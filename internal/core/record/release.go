@@ -1,0 +1,134 @@
+package record
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// Never is the time of what will not happen unless the record changes.
+const Never = time.Duration(math.MaxInt64)
+
+// leastLapse keeps a proposal open over many round trips at any time scale.
+const leastLapse = time.Minute
+
+// ReleaseVote returns the node's own vote to release, or nil.
+func (b Ballot) ReleaseVote() *signed.Message {
+	if it := b.ownRelease(); it != nil {
+		return &it.Statement
+	}
+	return nil
+}
+
+func (b Ballot) ownRelease() *item {
+	for _, it := range b.Set.slots {
+		if it.kind() == kindRelease && it.author == b.Node {
+			return it
+		}
+	}
+	return nil
+}
+
+// Late reports whether the node voted to release before it knew of a promise
+// among entries. Its having stored them then proves nothing to their sender.
+func (b Ballot) Late(entries []Entry) bool {
+	own := b.ownRelease()
+	return own != nil && slices.ContainsFunc(entries, func(e Entry) bool {
+		kind := e.Statement.Kind
+		if kind != kindCertificate && kind != kindRecipients && kind != kindTerms {
+			return false
+		}
+		it, err := parse(e)
+		return err == nil && it.seq > own.body.(statement.ReleaseVote).Seen
+	})
+}
+
+// Due returns the vote that the node may sign at now to release the delivery.
+// It may only if the release is due however its open proposals end.
+func (b Ballot) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
+	b = b.Lapse(now)
+	at, reason := b.deadline()
+	if at > now {
+		return vote, false
+	}
+	vote = statement.ReleaseVote{Delivery: b.Set.id, Reason: reason}
+	for _, it := range b.known() {
+		if _, numbered := budgets[it.kind()]; numbered {
+			vote.Seen = max(vote.Seen, it.seq)
+		}
+	}
+	return vote, true
+}
+
+// Wake returns the earliest time at which [Ballot.Due] may hold with no
+// further news, or [Never].
+func (b Ballot) Wake() time.Duration {
+	at, _ := b.deadline()
+	for _, p := range b.Open {
+		at = min(at, b.lapsesAt(p))
+	}
+	return at
+}
+
+// Lapse returns b without the proposals that their sender has left open for as
+// long as ends an upload. [Ballot.Late] still guards a sender that returns.
+func (b Ballot) Lapse(now time.Duration) Ballot {
+	return b.without(func(p Proposal) bool { return b.lapsesAt(p) <= now })
+}
+
+func (b Ballot) lapsesAt(p Proposal) time.Duration {
+	return after(p.Since, max(b.Set.net.Timers.Abandon, leastLapse))
+}
+
+func (b Ballot) deadline() (time.Duration, statement.Reason) {
+	actual := b.Set.Record()
+	if actual == nil {
+		return Never, ""
+	}
+	if actual.State == Cancelled {
+		return 0, statement.Cancelled
+	}
+	// An open revocation is left out: only what promises more holds back a release.
+	known := slices.DeleteFunc(b.known(), func(it *item) bool { return it.kind() == kindRevoke && !b.Set.holds(it) })
+	if actual.Certificate == nil {
+		if slices.ContainsFunc(known, func(it *item) bool { return it.kind() == kindCertificate }) {
+			return Never, ""
+		}
+		return after(b.Heard, b.Set.net.Timers.Abandon), statement.Abandoned
+	}
+	expires, keep := b.longestTerms(actual, known)
+	expiry := Never
+	if expires > 0 {
+		expiry = after(b.Handoff, expires)
+	}
+	slices.SortFunc(known, compareItems)
+	if at := after(b.Settled, keep); at <= expiry && actual.allSigned() && b.Set.fold(known).allSigned() {
+		return at, statement.Delivered
+	}
+	return expiry, statement.Expired
+}
+
+// longestTerms returns the most that the terms in effect, or open ones that
+// could replace them, promise.
+func (b Ballot) longestTerms(actual *Record, known []*item) (expires, keep time.Duration) {
+	expires, keep = actual.Expires, actual.Keep
+	var current *item
+	for _, it := range known { // those in effect come first, in order
+		terms, ok := it.body.(statement.Terms)
+		switch {
+		case !ok:
+		case b.Set.holds(it):
+			current = it
+		case current == nil || compareItems(it, current) > 0:
+			if keep = max(keep, terms.Keep); expires > 0 && (terms.Expires == 0 || terms.Expires > expires) {
+				expires = terms.Expires
+			}
+		}
+	}
+	return expires, keep
+}
+
+func after(start, wait time.Duration) time.Duration { return start + min(wait, Never-start) }

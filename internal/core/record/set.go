@@ -1,0 +1,257 @@
+package record
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// MaxEntries bounds one list of entries from a peer. No set reaches it: see budgets.
+const MaxEntries = 1 << 16
+
+// A Set is the verified entries of one delivery. It never changes, so it is
+// safe for concurrent use. Sets merge in any order to the same result.
+type Set struct {
+	net      *network.Network
+	id       delivery.ID
+	admitted *statement.Admitted // nil while the set is empty
+	slots    map[digest.Hash]*item
+	named    map[identity.ID]bool
+	roots    map[digest.Hash]bool // of its seals
+	items    func() []*item       // in the order of compareItems
+}
+
+// NewSet returns the empty set of a delivery.
+func NewSet(net *network.Network, id delivery.ID) *Set {
+	empty := Set{net: net, id: id, slots: map[digest.Hash]*item{}, named: map[identity.ID]bool{}, roots: map[digest.Hash]bool{}}
+	return empty.draft()
+}
+
+// draft returns a copy that its maker may change until it calls items.
+func (s *Set) draft() *Set {
+	d := &Set{net: s.net, id: s.id, admitted: s.admitted, slots: maps.Clone(s.slots), named: maps.Clone(s.named), roots: maps.Clone(s.roots)}
+	d.items = sync.OnceValue(func() []*item { return slices.SortedFunc(maps.Values(d.slots), compareItems) })
+	return d
+}
+
+// Restore rebuilds a set from its own [Set.Entries], and checks no signature.
+func Restore(net *network.Network, id delivery.ID, entries []Entry) (*Set, error) {
+	s := NewSet(net, id)
+	for _, e := range entries {
+		it, err := parse(e)
+		if err != nil {
+			return nil, err
+		}
+		s.put(it)
+	}
+	return s, nil
+}
+
+// Add returns s with entries, given in any order. If one of them is invalid it
+// returns an error of class [fault.Integrity], or [ErrContext].
+func (s *Set) Add(entries ...Entry) (*Set, error) {
+	added, _, err := s.add(entries, s.holds)
+	return added, err
+}
+
+// add also returns the items that it verified. Those that are known are skipped.
+func (s *Set) add(entries []Entry, known func(*item) bool) (*Set, []*item, error) {
+	if len(entries) > MaxEntries {
+		return nil, nil, fault.Integrity.Errorf("%d statements; the limit is %d", len(entries), MaxEntries)
+	}
+	var fresh []*item
+	for _, e := range entries {
+		it, err := parse(e)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !known(it) {
+			fresh = append(fresh, it)
+		}
+	}
+	if len(fresh) == 0 {
+		return s, nil, nil
+	}
+	slices.SortFunc(fresh, compareItems)
+	fresh = slices.CompactFunc(fresh, func(a, b *item) bool { return a.hash == b.hash })
+	d := s.draft()
+	for _, it := range fresh {
+		if err := cmp.Or(d.checkStatement(it), d.checkEffect(it)); err != nil {
+			return nil, nil, err
+		}
+		d.put(it)
+	}
+	return d, fresh, nil
+}
+
+func (s *Set) holds(it *item) bool {
+	held, ok := s.slots[it.slot]
+	return ok && held.hash == it.hash
+}
+
+func (s *Set) wants(it *item) bool {
+	held, ok := s.slots[it.slot]
+	return !ok || it.outranks(held)
+}
+
+func (s *Set) put(it *item) {
+	if !s.wants(it) {
+		return
+	}
+	s.slots[it.slot] = it
+	switch b := it.body.(type) {
+	case statement.Offer:
+		s.admitted = statement.Grant{Offer: it.Statement, Votes: it.Votes}.Trust(s.net, b)
+	case statement.Seal:
+		s.roots[b.Root] = true
+	case statement.Recipients:
+		for _, r := range b.Named {
+			s.named[r.ID] = true
+		}
+	}
+}
+
+// checkStatement reports whether its author signed it, and may say such a thing.
+func (s *Set) checkStatement(it *item) error {
+	if it.delivery != s.id {
+		return fault.Integrity.Errorf("a %s statement is about another delivery than %s", it.kind(), s.id.Short())
+	}
+	if it.kind() == kindOffer {
+		_, _, err := OpenOffer(s.net, it.Statement)
+		return err
+	}
+	if s.admitted == nil {
+		return fmt.Errorf("%w: the offer", ErrContext)
+	}
+	switch {
+	case NeedsVotes(it.kind()) || it.kind() == kindCancel:
+		if it.author != s.admitted.Sender {
+			return fault.Integrity.Errorf("only the sender may sign a %s statement", it.kind())
+		}
+	case it.kind() == kindRelease:
+		if !s.net.IsRecordNode(it.author) {
+			return fault.Integrity.Errorf("only a record node may vote for a release")
+		}
+	case !s.named[it.author]:
+		return fmt.Errorf("%w: %s as a recipient", ErrContext, it.author.Short())
+	}
+	if complete, ok := it.body.(statement.Complete); ok && !s.roots[complete.Root] {
+		if len(s.roots) == 0 {
+			return fmt.Errorf("%w: the seal", ErrContext)
+		}
+		return fault.Integrity.Errorf("a completion names another root than the sealed one")
+	}
+	return it.Statement.Verify(s.net.ID)
+}
+
+func (s *Set) checkEffect(it *item) error {
+	if NeedsVotes(it.kind()) {
+		return checkVotes(s.net, it.Votes, statement.Vote{Delivery: s.id, For: it.hash})
+	}
+	if len(it.Votes) > 0 {
+		return fault.Integrity.Errorf("a %s statement takes no votes", it.kind())
+	}
+	return nil
+}
+
+// OpenOffer verifies an offer, and returns it with the invite of its sender.
+func OpenOffer(net *network.Network, m signed.Message) (statement.Offer, network.Invite, error) {
+	offer, err := statement.OpenOffer(m, net)
+	if err != nil {
+		return offer, network.Invite{}, fault.Integrity.Wrap(err)
+	}
+	invite, err := offer.Member.Check(net.ID, m.Author.ID(), network.User)
+	return offer, invite, err
+}
+
+// Merge returns the union of two sets of one delivery: s itself if other adds nothing.
+func (s *Set) Merge(other *Set) *Set {
+	merged := s
+	for _, it := range other.slots {
+		if merged.wants(it) {
+			if merged == s {
+				merged = s.draft()
+			}
+			merged.put(it)
+		}
+	}
+	return merged
+}
+
+// Since returns the entries that s has and older lacks, by their slots. An
+// entry replaces any earlier one of its slot.
+func (s *Set) Since(older *Set) map[digest.Hash]Entry {
+	news := map[digest.Hash]Entry{}
+	for slot, it := range s.slots {
+		if !older.holds(it) {
+			news[slot] = it.Entry
+		}
+	}
+	return news
+}
+
+// ID returns the set's delivery.
+func (s *Set) ID() delivery.ID { return s.id }
+
+// Admitted returns the checked offer, or nil if the set is empty.
+func (s *Set) Admitted() *statement.Admitted { return s.admitted }
+
+// Len returns the number of entries.
+func (s *Set) Len() int { return len(s.slots) }
+
+// Entries returns the entries, each after those that it rests on.
+func (s *Set) Entries() []Entry {
+	entries := make([]Entry, 0, len(s.slots))
+	for _, it := range s.items() {
+		entries = append(entries, it.Entry)
+	}
+	return entries
+}
+
+// Digest is [Digest] of the set's entries.
+func (s *Set) Digest() digest.Hash {
+	hashes := make([]digest.Hash, 0, len(s.slots))
+	for _, it := range s.slots {
+		hashes = append(hashes, it.hash)
+	}
+	return digestOf(hashes)
+}
+
+// Digest names a list of entries, whatever their order.
+func Digest(entries []Entry) digest.Hash { return digestOf(hashesOf(entries)) }
+
+func hashesOf(entries []Entry) []digest.Hash {
+	hashes := make([]digest.Hash, len(entries))
+	for i, e := range entries {
+		hashes[i] = e.Statement.Hash()
+	}
+	return hashes
+}
+
+func digestOf(hashes []digest.Hash) digest.Hash {
+	slices.SortFunc(hashes, digest.Compare)
+	return digest.Sum("record", digest.Join(slices.Compact(hashes)))
+}
+
+// Parties returns the sender and everyone whom it has named, revoked or not.
+func (s *Set) Parties() []identity.ID {
+	if s.admitted == nil {
+		return nil
+	}
+	return append(slices.SortedFunc(maps.Keys(s.named), identity.Compare), s.admitted.Sender)
+}
+
+// Readable reports whether there is a record, and reader may see it.
+func (s *Set) Readable(reader identity.ID) bool {
+	return s.admitted != nil && (reader == s.admitted.Sender || s.named[reader] || s.net.IsRecordNode(reader))
+}

@@ -1,0 +1,134 @@
+package wire
+
+import (
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// The calls that a record node serves about deliveries and members.
+var (
+	// RecordAdmit asks for a vote on an offer. Once it is admitted, the call is
+	// the sender's sign of life.
+	RecordAdmit = Call[AdmitRequest, Votes]{"/v1/record/admit", 8 << 10, 4 << 10}
+	// RecordVote asks for votes on the sender's later statements.
+	RecordVote = Call[VoteRequest, Votes]{"/v1/record/vote", record.MaxProofBytes, 64 << 10}
+	// RecordWrite stores entries.
+	RecordWrite = Call[WriteRequest, WriteReply]{"/v1/record/write", record.MaxProofBytes, 4 << 10}
+	// RecordView asks for one node's set. A stranger is shown an empty one.
+	RecordView = Call[ReadRequest, ViewReply]{"/v1/record/view", 1 << 10, record.MaxProofBytes}
+	// RecordRead asks one node to read from a quorum.
+	RecordRead = Call[ReadRequest, record.Answer]{"/v1/record/read", 1 << 10, record.MaxProofBytes}
+	// RecordAttachment asks for an attachment.
+	RecordAttachment = Call[AttachmentRequest, Attachment]{"/v1/record/attachment", 1 << 10, record.MaxAttachmentBytes + 1<<10}
+	// RecordList asks for a page of the caller's deliveries.
+	RecordList = Call[ListRequest, ListReply]{"/v1/record/list", 1 << 10, 1 << 20}
+	// RecordReleases asks which of some deliveries have ended.
+	RecordReleases = Call[ReleasesRequest, ReleasesReply]{"/v1/record/releases", 64 << 10, 8 << 20}
+	// RecordJoin asks for a vote to spend an invite on the caller.
+	RecordJoin = Call[record.Member, Votes]{"/v1/record/join", 8 << 10, 4 << 10}
+	// RecordStanding stores a member or a withdrawal.
+	RecordStanding = Call[record.Standing, None]{"/v1/record/standing", 32 << 10, 1 << 10}
+	// RecordKey asks for a member's public keys.
+	RecordKey = Call[KeyRequest, KeyReply]{"/v1/record/key", 1 << 10, 4 << 10}
+)
+
+// Short refuses a certificate whose roll call credits some lot with too few
+// copies. Another roll call may do better.
+const Short Code = "short"
+
+// The limits of the lists below.
+const (
+	MaxProposals  = 16
+	MaxListed     = 4096
+	MaxReleaseIDs = 1024
+)
+
+// An AdmitRequest carries an offer.
+type AdmitRequest struct {
+	Offer signed.Message
+	Yield bool `cbor:",omitempty"` // the offer found no quorum: free its space, and keep its turn
+}
+
+// Votes are one node's votes, in the order asked.
+type Votes struct{ Votes []signed.Message }
+
+// A VoteRequest gets a vote for each of Proposals, or a refusal.
+type VoteRequest struct {
+	Delivery    delivery.ID
+	Entries     []record.Entry `cbor:",omitempty"` // stored first
+	Proposals   []signed.Message
+	Attachments [][]byte `cbor:",omitempty"`
+}
+
+// A WriteRequest is stored whole or not at all. A node that lacks what an entry
+// rests on refuses with [Unknown].
+type WriteRequest struct {
+	Delivery delivery.ID
+	Entries  []record.Entry
+}
+
+// A WriteReply is sent once the entries are synced.
+type WriteReply struct {
+	Stored signed.Message // record.Stored
+	Late   bool           `cbor:",omitempty"` // see [record.Ballot.Late]
+}
+
+// A ReadRequest asks for a fresh record.
+type ReadRequest struct {
+	Delivery delivery.ID
+	Nonce    custody.Nonce
+}
+
+// A ViewReply is one node's set.
+type ViewReply struct {
+	View    signed.Message // record.View
+	Entries []record.Entry
+}
+
+// An AttachmentRequest names an attachment.
+type AttachmentRequest struct {
+	Delivery delivery.ID
+	Hash     digest.Hash
+}
+
+// An Attachment is to be checked against its hash.
+type Attachment struct{ Data []byte }
+
+// A ListRequest asks for the deliveries after an id, in the order of their ids.
+type ListRequest struct {
+	After  delivery.ID
+	Prefix string `cbor:",omitempty"` // only those whose id or root starts so, in hex
+}
+
+// A ListReply is the last page if it is shorter than [MaxListed].
+type ListReply struct{ Deliveries []delivery.ID }
+
+// A ReleasesRequest names deliveries of which the caller holds something.
+type ReleasesRequest struct{ Deliveries []delivery.ID }
+
+// A ReleasesReply leaves out the deliveries that are live.
+type ReleasesReply struct {
+	Released []Ended
+	Unknown  []delivery.ID `cbor:",omitempty"`
+}
+
+// Ended is a delivery and its release.
+type Ended struct {
+	_        struct{} `cbor:",toarray"`
+	Delivery delivery.ID
+	Release  statement.Release
+}
+
+// A KeyRequest names a user.
+type KeyRequest struct{ Member identity.ID }
+
+// A KeyReply has no keys for a user who never joined, or whose invite is withdrawn.
+type KeyReply struct {
+	Public    *identity.Public `cbor:",omitempty"`
+	Withdrawn bool             `cbor:",omitempty"`
+}

@@ -1,0 +1,83 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/wire"
+)
+
+// Join spends an invite on the client's identity, and publishes its keys. It
+// returns [ErrRefused] if the invite is withdrawn, or spent on someone else.
+func (c *Client) Join(ctx context.Context, membership network.Membership) error {
+	member := record.Member{Membership: membership, Public: c.key.Public()}
+	welcome, err := member.Welcome(c.net)
+	if err != nil {
+		return err
+	}
+	err = gather(ctx, c, round[wire.Votes]{
+		what: "join", ask: calling(c, wire.RecordJoin, member),
+		take: func(node network.Peer, reply wire.Votes) error {
+			if len(reply.Votes) != 1 {
+				return fmt.Errorf("it gave %d votes for one invite", len(reply.Votes))
+			}
+			if err := record.CheckVote(c.net, reply.Votes[0], node.ID, welcome); err != nil {
+				return err
+			}
+			member.Votes = append(member.Votes, reply.Votes[0])
+			return nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return gather(ctx, c, round[wire.None]{what: "join", ask: calling(c, wire.RecordStanding, record.Standing{Serial: welcome.Serial, Member: &member})})
+}
+
+// Withdraw ends a user's or a relay's invite for good. The client's key must be
+// the network's.
+func (c *Client) Withdraw(ctx context.Context, serial network.Serial) error {
+	withdrawal := signed.Sign(c.key, c.net.ID, record.Withdrawal{Serial: serial})
+	standing := record.Standing{Serial: serial, Withdrawal: &withdrawal}
+	if err := standing.Check(c.net); err != nil {
+		return err
+	}
+	return gather(ctx, c, round[wire.None]{what: "withdraw the invite", ask: calling(c, wire.RecordStanding, standing)})
+}
+
+// PublicKey returns a user's keys, checked against its id. The error is of class
+// [fault.NotFound] if it never joined, or its invite is withdrawn.
+func (c *Client) PublicKey(ctx context.Context, id identity.ID) (identity.Public, error) {
+	var public *identity.Public
+	withdrawn := 0
+	err := gather(ctx, c, round[wire.KeyReply]{
+		what: "look up " + id.Short(), ask: calling(c, wire.RecordKey, wire.KeyRequest{Member: id}),
+		take: func(_ network.Peer, reply wire.KeyReply) error {
+			switch {
+			case reply.Withdrawn:
+				withdrawn++
+			case reply.Public == nil:
+			case reply.Public.Card().ID() != id:
+				return errors.New("it gave another user's keys")
+			default:
+				public = reply.Public
+			}
+			return nil
+		},
+	})
+	switch {
+	case err != nil:
+		return identity.Public{}, err
+	case withdrawn > c.net.Faulty:
+		return identity.Public{}, fault.NotFound.Errorf("the invite of %s is withdrawn", id)
+	case public == nil:
+		return identity.Public{}, fault.NotFound.Errorf("%s has not joined this network", id)
+	}
+	return *public, nil
+}

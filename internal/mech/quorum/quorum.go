@@ -1,0 +1,124 @@
+// Package quorum is the client of the record nodes. Each call asks all of them,
+// believes only a quorum, and never waits for a dead or frozen minority.
+//
+// A call makes one attempt under its own deadline. An error of class
+// [fault.Later] means that the same call may succeed later, and that a write
+// may have landed.
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+var (
+	// ErrRefused means that a statement will never have a quorum: the vote split,
+	// or the delivery has ended.
+	ErrRefused = errors.New("the record nodes refused")
+	// ErrReleased means that the delivery has ended. It implies [ErrRefused].
+	ErrReleased = fmt.Errorf("%w: the delivery has ended", ErrRefused)
+	// ErrShort means that a certificate's roll call credits too few copies by the
+	// record nodes' rosters. It is of class [fault.Later]: hold another roll call.
+	ErrShort = errors.New("the roll call is short")
+)
+
+const (
+	// roundTimeout is for a handshake and a call over a long, lossy link.
+	roundTimeout = 12 * time.Second
+	// slowestLink, in bytes a second, sets the extra time for a large request.
+	slowestLink = 64 << 10
+	// grace is how long the last nodes get once the others have had their say.
+	grace = 2 * time.Second
+)
+
+// A Client calls the record nodes as one identity. It is safe for concurrent use.
+type Client struct {
+	net      *network.Network
+	key      *identity.Key
+	client   *transport.Client
+	quickest atomic.Int32 // the node that answered first last time
+}
+
+// New returns a client. client must prove key.
+func New(net *network.Network, key *identity.Key, client *transport.Client) *Client {
+	return &Client{net: net, key: key, client: client}
+}
+
+// A round is one question to every record node.
+type round[T any] struct {
+	what     string // for errors: "read the record"
+	delivery delivery.ID
+	bytes    int // sent to each node, if it may be much
+	// ask runs once for each node, all at once. It may outlive the round by grace.
+	ask func(context.Context, network.Peer) (T, error)
+	// take sees one reply at a time, and never more than a quorum of good ones. A
+	// reply for which it returns an error does not count.
+	take func(network.Peer, T) error
+}
+
+type outcome[T any] struct {
+	node  int
+	reply T
+	err   error
+}
+
+// gather returns nil once a quorum's replies are taken.
+func gather[T any](ctx context.Context, c *Client, r round[T]) error {
+	nodes, need := c.net.Records, c.net.Quorum()
+	// The slower nodes still get what the quorum got, which spares later reads a write-back.
+	calls, cancel := context.WithTimeout(context.WithoutCancel(ctx), roundTimeout+time.Duration(r.bytes*len(nodes)/slowestLink)*time.Second)
+	defer func() { time.AfterFunc(grace, cancel) }()
+	outcomes := make(chan outcome[T], len(nodes))
+	for i, node := range nodes {
+		go func() {
+			reply, err := r.ask(calls, node)
+			outcomes <- outcome[T]{i, reply, err}
+		}()
+	}
+	t := tally{net: c.net, delivery: r.delivery}
+	var patience <-chan time.Time
+	for start := time.Now(); t.good+len(t.errs) < len(nodes) && t.verdict() == nil; {
+		select {
+		case o := <-outcomes:
+			if o.err == nil && r.take != nil {
+				o.err = transport.Blame(nodes[o.node], r.take(nodes[o.node], o.reply))
+			}
+			if t.count(o.err); o.err == nil && t.good == 1 {
+				c.quickest.Store(int32(o.node))
+			}
+			if t.good == need {
+				return nil
+			}
+			if patience == nil && t.settling() {
+				patience = time.After(max(grace, time.Since(start)))
+			}
+		case <-patience:
+			return t.failure(r.what)
+		case <-ctx.Done():
+			cancel()
+			return fault.Later.Errorf("%s: %d of the %d record nodes needed had answered: %w", r.what, t.good, need, context.Cause(ctx))
+		}
+	}
+	return t.failure(r.what)
+}
+
+// calling returns a round's ask for a request that is the same for all nodes.
+func calling[Request, Reply any](c *Client, call wire.Call[Request, Reply], request Request) func(context.Context, network.Peer) (Reply, error) {
+	return func(ctx context.Context, node network.Peer) (Reply, error) {
+		return transport.Do(ctx, c.client, node, call, request)
+	}
+}
+
+func notFound(id delivery.ID) error {
+	return fault.NotFound.Errorf("there is no delivery %s, or it is not yours", id.Short())
+}

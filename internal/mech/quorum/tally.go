@@ -1,0 +1,94 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+)
+
+// A tally turns the nodes' refusals into one error. It believes a refusal only
+// from more nodes than may lie or be left out of a quorum.
+type tally struct {
+	net      *network.Network
+	delivery delivery.ID
+	good     int
+	errs     []error
+	refusals []*wire.Refusal // those that are more than passing trouble
+	released bool            // a refusal proved it
+}
+
+func (t *tally) count(err error) {
+	if err == nil {
+		t.good++
+		return
+	}
+	t.errs = append(t.errs, err)
+	refusal, ok := errors.AsType[*wire.Refusal](err)
+	if !ok || refusal.Code == wire.Unavailable {
+		return
+	}
+	t.refusals = append(t.refusals, refusal)
+	t.released = t.released || refusal.Code == wire.Released && refusal.Release.Check(t.net, t.delivery) == nil
+}
+
+func (t *tally) spare() int { return len(t.net.Records) - t.net.Quorum() }
+
+// settling reports whether the nodes that are still silent are worth only a short wait.
+func (t *tally) settling() bool {
+	return len(t.errs) > t.spare() || t.good+len(t.refusals) >= t.net.Quorum()
+}
+
+// verdict returns the error on which enough nodes agree, or nil.
+func (t *tally) verdict() error {
+	if t.released {
+		return ErrReleased
+	}
+	votes := map[wire.Code]int{}
+	for _, refusal := range t.refusals {
+		if votes[refusal.Code]++; votes[refusal.Code] > max(t.spare(), t.net.Faulty) {
+			return t.explain(refusal)
+		}
+	}
+	return nil
+}
+
+func (t *tally) explain(refusal *wire.Refusal) error {
+	switch refusal.Code {
+	case wire.Conflict:
+		return fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
+	case wire.Short:
+		return fault.Later.Errorf("%w: %s", ErrShort, refusal.Reason)
+	case wire.Full, wire.Busy:
+		return fault.Later.Wrap(reason{refusal})
+	case wire.Unknown:
+		return notFound(t.delivery)
+	case wire.Malformed:
+		return fault.Integrity.Errorf("the record nodes reject it: %s", refusal.Reason)
+	default:
+		return fault.Other.Errorf("%w: %s", ErrRefused, refusal.Reason)
+	}
+}
+
+// failure returns why there was no quorum.
+func (t *tally) failure(what string) error {
+	if err := t.verdict(); err != nil {
+		return err
+	}
+	for _, refusal := range t.refusals {
+		if refusal.Code == wire.Full || refusal.Code == wire.Short {
+			return t.explain(refusal) // passing trouble either way, and the most useful reason
+		}
+	}
+	// The cause is shown, not wrapped: one node's word must not class the error.
+	return fault.Later.Errorf("%s: no quorum: %d of the %d record nodes needed agreed (%s)", what, t.good, t.net.Quorum(), t.errs[len(t.errs)-1].Error())
+}
+
+// A reason shows a refusal without its code.
+type reason struct{ refusal *wire.Refusal }
+
+func (r reason) Error() string { return r.refusal.Reason }
+func (r reason) Unwrap() error { return r.refusal }

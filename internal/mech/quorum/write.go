@@ -1,0 +1,158 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+// Admit asks the record nodes to admit offer, in one round trip. An error of
+// class fault.Later says why they won't yet; asking again keeps the offer's
+// turn. The caller must pass the grant to [Client.Confirm].
+//
+// Once the offer is admitted, Admit is the sender's sign of life. It returns
+// [ErrReleased] when the delivery has ended.
+func (c *Client) Admit(ctx context.Context, offer signed.Message) (statement.Grant, error) {
+	grant := statement.Grant{Offer: offer}
+	id := grant.ID()
+	err := gather(ctx, c, round[wire.Votes]{
+		what: "offer the delivery", delivery: id,
+		ask: calling(c, wire.RecordAdmit, wire.AdmitRequest{Offer: offer}),
+		take: func(node network.Peer, reply wire.Votes) error {
+			if err := c.checkVotes(node, reply, id, []signed.Message{offer}); err != nil {
+				return err
+			}
+			grant.Votes = append(grant.Votes, reply.Votes[0])
+			return nil
+		},
+	})
+	if err == nil {
+		return grant, nil
+	}
+	if wire.Full.Has(err) { // a minority may hold space that another offer could use
+		_ = gather(ctx, c, round[wire.Votes]{ask: calling(c, wire.RecordAdmit, wire.AdmitRequest{Offer: offer, Yield: true})})
+	}
+	return statement.Grant{}, err
+}
+
+// Confirm puts a grant on record. Until then the delivery's space is held only
+// for a moment, and nothing would ever release its lots: so the sender confirms
+// before it lets a relay sign for one.
+func (c *Client) Confirm(ctx context.Context, grant statement.Grant) error {
+	return c.Write(ctx, grant.ID(), append([]signed.Message{grant.Offer}, grant.Votes...)...)
+}
+
+// Write is [Client.Propose] for statements without attachments.
+func (c *Client) Write(ctx context.Context, id delivery.ID, statements ...signed.Message) error {
+	return c.Propose(ctx, id, statements, nil)
+}
+
+// Propose puts statements on record, and returns nil only once they are in
+// effect for good. It first gathers votes for those that need them and don't
+// have them among statements. Errors include [ErrRefused] and [ErrShort].
+func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) error {
+	entries, open := record.Group(c.net, statements)
+	if len(entries)+len(open) == 0 {
+		return errors.New("nothing to record: votes must come with their statement")
+	}
+	teach := c.teacher(ctx, id)
+	if len(open) > 0 {
+		decided, err := c.vote(ctx, wire.VoteRequest{Delivery: id, Entries: entries, Proposals: open, Attachments: attachments}, teach)
+		if err != nil {
+			return err
+		}
+		entries = append(entries, decided...)
+	}
+	return gather(ctx, c, round[wire.WriteReply]{
+		what: "write the record", delivery: id,
+		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
+			reply, err := c.store(ctx, node, id, entries)
+			if wire.Unknown.Has(err) && teach(ctx, node) {
+				reply, err = c.store(ctx, node, id, entries)
+			}
+			if err == nil && reply.Late {
+				err = wire.Conflict.Refuse("the delivery is ending")
+			}
+			return reply, err
+		},
+	})
+}
+
+func (c *Client) vote(ctx context.Context, request wire.VoteRequest, teach teacher) ([]record.Entry, error) {
+	decided := make([]record.Entry, len(request.Proposals))
+	size := 0
+	for _, attachment := range request.Attachments {
+		size += len(attachment)
+	}
+	ask := calling(c, wire.RecordVote, request)
+	return decided, gather(ctx, c, round[wire.Votes]{
+		what: "gather votes", delivery: request.Delivery, bytes: size,
+		ask: func(ctx context.Context, node network.Peer) (wire.Votes, error) {
+			reply, err := ask(ctx, node)
+			if wire.Unknown.Has(err) && teach(ctx, node) {
+				return ask(ctx, node)
+			}
+			return reply, err
+		},
+		take: func(node network.Peer, reply wire.Votes) error {
+			if err := c.checkVotes(node, reply, request.Delivery, request.Proposals); err != nil {
+				return err
+			}
+			for i, m := range request.Proposals {
+				decided[i] = record.Entry{Statement: m, Votes: append(decided[i].Votes, reply.Votes[i])}
+			}
+			return nil
+		},
+	})
+}
+
+func (c *Client) checkVotes(node network.Peer, reply wire.Votes, id delivery.ID, proposals []signed.Message) error {
+	if len(reply.Votes) != len(proposals) {
+		return fmt.Errorf("it gave %d votes for %d statements", len(reply.Votes), len(proposals))
+	}
+	for i, m := range proposals {
+		if err := record.CheckVote(c.net, reply.Votes[i], node.ID, statement.Vote{Delivery: id, For: m.Hash()}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// store writes entries to one node, and checks its signature for them.
+func (c *Client) store(ctx context.Context, node network.Peer, id delivery.ID, entries []record.Entry) (wire.WriteReply, error) {
+	reply, err := transport.Do(ctx, c.client, node, wire.RecordWrite, wire.WriteRequest{Delivery: id, Entries: entries})
+	if err != nil {
+		return reply, err
+	}
+	return reply, transport.Blame(node, record.CheckVote(c.net, reply.Stored, node.ID, record.Stored{Delivery: id, Digest: record.Digest(entries)}))
+}
+
+// A teacher gives the record to a node that lags, and reports whether it did.
+type teacher func(context.Context, network.Peer) bool
+
+// teacher reads the record at most once, and only if it is needed.
+func (c *Client) teacher(ctx context.Context, id delivery.ID) teacher {
+	known := sync.OnceValue(func() []record.Entry {
+		reading, err := c.view(ctx, id, newNonce(), nil)
+		if err != nil {
+			return nil
+		}
+		return reading.Union().Entries()
+	})
+	return func(ctx context.Context, node network.Peer) bool {
+		if len(known()) == 0 {
+			return false
+		}
+		_, err := c.store(ctx, node, id, known())
+		return err == nil
+	}
+}
