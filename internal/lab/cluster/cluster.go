@@ -1,0 +1,191 @@
+// Package cluster drives a baton network of real processes on this machine,
+// through the command line alone. It works with any build of baton.
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// Options describe a cluster. A zero field means the default of `baton dev up`.
+type Options struct {
+	Binary          string // the baton program; see [Build]
+	Dir             string
+	Relays, Records int
+	Users           []string
+	Capacity        int64 // of each relay, in bytes
+	TimeScale       int
+}
+
+// A Cluster is a running network. It is safe for concurrent use.
+type Cluster struct {
+	Binary, Dir string
+	NetworkFile string
+
+	mu    sync.Mutex
+	nodes []*Node
+	users map[string]*User
+
+	guard    *exec.Cmd
+	lifeline io.Closer
+}
+
+// Build compiles baton from the module that holds the working directory, and
+// returns its path in dir.
+func Build(ctx context.Context, dir string) (string, error) {
+	binary, err := filepath.Abs(filepath.Join(dir, "baton"))
+	if err != nil {
+		return "", err
+	}
+	if out, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "baton/cmd/baton").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build baton: %w\n%s", err, out)
+	}
+	return binary, nil
+}
+
+// Start returns once the network is ready. The caller stops it. Should the
+// caller die first, the nodes are stopped all the same.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	dir, err := filepath.Abs(options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{Binary: options.Binary, Dir: dir, users: map[string]*User{}}
+	if err := c.startGuard(); err != nil {
+		return nil, err
+	}
+	if err := c.dev(ctx, "up", options.flags()...); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	return c, nil
+}
+
+func (o Options) flags() []string {
+	var flags []string
+	for name, value := range map[string]int64{
+		"--relays": int64(o.Relays), "--records": int64(o.Records), "--capacity": o.Capacity, "--time-scale": int64(o.TimeScale),
+	} {
+		if value != 0 {
+			flags = append(flags, name, strconv.FormatInt(value, 10))
+		}
+	}
+	if len(o.Users) > 0 {
+		flags = append(flags, "--users", strings.Join(o.Users, ","))
+	}
+	return flags
+}
+
+// startGuard starts a shell that runs `dev down` when this process's end of a
+// pipe closes.
+func (c *Cluster) startGuard() error {
+	c.guard = exec.Command("sh", "-c", `read -r _; exec "$0" dev down --dir "$1"`, c.Binary, c.Dir) //nolint:noctx // it must outlive every context
+	c.guard.SysProcAttr = ownProcessGroup()
+	pipe, err := c.guard.StdinPipe()
+	if err != nil {
+		return err
+	}
+	c.lifeline = pipe
+	return c.guard.Start()
+}
+
+// Stop kills every node and returns when all are gone. It keeps their files.
+func (c *Cluster) Stop() error {
+	var errs []error
+	for _, node := range c.Nodes() {
+		errs = append(errs, node.Kill())
+	}
+	_ = c.lifeline.Close() // the guard sees to nodes of an unfinished `dev up` or `dev add`
+	_ = c.guard.Wait()     // and fails if there never was a network
+	return errors.Join(errs...)
+}
+
+// AddRelays starts n fresh relays and returns them.
+func (c *Cluster) AddRelays(ctx context.Context, n int) ([]*Node, error) {
+	before := len(c.Nodes())
+	err := c.dev(ctx, "add", "--relays", strconv.Itoa(n))
+	return c.Nodes()[before:], err
+}
+
+// dev runs a `baton dev` command, and learns of the nodes that it started.
+func (c *Cluster) dev(ctx context.Context, verb string, flags ...string) error {
+	if err := c.Operator().Run(ctx, append([]string{"dev", verb, "--dir", c.Dir}, flags...)...).Err(); err != nil {
+		return err
+	}
+	data, err := os.ReadFile(filepath.Join(c.Dir, "cluster.json"))
+	if err != nil {
+		return err
+	}
+	var described struct {
+		Network string
+		Nodes   []*Node
+		Users   map[string]*User
+	}
+	if err := json.Unmarshal(data, &described); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, node := range described.Nodes {
+		if !slices.ContainsFunc(c.nodes, func(known *Node) bool { return known.Name == node.Name }) {
+			c.nodes = append(c.nodes, node)
+		}
+	}
+	if c.NetworkFile == "" {
+		c.NetworkFile, c.users = described.Network, described.Users
+		for _, user := range c.users {
+			user.Binary = c.Binary
+		}
+	}
+	return nil
+}
+
+// User returns one of the users that the cluster started with.
+func (c *Cluster) User(name string) *User {
+	user, known := c.users[name]
+	if !known {
+		panic("the cluster has no user " + name)
+	}
+	return user
+}
+
+// Operator returns someone with no identity, for the commands that need none.
+func (c *Cluster) Operator() *User {
+	return &User{Binary: c.Binary, Home: filepath.Join(c.Dir, "no-home")}
+}
+
+// Nodes returns all nodes, dead ones too, in the order in which they started.
+func (c *Cluster) Nodes() []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// Relays returns all relays, dead ones too.
+func (c *Cluster) Relays() []*Node {
+	return slices.DeleteFunc(c.Nodes(), func(n *Node) bool { return n.Role != "relay" })
+}
+
+// Records returns all record nodes, dead ones too.
+func (c *Cluster) Records() []*Node {
+	return slices.DeleteFunc(c.Nodes(), func(n *Node) bool { return n.Role != "record" })
+}
+
+// Node returns the node with the given name or id, or nil.
+func (c *Cluster) Node(nameOrID string) *Node {
+	for _, node := range c.Nodes() {
+		if node.Name == nameOrID || node.ID == nameOrID {
+			return node
+		}
+	}
+	return nil
+}

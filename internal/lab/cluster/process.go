@@ -1,0 +1,157 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A User runs baton with one home. Copy it to change Env or Prefix for some
+// commands only.
+type User struct {
+	ID, Home string
+	Binary   string
+	Env      []string // added to this process's environment
+	Prefix   []string // a command that wraps baton, such as prlimit with its flags
+}
+
+// Usage is what a process has cost.
+type Usage struct {
+	CPU       time.Duration // user and system
+	PeakBytes int64         // resident memory; 0 except on Linux
+}
+
+// A Result is how a command ended.
+type Result struct {
+	Args           []string
+	Code           int // -1 if it was killed or never started
+	Stdout, Stderr string
+	Wall           time.Duration
+	Usage
+}
+
+// Err returns nil if the command exited with 0, and else an [*ExitError].
+func (r Result) Err() error {
+	if r.Code == 0 {
+		return nil
+	}
+	return &ExitError{r}
+}
+
+// An ExitError is a command that did not exit with 0.
+type ExitError struct{ Result }
+
+func (e *ExitError) Error() string {
+	const shownBytes = 3000
+	return fmt.Sprintf("baton %.300s: exit code %d after %s\n%s",
+		strings.Join(e.Args, " "), e.Code, e.Wall.Round(time.Millisecond), e.Stderr[max(0, len(e.Stderr)-shownBytes):])
+}
+
+// Lines decodes every line of a successful command that ran with --json.
+func Lines[T any](r Result) ([]T, error) {
+	if err := r.Err(); err != nil {
+		return nil, err
+	}
+	var values []T
+	for line := range strings.Lines(r.Stdout) {
+		var value T
+		if err := json.Unmarshal([]byte(line), &value); err != nil {
+			return nil, fmt.Errorf("baton %s wrote %.200q: %w", r.Args[0], line, err)
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+// Last decodes the result of a successful command that ran with --json.
+func Last[T any](r Result) (T, error) {
+	values, err := Lines[T](r)
+	if len(values) > 0 {
+		return values[len(values)-1], nil
+	}
+	if err == nil {
+		err = fmt.Errorf("baton %s wrote no result", r.Args[0])
+	}
+	return *new(T), err
+}
+
+// A Process is a command that may still run.
+type Process struct {
+	cmd    *exec.Cmd
+	stderr lockedBuffer
+	done   chan struct{}
+	result Result
+}
+
+// Run runs baton with args to its end. It is killed if ctx ends.
+func (u *User) Run(ctx context.Context, args ...string) Result { return u.Start(ctx, args...).Wait() }
+
+// Start is [User.Run] in the background. A failure to start shows in the result.
+func (u *User) Start(ctx context.Context, args ...string) *Process {
+	line := append(append(append([]string{}, u.Prefix...), u.Binary), args...)
+	p := &Process{cmd: exec.CommandContext(ctx, line[0], line[1:]...), done: make(chan struct{})}
+	var stdout bytes.Buffer
+	p.cmd.Env = append(append(os.Environ(), "BATON_HOME="+u.Home), u.Env...)
+	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = &stdout, &p.stderr, dieWithParent()
+	started := time.Now()
+	if err := p.cmd.Start(); err != nil {
+		p.result = Result{Args: args, Code: -1, Stderr: err.Error()}
+		close(p.done)
+		return p
+	}
+	go func() {
+		defer close(p.done)
+		_ = p.cmd.Wait() // the exit code tells
+		state := p.cmd.ProcessState
+		p.result = Result{args, state.ExitCode(), stdout.String(), p.Stderr(), time.Since(started),
+			Usage{state.UserTime() + state.SystemTime(), peakBytes(state)}}
+	}()
+	return p
+}
+
+// Done is closed when the command has ended.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// Wait returns the result once the command has ended.
+func (p *Process) Wait() Result {
+	<-p.done
+	return p.result
+}
+
+// Signal sends a signal, such as [os.Interrupt], [Pause] or [Resume].
+func (p *Process) Signal(signal os.Signal) error {
+	if p.cmd.Process == nil {
+		return os.ErrProcessDone
+	}
+	return p.cmd.Process.Signal(signal)
+}
+
+// Kill ends the command as a crash would, and returns its result.
+func (p *Process) Kill() Result {
+	_ = p.Signal(os.Kill) // it may have ended already
+	return p.Wait()
+}
+
+// Stderr returns what the command has written to standard error so far.
+func (p *Process) Stderr() string {
+	p.stderr.mu.Lock()
+	defer p.stderr.mu.Unlock()
+	return p.stderr.text.String()
+}
+
+type lockedBuffer struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.Write(p)
+}
