@@ -40,3 +40,11 @@ func FirstRows(n int) (s RowSet) {
 	}
 	return s
 }
+
+// Intersect returns the rows that are in both s and other.
+func (s RowSet) Intersect(other RowSet) RowSet {
+	for i := range s {
+		s[i] &= other[i]
+	}
+	return s
+}

@@ -1,0 +1,148 @@
+package sender
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"baton/internal/core/crypt"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/parity"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/mech/progress"
+)
+
+// errStartAnew means that an attempt is over, and a new offer should follow it.
+var errStartAnew = errors.New("the earlier attempt can't go on")
+
+func (a *attempt) id() delivery.ID { return delivery.ID(a.Offer.Hash()) }
+
+func listingHash(encoded []byte) digest.Hash { return digest.Sum("listing", encoded) }
+
+// offer begins a new attempt, with a new key.
+func (s *send) offer() error {
+	g, err := s.Plan(int64(len(s.listing)), s.source.Listing().ContentBytes())
+	if err != nil {
+		return err
+	}
+	offer := statement.Offer{
+		Geometry: g, Copies: s.Copies, Expires: s.Expires, Keep: s.Keep,
+		Time: time.Now().UnixMilli(), Member: s.Home.Member,
+	}
+	rand.Read(offer.Salt[:])
+	key := crypt.PackageKey(s.Home.Key, offer.Salt)
+	offer.PackageKey, offer.ListingKey = key.Commitment(), key.Listing().Commitment()
+	s.attempt = &attempt{
+		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer),
+		Listing: listingHash(s.listing), Stamp: s.source.Stamp(),
+	}
+	return s.journal.begin(s.attempt)
+}
+
+// newEncoder returns the encoder of the present attempt.
+func (s *send) newEncoder() (*encoder, error) {
+	offer, err := statement.OpenOffer(s.attempt.Offer, s.Home.Network)
+	if err != nil {
+		return nil, err
+	}
+	return &encoder{
+		id: s.attempt.id(), g: offer.Geometry, key: crypt.PackageKey(s.Home.Key, offer.Salt),
+		listing: s.listing, contents: s.source, sender: s.Home.Key, network: s.Home.Network.ID,
+		journal: s.journal, code: parity.New(offer.Geometry), buffers: newBuffers(offer.Geometry),
+	}, nil
+}
+
+// resume goes on with the attempt of an earlier run, if the source still gives
+// the same bytes and the delivery is still live.
+func (s *send) resume(ctx context.Context) (Result, error) {
+	known, err := s.read(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	if known != nil && (known.State == record.Cancelled || known.State == record.Expired) {
+		s.Progress.Warn("the earlier attempt " + known.ID.Short() + " has ended (" + string(known.State) + "); starting a new delivery")
+		return Result{}, errStartAnew
+	}
+	e, err := s.newEncoder()
+	if err == nil {
+		err = s.matchSource(ctx, e)
+	}
+	if errors.Is(err, errChanged) {
+		s.Progress.Warn("the source has changed since the earlier attempt " + s.attempt.id().Short() + "; starting a new delivery")
+		if known == nil || known.Certificate != nil {
+			return Result{}, errStartAnew
+		}
+		return Result{}, cmp.Or(s.editor().Cancel(ctx, known.ID), errStartAnew)
+	} else if err != nil {
+		return Result{}, err
+	}
+	if known != nil && known.State == record.Delivered {
+		return resultOf(known.Admitted, known.Certificate.Root), nil
+	}
+	return s.handOff(ctx, known)
+}
+
+// read returns the attempt's record, or nil if its offer never got onto it.
+func (s *send) read(ctx context.Context) (*record.Record, error) {
+	known, err := progress.Await(ctx, s.Progress, func() (*record.Record, error) { return s.records.Read(ctx, s.attempt.id()) })
+	if fault.NotFound.Has(err) {
+		return nil, nil //nolint:nilnil // no record is no error
+	}
+	return known, err
+}
+
+func (s *send) editor() Editor { return Editor{Home: s.Home, Client: s.Client, Progress: s.Progress} }
+
+// matchSource returns errChanged unless the last scan gives the attempt's
+// listing and all the rows that were encoded. It reads them only if some file
+// was touched.
+func (s *send) matchSource(ctx context.Context, e *encoder) error {
+	if listingHash(s.listing) != s.attempt.Listing {
+		return errChanged
+	}
+	if s.source.Stamp() == s.attempt.Stamp {
+		return nil
+	}
+	s.Progress.Phase("comparing the source with what was sent", e.g.ContentBytes)
+	for stripe := range e.g.Stripes() {
+		rows, _, err := e.notedRows(stripe)
+		for row := 0; row < e.g.RowsIn(stripe) && err == nil; row++ {
+			if rows.Has(row) {
+				_, err = e.encode(ctx, stripe, row, nil)
+			}
+			s.Progress.Advance(e.g.ContentBytes / int64(e.g.Rows()))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.attempt.Stamp = s.source.Stamp()
+	return s.journal.save(s.attempt)
+}
+
+// checkSource makes sure, before the seal, that all pieces come from one state
+// of the source.
+func (s *send) checkSource(ctx context.Context, e *encoder) error {
+	const rereads = 2
+	for read := 0; ; read++ {
+		same, err := s.source.Unchanged(ctx)
+		if same || err != nil {
+			return err
+		} else if read == rereads {
+			return errChanged
+		}
+		if err := s.scan(ctx, nil); err != nil {
+			return err
+		}
+		e.contents = s.source
+		if err := s.matchSource(ctx, e); err != nil {
+			return err
+		}
+	}
+}

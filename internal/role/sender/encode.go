@@ -1,0 +1,218 @@
+package sender
+
+import (
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/crypt"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/core/merkle"
+	"baton/internal/core/parity"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/mech/buffer"
+)
+
+// bufferBytes bounds the pieces in memory: a row that is being encrypted, and
+// enough in flight for 1 Gbit/s over 250 ms.
+const bufferBytes = 240 << 20
+
+// errChanged means that the source no longer gives the bytes that were sent.
+var errChanged = fault.WithHint(
+	fault.Local.Errorf("the source changed while it was being sent"),
+	"when nothing writes to it any more, run the same command again")
+
+// contents reads a package's contents, as [source.Source] does.
+type contents interface {
+	ReadAt(p []byte, off int64) error
+}
+
+// An encoder turns rows of the source into signed pieces. The same row always
+// gives the same pieces, or errChanged. It is safe for concurrent use.
+type encoder struct {
+	id       delivery.ID
+	g        geometry.Geometry
+	key      crypt.Key
+	listing  []byte
+	contents contents
+	sender   *identity.Key
+	network  identity.ID
+	journal  *journal
+	code     *parity.Code
+	buffers  *buffer.Pool
+}
+
+// A piece is a sealed piece in a buffer of the encoder's.
+type piece struct {
+	lot, row  int
+	sealed    []byte
+	hash      digest.Hash
+	signature identity.Signature
+}
+
+func newBuffers(g geometry.Geometry) *buffer.Pool {
+	const mostRows, leastRows = 4, 2
+	row := g.Width() * buffer.RoundUp(g.SealedBytes())
+	return buffer.NewPool(max(min(bufferBytes, mostRows*row), leastRows*row))
+}
+
+// encode returns the pieces of one row in the wanted columns. The caller hands
+// them back with release.
+func (e *encoder) encode(ctx context.Context, stripe, row int, wanted []int) (_ []piece, err error) {
+	packageRow := e.g.FirstRow(stripe) + row
+	noted, err := e.journal.row(e.g, packageRow)
+	if err != nil {
+		return nil, err
+	}
+	whole := noted == nil || len(wanted) == 0 || slices.Max(wanted) >= e.g.Data
+	pieces := make([]piece, e.g.Width())
+	defer func() { e.release(pieces...) }()
+	for column := range pieces {
+		if whole || slices.Contains(wanted, column) {
+			pieces[column] = piece{lot: e.g.Lot(stripe, column), row: row}
+			if pieces[column].sealed, err = e.buffers.Get(ctx, e.g.SealedBytes()); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := e.compute(pieces, whole); err != nil {
+		return nil, err
+	}
+	if err := e.note(packageRow, noted, pieces); err != nil {
+		return nil, err
+	}
+	kept := make([]piece, len(wanted))
+	for i, column := range wanted {
+		kept[i], pieces[column] = pieces[column], piece{}
+	}
+	return kept, nil
+}
+
+func (e *encoder) release(pieces ...piece) {
+	for _, p := range pieces {
+		e.buffers.Put(p.sealed)
+	}
+}
+
+// compute fills those of a row's pieces that have a buffer.
+func (e *encoder) compute(pieces []piece, whole bool) error {
+	err := inParallel(e.g.Data, func(column int) error {
+		if pieces[column].sealed == nil {
+			return nil
+		}
+		return e.seal(&pieces[column])
+	})
+	if err != nil || !whole {
+		return err
+	}
+	if err := e.addParity(pieces); err != nil {
+		return err
+	}
+	return inParallel(e.g.Parity, func(i int) error {
+		e.sign(&pieces[e.g.Data+i])
+		return nil
+	})
+}
+
+func (e *encoder) seal(p *piece) error {
+	index := e.g.Index(p.lot, p.row)
+	span, plain, key := e.g.Span(index), crypt.Plain(p.sealed), e.key
+	if span.Listing {
+		copy(plain, e.listing[span.Offset:])
+		key = key.Listing()
+	} else if span.Length > 0 {
+		if err := e.contents.ReadAt(plain[:span.Length], span.Offset); err != nil {
+			return err
+		}
+	}
+	clear(plain[span.Length:])
+	key.Seal(p.sealed, plain, index)
+	e.sign(p)
+	return nil
+}
+
+func (e *encoder) sign(p *piece) {
+	p.hash = merkle.Piece(p.sealed)
+	p.signature = signed.Sign(e.sender, e.network, statement.Piece{Delivery: e.id, Lot: p.lot, Row: p.row, Hash: p.hash}).Signature
+}
+
+// addParity works on the same range of every piece at a time, so that all cores
+// share one row.
+func (e *encoder) addParity(pieces []piece) error {
+	const rangeBytes = 64 << 10
+	size := e.g.SealedBytes()
+	return inParallel((size+rangeBytes-1)/rangeBytes, func(i int) error {
+		ranges := make([][]byte, len(pieces))
+		for column, p := range pieces {
+			ranges[column] = p.sealed[i*rangeBytes : min((i+1)*rangeBytes, size)]
+		}
+		return e.code.Encode(ranges)
+	})
+}
+
+// note journals a new row's hashes before any of it is sent, and holds a row
+// that is read again to them.
+func (e *encoder) note(packageRow int, noted []digest.Hash, pieces []piece) error {
+	hashes := make([]digest.Hash, len(pieces))
+	for column, p := range pieces {
+		if noted != nil && p.sealed != nil && p.hash != noted[column] {
+			return errChanged
+		}
+		hashes[column] = p.hash
+	}
+	if noted != nil {
+		return nil
+	}
+	return e.journal.putRow(e.g, packageRow, hashes)
+}
+
+// notedRows returns the rows of stripe whose hashes the journal has, and those
+// hashes by column.
+func (e *encoder) notedRows(stripe int) (rows delivery.RowSet, columns [][]digest.Hash, err error) {
+	columns = make([][]digest.Hash, e.g.Width())
+	for row := range e.g.RowsIn(stripe) {
+		hashes, err := e.journal.row(e.g, e.g.FirstRow(stripe)+row)
+		if err != nil {
+			return rows, nil, err
+		}
+		for column, hash := range hashes {
+			rows.Add(row)
+			columns[column] = append(columns[column], hash)
+		}
+	}
+	return rows, columns, nil
+}
+
+// roots returns the lot roots of a stripe whose rows were all encoded. It syncs
+// their hashes first, so that no later run can sign other roots.
+func (e *encoder) roots(stripe int) (statement.StripeRoots, error) {
+	roots := statement.StripeRoots{Delivery: e.id, Stripe: stripe}
+	rows, columns, err := e.notedRows(stripe)
+	if err == nil && rows.Len() < e.g.RowsIn(stripe) {
+		err = fault.Local.Errorf("%s lost what was written to it", e.journal.hashes.Name())
+	}
+	if err != nil {
+		return roots, err
+	}
+	for column, hashes := range columns {
+		roots.Roots = append(roots.Roots, merkle.Lot(e.id, e.g.Lot(stripe, column), hashes))
+	}
+	return roots, e.journal.sync()
+}
+
+// inParallel calls do for 0 to n-1 on as many cores as pay off.
+func inParallel(n int, do func(i int) error) error {
+	var group errgroup.Group
+	group.SetLimit(min(max(runtime.GOMAXPROCS(0), 4), 16))
+	for i := range n {
+		group.Go(func() error { return do(i) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,150 @@
+package sender
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+	"baton/internal/mech/disk"
+)
+
+const journalVersion = 1
+
+// An attempt is what a killed send must know to go on under the same offer.
+type attempt struct {
+	Version int
+	Offer   signed.Message
+	Listing digest.Hash // of the encoded listing
+	Stamp   digest.Hash // of the source, when the journal's hashes were last known to match it
+}
+
+// A journal is the resume state of one send: its attempt, the piece hashes of
+// every row that was encrypted, and the relays that were given lots. It holds no
+// key and no ciphertext. Its methods are safe for concurrent use.
+type journal struct {
+	dir    string
+	unlock func()
+	hashes *os.File // a checksum and the hashes of each row, at the row's place
+	relays *os.File // ids, end to end
+}
+
+func openJournal(dir, what string) (*journal, error) {
+	unlock, err := disk.Lock(filepath.Join(dir, "lock"), what)
+	if err != nil {
+		return nil, err
+	}
+	j := &journal{dir: dir, unlock: unlock}
+	j.hashes, err = os.OpenFile(filepath.Join(dir, "hashes"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err == nil {
+		j.relays, err = os.OpenFile(filepath.Join(dir, "relays"), os.O_RDWR|os.O_CREATE, 0o600)
+	}
+	if err != nil {
+		j.close()
+		return nil, fault.Local.Wrap(err)
+	}
+	return j, nil
+}
+
+func (j *journal) close() {
+	_, _ = j.hashes.Close(), j.relays.Close() // what matters was synced
+	j.unlock()
+}
+
+// remove deletes the journal of a send that has ended.
+func (j *journal) remove() error {
+	_, _ = j.hashes.Close(), j.relays.Close()
+	if err := os.Remove(j.attemptFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fault.Local.Wrap(err)
+	}
+	_ = os.RemoveAll(j.dir) // without the attempt, the rest means nothing
+	return nil
+}
+
+func (j *journal) attemptFile() string { return filepath.Join(j.dir, "attempt") }
+
+// load returns the attempt of an earlier run, or nil.
+func (j *journal) load() (*attempt, error) {
+	data, err := os.ReadFile(j.attemptFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil //nolint:nilnil // no attempt is no error
+	} else if err != nil {
+		return nil, fault.Local.Wrap(err)
+	}
+	a, err := codec.Decode[attempt](data)
+	if err == nil && a.Version != journalVersion {
+		err = fmt.Errorf("format %d, where this program reads format %d", a.Version, journalVersion)
+	}
+	if err != nil {
+		return nil, fault.WithHint(fault.Local.Errorf("%s: %w", j.attemptFile(), err), "delete that file to start the send anew")
+	}
+	return &a, nil
+}
+
+// begin forgets any earlier attempt, and saves a.
+func (j *journal) begin(a *attempt) error {
+	for _, file := range []*os.File{j.hashes, j.relays} {
+		info, err := file.Stat()
+		if err == nil && info.Size() > 0 {
+			err = errors.Join(os.RemoveAll(j.attemptFile()), disk.SyncDir(j.dir), file.Truncate(0), file.Sync())
+		}
+		if err != nil {
+			return fault.Local.Wrap(err)
+		}
+	}
+	return j.save(a)
+}
+
+func (j *journal) save(a *attempt) error {
+	return fault.Local.Wrap(disk.WriteFile(j.attemptFile(), codec.Encode(a), 0o600))
+}
+
+func rowEntryBytes(g geometry.Geometry) int { return (1 + g.Width()) * digest.Size }
+
+// putRow notes the piece hashes of a package row. They are safe from a kill at
+// once, and from a power cut after sync.
+func (j *journal) putRow(g geometry.Geometry, row int, hashes []digest.Hash) error {
+	joined := digest.Join(hashes)
+	sum := digest.Sum("journal row", digest.Number(row), joined)
+	_, err := j.hashes.WriteAt(append(sum[:], joined...), int64(row)*int64(rowEntryBytes(g)))
+	return fault.Local.Wrap(err)
+}
+
+// row returns what putRow noted, or nil if it noted nothing that survived.
+func (j *journal) row(g geometry.Geometry, row int) ([]digest.Hash, error) {
+	entry := make([]byte, rowEntryBytes(g))
+	if _, err := j.hashes.ReadAt(entry, int64(row)*int64(len(entry))); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fault.Local.Wrap(err)
+	}
+	if sum := digest.Sum("journal row", digest.Number(row), entry[digest.Size:]); !bytes.HasPrefix(entry, sum[:]) {
+		return nil, nil
+	}
+	return digest.Split(entry[digest.Size:])
+}
+
+func (j *journal) sync() error { return fault.Local.Wrap(j.hashes.Sync()) }
+
+// putRelay notes the nth relay that this attempt has used.
+func (j *journal) putRelay(n int, id identity.ID) error {
+	_, err := j.relays.WriteAt(id[:], int64(n*len(id)))
+	return fault.Local.Wrap(err)
+}
+
+// usedRelays returns what putRelay noted. They are only hints where to look.
+func (j *journal) usedRelays() ([]identity.ID, error) {
+	data, err := os.ReadFile(j.relays.Name())
+	ids := make([]identity.ID, len(data)/digest.Size)
+	for i := range ids {
+		ids[i] = identity.ID(data[i*digest.Size:])
+	}
+	return ids, fault.Local.Wrap(err)
+}

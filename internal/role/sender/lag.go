@@ -1,0 +1,135 @@
+package sender
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+)
+
+const (
+	// A relay is behind when it needs this long, and lagFactor times as long as
+	// the usual relay, to get what its peers already have.
+	leastLag  = 2 * time.Second
+	lagFactor = 3
+	// It is passed over once it has been behind for lagProof and would hold up
+	// the handoff, or needs longer than mostLag.
+	lagProof = 1500 * time.Millisecond
+	mostLag  = time.Minute
+	// rateMemory is the time over which a relay's rate is averaged.
+	rateMemory = 2 * time.Second
+	// A lot in which nobody gains a row for this long, although spare holders were
+	// added, is one whose holders pass nothing on.
+	stallTime = 10 * time.Second
+)
+
+// lag measures how a relay keeps up with its peers.
+type lag struct {
+	gained   int     // rows and signatures since the last tick
+	work     float64 // a fading sum of gained
+	worked   float64 // a fading sum of the seconds in which it owed some
+	unspread int     // rows that only it has
+	idle     float64 // seconds for which it has owed some and gained none
+	needs    float64 // seconds to catch up
+	behind   bool    // it gets no new lot or piece
+	since    time.Time
+	passed   bool // its lots get a spare holder each
+}
+
+// findLaggards marks the relays that would hold up the handoff.
+func (u *upload) findLaggards(now time.Time) {
+	elapsed := min(now.Sub(u.checked), 2*tick).Seconds() // time in which the sender itself stood still does not count
+	u.checked = now
+	var needs []float64
+	for _, r := range u.relays {
+		r.measure(elapsed)
+		if len(r.holdings) > 0 {
+			needs = append(needs, r.needs)
+		}
+	}
+	if len(needs) == 0 {
+		return
+	}
+	slices.Sort(needs)
+	limit := max((leastLag + 4*u.roundTrip).Seconds(), lagFactor*needs[len(needs)/2])
+	left := min(u.timeLeft(), mostLag.Seconds())
+	for _, r := range u.relays {
+		if r.behind = r.needs > limit; !r.behind {
+			r.since = now
+		}
+		r.passed = r.needs > 0 && (r.passed || r.needs > left && now.Sub(r.since) > lagProof)
+	}
+	u.findStalls(now)
+}
+
+// measure updates r's lag after elapsed seconds.
+func (r *relay) measure(elapsed float64) {
+	owed := 0
+	r.unspread = 0
+	for _, h := range r.unsigned {
+		owed += h.lot.anywhere().Len() - h.rows.Len()
+		if h.rows.Len() == h.lot.rows && h.lot.stripe.roots != nil {
+			owed++ // its signature
+		}
+		r.unspread += h.alone()
+	}
+	if owed > 0 || r.gained > 0 {
+		fade := math.Exp(-elapsed / rateMemory.Seconds())
+		r.work, r.worked = r.work*fade+float64(r.gained), r.worked*fade+elapsed
+	}
+	if r.gained > 0 || owed == 0 {
+		r.idle = 0
+	} else {
+		r.idle += elapsed
+	}
+	r.gained, r.needs = 0, 0
+	if owed > 0 {
+		r.needs = max(r.idle, float64(owed)*r.worked/(r.work+1))
+	}
+}
+
+// alone returns the number of rows that only h has.
+func (h *holding) alone() int {
+	var others delivery.RowSet
+	for _, other := range h.lot.holdings {
+		if other != h {
+			others = others.Union(other.rows)
+		}
+	}
+	return others.Union(h.rows).Len() - others.Len()
+}
+
+// timeLeft estimates the seconds until the last piece has left the sender.
+func (u *upload) timeLeft() float64 {
+	left := int64(u.g.Rows()*u.g.Width()) - u.pieces
+	return float64(left) * u.pace.typical.Seconds() / float64(u.pace.flows)
+}
+
+// findStalls serves directly the best holder of each lot whose swarm stands still.
+func (u *upload) findStalls(now time.Time) {
+	for _, s := range u.open {
+		for _, l := range s.lots {
+			if l.done() || l.busy.Len() > 0 || l.anywhere().Len() < l.rows {
+				l.moved = now
+			} else if now.Sub(l.moved) > stallTime+4*u.roundTrip {
+				l.moved = now
+				l.unstall()
+			}
+		}
+	}
+}
+
+func (l *lot) unstall() {
+	tried := l.direct
+	l.direct = nil
+	for _, h := range l.holdings {
+		if h.signed {
+			continue
+		}
+		h.relay.passed = true
+		if h != tried && h.rows.Len() < l.rows && (l.direct == nil || h.rows.Len() >= l.direct.rows.Len()) {
+			l.direct = h
+		}
+	}
+}

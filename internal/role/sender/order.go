@@ -1,0 +1,163 @@
+package sender
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+const (
+	pollWait = 500 * time.Millisecond
+	// While pieces flow, have-lists are read this often. At the end, at once.
+	pollPause = 200 * time.Millisecond
+)
+
+// order tells r of its new lots, their peers and roots, and those it may drop.
+func (u *upload) order(r *relay, now time.Time) {
+	if r.ordering || r.down || now.Before(r.nextOrder) || u.calls >= transport.MaxFlows() {
+		return
+	}
+	request, ordered := u.holdRequest(r)
+	if len(ordered) == 0 && request.Forget.Len() == 0 {
+		return
+	}
+	r.ordering = true
+	callRelay(u, r, wire.Hold, request, 0, func(reply wire.HoldReply, err error) error {
+		r.ordering = false
+		for _, h := range ordered {
+			h.outdated = h.outdated || err != nil && !h.signed
+		}
+		if err != nil {
+			r.nextOrder = time.Now().Add(tick)
+			return nil
+		}
+		return u.ordered(r, ordered, reply)
+	})
+}
+
+func (u *upload) holdRequest(r *relay) (request wire.HoldRequest, ordered []*holding) {
+	request = wire.HoldRequest{Grant: u.admitted.Grant, Forget: delivery.Lots(r.forget...)}
+	r.forget = nil
+	rooted := map[*stripe]bool{}
+	for _, h := range r.unsigned {
+		if !h.outdated || len(ordered) == wire.MaxOrders {
+			continue
+		}
+		h.outdated = false
+		ordered = append(ordered, h)
+		request.Lots = append(request.Lots, wire.LotOrder{Lot: h.lot.index, Peers: h.lot.peersOf(h)})
+		request.Urgent = request.Urgent || h.urgent
+		if s := h.lot.stripe; s.roots != nil && !rooted[s] {
+			rooted[s] = true
+			request.Roots = append(request.Roots, *s.roots)
+		}
+	}
+	return request, ordered
+}
+
+func (u *upload) ordered(r *relay, ordered []*holding, reply wire.HoldReply) error {
+	refusal := reply.Refusal
+	if refusal == nil {
+		refusal = wire.Unavailable.Refuse("it took no lot, and gave no reason")
+	}
+	for _, h := range ordered {
+		switch {
+		case !h.linked() || h.signed:
+		case reply.Accepted.Has(h.lot.index):
+			if !h.reserved {
+				h.reserved, r.version = true, 0
+			}
+		default:
+			u.dismiss(h)
+			u.rest(r, transport.Blame(r.Peer(), transport.Printable(refusal)))
+		}
+	}
+	return u.checkReleased(refusal)
+}
+
+// watch polls the have-lists of r's unsigned lots.
+func (u *upload) watch(r *relay, now time.Time) {
+	flowing := len(u.queue) > 0 || u.encoding
+	if r.watching || r.down || now.Before(r.nextWatch) && (flowing || r.failures > 0) || u.calls >= transport.MaxFlows() {
+		return
+	}
+	watched := slices.DeleteFunc(slices.Collect(maps.Values(r.unsigned)), func(h *holding) bool { return !h.reserved })
+	if len(watched) == 0 {
+		return
+	}
+	lots := make([]int, len(watched))
+	for i, h := range watched {
+		lots[i], h.acked = h.lot.index, delivery.RowSet{}
+	}
+	request := wire.HavesRequest{Delivery: u.admitted.ID, Lots: delivery.Lots(lots...), Boot: r.boot, After: r.version, Wait: pollWait}
+	if r.failures > 0 || 2*u.calls >= transport.MaxFlows() {
+		request.Wait = 0
+	}
+	r.watching, r.nextWatch = true, now.Add(pollPause)
+	callRelay(u, r, wire.Haves, request, request.Wait, func(reply wire.HavesReply, err error) error {
+		r.watching = false
+		if wire.Unknown.Has(err) || err == nil {
+			r.boot, r.version = reply.Boot, reply.Version
+			u.noteHaves(watched, reply)
+		}
+		return nil
+	})
+}
+
+// noteHaves takes a relay's word on the holdings that it was asked about.
+func (u *upload) noteHaves(asked []*holding, reply wire.HavesReply) {
+	now := time.Now()
+	filling := make(map[int]delivery.RowSet, len(reply.Filling))
+	for _, have := range reply.Filling {
+		filling[have.Lot] = have.Rows
+	}
+	for _, h := range asked {
+		rows, reserved := filling[h.lot.index]
+		switch {
+		case !h.linked() || h.signed:
+		case reply.Signed.Has(h.lot.index):
+			h.sign(now)
+			u.count(h.lot)
+		case !reserved:
+			h.rows, h.acked, h.reserved, h.outdated = delivery.RowSet{}, delivery.RowSet{}, false, true
+			h.relay.nextOrder = now.Add(tick)
+		default:
+			h.reserved = true
+			if h.have(rows.Intersect(delivery.FirstRows(h.lot.rows)).Union(h.acked), now) {
+				u.count(h.lot)
+			}
+		}
+	}
+}
+
+// callRelay makes a call that r may hold for wait, notes what the outcome says
+// of r, and then runs then in the upload's owner.
+func callRelay[Request, Reply any](u *upload, r *relay, call wire.Call[Request, Reply], request Request, wait time.Duration, then func(Reply, error) error) {
+	calls, peer := r.calls, r.Peer()
+	timeout := wait + u.answerTime(r)
+	u.calls++
+	u.spawn(func() func() error {
+		ctx, cancel := context.WithTimeout(calls, timeout)
+		defer cancel()
+		began := time.Now()
+		reply, err := transport.Do(ctx, u.Client, peer, call, request)
+		took := time.Since(began)
+		return func() error {
+			u.calls--
+			u.ledgerChanged = true
+			if calls.Err() != nil {
+				return then(reply, calls.Err())
+			}
+			if failure := then(reply, err); failure != nil {
+				return failure
+			}
+			u.judge(r, began, took, err)
+			return u.checkReleased(err)
+		}
+	})
+}

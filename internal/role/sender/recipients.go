@@ -1,0 +1,60 @@
+package sender
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/crypt"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/mech/home"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
+)
+
+// publicKeys fetches the full keys that ids stand for.
+func publicKeys(ctx context.Context, records *quorum.Client, tracker *progress.Tracker, ids []identity.ID) ([]identity.Public, error) {
+	keys := make([]identity.Public, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(transport.MaxFlows()/12, 1)) // each asks every record node
+	for i, id := range ids {
+		group.Go(func() (err error) {
+			keys[i], err = progress.Await(ctx, tracker, func() (identity.Public, error) { return records.PublicKey(ctx, id) })
+			if fault.NotFound.Has(err) {
+				return fault.WithHint(fault.Usage.Errorf("%s has not joined this network", id), "the recipient runs `baton join` first")
+			}
+			return err
+		})
+	}
+	return keys, group.Wait()
+}
+
+// name returns the statement that names recipients, and the wrapped keys that
+// are its attachments.
+func name(h *home.Home, a *statement.Admitted, seq int, recipients []identity.Public) (naming signed.Message, wrapped [][]byte, err error) {
+	key := crypt.PackageKey(h.Key, a.Salt)
+	body := statement.Recipients{Delivery: a.ID, Seq: seq, Time: time.Now().UnixMilli()}
+	for _, public := range recipients {
+		id := public.Card().ID()
+		for _, k := range []crypt.Key{key, key.Listing()} {
+			attachment, err := k.Wrap(public, a.ID)
+			if err != nil {
+				return naming, nil, fmt.Errorf("wrap the key: %w", err)
+			}
+			wrapped = append(wrapped, attachment)
+		}
+		body.Named = append(body.Named, statement.Recipient{
+			ID:         id,
+			Ticket:     signed.Sign(h.Key, h.Network.ID, statement.Ticket{Delivery: a.ID, Recipient: id}).Signature,
+			PackageKey: statement.AttachmentHash(wrapped[len(wrapped)-2]),
+			ListingKey: statement.AttachmentHash(wrapped[len(wrapped)-1]),
+		})
+	}
+	return signed.Sign(h.Key, h.Network.ID, body), wrapped, nil
+}

@@ -1,0 +1,216 @@
+// Package sender hands a file or folder to the relays, and changes a delivery
+// afterwards.
+//
+// A piece's way: encode.go reads and seals it, push.go gives it to one holder,
+// order.go watches the other holders get it, and rollcall.go has them all prove
+// it before handoff.go puts their receipts on record.
+package sender
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/core/printable"
+	"baton/internal/core/roster"
+	"baton/internal/core/statement"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/home"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/source"
+	"baton/internal/mech/transport"
+)
+
+// Options describe one send. A send with the same options resumes one that was
+// cut short.
+type Options struct {
+	Home     *home.Home
+	Client   *transport.Client
+	Progress *progress.Tracker
+
+	Path        string
+	Title, Note string
+	Exclude     []string
+	To          []identity.ID
+	Copies      int
+	Expires     time.Duration // from the handoff; 0 is never
+	Keep        time.Duration // after the last recipient signs
+
+	// Plan cuts the package into pieces. Nil is [geometry.Plan].
+	Plan func(listingBytes, contentBytes int64) (geometry.Geometry, error)
+}
+
+// A Result names a delivery that was handed off.
+type Result struct {
+	Delivery delivery.ID
+	Root     digest.Hash
+	Bytes    int64
+	Copies   int
+}
+
+// A send is one run of [Send].
+type send struct {
+	Options
+	records    *quorum.Client
+	journal    *journal
+	source     *source.Source
+	listing    []byte
+	roster     *roster.Roster
+	recipients []identity.Public
+	attempt    *attempt
+}
+
+// Send returns once it is safe for the sender to go offline: every lot is synced
+// on Copies relays that signed for it, and a quorum of record nodes has their
+// receipts. It waits out passing trouble until ctx ends.
+func Send(ctx context.Context, opts Options) (Result, error) {
+	if err := opts.normalize(); err != nil {
+		return Result{}, err
+	}
+	dir, err := opts.Home.WorkDir("send", opts.workKey())
+	if err != nil {
+		return Result{}, err
+	}
+	s := &send{Options: opts, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}
+	if s.journal, err = openJournal(dir, "send "+printable.Text(opts.Path)); err != nil {
+		return Result{}, err
+	}
+	defer s.journal.close()
+	defer s.closeSource()
+	if s.attempt, err = s.journal.load(); err != nil {
+		return Result{}, err
+	}
+	result, err := s.run(ctx)
+	if err == nil || s.attempt == nil {
+		err = errors.Join(err, s.journal.remove())
+	}
+	return result, err
+}
+
+func (o *Options) normalize() (err error) {
+	if o.To, err = distinct(o.To); err != nil {
+		return err
+	}
+	if o.Copies < 1 || o.Copies > statement.MaxCopies {
+		return fault.Usage.Errorf("%d copies were asked for; 1 to %d are possible", o.Copies, statement.MaxCopies)
+	}
+	if o.Expires < 0 || o.Keep < 0 {
+		return fault.Usage.Errorf("the times to expire and to keep can't be negative")
+	}
+	if o.Path == "" {
+		return fault.Usage.Errorf("the path to send is empty")
+	}
+	if o.Plan == nil {
+		o.Plan = geometry.Plan
+	}
+	o.Path, err = filepath.Abs(o.Path)
+	return fault.Local.Wrap(err)
+}
+
+// workKey is the same for two commands that ask for the same delivery.
+func (o *Options) workKey() string {
+	to := slices.SortedFunc(slices.Values(o.To), identity.Compare)
+	return digest.Sum("send", []byte(o.Path), codec.Encode(to),
+		digest.Number(o.Copies), digest.Number(o.Expires), digest.Number(o.Keep)).String()[:32]
+}
+
+func (s *send) run(ctx context.Context) (Result, error) {
+	if err := s.gather(ctx); err != nil {
+		return Result{}, err
+	}
+	if s.attempt != nil {
+		result, err := s.resume(ctx)
+		if !errors.Is(err, errStartAnew) {
+			return result, err
+		}
+	}
+	for {
+		if err := s.offer(); err != nil {
+			return Result{}, err
+		}
+		result, err := s.handOff(ctx, nil)
+		if !errors.Is(err, errStartAnew) {
+			return result, err
+		}
+	}
+}
+
+// gather scans the source, and meanwhile fetches the roster and the recipients' keys.
+func (s *send) gather(ctx context.Context) error {
+	s.Progress.Phase("scanning", 0)
+	fetchCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, fetchCtx := errgroup.WithContext(fetchCtx)
+	group.Go(func() (err error) {
+		s.recipients, err = publicKeys(fetchCtx, s.records, s.Progress, s.To)
+		return err
+	})
+	group.Go(func() error { return s.Progress.Retry(fetchCtx, func() error { return s.updateRoster(fetchCtx) }) })
+	if err := s.scan(ctx, s.Progress.Warn); err != nil {
+		cancel()
+		_ = group.Wait() // the source's error is the one to show
+		return err
+	}
+	return group.Wait()
+}
+
+func (o *Options) fetchRoster(ctx context.Context) (*roster.Roster, error) {
+	return follow.Fetch(ctx, o.Home.Network, o.Client, o.Home.RosterFile())
+}
+
+func (s *send) updateRoster(ctx context.Context) error {
+	survey, err := follow.Ask(ctx, s.Home.Network, s.Client, s.Home.RosterFile())
+	if err != nil {
+		return err
+	}
+	if warning := follow.ClockWarning(survey.ClockOffset); warning != "" && s.roster == nil {
+		s.Progress.Warn(warning)
+	}
+	s.roster = survey.Roster
+	return nil
+}
+
+// scan reads the source's listing, in place of any earlier one.
+func (s *send) scan(ctx context.Context, warn func(string)) error {
+	found, err := source.Scan(ctx, s.Path, source.Options{
+		Title: s.Title, Note: s.Note, Exclude: s.Exclude, Warn: warn,
+		Found: func(int) { s.Progress.Advance(0) },
+	})
+	if err != nil {
+		return err
+	}
+	s.closeSource()
+	s.source, s.listing = found, found.Listing().Encode()
+	return nil
+}
+
+func (s *send) closeSource() {
+	if s.source != nil {
+		_ = s.source.Close() // it was only read
+	}
+}
+
+// distinct returns the recipients without repeats.
+func distinct(to []identity.ID) ([]identity.ID, error) {
+	seen := map[identity.ID]bool{}
+	to = slices.DeleteFunc(slices.Clone(to), func(id identity.ID) bool {
+		repeat := seen[id]
+		seen[id] = true
+		return repeat
+	})
+	if len(to) == 0 || len(to) > statement.MaxRecipients {
+		return nil, fault.Usage.Errorf("%d recipients were named; 1 to %d are possible", len(to), statement.MaxRecipients)
+	}
+	return to, nil
+}

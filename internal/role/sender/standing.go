@@ -1,0 +1,196 @@
+package sender
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"baton/internal/core/wire"
+	"baton/internal/mech/lookup"
+	"baton/internal/mech/quorum"
+)
+
+const (
+	// A relay that does not answer within this and a few round trips has failed once.
+	leastAnswerTime = 1500 * time.Millisecond
+	// A relay that refuses lots, or was given up, is left alone this long while
+	// others can take its place, and for starvedRest when none can.
+	fullRest    = 30 * time.Second
+	starvedRest = time.Second
+	rosterLife  = 30 * time.Second
+)
+
+// A standing says how far the upload relies on a relay.
+type standing struct {
+	failures    int       // calls in a row without an answer
+	failedAt    time.Time // when the last of them ended
+	down        bool      // given up, until it answers again
+	distrusted  bool      // it signed for what it could not show
+	restedAt    time.Time // when it last refused lots or was given up; zero if that is forgiven
+	missedCalls int       // roll calls that it did not answer
+	nextPut     time.Time
+	excluded    bool // from placement
+}
+
+// swarmHealth is what the upload knows of the relays as a whole.
+type swarmHealth struct {
+	calls      int // in flight, beside puts
+	roundTrip  time.Duration
+	answered   time.Time // the last answer from any peer: proof that the sender's own link is up
+	refreshing bool
+	refreshed  time.Time
+	starved    bool  // some lot finds no relay
+	refusal    error // the last reason for which a relay fell out
+	checked    time.Time
+	placed     time.Time
+}
+
+// connect gives r a context for the calls of this fill.
+func (u *upload) connect(r *relay) { r.calls, r.hangUp = context.WithCancel(u.ctx) }
+
+// answerTime returns how long a small call to r may take. Pieces queue before
+// it on a full link, so it grows with the time that they take.
+func (u *upload) answerTime(r *relay) time.Duration {
+	if r.roundTrip == 0 {
+		return 3*leastAnswerTime + u.pace.typical
+	}
+	return leastAnswerTime + 4*r.roundTrip + min(u.pace.typical, 10*time.Second)
+}
+
+// judge notes the outcome of a call to r. A relay is given up only when it fails
+// again after some other peer has answered, so that a sleeping laptop or a lost
+// link of the sender's own blames nobody.
+func (u *upload) judge(r *relay, began time.Time, took time.Duration, err error) {
+	now := began.Add(took)
+	if err == nil || wire.Busy.Has(err) || wire.Unknown.Has(err) {
+		r.failures, u.answered = 0, now
+		if r.roundTrip == 0 {
+			took /= 3 // the first call also made the connection
+		}
+		if r.roundTrip == 0 || took < r.roundTrip {
+			r.roundTrip = max(took, 1)
+			u.measureRoundTrip()
+		}
+		return
+	}
+	if r.failures > 0 && began.Before(r.failedAt) {
+		return // the same failure, seen by another call
+	}
+	if r.failures > 0 && u.answered.After(r.failedAt) {
+		u.giveUp(r, err)
+		return
+	}
+	r.failures, r.failedAt = r.failures+1, now
+	u.Progress.Wait(err.Error())
+	u.refreshRoster(now, starvedRest)
+}
+
+func (u *upload) measureRoundTrip() {
+	var all []time.Duration
+	for _, r := range u.relays {
+		if r.roundTrip > 0 {
+			all = append(all, r.roundTrip)
+		}
+	}
+	slices.Sort(all)
+	u.roundTrip = all[len(all)/2]
+	u.pace.setRoundTrip(u.roundTrip)
+}
+
+// giveUp takes all of r's lots from it.
+func (u *upload) giveUp(r *relay, why error) {
+	for _, h := range r.holdings {
+		u.dismiss(h)
+	}
+	if r.hangUp != nil {
+		r.hangUp()
+		u.connect(r)
+	}
+	r.down, r.failures, r.forget = true, 0, nil
+	u.rest(r, why)
+}
+
+// rest keeps new lots from r for a while.
+func (u *upload) rest(r *relay, why error) {
+	r.restedAt, u.refusal = time.Now(), why
+	u.reconsider(r)
+}
+
+// reconsider tells the placer whether r may get lots.
+func (u *upload) reconsider(r *relay) {
+	exclude := r.down || r.distrusted || !r.restedAt.IsZero() || r.behind && !u.starved
+	if exclude && !r.excluded {
+		u.placer.Exclude(r.ID)
+	} else if !exclude && r.excluded {
+		u.placer.Readmit(r.ID)
+	}
+	r.excluded = exclude
+}
+
+// checkHealth runs at every tick.
+func (u *upload) checkHealth(now time.Time) {
+	u.recallLate(now)
+	u.findLaggards(now)
+	rest, life := fullRest, rosterLife
+	if u.starved {
+		rest, life = starvedRest, starvedRest
+	}
+	u.refreshRoster(now, life)
+	for _, r := range u.relays {
+		if !r.restedAt.IsZero() && now.Sub(r.restedAt) > rest {
+			if !r.down {
+				r.restedAt = time.Time{}
+			} else if u.starved {
+				u.revive(r)
+			}
+		}
+		u.reconsider(r)
+	}
+}
+
+// revive asks a relay that was given up what it holds, and counts that again.
+func (u *upload) revive(r *relay) {
+	if r.reviving || r.distrusted {
+		return
+	}
+	r.reviving = true
+	ctx, peer := u.ctx, r.Peer()
+	u.spawn(func() func() error {
+		reply, err := u.askHaves(ctx, peer)
+		return func() error {
+			r.reviving, r.restedAt, u.ledgerChanged = false, time.Now(), true
+			if err == nil {
+				u.adopt(r, reply)
+			}
+			return u.checkReleased(err)
+		}
+	})
+}
+
+// refreshRoster fetches the roster if it is older than life.
+func (u *upload) refreshRoster(now time.Time, life time.Duration) {
+	if u.refreshing || now.Sub(u.refreshed) < life {
+		return
+	}
+	u.refreshing = true
+	ctx := u.ctx
+	u.spawn(func() func() error {
+		relays, err := u.fetchRoster(ctx)
+		return func() error {
+			u.refreshing, u.refreshed = false, time.Now()
+			if err == nil {
+				u.answered = u.refreshed
+				u.setRoster(relays)
+			}
+			return nil
+		}
+	})
+}
+
+// checkReleased returns [quorum.ErrReleased] if err proves that the delivery has ended.
+func (u *upload) checkReleased(err error) error {
+	if _, released := lookup.ReleaseIn(err, u.Home.Network, u.admitted.ID); released {
+		return quorum.ErrReleased
+	}
+	return nil
+}
