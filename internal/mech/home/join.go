@@ -1,0 +1,78 @@
+package home
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/mech/disk"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
+)
+
+// Join makes an identity in dir and spends token on it, waiting out passing
+// trouble. The key is on disk before the network hears of it, so a join that
+// was cut short resumes, and one that is repeated changes nothing.
+func Join(ctx context.Context, dir string, token network.Token, tracker *progress.Tracker) (*Home, error) {
+	if err := os.MkdirAll(dir, privateFolder); err != nil {
+		return nil, fault.Local.Wrap(err)
+	}
+	h := &Home{Dir: dir, Network: token.Network}
+	unlock, err := disk.Lock(h.path("join.lock"), "joining in "+dir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if joined, err := Open(dir); err == nil {
+		return joined, joined.checkJoinedWith(token)
+	} else if !errors.Is(err, ErrNotJoined) {
+		return nil, err
+	}
+	if h.Key, err = keepKey(h.path(keyFile)); err != nil {
+		return nil, err
+	}
+	h.Member = token.Claim(h.Key.ID())
+	if err := h.register(ctx, tracker); err != nil {
+		return nil, err
+	}
+	if err := disk.WriteFile(h.path(networkFile), h.Network.Marshal(), privateFile); err != nil {
+		return nil, err
+	}
+	return h, store(h.path(membershipFile), codec.Encode(h.Member))
+}
+
+func (h *Home) checkJoinedWith(token network.Token) error {
+	if h.Member.Invite.Hash() == token.Invite.Hash() {
+		return nil
+	}
+	return fault.WithHint(fmt.Errorf("%s has already joined the network %q as %s", h.Dir, h.Network.Name, h.Key.ID()),
+		"the invite is unspent; to make a second identity with it, set "+Variable+" to another folder")
+}
+
+// keepKey returns the key in path, which it makes if there is none.
+func keepKey(path string) (*identity.Key, error) {
+	key, err := readKey(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	key = identity.NewKey()
+	return key, disk.WriteFile(path, []byte(key.Secret()+"\n"), privateFile)
+}
+
+func (h *Home) register(ctx context.Context, tracker *progress.Tracker) error {
+	if _, err := h.Member.Check(h.Network.ID, h.Key.ID(), network.User); err != nil {
+		return fault.WithHint(fault.Usage.Errorf("this is no invite for a user: %w", err), "a relay's invite goes to `baton relay init`")
+	}
+	client := transport.NewClient(h.Key, &transport.Link{})
+	defer client.Close()
+	records := quorum.New(h.Network, h.Key, client)
+	tracker.Phase("joining", 0)
+	return tracker.Retry(ctx, func() error { return records.Join(ctx, h.Member) })
+}
