@@ -60,6 +60,28 @@ func (s LotSet) All() iter.Seq[int] {
 	}
 }
 
+// Union returns the lots that are in s or in other.
+func (s LotSet) Union(other LotSet) LotSet {
+	sorted := slices.Concat(s.sorted, other.sorted)
+	slices.Sort(sorted)
+	return LotSet{slices.Compact(sorted)}
+}
+
+// Intersect returns the lots of s that are in other.
+func (s LotSet) Intersect(other LotSet) LotSet { return s.filter(other, true) }
+
+// Without returns the lots of s that are not in other.
+func (s LotSet) Without(other LotSet) LotSet { return s.filter(other, false) }
+
+func (s LotSet) filter(other LotSet, inOther bool) (kept LotSet) {
+	for _, lot := range s.sorted {
+		if other.Has(int(lot)) == inOther {
+			kept.sorted = append(kept.sorted, lot)
+		}
+	}
+	return kept
+}
+
 // MarshalBinary implements [encoding.BinaryMarshaler].
 func (s LotSet) MarshalBinary() ([]byte, error) {
 	data, next := []byte{}, int32(0)

@@ -1,0 +1,172 @@
+package repair
+
+import (
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/roster"
+)
+
+// A contact is a relay that the keeper watches: a holder, a mender or a fellow keeper.
+type contact struct {
+	relay    roster.Relay // as last listed
+	listed   bool
+	listedAt time.Time // when its entry last changed
+
+	boot     roster.Boot
+	seq      uint64
+	lots     delivery.LotSet
+	news     int // counts what was heard outside probes, so that a slow answer can't undo it
+	draining bool
+
+	filling    delivery.LotSet
+	ordering   int       // orders that it has not answered yet
+	mending    bool      // a keeper is waiting for it
+	progressAt time.Time // when it began to fill, or last finished a lot
+	stalled    bool
+
+	strikes       int
+	downAt        time.Time // zero while it answers
+	distrustUntil time.Time // zero while it passes its audits
+	shunnedUntil  time.Time // before which it is given no order
+
+	place    int // in the queue, or -1
+	probeAt  time.Time
+	probedAt time.Time
+	urgent   bool // news came while a probe was under way
+	auditAt  time.Time
+	cursor   int // the next of its lots to audit
+	sweep    int // audits still owed since it lost a lot
+}
+
+func byID(a, b *contact) int { return identity.Compare(a.relay.ID, b.relay.ID) }
+
+func (c *contact) isDown() bool { return !c.downAt.IsZero() }
+
+func (c *contact) distrusted() bool { return !c.distrustUntil.IsZero() }
+
+// standing is all about a contact that bears on each of its lots.
+type standing struct{ down, draining, distrusted, stalled bool }
+
+func (c *contact) standing() standing {
+	return standing{c.isDown(), c.draining, c.distrusted(), c.stalled}
+}
+
+// contact returns the contact for id, new if need be, or nil for a relay that
+// is unknown to both the keeper and the roster.
+func (d *Duty) contact(id identity.ID, now time.Time) *contact {
+	if c := d.contacts[id]; c != nil {
+		return c
+	}
+	relay, listed := d.roster.Get(id)
+	if !listed {
+		return nil
+	}
+	c := &contact{relay: relay, listed: true, draining: relay.Draining, place: -1, cursor: d.rng.IntN(delivery.MaxLots)}
+	d.contacts[id] = c
+	_, period := d.Watched()
+	c.auditAt = now.Add(d.within(d.cfg.Policy.Audit))
+	d.schedule(c, now.Add(d.within(period)))
+	return c
+}
+
+func (d *Duty) within(span time.Duration) time.Duration {
+	return time.Duration(d.rng.Int64N(int64(span)))
+}
+
+// Announced takes a record that its relay has just sent itself, and reports
+// whether it is now the one that counts. Its copies count until a probe fails;
+// those of a relay whose probes failed count again only after one succeeds.
+func (d *Duty) Announced(id identity.ID, record custody.Record, now time.Time) bool {
+	c := d.contact(id, now)
+	if c == nil {
+		return false
+	}
+	restarted := c.boot != record.Boot && c.boot != roster.Boot{}
+	if c.isDown() || restarted {
+		d.hurry(c)
+	}
+	if c.boot == record.Boot && record.Seq < c.seq {
+		return false
+	}
+	c.news++
+	d.setRecord(c, record, now)
+	return true
+}
+
+// Relayed is [Duty.Announced] for a record that came through the sender or a
+// fellow keeper. If it is not from the relay's current start, the relay is
+// probed instead.
+func (d *Duty) Relayed(id identity.ID, record custody.Record, now time.Time) bool {
+	c := d.contact(id, now)
+	if c == nil {
+		return false
+	}
+	known := c.boot != roster.Boot{}
+	if record.Boot != c.relay.Boot || known && c.boot != record.Boot {
+		d.hurry(c)
+		return false
+	}
+	if known && record.Seq <= c.seq {
+		return false
+	}
+	d.setRecord(c, record, now)
+	return true
+}
+
+// sweepRounds is how often each lot of a holder is audited after it lost one.
+const sweepRounds = 2
+
+func (d *Duty) setRecord(c *contact, record custody.Record, now time.Time) {
+	old, sameBoot := c.lots, c.boot == record.Boot
+	c.boot, c.seq, c.lots = record.Boot, record.Seq, record.Lots
+	gained, lost := d.touchChanges(c, old, c.lots)
+	if gained {
+		c.progressAt = now
+	}
+	if lost && sameBoot { // a disk that lost one lot has probably lost more
+		c.sweep = sweepRounds * c.lots.Len()
+		d.hurry(c)
+	}
+	if c.filling.Len() > 0 {
+		d.setFilling(c, c.filling, now)
+	}
+}
+
+// setFilling notes the lots that c is fetching, less those that it holds.
+func (d *Duty) setFilling(c *contact, lots delivery.LotSet, now time.Time) {
+	old := c.filling
+	c.filling = lots.Without(c.lots)
+	if old.Len() == 0 {
+		c.progressAt = now
+	}
+	c.mending = c.mending && c.filling.Len() > 0
+	d.touchChanges(c, old, c.filling)
+}
+
+// touchChanges marks the stripes of the lots that are in only one of the sets.
+func (d *Duty) touchChanges(c *contact, before, after delivery.LotSet) (gained, lost bool) {
+	if before.Equal(after) {
+		return false, false
+	}
+	for lot := range after.Without(before).All() {
+		gained = true
+		d.join(c, lot)
+	}
+	for lot := range before.Without(after).All() {
+		lost = true
+		d.touch(d.stripes[d.cfg.Geometry.Stripe(lot)])
+	}
+	return gained, lost
+}
+
+// touchAll marks every stripe in which c has a part.
+func (d *Duty) touchAll(c *contact) {
+	for _, lots := range []delivery.LotSet{c.lots, c.filling} {
+		for lot := range lots.All() {
+			d.touch(d.stripes[d.cfg.Geometry.Stripe(lot)])
+		}
+	}
+}

@@ -1,0 +1,202 @@
+package repair
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+)
+
+// A Config names a keeper and the delivery that it keeps.
+type Config struct {
+	Delivery delivery.ID
+	Geometry geometry.Geometry
+	Copies   int
+	Self     identity.ID
+	Policy   Policy
+}
+
+// A Duty is all that one keeper knows of one delivery. Its driver reports what
+// it hears, asks what to do, and reports how that went. News of a holder costs
+// work for that holder's stripes only.
+//
+// A Duty is not safe for concurrent use. The same calls with the same random
+// source give the same results.
+type Duty struct {
+	cfg    Config
+	rng    *rand.Rand
+	roster *roster.Roster
+	fresh  bool
+	share  int
+
+	keepers []roster.Relay // the best in rank that answer
+	self    int            // this keeper's place among them, or -1
+	rerank  bool
+
+	contacts map[identity.ID]*contact
+	down     map[identity.ID]*contact
+	queue    probeQueue
+
+	stripes   []*stripe // nil until a lot of it is heard of
+	dirty     []*stripe
+	troubled  map[int]*stripe // with short lots, or young
+	seen      int             // stripes that were signed for
+	seenAt    time.Time       // when the last of them was
+	whole     int             // stripes that once had all their copies
+	uploaded  bool
+	activeAt  time.Time // no turn starts before this
+	ordered   []order   // this keeper's, under way
+	budget    Budget
+	nextCheck time.Time // before which no gap is due, unless a stripe changes
+}
+
+// NewDuty returns a duty that knows of no holder yet.
+func NewDuty(cfg Config, r *roster.Roster, fresh bool, rng *rand.Rand, now time.Time) *Duty {
+	d := &Duty{
+		cfg: cfg, rng: rng, activeAt: now,
+		contacts: map[identity.ID]*contact{}, down: map[identity.ID]*contact{},
+		stripes: make([]*stripe, cfg.Geometry.Stripes()), troubled: map[int]*stripe{},
+	}
+	d.SetRoster(r, fresh, now)
+	return d
+}
+
+// SetRoster takes a new roster; fresh says that the record nodes answer. The
+// roster changes no count of copies by itself: a holder that has left it,
+// restarted or begun to drain is probed at once.
+func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
+	d.fresh = fresh
+	if r == d.roster {
+		return
+	}
+	d.roster, d.rerank = r, true
+	var changed []*contact
+	for id, c := range d.contacts {
+		relay, listed := r.Get(id)
+		if listed != c.listed || listed && (relay.Boot != c.relay.Boot || relay.Addr != c.relay.Addr || relay.Draining != c.relay.Draining) {
+			changed = append(changed, c)
+			c.listed, c.listedAt, c.shunnedUntil = listed, now, time.Time{}
+		}
+		if listed {
+			c.relay = relay
+		}
+	}
+	slices.SortFunc(changed, byID)
+	for _, c := range changed {
+		d.hurry(c)
+	}
+	if share := placement.Share(d.cfg.Geometry, d.cfg.Copies, r); share != d.share {
+		d.share = share
+		for _, s := range d.stripes {
+			d.touch(s)
+		}
+	}
+	d.unpark(now)
+	d.rank(now)
+}
+
+// rank picks the keepers anew, passing over those that fail this one's probes.
+func (d *Duty) rank(now time.Time) {
+	if !d.rerank {
+		return
+	}
+	wasKeeper := d.Keeping()
+	d.rerank, d.nextCheck = false, time.Time{}
+	d.keepers = d.roster.Ranked(d.cfg.Delivery, roster.KeeperCount, func(r roster.Relay) bool {
+		return d.down[r.ID] == nil || r.ID == d.cfg.Self
+	})
+	d.self = slices.IndexFunc(d.keepers, func(r roster.Relay) bool { return r.ID == d.cfg.Self })
+	for _, keeper := range d.Fellows() {
+		d.contact(keeper.ID, now)
+	}
+	if d.Keeping() && !wasKeeper {
+		d.Start(now)
+	}
+}
+
+// Keeping reports whether this relay is among the delivery's keepers, by its
+// roster and its own probes. Otherwise it probes only them, and orders nothing.
+func (d *Duty) Keeping() bool { return len(d.keepers) > 0 && d.self >= 0 }
+
+// Fellows returns the other keepers.
+func (d *Duty) Fellows() []roster.Relay {
+	return slices.DeleteFunc(slices.Clone(d.keepers), func(r roster.Relay) bool { return r.ID == d.cfg.Self })
+}
+
+// Start makes the turns for all gaps begin no earlier than now, so that a keeper
+// that starts late still gives the others their time.
+func (d *Duty) Start(now time.Time) { d.activeAt, d.nextCheck = now, time.Time{} }
+
+// NoteUploaded says that the upload is over, so every short lot is a gap.
+func (d *Duty) NoteUploaded() {
+	if !d.uploaded {
+		d.uploaded = true
+		for _, s := range d.stripes {
+			d.touch(s)
+		}
+	}
+}
+
+// Uploaded reports whether the upload is known to be over.
+func (d *Duty) Uploaded() bool { return d.uploaded }
+
+// Complete reports whether every lot has had all its copies, so that this
+// keeper has missed no holder that matters.
+func (d *Duty) Complete(now time.Time) bool {
+	d.reassess(now)
+	return d.whole == len(d.stripes)
+}
+
+// Holders returns the relays to name in a lookup: those that answer and hold one
+// of lots, and those that are fetching one. No lots means all.
+func (d *Duty) Holders(lots delivery.LotSet) (holders, menders []identity.ID) {
+	overlaps := func(own delivery.LotSet) bool {
+		for lot := range own.All() {
+			if lots.Len() == 0 || lots.Has(lot) {
+				return true
+			}
+		}
+		return false
+	}
+	for _, c := range slices.SortedFunc(maps.Values(d.contacts), byID) {
+		if !c.isDown() && overlaps(c.lots) {
+			holders = append(holders, c.relay.ID)
+		}
+		if !c.isDown() && !c.stalled && overlaps(c.filling) {
+			menders = append(menders, c.relay.ID)
+		}
+	}
+	return holders, menders
+}
+
+// Watched returns how many relays this keeper probes, and the time between two
+// probes of each.
+func (d *Duty) Watched() (relays int, period time.Duration) {
+	return len(d.contacts), d.cfg.Policy.Period(len(d.contacts), d.fresh)
+}
+
+// Claims reports whether a relay is known to claim any lot.
+func (d *Duty) Claims(id identity.ID) bool {
+	return d.contacts[id] != nil && d.contacts[id].lots.Len() > 0
+}
+
+// leastSuspicious holders must fail together before a keeper doubts its own link.
+const leastSuspicious = 3
+
+// suspectsLink reports whether most relays have just stopped answering without
+// the roster bearing that out.
+func (d *Duty) suspectsLink(now time.Time) bool {
+	sudden := 0
+	for _, c := range d.down {
+		if c.listed && now.Sub(c.downAt) < d.cfg.Policy.Young {
+			sudden++
+		}
+	}
+	return sudden >= leastSuspicious && sudden > len(d.contacts)-len(d.down)
+}

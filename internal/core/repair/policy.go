@@ -1,0 +1,108 @@
+package repair
+
+import (
+	"time"
+
+	"baton/internal/core/geometry"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+)
+
+// A Policy holds the times and limits of one keeper's work on one delivery.
+type Policy struct {
+	Probe  time.Duration // between probes of a holder, while there are few
+	Probes int           // most routine probes in one Probe interval
+	Retry  time.Duration // least time between two probes of a holder
+	Audit  time.Duration // between audits of a holder
+	Grace  time.Duration // that a patient gap waits
+	Turn   time.Duration // that each keeper is given before the next steps in
+	// Young is how long a stripe that never had all its copies is left to the
+	// sender. It is also how long a keeper waits when it suspects its own link.
+	Young time.Duration
+	// Distrust is how long a holder that failed an audit counts for nothing.
+	Distrust time.Duration
+	// Linger is how long a relay that left the roster is remembered.
+	Linger time.Duration
+	// LeastRate, in bytes a second, is the slowest mender that is waited for.
+	LeastRate int64
+	// A keeper orders at most the share Burst of a delivery's copies at once, and
+	// again in each Refill. Endangered lots are exempt.
+	Burst  float64
+	Refill time.Duration
+}
+
+// NewPolicy derives the policy from a network's timers. Its floors leave room
+// for round trips when the timers are scaled down.
+func NewPolicy(t network.Timers) Policy {
+	probe := max(t.Probe, time.Second)
+	return Policy{
+		Probe:     probe,
+		Probes:    min(64, int(32*probe/time.Second)),
+		Retry:     max(t.Probe/12, 200*time.Millisecond),
+		Audit:     max(t.Audit, 2*time.Second),
+		Grace:     max(t.Grace, 500*time.Millisecond),
+		Turn:      max(t.Turn, 2*time.Second),
+		Young:     max(t.Grace+t.Turn, 8*time.Second),
+		Distrust:  max(t.Announce, time.Minute),
+		Linger:    max(10*t.Probe, 30*time.Second),
+		LeastRate: 512 << 10,
+		Burst:     0.25,
+		Refill:    max(t.Announce, 10*time.Second),
+	}
+}
+
+// Wait returns how long after a gap opens a keeper orders it filled, if ahead
+// other keepers come before it.
+func (p Policy) Wait(gap Gap, ahead int) time.Duration {
+	wait := time.Duration(ahead) * p.Turn
+	if gap.Patient {
+		wait += p.Grace
+	}
+	return wait
+}
+
+// blindFactor times as many probes are sent while the roster gives no hints.
+const blindFactor = 4
+
+// Period returns the time between routine probes of each of a delivery's
+// holders. It grows with their number, so that the probes a second don't.
+// fresh says that the roster is up to date.
+func (p Policy) Period(holders int, fresh bool) time.Duration {
+	probes := p.Probes
+	if !fresh {
+		probes *= blindFactor
+	}
+	return max(p.Probe, p.Probe*time.Duration(holders)/time.Duration(probes))
+}
+
+// Spots returns how many lots a routine audit tries, so that a round over all
+// holders reads a few hundred pieces, or one from each.
+func (p Policy) Spots(holders int) int { return min(max(256/max(holders, 1), 1), wire.MaxSpots) }
+
+// InFlight returns how many of one keeper's orders may be under way at once.
+// Endangered lots may use as many again.
+func (p Policy) InFlight(g geometry.Geometry) int { return max(64, g.Lots()/128) }
+
+// Patience returns how long a relay that says it is fetching lots is believed
+// without finishing one.
+func (p Policy) Patience(g geometry.Geometry) time.Duration {
+	return p.Young + time.Duration(g.LotBytes(0)/p.LeastRate)*time.Second
+}
+
+// A Budget limits the copies that one keeper orders for one delivery, so that a
+// partition can't fill every disk. The zero value is full.
+type Budget struct{ fullAt time.Time }
+
+// Take reports whether the budget has room for another copy, and spends it.
+func (b *Budget) Take(p Policy, g geometry.Geometry, copies int, now time.Time) bool {
+	burst := max(p.Burst*float64(g.Lots()*copies), float64(g.Width()))
+	if b.fullAt.Before(now) {
+		b.fullAt = now
+	}
+	fullAt := b.fullAt.Add(time.Duration(float64(p.Refill) / burst))
+	if fullAt.Sub(now) > p.Refill {
+		return false
+	}
+	b.fullAt = fullAt
+	return true
+}

@@ -1,0 +1,233 @@
+package repair
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+)
+
+// A Probe is a call to make: ask Peer for a fresh record, and audit some lots.
+// Its outcome must be reported to [Duty.Answered] or [Duty.Failed].
+type Probe struct {
+	Peer  network.Peer
+	Audit []int
+	news  int
+}
+
+// An Answer is a probed relay's checked reply. The zero value holds nothing.
+type Answer struct {
+	Record   custody.Record
+	Draining bool
+	Filling  delivery.LotSet
+	Failed   []int // audited lots that it signed for and could not prove
+}
+
+// A Failure is a probe that got no answer. Its value is its weight.
+type Failure int
+
+// The failures. Those that weigh downWeight together, with no answer between,
+// take a relay's copies out of the count.
+const (
+	Busy   Failure = 1
+	Silent Failure = 3
+
+	downWeight = 6
+)
+
+// downFactor stretches the time between probes of a relay that is down.
+const downFactor = 3
+
+// Probes returns at most limit of the probes that are due, the most urgent first.
+func (d *Duty) Probes(limit int, now time.Time) (probes []Probe) {
+	for len(probes) < limit && len(d.queue) > 0 && !d.queue[0].probeAt.After(now) {
+		c := d.queue[0]
+		if !d.Keeping() && !d.isKeeper(c) && !c.isDown() {
+			d.schedule(c, now.Add(d.period(c)))
+			continue
+		}
+		probes = append(probes, d.probe(c, now))
+	}
+	return probes
+}
+
+// Check returns a probe of a relay that is said to hold or fetch some lots, or
+// false if that is no news or the relay has just been found wanting. With no
+// lots, any relay that has not answered yet is news.
+func (d *Duty) Check(id identity.ID, lots delivery.LotSet, now time.Time) (Probe, bool) {
+	c := d.contact(id, now)
+	if c == nil || c.distrusted() || c.stalled || c.isDown() && now.Sub(c.probedAt) < d.cfg.Policy.Turn {
+		return Probe{}, false
+	}
+	if lots.Len() > 0 && !c.isDown() && lots.Without(c.lots).Without(c.filling).Len() == 0 {
+		return Probe{}, false
+	}
+	c.mending = true
+	return d.probe(c, now), true
+}
+
+func (d *Duty) probe(c *contact, now time.Time) Probe {
+	if c.place >= 0 {
+		heap.Remove(&d.queue, c.place)
+	}
+	c.probedAt = now
+	spots := 0
+	if c.sweep > 0 {
+		spots = wire.MaxSpots
+	} else if !now.Before(c.auditAt) {
+		spots = d.cfg.Policy.Spots(len(d.contacts))
+	}
+	p := Probe{Peer: c.relay.Peer(), news: c.news}
+	for range min(spots, c.lots.Len()) {
+		c.cursor++
+		p.Audit = append(p.Audit, c.lots.At(c.cursor%c.lots.Len()))
+	}
+	return p
+}
+
+// Answered takes the answer to a probe, and reports whether its record is now
+// the one that counts.
+func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
+	c := d.contacts[p.Peer.ID]
+	if c == nil {
+		return false
+	}
+	before, overtaken := c.standing(), c.news != p.news
+	if taken = !overtaken || a.Record.Boot == c.boot && a.Record.Seq >= c.seq; taken {
+		if a.Record.Boot == (roster.Boot{}) { // it holds nothing, so no earlier record may come back
+			a.Record.Boot, a.Record.Seq = c.boot, c.seq
+		}
+		d.setRecord(c, a.Record, now)
+	}
+	if overtaken || c.ordering > 0 {
+		a.Filling = a.Filling.Union(c.filling)
+	}
+	d.setFilling(c, a.Filling, now)
+	d.audited(c, p, a, now)
+	c.stalled = c.filling.Len() > 0 && now.Sub(c.progressAt) > d.cfg.Policy.Patience(d.cfg.Geometry)
+	// Recipients look for holders on the roster, so one that stays off it is no copy.
+	c.draining = a.Draining || !c.listed && now.Sub(c.listedAt) > d.cfg.Policy.Linger
+	c.strikes, c.downAt = 0, time.Time{}
+	d.settle(c, before, now)
+	return taken
+}
+
+// audited distrusts a relay that claims a lot and won't prove it. One that
+// withdraws the lot instead is honest, and is only audited more.
+func (d *Duty) audited(c *contact, p Probe, a Answer, now time.Time) {
+	if len(p.Audit) > 0 {
+		c.auditAt, c.sweep = now.Add(d.cfg.Policy.Audit), max(0, c.sweep-len(p.Audit))
+	}
+	evaded := slices.ContainsFunc(p.Audit, func(lot int) bool { return c.lots.Has(lot) && !a.Record.Lots.Has(lot) })
+	switch {
+	case len(a.Failed) > 0:
+		c.distrustUntil, c.sweep = now.Add(d.cfg.Policy.Distrust), 0
+	case evaded: // it announced the lot while it answered without it
+		c.news, c.urgent = c.news+1, true
+		d.setRecord(c, custody.Record{Boot: c.boot, Seq: c.seq, Lots: c.lots.Without(delivery.Lots(p.Audit...).Without(a.Record.Lots))}, now)
+	case c.distrusted() && now.After(c.distrustUntil):
+		c.distrustUntil, c.sweep = time.Time{}, sweepRounds*c.lots.Len()
+	}
+	if c.lots.Len() == 0 {
+		c.sweep = 0
+	}
+}
+
+// Failed takes a probe that got no answer. One is enough for a relay that the
+// roster has dropped too.
+func (d *Duty) Failed(p Probe, f Failure, now time.Time) {
+	c := d.contacts[p.Peer.ID]
+	if c == nil {
+		return
+	}
+	before := c.standing()
+	c.strikes = min(c.strikes+int(f), downWeight)
+	if !c.isDown() && (c.strikes == downWeight || f == Silent && !c.listed) {
+		c.downAt = now
+	}
+	d.settle(c, before, now)
+}
+
+// settle draws the consequences of a probe, and plans the next one.
+func (d *Duty) settle(c *contact, before standing, now time.Time) {
+	if c.standing() != before {
+		d.touchAll(c)
+	}
+	if c.isDown() != before.down {
+		delete(d.down, c.relay.ID)
+		if c.isDown() {
+			d.down[c.relay.ID] = c
+		}
+		d.rerank = true
+		d.rank(now)
+	}
+	switch {
+	case d.needless(c, now):
+		d.forget(c)
+	case c.urgent || !c.isDown() && (c.strikes > 0 || c.sweep > 0):
+		c.urgent = false
+		d.schedule(c, now.Add(d.cfg.Policy.Retry))
+	default:
+		period := d.period(c)
+		d.schedule(c, now.Add(period-d.within(period/8)))
+	}
+}
+
+func (d *Duty) period(c *contact) time.Duration {
+	_, period := d.Watched()
+	switch {
+	case c.isDown():
+		return downFactor * period
+	case d.isKeeper(c):
+		return d.cfg.Policy.Probe
+	case c.mending:
+		return min(period, d.cfg.Policy.Turn)
+	default:
+		return period
+	}
+}
+
+func (d *Duty) isKeeper(c *contact) bool {
+	return slices.ContainsFunc(d.keepers, func(r roster.Relay) bool { return r.ID == c.relay.ID })
+}
+
+func (d *Duty) needless(c *contact, now time.Time) bool {
+	if c.isDown() {
+		return !c.listed && now.Sub(c.downAt) > d.cfg.Policy.Linger
+	}
+	return c.lots.Len() == 0 && c.filling.Len() == 0 && c.ordering == 0 && c.strikes == 0 &&
+		!c.distrusted() && now.After(c.shunnedUntil) && !d.isKeeper(c)
+}
+
+func (d *Duty) forget(c *contact) {
+	if c.place >= 0 {
+		heap.Remove(&d.queue, c.place)
+	}
+	d.touchAll(c)
+	c.lots, c.filling = delivery.LotSet{}, delivery.LotSet{}
+	delete(d.contacts, c.relay.ID)
+	delete(d.down, c.relay.ID)
+}
+
+// hurry has c probed as soon as it may be.
+func (d *Duty) hurry(c *contact) {
+	if c.place < 0 {
+		c.urgent = true
+	} else if at := c.probedAt.Add(d.cfg.Policy.Retry); at.Before(c.probeAt) {
+		d.schedule(c, at)
+	}
+}
+
+func (d *Duty) schedule(c *contact, at time.Time) {
+	if c.probeAt = at; c.place < 0 {
+		heap.Push(&d.queue, c)
+	} else {
+		heap.Fix(&d.queue, c.place)
+	}
+}

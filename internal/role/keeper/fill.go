@@ -1,0 +1,70 @@
+package keeper
+
+import (
+	"context"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/mech/lookup"
+)
+
+// fillTime returns how long holders take to see a new keeper on the roster and
+// announce to it.
+func (k *Keeper) fillTime() time.Duration {
+	t := k.Node.Network.Timers
+	return max(2*t.CheckIn+3*t.Debounce, 2*time.Second)
+}
+
+// ready reports whether d has filled up. It has once it knows enough holders of
+// every lot, whatever else it may have missed.
+func (d *duty) ready(now time.Time) bool {
+	if !d.filled && d.Complete(now) {
+		d.markFilled(now)
+	}
+	return d.filled
+}
+
+func (d *duty) markFilled(now time.Time) {
+	if !d.filled {
+		d.filled = true
+		d.Start(now)
+	}
+}
+
+// fill takes one of two steps for a keeper that is new to a delivery. It copies
+// what its fellows know, soon after the first announcement and again when the
+// holders have had time to announce. With a frozen roster they may not know of
+// this keeper, so if no fellow helps, it asks every relay.
+func (k *Keeper) fill(ctx context.Context, d *duty) {
+	last := false
+	k.locked(func(now time.Time) { last, d.fillAt = !now.Before(d.fillBy), d.fillBy })
+	replies := k.askFellows(ctx, d, delivery.LotSet{})
+	for _, reply := range replies {
+		k.relayed(d, reply.Records)
+		if reply.Uploaded {
+			k.locked(func(time.Time) { d.NoteUploaded() })
+		}
+	}
+	if !last {
+		return
+	}
+	if len(replies) == 0 && !k.Follower.Fresh() {
+		k.askAll(ctx, d)
+	}
+	k.locked(d.markFilled)
+}
+
+func (k *Keeper) askAll(ctx context.Context, d *duty) {
+	finder := lookup.Finder{Client: k.Client, Network: k.Node.Network, Delivery: d.admitted}
+	holders, err := finder.AskAll(ctx, k.Follower.Roster())
+	if k.ended(d, err) {
+		return
+	}
+	k.locked(func(now time.Time) {
+		for _, h := range holders.All() {
+			if d.Announced(h.ID, h.Record, now) {
+				d.records[h.ID] = h.Signed
+			}
+		}
+	})
+}

@@ -1,0 +1,248 @@
+// Package keeper is a relay's duty to the deliveries for which it ranks high: it
+// gathers their holders' records, answers lookups, probes and audits the holders,
+// and orders the copies that are missing. All its state is soft. The decisions
+// are those of package repair.
+package keeper
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/repair"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/mech/lookup"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/transport"
+)
+
+// The limits of a relay's work as a keeper, over all deliveries.
+const (
+	maxDuties       = 8192 // further deliveries are refused
+	probesPerSecond = 200  // further probes wait
+	maxProbing      = 128  // routine probes in flight
+	maxRounds       = 16   // deliveries that are filling up or ordering at once
+)
+
+// A Follower keeps the roster.
+type Follower interface {
+	Roster() *roster.Roster
+	// Fresh reports whether the record nodes answer.
+	Fresh() bool
+	// Knows reports whether id is a relay of the network.
+	Knows(ctx context.Context, id identity.ID) bool
+}
+
+// A Config is what a [Keeper] needs. Its functions are called with no lock held.
+type Config struct {
+	Node     *nodedir.Node
+	Boot     roster.Boot
+	Client   *transport.Client
+	Follower Follower
+	Log      *slog.Logger
+	// Released returns the release that the relay holds for a delivery.
+	Released func(delivery.ID) (statement.Release, bool)
+	// Release is told of a checked release that a peer answered with.
+	Release func(delivery.ID, statement.Release)
+}
+
+// A Keeper is safe for concurrent use.
+type Keeper struct {
+	Config
+	policy  repair.Policy
+	metrics metrics
+	wake    chan struct{}
+
+	mu      sync.Mutex
+	duties  map[delivery.ID]*duty
+	limiter *rate.Limiter
+	probing int
+	rounds  int
+	watched int // relays to probe, over all duties
+}
+
+// A duty is one delivery. The keeper's lock guards all but admitted.
+type duty struct {
+	*repair.Duty
+	admitted *statement.Admitted
+	records  map[identity.ID]signed.Message // as they count in Duty
+	filled   bool
+	fillAt   time.Time // of the next step in filling up
+	fillBy   time.Time // by when every holder has had time to announce
+	inRound  bool
+	neededAt time.Time // when it last heard from a holder, as one of the keepers or not
+}
+
+// New returns a keeper that knows of no delivery yet.
+func New(c Config) *Keeper {
+	return &Keeper{
+		Config:  c,
+		policy:  repair.NewPolicy(c.Node.Network.Timers),
+		metrics: newMetrics(),
+		wake:    make(chan struct{}, 1),
+		duties:  map[delivery.ID]*duty{},
+		limiter: rate.NewLimiter(probesPerSecond, probesPerSecond),
+	}
+}
+
+// Run probes and repairs until ctx ends.
+func (k *Keeper) Run(ctx context.Context) error {
+	var work sync.WaitGroup
+	defer work.Wait()
+	tick := time.NewTicker(k.policy.Retry / 2)
+	defer tick.Stop()
+	for {
+		for _, job := range k.step(k.Follower.Roster(), k.Follower.Fresh(), time.Now()) {
+			work.Go(func() { job(ctx) })
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick.C:
+		case <-k.wake:
+		}
+	}
+}
+
+func (k *Keeper) nudge() {
+	select {
+	case k.wake <- struct{}{}:
+	default:
+	}
+}
+
+// step returns the work that is due. Deliveries take it in random order, so
+// none is starved when a limit is reached.
+func (k *Keeper) step(r *roster.Roster, fresh bool, now time.Time) (jobs []func(context.Context)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.watched = 0
+	for id, d := range k.duties {
+		if k.expired(d, now) {
+			delete(k.duties, id)
+			continue
+		}
+		d.SetRoster(r, fresh, now)
+		relays, _ := d.Watched()
+		k.watched += relays
+		for _, probe := range d.Probes(min(maxProbing-k.probing, int(k.limiter.TokensAt(now))), now) {
+			k.limiter.AllowN(now, 1)
+			k.probing++
+			jobs = append(jobs, func(ctx context.Context) {
+				k.probe(ctx, d, probe)
+				k.locked(func(time.Time) { k.probing-- })
+			})
+		}
+		if round := k.nextRound(d, now); round != nil {
+			d.inRound, k.rounds = true, k.rounds+1
+			jobs = append(jobs, func(ctx context.Context) {
+				round(ctx)
+				k.locked(func(time.Time) { d.inRound, k.rounds = false, k.rounds-1 })
+				k.nudge()
+			})
+		}
+	}
+	return jobs
+}
+
+func (k *Keeper) nextRound(d *duty, now time.Time) func(context.Context) {
+	if d.inRound || k.rounds == maxRounds {
+		return nil
+	}
+	if !d.ready(now) {
+		if now.Before(d.fillAt) {
+			return nil
+		}
+		return func(ctx context.Context) { k.fill(ctx, d) }
+	}
+	if lots := d.Due(now); lots.Len() > 0 {
+		return func(ctx context.Context) { k.mend(ctx, d, lots) }
+	}
+	return nil
+}
+
+// expired reports whether no holder has turned to this relay for the delivery,
+// or answered it, for so long that it has ended or has other keepers.
+func (k *Keeper) expired(d *duty, now time.Time) bool {
+	return now.Sub(d.neededAt) > k.policy.Linger+4*k.watch(d)
+}
+
+// watch returns the time within which each holder of d is probed.
+func (k *Keeper) watch(d *duty) time.Duration {
+	_, period := d.Watched()
+	return max(period, time.Duration(k.watched)*time.Second/probesPerSecond)
+}
+
+func (k *Keeper) locked(do func(now time.Time)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	do(time.Now())
+}
+
+// duty returns the duty for a delivery, new if need be, or nil if there are too
+// many. The caller holds the lock.
+func (k *Keeper) duty(a *statement.Admitted, r *roster.Roster, fresh bool, now time.Time) *duty {
+	d := k.duties[a.ID]
+	if d == nil && len(k.duties) < maxDuties {
+		cfg := repair.Config{Delivery: a.ID, Geometry: a.Geometry, Copies: a.Copies, Self: k.Node.Key.ID(), Policy: k.policy}
+		d = &duty{
+			Duty:     repair.NewDuty(cfg, r, fresh, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), now),
+			admitted: a, records: map[identity.ID]signed.Message{},
+			fillAt: now.Add(k.policy.Retry), fillBy: now.Add(k.fillTime()),
+		}
+		k.duties[a.ID] = d
+	}
+	if d != nil {
+		d.SetRoster(r, fresh, now)
+		d.neededAt = now
+	}
+	return d
+}
+
+// ended reports whether err proves d's release, and if so ends the duty.
+func (k *Keeper) ended(d *duty, err error) bool {
+	release, ok := lookup.ReleaseIn(err, k.Node.Network, d.admitted.ID)
+	if ok {
+		k.Release(d.admitted.ID, release)
+		k.Forget(d.admitted.ID)
+	}
+	return ok
+}
+
+// Backlog returns the short lots for which this keeper comes first, and how many
+// of them have one source or none. Summed over all relays, each lot counts once.
+func (k *Keeper) Backlog() (lots, endangered int) {
+	k.locked(func(now time.Time) {
+		for _, d := range k.duties {
+			if d.filled {
+				short, atRisk := d.Backlog(now)
+				lots, endangered = lots+short, endangered+atRisk
+			}
+		}
+	})
+	return lots, endangered
+}
+
+// Deliveries returns those that the relay keeps.
+func (k *Keeper) Deliveries() []delivery.ID {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.Collect(maps.Keys(k.duties))
+}
+
+// Forget ends the duty for a delivery that was released.
+func (k *Keeper) Forget(id delivery.ID) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.duties, id)
+}

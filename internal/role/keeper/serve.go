@@ -1,0 +1,178 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+// Mount serves a keeper's calls on mux.
+func (k *Keeper) Mount(mux *http.ServeMux) {
+	transport.Handle(mux, wire.Announce, k.announce)
+	transport.Handle(mux, wire.Publish, k.publish)
+	transport.Handle(mux, wire.Lookup, k.lookup)
+}
+
+func errFull() error { return wire.Full.Refuse("this relay keeps too many deliveries") }
+
+// admitted returns a delivery that is kept, or that grant, if not nil, admits.
+func (k *Keeper) admitted(id delivery.ID, grant *statement.Grant) (*statement.Admitted, error) {
+	if release, ok := k.Released(id); ok {
+		return nil, &wire.Refusal{Code: wire.Released, Reason: "the delivery has ended", Release: release}
+	}
+	k.mu.Lock()
+	d := k.duties[id]
+	k.mu.Unlock()
+	switch {
+	case d != nil:
+		return d.admitted, nil
+	case grant == nil || grant.ID() != id:
+		return nil, wire.Unknown.Refuse("this relay does not keep the delivery")
+	default:
+		return grant.Open(k.Node.Network)
+	}
+}
+
+func (k *Keeper) announce(ctx context.Context, from identity.ID, request wire.AnnounceRequest) (wire.AnnounceReply, error) {
+	reply := wire.AnnounceReply{Boot: k.Boot}
+	if len(request.Announcements) > wire.MaxAnnouncements {
+		return reply, wire.Malformed.Refuse("too many announcements in one request")
+	}
+	if !k.Follower.Knows(ctx, from) {
+		return reply, wire.Forbidden.Refuse("only relays on the roster announce")
+	}
+	for _, announcement := range request.Announcements {
+		watch, err := k.take(from, announcement)
+		refusal, ok := errors.AsType[*wire.Refusal](err)
+		if err != nil && !ok {
+			refusal = wire.Malformed.Refuse(err.Error())
+		}
+		reply.Results = append(reply.Results, wire.AnnounceResult{Watch: watch, Refusal: refusal})
+	}
+	k.metrics.announcements.Add(float64(len(request.Announcements)))
+	return reply, nil
+}
+
+// take notes one announcement, and returns the time between probes of its holder.
+func (k *Keeper) take(from identity.ID, announcement wire.Announcement) (time.Duration, error) {
+	a, err := k.admitted(announcement.Delivery, announcement.Grant)
+	if err != nil {
+		return 0, err
+	}
+	record, err := k.open(a, announcement.Record)
+	if err != nil {
+		return 0, err
+	}
+	if announcement.Record.Author.ID() != from {
+		return 0, wire.Forbidden.Refuse("a relay announces only its own record")
+	}
+	r, fresh := k.Follower.Roster(), k.Follower.Fresh()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := time.Now()
+	d := k.duty(a, r, fresh, now)
+	if d == nil {
+		return 0, errFull()
+	}
+	if d.Announced(from, record, now) {
+		d.records[from] = announcement.Record
+	}
+	if !d.Keeping() { // it will not probe, so the holder has to come back
+		return k.policy.Probe, nil
+	}
+	return k.watch(d), nil
+}
+
+func (k *Keeper) open(a *statement.Admitted, m signed.Message) (custody.Record, error) {
+	return custody.Open(m, k.Node.Network.ID, a.ID, a.Geometry.Lots())
+}
+
+func (k *Keeper) publish(ctx context.Context, from identity.ID, request wire.PublishRequest) (wire.None, error) {
+	a, err := k.admitted(request.Grant.ID(), &request.Grant)
+	if err != nil {
+		return wire.None{}, err
+	}
+	if from != a.Sender {
+		return wire.None{}, wire.Forbidden.Refuse("only the sender publishes a roll call")
+	}
+	for _, m := range request.Receipts { // the sender's roster may be the newer one
+		if !k.Follower.Knows(ctx, m.Author.ID()) {
+			break
+		}
+	}
+	r, fresh := k.Follower.Roster(), k.Follower.Fresh()
+	var d *duty
+	if k.locked(func(now time.Time) { d = k.duty(a, r, fresh, now) }); d == nil {
+		return wire.None{}, errFull()
+	}
+	k.relayed(d, request.Receipts)
+	k.locked(func(now time.Time) {
+		d.NoteUploaded()
+		d.markFilled(now)
+	})
+	return wire.None{}, nil
+}
+
+// relayed takes the true ones of records that did not come from their authors.
+func (k *Keeper) relayed(d *duty, records []signed.Message) {
+	r := k.Follower.Roster()
+	for _, m := range records[:min(len(records), 2*len(r.Relays()))] {
+		id, known := m.Author.ID(), false
+		k.locked(func(time.Time) { known = d.records[id].Signature == m.Signature })
+		if known {
+			continue
+		}
+		if record, err := k.open(d.admitted, m); err == nil {
+			k.locked(func(now time.Time) {
+				if d.Relayed(id, record, now) {
+					d.records[id] = m
+				}
+			})
+		}
+	}
+}
+
+func (k *Keeper) lookup(ctx context.Context, from identity.ID, request wire.LookupRequest) (reply wire.LookupReply, err error) {
+	a, err := k.admitted(request.Delivery, nil)
+	if err != nil {
+		return reply, err
+	}
+	if !k.mayLook(ctx, a, from, request.Ticket) {
+		return reply, wire.Forbidden.Refuse("only the sender, its recipients and relays look up holders")
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	d := k.duties[a.ID]
+	if d == nil || !d.ready(time.Now()) {
+		return reply, wire.Unavailable.Refuse("this keeper is still gathering the holders")
+	}
+	holders, menders := d.Holders(request.Lots)
+	for _, id := range holders {
+		reply.Records = append(reply.Records, d.records[id])
+	}
+	if request.Lots.Len() > 0 {
+		reply.Menders = menders
+	}
+	reply.Uploaded = d.Uploaded()
+	k.metrics.lookups.Inc()
+	return reply, nil
+}
+
+func (k *Keeper) mayLook(ctx context.Context, a *statement.Admitted, from identity.ID, ticket identity.Signature) bool {
+	if from == a.Sender {
+		return true
+	}
+	if ticket != (identity.Signature{}) {
+		return a.CheckTicket(from, ticket) == nil
+	}
+	return k.Follower.Knows(ctx, from)
+}
