@@ -1,0 +1,117 @@
+// Package account is a user's view of the network: the deliveries that concern
+// the user, and what their records say. The command line and the web page both
+// stand on it. Its calls wait out passing trouble until their context ends.
+package account
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/mech/home"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
+	"baton/internal/role/recipient"
+	"baton/internal/role/sender"
+)
+
+// An Account acts as one user, for one piece of work.
+type Account struct {
+	Home     *home.Home
+	Client   *transport.Client
+	Records  *quorum.Client
+	Progress *progress.Tracker
+}
+
+// New returns the account of h's user. It counts its bytes on link and reports
+// to tracker. The caller closes it.
+func New(h *home.Home, link *transport.Link, tracker *progress.Tracker) *Account {
+	client := transport.NewClient(h.Key, link)
+	return &Account{Home: h, Client: client, Records: quorum.New(h.Network, h.Key, client), Progress: tracker}
+}
+
+// Close drops the account's connections.
+func (a *Account) Close() { a.Client.Close() }
+
+// Find returns the delivery that text names: its id, its root, or a unique
+// start of either.
+func (a *Account) Find(ctx context.Context, text string) (delivery.ID, error) {
+	prefix := strings.ToLower(strings.TrimSpace(text))
+	if prefix == "" {
+		return delivery.ID{}, fault.Usage.Errorf("the delivery's id is empty")
+	}
+	if len(prefix) > 2*digest.Size || strings.Trim(prefix, "0123456789abcdef") != "" {
+		return delivery.ID{}, withListHint(fault.NotFound.Errorf("no such delivery: an id or a root is at most %d hex digits", 2*digest.Size))
+	}
+	a.Progress.Phase("finding the delivery", 0)
+	id, err := progress.Await(ctx, a.Progress, func() (delivery.ID, error) { return a.Records.Resolve(ctx, prefix) })
+	return id, withListHint(err)
+}
+
+func withListHint(err error) error {
+	if fault.NotFound.Has(err) {
+		return fault.WithHint(err, "`baton inbox` and `baton sent` list your deliveries")
+	}
+	return err
+}
+
+// Read returns a delivery's record. If node is an address, it is the record as
+// that record node returns it.
+func (a *Account) Read(ctx context.Context, id delivery.ID, node string) (*record.Record, error) {
+	return progress.Await(ctx, a.Progress, func() (*record.Record, error) {
+		if node != "" {
+			return a.Records.ReadVia(ctx, node, id)
+		}
+		return a.Records.Read(ctx, id)
+	})
+}
+
+// Recipients returns the distinct ids that who stands for: contacts or ids,
+// several to an element if commas part them.
+func Recipients(h *home.Home, who []string) ([]identity.ID, error) {
+	contacts, err := h.Contacts()
+	if err != nil {
+		return nil, err
+	}
+	var ids []identity.ID
+	for name := range strings.SplitSeq(strings.Join(who, ","), ",") {
+		if strings.TrimSpace(name) == "" {
+			continue
+		}
+		id, err := contacts.Resolve(name)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) == 0 || len(ids) > statement.MaxRecipients {
+		return nil, fault.Usage.Errorf("%d recipients are named; a delivery has 1 to %d", len(ids), statement.MaxRecipients)
+	}
+	return ids, nil
+}
+
+// Send hands off the package that options describe, as this user.
+func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Result, error) {
+	options.Home, options.Client, options.Progress = a.Home, a.Client, a.Progress
+	return sender.Send(ctx, options)
+}
+
+// Editor returns what changes this user's deliveries.
+func (a *Account) Editor() sender.Editor {
+	return sender.Editor{Home: a.Home, Client: a.Client, Progress: a.Progress}
+}
+
+// Receiving returns the options with which package recipient works on a
+// delivery as this user.
+func (a *Account) Receiving(id delivery.ID) recipient.Options {
+	return recipient.Options{Home: a.Home, Client: a.Client, Progress: a.Progress, Delivery: id}
+}

@@ -1,0 +1,149 @@
+package account
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/mech/home"
+	"baton/internal/mech/progress"
+)
+
+// A Status is what a record says, in the form that people and scripts get.
+// Times are by their authors' clocks.
+type Status struct {
+	Delivery delivery.ID `json:"delivery"`
+	Root     string      `json:"root"` // "" until the upload is sealed
+	From     identity.ID `json:"from"`
+	FromName string      `json:"from_name,omitempty"`
+	Bytes    int64       `json:"bytes"`
+	Copies   int         `json:"copies"`
+
+	State    record.State `json:"state"`
+	Released bool         `json:"released"` // the relays may delete the data
+
+	Offered     time.Time `json:"offered"`
+	HandedOff   time.Time `json:"handed_off,omitzero"`
+	Expires     time.Time `json:"expires,omitzero"`
+	KeepSeconds float64   `json:"keep_seconds"`
+
+	Recipients []Recipient           `json:"recipients"`
+	Mine       record.RecipientState `json:"my_state,omitempty"` // if the viewer is a recipient
+}
+
+// A Recipient is one line of a [Status].
+type Recipient struct {
+	ID        identity.ID           `json:"id"`
+	Name      string                `json:"name,omitempty"`
+	State     record.RecipientState `json:"state"`
+	Percent   int                   `json:"percent"`
+	Collected bool                  `json:"key_collected"`
+	Time      time.Time             `json:"time,omitzero"` // of its latest statement
+}
+
+// A Viewer is who looks at a record. The zero value is a stranger.
+type Viewer struct {
+	ID       identity.ID
+	Contacts home.Contacts
+}
+
+// Viewer returns the user, with the contacts as they are now.
+func (a *Account) Viewer() (Viewer, error) {
+	contacts, err := a.Home.Contacts()
+	return Viewer{a.Home.Key.ID(), contacts}, err
+}
+
+// Status returns r as v sees it.
+func (v Viewer) Status(r *record.Record) Status {
+	s := Status{
+		Delivery: r.ID, From: r.Sender, FromName: v.Contacts.NameOf(r.Sender),
+		Bytes: r.Admitted.Geometry.ContentBytes, Copies: r.Admitted.Copies,
+		State: r.State, Released: len(r.Release) > 0,
+		Offered: moment(r.Admitted.Time), KeepSeconds: r.Keep.Seconds(),
+		Recipients: make([]Recipient, 0, len(r.Recipients)),
+	}
+	if r.Seal != nil {
+		s.Root = r.Seal.Root.String()
+	}
+	if r.Certificate != nil {
+		s.HandedOff = moment(r.Certificate.Time)
+	}
+	if r.Expires > 0 && !s.HandedOff.IsZero() {
+		s.Expires = s.HandedOff.Add(r.Expires)
+	}
+	for _, named := range r.Recipients {
+		percent := 100 * named.Step / statement.ProgressSteps
+		if named.State == record.Complete {
+			percent = 100
+		}
+		s.Recipients = append(s.Recipients, Recipient{named.ID, v.Contacts.NameOf(named.ID), named.State, percent, named.Collected, moment(named.Time)})
+		if named.ID == v.ID {
+			s.Mine = named.State
+		}
+	}
+	return s
+}
+
+// moment reads a statement's time. Its author may have signed any number, and
+// one that JSON can't hold would hide the whole record, so that counts as none.
+func moment(unixMilli int64) time.Time {
+	const lastYear = 9000
+	if at := time.UnixMilli(unixMilli).UTC(); unixMilli > 0 && at.Year() <= lastYear {
+		return at
+	}
+	return time.Time{}
+}
+
+// Signed counts the recipients that are complete, and all that are not revoked.
+func (s Status) Signed() (complete, named int) {
+	for _, recipient := range s.Recipients {
+		if recipient.State == record.Complete {
+			complete++
+		}
+		if recipient.State != record.Revoked {
+			named++
+		}
+	}
+	return complete, named
+}
+
+// Status is [Account.Read] as the user sees it.
+func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Status, error) {
+	viewer, err := a.Viewer()
+	if err != nil {
+		return Status{}, err
+	}
+	read, err := a.Read(ctx, id, node)
+	if err != nil {
+		return Status{}, withListHint(err)
+	}
+	return viewer.Status(read), nil
+}
+
+// AwaitDelivered returns the status once every recipient has signed. It fails
+// if the delivery ends in another way. A recipient's step counts as progress.
+func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string) (Status, error) {
+	const first, longest = 100 * time.Millisecond, 5 * time.Second
+	var seen string
+	for pause := first; ; pause = min(pause*5/4, longest) {
+		s, err := a.Status(ctx, id, node)
+		if err != nil || s.State == record.Delivered {
+			return s, err
+		}
+		complete, named := s.Signed()
+		if s.State == record.Cancelled || s.State == record.Expired {
+			return s, fmt.Errorf("delivery %s is %s, and %d of %d recipients had signed", id.Short(), s.State, complete, named)
+		}
+		if now := fmt.Sprint(s.State, s.Recipients); now != seen {
+			seen = now
+			a.Progress.Phase(fmt.Sprintf("waiting for receipts: %d of %d", complete, named), 0)
+		}
+		if err := progress.Sleep(ctx, pause); err != nil {
+			return s, err
+		}
+	}
+}
