@@ -36,7 +36,8 @@ const (
 // Relays is the network as a [Fetcher] sees it. [Remote] is the real one.
 type Relays interface {
 	// Find passes on who holds what as it learns it, maybe concurrently. A wide
-	// search asks every relay, and fails if it can't know who they are.
+	// search asks every relay, and fails if it can't know who they are. It
+	// gives [ErrReleased] if it learns that the delivery is over.
 	Find(ctx context.Context, wide bool, found func(Holders)) error
 	// Get is [holder.Get].
 	Get(ctx context.Context, peer network.Peer, at holder.Piece, get wire.GetPiece, into []byte, moved func(n int)) (wire.PieceVoucher, error)

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -26,6 +27,8 @@ func (r *run) mend(ctx context.Context, w *row, take sink) error {
 		}
 		if err := await(ctx, searching.done); err != nil {
 			return err
+		} else if errors.Is(searching.err, ErrReleased) {
+			return searching.err
 		}
 		if err := r.retry(ctx, w, round, take); err != nil || len(w.missing) == 0 {
 			return err

@@ -13,7 +13,6 @@ const (
 	// waiting recipients don't keep every relay busy.
 	firstSearchPause   = 250 * time.Millisecond
 	longestSearchPause = 10 * time.Second
-	searchTimeout      = 10 * time.Second
 )
 
 // A searcher looks for holders when asked, one search at a time.
@@ -62,12 +61,10 @@ func (s *searcher) run(ctx context.Context) {
 		current := s.next
 		s.next = nil
 		s.mu.Unlock()
-		bounded, cancel := context.WithTimeout(ctx, searchTimeout)
-		current.err = s.relays.Find(bounded, current.wide, func(found Holders) {
+		current.err = s.relays.Find(ctx, current.wide, func(found Holders) {
 			s.holders.add(found)
 			answered()
 		})
-		cancel()
 		answered()
 		close(current.done)
 		_ = progress.Sleep(ctx, pause) // the loop's condition sees the end of ctx

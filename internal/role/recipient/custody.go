@@ -1,0 +1,171 @@
+package recipient
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/placement"
+	"baton/internal/core/record"
+	"baton/internal/core/roster"
+	"baton/internal/mech/holder"
+	"baton/internal/mech/lookup"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/transport"
+)
+
+const (
+	// answerTime, and six round trips, is how long a holder or keeper may take.
+	answerTime = 2 * time.Second
+	// sweepTime bounds the asking of relays that nobody named as holders.
+	sweepTime = 5 * time.Second
+)
+
+// A CustodyReport is what the holders said just now.
+type CustodyReport struct {
+	Lots      int
+	Wanted    int      // the copies that the sender asked for
+	MinCopies int      // of the lot that has fewest
+	Copies    []int    // by lot, as the placement rules credit them
+	Holders   []Holder // by id
+}
+
+// A Holder is a relay on the roster that answered with a fresh record.
+type Holder struct {
+	ID                      identity.ID
+	Addr, Volunteer, Region string
+	Lots                    int
+	Draining                bool // it counts as no copy
+}
+
+// Custody asks a delivery's holders what they hold, and spot-checks each. It is
+// for the sender and the recipients. Short copies are no error, and a holder
+// that does not answer promptly counts for nothing.
+func Custody(ctx context.Context, opts Options) (CustodyReport, error) {
+	s := newSession(ctx, opts)
+	defer s.close()
+	rec, err := progress.Await(ctx, s.Progress, func() (*record.Record, error) { return s.read(ctx) })
+	if err != nil {
+		return CustodyReport{}, err
+	}
+	me, _ := rec.Recipient(s.Home.Key.ID())
+	s.record, s.geometry = rec, rec.Admitted.Geometry
+	s.finder.aim(rec, me.Ticket)
+	relays, err := progress.Await(ctx, s.Progress, func() (*roster.Roster, error) {
+		relays, err := s.finder.roster.wait(ctx)
+		if err != nil {
+			s.finder.refreshRoster()
+		}
+		return relays, err
+	})
+	if err != nil {
+		return CustodyReport{}, err
+	}
+	c := &census{
+		session: s, relays: relays, nonce: holder.NewNonce(), timeout: answerTime + 6*s.roundTrip,
+		slots: make(chan struct{}, transport.MaxFlows()), asked: map[identity.ID]bool{}, answers: map[identity.ID]holder.Answer{},
+	}
+	if !s.released() {
+		s.Progress.Phase("asking the holders", 0)
+		c.take(ctx)
+	}
+	return c.report(), context.Cause(ctx)
+}
+
+// A census asks each relay at most once.
+type census struct {
+	*session
+	relays  *roster.Roster
+	nonce   custody.Nonce
+	timeout time.Duration
+	slots   chan struct{}
+	calls   sync.WaitGroup
+
+	mu      sync.Mutex
+	asked   map[identity.ID]bool
+	answers map[identity.ID]holder.Answer
+}
+
+// take asks those that the roll call and the keepers name and, if copies are
+// short then, the rest of the roster.
+func (c *census) take(ctx context.Context) {
+	named := func(holders lookup.Holders, _ error) { // the rest of the roster makes up for an error
+		for _, h := range holders.All() {
+			c.ask(ctx, h.ID, h.Record.Lots)
+		}
+	}
+	c.calls.Go(func() { named(c.finder.askKeepers(ctx, c.relays, c.timeout)) })
+	named(c.finder.signers(ctx, c.relays))
+	c.calls.Wait()
+	if report := c.report(); report.MinCopies >= report.Wanted {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, sweepTime)
+	defer cancel()
+	for _, relay := range c.relays.Relays() {
+		c.ask(ctx, relay.ID, delivery.LotSet{})
+	}
+	c.calls.Wait()
+}
+
+// ask starts a call that audits one of the lots that the relay is said to hold.
+func (c *census) ask(ctx context.Context, id identity.ID, claimed delivery.LotSet) {
+	relay, listed := c.relays.Get(id)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !listed || c.asked[id] {
+		return
+	}
+	c.asked[id] = true
+	var audit []int
+	if claimed.Len() > 0 {
+		audit = append(audit, claimed.At(rand.N(claimed.Len())))
+	}
+	c.calls.Go(func() {
+		c.slots <- struct{}{}
+		defer func() { <-c.slots }()
+		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+		if answer, err := holder.Auditor(c.finder.lookup).Ask(ctx, relay.Peer(), c.nonce, audit...); err == nil {
+			c.note(id, answer)
+		}
+	})
+}
+
+func (c *census) note(id identity.ID, answer holder.Answer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Progress.Advance(0)
+	if len(answer.Failed) > 0 {
+		c.Progress.Warn(fmt.Sprintf("relay %s signs for data that it can't show, and is not counted", id.Short()))
+	} else if answer.Lots.Len() > 0 {
+		c.answers[id] = answer
+	}
+}
+
+func (c *census) report() CustodyReport {
+	g, wanted := c.geometry, c.record.Admitted.Copies
+	report, volunteers := CustodyReport{Lots: g.Lots(), Wanted: wanted}, make([][]string, g.Lots())
+	for _, relay := range c.relays.Relays() {
+		answer, holds := c.answers[relay.ID]
+		if !holds {
+			continue
+		}
+		draining := relay.Draining || answer.Draining
+		report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, answer.Lots.Len(), draining})
+		for lot := range answer.Lots.All() {
+			if !draining {
+				volunteers[lot] = append(volunteers[lot], relay.Volunteer)
+			}
+		}
+	}
+	report.Copies = placement.Credit(g, placement.Share(g, wanted, c.relays), volunteers)
+	report.MinCopies = slices.Min(report.Copies)
+	return report
+}

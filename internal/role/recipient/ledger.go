@@ -1,0 +1,85 @@
+package recipient
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync"
+
+	"baton/internal/core/fault"
+)
+
+const (
+	ledgerFormat = 1
+	// The file is the format, the last progress step signed, and a bit for each piece.
+	stepAt, bitsAt = 1, 2
+)
+
+// A ledger notes which pieces were written, beside the partial data. It is never
+// synced: a kill keeps it exact, and what a power cut falsifies is found by the
+// check of all that was kept. It is safe for concurrent use.
+type ledger struct {
+	file *os.File
+	mu   sync.Mutex
+	data []byte
+}
+
+// openLedger goes on from the file at path if resume is set, and else empties it.
+func openLedger(path string, pieces int, resume bool) (*ledger, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fault.Local.Wrap(err)
+	}
+	l := &ledger{file: file, data: make([]byte, bitsAt+(pieces+7)/8)}
+	if _, err := io.ReadFull(file, l.data); err == nil && resume && l.data[0] == ledgerFormat {
+		return l, nil
+	}
+	clear(l.data)
+	l.data[0] = ledgerFormat
+	if _, err := file.WriteAt(l.data, 0); err != nil {
+		return nil, fault.Local.Wrap(errors.Join(err, file.Close()))
+	}
+	return l, nil
+}
+
+func (l *ledger) close() { _ = l.file.Close() }
+
+// snapshot returns a test for the pieces that are noted now.
+func (l *ledger) snapshot() func(index int) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return (&ledger{data: slices.Clone(l.data)}).has
+}
+
+func (l *ledger) has(index int) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.data[bitsAt+index/8]&(1<<(index%8)) != 0
+}
+
+func (l *ledger) add(index int) error {
+	return l.update(bitsAt+index/8, func(b byte) byte { return b | 1<<(index%8) })
+}
+
+func (l *ledger) remove(index int) error {
+	return l.update(bitsAt+index/8, func(b byte) byte { return b &^ (1 << (index % 8)) })
+}
+
+func (l *ledger) step() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return int(l.data[stepAt])
+}
+
+func (l *ledger) setStep(step int) error {
+	return l.update(stepAt, func(byte) byte { return byte(step) })
+}
+
+func (l *ledger) update(at int, change func(byte) byte) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.data[at] = change(l.data[at])
+	_, err := l.file.WriteAt(l.data[at:at+1], int64(at))
+	return fault.Local.Wrap(err)
+}

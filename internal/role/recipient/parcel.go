@@ -1,0 +1,104 @@
+package recipient
+
+import (
+	"context"
+	"iter"
+
+	"baton/internal/core/crypt"
+	"baton/internal/core/geometry"
+	"baton/internal/core/listing"
+)
+
+// contents are a package's bytes on disk.
+type contents interface {
+	ReadAt(p []byte, off int64) error
+}
+
+// A parcel is a package whose listing is known. It turns pieces into plaintext
+// and, since sealing is repeatable, plaintext back into the sender's pieces.
+type parcel struct {
+	geometry   geometry.Geometry
+	encoded    []byte // the listing
+	listing    *listing.Listing
+	only       listing.Selection
+	listingKey crypt.Key
+	packageKey *future[crypt.Key]
+	memo       *memo
+}
+
+// wanted yields the pieces that hold bytes of the wanted files.
+func (p *parcel) wanted() iter.Seq[int] {
+	return filter(between(p.geometry.ListingPieces(), p.geometry.Pieces()), func(index int) bool {
+		span := p.geometry.Span(index)
+		return p.only.Wants(span.Offset, int64(span.Length))
+	})
+}
+
+// whole reports whether all of a piece goes to disk, so that it can be read back.
+func (p *parcel) whole(index int) bool {
+	span := p.geometry.Span(index)
+	return p.only.Covers(span.Offset, int64(span.Length))
+}
+
+// implied reports whether a piece needs no file: it is of the listing, or pads.
+func (p *parcel) implied(index int) bool {
+	span := p.geometry.Span(index)
+	return span.Listing || span.Length == 0
+}
+
+// open decrypts a piece of the contents in place, and returns its bytes and their place.
+func (p *parcel) open(ctx context.Context, index int, sealed []byte) (plain []byte, off int64, err error) {
+	key, err := p.packageKey.wait(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
+	return plain[:span.Length], span.Offset, key.Open(plain, sealed, index)
+}
+
+// seal makes the data piece at index from what files holds.
+func (p *parcel) seal(ctx context.Context, files contents, index int, sealed []byte) error {
+	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
+	clear(plain[span.Length:])
+	if span.Listing {
+		copy(plain, p.encoded[span.Offset:])
+		p.listingKey.Seal(sealed, plain, index)
+		return nil
+	}
+	key, err := p.packageKey.wait(ctx)
+	if err == nil && span.Length > 0 {
+		err = files.ReadAt(plain[:span.Length], span.Offset)
+	}
+	if err == nil {
+		key.Seal(sealed, plain, index)
+	}
+	return err
+}
+
+// ranges returns where pieces lie in the contents.
+func (p *parcel) ranges(pieces []int) []listing.Range {
+	ranges := make([]listing.Range, len(pieces))
+	for i, index := range pieces {
+		span := p.geometry.Span(index)
+		ranges[i] = listing.Range{Off: span.Offset, Length: int64(span.Length)}
+	}
+	return ranges
+}
+
+// bytes returns how much of the contents pieces hold.
+func (p *parcel) bytes(pieces iter.Seq[int]) (count int, bytes int64) {
+	for index := range pieces {
+		count, bytes = count+1, bytes+int64(p.geometry.Span(index).Length)
+	}
+	return count, bytes
+}
+
+func filter(all iter.Seq[int], keep func(int) bool) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := range all {
+			if keep(i) && !yield(i) {
+				return
+			}
+		}
+	}
+}

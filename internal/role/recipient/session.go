@@ -1,0 +1,165 @@
+package recipient
+
+import (
+	"context"
+	"time"
+
+	"baton/internal/core/crypt"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
+	"baton/internal/core/merkle"
+	"baton/internal/core/record"
+	"baton/internal/mech/fetch"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
+)
+
+// A session is one command's work on a delivery that has been handed off.
+type session struct {
+	Options
+	*tasks
+	records   *quorum.Client
+	finder    *finder
+	roundTrip time.Duration
+
+	// Set by load.
+	record   *record.Record
+	me       record.Recipient
+	geometry geometry.Geometry
+
+	// Set by connect.
+	lotRoots []digest.Hash
+	fetcher  *fetch.Fetcher
+}
+
+// newSession starts fetching the roster. The caller must close the session.
+func newSession(ctx context.Context, opts Options) *session {
+	s := &session{Options: opts, tasks: newTasks(ctx), records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}
+	s.finder = newFinder(s)
+	opts.Progress.Name(opts.Delivery.String())
+	opts.Progress.Phase("reading the record", 0)
+	return s
+}
+
+func (s *session) close() {
+	if s.fetcher != nil {
+		s.fetcher.Close()
+	}
+	s.stop()
+}
+
+// read gets the record. It takes the time of that as three round trips, for the
+// two handshakes and the call.
+func (s *session) read(ctx context.Context) (*record.Record, error) {
+	began := time.Now()
+	rec, err := s.records.Read(ctx, s.Delivery)
+	if err == nil && s.roundTrip == 0 {
+		s.roundTrip = time.Since(began) / 3
+	}
+	return rec, err
+}
+
+// load waits until the delivery is handed off to this recipient.
+func (s *session) load(ctx context.Context) error {
+	return s.Progress.Retry(ctx, func() (err error) {
+		if s.record, err = s.read(ctx); err != nil {
+			return err
+		}
+		s.geometry = s.record.Admitted.Geometry
+		s.me, err = s.standing(s.record)
+		return err
+	})
+}
+
+// standing returns this user's entry in rec, or why there is nothing to receive.
+// One who has signed may go on after the delivery's end, to check what they got.
+func (s *session) standing(rec *record.Record) (record.Recipient, error) {
+	me, named := rec.Recipient(s.Home.Key.ID())
+	switch {
+	case named && me.State == record.Complete:
+		return me, nil
+	case rec.State == record.Cancelled || rec.State == record.Expired:
+		return me, ended(rec)
+	case named && me.State == record.Revoked:
+		return me, fault.NotFound.Errorf("the sender has revoked your access to delivery %s", rec.ID.Short())
+	case !named && rec.Sender == s.Home.Key.ID():
+		return me, fault.NotFound.Errorf("you sent delivery %s, and are not one of its recipients", rec.ID.Short())
+	case !named:
+		return me, fault.NotFound.Errorf("you are not a recipient of delivery %s", rec.ID.Short())
+	case rec.Seal == nil || rec.Certificate == nil:
+		return me, fault.Later.Errorf("the sender is still uploading")
+	}
+	return me, nil
+}
+
+// ended says why a delivery can't be fetched any more.
+func ended(rec *record.Record) error {
+	why := "was received by all its recipients, and the relays have deleted it"
+	switch rec.State {
+	case record.Cancelled:
+		why = "was cancelled by its sender"
+	case record.Expired:
+		why = "has expired"
+	default:
+	}
+	return fault.WithHint(fault.NotFound.Errorf("delivery %s %s", rec.ID.Short(), why), "ask the sender to send it again")
+}
+
+func (s *session) released() bool { return len(s.record.Release) > 0 }
+
+// connect gets the lot roots and the listing key, and starts looking for
+// holders, all in one round trip.
+func (s *session) connect(ctx context.Context) (listingKey crypt.Key, err error) {
+	s.finder.aim(s.record, s.me.Ticket)
+	key := start(s.tasks, func(ctx context.Context) (crypt.Key, error) {
+		return s.unwrap(ctx, s.me.ListingKey, s.record.Admitted.ListingKey)
+	})
+	if s.lotRoots, err = s.readLotRoots(ctx); err != nil {
+		return listingKey, err
+	}
+	if !s.released() {
+		s.fetcher = fetch.New(ctx, fetch.Config{
+			Network: s.Home.Network, Delivery: s.Delivery, Geometry: s.geometry, LotRoots: s.lotRoots,
+			Relays: s.finder, RoundTrip: s.roundTrip, MaxFlows: transport.MaxFlows(), Progress: s.Progress,
+		})
+	}
+	return key.wait(ctx)
+}
+
+func (s *session) attachment(ctx context.Context, hash digest.Hash) ([]byte, error) {
+	return progress.Await(ctx, s.Progress, func() ([]byte, error) { return s.records.Attachment(ctx, s.Delivery, hash) })
+}
+
+func (s *session) readLotRoots(ctx context.Context) ([]digest.Hash, error) {
+	joined, err := s.attachment(ctx, s.record.Seal.LotRoots)
+	if err != nil {
+		return nil, err
+	}
+	roots, err := digest.Split(joined)
+	if err != nil || len(roots) != s.geometry.Lots() || merkle.Root(s.Delivery, roots) != s.record.Seal.Root {
+		return nil, fault.Integrity.Errorf("the lot roots of delivery %s miss its sealed root", s.Delivery.Short())
+	}
+	return roots, nil
+}
+
+func (s *session) unwrap(ctx context.Context, attachment, commitment digest.Hash) (crypt.Key, error) {
+	wrapped, err := s.attachment(ctx, attachment)
+	if err != nil {
+		return crypt.Key{}, err
+	}
+	return crypt.Unwrap(wrapped, s.Home.Key, s.Delivery, commitment)
+}
+
+// fetch runs job, unless the relays have deleted the delivery.
+func (s *session) fetch(ctx context.Context, job fetch.Job) error {
+	switch {
+	case job.Count == 0:
+		return nil
+	case s.released():
+		return ended(s.record)
+	default:
+		return s.fetcher.Run(ctx, job)
+	}
+}

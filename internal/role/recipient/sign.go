@@ -1,0 +1,98 @@
+package recipient
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"baton/internal/core/crypt"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/merkle"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/mech/fetch"
+	"baton/internal/mech/progress"
+)
+
+const (
+	// reportEvery keeps a quick transfer from signing every step.
+	reportEvery = 500 * time.Millisecond
+	// farewellTimeout bounds the calls of a run that has failed.
+	farewellTimeout = 10 * time.Second
+)
+
+func sign[T signed.Body](s *session, body T) signed.Message {
+	return signed.Sign(s.Home.Key, s.Home.Network.ID, body)
+}
+
+// put returns once m is on a quorum of record nodes.
+func (s *session) put(ctx context.Context, m signed.Message) error {
+	return s.Progress.Retry(ctx, func() error { return s.records.Write(ctx, s.Delivery, m) })
+}
+
+// collect signs for the package key, unless that is on record, and gets it.
+func (s *session) collect(ctx context.Context) (crypt.Key, error) {
+	if !s.me.Collected {
+		if err := s.put(ctx, sign(s, statement.Collected{Delivery: s.Delivery, Time: time.Now().UnixMilli()})); err != nil {
+			return crypt.Key{}, err
+		}
+	}
+	return s.unwrap(ctx, s.me.PackageKey, s.record.Admitted.PackageKey)
+}
+
+// report signs progress until ctx ends. A step is noted in the ledger before it
+// leaves, so no run signs it again, even if it reached too few nodes to be read.
+func (s *session) report(ctx context.Context, m *meter, l *ledger) {
+	for last := max(s.me.Step, l.step()); progress.Sleep(ctx, reportEvery) == nil; {
+		step := m.step()
+		if step <= last || l.setStep(step) != nil {
+			continue
+		}
+		last = step
+		body := statement.Progress{
+			Delivery: s.Delivery, Seq: s.nextSeq(), Time: time.Now().UnixMilli(), Step: step,
+			Verified: merkle.Subset(s.Delivery, m.lots(), func(lot int) digest.Hash { return s.lotRoots[lot] }),
+		}
+		_ = s.records.Write(ctx, s.Delivery, sign(s, body)) // the next step or the completion says more
+	}
+}
+
+func (s *session) nextSeq() int {
+	s.me.NextSeq++
+	return s.me.NextSeq - 1
+}
+
+// complete puts the receipt on record, unless it is there.
+func (s *session) complete(ctx context.Context) error {
+	if s.me.State == record.Complete {
+		return nil
+	}
+	s.Progress.Phase("signing the receipt", 0)
+	return s.put(ctx, sign(s, statement.Complete{Delivery: s.Delivery, Time: time.Now().UnixMilli(), Root: s.record.Seal.Root}))
+}
+
+// explain returns the error that a failed run should end with. Data that has
+// vanished may have been cancelled meanwhile; if not, the failure goes on record.
+func (s *session) explain(ctx context.Context, cause error) error {
+	if !fault.Integrity.Has(cause) && !fault.NotFound.Has(cause) {
+		return cause
+	}
+	ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
+	defer cancel()
+	if rec, err := s.records.Read(ctx, s.Delivery); err == nil {
+		if _, err := s.standing(rec); err != nil {
+			return err
+		} else if errors.Is(cause, fetch.ErrReleased) {
+			return ended(rec)
+		}
+	}
+	if fault.Integrity.Has(cause) && s.me.State != record.Complete && s.me.State != record.Failed {
+		failed := statement.Failed{Delivery: s.Delivery, Seq: s.nextSeq(), Time: time.Now().UnixMilli()}
+		if err := s.records.Write(ctx, s.Delivery, sign(s, failed)); err != nil {
+			s.Progress.Warn("the failure is not on record: " + err.Error())
+		}
+	}
+	return cause
+}

@@ -1,0 +1,173 @@
+package recipient
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/merkle"
+	"baton/internal/mech/buffer"
+)
+
+// verifyBytes bounds the pieces that are being read back.
+const verifyBytes = 32 << 20
+
+// A verifier checks files against the root, by sealing them again. A lot that is
+// all there needs only its root. Any other needs its piece hashes from a holder.
+type verifier struct {
+	*session
+	parcel *parcel
+	files  contents
+	marks  marks
+	has    func(index int) bool // the pieces of the contents to check
+	read   func(index int)      // is told of each as it is read back
+	passed func(index int)      // and when it has passed
+
+	mu sync.Mutex
+	findings
+}
+
+// findings are the pieces that did not pass, in rising order.
+type findings struct {
+	wrong    []int // they differ, or share a lot with one that does
+	unproven []int // no holder gave the hashes to judge them by
+}
+
+// A resealed is what is kept of a piece that was sealed again.
+type resealed struct {
+	hash digest.Hash
+	mark [markBytes]byte
+	made bool
+}
+
+func (v *verifier) run(ctx context.Context) (findings, error) {
+	for stripe := range v.geometry.Stripes() {
+		if err := v.checkStripe(ctx, stripe); err != nil {
+			return findings{}, err
+		}
+	}
+	slices.Sort(v.wrong)
+	slices.Sort(v.unproven)
+	return v.findings, nil
+}
+
+func (v *verifier) wants(index int) bool { return !v.parcel.implied(index) && v.has(index) }
+
+func (v *verifier) checkStripe(ctx context.Context, stripe int) error {
+	g := v.geometry
+	from, to := g.FirstRow(stripe)*g.Data, g.FirstRow(stripe+1)*g.Data
+	if count, _ := v.parcel.bytes(filter(between(from, to), v.wants)); count == 0 {
+		return nil
+	}
+	pieces, err := v.reseal(ctx, from, to)
+	if err != nil {
+		return err
+	}
+	lots, ctx := errgroup.WithContext(ctx)
+	for column := range g.Data {
+		lots.Go(func() error {
+			var rows []resealed
+			for at := column; at < len(pieces); at += g.Data {
+				rows = append(rows, pieces[at])
+			}
+			return v.checkLot(ctx, g.Lot(stripe, column), rows)
+		})
+	}
+	return lots.Wait()
+}
+
+// reseal reads in order, which a spinning disk needs, and hashes side by side.
+func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error) {
+	pieces, next := make([]resealed, to-from), make(chan int, to-from)
+	for index := range between(from, to) {
+		if v.parcel.implied(index) || v.has(index) {
+			next <- index
+		}
+	}
+	close(next)
+	workers, ctx := errgroup.WithContext(ctx)
+	for range min(runtime.GOMAXPROCS(0), len(next), verifyBytes/v.geometry.PieceBytes) {
+		workers.Go(func() error {
+			sealed := buffer.New(v.geometry.SealedBytes())
+			for index := range next {
+				if ctx.Err() != nil {
+					return context.Cause(ctx)
+				}
+				if err := v.parcel.seal(ctx, v.files, index, sealed); err != nil {
+					return err
+				}
+				pieces[index-from] = resealed{merkle.Piece(sealed), [markBytes]byte(sealed), true}
+				if v.wants(index) {
+					v.read(index)
+				}
+			}
+			return nil
+		})
+	}
+	return pieces, workers.Wait()
+}
+
+func (v *verifier) checkLot(ctx context.Context, lot int, rows []resealed) error {
+	hashes, whole := make([]digest.Hash, len(rows)), true
+	var asked []int // rows
+	for row, piece := range rows {
+		hashes[row], whole = piece.hash, whole && piece.made
+		if v.wants(v.geometry.Index(lot, row)) {
+			asked = append(asked, row)
+		}
+	}
+	if len(asked) > 0 && (!whole || merkle.Lot(v.Delivery, lot, hashes) != v.lotRoots[lot]) {
+		var err error
+		if hashes, err = v.pieceHashes(ctx, lot); err != nil {
+			return err
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if hashes == nil {
+		v.judgeBlind(lot, asked, rows, whole)
+		return nil
+	}
+	for _, row := range asked {
+		if index := v.geometry.Index(lot, row); rows[row].hash == hashes[row] {
+			v.passed(index)
+		} else {
+			v.wrong = append(v.wrong, index)
+		}
+	}
+	return nil
+}
+
+// pieceHashes returns nil if no holder gives them.
+func (v *verifier) pieceHashes(ctx context.Context, lot int) ([]digest.Hash, error) {
+	if v.released() {
+		return nil, nil
+	}
+	hashes, err := v.fetcher.Hashes(ctx, lot)
+	if fault.Later.Has(err) && ctx.Err() == nil {
+		return nil, nil
+	}
+	return hashes, err
+}
+
+// judgeBlind sorts the pieces of a lot whose piece hashes can't be had. If it is
+// whole, it has missed its root, and the marks may tell where.
+func (v *verifier) judgeBlind(lot int, asked []int, rows []resealed, whole bool) {
+	var same, changed []int
+	for _, row := range asked {
+		if index := v.geometry.Index(lot, row); whole && !v.marks.match(index, rows[row].mark) {
+			changed = append(changed, index)
+		} else {
+			same = append(same, index)
+		}
+	}
+	if whole && len(changed) == 0 {
+		same, changed = nil, same
+	}
+	v.wrong, v.unproven = append(v.wrong, changed...), append(v.unproven, same...)
+}
