@@ -12,7 +12,11 @@ import (
 	"slices"
 )
 
-const filesPerFolder = 1000
+const (
+	filesPerFolder = 1000
+	// A file this large is synced, so that writing it back does not slow what is timed next.
+	syncedBytes = 64 << 20
+)
 
 // File writes size bytes, which do not compress, to path.
 func File(path string, size int64, seed uint64) error { return write(path, size, source(seed)) }
@@ -57,5 +61,8 @@ func write(path string, size int64, bytes io.Reader) error {
 		return err
 	}
 	_, err = io.CopyN(file, bytes, size)
+	if err == nil && size >= syncedBytes {
+		err = file.Sync()
+	}
 	return errors.Join(err, file.Close())
 }

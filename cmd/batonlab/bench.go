@@ -1,0 +1,84 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/units"
+	"baton/internal/core/fault"
+	"baton/internal/lab/bench"
+	"baton/internal/lab/cluster"
+)
+
+func init() {
+	config := bench.Config{Bytes: 1e9}
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Time one checked delivery on a fresh cluster",
+		Long:  "Start a cluster, deliver new random data, and check it. The last line is JSON.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if config.Bytes < 1 || config.Files < 1 || config.Relays < 3 || config.Recipients < 1 || config.Kill < 0 {
+				return fault.Usage.Errorf("a run needs a byte, a file, a recipient and three relays at least")
+			}
+			if !cmd.Flags().Changed("seed") {
+				config.Seed = uint64(rand.Uint32())
+			}
+			return runBench(cmd, config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.Var((*units.Size)(&config.Bytes), "size", "of the package")
+	flags.IntVar(&config.Files, "files", 1, "in the package")
+	flags.IntVar(&config.Relays, "relays", 8, "in the cluster, beside 5 record nodes")
+	flags.IntVar(&config.Recipients, "recipients", 1, "who fetch at the same time")
+	flags.Var((*units.Rate)(&config.Limit), "limit", "each client's rate")
+	flags.IntVar(&config.Kill, "kill", 0, "how many of the fullest relays die between handoff and fetch")
+	flags.Uint64Var(&config.Seed, "seed", 0, "of the data (default random)")
+	flags.StringVar(&config.Binary, "baton", "", "the `PROGRAM` to time (default: a build of this checkout)")
+	flags.StringVar(&config.Dir, "dir", "", "the `DIR` in which to make the temporary folder")
+	root.AddCommand(cmd)
+}
+
+func runBench(cmd *cobra.Command, config bench.Config) (err error) {
+	if config.Dir, err = os.MkdirTemp(config.Dir, "baton-bench-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(config.Dir)) }()
+	if config.Binary == "" {
+		config.Binary, err = cluster.Build(cmd.Context(), config.Dir)
+	} else {
+		config.Binary, err = filepath.Abs(config.Binary)
+	}
+	if err != nil {
+		return err
+	}
+	printer := output.For(cmd)
+	report, err := bench.Run(cmd.Context(), config, func(step string) { printer.Notef("%s", step) })
+	if err != nil {
+		return err
+	}
+	if !printer.JSON {
+		if err := printer.Result("bench", report, benchText(report)); err != nil {
+			return err
+		}
+	}
+	printer.JSON = true
+	return printer.Result("bench", report, "")
+}
+
+func benchText(r bench.Report) string {
+	times := func(bytes int64) float64 { return float64(bytes) / float64(r.Bytes) }
+	cost := func(who string, c bench.Cost) string {
+		return fmt.Sprintf("%-13s %.2f CPU s, peak memory %s\n", who, c.CPUSeconds, units.Size(c.PeakBytes))
+	}
+	return fmt.Sprintf("handoff       %.3f s, sent %.4f times the package, stored %.3f times\n", r.HandoffSeconds, times(r.SentBytes), times(r.StoredBytes)) +
+		fmt.Sprintf("fetch         %.3f s, received %.4f times the package\n", r.FetchSeconds, times(r.ReceivedBytes)) +
+		cost("sender", r.Sender) + cost("recipient", r.Recipient) + cost("all relays", r.RelayCost) + cost("record nodes", r.RecordsCost)
+}
