@@ -4,7 +4,6 @@
 package merkle
 
 import (
-	"io"
 	"slices"
 
 	"lukechampine.com/blake3"
@@ -13,9 +12,9 @@ import (
 	"baton/internal/core/digest"
 )
 
-// feedBytes is the most that the hasher takes without starting goroutines,
-// which cost more CPU than they save where pieces are hashed side by side.
-const feedBytes = 32 << 10
+// feedBytes is what the hasher takes in one step. Given much more, it starts
+// goroutines, which only cost CPU where pieces are hashed side by side.
+const feedBytes = 16 << 10
 
 // Piece returns the plain BLAKE3 hash of a sealed piece, so that slices of it
 // can be proved.
@@ -28,7 +27,7 @@ func Keyed(key digest.Hash, data []byte) digest.Hash {
 
 func sum(hasher *blake3.Hasher, data []byte) (hash digest.Hash) {
 	for part := range slices.Chunk(data, feedBytes) {
-		_, _ = io.Writer(hasher).Write(part) // never fails
+		_, _ = hasher.Write(part) // never fails
 	}
 	hasher.Sum(hash[:0])
 	return hash

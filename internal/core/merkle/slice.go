@@ -24,7 +24,7 @@ func ProveSlice(sealed []byte, slice int) (proof []byte, hash digest.Hash, err e
 	outboard, hash := bao.EncodeBuf(sealed, sliceGroup, true)
 	offset, length := sliceRange(len(sealed), slice)
 	var out bytes.Buffer
-	err = bao.ExtractSlice(&out, bytes.NewReader(sealed), bytes.NewReader(outboard), sliceGroup, offset, length)
+	err = bao.ExtractSlice(&out, bytes.NewReader(sealed[offset:]), bytes.NewReader(outboard), sliceGroup, offset, length)
 	return out.Bytes(), hash, err
 }
 

@@ -50,16 +50,12 @@ func (e Editor) live(ctx context.Context, id delivery.ID) (*record.Record, error
 
 func tooLate(err error) error { return fault.WithHint(err, "send the package again") }
 
-func (e Editor) write(ctx context.Context, id delivery.ID, m signed.Message) error {
-	return e.Progress.Retry(ctx, func() error { return e.records().Write(ctx, id, m) })
-}
-
-// propose makes a statement take effect. If the record nodes refuse, as they do
-// once they vote to release the data, it writes withdrawal.
-func (e Editor) propose(ctx context.Context, id delivery.ID, m signed.Message, attachments [][]byte, withdraw func() error) error {
+// propose makes a statement take effect. The record nodes refuse once they have
+// voted to release the data.
+func (e Editor) propose(ctx context.Context, id delivery.ID, m signed.Message, attachments [][]byte) error {
 	err := e.Progress.Retry(ctx, func() error { return e.records().Propose(ctx, id, []signed.Message{m}, attachments) })
-	if errors.Is(err, quorum.ErrRefused) || errors.Is(err, quorum.ErrReleased) {
-		return tooLate(errors.Join(fmt.Errorf("delivery %s can't be changed: %w", id.Short(), err), withdraw()))
+	if errors.Is(err, quorum.ErrRefused) {
+		return tooLate(fmt.Errorf("delivery %s can't be changed: %w", id.Short(), err))
 	}
 	return err
 }
@@ -99,7 +95,11 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to []identity.ID) error
 	if err != nil {
 		return err
 	}
-	return e.propose(ctx, id, naming, wrapped, func() error { return e.revoke(ctx, id, known.NextSeq+1, to) })
+	if err = e.propose(ctx, id, naming, wrapped); errors.Is(err, quorum.ErrRefused) {
+		// The withdrawal frees the nodes that did vote for it to release the data.
+		_ = e.revoke(ctx, id, known.NextSeq+1, to)
+	}
+	return err
 }
 
 // Revoke keeps recipients from collecting the key. It warns of those who have it.
@@ -137,7 +137,7 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 }
 
 func (e Editor) revoke(ctx context.Context, id delivery.ID, seq int, to []identity.ID) error {
-	return e.write(ctx, id, sign(e, statement.Revoke{Delivery: id, Seq: seq, Time: time.Now().UnixMilli(), Revoked: to}))
+	return e.propose(ctx, id, sign(e, statement.Revoke{Delivery: id, Seq: seq, Time: time.Now().UnixMilli(), Revoked: to}), nil)
 }
 
 // Cancel ends a delivery, and the relays delete it.
@@ -146,7 +146,7 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	if err != nil || known.State == record.Cancelled || known.Release != nil {
 		return err
 	}
-	return e.write(ctx, id, sign(e, statement.Cancel{Delivery: id, Seq: known.NextSeq, Time: time.Now().UnixMilli()}))
+	return e.propose(ctx, id, sign(e, statement.Cancel{Delivery: id, Seq: known.NextSeq, Time: time.Now().UnixMilli()}), nil)
 }
 
 // SetTerms changes the times to expire and to keep. Nil leaves one as it is.
@@ -155,9 +155,7 @@ func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *tim
 	if err != nil {
 		return err
 	}
-	old := statement.Terms{Delivery: id, Seq: known.NextSeq + 1, Time: time.Now().UnixMilli(), Expires: known.Expires, Keep: known.Keep}
-	terms := old
-	terms.Seq = known.NextSeq
+	terms := statement.Terms{Delivery: id, Seq: known.NextSeq, Time: time.Now().UnixMilli(), Expires: known.Expires, Keep: known.Keep}
 	if expires != nil {
 		terms.Expires = *expires
 	}
@@ -167,5 +165,5 @@ func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *tim
 	if terms.Expires < 0 || terms.Keep < 0 {
 		return fault.Usage.Errorf("the times to expire and to keep can't be negative")
 	}
-	return e.propose(ctx, id, sign(e, terms), nil, func() error { return e.write(ctx, id, sign(e, old)) })
+	return e.propose(ctx, id, sign(e, terms), nil)
 }
