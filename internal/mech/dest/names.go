@@ -118,7 +118,8 @@ func (t *nameTrial) readBack() error {
 		}
 		names, err := t.tree.Names(int(folder), 0)
 		if err != nil {
-			return t.failure("create", int(folder), err)
+			t.problems.AddError(t.listing.Path(int(folder)), err)
+			continue
 		}
 		t.compareNames(names, children)
 	}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -17,6 +16,10 @@ import (
 // largeFileBytes is the size from which a file gets its space in one go and
 // is written past the page cache.
 const largeFileBytes = 4 << 20
+
+// writebackBytes is the smallest write that goes to the disk at once. Smaller
+// ones wait in the page cache, where they merge.
+const writebackBytes = 64 << 10
 
 // A stage is the package's tree in the temporary area.
 type stage struct {
@@ -33,18 +36,28 @@ type stage struct {
 	made   []atomic.Bool
 	direct atomic.Bool
 
-	// The kernel lets one thread at a time create in a folder, or write to a
-	// file through the page cache, and the others spin. Here they sleep instead.
-	creating, writing turns
+	creating, writing turns // by folder, and by file
 }
 
-// turns holds a lock for each entry, which it shares with some others.
-type turns [64]sync.Mutex
+// The kernel lets one thread at a time create in a folder, or write to a file
+// through the page cache, and the others spin. With a few of them let in, the
+// lock is never idle and the rest sleep.
+const threadsPerTurn = 3
 
-func (t *turns) take(entry int) *sync.Mutex {
-	turn := &t[entry%len(t)]
-	turn.Lock()
-	return turn
+// turns holds a queue for each entry, which it shares with some others.
+type turns [64]chan struct{}
+
+func newTurns() (t turns) {
+	for i := range t {
+		t[i] = make(chan struct{}, threadsPerTurn)
+	}
+	return t
+}
+
+func (t *turns) take(entry int) (done func()) {
+	queue := t[entry%len(t)]
+	queue <- struct{}{}
+	return func() { <-queue }
 }
 
 // A handle names an open file.
@@ -56,8 +69,9 @@ type handle struct {
 func newStage(d *Dest) *stage {
 	s := &stage{
 		shape: d.shape, area: d.area, volume: d.volume, warn: d.warn, final: d.final.tree,
-		tree: tree.New(d.area.path(d.stagedName(0)), d.listing),
-		made: make([]atomic.Bool, len(d.listing.Entries)),
+		tree:     tree.New(d.area.path(d.stagedName(0)), d.listing),
+		made:     make([]atomic.Bool, len(d.listing.Entries)),
+		creating: newTurns(), writing: newTurns(),
 	}
 	s.files = tree.NewPool(2*tree.MaxFiles, s.open)
 	s.direct.Store(d.volume.isLocal(d.area.dirPath) && directFlag != 0)
@@ -90,7 +104,7 @@ func (s *stage) openFile(i, flag int) (f *os.File, err error) {
 func (s *stage) openIn(folder *os.Root, name string, i, flag int) (*os.File, error) {
 	e := &s.listing.Entries[i]
 	if flag&os.O_CREATE != 0 {
-		defer s.creating.take(int(e.Parent)).Unlock()
+		defer s.creating.take(int(e.Parent))()
 	}
 	return s.volume.openFile(folder, name, os.O_RDWR|syscall.O_NONBLOCK|flag, fs.FileMode(e.Mode)|0o600)
 }
@@ -139,11 +153,16 @@ func (s *stage) writeThrough(h handle, p []byte, off int64) error {
 		return nil
 	}
 	return s.files.Use(h, func(f *os.File) error {
-		if !h.direct {
-			defer startWriteback(f, off, len(p))
-			defer s.writing.take(h.entry).Unlock()
+		if h.direct {
+			return s.volume.write(f, p, off)
 		}
-		return s.volume.write(f, p, off)
+		done := s.writing.take(h.entry)
+		err := s.volume.write(f, p, off)
+		done()
+		if len(p) >= writebackBytes {
+			startWriteback(f, off, len(p))
+		}
+		return err
 	})
 }
 

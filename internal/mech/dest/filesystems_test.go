@@ -1,0 +1,165 @@
+//go:build linux
+
+package dest
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"baton/internal/lab/treetest"
+)
+
+// fat treats names as FAT does: it ignores case, drops dots and spaces at the
+// end, and refuses some characters. It has no links.
+type fat struct {
+	disk
+	mu sync.Mutex
+}
+
+func (v *fat) stored(in *os.Root, name string) (string, error) {
+	if strings.ContainsAny(name, `:\`) {
+		return "", syscall.EINVAL
+	}
+	name = strings.TrimRight(name, ". ")
+	there, err := fs.ReadDir(in.FS(), ".")
+	if i := slices.IndexFunc(there, func(e fs.DirEntry) bool { return strings.EqualFold(e.Name(), name) }); i >= 0 {
+		name = there[i].Name()
+	}
+	return name, err
+}
+
+func (v *fat) mkdir(in *os.Root, name string, mode fs.FileMode) error {
+	name, err := v.stored(in, name)
+	if err != nil {
+		return err
+	}
+	return v.disk.mkdir(in, name, mode)
+}
+
+func (v *fat) openFile(in *os.Root, name string, flag int, mode fs.FileMode) (*os.File, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	name, err := v.stored(in, name)
+	if err != nil {
+		return nil, err
+	}
+	return v.disk.openFile(in, name, flag, mode)
+}
+
+func (*fat) symlink(*os.Root, string, string) error { return syscall.EPERM }
+
+func TestWhatFATCannotHoldIsRefusedBeforeAnyContent(t *testing.T) {
+	for _, c := range []struct {
+		content files
+		want    []string
+	}{
+		{
+			files{"film/Reel1/a.dpx": "1", "film/Reel1/A.dpx": "2", "film/reel1/b.dpx": "3", "film/x/É": "4", "film/x/é": "5"},
+			[]string{"Reel1/a.dpx: is the same name here as film/Reel1/A.dpx", "reel1: is the same name here as film/Reel1", "x/é: is the same"},
+		},
+		{
+			files{"film/take.": "1", "film/a:b.exr": "2", `film/a\b.exr`: "3", "film/day 1 /a": "4", "film/day 2 /é": "5"},
+			[]string{"take.: would be stored under another", "a:b.exr: can't be created", `a\\b.exr: can't`, "day 1 : would be", "day 2 : would be"},
+		},
+		{files{"film/a": treetest.Link("b"), "film/b": treetest.Link("c")}, []string{"film/a: links can't", "film/b: links can't"}},
+	} {
+		out := t.TempDir()
+		_, err := open(t.Context(), out, pack(t, c.content).listing, Options{}, &fat{})
+		refused(t, err, c.want...)
+		expect(t, out, nil)
+	}
+	p, out := pack(t, files{"film/A": "1", "film/a": "2", "film/l": treetest.Link("a")}), t.TempDir()
+	only, err := p.listing.Select([]string{"a"})
+	must(t, err)
+	p.mustReceive(t, out, Options{Only: only}, &fat{})
+	expect(t, out, files{"film": treetest.Folder, "film/a": "2"})
+}
+
+func TestANameTooLongIsRefusedBeforeAnyContent(t *testing.T) {
+	p, out := pack(t, files{"film/a": "1"}), t.TempDir()
+	p.listing.Entries[1].Name = strings.Repeat("映", 100)
+	_, err := Open(t.Context(), out, p.listing, Options{})
+	refused(t, err, "too long")
+	expect(t, out, nil)
+}
+
+// small has little room.
+type small struct {
+	disk
+	free usage
+}
+
+func (v small) space(string) (space, error) {
+	return space{usage: v.free, totalBytes: 1 << 30, totalFiles: 1000, blockBytes: 4096}, nil
+}
+
+func TestSpace(t *testing.T) {
+	const size = 8 << 20
+	dir, out := treetest.Write(t, t.TempDir(), files{"film/sparse": "data", "film/tiny": "x"}), t.TempDir()
+	must(t, os.Truncate(filepath.Join(dir, "film/sparse"), size))
+	p := packDir(t, dir)
+	for want, free := range map[string]usage{"not enough space": {size + 4095, 9}, "not enough inodes": {2 * size, 1}} {
+		_, err := open(t.Context(), out, p.listing, Options{}, small{free: free})
+		refused(t, err, want)
+		expect(t, out, nil)
+	}
+	d, err := open(t.Context(), out, p.listing, Options{}, small{free: usage{size + 4096, 2}})
+	must(t, err)
+	must(t, d.WriteAt(p.contents[:size], 0))
+	must(t, d.Close())
+	p.mustReceive(t, out, Options{}, small{free: usage{4096, 1}}) // what is kept is not needed twice
+	expect(t, out, p.files)
+}
+
+func TestAFileSizeLimitIsNotBlamedOnSpace(t *testing.T) {
+	p, out := pack(t, files{"film": "x"}), t.TempDir()
+	p.listing.Entries[0].Size = 2 << 30
+	var limit syscall.Rlimit
+	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 1 << 30, Max: limit.Max}))
+	defer func() { must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)) }()
+	_, err := open(t.Context(), out, p.listing, Options{}, small{})
+	refused(t, err, "film", "file size limit")
+	expect(t, out, nil)
+}
+
+// share rounds times to two seconds.
+type share struct{ spy }
+
+func (share) isLocal(string) bool { return false }
+
+func (v share) chtimes(in *os.Root, name string, modTime time.Time) error {
+	return v.spy.chtimes(in, name, modTime.Truncate(2*time.Second))
+}
+
+func TestAShareWithFewFeatures(t *testing.T) {
+	dir := treetest.Write(t, t.TempDir(), files{"film/a": "1", "film/b": "2", "film/c": noise(largeFileBytes)})
+	must(t, os.Chmod(filepath.Join(dir, "film/a"), 0o400))
+	must(t, os.Chmod(filepath.Join(dir, "film/b"), 0o400))
+	p := packDir(t, dir)
+	for _, c := range []struct {
+		volume volume
+		want   []string
+	}{
+		{share{failing(map[string]error{"chmod": syscall.EPERM, "reserve": syscall.EOPNOTSUPP, "lock": syscall.ENOLCK})}, []string{"no locks", lostModes}},
+		{failing(map[string]error{"chtimes": syscall.EPERM, "openDirect": syscall.EINVAL}), []string{lostTimes}},
+	} {
+		var warnings []string
+		out := t.TempDir()
+		p.mustReceive(t, out, Options{Warn: func(w string) { warnings = append(warnings, w) }}, c.volume)
+		expect(t, out, p.files)
+		if !slices.EqualFunc(warnings, c.want, strings.Contains) {
+			t.Errorf("got warnings %q, want %q", warnings, c.want)
+		}
+		if n := p.mustReceive(t, out, Options{}, c.volume); n > 0 {
+			t.Errorf("a second run wrote %d pieces", n)
+		}
+	}
+}

@@ -1,0 +1,183 @@
+//go:build linux
+
+package dest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"baton/internal/lab/treetest"
+)
+
+var sample = files{
+	"film/a": "aaaaaa", "film/b": "", "film/l": treetest.Link("a"), "film/r/é": "ccccc", "film/r/zeros": "\x00\x00\x00\x00\x00", "film/s/d": "dd",
+}
+
+// scenes are a package and what its destination holds at the start.
+var scenes = map[string]struct{ content, there files }{
+	"file":    {files{"film": "0123456789"}, nil},
+	"folder":  {sample, nil},
+	"merge":   {sample, files{"film/a": "AAAAAA", "film/b": treetest.Folder, "film/r": treetest.Link("s"), "film/s/mine": "m"}},
+	"replace": {files{"film/a": "aaaa", "film/b": "bbbb"}, files{"film/a": "aaaa", "film/b": "BBBB"}},
+}
+
+// atEveryStep lets stop end a receive at its first call to the disk, then at
+// its second, and so on until one gets through. Each must then resume.
+func atEveryStep(t *testing.T, stop func(t *testing.T, p *parcel, out string, overwrite bool, step int) (call string)) {
+	t.Helper()
+	for name, scene := range scenes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := treetest.Write(t, t.TempDir(), scene.content)
+			if name == "folder" {
+				must(t, os.Chmod(filepath.Join(dir, "film/a"), 0o400))
+			}
+			p, overwrite := packDir(t, dir), scene.there != nil
+			for step, call := 1, "?"; call != ""; step++ {
+				out := treetest.Write(t, t.TempDir(), scene.there)
+				want := treetest.Read(t, out)
+				call = stop(t, p, out, overwrite, step)
+				for name, got := range treetest.Read(t, out) {
+					if strings.HasPrefix(name, "film") && got != p.files[name] && got != want[name] {
+						t.Fatalf("step %d (%s) left %q in %s", step, call, got, name)
+					}
+				}
+				written := p.mustReceive(t, out, Options{Overwrite: overwrite}, disk{})
+				if written > 0 && slices.Contains([]string{"chtimes", "chmod", "syncFile", "rename", ""}, call) {
+					t.Errorf("step %d (%s) lost %d pieces", step, call, written)
+				}
+				maps.Copy(want, p.files)
+				expect(t, out, want)
+			}
+		})
+	}
+}
+
+func TestADiskThatFailsAtEveryStep(t *testing.T) {
+	atEveryStep(t, func(t *testing.T, p *parcel, out string, overwrite bool, step int) (failed string) {
+		t.Helper()
+		var calls atomic.Int64
+		_, err := p.receive(t.Context(), out, Options{Overwrite: overwrite}, spy{before: func(call, _ string) error {
+			n := calls.Add(1)
+			if n == int64(step) {
+				failed = call
+			}
+			if n >= int64(step) {
+				return syscall.EIO
+			}
+			return nil
+		}})
+		if failed != "" {
+			refused(t, err, "input/output error")
+		}
+		return failed
+	})
+}
+
+const childArgs = "DEST_TEST_CHILD"
+
+func TestAKillAtEveryStep(t *testing.T) {
+	if args := strings.Split(os.Getenv(childArgs), "\n"); len(args) == 4 {
+		receiveUntilKilled(t, args)
+		return
+	}
+	atEveryStep(t, func(t *testing.T, p *parcel, out string, overwrite bool, step int) string {
+		t.Helper()
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestAKillAtEveryStep$")
+		child.Env = append(os.Environ(), fmt.Sprintf("%s=%s\n%s\n%v\n%d", childArgs, p.dir, out, overwrite, step))
+		output, err := child.Output()
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok && !exit.Exited() {
+			return string(output)
+		} else if err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return ""
+	})
+}
+
+func receiveUntilKilled(t *testing.T, args []string) {
+	t.Helper()
+	left, err := strconv.Atoi(args[3])
+	must(t, err)
+	var mu sync.Mutex
+	packDir(t, args[0]).mustReceive(t, args[1], Options{Overwrite: args[2] == "true"}, spy{before: func(call, _ string) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if left--; left == 0 {
+			_, _ = os.Stdout.WriteString(call)
+			return syscall.Kill(os.Getpid(), syscall.SIGKILL)
+		}
+		return nil
+	}})
+}
+
+func TestAStopBetweenCommitAndFinish(t *testing.T) {
+	p, out := pack(t, sample), t.TempDir()
+	d, err := Open(t.Context(), out, p.listing, Options{})
+	must(t, err)
+	must(t, d.WriteAt(p.contents, 0))
+	path, err := d.Commit(t.Context())
+	must(t, err)
+	must(t, d.Close())
+	d, err = Open(t.Context(), out, p.listing, Options{})
+	must(t, err)
+	if path != filepath.Join(out, "film") || !d.Existing() || d.WriteAt(p.contents, 0) == nil || d.Replace(t.Context()) == nil {
+		t.Errorf("%s is not seen as existing, or can be written", path)
+	}
+	must(t, d.Close())
+	expect(t, out, p.files)
+}
+
+// A power cut can keep the mark and lose any part of the tree.
+func TestResumeAfterPartsOfTheTreeAreLost(t *testing.T) {
+	p := pack(t, sample)
+	for i := range p.listing.Entries {
+		out := t.TempDir()
+		d, err := Open(t.Context(), out, p.listing, Options{})
+		must(t, err)
+		must(t, d.WriteAt(p.contents, 0))
+		must(t, d.Close())
+		must(t, os.RemoveAll(d.stage.tree.Path(i)))
+		p.mustReceive(t, out, Options{}, disk{})
+		expect(t, out, p.files)
+	}
+}
+
+func TestEverythingIsSyncedBeforeItGetsItsName(t *testing.T) {
+	var (
+		mu    sync.Mutex
+		calls []string
+	)
+	pack(t, sample).mustReceive(t, t.TempDir(), Options{}, spy{before: func(call, name string) error {
+		mu.Lock()
+		defer mu.Unlock()
+		calls = append(calls, call+" "+filepath.Base(name))
+		return nil
+	}})
+	lastChange := 0
+	for i, call := range calls {
+		if !strings.HasPrefix(call, "sync") && !strings.HasPrefix(call, "rename") {
+			lastChange = i
+		}
+	}
+	rename := slices.Index(calls, "rename film")
+	for _, want := range []string{"File a", "File b", "File é", "File zeros", "File d", "Folder r", "Folder s", "Folder film"} {
+		if !slices.Contains(calls[lastChange:rename], "sync"+want) {
+			t.Errorf("no sync%s between the last change and the rename: %q", want, calls)
+		}
+	}
+	if !slices.Contains(calls[rename:], "syncFolder .") {
+		t.Errorf("the final name is not synced: %q", calls)
+	}
+}
