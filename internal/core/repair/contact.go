@@ -68,7 +68,7 @@ func (d *Duty) contact(id identity.ID, now time.Time) *contact {
 	d.contacts[id] = c
 	_, period := d.Watched()
 	c.auditAt = now.Add(d.within(d.cfg.Policy.Audit))
-	d.schedule(c, now.Add(d.within(period)))
+	d.schedule(c, now.Add(period-d.within(d.cfg.Policy.Probe))) // at the end of the round
 	return c
 }
 

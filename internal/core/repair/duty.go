@@ -42,6 +42,7 @@ type Duty struct {
 	contacts map[identity.ID]*contact
 	down     map[identity.ID]*contact
 	queue    probeQueue
+	unheard  bool // no other relay has answered since the last one went down
 
 	stripes   []*stripe // nil until a lot of it is heard of
 	dirty     []*stripe

@@ -61,6 +61,14 @@ func (d *Duty) due(now time.Time) (due []dueGap) {
 		d.Start(now)
 		return nil
 	}
+	if d.unheard { // a broken link looks like one dead holder at first
+		for _, fellow := range d.Fellows() {
+			if c := d.contact(fellow.ID, now); c.place >= 0 {
+				d.hurry(c)
+			}
+		}
+		return nil
+	}
 	d.ordered = slices.DeleteFunc(d.ordered, func(o order) bool {
 		return !o.target.filling.Has(o.lot) || o.target.stalled || o.target.isDown()
 	})
@@ -94,10 +102,12 @@ func (d *Duty) byDanger(now time.Time) []*stripe {
 
 func (d *Duty) turnHasCome(s *stripe, gap Gap, now time.Time) bool {
 	from := s.waits[gap.Lot].from
-	if from.Before(d.activeAt) {
+	// from lies after the grace. But a keeper that found the gap open when it
+	// started can't tell whether the holder is rebooting.
+	found := !from.After(d.activeAt)
+	if gap.Patient = found && !gap.Endangered; found {
 		from = d.activeAt
 	}
-	gap.Patient = false // from lies after the grace
 	return s.rebuilds[gap.Lot] < maxRebuilds && now.Sub(from) >= d.cfg.Policy.Wait(gap, d.ahead(gap.Lot))
 }
 

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"container/heap"
+	"maps"
 	"slices"
 	"time"
 
@@ -113,9 +114,22 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 	c.stalled = c.filling.Len() > 0 && now.Sub(c.progressAt) > d.cfg.Policy.Patience(d.cfg.Geometry)
 	// Recipients look for holders on the roster, so one that stays off it is no copy.
 	c.draining = a.Draining || !c.listed && now.Sub(c.listedAt) > d.cfg.Policy.Linger
+	if c.isDown() && 2*len(d.down) > len(d.contacts) {
+		d.reconnected(now)
+	}
 	c.strikes, c.downAt = 0, time.Time{}
+	d.unheard = d.unheard && c.relay.ID == d.cfg.Self
 	d.settle(c, before, now)
 	return taken
+}
+
+// reconnected is for a keeper that hears from a relay again while most are down.
+// Its own link was probably at fault, so it asks the others before it acts.
+func (d *Duty) reconnected(now time.Time) {
+	for _, c := range slices.SortedFunc(maps.Values(d.down), byID) {
+		d.hurry(c)
+	}
+	d.Start(now)
 }
 
 // audited distrusts a relay that claims a lot and won't prove it. One that
@@ -149,7 +163,7 @@ func (d *Duty) Failed(p Probe, f Failure, now time.Time) {
 	before := c.standing()
 	c.strikes = min(c.strikes+int(f), downWeight)
 	if !c.isDown() && (c.strikes == downWeight || f == Silent && !c.listed) {
-		c.downAt = now
+		c.downAt, d.unheard = now, true
 	}
 	d.settle(c, before, now)
 }

@@ -1,0 +1,299 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/roster"
+)
+
+func TestEachGapIsOrderedOnce(t *testing.T) {
+	for seed := range uint64(5) {
+		for _, copyTime := range []time.Duration{20 * time.Second, 4 * time.Minute} { // the second outlasts a turn
+			w := newWorld(t, 8, stripes(2), seed).handOff()
+			w.copyTime = copyTime
+			for first := 0; first < 8; first += 2 {
+				w.add(2)
+				w.kill(w.relays[first : first+2]...)
+				w.mended(20 * time.Minute)
+			}
+			w.exact()
+		}
+	}
+}
+
+func TestGapsWithoutATargetAreOrderedOnceWhenRelaysJoin(t *testing.T) {
+	w := newWorld(t, 4, stripes(1), 1).handOff()
+	w.kill(w.relays[:2]...)
+	w.run(time.Hour)
+	if lots, _ := w.backlog(); lots != w.g.Lots() {
+		t.Fatalf("the backlog has %d of %d short lots", lots, w.g.Lots())
+	}
+	w.add(2)
+	w.appoint()
+	w.mended(w.policy.Grace + time.Minute)
+	w.exact()
+}
+
+func TestGraceCoversARebootButNotTheLastCopy(t *testing.T) {
+	w := newWorld(t, 12, stripes(1), 1).handOff()
+	holders := w.holdersOf(0)
+	w.kill(holders[0])
+	w.run(w.policy.Grace - 20*time.Second)
+	holders[0].dead = false
+	holders[0].Boot[0]++
+	w.list()
+	w.announce(holders[0])
+	if w.exact(); w.ordered > 0 {
+		t.Fatalf("%d copies were ordered for a reboot", w.ordered)
+	}
+	w.kill(holders[:2]...)
+	if w.run(w.copyTime + 10*time.Second); len(w.holdersOf(0)) != copies {
+		t.Fatal("a lot with one copy left was made to wait")
+	}
+}
+
+func TestARelayCountsOnlyForItsCurrentStart(t *testing.T) {
+	w := newWorld(t, 12, stripes(1), 2).handOff()
+	r := w.relays[0]
+	old := r.record()
+	old.Seq += 100
+	r.Boot[0]++
+	clear(r.lots)
+	w.list()
+	w.run(10 * time.Second)
+	for _, k := range w.keepers() {
+		if k.duty.Relayed(r.ID, old, w.now) {
+			t.Fatal("a record from an earlier start was taken")
+		}
+	}
+	w.mended(2 * time.Minute)
+	w.exact()
+}
+
+func TestLostLotsAreRebuiltUnlessTheStripeIsGone(t *testing.T) {
+	w := newWorld(t, 100, stripes(1), 3).handOff()
+	w.kill(w.holdersOf(5)...)
+	w.mended(10 * time.Minute)
+	if w.exact(); w.rebuilt != 1 {
+		t.Fatalf("%d rebuilds for one lost lot", w.rebuilt)
+	}
+	returning := w.holdersOf(0)[0]
+	for lot := range w.g.Parity + 1 {
+		for _, r := range w.holdersOf(lot) {
+			delete(r.lots, lot)
+			w.announce(r)
+		}
+	}
+	w.ordered = 0
+	w.run(time.Hour)
+	if lots, _ := w.backlog(); lots > 0 || w.ordered > 0 {
+		t.Fatalf("an unmendable stripe has a backlog of %d and %d orders", lots, w.ordered)
+	}
+	returning.lots[0] = true
+	w.announce(returning)
+	w.mended(10 * time.Minute)
+}
+
+func TestRebuildsThatKeepFailingAreGivenUp(t *testing.T) {
+	w := newWorld(t, 40, stripes(1), 3).handOff()
+	for _, r := range w.holdersOf(0) {
+		delete(r.lots, 0)
+		w.announce(r)
+	}
+	for range 12 * 60 {
+		w.run(10 * time.Second)
+		for _, r := range w.relays {
+			clear(r.filling)
+		}
+	}
+	if lots, _ := w.backlog(); lots > 0 || w.rebuilt == 0 || w.rebuilt > maxRebuilds*roster.KeeperCount {
+		t.Fatalf("%d rebuilds were ordered, and the backlog is %d", w.rebuilt, lots)
+	}
+}
+
+func TestIdleKeepersAndMendersOnlyCostTime(t *testing.T) {
+	w := newWorld(t, 30, stripes(1), 4).handOff()
+	keepers := w.keepers()
+	for _, k := range keepers[1:] {
+		k.idle, k.stalls = true, true
+	}
+	for _, r := range w.relays {
+		if r.duty == nil {
+			w.kill(r)
+			break
+		}
+	}
+	w.mended(3 * time.Hour)
+}
+
+func TestRepairGoesOnWithAFrozenRoster(t *testing.T) {
+	w := newWorld(t, 24, stripes(1), 5).handOff()
+	w.frozen = true
+	first := w.keepers()
+	for i := 0; i < len(first); i += 2 {
+		w.kill(first[i : i+2]...)
+		w.mended(20 * time.Minute)
+	}
+	if w.run(time.Hour); w.keepers()[0].duty.Fellows()[0].ID != w.keepers()[1].ID {
+		t.Fatal("a keeper still ranks a dead one")
+	}
+}
+
+func TestAuditsFindLostLots(t *testing.T) {
+	for _, cheats := range []bool{false, true} {
+		w := newWorld(t, 8, stripes(4), 6).handOff()
+		r := w.relays[0]
+		r.cheats = cheats
+		for lot := range r.lots {
+			r.lots[lot] = lot%3 != 0
+		}
+		// The holder has over 100 lots, and a routine audit tries 8 in 10 minutes.
+		w.mended(w.policy.Audit + 5*time.Minute)
+	}
+}
+
+func TestADrainingRelayIsASourceButNoCopy(t *testing.T) {
+	w := newWorld(t, 60, stripes(1), 7).handOff()
+	for _, r := range w.holdersOf(0) {
+		r.Draining = true
+	}
+	w.kill()
+	w.mended(2 * time.Minute)
+	if w.exact(); w.rebuilt > 0 {
+		t.Fatal("a lot that draining relays held was rebuilt")
+	}
+}
+
+func TestLotsThatAreStillFillingAreNoGaps(t *testing.T) {
+	w := newWorld(t, 12, stripes(3), 8)
+	w.appoint()
+	sign := func(r *relay, stripe int) {
+		for column := range w.g.Width() {
+			r.lots[w.g.Lot(stripe, column)] = true
+		}
+		w.announce(r)
+	}
+	sign(w.relays[0], 0)
+	w.run(w.policy.Young - time.Minute)
+	if lots, _ := w.backlog(); lots > 0 || w.ordered > 0 {
+		t.Fatalf("a young stripe has a backlog of %d and %d orders", lots, w.ordered)
+	}
+	w.run(20 * time.Minute) // the sender has stopped
+	for lot := range w.g.Lots() {
+		if got, signed := len(w.holdersOf(lot)), w.g.Stripe(lot) == 0; signed && got < copies || !signed && got > 0 {
+			t.Fatalf("lot %d has %d holders", lot, got)
+		}
+	}
+}
+
+func TestAKeeperThatIsCutOffOrdersNothing(t *testing.T) {
+	w := newWorld(t, 8, stripes(1), 9).handOff()
+	k := w.keepers()[0]
+	k.cutOff = true
+	w.run(30 * time.Minute)
+	k.cutOff = false
+	if w.exact(); w.ordered > 0 {
+		t.Fatalf("%d copies were ordered", w.ordered)
+	}
+}
+
+func TestTheMostEndangeredStripeComesFirst(t *testing.T) {
+	w := newWorld(t, 20, stripes(3), 10).handOff()
+	k := w.keepers()[0]
+	for _, r := range w.relays {
+		r.idle = true
+	}
+	for lot := range w.g.Lots() {
+		holders := w.holdersOf(lot)
+		if delete(holders[0].lots, lot); w.g.Stripe(lot) == 2 {
+			delete(holders[1].lots, lot)
+		}
+	}
+	for _, r := range w.relays {
+		w.announce(r)
+	}
+	k.duty.Due(w.now)
+	due := k.duty.Due(w.now.Add(time.Hour))
+	if due.Len() == 0 || w.g.Stripe(due.At(0)) != 2 {
+		t.Fatalf("%d lots are due, and not all of the endangered stripe", due.Len())
+	}
+}
+
+func TestASlowAnswerDoesNotUndoAnAnnouncement(t *testing.T) {
+	w := newWorld(t, 8, stripes(1), 11).handOff()
+	d, r := w.keepers()[0].duty, w.relays[0]
+	p, _ := d.Check(r.ID, delivery.LotSet{}, w.now)
+	d.Announced(r.ID, custody.Record{Boot: r.Boot, Seq: 9, Lots: r.record().Lots}, w.now)
+	if p.Audit = nil; d.Answered(p, Answer{}, w.now) || !d.Claims(r.ID) {
+		t.Fatal("an answer that was overtaken replaced the record")
+	}
+	p, _ = d.Check(r.ID, delivery.LotSet{}, w.now)
+	if d.Answered(p, Answer{Record: custody.Record{Boot: r.Boot, Seq: 1}}, w.now); d.Claims(r.ID) {
+		t.Fatal("a relay kept the lots that it announced but left out of its answer")
+	}
+}
+
+func TestProbesStayBoundedOnThousandsOfHolders(t *testing.T) {
+	w := newWorld(t, 2000, stripes(40), 12).handOff()
+	w.probes = 0
+	const span = 40 * time.Minute
+	w.run(span)
+	perKeeper := float64(w.probes) / roster.KeeperCount / span.Seconds()
+	if t.Logf("%.2f probes a second and keeper", perKeeper); perKeeper > 1.5 || w.probes < 2000*roster.KeeperCount*9/10 {
+		t.Fatalf("%d probes", w.probes)
+	}
+}
+
+func TestTheBudgetLimitsAndRefills(t *testing.T) {
+	w := newWorld(t, 1, stripes(10), 1)
+	var b Budget
+	take := func(at time.Time) (n int) {
+		for b.Take(w.policy, w.g, copies, at) {
+			n++
+		}
+		return n
+	}
+	want := w.g.Lots() * copies / 4
+	if first, later := take(w.now), take(w.now.Add(w.policy.Refill/5)); first != want || later != want/5 {
+		t.Fatalf("took %d and then %d; the burst is %d", first, later, want)
+	}
+}
+
+func TestTurnsSplitTheLotsEvenly(t *testing.T) {
+	w := newWorld(t, 8, stripes(1), 13)
+	keepers, first := w.roster.Keepers(w.id), make([]int, 8)
+	for lot := range 8000 {
+		places := 0
+		for i, k := range keepers {
+			ahead := Turn(w.id, lot, keepers, k.Serial)
+			if places |= 1 << ahead; ahead == 0 {
+				first[i]++
+			}
+		}
+		if places != 0xff {
+			t.Fatalf("two keepers share a turn for lot %d", lot)
+		}
+	}
+	for _, n := range first {
+		if n < 850 || n > 1150 {
+			t.Fatalf("the keepers come first for %v lots", first)
+		}
+	}
+}
+
+func BenchmarkAssess(b *testing.B) {
+	w := newWorld(b, 300, stripes(1), 1).handOff()
+	columns := make([][]Copy, w.g.Width())
+	for lot := range columns {
+		for _, r := range w.holdersOf(lot) {
+			columns[lot] = append(columns[lot], Copy{Volunteer: r.Volunteer})
+		}
+	}
+	columns[3][0].State = Away
+	for b.Loop() {
+		Assess(w.g, copies, w.g.Parity, 0, columns)
+	}
+}

@@ -1,0 +1,302 @@
+package repair
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+)
+
+const (
+	copies = 3
+	tick   = time.Second
+)
+
+// A world plays one delivery's relays and keepers in virtual time, at the
+// default timers.
+type world struct {
+	t        testing.TB
+	rng      *rand.Rand
+	now      time.Time
+	id       delivery.ID
+	g        geometry.Geometry
+	policy   Policy
+	relays   []*relay
+	byID     map[identity.ID]*relay
+	roster   *roster.Roster
+	frozen   bool          // the record nodes are down
+	copyTime time.Duration // that a mender takes
+
+	ordered, rebuilt, probes int
+}
+
+type relay struct {
+	roster.Relay
+	dead, cutOff bool
+	idle         bool // as a keeper
+	stalls       bool // it takes orders and never carries them out
+	cheats       bool // it goes on claiming what it has lost
+	seq          uint64
+	lots         map[int]bool // false: claimed, but gone from the disk
+	filling      map[int]time.Time
+	duty         *Duty
+}
+
+func stripes(n int) geometry.Geometry {
+	return geometry.Geometry{ListingBytes: 1, ContentBytes: int64(n*64-1) << 20, PieceBytes: 1 << 20, Data: 64, Parity: 6, StripeRows: 1}
+}
+
+func newWorld(t testing.TB, relays int, g geometry.Geometry, seed uint64) *world {
+	w := &world{
+		t: t, rng: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(1e9, 0), g: g,
+		policy: NewPolicy(network.DefaultTimers(1)), byID: map[identity.ID]*relay{}, copyTime: 20 * time.Second,
+	}
+	w.random(w.id[:])
+	w.add(relays)
+	return w
+}
+
+func (w *world) random(into []byte) {
+	for i := range into {
+		into[i] = byte(w.rng.Uint32())
+	}
+}
+
+func (w *world) add(n int) {
+	for range n {
+		r := &relay{lots: map[int]bool{}, filling: map[int]time.Time{}}
+		r.Relay = roster.Relay{Volunteer: fmt.Sprint(len(w.relays)), Capacity: 1 << 40, Free: 1 << 40, Uplink: 1 << 30}
+		w.random(r.ID[:])
+		w.random(r.Serial[:])
+		w.random(r.Boot[:])
+		w.relays, w.byID[r.ID] = append(w.relays, r), r
+	}
+	w.list()
+}
+
+// list brings the roster up to date, unless it is frozen.
+func (w *world) list() {
+	var up []roster.Relay
+	for _, r := range w.relays {
+		if !r.dead {
+			up = append(up, r.Relay)
+		}
+	}
+	if !w.frozen {
+		w.roster = roster.New(up)
+	}
+}
+
+// handOff places every lot and tells the keepers.
+func (w *world) handOff() *world {
+	placer := placement.New(placement.Config{Geometry: w.g, Copies: copies}, w.roster, w.rng)
+	for lot := range w.g.Lots() {
+		for range copies {
+			target, err := placer.Pick(lot)
+			if err != nil {
+				w.t.Fatal(err)
+			}
+			w.byID[target.ID].lots[lot] = true
+		}
+	}
+	w.appoint()
+	w.run(tick)
+	return w
+}
+
+func (r *relay) record() custody.Record {
+	return custody.Record{Boot: r.Boot, Seq: r.seq, Lots: delivery.CollectLots(maps.Keys(r.lots))}
+}
+
+func (w *world) keepers() (keepers []*relay) {
+	for _, r := range w.roster.Ranked(w.id, roster.KeeperCount, func(r roster.Relay) bool { return !w.byID[r.ID].dead }) {
+		keepers = append(keepers, w.byID[r.ID])
+	}
+	return keepers
+}
+
+// appoint gives each new keeper a duty, and every holder's record.
+func (w *world) appoint() {
+	for _, k := range w.keepers() {
+		if k.duty != nil {
+			continue
+		}
+		k.duty = NewDuty(Config{w.id, w.g, copies, k.ID, w.policy}, w.roster, !w.frozen, w.rng, w.now)
+		for _, r := range w.relays {
+			if !r.dead && len(r.lots) > 0 {
+				k.duty.Announced(r.ID, r.record(), w.now)
+			}
+		}
+		if slices.ContainsFunc(w.relays, func(r *relay) bool { return r.duty != nil && r.duty.Uploaded() }) {
+			k.duty.NoteUploaded()
+		}
+	}
+}
+
+func (w *world) announce(r *relay) {
+	r.seq++
+	for _, k := range w.keepers() {
+		if k.duty != nil && !k.cutOff {
+			k.duty.Announced(r.ID, r.record(), w.now)
+		}
+	}
+}
+
+func (w *world) kill(relays ...*relay) {
+	for _, r := range relays {
+		r.dead = true
+	}
+	w.list()
+	w.appoint()
+}
+
+func (w *world) run(span time.Duration) {
+	for end := w.now.Add(span); w.now.Before(end); w.now = w.now.Add(tick) {
+		for _, r := range w.relays {
+			if !r.dead {
+				w.fill(r)
+			}
+			if !r.dead && !r.idle && r.duty != nil {
+				w.keep(r)
+			}
+		}
+	}
+}
+
+func (w *world) fill(r *relay) {
+	before := len(r.filling)
+	for lot, doneAt := range r.filling {
+		if !r.stalls && w.now.After(doneAt) {
+			r.lots[lot] = true
+			delete(r.filling, lot)
+		}
+	}
+	if len(r.filling) < before {
+		w.announce(r)
+	}
+}
+
+// keep does what a keeper's driver does.
+func (w *world) keep(k *relay) {
+	k.duty.SetRoster(w.roster, !w.frozen && !k.cutOff, w.now)
+	for _, p := range k.duty.Probes(100, w.now) {
+		w.probe(k, p)
+	}
+	due := k.duty.Due(w.now)
+	if due.Len() == 0 {
+		return
+	}
+	for _, fellow := range k.duty.Fellows() {
+		if f := w.byID[fellow.ID]; !f.dead && !f.idle && !k.cutOff && f.duty != nil {
+			holders, menders := f.duty.Holders(due)
+			for _, id := range append(holders, menders...) {
+				if p, ok := k.duty.Check(id, due, w.now); ok {
+					w.probe(k, p)
+				}
+			}
+		}
+	}
+	for _, o := range k.duty.Orders(due, w.now) {
+		k.duty.Ordered(o, w.carryOut(o, k), false, w.now)
+	}
+}
+
+func (w *world) carryOut(o Order, k *relay) (accepted delivery.LotSet) {
+	target := w.byID[o.Target.ID]
+	for _, mend := range o.Lots {
+		if target.dead || k.cutOff && target != k {
+			break
+		}
+		if len(mend.Peers) == 0 {
+			if w.rebuilt++; len(mend.Stripe) < w.g.Data {
+				w.t.Errorf("a rebuild of lot %d names %d inputs", mend.Lot, len(mend.Stripe))
+			}
+		}
+		w.ordered++
+		target.filling[mend.Lot], accepted = w.now.Add(w.copyTime), accepted.Union(delivery.Lots(mend.Lot))
+	}
+	return accepted
+}
+
+func (w *world) probe(k *relay, p Probe) {
+	w.probes++
+	r := w.byID[p.Peer.ID]
+	if r.dead || k.cutOff && r != k {
+		k.duty.Failed(p, Silent, w.now)
+		return
+	}
+	a := Answer{Draining: r.Draining, Filling: delivery.CollectLots(maps.Keys(r.filling))}
+	for _, lot := range p.Audit {
+		if intact, claimed := r.lots[lot]; claimed && !intact && r.cheats {
+			a.Failed = append(a.Failed, lot)
+		} else if claimed && !intact {
+			delete(r.lots, lot)
+			w.announce(r)
+		}
+	}
+	a.Record = r.record()
+	k.duty.Answered(p, a, w.now)
+}
+
+// counts returns the least true copies of a lot, and those of all lots.
+func (w *world) counts() (least, total int) {
+	have := make([]int, w.g.Lots())
+	for _, r := range w.relays {
+		for lot, intact := range r.lots {
+			if intact && !r.dead && !r.Draining {
+				have[lot]++
+				total++
+			}
+		}
+	}
+	return slices.Min(have), total
+}
+
+// mended runs until every lot has its copies, and fails after limit.
+func (w *world) mended(limit time.Duration) time.Duration {
+	w.t.Helper()
+	start := w.now
+	for least, _ := w.counts(); least < copies; least, _ = w.counts() {
+		if w.now.Sub(start) > limit {
+			w.t.Fatalf("a lot has %d copies after %s", least, limit)
+		}
+		w.run(5 * tick)
+	}
+	return w.now.Sub(start)
+}
+
+// exact lets every keeper have its turn, and fails if there is a copy too many.
+func (w *world) exact() {
+	w.t.Helper()
+	w.run((roster.KeeperCount + 1) * w.policy.Turn)
+	if least, total := w.counts(); least != copies || total != copies*w.g.Lots() {
+		w.t.Fatalf("%d lots have %d copies, and one has %d", w.g.Lots(), total, least)
+	}
+}
+
+func (w *world) holdersOf(lot int) (holders []*relay) {
+	for _, r := range w.relays {
+		if r.lots[lot] && !r.dead {
+			holders = append(holders, r)
+		}
+	}
+	return holders
+}
+
+func (w *world) backlog() (lots, endangered int) {
+	for _, k := range w.keepers() {
+		short, atRisk := k.duty.Backlog(w.now)
+		lots, endangered = lots+short, endangered+atRisk
+	}
+	return lots, endangered
+}
