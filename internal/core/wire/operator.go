@@ -1,0 +1,39 @@
+package wire
+
+import "baton/internal/core/identity"
+
+// The calls of a relay's operator, who proves the relay's own key.
+var (
+	Status = Call[None, RelayStatus]{"/v1/status", 16, 16 << 10}
+	// Drain starts a drain, if none is running.
+	Drain = Call[None, RelayStatus]{"/v1/drain", 16, 16 << 10}
+)
+
+// A RelayStatus is a relay's account of itself. Sizes are in bytes.
+type RelayStatus struct {
+	ID       identity.ID `json:"id"`
+	Capacity int64       `json:"capacity"`
+	Used     int64       `json:"used"` // stored and reserved
+	Free     int64       `json:"free"` // what it offers
+
+	Deliveries int `json:"deliveries"`
+	Lots       int `json:"lots"` // signed for
+	Filling    int `json:"filling"`
+	Damaged    int `json:"damaged"` // withdrawn, and not healed yet
+	Lost       int `json:"lost"`    // found deleted or damaged since the start
+	Mending    int `json:"mending"`
+
+	Kept    int `json:"kept"`    // deliveries of which it is a keeper
+	Backlog int `json:"backlog"` // their lots that are short
+
+	Trouble     string `json:"trouble,omitempty"`     // why its disk takes no lots
+	Unreachable string `json:"unreachable,omitempty"` // why it is not on the roster
+
+	Draining  bool `json:"draining"`
+	DrainLeft int  `json:"drain_left"` // lots that lack enough other holders
+	Drained   bool `json:"drained"`
+
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
+	UptimeSeconds int64 `json:"uptime_seconds"`
+}

@@ -1,0 +1,293 @@
+package lotstore
+
+import (
+	"errors"
+	"io/fs"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/merkle"
+	"baton/internal/core/signed"
+	"baton/internal/mech/buffer"
+)
+
+// A fill is what a lot keeps in memory until it is signed for.
+type fill struct {
+	rows    int
+	taken   delivery.RowSet // being written, or written
+	have    delivery.RowSet // can be read
+	writing int
+	pieces  []pieceInfo     // by row; nil until the first piece
+	roots   *signed.Message // the stripe's, once known
+	hashes  []digest.Hash   // the true ones, once a head is known
+
+	created, committing bool
+	touched             time.Time
+	done                chan struct{}
+}
+
+type pieceInfo struct {
+	hash      digest.Hash
+	signature *identity.Signature // nil if the head vouched for it
+	sums      []byte
+}
+
+func newFill(rows int) *fill {
+	return &fill{rows: rows, touched: time.Now(), done: make(chan struct{})}
+}
+
+// Progress is how far a lot is filled.
+type Progress struct {
+	Filling bool            // false once the lot is signed for or dropped
+	Rows    delivery.RowSet // that it has, or is writing
+	HasHead bool            // pieces need no signature
+	Done    <-chan struct{} // closed when Filling turns false
+}
+
+var over = func() chan struct{} { c := make(chan struct{}); close(c); return c }()
+
+// Progress returns how far the lot is filled.
+func (l *Lot) Progress() Progress {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	if l.state != filling {
+		return Progress{Done: over}
+	}
+	return Progress{Filling: true, Rows: l.fill.taken, HasHead: l.fill.hashes != nil, Done: l.fill.done}
+}
+
+// SetHead checks a head from a peer, and then checks pieces against it. A wrong
+// head gives an error of class [fault.Integrity].
+func (l *Lot) SetHead(head custody.Head) error {
+	a := l.Admitted()
+	roots, err := head.Check(a, l.Index())
+	if err != nil {
+		return err
+	}
+	root := roots.Roots[a.Geometry.Column(l.Index())]
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	if l.state != filling || l.fill.hashes != nil {
+		return nil
+	}
+	if l.fill.roots != nil && l.root != root {
+		return fault.Integrity.Errorf("the sender signed two roots for lot %d", l.Index())
+	}
+	l.fill.roots, l.fill.hashes, l.root = &head.Roots, head.Pieces, root
+	l.finish()
+	return nil
+}
+
+// A Piece is one sealed piece on its way into a lot.
+type Piece struct {
+	Row int
+	// Sealed is a whole buffer from the store's pool. Put takes it over, whatever
+	// the outcome.
+	Sealed []byte
+	// Signature is the sender's. It is not needed once the lot has a head.
+	Signature *identity.Signature
+	// Fresh says that it came from the sender, so fellow holders wait for it.
+	Fresh bool
+	// Rebuilt says that it was computed here. Until the lot matches its root,
+	// nothing vouches for it, and it is not served.
+	Rebuilt bool
+}
+
+// Put checks a piece and writes it, without a sync. A piece that the lot has
+// already is a success. A false piece gives an error of class [fault.Integrity].
+// A failed write drops the lot, and starts [Store.Trouble].
+func (l *Lot) Put(p Piece) error {
+	s := l.shelf.store
+	info, err := l.check(p)
+	var f *fill
+	if err == nil {
+		f, err = l.take(p, info)
+	}
+	if f == nil {
+		s.Pool.Put(p.Sealed)
+		return err
+	}
+	page := p.Sealed[:cap(p.Sealed)]
+	clear(page[len(p.Sealed):])
+	if readers := l.Admitted().Copies - 1; p.Fresh && readers > 0 {
+		defer s.recent.settle(s.recent.add(l, p.Row, p.Sealed, readers))
+		l.offer(f, p.Row)
+	} else {
+		defer s.Pool.Put(p.Sealed)
+	}
+	return l.wrote(f, p.Row, l.write(f, p.Row, page))
+}
+
+func (l *Lot) check(p Piece) (pieceInfo, error) {
+	a := l.Admitted()
+	if !a.Geometry.HasPiece(l.Index(), p.Row) || len(p.Sealed) != a.Geometry.SealedBytes() {
+		return pieceInfo{}, fault.Integrity.Errorf("lot %d has no row %d of %d bytes", l.Index(), p.Row, len(p.Sealed))
+	}
+	info := pieceInfo{hash: merkle.Piece(p.Sealed), signature: p.Signature, sums: appendSums(nil, p.Sealed)}
+	if p.Signature == nil {
+		return info, nil
+	}
+	return info, a.CheckPiece(l.Index(), p.Row, info.hash, *p.Signature)
+}
+
+// take claims a row for one writer. It returns nil if there is nothing to write.
+func (l *Lot) take(p Piece, info pieceInfo) (*fill, error) {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	f, row := l.fill, p.Row
+	switch {
+	case l.state == held:
+		return nil, nil
+	case l.state != filling:
+		return nil, ErrAbsent
+	case f.hashes == nil && info.signature == nil && !p.Rebuilt:
+		return nil, fault.Integrity.Errorf("nothing vouches for row %d of lot %d", row, l.Index())
+	case f.hashes != nil && f.hashes[row] != info.hash:
+		return nil, fault.Integrity.Errorf("row %d of lot %d misses its signed hash", row, l.Index())
+	case f.taken.Has(row):
+		return nil, nil
+	}
+	if f.pieces == nil {
+		f.pieces = make([]pieceInfo, f.rows)
+	}
+	f.pieces[row] = info
+	f.taken.Add(row)
+	f.writing++
+	l.touch()
+	return f, nil
+}
+
+// offer lets peers read a row from memory while it is being written.
+func (l *Lot) offer(f *fill, row int) {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	f.have.Add(row)
+	l.note(true)
+}
+
+func (l *Lot) write(f *fill, row int, page []byte) error {
+	g := l.Admitted().Geometry
+	l.file.RLock()
+	if l.kind == "" {
+		l.file.RUnlock()
+		if err := l.create(f); err != nil {
+			return err
+		}
+		l.file.RLock()
+	}
+	defer l.file.RUnlock()
+	return l.shelf.store.writeAt(l.path(), page, l.slot(g, row), false)
+}
+
+func (l *Lot) create(f *fill) error {
+	s := l.shelf.store
+	l.file.Lock()
+	defer l.file.Unlock()
+	if !l.is(filling) {
+		return ErrAbsent
+	}
+	if l.kind != "" {
+		return nil
+	}
+	if err := s.FS.Create(l.named(partialFile).String(), l.name.bytes); err != nil {
+		return err
+	}
+	l.kind = partialFile
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.state == filling {
+		f.created = true
+		s.health.claimed -= l.name.bytes
+		s.health.diskFree -= l.name.bytes
+	}
+	return nil
+}
+
+func (l *Lot) wrote(f *fill, row int, err error) error {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	f.writing--
+	switch {
+	case l.state != filling:
+		return ErrAbsent
+	case err != nil:
+		l.fail(err)
+		return err
+	case !f.have.Has(row) && (f.hashes != nil || f.pieces[row].signature != nil):
+		f.have.Add(row)
+		l.note(false)
+	}
+	l.finish()
+	return nil
+}
+
+// fail drops an unsigned lot that the disk would not take. The lock is held.
+func (l *Lot) fail(err error) {
+	s := l.shelf.store
+	s.Log.Warn("could not write a lot", "delivery", l.shelf.ID.Short(), "lot", l.Index(), "err", err)
+	if !errors.Is(err, fs.ErrNotExist) {
+		s.health.trouble = err
+	}
+	l.drop()
+}
+
+// finish starts the commit of a lot that is whole and matches its root. One that
+// does not match loses the rows that may be wrong. The lock is held.
+func (l *Lot) finish() {
+	s, f := l.shelf.store, l.fill
+	if f.committing || f.roots == nil || f.writing > 0 || f.taken.Len() < f.rows {
+		return
+	}
+	h := &header{Grant: l.shelf.admitted.Grant, Lot: l.Index(), Head: custody.Head{Roots: *f.roots}}
+	for _, piece := range f.pieces {
+		h.Head.Pieces, h.Sums = append(h.Head.Pieces, piece.hash), append(h.Sums, piece.sums...)
+	}
+	if merkle.Lot(l.shelf.ID, l.Index(), h.Head.Pieces) == l.root {
+		f.committing = true
+		s.background(func() { l.commit(h) })
+		return
+	}
+	s.Log.Warn("a lot's pieces miss its signed root", "delivery", l.shelf.ID.Short(), "lot", l.Index())
+	s.recent.forget(l)
+	for row, hash := range h.Head.Pieces {
+		if f.hashes == nil || f.hashes[row] != hash {
+			f.taken.Remove(row)
+			f.have.Remove(row)
+		}
+	}
+	l.note(true)
+}
+
+// commit makes a whole lot durable. The rename comes after the sync, so a file
+// with the final name is whole.
+func (l *Lot) commit(h *header) {
+	s := l.shelf.store
+	s.commits <- struct{}{}
+	encoded := h.encode()
+	pages := buffer.New(buffer.RoundUp(len(encoded)))
+	copy(pages, encoded)
+	l.file.RLock()
+	err := s.writeAt(l.path(), pages, 0, true)
+	l.file.RUnlock()
+	if err == nil {
+		err = l.rename(signedFile)
+	}
+	<-s.commits
+
+	s.mu.Lock()
+	done := l.state == filling && err == nil
+	if done {
+		l.become(held)
+		s.remember(l, h)
+	} else if l.state == filling {
+		l.fail(err)
+	}
+	s.mu.Unlock()
+	if done {
+		s.Changed(l.shelf.ID)
+	}
+}

@@ -1,0 +1,109 @@
+package lotstore
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"baton/internal/mech/disk"
+)
+
+// FS is the one folder that holds a store's files. Nothing in it need survive a
+// power cut until it is synced: contents by [File.Sync], names by SyncDir.
+type FS interface {
+	// Present fails while the disk is not mounted. Then no file counts as lost.
+	Present() error
+	List() ([]string, error)
+	// Create makes a file of size bytes, and claims its space where it can.
+	Create(name string, size int64) error
+	Open(name string, write bool) (File, error)
+	Size(name string) (int64, error)
+	Rename(from, to string) error
+	Remove(name string) error
+	SyncDir() error
+	// Free returns the bytes that the disk has left.
+	Free() (int64, error)
+}
+
+// A File is read and written only in whole pages, at aligned offsets and addresses.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+}
+
+// Dir returns the [FS] of the folder at path, which it makes when the first file
+// is created, and only while present reports no error.
+func Dir(path string, present func() error) FS { return dir{path, present} }
+
+type dir struct {
+	path    string
+	present func() error
+}
+
+func (d dir) at(name string) string { return filepath.Join(d.path, name) }
+
+func (d dir) Present() error               { return d.present() }
+func (d dir) Rename(from, to string) error { return os.Rename(d.at(from), d.at(to)) }
+func (d dir) Remove(name string) error     { return os.Remove(d.at(name)) }
+func (d dir) SyncDir() error               { return disk.SyncDir(d.path) }
+func (d dir) Free() (int64, error)         { return freeBytes(filepath.Dir(d.path)) }
+
+func (d dir) List() ([]string, error) {
+	f, err := os.Open(d.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, d.present()
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return f.Readdirnames(0)
+}
+
+func (d dir) Create(name string, size int64) error {
+	if err := d.make(); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(d.at(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(allocate(f, size), f.Close())
+}
+
+func (d dir) make() error {
+	if err := d.present(); err != nil {
+		return err
+	}
+	if _, err := os.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Mkdir(d.path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(d.path))
+}
+
+func (d dir) Open(name string, write bool) (File, error) {
+	flag := os.O_RDONLY
+	if write {
+		flag = os.O_RDWR
+	}
+	f, err := os.OpenFile(d.at(name), flag, 0)
+	if err != nil {
+		return nil, err
+	}
+	bypassCache(f)
+	return f, nil
+}
+
+func (d dir) Size(name string) (int64, error) {
+	info, err := os.Stat(d.at(name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

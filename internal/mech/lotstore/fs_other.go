@@ -1,0 +1,9 @@
+//go:build !linux
+
+package lotstore
+
+import "os"
+
+func bypassCache(*os.File) {}
+
+func allocate(f *os.File, size int64) error { return f.Truncate(size) }

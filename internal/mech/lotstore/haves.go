@@ -1,0 +1,92 @@
+package lotstore
+
+import (
+	"context"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/wire"
+)
+
+// quietDelay is how long a poll waits to gather rows that came from fellow
+// holders. Others can get those at their source, so the news is not pressing.
+const quietDelay = 25 * time.Millisecond
+
+// Haves returns the state of some lots of a delivery, without Boot, once one of
+// them has changed after a version, or ctx has ended. The delivery need not be
+// known yet. Version 0 is answered at once.
+func (s *Store) Haves(ctx context.Context, id delivery.ID, lots delivery.LotSet, after uint64) wire.HavesReply {
+	var quiet <-chan time.Time
+	shelf := s.Shelf(id)
+	for waiting := after != 0; waiting; {
+		var latest, pressing uint64
+		var changed <-chan struct{}
+		s.mu.Lock()
+		if current := s.shelves[id]; shelf != nil && current != shelf {
+			pressing = after + 1
+		} else if shelf = current; shelf == nil {
+			changed = s.newShelf
+		} else {
+			latest, pressing, changed = shelf.watch(lots)
+		}
+		s.mu.Unlock()
+		if pressing > after {
+			break
+		}
+		if latest > after && quiet == nil {
+			quiet = time.After(quietDelay)
+		}
+		select {
+		case <-changed:
+		case <-quiet:
+			waiting = false
+		case <-ctx.Done():
+			waiting = false
+		}
+	}
+	return s.haves(id, lots)
+}
+
+func (h *Shelf) watch(lots delivery.LotSet) (latest, pressing uint64, changed <-chan struct{}) {
+	pressing = h.dropped
+	h.each(lots, func(lot *Lot) { latest, pressing = max(latest, lot.version), max(pressing, lot.pressing) })
+	if h.changed == nil {
+		h.changed = make(chan struct{})
+	}
+	return latest, pressing, h.changed
+}
+
+// each visits those of lots that the shelf has, in time bounded by the shelf.
+func (h *Shelf) each(lots delivery.LotSet, visit func(*Lot)) {
+	if lots.Len() > len(h.lots) {
+		for index, lot := range h.lots {
+			if lots.Has(index) {
+				visit(lot)
+			}
+		}
+		return
+	}
+	for index := range lots.All() {
+		if lot := h.lots[index]; lot != nil {
+			visit(lot)
+		}
+	}
+}
+
+func (s *Store) haves(id delivery.ID, lots delivery.LotSet) wire.HavesReply {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reply := wire.HavesReply{Version: s.version}
+	var whole []int
+	if shelf := s.shelves[id]; shelf != nil {
+		shelf.each(lots, func(lot *Lot) {
+			if lot.state == held {
+				whole = append(whole, lot.Index())
+			} else if lot.state == filling {
+				reply.Filling = append(reply.Filling, wire.Have{Lot: lot.Index(), Rows: lot.fill.have})
+			}
+		})
+	}
+	reply.Signed = delivery.Lots(whole...)
+	return reply
+}

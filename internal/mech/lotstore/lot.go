@@ -1,0 +1,175 @@
+package lotstore
+
+import (
+	"sync"
+	"time"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/geometry"
+	"baton/internal/core/statement"
+)
+
+type state uint8
+
+const (
+	gone state = iota
+	filling
+	held
+	damaged // withdrawn, but its sound pieces are still served
+)
+
+// A Lot is one lot in a store.
+type Lot struct {
+	shelf *Shelf
+	name  fileName // never changes; kind has the file's present ending
+
+	file sync.RWMutex // shared for I/O; exclusive to create, rename or remove the file
+	kind fileKind     // empty while there is no file
+
+	state    state
+	fill     *fill       // while filling
+	root     digest.Hash // zero until known
+	version  uint64      // of the last change
+	pressing uint64      // of the last change that a poll should not sit on
+}
+
+// Index returns the lot's index in its delivery.
+func (l *Lot) Index() int { return l.name.lot }
+
+// Admitted returns the lot's delivery. It is not nil for a lot that was
+// reserved, or once [Shelf.Admitted] has succeeded.
+func (l *Lot) Admitted() *statement.Admitted { return l.shelf.known() }
+
+// Bytes returns the size of the lot's file.
+func (l *Lot) Bytes() int64 { return l.name.bytes }
+
+// IsSigned reports whether the lot is whole, checked and synced.
+func (l *Lot) IsSigned() bool { return l.is(held) }
+
+// IsDamaged reports whether the lot is withdrawn, and waits for [Lot.Heal].
+func (l *Lot) IsDamaged() bool { return l.is(damaged) }
+
+func (l *Lot) is(want state) bool {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	return l.state == want
+}
+
+// Abandon drops a lot that is damaged, or filling and not yet whole. A lot that
+// is signed for stays.
+func (l *Lot) Abandon() {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	if l.state == damaged || l.state == filling && !l.fill.committing {
+		l.drop()
+	}
+}
+
+// path returns the file's present name. The file lock is held.
+func (l *Lot) path() string { return l.named(l.kind).String() }
+
+func (l *Lot) named(kind fileKind) fileName {
+	name := l.name
+	name.kind = kind
+	return name
+}
+
+// slot returns where a row starts in the file. The slots end with the file.
+func (l *Lot) slot(g geometry.Geometry, row int) int64 {
+	return l.name.bytes - int64(g.LotRows(l.Index())-row)*slotBytes(g)
+}
+
+// rename gives the file another ending, durably.
+func (l *Lot) rename(kind fileKind) error {
+	fs := l.shelf.store.FS
+	l.file.Lock()
+	err := ErrAbsent
+	if l.kind != "" {
+		err = fs.Rename(l.path(), l.named(kind).String())
+	}
+	if err == nil {
+		l.kind = kind
+	}
+	l.file.Unlock()
+	if err != nil {
+		return err
+	}
+	return fs.SyncDir()
+}
+
+// The methods below need the store's lock.
+
+func (l *Lot) touch() {
+	if l.state == filling {
+		l.fill.touched = time.Now()
+	}
+}
+
+func (l *Lot) note(pressing bool) {
+	s := l.shelf.store
+	s.version++
+	if l.version = s.version; pressing {
+		l.pressing = s.version
+	}
+	l.shelf.wake()
+}
+
+func (l *Lot) count(n int) {
+	usage := &l.shelf.store.usage
+	switch l.state {
+	case filling:
+		usage.Filling += n
+		l.shelf.filling += n
+	case held:
+		usage.Signed += n
+	case damaged:
+		usage.Damaged += n
+	case gone:
+	}
+}
+
+func (l *Lot) become(next state) {
+	s, was := l.shelf.store, l.state
+	l.count(-1)
+	l.state = next
+	l.count(1)
+	l.note(true)
+	if was == filling {
+		s.rows -= l.fill.rows
+		if !l.fill.created {
+			s.health.claimed -= l.name.bytes
+		}
+		close(l.fill.done)
+		l.fill = nil
+	}
+	if was == held || next == held {
+		l.shelf.seq = s.version
+	}
+	if next == gone {
+		l.shelf.dropped = s.version
+		delete(l.shelf.lots, l.Index())
+		delete(s.headers, l)
+	}
+}
+
+func (l *Lot) drop() { l.shelf.store.drop([]*Lot{l}) }
+
+// drop takes lots out of the store at once, and removes their files in the background.
+func (s *Store) drop(lots []*Lot) {
+	for _, lot := range lots {
+		lot.become(gone)
+	}
+	s.background(func() {
+		for _, lot := range lots {
+			lot.file.Lock()
+			name := lot.named(lot.kind)
+			lot.kind = ""
+			lot.file.Unlock()
+			if name.kind == "" {
+				name.kind = partialFile
+			}
+			s.recent.forget(lot)
+			s.remove(name)
+		}
+	})
+}

@@ -1,0 +1,274 @@
+package lotstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/digest"
+	"baton/internal/core/merkle"
+	"baton/internal/core/wire"
+	"baton/internal/mech/buffer"
+)
+
+// maxHeaders bounds the headers kept in memory, at about 30 KB for a full lot.
+const maxHeaders = 384
+
+// Voucher returns what a row can be checked against.
+func (l *Lot) Voucher(row int) (wire.PieceVoucher, error) {
+	if voucher, filling, err := l.fillingVoucher(row); filling {
+		return voucher, err
+	}
+	h, err := l.header()
+	if err != nil {
+		return wire.PieceVoucher{}, err
+	}
+	return wire.PieceVoucher{Head: &h.Head}, nil
+}
+
+func (l *Lot) fillingVoucher(row int) (voucher wire.PieceVoucher, isFilling bool, err error) {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	switch f := l.fill; {
+	case f == nil:
+		return voucher, false, nil
+	case !f.have.Has(row):
+		err = ErrAbsent
+	case f.hashes != nil:
+		voucher.Head = &custody.Head{Roots: *f.roots, Pieces: f.hashes}
+	default:
+		voucher.Signature = f.pieces[row].signature
+	}
+	return voucher, true, err
+}
+
+// Read returns checked bytes of a row from offset on: at least one and at most
+// length, as many as fit. They lie in scratch, a page-aligned buffer of whole
+// blocks or as long as the piece. The range must be within the piece. Bytes that
+// fail their checksum give [ErrDamaged], and withdraw the lot.
+func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
+	sums, err := l.sums(row)
+	if err != nil {
+		return nil, err
+	}
+	if part := scratch[:min(length, len(scratch))]; l.shelf.store.recent.read(l, row, offset, part) {
+		return part, nil
+	}
+	g := l.Admitted().Geometry
+	first := offset / BlockBytes
+	start := first * BlockBytes
+	end := min((offset+length+BlockBytes-1)/BlockBytes*BlockBytes, start+len(scratch), g.SealedBytes())
+	err = l.readAt(scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
+	if err == nil && !bytes.HasPrefix(sums[first*crc32.Size:], appendSums(nil, scratch[:end-start])) {
+		err = fmt.Errorf("%w: row %d fails its checksum", ErrDamaged, row)
+	}
+	if err != nil {
+		return nil, l.blame(err, damaged)
+	}
+	return scratch[offset-start : min(offset+length, end)-start], nil
+}
+
+func (l *Lot) sums(row int) ([]byte, error) {
+	s := l.shelf.store
+	s.mu.Lock()
+	if f := l.fill; f != nil {
+		defer s.mu.Unlock()
+		if !f.have.Has(row) {
+			return nil, ErrAbsent
+		}
+		return f.pieces[row].sums, nil
+	}
+	s.mu.Unlock()
+	h, err := l.header()
+	if err != nil {
+		return nil, err
+	}
+	n := len(h.Sums) / len(h.Head.Pieces)
+	return h.Sums[row*n:][:n], nil
+}
+
+func (l *Lot) readAt(pages []byte, offset int64) error {
+	l.file.RLock()
+	defer l.file.RUnlock()
+	if l.kind == "" {
+		return ErrAbsent
+	}
+	f, err := l.shelf.store.FS.Open(l.path(), false)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = f.ReadAt(pages, offset)
+	return err
+}
+
+// header returns the checked header of a lot that is signed or damaged.
+func (l *Lot) header() (*header, error) {
+	s := l.shelf.store
+	s.mu.Lock()
+	h, state := s.headers[l], l.state
+	s.mu.Unlock()
+	if state != held && state != damaged {
+		return nil, ErrAbsent
+	}
+	if h != nil {
+		return h, nil
+	}
+	return l.loadHeader()
+}
+
+func (l *Lot) loadHeader() (*header, error) {
+	h, err := l.readHeader()
+	if err == nil {
+		err = l.adoptHeader(h)
+	}
+	if err != nil {
+		return nil, l.blame(err, gone)
+	}
+	return h, nil
+}
+
+func (l *Lot) readHeader() (*header, error) {
+	pages := buffer.New(buffer.PageBytes)
+	if err := l.readAt(pages, 0); err != nil {
+		return nil, err
+	}
+	length, err := headerLength(pages)
+	if err == nil && length > len(pages) {
+		pages = buffer.New(buffer.RoundUp(length))
+		err = l.readAt(pages, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return decodeHeader(pages)
+}
+
+// adoptHeader checks that h is this lot's, as its sender signed it.
+func (l *Lot) adoptHeader(h *header) (err error) {
+	s, a := l.shelf.store, l.shelf.known()
+	if a == nil {
+		if a, err = h.Grant.Open(s.Network); err != nil {
+			return fmt.Errorf("the lot was not admitted by this network: %w", err)
+		}
+	}
+	g := a.Geometry
+	if a.ID != l.shelf.ID || h.Lot != l.Index() || !g.HasPiece(h.Lot, 0) ||
+		len(h.Sums) != g.LotRows(h.Lot)*sumBytes(g) || l.slot(g, 0) < buffer.PageBytes {
+		return fmt.Errorf("%w: the file is not the lot that its name says", ErrDamaged)
+	}
+	roots, err := h.Head.Check(a, h.Lot)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.shelf.admitted == nil {
+		l.shelf.admitted = a
+	}
+	if l.root == (digest.Hash{}) {
+		l.root = roots.Roots[g.Column(h.Lot)]
+		s.version++
+		l.shelf.seq = s.version
+	}
+	s.remember(l, h)
+	return nil
+}
+
+// remember keeps a header in memory, in place of a random one. The lock is held.
+func (s *Store) remember(l *Lot, h *header) {
+	for other := range s.headers {
+		if len(s.headers) < maxHeaders {
+			break
+		}
+		delete(s.headers, other)
+	}
+	if l.state != gone {
+		s.headers[l] = h
+	}
+}
+
+// checkRow reads a whole row from the disk, and checks it by the sender's hash.
+// sealed is a page-aligned buffer of the piece's length.
+func (l *Lot) checkRow(h *header, row int, sealed []byte) error {
+	if err := l.readAt(sealed[:buffer.RoundUp(len(sealed))], l.slot(l.Admitted().Geometry, row)); err != nil {
+		return err
+	}
+	if merkle.Piece(sealed) != h.Head.Pieces[row] {
+		return fmt.Errorf("%w: row %d misses its hash", ErrDamaged, row)
+	}
+	return nil
+}
+
+// Verify reads a row of a signed lot from the disk into sealed, a page-aligned
+// buffer of the piece's length, and returns the head that it matches. Row 0 also
+// rereads the header. Damage withdraws the lot.
+func (l *Lot) Verify(row int, sealed []byte) (custody.Head, error) {
+	if !l.IsSigned() {
+		return custody.Head{}, ErrAbsent
+	}
+	load := l.header
+	if row == 0 {
+		load = l.loadHeader
+	}
+	h, err := load()
+	if err != nil {
+		return custody.Head{}, err
+	}
+	return h.Head, l.blame(l.checkRow(h, row, sealed), damaged)
+}
+
+// look withdraws a signed lot whose file is gone or has the wrong size, and
+// learns the root of one that was not read since the start.
+func (l *Lot) look() {
+	s := l.shelf.store
+	l.file.RLock()
+	size, err := s.FS.Size(l.path())
+	l.file.RUnlock()
+	if err == nil && size != l.name.bytes {
+		err = fmt.Errorf("%w: the file has %d of %d bytes", ErrDamaged, size, l.name.bytes)
+	}
+	s.mu.Lock()
+	unread := l.root == digest.Hash{}
+	s.mu.Unlock()
+	if l.blame(err, gone) == nil && unread {
+		_, _ = l.loadHeader() // a lot that can't be read stays out of the record
+	}
+}
+
+// blame withdraws the lot, into the given state, if err is the file's fault. A
+// missing mount, or a process short of descriptors, is not.
+func (l *Lot) blame(err error, next state) error {
+	if err == nil {
+		return nil
+	}
+	s := l.shelf.store
+	if missing := s.FS.Present(); missing != nil {
+		return missing
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && l.missing():
+		next = gone
+	case errors.Is(err, syscall.EIO):
+		next = damaged // the file may read again
+	case !errors.Is(err, ErrDamaged) && !errors.Is(err, io.EOF):
+		return err
+	}
+	l.withdraw(next, err)
+	if errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+func (l *Lot) missing() bool {
+	l.file.RLock()
+	defer l.file.RUnlock()
+	_, err := l.shelf.store.FS.Size(l.path())
+	return errors.Is(err, fs.ErrNotExist) && l.shelf.store.FS.Present() == nil
+}

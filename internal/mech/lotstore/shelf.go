@@ -1,0 +1,163 @@
+package lotstore
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/merkle"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// censusInterval is the least time between two looks for a shelf's files.
+const censusInterval = time.Second
+
+// A Shelf is the lots of one delivery.
+type Shelf struct {
+	ID    delivery.ID
+	store *Store
+
+	census   sync.Mutex
+	censused time.Time
+
+	admitted *statement.Admitted // nil until a file was read
+	lots     map[int]*Lot
+	filling  int
+	touched  time.Time
+	seq      uint64        // the version at which the signed lots last changed
+	dropped  uint64        // the version at which a lot last left
+	changed  chan struct{} // nil while nobody waits
+}
+
+// Admitted returns the delivery's checked grant, which it may have to read from a lot.
+func (h *Shelf) Admitted() (*statement.Admitted, error) {
+	if a := h.known(); a != nil {
+		return a, nil
+	}
+	err := ErrAbsent
+	for _, lot := range h.all(held, damaged) {
+		if _, lotErr := lot.header(); lotErr == nil {
+			return h.known(), nil
+		} else if !errors.Is(lotErr, ErrDamaged) {
+			err = lotErr
+		}
+	}
+	return nil, err
+}
+
+func (h *Shelf) known() *statement.Admitted {
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	return h.admitted
+}
+
+// Lot returns a lot that is filling, signed or damaged, or nil.
+func (h *Shelf) Lot(index int) *Lot {
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	return h.lots[index]
+}
+
+// Signed returns the lots that are signed for, by rising index.
+func (h *Shelf) Signed() []*Lot { return h.all(held) }
+
+// Damaged returns the lots that are withdrawn, and wait for [Lot.Heal].
+func (h *Shelf) Damaged() []*Lot { return h.all(damaged) }
+
+// Filling returns the lots that are reserved and not yet signed for.
+func (h *Shelf) Filling() []*Lot { return h.all(filling) }
+
+func (h *Shelf) all(states ...state) []*Lot {
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	lots := slices.DeleteFunc(slices.Collect(maps.Values(h.lots)), func(l *Lot) bool { return !slices.Contains(states, l.state) })
+	slices.SortFunc(lots, func(a, b *Lot) int { return a.Index() - b.Index() })
+	return lots
+}
+
+// Touch notes a sign of life from the sender, which keeps its lots reserved.
+func (h *Shelf) Touch() {
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	h.touched = time.Now()
+}
+
+// SetRoots checks the sender's roots of a stripe, and gives them to the lots
+// that are filling. Those that are whole are then signed in the background.
+func (h *Shelf) SetRoots(m signed.Message) error {
+	a, err := h.Admitted()
+	if err != nil {
+		return err
+	}
+	roots, err := a.OpenRoots(m)
+	if err != nil {
+		return err
+	}
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	for column, root := range roots.Roots {
+		if lot := h.lots[a.Geometry.Lot(roots.Stripe, column)]; lot != nil && lot.state == filling && lot.fill.roots == nil {
+			lot.fill.roots, lot.root = &m, root
+			lot.finish()
+		}
+	}
+	return nil
+}
+
+// Record returns what the relay can sign for now, without Boot and Nonce. It
+// first looks for the lots' files, and withdraws those that are gone or cut
+// short. It fails while the disk is not mounted.
+func (h *Shelf) Record() (custody.Record, error) {
+	if err := h.takeCensus(); err != nil {
+		return custody.Record{}, err
+	}
+	roots := map[int]digest.Hash{}
+	h.store.mu.Lock()
+	seq := h.seq
+	for index, lot := range h.lots {
+		if lot.state == held && lot.root != (digest.Hash{}) {
+			roots[index] = lot.root
+		}
+	}
+	h.store.mu.Unlock()
+	lots := delivery.CollectLots(maps.Keys(roots))
+	subset := merkle.Subset(h.ID, lots, func(lot int) digest.Hash { return roots[lot] })
+	return custody.Record{Delivery: h.ID, Seq: seq, Lots: lots, Roots: subset}, nil
+}
+
+func (h *Shelf) takeCensus() error {
+	h.census.Lock()
+	defer h.census.Unlock()
+	if time.Since(h.censused) > censusInterval {
+		for _, lot := range h.Signed() {
+			lot.look()
+		}
+		h.censused = time.Now()
+	}
+	err := h.store.FS.Present()
+	if err != nil {
+		h.censused = time.Time{}
+	}
+	return err
+}
+
+func (h *Shelf) lapse(since time.Time) {
+	for _, lot := range h.lots {
+		if lot.state == filling && !lot.fill.committing && lot.fill.touched.Before(since) {
+			lot.drop()
+		}
+	}
+}
+
+func (h *Shelf) wake() {
+	if h.changed != nil {
+		close(h.changed)
+		h.changed = nil
+	}
+}

@@ -1,0 +1,263 @@
+// Package lotstore keeps a relay's lots, one self-describing file each.
+//
+// A lot is reserved, filled with checked pieces, and counted as signed once it
+// matches the sender's root and its file and folder are synced. Reserved and
+// stored bytes together never exceed the capacity. There is no index to lose:
+// a start lists the folder and opens files only as they are needed.
+//
+// Everything here is safe for concurrent use.
+package lotstore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/statement"
+	"baton/internal/mech/buffer"
+)
+
+// The errors that callers tell apart. Any other comes from the disk.
+var (
+	ErrFull    = errors.New("no space")
+	ErrBusy    = errors.New("too many lots are being filled")
+	ErrAbsent  = errors.New("not held here")
+	ErrDamaged = errors.New("damaged")
+)
+
+const (
+	// Each row of an unsigned lot keeps a hash, a signature and checksums in memory.
+	maxFillingRows = 1 << 17
+	maxFillingLots = 4096
+	// Syncs that run side by side share the file system's journal commits.
+	maxCommits = 32
+)
+
+// Config is what [Open] needs.
+type Config struct {
+	FS       FS
+	Network  *network.Network
+	Capacity int64
+	// Pool lends the buffers that [Lot.Put] takes over. Up to RecentBytes of them
+	// stay lent, for fellow holders that are about to ask.
+	Pool        *buffer.Pool
+	RecentBytes int
+	// Changed is called, with no lock held, after a delivery's signed lots changed.
+	Changed func(delivery.ID)
+	Log     *slog.Logger
+}
+
+// A Store is all of one relay's lots.
+type Store struct {
+	Config
+	recent  recent
+	workers sync.WaitGroup
+	commits chan struct{}
+
+	mu       sync.Mutex // guards the store, its shelves and their lots; never held over I/O
+	closed   bool
+	shelves  map[delivery.ID]*Shelf
+	headers  map[*Lot]*header // of signed lots that were read lately
+	litter   []fileName       // files that still count as used, until their removal succeeds
+	usage    Usage
+	rows     int // of all lots that are filling
+	serial   uint64
+	version  uint64
+	newShelf chan struct{}
+	health   health
+}
+
+// Usage is a store's account.
+type Usage struct {
+	Bytes                    int64 // stored, partial and reserved
+	Signed, Filling, Damaged int   // lots
+	Lost                     int   // signed lots found deleted or damaged since the start
+}
+
+// Open lists a store's files and opens none. Lots that were not signed for are
+// dropped. It succeeds on a disk that is full or read-only.
+func Open(config Config) (*Store, error) {
+	s := &Store{
+		Config: config, commits: make(chan struct{}, maxCommits), version: 1,
+		shelves: map[delivery.ID]*Shelf{}, headers: map[*Lot]*header{}, newShelf: make(chan struct{}),
+	}
+	s.recent.init(config.Pool, config.RecentBytes)
+	names, err := s.FS.List()
+	if err != nil {
+		return nil, fmt.Errorf("list the stored lots: %w", err)
+	}
+	for _, text := range names {
+		if name, ok := parseName(text); ok {
+			s.adopt(name)
+		}
+	}
+	// A killed relay may have left a name that is not synced, and is about to sign for it.
+	if len(s.shelves) > 0 {
+		if err := s.FS.SyncDir(); err != nil {
+			s.health.trouble = err
+		}
+	}
+	s.measureDisk()
+	return s, nil
+}
+
+func (s *Store) adopt(name fileName) {
+	s.serial = max(s.serial, name.serial)
+	s.usage.Bytes += name.bytes
+	if name.kind == partialFile {
+		s.litter = append(s.litter, name)
+		return
+	}
+	shelf := s.shelfFor(name.delivery)
+	if other := shelf.lots[name.lot]; other != nil {
+		if other.name.serial > name.serial {
+			s.litter = append(s.litter, name)
+			return
+		}
+		s.litter = append(s.litter, other.name)
+		other.become(gone)
+	}
+	lot := &Lot{shelf: shelf, name: name, kind: name.kind}
+	shelf.lots[name.lot] = lot
+	if name.kind == signedFile {
+		lot.become(held)
+	} else {
+		lot.become(damaged)
+	}
+}
+
+// Close waits for the syncs and removals that have begun, and starts no more.
+func (s *Store) Close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	s.workers.Wait()
+}
+
+// background runs work in a goroutine that Close waits for. The lock is held.
+func (s *Store) background(work func()) {
+	if !s.closed {
+		s.workers.Go(work)
+	}
+}
+
+// Usage returns the store's account.
+func (s *Store) Usage() Usage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usage
+}
+
+// Deliveries returns the deliveries that the store has or lately had lots of.
+func (s *Store) Deliveries() []delivery.ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.shelves))
+}
+
+// Shelf returns the lots of a delivery, or nil.
+func (s *Store) Shelf(id delivery.ID) *Shelf {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shelves[id]
+}
+
+func (s *Store) shelfFor(id delivery.ID) *Shelf {
+	if s.shelves[id] == nil {
+		s.shelves[id] = &Shelf{store: s, ID: id, lots: map[int]*Lot{}}
+		close(s.newShelf)
+		s.newShelf = make(chan struct{})
+	}
+	return s.shelves[id]
+}
+
+// Reserve sets space aside for a lot, or returns the one that is filling or
+// signed. A damaged copy is dropped for it. The lot must be of the delivery.
+func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var old *Lot
+	if shelf := s.shelves[a.ID]; shelf != nil {
+		if shelf.admitted == nil {
+			shelf.admitted = a
+		}
+		a, old = shelf.admitted, shelf.lots[index]
+	}
+	if old != nil && old.state != damaged {
+		old.touch()
+		return old, nil
+	}
+	grantBytes := len(codec.Encode(a.Grant))
+	if grantBytes > maxGrantBytes {
+		return nil, fmt.Errorf("the grant has %d bytes; the limit is %d", grantBytes, maxGrantBytes)
+	}
+	size, rows := fileBytes(a.Geometry, index, grantBytes), a.Geometry.LotRows(index)
+	if err := s.admit(size, rows); err != nil {
+		return nil, err
+	}
+	if old != nil {
+		old.drop()
+	}
+	shelf := s.shelfFor(a.ID)
+	shelf.admitted, shelf.touched = a, time.Now()
+	s.serial++
+	s.usage.Bytes += size
+	s.health.claimed += size
+	s.rows += rows
+	lot := &Lot{shelf: shelf, name: fileName{a.ID, index, size, s.serial, partialFile}, fill: newFill(rows)}
+	shelf.lots[index] = lot
+	lot.become(filling)
+	return lot, nil
+}
+
+func (s *Store) admit(size int64, rows int) error {
+	if err := s.health.err(); err != nil {
+		return err
+	}
+	if free := s.free(); size > free {
+		return fmt.Errorf("%w: a lot needs %d bytes and %d are free", ErrFull, size, free)
+	}
+	if s.rows+rows > maxFillingRows || s.usage.Filling >= maxFillingLots {
+		return ErrBusy
+	}
+	return nil
+}
+
+// Release deletes every lot of a delivery. The caller has checked its release.
+// The space comes back as the files are removed, in the background.
+func (s *Store) Release(id delivery.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if shelf := s.shelves[id]; shelf != nil {
+		s.drop(slices.Collect(maps.Values(shelf.lots)))
+		shelf.wake()
+		delete(s.shelves, id)
+	}
+}
+
+// Lapse drops the unsigned lots that have got no piece, and no word from their
+// sender, since the given time. It returns the deliveries of which nothing is left.
+func (s *Store) Lapse(since time.Time) (emptied []delivery.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, shelf := range s.shelves {
+		if shelf.touched.After(since) {
+			continue
+		}
+		if len(shelf.lots) == 0 {
+			shelf.wake()
+			delete(s.shelves, id)
+			emptied = append(emptied, id)
+		} else if shelf.filling > 0 {
+			shelf.lapse(since)
+		}
+	}
+	return emptied
+}

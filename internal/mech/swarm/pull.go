@@ -1,0 +1,237 @@
+package swarm
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/mech/holder"
+	"baton/internal/mech/lotstore"
+)
+
+const (
+	// A peer's window grows by a piece with each quick pull, and shrinks with each
+	// slow one. One peer never gets the whole of PullBytes.
+	firstWindow, largestWindow = 4 << 20, 24 << 20
+	maxPullsPerPeer            = 32
+	slowPull                   = 2 * time.Second
+
+	// A pull is given up once it is this many times slower than pulls have been,
+	// but never before these times.
+	lateFactor    = 3
+	leastPatience = 1500 * time.Millisecond // when another peer has the piece
+	leastSilence  = 5 * time.Second         // when none has
+	slowestPace   = time.Minute
+
+	busyPause   = 100 * time.Millisecond
+	failedPause = 250 * time.Millisecond
+	liarPause   = time.Minute
+)
+
+// A link is what the swarm knows of one peer, over all deliveries.
+type link struct {
+	sources      int
+	pulls, bytes int
+	window       int
+	pace         time.Duration // a moving mean of the time that a pull takes
+	pausedUntil  time.Time
+	liedAt       time.Time
+}
+
+func (l *link) trusted(now time.Time) bool { return now.Sub(l.liedAt) > liarPause }
+
+func (l *link) open(pieceBytes int, now time.Time) bool {
+	return l.trusted(now) && !now.Before(l.pausedUntil) && l.pulls < maxPullsPerPeer &&
+		(l.pulls == 0 || l.bytes+pieceBytes <= l.window)
+}
+
+// wait estimates how long a further pull would take.
+func (l *link) wait() time.Duration { return (l.pace + time.Millisecond) * time.Duration(l.pulls+1) }
+
+// A pull is one piece on its way from one peer.
+type pull struct {
+	job      *job
+	from     *source
+	peer     network.Peer
+	row      int
+	priority wire.Priority
+	voucher  bool
+	cancel   context.CancelFunc
+	started  time.Time
+	got      atomic.Int64
+
+	seen    int64 // got, at the last look
+	movedAt time.Time
+	late    bool
+}
+
+// next books a pull of the rarest row that some peer has room for, or returns nil.
+func (s *Swarm) next(j *job, progress lotstore.Progress, now time.Time) *pull {
+	var offered, available delivery.RowSet
+	for _, src := range j.sources {
+		if rows := src.offers[j].rows; src.link.trusted(now) {
+			offered = offered.Union(rows)
+			if src.link.open(j.pieceBytes, now) {
+				available = available.Union(rows)
+			}
+		}
+	}
+	if offered.Union(progress.Rows) != progress.Rows || progress.Rows.Len() == j.rows {
+		j.supplied = now
+	}
+	claimed := progress.Rows.Union(j.pulling)
+	if available.Union(claimed) == claimed || !s.hasRoom(j) {
+		return nil
+	}
+	row := j.rarest(available, claimed)
+	if row < 0 {
+		return nil
+	}
+	src := j.quickest(row, func(src *source) bool { return src.link.open(j.pieceBytes, now) })
+	p := &pull{job: j, from: src, peer: src.peer, row: row, priority: j.priority, voucher: !progress.HasHead, started: now, movedAt: now}
+	s.book(p, 1)
+	s.pulls[p] = struct{}{}
+	j.pulling.Add(row)
+	return p
+}
+
+func (s *Swarm) hasRoom(j *job) bool {
+	total := j.pieceBytes
+	for _, bytes := range s.inFlight {
+		total += bytes
+	}
+	return total <= PullBytes && len(s.pulls) < maxPulls &&
+		(j.priority != wire.Repair || s.inFlight[wire.Repair]+j.pieceBytes <= PullBytes/2)
+}
+
+func (s *Swarm) book(p *pull, n int) {
+	p.from.link.pulls += n
+	p.from.link.bytes += n * p.job.pieceBytes
+	s.inFlight[p.priority] += n * p.job.pieceBytes
+}
+
+func (j *job) rarest(available, claimed delivery.RowSet) int {
+	best, fewest := -1, len(j.sources)+1
+	for row := 0; row < j.rows && fewest > 1; row++ {
+		if !available.Has(row) || claimed.Has(row) {
+			continue
+		}
+		holders := 0
+		for _, src := range j.sources {
+			if src.offers[j].rows.Has(row) {
+				holders++
+			}
+		}
+		if holders < fewest {
+			best, fewest = row, holders
+		}
+	}
+	return best
+}
+
+// quickest returns the usable source of row with the shortest wait, or nil.
+func (j *job) quickest(row int, usable func(*source) bool) (best *source) {
+	for _, src := range j.sources {
+		if src.offers[j].rows.Has(row) && usable(src) && (best == nil || src.link.wait() < best.link.wait()) {
+			best = src
+		}
+	}
+	return best
+}
+
+// cancelLate gives up pulls that are silent, or that another peer would finish
+// sooner. Each raises its peer's pace, so where all are slow the patience grows.
+func (s *Swarm) cancelLate(now time.Time) {
+	for p := range s.pulls {
+		size, got, age := int64(p.job.pieceBytes), p.got.Load(), now.Sub(p.started)
+		if got != p.seen {
+			p.seen, p.movedAt = got, now
+		}
+		if p.late || got == size || age < leastPatience {
+			continue
+		}
+		p.late = now.Sub(p.movedAt) > max(leastSilence, lateFactor*p.from.link.pace)
+		if other := p.job.quickest(p.row, func(src *source) bool { return src != p.from && src.link.trusted(now) }); other != nil {
+			patience := max(leastPatience, lateFactor*other.link.pace)
+			left := age.Seconds() * float64(size-got) / float64(got+1)
+			p.late = p.late || age > patience && left > patience.Seconds()
+		}
+		if p.late {
+			p.cancel()
+		}
+	}
+}
+
+func (s *Swarm) run(ctx context.Context, p *pull) {
+	defer p.cancel()
+	took, err := s.fetch(ctx, p)
+	if err != nil {
+		s.Log.Debug("pull failed", "delivery", p.job.id.Short(), "lot", p.job.lot.Index(), "relay", p.peer.ID.Short(), "err", err)
+	}
+	if wire.Released.Has(err) {
+		s.Refused(p.job.id, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.pulls, p)
+	s.book(p, -1)
+	p.job.pulling.Remove(p.row)
+	p.judge(took, err)
+	s.wake()
+}
+
+// fetch gets a piece and stores it. Its errors are the peer's fault.
+func (s *Swarm) fetch(ctx context.Context, p *pull) (took time.Duration, err error) {
+	lot := p.job.lot
+	sealed, err := s.Pool.Get(ctx, p.job.pieceBytes)
+	if err != nil {
+		return time.Since(p.started), err
+	}
+	at := holder.Piece{Delivery: p.job.id, Lot: lot.Index(), Row: p.row}
+	get := wire.GetPiece{Voucher: p.voucher, Priority: p.priority}
+	voucher, err := holder.Get(ctx, s.Client, p.peer, at, get, sealed, func(n int) { p.got.Add(int64(n)) })
+	took = time.Since(p.started)
+	if err == nil && voucher.Head != nil {
+		err = lot.SetHead(*voucher.Head)
+	}
+	if err != nil {
+		s.Pool.Put(sealed)
+		return took, err
+	}
+	if err := lot.Put(lotstore.Piece{Row: p.row, Sealed: sealed, Signature: voucher.Signature}); fault.Integrity.Has(err) {
+		return took, err
+	}
+	return took, nil
+}
+
+// judge adjusts the peer's standing to the outcome of a pull.
+func (p *pull) judge(took time.Duration, err error) {
+	l, size, now := p.from.link, p.job.pieceBytes, time.Now()
+	_, refused := errors.AsType[*wire.Refusal](err)
+	switch {
+	case err == nil:
+		if l.pace == 0 {
+			l.pace = took
+		}
+		l.pace += (took - l.pace) / 4
+		if took > slowPull {
+			size = -size
+		}
+		l.window = min(max(l.window+size, 0), largestWindow)
+	case fault.Integrity.Has(err):
+		l.liedAt = now
+	case wire.Busy.Has(err):
+		l.window, l.pausedUntil = l.window/2, now.Add(busyPause)
+	default:
+		if !refused {
+			l.window, l.pace = 0, min(max(l.pace, 2*took, failedPause), slowestPace)
+		}
+		l.pausedUntil = now.Add(failedPause)
+		p.from.doubt()
+	}
+}

@@ -1,0 +1,196 @@
+// Package swarm fills a relay's lots from other holders. It follows their
+// have-lists with one long poll for each delivery and peer, pulls the rarest
+// pieces first, and moves on from a peer that is slow, frozen or lying. It also
+// rebuilds a lot from the rest of its stripe.
+package swarm
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/mech/buffer"
+	"baton/internal/mech/lotstore"
+	"baton/internal/mech/transport"
+)
+
+const (
+	// PullBytes is the most that pulls keep in flight: 1.3 Gbit/s over a round
+	// trip of 250 ms. Routine repair gets half of it, so handoffs go on.
+	PullBytes = 40 << 20
+	maxPulls  = 192
+	// Each source is a goroutine and a connection. Further peers are left out.
+	maxSources = 1024
+	// tick is how often late pulls and paused peers are looked at.
+	tick = 50 * time.Millisecond
+)
+
+// Config is what [New] needs.
+type Config struct {
+	Client *transport.Client
+	Pool   *buffer.Pool // the store's
+	// Locate returns where a peer may be called, so that nobody can point the
+	// relay at an address of their choice. It reports false for a stranger.
+	Locate func(context.Context, network.Peer) (network.Peer, bool)
+	// Refused is told of a peer's refusal that claims a release.
+	Refused func(delivery.ID, error)
+	Log     *slog.Logger
+}
+
+// A Swarm is safe for concurrent use.
+type Swarm struct {
+	Config
+	kick chan struct{}
+
+	mu       sync.Mutex
+	jobs     []*job // the most urgent first, then the oldest
+	byLot    map[*lotstore.Lot]*job
+	sources  map[sourceKey]*source
+	unpolled []*source
+	links    map[identity.ID]*link
+	pulls    map[*pull]struct{}
+	inFlight [wire.Endangered + 1]int // bytes, by priority
+}
+
+// A job is a lot that is being filled.
+type job struct {
+	lot        *lotstore.Lot
+	id         delivery.ID
+	rows       int
+	pieceBytes int
+	priority   wire.Priority
+	sources    []*source
+	pulling    delivery.RowSet
+	supplied   time.Time // when a usable peer last had a row that it lacks
+}
+
+// New returns a swarm with nothing to fill.
+func New(config Config) *Swarm {
+	return &Swarm{
+		Config: config, kick: make(chan struct{}, 1), byLot: map[*lotstore.Lot]*job{},
+		sources: map[sourceKey]*source{}, links: map[identity.ID]*link{}, pulls: map[*pull]struct{}{},
+	}
+}
+
+// Fill pulls a lot's missing pieces from peers, in place of any earlier ones,
+// until the lot is signed for or dropped.
+func (s *Swarm) Fill(lot *lotstore.Lot, peers []network.Peer, priority wire.Priority) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	j := s.extend(lot, peers, priority)
+	s.leave(j, func(src *source) bool {
+		return !slices.ContainsFunc(peers, func(p network.Peer) bool { return p.ID == src.peer.ID })
+	})
+}
+
+// Extend is [Swarm.Fill], but keeps the lot's earlier peers too.
+func (s *Swarm) Extend(lot *lotstore.Lot, peers []network.Peer, priority wire.Priority) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.extend(lot, peers, priority)
+}
+
+func (s *Swarm) extend(lot *lotstore.Lot, peers []network.Peer, priority wire.Priority) *job {
+	j := s.byLot[lot]
+	if j == nil {
+		a := lot.Admitted()
+		j = &job{lot: lot, id: a.ID, rows: a.Geometry.LotRows(lot.Index()), pieceBytes: a.Geometry.SealedBytes(), priority: -1}
+		s.byLot[lot] = j
+	}
+	if priority > j.priority {
+		if j.priority >= 0 {
+			s.jobs = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j })
+		}
+		j.priority = priority
+		at := len(s.jobs)
+		for at > 0 && s.jobs[at-1].priority < priority {
+			at--
+		}
+		s.jobs = slices.Insert(s.jobs, at, j)
+	}
+	j.supplied = time.Now()
+	for _, peer := range peers {
+		s.join(j, peer)
+	}
+	s.wake()
+	return j
+}
+
+// Priority returns the highest priority that a filling lot was given.
+func (s *Swarm) Priority(lot *lotstore.Lot) wire.Priority {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if j := s.byLot[lot]; j != nil {
+		return j.priority
+	}
+	return wire.Handoff
+}
+
+// Starved returns for how long no usable peer has had a piece that lot lacks.
+func (s *Swarm) Starved(lot *lotstore.Lot) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if j := s.byLot[lot]; j != nil {
+		return time.Since(j.supplied)
+	}
+	return 0
+}
+
+func (s *Swarm) wake() {
+	select {
+	case s.kick <- struct{}{}:
+	default:
+	}
+}
+
+// Run polls and pulls until ctx ends.
+func (s *Swarm) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	timer := time.NewTimer(tick)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.kick:
+		case <-timer.C:
+		}
+		if s.step(ctx, &workers) {
+			timer.Reset(tick)
+		}
+	}
+}
+
+// step starts what can be started, and reports whether work is left.
+func (s *Swarm) step(ctx context.Context, workers *sync.WaitGroup) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, src := range s.unpolled {
+		workers.Go(func() { s.follow(ctx, src) })
+	}
+	s.unpolled = nil
+	now := time.Now()
+	s.cancelLate(now)
+	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool {
+		progress := j.lot.Progress()
+		if !progress.Filling {
+			delete(s.byLot, j.lot)
+			s.leave(j, func(*source) bool { return true })
+			return true
+		}
+		for p := s.next(j, progress, now); p != nil; p = s.next(j, progress, now) {
+			pullCtx, cancel := context.WithCancel(ctx)
+			p.cancel = cancel
+			workers.Go(func() { s.run(pullCtx, p) })
+		}
+		return false
+	})
+	return len(s.jobs) > 0 || len(s.pulls) > 0
+}

@@ -1,0 +1,107 @@
+package relay
+
+import (
+	"context"
+	"errors"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/lotstore"
+)
+
+// maxTickets bounds the recipients whose tickets need no second check.
+const maxTickets = 4096
+
+type ticketKey struct {
+	delivery  delivery.ID
+	recipient identity.ID
+}
+
+// shelf returns the lots of a delivery that has not ended.
+func (r *relay) shelf(id delivery.ID) (*lotstore.Shelf, *statement.Admitted, error) {
+	if err := r.releases.refusal(id); err != nil {
+		return nil, nil, err
+	}
+	shelf := r.store.Shelf(id)
+	if shelf == nil {
+		return nil, nil, lotstore.ErrAbsent
+	}
+	a, err := shelf.Admitted()
+	return shelf, a, err
+}
+
+// admitted checks the grant of a delivery that has not ended.
+func (r *relay) admitted(grant statement.Grant) (*statement.Admitted, error) {
+	_, a, err := r.shelf(grant.ID())
+	if err == nil || wire.Released.Has(err) {
+		return a, err
+	}
+	grant.Votes = append(grant.Votes[:0:0], grant.Votes[:min(len(grant.Votes), len(r.net.Records))]...)
+	a, err = grant.Open(r.net)
+	if err != nil {
+		return nil, wire.Malformed.Refuse("the grant is not valid: " + err.Error())
+	}
+	return a, nil
+}
+
+// mayRead admits the sender, the recipients that it named, and relays on the
+// roster. isRelay says that the caller is admitted only as the last.
+func (r *relay) mayRead(ctx context.Context, a *statement.Admitted, from identity.ID, ticket *identity.Signature) (isRelay bool, err error) {
+	key := ticketKey{a.ID, from}
+	if _, checked := r.tickets.get(key); checked || from == a.Sender {
+		return false, nil
+	}
+	if ticket != nil && *ticket != (identity.Signature{}) {
+		if a.CheckTicket(from, *ticket) != nil {
+			return false, wire.Forbidden.Refuse("the ticket is not the sender's for this caller")
+		}
+		r.tickets.put(key, struct{}{})
+		return false, nil
+	}
+	if !r.follower.Knows(ctx, from) {
+		return false, wire.Forbidden.Refuse("only the sender, its recipients and relays on the roster may ask")
+	}
+	return true, nil
+}
+
+// locate returns a peer's address on the roster. Only a private network takes
+// another's word for the address of a relay that has just left it.
+func (r *relay) locate(ctx context.Context, peer network.Peer) (network.Peer, bool) {
+	if peer.ID == r.node.Key.ID() {
+		return self(r.node), true
+	}
+	if !r.follower.Knows(ctx, peer.ID) {
+		return peer, false
+	}
+	if listed, ok := r.follower.Roster().Get(peer.ID); ok {
+		return listed.Peer(), true
+	}
+	return peer, r.net.Private
+}
+
+// refusal turns an error into what a peer is told. It keeps the relay's paths to itself.
+func (r *relay) refusal(err error) *wire.Refusal {
+	refusal, ok := errors.AsType[*wire.Refusal](err)
+	switch {
+	case ok:
+	case errors.Is(err, lotstore.ErrAbsent):
+		refusal = wire.Unknown.Refuse("the relay does not have it")
+	case errors.Is(err, lotstore.ErrDamaged):
+		refusal = wire.Unknown.Refuse("the relay's copy is damaged")
+	case errors.Is(err, lotstore.ErrFull):
+		refusal = wire.Full.Refuse(err.Error())
+	case errors.Is(err, lotstore.ErrBusy), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		refusal = errBusy()
+	case fault.Integrity.Has(err):
+		refusal = wire.Malformed.Refuse(err.Error())
+	default:
+		r.log.Debug("refused for the disk's sake", "err", err)
+		refusal = wire.Unavailable.Refuse("the relay's disk is missing or failing")
+	}
+	r.metrics.refusals.WithLabelValues(string(refusal.Code)).Inc()
+	return refusal
+}

@@ -1,0 +1,200 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/lotstore"
+	"baton/internal/mech/swarm"
+)
+
+// A copy whose peers have offered nothing for this long turns into a rebuild.
+const starvedTime = 4 * time.Second
+
+func (r *relay) serveMend(ctx context.Context, from identity.ID, request wire.MendRequest) (wire.HoldReply, error) {
+	reply := wire.HoldReply{Boot: r.boot}
+	if from != r.node.Key.ID() && !r.follower.Knows(ctx, from) {
+		return reply, r.refusal(wire.Forbidden.Refuse("only relays on the roster order mends"))
+	}
+	a, err := r.admitted(request.Grant)
+	if err == nil {
+		err = checkMends(a, request.Lots)
+	}
+	if err != nil {
+		return reply, r.refusal(err)
+	}
+	var accepted []int
+	for _, order := range request.Lots {
+		if err := r.queueMend(a, order); err == nil {
+			accepted = append(accepted, order.Lot)
+		} else if reply.Refusal == nil || wire.Conflict.Has(err) {
+			reply.Refusal = r.refusal(err)
+		}
+	}
+	reply.Accepted = delivery.Lots(accepted...)
+	return reply, nil
+}
+
+func checkMends(a *statement.Admitted, orders []wire.MendOrder) error {
+	for _, order := range orders {
+		if len(order.Stripe) > a.Geometry.Width() {
+			return wire.Malformed.Refuse("an order lists more lots than a stripe has")
+		}
+		if err := checkOrders(a, append([]wire.LotOrder{order.LotOrder}, order.Stripe...), len(orders)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *relay) queueMend(a *statement.Admitted, order wire.MendOrder) error {
+	var existing *lotstore.Lot
+	if shelf := r.store.Shelf(a.ID); shelf != nil {
+		existing = shelf.Lot(order.Lot)
+	}
+	_, final := r.mender.final.get(lotKey{a.ID, order.Lot})
+	switch {
+	case existing != nil && existing.IsSigned():
+		return nil
+	case existing != nil && existing.IsDamaged():
+		signal(r.mender.damaged) // its sound rows may be the last ones, so it is healed in place
+		return nil
+	case final && len(order.Peers) == 0:
+		return wire.Conflict.Refuse(fmt.Sprintf("lot %d: %v", order.Lot, swarm.ErrBadParity))
+	}
+	return r.mender.add(order, existing, a.Geometry.LotBytes(order.Lot), func() (*lotstore.Lot, error) { return r.reserve(a, order.Lot) })
+}
+
+func (r *relay) mend(ctx context.Context) error {
+	var workers sync.WaitGroup
+	for range mendWorkers {
+		workers.Go(func() {
+			for job := r.mender.next(ctx); job != nil && ctx.Err() == nil; job = r.mender.next(ctx) {
+				r.metrics.mends.WithLabelValues(r.mendLot(ctx, job)).Inc()
+				r.mender.done(job)
+			}
+		})
+	}
+	workers.Wait()
+	return nil
+}
+
+// mendLot takes nobody's word that the lot is short. It returns the outcome's name.
+func (r *relay) mendLot(ctx context.Context, job *mendJob) string {
+	a := job.lot.Admitted()
+	if !job.lot.Progress().Filling {
+		return "needless"
+	}
+	stripe := a.Geometry.Stripe(job.Lot)
+	found := r.findStripe(ctx, a, stripe)
+	peers := r.others(union(job.Peers, found.Of(job.Lot)))
+	peers = peers[:min(len(peers), wire.MaxPeers)]
+	if !r.isShort(ctx, a, job.Lot, peers) {
+		return "needless"
+	}
+	if r.copyLot(ctx, job, peers) {
+		return "copied"
+	}
+	holdersOf := func(lot int) []network.Peer {
+		for _, order := range job.Stripe {
+			if order.Lot == lot {
+				return union(order.Peers, found.Of(lot))
+			}
+		}
+		return found.Of(lot)
+	}
+	err := r.mender.alone(ctx, func() error {
+		if !job.lot.Progress().Filling {
+			return lotstore.ErrAbsent
+		}
+		return r.swarm.Stripe(a, stripe, holdersOf, wire.Endangered).Rebuild(ctx, job.lot)
+	})
+	if err == nil {
+		r.log.Info("rebuilt a lot from its stripe", "delivery", a.ID.Short(), "lot", job.Lot)
+		return "rebuilt"
+	}
+	if errors.Is(err, swarm.ErrBadParity) {
+		r.mender.final.put(lotKey{a.ID, job.Lot}, struct{}{})
+	}
+	r.log.Info("could not mend a lot", "delivery", a.ID.Short(), "lot", job.Lot, "err", err)
+	return "failed"
+}
+
+// copyLot pulls the lot until it is signed, or its peers give no more.
+func (r *relay) copyLot(ctx context.Context, job *mendJob, peers []network.Peer) bool {
+	// With no peer in the order, the keeper has just found every holder silent.
+	patience := starvedTime
+	if len(job.Peers) == 0 {
+		patience /= 4
+	}
+	if len(peers) == 0 {
+		return false
+	}
+	r.swarm.Extend(job.lot, peers, job.priority())
+	for r.swarm.Starved(job.lot) < patience {
+		select {
+		case <-job.lot.Progress().Done:
+			return job.lot.IsSigned()
+		case <-ctx.Done():
+			return false
+		case <-time.After(patience / 8):
+		}
+	}
+	return false
+}
+
+// heal mends the relay's damaged lots in place, and drops those that k others hold.
+func (r *relay) heal(ctx context.Context) error {
+	for sleep(ctx, leastSweep) {
+		select {
+		case <-r.mender.damaged:
+		case <-time.After(r.net.Timers.Probe):
+		case <-ctx.Done():
+		}
+		if r.store.Usage().Damaged == 0 {
+			continue
+		}
+		for _, id := range r.store.Deliveries() {
+			shelf, a, err := r.shelf(id)
+			if err != nil {
+				continue
+			}
+			for _, lot := range shelf.Damaged() {
+				if err := r.healLot(ctx, a, lot); err != nil {
+					r.log.Debug("could not heal a lot", "delivery", id.Short(), "lot", lot.Index(), "err", err)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (r *relay) healLot(ctx context.Context, a *statement.Admitted, lot *lotstore.Lot) error {
+	index := a.Geometry.Stripe(lot.Index())
+	found := r.findStripe(ctx, a, index)
+	if !r.isShort(ctx, a, lot.Index(), r.others(found.Of(lot.Index()))) {
+		lot.Abandon()
+		return nil
+	}
+	return r.mender.alone(ctx, func() error {
+		sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes())
+		if err != nil {
+			return err
+		}
+		defer r.pool.Put(sealed)
+		stripe := r.swarm.Stripe(a, index, found.Of, wire.Repair)
+		err = lot.Heal(sealed, func(row int) error { return stripe.Piece(ctx, lot.Index(), row, sealed) })
+		if err == nil {
+			r.metrics.mends.WithLabelValues("healed").Inc()
+		}
+		return err
+	})
+}

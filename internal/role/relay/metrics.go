@@ -1,0 +1,69 @@
+package relay
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"baton/internal/core/wire"
+)
+
+var priorityNames = [...]string{wire.Handoff: "handoff", wire.Repair: "repair", wire.Receiving: "receiving", wire.Endangered: "endangered"}
+
+type metrics struct {
+	piecesPut, scrubbedBytes, releases prometheus.Counter
+	servedBytes, refusals, mends       *prometheus.CounterVec
+}
+
+func options(name, help string) prometheus.Opts {
+	return prometheus.Opts{Namespace: "baton", Subsystem: "relay", Name: name, Help: help}
+}
+
+func newMetrics() metrics {
+	counter := func(name, help string) prometheus.Counter {
+		return prometheus.NewCounter(prometheus.CounterOpts(options(name, help)))
+	}
+	labelled := func(name, help, label string) *prometheus.CounterVec {
+		return prometheus.NewCounterVec(prometheus.CounterOpts(options(name, help)), []string{label})
+	}
+	return metrics{
+		piecesPut:     counter("pieces_put_total", "Pieces received from senders."),
+		scrubbedBytes: counter("scrubbed_bytes_total", "Bytes reread and found sound."),
+		releases:      counter("releases_total", "Deliveries deleted on a release."),
+		servedBytes:   labelled("served_bytes_total", "Bytes of pieces served.", "priority"),
+		refusals:      labelled("refusals_total", "Requests and orders refused.", "code"),
+		mends:         labelled("mends_total", "Mends that have ended.", "outcome"),
+	}
+}
+
+func (r *relay) collectors() []prometheus.Collector {
+	gauge := func(name, help string, read func() int64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts(options(name, help)), func() float64 { return float64(read()) })
+	}
+	total := func(name, help string, read func() int64) prometheus.Collector {
+		return prometheus.NewCounterFunc(prometheus.CounterOpts(options(name, help)), func() float64 { return float64(read()) })
+	}
+	flag := func(name, help string, read func() bool) prometheus.Collector {
+		return gauge(name, help, func() int64 {
+			if read() {
+				return 1
+			}
+			return 0
+		})
+	}
+	m := r.metrics
+	return append(r.keeper.Collectors(),
+		m.piecesPut, m.scrubbedBytes, m.releases, m.servedBytes, m.refusals, m.mends,
+		gauge("capacity_bytes", "Space that the operator gave.", func() int64 { return r.node.Relay.Capacity }),
+		gauge("used_bytes", "Space stored and reserved.", func() int64 { return r.store.Usage().Bytes }),
+		gauge("free_bytes", "Space on offer.", r.store.Free),
+		gauge("signed_lots", "Lots signed for.", func() int64 { return int64(r.store.Usage().Signed) }),
+		gauge("filling_lots", "Lots reserved and not yet signed for.", func() int64 { return int64(r.store.Usage().Filling) }),
+		gauge("damaged_lots", "Lots withdrawn and not yet healed.", func() int64 { return int64(r.store.Usage().Damaged) }),
+		gauge("mending_lots", "Mends queued or running.", func() int64 { return int64(r.mender.len()) }),
+		total("lost_lots_total", "Signed lots found deleted or damaged.", func() int64 { return int64(r.store.Usage().Lost) }),
+		total("sent_bytes_total", "Socket bytes sent.", r.link.Sent),
+		total("received_bytes_total", "Socket bytes received.", r.link.Received),
+		flag("disk_ok", "1 while the store takes lots.", func() bool { return r.store.Trouble() == nil }),
+		flag("reachable", "1 while the record nodes list the relay.", func() bool { return r.follower.Reachability() == nil }),
+		flag("draining", "1 during a drain.", r.drain.active),
+	)
+}

@@ -1,0 +1,95 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/transport"
+)
+
+const operatorTimeout = 10 * time.Second
+
+// Status is a relay's account of itself.
+type Status = wire.RelayStatus
+
+func (r *relay) serveStatus(_ context.Context, from identity.ID, _ wire.None) (Status, error) {
+	if from != r.node.Key.ID() {
+		return Status{}, r.refusal(wire.Forbidden.Refuse("only the relay's operator may ask"))
+	}
+	status := r.status()
+	if err := r.node.CheckStore(); err != nil {
+		status.Trouble, status.Free = err.Error(), 0
+	}
+	return status, nil
+}
+
+func (r *relay) status() Status {
+	usage := r.store.Usage()
+	status := Status{
+		ID: r.node.Key.ID(), Capacity: r.node.Relay.Capacity, Used: usage.Bytes, Free: r.store.Free(),
+		Deliveries: len(r.store.Deliveries()), Lots: usage.Signed, Filling: usage.Filling,
+		Damaged: usage.Damaged, Lost: usage.Lost, Mending: r.mender.len(), Kept: len(r.keeper.Deliveries()),
+		Draining: r.drain.active(), DrainLeft: int(r.drain.left.Load()), Drained: r.drain.finished.Load(),
+		SentBytes: r.link.Sent(), ReceivedBytes: r.link.Received(), UptimeSeconds: int64(time.Since(r.started).Seconds()),
+	}
+	status.Backlog, _ = r.keeper.Backlog()
+	if err := r.store.Trouble(); err != nil {
+		status.Trouble = err.Error()
+	}
+	if err := r.follower.Reachability(); err != nil {
+		status.Unreachable = err.Error()
+	}
+	return status
+}
+
+// self returns how a relay is called from its own machine.
+func self(node *nodedir.Node) network.Peer {
+	peer := network.Peer{ID: node.Key.ID(), Addr: node.Listen}
+	if host, port, err := net.SplitHostPort(node.Listen); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		peer.Addr = net.JoinHostPort("127.0.0.1", port)
+	}
+	return peer
+}
+
+// QueryStatus asks the relay that runs from node's folder on this machine.
+func QueryStatus(ctx context.Context, node *nodedir.Node) (Status, error) {
+	return operate(ctx, node, wire.Status)
+}
+
+// Drain has the relay hand its lots on, and returns once it may be switched off.
+// progress, if not nil, gets each status meanwhile. If ctx ends, the drain goes on.
+func Drain(ctx context.Context, node *nodedir.Node, progress func(Status)) error {
+	for {
+		status, err := operate(ctx, node, wire.Drain)
+		if err != nil {
+			return err
+		}
+		if progress != nil {
+			progress(status)
+		}
+		if status.Drained {
+			return nil
+		}
+		if !sleep(ctx, leastDrainInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func operate(ctx context.Context, node *nodedir.Node, call wire.Call[wire.None, Status]) (Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
+	defer cancel()
+	client := transport.NewClient(node.Key, transport.NewLink(0, 0))
+	defer client.Close()
+	status, err := transport.Do(ctx, client, self(node), call, wire.None{})
+	if err != nil {
+		return Status{}, fmt.Errorf("ask the relay: %w", err)
+	}
+	return status, nil
+}

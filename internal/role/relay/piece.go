@@ -1,0 +1,198 @@
+package relay
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/buffer"
+	"baton/internal/mech/holder"
+	"baton/internal/mech/lotstore"
+	"baton/internal/mech/transport"
+)
+
+const (
+	// A piece moves in chunks, so a slow reader holds only one.
+	chunkBytes = 4 * lotstore.BlockBytes
+	// A peer that moves less than a chunk in this time is cut off, unless the
+	// relay's own limit is the cause.
+	chunkTimeout = 30 * time.Second
+
+	leastStreams, mostStreams = 12, 96
+)
+
+// outletBytes returns how much the relay has on its way out at once. Under an
+// upload limit that is little, so that priorities decide who gets the link.
+func outletBytes(uploadLimit int64) int {
+	if uploadLimit <= 0 {
+		return mostStreams * chunkBytes
+	}
+	return int(min(max(uploadLimit/2, leastStreams*chunkBytes), mostStreams*chunkBytes))
+}
+
+// chunkDeadline allows for a link that is shared by inFlight bytes under limit.
+func chunkDeadline(inFlight int, limit int64) time.Time {
+	if limit <= 0 {
+		return time.Now().Add(chunkTimeout)
+	}
+	return time.Now().Add(chunkTimeout + time.Duration(int64(inFlight)/limit)*time.Second)
+}
+
+func (r *relay) refusing(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		// net/http reads what is left of a body, and must not wait for it for ever.
+		if req.ContentLength != 0 {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(chunkTimeout))
+		}
+		if err := serve(w, req); err != nil {
+			transport.Refuse(w, r.refusal(err))
+		}
+	}
+}
+
+// A place is the piece that a request names.
+type place struct {
+	shelf    *lotstore.Shelf
+	delivery *statement.Admitted
+	lot, row int
+}
+
+func (r *relay) place(req *http.Request) (at place, err error) {
+	id, idErr := delivery.ParseID(req.PathValue("delivery"))
+	lot, lotErr := strconv.Atoi(req.PathValue("lot"))
+	row, rowErr := strconv.Atoi(req.PathValue("row"))
+	if errors.Join(idErr, lotErr, rowErr) != nil {
+		return at, wire.Malformed.Refuse("the path names no piece")
+	}
+	at.lot, at.row = lot, row
+	at.shelf, at.delivery, err = r.shelf(id)
+	if err == nil && !at.delivery.Geometry.HasPiece(lot, row) {
+		err = wire.Malformed.Refuse("the delivery has no such piece")
+	}
+	return at, err
+}
+
+func (r *relay) servePut(w http.ResponseWriter, req *http.Request) error {
+	at, err := r.place(req)
+	if err != nil {
+		return err
+	}
+	from, size := transport.Caller(req), at.delivery.Geometry.SealedBytes()
+	if from != at.delivery.Sender {
+		return wire.Forbidden.Refuse("only a delivery's sender puts its pieces")
+	}
+	put, err := holder.Header[wire.PutPiece](req.Header)
+	if err != nil || req.ContentLength != int64(size) {
+		return wire.Malformed.Refuse("a piece has " + strconv.Itoa(size) + " bytes and a signature")
+	}
+	lot := at.shelf.Lot(at.lot)
+	if lot == nil {
+		return lotstore.ErrAbsent
+	}
+	at.shelf.Touch()
+	leave, err := r.intake.enter(req.Context(), from, r.swarm.Priority(lot), buffer.RoundUp(size))
+	if err != nil {
+		return err
+	}
+	defer leave()
+	sealed, err := r.pool.Get(req.Context(), size)
+	if err != nil {
+		return err
+	}
+	if err := r.receive(w, req, sealed); err != nil {
+		r.pool.Put(sealed)
+		return wire.Unavailable.Refuse("the piece did not arrive whole")
+	}
+	r.metrics.piecesPut.Inc()
+	return lot.Put(lotstore.Piece{Row: at.row, Sealed: sealed, Signature: &put.Signature, Fresh: true})
+}
+
+func (r *relay) receive(w http.ResponseWriter, req *http.Request, sealed []byte) error {
+	control := http.NewResponseController(w)
+	for chunk := range slices.Chunk(sealed, chunkBytes) {
+		_ = control.SetReadDeadline(chunkDeadline(intakeBytes, r.node.Relay.DownloadLimit))
+		if _, err := io.ReadFull(req.Body, chunk); err != nil {
+			return err
+		}
+	}
+	return control.SetReadDeadline(time.Time{})
+}
+
+func (r *relay) serveGet(w http.ResponseWriter, req *http.Request) error {
+	at, err := r.place(req)
+	if err != nil {
+		return err
+	}
+	from, size := transport.Caller(req), at.delivery.Geometry.SealedBytes()
+	get, err := holder.Header[wire.GetPiece](req.Header)
+	if err != nil || get.Offset < 0 || get.Offset > size || get.Length < 0 || get.Length > size-get.Offset {
+		return wire.Malformed.Refuse("the range is not within the piece")
+	}
+	isRelay, err := r.mayRead(req.Context(), at.delivery, from, get.Ticket)
+	if err != nil {
+		return err
+	}
+	if !isRelay || get.Priority < wire.Handoff || get.Priority > wire.Endangered {
+		get.Priority = wire.Receiving
+	}
+	lot := at.shelf.Lot(at.lot)
+	if lot == nil {
+		return lotstore.ErrAbsent
+	}
+	if get.Voucher {
+		voucher, err := lot.Voucher(at.row)
+		if err != nil {
+			return err
+		}
+		holder.SetHeader(w.Header(), voucher)
+	}
+	if get.Length == 0 {
+		return http.NewResponseController(w).SetWriteDeadline(time.Now().Add(chunkTimeout))
+	}
+	// A range may reach into one more block than its length fills.
+	blocks := (get.Offset%lotstore.BlockBytes + get.Length + lotstore.BlockBytes - 1) / lotstore.BlockBytes
+	scratchBytes := min(blocks*lotstore.BlockBytes, chunkBytes)
+	leave, err := r.outlet.enter(req.Context(), from, get.Priority, scratchBytes)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	scratch, err := r.chunks.Get(req.Context(), scratchBytes)
+	if err != nil {
+		return err
+	}
+	defer r.chunks.Put(scratch)
+	return r.stream(w, lot, at.row, get, scratch)
+}
+
+// stream sends a range. If it fails midway, the reply is cut short of its stated
+// length, which no client takes for a piece.
+func (r *relay) stream(w http.ResponseWriter, lot *lotstore.Lot, row int, get wire.GetPiece, scratch []byte) error {
+	control := http.NewResponseController(w)
+	for sent := 0; sent < get.Length; {
+		chunk, err := lot.Read(row, get.Offset+sent, get.Length-sent, scratch)
+		if sent == 0 {
+			if err != nil {
+				return err
+			}
+			w.Header().Set("Content-Type", "application/octet-stream")
+			w.Header().Set("Content-Length", strconv.Itoa(get.Length))
+		}
+		if err == nil {
+			_ = control.SetWriteDeadline(chunkDeadline(r.outlet.size, r.node.Relay.UploadLimit))
+			_, err = w.Write(chunk)
+		}
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		sent += len(chunk)
+	}
+	r.metrics.servedBytes.WithLabelValues(priorityNames[get.Priority]).Add(float64(get.Length))
+	return nil
+}

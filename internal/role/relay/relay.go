@@ -1,0 +1,210 @@
+// Package relay is a volunteer's node. It holds lots, serves their pieces, mends
+// what keepers find short, and deletes a signed lot only on a release.
+// docs/relay.md has the protocol and the limits.
+package relay
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/mech/announce"
+	"baton/internal/mech/buffer"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/lotstore"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/swarm"
+	"baton/internal/mech/transport"
+	"baton/internal/role/keeper"
+)
+
+// A relay's memory, whatever its load.
+const (
+	// SoftMemoryBytes is the garbage collector's limit for a process that runs one relay.
+	SoftMemoryBytes = 200 << 20
+
+	intakeBytes = 40 << 20 // pieces on their way in from senders
+	recentBytes = 24 << 20 // pieces that fellow holders are about to ask for
+	auditBytes  = 8 << 20
+	poolBytes   = intakeBytes + recentBytes + swarm.PullBytes + auditBytes
+	maxConns    = 1024
+)
+
+// LotsFolder is the folder in a relay's store that holds the lot files.
+const LotsFolder = "lots"
+
+// ErrDrained is what [Run] returns once others hold all that the relay held.
+var ErrDrained = errors.New("the relay is drained")
+
+// Config is what [Run] needs.
+type Config struct {
+	Node    *nodedir.Node
+	Log     *slog.Logger
+	Metrics prometheus.Registerer // may be nil
+	Ready   func()                // if not nil, called once the relay listens
+	// FS holds the lots. If nil, it is [LotsFolder] in the node's store.
+	FS lotstore.FS
+}
+
+type relay struct {
+	node    *nodedir.Node
+	net     *network.Network
+	log     *slog.Logger
+	boot    roster.Boot
+	started time.Time
+
+	link      *transport.Link
+	client    *transport.Client
+	pool      *buffer.Pool // for whole pieces
+	chunks    *buffer.Pool // for pieces on their way out
+	store     *lotstore.Store
+	swarm     *swarm.Swarm
+	records   *quorum.Client
+	follower  *follow.Follower
+	announcer *announce.Announcer
+	keeper    *keeper.Keeper
+
+	intake, outlet, audits, polls *gate
+	tickets                       *cache[ticketKey, struct{}]
+	releases                      *releases
+	mender                        *mender
+	drain                         *drain
+	metrics                       metrics
+}
+
+// Run serves until ctx ends, and then returns nil. Every start has a new boot
+// id, so only what the relay signs from now on counts.
+func Run(ctx context.Context, config Config) error {
+	r, err := open(config)
+	if err != nil {
+		return err
+	}
+	defer r.client.Close()
+	defer r.store.Close()
+	if config.Metrics != nil {
+		for _, collector := range r.collectors() {
+			if err := config.Metrics.Register(collector); err != nil {
+				return err
+			}
+		}
+	}
+	listener, err := transport.Listen(ctx, r.node.Listen)
+	if err != nil {
+		return fmt.Errorf("listen for peers: %w", err)
+	}
+	server := transport.Server{Key: r.node.Key, Link: r.link, Handler: r.routes(), MaxConns: maxConns, Log: r.log}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(ctx, listener) })
+	for _, duty := range []func(context.Context) error{
+		r.follower.Run, r.announcer.Run, r.keeper.Run, r.swarm.Run,
+		r.followReleases, r.watchDisk, r.lapse, r.scrub, r.heal, r.mend, r.awaitDrain,
+	} {
+		group.Go(func() error {
+			if err := duty(ctx); ctx.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	if config.Ready != nil {
+		config.Ready()
+	}
+	return group.Wait()
+}
+
+func open(config Config) (*relay, error) {
+	node := config.Node
+	r := &relay{
+		node: node, net: node.Network, log: config.Log, started: time.Now(),
+		link: transport.NewLink(node.Relay.UploadLimit, node.Relay.DownloadLimit), pool: buffer.NewPool(poolBytes),
+		chunks: buffer.NewPool(mostStreams * chunkBytes),
+		intake: newGate(intakeBytes), outlet: newGate(outletBytes(node.Relay.UploadLimit)),
+		audits: newGate(auditBytes), polls: newGate(maxPolls),
+		tickets: newCache[ticketKey, struct{}](maxTickets), releases: newReleases(),
+		mender: newMender(node), drain: newDrain(), metrics: newMetrics(),
+	}
+	rand.Read(r.boot[:])
+	r.client = transport.NewClient(node.Key, r.link)
+	r.records = quorum.New(r.net, node.Key, r.client)
+	if config.FS == nil {
+		config.FS = lotstore.Dir(filepath.Join(node.StoreDir, LotsFolder), node.CheckStore)
+	}
+	var err error
+	r.store, err = lotstore.Open(lotstore.Config{
+		FS: config.FS, Network: r.net, Capacity: lotCapacity(node.Relay.Capacity), Pool: r.pool, RecentBytes: recentBytes,
+		Changed: func(id delivery.ID) { r.announcer.Changed(id) }, Log: r.log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.swarm = swarm.New(swarm.Config{Client: r.client, Pool: r.pool, Locate: r.locate, Refused: r.refused, Log: r.log})
+	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Log: r.log, Report: r.report, Notice: r.releases.notice})
+	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Release: r.release})
+	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Released: r.releases.known.get, Release: r.release})
+	r.announceAll()
+	return r, nil
+}
+
+// lotCapacity leaves room for the node's other files within its capacity.
+func lotCapacity(capacity int64) int64 {
+	const otherFilesBytes = 16 << 20 // the roster of 20,000 relays, twice while it is replaced
+	return capacity - min(capacity/200, otherFilesBytes)
+}
+
+func (r *relay) announceAll() {
+	for _, id := range r.store.Deliveries() {
+		r.announcer.Changed(id)
+	}
+}
+
+func (r *relay) routes() *http.ServeMux {
+	mux := http.NewServeMux()
+	transport.Handle(mux, wire.Hold, r.serveHold)
+	transport.Handle(mux, wire.Haves, r.serveHaves)
+	transport.Handle(mux, wire.Custody, r.serveCustody)
+	transport.Handle(mux, wire.Mend, r.serveMend)
+	transport.Handle(mux, wire.Status, r.serveStatus)
+	transport.Handle(mux, wire.Drain, r.serveDrain)
+	mux.HandleFunc(http.MethodPut+" "+wire.PiecePattern, r.refusing(r.servePut))
+	mux.HandleFunc(http.MethodGet+" "+wire.PiecePattern, r.refusing(r.serveGet))
+	r.follower.Mount(mux)
+	r.keeper.Mount(mux)
+	return mux
+}
+
+func (r *relay) report() follow.Report {
+	report := follow.Report{Free: r.store.Free(), Draining: r.drain.active()}
+	report.Backlog, report.Endangered = r.keeper.Backlog()
+	return report
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// signal leaves one wake-up in c, which has room for one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

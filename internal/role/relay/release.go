@@ -1,0 +1,155 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/lookup"
+)
+
+const (
+	// A delivery whose release has left the cache is unknown here, and a new lot
+	// of it has the record nodes asked again.
+	maxReleases     = 2048
+	maxReleaseBytes = 8 << 10
+	maxHints        = 8192
+	// A lying record node can't make the relay ask more often than this.
+	leastAskInterval = 50 * time.Millisecond
+	leastSweep       = time.Second
+)
+
+// releases is what the relay knows and suspects of deliveries that have ended.
+type releases struct {
+	known *cache[delivery.ID, statement.Release]
+	kick  chan struct{}
+
+	mu     sync.Mutex
+	hinted map[delivery.ID]bool
+	all    bool
+}
+
+func newReleases() *releases {
+	return &releases{
+		known: newCache[delivery.ID, statement.Release](maxReleases), kick: make(chan struct{}, 1),
+		hinted: map[delivery.ID]bool{}, all: true,
+	}
+}
+
+// refusal returns the answer to every request for a delivery that has ended.
+func (rs *releases) refusal(id delivery.ID) error {
+	if release, ok := rs.known.get(id); ok {
+		return &wire.Refusal{Code: wire.Released, Reason: "the delivery has ended", Release: release}
+	}
+	return nil
+}
+
+func (rs *releases) notice(n follow.Notice) {
+	rs.doubt(n.Released...)
+	rs.mu.Lock()
+	rs.all = rs.all || n.Reset
+	rs.mu.Unlock()
+	signal(rs.kick)
+}
+
+// doubt has the next round ask about some deliveries.
+func (rs *releases) doubt(ids ...delivery.ID) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if len(rs.hinted)+len(ids) > maxHints {
+		rs.all = true
+		return
+	}
+	for _, id := range ids {
+		rs.hinted[id] = true
+	}
+}
+
+// take returns those of held to ask about now.
+func (rs *releases) take(held func() []delivery.ID, all bool) []delivery.ID {
+	rs.mu.Lock()
+	hinted := rs.hinted
+	all = all || rs.all
+	rs.hinted, rs.all = map[delivery.ID]bool{}, false
+	rs.mu.Unlock()
+	if !all && len(hinted) == 0 {
+		return nil
+	}
+	ids := slices.DeleteFunc(held(), func(id delivery.ID) bool { return !all && !hinted[id] })
+	slices.SortFunc(ids, delivery.Compare)
+	return slices.Compact(ids)
+}
+
+// release deletes a delivery if the release is valid. Nothing else deletes a
+// sound lot that the relay signed for.
+func (r *relay) release(id delivery.ID, release statement.Release) {
+	if _, known := r.releases.known.get(id); known || release.Check(r.net, id) != nil {
+		return
+	}
+	release = slices.Clone(release[:min(len(release), len(r.net.Records))])
+	if len(codec.Encode(release)) <= maxReleaseBytes {
+		r.releases.known.put(id, release)
+	}
+	r.store.Release(id)
+	r.announcer.Forget(id)
+	r.keeper.Forget(id)
+	r.follower.CheckInNow()
+	r.metrics.releases.Inc()
+	r.log.Info("released", "delivery", id.Short())
+}
+
+// refused acts on the release that a peer's refusal may carry.
+func (r *relay) refused(id delivery.ID, err error) {
+	if release, ok := lookup.ReleaseIn(err, r.net, id); ok {
+		r.release(id, release)
+	}
+}
+
+// followReleases asks the record nodes about the deliveries that the relay holds
+// or keeps: at the start, on their hints, and now and then in case hints were lost.
+func (r *relay) followReleases(ctx context.Context) error {
+	held := func() []delivery.ID { return append(r.store.Deliveries(), r.keeper.Deliveries()...) }
+	swept := time.Now()
+	for {
+		sweep := time.Since(swept) > max(r.net.Timers.Audit, leastSweep)
+		if sweep {
+			swept = time.Now()
+		}
+		if ids := r.releases.take(held, sweep); len(ids) > 0 {
+			r.askReleases(ctx, ids)
+		}
+		sleep(ctx, leastAskInterval)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.releases.kick:
+		case <-time.After(max(r.net.Timers.Gossip, leastSweep)):
+		}
+	}
+}
+
+func (r *relay) askReleases(ctx context.Context, ids []delivery.ID) {
+	released, unrecorded, err := r.records.Survey(ctx, ids)
+	for id, release := range released {
+		r.release(id, release)
+	}
+	if err != nil {
+		r.log.Debug("could not ask for releases", "err", err)
+		r.releases.doubt(ids...)
+		return
+	}
+	// A delivery that is not on record would never be released.
+	for _, id := range unrecorded {
+		if shelf, a, err := r.shelf(id); err == nil && len(shelf.Signed()) > 0 {
+			if err := r.records.Confirm(ctx, a.Grant); err != nil {
+				r.log.Debug("could not put a grant on record", "delivery", id.Short(), "err", err)
+			}
+		}
+	}
+}
