@@ -51,9 +51,9 @@ type Answer struct {
 	Network  identity.ID
 	Delivery delivery.ID
 	Nonce    custody.Nonce
-	Entries  []Entry // by hash
-	Views    []SignedView
-	Stored   []signed.Message // on the union, from nodes whose view lacks some of it
+	Entries  codec.List[Entry] // by hash
+	Views    codec.List[SignedView]
+	Stored   codec.List[signed.Message] // on the union, from nodes whose view lacks some of it
 }
 
 // A SignedView is a [View] and the entries that it covers.

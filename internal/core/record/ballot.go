@@ -88,8 +88,8 @@ func (b Ballot) without(drop func(Proposal) bool) Ballot {
 }
 
 // Vote returns the ballot that the node must sync before it signs a vote for
-// the sender's statement m. The caller has checked m's attachments with
-// [CheckAttachments]. Its errors are [ErrConflict] and those of [Set.Add].
+// the sender's statement m. The caller then checks the attachments with
+// [Ballot.CheckAttachments]. Its errors are [ErrConflict] and those of [Set.Add].
 func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
 	it, err := b.proposed(m)
 	if err != nil || b.Set.holds(it) {
@@ -112,13 +112,18 @@ func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
 	return b, nil
 }
 
-// Adopt returns b with a peer's open proposal m, if the sender signed it. A
-// starting node adopts them all, in case it voted for one and forgot.
-func (b Ballot) Adopt(m signed.Message, now time.Duration) Ballot {
-	it, err := b.proposed(m)
+// Adopt returns b with those of a peer's open proposals that the sender signed.
+// A starting node adopts them all, in case it voted for one and forgot.
+func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
 	known := b.known()
-	if err == nil && checkBudget(it, known) == nil && !slices.ContainsFunc(known, func(k *item) bool { return k.hash == it.hash }) {
-		b.Open = append(slices.Clip(b.Open), Proposal{Statement: m, Since: now})
+	for _, m := range proposals {
+		it, err := b.proposed(m)
+		if err != nil || checkBudget(it, known) != nil {
+			break // the peer or the sender is breaking the rules
+		}
+		if !slices.ContainsFunc(known, func(k *item) bool { return k.hash == it.hash }) {
+			b.Open, known = append(slices.Clip(b.Open), Proposal{Statement: m, Since: now}), append(known, it)
+		}
 	}
 	return b
 }

@@ -6,6 +6,7 @@ package record
 import (
 	"errors"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -23,7 +24,7 @@ var ErrContext = errors.New("the record lacks what the statement rests on")
 type Entry struct {
 	_         struct{} `cbor:",toarray"`
 	Statement signed.Message
-	Votes     []signed.Message // exactly a quorum if [NeedsVotes], and otherwise none
+	Votes     codec.List[signed.Message] // exactly a quorum if [NeedsVotes], and otherwise none
 }
 
 // The kinds of statement in a record.

@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/statement"
 )
@@ -48,6 +49,7 @@ type Record struct {
 	Release       statement.Release
 
 	index  map[identity.ID]int
+	shared []digest.Hash // the attachments that are for every party
 	answer *Answer
 }
 
@@ -115,6 +117,9 @@ func (s *Set) fold(items []*item) *Record {
 
 func (r *Record) foldSender(it *item) {
 	r.NextSeq = max(r.NextSeq, it.seq+1)
+	if it.kind() != kindRecipients {
+		r.shared = append(r.shared, it.attachments()...)
+	}
 	switch b := it.body.(type) {
 	case statement.Recipients:
 		for _, named := range b.Named {

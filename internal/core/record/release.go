@@ -5,6 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 )
@@ -61,6 +65,23 @@ func (b Ballot) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
 		}
 	}
 	return vote, true
+}
+
+// Release returns b with the node's vote to release, signed by its key, if it
+// has voted before or may at now.
+func (b Ballot) Release(key *identity.Key, now time.Duration) (_ Ballot, voted bool) {
+	if b.ownRelease() != nil {
+		return b, true
+	}
+	vote, due := b.Due(now)
+	if !due {
+		return b, false
+	}
+	own, err := Restore(b.Set.net, b.Set.id, []Entry{{Statement: signed.Sign(key, b.Set.net.ID, vote)}})
+	if err != nil {
+		panic(err) // Due gives only votes within the format's limits
+	}
+	return b.Lapse(now).Merge(own, now), true
 }
 
 // Wake returns the earliest time at which [Ballot.Due] may hold with no
@@ -132,3 +153,15 @@ func (b Ballot) longestTerms(actual *Record, known []*item) (expires, keep time.
 }
 
 func after(start, wait time.Duration) time.Duration { return start + min(wait, Never-start) }
+
+// CheckReleaseVote reports whether m is voter's vote to release a delivery.
+func CheckReleaseVote(net *network.Network, m signed.Message, voter identity.ID, id delivery.ID) error {
+	it, err := parse(Entry{Statement: m})
+	if err != nil {
+		return err
+	}
+	if it.kind() != kindRelease || it.author != voter || it.delivery != id {
+		return fault.Integrity.Errorf("not the vote of %s to release delivery %s", voter.Short(), id.Short())
+	}
+	return m.Verify(net.ID)
+}

@@ -111,7 +111,7 @@ func (s *Set) put(it *item) {
 	s.slots[it.slot] = it
 	switch b := it.body.(type) {
 	case statement.Offer:
-		s.admitted = statement.Grant{Offer: it.Statement, Votes: it.Votes}.Trust(s.net, b)
+		s.admitted = statement.Grant{Offer: it.Statement, Votes: []signed.Message(it.Votes)}.Trust(s.net, b)
 	case statement.Seal:
 		s.roots[b.Root] = true
 	case statement.Recipients:

@@ -1,13 +1,13 @@
 package wire
 
 import (
+	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
-	"baton/internal/core/statement"
 )
 
 // The calls that a record node serves about deliveries and members.
@@ -37,9 +37,11 @@ var (
 	RecordKey = Call[KeyRequest, KeyReply]{"/v1/record/key", 1 << 10, 4 << 10}
 )
 
-// Short refuses a certificate whose roll call credits some lot with too few
-// copies. Another roll call may do better.
-const Short Code = "short"
+// The codes that only record nodes give.
+const (
+	Short    Code = "short"     // a roll call credits some lot with too few copies; another may do better
+	TooLarge Code = "too_large" // the package exceeds the sender's whole quota
+)
 
 // The limits of the lists below.
 const (
@@ -60,16 +62,16 @@ type Votes struct{ Votes []signed.Message }
 // A VoteRequest gets a vote for each of Proposals, or a refusal.
 type VoteRequest struct {
 	Delivery    delivery.ID
-	Entries     []record.Entry `cbor:",omitempty"` // stored first
-	Proposals   []signed.Message
-	Attachments [][]byte `cbor:",omitempty"`
+	Entries     codec.List[record.Entry] `cbor:",omitempty"` // stored first
+	Proposals   codec.List[signed.Message]
+	Attachments codec.List[[]byte] `cbor:",omitempty"`
 }
 
 // A WriteRequest is stored whole or not at all. A node that lacks what an entry
 // rests on refuses with [Unknown].
 type WriteRequest struct {
 	Delivery delivery.ID
-	Entries  []record.Entry
+	Entries  codec.List[record.Entry]
 }
 
 // A WriteReply is sent once the entries are synced.
@@ -87,7 +89,7 @@ type ReadRequest struct {
 // A ViewReply is one node's set.
 type ViewReply struct {
 	View    signed.Message // record.View
-	Entries []record.Entry
+	Entries codec.List[record.Entry]
 }
 
 // An AttachmentRequest names an attachment.
@@ -113,7 +115,7 @@ type ReleasesRequest struct{ Deliveries []delivery.ID }
 
 // A ReleasesReply leaves out the deliveries that are live.
 type ReleasesReply struct {
-	Released []Ended
+	Released codec.List[Ended]
 	Unknown  []delivery.ID `cbor:",omitempty"`
 }
 
@@ -121,7 +123,7 @@ type ReleasesReply struct {
 type Ended struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
-	Release  statement.Release
+	Release  codec.List[signed.Message] // a statement.Release
 }
 
 // A KeyRequest names a user.

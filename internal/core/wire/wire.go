@@ -40,6 +40,7 @@ const (
 type Refusal struct {
 	Code       Code
 	Reason     string
+	Hint       string            `cbor:",omitempty"` // the user's next step; not made printable
 	RetryAfter time.Duration     `cbor:",omitempty"`
 	Release    statement.Release `cbor:",omitempty"`
 }

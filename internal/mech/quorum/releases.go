@@ -2,10 +2,13 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 )
@@ -34,10 +37,11 @@ func (c *Client) Survey(ctx context.Context, ids []delivery.ID) (released map[de
 					if _, asked := strangers[ended.Delivery]; !asked || released[ended.Delivery] != nil {
 						continue
 					}
-					if err := ended.Release.Check(c.net, ended.Delivery); err != nil {
+					release := statement.Release(ended.Release)
+					if err := release.Check(c.net, ended.Delivery); err != nil {
 						return err
 					}
-					released[ended.Delivery] = ended.Release
+					released[ended.Delivery] = release
 				}
 				slices.SortFunc(reply.Unknown, delivery.Compare)
 				for _, id := range slices.Compact(reply.Unknown) {
@@ -58,4 +62,32 @@ func (c *Client) Survey(ctx context.Context, ids []delivery.ID) (released map[de
 		}
 	}
 	return released, unrecorded, nil
+}
+
+// Release is a record node's call to end a delivery that is due. No node votes
+// until a quorum finds it due, so one that is cut off or misled can't split the vote.
+func (c *Client) Release(ctx context.Context, id delivery.ID) error {
+	err := gather(ctx, c, round[wire.Votes]{what: "sound out a release", delivery: id, ask: calling(c, wire.RecordRelease, wire.ReleaseRequest{Delivery: id})})
+	if err != nil {
+		return err
+	}
+	var votes []signed.Message
+	err = gather(ctx, c, round[wire.Votes]{
+		what: "vote for a release", delivery: id,
+		ask: calling(c, wire.RecordRelease, wire.ReleaseRequest{Delivery: id, Vote: true}),
+		take: func(node network.Peer, reply wire.Votes) error {
+			if len(reply.Votes) != 1 {
+				return errors.New("it gave no vote")
+			}
+			if err := record.CheckReleaseVote(c.net, reply.Votes[0], node.ID, id); err != nil {
+				return err
+			}
+			votes = append(votes, reply.Votes[0])
+			return nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return c.Write(ctx, id, votes...)
 }

@@ -7,7 +7,9 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/core/printable"
 	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
 )
 
 // A tally turns the nodes' refusals into one error. It believes a refusal only
@@ -63,7 +65,9 @@ func (t *tally) explain(refusal *wire.Refusal) error {
 	case wire.Short:
 		return fault.Later.Errorf("%w: %s", ErrShort, refusal.Reason)
 	case wire.Full, wire.Busy:
-		return fault.Later.Wrap(reason{refusal})
+		return hinted(fault.Later.Wrap(reason{refusal}), refusal)
+	case wire.TooLarge:
+		return hinted(fault.Local.Wrap(reason{refusal}), refusal)
 	case wire.Unknown:
 		return notFound(t.delivery)
 	case wire.Malformed:
@@ -83,8 +87,18 @@ func (t *tally) failure(what string) error {
 			return t.explain(refusal) // passing trouble either way, and the most useful reason
 		}
 	}
+	for _, err := range t.errs {
+		if errors.Is(err, transport.ErrProxyRefused) {
+			return err
+		}
+	}
 	// The cause is shown, not wrapped: one node's word must not class the error.
 	return fault.Later.Errorf("%s: no quorum: %d of the %d record nodes needed agreed (%s)", what, t.good, t.net.Quorum(), t.errs[len(t.errs)-1].Error())
+}
+
+func hinted(err error, refusal *wire.Refusal) error {
+	const maxHintBytes = 256
+	return fault.WithHint(err, printable.Text(refusal.Hint[:min(len(refusal.Hint), maxHintBytes)]))
 }
 
 // A reason shows a refusal without its code.

@@ -1,0 +1,96 @@
+package wire
+
+import (
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+)
+
+// The calls between record nodes. A node serves all but the first also while it
+// is starting.
+var (
+	// RecordRelease asks whether a release is due, or for the vote. [Busy] means that it is not.
+	RecordRelease = Call[ReleaseRequest, Votes]{"/v1/record/release", 1 << 10, 4 << 10}
+	// MergeSums finds the shelves on which two nodes differ.
+	MergeSums = Call[SumsRequest, SumsReply]{"/v1/merge/sums", 4 << 10, 4 << 20}
+	// MergeIndex lists shelves.
+	MergeIndex = Call[IndexRequest, IndexReply]{"/v1/merge/index", 32 << 10, 1 << 20}
+	// MergeItems fetches the first of some items, as many as make a reply.
+	MergeItems = Call[ItemsRequest, ItemsReply]{"/v1/merge/items", 16 << 10, 2 * record.MaxProofBytes}
+	// MergeAttachments fetches the first of some attachments, as many as make a reply.
+	MergeAttachments = Call[AttachmentsRequest, AttachmentsReply]{"/v1/merge/attachments", 64 << 10, 2 * record.MaxAttachmentBytes}
+)
+
+// A node's items, which are deliveries and invites, stand on shelves by the
+// first 12 bits of their keys. A shelf's sum covers its items' keys and digests,
+// and a rack's sum covers its shelves.
+const (
+	Racks        = 64
+	RackShelves  = 64
+	MaxIndexRows = 8192
+	MaxFetched   = 256
+	// FetchedBytes is the size at which a node adds no more to a reply.
+	FetchedBytes = 1 << 20
+)
+
+// A ReleaseRequest without Vote changes nothing.
+type ReleaseRequest struct {
+	Delivery delivery.ID
+	Vote     bool `cbor:",omitempty"`
+}
+
+// A SumsRequest has the caller's sums.
+type SumsRequest struct {
+	Racks    [Racks]digest.Hash
+	Starting bool `cbor:",omitempty"`
+}
+
+// A SumsReply has the racks that differ.
+type SumsReply struct {
+	Racks codec.List[Rack]        `cbor:",omitempty"`
+	Open  codec.List[digest.Hash] `cbor:",omitempty"` // for a starting caller: deliveries with open proposals
+}
+
+// A Rack is the sums of a rack's shelves.
+type Rack struct {
+	_       struct{} `cbor:",toarray"`
+	Rack    int
+	Shelves [RackShelves]digest.Hash
+}
+
+// An IndexRequest asks for the items after a key on some shelves, in rising order.
+type IndexRequest struct {
+	Shelves []int
+	After   digest.Hash
+}
+
+// An IndexReply is the last page if it is shorter than [MaxIndexRows].
+type IndexReply struct{ Rows codec.List[IndexRow] }
+
+// An IndexRow is an item's key, and the digest of its content.
+type IndexRow struct {
+	_           struct{} `cbor:",toarray"`
+	Key, Digest digest.Hash
+}
+
+// An ItemsRequest has at most [MaxFetched] keys.
+type ItemsRequest struct{ Keys []digest.Hash }
+
+// An ItemsReply answers the first keys, in order, with nil for what the node lacks.
+type ItemsReply struct{ Items codec.List[*Item] }
+
+// An Item is a delivery or an invite.
+type Item struct {
+	_        struct{} `cbor:",toarray"`
+	Entries  codec.List[record.Entry]
+	Open     codec.List[signed.Message]
+	Standing []byte // an encoded record.Standing
+}
+
+// An AttachmentsRequest has at most [MaxFetched] names.
+type AttachmentsRequest struct{ Wanted []AttachmentRequest }
+
+// An AttachmentsReply answers the first names, in order, with nil for what the node lacks.
+type AttachmentsReply struct{ Data [][]byte }

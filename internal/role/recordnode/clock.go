@@ -1,0 +1,121 @@
+package recordnode
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+)
+
+const (
+	tick = time.Second
+	// longestStep is the most that the clock advances between two readings. A
+	// longer gap means that the node was frozen and heard nothing meanwhile.
+	longestStep = 5 * tick
+	// leastMemory is for how long a relay that left still counts in a roll call,
+	// at any time scale.
+	leastMemory = 30 * time.Second
+)
+
+// A clock counts how long the node has run, over all its starts. It never reads
+// the date, so a wrong or jumping date can't bring a release forward. Time that
+// the node is down or frozen only delays its votes.
+type clock struct {
+	mu      sync.Mutex
+	elapsed time.Duration
+	read    time.Time // monotonic
+}
+
+func newClock(elapsed time.Duration) *clock { return &clock{elapsed: elapsed, read: time.Now()} }
+
+func (c *clock) now() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	c.elapsed, c.read = c.elapsed+min(now.Sub(c.read), longestStep), now
+	return c.elapsed
+}
+
+// keepTime reads the clock often enough for it to run, and saves it while any
+// delivery waits on it.
+func (n *node) keepTime(ctx context.Context) {
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() {
+		for pause(ctx, max(n.net.Timers.Gossip, tick)) {
+			if !n.live.timed() {
+				continue
+			}
+			if err := n.store.update(ctx, func(*txn) error { return nil }); err != nil && ctx.Err() == nil {
+				n.log.Error("can't write to the store", "err", err)
+			}
+		}
+	})
+	for pause(ctx, tick) {
+		n.relays.refresh()
+	}
+}
+
+// pause waits for d, and reports whether ctx is still alive.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// recentRelays are the relays that are on the node's roster, or were a moment
+// ago. A roll call that was whole when it was held still counts when a holder
+// leaves before the votes: from then on, that is for repair to mend.
+type recentRelays struct {
+	clock  *clock
+	net    *network.Network
+	roster func() *roster.Roster
+
+	mu   sync.Mutex
+	last *roster.Roster
+	gone map[identity.ID]departure
+}
+
+type departure struct {
+	relay roster.Relay
+	at    time.Duration
+}
+
+func (r *recentRelays) refresh() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now, current := r.clock.now(), r.roster()
+	if r.last == nil {
+		r.last, r.gone = current, map[identity.ID]departure{}
+	}
+	if current != r.last {
+		for _, relay := range r.last.Relays() {
+			if _, stayed := current.Get(relay.ID); !stayed {
+				r.gone[relay.ID] = departure{relay, now}
+			}
+		}
+		r.last = current
+	}
+	for id, d := range r.gone {
+		if now-d.at > max(r.net.Timers.RelayDown, leastMemory) {
+			delete(r.gone, id)
+		}
+	}
+}
+
+// get answers as of the last refresh.
+func (r *recentRelays) get(id identity.ID) (roster.Relay, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if relay, ok := r.last.Get(id); ok {
+		return relay, true
+	}
+	d, ok := r.gone[id]
+	return d.relay, ok
+}

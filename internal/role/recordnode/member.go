@@ -1,0 +1,61 @@
+package recordnode
+
+import (
+	"context"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/wire"
+)
+
+var (
+	errWithdrawn = wire.Conflict.Refuse("the network's operator has withdrawn the invite")
+	errSpent     = wire.Conflict.Refuse("the invite was already used by someone else")
+)
+
+func (n *node) join(ctx context.Context, from identity.ID, member record.Member) (wire.Votes, error) {
+	welcome, err := member.Welcome(n.net)
+	if err != nil {
+		return wire.Votes{}, err
+	}
+	if welcome.Member != from {
+		return wire.Votes{}, wire.Forbidden.Refuse("nobody may join for another")
+	}
+	if err := n.claim(ctx, welcome.Serial, from); err != nil {
+		return wire.Votes{}, err
+	}
+	return wire.Votes{Votes: []signed.Message{signed.Sign(n.key, n.net.ID, welcome)}}, nil
+}
+
+// claim returns nil once the invite is good, and durably tied to member.
+func (n *node) claim(ctx context.Context, serial network.Serial, member identity.ID) error {
+	if n.store.isWithdrawn(serial) {
+		return errWithdrawn
+	}
+	holder, err := n.store.claimant(serial)
+	switch {
+	case err != nil || holder == member:
+		return err
+	case holder != identity.ID{}:
+		return errSpent
+	}
+	return n.store.update(ctx, func(t *txn) error {
+		if t.claim(serial, member) != member {
+			return errSpent
+		}
+		return nil
+	})
+}
+
+func (n *node) putStanding(ctx context.Context, _ identity.ID, standing record.Standing) (wire.None, error) {
+	if err := standing.Check(n.net); err != nil {
+		return wire.None{}, err
+	}
+	return wire.None{}, n.store.update(ctx, func(t *txn) error { return t.stand(standing) })
+}
+
+func (n *node) publicKey(_ context.Context, _ identity.ID, request wire.KeyRequest) (wire.KeyReply, error) {
+	return n.store.member(request.Member)
+}

@@ -1,0 +1,218 @@
+package recordnode
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+const (
+	// leastGossip keeps merges cheap at any time scale.
+	leastGossip = 250 * time.Millisecond
+	// A starting node calls a silent peer again after this long, doubling up to a tick.
+	firstCall = 20 * time.Millisecond
+	// sumsTimeout is short, so that a lost connection holds up no start for long.
+	sumsTimeout   = 10 * time.Second
+	stillStarting = 30 * time.Second
+)
+
+var errNoProgress = errors.New("the reply answers nothing that was asked, or more")
+
+// catchUp waits until the node has merged from enough peers that one honest one
+// among them had each write that is done. It reports false if ctx ended first.
+func (n *node) catchUp(ctx context.Context, merged <-chan struct{}) bool {
+	for got := 0; got < n.net.CatchUp(); {
+		select {
+		case <-merged:
+			got++
+		case <-time.After(stillStarting):
+			n.log.Warn("waiting for other record nodes to catch up from", "have", got, "need", n.net.CatchUp())
+		case <-ctx.Done():
+			return false
+		}
+	}
+	close(n.ready)
+	n.log.Info("caught up")
+	return true
+}
+
+func (n *node) isReady() bool {
+	select {
+	case <-n.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+// follow merges from one peer until ctx ends, and reports the first whole merge.
+func (n *node) follow(ctx context.Context, peer network.Peer, merged chan<- struct{}) {
+	gossip := max(n.net.Timers.Gossip, leastGossip)
+	for wait, first := firstCall, true; ; wait = min(2*wait, tick) {
+		err := n.mergeFrom(ctx, peer, !n.isReady())
+		n.metrics.noteMerge(err)
+		if err != nil {
+			n.log.Debug("merge failed", "peer", peer.ID.Short(), "err", err)
+		} else if first {
+			first = false
+			merged <- struct{}{}
+		}
+		next := gossip/2 + rand.N(gossip)
+		if first && !n.isReady() {
+			next = wait
+		}
+		if !pause(ctx, next) {
+			return
+		}
+	}
+}
+
+// mergeFrom returns nil once the node has all that peer had at the call.
+func (n *node) mergeFrom(ctx context.Context, peer network.Peer, starting bool) error {
+	racks, sums := n.store.racks()
+	quick, cancel := context.WithTimeout(ctx, sumsTimeout)
+	defer cancel()
+	reply, err := transport.Do(quick, n.client, peer, wire.MergeSums, wire.SumsRequest{Racks: sums, Starting: starting})
+	if err != nil {
+		return err
+	}
+	var request wire.IndexRequest
+	for _, theirs := range reply.Racks {
+		if theirs.Rack < 0 || theirs.Rack >= wire.Racks {
+			return errNoProgress
+		}
+		for i, sum := range theirs.Shelves {
+			if sum != racks[theirs.Rack].Shelves[i] {
+				request.Shelves = append(request.Shelves, theirs.Rack*wire.RackShelves+i)
+			}
+		}
+	}
+	// Open proposals go first: one that closes meanwhile is then among its delivery's entries.
+	if err := n.mergeItems(ctx, peer, reply.Open, starting); err != nil {
+		return err
+	}
+	if err := n.mergeShelves(ctx, peer, request); err != nil {
+		return err
+	}
+	return n.mergeAttachments(ctx, peer)
+}
+
+func (n *node) mergeShelves(ctx context.Context, peer network.Peer, request wire.IndexRequest) error {
+	for len(request.Shelves) > 0 {
+		page, err := transport.Do(ctx, n.client, peer, wire.MergeIndex, request)
+		if err != nil || len(page.Rows) == 0 {
+			return err
+		}
+		last := page.Rows[len(page.Rows)-1].Key
+		if digest.Compare(last, request.After) <= 0 {
+			return errNoProgress
+		}
+		// In another order from each peer, so that an empty node fetches little twice.
+		rand.Shuffle(len(page.Rows), func(i, j int) { page.Rows[i], page.Rows[j] = page.Rows[j], page.Rows[i] })
+		for rows := range slices.Chunk(page.Rows, wire.MaxFetched) {
+			keys, err := n.store.differing(rows)
+			if err == nil {
+				err = n.mergeItems(ctx, peer, keys, false)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if request.After = last; len(page.Rows) < wire.MaxIndexRows {
+			break
+		}
+	}
+	return nil
+}
+
+func (n *node) mergeItems(ctx context.Context, peer network.Peer, keys []digest.Hash, adopt bool) error {
+	for len(keys) > 0 {
+		asked := keys[:min(len(keys), wire.MaxFetched)]
+		reply, err := transport.Do(ctx, n.client, peer, wire.MergeItems, wire.ItemsRequest{Keys: asked})
+		if err != nil {
+			return err
+		}
+		if len(reply.Items) == 0 || len(reply.Items) > len(asked) || slices.Contains(reply.Items, nil) {
+			return errNoProgress
+		}
+		var writes []func(*txn) error
+		for i, item := range reply.Items {
+			write, err := n.checkItem(asked[i], item, adopt)
+			if err != nil {
+				return err
+			}
+			if write != nil {
+				writes = append(writes, write)
+			}
+		}
+		if err := n.store.updateAll(ctx, writes); err != nil {
+			return err
+		}
+		keys = keys[len(reply.Items):]
+	}
+	return nil
+}
+
+// checkItem verifies a peer's item, and returns the write that merges it, or nil
+// if it has no news.
+func (n *node) checkItem(key digest.Hash, item *wire.Item, adopt bool) (func(*txn) error, error) {
+	if item.Standing != nil {
+		standing, err := codec.Decode[record.Standing](item.Standing)
+		if err != nil {
+			return nil, err
+		}
+		return func(t *txn) error { return t.stand(standing) }, standing.Check(n.net)
+	}
+	if !adopt {
+		item.Open = nil
+	}
+	id := delivery.ID(key)
+	b, verified, err := n.verify(id, item.Entries)
+	if err != nil || b.Set.Merge(verified) == b.Set && len(item.Open) == 0 {
+		return nil, err
+	}
+	return func(t *txn) error {
+		return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
+			return b.Merge(verified, t.now).Adopt(item.Open, t.now), nil
+		})
+	}, nil
+}
+
+// mergeAttachments asks peer for each attachment that the node lacks. One that
+// peer lacks too stays wanted: the nodes that voted have it.
+func (n *node) mergeAttachments(ctx context.Context, peer network.Peer) error {
+	for after := (wire.AttachmentRequest{}); ; {
+		wanted, err := n.store.wanted(after)
+		if err != nil || len(wanted) == 0 {
+			return err
+		}
+		reply, err := transport.Do(ctx, n.client, peer, wire.MergeAttachments, wire.AttachmentsRequest{Wanted: wanted})
+		if err != nil {
+			return err
+		}
+		if len(reply.Data) == 0 || len(reply.Data) > len(wanted) {
+			return errNoProgress
+		}
+		var writes []func(*txn) error
+		for i, data := range reply.Data {
+			if name := wanted[i]; data != nil && statement.AttachmentHash(data) == name.Hash {
+				writes = append(writes, func(t *txn) error { t.attach(name.Delivery, name.Hash, data); return nil })
+			}
+		}
+		if err := n.store.updateAll(ctx, writes); err != nil {
+			return err
+		}
+		after = wanted[len(reply.Data)-1]
+	}
+}

@@ -1,0 +1,48 @@
+package recordnode
+
+import (
+	"context"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/identity"
+	"baton/internal/core/wire"
+)
+
+func (n *node) serveSums(_ context.Context, _ identity.ID, request wire.SumsRequest) (reply wire.SumsReply, _ error) {
+	if request.Starting { // before the sums, so that a proposal which closes now is in one or the other
+		reply.Open = n.live.open()
+	}
+	racks, sums := n.store.racks()
+	for i, sum := range sums {
+		if sum != request.Racks[i] {
+			reply.Racks = append(reply.Racks, racks[i])
+		}
+	}
+	return reply, nil
+}
+
+func (n *node) serveIndex(_ context.Context, _ identity.ID, request wire.IndexRequest) (wire.IndexReply, error) {
+	return n.store.indexPage(request)
+}
+
+func (n *node) serveItems(_ context.Context, _ identity.ID, request wire.ItemsRequest) (reply wire.ItemsReply, _ error) {
+	for i, size := 0, 0; i < len(request.Keys) && size < wire.FetchedBytes; i++ {
+		item, err := n.store.item(request.Keys[i])
+		if err != nil {
+			return reply, err
+		}
+		reply.Items, size = append(reply.Items, item), size+len(codec.Encode(item))
+	}
+	return reply, nil
+}
+
+func (n *node) serveAttachments(_ context.Context, _ identity.ID, request wire.AttachmentsRequest) (reply wire.AttachmentsReply, _ error) {
+	for i, size := 0, 0; i < len(request.Wanted) && size < wire.FetchedBytes; i++ {
+		data, err := n.store.attachment(request.Wanted[i].Delivery, request.Wanted[i].Hash)
+		if err != nil {
+			return reply, err
+		}
+		reply.Data, size = append(reply.Data, data), size+len(data)
+	}
+	return reply, nil
+}

@@ -1,0 +1,62 @@
+package recordnode
+
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"baton/internal/core/wire"
+)
+
+type metrics struct {
+	calls      *prometheus.CounterVec
+	merges     *prometheus.CounterVec
+	commits    prometheus.Counter
+	releases   prometheus.Counter
+	collectors []prometheus.Collector
+}
+
+func newMetrics(n *node) *metrics {
+	counter := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: "baton_record_" + name, Help: help}
+	}
+	gauge := func(name, help string, value func(total usage, waiting int) float64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_record_" + name, Help: help}, func() float64 { return value(n.live.figures()) })
+	}
+	m := &metrics{
+		calls:    prometheus.NewCounterVec(counter("calls_total", "Calls served, by call and by outcome."), []string{"call", "outcome"}),
+		merges:   prometheus.NewCounterVec(counter("merges_total", "Merges from other record nodes, by outcome."), []string{"outcome"}),
+		commits:  prometheus.NewCounter(counter("commits_total", "Synced commits of the store.")),
+		releases: prometheus.NewCounter(counter("releases_total", "Live deliveries that were released.")),
+	}
+	m.collectors = []prometheus.Collector{
+		m.calls, m.merges, m.commits, m.releases,
+		gauge("live_deliveries", "Deliveries that are admitted and not released.", func(u usage, _ int) float64 { return float64(u.Deliveries) }),
+		gauge("promised_bytes", "Space that live deliveries take on relays.", func(u usage, _ int) float64 { return float64(u.Stored) }),
+		gauge("waiting_offers", "Offers that wait for room.", func(_ usage, waiting int) float64 { return float64(waiting) }),
+		gauge("ready", "1 once the node has caught up and answers.", func(usage, int) float64 {
+			if n.isReady() {
+				return 1
+			}
+			return 0
+		}),
+	}
+	return m
+}
+
+func (m *metrics) noteCall(name string, err error) {
+	outcome := outcomeOf(err)
+	if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
+		outcome = string(refusal.Code) // the node's own, so one of a fixed few
+	}
+	m.calls.WithLabelValues(name, outcome).Inc()
+}
+
+func (m *metrics) noteMerge(err error) { m.merges.WithLabelValues(outcomeOf(err)).Inc() }
+
+func outcomeOf(err error) string {
+	if err != nil {
+		return "error"
+	}
+	return "ok"
+}

@@ -1,0 +1,130 @@
+// Package recordnode is the daemon that keeps the records, admits offers and
+// members, and votes. docs/record.md describes its protocol and its store.
+package recordnode
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
+	"baton/internal/role/registry"
+)
+
+const (
+	// StoreFile is the database in a record node's store.
+	StoreFile = "record.db"
+	// maxConns is two for each of 20,000 relays, and some for users.
+	maxConns = 50_000
+)
+
+// A Config is what a record node needs.
+type Config struct {
+	Node    *nodedir.Node
+	Log     *slog.Logger
+	Metrics prometheus.Registerer // may be nil
+	Ready   func()                // called once the node has caught up and answers; may be nil
+}
+
+type node struct {
+	net      *network.Network
+	key      *identity.Key
+	log      *slog.Logger
+	client   *transport.Client
+	quorum   *quorum.Client
+	store    *store
+	live     *liveTable
+	registry *registry.Service
+	relays   *recentRelays
+	metrics  *metrics
+	large    *semaphore.Weighted // bytes of large requests in memory
+	ready    chan struct{}       // closed once caught up
+}
+
+// Run serves as a record node until ctx ends, and then returns nil.
+func Run(ctx context.Context, config Config) (err error) {
+	dir := config.Node
+	if dir.Network == nil || !dir.Network.IsRecordNode(dir.Key.ID()) {
+		return errors.New("this node is not among the record nodes of its network's file")
+	}
+	n := &node{
+		net: dir.Network, key: dir.Key, log: config.Log, client: transport.NewClient(dir.Key, &transport.Link{}),
+		large: semaphore.NewWeighted(largeRequestsBytes), ready: make(chan struct{}),
+	}
+	defer n.client.Close()
+	n.quorum = quorum.New(n.net, n.key, n.client)
+	if n.store, err = openStore(filepath.Join(dir.StoreDir, StoreFile), n.net, n.key.ID(), dir.CheckStore); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.store.close()) }()
+	n.registry = registry.New(registry.Config{Node: dir, Client: n.client, Log: n.log, Withdrawn: n.store.isWithdrawn})
+	n.relays = &recentRelays{clock: n.store.clock, net: n.net, roster: n.registry.Roster}
+	if n.live, err = newLiveTable(n.store); err != nil {
+		return err
+	}
+	n.metrics = newMetrics(n)
+	n.store.committed = n.committed
+	if config.Metrics != nil {
+		for _, collector := range append(n.metrics.collectors, n.registry.Collectors()...) {
+			if err := config.Metrics.Register(collector); err != nil {
+				return err
+			}
+		}
+	}
+	return n.run(ctx, config)
+}
+
+func (n *node) run(ctx context.Context, config Config) error {
+	listener, err := transport.Listen(ctx, config.Node.Listen)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	n.mount(mux)
+	n.registry.Mount(mux)
+	server := transport.Server{Key: n.key, Link: n.client.Link(), Handler: n.limited(mux), MaxConns: maxConns, Log: n.log}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(ctx, listener) })
+	group.Go(func() error { return n.registry.Run(ctx) })
+	group.Go(func() error { n.store.run(ctx); return nil })
+	group.Go(func() error { n.keepTime(ctx); return nil })
+	merged := make(chan struct{}, len(n.net.Records))
+	for _, peer := range n.net.Records {
+		if peer.ID != n.key.ID() {
+			group.Go(func() error { n.follow(ctx, peer, merged); return nil })
+		}
+	}
+	group.Go(func() error {
+		if n.catchUp(ctx, merged) {
+			if config.Ready != nil {
+				config.Ready()
+			}
+			n.releaseLoop(ctx)
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// committed runs after each commit, before its writers are answered.
+func (n *node) committed(changes []change) {
+	n.metrics.commits.Inc()
+	for _, c := range changes {
+		if ended := n.live.apply(c); ended {
+			n.registry.NoteRelease(c.id)
+			n.metrics.releases.Inc()
+			n.log.Info("delivery released", "delivery", c.id.Short())
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package recordnode
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/wire"
+)
+
+// query runs read on the store as it was last synced.
+func query[T any](s *store, read func(*bolt.Tx) (T, error)) (result T, err error) {
+	s.syncing.RLock()
+	defer s.syncing.RUnlock()
+	err = s.db.View(func(tx *bolt.Tx) (err error) {
+		result, err = read(tx)
+		return err
+	})
+	return result, err
+}
+
+// ballot returns what the node has of a delivery, which may be nothing.
+func (s *store) ballot(id delivery.ID) (record.Ballot, error) {
+	if b, ok := s.recall(id); ok {
+		return b, nil
+	}
+	return query(s, func(tx *bolt.Tx) (record.Ballot, error) {
+		b, err := s.ballotIn(tx, id)
+		if err == nil {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.remember(b)
+		}
+		return b, err
+	})
+}
+
+func (s *store) ballotIn(tx *bolt.Tx, id delivery.ID) (b record.Ballot, err error) {
+	if b, ok := s.recall(id); ok {
+		return b, nil
+	}
+	defer func() {
+		if err != nil { // the text only: the fault is this node's, whatever its class
+			err = fmt.Errorf("the store's record of delivery %s is damaged: %s", id.Short(), err.Error())
+		}
+	}()
+	var entries []record.Entry
+	for _, value := range scan(tx.Bucket(entriesBucket), id[:], nil) {
+		e, err := codec.Decode[record.Entry](value)
+		if err != nil {
+			return b, err
+		}
+		entries = append(entries, e)
+	}
+	b.Node = s.self
+	if b.Set, err = record.Restore(s.net, id, entries); err == nil && len(entries) > 0 {
+		b.Notes, err = codec.Decode[record.Notes](tx.Bucket(notesBucket).Get(id[:]))
+	}
+	return b, err
+}
+
+// attachment returns nil if the node lacks it.
+func (s *store) attachment(id delivery.ID, hash digest.Hash) ([]byte, error) {
+	return query(s, func(tx *bolt.Tx) ([]byte, error) {
+		return bytes.Clone(tx.Bucket(attachmentsBucket).Get(join(id[:], hash[:]))), nil
+	})
+}
+
+// wanted returns a page of the attachments that entries name and the node lacks.
+func (s *store) wanted(after wire.AttachmentRequest) ([]wire.AttachmentRequest, error) {
+	return query(s, func(tx *bolt.Tx) (page []wire.AttachmentRequest, _ error) {
+		for key := range scan(tx.Bucket(wantedBucket), nil, join(after.Delivery[:], after.Hash[:], marked)) {
+			page = append(page, wire.AttachmentRequest{Delivery: delivery.ID(key), Hash: digest.Hash(key[digest.Size:])})
+			if len(page) == wire.MaxFetched {
+				break
+			}
+		}
+		return page, nil
+	})
+}
+
+func (s *store) list(party identity.ID, request wire.ListRequest) (wire.ListReply, error) {
+	return query(s, func(tx *bolt.Tx) (page wire.ListReply, _ error) {
+		matches := func(hash []byte) bool {
+			return hash != nil && strings.HasPrefix(digest.Hash(hash).String(), request.Prefix)
+		}
+		for id := range scan(tx.Bucket(partiesBucket), party[:], join(request.After[:], marked)) {
+			if matches(id) || matches(tx.Bucket(rootsBucket).Get(id)) {
+				page.Deliveries = append(page.Deliveries, delivery.ID(id))
+			}
+			if len(page.Deliveries) == wire.MaxListed {
+				break
+			}
+		}
+		return page, nil
+	})
+}
+
+func (s *store) releases(ids []delivery.ID) (wire.ReleasesReply, error) {
+	return query(s, func(tx *bolt.Tx) (reply wire.ReleasesReply, _ error) {
+		for _, id := range ids {
+			if value := tx.Bucket(releasesBucket).Get(id[:]); value != nil {
+				votes, err := codec.Decode[[]signed.Message](value)
+				if err != nil {
+					return reply, err
+				}
+				reply.Released = append(reply.Released, wire.Ended{Delivery: id, Release: votes})
+			} else if tx.Bucket(liveBucket).Get(id[:]) == nil {
+				reply.Unknown = append(reply.Unknown, id)
+			}
+		}
+		return reply, nil
+	})
+}
+
+func standingIn(tx *bolt.Tx, serial network.Serial) (record.Standing, error) {
+	key := standingKey(serial)
+	if value := tx.Bucket(standingsBucket).Get(key[:]); value != nil {
+		return codec.Decode[record.Standing](value)
+	}
+	return record.Standing{Serial: serial}, nil
+}
+
+// member returns a user's keys if any of its invites is good.
+func (s *store) member(id identity.ID) (wire.KeyReply, error) {
+	return query(s, func(tx *bolt.Tx) (reply wire.KeyReply, _ error) {
+		for serial := range scan(tx.Bucket(membersBucket), id[:], nil) {
+			standing, err := standingIn(tx, network.Serial(serial))
+			if err != nil {
+				return reply, err
+			}
+			if standing.Withdrawal == nil {
+				return wire.KeyReply{Public: &standing.Member.Public}, nil
+			}
+			reply.Withdrawn = true
+		}
+		return reply, nil
+	})
+}
+
+// claimant returns the identity to which an invite is tied, or the zero id.
+func (s *store) claimant(serial network.Serial) (identity.ID, error) {
+	return query(s, func(tx *bolt.Tx) (id identity.ID, _ error) {
+		copy(id[:], tx.Bucket(claimsBucket).Get(serial[:]))
+		return id, nil
+	})
+}
+
+// knows reports whether id is a member, or a party to some delivery.
+func (s *store) knows(id identity.ID) (bool, error) {
+	return query(s, func(tx *bolt.Tx) (bool, error) {
+		for _, bucket := range [][]byte{membersBucket, partiesBucket} {
+			for range scan(tx.Bucket(bucket), id[:], nil) {
+				return true, nil
+			}
+		}
+		return false, nil
+	})
+}
+
+// racks returns the sums of the shelves, and of their racks.
+func (s *store) racks() (racks []wire.Rack, sums [wire.Racks]digest.Hash) {
+	racks = make([]wire.Rack, wire.Racks)
+	s.mu.Lock()
+	for i := range racks {
+		racks[i] = wire.Rack{Rack: i, Shelves: [wire.RackShelves]digest.Hash(s.sums[i*wire.RackShelves:])}
+	}
+	s.mu.Unlock()
+	for i := range racks {
+		sums[i] = digest.Sum("rack", digest.Join(racks[i].Shelves[:]))
+	}
+	return racks, sums
+}
+
+func (s *store) indexPage(request wire.IndexRequest) (wire.IndexReply, error) {
+	return query(s, func(tx *bolt.Tx) (page wire.IndexReply, _ error) {
+		for _, shelf := range request.Shelves {
+			from := shelfStart(shelf)
+			if after := join(request.After[:], marked); bytes.Compare(after, from) > 0 {
+				from = after
+			}
+			for key, value := range scan(tx.Bucket(indexBucket), nil, from) {
+				if shelfOf(key) != shelf {
+					break
+				}
+				page.Rows = append(page.Rows, wire.IndexRow{Key: digest.Hash(key), Digest: digest.Hash(value)})
+				if len(page.Rows) == wire.MaxIndexRows {
+					return page, nil
+				}
+			}
+		}
+		return page, nil
+	})
+}
+
+// differing returns the keys of those rows that the node's own index lacks.
+func (s *store) differing(rows []wire.IndexRow) ([]digest.Hash, error) {
+	return query(s, func(tx *bolt.Tx) (keys []digest.Hash, _ error) {
+		for _, row := range rows {
+			if !bytes.Equal(tx.Bucket(indexBucket).Get(row.Key[:]), row.Digest[:]) {
+				keys = append(keys, row.Key)
+			}
+		}
+		return keys, nil
+	})
+}
+
+// item returns a delivery or an invite for another record node, or nil. It
+// leaves the cache to the deliveries that users ask for.
+func (s *store) item(key digest.Hash) (*wire.Item, error) {
+	return query(s, func(tx *bolt.Tx) (*wire.Item, error) {
+		if standing := tx.Bucket(standingsBucket).Get(key[:]); standing != nil {
+			return &wire.Item{Standing: bytes.Clone(standing)}, nil
+		}
+		b, err := s.ballotIn(tx, delivery.ID(key))
+		if err != nil || b.Set.Len() == 0 {
+			return nil, err
+		}
+		item := &wire.Item{Entries: b.Set.Entries()}
+		for _, p := range b.Open {
+			item.Open = append(item.Open, p.Statement)
+		}
+		return item, nil
+	})
+}

@@ -1,0 +1,165 @@
+package recordnode
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/wire"
+)
+
+const (
+	// releaseTurn is how long each node leaves a due release to the one before it.
+	releaseTurn = 150 * time.Millisecond
+	// firstRetry doubles up to Timers.Gossip while the others don't find it due.
+	firstRetry = 50 * time.Millisecond
+	// maxReleasing bounds the releases that a node leads at once.
+	maxReleasing = 32
+)
+
+var errNotDue = wire.Busy.Refuse("the release is not due here")
+
+// A timer is when the node next looks at a delivery's release.
+type timer struct {
+	at    time.Duration // record.Never while it is looking
+	retry time.Duration
+}
+
+// schedule needs l.mu.
+func (l *liveTable) schedule(id delivery.ID, at time.Duration) {
+	if at == record.Never {
+		delete(l.timers, id)
+		return
+	}
+	l.timers[id] = &timer{at: at, retry: firstRetry}
+	l.wakeBy(at)
+}
+
+// wakeBy needs l.mu.
+func (l *liveTable) wakeBy(at time.Duration) {
+	if at < l.next {
+		l.next = at
+		select {
+		case l.news <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// due returns the deliveries to look at, and how long it is until the next.
+// Each must be passed to again.
+func (l *liveTable) due() (ids []delivery.ID, wait time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.clock.now()
+	l.next = record.Never
+	for id, t := range l.timers {
+		if t.at <= now {
+			ids, t.at = append(ids, id), record.Never
+		}
+		l.next = min(l.next, t.at)
+	}
+	return ids, l.next - now
+}
+
+// again sets the next look at a delivery, unless a change has set it meanwhile.
+func (l *liveTable) again(id delivery.ID, longest time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t := l.timers[id]; t != nil && t.at == record.Never {
+		t.at, t.retry = l.clock.now()+t.retry, min(2*t.retry, longest)
+		l.wakeBy(t.at)
+	}
+}
+
+// releaseLoop leads the release of each delivery that falls due, until ctx ends.
+func (n *node) releaseLoop(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(maxReleasing)
+	defer func() { _ = group.Wait() }()
+	for {
+		ids, wait := n.live.due()
+		since := time.Now()
+		slices.SortFunc(ids, func(a, b delivery.ID) int { return n.turn(a) - n.turn(b) })
+		for _, id := range ids {
+			group.Go(func() error {
+				defer n.live.again(id, max(n.net.Timers.Gossip, tick))
+				if pause(ctx, time.Duration(n.turn(id))*releaseTurn-time.Since(since)) {
+					if err := n.release(ctx, id); err != nil {
+						n.log.Debug("no release yet", "delivery", id.Short(), "err", err)
+					}
+				}
+				return nil
+			})
+		}
+		select {
+		case <-n.live.news:
+		case <-time.After(wait - time.Since(since)):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// turn returns how many nodes come before this one in leading a release.
+func (n *node) turn(id delivery.ID) int {
+	own := slices.IndexFunc(n.net.Records, func(p network.Peer) bool { return p.ID == n.key.ID() })
+	return (own + int(id[0])) % len(n.net.Records)
+}
+
+func (n *node) release(ctx context.Context, id delivery.ID) error {
+	b, err := n.store.ballot(id)
+	if err != nil || b.Set.Record().Release != nil {
+		return err
+	}
+	now := n.store.clock.now()
+	if _, due := b.Due(now); due {
+		return n.quorum.Release(ctx, id)
+	}
+	if len(b.Lapse(now).Open) == len(b.Open) {
+		return nil
+	}
+	return n.store.update(ctx, func(t *txn) error {
+		return t.edit(id, func(b record.Ballot) (record.Ballot, error) { return b.Lapse(t.now), nil })
+	})
+}
+
+// voteRelease decides within the commit, so no vote for a promise can slip in
+// between the decision and the node's signature.
+func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.ReleaseRequest) (wire.Votes, error) {
+	id := request.Delivery
+	b, err := n.store.ballot(id)
+	if err != nil {
+		return wire.Votes{}, err
+	}
+	if b.ReleaseVote() == nil {
+		if _, due := b.Due(n.store.clock.now()); !due {
+			return wire.Votes{}, errNotDue
+		}
+		if !request.Vote {
+			return wire.Votes{}, nil
+		}
+		err := n.store.update(ctx, func(t *txn) error {
+			return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
+				if b, ok := b.Release(n.key, t.now); ok {
+					return b, nil
+				}
+				return b, errNotDue
+			})
+		})
+		if err == nil {
+			b, err = n.store.ballot(id)
+		}
+		if err != nil {
+			return wire.Votes{}, err
+		}
+	}
+	return wire.Votes{Votes: []signed.Message{*b.ReleaseVote()}}, nil
+}

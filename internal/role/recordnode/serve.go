@@ -1,0 +1,115 @@
+package recordnode
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"path"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+const (
+	// startingWait lets a call ride out the catch-up of a node that just started.
+	startingWait = time.Second
+	// Only members may send a request larger than smallRequestBytes, and all such
+	// requests together take at most largeRequestsBytes. Further ones wait.
+	smallRequestBytes  = 64 << 10
+	largeRequestsBytes = 4 * record.MaxProofBytes
+	largeRequestWait   = 5 * time.Second
+)
+
+type handler[Request, Reply any] = func(context.Context, identity.ID, Request) (Reply, error)
+
+func (n *node) mount(mux *http.ServeMux) {
+	handle(n, mux, wire.RecordAdmit, whenReady(n, n.admit))
+	handle(n, mux, wire.RecordVote, whenReady(n, n.vote))
+	handle(n, mux, wire.RecordWrite, whenReady(n, n.write))
+	handle(n, mux, wire.RecordView, whenReady(n, n.view))
+	handle(n, mux, wire.RecordRead, whenReady(n, n.read))
+	handle(n, mux, wire.RecordAttachment, whenReady(n, n.attachment))
+	handle(n, mux, wire.RecordList, whenReady(n, n.list))
+	handle(n, mux, wire.RecordReleases, whenReady(n, n.releases))
+	handle(n, mux, wire.RecordJoin, whenReady(n, n.join))
+	handle(n, mux, wire.RecordStanding, whenReady(n, n.putStanding))
+	handle(n, mux, wire.RecordKey, whenReady(n, n.publicKey))
+	handle(n, mux, wire.RecordRelease, forPeers(n, whenReady(n, n.voteRelease)))
+	handle(n, mux, wire.MergeSums, forPeers(n, n.serveSums))
+	handle(n, mux, wire.MergeIndex, forPeers(n, n.serveIndex))
+	handle(n, mux, wire.MergeItems, forPeers(n, n.serveItems))
+	handle(n, mux, wire.MergeAttachments, forPeers(n, n.serveAttachments))
+}
+
+// handle counts a call, and turns the errors of the record's rules into refusals.
+func handle[Request, Reply any](n *node, mux *http.ServeMux, call wire.Call[Request, Reply], serve handler[Request, Reply]) {
+	name := path.Base(call.Path)
+	transport.Handle(mux, call, func(ctx context.Context, from identity.ID, request Request) (Reply, error) {
+		reply, err := serve(ctx, from, request)
+		switch {
+		case errors.Is(err, record.ErrContext):
+			err = wire.Unknown.Refuse(err.Error())
+		case errors.Is(err, record.ErrConflict):
+			err = wire.Conflict.Refuse(err.Error())
+		case errors.Is(err, record.ErrShort):
+			err = wire.Short.Refuse(err.Error())
+		}
+		n.metrics.noteCall(name, err)
+		return reply, err
+	})
+}
+
+// whenReady keeps a node that may be on an old disk from voting or answering.
+func whenReady[Request, Reply any](n *node, serve handler[Request, Reply]) handler[Request, Reply] {
+	return func(ctx context.Context, from identity.ID, request Request) (none Reply, _ error) {
+		select {
+		case <-n.ready:
+			return serve(ctx, from, request)
+		case <-time.After(startingWait):
+		case <-ctx.Done():
+		}
+		return none, wire.Unavailable.Refuse("the record node is catching up with the others")
+	}
+}
+
+func forPeers[Request, Reply any](n *node, serve handler[Request, Reply]) handler[Request, Reply] {
+	return func(ctx context.Context, from identity.ID, request Request) (none Reply, _ error) {
+		if !n.net.IsRecordNode(from) {
+			return none, wire.Forbidden.Refuse("the call is for record nodes only")
+		}
+		return serve(ctx, from, request)
+	}
+}
+
+// limited bounds the memory that request bodies take.
+func (n *node) limited(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if size := r.ContentLength; size > smallRequestBytes && size <= record.MaxProofBytes { // larger ones are refused unread
+			if err := n.reserve(r.Context(), transport.Caller(r), size); err != nil {
+				transport.Refuse(w, err)
+				return
+			}
+			defer n.large.Release(size)
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (n *node) reserve(ctx context.Context, from identity.ID, size int64) error {
+	known, err := n.store.knows(from)
+	if err != nil {
+		return err
+	}
+	if !known && !n.net.IsRecordNode(from) {
+		return wire.Unknown.Refuse("only members may send large requests")
+	}
+	ctx, cancel := context.WithTimeout(ctx, largeRequestWait)
+	defer cancel()
+	if n.large.Acquire(ctx, size) != nil {
+		return wire.Busy.Refuse("the record node is busy with large requests")
+	}
+	return nil
+}

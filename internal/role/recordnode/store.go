@@ -1,0 +1,293 @@
+package recordnode
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"sync"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
+	"baton/internal/mech/disk"
+)
+
+const (
+	storeFormat = 1
+	shelves     = wire.Racks * wire.RackShelves
+	// maxBatch is the most writes in one commit, and as many may wait for the next.
+	maxBatch = 1024
+	// cachedEntries bounds the records in memory. An entry takes about a kilobyte.
+	cachedEntries = 60_000
+)
+
+// The buckets. docs/record.md lists their keys and values.
+var (
+	metaBucket        = []byte("meta")
+	entriesBucket     = []byte("entries")
+	notesBucket       = []byte("notes")
+	liveBucket        = []byte("live")
+	releasesBucket    = []byte("releases")
+	rootsBucket       = []byte("roots")
+	partiesBucket     = []byte("parties")
+	attachmentsBucket = []byte("attachments")
+	wantedBucket      = []byte("wanted")
+	standingsBucket   = []byte("standings")
+	membersBucket     = []byte("members")
+	claimsBucket      = []byte("claims")
+	withdrawnBucket   = []byte("withdrawn")
+	indexBucket       = []byte("index")
+	sumsBucket        = []byte("sums")
+
+	buckets = [][]byte{
+		metaBucket, entriesBucket, notesBucket, liveBucket, releasesBucket, rootsBucket, partiesBucket, attachmentsBucket,
+		wantedBucket, standingsBucket, membersBucket, claimsBucket, withdrawnBucket, indexBucket, sumsBucket,
+	}
+	headKey = []byte("head")
+)
+
+// A head says whose store this is. Every commit rewrites it.
+type head struct {
+	Format        int
+	Network, Node identity.ID
+	Clock         time.Duration
+}
+
+// A store is a record node's durable state. Readers see only what is synced.
+// One goroutine commits all the writes that arrived during the last commit.
+type store struct {
+	db        *bolt.DB
+	net       *network.Network
+	self      identity.ID
+	clock     *clock
+	present   func() error   // reports a missing disk
+	committed func([]change) // set before run
+	writes    chan write
+	stopped   chan struct{}
+
+	syncing sync.RWMutex // held for writing from a commit's start until memory agrees with it
+
+	mu        sync.Mutex
+	cache     map[delivery.ID]record.Ballot
+	cached    int // entries
+	sums      [shelves]digest.Hash
+	withdrawn map[network.Serial]bool
+}
+
+type write struct {
+	apply func(*txn) error
+	done  chan error
+}
+
+func openStore(path string, net *network.Network, self identity.ID, present func() error) (*store, error) {
+	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
+	if err != nil {
+		return nil, fault.WithHint(fmt.Errorf("open %s: %w", path, err),
+			"if the file is damaged, move it away: the node then starts empty and catches up")
+	}
+	s := &store{
+		db: db, net: net, self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}),
+		cache: map[delivery.ID]record.Ballot{}, withdrawn: map[network.Serial]bool{},
+	}
+	if err = s.create(); err == nil {
+		err = db.View(s.load)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), db.Close())
+	}
+	return s, nil
+}
+
+// create writes only to a new store, so that a node starts also on a full disk.
+func (s *store) create() error {
+	var made bool
+	if err := s.db.View(func(tx *bolt.Tx) error { made = tx.Bucket(metaBucket) != nil; return nil }); err != nil || made {
+		return err
+	}
+	if err := disk.SyncDir(filepath.Dir(s.db.Path())); err != nil {
+		return err
+	}
+	return s.db.Update(func(tx *bolt.Tx) error {
+		for _, name := range buckets {
+			if _, err := tx.CreateBucket(name); err != nil {
+				return err
+			}
+		}
+		return s.putHead(tx, 0)
+	})
+}
+
+func (s *store) putHead(tx *bolt.Tx, now time.Duration) error {
+	return tx.Bucket(metaBucket).Put(headKey, codec.Encode(head{storeFormat, s.net.ID, s.self, now}))
+}
+
+func (s *store) load(tx *bolt.Tx) error {
+	h, err := codec.Decode[head](tx.Bucket(metaBucket).Get(headKey))
+	switch {
+	case err != nil:
+		return err
+	case h.Format != storeFormat:
+		return fmt.Errorf("the store is of format %d; this program reads format %d", h.Format, storeFormat)
+	case h.Network != s.net.ID || h.Node != s.self:
+		return fmt.Errorf("the store belongs to node %s of network %s", h.Node.Short(), h.Network.Short())
+	}
+	s.clock = newClock(h.Clock)
+	for key, sum := range scan(tx.Bucket(sumsBucket), nil, nil) {
+		s.sums[shelfOf(key)] = digest.Hash(sum)
+	}
+	for key := range scan(tx.Bucket(withdrawnBucket), nil, nil) {
+		s.withdrawn[network.Serial(key)] = true
+	}
+	return nil
+}
+
+func (s *store) close() error { return s.db.Close() }
+
+// update runs apply in the next commit, and returns nil once that is synced.
+// apply returns its errors before it changes anything. After any other error
+// the change may still land.
+func (s *store) update(ctx context.Context, apply func(*txn) error) error {
+	w := write{apply, make(chan error, 1)}
+	select {
+	case s.writes <- w:
+	default:
+		return wire.Unavailable.Refuse("the record node's disk is behind")
+	}
+	select {
+	case err := <-w.done:
+		return err
+	case <-s.stopped:
+		return wire.Unavailable.Refuse("the record node is stopping")
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// updateAll is update for several writes, of which there may be none.
+func (s *store) updateAll(ctx context.Context, writes []func(*txn) error) error {
+	if len(writes) == 0 {
+		return nil
+	}
+	return s.update(ctx, func(t *txn) (err error) {
+		for _, apply := range writes {
+			err = cmp.Or(err, apply(t))
+		}
+		return err
+	})
+}
+
+// run commits writes until ctx ends, and then saves the clock.
+func (s *store) run(ctx context.Context) {
+	defer close(s.stopped)
+	for {
+		select {
+		case <-ctx.Done():
+			s.commit(nil)
+			return
+		case first := <-s.writes:
+			batch := []write{first}
+			for len(batch) < maxBatch && len(s.writes) > 0 {
+				batch = append(batch, <-s.writes)
+			}
+			s.commit(batch)
+		}
+	}
+}
+
+func (s *store) commit(batch []write) {
+	t, results := newTxn(s), make([]error, len(batch))
+	s.syncing.Lock()
+	err := s.present()
+	if err == nil {
+		err = s.db.Update(func(tx *bolt.Tx) error {
+			t.tx = tx
+			for i, w := range batch {
+				results[i] = w.apply(t)
+			}
+			return t.flush()
+		})
+	}
+	if err == nil {
+		s.publish(t)
+	}
+	s.syncing.Unlock()
+	if err == nil {
+		s.committed(t.changes)
+	}
+	for i, w := range batch {
+		if err != nil {
+			results[i] = fmt.Errorf("the record node can't write: %s", err.Error())
+		}
+		w.done <- results[i]
+	}
+}
+
+func (s *store) publish(t *txn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range t.after {
+		s.remember(b)
+	}
+	for shelf, sum := range t.sums {
+		s.sums[shelf] = sum
+	}
+	maps.Copy(s.withdrawn, t.withdrawn)
+}
+
+// remember needs s.mu. It makes room by dropping records at random.
+func (s *store) remember(b record.Ballot) {
+	if old, ok := s.cache[b.Set.ID()]; ok {
+		s.cached -= old.Set.Len()
+		delete(s.cache, b.Set.ID())
+	}
+	for id, victim := range s.cache {
+		if s.cached+b.Set.Len() <= cachedEntries {
+			break
+		}
+		s.cached -= victim.Set.Len()
+		delete(s.cache, id)
+	}
+	if b.Set.Len() > 0 {
+		s.cache[b.Set.ID()], s.cached = b, s.cached+b.Set.Len()
+	}
+}
+
+func (s *store) recall(id delivery.ID) (record.Ballot, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b, ok := s.cache[id]
+	return b, ok
+}
+
+func (s *store) isWithdrawn(serial network.Serial) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.withdrawn[serial]
+}
+
+// scan yields the rows whose keys start with prefix, from prefix+from on, with
+// the prefix cut off. They are valid only during the transaction.
+func scan(b *bolt.Bucket, prefix, from []byte) func(yield func(key, value []byte) bool) {
+	return func(yield func(key, value []byte) bool) {
+		c := b.Cursor()
+		for key, value := c.Seek(join(prefix, from)); key != nil && bytes.HasPrefix(key, prefix); key, value = c.Next() {
+			if !yield(key[len(prefix):], value) {
+				return
+			}
+		}
+	}
+}
+
+func join(parts ...[]byte) []byte { return bytes.Join(parts, nil) }

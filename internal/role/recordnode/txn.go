@@ -1,0 +1,177 @@
+package recordnode
+
+import (
+	"cmp"
+	"crypto/subtle"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+)
+
+// marked is the value of a row whose key says it all.
+var marked = []byte{1}
+
+// A txn is one commit in the making. Its writes see each other's changes.
+type txn struct {
+	store *store
+	tx    *bolt.Tx
+	now   time.Duration
+	err   error // the first failed put, which fails the whole commit
+
+	before, after map[delivery.ID]record.Ballot
+	sums          map[int]digest.Hash
+	withdrawn     map[network.Serial]bool
+	changes       []change
+}
+
+// A change is what a commit did to a delivery.
+type change struct {
+	id  delivery.ID
+	row *liveRow // nil once it is released
+}
+
+func newTxn(s *store) *txn {
+	return &txn{
+		store: s, now: s.clock.now(), before: map[delivery.ID]record.Ballot{}, after: map[delivery.ID]record.Ballot{},
+		sums: map[int]digest.Hash{}, withdrawn: map[network.Serial]bool{},
+	}
+}
+
+func (t *txn) put(bucket, key, value []byte) {
+	t.err = cmp.Or(t.err, t.tx.Bucket(bucket).Put(key, value))
+}
+func (t *txn) remove(bucket, key []byte) { t.err = cmp.Or(t.err, t.tx.Bucket(bucket).Delete(key)) }
+
+// edit replaces a delivery's ballot with what apply makes of it, unless that fails.
+func (t *txn) edit(id delivery.ID, apply func(record.Ballot) (record.Ballot, error)) error {
+	b, edited := t.after[id]
+	if !edited {
+		var err error
+		if b, err = t.store.ballotIn(t.tx, id); err != nil {
+			return err
+		}
+		t.before[id] = b
+	}
+	b, err := apply(b)
+	if err == nil && b.Set.Len() > 0 {
+		t.after[id] = b
+	}
+	return err
+}
+
+func (t *txn) attach(id delivery.ID, hash digest.Hash, data []byte) {
+	if key := join(id[:], hash[:]); t.tx.Bucket(attachmentsBucket).Get(key) == nil {
+		t.put(attachmentsBucket, key, data)
+		t.remove(wantedBucket, key)
+	}
+}
+
+// flush writes the edited ballots, and all that derives from them.
+func (t *txn) flush() error {
+	for _, id := range slices.SortedFunc(maps.Keys(t.after), delivery.Compare) {
+		before, b := t.before[id], t.after[id]
+		t.put(notesBucket, id[:], codec.Encode(b.Notes))
+		r := b.Set.Record()
+		if b.Set != before.Set {
+			t.putEntries(b.Set, before.Set)
+			t.index(digest.Hash(id), b.Set.Digest())
+			if r.Seal != nil && t.tx.Bucket(rootsBucket).Get(id[:]) == nil {
+				t.put(rootsBucket, id[:], r.Seal.Root[:])
+			}
+		}
+		c := change{id: id}
+		if r.Release == nil {
+			c.row = newLiveRow(b)
+			t.put(liveBucket, id[:], codec.Encode(c.row))
+		} else if t.tx.Bucket(releasesBucket).Get(id[:]) == nil {
+			t.put(releasesBucket, id[:], codec.Encode(r.Release[:t.store.net.Quorum()]))
+			t.remove(liveBucket, id[:])
+		}
+		t.changes = append(t.changes, c)
+	}
+	return cmp.Or(t.err, t.store.putHead(t.tx, t.now))
+}
+
+func (t *txn) putEntries(set, before *record.Set) {
+	id := set.ID()
+	for slot, e := range set.Since(before) {
+		t.put(entriesBucket, join(id[:], slot[:]), codec.Encode(e))
+		for _, hash := range record.Attachments(e.Statement) {
+			if key := join(id[:], hash[:]); t.tx.Bucket(attachmentsBucket).Get(key) == nil {
+				t.put(wantedBucket, key, marked)
+			}
+		}
+	}
+	for _, party := range set.Parties() {
+		if key := join(party[:], id[:]); t.tx.Bucket(partiesBucket).Get(key) == nil {
+			t.put(partiesBucket, key, marked)
+		}
+	}
+}
+
+// index sets the digest of an item, and the sum of its shelf.
+func (t *txn) index(key, content digest.Hash) {
+	shelf := shelfOf(key[:])
+	sumKey := shelfStart(shelf)
+	var sum digest.Hash
+	copy(sum[:], t.tx.Bucket(sumsBucket).Get(sumKey))
+	for _, version := range [][]byte{t.tx.Bucket(indexBucket).Get(key[:]), content[:]} {
+		if version != nil {
+			row := digest.Sum("index row", key[:], version)
+			subtle.XORBytes(sum[:], sum[:], row[:])
+		}
+	}
+	t.put(indexBucket, key[:], content[:])
+	t.put(sumsBucket, sumKey, sum[:])
+	t.sums[shelf] = sum
+}
+
+func shelfOf(key []byte) int { return int(binary.BigEndian.Uint16(key)) * shelves >> 16 }
+
+// shelfStart returns the first two bytes of the lowest key on a shelf.
+func shelfStart(shelf int) []byte {
+	return binary.BigEndian.AppendUint16(nil, uint16(shelf<<16/shelves))
+}
+
+func standingKey(serial network.Serial) digest.Hash { return digest.Sum("invite", serial[:]) }
+
+// stand merges a checked standing.
+func (t *txn) stand(news record.Standing) error {
+	key := standingKey(news.Serial)
+	old, err := standingIn(t.tx, news.Serial)
+	if err != nil {
+		return err
+	}
+	s := old.Merge(news)
+	t.put(standingsBucket, key[:], codec.Encode(s))
+	t.index(key, s.Digest())
+	if s.Member != nil {
+		member := s.Member.Public.Card().ID()
+		t.put(claimsBucket, s.Serial[:], member[:]) // a quorum overrules the node's own vote
+		t.put(membersBucket, join(member[:], s.Serial[:]), marked)
+	}
+	if s.Withdrawal != nil {
+		t.put(withdrawnBucket, s.Serial[:], marked)
+		t.withdrawn[s.Serial] = true
+	}
+	return nil
+}
+
+// claim ties an invite to member unless it is tied already, and returns to whom it is.
+func (t *txn) claim(serial network.Serial, member identity.ID) identity.ID {
+	if holder := t.tx.Bucket(claimsBucket).Get(serial[:]); holder != nil {
+		return identity.ID(holder)
+	}
+	t.put(claimsBucket, serial[:], member[:])
+	return member
+}

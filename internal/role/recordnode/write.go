@@ -1,0 +1,130 @@
+package recordnode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// write takes entries from anyone: they prove themselves.
+func (n *node) write(ctx context.Context, _ identity.ID, request wire.WriteRequest) (wire.WriteReply, error) {
+	id := request.Delivery
+	b, verified, err := n.verify(id, request.Entries)
+	if err == nil && b.Set.Merge(verified) != b.Set {
+		err = n.store.update(ctx, func(t *txn) error {
+			return t.edit(id, func(b record.Ballot) (record.Ballot, error) { return b.Merge(verified, t.now), nil })
+		})
+		if err == nil {
+			b, err = n.store.ballot(id)
+		}
+	}
+	if err != nil {
+		return wire.WriteReply{}, err
+	}
+	stored := record.Stored{Delivery: id, Digest: record.Digest(request.Entries)}
+	return wire.WriteReply{Stored: signed.Sign(n.key, n.net.ID, stored), Late: b.Late(request.Entries)}, nil
+}
+
+// verify returns the node's ballot, and its set with entries added. Signatures
+// are checked here, on the caller's goroutine, and not during a commit.
+func (n *node) verify(id delivery.ID, entries []record.Entry) (record.Ballot, *record.Set, error) {
+	b, err := n.store.ballot(id)
+	if err != nil {
+		return b, nil, err
+	}
+	verified, err := b.Set.Add(entries...)
+	return b, verified, err
+}
+
+func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequest) (wire.Votes, error) {
+	if len(request.Proposals) > wire.MaxProposals {
+		return wire.Votes{}, wire.Malformed.Refuse(fmt.Sprintf("at most %d statements are put to the vote at once", wire.MaxProposals))
+	}
+	id := request.Delivery
+	b, verified, err := n.verify(id, request.Entries)
+	if err != nil {
+		return wire.Votes{}, err
+	}
+	if a := verified.Admitted(); a == nil || a.Sender != from {
+		return wire.Votes{}, errNotYours
+	}
+	cast := func(b record.Ballot, now time.Duration) (_ record.Ballot, err error) {
+		b = b.Merge(verified, now)
+		for _, m := range request.Proposals {
+			if b, err = b.Vote(m, now); errors.Is(err, record.ErrConflict) && b.Set.Record().Release != nil {
+				return b, released(b.Set.Record())
+			} else if err != nil {
+				return b, err
+			}
+		}
+		return b, nil
+	}
+	if b, err = cast(b, 0); err != nil { // a trial, which also gives a certificate its seal
+		return wire.Votes{}, err
+	}
+	attachments, err := n.checkAttachments(b, request)
+	if err != nil {
+		return wire.Votes{}, err
+	}
+	err = n.store.update(ctx, func(t *txn) error {
+		if err := t.edit(id, func(b record.Ballot) (record.Ballot, error) { return cast(b, t.now) }); err != nil {
+			return err
+		}
+		for hash, data := range attachments {
+			t.attach(id, hash, data)
+		}
+		return nil
+	})
+	if err != nil {
+		return wire.Votes{}, err
+	}
+	return n.votes(id, request.Proposals...), nil
+}
+
+// checkAttachments returns those of the request's attachments that its proposals name.
+func (n *node) checkAttachments(b record.Ballot, request wire.VoteRequest) (named map[digest.Hash][]byte, err error) {
+	given := map[digest.Hash][]byte{}
+	for _, data := range request.Attachments {
+		given[statement.AttachmentHash(data)] = data
+	}
+	n.relays.refresh()
+	var readErr error
+	evidence := record.Evidence{
+		Attachment: func(hash digest.Hash) []byte {
+			if data, ok := given[hash]; ok {
+				return data
+			}
+			data, err := n.store.attachment(request.Delivery, hash)
+			readErr = cmp.Or(readErr, err)
+			return data
+		},
+		Volunteer: func(id identity.ID) string {
+			if relay, ok := n.relays.get(id); ok && !n.store.isWithdrawn(relay.Serial) {
+				return relay.Volunteer
+			}
+			return ""
+		},
+	}
+	named = map[digest.Hash][]byte{}
+	for _, m := range request.Proposals {
+		if err := b.CheckAttachments(m, evidence); err != nil {
+			return nil, cmp.Or(readErr, err)
+		}
+		for _, hash := range record.Attachments(m) {
+			if data, ok := given[hash]; ok {
+				named[hash] = data
+			}
+		}
+	}
+	return named, nil
+}
