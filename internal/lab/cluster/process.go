@@ -12,11 +12,12 @@ import (
 	"time"
 )
 
-// A User runs baton with one home. Copy it to change Env or Prefix for some
+// A User runs baton with one home. Copy it to change Dir, Env or Prefix for some
 // commands only.
 type User struct {
 	ID, Home string
 	Binary   string
+	Dir      string // the working directory; "" is this process's
 	Env      []string // added to this process's environment
 	Prefix   []string // a command that wraps baton, such as prlimit with its flags
 }
@@ -97,6 +98,7 @@ func (u *User) Start(ctx context.Context, args ...string) *Process {
 	line := append(append(append([]string{}, u.Prefix...), u.Binary), args...)
 	p := &Process{cmd: exec.CommandContext(ctx, line[0], line[1:]...), done: make(chan struct{})}
 	var stdout bytes.Buffer
+	p.cmd.Dir = u.Dir
 	p.cmd.Env = append(append(os.Environ(), "BATON_HOME="+u.Home), u.Env...)
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = &stdout, &p.stderr, dieWithParent()
 	started := time.Now()
@@ -155,3 +157,6 @@ func (b *lockedBuffer) Write(p []byte) (int, error) {
 	defer b.mu.Unlock()
 	return b.text.Write(p)
 }
+
+// PID returns the process id of a command that has started.
+func (p *Process) PID() int { return p.cmd.Process.Pid }

@@ -1,0 +1,221 @@
+package e2e
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/sample"
+)
+
+// socketBytes returns what a running client has written, nearly all of it to sockets.
+func socketBytes(t *testing.T, p *cluster.Process) int64 {
+	t.Helper()
+	counters, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", p.PID()))
+	if err != nil {
+		select {
+		case <-p.Done():
+			t.Fatalf("the command has ended: %v", p.Wait().Err())
+		default:
+			t.Skip("needs Linux's counters of a process's writes:", err)
+		}
+	}
+	return ct.Must(strconv.ParseInt(string(regexp.MustCompile(`wchar: (\d+)`).FindSubmatch(counters)[1]), 10, 64))(t)
+}
+
+// sendUntil starts a send, and returns when it has sent that many bytes.
+func sendUntil(t *testing.T, user *cluster.User, bytes int64, args []string) *cluster.Process {
+	t.Helper()
+	p := user.Start(t.Context(), args...)
+	for socketBytes(t, p) < bytes {
+		time.Sleep(2 * time.Millisecond)
+	}
+	return p
+}
+
+func sendArgs(path, limit string) []string {
+	return []string{"send", "--json", path, "--to", "bob", "--limit", limit, "--timeout", "2m"}
+}
+
+func wantCopies(t *testing.T, user *cluster.User, delivery string) {
+	t.Helper()
+	if custody := ct.Must(user.Custody(t.Context(), delivery))(t); custody.MinCopies < 3 {
+		t.Fatalf("after the handoff a lot has %d copies", custody.MinCopies)
+	}
+}
+
+func TestSendReplacesHoldersThatDieAndFreeze(t *testing.T) {
+	t.Parallel()
+	const size = 200_000_000
+	c := ct.Start(t, cluster.Options{})
+	path, want := ct.Package(t, 0, size, 1)
+	p := sendUntil(t, c.User("alice"), size/2, sendArgs(path, "50MB"))
+	victims := c.Fullest(2)
+	ct.Check(t, victims[0].Kill())
+	ct.Check(t, victims[1].Pause())
+	sent := ct.Must(cluster.Last[cluster.Transfer](p.Wait()))(t)
+	if sent.SentBytes > size*5/4 {
+		t.Errorf("the sender uploaded %d bytes for %d: the other holders should have filled the gaps", sent.SentBytes, size)
+	}
+	ct.Check(t, victims[1].Kill())
+	wantCopies(t, c.User("alice"), sent.Delivery)
+	ct.Receive(t, c.User("bob"), sent.Delivery, want)
+}
+
+func TestSendResumesWithLittleSentTwice(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 30
+	c := ct.Start(t, cluster.Options{})
+	alice := c.User("alice")
+	path, want := ct.Package(t, 0, size, 2)
+	args := sendArgs(path, "300MB")
+	p := sendUntil(t, alice, size*6/10, args)
+	ct.Fails(t, alice.Run(t.Context(), args...), 1, strconv.Itoa(p.PID()))
+	ct.Check(t, p.Signal(cluster.Pause))
+	first := socketBytes(t, p)
+	p.Kill()
+	begun := ct.Must(alice.Sent(t.Context()))(t)
+	sent := ct.Must(cluster.Last[cluster.Transfer](alice.Run(t.Context(), args...)))(t)
+	if len(begun) != 1 || begun[0].Delivery != sent.Delivery || begun[0].State != "uploading" {
+		t.Errorf("the send began as %v, and ended as %s", begun, sent.Delivery)
+	}
+	if twice := first + sent.SentBytes - size*70/64; twice > 64<<20 {
+		t.Errorf("%d bytes travelled twice", twice)
+	}
+	ct.Receive(t, c.User("bob"), sent.Delivery, want)
+}
+
+func TestSendSurvivesKillsAtAnyMoment(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{})
+	alice, rng := c.User("alice"), rand.New(rand.NewPCG(3, 3))
+	for round := range uint64(6) {
+		path, want := ct.Package(t, 20, 1+rng.Int64N(30_000_000), round)
+		var run cluster.Result
+		for life := 5 * time.Millisecond; ; life += time.Duration(rng.Int64N(int64(life) / 2)) {
+			p := alice.Start(t.Context(), sendArgs(path, "200MB")...)
+			select {
+			case <-p.Done():
+			case <-time.After(life):
+			}
+			if run = p.Kill(); run.Code != -1 {
+				break
+			}
+		}
+		sent := ct.Must(cluster.Last[cluster.Transfer](run))(t)
+		wantCopies(t, alice, sent.Delivery)
+		ct.Receive(t, c.User("bob"), sent.Delivery, want)
+	}
+	for _, delivery := range ct.Must(alice.Sent(t.Context()))(t) {
+		if delivery.State == "uploading" {
+			t.Errorf("a killed run left delivery %s behind", delivery.Delivery)
+		}
+	}
+}
+
+// flipFirstByte changes a file and puts its modification time back.
+func flipFirstByte(t *testing.T, path string) {
+	t.Helper()
+	info, file := ct.Must(os.Stat(path))(t), ct.Must(os.OpenFile(path, os.O_RDWR, 0))(t)
+	first := []byte{0}
+	ct.Must(file.ReadAt(first, 0))(t)
+	ct.Must(file.WriteAt([]byte{^first[0]}, 0))(t)
+	ct.Check(t, file.Close())
+	ct.Check(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
+}
+
+func TestSendNeverMixesVersionsOfTheSource(t *testing.T) {
+	t.Parallel()
+	const size = 400 << 20 // more than the sender reads ahead
+	c := ct.Start(t, cluster.Options{})
+	alice := c.User("alice")
+	for name, change := range map[string]func(path string){
+		"append":    func(path string) { ct.Check(t, os.Truncate(path, size+1)) },
+		"truncate":  func(path string) { ct.Check(t, os.Truncate(path, size-1)) },
+		"delete":    func(path string) { ct.Check(t, os.Remove(path)) },
+		"overwrite": func(path string) { flipFirstByte(t, path) },
+	} {
+		path, _ := ct.Package(t, 0, size, 4)
+		p := sendUntil(t, alice, 10<<20, sendArgs(path, "200MB"))
+		ct.Check(t, p.Signal(cluster.Pause))
+		change(path)
+		ct.Check(t, p.Signal(cluster.Resume))
+		t.Log(name)
+		ct.Fails(t, p.Wait(), 5)
+		ct.Check(t, os.RemoveAll(path))
+	}
+	for _, delivery := range ct.Must(alice.Sent(t.Context()))(t) {
+		if delivery.Root != "" {
+			t.Errorf("a changed source was sealed: %+v", delivery)
+		}
+	}
+}
+
+func TestSendResumesOnlyTheSameBytes(t *testing.T) {
+	t.Parallel()
+	const size = 60 << 20
+	c := ct.Start(t, cluster.Options{})
+	alice := c.User("alice")
+	for flips := 1; flips <= 2; flips++ { // two flips leave the file touched, but as it was
+		path, _ := ct.Package(t, 0, size, 5)
+		args := sendArgs(path, "40MB")
+		p := sendUntil(t, alice, size/2, args)
+		var begun string
+		ct.Eventually(t, time.Minute, func() error {
+			for _, delivery := range ct.Must(alice.Sent(t.Context()))(t) {
+				if delivery.State == "uploading" {
+					begun = delivery.Delivery
+				}
+			}
+			return ct.Want("an upload is on record", begun != "", true)
+		})
+		p.Kill()
+		for range flips {
+			flipFirstByte(t, path)
+		}
+		sent := ct.Must(cluster.Last[cluster.Transfer](alice.Run(t.Context(), args...)))(t)
+		ct.Check(t, ct.Want("the delivery is the same", sent.Delivery == begun, flips == 2))
+		if flips == 1 {
+			ct.Check(t, ct.Want("the earlier delivery", ct.Must(alice.Status(t.Context(), begun))(t).State, "cancelled"))
+		}
+		ct.Receive(t, c.User("bob"), sent.Delivery, ct.Must(sample.Describe(path))(t))
+	}
+}
+
+// At this time scale the relays give up unsigned lots long before the record
+// nodes give up the upload, which they do after 72 s.
+func TestSendOutlastsSleep(t *testing.T) {
+	t.Parallel()
+	const size = 60 << 20
+	c := ct.Start(t, cluster.Options{TimeScale: 3600})
+	alice := c.User("alice")
+	path, want := ct.Package(t, 0, size, 6)
+	other, _ := ct.Package(t, 0, size, 6)
+	napper := sendUntil(t, alice, size/2, sendArgs(path, "20MB"))
+	ct.Check(t, napper.Signal(cluster.Pause))
+	sleeper := sendUntil(t, alice, size/2, sendArgs(other, "20MB"))
+	ct.Check(t, sleeper.Signal(cluster.Pause))
+
+	time.Sleep(45 * time.Second)
+	ct.Check(t, napper.Signal(cluster.Resume))
+	sent := ct.Must(cluster.Last[cluster.Transfer](napper.Wait()))(t)
+	ct.Check(t, ct.Want("a new delivery was started", strings.Contains(napper.Stderr(), "starting a new"), false))
+	wantCopies(t, alice, sent.Delivery)
+	ct.Receive(t, c.User("bob"), sent.Delivery, want)
+
+	ct.Eventually(t, 3*time.Minute, func() error {
+		deliveries := ct.Must(alice.Sent(t.Context()))(t)
+		return ct.Want("the sleeper's upload is dropped", deliveries[0].State == "expired" || deliveries[1].State == "expired", true)
+	})
+	ct.Check(t, sleeper.Signal(cluster.Resume))
+	sent = ct.Must(cluster.Last[cluster.Transfer](sleeper.Wait()))(t)
+	ct.Check(t, ct.Want("a new delivery was started", strings.Contains(sleeper.Stderr(), "starting a new"), true))
+	ct.Receive(t, c.User("bob"), sent.Delivery, want)
+}
