@@ -27,7 +27,7 @@ type Server struct {
 	Key      *identity.Key
 	Link     *Link
 	Handler  http.Handler
-	MaxConns int // further connections wait in the kernel's queue
+	MaxConns int // at the limit the longest idle one is closed; with none idle, callers wait
 	Log      *slog.Logger
 }
 
@@ -39,6 +39,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:       idleTimeout + headerTimeout, // so that the client closes first
 		MaxHeaderBytes:    8 << 10,
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+		ConnState:         newCrowd(s.MaxConns).note,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
