@@ -104,13 +104,9 @@ func (f *Follower) checkInRequest() wire.CheckInRequest {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	settings := f.config.Node.Relay
-	uplink := settings.Uplink
-	if settings.UploadLimit > 0 {
-		uplink = min(uplink, settings.UploadLimit)
-	}
 	return wire.CheckInRequest{
 		Member: settings.Member, Addr: settings.Addr, Boot: f.config.Boot,
-		Capacity: settings.Capacity, Free: f.told.Free, Uplink: uplink, Draining: f.told.Draining,
+		Capacity: settings.Capacity, Free: f.told.Free, Uplink: settings.DeclaredUplink(), Draining: f.told.Draining,
 		Backlog: wire.Backlog{Lots: f.told.Backlog, Endangered: f.told.Endangered}, Time: time.Now().Unix(),
 	}
 }

@@ -48,6 +48,14 @@ type RelaySettings struct {
 	DownloadLimit int64  `json:"download_limit"` // 0 is none
 }
 
+// DeclaredUplink returns the rate that the network may count on.
+func (r RelaySettings) DeclaredUplink() int64 {
+	if r.UploadLimit > 0 {
+		return min(r.Uplink, r.UploadLimit)
+	}
+	return r.Uplink
+}
+
 // A Node is the content of a node's folder.
 type Node struct {
 	Role     Role

@@ -1,0 +1,96 @@
+package dev
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/units"
+	"baton/internal/core/fault"
+	"baton/internal/mech/nodedir"
+)
+
+// Command returns `baton dev`.
+func Command() *cobra.Command {
+	cmd := &cobra.Command{Use: "dev", Short: "Run a whole network on this machine"}
+	dir := cmd.PersistentFlags().String("dir", "", "the cluster's `folder`")
+	_ = cmd.MarkPersistentFlagRequired("dir")
+	cmd.AddCommand(upCommand(dir), addCommand(dir), downCommand(dir))
+	return cmd
+}
+
+func upCommand(dir *string) *cobra.Command {
+	options := Options{Capacity: defaultCapacity}
+	cmd := &cobra.Command{
+		Use: "up --dir DIR", Short: "Start a network, each node as its own process", Args: cobra.NoArgs,
+		Long: "Start a network on free loopback ports, and return when it is ready. DIR/cluster.json\ndescribes it. If DIR holds a stopped cluster, that one starts again as it was.",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if options.Relays < 0 || options.Records < 1 || options.Capacity < 1 || options.TimeScale < 1 {
+				return fault.Usage.Errorf("--records, --capacity and --time-scale must be above zero, and --relays not below")
+			}
+			if options.Dir = *dir; options.Relays == 0 {
+				options.Relays = NoRelays
+			}
+			c, err := Up(cmd.Context(), options)
+			if err != nil {
+				return err
+			}
+			return report(cmd, c)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&options.Relays, "relays", defaultRelays, "how many relays")
+	flags.IntVar(&options.Records, "records", defaultRecords, "how many record nodes")
+	flags.StringSliceVar(&options.Users, "users", defaultUsers, "the users' `names`")
+	flags.Var((*units.Size)(&options.Capacity), "capacity", "the space that each relay offers")
+	flags.IntVar(&options.TimeScale, "time-scale", 1, "divide every protocol timer by `N`")
+	return cmd
+}
+
+func addCommand(dir *string) *cobra.Command {
+	var relays int
+	cmd := &cobra.Command{
+		Use: "add --dir DIR --relays N", Short: "Add fresh relays", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if relays < 1 {
+				return fault.Usage.Errorf("--relays must be above zero")
+			}
+			c, err := Add(cmd.Context(), *dir, relays)
+			if err != nil {
+				return err
+			}
+			return report(cmd, c)
+		},
+	}
+	cmd.Flags().IntVar(&relays, "relays", 1, "how many")
+	return cmd
+}
+
+func downCommand(dir *string) *cobra.Command {
+	return &cobra.Command{
+		Use: "down --dir DIR", Short: "Stop every node, and keep their files", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			stopped, err := Down(cmd.Context(), *dir)
+			if err != nil {
+				return err
+			}
+			return output.For(cmd).Result("stopped", struct {
+				Nodes int `json:"nodes"`
+			}{stopped}, fmt.Sprintf("Stopped %d nodes.", stopped))
+		},
+	}
+}
+
+func report(cmd *cobra.Command, c *Cluster) error {
+	lines := []string{fmt.Sprintf("%d record nodes and %d relays are described in %s", len(c.WithRole(nodedir.Record)),
+		len(c.WithRole(nodedir.Relay)), output.NewPath(filepath.Join(filepath.Dir(c.Network), clusterFile)).Shown())}
+	for _, name := range slices.Sorted(maps.Keys(c.Users)) {
+		lines = append(lines, fmt.Sprintf("To be %s: export BATON_HOME=%s", name, output.NewPath(c.Users[name].Home).Shown()))
+	}
+	return output.For(cmd).Result("cluster", c, strings.Join(lines, "\n"))
+}

@@ -1,0 +1,79 @@
+package dev
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"baton/internal/core/fault"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/progress"
+)
+
+// Down kills every node of the cluster in dir, however it was started and even
+// if it is paused, and returns how many once they are gone. It keeps their files.
+//
+// It does not trust the process ids in cluster.json, which may be a stranger's
+// by now. A node is the process that holds its folder's lock, or runs its command.
+func Down(ctx context.Context, dir string) (int, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return 0, err
+	}
+	killed := map[int]bool{}
+	for before := []int(nil); ; {
+		now := append(lockHolders(dir), runningCommands(dir)...)
+		if len(now) == 0 {
+			break
+		}
+		// A lock names its last holder for an instant, so a process must be seen twice.
+		for _, pid := range now {
+			if pid > 0 && slices.Contains(before, pid) {
+				if err := kill(pid); err != nil {
+					return len(killed), err
+				}
+				killed[pid] = true
+			}
+		}
+		before = now
+		if err := progress.Sleep(ctx, 2*pollEvery); err != nil {
+			return len(killed), err
+		}
+	}
+	if _, err := os.Stat(filepath.Join(dir, clusterFile)); err != nil && len(killed) == 0 {
+		return 0, fault.Local.Errorf("%s holds no cluster: %w", dir, err)
+	}
+	return len(killed), nil
+}
+
+func isNodeName(name string) bool {
+	role, number, _ := strings.Cut(name, "-")
+	return (role == string(nodedir.Relay) || role == string(nodedir.Record)) && number != "" && strings.Trim(number, "0123456789") == ""
+}
+
+func lockHolders(dir string) (pids []int) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if !isNodeName(entry.Name()) {
+			continue
+		}
+		if holder, running := nodedir.Running(filepath.Join(dir, entry.Name())); running {
+			pids = append(pids, holder.PID)
+		}
+	}
+	return pids
+}
+
+func kill(pid int) error {
+	process, err := os.FindProcess(pid)
+	if err != nil {
+		return nil //nolint:nilerr // it has just ended
+	}
+	defer process.Release() //nolint:errcheck // nothing is left to do
+	if err := process.Kill(); os.IsPermission(err) {
+		return err
+	}
+	return nil
+}

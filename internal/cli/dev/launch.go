@@ -1,0 +1,169 @@
+package dev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/cli/operate"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/mech/authority"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/transport"
+)
+
+const (
+	readyTimeout = 3 * time.Minute
+	askTimeout   = 2 * time.Second // so that a frozen record node holds nothing up for long
+	pollEvery    = 10 * time.Millisecond
+	logTailBytes = 1000
+)
+
+// launch starts nodes, which are part of c.Nodes, waits until they are ready,
+// and calls finish. If any of that fails, it kills them.
+func (c *Cluster) launch(ctx context.Context, dir string, nodes []Node, finish func(context.Context, *authority.Authority) error) (err error) {
+	operator, err := authority.Open(dir)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var started []*os.Process
+	defer func() {
+		for _, process := range started {
+			if err != nil {
+				_ = process.Kill() // it may have exited
+			}
+		}
+	}()
+	for i := range nodes {
+		process, err := start(nodes[i], cancel)
+		if err != nil {
+			return err
+		}
+		started, nodes[i].PID = append(started, process), process.Pid
+	}
+	if err := c.save(dir); err != nil {
+		return err
+	}
+	if err := awaitReady(ctx, operator, nodes); err != nil {
+		return err
+	}
+	if err := finish(ctx, operator); err != nil {
+		return errors.Join(err, context.Cause(ctx))
+	}
+	return c.save(dir)
+}
+
+// start runs a node in a session of its own, with none of the caller's files.
+func start(node Node, exited func(error)) (*os.Process, error) {
+	logPath := filepath.Join(node.Dir, LogFile)
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, fault.Local.Wrap(err)
+	}
+	defer log.Close()
+	cmd := exec.Command(node.Command[0], node.Command[1:]...) //nolint:noctx,gosec // the node outlives the call
+	cmd.Stdout, cmd.Stderr, cmd.Dir, cmd.SysProcAttr = log, log, node.Dir, detached()
+	if err := cmd.Start(); err != nil {
+		return nil, fmt.Errorf("start %s: %w", node.Name, err)
+	}
+	go func() {
+		_ = cmd.Wait()
+		said, _ := os.ReadFile(logPath)
+		exited(fmt.Errorf("%s ended (%s); its log ends:\n%s", node.Name, cmd.ProcessState,
+			strings.TrimSpace(string(said[max(len(said)-logTailBytes, 0):]))))
+	}()
+	return cmd.Process, nil
+}
+
+func awaitReady(ctx context.Context, operator *authority.Authority, nodes []Node) error {
+	client := transport.NewClient(operator.Key, new(transport.Link))
+	defer client.Close()
+	deadline := time.Now().Add(readyTimeout)
+	until := func(try func(context.Context) error) error {
+		for pause := pollEvery; ; pause += pause / 8 {
+			call, cancel := context.WithTimeout(ctx, askTimeout)
+			err := try(call)
+			cancel()
+			if err == nil {
+				return nil
+			}
+			if time.Now().After(deadline) {
+				return fault.Later.Errorf("the cluster is not ready after %s: %w", readyTimeout, err)
+			}
+			if err := progress.Sleep(ctx, min(pause, time.Second)); err != nil {
+				return err
+			}
+		}
+	}
+	boots := make([]roster.Boot, len(nodes))
+	var group errgroup.Group
+	group.SetLimit(initsAtOnce)
+	for i, node := range nodes {
+		group.Go(func() error {
+			return until(func(ctx context.Context) (err error) {
+				if node.Role == nodedir.Record {
+					return operate.RecordReady(ctx, client, node.Peer())
+				}
+				boots[i], err = transport.Do(ctx, client, node.Peer(), wire.DialBack, wire.None{})
+				return err
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return until(func(ctx context.Context) error {
+		survey, err := follow.AskAll(ctx, operator.Network, client)
+		if err != nil {
+			return noRecordsToAsk(err, survey, nodes)
+		}
+		return allListed(survey, nodes, boots)
+	})
+}
+
+// noRecordsToAsk lets relays be added while the record nodes are down: they
+// check in once those are back.
+func noRecordsToAsk(err error, survey follow.Survey, nodes []Node) error {
+	if nodes[0].Role == nodedir.Relay && !slices.ContainsFunc(survey.Nodes, func(a follow.Answer) bool { return errors.Is(a.Err, context.DeadlineExceeded) }) {
+		return nil
+	}
+	return err
+}
+
+// allListed reports a relay among nodes that a record node does not list under
+// its present boot. A record node may be silent unless it is among nodes.
+func allListed(survey follow.Survey, nodes []Node, boots []roster.Boot) error {
+	for _, answer := range survey.Nodes {
+		if answer.Err != nil {
+			if among(nodes, answer.Peer.ID) {
+				return answer.Err
+			}
+			continue
+		}
+		for i, node := range nodes {
+			if node.Role == nodedir.Relay && answer.View[node.ID].Boot != boots[i] {
+				return fmt.Errorf("the record node at %s does not list %s", answer.Peer.Addr, node.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func among(nodes []Node, id identity.ID) bool {
+	return slices.ContainsFunc(nodes, func(n Node) bool { return n.ID == id })
+}

@@ -1,0 +1,80 @@
+package dev
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+)
+
+// Ports come in blocks, from below the range that systems use for outgoing
+// connections. A block is taken only if all of it is free, so one live node
+// keeps the ports of its stopped neighbours. Its first port is no node's: it is
+// held until the nodes listen, against another cluster that is starting.
+const (
+	firstPort  = 10000
+	lastPort   = 32767
+	blockPorts = 16
+)
+
+// A portPool hands out loopback addresses.
+type portPool struct {
+	free   []string
+	guards []net.Listener
+}
+
+func loopback(port int) string {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port)).String() //nolint:gosec // at most lastPort
+}
+
+// reserve returns a pool with n addresses, none in a block with one of nodes.
+func reserve(ctx context.Context, n int, nodes []Node) (*portPool, error) {
+	pool := new(portPool)
+	for _, block := range rand.Perm((lastPort + 1 - firstPort) / blockPorts) {
+		if len(pool.free) >= n {
+			break
+		}
+		var addrs []string
+		for i := range blockPorts {
+			addrs = append(addrs, loopback(firstPort+block*blockPorts+i))
+		}
+		if !slices.ContainsFunc(nodes, func(n Node) bool { return slices.Contains(addrs, n.Addr) }) {
+			pool.try(ctx, addrs)
+		}
+	}
+	if len(pool.free) < n {
+		pool.release()
+		return nil, errors.New("too few loopback ports are free")
+	}
+	return pool, nil
+}
+
+func (p *portPool) try(ctx context.Context, addrs []string) {
+	var config net.ListenConfig
+	guard, err := config.Listen(ctx, "tcp", addrs[0])
+	if err != nil {
+		return
+	}
+	for _, addr := range addrs[1:] {
+		probe, err := config.Listen(ctx, "tcp", addr)
+		if err != nil {
+			_ = guard.Close()
+			return
+		}
+		_ = probe.Close()
+	}
+	p.guards, p.free = append(p.guards, guard), append(p.free, addrs[1:]...)
+}
+
+func (p *portPool) take() (addr string) {
+	addr, p.free = p.free[0], p.free[1:]
+	return addr
+}
+
+func (p *portPool) release() {
+	for _, guard := range p.guards {
+		_ = guard.Close()
+	}
+}

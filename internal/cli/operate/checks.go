@@ -1,0 +1,164 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/cli/units"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/mech/disk"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/transport"
+)
+
+const (
+	sampledRelays  = 8
+	leastFreeBytes = 100_000_000
+	probeBytes     = 64 << 10
+	slowSync       = time.Second
+	enoughFlows    = 256 // to fill a long, lossy link without BBR
+)
+
+func checkRecords(n *network.Network, survey follow.Survey) finding {
+	up := 0
+	var trouble error
+	for _, answer := range survey.Nodes {
+		if trouble = cmp.Or(trouble, answer.Err); answer.Err == nil {
+			up++
+		}
+	}
+	f := finding{Check: "record nodes", Result: passed, Detail: fmt.Sprintf("%d of %d answer, and a quorum is %d", up, len(n.Records), n.Quorum())}
+	if trouble != nil {
+		f.Result, f.Detail = warned, f.Detail+"; "+trouble.Error()
+	}
+	if up < n.Quorum() {
+		f.Result, f.Hint = problem, cmp.Or(fault.Hint(trouble), "if they are up, a firewall may block outbound connections; HTTPS_PROXY names a proxy")
+	}
+	return f
+}
+
+func checkClock(survey follow.Survey) finding {
+	if warning := follow.ClockWarning(survey.ClockOffset); warning != "" {
+		return finding{"clock", warned, warning, "turn on time synchronisation, so that records and logs show the right times"}
+	}
+	return finding{"clock", passed, "it agrees with the record nodes'", ""}
+}
+
+// checkRelays calls a sample of the relays, as a sender or a recipient would.
+func checkRelays(ctx context.Context, r *roster.Roster) finding {
+	relays := r.Relays()
+	if len(relays) == 0 {
+		return finding{"relays", problem, "no relay is up", "ask the network's operator"}
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	client := transport.NewClient(identity.NewKey(), new(transport.Link))
+	defer client.Close()
+	errs := make([]error, min(len(relays), sampledRelays))
+	var group sync.WaitGroup
+	for i, pick := range rand.Perm(len(relays))[:len(errs)] {
+		group.Go(func() { _, errs[i] = transport.Do(ctx, client, relays[pick].Peer(), wire.DialBack, wire.None{}) })
+	}
+	group.Wait()
+	tried := len(errs)
+	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	f := finding{Check: "relays", Result: passed, Detail: fmt.Sprintf("%d of %d tried answer, out of %d that are up", tried-len(errs), tried, len(relays))}
+	if len(errs) > 0 {
+		f.Result, f.Detail = warned, f.Detail+"; "+errs[0].Error()
+	}
+	if 2*len(errs) > tried {
+		f.Result, f.Hint = problem, "a firewall may block the relays' ports; HTTPS_PROXY names a proxy"
+	}
+	return f
+}
+
+// checkReachability asks whether others can call a running node.
+func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Survey) finding {
+	const check = "reachability"
+	hint := fmt.Sprintf("let TCP connections in to %s: forward the port in the router, and open it in the firewall", node.Listen)
+	if node.Role == nodedir.Record {
+		self := survey.Nodes[slices.IndexFunc(survey.Nodes, func(a follow.Answer) bool { return a.Peer.ID == node.Key.ID() })]
+		if self.Err != nil {
+			return finding{check, problem, self.Err.Error(), hint}
+		}
+		return finding{check, passed, fmt.Sprintf("it answers at %s, and %d relays have checked in", self.Peer.Addr, len(self.View)), ""}
+	}
+	status, err := queryRelay(ctx, node)
+	if err != nil {
+		return failed(check, err)
+	}
+	if why := status.Unreachable; why != "" {
+		return finding{check, problem, why, hint}
+	}
+	entry, _ := survey.Roster.Get(node.Key.ID())
+	return finding{check, passed, "the record nodes call it back at " + cmp.Or(entry.Addr, node.Relay.Addr), ""}
+}
+
+func checkStore(ctx context.Context, node *nodedir.Node, running bool) finding {
+	if err := node.CheckStore(); err != nil {
+		return failed("disk", err)
+	}
+	need := int64(leastFreeBytes)
+	if node.Role == nodedir.Relay && running {
+		if status, err := queryRelay(ctx, node); err == nil {
+			need = node.Relay.Capacity - status.Used
+		}
+	}
+	return checkDisk(node.StoreDir, need)
+}
+
+// checkDisk writes and syncs a small file in dir, which should have need bytes free.
+func checkDisk(dir string, need int64) finding {
+	began := time.Now()
+	probe, err := os.CreateTemp(dir, ".doctor-*")
+	if err == nil {
+		_, err = probe.Write(make([]byte, probeBytes))
+		err = errors.Join(err, probe.Sync(), probe.Close(), os.Remove(probe.Name()))
+	}
+	took := time.Since(began)
+	free, freeErr := disk.Free(dir)
+	if err := cmp.Or(err, freeErr); err != nil {
+		return finding{"disk", problem, "can't write: " + err.Error(), "check that the disk has room, and is mounted for this user to write to"}
+	}
+	f := finding{Check: "disk", Result: passed, Detail: fmt.Sprintf("%s free, and a synced write takes %s", units.Size(free), took.Round(time.Millisecond/10))}
+	if free < need {
+		f.Result, f.Hint = warned, fmt.Sprintf("it may need %s; free some space, or lower a relay's --capacity", units.Size(need))
+	} else if took > slowSync {
+		f.Result, f.Hint = warned, "the disk is overloaded or failing"
+	}
+	return f
+}
+
+func checkCongestion(ctx context.Context) finding {
+	const check = "congestion"
+	switch name, err := transport.Congestion(ctx); {
+	case err != nil:
+		return finding{check, warned, "can't tell: " + err.Error(), ""}
+	case name == "":
+		return finding{check, passed, "the system's own; only Linux lets a program choose", ""}
+	case name != "bbr":
+		return finding{check, warned, "connections use " + name + ", which needs many more of them than BBR on a long link with loss",
+			`as root: modprobe tcp_bbr && sysctl -w net.ipv4.tcp_allowed_congestion_control="reno cubic bbr"`}
+	}
+	return finding{check, passed, "connections use BBR", ""}
+}
+
+func checkOpenFiles() finding {
+	f := finding{Check: "open files", Result: passed, Detail: fmt.Sprintf("the limit allows %d transfers at once", transport.MaxFlows())}
+	if transport.MaxFlows() < enoughFlows {
+		f.Result, f.Hint = warned, "raise the hard limit (`ulimit -Hn`) to 4096 or more"
+	}
+	return f
+}

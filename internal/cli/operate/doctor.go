@@ -1,0 +1,123 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/nodedir"
+)
+
+// A verdict is how one check came out.
+type verdict string
+
+const (
+	passed  verdict = "ok"
+	warned  verdict = "warning" // it works, but could work better
+	problem verdict = "problem"
+)
+
+// A finding is the outcome of one check.
+type finding struct {
+	Check  string  `json:"check"`
+	Result verdict `json:"result"`
+	Detail string  `json:"detail"`
+	Hint   string  `json:"hint,omitempty"`
+}
+
+func failed(check string, err error) finding {
+	return finding{check, problem, err.Error(), fault.Hint(err)}
+}
+
+func doctorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "doctor [--dir DIR]", Short: "Check reachability, clock, disk and congestion control", Args: cobra.NoArgs,
+		Long: "Check your own setup or, with --dir, a relay's or a record node's, and say what is\nwrong. It exits 1 if it finds a problem.",
+	}
+	dir := cmd.Flags().String("dir", "", "a node's `folder`")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		examine := examineHome
+		if *dir != "" {
+			examine = func(ctx context.Context) []finding { return examineNode(ctx, *dir) }
+		}
+		findings := append(examine(cmd.Context()), checkCongestion(cmd.Context()), checkOpenFiles())
+		if err := cmd.Context().Err(); err != nil {
+			return err
+		}
+		return reportFindings(output.For(cmd), findings)
+	}
+	return cmd
+}
+
+func reportFindings(printer output.Printer, findings []finding) error {
+	var text strings.Builder
+	var problems []string
+	for _, f := range findings {
+		fmt.Fprintf(&text, "%-8s %-13s %s\n", f.Result, f.Check, f.Detail)
+		if f.Hint != "" {
+			fmt.Fprintf(&text, "%22s hint: %s\n", "", f.Hint)
+		}
+		if f.Result == problem {
+			problems = append(problems, f.Check)
+		}
+	}
+	err := printer.Result("doctor", struct {
+		Healthy bool      `json:"healthy"`
+		Checks  []finding `json:"checks"`
+	}{len(problems) == 0, findings}, text.String())
+	if err == nil && len(problems) > 0 {
+		return fmt.Errorf("these checks failed: %s", strings.Join(problems, ", "))
+	}
+	return err
+}
+
+func examineHome(ctx context.Context) []finding {
+	h, err := openHome()
+	if err != nil {
+		return []finding{failed("identity", err)}
+	}
+	survey, findings := examineNetwork(ctx, h.Network)
+	findings = append([]finding{{"identity", passed, h.Key.ID().Short() + " in " + h.Dir, ""}}, findings...)
+	if len(survey.Roster.Relays()) > 0 || findings[1].Result != problem {
+		findings = append(findings, checkRelays(ctx, survey.Roster))
+	}
+	return append(findings, checkDisk(h.Dir, leastFreeBytes))
+}
+
+func examineNode(ctx context.Context, dir string) []finding {
+	node, err := nodedir.Inspect(dir)
+	if err != nil {
+		return []finding{failed("identity", err)}
+	}
+	findings := []finding{{"identity", passed, fmt.Sprintf("%s %s in %s", node.Role, node.Key.ID().Short(), node.Dir), ""}}
+	holder, running := nodedir.Running(node.Dir)
+	if running {
+		findings = append(findings, finding{"process", passed, fmt.Sprintf("running as process %d", holder.PID), ""})
+	} else {
+		findings = append(findings, finding{"process", problem, "the node is not running", fmt.Sprintf("baton %s run --dir %s", node.Role, node.Dir)})
+	}
+	if node.Network == nil {
+		return append(findings, finding{"record nodes", problem, "this node has no network yet", "run it with --network FILE"}, checkStore(ctx, node, false))
+	}
+	survey, network := examineNetwork(ctx, node.Network)
+	if findings = append(findings, network...); running {
+		findings = append(findings, checkReachability(ctx, node, survey))
+	}
+	return append(findings, checkStore(ctx, node, running))
+}
+
+// examineNetwork checks the record nodes first, and then the clock if it can.
+func examineNetwork(ctx context.Context, n *network.Network) (follow.Survey, []finding) {
+	survey, err := surveyNetwork(ctx, n)
+	findings := []finding{checkRecords(n, survey)}
+	if err == nil {
+		findings = append(findings, checkClock(survey))
+	}
+	return survey, findings
+}

@@ -1,0 +1,93 @@
+package operate
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/mech/authority"
+)
+
+func networkCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "network", Short: "Set up a network, invite to it and look at it"}
+	cmd.AddCommand(networkInitCommand(), inviteCommand(), invitesCommand(), withdrawCommand(), networkStatusCommand())
+	return cmd
+}
+
+func authorityFlag(cmd *cobra.Command) *string {
+	dir := cmd.Flags().String("dir", "", "the `folder` of the network's key and public file")
+	require(cmd.MarkFlagRequired("dir"))
+	return dir
+}
+
+func networkInitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "init --dir DIR CARD...", Short: "Make the network's key and public file", Args: cobra.MinimumNArgs(1),
+		Long: "Make the network's key and public file. Each CARD is what `baton record init`\nprinted for one record node, or a file that holds it. Use 5 or 7 record nodes.",
+	}
+	dir := authorityFlag(cmd)
+	var n network.Network
+	cmd.Flags().StringVar(&n.Name, "name", "baton", "the network's `name`")
+	cmd.Flags().BoolVar(&n.Private, "private", false, "allow private and loopback addresses")
+	cmd.Flags().IntVar(&n.Faulty, "faulty", 0, "how many record nodes may lie (default: the most that they can bear)")
+	cmd.Flags().IntVar(&n.TimeScale, "time-scale", 1, "divide every protocol timer by `N`, for tests")
+	cmd.RunE = func(cmd *cobra.Command, cards []string) error {
+		for _, card := range cards {
+			peer, err := readCard(card)
+			if err != nil {
+				return err
+			}
+			n.Records = append(n.Records, peer)
+		}
+		if !cmd.Flags().Changed("faulty") {
+			n.Faulty = network.DefaultFaulty(len(n.Records))
+		}
+		n.Timers = network.DefaultTimers(max(n.TimeScale, 1))
+		operator, err := authority.Init(*dir, n)
+		if open := (network.Network{Private: true}); fault.Usage.Has(err) && n.CheckAddr(n.Records[0].Addr) != nil && open.CheckAddr(n.Records[0].Addr) == nil {
+			return fault.WithHint(err, "--private allows such addresses")
+		} else if err != nil {
+			return err
+		}
+		return reportNetwork(cmd, operator)
+	}
+	return cmd
+}
+
+func reportNetwork(cmd *cobra.Command, operator *authority.Authority) error {
+	n, file := operator.Network, filepath.Join(operator.Dir, authority.NetworkFile)
+	return output.For(cmd).Result("network", struct {
+		ID      identity.ID `json:"id"`
+		File    string      `json:"network"`
+		Records int         `json:"records"`
+		Quorum  int         `json:"quorum"`
+	}{n.ID, file, len(n.Records), n.Quorum()}, fmt.Sprintf(
+		"The network %q needs %d of its %d record nodes, of which %d may lie.\nGive %s to each record node. Back up the folder, and keep its key private.",
+		n.Name, n.Quorum(), len(n.Records), n.Faulty, file))
+}
+
+// readCard reads ID@HOST:PORT from arg, or from the file that arg names.
+func readCard(arg string) (network.Peer, error) {
+	text, where := arg, "a card"
+	if data, err := os.ReadFile(arg); err == nil {
+		text, where = string(data), arg
+	} else if !strings.Contains(arg, "@") && !identity.IsSecret(arg) {
+		return network.Peer{}, fault.Usage.Errorf("neither a card like ID@HOST:PORT nor a file: %w", err)
+	}
+	idText, addr, _ := strings.Cut(text, "@")
+	id, idErr := identity.ParseID(idText)
+	addr = strings.TrimSpace(addr)
+	_, _, addrErr := network.SplitAddr(addr)
+	if err := cmp.Or(idErr, addrErr); err != nil {
+		return network.Peer{}, fmt.Errorf("%s: %w", where, err)
+	}
+	return network.Peer{ID: id, Addr: addr}, nil
+}

@@ -1,0 +1,122 @@
+// Package operate has the commands of those who run a network, a record node or
+// a relay.
+package operate
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/mech/nodedir"
+)
+
+const maxInviteBytes = 1 << 20
+
+// Commands returns `baton network`, `record`, `relay` and `doctor`.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{networkCommand(), recordCommand(), relayCommand(), doctorCommand()}
+}
+
+// ReadInvite reads the invite that arg is, or is the file of, or with "-" the
+// one in stdin. It never shows arg, which may be a mistyped secret.
+func ReadInvite(stdin io.Reader, arg string) (network.Token, error) {
+	if arg != "-" {
+		file, err := os.Open(arg)
+		if err != nil {
+			return network.ParseToken(arg)
+		}
+		defer file.Close()
+		stdin = file
+	}
+	text, err := io.ReadAll(io.LimitReader(stdin, maxInviteBytes))
+	if err != nil {
+		return network.Token{}, fault.Local.Wrap(err)
+	}
+	return network.ParseToken(string(text))
+}
+
+// A folder is the --dir of a role's commands.
+type folder struct {
+	role nodedir.Role
+	dir  string
+}
+
+// nodeGroup returns the command that holds a role's commands.
+func nodeGroup(role nodedir.Role, short string) (*cobra.Command, *folder) {
+	f := &folder{role: role}
+	cmd := &cobra.Command{Use: string(role), Short: short}
+	cmd.PersistentFlags().StringVar(&f.dir, "dir", "", "the node's `folder`")
+	require(cmd.MarkPersistentFlagRequired("dir"))
+	return cmd, f
+}
+
+// require panics if a flag that the program itself names does not exist.
+func require(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// inspect reads the node without locking it.
+func (f *folder) inspect() (*nodedir.Node, error) {
+	node, err := nodedir.Inspect(f.dir)
+	if err == nil && node.Role != f.role {
+		return nil, fault.WithHint(fault.Usage.Errorf("%s is the folder of a %s node", node.Dir, node.Role), "use `baton "+string(node.Role)+"`")
+	}
+	return node, err
+}
+
+// open locks the node.
+func (f *folder) open() (*nodedir.Node, error) {
+	if _, err := f.inspect(); err != nil {
+		return nil, err
+	}
+	return nodedir.Open(f.dir)
+}
+
+// listenFor returns where to listen in order to be called at addr: on its port,
+// and on every interface unless addr is a loopback address.
+func listenFor(addr string) string {
+	if ip, err := netip.ParseAddrPort(addr); err == nil && ip.Addr().IsLoopback() {
+		return addr
+	}
+	_, port, _ := net.SplitHostPort(addr)
+	return ":" + port
+}
+
+const storeUsage = "the `folder` for the node's data, if not in its own folder"
+
+func restoreCommand(f *folder) *cobra.Command {
+	return &cobra.Command{
+		Use: "restore --dir DIR", Short: "Declare the node's data gone, so that it starts empty", Args: cobra.NoArgs,
+		Long: `Declare that the node's data is gone for good, so that it starts empty and
+catches up. DIR/identity must be in place. Nothing is deleted. If the data's
+disk is only not mounted, mount it instead.`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			node, err := f.inspect()
+			if err != nil {
+				return err
+			}
+			restored, err := node.Restore()
+			if err != nil {
+				return err
+			}
+			text := "The store in %s is in place, so nothing was changed."
+			if restored {
+				text = "The node has a new store in %s, and catches up when it runs."
+			}
+			return output.For(cmd).Result("restore", struct {
+				ID       identity.ID `json:"id"`
+				Restored bool        `json:"restored"`
+			}{node.Key.ID(), restored}, fmt.Sprintf(text, node.StoreDir))
+		},
+	}
+}

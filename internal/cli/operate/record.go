@@ -1,0 +1,93 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/mech/authority"
+	"baton/internal/mech/nodedir"
+	"baton/internal/role/recordnode"
+)
+
+func recordCommand() *cobra.Command {
+	cmd, f := nodeGroup(nodedir.Record, "Run a record node")
+	cmd.AddCommand(recordInitCommand(f), recordRunCommand(f), restoreCommand(f))
+	return cmd
+}
+
+func recordInitCommand(f *folder) *cobra.Command {
+	var addr, listen, store string
+	cmd := &cobra.Command{
+		Use: "init --dir DIR --addr HOST:PORT", Short: "Make a record node's folder and key, and print its card", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := (&network.Network{Private: true}).CheckAddr(addr); err != nil {
+				return err
+			}
+			node := &nodedir.Node{Role: nodedir.Record, Dir: f.dir, StoreDir: store, Key: identity.NewKey(), Listen: cmp.Or(listen, listenFor(addr))}
+			if err := nodedir.Init(node); err != nil {
+				return err
+			}
+			card := node.Key.ID().String() + "@" + addr
+			output.For(cmd).Notef("Back up %s/identity, and give this card to whoever runs `baton network init`:", node.Dir)
+			return output.For(cmd).Result("record", struct {
+				ID   identity.ID `json:"id"`
+				Addr string      `json:"addr"`
+				Card string      `json:"card"`
+			}{node.Key.ID(), addr, card}, card)
+		},
+	}
+	cmd.Flags().StringVar(&addr, "addr", "", "the `address` at which others call the node; a name can move later")
+	cmd.Flags().StringVar(&listen, "listen", "", "the `address` to listen on, if not the port of --addr")
+	cmd.Flags().StringVar(&store, "store", "", storeUsage)
+	require(cmd.MarkFlagRequired("addr"))
+	return cmd
+}
+
+func recordRunCommand(f *folder) *cobra.Command {
+	cmd := &cobra.Command{Use: "run --dir DIR [--network FILE]", Short: "Run a record node in the foreground", Args: cobra.NoArgs}
+	networkFile := cmd.Flags().String("network", "", "the network's public `file`; needed once")
+	d := newDaemon(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		node, err := f.open()
+		if err != nil {
+			return err
+		}
+		defer node.Close()
+		if err := adoptNetwork(node, *networkFile); err != nil {
+			return err
+		}
+		return d.run(cmd, node, func(ctx context.Context) error {
+			return recordnode.Run(ctx, recordnode.Config{Node: node, Log: d.log, Metrics: d.metrics, Ready: d.markReady})
+		}, func(context.Context) error { return nil })
+	}
+	return cmd
+}
+
+// adoptNetwork stores the network in file as the node's. A node never changes networks.
+func adoptNetwork(node *nodedir.Node, file string) error {
+	if file == "" {
+		if node.Network == nil {
+			return fault.WithHint(fault.Usage.Errorf("this record node has no network yet"), "pass --network with the file that `baton network init` made")
+		}
+		return nil
+	}
+	given, err := authority.ReadNetwork(file)
+	if err != nil {
+		return err
+	}
+	if node.Network != nil && node.Network.ID != given.ID {
+		return fault.Usage.Errorf("this record node belongs to the network %s, and %s is of another", node.Network.ID.Short(), file)
+	}
+	node.Network = given
+	if err := node.Save(); err != nil {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/units"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+	"baton/internal/mech/nodedir"
+	"baton/internal/role/relay"
+)
+
+const defaultRelayAddr = ":7440"
+
+func relayCommand() *cobra.Command {
+	cmd, f := nodeGroup(nodedir.Relay, "Run a relay")
+	cmd.AddCommand(relayInitCommand(f), relayRunCommand(f), relayStatusCommand(f), relaySetCommand(f), relayDrainCommand(f), restoreCommand(f))
+	return cmd
+}
+
+// relayFlags are the settings that both init and set take.
+type relayFlags struct {
+	nodedir.RelaySettings
+	listen string
+}
+
+func newRelayFlags(flags *pflag.FlagSet, addr string) *relayFlags {
+	r := new(relayFlags)
+	flags.StringVar(&r.Addr, "addr", addr, "the `address` at which others call the relay; with no host, the one it calls from")
+	flags.StringVar(&r.listen, "listen", "", "the `address` to listen on, if not the port of --addr")
+	flags.Var((*units.Size)(&r.Capacity), "capacity", "the most disk space to use")
+	flags.Var((*units.Rate)(&r.Uplink), "uplink", "how fast this machine's link can send")
+	flags.Var((*units.Rate)(&r.UploadLimit), "upload-limit", "never send faster than this")
+	flags.Var((*units.Rate)(&r.DownloadLimit), "download-limit", "never receive faster than this")
+	return r
+}
+
+func relayInitCommand(f *folder) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "init INVITE --dir DIR --capacity SIZE --uplink RATE", Short: "Make a relay's folder and key", Args: cobra.ExactArgs(1),
+		Long: "Make a relay's folder and key. INVITE is the invite itself, a file that holds it,\nor - for standard input. It admits one relay.",
+	}
+	given := newRelayFlags(cmd.Flags(), defaultRelayAddr)
+	store := cmd.Flags().String("store", "", storeUsage)
+	require(errors.Join(cmd.MarkFlagRequired("capacity"), cmd.MarkFlagRequired("uplink")))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		token, err := ReadInvite(cmd.InOrStdin(), args[0])
+		if err != nil {
+			return err
+		}
+		if token.Terms().Role != network.Relay {
+			return fault.WithHint(fault.Usage.Errorf("that invite is for a user, not a relay"), "use it with `baton join`")
+		}
+		node := &nodedir.Node{
+			Role: nodedir.Relay, Dir: f.dir, StoreDir: *store, Key: identity.NewKey(), Network: token.Network,
+			Listen: cmp.Or(given.listen, listenFor(given.Addr)), Relay: given.RelaySettings,
+		}
+		node.Relay.Member = token.Claim(node.Key.ID())
+		if err := nodedir.Init(node); err != nil {
+			return err
+		}
+		return reportSettings(cmd, node, "Start it with `baton relay run --dir "+node.Dir+"`.")
+	}
+	return cmd
+}
+
+func relaySetCommand(f *folder) *cobra.Command {
+	cmd := &cobra.Command{Use: "set --dir DIR", Short: "Change a relay's settings, from its next start on", Args: cobra.NoArgs}
+	given := newRelayFlags(cmd.Flags(), "")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		node, err := f.inspect()
+		if err != nil {
+			return err
+		}
+		if given.Addr != "" && node.Listen == listenFor(node.Relay.Addr) {
+			node.Listen = listenFor(given.Addr)
+		}
+		node.Relay.Addr, node.Listen = cmp.Or(given.Addr, node.Relay.Addr), cmp.Or(given.listen, node.Listen)
+		set := func(flag string, setting *int64, value int64) {
+			if cmd.Flags().Changed(flag) {
+				*setting = value
+			}
+		}
+		set("capacity", &node.Relay.Capacity, given.Capacity)
+		set("uplink", &node.Relay.Uplink, given.Uplink)
+		set("upload-limit", &node.Relay.UploadLimit, given.UploadLimit)
+		set("download-limit", &node.Relay.DownloadLimit, given.DownloadLimit)
+		if err := node.Save(); err != nil {
+			return err
+		}
+		return reportSettings(cmd, node, "That holds from its next start.")
+	}
+	return cmd
+}
+
+func reportSettings(cmd *cobra.Command, node *nodedir.Node, next string) error {
+	r := node.Relay
+	if usable := placement.Usable(&roster.Relay{Capacity: r.Capacity, Uplink: r.DeclaredUplink()}); usable < r.Capacity {
+		output.For(cmd).Warn(fmt.Sprintf("the network will use only %s of the capacity, since this uplink can't keep more repaired", units.Size(usable)))
+	}
+	return output.For(cmd).Result("relay", struct {
+		ID     identity.ID `json:"id"`
+		Listen string      `json:"listen"`
+		nodedir.RelaySettings
+	}{node.Key.ID(), node.Listen, r}, fmt.Sprintf("Relay %s offers %s at %s.\n%s", node.Key.ID().Short(), units.Size(r.Capacity), r.Addr, next))
+}
+
+func relayRunCommand(f *folder) *cobra.Command {
+	cmd := &cobra.Command{Use: "run --dir DIR", Short: "Run a relay in the foreground", Args: cobra.NoArgs}
+	d := newDaemon(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		node, err := f.open()
+		if err != nil {
+			return err
+		}
+		defer node.Close()
+		debug.SetMemoryLimit(relay.SoftMemoryBytes)
+		return d.run(cmd, node, func(ctx context.Context) error {
+			err := relay.Run(ctx, relay.Config{Node: node, Log: d.log, Metrics: d.metrics, Ready: d.markReady})
+			if errors.Is(err, relay.ErrDrained) {
+				return nil
+			}
+			return err
+		}, func(ctx context.Context) error { return relayHealth(ctx, node) })
+	}
+	return cmd
+}

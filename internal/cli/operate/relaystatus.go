@@ -1,0 +1,123 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/program"
+	"baton/internal/cli/units"
+	"baton/internal/core/fault"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/progress"
+	"baton/internal/role/relay"
+)
+
+// whyStopped explains a failed call to a relay that does not run. Otherwise it returns err.
+func whyStopped(node *nodedir.Node, err error) error {
+	if _, running := nodedir.Running(node.Dir); err == nil || running {
+		return err
+	}
+	if err := node.CheckStore(); err != nil {
+		return fmt.Errorf("the relay is not running, and %w", err)
+	}
+	return fault.WithHint(fault.Other.Errorf("the relay in %s is not running", node.Dir), "start it with `baton relay run --dir "+node.Dir+"`")
+}
+
+func queryRelay(ctx context.Context, node *nodedir.Node) (relay.Status, error) {
+	status, err := relay.QueryStatus(ctx, node)
+	return status, whyStopped(node, err)
+}
+
+func relayHealth(ctx context.Context, node *nodedir.Node) error {
+	status, err := relay.QueryStatus(ctx, node)
+	if why := cmp.Or(status.Trouble, status.Unreachable); why != "" {
+		return errors.New(why)
+	}
+	return err
+}
+
+func relayStatusCommand(f *folder) *cobra.Command {
+	return &cobra.Command{
+		Use: "status --dir DIR", Short: "Show what a running relay holds, and what is wrong with it", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			node, err := f.inspect()
+			if err != nil {
+				return err
+			}
+			status, err := queryRelay(cmd.Context(), node)
+			if err != nil {
+				return err
+			}
+			return output.For(cmd).Result("relay", struct {
+				relay.Status
+				Reachable bool `json:"reachable"`
+			}{status, status.Unreachable == ""}, relayText(status))
+		},
+	}
+}
+
+func relayText(s relay.Status) string {
+	var text strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&text, "%-9s %s\n", label, fmt.Sprintf(format, args...))
+	}
+	line("Relay", "%s, up for %s", s.ID.Short(), units.Duration(time.Duration(s.UptimeSeconds)*time.Second))
+	if s.Unreachable == "" {
+		line("Roster", "listed")
+	} else {
+		line("Roster", "unreachable: %s", s.Unreachable)
+	}
+	line("Space", "%s used of %s; it offers %s", units.Size(s.Used), units.Size(s.Capacity), units.Size(s.Free))
+	if s.Trouble != "" {
+		line("Disk", "%s", s.Trouble)
+	}
+	line("Lots", "%d signed for, of %d deliveries; %d filling, %d mending, %d damaged, %d lost", s.Lots, s.Deliveries, s.Filling, s.Mending, s.Damaged, s.Lost)
+	line("Keeper", "of %d deliveries, with %d lots short of copies", s.Kept, s.Backlog)
+	line("Traffic", "%s sent, %s received", units.Size(s.SentBytes), units.Size(s.ReceivedBytes))
+	if s.Draining {
+		line("Drain", "%d lots still lack other holders", s.DrainLeft)
+	}
+	return text.String()
+}
+
+func relayDrainCommand(f *folder) *cobra.Command {
+	return &cobra.Command{
+		Use: "drain --dir DIR", Short: "Hand a relay's lots on, and then stop it", Args: cobra.NoArgs,
+		Long: "Have a running relay hand its lots on. Once enough others have signed for each,\nthe relay exits and so does this command. The drain goes on if this command is interrupted.",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			node, err := f.inspect()
+			if err != nil {
+				return err
+			}
+			last, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (relay.Status, error) {
+				return drain(ctx, node, tracker)
+			})
+			if err != nil {
+				return err
+			}
+			return output.For(cmd).Result("relay", last, "Others hold all that this relay held. It is safe to switch off, and to delete its folder.")
+		},
+	}
+}
+
+func drain(ctx context.Context, node *nodedir.Node, tracker *progress.Tracker) (last relay.Status, err error) {
+	tracker.Phase("draining", 0)
+	err = tracker.Retry(ctx, func() error {
+		return whyStopped(node, relay.Drain(ctx, node, func(now relay.Status) {
+			if now.DrainLeft < last.DrainLeft {
+				tracker.Advance(0)
+			}
+			if last = now; now.DrainLeft > 0 {
+				tracker.Wait(fmt.Sprintf("%d lots still lack other holders", now.DrainLeft))
+			}
+		}))
+	})
+	return last, err
+}

@@ -1,0 +1,204 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/units"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/authority"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/home"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/transport"
+)
+
+// surveyTimeout is how long a silent record node is waited for.
+const surveyTimeout = 6 * time.Second
+
+type networkStatus struct {
+	ID         identity.ID    `json:"id"`
+	Name       string         `json:"name"`
+	RelaysUp   int            `json:"relays_up"`
+	Volunteers int            `json:"volunteers"`
+	Capacity   int64          `json:"capacity"`
+	Usable     int64          `json:"usable"`
+	Free       int64          `json:"free"`
+	Backlog    int            `json:"backlog"`
+	Endangered int            `json:"endangered"`
+	RecordsUp  int            `json:"records_up"`
+	Quorum     int            `json:"quorum"`
+	Records    []recordStatus `json:"records"`
+	Relays     []relayEntry   `json:"relays"`
+}
+
+type recordStatus struct {
+	ID      identity.ID `json:"id"`
+	Addr    string      `json:"addr"`
+	Up      bool        `json:"up"`
+	Relays  int         `json:"relays"` // in its own view
+	Problem string      `json:"problem,omitempty"`
+}
+
+type relayEntry struct {
+	ID        identity.ID `json:"id"`
+	Serial    string      `json:"serial"`
+	Addr      string      `json:"addr"`
+	Volunteer string      `json:"volunteer"`
+	Region    string      `json:"region"`
+	Capacity  int64       `json:"capacity"`
+	Free      int64       `json:"free"`
+	Uplink    int64       `json:"uplink"`
+	Draining  bool        `json:"draining"`
+}
+
+func networkStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "status [--dir DIR | --network FILE]", Short: "Show the relays, their space, the repair backlog and the record nodes", Args: cobra.NoArgs,
+		Long: "Show the state of a network: by default the one that you have joined. It exits 75\nif too few record nodes answer.",
+	}
+	dir := cmd.Flags().String("dir", "", "the `folder` of the network, or of one of its nodes")
+	file := cmd.Flags().String("network", "", "the network's public `file`")
+	listRelays := cmd.Flags().Bool("relays", false, "list every relay")
+	cmd.MarkFlagsMutuallyExclusive("dir", "network")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		n, err := findNetwork(*dir, *file)
+		if err != nil {
+			return err
+		}
+		survey, surveyErr := surveyNetwork(cmd.Context(), n)
+		if warning := follow.ClockWarning(survey.ClockOffset); warning != "" {
+			output.For(cmd).Warn(warning)
+		}
+		status := summarize(n, survey)
+		if err := output.For(cmd).Result("network", status, status.text(*listRelays)); err != nil {
+			return err
+		}
+		if surveyErr == nil && status.RecordsUp < status.Quorum {
+			return fault.Later.Errorf("%d record nodes are up, and a quorum is %d", status.RecordsUp, status.Quorum)
+		}
+		return surveyErr
+	}
+	return cmd
+}
+
+func findNetwork(dir, file string) (*network.Network, error) {
+	if file != "" {
+		return authority.ReadNetwork(file)
+	}
+	if dir != "" {
+		if node, err := nodedir.Inspect(dir); err == nil && node.Network != nil {
+			return node.Network, nil
+		}
+		return authority.ReadNetwork(filepath.Join(dir, authority.NetworkFile))
+	}
+	h, err := openHome()
+	if errors.Is(err, home.ErrNotJoined) {
+		return nil, fault.WithHint(fault.Usage.Errorf("no network is named, and you have joined none"), "pass --dir or --network")
+	} else if err != nil {
+		return nil, err
+	}
+	return h.Network, nil
+}
+
+func openHome() (*home.Home, error) {
+	dir, err := home.DefaultDir()
+	if err != nil {
+		return nil, err
+	}
+	return home.Open(dir)
+}
+
+// surveyNetwork asks every record node, as nobody in particular. One that keeps
+// the roster but has not caught up on the records has that as its error.
+func surveyNetwork(ctx context.Context, n *network.Network) (follow.Survey, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	client := transport.NewClient(identity.NewKey(), new(transport.Link))
+	defer client.Close()
+	var group sync.WaitGroup
+	unready := make([]error, len(n.Records))
+	for i, peer := range n.Records {
+		group.Go(func() { unready[i] = RecordReady(ctx, client, peer) })
+	}
+	survey, err := follow.AskAll(ctx, n, client)
+	group.Wait()
+	for i := range survey.Nodes {
+		if survey.Nodes[i].Err == nil {
+			survey.Nodes[i].Err = unready[i]
+		}
+	}
+	return survey, err
+}
+
+// RecordReady returns nil if a record node answers about records, which it does
+// only once it has caught up.
+func RecordReady(ctx context.Context, client *transport.Client, peer network.Peer) error {
+	_, err := transport.Do(ctx, client, peer, wire.RecordKey, wire.KeyRequest{})
+	if wire.Forbidden.Has(err) {
+		return nil
+	}
+	return err
+}
+
+func summarize(n *network.Network, survey follow.Survey) networkStatus {
+	s := networkStatus{
+		ID: n.ID, Name: n.Name, Quorum: n.Quorum(), Relays: []relayEntry{},
+		Backlog: survey.Backlog.Lots, Endangered: survey.Backlog.Endangered,
+	}
+	for _, answer := range survey.Nodes {
+		node := recordStatus{ID: answer.Peer.ID, Addr: answer.Peer.Addr, Up: answer.Err == nil, Relays: len(answer.View)}
+		if node.Up {
+			s.RecordsUp++
+		} else {
+			node.Problem = answer.Err.Error()
+		}
+		s.Records = append(s.Records, node)
+	}
+	volunteers := map[string]bool{}
+	for _, r := range survey.Roster.Relays() {
+		volunteers[r.Volunteer] = true
+		s.Capacity, s.Usable, s.Free = s.Capacity+r.Capacity, s.Usable+placement.Usable(&r), s.Free+r.Free
+		s.Relays = append(s.Relays, relayEntry{r.ID, fmt.Sprintf("%x", r.Serial), r.Addr, r.Volunteer, r.Region, r.Capacity, r.Free, r.Uplink, r.Draining})
+	}
+	s.RelaysUp, s.Volunteers = len(s.Relays), len(volunteers)
+	return s
+}
+
+func (s networkStatus) text(listRelays bool) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "Network   %s (%s)\n", s.Name, s.ID.Short())
+	fmt.Fprintf(&text, "Relays    %d up, of %d volunteers\n", s.RelaysUp, s.Volunteers)
+	fmt.Fprintf(&text, "Space     %s free of %s; their uplinks can keep %s repaired\n", units.Size(s.Free), units.Size(s.Capacity), units.Size(s.Usable))
+	fmt.Fprintf(&text, "Repair    %d lots short of copies, %d endangered\n", s.Backlog, s.Endangered)
+	fmt.Fprintf(&text, "Records   %d of %d nodes up; a quorum is %d\n\n", s.RecordsUp, len(s.Records), s.Quorum)
+	text.WriteString(output.Table(s.Records, []string{"RECORD NODE", "ADDRESS", "STATE"}, func(r recordStatus) []string {
+		if !r.Up {
+			return []string{r.ID.Short(), r.Addr, "down: " + strings.TrimPrefix(r.Problem, r.ID.Short()+" at "+r.Addr+": ")}
+		}
+		return []string{r.ID.Short(), r.Addr, fmt.Sprintf("up, lists %d relays", r.Relays)}
+	}))
+	if listRelays && len(s.Relays) > 0 {
+		header := []string{"RELAY", "SERIAL", "ADDRESS", "VOLUNTEER", "REGION", "UPLINK", "CAPACITY", "FREE"}
+		text.WriteString("\n" + output.Table(s.Relays, header, func(r relayEntry) []string {
+			free := units.Size(r.Free).String()
+			if r.Draining {
+				free = "draining"
+			}
+			return []string{r.ID.Short(), r.Serial[:12], r.Addr, r.Volunteer, r.Region, units.Rate(r.Uplink).String(), units.Size(r.Capacity).String(), free}
+		}))
+	}
+	return text.String()
+}
