@@ -129,6 +129,14 @@ func TestIdleKeepersAndMendersOnlyCostTime(t *testing.T) {
 	w.mended(3 * time.Hour)
 }
 
+func TestAnEmptyRelayThatDropsOrdersIsPassedOver(t *testing.T) {
+	w := newWorld(t, 8, stripes(1), 4).handOff()
+	w.add(1)
+	w.relays[8].drops = true
+	w.kill(w.relays[0])
+	w.mended(20 * time.Minute)
+}
+
 func TestRepairGoesOnWithAFrozenRoster(t *testing.T) {
 	w := newWorld(t, 24, stripes(1), 5).handOff()
 	w.frozen = true
@@ -295,5 +303,21 @@ func BenchmarkAssess(b *testing.B) {
 	columns[3][0].State = Away
 	for b.Loop() {
 		Assess(w.g, copies, w.g.Parity, 0, columns)
+	}
+}
+
+// BenchmarkHolderLeaves is one keeper's work when a holder of the largest
+// delivery fails its probes and comes back.
+func BenchmarkHolderLeaves(b *testing.B) {
+	w := newWorld(b, 2000, stripes(470), 1).handOff()
+	d := w.keepers()[0].duty
+	for i := 0; b.Loop(); i++ {
+		r := w.relays[i%len(w.relays)]
+		p := Probe{Peer: r.Peer()}
+		d.Failed(p, Silent, w.now)
+		d.Failed(p, Silent, w.now)
+		d.Due(w.now)
+		d.Answered(p, Answer{Record: r.record()}, w.now)
+		d.Due(w.now)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
-	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 )
 
@@ -136,7 +135,7 @@ func (d *Duty) Orders(lots delivery.LotSet, now time.Time) (orders []Order) {
 		for i := range gap.Missing {
 			target, err := placer.Pick(gap.Lot)
 			if err != nil {
-				*w = wait{from: now.Add(roster.KeeperCount * d.cfg.Policy.Turn), parked: true}
+				*w = wait{from: now.Add(d.cfg.Policy.Turn), parked: true}
 				break
 			}
 			if i == 0 && !gap.Endangered {

@@ -17,7 +17,8 @@ type Policy struct {
 	Grace  time.Duration // that a patient gap waits
 	Turn   time.Duration // that each keeper is given before the next steps in
 	// Young is how long a stripe that never had all its copies is left to the
-	// sender. It is also how long a keeper waits when it suspects its own link.
+	// sender. It is also how long a keeper waits when it suspects its own link,
+	// and how long it passes over a relay that dropped an order.
 	Young time.Duration
 	// Distrust is how long a holder that failed an audit counts for nothing.
 	Distrust time.Duration

@@ -109,6 +109,9 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 	if overtaken || c.ordering > 0 {
 		a.Filling = a.Filling.Union(c.filling)
 	}
+	if c.mending && c.filling.Without(a.Filling).Len() > 0 { // it took lots on and dropped them
+		c.shunnedUntil = now.Add(d.cfg.Policy.Young)
+	}
 	d.setFilling(c, a.Filling, now)
 	d.audited(c, p, a, now)
 	c.stalled = c.filling.Len() > 0 && now.Sub(c.progressAt) > d.cfg.Policy.Patience(d.cfg.Geometry)

@@ -45,6 +45,7 @@ type relay struct {
 	dead, cutOff bool
 	idle         bool // as a keeper
 	stalls       bool // it takes orders and never carries them out
+	drops        bool // it takes orders and forgets them
 	cheats       bool // it goes on claiming what it has lost
 	seq          uint64
 	lots         map[int]bool // false: claimed, but gone from the disk
@@ -174,6 +175,9 @@ func (w *world) run(span time.Duration) {
 }
 
 func (w *world) fill(r *relay) {
+	if r.drops {
+		clear(r.filling)
+	}
 	before := len(r.filling)
 	for lot, doneAt := range r.filling {
 		if !r.stalls && w.now.After(doneAt) {

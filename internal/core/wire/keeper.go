@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
@@ -26,7 +27,7 @@ const MaxAnnouncements = 128
 
 // An AnnounceRequest has one record for each of some deliveries.
 type AnnounceRequest struct {
-	Announcements []Announcement
+	Announcements codec.List[Announcement]
 }
 
 // An Announcement is a holder's record on one delivery.
@@ -39,7 +40,7 @@ type Announcement struct {
 // An AnnounceReply has one result for each announcement, in order.
 type AnnounceReply struct {
 	Boot    roster.Boot
-	Results []AnnounceResult
+	Results codec.List[AnnounceResult]
 }
 
 // An AnnounceResult is a refusal, or else the keeper's word that it will probe
@@ -52,7 +53,7 @@ type AnnounceResult struct {
 // A PublishRequest has the receipts of a clean roll call.
 type PublishRequest struct {
 	Grant    statement.Grant
-	Receipts []signed.Message // custody.Record
+	Receipts codec.List[signed.Message] // custody.Record
 }
 
 // A LookupRequest asks who holds some lots or, if it names none, any lot.
@@ -64,7 +65,7 @@ type LookupRequest struct {
 
 // A LookupReply is a list of hints. Only the records are signed.
 type LookupReply struct {
-	Records  []signed.Message // custody.Record, of holders that answer the keeper's probes
-	Menders  []identity.ID    `cbor:",omitempty"` // relays that are fetching the lots
-	Uploaded bool             `cbor:",omitempty"` // no lot still waits for its first holders
+	Records  codec.List[signed.Message] // custody.Record, of holders that answer the keeper's probes
+	Menders  codec.List[identity.ID]    `cbor:",omitempty"` // relays that are fetching the lots
+	Uploaded bool                       `cbor:",omitempty"` // no lot still waits for its first holders
 }
