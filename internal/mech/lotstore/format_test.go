@@ -1,0 +1,67 @@
+package lotstore_test
+
+import (
+	"bytes"
+	"flag"
+	"os"
+	"testing"
+
+	"baton/internal/lab/lotkit"
+)
+
+var update = flag.Bool("update", false, "write the golden lot file")
+
+const goldenFile = "testdata/v1.lot"
+
+// golden stores one lot, and returns its file.
+func golden(t testing.TB) (w *lotkit.World, d *lotkit.Delivery, name string, data []byte) {
+	w, disk := lotkit.NewWorld(0, 1), lotkit.NewDisk()
+	d = w.NewDelivery(lotkit.Shape(2, 1, 1, 4096), 1)
+	check(t, upload(t, open(t, w, disk, 1<<30), d, 1))
+	name = fileOf(t, disk, d, 1)
+	disk.Edit(name, func(stored []byte) []byte { data = stored; return stored })
+	return w, d, name, data
+}
+
+func TestTheLotFileIsAsReleased(t *testing.T) {
+	_, d, name, data := golden(t)
+	if *update {
+		check(t, os.WriteFile(goldenFile, data, 0o644))
+	}
+	want, err := os.ReadFile(goldenFile)
+	check(t, err)
+	if !bytes.Equal(data, want) || name != d.ID.String()+"-1-12288-1.lot" {
+		t.Fatalf("%s differs from %s: a changed format needs a new version", name, goldenFile)
+	}
+}
+
+func TestALotFileOfANewerFormatIsKeptAndNotSignedFor(t *testing.T) {
+	w, d, name, data := golden(t)
+	disk := lotkit.NewDisk()
+	disk.Edit(name, func([]byte) []byte { data[11] = 2; return data })
+	s := open(t, w, disk, 1<<30)
+	lots := signedLots(t, s, d)
+	s.Close()
+	if _, err := disk.Size(name); err != nil || lots.Len() != 0 {
+		t.Fatalf("it signs for %v, and the file: %v", lots, err)
+	}
+}
+
+func FuzzLotFile(f *testing.F) {
+	w, d, name, data := golden(f)
+	f.Add(name, data)
+	f.Add(name, data[:5000])
+	f.Add(d.ID.String()+"-2-12288-1.bad", data)
+	f.Add(d.ID.String()+"-1-0-1.lot", data)
+	f.Fuzz(func(t *testing.T, name string, data []byte) {
+		disk := lotkit.NewDisk()
+		disk.Edit(name, func([]byte) []byte { return data })
+		s := open(t, w, disk, 1<<30)
+		for index := range signedLots(t, s, d).All() {
+			lot := s.Shelf(d.ID).Lot(index)
+			if got, err := read(lot, 0, 0, d.Geometry.SealedBytes()); err == nil && !bytes.Equal(got, d.Pieces[index][0]) {
+				t.Fatalf("lot %d was served with wrong bytes", index)
+			}
+		}
+	})
+}
