@@ -27,11 +27,30 @@ type attempt struct {
 	got      atomic.Int64
 	firstAt  atomic.Int64 // nanoseconds from began to the first bytes
 	latestAt atomic.Int64 // and to the latest
+	rate     atomic.Int64 // bytes a second, lately
 
 	// The race's own.
-	mark   int64 // got, at markAt
-	markAt time.Time
-	err    error
+	stall, gauge mark
+	err          error
+}
+
+// A mark is how far an attempt was at some time.
+type mark struct {
+	got int64
+	at  time.Time
+}
+
+// observe updates a's rate, and reports whether a has stalled.
+func (a *attempt) observe(now time.Time, roundTrip time.Duration) (stalled bool) {
+	here := mark{a.got.Load(), now}
+	if span := now.Sub(a.gauge.at); span >= max(leastPatience, roundTrip) {
+		a.rate.Store(int64(float64(here.got-a.gauge.got) / span.Seconds()))
+		a.gauge = here
+	}
+	if here.got >= a.stall.got+stallBytes {
+		a.stall = here
+	}
+	return now.Sub(a.stall.at) > stallTime
 }
 
 // get fetches and checks the piece.
@@ -79,7 +98,7 @@ func (r *race) moved(a *attempt, n int) {
 // sample returns a's state as the rules for late pieces need it.
 func (a *attempt) sample(now time.Time) sample {
 	return sample{
-		size: a.size, got: a.got.Load(), elapsed: now.Sub(a.began),
+		size: a.size, got: a.got.Load(), rate: float64(a.rate.Load()), elapsed: now.Sub(a.began),
 		first: time.Duration(a.firstAt.Load()), latest: time.Duration(a.latestAt.Load()),
 	}
 }

@@ -70,7 +70,7 @@ func (f *Fetcher) Hashes(ctx context.Context, lot int) ([]digest.Hash, error) {
 		return nil, err
 	}
 	p := &piece{Piece: holder.Piece{Delivery: f.cfg.Delivery, Lot: lot}}
-	if _, err := f.probe(ctx, p, hasty); err != nil {
+	if err := f.probe(ctx, p, hasty); err != nil {
 		return nil, err
 	}
 	if hashes := f.hashes.get(lot); hashes != nil {
@@ -79,14 +79,14 @@ func (f *Fetcher) Hashes(ctx context.Context, lot int) ([]digest.Hash, error) {
 	return nil, fault.Later.Errorf("no holder of lot %d answers", lot)
 }
 
-// probe reports whether a holder of p's lot answers with its hashes.
-func (f *Fetcher) probe(ctx context.Context, p *piece, m mood) (bool, error) {
+// probe asks the holders of p's lot for its hashes, until one gives them.
+func (f *Fetcher) probe(ctx context.Context, p *piece, m mood) error {
 	if err := f.window.enterProbe(ctx); err != nil {
-		return false, err
+		return err
 	}
 	defer f.window.leaveProbe()
-	winner, err := (&race{Fetcher: f, piece: p, mood: m, flows: 1}).run(ctx)
-	return winner != nil, err
+	_, err := (&race{Fetcher: f, piece: p, mood: m, flows: 1}).run(ctx)
+	return err
 }
 
 // Warm opens connections to the holders of a stripe in the background, so that

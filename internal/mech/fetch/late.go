@@ -11,42 +11,54 @@ const (
 	leastPatience = 100 * time.Millisecond
 	// An attempt is given up when it gets less than stallBytes in stallTime.
 	stallTime, stallBytes = 10 * time.Second, 4 << 10
-	// slowestGuess is what a lone flow is expected to carry, in bytes a second,
-	// before any piece has been timed.
-	slowestGuess = 128 << 10
 )
 
 // The factors by which an attempt must miss the norm to be late.
-var lateFactor, lateFactorAtEnd = 2.0, 1.0
+var lateFactor, lateFactorAtEnd = 4.0, 1.0
+
+// isLate is the rule in use; TestRules tries others.
+var isLate = sample.late
 
 // A sample is an attempt at one moment. Times count from its start.
 type sample struct {
 	size, got     int64
+	rate          float64       // bytes a second, lately
 	first, latest time.Duration // when bytes came; 0 if none did
 	elapsed       time.Duration
 }
 
-// norms say how the other attempts fare.
-type norms struct {
-	roundTrip time.Duration
-	piece     time.Duration // what a fresh attempt should take
-	silence   time.Duration // the longest that a working holder sends nothing
-	ending    bool          // no piece waits for a flow, so the link has room
+// meanRate returns the bytes a second since the first ones. Those come in a
+// burst, which says nothing of the rate.
+func (s sample) meanRate() float64 {
+	return float64(s.got) / max(s.elapsed-s.first, s.elapsed/4, 1).Seconds()
 }
 
-// left estimates the time that the attempt still needs at its rate so far.
-func (s sample) left() time.Duration {
-	if s.got == 0 {
+// bestRate keeps a dip of the user's own link from being held against a holder.
+func (s sample) bestRate() float64 { return max(s.rate, s.meanRate()) }
+
+// left estimates the time that the attempt still needs.
+func (s sample) left() time.Duration { return timeFor(s.size-s.got, s.bestRate()) }
+
+// anew estimates what the whole attempt would take if it began now.
+func (s sample) anew() time.Duration {
+	if s.rate > 0 {
+		return s.first + timeFor(s.size, min(s.rate, s.meanRate()))
+	}
+	return s.first + timeFor(s.size, s.meanRate())
+}
+
+func timeFor(bytes int64, rate float64) time.Duration {
+	if rate <= 0 {
 		return never
 	}
-	// The first bytes come in a burst, which says nothing of the rate.
-	flowing := max(s.elapsed-s.first, s.elapsed/4)
-	return time.Duration(min(float64(flowing)*float64(s.size-s.got)/float64(s.got), float64(never)))
+	return time.Duration(min(float64(bytes)/rate*float64(time.Second), float64(never)))
 }
 
 // late reports whether another holder should be asked: the attempt has gone
 // quiet, or a fresh one would finish well before it.
-func (s sample) late(n norms) bool {
+func (s sample) late(n norms) bool { return s.lateBy(n, lateFactor, lateFactorAtEnd) }
+
+func (s sample) lateBy(n norms, lateFactor, lateFactorAtEnd float64) bool {
 	switch {
 	case s.size > 0 && s.got == s.size: // it is being checked
 		return false

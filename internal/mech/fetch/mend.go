@@ -59,10 +59,7 @@ func (r *run) retry(ctx context.Context, w *row, round int, take sink) (err erro
 	probes, probeCtx := errgroup.WithContext(ctx)
 	for _, p := range w.pieces {
 		if !slices.Contains(w.missing, p) && !r.has(p) && (round > 0 || !r.holders.promising(p)) {
-			probes.Go(func() error {
-				_, err := r.probe(probeCtx, p, patient)
-				return err
-			})
+			probes.Go(func() error { return r.probe(probeCtx, p, patient) })
 		}
 	}
 	if err := probes.Wait(); err != nil {

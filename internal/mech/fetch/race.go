@@ -76,8 +76,8 @@ func (r *race) steer(ctx context.Context, began time.Time) (hope bool, err error
 	now := time.Now()
 	normal, onTime := r.window.norms(now), false
 	for _, a := range r.running {
-		r.watch(a, now)
-		onTime = onTime || !a.sample(now).late(normal)
+		r.watch(a, now, normal.roundTrip)
+		onTime = onTime || !isLate(a.sample(now), normal)
 	}
 	if onTime || len(r.running) > 0 && !r.window.mayAskSecond(now) {
 		return true, nil
@@ -96,7 +96,7 @@ func (r *race) steer(ctx context.Context, began time.Time) (hope bool, err error
 		r.pool.Put(sealed)
 		return c.busy && now.Sub(began) < busyWait || len(r.running) > 0 && r.mood == patient, nil
 	}
-	r.start(ctx, &attempt{relay: c.relay, peer: c.peer, sealed: sealed, size: int64(r.size), began: now, markAt: now})
+	r.start(ctx, &attempt{relay: c.relay, peer: c.peer, sealed: sealed, size: int64(r.size), began: now})
 	return true, nil
 }
 
@@ -116,6 +116,7 @@ func (r *race) takeBuffer(ctx context.Context) (sealed []byte, ok bool, err erro
 
 func (r *race) start(ctx context.Context, a *attempt) {
 	ctx, a.cancel = context.WithCancelCause(ctx)
+	a.stall.at, a.gauge.at = a.began, a.began
 	a.second = len(r.running) > 0
 	r.running, r.asked = append(r.running, a), append(r.asked, a.relay)
 	r.window.begin(a)
@@ -129,14 +130,11 @@ func (r *race) start(ctx context.Context, a *attempt) {
 
 // watch ends an attempt that has stalled, and reports one that gets further than
 // any before it as a sign of life.
-func (r *race) watch(a *attempt, now time.Time) {
-	got := a.got.Load()
-	if got >= a.mark+stallBytes {
-		a.mark, a.markAt = got, now
-	} else if now.Sub(a.markAt) > stallTime {
+func (r *race) watch(a *attempt, now time.Time, roundTrip time.Duration) {
+	if a.observe(now, roundTrip) {
 		a.cancel(errStalled)
 	}
-	if got >= r.piece.most+stallBytes {
+	if got := a.got.Load(); got >= r.piece.most+stallBytes {
 		r.piece.most = got
 		r.cfg.Progress.Advance(0)
 	}

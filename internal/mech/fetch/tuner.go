@@ -4,8 +4,9 @@ import "time"
 
 const (
 	leastFlows = 16
-	// A long link starts with more flows, since each begins in slow start.
-	longLinkFlows = 64
+	// A long link starts with a flow for each so much of its round trip, up to a
+	// row's worth, since each begins in slow start.
+	roundTripPerFlow, mostFirstFlows = 1250 * time.Microsecond, 64
 	// More flows are kept if they raised the rate by this factor.
 	worthwhile = 1.1
 	// The epochs between trials double, up to this, while trials gain nothing.
@@ -18,6 +19,7 @@ const (
 type tuner struct {
 	most, limit int
 	rate        float64 // bytes a second in the last epoch
+	fullRate    float64 // and in the last one that was full
 	full        bool    // a piece had to wait in this epoch
 
 	epochAt    time.Time
@@ -29,10 +31,7 @@ type tuner struct {
 }
 
 func newTuner(most int, roundTrip time.Duration, now time.Time) tuner {
-	limit := leastFlows
-	if roundTrip >= longLink {
-		limit = longLinkFlows
-	}
+	limit := min(max(int(roundTrip/roundTripPerFlow), leastFlows), mostFirstFlows)
 	return tuner{most: most, limit: min(limit, most), epochAt: now, calm: 2}
 }
 
@@ -43,6 +42,9 @@ func (t *tuner) update(received int64, roundTrip time.Duration, now time.Time) i
 		return t.limit
 	}
 	t.rate = float64(received-t.epochBytes) / elapsed.Seconds()
+	if t.full {
+		t.fullRate = t.rate
+	}
 	if t.full && t.settled && t.rate > 0 {
 		t.judge()
 	} else {

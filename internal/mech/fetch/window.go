@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,8 +15,6 @@ const (
 	leastWindowBytes, mostWindowBytes = 32 << 20, 96 << 20
 	// A range below this costs more in its request than a flow gains.
 	leastRangeBytes = 64 << 10
-	// recentSamples is how many finished attempts the norms rest on.
-	recentSamples = 32
 )
 
 // A window lets pieces start, in order, while the flows and bytes in flight are
@@ -143,83 +140,10 @@ func (w *window) roundTripLocked() time.Duration {
 	if len(w.firsts.values) < recentSamples/4 {
 		return w.guess
 	}
-	return quantile(w.firsts.values, 0.25)
+	return quantile(w.firsts.values, 0) // the others may include handshakes or queues
 }
 
 // tick returns how often a race looks at its attempts.
 func (w *window) tick() time.Duration {
 	return min(max(w.roundTrip()/4, leastPatience/4), leastPatience)
-}
-
-// norms returns how attempts fare now.
-func (w *window) norms(now time.Time) norms {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if now.Sub(w.normalAt) >= leastPatience/10 {
-		w.normal, w.normalAt = w.measure(now), now
-	}
-	return w.normal
-}
-
-func (w *window) measure(now time.Time) norms {
-	n := norms{roundTrip: w.roundTripLocked(), ending: !w.waiting}
-	var expected, quiet []time.Duration
-	for a := range w.attempts {
-		if s := a.sample(now); s.got > 0 && int(s.size) == w.pieceBytes {
-			expected, quiet = append(expected, s.elapsed+s.left()), append(quiet, s.elapsed-s.latest)
-		}
-	}
-	switch {
-	case len(w.times.values) > 0:
-		n.piece = quantile(w.times.values, 0.5)
-	case len(expected) > maxRivals:
-		n.piece = quantile(expected, 0.25)
-	default:
-		n.piece = 4*n.roundTrip + time.Duration(w.pieceBytes)*time.Second/slowestGuess
-	}
-	// A new connection takes three round trips, and one more if a packet is lost.
-	n.silence = leastPatience + 4*n.roundTrip
-	if len(w.firsts.values) > 0 {
-		n.silence = max(n.silence, 2*quantile(w.firsts.values, 0.75))
-	}
-	if len(expected) > maxRivals {
-		// When even the best attempts are slow, so is the user's own link.
-		n.silence = max(n.silence, 4*quantile(quiet, 0.25))
-		if w.waiting {
-			n.piece = max(n.piece, quantile(expected, 0.25))
-		}
-	}
-	return n
-}
-
-// mayAskSecond reports whether another piece may be fetched twice at once.
-func (w *window) mayAskSecond(now time.Time) bool {
-	normal := w.norms(now)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	seconds := 0
-	for a := range w.attempts {
-		if a.second && !a.sample(now).late(normal) {
-			seconds++
-		}
-	}
-	return len(w.attempts) < w.tuner.most && seconds < max(4, w.pieces/2)
-}
-
-// recent holds the last [recentSamples] values.
-type recent struct {
-	values []time.Duration
-	next   int
-}
-
-func (r *recent) add(d time.Duration) {
-	if len(r.values) < recentSamples {
-		r.values = append(r.values, d)
-		return
-	}
-	r.values[r.next], r.next = d, (r.next+1)%recentSamples
-}
-
-func quantile(values []time.Duration, q float64) time.Duration {
-	return slices.Sorted(slices.Values(values))[int(q*float64(len(values)))]
 }

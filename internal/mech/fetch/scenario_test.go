@@ -1,0 +1,127 @@
+package fetch
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+var seeds = flag.Int("scenarios", 0, "run TestScenarios with this many seeds")
+
+// A scenario is a transfer that needs 32 s on the recipient's link.
+type scenario struct {
+	name      string
+	roundTrip time.Duration
+	prepare   func(*world, *rand.Rand)
+}
+
+// unequal gives the relays uplinks of 5 to 200 Mbit/s.
+func unequal(w *world, random *rand.Rand) {
+	for _, m := range w.relays {
+		m.uplink = 5 * mbit * math.Pow(40, random.Float64())
+	}
+}
+
+var scenarios = []scenario{
+	{"healthy", 40 * time.Millisecond, func(*world, *rand.Rand) {}},
+	{"unequal", 40 * time.Millisecond, unequal},
+	{"unequal, 200 ms", 200 * time.Millisecond, unequal},
+	{"one freezes, one dies", 40 * time.Millisecond, func(w *world, random *rand.Rand) {
+		unequal(w, random)
+		w.after(16*time.Second, func() { w.flows[0].relay.uplink, w.flows[len(w.flows)-1].relay.dead = 0, true })
+	}},
+	{"a tenth crawl", 40 * time.Millisecond, func(w *world, random *rand.Rand) {
+		unequal(w, random)
+		for _, m := range w.relays[:len(w.relays)/10] {
+			m.uplink = mbit * (0.05 + random.Float64()/2)
+		}
+	}},
+	{"five freeze at the end", 40 * time.Millisecond, func(w *world, random *rand.Rand) {
+		unequal(w, random)
+		w.after(31*time.Second, func() {
+			for _, f := range w.flows[:min(5, len(w.flows))] {
+				f.relay.uplink = 0
+			}
+		})
+	}},
+	{"own link dips", 40 * time.Millisecond, func(w *world, random *rand.Rand) {
+		unequal(w, random)
+		// It averages its full rate.
+		for at := 4 * time.Second; at < 28*time.Second; at += 8 * time.Second {
+			w.after(at, func() { w.downlink = 10 * mbit })
+			w.after(at+3*time.Second, func() { w.downlink = 190 * mbit })
+			w.after(at+6*time.Second, func() { w.downlink = 100 * mbit })
+		}
+	}},
+	{"lossy, 1.1 Mbit/s a flow", 150 * time.Millisecond, func(w *world, _ *rand.Rand) { w.flowCap = 1.1 * mbit }},
+}
+
+// TestScenarios prints the table in docs/receiving.md.
+func TestScenarios(t *testing.T) {
+	if *seeds == 0 {
+		t.Skip("a measurement; run it with -scenarios 10")
+	}
+	runScenarios(t, newParcel(1<<20, 64, 6, 6, 16, nil))
+}
+
+// TestRules compares rules for when to ask a second holder.
+func TestRules(t *testing.T) {
+	if *seeds == 0 {
+		t.Skip("a measurement; run it with -scenarios 10")
+	}
+	p := newParcel(1<<20, 64, 6, 6, 16, nil)
+	factors := func(during, atEnd float64) func(sample, norms) bool {
+		return func(s sample, n norms) bool {
+			return s.lateBy(n, during, atEnd)
+		}
+	}
+	rules := map[string]func(sample, norms) bool{
+		"never":        func(sample, norms) bool { return false },
+		"after-2s":     func(s sample, _ norms) bool { return s.elapsed > 2*time.Second },
+		"twice-median": func(s sample, n norms) bool { return s.elapsed > 2*n.piece },
+		"endgame":      func(s sample, n norms) bool { return n.ending && s.elapsed > n.silence },
+		"silence":      func(s sample, n norms) bool { return s.elapsed-s.latest > n.silence },
+		"left-1-0.5":   factors(1, 0.5),
+		"left-2-1":     factors(2, 1),
+		"left-4-1":     factors(4, 1),
+		"left-4-2":     factors(4, 2),
+	}
+	defer func() { isLate = sample.late }()
+	for name, rule := range rules {
+		isLate = rule
+		t.Run(name, func(t *testing.T) { runScenarios(t, p) })
+	}
+}
+
+func runScenarios(t *testing.T, p *parcel) {
+	t.Helper()
+	for _, s := range scenarios {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			var stretch, waste, flows []float64
+			for seed := range uint64(*seeds) {
+				synctest.Test(t, func(t *testing.T) {
+					w := newWorld(p, 200, 3, 100*mbit, 100*mbit, s.roundTrip, seed)
+					s.prepare(w, rand.New(rand.NewPCG(seed, 1)))
+					end := w.fetch(t, time.Hour)
+					if end.err != nil {
+						t.Fatal(end.err)
+					}
+					stretch, waste, flows = append(stretch, end.stretch), append(waste, 100*end.waste), append(flows, float64(w.mostFlows))
+				})
+			}
+			fmt.Printf("| %s | %s | %s | %.0f |\n", t.Name(), spread("%.3f", stretch), spread("%.1f%%", waste), slices.Max(flows))
+		})
+	}
+}
+
+// spread shows the median and the worst.
+func spread(format string, values []float64) string {
+	slices.Sort(values)
+	return fmt.Sprintf(format+" ("+format+")", values[len(values)/2], values[len(values)-1])
+}
