@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -14,7 +15,7 @@ import (
 type Grant struct {
 	_     struct{} `cbor:",toarray"`
 	Offer signed.Message
-	Votes []signed.Message
+	Votes codec.List[signed.Message]
 }
 
 // ID returns the id of the delivery that g claims to admit.

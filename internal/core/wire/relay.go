@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -36,16 +37,16 @@ const (
 // A HoldRequest may carry any mix of its three lists.
 type HoldRequest struct {
 	Grant  statement.Grant
-	Lots   []LotOrder       `cbor:",omitempty"`
-	Roots  []signed.Message `cbor:",omitempty"` // statement.StripeRoots of stripes in which the relay has lots
-	Forget delivery.LotSet  // lots that went elsewhere; dropped only if not yet signed for
-	Urgent bool             `cbor:",omitempty"` // the lots replace holders that fell out
+	Lots   codec.List[LotOrder]       `cbor:",omitempty"`
+	Roots  codec.List[signed.Message] `cbor:",omitempty"` // statement.StripeRoots of stripes in which the relay has lots
+	Forget delivery.LotSet            // lots that went elsewhere; dropped only if not yet signed for
+	Urgent bool                       `cbor:",omitempty"` // the lots replace holders that fell out
 }
 
 // A LotOrder is a lot and its other holders.
 type LotOrder struct {
 	Lot   int
-	Peers []network.Peer
+	Peers codec.List[network.Peer]
 }
 
 // A HoldReply says which lots the relay now holds or is filling.
@@ -71,7 +72,7 @@ type HavesReply struct {
 	Boot    roster.Boot
 	Version uint64
 	Signed  delivery.LotSet // whole, checked and synced
-	Filling []Have
+	Filling codec.List[Have]
 }
 
 // A Have is the have-list of a lot that is not signed for yet.
@@ -93,22 +94,22 @@ type CustodyRequest struct {
 // A CustodyReply is signed after the spots were read, so it leaves out a lot
 // that they showed to be damaged.
 type CustodyReply struct {
-	Record   signed.Message  // custody.Record
-	Proofs   []custody.Proof // one for each spot
-	Draining bool            `cbor:",omitempty"`
-	Filling  delivery.LotSet // lots that it is still fetching
+	Record   signed.Message            // custody.Record
+	Proofs   codec.List[custody.Proof] // one for each spot
+	Draining bool                      `cbor:",omitempty"`
+	Filling  delivery.LotSet           // lots that it is still fetching
 }
 
 // A MendRequest is answered once the lots are queued, not once they are held.
 type MendRequest struct {
 	Grant statement.Grant
-	Lots  []MendOrder
+	Lots  codec.List[MendOrder]
 }
 
 // A MendOrder asks for a copy of Lot from Peers or, with no peer left, for a
 // rebuild from the other lots in Stripe.
 type MendOrder struct {
 	LotOrder
-	Stripe     []LotOrder `cbor:",omitempty"`
-	Endangered bool       `cbor:",omitempty"`
+	Stripe     codec.List[LotOrder] `cbor:",omitempty"`
+	Endangered bool                 `cbor:",omitempty"`
 }
