@@ -1,9 +1,43 @@
-// Package cli is baton's command line.
+// Package cli is baton's command line: the root, and the commands of senders
+// and recipients.
 package cli
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
 
-// Root returns the command `baton`.
+	"baton/internal/cli/demo"
+	"baton/internal/cli/dev"
+	"baton/internal/cli/operate"
+	"baton/internal/cli/program"
+)
+
+const about = `baton encrypts a huge file or folder and uploads it once to volunteer relays.
+The sender can then go offline. Recipients fetch it later, and sign for it.
+
+DELIVERY is a delivery's id, its root, or a unique start of either.
+WHO is a contact or an id. Keys and contacts are kept in $BATON_HOME.
+A command that was cut short resumes when it is run again.
+
+Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no such delivery, 4 wrong data
+or proof, 5 trouble with local files, 75 try later, 130 interrupted.`
+
+// Root returns the command `baton`, for [program.Run].
 func Root() *cobra.Command {
-	return &cobra.Command{Use: "baton", Short: "Hand a huge file to relays and go offline"}
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{Use: "baton", Long: about, Version: version().Version}
+	program.AddTimeoutFlag(root)
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
+	}
+	group("Getting started", demo.Command(), joinCommand(), idCommand(), contactCommand())
+	group("Sending", sendCommand(), sentCommand(), addCommand(), revokeCommand(), expireCommand(), cancelCommand())
+	group("Receiving", inboxCommand(), showCommand(), receiveCommand(), checkCommand())
+	group("The record", statusCommand(), custodyCommand(), proofCommand(), verifyCommand())
+	group("Running a network", append(operate.Commands(), dev.Command())...)
+	root.AddCommand(versionCommand())
+	return root
 }

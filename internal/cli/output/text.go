@@ -57,3 +57,11 @@ func NewPath(path string) Path {
 	}
 	return Path{Path: printable.Text(path), Raw: []byte(path)}
 }
+
+// Shown returns the path for a terminal.
+func (p Path) Shown() string {
+	if p.Raw != nil {
+		return p.Path
+	}
+	return printable.Text(p.Path)
+}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -14,6 +15,7 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 )
 
 // Interrupted is the exit code of a command that a signal cut short.
@@ -84,8 +86,10 @@ func usageError(cmd *cobra.Command, err error) error {
 	if hint == "" {
 		hint = "usage: " + cmd.UseLine() + "; see `" + cmd.CommandPath() + " --help`"
 	}
-	if identity.IsSecret(err.Error()) {
-		err = fault.Usage.Errorf("an argument is a secret key, which does not belong on a command line")
+	if slices.ContainsFunc(os.Args, isSecret) {
+		err = fault.Usage.Errorf("the arguments are wrong, and are not repeated because one is a secret")
 	}
 	return fault.WithHint(fault.Usage.Wrap(err), hint)
 }
+
+func isSecret(arg string) bool { return identity.IsSecret(arg) || network.IsToken(arg) }

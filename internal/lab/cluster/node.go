@@ -121,7 +121,7 @@ func (n *Node) awaitListening(ctx context.Context) error {
 }
 
 // LogFile returns where the node's output goes.
-func (n *Node) LogFile() string { return n.Dir + ".log" }
+func (n *Node) LogFile() string { return filepath.Join(n.Dir, "node.log") }
 
 // LogTail returns the last bytes of the node's log.
 func (n *Node) LogTail(bytes int) string {
@@ -135,11 +135,11 @@ func (n *Node) LogTail(bytes int) string {
 // Usage returns what the node's present process has used. It needs Linux.
 func (n *Node) Usage() (Usage, error) { return usageOf(n.PID()) }
 
-// DiskBytes adds up the sizes of the node's files.
+// DiskBytes adds up the sizes of the node's files, its log apart.
 func (n *Node) DiskBytes() int64 {
 	var total int64
-	_ = filepath.WalkDir(n.Dir, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
+	_ = filepath.WalkDir(n.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() && path != n.LogFile() {
 			if info, err := entry.Info(); err == nil {
 				total += info.Size()
 			}

@@ -12,6 +12,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/printable"
 )
 
@@ -118,8 +119,8 @@ func looksLikeID(text string) bool {
 }
 
 func unknownContact(name string) error {
-	if identity.IsSecret(name) {
-		name = "(a secret key)"
+	if identity.IsSecret(name) || network.IsToken(name) {
+		name = "(a secret)"
 	}
 	return fault.WithHint(fault.Usage.Errorf("%.80q is neither a contact nor an id", name),
 		"see `baton contact list`, or add one with `baton contact add NAME ID`")

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/core/printable"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/transport"
+	"baton/internal/role/account"
+)
+
+// completionTimeout is how long a shell may hang on the record nodes.
+const completionTimeout = 2 * time.Second
+
+// completeContacts completes the last name of a list.
+func completeContacts(_ *cobra.Command, _ []string, typed string) ([]cobra.Completion, cobra.ShellCompDirective) {
+	h, err := openHome()
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	contacts, err := h.Contacts()
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	earlier := typed[:strings.LastIndexByte(typed, ',')+1]
+	var choices []cobra.Completion
+	for _, name := range contacts.Names() {
+		if strings.HasPrefix(earlier+name, typed) && printable.Text(name) == name {
+			choices = append(choices, earlier+name)
+		}
+	}
+	return choices, cobra.ShellCompDirectiveNoFileComp
+}
+
+// completeDelivery completes a first argument that is a delivery.
+func completeDelivery(cmd *cobra.Command, args []string, typed string) ([]cobra.Completion, cobra.ShellCompDirective) {
+	if len(args) > 0 {
+		return nil, cobra.ShellCompDirectiveDefault
+	}
+	h, err := openHome()
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	user := account.New(h, &transport.Link{}, progress.New(func(string) {}))
+	defer user.Close()
+	ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
+	defer cancel()
+	ids, err := user.Records.List(ctx)
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	var choices []cobra.Completion
+	for _, id := range ids {
+		if strings.HasPrefix(id.String(), typed) {
+			choices = append(choices, id.String())
+		}
+	}
+	return choices, cobra.ShellCompDirectiveNoFileComp
+}

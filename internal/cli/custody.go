@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/program"
+	"baton/internal/core/delivery"
+	"baton/internal/core/printable"
+	"baton/internal/role/account"
+)
+
+func custodyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "custody DELIVERY",
+		Short:             "Ask the relays what they hold of a delivery",
+		Long:              "Ask the relays now what they hold of a delivery. The exit code is 0 also when copies are short.",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeDelivery,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			held, err := onDelivery(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (account.Custody, error) {
+				return user.Custody(ctx, id)
+			})
+			if err != nil {
+				return err
+			}
+			return output.For(cmd).Result("custody", held, custodyText(held))
+		},
+	}
+}
+
+func custodyText(held account.Custody) string {
+	if len(held.Holders) == 0 {
+		return fmt.Sprintf("No relay holds any of the %d lots.", held.Lots)
+	}
+	table := output.Table(held.Holders, []string{"RELAY", "LOTS", "VOLUNTEER", "REGION"}, func(h account.Holder) []string {
+		cells := []string{h.ID.Short(), strconv.Itoa(h.Lots), printable.Text(h.Volunteer), printable.Text(h.Region)}
+		if h.Draining {
+			cells = append(cells, "draining")
+		}
+		return cells
+	})
+	if held.ShortLots == 0 {
+		return fmt.Sprintf("%s\nEach of the %d lots has at least %d copies.", table, held.Lots, held.MinCopies)
+	}
+	return fmt.Sprintf("%s\n%d of the %d lots have fewer than %d copies; the fewest is %d.", table, held.ShortLots, held.Lots, held.Copies, held.MinCopies)
+}

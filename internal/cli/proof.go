@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/program"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/printable"
+	"baton/internal/core/record"
+	"baton/internal/mech/disk"
+	"baton/internal/role/account"
+)
+
+type savedProof struct {
+	account.Status
+	output.Path
+}
+
+func proofCommand() *cobra.Command {
+	var out string
+	var overwrite bool
+	cmd := &cobra.Command{
+		Use:               "proof DELIVERY --out FILE",
+		Short:             "Save a delivery's record as a proof that anyone can verify",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeDelivery,
+		PreRunE:           refuseEmpty("out"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			status, err := onDelivery(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (account.Status, error) {
+				read, err := user.Read(ctx, id, "")
+				if err != nil {
+					return account.Status{}, err
+				}
+				if err := checkReplaceable(out, overwrite, user.Home.Network); err != nil {
+					return account.Status{}, err
+				}
+				return account.Viewer{}.Status(read), fault.Local.Wrap(disk.WriteFile(out, read.Proof(), 0o644))
+			})
+			if err != nil {
+				return err
+			}
+			return output.For(cmd).Result("proof", savedProof{status, output.NewPath(out)},
+				fmt.Sprintf("Wrote %s. It shows delivery %s as %s.", printable.Text(out), status.Delivery.Short(), status.State))
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write; an earlier proof there is replaced")
+	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "replace FILE also if it is no proof")
+	must(cmd.MarkFlagRequired("out"))
+	return cmd
+}
+
+// checkReplaceable allows a free name, an empty file, or another proof, which
+// the record nodes can always give again.
+func checkReplaceable(path string, overwrite bool, net *network.Network) error {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return fault.Local.Wrap(err)
+	case !info.Mode().IsRegular():
+		return fault.Local.Errorf("%s is in the way, and is no plain file", printable.Text(path))
+	case overwrite || info.Size() == 0:
+		return nil
+	}
+	if _, err := readProof(path, net); err != nil {
+		return fault.WithHint(fault.Local.Errorf("%s is in the way, and is no proof", printable.Text(path)), "choose another name, or add --overwrite")
+	}
+	return nil
+}
+
+func verifyCommand() *cobra.Command {
+	var networkFile string
+	cmd := &cobra.Command{
+		Use:   "verify FILE --network NETWORK_FILE",
+		Short: "Check a proof offline, with no identity",
+		Long: `Check a proof offline, and print the record that it proves.
+Exit code 0 means that the proof is genuine. Its states say who signed.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			public, err := readEvidence(networkFile)
+			if err != nil {
+				return err
+			}
+			net, err := network.Parse(public)
+			if err != nil {
+				return fmt.Errorf("%s: %w", printable.Text(networkFile), err)
+			}
+			proven, err := readProof(args[0], net)
+			if err != nil {
+				return err
+			}
+			output.For(cmd).Notef("The proof is genuine: a quorum of the record nodes of %q signed it.", net.Name)
+			return printStatus(cmd, account.Viewer{}.Status(proven))
+		},
+	}
+	cmd.Flags().StringVar(&networkFile, "network", "", "the network's public file, `NETWORK_FILE`")
+	must(cmd.MarkFlagRequired("network"))
+	return cmd
+}
+
+func readProof(path string, net *network.Network) (*record.Record, error) {
+	data, err := readEvidence(path)
+	if err != nil {
+		return nil, err
+	}
+	proven, err := record.VerifyProof(data, net)
+	if err != nil {
+		return nil, fault.Integrity.Errorf("%s is no valid proof: %w", printable.Text(path), err)
+	}
+	return proven, nil
+}
+
+func readEvidence(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fault.Local.Wrap(err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, record.MaxProofBytes+1))
+	if len(data) > record.MaxProofBytes {
+		return nil, fault.Integrity.Errorf("%s is too large to be a proof or a network's file", printable.Text(path))
+	}
+	return data, fault.Local.Wrap(err)
+}

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/program"
+	"baton/internal/cli/units"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/statement"
+	"baton/internal/role/account"
+	"baton/internal/role/sender"
+)
+
+const defaultCopies = 3
+
+type handoff struct {
+	Delivery  delivery.ID `json:"delivery"`
+	Root      digest.Hash `json:"root"`
+	Bytes     int64       `json:"bytes"`
+	SentBytes int64       `json:"sent_bytes"`
+	Copies    int         `json:"copies"`
+}
+
+func sendCommand() *cobra.Command {
+	var options sender.Options
+	var who []string
+	var verbose bool
+	cmd := &cobra.Command{
+		Use:   "send PATH --to WHO[,WHO]",
+		Short: "Upload a file or folder once, then go offline",
+		Long: `Encrypt a file or folder and upload it once. The command exits with 0 only when
+enough relays have signed for every part of it: you may then go offline.`,
+		Example: `  baton send "Reel 1" --to bob,carol --title "Final grade" --limit 200Mbit --expires 14d`,
+		Args:    cobra.ExactArgs(1),
+		PreRunE: func(*cobra.Command, []string) error { return checkSendOptions(options) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			options.Path = args[0]
+			if verbose {
+				options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+			}
+			done, err := asUser(cmd, program.Patient, func(ctx context.Context, user *account.Account) (handoff, error) {
+				return send(ctx, user, options, who)
+			})
+			if err != nil {
+				return err
+			}
+			return output.For(cmd).Result("handoff", done, fmt.Sprintf(
+				"Handed off %s, with %d copies on relays. It is safe to go offline.\ndelivery  %s\nroot      %s",
+				units.Size(done.Bytes), done.Copies, done.Delivery, done.Root))
+		},
+	}
+	addToFlag(cmd, &who)
+	addLimitFlag(cmd)
+	addTermsFlags(cmd, &options.Expires, &options.Keep)
+	flags := cmd.Flags()
+	flags.IntVar(&options.Copies, "copies", defaultCopies, "how many different volunteers hold each part")
+	flags.StringVar(&options.Title, "title", "", "a `TEXT` that recipients see before they download")
+	flags.StringVar(&options.Note, "note", "", "a longer `TEXT` for the recipients")
+	flags.BoolVar(&verbose, "verbose", false, "say which relays fall out, and why")
+	flags.StringArrayVar(&options.Exclude, "exclude", nil, "leave out what matches `PATTERN`, such as '*.tmp'; may be repeated")
+	return cmd
+}
+
+func checkSendOptions(options sender.Options) error {
+	if options.Copies < 1 || options.Copies > statement.MaxCopies {
+		return fault.Usage.Errorf("--copies is %d, and must be 1 to %d", options.Copies, statement.MaxCopies)
+	}
+	return listing.CheckLabels(options.Title, options.Note)
+}
+
+func send(ctx context.Context, user *account.Account, options sender.Options, who []string) (handoff, error) {
+	var err error
+	if options.To, err = account.Recipients(user.Home, who); err != nil {
+		return handoff{}, err
+	}
+	sent, err := user.Send(ctx, options)
+	return handoff{sent.Delivery, sent.Root, sent.Bytes, user.Client.Link().Sent(), sent.Copies}, err
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/program"
+	"baton/internal/cli/units"
+	"baton/internal/core/delivery"
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/role/account"
+	"baton/internal/role/recipient"
+)
+
+type preview struct {
+	Delivery delivery.ID `json:"delivery"`
+	output.Path
+	Title string `json:"title"`
+	Note  string `json:"note"`
+	Files int    `json:"files"`
+	Bytes int64  `json:"bytes"`
+}
+
+type entry struct {
+	output.Path
+	Kind     string       `json:"kind"`
+	Bytes    int64        `json:"bytes"`
+	Mode     string       `json:"mode,omitempty"`
+	Modified time.Time    `json:"modified,omitzero"`
+	Target   *output.Path `json:"target,omitempty"`
+}
+
+func showCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "show DELIVERY",
+		Short:             "List a delivery's title, note and files without downloading it",
+		Long:              "List a delivery's files, then its title and note. Looking does not count as collecting the key.",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeDelivery,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var found delivery.ID
+			list, err := onDelivery(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (*listing.Listing, error) {
+				found = id
+				return recipient.Preview(ctx, user.Receiving(id))
+			})
+			if err != nil {
+				return err
+			}
+			return printListing(output.For(cmd), found, list)
+		},
+	}
+}
+
+// printListing streams the entries, since there may be a million. The summary
+// comes last, where a terminal still shows it.
+func printListing(p output.Printer, id delivery.ID, list *listing.Listing) error {
+	buffered := bufio.NewWriter(p.Out)
+	p.Out = buffered
+	for i := range list.Entries {
+		shown := newEntry(list, i)
+		if err := p.Result("entry", shown, shown.text()); err != nil {
+			return err
+		}
+	}
+	summary := preview{id, output.NewPath(list.Name), list.Title, list.Note, list.Files(), list.ContentBytes()}
+	if err := p.Result("package", summary, summary.text()); err != nil {
+		return err
+	}
+	return buffered.Flush()
+}
+
+func newEntry(list *listing.Listing, i int) entry {
+	listed := list.Entries[i]
+	shown := entry{Path: output.NewPath(list.Path(i)), Kind: listed.Kind.String(), Bytes: listed.Size}
+	if listed.Kind == listing.Link {
+		shown.Target = new(output.NewPath(listed.Target))
+		return shown
+	}
+	shown.Mode = fs.FileMode(listed.Mode).String()[1:]
+	if listed.Kind == listing.File {
+		shown.Modified = time.Unix(0, listed.ModTime).UTC()
+	}
+	return shown
+}
+
+func (e entry) text() string {
+	switch {
+	case e.Target != nil:
+		return fmt.Sprintf("%8s  %s -> %s", e.Kind, e.Shown(), e.Target.Shown())
+	case e.Modified.IsZero():
+		return fmt.Sprintf("%8s  %s/", e.Kind, e.Shown())
+	}
+	return fmt.Sprintf("%8s  %s", units.Size(e.Bytes), e.Shown())
+}
+
+func (p preview) text() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "\nfiles  %d, %s\n", p.Files, units.Size(p.Bytes))
+	if p.Title != "" {
+		fmt.Fprintf(&text, "title  %s\n", printable.Text(p.Title))
+	}
+	for line := range strings.Lines(p.Note) {
+		fmt.Fprintf(&text, "note   %s\n", printable.Text(strings.TrimRight(line, "\r\n")))
+	}
+	return text.String()
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/program"
+	"baton/internal/cli/units"
+	"baton/internal/core/delivery"
+	"baton/internal/core/printable"
+	"baton/internal/core/record"
+	"baton/internal/role/account"
+)
+
+func statusCommand() *cobra.Command {
+	var node string
+	var wait bool
+	cmd := &cobra.Command{
+		Use:               "status DELIVERY",
+		Short:             "Show a delivery's record: who has signed, and when",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeDelivery,
+		PreRunE:           refuseEmpty("node"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			patience, read := program.Query, (*account.Account).Status
+			if wait {
+				patience, read = program.Patient, (*account.Account).AwaitDelivered
+			}
+			status, err := onDelivery(cmd, patience, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (account.Status, error) {
+				user.Progress.Phase("reading the record", 0)
+				return read(user, ctx, id, node)
+			})
+			if err != nil {
+				return err
+			}
+			return printStatus(cmd, status)
+		},
+	}
+	cmd.Flags().StringVar(&node, "node", "", "show the record as the record node at `ADDR` returns it")
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every recipient has signed; fail if the delivery ends first")
+	return cmd
+}
+
+func printStatus(cmd *cobra.Command, s account.Status) error {
+	var text strings.Builder
+	field := func(name, value string) {
+		if value != "" {
+			fmt.Fprintf(&text, "%-11s %s\n", name, value)
+		}
+	}
+	field("delivery", s.Delivery.String())
+	field("root", s.Root)
+	field("from", strings.TrimSpace(s.From.String()+" "+printable.Text(s.FromName)))
+	field("size", units.Size(s.Bytes).String())
+	field("state", string(s.State))
+	field("handed off", when(s.HandedOff))
+	if s.Released {
+		field("data", "released: the relays no longer keep it")
+	} else {
+		field("expires", when(s.Expires))
+	}
+	if len(s.Recipients) > 0 {
+		text.WriteString("\n" + output.Table(s.Recipients, []string{"RECIPIENT", "STATE", "SINCE"}, func(r account.Recipient) []string {
+			return []string{who(r.Name, r.ID.String()), recipientState(r), when(r.Time)}
+		}))
+	}
+	return output.For(cmd).Result("status", s, text.String())
+}
+
+func recipientState(r account.Recipient) string {
+	switch {
+	case r.State == record.Receiving:
+		return fmt.Sprintf("%s, %d%%", r.State, r.Percent)
+	case r.State != record.Complete && r.Collected:
+		return string(r.State) + ", has the key"
+	}
+	return string(r.State)
+}
+
+// who prefers a contact's name to an id.
+func who(name, id string) string {
+	if name != "" {
+		return printable.Text(name)
+	}
+	return id
+}
+
+func when(at time.Time) string {
+	if at.IsZero() {
+		return ""
+	}
+	return at.Local().Format("2006-01-02 15:04:05 MST")
+}
+
+func inboxCommand() *cobra.Command {
+	return listCommand("inbox", "List the deliveries that name you", (*account.Account).Inbox, []string{"FROM", "YOU"}, func(s account.Status) []string {
+		return []string{who(s.FromName, s.From.String()), string(s.Mine)}
+	})
+}
+
+func sentCommand() *cobra.Command {
+	return listCommand("sent", "List the deliveries that you sent", (*account.Account).Sent, []string{"SIGNED"}, func(s account.Status) []string {
+		complete, named := s.Signed()
+		return []string{fmt.Sprintf("%d of %d", complete, named)}
+	})
+}
+
+// listCommand returns a command that lists deliveries, with further columns.
+func listCommand(use, short string, list func(*account.Account, context.Context) ([]account.Status, error), header []string, cells func(account.Status) []string) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			all, err := asUser(cmd, program.Query, func(ctx context.Context, user *account.Account) ([]account.Status, error) {
+				return list(user, ctx)
+			})
+			if err != nil {
+				return err
+			}
+			printer := output.For(cmd)
+			if len(all) == 0 && !printer.JSON {
+				printer.Notef("There are no deliveries.")
+			}
+			return output.List(printer, "delivery", all, append([]string{"DELIVERY", "SENT", "SIZE", "STATE"}, header...), func(s account.Status) []string {
+				return append([]string{s.Delivery.Short(), when(s.Offered), units.Size(s.Bytes).String(), string(s.State)}, cells(s)...)
+			})
+		},
+	}
+}

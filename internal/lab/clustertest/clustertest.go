@@ -1,0 +1,196 @@
+// Package clustertest gives tests clusters of real processes. It builds baton
+// once, keeps the machine from being swamped, and cleans up.
+package clustertest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	_ "baton/internal/cli" // so that a change to baton outdates cached test results
+	"baton/internal/lab/cluster"
+	"baton/internal/lab/sample"
+)
+
+const (
+	// nodesPerCore lets two default clusters share two cores.
+	nodesPerCore = 13
+	mostNodes    = 160
+	// patience bounds what should take a few seconds, on a machine under load.
+	patience = 2 * time.Minute
+)
+
+var (
+	budget = int64(min(nodesPerCore*runtime.GOMAXPROCS(0), mostNodes))
+	room   = semaphore.NewWeighted(budget)
+
+	buildDir string
+	build    = sync.OnceValues(func() (string, error) {
+		if binary := os.Getenv("BATON_TEST_BINARY"); binary != "" {
+			return filepath.Abs(binary)
+		}
+		return cluster.Build(context.Background(), buildDir)
+	})
+)
+
+// Main is the body of TestMain in a package that uses this one.
+func Main(m *testing.M) {
+	var err error
+	if buildDir, err = os.MkdirTemp("", "baton-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDir)
+	m.Run()
+}
+
+// Binary returns the baton program: $BATON_TEST_BINARY, or else a fresh build.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if buildDir == "" {
+		t.Fatal("TestMain must call clustertest.Main")
+	}
+	return Must(build())(t)
+}
+
+// Reserve waits until the machine has room for that many nodes, and holds it
+// until the test ends. A test calls it at most once, itself or through [Start].
+func Reserve(t testing.TB, nodes int) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it starts real processes, and -short is set")
+	}
+	weight := min(int64(nodes), budget)
+	Check(t, room.Acquire(t.Context(), weight))
+	t.Cleanup(func() { room.Release(weight) })
+}
+
+// Start returns a cluster that lasts until the test ends. It fills in Binary
+// and Dir. The test fails if a node panics, and a failed test shows the ends of
+// the nodes' logs. With $BATON_TEST_KEEP set, it also keeps the cluster's files.
+func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
+	t.Helper()
+	options.Binary = Binary(t)
+	Reserve(t, cmp.Or(options.Relays, 8)+cmp.Or(options.Records, 5))
+	options.Dir = Must(os.MkdirTemp("", "baton-cluster-"))(t)
+	t.Cleanup(func() {
+		if t.Failed() && os.Getenv("BATON_TEST_KEEP") != "" {
+			t.Logf("the cluster's files are kept in %s", options.Dir)
+		} else if err := os.RemoveAll(options.Dir); err != nil {
+			t.Error(err)
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	c := Must(cluster.Start(ctx, options))(t)
+	t.Cleanup(func() {
+		if err := c.Stop(); err != nil {
+			t.Error(err)
+		}
+		reportLogs(t, c)
+	})
+	return c
+}
+
+func reportLogs(t testing.TB, c *cluster.Cluster) {
+	t.Helper()
+	for _, node := range c.Nodes() {
+		log := "\n" + node.LogTail(16<<20)
+		for _, sign := range []string{"\npanic: ", "\nfatal error: ", "http: panic serving", "WARNING: DATA RACE"} {
+			if at := strings.Index(log, sign); at >= 0 {
+				t.Errorf("%s broke:%.4000s", node.Name, log[at:])
+			}
+		}
+	}
+	if t.Failed() {
+		for _, node := range c.Nodes() {
+			t.Logf("the log of %s ends:\n%s", node.Name, node.LogTail(600))
+		}
+	}
+}
+
+// Check ends the test if err is not nil.
+func Check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Must is [Check] for a call with a result: Must(os.ReadFile(path))(t).
+func Must[T any](value T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		t.Helper()
+		Check(t, err)
+		return value
+	}
+}
+
+// Fails ends the test unless run exited with code and said all of phrases.
+func Fails(t testing.TB, run cluster.Result, code int, phrases ...string) {
+	t.Helper()
+	if run.Code != code {
+		t.Fatalf("want exit code %d, got %v", code, &cluster.ExitError{Result: run})
+	}
+	for _, phrase := range phrases {
+		if !strings.Contains(run.Stderr, phrase) {
+			t.Fatalf("want %q in the output of %v", phrase, &cluster.ExitError{Result: run})
+		}
+	}
+}
+
+// Eventually calls try until it returns nil. It ends the test with the last
+// error if that takes longer than limit.
+func Eventually(t testing.TB, limit time.Duration, try func() error) {
+	t.Helper()
+	deadline := time.Now().Add(limit)
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, 500*time.Millisecond) {
+		err := try()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("after %s: %v", limit, err)
+		}
+		time.Sleep(pause)
+	}
+}
+
+// Want returns an error unless got equals want, for [Check] or [Eventually].
+func Want[T comparable](what string, got, want T) error {
+	if got != want {
+		return fmt.Errorf("%s is %v, want %v", what, got, want)
+	}
+	return nil
+}
+
+// Package writes a seeded folder, or a single file if files is 0, and returns
+// its path and its manifest.
+func Package(t testing.TB, files int, totalBytes int64, seed uint64) (string, sample.Manifest) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "master")
+	if files == 0 {
+		Check(t, sample.File(path, totalBytes, seed))
+	} else {
+		Check(t, sample.Tree(path, files, totalBytes, seed))
+	}
+	return path, Must(sample.Describe(path))(t)
+}
+
+// Receive has user receive a delivery into a new folder, and ends the test
+// unless what arrives matches want.
+func Receive(t testing.TB, user *cluster.User, delivery string, want sample.Manifest, flags ...string) cluster.Transfer {
+	t.Helper()
+	flags = append([]string{"--timeout", patience.String()}, flags...)
+	got := Must(user.Receive(t.Context(), delivery, t.TempDir(), flags...))(t)
+	Check(t, want.Check(got.Path))
+	return got
+}
