@@ -50,7 +50,7 @@ func (d dir) Present() error               { return d.present() }
 func (d dir) Rename(from, to string) error { return os.Rename(d.at(from), d.at(to)) }
 func (d dir) Remove(name string) error     { return os.Remove(d.at(name)) }
 func (d dir) SyncDir() error               { return disk.SyncDir(d.path) }
-func (d dir) Free() (int64, error)         { return freeBytes(filepath.Dir(d.path)) }
+func (d dir) Free() (int64, error)         { return disk.Free(filepath.Dir(d.path)) }
 
 func (d dir) List() ([]string, error) {
 	f, err := os.Open(d.path)
