@@ -19,9 +19,10 @@ const (
 	mostLag  = time.Minute
 	// rateMemory is the time over which a relay's rate is averaged.
 	rateMemory = 2 * time.Second
-	// A lot in which nobody gains a row for this long, although spare holders were
-	// added, is one whose holders pass nothing on.
+	// A lot in which nobody gains a row for this long, though its holders have
+	// nothing else to do, is one whose holders pass nothing on.
 	stallTime = 10 * time.Second
+	maxDirect = 8
 )
 
 // lag measures how a relay keeps up with its peers.
@@ -35,6 +36,7 @@ type lag struct {
 	behind   bool    // it gets no new lot or piece
 	since    time.Time
 	passed   bool // its lots get a spare holder each
+	stalls   bool // one of its lots stood still, and it has not caught up since
 }
 
 // findLaggards marks the relays that would hold up the handoff.
@@ -58,7 +60,11 @@ func (u *upload) findLaggards(now time.Time) {
 		if r.behind = r.needs > limit; !r.behind {
 			r.since = now
 		}
-		r.passed = r.needs > 0 && (r.passed || r.needs > left && now.Sub(r.since) > lagProof)
+		if !r.passed && r.needs > left && now.Sub(r.since) > lagProof {
+			u.Log.Debug("relay lags, so its lots get spares", "relay", r.ID.Short(), "needs_s", r.needs, "limit_s", limit)
+			r.passed = true
+		}
+		r.passed, r.stalls = r.passed && r.needs > 0, r.stalls && r.needs > 0
 	}
 	u.findStalls(now)
 }
@@ -106,20 +112,39 @@ func (u *upload) timeLeft() float64 {
 	return float64(left) * u.pace.typical.Seconds() / float64(u.pace.flows)
 }
 
-// findStalls serves directly the best holder of each lot whose swarm stands still.
+// findStalls steps in for lots whose swarm stands still. It takes a few at a
+// time, since a stall of every disk looks the same and needs no help.
 func (u *upload) findStalls(now time.Time) {
+	var stalled []*lot
+	room := maxDirect
+	patience := stallTime + 4*u.roundTrip
+	waiting := func(h *holding) bool { return !h.signed && h.relay.idle > patience.Seconds() }
 	for _, s := range u.open {
 		for _, l := range s.lots {
+			if l.direct != nil {
+				room--
+			}
 			if l.done() || l.busy.Len() > 0 || l.anywhere().Len() < l.rows {
 				l.moved = now
-			} else if now.Sub(l.moved) > stallTime+4*u.roundTrip {
-				l.moved = now
-				l.unstall()
+			} else if now.Sub(l.moved) > patience && (l.count(waiting) > 0 || l.count((*holding).stuck) > 0) {
+				stalled = append(stalled, l)
 			}
 		}
 	}
+	for _, l := range stalled {
+		if l.direct == nil {
+			if room--; room < 0 {
+				continue
+			}
+		}
+		l.moved = now
+		l.unstall()
+		u.Log.Debug("lot stands still", "lot", l.index, "served_directly", l.direct != nil)
+	}
 }
 
+// unstall gives l a spare for each unsigned holder, and serves the one that
+// lacks least directly.
 func (l *lot) unstall() {
 	tried := l.direct
 	l.direct = nil
@@ -127,9 +152,13 @@ func (l *lot) unstall() {
 		if h.signed {
 			continue
 		}
-		h.relay.passed = true
+		h.stalled, h.relay.stalls = true, true
 		if h != tried && h.rows.Len() < l.rows && (l.direct == nil || h.rows.Len() >= l.direct.rows.Len()) {
 			l.direct = h
 		}
 	}
 }
+
+// stuck reports whether h's relay has stood still before. The rows that the
+// sender then serves it don't show that it has recovered.
+func (h *holding) stuck() bool { return !h.signed && h.relay.stalls }

@@ -41,6 +41,7 @@ type holding struct {
 	signed   bool
 	outdated bool // the relay has yet to hear of the lot, its peers or its roots
 	urgent   bool
+	stalled  bool // the lot stood still, so this copy gets a spare
 	rows     delivery.RowSet
 	acked    delivery.RowSet // rows put since the last poll began, which its answer may lack
 	most     int             // the most rows that it ever had

@@ -50,7 +50,7 @@ func (u *upload) place(now time.Time) error {
 		return nil
 	}
 	u.starved, u.placed = false, now
-	reliable := func(h *holding) bool { return h.signed || !h.relay.passed }
+	reliable := func(h *holding) bool { return h.signed || !h.relay.passed && !h.stalled }
 	for _, s := range u.open {
 		for _, l := range s.lots {
 			for l.count(reliable) < l.wanted && len(l.holdings) < l.wanted+maxSpares {

@@ -7,8 +7,10 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"time"
@@ -38,6 +40,7 @@ type Options struct {
 	Home     *home.Home
 	Client   *transport.Client
 	Progress *progress.Tracker
+	Log      *slog.Logger // gets, at debug level, why relays lose lots; nil is slog.Default
 
 	Path        string
 	Title, Note string
@@ -111,6 +114,7 @@ func (o *Options) normalize() (err error) {
 	if o.Path == "" {
 		return fault.Usage.Errorf("the path to send is empty")
 	}
+	o.Log = cmp.Or(o.Log, slog.Default())
 	if o.Plan == nil {
 		o.Plan = geometry.Plan
 	}

@@ -112,6 +112,7 @@ func (u *upload) giveUp(r *relay, why error) {
 
 // rest keeps new lots from r for a while.
 func (u *upload) rest(r *relay, why error) {
+	u.Log.Debug("relay gets no lots for a while", "relay", r.ID.Short(), "down", r.down, "err", why)
 	r.restedAt, u.refusal = time.Now(), why
 	u.reconsider(r)
 }
