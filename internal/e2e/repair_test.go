@@ -1,0 +1,269 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/sample"
+	"baton/internal/mech/nodedir"
+)
+
+const (
+	repairScale = 60
+	// repairLimit is twenty minutes of the network's time.
+	repairLimit = 20 * time.Second
+)
+
+// An orphan is a delivery whose sender has gone for good. It is judged by the
+// files on the disks of live relays, not by what any node says.
+type orphan struct {
+	*cluster.Cluster
+	t        *testing.T
+	sent     cluster.Transfer
+	manifest sample.Manifest
+	sound    map[int][sha256.Size]byte // of each lot's file
+}
+
+func newOrphan(t *testing.T, relays int, bytes int64) *orphan {
+	o := &orphan{Cluster: ct.Start(t, cluster.Options{Relays: relays, TimeScale: repairScale}), t: t, sound: map[int][sha256.Size]byte{}}
+	var path string
+	path, o.manifest = ct.Package(t, 12, bytes, 3)
+	o.sent = ct.Must(o.User("alice").Send(t.Context(), path, "bob", "--timeout", "2m"))(t)
+	ct.Check(t, os.RemoveAll(path))
+	ct.Check(t, os.RemoveAll(o.User("alice").Home))
+	for _, relay := range o.Relays() {
+		for lot, file := range signedLotFiles(relay) {
+			o.sound[lot] = sha256.Sum256(ct.Must(os.ReadFile(file))(t))
+		}
+	}
+	return o
+}
+
+// signedLotFiles returns the path of each lot that a relay has signed for.
+func signedLotFiles(relay *cluster.Node) map[int]string {
+	files := map[int]string{}
+	_ = filepath.WalkDir(relay.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		if fields := strings.Split(filepath.Base(path), "-"); filepath.Ext(path) == ".lot" && len(fields) > 1 {
+			lot, _ := strconv.Atoi(fields[1])
+			files[lot] = path
+		}
+		return nil
+	})
+	return files
+}
+
+// short returns an error unless every lot has three files on live relays. With
+// read set, only sound files count.
+func (o *orphan) short(read bool) error {
+	copies := map[int]int{}
+	for _, relay := range cluster.Live(o.Relays()) {
+		for lot, file := range signedLotFiles(relay) {
+			if read {
+				if data, err := os.ReadFile(file); err != nil || sha256.Sum256(data) != o.sound[lot] {
+					continue
+				}
+			}
+			copies[lot]++
+		}
+	}
+	for lot := range o.sound {
+		if copies[lot] < 3 {
+			return fmt.Errorf("lot %d has %d copies", lot, copies[lot])
+		}
+	}
+	return nil
+}
+
+func (o *orphan) awaitRepair(what string) {
+	o.t.Helper()
+	start := time.Now()
+	ct.Eventually(o.t, repairLimit, func() error { return o.short(false) })
+	o.t.Logf("%s: mended in %.1f s", what, time.Since(start).Seconds())
+}
+
+func (o *orphan) kill(nodes ...*cluster.Node) {
+	for _, node := range nodes {
+		ct.Check(o.t, node.Kill())
+	}
+}
+
+// arrives checks the copies on disk and by the holders' own word, and the package.
+func (o *orphan) arrives() {
+	o.t.Helper()
+	ct.Check(o.t, o.short(true))
+	ct.Eventually(o.t, repairLimit, func() error {
+		custody, err := o.User("bob").Custody(o.t.Context(), o.sent.Delivery)
+		if err == nil && custody.MinCopies < 3 {
+			err = fmt.Errorf("custody shows %d copies", custody.MinCopies)
+		}
+		return err
+	})
+	ratio := float64(cluster.DiskBytes(cluster.Live(o.Relays()))) / float64(o.sent.Bytes)
+	if o.t.Logf("the relays hold %.2f times the package", ratio); ratio >= 4.2 {
+		o.t.Error("that is too much")
+	}
+	ct.Receive(o.t, o.User("bob"), o.sent.Delivery, o.manifest)
+}
+
+func (o *orphan) holdersOf(lot int) []*cluster.Node {
+	return slices.DeleteFunc(cluster.Live(o.Relays()), func(relay *cluster.Node) bool { return signedLotFiles(relay)[lot] == "" })
+}
+
+func TestRepairOutlivesAllFirstHolders(t *testing.T) {
+	t.Parallel()
+	o := newOrphan(t, 8, 100e6)
+	for pair := range slices.Chunk(o.Relays(), 2) {
+		ct.Must(o.AddRelays(t.Context(), 2))(t)
+		o.kill(pair...)
+		o.awaitRepair("two holders killed")
+	}
+	o.arrives()
+}
+
+func TestRepairAfterTheFullestQuarterVanishes(t *testing.T) {
+	t.Parallel()
+	o := newOrphan(t, 32, 100e6)
+	o.kill(o.Fullest(8)...)
+	o.awaitRepair("a quarter killed")
+	o.kill(o.holdersOf(0)...)
+	o.awaitRepair("every copy of a lot killed")
+	o.arrives()
+}
+
+// A scrub takes 24 minutes here, and an overwritten file keeps its name and
+// size, so only audits can find the damage in time.
+func TestRepairOfLotsSpoiltUnderRunningRelays(t *testing.T) {
+	t.Parallel()
+	o := newOrphan(t, 8, 100e6)
+	for _, file := range signedLotFiles(o.Relays()[0]) {
+		ct.Check(t, os.Remove(file))
+	}
+	o.awaitRepair("lots deleted")
+	for lot, path := range signedLotFiles(o.Relays()[1]) {
+		if lot%2 == 0 {
+			size, file := ct.Must(os.Stat(path))(t).Size(), ct.Must(os.OpenFile(path, os.O_WRONLY, 0))(t)
+			const header = 16 << 10
+			ct.Must(file.WriteAt(make([]byte, size-header), header))(t)
+			ct.Check(t, file.Close())
+		}
+	}
+	start := time.Now()
+	ct.Eventually(t, repairLimit, func() error { return o.short(true) })
+	t.Logf("lots overwritten: mended in %.1f s", time.Since(start).Seconds())
+	o.arrives()
+}
+
+func TestRepairWithoutRecordNodesOrFirstKeepers(t *testing.T) {
+	t.Parallel()
+	o := newOrphan(t, 16, 60e6)
+	keepers := o.keepers()
+	o.kill(o.Records()...)
+	for pair := range slices.Chunk(keepers, 2) {
+		o.kill(pair...)
+		o.awaitRepair("two keepers killed")
+	}
+	for _, record := range o.Records() {
+		ct.Check(t, record.Restart(t.Context()))
+	}
+	o.arrives()
+}
+
+func TestRepairAfterAllKeepersVanishAtOnce(t *testing.T) {
+	t.Parallel()
+	o := newOrphan(t, 32, 60e6)
+	keepers := o.keepers()
+	o.kill(o.Records()...)
+	o.kill(keepers...)
+	o.awaitRepair("all keepers and record nodes killed")
+	for _, record := range o.Records() {
+		ct.Check(t, record.Restart(t.Context()))
+	}
+	o.arrives()
+}
+
+// keepers returns the delivery's keepers, best first.
+func (o *orphan) keepers() (keepers []*cluster.Node) {
+	var relays []roster.Relay
+	for _, relay := range o.Relays() {
+		node := ct.Must(nodedir.Inspect(relay.Dir))(o.t)
+		invite := ct.Must(node.Relay.Member.Check(node.Network.ID, node.Key.ID(), network.Relay))(o.t)
+		relays = append(relays, roster.Relay{ID: node.Key.ID(), Serial: invite.Serial, Volunteer: invite.Volunteer})
+	}
+	for _, keeper := range roster.New(relays).Keepers(ct.Must(delivery.ParseID(o.sent.Delivery))(o.t)) {
+		keepers = append(keepers, o.Node(keeper.ID.String()))
+	}
+	return keepers
+}
+
+func TestRepairAroundAFrozenRelay(t *testing.T) {
+	t.Parallel()
+	o := newOrphan(t, 8, 60e6)
+	frozen := o.keepers()[0]
+	held := signedLotFiles(frozen)
+	ct.Check(t, frozen.Pause())
+	start := time.Now()
+	ct.Eventually(t, repairLimit, func() error {
+		for lot := range held {
+			if holders := len(o.holdersOf(lot)); holders < 4 {
+				return fmt.Errorf("lot %d has %d holders, the frozen one included", lot, holders)
+			}
+		}
+		return nil
+	})
+	t.Logf("a holder frozen: mended in %.1f s", time.Since(start).Seconds())
+	ct.Check(t, frozen.Resume())
+	o.arrives()
+}
+
+func TestRepairHandsOnTheLotsOfADrainingRelay(t *testing.T) {
+	t.Parallel()
+	o := newOrphan(t, 8, 60e6)
+	leaving := o.Fullest(1)[0]
+	start := time.Now()
+	ct.Check(t, o.Operator().Run(t.Context(), "relay", "drain", "--dir", leaving.Dir, "--timeout", "1m").Err())
+	t.Logf("drained in %.1f s", time.Since(start).Seconds())
+	o.kill(leaving)
+	o.arrives()
+}
+
+func TestRepairOfRelaysBackOnAnOldOrEmptyDisk(t *testing.T) {
+	t.Parallel()
+	o := newOrphan(t, 6, 60e6)
+	old, emptied := o.Relays()[0], o.Relays()[1]
+	store, backup := ct.Must(nodedir.Inspect(old.Dir))(t).StoreDir, filepath.Join(t.TempDir(), "store")
+	ct.Check(t, old.Pause())
+	ct.Check(t, os.CopyFS(backup, os.DirFS(store)))
+	ct.Check(t, old.Resume())
+	before := len(signedLotFiles(old))
+	o.kill(o.Relays()[4:]...)
+	o.awaitRepair("two holders killed")
+	if len(signedLotFiles(old)) <= before {
+		t.Fatal("the relay got no new lot, so its backup is not old")
+	}
+
+	o.kill(old)
+	ct.Check(t, os.RemoveAll(store))
+	ct.Check(t, os.CopyFS(store, os.DirFS(backup)))
+	ct.Check(t, old.Restart(t.Context()))
+	o.awaitRepair("back on an old disk")
+
+	o.kill(emptied)
+	ct.Check(t, os.RemoveAll(ct.Must(nodedir.Inspect(emptied.Dir))(t).StoreDir))
+	ct.Check(t, o.Operator().Run(t.Context(), "relay", "restore", "--dir", emptied.Dir).Err())
+	ct.Check(t, emptied.Restart(t.Context()))
+	o.awaitRepair("back on an empty disk")
+	o.arrives()
+}
