@@ -11,6 +11,9 @@ import (
 // A volunteer may count for this many halves of an even share of a stripe.
 const shareHalves = 5
 
+// tallyBuckets is the size of the tables that bound a count by volunteer.
+const tallyBuckets = 1024
+
 // Share returns for how many lots of one stripe a volunteer may count on r:
 // two and a half times an even share among the volunteers with room, and at
 // least the stripe's parity. So in a large network, volunteers who collude to
@@ -19,17 +22,22 @@ const shareHalves = 5
 func Share(g geometry.Geometry, copies int, r *roster.Roster) int {
 	want := g.Width() * copies * shareHalves / 2
 	columnBytes := g.UploadBytes() / int64(g.Width())
-	rooms := make(map[string]int64, want/g.Parity+1)
 	lots := func(room int64, share int) int { return int(min(room/columnBytes, int64(share))) }
 
+	// In a large network the first hundred relays settle it. Volunteers that fall
+	// in one bucket count as one, which can only delay that.
+	var buckets [tallyBuckets]uint8
 	relays, atLeast := r.Relays(), 0
 	for i := range relays {
-		before := rooms[relays[i].Volunteer]
-		after := before + Room(&relays[i])
-		rooms[relays[i].Volunteer] = after
-		if atLeast += lots(after, g.Parity) - lots(before, g.Parity); atLeast >= want {
+		bucket := &buckets[nameKey(relays[i].Volunteer)%tallyBuckets]
+		more := lots(Room(&relays[i]), g.Parity-int(*bucket))
+		if *bucket, atLeast = *bucket+uint8(more), atLeast+more; atLeast >= want {
 			return g.Parity
 		}
+	}
+	rooms := map[string]int64{}
+	for i := range relays {
+		rooms[relays[i].Volunteer] += Room(&relays[i])
 	}
 	return g.Parity + sort.Search(g.Data, func(extra int) bool {
 		total := 0
@@ -49,28 +57,29 @@ func Share(g geometry.Geometry, copies int, r *roster.Roster) int {
 // spoils a stripe that had enough. The order of a lot's holders doesn't matter.
 // A lot may be credited with no copy and still have holders to read it from.
 func Credit(g geometry.Geometry, share int, holders [][]string) []int {
-	copies := make([]int, 0, len(holders))
-	for stripe := range slices.Chunk(holders, g.Width()) {
-		copies = append(copies, creditStripe(share, stripe)...)
+	copies := make([]int, len(holders))
+	for first := 0; first < len(holders); first += g.Width() {
+		end := min(first+g.Width(), len(holders))
+		creditStripe(share, holders[first:end], copies[first:end])
 	}
 	return copies
 }
 
-func creditStripe(share int, holders [][]string) []int {
-	held := make(map[string]int, 3*len(holders))
-	crowded := false
-	copies := make([]int, len(holders))
+func creditStripe(share int, holders [][]string, copies []int) {
+	var buckets [tallyBuckets]uint16
+	crowded := false // some volunteer may be over its share
 	for lot, volunteers := range holders {
 		for i, v := range volunteers {
 			if !slices.Contains(volunteers[:i], v) {
+				bucket := &buckets[nameKey(v)%tallyBuckets]
 				copies[lot]++
-				held[v]++
-				crowded = crowded || held[v] > share
+				*bucket++
+				crowded = crowded || int(*bucket) > share
 			}
 		}
 	}
-	if !crowded {
-		return copies
+	if !crowded || mostHeld(holders) <= share {
+		return
 	}
 	m := matching{share: share, holders: holders, credited: map[string][]int{}}
 	most := slices.Max(copies)
@@ -82,7 +91,17 @@ func creditStripe(share int, holders [][]string) []int {
 			}
 		}
 	}
-	return copies
+}
+
+func mostHeld(holders [][]string) (most int) {
+	held := make(map[string]int, 3*len(holders))
+	for _, volunteers := range holders {
+		for _, v := range volunteers {
+			held[v]++
+			most = max(most, held[v])
+		}
+	}
+	return most
 }
 
 // A matching deals each volunteer's share out to lots.

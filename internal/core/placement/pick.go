@@ -24,11 +24,15 @@ const (
 	sampleSize = 16
 	// After this many samples it takes one with small flaws, or searches them all.
 	samples = 4
+	few     = samples * sampleSize
 	// Bounds on the lots of a stripe that a relay takes, against the median relay.
 	leastPace, mostPace = 1.0 / 16, 16
-	// One part in this many of each relay fills last. A repair needs room on a
-	// volunteer that lacks the lot, so room that is all in few places is no use.
+	// Among few relays, one part in this many of each fills last. A repair
+	// needs room on a volunteer that lacks the lot, not all of it in one place.
 	reservePart = 5
+	// A relay weighs as much as its room, up to what its link moves in this many
+	// seconds. By room alone, repair would swamp the links of the newest relays.
+	weighedSeconds = 5000
 )
 
 // A norm is what is usual on a roster.
@@ -43,7 +47,7 @@ func (p *Placer) normal() *norm {
 	}
 	// The roster is ordered by id, so its first relays are a fair sample.
 	relays := p.roster.Relays()
-	relays = relays[:min(len(relays), samples*sampleSize)]
+	relays = relays[:min(len(relays), few)]
 	rooms, uplinks := make([]int64, 0, len(relays)), make([]int64, 0, len(relays))
 	for i := range relays {
 		if room := Room(&relays[i]); room > 0 {
@@ -89,7 +93,7 @@ func (p *Placer) fullPool() []identity.ID {
 	switch {
 	case p.cfg.Spread > 0 && len(p.pool) >= p.cfg.Spread:
 		return p.pool
-	case len(p.cfg.Pool) >= HandoffSpread(p.cfg.Geometry, p.cfg.Copies):
+	case len(p.cfg.Pool) > HandoffSpread(p.cfg.Geometry, p.cfg.Copies)/2:
 		return p.cfg.Pool
 	default:
 		return nil
@@ -102,9 +106,10 @@ const poolCost = 4
 // A search finds the relay that costs least, by weighted lot among equals.
 type search struct {
 	*Placer
-	column  int
+	stripe  *stripe
+	column  uint8
 	bytes   int64
-	regions []string  // of the lot's holders
+	regions []uint32  // of the lot's holders
 	held    []columns // what each of them holds
 
 	best         roster.Relay
@@ -112,16 +117,12 @@ type search struct {
 }
 
 func (p *Placer) newSearch(lot int) *search {
-	g := p.cfg.Geometry
-	stripe := g.Stripe(lot)
-	if p.view.stripe != stripe {
-		p.view.load(stripe, p.stripes[stripe])
-	}
-	s := &search{Placer: p, column: g.Column(lot), bytes: g.LotBytes(lot), cost: math.Inf(1)}
-	held := p.stripes[stripe]
-	for i := range held {
-		if held[i].column == s.column {
-			s.regions, s.held = append(s.regions, held[i].region), append(s.held, p.view.byRelay[held[i].id])
+	s := &search{Placer: p, bytes: p.cfg.Geometry.LotBytes(lot), cost: math.Inf(1)}
+	s.stripe, s.column = p.locate(lot)
+	for _, h := range s.stripe.held {
+		if h.column == s.column {
+			ofRelay, _ := s.stripe.columnsOf(h.relay, h.volunteer)
+			s.regions, s.held = append(s.regions, h.region), append(s.held, ofRelay)
 		}
 	}
 	return s
@@ -129,7 +130,7 @@ func (p *Placer) newSearch(lot int) *search {
 
 // among visits enough of n relays: all of a few, and samples of many.
 func (s *search) among(n int, visit func(i int)) {
-	if n > samples*sampleSize {
+	if n > few {
 		for range samples {
 			for range sampleSize {
 				visit(s.rng.IntN(n))
@@ -148,11 +149,15 @@ func (s *search) among(n int, visit func(i int)) {
 }
 
 func (s *search) consider(r *roster.Relay) {
-	pending, ofVolunteer := s.pending[r.ID], s.view.byVolunteer[r.Volunteer]
-	if r.Draining || r.Free < s.bytes+pending || ofVolunteer.has(s.column) || s.excluded[r.ID] {
+	pending := s.pending[r.ID]
+	if r.Draining || r.Free < s.bytes+pending || s.excluded[r.ID] {
 		return
 	}
-	room, ofRelay := Room(r)-pending, s.view.byRelay[r.ID]
+	ofRelay, ofVolunteer := s.stripe.columnsOf(idKey(&r.ID), nameKey(r.Volunteer))
+	if ofVolunteer.has(s.column) {
+		return
+	}
+	room := Room(r) - pending
 	pace, slowness := s.pace(r, room)
 	cost := (float64(ofRelay.count())+s.overlapCost(r, ofRelay))/pace + slowness
 	if ofVolunteer.count() >= s.normal().share {
@@ -160,14 +165,14 @@ func (s *search) consider(r *roster.Relay) {
 	}
 	if room < s.bytes {
 		cost += costOverRoom
-	} else if room < Usable(r)/reservePart {
+	} else if len(s.roster.Relays()) <= few && room < Usable(r)/reservePart {
 		cost += costReserve
 	}
 	if cost < s.cost {
 		s.cost, s.weight = cost, 0
 	}
 	if cost == s.cost {
-		weight := float64(max(room, s.bytes))
+		weight := float64(min(max(room, s.bytes), uplink(r)*weighedSeconds))
 		if s.weight += weight; s.rng.Float64()*s.weight < weight {
 			s.best = *r
 		}
@@ -188,13 +193,13 @@ func (s *search) pace(r *roster.Relay, room int64) (pace, slowness float64) {
 
 // overlapCost grows with what would fail together with r.
 func (s *search) overlapCost(r *roster.Relay, ofRelay columns) (cost float64) {
-	withAll := ofRelay
+	withAll, region := ofRelay, uint32(nameKey(r.Region))
 	for i, held := range s.held {
-		if s.regions[i] == r.Region {
+		if s.regions[i] == region {
 			cost += costRegion
 		}
 		cost += costPair * float64(held.and(ofRelay).count())
-		withAll = withAll.and(held)
+		withAll = *withAll.and(held)
 	}
 	if len(s.held) > 1 {
 		cost += costSameSet * float64(withAll.count())
@@ -208,8 +213,8 @@ func (s *search) whyNone() error {
 	}
 	full, silent := 0, 0
 	for _, r := range s.roster.Relays() {
-		switch {
-		case r.Draining || s.view.byVolunteer[r.Volunteer].has(s.column):
+		switch _, ofVolunteer := s.stripe.columnsOf(0, nameKey(r.Volunteer)); {
+		case r.Draining || ofVolunteer.has(s.column):
 		case s.excluded[r.ID]:
 			silent++
 		default:

@@ -206,7 +206,7 @@ func TestUploadSparesSlowRelay(t *testing.T) {
 }
 
 func TestRepairWeighsRoom(t *testing.T) {
-	r := network(2000, func(i int, r *roster.Relay) { r.Free /= int64(1 + 3*(i%2)) })
+	r := network(2000, func(i int, r *roster.Relay) { r.Free, r.Uplink = r.Free/int64(1+3*(i%2)), 10*r.Uplink })
 	g, roomy, rng := plan(t, 1e6), 0, seeded(3)
 	for range 2000 {
 		if pick, _ := placement.New(placement.Config{Geometry: g, Copies: 3}, r, rng).Pick(0); pick.Free == 1e12 {

@@ -31,28 +31,20 @@ type Placer struct {
 	roster *roster.Roster
 	norm   *norm // of roster; worked out when first needed
 
-	stripes  map[int][]holding
+	stripes  map[int]*stripe
 	excluded map[identity.ID]bool
 	// pending is what was picked for a relay and its roster entry doesn't show yet.
 	pending map[identity.ID]int64
 	// pool is the relays that an upload uses, and poolLots what each holds.
 	pool     []identity.ID
 	poolLots map[identity.ID]int
-	view     stripeView
-}
-
-// A holding is one copy of a lot.
-type holding struct {
-	id                identity.ID
-	volunteer, region string
-	column            int
 }
 
 // New returns a Placer that knows of no holders yet. It takes constant time.
 func New(cfg Config, r *roster.Roster, rng *rand.Rand) *Placer {
 	return &Placer{
-		cfg: cfg, rng: rng, roster: r, view: stripeView{stripe: -1},
-		stripes: map[int][]holding{}, excluded: map[identity.ID]bool{},
+		cfg: cfg, rng: rng, roster: r,
+		stripes: map[int]*stripe{}, excluded: map[identity.ID]bool{},
 		pending: map[identity.ID]int64{}, poolLots: map[identity.ID]int{},
 	}
 }
@@ -65,6 +57,13 @@ func (p *Placer) SetRoster(r *roster.Roster) {
 			delete(p.pending, id)
 		}
 	}
+	p.pool = slices.DeleteFunc(p.pool, func(id identity.ID) bool {
+		_, up := r.Get(id)
+		if !up {
+			delete(p.poolLots, id)
+		}
+		return !up
+	})
 	p.roster, p.norm = r, nil
 }
 
@@ -76,18 +75,12 @@ func (p *Placer) Readmit(id identity.ID) { delete(p.excluded, id) }
 
 // Note records that relay holds lot already. Noting it twice changes nothing.
 func (p *Placer) Note(lot int, relay roster.Relay) {
-	if p.find(lot, relay.ID) >= 0 {
+	s, column := p.locate(lot)
+	id := idKey(&relay.ID)
+	if s.find(id, column) >= 0 {
 		return
 	}
-	g := p.cfg.Geometry
-	stripe, h := g.Stripe(lot), holding{relay.ID, relay.Volunteer, relay.Region, g.Column(lot)}
-	if p.stripes[stripe] == nil {
-		p.stripes[stripe] = make([]holding, 0, g.Width()*p.cfg.Copies)
-	}
-	p.stripes[stripe] = append(p.stripes[stripe], h)
-	if p.view.stripe == stripe {
-		p.view.add(h)
-	}
+	s.add(holding{id, nameKey(relay.Volunteer), uint32(nameKey(relay.Region)), column})
 	if p.cfg.Spread > 0 {
 		if p.poolLots[relay.ID]++; p.poolLots[relay.ID] == 1 {
 			p.pool = append(p.pool, relay.ID)
@@ -97,14 +90,12 @@ func (p *Placer) Note(lot int, relay roster.Relay) {
 
 // Drop records that a relay no longer holds lot.
 func (p *Placer) Drop(lot int, id identity.ID) {
-	at, stripe := p.find(lot, id), p.cfg.Geometry.Stripe(lot)
+	s, column := p.locate(lot)
+	at := s.find(idKey(&id), column)
 	if at < 0 {
 		return
 	}
-	p.stripes[stripe] = slices.Delete(p.stripes[stripe], at, at+1)
-	if p.view.stripe == stripe {
-		p.view.stripe = -1
-	}
+	s.held = slices.Delete(s.held, at, at+1)
 	if p.pending[id] -= p.cfg.Geometry.LotBytes(lot); p.pending[id] <= 0 {
 		delete(p.pending, id)
 	}
@@ -114,26 +105,26 @@ func (p *Placer) Drop(lot int, id identity.ID) {
 	}
 }
 
-func (p *Placer) find(lot int, id identity.ID) int {
-	held, column := p.stripes[p.cfg.Geometry.Stripe(lot)], p.cfg.Geometry.Column(lot)
-	for i := range held {
-		if held[i].column == column && held[i].id == id {
-			return i
-		}
+func (p *Placer) locate(lot int) (s *stripe, column uint8) {
+	g := &p.cfg.Geometry
+	if s = p.stripes[g.Stripe(lot)]; s == nil {
+		s = &stripe{held: make([]holding, 0, g.Width()*p.cfg.Copies+p.cfg.Copies)}
+		p.stripes[g.Stripe(lot)] = s
 	}
-	return -1
+	return s, uint8(g.Column(lot))
 }
 
 // Share returns the share for a roll call to state and to pass to [Credit]. It
 // is the roster's [Share], raised where needed so that every noted holder counts.
 func (p *Placer) Share() int {
 	share := p.normal().share
-	for _, held := range p.stripes {
-		var v stripeView
-		v.load(0, held)
-		for _, columns := range v.byVolunteer {
-			share = max(share, columns.count())
+	lots := map[key]int{}
+	for _, s := range p.stripes {
+		clear(lots)
+		for _, h := range s.held {
+			lots[h.volunteer]++
+			share = max(share, lots[h.volunteer])
 		}
 	}
-	return share
+	return min(share, p.cfg.Geometry.Width())
 }

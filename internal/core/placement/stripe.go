@@ -1,56 +1,87 @@
 package placement
 
 import (
+	"hash/maphash"
 	"math/bits"
+	"slices"
 
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 )
 
+// A key stands for an id or a name. The seed is secret, so nobody can make two
+// keys collide, and no result depends on it.
+type key uint64
+
+var keySeed = maphash.MakeSeed()
+
+func nameKey(name string) key { return key(maphash.String(keySeed, name)) }
+
+func idKey(id *identity.ID) key { return key(maphash.Bytes(keySeed, id[:])) }
+
+// A holding is one copy of a lot.
+type holding struct {
+	relay, volunteer key
+	region           uint32
+	column           uint8
+}
+
+// A stripe is the copies of one. A keeper notes all of them for each lot that it
+// mends, so they are a flat list with no pointers.
+type stripe struct {
+	held []holding
+	// seen has a bit for each copy, by hash, and spares most searches for one.
+	seen [64]uint64
+}
+
+func (s *stripe) bit(relay key, column uint8) (word *uint64, mask uint64) {
+	n := (uint64(relay) + uint64(column)) % uint64(64*len(s.seen))
+	return &s.seen[n/64], 1 << (n % 64)
+}
+
+// find returns the place of a copy in s.held, or -1.
+func (s *stripe) find(relay key, column uint8) int {
+	if word, mask := s.bit(relay, column); *word&mask == 0 {
+		return -1
+	}
+	return slices.IndexFunc(s.held, func(h holding) bool { return h.relay == relay && h.column == column })
+}
+
+func (s *stripe) add(h holding) {
+	word, mask := s.bit(h.relay, h.column)
+	*word |= mask
+	s.held = append(s.held, h)
+}
+
+// columnsOf returns the lots that a relay holds, and those that its volunteer holds.
+func (s *stripe) columnsOf(relay, volunteer key) (ofRelay, ofVolunteer columns) {
+	for i := range s.held {
+		if h := &s.held[i]; h.volunteer == volunteer {
+			if ofVolunteer.add(h.column); h.relay == relay {
+				ofRelay.add(h.column)
+			}
+		}
+	}
+	return ofRelay, ofVolunteer
+}
+
 // columns is a set of one stripe's lots.
 type columns [(geometry.MaxWidth + 63) / 64]uint64
 
-func (c columns) with(column int) columns {
-	c[column/64] |= 1 << (column % 64)
-	return c
-}
+func (c *columns) add(column uint8) { c[column/64] |= 1 << (column % 64) }
 
-func (c columns) has(column int) bool { return c[column/64]&(1<<(column%64)) != 0 }
+func (c *columns) has(column uint8) bool { return c[column/64]&(1<<(column%64)) != 0 }
 
-func (c columns) and(other columns) columns {
+func (c *columns) and(other columns) *columns {
 	for i := range c {
-		c[i] &= other[i]
+		other[i] &= c[i]
 	}
-	return c
+	return &other
 }
 
-func (c columns) count() (n int) {
+func (c *columns) count() (n int) {
 	for _, word := range c {
 		n += bits.OnesCount64(word)
 	}
 	return n
-}
-
-// A stripeView indexes the holders of the stripe that is being placed.
-type stripeView struct {
-	stripe      int // -1 if none
-	byRelay     map[identity.ID]columns
-	byVolunteer map[string]columns
-}
-
-func (v *stripeView) load(stripe int, held []holding) {
-	if v.byRelay == nil {
-		v.byRelay, v.byVolunteer = make(map[identity.ID]columns, len(held)), make(map[string]columns, len(held))
-	}
-	v.stripe = stripe
-	clear(v.byRelay)
-	clear(v.byVolunteer)
-	for _, h := range held {
-		v.add(h)
-	}
-}
-
-func (v *stripeView) add(h holding) {
-	v.byRelay[h.id] = v.byRelay[h.id].with(h.column)
-	v.byVolunteer[h.volunteer] = v.byVolunteer[h.volunteer].with(h.column)
 }
