@@ -154,8 +154,9 @@ func (d *Duty) Complete(now time.Time) bool {
 	return d.whole == len(d.stripes)
 }
 
-// Holders returns the relays to name in a lookup: those that answer and hold one
-// of lots, and those that are fetching one. No lots means all.
+// Holders returns the relays to name in a lookup: those that hold one of lots, and
+// those that are fetching one. No lots means all. It leaves out relays that fail
+// their probes or audits.
 func (d *Duty) Holders(lots delivery.LotSet) (holders, menders []identity.ID) {
 	overlaps := func(own delivery.LotSet) bool {
 		for lot := range own.All() {
@@ -166,10 +167,13 @@ func (d *Duty) Holders(lots delivery.LotSet) (holders, menders []identity.ID) {
 		return false
 	}
 	for _, c := range slices.SortedFunc(maps.Values(d.contacts), byID) {
-		if !c.isDown() && overlaps(c.lots) {
+		if c.isDown() || c.distrusted() {
+			continue
+		}
+		if overlaps(c.lots) {
 			holders = append(holders, c.relay.ID)
 		}
-		if !c.isDown() && !c.stalled && overlaps(c.filling) {
+		if !c.stalled && overlaps(c.filling) {
 			menders = append(menders, c.relay.ID)
 		}
 	}

@@ -91,7 +91,7 @@ func New(c Config) *Keeper {
 		metrics: newMetrics(),
 		wake:    make(chan struct{}, 1),
 		duties:  map[delivery.ID]*duty{},
-		limiter: rate.NewLimiter(probesPerSecond, probesPerSecond),
+		limiter: rate.NewLimiter(probesPerSecond, 3*probesPerSecond),
 	}
 }
 
@@ -140,7 +140,11 @@ func (k *Keeper) step(r *roster.Roster, fresh bool, now time.Time) (jobs []func(
 			k.probing++
 			jobs = append(jobs, func(ctx context.Context) {
 				k.probe(ctx, d, probe)
-				k.locked(func(time.Time) { k.probing-- })
+				k.locked(func(time.Time) {
+					if k.probing--; k.probing == maxProbing/2 { // more may be waiting
+						k.nudge()
+					}
+				})
 			})
 		}
 		if round := k.nextRound(d, now); round != nil {
