@@ -31,7 +31,11 @@ type Placer struct {
 	roster *roster.Roster
 	norm   *norm // of roster; worked out when first needed
 
-	stripes  map[int]*stripe
+	stripes map[int]*stripe
+	// last is the stripe that was used last, and lastFirst its first lot.
+	last      *stripe
+	lastFirst int
+
 	excluded map[identity.ID]bool
 	// pending is what was picked for a relay and its roster entry doesn't show yet.
 	pending map[identity.ID]int64
@@ -107,10 +111,14 @@ func (p *Placer) Drop(lot int, id identity.ID) {
 
 func (p *Placer) locate(lot int) (s *stripe, column uint8) {
 	g := &p.cfg.Geometry
+	if column := lot - p.lastFirst; p.last != nil && column >= 0 && column < g.Width() {
+		return p.last, uint8(column)
+	}
 	if s = p.stripes[g.Stripe(lot)]; s == nil {
 		s = &stripe{held: make([]holding, 0, g.Width()*p.cfg.Copies+p.cfg.Copies)}
 		p.stripes[g.Stripe(lot)] = s
 	}
+	p.last, p.lastFirst = s, lot-g.Column(lot)
 	return s, uint8(g.Column(lot))
 }
 

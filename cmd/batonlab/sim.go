@@ -1,0 +1,70 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/units"
+	"baton/internal/lab/sim"
+)
+
+func init() { root.AddCommand(simCommand()) }
+
+func simCommand() *cobra.Command {
+	s := sim.Peak(2000)
+	linkScale, outages, out := 1.0, true, ""
+	cmd := &cobra.Command{
+		Use:   "sim",
+		Short: "Simulate a large network in virtual time",
+		Long: "Sim runs the daemons' placement, admission and repair rules on simulated relays and links.\n" +
+			"The defaults are the peak load for eight days, which takes minutes. GOMAXPROCS limits\n" +
+			"the cores that it uses, and has no effect on the result.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			for i := range s.Classes {
+				s.Classes[i].Link = int64(float64(s.Classes[i].Link) * linkScale)
+			}
+			s.Outages = nil
+			if outages {
+				s.Outages = []sim.Outage{{At: s.Duration / 8 * 3, Share: 0.1}, {At: s.Duration / 8 * 5}}
+			}
+			return runSim(cmd, s, out)
+		},
+	}
+	f := cmd.Flags()
+	f.Uint64Var(&s.Seed, "seed", s.Seed, "seed of all random choices")
+	f.Var((*units.Duration)(&s.Duration), "for", "virtual time to run for")
+	f.Var((*units.Duration)(&s.Tick), "tick", "step of the virtual clock")
+	f.IntVar(&s.Relays, "relays", s.Relays, "relays that are up")
+	f.Float64Var(&linkScale, "link-scale", linkScale, "factor on the relays' links of 100 to 1,000 Mbit/s")
+	f.Float64Var(&s.Churn, "churn", s.Churn, "share of the relays that leave in an hour")
+	f.Float64Var(&s.Largest, "largest", s.Largest, "share of the relays that the largest volunteer runs")
+	f.BoolVar(&outages, "outages", outages, "lose a tenth of the relays at once, and later the largest volunteer")
+	f.IntVar(&s.Deliveries, "deliveries", s.Deliveries, "live deliveries")
+	f.Var((*units.Size)(&s.Smallest), "smallest", "size of the smallest package")
+	f.Var((*units.Size)(&s.Biggest), "biggest", "size of the biggest package")
+	f.IntVar(&s.Copies, "copies", s.Copies, "copies of each lot")
+	f.Var((*units.Duration)(&s.Hold), "hold", "time from a handoff to its release")
+	f.StringVar(&out, "out", "", "also write the whole report to this `file`, for sim plot")
+	f.StringVar(&s.Variant, "variant", "", "a rival design: two-choices, lazy, 128+8 or no-pool")
+	return cmd
+}
+
+func runSim(cmd *cobra.Command, s sim.Scenario, out string) error {
+	p, told := output.For(cmd), time.Now()
+	report, err := sim.Run(cmd.Context(), s, func(at sim.Sample) {
+		if time.Since(told) > 10*time.Second {
+			told = time.Now()
+			p.Notef("%s of %s: %d deliveries live, %d lost, %d copies short", at.At, s.Duration, at.Live, at.Lost, at.Backlog)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err := p.Result("simulation", report, report.String()); err != nil || out == "" {
+		return err
+	}
+	return report.Save(out)
+}

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// A link is one direction of a relay's connection.
+type link struct {
+	perTick int64
+	left    int64 // of perTick, in the tick numbered turn
+	turn    int
+}
+
+// room returns the bytes that l can still carry in this tick, without touching
+// the last spare halves of them.
+func (l *link) room(turn int, spareHalves int64) int64 {
+	if l.turn != turn {
+		l.turn, l.left = turn, l.perTick
+	}
+	return max(0, l.left-l.perTick*spareHalves/2)
+}
+
+// A class is a fill's priority on a busy link.
+type class uint8
+
+const (
+	urgent  class = iota // endangered lots, and the sender's replacements
+	routine              // other repair
+	handoff              // the first copies
+	classes
+)
+
+// mostCopies bounds the sources of a fill.
+const mostCopies = 6
+
+// A fill is one copy of a lot on its way to a relay.
+type fill struct {
+	delivery *job
+	stripe   *stripe
+	keeper   *keeper // nil if the sender ordered it
+	column   int
+	class    class
+	target   relayIndex
+	sources  [mostCopies]relayIndex
+	nSources int // 0 in a rebuild
+	// A rebuild moves a stripe's worth of bytes for the lot that it stores.
+	rebuild     bool
+	moved, need int64
+	began       time.Duration
+	stalled     time.Duration // for which it has had no source
+	abandoned   bool          // by whoever ordered it
+}
+
+func (f *fill) lot() int { return f.delivery.g.Lot(f.stripe.index, f.column) }
+
+func (f *fill) addSource(r relayIndex) {
+	if f.nSources < len(f.sources) {
+		f.sources[f.nSources], f.nSources = r, f.nSources+1
+	}
+}
+
+// accept has each target reserve space for its new fills, or refuse them.
+func (w *world) accept(d *job) {
+	for _, f := range d.started {
+		r := &w.all[f.target]
+		if !r.alive || r.Free < f.stripe.lotBytes {
+			d.ended = append(d.ended, f)
+			continue
+		}
+		r.Free -= f.stripe.lotBytes
+		r.queued += f.need
+		w.fills[f.class] = append(w.fills[f.class], f)
+	}
+	d.started = d.started[:0]
+}
+
+// carry moves one tick's bytes. Each class takes what the ones before it left,
+// oldest first, except that routine repair leaves handoffs half of a link.
+func (w *world) carry() {
+	w.move(urgent, 0)
+	for _, d := range w.jobs {
+		d.serveRecipients()
+		d.seed()
+	}
+	w.move(routine, 1)
+	w.move(handoff, 0)
+	w.move(routine, 0)
+}
+
+func (w *world) move(c class, spareHalves int64) {
+	w.fills[c] = slices.DeleteFunc(w.fills[c], func(f *fill) bool {
+		target := &w.all[f.target]
+		over := !target.alive || f.abandoned || f.delivery.over || f.stalled > f.delivery.patience
+		if over {
+			target.Free += f.stripe.lotBytes
+		} else {
+			w.advance(f, target, spareHalves)
+		}
+		if over = over || f.moved == f.need; over {
+			target.queued -= f.need
+			f.delivery.ended = append(f.delivery.ended, f)
+		}
+		return over
+	})
+}
+
+func (w *world) advance(f *fill, target *relay, spareHalves int64) {
+	limit := f.need
+	if f.keeper == nil {
+		limit = f.stripe.seeded
+	}
+	want := min(limit-f.moved, target.down.room(w.turn, spareHalves))
+	if want <= 0 {
+		return
+	}
+	got, sourced := w.draw(f, want, spareHalves)
+	if !sourced && spareHalves == 0 {
+		f.stalled += w.Tick
+	}
+	f.moved, target.down.left = f.moved+got, target.down.left-got
+	if f.keeper != nil {
+		w.totals.repairBytes += got
+	}
+}
+
+// draw takes up to want bytes for f from its sources' uplinks, and reports
+// whether it has sources left.
+func (w *world) draw(f *fill, want, spareHalves int64) (got int64, sourced bool) {
+	if f.rebuild {
+		return w.drawRows(f.delivery, f.stripe, want, spareHalves)
+	}
+	if f.class == handoff { // one piece in k comes from the sender
+		got = want / int64(f.nSources+1)
+	}
+	for _, i := range f.sources[:f.nSources] {
+		if source := &w.all[i]; source.alive {
+			n := min(want-got, source.up.room(w.turn, spareHalves))
+			got, source.up.left, sourced = got+n, source.up.left-n, true
+		}
+	}
+	if !sourced && f.keeper == nil { // the sender reads the source again
+		return want, true
+	}
+	return got, sourced
+}
+
+// drawRows takes up to want bytes of whole rows from a stripe's holders: an even
+// part from each of as many lots as a row has data pieces.
+func (w *world) drawRows(d *job, s *stripe, want, spareHalves int64) (got int64, sourced bool) {
+	var taken [256]int64
+	var seen [256]bool
+	each, lots := (want+int64(d.g.Data)-1)/int64(d.g.Data), 0
+	for _, c := range s.copies {
+		source := &w.all[c.relay]
+		if !c.signed || !source.alive {
+			continue
+		}
+		if !seen[c.column] {
+			seen[c.column], lots = true, lots+1
+		}
+		n := min(each-taken[c.column], want-got, source.up.room(w.turn, spareHalves))
+		taken[c.column], got, source.up.left = taken[c.column]+n, got+n, source.up.left-n
+	}
+	if lots < d.g.Data {
+		return 0, false
+	}
+	return got, true
+}

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+type recipient struct {
+	link   int64
+	start  time.Duration
+	stripe int
+	got    int64 // of that stripe
+}
+
+// serveRecipients moves one tick's bytes to each recipient that has begun.
+func (d *job) serveRecipients() {
+	w := d.w
+	for i := range d.recipients {
+		if r := &d.recipients[i]; r.start <= w.now {
+			d.serve(r)
+		}
+	}
+	d.recipients = slices.DeleteFunc(d.recipients, func(r recipient) bool { return r.stripe == len(d.stripes) })
+}
+
+func (d *job) serve(r *recipient) {
+	w := d.w
+	perTick := int64(float64(r.link) * w.Tick.Seconds())
+	left := perTick
+	for r.stripe < len(d.stripes) && left > 0 {
+		s := &d.stripes[r.stripe]
+		size := s.lotBytes * int64(d.g.Data)
+		got, _ := w.drawRows(d, s, min(left, size-r.got), 0)
+		if r.got, left = r.got+got, left-got; r.got < size {
+			break
+		}
+		r.stripe, r.got = r.stripe+1, 0
+	}
+	w.totals.servedBytes += perTick - left
+	if r.stripe == len(d.stripes) {
+		wait := w.now - r.start + seconds(perTick-left, r.link)
+		w.totals.recipientStretch = append(w.totals.recipientStretch, stretch(wait, d.Bytes, r.link))
+	}
+}
+
+// stretch divides a wait by the time that the bytes need on the user's own link.
+func stretch(wait time.Duration, bytes, link int64) float64 {
+	return wait.Seconds() / max(seconds(bytes, link), 20*time.Second).Seconds()
+}

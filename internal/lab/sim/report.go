@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"encoding/json"
+	"os"
+	"time"
+
+	"baton/internal/core/fault"
+)
+
+// A Report is the outcome of a run.
+type Report struct {
+	Scenario Scenario `json:"scenario"`
+	// Lost counts handed-off deliveries with a stripe beyond repair, and
+	// LostUploads those whose sender was still there to send them again.
+	Lost        int            `json:"lost"`
+	LostUploads int            `json:"lost_uploads"`
+	FirstLoss   time.Duration  `json:"first_loss_ns"`
+	Released    int            `json:"released"`
+	RelaysLeft  int            `json:"relays_left"`
+	Handoffs    []Handoff      `json:"handoffs"`
+	Outages     []OutageReport `json:"outages"`
+
+	SenderStretch    Spread `json:"sender_stretch"`
+	RecipientStretch Spread `json:"recipient_stretch"`
+
+	Repairs     int    `json:"repairs"`  // copies made
+	Rebuilds    int    `json:"rebuilds"` // of those, from parity
+	RepairBytes int64  `json:"repair_bytes"`
+	MostLost    int    `json:"most_lost"` // lots of one stripe without a copy at once
+	Fetch       Spread `json:"fetch_seconds"`
+
+	Messages Messages `json:"messages"`
+	Samples  []Sample `json:"samples"`
+}
+
+// A Handoff describes one at the instant of its clean roll call.
+type Handoff struct {
+	Job
+	Queued   time.Duration `json:"queued_ns"` // for admission
+	Wait     time.Duration `json:"wait_ns"`   // from the first offer
+	RollCall time.Duration `json:"roll_call_ns"`
+	Rounds   int           `json:"rounds"`
+	Stretch  float64       `json:"stretch"`
+	Holders  int           `json:"holders"`
+	Lots     int           `json:"lots"`
+	// Gaps is the lots with too few live holders. Stale is those that would have
+	// too few if only the first receipts were collected, and Void those with none.
+	Gaps  int `json:"gaps"`
+	Stale int `json:"stale"`
+	Void  int `json:"void"`
+	// RecordBytes is the record once every recipient has signed every step.
+	RecordBytes int `json:"record_bytes"`
+	Pieces      int `json:"pieces"`
+}
+
+// An OutageReport says how the network came through one.
+type OutageReport struct {
+	Outage
+	Relays   int           `json:"relays"`
+	Backlog  int           `json:"backlog"`     // at its highest, in copies
+	Recovery time.Duration `json:"recovery_ns"` // 0 if the run ended first
+	usual    int
+}
+
+// A Spread sums up a list of measurements.
+type Spread struct {
+	Count  int     `json:"count"`
+	Median float64 `json:"median"`
+	P99    float64 `json:"p99"`
+	Max    float64 `json:"max"`
+}
+
+// Messages are rates a second, as means over the run unless they say otherwise.
+type Messages struct {
+	// Announcements to keepers: of repaired lots, to new keepers, of uploaded
+	// lots, and the hourly repeats. Churn causes the first two.
+	Repaired  float64 `json:"repaired"`
+	NewKeeper float64 `json:"new_keeper"`
+	Uploaded  float64 `json:"uploaded"`
+	Repeated  float64 `json:"repeated"`
+	// PerPiece is what the first two would be with one record for each piece.
+	PerPiece float64 `json:"per_piece"`
+	Probes   float64 `json:"probes"`
+	// BusiestKeeper is the most that one relay sent and got as a keeper in any sample.
+	BusiestKeeper float64 `json:"busiest_keeper"`
+	// Every record node gets all check-ins and all statements.
+	CheckIns   float64 `json:"check_ins"`
+	Statements float64 `json:"statements"`
+}
+
+// A Sample is the network at one time. Rates are bytes a second since the last one.
+type Sample struct {
+	At         time.Duration `json:"at_ns"`
+	Relays     int           `json:"relays"`
+	Live       int           `json:"live"`    // deliveries
+	Waiting    int           `json:"waiting"` // for admission
+	Lost       int           `json:"lost"`    // so far
+	Stored     int64         `json:"stored"`
+	Usable     int64         `json:"usable"`
+	Uplink     int64         `json:"uplink"` // of all relays
+	Repair     float64       `json:"repair"`
+	Served     float64       `json:"served"`
+	Backlog    int           `json:"backlog"`
+	Endangered int           `json:"endangered"`
+	Records    int           `json:"records"`       // provider records
+	Pieces     int64         `json:"piece_records"` // what one for each piece would make
+}
+
+func (r *Report) noteEnd(d *job) {
+	switch {
+	case !d.lost:
+		r.Released++
+	case !d.held:
+		r.LostUploads++
+	default:
+		if r.Lost++; r.Lost == 1 {
+			r.FirstLoss = d.w.now
+		}
+	}
+}
+
+// Save writes r as JSON.
+func (r *Report) Save(path string) error {
+	data, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return fault.Local.Wrap(os.WriteFile(path, append(data, '\n'), 0o644))
+}
+
+// Load reads what [Report.Save] wrote.
+func Load(path string) (*Report, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fault.Local.Wrap(err)
+	}
+	var r Report
+	if err := json.Unmarshal(data, &r); err != nil || len(r.Samples) == 0 {
+		return nil, fault.Local.Errorf("%s is not a report of batonlab sim --out", path)
+	}
+	return &r, nil
+}

@@ -1,0 +1,145 @@
+// Package sim runs a whole baton network in virtual time.
+//
+// The decisions are the daemons' own: placement, admission, the ranking of
+// keepers and the rules of repair. The package supplies the world around them:
+// relays that come and go, links with limits, senders and recipients.
+// docs/simulation.md says what it leaves out.
+package sim
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"baton/internal/core/fault"
+)
+
+const (
+	mbit = 125_000 // bytes a second
+	gb   = 1_000_000_000
+	tb   = 1000 * gb
+	day  = 24 * time.Hour
+)
+
+// A Scenario is all that decides a run: equal scenarios give equal reports.
+type Scenario struct {
+	Seed     uint64        `json:"seed"`
+	Duration time.Duration `json:"duration_ns"`
+	Tick     time.Duration `json:"tick_ns"`
+	// TimeScale divides the protocol's timers, as in a real network.
+	TimeScale int `json:"time_scale"`
+
+	Relays  int          `json:"relays"`
+	Classes []RelayClass `json:"classes"`
+	// Churn is the share of the relays that leave for good in an hour. A fresh
+	// relay joins for each.
+	Churn float64 `json:"churn"`
+	// Largest is the share of the relays that the largest volunteer runs. With 0,
+	// every relay has its own volunteer.
+	Largest float64  `json:"largest"`
+	Outages []Outage `json:"outages"`
+
+	// Deliveries are live at all times: as one is released, its like is offered.
+	Deliveries int           `json:"deliveries"`
+	Smallest   int64         `json:"smallest"`
+	Biggest    int64         `json:"biggest"`
+	Copies     int           `json:"copies"`
+	Hold       time.Duration `json:"hold_ns"`
+	// Jobs, if any, are offered to an empty network once, in place of Deliveries.
+	Jobs []Job `json:"jobs,omitempty"`
+
+	Variant string `json:"variant,omitempty"`
+}
+
+// A RelayClass is one kind of relay.
+type RelayClass struct {
+	Share float64 `json:"share"`
+	Link  int64   `json:"link"` // bytes a second, each way
+	Disk  int64   `json:"disk"`
+}
+
+// An Outage takes many relays at once. Fresh ones replace them within hours,
+// at the rate of the churn.
+type Outage struct {
+	At time.Duration `json:"at_ns"`
+	// Share of the relays, at random; 0 means those of the largest volunteer.
+	Share float64 `json:"share"`
+}
+
+// A Job is one package, its sender's link and its audience.
+type Job struct {
+	Bytes      int64 `json:"bytes"`
+	Link       int64 `json:"link"`
+	Recipients int   `json:"recipients"`
+}
+
+// Peak returns the design load on the given number of relays.
+func Peak(relays int) Scenario {
+	return Scenario{
+		Seed: 1, Duration: 8 * day, Tick: 10 * time.Second, TimeScale: 1,
+		Relays: relays, Churn: 0.05, Largest: 0.1,
+		Classes: []RelayClass{
+			{0.3, 100 * mbit, 1 * tb}, {0.3, 300 * mbit, 2 * tb}, {0.2, 500 * mbit, 2 * tb}, {0.2, 1000 * mbit, 2 * tb},
+		},
+		Outages:    []Outage{{At: 3 * day, Share: 0.1}, {At: 5 * day}},
+		Deliveries: 300, Smallest: 50 * gb, Biggest: 8 * tb, Copies: 3, Hold: 7 * day,
+	}
+}
+
+func (s Scenario) validate() error {
+	var shares float64
+	for _, c := range s.Classes {
+		if shares += c.Share; c.Link <= 0 || c.Disk <= 0 {
+			return fault.Usage.Errorf("a relay's link and disk must be above zero")
+		}
+	}
+	switch {
+	case s.Tick <= 0 || s.Duration < s.Tick || s.Hold <= 0 || s.TimeScale < 1:
+		return fault.Usage.Errorf("the tick, the hold and the time scale must be above zero, and the run at least one tick long")
+	case s.Copies < 1 || s.Copies > mostCopies || s.Relays < s.Copies || shares <= 0:
+		return fault.Usage.Errorf("the simulator takes 1 to %d copies, and at least as many relays", mostCopies)
+	case !(s.Churn >= 0 && s.Churn <= 100) || !(s.Largest >= 0 && s.Largest < 1):
+		return fault.Usage.Errorf("the churn must be 0 to 100 an hour, and the largest volunteer's share at least 0 and below 1")
+	case len(s.Jobs) == 0 && (s.Deliveries < 1 || s.Smallest < 1 || s.Biggest < s.Smallest):
+		return fault.Usage.Errorf("there must be a delivery, and the smallest size must not exceed the biggest")
+	}
+	return nil
+}
+
+// clientLinks are the links of senders and recipients.
+var clientLinks = []int64{50 * mbit, 100 * mbit, 300 * mbit, 1000 * mbit}
+
+// clientLink draws a link on which the bytes take at most two days.
+func clientLink(bytes int64, rng *rand.Rand) int64 {
+	first := 0
+	for first < len(clientLinks)-1 && seconds(bytes, clientLinks[first]) > 2*day {
+		first++
+	}
+	return clientLinks[first+rng.IntN(len(clientLinks)-first)]
+}
+
+func seconds(bytes, rate int64) time.Duration {
+	return time.Duration(float64(bytes) / float64(rate) * float64(time.Second))
+}
+
+const (
+	// showcases is how many jobs lead the workload: the biggest package and
+	// three quarters of it, each from 1 Gbit/s to 40 recipients.
+	showcases = 2
+	// They are offered once relays of all ages are in the network.
+	showcaseAt = 12 * time.Hour
+)
+
+// workload returns the jobs, with sizes spread evenly on a log scale.
+func (s Scenario) workload(rng *rand.Rand) []Job {
+	jobs := []Job{{s.Biggest, 1000 * mbit, 40}, {s.Biggest / 4 * 3, 1000 * mbit, 40}}
+	for i := showcases; i < s.Deliveries; i++ {
+		place := (float64(s.Deliveries-i) - 0.5) / float64(s.Deliveries-showcases)
+		bytes := int64(float64(s.Smallest) * math.Pow(float64(s.Biggest)/float64(s.Smallest), place))
+		// Half have one recipient, a tenth more than nine.
+		audience := int(min(40, 1/cmp.Or(rng.Float64(), 1)))
+		jobs = append(jobs, Job{bytes, clientLink(bytes, rng), audience})
+	}
+	return jobs[:s.Deliveries]
+}

@@ -1,0 +1,205 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/placement"
+)
+
+// The sender's own limits, which its role keeps to itself.
+const (
+	mostOpenStripes = 6
+	mostLag         = time.Minute
+)
+
+// An upload is the sender's state.
+type upload struct {
+	placer  *placement.Placer
+	opened  int // stripes
+	open    []*openStripe
+	calling bool          // every stripe was closed once
+	sentAt  time.Duration // when that was
+	rounds  int
+}
+
+// An openStripe is one for which the sender waits.
+type openStripe struct {
+	*stripe
+	fills  []*fill
+	wanted []int         // the columns that lack a holder, once for each
+	fullAt time.Duration // when its last byte left the sender
+}
+
+func (d *job) newPlacer() *placement.Placer {
+	config := placement.Config{Geometry: d.g, Copies: d.w.Copies, Spread: placement.HandoffSpread(d.g, d.w.Copies)}
+	return placement.New(config, d.w.roster, d.rng)
+}
+
+// send is the sender's part of a tick.
+func (d *job) send() {
+	u := d.upload
+	if d.w.published {
+		u.placer.SetRoster(d.w.roster)
+	}
+	u.open = slices.DeleteFunc(u.open, func(s *openStripe) bool {
+		done := len(s.fills)+len(s.wanted) == 0
+		if done {
+			s.kept = true
+			d.touch(s.stripe)
+		}
+		return done
+	})
+	d.openStripes()
+	if len(u.open) == 0 {
+		d.rollCall()
+	}
+	for _, s := range u.open {
+		d.dropLaggards(s)
+		d.place(s)
+	}
+}
+
+// openStripes opens those that the sender's link will reach in this tick.
+func (d *job) openStripes() {
+	u, width := d.upload, int64(d.g.Width())
+	ahead := d.linkPerTick()
+	for _, s := range u.open {
+		ahead -= (s.lotBytes - s.seeded) * width
+	}
+	for ; ahead > 0 && u.opened < len(d.stripes) && len(u.open) < mostOpenStripes; u.opened++ {
+		s := &openStripe{stripe: &d.stripes[u.opened]}
+		for i := range d.g.Width() * d.w.Copies {
+			s.wanted = append(s.wanted, i/d.w.Copies)
+		}
+		u.open, ahead = append(u.open, s), ahead-s.lotBytes*width
+	}
+}
+
+func (d *job) linkPerTick() int64 { return int64(float64(d.Link) * d.w.Tick.Seconds()) }
+
+// place finds the holders that s lacks, and tells them their peers.
+func (d *job) place(s *openStripe) {
+	c, known := handoff, len(s.fills)
+	if s.seeded > 0 {
+		c = urgent
+	}
+	s.wanted = slices.DeleteFunc(s.wanted, func(column int) bool {
+		target, err := d.pickTwo(d.upload.placer, d.g.Lot(s.index, column))
+		if err == nil {
+			s.fills = append(s.fills, d.start(s.stripe, column, target, c))
+		}
+		return err == nil
+	})
+	for _, f := range s.fills[known:] {
+		for _, peer := range s.fills {
+			if peer != f && peer.column == f.column && !s.kept {
+				f.addSource(peer.target)
+			}
+		}
+	}
+}
+
+// dropLaggards gives up the holders that have less than half of a lot a minute
+// after they could have had all of it.
+func (d *job) dropLaggards(s *openStripe) {
+	for _, f := range s.fills {
+		if s.seeded == s.lotBytes && d.w.now-max(f.began, s.fullAt) > mostLag && f.moved < f.need/2 {
+			f.abandoned = true
+		}
+	}
+}
+
+// seed sends one tick's rows.
+func (d *job) seed() {
+	if d.upload == nil {
+		return
+	}
+	each := d.linkPerTick() / int64(d.g.Width())
+	for _, s := range d.upload.open {
+		if s.seeded == s.lotBytes {
+			continue
+		}
+		if len(s.wanted) > 0 && s.seeded == 0 {
+			return
+		}
+		n := min(each, s.lotBytes-s.seeded)
+		s.seeded, s.fullAt, each = s.seeded+n, d.w.now, each-n
+	}
+}
+
+func (d *job) settleOwn(f *fill, done bool) {
+	u := d.upload
+	s := u.open[slices.IndexFunc(u.open, func(s *openStripe) bool { return s.stripe == f.stripe })]
+	s.fills = slices.DeleteFunc(s.fills, func(other *fill) bool { return other == f })
+	if done {
+		d.tally.uploads++
+		return
+	}
+	u.placer.Drop(f.lot(), d.w.all[f.target].ID)
+	s.wanted = append(s.wanted, f.column)
+}
+
+// rollCall asks every holder at one instant. It hands the delivery off, or opens
+// the stripes that are short.
+func (d *job) rollCall() {
+	u, w := d.upload, d.w
+	if u.rounds++; !u.calling {
+		u.calling, u.sentAt = true, w.now
+	}
+	u.placer = d.newPlacer()
+	volunteers := make([][]string, d.g.Lots())
+	for i := range d.stripes {
+		d.note(u.placer, &d.stripes[i], func(r *relay) bool { return r.alive })
+		for _, c := range d.stripes[i].copies {
+			if r, lot := &w.all[c.relay], d.g.Lot(i, int(c.column)); c.signed && r.alive {
+				volunteers[lot] = append(volunteers[lot], r.Volunteer)
+			}
+		}
+	}
+	for lot, copies := range placement.Credit(d.g, u.placer.Share(), volunteers) {
+		for ; copies < w.Copies; copies++ {
+			if s := &d.stripes[d.g.Stripe(lot)]; len(u.open) == 0 || u.open[len(u.open)-1].stripe != s {
+				u.open = append(u.open, &openStripe{stripe: s})
+			}
+			short := u.open[len(u.open)-1]
+			short.wanted = append(short.wanted, d.g.Column(lot))
+		}
+	}
+	if len(u.open) == 0 {
+		d.tally.handoff = d.describeHandoff()
+		d.handOff(w.Hold)
+	}
+}
+
+// handOff starts the time for which the delivery is held.
+func (d *job) handOff(hold time.Duration) {
+	d.upload, d.held, d.handedOff, d.releaseAt = nil, true, d.w.now, d.w.now+hold
+	for range d.Recipients {
+		link := clientLink(d.Bytes, d.rng)
+		// A delivery that was there before the run has had some of its recipients.
+		latest := max(0, d.w.Hold-seconds(d.Bytes, link)*5/4)
+		if start := d.releaseAt - d.w.Hold + time.Duration(d.rng.Float64()*float64(latest)); start >= d.w.now {
+			d.recipients = append(d.recipients, recipient{link: link, start: start.Truncate(d.w.Tick) + d.w.Tick})
+		}
+	}
+}
+
+// preload puts the delivery on the relays as if it had been handed off earlier.
+// A copy that finds no place is left to repair.
+func (d *job) preload() {
+	d.cut()
+	p := placement.New(placement.Config{Geometry: d.g, Copies: d.w.Copies}, d.w.roster, d.rng)
+	for i := range d.stripes {
+		s := &d.stripes[i]
+		s.kept, s.seeded = true, s.lotBytes
+		for n := range d.g.Width() * d.w.Copies {
+			if target, err := d.pick(p, d.g.Lot(i, n/d.w.Copies)); err == nil {
+				d.addCopy(s, lotCopy{relay: target, column: uint8(n / d.w.Copies), signed: true})
+			} else {
+				d.touch(s)
+			}
+		}
+	}
+	d.handOff(d.releaseAt)
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// String returns the report's main figures, one a line.
+func (r *Report) String() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	row := func(name, format string, args ...any) { fmt.Fprintf(table, name+"\t"+format+"\n", args...) }
+	r.lossRows(row)
+	r.handoffRows(row)
+	r.loadRows(row)
+	_ = table.Flush() // a strings.Builder takes all
+	return strings.TrimSpace(text.String())
+}
+
+type rowFunc func(name, format string, args ...any)
+
+func (r *Report) lossRows(row rowFunc) {
+	s := r.Scenario
+	row("run", "%s of %d relays, %.3g%% leaving an hour, seed %d; %d relays left", s.Duration, s.Relays, 100*s.Churn, s.Seed, r.RelaysLeft)
+	row("lost", "%d handed-off deliveries, %d uploads; %d released whole", r.Lost, r.LostUploads, r.Released)
+	if r.Lost > 0 {
+		row("first loss", "after %s", r.FirstLoss)
+	}
+	row("closest call", "%d lots of one stripe without a copy; %d lots rebuilt from parity", r.MostLost, r.Rebuilds)
+	for _, o := range r.Outages {
+		recovery := "not made good by the end"
+		if o.Recovery > 0 {
+			recovery = "made good in " + o.Recovery.String()
+		}
+		row("outage", "%d relays at %s: %d copies short, %s", o.Relays, o.At, o.Backlog, recovery)
+	}
+}
+
+func (r *Report) handoffRows(row rowFunc) {
+	var sum Handoff
+	shown := map[Job]bool{}
+	for _, h := range r.Handoffs {
+		sum.Lots, sum.Gaps, sum.Stale, sum.Void = sum.Lots+h.Lots, sum.Gaps+h.Gaps, sum.Stale+h.Stale, sum.Void+h.Void
+		sum.RollCall, sum.Queued = max(sum.RollCall, h.RollCall), max(sum.Queued, h.Queued)
+		if h.Recipients == 40 && h.Bytes >= r.Scenario.Biggest/4*3 && !shown[h.Job] {
+			shown[h.Job] = true
+			row("handoff", "%s at %s: stretch %.3f, roll call %s in %d rounds, %d holders, record of %s for %d recipients",
+				size(h.Bytes), rate(float64(h.Link)), h.Stretch, h.RollCall, h.Rounds, h.Holders, size(int64(h.RecordBytes)), h.Recipients)
+		}
+	}
+	row("handoffs", "%d; longest wait for admission %s, longest roll call %s", len(r.Handoffs), sum.Queued, sum.RollCall)
+	row("custody gaps", "%d of %d lots; by first receipts alone %d, of which %d with no copy", sum.Gaps, sum.Lots, sum.Stale, sum.Void)
+	row("sender stretch", "%s", r.SenderStretch)
+	row("recipient stretch", "%s", r.RecipientStretch)
+}
+
+func (r *Report) loadRows(row rowFunc) {
+	var mean, peak Sample
+	n := len(r.Samples)
+	for _, s := range r.Samples {
+		mean.Stored, mean.Usable, mean.Uplink = mean.Stored+s.Stored/int64(n), mean.Usable+s.Usable/int64(n), mean.Uplink+s.Uplink/int64(n)
+		mean.Repair, mean.Served = mean.Repair+s.Repair/float64(n), mean.Served+s.Served/float64(n)
+		mean.Live, mean.Waiting, mean.Backlog, mean.Endangered = mean.Live+s.Live, mean.Waiting+s.Waiting, mean.Backlog+s.Backlog, mean.Endangered+s.Endangered
+		if s.Records >= peak.Records {
+			peak = s
+		}
+	}
+	m := r.Messages
+	row("mean load", "%d deliveries live, %d waiting; %s stored of %s usable", mean.Live/n, mean.Waiting/n, size(mean.Stored), size(mean.Usable))
+	row("mean traffic", "repair %s, recipients %s, of %s of uplink", rate(mean.Repair), rate(mean.Served), rate(float64(mean.Uplink)))
+	row("repair", "%d copies, %s; mean backlog %d, %d endangered", r.Repairs, size(r.RepairBytes), mean.Backlog/n, mean.Endangered/n)
+	row("seconds to fetch", "%s", r.Fetch)
+	row("provider records", "%d at most, for %d per piece: 1 to %d", peak.Records, peak.Pieces, peak.Pieces/int64(max(peak.Records, 1)))
+	row("announcements/s", "%.0f from churn (per piece %.0f), %.0f from uploads, %.0f repeats", m.Repaired+m.NewKeeper, m.PerPiece, m.Uploaded, m.Repeated)
+	row("keepers", "%.0f probes/s in all; the busiest has %.0f messages/s", m.Probes, m.BusiestKeeper)
+	row("each record node", "%.0f check-ins/s, %.0f statements an hour", m.CheckIns, m.Statements*time.Hour.Seconds())
+}
+
+func (s Spread) String() string {
+	return fmt.Sprintf("median %.4g, p99 %.4g, most %.4g, of %d", s.Median, s.P99, s.Max, s.Count)
+}
+
+func size(bytes int64) string { return humanize.SIWithDigits(float64(bytes), 2, "B") }
+
+func rate(bytesPerSecond float64) string { return humanize.SIWithDigits(8*bytesPerSecond, 1, "bit/s") }

@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+	"baton/internal/core/statement"
+)
+
+// samples is how many a run takes: one an hour in eight days.
+const samples = 192
+
+// A tally is what happened to one job since the last sample.
+type tally struct {
+	admitted                   time.Duration
+	uploads, repairs, rebuilds int
+	repairedPieces             int
+	toNewKeepers               int
+	mostLost                   int
+	fetching                   histogram
+	handoff                    *Handoff
+}
+
+// totals is what the report needs beside its own fields.
+type totals struct {
+	repairBytes, servedBytes int64 // since the last sample
+	sampled                  time.Duration
+	backlogs                 []int
+	recipientStretch         []float64
+	fetching                 histogram
+	messages                 Messages // as counts
+}
+
+// usualBacklog returns the mean of the last few samples.
+func (t *totals) usualBacklog() (mean int) {
+	last := t.backlogs[max(0, len(t.backlogs)-6):]
+	for _, backlog := range last {
+		mean += backlog / len(last)
+	}
+	return mean
+}
+
+// A histogram counts times in buckets that each are 9% wider than the last.
+type histogram [200]int
+
+const bucketsPerDoubling = 8
+
+func (h *histogram) add(t time.Duration) {
+	h[min(len(h)-1, int(math.Round(bucketsPerDoubling*math.Log2(max(1, t.Seconds()*10)))))]++
+}
+
+func (h *histogram) spread() (s Spread) {
+	for _, n := range h {
+		s.Count += n
+	}
+	below := 0
+	for bucket, n := range h {
+		seconds := math.Exp2(float64(bucket)/bucketsPerDoubling) / 10
+		if n > 0 && 2*below < s.Count {
+			s.Median = seconds
+		}
+		if n > 0 && 100*below < 99*s.Count {
+			s.P99 = seconds
+		}
+		if below += n; n > 0 {
+			s.Max = seconds
+		}
+	}
+	return s
+}
+
+func spreadOf(values []float64) Spread {
+	if len(values) == 0 {
+		return Spread{}
+	}
+	slices.Sort(values)
+	return Spread{len(values), values[len(values)/2], values[(len(values)*99-1)/100], values[len(values)-1]}
+}
+
+// collect empties d's tally into the report, and returns the messages that each
+// of its keepers had since the last sample.
+func (w *world) collect(d *job) (perKeeper float64) {
+	t, r, m := &d.tally, &w.report, &w.totals.messages
+	r.Repairs, r.Rebuilds, r.MostLost = r.Repairs+t.repairs, r.Rebuilds+t.rebuilds, max(r.MostLost, t.mostLost)
+	for bucket, n := range t.fetching {
+		w.totals.fetching[bucket] += n
+	}
+	if t.handoff != nil {
+		r.Handoffs = append(r.Handoffs, *t.handoff)
+		m.Statements += float64(senderStatements) + t.handoff.Wait.Seconds()/w.timers.Heartbeat.Seconds()
+	}
+	span, holders, keepers := (w.now - w.totals.sampled).Seconds(), float64(len(d.holders)), float64(len(d.keepers))
+	repeats := holders * span / w.timers.Announce.Seconds()
+	probes := holders * span / w.policy.Period(len(d.holders), true).Seconds()
+	m.Repaired += float64(t.repairs) * keepers
+	m.Uploaded += float64(t.uploads) * keepers
+	m.NewKeeper += float64(t.toNewKeepers)
+	m.Repeated += repeats * keepers
+	m.Probes += probes * keepers
+	m.PerPiece += float64(t.repairedPieces)*keepers + float64(t.toNewKeepers)/max(holders, 1)*float64(d.pieces()*w.Copies)
+	// At worst each order is a round of its own: a question to each fellow, and the order.
+	orders := float64(t.repairs) / roster.KeeperCount * (2*roster.KeeperCount - 1)
+	perKeeper = float64(t.repairs+t.uploads) + repeats + probes + orders
+	*t = tally{admitted: t.admitted}
+	return perKeeper
+}
+
+func (d *job) pieces() int { return d.g.Rows() * d.g.Width() }
+
+func (w *world) sample() Sample {
+	span, load := (w.now - w.totals.sampled).Seconds(), w.load()
+	s := Sample{
+		At: w.now, Relays: len(w.live), Live: len(w.jobs), Waiting: len(w.waiting), Lost: w.report.Lost,
+		Repair: float64(w.totals.repairBytes) / span, Served: float64(w.totals.servedBytes) / span,
+		Backlog: load.Backlog, Endangered: load.Endangered,
+	}
+	for _, i := range w.live {
+		r := &w.all[i].Relay
+		s.Stored, s.Usable, s.Uplink = s.Stored+r.Capacity-r.Free, s.Usable+placement.Usable(r), s.Uplink+r.Uplink
+	}
+	messages := map[relayIndex]float64{}
+	for _, d := range w.jobs {
+		perKeeper := w.collect(d)
+		for _, k := range d.keepers {
+			messages[k.index] += perKeeper
+			w.report.Messages.BusiestKeeper = max(w.report.Messages.BusiestKeeper, messages[k.index]/span)
+		}
+		s.Records += len(d.holders)
+		for i := range d.stripes {
+			s.Pieces += int64(len(d.stripes[i].copies) * d.g.RowsIn(i))
+		}
+	}
+	w.report.RepairBytes += w.totals.repairBytes
+	w.totals.repairBytes, w.totals.servedBytes, w.totals.sampled = 0, 0, w.now
+	w.totals.backlogs, w.report.Samples = append(w.totals.backlogs, s.Backlog), append(w.report.Samples, s)
+	return s
+}
+
+func (w *world) finish() *Report {
+	if w.totals.sampled < w.now {
+		w.sample()
+	}
+	r, counts, span := &w.report, w.totals.messages, w.now.Seconds()
+	var stretches []float64
+	for _, h := range r.Handoffs {
+		stretches = append(stretches, h.Stretch)
+	}
+	for _, d := range w.jobs {
+		if d.lost {
+			r.noteEnd(d)
+		}
+	}
+	r.SenderStretch, r.RecipientStretch = spreadOf(stretches), spreadOf(w.totals.recipientStretch)
+	r.Fetch, r.RelaysLeft = w.totals.fetching.spread(), w.left
+	r.Messages = Messages{
+		Repaired: counts.Repaired / span, NewKeeper: counts.NewKeeper / span, Uploaded: counts.Uploaded / span,
+		Repeated: counts.Repeated / span, PerPiece: counts.PerPiece / span, Probes: counts.Probes / span,
+		BusiestKeeper: r.Messages.BusiestKeeper, CheckIns: float64(w.Relays) / w.timers.CheckIn.Seconds(),
+		Statements: (counts.Statements + float64(r.RecipientStretch.Count*Receipts)) / span,
+	}
+	return r
+}
+
+const (
+	// Receipts is the most statements of one recipient: that it collected the
+	// key, each step of its progress but the last, and that it is complete.
+	Receipts = statement.ProgressSteps + 1
+	// The sender's are the offer, the recipients, the seal and the certificate.
+	senderStatements = 4
+)
