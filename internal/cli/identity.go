@@ -2,21 +2,16 @@ package cli
 
 import (
 	"context"
-	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/cli/operate"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
-	"baton/internal/core/fault"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
 )
-
-const maxInviteBytes = 1 << 20
 
 func joinCommand() *cobra.Command {
 	return &cobra.Command{
@@ -27,7 +22,7 @@ func joinCommand() *cobra.Command {
 INVITE is the invite itself, a file that holds it, or - for standard input.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			token, err := readInvite(cmd.InOrStdin(), args[0])
+			token, err := operate.ReadInvite(cmd.InOrStdin(), args[0])
 			if err != nil {
 				return err
 			}
@@ -45,23 +40,6 @@ INVITE is the invite itself, a file that holds it, or - for standard input.`,
 			return printID(cmd, h)
 		},
 	}
-}
-
-// readInvite never shows arg, which may be a mistyped secret.
-func readInvite(source io.Reader, arg string) (network.Token, error) {
-	if arg != "-" {
-		file, err := os.Open(arg)
-		if err != nil {
-			return network.ParseToken(arg)
-		}
-		defer file.Close()
-		source = file
-	}
-	text, err := io.ReadAll(io.LimitReader(source, maxInviteBytes))
-	if err != nil {
-		return network.Token{}, fault.Local.Wrap(err)
-	}
-	return network.ParseToken(string(text))
 }
 
 func idCommand() *cobra.Command {

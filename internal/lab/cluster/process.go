@@ -17,7 +17,7 @@ import (
 type User struct {
 	ID, Home string
 	Binary   string
-	Dir      string // the working directory; "" is this process's
+	Dir      string   // the working directory; "" is this process's
 	Env      []string // added to this process's environment
 	Prefix   []string // a command that wraps baton, such as prlimit with its flags
 }
