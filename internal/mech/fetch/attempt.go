@@ -18,8 +18,10 @@ import (
 type attempt struct {
 	relay  *relay
 	peer   network.Peer
-	sealed []byte // nil for a probe
+	lent   []byte // from the pool; nil for a probe
+	sealed []byte // the part of it that takes the piece
 	size   int64  // the bytes asked for
+	flows  int
 	began  time.Time
 	cancel context.CancelCauseFunc
 	second bool // it was started beside a late one

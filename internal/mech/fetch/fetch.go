@@ -57,6 +57,7 @@ type Config struct {
 	Relays    Relays
 	RoundTrip time.Duration // a first guess, until relays have answered
 	MaxFlows  int
+	AlignedAt int               // the offset in a piece that Deliver finds at the start of a page, for direct writes
 	Progress  *progress.Tracker // is told of signs of life and of waits, not of bytes
 }
 

@@ -41,7 +41,7 @@ func (r *run) newGathering(ctx context.Context, m mood, take sink) gathering {
 				failed = append(failed, p)
 				return err
 			}
-			defer r.pool.Put(winner.sealed)
+			defer r.pool.Put(winner.lent)
 			return take(p, winner.sealed)
 		})
 	}

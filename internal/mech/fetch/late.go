@@ -1,23 +1,17 @@
 package fetch
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
-	never = time.Duration(math.MaxInt64 / 4)
+	never = 365 * 24 * time.Hour
 	// leastPatience covers a busy machine's scheduling and a disk's seek.
 	leastPatience = 100 * time.Millisecond
 	// An attempt is given up when it gets less than stallBytes in stallTime.
 	stallTime, stallBytes = 10 * time.Second, 4 << 10
+	// lateFactor is high because a slow flow costs nothing while others fill the
+	// link, and a second copy does.
+	lateFactor = 4
 )
-
-// The factors by which an attempt must miss the norm to be late.
-var lateFactor, lateFactorAtEnd = 4.0, 1.0
-
-// isLate is the rule in use; TestRules tries others.
-var isLate = sample.late
 
 // A sample is an attempt at one moment. Times count from its start.
 type sample struct {
@@ -56,9 +50,7 @@ func timeFor(bytes int64, rate float64) time.Duration {
 
 // late reports whether another holder should be asked: the attempt has gone
 // quiet, or a fresh one would finish well before it.
-func (s sample) late(n norms) bool { return s.lateBy(n, lateFactor, lateFactorAtEnd) }
-
-func (s sample) lateBy(n norms, lateFactor, lateFactorAtEnd float64) bool {
+func (s sample) late(n norms) bool {
 	switch {
 	case s.size > 0 && s.got == s.size: // it is being checked
 		return false
@@ -67,9 +59,9 @@ func (s sample) lateBy(n norms, lateFactor, lateFactorAtEnd float64) bool {
 	case s.got == 0 || s.elapsed < n.silence:
 		return false
 	case n.ending:
-		return float64(s.left()) > lateFactorAtEnd*float64(n.piece)+float64(leastPatience)
+		return s.left() > n.piece+leastPatience
 	default:
-		return float64(s.left()) > lateFactor*float64(n.piece)+float64(leastPatience)
+		return s.left() > lateFactor*n.piece+leastPatience
 	}
 }
 

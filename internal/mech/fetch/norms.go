@@ -13,6 +13,8 @@ const (
 	slowestGuess = 128 << 10
 	// The link has room when it carries less than this share of what it did.
 	roomShare = 0.7
+	// Once one byte in this many has come twice, holders get more time.
+	wasteShare = 100
 )
 
 // norms say how attempts fare at present.
@@ -57,21 +59,25 @@ func (w *window) measure(now time.Time) norms {
 		// When even the best attempts are slow, so is the user's own link.
 		n.piece, n.silence = max(n.piece, quantile(anew, 0.25)), max(n.silence, 4*quantile(quiet, 0.25))
 	}
+	if !n.ending && w.wasted > w.received.Load()/wasteShare+4*int64(w.pieceBytes) {
+		// Holders that seemed late keep coming through, as on an overloaded machine.
+		n.piece, n.silence = 2*n.piece, 8*n.silence
+	}
 	return n
 }
 
 // mayAskSecond reports whether another piece may be fetched twice at once.
-func (w *window) mayAskSecond(now time.Time) bool {
+func (w *window) mayAskSecond(flows int, now time.Time) bool {
 	normal := w.norms(now)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	seconds := 0
 	for a := range w.attempts {
-		if a.second && !a.sample(now).late(normal) {
+		if flows += a.flows; a.second && !a.sample(now).late(normal) {
 			seconds++
 		}
 	}
-	return len(w.attempts) < w.tuner.most && seconds < max(4, w.pieces/2)
+	return flows <= w.maxFlows && seconds < max(4, w.pieces/2)
 }
 
 // recent holds the last [recentSamples] values.

@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/wire"
+	"baton/internal/mech/buffer"
 )
 
 // ErrReleased means that a relay has proved that the delivery is over.
@@ -77,46 +78,49 @@ func (r *race) steer(ctx context.Context, began time.Time) (hope bool, err error
 	normal, onTime := r.window.norms(now), false
 	for _, a := range r.running {
 		r.watch(a, now, normal.roundTrip)
-		onTime = onTime || !isLate(a.sample(now), normal)
+		onTime = onTime || !a.sample(now).late(normal)
 	}
-	if onTime || len(r.running) > 0 && !r.window.mayAskSecond(now) {
+	if onTime || len(r.running) > 0 && !r.window.mayAskSecond(r.flows, now) {
 		return true, nil
 	}
 	if len(r.running) == maxRivals {
 		r.running[0].cancel(errStalled)
 		return true, nil
 	}
-	sealed, ok, err := r.takeBuffer(ctx)
+	lent, ok, err := r.takeBuffer(ctx)
 	if !ok {
 		return true, err
 	}
 	now = time.Now()
 	c := r.holders.pick(r.piece, r.asked, normal, now)
 	if c.relay == nil {
-		r.pool.Put(sealed)
+		r.pool.Put(lent)
 		return c.busy && now.Sub(began) < busyWait || len(r.running) > 0 && r.mood == patient, nil
 	}
-	r.start(ctx, &attempt{relay: c.relay, peer: c.peer, sealed: sealed, size: int64(r.size), began: now})
+	r.start(ctx, &attempt{relay: c.relay, peer: c.peer, lent: lent, size: int64(r.size), flows: r.flows, began: now})
 	return true, nil
 }
 
 // takeBuffer waits only in a race that holds no buffer, so races can't deadlock.
-func (r *race) takeBuffer(ctx context.Context) (sealed []byte, ok bool, err error) {
-	switch n := r.cfg.Geometry.SealedBytes(); {
+func (r *race) takeBuffer(ctx context.Context) (lent []byte, ok bool, err error) {
+	switch n := r.skipBytes() + r.cfg.Geometry.SealedBytes(); {
 	case r.size == 0:
 		return nil, true, nil
 	case len(r.running) > 0:
-		sealed, ok = r.pool.TryGet(n)
-		return sealed, ok, nil
+		lent, ok = r.pool.TryGet(n)
+		return lent, ok, nil
 	default:
-		sealed, err = r.pool.Get(ctx, n)
-		return sealed, err == nil, err
+		lent, err = r.pool.Get(ctx, n)
+		return lent, err == nil, err
 	}
 }
+
+func (r *race) skipBytes() int { return buffer.RoundUp(r.cfg.AlignedAt) - r.cfg.AlignedAt }
 
 func (r *race) start(ctx context.Context, a *attempt) {
 	ctx, a.cancel = context.WithCancelCause(ctx)
 	a.stall.at, a.gauge.at = a.began, a.began
+	a.sealed = a.lent[min(r.skipBytes(), len(a.lent)):]
 	a.second = len(r.running) > 0
 	r.running, r.asked = append(r.running, a), append(r.asked, a.relay)
 	r.window.begin(a)
@@ -167,7 +171,7 @@ func (r *race) finish(a *attempt) error {
 	if a.err == nil {
 		return nil
 	}
-	r.pool.Put(a.sealed)
+	r.pool.Put(a.lent)
 	return r.blame(a, now)
 }
 
@@ -203,7 +207,7 @@ func (r *race) callOff() {
 	for len(r.running) > 0 {
 		a := <-r.ended
 		if _ = r.finish(a); a.err == nil { // the next piece meets a release again
-			r.pool.Put(a.sealed)
+			r.pool.Put(a.lent)
 		}
 	}
 }

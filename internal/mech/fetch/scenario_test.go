@@ -64,42 +64,9 @@ var scenarios = []scenario{
 // TestScenarios prints the table in docs/receiving.md.
 func TestScenarios(t *testing.T) {
 	if *seeds == 0 {
-		t.Skip("a measurement; run it with -scenarios 10")
-	}
-	runScenarios(t, newParcel(1<<20, 64, 6, 6, 16, nil))
-}
-
-// TestRules compares rules for when to ask a second holder.
-func TestRules(t *testing.T) {
-	if *seeds == 0 {
-		t.Skip("a measurement; run it with -scenarios 10")
+		t.Skip("a measurement; run it with -scenarios 9")
 	}
 	p := newParcel(1<<20, 64, 6, 6, 16, nil)
-	factors := func(during, atEnd float64) func(sample, norms) bool {
-		return func(s sample, n norms) bool {
-			return s.lateBy(n, during, atEnd)
-		}
-	}
-	rules := map[string]func(sample, norms) bool{
-		"never":        func(sample, norms) bool { return false },
-		"after-2s":     func(s sample, _ norms) bool { return s.elapsed > 2*time.Second },
-		"twice-median": func(s sample, n norms) bool { return s.elapsed > 2*n.piece },
-		"endgame":      func(s sample, n norms) bool { return n.ending && s.elapsed > n.silence },
-		"silence":      func(s sample, n norms) bool { return s.elapsed-s.latest > n.silence },
-		"left-1-0.5":   factors(1, 0.5),
-		"left-2-1":     factors(2, 1),
-		"left-4-1":     factors(4, 1),
-		"left-4-2":     factors(4, 2),
-	}
-	defer func() { isLate = sample.late }()
-	for name, rule := range rules {
-		isLate = rule
-		t.Run(name, func(t *testing.T) { runScenarios(t, p) })
-	}
-}
-
-func runScenarios(t *testing.T, p *parcel) {
-	t.Helper()
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
@@ -115,7 +82,7 @@ func runScenarios(t *testing.T, p *parcel) {
 					stretch, waste, flows = append(stretch, end.stretch), append(waste, 100*end.waste), append(flows, float64(w.mostFlows))
 				})
 			}
-			fmt.Printf("| %s | %s | %s | %.0f |\n", t.Name(), spread("%.3f", stretch), spread("%.1f%%", waste), slices.Max(flows))
+			fmt.Printf("| %s | %s | %s | %.0f |\n", s.name, spread("%.3f", stretch), spread("%.1f%%", waste), slices.Max(flows))
 		})
 	}
 }

@@ -13,6 +13,8 @@ const (
 	// waiting recipients don't keep every relay busy.
 	firstSearchPause   = 250 * time.Millisecond
 	longestSearchPause = 10 * time.Second
+	// refreshEvery keeps up with repair during a download of many hours.
+	refreshEvery = 5 * time.Minute
 )
 
 // A searcher looks for holders when asked, one search at a time.
@@ -56,7 +58,7 @@ func (s *searcher) ready(ctx context.Context) error { return await(ctx, s.first)
 
 func (s *searcher) run(ctx context.Context) {
 	answered := sync.OnceFunc(func() { close(s.first) })
-	for pause := firstSearchPause; await(ctx, s.wake) == nil; pause = min(2*pause, longestSearchPause) {
+	for pause := firstSearchPause; s.awaitNeed(ctx); pause = min(2*pause, longestSearchPause) {
 		s.mu.Lock()
 		current := s.next
 		s.next = nil
@@ -69,6 +71,12 @@ func (s *searcher) run(ctx context.Context) {
 		close(current.done)
 		_ = progress.Sleep(ctx, pause) // the loop's condition sees the end of ctx
 	}
+}
+
+func (s *searcher) awaitNeed(ctx context.Context) bool {
+	refresh := time.AfterFunc(refreshEvery, func() { s.ask(false) })
+	defer refresh.Stop()
+	return await(ctx, s.wake) == nil && ctx.Err() == nil
 }
 
 func await(ctx context.Context, signal <-chan struct{}) error {

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ const (
 // within what the link needs. It also sees all attempts, and so knows the norms.
 type window struct {
 	pieceBytes int
+	maxFlows   int
 	received   atomic.Int64
 	turn       chan struct{} // held by the first in line
 	freed      chan struct{}
@@ -30,6 +32,7 @@ type window struct {
 	tuner         tuner
 	flows, pieces int // in flight
 	waiting       bool
+	wasted        int64 // bytes of attempts that were overtaken
 	attempts      map[*attempt]struct{}
 	times, firsts recent // of finished attempts: in all, and to the first bytes
 	guess         time.Duration
@@ -39,8 +42,9 @@ type window struct {
 
 func newWindow(pieceBytes, maxFlows int, roundTrip time.Duration, now time.Time) *window {
 	return &window{
-		pieceBytes: pieceBytes, guess: roundTrip, tuner: newTuner(maxFlows, roundTrip, now),
-		turn: make(chan struct{}, 1), freed: make(chan struct{}, 1), probes: make(chan struct{}, max(1, min(64, maxFlows/2))),
+		pieceBytes: pieceBytes, maxFlows: maxFlows, guess: roundTrip,
+		tuner: newTuner(maxFlows*3/4, roundTrip, now), // the rest is for second attempts
+		turn:  make(chan struct{}, 1), freed: make(chan struct{}, 1), probes: make(chan struct{}, max(1, min(64, maxFlows/2))),
 		attempts: map[*attempt]struct{}{},
 	}
 }
@@ -124,6 +128,9 @@ func (w *window) end(a *attempt, s sample, whole bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.attempts, a)
+	if errors.Is(a.err, errOvertaken) {
+		w.wasted += s.got
+	}
 	if whole {
 		w.times.add(s.elapsed)
 		w.firsts.add(s.first)

@@ -77,10 +77,13 @@ func (p *parcel) seal(ctx context.Context, files contents, index int, sealed []b
 
 // ranges returns where pieces lie in the contents.
 func (p *parcel) ranges(pieces []int) []listing.Range {
-	ranges := make([]listing.Range, len(pieces))
+	var ranges []listing.Range
 	for i, index := range pieces {
 		span := p.geometry.Span(index)
-		ranges[i] = listing.Range{Off: span.Offset, Length: int64(span.Length)}
+		if i == 0 || pieces[i-1] != index-1 {
+			ranges = append(ranges, listing.Range{Off: span.Offset})
+		}
+		ranges[len(ranges)-1].Length += int64(span.Length)
 	}
 	return ranges
 }

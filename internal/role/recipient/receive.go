@@ -50,9 +50,10 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer r.marks.close()
-	s.Progress.Phase("preparing the destination", 0)
 	options := dest.Options{Tag: s.Delivery.String(), Overwrite: s.Overwrite, Only: p.only, Warn: s.Progress.Warn}
-	if r.dest, err = dest.Open(ctx, s.Out, p.listing, options); err != nil {
+	done := s.localPhase(ctx, "preparing the destination")
+	r.dest, err = dest.Open(ctx, s.Out, p.listing, options)
+	if done(); err != nil {
 		return Result{}, err
 	}
 	defer r.dest.Close()
@@ -130,9 +131,9 @@ func (r *reception) finish(ctx context.Context) (Result, error) {
 	if _, err := p.packageKey.wait(ctx); err != nil {
 		return Result{}, err
 	}
-	r.Progress.Phase("syncing", 0)
+	done := r.localPhase(ctx, "syncing")
 	path, err := r.dest.Commit(ctx)
-	if err != nil {
+	if done(); err != nil {
 		return Result{}, err
 	}
 	if p.only.All() {

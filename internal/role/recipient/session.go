@@ -50,6 +50,19 @@ func (s *session) close() {
 	s.stop()
 }
 
+// localPhase starts work on the user's own disk that has no measure. It counts
+// as progress until done, so that no timeout ends the sync of a huge package.
+func (s *session) localPhase(ctx context.Context, name string) (done func()) {
+	s.Progress.Phase(name, 0)
+	pulse := newTasks(ctx)
+	pulse.spawn(func(ctx context.Context) {
+		for progress.Sleep(ctx, reportEvery) == nil {
+			s.Progress.Advance(0)
+		}
+	})
+	return pulse.stop
+}
+
 // read gets the record. It takes the time of that as three round trips, for the
 // two handshakes and the call.
 func (s *session) read(ctx context.Context) (*record.Record, error) {
@@ -123,6 +136,7 @@ func (s *session) connect(ctx context.Context) (listingKey crypt.Key, err error)
 		s.fetcher = fetch.New(ctx, fetch.Config{
 			Network: s.Home.Network, Delivery: s.Delivery, Geometry: s.geometry, LotRoots: s.lotRoots,
 			Relays: s.finder, RoundTrip: s.roundTrip, MaxFlows: transport.MaxFlows(), Progress: s.Progress,
+			AlignedAt: crypt.NonceBytes,
 		})
 	}
 	return key.wait(ctx)
