@@ -55,7 +55,7 @@ func TestUploadAndMemoryStayWithinBounds(t *testing.T) {
 	t.Parallel()
 	config := bench.Config{Binary: ct.Binary(t), Dir: t.TempDir(), Bytes: 100_000_000, Files: 1, Relays: 8, Recipients: 1, Seed: 2}
 	if os.Getenv("BATON_TEST_LARGE") != "" {
-		config.Bytes = 5_000_000_000 // it needs 27 GB of disk
+		config.Bytes = 5_000_000_000 // it needs 22 GB of disk
 	}
 	ct.Reserve(t, 13)
 	report := ct.Must(bench.Run(t.Context(), config, func(step string) { t.Log(step) }))(t)
@@ -63,7 +63,6 @@ func TestUploadAndMemoryStayWithinBounds(t *testing.T) {
 	if ratio := float64(report.SentBytes) / float64(config.Bytes); ratio < 1 || ratio > 1.12 {
 		t.Errorf("the sender uploaded %.4f times the package", ratio)
 	}
-	// A client's figure includes what this process held when it started the client.
 	if report.Sender.PeakBytes >= 512e6 || report.Recipient.PeakBytes >= 512e6 || report.RelayCost.PeakBytes >= 256e6 {
 		t.Error("a process used too much memory")
 	}

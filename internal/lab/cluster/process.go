@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -107,14 +108,31 @@ func (u *User) Start(ctx context.Context, args ...string) *Process {
 		close(p.done)
 		return p
 	}
+	var sampledPeak atomic.Int64
+	go p.samplePeak(&sampledPeak)
 	go func() {
 		defer close(p.done)
 		_ = p.cmd.Wait() // the exit code tells
-		state := p.cmd.ProcessState
-		p.result = Result{args, state.ExitCode(), stdout.String(), p.Stderr(), time.Since(started),
-			Usage{state.UserTime() + state.SystemTime(), peakBytes(state)}}
+		state, wall := p.cmd.ProcessState, time.Since(started)
+		usage := Usage{state.UserTime() + state.SystemTime(), max(finalPeak(state), sampledPeak.Load())}
+		p.result = Result{args, state.ExitCode(), stdout.String(), p.Stderr(), wall, usage}
 	}()
 	return p
+}
+
+// samplePeak follows the process's peak memory until it ends, for when
+// [finalPeak] can't tell. It misses only a peak in the last moment.
+func (p *Process) samplePeak(peak *atomic.Int64) {
+	for {
+		select {
+		case <-p.done:
+			return
+		case <-time.After(5 * pollEvery):
+			if usage, err := usageOf(p.cmd.Process.Pid); err == nil {
+				peak.Store(max(peak.Load(), usage.PeakBytes))
+			}
+		}
+	}
 }
 
 // Done is closed when the command has ended.

@@ -32,11 +32,16 @@ func usageOf(pid int) (Usage, error) {
 	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(status.VmHWM)}, err
 }
 
-// peakBytes is at least what the parent held when it started the process,
-// because the kernel carries that figure over the exec.
-func peakBytes(state *os.ProcessState) int64 {
-	if usage, ok := state.SysUsage().(*syscall.Rusage); ok {
-		return int64(usage.Maxrss) << 10 //nolint:unconvert // it is 32 bits wide on some systems
+// finalPeak returns an ended process's peak memory, or 0 if that is hidden: the
+// kernel starts a child's figure at its parent's, so only a higher one is its own.
+func finalPeak(state *os.ProcessState) int64 {
+	usage, ok := state.SysUsage().(*syscall.Rusage)
+	parent, err := usageOf(os.Getpid())
+	if !ok || err != nil {
+		return 0
+	}
+	if peak := int64(usage.Maxrss) << 10; peak > parent.PeakBytes { //nolint:unconvert // it is 32 bits wide on some systems
+		return peak
 	}
 	return 0
 }

@@ -15,6 +15,6 @@ func running(pid int) bool {
 
 func usageOf(int) (Usage, error) { return Usage{}, errors.ErrUnsupported }
 
-func peakBytes(*os.ProcessState) int64 { return 0 }
+func finalPeak(*os.ProcessState) int64 { return 0 }
 
 func dieWithParent() *syscall.SysProcAttr { return nil }

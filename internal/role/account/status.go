@@ -134,6 +134,7 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 		if err != nil || s.State == record.Delivered {
 			return s, err
 		}
+		a.Progress.Wait("")
 		complete, named := s.Signed()
 		if s.State == record.Cancelled || s.State == record.Expired {
 			return s, fmt.Errorf("delivery %s is %s, and %d of %d recipients had signed", id.Short(), s.State, complete, named)
