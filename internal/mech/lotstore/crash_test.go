@@ -185,7 +185,7 @@ func TestTheCapacityHoldsThroughAbortsDuplicatesReleasesAndKills(t *testing.T) {
 				switch {
 				case errors.Is(err, lotstore.ErrFull):
 					refused.Add(1)
-				case action < 2 && put(t, s, d, lot, 0) == nil:
+				case action < 2 && put(t, d, lot, 0) == nil:
 					lot.Abandon()
 				case action >= 2 && upload(t, s, d, index) == nil:
 					signed.Add(1)

@@ -82,25 +82,10 @@ func (l *Lot) SetHead(head custody.Head) error {
 	return nil
 }
 
-// A Piece is one sealed piece on its way into a lot.
-type Piece struct {
-	Row int
-	// Sealed is a whole buffer from the store's pool. Put takes it over, whatever
-	// the outcome.
-	Sealed []byte
-	// Signature is the sender's. It is not needed once the lot has a head.
-	Signature *identity.Signature
-	// Fresh says that it came from the sender, so fellow holders wait for it.
-	Fresh bool
-	// Rebuilt says that it was computed here. Until the lot matches its root,
-	// nothing vouches for it, and it is not served.
-	Rebuilt bool
-}
-
 // Put checks a piece and writes it, without a sync. A piece that the lot has
 // already is a success. A false piece gives an error of class [fault.Integrity].
 // A failed write drops the lot, and starts [Store.Trouble].
-func (l *Lot) Put(p Piece) error {
+func (l *Lot) Put(p *Piece) error {
 	s := l.shelf.store
 	info, err := l.check(p)
 	var f *fill
@@ -108,7 +93,7 @@ func (l *Lot) Put(p Piece) error {
 		f, err = l.take(p, info)
 	}
 	if f == nil {
-		s.Pool.Put(p.Sealed)
+		p.Discard()
 		return err
 	}
 	page := p.Sealed[:cap(p.Sealed)]
@@ -117,17 +102,18 @@ func (l *Lot) Put(p Piece) error {
 		defer s.recent.settle(s.recent.add(l, p.Row, p.Sealed, readers))
 		l.offer(f, p.Row)
 	} else {
-		defer s.Pool.Put(p.Sealed)
+		defer p.Discard()
 	}
 	return l.wrote(f, p.Row, l.write(f, p.Row, page))
 }
 
-func (l *Lot) check(p Piece) (pieceInfo, error) {
+func (l *Lot) check(p *Piece) (pieceInfo, error) {
 	a := l.Admitted()
-	if !a.Geometry.HasPiece(l.Index(), p.Row) || len(p.Sealed) != a.Geometry.SealedBytes() {
-		return pieceInfo{}, fault.Integrity.Errorf("lot %d has no row %d of %d bytes", l.Index(), p.Row, len(p.Sealed))
+	if !a.Geometry.HasPiece(l.Index(), p.Row) {
+		return pieceInfo{}, fault.Integrity.Errorf("lot %d has no row %d", l.Index(), p.Row)
 	}
-	info := pieceInfo{hash: merkle.Piece(p.Sealed), signature: p.Signature, sums: appendSums(nil, p.Sealed)}
+	p.Arrived(len(p.Sealed))
+	info := pieceInfo{hash: p.hash.Sum(), signature: p.Signature, sums: p.sums}
 	if p.Signature == nil {
 		return info, nil
 	}
@@ -135,7 +121,7 @@ func (l *Lot) check(p Piece) (pieceInfo, error) {
 }
 
 // take claims a row for one writer. It returns nil if there is nothing to write.
-func (l *Lot) take(p Piece, info pieceInfo) (*fill, error) {
+func (l *Lot) take(p *Piece, info pieceInfo) (*fill, error) {
 	l.shelf.store.mu.Lock()
 	defer l.shelf.store.mu.Unlock()
 	f, row := l.fill, p.Row

@@ -34,13 +34,15 @@ func open(t testing.TB, w *lotkit.World, fs lotstore.FS, capacity int64) *lotsto
 	return s
 }
 
-func put(t testing.TB, s *lotstore.Store, d *lotkit.Delivery, lot *lotstore.Lot, row int) error {
-	sealed, err := s.Pool.Get(t.Context(), d.Geometry.SealedBytes())
+func put(t testing.TB, d *lotkit.Delivery, lot *lotstore.Lot, row int) error {
+	p, err := lot.NewPiece(t.Context(), row)
 	if err != nil {
 		return err
 	}
-	copy(sealed, d.Pieces[lot.Index()][row])
-	return lot.Put(lotstore.Piece{Row: row, Sealed: sealed, Signature: new(d.Signature(lot.Index(), row)), Fresh: row%2 == 0})
+	copy(p.Sealed, d.Pieces[lot.Index()][row])
+	p.Arrived(row * 50_000)
+	p.Signature, p.Fresh = new(d.Signature(lot.Index(), row)), row%2 == 0
+	return lot.Put(p)
 }
 
 // upload returns nil once the lot is signed for.
@@ -50,7 +52,7 @@ func upload(t testing.TB, s *lotstore.Store, d *lotkit.Delivery, index int) erro
 		return err
 	}
 	for row := range d.Pieces[index] {
-		if err := put(t, s, d, lot, row); err != nil {
+		if err := put(t, d, lot, row); err != nil {
 			return err
 		}
 	}

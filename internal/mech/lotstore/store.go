@@ -45,7 +45,7 @@ type Config struct {
 	FS       FS
 	Network  *network.Network
 	Capacity int64
-	// Pool lends the buffers that [Lot.Put] takes over. Up to RecentBytes of them
+	// Pool lends the buffers of pieces. Up to RecentBytes of them
 	// stay lent, for fellow holders that are about to ask.
 	Pool        *buffer.Pool
 	RecentBytes int

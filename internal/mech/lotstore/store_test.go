@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/lab/lotkit"
 	"baton/internal/mech/buffer"
 	"baton/internal/mech/lotstore"
@@ -56,25 +57,26 @@ func TestFalsePiecesAreRefused(t *testing.T) {
 	s := open(t, w, lotkit.NewDisk(), 1<<30)
 	lot, err := s.Reserve(d.Admitted, 0)
 	check(t, err)
-	offer := func(what string, p lotstore.Piece, data []byte) {
+	offer := func(what string, row int, signature *identity.Signature, data []byte) {
 		t.Helper()
-		p.Sealed, _ = s.Pool.TryGet(len(data))
+		p, err := lot.NewPiece(t.Context(), row)
+		check(t, err)
 		copy(p.Sealed, data)
+		p.Signature = signature
 		if err := lot.Put(p); !fault.Integrity.Has(err) {
 			t.Errorf("%s: got %v", what, err)
 		}
 	}
 	good := new(d.Signature(0, 0))
-	offer("other bytes", lotstore.Piece{Signature: good}, d.Pieces[0][1])
-	offer("another row", lotstore.Piece{Row: 1, Signature: good}, d.Pieces[0][0])
-	offer("no such row", lotstore.Piece{Row: 2, Signature: good}, d.Pieces[0][0])
-	offer("cut short", lotstore.Piece{Signature: good}, d.Pieces[0][0][:100])
-	offer("no signature", lotstore.Piece{}, d.Pieces[0][0])
+	offer("other bytes", 0, good, d.Pieces[0][1])
+	offer("another row", 1, good, d.Pieces[0][0])
+	offer("no such row", 2, good, d.Pieces[0][0])
+	offer("no signature", 0, nil, d.Pieces[0][0])
 	if err := lot.SetHead(d.Head(1)); !fault.Integrity.Has(err) {
 		t.Errorf("another lot's head: got %v", err)
 	}
 	check(t, lot.SetHead(d.Head(0)))
-	offer("against the head", lotstore.Piece{}, d.Pieces[0][1])
+	offer("against the head", 0, nil, d.Pieces[0][1])
 	if _, whole := s.Pool.TryGet(poolBytes); !whole || lot.Progress().Rows.Len() != 0 {
 		t.Error("a refused piece was kept, or its buffer was")
 	}
@@ -86,7 +88,7 @@ func TestALotThatMissesItsRootIsEmptiedAndNotSigned(t *testing.T) {
 	s := open(t, w, lotkit.NewDisk(), 1<<30)
 	lot, err := s.Reserve(d.Admitted, 0)
 	check(t, err)
-	check(t, errors.Join(put(t, s, d, lot, 0), put(t, s, d, lot, 1)))
+	check(t, errors.Join(put(t, d, lot, 0), put(t, d, lot, 1)))
 	d.Pieces[0][0][7]++
 	check(t, s.Shelf(d.ID).SetRoots(d.Roots(0)))
 	haves := s.Haves(t.Context(), d.ID, delivery.Lots(0), 0)
@@ -129,7 +131,7 @@ func TestOnlyUnsignedLotsLapseOrAreAbandoned(t *testing.T) {
 	check(t, upload(t, s, d, 0))
 	one := s.Usage()
 	lot, err := s.Reserve(d.Admitted, 1)
-	check(t, errors.Join(err, put(t, s, d, lot, 0)))
+	check(t, errors.Join(err, put(t, d, lot, 0)))
 	if s.Lapse(time.Now().Add(-time.Hour)); s.Usage().Filling != 1 {
 		t.Fatal("a live reservation lapsed")
 	}

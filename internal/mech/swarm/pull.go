@@ -188,22 +188,26 @@ func (s *Swarm) run(ctx context.Context, p *pull) {
 // fetch gets a piece and stores it. Its errors are the peer's fault.
 func (s *Swarm) fetch(ctx context.Context, p *pull) (took time.Duration, err error) {
 	lot := p.job.lot
-	sealed, err := s.Pool.Get(ctx, p.job.pieceBytes)
+	piece, err := lot.NewPiece(ctx, p.row)
 	if err != nil {
 		return time.Since(p.started), err
 	}
 	at := holder.Piece{Delivery: p.job.id, Lot: lot.Index(), Row: p.row}
 	get := wire.GetPiece{Voucher: p.voucher, Priority: p.priority}
-	voucher, err := holder.Get(ctx, s.Client, p.peer, at, get, sealed, func(n int) { p.got.Add(int64(n)) })
+	voucher, err := holder.Get(ctx, s.Client, p.peer, at, get, piece.Sealed, func(n int) {
+		p.got.Add(int64(n))
+		piece.Arrived(n)
+	})
 	took = time.Since(p.started)
 	if err == nil && voucher.Head != nil {
 		err = lot.SetHead(*voucher.Head)
 	}
 	if err != nil {
-		s.Pool.Put(sealed)
+		piece.Discard()
 		return took, err
 	}
-	if err := lot.Put(lotstore.Piece{Row: p.row, Sealed: sealed, Signature: voucher.Signature}); fault.Integrity.Has(err) {
+	piece.Signature = voucher.Signature
+	if err := lot.Put(piece); fault.Integrity.Has(err) {
 		return took, err
 	}
 	return took, nil

@@ -73,19 +73,20 @@ func (s *Swarm) Stripe(a *statement.Admitted, index int, holdersOf func(lot int)
 // to be signed if it matches its root. Otherwise the error is [ErrBadParity], or
 // says that too few lots could be read.
 func (st *Stripe) Rebuild(ctx context.Context, lot *lotstore.Lot) error {
-	g, pool := st.delivery.Geometry, st.swarm.Pool
+	g := st.delivery.Geometry
 	var head custody.Head
 	for row := range g.LotRows(lot.Index()) {
-		sealed, err := pool.Get(ctx, g.SealedBytes())
+		piece, err := lot.NewPiece(ctx, row)
 		if err != nil {
 			return err
 		}
-		if err := st.rebuildRow(ctx, g.Column(lot.Index()), row, sealed); err != nil {
-			pool.Put(sealed)
+		if err := st.rebuildRow(ctx, g.Column(lot.Index()), row, piece.Sealed); err != nil {
+			piece.Discard()
 			return err
 		}
-		head.Pieces = append(head.Pieces, merkle.Piece(sealed))
-		if err := lot.Put(lotstore.Piece{Row: row, Sealed: sealed, Rebuilt: true}); err != nil {
+		head.Pieces = append(head.Pieces, merkle.Piece(piece.Sealed))
+		piece.Rebuilt = true
+		if err := lot.Put(piece); err != nil {
 			return asBadParity(err)
 		}
 	}

@@ -101,24 +101,28 @@ func (r *relay) servePut(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	defer leave()
-	sealed, err := r.pool.Get(req.Context(), size)
+	piece, err := lot.NewPiece(req.Context(), at.row)
 	if err != nil {
 		return err
 	}
-	if err := r.receive(w, req, sealed); err != nil {
-		r.pool.Put(sealed)
+	if err := r.receive(w, req, piece); err != nil {
+		piece.Discard()
 		return wire.Unavailable.Refuse("the piece did not arrive whole")
 	}
 	r.metrics.piecesPut.Inc()
-	return lot.Put(lotstore.Piece{Row: at.row, Sealed: sealed, Signature: &put.Signature, Fresh: true})
+	piece.Signature, piece.Fresh = &put.Signature, true
+	return lot.Put(piece)
 }
 
-func (r *relay) receive(w http.ResponseWriter, req *http.Request, sealed []byte) error {
+func (r *relay) receive(w http.ResponseWriter, req *http.Request, piece *lotstore.Piece) error {
 	control := http.NewResponseController(w)
-	for chunk := range slices.Chunk(sealed, chunkBytes) {
+	for chunk := range slices.Chunk(piece.Sealed, chunkBytes) {
 		_ = control.SetReadDeadline(chunkDeadline(intakeBytes, r.node.Relay.DownloadLimit))
-		if _, err := io.ReadFull(req.Body, chunk); err != nil {
-			return err
+		for block := range slices.Chunk(chunk, lotstore.BlockBytes) {
+			if _, err := io.ReadFull(req.Body, block); err != nil {
+				return err
+			}
+			piece.Arrived(len(block))
 		}
 	}
 	return control.SetReadDeadline(time.Time{})

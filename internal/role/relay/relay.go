@@ -41,6 +41,10 @@ const (
 	auditBytes  = 8 << 20
 	poolBytes   = intakeBytes + recentBytes + swarm.PullBytes + auditBytes
 	maxConns    = 1024
+
+	// Each connection may hold a small message. Larger ones share messageBytes.
+	smallMessageBytes = 8 << 10
+	messageBytes      = 4 << 20
 )
 
 // LotsFolder is the folder in a relay's store that holds the lot files.
@@ -77,12 +81,12 @@ type relay struct {
 	announcer *announce.Announcer
 	keeper    *keeper.Keeper
 
-	intake, outlet, audits, polls *gate
-	tickets                       *cache[ticketKey, struct{}]
-	releases                      *releases
-	mender                        *mender
-	drain                         *drain
-	metrics                       metrics
+	intake, outlet, audits, polls, messages *gate
+	tickets                                 *cache[ticketKey, struct{}]
+	releases                                *releases
+	mender                                  *mender
+	drain                                   *drain
+	metrics                                 metrics
 }
 
 // Run serves until ctx ends, and then returns nil. Every start has a new boot
@@ -132,7 +136,7 @@ func open(config Config) (*relay, error) {
 		link: transport.NewLink(node.Relay.UploadLimit, node.Relay.DownloadLimit), pool: buffer.NewPool(poolBytes),
 		chunks: buffer.NewPool(mostStreams * chunkBytes),
 		intake: newGate(intakeBytes), outlet: newGate(outletBytes(node.Relay.UploadLimit)),
-		audits: newGate(auditBytes), polls: newGate(maxPolls),
+		audits: newGate(auditBytes), polls: newGate(maxPolls), messages: newGate(messageBytes),
 		tickets: newCache[ticketKey, struct{}](maxTickets), releases: newReleases(),
 		mender: newMender(node), drain: newDrain(), metrics: newMetrics(),
 	}
@@ -170,7 +174,7 @@ func (r *relay) announceAll() {
 	}
 }
 
-func (r *relay) routes() *http.ServeMux {
+func (r *relay) routes() http.Handler {
 	mux := http.NewServeMux()
 	transport.Handle(mux, wire.Hold, r.serveHold)
 	transport.Handle(mux, wire.Haves, r.serveHaves)
@@ -182,7 +186,22 @@ func (r *relay) routes() *http.ServeMux {
 	mux.HandleFunc(http.MethodGet+" "+wire.PiecePattern, r.refusing(r.serveGet))
 	r.follower.Mount(mux)
 	r.keeper.Mount(mux)
-	return mux
+	return r.boundMessages(mux)
+}
+
+// boundMessages lets only a few large messages be read and served at once.
+func (r *relay) boundMessages(next http.Handler) http.Handler {
+	return r.refusing(func(w http.ResponseWriter, req *http.Request) error {
+		if req.Method == http.MethodPost && req.ContentLength > smallMessageBytes {
+			leave, err := r.messages.enter(req.Context(), transport.Caller(req), wire.Handoff, int(min(req.ContentLength, messageBytes)))
+			if err != nil {
+				return err
+			}
+			defer leave()
+		}
+		next.ServeHTTP(w, req)
+		return nil
+	})
 }
 
 func (r *relay) report() follow.Report {

@@ -1,0 +1,103 @@
+package relay_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"baton/internal/core/wire"
+	"baton/internal/lab/lotkit"
+	"baton/internal/mech/nodedir"
+)
+
+func TestAStoreThatIsSwappedForAnEmptyFolder(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3600)
+	r.Network.Timers.Scrub = 1
+	a := r.add(nil)
+	p := r.parcel(2, 1, 2, 4096, 1)
+	p.store(0, a)
+	check(t, p.hold(a, 1))
+	away := a.StoreDir + ".away"
+	unmount := func() { check(t, errors.Join(os.Rename(a.StoreDir, away), os.Mkdir(a.StoreDir, 0o700))) }
+	mount := func() {
+		if made, _ := os.ReadDir(a.StoreDir); len(made) > 0 {
+			t.Fatalf("the relay created %v", made)
+		}
+		check(t, errors.Join(os.Remove(a.StoreDir), os.Rename(away, a.StoreDir)))
+	}
+
+	unmount()
+	refused(t, "a piece for a reserved lot", wire.Unavailable, p.put(a, 1, 0))
+	refused(t, "a new lot", wire.Unavailable, p.hold(a, 2))
+	refused(t, "a read", wire.Unavailable, p.read(a, 0))
+	_, err := p.ask(a, 0)
+	refused(t, "an audit", wire.Unavailable, err)
+	_, err = p.ask(a)
+	refused(t, "a probe", wire.Unavailable, err)
+	if s := a.status(); !strings.Contains(s.Trouble, "store is missing") || s.Free != 0 {
+		t.Errorf("the status is %+v", s)
+	}
+	mount()
+	check(t, p.read(a, 0))
+	eventually(t, "it takes lots again", func() bool { return a.status().Trouble == "" })
+	p.store(1, a)
+	if s := a.status(); s.Lost != 0 || s.Lots != 2 {
+		t.Errorf("the status is %+v", s)
+	}
+
+	a.stop()
+	unmount()
+	if _, err := nodedir.Open(a.Dir); !errors.Is(err, nodedir.ErrNoStore) {
+		t.Errorf("a start without the store: %v", err)
+	}
+	mount()
+	a.start()
+	check(t, errors.Join(p.read(a, 0), p.read(a, 1)))
+}
+
+func TestADiskThatIsFullOrReadOnlyAndThenWell(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		errno syscall.Errno
+		says  string
+		code  wire.Code
+	}{{syscall.ENOSPC, "full", wire.Full}, {syscall.EROFS, "read-only", wire.Unavailable}} {
+		t.Run(c.says, func(t *testing.T) {
+			t.Parallel()
+			r, disk := newRig(t, 60), lotkit.NewDisk()
+			a := r.add(disk)
+			p := r.parcel(2, 1, 2, 4096, 1)
+			p.store(0, a)
+			check(t, errors.Join(p.hold(a, 1), p.put(a, 1, 0)))
+			disk.Before(func(op lotkit.Op, _ string) error {
+				if op == lotkit.Create || op == lotkit.Write || c.errno == syscall.EROFS && op.Changes() {
+					return c.errno
+				}
+				return nil
+			})
+			if err := p.put(a, 1, 1); err == nil {
+				t.Fatal("a piece that was not written was accepted")
+			}
+			for range 2 {
+				eventually(t, "the status and the roster show it", func() bool {
+					listed, _ := r.registry.Roster().Get(a.ID)
+					return strings.Contains(a.status().Trouble, c.says) && listed.Free == 0
+				})
+				if haves := p.haves(a, 1); haves.Signed.Len()+len(haves.Filling) > 0 {
+					t.Fatalf("the sender is told %+v, and would not move on", haves)
+				}
+				refused(t, "a new lot", c.code, p.hold(a, 2))
+				check(t, p.read(a, 0))
+				a.stop()
+				a.start()
+			}
+			disk.Before(nil)
+			eventually(t, "it takes lots again", func() bool { return a.status().Free > 0 && a.status().Trouble == "" })
+			p.store(1, a)
+			eventually(t, "the use equals a recount", func() bool { now, _ := disk.Bytes(); return now == a.status().Used })
+		})
+	}
+}

@@ -1,0 +1,58 @@
+package relay
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/wire"
+)
+
+func TestAGateGoesByPriorityAndStarvesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate(1)
+		leave, _ := g.enter(t.Context(), identity.ID{}, wire.Handoff, 1)
+		var order []wire.Priority
+		var waiting sync.WaitGroup
+		for i, priority := range []wire.Priority{wire.Repair, wire.Handoff, wire.Receiving, wire.Receiving, wire.Receiving, wire.Endangered} {
+			waiting.Go(func() {
+				if leave, err := g.enter(t.Context(), identity.ID{byte(i + 1)}, priority, 1); err == nil {
+					order = append(order, priority)
+					leave()
+				}
+			})
+			synctest.Wait()
+		}
+		leave()
+		waiting.Wait()
+		if want := []wire.Priority{wire.Endangered, wire.Receiving, wire.Repair, wire.Receiving, wire.Receiving, wire.Handoff}; !slices.Equal(order, want) {
+			t.Fatalf("the order was %v, not %v", order, want)
+		}
+	})
+}
+
+func TestOneCallerCannotFillAGateOrItsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, greedy, start := newGate(8), identity.ID{1}, time.Now()
+		outcomes := make(chan error, 1000)
+		for range cap(outcomes) {
+			go func() { _, err := g.enter(t.Context(), greedy, wire.Endangered, 1); outcomes <- err }()
+		}
+		synctest.Wait()
+		if _, err := g.enter(t.Context(), identity.ID{2}, wire.Handoff, 2); err != nil || time.Since(start) > 0 || len(outcomes) < cap(outcomes)-maxWaiting {
+			t.Fatalf("another caller got %v after %s, with %d answered", err, time.Since(start), len(outcomes))
+		}
+		admitted := 0
+		for range cap(outcomes) {
+			if !wire.Busy.Has(<-outcomes) {
+				admitted++
+			}
+		}
+		if admitted != 6 || time.Since(start) != gateWait {
+			t.Fatalf("%d were admitted, and the last was answered after %s", admitted, time.Since(start))
+		}
+	})
+}

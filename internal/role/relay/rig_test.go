@@ -1,0 +1,276 @@
+package relay_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/lab/lotkit"
+	"baton/internal/mech/holder"
+	"baton/internal/mech/lotstore"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/transport"
+	"baton/internal/role/registry"
+	"baton/internal/role/relay"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func refused(t *testing.T, what string, code wire.Code, err error) {
+	t.Helper()
+	if !code.Has(err) {
+		t.Errorf("%s: got %v, want a refusal as %s", what, err, code)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("never happened: %s", what)
+		}
+	}
+}
+
+// A rig is real relays in this process, and one record node that has a real
+// roster and whatever releases the test gives it.
+type rig struct {
+	*lotkit.World
+	t        *testing.T
+	registry *registry.Service
+	ended    sync.Map // of delivery.ID to statement.Release
+	down     atomic.Bool
+	asked    atomic.Int64
+}
+
+func newRig(t *testing.T, scale int) *rig {
+	r := &rig{World: lotkit.NewWorld(1, scale), t: t}
+	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
+	check(t, err)
+	r.Network.Records[0].Addr = listener.Addr().String()
+	r.Network.Timers.RelayDown = time.Hour // a starved test process is no outage
+	node := &nodedir.Node{Role: nodedir.Record, Dir: t.TempDir(), Key: r.RecordKey, Network: r.Network, Listen: listener.Addr().String()}
+	check(t, nodedir.Init(node))
+	r.registry = registry.New(registry.Config{Node: node, Client: r.client(r.RecordKey), Log: quiet, Withdrawn: func(network.Serial) bool { return false }})
+	mux := http.NewServeMux()
+	r.registry.Mount(mux)
+	transport.Handle(mux, wire.RecordReleases, r.serveReleases)
+	server := transport.Server{Key: r.RecordKey, Link: transport.NewLink(0, 0), Handler: mux, MaxConns: 1000, Log: quiet}
+	var running sync.WaitGroup
+	running.Go(func() { _ = server.Serve(t.Context(), listener) })
+	running.Go(func() { _ = r.registry.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	return r
+}
+
+func (r *rig) serveReleases(_ context.Context, _ identity.ID, request wire.ReleasesRequest) (reply wire.ReleasesReply, err error) {
+	defer r.asked.Add(1)
+	if r.down.Load() {
+		return reply, wire.Unavailable.Refuse("down")
+	}
+	for _, id := range request.Deliveries {
+		if release, ok := r.ended.Load(id); ok {
+			reply.Released = append(reply.Released, wire.Ended{Delivery: id, Release: []signed.Message(release.(statement.Release))})
+		}
+	}
+	return reply, nil
+}
+
+func (r *rig) client(key *identity.Key) *transport.Client {
+	client := transport.NewClient(key, transport.NewLink(0, 0))
+	r.t.Cleanup(client.Close)
+	return client
+}
+
+// A node is one relay, which a test may stop and start again.
+type node struct {
+	*nodedir.Node
+	network.Peer
+	rig   *rig
+	fs    lotstore.FS
+	stop  func()
+	ended chan error
+}
+
+// add starts a relay on fs, or on a real folder if that is nil.
+func (r *rig) add(fs lotstore.FS, adjust ...func(*nodedir.RelaySettings)) *node {
+	key, addr := r.NewKey(), freeAddr(r.t)
+	invite := network.Invite{Role: network.Relay, Volunteer: key.ID().Short(), Region: "here"}
+	r.Fill(invite.Serial[:])
+	settings := nodedir.RelaySettings{Addr: addr, Capacity: 1 << 30, Uplink: 1 << 30}
+	settings.Member = network.NewToken(r.Network, r.NetworkKey, invite, r.NewKey()).Claim(key.ID())
+	for _, change := range adjust {
+		change(&settings)
+	}
+	n := &node{Peer: network.Peer{ID: key.ID(), Addr: addr}, rig: r, fs: fs}
+	n.Node = &nodedir.Node{Role: nodedir.Relay, Dir: r.t.TempDir(), Key: key, Network: r.Network, Listen: addr, Relay: settings}
+	check(r.t, nodedir.Init(n.Node))
+	n.start()
+	return n
+}
+
+var ports atomic.Int32
+
+// freeAddr stays below the ports that outgoing connections take.
+func freeAddr(t *testing.T) string {
+	for range 1000 {
+		addr := fmt.Sprintf("127.0.0.1:%d", 10000+(firstPort+int(ports.Add(1)))%10000)
+		if listener, err := net.Listen("tcp", addr); err == nil {
+			check(t, listener.Close())
+			return addr
+		}
+	}
+	t.Fatal("no free port")
+	return ""
+}
+
+var firstPort = int(time.Now().UnixNano() % 10000)
+
+func (n *node) start() {
+	t := n.rig.t
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	ready, ended, stopped := make(chan struct{}), make(chan error, 1), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		ended <- relay.Run(ctx, relay.Config{Node: n.Node, Log: quiet, FS: n.fs, Ready: func() { close(ready) }})
+	}()
+	n.ended, n.stop = ended, func() { cancel(); <-stopped }
+	t.Cleanup(n.stop)
+	select {
+	case <-ready:
+	case err := <-ended:
+		t.Fatal(err)
+	}
+	eventually(t, "the relay is on the roster", func() bool { return n.status().Unreachable == "" })
+}
+
+func (n *node) status() relay.Status {
+	status, err := relay.QueryStatus(n.rig.t.Context(), n.Node)
+	check(n.rig.t, err)
+	return status
+}
+
+func (n *node) lotFile(d *parcel, lot int) string {
+	names, err := filepath.Glob(filepath.Join(n.StoreDir, relay.LotsFolder, fmt.Sprintf("%s-%d-*", d.ID, lot)))
+	if err != nil || len(names) != 1 {
+		n.rig.t.Fatalf("lot %d has the files %q: %v", lot, names, err)
+	}
+	return names[0]
+}
+
+// A parcel is a delivery, and its sender's calls.
+type parcel struct {
+	*lotkit.Delivery
+	rig    *rig
+	client *transport.Client
+}
+
+func (r *rig) parcel(data, parity, rows, pieceBytes, copies int) *parcel {
+	d := r.NewDelivery(lotkit.Shape(data, parity, rows, pieceBytes), copies)
+	return &parcel{d, r, r.client(d.Key)}
+}
+
+func peers(nodes ...*node) (peers []network.Peer) {
+	for _, n := range nodes {
+		peers = append(peers, n.Peer)
+	}
+	return peers
+}
+
+// hold reserves a lot, and gives the roots with it.
+func (p *parcel) hold(n *node, lot int, others ...*node) error {
+	request := wire.HoldRequest{Grant: p.Grant, Lots: []wire.LotOrder{{Lot: lot, Peers: peers(others...)}}}
+	request.Roots = append(request.Roots, p.Roots(0))
+	reply, err := transport.Do(p.rig.t.Context(), p.client, n.Peer, wire.Hold, request)
+	if err == nil && !reply.Accepted.Has(lot) {
+		return reply.Refusal
+	}
+	return err
+}
+
+func (p *parcel) put(n *node, lot, row int) error {
+	at := holder.Piece{Delivery: p.ID, Lot: lot, Row: row}
+	return holder.Put(p.rig.t.Context(), p.client, n.Peer, at, wire.PutPiece{Signature: p.Signature(lot, row)}, p.Pieces[lot][row], nil)
+}
+
+func (p *parcel) haves(n *node, lot int) wire.HavesReply {
+	p.rig.t.Helper()
+	reply, err := transport.Do(p.rig.t.Context(), p.client, n.Peer, wire.Haves, wire.HavesRequest{Delivery: p.ID, Lots: delivery.Lots(lot)})
+	check(p.rig.t, err)
+	return reply
+}
+
+func (p *parcel) await(n *node, lot int) {
+	p.rig.t.Helper()
+	eventually(p.rig.t, fmt.Sprint("lot ", lot, " is signed for"), func() bool { return p.haves(n, lot).Signed.Has(lot) })
+}
+
+// store gives each piece of a lot to one of its holders, and waits until all have signed.
+func (p *parcel) store(lot int, holders ...*node) {
+	p.rig.t.Helper()
+	for _, n := range holders {
+		check(p.rig.t, p.hold(n, lot, holders...))
+	}
+	for row := range p.Pieces[lot] {
+		check(p.rig.t, p.put(holders[row%len(holders)], lot, row))
+	}
+	for _, n := range holders {
+		p.await(n, lot)
+	}
+}
+
+// get fails the test if the relay serves a wrong byte.
+func (p *parcel) get(client *transport.Client, n *node, lot, row int, get wire.GetPiece) error {
+	got := make([]byte, p.Geometry.SealedBytes()-get.Offset)
+	_, err := holder.Get(p.rig.t.Context(), client, n.Peer, holder.Piece{Delivery: p.ID, Lot: lot, Row: row}, get, got, nil)
+	if err == nil && !bytes.Equal(got, p.Pieces[lot][row][get.Offset:]) {
+		p.rig.t.Errorf("row %d of lot %d was served with wrong bytes", row, lot)
+	}
+	return err
+}
+
+func (p *parcel) read(n *node, lot int) error {
+	for row := range p.Pieces[lot] {
+		if err := p.get(p.client, n, lot, row, wire.GetPiece{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *parcel) ask(n *node, audit ...int) (holder.Answer, error) {
+	auditor := holder.Auditor{Client: p.client, Network: p.rig.Network, Delivery: p.Admitted}
+	return auditor.Ask(p.rig.t.Context(), n.Peer, holder.NewNonce(), audit...)
+}
+
+// mend orders as keeper would.
+func (p *parcel) mend(keeper, n *node, order wire.MendOrder) error {
+	request := wire.MendRequest{Grant: p.Grant, Lots: []wire.MendOrder{order}}
+	reply, err := transport.Do(p.rig.t.Context(), p.rig.client(keeper.Key), n.Peer, wire.Mend, request)
+	if err == nil && !reply.Accepted.Has(order.Lot) {
+		return reply.Refusal
+	}
+	return err
+}
