@@ -7,9 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
@@ -25,6 +28,7 @@ const (
 	// sumsTimeout is short, so that a lost connection holds up no start for long.
 	sumsTimeout   = 10 * time.Second
 	stillStarting = 30 * time.Second
+	warnEvery     = 5 * time.Minute
 )
 
 var errNoProgress = errors.New("the reply answers nothing that was asked, or more")
@@ -59,12 +63,15 @@ func (n *node) isReady() bool {
 // follow merges from one peer until ctx ends, and reports the first whole merge.
 func (n *node) follow(ctx context.Context, peer network.Peer, merged chan<- struct{}) {
 	gossip := max(n.net.Timers.Gossip, leastGossip)
+	warnings := rate.NewLimiter(rate.Every(warnEvery), 1)
 	for wait, first := firstCall, true; ; wait = min(2*wait, tick) {
 		err := n.mergeFrom(ctx, peer, !n.isReady())
 		n.metrics.noteMerge(err)
-		if err != nil {
-			n.log.Debug("merge failed", "peer", peer.ID.Short(), "err", err)
-		} else if first {
+		notUpYet := wait < tick && fault.Later.Has(err)
+		if err != nil && ctx.Err() == nil && !notUpYet && warnings.Allow() {
+			n.log.Warn("can't merge from a record node", "peer", peer.ID.Short(), "addr", peer.Addr, "err", err)
+		}
+		if err == nil && first {
 			first = false
 			merged <- struct{}{}
 		}
@@ -80,10 +87,9 @@ func (n *node) follow(ctx context.Context, peer network.Peer, merged chan<- stru
 
 // mergeFrom returns nil once the node has all that peer had at the call.
 func (n *node) mergeFrom(ctx context.Context, peer network.Peer, starting bool) error {
-	racks, sums := n.store.racks()
 	quick, cancel := context.WithTimeout(ctx, sumsTimeout)
 	defer cancel()
-	reply, err := transport.Do(quick, n.client, peer, wire.MergeSums, wire.SumsRequest{Racks: sums, Starting: starting})
+	reply, err := transport.Do(quick, n.client, peer, wire.MergeSums, wire.SumsRequest{Racks: n.store.rackSums(), Starting: starting})
 	if err != nil {
 		return err
 	}
@@ -92,8 +98,8 @@ func (n *node) mergeFrom(ctx context.Context, peer network.Peer, starting bool) 
 		if theirs.Rack < 0 || theirs.Rack >= wire.Racks {
 			return errNoProgress
 		}
-		for i, sum := range theirs.Shelves {
-			if sum != racks[theirs.Rack].Shelves[i] {
+		for i, sum := range n.store.rack(theirs.Rack).Shelves {
+			if sum != theirs.Shelves[i] {
 				request.Shelves = append(request.Shelves, theirs.Rack*wire.RackShelves+i)
 			}
 		}
@@ -169,10 +175,13 @@ func (n *node) mergeItems(ctx context.Context, peer network.Peer, keys []digest.
 func (n *node) checkItem(key digest.Hash, item *wire.Item, adopt bool) (func(*txn) error, error) {
 	if item.Standing != nil {
 		standing, err := codec.Decode[record.Standing](item.Standing)
-		if err != nil {
-			return nil, err
+		if err != nil || standingKey(standing.Serial) != key {
+			return nil, errNoProgress
 		}
 		return func(t *txn) error { return t.stand(standing) }, standing.Check(n.net)
+	}
+	if len(item.Entries) == 0 {
+		return nil, errNoProgress
 	}
 	if !adopt {
 		item.Open = nil

@@ -12,10 +12,9 @@ func (n *node) serveSums(_ context.Context, _ identity.ID, request wire.SumsRequ
 	if request.Starting { // before the sums, so that a proposal which closes now is in one or the other
 		reply.Open = n.live.open()
 	}
-	racks, sums := n.store.racks()
-	for i, sum := range sums {
+	for i, sum := range n.store.rackSums() {
 		if sum != request.Racks[i] {
-			reply.Racks = append(reply.Racks, racks[i])
+			reply.Racks = append(reply.Racks, n.store.rack(i))
 		}
 	}
 	return reply, nil

@@ -167,18 +167,16 @@ func (s *store) knows(id identity.ID) (bool, error) {
 	})
 }
 
-// racks returns the sums of the shelves, and of their racks.
-func (s *store) racks() (racks []wire.Rack, sums [wire.Racks]digest.Hash) {
-	racks = make([]wire.Rack, wire.Racks)
+func (s *store) rackSums() [wire.Racks]digest.Hash {
 	s.mu.Lock()
-	for i := range racks {
-		racks[i] = wire.Rack{Rack: i, Shelves: [wire.RackShelves]digest.Hash(s.sums[i*wire.RackShelves:])}
-	}
-	s.mu.Unlock()
-	for i := range racks {
-		sums[i] = digest.Sum("rack", digest.Join(racks[i].Shelves[:]))
-	}
-	return racks, sums
+	defer s.mu.Unlock()
+	return s.racks
+}
+
+func (s *store) rack(i int) wire.Rack {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return wire.Rack{Rack: i, Shelves: [wire.RackShelves]digest.Hash(s.sums[i*wire.RackShelves:])}
 }
 
 func (s *store) indexPage(request wire.IndexRequest) (wire.IndexReply, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"maps"
@@ -31,6 +32,8 @@ const (
 	maxBatch = 1024
 	// cachedEntries bounds the records in memory. An entry takes about a kilobyte.
 	cachedEntries = 60_000
+
+	damagedHint = "if the file is damaged, move it away: the node then starts empty and catches up"
 )
 
 // The buckets. docs/record.md lists their keys and values.
@@ -83,6 +86,7 @@ type store struct {
 	cache     map[delivery.ID]record.Ballot
 	cached    int // entries
 	sums      [shelves]digest.Hash
+	racks     [wire.Racks]digest.Hash
 	withdrawn map[network.Serial]bool
 }
 
@@ -95,7 +99,7 @@ func openStore(path string, net *network.Network, self identity.ID, present func
 	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
 	if err != nil {
 		return nil, fault.WithHint(fmt.Errorf("open %s: %w", path, err),
-			"if the file is damaged, move it away: the node then starts empty and catches up")
+			damagedHint)
 	}
 	s := &store{
 		db: db, net: net, self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}),
@@ -105,7 +109,7 @@ func openStore(path string, net *network.Network, self identity.ID, present func
 		err = db.View(s.load)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), db.Close())
+		return nil, errors.Join(fault.WithHint(fmt.Errorf("open %s: %w", path, err), damagedHint), db.Close())
 	}
 	return s, nil
 }
@@ -145,7 +149,7 @@ func (s *store) load(tx *bolt.Tx) error {
 	}
 	s.clock = newClock(h.Clock)
 	for key, sum := range scan(tx.Bucket(sumsBucket), nil, nil) {
-		s.sums[shelfOf(key)] = digest.Hash(sum)
+		s.setSum(shelfOf(key), digest.Hash(sum))
 	}
 	for key := range scan(tx.Bucket(withdrawnBucket), nil, nil) {
 		s.withdrawn[network.Serial(key)] = true
@@ -241,9 +245,17 @@ func (s *store) publish(t *txn) {
 		s.remember(b)
 	}
 	for shelf, sum := range t.sums {
-		s.sums[shelf] = sum
+		s.setSum(shelf, sum)
 	}
 	maps.Copy(s.withdrawn, t.withdrawn)
+}
+
+// setSum needs s.mu.
+func (s *store) setSum(shelf int, sum digest.Hash) {
+	rack := s.racks[shelf/wire.RackShelves][:]
+	subtle.XORBytes(rack, rack, s.sums[shelf][:])
+	subtle.XORBytes(rack, rack, sum[:])
+	s.sums[shelf] = sum
 }
 
 // remember needs s.mu. It makes room by dropping records at random.

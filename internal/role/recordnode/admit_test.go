@@ -1,0 +1,99 @@
+package recordnode
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"baton/internal/core/admission"
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/lab/recordtest"
+)
+
+const (
+	smallRelay   = 100 << 20
+	smallPackage = 18 << 20
+)
+
+// room returns how many small packages six small relays may take, less one relay's worth.
+func room(d *recordtest.Delivery) int {
+	return int(5 * smallRelay * 9 / 10 / admission.Stored(d.Geometry, 3))
+}
+
+func TestSimultaneousOffersFillTheNetwork(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{relayBytes: smallRelay}), t.Context()
+	offers := make([]*recordtest.Delivery, 24)
+	for i := range offers {
+		offers[i] = n.offer(n.alice, smallPackage, keep)
+	}
+	var admitted, attempts atomic.Int32
+	var group sync.WaitGroup
+	for i, d := range offers {
+		group.Go(func() {
+			rng := rand.New(rand.NewPCG(1, uint64(i)))
+			for int(admitted.Load()) < room(d) && attempts.Add(1) < 10_000 {
+				if err := n.admit(d); err == nil {
+					admitted.Add(1)
+					return
+				} else if !fault.Later.Has(err) || !strings.Contains(err.Error(), "full") {
+					t.Error(err)
+					return
+				}
+				time.Sleep(time.Duration(rng.IntN(200)) * time.Millisecond)
+			}
+		})
+	}
+	group.Wait()
+	got, fits := int(admitted.Load()), room(offers[0])
+	t.Logf("%d admitted in %d attempts; %d fit", got, attempts.Load(), fits)
+	// Each node votes for no more than fit, and an offer needs four of the five.
+	if got < fits || got > fits*5/4 {
+		t.Fatalf("%d admitted where %d fit", got, fits)
+	}
+	sent := must(n.as(n.alice).List(ctx))(t)
+	if len(sent) != got {
+		t.Fatalf("%d deliveries are listed, and %d were admitted", len(sent), got)
+	}
+	for _, d := range offers {
+		if err := n.propose(d, d.Cancel()); err == nil {
+			n.awaitRelease(d, record.Cancelled)
+		}
+	}
+	whole := n.offer(n.alice, int64(fits)*smallPackage*9/10, keep)
+	eventually(t, "all the space is free again", func() bool { return n.admit(whole) == nil })
+}
+
+func TestAnUnconfirmedOfferLapses(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{relayBytes: smallRelay, timers: func(timers *network.Timers) { timers.OfferHold = time.Millisecond }})
+	first, next := n.offer(n.alice, 6*smallPackage, keep), n.offer(n.alice, 6*smallPackage, keep)
+	must(n.as(n.alice).Admit(t.Context(), first.Offer))(t)
+	eventually(t, "the next offer is admitted", func() bool { return n.admit(next) == nil })
+	wantClass(t, "the lapsed offer", n.admit(first), fault.Later)
+}
+
+func TestQuotaGoesByInviteAndSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	dave := n.User("dave", 10<<20)
+	err := n.admit(n.offer(dave, 11<<20, keep))
+	if wantClass(t, "more than the quota", err, fault.Local); fault.Hint(err) == "" {
+		t.Fatal("no hint")
+	}
+	first, next := n.offer(dave, 6<<20, keep), n.offer(dave, 6<<20, keep)
+	check(t, n.admit(first))
+	n.stop(0, 1, 2, 3, 4)
+	n.start(0, 1, 2, 3, 4)
+	n.awaitRelays(0, 1, 2, 3, 4)
+	if err := n.admit(next); !fault.Later.Has(err) || !strings.Contains(err.Error(), "quota") {
+		t.Fatalf("over quota: %v", err)
+	}
+	check(t, n.propose(first, first.Cancel()))
+	eventually(t, "the quota is free", func() bool { return n.admit(next) == nil })
+}

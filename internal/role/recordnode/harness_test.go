@@ -1,0 +1,353 @@
+package recordnode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/lab/recordtest"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func must[T any](v T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		t.Helper()
+		check(t, err)
+		return v
+	}
+}
+
+func eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// background runs work until the returned function is called, or the test ends.
+func background(t testing.TB, work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() { defer close(done); work(ctx) }()
+	stop = func() { cancel(); <-done }
+	t.Cleanup(stop)
+	return stop
+}
+
+// A front holds a node's address for the whole test, and passes calls on.
+type front struct {
+	addr    string
+	backend atomic.Pointer[string] // nil while the node is down
+	frozen  atomic.Bool
+}
+
+func newFront(t testing.TB) *front {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { listener.Close() })
+	f := &front{addr: listener.Addr().String()}
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go f.pass(conn)
+		}
+	}()
+	return f
+}
+
+func (f *front) pass(conn net.Conn) {
+	defer conn.Close()
+	addr := f.backend.Load()
+	if f.frozen.Load() {
+		_, _ = io.Copy(io.Discard, conn)
+	} else if addr != nil {
+		if node, err := net.Dial("tcp", *addr); err == nil {
+			go func() { _, _ = io.Copy(node, conn); node.Close() }()
+			_, _ = io.Copy(conn, node)
+		}
+	}
+}
+
+type testNode struct {
+	*front
+	dir   *nodedir.Node
+	stop  func()
+	ready chan struct{}
+}
+
+// A testNet is real record nodes, and relays that only check in.
+type testNet struct {
+	*recordtest.World
+	t                 testing.TB
+	nodes             []*testNode
+	relays            []*recordtest.Member
+	alice, bob, carol *recordtest.Member
+	offers            atomic.Int32
+	clients           sync.Map
+}
+
+type netOptions struct {
+	relayBytes int64
+	timers     func(*network.Timers)
+}
+
+// noGossip leaves it to reads, writes and catch-up to spread statements.
+func noGossip(timers *network.Timers) { timers.Gossip = time.Hour }
+
+func quickGossip(timers *network.Timers) { timers.Gossip = leastGossip }
+
+func startNet(t testing.TB, options netOptions) *testNet {
+	w := recordtest.NewWorld(5)
+	n := &testNet{World: w, t: t, relays: w.Relays(6), alice: w.User("alice", 0), bob: w.User("bob", 0), carol: w.User("carol", 0)}
+	w.Net.Timers.CheckIn = time.Second
+	if options.timers != nil {
+		options.timers(&w.Net.Timers)
+	}
+	for i := range w.Nodes {
+		n.nodes = append(n.nodes, &testNode{front: newFront(t)})
+		w.Net.Records[i].Addr = n.nodes[i].addr
+	}
+	for i, node := range n.nodes {
+		node.dir = &nodedir.Node{Role: nodedir.Record, Dir: t.TempDir(), Key: w.Nodes[i], Network: w.Net, Listen: node.addr}
+		check(t, nodedir.Init(node.dir))
+	}
+	n.start(0, 1, 2, 3, 4)
+	for _, relay := range n.relays {
+		n.startRelay(relay, options.relayBytes)
+	}
+	n.awaitRelays(0, 1, 2, 3, 4)
+	return n
+}
+
+func (n *testNet) launch(i int) {
+	node := n.nodes[i]
+	node.ready = make(chan struct{})
+	node.frozen.Store(false)
+	node.stop = background(n.t, func(ctx context.Context) {
+		for err := error(syscall.EADDRINUSE); errors.Is(err, syscall.EADDRINUSE); {
+			probe, _ := net.Listen("tcp", "127.0.0.1:0")
+			dir := *node.dir
+			dir.Listen = probe.Addr().String()
+			probe.Close()
+			node.backend.Store(&dir.Listen)
+			err = Run(ctx, Config{Node: &dir, Log: quiet, Ready: func() { close(node.ready) }})
+			if err != nil && !errors.Is(err, syscall.EADDRINUSE) && ctx.Err() == nil {
+				n.t.Error(err)
+			}
+		}
+	})
+}
+
+func (n *testNet) start(nodes ...int) {
+	n.t.Helper()
+	for _, i := range nodes {
+		n.launch(i)
+	}
+	for _, i := range nodes {
+		eventually(n.t, "the node has caught up", n.nodes[i].isReady)
+	}
+}
+
+func (node *testNode) isReady() bool {
+	select {
+	case <-node.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+func (n *testNet) stop(nodes ...int) {
+	for _, i := range nodes {
+		n.nodes[i].backend.Store(nil)
+		n.nodes[i].stop()
+	}
+}
+
+// freeze makes a node take connections and never answer.
+func (n *testNet) freeze(i int) {
+	n.nodes[i].frozen.Store(true)
+	n.stop(i)
+}
+
+// impersonate replaces a node with one that serves only what mount gives it.
+func (n *testNet) impersonate(i int, mount func(*http.ServeMux)) {
+	n.stop(i)
+	mux := http.NewServeMux()
+	mount(mux)
+	addr := serve(n.t, n.Nodes[i], mux)
+	n.nodes[i].backend.Store(&addr)
+}
+
+func serve(t testing.TB, key *identity.Key, mux *http.ServeMux) (addr string) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	server := transport.Server{Key: key, Link: &transport.Link{}, Handler: mux, MaxConns: 1000, Log: quiet}
+	background(t, func(ctx context.Context) { _ = server.Serve(ctx, listener) })
+	return listener.Addr().String()
+}
+
+func (n *testNet) file(i int) string { return filepath.Join(n.nodes[i].dir.StoreDir, StoreFile) }
+
+// snapshot copies a node's disk, and returns what puts the copy back.
+func (n *testNet) snapshot(i int) (restore func()) {
+	n.stop(i)
+	data := must(os.ReadFile(n.file(i)))(n.t)
+	n.start(i)
+	n.awaitRelays(i)
+	return func() { check(n.t, os.WriteFile(n.file(i), data, 0o600)) }
+}
+
+func (n *testNet) startRelay(relay *recordtest.Member, capacity int64) {
+	if capacity == 0 {
+		capacity = 1 << 44
+	}
+	mux := http.NewServeMux()
+	addr := serve(n.t, relay.Key, mux)
+	dir := &nodedir.Node{
+		Role: nodedir.Relay, Dir: n.t.TempDir(), Key: relay.Key, Network: n.Net, Listen: addr,
+		Relay: nodedir.RelaySettings{Member: relay.Membership, Addr: addr, Capacity: capacity, Uplink: 1 << 34},
+	}
+	check(n.t, nodedir.Init(dir))
+	follower := follow.New(follow.Config{
+		Node: dir, Client: n.transport(relay.Key), Boot: roster.Boot{1}, Log: quiet,
+		Report: func() follow.Report { return follow.Report{Free: capacity} }, Notice: func(follow.Notice) {},
+	})
+	follower.Mount(mux)
+	background(n.t, func(ctx context.Context) { _ = follower.Run(ctx) })
+}
+
+// awaitRelays waits until the nodes list every relay.
+func (n *testNet) awaitRelays(nodes ...int) {
+	n.t.Helper()
+	for _, i := range nodes {
+		eventually(n.t, fmt.Sprint("node ", i, " lists every relay"), func() bool { return n.listed(i) == len(n.relays) })
+	}
+}
+
+func (n *testNet) listed(i int) int {
+	reply, err := call(n, n.alice.Key, i, wire.Watch, wire.WatchRequest{})
+	if err != nil {
+		return -1
+	}
+	return len(reply.Delta.Up)
+}
+
+func (n *testNet) transport(key *identity.Key) *transport.Client {
+	if client, ok := n.clients.Load(key.ID()); ok {
+		return client.(*transport.Client)
+	}
+	client := transport.NewClient(key, &transport.Link{})
+	n.t.Cleanup(client.Close)
+	n.clients.Store(key.ID(), client)
+	return client
+}
+
+func (n *testNet) as(m *recordtest.Member) *quorum.Client {
+	return quorum.New(n.Net, m.Key, n.transport(m.Key))
+}
+
+// call calls one node alone.
+func call[Request, Reply any](n *testNet, key *identity.Key, i int, c wire.Call[Request, Reply], request Request) (Reply, error) {
+	return transport.Do(n.t.Context(), n.transport(key), n.Net.Records[i], c, request)
+}
+
+// own returns the record in one node's own set, or nil.
+func (n *testNet) own(i int, id delivery.ID) *record.Record {
+	n.t.Helper()
+	reply := must(call(n, n.Nodes[0], i, wire.RecordView, wire.ReadRequest{Delivery: id}))(n.t)
+	return must(record.NewSet(n.Net, id).Add(reply.Entries...))(n.t).Record()
+}
+
+func (n *testNet) offer(sender *recordtest.Member, contentBytes int64, terms statement.Offer) *recordtest.Delivery {
+	terms.Time = int64(n.offers.Add(1))
+	return n.Offer(sender, contentBytes, terms)
+}
+
+func (n *testNet) admit(d *recordtest.Delivery) error {
+	grant, err := n.as(d.Sender).Admit(n.t.Context(), d.Offer)
+	if err != nil {
+		return err
+	}
+	return n.as(d.Sender).Confirm(n.t.Context(), grant)
+}
+
+func (n *testNet) propose(d *recordtest.Delivery, statements ...signed.Message) error {
+	return n.as(d.Sender).Propose(n.t.Context(), d.ID, statements, d.Attachments)
+}
+
+// handOff takes a small delivery of alice's as far as its certificate.
+func (n *testNet) handOff(terms statement.Offer, to ...*recordtest.Member) *recordtest.Delivery {
+	n.t.Helper()
+	d := n.offer(n.alice, 1<<20, terms)
+	check(n.t, n.admit(d))
+	check(n.t, n.propose(d, d.Name(to...), d.Seal(), d.Certify(d.RollCall(n.relays))))
+	return d
+}
+
+func (n *testNet) complete(d *recordtest.Delivery, r *recordtest.Member) {
+	n.t.Helper()
+	check(n.t, n.as(r).Write(n.t.Context(), d.ID, d.Complete(r)))
+}
+
+func (n *testNet) read(d *recordtest.Delivery) *record.Record {
+	n.t.Helper()
+	return must(n.as(d.Sender).Read(n.t.Context(), d.ID))(n.t)
+}
+
+func (n *testNet) released(d *recordtest.Delivery) bool {
+	n.t.Helper()
+	return must(n.as(n.relays[0]).Releases(n.t.Context(), []delivery.ID{d.ID}))(n.t)[d.ID] != nil
+}
+
+func (n *testNet) awaitRelease(d *recordtest.Delivery, state record.State) {
+	n.t.Helper()
+	eventually(n.t, "the delivery is released", func() bool { return n.released(d) })
+	if r := n.read(d); r.State != state || r.Release.Check(n.Net, d.ID) != nil {
+		n.t.Fatalf("released as %s with %d votes, want %s", r.State, len(r.Release), state)
+	}
+}
+
+// kept asks each node for its vote to release d, as a liar might, and expects none.
+func (n *testNet) kept(d *recordtest.Delivery, nodes ...int) {
+	n.t.Helper()
+	for _, i := range nodes {
+		if _, err := call(n, n.Nodes[0], i, wire.RecordRelease, wire.ReleaseRequest{Delivery: d.ID, Vote: true}); !wire.Busy.Has(err) {
+			n.t.Fatalf("node %d, asked to release too early: %v", i, err)
+		}
+	}
+}
