@@ -65,7 +65,7 @@ func Read(tb testing.TB, dir string) Files {
 			files[name] = Link(target)
 		default:
 			var content []byte
-			content, err = os.ReadFile(path) //nolint:gosec // the test's own folder
+			content, err = os.ReadFile(path)
 			files[name] = string(content)
 		}
 		return err

@@ -68,7 +68,7 @@ func makeDurable(dir string, v volume) error {
 	if err := makeDurable(parent, v); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dir, 0o777); err != nil { //nolint:gosec // the user's umask decides
+	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
 	}
 	return v.syncFolder(tree.ByPath, parent)

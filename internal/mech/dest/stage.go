@@ -14,12 +14,9 @@ import (
 )
 
 // largeFileBytes is the size from which a file gets its space in one go and
-// is written past the page cache.
+// is written past the page cache, or else flushed from it as it grows.
+// Smaller files reach the disk faster all together.
 const largeFileBytes = 4 << 20
-
-// writebackBytes is the smallest write that goes to the disk at once. Smaller
-// ones wait in the page cache, where they merge.
-const writebackBytes = 64 << 10
 
 // A stage is the package's tree in the temporary area.
 type stage struct {
@@ -159,7 +156,7 @@ func (s *stage) writeThrough(h handle, p []byte, off int64) error {
 		done := s.writing.take(h.entry)
 		err := s.volume.write(f, p, off)
 		done()
-		if len(p) >= writebackBytes {
+		if len(p) >= blockBytes && s.listing.Entries[h.entry].Size >= largeFileBytes {
 			startWriteback(f, off, len(p))
 		}
 		return err

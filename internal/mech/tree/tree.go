@@ -18,13 +18,13 @@ import (
 	"baton/internal/core/listing"
 )
 
-const (
-	// A tree keeps this many folders open, and its user this many files.
-	maxFolders = 16
-	MaxFiles   = 16
+// MaxFiles is how many files a [Tree] keeps open.
+const MaxFiles = 16
 
-	workers = 16  // also hides the round trips of a network share
-	batch   = 128 // entries that a worker takes at a time
+const (
+	maxFolders = 16
+	workers    = 16  // also hides the round trips of a network share
+	batch      = 128 // entries that a worker takes at a time
 )
 
 // ReadOnly are the flags for reading. They don't wait, should a FIFO have
