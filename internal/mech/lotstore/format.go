@@ -26,7 +26,6 @@ const (
 	formatVersion = 1
 	preambleBytes = len(magic) + 12 // version, length and checksum
 
-	maxGrantBytes  = 32 << 10
 	maxHeaderBytes = 256 << 10
 
 	// BlockBytes is the part of a piece that one checksum covers, so that a range
@@ -37,7 +36,9 @@ const (
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-	errNewerFormat = errors.New("the lot file is of a newer format")
+	// errForeign is a file that is sound as far as can be told, but that this
+	// program can't vouch for. It is withdrawn and kept.
+	errForeign = errors.New("the lot file is not for this program")
 )
 
 // A header makes a lot file describe itself.
@@ -63,7 +64,7 @@ func headerLength(data []byte) (int, error) {
 		return 0, fmt.Errorf("%w: it is no lot file", ErrDamaged)
 	}
 	if version := binary.BigEndian.Uint32(data[len(magic):]); version != formatVersion {
-		return 0, fmt.Errorf("%w: %d", errNewerFormat, version)
+		return 0, fmt.Errorf("%w: it has format %d", errForeign, version)
 	}
 	length := binary.BigEndian.Uint32(data[len(magic)+4:])
 	if length > maxHeaderBytes {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"os"
+	"strings"
 	"testing"
 
 	"baton/internal/lab/lotkit"
@@ -42,7 +43,7 @@ func TestALotFileOfANewerFormatIsKeptAndNotSignedFor(t *testing.T) {
 	s := open(t, w, disk, 1<<30)
 	lots := signedLots(t, s, d)
 	s.Close()
-	if _, err := disk.Size(name); err != nil || lots.Len() != 0 {
+	if _, err := disk.Size(strings.TrimSuffix(name, "lot") + "bad"); err != nil || lots.Len() != 0 {
 		t.Fatalf("it signs for %v, and the file: %v", lots, err)
 	}
 }

@@ -80,9 +80,10 @@ func (s *Store) haves(id delivery.ID, lots delivery.LotSet) wire.HavesReply {
 	var whole []int
 	if shelf := s.shelves[id]; shelf != nil {
 		shelf.each(lots, func(lot *Lot) {
-			if lot.state == held {
+			switch lot.state {
+			case held:
 				whole = append(whole, lot.Index())
-			} else if lot.state == filling {
+			case filling:
 				reply.Filling = append(reply.Filling, wire.Have{Lot: lot.Index(), Rows: lot.fill.have})
 			}
 		})

@@ -53,6 +53,9 @@ func (s *Store) Free() int64 {
 }
 
 func (s *Store) free() int64 {
+	if s.usage.Signed+s.usage.Filling+s.usage.Damaged >= maxLots {
+		return 0
+	}
 	return max(0, min(s.Capacity-s.usage.Bytes, s.health.diskFree-s.health.claimed))
 }
 

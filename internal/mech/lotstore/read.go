@@ -154,7 +154,7 @@ func (l *Lot) adoptHeader(h *header) (err error) {
 	s, a := l.shelf.store, l.shelf.known()
 	if a == nil {
 		if a, err = h.Grant.Open(s.Network); err != nil {
-			return fmt.Errorf("the lot was not admitted by this network: %w", err)
+			return fmt.Errorf("%w: %w", errForeign, err)
 		}
 	}
 	g := a.Geometry
@@ -164,7 +164,7 @@ func (l *Lot) adoptHeader(h *header) (err error) {
 	}
 	roots, err := h.Head.Check(a, h.Lot)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
+		return fmt.Errorf("%w: %w", errForeign, err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -254,7 +254,7 @@ func (l *Lot) blame(err error, next state) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && l.missing():
 		next = gone
-	case errors.Is(err, syscall.EIO):
+	case errors.Is(err, syscall.EIO), errors.Is(err, errForeign):
 		next = damaged // the file may read again
 	case !errors.Is(err, ErrDamaged) && !errors.Is(err, io.EOF):
 		return err

@@ -19,6 +19,7 @@ import (
 
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/statement"
 	"baton/internal/mech/buffer"
@@ -36,6 +37,10 @@ const (
 	// Each row of an unsigned lot keeps a hash, a signature and checksums in memory.
 	maxFillingRows = 1 << 17
 	maxFillingLots = 4096
+	// A stored lot takes about 250 bytes of memory, and a delivery its grant.
+	maxLots, maxDeliveries = 1 << 17, 1 << 13
+	// A grant is an offer, and a vote for each record node.
+	maxOfferBytes, maxVoteBytes = 2 << 10, 256
 	// Syncs that run side by side share the file system's journal commits.
 	maxCommits = 32
 )
@@ -195,11 +200,11 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 		return old, nil
 	}
 	grantBytes := len(codec.Encode(a.Grant))
-	if grantBytes > maxGrantBytes {
-		return nil, fmt.Errorf("the grant has %d bytes; the limit is %d", grantBytes, maxGrantBytes)
+	if limit := maxOfferBytes + maxVoteBytes*len(s.Network.Records); grantBytes > limit {
+		return nil, fault.Integrity.Errorf("the grant has %d bytes; the limit is %d", grantBytes, limit)
 	}
 	size, rows := fileBytes(a.Geometry, index, grantBytes), a.Geometry.LotRows(index)
-	if err := s.admit(size, rows); err != nil {
+	if err := s.admit(a.ID, size, rows); err != nil {
 		return nil, err
 	}
 	if old != nil {
@@ -217,12 +222,15 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 	return lot, nil
 }
 
-func (s *Store) admit(size int64, rows int) error {
+func (s *Store) admit(id delivery.ID, size int64, rows int) error {
 	if err := s.health.err(); err != nil {
 		return err
 	}
 	if free := s.free(); size > free {
 		return fmt.Errorf("%w: a lot needs %d bytes and %d are free", ErrFull, size, free)
+	}
+	if s.shelves[id] == nil && len(s.shelves) >= maxDeliveries {
+		return fmt.Errorf("%w: a relay holds at most %d deliveries", ErrFull, maxDeliveries)
 	}
 	if s.rows+rows > maxFillingRows || s.usage.Filling >= maxFillingLots {
 		return ErrBusy

@@ -27,10 +27,14 @@ const (
 	leastPatience = 1500 * time.Millisecond // when another peer has the piece
 	leastSilence  = 5 * time.Second         // when none has
 	slowestPace   = time.Minute
+	longestPull   = 4 * time.Minute // however it trickles
 
 	busyPause   = 100 * time.Millisecond
 	failedPause = 250 * time.Millisecond
 	liarPause   = time.Minute
+
+	// A peer that lists pieces and gives none for this long supplies nothing.
+	failingTime, busyTime = 2 * time.Second, 30 * time.Second
 )
 
 // A link is what the swarm knows of one peer, over all deliveries.
@@ -41,9 +45,18 @@ type link struct {
 	pace         time.Duration // a moving mean of the time that a pull takes
 	pausedUntil  time.Time
 	liedAt       time.Time
+	givesUntil   time.Time // set by the first of a run of failed pulls: when it stops counting as a supply
 }
 
 func (l *link) trusted(now time.Time) bool { return now.Sub(l.liedAt) > liarPause }
+
+func (l *link) gives(now time.Time) bool { return l.givesUntil.IsZero() || now.Before(l.givesUntil) }
+
+func (l *link) failed(until time.Time) {
+	if l.givesUntil.IsZero() || until.Before(l.givesUntil) {
+		l.givesUntil = until
+	}
+}
 
 func (l *link) open(pieceBytes int, now time.Time) bool {
 	return l.trusted(now) && !now.Before(l.pausedUntil) && l.pulls < maxPullsPerPeer &&
@@ -74,11 +87,11 @@ type pull struct {
 func (s *Swarm) next(j *job, progress lotstore.Progress, now time.Time) *pull {
 	var offered, available delivery.RowSet
 	for _, src := range j.sources {
-		if rows := src.offers[j].rows; src.link.trusted(now) {
-			offered = offered.Union(rows)
-			if src.link.open(j.pieceBytes, now) {
-				available = available.Union(rows)
-			}
+		if src.link.trusted(now) && src.link.gives(now) {
+			offered = offered.Union(src.offers[j].rows)
+		}
+		if src.link.open(j.pieceBytes, now) {
+			available = available.Union(src.offers[j].rows)
 		}
 	}
 	if offered.Union(progress.Rows) != progress.Rows || progress.Rows.Len() == j.rows {
@@ -155,7 +168,7 @@ func (s *Swarm) cancelLate(now time.Time) {
 		if p.late || got == size || age < leastPatience {
 			continue
 		}
-		p.late = now.Sub(p.movedAt) > max(leastSilence, lateFactor*p.from.link.pace)
+		p.late = age > longestPull || now.Sub(p.movedAt) > max(leastSilence, lateFactor*p.from.link.pace)
 		if other := p.job.quickest(p.row, func(src *source) bool { return src != p.from && src.link.trusted(now) }); other != nil {
 			patience := max(leastPatience, lateFactor*other.link.pace)
 			left := age.Seconds() * float64(size-got) / float64(got+1)
@@ -219,6 +232,7 @@ func (p *pull) judge(took time.Duration, err error) {
 	_, refused := errors.AsType[*wire.Refusal](err)
 	switch {
 	case err == nil:
+		l.givesUntil = time.Time{}
 		if l.pace == 0 {
 			l.pace = took
 		}
@@ -230,8 +244,10 @@ func (p *pull) judge(took time.Duration, err error) {
 	case fault.Integrity.Has(err):
 		l.liedAt = now
 	case wire.Busy.Has(err):
+		l.failed(now.Add(busyTime))
 		l.window, l.pausedUntil = l.window/2, now.Add(busyPause)
 	default:
+		l.failed(now.Add(failingTime))
 		if !refused {
 			l.window, l.pace = 0, min(max(l.pace, 2*took, failedPause), slowestPace)
 		}

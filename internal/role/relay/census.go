@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
 	"baton/internal/core/statement"
 	"baton/internal/mech/holder"
 	"baton/internal/mech/lookup"
@@ -53,6 +54,24 @@ func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Pee
 	answer, err := auditor.Ask(ctx, listed.Peer(), holder.NewNonce(), audit...)
 	r.refused(a.ID, err)
 	return answer, listed.Volunteer, err == nil && !answer.Draining && len(answer.Failed) == 0
+}
+
+// withinShare leaves out the peers whose volunteer holds more of a stripe than its
+// fair share. Keepers may not credit those with a given lot.
+func (r *relay) withinShare(a *statement.Admitted, stripe int, found lookup.Holders, peers []network.Peer) []network.Peer {
+	g, relays := a.Geometry, r.follower.Roster()
+	volunteer := func(peer network.Peer) string {
+		listed, _ := relays.Get(peer.ID)
+		return listed.Volunteer
+	}
+	held := map[string]int{}
+	for column := range g.Width() {
+		for _, peer := range found.Of(g.Lot(stripe, column)) {
+			held[volunteer(peer)]++
+		}
+	}
+	share := placement.Share(g, a.Copies, relays)
+	return slices.DeleteFunc(slices.Clone(peers), func(peer network.Peer) bool { return held[volunteer(peer)] > share })
 }
 
 // isShort reports whether fewer than k other volunteers among peers prove that

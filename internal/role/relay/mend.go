@@ -97,7 +97,7 @@ func (r *relay) mendLot(ctx context.Context, job *mendJob) string {
 	found := r.findStripe(ctx, a, stripe)
 	peers := r.others(union(job.Peers, found.Of(job.Lot)))
 	peers = peers[:min(len(peers), wire.MaxPeers)]
-	if !r.isShort(ctx, a, job.Lot, peers) {
+	if !r.isShort(ctx, a, job.Lot, r.withinShare(a, stripe, found, peers)) {
 		return "needless"
 	}
 	if r.copyLot(ctx, job, peers) {
