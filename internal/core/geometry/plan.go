@@ -42,7 +42,7 @@ func Plan(listingBytes, contentBytes int64) (Geometry, error) {
 // 6 TB one in full stripes.
 func narrowParity(data int) int {
 	switch {
-	case data <= 4:
+	case data <= 3:
 		return 3
 	case data <= 16:
 		return 4
