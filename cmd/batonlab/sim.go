@@ -49,6 +49,7 @@ func simCommand() *cobra.Command {
 	f.Var((*units.Duration)(&s.Hold), "hold", "time from a handoff to its release")
 	f.StringVar(&out, "out", "", "also write the whole report to this `file`, for sim plot")
 	f.StringVar(&s.Variant, "variant", "", "a rival design: two-choices, lazy, 128+8 or no-pool")
+	cmd.AddCommand(simPlotCommand(), simCompareCommand(), simOddsCommand())
 	return cmd
 }
 

@@ -43,7 +43,10 @@ func (d *job) serve(r *recipient) {
 	}
 }
 
+// leastWait keeps a short transfer from having a huge stretch.
+const leastWait = 20 * time.Second
+
 // stretch divides a wait by the time that the bytes need on the user's own link.
 func stretch(wait time.Duration, bytes, link int64) float64 {
-	return wait.Seconds() / max(seconds(bytes, link), 20*time.Second).Seconds()
+	return wait.Seconds() / max(seconds(bytes, link), leastWait).Seconds()
 }

@@ -72,6 +72,8 @@ type Job struct {
 	Bytes      int64 `json:"bytes"`
 	Link       int64 `json:"link"`
 	Recipients int   `json:"recipients"`
+	// RecipientLink is that of every recipient; with 0 each draws its own.
+	RecipientLink int64 `json:"recipient_link,omitempty"`
 }
 
 // Peak returns the design load on the given number of relays.
@@ -133,13 +135,13 @@ const (
 
 // workload returns the jobs, with sizes spread evenly on a log scale.
 func (s Scenario) workload(rng *rand.Rand) []Job {
-	jobs := []Job{{s.Biggest, 1000 * mbit, 40}, {s.Biggest / 4 * 3, 1000 * mbit, 40}}
+	jobs := []Job{{Bytes: s.Biggest, Link: 1000 * mbit, Recipients: 40}, {Bytes: s.Biggest / 4 * 3, Link: 1000 * mbit, Recipients: 40}}
 	for i := showcases; i < s.Deliveries; i++ {
 		place := (float64(s.Deliveries-i) - 0.5) / float64(s.Deliveries-showcases)
 		bytes := int64(float64(s.Smallest) * math.Pow(float64(s.Biggest)/float64(s.Smallest), place))
 		// Half have one recipient, a tenth more than nine.
 		audience := int(min(40, 1/cmp.Or(rng.Float64(), 1)))
-		jobs = append(jobs, Job{bytes, clientLink(bytes, rng), audience})
+		jobs = append(jobs, Job{Bytes: bytes, Link: clientLink(bytes, rng), Recipients: audience})
 	}
 	return jobs[:s.Deliveries]
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -176,7 +177,7 @@ func (d *job) rollCall() {
 func (d *job) handOff(hold time.Duration) {
 	d.upload, d.held, d.handedOff, d.releaseAt = nil, true, d.w.now, d.w.now+hold
 	for range d.Recipients {
-		link := clientLink(d.Bytes, d.rng)
+		link := cmp.Or(d.RecipientLink, clientLink(d.Bytes, d.rng))
 		// A delivery that was there before the run has had some of its recipients.
 		latest := max(0, d.w.Hold-seconds(d.Bytes, link)*5/4)
 		if start := d.releaseAt - d.w.Hold + time.Duration(d.rng.Float64()*float64(latest)); start >= d.w.now {

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/units"
+	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
+	"baton/internal/lab/sim"
+)
+
+func simPlotCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "plot backlog|repair|records|lost SVG REPORT...",
+		Short: "Draw one figure of saved reports over time",
+		Args:  cobra.MinimumNArgs(3),
+		RunE: func(_ *cobra.Command, args []string) error {
+			at := slices.IndexFunc(sim.Measures, func(m sim.Measure) bool { return m.Name == args[0] })
+			if at < 0 {
+				return fault.Usage.Errorf("there is no figure %q to plot", args[0])
+			}
+			var reports []*sim.Report
+			for _, path := range args[2:] {
+				report, err := sim.Load(path)
+				if err != nil {
+					return err
+				}
+				reports = append(reports, report)
+			}
+			return fault.Local.Wrap(os.WriteFile(args[1], sim.Plot(sim.Measures[at], reports), 0o644))
+		},
+	}
+}
+
+func simCompareCommand() *cobra.Command {
+	trial := sim.Trial{Relays: 16, Killed: 2, TimeScale: 20, Bytes: 400e6, RelayLink: 25e6 / 8, ClientLink: 100e6 / 8}
+	seed := uint64(1)
+	cmd := &cobra.Command{
+		Use:   "compare BATON",
+		Short: "Run one small scenario in the simulator and on real processes of the program BATON",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			simulated, err := trial.Simulate(cmd.Context(), seed)
+			if err != nil {
+				return err
+			}
+			enacted, err := trial.Enact(cmd.Context(), args[0], seed)
+			if err != nil {
+				return err
+			}
+			type row struct {
+				Run string `json:"run"`
+				sim.Outcome
+			}
+			inSeconds := func(t time.Duration) string { return fmt.Sprintf("%.1f s", t.Seconds()) }
+			return output.List(output.For(cmd), "trial", []row{{"simulated", simulated}, {"real", enacted}},
+				[]string{"RUN", "HANDOFF", "RECOVERY", "REPAIRED", "RECEIVE"}, func(r row) []string {
+					return []string{r.Run, inSeconds(r.Handoff), inSeconds(r.Recovery), units.Size(r.RepairBytes).String(), inSeconds(r.Receive)}
+				})
+		},
+	}
+	f := cmd.Flags()
+	f.Uint64Var(&seed, "seed", seed, "seed of the simulation and of the package")
+	f.Var((*units.Size)(&trial.Bytes), "size", "size of the package")
+	f.Var((*units.Rate)(&trial.RelayLink), "relay-link", "each relay's link, each way")
+	f.Var((*units.Rate)(&trial.ClientLink), "client-link", "the sender's and the recipient's link")
+	return cmd
+}
+
+func simOddsCommand() *cobra.Command {
+	size, copies := units.Size(6e12), 3
+	cmd := &cobra.Command{
+		Use:   "odds",
+		Short: "Work out the chance of losing a delivery, by formula",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if copies < 1 {
+				return fault.Usage.Errorf("--copies must be at least 1")
+			}
+			g, err := geometry.Plan(1, int64(size))
+			if err != nil {
+				return err
+			}
+			type row struct {
+				Case   string  `json:"case"`
+				Chance float64 `json:"chance"`
+			}
+			var rows []row
+			odds := sim.Odds{Geometry: g, Copies: copies}
+			for _, mend := range []time.Duration{time.Minute, 10 * time.Minute, time.Hour} {
+				name := fmt.Sprintf("7 days of 5%% churn, a copy mended in %.0f min", mend.Minutes())
+				rows = append(rows, row{name, odds.Churn(0.05, 7*24*time.Hour, mend, time.Hour)})
+			}
+			for _, share := range []float64{0.1, 0.2, 0.3} {
+				rows = append(rows, row{fmt.Sprintf("%.0f%% of the relays vanish at once", 100*share), odds.Outage(share)})
+			}
+			return output.List(output.For(cmd), "odds", rows, []string{"CASE", "CHANCE"}, func(r row) []string {
+				return []string{r.Case, fmt.Sprintf("%.1e", r.Chance)}
+			})
+		},
+	}
+	cmd.Flags().Var(&size, "size", "size of the package")
+	cmd.Flags().IntVar(&copies, "copies", copies, "copies of each lot")
+	return cmd
+}

@@ -1,0 +1,115 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"baton/internal/core/wire"
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/sample"
+	"baton/internal/mech/nodedir"
+)
+
+// storeBytes returns the size of the files in a relay's store.
+func storeBytes(t *testing.T, relay *cluster.Node) func() int64 {
+	store := &cluster.Node{Dir: ct.Must(nodedir.Inspect(relay.Dir))(t).StoreDir + "/lots"}
+	return store.DiskBytes
+}
+
+// watchCapacity fails the test if a relay's lots ever take more than capacity.
+func watchCapacity(t *testing.T, c *cluster.Cluster, capacity int64) {
+	ctx, stop := context.WithCancel(t.Context())
+	var watchers sync.WaitGroup
+	t.Cleanup(func() { stop(); watchers.Wait() })
+	for _, relay := range c.Relays() {
+		size := storeBytes(t, relay)
+		watchers.Go(func() {
+			var most int64
+			for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+				most = max(most, size())
+			}
+			if most > capacity || most == 0 {
+				t.Errorf("%s held at most %d bytes; its capacity is %d", relay.Name, most, capacity)
+			}
+		})
+	}
+}
+
+func allFree(t *testing.T, c *cluster.Cluster) error {
+	for _, relay := range c.Relays() {
+		status, err := cluster.Last[wire.RelayStatus](c.Operator().JSON(t.Context(), "relay", "status", "--dir", relay.Dir))
+		if err != nil {
+			return err
+		}
+		if onDisk := storeBytes(t, relay)(); status.Used != 0 || onDisk != 0 {
+			return fmt.Errorf("%s reports %d bytes in use and has %d on disk", relay.Name, status.Used, onDisk)
+		}
+	}
+	return nil
+}
+
+func TestOverloadRefusesOffersAndKeepsPromises(t *testing.T) {
+	t.Parallel()
+	const (
+		relays, capacity = 8, 60_000_000
+		sends            = 24
+		// With three copies and parity, all sends need three times the space.
+		packageBytes = 3 * relays * capacity / sends * 64 / 70 / 3
+	)
+	c := ct.Start(t, cluster.Options{Relays: relays, Capacity: capacity, TimeScale: 60})
+	alice, bob := c.User("alice"), c.User("bob")
+	watchCapacity(t, c, capacity)
+
+	paths, manifests := make([]string, sends), make([]sample.Manifest, sends)
+	for i := range sends {
+		paths[i], manifests[i] = ct.Package(t, 0, packageBytes, uint64(i))
+	}
+	var running []*cluster.Process
+	for _, path := range paths {
+		running = append(running, alice.Start(t.Context(), "send", path, "--to", "bob", "--timeout", "20s", "--json"))
+	}
+	handedOff, refused := map[int]string{}, ""
+	for i, send := range running {
+		run := send.Wait()
+		if run.Code == 0 {
+			handedOff[i] = ct.Must(cluster.Last[cluster.Transfer](run))(t).Delivery
+			continue
+		}
+		if ct.Fails(t, run, 75, "the network is full"); strings.Contains(run.Stderr, "safe to go offline") {
+			t.Errorf("a refused sender was told: %s", run.Stderr)
+		}
+		refused = paths[i]
+	}
+	// Eight packages would fill every disk to the last byte.
+	if t.Logf("%d of %d sends were handed off", len(handedOff), sends); len(handedOff) < 5 || len(handedOff) > 7 {
+		t.Fatal("want 5 to 7: most of the space, and not all")
+	}
+
+	// The network is as full as it gets, and must still make good a loss.
+	ct.Check(t, c.Fullest(1)[0].Kill())
+	for i, id := range handedOff {
+		ct.Eventually(t, time.Minute, func() error {
+			custody, err := bob.Custody(t.Context(), id)
+			if err != nil || custody.MinCopies >= 3 {
+				return err
+			}
+			return fmt.Errorf("delivery %d has %d copies", i, custody.MinCopies)
+		})
+	}
+	for i, id := range handedOff {
+		ct.Receive(t, bob, id, manifests[i])
+	}
+
+	for _, relay := range c.Relays() {
+		if !relay.Alive() {
+			ct.Check(t, relay.Restart(t.Context()))
+		}
+	}
+	ct.Eventually(t, time.Minute, func() error { return allFree(t, c) })
+	ct.Must(alice.Send(t.Context(), refused, "bob", "--timeout", "20s"))(t)
+}
