@@ -26,7 +26,7 @@ func PaceFor(timers network.Timers, relays int) Pace {
 		roundTrips   = 3 * time.Second // for a relay to connect again over a long, lossy link
 	)
 	push := max(time.Duration(relays)*pushPerRelay, leastPush)
-	checkIn := min(max(timers.CheckIn, leastCheckIn, 2*push), MaxCheckIn)
+	checkIn := min(max(timers.CheckIn, leastCheckIn, 4*push), MaxCheckIn)
 	return Pace{Push: min(push, checkIn), CheckIn: checkIn, Down: max(timers.RelayDown, 2*checkIn+roundTrips)}
 }
 

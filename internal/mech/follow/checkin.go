@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	reportEvery    = 500 * time.Millisecond
+	reportEvery    = time.Second
 	leastReportGap = 100 * time.Millisecond
 	checkInTimeout = 15 * time.Second // the record node's dial-back is part of it
 )
@@ -26,8 +26,6 @@ func (f *Follower) CheckInNow() { f.report.raise() }
 
 // reportLoop starts the check-ins: the first, and one for each real change.
 func (f *Follower) reportLoop(ctx context.Context) {
-	ticker := time.NewTicker(reportEvery)
-	defer ticker.Stop()
 	for first := true; ctx.Err() == nil; first = false {
 		if f.tell(f.config.Report(), first) {
 			for _, l := range f.links {
@@ -36,7 +34,7 @@ func (f *Follower) reportLoop(ctx context.Context) {
 			pause(ctx, max(leastReportGap, f.pace().Push/2))
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(max(reportEvery, 2*f.pace().Push)):
 		case <-f.report:
 		case <-ctx.Done():
 		}

@@ -26,7 +26,7 @@ type Config struct {
 	Client *transport.Client
 	Boot   roster.Boot
 	Log    *slog.Logger
-	Report func() Report // called twice a second, so it must be cheap
+	Report func() Report // called about once a second, so it must be cheap
 	Notice func(Notice)  // called from several goroutines; it must not block
 }
 
@@ -127,7 +127,7 @@ func (f *Follower) pace() roster.Pace {
 func (f *Follower) mergeLoop(ctx context.Context) {
 	for f.remerge.wait(ctx) {
 		f.merge()
-		pause(ctx, f.pace().Push/4)
+		pause(ctx, f.pace().Push)
 	}
 }
 
@@ -209,6 +209,9 @@ func (s signal) wait(ctx context.Context) bool {
 }
 
 func pause(ctx context.Context, d time.Duration) {
+	if d <= 0 {
+		return
+	}
 	select {
 	case <-time.After(d):
 	case <-ctx.Done():

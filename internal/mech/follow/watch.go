@@ -37,6 +37,7 @@ func (f *Follower) watchLoop(ctx context.Context, l *link) {
 		if interval > 0 {
 			timeout = interval + pollSlack
 		}
+		began := time.Now()
 		reply, err := f.poll(ctx, l, interval > 0, timeout)
 		if ctx.Err() != nil {
 			return
@@ -44,7 +45,7 @@ func (f *Follower) watchLoop(ctx context.Context, l *link) {
 		f.noteWatch(l, err)
 		if err == nil {
 			interval, failures = min(max(reply.Interval, time.Millisecond), roster.MaxCheckIn), 0
-			pause(ctx, f.pace().Push/8) // no record node can make this loop spin
+			pause(ctx, f.pace().Push/8-time.Since(began)) // no record node can make this loop spin
 			continue
 		}
 		l.client.Close()

@@ -1,0 +1,58 @@
+# Example Prometheus alerts. The baton_roster and baton_record metrics come from
+# record nodes, and the baton_relay metrics from relays. The rules expect a scrape
+# job named baton-record, and five record nodes.
+groups:
+  - name: baton-network
+    rules:
+      - alert: BatonLotsEndangered
+        expr: quantile(0.5, baton_roster_endangered_lots) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} lots have one copy or none, and repair is not catching up."
+      - alert: BatonRepairBacklogGrows
+        expr: >-
+          quantile(0.5, baton_roster_backlog_lots) > 100
+          and quantile(0.5, deriv(baton_roster_backlog_lots[30m])) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} lots are short of copies, and the number grows. Add relays or uplink."
+      - alert: BatonRelaysVanished
+        expr: quantile(0.5, baton_roster_relays) < 0.8 * quantile(0.5, baton_roster_relays offset 15m)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: More than a fifth of the relays left within 15 minutes.
+      - alert: BatonOffersWait
+        expr: quantile(0.5, baton_record_waiting_offers) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Senders have been waiting for room for an hour.
+      - alert: BatonRecordNodeDown
+        expr: up{job="baton-record"} == 0 or baton_record_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The record node {{ $labels.instance }} does not answer."
+      - alert: BatonNoQuorum
+        expr: (sum(baton_record_ready) or vector(0)) < 4
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Too few record nodes answer, so nobody can send or sign. Repair goes on.
+  - name: baton-relay
+    rules:
+      - alert: BatonRelayUnreachable
+        expr: baton_relay_reachable == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The record nodes don't list {{ $labels.instance }}. `baton doctor` says why."
+      - alert: BatonRelayDisk
+        expr: baton_relay_disk_ok == 0 or increase(baton_relay_lost_lots_total[1h]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, missing, read-only or losing data."
