@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"encoding/base64"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
+)
+
+// connectProxy tunnels to the nodes of one cluster, and counts the bytes.
+type connectProxy struct {
+	nodes    map[string]bool
+	up, down atomic.Int64
+}
+
+type countingWriter struct {
+	io.Writer
+	count *atomic.Int64
+}
+
+func (w countingWriter) Write(p []byte) (int, error) {
+	w.count.Add(int64(len(p)))
+	return w.Writer.Write(p)
+}
+
+func (p *connectProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("Proxy-Authorization") != "Basic "+base64.StdEncoding.EncodeToString([]byte("ann:right@word")) {
+		w.WriteHeader(http.StatusProxyAuthRequired)
+		return
+	}
+	if r.Method != http.MethodConnect || !p.nodes[r.Host] {
+		w.WriteHeader(http.StatusForbidden)
+		return
+	}
+	node, err := new(net.Dialer).DialContext(r.Context(), "tcp", r.Host)
+	if err != nil {
+		w.WriteHeader(http.StatusBadGateway)
+		return
+	}
+	defer node.Close()
+	user, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	defer user.Close()
+	_, _ = io.WriteString(user, "HTTP/1.1 200 OK\r\n\r\n")
+	go func() { _, _ = io.Copy(countingWriter{user, &p.down}, node) }()
+	_, _ = io.Copy(countingWriter{node, &p.up}, user)
+}
+
+func TestDeliveryThroughAProxy(t *testing.T) {
+	t.Parallel()
+	const size = 5 << 20
+	c := ct.Start(t, cluster.Options{Relays: 4})
+	proxy := &connectProxy{nodes: map[string]bool{}}
+	for _, node := range c.Nodes() {
+		proxy.nodes[node.Addr] = true
+	}
+	server := httptest.NewServer(proxy)
+	defer server.Close()
+	addr := server.Listener.Addr().String()
+	behind := func(name, password, exceptions string) *cluster.User {
+		user := *c.User(name)
+		user.Env = []string{"HTTPS_PROXY=http://ann:" + password + "@" + addr, "NO_PROXY=" + exceptions}
+		return &user
+	}
+	path, want := ct.Package(t, 0, size, 1)
+	sent := ct.Must(behind("alice", "right%40word", "a.invalid").Send(t.Context(), path, "bob"))(t)
+	for _, args := range [][]string{{"send", path, "--to", "alice"}, {"receive", sent.Delivery, "--out", t.TempDir()}, {"inbox"}} {
+		run := behind("bob", "hunter2", "a.invalid").Run(t.Context(), append(args, "--timeout", "20s")...)
+		ct.Fails(t, run, 1, addr, "407")
+		if strings.Contains(run.Stdout+run.Stderr, "hunter2") {
+			t.Errorf("the password shows: %s", run.Stderr)
+		}
+	}
+	ct.Receive(t, behind("bob", "right%40word", "a.invalid"), sent.Delivery, want)
+	if proxy.up.Load() < size || proxy.down.Load() < size {
+		t.Errorf("the proxy carried %d bytes up and %d down", proxy.up.Load(), proxy.down.Load())
+	}
+	status := ct.Must(behind("alice", "hunter2", "127.0.0.0/8").Status(t.Context(), sent.Delivery))(t)
+	ct.Check(t, ct.Want("bob's state", status.Of(c.User("bob")), "complete"))
+}
