@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -100,17 +101,20 @@ func (o *orphan) kill(nodes ...*cluster.Node) {
 	}
 }
 
+// credited returns an error unless `baton custody` shows three copies.
+func (o *orphan) credited() error {
+	custody, err := o.User("bob").Custody(o.t.Context(), o.sent.Delivery)
+	if err == nil && custody.MinCopies < 3 {
+		err = fmt.Errorf("custody shows %d copies", custody.MinCopies)
+	}
+	return err
+}
+
 // arrives checks the copies on disk and by the holders' own word, and the package.
 func (o *orphan) arrives() {
 	o.t.Helper()
 	ct.Check(o.t, o.short(true))
-	ct.Eventually(o.t, repairLimit, func() error {
-		custody, err := o.User("bob").Custody(o.t.Context(), o.sent.Delivery)
-		if err == nil && custody.MinCopies < 3 {
-			err = fmt.Errorf("custody shows %d copies", custody.MinCopies)
-		}
-		return err
-	})
+	ct.Eventually(o.t, repairLimit, o.credited)
 	ratio := float64(cluster.DiskBytes(cluster.Live(o.Relays()))) / float64(o.sent.Bytes)
 	if o.t.Logf("the relays hold %.2f times the package", ratio); ratio >= 4.2 {
 		o.t.Error("that is too much")
@@ -226,6 +230,48 @@ func TestRepairAroundAFrozenRelay(t *testing.T) {
 	t.Logf("a holder frozen: mended in %.1f s", time.Since(start).Seconds())
 	ct.Check(t, frozen.Resume())
 	o.arrives()
+}
+
+// On 32 relays a volunteer counts for fewer lots of a stripe than each of the
+// first 8 holds, so the others have to be copied.
+func TestRepairSpreadsADeliveryWhenTheNetworkGrows(t *testing.T) {
+	t.Parallel()
+	o := newOrphan(t, 8, 20e6)
+	added := ct.Must(o.AddRelays(t.Context(), 24))(t)
+	ct.Eventually(t, repairLimit, func() error {
+		if !slices.ContainsFunc(added, func(relay *cluster.Node) bool { return len(signedLotFiles(relay)) > 0 }) {
+			return errors.New("no new relay has a lot")
+		}
+		return o.credited()
+	})
+}
+
+// The sender is frozen with its stripe signed for, so only keepers can mend it.
+func TestRepairRunsBeforeTheHandoff(t *testing.T) {
+	t.Parallel()
+	o := &orphan{Cluster: ct.Start(t, cluster.Options{Relays: 8, TimeScale: repairScale}), t: t, sound: map[int][sha256.Size]byte{}}
+	path, manifest := ct.Package(t, 0, 40e6, 4)
+	send := o.User("alice").Start(t.Context(), "send", path, "--to", "bob", "--json", "--limit", "5MB", "--timeout", "2m")
+	ct.Eventually(t, time.Minute, func() error {
+		return ct.Want("an upload under way", cluster.DiskBytes(o.Relays()) > 5e6, true)
+	})
+	time.Sleep(time.Second)                  // in which the record nodes confirm the offer
+	for _, record := range o.Records()[:2] { // with no quorum there is no handoff
+		ct.Check(t, record.Pause())
+	}
+	for lot := range 70 {
+		o.sound[lot] = [sha256.Size]byte{}
+	}
+	ct.Eventually(t, time.Minute, func() error { return o.short(false) })
+	ct.Check(t, send.Signal(cluster.Pause))
+	o.kill(o.Fullest(2)...)
+	o.awaitRepair("two holders killed before the handoff")
+	for _, record := range o.Records()[:2] {
+		ct.Check(t, record.Resume())
+	}
+	ct.Check(t, send.Signal(cluster.Resume))
+	sent := ct.Must(cluster.Last[cluster.Transfer](send.Wait()))(t)
+	ct.Receive(t, o.User("bob"), sent.Delivery, manifest)
 }
 
 func TestRepairHandsOnTheLotsOfADrainingRelay(t *testing.T) {

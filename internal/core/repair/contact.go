@@ -20,6 +20,9 @@ type contact struct {
 	lots     delivery.LotSet
 	news     int // counts what was heard outside probes, so that a slow answer can't undo it
 	draining bool
+	// dropped has the lots that it gave up when audited. Should it claim one
+	// again, that counts only once it has been proved.
+	dropped delivery.LotSet
 
 	filling    delivery.LotSet
 	ordering   int       // orders that it has not answered yet
@@ -46,6 +49,8 @@ func byID(a, b *contact) int { return identity.Compare(a.relay.ID, b.relay.ID) }
 func (c *contact) isDown() bool { return !c.downAt.IsZero() }
 
 func (c *contact) distrusted() bool { return !c.distrustUntil.IsZero() }
+
+func (c *contact) unproved() delivery.LotSet { return c.dropped.Intersect(c.lots) }
 
 // standing is all about a contact that bears on each of its lots.
 type standing struct{ down, draining, distrusted, stalled bool }
@@ -128,6 +133,9 @@ func (d *Duty) setRecord(c *contact, record custody.Record, now time.Time) {
 	}
 	if lost && sameBoot { // a disk that lost one lot has probably lost more
 		c.sweep = sweepRounds * c.lots.Len()
+		d.hurry(c)
+	}
+	if gained && c.unproved().Len() > 0 {
 		d.hurry(c)
 	}
 	if c.filling.Len() > 0 {

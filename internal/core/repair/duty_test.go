@@ -163,6 +163,33 @@ func TestAuditsFindLostLots(t *testing.T) {
 	}
 }
 
+func TestDodgingAuditsDoesNotHelp(t *testing.T) {
+	w := newWorld(t, 20, stripes(1), 6).handOff()
+	r := w.relays[0]
+	r.dodges = true
+	for lot := range r.lots {
+		r.lots[lot] = false
+	}
+	w.mended(w.policy.Audit + 5*time.Minute)
+}
+
+func TestAHealedLotCountsOnceItIsProved(t *testing.T) {
+	w := newWorld(t, 3, stripes(1), 6).handOff()
+	r := w.relays[0]
+	r.lots[7] = false
+	w.run(2 * time.Hour)
+	if lots, _ := w.backlog(); lots != 1 && w.ordered == 0 {
+		t.Fatal("the damage was not found")
+	}
+	w.mended(time.Hour)
+	if w.run(time.Minute); w.ordered != 1 {
+		t.Fatalf("%d copies were ordered", w.ordered)
+	}
+	if lots, _ := w.backlog(); lots > 0 {
+		t.Fatal("the healed lot does not count")
+	}
+}
+
 func TestADrainingRelayIsASourceButNoCopy(t *testing.T) {
 	w := newWorld(t, 60, stripes(1), 7).handOff()
 	for _, r := range w.holdersOf(0) {
@@ -247,10 +274,10 @@ func TestASlowAnswerDoesNotUndoAnAnnouncement(t *testing.T) {
 func TestProbesStayBoundedOnThousandsOfHolders(t *testing.T) {
 	w := newWorld(t, 2000, stripes(40), 12).handOff()
 	w.probes = 0
-	const span = 40 * time.Minute
+	const span = 70 * time.Minute
 	w.run(span)
 	perKeeper := float64(w.probes) / roster.KeeperCount / span.Seconds()
-	if t.Logf("%.2f probes a second and keeper", perKeeper); perKeeper > 1.5 || w.probes < 2000*roster.KeeperCount*9/10 {
+	if t.Logf("%.2f probes a second and keeper", perKeeper); perKeeper > 0.8 || w.probes < 2000*roster.KeeperCount*9/10 {
 		t.Fatalf("%d probes", w.probes)
 	}
 }

@@ -71,6 +71,9 @@ func (d *Duty) parts(s *stripe, now time.Time) iter.Seq[part] {
 				state = Leaving
 			}
 			for column := range d.columns(s, c.lots) {
+				if state == Held && c.dropped.Has(d.cfg.Geometry.Lot(s.index, column)) {
+					continue
+				}
 				if !yield(part{c, column, state}) {
 					return
 				}

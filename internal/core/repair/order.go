@@ -157,7 +157,7 @@ func (d *Duty) placer(now time.Time) *placement.Placer {
 	}
 	placer := placement.New(cfg, d.roster, d.rng)
 	for id, c := range d.contacts {
-		if c.standing() != (standing{}) || c.strikes > 0 || now.Before(c.shunnedUntil) {
+		if c.standing() != (standing{}) || c.strikes > 0 || c.unproved().Len() > 0 || now.Before(c.shunnedUntil) {
 			placer.Exclude(id)
 		}
 	}

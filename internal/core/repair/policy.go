@@ -38,7 +38,7 @@ func NewPolicy(t network.Timers) Policy {
 	probe := max(t.Probe, time.Second)
 	return Policy{
 		Probe:     probe,
-		Probes:    min(64, int(32*probe/time.Second)),
+		Probes:    32,
 		Retry:     max(t.Probe/12, 200*time.Millisecond),
 		Audit:     max(t.Audit, 2*time.Second),
 		Grace:     max(t.Grace, 500*time.Millisecond),
@@ -63,7 +63,7 @@ func (p Policy) Wait(gap Gap, ahead int) time.Duration {
 }
 
 // blindFactor times as many probes are sent while the roster gives no hints.
-const blindFactor = 4
+const blindFactor = 8
 
 // Period returns the time between routine probes of each of a delivery's
 // holders. It grows with their number, so that the probes a second don't.

@@ -85,6 +85,10 @@ func (d *Duty) probe(c *contact, now time.Time) Probe {
 		spots = d.cfg.Policy.Spots(len(d.contacts))
 	}
 	p := Probe{Peer: c.relay.Peer(), news: c.news}
+	if unproved := c.unproved(); unproved.Len() > 0 {
+		p.Audit = slices.Collect(unproved.All())[:min(unproved.Len(), wire.MaxSpots)]
+		return p
+	}
 	for range min(spots, c.lots.Len()) {
 		c.cursor++
 		p.Audit = append(p.Audit, c.lots.At(c.cursor%c.lots.Len()))
@@ -100,6 +104,7 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 		return false
 	}
 	before, overtaken := c.standing(), c.news != p.news
+	d.noteDropped(c, p, a)
 	if taken = !overtaken || a.Record.Boot == c.boot && a.Record.Seq >= c.seq; taken {
 		if a.Record.Boot == (roster.Boot{}) { // it holds nothing, so no earlier record may come back
 			a.Record.Boot, a.Record.Seq = c.boot, c.seq
@@ -135,19 +140,27 @@ func (d *Duty) reconnected(now time.Time) {
 	d.Start(now)
 }
 
+// noteDropped keeps a relay from dodging audits by giving its lots up for the
+// answer and announcing them again.
+func (d *Duty) noteDropped(c *contact, p Probe, a Answer) {
+	audited := delivery.Lots(p.Audit...)
+	dropped := c.dropped.Without(audited.Intersect(a.Record.Lots))
+	if audited.Without(a.Record.Lots).Len() > 0 {
+		dropped = dropped.Union(c.lots.Union(audited).Without(a.Record.Lots))
+	}
+	d.touchChanges(c, c.dropped, dropped)
+	c.dropped = dropped
+}
+
 // audited distrusts a relay that claims a lot and won't prove it. One that
 // withdraws the lot instead is honest, and is only audited more.
 func (d *Duty) audited(c *contact, p Probe, a Answer, now time.Time) {
 	if len(p.Audit) > 0 {
 		c.auditAt, c.sweep = now.Add(d.cfg.Policy.Audit), max(0, c.sweep-len(p.Audit))
 	}
-	evaded := slices.ContainsFunc(p.Audit, func(lot int) bool { return c.lots.Has(lot) && !a.Record.Lots.Has(lot) })
 	switch {
 	case len(a.Failed) > 0:
 		c.distrustUntil, c.sweep = now.Add(d.cfg.Policy.Distrust), 0
-	case evaded: // it announced the lot while it answered without it
-		c.news, c.urgent = c.news+1, true
-		d.setRecord(c, custody.Record{Boot: c.boot, Seq: c.seq, Lots: c.lots.Without(delivery.Lots(p.Audit...).Without(a.Record.Lots))}, now)
 	case c.distrusted() && now.After(c.distrustUntil):
 		c.distrustUntil, c.sweep = time.Time{}, sweepRounds*c.lots.Len()
 	}
@@ -187,7 +200,7 @@ func (d *Duty) settle(c *contact, before standing, now time.Time) {
 	switch {
 	case d.needless(c, now):
 		d.forget(c)
-	case c.urgent || !c.isDown() && (c.strikes > 0 || c.sweep > 0):
+	case c.urgent || !c.isDown() && (c.strikes > 0 || c.sweep > 0 || c.unproved().Len() > 0):
 		c.urgent = false
 		d.schedule(c, now.Add(d.cfg.Policy.Retry))
 	default:
@@ -218,7 +231,7 @@ func (d *Duty) needless(c *contact, now time.Time) bool {
 	if c.isDown() {
 		return !c.listed && now.Sub(c.downAt) > d.cfg.Policy.Linger
 	}
-	return c.lots.Len() == 0 && c.filling.Len() == 0 && c.ordering == 0 && c.strikes == 0 &&
+	return c.lots.Len() == 0 && c.filling.Len() == 0 && c.dropped.Len() == 0 && c.ordering == 0 && c.strikes == 0 &&
 		!c.distrusted() && now.After(c.shunnedUntil) && !d.isKeeper(c)
 }
 

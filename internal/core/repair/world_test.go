@@ -46,6 +46,7 @@ type relay struct {
 	idle         bool // as a keeper
 	stalls       bool // it takes orders and never carries them out
 	drops        bool // it takes orders and forgets them
+	dodges       bool // it answers audits with nothing, and announces its lots again
 	cheats       bool // it goes on claiming what it has lost
 	seq          uint64
 	lots         map[int]bool // false: claimed, but gone from the disk
@@ -237,6 +238,11 @@ func (w *world) probe(k *relay, p Probe) {
 	r := w.byID[p.Peer.ID]
 	if r.dead || k.cutOff && r != k {
 		k.duty.Failed(p, Silent, w.now)
+		return
+	}
+	if r.dodges && len(p.Audit) > 0 {
+		k.duty.Answered(p, Answer{}, w.now)
+		w.announce(r)
 		return
 	}
 	a := Answer{Draining: r.Draining, Filling: delivery.CollectLots(maps.Keys(r.filling))}
