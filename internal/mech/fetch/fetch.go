@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// poolBytes bounds the pieces in flight and those on their way to disk.
+	// poolBytes holds the widest window and second attempts beside it.
 	poolBytes = 144 << 20
 	// maxOpenRows bounds the rows that are begun and not finished. When that many
 	// wait for holders, so does the rest of the package.

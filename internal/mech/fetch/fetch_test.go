@@ -247,3 +247,19 @@ func TestFlowsAreAddedWhereLossHoldsEachBack(t *testing.T) {
 		}
 	})
 }
+
+// A kill loses what has arrived and is not written.
+func TestLittleWaitsForASlowDisk(t *testing.T) {
+	inWorld(t, newParcel(1<<20, 16, 2, 6, 6, nil), 8, func(t *testing.T, w *world) {
+		w.downlink = 1000 * mbit
+		w.writing = func() { time.Sleep(time.Minute) }
+		time.AfterFunc(50*time.Second, func() {
+			w.change(func() {
+				if w.sent > 48<<20 {
+					t.Errorf("%d bytes wait for the disk", w.sent)
+				}
+			})
+		})
+		w.fetch(t, time.Hour).mustSucceed(t, 4*time.Minute, 0.01)
+	})
+}

@@ -33,8 +33,11 @@ func (r *run) newGathering(ctx context.Context, m mood, take sink) gathering {
 			return
 		}
 		group.Go(func() error {
+			place := r.window.seat(contest.flows)
+			defer place.delivered()
+			contest.almost = place.almost
 			winner, err := contest.run(ctx)
-			r.window.leave(contest.flows)
+			place.arrived()
 			if winner == nil {
 				mu.Lock()
 				defer mu.Unlock()

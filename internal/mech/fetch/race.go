@@ -35,11 +35,12 @@ const (
 // another when those asked have failed or are late.
 type race struct {
 	*Fetcher
-	piece *piece
-	mood  mood
-	size  int // the bytes to ask for; 0 for the lot's hashes alone
-	flows int
-	pad   func(sealed []byte) // completes a piece longer than size
+	piece  *piece
+	mood   mood
+	size   int // the bytes to ask for; 0 for the lot's hashes alone
+	flows  int
+	pad    func(sealed []byte) // completes a piece longer than size
+	almost func()              // is told when the piece is a round trip from whole
 
 	running []*attempt
 	asked   []*relay
@@ -138,9 +139,13 @@ func (r *race) watch(a *attempt, now time.Time, roundTrip time.Duration) {
 	if a.observe(now, roundTrip) {
 		a.cancel(errStalled)
 	}
-	if got := a.got.Load(); got >= r.piece.most+stallBytes {
-		r.piece.most = got
+	s := a.sample(now)
+	if s.got >= r.piece.most+stallBytes {
+		r.piece.most = s.got
 		r.cfg.Progress.Advance(0)
+	}
+	if s.left() <= roundTrip { // never for a probe
+		r.almost()
 	}
 }
 

@@ -30,7 +30,8 @@ type window struct {
 
 	mu            sync.Mutex
 	tuner         tuner
-	flows, pieces int // in flight
+	flows, open   int // in use: without and with those that are almost done
+	pieces        int
 	waiting       bool
 	wasted        int64 // bytes of attempts that were overtaken
 	attempts      map[*attempt]struct{}
@@ -87,18 +88,38 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 	rangeBytes = max(rangeBytes, leastRangeBytes)
 	flows = min(max((size+rangeBytes*3/4)/rangeBytes, 1), limit)
 
-	w.waiting = w.pieces > 0 && (w.flows+flows > limit || w.pieces*w.pieceBytes >= bytes+bytes/4)
+	w.waiting = w.flows+flows > limit || w.open+flows > w.tuner.most || w.pieces*w.pieceBytes >= bytes+bytes/4
 	if w.waiting {
 		w.tuner.full = true
 		return 0
 	}
-	w.flows, w.pieces = w.flows+flows, w.pieces+1
+	w.flows, w.open, w.pieces = w.flows+flows, w.open+flows, w.pieces+1
 	return flows
 }
 
-func (w *window) leave(flows int) {
+// A seat is a piece's place in the window, which it gives up in steps.
+type seat struct {
+	// almost lets the next piece be asked for while this one's last bytes are on
+	// their way. Without it, flows that share a link evenly finish together and
+	// leave it idle for a round trip.
+	almost  func()
+	arrived func() // frees the flows
+	// delivered frees the bytes, so those that wait for a slow disk count too.
+	delivered func()
+}
+
+func (w *window) seat(flows int) seat {
+	almost := sync.OnceFunc(func() { w.free(func() { w.flows -= flows }) })
+	return seat{
+		almost:    almost,
+		arrived:   func() { almost(); w.free(func() { w.open -= flows }) },
+		delivered: func() { w.free(func() { w.pieces-- }) },
+	}
+}
+
+func (w *window) free(count func()) {
 	w.mu.Lock()
-	w.flows, w.pieces = w.flows-flows, w.pieces-1
+	count()
 	w.mu.Unlock()
 	select {
 	case w.freed <- struct{}{}:

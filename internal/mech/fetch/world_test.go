@@ -107,6 +107,7 @@ type world struct {
 	sent      int64
 	warnings  []string
 	got       map[int]bool
+	writing   func() // is called for each piece that is delivered
 }
 
 type flow struct {
@@ -119,7 +120,7 @@ type flow struct {
 }
 
 func newWorld(p *parcel, relays, copies int, downlink, uplink float64, roundTrip time.Duration, seed uint64) *world {
-	w := &world{parcel: p, roundTrip: roundTrip, downlink: downlink, got: map[int]bool{}}
+	w := &world{parcel: p, roundTrip: roundTrip, downlink: downlink, got: map[int]bool{}, writing: func() {}}
 	w.tracker = progress.New(func(message string) { w.change(func() { w.warnings = append(w.warnings, message) }) })
 	for i := range relays {
 		w.relays = append(w.relays, &mock{peer: network.Peer{ID: identity.ID{byte(i), byte(i >> 8)}, Addr: fmt.Sprint("relay-", i)}, uplink: uplink})
@@ -171,12 +172,13 @@ func (w *world) move() {
 		f.moved(int(f.at) - before)
 	}
 	w.flows = slices.DeleteFunc(w.flows, func(f *flow) bool {
-		if f.relay.dead {
+		switch {
+		case f.relay.dead:
 			f.done <- errRefused
-		} else if f.at == f.size && f.relay.uplink > 0 {
+		case f.at == f.size && f.relay.uplink > 0:
 			f.relay.idle++
 			f.done <- nil
-		} else {
+		default:
 			return false
 		}
 		return true
@@ -315,6 +317,7 @@ func (w *world) job(indexes []int) Job {
 	return Job{
 		Pieces: slices.Values(indexes), Count: len(indexes),
 		Deliver: func(index int, sealed []byte) (err error) {
+			w.writing()
 			right := bytes.Equal(sealed, w.at(index))
 			clear(sealed)
 			w.change(func() {

@@ -1,0 +1,77 @@
+package recipient
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"baton/internal/core/delivery"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestLedgerResumesOnlyFromItsOwnFormat(t *testing.T) {
+	const pieces = 20
+	golden := []byte{1, 7, 0b1, 0b10, 0b1000}
+	path := filepath.Join(t.TempDir(), "ledger")
+	l, err := openLedger(path, pieces, true)
+	check(t, err)
+	for _, index := range []int{0, 5, 9, 19} {
+		check(t, l.add(index))
+	}
+	check(t, l.remove(5))
+	check(t, l.setStep(7))
+	l.close()
+	if stored, _ := os.ReadFile(path); !bytes.Equal(stored, golden) {
+		t.Fatalf("the file is %v", stored)
+	}
+	cases := map[string]struct {
+		stored []byte
+		resume bool
+		want   []int
+	}{
+		"resumed":        {golden, true, []int{0, 9, 19}},
+		"new data":       {golden, false, nil},
+		"cut short":      {golden[:4], true, nil},
+		"another format": {slices.Concat([]byte{2}, golden[1:]), true, nil},
+	}
+	for name, c := range cases {
+		check(t, os.WriteFile(path, c.stored, 0o600))
+		l, err := openLedger(path, pieces, c.resume)
+		check(t, err)
+		if got := slices.Collect(filter(between(0, pieces), l.has)); !slices.Equal(got, c.want) {
+			t.Errorf("%s: it has %v", name, got)
+		}
+		l.close()
+	}
+}
+
+func TestADamagedListingIsNotUsed(t *testing.T) {
+	m := &memo{t.TempDir(), delivery.ID{1}}
+	check(t, m.keepListing([]byte("files")))
+	if got := m.listing(); string(got) != "files" {
+		t.Fatalf("got %q", got)
+	}
+	if other := (&memo{m.dir, delivery.ID{2}}); other.listing() != nil {
+		t.Error("another delivery's listing was used")
+	}
+	stored, err := os.ReadFile(m.listingFile())
+	check(t, err)
+	for at := range stored {
+		changed := slices.Clone(stored)
+		changed[at]++
+		for _, damaged := range [][]byte{changed, stored[:at]} {
+			check(t, os.WriteFile(m.listingFile(), damaged, 0o600))
+			if m.listing() != nil {
+				t.Errorf("damage at byte %d went unseen", at)
+			}
+		}
+	}
+}
