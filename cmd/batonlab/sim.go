@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,16 +20,15 @@ func simCommand() *cobra.Command {
 		Use:   "sim",
 		Short: "Simulate a large network in virtual time",
 		Long: "Sim runs the daemons' placement, admission and repair rules on simulated relays and links.\n" +
-			"The defaults are the peak load for eight days, which takes minutes. GOMAXPROCS limits\n" +
+			"The defaults are the peak load for seven days, which takes minutes. GOMAXPROCS limits\n" +
 			"the cores that it uses, and has no effect on the result.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for i := range s.Classes {
 				s.Classes[i].Link = int64(float64(s.Classes[i].Link) * linkScale)
 			}
-			s.Outages = nil
 			if outages {
-				s.Outages = []sim.Outage{{At: s.Duration / 8 * 3, Share: 0.1}, {At: s.Duration / 8 * 5}}
+				s.Outages = []sim.Outage{{At: s.Duration / 7 * 2, Share: 0.1}, {At: s.Duration / 7 * 3}}
 			}
 			return runSim(cmd, s, out)
 		},
@@ -48,7 +48,7 @@ func simCommand() *cobra.Command {
 	f.IntVar(&s.Copies, "copies", s.Copies, "copies of each lot")
 	f.Var((*units.Duration)(&s.Hold), "hold", "time from a handoff to its release")
 	f.StringVar(&out, "out", "", "also write the whole report to this `file`, for sim plot")
-	f.StringVar(&s.Variant, "variant", "", "a rival design: two-choices, lazy, 128+8 or no-pool")
+	f.StringVar(&s.Variant, "variant", "", "a rival design: blind, two-choices, lazy, 128+8 or no-pool")
 	cmd.AddCommand(simPlotCommand(), simCompareCommand(), simOddsCommand())
 	return cmd
 }
@@ -61,11 +61,11 @@ func runSim(cmd *cobra.Command, s sim.Scenario, out string) error {
 			p.Notef("%s of %s: %d deliveries live, %d lost, %d copies short", at.At, s.Duration, at.Live, at.Lost, at.Backlog)
 		}
 	})
-	if err != nil {
+	if report == nil {
 		return err
 	}
-	if err := p.Result("simulation", report, report.String()); err != nil || out == "" {
-		return err
+	if out != "" {
+		err = errors.Join(err, report.Save(out))
 	}
-	return report.Save(out)
+	return errors.Join(err, p.Result("simulation", report, report.String()))
 }

@@ -29,9 +29,10 @@ func Share(g geometry.Geometry, copies int, r *roster.Roster) int {
 	var buckets [tallyBuckets]uint8
 	relays, atLeast := r.Relays(), 0
 	for i := range relays {
-		bucket := &buckets[nameKey(relays[i].Volunteer)%tallyBuckets]
-		more := lots(Room(&relays[i]), g.Parity-int(*bucket))
-		if *bucket, atLeast = *bucket+uint8(more), atLeast+more; atLeast >= want {
+		at := nameKey(relays[i].Volunteer) % tallyBuckets
+		more := lots(Room(&relays[i]), g.Parity-int(buckets[at]))
+		buckets[at] += uint8(more)
+		if atLeast += more; atLeast >= want {
 			return g.Parity
 		}
 	}
@@ -71,10 +72,10 @@ func creditStripe(share int, holders [][]string, copies []int) {
 	for lot, volunteers := range holders {
 		for i, v := range volunteers {
 			if !slices.Contains(volunteers[:i], v) {
-				bucket := &buckets[nameKey(v)%tallyBuckets]
+				at := nameKey(v) % tallyBuckets
 				copies[lot]++
-				*bucket++
-				crowded = crowded || int(*bucket) > share
+				buckets[at]++
+				crowded = crowded || int(buckets[at]) > share
 			}
 		}
 	}

@@ -22,9 +22,14 @@ type keeping struct {
 	dirty    []*stripe
 	troubled []*stripe // with gaps
 	columns  [][]repair.Copy
+	shunned  []shunning
 	// mending is the copies under way, and mendingUrgent those of endangered lots.
 	mending, mendingUrgent int
+	refusals               int // in a row, in this tick
 }
+
+// After mostRefusals in a row, a delivery's keepers wait for the next tick.
+const mostRefusals = 16
 
 type keeper struct {
 	index    relayIndex
@@ -86,7 +91,11 @@ func (d *job) repair() {
 	d.troubled = slices.Compact(d.troubled)
 
 	var placer *placement.Placer
+	d.refusals = 0
 	for _, s := range d.troubled {
+		if d.refusals == mostRefusals {
+			return
+		}
 		noted := false
 		s.gaps = slices.DeleteFunc(s.gaps, func(g gap) bool {
 			k := d.whoseTurn(g)
@@ -135,7 +144,7 @@ func (d *job) assess(s *stripe) {
 // the order, or nil.
 func (d *job) whoseTurn(g gap) *keeper {
 	w := d.w
-	if w.now < g.from {
+	if w.now < g.from || d.refusals == mostRefusals {
 		return nil
 	}
 	limit := w.policy.InFlight(d.g)
@@ -160,7 +169,12 @@ func (d *job) repairPlacer() *placement.Placer {
 			config.Pool = append(config.Pool, d.w.all[i].ID)
 		}
 	}
-	return placement.New(config, d.w.roster, d.rng)
+	p := placement.New(config, d.w.roster, d.rng)
+	d.shunned = slices.DeleteFunc(d.shunned, func(s shunning) bool { return s.until <= d.w.now })
+	for _, s := range d.shunned {
+		p.Exclude(d.w.all[s.relay].ID)
+	}
+	return p
 }
 
 // note tells p of the copies in s on relays that count.
@@ -175,8 +189,8 @@ func (d *job) note(p *placement.Placer, s *stripe, counts func(*relay) bool) {
 // order has k order the copies that g lacks, and reports whether it placed any.
 func (d *job) order(k *keeper, p *placement.Placer, s *stripe, g gap) bool {
 	for placed := range g.Missing {
-		target, err := d.pickTwo(p, g.Lot)
-		if err != nil {
+		target, found := d.findMender(p, g)
+		if !found {
 			return placed > 0 && d.leaveRest(s)
 		}
 		c := routine
@@ -192,6 +206,38 @@ func (d *job) order(k *keeper, p *placement.Placer, s *stripe, g gap) bool {
 	return true
 }
 
+// findMender picks relays until one is not busy.
+func (d *job) findMender(p *placement.Placer, g gap) (target relayIndex, found bool) {
+	for d.refusals < mostRefusals {
+		target, err := d.pickTwo(p, g.Lot)
+		if err != nil {
+			d.refusals = mostRefusals
+			break
+		}
+		r := &d.w.all[target]
+		if !d.w.busy(r, g.Endangered) {
+			d.refusals = 0
+			return target, true
+		}
+		p.Drop(g.Lot, r.ID)
+		p.Exclude(r.ID)
+		d.shun(target)
+		d.refusals++
+	}
+	return 0, false
+}
+
+// A shunning passes over a relay that refused an order, for a turn.
+type shunning struct {
+	relay relayIndex
+	until time.Duration
+}
+
+func (d *job) shun(r relayIndex) {
+	d.shunned = append(d.shunned, shunning{r, d.w.now + d.w.policy.Turn})
+	d.tally.refusals++
+}
+
 // leaveRest has s judged again, for the copies that found no place.
 func (d *job) leaveRest(s *stripe) bool {
 	d.touch(s)
@@ -204,6 +250,9 @@ func (d *job) settleOrder(f *fill, done bool) {
 		d.mendingUrgent--
 	}
 	if !done {
+		if f.moved == 0 && d.w.all[f.target].alive {
+			d.shun(f.target)
+		}
 		return
 	}
 	d.tally.repairs++

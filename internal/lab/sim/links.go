@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"baton/internal/core/placement"
 )
 
 // A link is one direction of a relay's connection.
@@ -54,6 +56,14 @@ type fill struct {
 
 func (f *fill) lot() int { return f.delivery.g.Lot(f.stripe.index, f.column) }
 
+// queued returns what f adds to its target's queue of repairs.
+func (f *fill) queued() int64 {
+	if f.keeper == nil {
+		return 0
+	}
+	return f.need
+}
+
 func (f *fill) addSource(r relayIndex) {
 	if f.nSources < len(f.sources) {
 		f.sources[f.nSources], f.nSources = r, f.nSources+1
@@ -64,15 +74,19 @@ func (f *fill) addSource(r relayIndex) {
 func (w *world) accept(d *job) {
 	for _, f := range d.started {
 		r := &w.all[f.target]
-		if !r.alive || r.Free < f.stripe.lotBytes {
+		if !r.alive || r.Free < f.stripe.lotBytes || f.keeper != nil && w.busy(r, f.class == urgent) {
 			d.ended = append(d.ended, f)
 			continue
 		}
 		r.Free -= f.stripe.lotBytes
-		r.queued += f.need
+		r.queued += f.queued()
 		w.fills[f.class] = append(w.fills[f.class], f)
 	}
 	d.started = d.started[:0]
+}
+
+func (w *world) busy(r *relay, endangered bool) bool {
+	return w.Variant != "blind" && w.Variant != "two-choices" && placement.Busy(r.queued, r.Uplink, endangered)
 }
 
 // carry moves one tick's bytes. Each class takes what the ones before it left,
@@ -98,7 +112,7 @@ func (w *world) move(c class, spareHalves int64) {
 			w.advance(f, target, spareHalves)
 		}
 		if over = over || f.moved == f.need; over {
-			target.queued -= f.need
+			target.queued -= f.queued()
 			f.delivery.ended = append(f.delivery.ended, f)
 		}
 		return over

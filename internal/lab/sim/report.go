@@ -26,6 +26,7 @@ type Report struct {
 
 	Repairs     int    `json:"repairs"`  // copies made
 	Rebuilds    int    `json:"rebuilds"` // of those, from parity
+	Refusals    int    `json:"refusals"` // by busy relays
 	RepairBytes int64  `json:"repair_bytes"`
 	MostLost    int    `json:"most_lost"` // lots of one stripe without a copy at once
 	Fetch       Spread `json:"fetch_seconds"`

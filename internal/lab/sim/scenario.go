@@ -76,15 +76,14 @@ type Job struct {
 	RecipientLink int64 `json:"recipient_link,omitempty"`
 }
 
-// Peak returns the design load on the given number of relays.
+// Peak returns the design load on the given number of relays, with no outage.
 func Peak(relays int) Scenario {
 	return Scenario{
-		Seed: 1, Duration: 8 * day, Tick: 10 * time.Second, TimeScale: 1,
+		Seed: 1, Duration: 7 * day, Tick: 10 * time.Second, TimeScale: 1,
 		Relays: relays, Churn: 0.05, Largest: 0.1,
 		Classes: []RelayClass{
 			{0.3, 100 * mbit, 1 * tb}, {0.3, 300 * mbit, 2 * tb}, {0.2, 500 * mbit, 2 * tb}, {0.2, 1000 * mbit, 2 * tb},
 		},
-		Outages:    []Outage{{At: 3 * day, Share: 0.1}, {At: 5 * day}},
 		Deliveries: 300, Smallest: 50 * gb, Biggest: 8 * tb, Copies: 3, Hold: 7 * day,
 	}
 }

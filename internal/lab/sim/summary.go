@@ -72,7 +72,7 @@ func (r *Report) loadRows(row rowFunc) {
 	m := r.Messages
 	row("mean load", "%d deliveries live, %d waiting; %s stored of %s usable", mean.Live/n, mean.Waiting/n, size(mean.Stored), size(mean.Usable))
 	row("mean traffic", "repair %s, recipients %s, of %s of uplink", rate(mean.Repair), rate(mean.Served), rate(float64(mean.Uplink)))
-	row("repair", "%d copies, %s; mean backlog %d, %d endangered", r.Repairs, size(r.RepairBytes), mean.Backlog/n, mean.Endangered/n)
+	row("repair", "%d copies, %s, %d refusals; mean backlog %d, %d endangered", r.Repairs, size(r.RepairBytes), r.Refusals, mean.Backlog/n, mean.Endangered/n)
 	row("seconds to fetch", "%s", r.Fetch)
 	row("provider records", "%d at most, for %d per piece: 1 to %d", peak.Records, peak.Pieces, peak.Pieces/int64(max(peak.Records, 1)))
 	row("announcements/s", "%.0f from churn (per piece %.0f), %.0f from uploads, %.0f repeats", m.Repaired+m.NewKeeper, m.PerPiece, m.Uploaded, m.Repeated)

@@ -10,15 +10,15 @@ import (
 	"baton/internal/core/statement"
 )
 
-// samples is how many a run takes: one an hour in eight days.
-const samples = 192
+// samples is how many a run takes: one an hour in seven days.
+const samples = 168
 
 // A tally is what happened to one job since the last sample.
 type tally struct {
 	admitted                   time.Duration
 	uploads, repairs, rebuilds int
 	repairedPieces             int
-	toNewKeepers               int
+	toNewKeepers, refusals     int
 	mostLost                   int
 	fetching                   histogram
 	handoff                    *Handoff
@@ -85,6 +85,7 @@ func spreadOf(values []float64) Spread {
 func (w *world) collect(d *job) (perKeeper float64) {
 	t, r, m := &d.tally, &w.report, &w.totals.messages
 	r.Repairs, r.Rebuilds, r.MostLost = r.Repairs+t.repairs, r.Rebuilds+t.rebuilds, max(r.MostLost, t.mostLost)
+	r.Refusals += t.refusals
 	for bucket, n := range t.fetching {
 		w.totals.fetching[bucket] += n
 	}
@@ -102,7 +103,7 @@ func (w *world) collect(d *job) (perKeeper float64) {
 	m.Probes += probes * keepers
 	m.PerPiece += float64(t.repairedPieces)*keepers + float64(t.toNewKeepers)/max(holders, 1)*float64(d.pieces()*w.Copies)
 	// At worst each order is a round of its own: a question to each fellow, and the order.
-	orders := float64(t.repairs) / roster.KeeperCount * (2*roster.KeeperCount - 1)
+	orders := float64(t.repairs+t.refusals) / roster.KeeperCount * (2*roster.KeeperCount - 1)
 	perKeeper = float64(t.repairs+t.uploads) + repeats + probes + orders
 	*t = tally{admitted: t.admitted}
 	return perKeeper

@@ -36,7 +36,8 @@ type world struct {
 	report Report
 }
 
-// Run plays a scenario. It calls watch, if not nil, with each sample as it is taken.
+// Run plays a scenario. It calls watch, if not nil, with each sample as it is
+// taken. If ctx ends first, it returns the report so far along with the error.
 func Run(ctx context.Context, s Scenario, watch func(Sample)) (*Report, error) {
 	if err := s.validate(); err != nil {
 		return nil, err
@@ -49,8 +50,9 @@ func Run(ctx context.Context, s Scenario, watch func(Sample)) (*Report, error) {
 		return nil, err
 	}
 	for w.turn = 1; w.now < s.Duration; w.turn++ {
-		if err := context.Cause(ctx); err != nil {
-			return nil, err
+		if err := context.Cause(ctx); err != nil && w.now > 0 {
+			w.report.Scenario.Duration = w.now
+			return w.finish(), err
 		}
 		if err := w.step(); err != nil {
 			return nil, err
