@@ -48,7 +48,6 @@ func simCommand() *cobra.Command {
 	f.IntVar(&s.Copies, "copies", s.Copies, "copies of each lot")
 	f.Var((*units.Duration)(&s.Hold), "hold", "time from a handoff to its release")
 	f.StringVar(&out, "out", "", "also write the whole report to this `file`, for sim plot")
-	f.StringVar(&s.Variant, "variant", "", "a rival design: blind, two-choices, lazy, 128+8 or no-pool")
 	cmd.AddCommand(simPlotCommand(), simCompareCommand(), simOddsCommand())
 	return cmd
 }

@@ -280,6 +280,30 @@ func TestColludersCountForNoMoreThanParity(t *testing.T) {
 	}
 }
 
+func TestBusyFollowsTheLink(t *testing.T) {
+	const lot, slow, fast = 256 << 20, 12_500_000, 125_000_000
+	if placement.Busy(0, 1, false) || !placement.Busy(8*lot, slow, false) || placement.Busy(8*lot, slow, true) || placement.Busy(8*lot, fast, false) {
+		t.Error("want an idle relay to take any lot, and 8 lots to fill only a slow link's routine queue")
+	}
+}
+
+func TestRepairKeepsToThePool(t *testing.T) {
+	g, r := plan(t, 5e9), network(2000, nil)
+	cfg := placement.Config{Geometry: g, Copies: 3}
+	for _, relay := range r.Relays()[:250] {
+		cfg.Pool = append(cfg.Pool, relay.ID)
+	}
+	holders, err := placeAll(placement.New(cfg, r, seeded(1)), g, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for id := range loads(holders) {
+		if !slices.Contains(cfg.Pool, id) {
+			t.Fatalf("%s is outside the pool", id.Short())
+		}
+	}
+}
+
 func BenchmarkPick(b *testing.B) {
 	g, r := plan(b, 8e12), network(20000, func(i int, r *roster.Relay) { r.Region = fmt.Sprint(i % 5) })
 	for b.Loop() {

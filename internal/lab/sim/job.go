@@ -61,10 +61,6 @@ func (w *world) newJob(j Job) (*job, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.Variant == "128+8" {
-		g.Data, g.Parity = 128, 8
-		g.StripeRows = min(max((g.Rows()+31)/32, 16), delivery.MaxRows)
-	}
 	d := &job{
 		Job: j, w: w, g: g, offered: w.now, patience: w.policy.Patience(g),
 		rng: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), holders: map[relayIndex][]int32{},
@@ -108,26 +104,6 @@ func (d *job) pick(p *placement.Placer, lot int) (relayIndex, error) {
 		p.Drop(lot, relay.ID)
 		p.Exclude(relay.ID)
 	}
-}
-
-func (d *job) pickTwo(p *placement.Placer, lot int) (relayIndex, error) {
-	first, err := d.pick(p, lot)
-	if err != nil || d.w.Variant != "two-choices" {
-		return first, err
-	}
-	a := &d.w.all[first]
-	p.Drop(lot, a.ID)
-	second, err := d.pick(p, lot)
-	if err != nil {
-		return second, err
-	}
-	b := &d.w.all[second]
-	if float64(b.queued)/float64(b.Uplink) < float64(a.queued)/float64(a.Uplink) {
-		return second, nil
-	}
-	p.Drop(lot, b.ID)
-	p.Note(lot, a.Relay)
-	return first, nil
 }
 
 func (d *job) addCopy(s *stripe, c lotCopy) {

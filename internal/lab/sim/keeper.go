@@ -125,9 +125,6 @@ func (d *job) assess(s *stripe) {
 	old := s.gaps
 	s.dirty, s.danger, s.gaps = false, a.Danger(), nil
 	for _, g := range a.Gaps {
-		if w.Variant == "lazy" && d.held && !g.Endangered {
-			continue
-		}
 		from := w.now + w.policy.Wait(g, 0)
 		if at := slices.IndexFunc(old, func(o gap) bool { return o.Lot == g.Lot }); at >= 0 {
 			from = min(from, old[at].from)
@@ -163,7 +160,7 @@ func (d *job) whoseTurn(g gap) *keeper {
 
 func (d *job) repairPlacer() *placement.Placer {
 	config := placement.Config{Geometry: d.g, Copies: d.w.Copies}
-	if !d.held && d.w.Variant != "no-pool" {
+	if !d.held {
 		config.Pool = make([]identity.ID, 0, len(d.holders))
 		for _, i := range slices.Sorted(maps.Keys(d.holders)) {
 			config.Pool = append(config.Pool, d.w.all[i].ID)
@@ -209,13 +206,13 @@ func (d *job) order(k *keeper, p *placement.Placer, s *stripe, g gap) bool {
 // findMender picks relays until one is not busy.
 func (d *job) findMender(p *placement.Placer, g gap) (target relayIndex, found bool) {
 	for d.refusals < mostRefusals {
-		target, err := d.pickTwo(p, g.Lot)
+		target, err := d.pick(p, g.Lot)
 		if err != nil {
 			d.refusals = mostRefusals
 			break
 		}
 		r := &d.w.all[target]
-		if !d.w.busy(r, g.Endangered) {
+		if !r.busy(g.Endangered) {
 			d.refusals = 0
 			return target, true
 		}

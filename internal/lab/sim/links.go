@@ -3,8 +3,6 @@ package sim
 import (
 	"slices"
 	"time"
-
-	"baton/internal/core/placement"
 )
 
 // A link is one direction of a relay's connection.
@@ -74,7 +72,7 @@ func (f *fill) addSource(r relayIndex) {
 func (w *world) accept(d *job) {
 	for _, f := range d.started {
 		r := &w.all[f.target]
-		if !r.alive || r.Free < f.stripe.lotBytes || f.keeper != nil && w.busy(r, f.class == urgent) {
+		if !r.alive || r.Free < f.stripe.lotBytes || f.keeper != nil && r.busy(f.class == urgent) {
 			d.ended = append(d.ended, f)
 			continue
 		}
@@ -83,10 +81,6 @@ func (w *world) accept(d *job) {
 		w.fills[f.class] = append(w.fills[f.class], f)
 	}
 	d.started = d.started[:0]
-}
-
-func (w *world) busy(r *relay, endangered bool) bool {
-	return w.Variant != "blind" && w.Variant != "two-choices" && placement.Busy(r.queued, r.Uplink, endangered)
 }
 
 // carry moves one tick's bytes. Each class takes what the ones before it left,

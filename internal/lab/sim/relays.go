@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton/internal/core/identity"
+	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
 
@@ -31,8 +32,10 @@ type relay struct {
 	up, down link
 	// noticeAt is when the roster and the keepers learn that it is gone.
 	noticeAt time.Duration
-	queued   int64
+	queued   int64 // bytes of repair that it has taken on
 }
+
+func (r *relay) busy(endangered bool) bool { return placement.Busy(r.queued, r.Uplink, endangered) }
 
 // A fleet is all relays that ever joined.
 type fleet struct {

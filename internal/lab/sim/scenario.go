@@ -48,8 +48,6 @@ type Scenario struct {
 	Hold       time.Duration `json:"hold_ns"`
 	// Jobs, if any, are offered to an empty network once, in place of Deliveries.
 	Jobs []Job `json:"jobs,omitempty"`
-
-	Variant string `json:"variant,omitempty"`
 }
 
 // A RelayClass is one kind of relay.

@@ -86,7 +86,7 @@ func (d *job) place(s *openStripe) {
 		c = urgent
 	}
 	s.wanted = slices.DeleteFunc(s.wanted, func(column int) bool {
-		target, err := d.pickTwo(d.upload.placer, d.g.Lot(s.index, column))
+		target, err := d.pick(d.upload.placer, d.g.Lot(s.index, column))
 		if err == nil {
 			s.fills = append(s.fills, d.start(s.stripe, column, target, c))
 		}
