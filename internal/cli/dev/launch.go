@@ -76,7 +76,7 @@ func start(node Node, exited func(error)) (*os.Process, error) {
 		return nil, fault.Local.Wrap(err)
 	}
 	defer log.Close()
-	cmd := exec.Command(node.Command[0], node.Command[1:]...) //nolint:noctx,gosec // the node outlives the call
+	cmd := exec.Command(node.Command[0], node.Command[1:]...) //nolint:noctx // the node outlives the call
 	cmd.Stdout, cmd.Stderr, cmd.Dir, cmd.SysProcAttr = log, log, node.Dir, detached()
 	if err := cmd.Start(); err != nil {
 		return nil, fmt.Errorf("start %s: %w", node.Name, err)

@@ -26,7 +26,7 @@ type portPool struct {
 }
 
 func loopback(port int) string {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port)).String() //nolint:gosec // at most lastPort
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port)).String()
 }
 
 // reserve returns a pool with n addresses, none in a block with one of nodes.

@@ -124,7 +124,7 @@ func TestSpaceReportsAreFew(t *testing.T) {
 	const capacity, lot = 300_000_000_000, 256 << 20
 	told, reports := int64(capacity), 0
 	for free := told; free >= 0; free -= lot {
-		if roster.SpaceMoved(told, free, capacity, 20_000) {
+		if roster.SpaceMoved(told, free, capacity, 20_000, true) {
 			told, reports = free, reports+1
 		}
 	}
@@ -132,8 +132,11 @@ func TestSpaceReportsAreFew(t *testing.T) {
 	if reports > 32 || told > capacity/128 {
 		t.Errorf("%d reports, the last of %d bytes", reports, told)
 	}
-	if !roster.SpaceMoved(capacity-1, capacity, capacity, 20_000) || !roster.SpaceMoved(0, 1, capacity, 20_000) || !roster.SpaceMoved(50e6, 51e6, 100e6, 8) {
+	if !roster.SpaceMoved(capacity-1, capacity, capacity, 20_000, true) || !roster.SpaceMoved(0, 1, capacity, 20_000, true) || !roster.SpaceMoved(50e6, 51e6, 100e6, 8, true) {
 		t.Error("freed space does not show")
+	}
+	if roster.SpaceMoved(10e9, 9.8e9, 10e9, 8, false) {
+		t.Error("a transfer that is under way causes fine reports")
 	}
 }
 

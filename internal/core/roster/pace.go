@@ -31,13 +31,15 @@ func PaceFor(timers network.Timers, relays int) Pace {
 }
 
 // SpaceMoved reports whether a relay that last reported told bytes free should
-// now report free. The step shrinks as the relay fills, and with the network,
-// since every relay hears of every report.
-func SpaceMoved(told, free, capacity int64, relays int) bool {
+// now report free. Every relay hears of every report, so they come in steps,
+// which shrink as the relay fills. Once free is resting, a small network can
+// afford a finer one.
+func SpaceMoved(told, free, capacity int64, relays int, resting bool) bool {
 	const largeNetwork = 256
-	if free == told {
-		return false
+	step := max(min(capacity/16, told/4), capacity/256)
+	if resting && relays < largeNetwork {
+		step = step / (largeNetwork * largeNetwork) * int64(relays*relays)
 	}
-	step := max(min(capacity/16, told/4), capacity/256) / largeNetwork * int64(min(relays, largeNetwork))
-	return free == 0 || told == 0 || free == capacity || max(free-told, told-free) >= step
+	moved := max(free-told, told-free)
+	return moved > 0 && (moved >= step || free == 0 || told == 0 || resting && free == capacity)
 }

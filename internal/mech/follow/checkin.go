@@ -45,9 +45,10 @@ func (f *Follower) reportLoop(ctx context.Context) {
 func (f *Follower) tell(now Report, first bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	told := f.told
-	if !first && !roster.SpaceMoved(told.Free, now.Free, f.config.Node.Relay.Capacity, len(f.Roster().Relays())) {
-		now.Free = told.Free
+	told, capacity, resting := f.told, f.config.Node.Relay.Capacity-now.Withheld, now.Free == f.lastFree
+	f.lastFree = now.Free
+	if !first && !roster.SpaceMoved(told.Free, now.Free, capacity, len(f.Roster().Relays()), resting) {
+		now.Free, now.Withheld = told.Free, told.Withheld
 	}
 	if !first && now.Free == told.Free && now.Draining == told.Draining &&
 		!countMoved(told.Backlog, now.Backlog) && !countMoved(told.Endangered, now.Endangered) {
@@ -104,7 +105,7 @@ func (f *Follower) checkInRequest() wire.CheckInRequest {
 	settings := f.config.Node.Relay
 	return wire.CheckInRequest{
 		Member: settings.Member, Addr: settings.Addr, Boot: f.config.Boot,
-		Capacity: settings.Capacity, Free: f.told.Free, Uplink: settings.DeclaredUplink(), Draining: f.told.Draining,
+		Capacity: settings.Capacity - f.told.Withheld, Free: f.told.Free, Uplink: settings.DeclaredUplink(), Draining: f.told.Draining,
 		Backlog: wire.Backlog{Lots: f.told.Backlog, Endangered: f.told.Endangered}, Time: time.Now().Unix(),
 	}
 }

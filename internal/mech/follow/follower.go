@@ -32,7 +32,10 @@ type Config struct {
 
 // A Report is what a relay tells the record nodes beside its settings.
 type Report struct {
-	Free                int64
+	Free int64
+	// Withheld is the part of the capacity that is neither used nor free, since
+	// the disk lacks it. It is not declared, or the network would take it for used.
+	Withheld            int64
 	Draining            bool
 	Backlog, Endangered int // lots, as a keeper
 }
@@ -58,7 +61,8 @@ type Follower struct {
 	changed   chan struct{}
 	refreshed chan struct{} // closed at the end of the next refresh to begin
 	left      map[identity.ID]time.Time
-	told      Report
+	told      Report // what check-ins carry
+	lastFree  int64  // as last read
 	clockOff  bool
 }
 
@@ -223,5 +227,5 @@ func pause(ctx context.Context, d time.Duration) {
 func backoff(failures int, pace roster.Pace) time.Duration {
 	const first, leastMost = 50 * time.Millisecond, time.Second
 	most := min(first<<min(failures, 10), max(leastMost, 2*pace.Push))
-	return most/2 + rand.N(most/2) //nolint:gosec // jitter
+	return most/2 + rand.N(most/2)
 }
