@@ -14,6 +14,9 @@ import (
 // PageBytes is the alignment of every buffer's address and capacity.
 const PageBytes = 4096
 
+// A buffer of this size holds pieces, and is worth a huge page.
+const largeBytes = 128 << 10
+
 // RoundUp returns what a buffer of n bytes takes of a budget: whole pages.
 func RoundUp(n int) int { return max(1, (n+PageBytes-1)/PageBytes) * PageBytes }
 
@@ -21,7 +24,11 @@ func RoundUp(n int) int { return max(1, (n+PageBytes-1)/PageBytes) * PageBytes }
 func New(n int) []byte {
 	size := RoundUp(n)
 	raw := make([]byte, size+PageBytes)
-	skip := int(-uintptr(unsafe.Pointer(&raw[0])) % PageBytes) //nolint:gosec // the address is only read
+	address := uintptr(unsafe.Pointer(&raw[0])) //nolint:gosec // the address is only read
+	if size >= largeBytes {
+		preferHugePages(address, len(raw))
+	}
+	skip := int(-address % PageBytes)
 	return raw[skip : skip+n : skip+size]
 }
 

@@ -154,13 +154,14 @@ func (r *relay) copyLot(ctx context.Context, job *mendJob, peers []network.Peer)
 // heal mends the relay's damaged lots in place, and drops those that k others hold.
 func (r *relay) heal(ctx context.Context) error {
 	for sleep(ctx, leastSweep) {
+		var again <-chan time.Time
+		if r.store.Usage().Damaged > 0 {
+			again = time.After(r.net.Timers.Probe)
+		}
 		select {
 		case <-r.mender.damaged:
-		case <-time.After(r.net.Timers.Probe):
+		case <-again:
 		case <-ctx.Done():
-		}
-		if r.store.Usage().Damaged == 0 {
-			continue
 		}
 		for _, id := range r.store.Deliveries() {
 			shelf, a, err := r.shelf(id)

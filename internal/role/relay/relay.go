@@ -149,7 +149,7 @@ func open(config Config) (*relay, error) {
 	var err error
 	r.store, err = lotstore.Open(lotstore.Config{
 		FS: config.FS, Network: r.net, Capacity: lotCapacity(node.Relay.Capacity), Pool: r.pool, RecentBytes: recentBytes,
-		Changed: func(id delivery.ID) { r.announcer.Changed(id) }, Log: r.log,
+		Changed: r.changed, Log: r.log,
 	})
 	if err != nil {
 		return nil, err
@@ -166,6 +166,13 @@ func open(config Config) (*relay, error) {
 func lotCapacity(capacity int64) int64 {
 	const otherFilesBytes = 16 << 20 // the roster of 20,000 relays, twice while it is replaced
 	return capacity - min(capacity/200, otherFilesBytes)
+}
+
+func (r *relay) changed(id delivery.ID) {
+	r.announcer.Changed(id)
+	if r.store.Usage().Damaged > 0 {
+		signal(r.mender.damaged)
+	}
 }
 
 func (r *relay) announceAll() {

@@ -129,7 +129,7 @@ func (r *relay) followReleases(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-r.releases.kick:
-		case <-time.After(max(r.net.Timers.Gossip, leastSweep)):
+		case <-time.After(max(r.net.Timers.Gossip, idleInterval)):
 		}
 	}
 }

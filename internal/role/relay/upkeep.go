@@ -10,6 +10,8 @@ import (
 
 const (
 	probeInterval, troubleProbeInterval = 10 * time.Second, time.Second
+	// However fast the timers, a relay with nothing to do wakes no more often.
+	idleInterval = 4 * time.Second
 	// leastReserve lets a killed sender start again, whatever the time scale.
 	leastReserve = 45 * time.Second
 	// A scrub takes longer than its timer rather than read faster than this.
@@ -33,7 +35,7 @@ func (r *relay) watchDisk(ctx context.Context) error {
 			r.announceAll()
 		}
 		before = trouble
-		if !sleep(ctx, min(interval, max(r.net.Timers.CheckIn, troubleProbeInterval))) {
+		if !sleep(ctx, min(interval, max(r.net.Timers.CheckIn, idleInterval))) {
 			return nil
 		}
 	}
@@ -53,8 +55,7 @@ func (r *relay) lapse(ctx context.Context) error {
 // scrub rereads every signed lot once in Timers.Scrub, at an even pace. The
 // order is random, so a relay that restarts often still covers all.
 func (r *relay) scrub(ctx context.Context) error {
-	const leastPause = 100 * time.Millisecond
-	for sleep(ctx, max(r.net.Timers.Probe, leastPause)) {
+	for sleep(ctx, max(r.net.Timers.Probe, idleInterval)) {
 		var lots []*lotstore.Lot
 		var total int64
 		for _, id := range r.store.Deliveries() {
