@@ -27,7 +27,9 @@ const (
 func (c *Client) Attachment(ctx context.Context, id delivery.ID, hash digest.Hash) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, attachmentTimeout)
 	defer cancel()
-	nodes, first := c.net.Records, int(c.quickest.Load())
+	// Calls at one time start at different nodes, whose connections are open already.
+	nodes, first := c.net.Records, int(c.quickest.Load()+c.fetching.Add(1)-1)
+	defer c.fetching.Add(-1)
 	outcomes := make(chan outcome[[]byte], len(nodes))
 	var denials []*wire.Refusal
 	var last error
@@ -36,7 +38,7 @@ func (c *Client) Attachment(ctx context.Context, id delivery.ID, hash digest.Has
 		if asked < len(nodes) {
 			node := nodes[(first+asked)%len(nodes)]
 			go func() {
-				reply, err := transport.Do(ctx, c.client, node, wire.RecordAttachment, wire.AttachmentRequest{Delivery: id, Hash: hash})
+				reply, err := do(ctx, c, node, wire.RecordAttachment, wire.AttachmentRequest{Delivery: id, Hash: hash})
 				if err == nil && statement.AttachmentHash(reply.Data) != hash {
 					err = transport.Blame(node, errors.New("it gave other bytes"))
 				}

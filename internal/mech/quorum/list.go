@@ -96,7 +96,7 @@ func startsWith(r *record.Record, prefix string) bool {
 func (c *Client) listAt(ctx context.Context, node network.Peer, prefix string) (ids []delivery.ID, err error) {
 	request := wire.ListRequest{Prefix: prefix}
 	for range maxPages {
-		page, err := transport.Do(ctx, c.client, node, wire.RecordList, request)
+		page, err := do(ctx, c, node, wire.RecordList, request)
 		if err != nil {
 			return nil, err
 		}

@@ -39,6 +39,9 @@ const (
 	slowestLink = 64 << 10
 	// grace is how long the last nodes get once the others have had their say.
 	grace = 2 * time.Second
+	// maxCalls bounds the calls in flight to one node. Rounds don't wait for a slow
+	// node, so without it each would open one more connection to it.
+	maxCalls = 32
 )
 
 // A Client calls the record nodes as one identity. It is safe for concurrent use.
@@ -46,12 +49,29 @@ type Client struct {
 	net      *network.Network
 	key      *identity.Key
 	client   *transport.Client
-	quickest atomic.Int32 // the node that answered first last time
+	calls    map[identity.ID]chan struct{} // in flight, by node
+	quickest atomic.Int32                  // the node that answered first last time
+	fetching atomic.Int32                  // attachments in flight
 }
 
 // New returns a client. client must prove key.
 func New(net *network.Network, key *identity.Key, client *transport.Client) *Client {
-	return &Client{net: net, key: key, client: client}
+	c := &Client{net: net, key: key, client: client, calls: map[identity.ID]chan struct{}{}}
+	for _, node := range net.Records {
+		c.calls[node.ID] = make(chan struct{}, maxCalls)
+	}
+	return c
+}
+
+// do calls one node, once there is room for another call to it.
+func do[Request, Reply any](ctx context.Context, c *Client, node network.Peer, call wire.Call[Request, Reply], request Request) (none Reply, _ error) {
+	select {
+	case c.calls[node.ID] <- struct{}{}:
+		defer func() { <-c.calls[node.ID] }()
+		return transport.Do(ctx, c.client, node, call, request)
+	case <-ctx.Done():
+		return none, transport.Blame(node, fault.Later.Wrap(ctx.Err()))
+	}
 }
 
 // A round is one question to every record node.
@@ -115,7 +135,7 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 // calling returns a round's ask for a request that is the same for all nodes.
 func calling[Request, Reply any](c *Client, call wire.Call[Request, Reply], request Request) func(context.Context, network.Peer) (Reply, error) {
 	return func(ctx context.Context, node network.Peer) (Reply, error) {
-		return transport.Do(ctx, c.client, node, call, request)
+		return do(ctx, c, node, call, request)
 	}
 }
 

@@ -52,7 +52,7 @@ func (c *Client) ReadVia(ctx context.Context, addr string, id delivery.ID) (*rec
 	node, nonce := c.net.Records[at], newNonce()
 	via, cancel := context.WithTimeout(ctx, roundTimeout+grace)
 	defer cancel()
-	answer, err := transport.Do(via, c.client, node, wire.RecordRead, wire.ReadRequest{Delivery: id, Nonce: nonce})
+	answer, err := do(via, c, node, wire.RecordRead, wire.ReadRequest{Delivery: id, Nonce: nonce})
 	if wire.Unknown.Has(err) {
 		if _, err := c.Read(ctx, id); err != nil { // only a quorum can say that there is none
 			return nil, err

@@ -129,7 +129,7 @@ func (c *Client) checkVotes(node network.Peer, reply wire.Votes, id delivery.ID,
 
 // store writes entries to one node, and checks its signature for them.
 func (c *Client) store(ctx context.Context, node network.Peer, id delivery.ID, entries []record.Entry) (wire.WriteReply, error) {
-	reply, err := transport.Do(ctx, c.client, node, wire.RecordWrite, wire.WriteRequest{Delivery: id, Entries: entries})
+	reply, err := do(ctx, c, node, wire.RecordWrite, wire.WriteRequest{Delivery: id, Entries: entries})
 	if err != nil {
 		return reply, err
 	}

@@ -118,7 +118,8 @@ type testNet struct {
 	relays            []*recordtest.Member
 	alice, bob, carol *recordtest.Member
 	offers            atomic.Int32
-	clients           sync.Map
+	mu                sync.Mutex
+	callers           map[identity.ID]caller
 }
 
 type netOptions struct {
@@ -131,9 +132,15 @@ func noGossip(timers *network.Timers) { timers.Gossip = time.Hour }
 
 func quickGossip(timers *network.Timers) { timers.Gossip = leastGossip }
 
+// nets bounds the networks that share this process and its limit on open files.
+var nets = make(chan struct{}, 4)
+
 func startNet(t testing.TB, options netOptions) *testNet {
+	nets <- struct{}{}
+	t.Cleanup(func() { <-nets })
 	w := recordtest.NewWorld(5)
 	n := &testNet{World: w, t: t, relays: w.Relays(6), alice: w.User("alice", 0), bob: w.User("bob", 0), carol: w.User("carol", 0)}
+	n.callers = map[identity.ID]caller{}
 	w.Net.Timers.CheckIn = time.Second
 	if options.timers != nil {
 		options.timers(&w.Net.Timers)
@@ -268,17 +275,25 @@ func (n *testNet) listed(i int) int {
 }
 
 func (n *testNet) transport(key *identity.Key) *transport.Client {
-	if client, ok := n.clients.Load(key.ID()); ok {
-		return client.(*transport.Client)
-	}
-	client := transport.NewClient(key, &transport.Link{})
-	n.t.Cleanup(client.Close)
-	n.clients.Store(key.ID(), client)
-	return client
+	return n.caller(key).transport
 }
 
-func (n *testNet) as(m *recordtest.Member) *quorum.Client {
-	return quorum.New(n.Net, m.Key, n.transport(m.Key))
+func (n *testNet) as(m *recordtest.Member) *quorum.Client { return n.caller(m.Key).quorum }
+
+type caller struct {
+	transport *transport.Client
+	quorum    *quorum.Client
+}
+
+func (n *testNet) caller(key *identity.Key) caller {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if _, ok := n.callers[key.ID()]; !ok {
+		client := transport.NewClient(key, &transport.Link{})
+		n.t.Cleanup(client.Close)
+		n.callers[key.ID()] = caller{client, quorum.New(n.Net, key, client)}
+	}
+	return n.callers[key.ID()]
 }
 
 // call calls one node alone.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"baton/internal/core/codec"
@@ -152,22 +154,29 @@ func (n *node) mergeItems(ctx context.Context, peer network.Peer, keys []digest.
 		if len(reply.Items) == 0 || len(reply.Items) > len(asked) || slices.Contains(reply.Items, nil) {
 			return errNoProgress
 		}
-		var writes []func(*txn) error
-		for i, item := range reply.Items {
-			write, err := n.checkItem(asked[i], item, adopt)
-			if err != nil {
-				return err
-			}
-			if write != nil {
-				writes = append(writes, write)
-			}
-		}
-		if err := n.store.updateAll(ctx, writes); err != nil {
+		if err := n.storeItems(ctx, asked, reply.Items, adopt); err != nil {
 			return err
 		}
 		keys = keys[len(reply.Items):]
 	}
 	return nil
+}
+
+// storeItems verifies on all cores: signatures are most of an empty node's start.
+func (n *node) storeItems(ctx context.Context, keys []digest.Hash, items []*wire.Item, adopt bool) error {
+	writes := make([]func(*txn) error, len(items))
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	for i, item := range items {
+		checks.Go(func() (err error) {
+			writes[i], err = n.checkItem(keys[i], item, adopt)
+			return err
+		})
+	}
+	if err := checks.Wait(); err != nil {
+		return err
+	}
+	return n.store.updateAll(ctx, slices.DeleteFunc(writes, func(write func(*txn) error) bool { return write == nil }))
 }
 
 // checkItem verifies a peer's item, and returns the write that merges it, or nil
