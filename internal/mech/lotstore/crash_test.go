@@ -33,7 +33,7 @@ func TestPowerCutAtEveryOperation(t *testing.T) {
 	note := func(op lotkit.Op, _ string) error {
 		mu.Lock()
 		defer mu.Unlock()
-		c := cut{op, s.Haves(t.Context(), kept.ID, delivery.Lots(0, 1, 2), 0).Signed, []*lotkit.Disk{disk.PowerCut(nil)}, disk.Kill()}
+		c := cut{op, s.Haves(t.Context(), kept.ID, delivery.Lots(0, 1, 2), 0, 0).Signed, []*lotkit.Disk{disk.PowerCut(nil)}, disk.Kill()}
 		for range 8 {
 			c.disks = append(c.disks, disk.PowerCut(rng))
 		}

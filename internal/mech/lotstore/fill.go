@@ -20,6 +20,7 @@ type fill struct {
 	rows    int
 	taken   delivery.RowSet // being written, or written
 	have    delivery.RowSet // can be read
+	pressed delivery.RowSet // peers wait for the news
 	writing int
 	pieces  []pieceInfo     // by row; nil until the first piece
 	roots   *signed.Message // the stripe's, once known
@@ -86,38 +87,36 @@ func (l *Lot) SetHead(head custody.Head) error {
 // already is a success. A false piece gives an error of class [fault.Integrity].
 // A failed write drops the lot, and starts [Store.Trouble].
 func (l *Lot) Put(p *Piece) error {
-	s := l.shelf.store
-	info, err := l.check(p)
-	var f *fill
-	if err == nil {
-		f, err = l.take(p, info)
-	}
-	if f == nil {
-		p.Discard()
+	if err := l.Check(p); err != nil {
 		return err
 	}
-	page := p.Sealed[:cap(p.Sealed)]
-	clear(page[len(p.Sealed):])
-	if readers := l.Admitted().Copies - 1; p.Fresh && readers > 0 {
-		defer s.recent.settle(s.recent.add(l, p.Row, p.Sealed, readers))
-		l.offer(f, p.Row)
-	} else {
-		defer p.Discard()
+	f, err := l.take(p, *p.checked)
+	if f == nil {
+		return err
 	}
-	return l.wrote(f, p.Row, l.write(f, p.Row, page))
+	return l.wrote(f, p.Row, l.write(f, p.Row, p.Sealed[:cap(p.Sealed)]))
 }
 
-func (l *Lot) check(p *Piece) (pieceInfo, error) {
+// Check is the part of [Lot.Put] that hashes a piece and verifies its signature.
+// From then on the piece is only read.
+func (l *Lot) Check(p *Piece) error {
 	a := l.Admitted()
+	if p.checked != nil {
+		return nil
+	}
 	if !a.Geometry.HasPiece(l.Index(), p.Row) {
-		return pieceInfo{}, fault.Integrity.Errorf("lot %d has no row %d", l.Index(), p.Row)
+		return fault.Integrity.Errorf("lot %d has no row %d", l.Index(), p.Row)
 	}
 	p.Arrived(len(p.Sealed))
+	clear(p.Sealed[len(p.Sealed):cap(p.Sealed)])
 	info := pieceInfo{hash: p.hash.Sum(), signature: p.Signature, sums: p.sums}
-	if p.Signature == nil {
-		return info, nil
+	if p.Signature != nil {
+		if err := a.CheckPiece(l.Index(), p.Row, info.hash, *p.Signature); err != nil {
+			return err
+		}
 	}
-	return info, a.CheckPiece(l.Index(), p.Row, info.hash, *p.Signature)
+	p.checked = &info
+	return nil
 }
 
 // take claims a row for one writer. It returns nil if there is nothing to write.
@@ -147,12 +146,16 @@ func (l *Lot) take(p *Piece, info pieceInfo) (*fill, error) {
 	return f, nil
 }
 
-// offer lets peers read a row from memory while it is being written.
-func (l *Lot) offer(f *fill, row int) {
+// Press has polls answered as soon as the lot has a row: some peer must pull it.
+func (l *Lot) Press(row int) {
 	l.shelf.store.mu.Lock()
 	defer l.shelf.store.mu.Unlock()
-	f.have.Add(row)
-	l.note(true)
+	if l.state != filling {
+		return
+	}
+	if l.fill.pressed.Add(row); l.fill.have.Has(row) {
+		l.note(true)
+	}
 }
 
 func (l *Lot) write(f *fill, row int, page []byte) error {
@@ -203,9 +206,9 @@ func (l *Lot) wrote(f *fill, row int, err error) error {
 	case err != nil:
 		l.fail(err)
 		return err
-	case !f.have.Has(row) && (f.hashes != nil || f.pieces[row].signature != nil):
+	case f.hashes != nil || f.pieces[row].signature != nil:
 		f.have.Add(row)
-		l.note(false)
+		l.note(f.pressed.Has(row))
 	}
 	l.finish()
 	return nil
@@ -238,7 +241,6 @@ func (l *Lot) finish() {
 		return
 	}
 	s.Log.Warn("a lot's pieces miss its signed root", "delivery", l.shelf.ID.Short(), "lot", l.Index())
-	s.recent.forget(l)
 	for row, hash := range h.Head.Pieces {
 		if f.hashes == nil || f.hashes[row] != hash {
 			f.taken.Remove(row)

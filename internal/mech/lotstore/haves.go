@@ -8,33 +8,34 @@ import (
 	"baton/internal/core/wire"
 )
 
-// quietDelay is how long a poll waits to gather rows that came from fellow
-// holders. Others can get those at their source, so the news is not pressing.
-const quietDelay = 25 * time.Millisecond
-
 // Haves returns the state of some lots of a delivery, without Boot, once one of
-// them has changed after a version, or ctx has ended. The delivery need not be
+// them has changed after a version, or ctx has ended. New rows are gathered for
+// the given time first, unless [Lot.Press] was called. The delivery need not be
 // known yet. Version 0 is answered at once.
-func (s *Store) Haves(ctx context.Context, id delivery.ID, lots delivery.LotSet, after uint64) wire.HavesReply {
+func (s *Store) Haves(ctx context.Context, id delivery.ID, lots delivery.LotSet, after uint64, gather time.Duration) wire.HavesReply {
 	var quiet <-chan time.Time
 	shelf := s.Shelf(id)
 	for waiting := after != 0; waiting; {
 		var latest, pressing uint64
-		var changed <-chan struct{}
+		var changed, pressed <-chan struct{}
 		s.mu.Lock()
 		if current := s.shelves[id]; shelf != nil && current != shelf {
 			pressing = after + 1
 		} else if shelf = current; shelf == nil {
 			changed = s.newShelf
 		} else {
-			latest, pressing, changed = shelf.watch(lots)
+			latest, pressing = shelf.versions(lots)
+			changed, pressed = shelf.watch()
 		}
 		s.mu.Unlock()
 		if pressing > after {
 			break
 		}
 		if latest > after && quiet == nil {
-			quiet = time.After(quietDelay)
+			quiet = time.After(gather)
+		}
+		if quiet != nil {
+			changed = pressed
 		}
 		select {
 		case <-changed:
@@ -47,13 +48,20 @@ func (s *Store) Haves(ctx context.Context, id delivery.ID, lots delivery.LotSet,
 	return s.haves(id, lots)
 }
 
-func (h *Shelf) watch(lots delivery.LotSet) (latest, pressing uint64, changed <-chan struct{}) {
+func (h *Shelf) versions(lots delivery.LotSet) (latest, pressing uint64) {
 	pressing = h.dropped
 	h.each(lots, func(lot *Lot) { latest, pressing = max(latest, lot.version), max(pressing, lot.pressing) })
+	return latest, pressing
+}
+
+func (h *Shelf) watch() (changed, pressed <-chan struct{}) {
 	if h.changed == nil {
 		h.changed = make(chan struct{})
 	}
-	return latest, pressing, h.changed
+	if h.pressed == nil {
+		h.pressed = make(chan struct{})
+	}
+	return h.changed, h.pressed
 }
 
 // each visits those of lots that the shelf has, in time bounded by the shelf.

@@ -26,7 +26,7 @@ func check(t testing.TB, err error) {
 func open(t testing.TB, w *lotkit.World, fs lotstore.FS, capacity int64) *lotstore.Store {
 	t.Helper()
 	s, err := lotstore.Open(lotstore.Config{
-		FS: fs, Network: w.Network, Capacity: capacity, Pool: buffer.NewPool(poolBytes), RecentBytes: 1 << 20,
+		FS: fs, Network: w.Network, Capacity: capacity, Pool: buffer.NewPool(poolBytes),
 		Changed: func(delivery.ID) {}, Log: slog.New(slog.DiscardHandler),
 	})
 	check(t, err)
@@ -39,9 +39,10 @@ func put(t testing.TB, d *lotkit.Delivery, lot *lotstore.Lot, row int) error {
 	if err != nil {
 		return err
 	}
+	defer p.Release()
 	copy(p.Sealed, d.Pieces[lot.Index()][row])
 	p.Arrived(row * 50_000)
-	p.Signature, p.Fresh = new(d.Signature(lot.Index(), row)), row%2 == 0
+	p.Signature = new(d.Signature(lot.Index(), row))
 	return lot.Put(p)
 }
 

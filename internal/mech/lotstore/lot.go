@@ -111,7 +111,7 @@ func (l *Lot) note(pressing bool) {
 	if l.version = s.version; pressing {
 		l.pressing = s.version
 	}
-	l.shelf.wake()
+	l.shelf.wake(pressing)
 }
 
 func (l *Lot) count(n int) {
@@ -168,7 +168,6 @@ func (s *Store) drop(lots []*Lot) {
 			if name.kind == "" {
 				name.kind = partialFile
 			}
-			s.recent.forget(lot)
 			s.remove(name)
 		}
 	})

@@ -7,16 +7,13 @@ import (
 	"baton/internal/core/merkle"
 )
 
-// A Piece is one sealed piece on its way into a lot. It ends in exactly one
-// call of [Lot.Put] or [Piece.Discard].
+// A Piece is one sealed piece on its way into a lot.
 type Piece struct {
 	Row int
 	// Sealed is for the caller to fill.
 	Sealed []byte
 	// Signature is the sender's. It is not needed once the lot has a head.
 	Signature *identity.Signature
-	// Fresh says that it came from the sender, so fellow holders wait for it.
-	Fresh bool
 	// Rebuilt says that it was computed here. Until the lot matches its root,
 	// nothing vouches for it, and it is not served.
 	Rebuilt bool
@@ -25,9 +22,10 @@ type Piece struct {
 	hash            merkle.Stream
 	sums            []byte
 	arrived, hashed int
+	checked         *pieceInfo
 }
 
-// NewPiece lends a piece's buffer from the store's pool.
+// NewPiece lends a piece's buffer from the store's pool, until [Piece.Release].
 func (l *Lot) NewPiece(ctx context.Context, row int) (*Piece, error) {
 	s := l.shelf.store
 	sealed, err := s.Pool.Get(ctx, l.Admitted().Geometry.SealedBytes())
@@ -49,5 +47,5 @@ func (p *Piece) Arrived(n int) {
 	}
 }
 
-// Discard gives the buffer back.
-func (p *Piece) Discard() { p.store.Pool.Put(p.Sealed) }
+// Release gives the buffer back.
+func (p *Piece) Release() { p.store.Pool.Put(p.Sealed) }

@@ -56,9 +56,6 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if part := scratch[:min(length, len(scratch))]; l.shelf.store.recent.read(l, row, offset, part) {
-		return part, nil
-	}
 	g := l.Admitted().Geometry
 	first := offset / BlockBytes
 	start := first * BlockBytes

@@ -26,13 +26,13 @@ type Shelf struct {
 	census   sync.Mutex
 	censused time.Time
 
-	admitted *statement.Admitted // nil until a file was read
-	lots     map[int]*Lot
-	filling  int
-	touched  time.Time
-	seq      uint64        // the version at which the signed lots last changed
-	dropped  uint64        // the version at which a lot last left
-	changed  chan struct{} // nil while nobody waits
+	admitted         *statement.Admitted // nil until a file was read
+	lots             map[int]*Lot
+	filling          int
+	touched          time.Time
+	seq              uint64        // the version at which the signed lots last changed
+	dropped          uint64        // the version at which a lot last left
+	changed, pressed chan struct{} // closed at any change, and at a pressing one; nil while nobody waits
 }
 
 // Admitted returns the delivery's checked grant, which it may have to read from a lot.
@@ -155,7 +155,11 @@ func (h *Shelf) lapse(since time.Time) {
 	}
 }
 
-func (h *Shelf) wake() {
+func (h *Shelf) wake(pressing bool) {
+	if pressing && h.pressed != nil {
+		close(h.pressed)
+		h.pressed = nil
+	}
 	if h.changed != nil {
 		close(h.changed)
 		h.changed = nil

@@ -50,10 +50,7 @@ type Config struct {
 	FS       FS
 	Network  *network.Network
 	Capacity int64
-	// Pool lends the buffers of pieces. Up to RecentBytes of them
-	// stay lent, for fellow holders that are about to ask.
-	Pool        *buffer.Pool
-	RecentBytes int
+	Pool     *buffer.Pool // lends the buffers of pieces
 	// Changed is called, with no lock held, after a delivery's signed lots changed.
 	Changed func(delivery.ID)
 	Log     *slog.Logger
@@ -62,7 +59,6 @@ type Config struct {
 // A Store is all of one relay's lots.
 type Store struct {
 	Config
-	recent  recent
 	workers sync.WaitGroup
 	commits chan struct{}
 
@@ -93,7 +89,6 @@ func Open(config Config) (*Store, error) {
 		Config: config, commits: make(chan struct{}, maxCommits), version: 1,
 		shelves: map[delivery.ID]*Shelf{}, headers: map[*Lot]*header{}, newShelf: make(chan struct{}),
 	}
-	s.recent.init(config.Pool, config.RecentBytes)
 	names, err := s.FS.List()
 	if err != nil {
 		return nil, fmt.Errorf("list the stored lots: %w", err)
@@ -245,7 +240,7 @@ func (s *Store) Release(id delivery.ID) {
 	defer s.mu.Unlock()
 	if shelf := s.shelves[id]; shelf != nil {
 		s.drop(slices.Collect(maps.Values(shelf.lots)))
-		shelf.wake()
+		shelf.wake(true)
 		delete(s.shelves, id)
 	}
 }
@@ -260,7 +255,7 @@ func (s *Store) Lapse(since time.Time) (emptied []delivery.ID) {
 			continue
 		}
 		if len(shelf.lots) == 0 {
-			shelf.wake()
+			shelf.wake(true)
 			delete(s.shelves, id)
 			emptied = append(emptied, id)
 		} else if shelf.filling > 0 {

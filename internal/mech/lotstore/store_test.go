@@ -61,6 +61,7 @@ func TestFalsePiecesAreRefused(t *testing.T) {
 		t.Helper()
 		p, err := lot.NewPiece(t.Context(), row)
 		check(t, err)
+		defer p.Release()
 		copy(p.Sealed, data)
 		p.Signature = signature
 		if err := lot.Put(p); !fault.Integrity.Has(err) {
@@ -91,7 +92,7 @@ func TestALotThatMissesItsRootIsEmptiedAndNotSigned(t *testing.T) {
 	check(t, errors.Join(put(t, d, lot, 0), put(t, d, lot, 1)))
 	d.Pieces[0][0][7]++
 	check(t, s.Shelf(d.ID).SetRoots(d.Roots(0)))
-	haves := s.Haves(t.Context(), d.ID, delivery.Lots(0), 0)
+	haves := s.Haves(t.Context(), d.ID, delivery.Lots(0), 0, 0)
 	if haves.Signed.Len() != 0 || len(haves.Filling) != 1 || haves.Filling[0].Rows.Len() != 0 {
 		t.Fatalf("the have-list is %+v", haves)
 	}
@@ -103,9 +104,9 @@ func TestAPollWaitsForItsLotsEvenBeforeTheyAreReserved(t *testing.T) {
 	w := lotkit.NewWorld(5, 1)
 	d := w.NewDelivery(lotkit.Shape(2, 1, 2, 4096), 3)
 	s := open(t, w, lotkit.NewDisk(), 1<<30)
-	version := s.Haves(t.Context(), d.ID, delivery.Lots(1), 0).Version
+	version := s.Haves(t.Context(), d.ID, delivery.Lots(1), 0, 0).Version
 	answered := make(chan int)
-	go func() { answered <- len(s.Haves(t.Context(), d.ID, delivery.Lots(1), version).Filling) }()
+	go func() { answered <- len(s.Haves(t.Context(), d.ID, delivery.Lots(1), version, 0).Filling) }()
 	check(t, upload(t, s, d, 0))
 	select {
 	case <-answered:
@@ -119,7 +120,7 @@ func TestAPollWaitsForItsLotsEvenBeforeTheyAreReserved(t *testing.T) {
 	}
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	if reply := s.Haves(ended, d.ID, delivery.Lots(0, 2), 1<<60); !reply.Signed.Equal(delivery.Lots(0)) {
+	if reply := s.Haves(ended, d.ID, delivery.Lots(0, 2), 1<<60, 0); !reply.Signed.Equal(delivery.Lots(0)) {
 		t.Fatalf("a poll that timed out says %+v", reply)
 	}
 }

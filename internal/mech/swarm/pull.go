@@ -15,11 +15,8 @@ import (
 )
 
 const (
-	// A peer's window grows by a piece with each quick pull, and shrinks with each
-	// slow one. One peer never gets the whole of PullBytes.
-	firstWindow, largestWindow = 4 << 20, 24 << 20
-	maxPullsPerPeer            = 32
-	slowPull                   = 2 * time.Second
+	// One peer never gets the whole of PullBytes.
+	largestWindow = 24 << 20
 
 	// A pull is given up once it is this many times slower than pulls have been,
 	// but never before these times.
@@ -31,42 +28,12 @@ const (
 
 	busyPause   = 100 * time.Millisecond
 	failedPause = 250 * time.Millisecond
-	liarPause   = time.Minute
 
 	// A peer that lists pieces and gives none for this long supplies nothing.
 	failingTime, busyTime = 2 * time.Second, 30 * time.Second
 )
 
-// A link is what the swarm knows of one peer, over all deliveries.
-type link struct {
-	sources      int
-	pulls, bytes int
-	window       int
-	pace         time.Duration // a moving mean of the time that a pull takes
-	pausedUntil  time.Time
-	liedAt       time.Time
-	givesUntil   time.Time // set by the first of a run of failed pulls: when it stops counting as a supply
-}
-
-func (l *link) trusted(now time.Time) bool { return now.Sub(l.liedAt) > liarPause }
-
-func (l *link) gives(now time.Time) bool { return l.givesUntil.IsZero() || now.Before(l.givesUntil) }
-
-func (l *link) failed(until time.Time) {
-	if l.givesUntil.IsZero() || until.Before(l.givesUntil) {
-		l.givesUntil = until
-	}
-}
-
-func (l *link) open(pieceBytes int, now time.Time) bool {
-	return l.trusted(now) && !now.Before(l.pausedUntil) && l.pulls < maxPullsPerPeer &&
-		(l.pulls == 0 || l.bytes+pieceBytes <= l.window)
-}
-
-// wait estimates how long a further pull would take.
-func (l *link) wait() time.Duration { return (l.pace + time.Millisecond) * time.Duration(l.pulls+1) }
-
-// A pull is one piece on its way from one peer.
+// A pull is one piece on its way from one peer, asked for or pushed.
 type pull struct {
 	job      *job
 	from     *source
@@ -118,13 +85,13 @@ func (s *Swarm) hasRoom(j *job) bool {
 	for _, bytes := range s.inFlight {
 		total += bytes
 	}
-	return total <= PullBytes && len(s.pulls) < maxPulls &&
+	return total <= PullBytes && s.asked < maxPulls &&
 		(j.priority != wire.Repair || s.inFlight[wire.Repair]+j.pieceBytes <= PullBytes/2)
 }
 
 func (s *Swarm) book(p *pull, n int) {
-	p.from.link.pulls += n
-	p.from.link.bytes += n * p.job.pieceBytes
+	p.from.link.in.book(p.job.pieceBytes, n)
+	s.asked += n
 	s.inFlight[p.priority] += n * p.job.pieceBytes
 }
 
@@ -205,6 +172,7 @@ func (s *Swarm) fetch(ctx context.Context, p *pull) (took time.Duration, err err
 	if err != nil {
 		return time.Since(p.started), err
 	}
+	defer piece.Release()
 	at := holder.Piece{Delivery: p.job.id, Lot: lot.Index(), Row: p.row}
 	get := wire.GetPiece{Voucher: p.voucher, Priority: p.priority}
 	voucher, err := holder.Get(ctx, s.Client, p.peer, at, get, piece.Sealed, func(n int) {
@@ -216,7 +184,6 @@ func (s *Swarm) fetch(ctx context.Context, p *pull) (took time.Duration, err err
 		err = lot.SetHead(*voucher.Head)
 	}
 	if err != nil {
-		piece.Discard()
 		return took, err
 	}
 	piece.Signature = voucher.Signature
@@ -232,26 +199,19 @@ func (p *pull) judge(took time.Duration, err error) {
 	_, refused := errors.AsType[*wire.Refusal](err)
 	switch {
 	case err == nil:
-		l.givesUntil = time.Time{}
-		if l.pace == 0 {
-			l.pace = took
-		}
-		l.pace += (took - l.pace) / 4
-		if took > slowPull {
-			size = -size
-		}
-		l.window = min(max(l.window+size, 0), largestWindow)
+		l.timed(took)
+		l.in.adjust(size, took, largestWindow)
 	case fault.Integrity.Has(err):
 		l.liedAt = now
 	case wire.Busy.Has(err):
 		l.failed(now.Add(busyTime))
-		l.window, l.pausedUntil = l.window/2, now.Add(busyPause)
+		l.in.size, l.in.pausedUntil = l.in.size/2, now.Add(busyPause)
 	default:
 		l.failed(now.Add(failingTime))
 		if !refused {
-			l.window, l.pace = 0, min(max(l.pace, 2*took, failedPause), slowestPace)
+			l.in.size, l.pace = 0, min(max(l.pace, 2*took, failedPause), slowestPace)
 		}
-		l.pausedUntil = now.Add(failedPause)
+		l.in.pausedUntil = now.Add(failedPause)
 		p.from.doubt()
 	}
 }

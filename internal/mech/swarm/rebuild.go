@@ -76,22 +76,27 @@ func (st *Stripe) Rebuild(ctx context.Context, lot *lotstore.Lot) error {
 	g := st.delivery.Geometry
 	var head custody.Head
 	for row := range g.LotRows(lot.Index()) {
-		piece, err := lot.NewPiece(ctx, row)
+		hash, err := st.rebuildPiece(ctx, lot, row)
 		if err != nil {
 			return err
 		}
-		if err := st.rebuildRow(ctx, g.Column(lot.Index()), row, piece.Sealed); err != nil {
-			piece.Discard()
-			return err
-		}
-		head.Pieces = append(head.Pieces, merkle.Piece(piece.Sealed))
-		piece.Rebuilt = true
-		if err := lot.Put(piece); err != nil {
-			return asBadParity(err)
-		}
+		head.Pieces = append(head.Pieces, hash)
 	}
 	head.Roots = *st.roots
 	return asBadParity(lot.SetHead(head))
+}
+
+func (st *Stripe) rebuildPiece(ctx context.Context, lot *lotstore.Lot, row int) (hash digest.Hash, err error) {
+	piece, err := lot.NewPiece(ctx, row)
+	if err != nil {
+		return hash, err
+	}
+	defer piece.Release()
+	if err := st.rebuildRow(ctx, st.delivery.Geometry.Column(lot.Index()), row, piece.Sealed); err != nil {
+		return hash, err
+	}
+	piece.Rebuilt = true
+	return merkle.Piece(piece.Sealed), asBadParity(lot.Put(piece))
 }
 
 func asBadParity(err error) error {

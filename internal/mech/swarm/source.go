@@ -45,7 +45,10 @@ type source struct {
 type offer struct {
 	rows   delivery.RowSet
 	signed bool // so there is nothing more to ask
+	closed bool // it has not reserved the lot, or refuses pushes
 }
+
+func (o *offer) wants(row int) bool { return !o.closed && !o.rows.Has(row) }
 
 func (src *source) refresh() {
 	src.stale = true
@@ -70,17 +73,20 @@ func (s *Swarm) join(j *job, peer network.Peer) {
 	}
 	if src == nil {
 		if s.links[peer.ID] == nil {
-			s.links[peer.ID] = &link{window: firstWindow}
+			s.links[peer.ID] = newLink()
 		}
 		src = &source{key: key, peer: peer, link: s.links[peer.ID], offers: map[*job]*offer{}}
 		src.link.sources++
 		s.sources[key] = src
-		s.unpolled = append(s.unpolled, src)
+		s.start(func(ctx context.Context) { s.follow(ctx, src) })
 	}
 	if src.offers[j] == nil {
 		src.offers[j] = &offer{}
 		j.sources = append(j.sources, src)
 		src.refresh()
+		if j.priority == wire.Handoff {
+			s.warm(src)
+		}
 	}
 }
 
@@ -173,7 +179,8 @@ func (s *Swarm) learn(src *source, asked delivery.LotSet, reply wire.HavesReply)
 	defer s.mu.Unlock()
 	for j, o := range src.offers {
 		if index := j.lot.Index(); asked.Has(index) {
-			now := offer{rows: filling[index], signed: reply.Signed.Has(index)}
+			rows, reserved := filling[index]
+			now := offer{rows: rows, signed: reply.Signed.Has(index), closed: !reserved}
 			if now.signed {
 				now.rows = delivery.FirstRows(j.rows)
 			}

@@ -1,7 +1,8 @@
-// Package swarm fills a relay's lots from other holders. It follows their
-// have-lists with one long poll for each delivery and peer, pulls the rarest
-// pieces first, and moves on from a peer that is slow, frozen or lying. It also
-// rebuilds a lot from the rest of its stripe.
+// Package swarm moves pieces between a lot's holders. The holder that gets a piece
+// from the sender pushes it on to the others. Whatever is still missing is pulled:
+// the swarm follows its peers' have-lists with one long poll for each delivery and
+// peer, takes the rarest pieces first, and moves on from a peer that is slow,
+// frozen or lying. It also rebuilds a lot from the rest of its stripe.
 package swarm
 
 import (
@@ -52,10 +53,16 @@ type Swarm struct {
 	jobs     []*job // the most urgent first, then the oldest
 	byLot    map[*lotstore.Lot]*job
 	sources  map[sourceKey]*source
-	unpolled []*source
 	links    map[identity.ID]*link
 	pulls    map[*pull]struct{}
 	inFlight [wire.Endangered + 1]int // bytes, by priority
+	asked    int                      // pulls, less those that peers push
+	pushing  int                      // bytes of the pieces being pushed
+	pushed   chan struct{}            // closed when a push ends; nil while nobody waits
+
+	tasks   []func(context.Context)     // wait for Run
+	launch  func(func(context.Context)) // set while Run runs
+	stopped bool
 }
 
 // A job is a lot that is being filled.
@@ -149,10 +156,31 @@ func (s *Swarm) wake() {
 	}
 }
 
+// start runs task in a goroutine that Run waits for. The lock is held.
+func (s *Swarm) start(task func(context.Context)) {
+	if s.launch == nil {
+		s.tasks = append(s.tasks, task)
+	} else if !s.stopped {
+		s.launch(task)
+	}
+}
+
 // Run polls and pulls until ctx ends.
 func (s *Swarm) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	s.mu.Lock()
+	s.launch = func(task func(context.Context)) { workers.Go(func() { task(ctx) }) }
+	for _, task := range s.tasks {
+		s.launch(task)
+	}
+	s.tasks = nil
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.stopped = true
+	}()
 	timer := time.NewTimer(tick)
 	defer timer.Stop()
 	for {
@@ -162,20 +190,16 @@ func (s *Swarm) Run(ctx context.Context) error {
 		case <-s.kick:
 		case <-timer.C:
 		}
-		if s.step(ctx, &workers) {
+		if s.step(ctx) {
 			timer.Reset(tick)
 		}
 	}
 }
 
 // step starts what can be started, and reports whether work is left.
-func (s *Swarm) step(ctx context.Context, workers *sync.WaitGroup) bool {
+func (s *Swarm) step(ctx context.Context) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, src := range s.unpolled {
-		workers.Go(func() { s.follow(ctx, src) })
-	}
-	s.unpolled = nil
 	now := time.Now()
 	s.cancelLate(now)
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool {
@@ -188,7 +212,7 @@ func (s *Swarm) step(ctx context.Context, workers *sync.WaitGroup) bool {
 		for p := s.next(j, progress, now); p != nil; p = s.next(j, progress, now) {
 			pullCtx, cancel := context.WithCancel(ctx)
 			p.cancel = cancel
-			workers.Go(func() { s.run(pullCtx, p) })
+			s.start(func(context.Context) { s.run(pullCtx, p) })
 		}
 		return false
 	})

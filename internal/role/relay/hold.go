@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -14,8 +15,13 @@ import (
 	"baton/internal/mech/lotstore"
 )
 
-// maxPolls leaves half of the connections to other calls.
-const maxPolls = maxConns / 2
+const (
+	// maxPolls leaves half of the connections to other calls.
+	maxPolls = maxConns / 2
+	// A poll gathers new rows for this long. Peers get theirs by push, and hear at
+	// once of one that they must pull.
+	senderGather, peerGather = 50 * time.Millisecond, 500 * time.Millisecond
+)
 
 func (r *relay) serveHold(_ context.Context, from identity.ID, request wire.HoldRequest) (wire.HoldReply, error) {
 	reply := wire.HoldReply{Boot: r.boot}
@@ -107,7 +113,8 @@ func (r *relay) others(peers []network.Peer) []network.Peer {
 }
 
 func (r *relay) serveHaves(ctx context.Context, from identity.ID, request wire.HavesRequest) (wire.HavesReply, error) {
-	if err := r.mayPoll(ctx, from, &request); err != nil {
+	gather, err := r.mayPoll(ctx, from, request.Delivery)
+	if err != nil {
 		return wire.HavesReply{}, r.refusal(err)
 	}
 	if request.Boot != r.boot {
@@ -123,13 +130,10 @@ func (r *relay) serveHaves(ctx context.Context, from identity.ID, request wire.H
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(request.Wait, wire.MaxWait))
 	defer cancel()
-	reply := r.store.Haves(ctx, request.Delivery, request.Lots, request.After)
+	reply := r.store.Haves(ctx, request.Delivery, request.Lots, request.After, gather)
 	reply.Boot = r.boot
-	err := r.releases.refusal(request.Delivery)
-	if err == nil {
-		err = r.mayPoll(ctx, from, &request) // the delivery may have arrived meanwhile
-	}
-	if err != nil {
+	// The delivery may have arrived or ended meanwhile.
+	if _, err := r.mayPoll(ctx, from, request.Delivery); err != nil {
 		return wire.HavesReply{}, r.refusal(err)
 	}
 	return reply, nil
@@ -137,16 +141,17 @@ func (r *relay) serveHaves(ctx context.Context, from identity.ID, request wire.H
 
 // mayPoll lets anyone learn that the relay has nothing of a delivery: a sender
 // must, after the relay's restart, and a peer may be ahead of the Hold.
-func (r *relay) mayPoll(ctx context.Context, from identity.ID, request *wire.HavesRequest) error {
-	shelf, a, err := r.shelf(request.Delivery)
+func (r *relay) mayPoll(ctx context.Context, from identity.ID, id delivery.ID) (gather time.Duration, err error) {
+	shelf, a, err := r.shelf(id)
 	if errors.Is(err, lotstore.ErrAbsent) {
-		return nil
+		return senderGather, nil
 	} else if err != nil {
-		return err
+		return 0, err
 	}
 	if from == a.Sender {
 		shelf.Touch()
+		return senderGather, nil
 	}
 	_, err = r.mayRead(ctx, a, from, nil)
-	return err
+	return peerGather, err
 }

@@ -25,7 +25,7 @@ func TestHoldersSwarmSignAndSignAgainAfterARestart(t *testing.T) {
 	check(t, p.hold(a, 1, b, c)) // before its peers have heard of the delivery
 	p.store(0, a, b, c)
 	p.store(1, b, c)
-	p.await(a, 1)
+	p.await(a, 1) // its peers don't know of it, so it pulls
 	check(t, p.put(a, 0, 3))
 
 	before, err := p.ask(a, 0, 1)

@@ -9,8 +9,8 @@ import (
 var priorityNames = [...]string{wire.Handoff: "handoff", wire.Repair: "repair", wire.Receiving: "receiving", wire.Endangered: "endangered"}
 
 type metrics struct {
-	piecesPut, scrubbedBytes, releases prometheus.Counter
-	servedBytes, refusals, mends       *prometheus.CounterVec
+	scrubbedBytes, releases                prometheus.Counter
+	piecesIn, servedBytes, refusals, mends *prometheus.CounterVec
 }
 
 func options(name, help string) prometheus.Opts {
@@ -25,7 +25,7 @@ func newMetrics() metrics {
 		return prometheus.NewCounterVec(prometheus.CounterOpts(options(name, help)), []string{label})
 	}
 	return metrics{
-		piecesPut:     counter("pieces_put_total", "Pieces received from senders."),
+		piecesIn:      labelled("pieces_put_total", "Pieces that were put here.", "by"),
 		scrubbedBytes: counter("scrubbed_bytes_total", "Bytes reread and found sound."),
 		releases:      counter("releases_total", "Deliveries deleted on a release."),
 		servedBytes:   labelled("served_bytes_total", "Bytes of pieces served.", "priority"),
@@ -51,7 +51,7 @@ func (r *relay) collectors() []prometheus.Collector {
 	}
 	m := r.metrics
 	return append(r.keeper.Collectors(),
-		m.piecesPut, m.scrubbedBytes, m.releases, m.servedBytes, m.refusals, m.mends,
+		m.piecesIn, m.scrubbedBytes, m.releases, m.servedBytes, m.refusals, m.mends,
 		gauge("capacity_bytes", "Space that the operator gave.", func() int64 { return r.node.Relay.Capacity }),
 		gauge("used_bytes", "Space stored and reserved.", func() int64 { return r.store.Usage().Bytes }),
 		gauge("free_bytes", "Space on offer.", r.store.Free),

@@ -2,16 +2,13 @@ package relay
 
 import (
 	"errors"
-	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/buffer"
 	"baton/internal/mech/holder"
 	"baton/internal/mech/lotstore"
 	"baton/internal/mech/transport"
@@ -76,56 +73,6 @@ func (r *relay) place(req *http.Request) (at place, err error) {
 		err = wire.Malformed.Refuse("the delivery has no such piece")
 	}
 	return at, err
-}
-
-func (r *relay) servePut(w http.ResponseWriter, req *http.Request) error {
-	at, err := r.place(req)
-	if err != nil {
-		return err
-	}
-	from, size := transport.Caller(req), at.delivery.Geometry.SealedBytes()
-	if from != at.delivery.Sender {
-		return wire.Forbidden.Refuse("only a delivery's sender puts its pieces")
-	}
-	put, err := holder.Header[wire.PutPiece](req.Header)
-	if err != nil || req.ContentLength != int64(size) {
-		return wire.Malformed.Refuse("a piece has " + strconv.Itoa(size) + " bytes and a signature")
-	}
-	lot := at.shelf.Lot(at.lot)
-	if lot == nil {
-		return lotstore.ErrAbsent
-	}
-	at.shelf.Touch()
-	leave, err := r.intake.enter(req.Context(), from, r.swarm.Priority(lot), buffer.RoundUp(size))
-	if err != nil {
-		return err
-	}
-	defer leave()
-	piece, err := lot.NewPiece(req.Context(), at.row)
-	if err != nil {
-		return err
-	}
-	if err := r.receive(w, req, piece); err != nil {
-		piece.Discard()
-		return wire.Unavailable.Refuse("the piece did not arrive whole")
-	}
-	r.metrics.piecesPut.Inc()
-	piece.Signature, piece.Fresh = &put.Signature, true
-	return lot.Put(piece)
-}
-
-func (r *relay) receive(w http.ResponseWriter, req *http.Request, piece *lotstore.Piece) error {
-	control := http.NewResponseController(w)
-	for chunk := range slices.Chunk(piece.Sealed, chunkBytes) {
-		_ = control.SetReadDeadline(chunkDeadline(intakeBytes, r.node.Relay.DownloadLimit))
-		for block := range slices.Chunk(chunk, lotstore.BlockBytes) {
-			if _, err := io.ReadFull(req.Body, block); err != nil {
-				return err
-			}
-			piece.Arrived(len(block))
-		}
-	}
-	return control.SetReadDeadline(time.Time{})
 }
 
 func (r *relay) serveGet(w http.ResponseWriter, req *http.Request) error {

@@ -36,10 +36,10 @@ const (
 	// SoftMemoryBytes is the garbage collector's limit for a process that runs one relay.
 	SoftMemoryBytes = 200 << 20
 
-	intakeBytes = 40 << 20 // pieces on their way in from senders
-	recentBytes = 24 << 20 // pieces that fellow holders are about to ask for
+	intakeBytes = 16<<20 + swarm.PushBytes // pieces from senders, until they are written and pushed on
+	pushedBytes = 32 << 20                 // pieces from fellow holders
 	auditBytes  = 8 << 20
-	poolBytes   = intakeBytes + recentBytes + swarm.PullBytes + auditBytes
+	poolBytes   = intakeBytes + pushedBytes + swarm.PullBytes + auditBytes
 	maxConns    = 1024
 
 	// Each connection may hold a small message. Larger ones share messageBytes.
@@ -81,12 +81,12 @@ type relay struct {
 	announcer *announce.Announcer
 	keeper    *keeper.Keeper
 
-	intake, outlet, audits, polls, messages *gate
-	tickets                                 *cache[ticketKey, struct{}]
-	releases                                *releases
-	mender                                  *mender
-	drain                                   *drain
-	metrics                                 metrics
+	intake, pushed, outlet, audits, polls, messages *gate
+	tickets                                         *cache[ticketKey, struct{}]
+	releases                                        *releases
+	mender                                          *mender
+	drain                                           *drain
+	metrics                                         metrics
 }
 
 // Run serves until ctx ends, and then returns nil. Every start has a new boot
@@ -135,7 +135,7 @@ func open(config Config) (*relay, error) {
 		node: node, net: node.Network, log: config.Log, started: time.Now(),
 		link: transport.NewLink(node.Relay.UploadLimit, node.Relay.DownloadLimit), pool: buffer.NewPool(poolBytes),
 		chunks: buffer.NewPool(mostStreams * chunkBytes),
-		intake: newGate(intakeBytes), outlet: newGate(outletBytes(node.Relay.UploadLimit)),
+		intake: newGate(intakeBytes), pushed: newGate(pushedBytes), outlet: newGate(outletBytes(node.Relay.UploadLimit)),
 		audits: newGate(auditBytes), polls: newGate(maxPolls), messages: newGate(messageBytes),
 		tickets: newCache[ticketKey, struct{}](maxTickets), releases: newReleases(),
 		mender: newMender(node), drain: newDrain(), metrics: newMetrics(),
@@ -148,7 +148,7 @@ func open(config Config) (*relay, error) {
 	}
 	var err error
 	r.store, err = lotstore.Open(lotstore.Config{
-		FS: config.FS, Network: r.net, Capacity: lotCapacity(node.Relay.Capacity), Pool: r.pool, RecentBytes: recentBytes,
+		FS: config.FS, Network: r.net, Capacity: lotCapacity(node.Relay.Capacity), Pool: r.pool,
 		Changed: r.changed, Log: r.log,
 	})
 	if err != nil {
