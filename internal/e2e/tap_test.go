@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -30,8 +29,14 @@ type tap struct {
 	seen []byte
 }
 
-// tapEveryNode moves each node to another port, and answers at its old one.
 func tapEveryNode(t *testing.T, c *cluster.Cluster) *tap {
+	tap := newTap(t, c)
+	moveEveryNode(t, c, func(_ *cluster.Node, moved network.Peer) http.HandlerFunc { return tap.forwardTo(moved) })
+	return tap
+}
+
+// newTap returns a tap that can call as alice, bob or any node.
+func newTap(t *testing.T, c *cluster.Cluster) *tap {
 	tap := &tap{callers: map[identity.ID]*transport.Client{}}
 	keys := []*identity.Key{ct.Must(home.Open(c.User("alice").Home))(t).Key, ct.Must(home.Open(c.User("bob").Home))(t).Key}
 	for _, node := range c.Nodes() {
@@ -40,24 +45,6 @@ func tapEveryNode(t *testing.T, c *cluster.Cluster) *tap {
 	for _, key := range keys {
 		tap.callers[key.ID()] = transport.NewClient(key, &transport.Link{})
 		t.Cleanup(tap.callers[key.ID()].Close)
-	}
-	var servers sync.WaitGroup
-	t.Cleanup(servers.Wait)
-	for _, node := range c.Nodes() {
-		ct.Check(t, node.Kill())
-		front := ct.Must(transport.Listen(t.Context(), node.Addr))(t)
-		settings := ct.Must(nodedir.Inspect(node.Dir))(t)
-		settings.Listen = sparePort(t)
-		ct.Check(t, settings.Save())
-		server := transport.Server{
-			Key: settings.Key, Link: &transport.Link{}, MaxConns: 1000, Log: slog.New(slog.DiscardHandler),
-			Handler: tap.forwardTo(network.Peer{ID: settings.Key.ID(), Addr: settings.Listen}),
-		}
-		servers.Go(func() { _ = server.Serve(t.Context(), front) })
-		public := node.Addr
-		node.Addr = settings.Listen // Restart waits for this port to open
-		ct.Check(t, node.Restart(t.Context()))
-		node.Addr = public
 	}
 	return tap
 }

@@ -5,6 +5,7 @@ package clustertest
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -22,8 +23,10 @@ import (
 )
 
 const (
-	// nodesPerCore lets two default clusters share two cores.
-	nodesPerCore = 13
+	// nodesPerCore lets three default clusters share two cores. Most tests spend
+	// most of their time waiting on a timer or a rate limit.
+	nodesPerCore = 20
+	fewestNodes  = 8 // in a test's cluster
 	mostNodes    = 160
 	// patience bounds what should take a few seconds, on a machine under load.
 	patience = 2 * time.Minute
@@ -44,7 +47,12 @@ var (
 
 // Main is the body of TestMain in a package that uses this one.
 func Main(m *testing.M) {
-	var err error
+	// By default no more tests run at once than there are cores. An explicit
+	// -parallel is parsed later, and wins.
+	err := flag.Set("test.parallel", fmt.Sprint(budget/fewestNodes))
+	if err != nil {
+		panic(err)
+	}
 	if buildDir, err = os.MkdirTemp("", "baton-test-"); err != nil {
 		panic(err)
 	}
