@@ -197,7 +197,7 @@ func TestSendOutlastsSleep(t *testing.T) {
 	c := ct.Start(t, cluster.Options{TimeScale: 3600})
 	alice := c.User("alice")
 	path, want := ct.Package(t, 0, size, 6)
-	other, _ := ct.Package(t, 0, size, 6)
+	other, wantOther := ct.Package(t, 0, size, 6)
 	napper := sendUntil(t, alice, size/2, sendArgs(path, "20MB"))
 	ct.Check(t, napper.Signal(cluster.Pause))
 	sleeper := sendUntil(t, alice, size/2, sendArgs(other, "20MB"))
@@ -217,5 +217,5 @@ func TestSendOutlastsSleep(t *testing.T) {
 	ct.Check(t, sleeper.Signal(cluster.Resume))
 	sent = ct.Must(cluster.Last[cluster.Transfer](sleeper.Wait()))(t)
 	ct.Check(t, ct.Want("a new delivery was started", strings.Contains(sleeper.Stderr(), "starting a new"), true))
-	ct.Receive(t, c.User("bob"), sent.Delivery, want)
+	ct.Receive(t, c.User("bob"), sent.Delivery, wantOther)
 }
