@@ -58,10 +58,14 @@ func (w *window) measure(now time.Time) norms {
 	if crowd && !n.ending {
 		// When even the best attempts are slow, so is the user's own link.
 		n.piece, n.silence = max(n.piece, quantile(anew, 0.25)), max(n.silence, 4*quantile(quiet, 0.25))
+		if w.waiting {
+			// On a full link flows queue, and a silent one costs only its place.
+			n.silence = max(n.silence, n.piece)
+		}
 	}
 	if !n.ending && w.wasted > w.received.Load()/wasteShare+4*int64(w.pieceBytes) {
 		// Holders that seemed late keep coming through, as on an overloaded machine.
-		n.piece, n.silence = 2*n.piece, 8*n.silence
+		n.piece, n.silence = 2*n.piece, max(2*n.silence, time.Second)
 	}
 	return n
 }

@@ -11,7 +11,10 @@ import (
 	"time"
 )
 
-var seeds = flag.Int("scenarios", 0, "run TestScenarios with this many seeds")
+var (
+	seeds   = flag.Int("scenarios", 0, "run TestScenarios with this many seeds")
+	gigabit = flag.Bool("gigabit", false, "run TestScenarios with 2.6 GB on 1 Gbit/s")
+)
 
 // A scenario is a transfer that needs 32 s on the recipient's link.
 type scenario struct {
@@ -66,14 +69,18 @@ func TestScenarios(t *testing.T) {
 	if *seeds == 0 {
 		t.Skip("a measurement; run it with -scenarios 9")
 	}
-	p := newParcel(1<<20, 64, 6, 6, 16, nil)
+	rows, link := 6, 100.0*mbit
+	if *gigabit {
+		rows, link = 38, 1000*mbit
+	}
+	p := newParcel(1<<20, 64, 6, rows, 19, nil)
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			var stretch, waste, flows []float64
 			for seed := range uint64(*seeds) {
 				synctest.Test(t, func(t *testing.T) {
-					w := newWorld(p, 200, 3, 100*mbit, 100*mbit, s.roundTrip, seed)
+					w := newWorld(p, 200, 3, link, 100*mbit, s.roundTrip, seed)
 					s.prepare(w, rand.New(rand.NewPCG(seed, 1)))
 					end := w.fetch(t, time.Hour)
 					if end.err != nil {

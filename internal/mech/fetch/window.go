@@ -11,8 +11,8 @@ import (
 const (
 	// longLink is the round trip from which handshakes and slow start matter.
 	longLink = 10 * time.Millisecond
-	// The bytes in flight are three times what the link holds, within these
-	// bounds. A kill loses the part of them that has arrived.
+	// The bytes in flight stay within these bounds. A kill loses the part of them
+	// that has arrived.
 	leastWindowBytes, mostWindowBytes = 32 << 20, 96 << 20
 	// A range below this costs more in its request than a flow gains.
 	leastRangeBytes = 64 << 10
@@ -77,11 +77,14 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 	defer w.mu.Unlock()
 	roundTrip := w.roundTripLocked()
 	limit := w.tuner.update(w.received.Load(), roundTrip, now)
-	bytes := min(max(int(3*w.tuner.rate*roundTrip.Seconds()), leastWindowBytes), mostWindowBytes)
+	bytes := windowBytes(w.tuner.rate, roundTrip)
 
-	// Ranges get shorter towards the end, so that the last pieces fill the flows.
 	rangeBytes := bytes / limit
 	if roundTrip >= longLink {
+		if w.tuner.rate == 0 {
+			rangeBytes /= 2 // the first pieces leave room in the window for more flows
+		}
+		// Ranges get shorter towards the end, so that the last pieces fill the flows.
 		perFlow := w.tuner.rate / float64(limit)
 		rangeBytes = min(rangeBytes, max((left+w.pieces)*w.pieceBytes/limit, int(2*perFlow*roundTrip.Seconds())))
 	}
@@ -95,6 +98,16 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 	}
 	w.flows, w.open, w.pieces = w.flows+flows, w.open+flows, w.pieces+1
 	return flows
+}
+
+// windowBytes returns what the link carries while a far, slow relay sends a
+// piece: handshakes and slow start take six round trips, its uplink some more.
+func windowBytes(rate float64, roundTrip time.Duration) int {
+	if roundTrip < longLink {
+		return leastWindowBytes
+	}
+	horizon := 6*roundTrip + 250*time.Millisecond
+	return min(max(int(rate*horizon.Seconds()), leastWindowBytes), mostWindowBytes)
 }
 
 // A seat is a piece's place in the window, which it gives up in steps.
