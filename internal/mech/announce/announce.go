@@ -53,12 +53,13 @@ type Announcer struct {
 	debounce time.Duration
 	wake     chan struct{}
 
-	mu       sync.Mutex
-	roster   *roster.Roster
-	rerank   bool // a keeper was given up, or came back
-	held     map[delivery.ID]*holding
-	keepers  map[identity.ID]*keeper
-	inFlight int
+	mu         sync.Mutex
+	roster     *roster.Roster
+	rerank     bool // a keeper was given up, or came back
+	held       map[delivery.ID]*holding
+	keepers    map[identity.ID]*keeper
+	inFlight   int
+	debouncing bool // some change is waiting
 }
 
 // A holding is one delivery of which the relay has lots.
@@ -104,6 +105,10 @@ func (a *Announcer) Changed(id delivery.ID) {
 	if h.changedAt.IsZero() {
 		h.changedAt = time.Now()
 	}
+	if !a.debouncing || len(a.held) == 1 {
+		a.debouncing = true
+		a.nudge()
+	}
 }
 
 // Forget ends the announcements of a delivery.
@@ -127,8 +132,6 @@ func (a *Announcer) Probed(id delivery.ID, by identity.ID) {
 func (a *Announcer) Run(ctx context.Context) error {
 	var sending sync.WaitGroup
 	defer sending.Wait()
-	tick := time.NewTicker(max(a.debounce/2, leastDebounce))
-	defer tick.Stop()
 	for {
 		for _, b := range a.plan(a.Follower.Roster(), time.Now()) {
 			sending.Go(func() { a.send(ctx, b) })
@@ -136,8 +139,30 @@ func (a *Announcer) Run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-tick.C:
+		case <-a.pause():
 		case <-a.wake:
 		}
+	}
+}
+
+// pause returns when to plan again: soon while a change waits out the debounce,
+// and never while nothing is held.
+func (a *Announcer) pause() <-chan time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case len(a.held) == 0:
+		return nil
+	case a.debouncing:
+		return time.After(max(a.debounce/2, leastDebounce))
+	default:
+		return time.After(max(a.debounce, leastSilence/4))
+	}
+}
+
+func (a *Announcer) nudge() {
+	select {
+	case a.wake <- struct{}{}:
+	default:
 	}
 }

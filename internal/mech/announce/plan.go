@@ -53,10 +53,12 @@ func (a *Announcer) plan(r *roster.Roster, now time.Time) []batch {
 		return nil
 	}
 	due := map[*keeper][]item{}
+	a.debouncing = false
 	for _, h := range a.held {
 		if !h.changedAt.IsZero() && now.Sub(h.changedAt) >= a.debounce/2 && now.Sub(h.newsAt) >= a.debounce {
 			h.version, h.newsAt, h.changedAt = h.version+1, h.changedAt.Add(a.debounce/2), time.Time{}
 		}
+		a.debouncing = a.debouncing || !h.changedAt.IsZero()
 		if h.told == nil {
 			a.rank(h)
 		}

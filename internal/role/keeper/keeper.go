@@ -99,8 +99,6 @@ func New(c Config) *Keeper {
 func (k *Keeper) Run(ctx context.Context) error {
 	var work sync.WaitGroup
 	defer work.Wait()
-	tick := time.NewTicker(k.policy.Retry / 2)
-	defer tick.Stop()
 	for {
 		for _, job := range k.step(k.Follower.Roster(), k.Follower.Fresh(), time.Now()) {
 			work.Go(func() { job(ctx) })
@@ -108,10 +106,20 @@ func (k *Keeper) Run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-tick.C:
+		case <-k.pause():
 		case <-k.wake:
 		}
 	}
+}
+
+// pause returns when to step again, which is never while nothing is kept.
+func (k *Keeper) pause() <-chan time.Time {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.duties) == 0 {
+		return nil
+	}
+	return time.After(k.policy.Retry / 2)
 }
 
 func (k *Keeper) nudge() {
@@ -204,7 +212,9 @@ func (k *Keeper) duty(a *statement.Admitted, r *roster.Roster, fresh bool, now t
 			admitted: a, records: map[identity.ID]signed.Message{},
 			fillAt: now.Add(k.policy.Retry), fillBy: now.Add(k.fillTime()),
 		}
-		k.duties[a.ID] = d
+		if k.duties[a.ID] = d; len(k.duties) == 1 {
+			k.nudge()
+		}
 	}
 	if d != nil {
 		d.SetRoster(r, fresh, now)
