@@ -1,0 +1,67 @@
+# Finding holders: keepers, announcements and lookups
+
+## The problem
+
+A recipient must learn who holds up to 33,000 lots, days after the sender left and when most first
+holders are gone. The design gave the outline: 8 keepers by rendezvous hashing, and one cumulative
+record per relay and delivery. Three things were open: how a keeper knows that it has heard enough,
+how anyone finds a dead keeper while the roster is frozen, and how long a lookup waits.
+
+The options below were weighed by arithmetic. Only the chosen ones were built, so the others have no
+measurements.
+
+## When has a keeper filled up?
+
+A keeper that has heard from half of the holders sees gaps everywhere. If it answered lookups, it
+would mislead recipients; if it ordered repair, it would copy half of the delivery.
+
+| Option | Why not alone |
+|---|---|
+| Wait a fixed time | 36 s at the default timers: too slow right after a handoff, and too short when holders don't know that the keeper exists |
+| Ask the record nodes for the certificate | it names the first holders, who are gone after a day, and repair must work without record nodes |
+| Ask every relay | always right, but 8 keepers times 2,000 relays is 16,000 calls for every upload |
+| Copy from a fellow keeper | the fellow may lie by leaving records out |
+
+We use the cheapest evidence that suffices. The useful observation was that a keeper who knows k
+holders of every lot needs nothing else: whatever it has missed, it answers usefully and orders
+nothing. That covers a healthy delivery within one round trip to the fellows. The fixed wait covers
+the rest. Asking every relay is kept for the one case in which holders can't know of the keeper: no
+fellow answers and the roster is frozen. On real processes, with all 8 keepers and all record nodes
+killed at once, that path had every lot back at 3 copies in 13.5 s at time scale 60, on a machine
+with a load average of 100.
+
+## Dead keepers with a frozen roster
+
+Holders could ping their keepers, but that is 8 pings for each of 600,000 records. The keeper probes
+the holder anyway, so the absence of probes is the signal. The catch is that a holder can't know how
+often to expect one: a round takes a minute on 32 holders and an hour on 2,000. So the reply to an
+announcement states the period. After about three missed probes the holder announces again, which
+refills a restarted keeper and fails on a dead one. A lying keeper can state a long period, so it is
+capped by the hourly announcement.
+
+A keeper that was given up stays in the holder's list beside its stand-in. The alternative, a ban that
+expires, would drop the stand-in each time that the ban ran out, and start its filling up anew.
+
+## How long a lookup waits
+
+Waiting for 3 answers stalls on a frozen keeper; taking the first lets one liar decide. A lookup ends
+at 3 answers if every lot has a holder. With fewer, it gives the others as long again as it has taken
+plus 50 ms, which fits loopback and a 500 ms link alike without a setting. While a lot has no holder it
+asks further keepers and waits 2 s more.
+
+A refusal from a keeper is only quoted in the error, never wrapped. Otherwise one keeper's "unknown"
+or unproved "released" would pick the recipient's exit code.
+
+Records from another boot than the roster's are kept as last hints, not dropped. We first meant to
+drop them, but with a frozen roster it is the roster that is out of date, and every piece is checked
+anyway. They never make a lot count as found.
+
+## Announcing a backlog
+
+With 2,500 deliveries on one relay, 20,008 records reached 8 keepers each in 168 requests, at most 4 at
+a time. A delivery added meanwhile had reached its last keeper after 1,354 records
+(`TestABacklogIsBatchedAndYieldsToNews`). One rule does this: the latest change goes first. There is
+no separate queue for new deliveries.
+
+A first announcement also waits for half the debounce. The sender's own publication fills the keepers,
+so sending at once would only put 8 TLS handshakes for each holder beside a small handoff.
