@@ -59,6 +59,21 @@ func (c *Client) Link() *Link { return c.link }
 // Close drops the connections that are not in use.
 func (c *Client) Close() { c.pool.CloseIdleConnections() }
 
+// Warm makes a connection to peer unless one is idle, so that a later call need
+// not wait for the handshake. Calls side by side make one each.
+func (c *Client) Warm(ctx context.Context, peer network.Peer) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	req, err := NewRequest(ctx, http.MethodOptions, peer, "", nil)
+	if err != nil {
+		return
+	}
+	req.URL.Opaque = "*" // which net/http's server answers itself
+	if resp, err := c.pool.RoundTrip(req); err == nil {
+		_ = resp.Body.Close()
+	}
+}
+
 // poolHost names a peer in URLs. Connections are pooled by this name, so one is
 // reused only for the same id at the same address.
 func poolHost(peer network.Peer) string {

@@ -13,6 +13,9 @@ import (
 // a system call for each 16 KiB record.
 const batchBytes = 256 << 10
 
+// bodyBatchBytes is less, so that the count of bytes sent follows a slow flow closely.
+const bodyBatchBytes = 64 << 10
+
 var batches = sync.Pool{New: func() any { return new([batchBytes + 4096]byte) }}
 
 // A socket lies under TLS. It belongs to a [Link], and gathers records into batches.
@@ -98,5 +101,5 @@ func (c *secureConn) Write(p []byte) (written int, err error) {
 func (c *secureConn) ReadFrom(r io.Reader) (int64, error) {
 	buffer := batches.Get().(*[batchBytes + 4096]byte)
 	defer batches.Put(buffer)
-	return io.CopyBuffer(struct{ io.Writer }{c}, r, buffer[:batchBytes])
+	return io.CopyBuffer(struct{ io.Writer }{c}, r, buffer[:bodyBatchBytes])
 }

@@ -8,7 +8,7 @@ import (
 
 // unsentBytes bounds what waits in a socket's buffer, so that a finished write
 // means that the bytes have nearly left, and a killed program repeats little.
-const unsentBytes = 2 * batchBytes
+const unsentBytes = 128 << 10
 
 // tune asks for BBR, which keeps its rate on a long link with loss. A kernel
 // that refuses keeps its default.

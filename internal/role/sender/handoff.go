@@ -14,7 +14,6 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/merkle"
-	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -87,7 +86,7 @@ func (s *send) upload(ctx context.Context, known *record.Record) (result Result,
 	if err != nil {
 		return result, err
 	}
-	admitted, err := s.admit(ctx, e)
+	admitted, err := s.admit(ctx)
 	if err != nil {
 		return result, err
 	}
@@ -125,26 +124,24 @@ func (s *send) upload(ctx context.Context, known *record.Record) (result Result,
 	return result, nil
 }
 
-// admit waits until the network has enough volunteers, and room for the offer.
-func (s *send) admit(ctx context.Context, e *encoder) (*statement.Admitted, error) {
+// admit waits until the network has room for the offer, and the roster is fresh.
+func (s *send) admit(ctx context.Context) (*statement.Admitted, error) {
 	s.Progress.Phase("waiting for admission", 0)
-	fresh := true
-	return progress.Await(ctx, s.Progress, func() (*statement.Admitted, error) {
-		if !fresh {
-			if err := s.updateRoster(ctx); err != nil {
-				return nil, err
-			}
-		}
-		fresh = false
-		if err := placement.Feasible(e.g, s.Copies, s.roster); err != nil {
-			return nil, err
-		}
-		grant, err := s.records.Admit(ctx, s.attempt.Offer)
-		if err != nil {
-			return nil, err
-		}
-		return grant.Open(s.Home.Network)
+	tries := 0
+	grant, err := progress.Await(ctx, s.Progress, func() (statement.Grant, error) {
+		tries++
+		return s.records.Admit(ctx, s.attempt.Offer)
 	})
+	if err == nil {
+		err = s.fetched()
+	}
+	if err == nil && (tries > 1 || time.Since(s.rosterAt) > freshFor) {
+		err = s.Progress.Retry(ctx, func() error { return s.updateRoster(ctx) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return grant.Open(s.Home.Network)
 }
 
 // nameRecipients puts the recipients on record, unless an earlier run did.

@@ -109,7 +109,7 @@ func (h *holding) alone() int {
 // timeLeft estimates the seconds until the last piece has left the sender.
 func (u *upload) timeLeft() float64 {
 	left := int64(u.g.Rows()*u.g.Width()) - u.pieces
-	return float64(left) * u.pace.typical.Seconds() / float64(u.pace.flows)
+	return float64(left) * u.pace.typical.Seconds() / float64(u.pace.Limit)
 }
 
 // findStalls steps in for lots whose swarm stands still. It takes a few at a

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/mech/transport"
 )
@@ -15,6 +16,8 @@ const (
 	pollWait = 500 * time.Millisecond
 	// While pieces flow, have-lists are read this often. At the end, at once.
 	pollPause = 200 * time.Millisecond
+	// A new relay gets this many connections for pieces while it gets its order.
+	warmPerRelay = 2
 )
 
 // order tells r of its new lots, their peers and roots, and those it may drop.
@@ -27,6 +30,9 @@ func (u *upload) order(r *relay, now time.Time) {
 		return
 	}
 	r.ordering = true
+	if r.roundTrip == 0 && r.failures == 0 {
+		u.warm(r.Peer(), min(len(ordered), warmPerRelay))
+	}
 	callRelay(u, r, wire.Hold, request, 0, func(reply wire.HoldReply, err error) error {
 		r.ordering = false
 		for _, h := range ordered {
@@ -160,4 +166,18 @@ func callRelay[Request, Reply any](u *upload, r *relay, call wire.Call[Request, 
 			return u.checkReleased(err)
 		}
 	})
+}
+
+// warm makes n connections to peer ahead of their use, where files are plenty.
+func (u *upload) warm(peer network.Peer, n int) {
+	for ctx := u.ctx; n > 0 && 2*u.calls < transport.MaxFlows(); n-- {
+		u.calls++
+		u.spawn(func() func() error {
+			u.Client.Warm(ctx, peer)
+			return func() error {
+				u.calls--
+				return nil
+			}
+		})
+	}
 }

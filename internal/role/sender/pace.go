@@ -1,79 +1,65 @@
 package sender
 
 import (
+	"slices"
 	"time"
 
+	"baton/internal/mech/flows"
 	"baton/internal/mech/transport"
 )
 
 const (
-	// From this round trip on, one flow is too slow to say much about the link.
+	// From this round trip on, a link needs more flows and more bytes in flight.
 	longRoundTrip = 15 * time.Millisecond
 
-	// On a short link a piece should take about this long. More flows would only
-	// delay its copies, and lose more bytes to a kill.
-	shortTarget      = 400 * time.Millisecond
-	shortFlightBytes = 40 << 20
-	shortLeast       = 4
-	shortFirst       = 12
+	shortFirstFlows, longFirstFlows = 12, 40
+	// Bytes in flight are sent again after a kill, and have no copies yet.
+	shortFlightBytes, longFlightBytes = 48 << 20, 160 << 20
 
-	// A long link starts with one flow for most lots of a row, and adds more for
-	// as long as each new one leaves the others nearly as fast.
-	longLeast       = 48
-	longFlightBytes = 160 << 20
-	longSlowdown    = 1.3
+	// A flow idles for a round trip after each piece. So while pieces take less
+	// than this many, the link has room for more flows.
+	quickRoundTrips = 3.5
+	quickFloor      = 30 * time.Millisecond
+
+	recentPieces = 31
 )
 
-// A pace decides how many pieces are in flight, from how long they take.
+// A pace decides how many pieces are in flight, and when one is late.
 type pace struct {
-	flows      int
+	flows.Tuner
 	pieceBytes int
-	long       bool
-	typical    time.Duration // a moving mean; 0 before the first piece
-	firstWave  time.Duration // the sum over a long link's first pieces
-	seen       int
+	roundTrip  time.Duration
+	recent     []time.Duration // that the last pieces took
+	typical    time.Duration   // their median; 0 before the first
 }
 
 func newPace(pieceBytes int) pace {
 	p := pace{pieceBytes: pieceBytes}
-	p.set(shortFirst)
+	p.Tuner = flows.NewTuner(shortFirstFlows, p.flowsFor(shortFlightBytes), time.Now())
 	return p
 }
 
-func (p *pace) set(flows int) {
-	least, flightBytes := shortLeast, shortFlightBytes
-	if p.long {
-		least, flightBytes = longLeast, longFlightBytes
-	}
-	p.flows = min(max(flows, least), max(flightBytes/p.pieceBytes, shortLeast), transport.MaxFlows())
+func (p *pace) flowsFor(flightBytes int) int {
+	return min(max(flightBytes/p.pieceBytes, 4), transport.MaxFlows())
 }
 
 // setRoundTrip takes the usual round trip to the relays in use.
 func (p *pace) setRoundTrip(roundTrip time.Duration) {
-	if long := roundTrip >= longRoundTrip; long != p.long {
-		p.long, p.firstWave, p.seen = long, 0, 0
-		p.set(p.flows)
+	if p.roundTrip = roundTrip; roundTrip < longRoundTrip {
+		p.Most = p.flowsFor(shortFlightBytes)
+		p.Limit = min(p.Limit, p.Most)
+		return
 	}
+	p.Most = p.flowsFor(longFlightBytes)
+	p.Widen(longFirstFlows)
 }
 
 // observe takes the time in which a piece reached a holder.
 func (p *pace) observe(took time.Duration) {
-	if p.typical == 0 {
-		p.typical = took
-	}
-	p.typical += (took - p.typical) / 16
-	target := shortTarget
-	if p.long {
-		if p.seen++; p.seen <= longLeast {
-			p.firstWave += took
-			return
-		}
-		target = time.Duration(longSlowdown * float64(p.firstWave) / longLeast)
-	}
-	if took < target {
-		p.set(p.flows + 1)
-	} else {
-		p.set(p.flows - 1)
+	p.recent = append(p.recent[max(len(p.recent)-recentPieces+1, 0):], took)
+	p.typical = slices.Sorted(slices.Values(p.recent))[len(p.recent)/2]
+	if quick := max(quickFloor, time.Duration(quickRoundTrips*float64(p.roundTrip))); took < quick && p.typical < quick {
+		p.Widen(p.Limit + 1)
 	}
 }
 
@@ -83,4 +69,17 @@ func (p *pace) patience() time.Duration {
 		return 2 * time.Minute
 	}
 	return 2*time.Second + 4*p.typical
+}
+
+// tailPatience returns how long a piece may take before a second try races it,
+// once the link has nothing else to carry.
+func (p *pace) tailPatience() time.Duration {
+	switch {
+	case p.typical == 0:
+		return 2*time.Second + 10*p.roundTrip
+	case p.roundTrip < longRoundTrip:
+		return time.Second + 2*p.typical
+	default:
+		return p.typical + p.roundTrip
+	}
 }

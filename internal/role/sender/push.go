@@ -11,10 +11,13 @@ import (
 	"baton/internal/mech/holder"
 )
 
+// maxRacers bounds the tries of one piece that run at once.
+const maxRacers = 3
+
 // A pusher holds the pieces on their way from the encoder to a holder.
 type pusher struct {
 	queue    []*parcel
-	inFlight map[*parcel]struct{}
+	inFlight map[*try]struct{}
 	pace     pace
 	pieces   int64 // that reached a holder, each counted once
 }
@@ -23,14 +26,22 @@ type pusher struct {
 type parcel struct {
 	piece
 	tries   int
-	avoid   *relay // where the last try failed
-	started time.Time
+	running []*try
+	arrived bool
+	avoid   *relay    // where the last try failed or is late
 	refused time.Time // when a holder first refused it
+}
+
+// A try is one put of a parcel.
+type try struct {
+	parcel  *parcel
+	to      *holding
+	started time.Time
 	cancel  context.CancelFunc
 }
 
 func newPusher(g geometry.Geometry) pusher {
-	return pusher{inFlight: map[*parcel]struct{}{}, pace: newPace(g.SealedBytes())}
+	return pusher{inFlight: map[*try]struct{}{}, pace: newPace(g.SealedBytes())}
 }
 
 func (u *upload) enqueue(pieces []piece) {
@@ -55,7 +66,8 @@ func (u *upload) dropQueue() {
 // whose lot has no holder yet stays behind and holds up no other.
 func (u *upload) push(now time.Time) {
 	u.queue = slices.DeleteFunc(u.queue, func(p *parcel) bool {
-		if len(u.inFlight) >= u.pace.flows {
+		if len(u.inFlight) >= u.pace.Limit {
+			u.pace.Full = true
 			return false
 		}
 		l := u.lot(p.lot)
@@ -99,34 +111,49 @@ func (u *upload) put(p *parcel, h *holding, now time.Time) {
 	if p.tries == 0 { // bytes that are refused over and over are no progress
 		moved = func(int) { u.Progress.Advance(0) }
 	}
-	p.tries, p.started, p.cancel = p.tries+1, now, cancel
-	u.inFlight[p] = struct{}{}
+	t := &try{parcel: p, to: h, started: now, cancel: cancel}
+	p.tries, p.running = p.tries+1, append(p.running, t)
+	u.inFlight[t] = struct{}{}
 	r.puts++
 	peer, at := r.Peer(), holder.Piece{Delivery: u.admitted.ID, Lot: p.lot, Row: p.row}
 	u.spawn(func() func() error {
 		defer cancel()
 		err := holder.Put(ctx, u.Client, peer, at, wire.PutPiece{Signature: p.signature}, p.sealed, moved)
 		ended := time.Now()
-		return func() error {
-			delete(u.inFlight, p)
-			r.puts--
-			if err != nil {
-				return u.putFailed(p, h, err, ended)
-			}
-			u.pace.observe(ended.Sub(now))
-			u.arrived(p, h, ended)
-			return nil
-		}
+		return func() error { return u.tried(t, err, ended) }
 	})
 }
 
-func (u *upload) arrived(p *parcel, h *holding, now time.Time) {
+func (u *upload) tried(t *try, err error, now time.Time) error {
+	p, h := t.parcel, t.to
+	delete(u.inFlight, t)
+	h.relay.puts--
+	p.running = slices.DeleteFunc(p.running, func(other *try) bool { return other == t })
+	if err == nil {
+		p.arrived = true
+		u.pace.observe(now.Sub(t.started))
+		u.received(h, p.row, now)
+		for _, loser := range p.running {
+			loser.cancel()
+		}
+	} else {
+		p.avoid = h.relay
+		err = u.putFailed(p, h, err, now)
+	}
+	if len(p.running) == 0 && p.arrived {
+		u.retire(p)
+	} else if len(p.running) == 0 {
+		u.queue = slices.Insert(u.queue, 0, p)
+	}
+	return err
+}
+
+func (u *upload) received(h *holding, row int, now time.Time) {
 	if h.linked() && !h.signed {
-		h.acked.Add(p.row)
+		h.acked.Add(row)
 		h.have(h.rows.Union(h.acked), now)
 		h.relay.unspread++
 	}
-	u.retire(p)
 	u.count(h.lot)
 }
 
@@ -142,8 +169,6 @@ func (u *upload) count(l *lot) {
 }
 
 func (u *upload) putFailed(p *parcel, h *holding, err error, now time.Time) error {
-	p.avoid = h.relay
-	u.queue = slices.Insert(u.queue, 0, p)
 	if errors.Is(err, context.Canceled) {
 		return nil
 	}
@@ -164,12 +189,21 @@ func (u *upload) putFailed(p *parcel, h *holding, err error, now time.Time) erro
 	return u.checkReleased(err)
 }
 
-// recallLate ends the puts that take far longer than their like, so that each
-// goes to another holder.
-func (u *upload) recallLate(now time.Time) {
-	for p := range u.inFlight {
-		if now.Sub(p.started) > u.pace.patience()<<min(p.tries-1, 4) {
-			p.cancel()
+// hurryLate ends the puts that take far longer than their like, so that each
+// goes to another holder. When the link has nothing else to carry, it races
+// those that are only a little late.
+func (u *upload) hurryLate(now time.Time) {
+	idle := len(u.queue) == 0 && !u.encoding
+	for t := range u.inFlight {
+		p, age := t.parcel, now.Sub(t.started)
+		if age > u.pace.patience()<<min(p.tries-1, 4) {
+			t.cancel()
+		} else if idle && !p.arrived && len(u.inFlight) < u.pace.Limit/2 && len(p.running) < maxRacers &&
+			t == p.running[len(p.running)-1] && age > u.pace.tailPatience() {
+			p.avoid = t.to.relay
+			if entry := u.lot(p.lot).entry(p, now); entry != nil {
+				u.put(p, entry, now)
+			}
 		}
 	}
 }

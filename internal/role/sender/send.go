@@ -65,13 +65,16 @@ type Result struct {
 // A send is one run of [Send].
 type send struct {
 	Options
-	records    *quorum.Client
-	journal    *journal
-	source     *source.Source
-	listing    []byte
+	records *quorum.Client
+	journal *journal
+	source  *source.Source
+	listing []byte
+	attempt *attempt
+
+	fetched    func() error // waits for what follows
 	roster     *roster.Roster
+	rosterAt   time.Time
 	recipients []identity.Public
-	attempt    *attempt
 }
 
 // Send returns once it is safe for the sender to go offline: every lot is synced
@@ -129,8 +132,32 @@ func (o *Options) workKey() string {
 		digest.Number(o.Copies), digest.Number(o.Expires), digest.Number(o.Keep)).String()[:32]
 }
 
-func (s *send) run(ctx context.Context) (Result, error) {
-	if err := s.gather(ctx); err != nil {
+// run fetches the roster and the recipients' keys beside the scan and the offer.
+func (s *send) run(ctx context.Context) (result Result, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var fetching errgroup.Group
+	fetching.Go(func() error {
+		err := s.fetchPeers(ctx)
+		if err != nil {
+			cancel(err)
+		}
+		return err
+	})
+	s.fetched = fetching.Wait
+	resumed := s.attempt != nil
+	if result, err = s.attempts(ctx); err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	cancel(nil)
+	if fault.Usage.Has(s.fetched()) && !resumed {
+		s.attempt = nil // its offer was never confirmed, and lapses
+	}
+	return result, err
+}
+
+func (s *send) attempts(ctx context.Context) (Result, error) {
+	s.Progress.Phase("scanning", 0)
+	if err := s.scan(ctx, s.Progress.Warn); err != nil {
 		return Result{}, err
 	}
 	if s.attempt != nil {
@@ -150,22 +177,13 @@ func (s *send) run(ctx context.Context) (Result, error) {
 	}
 }
 
-// gather scans the source, and meanwhile fetches the roster and the recipients' keys.
-func (s *send) gather(ctx context.Context) error {
-	s.Progress.Phase("scanning", 0)
-	fetchCtx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	group, fetchCtx := errgroup.WithContext(fetchCtx)
+func (s *send) fetchPeers(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		s.recipients, err = publicKeys(fetchCtx, s.records, s.Progress, s.To)
+		s.recipients, err = publicKeys(ctx, s.records, s.Progress, s.To)
 		return err
 	})
-	group.Go(func() error { return s.Progress.Retry(fetchCtx, func() error { return s.updateRoster(fetchCtx) }) })
-	if err := s.scan(ctx, s.Progress.Warn); err != nil {
-		cancel()
-		_ = group.Wait() // the source's error is the one to show
-		return err
-	}
+	group.Go(func() error { return s.Progress.Retry(ctx, func() error { return s.updateRoster(ctx) }) })
 	return group.Wait()
 }
 
@@ -181,7 +199,7 @@ func (s *send) updateRoster(ctx context.Context) error {
 	if warning := follow.ClockWarning(survey.ClockOffset); warning != "" && s.roster == nil {
 		s.Progress.Warn(warning)
 	}
-	s.roster = survey.Roster
+	s.roster, s.rosterAt = survey.Roster, time.Now()
 	return nil
 }
 

@@ -214,6 +214,11 @@ func (u *upload) signRoots(s *stripe) {
 			}
 			message := signed.Sign(u.Home.Key, u.Home.Network.ID, roots)
 			s.roots, u.ledgerChanged = &message, true
+			if s.index == len(u.stripes)-1 && u.ctx.Err() == nil {
+				for _, keeper := range u.roster.Keepers(u.admitted.ID) {
+					u.warm(keeper.Peer(), 1)
+				}
+			}
 			copy(u.lotRoots[u.g.Lot(s.index, 0):], roots.Roots)
 			for _, l := range s.lots {
 				l.tellAll()

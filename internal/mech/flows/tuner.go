@@ -1,0 +1,105 @@
+// Package flows finds how many connections fill a link.
+package flows
+
+import "time"
+
+const (
+	// More flows are kept if they raised the rate by this factor.
+	worthwhile = 1.12
+	// A trial paid in full if the rate rose by this share of the flows' factor.
+	nearlyAll = 0.9
+	// The epochs between trials double, up to this, while trials gain nothing.
+	longestCalm = 32
+)
+
+// A Tuner sets a limit on flows. Neither a full link nor flows that are each
+// held back, by loss or by slow peers, shows in the rate alone. So it tries more
+// flows now and then, and keeps them if the rate rises. It is not safe for
+// concurrent use.
+type Tuner struct {
+	// Limit is how many flows may run now, and Most the highest that it gets.
+	Limit, Most int
+	// Rate is the bytes a second in the last epoch, and FullRate in the last one
+	// that was full.
+	Rate, FullRate float64
+	// Full is set by the caller whenever a piece has to wait for a flow.
+	Full bool
+
+	epochAt     time.Time
+	epochBytes  int64
+	settled     bool    // this epoch began with the flows already up to speed
+	before      int     // the limit before the running trial; 0 if there is none
+	beforeRate  float64 // and the rate
+	trialEpochs int
+	calm, wait  int // epochs between trials, and until the next
+}
+
+// NewTuner returns a tuner that starts with first flows.
+func NewTuner(first, most int, now time.Time) Tuner {
+	return Tuner{Limit: min(first, most), Most: most, epochAt: now, calm: 2}
+}
+
+// Widen raises the limit at once, for a caller that knows that the link has room.
+func (t *Tuner) Widen(limit int) {
+	if limit = min(limit, t.Most); limit > t.Limit {
+		t.Limit, t.before, t.settled = limit, 0, false
+	}
+}
+
+// Update takes the bytes moved so far, and returns the limit.
+func (t *Tuner) Update(moved int64, roundTrip time.Duration, now time.Time) int {
+	elapsed := now.Sub(t.epochAt)
+	if elapsed < max(4*roundTrip, 250*time.Millisecond) {
+		return t.Limit
+	}
+	t.Rate = float64(moved-t.epochBytes) / elapsed.Seconds()
+	if t.Full {
+		t.FullRate = t.Rate
+	}
+	if t.Full && t.settled && t.Rate > 0 {
+		t.judge()
+	} else {
+		t.settled = t.Full
+	}
+	t.epochAt, t.epochBytes, t.Full = now, moved, false
+	return t.Limit
+}
+
+func (t *Tuner) judge() {
+	if t.before > 0 {
+		t.judgeTrial()
+		return
+	}
+	// New flows take some epochs to get up to speed, which no trial may take for its gain.
+	rising := t.Rate > worthwhile*t.beforeRate
+	t.beforeRate = max(t.Rate, (t.beforeRate+t.Rate)/2)
+	if t.wait > 0 {
+		t.wait--
+	} else if !rising {
+		t.try(t.Limit / 2)
+	}
+}
+
+// judgeTrial is bold only after a trial that paid nearly in full, since too many
+// flows overrun a full link and some of them collapse.
+func (t *Tuner) judgeTrial() {
+	gain := t.Rate / t.beforeRate
+	switch t.trialEpochs++; {
+	case gain < worthwhile:
+		t.Limit, t.before, t.settled = t.before, 0, false
+		t.calm = min(2*t.calm, longestCalm)
+		t.wait = t.calm
+	case gain > nearlyAll*float64(t.Limit)/float64(t.before):
+		t.beforeRate = t.Rate
+		t.try(t.Limit)
+	case t.trialEpochs > 1:
+		t.before, t.beforeRate, t.calm = 0, t.Rate, 1
+	}
+}
+
+func (t *Tuner) try(more int) {
+	if t.before = 0; t.Limit < t.Most {
+		t.before, t.trialEpochs = t.Limit, 0
+		t.Limit, t.settled = min(t.Limit+max(more, 1), t.Most), false
+	}
+}
