@@ -133,8 +133,9 @@ func TestReceiveResumesWithLittleFetchedTwice(t *testing.T) {
 	p.wantState("receiving")
 	invertByte(t, largestFile(t, p.out), 5<<20)
 	got := p.arrives()
-	if twice := served.Load() - size; twice > 64<<20 {
-		t.Errorf("%d bytes travelled twice", twice)
+	twice := served.Load() - size
+	if t.Logf("%d bytes travelled twice", twice); twice > 64<<20 {
+		t.Error("that is over 64 MiB")
 	}
 	if !strings.Contains(got.Run.Stderr, "1 of the pieces kept") {
 		t.Errorf("the damaged piece went unmentioned:\n%s", got.Run.Stderr)

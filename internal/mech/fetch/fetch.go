@@ -108,7 +108,7 @@ func New(ctx context.Context, cfg Config) *Fetcher {
 		pool:       buffer.NewPool(poolBytes),
 		holders:    newDirectory(cfg.Geometry.Lots()),
 		hashes:     newHashCache(),
-		window:     newWindow(cfg.Geometry.SealedBytes(), cfg.MaxFlows, cfg.RoundTrip, time.Now()),
+		window:     newWindow(cfg.Geometry, cfg.MaxFlows, cfg.RoundTrip, time.Now()),
 		scratch:    newScratches(cfg.Geometry),
 		background: func(task func(context.Context)) { tasks.Go(func() { task(ctx) }) },
 		stop:       func() { cancel(); tasks.Wait() },

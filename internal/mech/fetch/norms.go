@@ -13,7 +13,7 @@ const (
 	slowestGuess = 128 << 10
 	// The link has room when it carries less than this share of what it did.
 	roomShare = 0.7
-	// Once one byte in this many has come twice, holders get more time.
+	// Once one byte in this many may have come twice, holders get more time.
 	wasteShare = 100
 )
 
@@ -63,9 +63,10 @@ func (w *window) measure(now time.Time) norms {
 			n.silence = max(n.silence, n.piece)
 		}
 	}
-	if !n.ending && w.wasted > w.received.Load()/wasteShare+4*int64(w.pieceBytes) {
-		// Holders that seemed late keep coming through, as on an overloaded machine.
-		n.piece, n.silence = 2*n.piece, max(2*n.silence, time.Second)
+	if over := w.wasted / (w.received.Load()/wasteShare + 8*int64(w.pieceBytes)); over > 0 && !w.draining {
+		// Holders keep seeming late, as they do on an overloaded machine.
+		doublings := min(over, 3)
+		n.piece, n.silence = n.piece<<doublings, max(n.silence, 5*leastPatience)<<doublings
 	}
 	return n
 }

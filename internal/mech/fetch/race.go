@@ -111,8 +111,10 @@ func (r *race) takeBuffer(ctx context.Context) (lent []byte, ok bool, err error)
 		lent, ok = r.pool.TryGet(n)
 		return lent, ok, nil
 	default:
-		lent, err = r.pool.Get(ctx, n)
-		return lent, err == nil, err
+		if lent, err = r.pool.Get(ctx, n); err != nil {
+			return nil, false, context.Cause(ctx)
+		}
+		return lent, true, nil
 	}
 }
 

@@ -6,14 +6,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"baton/internal/core/geometry"
 )
 
 const (
 	// longLink is the round trip from which handshakes and slow start matter.
 	longLink = 10 * time.Millisecond
-	// The bytes in flight stay within these bounds. A kill loses the part of them
-	// that has arrived.
+	// A kill may lose the bytes in flight. So they stay within these bounds, and
+	// beyond the least within a small share of the package.
 	leastWindowBytes, mostWindowBytes = 32 << 20, 96 << 20
+	windowShare                       = 30
 	// A range below this costs more in its request than a flow gains.
 	leastRangeBytes = 64 << 10
 )
@@ -23,6 +26,7 @@ const (
 type window struct {
 	pieceBytes int
 	maxFlows   int
+	mostBytes  int
 	received   atomic.Int64
 	turn       chan struct{} // held by the first in line
 	freed      chan struct{}
@@ -32,8 +36,9 @@ type window struct {
 	tuner         tuner
 	flows, open   int // in use: without and with those that are almost done
 	pieces        int
+	draining      bool // the last piece has started
 	waiting       bool
-	wasted        int64 // bytes of attempts that were overtaken
+	wasted        int64 // at most, by attempts that were overtaken
 	attempts      map[*attempt]struct{}
 	times, firsts recent // of finished attempts: in all, and to the first bytes
 	guess         time.Duration
@@ -41,11 +46,12 @@ type window struct {
 	normalAt      time.Time
 }
 
-func newWindow(pieceBytes, maxFlows int, roundTrip time.Duration, now time.Time) *window {
+func newWindow(g geometry.Geometry, maxFlows int, roundTrip time.Duration, now time.Time) *window {
 	return &window{
-		pieceBytes: pieceBytes, maxFlows: maxFlows, guess: roundTrip,
-		tuner: newTuner(maxFlows*3/4, roundTrip, now), // the rest is for second attempts
-		turn:  make(chan struct{}, 1), freed: make(chan struct{}, 1), probes: make(chan struct{}, max(1, min(64, maxFlows/2))),
+		pieceBytes: g.SealedBytes(), maxFlows: maxFlows, guess: roundTrip,
+		mostBytes: int(min(g.ContentBytes/windowShare, mostWindowBytes)),
+		tuner:     newTuner(maxFlows*3/4, roundTrip, now), // the rest is for second attempts
+		turn:      make(chan struct{}, 1), freed: make(chan struct{}, 1), probes: make(chan struct{}, max(1, min(64, maxFlows/2))),
 		attempts: map[*attempt]struct{}{},
 	}
 }
@@ -77,7 +83,7 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 	defer w.mu.Unlock()
 	roundTrip := w.roundTripLocked()
 	limit := w.tuner.update(w.received.Load(), roundTrip, now)
-	bytes := windowBytes(w.tuner.rate, roundTrip)
+	bytes := w.bytes(roundTrip)
 
 	rangeBytes := bytes / limit
 	if roundTrip >= longLink {
@@ -96,18 +102,19 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 		w.tuner.full = true
 		return 0
 	}
+	w.draining = left == 1
 	w.flows, w.open, w.pieces = w.flows+flows, w.open+flows, w.pieces+1
 	return flows
 }
 
-// windowBytes returns what the link carries while a far, slow relay sends a
+// bytes returns what the link carries while a far, slow relay sends a
 // piece: handshakes and slow start take six round trips, its uplink some more.
-func windowBytes(rate float64, roundTrip time.Duration) int {
+func (w *window) bytes(roundTrip time.Duration) int {
 	if roundTrip < longLink {
 		return leastWindowBytes
 	}
 	horizon := 6*roundTrip + 250*time.Millisecond
-	return min(max(int(rate*horizon.Seconds()), leastWindowBytes), mostWindowBytes)
+	return max(min(int(w.tuner.rate*horizon.Seconds()), w.mostBytes), leastWindowBytes)
 }
 
 // A seat is a piece's place in the window, which it gives up in steps.
@@ -162,8 +169,8 @@ func (w *window) end(a *attempt, s sample, whole bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.attempts, a)
-	if errors.Is(a.err, errOvertaken) {
-		w.wasted += s.got
+	if errors.Is(a.err, errOvertaken) && s.got > 0 {
+		w.wasted += s.size // what it did not get may have been on its way
 	}
 	if whole {
 		w.times.add(s.elapsed)
