@@ -19,14 +19,20 @@ type Selection struct {
 // Select picks the entries that match any of the patterns (see [Pattern]),
 // everything inside them, and the folders that lead to them. No patterns pick
 // everything. A pattern that matches nothing is an error of class
-// [fault.Usage].
-func (l *Listing) Select(patterns []string) (Selection, error) {
-	if len(patterns) == 0 {
+// [fault.Usage]. Entries, given by index, are picked as if they matched.
+func (l *Listing) Select(patterns []string, entries ...int) (Selection, error) {
+	if len(patterns) == 0 && len(entries) == 0 {
 		return Selection{}, nil
 	}
 	picked, err := l.match(patterns)
 	if err != nil {
 		return Selection{}, err
+	}
+	for _, i := range entries {
+		if i < 0 || i >= len(picked) {
+			return Selection{}, fault.Usage.Errorf("the package has no entry %d", i)
+		}
+		picked[i] = 1
 	}
 	for i, e := range l.Entries {
 		picked[i] |= picked[e.Parent]
