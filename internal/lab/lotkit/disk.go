@@ -182,7 +182,7 @@ func (d *Disk) Create(name string, size int64) error {
 }
 
 // Open implements [lotstore.FS].
-func (d *Disk) Open(name string, _ bool) (f lotstore.File, err error) {
+func (d *Disk) Open(name string, _ lotstore.Mode) (f lotstore.File, err error) {
 	err = d.do(Open, name, func(node *inode) { f = file{d, name, node} })
 	return f, err
 }

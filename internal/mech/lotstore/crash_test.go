@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -65,8 +66,13 @@ func TestPowerCutAtEveryOperation(t *testing.T) {
 		again := survive(c.killed, c.promised, "kill before "+when)
 		survive(c.killed.PowerCut(nil), again, "power cut after a restart from a kill before "+when)
 	}
-	if len(cuts) < 40 || cuts[len(cuts)-1].promised.Len() != 3 {
-		t.Fatalf("only %d operations were seen", len(cuts))
+	for _, op := range []lotkit.Op{lotkit.Create, lotkit.Write, lotkit.Sync, lotkit.Rename, lotkit.SyncDir, lotkit.Remove} {
+		if !slices.ContainsFunc(cuts, func(c cut) bool { return c.before == op }) {
+			t.Errorf("power was never cut before a %s", op)
+		}
+	}
+	if promised := cuts[len(cuts)-1].promised; promised.Len() != 3 {
+		t.Errorf("in the end it had signed for %v", promised)
 	}
 }
 

@@ -159,17 +159,15 @@ func (l *Lot) Press(row int) {
 }
 
 func (l *Lot) write(f *fill, row int, page []byte) error {
-	g := l.Admitted().Geometry
 	l.file.RLock()
-	if l.kind == "" {
-		l.file.RUnlock()
+	exists := l.kind != ""
+	l.file.RUnlock()
+	if !exists {
 		if err := l.create(f); err != nil {
 			return err
 		}
-		l.file.RLock()
 	}
-	defer l.file.RUnlock()
-	return l.shelf.store.writeAt(l.path(), page, l.slot(g, row), false)
+	return l.put(page, l.slot(l.Admitted().Geometry, row), false)
 }
 
 func (l *Lot) create(f *fill) error {
@@ -182,10 +180,15 @@ func (l *Lot) create(f *fill) error {
 	if l.kind != "" {
 		return nil
 	}
-	if err := s.FS.Create(l.named(partialFile).String(), l.name.bytes); err != nil {
+	name := l.named(partialFile).String()
+	if err := s.FS.Create(name, l.name.bytes); err != nil {
 		return err
 	}
-	l.kind = partialFile
+	writer, err := s.FS.Open(name, Write)
+	if err != nil {
+		return err
+	}
+	l.kind, l.writer = partialFile, writer
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if l.state == filling {
@@ -258,9 +261,7 @@ func (l *Lot) commit(h *header) {
 	encoded := h.encode()
 	pages := buffer.New(buffer.RoundUp(len(encoded)))
 	copy(pages, encoded)
-	l.file.RLock()
-	err := s.writeAt(l.path(), pages, 0, true)
-	l.file.RUnlock()
+	err := errors.Join(l.put(pages, 0, true), l.closeWriter())
 	if err == nil {
 		err = l.rename(signedFile)
 	}

@@ -18,7 +18,7 @@ type FS interface {
 	List() ([]string, error)
 	// Create makes a file of size bytes, and claims its space where it can.
 	Create(name string, size int64) error
-	Open(name string, write bool) (File, error)
+	Open(name string, mode Mode) (File, error)
 	Size(name string) (int64, error)
 	Rename(from, to string) error
 	Remove(name string) error
@@ -26,6 +26,16 @@ type FS interface {
 	// Free returns the bytes that the disk has left.
 	Free() (int64, error)
 }
+
+// A Mode is what a file is opened for.
+type Mode int
+
+// The modes.
+const (
+	Serve Mode = iota // read, from the system's cache if it is there
+	Check             // read from the disk itself, for audits and scrubs
+	Write
+)
 
 // A File is read and written only in whole pages, at aligned offsets and addresses.
 type File interface {
@@ -87,17 +97,29 @@ func (d dir) make() error {
 	return disk.SyncDir(filepath.Dir(d.path))
 }
 
-func (d dir) Open(name string, write bool) (File, error) {
+func (d dir) Open(name string, mode Mode) (File, error) {
 	flag := os.O_RDONLY
-	if write {
-		flag = os.O_RDWR
+	if mode == Write {
+		flag = os.O_WRONLY
 	}
 	f, err := os.OpenFile(d.at(name), flag, 0)
 	if err != nil {
 		return nil, err
 	}
-	bypassCache(f)
-	return f, nil
+	if mode == Check {
+		bypassCache(f)
+	}
+	return file{f}, nil
+}
+
+type file struct{ *os.File }
+
+func (f file) WriteAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.WriteAt(p, offset)
+	if n > 0 {
+		startWriteback(f.File, offset, n)
+	}
+	return n, err
 }
 
 func (d dir) Size(name string) (int64, error) {

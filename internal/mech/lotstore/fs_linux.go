@@ -7,15 +7,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// bypassCache asks for direct I/O, which spares a copy and leaves the final sync
-// nothing to write. A file system that refuses keeps its cache.
+// bypassCache asks for direct I/O. A file system that refuses keeps its cache.
 func bypassCache(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
 
-// allocate claims the file's blocks, so that writes to it run side by side and a
-// full disk shows at once.
+// allocate claims the file's blocks, so that it lies in one run and a full disk
+// shows at once.
 func allocate(f *os.File, size int64) error {
 	if err := unix.Fallocate(int(f.Fd()), 0, 0, size); errors.Is(err, unix.ENOSPC) {
 		return err
 	}
 	return f.Truncate(size)
+}
+
+// startWriteback has the disk begin on a range, which leaves the final sync little to do.
+func startWriteback(f *os.File, offset int64, length int) {
+	_ = unix.SyncFileRange(int(f.Fd()), offset, int64(length), unix.SYNC_FILE_RANGE_WRITE)
 }

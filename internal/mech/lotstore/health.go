@@ -87,14 +87,11 @@ func (s *Store) tryWrite() error {
 }
 
 func (s *Store) writeAt(name string, data []byte, offset int64, sync bool) error {
-	f, err := s.FS.Open(name, true)
+	f, err := s.FS.Open(name, Write)
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(data, offset); err == nil && sync {
-		err = f.Sync()
-	}
-	return errors.Join(err, f.Close())
+	return errors.Join(write(f, data, offset, sync), f.Close())
 }
 
 func (s *Store) measureDisk() {

@@ -25,6 +25,8 @@ type Lot struct {
 
 	file sync.RWMutex // shared for I/O; exclusive to create, rename or remove the file
 	kind fileKind     // empty while there is no file
+	// writer stays open until the sync, which then reports every failed writeback.
+	writer File
 
 	state    state
 	fill     *fill       // while filling
@@ -77,6 +79,33 @@ func (l *Lot) named(kind fileKind) fileName {
 // slot returns where a row starts in the file. The slots end with the file.
 func (l *Lot) slot(g geometry.Geometry, row int) int64 {
 	return l.name.bytes - int64(g.LotRows(l.Index())-row)*slotBytes(g)
+}
+
+// put writes pages to a lot that is filling, and then perhaps syncs it.
+func (l *Lot) put(pages []byte, offset int64, sync bool) error {
+	l.file.RLock()
+	defer l.file.RUnlock()
+	if l.writer == nil {
+		return ErrAbsent
+	}
+	return write(l.writer, pages, offset, sync)
+}
+
+func write(f File, pages []byte, offset int64, sync bool) error {
+	if _, err := f.WriteAt(pages, offset); err != nil || !sync {
+		return err
+	}
+	return f.Sync()
+}
+
+func (l *Lot) closeWriter() error {
+	l.file.Lock()
+	defer l.file.Unlock()
+	f := l.writer
+	if l.writer = nil; f == nil {
+		return nil
+	}
+	return f.Close()
 }
 
 // rename gives the file another ending, durably.
@@ -165,6 +194,7 @@ func (s *Store) drop(lots []*Lot) {
 			name := lot.named(lot.kind)
 			lot.kind = ""
 			lot.file.Unlock()
+			_ = lot.closeWriter() // nothing of it is kept
 			if name.kind == "" {
 				name.kind = partialFile
 			}

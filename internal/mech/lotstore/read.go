@@ -60,7 +60,7 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	first := offset / BlockBytes
 	start := first * BlockBytes
 	end := min((offset+length+BlockBytes-1)/BlockBytes*BlockBytes, start+len(scratch), g.SealedBytes())
-	err = l.readAt(scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
+	err = l.readAt(Serve, scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
 	if err == nil && !bytes.HasPrefix(sums[first*crc32.Size:], appendSums(nil, scratch[:end-start])) {
 		err = fmt.Errorf("%w: row %d fails its checksum", ErrDamaged, row)
 	}
@@ -89,13 +89,13 @@ func (l *Lot) sums(row int) ([]byte, error) {
 	return h.Sums[row*n:][:n], nil
 }
 
-func (l *Lot) readAt(pages []byte, offset int64) error {
+func (l *Lot) readAt(mode Mode, pages []byte, offset int64) error {
 	l.file.RLock()
 	defer l.file.RUnlock()
 	if l.kind == "" {
 		return ErrAbsent
 	}
-	f, err := l.shelf.store.FS.Open(l.path(), false)
+	f, err := l.shelf.store.FS.Open(l.path(), mode)
 	if err != nil {
 		return err
 	}
@@ -132,13 +132,13 @@ func (l *Lot) loadHeader() (*header, error) {
 
 func (l *Lot) readHeader() (*header, error) {
 	pages := buffer.New(buffer.PageBytes)
-	if err := l.readAt(pages, 0); err != nil {
+	if err := l.readAt(Check, pages, 0); err != nil {
 		return nil, err
 	}
 	length, err := headerLength(pages)
 	if err == nil && length > len(pages) {
 		pages = buffer.New(buffer.RoundUp(length))
-		err = l.readAt(pages, 0)
+		err = l.readAt(Check, pages, 0)
 	}
 	if err != nil {
 		return nil, err
@@ -193,7 +193,7 @@ func (s *Store) remember(l *Lot, h *header) {
 // checkRow reads a whole row from the disk, and checks it by the sender's hash.
 // sealed is a page-aligned buffer of the piece's length.
 func (l *Lot) checkRow(h *header, row int, sealed []byte) error {
-	if err := l.readAt(sealed[:buffer.RoundUp(len(sealed))], l.slot(l.Admitted().Geometry, row)); err != nil {
+	if err := l.readAt(Check, sealed[:buffer.RoundUp(len(sealed))], l.slot(l.Admitted().Geometry, row)); err != nil {
 		return err
 	}
 	if merkle.Piece(sealed) != h.Head.Pieces[row] {

@@ -139,6 +139,13 @@ func (s *Store) Close() {
 	s.closed = true
 	s.mu.Unlock()
 	s.workers.Wait()
+	for _, id := range s.Deliveries() {
+		if shelf := s.Shelf(id); shelf != nil {
+			for _, lot := range shelf.Filling() {
+				_ = lot.closeWriter() // the next start drops the file
+			}
+		}
+	}
 }
 
 // background runs work in a goroutine that Close waits for. The lock is held.

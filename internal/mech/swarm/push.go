@@ -57,11 +57,12 @@ func (s *Swarm) Push(ctx context.Context, lot *lotstore.Lot, piece *lotstore.Pie
 	s.awaitRoom(ctx, j, piece.Row)
 	p, missed, now := &parcel{job: j, piece: piece, done: done}, false, time.Now()
 	for _, src := range j.sources {
-		if !src.offers[j].wants(piece.Row) {
+		switch {
+		case !src.offers[j].wants(piece.Row):
 			missed = missed || !src.offers[j].rows.Has(piece.Row)
-		} else if !s.canPush(j, src, now) {
+		case !s.canPush(j, src, now):
 			missed = true
-		} else {
+		default:
 			p.left++
 			src.link.out.book(j.pieceBytes, 1)
 			peer := src.peer

@@ -42,6 +42,43 @@ func TestHoldersSwarmSignAndSignAgainAfterARestart(t *testing.T) {
 	}
 }
 
+func TestEachPieceReachesEachHolderAboutOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	nodes := []*node{r.add(nil), r.add(nil), r.add(nil)}
+	p := r.parcel(1, 1, 48, 256<<10, 3)
+	p.store(0, nodes...)
+	for _, n := range nodes {
+		if got, lot := n.status().ReceivedBytes, p.Geometry.LotBytes(0); got > lot*5/4 {
+			t.Errorf("a holder received %d bytes for a lot of %d", got, lot)
+		}
+	}
+}
+
+func TestAFrozenHolderHoldsUpNeitherTheSenderNorTheOthers(t *testing.T) {
+	t.Parallel()
+	r, disk, thaw := newRig(t, 1), lotkit.NewDisk(), make(chan struct{})
+	a, b, frozen := r.add(nil), r.add(nil), r.add(disk)
+	p := r.parcel(1, 1, 80, 1<<20, 3) // more than a relay keeps in memory
+	check(t, errors.Join(p.hold(a, 0, b, frozen), p.hold(b, 0, a, frozen), p.hold(frozen, 0, a, b)))
+	disk.Before(func(op lotkit.Op, _ string) error {
+		if op == lotkit.Write {
+			select {
+			case <-thaw:
+			case <-t.Context().Done():
+			}
+		}
+		return nil
+	})
+	for row := range p.Pieces[0] {
+		check(t, p.put(a, 0, row))
+	}
+	p.await(b, 0)
+	close(thaw)
+	p.await(frozen, 0)
+	check(t, errors.Join(p.read(b, 0), p.read(frozen, 0)))
+}
+
 func TestOnlyTheRightCallersAreServed(t *testing.T) {
 	t.Parallel()
 	r, ctx := newRig(t, 1), t.Context()
@@ -63,6 +100,7 @@ func TestOnlyTheRightCallersAreServed(t *testing.T) {
 	asStranger := &parcel{p.Delivery, r, stranger}
 	refused(t, "hold", wire.Forbidden, asStranger.hold(a, 2))
 	refused(t, "put", wire.Forbidden, asStranger.put(a, 1, 0))
+	refused(t, "a push from a relay that is no holder", wire.Forbidden, (&parcel{p.Delivery, r, r.client(b.Key)}).put(a, 1, 0))
 	_, err := asStranger.ask(a)
 	refused(t, "custody", wire.Forbidden, err)
 	_, err = transport.Do(ctx, stranger, a.Peer, wire.Haves, wire.HavesRequest{Delivery: p.ID, Lots: delivery.Lots(0)})

@@ -70,7 +70,7 @@ func (r *relay) queueMend(a *statement.Admitted, order wire.MendOrder) error {
 	case final && len(order.Peers) == 0:
 		return wire.Conflict.Refuse(fmt.Sprintf("lot %d: %v", order.Lot, swarm.ErrBadParity))
 	}
-	return r.mender.add(order, existing, a.Geometry.LotBytes(order.Lot), func() (*lotstore.Lot, error) { return r.reserve(a, order.Lot) })
+	return r.mender.add(order, existing, a.Geometry, func() (*lotstore.Lot, error) { return r.reserve(a, order.Lot) })
 }
 
 func (r *relay) mend(ctx context.Context) error {

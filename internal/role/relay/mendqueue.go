@@ -9,6 +9,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
+	"baton/internal/core/placement"
 	"baton/internal/core/wire"
 	"baton/internal/mech/lotstore"
 	"baton/internal/mech/nodedir"
@@ -34,6 +36,7 @@ type lotKey struct {
 type mendJob struct {
 	wire.MendOrder
 	lot    *lotstore.Lot
+	fetch  int64       // bytes that it will download
 	placed atomic.Bool // the sender wants the lot here too, so the mend must not drop it
 }
 
@@ -46,6 +49,7 @@ func (j *mendJob) priority() wire.Priority {
 
 // A mender is the bounded queue of mends.
 type mender struct {
+	link       int64                    // bytes a second
 	budget     *rate.Limiter            // in mendUnits
 	final      *cache[lotKey, struct{}] // lots whose rebuild missed the signed root
 	rebuilding chan struct{}            // one rebuild at a time, for its memory
@@ -54,14 +58,20 @@ type mender struct {
 	urgent, routine chan *mendJob
 	turns           atomic.Int64
 
-	mu   sync.Mutex
-	jobs map[*lotstore.Lot]*mendJob
+	mu     sync.Mutex
+	jobs   map[*lotstore.Lot]*mendJob
+	queued int64 // the sum of their fetch
 }
 
 func newMender(node *nodedir.Node) *mender {
 	burst := max(node.Relay.Capacity/mendShare, leastMendBurst) / mendUnit
 	hour := time.Hour / time.Duration(max(node.Network.TimeScale, 1))
+	link := node.Relay.Uplink
+	if limit := node.Relay.DownloadLimit; limit > 0 {
+		link = min(link, limit)
+	}
 	return &mender{
+		link:   link,
 		budget: rate.NewLimiter(rate.Limit(float64(burst)/hour.Seconds()), int(burst)),
 		final:  newCache[lotKey, struct{}](maxFinal), rebuilding: make(chan struct{}, 1), damaged: make(chan struct{}, 1),
 		urgent: make(chan *mendJob, maxMends), routine: make(chan *mendJob, maxMends), jobs: map[*lotstore.Lot]*mendJob{},
@@ -70,7 +80,7 @@ func newMender(node *nodedir.Node) *mender {
 
 // add queues a job for the lot that reserve returns, unless it has one. The last
 // quarter of the queue is kept for endangered lots.
-func (m *mender) add(order wire.MendOrder, existing *lotstore.Lot, bytes int64, reserve func() (*lotstore.Lot, error)) error {
+func (m *mender) add(order wire.MendOrder, existing *lotstore.Lot, g geometry.Geometry, reserve func() (*lotstore.Lot, error)) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.jobs[existing] != nil {
@@ -80,8 +90,12 @@ func (m *mender) add(order wire.MendOrder, existing *lotstore.Lot, bytes int64, 
 	if order.Endangered {
 		queue, limit = m.urgent, maxMends
 	}
-	cost := int(bytes/mendUnit) + 1
-	if len(m.jobs) >= limit || m.budget.Tokens() < float64(cost) {
+	fetch := g.LotBytes(order.Lot)
+	cost := int(fetch/mendUnit) + 1
+	if len(order.Peers) == 0 {
+		fetch *= int64(g.Data)
+	}
+	if len(m.jobs) >= limit || placement.Busy(m.queued, m.link, order.Endangered) || m.budget.Tokens() < float64(cost) {
 		return errBusy()
 	}
 	lot, err := reserve()
@@ -89,7 +103,8 @@ func (m *mender) add(order wire.MendOrder, existing *lotstore.Lot, bytes int64, 
 		return err
 	}
 	m.budget.ReserveN(time.Now(), cost)
-	job := &mendJob{MendOrder: order, lot: lot}
+	job := &mendJob{MendOrder: order, lot: lot, fetch: fetch}
+	m.queued += fetch
 	job.placed.Store(existing != nil)
 	m.jobs[lot] = job
 	queue <- job
@@ -133,6 +148,7 @@ func (m *mender) done(job *mendJob) {
 		job.lot.Abandon()
 	}
 	delete(m.jobs, job.lot)
+	m.queued -= job.fetch
 }
 
 func (m *mender) len() int {

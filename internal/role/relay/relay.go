@@ -31,6 +31,10 @@ import (
 	"baton/internal/role/keeper"
 )
 
+// MaxProcs is how many threads should run Go code in a process that runs one relay.
+// More only add wake-ups, on a machine that its volunteer uses for other things.
+const MaxProcs = 4
+
 // A relay's memory, whatever its load.
 const (
 	// SoftMemoryBytes is the garbage collector's limit for a process that runs one relay.
@@ -213,6 +217,7 @@ func (r *relay) boundMessages(next http.Handler) http.Handler {
 
 func (r *relay) report() follow.Report {
 	report := follow.Report{Free: r.store.Free(), Draining: r.drain.active()}
+	report.Withheld = max(0, r.node.Relay.Capacity-r.store.Usage().Bytes-report.Free)
 	report.Backlog, report.Endangered = r.keeper.Backlog()
 	return report
 }
