@@ -32,8 +32,9 @@ Only the chosen options were built; the others were ruled out on paper.
   60, a record node spent 20% of a core on 250 polls a second, and an idle relay 1.44% against a goal
   of 0.5%. Holding polls twice as long, reading the relay's report less often and dropping a timer
   after each poll gave 1.23% and 15%: less than hoped, because the keeper's and the relay's own
-  scaled timers were waking too. A later run gave 0.79% and 7.9%. The machine's load differed between
-  these runs (70 to 180), so the steps are rough. At time scale 1 it is 0.10%.
+  scaled timers were waking too. Slowing the relay's idle loops gave 0.79% and 7.9%, and letting the
+  keeper and the announcer sleep while they have nothing gave 0.18%. The machine's load differed
+  between these runs (70 to 180), so the steps are rough.
 - **Fine steps of free space.** On a small network any change of 0.2% was reported, and we suspected
   that for the record nodes' CPU during transfers. Steps are now coarse while the figure moves. During
   a 1 GiB send to 6 relays, one record node's check-ins fell from 12 to 6, its polls from 25 to 19 and
