@@ -41,3 +41,17 @@ the parent's own peak, and otherwise the child's `VmHWM`, sampled every 50 ms.
 
 A process for each byte of a proof would be slow. The test changes one bit of every byte and calls
 the verifier as a function, and runs the real command for every 500th.
+
+## Two cores
+
+`go test` stops a package after 10 minutes, and runs no more tests at once than there are cores. On 32
+cores the end-to-end package takes 108 s. It was run twice on two pinned cores, which other work shared
+(load average 60 to 160 on the 32):
+
+| Clusters at once | Top-level tests | Outcome |
+|---|---|---|
+| two, the default | about 40 | not done in 9 minutes; the stories had not run |
+| up to 40 nodes | about 50 | 42 passed and none failed in 10 minutes; four and the stories were left |
+
+The guess was that tests mostly wait on timers, so that more at once would help. These runs don't show
+it: on shared cores many tests just took two or three times as long. Two quiet cores were not measured.
