@@ -1,0 +1,34 @@
+//go:build !linux
+
+package chaos
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+	"syscall"
+	"time"
+)
+
+// Isolate reports that this system has no namespaces.
+func Isolate(context.Context, *exec.Cmd) bool { return false }
+
+// IsIsolated is false, as this system has no namespaces.
+func IsIsolated() bool { return false }
+
+func nodeAttributes(bool, int) *syscall.SysProcAttr { return nil }
+func toolAttributes() *syscall.SysProcAttr          { return nil }
+func mountMemory(string) error                      { return errors.ErrUnsupported }
+
+// A disk can't be made on this system.
+type disk struct{ dir string }
+
+func newDisk(context.Context, string, int64) (*disk, error) { return nil, errors.ErrUnsupported }
+
+func (*disk) cut() error                                 { return errors.ErrUnsupported }
+func (*disk) remount() error                             { return errors.ErrUnsupported }
+func (*disk) sync() error                                { return errors.ErrUnsupported }
+func (*disk) stall(context.Context, time.Duration) error { return errors.ErrUnsupported }
+func (*disk) fill() error                                { return errors.ErrUnsupported }
+func (*disk) free() error                                { return errors.ErrUnsupported }
+func (*disk) written() ([]byte, error)                   { return nil, errors.ErrUnsupported }

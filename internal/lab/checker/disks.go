@@ -1,0 +1,115 @@
+package checker
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"baton/internal/lab/history"
+)
+
+// checkCustody is promises 1 and 5 as the disks show them: from the handoff to
+// the release every lot has its copies, less one for each relay that lost data,
+// and no other relay gives one up.
+func (c *checker) checkCustody(d *delivery) {
+	if d.ruined {
+		return
+	}
+	var previous *census
+	for _, now := range c.censuses {
+		if !d.handedOff().Before(now.start) || !now.end.Before(d.releasable()) {
+			continue
+		}
+		c.Counts["deliveries counted on disks"]++
+		c.checkCopies(d, now)
+		if previous != nil {
+			c.checkKept(d, *previous, now)
+		}
+		previous = &now
+	}
+	// The load asks until all copies are back, or its patience is over.
+	asked := slices.DeleteFunc(d.runs(history.Custody, ""), func(run command) bool { return len(run.Results) == 0 })
+	if len(asked) > 0 {
+		if last := asked[len(asked)-1]; last.Results[0].MinCopies < d.Copies {
+			c.broke(Unmended, "%s still found a lot with %d copies, in the last of %d tries", last, last.Results[0].MinCopies, len(asked))
+		}
+	}
+}
+
+// losers returns the relays that lost data between two times.
+func (c *checker) losers(from, to time.Time) (nodes []string) {
+	for _, f := range c.faults {
+		if f.Loses && f.end.After(from) && f.start.Before(to) {
+			nodes = append(nodes, f.Nodes...)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node string) bool { return !strings.HasPrefix(node, "relay") })
+}
+
+func (c *checker) checkCopies(d *delivery, now census) {
+	losers := c.losers(began(d.sends), now.end)
+	_, lots := d.shape()
+	for lot := range lots {
+		// Copies count if they agree, and a file of zeros has no checksum.
+		var best int
+		agreeing := map[uint32]int{}
+		for _, disk := range now.Disks {
+			if sum := disk.Lots[d.id][lot]; sum != 0 {
+				agreeing[sum]++
+				best = max(best, agreeing[sum])
+			}
+		}
+		if best < d.Copies-len(losers) {
+			c.broke(Copies, "at %s the disks held %d copies of lot %d of %.12s, handed off at %s; relays that had lost data: %v",
+				clock(now.start), best, lot, d.id, clock(d.handedOff()), losers)
+			return
+		}
+	}
+}
+
+func (c *checker) checkKept(d *delivery, before, now census) {
+	losers := c.losers(began(d.sends), now.end)
+	for _, was := range before.Disks {
+		i := slices.IndexFunc(now.Disks, func(disk history.Disk) bool { return disk.Node == was.Node })
+		if i < 0 || slices.Contains(losers, was.Node) {
+			continue
+		}
+		for lot, sum := range was.Lots[d.id] {
+			if now.Disks[i].Lots[d.id][lot] != sum {
+				c.broke(Dropped, "%s had lot %d of %.12s at %s and not at %s, with no release", was.Node, lot, d.id,
+					clock(before.start), clock(now.start))
+				break
+			}
+		}
+	}
+}
+
+// checkNodes is promise 4, and what relays' operators are promised.
+func (c *checker) checkNodes() {
+	for _, e := range c.events {
+		switch {
+		case e.Fault != nil:
+			c.Counts["fault: "+e.Fault.Kind]++
+			if e.Fault.Live {
+				c.Counts[LiveFaults]++
+			}
+		case e.Search != nil:
+			c.Counts["megabytes searched for secrets"] += int(e.Search.Bytes / 1e6)
+			if len(e.Search.Found) > 0 {
+				c.broke(Leak, "%s wrote %.300s", e.Search.Node, strings.Join(e.Search.Found, ", "))
+			}
+		case e.Exit != nil:
+			// A node may refuse to go on with a full disk, but not by a panic (2) or a signal.
+			if c.Counts["nodes that ended by themselves"]++; !e.Exit.DiskFull || e.Exit.Code == 2 || e.Exit.Code <= 0 {
+				c.broke(Crash, "%s exited with %d at %s:\n%s", e.Exit.Node, e.Exit.Code, clock(e.End), e.Exit.Log)
+			}
+		case e.Census != nil:
+			for _, disk := range e.Census.Disks {
+				if disk.Bytes > disk.Capacity {
+					c.broke(Capacity, "%s offered %d bytes and stored %d", disk.Node, disk.Capacity, disk.Bytes)
+				}
+			}
+		}
+	}
+}

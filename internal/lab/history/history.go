@@ -1,0 +1,237 @@
+// Package history defines the file in which a run notes what its clients ran and
+// got back, which faults struck, and what the disks held. It is one JSON object
+// a line, in no particular order, so the files of many machines can be joined.
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+)
+
+// Version is the format of the events.
+const Version = 1
+
+// An Event is one line. Exactly one of its pointers is set.
+type Event struct {
+	Version int `json:"v"`
+	// Start and End are by the clock of the machine that wrote the event.
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+
+	Setting *Setting `json:"setting,omitempty"`
+	Job     *Job     `json:"job,omitempty"`
+	Command *Command `json:"command,omitempty"`
+	Kept    *Kept    `json:"kept,omitempty"`
+	Fault   *Fault   `json:"fault,omitempty"`
+	Exit    *Exit    `json:"exit,omitempty"`
+	Census  *Census  `json:"census,omitempty"`
+	Search  *Search  `json:"search,omitempty"`
+}
+
+// A Setting describes a run.
+type Setting struct {
+	Seed uint64 `json:"seed"`
+	// Overloaded means that more is sent than fits, so a send may give up.
+	Overloaded bool     `json:"overloaded,omitempty"`
+	LeftOut    []string `json:"left_out,omitempty"` // faults that this machine can't make
+}
+
+// A Job is a package that a user is about to send. Its size tells it from all others.
+type Job struct {
+	Bytes  int64         `json:"bytes"`
+	Tree   string        `json:"tree"` // the hash of its names, modes, times and contents
+	From   string        `json:"from"`
+	To     []string      `json:"to"`
+	Copies int           `json:"copies"`
+	Keep   time.Duration `json:"keep,omitempty"`
+}
+
+// The verbs of commands, as on baton's command line.
+const (
+	Send    = "send"
+	Receive = "receive"
+	Status  = "status"
+	Inbox   = "inbox"
+	Add     = "add"
+	Revoke  = "revoke"
+	Cancel  = "cancel"
+	Custody = "custody"
+	Proof   = "proof"
+	Verify  = "verify"
+)
+
+// How the lab cut a command short.
+const (
+	Killed      = "kill"
+	Interrupted = "interrupt"
+	Overdue     = "overdue" // it still ran at the run's deadline
+)
+
+// A Command is one run of a client.
+type Command struct {
+	Verb     string `json:"verb"`
+	User     string `json:"user"`
+	Job      int64  `json:"job,omitempty"` // the job's size
+	Delivery string `json:"delivery,omitempty"`
+	Target   string `json:"target,omitempty"` // the recipient added or revoked, or the record node asked
+	Signal   string `json:"signal,omitempty"`
+	Code     int    `json:"code"`
+	Stderr   string `json:"stderr,omitempty"` // its end
+
+	Results []Result `json:"results,omitempty"` // the lines of its output
+	// Tree is the hash of what stood under the final name after a receive, if anything did.
+	Tree string `json:"tree,omitempty"`
+	// Forged marks a verify of a proof that the lab has altered.
+	Forged bool `json:"forged,omitempty"`
+	// Stripes and Lots are from the offer in a verified proof.
+	Stripes int `json:"stripes,omitempty"`
+	Lots    int `json:"lots,omitempty"`
+}
+
+// A Result is a line of a command's JSON output.
+type Result struct {
+	Delivery   string      `json:"delivery"`
+	Root       string      `json:"root,omitempty"`
+	From       string      `json:"from,omitempty"`
+	Bytes      int64       `json:"bytes,omitempty"`
+	Copies     int         `json:"copies,omitempty"`
+	MinCopies  int         `json:"min_copies,omitempty"`
+	State      string      `json:"state,omitempty"`
+	Released   bool        `json:"released,omitempty"`
+	HandedOff  string      `json:"handed_off,omitempty"`
+	Recipients []Recipient `json:"recipients,omitempty"`
+}
+
+// A Recipient is one recipient's part of a record.
+type Recipient struct {
+	ID        string `json:"id"`
+	State     string `json:"state"`
+	Percent   int    `json:"percent,omitempty"`
+	Collected bool   `json:"key_collected,omitempty"`
+}
+
+// Kept is what stood under a received package's name after its disk lost power.
+type Kept struct {
+	User     string `json:"user"`
+	Delivery string `json:"delivery"`
+	Tree     string `json:"tree"`
+}
+
+// A Fault struck some nodes from the event's start to its end.
+type Fault struct {
+	Kind   string   `json:"kind"`
+	Nodes  []string `json:"nodes"`
+	Detail string   `json:"detail,omitempty"`
+	// Live means that a node held lots, or was a record node while clients ran.
+	Live bool `json:"live,omitempty"`
+	// Loses means that the nodes lost data that they had synced.
+	Loses bool `json:"loses,omitempty"`
+	// Ruins names a delivery of which every copy was damaged.
+	Ruins string `json:"ruins,omitempty"`
+}
+
+// An Exit is the end of a node that nobody stopped.
+type Exit struct {
+	Node string `json:"node"`
+	Code int    `json:"code"`
+	Log  string `json:"log"` // its end
+	// DiskFull means that the node's disk was full during this run of it.
+	DiskFull bool `json:"disk_full,omitempty"`
+}
+
+// A Census is what all relays' disks held while none of them ran.
+type Census struct {
+	Disks []Disk `json:"disks"`
+}
+
+// A Disk is one relay's part of a census.
+type Disk struct {
+	Node     string `json:"node"`
+	Capacity int64  `json:"capacity"`
+	Bytes    int64  `json:"bytes"` // of all its lots, signed or not
+	// Lots has, by delivery and lot, a checksum of the pieces of each signed lot.
+	Lots map[string]map[int]uint32 `json:"lots"`
+}
+
+// A Search is the outcome of looking for secrets in all that a node ever wrote.
+type Search struct {
+	Node    string   `json:"node"`
+	Bytes   int64    `json:"bytes"`
+	Secrets int      `json:"secrets"`
+	Found   []string `json:"found,omitempty"`
+}
+
+// A Writer appends events to a history. It is safe for concurrent use.
+type Writer struct {
+	mu   sync.Mutex
+	file *os.File
+	err  error
+}
+
+// Create starts a history at path.
+func Create(path string) (*Writer, error) {
+	file, err := os.Create(path)
+	return &Writer{file: file}, err
+}
+
+// Add writes e. A time that it lacks is the present. [Writer.Close] reports failure.
+func (w *Writer) Add(e Event) {
+	e.Version = Version
+	if e.End.IsZero() {
+		e.End = time.Now()
+	}
+	if e.Start.IsZero() {
+		e.Start = e.End
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err == nil {
+		w.err = json.NewEncoder(w.file).Encode(e)
+	}
+}
+
+// Close returns nil if every event was written.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return errors.Join(w.err, w.file.Close())
+}
+
+// Read returns the events of all the files.
+func Read(paths ...string) ([]Event, error) {
+	var events []Event
+	for _, path := range paths {
+		more, err := read(path)
+		if err != nil {
+			return nil, fmt.Errorf("read the history %s: %w", path, err)
+		}
+		events = append(events, more...)
+	}
+	return events, nil
+}
+
+func read(path string) (events []Event, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for decoder := json.NewDecoder(bufio.NewReader(file)); ; {
+		var e Event
+		switch err := decoder.Decode(&e); {
+		case errors.Is(err, io.EOF):
+			return events, nil
+		case err != nil:
+			return nil, fmt.Errorf("event %d: %w", len(events)+1, err)
+		case e.Version != Version:
+			return nil, fmt.Errorf("event %d has format %d, and this program reads %d", len(events)+1, e.Version, Version)
+		}
+		events = append(events, e)
+	}
+}

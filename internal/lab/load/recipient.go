@@ -1,0 +1,120 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/lab/history"
+	"baton/internal/mech/progress"
+)
+
+const (
+	inboxEvery = 2 * time.Second
+	// A record is read this soon after its receive starts, and then ever more rarely.
+	firstLook = 40 * time.Millisecond
+)
+
+// watchInbox returns when user has heard of every delivery that is planned for it.
+func (r *Run) watchInbox(ctx context.Context, user string) {
+	for r.await(ctx, 0); progress.Sleep(ctx, inboxEvery/2+rand.N(inboxEvery)) == nil; {
+		awaited, due := r.awaited(user)
+		if !awaited {
+			return
+		} else if due {
+			r.readInbox(ctx, user)
+		}
+	}
+}
+
+// awaited reports whether a job for user is still to come, and whether one should be there by now.
+func (r *Run) awaited(user string) (awaited, due bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	heard := map[*job]bool{}
+	for _, d := range r.deliveries {
+		heard[d.job] = heard[d.job] || d.taken[user]
+	}
+	for _, j := range r.jobs {
+		if slices.Contains(j.to, user) && !heard[j] && !r.over[j] {
+			awaited, due = true, due || time.Since(r.Start) > j.send.at
+		}
+	}
+	return awaited, due
+}
+
+func (r *Run) readInbox(ctx context.Context, user string) {
+	for _, line := range r.persist(ctx, r.call(user, history.Inbox)).Results {
+		planned := slices.IndexFunc(r.jobs, func(j *job) bool { return j.bytes == line.Bytes && j.from == line.From })
+		if planned >= 0 && line.HandedOff != "" {
+			r.learn(ctx, r.jobs[planned], line.Delivery, user)
+		}
+	}
+}
+
+// receive fetches d as user, while others read its record.
+func (r *Run) receive(ctx context.Context, d *delivery, user string) {
+	turn := d.job.turns[user]
+	r.await(ctx, turn.at)
+	out := filepath.Join(r.Out, d.id[:16]+"-"+user[:10])
+	final := filepath.Join(out, d.job.name())
+	c := r.about(d, user, history.Receive, append([]string{"--out", out}, d.job.limitFlags()...)...)
+	c.then = func(done *history.Command) { done.Tree = Tree(final) }
+
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	watching, stop := context.WithCancel(ctx)
+	readers.Go(func() {
+		for pause := firstLook; progress.Sleep(watching, pause/2+rand.N(pause)) == nil; pause *= 6 {
+			r.look(ctx, d, user)
+		}
+	})
+	done := r.insist(ctx, c, turn.kills, time.Time{})
+	stop()
+	readers.Go(func() { r.look(ctx, d, user) })
+	r.look(ctx, d, user)
+
+	if !r.KeepReceived {
+		r.fail(os.RemoveAll(out))
+	} else if done.Code == 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.received = append(r.received, Received{user, d.id, final})
+	}
+}
+
+// look reads d's record once: mostly as one record node returns it.
+func (r *Run) look(ctx context.Context, d *delivery, user string) {
+	var node string
+	if nodes := r.network.Records; rand.IntN(5) > 0 {
+		node = nodes[rand.IntN(len(nodes))].Addr
+	}
+	r.lookAt(ctx, d, user, node)
+}
+
+func (r *Run) lookAt(ctx context.Context, d *delivery, user, node string) {
+	c := r.about(d, user, history.Status)
+	if c.Target = node; node != "" {
+		c.args = append(c.args, "--node", node)
+	}
+	if ctx.Err() == nil {
+		r.once(context.WithoutCancel(ctx), c) // a query gives up by itself
+	}
+}
+
+// Question asks the record node at addr for the records that were completed last.
+func (r *Run) Question(ctx context.Context, addr string) {
+	const asked = 3
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, got := range r.received[max(0, len(r.received)-asked):] {
+		d := r.deliveries[got.Delivery]
+		readers.Go(func() { r.lookAt(ctx, d, got.User, addr) })
+	}
+}

@@ -1,0 +1,128 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"baton/internal/core/record"
+	"baton/internal/lab/history"
+	"baton/internal/mech/progress"
+)
+
+// refusalPatience is how long a sender waits its turn in an overloaded network before it starts over.
+const refusalPatience = "5s"
+
+// send hands j off, deletes its source, and makes the planned change.
+func (r *Run) send(ctx context.Context, j *job) {
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.over[j] = true
+	}()
+	r.await(ctx, j.send.at)
+	source := filepath.Join(r.Dir, j.name())
+	if err := j.write(source, r.Seed); err != nil {
+		r.fail(err)
+		return
+	}
+	r.History.Add(history.Event{Job: &history.Job{Bytes: j.bytes, Tree: Tree(source), From: j.from, To: j.to, Copies: r.Copies, Keep: j.keep}})
+
+	var giveUp time.Time
+	if r.Overloaded {
+		giveUp = r.Start.Add(r.Over)
+	}
+	done := r.insist(ctx, r.sendCall(j, source), j.send.kills, giveUp)
+	r.fail(os.RemoveAll(source))
+	if len(done.Results) == 0 {
+		return
+	}
+	d := r.learn(ctx, j, done.Results[0].Delivery, j.to...)
+	r.look(ctx, d, j.from)
+	if j.edit != "" && progress.Sleep(ctx, j.editAfter) == nil {
+		r.edit(ctx, d)
+	}
+}
+
+func (r *Run) sendCall(j *job, source string) call {
+	c := r.call(j.from, history.Send, source, "--to", strings.Join(j.to, ","), "--title", MarkInTitle,
+		"--copies", strconv.Itoa(r.Copies), "--keep", j.keep.String(), "--expires", j.expires.String())
+	c.Job, c.args = j.bytes, append(c.args, j.limitFlags()...)
+	if r.Overloaded {
+		c.args = append(c.args, "--timeout", refusalPatience)
+	}
+	if j.striped {
+		lab := *c.as
+		lab.Binary = r.Lab
+		c.as = &lab
+	}
+	return c
+}
+
+func (j *job) limitFlags() []string {
+	if j.limit == 0 {
+		return nil
+	}
+	return []string{"--limit", fmt.Sprintf("%dKB", j.limit/1000)}
+}
+
+func (r *Run) edit(ctx context.Context, d *delivery) {
+	j := d.job
+	c := r.about(d, j.from, j.edit)
+	if c.Target = j.target; j.target != "" {
+		c.args = append(c.args, "--to", j.target)
+	}
+	if r.persist(ctx, c).Code == 0 && j.edit == history.Add {
+		r.learn(ctx, j, d.id, j.target)
+	}
+	r.look(ctx, d, j.from)
+}
+
+// conclude checks the proof of a delivery, and waits for one that is kept to
+// have all its copies again.
+func (r *Run) conclude(ctx context.Context, d *delivery) {
+	from, file := d.job.from, filepath.Join(r.Dir, d.id+".proof")
+	saved := r.persist(ctx, r.about(d, from, history.Proof, "--out", file))
+	if saved.Code != 0 {
+		return
+	}
+	proof, err := os.ReadFile(file)
+	if err != nil {
+		r.fail(err)
+		return
+	}
+	d.proof = proof
+	r.verify(ctx, d, file, false)
+	if d.job.bytes%4 == 0 {
+		forged := slices.Clone(proof)
+		forged[int(d.job.bytes)*7919%len(forged)] ^= 1
+		r.fail(os.WriteFile(file, forged, 0o644))
+		r.verify(ctx, d, file, true)
+	}
+	if d.job.keep > 0 && d.job.edit != history.Cancel && !r.Overloaded {
+		r.awaitCopies(ctx, d)
+	}
+}
+
+func (r *Run) verify(ctx context.Context, d *delivery, file string, forged bool) {
+	c := r.call(d.job.from, history.Verify, file, "--network", r.networkFile)
+	c.Job, c.Delivery, c.Forged = d.job.bytes, d.id, forged
+	if proved, err := record.VerifyProof(d.proof, r.network); err == nil {
+		c.Stripes, c.Lots = proved.Admitted.Geometry.Stripes(), proved.Admitted.Geometry.Lots()
+	}
+	r.once(ctx, c)
+}
+
+func (r *Run) awaitCopies(ctx context.Context, d *delivery) {
+	for {
+		asked := r.persist(ctx, r.about(d, d.job.from, history.Custody))
+		if len(asked.Results) == 0 || asked.Results[0].MinCopies >= r.Copies || progress.Sleep(ctx, time.Second) != nil {
+			return
+		}
+	}
+}
