@@ -29,7 +29,7 @@ when the time that it has left is over a times that of a fresh one; b times once
 | **left 4/1** | 1.004, 0% | 1.040, 0% | 1.014, 0.4% | 1.021, 0.6% | 1.006, 0% |
 | left 4/2 | 1.004, 0% | 1.038, 0% | 1.019, 0.4% | 1.020, 0.5% | 1.008, 0% |
 
-- A fixed timer is wrong on every link but one: a piece takes over 2 s here just because 32 share the link.
+- A fixed timer knows nothing of the link: a piece takes over 2 s here just because 32 share the link.
 - Silence alone misses crawlers, and age alone is slow to notice a freeze. Both tests are needed.
 - I began with 2/1 and expected an eager rule to win. It lost: while other flows fill the link, a slow
   flow costs nothing and a second copy does. 4/1 and 4/2 are equal within the noise.
@@ -46,6 +46,7 @@ when the time that it has left is over a times that of a fresh one; b times once
 | A lossy link took 24.0 s for 16.1 s of bytes | The first pieces each held one slow flow and filled the window, so added flows had nothing to carry. | The first pieces go in half-size ranges: 18.8 s. The lossy scenario fell from 1.083 to 1.038. |
 | 93 MB travelled twice after a kill, against a limit of 64 MiB (real, load 266) | Not isolated. Two things could each do it: a busy machine looks like a long link and widens the window, and starved flows look late while their bytes already sit in socket buffers. | The window is at most a thirtieth of the package, and an overtaken attempt counts in full against the budget for waste. Then 15 to 18 MB in three runs. It cost the gigabit case 1.23 to 1.27. |
 | 5% wasted on loopback (real, load 183) | Most likely starved processes that looked frozen. | The budget for waste. |
+| A lost piece was reported with no relays named (3 of 12 test runs) | Another row had already struck its holders off the lot. | Former holders are remembered. |
 | Found by reading: 144 MiB could wait for a slow disk, and a kill would lose it | A piece left the window when it had arrived. | It leaves when it is written. |
 
 Tried and dropped:
@@ -80,6 +81,6 @@ can't hold the package must be refused before any content moves.
 
 The goal is 1.5 s a GB. I measured 4.3 to 4.9 s a GiB, never on a quiet machine. A profile on one core
 (3.4 s of samples) had AES-GCM at 0.81 s for TLS and the piece together, system calls at 0.69 s, BLAKE3 at
-0.55 s and TLS's copy at 0.43 s. Those four are over the goal by themselves there, with AES at half of its
-speed on an idle core. Aligning each piece so that its plaintext starts a page removed the copy before a
+0.55 s and TLS's copy at 0.43 s. Those four are over the goal by themselves there, with AES at only
+2.7 GB/s. Aligning each piece so that its plaintext starts a page removed the copy before a
 direct write: `memmove` fell from 0.80 s to 0.41 s.

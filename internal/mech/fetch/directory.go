@@ -41,10 +41,11 @@ type directory struct {
 	mu     sync.Mutex
 	relays map[identity.ID]*relay
 	lots   [][]*relay
+	former map[int][]*relay // by lot, those that said they no longer have it
 }
 
 func newDirectory(lots int) *directory {
-	return &directory{relays: map[identity.ID]*relay{}, lots: make([][]*relay, lots)}
+	return &directory{relays: map[identity.ID]*relay{}, lots: make([][]*relay, lots), former: map[int][]*relay{}}
 }
 
 func (d *directory) add(found Holders) {
@@ -60,11 +61,17 @@ func (d *directory) add(found Holders) {
 			if r.peer != peer {
 				r.peer, r.failures, r.restEnd = peer, 0, time.Time{}
 			}
-			if !slices.Contains(d.lots[lot], r) {
-				d.lots[lot] = append(d.lots[lot][max(0, len(d.lots[lot])+1-maxHolders):], r)
-			}
+			d.lots[lot] = with(d.lots[lot], r)
 		}
 	}
+}
+
+// with adds r to a list of holders. A full list drops its oldest.
+func with(holders []*relay, r *relay) []*relay {
+	if slices.Contains(holders, r) {
+		return holders
+	}
+	return append(holders[max(0, len(holders)+1-maxHolders):], r)
 }
 
 // A choice is the result of [directory.pick].
@@ -75,10 +82,15 @@ type choice struct {
 }
 
 // pick starts an attempt on the holder of p that should finish it first, leaving
-// out those in asked. It notes in p why resting holders were passed over.
+// out those in asked. It notes in p why other holders were passed over.
 func (d *directory) pick(p *piece, asked []*relay, normal norms, now time.Time) (c choice) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	for _, r := range d.former[p.Lot] {
+		if !slices.Contains(d.lots[p.Lot], r) {
+			p.note(r, r.peer, errGone)
+		}
+	}
 	least := math.Inf(1)
 	for _, r := range d.lots[p.Lot] {
 		switch {
@@ -141,6 +153,7 @@ func (d *directory) finish(r *relay, lot int, began time.Time, pace time.Duratio
 		r.shunned = true
 	case wire.Unknown.Has(err):
 		d.lots[lot] = slices.DeleteFunc(d.lots[lot], func(held *relay) bool { return held == r })
+		d.former[lot] = with(d.former[lot], r)
 	case wire.Busy.Has(err):
 		r.trouble, r.restEnd = err, now.Add(min(max(refusal.RetryAfter, firstRest/8), longestRest))
 	case !now.Before(r.restEnd): // attempts that fail together count once

@@ -14,6 +14,7 @@ import (
 
 var (
 	errWrongBytes = errors.New("sent wrong bytes")
+	errGone       = wire.Unknown.Refuse("it has said so of another piece of the lot")
 	errStalled    = errors.New("stopped sending, or only trickles")
 )
 
