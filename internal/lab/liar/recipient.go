@@ -1,0 +1,90 @@
+package liar
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/home"
+	"baton/internal/mech/transport"
+)
+
+// A Forgery is one try at speaking for another, and what came of it.
+type Forgery struct {
+	What     string `json:"what"`
+	Accepted int    `json:"accepted"` // by this many record nodes
+}
+
+// Forge has a recipient of a delivery that was handed off sign in the names of
+// victim, who is another recipient, of the sender and of the record nodes, and
+// ask for victim's key. It asks each record node directly.
+func Forge(ctx context.Context, h *home.Home, id delivery.ID, victim identity.ID) ([]Forgery, error) {
+	u, err := newUser(h)
+	if err != nil {
+		return nil, err
+	}
+	defer u.client.Close()
+	r, err := u.records.Read(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	named, ok := r.Recipient(victim)
+	if !ok || r.Seal == nil {
+		return nil, errors.New("the delivery must be handed off, and name the victim")
+	}
+	public, err := u.records.PublicKey(ctx, victim)
+	if err != nil {
+		return nil, err
+	}
+	var forgeries []Forgery
+	for _, f := range u.forgeries(r, public.Card(), named.Ticket) {
+		forgeries = append(forgeries, Forgery{f.what, accepted(ctx, u, wire.RecordWrite, wire.WriteRequest{Delivery: id, Entries: []record.Entry{f.entry}})})
+	}
+	theft := wire.AttachmentRequest{Delivery: id, Hash: named.PackageKey}
+	return append(forgeries, Forgery{"the victim's wrapped key", accepted(ctx, u, wire.RecordAttachment, theft)}), context.Cause(ctx)
+}
+
+type forged struct {
+	what  string
+	entry record.Entry
+}
+
+func (u user) forgeries(r *record.Record, victim identity.Card, ticket identity.Signature) (all []forged) {
+	add := func(what string, m signed.Message, votes ...signed.Message) {
+		all = append(all, forged{fmt.Sprintf("%s %s", m.Kind, what), record.Entry{Statement: m, Votes: votes}})
+	}
+	complete := statement.Complete{Delivery: r.ID, Root: r.Seal.Root}
+	for _, body := range []signed.Body{complete, statement.Collected{Delivery: r.ID}, statement.Failed{Delivery: r.ID, Seq: 1}} {
+		m := u.sign(body)
+		add("under the victim's name", signed.Attach(victim, body, m.Signature))
+		add("with the victim's ticket as its signature", signed.Attach(victim, body, ticket))
+		spliced := signed.Attach(identity.Card{Signing: m.Author.Signing, Wrapping: victim.Wrapping}, body, m.Signature)
+		add("under half of the victim's card", spliced)
+	}
+	add("from a stranger", signed.Sign(identity.NewKey(), u.Network.ID, complete))
+	complete.Root[0]++
+	add("for another root", u.sign(complete))
+	cancel := statement.Cancel{Delivery: r.ID, Seq: r.NextSeq}
+	add("in its own name", u.sign(cancel))
+	add("under the sender's name", signed.Attach(r.Admitted.Grant.Offer.Author, cancel, u.sign(cancel).Signature))
+	add("as if a record node", u.sign(statement.ReleaseVote{Delivery: r.ID, Reason: statement.Delivered}))
+	revoke := u.sign(statement.Revoke{Delivery: r.ID, Seq: r.NextSeq, Revoked: []identity.ID{victim.ID()}})
+	add("with its own votes", revoke, slices.Repeat([]signed.Message{u.sign(statement.Vote{Delivery: r.ID, For: revoke.Hash()})}, u.Network.Quorum())...)
+	return all
+}
+
+func accepted[Request, Reply any](ctx context.Context, u user, call wire.Call[Request, Reply], request Request) (nodes int) {
+	for _, node := range u.Network.Records {
+		if _, err := transport.Do(ctx, u.client, node, call, request); err == nil {
+			nodes++
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,210 @@
+package liar
+
+import (
+	"context"
+	"crypto/rand"
+	mathrand "math/rand/v2"
+	"slices"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/crypt"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/merkle"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/holder"
+	"baton/internal/mech/home"
+	"baton/internal/mech/lookup"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
+)
+
+const copies = 3
+
+// A user is a member who cheats.
+type user struct {
+	*home.Home
+	client  *transport.Client
+	records *quorum.Client
+}
+
+func newUser(h *home.Home) (user, error) {
+	client := transport.NewClient(h.Key, &transport.Link{})
+	return user{h, client, quorum.New(h.Network, h.Key, client)}, checkPrivate(h.Network)
+}
+
+func (u user) sign(body signed.Body) signed.Message { return signed.Sign(u.Key, u.Network.ID, body) }
+
+// A swindle is one send. It is the shortest way through the protocol: all is in
+// memory, every holder gets every piece from the sender, and none is replaced.
+type swindle struct {
+	user
+	*plot
+	a        *statement.Admitted
+	key      crypt.Key
+	lots     [][][]byte
+	lotRoots []digest.Hash
+	roots    []signed.Message
+}
+
+// Send hands off a small file to the relays with every signature in order, but
+// cheats in what only recipients can see.
+func Send(ctx context.Context, h *home.Home, cheat, name string, contents []byte, to []identity.ID, tracker *progress.Tracker) (delivery.ID, error) {
+	spoil, err := choose(cheats, cheat)
+	if err != nil {
+		return delivery.ID{}, err
+	}
+	s := &swindle{plot: newPlot(name, contents)}
+	if s.user, err = newUser(h); err != nil {
+		return delivery.ID{}, err
+	}
+	defer s.client.Close()
+	spoil(s.plot)
+	if err := s.offer(ctx, tracker); err != nil {
+		return delivery.ID{}, err
+	}
+	naming, err := progress.Await(ctx, tracker, func() (proposal, error) { return s.naming(ctx, to) })
+	if err != nil {
+		return s.a.ID, err
+	}
+	if err := tracker.Retry(ctx, func() error { return s.propose(ctx, naming) }); err != nil {
+		return s.a.ID, err
+	}
+	return s.a.ID, s.handOff(ctx, tracker)
+}
+
+func (s *swindle) offer(ctx context.Context, tracker *progress.Tracker) error {
+	g, err := s.geometry()
+	if err != nil {
+		return err
+	}
+	offer := statement.Offer{Geometry: g, Copies: copies, Member: s.Member}
+	rand.Read(offer.Salt[:])
+	s.key = crypt.PackageKey(s.Key, offer.Salt)
+	offer.PackageKey, offer.ListingKey = s.key.Commitment(), s.key.Listing().Commitment()
+	grant, err := progress.Await(ctx, tracker, func() (statement.Grant, error) { return s.records.Admit(ctx, s.sign(offer)) })
+	if err != nil {
+		return err
+	}
+	s.a = grant.Trust(s.Network, offer)
+	if s.lots, err = s.pieces(g, s.key); err != nil {
+		return err
+	}
+	for lot, pieces := range s.lots {
+		var hashes []digest.Hash
+		for _, sealed := range pieces {
+			hashes = append(hashes, merkle.Piece(sealed))
+		}
+		s.lotRoots = append(s.lotRoots, merkle.Lot(s.a.ID, lot, hashes))
+	}
+	for roots := range slices.Chunk(s.lotRoots, g.Width()) {
+		s.roots = append(s.roots, s.sign(statement.StripeRoots{Delivery: s.a.ID, Stripe: len(s.roots), Roots: roots}))
+	}
+	return tracker.Retry(ctx, func() error { return s.records.Confirm(ctx, grant) })
+}
+
+type proposal struct {
+	statements  []signed.Message
+	attachments [][]byte
+}
+
+func (p *proposal) attach(data []byte) digest.Hash {
+	p.attachments = append(p.attachments, data)
+	return statement.AttachmentHash(data)
+}
+
+func (s *swindle) propose(ctx context.Context, p proposal) error {
+	return s.records.Propose(ctx, s.a.ID, p.statements, p.attachments)
+}
+
+func (s *swindle) naming(ctx context.Context, to []identity.ID) (p proposal, _ error) {
+	body := statement.Recipients{Delivery: s.a.ID, Seq: 1}
+	for i, id := range to {
+		public, err := s.records.PublicKey(ctx, id)
+		if err != nil {
+			return p, err
+		}
+		keys := []crypt.Key{s.key, s.key.Listing()}
+		if s.otherKey != nil && i == len(to)-1 {
+			keys[0] = *s.otherKey
+		}
+		var hashes []digest.Hash
+		for _, key := range keys {
+			wrapped, err := key.Wrap(public, s.a.ID)
+			if err != nil {
+				return p, err
+			}
+			hashes = append(hashes, p.attach(wrapped))
+		}
+		ticket := s.sign(statement.Ticket{Delivery: s.a.ID, Recipient: id}).Signature
+		body.Named = append(body.Named, statement.Recipient{ID: id, Ticket: ticket, PackageKey: hashes[0], ListingKey: hashes[1]})
+	}
+	p.statements = []signed.Message{s.sign(body)}
+	return p, nil
+}
+
+func (s *swindle) handOff(ctx context.Context, tracker *progress.Tracker) error {
+	relays, err := progress.Await(ctx, tracker, func() (*roster.Roster, error) { return follow.Fetch(ctx, s.Network, s.client, "") })
+	if err != nil {
+		return err
+	}
+	placer := placement.New(placement.Config{Geometry: s.a.Geometry, Copies: copies}, relays, mathrand.New(mathrand.NewPCG(1, 2)))
+	held := map[roster.Relay][]int{}
+	for i := range copies * len(s.lots) {
+		relay, err := placer.Pick(i / copies)
+		if err != nil {
+			return err
+		}
+		held[relay] = append(held[relay], i/copies)
+	}
+	call := custody.RollCall{Nonce: holder.NewNonce(), Share: placer.Share()}
+	var receipts []signed.Message
+	for relay, lots := range held {
+		receipt, err := progress.Await(ctx, tracker, func() (signed.Message, error) { return s.give(ctx, relay, lots, call.Nonce) })
+		if err != nil {
+			return err
+		}
+		receipts, call.Receipts = append(receipts, receipt), append(call.Receipts, custody.Receipt{Addr: relay.Addr, Record: receipt})
+	}
+	var p proposal
+	root := merkle.Root(s.a.ID, s.lotRoots)
+	p.statements = []signed.Message{
+		s.sign(statement.Seal{Delivery: s.a.ID, Seq: 2, Root: root, LotRoots: p.attach(digest.Join(s.lotRoots))}),
+		s.sign(statement.Certificate{Delivery: s.a.ID, Seq: 3, Root: root, Receipts: p.attach(codec.Encode(call))}),
+	}
+	if err := tracker.Retry(ctx, func() error { return s.propose(ctx, p) }); err != nil {
+		return err
+	}
+	finder := lookup.Finder{Client: s.client, Network: s.Network, Delivery: s.a}
+	return tracker.Retry(ctx, func() error { return finder.Publish(ctx, relays, receipts) })
+}
+
+// give puts lots on relay, and returns its receipt once it has signed for them.
+func (s *swindle) give(ctx context.Context, relay roster.Relay, lots []int, nonce custody.Nonce) (none signed.Message, _ error) {
+	for _, lot := range lots {
+		request := wire.HoldRequest{Grant: s.a.Grant, Lots: []wire.LotOrder{{Lot: lot}}, Roots: s.roots[s.a.Geometry.Stripe(lot):][:1]}
+		if _, err := transport.Do(ctx, s.client, relay.Peer(), wire.Hold, request); err != nil {
+			return none, err
+		}
+		for row, sealed := range s.lots[lot] {
+			put := wire.PutPiece{Signature: s.sign(statement.Piece{Delivery: s.a.ID, Lot: lot, Row: row, Hash: merkle.Piece(sealed)}).Signature}
+			if err := holder.Put(ctx, s.client, relay.Peer(), holder.Piece{Delivery: s.a.ID, Lot: lot, Row: row}, put, sealed, nil); err != nil {
+				return none, err
+			}
+		}
+	}
+	answer, err := holder.Auditor{Client: s.client, Network: s.Network, Delivery: s.a}.Ask(ctx, relay.Peer(), nonce)
+	if err == nil && delivery.Lots(lots...).Without(answer.Lots).Len() > 0 {
+		err = fault.Later.Errorf("%s has yet to sign", relay.ID.Short())
+	}
+	return answer.Signed, err
+}
