@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -126,6 +127,7 @@ func relayRunCommand(f *folder) *cobra.Command {
 		}
 		defer node.Close()
 		debug.SetMemoryLimit(relay.SoftMemoryBytes)
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), relay.MaxProcs))
 		return d.run(cmd, node, func(ctx context.Context) error {
 			err := relay.Run(ctx, relay.Config{Node: node, Log: d.log, Metrics: d.metrics, Ready: d.markReady})
 			if errors.Is(err, relay.ErrDrained) {
