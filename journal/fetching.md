@@ -55,6 +55,11 @@ Tried and dropped:
 - A 128 KiB read buffer under TLS, to save system calls: 4.5 to 5.3 CPU-seconds a GiB against 4.1 to
   5.8 without, in three turns. No gain that this machine could show.
 
+All figures above are from a tuner that doubled the flows in each trial. On real machines, over 100 BBR
+flows on a full link made some of them collapse, which the model can't show. The more careful tuner in
+`internal/mech/flows` replaced it. On the model that costs: lossy 1.040 to 1.073, and the gigabit case at
+200 ms 1.269 to 1.304.
+
 ## Parity without holding rows
 
 Keeping each row in memory until it is whole costs 70 MiB a row, or 280 MiB with 4 MiB pieces, for an

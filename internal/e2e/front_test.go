@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
@@ -25,15 +24,7 @@ type meddler func(node *cluster.Node, w http.ResponseWriter, r *http.Request, pa
 // frontEveryNode moves each node to another port, and answers at its old one. It
 // returns the place for a meddler, which is empty at first.
 func frontEveryNode(t *testing.T, c *cluster.Cluster) *atomic.Pointer[meddler] {
-	bob, relay := ct.Must(home.Open(c.User("bob").Home))(t).Key, &tap{callers: map[identity.ID]*transport.Client{}}
-	keys := []*identity.Key{ct.Must(home.Open(c.User("alice").Home))(t).Key, bob}
-	for _, node := range c.Nodes() {
-		keys = append(keys, ct.Must(nodedir.Inspect(node.Dir))(t).Key)
-	}
-	for _, key := range keys {
-		relay.callers[key.ID()] = transport.NewClient(key, &transport.Link{})
-		t.Cleanup(relay.callers[key.ID()].Close)
-	}
+	bob, relay := ct.Must(home.Open(c.User("bob").Home))(t).Key, newTap(t, c)
 	var current atomic.Pointer[meddler]
 	moveEveryNode(t, c, func(node *cluster.Node, moved network.Peer) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {

@@ -54,7 +54,7 @@ func (w *window) measure(now time.Time) norms {
 	default:
 		n.piece = 4*n.roundTrip + timeFor(int64(w.pieceBytes), slowestGuess)
 	}
-	n.ending = !w.waiting && rate < roomShare*max(w.tuner.fullRate, float64(w.pieceBytes)/n.piece.Seconds())
+	n.ending = !w.waiting && rate < roomShare*max(w.tuner.FullRate, float64(w.pieceBytes)/n.piece.Seconds())
 	if crowd && !n.ending {
 		// When even the best attempts are slow, so is the user's own link.
 		n.piece, n.silence = max(n.piece, quantile(anew, 0.25)), max(n.silence, 4*quantile(quiet, 0.25))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton/internal/core/geometry"
+	"baton/internal/mech/flows"
 )
 
 const (
@@ -17,6 +18,9 @@ const (
 	// beyond the least within a small share of the package.
 	leastWindowBytes, mostWindowBytes = 32 << 20, 96 << 20
 	windowShare                       = 30
+	// The window starts with a flow for each so much of the round trip, up to a
+	// row's worth, since each begins in slow start.
+	roundTripPerFlow, leastFlows, mostFirstFlows = 1250 * time.Microsecond, 16, 64
 	// A range below this costs more in its request than a flow gains.
 	leastRangeBytes = 64 << 10
 )
@@ -33,7 +37,7 @@ type window struct {
 	probes     chan struct{}
 
 	mu            sync.Mutex
-	tuner         tuner
+	tuner         flows.Tuner
 	flows, open   int // in use: without and with those that are almost done
 	pieces        int
 	draining      bool // the last piece has started
@@ -47,10 +51,11 @@ type window struct {
 }
 
 func newWindow(g geometry.Geometry, maxFlows int, roundTrip time.Duration, now time.Time) *window {
+	first := min(max(int(roundTrip/roundTripPerFlow), leastFlows), mostFirstFlows)
 	return &window{
 		pieceBytes: g.SealedBytes(), maxFlows: maxFlows, guess: roundTrip,
 		mostBytes: int(min(g.ContentBytes/windowShare, mostWindowBytes)),
-		tuner:     newTuner(maxFlows*3/4, roundTrip, now), // the rest is for second attempts
+		tuner:     flows.NewTuner(first, maxFlows*3/4, now), // the rest is for second attempts
 		turn:      make(chan struct{}, 1), freed: make(chan struct{}, 1), probes: make(chan struct{}, max(1, min(64, maxFlows/2))),
 		attempts: map[*attempt]struct{}{},
 	}
@@ -82,24 +87,24 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	roundTrip := w.roundTripLocked()
-	limit := w.tuner.update(w.received.Load(), roundTrip, now)
+	limit := w.tuner.Update(w.received.Load(), roundTrip, now)
 	bytes := w.bytes(roundTrip)
 
 	rangeBytes := bytes / limit
 	if roundTrip >= longLink {
-		if w.tuner.rate == 0 {
+		if w.tuner.Rate == 0 {
 			rangeBytes /= 2 // the first pieces leave room in the window for more flows
 		}
 		// Ranges get shorter towards the end, so that the last pieces fill the flows.
-		perFlow := w.tuner.rate / float64(limit)
+		perFlow := w.tuner.Rate / float64(limit)
 		rangeBytes = min(rangeBytes, max((left+w.pieces)*w.pieceBytes/limit, int(2*perFlow*roundTrip.Seconds())))
 	}
 	rangeBytes = max(rangeBytes, leastRangeBytes)
 	flows = min(max((size+rangeBytes*3/4)/rangeBytes, 1), limit)
 
-	w.waiting = w.flows+flows > limit || w.open+flows > w.tuner.most || w.pieces*w.pieceBytes >= bytes+bytes/4
+	w.waiting = w.flows+flows > limit || w.open+flows > w.tuner.Most || w.pieces*w.pieceBytes >= bytes+bytes/4
 	if w.waiting {
-		w.tuner.full = true
+		w.tuner.Full = true
 		return 0
 	}
 	w.draining = left == 1
@@ -114,7 +119,7 @@ func (w *window) bytes(roundTrip time.Duration) int {
 		return leastWindowBytes
 	}
 	horizon := 6*roundTrip + 250*time.Millisecond
-	return max(min(int(w.tuner.rate*horizon.Seconds()), w.mostBytes), leastWindowBytes)
+	return max(min(int(w.tuner.Rate*horizon.Seconds()), w.mostBytes), leastWindowBytes)
 }
 
 // A seat is a piece's place in the window, which it gives up in steps.

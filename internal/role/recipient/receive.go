@@ -38,11 +38,11 @@ type reception struct {
 }
 
 func (s *session) receive(ctx context.Context) (Result, error) {
-	p, err := s.open(ctx, len(s.Only) == 0)
+	p, err := s.open(ctx, len(s.Only)+len(s.Entries) == 0)
 	if err != nil {
 		return Result{}, err
 	}
-	if p.only, err = p.listing.Select(s.Only); err != nil {
+	if p.only, err = p.listing.Select(s.Only, s.Entries...); err != nil {
 		return Result{}, err
 	}
 	r := &reception{session: s, parcel: p}

@@ -21,7 +21,8 @@ type Options struct {
 	// The rest is for [Receive].
 	Out       string   // the folder that gets the package
 	Overwrite bool     // replace files and links that are in the way
-	Only      []string // patterns of the wanted entries; none means all
+	Only      []string // patterns of the wanted entries
+	Entries   []int    // more wanted entries, by index in the listing; with neither, all are wanted
 }
 
 // A Result describes what [Receive] left on disk.
