@@ -73,7 +73,7 @@ func (l *links) drop(ctx context.Context, percent int, flows ...flow) (undo func
 func (l *links) slow(ctx context.Context, kbit int, flows ...flow) (undo func() error, err error) {
 	class := fmt.Sprintf("1:%x", l.faults.Add(1))
 	added := run(ctx, "", "tc", "class", "add", "dev", "lo", "parent", "1:", "classid", class, "htb", "rate", fmt.Sprint(kbit, "kbit"), "quantum", "65536")
-	unmark, err := l.apply(ctx, "output", "meta priority set "+class, flows)
+	unmark, err := l.apply(ctx, "output", "meta priority set "+strconv.Quote(class), flows)
 	return func() error {
 		return errors.Join(unmark(), run(ctx, "", "tc", "class", "change", "dev", "lo", "classid", class, "htb", "rate", "10gbit", "quantum", "65536"))
 	}, errors.Join(added, err)
