@@ -132,7 +132,11 @@ func (d *Duty) assess(s *stripe, now time.Time) {
 	if !s.Unmendable && s.signedAt.IsZero() {
 		s.signedAt, d.seenAt, d.seen = now, now, d.seen+1
 	}
-	if !s.Unmendable && len(s.Short) == 0 && !s.whole {
+	unexplained := func(lot int) bool {
+		copies := columns[g.Column(lot)]
+		return count(copies, Leaving) == 0 || sources(copies) < d.cfg.Copies
+	}
+	if !s.Unmendable && !s.whole && !slices.ContainsFunc(s.Short, unexplained) {
 		s.whole, d.whole = true, d.whole+1
 	}
 	s.young = !s.whole && !d.uploaded && now.Sub(s.signedAt) < d.cfg.Policy.Young

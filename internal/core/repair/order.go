@@ -104,7 +104,7 @@ func (d *Duty) turnHasCome(s *stripe, gap Gap, now time.Time) bool {
 	// from lies after the grace. But a keeper that found the gap open when it
 	// started can't tell whether the holder is rebooting.
 	found := !from.After(d.activeAt)
-	if gap.Patient = found && !gap.Endangered; found {
+	if gap.Patient = found && !gap.Endangered && !gap.Leaving; found {
 		from = d.activeAt
 	}
 	return s.rebuilds[gap.Lot] < maxRebuilds && now.Sub(from) >= d.cfg.Policy.Wait(gap, d.ahead(gap.Lot))

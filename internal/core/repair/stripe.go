@@ -40,6 +40,7 @@ type Gap struct {
 	Missing    int  // copies to order, beyond those on their way
 	Sources    int  // relays to copy it from; with none it is rebuilt from its stripe
 	Endangered bool // one more loss leaves no source, or none is left
+	Leaving    bool // a draining holder explains it
 	Patient    bool // it may wait out the grace for a holder that is away
 }
 
@@ -76,7 +77,7 @@ func Assess(g geometry.Geometry, copies, share, stripe int, columns [][]Copy) (a
 	}
 	for column, lot := range columns {
 		gap := Gap{Lot: g.Lot(stripe, column), Missing: copies - expected[column], Sources: sources(lot)}
-		gap.Endangered = gap.Sources <= 1
+		gap.Endangered, gap.Leaving = gap.Sources <= 1, count(lot, Leaving) > 0
 		if held[column] < copies {
 			a.Short = append(a.Short, gap.Lot)
 			if gap.Endangered {

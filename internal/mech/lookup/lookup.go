@@ -101,15 +101,20 @@ func (f Finder) covered(h Holders, lots delivery.LotSet) bool {
 }
 
 // Publish gives the receipts of a clean roll call to the keepers, with the next
-// in rank standing in for those that fail. It returns nil once most have them.
+// in rank standing in for those that fail. It returns nil once most have them,
+// and the others have had a moment more: one that misses them is slow to take its turns.
 func (f Finder) Publish(ctx context.Context, r *roster.Roster, receipts []signed.Message) error {
-	keepers := len(r.Keepers(f.Delivery.ID))
+	start, keepers := time.Now(), len(r.Keepers(f.Delivery.ID))
 	calls := startCalls(ctx, f, r, wire.Publish, wire.PublishRequest{Grant: f.Delivery.Grant, Receipts: receipts}, keepers)
 	defer calls.stop()
 	for range keepers/2 + 1 {
 		if _, ok := calls.next(); !ok {
 			return calls.failure("too few keepers took the list of holders")
 		}
+	}
+	calls.endWithin(min(time.Since(start), hedgeAfter/4) + lingerCovered)
+	for answered := true; answered; {
+		_, answered = calls.next()
 	}
 	return nil
 }
