@@ -101,3 +101,14 @@ means cheating, and the holder then counts for nothing.
 That left a hole, which we saw on rereading and then reproduced in the model: a relay with no data
 answers each audit with "I hold nothing" and announces its lots again at once. It never fails a proof,
 and it counted for ever. A lot given up in an audit now counts again only once it has been proved.
+
+## A drain that took 159 s
+
+Three of six drains on four relays, at the default timers, stood still with a third of the lots left.
+The logs showed one of three keepers ordering nothing. `Publish` returned at a majority and cancelled
+the other calls, so one keeper had no roll call. It could not fill up from announcements either, as a
+draining holder counts as no copy. It waited 36 s, and then took the gaps that it found for a reboot and
+waited 2 minutes more. Tests at time scale 60 had hidden this as 3 s.
+
+`Publish` now waits a moment for the slower keepers, a draining holder counts towards filling up, and
+its gaps get no grace. Eight of eight drains then took 6 s.
