@@ -18,6 +18,7 @@ import (
 type loadFlags struct {
 	load.Config
 	baton, usersFile, historyFile string
+	scriptFile                    string
 	start                         int64
 }
 
@@ -38,6 +39,7 @@ func init() {
 	flags := cmd.Flags()
 	flags.StringVar(&f.usersFile, "users", "", "a `FILE` with the ids of the users of all machines")
 	flags.StringVar(&f.historyFile, "history", "", "the `FILE` to write")
+	flags.StringVar(&f.scriptFile, "script", "", "a JSON `FILE` of deliveries to run in place of a drawn plan")
 	flags.StringVar(&f.baton, "baton", "baton", "the `PROGRAM` to run")
 	flags.StringVar(&f.Dir, "dir", "", "the `DIR` in which to make the temporary folder")
 	flags.Int64Var(&f.start, "start", 0, "when the plan starts, in Unix `SECONDS` (default now)")
@@ -60,6 +62,11 @@ func runLoad(cmd *cobra.Command, f loadFlags, homes []string) (err error) {
 		return err
 	}
 	f.Users, f.Start = strings.Fields(string(users)), time.Now()
+	if f.scriptFile != "" {
+		if f.Script, err = load.ReadScript(f.scriptFile, len(f.Users)); err != nil {
+			return err
+		}
+	}
 	if f.start != 0 {
 		f.Start = time.Unix(f.start, 0)
 	}
@@ -83,5 +90,6 @@ func runLoad(cmd *cobra.Command, f loadFlags, homes []string) (err error) {
 	if err != nil {
 		return err
 	}
-	return run.Play(cmd.Context())
+	run.Play(cmd.Context())
+	return run.Conclude(cmd.Context())
 }

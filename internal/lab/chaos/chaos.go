@@ -175,21 +175,23 @@ func (l *lab) play(ctx context.Context, random *rand.Rand) (err error) {
 	for _, user := range l.users {
 		traffic.Users = append(traffic.Users, user.ID)
 	}
-	calm := make(chan struct{})
+	start, calm := time.Now(), make(chan struct{})
 	l.load, err = load.New(load.Config{
 		Traffic: traffic, Homes: l.users, Lab: l.Lab, Dir: filepath.Join(l.work, "sources"), Out: filepath.Join(l.work, "downloads"),
-		Start: time.Now(), Patience: l.Patience, History: l.history, KeepReceived: true, Succeeded: l.spring, Calm: calm,
+		Start: start, Patience: l.Patience, History: l.history, KeepReceived: true, Succeeded: l.spring, Calm: calm,
 	})
 	if err != nil {
 		return err
 	}
 	var faults sync.WaitGroup
-	defer faults.Wait()
 	faults.Go(func() {
 		defer close(calm)
 		l.strike(ctx, random)
 	})
-	return l.load.Play(ctx)
+	l.load.Play(ctx)
+	faults.Wait()
+	each(l.machines(), func(m *machine) { m.reform(start) })
+	return l.load.Conclude(ctx)
 }
 
 func (l *lab) machines() []*machine {

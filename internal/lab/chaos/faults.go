@@ -20,7 +20,7 @@ type kind struct {
 func anyNode(*machine) bool    { return true }
 func hasLinks(m *machine) bool { return m.lab.links != nil }
 func hasDisk(m *machine) bool  { return m.disk != nil }
-func hasClock(m *machine) bool { return m.lab.Clocks && !m.liar }
+func hasClock(m *machine) bool { return m.lab.Clocks && m.lie == "" }
 
 var kinds = []kind{
 	{"kill", 12, anyNode, false, (*blow).kill},

@@ -1,5 +1,54 @@
 package chaos
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"time"
 
-func (l *lab) castLiars(*rand.Rand) {}
+	"baton/internal/lab/history"
+	"baton/internal/lab/liar"
+	"baton/internal/mech/nodedir"
+)
+
+// castLiars makes some nodes lie in half of all runs: up to k-1 holders, up to
+// three keepers, and up to f record nodes. They lie until all transfers are over.
+func (l *lab) castLiars(random *rand.Rand) {
+	if random.IntN(2) == 0 {
+		return
+	}
+	draw := func(role nodedir.Role) string {
+		lies := liar.Lies(role)
+		return lies[random.IntN(len(lies))]
+	}
+	for _, m := range l.relays[:2+random.IntN(4)] {
+		if lie := draw(nodedir.Relay); onlyAsKeeper(lie) || l.budget.spend(m) {
+			m.lie = lie
+		}
+	}
+	for _, m := range l.records[:min(l.faulty, random.IntN(4))] {
+		m.lie = draw(nodedir.Record)
+		l.budget.lyingRecords++
+	}
+}
+
+func onlyAsKeeper(lie string) bool { return lie == "idle" || lie == "mislead" }
+
+// commandLine needs the machine locked.
+func (m *machine) commandLine() []string {
+	if m.lie == "" || m.reformed {
+		return m.command
+	}
+	return liar.Command(m.lab.Lab, m.dir, m.lie)
+}
+
+// reform restarts a node that has lied since start as an honest one.
+func (m *machine) reform(start time.Time) {
+	if m.lie == "" {
+		return
+	}
+	m.hold()
+	defer m.release()
+	m.locked(func() error { m.reformed = true; return nil })
+	m.lab.history.Add(history.Event{Start: start, Fault: &history.Fault{
+		Kind: "lying " + m.role + " (" + m.lie + ")", Nodes: []string{m.name}, Live: true, Loses: !onlyAsKeeper(m.lie),
+	}})
+}

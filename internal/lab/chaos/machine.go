@@ -33,17 +33,18 @@ type machine struct {
 	store           string
 	disk            *disk // nil without the rights
 	clock           *clock
-	liar            bool
+	lie             string // what it tells, if it is a liar
 
 	claimed atomic.Bool // by a lane of faults
 	process atomic.Pointer[os.Process]
 
-	mu      sync.Mutex
-	holds   int
-	paused  bool
-	ended   chan struct{} // closed when the process has
-	full    bool
-	wasFull atomic.Bool // since the process started
+	mu       sync.Mutex
+	holds    int
+	paused   bool
+	reformed bool
+	ended    chan struct{} // closed when the process has
+	full     bool
+	wasFull  atomic.Bool // since the process started
 }
 
 // newMachine returns node's machine, held down.
@@ -126,7 +127,8 @@ func (m *machine) start() error {
 	}
 	defer log.Close()
 	fmt.Fprintf(log, "--- started by the lab at %s\n", time.Now().UTC().Format("15:04:05.000"))
-	cmd := exec.Command(m.command[0], m.command[1:]...) //nolint:noctx // hold ends it
+	line := m.commandLine()
+	cmd := exec.Command(line[0], line[1:]...) //nolint:noctx // hold ends it
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), m.clock.env()...), log, log
 	cmd.SysProcAttr = nodeAttributes(m.lab.links != nil, m.port)
 	if err := cmd.Start(); err != nil {

@@ -106,9 +106,13 @@ type budget struct {
 	// losers are the only relays that may lose data, k-1 at most, as any two may share a lot.
 	losers []*machine
 	// forgetful is the record node that lost data last. Operators restore one at a time.
-	forgetful *machine
-	logged    int // the length of its log at that time
+	forgetful    *machine
+	logged       int // the length of its log at that time
+	lyingRecords int
 }
+
+// mostUnsound is how many record nodes may lie or lose their disk during one vote; see docs/record.md.
+const mostUnsound = 2
 
 // spend reports whether m may lose data now.
 func (b *budget) spend(m *machine) bool {
@@ -120,7 +124,7 @@ func (b *budget) spend(m *machine) bool {
 		}
 		return slices.Contains(b.losers, m)
 	}
-	if m.liar || b.forgetful != nil && (b.logged < 0 || !strings.Contains(b.forgetful.log()[b.logged:], "caught up")) {
+	if m.lie != "" || b.lyingRecords >= mostUnsound || b.forgetful != nil && (b.logged < 0 || !strings.Contains(b.forgetful.log()[b.logged:], "caught up")) {
 		return false
 	}
 	b.forgetful, b.logged = m, -1

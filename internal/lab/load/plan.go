@@ -25,6 +25,8 @@ type Traffic struct {
 	Slow bool
 	// Overloaded lets a send give up once the network has refused it for a while.
 	Overloaded bool
+	// Script, if any, is the plan, and nothing is drawn.
+	Script []Scripted
 }
 
 // A job is one planned delivery. Its size is unique, so that a line of an inbox names it.
@@ -60,6 +62,9 @@ const (
 )
 
 func (t Traffic) plan() []*job {
+	if t.Script != nil {
+		return t.scripted()
+	}
 	random := rand.New(rand.NewPCG(t.Seed, 'l'))
 	var jobs []*job
 	for i := range t.Deliveries {

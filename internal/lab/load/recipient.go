@@ -41,7 +41,11 @@ func (r *Run) awaited(user string) (awaited, due bool) {
 	}
 	for _, j := range r.jobs {
 		if slices.Contains(j.to, user) && !heard[j] && !r.over[j] {
-			awaited, due = true, due || time.Since(r.Start) > j.send.at
+			expected := j.send.at
+			if r.Script != nil {
+				expected = j.turns[user].at - inboxEvery
+			}
+			awaited, due = true, due || time.Since(r.Start) > expected
 		}
 	}
 	return awaited, due
@@ -60,6 +64,7 @@ func (r *Run) readInbox(ctx context.Context, user string) {
 func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 	turn := d.job.turns[user]
 	r.await(ctx, turn.at)
+	defer r.takeLink(user)()
 	out := filepath.Join(r.Out, d.id[:16]+"-"+user[:10])
 	final := filepath.Join(out, d.job.name())
 	c := r.about(d, user, history.Receive, append([]string{"--out", out}, d.job.limitFlags()...)...)

@@ -43,6 +43,7 @@ type Config struct {
 type Run struct {
 	Config
 	homes       map[string]*cluster.User
+	links       map[string]*sync.Mutex
 	jobs        []*job
 	network     *network.Network
 	networkFile string
@@ -75,7 +76,7 @@ func New(config Config) (*Run, error) {
 		return nil, errors.New("a load needs two users, and the home of one")
 	}
 	r := &Run{
-		Config: config, homes: map[string]*cluster.User{}, jobs: config.plan(),
+		Config: config, homes: map[string]*cluster.User{}, links: map[string]*sync.Mutex{}, jobs: config.plan(),
 		networkFile: filepath.Join(config.Dir, "network.json"), deliveries: map[string]*delivery{}, over: map[*job]bool{},
 	}
 	for _, user := range config.Homes {
@@ -87,7 +88,7 @@ func New(config Config) (*Run, error) {
 		if !slices.Contains(config.Users, id) {
 			return nil, fmt.Errorf("%s, of the home %s, is not among the plan's users", id, user.Home)
 		}
-		r.homes[id], r.network = user, opened.Network
+		r.homes[id], r.links[id], r.network = user, new(sync.Mutex), opened.Network
 	}
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return nil, err
@@ -95,9 +96,8 @@ func New(config Config) (*Run, error) {
 	return r, os.WriteFile(r.networkFile, r.network.Marshal(), 0o644)
 }
 
-// Play runs the local users' part of the plan to its end. It fails only if the
-// lab does: what baton gets wrong is for the checker to find in the history.
-func (r *Run) Play(ctx context.Context) error {
+// Play runs the local users' transfers and changes to their end.
+func (r *Run) Play(ctx context.Context) {
 	timed, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -122,6 +122,13 @@ func (r *Run) Play(ctx context.Context) error {
 		r.work.Go(func() { r.readInbox(timed, user) })
 	}
 	r.work.Wait()
+}
+
+// Conclude follows [Run.Play], and checks proofs and copies. It fails only if the
+// lab has: what baton gets wrong is for the checker to find in the history.
+func (r *Run) Conclude(ctx context.Context) error {
+	timed, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
 	for _, d := range r.known() {
 		if r.homes[d.job.from] != nil {
 			r.work.Go(func() { r.conclude(timed, d) })
@@ -152,7 +159,7 @@ func (r *Run) Received() []Received {
 	return slices.Clone(r.received)
 }
 
-// Proofs returns each local sender's proofs, by the sender's home, after [Run.Play].
+// Proofs returns each local sender's proofs, by the sender's home, after [Run.Conclude].
 func (r *Run) Proofs() map[string][][]byte {
 	proofs := map[string][][]byte{}
 	for _, d := range r.known() {

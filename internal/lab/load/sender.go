@@ -25,7 +25,9 @@ func (r *Run) send(ctx context.Context, j *job) {
 		defer r.mu.Unlock()
 		r.over[j] = true
 	}()
-	r.await(ctx, j.send.at)
+	if r.Script == nil { // a script's sources are written ahead
+		r.await(ctx, j.send.at)
+	}
 	source := filepath.Join(r.Dir, j.name())
 	if err := j.write(source, r.Seed); err != nil {
 		r.fail(err)
@@ -37,7 +39,10 @@ func (r *Run) send(ctx context.Context, j *job) {
 	if r.Overloaded {
 		giveUp = r.Start.Add(r.Over)
 	}
+	r.await(ctx, j.send.at)
+	release := r.takeLink(j.from)
 	done := r.insist(ctx, r.sendCall(j, source), j.send.kills, giveUp)
+	release()
 	r.fail(os.RemoveAll(source))
 	if len(done.Results) == 0 {
 		return
