@@ -2,10 +2,8 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -62,21 +60,10 @@ func proofCommand() *cobra.Command {
 // checkReplaceable allows a free name, an empty file, or another proof, which
 // the record nodes can always give again.
 func checkReplaceable(path string, overwrite bool, net *network.Network) error {
-	info, err := os.Lstat(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
-		return fault.Local.Wrap(err)
-	case !info.Mode().IsRegular():
-		return fault.Local.Errorf("%s is in the way, and is no plain file", printable.Text(path))
-	case overwrite || info.Size() == 0:
-		return nil
-	}
-	if _, err := readProof(path, net); err != nil {
-		return fault.WithHint(fault.Local.Errorf("%s is in the way, and is no proof", printable.Text(path)), "choose another name, or add --overwrite")
-	}
-	return nil
+	return checkPlace(path, "proof", overwrite, func() bool {
+		_, err := readProof(path, net)
+		return err == nil
+	})
 }
 
 func verifyCommand() *cobra.Command {
@@ -88,13 +75,9 @@ func verifyCommand() *cobra.Command {
 Exit code 0 means that the proof is genuine. Its states say who signed.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			public, err := readEvidence(networkFile)
+			net, err := readNetwork(networkFile)
 			if err != nil {
 				return err
-			}
-			net, err := network.Parse(public)
-			if err != nil {
-				return fmt.Errorf("%s: %w", printable.Text(networkFile), err)
 			}
 			proven, err := readProof(args[0], net)
 			if err != nil {
@@ -107,6 +90,18 @@ Exit code 0 means that the proof is genuine. Its states say who signed.`,
 	cmd.Flags().StringVar(&networkFile, "network", "", "the network's public file, `NETWORK_FILE`")
 	must(cmd.MarkFlagRequired("network"))
 	return cmd
+}
+
+func readNetwork(path string) (*network.Network, error) {
+	public, err := readEvidence(path)
+	if err != nil {
+		return nil, err
+	}
+	net, err := network.Parse(public)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", printable.Text(path), err)
+	}
+	return net, nil
 }
 
 func readProof(path string, net *network.Network) (*record.Record, error) {

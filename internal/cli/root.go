@@ -33,10 +33,10 @@ func Root() *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	group("Getting started", demo.Command(), joinCommand(), idCommand(), contactCommand())
+	group("Getting started", demo.Command(), joinCommand(), idCommand(), contactCommand(), uiCommand())
 	group("Sending", sendCommand(), sentCommand(), addCommand(), revokeCommand(), expireCommand(), cancelCommand())
 	group("Receiving", inboxCommand(), showCommand(), receiveCommand(), checkCommand())
-	group("The record", statusCommand(), custodyCommand(), proofCommand(), verifyCommand())
+	group("The record", statusCommand(), custodyCommand(), reportCommand(), proofCommand(), verifyCommand())
 	group("Running a network", append(operate.Commands(), dev.Command())...)
 	root.AddCommand(versionCommand())
 	return root

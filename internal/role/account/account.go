@@ -5,6 +5,7 @@ package account
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -15,6 +16,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/mech/home"
+	"baton/internal/mech/label"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/quorum"
 	"baton/internal/mech/transport"
@@ -99,10 +101,19 @@ func Recipients(h *home.Home, who []string) ([]identity.ID, error) {
 	return ids, nil
 }
 
-// Send hands off the package that options describe, as this user.
+// Send hands off the package that options describe, as this user, and keeps its
+// label in the home.
 func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Result, error) {
 	options.Home, options.Client, options.Progress = a.Home, a.Client, a.Progress
-	return sender.Send(ctx, options)
+	sent, err := sender.Send(ctx, options)
+	if err != nil {
+		return sent, err
+	}
+	path, _ := filepath.Abs(options.Path) // the send has done the same
+	if err := label.Keep(a.Home, sent.Delivery, label.New(path, options.Title, options.Note)); err != nil {
+		a.Progress.Warn("the title is not kept for your own lists: " + err.Error())
+	}
+	return sent, nil
 }
 
 // Editor returns what changes this user's deliveries.

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/web"
+)
+
+type pageLink struct {
+	URL string `json:"url"`
+}
+
+func uiCommand() *cobra.Command {
+	var port uint16
+	cmd := &cobra.Command{
+		Use:   "ui",
+		Short: "Send, receive and follow deliveries in your browser",
+		Long: `Serve a web page on this machine only, and print a link that signs one browser in.
+Transfers go on when the page is closed. They stop with this command, and can be resumed.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			h, err := openHome()
+			if err != nil {
+				return err
+			}
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(web.MaxRunning * softMemoryBytes)
+			}
+			printer := output.For(cmd)
+			lead := "Paste this link into your browser. It works once. Keep this command running; Ctrl-C ends it."
+			return web.Run(cmd.Context(), web.Config{Home: h, Port: int(port), Link: func(url string) {
+				printer.Notef("%s", lead)
+				lead = "A browser has signed in. For another one, use this link:"
+				_ = printer.Result("link", pageLink{url}, url) // a closed output must not end the transfers
+			}})
+		},
+	}
+	cmd.Flags().Uint16Var(&port, "port", 0, "listen on this `PORT` of 127.0.0.1; by default any free one")
+	return cmd
+}

@@ -1,0 +1,158 @@
+package page
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/chromedp"
+
+	ct "baton/internal/lab/clustertest"
+)
+
+var shots = flag.String("shots", "", "save screenshots in this folder")
+
+// patience bounds one step in the browser.
+const patience = 2 * time.Minute
+
+// A tab drives Chromium as a user would: by the words on the page, with real
+// clicks and keys.
+type tab struct {
+	t         *testing.T
+	ctx       context.Context
+	downloads string
+}
+
+func openBrowser(t *testing.T) *tab {
+	t.Helper()
+	program, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("this test needs a browser, and there is no chromium on PATH")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU, chromedp.StartTimeout(patience),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-quic", true), chromedp.Flag("disable-sync", true),
+		chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("lang", "en-US"))
+	b := &tab{t: t, downloads: t.TempDir()}
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stopBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	b.ctx = ctx
+	ct.Check(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 860)))
+	ct.Must(chromedp.CallBrowser(ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads}))(t)
+	return b
+}
+
+func (b *tab) do(what string, steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	if err := chromedp.Do(ctx, steps...); err != nil {
+		b.t.Fatalf("%s: %v\nthe page says:\n%s", what, err, b.text())
+	}
+}
+
+func eval[T any](b *tab, script string) T {
+	b.t.Helper()
+	return ct.Must(chromedp.Run(b.ctx, chromedp.Evaluate[T](script, chromedp.EvalAwaitPromise)))(b.t)
+}
+
+func (b *tab) text() string { return eval[string](b, "document.body.innerText") }
+
+// open loads a page afresh, and has it note its errors and breaches of its policy.
+func (b *tab) open(url string) {
+	b.t.Helper()
+	b.do("open", chromedp.Navigate("about:blank"), chromedp.Navigate(url))
+	eval[bool](b, `window.faults = [];
+		for (const name of ["error", "unhandledrejection", "securitypolicyviolation"])
+			addEventListener(name, (e) => faults.push(String(e.message ?? e.reason ?? e.violatedDirective)));
+		true`)
+}
+
+// until waits for a script to be true.
+func (b *tab) until(script string) {
+	b.t.Helper()
+	for began := time.Now(); !eval[bool](b, "Boolean("+script+")"); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > patience {
+			b.t.Fatalf("never true: %s\nthe page says:\n%s", script, b.text())
+		}
+	}
+	if faults := eval[[]string](b, "window.faults ?? []"); len(faults) > 0 {
+		b.t.Fatalf("the page had faults: %q", faults)
+	}
+}
+
+func quote(text string) string {
+	quoted, _ := json.Marshal(text)
+	return string(quoted)
+}
+
+func (b *tab) see(texts ...string) {
+	b.t.Helper()
+	for _, text := range texts {
+		b.until("document.body.innerText.includes(" + quote(text) + ")")
+	}
+}
+
+// find is a script for the first shown control, in the top dialog if there is one.
+func find(selector, test string) string {
+	return fmt.Sprintf(`[...([...document.querySelectorAll("dialog[open]")].at(-1) ?? document).querySelectorAll(%s)].find((el) => el.checkVisibility() && (%s))`, quote(selector), test)
+}
+
+// click clicks the button, link or tick box with this label.
+func (b *tab) click(label string) {
+	b.t.Helper()
+	control := find("button, a, summary, [type=checkbox]", "[el.ariaLabel, el.dataset.name, el.textContent.trim()].includes("+quote(label)+")")
+	// The layout may shift while parts of the page load, so a click that missed is made again.
+	for hit := false; !hit; hit = eval[bool](b, "window.hit") {
+		b.until(control)
+		at := eval[[2]float64](b, `{ const el = `+control+`; el.scrollIntoView({block: "nearest"}); window.hit = false;
+			addEventListener("click", (e) => { if (!(hit = el.contains(e.target))) { e.preventDefault(); e.stopPropagation(); } }, {capture: true, once: true});
+			const r = el.getBoundingClientRect(); [r.x + r.width/2, r.y + r.height/2] }`)
+		b.do("click "+label, chromedp.MouseClickXY(at[0], at[1]))
+	}
+}
+
+// fill types into the field with this name or label, in place of what it holds.
+func (b *tab) fill(name, text string) {
+	b.t.Helper()
+	control := find("input, textarea, select", "[el.name, el.ariaLabel].includes("+quote(name)+")")
+	b.until(control)
+	eval[bool](b, `{ const el = `+control+`; el.focus(); el.select?.(); true }`)
+	b.do("type "+name, chromedp.KeyEvent(strings.ReplaceAll(text, "\n", "\r")))
+}
+
+// download clicks, and returns the path of the file that arrives.
+func (b *tab) download(label, name string) string {
+	b.t.Helper()
+	b.click(label)
+	path := filepath.Join(b.downloads, name)
+	ct.Eventually(b.t, patience, func() error {
+		_, err := os.Stat(path)
+		return err
+	})
+	return path
+}
+
+// shoot saves the page in light and in dark, if -shots is given.
+func (b *tab) shoot(name string) {
+	b.t.Helper()
+	if *shots == "" {
+		return
+	}
+	for _, scheme := range []string{"dark", "light"} {
+		ct.Must(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}}}))(b.t)
+		picture := ct.Must(chromedp.Run(b.ctx, chromedp.FullScreenshot(100)))(b.t)
+		ct.Check(b.t, os.WriteFile(filepath.Join(*shots, name+"-"+scheme+".png"), picture, 0o644))
+	}
+}

@@ -1,0 +1,119 @@
+// Package report puts a delivery's record on paper: a printable page that
+// carries the proof, and a table for a spreadsheet.
+package report
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	_ "embed" // the page's template
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"html/template"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/printable"
+	"baton/internal/core/record"
+	"baton/internal/mech/label"
+	"baton/internal/role/account"
+)
+
+// A Report is what a proof shows, with the names that its maker uses.
+type Report struct {
+	account.Status
+	Network *network.Network
+	Title   string    // not part of the proof; may be empty
+	Made    time.Time // by the maker's clock
+	proof   []byte
+}
+
+// New returns the report of a record that a quorum vouched for.
+func New(r *record.Record, net *network.Network, viewer account.Viewer, title string, now time.Time) Report {
+	return Report{viewer.Status(r), net, title, now, r.Proof()}
+}
+
+// Read returns the report of a delivery as its record stands now.
+func Read(ctx context.Context, user *account.Account, id delivery.ID) (Report, error) {
+	viewer, err := user.Viewer()
+	if err != nil {
+		return Report{}, err
+	}
+	read, err := user.Read(ctx, id, "")
+	if err != nil {
+		return Report{}, err
+	}
+	return New(read, user.Home.Network, viewer, label.Of(user.Home, id).Heading(), time.Now()), nil
+}
+
+// Proof returns the proof that the report rests on.
+func (r Report) Proof() []byte { return r.proof }
+
+// Stem is the name of the report's files, without an extension.
+func (r Report) Stem() string { return "delivery-" + r.Delivery.Short() }
+
+// pageStart begins every page.
+const pageStart = "<!doctype html>\n<meta charset=\"utf-8\">\n<meta name=\"generator\" content=\"baton report\">\n"
+
+//go:embed report.html
+var pageText string
+
+var page = template.Must(template.New("report").Funcs(template.FuncMap{
+	"text":    printable.Text,
+	"when":    when,
+	"outcome": outcome,
+	"size":    func(n int64) string { return fmt.Sprintf("%s (%s bytes)", humanize.Bytes(uint64(n)), humanize.Comma(n)) },
+}).Parse(pageStart + pageText))
+
+// HTML returns a page that loads nothing and runs no script.
+func (r Report) HTML() ([]byte, error) {
+	sum := sha256.Sum256(r.proof)
+	complete, named := r.Signed()
+	var out bytes.Buffer
+	err := page.Execute(&out, struct {
+		Report
+		Complete, Named int
+		ProofSum        string
+		ProofLink       template.URL
+	}{
+		r, complete, named, hex.EncodeToString(sum[:]),
+		template.URL("data:application/octet-stream;base64," + base64.StdEncoding.EncodeToString(r.proof)), //nolint:gosec // base64 can't leave the attribute
+	})
+	return out.Bytes(), err
+}
+
+// Wrote reports whether a file that begins with start is a report's page or table.
+func Wrote(start []byte) bool {
+	return bytes.HasPrefix(start, []byte(pageStart)) || bytes.HasPrefix(start, []byte(tableStart))
+}
+
+func when(at time.Time) string {
+	if at.IsZero() {
+		return ""
+	}
+	return at.UTC().Format("2006-01-02 15:04:05 UTC")
+}
+
+func outcome(r account.Recipient) string {
+	var text string
+	switch r.State {
+	case record.Complete:
+		return "Signed for the whole package"
+	case record.Receiving:
+		text = fmt.Sprintf("Not signed: %d%% received", r.Percent)
+	case record.Failed:
+		text = "Not signed: reported a failure"
+	case record.Revoked:
+		text = "Revoked by the sender"
+	default:
+		text = "Not signed"
+	}
+	if r.Collected {
+		return text + "; has collected the key"
+	}
+	return text + "; no key collected"
+}

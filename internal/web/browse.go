@@ -1,0 +1,116 @@
+package web
+
+import (
+	"cmp"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+)
+
+// A place is a local path. JSON can't hold every name, so one that the server
+// gave out comes back as Raw. One that the user typed has only Text.
+type place struct {
+	Text string `json:"text"`
+	Raw  []byte `json:"raw,omitempty"`
+}
+
+func placeOf(path string) place {
+	return place{printable.Text(filepath.ToSlash(path)), []byte(path)}
+}
+
+// path returns p as a full path. A ~ at its start is the user's home folder.
+func (p place) path() (string, error) {
+	path := cmp.Or(string(p.Raw), p.Text)
+	if path == "" {
+		return "", fault.Usage.Errorf("no file or folder is chosen")
+	}
+	if path == "~" || strings.HasPrefix(filepath.ToSlash(path), "~/") {
+		dir, err := os.UserHomeDir()
+		return filepath.Join(dir, path[1:]), fault.Local.Wrap(err)
+	}
+	if !filepath.IsAbs(path) {
+		return "", fault.WithHint(fault.Usage.Errorf("%s is no full path", printable.Text(path)), "start it at the top of a drive, or with ~/")
+	}
+	return filepath.Clean(path), nil
+}
+
+type folderQuery struct {
+	Place  place  `json:"place"`
+	Filter string `json:"filter"`
+	Offset int    `json:"offset"`
+}
+
+type folder struct {
+	Trail []localEntry `json:"trail"` // from the top down to the folder itself
+	Rows  []localEntry `json:"rows"`
+	Total int          `json:"total"`
+}
+
+type localEntry struct {
+	Name     string    `json:"name"`
+	Place    place     `json:"place"`
+	Folder   bool      `json:"folder"`
+	Bytes    int64     `json:"bytes"`
+	Modified time.Time `json:"modified,omitzero"`
+}
+
+// browse lists a page of a local folder, with its folders first. Hidden names
+// show only for a filter that starts with a dot.
+func browse(q folderQuery) (folder, error) {
+	dir, err := q.Place.path()
+	if err != nil {
+		return folder{}, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return folder{}, fault.Local.Wrap(err)
+	}
+	filter := strings.ToLower(q.Filter)
+	var folders, files []fs.DirEntry
+	for _, e := range entries {
+		switch {
+		case e.Name()[0] == '.' && !strings.HasPrefix(filter, "."), !strings.Contains(strings.ToLower(e.Name()), filter):
+		case e.IsDir():
+			folders = append(folders, e)
+		default:
+			files = append(files, e)
+		}
+	}
+	found := folder{Trail: trail(dir), Rows: []localEntry{}, Total: len(folders) + len(files)}
+	for _, e := range pageOf(append(folders, files...), q.Offset) {
+		found.Rows = append(found.Rows, describe(filepath.Join(dir, e.Name())))
+	}
+	return found, nil
+}
+
+// describe follows a link, so that a linked drive can be entered.
+func describe(path string) localEntry {
+	e := localEntry{Name: printable.Text(filepath.Base(path)), Place: placeOf(path)}
+	if info, err := os.Stat(path); err == nil {
+		e.Folder, e.Bytes, e.Modified = info.IsDir(), info.Size(), writable(info.ModTime())
+	}
+	return e
+}
+
+// writable returns at, or the zero time if JSON has no form for it.
+func writable(at time.Time) time.Time {
+	if at = at.UTC(); at.Year() < 1 || at.Year() > 9999 {
+		return time.Time{}
+	}
+	return at
+}
+
+func trail(dir string) (steps []localEntry) {
+	for ; filepath.Dir(dir) != dir; dir = filepath.Dir(dir) {
+		steps = append(steps, localEntry{Name: printable.Text(filepath.Base(dir)), Place: placeOf(dir), Folder: true})
+	}
+	steps = append(steps, localEntry{Name: placeOf(dir).Text, Place: placeOf(dir), Folder: true})
+	slices.Reverse(steps)
+	return steps
+}

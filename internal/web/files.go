@@ -1,0 +1,168 @@
+package web
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/mech/label"
+	"baton/internal/role/account"
+	"baton/internal/role/recipient"
+)
+
+// A shelf holds the one file list that was looked at last. It reads one at a
+// time, since each may take hundreds of megabytes.
+type shelf struct {
+	turn chan struct{}
+	id   delivery.ID
+	tree *tree
+}
+
+func newShelf() *shelf { return &shelf{turn: make(chan struct{}, 1)} }
+
+func (s *shelf) get(ctx context.Context, user *account.Account, id delivery.ID) (*tree, error) {
+	user.Progress.Phase("reading another file list", 0)
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if s.tree != nil && s.id == id {
+		return s.tree, nil
+	}
+	s.tree = nil
+	list, err := recipient.Preview(ctx, user.Receiving(id))
+	if err != nil {
+		return nil, err
+	}
+	if written := label.New(list.Name, list.Title, list.Note); label.Of(user.Home, id) != written {
+		if err := label.Keep(user.Home, id, written); err != nil {
+			return nil, err
+		}
+	}
+	s.id, s.tree = id, newTree(list)
+	return s.tree, nil
+}
+
+// label reads the title of a delivery that has none in the home yet.
+func (s *server) label(ctx context.Context, user *account.Account, id delivery.ID, _ *http.Request) (label.Label, error) {
+	_, err := s.shelf.get(ctx, user, id)
+	return label.Of(s.home, id), err
+}
+
+// A span is an entry with all that is inside it: the entries from Index up to End.
+type span struct {
+	Index int   `json:"index"`
+	End   int   `json:"end"`
+	Files int   `json:"files"`
+	Bytes int64 `json:"bytes"`
+}
+
+// A tree is a listing with its folders' sums.
+type tree struct {
+	*listing.Listing
+	spans []span
+}
+
+func newTree(list *listing.Listing) *tree {
+	spans := make([]span, len(list.Entries))
+	for i, e := range slices.Backward(list.Entries) {
+		own := &spans[i]
+		own.Index, own.End = i, max(own.End, i+1)
+		if e.Kind == listing.File {
+			own.Files, own.Bytes = 1, e.Size
+		}
+		if parent := &spans[e.Parent]; i > 0 {
+			parent.End, parent.Files, parent.Bytes = max(parent.End, own.End), parent.Files+own.Files, parent.Bytes+own.Bytes
+		}
+	}
+	return &tree{list, spans}
+}
+
+// find returns what a folder holds, folders first or, with a filter, all below
+// it whose name contains that.
+func (t *tree) find(folder int, filter string) (found []int) {
+	if t.Entries[folder].Kind != listing.Folder {
+		return []int{folder}
+	}
+	filter = strings.ToLower(filter)
+	var files []int
+	for i := folder + 1; i < t.spans[folder].End; {
+		switch e := t.Entries[i]; {
+		case !strings.Contains(strings.ToLower(e.Name), filter):
+		case e.Kind == listing.Folder:
+			found = append(found, i)
+		default:
+			files = append(files, i)
+		}
+		if filter == "" {
+			i = t.spans[i].End
+		} else {
+			i++
+		}
+	}
+	return append(found, files...)
+}
+
+type fileRow struct {
+	span
+	Name     string    `json:"name"`
+	Kind     string    `json:"kind"`
+	Target   string    `json:"target,omitempty"`
+	Modified time.Time `json:"modified,omitzero"`
+}
+
+func (t *tree) row(i int, name string) fileRow {
+	e := t.Entries[i]
+	row := fileRow{span: t.spans[i], Name: printable.Text(name), Kind: e.Kind.String(), Target: printable.Text(e.Target)}
+	if e.Kind == listing.File {
+		row.Modified = time.Unix(0, e.ModTime).UTC()
+	}
+	return row
+}
+
+type fileList struct {
+	label.Label
+	Trail []fileRow `json:"trail"` // from the package down to the folder
+	Rows  []fileRow `json:"rows"`
+	Total int       `json:"total"`
+	All   []span    `json:"all,omitempty"` // of every page, if asked for
+}
+
+// files lists a page of a package's folder. It does not collect the key.
+func (s *server) files(ctx context.Context, user *account.Account, id delivery.ID, r *http.Request) (fileList, error) {
+	t, err := s.shelf.get(ctx, user, id)
+	if err != nil {
+		return fileList{}, err
+	}
+	return t.list(number(r, "folder"), r.URL.Query().Get("filter"), number(r, "offset"), r.URL.Query().Has("all"))
+}
+
+func (t *tree) list(folder int, filter string, offset int, all bool) (fileList, error) {
+	if folder >= len(t.Entries) {
+		return fileList{}, fault.NotFound.Errorf("the package has no entry %d", folder)
+	}
+	found := t.find(folder, filter)
+	list := fileList{Label: label.New(t.Name, t.Title, t.Note), Rows: []fileRow{}, Total: len(found)}
+	for i := folder; i > 0; i = int(t.Entries[i].Parent) {
+		list.Trail = append(list.Trail, t.row(i, t.Base(i)))
+	}
+	list.Trail = append(list.Trail, t.row(0, t.Name))
+	slices.Reverse(list.Trail)
+	for _, i := range pageOf(found, offset) {
+		list.Rows = append(list.Rows, t.row(i, strings.TrimPrefix(t.Path(i), t.Path(folder)+"/")))
+	}
+	if all {
+		for _, i := range found {
+			list.All = append(list.All, t.spans[i])
+		}
+	}
+	return list, nil
+}

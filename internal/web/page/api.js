@@ -1,0 +1,66 @@
+// Talks to baton. The session's token is in localStorage, which belongs to this
+// port alone.
+import { h } from "./dom.js";
+
+// events tells of "signedout", "me" and "transfers".
+export const events = new EventTarget();
+export const emit = (name) => events.dispatchEvent(new Event(name));
+
+async function request(path, options) {
+  let response;
+  try {
+    response = await fetch(`/api/${path}`, { ...options, headers: { Authorization: `Bearer ${localStorage.token}` } });
+  } catch (error) {
+    throw error.name === "AbortError" ? error : new Error("baton does not answer. Is `baton ui` still running?");
+  }
+  if (response.ok) return response;
+  const { error, hint } = await response.json();
+  if (response.status === 401) emit("signedout");
+  throw Object.assign(new Error(error), { hint });
+}
+
+export const get = async (path, signal) => (await request(path, { signal })).json();
+
+export const post = async (path, body = {}) => (await request(path, { method: "POST", body: JSON.stringify(body) })).json();
+
+export async function download(path, name) {
+  const href = URL.createObjectURL(await (await request(path)).blob());
+  h("a", { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
+// me has the user's id, network and contacts.
+export const me = {};
+
+export function setMe(now) {
+  Object.assign(me, now);
+  emit("me");
+}
+
+// signIn spends the link's key, unless this browser has a session already.
+export async function signIn() {
+  const key = new URLSearchParams(location.hash.slice(1)).get("key");
+  if (key) history.replaceState(null, "", "/");
+  try {
+    setMe(await get("me"));
+  } catch (error) {
+    if (!key) throw error;
+    localStorage.token = (await post("session", { key })).token;
+    setMe(await get("me"));
+  }
+}
+
+export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+// visible resolves once the tab is shown, so that hidden tabs cost nothing.
+export const visible = () =>
+  document.hidden && new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+
+// repeat calls work now, and again after each pause, until signal aborts.
+export async function repeat(signal, ms, work) {
+  while (!signal.aborted) {
+    await work();
+    await pause(ms);
+    await visible();
+  }
+}

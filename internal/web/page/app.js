@@ -1,0 +1,76 @@
+// The frame of the page, and its routes.
+import { events, me, signIn } from "./api.js";
+import { contactsView } from "./contacts.js";
+import { deliveryView } from "./delivery.js";
+import { fill, h, icon } from "./dom.js";
+import { listView } from "./list.js";
+import { sendView } from "./send.js";
+import { board, transfersView, watchTransfers } from "./transfers.js";
+
+const main = document.getElementById("main");
+const side = document.getElementById("side");
+
+// A view gets a signal that aborts when the user leaves it.
+const views = {
+  inbox: (signal, id) => (id ? deliveryView(signal, id, "inbox") : listView(signal, "inbox")),
+  sent: (signal, id) => (id ? deliveryView(signal, id, "sent") : listView(signal, "sent")),
+  send: sendView,
+  transfers: transfersView,
+  contacts: contactsView,
+};
+
+let leave = new AbortController();
+
+function route() {
+  const [, name, id] = location.hash.match(/^#\/(inbox|sent|send|transfers|contacts)(?:\/([0-9a-f]{64}))?$/) ?? [, "inbox"];
+  leave.abort();
+  leave = new AbortController();
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+  for (const link of side.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#/${name}` ? "page" : null;
+  fill(main, views[name](leave.signal, id)).focus({ preventScroll: true });
+  document.title = `${main.querySelector("h1")?.textContent ?? "Delivery"} · baton`;
+  scrollTo(0, 0);
+}
+
+function drawSide() {
+  const busy = h("span.count");
+  const link = (name, label, extra) => h("a", { href: `#/${name}` }, icon(name), label, extra);
+  const offline = h("p.offline", { role: "alert", hidden: true }, "baton does not answer. Is baton ui still running?");
+  fill(side,
+    h(".brand", h("img", { src: "icon.svg", alt: "" }), "baton"),
+    h("a.button.primary", { href: "#/send" }, icon("plus"), "New delivery"),
+    h("nav", { "aria-label": "Sections" }, link("inbox", "Inbox"), link("sent", "Sent"), link("transfers", "Transfers", busy), link("contacts", "Contacts")),
+    h("footer", offline, h("small", "Network"), h("bdi", me.network)));
+  events.addEventListener("transfers", () => {
+    busy.textContent = board.transfers.filter((t) => t.state === "running" || t.state === "queued").length || "";
+    offline.hidden = !board.offline;
+  });
+}
+
+function drawSignedOut() {
+  leave.abort();
+  removeEventListener("hashchange", route);
+  fill(side);
+  fill(main, h(".gate", h("img", { src: "icon.svg", alt: "" }), h("h1", "Sign in from the terminal"),
+    h("p", "Paste the last link that ", h("code", "baton ui"), " printed. Each link works once."),
+    h("p.dim", "If a link was refused that you had not used, someone else may have used it, and has now been signed out.")));
+}
+
+// A pasted link differs only in its fragment, so the browser loads nothing by itself.
+addEventListener("hashchange", (event) => {
+  if (!location.hash.startsWith("#key=")) return;
+  event.stopImmediatePropagation();
+  location.reload();
+});
+
+try {
+  await signIn();
+  const session = new AbortController();
+  events.addEventListener("signedout", () => { session.abort(); drawSignedOut(); });
+  drawSide();
+  addEventListener("hashchange", route);
+  route();
+  watchTransfers(session.signal);
+} catch {
+  drawSignedOut();
+}

@@ -1,0 +1,58 @@
+// The picture of where a delivery is held.
+import { get } from "./api.js";
+import { badge, button, card, fill, h, latest, loading, paged, problem, table } from "./dom.js";
+import { count } from "./format.js";
+
+// maxStacks bounds the picture. Beyond it a stack stands for a run of lots, and
+// shows the worst of them, so that one short lot among thousands is seen.
+const maxStacks = 240;
+
+function stacks(held) {
+  const run = Math.ceil(held.lots / maxStacks), all = [];
+  for (let first = 0; first < held.lots; first += run) {
+    const lots = held.by_lot.slice(first, first + run), least = Math.min(...lots);
+    const title = run === 1 ? `Lot ${first + 1}: ${count(least, "copy", "copies")}`
+      : `Lots ${(first + 1).toLocaleString()}–${(first + lots.length).toLocaleString()}: at least ${count(least, "copy", "copies")}`;
+    const tone = least >= held.copies ? "good" : least > 0 ? "warn" : "bad";
+    all.push(h(`.lot.${tone}`, { title }, Array.from({ length: held.copies }, (_, copy) => h(copy < least ? "i.held" : "i"))));
+  }
+  const caption = run === 1 ? "Each stack is a lot, and each block a copy." : `Each stack is ${run.toLocaleString()} lots, and shows the one with the fewest copies.`;
+  return h("figure", h(all.length > 80 ? ".lots" : ".lots.large", { role: "img", "aria-label": `${count(held.lots, "lot")}, of which ${held.short_lots} lack a copy` }, all), h("figcaption", caption));
+}
+
+function regions(held) {
+  const all = [...Map.groupBy(held.holders, (holder) => holder.region || "No region")]
+    .map(([name, relays]) => ({ name, relays: relays.length, copies: relays.reduce((sum, relay) => sum + relay.lots, 0) }))
+    .sort((a, b) => b.copies - a.copies || a.name.localeCompare(b.name));
+  return h(".regions", all.map((region) => [
+    h("bdi", region.name), h("progress", { max: all[0].copies, value: region.copies, "aria-label": region.name }),
+    h("small", `${count(region.copies, "copy", "copies")} on ${count(region.relays, "relay")}`)]));
+}
+
+function verdict(held) {
+  const none = held.by_lot.filter((copies) => copies === 0).length;
+  if (held.short_lots === 0) return [badge("good", "Safe"), `Every lot has ${count(held.min_copies, "copy", "copies")} or more.`];
+  const short = `${count(held.short_lots, "lot has", "lots have")} fewer than ${count(held.copies, "copy", "copies")}`;
+  if (none === 0) return [badge("warn", "Short"), `${short}. The relays mend this by themselves.`];
+  return [badge("bad", "At risk"), `${short}, and ${none.toLocaleString()} none. Parity can rebuild a few such lots.`];
+}
+
+export function custodyPicture(held) {
+  const relays = paged(20, (page) => table("", ["Relay", "Volunteer", "Region", "Lots"], page.map((relay) =>
+    h("tr", h("td", h("code", relay.id.slice(0, 14)), relay.draining && badge("warn", "Leaving")), h("td", h("bdi", relay.volunteer)), h("td", h("bdi", relay.region)), h("td", relay.lots.toLocaleString())))));
+  relays.show(held.holders.toSorted((a, b) => b.lots - a.lots));
+  return [
+    h(".pad.stack", h("p.verdict", verdict(held)), stacks(held), regions(held)),
+    h("details.relays", h("summary", `${count(held.lots, "lot")} on ${count(held.holders.length, "relay")}`), relays.el),
+  ];
+}
+
+export function custodyCard(signal, id) {
+  const body = h(".custody");
+  const check = latest(() => {
+    fill(body, loading("Asking the relays what they hold…"));
+    return get(`deliveries/${id}/custody`, signal);
+  }, (held) => fill(body, custodyPicture(held)), (error) => fill(body, h(".pad", problem(error))));
+  check();
+  return card("Custody", button(".small", "Check again", check), body);
+}

@@ -1,0 +1,161 @@
+// Builds elements. A string child is always a text node, never markup.
+
+// h("a.row.big", {href}, child, ...) returns an element. The attributes may be
+// left out. Children that are null or false are skipped.
+export function h(spec, ...children) {
+  const [tag, ...classes] = spec.split(".");
+  const el = document.createElement(tag || "div");
+  el.classList.add(...classes.filter(Boolean));
+  const attributes = children[0]?.constructor === Object ? children.shift() : {};
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) el.addEventListener(name.slice(2), value);
+    else if (value !== false && value != null) el.setAttribute(name, value === true ? "" : value);
+  }
+  el.append(...present(children));
+  return el;
+}
+
+const present = (children) => children.flat(Infinity).filter((child) => child || child === 0);
+
+// fill replaces an element's children. The keyboard's focus stays on the control
+// with the same data-key.
+export function fill(el, ...children) {
+  const key = el.contains(document.activeElement) && document.activeElement.dataset.key;
+  el.replaceChildren(...present(children));
+  if (key) el.querySelector(`[data-key="${CSS.escape(key)}"]`)?.focus({ preventScroll: true });
+  return el;
+}
+
+const shapes = {
+  inbox: "M3 13h5l1.5 3h5l1.5-3h5M3 13l3-8h12l3 8v6H3z",
+  sent: "M21 3 3 10l7 4 4 7zM21 3 10 14",
+  transfers: "M8 20V4M4 8l4-4 4 4M16 4v16M12 16l4 4 4-4",
+  contacts: "M12 12a4 4 0 1 0 0-8 4 4 0 0 0 0 8M4 21c0-4 3-6 8-6s8 2 8 6",
+  plus: "M12 5v14M5 12h14",
+  up: "M12 19V5M6 11l6-6 6 6",
+  down: "M12 5v14M6 13l6 6 6-6",
+  back: "m15 6-6 6 6 6",
+  folder: "M3 6h6l2 2h10v11H3z",
+  file: "M6 3h8l4 4v14H6zM14 3v4h4",
+  link: "M10 14l4-4M9 10l-3 3a3.5 3.5 0 0 0 5 5l3-3M15 14l3-3a3.5 3.5 0 0 0-5-5l-3 3",
+};
+
+export function icon(name) {
+  const space = "http://www.w3.org/2000/svg";
+  const svg = document.createElementNS(space, "svg");
+  svg.setAttribute("viewBox", "0 0 24 24");
+  svg.setAttribute("aria-hidden", "true");
+  svg.classList.add("icon");
+  svg.appendChild(document.createElementNS(space, "path")).setAttribute("d", shapes[name]);
+  return svg;
+}
+
+// button's spec holds its further classes, such as ".primary".
+export const button = (spec, label, onclick, attributes = {}) =>
+  h(`button${spec}`, { type: "button", "data-key": String(label), onclick, ...attributes }, label);
+
+export const badge = (tone, text) => h(`span.badge.${tone}`, text);
+
+export const field = (label, control, help) => h("label.field", h("span", label), control, help && h("small", help));
+
+export const choice = (name, options, chosen) =>
+  h("select", { name }, Object.entries(options).map(([label, value]) => h("option", { value, selected: value === chosen }, label)));
+
+export const card = (title, tools, ...children) => h("section.card", h("header", h("h2", title), h(".tools", tools)), children);
+
+export const empty = (title, text) => h(".empty", h("strong", title), h("p", text));
+
+export const loading = (text) => h("p.loading", text);
+
+export const problem = (error) =>
+  h(".problem", { role: "alert" }, h("p", error.message ?? error.error), error.hint && h("p.hint", error.hint));
+
+export const table = (spec, headings, rows) =>
+  h(`table${spec}`, h("thead", h("tr", headings.map((heading) => h("th", { scope: "col" }, heading)))), h("tbody", rows));
+
+export function toast(text) {
+  const el = document.getElementById("toasts").appendChild(h(".toast", text));
+  setTimeout(() => el.remove(), 6000);
+}
+
+// searchBox calls onchange once typing pauses. Enter in it submits no form.
+export function searchBox(label, onchange) {
+  let timer;
+  const box = h("input.search", {
+    type: "search", placeholder: label, "aria-label": label,
+    onkeydown: (event) => event.key === "Enter" && event.preventDefault(),
+    oninput() {
+      clearTimeout(timer);
+      timer = setTimeout(() => onchange(box.value), 120);
+    },
+  });
+  return box;
+}
+
+// pager is null if all rows fit on one page.
+export function pager(offset, perPage, total, go) {
+  if (total <= perPage && offset === 0) return null;
+  const end = Math.min(offset + perPage, total);
+  return h(".pager", h("span", `${(offset + 1).toLocaleString()}–${end.toLocaleString()} of ${total.toLocaleString()}`),
+    button(".small", "Previous", () => go(Math.max(0, offset - perPage)), { disabled: offset === 0 }),
+    button(".small", "Next", () => go(end), { disabled: end >= total }));
+}
+
+// paged shows items a page at a time, and keeps its place when they change.
+export function paged(perPage, draw) {
+  const el = h("");
+  let items = [], offset = 0;
+  const go = (to) => {
+    offset = to < items.length ? to : 0;
+    fill(el, draw(items.slice(offset, offset + perPage)), pager(offset, perPage, items.length, go));
+  };
+  return { el, show: (all) => { items = all; go(offset); } };
+}
+
+export const crumbs = (trail, go) =>
+  h("nav.crumbs", { "aria-label": "Folders" }, trail.map((step, i) => button(".plain", step.name, () => go(step), { "data-key": `crumb${i}` })));
+
+// form runs submit once at a time, and shows the error that it throws.
+export function form(spec, content, buttons, submit) {
+  const trouble = h("");
+  const el = h(`form${spec}`, {
+    async onsubmit(event) {
+      event.preventDefault();
+      if (el.ariaBusy) return;
+      el.ariaBusy = "true";
+      try {
+        fill(trouble);
+        await submit(Object.fromEntries(new FormData(el)));
+      } catch (error) {
+        fill(trouble, problem(error)).scrollIntoView({ block: "nearest" });
+      }
+      el.ariaBusy = null;
+    },
+  }, content, trouble, h(".buttons", buttons));
+  return el;
+}
+
+// ask opens a dialog, which closes once submit has succeeded.
+export function ask({ title, content, verb, tone = ".primary", spec = "", submit }) {
+  const dialog = h(`dialog${spec}`, { "aria-label": title, onclose: () => dialog.remove() });
+  dialog.append(h("h2", title), form("", content, [button("", "Close", () => dialog.close()), h(`button${tone}`, verb)], async (values) => {
+    await submit(values);
+    dialog.close();
+  }));
+  document.body.appendChild(dialog).showModal();
+  return dialog;
+}
+
+// latest wraps load so that only its newest call is drawn.
+export function latest(load, draw, fail) {
+  let calls = 0;
+  return async (...args) => {
+    const call = ++calls;
+    try {
+      const result = await load(...args);
+      if (call === calls) draw(result);
+    } catch (error) {
+      if (call === calls && error.name !== "AbortError") fail(error);
+    }
+  };
+}

@@ -1,0 +1,64 @@
+// The inbox, and the list of what was sent.
+import { get, me, repeat } from "./api.js";
+import { empty, fill, h, latest, loading, paged, problem, searchBox, table } from "./dom.js";
+import { canReceive, deliveryBadge, heading, inboxBadge, size, when, who } from "./format.js";
+
+const boxes = {
+  inbox: {
+    title: "Inbox", lead: "Deliveries that name you. Looking at one does not sign for it.",
+    none: ["Nothing has arrived", "To receive, give the sender your id. It is under Contacts."],
+    has: (d) => d.my_state,
+    headings: ["Delivery", "From", "Size", "Sent", "Status"],
+    people: (d) => who(d.from_name, d.from),
+    status: inboxBadge,
+  },
+  sent: {
+    title: "Sent", lead: "What you have handed to the relays, and who has signed for it.",
+    none: ["You have sent nothing yet", "Choose New delivery to send a file or a folder."],
+    has: (d) => d.from === me.id,
+    headings: ["Delivery", "To", "Size", "Sent", "Status"],
+    people(d) {
+      const names = d.recipients.filter((r) => r.state !== "revoked").map((r) => who(r.name, r.id));
+      return names.join(", ") + (d.named > names.length ? ` +${(d.named - names.length).toLocaleString()}` : "");
+    },
+    status: (d) => [deliveryBadge(d), d.named > 0 && h("small", `${d.signed.toLocaleString()} of ${d.named.toLocaleString()} signed`)],
+  },
+};
+
+let known; // the last list, shown while a fresh one is read
+
+export function listView(signal, name) {
+  const box = boxes[name], trouble = h(""), asked = new Set();
+  let filter = "";
+  const row = (d) => h("tr",
+    h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))), h("small", d.title ? d.name : d.name && d.delivery.slice(0, 12))),
+    h("td", h("bdi", box.people(d))), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.offered)), h("td", box.status(d)));
+  const rows = paged(50, (page) => {
+    if (page.length > 0) return table(".deliveries", box.headings, page.map(row));
+    return filter ? empty("Nothing matches", "Try a title, a name or the start of an id.") : empty(...box.none);
+  });
+  const matches = (d) => `${d.title} ${d.name} ${d.delivery} ${box.people(d)}`.toLowerCase().includes(filter);
+  const draw = () => known && rows.show(known.filter((d) => box.has(d) && matches(d)));
+
+  // A title is on the relays. Only a contact's is fetched unasked.
+  async function readTitles() {
+    for (const d of known.filter((d) => !d.name && d.from_name && canReceive(d) && !asked.has(d.delivery))) {
+      asked.add(d.delivery);
+      Object.assign(d, await get(`deliveries/${d.delivery}/label`, signal).catch(() => null));
+      draw();
+    }
+  }
+
+  fill(rows.el, loading("Reading the records…"));
+  draw();
+  repeat(signal, 8000, latest(() => get("deliveries", signal), (all) => {
+    known = all;
+    fill(trouble);
+    draw();
+    if (name === "inbox") readTitles();
+  }, (error) => fill(trouble, problem(error))));
+  return [
+    h("header.top", h("", h("h1", box.title), h("p.dim", box.lead)), searchBox("Search", (text) => { filter = text.toLowerCase(); draw(); })),
+    trouble, h("section.card", rows.el),
+  ];
+}

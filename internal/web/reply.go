@@ -1,0 +1,110 @@
+package web
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/role/account"
+)
+
+const (
+	// maxBodyBytes has room for the index of every entry of the largest package.
+	maxBodyBytes = 24 << 20
+	// maxSignInBytes bounds what a stranger can make the server read.
+	maxSignInBytes = 1 << 10
+	// pageRows is how many files the page gets at once.
+	pageRows = 200
+)
+
+// A problem is an error as the page shows it.
+type problem struct {
+	Error string `json:"error"`
+	Hint  string `json:"hint,omitempty"`
+}
+
+func problemOf(err error) *problem { return &problem{err.Error(), fault.Hint(err)} }
+
+// A download is an answer that the page saves as a file.
+type download []byte
+
+// answer serves what work returns, as JSON.
+func answer[T any](work func(*http.Request) (T, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+		result, err := work(r)
+		if err != nil {
+			refuse(w, err)
+			return
+		}
+		if file, is := any(result).(download); is {
+			w.Header().Set("Content-Type", "application/octet-stream")
+			_, _ = w.Write(file) //nolint:gosec // a browser does not show this type
+			return
+		}
+		writeJSON(w, http.StatusOK, result)
+	})
+}
+
+// change is [answer] for work on a JSON body.
+func change[In, Out any](work func(In) (Out, error)) http.Handler {
+	return answer(func(r *http.Request) (out Out, err error) {
+		in, err := body[In](r)
+		if err != nil {
+			return out, err
+		}
+		return work(in)
+	})
+}
+
+// about is [answer] for a query about the delivery that the path names.
+func about[T any](s *server, work func(context.Context, *account.Account, delivery.ID, *http.Request) (T, error)) http.Handler {
+	return answer(func(r *http.Request) (result T, err error) {
+		id, err := delivery.ParseID(r.PathValue("id"))
+		if err != nil {
+			return result, fault.NotFound.Errorf("no such delivery: %w", err)
+		}
+		return query(r.Context(), s, func(ctx context.Context, user *account.Account) (T, error) { return work(ctx, user, id, r) })
+	})
+}
+
+func body[T any](r *http.Request) (value T, err error) {
+	decoder := json.NewDecoder(r.Body)
+	decoder.DisallowUnknownFields()
+	return value, fault.Usage.Wrap(decoder.Decode(&value))
+}
+
+// number returns a query parameter that counts something, or 0.
+func number(r *http.Request, name string) int {
+	n, _ := strconv.Atoi(r.URL.Query().Get(name))
+	return max(n, 0)
+}
+
+// pageOf returns the rows that are shown from offset on.
+func pageOf[T any](all []T, offset int) []T {
+	all = all[min(max(offset, 0), len(all)):]
+	return all[:min(pageRows, len(all))]
+}
+
+var statuses = map[fault.Class]int{
+	fault.Usage: http.StatusBadRequest, fault.NotFound: http.StatusNotFound, fault.Local: http.StatusConflict,
+	fault.Integrity: http.StatusBadGateway, fault.Later: http.StatusServiceUnavailable, fault.Other: http.StatusInternalServerError,
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	status := statuses[fault.ClassOf(err)]
+	if errors.Is(err, errSignedOut) {
+		status = http.StatusUnauthorized
+	}
+	writeJSON(w, status, problemOf(err))
+}
+
+func writeJSON[T any](w http.ResponseWriter, status int, value T) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // it fails only if the browser has left
+}

@@ -1,0 +1,141 @@
+// Package web serves baton's page to one user's browser, on loopback. The page
+// is in page/, and calls the JSON API that server.routes lists. docs/web.md
+// says how other sites and other local users are kept out.
+package web
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"io/fs"
+	"net"
+	"net/http"
+	"path"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/fault"
+	"baton/internal/mech/home"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/transport"
+	"baton/internal/role/account"
+)
+
+//go:embed page
+var pageFiles embed.FS
+
+// Config says whose page is served, and where.
+type Config struct {
+	Home *home.Home
+	Port int // 0 is any free one
+	// Link gets a link that signs one browser in: first when the page is ready,
+	// and again each time that the last one was used.
+	Link func(url string)
+}
+
+// A server is one run of [Run].
+type server struct {
+	home      *home.Home
+	shared    *account.Account // its connections stay warm between queries
+	gate      *gate
+	transfers *transfers
+	shelf     *shelf
+}
+
+// Run serves the page until ctx ends. It then stops the transfers, which a later
+// run can resume. A second run in the same home fails, and names the first.
+func Run(ctx context.Context, config Config) error {
+	work, err := openTransfers(config.Home)
+	if err != nil {
+		return err
+	}
+	defer work.close()
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(config.Port)))
+	if err != nil {
+		return fault.WithHint(err, "choose another --port, or leave it out")
+	}
+	s := &server{
+		home: config.Home, shared: account.New(config.Home, new(transport.Link), nil),
+		gate: newGate(listener.Addr().String(), config.Link), transfers: work, shelf: newShelf(),
+	}
+	defer s.shared.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	site := &http.Server{
+		Handler: s.routes(), BaseContext: func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
+	}
+	group.Go(func() error { return site.Serve(listener) })
+	group.Go(func() error {
+		work.run(ctx)
+		return site.Close()
+	})
+	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *server) routes() http.Handler {
+	api := http.NewServeMux()
+	api.Handle("GET /api/me", answer(s.me))
+	api.Handle("POST /api/contacts/add", change(s.addContact))
+	api.Handle("POST /api/contacts/remove", change(s.removeContact))
+	api.Handle("POST /api/folder", change(browse))
+
+	api.Handle("GET /api/deliveries", answer(s.deliveries))
+	api.Handle("GET /api/deliveries/{id}", about(s, s.delivery))
+	api.Handle("GET /api/deliveries/{id}/label", about(s, s.label))
+	api.Handle("GET /api/deliveries/{id}/files", about(s, s.files))
+	api.Handle("GET /api/deliveries/{id}/custody", about(s, custody))
+	api.Handle("GET /api/deliveries/{id}/evidence/{kind}", about(s, evidence))
+	api.Handle("POST /api/deliveries/{id}/{change}", about(s, s.edit))
+
+	api.Handle("POST /api/send", change(s.send))
+	api.Handle("POST /api/receive", change(s.receive))
+	api.Handle("GET /api/transfers", answer(s.watch))
+	api.Handle("POST /api/transfers/{number}/{action}", answer(s.steer))
+
+	site := http.NewServeMux()
+	site.Handle("POST /api/session", http.MaxBytesHandler(change(s.gate.signIn), maxSignInBytes))
+	site.Handle("/api/", s.gate.signedIn(api))
+	site.HandleFunc("/", serveFile)
+	return s.gate.guard(site)
+}
+
+// contentTypes are fixed, since a system's own table may call a script plain text.
+var contentTypes = map[string]string{
+	".html": "text/html; charset=utf-8", ".js": "text/javascript; charset=utf-8",
+	".css": "text/css; charset=utf-8", ".svg": "image/svg+xml",
+}
+
+func serveFile(w http.ResponseWriter, r *http.Request) {
+	name := r.URL.Path
+	if name == "/" {
+		name = "/index.html"
+	}
+	data, err := fs.ReadFile(pageFiles, "page"+name)
+	if err != nil {
+		http.NotFound(w, r)
+		return
+	}
+	w.Header().Set("Content-Type", contentTypes[path.Ext(name)])
+	_, _ = w.Write(data) //nolint:gosec // it is a file of the program's own
+}
+
+// patience is how long a query goes on without progress.
+const patience = 11 * time.Second
+
+// query runs work as the user, and ends it once it stalls.
+func query[T any](ctx context.Context, s *server, work func(context.Context, *account.Account) (T, error)) (T, error) {
+	user := *s.shared
+	user.Progress = progress.New(func(string) {})
+	ctx, cancel := user.Progress.Limit(ctx, patience)
+	defer cancel()
+	result, err := work(ctx, &user)
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	return result, err
+}

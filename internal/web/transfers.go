@@ -1,0 +1,225 @@
+package web
+
+import (
+	"context"
+	"reflect"
+	"runtime/debug"
+	"slices"
+	"sync"
+
+	"baton/internal/core/fault"
+	"baton/internal/mech/home"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/transport"
+)
+
+const (
+	// MaxRunning is how many transfers run at once; the others wait in order.
+	// Each holds up to 240 MiB of buffers.
+	MaxRunning = 3
+	// maxTransfers bounds the list. The oldest finished one makes room.
+	maxTransfers = 200
+	// maxWarnings bounds what is kept of one transfer's warnings.
+	maxWarnings = 120
+)
+
+type state string
+
+const (
+	queued  state = "queued"
+	running state = "running"
+	stopped state = "stopped"
+	failed  state = "failed"
+	done    state = "done"
+)
+
+// A transfer is a job and where it stands.
+type transfer struct {
+	transferView
+	Job job `json:"job"`
+
+	tracker *progress.Tracker  // while it runs
+	cancel  context.CancelFunc // while it runs
+}
+
+// transfers is the queue of a home's sends and receives. It outlives the page
+// in the browser and, on disk, the program.
+type transfers struct {
+	file  transferFile
+	slots int
+	work  func(context.Context, job, *progress.Tracker) (outcome, error)
+
+	mu      sync.Mutex
+	list    []*transfer // oldest first
+	last    int         // the highest number given out
+	version int
+	changed chan struct{} // closed, and replaced, with each new version
+}
+
+func openTransfers(h *home.Home) (*transfers, error) {
+	file, list, err := openTransferFile(h)
+	if err != nil {
+		return nil, err
+	}
+	ts := &transfers{file: file, slots: MaxRunning, list: list, version: 1, changed: make(chan struct{})}
+	ts.work = func(ctx context.Context, j job, tracker *progress.Tracker) (outcome, error) {
+		return j.run(ctx, h, tracker)
+	}
+	if transport.MaxFlows() < fewFlows {
+		ts.slots = 1
+	}
+	for _, t := range list {
+		ts.last = max(ts.last, t.Number)
+		if t.State == queued || t.State == running {
+			t.State = stopped
+		}
+	}
+	return ts, nil
+}
+
+// fewFlows shows a limit on open files that one transfer may use up alone.
+const fewFlows = 512
+
+func (ts *transfers) close() { ts.file.unlock() }
+
+// run starts queued transfers as slots come free. Once ctx ends, it returns
+// when all have stopped.
+func (ts *transfers) run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for ctx.Err() == nil {
+		ts.mu.Lock()
+		for t := ts.next(); t != nil; t = ts.next() {
+			workers.Go(ts.start(ctx, t))
+		}
+		changed := ts.changed
+		ts.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (ts *transfers) next() (first *transfer) {
+	free := ts.slots
+	for _, t := range slices.Backward(ts.list) {
+		if t.State == running {
+			free--
+		} else if t.State == queued {
+			first = t
+		}
+	}
+	if free <= 0 {
+		return nil
+	}
+	return first
+}
+
+// start marks t as running, and returns its work.
+func (ts *transfers) start(ctx context.Context, t *transfer) func() {
+	ctx, t.cancel = context.WithCancel(ctx)
+	t.State, t.Problem, t.Warnings = running, nil, nil
+	t.tracker = progress.New(func(message string) {
+		ts.mu.Lock()
+		defer ts.mu.Unlock()
+		if len(t.Warnings) < maxWarnings {
+			t.Warnings = append(t.Warnings, message)
+		}
+	})
+	ts.announce()
+	j, tracker := t.Job, t.tracker
+	return func() {
+		result, err := ts.work(ctx, j, tracker)
+		ts.finish(t, result, err, ctx.Err() != nil)
+		debug.FreeOSMemory() // the page may now idle for days
+	}
+}
+
+func (ts *transfers) finish(t *transfer, result outcome, err error, cut bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	t.transferView = t.view()
+	t.cancel()
+	t.tracker, t.cancel, t.Waiting = nil, nil, ""
+	switch {
+	case err == nil:
+		t.State, t.Outcome, t.Job = done, &result, job{}
+	case cut:
+		t.State = stopped
+	default:
+		t.State, t.Problem = failed, problemOf(err)
+	}
+	if err := ts.save(); err != nil {
+		t.Warnings = append(t.Warnings, err.Error())
+	}
+}
+
+// add queues a job. One that is in the list and not done is resumed instead.
+func (ts *transfers) add(j job, heading string) (transferView, error) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return reflect.DeepEqual(t.Job, j) }); i >= 0 {
+		ts.list[i].resume()
+		return ts.list[i].view(), ts.save()
+	}
+	if len(ts.list) >= maxTransfers {
+		oldest := slices.IndexFunc(ts.list, func(t *transfer) bool { return t.State == done })
+		if oldest < 0 {
+			return transferView{}, fault.Later.Errorf("%d transfers are unfinished, which is the most that the list holds", maxTransfers)
+		}
+		ts.list = slices.Delete(ts.list, oldest, oldest+1)
+	}
+	ts.last++
+	t := &transfer{Job: j, transferView: transferView{Number: ts.last, Sending: j.Send != nil, Heading: heading, Place: placeOf(string(j.Path)).Text, State: queued}}
+	if j.Receive != nil {
+		t.Delivery = j.Receive.Delivery.String()
+	}
+	ts.list = append(ts.list, t)
+	if err := ts.save(); err != nil {
+		ts.list = ts.list[:len(ts.list)-1]
+		return transferView{}, err
+	}
+	return t.view(), nil
+}
+
+func (t *transfer) resume() {
+	if t.State == stopped || t.State == failed {
+		t.State = queued
+	}
+}
+
+// steer stops, resumes or removes a transfer. Repeating an action is harmless.
+func (ts *transfers) steer(number int, action string) error {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	i := slices.IndexFunc(ts.list, func(t *transfer) bool { return t.Number == number })
+	if i < 0 {
+		return nil
+	}
+	switch t := ts.list[i]; {
+	case action == "stop" && t.State == running:
+		t.cancel()
+	case action == "stop" && t.State == queued:
+		t.State = stopped
+	case action == "stop":
+	case action == "resume":
+		t.resume()
+	case action == "remove" && t.State != running:
+		ts.list = slices.Delete(ts.list, i, i+1)
+	default:
+		return fault.Usage.Errorf("a transfer that is %s does not allow that", t.State)
+	}
+	return ts.save()
+}
+
+func (ts *transfers) save() error {
+	ts.announce()
+	return ts.file.write(ts.list)
+}
+
+func (ts *transfers) announce() {
+	ts.version++
+	close(ts.changed)
+	ts.changed = make(chan struct{})
+}
