@@ -21,7 +21,7 @@ const starvedTime = 4 * time.Second
 
 func (r *relay) serveMend(ctx context.Context, from identity.ID, request wire.MendRequest) (wire.HoldReply, error) {
 	reply := wire.HoldReply{Boot: r.boot}
-	if from != request.Grant.Offer.Author.ID() && from != r.node.Key.ID() && !r.follower.Knows(ctx, from) {
+	if from != r.node.Key.ID() && !r.follower.Knows(ctx, from) {
 		return reply, r.refusal(wire.Forbidden.Refuse("only relays on the roster order mends"))
 	}
 	a, err := r.admitted(request.Grant)

@@ -23,15 +23,14 @@ type stripe struct {
 
 // A lot is what the sender knows of one lot's copies.
 type lot struct {
-	index, rows    int
-	stripe         *stripe
-	built, ordered bool // by its holders
-	holdings       []*holding
-	wanted         int             // signed copies: k, or more where some earn no credit
-	busy           delivery.RowSet // rows that are being encoded or sent
-	counted        delivery.RowSet // rows that the progress display has counted
-	moved          time.Time       // when a holder last gained a row
-	direct         *holding        // a holder that gets its rows from the sender, as its peers pass none on
+	index, rows int
+	stripe      *stripe
+	holdings    []*holding
+	wanted      int             // signed copies: k, or more where some earn no credit
+	busy        delivery.RowSet // rows that are being encoded or sent
+	counted     delivery.RowSet // rows that the progress display has counted
+	moved       time.Time       // when a holder last gained a row
+	direct      *holding        // a holder that gets its rows from the sender, as its peers pass none on
 }
 
 // A holding is one relay's copy of one lot.
@@ -93,9 +92,6 @@ func (l *lot) anywhere() (rows delivery.RowSet) {
 
 // settled returns the rows that the sender need not send now.
 func (l *lot) settled() delivery.RowSet {
-	if l.built {
-		return delivery.FirstRows(l.rows)
-	}
 	if l.direct != nil {
 		return l.direct.rows.Union(l.busy)
 	}

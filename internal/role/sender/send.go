@@ -119,7 +119,7 @@ func (o *Options) normalize() (err error) {
 	}
 	o.Log = cmp.Or(o.Log, slog.Default())
 	if o.Plan == nil {
-		o.Plan = tryPlan
+		o.Plan = geometry.Plan
 	}
 	o.Path, err = filepath.Abs(o.Path)
 	return fault.Local.Wrap(err)

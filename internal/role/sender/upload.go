@@ -74,9 +74,6 @@ func newUpload(opts Options, admitted *statement.Admitted, e *encoder, relays *r
 		for column := range g.Width() {
 			s.lots = append(s.lots, &lot{index: g.Lot(index, column), rows: g.RowsIn(index), stripe: s, wanted: admitted.Copies})
 		}
-		for _, l := range s.lots {
-			l.built = u.builtByRelays(l)
-		}
 		u.stripes = append(u.stripes, s)
 	}
 	return u
@@ -195,7 +192,6 @@ func (u *upload) advanceStripes(now time.Time) error {
 	}
 	for _, s := range u.open {
 		u.signRoots(s)
-		u.orderParity(s)
 	}
 	return nil
 }
