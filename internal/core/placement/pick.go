@@ -22,7 +22,8 @@ const (
 const (
 	// A pick compares this many relays at a time, and stops at a flawless one.
 	sampleSize = 16
-	// After this many samples it takes one with small flaws, or searches them all.
+	// After this many samples it takes the best, and searches them all only
+	// if that copy would not count.
 	samples = 4
 	few     = samples * sampleSize
 	// Bounds on the lots of a stripe that a relay takes, against the median relay.
@@ -139,7 +140,7 @@ func (s *search) among(n int, visit func(i int)) {
 				return
 			}
 		}
-		if s.cost < costOverRoom {
+		if s.cost < costOverShare {
 			return
 		}
 	}
