@@ -18,7 +18,9 @@ import (
 const (
 	// PushBytes is the most that pieces on their way to peers take of memory.
 	PushBytes = 32 << 20
-	// No peer pins more than this of it.
+	// Each push also holds the transport's buffers.
+	maxPushes = 64
+	// No peer pins more than this of PushBytes.
 	largestPushWindow = 12 << 20
 	// pushWait is how long a piece waits while none of its peers has room. One
 	// slow peer among others holds up nothing: it is skipped, and pulls later.
@@ -64,6 +66,7 @@ func (s *Swarm) Push(ctx context.Context, lot *lotstore.Lot, piece *lotstore.Pie
 			missed = true
 		default:
 			p.left++
+			s.pushes++
 			src.link.out.book(j.pieceBytes, 1)
 			peer := src.peer
 			s.start(func(ctx context.Context) { s.push(ctx, p, src, peer) })
@@ -83,7 +86,7 @@ func (s *Swarm) Push(ctx context.Context, lot *lotstore.Lot, piece *lotstore.Pie
 }
 
 func (s *Swarm) canPush(j *job, src *source, now time.Time) bool {
-	return !s.stopped && s.pushing+j.pieceBytes <= PushBytes && src.link.out.open(j.pieceBytes, now)
+	return !s.stopped && s.pushes < maxPushes && s.pushing+j.pieceBytes <= PushBytes && src.link.out.open(j.pieceBytes, now)
 }
 
 // awaitRoom slows the sender while every peer that wants a row is behind with
@@ -145,6 +148,7 @@ func (s *Swarm) push(ctx context.Context, p *parcel, src *source, peer network.P
 		src.offers[p.job].closed = true
 	}
 	p.left--
+	s.pushes--
 	last := p.left == 0
 	if last {
 		s.pushing -= size

@@ -59,6 +59,7 @@ type Swarm struct {
 	asked    int                      // pulls, less those that peers push
 	pushing  int                      // bytes of the pieces being pushed
 	pushed   chan struct{}            // closed when a push ends; nil while nobody waits
+	pushes   int
 
 	tasks   []func(context.Context)     // wait for Run
 	launch  func(func(context.Context)) // set while Run runs

@@ -38,13 +38,14 @@ const MaxProcs = 4
 // A relay's memory, whatever its load.
 const (
 	// SoftMemoryBytes is the garbage collector's limit for a process that runs one relay.
-	SoftMemoryBytes = 200 << 20
+	SoftMemoryBytes = 176 << 20
 
 	intakeBytes = 16<<20 + swarm.PushBytes // pieces from senders, until they are written and pushed on
 	pushedBytes = 32 << 20                 // pieces from fellow holders
 	auditBytes  = 8 << 20
-	poolBytes   = intakeBytes + pushedBytes + swarm.PullBytes + auditBytes
-	maxConns    = 1024
+	// Pushed and pulled pieces are seldom both at their bound, and then share.
+	poolBytes = intakeBytes + swarm.PullBytes + 2*auditBytes
+	maxConns  = 1024
 
 	// Each connection may hold a small message. Larger ones share messageBytes.
 	smallMessageBytes = 8 << 10
