@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +15,6 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
-	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 	"baton/internal/mech/disk"
@@ -53,9 +51,7 @@ With --proof and --network in place of DELIVERY, it works offline and needs no i
 			case proofFile != "":
 				made, err = reportOfProof(proofFile, networkFile)
 			default:
-				made, err = onDelivery(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (report.Report, error) {
-					return report.Read(ctx, user, id)
-				})
+				made, err = onDelivery(cmd, program.Query, args[0], report.Read)
 			}
 			if err != nil {
 				return err

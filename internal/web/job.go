@@ -99,7 +99,7 @@ func (s *server) send(f sendForm) (transferView, error) {
 	var expires, keep units.Duration
 	_, missing := os.Stat(string(j.Path))
 	to, unknown := account.Recipients(s.home, f.To)
-	if err := cmp.Or(fault.Local.Wrap(missing), unknown, listing.CheckLabels(f.Title, f.Note),
+	if err := cmp.Or(fault.Local.Wrap(missing), unknown, fault.Usage.Wrap(listing.CheckLabels(f.Title, f.Note)),
 		fault.Usage.Wrap(expires.Set(f.Expires)), fault.Usage.Wrap(keep.Set(f.Keep))); err != nil {
 		return transferView{}, err
 	}

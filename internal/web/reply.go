@@ -43,7 +43,7 @@ func answer[T any](work func(*http.Request) (T, error)) http.Handler {
 		}
 		if file, is := any(result).(download); is {
 			w.Header().Set("Content-Type", "application/octet-stream")
-			_, _ = w.Write(file) //nolint:gosec // a browser does not show this type
+			_, _ = w.Write(file)
 			return
 		}
 		writeJSON(w, http.StatusOK, result)

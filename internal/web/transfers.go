@@ -106,7 +106,8 @@ func (ts *transfers) next() (first *transfer) {
 	for _, t := range slices.Backward(ts.list) {
 		if t.State == running {
 			free--
-		} else if t.State == queued {
+		}
+		if t.State == queued {
 			first = t
 		}
 	}

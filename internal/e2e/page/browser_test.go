@@ -27,12 +27,12 @@ const patience = 2 * time.Minute
 // A tab drives Chromium as a user would: by the words on the page, with real
 // clicks and keys.
 type tab struct {
-	t         *testing.T
+	t         testing.TB
 	ctx       context.Context
 	downloads string
 }
 
-func openBrowser(t *testing.T) *tab {
+func openBrowser(t testing.TB) *tab {
 	t.Helper()
 	program, err := exec.LookPath("chromium")
 	if err != nil {
@@ -152,7 +152,7 @@ func (b *tab) shoot(name string) {
 	}
 	for _, scheme := range []string{"dark", "light"} {
 		ct.Must(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}}}))(b.t)
-		picture := ct.Must(chromedp.Run(b.ctx, chromedp.FullScreenshot(100)))(b.t)
+		picture := ct.Must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot()))(b.t)
 		ct.Check(b.t, os.WriteFile(filepath.Join(*shots, name+"-"+scheme+".png"), picture, 0o644))
 	}
 }

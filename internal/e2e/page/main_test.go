@@ -20,7 +20,7 @@ type ui struct {
 	links *bufio.Scanner
 }
 
-func startUI(t *testing.T, user *cluster.User) *ui {
+func startUI(t testing.TB, user *cluster.User) *ui {
 	t.Helper()
 	u := &ui{cmd: exec.Command(user.Binary, "ui")}
 	u.cmd.Env = append(os.Environ(), "BATON_HOME="+user.Home, "HOME="+t.TempDir())
@@ -31,7 +31,7 @@ func startUI(t *testing.T, user *cluster.User) *ui {
 }
 
 // link returns the next link that the command prints.
-func (u *ui) link(t *testing.T) string {
+func (u *ui) link(t testing.TB) string {
 	t.Helper()
 	if !u.links.Scan() {
 		t.Fatal("baton ui printed no link")

@@ -242,6 +242,10 @@ func (s *story) keepTextAsText() {
 	s.see("N"+markup, `a\u202efdp.exe`, `\xfe`, `\xff`)
 	s.until(`document.querySelectorAll("img").length === 1`) // the logo
 	s.shoot("markup")
+	s.do("narrow the window", chromedp.EmulateViewport(420, 860))
+	s.until(`document.documentElement.scrollWidth <= innerWidth`)
+	s.shoot("narrow")
+	s.do("widen it again", chromedp.EmulateViewport(1280, 860))
 }
 
 // drawManyLots draws the custody of an 8 TB delivery, which no test can send.

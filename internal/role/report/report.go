@@ -66,7 +66,9 @@ var page = template.Must(template.New("report").Funcs(template.FuncMap{
 	"text":    printable.Text,
 	"when":    when,
 	"outcome": outcome,
-	"size":    func(n int64) string { return fmt.Sprintf("%s (%s bytes)", humanize.Bytes(uint64(n)), humanize.Comma(n)) },
+	"size": func(n int64) string {
+		return fmt.Sprintf("%s (%s bytes)", humanize.Bytes(uint64(n)), humanize.Comma(n))
+	},
 }).Parse(pageStart + pageText))
 
 // HTML returns a page that loads nothing and runs no script.

@@ -16,8 +16,8 @@ function stacks(held) {
     const tone = least >= held.copies ? "good" : least > 0 ? "warn" : "bad";
     all.push(h(`.lot.${tone}`, { title }, Array.from({ length: held.copies }, (_, copy) => h(copy < least ? "i.held" : "i"))));
   }
-  const caption = run === 1 ? "Each stack is a lot, and each block a copy." : `Each stack is ${run.toLocaleString()} lots, and shows the one with the fewest copies.`;
-  return h("figure", h(all.length > 80 ? ".lots" : ".lots.large", { role: "img", "aria-label": `${count(held.lots, "lot")}, of which ${held.short_lots} lack a copy` }, all), h("figcaption", caption));
+  const caption = run === 1 ? "The delivery is cut into lots. Each stack is a lot, and each block a copy." : `Each stack is ${run.toLocaleString()} lots, and shows the one with the fewest copies.`;
+  return h("figure", h(all.length > 140 ? ".lots" : ".lots.large", { role: "img", "aria-label": `${count(held.lots, "lot")}, of which ${held.short_lots} lack a copy` }, all), h("figcaption", caption));
 }
 
 function regions(held) {
@@ -34,7 +34,7 @@ function verdict(held) {
   if (held.short_lots === 0) return [badge("good", "Safe"), `Every lot has ${count(held.min_copies, "copy", "copies")} or more.`];
   const short = `${count(held.short_lots, "lot has", "lots have")} fewer than ${count(held.copies, "copy", "copies")}`;
   if (none === 0) return [badge("warn", "Short"), `${short}. The relays mend this by themselves.`];
-  return [badge("bad", "At risk"), `${short}, and ${none.toLocaleString()} none. Parity can rebuild a few such lots.`];
+  return [badge("bad", "At risk"), `${short}, and ${count(none, "has", "have")} none. Parity can rebuild a few such lots.`];
 }
 
 export function custodyPicture(held) {

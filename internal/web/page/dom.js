@@ -119,6 +119,7 @@ export const crumbs = (trail, go) =>
 export function form(spec, content, buttons, submit) {
   const trouble = h("");
   const el = h(`form${spec}`, {
+    oninput: () => fill(trouble),
     async onsubmit(event) {
       event.preventDefault();
       if (el.ariaBusy) return;
@@ -127,7 +128,7 @@ export function form(spec, content, buttons, submit) {
         fill(trouble);
         await submit(Object.fromEntries(new FormData(el)));
       } catch (error) {
-        fill(trouble, problem(error)).scrollIntoView({ block: "nearest" });
+        fill(trouble, problem(error)).scrollIntoView({ block: "center" });
       }
       el.ariaBusy = null;
     },

@@ -1,0 +1,84 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"baton/internal/core/fault"
+	"baton/internal/mech/progress"
+)
+
+func TestTransfersTakeTurnsAndOutliveTheProgram(t *testing.T) {
+	h := newHome(t)
+	synctest.Test(t, func(t *testing.T) {
+		must := func(err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		ts, err := openTransfers(h)
+		must(err)
+		want := func(states string) {
+			t.Helper()
+			synctest.Wait()
+			var got []string
+			for _, transfer := range ts.list {
+				got = append(got, string(transfer.State))
+			}
+			if strings.Join(got, " ") != states {
+				t.Fatalf("got %v, want %s", got, states)
+			}
+		}
+		ends := []chan error{make(chan error), make(chan error), make(chan error), make(chan error), make(chan error)}
+		ts.slots, ts.work = 2, func(ctx context.Context, j job, _ *progress.Tracker) (outcome, error) {
+			select {
+			case err := <-ends[j.Limit]:
+				return outcome{}, err
+			case <-ctx.Done():
+				return outcome{}, ctx.Err()
+			}
+		}
+		add := func(i int) {
+			_, err := ts.add(job{Path: []byte("/\xff"), Limit: int64(i), Send: &sendJob{}}, fmt.Sprint(i))
+			must(err)
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		go ts.run(ctx)
+		for _, i := range []int{0, 1, 2, 3, 4, 4, 0} {
+			add(i)
+		}
+		want("running running queued queued queued")
+		if ts.steer(1, "remove") == nil {
+			t.Error("a running transfer was removed")
+		}
+		ends[0] <- nil
+		want("done running running queued queued")
+		must(ts.steer(2, "stop"))
+		want("done stopped running running queued")
+		add(1)
+		want("done queued running running queued")
+		ends[2] <- errors.New("the disk is full")
+		want("done running failed running queued")
+		stop()
+		want("done stopped failed stopped queued")
+		ts.close()
+
+		ts, err = openTransfers(h)
+		must(err)
+		want("done stopped failed stopped stopped")
+		add(4)
+		want("done stopped failed stopped queued")
+		ts.close()
+
+		must(os.WriteFile(ts.file.path, []byte("[null]"), 0o600))
+		if _, err := openTransfers(h); !fault.Local.Has(err) {
+			t.Errorf("a damaged list gave %v", err)
+		}
+	})
+}
