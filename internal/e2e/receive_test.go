@@ -93,7 +93,7 @@ func invertByte(t *testing.T, path string, off int64) {
 // damage overwrites the pieces of every lot that a relay holds, and leaves the headers.
 func damage(t *testing.T, relay *cluster.Node) {
 	const header = 16 << 10
-	for _, path := range signedLotFiles(relay) {
+	for _, path := range relay.SignedLots() {
 		size, file := ct.Must(os.Stat(path))(t).Size(), ct.Must(os.OpenFile(path, os.O_WRONLY, 0))(t)
 		ct.Must(file.WriteAt(make([]byte, size-header), header))(t)
 		ct.Check(t, file.Close())

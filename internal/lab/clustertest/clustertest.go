@@ -26,8 +26,8 @@ const (
 	// nodesPerCore lets three default clusters share two cores. Most tests spend
 	// most of their time waiting on a timer or a rate limit.
 	nodesPerCore = 20
-	fewestNodes  = 8 // in a test's cluster
-	mostNodes    = 160
+	fewestNodes  = 8  // in a test's cluster
+	mostNodes    = 80 // in one package, of which several run at once
 	// patience bounds what should take a few seconds, on a machine under load.
 	patience = 2 * time.Minute
 )

@@ -1,4 +1,4 @@
-package e2e
+package operating
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"baton/internal/cli/dev"
 	"baton/internal/lab/cluster"
@@ -34,7 +35,7 @@ func TestDevDownStopsItsOwnNodesOnlyAndUpResumes(t *testing.T) {
 	ct.Check(t, os.WriteFile(file, bytes.Replace(ct.Must(os.ReadFile(file))(t), pid(relays[1].PID()), pid(stranger.Process.Pid), 1), 0o600))
 
 	ct.Check(t, ct.Want("the report", op.must("dev down"+dir), "Stopped 8 nodes."))
-	ct.Eventually(t, storyPatience, func() error { return ct.Want("live nodes", len(cluster.Live(c.Nodes())), 0) })
+	ct.Eventually(t, 2*time.Minute, func() error { return ct.Want("live nodes", len(cluster.Live(c.Nodes())), 0) })
 	ct.Check(t, input.Close())
 	ct.Check(t, stranger.Wait())
 	ct.Check(t, ct.Want("the second report", op.must("dev down"+dir), "Stopped 0 nodes."))

@@ -1,15 +1,12 @@
-package e2e
+package repair
 
 import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -46,24 +43,11 @@ func newOrphan(t *testing.T, relays int, bytes int64) *orphan {
 	ct.Check(t, os.RemoveAll(path))
 	ct.Check(t, os.RemoveAll(o.User("alice").Home))
 	for _, relay := range o.Relays() {
-		for lot, file := range signedLotFiles(relay) {
+		for lot, file := range relay.SignedLots() {
 			o.sound[lot] = sha256.Sum256(ct.Must(os.ReadFile(file))(t))
 		}
 	}
 	return o
-}
-
-// signedLotFiles returns the path of each lot that a relay has signed for.
-func signedLotFiles(relay *cluster.Node) map[int]string {
-	files := map[int]string{}
-	_ = filepath.WalkDir(relay.Dir, func(path string, _ fs.DirEntry, _ error) error {
-		if fields := strings.Split(filepath.Base(path), "-"); filepath.Ext(path) == ".lot" && len(fields) > 1 {
-			lot, _ := strconv.Atoi(fields[1])
-			files[lot] = path
-		}
-		return nil
-	})
-	return files
 }
 
 // short returns an error unless every lot has three files on live relays. With
@@ -71,7 +55,7 @@ func signedLotFiles(relay *cluster.Node) map[int]string {
 func (o *orphan) short(read bool) error {
 	copies := map[int]int{}
 	for _, relay := range cluster.Live(o.Relays()) {
-		for lot, file := range signedLotFiles(relay) {
+		for lot, file := range relay.SignedLots() {
 			if read {
 				if data, err := os.ReadFile(file); err != nil || sha256.Sum256(data) != o.sound[lot] {
 					continue
@@ -123,7 +107,7 @@ func (o *orphan) arrives() {
 }
 
 func (o *orphan) holdersOf(lot int) []*cluster.Node {
-	return slices.DeleteFunc(cluster.Live(o.Relays()), func(relay *cluster.Node) bool { return signedLotFiles(relay)[lot] == "" })
+	return slices.DeleteFunc(cluster.Live(o.Relays()), func(relay *cluster.Node) bool { return relay.SignedLots()[lot] == "" })
 }
 
 func TestRepairOutlivesAllFirstHolders(t *testing.T) {
@@ -152,11 +136,11 @@ func TestRepairAfterTheFullestQuarterVanishes(t *testing.T) {
 func TestRepairOfLotsSpoiltUnderRunningRelays(t *testing.T) {
 	t.Parallel()
 	o := newOrphan(t, 8, 100e6)
-	for _, file := range signedLotFiles(o.Relays()[0]) {
+	for _, file := range o.Relays()[0].SignedLots() {
 		ct.Check(t, os.Remove(file))
 	}
 	o.awaitRepair("lots deleted")
-	for lot, path := range signedLotFiles(o.Relays()[1]) {
+	for lot, path := range o.Relays()[1].SignedLots() {
 		if lot%2 == 0 {
 			size, file := ct.Must(os.Stat(path))(t).Size(), ct.Must(os.OpenFile(path, os.O_WRONLY, 0))(t)
 			const header = 16 << 10
@@ -216,7 +200,7 @@ func TestRepairAroundAFrozenRelay(t *testing.T) {
 	t.Parallel()
 	o := newOrphan(t, 8, 60e6)
 	frozen := o.keepers()[0]
-	held := signedLotFiles(frozen)
+	held := frozen.SignedLots()
 	ct.Check(t, frozen.Pause())
 	start := time.Now()
 	ct.Eventually(t, repairLimit, func() error {
@@ -239,7 +223,7 @@ func TestRepairSpreadsADeliveryWhenTheNetworkGrows(t *testing.T) {
 	o := newOrphan(t, 8, 20e6)
 	added := ct.Must(o.AddRelays(t.Context(), 24))(t)
 	ct.Eventually(t, repairLimit, func() error {
-		if !slices.ContainsFunc(added, func(relay *cluster.Node) bool { return len(signedLotFiles(relay)) > 0 }) {
+		if !slices.ContainsFunc(added, func(relay *cluster.Node) bool { return len(relay.SignedLots()) > 0 }) {
 			return errors.New("no new relay has a lot")
 		}
 		return o.credited()
@@ -293,10 +277,10 @@ func TestRepairOfRelaysBackOnAnOldOrEmptyDisk(t *testing.T) {
 	ct.Check(t, old.Pause())
 	ct.Check(t, os.CopyFS(backup, os.DirFS(store)))
 	ct.Check(t, old.Resume())
-	before := len(signedLotFiles(old))
+	before := len(old.SignedLots())
 	o.kill(o.Relays()[4:]...)
 	o.awaitRepair("two holders killed")
-	if len(signedLotFiles(old)) <= before {
+	if len(old.SignedLots()) <= before {
 		t.Fatal("the relay got no new lot, so its backup is not old")
 	}
 

@@ -1,4 +1,4 @@
-package e2e
+package operating
 
 import (
 	"context"
@@ -160,7 +160,7 @@ func TestOperatorsSetUpANetworkByHand(t *testing.T) {
 
 func checkAlertsUseRealMetrics(t *testing.T, metrics string) {
 	t.Helper()
-	names := regexp.MustCompile(`baton_[a-z]+_\w+`).FindAllString(string(ct.Must(os.ReadFile("../../packaging/alerts.yml"))(t)), -1)
+	names := regexp.MustCompile(`baton_[a-z]+_\w+`).FindAllString(string(ct.Must(os.ReadFile("../../../packaging/alerts.yml"))(t)), -1)
 	for _, name := range names {
 		if !strings.Contains(metrics, "\n"+name+" ") {
 			t.Errorf("an alert uses %s, which no node exports", name)
@@ -169,7 +169,7 @@ func checkAlertsUseRealMetrics(t *testing.T, metrics string) {
 }
 
 func TestOperatorsGuideUsesRealCommands(t *testing.T) {
-	guide := string(ct.Must(os.ReadFile("../../docs/operators.md"))(t))
+	guide := string(ct.Must(os.ReadFile("../../../docs/operators.md"))(t))
 	lines := regexp.MustCompile(`(?m)^ *baton ([^<>\n]+)`).FindAllStringSubmatch(guide, -1)
 	for _, line := range lines {
 		cmd, args, err := cli.Root().Find(strings.Fields(line[1]))

@@ -1,0 +1,10 @@
+// Package operating tests the operators' commands, on real processes.
+package operating
+
+import (
+	"testing"
+
+	"baton/internal/lab/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -1,0 +1,10 @@
+// Package repair tests repair and overload, on real processes.
+package repair
+
+import (
+	"testing"
+
+	"baton/internal/lab/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
