@@ -1,0 +1,93 @@
+# The lot store
+
+## The problem
+
+A relay must never sign for a lot that a power cut can take, never pass its capacity, start at once on
+a large disk, and never serve damaged bytes. It should also keep up with the disk.
+
+## No index
+
+The starting design had a small database that could be rebuilt from the lots. It was never built. The file's
+name holds the delivery, the lot, the size and the state, so listing one folder gives the whole account.
+There is nothing to corrupt, recount or keep in step. A start on 131,072 (empty) lot files answered its first
+status call after 0.7 s with 90 MB of memory, on a machine at a load of 300.
+
+Details that came from thinking through crashes, before any test:
+
+- One sync can't order the header after the pieces, so a valid header proves nothing. The rename after the
+  sync is the commit.
+- A relay killed between the rename and the folder's sync finds the `.lot` at its next start, signs for it,
+  and could still lose it to a power cut. So a start syncs the folder.
+- Files are removed in the background. A lot that is dropped and reserved again would share its name with the
+  file that awaits removal, hence the serial.
+
+The crash test cuts power before every operation, with none and with 8 random parts of the unsynced data.
+It passed at once, so it was checked by breaking the store three ways. Without the file's sync, without the
+folder's sync, and without the sync at the start, it failed each time.
+
+## Direct or buffered: the first guess was wrong
+
+The first version (301b4cb) used `O_DIRECT` for everything, and kept the sender's latest pieces in memory for
+the peers. The guess was that sparing the copy into the page cache would be both faster and cheaper.
+
+On the shared development machine (load 90 to 190, so only the order means much), 1 GiB to 6 relays, three
+runs in turns:
+
+| | Handoff, s | Fetch, s |
+|---|---|---|
+| Direct, recent pieces in memory | 4.5 to 4.7 | 2.5 to 3.5 |
+| Direct, none in memory | 3.8 to 4.5 | 2.5 to 3.2 |
+| Buffered | 3.1 to 3.8 | 1.5 to 1.7 |
+| Buffered, writeback started after each piece | 2.3 to 3.7 | 1.3 to 2.0 |
+
+Direct was the slowest, and the memory cache bought nothing. The disk takes 254 segments a request, and a 1 MiB
+buffer on small pages can be 257. A small program wrote and read 2 GiB from 32 threads, three times in turns
+(the load fell meanwhile):
+
+| | Write, s | CPU, s | Read, s | CPU, s |
+|---|---|---|---|---|
+| Direct, small pages | 6.05, 3.77, 3.30 | 0.73 to 0.76 | 6.91, 3.84, 3.33 | 1.60 to 1.91 |
+| Direct, huge pages | 2.96, 1.72, 0.87 | 0.30 to 0.55 | 4.81, 1.59, 0.83 | 0.68 to 1.31 |
+| Buffered, early writeback | 2.55, 1.62, 0.89 | 1.46 to 1.67 | 0.09 to 0.19 | 0.50 to 0.53 |
+
+So the buffer pool now asks for huge pages (af69fab). With that, on a quiet 32-core machine, 2 GiB to 6 relays
+with 4 threads each, three runs in turns (1c19505, and the same with buffered files):
+
+| | Handoff, s | Fetch, s | Relays' CPU, s |
+|---|---|---|---|
+| Direct | 2.50 to 2.80 | 1.55 to 1.82 | 28.7 to 30.6 |
+| Buffered, early writeback | 2.77 to 2.95 | 0.80 to 0.82 | 30.4 to 30.8 |
+
+Buffered was chosen (aa3ee46): about the same CPU, and the whole job takes 3.6 s instead of 4.3. The last
+direct commit is 1c19505. The memory cache is gone.
+
+Two things speak against it, and remain true:
+
+- The gain is a warm cache. A recipient who comes days later reads from the disk either way. That case was not
+  measured. Several recipients of one delivery do gain.
+- On a virtual machine, memory that the guest has not touched lately is dear. The first buffered run on a fresh
+  machine cost the relays 76 CPU-seconds instead of 38 to 40, and one profile on the development machine had
+  15.7 of 29.6 s in `pwrite`.
+
+Two things followed from the cache. Audits and scrubs still read directly, or they would check memory instead
+of the disk. And a filling lot keeps one descriptor open until its sync: the direct version opened the file for
+each write, but a writeback error can be forgotten once nobody has the file open.
+
+## Checking what is served
+
+Hashing a whole piece for each range would cost a piece of memory for each slow reader, and repeat for every range.
+The header holds a CRC-32C for each 64 KiB instead, and a reader holds 256 KiB. The CRC only guards against the
+disk: recipients, audits and scrubs use the sender's hash.
+
+At first the hash and the CRC each made a pass over the finished piece. In a profile under load they took 1.45
+and 1.26 s, the CRC running at a fraction of its speed in cache. Both now run on each 64 KiB as it arrives, and the
+next profile showed 0.79 and 0.51 s. (Both profiles were taken at a load near 185.)
+
+## Damage
+
+Deleting a lot for one bad piece throws away up to 255 good ones, which may be the last. So it is renamed, left
+out of the record, still served where sound, and healed in place.
+
+The first version deleted any file whose signed head failed to verify. Rereading it showed that a mistake in a
+later program's verification would then wipe every relay. A header that passes its checksum and still can't be
+vouched for is now withdrawn and kept.
