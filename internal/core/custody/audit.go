@@ -3,6 +3,7 @@ package custody
 import (
 	"math/rand/v2"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
@@ -26,7 +27,7 @@ func RandomSpot(g geometry.Geometry, lot int, rng *rand.Rand) Spot {
 type Head struct {
 	_      struct{}       `cbor:",toarray"`
 	Roots  signed.Message // statement.StripeRoots
-	Pieces []digest.Hash
+	Pieces codec.List[digest.Hash]
 }
 
 // Check reports whether h holds the true piece hashes of lot, and returns the

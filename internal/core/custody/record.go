@@ -2,6 +2,7 @@
 package custody
 
 import (
+	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -47,7 +48,7 @@ func (r Record) Binds(lotRoots []digest.Hash) bool {
 type RollCall struct {
 	_        struct{} `cbor:",toarray"`
 	Nonce    Nonce
-	Receipts []Receipt
+	Receipts codec.List[Receipt]
 	Share    int // most lots of a stripe for which one volunteer counts; see placement.Credit
 }
 

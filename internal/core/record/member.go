@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -34,7 +35,7 @@ type Member struct {
 	_          struct{} `cbor:",toarray"`
 	Membership network.Membership
 	Public     identity.Public
-	Votes      []signed.Message // on its [Welcome]
+	Votes      codec.List[signed.Message] // on its [Welcome]
 }
 
 // Welcome checks all of m but its votes, and returns what they must say.

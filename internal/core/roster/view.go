@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/identity"
 )
 
@@ -26,10 +27,10 @@ type Cursor struct {
 // A Delta turns one state of a view into a later one. It gives the later state
 // of each relay that changed, so it also fits every state in between.
 type Delta struct {
-	Full  bool          `cbor:",omitempty"` // Up is the whole view
-	Up    []Relay       `cbor:",omitempty"`
-	Gone  []identity.ID `cbor:",omitempty"`
-	Space []Space       `cbor:",omitempty"` // relays of which only Free changed
+	Full  bool                    `cbor:",omitempty"` // Up is the whole view
+	Up    codec.List[Relay]       `cbor:",omitempty"`
+	Gone  codec.List[identity.ID] `cbor:",omitempty"`
+	Space codec.List[Space]       `cbor:",omitempty"` // relays of which only Free changed
 }
 
 // A Space is a relay's new free space.

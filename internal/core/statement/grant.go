@@ -43,14 +43,15 @@ func OpenOffer(m signed.Message, net *network.Network) (Offer, error) {
 	return offer, offer.Geometry.Validate()
 }
 
-// Open checks g.
+// Open checks g. The result's grant has only the votes that count, so whoever
+// passed it on can't have made it large.
 func (g Grant) Open(net *network.Network) (*Admitted, error) {
 	offer, err := OpenOffer(g.Offer, net)
 	if err != nil {
 		return nil, err
 	}
 	id := g.ID()
-	if err := checkQuorum(net, g.Votes, func(v Vote) bool { return v.Delivery == id && v.For == digest.Hash(id) }); err != nil {
+	if g.Votes, err = quorumOf(net, g.Votes, func(v Vote) bool { return v.Delivery == id && v.For == digest.Hash(id) }); err != nil {
 		return nil, err
 	}
 	return g.Trust(net, offer), nil
@@ -85,7 +86,7 @@ type StripeRoots struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
 	Stripe   int
-	Roots    []digest.Hash
+	Roots    codec.List[digest.Hash]
 }
 
 // Kind implements [signed.Body].

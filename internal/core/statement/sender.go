@@ -7,6 +7,7 @@ package statement
 import (
 	"time"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/geometry"
@@ -46,7 +47,7 @@ type Recipients struct {
 	Delivery delivery.ID
 	Seq      int // the sender numbers its statements after the offer, from 1
 	Time     int64
-	Named    []Recipient
+	Named    codec.List[Recipient]
 }
 
 // A Recipient is one entry of [Recipients].
@@ -97,7 +98,7 @@ type Revoke struct {
 	Delivery delivery.ID
 	Seq      int
 	Time     int64
-	Revoked  []identity.ID
+	Revoked  codec.List[identity.ID]
 }
 
 // A Cancel ends a delivery. It also withdraws a [Certificate] on which the

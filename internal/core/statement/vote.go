@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -45,21 +46,29 @@ func (ReleaseVote) Kind() signed.Kind { return "release" }
 // A Release is a quorum of release votes. Nothing else deletes a signed lot.
 type Release []signed.Message
 
-// Check reports whether r releases the delivery.
-func (r Release) Check(net *network.Network, id delivery.ID) error {
-	return checkQuorum(net, r, func(v ReleaseVote) bool { return v.Delivery == id })
+// UnmarshalCBOR decodes r within the bounds of a [codec.List].
+func (r *Release) UnmarshalCBOR(data []byte) error {
+	return (*codec.List[signed.Message])(r).UnmarshalCBOR(data)
 }
 
-// checkQuorum reports whether a quorum of distinct record nodes signed a T that counts.
-func checkQuorum[T signed.Body](net *network.Network, votes []signed.Message, counts func(T) bool) error {
+// Check reports whether r releases the delivery.
+func (r Release) Check(net *network.Network, id delivery.ID) error {
+	_, err := quorumOf(net, r, func(v ReleaseVote) bool { return v.Delivery == id })
+	return err
+}
+
+// quorumOf returns the votes in which distinct record nodes signed a T that
+// counts, if they are a quorum.
+func quorumOf[T signed.Body](net *network.Network, votes []signed.Message, counts func(T) bool) (counted []signed.Message, _ error) {
 	voters := map[identity.ID]bool{}
 	for _, m := range votes[:min(len(votes), len(net.Records))] {
-		if vote, err := signed.Open[T](m, net.ID); err == nil && counts(vote) && net.IsRecordNode(m.Author.ID()) {
-			voters[m.Author.ID()] = true
+		voter := m.Author.ID()
+		if vote, err := signed.Open[T](m, net.ID); err == nil && counts(vote) && net.IsRecordNode(voter) && !voters[voter] {
+			voters[voter], counted = true, append(counted, m)
 		}
 	}
-	if len(voters) < net.Quorum() {
-		return fault.Integrity.Errorf("%d record nodes voted; %d are needed", len(voters), net.Quorum())
+	if len(counted) < net.Quorum() {
+		return nil, fault.Integrity.Errorf("%d record nodes voted; %d are needed", len(counted), net.Quorum())
 	}
-	return nil
+	return counted, nil
 }

@@ -57,7 +57,7 @@ type AdmitRequest struct {
 }
 
 // Votes are one node's votes, in the order asked.
-type Votes struct{ Votes []signed.Message }
+type Votes struct{ Votes codec.List[signed.Message] }
 
 // A VoteRequest gets a vote for each of Proposals, or a refusal.
 type VoteRequest struct {
@@ -108,15 +108,15 @@ type ListRequest struct {
 }
 
 // A ListReply is the last page if it is shorter than [MaxListed].
-type ListReply struct{ Deliveries []delivery.ID }
+type ListReply struct{ Deliveries codec.List[delivery.ID] }
 
 // A ReleasesRequest names deliveries of which the caller holds something.
-type ReleasesRequest struct{ Deliveries []delivery.ID }
+type ReleasesRequest struct{ Deliveries codec.List[delivery.ID] }
 
 // A ReleasesReply leaves out the deliveries that are live.
 type ReleasesReply struct {
 	Released codec.List[Ended]
-	Unknown  []delivery.ID `cbor:",omitempty"`
+	Unknown  codec.List[delivery.ID] `cbor:",omitempty"`
 }
 
 // Ended is a delivery and its release.

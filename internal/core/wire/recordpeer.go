@@ -76,7 +76,7 @@ type IndexRow struct {
 }
 
 // An ItemsRequest has at most [MaxFetched] keys.
-type ItemsRequest struct{ Keys []digest.Hash }
+type ItemsRequest struct{ Keys codec.List[digest.Hash] }
 
 // An ItemsReply answers the first keys, in order, with nil for what the node lacks.
 type ItemsReply struct{ Items codec.List[*Item] }
@@ -90,7 +90,7 @@ type Item struct {
 }
 
 // An AttachmentsRequest has at most [MaxFetched] names.
-type AttachmentsRequest struct{ Wanted []AttachmentRequest }
+type AttachmentsRequest struct{ Wanted codec.List[AttachmentRequest] }
 
 // An AttachmentsReply answers the first names, in order, with nil for what the node lacks.
 type AttachmentsReply struct{ Data [][]byte }

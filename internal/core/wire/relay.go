@@ -88,7 +88,7 @@ type CustodyRequest struct {
 	Delivery delivery.ID
 	Ticket   identity.Signature // a recipient's; zero from the sender or a relay
 	Nonce    custody.Nonce
-	Spots    []custody.Spot `cbor:",omitempty"`
+	Spots    codec.List[custody.Spot] `cbor:",omitempty"`
 }
 
 // A CustodyReply is signed after the spots were read, so it leaves out a lot

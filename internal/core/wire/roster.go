@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
@@ -51,13 +52,13 @@ type WatchRequest struct {
 // A WatchReply brings the caller's copy of a view up to At.
 type WatchReply struct {
 	At       roster.Cursor
-	Delta    roster.Delta  `cbor:",omitzero"`
-	Settled  bool          `cbor:",omitempty"` // see roster.Opinion
-	Released []delivery.ID `cbor:",omitempty"` // hints, for relays in the view
-	CheckIn  bool          `cbor:",omitempty"` // the calling relay must check in again
-	Interval time.Duration // the longest that the next reply is held
-	Backlog  Backlog       // of all relays in the view
-	Time     int64         // the node's clock, in Unix seconds; only ever warned about
+	Delta    roster.Delta            `cbor:",omitzero"`
+	Settled  bool                    `cbor:",omitempty"` // see roster.Opinion
+	Released codec.List[delivery.ID] `cbor:",omitempty"` // hints, for relays in the view
+	CheckIn  bool                    `cbor:",omitempty"` // the calling relay must check in again
+	Interval time.Duration           // the longest that the next reply is held
+	Backlog  Backlog                 // of all relays in the view
+	Time     int64                   // the node's clock, in Unix seconds; only ever warned about
 }
 
 // ClockTolerance is how far clocks may differ before a warning. Nothing else
