@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -62,12 +60,8 @@ func lieSendCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			contents, err := os.ReadFile(args[1])
-			if err != nil {
-				return err
-			}
 			id, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (delivery.ID, error) {
-				return liar.Send(ctx, h, args[0], filepath.Base(args[1]), contents, to, tracker)
+				return liar.Send(ctx, h, args[0], args[1], to, tracker)
 			})
 			if err != nil {
 				return err

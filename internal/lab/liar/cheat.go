@@ -3,7 +3,9 @@ package liar
 import (
 	"crypto/rand"
 	"maps"
+	"os"
 	"slices"
+	"strings"
 
 	"baton/internal/core/crypt"
 	"baton/internal/core/geometry"
@@ -15,9 +17,9 @@ import (
 type plot struct {
 	listing  *listing.Listing
 	contents []byte
-	// parityOf, if not nil, stands for contents where parity is computed. A piece
+	// parityOf, if not nil, is the package from which parity is computed. A piece
 	// that is rebuilt from such parity is well sealed, and of another file.
-	parityOf []byte
+	parityOf *plot
 	// otherKey is wrapped for the last recipient, in place of the package key.
 	otherKey *crypt.Key
 }
@@ -25,10 +27,12 @@ type plot struct {
 var cheats = map[string]func(*plot){
 	"none": func(*plot) {},
 	"parity": func(p *plot) {
-		p.parityOf = slices.Clone(p.contents)
-		for i := range p.parityOf {
-			p.parityOf[i] ^= 0xff
-		}
+		p.parityOf = &plot{listing: p.listing, contents: flipped(p.contents)}
+	},
+	"parity-list": func(p *plot) {
+		other := *p.listing
+		other.Name = strings.Repeat("x", len(other.Name))
+		p.parityOf = &plot{listing: &other, contents: p.contents}
 	},
 	"key": func(p *plot) {
 		p.otherKey = new(crypt.Key)
@@ -49,10 +53,17 @@ var linkOut = listing.Entry{Name: "out", Kind: listing.Link, Target: "../.."}
 // Cheats returns the ways in which [Send] can cheat, in order.
 func Cheats() []string { return slices.Sorted(maps.Keys(cheats)) }
 
-func newPlot(name string, contents []byte) *plot {
-	p := &plot{contents: contents}
-	p.listing = &listing.Listing{Name: name, Entries: []listing.Entry{p.file("", 0)}}
-	return p
+func newPlot(path string) (*plot, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	p := new(plot)
+	p.contents, err = os.ReadFile(path)
+	file := p.file("", 0)
+	file.ModTime = info.ModTime().UnixNano()
+	p.listing = &listing.Listing{Name: info.Name(), Entries: []listing.Entry{file}}
+	return p, err
 }
 
 func (p *plot) file(name string, parent int32) listing.Entry {
@@ -78,7 +89,7 @@ func (p *plot) pieces(g geometry.Geometry, key crypt.Key) ([][][]byte, error) {
 	if err != nil || p.parityOf == nil {
 		return lots, err
 	}
-	other, err := encode(g, key, p.listing.Encode(), p.parityOf)
+	other, err := p.parityOf.pieces(g, key)
 	for lot := range other {
 		if g.Column(lot) >= g.Data {
 			lots[lot] = other[lot]

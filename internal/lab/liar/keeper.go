@@ -3,6 +3,7 @@ package liar
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/core/codec"
@@ -66,18 +67,42 @@ func (l *liar) orderEverything(ctx context.Context, grant statement.Grant) error
 	if err != nil {
 		return err
 	}
+	request := wire.MendRequest{Grant: grant}
+	self := []network.Peer{{ID: l.Key.ID(), Addr: l.Relay.Addr}}
+	for lot := range min(a.Geometry.Lots(), wire.MaxOrders) {
+		request.Lots = append(request.Lots, wire.MendOrder{LotOrder: wire.LotOrder{Lot: lot, Peers: self}, Endangered: true})
+	}
+	return tellAll(ctx, l, wire.Mend, request)
+}
+
+// pad holds its lots truly. It is the first to tell the other keepers of a new
+// delivery, with a valid grant that junk makes too large for their orders to carry.
+func pad(l *liar) {
+	var told memory[delivery.ID, *sync.Once]
+	transport.Handle(l.mux, wire.Hold, func(ctx context.Context, from identity.ID, request wire.HoldRequest) (wire.HoldReply, error) {
+		grant := request.Grant
+		told.first(grant.ID(), new(sync.Once)).Do(func() {
+			grant.Votes = append(slices.Clone(grant.Votes), signed.Message{Body: make([]byte, wire.Mend.MaxRequestBytes)})
+			news := wire.Announcement{Delivery: grant.ID(), Record: sign(l, custody.Record{Delivery: grant.ID()}), Grant: &grant}
+			_ = tellAll(ctx, l, wire.Announce, wire.AnnounceRequest{Announcements: []wire.Announcement{news}}) // at worst it stays honest
+		})
+		return truth(ctx, l, wire.Hold, from, request)
+	})
+}
+
+// tellAll makes a call to every other relay, whatever they answer.
+func tellAll[Request, Reply any](ctx context.Context, l *liar, call wire.Call[Request, Reply], request Request) error {
 	client := l.callers.As(l.Key.ID())
 	relays, err := follow.Fetch(ctx, l.Network, client, "")
 	if err != nil {
 		return err
 	}
-	request := wire.MendRequest{Grant: grant}
-	self, _ := relays.Get(l.Key.ID())
-	for lot := range min(a.Geometry.Lots(), wire.MaxOrders) {
-		request.Lots = append(request.Lots, wire.MendOrder{LotOrder: wire.LotOrder{Lot: lot, Peers: []network.Peer{self.Peer()}}, Endangered: true})
-	}
+	var calls sync.WaitGroup
 	for _, relay := range relays.Relays() {
-		_, _ = transport.Do(ctx, client, relay.Peer(), wire.Mend, request) // a refusal is the right answer
+		if relay.ID != l.Key.ID() {
+			calls.Go(func() { _, _ = transport.Do(ctx, client, relay.Peer(), call, request) })
+		}
 	}
+	calls.Wait()
 	return nil
 }

@@ -58,12 +58,15 @@ type swindle struct {
 
 // Send hands off a small file to the relays with every signature in order, but
 // cheats in what only recipients can see.
-func Send(ctx context.Context, h *home.Home, cheat, name string, contents []byte, to []identity.ID, tracker *progress.Tracker) (delivery.ID, error) {
+func Send(ctx context.Context, h *home.Home, cheat, path string, to []identity.ID, tracker *progress.Tracker) (delivery.ID, error) {
 	spoil, err := choose(cheats, cheat)
 	if err != nil {
 		return delivery.ID{}, err
 	}
-	s := &swindle{plot: newPlot(name, contents)}
+	s := new(swindle)
+	if s.plot, err = newPlot(path); err != nil {
+		return delivery.ID{}, err
+	}
 	if s.user, err = newUser(h); err != nil {
 		return delivery.ID{}, err
 	}

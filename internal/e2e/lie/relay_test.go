@@ -1,0 +1,81 @@
+package lie
+
+import (
+	"testing"
+
+	"baton/internal/core/delivery"
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/home"
+)
+
+// Two relays of five turn liars after one delivery's handoff, and before another's upload.
+func TestLyingHolders(t *testing.T) {
+	// An audit can't tell a relay that will serve from one that won't, so deny
+	// and babble may keep their places. They count among the k-1 that may be lost.
+	for lie, exposed := range map[string]bool{
+		"none": true, "discard": true, "garble": true, "trickle": true, "hoard": true, "boast": true, "replay": true,
+		"deny": false, "babble": false,
+	} {
+		t.Run(lie, func(t *testing.T) {
+			s := newScene(t, cluster.Options{Relays: 5, Records: 4})
+			before := s.send("before the lie")
+			s.corrupt(lie, before.holders(s.Relays())[0][:copies-1]...)
+			before.receive("as the lie starts", "bob")
+			counted := s.Relays()
+			if exposed {
+				counted = s.honestRelays()
+			}
+			before.awaitRepair(counted)
+
+			during := s.send("among liars")
+			ct.Check(t, during.held(counted, copies))
+			during.receive("of that", "bob")
+		})
+	}
+}
+
+// The three keepers that rank highest lie, and then a holder dies.
+func TestLyingKeepers(t *testing.T) {
+	for _, lie := range []string{"none", "idle", "mislead"} {
+		t.Run(lie, func(t *testing.T) {
+			s := newScene(t, cluster.Options{Relays: 6, Records: 4})
+			before := s.send("before the lie")
+			ranked := before.keepers()
+			s.corrupt(lie, ranked[:3]...)
+			before.receive("as the lie starts", "bob")
+
+			during := s.send("among liars")
+			ct.Check(t, during.held(s.Relays(), copies))
+			during.receive("of that", "bob")
+			if all := during.held(s.Relays(), copies+2); all == nil {
+				t.Error("a keeper's word alone made needless copies of every lot")
+			}
+
+			ct.Check(t, ranked[5].Kill())
+			before.awaitRepair(cluster.Live(s.Relays()))
+			during.awaitRepair(cluster.Live(s.Relays()))
+			before.receive("after the repair", "carol")
+		})
+	}
+}
+
+// One relay tries to keep all the honest keepers from ever ordering a repair.
+func TestAPaddedGrantStopsNoRepair(t *testing.T) {
+	s := newScene(t, cluster.Options{Relays: 5, Records: 4})
+	s.corrupt("pad", s.Relays()[0])
+	p := s.send("among liars", "--limit", "1MB/s") // the liar has its say before any lot is signed
+	ct.Check(t, s.Relays()[0].Kill())
+	p.awaitRepair(s.honestRelays())
+	p.receive("after the repair", "bob")
+}
+
+// keepers returns the delivery's keepers, best first.
+func (p parcel) keepers() (ranked []*cluster.Node) {
+	h := ct.Must(home.Open(p.User("alice").Home))(p.t)
+	for _, keeper := range follow.Cached(h.Network, h.RosterFile()).Keepers(ct.Must(delivery.ParseID(p.id))(p.t)) {
+		ranked = append(ranked, p.Node(keeper.ID.String()))
+	}
+	return ranked
+}
