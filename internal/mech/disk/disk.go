@@ -3,43 +3,64 @@
 package disk
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 )
 
+// WriteFile is [Disk.WriteFile] on the system's disk.
+func WriteFile(path string, data []byte, perm fs.FileMode) error {
+	return Disk{}.WriteFile(path, data, perm)
+}
+
+// MkdirAll is [Disk.MkdirAll] on the system's disk.
+func MkdirAll(dir string, perm fs.FileMode) error { return Disk{}.MkdirAll(dir, perm) }
+
+// A Disk makes its changes through an [FS]. The zero value is the system's.
+type Disk struct{ Through FS }
+
+// FS returns the calls that d makes its changes with.
+func (d Disk) FS() FS {
+	if d.Through == nil {
+		return System{}
+	}
+	return d.Through
+}
+
 // WriteFile replaces path with data. Once it returns nil, the file survives a
 // power cut. After an error or a crash, path has its old content or the new.
-func WriteFile(path string, data []byte, perm fs.FileMode) error {
+func (d Disk) WriteFile(path string, data []byte, perm fs.FileMode) error {
 	dir := filepath.Dir(path)
-	temp, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*.tmp")
+	name := filepath.Join(dir, "."+filepath.Base(path)+"."+rand.Text()[:10]+".tmp")
+	temp, err := d.FS().OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = temp.Write(data)
+	_, err = temp.WriteAt(data, 0)
 	if err = errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close()); err == nil {
-		err = os.Rename(temp.Name(), path)
+		err = d.FS().Rename(name, path)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(temp.Name()))
+		return errors.Join(err, d.FS().Remove(name))
 	}
-	return SyncDir(dir)
+	return d.FS().SyncDir(dir)
 }
 
 // MkdirAll is [os.MkdirAll] for folders that must survive a power cut.
-func MkdirAll(dir string, perm fs.FileMode) error {
+func (d Disk) MkdirAll(dir string, perm fs.FileMode) error {
 	if info, err := os.Stat(dir); err == nil && info.IsDir() {
 		return nil
 	}
 	parent := filepath.Dir(dir)
 	if parent != dir {
-		if err := MkdirAll(parent, perm); err != nil {
+		if err := d.MkdirAll(parent, perm); err != nil {
 			return err
 		}
 	}
-	if err := os.MkdirAll(dir, perm); err != nil {
+	if err := d.FS().MkdirAll(dir, perm); err != nil {
 		return err
 	}
-	return SyncDir(parent)
+	return d.FS().SyncDir(parent)
 }
