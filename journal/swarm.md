@@ -77,6 +77,9 @@ direct files gave the same total on the quiet machine. Of the copies, 1.95 s is 
   would not have started until the reservation lapsed. Found by rereading. It now stops counting after 2 s of failures.
 - **Mends queued behind slow links.** The queue was bounded by count, which is hours of a slow link. The simulator showed
   it. It is now also bounded by the time that the link needs.
+- **A silent caller could block large messages.** Their shared budget was taken for a message's declared length, so a
+  stranger who declared 4 MiB and sent nothing held it for a minute. Found in a review of the limits. It is now taken as
+  bytes arrive, and relays have a budget apart. Strangers who really send megabytes can still crowd out a sender's.
 
 ## Rebuilding in little memory
 

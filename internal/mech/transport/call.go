@@ -56,7 +56,10 @@ func Handle[Request, Reply any](mux *http.ServeMux, call wire.Call[Request, Repl
 		_ = control.SetReadDeadline(time.Now().Add(callTimeout))
 		request, err := decodeBody[Request](r.Body, r.ContentLength, call.MaxRequestBytes)
 		if err != nil {
-			Refuse(w, wire.Malformed.Refuse(err.Error()))
+			if !wire.Busy.Has(err) { // a server may meter the body
+				err = wire.Malformed.Refuse(err.Error())
+			}
+			Refuse(w, err)
 			return
 		}
 		_ = control.SetReadDeadline(time.Time{})

@@ -2,18 +2,23 @@ package relay_test
 
 import (
 	"errors"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/lab/lotkit"
 	"baton/internal/mech/holder"
 	"baton/internal/mech/nodedir"
+	"baton/internal/mech/transport"
 )
 
 func TestTheUploadLimitCoversRecipientsAndRelays(t *testing.T) {
@@ -69,6 +74,33 @@ func TestTheUploadLimitCoversRecipientsAndRelays(t *testing.T) {
 	if haves := p.haves(b, 0); haves.Filling[0].Rows.Len() == 0 {
 		t.Error("the copy to the other relay did not advance")
 	}
+}
+
+func TestMessagesThatNeverArriveKeepNoOthersOut(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	a, p := r.add(nil), r.parcel(1, 1, 1, 4096, 1)
+	var silent sync.WaitGroup
+	for range 12 {
+		body, feed := io.Pipe()
+		req, err := transport.NewRequest(t.Context(), http.MethodPost, a.Peer, wire.Hold.Path, body)
+		check(t, err)
+		req.ContentLength = wire.Hold.MaxRequestBytes
+		client := r.client(r.NewKey())
+		silent.Go(func() {
+			defer feed.Close()
+			_, err := client.Send(req) //nolint:bodyclose // it is refused
+			refused(t, "a message that stopped", wire.Malformed, err)
+		})
+		_, err = feed.Write(make([]byte, 20<<10))
+		check(t, err)
+	}
+	large := wire.HoldRequest{Grant: p.Grant, Lots: []wire.LotOrder{{Lot: 0}}, Roots: slices.Repeat([]signed.Message{p.Roots(0)}, 500)}
+	reply, err := transport.Do(t.Context(), p.client, a.Peer, wire.Hold, large)
+	if err != nil || !reply.Accepted.Has(0) {
+		t.Errorf("a large message: %v", err)
+	}
+	silent.Wait()
 }
 
 func liveBytes() uint64 {

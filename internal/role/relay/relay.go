@@ -46,10 +46,6 @@ const (
 	// Pushed and pulled pieces are seldom both at their bound, and then share.
 	poolBytes = intakeBytes + swarm.PullBytes + 2*auditBytes
 	maxConns  = 1024
-
-	// Each connection may hold a small message. Larger ones share messageBytes.
-	smallMessageBytes = 8 << 10
-	messageBytes      = 4 << 20
 )
 
 // LotsFolder is the folder in a relay's store that holds the lot files.
@@ -86,12 +82,12 @@ type relay struct {
 	announcer *announce.Announcer
 	keeper    *keeper.Keeper
 
-	intake, pushed, outlet, audits, polls, messages *gate
-	tickets                                         *cache[ticketKey, struct{}]
-	releases                                        *releases
-	mender                                          *mender
-	drain                                           *drain
-	metrics                                         metrics
+	intake, pushed, outlet, audits, polls *gate
+	tickets                               *cache[ticketKey, struct{}]
+	releases                              *releases
+	mender                                *mender
+	drain                                 *drain
+	metrics                               metrics
 }
 
 // Run serves until ctx ends, and then returns nil. Every start has a new boot
@@ -141,7 +137,7 @@ func open(config Config) (*relay, error) {
 		link: transport.NewLink(node.Relay.UploadLimit, node.Relay.DownloadLimit), pool: buffer.NewPool(poolBytes),
 		chunks: buffer.NewPool(mostStreams * chunkBytes),
 		intake: newGate(intakeBytes), pushed: newGate(pushedBytes), outlet: newGate(outletBytes(node.Relay.UploadLimit)),
-		audits: newGate(auditBytes), polls: newGate(maxPolls), messages: newGate(messageBytes),
+		audits: newGate(auditBytes), polls: newGate(maxPolls),
 		tickets: newCache[ticketKey, struct{}](maxTickets), releases: newReleases(),
 		mender: newMender(node), drain: newDrain(), metrics: newMetrics(),
 	}
@@ -199,21 +195,6 @@ func (r *relay) routes() http.Handler {
 	r.follower.Mount(mux)
 	r.keeper.Mount(mux)
 	return r.boundMessages(mux)
-}
-
-// boundMessages lets only a few large messages be read and served at once.
-func (r *relay) boundMessages(next http.Handler) http.Handler {
-	return r.refusing(func(w http.ResponseWriter, req *http.Request) error {
-		if req.Method == http.MethodPost && req.ContentLength > smallMessageBytes {
-			leave, err := r.messages.enter(req.Context(), transport.Caller(req), wire.Handoff, int(min(req.ContentLength, messageBytes)))
-			if err != nil {
-				return err
-			}
-			defer leave()
-		}
-		next.ServeHTTP(w, req)
-		return nil
-	})
 }
 
 func (r *relay) report() follow.Report {

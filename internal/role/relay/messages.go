@@ -1,0 +1,74 @@
+package relay
+
+import (
+	"io"
+	"net/http"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+const (
+	// Each connection may hold a small message. Larger ones share messageBytes.
+	smallMessageBytes = 16 << 10
+	messageBytes      = 12 << 20
+	// A large message is cut off when a step of it takes longer than this.
+	messageStepTimeout = 5 * time.Second
+	messageTimeout     = time.Minute
+)
+
+// boundMessages bounds the memory of large messages. Relays on the roster have a
+// budget of their own, so that no stranger can keep repair's messages out.
+func (r *relay) boundMessages(next http.Handler) http.Handler {
+	relays, others := newGate(messageBytes), newGate(messageBytes)
+	return r.refusing(func(w http.ResponseWriter, req *http.Request) error {
+		if req.Method == http.MethodPost && req.ContentLength > smallMessageBytes {
+			body := &meteredBody{
+				ReadCloser: req.Body, control: http.NewResponseController(w), request: req,
+				gate: others, from: transport.Caller(req), deadline: time.Now().Add(messageTimeout),
+			}
+			if _, listed := r.follower.Roster().Get(body.from); listed {
+				body.gate = relays
+			}
+			defer body.leave()
+			req = req.WithContext(req.Context()) // net/http looks at the body of its own copy
+			req.Body = body
+		}
+		next.ServeHTTP(w, req)
+		return nil
+	})
+}
+
+// A meteredBody takes its share of a gate as its bytes arrive, not on the caller's word.
+type meteredBody struct {
+	io.ReadCloser
+	control  *http.ResponseController
+	request  *http.Request
+	gate     *gate
+	from     identity.ID
+	deadline time.Time
+	credit   int
+	held     []func()
+}
+
+func (b *meteredBody) Read(p []byte) (int, error) {
+	if b.credit == 0 {
+		leave, err := b.gate.enter(b.request.Context(), b.from, wire.Handoff, smallMessageBytes)
+		if err != nil {
+			return 0, err
+		}
+		b.held, b.credit = append(b.held, leave), smallMessageBytes
+		_ = b.control.SetReadDeadline(time.Now().Add(min(messageStepTimeout, time.Until(b.deadline))))
+	}
+	n, err := b.ReadCloser.Read(p[:min(len(p), b.credit)])
+	b.credit -= n
+	return n, err
+}
+
+func (b *meteredBody) leave() {
+	for _, leave := range b.held {
+		leave()
+	}
+}
