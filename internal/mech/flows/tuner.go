@@ -6,6 +6,8 @@ import "time"
 const (
 	// More flows are kept if they raised the rate by this factor.
 	worthwhile = 1.12
+	// Fewer flows are kept if this share of the rate remains.
+	harmless = 0.93
 	// A trial paid in full if the rate rose by this share of the flows' factor.
 	nearlyAll = 0.9
 	// The epochs between trials double, up to this, while trials gain nothing.
@@ -19,6 +21,8 @@ const (
 type Tuner struct {
 	// Limit is how many flows may run now, and Most the highest that it gets.
 	Limit, Most int
+	// Least, if set, lets the tuner also try fewer flows, down to so many.
+	Least int
 	// Rate is the bytes a second in the last epoch, and FullRate in the last one
 	// that was full.
 	Rate, FullRate float64
@@ -83,17 +87,28 @@ func (t *Tuner) judge() {
 // judgeTrial is bold only after a trial that paid nearly in full, since too many
 // flows overrun a full link and some of them collapse.
 func (t *Tuner) judgeTrial() {
-	gain := t.Rate / t.beforeRate
+	gain, fewer := t.Rate/t.beforeRate, t.Limit < t.before
 	switch t.trialEpochs++; {
-	case gain < worthwhile:
+	case fewer && gain >= harmless:
+		t.tryFewer()
+	case fewer:
 		t.Limit, t.before, t.settled = t.before, 0, false
+	case gain < worthwhile:
+		t.Limit, t.settled = t.before, false
 		t.calm = min(2*t.calm, longestCalm)
 		t.wait = t.calm
+		t.tryFewer()
 	case gain > nearlyAll*float64(t.Limit)/float64(t.before):
 		t.beforeRate = t.Rate
 		t.try(t.Limit)
 	case t.trialEpochs > 1:
 		t.before, t.beforeRate, t.calm = 0, t.Rate, 1
+	}
+}
+
+func (t *Tuner) tryFewer() {
+	if t.before = 0; t.Least > 0 && t.Limit*2/3 >= t.Least {
+		t.before, t.Limit, t.settled = t.Limit, t.Limit*2/3, false
 	}
 }
 

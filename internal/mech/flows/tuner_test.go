@@ -23,3 +23,17 @@ func TestTunerFillsTheLinkWithFewFlows(t *testing.T) {
 		}
 	}
 }
+
+func TestTunerShedsFlowsThatGainNothing(t *testing.T) {
+	now := time.Unix(0, 0)
+	tuner, moved := flows.NewTuner(100, 512, now), 0
+	tuner.Least = 8
+	for range 25 {
+		moved += 1e6 * min(tuner.Limit, 25)
+		now, tuner.Full = now.Add(time.Second), true
+		tuner.Update(int64(moved), 200*time.Millisecond, now)
+	}
+	if tuner.Limit < 19 || tuner.Limit > 45 {
+		t.Errorf("25 flows fill the link, and it kept %d", tuner.Limit)
+	}
+}

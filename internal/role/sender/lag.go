@@ -27,13 +27,14 @@ const (
 
 // lag measures how a relay keeps up with its peers.
 type lag struct {
-	gained   int     // rows and signatures since the last tick
-	work     float64 // a fading sum of gained
-	worked   float64 // a fading sum of the seconds in which it owed some
-	unspread int     // rows that only it has
-	idle     float64 // seconds for which it has owed some and gained none
-	needs    float64 // seconds to catch up
-	behind   bool    // it gets no new lot or piece
+	heard    time.Time // when its have-lists last came
+	gained   int       // rows and signatures since the last tick
+	work     float64   // a fading sum of gained
+	worked   float64   // a fading sum of the seconds in which it owed some
+	unspread int       // rows that only it has
+	idle     float64   // seconds for which it has owed some and gained none
+	needs    float64   // seconds to catch up
+	behind   bool      // it gets no new lot or piece
 	since    time.Time
 	passed   bool // its lots get a spare holder each
 	stalls   bool // one of its lots stood still, and it has not caught up since
@@ -45,6 +46,10 @@ func (u *upload) findLaggards(now time.Time) {
 	u.checked = now
 	var needs []float64
 	for _, r := range u.relays {
+		if r.watching && now.Sub(r.heard) > 2*pollWait+2*u.roundTrip {
+			r.since = now // its have-lists are late, which says nothing of its lots
+			continue
+		}
 		r.measure(elapsed)
 		if len(r.holdings) > 0 {
 			needs = append(needs, r.needs)
@@ -109,7 +114,10 @@ func (h *holding) alone() int {
 // timeLeft estimates the seconds until the last piece has left the sender.
 func (u *upload) timeLeft() float64 {
 	left := int64(u.g.Rows()*u.g.Width()) - u.pieces
-	return float64(left) * u.pace.typical.Seconds() / float64(u.pace.Limit)
+	if u.pace.FullRate == 0 {
+		return float64(left) * u.pace.typical.Seconds() / float64(u.pace.Limit)
+	}
+	return float64(left) * float64(u.g.SealedBytes()) / u.pace.FullRate
 }
 
 // findStalls steps in for lots whose swarm stands still. It takes a few at a

@@ -108,7 +108,7 @@ func (u *upload) watch(r *relay, now time.Time) {
 	callRelay(u, r, wire.Haves, request, request.Wait, func(reply wire.HavesReply, err error) error {
 		r.watching = false
 		if wire.Unknown.Has(err) || err == nil {
-			r.boot, r.version = reply.Boot, reply.Version
+			r.boot, r.version, r.heard = reply.Boot, reply.Version, time.Now()
 			u.noteHaves(watched, reply)
 		}
 		return nil

@@ -12,7 +12,7 @@ const (
 	// From this round trip on, a link needs more flows and more bytes in flight.
 	longRoundTrip = 15 * time.Millisecond
 
-	shortFirstFlows, longFirstFlows = 12, 40
+	shortFirstFlows, longFirstFlows = 12, 32
 	// Bytes in flight are sent again after a kill, and have no copies yet.
 	shortFlightBytes, longFlightBytes = 48 << 20, 160 << 20
 
@@ -50,15 +50,19 @@ func (p *pace) setRoundTrip(roundTrip time.Duration) {
 		p.Limit = min(p.Limit, p.Most)
 		return
 	}
-	p.Most = p.flowsFor(longFlightBytes)
-	p.Widen(longFirstFlows)
+	if p.Most = p.flowsFor(longFlightBytes); p.typical == 0 {
+		p.Widen(longFirstFlows)
+	}
 }
 
 // observe takes the time in which a piece reached a holder.
 func (p *pace) observe(took time.Duration) {
 	p.recent = append(p.recent[max(len(p.recent)-recentPieces+1, 0):], took)
 	p.typical = slices.Sorted(slices.Values(p.recent))[len(p.recent)/2]
-	if quick := max(quickFloor, time.Duration(quickRoundTrips*float64(p.roundTrip))); took < quick && p.typical < quick {
+	// The median hides starved flows, so the link's rate must bear it out.
+	quick := max(quickFloor, time.Duration(quickRoundTrips*float64(p.roundTrip)))
+	needed := int(p.FullRate * quick.Seconds() / float64(p.pieceBytes))
+	if p.Least = max(needed, shortFirstFlows); took < quick && p.Limit < needed+needed/4 {
 		p.Widen(p.Limit + 1)
 	}
 }

@@ -130,7 +130,7 @@ func (u *upload) tried(t *try, err error, now time.Time) error {
 	h.relay.puts--
 	p.running = slices.DeleteFunc(p.running, func(other *try) bool { return other == t })
 	if err == nil {
-		p.arrived = true
+		p.arrived, h.relay.silentFrom = true, now
 		u.pace.observe(now.Sub(t.started))
 		u.received(h, p.row, now)
 		for _, loser := range p.running {

@@ -2,6 +2,7 @@ package sender
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 const (
 	// A relay that does not answer within this and a few round trips has failed once.
 	leastAnswerTime = 1500 * time.Millisecond
+	mostSilence     = 15 * time.Second
 	// A relay that refuses lots, or was given up, is left alone this long while
 	// others can take its place, and for starvedRest when none can.
 	fullRest    = 30 * time.Second
@@ -23,6 +25,7 @@ const (
 // A standing says how far the upload relies on a relay.
 type standing struct {
 	failures    int       // calls in a row without an answer
+	silentFrom  time.Time // when the first of them began
 	failedAt    time.Time // when the last of them ended
 	down        bool      // given up, until it answers again
 	distrusted  bool      // it signed for what it could not show
@@ -76,13 +79,25 @@ func (u *upload) judge(r *relay, began time.Time, took time.Duration, err error)
 	if r.failures > 0 && began.Before(r.failedAt) {
 		return // the same failure, seen by another call
 	}
-	if r.failures > 0 && u.answered.After(r.failedAt) {
+	if r.failures == 0 {
+		r.silentFrom = began
+	} else if u.answered.After(r.failedAt) && now.Sub(r.silentFrom) >= u.silenceAllowed(err) {
 		u.giveUp(r, err)
 		return
 	}
 	r.failures, r.failedAt = r.failures+1, now
 	u.Progress.Wait(err.Error())
 	u.refreshRoster(now, starvedRest)
+}
+
+// silenceAllowed returns how long a relay may fail with err. On a full link the
+// sender's own pieces starve some calls, and a silent holder can be replaced
+// later at no cost, as long as the upload still runs.
+func (u *upload) silenceAllowed(err error) time.Duration {
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return 0
+	}
+	return min(time.Duration(u.timeLeft()*float64(time.Second)), mostSilence)
 }
 
 func (u *upload) measureRoundTrip() {
@@ -119,7 +134,7 @@ func (u *upload) rest(r *relay, why error) {
 
 // reconsider tells the placer whether r may get lots.
 func (u *upload) reconsider(r *relay) {
-	exclude := r.down || r.distrusted || !r.restedAt.IsZero() || r.behind && !u.starved
+	exclude := r.down || r.distrusted || r.failures > 0 && !u.starved || !r.restedAt.IsZero() || r.behind && !u.starved
 	if exclude && !r.excluded {
 		u.placer.Exclude(r.ID)
 	} else if !exclude && r.excluded {
