@@ -53,11 +53,3 @@ func (f transferFile) read() (list []*transfer, err error) {
 	}
 	return list, nil
 }
-
-func (f transferFile) write(list []*transfer) error {
-	data, err := json.Marshal(list)
-	if err != nil {
-		return err
-	}
-	return fault.Local.Wrap(disk.WriteFile(f.path, data, 0o600))
-}

@@ -2,12 +2,14 @@ package web
 
 import (
 	"context"
+	"encoding/json"
 	"reflect"
 	"runtime/debug"
 	"slices"
 	"sync"
 
 	"baton/internal/core/fault"
+	"baton/internal/mech/disk"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
@@ -49,6 +51,7 @@ type transfers struct {
 	slots int
 	work  func(context.Context, job, *progress.Tracker) (outcome, error)
 
+	saving  sync.Mutex // taken before mu
 	mu      sync.Mutex
 	list    []*transfer // oldest first
 	last    int         // the highest number given out
@@ -121,25 +124,20 @@ func (ts *transfers) next() (first *transfer) {
 func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 	ctx, t.cancel = context.WithCancel(ctx)
 	t.State, t.Problem, t.Warnings = running, nil, nil
-	t.tracker = progress.New(func(message string) {
-		ts.mu.Lock()
-		defer ts.mu.Unlock()
-		if len(t.Warnings) < maxWarnings {
-			t.Warnings = append(t.Warnings, message)
-		}
-	})
+	t.tracker = progress.New(func(message string) { ts.warn(t, message) })
 	ts.announce()
 	j, tracker := t.Job, t.tracker
 	return func() {
 		result, err := ts.work(ctx, j, tracker)
-		ts.finish(t, result, err, ctx.Err() != nil)
+		_ = ts.update(func() (*transfer, error) {
+			t.finish(result, err, ctx.Err() != nil)
+			return t, nil
+		})
 		debug.FreeOSMemory() // the page may now idle for days
 	}
 }
 
-func (ts *transfers) finish(t *transfer, result outcome, err error, cut bool) {
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
+func (t *transfer) finish(result outcome, err error, cut bool) {
 	t.transferView = t.view()
 	t.cancel()
 	t.tracker, t.cancel, t.Waiting = nil, nil, ""
@@ -151,23 +149,29 @@ func (ts *transfers) finish(t *transfer, result outcome, err error, cut bool) {
 	default:
 		t.State, t.Problem = failed, problemOf(err)
 	}
-	if err := ts.save(); err != nil {
-		t.Warnings = append(t.Warnings, err.Error())
-	}
 }
 
 // add queues a job. One that is in the list and not done is resumed instead.
-func (ts *transfers) add(j job, heading string) (transferView, error) {
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
+func (ts *transfers) add(j job, heading string) (added transferView, err error) {
+	err = ts.update(func() (*transfer, error) {
+		t, err := ts.entry(j, heading)
+		if err == nil {
+			t.resume()
+			added = t.view()
+		}
+		return t, err
+	})
+	return added, err
+}
+
+func (ts *transfers) entry(j job, heading string) (*transfer, error) {
 	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return reflect.DeepEqual(t.Job, j) }); i >= 0 {
-		ts.list[i].resume()
-		return ts.list[i].view(), ts.save()
+		return ts.list[i], nil
 	}
 	if len(ts.list) >= maxTransfers {
 		oldest := slices.IndexFunc(ts.list, func(t *transfer) bool { return t.State == done })
 		if oldest < 0 {
-			return transferView{}, fault.Later.Errorf("%d transfers are unfinished, which is the most that the list holds", maxTransfers)
+			return nil, fault.Later.Errorf("%d transfers are unfinished, which is the most that the list holds", maxTransfers)
 		}
 		ts.list = slices.Delete(ts.list, oldest, oldest+1)
 	}
@@ -177,11 +181,7 @@ func (ts *transfers) add(j job, heading string) (transferView, error) {
 		t.Delivery = j.Receive.Delivery.String()
 	}
 	ts.list = append(ts.list, t)
-	if err := ts.save(); err != nil {
-		ts.list = ts.list[:len(ts.list)-1]
-		return transferView{}, err
-	}
-	return t.view(), nil
+	return t, nil
 }
 
 func (t *transfer) resume() {
@@ -190,33 +190,65 @@ func (t *transfer) resume() {
 	}
 }
 
-// steer stops, resumes or removes a transfer. Repeating an action is harmless.
+// steer stops, resumes or removes a transfer.
 func (ts *transfers) steer(number int, action string) error {
+	return ts.update(func() (*transfer, error) {
+		i := slices.IndexFunc(ts.list, func(t *transfer) bool { return t.Number == number })
+		if i < 0 {
+			return nil, fault.NotFound.Errorf("that transfer is no longer in the list")
+		}
+		t := ts.list[i]
+		switch {
+		case action == "stop" && t.State == running:
+			t.cancel()
+		case action == "stop" && t.State == queued:
+			t.State = stopped
+		case action == "resume":
+			t.resume()
+		case action == "remove" && t.State != running:
+			ts.list = slices.Delete(ts.list, i, i+1)
+		default:
+			return nil, fault.Usage.Errorf("a transfer that is %s does not allow that", t.State)
+		}
+		return t, nil
+	})
+}
+
+// update applies edit to one transfer, and returns when the list is synced. The
+// work and the page don't wait for the disk: they learn of the change at once.
+func (ts *transfers) update(edit func() (*transfer, error)) error {
 	ts.mu.Lock()
-	defer ts.mu.Unlock()
-	i := slices.IndexFunc(ts.list, func(t *transfer) bool { return t.Number == number })
-	if i < 0 {
-		return nil
+	t, err := edit()
+	ts.announce()
+	ts.mu.Unlock()
+	if err != nil {
+		return err
 	}
-	switch t := ts.list[i]; {
-	case action == "stop" && t.State == running:
-		t.cancel()
-	case action == "stop" && t.State == queued:
-		t.State = stopped
-	case action == "stop":
-	case action == "resume":
-		t.resume()
-	case action == "remove" && t.State != running:
-		ts.list = slices.Delete(ts.list, i, i+1)
-	default:
-		return fault.Usage.Errorf("a transfer that is %s does not allow that", t.State)
+	if err := ts.save(); err != nil {
+		ts.warn(t, "the list of transfers is not saved: "+err.Error())
 	}
-	return ts.save()
+	return nil
 }
 
 func (ts *transfers) save() error {
-	ts.announce()
-	return ts.file.write(ts.list)
+	ts.saving.Lock()
+	defer ts.saving.Unlock()
+	ts.mu.Lock()
+	data, err := json.Marshal(ts.list)
+	ts.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(ts.file.path, data, 0o600)
+}
+
+func (ts *transfers) warn(t *transfer, message string) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if len(t.Warnings) < maxWarnings {
+		t.Warnings = append(t.Warnings, message)
+		ts.announce()
+	}
 }
 
 func (ts *transfers) announce() {

@@ -45,8 +45,8 @@ func openBrowser(t testing.TB) *tab {
 	b := &tab{t: t, downloads: t.TempDir()}
 	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(stopBrowser)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
+	ctx, _ = chromedp.NewContext(ctx)
+	t.Cleanup(func() { _ = chromedp.Cancel(ctx) }) // a browser that is killed leaves files behind
 	b.ctx = ctx
 	ct.Check(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 860)))
 	ct.Must(chromedp.CallBrowser(ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads}))(t)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"baton/internal/core/identity"
 	"baton/internal/lab/cluster"
@@ -126,6 +127,8 @@ func (s *story) receivePartThenAll() {
 	s.shoot("inbox")
 	s.click(title)
 	s.see("Please sign by Friday.", "453 files")
+	s.click("Check now")
+	s.see("Every lot has 3 copies")
 	s.wantState(s.bob, "waiting")
 
 	s.click("picture") // its tick box comes first
@@ -135,7 +138,9 @@ func (s *story) receivePartThenAll() {
 	s.do("open a folder by keyboard", chromedp.KeyEvent("\r"))
 	s.click("Next")
 	s.see("201–400 of 450")
-	s.click("frame.000300.dpx")
+	s.click("frame.000299.dpx")
+	s.do("untick it, and tick the next, by keyboard", chromedp.KeyEvent(" "+kb.ArrowDown+" \t"))
+	s.until(`document.activeElement.textContent === "Previous"`)
 	s.click("Reel 1")
 	s.see("reel 1.edl")
 	s.fill("Search files", "[v2]")
@@ -155,11 +160,10 @@ func (s *story) receivePartThenAll() {
 	ct.Check(s.t, ct.Want("files received", len(ct.Must(filepath.Glob(filepath.Join(part, "Reel 1", "*", "*")))(s.t)), 2))
 	s.wantState(s.bob, "receiving")
 
-	whole := s.t.TempDir()
-	s.click("Receive all")
-	s.fill("place", whole+"\n")
+	s.click("Receive all") // into the same folder, which the page remembers
+	s.click("Receive")
 	s.see("Your receipt is on record")
-	ct.Check(s.t, s.want.Check(filepath.Join(whole, "Reel 1")))
+	ct.Check(s.t, s.want.Check(filepath.Join(part, "Reel 1")))
 	s.wantState(s.bob, "complete")
 }
 
@@ -187,7 +191,7 @@ func (s *story) follow() {
 	s.until(`document.querySelector(".facts").innerText.includes("Never")`)
 
 	ct.Check(s.t, s.c.Fullest(1)[0].Kill())
-	s.click("Check again")
+	s.click("Check now")
 	s.see("fewer than 3 copies")
 	s.shoot("short")
 }

@@ -56,11 +56,13 @@ export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 export const visible = () =>
   document.hidden && new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
 
-// repeat calls work now, and again after each pause, until signal aborts.
+// repeat calls work now, and again after each pause, until signal aborts. Work
+// that takes long, such as reading many large records, gets longer pauses.
 export async function repeat(signal, ms, work) {
   while (!signal.aborted) {
+    const began = performance.now();
     await work();
-    await pause(ms);
+    await pause(Math.max(ms, Math.min(60_000, 5 * (performance.now() - began))));
     await visible();
   }
 }

@@ -1,5 +1,5 @@
 // The frame of the page, and its routes.
-import { events, me, signIn } from "./api.js";
+import { events, get, me, setMe, signIn } from "./api.js";
 import { contactsView } from "./contacts.js";
 import { deliveryView } from "./delivery.js";
 import { fill, h, icon } from "./dom.js";
@@ -69,6 +69,7 @@ try {
   events.addEventListener("signedout", () => { session.abort(); drawSignedOut(); });
   drawSide();
   addEventListener("hashchange", route);
+  addEventListener("focus", () => get("me").then(setMe, () => {})); // the command line may have changed the contacts
   route();
   watchTransfers(session.signal);
 } catch {

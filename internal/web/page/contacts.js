@@ -17,7 +17,7 @@ export function contactsView(signal) {
   const draw = () => rows.show(Object.entries(me.contacts).filter((pair) => pair.join(" ").toLowerCase().includes(filter)));
   events.addEventListener("me", draw, { signal });
   draw();
-  get("me", signal).then(setMe, () => {}); // the command line may have changed them
+  get("me", signal).then(setMe, () => {});
 
   const adder = form(".pad", h(".columns",
     field("Name", h("input", { name: "name", required: true, autocomplete: "off" })),

@@ -1,6 +1,6 @@
 // The picture of where a delivery is held.
 import { get } from "./api.js";
-import { badge, button, card, fill, h, latest, loading, paged, problem, table } from "./dom.js";
+import { badge, button, card, empty, fill, h, latest, loading, paged, problem, table } from "./dom.js";
 import { count } from "./format.js";
 
 // maxStacks bounds the picture. Beyond it a stack stands for a run of lots, and
@@ -33,7 +33,7 @@ function verdict(held) {
   const none = held.by_lot.filter((copies) => copies === 0).length;
   if (held.short_lots === 0) return [badge("good", "Safe"), `Every lot has ${count(held.min_copies, "copy", "copies")} or more.`];
   const short = `${count(held.short_lots, "lot has", "lots have")} fewer than ${count(held.copies, "copy", "copies")}`;
-  if (none === 0) return [badge("warn", "Short"), `${short}. The relays mend this by themselves.`];
+  if (none === 0) return [badge("warn", "Short"), `${short}. The relays mend this.`];
   return [badge("bad", "At risk"), `${short}, and ${count(none, "has", "have")} none. Parity can rebuild a few such lots.`];
 }
 
@@ -47,12 +47,14 @@ export function custodyPicture(held) {
   ];
 }
 
-export function custodyCard(signal, id) {
+// A check audits every holder, so a recipient's is made only on request.
+export function custodyCard(signal, id, atOnce) {
   const body = h(".custody");
   const check = latest(() => {
     fill(body, loading("Asking the relays what they hold…"));
     return get(`deliveries/${id}/custody`, signal);
   }, (held) => fill(body, custodyPicture(held)), (error) => fill(body, h(".pad", problem(error))));
-  check();
-  return card("Custody", button(".small", "Check again", check), body);
+  if (atOnce) check();
+  else fill(body, empty("Held by volunteer relays", "Check now asks each of them to prove what it holds."));
+  return card("Custody", button(".small", "Check now", check), body);
 }

@@ -1,7 +1,7 @@
 // One delivery: its record, its custody, its files, and the changes to it.
 import { download, events, get, me, post, repeat } from "./api.js";
 import { custodyCard } from "./custody.js";
-import { ask, button, card, choice, empty, field, fill, h, icon, latest, loading, paged, problem, searchBox, table, toast } from "./dom.js";
+import { ask, badge, button, card, choice, empty, field, fill, h, icon, latest, loading, paged, problem, searchBox, table, toast } from "./dom.js";
 import { askReceive, filesCard } from "./files.js";
 import { canReceive, deliveryBadge, expiries, heading, inboxBadge, isOpen, recipientBadge, size, when, who } from "./format.js";
 import { peoplePicker } from "./people.js";
@@ -34,7 +34,7 @@ function changes(id, show) {
 function facts(d) {
   const fact = (name, value) => h("", h("dt", name), h("dd", value));
   return h("dl.facts",
-    fact("From", h("bdi", d.from === me.id ? "You" : who(d.from_name, d.from))),
+    fact("From", d.from === me.id ? "You" : [h("bdi", who(d.from_name, d.from)), !d.from_name && [" ", badge("warn", "Not a contact")]]),
     fact("Size", size(d.bytes)),
     fact("Handed off", when(d.handed_off) || "Not yet"),
     d.released ? fact("On the relays", "Released") : isOpen(d) && fact("Expires", when(d.expires) || "Never"),
@@ -99,7 +99,7 @@ export function deliveryView(signal, id, box) {
     stage = now;
     const onlabel = ({ name, title, note }) => show({ ...shown, name, title, note });
     fill(files, (canReceive(d) || d.my_state === "complete") && filesCard(signal, id, canReceive(d), onlabel));
-    fill(pair, held && fill(custody, custodyCard(signal, id)), recipients.el);
+    fill(pair, held && fill(custody, custodyCard(signal, id, d.from === me.id)), recipients.el);
     fill(last, evidence.el);
   }
 

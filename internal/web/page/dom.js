@@ -112,6 +112,24 @@ export function paged(perPage, draw) {
   return { el, show: (all) => { items = all; go(offset); } };
 }
 
+// arrowKeys lets the arrow keys move between a list's rows, and Tab leave the
+// list in one step.
+export function arrowKeys(list, rowSelector) {
+  const controls = (el) => [...el.querySelectorAll("input:enabled, button")];
+  const only = (row) => controls(list).forEach((control) => (control.tabIndex = !row || row.contains(control) ? 0 : -1));
+  list.addEventListener("focusin", (event) => only(event.target.closest(rowSelector)));
+  list.addEventListener("focusout", () => only(null));
+  list.addEventListener("keydown", (event) => {
+    const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
+    if (!step || event.target === list) return;
+    event.preventDefault();
+    const rows = [...list.querySelectorAll(rowSelector)].filter((row) => !row.hidden && controls(row).length > 0);
+    const next = rows[rows.indexOf(event.target.closest(rowSelector)) + step];
+    if (next) controls(next)[0].focus();
+  });
+  return list;
+}
+
 export const crumbs = (trail, go) =>
   h("nav.crumbs", { "aria-label": "Folders" }, trail.map((step, i) => button(".plain", step.name, () => go(step), { "data-key": `crumb${i}` })));
 

@@ -1,6 +1,6 @@
 // A package's files, and the choice of which to receive.
 import { get, post } from "./api.js";
-import { ask, button, card, crumbs, empty, fill, h, icon, latest, loading, pager, problem, searchBox, table } from "./dom.js";
+import { arrowKeys, ask, button, card, crumbs, empty, fill, h, icon, latest, loading, pager, problem, searchBox, table } from "./dom.js";
 import { count, size, when } from "./format.js";
 import { placePicker } from "./places.js";
 import { limitField } from "./send.js";
@@ -48,7 +48,7 @@ export function askReceive(id, bytes, spans = []) {
 
 // filesCard calls onlabel with the package's title and note.
 export function filesCard(signal, id, mayChoose, onlabel) {
-  const chosen = new Choice(), trail = h(""), tally = h(".tools"), rows = h(".scroll", loading("Reading the file list…")), foot = h("");
+  const chosen = new Choice(), trail = h(""), tally = h(".tools"), rows = arrowKeys(h(".scroll", loading("Reading the file list…")), "tr"), foot = h("");
   const search = searchBox("Search files", (filter) => show({ ...at, filter, offset: 0 }));
   const read = (where, more = "") => get(`deliveries/${id}/files?${new URLSearchParams(where)}${more}`, signal);
   let at, list;

@@ -1,6 +1,6 @@
 // Picks recipients from the contacts.
 import { me } from "./api.js";
-import { button, fill, h, searchBox } from "./dom.js";
+import { arrowKeys, button, fill, h, searchBox } from "./dom.js";
 import { count } from "./format.js";
 
 // peoplePicker's chosen() returns the ids of the ticked contacts, and the pasted ones.
@@ -22,21 +22,10 @@ export function peoplePicker(leaveOut = new Set()) {
   }
   const list = h(".people", { role: "group", "aria-label": "Contacts" }, rows.map((row) => row.el));
   if (rows.length === 0) fill(list, h("p.dim", "There is no contact to choose. Paste an id below, or add one under Contacts."));
-  // Arrow keys move within the list, so that Tab passes a thousand contacts in one step.
+  arrowKeys(list, "label");
   const shown = () => rows.filter((row) => !row.el.hidden);
-  const enterAt = (first) => rows.forEach((row) => (row.box.tabIndex = row === first ? 0 : -1));
-  list.addEventListener("keydown", (event) => {
-    const step = { ArrowDown: 1, ArrowUp: -1 }[event.key], all = shown();
-    const next = step && all[all.findIndex((row) => row.box === event.target) + step];
-    if (!next) return;
-    event.preventDefault();
-    enterAt(next);
-    next.box.focus();
-  });
-  enterAt(rows[0]);
   const search = searchBox("Search contacts", (text) => {
     for (const row of rows) row.el.hidden = !row.name.includes(text.toLowerCase());
-    enterAt(shown()[0]);
   });
   const others = h("input", { name: "others", placeholder: "Or paste ids, with commas between them", "aria-label": "Other recipients' ids", spellcheck: "false", autocomplete: "off" });
   return {

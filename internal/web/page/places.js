@@ -1,12 +1,12 @@
 // Picks a file or folder of the machine that baton runs on.
 import { post } from "./api.js";
-import { ask, button, crumbs, empty, fill, h, icon, latest, loading, pager, problem, searchBox, table } from "./dom.js";
+import { arrowKeys, ask, button, crumbs, empty, fill, h, icon, latest, loading, pager, problem, searchBox, table } from "./dom.js";
 import { size, when } from "./format.js";
 
 const perPage = 200;
 
 function browse(withFiles, onpick) {
-  const trail = h(""), rows = h(".scroll", loading("Reading the folder…")), foot = h("");
+  const trail = h(""), rows = arrowKeys(h(".scroll", loading("Reading the folder…")), "tr"), foot = h("");
   const search = searchBox("Filter", (filter) => show(wanted, filter));
   let here = JSON.parse(localStorage.folder ?? '{"text":"~"}'), wanted = here;
   const open = (entry) => {
