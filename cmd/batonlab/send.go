@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +21,7 @@ import (
 func init() {
 	options := sender.Options{Plan: load.SmallStripes}
 	var to string
+	var verbose bool
 	var limit units.Rate
 	cmd := &cobra.Command{
 		Use: "send PATH --to WHO", Short: "Send as baton does, but in several small stripes", Args: cobra.ExactArgs(1), Hidden: true,
@@ -32,7 +34,9 @@ func init() {
 			if err != nil {
 				return err
 			}
-			options.Path = args[0]
+			if options.Path = args[0]; verbose {
+				slog.SetLogLoggerLevel(slog.LevelDebug)
+			}
 			if options.To, err = account.Recipients(h, []string{to}); err != nil {
 				return err
 			}
@@ -52,6 +56,7 @@ func init() {
 	flags := cmd.Flags()
 	flags.StringVar(&to, "to", "", "the recipients")
 	flags.StringVar(&options.Title, "title", "", "of the package")
+	flags.BoolVar(&verbose, "verbose", false, "say which relays fall out, and why")
 	flags.IntVar(&options.Copies, "copies", 3, "of each lot")
 	flags.Var(&limit, "limit", "on the rate")
 	flags.Var((*units.Duration)(&options.Keep), "keep", "after the last recipient signs")

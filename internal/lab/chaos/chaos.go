@@ -49,11 +49,17 @@ type shape struct {
 }
 
 func drawShape(random *rand.Rand) shape {
-	s := shape{relays: 8 + random.IntN(5), records: 5, faulty: 1, timeScale: 30 << random.IntN(2), capacity: 100e6, largest: 12e6}
+	s := shape{relays: 8 + random.IntN(5), records: 5, faulty: 1, timeScale: 12, capacity: 100e6, largest: 4e6}
+	if random.IntN(4) == 0 { // repair is quick enough to race with everything, at much cost in probes
+		s.timeScale = 40
+	}
+	if random.IntN(3) == 0 { // some packages have stripes of full width
+		s.largest = 12e6
+	}
 	if random.IntN(6) == 0 {
 		s.records, s.faulty = 7, 2
 	}
-	if random.IntN(8) == 0 {
+	if random.IntN(10) == 0 {
 		s.overloaded, s.capacity, s.largest = true, 40e6/int64(s.relays), 4e6
 	}
 	return s
@@ -136,6 +142,9 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 		} else {
 			l.records = append(l.records, m)
 		}
+	}
+	if l.Seed%4 != 0 { // in the other runs every copy must be there
+		l.budget.mostLosers = copies - 1
 	}
 	l.castLiars(random)
 	for _, m := range l.machines() {

@@ -49,6 +49,6 @@ func (m *machine) reform(start time.Time) {
 	defer m.release()
 	m.locked(func() error { m.reformed = true; return nil })
 	m.lab.history.Add(history.Event{Start: start, Fault: &history.Fault{
-		Kind: "lying " + m.role + " (" + m.lie + ")", Nodes: []string{m.name}, Live: true, Loses: !onlyAsKeeper(m.lie),
+		Kind: "lying " + m.role + " (" + m.lie + ")", Nodes: []string{m.name}, Liar: m.addr, Live: true, Loses: !onlyAsKeeper(m.lie),
 	}})
 }

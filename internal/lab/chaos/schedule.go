@@ -104,7 +104,8 @@ func (m *machine) workload() (weight int) {
 type budget struct {
 	mu sync.Mutex
 	// losers are the only relays that may lose data, k-1 at most, as any two may share a lot.
-	losers []*machine
+	losers     []*machine
+	mostLosers int
 	// forgetful is the record node that lost data last. Operators restore one at a time.
 	forgetful    *machine
 	logged       int // the length of its log at that time
@@ -119,7 +120,7 @@ func (b *budget) spend(m *machine) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if m.isRelay() {
-		if !slices.Contains(b.losers, m) && len(b.losers) < copies-1 {
+		if !slices.Contains(b.losers, m) && len(b.losers) < b.mostLosers {
 			b.losers = append(b.losers, m)
 		}
 		return slices.Contains(b.losers, m)

@@ -74,14 +74,17 @@ func (m *machine) lotFiles() (files []lotFile) {
 	return files
 }
 
-// pieces returns what follows the header in a lot file's bytes.
+// pieces returns what follows the header in a lot file's bytes, or nil if the header is not whole.
 func pieces(file []byte) []byte {
-	const preamble, lengthAt = 20, 12
-	if len(file) < preamble {
+	const lengthAt, checksumAt, preamble = 12, 16, 20
+	if len(file) < preamble || !bytes.HasPrefix(file, []byte("batonlot")) {
 		return nil
 	}
-	header := preamble + int64(binary.BigEndian.Uint32(file[lengthAt:]))
-	return bytes.TrimLeft(file[min(header, int64(len(file))):], "\x00")
+	end := min(preamble+int64(binary.BigEndian.Uint32(file[lengthAt:])), int64(len(file)))
+	if crc32.Checksum(file[preamble:end], crc32.MakeTable(crc32.Castagnoli)) != binary.BigEndian.Uint32(file[checksumAt:]) {
+		return nil
+	}
+	return bytes.TrimLeft(file[end:], "\x00")
 }
 
 // damage rewrites the lot files of delivery, or all if that is "".

@@ -17,7 +17,7 @@ import (
 // reports whether this process has the rights for that.
 func Isolate(ctx context.Context, cmd *exec.Cmd) bool {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-	isolated := &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
+	isolated := &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Setsid: true, Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
 	trial := exec.CommandContext(ctx, "ip", "link", "set", "lo", "up")
 	trial.SysProcAttr = isolated
 	if trial.Run() != nil {
@@ -40,7 +40,7 @@ func IsIsolated() bool {
 }
 
 func nodeAttributes(ownGroup bool, group int) *syscall.SysProcAttr {
-	attributes := &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	attributes := &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
 	if ownGroup {
 		attributes.Credential = &syscall.Credential{Uid: uint32(os.Getuid()), Gid: uint32(group)}
 	}

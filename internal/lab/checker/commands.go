@@ -63,6 +63,8 @@ func (c *checker) allowed(cmd command, query bool) bool {
 		return false
 	case cmd.Verb == history.Receive:
 		return d.excused(cmd.User, cmd.end) && slices.Contains([]int{exitOther, exitNotFound, exitIntegrity}, cmd.Code)
+	case cmd.Verb == history.Status && cmd.Code == exitIntegrity: // the node that was asked is caught lying
+		return slices.ContainsFunc(c.faults, func(f fault) bool { return f.Liar != "" && f.Liar == cmd.Target && cmd.start.Before(f.end) })
 	case cmd.Verb == history.Status:
 		return cmd.Code == exitNotFound && began(d.runs(history.Revoke, cmd.User)).Before(cmd.end)
 	case cmd.Verb == history.Add, cmd.Verb == history.Revoke, cmd.Verb == history.Cancel:

@@ -51,17 +51,17 @@ func (c *checker) checkCopies(d *delivery, now census) {
 	losers := c.losers(began(d.sends), now.end)
 	_, lots := d.shape()
 	for lot := range lots {
-		// Copies count if they agree, and a file of zeros has no checksum.
+		// Copies count if they agree, and a file with no header or only zeros has no checksum.
 		var best int
 		agreeing := map[uint32]int{}
 		for _, disk := range now.Disks {
-			if sum := disk.Lots[d.id][lot]; sum != 0 {
+			if sum := disk.Lots[d.id][lot]; sum != 0 && !slices.Contains(losers, disk.Node) {
 				agreeing[sum]++
 				best = max(best, agreeing[sum])
 			}
 		}
 		if best < d.Copies-len(losers) {
-			c.broke(Copies, "at %s the disks held %d copies of lot %d of %.12s, handed off at %s; relays that had lost data: %v",
+			c.broke(Copies, "at %s the disks held %d copies of lot %d of %.12s, handed off at %s, apart from relays that had lost data: %v",
 				clock(now.start), best, lot, d.id, clock(d.handedOff()), losers)
 			return
 		}

@@ -132,6 +132,8 @@ type Fault struct {
 	Live bool `json:"live,omitempty"`
 	// Loses means that the nodes lost data that they had synced.
 	Loses bool `json:"loses,omitempty"`
+	// Liar is the address of a node that lied.
+	Liar string `json:"liar,omitempty"`
 	// Ruins names a delivery of which every copy was damaged.
 	Ruins string `json:"ruins,omitempty"`
 }

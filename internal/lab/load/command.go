@@ -14,7 +14,7 @@ import (
 const (
 	tryLater = 75
 	// An overdue command is asked for its stacks, which are long.
-	stderrBytes, stackBytes = 1500, 200_000
+	stderrBytes, stackBytes = 3000, 300_000
 	retryPause              = 200 * time.Millisecond
 )
 
@@ -95,6 +95,8 @@ func cutShort(ctx context.Context, process *cluster.Process, after time.Duration
 // insist runs c as a user would who is told to try later, or whose command was
 // killed: again, until it gives another answer or it is time to give up.
 func (r *Run) insist(ctx context.Context, c call, kills []time.Duration, giveUp time.Time) history.Command {
+	ctx, cancel := r.patiently(ctx)
+	defer cancel()
 	for run := 0; ; run++ {
 		if c.cut = 0; run < len(kills) {
 			c.cut = kills[run]

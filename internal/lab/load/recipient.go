@@ -21,11 +21,13 @@ const (
 
 // watchInbox returns when user has heard of every delivery that is planned for it.
 func (r *Run) watchInbox(ctx context.Context, user string) {
-	for r.await(ctx, 0); progress.Sleep(ctx, inboxEvery/2+rand.N(inboxEvery)) == nil; {
+	watching, cancel := r.patiently(ctx)
+	defer cancel()
+	for r.await(ctx, 0); progress.Sleep(watching, inboxEvery/2+rand.N(inboxEvery)) == nil; {
 		awaited, due := r.awaited(user)
 		if !awaited {
 			return
-		} else if due {
+		} else if due && (len(r.homes) < len(r.Users) || rand.IntN(4) == 0) { // a local sender tells its recipients
 			r.readInbox(ctx, user)
 		}
 	}

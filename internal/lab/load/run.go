@@ -26,7 +26,7 @@ type Config struct {
 	Lab      string          // the batonlab program, which sends in small stripes
 	Dir, Out string          // for the sources, and for what is received
 	Start    time.Time
-	// Patience is how long after the last planned start the work may take.
+	// Patience is how long a transfer may take, from its start or the plan's end if that is later.
 	Patience time.Duration
 	History  *history.Writer
 
@@ -98,28 +98,19 @@ func New(config Config) (*Run, error) {
 
 // Play runs the local users' transfers and changes to their end.
 func (r *Run) Play(ctx context.Context) {
-	timed, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		r.await(timed, r.Over)
-		_ = progress.Sleep(timed, r.Patience)
-		cancel()
-	}()
 	for _, j := range r.jobs {
 		if r.homes[j.from] != nil {
-			r.work.Go(func() { r.send(timed, j) })
+			r.work.Go(func() { r.send(ctx, j) })
 		}
 	}
 	for user := range r.homes {
-		r.work.Go(func() { r.watchInbox(timed, user) })
+		r.work.Go(func() { r.watchInbox(ctx, user) })
 	}
 	r.work.Wait()
 
 	// Other machines may have added recipients since the last look.
-	timed, stop := context.WithTimeout(ctx, r.Patience)
-	defer stop()
 	for user := range r.homes {
-		r.work.Go(func() { r.readInbox(timed, user) })
+		r.work.Go(func() { r.readInbox(ctx, user) })
 	}
 	r.work.Wait()
 }
@@ -127,11 +118,9 @@ func (r *Run) Play(ctx context.Context) {
 // Conclude follows [Run.Play], and checks proofs and copies. It fails only if the
 // lab has: what baton gets wrong is for the checker to find in the history.
 func (r *Run) Conclude(ctx context.Context) error {
-	timed, cancel := context.WithTimeout(ctx, r.Patience)
-	defer cancel()
 	for _, d := range r.known() {
 		if r.homes[d.job.from] != nil {
-			r.work.Go(func() { r.conclude(timed, d) })
+			r.work.Go(func() { r.conclude(ctx, d) })
 		}
 	}
 	r.work.Wait()
@@ -147,6 +136,17 @@ func (r *Run) await(ctx context.Context, at time.Duration) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// patiently returns a context that ends when work that starts now is overdue.
+func (r *Run) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		r.await(ctx, r.Over)
+		_ = progress.Sleep(ctx, r.Patience)
+	}()
+	return ctx, cancel
 }
 
 // Busy reports whether a client is running.

@@ -55,7 +55,7 @@ func (r *Run) send(ctx context.Context, j *job) {
 }
 
 func (r *Run) sendCall(j *job, source string) call {
-	c := r.call(j.from, history.Send, source, "--to", strings.Join(j.to, ","), "--title", MarkInTitle,
+	c := r.call(j.from, history.Send, source, "--to", strings.Join(j.to, ","), "--title", MarkInTitle, "--verbose",
 		"--copies", strconv.Itoa(r.Copies), "--keep", j.keep.String(), "--expires", j.expires.String())
 	c.Job, c.args = j.bytes, append(c.args, j.limitFlags()...)
 	if r.Overloaded {
@@ -124,6 +124,8 @@ func (r *Run) verify(ctx context.Context, d *delivery, file string, forged bool)
 }
 
 func (r *Run) awaitCopies(ctx context.Context, d *delivery) {
+	ctx, cancel := r.patiently(ctx)
+	defer cancel()
 	for {
 		asked := r.persist(ctx, r.about(d, d.job.from, history.Custody))
 		if len(asked.Results) == 0 || asked.Results[0].MinCopies >= r.Copies || progress.Sleep(ctx, time.Second) != nil {

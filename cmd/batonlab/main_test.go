@@ -1,0 +1,9 @@
+package main
+
+import (
+	"testing"
+
+	"baton/internal/lab/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
