@@ -2,11 +2,9 @@ package peak
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -33,40 +31,31 @@ type reading struct {
 type readings []reading
 
 // meter takes readings until ctx ends.
-func meter(ctx context.Context) (all readings, err error) {
+func meter(ctx context.Context, hosts map[string]*host) (all readings, err error) {
 	for err == nil && progress.Sleep(ctx, sampleEvery) == nil {
-		r := reading{up: map[string]float64{}, down: map[string]float64{}}
-		err = errors.Join(r.readLinks(context.WithoutCancel(ctx)), r.readCPU())
+		r := reading{at: time.Now(), up: map[string]float64{}, down: map[string]float64{}}
+		err = errors.Join(r.readLinks(hosts), r.readCPU())
 		all = append(all, r)
 	}
 	return all, err
 }
 
-// readLinks asks the hub's queues for what went down, and its devices for what
-// came up. Devices count one header for a batch of frames, so that is added.
-func (r *reading) readLinks(ctx context.Context) error {
-	out, err := exec.CommandContext(ctx, "tc", "-json", "-statistics", "qdisc", "show").Output()
-	r.at = time.Now()
-	var queues []struct {
-		Dev   string
-		Bytes float64
-	}
-	devices, devicesErr := os.ReadFile("/proc/self/net/dev")
-	if err := errors.Join(err, devicesErr, json.Unmarshal(out, &queues)); err != nil {
-		return err
-	}
-	for _, queue := range queues {
-		r.down[queue.Dev] = queue.Bytes
-	}
+// readLinks reads the counters of the hub's devices. They count one set of headers
+// for a batch of frames, so the others are added.
+func (r *reading) readLinks(hosts map[string]*host) error {
+	devices, err := os.ReadFile("/proc/self/net/dev")
 	for line := range strings.Lines(string(devices)) {
-		var bytes, batches float64
+		var up, upBatches, down, downBatches, other float64
 		name, counts, _ := strings.Cut(strings.TrimSpace(line), ":")
-		if _, err := fmt.Sscan(counts, &bytes, &batches); err == nil {
-			const header = frameBytes - payloadBytes
-			r.up[name] = max(bytes, (bytes-batches*header)*frameBytes/payloadBytes)
+		_, err := fmt.Sscan(counts, &up, &upBatches, &other, &other, &other, &other, &other, &other, &down, &downBatches)
+		if h := hosts[name]; h != nil && err == nil {
+			onWire := func(bytes, batches float64) float64 {
+				return max(bytes, (bytes-batches*(ethernetBytes+tcpIPBytes))/payloadShare(h.mtu))
+			}
+			r.up[name], r.down[name] = onWire(up, upBatches), onWire(down, downBatches)
 		}
 	}
-	return nil
+	return err
 }
 
 func (r *reading) readCPU() error {

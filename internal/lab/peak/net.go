@@ -6,7 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
+	"sync"
 )
 
 const (
@@ -18,28 +18,35 @@ const (
 
 // A hub routes between hosts. It is this process's own network namespace, which
 // has no way out.
-type hub struct{ hosts atomic.Int32 }
+type hub struct {
+	mu    sync.Mutex
+	hosts map[string]*host
+}
 
 // A host is a network namespace behind a link.
 type host struct {
 	name, addr string // name is also that of the hub's end of the link
 	link       Link
+	mtu        int
 }
 
 func newHub(ctx context.Context) (*hub, error) {
-	return new(hub), script(ctx, fmt.Sprintf(`mkdir -p %[1]s; mount -t tmpfs tmpfs %[1]s
+	return &hub{hosts: map[string]*host{}}, script(ctx, fmt.Sprintf(`mkdir -p %[1]s; mount -t tmpfs tmpfs %[1]s
 		ip link set lo up; ip address add %[2]s/32 dev lo; echo 1 >/proc/sys/net/ipv4/ip_forward`, namespaceDir, hubAddr))
 }
 
-func (b *hub) add(ctx context.Context, link Link) (*host, error) {
-	n := b.hosts.Add(1)
-	h := &host{name: fmt.Sprint("host", n), addr: fmt.Sprintf("10.77.%d.%d", 1+n/200, 1+n%200), link: link}
+func (b *hub) add(ctx context.Context, link Link, mtu int) (*host, error) {
+	b.mu.Lock()
+	n := len(b.hosts) + 1
+	h := &host{name: fmt.Sprint("host", n), addr: fmt.Sprintf("10.77.%d.%d", 1+n/200, 1+n%200), link: link, mtu: mtu}
+	b.hosts[h.name] = h
+	b.mu.Unlock()
 	return h, script(ctx, fmt.Sprintf(`ip netns add %[1]s
-		ip link add name %[1]s up type veth peer name line netns %[1]s
+		ip link add name %[1]s up mtu %[6]d type veth peer name line mtu %[6]d netns %[1]s
 		ip route add %[2]s dev %[1]s; tc qdisc add dev %[1]s root %[4]s
 		%[5]s sh -ec 'ip link set lo up; ip link set line up; ip address add %[2]s/32 dev line
 			ip route add default via %[3]s dev line onlink; tc qdisc add dev line root %[4]s'`,
-		h.name, h.addr, hubAddr, fmt.Sprintf("tbf rate %.0fkbit %s", link*1000, shaping), strings.Join(h.enter(), " ")))
+		h.name, h.addr, hubAddr, fmt.Sprintf("tbf rate %.0fkbit %s", link*1000, shaping), strings.Join(h.enter(), " "), mtu))
 }
 
 // enter returns the words that run a command on h.

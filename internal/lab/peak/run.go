@@ -66,7 +66,7 @@ func Run(ctx context.Context, config Config, workload Workload) (report Report, 
 	var metering errgroup.Group
 	meterCtx, stopMeter := context.WithCancel(ctx)
 	metering.Go(func() (err error) {
-		all, err = meter(meterCtx)
+		all, err = meter(meterCtx, r.hub.hosts)
 		return err
 	})
 	r.began = time.Now().Add(2 * sampleEvery)

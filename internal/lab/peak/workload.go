@@ -11,11 +11,20 @@ import (
 // A Link is a line's rate in each direction, in Mbit/s with all headers.
 type Link float64
 
-// A full Ethernet frame of 1,514 bytes carries 1,448 of TCP payload.
-const frameBytes, payloadBytes = 1514, 1448
+const (
+	ethernetBytes, tcpIPBytes = 14, 52 // of headers
+	leastMTU, mostMTU         = 1500, 9000
+)
+
+// mtu returns the packet size of a user's link. It grows with the rate, since one
+// machine can't forward the whole workload in packets of 1,500 bytes.
+func (l Link) mtu() int { return min(max(30*int(l), leastMTU), mostMTU) }
+
+// payloadShare returns how much of a full frame is TCP payload.
+func payloadShare(mtu int) float64 { return float64(mtu-tcpIPBytes) / float64(mtu+ethernetBytes) }
 
 func (l Link) wireRate() float64    { return float64(l) * 1e6 / 8 }
-func (l Link) payloadRate() float64 { return l.wireRate() * payloadBytes / frameBytes }
+func (l Link) payloadRate() float64 { return l.wireRate() * payloadShare(l.mtu()) }
 
 // bytesIn returns the payload that l moves in that many seconds.
 func (l Link) bytesIn(seconds float64) int64 { return int64(l.payloadRate()*seconds) + 1 }

@@ -47,8 +47,10 @@ type node struct {
 	left bool // guarded by the run's lock
 }
 
+// on returns a way to run baton on h, with the threads of a small machine.
 func (w *world) on(h *host) *cluster.User {
-	return &cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, h.name), Prefix: h.enter()}
+	threads := fmt.Sprint("GOMAXPROCS=", 2+int(h.link)/500)
+	return &cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, h.name), Prefix: h.enter(), Env: []string{threads}}
 }
 
 // operate runs a command of the network's operator, and returns its output.
@@ -67,7 +69,7 @@ func (w *world) invite(ctx context.Context, args ...string) (string, error) {
 }
 
 func (w *world) newNode(ctx context.Context, link Link) (*node, error) {
-	h, err := w.hub.add(ctx, link)
+	h, err := w.hub.add(ctx, link, mostMTU)
 	return &node{host: h, dir: filepath.Join(w.Dir, h.name)}, err
 }
 
@@ -142,7 +144,7 @@ type person struct {
 }
 
 func (w *world) join(ctx context.Context, link Link) (*person, error) {
-	h, err := w.hub.add(ctx, link)
+	h, err := w.hub.add(ctx, link, link.mtu())
 	token, inviteErr := w.invite(ctx, "--user", h.name)
 	if err := errors.Join(err, inviteErr); err != nil {
 		return nil, err
