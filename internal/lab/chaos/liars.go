@@ -30,7 +30,7 @@ func (l *lab) castLiars(random *rand.Rand) {
 	}
 }
 
-func onlyAsKeeper(lie string) bool { return lie == "idle" || lie == "mislead" }
+func onlyAsKeeper(lie string) bool { return lie == "idle" || lie == "mislead" || lie == "pad" }
 
 // commandLine needs the machine locked.
 func (m *machine) commandLine() []string {

@@ -44,8 +44,17 @@ func (l *lab) spring(verb string) {
 }
 
 // strikeAll runs one outage of the relays, one of the record nodes and one of both.
+// They may come after the other faults, which on a slow machine let little succeed.
 func (l *lab) strikeAll(ctx, until context.Context, random *rand.Rand) {
 	planned := []outage{outages[0], outages[1], outages[2+random.IntN(3)]}
+	overtime, cancel := context.WithTimeout(ctx, 2*l.Duration)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for <-until.Done(); overtime.Err() == nil && l.load.Busy(); {
+			sleep(overtime, 100*time.Millisecond)
+		}
+	}()
 	for _, i := range random.Perm(len(planned)) {
 		o := planned[i]
 		var targets []*machine
@@ -56,7 +65,7 @@ func (l *lab) strikeAll(ctx, until context.Context, random *rand.Rand) {
 			targets = append(targets, l.relays...)
 		}
 		sleep(until, between(random, l.Duration/12, l.Duration/5))
-		if l.lieInWait(until, o.after, targets) {
+		if l.lieInWait(overtime, o.after, targets) {
 			l.cutAll(ctx, random, o, targets)
 		}
 	}
