@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/core/printable"
+	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 	"baton/internal/role/account"
@@ -18,17 +19,21 @@ const completionTimeout = 2 * time.Second
 
 // completeContacts completes the last name of a list.
 func completeContacts(_ *cobra.Command, _ []string, typed string) ([]cobra.Completion, cobra.ShellCompDirective) {
-	h, err := openHome()
+	h, err := peekHome()
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
 	}
-	contacts, err := h.Contacts()
+	book, err := h.Book()
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
 	}
 	earlier := typed[:strings.LastIndexByte(typed, ',')+1]
 	var choices []cobra.Completion
-	for _, name := range contacts.Names() {
+	names := book.Contacts.Names()
+	for _, group := range book.Groups.Names() {
+		names = append(names, home.GroupMark+group)
+	}
+	for _, name := range names {
 		if strings.HasPrefix(earlier+name, typed) && printable.Text(name) == name {
 			choices = append(choices, earlier+name)
 		}
@@ -41,8 +46,8 @@ func completeDelivery(cmd *cobra.Command, args []string, typed string) ([]cobra.
 	if len(args) > 0 {
 		return nil, cobra.ShellCompDirectiveDefault
 	}
-	h, err := openHome()
-	if err != nil {
+	h, err := peekHome()
+	if err != nil || h.Key == nil { // a shell can't ask for a passphrase here
 		return nil, cobra.ShellCompDirectiveError
 	}
 	user := account.New(h, &transport.Link{}, progress.New(func(string) {}))

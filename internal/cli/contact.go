@@ -18,6 +18,10 @@ func contactCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "contact", Short: "Keep your own names for ids"}
 	cmd.AddCommand(
 		&cobra.Command{Use: "add NAME ID", Short: "Give an id a name", Args: cobra.ExactArgs(2), RunE: addContact},
+		&cobra.Command{
+			Use: "import FILE", Short: "Add the names and ids in a text or CSV file, all or none",
+			Args: cobra.ExactArgs(1), RunE: importContacts,
+		},
 		&cobra.Command{Use: "list", Short: "List the contacts", Args: cobra.NoArgs, RunE: listContacts},
 		&cobra.Command{
 			Use: "remove NAME", Short: "Forget a name", Args: cobra.ExactArgs(1), RunE: removeContact,
@@ -42,6 +46,34 @@ func addContact(cmd *cobra.Command, args []string) error {
 	return output.For(cmd).Result("contact", contact{name, id}, "Added "+printable.Text(name)+".")
 }
 
+func importContacts(cmd *cobra.Command, args []string) error {
+	h, err := peekHome()
+	if err != nil {
+		return err
+	}
+	book, err := h.Book()
+	if err != nil {
+		return err
+	}
+	people, err := book.ReadList(args[0])
+	if err != nil {
+		return err
+	}
+	var added []home.Listed
+	if err := h.EditContacts(func(all home.Contacts) (err error) {
+		added, err = all.Import(people)
+		return err
+	}); err != nil {
+		return err
+	}
+	contacts := make([]contact, len(added))
+	for i, person := range added {
+		contacts[i] = contact{person.Name, person.ID}
+	}
+	output.For(cmd).Notef("New contacts: %d.", len(added))
+	return printContacts(cmd, contacts)
+}
+
 func removeContact(cmd *cobra.Command, args []string) error {
 	removed := contact{Name: args[0]}
 	err := editContacts(func(all home.Contacts) error {
@@ -55,7 +87,7 @@ func removeContact(cmd *cobra.Command, args []string) error {
 }
 
 func editContacts(edit func(home.Contacts) error) error {
-	h, err := openHome()
+	h, err := peekHome()
 	if err != nil {
 		return err
 	}
@@ -63,7 +95,7 @@ func editContacts(edit func(home.Contacts) error) error {
 }
 
 func listContacts(cmd *cobra.Command, _ []string) error {
-	h, err := openHome()
+	h, err := peekHome()
 	if err != nil {
 		return err
 	}
@@ -75,6 +107,10 @@ func listContacts(cmd *cobra.Command, _ []string) error {
 	for _, name := range all.Names() {
 		contacts = append(contacts, contact{name, all[name]})
 	}
+	return printContacts(cmd, contacts)
+}
+
+func printContacts(cmd *cobra.Command, contacts []contact) error {
 	return output.List(output.For(cmd), "contact", contacts, []string{"NAME", "ID"}, func(c contact) []string {
 		return []string{printable.Text(c.Name), c.ID.String()}
 	})

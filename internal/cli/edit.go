@@ -34,15 +34,15 @@ func editCommand(use, short string, change func(context.Context, *account.Accoun
 }
 
 func recipientsCommand(use, short string, change func(sender.Editor, context.Context, delivery.ID, []identity.ID) error) *cobra.Command {
-	var who []string
+	var who addressees
 	cmd := editCommand(use, short, func(ctx context.Context, user *account.Account, id delivery.ID) error {
-		to, err := account.Recipients(user.Home, who)
+		to, err := who.ids(user.Home)
 		if err != nil {
 			return err
 		}
 		return change(user.Editor(), ctx, id, to)
 	})
-	addToFlag(cmd, &who)
+	who.addFlags(cmd)
 	return cmd
 }
 

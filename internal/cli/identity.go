@@ -36,7 +36,7 @@ INVITE is the invite itself, a file that holds it, or - for standard input.`,
 			if err != nil {
 				return err
 			}
-			output.For(cmd).Notef("Joined the network %q. Your key is in %s: back it up. Give this id to senders:", h.Network.Name, dir)
+			output.For(cmd).Notef("Joined the network %q. Your key is in %s: save it with `baton key backup`. Give this id to senders:", h.Network.Name, dir)
 			return printID(cmd, h)
 		},
 	}
@@ -48,7 +48,7 @@ func idCommand() *cobra.Command {
 		Short: "Print your id",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			h, err := openHome()
+			h, err := peekHome()
 			if err != nil {
 				return err
 			}
@@ -61,6 +61,6 @@ func printID(cmd *cobra.Command, h *home.Home) error {
 	result := struct {
 		ID      identity.ID `json:"id"`
 		Network identity.ID `json:"network"`
-	}{h.Key.ID(), h.Network.ID}
+	}{h.ID(), h.Network.ID}
 	return output.For(cmd).Result("identity", result, result.ID.String())
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,7 @@ type receipt struct {
 }
 
 func receiveCommand() *cobra.Command {
-	var out string
+	var out, hashList string
 	var overwrite bool
 	var only []string
 	cmd := &cobra.Command{
@@ -38,12 +39,17 @@ The command exits with 0 only when all is verified and your receipt is on record
 With --only you take some files, and the record does not say complete.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
-		PreRunE:           refuseEmpty("out"),
+		PreRunE:           refuseEmpty("out", "mhl"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			got, err := onDelivery(cmd, program.Patient, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (receipt, error) {
 				options := user.Receiving(id)
 				options.Out, options.Overwrite, options.Only = out, overwrite, only
-				got, err := recipient.Receive(ctx, options)
+				var got recipient.Result
+				top := func(name string) string { return filepath.Join(out, name) }
+				err := withHashList(ctx, user, id, hashList, only, top, func() (err error) {
+					got, err = recipient.Receive(ctx, options)
+					return err
+				})
 				return receipt{got.Delivery, got.Root, got.Bytes, user.Client.Link().Received(), got.Complete, output.NewPath(got.Path)}, err
 			})
 			if err != nil {
@@ -55,6 +61,7 @@ With --only you take some files, and the record does not say complete.`,
 	cmd.Flags().StringVar(&out, "out", "", "the folder `DIR` to write into; it is made if need be")
 	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "replace files that are in the way")
 	cmd.Flags().StringArrayVar(&only, "only", nil, "take only what matches `PATTERN`, such as '*.wav'; may be repeated")
+	addHashListFlag(cmd, &hashList)
 	addLimitFlag(cmd)
 	must(cmd.MarkFlagRequired("out"))
 	must(cmd.MarkFlagDirname("out"))
@@ -70,25 +77,31 @@ func (r receipt) text() string {
 }
 
 // refuseEmpty catches an unset shell variable given as a path.
-func refuseEmpty(name string) func(*cobra.Command, []string) error {
+func refuseEmpty(names ...string) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, _ []string) error {
-		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
-			return fault.Usage.Errorf("--%s is empty", name)
+		for _, name := range names {
+			if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
+				return fault.Usage.Errorf("--%s is empty", name)
+			}
 		}
 		return nil
 	}
 }
 
 func checkCommand() *cobra.Command {
+	var hashList string
 	cmd := &cobra.Command{
 		Use:               "check DELIVERY PATH",
 		Short:             "Check that a file or folder still matches a delivery",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeDelivery,
+		PreRunE:           refuseEmpty("mhl"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			path := args[1]
 			id, err := onDelivery(cmd, program.Patient, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (delivery.ID, error) {
-				return id, recipient.Check(ctx, user.Receiving(id), path)
+				return id, withHashList(ctx, user, id, hashList, nil, func(string) string { return path }, func() error {
+					return recipient.Check(ctx, user.Receiving(id), path)
+				})
 			})
 			if err != nil {
 				return err
@@ -100,5 +113,6 @@ func checkCommand() *cobra.Command {
 			return output.For(cmd).Result("match", result, fmt.Sprintf("%s matches delivery %s.", printable.Text(path), id.Short()))
 		},
 	}
+	addHashListFlag(cmd, &hashList)
 	return cmd
 }

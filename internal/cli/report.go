@@ -83,12 +83,12 @@ func reportOfProof(proofFile, networkFile string) (report.Report, error) {
 	if err != nil {
 		return report.Report{}, err
 	}
-	h, err := openHome()
+	h, err := peekHome()
 	if err != nil || h.Network.ID != net.ID {
 		return report.New(proven, net, account.Viewer{}, "", time.Now()), nil
 	}
 	contacts, err := h.Contacts()
-	return report.New(proven, net, account.Viewer{ID: h.Key.ID(), Contacts: contacts}, label.Of(h, proven.ID).Heading(), time.Now()), err
+	return report.New(proven, net, account.Viewer{ID: h.ID(), Contacts: contacts}, label.Of(h, proven.ID).Heading(), time.Now()), err
 }
 
 // saveReport writes neither file if either name is taken.

@@ -15,7 +15,7 @@ const about = `baton encrypts a huge file or folder and uploads it once to volun
 The sender can then go offline. Recipients fetch it later, and sign for it.
 
 DELIVERY is a delivery's id, its root, or a unique start of either.
-WHO is a contact or an id. Keys and contacts are kept in $BATON_HOME.
+WHO is a contact, an id or a @group. Keys and contacts are kept in $BATON_HOME.
 A command that was cut short resumes when it is run again.
 
 Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no such delivery, 4 wrong data
@@ -33,9 +33,9 @@ func Root() *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	group("Getting started", demo.Command(), joinCommand(), idCommand(), contactCommand(), uiCommand())
+	group("Getting started", demo.Command(), joinCommand(), idCommand(), keyCommand(), contactCommand(), groupCommand(), uiCommand())
 	group("Sending", sendCommand(), sentCommand(), addCommand(), revokeCommand(), expireCommand(), cancelCommand())
-	group("Receiving", inboxCommand(), showCommand(), receiveCommand(), checkCommand())
+	group("Receiving", inboxCommand(), showCommand(), receiveCommand(), watchCommand(), checkCommand())
 	group("The record", statusCommand(), custodyCommand(), reportCommand(), proofCommand(), verifyCommand())
 	group("Running a network", append(operate.Commands(), dev.Command())...)
 	root.AddCommand(versionCommand())

@@ -31,7 +31,7 @@ type handoff struct {
 
 func sendCommand() *cobra.Command {
 	var options sender.Options
-	var who []string
+	var who addressees
 	var verbose bool
 	cmd := &cobra.Command{
 		Use:   "send PATH --to WHO[,WHO]",
@@ -57,7 +57,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 				units.Size(done.Bytes), done.Copies, done.Delivery, done.Root))
 		},
 	}
-	addToFlag(cmd, &who)
+	who.addFlags(cmd)
 	addLimitFlag(cmd)
 	addTermsFlags(cmd, &options.Expires, &options.Keep)
 	flags := cmd.Flags()
@@ -76,9 +76,9 @@ func checkSendOptions(options sender.Options) error {
 	return listing.CheckLabels(options.Title, options.Note)
 }
 
-func send(ctx context.Context, user *account.Account, options sender.Options, who []string) (handoff, error) {
+func send(ctx context.Context, user *account.Account, options sender.Options, who addressees) (handoff, error) {
 	var err error
-	if options.To, err = account.Recipients(user.Home, who); err != nil {
+	if options.To, err = who.ids(user.Home); err != nil {
 		return handoff{}, err
 	}
 	sent, err := user.Send(ctx, options)

@@ -12,6 +12,7 @@ import (
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/role/account"
@@ -20,6 +21,7 @@ import (
 func statusCommand() *cobra.Command {
 	var node string
 	var wait bool
+	var told hookFlags
 	cmd := &cobra.Command{
 		Use:               "status DELIVERY",
 		Short:             "Show a delivery's record: who has signed, and when",
@@ -27,13 +29,22 @@ func statusCommand() *cobra.Command {
 		ValidArgsFunction: completeDelivery,
 		PreRunE:           refuseEmpty("node"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			patience, read := program.Query, (*account.Account).Status
+			hooks, err := told.hooks(cmd)
+			if err != nil {
+				return err
+			} else if len(hooks) > 0 && !wait {
+				return fault.Usage.Errorf("--exec and --webhook need --wait")
+			}
+			patience := program.Query
 			if wait {
-				patience, read = program.Patient, (*account.Account).AwaitDelivered
+				patience = program.Patient
 			}
 			status, err := onDelivery(cmd, patience, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (account.Status, error) {
 				user.Progress.Phase("reading the record", 0)
-				return read(user, ctx, id, node)
+				if wait {
+					return awaitDelivered(ctx, user, id, node, hooks, fmt.Sprintf("%q", told))
+				}
+				return user.Status(ctx, id, node)
 			})
 			if err != nil {
 				return err
@@ -43,6 +54,7 @@ func statusCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&node, "node", "", "show the record as the record node at `ADDR` returns it")
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every recipient has signed; fail if the delivery ends first")
+	told.add(cmd)
 	return cmd
 }
 

@@ -23,7 +23,7 @@ func uiCommand() *cobra.Command {
 Transfers go on when the page is closed. They stop with this command, and can be resumed.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			h, err := openHome()
+			h, err := openHome(cmd)
 			if err != nil {
 				return err
 			}

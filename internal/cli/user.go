@@ -8,9 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/cli/passphrase"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
@@ -21,24 +23,46 @@ import (
 // under the promised 512 MB for what the Go runtime does not count.
 const softMemoryBytes = 400_000_000
 
-func openHome() (*home.Home, error) {
+// peekHome opens the home for work that needs no key, and so no passphrase.
+func peekHome() (*home.Home, error) {
 	dir, err := home.DefaultDir()
 	if err != nil {
 		return nil, err
 	}
-	return home.Open(dir)
+	return home.Peek(dir)
+}
+
+// unlockHome opens the home with its key, and returns the passphrase if it has one.
+func unlockHome(cmd *cobra.Command) (h *home.Home, secret string, err error) {
+	if h, err = peekHome(); err != nil || h.Key != nil {
+		return h, "", err
+	}
+	if secret, err = passphrase.Ask(cmd.Context(), "your key"); err != nil {
+		return nil, "", err
+	}
+	return h, secret, h.Unlock(secret)
+}
+
+func openHome(cmd *cobra.Command) (*home.Home, error) {
+	h, _, err := unlockHome(cmd)
+	return h, err
 }
 
 // asUser runs work on the user's account as [program.Track] does, within the
 // command's --limit if it has one.
 func asUser[T any](cmd *cobra.Command, patience time.Duration, work func(context.Context, *account.Account) (T, error)) (T, error) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(softMemoryBytes)
-	}
-	h, err := openHome()
+	h, err := openHome(cmd)
 	if err != nil {
 		var none T
 		return none, err
+	}
+	return asUserOf(cmd, h, patience, work)
+}
+
+// asUserOf is [asUser] for a home that is open.
+func asUserOf[T any](cmd *cobra.Command, h *home.Home, patience time.Duration, work func(context.Context, *account.Account) (T, error)) (T, error) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(softMemoryBytes)
 	}
 	return program.Track(cmd, patience, func(ctx context.Context, tracker *progress.Tracker) (T, error) {
 		limit := rateLimit(cmd)
@@ -75,11 +99,18 @@ func rateLimit(cmd *cobra.Command) int64 {
 	return 0
 }
 
-// addToFlag adds the required flag --to.
-func addToFlag(cmd *cobra.Command, who *[]string) {
-	cmd.Flags().StringArrayVar(who, "to", nil, "`WHO`: contacts or ids, with commas between them")
-	must(cmd.MarkFlagRequired("to"))
+// addressees are what the flags --to and --to-file name.
+type addressees struct{ who, files []string }
+
+func (a *addressees) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&a.who, "to", nil, "`WHO`: contacts, ids or @groups, with commas between them")
+	cmd.Flags().StringArrayVar(&a.files, "to-file", nil, "a text or CSV `FILE` that lists recipients")
+	cmd.MarkFlagsOneRequired("to", "to-file")
 	must(cmd.RegisterFlagCompletionFunc("to", completeContacts))
+}
+
+func (a *addressees) ids(h *home.Home) ([]identity.ID, error) {
+	return account.Recipients(h, a.who, a.files...)
 }
 
 // must is for errors that only a mistake in the command tree can cause.

@@ -83,7 +83,7 @@ func examineHome(ctx context.Context) []finding {
 		return []finding{failed("identity", err)}
 	}
 	survey, findings := examineNetwork(ctx, h.Network)
-	findings = append([]finding{{"identity", passed, h.Key.ID().Short() + " in " + h.Dir, ""}}, findings...)
+	findings = append([]finding{{"identity", passed, h.ID().Short() + " in " + h.Dir, ""}}, findings...)
 	if len(survey.Roster.Relays()) > 0 || findings[1].Result != problem {
 		findings = append(findings, checkRelays(ctx, survey.Roster))
 	}

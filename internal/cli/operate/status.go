@@ -118,7 +118,7 @@ func openHome() (*home.Home, error) {
 	if err != nil {
 		return nil, err
 	}
-	return home.Open(dir)
+	return home.Peek(dir)
 }
 
 // surveyNetwork asks every record node, as nobody in particular. One that keeps

@@ -4,6 +4,7 @@ package program
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/signal"
 	"slices"
@@ -20,6 +21,9 @@ import (
 
 // Interrupted is the exit code of a command that a signal cut short.
 const Interrupted = 130
+
+// ErrInterrupted stands for a Ctrl-C that came as no signal.
+var ErrInterrupted = errors.New("interrupted")
 
 // Run runs the command that the process's arguments name, and returns the exit
 // code. SIGINT or SIGTERM ends the command's context: it should clean up and
@@ -40,7 +44,7 @@ func Run(root *cobra.Command) int {
 	switch {
 	case err == nil:
 		return 0
-	case ctx.Err() != nil:
+	case ctx.Err() != nil || errors.Is(err, ErrInterrupted):
 		printer.Notef("%s: interrupted", root.Name())
 		return Interrupted
 	case !started:

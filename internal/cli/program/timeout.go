@@ -27,17 +27,22 @@ func AddTimeoutFlag(root *cobra.Command) {
 	root.PersistentFlags().Var(new(units.Duration), timeoutFlag, "give up with exit code 75 after this long without progress")
 }
 
+// Patience returns what --timeout says, or else usual.
+func Patience(cmd *cobra.Command, usual time.Duration) time.Duration {
+	if flag := cmd.Flag(timeoutFlag); flag != nil && flag.Changed {
+		if timeout, ok := flag.Value.(*units.Duration); ok {
+			return time.Duration(*timeout)
+		}
+	}
+	return usual
+}
+
 // Track runs work while showing its progress. It ends work that makes none for
 // as long as --timeout says, or else for patience.
 func Track[T any](cmd *cobra.Command, patience time.Duration, work func(context.Context, *progress.Tracker) (T, error)) (T, error) {
-	if flag := cmd.Flag(timeoutFlag); flag != nil && flag.Changed {
-		if timeout, ok := flag.Value.(*units.Duration); ok {
-			patience = time.Duration(*timeout)
-		}
-	}
 	tracker, stop := output.For(cmd).Watch()
 	defer stop()
-	ctx, cancel := tracker.Limit(cmd.Context(), patience)
+	ctx, cancel := tracker.Limit(cmd.Context(), Patience(cmd, patience))
 	defer cancel()
 	result, err := work(ctx, tracker)
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {

@@ -9,43 +9,54 @@ import (
 	"unicode/utf8"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/text/unicode/norm"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
+	"baton/internal/mech/disk"
 )
 
-const maxNameBytes = 128
+const (
+	maxNameBytes = 128
+	shortestID   = 40 // a word this long that is no id is a damaged one
+)
 
 // Contacts are the user's own names for ids. No server can change them.
 type Contacts map[string]identity.ID
 
 // Contacts returns the contacts as they are now.
-func (h *Home) Contacts() (Contacts, error) {
-	contacts, err := load[Contacts](h.path(contactsFile))
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && contacts == nil) {
-		return Contacts{}, nil
-	}
-	return contacts, err
-}
+func (h *Home) Contacts() (Contacts, error) { return loadMap[Contacts](h.path(contactsFile)) }
 
 // EditContacts applies edit, and stores the result unless edit fails. Edits by
 // several commands at once take turns, so none is lost.
 func (h *Home) EditContacts(edit func(Contacts) error) error {
-	lock := flock.New(h.path(contactsFile + ".lock"))
+	return editMap(h.Disk, h.path(contactsFile), edit)
+}
+
+func loadMap[M ~map[string]V, V any](path string) (M, error) {
+	all, err := load[M](path)
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && all == nil) {
+		return M{}, nil
+	}
+	return all, err
+}
+
+func editMap[M ~map[string]V, V any](d disk.Disk, path string, edit func(M) error) error {
+	lock := flock.New(path + ".lock")
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer lock.Close()
-	contacts, err := h.Contacts()
+	all, err := loadMap[M](path)
 	if err != nil {
 		return err
 	}
-	if err := edit(contacts); err != nil {
+	if err := edit(all); err != nil {
 		return err
 	}
-	return store(h.path(contactsFile), contacts)
+	return store(d, path, all)
 }
 
 // Add gives id a name. It never points a name that is in use at another id.
@@ -53,6 +64,7 @@ func (c Contacts) Add(name string, id identity.ID) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}
+	name = composed(name)
 	if old, taken := c[name]; taken && old != id {
 		return fault.WithHint(fault.Usage.Errorf("the contact %q is already %s", name, old), "remove it first with `baton contact remove`")
 	}
@@ -62,6 +74,7 @@ func (c Contacts) Add(name string, id identity.ID) error {
 
 // Remove forgets a name.
 func (c Contacts) Remove(name string) error {
+	name = composed(name)
 	if _, known := c[name]; !known {
 		return unknownContact(name)
 	}
@@ -85,7 +98,7 @@ func (c Contacts) NameOf(id identity.ID) string {
 
 // Resolve returns the id that who stands for: a contact's name, or an id.
 func (c Contacts) Resolve(who string) (identity.ID, error) {
-	if id, known := c[strings.TrimSpace(who)]; known {
+	if id, known := c[composed(strings.TrimSpace(who))]; known {
 		return id, nil
 	}
 	id, err := identity.ParseID(who)
@@ -99,10 +112,10 @@ func (c Contacts) Resolve(who string) (identity.ID, error) {
 // be taken for an id.
 func CheckName(name string) error {
 	switch {
-	case looksLikeID(name):
-		return fault.Usage.Errorf("a contact's name can't be an id or a key: give the name first, then the id")
+	case looksLikeID(name) || isSecret(name):
+		return fault.Usage.Errorf("a name can't be an id or a key: give the name first, then the id")
 	case name == "" || len(name) > maxNameBytes || !utf8.ValidString(name):
-		return fault.Usage.Errorf("a contact's name is 1 to %d bytes of UTF-8", maxNameBytes)
+		return fault.Usage.Errorf("a name is 1 to %d bytes of UTF-8", maxNameBytes)
 	case name != strings.TrimSpace(name) || strings.Contains(name, ",") || name[0] == '@':
 		return fault.Usage.Errorf("the name \"%s\" has a comma, starts with @, or has a space at one end", printable.Text(name))
 	}
@@ -111,7 +124,6 @@ func CheckName(name string) error {
 
 // looksLikeID tells a damaged id, or a secret, from a name.
 func looksLikeID(text string) bool {
-	const shortestID = 40
 	_, err := identity.ParseID(text)
 	word := strings.ToLower(strings.TrimSpace(text))
 	return err == nil || identity.IsSecret(text) ||
@@ -119,9 +131,19 @@ func looksLikeID(text string) bool {
 }
 
 func unknownContact(name string) error {
-	if identity.IsSecret(name) || network.IsToken(name) {
-		name = "(a secret)"
-	}
-	return fault.WithHint(fault.Usage.Errorf("%.80q is neither a contact nor an id", name),
+	return fault.WithHint(fault.Usage.Errorf("%.80q is neither a contact nor an id", showable(name)),
 		"see `baton contact list`, or add one with `baton contact add NAME ID`")
+}
+
+// composed gives an accented name the one form that keyboards type; a Mac may save another.
+func composed(name string) string { return norm.NFC.String(name) }
+
+func isSecret(text string) bool { return identity.IsSecret(text) || network.IsToken(text) }
+
+// showable keeps a secret that was given as a name out of messages.
+func showable(name string) string {
+	if isSecret(name) {
+		return "(a secret)"
+	}
+	return name
 }

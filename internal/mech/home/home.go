@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/signed"
 	"baton/internal/mech/disk"
 )
 
@@ -26,6 +27,7 @@ const (
 	networkFile    = "network.json"
 	membershipFile = "membership.json" // written last: it says that the join is complete
 	contactsFile   = "contacts.json"
+	groupsFile     = "groups.json"
 	rosterFile     = "roster"
 	workFolder     = "work"
 
@@ -44,6 +46,7 @@ type Home struct {
 	Key     *identity.Key
 	Network *network.Network
 	Member  network.Membership
+	Disk    disk.Disk
 }
 
 // DefaultDir returns $BATON_HOME, or else a folder in the user's config folder.
@@ -58,12 +61,23 @@ func DefaultDir() (string, error) {
 	return filepath.Join(config, "baton"), nil
 }
 
-// Open reads the home in dir. It creates nothing.
+// Open reads the home in dir. It creates nothing, and returns [ErrProtected] if
+// the key needs a passphrase.
 func Open(dir string) (*Home, error) {
+	h, err := Peek(dir)
+	if err == nil && h.Key == nil {
+		return nil, ErrProtected
+	}
+	return h, err
+}
+
+// Peek is [Open] for a home whose key may be protected. Key is then nil until
+// [Home.Unlock].
+func Peek(dir string) (*Home, error) {
 	h := &Home{Dir: dir}
 	member, err := load[[]byte](h.path(membershipFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fault.WithHint(fmt.Errorf("%w in %s", ErrNotJoined, dir), "run `baton join INVITE`, or set "+Variable)
+		return nil, fault.WithHint(fmt.Errorf("%w in %s", ErrNotJoined, dir), "run `baton join INVITE` or `baton key restore FILE`, or set "+Variable)
 	} else if err != nil {
 		return nil, err
 	}
@@ -73,10 +87,19 @@ func Open(dir string) (*Home, error) {
 	if h.Network, err = parseFile(h.path(networkFile), network.Parse); err != nil {
 		return nil, err
 	}
-	if h.Key, err = readKey(h.path(keyFile)); err != nil {
+	if h.Key, err = readKey(h.path(keyFile)); err != nil && !errors.Is(err, ErrProtected) {
 		return nil, err
 	}
 	return h, nil
+}
+
+// ID returns the user's id, also while the key is locked.
+func (h *Home) ID() identity.ID {
+	if h.Key != nil {
+		return h.Key.ID()
+	}
+	claim, _ := signed.Open[network.Claim](h.Member.Claim, h.Network.ID) // the join has checked it
+	return claim.Member
 }
 
 // RosterFile returns where the roster is cached.
@@ -86,14 +109,10 @@ func (h *Home) RosterFile() string { return h.path(rosterFile) }
 // of work. kind and key must be plain file names. The caller removes it.
 func (h *Home) WorkDir(kind, key string) (string, error) {
 	dir := filepath.Join(h.Dir, workFolder, kind, key)
-	return dir, fault.Local.Wrap(os.MkdirAll(dir, privateFolder))
+	return dir, fault.Local.Wrap(h.Disk.MkdirAll(dir, privateFolder))
 }
 
 func (h *Home) path(name string) string { return filepath.Join(h.Dir, name) }
-
-func readKey(path string) (*identity.Key, error) {
-	return parseFile(path, func(data []byte) (*identity.Key, error) { return identity.ParseSecret(string(data)) })
-}
 
 func parseFile[T any](path string, parse func([]byte) (T, error)) (T, error) {
 	var none T
@@ -127,10 +146,10 @@ func load[T any](path string) (T, error) {
 	})
 }
 
-func store[T any](path string, value T) error {
+func store[T any](d disk.Disk, path string, value T) error {
 	data, err := json.MarshalIndent(versioned[T]{formatVersion, value}, "", "  ")
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(path, append(data, '\n'), privateFile)
+	return d.WriteFile(path, append(data, '\n'), privateFile)
 }

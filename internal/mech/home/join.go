@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
+	"path/filepath"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/fault"
@@ -21,49 +21,71 @@ import (
 // trouble. The key is on disk before the network hears of it, so a join that
 // was cut short resumes, and one that is repeated changes nothing.
 func Join(ctx context.Context, dir string, token network.Token, tracker *progress.Tracker) (*Home, error) {
-	if err := os.MkdirAll(dir, privateFolder); err != nil {
+	return JoinOn(ctx, disk.Disk{}, dir, token, tracker)
+}
+
+// JoinOn is [Join] on a given disk.
+func JoinOn(ctx context.Context, d disk.Disk, dir string, token network.Token, tracker *progress.Tracker) (*Home, error) {
+	if err := d.FS().MkdirAll(dir, privateFolder); err != nil {
 		return nil, fault.Local.Wrap(err)
 	}
-	h := &Home{Dir: dir, Network: token.Network}
+	h := &Home{Dir: dir, Network: token.Network, Disk: d}
 	unlock, err := disk.Lock(h.path("join.lock"), "joining in "+dir)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	if joined, err := Open(dir); err == nil {
-		return joined, joined.checkJoinedWith(token)
+	if joined, err := Peek(dir); err == nil {
+		return joined, errors.Join(joined.checkJoinedWith(token), d.FS().SyncDir(dir))
 	} else if !errors.Is(err, ErrNotJoined) {
 		return nil, err
 	}
-	if h.Key, err = keepKey(h.path(keyFile)); err != nil {
+	if h.Key, err = keepKey(d, h.path(keyFile)); err != nil {
 		return nil, err
+	}
+	if err := syncUpwards(d, dir); err != nil {
+		return nil, fault.Local.Wrap(err)
 	}
 	h.Member = token.Claim(h.Key.ID())
 	if err := h.register(ctx, tracker); err != nil {
 		return nil, err
 	}
-	if err := disk.WriteFile(h.path(networkFile), h.Network.Marshal(), privateFile); err != nil {
+	if err := d.WriteFile(h.path(networkFile), h.Network.Marshal(), privateFile); err != nil {
 		return nil, err
 	}
-	return h, store(h.path(membershipFile), codec.Encode(h.Member))
+	return h, store(d, h.path(membershipFile), codec.Encode(h.Member))
 }
 
 func (h *Home) checkJoinedWith(token network.Token) error {
 	if h.Member.Invite.Hash() == token.Invite.Hash() {
 		return nil
 	}
-	return fault.WithHint(fmt.Errorf("%s has already joined the network %q as %s", h.Dir, h.Network.Name, h.Key.ID()),
+	return fault.WithHint(fmt.Errorf("%s has already joined the network %q as %s", h.Dir, h.Network.Name, h.ID()),
 		"the invite is unspent; to make a second identity with it, set "+Variable+" to another folder")
 }
 
 // keepKey returns the key in path, which it makes if there is none.
-func keepKey(path string) (*identity.Key, error) {
+func keepKey(d disk.Disk, path string) (*identity.Key, error) {
 	key, err := readKey(path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
 	key = identity.NewKey()
-	return key, disk.WriteFile(path, []byte(key.Secret()+"\n"), privateFile)
+	return key, d.WriteFile(path, []byte(key.Secret()+"\n"), privateFile)
+}
+
+// syncUpwards makes dir's names and its own path survive a power cut. Any of
+// them may be from a run that was killed before it synced them.
+func syncUpwards(d disk.Disk, dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	for above := dir; above != filepath.Dir(above); {
+		above = filepath.Dir(above)
+		_ = d.FS().SyncDir(above) // one that refuses is not one that a join has changed
+	}
+	return d.FS().SyncDir(dir)
 }
 
 func (h *Home) register(ctx context.Context, tracker *progress.Tracker) error {

@@ -6,15 +6,12 @@ package account
 import (
 	"context"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
-	"baton/internal/core/identity"
 	"baton/internal/core/record"
-	"baton/internal/core/statement"
 	"baton/internal/mech/home"
 	"baton/internal/mech/label"
 	"baton/internal/mech/progress"
@@ -73,32 +70,6 @@ func (a *Account) Read(ctx context.Context, id delivery.ID, node string) (*recor
 		}
 		return a.Records.Read(ctx, id)
 	})
-}
-
-// Recipients returns the distinct ids that who stands for: contacts or ids,
-// several to an element if commas part them.
-func Recipients(h *home.Home, who []string) ([]identity.ID, error) {
-	contacts, err := h.Contacts()
-	if err != nil {
-		return nil, err
-	}
-	var ids []identity.ID
-	for name := range strings.SplitSeq(strings.Join(who, ","), ",") {
-		if strings.TrimSpace(name) == "" {
-			continue
-		}
-		id, err := contacts.Resolve(name)
-		if err != nil {
-			return nil, err
-		}
-		if !slices.Contains(ids, id) {
-			ids = append(ids, id)
-		}
-	}
-	if len(ids) == 0 || len(ids) > statement.MaxRecipients {
-		return nil, fault.Usage.Errorf("%d recipients are named; a delivery has 1 to %d", len(ids), statement.MaxRecipients)
-	}
-	return ids, nil
 }
 
 // Send hands off the package that options describe, as this user, and keeps its

@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
+	"baton/internal/core/record"
 	"baton/internal/mech/progress"
 )
 
@@ -30,36 +31,47 @@ func (a *Account) Sent(ctx context.Context) ([]Status, error) {
 
 // Deliveries returns all that the user sent or is named in, oldest first.
 func (a *Account) Deliveries(ctx context.Context) ([]Status, error) {
-	viewer, err := a.Viewer()
-	if err != nil {
-		return nil, err
-	}
 	a.Progress.Phase("reading the records", 0)
 	ids, err := progress.Await(ctx, a.Progress, func() ([]delivery.ID, error) { return a.Records.List(ctx) })
 	if err != nil {
 		return nil, err
 	}
+	all, err := a.Statuses(ctx, ids, func(ctx context.Context, id delivery.ID) (*record.Record, error) { return a.Read(ctx, id, "") })
+	if err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+// Statuses returns what read gives for ids, oldest first. With an error, it
+// returns those that could be read.
+func (a *Account) Statuses(ctx context.Context, ids []delivery.ID, read func(context.Context, delivery.ID) (*record.Record, error)) ([]Status, error) {
+	viewer, err := a.Viewer()
+	if err != nil {
+		return nil, err
+	}
 	all := make([]Status, len(ids))
-	reads, ctx := errgroup.WithContext(ctx)
+	var reads errgroup.Group
 	reads.SetLimit(parallelReads)
 	for i, id := range ids {
 		reads.Go(func() error {
-			read, err := a.Read(ctx, id, "")
+			found, err := read(ctx, id)
 			if err != nil && !fault.NotFound.Has(err) { // one node's word can list an offer that never took effect
 				return err
 			} else if err == nil {
-				all[i] = viewer.Status(read)
+				all[i] = viewer.Status(found)
 			}
 			a.Progress.Advance(0)
 			return nil
 		})
 	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
-	}
+	err = reads.Wait()
 	all = slices.DeleteFunc(all, func(s Status) bool { return s.State == "" })
-	slices.SortFunc(all, func(x, y Status) int {
-		return cmp.Or(x.Offered.Compare(y.Offered), delivery.Compare(x.Delivery, y.Delivery))
-	})
-	return all, nil
+	slices.SortFunc(all, Older)
+	return all, err
+}
+
+// Older orders deliveries by when they were offered.
+func Older(a, b Status) int {
+	return cmp.Or(a.Offered.Compare(b.Offered), delivery.Compare(a.Delivery, b.Delivery))
 }

@@ -126,11 +126,15 @@ func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Stat
 
 // AwaitDelivered returns the status once every recipient has signed. It fails
 // if the delivery ends in another way. A recipient's step counts as progress.
-func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string) (Status, error) {
+// see gets each status that it reads.
+func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, see func(Status) error) (Status, error) {
 	const first, longest = 100 * time.Millisecond, 5 * time.Second
 	var seen string
 	for pause := first; ; pause = min(pause*5/4, longest) {
 		s, err := a.Status(ctx, id, node)
+		if err == nil {
+			err = see(s)
+		}
 		if err != nil || s.State == record.Delivered {
 			return s, err
 		}

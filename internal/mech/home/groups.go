@@ -1,0 +1,114 @@
+package home
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+)
+
+// GroupMark starts a group's name where a contact could stand.
+const GroupMark = "@"
+
+// Groups are named sets of people. A member is a contact's name or else an id,
+// so a group follows a contact that gets a new id, and fails rather than reach
+// one that was removed.
+type Groups map[string][]string
+
+// Groups returns the groups as they are now.
+func (h *Home) Groups() (Groups, error) { return loadMap[Groups](h.path(groupsFile)) }
+
+// EditGroups is [Home.EditContacts] for the groups.
+func (h *Home) EditGroups(edit func(Groups) error) error {
+	return editMap(h.Disk, h.path(groupsFile), edit)
+}
+
+// Names returns the groups' names in order.
+func (g Groups) Names() []string { return slices.Sorted(maps.Keys(g)) }
+
+// Members returns a group's members.
+func (g Groups) Members(group string) ([]string, error) {
+	members, known := g[group]
+	if !known {
+		return nil, fault.WithHint(fault.Usage.Errorf("there is no group %.80q", showable(group)), "see `baton group list`")
+	}
+	return members, nil
+}
+
+// Add puts members into a group, which it makes if need be.
+func (g Groups) Add(group string, members []string) error {
+	if err := CheckName(group); err != nil {
+		return err
+	}
+	g[group] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g[group], members))))
+	return nil
+}
+
+// A Book is all the names that a user has given.
+type Book struct {
+	Contacts Contacts
+	Groups   Groups
+}
+
+// Book returns the contacts and groups as they are now.
+func (h *Home) Book() (book Book, err error) {
+	if book.Contacts, err = h.Contacts(); err == nil {
+		book.Groups, err = h.Groups()
+	}
+	return book, err
+}
+
+// Resolve returns the ids that who stands for: a contact, an id or a @group.
+func (b Book) Resolve(who string) ([]identity.ID, error) {
+	group, isGroup := strings.CutPrefix(strings.TrimSpace(who), GroupMark)
+	if !isGroup {
+		id, err := b.Contacts.Resolve(who)
+		if _, meant := b.Groups[group]; err != nil && meant {
+			err = fault.WithHint(err, "write "+GroupMark+group+" for the group")
+		}
+		return []identity.ID{id}, err
+	}
+	members, err := b.Groups.Members(group)
+	ids := make([]identity.ID, len(members))
+	for i, member := range members {
+		if ids[i], err = b.Contacts.Resolve(member); err != nil {
+			return nil, fault.WithHint(fmt.Errorf("in the group %q, %w", group, err), "add the contact again, or take it out with `baton group remove`")
+		}
+	}
+	return ids, err
+}
+
+// Member returns what stands for id in a group.
+func (b Book) Member(id identity.ID) string {
+	if name := b.Contacts.NameOf(id); name != "" {
+		return name
+	}
+	return id.String()
+}
+
+// RemoveMembers takes people out of a group under every name that they have in
+// it. A group that is left empty is removed.
+func (b Book) RemoveMembers(group string, who []string) error {
+	members, err := b.Groups.Members(group)
+	if err != nil {
+		return err
+	}
+	for _, name := range who {
+		id, unknown := b.Contacts.Resolve(name)
+		before := len(members)
+		members = slices.DeleteFunc(members, func(member string) bool {
+			theirs, err := b.Contacts.Resolve(member)
+			return member == name || unknown == nil && err == nil && theirs == id
+		})
+		if len(members) == before {
+			return fault.Usage.Errorf("%.80q is not in the group %q", showable(name), group)
+		}
+	}
+	if b.Groups[group] = members; len(members) == 0 {
+		delete(b.Groups, group)
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package home
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/printable"
+	"baton/internal/mech/textfile"
+)
+
+const (
+	maxListBytes  = 16 << 20
+	maxListFaults = 20 // that an error shows
+)
+
+// A Listed is one person in a list.
+type Listed struct {
+	Line int
+	Name string // what stands beside an id, or ""
+	ID   identity.ID
+}
+
+// ReadList reads people from a text or CSV file; docs/guide.md has its forms.
+// Below the header no line is passed over: it names people, or the error names
+// the line. No error repeats a secret.
+func (b Book) ReadList(path string) ([]Listed, error) {
+	if isSecret(path) {
+		return nil, fault.Usage.Errorf("that is a secret, not the name of a file: keep it private")
+	}
+	text, err := textfile.Read(path, maxListBytes)
+	if err != nil {
+		return nil, err
+	}
+	people, err := b.parseList(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", printable.Text(path), err)
+	}
+	return people, nil
+}
+
+func (b Book) parseList(text string) (people []Listed, err error) {
+	rows, err := readRows(text)
+	if err != nil {
+		return nil, err
+	}
+	header, rows := b.cutHeader(rows)
+	var faults []error
+	for _, r := range rows {
+		if slices.Equal(r.cells, header.cells) { // two exports, joined
+			continue
+		}
+		ids, name, err := b.readRow(header, r)
+		if err != nil && len(faults) < maxListFaults {
+			faults = append(faults, fmt.Errorf("line %d: %w", r.line, err))
+		}
+		for _, id := range ids {
+			people = append(people, Listed{r.line, name, id})
+		}
+	}
+	if len(people)+len(faults) == 0 {
+		faults = append(faults, errors.New("it names nobody"))
+	}
+	if len(faults) > 0 {
+		return nil, fault.WithHint(fault.Usage.Wrap(errors.Join(faults...)),
+			`a line holds an id, a contact or a @group; start other lines with #, or put them above a header such as "name,id"`)
+	}
+	return people, nil
+}
+
+// cutHeader returns the last header above the first person, and the rows below it.
+func (b Book) cutHeader(rows []row) (header row, below []row) {
+	below = rows
+	for i, r := range rows {
+		if slices.ContainsFunc(r.cells, b.namesSomeone) {
+			break
+		} else if r.isHeader() {
+			header, below = r, rows[i+1:]
+		}
+	}
+	return header, below
+}
+
+func (b Book) namesSomeone(cell string) bool {
+	ids, _, damaged := cutIDs(cell)
+	_, unknown := b.Resolve(cell)
+	return len(ids) > 0 || damaged != nil || unknown == nil
+}
+
+func (b Book) readRow(header, r row) (ids []identity.ID, name string, err error) {
+	var others []string
+	for _, cell := range r.cells {
+		found, rest, err := cutIDs(cell)
+		if err != nil {
+			return nil, "", err
+		}
+		if ids = append(ids, found...); rest != "" {
+			others = append(others, rest)
+		}
+	}
+	switch hasHeader := header.cells != nil; {
+	case hasHeader && len(ids) > 1 && len(header.cells) > 1:
+		return nil, "", errors.New("it has more than one id")
+	case hasHeader && len(ids) > 0:
+		_, name, _ = cutIDs(header.nameIn(r))
+		return ids, cmp.Or(name, firstName(others)), nil
+	case len(ids) > 0:
+		return ids, firstName(others), b.checkOnlyNames(others, ids)
+	case len(header.cells) > 1:
+		who := cmp.Or(r.cell(header.column(idHeadings...)), header.nameIn(r))
+		if who == "" {
+			return nil, "", errors.New("it has no id")
+		}
+		others = []string{who}
+	}
+	for _, who := range others {
+		found, err := b.Resolve(who)
+		if err != nil {
+			return nil, "", err
+		}
+		ids = append(ids, found...)
+	}
+	return ids, "", nil
+}
+
+// checkOnlyNames refuses a cell beside an id that could be its name, or one more person.
+func (b Book) checkOnlyNames(cells []string, ids []identity.ID) error {
+	for _, cell := range cells {
+		named, err := b.Resolve(cell)
+		if err == nil && slices.ContainsFunc(named, func(id identity.ID) bool { return !slices.Contains(ids, id) }) {
+			return fmt.Errorf("%q stands for someone other than the id beside it: give each person a line", cell)
+		}
+	}
+	return nil
+}
+
+func firstName(cells []string) string {
+	for _, cell := range cells {
+		if strings.ContainsFunc(cell, unicode.IsLetter) {
+			return cell
+		}
+	}
+	return ""
+}
+
+// cutIDs returns the ids in a cell such as "Bob <id…>", and the text around
+// them. A word that is as long as an id must be one, unless it is a hash in hex.
+func cutIDs(cell string) (ids []identity.ID, rest string, err error) {
+	if id, err := identity.ParseID(cell); err == nil {
+		return []identity.ID{id}, "", nil
+	}
+	rest = cell
+	for _, word := range words(cell) {
+		if len(word) < shortestID || strings.Trim(word, "0123456789abcdef") == "" || strings.ContainsFunc(word, isBeyondASCII) {
+			continue
+		}
+		id, err := identity.ParseID(word)
+		if err != nil {
+			return nil, "", err
+		}
+		ids, rest = append(ids, id), strings.Trim(trim(strings.Replace(rest, word, "", 1)), ` <>()[]:=,;|-*"'`)
+	}
+	return ids, rest, nil
+}
+
+// isBeyondASCII tells the long words of scripts that use no spaces from ids.
+func isBeyondASCII(r rune) bool { return r > unicode.MaxASCII && !isInvisible(r) }
+
+// Import adds the people who have a name as contacts, and returns those that
+// are new. A name loses its commas, which part recipients.
+func (c Contacts) Import(people []Listed) (added []Listed, err error) {
+	for _, person := range people {
+		person.Name = strings.Join(strings.Fields(strings.ReplaceAll(person.Name, ",", " ")), " ")
+		if old, known := c[person.Name]; known && old == person.ID || person.Name == "" && c.NameOf(person.ID) != "" {
+			continue
+		}
+		switch {
+		case person.Name == "":
+			err = fault.Usage.Errorf("the id has no name beside it")
+		case strings.ContainsRune(person.Name, unicode.ReplacementChar):
+			err = fault.WithHint(fault.Usage.Errorf("the name is not in UTF-8"), "save the file as CSV UTF-8")
+		case strings.ContainsFunc(person.Name, unicode.IsControl):
+			err = fault.Usage.Errorf("the name has a control character")
+		default:
+			err = c.Add(person.Name, person.ID)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", person.Line, err)
+		}
+		added = append(added, person)
+	}
+	return added, nil
+}

@@ -1,0 +1,117 @@
+package home
+
+import (
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"baton/internal/core/fault"
+)
+
+// A row is a line of a list that is not blank.
+type row struct {
+	line  int
+	cells []string
+}
+
+// remark matches a comment, Excel's note of the separator, or a chat's code fence.
+// "#1" and "#," start the rows and the header of a numbered table.
+var remark = regexp.MustCompile("^(#($|[^0-9,;|\t])|sep=|```)")
+
+// readRows cuts text into rows of trimmed cells. It leaves out comments.
+func readRows(text string) (rows []row, err error) {
+	if strings.ContainsRune(text, 0) {
+		return nil, fault.WithHint(fault.Usage.Errorf("it is not text"), "save it as CSV UTF-8")
+	}
+	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
+	for i, line := range lines {
+		if isSecret(line) {
+			return nil, fault.Usage.Errorf("line %d: that is a secret, not an id: keep it private, and share what `baton id` prints", i+1)
+		}
+		if remark.MatchString(trim(line)) {
+			lines[i] = ""
+		}
+	}
+	reader := csv.NewReader(strings.NewReader(strings.Join(lines, "\n")))
+	reader.Comma, reader.FieldsPerRecord = separator(lines), -1
+	reader.TrimLeadingSpace = reader.Comma != '\t'
+	for {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		} else if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, fault.Usage.Errorf("line %d: a quotation mark is not closed, or stands inside a cell", bad.StartLine)
+		} else if err != nil {
+			return nil, err
+		}
+		for i := range cells {
+			cells[i] = composed(trim(cells[i]))
+		}
+		if line, _ := reader.FieldPos(0); strings.ContainsFunc(strings.Join(cells, ""), isText) {
+			rows = append(rows, row{line, cells})
+		}
+	}
+}
+
+// separator returns the one that most lines have.
+func separator(lines []string) rune {
+	count := func(separator rune) (n int) {
+		for _, line := range lines {
+			if strings.ContainsRune(strings.TrimSpace(line), separator) {
+				n++
+			}
+		}
+		return n
+	}
+	return slices.MaxFunc([]rune("\t;|,"), func(a, b rune) int { return cmp.Compare(count(a), count(b)) })
+}
+
+func isInvisible(r rune) bool { return unicode.Is(unicode.Cf, r) }
+
+// isText is false for what rules and end-of-file marks are made of.
+func isText(r rune) bool { return !unicode.IsControl(r) && !strings.ContainsRune("-=:_ ", r) }
+
+func trim(cell string) string {
+	return strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || isInvisible(r) })
+}
+
+func words(cell string) []string {
+	return strings.FieldsFunc(cell, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !isInvisible(r) })
+}
+
+// The headings that make a row the header, in lower case and without spaces.
+var (
+	idHeadings   = []string{"batonid", "baton", "recipientid", "publickey", "identity", "id", "ids", "key", "userid", "contactid"}
+	nameHeadings = []string{"name", "names", "fullname", "displayname", "contactname", "recipientname", "contact", "contacts", "recipient", "recipients", "who", "to", "person", "user", "username"}
+)
+
+// column returns the index of the cell with the first of headings that r has, or -1.
+func (r row) column(headings ...string) int {
+	for _, heading := range headings {
+		at := slices.IndexFunc(r.cells, func(cell string) bool { return strings.EqualFold(strings.Join(words(cell), ""), heading) })
+		if at >= 0 {
+			return at
+		}
+	}
+	return -1
+}
+
+func (r row) cell(column int) string {
+	if column < 0 || column >= len(r.cells) {
+		return ""
+	}
+	return r.cells[column]
+}
+
+func (r row) isHeader() bool { return r.column(idHeadings...) >= 0 || r.column(nameHeadings...) >= 0 }
+
+// nameIn returns what a row under the header r has in the columns for a name.
+func (r row) nameIn(below row) string {
+	parts := below.cell(r.column("firstname", "givenname")) + " " + below.cell(r.column("lastname", "familyname", "surname"))
+	return cmp.Or(below.cell(r.column(nameHeadings...)), trim(parts))
+}

@@ -1,0 +1,28 @@
+// Package textfile reads the small text files that people write by hand or
+// save from other programs.
+package textfile
+
+import (
+	"io"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"baton/internal/core/fault"
+)
+
+// Read returns the text of a file in UTF-8, or in UTF-16 with a byte order mark.
+// Bytes that are neither become U+FFFD. Its errors are of class [fault.Local].
+func Read(path string, maxBytes int64) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", fault.Local.Wrap(err)
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder())), maxBytes+1))
+	if err == nil && int64(len(text)) > maxBytes {
+		return "", fault.Local.Errorf("%s holds more than %d bytes of text", path, maxBytes)
+	}
+	return string(text), fault.Local.Wrap(err)
+}

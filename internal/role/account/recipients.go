@@ -1,0 +1,56 @@
+package account
+
+import (
+	"strings"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/statement"
+	"baton/internal/mech/home"
+)
+
+// People returns the distinct ids that who and the lists in files stand for.
+// who has contacts, ids and @groups, several to an element if commas part them.
+func People(h *home.Home, who []string, files ...string) (ids []identity.ID, err error) {
+	book, err := h.Book()
+	if err != nil {
+		return nil, err
+	}
+	seen := map[identity.ID]bool{}
+	add := func(more ...identity.ID) {
+		for _, id := range more {
+			if !seen[id] {
+				seen[id], ids = true, append(ids, id)
+			}
+		}
+	}
+	for name := range strings.SplitSeq(strings.Join(who, ","), ",") {
+		if strings.TrimSpace(name) == "" {
+			continue
+		}
+		named, err := book.Resolve(name)
+		if err != nil {
+			return nil, err
+		}
+		add(named...)
+	}
+	for _, file := range files {
+		listed, err := book.ReadList(file)
+		if err != nil {
+			return nil, err
+		}
+		for _, person := range listed {
+			add(person.ID)
+		}
+	}
+	return ids, nil
+}
+
+// Recipients is [People] for as many as a delivery can have.
+func Recipients(h *home.Home, who []string, files ...string) ([]identity.ID, error) {
+	ids, err := People(h, who, files...)
+	if err == nil && (len(ids) == 0 || len(ids) > statement.MaxRecipients) {
+		return nil, fault.Usage.Errorf("%d recipients are named; a delivery has 1 to %d", len(ids), statement.MaxRecipients)
+	}
+	return ids, err
+}
