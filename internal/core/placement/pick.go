@@ -28,6 +28,9 @@ const (
 	few     = samples * sampleSize
 	// Bounds on the lots of a stripe that a relay takes, against the median relay.
 	leastPace, mostPace = 1.0 / 16, 16
+	// In an upload, a fast link earns a relay up to this many times the lots that
+	// its room does. So nearly every lot has a holder that can serve a crowd.
+	mostBoost = 4
 	// Among few relays, one part in this many of each fills last. A repair
 	// needs room on a volunteer that lacks the lot, not all of it in one place.
 	reservePart = 5
@@ -186,10 +189,14 @@ func (s *search) pace(r *roster.Relay, room int64) (pace, slowness float64) {
 	usual := s.normal()
 	pace = min(max(float64(room)/usual.room, leastPace), mostPace)
 	speed := float64(uplink(r)) / usual.uplink
-	if s.cfg.Spread == 0 || speed >= 1 {
+	switch {
+	case s.cfg.Spread == 0:
 		return pace, 0
+	case speed >= 1:
+		return max(pace, min(speed, mostBoost*pace)), 0
+	default:
+		return min(pace, speed), max(0, 1/speed-2)
 	}
-	return min(pace, speed), max(0, 1/speed-2)
 }
 
 // overlapCost grows with what would fail together with r.
