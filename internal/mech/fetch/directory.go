@@ -20,11 +20,14 @@ const (
 	// A relay's record of being slow fades over this many of its own piece
 	// times, so trying it again takes a small share of the flows.
 	forgiveAfter = 16
+	// A declared uplink counts from 100 Mbit/s to 1 Gbit/s. It is only the relay's word.
+	plainUplink, mostWeight = 12.5e6, 10
 )
 
 // A relay is what the fetcher has seen of one holder. The directory's lock guards it.
 type relay struct {
 	peer     network.Peer
+	weight   float64       // how many pieces it takes for each that a slow relay does
 	active   []time.Time   // when its running attempts began
 	pace     time.Duration // its recent time for a piece; 0 if unknown
 	paceAt   time.Time
@@ -38,14 +41,16 @@ type relay struct {
 
 // A directory knows each lot's holders, and chooses among them.
 type directory struct {
+	uplink func(identity.ID) int64 // may be nil
+
 	mu     sync.Mutex
 	relays map[identity.ID]*relay
 	lots   [][]*relay
 	former map[int][]*relay // by lot, those that said they no longer have it
 }
 
-func newDirectory(lots int) *directory {
-	return &directory{relays: map[identity.ID]*relay{}, lots: make([][]*relay, lots), former: map[int][]*relay{}}
+func newDirectory(lots int, uplink func(identity.ID) int64) *directory {
+	return &directory{uplink: uplink, relays: map[identity.ID]*relay{}, lots: make([][]*relay, lots), former: map[int][]*relay{}}
 }
 
 func (d *directory) add(found Holders) {
@@ -55,7 +60,7 @@ func (d *directory) add(found Holders) {
 		for _, peer := range found.Of(lot) {
 			r := d.relays[peer.ID]
 			if r == nil {
-				r = &relay{}
+				r = &relay{weight: d.weigh(peer.ID)}
 				d.relays[peer.ID] = r
 			}
 			if r.peer != peer {
@@ -64,6 +69,15 @@ func (d *directory) add(found Holders) {
 			d.lots[lot] = with(d.lots[lot], r)
 		}
 	}
+}
+
+// weigh returns a relay's weight. While the user's own link is the limit, all
+// holders seem alike, and a crowd that went by that would swamp the slow ones.
+func (d *directory) weigh(id identity.ID) float64 {
+	if d.uplink == nil {
+		return 1
+	}
+	return min(max(float64(d.uplink(id))/plainUplink, 1), mostWeight)
 }
 
 // with adds r to a list of holders. A full list drops its oldest.
@@ -122,7 +136,9 @@ func (r *relay) cost(normal norms, now time.Time) float64 {
 	if len(r.active) > 0 {
 		pace = max(pace, float64(now.Sub(r.active[0])))
 	}
-	cost := pace * float64(len(r.active)+1)
+	// Pieces take longer than usual only where the relay's link is what is full.
+	usual := min(pace, float64(normal.piece))
+	cost := (usual/r.weight + pace - usual) * float64(len(r.active)+1)
 	if !r.warm {
 		cost += float64(2 * normal.roundTrip)
 	}

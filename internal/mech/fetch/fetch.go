@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/parity"
 	"baton/internal/core/wire"
@@ -57,6 +58,8 @@ type Config struct {
 	Relays    Relays
 	RoundTrip time.Duration // a first guess, until relays have answered
 	MaxFlows  int
+	// Uplink, if set, gives the rate that a relay declares, or 0. It must not block.
+	Uplink    func(identity.ID) int64
 	AlignedAt int               // the offset in a piece that Deliver finds at the start of a page, for direct writes
 	Progress  *progress.Tracker // is told of signs of life and of waits, not of bytes
 }
@@ -106,7 +109,7 @@ func New(ctx context.Context, cfg Config) *Fetcher {
 		cfg:        cfg,
 		code:       parity.New(cfg.Geometry),
 		pool:       buffer.NewPool(poolBytes),
-		holders:    newDirectory(cfg.Geometry.Lots()),
+		holders:    newDirectory(cfg.Geometry.Lots(), cfg.Uplink),
 		hashes:     newHashCache(),
 		window:     newWindow(cfg.Geometry, cfg.MaxFlows, cfg.RoundTrip, time.Now()),
 		scratch:    newScratches(cfg.Geometry),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/codec"
@@ -30,6 +31,7 @@ type finder struct {
 	roster   *future[*roster.Roster]
 	rollCall *future[custody.RollCall]
 	searched bool
+	known    atomic.Pointer[roster.Roster] // set before any holder is found
 
 	warnOfClock sync.Once
 }
@@ -83,6 +85,7 @@ func (f *finder) Find(ctx context.Context, wide bool, found func(fetch.Holders))
 	if relays == nil {
 		return rosterErr
 	}
+	f.known.Store(relays)
 	var asking sync.WaitGroup
 	var keepersErr, allErr error
 	ask := func(err *error, source func() (lookup.Holders, error)) {
@@ -108,6 +111,11 @@ func (f *finder) Find(ctx context.Context, wide bool, found func(fetch.Holders))
 		return fetch.ErrReleased
 	}
 	return errors.Join(rosterErr, rollCallErr)
+}
+
+func (f *finder) uplink(id identity.ID) int64 {
+	relay, _ := f.known.Load().Get(id)
+	return relay.Uplink
 }
 
 func (f *finder) askKeepers(ctx context.Context, relays *roster.Roster, timeout time.Duration) (lookup.Holders, error) {

@@ -136,7 +136,7 @@ func (s *session) connect(ctx context.Context) (listingKey crypt.Key, err error)
 		s.fetcher = fetch.New(ctx, fetch.Config{
 			Network: s.Home.Network, Delivery: s.Delivery, Geometry: s.geometry, LotRoots: s.lotRoots,
 			Relays: s.finder, RoundTrip: s.roundTrip, MaxFlows: transport.MaxFlows(), Progress: s.Progress,
-			AlignedAt: crypt.NonceBytes,
+			AlignedAt: crypt.NonceBytes, Uplink: s.finder.uplink,
 		})
 	}
 	return key.wait(ctx)
