@@ -17,6 +17,8 @@ const (
 	// the handoff, or needs longer than mostLag.
 	lagProof = 1500 * time.Millisecond
 	mostLag  = time.Minute
+	// spareTime is about what a spare needs to copy a lot.
+	spareTime = 2 * time.Second
 	// rateMemory is the time over which a relay's rate is averaged.
 	rateMemory = 2 * time.Second
 	// A lot in which nobody gains a row for this long, though its holders have
@@ -48,6 +50,7 @@ func (u *upload) findLaggards(now time.Time) {
 	for _, r := range u.relays {
 		if r.watching && now.Sub(r.heard) > 2*pollWait+2*u.roundTrip {
 			r.since = now // its have-lists are late, which says nothing of its lots
+			u.hedgeSilence(r, now)
 			continue
 		}
 		r.measure(elapsed)
@@ -72,6 +75,16 @@ func (u *upload) findLaggards(now time.Time) {
 		r.passed, r.stalls = r.passed && r.needs > 0, r.stalls && r.needs > 0
 	}
 	u.findStalls(now)
+}
+
+// hedgeSilence gives a silent relay's lots spares once waiting for it would leave
+// them too little time. The longer it has been silent, the sooner.
+func (u *upload) hedgeSilence(r *relay, now time.Time) {
+	overdue := r.failures > 0 || now.Sub(r.nextWatch) > pollWait+4*u.roundTrip
+	if overdue && !r.passed && !r.heard.IsZero() && (now.Sub(r.heard)+spareTime).Seconds() > u.timeLeft() {
+		u.Log.Debug("relay is silent, so its lots get spares", "relay", r.ID.Short(), "for", now.Sub(r.heard))
+		r.passed = true
+	}
 }
 
 // measure updates r's lag after elapsed seconds.

@@ -82,7 +82,7 @@ func (p *pace) tailPatience() time.Duration {
 	case p.typical == 0:
 		return 2*time.Second + 10*p.roundTrip
 	case p.roundTrip < longRoundTrip:
-		return time.Second + 2*p.typical
+		return 300*time.Millisecond + p.typical
 	default:
 		return p.typical + p.roundTrip
 	}

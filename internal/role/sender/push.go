@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/geometry"
@@ -38,6 +39,17 @@ type try struct {
 	to      *holding
 	started time.Time
 	cancel  context.CancelFunc
+	written atomic.Int64 // bytes that its socket has taken
+	wroteAt atomic.Int64 // nanoseconds from started to the last of them
+}
+
+// hopeless reports whether t has been silent for patience, or needs that long
+// again. One that is merely slow costs nothing while others fill the link, and
+// sending its bytes twice does.
+func (t *try) hopeless(patience time.Duration, now time.Time) bool {
+	age, written := now.Sub(t.started), float64(t.written.Load())
+	left := age.Seconds() * (float64(len(t.parcel.sealed)) - written) / max(written, 1)
+	return age > patience && (age-time.Duration(t.wroteAt.Load()) > patience || left > patience.Seconds())
 }
 
 func newPusher(g geometry.Geometry) pusher {
@@ -107,11 +119,14 @@ func (l *lot) entry(p *parcel, now time.Time) (best *holding) {
 func (u *upload) put(p *parcel, h *holding, now time.Time) {
 	r := h.relay
 	ctx, cancel := context.WithCancel(r.calls)
-	var moved func(int)
-	if p.tries == 0 { // bytes that are refused over and over are no progress
-		moved = func(int) { u.Progress.Advance(0) }
+	t, first := &try{parcel: p, to: h, started: now, cancel: cancel}, p.tries == 0
+	moved := func(n int) {
+		t.written.Add(int64(n))
+		t.wroteAt.Store(int64(time.Since(now)))
+		if first { // bytes that are refused over and over are no progress
+			u.Progress.Advance(0)
+		}
 	}
-	t := &try{parcel: p, to: h, started: now, cancel: cancel}
 	p.tries, p.running = p.tries+1, append(p.running, t)
 	u.inFlight[t] = struct{}{}
 	r.puts++
@@ -137,6 +152,7 @@ func (u *upload) tried(t *try, err error, now time.Time) error {
 			loser.cancel()
 		}
 	} else {
+		u.Log.Debug("put failed", "relay", h.relay.ID.Short(), "after", now.Sub(t.started), "written", t.written.Load(), "err", err)
 		p.avoid = h.relay
 		err = u.putFailed(p, h, err, now)
 	}
@@ -196,7 +212,7 @@ func (u *upload) hurryLate(now time.Time) {
 	idle := len(u.queue) == 0 && !u.encoding
 	for t := range u.inFlight {
 		p, age := t.parcel, now.Sub(t.started)
-		if age > u.pace.patience()<<min(p.tries-1, 4) {
+		if t.hopeless(u.pace.patience()<<min(p.tries-1, 4), now) {
 			t.cancel()
 		} else if idle && !p.arrived && len(u.inFlight) < u.pace.Limit/2 && len(p.running) < maxRacers &&
 			t == p.running[len(p.running)-1] && age > u.pace.tailPatience() {
