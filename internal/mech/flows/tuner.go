@@ -12,6 +12,8 @@ const (
 	nearlyAll = 0.9
 	// The epochs between trials double, up to this, while trials gain nothing.
 	longestCalm = 32
+	// An epoch lasts at least the first, and waits for its grain up to the second.
+	shortestEpoch, grainyEpoch = 250 * time.Millisecond, 1500 * time.Millisecond
 )
 
 // A Tuner sets a limit on flows. Neither a full link nor flows that are each
@@ -23,6 +25,8 @@ type Tuner struct {
 	Limit, Most int
 	// Least, if set, lets the tuner also try fewer flows, down to so many.
 	Least int
+	// Grain is the bytes that make a fair sample, for a caller whose count moves in jumps.
+	Grain int64
 	// Rate is the bytes a second in the last epoch, and FullRate in the last one
 	// that was full.
 	Rate, FullRate float64
@@ -53,7 +57,7 @@ func (t *Tuner) Widen(limit int) {
 // Update takes the bytes moved so far, and returns the limit.
 func (t *Tuner) Update(moved int64, roundTrip time.Duration, now time.Time) int {
 	elapsed := now.Sub(t.epochAt)
-	if elapsed < max(4*roundTrip, 250*time.Millisecond) {
+	if elapsed < max(4*roundTrip, shortestEpoch) || moved-t.epochBytes < t.Grain && elapsed < grainyEpoch {
 		return t.Limit
 	}
 	t.Rate = float64(moved-t.epochBytes) / elapsed.Seconds()

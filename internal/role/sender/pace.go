@@ -12,7 +12,9 @@ const (
 	// From this round trip on, a link needs more flows and more bytes in flight.
 	longRoundTrip = 15 * time.Millisecond
 
+	// The first flows grow with the round trip, since each begins in slow start.
 	shortFirstFlows, longFirstFlows = 12, 32
+	roundTripPerFlow                = 3 * time.Millisecond
 	// Bytes in flight are sent again after a kill, and have no copies yet.
 	shortFlightBytes, longFlightBytes = 48 << 20, 160 << 20
 
@@ -22,6 +24,8 @@ const (
 	quickFloor      = 30 * time.Millisecond
 
 	recentPieces = 31
+	// The bytes that have left are counted in jumps of up to socketBytes.
+	grainBytes = 64 * socketBytes
 )
 
 // A pace decides how many pieces are in flight, and when one is late.
@@ -36,6 +40,7 @@ type pace struct {
 func newPace(pieceBytes int) pace {
 	p := pace{pieceBytes: pieceBytes}
 	p.Tuner = flows.NewTuner(shortFirstFlows, p.flowsFor(shortFlightBytes), time.Now())
+	p.Grain = grainBytes
 	return p
 }
 
@@ -51,7 +56,7 @@ func (p *pace) setRoundTrip(roundTrip time.Duration) {
 		return
 	}
 	if p.Most = p.flowsFor(longFlightBytes); p.typical == 0 {
-		p.Widen(longFirstFlows)
+		p.Widen(min(int(roundTrip/roundTripPerFlow), longFirstFlows))
 	}
 }
 

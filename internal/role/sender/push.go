@@ -12,15 +12,21 @@ import (
 	"baton/internal/mech/holder"
 )
 
-// maxRacers bounds the tries of one piece that run at once.
-const maxRacers = 3
+const (
+	// maxRacers bounds the tries of one piece that run at once.
+	maxRacers = 3
+	// A socket takes this much at once, however full the link is. Counted as sent,
+	// it would make every added flow look like a gain.
+	socketBytes = 192 << 10
+)
 
 // A pusher holds the pieces on their way from the encoder to a holder.
 type pusher struct {
 	queue    []*parcel
 	inFlight map[*try]struct{}
 	pace     pace
-	pieces   int64 // that reached a holder, each counted once
+	pieces   int64         // that reached a holder, each counted once
+	left     *atomic.Int64 // bytes of pieces that have left the machine
 }
 
 // A parcel is a piece and the state of its trip.
@@ -43,6 +49,12 @@ type try struct {
 	wroteAt atomic.Int64 // nanoseconds from started to the last of them
 }
 
+// wrote notes n more bytes, and returns how many more have surely left the machine.
+func (t *try) wrote(n int) int64 {
+	t.wroteAt.Store(int64(time.Since(t.started)))
+	return min(max(t.written.Add(int64(n))-socketBytes, 0), int64(n))
+}
+
 // hopeless reports whether t has been silent for patience, or needs that long
 // again. One that is merely slow costs nothing while others fill the link, and
 // sending its bytes twice does.
@@ -53,7 +65,7 @@ func (t *try) hopeless(patience time.Duration, now time.Time) bool {
 }
 
 func newPusher(g geometry.Geometry) pusher {
-	return pusher{inFlight: map[*try]struct{}{}, pace: newPace(g.SealedBytes())}
+	return pusher{inFlight: map[*try]struct{}{}, pace: newPace(g.SealedBytes()), left: new(atomic.Int64)}
 }
 
 func (u *upload) enqueue(pieces []piece) {
@@ -121,8 +133,7 @@ func (u *upload) put(p *parcel, h *holding, now time.Time) {
 	ctx, cancel := context.WithCancel(r.calls)
 	t, first := &try{parcel: p, to: h, started: now, cancel: cancel}, p.tries == 0
 	moved := func(n int) {
-		t.written.Add(int64(n))
-		t.wroteAt.Store(int64(time.Since(now)))
+		u.left.Add(t.wrote(n))
 		if first { // bytes that are refused over and over are no progress
 			u.Progress.Advance(0)
 		}
@@ -145,6 +156,7 @@ func (u *upload) tried(t *try, err error, now time.Time) error {
 	h.relay.puts--
 	p.running = slices.DeleteFunc(p.running, func(other *try) bool { return other == t })
 	if err == nil {
+		u.left.Add(min(t.written.Load(), socketBytes))
 		p.arrived, h.relay.silentFrom = true, now
 		u.pace.observe(now.Sub(t.started))
 		u.received(h, p.row, now)
@@ -152,7 +164,7 @@ func (u *upload) tried(t *try, err error, now time.Time) error {
 			loser.cancel()
 		}
 	} else {
-		u.Log.Debug("put failed", "relay", h.relay.ID.Short(), "after", now.Sub(t.started), "written", t.written.Load(), "err", err)
+		u.Log.Debug("put failed", "relay", h.relay.ID.Short(), "after", now.Sub(t.started).Round(time.Millisecond), "written", t.written.Load(), "err", err)
 		p.avoid = h.relay
 		err = u.putFailed(p, h, err, now)
 	}

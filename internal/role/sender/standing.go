@@ -149,7 +149,7 @@ func (u *upload) checkHealth(now time.Time) {
 		u.Log.Debug("upload", "pieces", u.pieces, "in_flight", len(u.inFlight), "flows", u.pace.Limit, "queued", len(u.queue),
 			"piece_time", u.pace.typical, "round_trip", u.roundTrip, "sent_bytes", u.Client.Link().Sent())
 	}
-	u.pace.Update(u.Client.Link().Sent(), u.roundTrip, now)
+	u.pace.Update(u.left.Load(), u.roundTrip, now)
 	u.hurryLate(now)
 	u.findLaggards(now)
 	rest, life := fullRest, rosterLife
