@@ -11,10 +11,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/record"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/quorum"
 	"baton/internal/mech/transport"
@@ -47,8 +47,8 @@ type node struct {
 	registry *registry.Service
 	relays   *recentRelays
 	metrics  *metrics
-	large    *semaphore.Weighted // bytes of large requests in memory
-	ready    chan struct{}       // closed once caught up
+	large    *budget       // bytes of large requests in memory
+	ready    chan struct{} // closed once caught up
 }
 
 // Run serves as a record node until ctx ends, and then returns nil.
@@ -59,7 +59,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	n := &node{
 		net: dir.Network, key: dir.Key, log: config.Log, client: transport.NewClient(dir.Key, &transport.Link{}),
-		large: semaphore.NewWeighted(largeRequestsBytes), ready: make(chan struct{}),
+		large: newBudget(largeRequestsBytes, record.MaxProofBytes), ready: make(chan struct{}),
 	}
 	defer n.client.Close()
 	n.quorum = quorum.New(n.net, n.key, n.client)

@@ -17,7 +17,8 @@ const (
 	// startingWait lets a call ride out the catch-up of a node that just started.
 	startingWait = time.Second
 	// Only members may send a request larger than smallRequestBytes, and all such
-	// requests together take at most largeRequestsBytes. Further ones wait.
+	// requests together take at most largeRequestsBytes, and one caller's a quarter
+	// of that. Further ones wait.
 	smallRequestBytes  = 64 << 10
 	largeRequestsBytes = 4 * record.MaxProofBytes
 	largeRequestWait   = 5 * time.Second
@@ -88,28 +89,29 @@ func forPeers[Request, Reply any](n *node, serve handler[Request, Reply]) handle
 func (n *node) limited(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if size := r.ContentLength; size > smallRequestBytes && size <= record.MaxProofBytes { // larger ones are refused unread
-			if err := n.reserve(r.Context(), transport.Caller(r), size); err != nil {
+			release, err := n.reserve(r.Context(), transport.Caller(r), size)
+			if err != nil {
 				transport.Refuse(w, err)
 				return
 			}
-			defer n.large.Release(size)
+			defer release()
 		}
 		next.ServeHTTP(w, r)
 	})
 }
 
-func (n *node) reserve(ctx context.Context, from identity.ID, size int64) error {
+func (n *node) reserve(ctx context.Context, from identity.ID, size int64) (release func(), err error) {
 	known, err := n.store.knows(from)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !known && !n.net.IsRecordNode(from) {
-		return wire.Unknown.Refuse("only members may send large requests")
+		return nil, wire.Unknown.Refuse("only members may send large requests")
 	}
 	ctx, cancel := context.WithTimeout(ctx, largeRequestWait)
 	defer cancel()
-	if n.large.Acquire(ctx, size) != nil {
-		return wire.Busy.Refuse("the record node is busy with large requests")
+	if release, err = n.large.take(ctx, from, size); err != nil {
+		return nil, wire.Busy.Refuse("the record node is busy with large requests")
 	}
-	return nil
+	return release, nil
 }
