@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -52,8 +53,8 @@ func fill(v reflect.Value) {
 		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
 		fill(v.Index(0))
 	case v.Kind() == reflect.Struct:
-		for i := range v.NumField() {
-			fill(v.Field(i))
+		for _, field := range v.Fields() {
+			fill(field)
 		}
 	}
 }
@@ -79,7 +80,7 @@ var carried = [][]message{
 }
 
 func messages() (all []message) {
-	for _, some := range append(calls[:len(calls):len(calls)], carried...) {
+	for _, some := range slices.Concat(calls, carried) {
 		all = append(all, some...)
 	}
 	return all
@@ -115,8 +116,8 @@ func TestNoListTakesFarMoreMemoryThanItsMessageMay(t *testing.T) {
 		switch {
 		case pointer.Implements(reflect.TypeFor[encoding.BinaryUnmarshaler]()):
 		case kind.Kind() == reflect.Struct:
-			for i := range kind.NumField() {
-				walk(m, kind.Field(i).Type, path+"."+kind.Field(i).Name)
+			for field := range kind.Fields() {
+				walk(m, field.Type, path+"."+field.Name)
 			}
 		case kind.Kind() == reflect.Map:
 			t.Errorf("%s is a map, which nothing bounds", path)

@@ -26,7 +26,8 @@ type FS struct {
 
 	mu      sync.Mutex
 	root    *node
-	left    int // changes before the stop; negative for no stop
+	left    int    // changes before the stop; negative for no stop
+	last    string // the change after which it stops, if any
 	stop    func()
 	stopped bool
 }
@@ -63,7 +64,15 @@ func New(dir string) *FS { return &FS{dir: dir, root: newFolder(), left: -1} }
 func (f *FS) Start(changes int, stop func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.left, f.stop, f.stopped = changes, stop, false
+	f.left, f.last, f.stop, f.stopped = changes, "", stop, false
+}
+
+// StopAfter brings the stop forward to just after a change to an open file:
+// "write", "truncate" or "sync", a space, and the file's own name.
+func (f *FS) StopAfter(change string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.last = change
 }
 
 // Stopped reports whether this run has reached its stop.
@@ -89,7 +98,7 @@ func (n *node) cut(lands func() bool) *node {
 	if n.names == nil {
 		content := slices.Clone(n.synced)
 		for _, c := range n.unsynced {
-			if lands() && lands() {
+			if torn := lands(); torn && lands() {
 				c.data = c.data[:len(c.data)/2]
 			}
 			if lands() {
@@ -218,8 +227,16 @@ type file struct {
 	node *node
 }
 
+func (f *file) do(verb string, change func() error, note func()) error {
+	return f.fs.do(change, func() {
+		if note(); f.fs.last == verb+" "+filepath.Base(f.Name()) {
+			f.fs.left = 0
+		}
+	})
+}
+
 func (f *file) WriteAt(p []byte, at int64) (n int, err error) {
-	err = f.fs.do(func() (err error) {
+	err = f.do("write", func() (err error) {
 		n, err = f.File.WriteAt(p, at)
 		return err
 	}, func() { f.node.unsynced = append(f.node.unsynced, change{int(at), append([]byte{}, p...)}) })
@@ -227,11 +244,11 @@ func (f *file) WriteAt(p []byte, at int64) (n int, err error) {
 }
 
 func (f *file) Truncate(size int64) error {
-	return f.fs.do(func() error { return f.File.Truncate(size) }, func() { f.node.unsynced = append(f.node.unsynced, change{at: int(size)}) })
+	return f.do("truncate", func() error { return f.File.Truncate(size) }, func() { f.node.unsynced = append(f.node.unsynced, change{at: int(size)}) })
 }
 
 func (f *file) Sync() error {
-	return f.fs.do(nothing, func() {
+	return f.do("sync", nothing, func() {
 		for _, c := range f.node.unsynced {
 			f.node.synced = c.apply(f.node.synced)
 		}

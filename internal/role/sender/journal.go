@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
@@ -32,21 +33,23 @@ type attempt struct {
 // every row that was encrypted, and the relays that were given lots. It holds no
 // key and no ciphertext. Its methods are safe for concurrent use.
 type journal struct {
+	disk   disk.Disk
 	dir    string
 	unlock func()
-	hashes *os.File // a checksum and the hashes of each row, at the row's place
-	relays *os.File // ids, end to end
+	id     delivery.ID // of the attempt; set by load and begin, before any row is noted
+	hashes disk.File   // a checksum and the hashes of each row, at the row's place
+	relays disk.File   // ids, end to end
 }
 
-func openJournal(dir, what string) (*journal, error) {
+func openJournal(d disk.Disk, dir, what string) (*journal, error) {
 	unlock, err := disk.Lock(filepath.Join(dir, "lock"), what)
 	if err != nil {
 		return nil, err
 	}
-	j := &journal{dir: dir, unlock: unlock}
-	j.hashes, err = os.OpenFile(filepath.Join(dir, "hashes"), os.O_RDWR|os.O_CREATE, 0o600)
+	j := &journal{disk: d, dir: dir, unlock: unlock}
+	j.hashes, err = d.FS().OpenFile(filepath.Join(dir, "hashes"), os.O_RDWR|os.O_CREATE, 0o600)
 	if err == nil {
-		j.relays, err = os.OpenFile(filepath.Join(dir, "relays"), os.O_RDWR|os.O_CREATE, 0o600)
+		j.relays, err = d.FS().OpenFile(filepath.Join(dir, "relays"), os.O_RDWR|os.O_CREATE, 0o600)
 	}
 	if err != nil {
 		j.close()
@@ -56,17 +59,28 @@ func openJournal(dir, what string) (*journal, error) {
 }
 
 func (j *journal) close() {
-	_, _ = j.hashes.Close(), j.relays.Close() // what matters was synced
+	j.closeFiles()
 	j.unlock()
 }
 
-// remove deletes the journal of a send that has ended.
+func (j *journal) closeFiles() {
+	for _, file := range []disk.File{j.hashes, j.relays} {
+		if file != nil {
+			_ = file.Close() // what matters was synced
+		}
+	}
+}
+
+// remove deletes the journal of a send that has ended. The attempt is gone for
+// good first: without its hashes it would pass for one that has sent nothing.
 func (j *journal) remove() error {
-	_, _ = j.hashes.Close(), j.relays.Close()
-	if err := os.Remove(j.attemptFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	j.closeFiles()
+	if err := j.disk.FS().Remove(j.attemptFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fault.Local.Wrap(err)
 	}
-	_ = os.RemoveAll(j.dir) // without the attempt, the rest means nothing
+	if j.disk.FS().SyncDir(j.dir) == nil {
+		_, _ = j.disk.FS().Remove(j.hashes.Name()), os.RemoveAll(j.dir) // what stays means nothing
+	}
 	return nil
 }
 
@@ -87,34 +101,35 @@ func (j *journal) load() (*attempt, error) {
 	if err != nil {
 		return nil, fault.WithHint(fault.Local.Errorf("%s: %w", j.attemptFile(), err), "delete that file to start the send anew")
 	}
-	return &a, nil
+	j.id = a.id()
+	return &a, fault.Local.Wrap(j.disk.FS().SyncDir(j.dir)) // the run that saved it may have been killed first
 }
 
-// begin forgets any earlier attempt, and saves a.
+// begin saves a in place of any earlier attempt, whose rows then count no more.
 func (j *journal) begin(a *attempt) error {
-	for _, file := range []*os.File{j.hashes, j.relays} {
-		info, err := file.Stat()
-		if err == nil && info.Size() > 0 {
-			err = errors.Join(os.RemoveAll(j.attemptFile()), disk.SyncDir(j.dir), file.Truncate(0), file.Sync())
-		}
-		if err != nil {
-			return fault.Local.Wrap(err)
-		}
+	if err := j.save(a); err != nil {
+		return err
 	}
-	return j.save(a)
+	j.id = a.id()
+	return fault.Local.Wrap(errors.Join(j.hashes.Truncate(0), j.relays.Truncate(0)))
 }
 
 func (j *journal) save(a *attempt) error {
-	return fault.Local.Wrap(disk.WriteFile(j.attemptFile(), codec.Encode(a), 0o600))
+	return fault.Local.Wrap(j.disk.WriteFile(j.attemptFile(), codec.Encode(a), 0o600))
 }
 
 func rowEntryBytes(g geometry.Geometry) int { return (1 + g.Width()) * digest.Size }
+
+// rowSum covers the attempt, since a power cut can bring back an earlier one's rows.
+func (j *journal) rowSum(row int, hashes []byte) digest.Hash {
+	return digest.Sum("journal row", j.id[:], digest.Number(row), hashes)
+}
 
 // putRow notes the piece hashes of a package row. They are safe from a kill at
 // once, and from a power cut after sync.
 func (j *journal) putRow(g geometry.Geometry, row int, hashes []digest.Hash) error {
 	joined := digest.Join(hashes)
-	sum := digest.Sum("journal row", digest.Number(row), joined)
+	sum := j.rowSum(row, joined)
 	_, err := j.hashes.WriteAt(append(sum[:], joined...), int64(row)*int64(rowEntryBytes(g)))
 	return fault.Local.Wrap(err)
 }
@@ -125,7 +140,7 @@ func (j *journal) row(g geometry.Geometry, row int) ([]digest.Hash, error) {
 	if _, err := j.hashes.ReadAt(entry, int64(row)*int64(len(entry))); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fault.Local.Wrap(err)
 	}
-	if sum := digest.Sum("journal row", digest.Number(row), entry[digest.Size:]); !bytes.HasPrefix(entry, sum[:]) {
+	if sum := j.rowSum(row, entry[digest.Size:]); !bytes.HasPrefix(entry, sum[:]) {
 		return nil, nil
 	}
 	return digest.Split(entry[digest.Size:])

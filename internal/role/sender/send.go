@@ -89,7 +89,7 @@ func Send(ctx context.Context, opts Options) (Result, error) {
 		return Result{}, err
 	}
 	s := &send{Options: opts, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}
-	if s.journal, err = openJournal(dir, "send "+printable.Text(opts.Path)); err != nil {
+	if s.journal, err = openJournal(opts.Home.Disk, dir, "send "+printable.Text(opts.Path)); err != nil {
 		return Result{}, err
 	}
 	defer s.journal.close()
