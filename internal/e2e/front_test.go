@@ -1,9 +1,6 @@
 package e2e
 
 import (
-	"io"
-	"log/slog"
-	"maps"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -12,7 +9,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
-	"baton/internal/mech/home"
+	"baton/internal/lab/front"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/transport"
 )
@@ -24,21 +21,13 @@ type meddler func(node *cluster.Node, w http.ResponseWriter, r *http.Request, pa
 // frontEveryNode moves each node to another port, and answers at its old one. It
 // returns the place for a meddler, which is empty at first.
 func frontEveryNode(t *testing.T, c *cluster.Cluster) *atomic.Pointer[meddler] {
-	bob, relay := ct.Must(home.Open(c.User("bob").Home))(t).Key, newTap(t, c)
+	callers := front.NewCallers(c.Dir)
+	t.Cleanup(callers.Close)
 	var current atomic.Pointer[meddler]
 	moveEveryNode(t, c, func(node *cluster.Node, moved network.Peer) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
-			pass := func(w http.ResponseWriter) {
-				reply, err := relay.call(r.Context(), moved, r)
-				if err != nil {
-					transport.Refuse(w, err)
-					return
-				}
-				defer reply.Body.Close()
-				maps.Copy(w.Header(), reply.Header)
-				_, _ = io.Copy(w, reply.Body)
-			}
-			if meddle := current.Load(); meddle != nil && transport.Caller(r) == bob.ID() {
+			pass := func(w http.ResponseWriter) { callers.Pass(moved, w, r) }
+			if meddle := current.Load(); meddle != nil && transport.Caller(r).String() == c.User("bob").ID {
 				(*meddle)(node, w, r, pass)
 			} else {
 				pass(w)
@@ -54,26 +43,15 @@ func moveEveryNode(t *testing.T, c *cluster.Cluster, handler func(node *cluster.
 	t.Cleanup(servers.Wait)
 	for _, node := range c.Nodes() {
 		ct.Check(t, node.Kill())
-		front := ct.Must(transport.Listen(t.Context(), node.Addr))(t)
+		listener := ct.Must(transport.Listen(t.Context(), node.Addr))(t)
 		settings := ct.Must(nodedir.Inspect(node.Dir))(t)
-		settings.Listen = sparePort(t)
+		settings.Listen = ct.Must(front.SpareAddr(t.Context()))(t)
 		ct.Check(t, settings.Save())
-		server := transport.Server{
-			Key: settings.Key, Link: &transport.Link{}, MaxConns: 1000, Log: slog.New(slog.DiscardHandler),
-			Handler: handler(node, network.Peer{ID: settings.Key.ID(), Addr: settings.Listen}),
-		}
-		servers.Go(func() { _ = server.Serve(t.Context(), front) })
+		serve := handler(node, network.Peer{ID: settings.Key.ID(), Addr: settings.Listen})
+		servers.Go(func() { _ = front.Serve(t.Context(), listener, settings.Key, serve) })
 		public := node.Addr
 		node.Addr = settings.Listen // Restart waits for this port to open
 		ct.Check(t, node.Restart(t.Context()))
 		node.Addr = public
 	}
 }
-
-// A rewriter changes a reply's body on its way.
-type rewriter struct {
-	http.ResponseWriter
-	write func(p []byte) (int, error)
-}
-
-func (r rewriter) Write(p []byte) (int, error) { return r.write(p) }

@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/front"
 	"baton/internal/lab/sample"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
@@ -114,7 +115,7 @@ func TestReceiveResumesWithLittleFetchedTwice(t *testing.T) {
 	p := sendParcel(t, c, 0, size)
 	var served atomic.Int64
 	count := meddler(func(_ *cluster.Node, w http.ResponseWriter, _ *http.Request, pass func(http.ResponseWriter)) {
-		pass(rewriter{w, func(body []byte) (int, error) {
+		pass(front.Rewriter{ResponseWriter: w, Rewrite: func(body []byte) (int, error) {
 			served.Add(int64(len(body)))
 			return w.Write(body)
 		}})
@@ -174,7 +175,7 @@ func (p *parcel) killedAt(meddle *atomic.Pointer[meddler], request int32, takesE
 			return
 		}
 		if takesEffect {
-			pass(rewriter{w, func(body []byte) (int, error) { return len(body), nil }})
+			pass(front.Rewriter{ResponseWriter: w, Rewrite: func(body []byte) (int, error) { return len(body), nil }})
 		}
 		if n == request {
 			close(reached)
@@ -276,7 +277,7 @@ func TestReceiveGetsOrNamesTheLastPiece(t *testing.T) {
 		last := isPiece && lot == lastLot && row == lastRow
 		switch {
 		case last && node == trickler:
-			pass(rewriter{w, func(body []byte) (n int, err error) {
+			pass(front.Rewriter{ResponseWriter: w, Rewrite: func(body []byte) (n int, err error) {
 				for ; n < len(body) && err == nil; n++ {
 					_, _ = w.Write(body[n : n+1])
 					_ = http.NewResponseController(w).Flush()
@@ -285,7 +286,7 @@ func TestReceiveGetsOrNamesTheLastPiece(t *testing.T) {
 				return n, err
 			}})
 		case last && node == liar:
-			pass(rewriter{w, func(body []byte) (int, error) { return w.Write(make([]byte, len(body))) }})
+			pass(front.Rewriter{ResponseWriter: w, Rewrite: func(body []byte) (int, error) { return w.Write(make([]byte, len(body))) }})
 		case last && healthyIsGone.Load(), isPiece && g.Column(lot) >= g.Data:
 			transport.Refuse(w, wire.Unknown.Refuse("no such lot"))
 		default:
