@@ -20,6 +20,29 @@ lots grow to 256 rows, which keeps a lot at 256 MiB and the number of lots as de
 allows 4 MiB. The cost is four times as many requests and signatures. In a profile of 2 GiB through six
 relays, Ed25519 took 1.2 of 44.7 CPU-seconds, and the cost of messages of all kinds took about 14.
 
+## The shapes, measured
+
+Commit 77480ae took the geometry from an environment variable. These are 2 GiB through 6 relays with no
+link limit, on a quiet 32-core EPYC, in turns: three runs each, and five of the default. A sixth, the
+first on the fresh machine, took 88.6 CPU-seconds for memory that it had not touched before.
+
+| Stripe | Piece | Rows in a lot | Handoff, s | Fetch, s | CPU of all, s | Sender's peak, MB |
+|---|---|---|---|---|---|---|
+| **64+6** | **about 1 MiB** | **up to 16** | 2.7 to 3.3 | 0.8 to 1.0 | 44.5 to 47.0 | 345 to 359 |
+| 128+8 | 512 KiB | up to 16 | 3.0 to 4.4 | 0.8 to 1.1 | 52.9 to 57.4 | 368 to 374 |
+| 64+6 | 256 KiB | up to 64 | 3.5 to 4.6 | 1.1 to 1.3 | 68.5 to 77.8 | 252 to 288 |
+| 64+6 | 2 MiB | up to 8 | 2.6 to 3.8 | 0.8 to 1.2 | 43.4 to 47.2 | 366 to 370 |
+| 64+6 | 1 MiB | up to 2 | 3.4 to 4.5 | 0.8 to 1.0 | 55.1 to 59.1 | 355 to 360 |
+
+The forced shapes did not fit their pieces to the package, so each uploaded a whole row of padding: 3% more
+(6% with 2 MiB pieces, 1% with 256 KiB). That much of their cost is not the shape's.
+
+- A request is dearer than I thought. Four times as many cost 25 CPU-seconds more, or nearly 1 ms each.
+- 2 MiB pieces save at most about 5%, and would leave room for only two rows in the sender.
+- 128+8 has to halve its pieces to fit a row in memory, and that costs a fifth more CPU. It would save the
+  sender 3% of its upload. It stays possible in the format.
+- Lots of 2 MiB cost a quarter more than lots of 16 MiB, in files and syncs.
+
 ## Padding
 
 Powers of two waste up to a row. At 100 MB, one wasted row of 64 KiB pieces is 4%, which breaks the

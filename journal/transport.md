@@ -41,7 +41,9 @@ The whole job, 2 GiB through six relays that pulled from each other, on a quiet 
 | Per message: net/http, scheduler, allocation, CBOR | 14.4 |
 | All | 44.7 |
 
-I expected the cost to be in copies. It was in messages, which led to [pushing pieces](swarm.md).
+I expected the cost to be in copies. It was in messages, and I blamed the holders' polls for have-lists.
+That was wrong too: [pushing pieces](swarm.md) removed most polls and saved only 5%. The requests for the
+pieces themselves cost [nearly 1 ms each](geometry.md).
 
 ## Not taken
 
