@@ -80,6 +80,7 @@ type lab struct {
 	clientClock     *clock
 	load            *load.Run
 	budget          budget
+	questions       sync.WaitGroup
 	ambush          atomic.Pointer[ambush]
 
 	mu   sync.Mutex
@@ -199,6 +200,7 @@ func (l *lab) play(ctx context.Context, random *rand.Rand) (err error) {
 	})
 	l.load.Play(ctx)
 	faults.Wait()
+	l.questions.Wait()
 	each(l.machines(), func(m *machine) { m.reform(start) })
 	return l.load.Conclude(ctx)
 }

@@ -169,9 +169,6 @@ func (b *blow) lose(ctx context.Context, change func() error) {
 	b.budget.spent(b.target)
 	sleep(ctx, b.length/2)
 	b.target.release()
-	if !b.target.isRelay() {
-		b.load.Question(ctx, b.target.addr)
-	}
 }
 
 func (b *blow) oldDisk(ctx context.Context) { b.lose(ctx, b.target.goBack) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"baton/internal/lab/cluster"
@@ -43,10 +42,19 @@ func (l *lab) spring(verb string) {
 	}
 }
 
-// strikeAll runs one outage of the relays, one of the record nodes and one of both.
+// open cuts the relays' power at the first handoff, before any other fault. In a
+// quiet network the cut follows the signatures most closely, and no sync of
+// something else has saved what a relay forgot to.
+func (l *lab) open(ctx, until context.Context, random *rand.Rand) {
+	if targets := slices.Clone(l.relays); l.lieInWait(until, history.Send, targets) {
+		l.cutAll(ctx, random, outages[0], targets)
+	}
+}
+
+// strikeAll runs one outage of the record nodes and one of all nodes.
 // They may come after the other faults, which on a slow machine let little succeed.
 func (l *lab) strikeAll(ctx, until context.Context, random *rand.Rand) {
-	planned := []outage{outages[0], outages[1], outages[2+random.IntN(3)]}
+	planned := []outage{outages[1], outages[2+random.IntN(3)]}
 	overtime, cancel := context.WithTimeout(ctx, 2*l.Duration)
 	defer cancel()
 	go func() {
@@ -64,7 +72,7 @@ func (l *lab) strikeAll(ctx, until context.Context, random *rand.Rand) {
 		if o.relays {
 			targets = append(targets, l.relays...)
 		}
-		sleep(until, between(random, l.Duration/12, l.Duration/5))
+		sleep(until, between(random, l.Duration/8, l.Duration/3))
 		if l.lieInWait(overtime, o.after, targets) {
 			l.cutAll(ctx, random, o, targets)
 		}
@@ -102,12 +110,10 @@ func (l *lab) cutAll(ctx context.Context, random *rand.Rand, o outage, targets [
 	if o.relays {
 		l.takeCensus()
 	}
-	var questions sync.WaitGroup
-	defer questions.Wait()
 	random.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
 	if first := slices.IndexFunc(targets, func(m *machine) bool { return !m.isRelay() }); first >= 0 && l.startFirstOnOldDisk(targets[first]) {
 		alone := targets[first]
-		questions.Go(func() { l.load.Question(ctx, alone.addr) })
+		l.questions.Go(func() { l.load.Question(ctx, alone.addr) })
 		sleep(ctx, between(random, 100*time.Millisecond, 700*time.Millisecond))
 		targets = slices.Delete(targets, first, first+1)
 	}
@@ -115,7 +121,7 @@ func (l *lab) cutAll(ctx context.Context, random *rand.Rand, o outage, targets [
 		sleep(ctx, between(random, 0, 60*time.Millisecond))
 		m.release()
 		if !m.isRelay() && random.IntN(3) == 0 {
-			questions.Go(func() { l.load.Question(ctx, m.addr) })
+			l.questions.Go(func() { l.load.Question(ctx, m.addr) })
 		}
 	}
 	l.history.Add(history.Event{Start: start, Fault: &fault})

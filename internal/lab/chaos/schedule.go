@@ -29,6 +29,7 @@ type blow struct {
 func (l *lab) strike(ctx context.Context, random *rand.Rand) {
 	until, cancel := context.WithTimeout(ctx, l.Duration)
 	defer cancel()
+	l.open(ctx, until, random)
 	var lanes sync.WaitGroup
 	for lane := range relayLanes + recordLanes + 1 {
 		random := rand.New(rand.NewPCG(l.Seed, uint64(lane)))
@@ -66,6 +67,9 @@ func (l *lab) strikeOne(ctx context.Context, random *rand.Rand, targets []*machi
 	start := time.Now()
 	kind.do(b, ctx)
 	l.history.Add(history.Event{Start: start, Fault: &b.Fault})
+	if !b.target.isRelay() { // before it has made up for what it missed
+		l.questions.Go(func() { l.load.Question(ctx, b.target.addr) })
+	}
 }
 
 // aim claims the target of a fault: the more work a node has, the likelier.

@@ -95,7 +95,7 @@ func (c *checker) checkNodes() {
 				c.Counts[LiveFaults]++
 			}
 		case e.Search != nil:
-			c.Counts["megabytes searched for secrets"] += int(e.Search.Bytes / 1e6)
+			c.Counts["kilobytes searched for secrets"] += int(e.Search.Bytes / 1000)
 			if len(e.Search.Found) > 0 {
 				c.broke(Leak, "%s wrote %.300s", e.Search.Node, strings.Join(e.Search.Found, ", "))
 			}

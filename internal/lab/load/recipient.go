@@ -16,7 +16,7 @@ import (
 const (
 	inboxEvery = 2 * time.Second
 	// A record is read this soon after its receive starts, and then ever more rarely.
-	firstLook = 40 * time.Millisecond
+	firstLook = 150 * time.Millisecond
 )
 
 // watchInbox returns when user has heard of every delivery that is planned for it.
@@ -76,13 +76,12 @@ func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 	defer readers.Wait()
 	watching, stop := context.WithCancel(ctx)
 	readers.Go(func() {
-		for pause := firstLook; progress.Sleep(watching, pause/2+rand.N(pause)) == nil; pause *= 6 {
+		for pause := firstLook; progress.Sleep(watching, pause/2+rand.N(pause)) == nil; pause *= 10 {
 			r.look(ctx, d, user)
 		}
 	})
 	done := r.insist(ctx, c, turn.kills, time.Time{})
 	stop()
-	readers.Go(func() { r.look(ctx, d, user) })
 	r.look(ctx, d, user)
 
 	if !r.KeepReceived {
@@ -115,7 +114,7 @@ func (r *Run) lookAt(ctx context.Context, d *delivery, user, node string) {
 
 // Question asks the record node at addr for the records that were completed last.
 func (r *Run) Question(ctx context.Context, addr string) {
-	const asked = 3
+	const asked = 2
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	r.mu.Lock()
