@@ -28,6 +28,7 @@ var kinds = []kind{
 	{"two-way partition", 9, hasLinks, false, (*blow).partition},
 	{"one-way partition", 9, hasLinks, false, (*blow).partitionOneWay},
 	{"split network", 2, hasLinks, false, (*blow).split},
+	{"left behind", 12, func(m *machine) bool { return hasLinks(m) && !m.isRelay() }, false, (*blow).leaveBehind},
 	{"slow link", 7, hasLinks, false, (*blow).slowLink},
 	{"lossy link", 4, hasLinks, false, (*blow).lossyLink},
 	{"slow disk", 7, hasDisk, false, (*blow).slowDisk},
@@ -119,6 +120,27 @@ func (b *blow) split(ctx context.Context) {
 	across := flow{parties[:len(parties)/2], parties[len(parties)/2:]}
 	b.Detail = fmt.Sprint(across)
 	b.lasting(ctx)(b.links.drop(ctx, 100, across, across.back()))
+}
+
+// leaveBehind cuts a record node off until a recipient has completed without it.
+// Then clients can reach it and ask, while its peers still can't.
+func (b *blow) leaveBehind(ctx context.Context) {
+	toClients, toPeers := flow{[]int{b.target.port}, []int{clients}}, flow{from: []int{b.target.port}}
+	for _, m := range b.records {
+		toPeers.to = append(toPeers.to, m.port)
+	}
+	rejoinPeers, err := b.links.drop(ctx, 100, toPeers, toPeers.back())
+	b.check(err)
+	rejoinClients, err := b.links.drop(ctx, 100, toClients, toClients.back())
+	b.check(err)
+	before, until := len(b.load.Received()), time.Now().Add(3*time.Second)
+	for len(b.load.Received()) == before && time.Now().Before(until) && ctx.Err() == nil {
+		sleep(ctx, 20*time.Millisecond)
+	}
+	b.check(rejoinClients())
+	b.questions.Go(func() { b.load.Question(ctx, b.target.addr) })
+	sleep(ctx, time.Second)
+	b.check(rejoinPeers())
 }
 
 func (b *blow) slowLink(ctx context.Context) {
