@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"net/http"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"baton/internal/core/wire"
@@ -11,6 +13,7 @@ var priorityNames = [...]string{wire.Handoff: "handoff", wire.Repair: "repair", 
 type metrics struct {
 	scrubbedBytes, releases                prometheus.Counter
 	piecesIn, servedBytes, refusals, mends *prometheus.CounterVec
+	requests                               *prometheus.CounterVec
 }
 
 func options(name, help string) prometheus.Opts {
@@ -31,7 +34,16 @@ func newMetrics() metrics {
 		servedBytes:   labelled("served_bytes_total", "Bytes of pieces served.", "priority"),
 		refusals:      labelled("refusals_total", "Requests and orders refused.", "code"),
 		mends:         labelled("mends_total", "Mends that have ended.", "outcome"),
+		requests:      labelled("requests_total", "Requests served.", "route"),
 	}
+}
+
+// countRequests counts by mux's patterns, so a peer can't make up labels.
+func (m metrics) countRequests(mux *http.ServeMux) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		mux.ServeHTTP(w, request)
+		m.requests.WithLabelValues(request.Pattern).Inc()
+	})
 }
 
 func (r *relay) collectors() []prometheus.Collector {
@@ -51,7 +63,7 @@ func (r *relay) collectors() []prometheus.Collector {
 	}
 	m := r.metrics
 	return append(r.keeper.Collectors(),
-		m.piecesIn, m.scrubbedBytes, m.releases, m.servedBytes, m.refusals, m.mends,
+		m.piecesIn, m.scrubbedBytes, m.releases, m.servedBytes, m.refusals, m.mends, m.requests,
 		gauge("capacity_bytes", "Space that the operator gave.", func() int64 { return r.node.Relay.Capacity }),
 		gauge("used_bytes", "Space stored and reserved.", func() int64 { return r.store.Usage().Bytes }),
 		gauge("free_bytes", "Space on offer.", r.store.Free),

@@ -194,7 +194,7 @@ func (r *relay) routes() http.Handler {
 	mux.HandleFunc(http.MethodGet+" "+wire.PiecePattern, r.refusing(r.serveGet))
 	r.follower.Mount(mux)
 	r.keeper.Mount(mux)
-	return r.boundMessages(mux)
+	return r.boundMessages(r.metrics.countRequests(mux))
 }
 
 func (r *relay) report() follow.Report {
