@@ -12,11 +12,12 @@ type me struct {
 	ID       identity.ID   `json:"id"`
 	Network  string        `json:"network"`
 	Contacts home.Contacts `json:"contacts"`
+	Groups   home.Groups   `json:"groups"`
 }
 
 func (s *server) me(*http.Request) (me, error) {
-	contacts, err := s.home.Contacts()
-	return me{s.home.Key.ID(), s.home.Network.Name, contacts}, err
+	book, err := s.home.Book()
+	return me{s.home.Key.ID(), s.home.Network.Name, book.Contacts, book.Groups}, err
 }
 
 type contact struct {

@@ -130,10 +130,10 @@ func (t *tree) row(i int, name string) fileRow {
 
 type fileList struct {
 	label.Label
-	Trail []fileRow `json:"trail"` // from the package down to the folder
-	Rows  []fileRow `json:"rows"`
-	Total int       `json:"total"`
-	All   []span    `json:"all,omitempty"` // of every page, if asked for
+	Trail []fileRow  `json:"trail"` // from the package down to the folder
+	Rows  []fileRow  `json:"rows"`
+	Total int        `json:"total"`
+	All   [][4]int64 `json:"all,omitempty"` // the spans of every page, in short, if asked for
 }
 
 // files lists a page of a package's folder. It does not collect the key.
@@ -161,7 +161,8 @@ func (t *tree) list(folder int, filter string, offset int, all bool) (fileList, 
 	}
 	if all {
 		for _, i := range found {
-			list.All = append(list.All, t.spans[i])
+			s := t.spans[i]
+			list.All = append(list.All, [4]int64{int64(s.Index), int64(s.End), int64(s.Files), s.Bytes})
 		}
 	}
 	return list, nil

@@ -66,6 +66,7 @@ func (s *story) writeSource() {
 
 // send stops a send, loses the program, and resumes it in a new one.
 func (s *story) send() *ui {
+	ct.Check(s.t, ct.Must(home.Open(s.alice.Home))(s.t).EditGroups(func(all home.Groups) error { return all.Add("sound", []string{"carol", "erin"}) }))
 	first := startUI(s.t, s.alice)
 	s.open(first.link(s.t))
 	s.see("Nothing has arrived")
@@ -88,7 +89,7 @@ func (s *story) send() *ui {
 	s.fill("limit", "3MB")
 	s.click("Send")
 	s.see("Choose at least one recipient")
-	for _, name := range []string{"bob", "carol", "erin"} {
+	for _, name := range []string{"bob", "@sound"} {
 		s.click(name)
 	}
 	s.shoot("send")
@@ -131,6 +132,10 @@ func (s *story) receivePartThenAll() {
 	s.see("Every lot has 3 copies")
 	s.wantState(s.bob, "waiting")
 
+	s.click("audio")
+	s.click("Choose all")
+	s.see("453 files chosen, 23.4 MB")
+	s.click("Clear")
 	s.click("picture") // its tick box comes first
 	s.see("450 files chosen")
 	s.click("Clear")
@@ -233,7 +238,7 @@ func (s *story) keepTextAsText() {
 	s.fill("Search contacts", "house")
 	s.until(`document.querySelectorAll(".people label:not([hidden])").length === 1000`)
 	s.click("All shown")
-	s.see("1,000 contacts chosen")
+	s.see("1,000 chosen")
 
 	dir := filepath.Join(s.t.TempDir(), markup)
 	ct.Check(s.t, os.Mkdir(dir, 0o755))

@@ -1,16 +1,18 @@
 // Picks recipients from the contacts.
 import { me } from "./api.js";
 import { arrowKeys, button, fill, h, searchBox } from "./dom.js";
-import { count } from "./format.js";
+import { count, who } from "./format.js";
 
-// peoplePicker's chosen() returns the ids of the ticked contacts, and the pasted ones.
+// peoplePicker's chosen() returns the ticked ids and groups, and the pasted ids.
 export function peoplePicker(leaveOut = new Set()) {
   const picked = new Set(), total = h("span.dim", { "aria-live": "polite" });
-  const rows = Object.entries(me.contacts).filter(([, id]) => !leaveOut.has(id))
-    .sort(([a], [b]) => a.localeCompare(b, undefined, { numeric: true }))
-    .map(([name, id]) => {
+  const groups = Object.entries(me.groups ?? {}).map(([name, members]) => [`@${name}`, `@${name}`, count(members.length, "person", "people")]);
+  const contacts = Object.entries(me.contacts).filter(([, id]) => !leaveOut.has(id)).map(([name, id]) => [name, id, who("", id)]);
+  const order = new Intl.Collator(undefined, { numeric: true }).compare;
+  const rows = [...groups, ...contacts.sort(([a], [b]) => order(a, b))]
+    .map(([name, id, detail]) => {
       const box = h("input", { type: "checkbox", "data-name": name, onchange: () => tick([row], box.checked) });
-      const row = { name: name.toLowerCase(), id, box, el: h("label", box, h("bdi", name), h("code", `${id.slice(0, 14)}…`)) };
+      const row = { name: name.toLowerCase(), id, box, el: h("label", box, h("bdi", name), h("code", detail)) };
       return row;
     });
   function tick(some, on) {
@@ -18,7 +20,7 @@ export function peoplePicker(leaveOut = new Set()) {
       row.box.checked = on;
       picked[on ? "add" : "delete"](row);
     }
-    total.textContent = picked.size > 0 ? `${count(picked.size, "contact")} chosen` : "";
+    total.textContent = picked.size > 0 ? `${picked.size.toLocaleString()} chosen` : "";
   }
   const list = h(".people", { role: "group", "aria-label": "Contacts" }, rows.map((row) => row.el));
   if (rows.length === 0) fill(list, h("p.dim", "There is no contact to choose. Paste an id below, or add one under Contacts."));
