@@ -11,6 +11,7 @@ import (
 
 // castLiars makes some nodes lie in half of all runs: up to k-1 holders, up to
 // three keepers, and up to f record nodes. They lie until all transfers are over.
+// Most relays begin honest, or the senders' roll calls would leave them no lots.
 func (l *lab) castLiars(random *rand.Rand) {
 	if random.IntN(2) == 0 {
 		return
@@ -21,7 +22,7 @@ func (l *lab) castLiars(random *rand.Rand) {
 	}
 	for _, m := range l.relays[:2+random.IntN(4)] {
 		if lie := draw(nodedir.Relay); onlyAsKeeper(lie) || l.budget.spend(m) {
-			m.lie = lie
+			m.lie, m.honest = lie, l.Seed%3 != 0
 		}
 	}
 	for _, m := range l.records[:min(l.faulty, random.IntN(4))] {
@@ -34,20 +35,31 @@ func onlyAsKeeper(lie string) bool { return lie == "idle" || lie == "mislead" ||
 
 // commandLine needs the machine locked.
 func (m *machine) commandLine() []string {
-	if m.lie == "" || m.reformed {
+	if m.lie == "" || m.honest {
 		return m.command
 	}
 	return liar.Command(m.lab.Lab, m.dir, m.lie)
 }
 
-// reform restarts a node that has lied since start as an honest one.
+func (m *machine) restartAs(honest bool) {
+	m.hold()
+	defer m.release()
+	m.locked(func() error { m.honest = honest; return nil })
+}
+
+// turn makes a liar that began honest lie from now on.
+func (m *machine) turn() {
+	if m.lie != "" {
+		m.restartAs(false)
+	}
+}
+
+// reform restarts a node that may have lied since start as an honest one.
 func (m *machine) reform(start time.Time) {
 	if m.lie == "" {
 		return
 	}
-	m.hold()
-	defer m.release()
-	m.locked(func() error { m.reformed = true; return nil })
+	m.restartAs(true)
 	m.lab.history.Add(history.Event{Start: start, Fault: &history.Fault{
 		Kind: "lying " + m.role + " (" + m.lie + ")", Nodes: []string{m.name}, Liar: m.addr, Live: true, Loses: !onlyAsKeeper(m.lie),
 	}})

@@ -38,13 +38,13 @@ type machine struct {
 	claimed atomic.Bool // by a lane of faults
 	process atomic.Pointer[os.Process]
 
-	mu       sync.Mutex
-	holds    int
-	paused   bool
-	reformed bool
-	ended    chan struct{} // closed when the process has
-	full     bool
-	wasFull  atomic.Bool // since the process started
+	mu      sync.Mutex
+	holds   int
+	paused  bool
+	honest  bool          // though it is a liar
+	ended   chan struct{} // closed when the process has
+	full    bool
+	wasFull atomic.Bool // since the process started
 }
 
 // newMachine returns node's machine, held down.

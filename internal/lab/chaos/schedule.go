@@ -46,6 +46,10 @@ func (l *lab) strike(ctx context.Context, random *rand.Rand) {
 			}
 		})
 	}
+	lanes.Go(func() {
+		sleep(until, l.Duration*2/3)
+		each(l.relays, (*machine).turn)
+	})
 	l.strikeAll(ctx, until, random)
 	lanes.Wait()
 	if random.IntN(4) == 0 {
