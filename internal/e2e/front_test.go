@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/front"
-	"baton/internal/mech/nodedir"
 	"baton/internal/mech/transport"
 )
 
@@ -24,7 +22,7 @@ func frontEveryNode(t *testing.T, c *cluster.Cluster) *atomic.Pointer[meddler] {
 	callers := front.NewCallers(c.Dir)
 	t.Cleanup(callers.Close)
 	var current atomic.Pointer[meddler]
-	moveEveryNode(t, c, func(node *cluster.Node, moved network.Peer) http.HandlerFunc {
+	ct.MoveEveryNode(t, c, func(node *cluster.Node, moved network.Peer) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
 			pass := func(w http.ResponseWriter) { callers.Pass(moved, w, r) }
 			if meddle := current.Load(); meddle != nil && transport.Caller(r).String() == c.User("bob").ID {
@@ -35,23 +33,4 @@ func frontEveryNode(t *testing.T, c *cluster.Cluster) *atomic.Pointer[meddler] {
 		}
 	})
 	return &current
-}
-
-// moveEveryNode restarts each node on another port, and serves its old one.
-func moveEveryNode(t *testing.T, c *cluster.Cluster, handler func(node *cluster.Node, moved network.Peer) http.HandlerFunc) {
-	var servers sync.WaitGroup
-	t.Cleanup(servers.Wait)
-	for _, node := range c.Nodes() {
-		ct.Check(t, node.Kill())
-		listener := ct.Must(transport.Listen(t.Context(), node.Addr))(t)
-		settings := ct.Must(nodedir.Inspect(node.Dir))(t)
-		settings.Listen = ct.Must(front.SpareAddr(t.Context()))(t)
-		ct.Check(t, settings.Save())
-		serve := handler(node, network.Peer{ID: settings.Key.ID(), Addr: settings.Listen})
-		servers.Go(func() { _ = front.Serve(t.Context(), listener, settings.Key, serve) })
-		public := node.Addr
-		node.Addr = settings.Listen // Restart waits for this port to open
-		ct.Check(t, node.Restart(t.Context()))
-		node.Addr = public
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"baton/internal/core/network"
 	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/front"
 	"baton/internal/mech/transport"
 )
@@ -26,7 +27,7 @@ type tap struct {
 func tapEveryNode(t *testing.T, c *cluster.Cluster) *tap {
 	tap := &tap{callers: front.NewCallers(c.Dir)}
 	t.Cleanup(tap.callers.Close)
-	moveEveryNode(t, c, func(_ *cluster.Node, moved network.Peer) http.HandlerFunc { return tap.forwardTo(moved) })
+	ct.MoveEveryNode(t, c, func(_ *cluster.Node, moved network.Peer) http.HandlerFunc { return tap.forwardTo(moved) })
 	return tap
 }
 

@@ -1,0 +1,60 @@
+package home
+
+import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"filippo.io/age"
+
+	"baton/internal/core/fault"
+)
+
+// backupOf returns an archive of empty files, under a passphrase that is quick to try.
+func backupOf(t *testing.T, names ...string) []byte {
+	var backup bytes.Buffer
+	lock, _ := age.NewScryptRecipient("words")
+	lock.SetWorkFactor(1)
+	sealed, err := age.Encrypt(&backup, lock)
+	archive := tar.NewWriter(sealed)
+	for _, name := range names {
+		err = errors.Join(err, archive.WriteHeader(&tar.Header{Name: name}))
+	}
+	if err := errors.Join(err, archive.Close(), sealed.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return backup.Bytes()
+}
+
+func TestABadBackupMakesNoIdentity(t *testing.T) {
+	whole := backupOf(t, backupMark, keyFile, membershipFile)
+	for what, backup := range map[string][]byte{
+		"cut short":       whole[:len(whole)-1],
+		"with more":       append(bytes.Clone(whole), 0),
+		"not encrypted":   []byte(ann.Secret()),
+		"of a new format": backupOf(t, "baton-backup-2", keyFile, membershipFile),
+		"with no member":  backupOf(t, backupMark, keyFile),
+		"with a stray":    backupOf(t, backupMark, "stray", membershipFile),
+		"with a way out":  backupOf(t, backupMark, "work/received/../..", membershipFile),
+	} {
+		dir := t.TempDir()
+		_, err := Restore(dir, bytes.NewReader(backup), "words")
+		if _, peeked := Peek(dir); !fault.Integrity.Has(err) || !errors.Is(peeked, ErrNotJoined) {
+			t.Errorf("a backup %s gives %v, and then %v", what, err, peeked)
+		}
+	}
+}
+
+func TestARestoreKeepsTheKeyOfAnUnfinishedJoin(t *testing.T) {
+	path := filepath.Join(t.TempDir(), keyFile)
+	if err := os.WriteFile(path, []byte(ann.Secret()), privateFile); err != nil {
+		t.Fatal(err)
+	}
+	_, err := Restore(filepath.Dir(path), bytes.NewReader(backupOf(t, backupMark, keyFile, membershipFile)), "words")
+	if key, _ := readKey(path); !fault.Local.Has(err) || key == nil {
+		t.Errorf("the restore gives %v, and leaves %v", err, key)
+	}
+}

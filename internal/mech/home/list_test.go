@@ -1,0 +1,78 @@
+package home
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+)
+
+var (
+	ann, ben, cat = identity.FromSeed(identity.Seed{1}), identity.FromSeed(identity.Seed{2}), identity.FromSeed(identity.Seed{3})
+
+	book    = Book{Contacts{"ann": ann.ID(), "Bén": ben.ID()}, Groups{"crew": {"ann", cat.ID().String()}}}
+	spelled = strings.NewReplacer("$A", ann.ID().String(), "$B", ben.ID().String(), "$C", cat.ID().String(),
+		"$TYPO", "x"+ann.ID().String()[1:], "$SECRET", ann.Secret())
+	letters = map[identity.ID]string{ann.ID(): "A", ben.ID(): "B", cat.ID(): "C"}
+)
+
+// lists maps a file to its people, or to "!" and a part of its error.
+var lists = map[string]string{
+	"$A\r$B\r":                                               "A: B:",
+	"$A, $B; $C":                                             "A: B: C:",
+	"ann\nBe\u0301n\n@crew":                                  "A: B: A: C:",
+	"# left out: $A\n\n$B\n\x1a":                             "B:",
+	"```csv\nAnn Lee <$A>\nBen: $B\n```":                     "A:Ann_Lee B:Ben",
+	"Reel 1\n\nRole\tName\tID\nmix\tAnn\t$A\n\t\t\n":         "A:Ann",
+	"sep=;\nFirst name;Last name;Baton-ID\nAnn;Lee;$A":       "A:Ann_Lee",
+	"#,Name,ID\n#1,\"Lee, Ann\",$A\n#,Name,ID\n#2,Ben,$B":    "A:Lee,_Ann B:Ben",
+	"| name | id |\n|---|---|\n| Cat | $C |\n| ann | |":      "C:Cat A:",
+	"name,note\nann,@crew is late":                           "A:",
+	"name,id,md5\nAnn,$A," + strings.Repeat("0123456789", 4): "A:Ann",
+	"name,id\nAnn Lee,\nBen,$B":                              "!line 2",
+	"name,id,role\n,,mix":                                    "!line 2: it has no id",
+	"anm\n$B":                                                "!line 1",
+	"$B,$TYPO":                                               "!checksum",
+	"name,id\nann,id123":                                     "!line 2",
+	"$A\nann,$B":                                             "!line 2: \"ann\" stands for someone other",
+	"name,id,manager\nAnn,$A,$B":                             "!more than one id",
+	"$A\n\"Ben,$B\n$C":                                       "!line 2: a quotation mark",
+	"$A\n# $SECRET":                                          "!line 2: that is a secret",
+	"name,id\n":                                              "!names nobody",
+	"PK\x03\x04\x00":                                         "!not text",
+}
+
+func TestLists(t *testing.T) {
+	for text, want := range lists {
+		people, err := book.parseList(spelled.Replace(text))
+		var got []string
+		for _, person := range people {
+			got = append(got, letters[person.ID]+":"+strings.ReplaceAll(person.Name, " ", "_"))
+		}
+		if cause, bad := strings.CutPrefix(want, "!"); bad != fault.Usage.Has(err) || bad && !strings.Contains(err.Error(), cause) || !bad && strings.Join(got, " ") != want {
+			t.Errorf("%q gives %q and %v, want %s", text, got, err, want)
+		}
+	}
+}
+
+func TestImportNeverMovesAName(t *testing.T) {
+	for _, person := range []Listed{{7, "ann", ben.ID()}, {7, "", cat.ID()}, {7, "M\uFFFDller", cat.ID()}, {7, "\x1b[32mCat", cat.ID()}} {
+		if _, err := (Contacts{"ann": ann.ID()}).Import([]Listed{person}); !fault.Usage.Has(err) || !strings.HasPrefix(err.Error(), "line 7") {
+			t.Errorf("importing %q gives %v", person.Name, err)
+		}
+	}
+}
+
+func FuzzList(f *testing.F) {
+	for text := range lists {
+		f.Add(spelled.Replace(text))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		people, err := book.parseList(text)
+		if (err == nil) != (len(people) > 0) || strings.Contains(fmt.Sprint(err), ann.Secret()) {
+			t.Fatalf("got %v and %v", people, err)
+		}
+	})
+}
