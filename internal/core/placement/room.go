@@ -73,3 +73,16 @@ func tooFewVolunteers(have, copies int) error {
 		fault.Later.Errorf("only %d of %d volunteers are up; each copy needs a relay of a different volunteer", have, copies),
 		"try again when more volunteers are up, or ask for fewer --copies")
 }
+
+// SpareBytes returns how much an upload may place beside holders that are only
+// slow. Both may sign, and nothing but a release deletes a signed lot, so spares
+// must fit in what admission leaves for repair: a twentieth of the delivery, or
+// a two-hundredth of r's room if that is more.
+func SpareBytes(g geometry.Geometry, copies int, r *roster.Roster) int64 {
+	var room int64
+	relays := r.Relays()
+	for i := range relays {
+		room += Room(&relays[i])
+	}
+	return max(g.UploadBytes()*int64(copies)/20, room/200)
+}
