@@ -65,11 +65,16 @@ func (w *World) User(name string, quota int64) *Member {
 	return w.invite(name, network.Invite{Role: network.User, Quota: quota})
 }
 
-// Relays invites relays, each of a volunteer with its name.
+// Relay invites the ith relay, of a volunteer with its name.
+func (w *World) Relay(i int) *Member {
+	name := fmt.Sprint("relay-", i)
+	return w.invite(name, network.Invite{Role: network.Relay, Volunteer: name, Region: "here"})
+}
+
+// Relays invites the first relays.
 func (w *World) Relays(count int) (relays []*Member) {
 	for i := range count {
-		name := fmt.Sprint("relay-", i)
-		relays = append(relays, w.invite(name, network.Invite{Role: network.Relay, Volunteer: name, Region: "here"}))
+		relays = append(relays, w.Relay(i))
 	}
 	return relays
 }

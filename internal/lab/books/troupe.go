@@ -1,0 +1,199 @@
+package books
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/wire"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/transport"
+)
+
+const (
+	// troupeSize is the actors of one process. Each takes six open files, and
+	// five more while it is dialled back.
+	troupeSize      = 2000
+	enrollingAtOnce = 16
+	// Each minute, one actor in this many does each of these.
+	reportsSpace = 10
+	restarts     = 100
+	leaves       = 200
+	// One actor in this many holds no lots, and only those leave.
+	passerBy = 10
+)
+
+// A part is the relays that one process plays.
+type part struct {
+	Port         uint16
+	First, Count int
+	Relays       int // of the whole network
+}
+
+// A troupe is the actors of a part.
+type troupe struct {
+	world
+	part
+	watch   *stopwatch
+	actors  []*actor
+	running sync.WaitGroup
+	cue     chan struct{} // closed when the whole network has enrolled
+
+	polls, polledBytes, probes, left atomic.Int64
+}
+
+func newTroupe(p part) *troupe {
+	return &troupe{world: newWorld(p.Port), part: p, watch: newStopwatch(), actors: make([]*actor, p.Count), cue: make(chan struct{})}
+}
+
+// enrol returns once every record node lists every actor. They run until ctx ends.
+func (t *troupe) enrol(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(enrollingAtOnce)
+	for i := range t.actors {
+		group.Go(func() error {
+			life, leave := context.WithCancel(ctx)
+			a := &actor{Member: t.Relay(t.First + i), troupe: t, addr: t.addr(t.First + i), leave: leave, held: map[delivery.ID]delivery.LotSet{}}
+			a.client, t.actors[i] = transport.NewClient(a.Key, &transport.Link{}), a
+			a.restart()
+			a.reportSpace()
+			if err := a.listen(life); err != nil {
+				return err
+			}
+			t.running.Go(func() { t.linger(life, a) })
+			return t.checkInAll(life, a, "check-in with dial-back")
+		})
+	}
+	return group.Wait()
+}
+
+func (t *troupe) checkInAll(ctx context.Context, a *actor, name string) error {
+	for _, node := range t.Net.Records {
+		if _, err := a.checkIn(ctx, node, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// linger keeps an actor listed until the cue without polls, which would tell
+// every actor of every later one. A real network grows over months.
+func (t *troupe) linger(ctx context.Context, a *actor) {
+	for {
+		select {
+		case <-time.After(t.Net.Timers.RelayDown / 2):
+			_ = t.checkInAll(ctx, a, "check-in") // a later step counts the roster
+		case <-t.cue:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// play sets the actors to follow the roster from its present state, with churn.
+func (t *troupe) play(ctx context.Context) error {
+	close(t.cue)
+	lives := make([]context.Context, len(t.actors))
+	for i, a := range t.actors {
+		life, leave := context.WithCancel(ctx)
+		deafen := a.leave
+		lives[i], a.leave = life, sync.OnceFunc(func() { leave(); deafen(); t.left.Add(1) })
+	}
+	for _, node := range t.Net.Records {
+		reply, err := transport.Do(ctx, t.actors[0].client, node, skim, wire.WatchRequest{})
+		if err != nil {
+			return err
+		}
+		for i, a := range t.actors {
+			t.running.Go(func() { a.follow(lives[i], node, reply.At) })
+		}
+	}
+	t.churn(ctx, reportsSpace, 1, (*actor).reportSpace)
+	t.churn(ctx, restarts, 1, (*actor).restart)
+	t.churn(ctx, leaves, passerBy, func(a *actor) { a.leave() })
+	return nil
+}
+
+// churn does something to one actor in oneIn each minute, picked from those
+// whose number is a multiple of stride.
+func (t *troupe) churn(ctx context.Context, oneIn, stride int, do func(*actor)) {
+	t.running.Go(func() {
+		for progress.Sleep(ctx, time.Minute*time.Duration(oneIn)/time.Duration(t.Count)) == nil {
+			do(t.actors[rand.N(t.Count)/stride*stride])
+		}
+	})
+}
+
+// Understudy plays the relays that don't fit the limit on open files of the
+// process that runs [Run]. It reads its part from in, reports its enrolment
+// with a line, takes a line as its cue, and returns at the end of in.
+func Understudy(ctx context.Context, in io.Reader, out io.Writer) error {
+	lines := bufio.NewScanner(in)
+	lines.Scan()
+	var p part
+	if err := json.Unmarshal(lines.Bytes(), &p); err != nil {
+		return fmt.Errorf("read the part to play: %w", err)
+	}
+	t := newTroupe(p)
+	defer t.running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := t.enrol(ctx); err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintln(out); err != nil || !lines.Scan() {
+		return err
+	}
+	if err := t.play(ctx); err != nil {
+		return err
+	}
+	lines.Scan()
+	return lines.Err()
+}
+
+// An understudy is a process that runs [Understudy].
+type understudy struct {
+	cmd *exec.Cmd
+	in  io.Writer
+	out io.Reader
+}
+
+// hire starts an understudy, which ends with ctx.
+func hire(ctx context.Context, command []string, p part) (u understudy, err error) {
+	u.cmd = exec.CommandContext(ctx, command[0], command[1:]...)
+	u.cmd.Stderr = os.Stderr
+	if u.in, err = u.cmd.StdinPipe(); err != nil {
+		return u, err
+	}
+	if u.out, err = u.cmd.StdoutPipe(); err != nil {
+		return u, err
+	}
+	if err := u.cmd.Start(); err != nil {
+		return u, err
+	}
+	return u, json.NewEncoder(u.in).Encode(p)
+}
+
+func (u understudy) enrolled() error {
+	if _, err := u.out.Read(make([]byte, 1)); err != nil {
+		return fmt.Errorf("a process of made-up relays ended early: %w", err)
+	}
+	return nil
+}
+
+func (u understudy) play() error {
+	_, err := fmt.Fprintln(u.in)
+	return err
+}
