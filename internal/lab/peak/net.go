@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	hubAddr      = "10.77.0.1"
+	// Hosts are in the range that RFC 2544 sets aside for benchmarks.
+	hubAddr      = "198.18.0.1"
 	namespaceDir = "/run/netns"
 	// A link queues this much before it drops, and passes one large segment at once.
 	shaping = "burst 72kb latency 50ms"
@@ -38,7 +39,7 @@ func newHub(ctx context.Context) (*hub, error) {
 func (b *hub) add(ctx context.Context, link Link, mtu int) (*host, error) {
 	b.mu.Lock()
 	n := len(b.hosts) + 1
-	h := &host{name: fmt.Sprint("host", n), addr: fmt.Sprintf("10.77.%d.%d", 1+n/200, 1+n%200), link: link, mtu: mtu}
+	h := &host{name: fmt.Sprint("host", n), addr: fmt.Sprintf("198.18.%d.%d", 1+n/200, 1+n%200), link: link, mtu: mtu}
 	b.hosts[h.name] = h
 	b.mu.Unlock()
 	return h, script(ctx, fmt.Sprintf(`ip netns add %[1]s
