@@ -11,6 +11,8 @@ const (
 	// lateFactor is high because a slow flow costs nothing while others fill the
 	// link, and a second copy does.
 	lateFactor = 4
+	// While many pieces are still to start, it has longer yet.
+	queuedFactor = 12
 )
 
 // A sample is an attempt at one moment. Times count from its start.
@@ -60,6 +62,8 @@ func (s sample) late(n norms) bool {
 		return false
 	case n.ending:
 		return s.left() > n.piece+leastPatience
+	case n.queued:
+		return s.left() > queuedFactor*n.piece+leastPatience
 	default:
 		return s.left() > lateFactor*n.piece+leastPatience
 	}

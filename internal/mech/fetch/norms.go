@@ -22,6 +22,7 @@ type norms struct {
 	roundTrip time.Duration
 	piece     time.Duration // what a fresh attempt should take
 	silence   time.Duration // the longest that a working holder sends nothing
+	queued    bool          // so many pieces are still to start that a slow one holds up nothing
 	ending    bool          // no piece waits for a flow, and the link has room
 }
 
@@ -55,6 +56,11 @@ func (w *window) measure(now time.Time) norms {
 		n.piece = 4*n.roundTrip + timeFor(int64(w.pieceBytes), slowestGuess)
 	}
 	n.ending = !w.waiting && rate < roomShare*max(w.tuner.FullRate, float64(w.pieceBytes)/n.piece.Seconds())
+	n.queued = w.waiting && w.left > lateFactor*w.pieces
+	if n.ending && w.draining && w.tuner.FullRate > 0 {
+		// A fresh attempt no longer shares the link with a whole window.
+		n.piece = min(n.piece, 4*n.roundTrip+timeFor(int64((len(anew)+1)*w.pieceBytes), w.tuner.FullRate))
+	}
 	if crowd && !n.ending {
 		// When even the best attempts are slow, so is the user's own link.
 		n.piece, n.silence = max(n.piece, quantile(anew, 0.25)), max(n.silence, 4*quantile(quiet, 0.25))

@@ -21,6 +21,9 @@ const (
 	// The window starts with a flow for each so much of the round trip, up to a
 	// row's worth, since each begins in slow start.
 	roundTripPerFlow, leastFlows, mostFirstFlows = 1250 * time.Microsecond, 16, 64
+	// The flows carry at least this much of the link's time, to ride out busy
+	// relays. What that gains is too little for a trial to show.
+	leastFlight = 300 * time.Millisecond
 	// A range below this costs more in its request than a flow gains.
 	leastRangeBytes = 64 << 10
 )
@@ -38,8 +41,8 @@ type window struct {
 
 	mu            sync.Mutex
 	tuner         flows.Tuner
-	flows, open   int // in use: without and with those that are almost done
-	pieces        int
+	flows, open   int  // in use: without and with those that are almost done
+	pieces, left  int  // in the window, and still to start
 	draining      bool // the last piece has started
 	waiting       bool
 	wasted        int64 // at most, by attempts that were overtaken
@@ -87,8 +90,11 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	roundTrip := w.roundTripLocked()
-	limit := w.tuner.Update(w.received.Load(), roundTrip, now)
+	w.tuner.Update(w.received.Load(), roundTrip, now)
 	bytes := w.bytes(roundTrip)
+	w.tuner.Widen(min(int(w.tuner.FullRate*leastFlight.Seconds()), bytes) / w.pieceBytes)
+	limit := w.tuner.Limit
+	w.left = left
 
 	rangeBytes := bytes / limit
 	if roundTrip >= longLink {

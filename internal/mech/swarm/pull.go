@@ -21,8 +21,8 @@ const (
 	// A pull is given up once it is this many times slower than pulls have been,
 	// but never before these times.
 	lateFactor    = 3
-	leastPatience = 1500 * time.Millisecond // when another peer has the piece
-	leastSilence  = 5 * time.Second         // when none has
+	leastPatience = 600 * time.Millisecond // when another peer has the piece
+	leastSilence  = 5 * time.Second        // when none has
 	slowestPace   = time.Minute
 	longestPull   = 4 * time.Minute // however it trickles
 
@@ -139,7 +139,7 @@ func (s *Swarm) cancelLate(now time.Time) {
 		if other := p.job.quickest(p.row, func(src *source) bool { return src != p.from && src.link.trusted(now) }); other != nil {
 			patience := max(leastPatience, lateFactor*other.link.pace)
 			left := age.Seconds() * float64(size-got) / float64(got+1)
-			p.late = p.late || age > patience && left > patience.Seconds()
+			p.late = p.late || age > patience && max(left, now.Sub(p.movedAt).Seconds()) > patience.Seconds()
 		}
 		if p.late {
 			p.cancel()

@@ -17,6 +17,10 @@ const (
 	// the handoff, or needs longer than mostLag.
 	lagProof = 1500 * time.Millisecond
 	mostLag  = time.Minute
+	// Once all is sent, it may lag only as long as a spare would need at this
+	// many bytes a second, but no less than leastFinalLag.
+	spareRate     = 20e6
+	leastFinalLag = 600 * time.Millisecond
 	// spareTime is about what a spare needs to copy a lot.
 	spareTime = 2 * time.Second
 	// rateMemory is the time over which a relay's rate is averaged.
@@ -62,13 +66,17 @@ func (u *upload) findLaggards(now time.Time) {
 		return
 	}
 	slices.Sort(needs)
-	limit := max((leastLag + 4*u.roundTrip).Seconds(), lagFactor*needs[len(needs)/2])
-	left := min(u.timeLeft(), mostLag.Seconds())
+	least, proof, left := leastLag, lagProof, min(u.timeLeft(), mostLag.Seconds())
+	if left == 0 { // now the user waits for every second of lag
+		least = min(max(time.Duration(u.g.LotBytes(0))*time.Second/spareRate, leastFinalLag), leastLag)
+		proof = least / 4
+	}
+	limit := max((least + 4*u.roundTrip).Seconds(), lagFactor*needs[len(needs)/2])
 	for _, r := range u.relays {
 		if r.behind = r.needs > limit; !r.behind {
 			r.since = now
 		}
-		if !r.passed && r.needs > left && now.Sub(r.since) > lagProof {
+		if !r.passed && r.needs > left && now.Sub(r.since) > proof {
 			u.Log.Debug("relay lags, so its lots get spares", "relay", r.ID.Short(), "needs_s", r.needs, "limit_s", limit)
 			r.passed = true
 		}
@@ -83,7 +91,7 @@ func (u *upload) hedgeSilence(r *relay, now time.Time) {
 	overdue := r.failures > 0 || now.Sub(r.nextWatch) > pollWait+4*u.roundTrip
 	if overdue && !r.passed && !r.heard.IsZero() && (now.Sub(r.heard)+spareTime).Seconds() > u.timeLeft() {
 		u.Log.Debug("relay is silent, so its lots get spares", "relay", r.ID.Short(), "for", now.Sub(r.heard))
-		r.passed = true
+		r.passed, r.needs = true, now.Sub(r.heard).Seconds()
 	}
 }
 

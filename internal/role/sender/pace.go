@@ -21,7 +21,8 @@ const (
 	// A flow idles for a round trip after each piece. So while pieces take less
 	// than this many, the link has room for more flows.
 	quickRoundTrips = 3.5
-	quickFloor      = 30 * time.Millisecond
+	// Nor do fewer than this time's worth ride out busy relays.
+	quickFloor = 200 * time.Millisecond
 
 	recentPieces = 31
 	// The bytes that have left are counted in jumps of up to socketBytes.
