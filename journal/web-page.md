@@ -1,0 +1,83 @@
+# The web page
+
+The page can read and write any file of its user, so the first question was who else could drive
+it. The second was how to stay quick with 172,800 files and 33,000 lots. The current figures are in
+docs/web.md. All timings here were taken at a load average of 290 to 900 on 32 cores, and are noisy.
+
+## Signing in
+
+These options were weighed by argument; only the last was built.
+
+| Option | Why not |
+|---|---|
+| A secret in the query, then a cookie | Browsers send a host's cookies to all its ports, so any other user's server on loopback would get it |
+| Starting the browser with the link | The link is then in the process list |
+| A lasting secret in the fragment | A terminal puts a clicked link on a command line too |
+| Checking the socket's owner in `/proc/net/tcp` | Linux only, and wrong where the browser runs outside, as with WSL |
+| **A key that works once, and a session in the origin's storage** | Chosen |
+
+One race is left: someone who watches the process list can spend a clicked link before the browser
+does. A second use of a key therefore ends the first one's session, and the command says "paste".
+That shortens the window and does not close it.
+
+## Choosing files
+
+The plan was to pass ticked paths as `--only` patterns. Reading the matcher ended that: it costs
+entries times patterns, `mix [v2].wav` also matches `mix 2.wav`, and `reel/a.wav` also matches
+`reel/reel/a.wav`. `Listing.Select` now takes entries by index as well. Both traps are in tests.
+
+A listing is in depth-first order, so a folder is a range of indices. The first version kept a sorted
+list of chosen ranges and sorted it again at each tick. With 172,800 files chosen:
+
+| | Untick one file | Choose all |
+|---|---|---|
+| Sorted list, rows built again | 1.54, 0.95, 1.30 s | 3.01, 2.22, 0.91 s |
+| A byte an entry, running sums, rows kept | 0.03, 0.13, 0.02 s | 4.77, 1.24, 0.59 s |
+
+This was the worst gap that the timing found. "Choose all" still fetches a range for every file. Its
+answer became shorter too, but these runs can't show a gain.
+
+## The page against the command line
+
+Sending showed no clear gap. Receiving was slower on the page: for 1 GB, 1.35, 1.28 and 2.00 s against
+1.37, 0.95 and 1.18 s; for 1 MB, a median of 0.24 s against 0.10 s in nine rounds. I had two guesses.
+The list of transfers was synced under the lock that both the work and the page wait for. And opening
+a delivery audited all its holders, just as the recipient began to fetch from them. I changed both.
+
+For 1 GB the gap was then gone (medians of five: 2.11 s against 2.26 s), though that is within the
+noise. For 1 MB the guesses were wrong: 0.29 s against 0.15 s, the same 0.14 s as before. Calling the
+API with no browser settled it. Before the change it already took 0.150 s against the command's
+0.189 s (medians of 15). So the 0.14 s is spent in the browser, which here draws without a GPU on a
+crowded machine. Both changes stay: 40 recipients should not each audit 2,000 relays by looking.
+
+One 1 GB send through the page took 8.83 s, against 3.8 to 4.7 s for the other four; I did not find
+out why. The two rounds with 172,800 files are from before both changes.
+
+## The custody picture
+
+One cell a lot would be 2 pixels wide at 33,000 lots, and a single short lot would be lost in it. An
+average would hide it too. So there are at most 240 stacks, each showing its worst lot. They are
+ordinary elements, which follow the theme by themselves. Drawing took 50, 44 and 34 ms, and 604 ms
+once at a load near 500. Missing copies are hollow, so colour is not the only sign.
+
+## Memory
+
+Each transfer has its own pool of up to 240 MiB. Three run at once and the rest wait. One at a time
+would put a small send behind a 6 TB one for hours. A pool shared by all would be better, but needs
+changes in both the sender and the fetcher, and was not tried.
+
+## Found by the browser test and the screenshots
+
+- Opening a folder moved the focus to its first row when the answer came, and took the keys that were
+  being typed into the filter. The test typed "tmp", and the list was filtered by "t".
+- A progress bar was empty at 2.8 of 23.4 MB. It was right once its CSS transition was removed.
+- The error "Choose at least one recipient" stayed after three were chosen, and Send was below the
+  fold. Errors now clear on input, and the button stays in view.
+- 70 lots wrapped as 23, 23, 23 and 1. The grid now has 35 columns.
+
+## The report
+
+A sender can't read its own title back, since the listing's key is wrapped only for recipients. The
+home therefore keeps a label for each delivery, and the report says that it is not part of the proof.
+The proof is inside the page, so the two can't be parted or mismatched. An apostrophe at the start of
+a cell is not enough for the CSV: where the separator is a semicolon, `a;=1` starts a new cell.
