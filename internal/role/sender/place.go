@@ -66,7 +66,7 @@ func (u *upload) place(now time.Time) error {
 				r.forget = slices.DeleteFunc(r.forget, func(lot int) bool { return lot == l.index })
 				link(l, r).urgent = l.counted.Len() > 0
 			}
-			u.dropWorstSpare(l, now)
+			u.dropWorstSpare(l)
 		}
 	}
 	return nil
@@ -84,7 +84,7 @@ func (u *upload) noPlace(l *lot, err error) {
 
 // dropWorstSpare makes room for another spare in a lot that has the most, if a
 // holder has gained nothing for long.
-func (u *upload) dropWorstSpare(l *lot, now time.Time) {
+func (u *upload) dropWorstSpare(l *lot) {
 	if len(l.holdings) < l.wanted+maxSpares {
 		return
 	}
@@ -92,7 +92,6 @@ func (u *upload) dropWorstSpare(l *lot, now time.Time) {
 		if !h.signed && h != l.direct && h.relay.idle > stallTime.Seconds() {
 			u.dismiss(h)
 			u.rest(h.relay, fmt.Errorf("%s takes lots and does not sign for them", h.relay.ID.Short()))
-			l.moved = now
 			return
 		}
 	}
