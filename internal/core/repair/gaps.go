@@ -180,14 +180,17 @@ func (d *Duty) unpark(now time.Time) {
 
 // Backlog returns the short lots for which this keeper comes first, and how many
 // of them are endangered. Summed over the keepers, each lot counts once. Lots
-// that are still being uploaded or can't be mended are left out.
+// that are still being uploaded, wait for a reboot or can't be mended are left
+// out: repair is not behind with them.
 func (d *Duty) Backlog(now time.Time) (lots, endangered int) {
 	if d.reassess(now); !d.Keeping() {
 		return 0, 0
 	}
 	for _, s := range d.troubled {
 		for _, lot := range s.Short {
-			if s.young || s.rebuilds[lot] >= maxRebuilds || d.ahead(lot) > 0 {
+			w := s.waits[lot]
+			inGrace := w != nil && !w.parked && now.Before(w.from)
+			if s.young || inGrace || s.rebuilds[lot] >= maxRebuilds || d.ahead(lot) > 0 {
 				continue
 			}
 			if lots++; slices.Contains(s.Endangered, lot) {
