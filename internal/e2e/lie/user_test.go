@@ -23,11 +23,11 @@ func (s *scene) swindle(cheat string) parcel {
 
 // refuses has user receive into a folder deep in top, and checks that it fails, writes nothing under a
 // final name or outside its folder, and puts the failure on record.
-func (p parcel) refuses(user, top string) {
+func (p parcel) refuses(user, top string, flags ...string) {
 	p.t.Helper()
 	out := filepath.Join(top, "a", "b", "c")
 	ct.Check(p.t, os.MkdirAll(out, 0o755))
-	run := p.User(user).Run(p.t.Context(), "receive", p.id, "--out", out, "--timeout", patience.String())
+	run := p.User(user).Run(p.t.Context(), append([]string{"receive", p.id, "--out", out, "--timeout", patience.String()}, flags...)...)
 	p.t.Logf("after %.1f s: %s", run.Wall.Seconds(), run.Stderr)
 	ct.Fails(p.t, run, exitIntegrity)
 	ct.Check(p.t, filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
@@ -84,7 +84,7 @@ func TestParityOfAnotherPackage(t *testing.T) {
 	for _, p := range parcels {
 		top := t.TempDir()
 		p.refuses("carol", top)
-		p.refuses("carol", top) // with what the first run kept
+		p.refuses("carol", top, "--limit", "300kB/s") // with what the first run kept, and slow enough to sign progress
 	}
 }
 

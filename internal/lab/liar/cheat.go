@@ -27,7 +27,10 @@ type plot struct {
 var cheats = map[string]func(*plot){
 	"none": func(*plot) {},
 	"parity": func(p *plot) {
-		p.parityOf = &plot{listing: p.listing, contents: flipped(p.contents)}
+		p.parityOf = &plot{listing: p.listing, contents: slices.Clone(p.contents)}
+		if len(p.contents) > 0 {
+			p.parityOf.contents[0]++
+		}
 	},
 	"parity-list": func(p *plot) {
 		other := *p.listing

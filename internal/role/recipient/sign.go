@@ -88,7 +88,9 @@ func (s *session) explain(ctx context.Context, cause error) error {
 			return ended(rec)
 		}
 	}
-	if fault.Integrity.Has(cause) && s.me.State != record.Complete && s.me.State != record.Failed {
+	before, _ := s.record.Recipient(s.Home.Key.ID())
+	onRecord := before.State == record.Failed && before.NextSeq == s.me.NextSeq // progress since would outdate it
+	if fault.Integrity.Has(cause) && s.me.State != record.Complete && !onRecord {
 		failed := statement.Failed{Delivery: s.Delivery, Seq: s.nextSeq(), Time: time.Now().UnixMilli()}
 		if err := s.records.Write(ctx, s.Delivery, sign(s, failed)); err != nil {
 			s.Progress.Warn("the failure is not on record: " + err.Error())
