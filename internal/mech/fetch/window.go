@@ -23,7 +23,7 @@ const (
 	roundTripPerFlow, leastFlows, mostFirstFlows = 1250 * time.Microsecond, 16, 64
 	// The flows carry at least this much of the link's time, to ride out busy
 	// relays. What that gains is too little for a trial to show.
-	leastFlight = 300 * time.Millisecond
+	leastFlight = 500 * time.Millisecond
 	// A range below this costs more in its request than a flow gains.
 	leastRangeBytes = 64 << 10
 )
@@ -92,7 +92,7 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 	roundTrip := w.roundTripLocked()
 	w.tuner.Update(w.received.Load(), roundTrip, now)
 	bytes := w.bytes(roundTrip)
-	w.tuner.Widen(min(int(w.tuner.FullRate*leastFlight.Seconds()), bytes) / w.pieceBytes)
+	w.tuner.Widen(min(min(int(w.tuner.FullRate*leastFlight.Seconds()), bytes)/w.pieceBytes, mostFirstFlows))
 	limit := w.tuner.Limit
 	w.left = left
 
@@ -121,10 +121,7 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 // bytes returns what the link carries while a far, slow relay sends a
 // piece: handshakes and slow start take six round trips, its uplink some more.
 func (w *window) bytes(roundTrip time.Duration) int {
-	if roundTrip < longLink {
-		return leastWindowBytes
-	}
-	horizon := 6*roundTrip + 250*time.Millisecond
+	horizon := max(6*roundTrip+250*time.Millisecond, leastFlight)
 	return max(min(int(w.tuner.Rate*horizon.Seconds()), w.mostBytes), leastWindowBytes)
 }
 
