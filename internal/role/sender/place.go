@@ -53,7 +53,7 @@ func (u *upload) place(now time.Time) error {
 	reliable := func(h *holding) bool { return h.signed || !h.relay.passed && !h.stalled }
 	for _, s := range u.open {
 		for _, l := range s.lots {
-			for l.count(reliable) < l.wanted && len(l.holdings) < l.wanted+maxSpares {
+			for l.count(reliable) < l.wanted && len(l.holdings) < l.wanted+maxSpares && u.mayAdd(l) {
 				entry, err := u.placer.Pick(l.index)
 				if err != nil {
 					u.noPlace(l, err)
@@ -70,6 +70,22 @@ func (u *upload) place(now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// mayAdd reports whether l may get another holder, and counts it if it is a spare
+// beside holders that are only slow. Those have a budget, since all may sign.
+func (u *upload) mayAdd(l *lot) bool {
+	working := func(h *holding) bool {
+		return h.signed || !h.stalled && h.relay.idle < stallTime.Seconds() && time.Since(h.relay.heard) < stallTime
+	}
+	if l.count(working) < l.wanted && (len(l.holdings) < l.wanted || time.Since(u.began) > stallTime) {
+		return true
+	}
+	if u.spareBytes < u.g.LotBytes(l.index) {
+		return false
+	}
+	u.spareBytes -= u.g.LotBytes(l.index)
+	return true
 }
 
 func (u *upload) noPlace(l *lot, err error) {

@@ -36,6 +36,8 @@ type upload struct {
 	encoder  *encoder
 	roster   *roster.Roster
 	placer   *placement.Placer
+	// spareBytes is what is left of [placement.SpareBytes].
+	spareBytes int64
 	// confirmed is closed once the offer is on record. Before that no relay may
 	// sign for a lot, since nothing would ever release it.
 	confirmed <-chan struct{}
@@ -63,6 +65,7 @@ func newUpload(opts Options, admitted *statement.Admitted, e *encoder, relays *r
 	u := &upload{
 		Options: opts, admitted: admitted, g: g, encoder: e, roster: relays, confirmed: confirmed,
 		placer:      newPlacer(admitted, relays),
+		spareBytes:  placement.SpareBytes(g, admitted.Copies, relays),
 		lotRoots:    make([]digest.Hash, g.Lots()),
 		relays:      map[identity.ID]*relay{},
 		began:       time.Now(),
