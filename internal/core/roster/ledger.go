@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"math/bits"
 	"slices"
 
 	"baton/internal/core/delivery"
@@ -99,6 +100,25 @@ func (l *Ledger) Covers(from Cursor) bool {
 	}
 	return from.Epoch == head.Epoch && from.Epoch != Epoch{} &&
 		from.Version <= head.Version && l.at.Version-from.Version <= uint64(len(l.changes))
+}
+
+// Behind returns how many entries [Ledger.Since] would give for from, at most.
+func (l *Ledger) Behind(from Cursor) int {
+	if !l.Covers(from) {
+		return len(l.view)
+	}
+	return int(l.at.Version - from.Version)
+}
+
+// Rewind returns from, or a state a little before it that is the same for many
+// cursors. What changed since then also fits from, and is at most a quarter more.
+func (l *Ledger) Rewind(from Cursor) Cursor {
+	if !l.Covers(from) {
+		return Cursor{}
+	}
+	step := uint64(1) << max(bits.Len(uint(l.Behind(from)))-3, 0)
+	oldest := l.at.Version - uint64(len(l.changes))
+	return Cursor{Epoch: l.at.Epoch, Version: max(from.Version/step*step, oldest)}
 }
 
 // Since returns what changed after from, and the deliveries released since.

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"maps"
 	"slices"
 
 	"baton/internal/core/identity"
@@ -25,25 +26,15 @@ func Merge(last *Roster, opinions []Opinion, faulty int) *Roster {
 	if len(opinions) <= 2*faulty {
 		return last
 	}
-	canDrop := SettledCount(opinions) > 2*faulty
-	bySerial := make(map[network.Serial]candidate, len(last.relays))
-	listings := make([]Relay, 0, len(opinions))
+	j := newJury(last, opinions, faulty)
+	bySerial, contested := make(map[network.Serial]candidate, len(last.relays)), false
 	for id := range mentioned(last, opinions) {
-		listings = listings[:0]
-		for _, opinion := range opinions {
-			if relay, ok := opinion.View[id]; ok {
-				listings = append(listings, relay)
-			}
+		best, up := j.judge(id)
+		if !up {
+			continue
 		}
-		old, known := last.Get(id)
-		best := plurality(listings, old)
-		if best.votes <= faulty {
-			if !known || canDrop && len(listings) <= faulty {
-				continue
-			}
-			best.Relay = old
-		}
-		if rival, taken := bySerial[best.Serial]; !taken || best.beats(rival) {
+		rival, taken := bySerial[best.Serial]
+		if contested = contested || taken; !taken || best.beats(rival) {
 			bySerial[best.Serial] = best
 		}
 	}
@@ -51,10 +42,84 @@ func Merge(last *Roster, opinions []Opinion, faulty int) *Roster {
 	for _, c := range bySerial {
 		relays = append(relays, c.Relay)
 	}
-	if merged := New(relays); !slices.Equal(merged.relays, last.relays) {
-		return merged
+	merged := New(relays)
+	if merged.contested = contested; contested == last.contested && slices.Equal(merged.relays, last.relays) {
+		return last
 	}
-	return last
+	return merged
+}
+
+// Remerge is [Merge] at the cost of a copy, where little has changed. last must
+// be what one of the two returned for the views of the same nodes, as settled as
+// now, which differed from these only in the changed relays.
+func Remerge(last *Roster, opinions []Opinion, faulty int, changed map[identity.ID]bool) *Roster {
+	if len(opinions) <= 2*faulty || last.contested {
+		return Merge(last, opinions, faulty)
+	}
+	j := newJury(last, opinions, faulty)
+	news, serials := map[identity.ID]*Relay{}, map[network.Serial]identity.ID{} // a nil relay is gone
+	for id := range changed {
+		old, known := last.Get(id)
+		if best, up := j.judge(id); up && (!known || best.Relay != old) {
+			news[id], serials[best.Serial] = &best.Relay, id
+		} else if !up && known {
+			news[id] = nil
+		}
+	}
+	if len(news) == 0 {
+		return last
+	}
+	merged := last.with(news)
+	for i := range merged.relays {
+		if id, fresh := serials[merged.relays[i].Serial]; fresh && id != merged.relays[i].ID {
+			return Merge(last, opinions, faulty) // two relays spent one invite
+		}
+	}
+	return merged
+}
+
+// with returns r with some entries replaced, added or, if nil, dropped.
+func (r *Roster) with(news map[identity.ID]*Relay) *Roster {
+	relays, next := make([]Relay, 0, len(r.relays)+len(news)), 0
+	for _, id := range slices.SortedFunc(maps.Keys(news), identity.Compare) {
+		at, listed := slices.BinarySearchFunc(r.relays, id, func(relay Relay, id identity.ID) int { return identity.Compare(relay.ID, id) })
+		relays, next = append(relays, r.relays[next:at]...), at
+		if listed {
+			next++
+		}
+		if news[id] != nil {
+			relays = append(relays, *news[id])
+		}
+	}
+	return sorted(append(relays, r.relays[next:]...))
+}
+
+// A jury decides on one relay at a time.
+type jury struct {
+	last     *Roster
+	opinions []Opinion
+	faulty   int
+	canDrop  bool
+	listings []Relay // scratch
+}
+
+func newJury(last *Roster, opinions []Opinion, faulty int) jury {
+	return jury{last, opinions, faulty, SettledCount(opinions) > 2*faulty, make([]Relay, 0, len(opinions))}
+}
+
+func (j jury) judge(id identity.ID) (best candidate, up bool) {
+	listings := j.listings
+	for _, opinion := range j.opinions {
+		if relay, ok := opinion.View[id]; ok {
+			listings = append(listings, relay)
+		}
+	}
+	old, known := j.last.Get(id)
+	if best = plurality(listings, old); best.votes > j.faulty {
+		return best, true
+	}
+	best.Relay = old
+	return best, known && (!j.canDrop || len(listings) > j.faulty)
 }
 
 // SettledCount returns how many of opinions are settled.

@@ -81,7 +81,13 @@ func TestLedgerBringsAnyFollowerUpToDate(t *testing.T) {
 			ledger.Put(relay)
 		default:
 			i := random.IntN(len(views))
-			delta, _ := ledger.Since(cursors[i])
+			from := cursors[i]
+			if i%2 == 0 {
+				if from = ledger.Rewind(from); 4*ledger.Behind(from) > 5*ledger.Behind(cursors[i]) {
+					t.Fatalf("step %d: rewinding took a follower from %d to %d behind", step, ledger.Behind(cursors[i]), ledger.Behind(from))
+				}
+			}
+			delta, _ := ledger.Since(from)
 			if err := views[i].Apply(delta); err != nil || !maps.Equal(views[i], ledger.View()) {
 				t.Fatalf("step %d: the follower differs (%v)", step, err)
 			}

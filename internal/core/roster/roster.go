@@ -36,16 +36,22 @@ func (r Relay) Peer() network.Peer { return network.Peer{ID: r.ID, Addr: r.Addr}
 type Roster struct {
 	relays []Relay
 	index  map[identity.ID]int
+	// contested says that the merge left out a relay for another with its invite.
+	contested bool
 }
 
 // New returns the roster of relays, which must have distinct ids. It keeps the slice.
 func New(relays []Relay) *Roster {
 	slices.SortFunc(relays, func(a, b Relay) int { return identity.Compare(a.ID, b.ID) })
+	return sorted(relays)
+}
+
+func sorted(relays []Relay) *Roster {
 	index := make(map[identity.ID]int, len(relays))
 	for i := range relays {
 		index[relays[i].ID] = i
 	}
-	return &Roster{relays, index}
+	return &Roster{relays: relays, index: index}
 }
 
 // Relays returns all relays, ordered by id. The caller must not change them.

@@ -43,6 +43,19 @@ type Space struct {
 // Empty reports whether d changes nothing.
 func (d Delta) Empty() bool { return !d.Full && len(d.Up)+len(d.Gone)+len(d.Space) == 0 }
 
+// Mark adds the relays that d names to a set.
+func (d Delta) Mark(set map[identity.ID]bool) {
+	for _, relay := range d.Up {
+		set[relay.ID] = true
+	}
+	for _, id := range d.Gone {
+		set[id] = true
+	}
+	for _, space := range d.Space {
+		set[space.ID] = true
+	}
+}
+
 // A View is the relays that one record node holds to be up.
 type View map[identity.ID]Relay
 

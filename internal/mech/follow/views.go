@@ -5,6 +5,7 @@ package follow
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -24,7 +25,17 @@ type source struct {
 	fresh   bool // the node answered its last call
 	settled bool
 	offset  time.Duration // of this machine's clock from the node's
+
+	// changed has the relays of the deltas since the last merge, or is nil if more
+	// has changed than that. counted is how that merge saw the node.
+	changed map[identity.ID]bool
+	counted standing
 }
+
+type standing struct{ fresh, settled bool }
+
+// mostChanged bounds what a node can make a follower note between two merges.
+const mostChanged = 4096
 
 // take applies the reply to a request that named from. It reports whether a
 // merge could now come out differently.
@@ -36,8 +47,13 @@ func (s *source) take(from roster.Cursor, reply wire.WatchReply) (changed bool, 
 		return changed, nil
 	}
 	s.at = reply.At
+	if d := reply.Delta; d.Full || len(s.changed)+len(d.Up)+len(d.Gone)+len(d.Space) > mostChanged {
+		s.changed = nil
+	} else if s.changed != nil {
+		d.Mark(s.changed)
+	}
 	if err := s.view.Apply(reply.Delta); err != nil {
-		s.at, s.fresh = roster.Cursor{}, false
+		s.at, s.fresh, s.changed = roster.Cursor{}, false, nil
 		return true, err
 	}
 	return changed || !reply.Delta.Empty(), nil
@@ -62,7 +78,21 @@ func (v *views) opinions() []roster.Opinion {
 
 func (v *views) enough() bool { return len(v.opinions()) > 2*v.net.Faulty }
 
-func (v *views) merge() { v.merged = roster.Merge(v.merged, v.opinions(), v.net.Faulty) }
+// merge looks only at the relays that changed, if nothing else did.
+func (v *views) merge() {
+	changed, whole := map[identity.ID]bool{}, false
+	for _, s := range v.sources {
+		now := standing{s.fresh, s.settled}
+		whole = whole || s.changed == nil || s.counted != now
+		maps.Copy(changed, s.changed)
+		s.changed, s.counted = map[identity.ID]bool{}, now
+	}
+	if whole {
+		v.merged = roster.Merge(v.merged, v.opinions(), v.net.Faulty)
+	} else {
+		v.merged = roster.Remerge(v.merged, v.opinions(), v.net.Faulty, changed)
+	}
+}
 
 // clockOffset returns how far this machine's clock is ahead of most record nodes'.
 func (v *views) clockOffset() time.Duration {

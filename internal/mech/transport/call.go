@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -68,9 +69,16 @@ func Handle[Request, Reply any](mux *http.ServeMux, call wire.Call[Request, Repl
 			Refuse(w, err)
 			return
 		}
-		writeMessage(w, http.StatusOK, codec.Encode(reply))
+		if shared, ok := any(reply).(Encoded); ok {
+			writeMessage(w, http.StatusOK, shared, recordBytes) // a larger write takes a buffer for each caller
+		} else {
+			writeMessage(w, http.StatusOK, codec.Encode(reply), batchBytes)
+		}
 	})
 }
+
+// Encoded is a reply that [Handle] sends as it is, so that many callers can share it.
+type Encoded []byte
 
 // Refuse answers with err: a [*wire.Refusal] as it is, an error of class
 // [fault.Integrity] as [wire.Malformed], and any other as [wire.Unavailable].
@@ -86,13 +94,17 @@ func Refuse(w http.ResponseWriter, err error) {
 	if refusal.Class() == fault.Later {
 		status = http.StatusServiceUnavailable
 	}
-	writeMessage(w, status, codec.Encode(refusal))
+	writeMessage(w, status, codec.Encode(refusal), batchBytes)
 }
 
-func writeMessage(w http.ResponseWriter, status int, body []byte) {
+func writeMessage(w http.ResponseWriter, status int, body []byte, stepBytes int) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(callTimeout))
 	w.Header().Set("Content-Type", "application/cbor")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(status)
-	_, _ = w.Write(body) // a caller that left needs no answer
+	for step := range slices.Chunk(body, stepBytes) {
+		if _, err := w.Write(step); err != nil {
+			return // a caller that left needs no answer
+		}
+	}
 }

@@ -13,6 +13,9 @@ import (
 // a system call for each 16 KiB record.
 const batchBytes = 256 << 10
 
+// recordBytes is the most in one TLS record.
+const recordBytes = 16 << 10
+
 // bodyBatchBytes is less, so that the count of bytes sent follows a slow flow closely.
 const bodyBatchBytes = 64 << 10
 
@@ -84,7 +87,6 @@ func secure(conn net.Conn, link *Link, side func(net.Conn, *tls.Config) *tls.Con
 func (c *secureConn) Close() error { return c.socket.Close() }
 
 func (c *secureConn) Write(p []byte) (written int, err error) {
-	const recordBytes = 16 << 10
 	if len(p) <= recordBytes {
 		return c.tls.Write(p)
 	}

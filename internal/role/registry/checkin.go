@@ -17,9 +17,11 @@ import (
 	"baton/internal/mech/transport"
 )
 
+// MaxDialBacks are under way at once. Further check-ins are told "busy".
+const MaxDialBacks = 1024
+
 const (
 	dialBackTimeout = 8 * time.Second // four round trips of a long link, with losses
-	maxDialBacks    = 1024            // at once; further check-ins are told "busy"
 	maxResolved     = 4               // addresses of one name that are tried
 	leastRedial     = time.Minute     // between dial-backs of a relay that changes nothing
 	// What a relay may declare. Sums over every relay stay within an int64.
@@ -79,7 +81,7 @@ func (s *Service) beginCheckIn(entry roster.Relay, request wire.CheckInRequest, 
 	if m == nil && len(s.members)+len(s.dialing) >= roster.MaxRelays {
 		return true, wire.Full.Refuse("the roster is full")
 	}
-	if s.dialing[entry.Serial] || len(s.dialing) >= maxDialBacks {
+	if s.dialing[entry.Serial] || len(s.dialing) >= MaxDialBacks {
 		return true, wire.Busy.Refuse("dial-backs are under way")
 	}
 	s.dialing[entry.Serial] = true

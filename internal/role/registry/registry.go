@@ -57,6 +57,9 @@ type Service struct {
 	warmUp    time.Duration // left until every live relay has had time to check in
 	suspicion bool          // most relays are silent at once
 	clockOff  bool
+
+	editions   map[readership]edition // large replies, made since editionsAt
+	editionsAt time.Time
 }
 
 // A member is what the service knows of a listed relay beside its entry.
@@ -107,7 +110,7 @@ type sourceKey struct{}
 func (s *Service) Mount(mux *http.ServeMux) {
 	calls := http.NewServeMux()
 	transport.Handle(calls, wire.CheckIn, s.checkIn)
-	transport.Handle(calls, wire.Watch, s.watch)
+	transport.Handle(calls, wire.Call[wire.WatchRequest, transport.Encoded](wire.Watch), s.watch)
 	withSource := func(w http.ResponseWriter, r *http.Request) {
 		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // of a TCP connection
 		calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, remote.Addr().Unmap())))

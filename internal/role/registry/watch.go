@@ -2,39 +2,86 @@ package registry
 
 import (
 	"context"
+	"net/netip"
+	"sync"
 	"time"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
 )
 
-func (s *Service) watch(ctx context.Context, from identity.ID, request wire.WatchRequest) (wire.WatchReply, error) {
+// leastShared is the number of entries from which followers share a reply.
+const leastShared = 512
+
+// A readership is the followers for whom one reply is right.
+type readership struct {
+	from           roster.Cursor
+	relay, checkIn bool
+}
+
+// An edition is a reply, which is encoded once and outside the lock.
+type edition struct {
+	at      roster.Cursor
+	encoded func() transport.Encoded
+}
+
+func (s *Service) watch(ctx context.Context, from identity.ID, request wire.WatchRequest) (transport.Encoded, error) {
 	if news, wait := s.heard(from, request); wait > 0 {
 		select {
 		case <-news:
 		case <-time.After(wait):
 		case <-ctx.Done():
-			return wire.WatchReply{}, ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
+	e, err := s.answer(from, request, sourceOf(ctx))
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.polls.Inc()
+	return e.encoded(), nil
+}
+
+// answer gives followers that are far behind a reply which may be a moment old.
+// After a node's start on an empty disk that is every relay, and a reply of its
+// own for each would take memory and time by the square of their number.
+func (s *Service) answer(from identity.ID, request wire.WatchRequest, source netip.Addr) (edition, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, isRelay := s.members[from]
 	if !isRelay && !s.ledger.Covers(request.From) && !s.strangers.AllowN(time.Now(), len(s.members)) {
-		return wire.WatchReply{}, wire.Busy.Refuse("too many callers ask for the whole roster")
+		return edition{}, wire.Busy.Refuse("too many callers ask for the whole roster")
 	}
+	readers := readership{request.From, isRelay, !s.current(from, request.Boot, source)}
+	if s.ledger.Behind(request.From) < leastShared {
+		return s.compose(readers), nil
+	}
+	if time.Since(s.editionsAt) > s.pace().Push/8 {
+		s.editions, s.editionsAt = map[readership]edition{}, time.Now()
+	}
+	readers.from = s.ledger.Rewind(request.From)
+	e, ok := s.editions[readers]
+	if !ok || s.ledger.Covers(request.From) && e.at.Version <= request.From.Version {
+		e = s.compose(readers)
+		s.editions[readers] = e
+	}
+	return e, nil
+}
+
+// compose needs s.mu.
+func (s *Service) compose(readers readership) edition {
 	reply := wire.WatchReply{
-		At: s.ledger.Cursor(), Settled: s.warmUp <= 0 && !s.suspicion,
-		CheckIn:  !s.current(from, request.Boot, sourceOf(ctx)),
+		At: s.ledger.Cursor(), Settled: s.warmUp <= 0 && !s.suspicion, CheckIn: readers.checkIn,
 		Interval: s.pace().CheckIn, Backlog: s.backlog, Time: time.Now().Unix(),
 	}
-	reply.Delta, reply.Released = s.ledger.Since(request.From)
-	if !isRelay {
+	reply.Delta, reply.Released = s.ledger.Since(readers.from)
+	if !readers.relay {
 		reply.Released = nil
 	}
-	s.metrics.polls.Inc()
-	return reply, nil
+	return edition{reply.At, sync.OnceValue(func() transport.Encoded { return codec.Encode(reply) })}
 }
 
 // heard takes a poll as a sign of life, and returns how long to hold it.
