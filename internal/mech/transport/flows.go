@@ -7,3 +7,10 @@ func MaxFlows() int {
 	const otherFiles, least, most = 96, 8, 512
 	return min(max((openFileLimit()-otherFiles)/3, least), most)
 }
+
+// MaxConns returns how many connections a server may accept, if its process needs
+// others for files and its own calls. Those get at most half the limit on open files.
+func MaxConns(most, others int) int {
+	limit := openFileLimit()
+	return min(most, limit-min(others, limit/2))
+}

@@ -163,7 +163,10 @@ func (n *node) mergeItems(ctx context.Context, peer network.Peer, keys []digest.
 }
 
 // storeItems verifies on all cores: signatures are most of an empty node's start.
+// It takes one reply at a time, so what several peers sent is verified once.
 func (n *node) storeItems(ctx context.Context, keys []digest.Hash, items []*wire.Item, adopt bool) error {
+	n.merging.Lock()
+	defer n.merging.Unlock()
 	writes := make([]func(*txn) error, len(items))
 	var checks errgroup.Group
 	checks.SetLimit(runtime.GOMAXPROCS(0))
@@ -208,10 +211,23 @@ func (n *node) checkItem(key digest.Hash, item *wire.Item, adopt bool) (func(*tx
 }
 
 // mergeAttachments asks peer for each attachment that the node lacks. One that
-// peer lacks too stays wanted: the nodes that voted have it.
+// peer lacks too stays wanted: the nodes that voted have it. Each peer is first
+// asked from a place of its own, so that an empty node fetches little twice.
 func (n *node) mergeAttachments(ctx context.Context, peer network.Peer) error {
-	for after := (wire.AttachmentRequest{}); ; {
+	place := delivery.ID{byte(slices.Index(n.net.Records, peer) * 256 / len(n.net.Records))}
+	if err := n.fetchAttachments(ctx, peer, place, delivery.ID{}); err != nil || place == (delivery.ID{}) {
+		return err
+	}
+	return n.fetchAttachments(ctx, peer, delivery.ID{}, place)
+}
+
+// fetchAttachments covers the deliveries in a range of ids. A zero end is none.
+func (n *node) fetchAttachments(ctx context.Context, peer network.Peer, start, end delivery.ID) error {
+	for after := (wire.AttachmentRequest{Delivery: start}); ; {
 		wanted, err := n.store.wanted(after)
+		wanted = slices.DeleteFunc(wanted, func(name wire.AttachmentRequest) bool {
+			return end != delivery.ID{} && delivery.Compare(name.Delivery, end) >= 0
+		})
 		if err != nil || len(wanted) == 0 {
 			return err
 		}

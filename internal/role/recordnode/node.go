@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,9 @@ const (
 	StoreFile = "record.db"
 	// maxConns is two for each of 20,000 relays, and some for users.
 	maxConns = 50_000
+	// otherFiles are for dial-backs, calls to peers and the store. Were callers to
+	// take them all, no relay could join and the node could not merge.
+	otherFiles = registry.MaxDialBacks + 256
 )
 
 // A Config is what a record node needs.
@@ -46,6 +50,7 @@ type node struct {
 	live     *liveTable
 	registry *registry.Service
 	relays   *recentRelays
+	merging  sync.Mutex // held while a peer's items are verified and stored
 	metrics  *metrics
 	large    *budget       // bytes of large requests in memory
 	ready    chan struct{} // closed once caught up
@@ -92,7 +97,7 @@ func (n *node) run(ctx context.Context, config Config) error {
 	mux := http.NewServeMux()
 	n.mount(mux)
 	n.registry.Mount(mux)
-	server := transport.Server{Key: n.key, Link: n.client.Link(), Handler: n.limited(mux), MaxConns: maxConns, Log: n.log}
+	server := transport.Server{Key: n.key, Link: n.client.Link(), Handler: n.limited(mux), MaxConns: transport.MaxConns(maxConns, otherFiles), Log: n.log}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
