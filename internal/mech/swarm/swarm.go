@@ -30,6 +30,9 @@ const (
 	maxSources = 1024
 	// tick is how often late pulls and paused peers are looked at.
 	tick = 50 * time.Millisecond
+	// The tick grows to this while no peer has anything to give. A lot that its
+	// sender left behind stays reserved for half an hour.
+	slowestTick = 10 * time.Second
 )
 
 // Config is what [New] needs.
@@ -191,18 +194,19 @@ func (s *Swarm) Run(ctx context.Context) error {
 		case <-s.kick:
 		case <-timer.C:
 		}
-		if s.step(ctx) {
-			timer.Reset(tick)
+		if pause, more := s.step(ctx); more {
+			timer.Reset(pause)
 		}
 	}
 }
 
-// step starts what can be started, and reports whether work is left.
-func (s *Swarm) step(ctx context.Context) bool {
+// step starts what can be started, and says when to look again if work is left.
+func (s *Swarm) step(ctx context.Context) (pause time.Duration, more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
 	s.cancelLate(now)
+	pause = slowestTick
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool {
 		progress := j.lot.Progress()
 		if !progress.Filling {
@@ -215,7 +219,11 @@ func (s *Swarm) step(ctx context.Context) bool {
 			p.cancel = cancel
 			s.start(func(context.Context) { s.run(pullCtx, p) })
 		}
+		pause = min(pause, max(now.Sub(j.supplied)/8, tick))
 		return false
 	})
-	return len(s.jobs) > 0 || len(s.pulls) > 0
+	if len(s.pulls) > 0 {
+		return tick, true
+	}
+	return pause, len(s.jobs) > 0
 }
