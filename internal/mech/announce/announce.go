@@ -73,6 +73,7 @@ type holding struct {
 
 // A telling is what one keeper has of a holding.
 type telling struct {
+	keeper   *keeper
 	version  uint64 // 0: it needs the grant too
 	epoch    int    // the keeper's, at that time
 	refresh  time.Time

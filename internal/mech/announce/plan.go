@@ -22,7 +22,14 @@ type keeper struct {
 	epoch    int         // rises with each restart, which empties it
 	busy     bool
 	failures int
+	failedAt time.Time
 	notUntil time.Time
+}
+
+// open reports whether k may be called about h. A delivery that is newer than the
+// last failure ends the pause, which grows to minutes.
+func (k *keeper) open(h *holding, now time.Time) bool {
+	return !k.busy && (!now.Before(k.notUntil) || h.version == 1 && h.newsAt.After(k.failedAt))
 }
 
 func (k *keeper) givenUp() bool { return k != nil && k.failures >= failuresToGiveUp }
@@ -62,8 +69,8 @@ func (a *Announcer) plan(r *roster.Roster, now time.Time) []batch {
 		if h.told == nil {
 			a.rank(h)
 		}
-		for id, t := range h.told {
-			if k := a.keepers[id]; !k.busy && !now.Before(k.notUntil) && t.due(h, k, now) {
+		for _, t := range h.told {
+			if k := t.keeper; k.open(h, now) && t.due(h, k, now) {
 				due[k] = append(due[k], item{h, t, h.version, t.version == 0 || t.epoch != k.epoch})
 			}
 		}
@@ -80,23 +87,42 @@ func (t *telling) due(h *holding, k *keeper, now time.Time) bool {
 // come last and leave one request free, so they can't hold up the others.
 func (a *Announcer) pick(due map[*keeper][]item) (batches []batch) {
 	newestFirst := func(x, y item) int { return y.holding.newsAt.Compare(x.holding.newsAt) }
-	for _, items := range due {
-		slices.SortFunc(items, newestFirst)
+	newest := make(map[*keeper]item, len(due))
+	for k, items := range due {
+		newest[k] = slices.MinFunc(items, newestFirst)
 	}
 	order := slices.SortedFunc(maps.Keys(due), func(x, y *keeper) int {
 		if x.failures != y.failures {
 			return x.failures - y.failures
 		}
-		return newestFirst(due[x][0], due[y][0])
+		return newestFirst(newest[x], newest[y])
 	})
 	for _, k := range order {
 		if a.inFlight == maxInFlight || k.failures > 0 && a.inFlight == maxInFlight-1 {
 			break
 		}
 		k.busy, a.inFlight = true, a.inFlight+1
+		slices.SortFunc(due[k], newestFirst)
 		batches = append(batches, batch{k, k.peer, k.epoch, due[k][:min(len(due[k]), wire.MaxAnnouncements)]})
 	}
 	return batches
+}
+
+// forgive is for a relay that hears from a keeper again while it has given up
+// most. Its own link was probably at fault. Were the others left to return one
+// by one, the first would stand in for them all, and be sent every delivery.
+func (a *Announcer) forgive() {
+	givenUp := 0
+	for _, k := range a.keepers {
+		if k.givenUp() {
+			givenUp++
+		}
+	}
+	if 2*givenUp > len(a.keepers) {
+		for _, k := range a.keepers {
+			k.failures, k.notUntil = 0, time.Time{}
+		}
+	}
 }
 
 // follow ranks every delivery's keepers anew.
@@ -144,6 +170,7 @@ func (a *Announcer) rank(h *holding) {
 		if told[relay.ID] = h.told[relay.ID]; told[relay.ID] == nil {
 			told[relay.ID] = &telling{}
 		}
+		told[relay.ID].keeper = a.keepers[relay.ID]
 	}
 	h.told = told
 }

@@ -94,11 +94,15 @@ func (a *Announcer) finish(b batch, reply wire.AnnounceReply, err error, now tim
 	k.busy, a.inFlight = false, a.inFlight-1
 	switch {
 	case err != nil:
-		k.failures++
+		k.failures, k.failedAt = k.failures+1, now
 		k.notUntil = now.Add(jitter(a.debounce << min(k.failures-1, maxDoublings)))
 		a.rerank = a.rerank || k.failures == failuresToGiveUp
 	case len(b.items) > 0:
-		a.rerank, k.failures = a.rerank || k.givenUp(), 0
+		if k.givenUp() {
+			a.rerank = true
+			a.forgive()
+		}
+		k.failures, k.notUntil = 0, time.Time{}
 		if k.answered != reply.Boot && k.answered != (roster.Boot{}) {
 			k.epoch++
 			b.epoch = k.epoch

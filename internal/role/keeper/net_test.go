@@ -66,9 +66,11 @@ type holding struct {
 	record custody.Record
 }
 
-func newTestNet(t *testing.T, relays int) *testNet {
+func newTestNet(t *testing.T, relays int) *testNet { return newScaledNet(t, relays, 60) }
+
+func newScaledNet(t *testing.T, relays, timeScale int) *testNet {
 	n := &testNet{t: t, sender: identity.NewKey(), nodes: map[identity.ID]*node{}}
-	n.net = &network.Network{ID: identity.NewKey().ID(), Timers: network.DefaultTimers(60)}
+	n.net = &network.Network{ID: identity.NewKey().ID(), Timers: network.DefaultTimers(timeScale)}
 	n.net.Timers.Audit = 1000 * time.Hour // the holders have no data to prove
 	n.records = []*identity.Key{identity.NewKey()}
 	n.net.Records = []network.Peer{{ID: n.records[0].ID()}}
