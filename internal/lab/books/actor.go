@@ -1,6 +1,7 @@
 package books
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -9,8 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
+	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -22,15 +22,6 @@ import (
 	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
-
-// skim is [wire.Watch] for a caller that takes in all the news and decodes none.
-var skim = wire.Call[wire.WatchRequest, skimmed](wire.Watch)
-
-type skimmed struct {
-	At                                                roster.Cursor
-	CheckIn                                           bool
-	Delta, Settled, Released, Interval, Backlog, Time cbor.RawMessage
-}
 
 // An actor is a made-up relay. It has its own key, address and connections, and
 // signs for lots that don't exist.
@@ -122,14 +113,12 @@ func (a *actor) follow(ctx context.Context, node network.Peer, at roster.Cursor)
 	_ = progress.Sleep(ctx, mathrand.N(pace.Push)) // real relays did not start in step
 	for told, wait := a.now(), true; ctx.Err() == nil; {
 		began := time.Now()
-		reply, err := transport.Do(ctx, a.client, node, skim, wire.WatchRequest{From: at, Wait: wait, Boot: told.boot})
+		reply, err := a.poll(ctx, node, wire.WatchRequest{From: at, Wait: wait, Boot: told.boot})
 		if wait = err == nil; !wait {
 			_ = progress.Sleep(ctx, pace.Push+mathrand.N(pace.Push))
 			continue
 		}
 		at = reply.At
-		a.troupe.polls.Add(1)
-		a.troupe.polledBytes.Add(int64(len(reply.Delta) + len(reply.Released)))
 		if now := a.now(); now.boot != told.boot || reply.CheckIn {
 			if now.boot != told.boot {
 				a.client.Close()
@@ -140,4 +129,33 @@ func (a *actor) follow(ctx context.Context, node network.Peer, at roster.Cursor)
 		}
 		_ = progress.Sleep(ctx, pace.Push/8-time.Since(began))
 	}
+}
+
+// skimmed is what an actor decodes of a [wire.WatchReply].
+type skimmed struct {
+	At      roster.Cursor
+	CheckIn bool
+}
+
+// poll reads the reply into one of the troupe's few buffers, since thousands of
+// actors may be sent the whole roster at once.
+func (a *actor) poll(ctx context.Context, node network.Peer, request wire.WatchRequest) (skimmed, error) {
+	req, err := transport.NewRequest(ctx, http.MethodPost, node, wire.Watch.Path, bytes.NewReader(codec.Encode(request)))
+	if err != nil {
+		return skimmed{}, err
+	}
+	resp, err := a.client.Send(req)
+	if err != nil {
+		return skimmed{}, err
+	}
+	defer resp.Body.Close()
+	buffer := <-a.troupe.buffers
+	defer func() { buffer.Reset(); a.troupe.buffers <- buffer }()
+	size, err := buffer.ReadFrom(resp.Body)
+	if err != nil {
+		return skimmed{}, err
+	}
+	a.troupe.polls.Add(1)
+	a.troupe.polledBytes.Add(size)
+	return codec.Decode[skimmed](buffer.Bytes())
 }

@@ -53,7 +53,7 @@ type Phase struct {
 	Calls []Call `json:"calls"`
 	// Of one played relay, on average.
 	Polls       float64 `json:"polls"`
-	PolledBytes float64 `json:"polled_bytes"` // of roster news and release hints
+	PolledBytes float64 `json:"polled_bytes"` // in the replies
 	Probes      int64   `json:"probes"`       // by all real keepers
 }
 
@@ -78,7 +78,7 @@ func Run(ctx context.Context, config Config, done func(Phase)) (err error) {
 		return err
 	}
 	defer reserved.Close()
-	t := newTroupe(part{Port: reserved.Addr().(*net.TCPAddr).AddrPort().Port(), First: realKeepers, Count: min(config.Relays, troupeSize), Relays: config.Relays})
+	t := newTroupe(part{Port: reserved.Addr().(*net.TCPAddr).AddrPort().Port(), First: realKeepers, Count: min(config.Relays, timedSize), Relays: config.Relays})
 	r := &run{Config: config, troupe: t, watch: t.watch}
 	for range recordNodes + realKeepers {
 		r.nodes = append(r.nodes, &cluster.Node{})
@@ -150,7 +150,7 @@ func (r *run) enrol(ctx context.Context) error {
 }
 
 func (r *run) enrolActors(ctx context.Context) error {
-	for first := troupeSize; first < r.Relays; first += troupeSize {
+	for first := timedSize; first < r.Relays; first += troupeSize {
 		p := r.troupe.part
 		p.First, p.Count = realKeepers+first, min(r.Relays-first, troupeSize)
 		u, err := hire(ctx, r.Understudy, p)

@@ -75,7 +75,7 @@ func (r *run) newParcel(i int, relays *roster.Roster) *parcel {
 		holders = largestHolders
 	}
 	for _, n := range rng.Perm(len(r.troupe.actors)) {
-		if n%passerBy != 0 && len(p.holders) < holders {
+		if n%passerBy != 0 && len(p.holders) < min(holders, 3*p.Geometry.Lots()) {
 			p.holders = append(p.holders, r.troupe.actors[n])
 		}
 	}

@@ -2,6 +2,7 @@ package books
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -24,8 +25,11 @@ import (
 const (
 	// troupeSize is the actors of one process. Each takes six open files, and
 	// five more while it is dialled back.
-	troupeSize      = 2000
+	troupeSize = 2000
+	// The process that times the calls plays fewer, and those hold all the lots.
+	timedSize       = 500
 	enrollingAtOnce = 16
+	readingAtOnce   = 32
 	// Each minute, one actor in this many does each of these.
 	reportsSpace = 10
 	restarts     = 100
@@ -48,13 +52,21 @@ type troupe struct {
 	watch   *stopwatch
 	actors  []*actor
 	running sync.WaitGroup
+	buffers chan *bytes.Buffer
 	cue     chan struct{} // closed when the whole network has enrolled
 
 	polls, polledBytes, probes, left atomic.Int64
 }
 
 func newTroupe(p part) *troupe {
-	return &troupe{world: newWorld(p.Port), part: p, watch: newStopwatch(), actors: make([]*actor, p.Count), cue: make(chan struct{})}
+	t := &troupe{
+		world: newWorld(p.Port), part: p, watch: newStopwatch(), actors: make([]*actor, p.Count),
+		buffers: make(chan *bytes.Buffer, readingAtOnce), cue: make(chan struct{}),
+	}
+	for range readingAtOnce {
+		t.buffers <- new(bytes.Buffer)
+	}
+	return t
 }
 
 // enrol returns once every record node lists every actor. They run until ctx ends.
@@ -112,7 +124,7 @@ func (t *troupe) play(ctx context.Context) error {
 		lives[i], a.leave = life, sync.OnceFunc(func() { leave(); deafen(); t.left.Add(1) })
 	}
 	for _, node := range t.Net.Records {
-		reply, err := transport.Do(ctx, t.actors[0].client, node, skim, wire.WatchRequest{})
+		reply, err := t.actors[0].poll(ctx, node, wire.WatchRequest{})
 		if err != nil {
 			return err
 		}
@@ -136,9 +148,9 @@ func (t *troupe) churn(ctx context.Context, oneIn, stride int, do func(*actor)) 
 	})
 }
 
-// Understudy plays the relays that don't fit the limit on open files of the
-// process that runs [Run]. It reads its part from in, reports its enrolment
-// with a line, takes a line as its cue, and returns at the end of in.
+// Understudy plays more relays for [Run], in a process with its own limit on open
+// files. It reads its part from in, reports its enrolment with a line, takes a
+// line as its cue, and returns at the end of in.
 func Understudy(ctx context.Context, in io.Reader, out io.Writer) error {
 	lines := bufio.NewScanner(in)
 	lines.Scan()

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"baton/internal/lab/books"
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/crowd"
+)
+
+func needLinux(t *testing.T) {
+	if runtime.GOOS != "linux" || testing.Short() {
+		t.Skip("it runs real processes, and reads their costs from /proc")
+	}
+}
+
+func TestBooksOfASmallNetwork(t *testing.T) {
+	needLinux(t)
+	ct.Reserve(t, 9)
+	calls := map[string]int{}
+	config := books.Config{Binary: ct.Binary(t), Dir: t.TempDir(), Relays: 20, Deliveries: 3, Largest: 50e9, Rest: time.Second}
+	ct.Check(t, books.Run(t.Context(), config, func(p books.Phase) {
+		for _, call := range p.Calls {
+			calls[call.Name] += call.Count
+		}
+	}))
+	for name, want := range map[string]int{"admit": 3, "release": 3, "keeper: lookup, largest": 40, "progress, largest": 40 * 19} {
+		ct.Check(t, ct.Want(name, calls[name], want))
+	}
+}
+
+func TestASmallCrowdOutlivesItsFullest(t *testing.T) {
+	needLinux(t)
+	ct.Reserve(t, 11)
+	config := crowd.Config{Binary: ct.Binary(t), Dir: t.TempDir(), Relays: 6, Deliveries: 2, Bytes: 1e6, Kill: 1, TimeScale: 60, Rest: time.Second / 10}
+	report, err := crowd.Run(t.Context(), config, func(p cluster.Phase) { t.Log(p) })
+	ct.Check(t, err)
+	if last := report.Phases[len(report.Phases)-1]; last.Relays.PeakBytes == 0 || last.Relays.DiskBytes < config.Bytes/2 {
+		t.Errorf("the relays' costs are not measured: %+v", last)
+	}
+}
