@@ -107,6 +107,9 @@ func listContacts(cmd *cobra.Command, _ []string) error {
 	for _, name := range all.Names() {
 		contacts = append(contacts, contact{name, all[name]})
 	}
+	if len(contacts) == 0 {
+		output.For(cmd).Notef("There are no contacts. Add one with `baton contact add NAME ID`.")
+	}
 	return printContacts(cmd, contacts)
 }
 

@@ -112,5 +112,8 @@ func listGroups(cmd *cobra.Command, _ []string) error {
 	for _, name := range all.Names() {
 		groups = append(groups, group{name, all[name]})
 	}
+	if len(groups) == 0 {
+		output.For(cmd).Notef("There are no groups. Make one with `baton group add GROUP WHO`.")
+	}
 	return output.List(output.For(cmd), "group", groups, []string{"GROUP", "MEMBERS"}, group.cells)
 }

@@ -39,7 +39,7 @@ func sendCommand() *cobra.Command {
 		Long: `Encrypt a file or folder and upload it once. The command exits with 0 only when
 enough relays have signed for every part of it: you may then go offline.`,
 		Example: `  baton send "Reel 1" --to bob,carol --title "Final grade" --limit 200Mbit --expires 14d`,
-		Args:    cobra.ExactArgs(1),
+		Args:    onePath,
 		PreRunE: func(*cobra.Command, []string) error { return checkSendOptions(options) },
 		RunE: func(cmd *cobra.Command, args []string) error {
 			options.Path = args[0]
@@ -67,6 +67,14 @@ enough relays have signed for every part of it: you may then go offline.`,
 	flags.BoolVar(&verbose, "verbose", false, "say which relays fall out, and why")
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "leave out what matches `PATTERN`, such as '*.tmp'; may be repeated")
 	return cmd
+}
+
+func onePath(cmd *cobra.Command, args []string) error {
+	if len(args) > 1 {
+		return fault.WithHint(fault.Usage.Errorf("a delivery is one file or folder, and %d are named", len(args)),
+			"send the folder that holds them, with --exclude for the rest; put quotes around a name with spaces")
+	}
+	return cobra.ExactArgs(1)(cmd, args)
 }
 
 func checkSendOptions(options sender.Options) error {

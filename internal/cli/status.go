@@ -15,6 +15,8 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
+	"baton/internal/mech/home"
+	"baton/internal/mech/label"
 	"baton/internal/role/account"
 )
 
@@ -110,24 +112,26 @@ func when(at time.Time) string {
 }
 
 func inboxCommand() *cobra.Command {
-	return listCommand("inbox", "List the deliveries that name you", (*account.Account).Inbox, []string{"FROM", "YOU"}, func(s account.Status) []string {
+	return listCommand("inbox", "List the deliveries that name you", (*account.Account).Inbox, []string{"FROM", "YOU"}, func(_ *home.Home, s account.Status) []string {
 		return []string{who(s.FromName, s.From.String()), string(s.Mine)}
 	})
 }
 
 func sentCommand() *cobra.Command {
-	return listCommand("sent", "List the deliveries that you sent", (*account.Account).Sent, []string{"SIGNED"}, func(s account.Status) []string {
+	return listCommand("sent", "List the deliveries that you sent", (*account.Account).Sent, []string{"SIGNED", "TITLE"}, func(h *home.Home, s account.Status) []string {
 		complete, named := s.Signed()
-		return []string{fmt.Sprintf("%d of %d", complete, named)}
+		return []string{fmt.Sprintf("%d of %d", complete, named), printable.Text(label.Of(h, s.Delivery).Heading())}
 	})
 }
 
 // listCommand returns a command that lists deliveries, with further columns.
-func listCommand(use, short string, list func(*account.Account, context.Context) ([]account.Status, error), header []string, cells func(account.Status) []string) *cobra.Command {
+func listCommand(use, short string, list func(*account.Account, context.Context) ([]account.Status, error), header []string, cells func(*home.Home, account.Status) []string) *cobra.Command {
 	return &cobra.Command{
 		Use: use, Short: short, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			var h *home.Home
 			all, err := asUser(cmd, program.Query, func(ctx context.Context, user *account.Account) ([]account.Status, error) {
+				h = user.Home
 				return list(user, ctx)
 			})
 			if err != nil {
@@ -138,7 +142,7 @@ func listCommand(use, short string, list func(*account.Account, context.Context)
 				printer.Notef("There are no deliveries.")
 			}
 			return output.List(printer, "delivery", all, append([]string{"DELIVERY", "SENT", "SIZE", "STATE"}, header...), func(s account.Status) []string {
-				return append([]string{s.Delivery.Short(), when(s.Offered), units.Size(s.Bytes).String(), string(s.State)}, cells(s)...)
+				return append([]string{s.Delivery.Short(), when(s.Offered), units.Size(s.Bytes).String(), string(s.State)}, cells(h, s)...)
 			})
 		},
 	}

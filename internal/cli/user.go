@@ -12,6 +12,7 @@ import (
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
@@ -105,11 +106,13 @@ type addressees struct{ who, files []string }
 func (a *addressees) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&a.who, "to", nil, "`WHO`: contacts, ids or @groups, with commas between them")
 	cmd.Flags().StringArrayVar(&a.files, "to-file", nil, "a text or CSV `FILE` that lists recipients")
-	cmd.MarkFlagsOneRequired("to", "to-file")
 	must(cmd.RegisterFlagCompletionFunc("to", completeContacts))
 }
 
 func (a *addressees) ids(h *home.Home) ([]identity.ID, error) {
+	if len(a.who)+len(a.files) == 0 {
+		return nil, fault.Usage.Errorf("name the recipients with --to or --to-file")
+	}
 	return account.Recipients(h, a.who, a.files...)
 }
 

@@ -41,11 +41,12 @@ func Choose(ctx context.Context, what, file string) (chosen string, err error) {
 	} else {
 		chosen, err = prompt(ctx, "New passphrase for "+what+": ")
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return "", err
-	} else if utf8.RuneCountInString(chosen) < shortest {
+	case utf8.RuneCountInString(chosen) < shortest:
 		return "", fault.WithHint(fault.Usage.Errorf("a passphrase has at least %d characters", shortest), "five random words make a good one")
-	} else if file != "" {
+	case file != "":
 		return chosen, nil
 	}
 	again, err := prompt(ctx, "The same again: ")

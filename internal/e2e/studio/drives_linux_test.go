@@ -21,7 +21,7 @@ func TestNamesThatADriveCannotHoldAreRefusedUpFront(t *testing.T) {
 		treetest.Files{"Reel1/a.dpx": "1", "Reel1/A.dpx": "2", "reel1/b.dpx": "3"},
 		line("Reel1/a.dpx", "Reel1/A.dpx", "reel/reel1"), line("Reel1/a.dpx", "Reel1/A.dpx", "reel/reel1"),
 	}, {
-		treetest.Files{"Con.Reel.mxf": "1", "aux.wav": "2", "take.": "3", "a:b.exr": "4", `a\b.exr`: "5", "day 1 ": treetest.Folder},
+		treetest.Files{"Con.Reel.mxf": "1", "aux.wav": "2", "take.": "3", "a:b.exr": "4", `a\b.exr`: "5", "day 1 /mix.wav": "6"},
 		line("Con.Reel.mxf", "aux.wav", "take.", "a:b.exr", `\b.exr`, "day 1 "), line("take.", "a:b.exr", `\b.exr`, "day 1 "),
 	}} {
 		reel := s.folder(c.files)

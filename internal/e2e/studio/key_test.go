@@ -33,6 +33,7 @@ func TestRestoredKeysCarryOn(t *testing.T) {
 	ct.Eventually(t, patience, func() error {
 		return ct.Want("released", ct.Must(s.bob.Status(t.Context(), released.Delivery))(t).Released, true)
 	})
+	s.run(s.alice, line("sent"), "Old")
 	path, want := ct.Package(t, 5, 100_000, 2)
 	sent := s.send(path)
 	s.run(s.alice, line("group", "add", "sound", "carol"))
@@ -42,6 +43,8 @@ func TestRestoredKeysCarryOn(t *testing.T) {
 	ct.Receive(t, s.carol, sent.Delivery, want)
 	s.run(bob, line("check", sent.Delivery, ct.Receive(t, bob, sent.Delivery, want).Path), "matches")
 	s.run(bob, line("check", released.Delivery, kept), "matches")
+	ct.Check(t, os.RemoveAll(filepath.Join(bob.Home, "work"))) // as after a backup that is older than the receipt
+	ct.Fails(t, s.try(bob, "check", released.Delivery, kept), 3, "lacks its file list")
 	ct.Check(t, ct.Must(bob.Send(t.Context(), path, "alice"))(t).Run.Err())
 }
 

@@ -5,6 +5,7 @@ package studio
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -88,7 +89,7 @@ func (s scene) wantNothingSent() {
 // with returns user with more variables.
 func with(user *cluster.User, env ...string) *cluster.User {
 	changed := *user
-	changed.Env = append(env, user.Env...)
+	changed.Env = slices.Concat(user.Env, env)
 	return &changed
 }
 

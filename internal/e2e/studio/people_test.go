@@ -27,6 +27,10 @@ func TestACrewIsImportedGroupedAndSentTo(t *testing.T) {
 	ct.Receive(t, s.bob, sent.Delivery, want)
 	ct.Receive(t, s.carol, sent.Delivery, want)
 
+	ct.Eventually(t, patience, func() error { return ct.Want("released", ct.Must(s.bob.Inbox(t.Context()))(t)[0].Released, true) })
+	s.run(s.bob, line("contact", "add", "Alice Lee", s.alice.ID))
+	s.run(s.bob, line("inbox"), "delivered  Alice Lee  complete") // a finished delivery follows the names
+
 	s.run(s.alice, line("contact", "remove", "Bob Müller"))
 	ct.Fails(t, s.try(s.alice, "send", path, "--to", "@crew"), 2, `in the group "crew"`, "Bob Müller")
 	s.run(s.alice, line("group", "remove", "crew"), "removed")

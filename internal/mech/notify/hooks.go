@@ -13,10 +13,12 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/mech/progress"
 )
 
 const (
 	webhookTimeout = 30 * time.Second
+	signalLag      = 250 * time.Millisecond
 	// exitTempFail is the exit code with which a command asks for another try.
 	exitTempFail = int(fault.Later)
 )
@@ -48,6 +50,10 @@ func (c command) Tell(ctx context.Context, m Message) error {
 	err := cmd.Run()
 	if cmd.ProcessState.ExitCode() == exitTempFail {
 		return fault.Later.Wrap(err)
+	} else if err != nil {
+		// Ctrl-C and service managers signal the command too, and it may end first.
+		// If ctx follows, the event stays for the next run.
+		_ = progress.Sleep(ctx, signalLag)
 	}
 	return err
 }

@@ -50,10 +50,14 @@ func (a *Account) Statuses(ctx context.Context, ids []delivery.ID, read func(con
 	if err != nil {
 		return nil, err
 	}
-	all := make([]Status, len(ids))
+	all, kept := make([]Status, len(ids)), a.readFinished()
 	var reads errgroup.Group
 	reads.SetLimit(parallelReads)
 	for i, id := range ids {
+		if s, known := kept[id]; known {
+			all[i] = viewer.renamed(s)
+			continue
+		}
 		reads.Go(func() error {
 			found, err := read(ctx, id)
 			if err != nil && !fault.NotFound.Has(err) { // one node's word can list an offer that never took effect
@@ -66,6 +70,7 @@ func (a *Account) Statuses(ctx context.Context, ids []delivery.ID, read func(con
 		})
 	}
 	err = reads.Wait()
+	a.keepFinished(kept, all)
 	all = slices.DeleteFunc(all, func(s Status) bool { return s.State == "" })
 	slices.SortFunc(all, Older)
 	return all, err

@@ -3,6 +3,8 @@ package recipient
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
@@ -32,13 +34,21 @@ func Check(ctx context.Context, opts Options, path string) error {
 	p.packageKey = start(s.tasks, s.collect)
 	view, err := dest.Inspect(path, p.listing)
 	if err != nil {
-		return fault.Integrity.Wrap(err)
+		return fault.Integrity.Wrap(suggestInner(err, filepath.Join(path, p.listing.Name)))
 	}
 	defer view.Close()
 	if err := s.checkBytes(ctx, p, view); err != nil {
 		return err
 	}
 	return s.warnOfExtra(ctx, view)
+}
+
+// suggestInner helps one who has named the folder around the package.
+func suggestInner(err error, inner string) error {
+	if _, missing := os.Lstat(inner); missing != nil {
+		return err
+	}
+	return fault.WithHint(err, "did you mean "+printable.Text(inner)+"?")
 }
 
 func (s *session) checkBytes(ctx context.Context, p *parcel, view *dest.View) error {

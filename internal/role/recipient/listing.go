@@ -38,6 +38,10 @@ func (s *session) open(ctx context.Context, warm bool) (*parcel, error) {
 	}
 	p.encoded = p.memo.listing()
 	fresh := p.encoded == nil
+	if fresh && s.released() && s.me.Collected {
+		return nil, fault.WithHint(fault.NotFound.Errorf("the relays have deleted delivery %s, and this home lacks its file list", s.Delivery.Short()),
+			"use the home that received it, or restore a backup that was made since")
+	}
 	if fresh {
 		if warm && !s.released() {
 			s.fetcher.Warm(0)
