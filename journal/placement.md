@@ -1,0 +1,60 @@
+# Placement
+
+The problem: put k copies of each lot where few failures take them together, without slowing the
+sender, filling the network unevenly, or choosing holders that the count of copies then rejects.
+`docs/placement.md` has the rules as they stand. This is how they came about.
+
+## The fair share
+
+The count had to come out the same for a sender and for record nodes, whose rosters differ, and
+must never reject what a small or nearly full network forces.
+
+- **A share worked out from the holders alone** can't work. Three volunteers must be able to hold
+  everything, and a further holder must not lower the count. Together these leave no limit at all.
+  This was rejected on paper.
+- **A share from each checker's roster** differs between checkers. Also rejected on paper.
+- **Chosen:** the roll call states its share, and keepers use their own roster's. The danger is
+  relays that collect copies during repair, and keepers need not agree with anyone.
+
+The cost showed on real processes: when 8 relays grew to 32, the share fell from 66 to 17 and
+keepers saw gaps. Menders, which did not apply the share, dropped those orders as needless, for
+ever. Menders now apply it too.
+
+## What the tests found
+
+1. **A slow relay took too much.** With one relay of nine 20 times slower, it got 10 lots for the
+   others' 130, and 9 after its head-start penalty was doubled; its fair part is 6.5. The guess that
+   the penalty was too small was wrong. A relay with few lots shares few with others, so the overlap
+   costs favoured it. They are now divided by the relay's pace, like the load.
+2. **Small relays filled first, and then repair had nowhere to go.** See `admission.md`.
+
+## What the simulator found
+
+1. **Weighting by free space alone swamps new relays.** The first run on 2,000 relays had about
+   158,000 repairs queued and did not finish 8 virtual hours in 200 s. Two changes were made at
+   once, so their parts are not known: a relay's weight is capped at 5,000 seconds of its link, and
+   the rule that saves each relay's last fifth applies only among 64 relays or fewer. In a network
+   73% full that rule had sent nearly all repair to the newest relays. The mean backlog became
+   13,900 copies, most of them waiting out the grace.
+2. **Keeping a stripe's lots apart defeats the weights on a middling network.** On 500 relays a
+   stripe uses 210, so slow ones are picked far beyond their weight. Under lazy repair a lot's fetch
+   had a p99 of 7,147 s; under eager repair, 111,000 copies were still short 2.25 hours after a tenth
+   of the relays vanished. Relays now refuse repair beyond 2 minutes of their link: a like outage
+   was made good in 1 h 53 min and the p99 was 376 s. See `placement-by-load.md`.
+3. **Repair undoes the upload's pool.** Keepers re-place about half of a 13-hour upload, so they
+   keep to its relays too. I expected that without this no roll call would ever be clean on 20,000
+   relays. That was wrong: with 12,694 holders in place of 262, the roll call of 8 TB took 20 s,
+   because each departure then costs only a few lots, which are mended within a tick. What broke was
+   the record: 5.2 MB in place of 1.5 MB, over the limit of 5 MB. The simulator also asks all holders
+   in no time, which a sender can't. (Commit `34060ed`, `--variant no-pool`, 4 deliveries.)
+4. **Searching the whole roster for room is too slow when there is none.** After an outage on a full
+   network, each pick looked at all 2,000 relays, and one virtual hour took 13 minutes. A pick now
+   settles for the best of 64, even if that relay is past its usable capacity. The hour after an
+   outage is still by far the slowest to simulate.
+
+## Speed
+
+A keeper notes all 210 copies of a stripe to place one. With two hash maps for each stripe, noting
+and counting took a quarter of the simulator's time. A stripe is now a flat list of 64-bit keys, and
+the count uses a small table of buckets before it builds any map. A sender's pick went from 5.4 to
+7.7 µs in single runs on a loaded machine; that is under a second for 8 TB.
