@@ -18,7 +18,7 @@ const (
 
 // mtu returns the packet size of a user's link. It grows with the rate, since one
 // machine can't forward the whole workload in packets of 1,500 bytes.
-func (l Link) mtu() int { return min(max(90*int(l), leastMTU), mostMTU) }
+func (l Link) mtu() int { return min(max(30*int(l), leastMTU), mostMTU) }
 
 // payloadShare returns how much of a full frame is TCP payload.
 func payloadShare(mtu int) float64 { return float64(mtu-tcpIPBytes) / float64(mtu+ethernetBytes) }
