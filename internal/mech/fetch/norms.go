@@ -55,7 +55,7 @@ func (w *window) measure(now time.Time) norms {
 	default:
 		n.piece = 4*n.roundTrip + timeFor(int64(w.pieceBytes), slowestGuess)
 	}
-	n.ending = !w.waiting && rate < roomShare*max(w.tuner.FullRate, float64(w.pieceBytes)/n.piece.Seconds())
+	n.ending = !w.waiting && max(rate, w.linkRate(now, n.roundTrip)) < roomShare*max(w.tuner.FullRate, float64(w.pieceBytes)/n.piece.Seconds())
 	n.queued = w.waiting && w.left > lateFactor*w.pieces
 	if n.ending && w.draining && w.tuner.FullRate > 0 {
 		// A fresh attempt no longer shares the link with a whole window.
@@ -64,8 +64,8 @@ func (w *window) measure(now time.Time) norms {
 	if crowd && !n.ending {
 		// When even the best attempts are slow, so is the user's own link.
 		n.piece, n.silence = max(n.piece, quantile(anew, 0.25)), max(n.silence, 4*quantile(quiet, 0.25))
-		if w.waiting {
-			// On a full link flows queue, and a silent one costs only its place.
+		// On a full link flows queue, and a silent one costs only its place.
+		if n.silence = max(n.silence, n.piece/2); w.waiting {
 			n.silence = max(n.silence, n.piece)
 		}
 	}
@@ -75,6 +75,15 @@ func (w *window) measure(now time.Time) norms {
 		n.piece, n.silence = n.piece<<doublings, max(n.silence, 5*leastPatience)<<doublings
 	}
 	return n
+}
+
+// linkRate returns the bytes a second that came lately, on any attempt.
+func (w *window) linkRate(now time.Time, roundTrip time.Duration) float64 {
+	if span := now.Sub(w.gauge.at); span >= max(leastPatience, roundTrip) {
+		here := mark{w.received.Load(), now}
+		w.recentRate, w.gauge = float64(here.got-w.gauge.got)/span.Seconds(), here
+	}
+	return w.recentRate
 }
 
 // mayAskSecond reports whether another piece may be fetched twice at once.

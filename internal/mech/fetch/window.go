@@ -20,10 +20,12 @@ const (
 	windowShare                       = 30
 	// The window starts with a flow for each so much of the round trip, up to a
 	// row's worth, since each begins in slow start.
-	roundTripPerFlow, leastFlows, mostFirstFlows = 1250 * time.Microsecond, 16, 64
+	roundTripPerFlow, leastFlows, mostFirstFlows = 1250 * time.Microsecond, 6, 64
 	// The flows carry at least this much of the link's time, to ride out busy
 	// relays. What that gains is too little for a trial to show.
 	leastFlight = 500 * time.Millisecond
+	// After a lost packet, bytes come in bursts. This many make a fair sample.
+	grainBytes = 4 << 20
 	// A range below this costs more in its request than a flow gains.
 	leastRangeBytes = 64 << 10
 )
@@ -34,6 +36,7 @@ type window struct {
 	pieceBytes int
 	maxFlows   int
 	mostBytes  int
+	bySize     int // the flows that the package's size calls for at first
 	received   atomic.Int64
 	turn       chan struct{} // held by the first in line
 	freed      chan struct{}
@@ -49,19 +52,29 @@ type window struct {
 	attempts      map[*attempt]struct{}
 	times, firsts recent // of finished attempts: in all, and to the first bytes
 	guess         time.Duration
+	unloaded      time.Duration // the shortest round trip seen, which no own queue is in
+	gauge         mark          // of received
+	recentRate    float64       // bytes a second, up to gauge
 	normal        norms
 	normalAt      time.Time
 }
 
 func newWindow(g geometry.Geometry, maxFlows int, roundTrip time.Duration, now time.Time) *window {
-	first := min(max(int(roundTrip/roundTripPerFlow), leastFlows), mostFirstFlows)
-	return &window{
-		pieceBytes: g.SealedBytes(), maxFlows: maxFlows, guess: roundTrip,
+	w := &window{
+		bySize:     flows.ForPieces(g.Pieces(), mostFirstFlows/2),
+		pieceBytes: g.SealedBytes(), maxFlows: maxFlows, guess: roundTrip, unloaded: roundTrip,
 		mostBytes: int(min(g.ContentBytes/windowShare, mostWindowBytes)),
-		tuner:     flows.NewTuner(first, maxFlows*3/4, now), // the rest is for second attempts
+		tuner:     flows.NewTuner(firstFlows(roundTrip), maxFlows*3/4, now), // the rest is for second attempts
 		turn:      make(chan struct{}, 1), freed: make(chan struct{}, 1), probes: make(chan struct{}, max(1, min(64, maxFlows/2))),
 		attempts: map[*attempt]struct{}{},
 	}
+	w.tuner.Grain = grainBytes
+	w.tuner.Widen(w.bySize)
+	return w
+}
+
+func firstFlows(roundTrip time.Duration) int {
+	return min(max(int(roundTrip/roundTripPerFlow), leastFlows), mostFirstFlows)
 }
 
 // enter waits for room for a piece of size bytes, with left pieces to go, and
@@ -92,12 +105,14 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 	roundTrip := w.roundTripLocked()
 	w.tuner.Update(w.received.Load(), roundTrip, now)
 	bytes := w.bytes(roundTrip)
-	w.tuner.Widen(min(min(int(w.tuner.FullRate*leastFlight.Seconds()), bytes)/w.pieceBytes, mostFirstFlows))
+	needed := min(min(int(w.tuner.FullRate*leastFlight.Seconds()), bytes)/w.pieceBytes, mostFirstFlows)
+	w.tuner.Least = max(needed, firstFlows(w.unloaded))
+	w.tuner.Widen(needed)
 	limit := w.tuner.Limit
 	w.left = left
 
 	rangeBytes := bytes / limit
-	if roundTrip >= longLink {
+	if w.unloaded >= longLink {
 		if w.tuner.Rate == 0 {
 			rangeBytes /= 2 // the first pieces leave room in the window for more flows
 		}
@@ -179,6 +194,11 @@ func (w *window) end(a *attempt, s sample, whole bool) {
 	delete(w.attempts, a)
 	if errors.Is(a.err, errOvertaken) && s.got > 0 {
 		w.wasted += s.size // what it did not get may have been on its way
+	}
+	if s.first > 0 && s.first < w.unloaded {
+		if w.unloaded = s.first; len(w.times.values) == 0 {
+			w.tuner.Limit = min(w.tuner.Limit, max(firstFlows(s.first), w.bySize))
+		}
 	}
 	if whole {
 		w.times.add(s.elapsed)

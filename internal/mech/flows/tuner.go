@@ -47,6 +47,14 @@ func NewTuner(first, most int, now time.Time) Tuner {
 	return Tuner{Limit: min(first, most), Most: most, epochAt: now, calm: 2}
 }
 
+// ForPieces returns the flows to start a package with, up to most. The time that it
+// takes to find more counts only on a link that is fast for the package, and
+// such a link has room for this share of it.
+func ForPieces(pieces, most int) int {
+	const share = 100
+	return min(pieces/share, most)
+}
+
 // Widen raises the limit at once, for a caller that knows that the link has room.
 func (t *Tuner) Widen(limit int) {
 	if limit = min(limit, t.Most); limit > t.Limit {

@@ -13,8 +13,10 @@ const (
 	longRoundTrip = 15 * time.Millisecond
 
 	// The first flows grow with the round trip, since each begins in slow start.
-	shortFirstFlows, longFirstFlows = 12, 32
+	shortFirstFlows, longFirstFlows = 8, 32
 	roundTripPerFlow                = 3 * time.Millisecond
+	// More flows than a slow link needs overrun its queue, and some then starve.
+	leastFlows = 5
 	// Bytes in flight are sent again after a kill, and have no copies yet.
 	shortFlightBytes, longFlightBytes = 48 << 20, 160 << 20
 
@@ -38,9 +40,9 @@ type pace struct {
 	typical    time.Duration   // their median; 0 before the first
 }
 
-func newPace(pieceBytes int) pace {
+func newPace(pieces, pieceBytes int) pace {
 	p := pace{pieceBytes: pieceBytes}
-	p.Tuner = flows.NewTuner(shortFirstFlows, p.flowsFor(shortFlightBytes), time.Now())
+	p.Tuner = flows.NewTuner(max(shortFirstFlows, flows.ForPieces(pieces, longFirstFlows)), p.flowsFor(shortFlightBytes), time.Now())
 	p.Grain = grainBytes
 	return p
 }
@@ -68,7 +70,7 @@ func (p *pace) observe(took time.Duration) {
 	// The median hides starved flows, so the link's rate must bear it out.
 	quick := max(quickFloor, time.Duration(quickRoundTrips*float64(p.roundTrip)))
 	needed := int(p.FullRate * quick.Seconds() / float64(p.pieceBytes))
-	if p.Least = max(needed, shortFirstFlows); took < quick && p.Limit < needed+needed/4 {
+	if p.Least = max(needed, leastFlows); took < quick && p.Limit < needed+needed/4 {
 		p.Widen(p.Limit + 1)
 	}
 }

@@ -65,7 +65,7 @@ func (t *try) hopeless(patience time.Duration, now time.Time) bool {
 }
 
 func newPusher(g geometry.Geometry) pusher {
-	return pusher{inFlight: map[*try]struct{}{}, pace: newPace(g.SealedBytes()), left: new(atomic.Int64)}
+	return pusher{inFlight: map[*try]struct{}{}, pace: newPace(g.Pieces(), g.SealedBytes()), left: new(atomic.Int64)}
 }
 
 func (u *upload) enqueue(pieces []piece) {
