@@ -103,6 +103,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		for _, job := range k.step(k.Follower.Roster(), k.Follower.Fresh(), time.Now()) {
 			work.Go(func() { job(ctx) })
 		}
+		k.rest()
 		select {
 		case <-ctx.Done():
 			return nil
@@ -110,6 +111,16 @@ func (k *Keeper) Run(ctx context.Context) error {
 		case <-k.wake:
 		}
 	}
+}
+
+// rest spaces the steps of a keeper with many deliveries: a step visits them all,
+// and the end of each one's round asks for another. It takes 160 ms at most.
+func (k *Keeper) rest() {
+	const perDuty = 20 * time.Microsecond
+	k.mu.Lock()
+	duties := len(k.duties)
+	k.mu.Unlock()
+	time.Sleep(time.Duration(duties) * perDuty)
 }
 
 // pause returns when to step again, which is never while nothing is kept.
