@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,9 +57,10 @@ func init() {
 }
 
 func booksText(p books.Phase) string {
-	text := fmt.Sprintf("%s\n    a played relay polled %.1f times for %.0f bytes; keepers probed %d times\n", p.Phase, p.Polls, p.PolledBytes, p.Probes)
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s\n    a played relay polled %.1f times for %.0f bytes; keepers probed %d times\n", p.Phase, p.Polls, p.PolledBytes, p.Probes)
 	for _, c := range p.Calls {
-		text += fmt.Sprintf("    %-28s %7d calls, median %8.1f ms, p99 %8.1f ms, %d retries\n", c.Name, c.Count, c.MedianMS, c.P99MS, c.Retries)
+		fmt.Fprintf(&text, "    %-28s %7d calls, median %8.1f ms, p99 %8.1f ms, %d retries\n", c.Name, c.Count, c.MedianMS, c.P99MS, c.Retries)
 	}
-	return text
+	return text.String()
 }

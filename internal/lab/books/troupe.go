@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
@@ -117,19 +118,20 @@ func (t *troupe) linger(ctx context.Context, a *actor) {
 // play sets the actors to follow the roster from its present state, with churn.
 func (t *troupe) play(ctx context.Context) error {
 	close(t.cue)
-	lives := make([]context.Context, len(t.actors))
-	for i, a := range t.actors {
-		life, leave := context.WithCancel(ctx)
-		deafen := a.leave
-		lives[i], a.leave = life, sync.OnceFunc(func() { leave(); deafen(); t.left.Add(1) })
-	}
+	var cursors []roster.Cursor
 	for _, node := range t.Net.Records {
 		reply, err := t.actors[0].poll(ctx, node, wire.WatchRequest{})
 		if err != nil {
 			return err
 		}
-		for i, a := range t.actors {
-			t.running.Go(func() { a.follow(lives[i], node, reply.At) })
+		cursors = append(cursors, reply.At)
+	}
+	for _, a := range t.actors {
+		life, leave := context.WithCancel(ctx)
+		deafen := a.leave
+		a.leave = sync.OnceFunc(func() { leave(); deafen(); t.left.Add(1) })
+		for i, node := range t.Net.Records {
+			t.running.Go(func() { a.follow(life, node, cursors[i]) })
 		}
 	}
 	t.churn(ctx, reportsSpace, 1, (*actor).reportSpace)
