@@ -91,3 +91,10 @@ It worked the first time. These hurt, and are fixed:
 - `sent` showed no titles, so two deliveries could be told apart only by size.
 - `send a b` said "accepts 1 arg(s)", and a missing `--to` gave the flag library's words.
 - Empty lists of contacts and groups printed nothing at all.
+
+## Queries that took too long to give up
+
+Fault runs showed `status` giving up after 17 to 22.6 s, where 15 s is promised. Its 11 s counted from
+the last progress, and each new phase was progress. A query now has 13 s in all, and goes on only while
+items of a list arrive within 3 s of each other. A very large file list on a slow link may so need
+`--timeout`.

@@ -18,9 +18,12 @@ const timeoutFlag = "timeout"
 const (
 	// Patient is for work that waits out any passing trouble.
 	Patient time.Duration = 0
-	// Query leaves room for one slow answer within the promised 15 s.
-	Query = 11 * time.Second
+	// Query is for all of a query, and keeps it within the promised 15 s.
+	Query = 13 * time.Second
 )
+
+// queryGap lets a long list go on past [Query] while its items keep coming.
+const queryGap = 3 * time.Second
 
 // AddTimeoutFlag gives root and all its commands the flag --timeout.
 func AddTimeoutFlag(root *cobra.Command) {
@@ -42,11 +45,18 @@ func Patience(cmd *cobra.Command, usual time.Duration) time.Duration {
 func Track[T any](cmd *cobra.Command, patience time.Duration, work func(context.Context, *progress.Tracker) (T, error)) (T, error) {
 	tracker, stop := output.For(cmd).Watch()
 	defer stop()
-	ctx, cancel := tracker.Limit(cmd.Context(), Patience(cmd, patience))
+	ctx, cancel := limit(cmd, tracker, patience)
 	defer cancel()
 	result, err := work(ctx, tracker)
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = context.Cause(ctx)
 	}
 	return result, err
+}
+
+func limit(cmd *cobra.Command, tracker *progress.Tracker, patience time.Duration) (context.Context, context.CancelFunc) {
+	if flag := cmd.Flag(timeoutFlag); patience == Query && (flag == nil || !flag.Changed) {
+		return tracker.Deadline(cmd.Context(), Query, queryGap)
+	}
+	return tracker.Limit(cmd.Context(), Patience(cmd, patience))
 }

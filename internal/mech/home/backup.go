@@ -91,6 +91,9 @@ func Restore(dir string, backup io.Reader, passphrase string) (*Home, error) {
 	if _, err := io.Copy(io.Discard, plain); err != nil || membership == nil {
 		return nil, errDamagedBackup
 	}
+	if err := syncUpwards(h.Disk, dir); err != nil {
+		return nil, fault.Local.Wrap(err)
+	}
 	if err := disk.WriteFile(h.path(membershipFile), membership, privateFile); err != nil {
 		return nil, fault.Local.Wrap(err)
 	}

@@ -4,6 +4,7 @@ package progress
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -23,9 +24,10 @@ type Snapshot struct {
 type Tracker struct {
 	warn func(string)
 
-	mu    sync.Mutex
-	state Snapshot
-	moved time.Time
+	mu       sync.Mutex
+	state    Snapshot
+	moved    time.Time // the last Phase or Advance
+	advanced time.Time // the last Advance
 }
 
 // New returns a tracker that passes warnings to warn.
@@ -61,6 +63,7 @@ func (t *Tracker) Advance(bytes int64) {
 	defer t.mu.Unlock()
 	t.state.Done += bytes
 	t.state.Waiting, t.moved = "", time.Now()
+	t.advanced = t.moved
 }
 
 // Wait says what holds the work up, until the next progress.
@@ -73,22 +76,38 @@ func (t *Tracker) Wait(reason string) {
 // Limit returns a context that ends after timeout without progress. Its cause
 // is then of class [fault.Later]. A timeout of 0 is none.
 func (t *Tracker) Limit(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	if timeout > 0 {
-		go func() { cancel(t.awaitStall(ctx, timeout)) }()
+	if timeout <= 0 {
+		return context.WithCancel(ctx)
 	}
+	return t.endWhen(ctx, fmt.Sprint("no progress for ", timeout), func() time.Duration { return timeout - time.Since(t.moved) })
+}
+
+// Deadline is [Tracker.Limit] for short work: the context ends after total,
+// however many phases there were. It lasts longer only while each Advance comes
+// within gap of the one before.
+func (t *Tracker) Deadline(ctx context.Context, total, gap time.Duration) (context.Context, context.CancelFunc) {
+	began := time.Now()
+	return t.endWhen(ctx, fmt.Sprint("no answer in ", total), func() time.Duration {
+		return max(total-time.Since(began), time.Until(t.advanced.Add(gap)))
+	})
+}
+
+// endWhen returns a context that ends when no time is left. It calls left under the lock.
+func (t *Tracker) endWhen(ctx context.Context, why string, left func() time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() { cancel(t.awaitStall(ctx, why, left)) }()
 	return ctx, func() { cancel(nil) }
 }
 
-func (t *Tracker) awaitStall(ctx context.Context, timeout time.Duration) error {
+func (t *Tracker) awaitStall(ctx context.Context, why string, timeLeft func() time.Duration) error {
 	for {
 		t.mu.Lock()
-		left, state := timeout-time.Since(t.moved), t.state
+		left, state := timeLeft(), t.state
 		t.mu.Unlock()
 		if left <= 0 && state.Waiting != "" {
-			return fault.Later.Errorf("no progress for %s: %s", timeout, state.Waiting)
+			return fault.Later.Errorf("%s: %s", why, state.Waiting)
 		} else if left <= 0 {
-			return fault.Later.Errorf("no progress for %s while %s", timeout, state.Phase)
+			return fault.Later.Errorf("%s while %s", why, state.Phase)
 		}
 		if err := Sleep(ctx, left); err != nil {
 			return err
