@@ -158,7 +158,8 @@ func (m *machine) watch(cmd *exec.Cmd, ended chan struct{}) {
 		log = log[at:min(len(log), at+logTailBytes)]
 	}
 	m.lab.history.Add(history.Event{Exit: &history.Exit{
-		Node: m.name, Code: cmd.ProcessState.ExitCode(), Log: log[max(0, len(log)-logTailBytes):], DiskFull: m.wasFull.Load(),
+		Node: m.name, Code: cmd.ProcessState.ExitCode(), DiskFull: m.wasFull.Load(),
+		Log: cmd.ProcessState.String() + "\n" + log[max(0, len(log)-logTailBytes):],
 	}})
 	time.Sleep(restartPause)
 	m.locked(m.start)
