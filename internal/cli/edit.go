@@ -52,7 +52,8 @@ func addCommand() *cobra.Command {
 
 func revokeCommand() *cobra.Command {
 	cmd := recipientsCommand("revoke DELIVERY --to WHO[,WHO]", "Take recipients off a delivery", sender.Editor.Revoke)
-	cmd.Long = cmd.Short + ". This can't take back a key that one has already collected."
+	cmd.Long = cmd.Short + ". This can't take back a key that one has already collected.\n" +
+		"Add a replacement first: once all who are left have signed, the relays delete the data."
 	return cmd
 }
 
@@ -76,12 +77,12 @@ func expireCommand() *cobra.Command {
 	cmd = editCommand("expire DELIVERY --expires D [--keep D]", "Change how long the relays hold a delivery", func(ctx context.Context, user *account.Account, id delivery.ID) error {
 		return user.Editor().SetTerms(ctx, id, given(expiresFlag, &expires), given(keepFlag, &keep))
 	})
-	addTermsFlags(cmd, &expires, &keep)
+	addTermsFlags(cmd, "from now", &expires, &keep)
 	cmd.MarkFlagsOneRequired(expiresFlag, keepFlag)
 	return cmd
 }
 
-func addTermsFlags(cmd *cobra.Command, expires, keep *time.Duration) {
-	cmd.Flags().Var((*units.Duration)(expires), expiresFlag, "delete the data this long after the handoff, such as 14d; 0 is never")
+func addTermsFlags(cmd *cobra.Command, counted string, expires, keep *time.Duration) {
+	cmd.Flags().Var((*units.Duration)(expires), expiresFlag, "delete the data this long "+counted+", such as 14d; 0 is never")
 	cmd.Flags().Var((*units.Duration)(keep), keepFlag, "hold the data this long after the last recipient signs")
 }

@@ -59,7 +59,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 	}
 	who.addFlags(cmd)
 	addLimitFlag(cmd)
-	addTermsFlags(cmd, &options.Expires, &options.Keep)
+	addTermsFlags(cmd, "after the handoff", &options.Expires, &options.Keep)
 	flags := cmd.Flags()
 	flags.IntVar(&options.Copies, "copies", defaultCopies, "how many different volunteers hold each part")
 	flags.StringVar(&options.Title, "title", "", "a `TEXT` that recipients see before they download")

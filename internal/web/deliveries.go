@@ -111,19 +111,10 @@ func (e edit) apply(ctx context.Context, user *account.Account, id delivery.ID, 
 	return fault.NotFound.Errorf("there is no such change")
 }
 
-// expire counts from now, as people do. The record counts from the handoff.
 func (e edit) expire(ctx context.Context, user *account.Account, id delivery.ID) error {
 	var left units.Duration
 	if err := left.Set(e.Expires); err != nil {
 		return fault.Usage.Wrap(err)
 	}
-	status, err := user.Status(ctx, id, "")
-	if err != nil {
-		return err
-	}
-	expires := time.Duration(left)
-	if expires > 0 && !status.HandedOff.IsZero() {
-		expires += max(0, time.Since(status.HandedOff).Round(time.Second))
-	}
-	return user.Editor().SetTerms(ctx, id, &expires, nil)
+	return user.Editor().SetTerms(ctx, id, (*time.Duration)(&left), nil)
 }

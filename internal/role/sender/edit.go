@@ -150,6 +150,7 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 }
 
 // SetTerms changes the times to expire and to keep. Nil leaves one as it is.
+// After the handoff expires counts from now, so a new term is never over already.
 func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *time.Duration) error {
 	known, err := e.live(ctx, id)
 	if err != nil {
@@ -164,6 +165,10 @@ func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *tim
 	}
 	if terms.Expires < 0 || terms.Keep < 0 {
 		return fault.Usage.Errorf("the times to expire and to keep can't be negative")
+	}
+	if expires != nil && *expires > 0 && known.Certificate != nil { // the record counts from the handoff
+		passed := max(time.Since(time.UnixMilli(known.Certificate.Time)), 0)
+		terms.Expires += min(passed, record.Never-terms.Expires)
 	}
 	return e.propose(ctx, id, sign(e, terms), nil)
 }
