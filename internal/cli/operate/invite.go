@@ -45,6 +45,10 @@ no lot has two of its copies with one volunteer.`,
 		if terms.Role = network.Relay; *user != "" {
 			terms.Role = network.User
 		}
+		if cmd.Flags().Changed("quota") && terms.Quota == 0 { // which an invite would read as no limit
+			return fault.WithHint(fault.Usage.Errorf("--quota must be above zero"),
+				"leave it out for no limit, or give 1B to a user who only receives")
+		}
 		operator, err := authority.Open(*dir)
 		if err != nil {
 			return err

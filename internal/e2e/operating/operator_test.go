@@ -116,6 +116,7 @@ func TestOperatorsSetUpANetworkByHand(t *testing.T) {
 	ct.Fails(t, op.try("relay run --dir relay0"), 1, fmt.Sprintf("process %d", relays[0].PID()))
 	ct.Fails(t, op.try("relay run --dir record0"), 2, "baton record")
 
+	ct.Fails(t, op.try("network invite --dir net --user guest --quota 0"), 2, "no limit")
 	invite := op.must("network invite --dir net --user studio --quota 1GB")
 	ct.Fails(t, op.try("relay init "+invite+" --dir other --capacity 1GB --uplink 1Gbit"), 2, "for a user")
 	op.ID = op.must("join " + invite)
