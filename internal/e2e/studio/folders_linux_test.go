@@ -148,6 +148,7 @@ func TestTheFindersNotesAreNeitherSentNorChecked(t *testing.T) {
 	treetest.Expect(t, got, files)
 	treetest.Write(t, got, treetest.Files{".DS_Store": "another view"})
 	s.run(s.bob, line("check", delivery, got), "matches")
+	ct.Fails(t, s.try(s.bob, "check", delivery, got+"-unmounted"), 5, "no such file")
 	ct.Fails(t, s.try(s.bob, "check", delivery, out), 4, "did you mean "+got)
 	ct.Check(t, os.Remove(filepath.Join(got, "04.dpx")))
 	ct.Fails(t, s.try(s.bob, "check", delivery, got), 4, "04.dpx")

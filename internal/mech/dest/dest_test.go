@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/fault"
 	"baton/internal/lab/treetest"
 )
 
@@ -241,5 +242,10 @@ func TestInspect(t *testing.T) {
 	must(t, os.Remove(filepath.Join(top, "2")))
 	must(t, os.RemoveAll(filepath.Join(top, "r")))
 	_, err = Inspect(top, p.listing)
-	refused(t, err, "renamed/2: missing", "renamed/r: missing")
+	refused(t, fault.Local.Wrap(err), "renamed/2: missing", "renamed/r: missing")
+	if !fault.Integrity.Has(err) {
+		t.Errorf("a tree that differs gives an error of class %d", fault.ClassOf(err))
+	}
+	_, err = Inspect(top+"-unmounted", p.listing)
+	refused(t, err, "renamed-unmounted")
 }

@@ -23,7 +23,7 @@ func (s *shape) view(path string) *View { return &View{s, tree.New(path, s.listi
 
 // Inspect opens the file or folder at path, whatever it is called now, as the
 // package that l describes. If entries are missing, or are of another kind,
-// size or link target, the error lists them.
+// size or link target, the error lists them and is of class [fault.Integrity].
 func Inspect(path string, l *listing.Listing) (*View, error) {
 	top, err := filepath.EvalSymlinks(path)
 	if err != nil {
@@ -41,7 +41,7 @@ func Inspect(path string, l *listing.Listing) (*View, error) {
 		}
 	}
 	if err := problems.Err(printable.Text(path) + " is not what was sent"); err != nil {
-		return nil, err
+		return nil, fault.Integrity.Wrap(err)
 	}
 	return v, nil
 }

@@ -34,7 +34,7 @@ func Check(ctx context.Context, opts Options, path string) error {
 	p.packageKey = start(s.tasks, s.collect)
 	view, err := dest.Inspect(path, p.listing)
 	if err != nil {
-		return fault.Integrity.Wrap(suggestInner(err, filepath.Join(path, p.listing.Name)))
+		return suggestInner(err, filepath.Join(path, p.listing.Name))
 	}
 	defer view.Close()
 	if err := s.checkBytes(ctx, p, view); err != nil {
