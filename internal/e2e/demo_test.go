@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,9 @@ import (
 func TestDemoPassesAnywhereAndLeavesNothing(t *testing.T) {
 	t.Parallel()
 	user, checkClean := demoUser(t)
+	proxy := httptest.NewServer(new(connectProxy)) // it refuses everyone
+	defer proxy.Close()
+	user.Env = append(user.Env, "HTTPS_PROXY="+proxy.URL, "NO_PROXY=a.invalid")
 	proven := ct.Must(cluster.Last[cluster.Status](user.JSON(t.Context(), "demo")))(t)
 	ct.Check(t, ct.Want("the proven state", proven.State, "delivered"))
 	checkClean()

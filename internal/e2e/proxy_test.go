@@ -84,6 +84,9 @@ func TestDeliveryThroughAProxy(t *testing.T) {
 	if proxy.up.Load() < size || proxy.down.Load() < size {
 		t.Errorf("the proxy carried %d bytes up and %d down", proxy.up.Load(), proxy.down.Load())
 	}
+	volunteer := behind("bob", "hunter2", "a.invalid")
+	ct.Check(t, volunteer.Run(t.Context(), "relay", "status", "--dir", c.Relays()[0].Dir).Err())
+	ct.Check(t, volunteer.Run(t.Context(), "dev", "add", "--dir", c.Dir, "--relays", "1").Err())
 	status := ct.Must(behind("alice", "hunter2", "127.0.0.0/8").Status(t.Context(), sent.Delivery))(t)
 	ct.Check(t, ct.Want("bob's state", status.Of(c.User("bob")), "complete"))
 }

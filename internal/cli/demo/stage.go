@@ -45,7 +45,7 @@ func (s *stage) baton(ctx context.Context, user string, result any, args ...stri
 	cmd := exec.CommandContext(ctx, s.binary, append(args, "--json", "--timeout", patience)...)
 	var stdout, stderr bytes.Buffer
 	cmd.Dir, cmd.Stdout, cmd.Stderr = s.dir, &stdout, &stderr
-	cmd.Env = append(os.Environ(), home.Variable+"="+s.home(user))
+	cmd.Env = append(os.Environ(), home.Variable+"="+s.home(user), "NO_PROXY=*")
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, stopTime
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("`baton %s` failed: %w\n%s", args[0], err, stderr.String())

@@ -3,6 +3,7 @@ package dev
 import (
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,6 +19,8 @@ import (
 // Command returns `baton dev`.
 func Command() *cobra.Command {
 	cmd := &cobra.Command{Use: "dev", Short: "Run a whole network on this machine"}
+	// All of a cluster is on loopback, and its nodes inherit the setting.
+	cmd.PersistentPreRunE = func(*cobra.Command, []string) error { return os.Setenv("NO_PROXY", "*") }
 	dir := cmd.PersistentFlags().String("dir", "", "the cluster's `folder`")
 	_ = cmd.MarkPersistentFlagRequired("dir")
 	cmd.AddCommand(upCommand(dir), addCommand(dir), downCommand(dir))

@@ -37,11 +37,12 @@ type Client struct {
 	tls  *tls.Config
 	link *Link
 	pool *http.Transport
+	tcp  func(ctx context.Context, addr string) (net.Conn, error)
 }
 
 // NewClient returns a client that proves key and uses link.
 func NewClient(key *identity.Key, link *Link) *Client {
-	c := &Client{tls: tlsConfig(key), link: link}
+	c := &Client{tls: tlsConfig(key), link: link, tcp: dialTCP}
 	c.pool = &http.Transport{
 		DialContext:            c.dial,
 		DisableCompression:     true,
@@ -50,6 +51,14 @@ func NewClient(key *identity.Key, link *Link) *Client {
 		IdleConnTimeout:        idleTimeout,
 		MaxResponseHeaderBytes: 64 << 10,
 	}
+	return c
+}
+
+// NewLocalClient returns a client for a node on this machine. It uses no proxy,
+// which would reach its own machine instead.
+func NewLocalClient(key *identity.Key) *Client {
+	c := NewClient(key, new(Link))
+	c.tcp = dialDirect
 	return c
 }
 
@@ -89,7 +98,7 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	raw, err := dialTCP(ctx, string(addr))
+	raw, err := c.tcp(ctx, string(addr))
 	if err != nil {
 		return nil, err
 	}

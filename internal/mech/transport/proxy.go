@@ -25,18 +25,21 @@ const maxProxyReplyBytes = 16 << 10
 // ErrProxyRefused means that the proxy's settings are wrong, so waiting won't help.
 var ErrProxyRefused = errors.New("the proxy can't be used")
 
+func dialDirect(ctx context.Context, addr string) (net.Conn, error) {
+	return (&net.Dialer{Control: tune}).DialContext(ctx, "tcp", addr)
+}
+
 // dialTCP connects to addr, through the proxy in HTTPS_PROXY unless NO_PROXY
 // names addr. No address is exempt by itself, loopback included.
 func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	dialer := &net.Dialer{Control: tune}
 	proxy, err := ProxyFor(addr)
 	if err != nil {
 		return nil, err
 	}
 	if proxy == nil {
-		return dialer.DialContext(ctx, "tcp", addr)
+		return dialDirect(ctx, addr)
 	}
-	conn, err := dialer.DialContext(ctx, "tcp", proxy.Host)
+	conn, err := dialDirect(ctx, proxy.Host)
 	if err != nil {
 		return nil, fmt.Errorf("proxy %s: %w", proxy.Host, err)
 	}

@@ -85,7 +85,7 @@ func Drain(ctx context.Context, node *nodedir.Node, progress func(Status)) error
 func operate(ctx context.Context, node *nodedir.Node, call wire.Call[wire.None, Status]) (Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
 	defer cancel()
-	client := transport.NewClient(node.Key, transport.NewLink(0, 0))
+	client := transport.NewLocalClient(node.Key)
 	defer client.Close()
 	status, err := transport.Do(ctx, client, self(node), call, wire.None{})
 	if err != nil {
