@@ -144,12 +144,13 @@ func (s *send) admit(ctx context.Context) (*statement.Admitted, error) {
 	return grant.Open(s.Home.Network)
 }
 
-// nameRecipients puts the recipients on record, unless an earlier run did.
+// nameRecipients puts on record the recipients that an earlier run did not.
 func (s *send) nameRecipients(ctx context.Context, a *statement.Admitted, known *record.Record) error {
-	if known != nil && len(known.Recipients) > 0 {
+	missing := unnamed(known, s.recipients)
+	if len(missing) == 0 {
 		return nil
 	}
-	naming, wrapped, err := name(s.Home, a, recipientsSeq, s.recipients)
+	naming, wrapped, err := name(s.Home, a, recipientsSeq, missing)
 	if err != nil {
 		return err
 	}

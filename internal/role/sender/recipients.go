@@ -3,6 +3,7 @@ package sender
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,6 +11,7 @@ import (
 	"baton/internal/core/crypt"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/mech/home"
@@ -33,6 +35,18 @@ func publicKeys(ctx context.Context, records *quorum.Client, tracker *progress.T
 		})
 	}
 	return keys, group.Wait()
+}
+
+// unnamed returns those of recipients that known, which may be nil, has never
+// named. It may name others: `baton add` can come between two runs of a send.
+func unnamed(known *record.Record, recipients []identity.Public) []identity.Public {
+	if known == nil {
+		return recipients
+	}
+	return slices.DeleteFunc(slices.Clone(recipients), func(public identity.Public) bool {
+		_, named := known.Recipient(public.Card().ID())
+		return named
+	})
 }
 
 // name returns the statement that names recipients, and the wrapped keys that
