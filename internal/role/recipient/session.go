@@ -8,7 +8,6 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
-	"baton/internal/core/merkle"
 	"baton/internal/core/record"
 	"baton/internal/mech/fetch"
 	"baton/internal/mech/progress"
@@ -151,11 +150,7 @@ func (s *session) readLotRoots(ctx context.Context) ([]digest.Hash, error) {
 	if err != nil {
 		return nil, err
 	}
-	roots, err := digest.Split(joined)
-	if err != nil || len(roots) != s.geometry.Lots() || merkle.Root(s.Delivery, roots) != s.record.Seal.Root {
-		return nil, fault.Integrity.Errorf("the lot roots of delivery %s miss its sealed root", s.Delivery.Short())
-	}
-	return roots, nil
+	return record.OpenLotRoots(s.record.Admitted, s.record.Seal.Root, joined)
 }
 
 func (s *session) unwrap(ctx context.Context, attachment, commitment digest.Hash) (crypt.Key, error) {
