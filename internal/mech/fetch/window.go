@@ -106,7 +106,9 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 	w.tuner.Update(w.received.Load(), roundTrip, now)
 	bytes := w.bytes(roundTrip)
 	needed := min(min(int(w.tuner.FullRate*leastFlight.Seconds()), bytes)/w.pieceBytes, mostFirstFlows)
-	w.tuner.Least = max(needed, firstFlows(w.unloaded))
+	if w.unloaded < longLink { // on a long one, loss makes it too easy to shed flows that are needed
+		w.tuner.Least = max(needed, firstFlows(w.unloaded))
+	}
 	w.tuner.Widen(needed)
 	limit := w.tuner.Limit
 	w.left = left
