@@ -31,7 +31,12 @@ func fits(f *os.File, size int64) bool {
 	return !errors.Is(err, unix.EINVAL)
 }
 
+// reserve leaves out tmpfs, which would take every page now while the link waits.
 func (disk) reserve(f *os.File, size int64) error {
+	var stat unix.Statfs_t
+	if unix.Fstatfs(int(f.Fd()), &stat) == nil && uint32(stat.Type) == unix.TMPFS_MAGIC {
+		return nil
+	}
 	return uninterrupted(func() error { return unix.Fallocate(int(f.Fd()), 0, 0, size) })
 }
 
