@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
 
@@ -31,7 +32,7 @@ func (f *Follower) reportLoop(ctx context.Context) {
 			for _, l := range f.links {
 				l.due.raise()
 			}
-			pause(ctx, max(leastReportGap, f.pace().Push/2))
+			_ = progress.Sleep(ctx, max(leastReportGap, f.pace().Push/2))
 		}
 		select {
 		case <-time.After(max(reportEvery, 2*f.pace().Push)):
@@ -73,7 +74,7 @@ func (f *Follower) checkInLoop(ctx context.Context, l *link) {
 			if refusal, ok := errors.AsType[*wire.Refusal](err); ok && refusal.Code != wire.Busy {
 				pace.Push = pace.CheckIn / 2 // a person has to mend this
 			}
-			pause(ctx, backoff(failures, pace))
+			_ = progress.Sleep(ctx, backoff(failures, pace))
 		}
 	}
 }

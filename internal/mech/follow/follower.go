@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/nodedir"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
 
@@ -131,7 +132,7 @@ func (f *Follower) pace() roster.Pace {
 func (f *Follower) mergeLoop(ctx context.Context) {
 	for f.remerge.wait(ctx) {
 		f.merge()
-		pause(ctx, f.pace().Push)
+		_ = progress.Sleep(ctx, f.pace().Push)
 	}
 }
 
@@ -187,7 +188,7 @@ func (f *Follower) saveLoop(ctx context.Context) {
 		if f.config.Node.CheckStore() == nil {
 			_ = disk.WriteFile(f.cacheFile(), data, 0o600)
 		}
-		pause(ctx, max(leastGap, 20*f.pace().Push))
+		_ = progress.Sleep(ctx, max(leastGap, 20*f.pace().Push))
 	}
 }
 
@@ -210,16 +211,6 @@ func (s signal) wait(ctx context.Context) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	if d <= 0 {
-		return
-	}
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }
 
 // backoff returns the pause after some failures in a row: random, so that relays

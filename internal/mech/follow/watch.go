@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
 
@@ -45,11 +46,11 @@ func (f *Follower) watchLoop(ctx context.Context, l *link) {
 		f.noteWatch(l, err)
 		if err == nil {
 			interval, failures = min(max(reply.Interval, time.Millisecond), roster.MaxCheckIn), 0
-			pause(ctx, f.pace().Push/8-time.Since(began)) // no record node can make this loop spin
+			_ = progress.Sleep(ctx, f.pace().Push/8-time.Since(began)) // no record node can make this loop spin
 			continue
 		}
 		l.client.Close()
-		pause(ctx, backoff(failures, f.pace()))
+		_ = progress.Sleep(ctx, backoff(failures, f.pace()))
 		interval, failures = 0, failures+1
 	}
 }
@@ -148,6 +149,6 @@ func (f *Follower) refreshLoop(ctx context.Context) {
 		}
 		group.Wait()
 		close(done)
-		pause(ctx, max(leastRefreshGap, f.pace().Push))
+		_ = progress.Sleep(ctx, max(leastRefreshGap, f.pace().Push))
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/mech/holder"
 	"baton/internal/mech/lotstore"
+	"baton/internal/mech/progress"
 )
 
 const (
@@ -177,7 +178,7 @@ func (st *Stripe) read(ctx context.Context, c, row int, sealed []byte) error {
 		case wire.Busy.Has(err) && busy < busyRetries:
 			busy++
 			col.peers = append(col.peers[1:], col.peers[0])
-			sleep(ctx, busyPause)
+			_ = progress.Sleep(ctx, busyPause)
 			continue
 		}
 		col.peers = col.peers[1:]

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
 
@@ -128,7 +129,7 @@ func (s *Swarm) follow(ctx context.Context, src *source) {
 			request.Boot, request.After, backoff = reply.Boot, reply.Version, leastBackoff
 		} else if !restarted {
 			s.pollFailed(src, err)
-			sleep(ctx, backoff)
+			_ = progress.Sleep(ctx, backoff)
 			backoff = min(2*backoff, mostBackoff)
 		}
 	}
@@ -202,11 +203,4 @@ func (s *Swarm) pollFailed(src *source, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	src.doubt()
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
+	"baton/internal/mech/progress"
 )
 
 const (
@@ -45,7 +46,7 @@ func (n *node) keepTime(ctx context.Context) {
 	var saving sync.WaitGroup
 	defer saving.Wait()
 	saving.Go(func() {
-		for pause(ctx, max(n.net.Timers.Gossip, tick)) {
+		for progress.Sleep(ctx, max(n.net.Timers.Gossip, tick)) == nil {
 			if !n.live.timed() {
 				continue
 			}
@@ -54,18 +55,8 @@ func (n *node) keepTime(ctx context.Context) {
 			}
 		}
 	})
-	for pause(ctx, tick) {
+	for progress.Sleep(ctx, tick) == nil {
 		n.relays.refresh()
-	}
-}
-
-// pause waits for d, and reports whether ctx is still alive.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
 
@@ -81,7 +82,7 @@ func (n *node) follow(ctx context.Context, peer network.Peer, merged chan<- stru
 		if first && !n.isReady() {
 			next = wait
 		}
-		if !pause(ctx, next) {
+		if progress.Sleep(ctx, next) != nil {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
+	"baton/internal/mech/progress"
 )
 
 const (
@@ -91,7 +92,7 @@ func (n *node) releaseLoop(ctx context.Context) {
 		for _, id := range ids {
 			group.Go(func() error {
 				defer n.live.again(id, max(n.net.Timers.Gossip, tick))
-				if pause(ctx, time.Duration(n.turn(id))*releaseTurn-time.Since(since)) {
+				if progress.Sleep(ctx, time.Duration(n.turn(id))*releaseTurn-time.Since(since)) == nil {
 					if err := n.release(ctx, id); err != nil {
 						n.log.Debug("no release yet", "delivery", id.Short(), "err", err)
 					}

@@ -197,13 +197,3 @@ func (s *Service) drop(id identity.ID, why string) {
 	s.metrics.dropped.Inc()
 	s.config.Log.Info("relay left the view", "relay", id.Short(), "why", why)
 }
-
-// pause waits for d, and reports whether ctx is still alive.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/mech/disk"
+	"baton/internal/mech/progress"
 )
 
 const (
@@ -55,7 +56,7 @@ func (s *Service) saveLoop(ctx context.Context) {
 	var onDisk roster.Cursor
 	failing := false
 	for wait, alive := leastSave, true; alive; {
-		alive = pause(ctx, wait)
+		alive = progress.Sleep(ctx, wait) == nil
 		var saved *savedView
 		if saved, wait = s.unsaved(onDisk); saved == nil {
 			continue

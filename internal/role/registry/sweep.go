@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/core/wire"
+	"baton/internal/mech/progress"
 )
 
 const sweepEvery = 500 * time.Millisecond
@@ -13,7 +14,7 @@ const sweepEvery = 500 * time.Millisecond
 // sweepLoop counts time in sweeps and not by a clock. So a node that was paused
 // or starved does not blame the relays for it, and a clock's jump means nothing.
 func (s *Service) sweepLoop(ctx context.Context) {
-	for pause(ctx, sweepEvery) {
+	for progress.Sleep(ctx, sweepEvery) == nil {
 		s.sweep()
 	}
 }

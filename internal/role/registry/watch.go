@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
 
@@ -108,7 +109,7 @@ func (s *Service) pushLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if !pause(ctx, s.push().Push) {
+		if progress.Sleep(ctx, s.push().Push) != nil {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
 	"baton/internal/mech/lotstore"
+	"baton/internal/mech/progress"
 )
 
 const (
@@ -64,7 +65,7 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		return nil
 	}
 	r.log.Info("draining")
-	for interval := leastDrainInterval; sleep(ctx, interval); interval = min(interval*9/8, mostDrainInterval) {
+	for interval := leastDrainInterval; progress.Sleep(ctx, interval) == nil; interval = min(interval*9/8, mostDrainInterval) {
 		left := 0
 		for _, id := range r.store.Deliveries() {
 			left += r.stillNeeded(ctx, id)
@@ -72,7 +73,7 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		r.drain.left.Store(int64(left))
 		if left == 0 {
 			r.drain.finished.Store(true)
-			sleep(ctx, drainLinger)
+			_ = progress.Sleep(ctx, drainLinger)
 			return ErrDrained
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/mech/lotstore"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/swarm"
 )
 
@@ -153,7 +154,7 @@ func (r *relay) copyLot(ctx context.Context, job *mendJob, peers []network.Peer)
 
 // heal mends the relay's damaged lots in place, and drops those that k others hold.
 func (r *relay) heal(ctx context.Context) error {
-	for sleep(ctx, leastSweep) {
+	for progress.Sleep(ctx, leastSweep) == nil {
 		var again <-chan time.Time
 		if r.store.Usage().Damaged > 0 {
 			again = time.After(r.net.Timers.Probe)

@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/mech/nodedir"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
 
@@ -63,20 +64,20 @@ func QueryStatus(ctx context.Context, node *nodedir.Node) (Status, error) {
 }
 
 // Drain has the relay hand its lots on, and returns once it may be switched off.
-// progress, if not nil, gets each status meanwhile. If ctx ends, the drain goes on.
-func Drain(ctx context.Context, node *nodedir.Node, progress func(Status)) error {
+// see, if not nil, gets each status meanwhile. If ctx ends, the drain goes on.
+func Drain(ctx context.Context, node *nodedir.Node, see func(Status)) error {
 	for {
 		status, err := operate(ctx, node, wire.Drain)
 		if err != nil {
 			return err
 		}
-		if progress != nil {
-			progress(status)
+		if see != nil {
+			see(status)
 		}
 		if status.Drained {
 			return nil
 		}
-		if !sleep(ctx, leastDrainInterval) {
+		if progress.Sleep(ctx, leastDrainInterval) != nil {
 			return ctx.Err()
 		}
 	}

@@ -204,16 +204,6 @@ func (r *relay) report() follow.Report {
 	return report
 }
 
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // signal leaves one wake-up in c, which has room for one.
 func signal(c chan<- struct{}) {
 	select {

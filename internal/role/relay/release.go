@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/lookup"
+	"baton/internal/mech/progress"
 )
 
 const (
@@ -124,7 +125,7 @@ func (r *relay) followReleases(ctx context.Context) error {
 		if ids := r.releases.take(held, sweep); len(ids) > 0 {
 			r.askReleases(ctx, ids)
 		}
-		sleep(ctx, leastAskInterval)
+		_ = progress.Sleep(ctx, leastAskInterval)
 		select {
 		case <-ctx.Done():
 			return nil

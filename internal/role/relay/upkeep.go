@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/mech/lotstore"
+	"baton/internal/mech/progress"
 )
 
 const (
@@ -35,7 +36,7 @@ func (r *relay) watchDisk(ctx context.Context) error {
 			r.announceAll()
 		}
 		before = trouble
-		if !sleep(ctx, min(interval, max(r.net.Timers.CheckIn, idleInterval))) {
+		if progress.Sleep(ctx, min(interval, max(r.net.Timers.CheckIn, idleInterval))) != nil {
 			return nil
 		}
 	}
@@ -44,7 +45,7 @@ func (r *relay) watchDisk(ctx context.Context) error {
 // lapse frees the reservations of senders that have gone quiet.
 func (r *relay) lapse(ctx context.Context) error {
 	patience := max(r.net.Timers.Reserve, leastReserve)
-	for sleep(ctx, patience/8) {
+	for progress.Sleep(ctx, patience/8) == nil {
 		for _, id := range r.store.Lapse(time.Now().Add(-patience)) {
 			r.announcer.Forget(id)
 		}
@@ -55,7 +56,7 @@ func (r *relay) lapse(ctx context.Context) error {
 // scrub rereads every signed lot once in Timers.Scrub, at an even pace. The
 // order is random, so a relay that restarts often still covers all.
 func (r *relay) scrub(ctx context.Context) error {
-	for sleep(ctx, max(r.net.Timers.Probe, idleInterval)) {
+	for progress.Sleep(ctx, max(r.net.Timers.Probe, idleInterval)) == nil {
 		var lots []*lotstore.Lot
 		var total int64
 		for _, id := range r.store.Deliveries() {
@@ -68,7 +69,7 @@ func (r *relay) scrub(ctx context.Context) error {
 		rand.Shuffle(len(lots), func(i, j int) { lots[i], lots[j] = lots[j], lots[i] })
 		secondsPerByte := max(r.net.Timers.Scrub.Seconds()/float64(total+1), 1.0/fastestScrub)
 		for _, lot := range lots {
-			if !sleep(ctx, time.Duration(secondsPerByte*float64(lot.Bytes())*float64(time.Second))) {
+			if progress.Sleep(ctx, time.Duration(secondsPerByte*float64(lot.Bytes())*float64(time.Second))) != nil {
 				return nil
 			}
 			r.scrubLot(ctx, lot)
