@@ -125,7 +125,10 @@ func (w *window) admit(size, left int, now time.Time) (flows int) {
 	rangeBytes = max(rangeBytes, leastRangeBytes)
 	flows = min(max((size+rangeBytes*3/4)/rangeBytes, 1), limit)
 
-	w.waiting = w.flows+flows > limit || w.open+flows > w.tuner.Most || w.pieces*w.pieceBytes >= bytes+bytes/4
+	if flows > 1 {
+		bytes += bytes / 4 // for the rounding of ranges
+	}
+	w.waiting = w.flows+flows > limit || w.open+flows > w.tuner.Most || w.pieces*w.pieceBytes >= bytes
 	if w.waiting {
 		w.tuner.Full = true
 		return 0
