@@ -1,0 +1,115 @@
+# Testing the promises under faults
+
+## The problem
+
+Each part had tests by its author, one fault at a time. Nothing showed that the promises hold when faults
+overlap, and an author's test shares the author's blind spots. So the history format and the checker were written
+from the design and the docs, by someone who wrote none of the parts. [docs/promises.md](../docs/promises.md)
+describes them and has the counts.
+
+## Choices
+
+| Need | Chosen | Not chosen, and why |
+|---|---|---|
+| Partitions | One network namespace a run. Each node runs under a group id equal to its port, and nftables marks connections by it, so every packet shows both parties. | A namespace and veth pair a node: `dev up` gives loopback addresses, and would have needed a second way to make a cluster. |
+| Power loss | An ext4 image a node, in memory, shut down with no log flush. | A fake file system: the stores' own crash tests have that, and it can't test the real system calls. |
+| Slow disk | `fsfreeze` in slices, run by a shell so that the disk thaws if the lab dies. | A block I/O cgroup: it would outlive a killed run. |
+| Clock jumps | `go build -overlay` on package `time`, with the offset in a mapped file. | A switch in `baton`, which must hold no test code. Time namespaces don't move the wall clock. |
+| Promise 1 | Count whole, agreeing lot files on the disks after a power cut. | Only checking that the package arrives: parity and repair hide a missing copy. |
+| Promise 4 | Search the raw image, so also deleted files. | |
+| Many machines | A seeded plan in which each package has its own size, so a line of an inbox names its job. | A coordinator: one more thing to fail under the faults. |
+
+## Bugs found in baton
+
+1. **A send could run for ever** (seeds 44, 203 and 349). Each had two lying
+   holders. A liar signed a lot and served nothing good, so the honest holders stayed empty. The sender serves such a
+   lot directly once it has stood still for 10 s. But `dropWorstSpare` also reset that timer, and as every honest
+   spare looked idle, it dropped one every few seconds: 27 times in 70 s, with no direct serving in the last 47 s.
+   The fix is to leave the timer alone there. The cause is read from the sender's log of seed 203. Seed 349 shows the same
+   pattern, and seed 44 has only its stacks. It struck 3 of 150 runs before the fix and none of 74 after, which
+   alone proves little. Two attempts to make it happen without faults, with 24 and 5 sends, did not, so
+   there is no directed test.
+2. **Queries ran for over 20 s**, where the interface says that they give up within 15 s. The limit was 11 s without progress, and
+   going from "finding the delivery" to "reading the record" counted as progress. It shows when the record nodes come
+   back just long enough for the first step. 126 queries in 40 runs broke the limit, the longest at 25 s. A query now has
+   13 s in all; only 8 runs came after that change, and none broke it.
+3. **Open: with every copy damaged and a lying holder, `receive` may never end** (seeds 434 and 461). It reports a loss
+   only when every holder has refuted its piece, and a holder that says "busy" or babbles never does. This is past the promises, and no
+   wrong byte is kept. In seed 434 the message named only holders that had answered, so that cause is inferred.
+
+**Unexplained:** in seed 347 a relay ended by a signal, with no output and no kill in the schedule. The lab did not note
+which signal; it now does. A kill by a stale process id from other work on the machine is possible, and not shown.
+
+Seen and not chased:
+
+- With a record node that refuses everything, two sends waited about 50 s for admission after the faults had ended.
+  The message gave the liar's reason, and not that of the honest node that made the quorum fall short.
+- When up to five of about ten relays are out at any time, most sends finish only after the faults. A sender gives up on a relay
+  and takes all its lots away, and a roll call needs every holder at once.
+
+## Can the checker fail?
+
+Each promise was broken in a copy of the source, and run under `batonlab faults`.
+
+| Broken on purpose | Caught as | On the first try? |
+|---|---|---|
+| A relay signs with no sync of file or folder | `copies`, in one run | no: 6 runs passed |
+| A record node commits with no sync | `stale` 19, `lost` 14, `exit-code` 47 | no: 1 run passed |
+| The recipient skips the piece's hash and ignores the failed decryption | `wrong-byte` 20, `lost` 1 | no; caught with both lying holders set to garble |
+| `status --node` answers from that node alone | `stale` 3, `record` 1 | no: 3 runs passed; caught with every fault on record nodes set to "left behind" |
+| The package key is stored behind its wrapped form | `leak`, on all 5 record nodes | yes |
+| Admission is off, and a full relay drops another delivery | `copies` 2, `dropped` 2 | yes |
+| Admission is off, and relays ignore their capacity | `capacity` 16 | yes |
+
+The misses were the most useful part. Until then, clean runs had said less than they seemed to.
+
+- **The census was too kind.** It summed a lot's pieces and not its header, which is written last. It also counted
+  the copy on a relay that had lost data while excusing that relay. Now the header must be whole, and every
+  fourth seed loses no relay. Even so this break is caught only now and then. The likely reason is that relays start
+  writeback early, and on ext4 any other sync then saves the rest. `TestPowerCutAtEveryOperation` is the firm check.
+- **Power cuts "at the instant" often never came.** On a starved machine no command succeeded while the cut lay in wait.
+  The first cut now comes before all other faults, and the others may wait past the end of the schedule.
+- **No recipient ever met a liar.** A relay that lies from the start fails the roll call, and holds nothing at the handoff.
+  In two seeds of three, liars now earn their lots honestly and turn later.
+- **No record node was asked while it was behind.** A restarted node catches up first, and a paused one does within a
+  second. So there is now a fault that cuts a node off until a completion, and asks it before its peers can reach it.
+
+## Mistakes in the checker and the lab
+
+- `status --node` on a lying node exits with 4, "it gave the answer to another question". The checker called that a wrong
+  exit code. It is right, and is now allowed for a node that is lying at the time, and no other.
+- All transfers shared one deadline. Seven receives that began 3 to 4 s before it, after a late handoff, were called lost.
+  Each command now has the whole patience to itself.
+- The first runs had `--time-scale` 30 or 60. Keepers' probes then took about 15% of a core on each relay, and a run took up
+  to 95 s. Most seeds now use 12, and a quarter 40.
+
+## The runs
+
+The schedule grew stricter from batch to batch, as described above, so a seed's draws differ between commits.
+
+| Seeds | baton at | `--for` | Runs | Broken rules, apart from slow queries |
+|---|---|---|---|---|
+| 41 to 58 | a9adfa7 | 20s | 18 | bug 1 |
+| from 149 | 3cff87e | 20s | 32 | |
+| 197 to 244 | 7888c3e | 20s | 48 | bug 1 |
+| from 301 | 986d416 | 30s | 52 | bug 1; the unexplained exit |
+| 401 to 466 | d7b7fad | 30s | 66 | bug 3, twice |
+| 501 to 508 | 1188b5a | 30s | 8 | none at all |
+
+Only the last three batches have the whole schedule, and the first has the looser census. Two batches were stopped early, and the runs
+that this cut short are not counted.
+
+The machine had 32 cores and a load of 200 to 900 from other work, so processes also stalled for seconds at random.
+About 25 runs before these, while the lab was being written, are not counted; they showed bug 2 and the mistakes above.
+
+## Not covered
+
+- Runs last under two minutes, with packages of at most 12 MB. No `--expires`, `--keep` or abandonment comes due, so the
+  checker treats any expiry as wrong. No relay drains or joins.
+- At most two relays lose data in a run, and the allowance is not renewed after repair. Past the bounds there is only
+  the delivery with every copy damaged: no more than f record nodes ever lie.
+- Cheating senders and forging recipients have their own tests, and are not in the schedules.
+- The clients' homes never lose power, and the recipients' disk does so only once, at the end.
+- Secrets are sought on disks and in logs, not in traffic or memory, and keys of pieces are not among them.
+- A power cut here closes the node's connections, and tears no block. The links have no delay but that of queues.
+- Linearizability is checked for each recipient and for the delivery's state apart, not across them.
