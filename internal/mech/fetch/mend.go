@@ -35,12 +35,24 @@ func (r *run) mend(ctx context.Context, w *row, take sink) error {
 		}
 		if p := r.beyondRepair(w); p == nil || !searching.wide || searching.err != nil {
 			lost = 0
-			r.cfg.Progress.Wait(fmt.Sprintf("no holder gives %s right now: %s", r.name(w.missing[0]), w.missing[0].account()))
+			r.cfg.Progress.Wait(r.whyWait(w))
 		} else if lost++; lost == lossRounds {
 			return fault.Integrity.Errorf("%s can't be recovered, and too little of its row is left to rebuild it: %s", r.name(p), p.account())
 		}
 	}
 	return nil
+}
+
+// whyWait names a missing piece and, if only its row can still give it, one that
+// is out of reach there.
+func (r *run) whyWait(w *row) string {
+	first := w.missing[0]
+	why := fmt.Sprintf("no holder gives %s right now: %s", r.name(first), first.account())
+	away := slices.IndexFunc(w.pieces, func(p *piece) bool { return len(p.tried) > 0 && !r.has(p) && !r.holders.hopeless(p) })
+	if away >= 0 && r.holders.hopeless(first) {
+		why += fmt.Sprintf("; it may yet be rebuilt with %s: %s", r.name(w.pieces[away]), w.pieces[away].account())
+	}
+	return why
 }
 
 func (r *run) name(p *piece) string {
