@@ -109,7 +109,7 @@ func Peak(seed uint64, load float64) Workload {
 	first, times := 0, random.Perm(len(counts))
 	for class, count := range counts {
 		turn := times[class]
-		w.Leaves = append(w.Leaves, Leave{At: trip(0, []time.Duration{10, 38, 48, 72}[turn]*time.Second).At, Relay: first, Freezes: turn%2 == 0})
+		w.Leaves = append(w.Leaves, Leave{At: trip(0, time.Duration([]int{10, 38, 48, 72}[turn])*time.Second).At, Relay: first, Freezes: turn%2 == 0})
 		first += count
 	}
 	return w
