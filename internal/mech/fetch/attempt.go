@@ -57,7 +57,7 @@ func (a *attempt) observe(now time.Time, roundTrip time.Duration) (stalled bool)
 
 // get fetches and checks the piece.
 func (r *race) get(ctx context.Context, a *attempt) error {
-	hashes := r.hashes.get(r.piece.Lot)
+	hashes := r.knownHashes(r.piece.Lot)
 	ranges, ctx := errgroup.WithContext(ctx)
 	for i := range r.flows {
 		from, to := int(a.size)*i/r.flows, int(a.size)*(i+1)/r.flows

@@ -21,7 +21,7 @@ type blindLot struct {
 // checkRebuilt checks a rebuilt piece now if it can, and else notes it for
 // [run.settle].
 func (r *run) checkRebuilt(p *piece, hash digest.Hash) error {
-	if hashes := r.hashes.get(p.Lot); hashes != nil && hashes[p.Row] != hash {
+	if hashes := r.knownHashes(p.Lot); hashes != nil && hashes[p.Row] != hash {
 		return badParity(p.Lot)
 	} else if hashes != nil {
 		return nil
@@ -41,7 +41,7 @@ func (r *run) checkRebuilt(p *piece, hash digest.Hash) error {
 	if !r.isRoot(p.Lot, lot.hashes) {
 		return badParity(p.Lot)
 	}
-	r.hashes.put(p.Lot, lot.hashes)
+	r.hashes.Put(p.Lot, lot.hashes)
 	delete(r.blind, p.Lot)
 	return nil
 }
@@ -78,7 +78,7 @@ func (r *run) settleLot(ctx context.Context, lot int) error {
 			return err
 		}
 	}
-	known := r.hashes.get(lot)
+	known := r.knownHashes(lot)
 	for at, hash := range blind.hashes {
 		if blind.seen.Has(at) && (known == nil || known[at] != hash) {
 			return badParity(lot)

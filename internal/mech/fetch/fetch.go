@@ -22,6 +22,7 @@ import (
 	"baton/internal/core/parity"
 	"baton/internal/core/wire"
 	"baton/internal/mech/buffer"
+	"baton/internal/mech/cache"
 	"baton/internal/mech/holder"
 	"baton/internal/mech/progress"
 )
@@ -92,7 +93,7 @@ type Fetcher struct {
 	code    *parity.Code
 	pool    *buffer.Pool
 	holders *directory
-	hashes  *hashCache
+	hashes  *cache.Map[int, []digest.Hash] // checked, of the lots that were seen last
 	window  *window
 	search  *searcher
 	scratch chan *scratch
@@ -110,7 +111,7 @@ func New(ctx context.Context, cfg Config) *Fetcher {
 		code:       parity.New(cfg.Geometry),
 		pool:       buffer.NewPool(poolBytes),
 		holders:    newDirectory(cfg.Geometry.Lots(), cfg.Uplink),
-		hashes:     newHashCache(),
+		hashes:     cache.New[int, []digest.Hash](maxCachedLots),
 		window:     newWindow(cfg.Geometry, cfg.MaxFlows, cfg.RoundTrip, time.Now()),
 		scratch:    newScratches(cfg.Geometry),
 		background: func(task func(context.Context)) { tasks.Go(func() { task(ctx) }) },

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"baton/internal/core/digest"
@@ -16,32 +15,10 @@ import (
 // package would take 512 MiB.
 const maxCachedLots = 4096
 
-// A hashCache holds the checked piece hashes of the lots that were seen last.
-type hashCache struct {
-	mu    sync.Mutex
-	lots  map[int][]digest.Hash
-	order []int
-}
-
-func newHashCache() *hashCache { return &hashCache{lots: map[int][]digest.Hash{}} }
-
-func (c *hashCache) get(lot int) []digest.Hash {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.lots[lot]
-}
-
-func (c *hashCache) put(lot int, hashes []digest.Hash) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.lots[lot] != nil {
-		return
-	}
-	c.lots[lot], c.order = hashes, append(c.order, lot)
-	if len(c.order) > maxCachedLots {
-		delete(c.lots, c.order[0])
-		c.order = c.order[1:]
-	}
+// knownHashes returns a lot's checked piece hashes if they are at hand, or nil.
+func (f *Fetcher) knownHashes(lot int) []digest.Hash {
+	hashes, _ := f.hashes.Get(lot)
+	return hashes
 }
 
 // learn checks a voucher against the lot's root, and returns its piece hashes.
@@ -52,7 +29,7 @@ func (f *Fetcher) learn(lot int, voucher wire.PieceVoucher) ([]digest.Hash, erro
 	if !f.isRoot(lot, voucher.Head.Pieces) {
 		return nil, errWrongBytes
 	}
-	f.hashes.put(lot, voucher.Head.Pieces)
+	f.hashes.Put(lot, voucher.Head.Pieces)
 	return voucher.Head.Pieces, nil
 }
 
@@ -63,7 +40,7 @@ func (f *Fetcher) isRoot(lot int, hashes []digest.Hash) bool {
 // Hashes returns a lot's checked piece hashes, which the caller must not change.
 // If no holder gives them promptly, the error is of class [fault.Later].
 func (f *Fetcher) Hashes(ctx context.Context, lot int) ([]digest.Hash, error) {
-	if hashes := f.hashes.get(lot); hashes != nil {
+	if hashes := f.knownHashes(lot); hashes != nil {
 		return hashes, nil
 	}
 	if err := f.search.ready(ctx); err != nil {
@@ -73,7 +50,7 @@ func (f *Fetcher) Hashes(ctx context.Context, lot int) ([]digest.Hash, error) {
 	if err := f.probe(ctx, p, hasty); err != nil {
 		return nil, err
 	}
-	if hashes := f.hashes.get(lot); hashes != nil {
+	if hashes := f.knownHashes(lot); hashes != nil {
 		return hashes, nil
 	}
 	return nil, fault.Later.Errorf("no holder of lot %d answers", lot)

@@ -52,14 +52,14 @@ func (r *relay) admitted(grant statement.Grant) (*statement.Admitted, error) {
 // roster. isRelay says that the caller is admitted only as the last.
 func (r *relay) mayRead(ctx context.Context, a *statement.Admitted, from identity.ID, ticket *identity.Signature) (isRelay bool, err error) {
 	key := ticketKey{a.ID, from}
-	if _, checked := r.tickets.get(key); checked || from == a.Sender {
+	if _, checked := r.tickets.Get(key); checked || from == a.Sender {
 		return false, nil
 	}
 	if ticket != nil && *ticket != (identity.Signature{}) {
 		if a.CheckTicket(from, *ticket) != nil {
 			return false, wire.Forbidden.Refuse("the ticket is not the sender's for this caller")
 		}
-		r.tickets.put(key, struct{}{})
+		r.tickets.Put(key, struct{}{})
 		return false, nil
 	}
 	if !r.follower.Knows(ctx, from) {

@@ -61,7 +61,7 @@ func (r *relay) queueMend(a *statement.Admitted, order wire.MendOrder) error {
 	if shelf := r.store.Shelf(a.ID); shelf != nil {
 		existing = shelf.Lot(order.Lot)
 	}
-	_, final := r.mender.final.get(lotKey{a.ID, order.Lot})
+	_, final := r.mender.final.Get(lotKey{a.ID, order.Lot})
 	switch {
 	case existing != nil && existing.IsSigned():
 		return nil
@@ -123,7 +123,7 @@ func (r *relay) mendLot(ctx context.Context, job *mendJob) string {
 		return "rebuilt"
 	}
 	if errors.Is(err, swarm.ErrBadParity) {
-		r.mender.final.put(lotKey{a.ID, job.Lot}, struct{}{})
+		r.mender.final.Put(lotKey{a.ID, job.Lot}, struct{}{})
 	}
 	r.log.Info("could not mend a lot", "delivery", a.ID.Short(), "lot", job.Lot, "err", err)
 	return "failed"

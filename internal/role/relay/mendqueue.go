@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/placement"
 	"baton/internal/core/wire"
+	"baton/internal/mech/cache"
 	"baton/internal/mech/lotstore"
 	"baton/internal/mech/nodedir"
 )
@@ -49,11 +50,11 @@ func (j *mendJob) priority() wire.Priority {
 
 // A mender is the bounded queue of mends.
 type mender struct {
-	link       int64                    // bytes a second
-	budget     *rate.Limiter            // in mendUnits
-	final      *cache[lotKey, struct{}] // lots whose rebuild missed the signed root
-	rebuilding chan struct{}            // one rebuild at a time, for its memory
-	damaged    chan struct{}            // wakes the healer
+	link       int64                        // bytes a second
+	budget     *rate.Limiter                // in mendUnits
+	final      *cache.Map[lotKey, struct{}] // lots whose rebuild missed the signed root
+	rebuilding chan struct{}                // one rebuild at a time, for its memory
+	damaged    chan struct{}                // wakes the healer
 
 	urgent, routine chan *mendJob
 	turns           atomic.Int64
@@ -73,7 +74,7 @@ func newMender(node *nodedir.Node) *mender {
 	return &mender{
 		link:   link,
 		budget: rate.NewLimiter(rate.Limit(float64(burst)/hour.Seconds()), int(burst)),
-		final:  newCache[lotKey, struct{}](maxFinal), rebuilding: make(chan struct{}, 1), damaged: make(chan struct{}, 1),
+		final:  cache.New[lotKey, struct{}](maxFinal), rebuilding: make(chan struct{}, 1), damaged: make(chan struct{}, 1),
 		urgent: make(chan *mendJob, maxMends), routine: make(chan *mendJob, maxMends), jobs: map[*lotstore.Lot]*mendJob{},
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/mech/announce"
 	"baton/internal/mech/buffer"
+	"baton/internal/mech/cache"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/lotstore"
 	"baton/internal/mech/nodedir"
@@ -83,7 +84,7 @@ type relay struct {
 	keeper    *keeper.Keeper
 
 	intake, pushed, outlet, audits, polls *gate
-	tickets                               *cache[ticketKey, struct{}]
+	tickets                               *cache.Map[ticketKey, struct{}]
 	releases                              *releases
 	mender                                *mender
 	drain                                 *drain
@@ -138,7 +139,7 @@ func open(config Config) (*relay, error) {
 		chunks: buffer.NewPool(mostStreams * chunkBytes),
 		intake: newGate(intakeBytes), pushed: newGate(pushedBytes), outlet: newGate(outletBytes(node.Relay.UploadLimit)),
 		audits: newGate(auditBytes), polls: newGate(maxPolls),
-		tickets: newCache[ticketKey, struct{}](maxTickets), releases: newReleases(),
+		tickets: cache.New[ticketKey, struct{}](maxTickets), releases: newReleases(),
 		mender: newMender(node), drain: newDrain(), metrics: newMetrics(),
 	}
 	rand.Read(r.boot[:])
@@ -158,7 +159,7 @@ func open(config Config) (*relay, error) {
 	r.swarm = swarm.New(swarm.Config{Client: r.client, Pool: r.pool, Locate: r.locate, Refused: r.refused, Log: r.log})
 	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Log: r.log, Report: r.report, Notice: r.releases.notice})
 	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Release: r.release})
-	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Released: r.releases.known.get, Release: r.release})
+	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Released: r.releases.known.Get, Release: r.release})
 	r.announceAll()
 	return r, nil
 }

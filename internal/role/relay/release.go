@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/mech/cache"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/lookup"
 	"baton/internal/mech/progress"
@@ -28,7 +29,7 @@ const (
 
 // releases is what the relay knows and suspects of deliveries that have ended.
 type releases struct {
-	known *cache[delivery.ID, statement.Release]
+	known *cache.Map[delivery.ID, statement.Release]
 	kick  chan struct{}
 
 	mu     sync.Mutex
@@ -38,14 +39,14 @@ type releases struct {
 
 func newReleases() *releases {
 	return &releases{
-		known: newCache[delivery.ID, statement.Release](maxReleases), kick: make(chan struct{}, 1),
+		known: cache.New[delivery.ID, statement.Release](maxReleases), kick: make(chan struct{}, 1),
 		hinted: map[delivery.ID]bool{}, all: true,
 	}
 }
 
 // refusal returns the answer to every request for a delivery that has ended.
 func (rs *releases) refusal(id delivery.ID) error {
-	if release, ok := rs.known.get(id); ok {
+	if release, ok := rs.known.Get(id); ok {
 		return &wire.Refusal{Code: wire.Released, Reason: "the delivery has ended", Release: release}
 	}
 	return nil
@@ -90,12 +91,12 @@ func (rs *releases) take(held func() []delivery.ID, all bool) []delivery.ID {
 // release deletes a delivery if the release is valid. Nothing else deletes a
 // sound lot that the relay signed for.
 func (r *relay) release(id delivery.ID, release statement.Release) {
-	if _, known := r.releases.known.get(id); known || release.Check(r.net, id) != nil {
+	if _, known := r.releases.known.Get(id); known || release.Check(r.net, id) != nil {
 		return
 	}
 	release = slices.Clone(release[:min(len(release), len(r.net.Records))])
 	if len(codec.Encode(release)) <= maxReleaseBytes {
-		r.releases.known.put(id, release)
+		r.releases.known.Put(id, release)
 	}
 	r.store.Release(id)
 	r.announcer.Forget(id)
