@@ -288,7 +288,7 @@ func (r *run) catchUp(ctx context.Context) error {
 func (r *run) awaitRelease(ctx context.Context, p *parcel) error {
 	return r.watch.time(ctx, "release", func() error {
 		return until(ctx, 20*time.Millisecond, func() (bool, error) {
-			released, err := p.sender.records.Releases(ctx, []delivery.ID{p.ID})
+			released, _, err := p.sender.records.Survey(ctx, []delivery.ID{p.ID})
 			return len(released) > 0, err
 		})
 	})

@@ -13,16 +13,12 @@ import (
 	"baton/internal/core/wire"
 )
 
-// Releases returns the checked releases of those of ids that have ended. A
-// release proves itself, so those that were found are returned also with an error.
-func (c *Client) Releases(ctx context.Context, ids []delivery.ID) (map[delivery.ID]statement.Release, error) {
-	released, _, err := c.Survey(ctx, ids)
-	return released, err
-}
-
-// Survey is [Client.Releases], and also returns the deliveries that some record
-// node has never heard of. Whoever holds their lots passes their grants to
-// [Client.Confirm]: a delivery that is not on record is never released.
+// Survey returns the checked releases of those of ids that have ended. A release
+// proves itself, so those that were found are returned also with an error.
+//
+// It also returns the deliveries that some record node has never heard of. Whoever
+// holds their lots passes their grants to [Client.Confirm]: a delivery that is not
+// on record is never released.
 func (c *Client) Survey(ctx context.Context, ids []delivery.ID) (released map[delivery.ID]statement.Release, unrecorded []delivery.ID, err error) {
 	released = map[delivery.ID]statement.Release{}
 	for batch := range slices.Chunk(ids, wire.MaxReleaseIDs) {

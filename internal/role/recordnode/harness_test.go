@@ -346,7 +346,8 @@ func (n *testNet) read(d *recordtest.Delivery) *record.Record {
 
 func (n *testNet) released(d *recordtest.Delivery) bool {
 	n.t.Helper()
-	return must(n.as(n.relays[0]).Releases(n.t.Context(), []delivery.ID{d.ID}))(n.t)[d.ID] != nil
+	released, _, err := n.as(n.relays[0]).Survey(n.t.Context(), []delivery.ID{d.ID})
+	return must(released, err)(n.t)[d.ID] != nil
 }
 
 func (n *testNet) awaitRelease(d *recordtest.Delivery, state record.State) {
