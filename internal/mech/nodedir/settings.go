@@ -16,7 +16,7 @@ import (
 )
 
 // Init makes the folder n.Dir for the node that n describes, with an empty
-// store in n.StoreDir or, if that is "", in the folder. It never replaces a node.
+// store in n.StoreDir or, if that is "", in the folder. It never replaces a key.
 func Init(n *Node) (err error) {
 	if n.Dir, err = filepath.Abs(n.Dir); err != nil {
 		return err
@@ -44,6 +44,10 @@ func Init(n *Node) (err error) {
 func (n *Node) create() error {
 	if _, err := os.Lstat(identityPath(n.Dir, settingsFile)); err == nil {
 		return fmt.Errorf("%s already holds a node", n.Dir)
+	}
+	if _, err := os.Lstat(identityPath(n.Dir, keyFile)); err == nil { // a record node's can never be made anew
+		return fault.WithHint(fmt.Errorf("%s already holds a node's key", n.Dir),
+			"put the rest of identity/ back from the backup, or delete the key if no node has run with it")
 	}
 	if _, err := os.Lstat(n.markerPath()); err == nil {
 		return fmt.Errorf("%s is the store of another node", n.StoreDir)
