@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,17 @@ type handoff struct {
 	Bytes     int64       `json:"bytes"`
 	SentBytes int64       `json:"sent_bytes"`
 	Copies    int         `json:"copies"`
+	Expires   time.Time   `json:"-"` // an estimate; the record has the exact time
+}
+
+// text gives the expiry as a date, which shows at once that 6m is no six months.
+func (h handoff) text() string {
+	text := fmt.Sprintf("Handed off %s, with %d copies on relays. It is safe to go offline.\ndelivery  %s\nroot      %s",
+		units.Size(h.Bytes), h.Copies, h.Delivery, h.Root)
+	if !h.Expires.IsZero() {
+		text += "\nexpires   " + when(h.Expires)
+	}
+	return text
 }
 
 func sendCommand() *cobra.Command {
@@ -52,9 +64,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 			if err != nil {
 				return err
 			}
-			return output.For(cmd).Result("handoff", done, fmt.Sprintf(
-				"Handed off %s, with %d copies on relays. It is safe to go offline.\ndelivery  %s\nroot      %s",
-				units.Size(done.Bytes), done.Copies, done.Delivery, done.Root))
+			return output.For(cmd).Result("handoff", done, done.text())
 		},
 	}
 	who.addFlags(cmd)
@@ -90,5 +100,9 @@ func send(ctx context.Context, user *account.Account, options sender.Options, wh
 		return handoff{}, err
 	}
 	sent, err := user.Send(ctx, options)
-	return handoff{sent.Delivery, sent.Root, sent.Bytes, user.Client.Link().Sent(), sent.Copies}, err
+	done := handoff{Delivery: sent.Delivery, Root: sent.Root, Bytes: sent.Bytes, SentBytes: user.Client.Link().Sent(), Copies: sent.Copies}
+	if options.Expires > 0 {
+		done.Expires = time.Now().Add(options.Expires)
+	}
+	return done, err
 }

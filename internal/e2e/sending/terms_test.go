@@ -1,6 +1,7 @@
 package sending
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -27,4 +28,8 @@ func TestANewExpiryCountsFromNow(t *testing.T) {
 	ct.Check(t, ct.Want("the expiry after a change of --keep", expire("--keep", "1m").Expires, changed.Expires))
 	ct.Check(t, ct.Want("the expiry that is never", expire("--expires", "0").Expires, time.Time{}))
 	ct.Receive(t, c.User("bob"), sent.Delivery, want)
+
+	if run := alice.Run(t.Context(), "send", path, "--to", "bob", "--expires", "6m"); !strings.Contains(run.Stdout, "\nexpires ") {
+		t.Errorf("a send does not say when it expires: %+v", run)
+	}
 }
