@@ -59,7 +59,7 @@ type run struct {
 // Run fails unless every recipient gets exactly its package after the kill, the
 // record says so, and every lot gets all its copies back. It needs Linux.
 func Run(ctx context.Context, config Config, done func(cluster.Phase)) (report Report, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience+3*config.Rest)
+	ctx, cancel := context.WithTimeout(ctx, patience+4*config.Rest)
 	defer cancel()
 	r := &run{Report: Report{Config: config}}
 	var users []string
@@ -76,11 +76,12 @@ func Run(ctx context.Context, config Config, done func(cluster.Phase)) (report R
 	if err := r.write(users); err != nil {
 		return Report{}, err
 	}
+	// The connections of the uploads close within two minutes, while the relays settle.
 	rest := func(ctx context.Context) error { return progress.Sleep(ctx, config.Rest) }
 	r.Phases, err = cluster.Measure(ctx, r.cluster.Nodes(), done,
 		cluster.Step{Name: "idle, empty", Do: rest},
 		cluster.Step{Name: "send", Do: r.each(r.send)},
-		cluster.Step{Name: "settle", Do: func(ctx context.Context) error { return progress.Sleep(ctx, config.Rest/2) }},
+		cluster.Step{Name: "settle", Do: func(ctx context.Context) error { return progress.Sleep(ctx, 2*config.Rest) }},
 		cluster.Step{Name: "idle, holding", Do: rest},
 		cluster.Step{Name: "kill", Do: r.kill},
 		cluster.Step{Name: "receive", Do: r.each(r.receive)},

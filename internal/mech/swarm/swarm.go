@@ -30,7 +30,7 @@ const (
 	maxSources = 1024
 	// tick is how often late pulls and paused peers are looked at.
 	tick = 50 * time.Millisecond
-	// The tick grows to this while no peer has anything to give. A lot that its
+	// The tick grows to this while nothing moves. A lot that its
 	// sender left behind stays reserved for half an hour.
 	slowestTick = 10 * time.Second
 )
@@ -79,6 +79,8 @@ type job struct {
 	sources    []*source
 	pulling    delivery.RowSet
 	supplied   time.Time // when a usable peer last had a row that it lacks
+	held       int       // rows, at the last step
+	moved      time.Time // when it was last ordered, being pulled, or gained a row
 }
 
 // New returns a swarm with nothing to fill.
@@ -125,7 +127,7 @@ func (s *Swarm) extend(lot *lotstore.Lot, peers []network.Peer, priority wire.Pr
 		}
 		s.jobs = slices.Insert(s.jobs, at, j)
 	}
-	j.supplied = time.Now()
+	j.supplied, j.moved = time.Now(), time.Now()
 	for _, peer := range peers {
 		s.join(j, peer)
 	}
@@ -219,7 +221,10 @@ func (s *Swarm) step(ctx context.Context) (pause time.Duration, more bool) {
 			p.cancel = cancel
 			s.start(func(context.Context) { s.run(pullCtx, p) })
 		}
-		pause = min(pause, max(now.Sub(j.supplied)/8, tick))
+		if progress.Rows.Len() != j.held || j.pulling.Len() > 0 {
+			j.held, j.moved = progress.Rows.Len(), now
+		}
+		pause = min(pause, max(now.Sub(j.moved)/8, tick))
 		return false
 	})
 	if len(s.pulls) > 0 {
