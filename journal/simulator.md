@@ -1,0 +1,37 @@
+# The simulator
+
+The problem: show that 300 deliveries survive a week on 2,000 and 20,000 relays, with the daemons'
+own decisions. That is 6 million copies and about 55 million repairs. `docs/simulation.md` has the
+results and what the model leaves out.
+
+## What to run for real
+
+A whole `repair.Duty` for each of 2,400 keepers would follow every holder of every delivery eight
+times over. So the rules of repair were split into functions of one stripe, which the daemon's `Duty`
+and the simulator both call, and the simulator keeps one view for each delivery. The price is that
+it can't find bugs in probes, audits or keepers that disagree. Tests on real processes cover those.
+
+Links are budgets of bytes for each tick, spent in order of priority. Reserving each link's next free
+moment would cost less, but has no priorities; it was not built. Deliveries decide in parallel, each
+with its own random source, and bytes move on one core, so a seed gives one result.
+
+The load is a steady state, with deliveries of all ages at the start. Uploading all 300 from an empty
+network would spend the first day below the peak.
+
+## Speed
+
+A repair costs about 80 µs of CPU, mostly in judging and noting a stripe's 210 copies. That is about
+26 CPU-seconds for a virtual hour, so a week is over an hour of CPU. I had planned on 30 µs. A
+network that can't keep up costs far more, because most orders are refused and picked again.
+
+## Wrong turns
+
+- I ran the trade-offs on a quarter of the relays with a quarter of the load, to save time. That is a
+  different network: a stripe then covers 42% of the relays, and the results were far worse. It
+  found a real defect (`placement.md`), and the trade-offs were run again at full size.
+- The first full runs were thrown away for that fix, and the next one on 2,000 relays for a slow pick.
+- The first outage test, under 4 hours into a run, was made good in about an hour, and I took that as
+  typical. Every relay still had room then. After two days the old relays are full, all repair goes
+  to the young ones, and the same outage takes longer.
+- The loss model found that a stripe of 4+3 lots was a little less safe than 6 TB in full stripes
+  (`geometry.md`).
