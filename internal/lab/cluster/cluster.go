@@ -137,6 +137,9 @@ func (c *Cluster) dev(ctx context.Context, verb string, flags ...string) error {
 	defer c.mu.Unlock()
 	for _, node := range described.Nodes {
 		if !slices.ContainsFunc(c.nodes, func(known *Node) bool { return known.Name == node.Name }) {
+			if node.process, err = os.FindProcess(node.FirstPID); err != nil {
+				return err
+			}
 			c.nodes = append(c.nodes, node)
 		}
 	}

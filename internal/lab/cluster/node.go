@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"baton/internal/mech/progress"
@@ -30,29 +31,39 @@ type Node struct {
 	Command        []string // may be changed before [Node.Restart]
 	FirstPID       int      `json:"pid"`
 
-	mu        sync.Mutex
-	restarted int // the pid of the latest restart
-	killed    bool
+	mu sync.Mutex
+	// process is a handle on the latest start. A bare pid may pass to a stranger
+	// once the node has ended.
+	process *os.Process
+	killed  bool
 }
 
 // PID returns the node's latest process id.
 func (n *Node) PID() int {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return cmp.Or(n.restarted, n.FirstPID)
+	if n.process == nil {
+		return 0
+	}
+	return n.process.Pid
+}
+
+// exists reports whether the latest process still runs, and whether it was killed.
+func (n *Node) exists() (exists, killed bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.process != nil && !errors.Is(n.process.Signal(syscall.Signal(0)), os.ErrProcessDone) && running(n.process.Pid), n.killed
 }
 
 // Alive reports whether the node's process exists, paused or not.
 func (n *Node) Alive() bool {
-	n.mu.Lock()
-	killed := n.killed
-	n.mu.Unlock()
-	return !killed && running(n.PID())
+	exists, killed := n.exists()
+	return exists && !killed
 }
 
 // Kill ends the node as a crash would, and returns when it is gone.
 func (n *Node) Kill() error {
-	if err := n.Signal(os.Kill); err != nil && n.Alive() {
+	if err := n.Signal(os.Kill); err != nil && !errors.Is(err, os.ErrProcessDone) && n.Alive() {
 		return err
 	}
 	for deadline := time.Now().Add(deathTimeout); n.Alive(); time.Sleep(pollEvery) {
@@ -77,11 +88,9 @@ func (n *Node) Signal(signal os.Signal) error {
 	if !n.Alive() {
 		return fmt.Errorf("%s: %w", n.Name, os.ErrProcessDone)
 	}
-	process, err := os.FindProcess(n.PID())
-	if err != nil {
-		return err
-	}
-	return errors.Join(process.Signal(signal), process.Release())
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.process.Signal(signal)
 }
 
 // Restart kills the node if it runs, and starts it on the same folder. It
@@ -103,7 +112,7 @@ func (n *Node) Restart(ctx context.Context) error {
 	}
 	go cmd.Wait() //nolint:errcheck // it only reaps the process
 	n.mu.Lock()
-	n.restarted, n.killed = cmd.Process.Pid, false
+	n.process, n.killed = cmd.Process, false
 	n.mu.Unlock()
 	return n.awaitListening(ctx)
 }
@@ -177,9 +186,7 @@ func (c *Cluster) Fullest(n int) []*Node {
 // Crashed returns the nodes that have ended, though nobody killed them.
 func (c *Cluster) Crashed() []*Node {
 	return slices.DeleteFunc(c.Nodes(), func(n *Node) bool {
-		n.mu.Lock()
-		killed := n.killed
-		n.mu.Unlock()
-		return killed || running(n.PID())
+		exists, killed := n.exists()
+		return killed || exists
 	})
 }
