@@ -114,6 +114,9 @@ func (a *actor) follow(ctx context.Context, node network.Peer, at roster.Cursor)
 	for told, wait := a.now(), true; ctx.Err() == nil; {
 		began := time.Now()
 		reply, err := a.poll(ctx, node, wire.WatchRequest{From: at, Wait: wait, Boot: told.boot})
+		if wire.Busy.Has(err) {
+			told, _ = a.checkIn(ctx, node, "check-in with dial-back") // the next poll asks again
+		}
 		if wait = err == nil; !wait {
 			_ = progress.Sleep(ctx, pace.Push+mathrand.N(pace.Push))
 			continue
