@@ -49,6 +49,6 @@ The usable capacity allows a third of the uplink for repair. But a new relay sta
 a symmetric link it needs a third of a mean life to fill. Over lifetimes that are exponential, such
 relays are 85% full on average even if their downlinks never rest. So the 85% limit has no slack
 where every relay is bound by a symmetric link, and the backlog check is what holds offers back.
-This is arithmetic. The simulator agrees in kind: at 71% full, 2,000 such relays had not made good
-the loss of a tenth of them after 76 minutes, where 20,000 nearly empty ones took 8. A run at the
+This is arithmetic. The simulator agrees in kind: at 71% full, 2,000 such relays made good
+the loss of a tenth of them in 84 minutes, where 20,000 nearly empty ones took 8. A run at the
 limit itself was cut short after 5 hours, too early to tell.
