@@ -99,13 +99,14 @@ func (u *upload) noPlace(l *lot, err error) {
 }
 
 // dropWorstSpare makes room for another spare in a lot that has the most, if a
-// holder has gained nothing for long.
+// holder has gained nothing for long. It waits until [upload.findStalls] has
+// stepped in, since each new spare would make the lot seem to move.
 func (u *upload) dropWorstSpare(l *lot) {
 	if len(l.holdings) < l.wanted+maxSpares {
 		return
 	}
 	for _, h := range l.holdings {
-		if !h.signed && h != l.direct && h.relay.idle > stallTime.Seconds() {
+		if h.stalled && !h.signed && h != l.direct && h.relay.idle > stallTime.Seconds() {
 			u.dismiss(h)
 			u.rest(h.relay, fmt.Errorf("%s takes lots and does not sign for them", h.relay.ID.Short()))
 			return
