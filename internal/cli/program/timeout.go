@@ -19,7 +19,7 @@ const (
 	// Patient is for work that waits out any passing trouble.
 	Patient time.Duration = 0
 	// Query is for all of a query, and keeps it within the promised 15 s.
-	Query = 13 * time.Second
+	Query = 11 * time.Second
 )
 
 // queryGap lets a long list go on past [Query] while its items keep coming.

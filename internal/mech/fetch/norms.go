@@ -15,6 +15,8 @@ const (
 	roomShare = 0.7
 	// Once one byte in this many may have come twice, holders get more time.
 	wasteShare = 100
+	// lastPatience bounds the silence of a holder that the whole fetch waits for.
+	lastPatience = 2 * time.Second
 )
 
 // norms say how attempts fare at present.
@@ -73,6 +75,10 @@ func (w *window) measure(now time.Time) norms {
 		// Holders keep seeming late, as they do on an overloaded machine.
 		doublings := min(over, 3)
 		n.piece, n.silence = n.piece<<doublings, max(n.silence, 5*leastPatience)<<doublings
+	}
+	if !w.waiting && len(w.attempts) <= maxRivals {
+		// The norms of a crowded link don't hold for its last pieces.
+		n.silence = min(n.silence, lastPatience+4*n.roundTrip)
 	}
 	return n
 }

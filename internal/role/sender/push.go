@@ -20,8 +20,12 @@ const (
 	socketBytes = 192 << 10
 )
 
+// Early races may add one byte in raceShare to the upload, or leastRaces pieces.
+const raceShare, leastRaces = 150, 2
+
 // A pusher holds the pieces on their way from the encoder to a holder.
 type pusher struct {
+	raced    int64 // second tries at the end
 	queue    []*parcel
 	inFlight map[*try]struct{}
 	pace     pace
@@ -227,11 +231,19 @@ func (u *upload) hurryLate(now time.Time) {
 		if t.hopeless(u.pace.patience()<<min(p.tries-1, 4), now) {
 			t.cancel()
 		} else if idle && !p.arrived && len(u.inFlight) < u.pace.Limit/2 && len(p.running) < maxRacers &&
-			t == p.running[len(p.running)-1] && age > u.pace.tailPatience() {
+			t == p.running[len(p.running)-1] && u.mayRace(age) {
 			p.avoid = t.to.relay
 			if entry := u.lot(p.lot).entry(p, now); entry != nil {
 				u.put(p, entry, now)
+				u.raced++
 			}
 		}
 	}
+}
+
+// mayRace reports whether a last piece of that age gets a second try. On a busy
+// machine many look late, so only a few may race before they are late by far.
+func (u *upload) mayRace(age time.Duration) bool {
+	budget := max(leastRaces, u.g.UploadBytes()/raceShare/int64(u.g.SealedBytes()))
+	return age > u.pace.patience() || u.raced < budget && age > u.pace.tailPatience()
 }
