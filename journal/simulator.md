@@ -1,7 +1,7 @@
 # The simulator
 
 The problem: show that 300 deliveries survive a week on 2,000 and 20,000 relays, with the daemons'
-own decisions. That is 6 million copies and about 55 million repairs. `docs/simulation.md` has the
+own decisions. That is 6 million copies and about 53 million repairs. `docs/simulation.md` has the
 results and what the model leaves out.
 
 ## What to run for real
@@ -21,7 +21,7 @@ network would spend the first day below the peak.
 ## Speed
 
 A repair costs about 80 µs of CPU, mostly in judging and noting a stripe's 210 copies. That is about
-26 CPU-seconds for a virtual hour, so a week is over an hour of CPU. I had planned on 30 µs. A
+26 CPU-seconds for a virtual hour, and a whole week with its outages took 2 hours of CPU. I had planned on 30 µs. A
 network that can't keep up costs far more, because most orders are refused and picked again.
 
 ## Wrong turns
