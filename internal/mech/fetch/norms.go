@@ -59,8 +59,9 @@ func (w *window) measure(now time.Time) norms {
 	}
 	n.ending = !w.waiting && max(rate, w.linkRate(now, n.roundTrip)) < roomShare*max(w.tuner.FullRate, float64(w.pieceBytes)/n.piece.Seconds())
 	n.queued = w.waiting && w.left > lateFactor*w.pieces
-	if n.ending && w.draining && w.tuner.FullRate > 0 {
-		// A fresh attempt no longer shares the link with a whole window.
+	if n.ending && w.draining && w.tuner.FullRate > 0 && w.tuner.Limit <= 2*mostFirstFlows {
+		// A fresh attempt no longer shares the link with a whole window. That is no
+		// gain where the link took very many flows, as each was held back by itself.
 		n.piece = min(n.piece, 4*n.roundTrip+timeFor(int64((len(anew)+1)*w.pieceBytes), w.tuner.FullRate))
 	}
 	if crowd && !n.ending {

@@ -92,7 +92,7 @@ func (t *Tuner) judge() {
 	if t.wait > 0 {
 		t.wait--
 	} else if !rising {
-		t.try(t.Limit / 2)
+		t.try(t.Limit * 2 / 3)
 	}
 }
 
