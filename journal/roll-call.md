@@ -47,3 +47,12 @@ times and stored 3.30 times.
   every package that it ever sent, if a relay kept one. A key wrapped for the sender would do the same.
 - **A source error does not cancel.** An unplugged disk looks like a changed source, and cancelling would
   throw away hours of upload. Only a hash or a listing that really differs ends the delivery.
+
+## Two livelocks with spares
+
+Both left a row on one holder that passed nothing on, while the sender swapped idle spares for ever and
+never served the lot itself. The fault runs found the first: dropping a spare reset the lot's stall timer. I
+deleted that line and believed it fixed, since 74 further runs were clean. The run on 1,000 machines found
+the second, in 74 of 300 sends: a spare was dropped after 10 s, and a stall needed 10 s and four round trips.
+On loopback those are the same, so no local run could show it. Now a spare is dropped only after the stall
+was handled, and a test holds that. Two timers that guard one condition should not have been independent.

@@ -54,3 +54,9 @@ and not cancelled, since the link is idle anyway.
 - A 1 MB package took 19 round trips. Sending the offer beside the roster fetch, and opening
   connections ahead, brought it to 17. Three go to the first contact with the record nodes, three to
   the first contact with the relays, and about four to slow start.
+
+## Racing has a budget
+
+On two busy cores, a 100 MB send uploaded 1.133 times the package, past the limit of 1.12. A starved machine
+makes many of the last pieces look late. Early races may now add a 150th of the upload, or two pieces. Twelve
+sends on two shared cores then uploaded 1.106 to 1.117 times.
