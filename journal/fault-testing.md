@@ -113,3 +113,37 @@ About 25 runs before these, while the lab was being written, are not counted; th
 - Secrets are sought on disks and in logs, not in traffic or memory, and keys of pieces are not among them.
 - A power cut here closes the node's connections, and tears no block. The links have no delay but that of queues.
 - Linearizability is checked for each recipient and for the delivery's state apart, not across them.
+
+## The check repeated on the final code
+
+Someone who wrote none of baton or the lab repeated the check, with new seeds. None of the five promises was broken,
+but the check did not pass: `unmended` and `hang` were broken. 684c9e9 differs from d5460bb in two lines that tune flows.
+
+| Where | baton at | Seeds | Handed off | Receipts | Records read | Broken |
+|---|---|---|---|---|---|---|
+| One machine, 3 runs at a time on 10 cores | d5460bb | 9100 to 9139 | 1,190 | 1,976 | 14,558 | `hang` 5 |
+| One machine, 2 at a time on 6 cores | 684c9e9 | 9200 to 9205 | 175 | 287 | 2,163 | none |
+| 24 machines | d5460bb | 9501 | 300 | 555 | 26,732 | `unmended` 27 |
+
+The 40 runs had 3,114 faults on live work and 70 liars. The 24 machines were 5 record nodes, 14 relays and 5 clients, with
+real timers and 1.9 GB of packages over 4 minutes. Unsynced writes were dropped twice on all relays, twice on all record
+nodes, and four times on one node. There were two one-way and two two-way partitions and four pauses. One relay was
+destroyed, one came back empty, and a record node started first on an old disk. Scripts added what `batonlab load` leaves out:
+a census at both cuts of the relays, and a search of 4.4 GB of nodes' files and logs for 633 secrets. After the faults, each record node
+was asked for each delivery, and all 1,500 answers came and were in order. The longest query took 11.0 s.
+
+- **Open: after all relays restart, repair waits five minutes.** Of 46 kept deliveries, 27 were still short 3 minutes after
+  the faults, two of them with one copy of a lot. All were whole 5 minutes after the faults. A run at 5773f4f showed the same wait.
+  The cause is read from the code: only the keepers' memory says that an upload is over, so after they all restart, a short
+  stripe counts as one that the sender is still filling. The runs on one machine scale that wait down, and so pass.
+- **Slow queries.** Four `inbox` commands took 15.2 to 18.7 s; three of them succeeded. At 5773f4f, where the limit was 13 s, five runs at a time on
+  10 cores gave 45 slow queries in 21 runs. The first ten of those seeds, two at a time, gave none. So the main cause is a starved machine.
+- **Bug 3 again**, in seed 9126.
+
+Two mistakes spoiled parts of the run on 24 machines at 5773f4f. A record node's backup was not synced before a power cut, and the node rightly refused to
+start on it. And the destroyed relay took its census with it, so that `copies` could not be judged.
+
+Gaps in the checker: a query may always exit with 75, so promise 3 is checked for wrong answers and not for missing ones.
+A failed cancel or revoke excuses a lost delivery, and a `custody` that never answers passes. Neither happened in the runs at d5460bb. Nothing watches
+the volunteers' fair shares. The deadline for each command is looser than the shared one, but apart from seed 9126 every transfer at d5460bb ended
+within 25 s of the faults. The 24 machines had no liars, overload, clock jumps or added delay, and their clients never lost power.
