@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/fault"
+	"baton/internal/mech/progress"
 )
 
 // lossRounds is how many wide searches in a row must find a row beyond repair
@@ -25,7 +26,7 @@ func (r *run) mend(ctx context.Context, w *row, take sink) error {
 				return err
 			}
 		}
-		if err := await(ctx, searching.done); err != nil {
+		if err := progress.Until(ctx, searching.done); err != nil {
 			return err
 		} else if errors.Is(searching.err, ErrReleased) {
 			return searching.err

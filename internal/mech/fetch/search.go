@@ -54,7 +54,7 @@ func (s *searcher) ask(wide bool) *search {
 }
 
 // ready waits until there is a point in asking for pieces.
-func (s *searcher) ready(ctx context.Context) error { return await(ctx, s.first) }
+func (s *searcher) ready(ctx context.Context) error { return progress.Until(ctx, s.first) }
 
 func (s *searcher) run(ctx context.Context) {
 	answered := sync.OnceFunc(func() { close(s.first) })
@@ -76,14 +76,5 @@ func (s *searcher) run(ctx context.Context) {
 func (s *searcher) awaitNeed(ctx context.Context) bool {
 	refresh := time.AfterFunc(refreshEvery, func() { s.ask(false) })
 	defer refresh.Stop()
-	return await(ctx, s.wake) == nil && ctx.Err() == nil
-}
-
-func await(ctx context.Context, signal <-chan struct{}) error {
-	select {
-	case <-signal:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return progress.Until(ctx, s.wake) == nil && ctx.Err() == nil
 }

@@ -182,16 +182,7 @@ func (s *send) fillLots(ctx context.Context, u *upload, resumed bool, named <-ch
 	if err := s.checkSource(ctx, u.encoder); err != nil {
 		return err
 	}
-	return await(ctx, named)
-}
-
-func await(ctx context.Context, done <-chan struct{}) error {
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return progress.Until(ctx, named)
 }
 
 // certify returns once a clean roll call is on record and with the keepers, and

@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/mech/progress"
 )
 
 const (
@@ -209,7 +210,7 @@ func (u *upload) signRoots(s *stripe) {
 	u.spawn(func() func() error {
 		roots, err := u.encoder.roots(s.index)
 		if err == nil {
-			err = await(ctx, u.confirmed)
+			err = progress.Until(ctx, u.confirmed)
 		}
 		return func() error {
 			if s.rooting = false; err != nil {
