@@ -1,0 +1,93 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/units"
+	"baton/internal/core/fault"
+	"baton/internal/lab/far"
+)
+
+func init() {
+	c := far.Config{Bytes: 500e6}
+	link, uplink := units.Rate(200e6/8), units.Rate(0)
+	cmd := &cobra.Command{
+		Use:   "far",
+		Short: "Time checked deliveries over long, lossy or broken links",
+		Long: "Far gives every process a network namespace, and delays, drops and throttles the packets between\n" +
+			"them. All senders send at once, and then all recipients receive. It needs root on Linux, with ip\n" +
+			"and nsenter. The last line is JSON.",
+		Args: cobra.NoArgs,
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			c.Mbit, c.RelayMbit = float64(link)*8/1e6, float64(uplink)*8/1e6
+			if c.Sites && !cmd.Flags().Changed("rtt") {
+				c.Trip = 0
+			}
+			return checkFar(c)
+		},
+	}
+	isolated(cmd, &c.Config, func() error { return playFar(cmd, c) })
+	flags := cmd.Flags()
+	flags.Var((*units.Size)(&c.Bytes), "size", "of each package")
+	flags.Var(&link, "link", "each user's rate, each way, with IP headers")
+	flags.DurationVar(&c.Trip, "rtt", 200*time.Millisecond, "the round trip of each user's link; with --sites, none unless given")
+	flags.Float64Var(&c.LossPercent, "loss", 0, "the `PERCENT` of packets that each user's link loses, each way")
+	flags.IntVar(&c.MTU, "mtu", 1500, "the users' largest packet, in bytes")
+	flags.DurationVar(&c.Queue, "queue", 50*time.Millisecond, "how much a link queues before it drops")
+	flags.StringVar(&c.Congestion, "congestion", "bbr", "bbr or cubic, on every host, whatever a socket asks for")
+	flags.IntVar(&c.Relays, "relays", 12, "beside 5 record nodes")
+	flags.Var(&uplink, "uplink", "each relay's rate (default 1Gbit, or with --sites a mix of 100, 250 and 600Mbit)")
+	flags.BoolVar(&c.Sites, "sites", false, "spread everybody over three sites that are 80, 160 and 250 ms apart")
+	flags.Float64Var(&c.BrokenPercent, "broken", 0, "the `PERCENT` of relays whose paths to half of the relays and users are dead or very lossy")
+	flags.IntVar(&c.Senders, "senders", 1, "who send at once")
+	flags.IntVar(&c.Recipients, "recipients", 1, "of each sender")
+	flags.BoolVar(&c.SendOnly, "send-only", false, "end after the handoffs")
+	flags.DurationVar(&c.Timeout, "timeout", 5*time.Minute, "after which a command is ended, with its stacks in its log")
+	flags.Uint64Var(&c.Seed, "seed", 1, "of the data and the broken paths")
+	flags.StringVar(&c.Logs, "keep", "", "a `DIR` for every process's log, and the list of relays")
+	root.AddCommand(cmd)
+}
+
+func checkFar(c far.Config) error {
+	switch {
+	case c.Bytes < 1 || c.Senders < 1 || c.Recipients < 1 || c.Relays < 3:
+		return fault.Usage.Errorf("a run needs a byte, a sender, a recipient and three relays at least")
+	case c.Mbit <= 0 || c.Timeout <= 0 || c.Trip < 0 || c.Queue < 0:
+		return fault.Usage.Errorf("--link and --timeout must be above 0, and --rtt and --queue can't be negative")
+	case c.LossPercent < 0 || c.LossPercent > 50 || c.BrokenPercent < 0 || c.BrokenPercent > 100:
+		return fault.Usage.Errorf("--loss must be 0 to 50, and --broken 0 to 100")
+	case c.MTU < 576 || c.MTU > 9000:
+		return fault.Usage.Errorf("--mtu must be 576 to 9000")
+	case c.Congestion != "bbr" && c.Congestion != "cubic":
+		return fault.Usage.Errorf("--congestion must be bbr or cubic")
+	}
+	return nil
+}
+
+func playFar(cmd *cobra.Command, c far.Config) error {
+	if c.Logs != "" {
+		if err := os.MkdirAll(c.Logs, 0o755); err != nil {
+			return err
+		}
+	}
+	report, err := far.Run(cmd.Context(), c)
+	if err != nil {
+		return err
+	}
+	printer := output.For(cmd)
+	if !printer.JSON {
+		if err := printer.Result("far", report, report.Text()); err != nil {
+			return err
+		}
+	}
+	printer.JSON = true
+	if err := printer.Result("far", report, ""); err != nil || report.Failures() == 0 {
+		return err
+	}
+	return fmt.Errorf("%d transfers failed", report.Failures())
+}

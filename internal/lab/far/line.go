@@ -1,0 +1,72 @@
+package far
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// leastQueueBytes lets a slow line hold a few of the largest packets.
+const leastQueueBytes = 72_000
+
+// A line is one direction of a host's link. It sends at its rate, and drops what
+// would wait longer than its queue. Times count from the start of the run.
+type line struct {
+	bytesPerSecond float64
+	queue          time.Duration
+	free           time.Duration // when the last packet has left
+}
+
+func newLine(bytesPerSecond float64, queue time.Duration) line {
+	l := line{bytesPerSecond: bytesPerSecond}
+	l.queue = max(queue, l.takes(leastQueueBytes))
+	return l
+}
+
+func (l *line) takes(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / l.bytesPerSecond * float64(time.Second))
+}
+
+// pass returns when a packet that comes at a time has left, or false if it is dropped.
+func (l *line) pass(at time.Duration, bytes int) (time.Duration, bool) {
+	if l.free-at > l.queue {
+		return 0, false
+	}
+	l.free = max(l.free, at) + l.takes(bytes)
+	return l.free, true
+}
+
+// siteTrips are the round trips between the three sites.
+var siteTrips = [3][3]time.Duration{
+	{0, 80 * time.Millisecond, 160 * time.Millisecond},
+	{80 * time.Millisecond, 0, 250 * time.Millisecond},
+	{160 * time.Millisecond, 250 * time.Millisecond, 0},
+}
+
+// A place is where a host stands in the network.
+type place struct {
+	number int
+	site   int
+	trip   time.Duration // that its own link adds to a round trip
+	loss   float64       // the share of the packets that its own link loses, each way
+	broken bool          // half of its paths are dead or very lossy
+	sound  bool          // no broken host has trouble with it
+}
+
+// brokenLoss is that of a broken path that is not dead.
+const brokenLoss = 0.4
+
+// path returns the one-way delay and the loss between two places, alike both ways.
+func path(a, b place, seed uint64) (delay time.Duration, loss float64) {
+	delay, loss = (a.trip+b.trip+siteTrips[a.site][b.site])/2, 1-(1-a.loss)*(1-b.loss)
+	if (a.broken || b.broken) && !a.sound && !b.sound {
+		var pair rand.PCG
+		pair.Seed(seed, uint64(min(a.number, b.number))<<32|uint64(max(a.number, b.number)))
+		switch pair.Uint64() % 6 {
+		case 0, 1:
+			loss = 1
+		case 2:
+			loss = brokenLoss
+		}
+	}
+	return delay, loss
+}

@@ -1,0 +1,60 @@
+// Package hosted sets a baton network up as its operators would, with every
+// process on a host of its own. A host is a network namespace, and the caller
+// links them. It needs root on Linux, in network and mount namespaces of its own.
+package hosted
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	namespaceDir = "/run/netns"
+	setUpsAtOnce = 16
+)
+
+// A Host is a network namespace.
+type Host struct {
+	Name, Addr string
+	Mbit       float64 // the rate of its link
+}
+
+// Prepare hides the machine's list of namespaces, so that runs don't meet.
+func Prepare(ctx context.Context) error {
+	return Script(ctx, fmt.Sprintf("mkdir -p %[1]s; mount -t tmpfs tmpfs %[1]s", namespaceDir))
+}
+
+// NewHost makes the nth host, counting from 1, with no link yet. Its address is in
+// the range that RFC 2544 sets aside for benchmarks.
+func NewHost(ctx context.Context, n int, mbit float64) (*Host, error) {
+	h := &Host{Name: fmt.Sprint("host", n), Addr: fmt.Sprintf("198.18.%d.%d", 1+n/200, 1+n%200), Mbit: mbit}
+	return h, Script(ctx, fmt.Sprintf("ip netns add %[1]s; ip -n %[1]s link set lo up", h.Name))
+}
+
+// Enter returns the words that run a command on h.
+func (h *Host) Enter() []string {
+	return []string{"nsenter", "--net=" + filepath.Join(namespaceDir, h.Name)}
+}
+
+// Script runs shell commands that set up links, and stops at the first that fails.
+func Script(ctx context.Context, text string) error {
+	if out, err := exec.CommandContext(ctx, "sh", "-ec", text).CombinedOutput(); err != nil {
+		return fmt.Errorf("set up the links: %w: %s", err, strings.TrimSpace(string(out)))
+	}
+	return nil
+}
+
+// Each runs do for 0 to n-1, a few at a time.
+func Each(n int, do func(i int) error) error {
+	var group errgroup.Group
+	group.SetLimit(setUpsAtOnce)
+	for i := range n {
+		group.Go(func() error { return do(i) })
+	}
+	return group.Wait()
+}
