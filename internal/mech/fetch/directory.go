@@ -26,17 +26,18 @@ const (
 
 // A relay is what the fetcher has seen of one holder. The directory's lock guards it.
 type relay struct {
-	peer     network.Peer
-	weight   float64       // how many pieces it takes for each that a slow relay does
-	active   []time.Time   // when its running attempts began
-	pace     time.Duration // its recent time for a piece; 0 if unknown
-	paceAt   time.Time
-	warm     bool // it has answered, so a connection is likely open
-	failures int  // in a row
-	restEnd  time.Time
-	trouble  error // why it rests
-	shunned  bool  // it has sent wrong bytes
-	audited  time.Time
+	peer      network.Peer
+	weight    float64       // how many pieces it takes for each that a slow relay does
+	active    []time.Time   // when its running attempts began
+	pace      time.Duration // its recent time for a piece; 0 if unknown
+	paceAt    time.Time
+	warm      bool // it has answered, so a connection is likely open
+	failures  int  // in a row
+	restEnd   time.Time
+	trouble   error     // why it rests
+	busySince time.Time // its first "busy" since it last gave a piece
+	shunned   bool      // it has sent wrong bytes
+	audited   time.Time
 }
 
 // A directory knows each lot's holders, and chooses among them.
@@ -102,7 +103,7 @@ func (d *directory) pick(p *piece, asked []*relay, normal norms, now time.Time) 
 	defer d.mu.Unlock()
 	for _, r := range d.former[p.Lot] {
 		if !slices.Contains(d.lots[p.Lot], r) {
-			p.note(r, r.peer, errGone)
+			p.note(r, r.peer, errGone, now)
 		}
 	}
 	least := math.Inf(1)
@@ -110,8 +111,8 @@ func (d *directory) pick(p *piece, asked []*relay, normal norms, now time.Time) 
 		switch {
 		case slices.Contains(asked, r) || p.gaveUpOn(r):
 		case now.Before(r.restEnd):
-			p.note(r, r.peer, r.trouble)
-			c.busy = c.busy || wire.Busy.Has(r.trouble)
+			p.note(r, r.peer, r.trouble, now)
+			c.busy = c.busy || wire.Busy.Has(r.trouble) && now.Sub(r.busySince) < stallTime
 		default:
 			if cost := r.cost(normal, now); cost < least {
 				least, c.relay, c.peer = cost, r, r.peer
@@ -171,6 +172,9 @@ func (d *directory) finish(r *relay, lot int, began time.Time, pace time.Duratio
 		d.lots[lot] = slices.DeleteFunc(d.lots[lot], func(held *relay) bool { return held == r })
 		d.former[lot] = with(d.former[lot], r)
 	case wire.Busy.Has(err):
+		if r.busySince.IsZero() {
+			r.busySince = now
+		}
 		r.trouble, r.restEnd = err, now.Add(min(max(refusal.RetryAfter, firstRest/8), longestRest))
 	case !now.Before(r.restEnd): // attempts that fail together count once
 		r.trouble, r.restEnd = err, now.Add(min(firstRest<<min(r.failures, 8), longestRest))
@@ -179,10 +183,12 @@ func (d *directory) finish(r *relay, lot int, began time.Time, pace time.Duratio
 }
 
 // answered notes that r gave what it was asked for.
-func (d *directory) answered(r *relay) {
+func (d *directory) answered(r *relay, withBytes bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	r.warm, r.failures = true, 0
+	if r.warm, r.failures = true, 0; withBytes {
+		r.busySince = time.Time{}
+	}
 }
 
 // mayAudit reports whether r is due another audit, and whether it is its first.
@@ -204,9 +210,9 @@ func (d *directory) promising(p *piece) bool {
 	return slices.ContainsFunc(d.lots[p.Lot], func(r *relay) bool { return r.failures == 0 && !p.gaveUpOn(r) })
 }
 
-// hopeless reports whether every known holder of p has shown that it has no good copy.
-func (d *directory) hopeless(p *piece) bool {
+// outlook is [piece.outlook] for p's known holders.
+func (d *directory) outlook(p *piece, timers network.Timers) outlook {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return !slices.ContainsFunc(d.lots[p.Lot], func(r *relay) bool { return !p.refutes(r) })
+	return p.outlook(d.lots[p.Lot], timers, time.Now())
 }

@@ -210,6 +210,75 @@ func TestDataThatIsGoneIsReportedAsLost(t *testing.T) {
 	}
 }
 
+func busy(int, int) error { return wire.Busy.Refuse("ask again soon") }
+
+// evadingHolder damages every copy but those of one relay, which holds every lot.
+func evadingHolder(w *world, refuse func(int, int) error) *mock {
+	for _, m := range w.relays {
+		m.garble = always
+	}
+	w.relays[0].garble, w.relays[0].refuse = nil, refuse
+	return w.relays[0]
+}
+
+func TestAHolderThatOnlyEvadesDoesNotHideALoss(t *testing.T) {
+	for _, code := range []wire.Code{wire.Busy, wire.Unavailable, wire.Released, wire.Forbidden, "gibberish"} {
+		for _, indexes := range [][]int{nil, {0}} {
+			t.Run(string(code), func(t *testing.T) {
+				inWorld(t, small(), 3, func(t *testing.T, w *world) {
+					evadingHolder(w, func(int, int) error { return code.Refuse("not now") })
+					end := w.fetch(t, 3*time.Minute, indexes...)
+					if !fault.Later.Has(end.err) || end.took < 2*time.Minute {
+						t.Fatalf("got %v after %s", end.err, end.took)
+					}
+					mustSay(t, end.err.Error(), "probably lost", "relay-0 ("+string(code), "sent wrong bytes")
+				})
+			})
+		}
+	}
+}
+
+func TestHoldersThatLeftDoNotHideALoss(t *testing.T) {
+	inWorld(t, small(), 3, func(t *testing.T, w *world) {
+		w.relays[0].refuse, w.relays[1].dead, w.relays[2].refuse = gone, true, busy
+		end := w.fetch(t, 11*time.Minute, 0)
+		if !fault.Later.Has(end.err) || end.took < 10*time.Minute {
+			t.Fatalf("got %v after %s", end.err, end.took)
+		}
+		mustSay(t, end.err.Error(), "probably lost", "relay-1 (can't be reached)")
+	})
+}
+
+func TestTheLastGoodHolderIsWaitedFor(t *testing.T) {
+	troubles := map[string]func(w *world, last *mock){
+		"busy for a while": func(w *world, last *mock) { w.after(110*time.Second, func() { last.refuse = nil }) },
+		"away for a while": func(w *world, last *mock) {
+			w.after(time.Minute, func() { last.dead = true })
+			w.after(8*time.Minute, func() { last.dead = false })
+			w.after(9*time.Minute, func() { last.refuse = nil })
+		},
+		"slow": func(_ *world, last *mock) { last.refuse, last.uplink = nil, 16<<10 },
+	}
+	for name, trouble := range troubles {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, small(), 3, func(t *testing.T, w *world) {
+				trouble(w, evadingHolder(w, busy))
+				w.fetch(t, time.Hour).mustSucceed(t, 15*time.Minute, 10)
+			})
+		})
+	}
+}
+
+func TestAnOverloadAloneIsNoLoss(t *testing.T) {
+	inWorld(t, small(), 3, func(t *testing.T, w *world) {
+		for _, m := range w.relays {
+			m.refuse = busy
+			w.after(12*time.Minute, func() { m.refuse = nil })
+		}
+		w.fetch(t, time.Hour, 0).mustSucceed(t, 13*time.Minute, 0.1)
+	})
+}
+
 func TestUnreachableHoldersAreWaitedFor(t *testing.T) {
 	inWorld(t, small(), 8, func(t *testing.T, w *world) {
 		for _, m := range w.relays {

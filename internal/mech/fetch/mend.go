@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/core/fault"
 	"baton/internal/mech/progress"
 )
 
@@ -34,12 +33,16 @@ func (r *run) mend(ctx context.Context, w *row, take sink) error {
 		if err := r.retry(ctx, w, round, take); err != nil || len(w.missing) == 0 {
 			return err
 		}
-		if p := r.beyondRepair(w); p == nil || !searching.wide || searching.err != nil {
+		loss := r.loss(w)
+		if loss == nil {
 			lost = 0
-			r.cfg.Progress.Wait(r.whyWait(w))
-		} else if lost++; lost == lossRounds {
-			return fault.Integrity.Errorf("%s can't be recovered, and too little of its row is left to rebuild it: %s", r.name(p), p.account())
+		} else if searching.wide && searching.err == nil {
+			lost++
 		}
+		if lost == lossRounds {
+			return loss
+		}
+		r.cfg.Progress.Wait(r.whyWait(w))
 	}
 	return nil
 }
@@ -49,8 +52,8 @@ func (r *run) mend(ctx context.Context, w *row, take sink) error {
 func (r *run) whyWait(w *row) string {
 	first := w.missing[0]
 	why := fmt.Sprintf("no holder gives %s right now: %s", r.name(first), first.account())
-	away := slices.IndexFunc(w.pieces, func(p *piece) bool { return len(p.tried) > 0 && !r.has(p) && !r.holders.hopeless(p) })
-	if away >= 0 && r.holders.hopeless(first) {
+	away := slices.IndexFunc(w.pieces, func(p *piece) bool { return len(p.tried) > 0 && !r.has(p) && r.outlook(p) != hopeless })
+	if away >= 0 && r.outlook(first) == hopeless {
 		why += fmt.Sprintf("; it may yet be rebuilt with %s: %s", r.name(w.pieces[away]), w.pieces[away].account())
 	}
 	return why
@@ -93,20 +96,4 @@ func (r *run) hasRest(w *row) bool {
 	return !slices.ContainsFunc(w.pieces[:r.cfg.Geometry.Data], func(p *piece) bool {
 		return !slices.Contains(w.missing, p) && !r.has(p)
 	})
-}
-
-// beyondRepair returns a missing piece that could not be had even if every
-// holder that is out of reach came back, or nil.
-func (r *run) beyondRepair(w *row) *piece {
-	var gone []*piece
-	for _, p := range w.pieces {
-		if (slices.Contains(w.missing, p) || !r.has(p)) && r.holders.hopeless(p) {
-			gone = append(gone, p)
-		}
-	}
-	i := slices.IndexFunc(gone, func(p *piece) bool { return slices.Contains(w.missing, p) })
-	if i < 0 || len(gone) <= r.cfg.Geometry.Parity {
-		return nil
-	}
-	return gone[i]
 }

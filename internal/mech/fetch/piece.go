@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
@@ -28,24 +29,32 @@ type piece struct {
 }
 
 type tried struct {
-	relay *relay
-	peer  network.Peer
-	err   error // the last
-	wrong int   // times that it sent wrong bytes
+	relay  *relay
+	peer   network.Peer
+	err    error     // the last
+	wrong  int       // times that it sent wrong bytes
+	since  time.Time // when it began to fail without refuting the piece
+	silent bool      // some failure of its was no refusal
 }
 
 func (p *piece) find(r *relay) int {
 	return slices.IndexFunc(p.tried, func(t tried) bool { return t.relay == r })
 }
 
-func (p *piece) note(r *relay, peer network.Peer, err error) {
+func (p *piece) note(r *relay, peer network.Peer, err error, now time.Time) {
 	i := p.find(r)
 	if i < 0 {
 		i, p.tried = len(p.tried), append(p.tried, tried{relay: r})
 	}
-	p.tried[i].peer, p.tried[i].err = peer, err
-	if errors.Is(err, errWrongBytes) {
-		p.tried[i].wrong++
+	t := &p.tried[i]
+	if t.err == nil || refutes(err) != refutes(t.err) {
+		t.since = now
+	}
+	if !refuses(err) {
+		t.silent = true
+	}
+	if t.peer, t.err = peer, err; errors.Is(err, errWrongBytes) {
+		t.wrong++
 	}
 }
 
@@ -53,13 +62,6 @@ func (p *piece) note(r *relay, peer network.Peer, err error) {
 func (p *piece) gaveUpOn(r *relay) bool {
 	i := p.find(r)
 	return i >= 0 && p.tried[i].wrong > p.retries
-}
-
-// refutes reports whether r's last answer shows that it has no good copy of p,
-// as opposed to being out of reach.
-func (p *piece) refutes(r *relay) bool {
-	i := p.find(r)
-	return i >= 0 && (errors.Is(p.tried[i].err, errWrongBytes) || wire.Unknown.Has(p.tried[i].err))
 }
 
 // account names the relays that were tried, and what came of each.

@@ -162,7 +162,7 @@ func (r *race) finish(a *attempt) error {
 	pace, failure := time.Duration(0), a.err
 	switch {
 	case a.err == nil:
-		r.holders.answered(a.relay)
+		r.holders.answered(a.relay, a.size > 0)
 		if whole {
 			pace = s.elapsed
 		}
@@ -187,7 +187,7 @@ func (r *race) blame(a *attempt, now time.Time) error {
 	if errors.Is(a.err, errOvertaken) {
 		a.err = errStalled
 	}
-	r.piece.note(a.relay, a.peer, a.err)
+	r.piece.note(a.relay, a.peer, a.err, now)
 	refusal, _ := errors.AsType[*wire.Refusal](a.err)
 	switch {
 	case wire.Released.Has(a.err) && refusal.Release.Check(r.cfg.Network, r.cfg.Delivery) == nil:

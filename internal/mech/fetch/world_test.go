@@ -293,7 +293,7 @@ func (w *world) fetch(t *testing.T, limit time.Duration, indexes ...int) ending 
 		}
 	})
 	f := New(ctx, Config{
-		Network: &network.Network{Records: make([]network.Peer, 1)}, Delivery: testDelivery, Geometry: w.g, LotRoots: w.roots,
+		Network: &network.Network{Records: make([]network.Peer, 1), Timers: network.DefaultTimers(1)}, Delivery: testDelivery, Geometry: w.g, LotRoots: w.roots,
 		Relays: w, RoundTrip: w.roundTrip, MaxFlows: 512, Progress: w.tracker,
 	})
 	defer f.Close()

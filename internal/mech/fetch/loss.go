@@ -1,0 +1,91 @@
+package fetch
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+)
+
+// These outlast a holder's rests and the pauses between searches, which a
+// network's time scale does not shorten.
+const leastForRefusals, leastForSilence = 15 * time.Second, 45 * time.Second
+
+// An outlook is what may still be hoped of a piece's holders, best first.
+type outlook int
+
+const (
+	hopeful  outlook = iota
+	doubtful         // one has no good copy, and the others have given nothing for long
+	hopeless         // each has shown that it has no good copy
+)
+
+// refutes reports whether err shows that a holder has no good copy.
+func refutes(err error) bool { return errors.Is(err, errWrongBytes) || wire.Unknown.Has(err) }
+
+func refuses(err error) bool {
+	_, refused := errors.AsType[*wire.Refusal](err)
+	return refused
+}
+
+// outlook judges p by its holders' answers. A liar need never admit that it has no
+// good copy, and neither does a relay that has left. So once one copy is known to be
+// bad, the others get a limited time: a lone holder that keeps refusing as long as
+// the network gives a reboot, and any others as long as lies between two audits.
+// Without a bad copy it is an outage or an overload, and those are waited out.
+func (p *piece) outlook(holders []*relay, timers network.Timers, now time.Time) outlook {
+	var open []tried
+	for _, r := range holders {
+		if i := p.find(r); i < 0 {
+			return hopeful
+		} else if !refutes(p.tried[i].err) {
+			open = append(open, p.tried[i])
+		}
+	}
+	if len(open) == 0 {
+		return hopeless
+	}
+	patience := max(timers.Audit, leastForSilence)
+	if len(open) == 1 && !open[0].silent {
+		patience = max(timers.Grace, leastForRefusals)
+	}
+	if !slices.ContainsFunc(p.tried, func(t tried) bool { return refutes(t.err) }) ||
+		slices.ContainsFunc(open, func(t tried) bool { return now.Sub(t.since) < patience }) {
+		return hopeful
+	}
+	return doubtful
+}
+
+func (r *run) outlook(p *piece) outlook { return r.holders.outlook(p, r.cfg.Network.Timers) }
+
+// loss returns why w can't be completed, or nil while it may be. The error is of
+// class [fault.Integrity] only if no holder's return could change that.
+func (r *run) loss(w *row) error {
+	if p := r.beyondRepair(w, hopeless); p != nil {
+		return fault.Integrity.Errorf("%s can't be recovered, and too little of its row is left to rebuild it: %s", r.name(p), p.account())
+	}
+	if p := r.beyondRepair(w, doubtful); p != nil {
+		err := fault.Later.Errorf("%s is probably lost: copies of it and of its row are bad, and the other holders have given nothing for too long: %s", r.name(p), p.account())
+		return fault.WithHint(err, "ask the sender to send it again, or run the same command later to go on from here")
+	}
+	return nil
+}
+
+// beyondRepair returns a missing piece if its outlook is least or worse, and so is
+// that of more pieces than w has parity. Otherwise it returns nil.
+func (r *run) beyondRepair(w *row, least outlook) *piece {
+	var gone []*piece
+	for _, p := range w.pieces {
+		if (slices.Contains(w.missing, p) || !r.has(p)) && r.outlook(p) >= least {
+			gone = append(gone, p)
+		}
+	}
+	i := slices.IndexFunc(gone, func(p *piece) bool { return slices.Contains(w.missing, p) })
+	if i < 0 || len(gone) <= r.cfg.Geometry.Parity {
+		return nil
+	}
+	return gone[i]
+}
