@@ -16,6 +16,8 @@ const (
 	// fewEntries are synced one by one. Syncing the whole file system instead
 	// would also wait for what other programs have written.
 	fewEntries = 256
+	// Syncing one more file takes about as long as writing this much.
+	entrySyncBytes = 64 << 10
 
 	// timeSlack is FAT's rounding.
 	timeSlack = 2 * time.Second
@@ -58,8 +60,10 @@ func (d *Dest) commitStage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := d.area.mark(sealedMark); err != nil {
-		return err
+	if plan[0] != absent { // or else it is one rename, which leaves nothing to resume
+		if err := d.area.mark(sealedMark); err != nil {
+			return err
+		}
 	}
 	if err := d.publish(ctx, plan); err != nil {
 		return err
@@ -78,7 +82,7 @@ func (d *Dest) syncExisting(ctx context.Context) error {
 
 func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {
 	defer t.Release()
-	if len(d.listing.Entries) > fewEntries && d.volume.isLocal(d.area.dirPath) {
+	if d.syncAllIsCheaper() {
 		return tree.Failure("sync", d.final.tree.Path(0), d.volume.syncAll(d.area.since))
 	}
 	return tree.Each(ctx, len(d.listing.Entries), func(i int) error {
@@ -94,6 +98,22 @@ func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {
 		}
 		return tree.Failure("sync", d.final.tree.Path(i), err)
 	})
+}
+
+// syncAllIsCheaper weighs a call for each wanted entry against what other programs
+// have left unwritten.
+func (d *Dest) syncAllIsCheaper() bool {
+	var entries, cachedBytes int64
+	for i := range d.listing.Entries {
+		if !d.only.Has(i) {
+			continue
+		}
+		if entries++; d.listing.Entries[i].Size < largeFileBytes {
+			cachedBytes += d.listing.Entries[i].Size
+		}
+	}
+	return entries > fewEntries && d.volume.isLocal(d.area.dirPath) &&
+		d.volume.unwrittenBytes()-cachedBytes < entries*entrySyncBytes
 }
 
 // complete gives the files their times and modes, and then makes the links.

@@ -77,6 +77,25 @@ func TestModesAndTimes(t *testing.T) {
 	}
 }
 
+func TestOtherProgramsWritesAreNotWaitedFor(t *testing.T) {
+	content := files{}
+	for i := range 300 {
+		content[fmt.Sprint("film/", i)] = "x"
+	}
+	var synced atomic.Int64
+	pack(t, content).mustReceive(t, t.TempDir(), Options{}, spy{unwritten: 1 << 30, before: func(call, _ string) error {
+		if call == "syncFile" {
+			synced.Add(1)
+		} else if call == "syncAll" {
+			t.Error("the whole file system was synced")
+		}
+		return nil
+	}})
+	if synced.Load() != 300 {
+		t.Errorf("%d of 300 files were synced", synced.Load())
+	}
+}
+
 func TestManyFilesNeedFewHandlesAndOneSync(t *testing.T) {
 	content := files{}
 	for i := range 1500 {

@@ -129,7 +129,8 @@ func (p *parcel) mustReceive(t *testing.T, dir string, opts Options, v volume) i
 // spy is the real disk, with a function that is asked before each call and may fail it.
 type spy struct {
 	disk
-	before func(call, name string) error
+	before    func(call, name string) error
+	unwritten int64
 }
 
 func (s spy) around(call, name string, do func() error) error {
@@ -195,6 +196,8 @@ func (s spy) syncFolder(in tree.Parent, name string) error {
 
 // syncAll is not passed on, so that tests don't wait for other programs' writes.
 func (s spy) syncAll(*os.File) error { return s.before("syncAll", "") }
+
+func (s spy) unwrittenBytes() int64 { return s.unwritten }
 
 func (spy) isLocal(string) bool { return true }
 

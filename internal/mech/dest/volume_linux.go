@@ -2,8 +2,10 @@ package dest
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -41,6 +43,18 @@ func (disk) reserve(f *os.File, size int64) error {
 }
 
 func (disk) syncAll(f *os.File) error { return unix.Syncfs(int(f.Fd())) }
+
+func (disk) unwrittenBytes() (bytes int64) {
+	info, _ := os.ReadFile("/proc/meminfo")
+	for line := range strings.Lines(string(info)) {
+		var name string
+		var kibibytes int64
+		if _, err := fmt.Sscan(line, &name, &kibibytes); err == nil && (name == "Dirty:" || name == "Writeback:") {
+			bytes += kibibytes << 10
+		}
+	}
+	return bytes
+}
 
 // stopReadahead keeps reads from caching blocks that direct writes are about to fill.
 func stopReadahead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
