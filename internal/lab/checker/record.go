@@ -87,6 +87,34 @@ func (t *timeline) read(by command, s step) {
 	*t = append(*t, porcupine.Operation{Input: s, Call: by.start.UnixNano(), Return: by.end.UnixNano()})
 }
 
+// essence returns a timeline with the same verdict, which is quick to reach however
+// many read at once. As a record only grows, the moments at which it gives one answer
+// form one stretch of time. So of the reads with that answer, all fit if the first to
+// end and the last to start do.
+func (t timeline) essence() (kept timeline) {
+	firstEnd, lastStart := map[step]int{}, map[step]int{}
+	answer := func(op porcupine.Operation) step {
+		s := op.Input.(step)
+		s.by = ""
+		return s
+	}
+	for i, op := range t {
+		s := answer(op)
+		if first, seen := firstEnd[s]; !seen || op.Return < t[first].Return {
+			firstEnd[s] = i
+		}
+		if last, seen := lastStart[s]; !seen || op.Call > t[last].Call {
+			lastStart[s] = i
+		}
+	}
+	for i, op := range t {
+		if s := answer(op); s.write || firstEnd[s] == i || lastStart[s] == i {
+			kept = append(kept, op)
+		}
+	}
+	return kept
+}
+
 func (t timeline) String() string {
 	var text strings.Builder
 	for _, op := range slices.SortedFunc(slices.Values(t), func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) }) {
@@ -112,8 +140,8 @@ func (c *checker) checkOrder(d *delivery) {
 	}
 	for whose, t := range timelines {
 		c.Counts["records checked for order"]++
-		if verdict := porcupine.CheckOperationsTimeout(model, t, time.Minute); verdict != porcupine.Ok {
-			c.broke(Stale, "the record of %.12s in %.12s is %s:%s", whose, d.id, verdict, t)
+		if verdict := porcupine.CheckOperationsTimeout(model, t.essence(), time.Minute); verdict != porcupine.Ok {
+			c.broke(Stale, "the record of %.12s in %.12s is %s:%s", whose, d.id, verdict, t.essence())
 		}
 	}
 }
