@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/units"
+	"baton/internal/core/fault"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/history"
 	"baton/internal/lab/load"
@@ -20,6 +22,7 @@ type loadFlags struct {
 	baton, usersFile, historyFile string
 	scriptFile                    string
 	start                         int64
+	cued                          bool
 }
 
 func init() {
@@ -43,6 +46,8 @@ func init() {
 	flags.StringVar(&f.baton, "baton", "baton", "the `PROGRAM` to run")
 	flags.StringVar(&f.Dir, "dir", "", "the `DIR` in which to make the temporary folder")
 	flags.Int64Var(&f.start, "start", 0, "when the plan starts, in Unix `SECONDS` (default now)")
+	flags.BoolVar(&f.cued, "cued", false, "write the script's sources, print \"ready\", and then read --start from standard input")
+	flags.StringVar(&f.Logs, "logs", "", "an existing `DIR` for the log of every send and receive")
 	flags.Uint64Var(&f.Seed, "seed", f.Seed, "of the plan")
 	flags.IntVar(&f.Deliveries, "deliveries", f.Deliveries, "on all machines together")
 	flags.Var((*units.Duration)(&f.Over), "for", "the time over which the sends start")
@@ -89,6 +94,16 @@ func runLoad(cmd *cobra.Command, f loadFlags, homes []string) (err error) {
 	run, err := load.New(f.Config)
 	if err != nil {
 		return err
+	}
+	if err := run.Prepare(); err != nil {
+		return err
+	}
+	if f.cued {
+		fmt.Fprintln(cmd.OutOrStdout(), "ready")
+		if _, err := fmt.Fscan(cmd.InOrStdin(), &f.start); err != nil {
+			return fault.Usage.Errorf("read the start, in Unix seconds, from standard input: %w", err)
+		}
+		run.Start = time.Unix(f.start, 0)
 	}
 	run.Play(cmd.Context())
 	return run.Conclude(cmd.Context())

@@ -2,7 +2,9 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -58,6 +60,10 @@ func (r *Run) once(ctx context.Context, c call) history.Command {
 		c.Stderr = result.Stderr[:min(len(result.Stderr), stackBytes)]
 	} else if c.Code != 0 || end.Sub(start) > 10*time.Second {
 		c.Stderr = result.Stderr[max(0, len(result.Stderr)-stderrBytes):]
+	}
+	if r.Logs != "" && (c.Verb == history.Send || c.Verb == history.Receive) {
+		name := fmt.Sprintf("%s-%d-%.10s-%d.log", c.Verb, c.Job, c.User, start.UnixMilli())
+		r.fail(os.WriteFile(filepath.Join(r.Logs, name), []byte(result.Stderr+result.Stdout), 0o644))
 	}
 	if c.then != nil {
 		c.then(&c.Command)

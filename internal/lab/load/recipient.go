@@ -66,7 +66,7 @@ func (r *Run) readInbox(ctx context.Context, user string) {
 func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 	turn := d.job.turns[user]
 	r.await(ctx, turn.at)
-	defer r.takeLink(user)()
+	defer r.takeLink(ctx, user)()
 	out := filepath.Join(r.Out, d.id[:16]+"-"+user[:10])
 	final := filepath.Join(out, d.job.name())
 	c := r.about(d, user, history.Receive, append([]string{"--out", out}, d.job.limitFlags()...)...)

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"baton/internal/core/network"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/history"
@@ -25,6 +27,7 @@ type Config struct {
 	Homes    []*cluster.User // the users who run here
 	Lab      string          // the batonlab program, which sends in small stripes
 	Dir, Out string          // for the sources, and for what is received
+	Logs     string          // a folder for all that each transfer logs, if that is wanted
 	Start    time.Time
 	// Patience is how long a transfer may take, from its start or the plan's end if that is later.
 	Patience time.Duration
@@ -43,7 +46,7 @@ type Config struct {
 type Run struct {
 	Config
 	homes       map[string]*cluster.User
-	links       map[string]*sync.Mutex
+	links       map[string]*semaphore.Weighted
 	jobs        []*job
 	network     *network.Network
 	networkFile string
@@ -76,7 +79,7 @@ func New(config Config) (*Run, error) {
 		return nil, errors.New("a load needs two users, and the home of one")
 	}
 	r := &Run{
-		Config: config, homes: map[string]*cluster.User{}, links: map[string]*sync.Mutex{}, jobs: config.plan(),
+		Config: config, homes: map[string]*cluster.User{}, links: map[string]*semaphore.Weighted{}, jobs: config.plan(),
 		networkFile: filepath.Join(config.Dir, "network.json"), deliveries: map[string]*delivery{}, over: map[*job]bool{},
 	}
 	for _, user := range config.Homes {
@@ -88,7 +91,7 @@ func New(config Config) (*Run, error) {
 		if !slices.Contains(config.Users, id) {
 			return nil, fmt.Errorf("%s, of the home %s, is not among the plan's users", id, user.Home)
 		}
-		r.homes[id], r.links[id], r.network = user, new(sync.Mutex), opened.Network
+		r.homes[id], r.links[id], r.network = user, semaphore.NewWeighted(1), opened.Network
 	}
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return nil, err

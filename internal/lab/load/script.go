@@ -1,15 +1,17 @@
 package load
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"time"
 )
 
-// A Scripted delivery is given in full, for runs that measure. Its users take
-// turns with their links: each runs one transfer at a time.
+// A Scripted delivery is given in full, for runs that measure. A user's receives
+// take turns with its link. Its sends go the other way, and wait for nothing.
 type Scripted struct {
 	Bytes int64  `json:"bytes"`
 	From  Slot   `json:"from"`
@@ -58,11 +60,27 @@ func (t Traffic) scripted() []*job {
 	return jobs
 }
 
-// takeLink waits, in a scripted run, until user has no other transfer under way.
-func (r *Run) takeLink(user string) (release func()) {
-	if r.Script == nil {
-		return func() {}
+// linkPatience is the longest that a receive waits for the one before it, which may hang.
+const linkPatience = 2 * time.Minute
+
+// takeLink waits, in a scripted run, until user has no other receive under way.
+func (r *Run) takeLink(ctx context.Context, user string) (release func()) {
+	if r.Script != nil {
+		ctx, cancel := context.WithTimeout(ctx, linkPatience)
+		defer cancel()
+		if link := r.links[user]; link.Acquire(ctx, 1) == nil {
+			return func() { link.Release(1) }
+		}
 	}
-	r.links[user].Lock()
-	return r.links[user].Unlock
+	return func() {}
+}
+
+// Prepare writes the sources of a script, so that [Run.Play] starts its sends on time.
+func (r *Run) Prepare() (err error) {
+	for _, j := range r.jobs {
+		if r.Script != nil && r.homes[j.from] != nil {
+			err = errors.Join(err, r.writeSource(j))
+		}
+	}
+	return err
 }

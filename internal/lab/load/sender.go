@@ -25,24 +25,19 @@ func (r *Run) send(ctx context.Context, j *job) {
 		defer r.mu.Unlock()
 		r.over[j] = true
 	}()
-	if r.Script == nil { // a script's sources are written ahead
-		r.await(ctx, j.send.at)
+	r.await(ctx, j.send.at)
+	if r.Script == nil {
+		if err := r.writeSource(j); err != nil {
+			r.fail(err)
+			return
+		}
 	}
-	source := filepath.Join(r.Dir, j.name())
-	if err := j.write(source, r.Seed); err != nil {
-		r.fail(err)
-		return
-	}
-	r.History.Add(history.Event{Job: &history.Job{Bytes: j.bytes, Tree: Tree(source), From: j.from, To: j.to, Copies: r.Copies, Keep: j.keep}})
-
 	var giveUp time.Time
 	if r.Overloaded {
 		giveUp = r.Start.Add(r.Over)
 	}
-	r.await(ctx, j.send.at)
-	release := r.takeLink(j.from)
+	source := r.source(j)
 	done := r.insist(ctx, r.sendCall(j, source), j.send.kills, giveUp)
-	release()
 	r.fail(os.RemoveAll(source))
 	if len(done.Results) == 0 {
 		return
@@ -52,6 +47,16 @@ func (r *Run) send(ctx context.Context, j *job) {
 	if j.edit != "" && progress.Sleep(ctx, j.editAfter) == nil {
 		r.edit(ctx, d)
 	}
+}
+
+func (r *Run) source(j *job) string { return filepath.Join(r.Dir, j.name()) }
+
+func (r *Run) writeSource(j *job) error {
+	if err := j.write(r.source(j), r.Seed); err != nil {
+		return err
+	}
+	r.History.Add(history.Event{Job: &history.Job{Bytes: j.bytes, Tree: Tree(r.source(j)), From: j.from, To: j.to, Copies: r.Copies, Keep: j.keep}})
+	return nil
 }
 
 func (r *Run) sendCall(j *job, source string) call {
