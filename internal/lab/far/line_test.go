@@ -1,0 +1,62 @@
+package far
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALineKeepsItsRateAndDropsWhatOverfillsItsQueue(t *testing.T) {
+	l := newLine(1e6, 100*time.Millisecond)
+	var passed int
+	for at := time.Duration(0); at < time.Second; at += 500 * time.Microsecond { // twice its rate
+		if left, ok := l.pass(at, 1000); ok {
+			if passed++; left != time.Duration(passed)*time.Millisecond {
+				t.Fatalf("packet %d left at %s", passed, left)
+			}
+		}
+	}
+	if passed != 1100 {
+		t.Errorf("%d packets passed, want a second's worth and a queue's", passed)
+	}
+}
+
+func TestABrokenRelayHasTroubleWithHalfOfItsPeersBothWays(t *testing.T) {
+	broken := place{number: 1, site: 1, broken: true}
+	var troubled int
+	for number := 2; number < 1002; number++ {
+		peer := place{number: number, site: 2, trip: 50 * time.Millisecond}
+		delay, loss := path(broken, peer, 7)
+		if _, back := path(peer, broken, 7); back != loss || delay != 150*time.Millisecond {
+			t.Fatalf("peer %d: delay %s, loss %v there and %v back", number, delay, loss, back)
+		}
+		if loss > 0 {
+			troubled++
+		}
+		peer.sound = true
+		if _, loss := path(broken, peer, 7); loss > 0 {
+			t.Fatalf("it has trouble with record node %d", number)
+		}
+	}
+	if troubled < 450 || troubled > 550 {
+		t.Errorf("it has trouble with %d of 1,000 peers", troubled)
+	}
+}
+
+func TestAPortHoldsPacketsUntilTheyHavePassedItsDownlink(t *testing.T) {
+	p := new(fabric).plan(place{}, 8, 1500)
+	p.expect(&packet{data: make([]byte, 1000), due: 20 * time.Millisecond})
+	p.expect(&packet{data: make([]byte, 500), due: 10 * time.Millisecond})
+	for _, step := range []struct {
+		now, wait time.Duration
+		bytes     int
+	}{
+		{0, 10 * time.Millisecond, 0},
+		{10 * time.Millisecond, 500 * time.Microsecond, 0},
+		{30 * time.Millisecond, 0, 500},
+		{30 * time.Millisecond, 0, 1000},
+	} {
+		if data, wait := p.next(step.now); len(data) != step.bytes || wait != step.wait {
+			t.Errorf("at %s: %d bytes and a wait of %s, want %+v", step.now, len(data), wait, step)
+		}
+	}
+}
