@@ -112,3 +112,21 @@ waited 2 minutes more. Tests at time scale 60 had hidden this as 3 s.
 
 `Publish` now waits a moment for the slower keepers, a draining holder counts towards filling up, and
 its gaps get no grace. Eight of eight drains then took 6 s.
+
+## Keepers that all restart waited for a sender who was gone
+
+The run on 24 machines broke `unmended`: after a power cut on every relay, short lots waited five minutes, even
+with one copy. A keeper assumed an upload until told that it was over, and that news lived only in keepers' memory.
+
+| Option | Why not |
+|---|---|
+| Ask the record for the certificate | Repair must work while the record nodes are down. |
+| Keepers store the news | It is lost with the keepers, and they would need a store. |
+| Holders store it beside the lots | A new file to sync, release and lose, and a holder that missed the news still says nothing. |
+| Endangered lots never wait | During an upload, a lot whose first holder has just signed looks the same. |
+
+What was built turns the assumption round. An upload needs a witness: a holder on which the sender has lately placed lots
+and not yet called the roll. That is memory too, but losing it gives the right answer. The field says "unattended", so an
+older relay's announcement means what it did. A lying holder can still cause the old wait, once, after all keepers restart.
+
+In `TestRepairAfterEveryRelayRestartsWithoutRecordNodes` the old wait is 75 s, and the lot was whole after 9.7 s.

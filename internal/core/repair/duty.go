@@ -51,6 +51,7 @@ type Duty struct {
 	seenAt    time.Time       // when the last of them was
 	whole     int             // stripes that once had all their copies
 	uploaded  bool
+	attended  bool      // some holder has had the sender at work since this keeper began
 	activeAt  time.Time // no turn starts before this
 	ordered   []order   // this keeper's, under way
 	budget    Budget
@@ -94,9 +95,7 @@ func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	}
 	if share := placement.Share(d.cfg.Geometry, d.cfg.Copies, r); share != d.share {
 		d.share = share
-		for _, s := range d.stripes {
-			d.touch(s)
-		}
+		d.touchStripes()
 	}
 	d.unpark(now)
 	d.rank(now)
@@ -134,13 +133,26 @@ func (d *Duty) Fellows() []roster.Relay {
 // that starts late still gives the others their time.
 func (d *Duty) Start(now time.Time) { d.activeAt, d.nextCheck = now, time.Time{} }
 
+// NoteSender says that a holder has the sender at work. Without such word no lot
+// is left to the sender, so keepers that have all lost their memory mend at once.
+func (d *Duty) NoteSender() {
+	if !d.attended {
+		d.attended = true
+		d.touchStripes()
+	}
+}
+
 // NoteUploaded says that the upload is over, so every short lot is a gap.
 func (d *Duty) NoteUploaded() {
 	if !d.uploaded {
 		d.uploaded = true
-		for _, s := range d.stripes {
-			d.touch(s)
-		}
+		d.touchStripes()
+	}
+}
+
+func (d *Duty) touchStripes() {
+	for _, s := range d.stripes {
+		d.touch(s)
 	}
 }
 

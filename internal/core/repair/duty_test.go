@@ -210,6 +210,9 @@ func TestLotsThatAreStillFillingAreNoGaps(t *testing.T) {
 			r.lots[w.g.Lot(stripe, column)] = true
 		}
 		w.announce(r)
+		for _, k := range w.keepers() {
+			k.duty.NoteSender()
+		}
 	}
 	sign(w.relays[0], 0)
 	w.run(w.policy.Young - time.Minute)
@@ -222,6 +225,20 @@ func TestLotsThatAreStillFillingAreNoGaps(t *testing.T) {
 			t.Fatalf("lot %d has %d holders", lot, got)
 		}
 	}
+}
+
+func TestKeepersThatAllRestartLeaveNothingToTheSender(t *testing.T) {
+	w := newWorld(t, 12, stripes(2), 8).handOff()
+	w.frozen = true
+	for _, r := range w.relays {
+		r.duty = nil
+	}
+	for _, r := range w.holdersOf(0)[1:] {
+		delete(r.lots, 0)
+	}
+	w.appoint()
+	w.mended(time.Minute)
+	w.exact()
 }
 
 func TestAKeeperThatIsCutOffOrdersNothing(t *testing.T) {

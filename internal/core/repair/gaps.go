@@ -139,7 +139,7 @@ func (d *Duty) assess(s *stripe, now time.Time) {
 	if !s.Unmendable && !s.whole && !slices.ContainsFunc(s.Short, unexplained) {
 		s.whole, d.whole = true, d.whole+1
 	}
-	s.young = !s.whole && !d.uploaded && now.Sub(s.signedAt) < d.cfg.Policy.Young
+	s.young = !s.whole && d.attended && !d.uploaded && now.Sub(s.signedAt) < d.cfg.Policy.Young
 	delete(d.troubled, s.index)
 	if len(s.Short) > 0 {
 		d.troubled[s.index] = s

@@ -152,7 +152,7 @@ func (d *Duty) Orders(lots delivery.LotSet, now time.Time) (orders []Order) {
 // thousands of relays would never find them all alive.
 func (d *Duty) placer(now time.Time) *placement.Placer {
 	cfg := placement.Config{Geometry: d.cfg.Geometry, Copies: d.cfg.Copies}
-	if !d.uploaded && (d.seen < len(d.stripes) || now.Sub(d.seenAt) < d.cfg.Policy.Refill) {
+	if !d.uploaded && (d.seen < len(d.stripes) || d.attended && now.Sub(d.seenAt) < d.cfg.Policy.Refill) {
 		cfg.Pool, _ = d.Holders(delivery.LotSet{})
 	}
 	placer := placement.New(cfg, d.roster, d.rng)

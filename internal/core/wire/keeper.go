@@ -35,6 +35,8 @@ type Announcement struct {
 	Delivery delivery.ID
 	Record   signed.Message   // custody.Record
 	Grant    *statement.Grant `cbor:",omitempty"` // unless the keeper has it
+	// Unattended says that, for all the holder knows, the sender is not placing lots.
+	Unattended bool `cbor:",omitempty"`
 }
 
 // An AnnounceReply has one result for each announcement, in order.

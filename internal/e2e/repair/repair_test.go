@@ -36,7 +36,11 @@ type orphan struct {
 }
 
 func newOrphan(t *testing.T, relays int, bytes int64) *orphan {
-	o := &orphan{Cluster: ct.Start(t, cluster.Options{Relays: relays, TimeScale: repairScale}), t: t, sound: map[int][sha256.Size]byte{}}
+	return newOrphanIn(t, cluster.Options{Relays: relays, TimeScale: repairScale}, bytes)
+}
+
+func newOrphanIn(t *testing.T, options cluster.Options, bytes int64) *orphan {
+	o := &orphan{Cluster: ct.Start(t, options), t: t, sound: map[int][sha256.Size]byte{}}
 	var path string
 	path, o.manifest = ct.Package(t, 12, bytes, 3)
 	o.sent = ct.Must(o.User("alice").Send(t.Context(), path, "bob", "--timeout", "2m"))(t)
@@ -180,6 +184,24 @@ func TestRepairAfterAllKeepersVanishAtOnce(t *testing.T) {
 		ct.Check(t, record.Restart(t.Context()))
 	}
 	o.arrives()
+}
+
+// At this time scale, a lot that is left to its sender waits 75 s.
+func TestRepairAfterEveryRelayRestartsWithoutRecordNodes(t *testing.T) {
+	t.Parallel()
+	o := newOrphanIn(t, cluster.Options{Relays: 8, TimeScale: 4}, 2e6)
+	time.Sleep(2 * time.Second) // in which the relays save the whole roster
+	holders := o.holdersOf(0)
+	o.kill(o.Nodes()...)
+	for _, relay := range holders[1:] {
+		ct.Check(t, os.Remove(relay.SignedLots()[0]))
+	}
+	for _, relay := range o.Relays() {
+		ct.Check(t, relay.Restart(t.Context()))
+	}
+	start := time.Now()
+	ct.Eventually(t, time.Minute, func() error { return o.short(true) })
+	t.Logf("mended in %.1f s", time.Since(start).Seconds())
 }
 
 // keepers returns the delivery's keepers, best first.

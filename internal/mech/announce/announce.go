@@ -41,6 +41,8 @@ type Config struct {
 	// the announcements until the next change. A relay that lost its last lot
 	// should return an empty record.
 	Record func(delivery.ID) (statement.Grant, signed.Message, bool)
+	// Attended reports whether the delivery's sender is placing lots on the relay.
+	Attended func(delivery.ID) bool
 	// Release, if not nil, is told of a checked release that a keeper answered with.
 	Release func(delivery.ID, statement.Release)
 }

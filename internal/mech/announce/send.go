@@ -57,7 +57,7 @@ func (a *Announcer) build(due []item) (request wire.AnnounceRequest, items []ite
 			a.forgetUnchanged(it)
 			continue
 		}
-		announcement := wire.Announcement{Delivery: it.holding.id, Record: record}
+		announcement := wire.Announcement{Delivery: it.holding.id, Record: record, Unattended: !a.Attended(it.holding.id)}
 		if size += len(record.Body); it.withGrant {
 			announcement.Grant, size = &grant, size+grantBytes
 		}

@@ -109,7 +109,7 @@ func (n *testNet) start(r *node) {
 		Released: r.released, Release: r.release,
 	})
 	r.announcer = announce.New(announce.Config{
-		Network: n.net, Client: client, Follower: n, Log: log, Release: r.release,
+		Network: n.net, Client: client, Follower: n, Log: log, Release: r.release, Attended: func(delivery.ID) bool { return true },
 		Record: func(id delivery.ID) (statement.Grant, signed.Message, bool) { return record(id, custody.Nonce{}) },
 	})
 	mux, keepers := http.NewServeMux(), http.NewServeMux()

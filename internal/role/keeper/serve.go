@@ -83,6 +83,9 @@ func (k *Keeper) take(from identity.ID, announcement wire.Announcement) (time.Du
 	if d == nil {
 		return 0, errFull()
 	}
+	if !announcement.Unattended {
+		d.NoteSender()
+	}
 	if d.Announced(from, record, now) {
 		d.records[from] = announcement.Record
 	}

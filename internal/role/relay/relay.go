@@ -85,6 +85,7 @@ type relay struct {
 
 	intake, pushed, outlet, audits, polls *gate
 	tickets                               *cache.Map[ticketKey, struct{}]
+	placed                                *cache.Map[delivery.ID, time.Time]
 	releases                              *releases
 	mender                                *mender
 	drain                                 *drain
@@ -139,7 +140,7 @@ func open(config Config) (*relay, error) {
 		chunks: buffer.NewPool(mostStreams * chunkBytes),
 		intake: newGate(intakeBytes), pushed: newGate(pushedBytes), outlet: newGate(outletBytes(node.Relay.UploadLimit)),
 		audits: newGate(auditBytes), polls: newGate(maxPolls),
-		tickets: cache.New[ticketKey, struct{}](maxTickets), releases: newReleases(),
+		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxAttended), releases: newReleases(),
 		mender: newMender(node), drain: newDrain(), metrics: newMetrics(),
 	}
 	rand.Read(r.boot[:])
@@ -158,7 +159,7 @@ func open(config Config) (*relay, error) {
 	}
 	r.swarm = swarm.New(swarm.Config{Client: r.client, Pool: r.pool, Locate: r.locate, Refused: r.refused, Log: r.log})
 	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Log: r.log, Report: r.report, Notice: r.releases.notice})
-	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Release: r.release})
+	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Attended: r.attended, Release: r.release})
 	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Released: r.releases.known.Get, Release: r.release})
 	r.announceAll()
 	return r, nil
@@ -185,9 +186,9 @@ func (r *relay) announceAll() {
 
 func (r *relay) routes() http.Handler {
 	mux := http.NewServeMux()
-	transport.Handle(mux, wire.Hold, r.serveHold)
+	transport.Handle(mux, wire.Hold, r.noteHold)
 	transport.Handle(mux, wire.Haves, r.serveHaves)
-	transport.Handle(mux, wire.Custody, r.serveCustody)
+	transport.Handle(mux, wire.Custody, r.noteRollCall)
 	transport.Handle(mux, wire.Mend, r.serveMend)
 	transport.Handle(mux, wire.Status, r.serveStatus)
 	transport.Handle(mux, wire.Drain, r.serveDrain)
