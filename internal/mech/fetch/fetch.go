@@ -127,8 +127,7 @@ func (f *Fetcher) Close() { f.stop() }
 
 // Run fetches a job's pieces. It waits for holders that can't be reached until
 // ctx ends. A piece that can't be recovered gives an error of class
-// fault.Integrity, one that is probably lost one of class fault.Later, and a
-// proven release one that is [ErrReleased].
+// fault.Integrity, and a proven release one that is [ErrReleased].
 func (f *Fetcher) Run(ctx context.Context, job Job) error {
 	r := &run{Fetcher: f, job: job, blind: map[int]*blindLot{}}
 	if err := f.search.ready(ctx); err != nil {

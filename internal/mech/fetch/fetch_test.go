@@ -228,7 +228,7 @@ func TestAHolderThatOnlyEvadesDoesNotHideALoss(t *testing.T) {
 				inWorld(t, small(), 3, func(t *testing.T, w *world) {
 					evadingHolder(w, func(int, int) error { return code.Refuse("not now") })
 					end := w.fetch(t, 3*time.Minute, indexes...)
-					if !fault.Later.Has(end.err) || end.took < 2*time.Minute {
+					if !fault.Integrity.Has(end.err) || end.took < 2*time.Minute {
 						t.Fatalf("got %v after %s", end.err, end.took)
 					}
 					mustSay(t, end.err.Error(), "probably lost", "relay-0 ("+string(code), "sent wrong bytes")
@@ -242,7 +242,7 @@ func TestHoldersThatLeftDoNotHideALoss(t *testing.T) {
 	inWorld(t, small(), 3, func(t *testing.T, w *world) {
 		w.relays[0].refuse, w.relays[1].dead, w.relays[2].refuse = gone, true, busy
 		end := w.fetch(t, 11*time.Minute, 0)
-		if !fault.Later.Has(end.err) || end.took < 10*time.Minute {
+		if !fault.Integrity.Has(end.err) || end.took < 10*time.Minute {
 			t.Fatalf("got %v after %s", end.err, end.took)
 		}
 		mustSay(t, end.err.Error(), "probably lost", "relay-1 (can't be reached)")

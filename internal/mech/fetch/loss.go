@@ -61,14 +61,13 @@ func (p *piece) outlook(holders []*relay, timers network.Timers, now time.Time) 
 
 func (r *run) outlook(p *piece) outlook { return r.holders.outlook(p, r.cfg.Network.Timers) }
 
-// loss returns why w can't be completed, or nil while it may be. The error is of
-// class [fault.Integrity] only if no holder's return could change that.
+// loss returns why w can't be completed, or nil while it may be.
 func (r *run) loss(w *row) error {
 	if p := r.beyondRepair(w, hopeless); p != nil {
 		return fault.Integrity.Errorf("%s can't be recovered, and too little of its row is left to rebuild it: %s", r.name(p), p.account())
 	}
 	if p := r.beyondRepair(w, doubtful); p != nil {
-		err := fault.Later.Errorf("%s is probably lost: copies of it and of its row are bad, and the other holders have given nothing for too long: %s", r.name(p), p.account())
+		err := fault.Integrity.Errorf("%s is probably lost: copies of it and of its row are bad, and the other holders have given nothing for too long: %s", r.name(p), p.account())
 		return fault.WithHint(err, "ask the sender to send it again, or run the same command later to go on from here")
 	}
 	return nil
