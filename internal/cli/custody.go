@@ -22,7 +22,7 @@ func custodyCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			held, err := onDelivery(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (account.Custody, error) {
+			held, err := onPackage(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (account.Custody, error) {
 				return user.Custody(ctx, id)
 			})
 			if err != nil {

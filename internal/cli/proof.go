@@ -35,7 +35,7 @@ func proofCommand() *cobra.Command {
 		PreRunE:           refuseEmpty("out"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			status, err := onDelivery(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (account.Status, error) {
-				read, err := user.Read(ctx, id, "")
+				read, err := user.Prove(ctx, id)
 				if err != nil {
 					return account.Status{}, err
 				}

@@ -41,7 +41,7 @@ With --only you take some files, and the record does not say complete.`,
 		ValidArgsFunction: completeDelivery,
 		PreRunE:           refuseEmpty("out", "mhl"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			got, err := onDelivery(cmd, program.Patient, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (receipt, error) {
+			got, err := onPackage(cmd, program.Patient, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (receipt, error) {
 				options := user.Receiving(id)
 				options.Out, options.Overwrite, options.Only = out, overwrite, only
 				var got recipient.Result
@@ -98,7 +98,7 @@ func checkCommand() *cobra.Command {
 		PreRunE:           refuseEmpty("mhl"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			path := args[1]
-			id, err := onDelivery(cmd, program.Patient, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (delivery.ID, error) {
+			id, err := onPackage(cmd, program.Patient, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (delivery.ID, error) {
 				return id, withHashList(ctx, user, id, hashList, nil, func(string) string { return path }, func() error {
 					return recipient.Check(ctx, user.Receiving(id), path)
 				})

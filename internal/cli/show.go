@@ -47,7 +47,7 @@ func showCommand() *cobra.Command {
 		ValidArgsFunction: completeDelivery,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var found delivery.ID
-			list, err := onDelivery(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (*listing.Listing, error) {
+			list, err := onPackage(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (*listing.Listing, error) {
 				found = id
 				return recipient.Preview(ctx, user.Receiving(id))
 			})

@@ -46,7 +46,7 @@ func statusCommand() *cobra.Command {
 				if wait {
 					return awaitDelivered(ctx, user, id, node, hooks, fmt.Sprintf("%q", told))
 				}
-				return user.Status(ctx, id, node)
+				return user.FoundStatus(ctx, id, node)
 			})
 			if err != nil {
 				return err

@@ -75,14 +75,23 @@ func asUserOf[T any](cmd *cobra.Command, h *home.Home, patience time.Duration, w
 
 // onDelivery is [asUser] for work on the delivery that text names.
 func onDelivery[T any](cmd *cobra.Command, patience time.Duration, text string, work func(context.Context, *account.Account, delivery.ID) (T, error)) (T, error) {
+	return asUser(cmd, patience, func(ctx context.Context, user *account.Account) (T, error) { return findFor(ctx, user, text, work) })
+}
+
+// onPackage is [onDelivery] for work that calls relays. It fetches the roster meanwhile.
+func onPackage[T any](cmd *cobra.Command, patience time.Duration, text string, work func(context.Context, *account.Account, delivery.ID) (T, error)) (T, error) {
 	return asUser(cmd, patience, func(ctx context.Context, user *account.Account) (T, error) {
-		id, err := user.Find(ctx, text)
-		if err != nil {
-			var none T
-			return none, err
-		}
-		return work(ctx, user, id)
+		user.AskRoster(ctx)
+		return findFor(ctx, user, text, work)
 	})
+}
+
+func findFor[T any](ctx context.Context, user *account.Account, text string, work func(context.Context, *account.Account, delivery.ID) (T, error)) (none T, _ error) {
+	id, err := user.Find(ctx, text)
+	if err != nil {
+		return none, err
+	}
+	return work(ctx, user, id)
 }
 
 const limitFlag = "limit"

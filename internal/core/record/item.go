@@ -27,6 +27,8 @@ type item struct {
 	// what an author can add, and sets still merge in any order to one result.
 	slot digest.Hash
 	rank int64
+	// vouched says that its signatures are known to be good.
+	vouched bool
 }
 
 func (it *item) kind() signed.Kind { return it.Statement.Kind }

@@ -17,6 +17,7 @@ import (
 type Reading struct {
 	nonce    custody.Nonce
 	union    *Set
+	trusted  *Set
 	verified map[digest.Hash]Entry // also those that the union has outdated
 	views    []heldView
 	stored   []signed.Message
@@ -29,8 +30,13 @@ type heldView struct {
 
 // NewReading starts a read.
 func NewReading(net *network.Network, id delivery.ID, nonce custody.Nonce) *Reading {
-	return &Reading{nonce: nonce, union: NewSet(net, id), verified: map[digest.Hash]Entry{}}
+	empty := NewSet(net, id)
+	return &Reading{nonce: nonce, union: empty, trusted: empty, verified: map[digest.Hash]Entry{}}
 }
+
+// Trust spares r the signatures of the entries that set holds. They still count
+// only if a view shows them.
+func (r *Reading) Trust(set *Set) { r.trusted = set }
 
 // AddView takes one node's reply. After an error, r is as it was: a node that
 // withholds or invents a statement loses only its own say.
@@ -47,7 +53,7 @@ func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry
 	if err := CheckVote(r.union.net, view, node, View{Delivery: r.union.id, Nonce: r.nonce, Digest: digestOf(hashes)}); err != nil {
 		return err
 	}
-	union, items, err := r.union.add(fresh, func(*item) bool { return false })
+	union, items, err := r.union.add(fresh, func(*item) bool { return false }, r.trusted)
 	if err != nil {
 		return err
 	}

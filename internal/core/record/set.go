@@ -60,12 +60,13 @@ func Restore(net *network.Network, id delivery.ID, entries []Entry) (*Set, error
 // Add returns s with entries, given in any order. If one of them is invalid it
 // returns an error of class [fault.Integrity], or [ErrContext].
 func (s *Set) Add(entries ...Entry) (*Set, error) {
-	added, _, err := s.add(entries, s.holds)
+	added, _, err := s.add(entries, s.holds, s)
 	return added, err
 }
 
 // add also returns the items that it verified. Those that are known are skipped.
-func (s *Set) add(entries []Entry, known func(*item) bool) (*Set, []*item, error) {
+// Those that trusted holds are taken from there, and their signatures not checked.
+func (s *Set) add(entries []Entry, known func(*item) bool, trusted *Set) (*Set, []*item, error) {
 	if len(entries) > MaxEntries {
 		return nil, nil, fault.Integrity.Errorf("%d statements; the limit is %d", len(entries), MaxEntries)
 	}
@@ -75,9 +76,13 @@ func (s *Set) add(entries []Entry, known func(*item) bool) (*Set, []*item, error
 		if err != nil {
 			return nil, nil, err
 		}
-		if !known(it) {
-			fresh = append(fresh, it)
+		if known(it) {
+			continue
 		}
+		if trusted.holds(it) {
+			it.Entry, it.vouched = trusted.slots[it.slot].Entry, true
+		}
+		fresh = append(fresh, it)
 	}
 	if len(fresh) == 0 {
 		return s, nil, nil
@@ -126,7 +131,9 @@ func (s *Set) checkStatement(it *item) error {
 	if it.delivery != s.id {
 		return fault.Integrity.Errorf("a %s statement is about another delivery than %s", it.kind(), s.id.Short())
 	}
-	if it.kind() == kindOffer {
+	if it.kind() == kindOffer && it.vouched {
+		return nil
+	} else if it.kind() == kindOffer {
 		_, _, err := OpenOffer(s.net, it.Statement)
 		return err
 	}
@@ -151,10 +158,16 @@ func (s *Set) checkStatement(it *item) error {
 		}
 		return fault.Integrity.Errorf("a completion names another root than the sealed one")
 	}
+	if it.vouched {
+		return nil
+	}
 	return it.Statement.Verify(s.net.ID)
 }
 
 func (s *Set) checkEffect(it *item) error {
+	if it.vouched {
+		return nil
+	}
 	if NeedsVotes(it.kind()) {
 		return checkVotes(s.net, it.Votes, statement.Vote{Delivery: s.id, For: it.hash})
 	}

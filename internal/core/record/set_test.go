@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"baton/internal/core/codec"
+	"baton/internal/core/custody"
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
@@ -148,6 +149,56 @@ func TestSetsMergeInAnyOrderAndStayBounded(t *testing.T) {
 		}
 		if got := merged.Record().Recipients[0].Statements; !slices.Equal(first, codec.Encode(merged.Entries())) || got != statement.ProgressSteps+3 {
 			t.Fatalf("the merge depends on the order, or keeps %d statements", got)
+		}
+	}
+}
+
+func TestABriefAddsUpToTheSameRecord(t *testing.T) {
+	s, rng := newScene(5, statement.Offer{}), rand.New(rand.NewPCG(3, 4))
+	for range 20 {
+		set := s.after()
+		for range 30 {
+			seq, time := 1+rng.IntN(50), rng.Int64N(50)
+			var body signed.Body = statement.Progress{Delivery: s.ID, Seq: seq, Time: time, Step: rng.IntN(statement.ProgressSteps)}
+			if rng.IntN(10) == 0 {
+				body = statement.Failed{Delivery: s.ID, Seq: seq, Time: time}
+			}
+			set = set.Merge(s.after(s.Sign(s.bob.Key, body)))
+			entries, sum := set.Brief()
+			brief, err := record.NewSet(s.Net, s.ID).Add(entries...)
+			if err != nil || sum != brief.Digest() {
+				t.Fatalf("the brief is invalid, or has another digest: %v", err)
+			}
+			got, want := brief.Record().Recipients[0], set.Record().Recipients[0]
+			if want.Statements = min(got.Statements, 3); got != want {
+				t.Fatalf("the brief shows %+v, and the set %+v", got, want)
+			}
+		}
+	}
+}
+
+func TestTrustSparesSignaturesAndNothingElse(t *testing.T) {
+	s := newScene(5, statement.Offer{})
+	trusted := s.after(s.Complete(s.bob))
+	view := func(entries []record.Entry) (*record.Set, error) {
+		r := record.NewReading(s.Net, s.ID, custody.Nonce{1})
+		r.Trust(trusted)
+		err := r.AddView(s.Nodes[0].ID(), s.Sign(s.Nodes[0], record.View{Delivery: s.ID, Nonce: custody.Nonce{1}, Digest: record.Digest(entries)}), entries)
+		return r.Union(), err
+	}
+	spoilt := trusted.Entries()
+	spoilt[len(spoilt)-1].Statement.Signature[0]++
+	if union, err := view(spoilt); err != nil || !slices.Equal(codec.Encode(union.Entries()), codec.Encode(trusted.Entries())) {
+		t.Fatalf("the trusted entry did not replace the spoilt one: %v", err)
+	}
+	if union, err := view(s.after().Entries()); err != nil || union.Len() != trusted.Len()-1 {
+		t.Fatalf("an entry counts that no view showed: %v", err)
+	}
+	forged := s.Collect(s.bob)
+	forged.Signature[0]++
+	for name, entries := range map[string][]record.Entry{"forged": append(trusted.Entries(), s.Entries(forged)...), "without its offer": trusted.Entries()[1:]} {
+		if _, err := view(entries); err == nil {
+			t.Errorf("a view that is %s counts", name)
 		}
 	}
 }

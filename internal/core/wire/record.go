@@ -21,12 +21,14 @@ var (
 	RecordWrite = Call[WriteRequest, WriteReply]{"/v1/record/write", record.MaxProofBytes, 4 << 10}
 	// RecordView asks for one node's set. A stranger is shown an empty one.
 	RecordView = Call[ReadRequest, ViewReply]{"/v1/record/view", 1 << 10, record.MaxProofBytes}
+	// RecordViews asks for one node's brief views of several deliveries.
+	RecordViews = Call[ViewsRequest, ViewsReply]{"/v1/record/views", 16 << 10, record.MaxProofBytes}
 	// RecordRead asks one node to read from a quorum.
 	RecordRead = Call[ReadRequest, record.Answer]{"/v1/record/read", 1 << 10, record.MaxProofBytes}
 	// RecordAttachment asks for an attachment.
 	RecordAttachment = Call[AttachmentRequest, Attachment]{"/v1/record/attachment", 1 << 10, record.MaxAttachmentBytes + 1<<10}
 	// RecordList asks for a page of the caller's deliveries.
-	RecordList = Call[ListRequest, ListReply]{"/v1/record/list", 1 << 10, 1 << 20}
+	RecordList = Call[ListRequest, ListReply]{"/v1/record/list", 1 << 10, record.MaxProofBytes}
 	// RecordReleases asks which of some deliveries have ended.
 	RecordReleases = Call[ReleasesRequest, ReleasesReply]{"/v1/record/releases", 64 << 10, 8 << 20}
 	// RecordJoin asks for a vote to spend an invite on the caller.
@@ -47,6 +49,7 @@ const (
 const (
 	MaxProposals  = 16
 	MaxListed     = 4096
+	MaxViews      = 256
 	MaxReleaseIDs = 1024
 )
 
@@ -84,7 +87,17 @@ type WriteReply struct {
 type ReadRequest struct {
 	Delivery delivery.ID
 	Nonce    custody.Nonce
+	Brief    bool `cbor:",omitempty"` // of a view: [record.Set.Brief] will do
 }
+
+// A ViewsRequest names at most [MaxViews] deliveries.
+type ViewsRequest struct {
+	Deliveries codec.List[delivery.ID]
+	Nonce      custody.Nonce
+}
+
+// A ViewsReply has views of the first of the deliveries, in order.
+type ViewsReply struct{ Views codec.List[ViewReply] }
 
 // A ViewReply is one node's set.
 type ViewReply struct {
@@ -105,10 +118,17 @@ type Attachment struct{ Data []byte }
 type ListRequest struct {
 	After  delivery.ID
 	Prefix string `cbor:",omitempty"` // only those whose id or root starts so, in hex
+	// Show, if not nil, asks for a brief view under this nonce, should there be one match.
+	Show *custody.Nonce `cbor:",omitempty"`
 }
 
 // A ListReply is the last page if it is shorter than [MaxListed].
-type ListReply struct{ Deliveries codec.List[delivery.ID] }
+type ListReply struct {
+	Deliveries codec.List[delivery.ID]
+	Shown      *ViewReply `cbor:",omitempty"`
+	// Attachments are the shown delivery's lot roots and roll call, if they are small.
+	Attachments codec.List[[]byte] `cbor:",omitempty"`
+}
 
 // A ReleasesRequest names deliveries of which the caller holds something.
 type ReleasesRequest struct{ Deliveries codec.List[delivery.ID] }

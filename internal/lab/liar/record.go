@@ -18,7 +18,7 @@ import (
 // before the seal, repeats its first answer to a read, and has no news of relays.
 func stale(l *liar) {
 	forget(l)
-	l.show(func(_ identity.ID, entries []record.Entry) []record.Entry { return early(entries) })
+	l.show(func(_ identity.ID, entries []record.Entry) []record.Entry { return early(entries) }, func(identity.ID, *wire.ListReply) {})
 	var answers memory[delivery.ID, record.Answer]
 	bend(l, wire.RecordRead, func(_ identity.ID, request wire.ReadRequest, answer *record.Answer) {
 		*answer = answers.first(request.Delivery, *answer)
@@ -47,11 +47,25 @@ func early(entries []record.Entry) []record.Entry {
 	})
 }
 
-// show signs views of the entries that pick leaves.
-func (l *liar) show(pick func(from identity.ID, entries []record.Entry) []record.Entry) {
-	bend(l, wire.RecordView, func(from identity.ID, request wire.ReadRequest, reply *wire.ViewReply) {
+// show signs views of the entries that pick leaves, and gives the lists that list leaves.
+func (l *liar) show(pick func(from identity.ID, entries []record.Entry) []record.Entry, list func(from identity.ID, reply *wire.ListReply)) {
+	edit := func(from identity.ID, reply *wire.ViewReply) {
+		view, _ := signed.Decode[record.View](reply.View) // the honest node's
 		reply.Entries = pick(from, reply.Entries)
-		reply.View = sign(l, record.View{Delivery: request.Delivery, Nonce: request.Nonce, Digest: record.Digest(reply.Entries)})
+		view.Digest = record.Digest(reply.Entries)
+		reply.View = sign(l, view)
+	}
+	bend(l, wire.RecordView, func(from identity.ID, _ wire.ReadRequest, reply *wire.ViewReply) { edit(from, reply) })
+	bend(l, wire.RecordViews, func(from identity.ID, _ wire.ViewsRequest, reply *wire.ViewsReply) {
+		for i := range reply.Views {
+			edit(from, &reply.Views[i])
+		}
+	})
+	bend(l, wire.RecordList, func(from identity.ID, _ wire.ListRequest, reply *wire.ListReply) {
+		if reply.Shown != nil {
+			edit(from, reply.Shown)
+		}
+		list(from, reply)
 	})
 }
 
@@ -59,8 +73,7 @@ func (l *liar) show(pick func(from identity.ID, entries []record.Entry) []record
 // refuses every vote for good.
 func withhold(l *liar) {
 	forget(l)
-	l.show(func(identity.ID, []record.Entry) []record.Entry { return nil })
-	invent(l, wire.RecordList, nothing[wire.ListRequest, wire.ListReply])
+	l.show(func(identity.ID, []record.Entry) []record.Entry { return nil }, func(_ identity.ID, reply *wire.ListReply) { *reply = wire.ListReply{} })
 	invent(l, wire.RecordKey, func(identity.ID, wire.KeyRequest) wire.KeyReply { return wire.KeyReply{Withdrawn: true} })
 	for _, path := range []string{wire.RecordRead.Path, wire.RecordAttachment.Path} {
 		l.refuse(path, wire.Unknown.Refuse("no such delivery, or not yours"))
@@ -106,13 +119,12 @@ func twoFaced(l *liar) {
 			return early(entries)
 		}
 		return entries
-	})
-	bendForHalf(l, wire.RecordAttachment, func(reply *wire.Attachment) { reply.Data = flipped(reply.Data) })
-	bendForHalf(l, wire.RecordList, func(reply *wire.ListReply) {
-		for i := range reply.Deliveries {
+	}, func(from identity.ID, reply *wire.ListReply) {
+		for i := 0; i < len(reply.Deliveries) && l.takesOtherSide(from); i++ {
 			reply.Deliveries[i][digest.Size-1]++
 		}
 	})
+	bendForHalf(l, wire.RecordAttachment, func(reply *wire.Attachment) { reply.Data = flipped(reply.Data) })
 	bendForHalf(l, wire.Watch, l.otherRoster)
 }
 

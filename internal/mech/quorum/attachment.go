@@ -3,11 +3,13 @@ package quorum
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/network"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/mech/transport"
@@ -16,19 +18,23 @@ import (
 const (
 	// attachmentTimeout is for the largest attachment on the slowest link.
 	attachmentTimeout = 2 * time.Minute
-	// firstHedge is the wait before a second node is asked. It doubles for each
-	// further one, so that a slow link is not filled with copies.
+	// firstHedge is the wait before more nodes are asked than may lie. It doubles for
+	// each further one, so that a slow link is not filled with copies.
 	firstHedge = 500 * time.Millisecond
+	// A node may enclose this many attachments, of this size, with a list.
+	maxEnclosed, maxEnclosedBytes = 2, 16 << 10
 )
 
 // Attachment returns the attachment with hash. A recipient gets only its own
 // wrapped keys, none once it is revoked, and the package key only after its
 // statement.Collected is on record. Otherwise the error is of class [fault.NotFound].
 func (c *Client) Attachment(ctx context.Context, id delivery.ID, hash digest.Hash) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, attachmentTimeout)
-	defer cancel()
-	// Calls at one time start at different nodes, whose connections are open already.
-	nodes, first := c.net.Records, int(c.quickest.Load()+c.fetching.Add(1)-1)
+	if data, ok := c.enclosed.Get(hash); ok {
+		return data, nil
+	}
+	calls, cancel := context.WithTimeout(context.WithoutCancel(ctx), attachmentTimeout)
+	defer func() { time.AfterFunc(grace, cancel) }() // a call that is cut short loses its connection
+	nodes := c.preferred(int(c.fetching.Add(1) - 1))
 	defer c.fetching.Add(-1)
 	outcomes := make(chan outcome[[]byte], len(nodes))
 	var denials []*wire.Refusal
@@ -36,18 +42,22 @@ func (c *Client) Attachment(ctx context.Context, id delivery.ID, hash digest.Has
 	for asked, failed := 0, 0; failed < len(nodes); {
 		var hedge <-chan time.Time
 		if asked < len(nodes) {
-			node := nodes[(first+asked)%len(nodes)]
+			node := nodes[asked]
 			go func() {
-				reply, err := do(ctx, c, node, wire.RecordAttachment, wire.AttachmentRequest{Delivery: id, Hash: hash})
+				reply, err := do(calls, c, node, wire.RecordAttachment, wire.AttachmentRequest{Delivery: id, Hash: hash})
 				if err == nil && statement.AttachmentHash(reply.Data) != hash {
 					err = transport.Blame(node, errors.New("it gave other bytes"))
 				}
 				outcomes <- outcome[[]byte]{reply: reply.Data, err: err}
 			}()
-			hedge = time.After(firstHedge << (asked - failed))
-			asked++
+			if asked++; asked <= c.net.Faulty {
+				continue
+			}
+			hedge = time.After(firstHedge << max(asked-failed-c.net.Faulty-1, 0))
 		}
 		select {
+		case <-ctx.Done():
+			return nil, fault.Later.Errorf("fetch an attachment of delivery %s: %w", id.Short(), context.Cause(ctx))
 		case <-hedge:
 		case o := <-outcomes:
 			if o.err == nil {
@@ -63,4 +73,27 @@ func (c *Client) Attachment(ctx context.Context, id delivery.ID, hash digest.Has
 		}
 	}
 	return nil, fault.Later.Errorf("no record node gave an attachment of delivery %s (%s)", id.Short(), last.Error())
+}
+
+// preferred returns the nodes in the order to ask them, the last quorum first.
+// Calls at one time have different turns, and so start at different nodes.
+func (c *Client) preferred(turn int) (nodes []network.Peer) {
+	answered := *c.answered.Load()
+	for i := range answered {
+		nodes = append(nodes, c.net.Records[answered[(turn*(c.net.Faulty+1)+i)%len(answered)]])
+	}
+	for i, node := range c.net.Records {
+		if !slices.Contains(answered, i) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (c *Client) keepEnclosed(attachments [][]byte) {
+	for _, data := range attachments[:min(len(attachments), maxEnclosed)] {
+		if len(data) <= maxEnclosedBytes {
+			c.enclosed.Put(statement.AttachmentHash(data), data)
+		}
+	}
 }

@@ -6,13 +6,16 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
 
@@ -21,91 +24,169 @@ const (
 	maxPages = 256
 	// maxDoubted bounds the reads that one node's word can cause.
 	maxDoubted = 8
+	// mostHeadStart bounds the wait for the last lists before such reads.
+	mostHeadStart = 50 * time.Millisecond
 )
 
 // List returns the deliveries that the caller sent or was named in, by id.
-func (c *Client) List(ctx context.Context) ([]delivery.ID, error) { return c.list(ctx, "") }
-
-// Resolve returns the caller's one delivery whose id or root starts with prefix.
-// The error is of class [fault.NotFound] for none, and [fault.Usage] for several.
-func (c *Client) Resolve(ctx context.Context, prefix string) (delivery.ID, error) {
-	prefix = strings.ToLower(strings.TrimSpace(prefix))
-	if prefix == "" || len(prefix) > 2*digest.Size || strings.Trim(prefix, "0123456789abcdef") != "" {
-		return delivery.ID{}, fault.Usage.Errorf("%.80q is not a delivery's id or root, nor the start of one", prefix)
-	}
-	ids, err := c.list(ctx, prefix)
-	switch {
-	case err != nil:
-		return delivery.ID{}, err
-	case len(ids) == 0:
-		return delivery.ID{}, fault.NotFound.Errorf("there is no delivery %s, or it is not yours", prefix)
-	case len(ids) > 1:
-		err := fault.Usage.Errorf("%s starts %d deliveries, such as %s and %s", prefix, len(ids), ids[0], ids[1])
-		return delivery.ID{}, fault.WithHint(err, "give more of the id")
-	}
-	return ids[0], nil
+func (c *Client) List(ctx context.Context) ([]delivery.ID, error) {
+	l := c.askLists(ctx, wire.ListRequest{})
+	defer l.stop()
+	return l.gather(ctx)
 }
 
-// list believes an id that more nodes list than may lie, and reads the others.
-func (c *Client) list(ctx context.Context, prefix string) ([]delivery.ID, error) {
-	var lists [][]delivery.ID
-	listers := map[delivery.ID]int{}
-	err := gather(ctx, c, round[[]delivery.ID]{
-		what: "list deliveries",
-		ask: func(ctx context.Context, node network.Peer) ([]delivery.ID, error) {
-			return c.listAt(ctx, node, prefix)
-		},
-		take: func(_ network.Peer, ids []delivery.ID) error {
-			lists = append(lists, ids)
-			for _, id := range ids {
-				listers[id]++
+// Resolve returns the record of the caller's one delivery whose id or root starts
+// with prefix, as [Client.Read] does and in one round trip. The error is of class
+// [fault.NotFound] for none, and [fault.Usage] for several.
+func (c *Client) Resolve(ctx context.Context, prefix string) (*record.Record, error) {
+	prefix = strings.ToLower(strings.TrimSpace(prefix))
+	if prefix == "" || len(prefix) > 2*digest.Size || strings.Trim(prefix, "0123456789abcdef") != "" {
+		return nil, fault.Usage.Errorf("%.80q is not a delivery's id or root, nor the start of one", prefix)
+	}
+	nonce := newNonce()
+	l := c.askLists(ctx, wire.ListRequest{Prefix: prefix, Show: &nonce})
+	defer l.stop()
+	ids, err := l.gather(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(ids) == 0:
+		return nil, fault.NotFound.Errorf("there is no delivery %s, or it is not yours", prefix)
+	case len(ids) > 1:
+		err := fault.Usage.Errorf("%s starts %d deliveries, such as %s and %s", prefix, len(ids), ids[0], ids[1])
+		return nil, fault.WithHint(err, "give more of the id")
+	}
+	return c.readBrief(ctx, question{
+		checked: record.NewSet(c.net, ids[0]), nonce: nonce, brief: true,
+		early: func(ctx context.Context, node network.Peer) *wire.ViewReply {
+			if reply, err := l.calls[node.ID].wait(ctx); err == nil && slices.Equal(reply.Deliveries, ids) {
+				return reply.Shown
 			}
 			return nil
 		},
 	})
-	if err != nil {
+}
+
+// lists are the calls that ask every node for its list.
+type lists struct {
+	client *Client
+	prefix string
+	calls  map[identity.ID]*pending[wire.ListReply]
+	stop   func()
+}
+
+func (c *Client) askLists(ctx context.Context, request wire.ListRequest) *lists {
+	l := &lists{client: c, prefix: request.Prefix}
+	l.calls, l.stop = begin(ctx, c, func(ctx context.Context, node network.Peer) (wire.ListReply, error) {
+		return c.listAt(ctx, node, request)
+	})
+	return l
+}
+
+// gather settles the ids that a quorum leaves in doubt by reading their records, or
+// by the other nodes' lists if those come first.
+func (l *lists) gather(ctx context.Context) ([]delivery.ID, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began := time.Now()
+	wait := func(ctx context.Context, node network.Peer) (wire.ListReply, error) {
+		return l.calls[node.ID].wait(ctx)
+	}
+	if err := gather(ctx, l.client, round[wire.ListReply]{what: "list deliveries", ask: wait}); err != nil {
 		return nil, err
 	}
-	found := map[delivery.ID]bool{}
-	for _, ids := range lists {
-		misses := 0
-		for _, id := range ids {
-			if found[id] || listers[id] > c.net.Faulty {
-				found[id] = true
-			} else if misses < maxDoubted {
-				r, err := c.Read(ctx, id)
-				if err != nil && !fault.NotFound.Has(err) {
-					return nil, err
-				}
-				if err == nil && startsWith(r, prefix) {
-					found[id] = true
-				} else {
-					misses++
-				}
+	found, doubted := l.count()
+	if len(doubted) == 0 {
+		return found, nil
+	}
+	settled := make(chan outcome[[]delivery.ID], len(l.calls)+1)
+	for _, call := range l.calls {
+		go func() {
+			_, _ = call.wait(ctx)
+			if found, doubted := l.count(); len(doubted) == 0 {
+				settled <- outcome[[]delivery.ID]{reply: found}
+			}
+		}()
+	}
+	go func() {
+		// The last list is usually a moment behind, and the reads would occupy the connections.
+		if err := progress.Sleep(ctx, min(time.Since(began)/16, mostHeadStart)); err != nil {
+			settled <- outcome[[]delivery.ID]{err: fault.Later.Wrap(err)}
+			return
+		}
+		all, err := l.confirm(ctx, found, doubted)
+		settled <- outcome[[]delivery.ID]{reply: all, err: err}
+	}()
+	o := <-settled
+	return o.reply, o.err
+}
+
+// count judges the lists that have come, which are a quorum or more. It believes
+// an id that more nodes list than may lie. Of m lists, at least m-q+1 have a
+// delivery that is on record; ids in between are doubted, and returned by list.
+func (l *lists) count() (found []delivery.ID, doubted [][]delivery.ID) {
+	var given [][]delivery.ID
+	listers := map[delivery.ID]int{}
+	for _, call := range l.calls {
+		if call.succeeded() {
+			given = append(given, call.reply.Deliveries)
+			for _, id := range call.reply.Deliveries {
+				listers[id]++
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Keys(found), delivery.Compare), nil
+	faulty, least := l.client.net.Faulty, len(given)-l.client.net.Quorum()+1
+	for _, ids := range given {
+		if ids = slices.DeleteFunc(slices.Clone(ids), func(id delivery.ID) bool { return listers[id] > faulty || listers[id] < least }); len(ids) > 0 {
+			doubted = append(doubted, ids)
+		}
+	}
+	maps.DeleteFunc(listers, func(_ delivery.ID, n int) bool { return n <= faulty })
+	return slices.SortedFunc(maps.Keys(listers), delivery.Compare), doubted
+}
+
+// confirm returns found with those of doubted that are on record.
+func (l *lists) confirm(ctx context.Context, found []delivery.ID, doubted [][]delivery.ID) ([]delivery.ID, error) {
+	for _, ids := range doubted {
+		batch := l.client.Batch(ctx, ids)
+		for i, misses := 0, 0; i < len(ids) && misses < maxDoubted; i++ {
+			r, err := batch.Read(ctx, ids[i])
+			if err != nil && !fault.NotFound.Has(err) {
+				return nil, err
+			}
+			if err == nil && startsWith(r, l.prefix) {
+				found = append(found, ids[i])
+			} else {
+				misses++
+			}
+		}
+	}
+	slices.SortFunc(found, delivery.Compare)
+	return slices.Compact(found), nil
 }
 
 func startsWith(r *record.Record, prefix string) bool {
 	return strings.HasPrefix(r.ID.String(), prefix) || r.Seal != nil && strings.HasPrefix(r.Seal.Root.String(), prefix)
 }
 
-// listAt returns one node's list, with no id twice.
-func (c *Client) listAt(ctx context.Context, node network.Peer, prefix string) (ids []delivery.ID, err error) {
-	request := wire.ListRequest{Prefix: prefix}
+// listAt returns one node's whole list, with no id twice.
+func (c *Client) listAt(ctx context.Context, node network.Peer, request wire.ListRequest) (wire.ListReply, error) {
+	var ids []delivery.ID
 	for range maxPages {
 		page, err := do(ctx, c, node, wire.RecordList, request)
 		if err != nil {
-			return nil, err
+			return page, err
+		}
+		if len(page.Deliveries) > wire.MaxListed {
+			break
 		}
 		ids = append(ids, page.Deliveries...)
-		if len(page.Deliveries) != wire.MaxListed {
+		if len(page.Deliveries) < wire.MaxListed {
+			c.keepEnclosed(page.Attachments)
 			slices.SortFunc(ids, delivery.Compare)
-			return slices.Compact(ids), nil
+			return wire.ListReply{Deliveries: slices.Compact(ids), Shown: page.Shown}, nil
 		}
 		request.After = ids[len(ids)-1]
 	}
-	return nil, transport.Blame(node, errors.New("its list has no end"))
+	return wire.ListReply{}, transport.Blame(node, errors.New("its list has no end"))
 }

@@ -14,10 +14,12 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
+	"baton/internal/mech/cache"
 	"baton/internal/mech/transport"
 )
 
@@ -49,18 +51,32 @@ type Client struct {
 	net      *network.Network
 	key      *identity.Key
 	client   *transport.Client
-	calls    map[identity.ID]chan struct{} // in flight, by node
-	quickest atomic.Int32                  // the node that answered first last time
-	fetching atomic.Int32                  // attachments in flight
+	calls    map[identity.ID]chan struct{}   // in flight, by node
+	answered atomic.Pointer[[]int]           // the last quorum, quickest first
+	gaveUp   atomic.Int32                    // rounds that left a silent node behind since then
+	fetching atomic.Int32                    // attachments in flight
+	enclosed *cache.Map[digest.Hash, []byte] // attachments that came unasked
 }
 
 // New returns a client. client must prove key.
 func New(net *network.Network, key *identity.Key, client *transport.Client) *Client {
-	c := &Client{net: net, key: key, client: client, calls: map[identity.ID]chan struct{}{}}
+	c := &Client{
+		net: net, key: key, client: client, calls: map[identity.ID]chan struct{}{},
+		enclosed: cache.New[digest.Hash, []byte](maxEnclosed * len(net.Records)),
+	}
 	for _, node := range net.Records {
 		c.calls[node.ID] = make(chan struct{}, maxCalls)
 	}
+	c.answered.Store(new([]int))
 	return c
+}
+
+// Warm starts to connect to every record node, so that a call which follows a
+// long pause need not wait for the handshakes. It does not block.
+func (c *Client) Warm(ctx context.Context) {
+	for _, node := range c.net.Records {
+		go c.client.Warm(ctx, node)
+	}
 }
 
 // do calls one node, once there is room for another call to it.
@@ -106,6 +122,7 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 		}()
 	}
 	t := tally{net: c.net, delivery: r.delivery}
+	var answered []int
 	var patience <-chan time.Time
 	for start := time.Now(); t.good+len(t.errs) < len(nodes) && t.verdict() == nil; {
 		select {
@@ -113,23 +130,35 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 			if o.err == nil && r.take != nil {
 				o.err = transport.Blame(nodes[o.node], r.take(nodes[o.node], o.reply))
 			}
-			if t.count(o.err); o.err == nil && t.good == 1 {
-				c.quickest.Store(int32(o.node))
+			if t.count(nodes[o.node], o.err); o.err == nil {
+				answered = append(answered, o.node)
 			}
 			if t.good == need {
+				c.answered.Store(&answered)
+				c.gaveUp.Store(0)
 				return nil
 			}
 			if patience == nil && t.settling() {
-				patience = time.After(max(grace, time.Since(start)))
+				patience = time.After(max(c.patience(t.hopeless()), time.Since(start)))
 			}
 		case <-patience:
+			c.gaveUp.Add(1)
 			return t.failure(r.what)
 		case <-ctx.Done():
-			cancel()
 			return fault.Later.Errorf("%s: %d of the %d record nodes needed had answered: %w", r.what, t.good, need, context.Cause(ctx))
 		}
 	}
 	return t.failure(r.what)
+}
+
+// patience returns how long the silent nodes get once others have refused. While
+// they could still make a quorum it doubles with each failure, or one liar's
+// refusal would cut off a slow node every time.
+func (c *Client) patience(hopeless bool) time.Duration {
+	if hopeless {
+		return grace
+	}
+	return grace << min(c.gaveUp.Load(), 3)
 }
 
 // calling returns a round's ask for a request that is the same for all nodes.

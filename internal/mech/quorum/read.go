@@ -20,7 +20,17 @@ import (
 // the call, and no later read returns an older one. The error is of class
 // [fault.NotFound] if a quorum knows no such delivery of the caller's.
 func (c *Client) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
-	reading, err := c.read(ctx, id, newNonce())
+	return c.Refresh(ctx, record.NewSet(c.net, id))
+}
+
+// Refresh is [Client.Read] for a caller who has checked some of the record.
+func (c *Client) Refresh(ctx context.Context, checked *record.Set) (*record.Record, error) {
+	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true})
+}
+
+// Prove is [Client.Read] for a record with every statement, and a proof.
+func (c *Client) Prove(ctx context.Context, id delivery.ID) (*record.Record, error) {
+	reading, err := c.readWhole(ctx, id, newNonce())
 	if err != nil {
 		return nil, err
 	}
@@ -31,15 +41,15 @@ func (c *Client) Read(ctx context.Context, id delivery.ID) (*record.Record, erro
 	return r, nil
 }
 
-// Answer is a record node's read for reader, under the reader's nonce. It also
-// returns the record, which is nil if there is none or reader may not see it.
-func (c *Client) Answer(ctx context.Context, id delivery.ID, reader identity.ID, nonce custody.Nonce) (*record.Answer, *record.Record, error) {
-	reading, err := c.read(ctx, id, nonce)
+// Answer is a record node's read for reader, under the reader's nonce. It is nil
+// if there is no record, or reader may not see it.
+func (c *Client) Answer(ctx context.Context, id delivery.ID, reader identity.ID, nonce custody.Nonce) (*record.Answer, error) {
+	reading, err := c.readWhole(ctx, id, nonce)
 	if err != nil || !reading.Union().Readable(reader) {
-		return nil, nil, err
+		return nil, err
 	}
-	answer, r := reading.Answer()
-	return answer, r, nil
+	answer, _ := reading.Answer()
+	return answer, nil
 }
 
 // ReadVia is [Client.Read] through the record node at addr, which may also be
@@ -74,52 +84,64 @@ func newNonce() (nonce custody.Nonce) {
 	return nonce
 }
 
-// read gathers a quorum of views, and sees to it that a quorum has their union.
-func (c *Client) read(ctx context.Context, id delivery.ID, nonce custody.Nonce) (*record.Reading, error) {
-	reading, err := c.view(ctx, id, nonce, nil)
+// readBrief gives each node only the entries that it lacks. It needs no signature
+// for them, so a node that turns out to lack none counts at once, however late its
+// view: one stale or lying node among a healthy quorum costs no round trip.
+func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, error) {
+	v := c.askViews(ctx, q)
+	defer v.stop()
+	reading, err := v.gather(ctx)
+	if err != nil {
+		return nil, err
+	}
+	union := reading.Union()
+	if !union.Readable(c.key.ID()) {
+		return nil, notFound(union.ID())
+	}
+	if len(c.whole(reading)) >= c.net.Quorum() {
+		return union.Record(), nil
+	}
+	entries, _ := union.Brief()
+	err = gather(ctx, c, round[wire.WriteReply]{
+		what: "write back the record", delivery: union.ID(),
+		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
+			shown, _ := v.calls[node.ID].wait(ctx) // a node that showed nothing is given all
+			if lacking := record.Lacking(shown.Entries, entries); len(lacking) > 0 {
+				return c.store(ctx, node, union.ID(), lacking)
+			}
+			return wire.WriteReply{}, nil
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return union.Record(), nil
+}
+
+// readWhole gathers a quorum of views, and a quorum's signatures for their union.
+func (c *Client) readWhole(ctx context.Context, id delivery.ID, nonce custody.Nonce) (*record.Reading, error) {
+	v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: nonce})
+	defer v.stop()
+	reading, err := v.gather(ctx)
 	if err != nil || !reading.Union().Readable(c.key.ID()) {
 		return reading, err
-	}
-	if reading.Blind() {
-		if reading, err = c.view(ctx, id, nonce, reading.Union().Entries()); err != nil {
-			return nil, err
-		}
 	}
 	return reading, c.writeBack(ctx, reading)
 }
 
-// view asks for the nodes' sets. Given what is known of the record, it teaches
-// a node that shows nothing, and counts no empty view.
-func (c *Client) view(ctx context.Context, id delivery.ID, nonce custody.Nonce, known []record.Entry) (*record.Reading, error) {
-	reading, ask := record.NewReading(c.net, id, nonce), calling(c, wire.RecordView, wire.ReadRequest{Delivery: id, Nonce: nonce})
-	return reading, gather(ctx, c, round[wire.ViewReply]{
-		what: "read the record", delivery: id,
-		ask: func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
-			reply, err := ask(ctx, node)
-			if err != nil || known == nil || len(reply.Entries) > 0 {
-				return reply, err
-			}
-			if _, err := c.store(ctx, node, id, known); err != nil {
-				return reply, err
-			}
-			return ask(ctx, node)
-		},
-		take: func(node network.Peer, reply wire.ViewReply) error {
-			if known != nil && len(reply.Entries) == 0 {
-				return errors.New("it denies a record that it was given")
-			}
-			return reading.AddView(node.ID, reply.View, reply.Entries)
-		},
-	})
-}
-
-func (c *Client) writeBack(ctx context.Context, reading *record.Reading) error {
+// whole returns the nodes whose views held all that was read.
+func (c *Client) whole(reading *record.Reading) map[identity.ID]bool {
 	whole := map[identity.ID]bool{}
 	for _, node := range c.net.Records {
 		if reading.Whole(node.ID) {
 			whole[node.ID] = true
 		}
 	}
+	return whole
+}
+
+func (c *Client) writeBack(ctx context.Context, reading *record.Reading) error {
+	whole := c.whole(reading)
 	if len(whole) >= c.net.Quorum() {
 		return nil
 	}

@@ -3,9 +3,12 @@ package quorum
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/wire"
@@ -18,13 +21,14 @@ type tally struct {
 	net      *network.Network
 	delivery delivery.ID
 	good     int
+	heard    []identity.ID
 	errs     []error
 	refusals []*wire.Refusal // those that are more than passing trouble
 	released bool            // a refusal proved it
 }
 
-func (t *tally) count(err error) {
-	if err == nil {
+func (t *tally) count(node network.Peer, err error) {
+	if t.heard = append(t.heard, node.ID); err == nil {
 		t.good++
 		return
 	}
@@ -41,8 +45,10 @@ func (t *tally) spare() int { return len(t.net.Records) - t.net.Quorum() }
 
 // settling reports whether the nodes that are still silent are worth only a short wait.
 func (t *tally) settling() bool {
-	return len(t.errs) > t.spare() || t.good+len(t.refusals) >= t.net.Quorum()
+	return t.hopeless() || t.good+len(t.refusals) >= t.net.Quorum()
 }
+
+func (t *tally) hopeless() bool { return len(t.errs) > t.spare() }
 
 // verdict returns the error on which enough nodes agree, or nil.
 func (t *tally) verdict() error {
@@ -52,10 +58,40 @@ func (t *tally) verdict() error {
 	votes := map[wire.Code]int{}
 	for _, refusal := range t.refusals {
 		if votes[refusal.Code]++; votes[refusal.Code] > max(t.spare(), t.net.Faulty) {
-			return t.explain(refusal)
+			return t.explain(t.joined(refusal))
 		}
 	}
 	return nil
+}
+
+// joined returns refusal with each reason that was given for its code, so that a
+// liar's never stands alone.
+func (t *tally) joined(refusal *wire.Refusal) *wire.Refusal {
+	var reasons []string
+	for _, other := range t.refusals {
+		if other.Code == refusal.Code && !slices.Contains(reasons, other.Reason) {
+			reasons = append(reasons, other.Reason)
+		}
+	}
+	all := *refusal
+	all.Reason = strings.Join(reasons, "; another record node says: ")
+	return &all
+}
+
+// shortfall says what became of each node that did not agree.
+func (t *tally) shortfall(what string) string {
+	var causes []string
+	for _, node := range t.net.Records {
+		if !slices.Contains(t.heard, node.ID) {
+			causes = append(causes, transport.Blame(node, errors.New("no answer yet")).Error())
+		}
+	}
+	for _, err := range t.errs {
+		causes = append(causes, err.Error())
+	}
+	const mostShown = 3
+	return fmt.Sprintf("%s: no quorum: %d of the %d record nodes needed agreed (%s)",
+		what, t.good, t.net.Quorum(), strings.Join(causes[:min(len(causes), mostShown)], "; "))
 }
 
 func (t *tally) explain(refusal *wire.Refusal) error {
@@ -84,7 +120,7 @@ func (t *tally) failure(what string) error {
 	}
 	for _, refusal := range t.refusals {
 		if refusal.Code == wire.Full || refusal.Code == wire.Short {
-			return t.explain(refusal) // passing trouble either way, and the most useful reason
+			return t.explain(refusal.Code.Refuse(t.shortfall(what))) // passing trouble either way
 		}
 	}
 	for _, err := range t.errs {
@@ -92,8 +128,8 @@ func (t *tally) failure(what string) error {
 			return err
 		}
 	}
-	// The cause is shown, not wrapped: one node's word must not class the error.
-	return fault.Later.Errorf("%s: no quorum: %d of the %d record nodes needed agreed (%s)", what, t.good, t.net.Quorum(), t.errs[len(t.errs)-1].Error())
+	// The causes are shown, not wrapped: one node's word must not class the error.
+	return fault.Later.Errorf("%s", t.shortfall(what))
 }
 
 func hinted(err error, refusal *wire.Refusal) error {

@@ -142,7 +142,9 @@ type teacher func(context.Context, network.Peer) bool
 // teacher reads the record at most once, and only if it is needed.
 func (c *Client) teacher(ctx context.Context, id delivery.ID) teacher {
 	known := sync.OnceValue(func() []record.Entry {
-		reading, err := c.view(ctx, id, newNonce(), nil)
+		v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: newNonce(), brief: true})
+		defer v.stop()
+		reading, err := v.take(ctx, v.checked, nil)
 		if err != nil {
 			return nil
 		}

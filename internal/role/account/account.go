@@ -7,6 +7,7 @@ import (
 	"context"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -27,6 +28,8 @@ type Account struct {
 	Client   *transport.Client
 	Records  *quorum.Client
 	Progress *progress.Tracker
+
+	ahead ahead
 }
 
 // New returns the account of h's user. It counts its bytes on link and reports
@@ -37,7 +40,10 @@ func New(h *home.Home, link *transport.Link, tracker *progress.Tracker) *Account
 }
 
 // Close drops the account's connections.
-func (a *Account) Close() { a.Client.Close() }
+func (a *Account) Close() {
+	a.ahead.close()
+	a.Client.Close()
+}
 
 // Find returns the delivery that text names: its id, its root, or a unique
 // start of either.
@@ -50,8 +56,16 @@ func (a *Account) Find(ctx context.Context, text string) (delivery.ID, error) {
 		return delivery.ID{}, withListHint(fault.NotFound.Errorf("no such delivery: an id or a root is at most %d hex digits", 2*digest.Size))
 	}
 	a.Progress.Phase("finding the delivery", 0)
-	id, err := progress.Await(ctx, a.Progress, func() (delivery.ID, error) { return a.Records.Resolve(ctx, prefix) })
-	return id, withListHint(err)
+	var began time.Time
+	found, err := progress.Await(ctx, a.Progress, func() (*record.Record, error) {
+		began = time.Now()
+		return a.Records.Resolve(ctx, prefix)
+	})
+	if err != nil {
+		return delivery.ID{}, withListHint(err)
+	}
+	a.ahead.keep(found, time.Since(began)/coldCallTrips)
+	return found.ID, nil
 }
 
 func withListHint(err error) error {
@@ -70,6 +84,11 @@ func (a *Account) Read(ctx context.Context, id delivery.ID, node string) (*recor
 		}
 		return a.Records.Read(ctx, id)
 	})
+}
+
+// Prove returns a delivery's record with its proof.
+func (a *Account) Prove(ctx context.Context, id delivery.ID) (*record.Record, error) {
+	return progress.Await(ctx, a.Progress, func() (*record.Record, error) { return a.Records.Prove(ctx, id) })
 }
 
 // Send hands off the package that options describe, as this user, and keeps its
@@ -93,7 +112,10 @@ func (a *Account) Editor() sender.Editor {
 }
 
 // Receiving returns the options with which package recipient works on a
-// delivery as this user.
+// delivery as this user. The first call hands over what was fetched ahead.
 func (a *Account) Receiving(id delivery.ID) recipient.Options {
-	return recipient.Options{Home: a.Home, Client: a.Client, Progress: a.Progress, Delivery: id}
+	options := recipient.Options{Home: a.Home, Client: a.Client, Progress: a.Progress, Delivery: id, Records: a.Records}
+	options.Record, options.RoundTrip = a.ahead.takeRecord(id)
+	options.Roster = a.ahead.takeRoster()
+	return options
 }

@@ -9,13 +9,14 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
-	"baton/internal/core/record"
 	"baton/internal/mech/progress"
 )
 
-// parallelReads bounds the records that a listing reads at once. Each read
-// calls every record node, and a site may allow only 256 open files.
+// parallelReads bounds the records that a listing works on at once. Each may
+// call every record node, and a site may allow only 256 open files.
 const parallelReads = 16
+
+const readingRecords = "reading the records"
 
 // Inbox returns the deliveries that name the user, oldest first.
 func (a *Account) Inbox(ctx context.Context) ([]Status, error) {
@@ -31,42 +32,53 @@ func (a *Account) Sent(ctx context.Context) ([]Status, error) {
 
 // Deliveries returns all that the user sent or is named in, oldest first.
 func (a *Account) Deliveries(ctx context.Context) ([]Status, error) {
-	a.Progress.Phase("reading the records", 0)
+	a.Progress.Phase(readingRecords, 0)
 	ids, err := progress.Await(ctx, a.Progress, func() ([]delivery.ID, error) { return a.Records.List(ctx) })
 	if err != nil {
 		return nil, err
 	}
-	all, err := a.Statuses(ctx, ids, func(ctx context.Context, id delivery.ID) (*record.Record, error) { return a.Read(ctx, id, "") })
+	all, err := a.statuses(ctx, ids, a.Progress.Retry)
 	if err != nil {
 		return nil, err
 	}
 	return all, nil
 }
 
-// Statuses returns what read gives for ids, oldest first. With an error, it
+// Statuses tries once to read ids, and returns them oldest first. With an error, it
 // returns those that could be read.
-func (a *Account) Statuses(ctx context.Context, ids []delivery.ID, read func(context.Context, delivery.ID) (*record.Record, error)) ([]Status, error) {
+func (a *Account) Statuses(ctx context.Context, ids []delivery.ID) ([]Status, error) {
+	return a.statuses(ctx, ids, func(_ context.Context, try func() error) error { return try() })
+}
+
+func (a *Account) statuses(ctx context.Context, ids []delivery.ID, persist func(context.Context, func() error) error) ([]Status, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	viewer, err := a.Viewer()
 	if err != nil {
 		return nil, err
 	}
 	all, kept := make([]Status, len(ids)), a.readFinished()
+	batch := a.Records.Batch(ctx, slices.DeleteFunc(slices.Clone(ids), func(id delivery.ID) bool { return kept[id].State != "" }))
 	var reads errgroup.Group
 	reads.SetLimit(parallelReads)
 	for i, id := range ids {
-		if s, known := kept[id]; known {
+		if s := kept[id]; s.State != "" {
 			all[i] = viewer.renamed(s)
 			continue
 		}
 		reads.Go(func() error {
-			found, err := read(ctx, id)
-			if err != nil && !fault.NotFound.Has(err) { // one node's word can list an offer that never took effect
+			err := persist(ctx, func() error {
+				found, err := batch.Read(ctx, id)
+				if err == nil {
+					all[i] = viewer.Status(found)
+					a.Progress.Phase(readingRecords, 0) // progress for --timeout, but no more time for a plain query
+				}
 				return err
-			} else if err == nil {
-				all[i] = viewer.Status(found)
+			})
+			if fault.NotFound.Has(err) { // one node's word can list an offer that never took effect
+				return nil
 			}
-			a.Progress.Advance(0)
-			return nil
+			return err
 		})
 	}
 	err = reads.Wait()

@@ -124,6 +124,17 @@ func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Stat
 	return viewer.Status(read), nil
 }
 
+// FoundStatus is [Account.Status] for work that has done nothing since [Account.Find],
+// whose read it uses.
+func (a *Account) FoundStatus(ctx context.Context, id delivery.ID, node string) (Status, error) {
+	found, _ := a.ahead.takeRecord(id)
+	if found == nil || node != "" {
+		return a.Status(ctx, id, node)
+	}
+	viewer, err := a.Viewer()
+	return viewer.Status(found), err
+}
+
 // AwaitDelivered returns the status once every recipient has signed. It fails
 // if the delivery ends in another way. A recipient's step counts as progress.
 // see gets each status that it reads.

@@ -4,10 +4,16 @@
 package recipient
 
 import (
+	"context"
+	"time"
+
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/record"
+	"baton/internal/mech/follow"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
 	"baton/internal/mech/transport"
 )
 
@@ -17,6 +23,12 @@ type Options struct {
 	Client   *transport.Client
 	Progress *progress.Tracker
 	Delivery delivery.ID
+
+	// What the caller has fetched already. Each may be nil.
+	Records   *quorum.Client
+	Record    *record.Record                               // read just now
+	RoundTrip time.Duration                                // to the record nodes; goes with Record
+	Roster    func(context.Context) (follow.Survey, error) // waits for a fetch that is under way
 
 	// The rest is for [Receive].
 	Out       string   // the folder that gets the package

@@ -118,16 +118,25 @@ func (n *testNet) plant(terms statement.Offer, nodes ...int) *recordtest.Deliver
 func TestWhatOneReadSawEveryLaterReadSees(t *testing.T) {
 	t.Parallel()
 	n := startNet(t, netOptions{timers: noGossip})
-	d := n.plant(keep, 0, 1, 2, 3, 4)
-	n.writeTo(d, d.Entries(d.Complete(n.bob)), 0)
 	n.stop(4)
-	r := n.read(d)
-	if r.State != record.Delivered || must(record.VerifyProof(r.Proof(), n.Net))(t).State != r.State {
-		t.Fatal(r.State)
-	}
-	for i := range 4 {
-		if state := n.own(i, d.ID).State; state != record.Delivered {
-			t.Fatalf("node %d has %s after the read", i, state)
+	bob, ctx := n.as(n.bob), t.Context()
+	for how, read := range map[string]func(delivery.ID) (*record.Record, error){
+		"proof": func(id delivery.ID) (*record.Record, error) {
+			return record.VerifyProof(must(bob.Prove(ctx, id))(t).Proof(), n.Net)
+		},
+		"read":    func(id delivery.ID) (*record.Record, error) { return bob.Read(ctx, id) },
+		"resolve": func(id delivery.ID) (*record.Record, error) { return bob.Resolve(ctx, id.String()) },
+		"batch":   func(id delivery.ID) (*record.Record, error) { return bob.Batch(ctx, []delivery.ID{id}).Read(ctx, id) },
+	} {
+		d := n.plant(keep, 0, 1, 2, 3)
+		n.writeTo(d, d.Entries(d.Complete(n.bob)), 0)
+		if r := must(read(d.ID))(t); r.State != record.Delivered {
+			t.Fatal(how, r.State)
+		}
+		for i := range 4 {
+			if state := n.own(i, d.ID).State; state != record.Delivered {
+				t.Fatalf("node %d has %s after the %s", i, state, how)
+			}
 		}
 	}
 }
@@ -137,7 +146,7 @@ func TestClientsTeachANodeThatMissedTheDelivery(t *testing.T) {
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	read, written, voted := n.plant(keep, 0, 1, 2, 3), n.plant(keep, 0, 1, 2, 3), n.plant(keep, 0, 1, 2, 3)
 	n.stop(0) // so that every quorum needs node 4
-	must(record.VerifyProof(must(n.as(n.bob).Read(ctx, read.ID))(t).Proof(), n.Net))(t)
+	must(record.VerifyProof(must(n.as(n.bob).Prove(ctx, read.ID))(t).Proof(), n.Net))(t)
 	n.complete(written, n.bob)
 	check(t, n.propose(voted, voted.Name(n.carol)))
 }
@@ -193,9 +202,11 @@ func TestALiarCostsOnlyItsOwnSay(t *testing.T) {
 	for name, story := range map[string][]record.Entry{"nothing": nil, "stale": oldEntries, "forged": append(d.Entries(forged), oldEntries...)} {
 		stories <- story
 		for range 5 {
-			r := must(record.VerifyProof(must(n.as(n.bob).Read(ctx, d.ID))(t).Proof(), n.Net))(t)
-			if r.Recipients[0].State != record.Complete || r.Recipients[1].State != record.Waiting {
-				t.Fatalf("told %s, the reader believes %+v", name, r.Recipients)
+			proved := must(record.VerifyProof(must(n.as(n.bob).Prove(ctx, d.ID))(t).Proof(), n.Net))(t)
+			for _, r := range []*record.Record{proved, must(n.as(n.bob).Read(ctx, d.ID))(t), must(n.as(n.bob).Resolve(ctx, d.ID.String()))(t)} {
+				if r.Recipients[0].State != record.Complete || r.Recipients[1].State != record.Waiting {
+					t.Fatalf("told %s, the reader believes %+v", name, r.Recipients)
+				}
 			}
 		}
 		<-stories

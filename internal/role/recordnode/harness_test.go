@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -72,6 +74,7 @@ type front struct {
 	addr    string
 	backend atomic.Pointer[string] // nil while the node is down
 	frozen  atomic.Bool
+	lag     atomic.Int64 // before each part of a request is passed on
 }
 
 func newFront(t testing.TB) *front {
@@ -97,13 +100,24 @@ func (f *front) pass(conn net.Conn) {
 		_, _ = io.Copy(io.Discard, conn)
 	} else if addr != nil {
 		if node, err := net.Dial("tcp", *addr); err == nil {
-			go func() { _, _ = io.Copy(node, conn); node.Close() }()
+			go func() { _, _ = io.Copy(lagging{node, &f.lag}, conn); node.Close() }()
 			_, _ = io.Copy(conn, node)
 		}
 	}
 }
 
+type lagging struct {
+	to  io.Writer
+	lag *atomic.Int64
+}
+
+func (l lagging) Write(p []byte) (int, error) {
+	time.Sleep(time.Duration(l.lag.Load()))
+	return l.to.Write(p)
+}
+
 type testNode struct {
+	metrics atomic.Pointer[prometheus.Registry]
 	*front
 	dir   *nodedir.Node
 	stop  func()
@@ -172,7 +186,8 @@ func (n *testNet) launch(i int) {
 			dir.Listen = probe.Addr().String()
 			probe.Close()
 			node.backend.Store(&dir.Listen)
-			err = Run(ctx, Config{Node: &dir, Log: quiet, Ready: func() { close(node.ready) }})
+			node.metrics.Store(prometheus.NewRegistry())
+			err = Run(ctx, Config{Node: &dir, Log: quiet, Metrics: node.metrics.Load(), Ready: func() { close(node.ready) }})
 			if err != nil && !errors.Is(err, syscall.EADDRINUSE) && ctx.Err() == nil {
 				n.t.Error(err)
 			}
@@ -341,7 +356,7 @@ func (n *testNet) complete(d *recordtest.Delivery, r *recordtest.Member) {
 
 func (n *testNet) read(d *recordtest.Delivery) *record.Record {
 	n.t.Helper()
-	return must(n.as(d.Sender).Read(n.t.Context(), d.ID))(n.t)
+	return must(n.as(d.Sender).Prove(n.t.Context(), d.ID))(n.t)
 }
 
 func (n *testNet) released(d *recordtest.Delivery) bool {

@@ -44,7 +44,7 @@ func TestDeliveryFromOfferToProof(t *testing.T) {
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	d := n.handOff(statement.Offer{}, n.bob, n.carol)
 	bob := n.as(n.bob)
-	if id := must(bob.Resolve(ctx, d.Root.String()[:8]))(t); id != d.ID || !slices.Equal(must(bob.List(ctx))(t), []delivery.ID{d.ID}) {
+	if id := must(bob.Resolve(ctx, d.Root.String()[:8]))(t).ID; id != d.ID || !slices.Equal(must(bob.List(ctx))(t), []delivery.ID{d.ID}) {
 		t.Fatal("the recipient can't find the delivery")
 	}
 	check(t, bob.Write(ctx, d.ID, d.Collect(n.bob), d.Progress(n.bob, 1, 7)))

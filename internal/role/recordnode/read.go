@@ -2,57 +2,32 @@ package recordnode
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 
-	"baton/internal/core/custody"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
-	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 )
 
 var errNotYours = wire.Unknown.Refuse("no such delivery, or not yours")
 
-// view shows a stranger what it shows for a delivery that does not exist.
-func (n *node) view(_ context.Context, from identity.ID, request wire.ReadRequest) (wire.ViewReply, error) {
-	b, err := n.store.ballot(request.Delivery)
-	if err != nil {
-		return wire.ViewReply{}, err
-	}
-	set := b.Set
-	if !set.Readable(from) {
-		set = record.NewSet(n.net, request.Delivery)
-	}
-	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Digest: set.Digest()}
-	return wire.ViewReply{View: signed.Sign(n.key, n.net.ID, view), Entries: set.Entries()}, nil
-}
-
 func (n *node) read(ctx context.Context, from identity.ID, request wire.ReadRequest) (record.Answer, error) {
-	answer, _, err := n.readFor(ctx, from, request)
+	known, err := n.store.knows(from)
 	if err != nil {
 		return record.Answer{}, err
 	}
+	if !known && !n.net.IsRecordNode(from) { // a stranger can't set five nodes to work
+		return record.Answer{}, errNotYours
+	}
+	answer, err := n.quorum.Answer(ctx, request.Delivery, from, request.Nonce)
+	if err != nil {
+		return record.Answer{}, wire.Unavailable.Refuse(err.Error())
+	}
+	if answer == nil {
+		return record.Answer{}, errNotYours
+	}
 	return *answer, nil
-}
-
-// readFor reads from a quorum on behalf of a user.
-func (n *node) readFor(ctx context.Context, reader identity.ID, request wire.ReadRequest) (*record.Answer, *record.Record, error) {
-	known, err := n.store.knows(reader)
-	if err != nil {
-		return nil, nil, err
-	}
-	if !known && !n.net.IsRecordNode(reader) { // a stranger can't set five nodes to work
-		return nil, nil, errNotYours
-	}
-	answer, r, err := n.quorum.Answer(ctx, request.Delivery, reader, request.Nonce)
-	if err != nil {
-		return nil, nil, wire.Unavailable.Refuse(err.Error())
-	}
-	if r == nil {
-		return nil, nil, errNotYours
-	}
-	return answer, r, nil
 }
 
 func (n *node) attachment(ctx context.Context, from identity.ID, request wire.AttachmentRequest) (wire.Attachment, error) {
@@ -65,7 +40,7 @@ func (n *node) attachment(ctx context.Context, from identity.ID, request wire.At
 	}
 	r := b.Set.Record()
 	if from != r.Sender && !r.Shared(request.Hash) {
-		if r, err = n.recordForKey(ctx, from, r); err != nil {
+		if r, err = n.recordForKey(ctx, from, b.Set); err != nil {
 			return wire.Attachment{}, err
 		}
 	}
@@ -82,7 +57,7 @@ func (n *node) attachment(ctx context.Context, from identity.ID, request wire.At
 // recordForKey returns the record by which a key is handed out. The node's own
 // copy won't do: the signature for the key must be on a quorum, and a revocation
 // may be on a quorum without this node.
-func (n *node) recordForKey(ctx context.Context, recipient identity.ID, own *record.Record) (*record.Record, error) {
+func (n *node) recordForKey(ctx context.Context, recipient identity.ID, own *record.Set) (*record.Record, error) {
 	member, err := n.store.member(recipient)
 	if err != nil {
 		return nil, err
@@ -90,14 +65,13 @@ func (n *node) recordForKey(ctx context.Context, recipient identity.ID, own *rec
 	if member.Withdrawn {
 		return nil, wire.Forbidden.Refuse(errWithdrawn.Reason)
 	}
-	var nonce custody.Nonce
-	rand.Read(nonce[:])
-	_, r, err := n.readFor(ctx, recipient, wire.ReadRequest{Delivery: own.ID, Nonce: nonce})
-	return r, err
-}
-
-func (n *node) list(_ context.Context, from identity.ID, request wire.ListRequest) (wire.ListReply, error) {
-	return n.store.list(from, request)
+	r, err := n.quorum.Refresh(ctx, own)
+	if fault.NotFound.Has(err) {
+		return nil, errNotYours
+	} else if err != nil {
+		return nil, wire.Unavailable.Refuse(err.Error())
+	}
+	return r, nil
 }
 
 // releases answers anyone who knows a delivery's id, as relays do.

@@ -31,6 +31,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordVote, whenReady(n, n.vote))
 	handle(n, mux, wire.RecordWrite, whenReady(n, n.write))
 	handle(n, mux, wire.RecordView, whenReady(n, n.view))
+	handle(n, mux, wire.RecordViews, whenReady(n, n.views))
 	handle(n, mux, wire.RecordRead, whenReady(n, n.read))
 	handle(n, mux, wire.RecordAttachment, whenReady(n, n.attachment))
 	handle(n, mux, wire.RecordList, whenReady(n, n.list))

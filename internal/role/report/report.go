@@ -43,7 +43,7 @@ func Read(ctx context.Context, user *account.Account, id delivery.ID) (Report, e
 	if err != nil {
 		return Report{}, err
 	}
-	read, err := user.Read(ctx, id, "")
+	read, err := user.Prove(ctx, id)
 	if err != nil {
 		return Report{}, err
 	}

@@ -157,7 +157,7 @@ func (w *watch) look(ctx context.Context) error {
 		}
 		return e != nil && e.settled
 	})
-	statuses, err := w.Account.Statuses(ctx, ids, w.Account.Records.Read)
+	statuses, err := w.Account.Statuses(ctx, ids)
 	for _, s := range statuses {
 		if w.entries[s.Delivery] == nil {
 			w.entries[s.Delivery] = &entry{}

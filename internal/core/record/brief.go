@@ -1,0 +1,54 @@
+package record
+
+import (
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/statement"
+)
+
+// Brief returns [Set.Entries] without the progress that later progress has made
+// pointless, which is most of a large record. They add up to the same [Record],
+// apart from its count of statements. It also returns their [Digest].
+func (s *Set) Brief() ([]Entry, digest.Hash) {
+	latest, furthest := map[identity.ID]*item{}, map[identity.ID]*item{}
+	step := func(it *item) int { return it.body.(statement.Progress).Step }
+	for _, it := range s.items() {
+		if it.kind() != kindProgress {
+			continue
+		}
+		if latest[it.author] = it; furthest[it.author] == nil || step(it) > step(furthest[it.author]) {
+			furthest[it.author] = it
+		}
+	}
+	var entries []Entry
+	var hashes []digest.Hash
+	for _, it := range s.items() {
+		if it.kind() != kindProgress || it == latest[it.author] || it == furthest[it.author] {
+			entries, hashes = append(entries, it.Entry), append(hashes, it.hash)
+		}
+	}
+	return entries, digestOf(hashes)
+}
+
+// Lacking returns those of entries that are not among held.
+func Lacking(held, entries []Entry) (lacking []Entry) {
+	has := make(map[digest.Hash]bool, len(held))
+	for _, hash := range hashesOf(held) {
+		has[hash] = true
+	}
+	for _, e := range entries {
+		if !has[e.Statement.Hash()] {
+			lacking = append(lacking, e)
+		}
+	}
+	return lacking
+}
+
+// Bytes returns about how long entries are on the wire.
+func Bytes(entries []Entry) (bytes int) {
+	const envelope = 200 // an author, a signature and a vote's body
+	for _, e := range entries {
+		bytes += len(e.Statement.Body) + envelope*(1+len(e.Votes))
+	}
+	return bytes
+}

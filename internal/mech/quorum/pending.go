@@ -1,0 +1,51 @@
+package quorum
+
+import (
+	"context"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+)
+
+// A pending is a call that several rounds may wait for.
+type pending[T any] struct {
+	done  chan struct{}
+	reply T
+	err   error
+}
+
+// begin starts one call for each node, which ctx's end does not cut short. Calls
+// that are under way get a moment after stop, which keeps their connections.
+func begin[T any](ctx context.Context, c *Client, ask func(context.Context, network.Peer) (T, error)) (calls map[identity.ID]*pending[T], stop func()) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), roundTimeout)
+	calls = make(map[identity.ID]*pending[T], len(c.net.Records))
+	for _, node := range c.net.Records {
+		p := &pending[T]{done: make(chan struct{})}
+		calls[node.ID] = p
+		go func() {
+			defer close(p.done)
+			p.reply, p.err = ask(ctx, node)
+		}()
+	}
+	return calls, func() { time.AfterFunc(grace, cancel) }
+}
+
+func (p *pending[T]) wait(ctx context.Context) (none T, _ error) {
+	select {
+	case <-p.done:
+		return p.reply, p.err
+	case <-ctx.Done():
+		return none, fault.Later.Wrap(ctx.Err())
+	}
+}
+
+func (p *pending[T]) succeeded() bool {
+	select {
+	case <-p.done:
+		return p.err == nil
+	default:
+		return false
+	}
+}

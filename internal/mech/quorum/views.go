@@ -1,0 +1,126 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
+)
+
+// A question asks for the views of one delivery.
+type question struct {
+	checked *record.Set // what the reader has verified already; may be empty
+	nonce   custody.Nonce
+	brief   bool
+	// early, if not nil, returns the view that a node gave in another call, or nil.
+	early func(context.Context, network.Peer) *wire.ViewReply
+}
+
+// views are the calls that put one question to every node.
+type views struct {
+	question
+	client *Client
+	calls  map[identity.ID]*pending[wire.ViewReply]
+	stop   func()
+}
+
+func (c *Client) askViews(ctx context.Context, q question) *views {
+	v := &views{question: q, client: c}
+	v.calls, v.stop = begin(ctx, c, func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
+		if q.early != nil {
+			if reply := q.early(ctx, node); reply != nil {
+				return *reply, nil
+			}
+		}
+		return v.ask(ctx, node)
+	})
+	return v
+}
+
+func (v *views) ask(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
+	return do(ctx, v.client, node, wire.RecordView, wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief})
+}
+
+// gather returns a quorum of views that are all empty, or of which none is.
+func (v *views) gather(ctx context.Context) (*record.Reading, error) {
+	reading, err := v.take(ctx, v.checked, nil)
+	if err == nil && reading.Union().Readable(v.client.key.ID()) && reading.Blind() {
+		return v.take(ctx, reading.Union(), reading.Union().Entries())
+	}
+	return reading, err
+}
+
+// take returns the first quorum of views. Given what is known of the record, it
+// teaches a node that shows nothing, and counts no empty view.
+func (v *views) take(ctx context.Context, checked *record.Set, known []record.Entry) (*record.Reading, error) {
+	c, id := v.client, checked.ID()
+	reading := record.NewReading(c.net, id, v.nonce)
+	reading.Trust(checked)
+	return reading, gather(ctx, c, round[wire.ViewReply]{
+		what: "read the record", delivery: id,
+		ask: func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
+			reply, err := v.calls[node.ID].wait(ctx)
+			if err != nil || known == nil || len(reply.Entries) > 0 {
+				return reply, err
+			}
+			if _, err := c.store(ctx, node, id, known); err != nil {
+				return reply, err
+			}
+			return v.ask(ctx, node)
+		},
+		take: func(node network.Peer, reply wire.ViewReply) error {
+			if known != nil && len(reply.Entries) == 0 {
+				return errors.New("it denies a record that it was given")
+			}
+			return reading.AddView(node.ID, reply.View, reply.Entries)
+		},
+	})
+}
+
+// A Batch reads many records with one call to each node for every [wire.MaxViews].
+// It is safe for concurrent use.
+type Batch struct {
+	client *Client
+	nonce  custody.Nonce
+	places map[delivery.ID]int
+	pages  []func() map[identity.ID]*pending[wire.ViewsReply]
+}
+
+// Batch prepares to read ids, best in their order. Each record holds every write
+// that was done before this call. Its calls end soon after ctx does.
+func (c *Client) Batch(ctx context.Context, ids []delivery.ID) *Batch {
+	b := &Batch{client: c, nonce: newNonce(), places: make(map[delivery.ID]int, len(ids))}
+	for i, id := range ids {
+		b.places[id] = i
+	}
+	for page := range slices.Chunk(ids, wire.MaxViews) {
+		b.pages = append(b.pages, sync.OnceValue(func() map[identity.ID]*pending[wire.ViewsReply] {
+			calls, stop := begin(ctx, c, calling(c, wire.RecordViews, wire.ViewsRequest{Deliveries: page, Nonce: b.nonce}))
+			context.AfterFunc(ctx, stop)
+			return calls
+		}))
+	}
+	return b
+}
+
+// Read is [Client.Read] for one of the batch's ids. A node whose reply failed or
+// left it out is asked for it alone.
+func (b *Batch) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
+	page, place := b.pages[b.places[id]/wire.MaxViews](), b.places[id]%wire.MaxViews
+	return b.client.readBrief(ctx, question{
+		checked: record.NewSet(b.client.net, id), nonce: b.nonce, brief: true,
+		early: func(ctx context.Context, node network.Peer) *wire.ViewReply {
+			if reply, err := page[node.ID].wait(ctx); err == nil && place < len(reply.Views) {
+				return &reply.Views[place]
+			}
+			return nil
+		},
+	})
+}

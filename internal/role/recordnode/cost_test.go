@@ -1,0 +1,153 @@
+package recordnode
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/lab/recordtest"
+	"baton/internal/mech/transport"
+)
+
+// served returns how often a node has served each call about records.
+func (n *testNet) served(i int) map[string]int {
+	calls := map[string]int{}
+	for _, family := range must(n.nodes[i].metrics.Load().Gather())(n.t) {
+		for _, m := range family.GetMetric() {
+			if family.GetName() == "baton_record_calls_total" {
+				calls[m.GetLabel()[0].GetValue()] += int(m.GetCounter().GetValue())
+			}
+		}
+	}
+	return calls
+}
+
+// costs fails unless work makes exactly the given calls to node 1.
+func (n *testNet) costs(what string, want map[string]int, work func()) {
+	n.t.Helper()
+	before := n.served(1)
+	work()
+	got := n.served(1)
+	for call := range got {
+		if got[call] -= before[call]; got[call] == 0 {
+			delete(got, call)
+		}
+	}
+	if !maps.Equal(got, want) {
+		n.t.Fatalf("%s made the calls %v, want %v", what, got, want)
+	}
+}
+
+func TestFindingAndListingTakeFewCalls(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
+	n.freeze(0) // so that every quorum has node 1
+	var d *recordtest.Delivery
+	for range 20 {
+		d = n.handOff(keep, n.bob)
+	}
+	bob := n.as(n.bob)
+	n.costs("finding a delivery and its holders", map[string]int{"list": 1}, func() {
+		r := must(bob.Resolve(ctx, d.ID.String()[:12]))(t)
+		must(bob.Attachment(ctx, d.ID, r.Seal.LotRoots))(t)
+		must(bob.Attachment(ctx, d.ID, r.Certificate.Receipts))(t)
+	})
+	n.costs("reading an inbox", map[string]int{"list": 1, "views": 1}, func() {
+		ids := must(bob.List(ctx))(t)
+		batch := bob.Batch(ctx, ids)
+		for _, id := range ids {
+			if r := must(batch.Read(ctx, id))(t); len(ids) != 20 || r.ID != id || r.State != record.InCustody {
+				t.Fatalf("of %d deliveries, one is %s", len(ids), r.State)
+			}
+		}
+	})
+
+	check(t, n.propose(d, d.Revoke(n.bob)))
+	request := wire.ListRequest{Prefix: d.ID.String(), Show: &custody.Nonce{1}}
+	if reply := must(call(n, n.bob.Key, 1, wire.RecordList, request))(t); reply.Shown == nil || len(reply.Attachments) > 0 {
+		t.Fatalf("a revoked recipient is given %d attachments", len(reply.Attachments))
+	}
+}
+
+// The liar answers at once and never stores, and the last honest node comes late.
+func TestALiarCostsNoFurtherRound(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
+	d := n.plant(keep, 0, 1, 2, 3, 4)
+	stale := must(call(n, n.alice.Key, 1, wire.RecordView, wire.ReadRequest{Delivery: d.ID}))(t).Entries
+	n.writeTo(d, d.Entries(d.Complete(n.bob)), 0, 1, 2, 3, 4)
+	var story atomic.Pointer[[]record.Entry]
+	n.impersonate(0, func(mux *http.ServeMux) {
+		transport.Handle(mux, wire.RecordView, func(_ context.Context, _ identity.ID, r wire.ReadRequest) (wire.ViewReply, error) {
+			entries := *story.Load()
+			return wire.ViewReply{View: n.Sign(n.Nodes[0], record.View{Delivery: d.ID, Nonce: r.Nonce, Digest: record.Digest(entries)}), Entries: entries}, nil
+		})
+	})
+	n.nodes[4].lag.Store(int64(50 * time.Millisecond))
+	for name, entries := range map[string][]record.Entry{"nothing": nil, "an old record": stale} {
+		story.Store(&entries)
+		n.costs("a read beside a liar who shows "+name, map[string]int{"view": 1}, func() {
+			if r := must(n.as(n.bob).Read(ctx, d.ID))(t); r.State != record.Delivered {
+				t.Fatal(r.State)
+			}
+		})
+	}
+	if writes := n.served(4)["write"]; writes != 2 {
+		t.Fatalf("the late node, which had the whole record, got %d more writes", writes-2)
+	}
+}
+
+func TestARefusingLiarDoesNotCutOffASlowNode(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: noGossip})
+	n.impersonate(0, func(mux *http.ServeMux) {
+		transport.Handle(mux, wire.RecordAdmit, func(context.Context, identity.ID, wire.AdmitRequest) (wire.Votes, error) {
+			return wire.Votes{}, wire.Conflict.Refuse("a lie")
+		})
+	})
+	must(n.as(n.alice).List(t.Context()))(t) // which opens the connections
+	n.nodes[4].lag.Store(int64(3 * time.Second))
+	d := n.offer(n.alice, 1<<20, statement.Offer{})
+	for try := 1; ; try++ {
+		_, err := n.as(n.alice).Admit(t.Context(), d.Offer)
+		if err == nil {
+			return
+		}
+		if slow := n.Net.Records[4].Addr; try == 5 || !strings.Contains(err.Error(), slow) {
+			t.Fatalf("try %d, with the slow node at %s: %v", try, slow, err)
+		}
+	}
+}
+
+func TestAnAttachmentIsAskedOfMoreNodesThanMayLie(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: noGossip})
+	var asked atomic.Int32
+	both, data := make(chan struct{}), []byte("lot roots")
+	for i := range n.nodes {
+		n.impersonate(i, func(mux *http.ServeMux) {
+			transport.Handle(mux, wire.RecordAttachment, func(context.Context, identity.ID, wire.AttachmentRequest) (wire.Attachment, error) {
+				if asked.Add(1) == 2 {
+					close(both)
+				}
+				return wire.Attachment{Data: data}, nil
+			})
+		})
+	}
+	must(n.as(n.bob).Attachment(t.Context(), delivery.ID{1}, statement.AttachmentHash(data)))(t)
+	select {
+	case <-both:
+	case <-time.After(time.Minute):
+		t.Fatal("one node was asked, which could have stalled the call")
+	}
+}
