@@ -4,51 +4,112 @@ import (
 	"container/list"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 )
 
 // A crowd is a server's connections. When they reach the limit it closes the one
 // that has gone longest without a request, so idle and abandoned connections
 // never keep a caller out. A client repeats a call that meets a closed one.
+//
+// With a share, the last quarter of the limit is kept for the sources that have
+// less than that. Until then a source may have any number, as an office has.
 type crowd struct {
-	limit int
+	limit, share int
 
-	mu    sync.Mutex
-	open  map[net.Conn]*list.Element // nil while a request is served
-	quiet list.List                  // of net.Conn, longest first
+	mu      sync.Mutex
+	open    map[net.Conn]*guest
+	quiet   list.List // of *guest, longest first
+	sources map[netip.Prefix]*source
 }
 
-func newCrowd(limit int) *crowd { return &crowd{limit: limit, open: map[net.Conn]*list.Element{}} }
+// A source is an IPv4 address, or an IPv6 network.
+type source struct {
+	prefix netip.Prefix
+	open   int
+	quiet  list.List
+}
+
+type guest struct {
+	conn      net.Conn
+	source    *source
+	all, same *list.Element // its places in the two lists; nil while a request is served
+}
+
+func newCrowd(limit, share int) *crowd {
+	return &crowd{limit: limit, share: share, open: map[net.Conn]*guest{}, sources: map[netip.Prefix]*source{}}
+}
 
 func (c *crowd) note(conn net.Conn, state http.ConnState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	place, known := c.open[conn]
-	if !known && state != http.StateNew {
-		return // it was closed here
-	}
-	if place != nil {
-		c.quiet.Remove(place)
-	}
-	switch state {
-	case http.StateActive:
-		c.open[conn] = nil
-	case http.StateIdle:
-		c.open[conn] = c.quiet.PushBack(conn)
+	switch g := c.open[conn]; {
+	case state == http.StateNew:
+		c.admit(conn)
+	case g == nil: // it was closed here
+	case state == http.StateActive:
+		c.wake(g)
+	case state == http.StateIdle:
+		c.rest(g)
 		c.makeRoom()
-	case http.StateNew:
-		c.open[conn] = nil
-		c.makeRoom()
-		c.open[conn] = c.quiet.PushBack(conn)
 	default:
-		delete(c.open, conn)
+		c.forget(g)
+	}
+}
+
+func (c *crowd) admit(conn net.Conn) {
+	prefix := prefixOf(conn.RemoteAddr())
+	if c.sources[prefix] == nil {
+		c.sources[prefix] = &source{prefix: prefix}
+	}
+	g := &guest{conn: conn, source: c.sources[prefix]}
+	c.open[conn] = g
+	if g.source.open++; c.share > 0 && g.source.open > c.share && len(c.open) > c.limit-c.limit/4 {
+		c.rest(g) // so it goes itself if all the source's others are at work
+		c.closeFirst(&g.source.quiet)
+		return
+	}
+	c.makeRoom()
+	c.rest(g)
+}
+
+func prefixOf(addr net.Addr) netip.Prefix {
+	const siteBits = 64
+	remote, _ := netip.ParseAddrPort(addr.String()) // of a TCP connection
+	ip := remote.Addr().Unmap()
+	prefix, _ := ip.Prefix(min(ip.BitLen(), siteBits))
+	return prefix
+}
+
+func (c *crowd) rest(g *guest) {
+	c.wake(g)
+	g.all, g.same = c.quiet.PushBack(g), g.source.quiet.PushBack(g)
+}
+
+func (c *crowd) wake(g *guest) {
+	if g.all != nil {
+		c.quiet.Remove(g.all)
+		g.source.quiet.Remove(g.same)
+		g.all, g.same = nil, nil
+	}
+}
+
+func (c *crowd) forget(g *guest) {
+	c.wake(g)
+	delete(c.open, g.conn)
+	if g.source.open--; g.source.open == 0 {
+		delete(c.sources, g.source.prefix)
 	}
 }
 
 func (c *crowd) makeRoom() {
 	if len(c.open) >= c.limit && c.quiet.Len() > 0 {
-		oldest := c.quiet.Remove(c.quiet.Front()).(net.Conn)
-		delete(c.open, oldest)
-		_ = oldest.Close()
+		c.closeFirst(&c.quiet)
 	}
+}
+
+func (c *crowd) closeFirst(quiet *list.List) {
+	g := quiet.Front().Value.(*guest)
+	c.forget(g)
+	_ = g.conn.Close()
 }

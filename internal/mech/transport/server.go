@@ -28,7 +28,10 @@ type Server struct {
 	Link     *Link
 	Handler  http.Handler
 	MaxConns int // at the limit the longest idle one is closed; with none idle, callers wait
-	Log      *slog.Logger
+	// Share, if not 0, is how many connections one address may have before the last
+	// quarter of MaxConns is closed to it.
+	Share int
+	Log   *slog.Logger
 }
 
 // Serve answers on listener until ctx ends, and then closes every connection.
@@ -39,7 +42,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:       idleTimeout + headerTimeout, // so that the client closes first
 		MaxHeaderBytes:    8 << 10,
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
-		ConnState:         newCrowd(s.MaxConns).note,
+		ConnState:         newCrowd(s.MaxConns, s.Share).note,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)

@@ -27,6 +27,9 @@ const (
 	StoreFile = "record.db"
 	// maxConns is two for each of 20,000 relays, and some for users.
 	maxConns = 50_000
+	// addressConns is what any address may have however full the node is: all that
+	// two commands open.
+	addressConns = 64
 	// otherFiles are for dial-backs, calls to peers and the store. Were callers to
 	// take them all, no relay could join and the node could not merge.
 	otherFiles = registry.MaxDialBacks + 256
@@ -97,7 +100,8 @@ func (n *node) run(ctx context.Context, config Config) error {
 	mux := http.NewServeMux()
 	n.mount(mux)
 	n.registry.Mount(mux)
-	server := transport.Server{Key: n.key, Link: n.client.Link(), Handler: n.limited(mux), MaxConns: transport.MaxConns(maxConns, otherFiles), Log: n.log}
+	conns := transport.MaxConns(maxConns, otherFiles)
+	server := transport.Server{Key: n.key, Link: n.client.Link(), Handler: n.limited(mux), MaxConns: conns, Share: min(addressConns, conns/16), Log: n.log}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })

@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"testing"
+)
+
+type fakeConn struct {
+	net.Conn
+	from   string
+	closed bool
+}
+
+func (c *fakeConn) Close() error { c.closed = true; return nil }
+
+func (c *fakeConn) RemoteAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.MustParseAddr(c.from), 1))
+}
+
+func TestOneAddressCannotFillAServer(t *testing.T) {
+	for name, address := range map[string]func(int) string{
+		"IPv4": func(int) string { return "192.0.2.1" },
+		"IPv6": func(i int) string { return fmt.Sprintf("2001:db8::%x", i) },
+	} {
+		c := newCrowd(100, 4)
+		connect := func(from string, state http.ConnState) *fakeConn {
+			conn := &fakeConn{from: from}
+			c.note(conn, http.StateNew)
+			c.note(conn, state)
+			return conn
+		}
+		early := connect("198.51.100.1", http.StateIdle)
+		var office []*fakeConn
+		for i := range 200 {
+			if conn := connect(address(i), http.StateActive); !conn.closed {
+				office = append(office, conn)
+			}
+		}
+		if len(office) != 74 || early.closed {
+			t.Fatalf("%s: one source has %d connections of 100; another's was closed: %v", name, len(office), early.closed)
+		}
+		c.note(office[9], http.StateIdle)
+		if next := connect(address(0), http.StateActive); next.closed || !office[9].closed || early.closed {
+			t.Fatalf("%s: a new connection did not take the place of its source's idle one", name)
+		}
+		for i := range 24 {
+			if connect(fmt.Sprint("203.0.113.", i/4), http.StateActive).closed {
+				t.Fatalf("%s: connection %d of the other sources was refused", name, i)
+			}
+		}
+		for conn := range c.open {
+			c.note(conn, http.StateClosed)
+		}
+		if len(c.sources)+c.quiet.Len() > 0 {
+			t.Fatalf("%s: with no connection, %d sources are remembered", name, len(c.sources))
+		}
+	}
+}
