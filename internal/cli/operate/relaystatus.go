@@ -88,13 +88,17 @@ func relayText(s relay.Status) string {
 }
 
 func relayDrainCommand(f *folder) *cobra.Command {
-	return &cobra.Command{
+	var cancel bool
+	cmd := &cobra.Command{
 		Use: "drain --dir DIR", Short: "Hand a relay's lots on, and then stop it", Args: cobra.NoArgs,
-		Long: "Have a running relay hand its lots on. Once enough others have signed for each,\nthe relay exits and so does this command. The drain goes on if this command is interrupted.",
+		Long: "Have a running relay hand its lots on. Once enough others have signed for each,\nthe relay exits and so does this command. The drain goes on if this command is interrupted,\nand at every later start of the relay, until --cancel.",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node, err := f.inspect()
 			if err != nil {
 				return err
+			}
+			if cancel {
+				return cancelDrain(cmd, node)
 			}
 			last, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (relay.Status, error) {
 				return drain(ctx, node, tracker)
@@ -105,6 +109,24 @@ func relayDrainCommand(f *folder) *cobra.Command {
 			return output.For(cmd).Result("relay", last, "Others hold all that this relay held. It is safe to switch off, and to delete its folder.")
 		},
 	}
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "make the relay an ordinary one again, from its next start")
+	return cmd
+}
+
+func cancelDrain(cmd *cobra.Command, node *nodedir.Node) error {
+	cancelled, err := relay.CancelDrain(node)
+	if err != nil {
+		return err
+	}
+	text := "The relay was not told to drain."
+	if _, running := nodedir.Running(node.Dir); cancelled && running {
+		text = "The relay goes on draining until you restart it, and is an ordinary one from then on."
+	} else if cancelled {
+		text = "The relay is an ordinary one from its next start."
+	}
+	return output.For(cmd).Result("drain", struct {
+		Cancelled bool `json:"cancelled"`
+	}{cancelled}, text)
 }
 
 func drain(ctx context.Context, node *nodedir.Node, tracker *progress.Tracker) (last relay.Status, err error) {

@@ -3,6 +3,10 @@ package relay
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,9 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
+	"baton/internal/mech/disk"
 	"baton/internal/mech/lotstore"
+	"baton/internal/mech/nodedir"
 	"baton/internal/mech/progress"
 )
 
@@ -24,7 +31,11 @@ const (
 	maxDrainAsks = 16
 )
 
-// A drain lasts until the process ends. A relay that starts again is an ordinary one.
+// drainFile, in the node's folder, makes a relay that starts again go on draining.
+// It is not in the store, whose failing disk may be the reason for the drain.
+const drainFile = "draining"
+
+// A drain lasts until the process ends.
 type drain struct {
 	begun    chan struct{}
 	begin    func()
@@ -49,11 +60,39 @@ func (d *drain) active() bool {
 
 func (r *relay) serveDrain(ctx context.Context, from identity.ID, _ wire.None) (Status, error) {
 	if from == r.node.Key.ID() && !r.drain.active() {
-		r.drain.left.Store(int64(r.store.Usage().Signed))
-		r.drain.begin()
+		if err := disk.WriteFile(filepath.Join(r.node.Dir, drainFile), nil, 0o600); err != nil {
+			r.log.Warn("a restart will end the drain", "err", err)
+		}
+		r.beginDrain()
 		r.follower.CheckInNow()
 	}
 	return r.serveStatus(ctx, from, wire.None{})
+}
+
+func (r *relay) beginDrain() {
+	usage := r.store.Usage()
+	r.drain.left.Store(int64(usage.Signed + usage.Damaged))
+	r.drain.begin()
+}
+
+// resumeDrain goes on with the drain of an earlier start, if there was one.
+func (r *relay) resumeDrain() {
+	if _, err := os.Stat(filepath.Join(r.node.Dir, drainFile)); err == nil {
+		r.log.Info("the relay was told to drain; to keep it, run `baton relay drain --cancel` and start it again")
+		r.beginDrain()
+	}
+}
+
+// CancelDrain makes the relay an ordinary one from its next start. It reports
+// whether it was told to drain.
+func CancelDrain(node *nodedir.Node) (bool, error) {
+	err := os.Remove(filepath.Join(node.Dir, drainFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err == nil {
+		err = disk.SyncDir(node.Dir)
+	}
+	return true, fault.Local.Wrap(err)
 }
 
 // awaitDrain returns [ErrDrained] once one round has shown k other holders for
@@ -80,7 +119,8 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 	return nil
 }
 
-// stillNeeded returns how many of the relay's lots of a delivery lack k other holders.
+// stillNeeded returns how many of the relay's lots of a delivery lack k other
+// holders. Damaged ones count too, as their sound rows may be the last.
 func (r *relay) stillNeeded(ctx context.Context, id delivery.ID) (left int) {
 	shelf, a, err := r.shelf(id)
 	if wire.Released.Has(err) || errors.Is(err, lotstore.ErrAbsent) {
@@ -91,8 +131,8 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID) (left int) {
 	for _, lot := range shelf.Filling() {
 		lot.Abandon()
 	}
-	left = len(shelf.Filling()) // those that are being synced
-	mine := indexes(shelf.Signed())
+	left = len(shelf.Filling())                                                     // those that are being synced
+	mine := indexes(slices.Concat(shelf.Signed(), shelf.Damaged(), shelf.Signed())) // a lot may change between the two
 	if mine.Len() == 0 {
 		return left
 	}

@@ -161,6 +161,7 @@ func open(config Config) (*relay, error) {
 	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Log: r.log, Report: r.report, Notice: r.releases.notice})
 	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Attended: r.attended, Release: r.release})
 	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Released: r.releases.known.Get, Release: r.release})
+	r.resumeDrain()
 	r.announceAll()
 	return r, nil
 }
