@@ -85,7 +85,7 @@ func uplinkShare(hosts []*host) func(from, to reading) float64 {
 	return func(from, to reading) float64 {
 		var sent, could float64
 		for _, h := range hosts {
-			sent += to.up[h.name] - from.up[h.name]
+			sent += to.up[h.Name] - from.up[h.Name]
 			could += h.link.wireRate() * to.at.Sub(from.at).Seconds()
 		}
 		return sent / could

@@ -73,7 +73,7 @@ func (r *run) report(w Workload, all readings) Report {
 	var staying []*host
 	for _, n := range r.relays {
 		if !n.left {
-			staying = append(staying, n.host)
+			staying = append(staying, r.hub.hosts[n.Host.Name])
 		}
 	}
 	report.Left = round(1 - float64(len(staying))/float64(len(r.relays)))

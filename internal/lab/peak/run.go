@@ -15,19 +15,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/lab/cluster"
+	"baton/internal/lab/hosted"
 	"baton/internal/lab/sample"
 	"baton/internal/mech/progress"
 )
 
 // mostStretch is where a transfer is killed, and counts as unfinished.
 const mostStretch = 4
-
-// Config is what [Run] needs beside the workload.
-type Config struct {
-	Baton string // the program to time
-	Dir   string // an empty folder for all data
-	Logs  string // a folder for every process's log, if they are wanted
-}
 
 type run struct {
 	*world
@@ -42,20 +36,20 @@ type parcel struct {
 	Delivery
 	path     string
 	manifest sample.Manifest
-	from     *person
-	to       []*person
+	from     *hosted.Person
+	to       []*hosted.Person
 }
 
 // Run plays a workload. It changes the network and the mounts that it runs in, so
 // the process needs namespaces of its own. A wrong download is an error.
-func Run(ctx context.Context, config Config, workload Workload) (report Report, err error) {
-	r := &run{world: &world{Config: config}}
-	defer func() { err = errors.Join(err, r.stop()) }()
+func Run(ctx context.Context, config hosted.Config, workload Workload) (report Report, err error) {
+	r := &run{world: &world{Network: hosted.Network{Config: config, TimeScale: timeScale}}}
+	defer func() { err = errors.Join(err, r.Stop()) }()
 	if err := r.start(ctx, workload.Relays); err != nil {
 		return report, err
 	}
 	parcels := make([]parcel, len(workload.Deliveries))
-	if err := each(len(parcels), func(i int) error {
+	if err := hosted.Each(len(parcels), func(i int) error {
 		parcels[i] = parcel{Delivery: workload.Deliveries[i], path: filepath.Join(r.Dir, "sources", fmt.Sprint("package-", i))}
 		return r.prepare(ctx, &parcels[i], workload.Seed<<16+uint64(i))
 	}); err != nil {
@@ -134,7 +128,7 @@ func (r *run) deliver(ctx context.Context, p parcel) error {
 	var group errgroup.Group
 	for i, recipient := range p.to {
 		group.Go(func() error {
-			out := filepath.Join(r.Dir, "downloads", recipient.host.name)
+			out := filepath.Join(r.Dir, "downloads", recipient.Host.Name)
 			got, err := r.travel(ctx, Recipient, p.Recipients[i], recipient, p.Bytes, func(ctx context.Context) (cluster.Transfer, error) {
 				return recipient.Receive(ctx, sent.Delivery, out)
 			})
@@ -148,7 +142,7 @@ func (r *run) deliver(ctx context.Context, p parcel) error {
 }
 
 // travel times one command. If it is killed for taking too long, its result is empty.
-func (r *run) travel(ctx context.Context, role Role, trip Trip, who *person, bytes int64,
+func (r *run) travel(ctx context.Context, role Role, trip Trip, who *hosted.Person, bytes int64,
 	command func(context.Context) (cluster.Transfer, error),
 ) (cluster.Transfer, error) {
 	if err := r.await(ctx, trip.At); err != nil {
@@ -167,11 +161,11 @@ func (r *run) travel(ctx context.Context, role Role, trip Trip, who *person, byt
 	if unfinished {
 		err = nil
 	}
-	err = errors.Join(err, striking.Wait(), r.keepLog(string(role), who.host, done.Run))
+	err = errors.Join(err, striking.Wait(), r.KeepLog(string(role), who.Host, done.Run.Stderr))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.transfers = append(r.transfers, Transfer{
-		Role: role, Host: who.host.name, Link: trip.Link, Bytes: bytes, Unfinished: unfinished,
+		Role: role, Host: who.Host.Name, Link: trip.Link, Bytes: bytes, Unfinished: unfinished,
 		At: round(start.Sub(r.began).Seconds()), Stretch: round(done.Run.Wall.Seconds() / needs.Seconds()),
 		Moved: round(float64(max(done.SentBytes, done.ReceivedBytes)) / float64(bytes)),
 		start: start, end: start.Add(done.Run.Wall), peakBytes: done.Run.PeakBytes,
@@ -188,7 +182,7 @@ func (r *run) strike(ctx context.Context, after time.Duration) error {
 	r.mu.Unlock()
 	held := map[*node]int64{}
 	for _, n := range live {
-		held[n] = (&cluster.Node{Dir: n.dir}).DiskBytes()
+		held[n] = n.DiskBytes()
 	}
 	slices.SortFunc(live, func(a, b *node) int { return cmp.Compare(held[b], held[a]) })
 	return errors.Join(r.leave(live[0], true), r.leave(live[1], false))
