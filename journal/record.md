@@ -48,6 +48,51 @@ An empty node took 97 s to fetch 30,000 deliveries, on a busy machine. The profi
 entries, on one goroutine for each peer. With the checks on all cores it took 68 s; the machine's load differed
 between the two runs.
 
+## What a query costs
+
+On 1,000 machines 16 `inbox` commands took 15 to 18 s, and a record node used 0.75 of a core. That run's metrics
+are lost, so the causes come from the code and from a small copy of the case.
+
+- Every user ran `inbox` about every 2 s. Each run read every live record again, with a new TLS connection to
+  each node for each of up to 16 reads. That is the cost which grows with clients times deliveries.
+- The record for 40 recipients is 198 KB, mostly outdated progress. While they downloaded, the nodes would seldom
+  agree on it, and then the reader sent all of it back, on a link that its own transfer had filled.
+- The 11 s limit was extended for as long as records kept coming.
+
+One recipient of 40 small deliveries, 200 ms away, on a busy machine. CPU is one record node's, over 40 runs, ten at a time.
+
+| | `inbox` | CPU for each | `status` |
+|---|---|---|---|
+| One read for each delivery | 1.71 to 1.73 s | 43 ms | 0.84 s |
+| All views in one call; a view enclosed with the list | 1.66 to 1.67 s | 8.3 ms | 0.64 s |
+| And digests in the list, with statuses kept in the home | 0.63 s | 3.7 ms, the first ten runs without a cache included | 0.64 s |
+
+I expected the batch alone to take `inbox` from 8 round trips to 4. It stayed at 8. The likely cause is slow start:
+all the views now share one new connection to each node. Only not sending them helped.
+
+The cache needs no signature. If q nodes gave a digest before a read, and q give it again later, then an honest node
+has all that the read returned and nothing else.
+
+## A liar's cost in time
+
+A stale view used to cost a write-back, and an empty one a second read. I first planned to race those against the fifth
+node's reply. It was simpler to let every round wait on the same five calls: the write-back then finds that the
+fifth node lacks nothing, and is done. A proof still pays, as it needs that node's signature on the union.
+
+Fault runs once showed sends waiting 50 s for admission beside a node that refused everything. Those logs are gone, but
+one cause is in the code: after three votes and a refusal, the last node got only 2 s more, at every try. An honest node that
+needed longer was never heard, and the only error to show was the liar's. The wait now doubles with each try. It can't simply be
+the whole 12 s, because a sender that is refused for lack of room must free its space quickly.
+
+One round for the certificate was ruled out by reasoning. Votes that are not written back are in no read, so the
+sender would leave while recipients still see an upload. Nodes could swap votes among themselves, but they are as far from each
+other as from the sender.
+
+## Connections from one address
+
+A fixed limit for each address must be high enough for an office or a carrier's NAT, and then protects little. So an address may take any
+number until the node is three quarters full. After that, only addresses with few get more.
+
 ## Bugs found
 
 - **A connection for every round.** A round does not wait for the slowest node, and HTTP/1.1 needs a connection
@@ -62,7 +107,7 @@ between the two runs.
 
 ## Not done
 
-- A read fetches the whole set from every node. That is 198 KB each for 40 recipients, and would be about 5 MB
-  for 1,000. Asking one node for the statements and the others for digests would cut it to a fifth.
+- A read fetches the set from every node. Asking one node for the statements and the others for digests would
+  cut it to a fifth, but costs a round trip whenever that node is behind or lies.
 - bbolt writes to a real file, so the power-cut test builds crashed disks from images before and after each
   commit. It assumes bbolt's order of writes and syncs, and does not observe it.

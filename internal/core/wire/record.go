@@ -119,13 +119,15 @@ type ListRequest struct {
 	After  delivery.ID
 	Prefix string `cbor:",omitempty"` // only those whose id or root starts so, in hex
 	// Show, if not nil, asks for a brief view under this nonce, should there be one match.
-	Show *custody.Nonce `cbor:",omitempty"`
+	Show     *custody.Nonce `cbor:",omitempty"`
+	Versions bool           `cbor:",omitempty"`
 }
 
 // A ListReply is the last page if it is shorter than [MaxListed].
 type ListReply struct {
 	Deliveries codec.List[delivery.ID]
-	Shown      *ViewReply `cbor:",omitempty"`
+	Versions   codec.List[digest.Hash] `cbor:",omitempty"` // if asked for: the digest of each one's set
+	Shown      *ViewReply              `cbor:",omitempty"`
 	// Attachments are the shown delivery's lot roots and roll call, if they are small.
 	Attachments codec.List[[]byte] `cbor:",omitempty"`
 }

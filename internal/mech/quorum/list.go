@@ -35,6 +35,38 @@ func (c *Client) List(ctx context.Context) ([]delivery.ID, error) {
 	return l.gather(ctx)
 }
 
+// A Catalog is a list of deliveries. Those on which a quorum agrees have a version,
+// and the others zero.
+// A record that was read after one catalog is still the latest when a later catalog
+// gives the same version.
+type Catalog struct {
+	IDs      []delivery.ID
+	Versions map[delivery.ID]digest.Hash
+}
+
+// Catalog is [Client.List] with versions.
+func (c *Client) Catalog(ctx context.Context) (Catalog, error) {
+	l := c.askLists(ctx, wire.ListRequest{Versions: true})
+	defer l.stop()
+	ids, err := l.gather(ctx)
+	if err != nil {
+		return Catalog{}, err
+	}
+	catalog := Catalog{ids, map[delivery.ID]digest.Hash{}}
+	for _, id := range ids {
+		votes := map[digest.Hash]int{}
+		for _, call := range l.calls {
+			if call.succeeded() {
+				version := call.reply.versions[id]
+				if votes[version]++; votes[version] >= c.net.Quorum() {
+					catalog.Versions[id] = version
+				}
+			}
+		}
+	}
+	return catalog, nil
+}
+
 // Resolve returns the record of the caller's one delivery whose id or root starts
 // with prefix, as [Client.Read] does and in one round trip. The error is of class
 // [fault.NotFound] for none, and [fault.Usage] for several.
@@ -59,25 +91,32 @@ func (c *Client) Resolve(ctx context.Context, prefix string) (*record.Record, er
 	return c.readBrief(ctx, question{
 		checked: record.NewSet(c.net, ids[0]), nonce: nonce, brief: true,
 		early: func(ctx context.Context, node network.Peer) *wire.ViewReply {
-			if reply, err := l.calls[node.ID].wait(ctx); err == nil && slices.Equal(reply.Deliveries, ids) {
-				return reply.Shown
+			if reply, err := l.calls[node.ID].wait(ctx); err == nil && slices.Equal(reply.ids, ids) {
+				return reply.shown
 			}
 			return nil
 		},
 	})
 }
 
+// A list is one node's.
+type list struct {
+	ids      []delivery.ID // sorted, and none twice
+	versions map[delivery.ID]digest.Hash
+	shown    *wire.ViewReply
+}
+
 // lists are the calls that ask every node for its list.
 type lists struct {
 	client *Client
 	prefix string
-	calls  map[identity.ID]*pending[wire.ListReply]
+	calls  map[identity.ID]*pending[list]
 	stop   func()
 }
 
 func (c *Client) askLists(ctx context.Context, request wire.ListRequest) *lists {
 	l := &lists{client: c, prefix: request.Prefix}
-	l.calls, l.stop = begin(ctx, c, func(ctx context.Context, node network.Peer) (wire.ListReply, error) {
+	l.calls, l.stop = begin(ctx, c, func(ctx context.Context, node network.Peer) (list, error) {
 		return c.listAt(ctx, node, request)
 	})
 	return l
@@ -89,10 +128,10 @@ func (l *lists) gather(ctx context.Context) ([]delivery.ID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began := time.Now()
-	wait := func(ctx context.Context, node network.Peer) (wire.ListReply, error) {
+	wait := func(ctx context.Context, node network.Peer) (list, error) {
 		return l.calls[node.ID].wait(ctx)
 	}
-	if err := gather(ctx, l.client, round[wire.ListReply]{what: "list deliveries", ask: wait}); err != nil {
+	if err := gather(ctx, l.client, round[list]{what: "list deliveries", ask: wait}); err != nil {
 		return nil, err
 	}
 	found, doubted := l.count()
@@ -129,8 +168,8 @@ func (l *lists) count() (found []delivery.ID, doubted [][]delivery.ID) {
 	listers := map[delivery.ID]int{}
 	for _, call := range l.calls {
 		if call.succeeded() {
-			given = append(given, call.reply.Deliveries)
-			for _, id := range call.reply.Deliveries {
+			given = append(given, call.reply.ids)
+			for _, id := range call.reply.ids {
 				listers[id]++
 			}
 		}
@@ -169,24 +208,27 @@ func startsWith(r *record.Record, prefix string) bool {
 	return strings.HasPrefix(r.ID.String(), prefix) || r.Seal != nil && strings.HasPrefix(r.Seal.Root.String(), prefix)
 }
 
-// listAt returns one node's whole list, with no id twice.
-func (c *Client) listAt(ctx context.Context, node network.Peer, request wire.ListRequest) (wire.ListReply, error) {
+func (c *Client) listAt(ctx context.Context, node network.Peer, request wire.ListRequest) (list, error) {
 	var ids []delivery.ID
+	versions := map[delivery.ID]digest.Hash{}
 	for range maxPages {
 		page, err := do(ctx, c, node, wire.RecordList, request)
 		if err != nil {
-			return page, err
+			return list{}, err
 		}
 		if len(page.Deliveries) > wire.MaxListed {
 			break
 		}
 		ids = append(ids, page.Deliveries...)
+		for i := range min(len(page.Versions), len(page.Deliveries)) {
+			versions[page.Deliveries[i]] = page.Versions[i]
+		}
 		if len(page.Deliveries) < wire.MaxListed {
 			c.keepEnclosed(page.Attachments)
 			slices.SortFunc(ids, delivery.Compare)
-			return wire.ListReply{Deliveries: slices.Compact(ids), Shown: page.Shown}, nil
+			return list{slices.Compact(ids), versions, page.Shown}, nil
 		}
 		request.After = ids[len(ids)-1]
 	}
-	return wire.ListReply{}, transport.Blame(node, errors.New("its list has no end"))
+	return list{}, transport.Blame(node, errors.New("its list has no end"))
 }

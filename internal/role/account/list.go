@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
 )
 
 // parallelReads bounds the records that a listing works on at once. Each may
@@ -33,39 +34,43 @@ func (a *Account) Sent(ctx context.Context) ([]Status, error) {
 // Deliveries returns all that the user sent or is named in, oldest first.
 func (a *Account) Deliveries(ctx context.Context) ([]Status, error) {
 	a.Progress.Phase(readingRecords, 0)
-	ids, err := progress.Await(ctx, a.Progress, func() ([]delivery.ID, error) { return a.Records.List(ctx) })
+	catalog, err := progress.Await(ctx, a.Progress, func() (quorum.Catalog, error) { return a.Records.Catalog(ctx) })
 	if err != nil {
 		return nil, err
 	}
-	all, err := a.statuses(ctx, ids, a.Progress.Retry)
+	all, err := a.statuses(ctx, catalog, a.Progress.Retry)
 	if err != nil {
 		return nil, err
 	}
 	return all, nil
 }
 
-// Statuses tries once to read ids, and returns them oldest first. With an error, it
+// Statuses tries once to read a catalog's deliveries, and returns them oldest first. With an error, it
 // returns those that could be read.
-func (a *Account) Statuses(ctx context.Context, ids []delivery.ID) ([]Status, error) {
-	return a.statuses(ctx, ids, func(_ context.Context, try func() error) error { return try() })
+func (a *Account) Statuses(ctx context.Context, catalog quorum.Catalog) ([]Status, error) {
+	return a.statuses(ctx, catalog, func(_ context.Context, try func() error) error { return try() })
 }
 
-func (a *Account) statuses(ctx context.Context, ids []delivery.ID, persist func(context.Context, func() error) error) ([]Status, error) {
+func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist func(context.Context, func() error) error) ([]Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	viewer, err := a.Viewer()
 	if err != nil {
 		return nil, err
 	}
-	all, kept := make([]Status, len(ids)), a.readFinished()
-	batch := a.Records.Batch(ctx, slices.DeleteFunc(slices.Clone(ids), func(id delivery.ID) bool { return kept[id].State != "" }))
+	var unchanged []Status
+	kept := a.readKnown()
+	ids := slices.DeleteFunc(slices.Clone(catalog.IDs), func(id delivery.ID) bool {
+		s, current := kept.current(id, catalog)
+		if current {
+			unchanged = append(unchanged, viewer.renamed(s))
+		}
+		return current
+	})
+	all, batch := make([]Status, len(ids)), a.Records.Batch(ctx, ids)
 	var reads errgroup.Group
 	reads.SetLimit(parallelReads)
 	for i, id := range ids {
-		if s := kept[id]; s.State != "" {
-			all[i] = viewer.renamed(s)
-			continue
-		}
 		reads.Go(func() error {
 			err := persist(ctx, func() error {
 				found, err := batch.Read(ctx, id)
@@ -82,8 +87,9 @@ func (a *Account) statuses(ctx context.Context, ids []delivery.ID, persist func(
 		})
 	}
 	err = reads.Wait()
-	a.keepFinished(kept, all)
 	all = slices.DeleteFunc(all, func(s Status) bool { return s.State == "" })
+	a.keepKnown(kept, catalog, all)
+	all = append(all, unchanged...)
 	slices.SortFunc(all, Older)
 	return all, err
 }

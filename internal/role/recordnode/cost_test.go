@@ -16,7 +16,10 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
+	"baton/internal/mech/home"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
+	"baton/internal/role/account"
 )
 
 // served returns how often a node has served each call about records.
@@ -150,4 +153,32 @@ func TestAnAttachmentIsAskedOfMoreNodesThanMayLie(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Fatal("one node was asked, which could have stalled the call")
 	}
+}
+
+func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
+	n.freeze(0)
+	n.handOff(keep, n.bob)
+	d := n.handOff(keep, n.bob, n.carol)
+	bob := account.New(&home.Home{Dir: t.TempDir(), Key: n.bob.Key, Network: n.Net}, &transport.Link{}, progress.New(nil))
+	defer bob.Close()
+	inbox := func(what string, calls map[string]int, want record.RecipientState) {
+		t.Helper()
+		n.costs(what, calls, func() {
+			if all := must(bob.Inbox(ctx))(t); len(all) != 2 || all[0].Mine != record.Waiting || all[1].Recipients[1].State != want {
+				t.Fatalf("%s shows %+v", what, all)
+			}
+		})
+	}
+	inbox("the first inbox", map[string]int{"list": 1, "views": 1}, record.Waiting)
+	inbox("an inbox with no news", map[string]int{"list": 1}, record.Waiting)
+	check(t, n.as(n.carol).Write(ctx, d.ID, d.Collect(n.carol)))
+	inbox("an inbox with news", map[string]int{"list": 1, "views": 1}, record.Receiving)
+	n.writeTo(d, d.Entries(d.Complete(n.carol)), 4)
+	inbox("an inbox with news on one node", map[string]int{"list": 1, "views": 1, "write": 1}, record.Complete)
+
+	query, stop := bob.Progress.Deadline(ctx, 0, time.Hour)
+	defer stop()
+	eventually(t, "a query's time is up, though records have just been read", func() bool { return query.Err() != nil })
 }

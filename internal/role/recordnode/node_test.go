@@ -191,6 +191,10 @@ func TestRecordOfEightTerabytes(t *testing.T) {
 	}
 	size := len(r.Proof()) + len(codec.Encode(d.Attachments))
 	t.Logf("%d lots; proof %d bytes; with attachments %d", d.Geometry.Lots(), len(r.Proof()), size)
+	brief := must(call(n, n.alice.Key, 0, wire.RecordView, wire.ReadRequest{Delivery: d.ID, Brief: true}))(t)
+	if t.Logf("a brief view has %d bytes", len(codec.Encode(brief))); len(codec.Encode(brief)) > len(r.Proof())/3 {
+		t.Error("that is too much")
+	}
 	if size > 5e6 {
 		t.Fatalf("the record takes %d bytes", size)
 	}

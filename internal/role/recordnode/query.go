@@ -96,6 +96,11 @@ func (s *store) list(party identity.ID, request wire.ListRequest) (wire.ListRepl
 		for id := range scan(tx.Bucket(partiesBucket), party[:], join(request.After[:], marked)) {
 			if matches(id) || matches(tx.Bucket(rootsBucket).Get(id)) {
 				page.Deliveries = append(page.Deliveries, delivery.ID(id))
+				if request.Versions {
+					var version digest.Hash
+					copy(version[:], tx.Bucket(indexBucket).Get(id))
+					page.Versions = append(page.Versions, version)
+				}
 			}
 			if len(page.Deliveries) == wire.MaxListed {
 				break

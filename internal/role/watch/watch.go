@@ -145,11 +145,11 @@ func (w *watch) look(ctx context.Context) error {
 		}
 		return err
 	}
-	ids, err := w.Account.Records.List(ctx)
+	catalog, err := w.Account.Records.Catalog(ctx)
 	if err != nil {
 		return err
 	}
-	ids = slices.DeleteFunc(ids, func(id delivery.ID) bool {
+	catalog.IDs = slices.DeleteFunc(catalog.IDs, func(id delivery.ID) bool {
 		e := w.entries[id]
 		if e != nil && !slices.Contains(trusted, e.status.From) {
 			e.wanted = false
@@ -157,7 +157,7 @@ func (w *watch) look(ctx context.Context) error {
 		}
 		return e != nil && e.settled
 	})
-	statuses, err := w.Account.Statuses(ctx, ids)
+	statuses, err := w.Account.Statuses(ctx, catalog)
 	for _, s := range statuses {
 		if w.entries[s.Delivery] == nil {
 			w.entries[s.Delivery] = &entry{}

@@ -1,0 +1,81 @@
+package account
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/record"
+	"baton/internal/mech/disk"
+	"baton/internal/mech/quorum"
+)
+
+// known holds the statuses that were last read, so that a listing reads only the
+// records that have changed. It is a cache: losing it costs only time.
+type known map[delivery.ID]knownStatus
+
+type knownStatus struct {
+	Status  Status
+	Version digest.Hash // by the catalog from before the read
+}
+
+// current returns the status of id, if it is still the latest.
+func (k known) current(id delivery.ID, catalog quorum.Catalog) (Status, bool) {
+	kept, ok := k[id]
+	return kept.Status, ok && (kept.Status.final() || kept.Version != digest.Hash{} && kept.Version == catalog.Versions[id])
+}
+
+// final reports whether nobody is left who could add to the record.
+func (s Status) final() bool {
+	return s.Released && s.State == record.Delivered && !slices.ContainsFunc(s.Recipients, func(r Recipient) bool {
+		return r.State != record.Complete && (r.State != record.Revoked || r.Collected)
+	})
+}
+
+// knownFile has the number of its format in its name.
+func (a *Account) knownFile() (string, error) {
+	dir, err := a.Home.WorkDir("finished", a.Home.Key.ID().String())
+	return filepath.Join(dir, "statuses.2"), err
+}
+
+func (a *Account) readKnown() known {
+	var kept known
+	if path, err := a.knownFile(); err == nil {
+		if data, err := os.ReadFile(path); err == nil && json.Unmarshal(data, &kept) == nil && kept != nil {
+			return kept
+		}
+	}
+	return known{}
+}
+
+// keepKnown adds statuses, which were read after catalog, to kept. It stores it if
+// that spares the next listing a read.
+func (a *Account) keepKnown(kept known, catalog quorum.Catalog, statuses []Status) {
+	changed := false
+	for _, s := range statuses {
+		if _, had := kept.current(s.Delivery, catalog); !had {
+			kept[s.Delivery] = knownStatus{s, catalog.Versions[s.Delivery]}
+			_, has := kept.current(s.Delivery, catalog)
+			changed = changed || has
+		}
+	}
+	if !changed {
+		return
+	}
+	path, pathErr := a.knownFile()
+	if data, err := json.Marshal(kept); err == nil && pathErr == nil {
+		_ = disk.WriteFile(path, data, 0o600)
+	}
+}
+
+// renamed returns s with the names that v has now.
+func (v Viewer) renamed(s Status) Status {
+	s.FromName = v.Contacts.NameOf(s.From)
+	for i, r := range s.Recipients {
+		s.Recipients[i].Name = v.Contacts.NameOf(r.ID)
+	}
+	return s
+}
