@@ -1,6 +1,9 @@
 package delivery
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // MaxRows bounds the rows of a stripe, which are the pieces of a lot.
 const MaxRows = 256
@@ -47,4 +50,25 @@ func (s RowSet) Intersect(other RowSet) RowSet {
 		s[i] &= other[i]
 	}
 	return s
+}
+
+// Without returns the rows of s that are not in other.
+func (s RowSet) Without(other RowSet) RowSet {
+	for i := range s {
+		s[i] &^= other[i]
+	}
+	return s
+}
+
+// All yields the rows of s in order.
+func (s RowSet) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, b := range s {
+			for ; b != 0; b &= b - 1 {
+				if !yield(8*i + bits.TrailingZeros8(b)) {
+					return
+				}
+			}
+		}
+	}
 }

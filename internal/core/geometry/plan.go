@@ -6,7 +6,7 @@ const (
 	// A row of 1 MiB pieces is 70 MiB, so a client holds several rows at once.
 	largestPiece = 1 << 20
 	// Below this a piece costs more in requests and syncs than in bytes.
-	smallestPiece = 128 << 10
+	smallestPiece = 88 << 10
 
 	fullData, fullParity = 64, 6
 
@@ -14,6 +14,10 @@ const (
 	// small share of the upload's time.
 	stripesWanted   = 32
 	leastStripeRows = 16
+
+	// A small package has this many rows, in smaller pieces. Its last row then
+	// travels on connections that are past slow start, and quickly.
+	leastRows = 9
 
 	// Plan tries this many row counts, and takes the one with the least padding.
 	rowChoices = 8
@@ -46,14 +50,17 @@ func narrowParity(data int) int {
 		return 3
 	case data <= 16:
 		return 4
-	default:
+	case data <= 30:
 		return 5
+	default:
+		return fullParity
 	}
 }
 
 func (g Geometry) leastPadded() Geometry {
-	best := g.inRows(g.Rows())
-	for rows := g.Rows() + 1; rows < g.Rows()+rowChoices; rows++ {
+	first := max(g.Rows(), min(leastRows, g.withPiece(3*smallestPiece).Rows()))
+	best := g.inRows(first)
+	for rows := first + 1; rows < first+rowChoices; rows++ {
 		if c := g.inRows(rows); c.PieceBytes >= smallestPiece && c.UploadBytes() < best.UploadBytes() {
 			best = c
 		}

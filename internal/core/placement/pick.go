@@ -11,12 +11,12 @@ import (
 
 // What speaks against a relay, in units of one more lot of the same stripe on it.
 const (
-	costRegion    = 0.75 // for each holder of the lot in its region
-	costPair      = 0.6  // for each other lot that it shares with a holder of this one
-	costSameSet   = 2    // for each other lot that would have the same holders
-	costReserve   = 500  // it has only its reserve left
-	costOverRoom  = 1e3  // its disk has space, but its uplink can't keep more repaired
-	costOverShare = 1e4  // its volunteer has its share of the stripe
+	costRegion    = 1.5 // for each holder of the lot in its region
+	costPair      = 0.6 // for each other lot that it shares with a holder of this one
+	costSameSet   = 2   // for each other lot that would have the same holders
+	costReserve   = 500 // it has only its reserve left
+	costOverRoom  = 1e3 // its disk has space, but its uplink can't keep more repaired
+	costOverShare = 1e4 // its volunteer has its share of the stripe
 )
 
 const (
@@ -55,7 +55,7 @@ func (p *Placer) normal() *norm {
 	rooms, uplinks := make([]int64, 0, len(relays)), make([]int64, 0, len(relays))
 	for i := range relays {
 		if room := Room(&relays[i]); room > 0 {
-			rooms, uplinks = append(rooms, room), append(uplinks, uplink(&relays[i]))
+			rooms, uplinks = append(rooms, room), append(uplinks, Uplink(&relays[i]))
 		}
 	}
 	p.norm = &norm{Share(p.cfg.Geometry, p.cfg.Copies, p.roster), median(rooms), median(uplinks)}
@@ -176,7 +176,7 @@ func (s *search) consider(r *roster.Relay) {
 		s.cost, s.weight = cost, 0
 	}
 	if cost == s.cost {
-		weight := float64(min(max(room, s.bytes), uplink(r)*weighedSeconds))
+		weight := float64(min(max(room, s.bytes), Uplink(r)*weighedSeconds))
 		if s.weight += weight; s.rng.Float64()*s.weight < weight {
 			s.best = *r
 		}
@@ -188,7 +188,7 @@ func (s *search) consider(r *roster.Relay) {
 func (s *search) pace(r *roster.Relay, room int64) (pace, slowness float64) {
 	usual := s.normal()
 	pace = min(max(float64(room)/usual.room, leastPace), mostPace)
-	speed := float64(uplink(r)) / usual.uplink
+	speed := float64(Uplink(r)) / usual.uplink
 	switch {
 	case s.cfg.Spread == 0:
 		return pace, 0

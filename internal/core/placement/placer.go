@@ -71,6 +71,21 @@ func (p *Placer) SetRoster(r *roster.Roster) {
 	p.roster, p.norm = r, nil
 }
 
+// Prefer starts an upload's pool with those of some relays that are on the roster.
+func (p *Placer) Prefer(ids []identity.ID) {
+	for _, id := range ids {
+		if _, up := p.roster.Get(id); up {
+			p.join(id)
+		}
+	}
+}
+
+func (p *Placer) join(id identity.ID) {
+	if p.poolLots[id]++; p.poolLots[id] == 1 {
+		p.pool = append(p.pool, id)
+	}
+}
+
 // Exclude keeps a relay from being picked. What it holds stays noted.
 func (p *Placer) Exclude(id identity.ID) { p.excluded[id] = true }
 
@@ -86,9 +101,7 @@ func (p *Placer) Note(lot int, relay roster.Relay) {
 	}
 	s.add(holding{id, nameKey(relay.Volunteer), uint32(nameKey(relay.Region)), column})
 	if p.cfg.Spread > 0 {
-		if p.poolLots[relay.ID]++; p.poolLots[relay.ID] == 1 {
-			p.pool = append(p.pool, relay.ID)
-		}
+		p.join(relay.ID)
 	}
 }
 

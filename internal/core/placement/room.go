@@ -24,7 +24,8 @@ const (
 	mostSpread = 384
 )
 
-func uplink(r *roster.Relay) int64 {
+// Uplink returns the bytes a second that r is taken to send.
+func Uplink(r *roster.Relay) int64 {
 	if r.Uplink <= 0 {
 		return assumedUplink
 	}
@@ -37,7 +38,7 @@ func Usable(r *roster.Relay) int64 {
 	if r.Draining {
 		return 0
 	}
-	return max(0, min(r.Capacity, uplink(r)*int64(MeanLife/time.Second)/repairPart))
+	return max(0, min(r.Capacity, Uplink(r)*int64(MeanLife/time.Second)/repairPart))
 }
 
 // Room returns the part of r's usable capacity that is free.
@@ -46,11 +47,14 @@ func Room(r *roster.Relay) int64 {
 	return max(0, Usable(r)-used)
 }
 
-// HandoffSpread returns how many relays an upload should use: enough for each
-// copy in a stripe to have its own, and few enough for a roll call to find them
-// all alive at once.
+// HandoffSpread returns how many relays an upload should use. Each costs the user
+// handshakes, and may be the one that holds up the handoff. So a package of one
+// stripe puts two lots on each, which leaves it as safe as a 6 TB one. From 13
+// stripes on, each copy in a stripe can have its own relay.
 func HandoffSpread(g geometry.Geometry, copies int) int {
-	return min(g.Width()*copies*5/4, mostSpread)
+	const fullWidth = 70
+	sixteenths := min(7+g.Stripes(), 20)
+	return min(max(g.Width()*sixteenths/16, min(g.Width(), fullWidth/2))*copies, mostSpread)
 }
 
 // Feasible reports whether r has enough volunteers for the copies. If not, the

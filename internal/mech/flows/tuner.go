@@ -32,6 +32,8 @@ type Tuner struct {
 	Rate, FullRate float64
 	// Full is set by the caller whenever a piece has to wait for a flow.
 	Full bool
+	// Frozen keeps the tuner from starting a trial.
+	Frozen bool
 
 	epochAt     time.Time
 	epochBytes  int64
@@ -58,6 +60,13 @@ func ForPieces(pieces, most int) int {
 // Widen raises the limit at once, for a caller that knows that the link has room.
 func (t *Tuner) Widen(limit int) {
 	if limit = min(limit, t.Most); limit > t.Limit {
+		t.Limit, t.before, t.settled = limit, 0, false
+	}
+}
+
+// Narrow lowers the limit at once, though not below Least.
+func (t *Tuner) Narrow(limit int) {
+	if limit = max(limit, t.Least, 1); limit < t.Limit {
 		t.Limit, t.before, t.settled = limit, 0, false
 	}
 }
@@ -125,7 +134,7 @@ func (t *Tuner) tryFewer() {
 }
 
 func (t *Tuner) try(more int) {
-	if t.before = 0; t.Limit < t.Most {
+	if t.before = 0; t.Limit < t.Most && !t.Frozen {
 		t.before, t.trialEpochs = t.Limit, 0
 		t.Limit, t.settled = min(t.Limit+max(more, 1), t.Most), false
 	}

@@ -6,16 +6,20 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/mech/disk"
+	"baton/internal/mech/follow"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/quorum"
 	"baton/internal/mech/transport"
 )
+
+const rosterTime = 2 * time.Second
 
 // Join makes an identity in dir and spends token on it, waiting out passing
 // trouble. The key is on disk before the network hears of it, so a join that
@@ -96,5 +100,11 @@ func (h *Home) register(ctx context.Context, tracker *progress.Tracker) error {
 	defer client.Close()
 	records := quorum.New(h.Network, h.Key, client)
 	tracker.Phase("joining", 0)
-	return tracker.Retry(ctx, func() error { return records.Join(ctx, h.Member) })
+	if err := tracker.Retry(ctx, func() error { return records.Join(ctx, h.Member) }); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rosterTime)
+	defer cancel()
+	_, _ = follow.Fetch(ctx, h.Network, client, h.RosterFile()) // it only speeds up the first transfer
+	return nil
 }

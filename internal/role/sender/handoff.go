@@ -86,13 +86,15 @@ func (s *send) upload(ctx context.Context, known *record.Record) (result Result,
 	if err != nil {
 		return result, err
 	}
+	ctx, stop := context.WithCancel(ctx)
+	likely, dialled := s.foresee(ctx, e.g)
+	defer dialled()
+	defer stop()
 	admitted, err := s.admit(ctx)
 	if err != nil {
 		return result, err
 	}
 	s.Progress.Name(admitted.ID.String())
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	confirmed, named := make(chan struct{}), make(chan struct{})
 	group.Go(func() error {
@@ -100,14 +102,18 @@ func (s *send) upload(ctx context.Context, known *record.Record) (result Result,
 			return err
 		}
 		close(confirmed)
-		if err := s.nameRecipients(ctx, admitted, known); err != nil {
-			return err
-		}
-		close(named)
 		return s.beat(ctx)
 	})
 	group.Go(func() error {
+		err := s.nameRecipients(ctx, admitted, known)
+		if err == nil {
+			close(named)
+		}
+		return err
+	})
+	group.Go(func() error {
 		u := newUpload(s.Options, admitted, e, s.roster, confirmed)
+		u.placer.Prefer(likely)
 		if err := s.fillLots(ctx, u, known != nil, named); err != nil {
 			return err
 		}
@@ -154,7 +160,8 @@ func (s *send) nameRecipients(ctx context.Context, a *statement.Admitted, known 
 	if err != nil {
 		return err
 	}
-	return s.Progress.Retry(ctx, func() error { return s.records.Propose(ctx, a.ID, []signed.Message{naming}, wrapped) })
+	statements := append([]signed.Message{a.Grant.Offer, naming}, a.Grant.Votes...) // it need not wait for the confirmation
+	return s.Progress.Retry(ctx, func() error { return s.records.Propose(ctx, a.ID, statements, wrapped) })
 }
 
 // beat tells the record nodes that the upload is not abandoned, until ctx ends.
@@ -189,6 +196,7 @@ func (s *send) fillLots(ctx context.Context, u *upload, resumed bool, named <-ch
 // the last clean one is still fresh.
 func (s *send) certify(ctx context.Context, u *upload, known *record.Record) (digest.Hash, error) {
 	s.Progress.Phase("calling the roll", 0)
+	s.Log.Debug("all lots are signed for")
 	root := merkle.Root(u.admitted.ID, u.lotRoots)
 	certified := known != nil && known.Certificate != nil
 	for seq := certificateSeq; ; seq++ {
@@ -197,6 +205,7 @@ func (s *send) certify(ctx context.Context, u *upload, known *record.Record) (di
 			return root, err
 		}
 		called := time.Now()
+		s.Log.Debug("the roll call is clean", "holders", len(call.Receipts))
 		var group errgroup.Group
 		group.Go(func() error { return u.publish(ctx, call) })
 		if !certified {

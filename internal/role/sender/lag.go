@@ -1,193 +1,212 @@
 package sender
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"baton/internal/core/delivery"
 )
 
+// A health says what the sender does about a holding. Each includes those before it.
+type health int
+
 const (
-	// A relay is behind when it needs this long, and lagFactor times as long as
-	// the usual relay, to get what its peers already have.
-	leastLag  = 2 * time.Second
-	lagFactor = 3
-	// It is passed over once it has been behind for lagProof and would hold up
-	// the handoff, or needs longer than mostLag.
-	lagProof = 1500 * time.Millisecond
-	mostLag  = time.Minute
-	// Once all is sent, it may lag only as long as a spare would need at this
-	// many bytes a second, but no less than leastFinalLag.
-	spareRate     = 20e6
-	leastFinalLag = 600 * time.Millisecond
-	// spareTime is about what a spare needs to copy a lot.
-	spareTime = 2 * time.Second
-	// rateMemory is the time over which a relay's rate is averaged.
-	rateMemory = 2 * time.Second
-	// A lot in which nobody gains a row for this long, though its holders have
-	// nothing else to do, is one whose holders pass nothing on.
-	stallTime = 10 * time.Second
-	maxDirect = 8
+	keepingUp  health = iota
+	behind            // its relay gets no new lot or piece
+	passed            // the lot gets a spare holder, within a budget
+	writtenOff        // the rows that only it has are sent again
+	stuck             // the spare needs no budget; see [upload.rescue]
 )
 
-// lag measures how a relay keeps up with its peers.
-type lag struct {
-	heard    time.Time // when its have-lists last came
-	gained   int       // rows and signatures since the last tick
-	work     float64   // a fading sum of gained
-	worked   float64   // a fading sum of the seconds in which it owed some
-	unspread int       // rows that only it has
-	idle     float64   // seconds for which it has owed some and gained none
-	needs    float64   // seconds to catch up
-	behind   bool      // it gets no new lot or piece
-	since    time.Time
-	passed   bool // its lots get a spare holder each
-	stalls   bool // one of its lots stood still, and it has not caught up since
+const (
+	// A holding is behind when it lags by this and a few round trips, and
+	// lagFactor times as much as is usual. So a stall of all blames nobody.
+	leastLag  = 500 * time.Millisecond
+	lagFactor = 3
+	// It is passed once it would hold up the handoff, or lags this much.
+	mostLag = 20 * time.Second
+	// It is written off this much later.
+	writeOffLag = 2 * time.Second
+	// A relay stays a suspect for this long. Where more than one relay in
+	// suspectShare is, the fault is hardly theirs.
+	suspectTime, suspectShare = 30 * time.Second, 4
+	// A spare is expected to need these round trips, and to copy at this many bytes a second.
+	spareRoundTrips, spareRate = 10, 20e6
+)
+
+// A sample is the last few of some duration.
+type sample []time.Duration
+
+func (s *sample) add(d time.Duration) {
+	const size = 31
+	*s = append((*s)[max(len(*s)-size+1, 0):], d)
 }
 
-// findLaggards marks the relays that would hold up the handoff.
-func (u *upload) findLaggards(now time.Time) {
-	elapsed := min(now.Sub(u.checked), 2*tick).Seconds() // time in which the sender itself stood still does not count
-	u.checked = now
-	var needs []float64
+func (s *sample) mean() (sum time.Duration) {
+	for _, d := range *s {
+		sum += d
+	}
+	return sum / time.Duration(max(len(*s), 1))
+}
+
+// quantile returns 0 for an empty sample.
+func (s *sample) quantile(q float64) time.Duration {
+	if len(*s) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(*s))[int(q*float64(len(*s)))]
+}
+
+// judgeLag gives every holding of the open stripes its health, after elapsed.
+func (u *upload) judgeLag(elapsed time.Duration) {
 	for _, r := range u.relays {
-		if r.watching && now.Sub(r.heard) > 2*pollWait+2*u.roundTrip {
-			r.since = now // its have-lists are late, which says nothing of its lots
-			u.hedgeSilence(r, now)
-			continue
-		}
-		r.measure(elapsed)
+		r.lag, r.unspread, r.awaited = 0, 0, false
+	}
+	for l := range u.openLots() {
+		l.measure(u.clock, elapsed)
+	}
+	var lags sample
+	for _, r := range u.relays {
 		if len(r.holdings) > 0 {
-			needs = append(needs, r.needs)
+			lags = append(lags, r.lag)
 		}
 	}
-	if len(needs) == 0 {
-		return
-	}
-	slices.Sort(needs)
-	least, proof, left := leastLag, lagProof, min(u.timeLeft(), mostLag.Seconds())
-	if left == 0 { // now the user waits for every second of lag
-		least = min(max(time.Duration(u.g.LotBytes(0))*time.Second/spareRate, leastFinalLag), leastLag)
-		proof = least / 4
-	}
-	limit := max((least + 4*u.roundTrip).Seconds(), lagFactor*needs[len(needs)/2])
+	u.lagLimit = max(leastLag+4*u.roundTrip+u.pollPause(), lagFactor*max(lags.quantile(0.5), u.caughtUp.quantile(0.5)))
+	left, suspects := u.timeLeft(), 0
 	for _, r := range u.relays {
-		if r.behind = r.needs > limit; !r.behind {
-			r.since = now
-		}
-		if !r.passed && r.needs > left && now.Sub(r.since) > proof {
-			u.Log.Debug("relay lags, so its lots get spares", "relay", r.ID.Short(), "needs_s", r.needs, "limit_s", limit)
-			r.passed = true
-		}
-		r.passed, r.stalls = r.passed && r.needs > 0, r.stalls && r.needs > 0
-	}
-	u.findStalls(now)
-}
-
-// hedgeSilence gives a silent relay's lots spares once waiting for it would leave
-// them too little time. The longer it has been silent, the sooner.
-func (u *upload) hedgeSilence(r *relay, now time.Time) {
-	overdue := r.failures > 0 || now.Sub(r.nextWatch) > pollWait+4*u.roundTrip
-	if overdue && !r.passed && !r.heard.IsZero() && (now.Sub(r.heard)+spareTime).Seconds() > u.timeLeft() {
-		u.Log.Debug("relay is silent, so its lots get spares", "relay", r.ID.Short(), "for", now.Sub(r.heard))
-		r.passed, r.needs = true, now.Sub(r.heard).Seconds()
-	}
-}
-
-// measure updates r's lag after elapsed seconds.
-func (r *relay) measure(elapsed float64) {
-	owed := 0
-	r.unspread = 0
-	for _, h := range r.unsigned {
-		owed += h.lot.anywhere().Len() - h.rows.Len()
-		if h.rows.Len() == h.lot.rows && h.lot.stripe.roots != nil {
-			owed++ // its signature
-		}
-		r.unspread += h.alone()
-	}
-	if owed > 0 || r.gained > 0 {
-		fade := math.Exp(-elapsed / rateMemory.Seconds())
-		r.work, r.worked = r.work*fade+float64(r.gained), r.worked*fade+elapsed
-	}
-	if r.gained > 0 || owed == 0 {
-		r.idle = 0
-	} else {
-		r.idle += elapsed
-	}
-	r.gained, r.needs = 0, 0
-	if owed > 0 {
-		r.needs = max(r.idle, float64(owed)*r.worked/(r.work+1))
-	}
-}
-
-// alone returns the number of rows that only h has.
-func (h *holding) alone() int {
-	var others delivery.RowSet
-	for _, other := range h.lot.holdings {
-		if other != h {
-			others = others.Union(other.rows)
+		if len(r.holdings) > 0 && u.suspect(r) {
+			suspects++
 		}
 	}
-	return others.Union(h.rows).Len() - others.Len()
-}
-
-// timeLeft estimates the seconds until the last piece has left the sender.
-func (u *upload) timeLeft() float64 {
-	left := int64(u.g.Rows()*u.g.Width()) - u.pieces
-	if u.pace.FullRate == 0 {
-		return float64(left) * u.pace.typical.Seconds() / float64(u.pace.Limit)
-	}
-	return float64(left) * float64(u.g.SealedBytes()) / u.pace.FullRate
-}
-
-// findStalls steps in for lots whose swarm stands still. It takes a few at a
-// time, since a stall of every disk looks the same and needs no help.
-func (u *upload) findStalls(now time.Time) {
-	var stalled []*lot
-	room := maxDirect
-	patience := stallTime + 4*u.roundTrip
-	waiting := func(h *holding) bool { return !h.signed && h.relay.idle > patience.Seconds() }
-	for _, s := range u.open {
-		for _, l := range s.lots {
-			if l.direct != nil {
-				room--
+	for l := range u.openLots() {
+		spareTime := leastLag + spareRoundTrips*u.roundTrip + time.Duration(float64(u.g.LotBytes(l.index))/spareRate*float64(time.Second))
+		for _, h := range l.holdings {
+			health := h.judge(u.lagLimit, spareTime, left)
+			if health >= passed {
+				u.blame(h.relay, "it lags")
+			} else if u.suspect(h.relay) && suspects*suspectShare <= len(lags) {
+				health = passed
 			}
-			if l.done() || l.busy.Len() > 0 || l.anywhere().Len() < l.rows {
-				l.moved = now
-			} else if now.Sub(l.moved) > patience && (l.count(waiting) > 0 || l.count((*holding).stuck) > 0) {
-				stalled = append(stalled, l)
-			}
+			h.health, h.wasPassed = health, h.wasPassed || health >= passed
 		}
-	}
-	for _, l := range stalled {
-		if l.direct == nil {
-			if room--; room < 0 {
-				continue
-			}
-		}
-		l.moved = now
-		l.unstall()
-		u.Log.Debug("lot stands still", "lot", l.index, "served_directly", l.direct != nil)
 	}
 }
 
-// unstall gives l a spare for each unsigned holder, and serves the one that
-// lacks least directly.
-func (l *lot) unstall() {
-	tried := l.direct
-	l.direct = nil
+// blame makes r a suspect.
+func (u *upload) blame(r *relay, why string) {
+	if !u.suspect(r) {
+		u.Log.Debug("relay is suspect", "relay", r.ID.Short(), "why", why, "lag", r.lag, "limit", u.lagLimit)
+	}
+	r.blamed = u.clock
+}
+
+// suspect reports whether r has lately let the upload down. It would likely do so
+// again at the end, when the user waits for it, so all its lots are passed now.
+func (u *upload) suspect(r *relay) bool { return r.blamed != 0 && u.clock-r.blamed < suspectTime }
+
+// judge returns h's health. A spare is worth its cost once h has lagged for as
+// long as the spare would need, and can wait while the upload has time left.
+func (h *holding) judge(limit, spareTime, left time.Duration) health {
+	due := max(limit, spareTime)
+	switch {
+	case h.health == stuck && h.still > stallTime:
+		return stuck
+	case h.lag <= limit:
+		return keepingUp
+	case h.lag <= due || h.lag+2*due < left && h.lag < due+mostLag && h.still < stallTime/2:
+		return behind
+	case h.lag <= due+writeOffLag:
+		return passed
+	default:
+		return writtenOff
+	}
+}
+
+// measure updates the lag of l's holdings. A holder owes its reservation, the
+// rows that two others have, a copy of each row that only it has, its signature
+// once all is there, and then its answer to a roll call.
+func (l *lot) measure(now moment, elapsed time.Duration) {
+	anywhere, copied := l.spread()
+	done := l.done()
 	for _, h := range l.holdings {
-		if h.signed {
+		if h.lag = 0; done {
 			continue
 		}
-		h.stalled, h.relay.stalls = true, true
-		if h != tried && h.rows.Len() < l.rows && (l.direct == nil || h.rows.Len() >= l.direct.rows.Len()) {
-			l.direct = h
+		owe := func(since moment) { h.lag = max(h.lag, now-max(since, h.linked)) }
+		alone, lacks := h.rows.Without(copied), anywhere.Without(h.rows)
+		if since, peered := l.peeredSince(h); peered && alone.Len() > 0 {
+			owe(max(l.firstEntered(alone), since))
+			h.relay.unspread += alone.Len()
 		}
+		if rows := lacks.Intersect(copied); rows.Len() > 0 {
+			owe(l.firstEntered(rows))
+		}
+		due := h.due(anywhere, copied)
+		if due != 0 {
+			owe(due)
+		}
+		if due == 0 && lacks.Len() == 0 || h == l.fed && l.busy.Len() > 0 {
+			h.still = 0
+		} else {
+			h.still += elapsed
+			h.relay.awaited = true
+		}
+		h.relay.lag = max(h.relay.lag, h.lag)
 	}
 }
 
-// stuck reports whether h's relay has stood still before. The rows that the
-// sender then serves it don't show that it has recovered.
-func (h *holding) stuck() bool { return !h.signed && h.relay.stalls }
+// due returns since when h owes its reservation, signature or answer, or 0.
+func (h *holding) due(anywhere, copied delivery.RowSet) moment {
+	l := h.lot
+	switch {
+	case h.signed && h.relay.absent:
+		return h.relay.asked
+	case h.signed:
+		return 0
+	case !h.reserved:
+		return h.linked
+	case l.stripe.roots != nil && anywhere.Len() == l.rows && h.rows.Union(copied) == anywhere:
+		return max(l.stripe.rooted, slices.Max(l.entries()))
+	default:
+		return 0
+	}
+}
+
+// peeredSince returns since when h has had a peer to pass rows to.
+func (l *lot) peeredSince(h *holding) (since moment, peered bool) {
+	for _, other := range l.holdings { // the oldest first
+		if other != h {
+			return other.linked, true
+		}
+	}
+	return 0, false
+}
+
+func (l *lot) entries() []moment {
+	if l.entered == nil {
+		l.entered = make([]moment, l.rows)
+	}
+	return l.entered
+}
+
+// firstEntered returns when the oldest of some rows was put.
+func (l *lot) firstEntered(rows delivery.RowSet) (first moment) {
+	first = 1 << 62
+	for row := range rows.All() {
+		first = min(first, l.entries()[row])
+	}
+	return first
+}
+
+// behind reports whether r should get no new lot or piece.
+func (u *upload) behind(r *relay) bool { return r.lag > u.lagLimit || r.failures > 0 || u.suspect(r) }
+
+// timeLeft estimates the time until the last piece has left the sender.
+func (u *upload) timeLeft() time.Duration {
+	left := time.Duration(u.g.Rows()*u.g.Width()) - time.Duration(u.pieces)
+	if u.pace.FullRate == 0 {
+		return left * max(u.pace.typical, tick) / time.Duration(u.pace.Limit)
+	}
+	const longest = 1e6 // seconds
+	return time.Duration(min(float64(left)*float64(u.g.SealedBytes())/u.pace.FullRate, longest) * float64(time.Second))
+}

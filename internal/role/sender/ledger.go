@@ -12,6 +12,10 @@ import (
 	"baton/internal/core/wire"
 )
 
+// A moment is a reading of the upload's clock, which stands while the sender
+// sleeps or is cut off. So no holder is blamed for that time. Zero is never.
+type moment = time.Duration
+
 // A stripe is the state of one stripe of the upload.
 type stripe struct {
 	index   int
@@ -19,6 +23,7 @@ type stripe struct {
 	encoded delivery.RowSet // rows whose hashes are in the journal
 	rooting bool
 	roots   *signed.Message // statement.StripeRoots, once all rows are encoded
+	rooted  moment
 }
 
 // A lot is what the sender knows of one lot's copies.
@@ -29,22 +34,28 @@ type lot struct {
 	wanted      int             // signed copies: k, or more where some earn no credit
 	busy        delivery.RowSet // rows that are being encoded or sent
 	counted     delivery.RowSet // rows that the progress display has counted
-	moved       time.Time       // when a holder last gained a row
-	direct      *holding        // a holder that gets its rows from the sender, as its peers pass none on
+	entered     []moment        // by row: when the sender last put it; nil once the lot is done
+	rescued     moment
+	fed         *holding // a stuck holder that gets its rows from the sender
 }
 
 // A holding is one relay's copy of one lot.
 type holding struct {
 	lot      *lot
 	relay    *relay
+	linked   moment
 	reserved bool
 	signed   bool
 	outdated bool // the relay has yet to hear of the lot, its peers or its roots
 	urgent   bool
-	stalled  bool // the lot stood still, so this copy gets a spare
 	rows     delivery.RowSet
 	acked    delivery.RowSet // rows put since the last poll began, which its answer may lack
-	most     int             // the most rows that it ever had
+	ever     delivery.RowSet // rows that it had at some time
+
+	lag       time.Duration // the age of the oldest thing that it owes
+	still     time.Duration // for which it has lacked something and gained nothing
+	health    health
+	wasPassed bool
 }
 
 // A relay is one that the upload has used.
@@ -58,20 +69,25 @@ type relay struct {
 	calls  context.Context //nolint:containedctx // it is the relay's lifetime in the upload, not one call's
 	hangUp context.CancelFunc
 	standing
+	attendance
 	ordering, watching, reviving bool
-	nextOrder, nextWatch         time.Time
+	nextOrder, watched           time.Time
 
 	boot      roster.Boot
 	version   uint64
 	roundTrip time.Duration // the quickest call so far
 	puts      int           // in flight
-	lag
+	dormant   int           // of those
+	unspread  int           // rows that only it has
+	lag       time.Duration // the longest of its holdings'
+	awaited   bool          // it lacks something, so its have-lists should change
 }
 
 // done reports whether l has its signed copies.
-func (l *lot) done() bool {
-	return l.count(func(h *holding) bool { return h.signed }) >= l.wanted
-}
+func (l *lot) done() bool { return l.count((*holding).present) >= l.wanted }
+
+// present reports whether h would count in a roll call.
+func (h *holding) present() bool { return h.signed && !h.relay.absent }
 
 func (l *lot) count(test func(*holding) bool) (n int) {
 	for _, h := range l.holdings {
@@ -82,21 +98,34 @@ func (l *lot) count(test func(*holding) bool) (n int) {
 	return n
 }
 
-// anywhere returns the rows that some holder has.
-func (l *lot) anywhere() (rows delivery.RowSet) {
+// spread returns the rows that some holder has, and those that several have.
+func (l *lot) spread() (anywhere, copied delivery.RowSet) {
 	for _, h := range l.holdings {
-		rows = rows.Union(h.rows)
+		copied = copied.Union(anywhere.Intersect(h.rows))
+		anywhere = anywhere.Union(h.rows)
+	}
+	return anywhere, copied
+}
+
+// supplied returns the rows that the holders can be left to pass on.
+func (l *lot) supplied() delivery.RowSet {
+	if l.fed != nil {
+		return l.fed.rows
+	}
+	anywhere, rows := l.spread()
+	if len(l.holdings) == 1 {
+		return anywhere
+	}
+	for _, h := range l.holdings {
+		if h.health < writtenOff {
+			rows = rows.Union(h.rows)
+		}
 	}
 	return rows
 }
 
 // settled returns the rows that the sender need not send now.
-func (l *lot) settled() delivery.RowSet {
-	if l.direct != nil {
-		return l.direct.rows.Union(l.busy)
-	}
-	return l.anywhere().Union(l.busy)
-}
+func (l *lot) settled() delivery.RowSet { return l.supplied().Union(l.busy) }
 
 // peersOf returns the holders that h can pull from.
 func (l *lot) peersOf(h *holding) (peers []network.Peer) {
@@ -116,8 +145,8 @@ func (l *lot) tellAll() {
 }
 
 // link makes r a holder of l.
-func link(l *lot, r *relay) *holding {
-	h := &holding{lot: l, relay: r}
+func link(l *lot, r *relay, now moment) *holding {
+	h := &holding{lot: l, relay: r, linked: now}
 	l.holdings = append(l.holdings, h)
 	r.holdings[l.index], r.unsigned[l.index] = h, h
 	l.tellAll()
@@ -130,33 +159,30 @@ func unlink(h *holding) {
 	l.holdings = slices.DeleteFunc(l.holdings, func(other *holding) bool { return other == h })
 	delete(h.relay.holdings, l.index)
 	delete(h.relay.unsigned, l.index)
-	if l.direct == h {
-		l.direct = nil
+	if l.fed == h {
+		l.fed = nil
 	}
 	l.tellAll()
 }
 
-// linked reports whether h still stands.
-func (h *holding) linked() bool { return h.relay.holdings[h.lot.index] == h }
+// stands reports whether h is still linked.
+func (h *holding) stands() bool { return h.relay.holdings[h.lot.index] == h }
 
-// have notes the holder's rows, and reports whether that is more than ever.
-func (h *holding) have(rows delivery.RowSet, now time.Time) bool {
-	h.rows = rows
-	gain := rows.Len() - h.most
-	if gain > 0 {
-		h.most, h.lot.moved = rows.Len(), now
-		h.relay.gained += gain
+// have notes the holder's rows, and reports whether any is new to it.
+func (h *holding) have(rows delivery.RowSet) bool {
+	gain := rows.Without(h.ever).Len() > 0
+	if h.rows, h.ever = rows, h.ever.Union(rows); gain {
+		h.still = 0
 	}
-	return gain > 0
+	return gain
 }
 
 // sign notes that the holder has signed for the lot.
-func (h *holding) sign(now time.Time) {
-	h.have(delivery.FirstRows(h.lot.rows), now)
-	h.reserved, h.signed, h.outdated = true, true, false
-	h.relay.gained++
+func (h *holding) sign() {
+	h.have(delivery.FirstRows(h.lot.rows))
+	h.reserved, h.signed, h.outdated, h.still = true, true, false, 0
 	delete(h.relay.unsigned, h.lot.index)
-	if h.lot.direct == h {
-		h.lot.direct = nil
+	if h.lot.fed == h {
+		h.lot.fed = nil
 	}
 }

@@ -3,7 +3,9 @@ package sender
 import (
 	"context"
 	"maps"
+	"net/http/httptrace"
 	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -14,8 +16,11 @@ import (
 
 const (
 	pollWait = 500 * time.Millisecond
-	// While pieces flow, have-lists are read this often. At the end, at once.
-	pollPause = 200 * time.Millisecond
+	// The have-lists of a relay that lags are read this often, by the time left.
+	// Near the end they are read at once.
+	pollsLeft, longestPause = 16, time.Second
+	// Those of a relay that owes nothing are read this often.
+	idlePause = 4 * time.Second
 	// A new relay gets this many connections for pieces while it gets its order.
 	warmPerRelay = 2
 )
@@ -66,6 +71,20 @@ func (u *upload) holdRequest(r *relay) (request wire.HoldRequest, ordered []*hol
 	return request, ordered
 }
 
+// tellDismissed tells the spares that lost at the very end to drop their lots, for
+// as long as ctx lasts. They would sign for them otherwise.
+func (u *upload) tellDismissed(ctx context.Context) (wait func()) {
+	var calls sync.WaitGroup
+	for _, r := range u.relays {
+		if len(r.forget) > 0 {
+			peer, request := r.Peer(), wire.HoldRequest{Grant: u.admitted.Grant, Forget: delivery.Lots(r.forget...)}
+			r.forget = nil
+			calls.Go(func() { _, _ = transport.Do(ctx, u.Client, peer, wire.Hold, request) })
+		}
+	}
+	return calls.Wait
+}
+
 func (u *upload) ordered(r *relay, ordered []*holding, reply wire.HoldReply) error {
 	refusal := reply.Refusal
 	if refusal == nil {
@@ -73,7 +92,7 @@ func (u *upload) ordered(r *relay, ordered []*holding, reply wire.HoldReply) err
 	}
 	for _, h := range ordered {
 		switch {
-		case !h.linked() || h.signed:
+		case !h.stands() || h.signed:
 		case reply.Accepted.Has(h.lot.index):
 			if !h.reserved {
 				h.reserved, r.version = true, 0
@@ -86,10 +105,20 @@ func (u *upload) ordered(r *relay, ordered []*holding, reply wire.HoldReply) err
 	return u.checkReleased(refusal)
 }
 
+func (u *upload) pollPause() time.Duration { return min(u.timeLeft()/pollsLeft, longestPause) }
+
 // watch polls the have-lists of r's unsigned lots.
 func (u *upload) watch(r *relay, now time.Time) {
-	flowing := len(u.queue) > 0 || u.encoding
-	if r.watching || r.down || now.Before(r.nextWatch) && (flowing || r.failures > 0) || u.calls >= transport.MaxFlows() {
+	pause := u.pollPause()
+	switch {
+	case r.failures > 0:
+		pause = 2 * tick
+	case len(u.queue) == 0 && !u.encoding:
+		pause = 0
+	case !r.awaited:
+		pause = idlePause
+	}
+	if r.watching || r.down || now.Sub(r.watched) < pause || u.calls >= transport.MaxFlows() {
 		return
 	}
 	watched := slices.DeleteFunc(slices.Collect(maps.Values(r.unsigned)), func(h *holding) bool { return !h.reserved })
@@ -104,11 +133,11 @@ func (u *upload) watch(r *relay, now time.Time) {
 	if r.failures > 0 || 2*u.calls >= transport.MaxFlows() {
 		request.Wait = 0
 	}
-	r.watching, r.nextWatch = true, now.Add(pollPause)
+	r.watching, r.watched = true, now
 	callRelay(u, r, wire.Haves, request, request.Wait, func(reply wire.HavesReply, err error) error {
 		r.watching = false
 		if wire.Unknown.Has(err) || err == nil {
-			r.boot, r.version, r.heard = reply.Boot, reply.Version, time.Now()
+			r.boot, r.version = reply.Boot, reply.Version
 			u.noteHaves(watched, reply)
 		}
 		return nil
@@ -125,19 +154,28 @@ func (u *upload) noteHaves(asked []*holding, reply wire.HavesReply) {
 	for _, h := range asked {
 		rows, reserved := filling[h.lot.index]
 		switch {
-		case !h.linked() || h.signed:
+		case !h.stands() || h.signed:
 		case reply.Signed.Has(h.lot.index):
-			h.sign(now)
+			u.noteCatchUp(h)
+			h.sign()
 			u.count(h.lot)
 		case !reserved:
 			h.rows, h.acked, h.reserved, h.outdated = delivery.RowSet{}, delivery.RowSet{}, false, true
 			h.relay.nextOrder = now.Add(tick)
 		default:
 			h.reserved = true
-			if h.have(rows.Intersect(delivery.FirstRows(h.lot.rows)).Union(h.acked), now) {
+			if h.have(rows.Intersect(delivery.FirstRows(h.lot.rows)).Union(h.acked)) {
+				u.noteCatchUp(h)
 				u.count(h.lot)
 			}
 		}
+	}
+}
+
+// noteCatchUp adds to the measure of how long holders usually lag.
+func (u *upload) noteCatchUp(h *holding) {
+	if h.lag > 0 {
+		u.caughtUp.add(h.lag)
 	}
 }
 
@@ -150,9 +188,10 @@ func callRelay[Request, Reply any](u *upload, r *relay, call wire.Call[Request, 
 	u.spawn(func() func() error {
 		ctx, cancel := context.WithTimeout(calls, timeout)
 		defer cancel()
-		began := time.Now()
+		began, connected := time.Now(), time.Now()
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected = time.Now() }})
 		reply, err := transport.Do(ctx, u.Client, peer, call, request)
-		took := time.Since(began)
+		took := time.Since(connected)
 		return func() error {
 			u.calls--
 			u.ledgerChanged = true
@@ -162,7 +201,9 @@ func callRelay[Request, Reply any](u *upload, r *relay, call wire.Call[Request, 
 			if failure := then(reply, err); failure != nil {
 				return failure
 			}
-			u.judge(r, began, took, err)
+			if u.judge(r, began, err); err == nil {
+				u.noteRoundTrip(r, took)
+			}
 			return u.checkReleased(err)
 		}
 	})

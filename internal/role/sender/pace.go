@@ -1,7 +1,7 @@
 package sender
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"baton/internal/mech/flows"
@@ -12,21 +12,27 @@ const (
 	// From this round trip on, a link needs more flows and more bytes in flight.
 	longRoundTrip = 15 * time.Millisecond
 
-	// The first flows grow with the round trip, since each begins in slow start.
-	shortFirstFlows, longFirstFlows = 8, 32
-	roundTripPerFlow                = 3 * time.Millisecond
+	// The first flows would send the package in this time, if each piece took
+	// firstRoundTrips, as it does in slow start. A quicker upload is short anyway.
+	firstTime, firstRoundTrips      = 20 * time.Second, 7
+	leastFirstFlows, mostFirstFlows = 8, 96
 	// More flows than a slow link needs overrun its queue, and some then starve.
 	leastFlows = 5
 	// Bytes in flight are sent again after a kill, and have no copies yet.
 	shortFlightBytes, longFlightBytes = 48 << 20, 160 << 20
 
-	// A flow idles for a round trip after each piece. So while pieces take less
-	// than this many, the link has room for more flows.
-	quickRoundTrips = 3.5
-	// Nor do fewer than this time's worth ride out busy relays.
-	quickFloor = 200 * time.Millisecond
+	// Enough pieces are in flight for them to take this many times as long as
+	// they did at best, since flows idle between pieces and back off after a loss.
+	headroom = 1.5
+	// That time is no less than what rides out busy relays. Only a trial by the
+	// tuner takes it beyond some round trips, since the link may have been full
+	// from the start.
+	leastFlightTime, mostFlightRoundTrips = 250 * time.Millisecond, 9
 
-	recentPieces = 31
+	// Pieces that take this long, and this many times as long as at best, are in
+	// a jam, which more of them would feed. A lasting one becomes the new best.
+	leastJamTime, jamFactor = 2 * time.Second, 3
+
 	// The bytes that have left are counted in jumps of up to socketBytes.
 	grainBytes = 64 * socketBytes
 )
@@ -34,15 +40,21 @@ const (
 // A pace decides how many pieces are in flight, and when one is late.
 type pace struct {
 	flows.Tuner
-	pieceBytes int
-	roundTrip  time.Duration
-	recent     []time.Duration // that the last pieces took
-	typical    time.Duration   // their median; 0 before the first
+	pieces, pieceBytes int
+	roundTrips         sample        // to the holders that took the last pieces
+	roundTrip          time.Duration // their mean
+	recent             sample        // the times that the last pieces took
+	typical            time.Duration // their median; 0 before the first
+	best               time.Duration // the lowest that it has been
+	narrowed           time.Time
+	arrived            int64   // pieces
+	gaps               sample  // between arrivals, on average, while each of the last pieces travelled
+	peak               float64 // pieces a second, fading
 }
 
 func newPace(pieces, pieceBytes int) pace {
-	p := pace{pieceBytes: pieceBytes}
-	p.Tuner = flows.NewTuner(max(shortFirstFlows, flows.ForPieces(pieces, longFirstFlows)), p.flowsFor(shortFlightBytes), time.Now())
+	p := pace{pieces: pieces, pieceBytes: pieceBytes}
+	p.Tuner = flows.NewTuner(max(leastFirstFlows, flows.ForPieces(pieces, mostFirstFlows/3)), p.flowsFor(shortFlightBytes), time.Now())
 	p.Grain = grainBytes
 	return p
 }
@@ -51,28 +63,61 @@ func (p *pace) flowsFor(flightBytes int) int {
 	return min(max(flightBytes/p.pieceBytes, 4), transport.MaxFlows())
 }
 
-// setRoundTrip takes the usual round trip to the relays in use.
-func (p *pace) setRoundTrip(roundTrip time.Duration) {
-	if p.roundTrip = roundTrip; roundTrip < longRoundTrip {
+// update lets the tuner try more flows, unless the end is too near for a trial to
+// pay. Too many flows make some crawl, and the last of those hold up the handoff.
+func (p *pace) update(left int64, timeLeft time.Duration, now time.Time) {
+	const trialWaves = 12
+	jammed := p.typical > max(jamFactor*p.best, leastJamTime)
+	if jammed && now.Sub(p.narrowed) > p.typical/2 {
+		p.Narrow(p.Limit * 2 / 3)
+		p.narrowed, p.best, p.peak = now, p.best*5/4, p.peak*2/3
+	}
+	p.Frozen = jammed || timeLeft < trialWaves*p.typical
+	p.Update(left, max(p.roundTrip, min(p.typical, 2*time.Second)/4), now)
+}
+
+// crawlTime returns the time for a piece beyond which its connection is not used
+// again. Congestion control remembers a bad spell for dozens of round trips.
+func (p *pace) crawlTime() time.Duration {
+	return max(2*cmp.Or(p.usual(), p.patience()), 8*p.roundTrip, time.Second)
+}
+
+// usual returns the time of a piece, which the last stragglers don't push up.
+func (p *pace) usual() time.Duration { return min(p.typical, p.best*3/2) }
+
+// start takes the round trip to the holder that a piece goes to.
+func (p *pace) start(roundTrip time.Duration) {
+	p.roundTrips.add(roundTrip)
+	if p.roundTrip = p.roundTrips.mean(); p.roundTrip < longRoundTrip {
 		p.Most = p.flowsFor(shortFlightBytes)
 		p.Limit = min(p.Limit, p.Most)
 		return
 	}
 	if p.Most = p.flowsFor(longFlightBytes); p.typical == 0 {
-		p.Widen(min(int(roundTrip/roundTripPerFlow), longFirstFlows))
+		first := int(float64(p.pieces) * firstRoundTrips * p.roundTrip.Seconds() / firstTime.Seconds())
+		if p.pieces <= mostFirstFlows {
+			first = p.pieces
+		}
+		if len(p.roundTrips) >= min(leastFirstFlows, p.pieces) {
+			p.Widen(min(first, mostFirstFlows))
+		}
 	}
 }
 
-// observe takes the time in which a piece reached a holder.
-func (p *pace) observe(took time.Duration) {
-	p.recent = append(p.recent[max(len(p.recent)-recentPieces+1, 0):], took)
-	p.typical = slices.Sorted(slices.Values(p.recent))[len(p.recent)/2]
-	// The median hides starved flows, so the link's rate must bear it out.
-	quick := max(quickFloor, time.Duration(quickRoundTrips*float64(p.roundTrip)))
-	needed := int(p.FullRate * quick.Seconds() / float64(p.pieceBytes))
-	if p.Least = max(needed, leastFlows); took < quick && p.Limit < needed+needed/4 {
-		p.Widen(p.Limit + 1)
+// observe takes the time in which a piece reached a holder, and the pieces that
+// had arrived when it set out.
+func (p *pace) observe(took time.Duration, before int64) {
+	const fadeWaves = 16
+	p.arrived++
+	p.recent.add(took)
+	p.gaps.add(took / time.Duration(p.arrived-before))
+	if p.typical = p.recent.quantile(0.5); p.arrived <= leastFirstFlows || p.typical < p.best {
+		p.best = p.typical
 	}
+	p.peak = max(p.peak*(1-1/float64(fadeWaves*p.Limit)), 1/max(p.gaps.quantile(0.4), time.Microsecond).Seconds())
+	flight := max(min(time.Duration(headroom*float64(p.best)), mostFlightRoundTrips*p.roundTrip), leastFlightTime)
+	p.Least = max(int(p.peak*flight.Seconds()), leastFlows)
+	p.Widen(min(p.Least, p.Limit+2))
 }
 
 // patience returns how long a piece may take before it goes to another holder.
@@ -90,8 +135,8 @@ func (p *pace) tailPatience() time.Duration {
 	case p.typical == 0:
 		return 2*time.Second + 10*p.roundTrip
 	case p.roundTrip < longRoundTrip:
-		return 300*time.Millisecond + p.typical
+		return 300*time.Millisecond + p.usual()
 	default:
-		return p.typical + p.roundTrip
+		return p.usual() + p.roundTrip
 	}
 }

@@ -6,18 +6,20 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/geometry"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
-	"baton/internal/core/statement"
 )
 
 // maxSpares bounds the holders that a lot gets beside those that lag.
 const maxSpares = 2
 
-func newPlacer(a *statement.Admitted, relays *roster.Roster) *placement.Placer {
-	config := placement.Config{Geometry: a.Geometry, Copies: a.Copies, Spread: placement.HandoffSpread(a.Geometry, a.Copies)}
-	return placement.New(config, relays, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+func newPlacer(g geometry.Geometry, copies int, relays *roster.Roster, rng *rand.Rand) *placement.Placer {
+	config := placement.Config{Geometry: g, Copies: copies, Spread: placement.HandoffSpread(g, copies)}
+	return placement.New(config, relays, rng)
 }
+
+func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
 func (u *upload) setRoster(relays *roster.Roster) {
 	u.roster = relays
@@ -35,7 +37,6 @@ func (u *upload) use(entry roster.Relay) (*relay, error) {
 		return r, nil
 	}
 	r := &relay{Relay: entry, holdings: map[int]*holding{}, unsigned: map[int]*holding{}}
-	r.since = time.Now()
 	if u.ctx != nil {
 		u.connect(r)
 	}
@@ -50,46 +51,41 @@ func (u *upload) place(now time.Time) error {
 		return nil
 	}
 	u.starved, u.placed = false, now
-	reliable := func(h *holding) bool { return h.signed || !h.relay.passed && !h.stalled }
-	for _, s := range u.open {
-		for _, l := range s.lots {
-			for l.count(reliable) < l.wanted && len(l.holdings) < l.wanted+maxSpares && u.mayAdd(l) {
-				entry, err := u.placer.Pick(l.index)
-				if err != nil {
-					u.noPlace(l, err)
-					break
-				}
-				r, err := u.use(entry)
-				if err != nil {
-					return err
-				}
-				r.forget = slices.DeleteFunc(r.forget, func(lot int) bool { return lot == l.index })
-				link(l, r).urgent = l.counted.Len() > 0
+	for l := range u.openLots() {
+		for l.count((*holding).reliable) < l.wanted && len(l.holdings) < l.wanted+maxSpares && u.mayAdd(l) {
+			budgeted := l.count((*holding).working) >= l.wanted
+			entry, err := u.placer.Pick(l.index)
+			if err != nil {
+				u.noPlace(l, err)
+				break
 			}
-			u.dropWorstSpare(l)
+			r, err := u.use(entry)
+			if err != nil {
+				return err
+			}
+			if budgeted {
+				u.spareBytes -= u.g.LotBytes(l.index)
+			}
+			r.forget = slices.DeleteFunc(r.forget, func(lot int) bool { return lot == l.index })
+			link(l, r, u.clock).urgent = l.counted.Len() > 0
 		}
 	}
 	return nil
 }
 
-// mayAdd reports whether l may get another holder, and counts it if it is a spare
-// beside holders that are only slow. Those have a budget, since all may sign.
+// reliable reports whether h needs no spare.
+func (h *holding) reliable() bool { return h.present() || h.health < passed }
+
+func (h *holding) working() bool { return h.health < stuck }
+
+// mayAdd reports whether l may get another holder. Spares beside holders that are
+// only slow have a budget, since all may sign.
 func (u *upload) mayAdd(l *lot) bool {
-	working := func(h *holding) bool {
-		return h.signed || !h.stalled && h.relay.idle < stallTime.Seconds() && time.Since(h.relay.heard) < stallTime
-	}
-	if l.count(working) < l.wanted && (len(l.holdings) < l.wanted || time.Since(u.began) > stallTime) {
-		return true
-	}
-	if u.spareBytes < u.g.LotBytes(l.index) {
-		return false
-	}
-	u.spareBytes -= u.g.LotBytes(l.index)
-	return true
+	return l.count((*holding).working) < l.wanted || u.spareBytes >= u.g.LotBytes(l.index)
 }
 
 func (u *upload) noPlace(l *lot, err error) {
-	if len(l.holdings) >= l.wanted {
+	if l.count((*holding).working) >= l.wanted {
 		return // only a spare is lacking
 	}
 	if u.starved = true; u.refusal != nil {
@@ -98,30 +94,24 @@ func (u *upload) noPlace(l *lot, err error) {
 	u.Progress.Wait(err.Error())
 }
 
-// dropWorstSpare makes room for another spare in a lot that has the most, if a
-// holder has gained nothing for long. It waits until [upload.findStalls] has
-// stepped in, since each new spare would make the lot seem to move.
-func (u *upload) dropWorstSpare(l *lot) {
-	if len(l.holdings) < l.wanted+maxSpares {
-		return
-	}
-	for _, h := range l.holdings {
-		if h.stalled && !h.signed && h != l.direct && h.relay.idle > stallTime.Seconds() {
-			u.dismiss(h)
-			u.rest(h.relay, fmt.Errorf("%s takes lots and does not sign for them", h.relay.ID.Short()))
-			return
-		}
-	}
-}
-
-// dismissSpares frees the unsigned copies of lots that have enough signed ones.
+// dismissSpares frees the unsigned copies of lots that have enough signed ones,
+// and the holders that their spares have caught up with.
 func (u *upload) dismissSpares(s *stripe) {
 	for _, l := range s.lots {
-		if len(l.holdings) > l.wanted && l.done() {
-			for _, h := range slices.Clone(l.holdings) {
-				if !h.signed {
-					u.dismiss(h)
-				}
+		done := l.done()
+		if done {
+			l.entered = nil
+		}
+		if len(l.holdings) <= l.wanted {
+			continue
+		}
+		anywhere, _ := l.spread()
+		overtaken := l.count(func(h *holding) bool {
+			return h.present() || !h.signed && !h.wasPassed && h.health == keepingUp && h.reserved && h.rows == anywhere
+		}) >= l.wanted
+		for _, h := range slices.Clone(l.holdings) {
+			if !h.signed && (done || overtaken && h.wasPassed) {
+				u.dismiss(h)
 			}
 		}
 	}
@@ -135,8 +125,13 @@ func (u *upload) dismiss(h *holding) {
 	if !h.signed {
 		h.relay.forget = append(h.relay.forget, h.lot.index)
 	}
-	if s := h.lot.stripe; h.signed && !s.done() && !slices.Contains(u.open, s) && !slices.Contains(u.waiting, s) {
-		u.waiting = append(u.waiting, s)
+	u.reopen(h.lot.stripe)
+}
+
+// reopen takes up a finished stripe again, if it has become short.
+func (u *upload) reopen(s *stripe) {
+	if s.roots != nil && !slices.Contains(u.open, s) && !s.done() {
+		u.open = append(u.open, s)
 	}
 }
 
@@ -146,5 +141,5 @@ func (u *upload) claim(r *relay, index int) *holding {
 		return h
 	}
 	u.placer.Note(index, r.Relay)
-	return link(u.lot(index), r)
+	return link(u.lot(index), r, u.clock)
 }

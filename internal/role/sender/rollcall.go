@@ -2,10 +2,12 @@ package sender
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/custody"
 	"baton/internal/core/fault"
@@ -13,15 +15,15 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/mech/holder"
 	"baton/internal/mech/progress"
+	"baton/internal/mech/transport"
 )
 
-// spotChecks is how many of its lots each holder must prove in a roll call.
-const spotChecks = 2
+// A holder that misses this many roll calls is given up.
+const mostMissedCalls = 4
 
 // cleanRollCall mends what is short and asks again, until one round shows enough
 // holders for every lot. The lots must have been filled once.
 func (u *upload) cleanRollCall(ctx context.Context) (custody.RollCall, error) {
-	u.mending = true
 	for {
 		call, err := progress.Await(ctx, u.Progress, func() (custody.RollCall, error) { return u.rollCall(ctx) })
 		if err != nil || u.credit(call.Share) {
@@ -39,95 +41,91 @@ func (u *upload) cleanRollCall(ctx context.Context) (custody.RollCall, error) {
 }
 
 // rollCall sends every holder one fresh nonce, and leaves in the ledger only what
-// they sign under it.
+// they sign under it. Those that are late are absent, and get spares.
 func (u *upload) rollCall(ctx context.Context) (custody.RollCall, error) {
 	call := custody.RollCall{Nonce: holder.NewNonce()}
-	var holders []*relay
+	var questions []*question
 	for _, r := range u.relays {
-		if len(r.holdings) > len(r.unsigned) {
-			holders = append(holders, r)
+		if len(r.holdings) > len(r.unsigned) && !r.absent {
+			questions = append(questions, u.question(r))
 		}
 	}
-	answers, errs := askEach(holders, func(entry roster.Relay) (holder.Answer, error) {
-		return u.ask(ctx, u.relays[entry.ID], call.Nonce)
-	})
-	if err := u.checkOwnLink(ctx, errs); err != nil {
+	u.askAll(ctx, questions, call.Nonce)
+	if err := u.checkOwnLink(ctx, questions); err != nil {
 		return call, err
 	}
-	for i, r := range holders {
-		if err := u.checkReleased(errs[i]); err != nil {
+	for _, q := range questions {
+		if err := u.checkReleased(q.err); err != nil {
 			return call, err
 		}
-		if err := u.accept(r, answers[i], errs[i]); err != nil {
-			u.giveUp(r, err)
-			continue
+		if u.accept(q) {
+			call.Receipts = append(call.Receipts, custody.Receipt{Addr: q.to.Addr, Record: q.answer.Signed})
 		}
-		call.Receipts = append(call.Receipts, custody.Receipt{Addr: r.Addr, Record: answers[i].Signed})
 	}
 	call.Share = u.placer.Share()
 	return call, nil
 }
 
-// ask gives r two tries, the second a longer one, since a holder that is given
-// up costs a new copy of all its lots.
-func (u *upload) ask(ctx context.Context, r *relay, nonce custody.Nonce) (answer holder.Answer, err error) {
-	var audit []int
-	for lot, h := range r.holdings { // in random order
-		if h.signed && len(audit) < spotChecks {
-			audit = append(audit, lot)
-		}
+// askAll puts the questions side by side. Once half are answered, the others get
+// a few times as long, and twice that for each roll call that one of them missed.
+func (u *upload) askAll(ctx context.Context, questions []*question, nonce custody.Nonce) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer u.tellDismissed(ctx)()
+	defer cancel()
+	missed := 0
+	for _, q := range questions {
+		missed = max(missed, q.to.missedCalls)
 	}
-	auditor := holder.Auditor{Client: u.Client, Network: u.Home.Network, Delivery: u.admitted}
-	timeout := (leastAnswerTime + 8*max(r.roundTrip, u.roundTrip)) << min(r.missedCalls, 4)
-	for try := 1; try <= 2; try++ {
-		tryCtx, cancel := context.WithTimeout(ctx, time.Duration(try)*timeout)
-		answer, err = auditor.Ask(tryCtx, r.Peer(), nonce, audit...)
-		if cancel(); !fault.Later.Has(err) || progress.Sleep(ctx, tick/2) != nil {
-			break
-		}
+	var group errgroup.Group
+	var answered atomic.Int64
+	group.SetLimit(transport.MaxFlows())
+	began := time.Now()
+	for _, q := range questions {
+		ask := u.asker(q, nonce)
+		group.Go(func() error {
+			if ask(ctx); q.err == nil && answered.Add(1) == int64(len(questions)+1)/2 {
+				time.AfterFunc((leastLag+4*u.roundTrip+lagFactor*time.Since(began))<<missed, cancel)
+			}
+			return nil
+		})
 	}
-	return answer, err
+	_ = group.Wait() // the errors are in the questions
 }
 
-// checkOwnLink refreshes the roster if any holder failed. It fails if nobody at
-// all answers, which says nothing about the holders.
-func (u *upload) checkOwnLink(ctx context.Context, errs []error) error {
-	if errors.Join(errs...) == nil {
-		return nil
-	}
-	relays, err := u.fetchRoster(ctx)
-	if err == nil {
+// checkOwnLink fails if nobody at all answers, which says nothing about the holders.
+func (u *upload) checkOwnLink(ctx context.Context, questions []*question) error {
+	if !slices.ContainsFunc(questions, func(q *question) bool { return q.err == nil }) {
+		relays, err := u.fetchRoster(ctx)
+		if err != nil {
+			return fault.Later.Errorf("no holder and no record node answers: %w", err)
+		}
 		u.setRoster(relays)
-	} else if !slices.Contains(errs, nil) {
-		return fault.Later.Errorf("no holder and no record node answers: %w", err)
 	}
+	u.answered = time.Now()
 	return context.Cause(ctx)
 }
 
-// accept puts r's answer in the ledger, or says why it counts for nothing.
-func (u *upload) accept(r *relay, answer holder.Answer, err error) error {
-	switch {
-	case err != nil:
-		r.missedCalls++
-		r.distrusted = fault.Integrity.Has(err)
-		return err
-	case len(answer.Failed) > 0 || !answer.Binds(u.lotRoots):
-		r.distrusted = true
-		return fmt.Errorf("%s signed for lots that it can't show", r.ID.Short())
-	case answer.Draining:
-		return fmt.Errorf("%s is leaving", r.ID.Short())
-	}
-	for lot, h := range r.holdings {
-		if !answer.Lots.Has(lot) {
-			if u.dismiss(h); h.signed {
-				u.rest(r, fmt.Errorf("%s lost a lot that it had signed for", r.ID.Short()))
-			}
+// accept puts an answer in the ledger, and reports whether it is a receipt.
+func (u *upload) accept(q *question) bool {
+	r := q.to
+	switch heard := u.hear(q); {
+	case r.down:
+	case !heard:
+		if r.missedCalls++; r.missedCalls >= mostMissedCalls {
+			u.giveUp(r, q.err)
+		} else {
+			u.markAbsent(r)
 		}
+	case q.answer.Lots.Len() == 0:
+	case !q.answer.Binds(u.lotRoots):
+		u.distrust(r, errCantShow(r))
+	default:
+		for lot := range q.answer.Lots.All() {
+			u.claim(r, lot).sign()
+		}
+		return true
 	}
-	for lot := range answer.Lots.All() {
-		u.claim(r, lot).sign(time.Now())
-	}
-	return nil
+	return false
 }
 
 // credit reports whether the rules credit every lot with its copies. A lot with
@@ -136,7 +134,7 @@ func (u *upload) credit(share int) (enough bool) {
 	volunteers := make([][]string, u.g.Lots())
 	for lot := range volunteers {
 		for _, h := range u.lot(lot).holdings {
-			if h.signed {
+			if h.present() {
 				volunteers[lot] = append(volunteers[lot], h.relay.Volunteer)
 			}
 		}

@@ -3,7 +3,8 @@
 //
 // A piece's way: encode.go reads and seals it, push.go gives it to one holder,
 // order.go watches the other holders get it, and rollcall.go has them all prove
-// it before handoff.go puts their receipts on record.
+// it before handoff.go puts their receipts on record. lag.go judges each holder,
+// and place.go and rescue.go act on that.
 package sender
 
 import (

@@ -3,7 +3,6 @@ package sender
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"baton/internal/core/wire"
@@ -20,26 +19,31 @@ const (
 	fullRest    = 30 * time.Second
 	starvedRest = time.Second
 	rosterLife  = 30 * time.Second
+	// Without any answer for this long, the sender takes its own link to be down.
+	cutOffTime = 3 * time.Second
 )
 
 // A standing says how far the upload relies on a relay.
 type standing struct {
-	failures    int       // calls in a row without an answer
-	silentFrom  time.Time // when the first of them began
-	failedAt    time.Time // when the last of them ended
-	down        bool      // given up, until it answers again
-	distrusted  bool      // it signed for what it could not show
-	restedAt    time.Time // when it last refused lots or was given up; zero if that is forgiven
-	missedCalls int       // roll calls that it did not answer
-	nextPut     time.Time
-	excluded    bool // from placement
+	failures   int       // calls in a row without an answer
+	silentFrom time.Time // when the first of them began
+	failedAt   time.Time // when the last of them ended
+	down       bool      // given up, until it answers again
+	distrusted bool      // it signed for what it could not show
+	restedAt   time.Time // when it last refused lots or was given up; zero if that is forgiven
+	blamed     moment    // when it last let the upload down
+	nextPut    time.Time
+	excluded   bool // from placement
 }
 
 // swarmHealth is what the upload knows of the relays as a whole.
 type swarmHealth struct {
 	calls      int // in flight, beside puts
-	roundTrip  time.Duration
-	answered   time.Time // the last answer from any peer: proof that the sender's own link is up
+	clock      moment
+	roundTrip  time.Duration // to the farther relays
+	lagLimit   time.Duration // beyond which a holder is behind
+	caughtUp   sample        // the lags with which holders got what they owed
+	answered   time.Time     // the last answer from any peer: proof that the sender's own link is up
 	refreshing bool
 	refreshed  time.Time
 	starved    bool  // some lot finds no relay
@@ -63,17 +67,10 @@ func (u *upload) answerTime(r *relay) time.Duration {
 // judge notes the outcome of a call to r. A relay is given up only when it fails
 // again after some other peer has answered, so that a sleeping laptop or a lost
 // link of the sender's own blames nobody.
-func (u *upload) judge(r *relay, began time.Time, took time.Duration, err error) {
-	now := began.Add(took)
+func (u *upload) judge(r *relay, began time.Time, err error) {
+	now := time.Now()
 	if err == nil || wire.Busy.Has(err) || wire.Unknown.Has(err) {
 		r.failures, u.answered = 0, now
-		if r.roundTrip == 0 {
-			took /= 3 // the first call also made the connection
-		}
-		if r.roundTrip == 0 || took < r.roundTrip {
-			r.roundTrip = max(took, 1)
-			u.measureRoundTrip()
-		}
 		return
 	}
 	if r.failures > 0 && began.Before(r.failedAt) {
@@ -86,8 +83,10 @@ func (u *upload) judge(r *relay, began time.Time, took time.Duration, err error)
 		return
 	}
 	r.failures, r.failedAt = r.failures+1, now
+	if r.failures > 1 {
+		u.blame(r, "it does not answer")
+	}
 	u.Progress.Wait(err.Error())
-	u.refreshRoster(now, starvedRest)
 }
 
 // silenceAllowed returns how long a relay may fail with err. On a full link the
@@ -97,19 +96,22 @@ func (u *upload) silenceAllowed(err error) time.Duration {
 	if !errors.Is(err, context.DeadlineExceeded) {
 		return 0
 	}
-	return min(time.Duration(u.timeLeft()*float64(time.Second)), mostSilence)
+	return min(u.timeLeft(), mostSilence)
 }
 
-func (u *upload) measureRoundTrip() {
-	var all []time.Duration
+// noteRoundTrip takes the time of a call to r on an open connection.
+func (u *upload) noteRoundTrip(r *relay, took time.Duration) {
+	if r.roundTrip != 0 && took >= r.roundTrip {
+		return
+	}
+	r.roundTrip = max(took, 1)
+	var all sample
 	for _, r := range u.relays {
 		if r.roundTrip > 0 {
 			all = append(all, r.roundTrip)
 		}
 	}
-	slices.Sort(all)
-	u.roundTrip = all[len(all)/2]
-	u.pace.setRoundTrip(u.roundTrip)
+	u.roundTrip = all.quantile(0.8)
 }
 
 // giveUp takes all of r's lots from it.
@@ -134,7 +136,7 @@ func (u *upload) rest(r *relay, why error) {
 
 // reconsider tells the placer whether r may get lots.
 func (u *upload) reconsider(r *relay) {
-	exclude := r.down || r.distrusted || r.failures > 0 && !u.starved || !r.restedAt.IsZero() || r.behind && !u.starved
+	exclude := r.down || r.distrusted || !r.restedAt.IsZero() || u.behind(r) && !u.starved
 	if exclude && !r.excluded {
 		u.placer.Exclude(r.ID)
 	} else if !exclude && r.excluded {
@@ -149,12 +151,20 @@ func (u *upload) checkHealth(now time.Time) {
 		u.Log.Debug("upload", "pieces", u.pieces, "in_flight", len(u.inFlight), "flows", u.pace.Limit, "queued", len(u.queue),
 			"piece_time", u.pace.typical, "round_trip", u.roundTrip, "sent_bytes", u.Client.Link().Sent())
 	}
-	u.pace.Update(u.left.Load(), u.roundTrip, now)
+	elapsed := min(now.Sub(u.checked), 2*tick)
+	if u.checked = now; now.Sub(u.answered) > cutOffTime {
+		elapsed = 0
+	}
+	u.clock += elapsed
+	u.pace.update(u.left.Load(), u.timeLeft(), now)
 	u.hurryLate(now)
-	u.findLaggards(now)
+	u.judgeLag(elapsed)
+	u.rescueLots()
 	rest, life := fullRest, rosterLife
 	if u.starved {
 		rest, life = starvedRest, starvedRest
+	} else if now.Sub(u.answered) > starvedRest {
+		life = starvedRest // to learn whether the sender's own link is up
 	}
 	u.refreshRoster(now, life)
 	for _, r := range u.relays {

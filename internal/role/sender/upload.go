@@ -2,6 +2,7 @@ package sender
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -53,7 +54,6 @@ type upload struct {
 	swarmHealth
 	encoding      bool
 	began         time.Time
-	mending       bool // a roll call has found lots short
 	ledgerChanged bool
 
 	ctx     context.Context //nolint:containedctx // set for the length of one fill, for what it spawns
@@ -65,12 +65,12 @@ func newUpload(opts Options, admitted *statement.Admitted, e *encoder, relays *r
 	g := admitted.Geometry
 	u := &upload{
 		Options: opts, admitted: admitted, g: g, encoder: e, roster: relays, confirmed: confirmed,
-		placer:      newPlacer(admitted, relays),
+		placer:      newPlacer(g, admitted.Copies, relays, newRand()),
 		spareBytes:  placement.SpareBytes(g, admitted.Copies, relays),
 		lotRoots:    make([]digest.Hash, g.Lots()),
 		relays:      map[identity.ID]*relay{},
 		began:       time.Now(),
-		swarmHealth: swarmHealth{refreshed: time.Now()},
+		swarmHealth: swarmHealth{clock: 1, answered: time.Now(), refreshed: time.Now()},
 		pusher:      newPusher(g),
 	}
 	for index := range g.Stripes() {
@@ -84,6 +84,18 @@ func newUpload(opts Options, admitted *statement.Admitted, e *encoder, relays *r
 }
 
 func (u *upload) lot(index int) *lot { return u.stripes[u.g.Stripe(index)].lots[u.g.Column(index)] }
+
+func (u *upload) openLots() iter.Seq[*lot] {
+	return func(yield func(*lot) bool) {
+		for _, s := range u.open {
+			for _, l := range s.lots {
+				if !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
 
 func (s *stripe) done() bool {
 	return s.roots != nil && !slices.ContainsFunc(s.lots, func(l *lot) bool { return !l.done() })
@@ -118,7 +130,14 @@ func (u *upload) start(ctx context.Context) (stop func()) {
 	var cancel context.CancelFunc
 	u.ctx, cancel = context.WithCancel(ctx)
 	u.results = make(chan func() error, 256)
-	u.waiting, u.open, u.ledgerChanged = slices.DeleteFunc(slices.Clone(u.stripes), (*stripe).done), nil, true
+	u.waiting, u.open, u.ledgerChanged = nil, nil, true
+	for _, s := range u.stripes {
+		if s.roots == nil {
+			u.waiting = append(u.waiting, s)
+		} else if !s.done() {
+			u.open = append(u.open, s)
+		}
+	}
 	for _, r := range u.relays {
 		u.connect(r)
 	}
@@ -162,6 +181,7 @@ func (u *upload) step(now time.Time) error {
 		for _, r := range u.relays {
 			u.order(r, now)
 			u.watch(r, now)
+			u.attend(r, now)
 		}
 		u.encodeNext()
 	}
@@ -171,25 +191,24 @@ func (u *upload) step(now time.Time) error {
 
 // advanceStripes closes finished stripes, roots encoded ones and opens the next.
 func (u *upload) advanceStripes(now time.Time) error {
-	u.open = slices.DeleteFunc(u.open, func(s *stripe) bool {
+	for _, s := range u.open {
 		u.dismissSpares(s)
-		return s.done()
-	})
+	}
+	u.open = slices.DeleteFunc(u.open, (*stripe).done)
 	unencoded := 0
 	for _, s := range u.open {
 		unencoded += u.g.RowsIn(s.index) - s.encoded.Len()
 	}
-	// After a roll call every stripe that is short opens at once.
-	for ; len(u.waiting) > 0 && (u.mending || unencoded < rowsAhead && len(u.open) < maxOpenStripes); u.waiting = u.waiting[1:] {
+	for ; len(u.waiting) > 0 && unencoded < rowsAhead && len(u.open) < maxOpenStripes; u.waiting = u.waiting[1:] {
 		s := u.waiting[0]
-		if s.roots == nil {
-			var err error
-			if s.encoded, _, err = u.encoder.notedRows(s.index); err != nil {
-				return err
-			}
+		var err error
+		if s.encoded, _, err = u.encoder.notedRows(s.index); err != nil {
+			return err
 		}
 		for _, l := range s.lots {
-			l.moved = now
+			for _, h := range l.holdings { // of an earlier run
+				h.linked = u.clock
+			}
 		}
 		unencoded += u.g.RowsIn(s.index) - s.encoded.Len()
 		u.open = append(u.open, s)
@@ -217,8 +236,11 @@ func (u *upload) signRoots(s *stripe) {
 				return err
 			}
 			message := signed.Sign(u.Home.Key, u.Home.Network.ID, roots)
-			s.roots, u.ledgerChanged = &message, true
+			s.roots, s.rooted, u.ledgerChanged = &message, u.clock, true
 			if s.index == len(u.stripes)-1 && u.ctx.Err() == nil {
+				for _, peer := range u.Home.Network.Records {
+					u.warm(peer, 1)
+				}
 				for _, keeper := range u.roster.Keepers(u.admitted.ID) {
 					u.warm(keeper.Peer(), 1)
 				}

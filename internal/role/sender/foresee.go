@@ -1,0 +1,35 @@
+package sender
+
+import (
+	"context"
+	"sync"
+
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/core/roster"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/transport"
+)
+
+// foresee picks relays for the first stripe from the last roster that this home
+// saw, and dials them while the offer waits for admission. That saves two round
+// trips. The upload prefers those that the fresh roster still lists. The dials end
+// with ctx, and wait returns after them.
+func (s *send) foresee(ctx context.Context, g geometry.Geometry) (likely []identity.ID, wait func()) {
+	var dials sync.WaitGroup
+	placer := newPlacer(g, s.Copies, follow.Cached(s.Home.Network, s.Home.RosterFile()), newRand())
+	picked := map[identity.ID]roster.Relay{}
+	for range s.Copies {
+		for lot := range g.Width() {
+			if r, err := placer.Pick(lot); err == nil {
+				picked[r.ID] = r
+			}
+		}
+	}
+	for id, r := range picked {
+		if likely = append(likely, id); 2*len(likely) <= transport.MaxFlows() {
+			dials.Go(func() { s.Client.Warm(ctx, r.Peer()) })
+		}
+	}
+	return likely, dials.Wait
+}
