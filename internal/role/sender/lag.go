@@ -203,10 +203,11 @@ func (u *upload) behind(r *relay) bool { return r.lag > u.lagLimit || r.failures
 
 // timeLeft estimates the time until the last piece has left the sender.
 func (u *upload) timeLeft() time.Duration {
-	left := time.Duration(u.g.Rows()*u.g.Width()) - time.Duration(u.pieces)
-	if u.pace.FullRate == 0 {
-		return left * max(u.pace.typical, tick) / time.Duration(u.pace.Limit)
+	left := float64(int64(u.g.Rows()*u.g.Width()) - u.pieces)
+	seconds := left * max(u.pace.typical, tick).Seconds() / float64(u.pace.Limit)
+	if u.pace.FullRate > 0 {
+		seconds = left * float64(u.g.SealedBytes()) / u.pace.FullRate
 	}
 	const longest = 1e6 // seconds
-	return time.Duration(min(float64(left)*float64(u.g.SealedBytes())/u.pace.FullRate, longest) * float64(time.Second))
+	return time.Duration(min(seconds, longest) * float64(time.Second))
 }

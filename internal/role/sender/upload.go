@@ -172,7 +172,7 @@ func (u *upload) collect(first func() error) error {
 func (u *upload) step(now time.Time) error {
 	if u.ledgerChanged {
 		u.ledgerChanged = false
-		if err := u.advanceStripes(now); err != nil {
+		if err := u.advanceStripes(); err != nil {
 			return err
 		}
 		if err := u.place(now); err != nil {
@@ -190,7 +190,7 @@ func (u *upload) step(now time.Time) error {
 }
 
 // advanceStripes closes finished stripes, roots encoded ones and opens the next.
-func (u *upload) advanceStripes(now time.Time) error {
+func (u *upload) advanceStripes() error {
 	for _, s := range u.open {
 		u.dismissSpares(s)
 	}
