@@ -99,6 +99,9 @@ number until the node is three quarters full. After that, only addresses with fe
   for each call in flight, so nothing bounded the connections to a slow node. The package's tests, all at once
   under the race detector, ran out of 20,000 file descriptors. A client now has at most 32 calls in flight to a
   node, and the tests run four networks at a time; the two changes were not measured apart.
+- **"There is no delivery", in mid-send** (fault seed 7102, five sends). A liar had signed for the offer without storing it, and
+  an honest node that had missed it had a full disk, so it could not be given the record. Two nodes said "unknown", which is more
+  than may lie. A node that could not be taught now counts as passing trouble.
 - **Three attachments, one node.** A recipient asks for three attachments at once, and all went to the quickest
   node, which needed a new connection: a whole extra round trip on a 200 ms link. Calls at one time now start at
   different nodes.

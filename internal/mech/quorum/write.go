@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
@@ -75,10 +76,7 @@ func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signe
 	return gather(ctx, c, round[wire.WriteReply]{
 		what: "write the record", delivery: id,
 		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
-			reply, err := c.store(ctx, node, id, entries)
-			if wire.Unknown.Has(err) && teach(ctx, node) {
-				reply, err = c.store(ctx, node, id, entries)
-			}
+			reply, err := taught(ctx, teach, node, func() (wire.WriteReply, error) { return c.store(ctx, node, id, entries) })
 			if err == nil && reply.Late {
 				err = wire.Conflict.Refuse("the delivery is ending")
 			}
@@ -97,11 +95,7 @@ func (c *Client) vote(ctx context.Context, request wire.VoteRequest, teach teach
 	return decided, gather(ctx, c, round[wire.Votes]{
 		what: "gather votes", delivery: request.Delivery, bytes: size,
 		ask: func(ctx context.Context, node network.Peer) (wire.Votes, error) {
-			reply, err := ask(ctx, node)
-			if wire.Unknown.Has(err) && teach(ctx, node) {
-				return ask(ctx, node)
-			}
-			return reply, err
+			return taught(ctx, teach, node, func() (wire.Votes, error) { return ask(ctx, node) })
 		},
 		take: func(node network.Peer, reply wire.Votes) error {
 			if err := c.checkVotes(node, reply, request.Delivery, request.Proposals); err != nil {
@@ -136,25 +130,41 @@ func (c *Client) store(ctx context.Context, node network.Peer, id delivery.ID, e
 	return reply, transport.Blame(node, record.CheckVote(c.net, reply.Stored, node.ID, record.Stored{Delivery: id, Digest: record.Digest(entries)}))
 }
 
-// A teacher gives the record to a node that lags, and reports whether it did.
-type teacher func(context.Context, network.Peer) bool
+// A teacher gives the record to a node that lags. It reports false if a quorum
+// shows no record.
+type teacher func(context.Context, network.Peer) (bool, error)
 
 // teacher reads the record at most once, and only if it is needed.
 func (c *Client) teacher(ctx context.Context, id delivery.ID) teacher {
-	known := sync.OnceValue(func() []record.Entry {
+	read := sync.OnceValues(func() ([]record.Entry, error) {
 		v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: newNonce(), brief: true})
 		defer v.stop()
 		reading, err := v.take(ctx, v.checked, nil)
-		if err != nil {
-			return nil
-		}
-		return reading.Union().Entries()
+		return reading.Union().Entries(), err
 	})
-	return func(ctx context.Context, node network.Peer) bool {
-		if len(known()) == 0 {
-			return false
+	return func(ctx context.Context, node network.Peer) (bool, error) {
+		known, err := read()
+		if len(known) == 0 {
+			return false, err
 		}
-		_, err := c.store(ctx, node, id, known())
-		return err == nil
+		_, err = c.store(ctx, node, id, known)
+		return true, err
 	}
+}
+
+// taught repeats a call once node has been given the record that it lacked. If that
+// fails, its ignorance is passing trouble, and no word that there is no record.
+func taught[T any](ctx context.Context, teach teacher, node network.Peer, call func() (T, error)) (T, error) {
+	reply, err := call()
+	if !wire.Unknown.Has(err) {
+		return reply, err
+	}
+	exists, trouble := teach(ctx, node)
+	switch {
+	case trouble != nil:
+		return reply, fault.Later.Errorf("%s lacks the record: %s", node.ID.Short(), trouble.Error())
+	case exists:
+		return call()
+	}
+	return reply, err
 }

@@ -89,7 +89,7 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 	err = reads.Wait()
 	all = slices.DeleteFunc(all, func(s Status) bool { return s.State == "" })
 	a.keepKnown(kept, catalog, all)
-	all = append(all, unchanged...)
+	all = slices.Concat(all, unchanged)
 	slices.SortFunc(all, Older)
 	return all, err
 }

@@ -151,6 +151,20 @@ func TestClientsTeachANodeThatMissedTheDelivery(t *testing.T) {
 	check(t, n.propose(voted, voted.Name(n.carol)))
 }
 
+func TestANodeThatCannotBeTaughtDeniesNothing(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: noGossip})
+	d := n.plant(keep, 0, 1, 2, 3)
+	store := n.nodes[4].dir.StoreDir
+	check(t, os.Rename(store, store+".away"))
+	n.impersonate(0, func(mux *http.ServeMux) {
+		mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { transport.Refuse(w, errNotYours) })
+	})
+	wantClass(t, "a vote", n.propose(d, d.Name(n.carol)), fault.Later)
+	check(t, os.Rename(store+".away", store))
+	check(t, n.propose(d, d.Name(n.carol)))
+}
+
 func TestGossipSpreadsEverything(t *testing.T) {
 	t.Parallel()
 	n := startNet(t, netOptions{timers: quickGossip})
