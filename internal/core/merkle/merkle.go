@@ -4,8 +4,6 @@
 package merkle
 
 import (
-	"slices"
-
 	"lukechampine.com/blake3"
 
 	"baton/internal/core/delivery"
@@ -18,19 +16,17 @@ const feedBytes = 16 << 10
 
 // Piece returns the plain BLAKE3 hash of a sealed piece, so that slices of it
 // can be proved.
-func Piece(sealed []byte) digest.Hash { return sum(blake3.New(digest.Size, nil), sealed) }
+func Piece(sealed []byte) digest.Hash {
+	stream := NewStream()
+	stream.Add(sealed)
+	return stream.Sum()
+}
 
 // Keyed returns the BLAKE3 hash of a piece-sized input under a secret key.
 func Keyed(key digest.Hash, data []byte) digest.Hash {
-	return sum(blake3.New(digest.Size, key[:]), data)
-}
-
-func sum(hasher *blake3.Hasher, data []byte) (hash digest.Hash) {
-	for part := range slices.Chunk(data, feedBytes) {
-		_, _ = hasher.Write(part) // never fails
-	}
-	hasher.Sum(hash[:0])
-	return hash
+	hasher := blake3.New(digest.Size, key[:])
+	(&Stream{hasher}).Add(data)
+	return digest.Hash(hasher.Sum(nil))
 }
 
 // Lot returns the root of a lot with the given piece hashes.

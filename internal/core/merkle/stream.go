@@ -2,6 +2,7 @@ package merkle
 
 import (
 	"slices"
+	"sync"
 
 	"lukechampine.com/blake3"
 
@@ -12,15 +13,24 @@ import (
 // while it is still in the processor's cache.
 type Stream struct{ hasher *blake3.Hasher }
 
+// A hasher holds 18 KB, which would be most of what a piece allocates.
+var hashers = sync.Pool{New: func() any { return blake3.New(digest.Size, nil) }}
+
 // NewStream starts on a piece.
-func NewStream() Stream { return Stream{blake3.New(digest.Size, nil)} }
+func NewStream() Stream { return Stream{hashers.Get().(*blake3.Hasher)} }
 
 // Add takes in the next part.
-func (s Stream) Add(part []byte) {
+func (s *Stream) Add(part []byte) {
 	for feed := range slices.Chunk(part, feedBytes) {
 		_, _ = s.hasher.Write(feed) // never fails
 	}
 }
 
-// Sum returns the hash of all parts.
-func (s Stream) Sum() digest.Hash { return sum(s.hasher, nil) }
+// Sum returns the hash of all parts, and ends the stream.
+func (s *Stream) Sum() (hash digest.Hash) {
+	s.hasher.Sum(hash[:0])
+	s.hasher.Reset()
+	hashers.Put(s.hasher)
+	s.hasher = nil
+	return hash
+}

@@ -109,7 +109,7 @@ func (l *Lot) Check(p *Piece) error {
 	}
 	p.Arrived(len(p.Sealed))
 	clear(p.Sealed[len(p.Sealed):cap(p.Sealed)])
-	info := pieceInfo{hash: p.hash.Sum(), signature: p.Signature, sums: p.sums}
+	info := pieceInfo{hash: p.hash, signature: p.Signature, sums: p.sums}
 	if p.Signature != nil {
 		if err := a.CheckPiece(l.Index(), p.Row, info.hash, *p.Signature); err != nil {
 			return err

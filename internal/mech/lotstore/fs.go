@@ -32,9 +32,9 @@ type Mode int
 
 // The modes.
 const (
-	Serve Mode = iota // read, from the system's cache if it is there
-	Check             // read from the disk itself, for audits and scrubs
-	Write
+	Cached Mode = iota // read through the system's cache
+	Direct             // read from the disk itself
+	Write              // write past the cache
 )
 
 // A File is read and written only in whole pages, at aligned offsets and addresses.
@@ -106,20 +106,10 @@ func (d dir) Open(name string, mode Mode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if mode == Check {
+	if mode != Cached {
 		bypassCache(f)
 	}
-	return file{f}, nil
-}
-
-type file struct{ *os.File }
-
-func (f file) WriteAt(p []byte, offset int64) (int, error) {
-	n, err := f.File.WriteAt(p, offset)
-	if n > 0 {
-		startWriteback(f.File, offset, n)
-	}
-	return n, err
+	return f, nil
 }
 
 func (d dir) Size(name string) (int64, error) {

@@ -18,8 +18,3 @@ func allocate(f *os.File, size int64) error {
 	}
 	return f.Truncate(size)
 }
-
-// startWriteback has the disk begin on a range, which leaves the final sync little to do.
-func startWriteback(f *os.File, offset int64, length int) {
-	_ = unix.SyncFileRange(int(f.Fd()), offset, int64(length), unix.SYNC_FILE_RANGE_WRITE)
-}

@@ -33,6 +33,7 @@ type Lot struct {
 	root     digest.Hash // zero until known
 	version  uint64      // of the last change
 	pressing uint64      // of the last change that a poll should not sit on
+	served   int64       // bytes read since the start
 }
 
 // Index returns the lot's index in its delivery.

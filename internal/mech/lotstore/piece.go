@@ -3,6 +3,7 @@ package lotstore
 import (
 	"context"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
 )
@@ -19,7 +20,8 @@ type Piece struct {
 	Rebuilt bool
 
 	store           *Store
-	hash            merkle.Stream
+	stream          merkle.Stream
+	hash            digest.Hash // once all has arrived
 	sums            []byte
 	arrived, hashed int
 	checked         *pieceInfo
@@ -32,7 +34,7 @@ func (l *Lot) NewPiece(ctx context.Context, row int) (*Piece, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Piece{Row: row, Sealed: sealed, store: s, hash: merkle.NewStream()}, nil
+	return &Piece{Row: row, Sealed: sealed, store: s, stream: merkle.NewStream()}, nil
 }
 
 // Arrived says that the next n bytes of Sealed are final. Calling it is optional:
@@ -41,9 +43,11 @@ func (p *Piece) Arrived(n int) {
 	p.arrived = min(p.arrived+n, len(p.Sealed))
 	for p.arrived-p.hashed >= BlockBytes || p.arrived == len(p.Sealed) && p.hashed < p.arrived {
 		block := p.Sealed[p.hashed:min(p.hashed+BlockBytes, p.arrived)]
-		p.hash.Add(block)
+		p.stream.Add(block)
 		p.sums = appendSums(p.sums, block)
-		p.hashed += len(block)
+		if p.hashed += len(block); p.hashed == len(p.Sealed) {
+			p.hash = p.stream.Sum()
+		}
 	}
 }
 

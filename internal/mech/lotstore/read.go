@@ -19,6 +19,9 @@ import (
 // maxHeaders bounds the headers kept in memory, at about 30 KB for a full lot.
 const maxHeaders = 384
 
+// ShortReadBytes is the longest read that is not worth a request to the disk of its own.
+const ShortReadBytes = 4 * BlockBytes
+
 // Voucher returns what a row can be checked against.
 func (l *Lot) Voucher(row int) (wire.PieceVoucher, error) {
 	if voucher, filling, err := l.fillingVoucher(row); filling {
@@ -60,7 +63,7 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	first := offset / BlockBytes
 	start := first * BlockBytes
 	end := min((offset+length+BlockBytes-1)/BlockBytes*BlockBytes, start+len(scratch), g.SealedBytes())
-	err = l.readAt(Serve, scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
+	err = l.readAt(l.readMode(end-start), scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
 	if err == nil && !bytes.HasPrefix(sums[first*crc32.Size:], appendSums(nil, scratch[:end-start])) {
 		err = fmt.Errorf("%w: row %d fails its checksum", ErrDamaged, row)
 	}
@@ -68,6 +71,20 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 		return nil, l.blame(err, damaged)
 	}
 	return scratch[offset-start : min(offset+length, end)-start], nil
+}
+
+// readMode notes a read of n bytes, and says how to make it. Most lots are read
+// once, and a cache only costs. It pays for short reads, which it joins, and for
+// a lot that many want. A lot that is being written is never cached, as reading
+// ahead could keep a row's old bytes.
+func (l *Lot) readMode(n int) Mode {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	l.served += int64(n)
+	if l.state == held && (n <= ShortReadBytes || l.served > l.name.bytes*3/2) {
+		return Cached
+	}
+	return Direct
 }
 
 func (l *Lot) sums(row int) ([]byte, error) {
@@ -132,13 +149,13 @@ func (l *Lot) loadHeader() (*header, error) {
 
 func (l *Lot) readHeader() (*header, error) {
 	pages := buffer.New(buffer.PageBytes)
-	if err := l.readAt(Check, pages, 0); err != nil {
+	if err := l.readAt(Direct, pages, 0); err != nil {
 		return nil, err
 	}
 	length, err := headerLength(pages)
 	if err == nil && length > len(pages) {
 		pages = buffer.New(buffer.RoundUp(length))
-		err = l.readAt(Check, pages, 0)
+		err = l.readAt(Direct, pages, 0)
 	}
 	if err != nil {
 		return nil, err
@@ -193,7 +210,7 @@ func (s *Store) remember(l *Lot, h *header) {
 // checkRow reads a whole row from the disk, and checks it by the sender's hash.
 // sealed is a page-aligned buffer of the piece's length.
 func (l *Lot) checkRow(h *header, row int, sealed []byte) error {
-	if err := l.readAt(Check, sealed[:buffer.RoundUp(len(sealed))], l.slot(l.Admitted().Geometry, row)); err != nil {
+	if err := l.readAt(Direct, sealed[:buffer.RoundUp(len(sealed))], l.slot(l.Admitted().Geometry, row)); err != nil {
 		return err
 	}
 	if merkle.Piece(sealed) != h.Head.Pieces[row] {

@@ -4,7 +4,7 @@ package transport
 // connections for pieces, as many for calls and as many idle ones fit the limit
 // on open files, beside the files of a package.
 func MaxFlows() int {
-	const otherFiles, least, most = 96, 8, 512
+	const otherFiles, least, most = 96, 8, 768
 	return min(max((openFileLimit()-otherFiles)/3, least), most)
 }
 

@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -15,8 +16,10 @@ import (
 )
 
 const (
-	// A piece moves in chunks, so a slow reader holds only one.
-	chunkBytes = 4 * lotstore.BlockBytes
+	// A piece moves in chunks, so that many slow readers need only one each.
+	chunkBytes = lotstore.ShortReadBytes
+	// While this much memory lasts, a piece is read from the disk in one go.
+	wholesBytes = 20 << 20
 	// A peer that moves less than a chunk in this time is cut off, unless the
 	// relay's own limit is the cause.
 	chunkTimeout = 30 * time.Second
@@ -114,6 +117,12 @@ func (r *relay) serveGet(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	defer leave()
+	if get.Length > chunkBytes {
+		if whole, ok := r.wholes.TryGet(size); ok {
+			defer r.wholes.Put(whole)
+			return r.stream(w, lot, at.row, get, whole)
+		}
+	}
 	scratch, err := r.chunks.Get(req.Context(), scratchBytes)
 	if err != nil {
 		return err
@@ -125,9 +134,8 @@ func (r *relay) serveGet(w http.ResponseWriter, req *http.Request) error {
 // stream sends a range. If it fails midway, the reply is cut short of its stated
 // length, which no client takes for a piece.
 func (r *relay) stream(w http.ResponseWriter, lot *lotstore.Lot, row int, get wire.GetPiece, scratch []byte) error {
-	control := http.NewResponseController(w)
 	for sent := 0; sent < get.Length; {
-		chunk, err := lot.Read(row, get.Offset+sent, get.Length-sent, scratch)
+		part, err := lot.Read(row, get.Offset+sent, get.Length-sent, scratch)
 		if sent == 0 {
 			if err != nil {
 				return err
@@ -136,14 +144,24 @@ func (r *relay) stream(w http.ResponseWriter, lot *lotstore.Lot, row int, get wi
 			w.Header().Set("Content-Length", strconv.Itoa(get.Length))
 		}
 		if err == nil {
-			_ = control.SetWriteDeadline(chunkDeadline(r.outlet.size, r.node.Relay.UploadLimit))
-			_, err = w.Write(chunk)
+			err = r.send(w, part)
 		}
 		if err != nil {
 			panic(http.ErrAbortHandler)
 		}
-		sent += len(chunk)
+		sent += len(part)
 	}
 	r.metrics.servedBytes.WithLabelValues(priorityNames[get.Priority]).Add(float64(get.Length))
+	return nil
+}
+
+func (r *relay) send(w http.ResponseWriter, part []byte) error {
+	control := http.NewResponseController(w)
+	for chunk := range slices.Chunk(part, chunkBytes) {
+		_ = control.SetWriteDeadline(chunkDeadline(r.outlet.size, r.node.Relay.UploadLimit))
+		if _, err := w.Write(chunk); err != nil {
+			return err
+		}
+	}
 	return nil
 }

@@ -76,6 +76,7 @@ type relay struct {
 	client    *transport.Client
 	pool      *buffer.Pool // for whole pieces
 	chunks    *buffer.Pool // for pieces on their way out
+	wholes    *buffer.Pool // for those that are read in one go
 	store     *lotstore.Store
 	swarm     *swarm.Swarm
 	records   *quorum.Client
@@ -137,7 +138,7 @@ func open(config Config) (*relay, error) {
 	r := &relay{
 		node: node, net: node.Network, log: config.Log, started: time.Now(),
 		link: transport.NewLink(node.Relay.UploadLimit, node.Relay.DownloadLimit), pool: buffer.NewPool(poolBytes),
-		chunks: buffer.NewPool(mostStreams * chunkBytes),
+		chunks: buffer.NewPool(mostStreams * chunkBytes), wholes: buffer.NewPool(wholesBytes),
 		intake: newGate(intakeBytes), pushed: newGate(pushedBytes), outlet: newGate(outletBytes(node.Relay.UploadLimit)),
 		audits: newGate(auditBytes), polls: newGate(maxPolls),
 		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxAttended), releases: newReleases(),
