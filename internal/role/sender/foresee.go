@@ -11,6 +11,10 @@ import (
 	"baton/internal/mech/transport"
 )
 
+// A relay needs a connection for pieces and one for calls. Many more handshakes
+// than mostEarlyDials would hold up the offer on a slow link.
+const connsPerRelay, mostEarlyDials = 2, 128
+
 // foresee picks relays for the first stripe from the last roster that this home
 // saw, and dials them while the offer waits for admission. That saves two round
 // trips. The upload prefers those that the fresh roster still lists. The dials end
@@ -26,8 +30,11 @@ func (s *send) foresee(ctx context.Context, g geometry.Geometry) (likely []ident
 			}
 		}
 	}
+	room := min(mostEarlyDials, transport.MaxFlows()/2)
+	each := min(max(room/max(len(picked), 1), 1), connsPerRelay)
 	for id, r := range picked {
-		if likely = append(likely, id); 2*len(likely) <= transport.MaxFlows() {
+		likely = append(likely, id)
+		for n := 0; n < each && room > 0; n, room = n+1, room-1 {
 			dials.Go(func() { s.Client.Warm(ctx, r.Peer()) })
 		}
 	}

@@ -21,8 +21,6 @@ const (
 	pollsLeft, longestPause = 16, time.Second
 	// Those of a relay that owes nothing are read this often.
 	idlePause = 4 * time.Second
-	// A new relay gets this many connections for pieces while it gets its order.
-	warmPerRelay = 2
 )
 
 // order tells r of its new lots, their peers and roots, and those it may drop.
@@ -35,9 +33,6 @@ func (u *upload) order(r *relay, now time.Time) {
 		return
 	}
 	r.ordering = true
-	if r.roundTrip == 0 && r.failures == 0 {
-		u.warm(r.Peer(), min(len(ordered), warmPerRelay))
-	}
 	callRelay(u, r, wire.Hold, request, 0, func(reply wire.HoldReply, err error) error {
 		r.ordering = false
 		for _, h := range ordered {
@@ -96,6 +91,9 @@ func (u *upload) ordered(r *relay, ordered []*holding, reply wire.HoldReply) err
 		case reply.Accepted.Has(h.lot.index):
 			if !h.reserved {
 				h.reserved, r.version = true, 0
+			}
+			if r.watched.IsZero() {
+				r.watched = time.Now() // the first piece needs the connection more
 			}
 		default:
 			u.dismiss(h)
@@ -209,16 +207,18 @@ func callRelay[Request, Reply any](u *upload, r *relay, call wire.Call[Request, 
 	})
 }
 
-// warm makes n connections to peer ahead of their use, where files are plenty.
-func (u *upload) warm(peer network.Peer, n int) {
-	for ctx := u.ctx; n > 0 && 2*u.calls < transport.MaxFlows(); n-- {
-		u.calls++
-		u.spawn(func() func() error {
-			u.Client.Warm(ctx, peer)
-			return func() error {
-				u.calls--
-				return nil
-			}
-		})
+// warm connects to peer ahead of the need, where files are plenty.
+func (u *upload) warm(peer network.Peer) {
+	if 2*u.calls >= transport.MaxFlows() {
+		return
 	}
+	u.calls++
+	ctx := u.ctx
+	u.spawn(func() func() error {
+		u.Client.Warm(ctx, peer)
+		return func() error {
+			u.calls--
+			return nil
+		}
+	})
 }

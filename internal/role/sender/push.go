@@ -200,7 +200,7 @@ func (u *upload) putFailed(p *parcel, h *holding, err error, now time.Time) erro
 	if p.arrived || u.ctx.Err() != nil {
 		return nil
 	}
-	h.relay.nextPut, h.relay.watched = now.Add(tick), time.Time{}
+	h.relay.nextPut, h.relay.watched = now.Add(tick), now.Add(-idlePause)
 	if p.failed == 0 {
 		p.failed = u.clock
 	} else if u.clock-p.failed > stallTime+u.pace.patience() && h.stands() && !h.signed && h.relay.failures == 0 {

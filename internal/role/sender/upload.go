@@ -239,10 +239,10 @@ func (u *upload) signRoots(s *stripe) {
 			s.roots, s.rooted, u.ledgerChanged = &message, u.clock, true
 			if s.index == len(u.stripes)-1 && u.ctx.Err() == nil {
 				for _, peer := range u.Home.Network.Records {
-					u.warm(peer, 1)
+					u.warm(peer)
 				}
 				for _, keeper := range u.roster.Keepers(u.admitted.ID) {
-					u.warm(keeper.Peer(), 1)
+					u.warm(keeper.Peer())
 				}
 			}
 			copy(u.lotRoots[u.g.Lot(s.index, 0):], roots.Roots)
