@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -23,6 +24,9 @@ import (
 // softMemoryBytes is where the collector starts to work harder. It leaves room
 // under the promised 512 MB for what the Go runtime does not count.
 const softMemoryBytes = 400_000_000
+
+// maxProcs threads can fill 10 Gbit/s. More spend their time looking for work.
+const maxProcs = 8
 
 // peekHome opens the home for work that needs no key, and so no passphrase.
 func peekHome() (*home.Home, error) {
@@ -65,6 +69,7 @@ func asUserOf[T any](cmd *cobra.Command, h *home.Home, patience time.Duration, w
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(softMemoryBytes)
 	}
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcs))
 	return program.Track(cmd, patience, func(ctx context.Context, tracker *progress.Tracker) (T, error) {
 		limit := rateLimit(cmd)
 		user := account.New(h, transport.NewLink(limit, limit), tracker)

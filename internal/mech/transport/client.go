@@ -110,7 +110,7 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 		}
 		return err
 	}
-	conn := secure(raw, c.link, tls.Client, config)
+	conn := secure(readAhead(raw), c.link, tls.Client, config)
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 )
 
 // batchBytes is how much goes to the kernel in one write. TLS alone would make
@@ -16,8 +17,13 @@ const batchBytes = 256 << 10
 // recordBytes is the most in one TLS record.
 const recordBytes = 16 << 10
 
-// bodyBatchBytes is less, so that the count of bytes sent follows a slow flow closely.
-const bodyBatchBytes = 64 << 10
+// A request's body goes in smaller batches, so that the count of bytes sent follows
+// it closely, unless the connection has just moved a large one at quickRate.
+const (
+	bodyBatchBytes = 64 << 10
+	quickBytes     = 3 * batchBytes // well over what a socket takes at once
+	quickRate      = 25e6           // bytes a second
+)
 
 var batches = sync.Pool{New: func() any { return new([batchBytes + 4096]byte) }}
 
@@ -75,6 +81,7 @@ type secureConn struct {
 	net.Conn
 	tls    *tls.Conn
 	socket *socket
+	quick  bool
 }
 
 func secure(conn net.Conn, link *Link, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *secureConn {
@@ -103,5 +110,13 @@ func (c *secureConn) Write(p []byte) (written int, err error) {
 func (c *secureConn) ReadFrom(r io.Reader) (int64, error) {
 	buffer := batches.Get().(*[batchBytes + 4096]byte)
 	defer batches.Put(buffer)
-	return io.CopyBuffer(struct{ io.Writer }{c}, r, buffer[:bodyBatchBytes])
+	batch, began := buffer[:bodyBatchBytes], time.Now()
+	if c.quick {
+		batch = buffer[:batchBytes]
+	}
+	n, err := io.CopyBuffer(struct{ io.Writer }{c}, r, batch)
+	if n >= quickBytes {
+		c.quick = float64(n) >= quickRate*time.Since(began).Seconds()
+	}
+	return n, err
 }

@@ -54,7 +54,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		_, err := provenID(state)
 		return err
 	}
-	err := server.Serve(secureListener{netutil.LimitListener(listener, s.MaxConns), s.Link, config})
+	err := server.Serve(secureListener{netutil.LimitListener(aheadListener{listener}, s.MaxConns), s.Link, config})
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
@@ -67,6 +67,13 @@ type connKey struct{}
 func Caller(r *http.Request) identity.ID {
 	id, _ := provenID(r.Context().Value(connKey{}).(*secureConn).tls.ConnectionState()) // checked in the handshake
 	return id
+}
+
+type aheadListener struct{ net.Listener }
+
+func (l aheadListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return readAhead(conn), err
 }
 
 type secureListener struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,10 @@ import (
 // bufferBytes bounds the pieces in memory: a row that is being encrypted, and
 // enough in flight for 1 Gbit/s over 250 ms.
 const bufferBytes = 240 << 20
+
+// plains take the source's bytes. They stay in the processor's cache, and are
+// aligned as the file's pages are, without which some processors copy slowly.
+var plains = buffer.NewPool(12 << 20)
 
 // errChanged means that the source no longer gives the bytes that were sent.
 var errChanged = fault.WithHint(
@@ -82,7 +87,7 @@ func (e *encoder) encode(ctx context.Context, stripe, row int, wanted []int) (_ 
 			}
 		}
 	}
-	if err := e.compute(pieces, whole); err != nil {
+	if err := e.compute(ctx, pieces, whole); err != nil {
 		return nil, err
 	}
 	if err := e.note(packageRow, noted, pieces); err != nil {
@@ -102,12 +107,12 @@ func (e *encoder) release(pieces ...piece) {
 }
 
 // compute fills those of a row's pieces that have a buffer.
-func (e *encoder) compute(pieces []piece, whole bool) error {
+func (e *encoder) compute(ctx context.Context, pieces []piece, whole bool) error {
 	err := inParallel(e.g.Data, func(column int) error {
 		if pieces[column].sealed == nil {
 			return nil
 		}
-		return e.seal(&pieces[column])
+		return e.seal(ctx, &pieces[column])
 	})
 	if err != nil || !whole {
 		return err
@@ -121,9 +126,14 @@ func (e *encoder) compute(pieces []piece, whole bool) error {
 	})
 }
 
-func (e *encoder) seal(p *piece) error {
+func (e *encoder) seal(ctx context.Context, p *piece) error {
 	index := e.g.Index(p.lot, p.row)
-	span, plain, key := e.g.Span(index), crypt.Plain(p.sealed), e.key
+	span, key := e.g.Span(index), e.key
+	plain, err := plains.Get(ctx, e.g.PieceBytes)
+	if err != nil {
+		return err
+	}
+	defer plains.Put(plain)
 	if span.Listing {
 		copy(plain, e.listing[span.Offset:])
 		key = key.Listing()
@@ -210,9 +220,16 @@ func (e *encoder) roots(stripe int) (statement.StripeRoots, error) {
 // inParallel calls do for 0 to n-1 on as many cores as pay off.
 func inParallel(n int, do func(i int) error) error {
 	var group errgroup.Group
-	group.SetLimit(min(max(runtime.GOMAXPROCS(0), 4), 16))
-	for i := range n {
-		group.Go(func() error { return do(i) })
+	var next atomic.Int64
+	for range min(max(runtime.GOMAXPROCS(0), 4), 16, n) {
+		group.Go(func() error {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				if err := do(i); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
 	return group.Wait()
 }

@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"baton/internal/mech/buffer"
+)
+
+// aheadBytes is how much more a read takes from the kernel than TLS asks for,
+// which is about one record. Each read may cost an acknowledgement too.
+const aheadBytes = 128 << 10
+
+// spares hold what was read ahead. While all are in use, reads take no more than asked.
+var spares = buffer.NewPool(48 * aheadBytes)
+
+// An aheadConn reads ahead, but holds no buffer while it waits.
+type aheadConn struct {
+	net.Conn
+	raw syscall.RawConn
+
+	mu    sync.Mutex // held during a read
+	spare []byte     // lent while ahead is not empty
+	ahead []byte
+}
+
+// readAhead returns conn itself unless it is a TCP socket.
+func readAhead(conn net.Conn) net.Conn {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			return &aheadConn{Conn: conn, raw: raw}
+		}
+	}
+	return conn
+}
+
+func (c *aheadConn) Read(p []byte) (n int, err error) {
+	if len(p) < recordBytes/2 && !c.holds() {
+		return c.Conn.Read(p)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.ahead) > 0 {
+		n = copy(p, c.ahead)
+		c.keep(c.ahead[n:])
+		return n, nil
+	}
+	var readErr error
+	err = c.raw.Read(func(fd uintptr) bool {
+		n, readErr = c.read(int(fd), p)
+		return !errors.Is(readErr, unix.EAGAIN)
+	})
+	if err = cmp.Or(err, os.NewSyscallError("read", readErr)); err == nil && n == 0 {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (c *aheadConn) holds() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.ahead) > 0
+}
+
+// read does not block.
+func (c *aheadConn) read(fd int, p []byte) (int, error) {
+	c.spare, _ = spares.TryGet(aheadBytes)
+	n, err := unix.Readv(fd, [][]byte{p, c.spare})
+	c.keep(c.spare[:max(n-len(p), 0)])
+	return min(max(n, 0), len(p)), err
+}
+
+func (c *aheadConn) keep(ahead []byte) {
+	if c.ahead = ahead; len(ahead) == 0 {
+		spares.Put(c.spare)
+		c.spare, c.ahead = nil, nil
+	}
+}
+
+func (c *aheadConn) Close() error {
+	err := c.Conn.Close() // which ends a read that waits
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keep(nil)
+	return err
+}

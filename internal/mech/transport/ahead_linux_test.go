@@ -1,0 +1,78 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"testing"
+	"time"
+)
+
+// aheadPair returns a connection that reads ahead, and its other end.
+func aheadPair(t *testing.T) (reader *aheadConn, writer net.Conn) {
+	t.Helper()
+	listener, err := Listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if writer, err = dialDirect(t.Context(), listener.Addr().String()); err != nil {
+		t.Fatal(err)
+	}
+	conn, err := aheadListener{listener}.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = errors.Join(conn.Close(), writer.Close()) })
+	return conn.(*aheadConn), writer
+}
+
+func TestReadingAheadKeepsTheStream(t *testing.T) {
+	reader, writer := aheadPair(t)
+	source := rand.NewChaCha8([32]byte{1})
+	want := make([]byte, 8<<20)
+	_, _ = source.Read(want)
+	go func() {
+		_, _ = writer.Write(want)
+		_ = writer.Close()
+	}()
+	var got []byte
+	for sizes := rand.New(source); ; {
+		p := make([]byte, 1+sizes.IntN(2*recordBytes))
+		n, err := reader.Read(p)
+		if got = append(got, p[:n]...); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !bytes.Equal(got, want) {
+		t.Errorf("read %d bytes that differ from the %d written", len(got), len(want))
+	}
+}
+
+func TestOnlyUnreadBytesHoldABuffer(t *testing.T) {
+	reader, writer := aheadPair(t)
+	p := make([]byte, recordBytes)
+	_ = reader.SetReadDeadline(time.Now().Add(time.Millisecond))
+	_, err := reader.Read(p)
+	// net/http ends its own reads with a deadline, and tests for it like this.
+	if timeout, ok := err.(net.Error); !ok || !timeout.Timeout() || !errors.Is(err, os.ErrDeadlineExceeded) || reader.spare != nil { //nolint:errorlint // as net/http does
+		t.Fatalf("a read that timed out gave %v, and holds %d bytes", err, len(reader.spare))
+	}
+	_ = reader.SetReadDeadline(time.Time{})
+	for len(reader.ahead) == 0 {
+		if _, err := writer.Write(make([]byte, 2*recordBytes)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := reader.Read(p); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := reader.Close(); err != nil || reader.spare != nil {
+		t.Errorf("closing gave %v, and left %d bytes held", err, len(reader.spare))
+	}
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package transport
+
+import "net"
+
+func readAhead(conn net.Conn) net.Conn { return conn }
