@@ -84,9 +84,10 @@ func TestOtherProgramsWritesAreNotWaitedFor(t *testing.T) {
 	}
 	var synced atomic.Int64
 	pack(t, content).mustReceive(t, t.TempDir(), Options{}, spy{unwritten: 1 << 30, before: func(call, _ string) error {
-		if call == "syncFile" {
+		switch call {
+		case "syncFile":
 			synced.Add(1)
-		} else if call == "syncAll" {
+		case "syncAll":
 			t.Error("the whole file system was synced")
 		}
 		return nil

@@ -13,18 +13,22 @@ import (
 	"baton/internal/core/wire"
 )
 
-// An attempt gets one piece from one holder, on one flow or in ranges on several.
-// So wrong bytes always have one author.
+// An attempt gets one piece from one holder, so wrong bytes have one author. An
+// heir is the exception: it begins with the bytes that a late attempt has.
 type attempt struct {
+	lanes
+
 	relay  *relay
 	peer   network.Peer
 	lent   []byte // from the pool; nil for a probe
 	sealed []byte // the part of it that takes the piece
 	size   int64  // the bytes asked for
-	flows  int
 	began  time.Time
 	cancel context.CancelCauseFunc
+	cold   bool // no connection to the holder was idle
 	second bool // it was started beside a late one
+	heir   bool
+	twice  int64 // the most bytes that it wastes if it is overtaken
 
 	got      atomic.Int64
 	firstAt  atomic.Int64 // nanoseconds from began to the first bytes
@@ -35,6 +39,9 @@ type attempt struct {
 	stall, gauge mark
 	err          error
 }
+
+// An ownError is no fault of the holder, and ends the fetch.
+type ownError struct{ error }
 
 // A mark is how far an attempt was at some time.
 type mark struct {
@@ -55,38 +62,52 @@ func (a *attempt) observe(now time.Time, roundTrip time.Duration) (stalled bool)
 	return now.Sub(a.stall.at) > stallTime
 }
 
-// get fetches and checks the piece.
-func (r *race) get(ctx context.Context, a *attempt) error {
+// get starts fetching the piece, and returns a function that waits for it and checks it.
+func (r *race) get(ctx context.Context, a *attempt) (wait func() error) {
 	hashes := r.knownHashes(r.piece.Lot)
-	ranges, ctx := errgroup.WithContext(ctx)
-	for i := range r.flows {
-		from, to := int(a.size)*i/r.flows, int(a.size)*(i+1)/r.flows
-		request := wire.GetPiece{Offset: from, Voucher: i == 0 && (hashes == nil || a.size == 0)}
-		ranges.Go(func() error {
-			voucher, err := r.cfg.Relays.Get(ctx, a.peer, r.piece.Piece, request, a.sealed[from:to], func(n int) { r.moved(a, n) })
-			if err == nil && request.Voucher {
-				hashes, err = r.learn(r.piece.Lot, voucher)
+	voucherWanted := hashes == nil || a.size == 0
+	running, ctx := errgroup.WithContext(ctx)
+	r.window.begin(a, func(p *part) {
+		request := wire.GetPiece{Voucher: voucherWanted}
+		voucherWanted = false
+		running.Go(func() (err error) {
+			for ; p != nil; p = r.window.next(a, err != nil) {
+				var voucher wire.PieceVoucher
+				request.Offset = p.from
+				voucher, err = r.cfg.Relays.Get(ctx, a.peer, r.piece.Piece, request, a.sealed[p.from:p.to], func(n int) { r.moved(a, p, n) })
+				if err == nil && request.Voucher {
+					hashes, err = r.learn(r.piece.Lot, voucher)
+				}
+				request.Voucher = false
 			}
 			return err
 		})
+	})
+	return func() error {
+		if err := running.Wait(); err != nil || a.size == 0 {
+			return err
+		}
+		return r.check(a, hashes[r.piece.Row])
 	}
-	if err := ranges.Wait(); err != nil || a.size == 0 {
-		return err
-	}
-	return r.check(a, hashes[r.piece.Row])
 }
 
 func (r *race) check(a *attempt, want digest.Hash) error {
-	if int(a.size) < len(a.sealed) {
-		r.pad(a.sealed)
+	if r.size < len(a.sealed) {
+		if err := r.pad(a.sealed); err != nil {
+			return ownError{err}
+		}
 	}
-	if merkle.Piece(a.sealed) != want {
+	switch {
+	case merkle.Piece(a.sealed) == want:
+		return nil
+	case a.heir:
+		return errMixed
+	default:
 		return errWrongBytes
 	}
-	return nil
 }
 
-func (r *race) moved(a *attempt, n int) {
+func (r *race) moved(a *attempt, p *part, n int) {
 	if n == 0 {
 		return
 	}
@@ -94,6 +115,7 @@ func (r *race) moved(a *attempt, n int) {
 	a.firstAt.CompareAndSwap(0, elapsed)
 	a.latestAt.Store(elapsed)
 	a.got.Add(int64(n))
+	p.got.Add(int64(n))
 	r.window.received.Add(int64(n))
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/identity"
@@ -31,13 +32,19 @@ type relay struct {
 	active    []time.Time   // when its running attempts began
 	pace      time.Duration // its recent time for a piece; 0 if unknown
 	paceAt    time.Time
-	warm      bool // it has answered, so a connection is likely open
-	failures  int  // in a row
+	idle      atomic.Int32 // connections to it that are likely open and unused; not guarded
+	failures  int          // in a row
 	restEnd   time.Time
 	trouble   error     // why it rests
 	busySince time.Time // its first "busy" since it last gave a piece
 	shunned   bool      // it has sent wrong bytes
 	audited   time.Time
+}
+
+func (r *relay) takeIdle() {
+	if r.idle.Load() > 0 { // only the window takes, under its lock
+		r.idle.Add(-1)
+	}
 }
 
 // A directory knows each lot's holders, and chooses among them.
@@ -125,6 +132,15 @@ func (d *directory) pick(p *piece, asked []*relay, normal norms, now time.Time) 
 	return c
 }
 
+// hasOther reports whether [directory.pick] would find a holder.
+func (d *directory) hasOther(p *piece, asked []*relay, now time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(d.lots[p.Lot], func(r *relay) bool {
+		return !slices.Contains(asked, r) && !p.gaveUpOn(r) && !now.Before(r.restEnd)
+	})
+}
+
 // cost estimates how long r would take over one more piece.
 func (r *relay) cost(normal norms, now time.Time) float64 {
 	// A shunned relay comes after all others. Its pieces are checked like any,
@@ -140,7 +156,7 @@ func (r *relay) cost(normal norms, now time.Time) float64 {
 	// Pieces take longer than usual only where the relay's link is what is full.
 	usual := min(pace, float64(normal.piece))
 	cost := (usual/r.weight + pace - usual) * float64(len(r.active)+1)
-	if !r.warm {
+	if r.idle.Load() == 0 {
 		cost += float64(2 * normal.roundTrip)
 	}
 	if r.shunned {
@@ -186,7 +202,7 @@ func (d *directory) finish(r *relay, lot int, began time.Time, pace time.Duratio
 func (d *directory) answered(r *relay, withBytes bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if r.warm, r.failures = true, 0; withBytes {
+	if r.failures = 0; withBytes {
 		r.busySince = time.Time{}
 	}
 }

@@ -2,8 +2,9 @@
 // checks each against the root. It has no keys.
 //
 // A piece is fetched by a race between attempts on its holders (race.go), inside
-// a window that fits the link (window.go). What no holder gives is rebuilt from
-// its row, waited for, or reported as lost (mend.go).
+// a window that fits the link (window.go, and pacer.go on a far one). An attempt
+// moves its bytes on one flow or more (lanes.go). What no holder gives is rebuilt
+// from its row or waited for (mend.go), or reported as lost (loss.go).
 package fetch
 
 import (
@@ -84,7 +85,7 @@ type Job struct {
 	// Lead and Pad, if set, spare the network a piece's padding. Only its first
 	// Lead bytes are fetched, and Pad makes the rest. The whole is checked.
 	Lead func(index int) int
-	Pad  func(index int, sealed []byte)
+	Pad  func(index int, sealed []byte) error
 }
 
 // A Fetcher serves one delivery. It is safe for concurrent use.

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -109,6 +110,59 @@ func TestTheLastPieceComesFromTheHealthyHolder(t *testing.T) {
 		lot, _ := w.g.Locate(w.g.Pieces() - 1)
 		w.holders[lot] = append(w.holders[lot], healthy)
 		w.fetch(t, time.Minute).mustSucceed(t, 3*time.Second, 0.1)
+	})
+}
+
+// onePiece returns a world in which one piece of 1 MiB is wanted, and has no parity.
+func onePiece(t *testing.T, test func(t *testing.T, w *world, holders []*mock)) {
+	t.Helper()
+	inWorld(t, newParcel(1<<20, 2, 1, 1, 1, nil), 3, func(t *testing.T, w *world) {
+		w.holders[2] = nil
+		test(t, w, w.holders[0])
+	})
+}
+
+func TestASecondHolderSendsOnlyTheRest(t *testing.T) {
+	onePiece(t, func(t *testing.T, w *world, holders []*mock) {
+		w.downlink = 8 * mbit
+		w.after(time.Second, func() { holders[0].uplink = 0 })
+		w.fetch(t, time.Minute, 0).mustSucceed(t, 2*time.Second, 0.01)
+	})
+}
+
+func TestNobodyIsBlamedForBytesOfTwoHolders(t *testing.T) {
+	onePiece(t, func(t *testing.T, w *world, holders []*mock) {
+		w.downlink, holders[0].garble, w.holders[0] = 8*mbit, always, holders[:2]
+		w.after(time.Second, func() { holders[0].uplink = 0 })
+		w.fetch(t, time.Minute, 0).mustSucceed(t, 4*time.Second, 1.01)
+		if len(w.warnings) > 0 {
+			t.Errorf("warnings: %q", w.warnings)
+		}
+	})
+}
+
+// On a starved machine every attempt looks late.
+func TestTheOnlyGoodHolderKeepsItsAttemptWhileAllAreLate(t *testing.T) {
+	for good := range 3 {
+		for wakes := time.Second; wakes < 10*time.Second; wakes += 2 * time.Second {
+			t.Run(fmt.Sprint(good, wakes), func(t *testing.T) {
+				onePiece(t, func(t *testing.T, w *world, holders []*mock) {
+					holders[good].uplink, holders[(good+1)%3].crawl, holders[(good+2)%3].crawl = 0, always, always
+					w.after(wakes, func() { holders[good].uplink = 100 * mbit })
+					w.fetch(t, time.Minute, 0).mustSucceed(t, wakes+time.Second, 0.01)
+				})
+			})
+		}
+	}
+}
+
+func TestAFarSlowLinkIsNotFlooded(t *testing.T) {
+	inWorld(t, newParcel(128<<10, 16, 2, 12, 12, nil), 30, func(t *testing.T, w *world) {
+		w.roundTrip, w.downlink = 200*time.Millisecond, 10*mbit
+		w.fetch(t, time.Hour).mustSucceed(t, 22*time.Second, 0.01)
+		if w.mostFlows > 100 { // what a small NAT may allow
+			t.Errorf("%d flows at most", w.mostFlows)
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -26,18 +27,17 @@ func (r *run) newGathering(ctx context.Context, m mood, take sink) gathering {
 	)
 	group, ctx := errgroup.WithContext(ctx)
 	start := func(p *piece, left int) {
-		contest := r.newRace(p, m)
-		var err error
-		if contest.flows, err = r.window.enter(ctx, contest.size, left); err != nil {
+		contest := r.raceFor(p, m)
+		if err := r.window.enter(ctx, left); err != nil {
 			group.Go(func() error { return err })
 			return
 		}
+		// The window must see this piece's request before it judges the next.
+		_, _ = contest.steer(ctx, time.Now()) // run meets the same outcome
 		group.Go(func() error {
-			place := r.window.seat(contest.flows)
-			defer place.delivered()
-			contest.almost = place.almost
+			defer r.window.delivered()
 			winner, err := contest.run(ctx)
-			place.arrived()
+			r.window.arrived()
 			if winner == nil {
 				mu.Lock()
 				defer mu.Unlock()
@@ -54,13 +54,13 @@ func (r *run) newGathering(ctx context.Context, m mood, take sink) gathering {
 	}}
 }
 
-func (r *run) newRace(p *piece, m mood) *race {
+func (r *run) raceFor(p *piece, m mood) *race {
 	g := r.cfg.Geometry
-	contest := &race{Fetcher: r.Fetcher, piece: p, mood: m, size: g.SealedBytes()}
+	contest := r.newRace(p, m, g.SealedBytes())
 	// After wrong bytes the whole piece is fetched, in case the padding is at fault.
 	if r.job.Lead != nil && g.Column(p.Lot) < g.Data && p.retries == 0 {
 		index := g.Index(p.Lot, p.Row)
-		contest.size, contest.pad = r.job.Lead(index), func(sealed []byte) { r.job.Pad(index, sealed) }
+		contest.size, contest.pad = r.job.Lead(index), func(sealed []byte) error { return r.job.Pad(index, sealed) }
 	}
 	return contest
 }

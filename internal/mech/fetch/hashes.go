@@ -46,8 +46,7 @@ func (f *Fetcher) Hashes(ctx context.Context, lot int) ([]digest.Hash, error) {
 	if err := f.search.ready(ctx); err != nil {
 		return nil, err
 	}
-	p := &piece{Piece: holder.Piece{Delivery: f.cfg.Delivery, Lot: lot}}
-	if err := f.probe(ctx, p, hasty); err != nil {
+	if err := f.probe(ctx, f.newProbe(lot), hasty); err != nil {
 		return nil, err
 	}
 	if hashes := f.knownHashes(lot); hashes != nil {
@@ -62,20 +61,32 @@ func (f *Fetcher) probe(ctx context.Context, p *piece, m mood) error {
 		return err
 	}
 	defer f.window.leaveProbe()
-	_, err := (&race{Fetcher: f, piece: p, mood: m, flows: 1}).run(ctx)
+	_, err := f.newRace(p, m, 0).run(ctx)
 	return err
 }
 
 // Warm opens connections to the holders of a stripe in the background, so that
-// a long link has no handshakes left to do when its pieces are asked for.
+// a long link has no handshakes left to do when its pieces are asked for. On a far
+// link it opens up to three for each lot. The nearest holders are then ready first, and
+// get the first pieces.
 func (f *Fetcher) Warm(stripe int) {
-	if g := f.cfg.Geometry; f.window.roundTrip() >= longLink {
-		for column := range g.Data {
-			f.background(func(ctx context.Context) {
-				ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-				defer cancel()
-				_, _ = f.Hashes(ctx, g.Lot(stripe, column)) // Run asks again for what is missing
-			})
-		}
+	g, roundTrip, count := f.cfg.Geometry, f.window.roundTrip(), f.cfg.Geometry.Data
+	if roundTrip < longLink {
+		return
+	} else if roundTrip >= farLink {
+		count = min(max(count, int(firstBytes(g.ContentBytes, roundTrip)/leastPacedBytes)), maxRivals*g.Data)
 	}
+	for i := range count {
+		f.background(func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+			defer cancel()
+			if f.search.ready(ctx) == nil {
+				_ = f.probe(ctx, f.newProbe(g.Lot(stripe, i%g.Data)), hasty) // Run asks again for what is missing
+			}
+		})
+	}
+}
+
+func (f *Fetcher) newProbe(lot int) *piece {
+	return &piece{Piece: holder.Piece{Delivery: f.cfg.Delivery, Lot: lot}}
 }

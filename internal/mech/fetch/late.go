@@ -58,6 +58,8 @@ func (s sample) late(n norms) bool {
 		return false
 	case s.elapsed-s.latest > n.silence:
 		return true
+	case n.ending && s.got > 0 && s.elapsed-s.latest > leastPatience+n.roundTrip*5/4:
+		return true // a lost packet is mended sooner, and an heir fetches only the rest
 	case s.got == 0 || s.elapsed < n.silence:
 		return false
 	case n.ending:

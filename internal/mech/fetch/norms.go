@@ -94,17 +94,17 @@ func (w *window) linkRate(now time.Time, roundTrip time.Duration) float64 {
 }
 
 // mayAskSecond reports whether another piece may be fetched twice at once.
-func (w *window) mayAskSecond(flows int, now time.Time) bool {
+func (w *window) mayAskSecond(now time.Time) bool {
 	normal := w.norms(now)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	seconds := 0
 	for a := range w.attempts {
-		if flows += a.flows; a.second && !a.sample(now).late(normal) {
+		if a.second && !a.sample(now).late(normal) {
 			seconds++
 		}
 	}
-	return flows <= w.maxFlows && seconds < max(4, w.pieces/2)
+	return w.flows+len(w.attempts)-w.pieces < w.maxFlows && seconds < max(4, w.pieces/2)
 }
 
 // recent holds the last [recentSamples] values.

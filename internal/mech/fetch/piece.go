@@ -25,6 +25,7 @@ type piece struct {
 	holder.Piece
 	tried   []tried
 	retries int   // how often a holder that sent wrong bytes may be asked again
+	mixed   bool  // an heir got it wrong, so each attempt now fetches all of it
 	most    int64 // the most bytes that any attempt got
 }
 

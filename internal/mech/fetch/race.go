@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,10 @@ import (
 // ErrReleased means that a relay has proved that the delivery is over.
 var ErrReleased = fault.NotFound.Errorf("the delivery has ended, and the relays have deleted it")
 
-var errOvertaken = errors.New("another holder was faster")
+var (
+	errOvertaken = errors.New("another holder was faster")
+	errMixed     = errors.New("one of two holders sent wrong bytes")
+)
 
 // A mood says when a race gives up on holders that are slow.
 type mood int
@@ -26,7 +30,8 @@ const (
 )
 
 const (
-	maxRivals = 3 // attempts on one piece at once
+	maxRivals = 3        // attempts on one piece at once
+	tinyBytes = 12 << 10 // a new connection carries this much at once
 	// busyWait is how long a piece keeps its place in the window for a busy holder.
 	busyWait = 2 * time.Second
 )
@@ -35,22 +40,23 @@ const (
 // another when those asked have failed or are late.
 type race struct {
 	*Fetcher
-	piece  *piece
-	mood   mood
-	size   int // the bytes to ask for; 0 for the lot's hashes alone
-	flows  int
-	pad    func(sealed []byte) // completes a piece longer than size
-	almost func()              // is told when the piece is a round trip from whole
+	piece *piece
+	mood  mood
+	size  int                       // the bytes to ask for; 0 for the lot's hashes alone
+	pad   func(sealed []byte) error // completes a piece longer than size
 
 	running []*attempt
 	asked   []*relay
 	ended   chan *attempt
 }
 
+func (f *Fetcher) newRace(p *piece, m mood, size int) *race {
+	return &race{Fetcher: f, piece: p, mood: m, size: size, ended: make(chan *attempt, maxRivals)}
+}
+
 // run returns the attempt that won, whose buffer the caller puts back, or nil if
 // no holder gives the piece now. An error ends the whole fetch.
 func (r *race) run(ctx context.Context) (*attempt, error) {
-	r.ended = make(chan *attempt, maxRivals)
 	defer r.callOff()
 	began := time.Now()
 	tick := time.NewTicker(r.window.tick())
@@ -81,12 +87,18 @@ func (r *race) steer(ctx context.Context, began time.Time) (hope bool, err error
 		r.watch(a, now, normal.roundTrip)
 		onTime = onTime || !a.sample(now).late(normal)
 	}
-	if onTime || len(r.running) > 0 && !r.window.mayAskSecond(r.flows, now) {
+	// All holders are asked for a few bytes at once, and the nearest wins.
+	eager := 0 < r.size && r.size <= tinyBytes && normal.roundTrip >= farLink && len(r.running) < maxRivals && r.holders.hasOther(r.piece, r.asked, now)
+	if onTime && !eager || len(r.running) > 0 && !r.window.mayAskSecond(now) {
 		return true, nil
 	}
 	if len(r.running) == maxRivals {
-		r.running[0].cancel(errStalled)
-		return true, nil
+		// Only a fresh holder is worth an attempt's place: the late ones may be all there is.
+		if r.holders.hasOther(r.piece, r.asked, now) {
+			slices.MinFunc(r.running, func(a, b *attempt) int { return cmp.Compare(a.got.Load(), b.got.Load()) }).cancel(errStalled)
+			return true, nil
+		}
+		return r.mood == patient, nil
 	}
 	lent, ok, err := r.takeBuffer(ctx)
 	if !ok {
@@ -98,7 +110,10 @@ func (r *race) steer(ctx context.Context, began time.Time) (hope bool, err error
 		r.pool.Put(lent)
 		return c.busy && now.Sub(began) < busyWait || len(r.running) > 0 && r.mood == patient, nil
 	}
-	r.start(ctx, &attempt{relay: c.relay, peer: c.peer, lent: lent, size: int64(r.size), flows: r.flows, began: now})
+	r.start(ctx, &attempt{relay: c.relay, peer: c.peer, lent: lent, began: now})
+	if eager {
+		return r.steer(ctx, began)
+	}
 	return true, nil
 }
 
@@ -124,15 +139,35 @@ func (r *race) start(ctx context.Context, a *attempt) {
 	ctx, a.cancel = context.WithCancelCause(ctx)
 	a.stall.at, a.gauge.at = a.began, a.began
 	a.sealed = a.lent[min(r.skipBytes(), len(a.lent)):]
-	a.second = len(r.running) > 0
+	a.second, a.cold, a.todo = len(r.running) > 0, a.relay.idle.Load() == 0, []span{{0, r.size}}
+	if a.second && !r.piece.mixed {
+		r.inherit(a)
+	}
+	a.size = int64(total(a.todo))
+	a.twice = a.size
 	r.running, r.asked = append(r.running, a), append(r.asked, a.relay)
-	r.window.begin(a)
+	wait := r.get(ctx, a)
 	go func() {
-		if a.err = r.get(ctx, a); a.err != nil && ctx.Err() != nil {
+		if a.err = wait(); a.err != nil && ctx.Err() != nil {
 			a.err = context.Cause(ctx)
 		}
 		r.ended <- a
 	}()
+}
+
+// inherit gives a the bytes of the running attempt that lacks least.
+func (r *race) inherit(a *attempt) {
+	donor := slices.MinFunc(r.running, func(a, b *attempt) int { return cmp.Compare(a.size-a.got.Load(), b.size-b.got.Load()) })
+	missing := r.window.missing(donor)
+	if total(missing) == 0 || total(missing) == r.size {
+		return
+	}
+	from := 0
+	for _, gap := range append(missing, span{r.size, r.size}) {
+		copy(a.sealed[from:gap.from], donor.sealed[from:gap.from])
+		from = gap.to
+	}
+	a.todo, a.heir, donor.twice = missing, true, int64(total(missing))
 }
 
 // watch ends an attempt that has stalled, and reports one that gets further than
@@ -146,9 +181,6 @@ func (r *race) watch(a *attempt, now time.Time, roundTrip time.Duration) {
 		r.piece.most = s.got
 		r.cfg.Progress.Advance(0)
 	}
-	if s.left() <= roundTrip { // never for a probe
-		r.almost()
-	}
 }
 
 // finish books an attempt that has ended. It keeps the buffer of one that succeeded.
@@ -156,7 +188,7 @@ func (r *race) finish(a *attempt) error {
 	now := time.Now()
 	a.cancel(nil)
 	r.running = slices.DeleteFunc(r.running, func(other *attempt) bool { return other == a })
-	s, whole := a.sample(now), r.size == r.cfg.Geometry.SealedBytes()
+	s, whole := a.sample(now), int(a.size) == r.cfg.Geometry.SealedBytes()
 	r.window.end(a, s, whole && a.err == nil)
 
 	pace, failure := time.Duration(0), a.err
@@ -171,6 +203,8 @@ func (r *race) finish(a *attempt) error {
 		if s.late(r.window.norms(now)) {
 			pace = s.pace()
 		}
+	case errors.Is(a.err, errMixed):
+		failure = nil
 	case errors.Is(a.err, errStalled):
 		pace = s.pace()
 	}
@@ -184,6 +218,15 @@ func (r *race) finish(a *attempt) error {
 
 // blame draws the consequences of a failed attempt.
 func (r *race) blame(a *attempt, now time.Time) error {
+	if own, is := errors.AsType[ownError](a.err); is {
+		return own.error
+	}
+	askAgain := func() { r.asked = slices.DeleteFunc(r.asked, func(asked *relay) bool { return asked == a.relay }) }
+	if errors.Is(a.err, errMixed) {
+		r.piece.mixed = true
+		askAgain()
+		return nil
+	}
 	if errors.Is(a.err, errOvertaken) {
 		a.err = errStalled
 	}
@@ -193,7 +236,7 @@ func (r *race) blame(a *attempt, now time.Time) error {
 	case wire.Released.Has(a.err) && refusal.Release.Check(r.cfg.Network, r.cfg.Delivery) == nil:
 		return ErrReleased
 	case wire.Busy.Has(a.err):
-		r.asked = slices.DeleteFunc(r.asked, func(asked *relay) bool { return asked == a.relay })
+		askAgain()
 	case errors.Is(a.err, errWrongBytes):
 		due, first := r.holders.mayAudit(a.relay, now)
 		if first {

@@ -30,6 +30,23 @@ func unequal(w *world, random *rand.Rand) {
 	}
 }
 
+func crawling(w *world, random *rand.Rand) {
+	unequal(w, random)
+	for _, m := range w.relays[:len(w.relays)/10] {
+		m.uplink = mbit * (0.05 + random.Float64()/2)
+	}
+}
+
+// dipping cuts the link to a tenth three times. It averages its full rate.
+func dipping(w *world, random *rand.Rand) {
+	unequal(w, random)
+	for at := 4 * time.Second; at < 28*time.Second; at += 8 * time.Second {
+		w.after(at, func() { w.downlink = 10 * mbit })
+		w.after(at+3*time.Second, func() { w.downlink = 190 * mbit })
+		w.after(at+6*time.Second, func() { w.downlink = 100 * mbit })
+	}
+}
+
 var scenarios = []scenario{
 	{"healthy", 40 * time.Millisecond, func(*world, *rand.Rand) {}},
 	{"unequal", 40 * time.Millisecond, unequal},
@@ -38,12 +55,8 @@ var scenarios = []scenario{
 		unequal(w, random)
 		w.after(16*time.Second, func() { w.flows[0].relay.uplink, w.flows[len(w.flows)-1].relay.dead = 0, true })
 	}},
-	{"a tenth crawl", 40 * time.Millisecond, func(w *world, random *rand.Rand) {
-		unequal(w, random)
-		for _, m := range w.relays[:len(w.relays)/10] {
-			m.uplink = mbit * (0.05 + random.Float64()/2)
-		}
-	}},
+	{"a tenth crawl", 40 * time.Millisecond, crawling},
+	{"a tenth crawl, 200 ms", 200 * time.Millisecond, crawling},
 	{"five freeze at the end", 40 * time.Millisecond, func(w *world, random *rand.Rand) {
 		unequal(w, random)
 		w.after(31*time.Second, func() {
@@ -52,15 +65,8 @@ var scenarios = []scenario{
 			}
 		})
 	}},
-	{"own link dips", 40 * time.Millisecond, func(w *world, random *rand.Rand) {
-		unequal(w, random)
-		// It averages its full rate.
-		for at := 4 * time.Second; at < 28*time.Second; at += 8 * time.Second {
-			w.after(at, func() { w.downlink = 10 * mbit })
-			w.after(at+3*time.Second, func() { w.downlink = 190 * mbit })
-			w.after(at+6*time.Second, func() { w.downlink = 100 * mbit })
-		}
-	}},
+	{"own link dips", 40 * time.Millisecond, dipping},
+	{"own link dips, 200 ms", 200 * time.Millisecond, dipping},
 	{"lossy, 1.1 Mbit/s a flow", 150 * time.Millisecond, func(w *world, _ *rand.Rand) { w.flowCap = 1.1 * mbit }},
 }
 

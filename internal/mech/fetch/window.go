@@ -14,9 +14,12 @@ import (
 const (
 	// longLink is the round trip from which handshakes and slow start matter.
 	longLink = 10 * time.Millisecond
+	// farLink is that from which requests are paced, if no holder is nearer.
+	farLink = 50 * time.Millisecond
 	// A kill may lose the bytes in flight. So they stay within these bounds, and
 	// beyond the least within a small share of the package.
 	leastWindowBytes, mostWindowBytes = 32 << 20, 96 << 20
+	farWindowBytes                    = 48 << 20 // the least where pieces wait for ranges that lost packets
 	windowShare                       = 30
 	// The window starts with a flow for each so much of the round trip, up to a
 	// row's worth, since each begins in slow start.
@@ -26,6 +29,8 @@ const (
 	leastFlight = 500 * time.Millisecond
 	// After a lost packet, bytes come in bursts. This many make a fair sample.
 	grainBytes = 4 << 20
+	// maxProbes is every copy of a stripe's data lots.
+	maxProbes = 192
 	// A range below this costs more in its request than a flow gains.
 	leastRangeBytes = 64 << 10
 )
@@ -33,20 +38,25 @@ const (
 // A window lets pieces start, in order, while the flows and bytes in flight are
 // within what the link needs. It also sees all attempts, and so knows the norms.
 type window struct {
-	pieceBytes int
-	maxFlows   int
-	mostBytes  int
-	bySize     int // the flows that the package's size calls for at first
-	received   atomic.Int64
-	turn       chan struct{} // held by the first in line
-	freed      chan struct{}
-	probes     chan struct{}
+	pieceBytes   int
+	maxFlows     int
+	packageBytes int64
+	bySize       int // the flows that the package's size calls for at first
+	received     atomic.Int64
+	turn         chan struct{} // held by the first in line
+	freed        chan struct{}
+	probes       chan struct{}
 
 	mu            sync.Mutex
 	tuner         flows.Tuner
-	flows, open   int  // in use: without and with those that are almost done
-	pieces, left  int  // in the window, and still to start
-	draining      bool // the last piece has started
+	flows         int  // one for each race, and the lanes that are lent
+	paced         bool // the pacer rules, and not the tuner
+	pacer         pacer
+	alarm         *time.Timer
+	owed          int64 // received, and what running attempts still wait for
+	stocked       bool  // the window has no room for more pieces
+	pieces, left  int   // in the window, and still to start
+	draining      bool  // the last piece has started
 	waiting       bool
 	wasted        int64 // at most, by attempts that were overtaken
 	attempts      map[*attempt]struct{}
@@ -63,9 +73,9 @@ func newWindow(g geometry.Geometry, maxFlows int, roundTrip time.Duration, now t
 	w := &window{
 		bySize:     flows.ForPieces(g.Pieces(), mostFirstFlows/2),
 		pieceBytes: g.SealedBytes(), maxFlows: maxFlows, guess: roundTrip, unloaded: roundTrip,
-		mostBytes: int(min(g.ContentBytes/windowShare, mostWindowBytes)),
-		tuner:     flows.NewTuner(firstFlows(roundTrip), maxFlows*3/4, now), // the rest is for second attempts
-		turn:      make(chan struct{}, 1), freed: make(chan struct{}, 1), probes: make(chan struct{}, max(1, min(64, maxFlows/2))),
+		packageBytes: g.ContentBytes,
+		tuner:        flows.NewTuner(firstFlows(roundTrip), maxFlows*3/4, now), // the rest is for second attempts
+		turn:         make(chan struct{}, 1), freed: make(chan struct{}, 1), probes: make(chan struct{}, max(1, min(maxProbes, maxFlows/2))),
 		attempts: map[*attempt]struct{}{},
 	}
 	w.tuner.Grain = grainBytes
@@ -77,98 +87,122 @@ func firstFlows(roundTrip time.Duration) int {
 	return min(max(int(roundTrip/roundTripPerFlow), leastFlows), mostFirstFlows)
 }
 
-// enter waits for room for a piece of size bytes, with left pieces to go, and
-// returns the flows that it may use.
-func (w *window) enter(ctx context.Context, size, left int) (flows int, err error) {
+// enter waits for room for a piece, with left pieces to go. The caller then has
+// one flow until [window.arrived], and the piece's bytes until [window.delivered].
+func (w *window) enter(ctx context.Context, left int) error {
 	select {
 	case w.turn <- struct{}{}:
 		defer func() { <-w.turn }()
 	case <-ctx.Done():
-		return 0, context.Cause(ctx)
+		return context.Cause(ctx)
 	}
-	for {
-		if flows = w.admit(size, left, time.Now()); flows > 0 {
-			return flows, nil
-		}
+	for !w.admit(left) {
 		select {
 		case <-w.freed:
 		case <-time.After(w.tick()):
 		case <-ctx.Done():
-			return 0, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
 	}
+	return nil
 }
 
-func (w *window) admit(size, left int, now time.Time) (flows int) {
+func (w *window) admit(left int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.pieces == 0 {
+		if w.paced = w.unloaded >= farLink; w.paced {
+			w.pacer = newPacer(w.packageBytes, w.received.Load(), w.unloaded, time.Now())
+		}
+	}
+	w.update()
+	w.left, w.draining = left, false
+	w.stocked = w.pieces*w.pieceBytes >= w.bytes(w.roundTripLocked())
+	if w.paced {
+		w.lend() // connections that are open come first
+	}
+	if w.waiting = w.stocked || w.flows >= w.limit() || !w.due(); w.waiting {
+		w.tuner.Full = true
+		w.lend()
+		return false
+	}
+	w.draining = left == 1
+	w.flows, w.pieces = w.flows+1, w.pieces+1
+	return true
+}
+
+// update lets the pacer or the tuner see the rate.
+func (w *window) update() {
+	if w.draining {
+		return
+	}
 	roundTrip := w.roundTripLocked()
-	w.tuner.Update(w.received.Load(), roundTrip, now)
-	bytes := w.bytes(roundTrip)
-	needed := min(min(int(w.tuner.FullRate*leastFlight.Seconds()), bytes)/w.pieceBytes, mostFirstFlows)
+	if w.paced {
+		w.pacer.update(w.received.Load(), w.backlog(), time.Now())
+		w.tuner.Rate, w.tuner.FullRate = w.pacer.rate, w.pacer.rate
+		return
+	}
+	w.tuner.Update(w.received.Load(), roundTrip, time.Now())
+	needed := min(min(int(w.tuner.FullRate*leastFlight.Seconds()), w.bytes(roundTrip))/w.pieceBytes, mostFirstFlows)
 	if w.unloaded < longLink { // on a long one, loss makes it too easy to shed flows that are needed
 		w.tuner.Least = max(needed, firstFlows(w.unloaded))
 	}
 	w.tuner.Widen(needed)
-	limit := w.tuner.Limit
-	w.left = left
+}
 
-	rangeBytes := bytes / limit
+// limit returns how many flows may run.
+func (w *window) limit() int {
+	if w.paced {
+		return w.maxFlows * 7 / 8
+	}
+	return w.tuner.Limit
+}
+
+// backlog returns the bytes that running attempts have asked for and not got.
+func (w *window) backlog() int64 { return w.owed - w.received.Load() }
+
+// rangeBytes returns how much a lane asks for at a time.
+func (w *window) rangeBytes() int {
+	roundTrip := w.roundTripLocked()
+	if w.paced {
+		return w.pacer.rangeBytes()
+	}
+	size := w.bytes(roundTrip) / w.limit()
 	if w.unloaded >= longLink {
-		if w.tuner.Rate == 0 {
-			rangeBytes /= 2 // the first pieces leave room in the window for more flows
-		}
 		// Ranges get shorter towards the end, so that the last pieces fill the flows.
-		perFlow := w.tuner.Rate / float64(limit)
-		rangeBytes = min(rangeBytes, max((left+w.pieces)*w.pieceBytes/limit, int(2*perFlow*roundTrip.Seconds())))
+		perFlow := w.tuner.Rate / float64(w.limit())
+		size = min(size, max(w.left*w.pieceBytes/w.limit(), int(2*perFlow*roundTrip.Seconds())))
 	}
-	rangeBytes = max(rangeBytes, leastRangeBytes)
-	flows = min(max((size+rangeBytes*3/4)/rangeBytes, 1), limit)
-
-	if flows > 1 {
-		bytes += bytes / 4 // for the rounding of ranges
-	}
-	w.waiting = w.flows+flows > limit || w.open+flows > w.tuner.Most || w.pieces*w.pieceBytes >= bytes
-	if w.waiting {
-		w.tuner.Full = true
-		return 0
-	}
-	w.draining = left == 1
-	w.flows, w.open, w.pieces = w.flows+flows, w.open+flows, w.pieces+1
-	return flows
+	return max(size, leastRangeBytes)
 }
 
 // bytes returns what the link carries while a far, slow relay sends a
 // piece: handshakes and slow start take six round trips, its uplink some more.
 func (w *window) bytes(roundTrip time.Duration) int {
+	most := int(min(w.packageBytes/windowShare, mostWindowBytes))
+	if w.paced { // the pacer takes only what it needs of it
+		return max(most, farWindowBytes)
+	}
 	horizon := max(6*roundTrip+250*time.Millisecond, leastFlight)
-	return max(min(int(w.tuner.Rate*horizon.Seconds()), w.mostBytes), leastWindowBytes)
+	return max(min(int(w.tuner.Rate*horizon.Seconds()), most), leastWindowBytes)
 }
 
-// A seat is a piece's place in the window, which it gives up in steps.
-type seat struct {
-	// almost lets the next piece be asked for while this one's last bytes are on
-	// their way. Without it, flows that share a link evenly finish together and
-	// leave it idle for a round trip.
-	almost  func()
-	arrived func() // frees the flows
-	// delivered frees the bytes, so those that wait for a slow disk count too.
-	delivered func()
-}
+func (w *window) arrived() { w.free(&w.flows) }
 
-func (w *window) seat(flows int) seat {
-	almost := sync.OnceFunc(func() { w.free(func() { w.flows -= flows }) })
-	return seat{
-		almost:    almost,
-		arrived:   func() { almost(); w.free(func() { w.open -= flows }) },
-		delivered: func() { w.free(func() { w.pieces-- }) },
+// delivered comes after the write, so pieces that wait for a slow disk count too.
+func (w *window) delivered() { w.free(&w.pieces) }
+
+func (w *window) free(count *int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	*count--
+	if w.wake(); w.draining {
+		w.lend()
 	}
 }
 
-func (w *window) free(count func()) {
-	w.mu.Lock()
-	count()
-	w.mu.Unlock()
+// wake has the first in line look for room.
+func (w *window) wake() {
 	select {
 	case w.freed <- struct{}{}:
 	default:
@@ -186,24 +220,24 @@ func (w *window) enterProbe(ctx context.Context) error {
 
 func (w *window) leaveProbe() { <-w.probes }
 
-func (w *window) begin(a *attempt) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.attempts[a] = struct{}{}
-}
-
 // end forgets an attempt, and learns from one that brought a whole piece.
 func (w *window) end(a *attempt, s sample, whole bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.attempts, a)
+	w.owed -= a.asked - s.got
 	if errors.Is(a.err, errOvertaken) && s.got > 0 {
-		w.wasted += s.size // what it did not get may have been on its way
+		w.wasted += a.twice // what it did not get may have been on its way
 	}
-	if s.first > 0 && s.first < w.unloaded {
-		if w.unloaded = s.first; len(w.times.values) == 0 {
-			w.tuner.Limit = min(w.tuner.Limit, max(firstFlows(s.first), w.bySize))
+	trip := s.first
+	if a.size == 0 && a.err == nil {
+		trip = s.elapsed
+	}
+	if trip > 0 && trip < w.unloaded {
+		if w.unloaded = trip; len(w.times.values) == 0 {
+			w.tuner.Limit = min(w.tuner.Limit, max(firstFlows(trip), w.bySize))
 		}
+		w.paced = w.paced && trip >= farLink
 	}
 	if whole {
 		w.times.add(s.elapsed)

@@ -224,6 +224,12 @@ func (w *world) Get(ctx context.Context, peer network.Peer, at holder.Piece, get
 	if err := progress.Sleep(ctx, wait); err != nil {
 		return voucher, err
 	}
+	copy(into, w.pieces[at.Lot][at.Row][get.Offset:])
+	w.change(func() {
+		if m.garble != nil && m.garble(at.Lot, at.Row) && len(into) > 0 {
+			into[0] ^= 1
+		}
+	})
 	if err := w.admit(f, at); err != nil {
 		return voucher, err
 	}
@@ -233,12 +239,6 @@ func (w *world) Get(ctx context.Context, peer network.Peer, at holder.Piece, get
 		w.change(func() { w.flows = slices.DeleteFunc(w.flows, func(other *flow) bool { return other == f }) })
 		return voucher, ctx.Err()
 	}
-	copy(into, w.pieces[at.Lot][at.Row][get.Offset:])
-	w.change(func() {
-		if m.garble != nil && m.garble(at.Lot, at.Row) && len(into) > 0 {
-			into[0] ^= 1
-		}
-	})
 	if get.Voucher {
 		voucher.Head = &custody.Head{Pieces: w.hashes[at.Lot]}
 	}

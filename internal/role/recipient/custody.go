@@ -68,7 +68,7 @@ func Custody(ctx context.Context, opts Options) (CustodyReport, error) {
 		return CustodyReport{}, err
 	}
 	c := &census{
-		session: s, relays: relays, nonce: holder.NewNonce(), timeout: answerTime + 6*s.roundTrip,
+		session: s, relays: relays, nonce: holder.NewNonce(), timeout: answerTime + 6*s.RoundTrip,
 		slots: make(chan struct{}, transport.MaxFlows()), asked: map[identity.ID]bool{}, answers: map[identity.ID]holder.Answer{},
 	}
 	if !s.released() {

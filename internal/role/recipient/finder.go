@@ -44,9 +44,14 @@ func newFinder(s *session) *finder {
 
 // refreshRoster falls back on the cached roster, which comes with the error.
 func (f *finder) refreshRoster() {
-	h := f.session.Home
+	h, ask := f.session.Home, f.session.Roster
+	if ask == nil || f.roster != nil {
+		ask = func(ctx context.Context) (follow.Survey, error) {
+			return follow.Ask(ctx, h.Network, f.session.Client, h.RosterFile())
+		}
+	}
 	f.roster = start(f.session.tasks, func(ctx context.Context) (*roster.Roster, error) {
-		survey, err := follow.Ask(ctx, h.Network, f.session.Client, h.RosterFile())
+		survey, err := ask(ctx)
 		if err != nil {
 			return follow.Cached(h.Network, h.RosterFile()), err
 		}

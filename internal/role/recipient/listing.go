@@ -32,7 +32,7 @@ func (s *session) open(ctx context.Context, warm bool) (*parcel, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &parcel{geometry: s.geometry, listingKey: key}
+	p := &parcel{geometry: s.geometry}
 	if p.memo, err = openMemo(s.Home, s.Delivery); err != nil {
 		return nil, err
 	}
@@ -50,6 +50,9 @@ func (s *session) open(ctx context.Context, warm bool) (*parcel, error) {
 			return nil, err
 		}
 	}
+	if p.listingKey, err = key.wait(ctx); err != nil {
+		return nil, err
+	}
 	if p.listing, err = listing.Decode(p.encoded); err != nil {
 		return nil, err
 	}
@@ -62,7 +65,7 @@ func (s *session) open(ctx context.Context, warm bool) (*parcel, error) {
 	return p, nil
 }
 
-func (s *session) fetchListing(ctx context.Context, key crypt.Key) ([]byte, error) {
+func (s *session) fetchListing(ctx context.Context, listingKey *future[crypt.Key]) ([]byte, error) {
 	g := s.geometry
 	if g.ListingBytes > listing.MaxEncodedBytes {
 		return nil, fault.Integrity.Errorf("the sender's file list has %d bytes; the limit is %d", g.ListingBytes, listing.MaxEncodedBytes)
@@ -73,6 +76,10 @@ func (s *session) fetchListing(ctx context.Context, key crypt.Key) ([]byte, erro
 		Pieces: between(0, g.ListingPieces()),
 		Count:  g.ListingPieces(),
 		Deliver: func(index int, sealed []byte) error {
+			key, err := listingKey.wait(ctx)
+			if err != nil {
+				return err
+			}
 			span, plain := g.Span(index), crypt.Plain(sealed)
 			if err := key.Open(plain, sealed, index); err != nil {
 				return err
@@ -89,7 +96,13 @@ func (s *session) fetchListing(ctx context.Context, key crypt.Key) ([]byte, erro
 			}
 			return crypt.NonceBytes + g.Span(last).Length
 		},
-		Pad: func(index int, sealed []byte) { key.Pad(sealed, g.Span(index).Length, index) },
+		Pad: func(index int, sealed []byte) error {
+			key, err := listingKey.wait(ctx)
+			if err == nil {
+				key.Pad(sealed, g.Span(index).Length, index)
+			}
+			return err
+		},
 	})
 }
 

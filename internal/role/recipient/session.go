@@ -19,9 +19,7 @@ import (
 type session struct {
 	Options
 	*tasks
-	records   *quorum.Client
-	finder    *finder
-	roundTrip time.Duration
+	finder *finder
 
 	// Set by load.
 	record   *record.Record
@@ -35,7 +33,10 @@ type session struct {
 
 // newSession starts fetching the roster. The caller must close the session.
 func newSession(ctx context.Context, opts Options) *session {
-	s := &session{Options: opts, tasks: newTasks(ctx), records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}
+	if opts.Records == nil {
+		opts.Records = quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)
+	}
+	s := &session{Options: opts, tasks: newTasks(ctx)}
 	s.finder = newFinder(s)
 	opts.Progress.Name(opts.Delivery.String())
 	opts.Progress.Phase("reading the record", 0)
@@ -62,13 +63,17 @@ func (s *session) localPhase(ctx context.Context, name string) (done func()) {
 	return pulse.stop
 }
 
-// read gets the record. It takes the time of that as three round trips, for the
-// two handshakes and the call.
+// read gets the record, unless the caller has just done so. It takes the time of
+// that as three round trips, for the two handshakes and the call.
 func (s *session) read(ctx context.Context) (*record.Record, error) {
+	if ahead := s.Record; ahead != nil {
+		s.Record = nil
+		return ahead, nil
+	}
 	began := time.Now()
-	rec, err := s.records.Read(ctx, s.Delivery)
-	if err == nil && s.roundTrip == 0 {
-		s.roundTrip = time.Since(began) / 3
+	rec, err := s.Records.Read(ctx, s.Delivery)
+	if err == nil && s.RoundTrip == 0 {
+		s.RoundTrip = time.Since(began) / 3
 	}
 	return rec, err
 }
@@ -121,28 +126,28 @@ func ended(rec *record.Record) error {
 
 func (s *session) released() bool { return len(s.record.Release) > 0 }
 
-// connect gets the lot roots and the listing key, and starts looking for
-// holders, all in one round trip.
-func (s *session) connect(ctx context.Context) (listingKey crypt.Key, err error) {
+// connect gets the lot roots, starts looking for holders, and asks for the listing
+// key, which nothing needs before the first bytes have come.
+func (s *session) connect(ctx context.Context) (listingKey *future[crypt.Key], err error) {
 	s.finder.aim(s.record, s.me.Ticket)
-	key := start(s.tasks, func(ctx context.Context) (crypt.Key, error) {
+	listingKey = start(s.tasks, func(ctx context.Context) (crypt.Key, error) {
 		return s.unwrap(ctx, s.me.ListingKey, s.record.Admitted.ListingKey)
 	})
 	if s.lotRoots, err = s.readLotRoots(ctx); err != nil {
-		return listingKey, err
+		return nil, err
 	}
 	if !s.released() {
 		s.fetcher = fetch.New(ctx, fetch.Config{
 			Network: s.Home.Network, Delivery: s.Delivery, Geometry: s.geometry, LotRoots: s.lotRoots,
-			Relays: s.finder, RoundTrip: s.roundTrip, MaxFlows: transport.MaxFlows(), Progress: s.Progress,
+			Relays: s.finder, RoundTrip: s.RoundTrip, MaxFlows: transport.MaxFlows(), Progress: s.Progress,
 			AlignedAt: crypt.NonceBytes, Uplink: s.finder.uplink,
 		})
 	}
-	return key.wait(ctx)
+	return listingKey, nil
 }
 
 func (s *session) attachment(ctx context.Context, hash digest.Hash) ([]byte, error) {
-	return progress.Await(ctx, s.Progress, func() ([]byte, error) { return s.records.Attachment(ctx, s.Delivery, hash) })
+	return progress.Await(ctx, s.Progress, func() ([]byte, error) { return s.Records.Attachment(ctx, s.Delivery, hash) })
 }
 
 func (s *session) readLotRoots(ctx context.Context) ([]digest.Hash, error) {

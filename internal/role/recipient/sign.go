@@ -29,7 +29,7 @@ func sign[T signed.Body](s *session, body T) signed.Message {
 
 // put returns once m is on a quorum of record nodes.
 func (s *session) put(ctx context.Context, m signed.Message) error {
-	return s.Progress.Retry(ctx, func() error { return s.records.Write(ctx, s.Delivery, m) })
+	return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, m) })
 }
 
 // collect signs for the package key, unless that is on record, and gets it.
@@ -55,7 +55,7 @@ func (s *session) report(ctx context.Context, m *meter, l *ledger) {
 			Delivery: s.Delivery, Seq: s.nextSeq(), Time: time.Now().UnixMilli(), Step: step,
 			Verified: merkle.Subset(s.Delivery, m.lots(), func(lot int) digest.Hash { return s.lotRoots[lot] }),
 		}
-		_ = s.records.Write(ctx, s.Delivery, sign(s, body)) // the next step or the completion says more
+		_ = s.Records.Write(ctx, s.Delivery, sign(s, body)) // the next step or the completion says more
 	}
 }
 
@@ -81,7 +81,7 @@ func (s *session) explain(ctx context.Context, cause error) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
 	defer cancel()
-	if rec, err := s.records.Read(ctx, s.Delivery); err == nil {
+	if rec, err := s.Records.Read(ctx, s.Delivery); err == nil {
 		if _, err := s.standing(rec); err != nil {
 			return err
 		} else if errors.Is(cause, fetch.ErrReleased) {
@@ -92,7 +92,7 @@ func (s *session) explain(ctx context.Context, cause error) error {
 	onRecord := before.State == record.Failed && before.NextSeq == s.me.NextSeq // progress since would outdate it
 	if fault.Integrity.Has(cause) && s.me.State != record.Complete && !onRecord {
 		failed := statement.Failed{Delivery: s.Delivery, Seq: s.nextSeq(), Time: time.Now().UnixMilli()}
-		if err := s.records.Write(ctx, s.Delivery, sign(s, failed)); err != nil {
+		if err := s.Records.Write(ctx, s.Delivery, sign(s, failed)); err != nil {
 			s.Progress.Warn("the failure is not on record: " + err.Error())
 		}
 	}
