@@ -44,6 +44,7 @@ Seen and not chased:
 
 - With a record node that refuses everything, two sends waited about 50 s for admission after the faults had ended.
   The message gave the liar's reason, and not that of the honest node that made the quorum fall short.
+  A likely cause was [found and fixed later](record.md#a-liars-cost-in-time).
 - When up to five of about ten relays are out at any time, most sends finish only after the faults. A sender gives up on a relay
   and takes all its lots away, and a roll call needs every holder at once.
 
@@ -132,7 +133,7 @@ destroyed, one came back empty, and a record node started first on an old disk. 
 a census at both cuts of the relays, and a search of 4.4 GB of nodes' files and logs for 633 secrets. After the faults, each record node
 was asked for each delivery, and all 1,500 answers came and were in order. The longest query took 11.0 s.
 
-- **Open: after all relays restart, repair waits five minutes.** Of 46 kept deliveries, 27 were still short 3 minutes after
+- **After all relays restart, repair waited five minutes** ([since fixed](repair.md#keepers-that-all-restart-waited-for-a-sender-who-was-gone)). Of 46 kept deliveries, 27 were still short 3 minutes after
   the faults, two of them with one copy of a lot. All were whole 5 minutes after the faults. A run at 5773f4f showed the same wait.
   The cause is read from the code: only the keepers' memory says that an upload is over, so after they all restart, a short
   stripe counts as one that the sender is still filling. The runs on one machine scale that wait down, and so pass.

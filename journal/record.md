@@ -101,7 +101,8 @@ number until the node is three quarters full. After that, only addresses with fe
   node, and the tests run four networks at a time; the two changes were not measured apart.
 - **"There is no delivery", in mid-send** (fault seed 7102, five sends). A liar had signed for the offer without storing it, and
   an honest node that had missed it had a full disk, so it could not be given the record. Two nodes said "unknown", which is more
-  than may lie. A node that could not be taught now counts as passing trouble.
+  than may lie. A node that could not be taught now counts as passing trouble. That was one run of ten; the 40
+  runs after the fix (seeds 7110 to 7149) broke no rule.
 - **Three attachments, one node.** A recipient asks for three attachments at once, and all went to the quickest
   node, which needed a new connection: a whole extra round trip on a 200 ms link. Calls at one time now start at
   different nodes.
