@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -126,7 +125,7 @@ func relayRunCommand(f *folder) *cobra.Command {
 			return err
 		}
 		defer node.Close()
-		debug.SetMemoryLimit(relay.SoftMemoryBytes)
+		limitMemory(relay.SoftMemoryBytes)
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), relay.MaxProcs))
 		return d.run(cmd, node, func(ctx context.Context) error {
 			err := relay.Run(ctx, relay.Config{Node: node, Log: d.log, Metrics: d.metrics, Ready: d.markReady})

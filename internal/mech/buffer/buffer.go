@@ -5,7 +5,9 @@ package buffer
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sync/semaphore"
@@ -33,19 +35,25 @@ func New(n int) []byte {
 }
 
 // A Pool keeps its lent and idle buffers together within a budget. It allocates
-// only on demand, and is safe for concurrent use.
+// only on demand, lets go of what has been idle for a while, and is safe for
+// concurrent use.
 type Pool struct {
 	budget int
 	room   *semaphore.Weighted // the budget less what is lent
 
-	mu    sync.Mutex
-	idle  map[int][][]byte // by capacity
-	owned int              // bytes lent or idle
+	mu       sync.Mutex
+	idle     [][]byte // longest idle first
+	stale    int      // how many of those were idle at the last trim
+	trimming bool     // a trim is due
+	owned    int      // bytes lent or idle
 }
+
+// trimInterval is how long a buffer stays idle at least, and half the most.
+const trimInterval = 2 * time.Second
 
 // NewPool returns a pool of at most budgetBytes.
 func NewPool(budgetBytes int) *Pool {
-	return &Pool{budget: budgetBytes, room: semaphore.NewWeighted(int64(budgetBytes)), idle: map[int][][]byte{}}
+	return &Pool{budget: budgetBytes, room: semaphore.NewWeighted(int64(budgetBytes))}
 }
 
 // Get lends a buffer of length n and capacity [RoundUp](n), with any contents.
@@ -79,27 +87,27 @@ func (p *Pool) take(n int) []byte {
 func (p *Pool) reuse(size int) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.idle[size]) > 0 {
-		return p.pop(size)
-	}
-	p.owned += size
-	for other := range p.idle {
-		for p.owned > p.budget && len(p.idle[other]) > 0 {
-			p.owned -= cap(p.pop(other))
+	for i, b := range slices.Backward(p.idle) {
+		if cap(b) == size {
+			p.remove(i)
+			return b
 		}
+	}
+	for p.owned += size; p.owned > p.budget && len(p.idle) > 0; {
+		p.dropOldest()
 	}
 	return nil
 }
 
-func (p *Pool) pop(size int) []byte {
-	list := p.idle[size]
-	last := len(list) - 1
-	b := list[last]
-	list[last] = nil
-	if p.idle[size] = list[:last]; last == 0 {
-		delete(p.idle, size)
+func (p *Pool) remove(i int) {
+	if p.idle = slices.Delete(p.idle, i, i+1); i < p.stale {
+		p.stale--
 	}
-	return b
+}
+
+func (p *Pool) dropOldest() {
+	p.owned -= cap(p.idle[0])
+	p.remove(0)
 }
 
 // Put takes back a lent buffer, exactly once. Its length may have changed, but
@@ -109,7 +117,23 @@ func (p *Pool) Put(b []byte) {
 		return
 	}
 	p.mu.Lock()
-	p.idle[cap(b)] = append(p.idle[cap(b)], b)
+	if p.idle = append(p.idle, b); !p.trimming {
+		p.trimming = true
+		time.AfterFunc(trimInterval, p.trim)
+	}
 	p.mu.Unlock()
 	p.room.Release(int64(cap(b)))
+}
+
+// trim drops the buffers that nobody has used since the last trim.
+func (p *Pool) trim() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.stale > 0 {
+		p.dropOldest()
+	}
+	p.stale = len(p.idle)
+	if p.trimming = p.stale > 0; p.trimming {
+		time.AfterFunc(trimInterval, p.trim)
+	}
 }

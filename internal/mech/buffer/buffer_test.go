@@ -26,9 +26,11 @@ func TestBuffersAreAlignedAndStayWithinTheBudget(t *testing.T) {
 		for _, b := range lent {
 			held += cap(b)
 		}
-		for size, idle := range p.idle {
-			held += size * len(idle)
+		p.mu.Lock()
+		for _, b := range p.idle {
+			held += cap(b)
 		}
+		p.mu.Unlock()
 		if len(b) != n || cap(b) != RoundUp(n) || uintptr(unsafe.Pointer(unsafe.SliceData(b)))%PageBytes != 0 || held > budget {
 			t.Fatalf("asked for %d bytes, got %d of %d at %p, with %d held", n, len(b), cap(b), b, held)
 		}
@@ -50,6 +52,34 @@ func TestGetWaitsForABufferAndReusesIt(t *testing.T) {
 		time.AfterFunc(time.Hour, func() { p.Put(first) })
 		if second, err := p.Get(t.Context(), 2); err != nil || &second[0] != &first[0] {
 			t.Fatalf("the buffer was not reused: %v", err)
+		}
+	})
+}
+
+func TestOnlyBuffersInUseAreKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(8 * PageBytes)
+		owned := func() int {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			return p.owned
+		}
+		unused, _ := p.TryGet(1)
+		used, _ := p.TryGet(1)
+		p.Put(unused)
+		for range 10 {
+			p.Put(used)
+			time.Sleep(trimInterval / 3)
+			if again, _ := p.TryGet(1); &again[0] != &used[0] {
+				t.Fatal("a buffer in steady use was dropped")
+			}
+		}
+		if owned() != PageBytes {
+			t.Errorf("the pool owns %d bytes with one buffer in use", owned())
+		}
+		p.Put(used)
+		if time.Sleep(3 * trimInterval); owned() != 0 {
+			t.Errorf("an unused pool owns %d bytes", owned())
 		}
 	})
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -14,8 +15,8 @@ import (
 	"baton/internal/mech/buffer"
 )
 
-// aheadBytes is how much more a read takes from the kernel than TLS asks for,
-// which is about one record. Each read may cost an acknowledgement too.
+// aheadBytes is how much more a read takes from the kernel than TLS asks for.
+// Each read may cost an acknowledgement too.
 const aheadBytes = 128 << 10
 
 // spares hold what was read ahead. While all are in use, reads take no more than asked.
@@ -26,9 +27,10 @@ type aheadConn struct {
 	net.Conn
 	raw syscall.RawConn
 
-	mu    sync.Mutex // held during a read
-	spare []byte     // lent while ahead is not empty
-	ahead []byte
+	mu     sync.Mutex // held during a read
+	spare  []byte     // lent while ahead is not empty
+	ahead  []byte
+	record record
 }
 
 // readAhead returns conn itself unless it is a TCP socket.
@@ -42,16 +44,19 @@ func readAhead(conn net.Conn) net.Conn {
 }
 
 func (c *aheadConn) Read(p []byte) (n int, err error) {
-	if len(p) < recordBytes/2 && !c.holds() {
-		return c.Conn.Read(p)
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.ahead) > 0 {
+	if p = p[:min(len(p), c.record.next())]; len(c.ahead) > 0 || len(p) == 0 {
 		n = copy(p, c.ahead)
 		c.keep(c.ahead[n:])
-		return n, nil
+	} else {
+		n, err = c.await(p)
 	}
+	c.record.pass(p[:n])
+	return n, err
+}
+
+func (c *aheadConn) await(p []byte) (n int, err error) {
 	var readErr error
 	err = c.raw.Read(func(fd uintptr) bool {
 		n, readErr = c.read(int(fd), p)
@@ -61,12 +66,6 @@ func (c *aheadConn) Read(p []byte) (n int, err error) {
 		err = io.EOF
 	}
 	return n, err
-}
-
-func (c *aheadConn) holds() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.ahead) > 0
 }
 
 // read does not block.
@@ -90,4 +89,23 @@ func (c *aheadConn) Close() error {
 	defer c.mu.Unlock()
 	c.keep(nil)
 	return err
+}
+
+// A record is the place in a stream of TLS records. Given bytes past the end of
+// one, TLS grows its buffer from 18 to 40 KB, and keeps that while it is idle.
+type record struct {
+	header [5]byte // the last two are the body's length
+	got    int     // of the header
+	left   int     // of the body
+}
+
+// next returns how much is left of the header or the body.
+func (r *record) next() int { return cmp.Or(r.left, len(r.header)-r.got) }
+
+func (r *record) pass(p []byte) {
+	if r.left > 0 {
+		r.left -= len(p)
+	} else if r.got += copy(r.header[r.got:], p); r.got == len(r.header) {
+		r.got, r.left = 0, int(binary.BigEndian.Uint16(r.header[3:]))
+	}
 }

@@ -24,6 +24,7 @@ import (
 const (
 	dialTimeout     = 10 * time.Second
 	idleTimeout     = 90 * time.Second
+	maxIdleConns    = 512
 	maxRefusalBytes = 16 << 10
 	maxReasonBytes  = 512
 )
@@ -46,7 +47,7 @@ func NewClient(key *identity.Key, link *Link) *Client {
 	c.pool = &http.Transport{
 		DialContext:            c.dial,
 		DisableCompression:     true,
-		MaxIdleConns:           MaxFlows(),
+		MaxIdleConns:           min(MaxFlows(), maxIdleConns),
 		MaxIdleConnsPerHost:    MaxFlows(),
 		IdleConnTimeout:        idleTimeout,
 		MaxResponseHeaderBytes: 64 << 10,

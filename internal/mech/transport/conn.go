@@ -10,22 +10,37 @@ import (
 	"time"
 )
 
-// batchBytes is how much goes to the kernel in one write. TLS alone would make
-// a system call for each 16 KiB record.
-const batchBytes = 256 << 10
-
 // recordBytes is the most in one TLS record.
 const recordBytes = 16 << 10
 
-// A request's body goes in smaller batches, so that the count of bytes sent follows
-// it closely, unless the connection has just moved a large one at quickRate.
+// A batch goes to the kernel in one write. TLS alone would make a system call for
+// each record. A slow flow gets small ones: it holds each for long, and the count
+// of its bytes sent should follow it closely.
 const (
-	bodyBatchBytes = 64 << 10
-	quickBytes     = 3 * batchBytes // well over what a socket takes at once
-	quickRate      = 25e6           // bytes a second
+	batchBytes     = 256 << 10
+	slowBatchBytes = 64 << 10
+
+	quickRate   = 25e6           // bytes a second
+	sampleBytes = 3 * batchBytes // well over what a socket takes at once
 )
 
-var batches = sync.Pool{New: func() any { return new([batchBytes + 4096]byte) }}
+var batches, slowBatches = batchPool(batchBytes), batchPool(slowBatchBytes)
+
+func batchPool(size int) *sync.Pool {
+	const framingBytes = 1024
+	return &sync.Pool{New: func() any { return new(make([]byte, size+framingBytes)) }}
+}
+
+// withBatch lends use a buffer for a batch of size bytes and TLS's framing.
+func withBatch(size int, use func(buffer []byte)) {
+	pool := batches
+	if size <= slowBatchBytes {
+		pool = slowBatches
+	}
+	buffer := pool.Get().(*[]byte)
+	defer pool.Put(buffer)
+	use(*buffer)
+}
 
 // A socket lies under TLS. It belongs to a [Link], and gathers records into batches.
 type socket struct {
@@ -62,9 +77,7 @@ func (s *socket) Write(p []byte) (int, error) {
 }
 
 // gather sends all that write puts on the socket in one go.
-func (s *socket) gather(write func() error) error {
-	buffer := batches.Get().(*[batchBytes + 4096]byte)
-	defer batches.Put(buffer)
+func (s *socket) gather(buffer []byte, write func() error) error {
 	s.mu.Lock()
 	s.batch = buffer[:0]
 	s.mu.Unlock()
@@ -81,7 +94,7 @@ type secureConn struct {
 	net.Conn
 	tls    *tls.Conn
 	socket *socket
-	quick  bool
+	pace   pace
 }
 
 func secure(conn net.Conn, link *Link, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *secureConn {
@@ -97,26 +110,44 @@ func (c *secureConn) Write(p []byte) (written int, err error) {
 	if len(p) <= recordBytes {
 		return c.tls.Write(p)
 	}
-	for part := range slices.Chunk(p, batchBytes) {
-		if err := c.socket.gather(func() error { _, err := c.tls.Write(part); return err }); err != nil {
+	began := time.Now()
+	for part := range slices.Chunk(p, c.pace.batchBytes()) {
+		withBatch(len(part), func(buffer []byte) {
+			err = c.socket.gather(buffer, func() error { _, err := c.tls.Write(part); return err })
+		})
+		if err != nil {
 			return written, err
 		}
 		written += len(part)
 	}
+	c.pace.observe(written, time.Since(began))
 	return written, nil
 }
 
 // ReadFrom lets net/http send a request's body in batches.
-func (c *secureConn) ReadFrom(r io.Reader) (int64, error) {
-	buffer := batches.Get().(*[batchBytes + 4096]byte)
-	defer batches.Put(buffer)
-	batch, began := buffer[:bodyBatchBytes], time.Now()
-	if c.quick {
-		batch = buffer[:batchBytes]
-	}
-	n, err := io.CopyBuffer(struct{ io.Writer }{c}, r, batch)
-	if n >= quickBytes {
-		c.quick = float64(n) >= quickRate*time.Since(began).Seconds()
-	}
+func (c *secureConn) ReadFrom(r io.Reader) (n int64, err error) {
+	size := c.pace.batchBytes()
+	withBatch(size, func(buffer []byte) { n, err = io.CopyBuffer(struct{ io.Writer }{c}, r, buffer[:size]) })
 	return n, err
+}
+
+// A pace is how fast a connection has lately taken batches. net/http writes to a
+// connection from one goroutine at a time.
+type pace struct {
+	quick bool
+	bytes int
+	spent time.Duration
+}
+
+func (p *pace) observe(bytes int, spent time.Duration) {
+	if p.bytes, p.spent = p.bytes+bytes, p.spent+spent; p.bytes >= sampleBytes {
+		*p = pace{quick: float64(p.bytes) >= quickRate*p.spent.Seconds()}
+	}
+}
+
+func (p *pace) batchBytes() int {
+	if p.quick {
+		return batchBytes
+	}
+	return slowBatchBytes
 }

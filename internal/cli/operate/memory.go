@@ -1,0 +1,30 @@
+package operate
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+// garbageBytes is the least room that the collector is left. With none it would
+// run without a pause, free nothing, and take half the processor.
+const garbageBytes = 16 << 20
+
+// limitMemory has the collector keep the process under softBytes. While what is
+// in use leaves no room under that, the limit follows it from cycle to cycle.
+func limitMemory(softBytes int64) {
+	debug.SetMemoryLimit(max(softBytes, memoryInUse()+garbageBytes))
+	runtime.AddCleanup(new([64]byte), limitMemory, softBytes)
+}
+
+// memoryInUse returns what the last collection could not free.
+func memoryInUse() int64 {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
+	}
+	metrics.Read(samples)
+	of := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	total, released, free, objects, live := of(0), of(1), of(2), of(3), of(4)
+	return total - released - free - objects + live
+}
