@@ -17,7 +17,7 @@ const (
 
 	// A small package has this many rows, in smaller pieces. Its last row then
 	// travels on connections that are past slow start, and quickly.
-	leastRows = 9
+	leastRows = 5
 
 	// Plan tries this many row counts, and takes the one with the least padding.
 	rowChoices = 8

@@ -195,7 +195,7 @@ func (s *search) pace(r *roster.Relay, room int64) (pace, slowness float64) {
 	case speed >= 1:
 		return max(pace, min(speed, mostBoost*pace)), 0
 	default:
-		return min(pace, speed), max(0, 1/speed-2)
+		return min(pace, speed), max(0, 1/speed-4)
 	}
 }
 

@@ -81,12 +81,15 @@ func tooFewVolunteers(have, copies int) error {
 // SpareBytes returns how much an upload may place beside holders that are only
 // slow. Both may sign, and nothing but a release deletes a signed lot, so spares
 // must fit in what admission leaves for repair: a twentieth of the delivery, or
-// a two-hundredth of r's room if that is more.
+// a two-hundredth of r's room if that is more. Beyond a quarter of the delivery,
+// they would feed the overload that makes holders slow.
 func SpareBytes(g geometry.Geometry, copies int, r *roster.Roster) int64 {
 	var room int64
 	relays := r.Relays()
 	for i := range relays {
 		room += Room(&relays[i])
 	}
-	return max(g.UploadBytes()*int64(copies)/20, room/200)
+	const harmlessBytes = 32 << 20
+	stored := g.UploadBytes() * int64(copies)
+	return max(stored/20, min(room/200, max(stored/4, harmlessBytes)))
 }

@@ -64,13 +64,6 @@ func (t *Tuner) Widen(limit int) {
 	}
 }
 
-// Narrow lowers the limit at once, though not below Least.
-func (t *Tuner) Narrow(limit int) {
-	if limit = max(limit, t.Least, 1); limit < t.Limit {
-		t.Limit, t.before, t.settled = limit, 0, false
-	}
-}
-
 // Update takes the bytes moved so far, and returns the limit.
 func (t *Tuner) Update(moved int64, roundTrip time.Duration, now time.Time) int {
 	elapsed := now.Sub(t.epochAt)

@@ -25,15 +25,13 @@ const (
 	// pushWait is how long a piece waits while none of its peers has room. One
 	// slow peer among others holds up nothing: it is skipped, and pulls later.
 	pushWait = 100 * time.Millisecond
-	// warmConns is how many connections to a new peer are opened ahead of pushes.
-	warmConns = 3
 )
 
 // An outflow is the pushes to one peer.
 type outflow struct {
 	window
 	stuck  bool // a piece waited for it in vain, and no push has ended since
-	warmed int
+	warmed bool
 }
 
 // A parcel is a piece that is being pushed to some of its lot's peers.
@@ -177,13 +175,13 @@ func (s *Swarm) put(ctx context.Context, p *parcel, peer network.Peer) error {
 	return holder.Put(ctx, s.Client, peer, at, put, p.piece.Sealed, func(int) { silence.Reset(leastSilence) })
 }
 
-// warm opens one more connection to a new peer, so that the first pushes to it
-// need no handshake. The lock is held.
+// warm opens a connection to a new peer, so that the first push to it
+// needs no handshake. The lock is held.
 func (s *Swarm) warm(src *source) {
-	if src.link.out.warmed == warmConns {
+	if src.link.out.warmed {
 		return
 	}
-	src.link.out.warmed++
+	src.link.out.warmed = true
 	peer := src.peer
 	s.start(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, pollSlack)

@@ -71,7 +71,8 @@ func (u *upload) judgeLag(elapsed time.Duration) {
 			lags = append(lags, r.lag)
 		}
 	}
-	u.lagLimit = max(leastLag+4*u.roundTrip+u.pollPause(), lagFactor*max(lags.quantile(0.5), u.caughtUp.quantile(0.5)))
+	u.lagLimit = max(leastLag+4*u.roundTrip+u.pollPause(), lagFactor*lags.quantile(0.5), 2*u.caughtUp.quantile(0.75))
+	u.caughtUp.add(0) // so that it forgets within two seconds
 	left, suspects := u.timeLeft(), 0
 	for _, r := range u.relays {
 		if len(r.holdings) > 0 && u.suspect(r) {

@@ -58,7 +58,7 @@ func (u *upload) hurryLate(now time.Time) {
 		} else if overdue > u.pace.tailPatience() && !p.arrived && len(p.running) < maxRacers && t == p.running[len(p.running)-1] {
 			late = append(late, t)
 		}
-		if !t.dormant && u.pace.typical > 0 && overdue > 2*u.pace.typical+u.pace.tailPatience() {
+		if !t.dormant && u.pace.typical > 0 && now.Sub(t.started) > u.pace.usual()+u.pace.tailPatience() {
 			t.dormant = true
 			u.dormant++
 			t.to.relay.dormant++

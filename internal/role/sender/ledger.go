@@ -78,6 +78,7 @@ type relay struct {
 	roundTrip time.Duration // the quickest call so far
 	puts      int           // in flight
 	dormant   int           // of those
+	slowness  time.Duration // by which its last put took longer than it should
 	unspread  int           // rows that only it has
 	lag       time.Duration // the longest of its holdings'
 	awaited   bool          // it lacks something, so its have-lists should change

@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	pollWait = 500 * time.Millisecond
+	pollWait = time.Second
 	// The have-lists of a relay that lags are read this often, by the time left.
 	// Near the end they are read at once.
-	pollsLeft, longestPause = 16, time.Second
+	pollsLeft, longestPause = 6, 3 * time.Second
 	// Those of a relay that owes nothing are read this often.
-	idlePause = 4 * time.Second
+	idlePause = 6 * time.Second
 )
 
 // order tells r of its new lots, their peers and roots, and those it may drop.
@@ -128,7 +128,7 @@ func (u *upload) watch(r *relay, now time.Time) {
 		lots[i], h.acked = h.lot.index, delivery.RowSet{}
 	}
 	request := wire.HavesRequest{Delivery: u.admitted.ID, Lots: delivery.Lots(lots...), Boot: r.boot, After: r.version, Wait: pollWait}
-	if r.failures > 0 || 2*u.calls >= transport.MaxFlows() {
+	if r.failures > 0 || pause > pollWait || 2*u.calls >= transport.MaxFlows() {
 		request.Wait = 0
 	}
 	r.watching, r.watched = true, now

@@ -29,10 +29,6 @@ const (
 	// from the start.
 	leastFlightTime, mostFlightRoundTrips = 250 * time.Millisecond, 9
 
-	// Pieces that take this long, and this many times as long as at best, are in
-	// a jam, which more of them would feed. A lasting one becomes the new best.
-	leastJamTime, jamFactor = 2 * time.Second, 3
-
 	// The bytes that have left are counted in jumps of up to socketBytes.
 	grainBytes = 64 * socketBytes
 )
@@ -46,10 +42,9 @@ type pace struct {
 	recent             sample        // the times that the last pieces took
 	typical            time.Duration // their median; 0 before the first
 	best               time.Duration // the lowest that it has been
-	narrowed           time.Time
-	arrived            int64   // pieces
-	gaps               sample  // between arrivals, on average, while each of the last pieces travelled
-	peak               float64 // pieces a second, fading
+	arrived            int64         // pieces
+	gaps               sample        // between arrivals, on average, while each of the last pieces travelled
+	peak               float64       // pieces a second, fading
 }
 
 func newPace(pieces, pieceBytes int) pace {
@@ -67,14 +62,12 @@ func (p *pace) flowsFor(flightBytes int) int {
 // pay. Too many flows make some crawl, and the last of those hold up the handoff.
 func (p *pace) update(left int64, timeLeft time.Duration, now time.Time) {
 	const trialWaves = 12
-	jammed := p.typical > max(jamFactor*p.best, leastJamTime)
-	if jammed && now.Sub(p.narrowed) > p.typical/2 {
-		p.Narrow(p.Limit * 2 / 3)
-		p.narrowed, p.best, p.peak = now, p.best*5/4, p.peak*2/3
-	}
-	p.Frozen = jammed || timeLeft < trialWaves*p.typical
+	p.Frozen = timeLeft < trialWaves*p.typical
 	p.Update(left, max(p.roundTrip, min(p.typical, 2*time.Second)/4), now)
 }
+
+// slack reports whether the link carries much less than it can.
+func (p *pace) slack() bool { return p.Rate < 0.75*p.peak*float64(p.pieceBytes) }
 
 // crawlTime returns the time for a piece beyond which its connection is not used
 // again. Congestion control remembers a bad spell for dozens of round trips.

@@ -67,7 +67,7 @@ func (u *upload) place(now time.Time) error {
 				u.spareBytes -= u.g.LotBytes(l.index)
 			}
 			r.forget = slices.DeleteFunc(r.forget, func(lot int) bool { return lot == l.index })
-			link(l, r, u.clock).urgent = l.counted.Len() > 0
+			link(l, r, u.clock).urgent = !budgeted && l.counted.Len() > 0
 		}
 	}
 	return nil

@@ -62,8 +62,14 @@ func (u *upload) dropQueue() {
 	u.queue = nil
 }
 
+// hasRoom reports whether another put may start. Those that slow relays hold up
+// don't count, as long as they leave the link idle.
 func (u *upload) hasRoom() bool {
-	return len(u.inFlight) < min(u.pace.Limit+min(u.dormant, u.pace.Limit/4+2), u.pace.Most)
+	limit := u.pace.Limit
+	if u.pace.slack() {
+		limit += min(u.dormant, 2*limit)
+	}
+	return len(u.inFlight) < min(limit, u.pace.Most)
 }
 
 // push starts as many of the queued pieces as the link has room for. A piece
@@ -87,20 +93,25 @@ func (u *upload) push(now time.Time) {
 }
 
 // entry returns the holder through which p should enter its lot's swarm: the one
-// that is nearest and has least to pass on for its uplink. It returns nil if none
-// can take it now.
+// that takes pieces soonest and has least to pass on for its uplink. It returns
+// nil if none can take it now.
 func (u *upload) entry(p *parcel, now time.Time) (best *holding) {
-	const roundTripsPerPut, lastResort = 3, 1e6
+	const (
+		roundTripsPerPut = 3
+		uplinkSharers    = 4 // other deliveries use a relay's uplink too
+		mostDormant      = 2
+		lastResort       = 1e6
+	)
 	l := u.lot(p.lot)
 	var least float64
 	for i := range l.holdings {
 		h := l.holdings[(i+p.row)%len(l.holdings)]
 		r := h.relay
-		if !h.reserved || h.rows.Has(p.row) || now.Before(r.nextPut) || l.fed != nil && h != l.fed {
+		if !h.reserved || h.rows.Has(p.row) || now.Before(r.nextPut) || r.dormant >= mostDormant || l.fed != nil && h != l.fed {
 			continue
 		}
-		passing := (1 + r.puts + r.unspread) * len(p.sealed) * (l.wanted - 1)
-		seconds := roundTripsPerPut*r.roundTrip.Seconds() + float64(passing)/float64(placement.Uplink(&r.Relay))
+		passing := (1 + r.puts + r.unspread) * len(p.sealed) * (l.wanted - 1) * uplinkSharers
+		seconds := (roundTripsPerPut*r.roundTrip + r.slowness).Seconds() + float64(passing)/float64(placement.Uplink(&r.Relay))
 		for _, against := range []bool{r == p.avoid, u.behind(r), r.dormant > 0, h.ever.Has(p.row)} {
 			if against {
 				seconds += lastResort
@@ -154,6 +165,7 @@ func (u *upload) tried(t *try, err error, now time.Time) error {
 		u.left.Add(min(t.written.Load(), socketBytes))
 		p.arrived, h.relay.silentFrom, u.answered = true, now, now
 		u.pace.observe(now.Sub(t.started), t.before)
+		h.relay.slowness = max(now.Sub(t.started)-2*u.pace.usual(), 0)
 		u.received(h, p.row)
 		for _, loser := range p.running {
 			loser.cancel()
