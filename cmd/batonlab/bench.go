@@ -24,8 +24,8 @@ func init() {
 		Long:  "Start a cluster, deliver new random data, and check it. The last line is JSON.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if config.Bytes < 1 || config.Files < 1 || config.Relays < 3 || config.Recipients < 1 || config.Kill < 0 {
-				return fault.Usage.Errorf("a run needs a byte, a file, a recipient and three relays at least")
+			if config.Bytes < 1 || config.Files < 1 || config.Relays < 3 || config.Deliveries < 1 || config.Recipients < 1 || config.Kill < 0 {
+				return fault.Usage.Errorf("a run needs a byte, a file, a delivery, a recipient and three relays at least")
 			}
 			if !cmd.Flags().Changed("seed") {
 				config.Seed = uint64(rand.Uint32())
@@ -37,6 +37,7 @@ func init() {
 	flags.Var((*units.Size)(&config.Bytes), "size", "of the package")
 	flags.IntVar(&config.Files, "files", 1, "in the package")
 	flags.IntVar(&config.Relays, "relays", 8, "in the cluster, beside 5 record nodes")
+	flags.IntVar(&config.Deliveries, "deliveries", 1, "sent at the same time, each by its own users")
 	flags.IntVar(&config.Recipients, "recipients", 1, "who fetch at the same time")
 	flags.Var((*units.Rate)(&config.Limit), "limit", "each client's rate")
 	flags.IntVar(&config.Kill, "kill", 0, "how many of the fullest relays die between handoff and fetch")
@@ -78,7 +79,7 @@ func benchText(r bench.Report) string {
 	cost := func(who string, c bench.Cost) string {
 		return fmt.Sprintf("%-13s %.2f CPU s, peak memory %s\n", who, c.CPUSeconds, units.Size(c.PeakBytes))
 	}
-	return fmt.Sprintf("handoff       %.3f s, sent %.4f times the package, stored %.3f times\n", r.HandoffSeconds, times(r.SentBytes), times(r.StoredBytes)) +
+	return fmt.Sprintf("handoff       %.3f s, sent %.4f times the package, stored %.3f times\n", r.HandoffSeconds, times(r.SentBytes), times(r.StoredBytes/int64(r.Deliveries))) +
 		fmt.Sprintf("fetch         %.3f s, received %.4f times the package\n", r.FetchSeconds, times(r.ReceivedBytes)) +
 		cost("sender", r.Sender) + cost("recipient", r.Recipient) + cost("all relays", r.RelayCost) + cost("record nodes", r.RecordsCost)
 }

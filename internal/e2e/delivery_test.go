@@ -53,7 +53,7 @@ func TestFolderArrivesAfterSenderAndTwoRelaysAreGone(t *testing.T) {
 // the upload is promised.
 func TestUploadAndMemoryStayWithinBounds(t *testing.T) {
 	t.Parallel()
-	config := bench.Config{Binary: ct.Binary(t), Dir: t.TempDir(), Bytes: 100_000_000, Files: 1, Relays: 8, Recipients: 1, Seed: 2}
+	config := bench.Config{Binary: ct.Binary(t), Dir: t.TempDir(), Bytes: 100_000_000, Files: 1, Relays: 8, Deliveries: 1, Recipients: 1, Seed: 2}
 	if os.Getenv("BATON_TEST_LARGE") != "" {
 		config.Bytes = 5_000_000_000 // it needs 22 GB of disk
 	}

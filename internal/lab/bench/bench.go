@@ -1,4 +1,4 @@
-// Package bench times one delivery of new random data on a fresh cluster, and
+// Package bench times deliveries of new random data on a fresh cluster, and
 // checks what arrives.
 package bench
 
@@ -27,13 +27,14 @@ type Config struct {
 	Bytes      int64  `json:"bytes"`
 	Files      int    `json:"files"` // 1 sends a file, and more a folder
 	Relays     int    `json:"relays"`
+	Deliveries int    `json:"deliveries"` // each of Bytes, with its own users, at the same time
 	Recipients int    `json:"recipients"` // they fetch at the same time
 	Limit      int64  `json:"limit"`      // each client's, in bytes a second; 0 is none
 	Kill       int    `json:"killed"`     // of the fullest relays, between handoff and fetch
 	Seed       uint64 `json:"seed"`
 }
 
-// A Report has the figures of one run. Those of recipients are of the worst one.
+// A Report has the figures of one run. Those of senders and recipients are of the worst one.
 type Report struct {
 	Config
 	HandoffSeconds float64 `json:"handoff_seconds"`
@@ -59,25 +60,42 @@ func (c *Cost) add(usage cluster.Usage) {
 	c.PeakBytes = max(c.PeakBytes, usage.PeakBytes)
 }
 
+// raise makes c the worse of itself and usage.
+func (c *Cost) raise(usage cluster.Usage) {
+	*c = Cost{max(c.CPUSeconds, usage.CPU.Seconds()), max(c.PeakBytes, usage.PeakBytes)}
+}
+
 type run struct {
 	Report
-	cluster    *cluster.Cluster
+	cluster *cluster.Cluster
+	jobs    []*job
+}
+
+// A job is one delivery, with users of its own.
+type job struct {
+	sender     string
 	recipients []string
+	source     string
 	want       sample.Manifest
-	delivery   string
+	sent       cluster.Transfer
 }
 
 // Run fails unless every recipient gets exactly the package and the record says
 // so. Making and checking the data are not timed.
 func Run(ctx context.Context, config Config, say func(step string)) (report Report, err error) {
 	r := &run{Report: Report{Config: config}}
-	for i := range config.Recipients {
-		r.recipients = append(r.recipients, fmt.Sprintf("recipient-%d", i))
+	var users []string
+	for d := range config.Deliveries {
+		j := &job{sender: fmt.Sprint("sender-", d), source: filepath.Join(config.Dir, fmt.Sprint("package-", d))}
+		for i := range config.Recipients {
+			j.recipients = append(j.recipients, fmt.Sprintf("recipient-%d-%d", d, i))
+		}
+		r.jobs, users = append(r.jobs, j), append(append(users, j.sender), j.recipients...)
 	}
 	say("starting the cluster")
 	r.cluster, err = cluster.Start(ctx, cluster.Options{
 		Binary: config.Binary, Dir: filepath.Join(config.Dir, "cluster"), Relays: config.Relays,
-		Users: append([]string{"sender"}, r.recipients...), Capacity: 4*config.Bytes + 10e9,
+		Users: users, Capacity: 4*config.Bytes*int64(config.Deliveries) + 10e9,
 	})
 	if err != nil {
 		return Report{}, err
@@ -95,49 +113,61 @@ func Run(ctx context.Context, config Config, say func(step string)) (report Repo
 	return r.Report, nil
 }
 
-func (r *run) source() string { return filepath.Join(r.Dir, "package") }
-
 func (r *run) flags() []string {
 	return []string{"--timeout", patience, "--limit", strconv.FormatInt(r.Limit, 10)}
 }
 
 func (r *run) write(context.Context) (err error) {
-	if r.Files == 1 {
-		err = sample.File(r.source(), r.Bytes, r.Seed)
-	} else {
-		err = sample.Tree(r.source(), r.Files, r.Bytes, r.Seed)
+	for i, j := range r.jobs {
+		if seed := r.Seed + uint64(i); r.Files == 1 {
+			err = sample.File(j.source, r.Bytes, seed)
+		} else {
+			err = sample.Tree(j.source, r.Files, r.Bytes, seed)
+		}
+		if err == nil {
+			j.want, err = sample.Describe(j.source)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		r.want, err = sample.Describe(r.source())
+	return nil
+}
+
+func (r *run) send(ctx context.Context) error {
+	sends, ctx := errgroup.WithContext(ctx)
+	for _, j := range r.jobs {
+		sends.Go(func() (err error) {
+			j.sent, err = r.cluster.User(j.sender).Send(ctx, j.source, strings.Join(j.recipients, ","), r.flags()...)
+			return err
+		})
+	}
+	err := sends.Wait()
+	if err != nil {
+		return err
+	}
+	r.StoredBytes = cluster.DiskBytes(r.cluster.Relays())
+	for _, relay := range r.cluster.Fullest(r.Kill) {
+		err = errors.Join(err, charge(&r.RelayCost, relay), relay.Kill())
+	}
+	for _, j := range r.jobs {
+		r.HandoffSeconds, r.SentBytes = max(r.HandoffSeconds, j.sent.Run.Wall.Seconds()), max(r.SentBytes, j.sent.SentBytes)
+		r.Sender.raise(j.sent.Run.Usage)
+		err = errors.Join(err, os.RemoveAll(j.source), os.RemoveAll(r.cluster.User(j.sender).Home))
 	}
 	return err
 }
 
-func (r *run) send(ctx context.Context) error {
-	sender := r.cluster.User("sender")
-	sent, err := sender.Send(ctx, r.source(), strings.Join(r.recipients, ","), r.flags()...)
-	if err != nil {
-		return err
-	}
-	r.delivery, r.HandoffSeconds, r.SentBytes = sent.Delivery, sent.Run.Wall.Seconds(), sent.SentBytes
-	r.Sender.add(sent.Run.Usage)
-	r.StoredBytes = cluster.DiskBytes(r.cluster.Relays())
-	for _, relay := range r.cluster.Fullest(r.Kill) {
-		if err := errors.Join(charge(&r.RelayCost, relay), relay.Kill()); err != nil {
-			return err
-		}
-	}
-	return errors.Join(os.RemoveAll(r.source()), os.RemoveAll(sender.Home))
-}
-
 func (r *run) receive(ctx context.Context) error {
-	got := make([]cluster.Transfer, len(r.recipients))
+	got := make([]cluster.Transfer, r.Deliveries*r.Recipients)
 	fetches, ctx := errgroup.WithContext(ctx)
-	for i, name := range r.recipients {
-		fetches.Go(func() (err error) {
-			got[i], err = r.cluster.User(name).Receive(ctx, r.delivery, filepath.Join(r.Dir, name), r.flags()...)
-			return err
-		})
+	for d, j := range r.jobs {
+		for i, name := range j.recipients {
+			fetches.Go(func() (err error) {
+				got[d*r.Recipients+i], err = r.cluster.User(name).Receive(ctx, j.sent.Delivery, filepath.Join(r.Dir, name), r.flags()...)
+				return err
+			})
+		}
 	}
 	if err := fetches.Wait(); err != nil {
 		return err
@@ -145,7 +175,7 @@ func (r *run) receive(ctx context.Context) error {
 	for _, one := range got {
 		r.FetchSeconds = max(r.FetchSeconds, one.Run.Wall.Seconds())
 		r.ReceivedBytes = max(r.ReceivedBytes, one.ReceivedBytes)
-		r.Recipient = Cost{max(r.Recipient.CPUSeconds, one.Run.CPU.Seconds()), max(r.Recipient.PeakBytes, one.Run.PeakBytes)}
+		r.Recipient.raise(one.Run.Usage)
 	}
 	if crashed := r.cluster.Crashed(); len(crashed) > 0 {
 		return fmt.Errorf("%s ended by itself:\n%s", crashed[0].Name, crashed[0].LogTail(4000))
@@ -165,14 +195,19 @@ func charge(cost *Cost, nodes ...*cluster.Node) error {
 }
 
 func (r *run) check(ctx context.Context) error {
-	for _, name := range r.recipients {
-		if err := r.want.Check(filepath.Join(r.Dir, name, filepath.Base(r.source()))); err != nil {
+	for _, j := range r.jobs {
+		for _, name := range j.recipients {
+			if err := j.want.Check(filepath.Join(r.Dir, name, filepath.Base(j.source))); err != nil {
+				return err
+			}
+		}
+		status, err := r.cluster.User(j.recipients[0]).Status(ctx, j.sent.Delivery)
+		if err != nil {
 			return err
 		}
+		if status.State != "delivered" {
+			return fmt.Errorf("the record says %s after every recipient was told that it is complete", status.State)
+		}
 	}
-	status, err := r.cluster.User(r.recipients[0]).Status(ctx, r.delivery)
-	if err == nil && status.State != "delivered" {
-		return fmt.Errorf("the record says %s after every recipient was told that it is complete", status.State)
-	}
-	return err
+	return nil
 }
