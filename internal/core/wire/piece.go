@@ -23,6 +23,26 @@ const PieceHeader = "Baton-Piece"
 // A PutPiece goes with a piece from the sender.
 type PutPiece struct {
 	Signature identity.Signature // on statement.Piece
+	Part      *Part              `cbor:",omitempty"` // only to a relay whose HoldReply offers it
+}
+
+// MaxParts bounds [Part.Of].
+const MaxParts = 16
+
+// A Part says that the body is one of some even parts of the piece, which the
+// sender puts side by side. The reply to the last to arrive stands for the piece.
+type Part struct {
+	_         struct{} `cbor:",toarray"`
+	Try       uint64   // the same in all parts of one put
+	Index, Of int
+}
+
+// Valid reports whether p is within the limits.
+func (p Part) Valid() bool { return 0 <= p.Index && p.Index < p.Of && p.Of <= MaxParts }
+
+// Range returns where a valid part lies in a piece of size bytes.
+func (p Part) Range(size int) (from, to int) {
+	return size * p.Index / p.Of, size * (p.Index + 1) / p.Of
 }
 
 // A GetPiece asks for a piece, or for a range of it.

@@ -54,6 +54,7 @@ type HoldReply struct {
 	Boot     roster.Boot
 	Accepted delivery.LotSet
 	Refusal  *Refusal `cbor:",omitempty"` // why not the others
+	Parts    bool     `cbor:",omitempty"` // it takes pieces in parts
 }
 
 // A HavesRequest is answered once the state of one of Lots has changed after

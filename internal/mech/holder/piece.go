@@ -8,8 +8,11 @@ import (
 	"encoding/base64"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
@@ -58,6 +61,26 @@ func Put(ctx context.Context, c *transport.Client, peer network.Peer, at Piece, 
 		return transport.Blame(peer, err)
 	}
 	return resp.Body.Close()
+}
+
+// PutParts is [Put] on several connections at once, for a path on which loss holds
+// each to a trickle. moved is told of each part that has arrived.
+func PutParts(ctx context.Context, c *transport.Client, peer network.Peer, at Piece, put wire.PutPiece, sealed []byte, parts int, moved func(n int)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	try := rand.Uint64()
+	for index := range parts {
+		put := put
+		put.Part = &wire.Part{Try: try, Index: index, Of: parts}
+		from, to := put.Part.Range(len(sealed))
+		group.Go(func() error {
+			err := Put(ctx, c, peer, at, put, sealed[from:to], nil)
+			if err == nil {
+				moved(to - from)
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // Get fills into from a piece, starting at get.Offset; it sets get.Length. It

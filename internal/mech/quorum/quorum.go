@@ -71,14 +71,6 @@ func New(net *network.Network, key *identity.Key, client *transport.Client) *Cli
 	return c
 }
 
-// Warm starts to connect to every record node, so that a call which follows a
-// long pause need not wait for the handshakes. It does not block.
-func (c *Client) Warm(ctx context.Context) {
-	for _, node := range c.net.Records {
-		go c.client.Warm(ctx, node)
-	}
-}
-
 // do calls one node, once there is room for another call to it.
 func do[Request, Reply any](ctx context.Context, c *Client, node network.Peer, call wire.Call[Request, Reply], request Request) (none Reply, _ error) {
 	select {

@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"baton/internal/core/codec"
@@ -38,6 +40,7 @@ type Client struct {
 	tls  *tls.Config
 	link *Link
 	pool *http.Transport
+	bbr  atomic.Bool
 	tcp  func(ctx context.Context, addr string) (net.Conn, error)
 }
 
@@ -65,6 +68,10 @@ func NewLocalClient(key *identity.Key) *Client {
 
 // Link returns the link that c uses.
 func (c *Client) Link() *Link { return c.link }
+
+// BearsLoss reports whether c's last connection got a congestion control that keeps
+// its rate when packets are lost.
+func (c *Client) BearsLoss() bool { return c.bbr.Load() }
 
 // Close drops the connections that are not in use.
 func (c *Client) Close() { c.pool.CloseIdleConnections() }
@@ -102,6 +109,11 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 	raw, err := c.tcp(ctx, string(addr))
 	if err != nil {
 		return nil, err
+	}
+	if socket, ok := raw.(syscall.Conn); ok {
+		if conn, err := socket.SyscallConn(); err == nil {
+			c.bbr.Store(congestionOf(conn) == "bbr")
+		}
 	}
 	config := c.tls.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {

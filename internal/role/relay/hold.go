@@ -24,7 +24,7 @@ const (
 )
 
 func (r *relay) serveHold(_ context.Context, from identity.ID, request wire.HoldRequest) (wire.HoldReply, error) {
-	reply := wire.HoldReply{Boot: r.boot}
+	reply := wire.HoldReply{Boot: r.boot, Parts: true}
 	a, err := r.admitted(request.Grant)
 	if err == nil && from != a.Sender {
 		err = wire.Forbidden.Refuse("only a delivery's sender places its lots")

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+	"context"
 	"io"
 	"net/http"
 	"slices"
@@ -38,8 +40,12 @@ func (r *relay) servePut(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	put, err := holder.Header[wire.PutPiece](req.Header)
-	if size := at.delivery.Geometry.SealedBytes(); err != nil || req.ContentLength != int64(size) {
-		return wire.Malformed.Refuse("a piece has " + strconv.Itoa(size) + " bytes and a signature")
+	part := *cmp.Or(put.Part, &wire.Part{Of: 1})
+	if err != nil || !part.Valid() {
+		return wire.Malformed.Refuse("a piece has a signature, and at most " + strconv.Itoa(wire.MaxParts) + " parts")
+	}
+	if from, to := part.Range(at.delivery.Geometry.SealedBytes()); req.ContentLength != int64(to-from) {
+		return wire.Malformed.Refuse("the body must have " + strconv.Itoa(to-from) + " bytes")
 	}
 	in := &inbound{
 		Request: req, control: http.NewResponseController(w), from: transport.Caller(req),
@@ -49,75 +55,100 @@ func (r *relay) servePut(w http.ResponseWriter, req *http.Request) error {
 		return lotstore.ErrAbsent
 	}
 	if in.from != at.delivery.Sender {
-		return r.putFromPeer(in)
+		return r.putFromPeer(in, part)
 	}
-	at.shelf.Touch()
-	return r.putFromSender(in)
+	if at.shelf.Touch(); part.Of > 1 {
+		return r.putPart(in, part)
+	}
+	lent, err := r.receive(in, r.intake, func(int) {})
+	if err != nil {
+		return err
+	}
+	return r.takeFromSender(in, lent)
 }
 
-// putFromSender stores a piece and pushes it on, both from one buffer. The reply
+// takeFromSender stores a piece and pushes it on, both from one buffer. The reply
 // waits for the write, and not for the peers.
-func (r *relay) putFromSender(in *inbound) error {
-	piece, release, err := r.receive(in, r.intake, func(int) {})
-	if err != nil {
+func (r *relay) takeFromSender(in *inbound, lent loan) error {
+	if err := in.lot.Check(lent.Piece); err != nil {
+		lent.release()
 		return err
 	}
 	var finished atomic.Bool
 	releaseLast := func() {
 		if finished.Swap(true) {
-			release()
+			lent.release()
 		}
 	}
 	defer releaseLast()
 	r.metrics.piecesIn.WithLabelValues("sender").Inc()
-	r.swarm.Push(in.Context(), in.lot, piece, releaseLast)
-	return in.lot.Put(piece)
+	r.swarm.Push(in.Context(), in.lot, lent.Piece, releaseLast)
+	return in.lot.Put(lent.Piece)
 }
 
 // putFromPeer has a gate of its own. With one for both, relays whose intake is
 // full of pieces for each other would all wait.
-func (r *relay) putFromPeer(in *inbound) (err error) {
+func (r *relay) putFromPeer(in *inbound, part wire.Part) (err error) {
+	if part.Of > 1 {
+		return wire.Forbidden.Refuse("only a delivery's sender puts pieces in parts")
+	}
 	arrival, err := r.swarm.Expect(in.lot, in.row, in.from, in.abort)
 	if err != nil {
 		return err
 	}
 	defer func() { arrival.End(err) }()
-	piece, release, err := r.receive(in, r.pushed, arrival.Moved)
+	lent, err := r.receive(in, r.pushed, arrival.Moved)
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer lent.release()
 	r.metrics.piecesIn.WithLabelValues("peer").Inc()
-	return in.lot.Put(piece)
+	return in.lot.Put(lent.Piece)
 }
 
-// receive returns the checked piece, which holds its share of a gate until release.
-func (r *relay) receive(in *inbound, g *gate, moved func(n int)) (piece *lotstore.Piece, release func(), err error) {
-	leave, err := g.enter(in.Context(), in.from, r.swarm.Priority(in.lot), buffer.RoundUp(int(in.ContentLength)))
+// A loan is a piece's buffer, and its share of a gate.
+type loan struct {
+	*lotstore.Piece
+	leave func()
+}
+
+func (l loan) release() {
+	l.Release()
+	l.leave()
+}
+
+func (r *relay) borrow(ctx context.Context, in *inbound, g *gate) (loan, error) {
+	leave, err := g.enter(ctx, in.from, r.swarm.Priority(in.lot), buffer.RoundUp(in.lot.Admitted().Geometry.SealedBytes()))
 	if err != nil {
-		return nil, nil, err
+		return loan{}, err
 	}
-	if piece, err = in.lot.NewPiece(in.Context(), in.row); err != nil {
+	piece, err := in.lot.NewPiece(ctx, in.row)
+	if err != nil {
 		leave()
-		return nil, nil, err
-	}
-	release = func() {
-		piece.Release()
-		leave()
+		return loan{}, err
 	}
 	piece.Signature = &in.signature
-	if err = r.readBody(in, piece, moved); err == nil {
-		err = in.lot.Check(piece)
-	}
-	if err != nil {
-		release()
-		return nil, nil, err
-	}
-	return piece, release, nil
+	return loan{piece, leave}, nil
 }
 
-func (r *relay) readBody(in *inbound, piece *lotstore.Piece, moved func(n int)) error {
-	for chunk := range slices.Chunk(piece.Sealed, chunkBytes) {
+// receive returns a whole piece, which is not yet checked.
+func (r *relay) receive(in *inbound, g *gate, moved func(n int)) (loan, error) {
+	lent, err := r.borrow(in.Context(), in, g)
+	if err != nil {
+		return lent, err
+	}
+	err = r.readBody(in, lent.Sealed, func(n int) {
+		moved(n)
+		lent.Arrived(n)
+	})
+	if err != nil {
+		lent.release()
+	}
+	return lent, err
+}
+
+func (r *relay) readBody(in *inbound, into []byte, moved func(n int)) error {
+	for chunk := range slices.Chunk(into, chunkBytes) {
 		_ = in.control.SetReadDeadline(chunkDeadline(intakeBytes, r.node.Relay.DownloadLimit))
 		for block := range slices.Chunk(chunk, lotstore.BlockBytes) {
 			if in.aborted.Load() {
@@ -127,7 +158,6 @@ func (r *relay) readBody(in *inbound, piece *lotstore.Piece, moved func(n int)) 
 				return wire.Unavailable.Refuse("the piece did not arrive whole")
 			}
 			moved(len(block))
-			piece.Arrived(len(block))
 		}
 	}
 	return in.control.SetReadDeadline(time.Time{})

@@ -85,6 +85,7 @@ type relay struct {
 	keeper    *keeper.Keeper
 
 	intake, pushed, outlet, audits, polls *gate
+	parts                                 assemblies
 	tickets                               *cache.Map[ticketKey, struct{}]
 	placed                                *cache.Map[delivery.ID, time.Time]
 	releases                              *releases

@@ -128,23 +128,27 @@ func (h *holding) judge(limit, spareTime, left time.Duration) health {
 // once all is there, and then its answer to a roll call.
 func (l *lot) measure(now moment, elapsed time.Duration) {
 	anywhere, copied := l.spread()
-	done := l.done()
+	done, allKnown := l.done(), now
+	for _, h := range l.holdings {
+		allKnown = min(allKnown, h.relay.knownUntil(now))
+	}
 	for _, h := range l.holdings {
 		if h.lag = 0; done {
 			continue
 		}
-		owe := func(since moment) { h.lag = max(h.lag, now-max(since, h.linked)) }
+		known := h.relay.knownUntil(now)
+		owe := func(since, until moment) { h.lag = max(h.lag, until-max(since, h.linked)) }
 		alone, lacks := h.rows.Without(copied), anywhere.Without(h.rows)
 		if since, peered := l.peeredSince(h); peered && alone.Len() > 0 {
-			owe(max(l.firstEntered(alone), since))
+			owe(max(l.firstEntered(alone), since), allKnown)
 			h.relay.unspread += alone.Len()
 		}
 		if rows := lacks.Intersect(copied); rows.Len() > 0 {
-			owe(l.firstEntered(rows))
+			owe(l.firstEntered(rows), known)
 		}
 		due := h.due(anywhere, copied)
 		if due != 0 {
-			owe(due)
+			owe(due, known)
 		}
 		if due == 0 && lacks.Len() == 0 || h == l.fed && l.busy.Len() > 0 {
 			h.still = 0
@@ -154,6 +158,15 @@ func (l *lot) measure(now moment, elapsed time.Duration) {
 		}
 		h.relay.lag = max(h.relay.lag, h.lag)
 	}
+}
+
+// knownUntil returns the time up to which r can be judged. A relay that takes pieces
+// while its poll is out is alive, and the poll is stuck on the sender's full link.
+func (r *relay) knownUntil(now moment) moment {
+	if r.watching && r.failures == 0 && r.took.After(r.watched) {
+		return r.heard
+	}
+	return now
 }
 
 // due returns since when h owes its reservation, signature or answer, or 0.

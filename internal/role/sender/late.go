@@ -17,31 +17,32 @@ const (
 )
 
 // Early races may add one byte in raceShare to the upload, or leastRaces pieces.
-const raceShare, leastRaces = 150, 2
+const raceShare, leastRaces, veryLast = 150, 2, 4
 
 // A try is one put of a parcel.
 type try struct {
-	parcel  *parcel
-	to      *holding
-	started time.Time
-	before  int64 // pieces that had arrived by then
-	cancel  context.CancelFunc
-	written atomic.Int64 // bytes that its socket has taken
-	wroteAt atomic.Int64 // nanoseconds from started to the last of them
-	dormant bool         // it leaves its share of the link to others
+	parcel   *parcel
+	to       *holding
+	started  time.Time
+	before   int64 // pieces that had arrived by then
+	cancel   context.CancelFunc
+	buffered int64        // of the bytes written, those that may not have left
+	written  atomic.Int64 // bytes that its socket has taken
+	wroteAt  atomic.Int64 // nanoseconds from started to the last of them
+	dormant  bool         // it leaves its share of the link to others
 }
 
 // wrote notes n more bytes, and returns how many more have surely left the machine.
 func (t *try) wrote(n int) int64 {
 	t.wroteAt.Store(int64(time.Since(t.started)))
-	return min(max(t.written.Add(int64(n))-socketBytes, 0), int64(n))
+	return min(max(t.written.Add(int64(n))-t.buffered, 0), int64(n))
 }
 
 // needs estimates how much longer t will take: by its rate so far, and at least
 // as long as it has been silent.
 func (t *try) needs(now time.Time) time.Duration {
 	age, written := now.Sub(t.started), t.written.Load()
-	left := float64(int64(len(t.parcel.sealed))-written) / float64(max(written-socketBytes/2, socketBytes/2))
+	left := float64(int64(len(t.parcel.sealed))-written) / float64(max(written-t.buffered/2, socketBytes/2))
 	return max(age-time.Duration(t.wroteAt.Load()), time.Duration(left*float64(age)))
 }
 
@@ -81,7 +82,12 @@ func (u *upload) hurryLate(now time.Time) {
 }
 
 // mayRace reports whether a last piece of that age gets a second try. On a busy
-// machine many look late, so only a few may race before they are late by far.
+// machine many look late, so only a few may race before they are late by far. On
+// a long link, where a wait costs most, the very last have more.
 func (u *upload) mayRace(age time.Duration) bool {
-	return age > 2*time.Second+2*u.pace.usual() || u.raced < max(leastRaces, u.g.UploadBytes()/raceShare/int64(u.g.SealedBytes()))
+	budget := max(leastRaces, u.g.UploadBytes()/raceShare/int64(u.g.SealedBytes()))
+	if u.pace.roundTrip >= longRoundTrip && len(u.inFlight) <= veryLast {
+		budget += veryLast
+	}
+	return age > 2*time.Second+2*u.pace.usual() || u.raced < budget
 }

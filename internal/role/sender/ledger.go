@@ -73,15 +73,18 @@ type relay struct {
 	ordering, watching, reviving bool
 	nextOrder, watched           time.Time
 
-	boot      roster.Boot
-	version   uint64
-	roundTrip time.Duration // the quickest call so far
-	puts      int           // in flight
-	dormant   int           // of those
-	slowness  time.Duration // by which its last put took longer than it should
-	unspread  int           // rows that only it has
-	lag       time.Duration // the longest of its holdings'
-	awaited   bool          // it lacks something, so its have-lists should change
+	takesParts bool
+	took       time.Time // when it last took a piece
+	heard      moment    // when its last answered poll began
+	boot       roster.Boot
+	version    uint64
+	roundTrip  time.Duration // the quickest call so far
+	puts       int           // in flight
+	dormant    int           // of those
+	slowness   time.Duration // by which its last put took longer than it should
+	unspread   int           // rows that only it has
+	lag        time.Duration // the longest of its holdings'
+	awaited    bool          // it lacks something, so its have-lists should change
 }
 
 // done reports whether l has its signed copies.

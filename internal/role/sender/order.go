@@ -42,6 +42,7 @@ func (u *upload) order(r *relay, now time.Time) {
 			r.nextOrder = time.Now().Add(tick)
 			return nil
 		}
+		r.takesParts = reply.Parts
 		return u.ordered(r, ordered, reply)
 	})
 }
@@ -132,10 +133,11 @@ func (u *upload) watch(r *relay, now time.Time) {
 		request.Wait = 0
 	}
 	r.watching, r.watched = true, now
+	asked := u.clock
 	callRelay(u, r, wire.Haves, request, request.Wait, func(reply wire.HavesReply, err error) error {
 		r.watching = false
 		if wire.Unknown.Has(err) || err == nil {
-			r.boot, r.version = reply.Boot, reply.Version
+			r.boot, r.version, r.heard = reply.Boot, reply.Version, asked
 			u.noteHaves(watched, reply)
 		}
 		return nil

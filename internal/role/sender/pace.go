@@ -29,6 +29,12 @@ const (
 	// from the start.
 	leastFlightTime, mostFlightRoundTrips = 250 * time.Millisecond, 9
 
+	// Without BBR, loss holds a flow to some 50 kB a round trip or less. So from this
+	// round trip on, pieces go in parts of at least partBytes, on a flow each.
+	partsRoundTrip, partBytes, mostParts = 50 * time.Millisecond, 48 << 10, 10
+	// Such flows bear a full link well, and are slower, so more is kept in flight.
+	partsFirstFlows, partsFactor = 44, 1.2
+
 	// The bytes that have left are counted in jumps of up to socketBytes.
 	grainBytes = 64 * socketBytes
 )
@@ -42,9 +48,10 @@ type pace struct {
 	recent             sample        // the times that the last pieces took
 	typical            time.Duration // their median; 0 before the first
 	best               time.Duration // the lowest that it has been
-	arrived            int64         // pieces
-	gaps               sample        // between arrivals, on average, while each of the last pieces travelled
-	peak               float64       // pieces a second, fading
+	bearsLoss          bool
+	arrived            int64   // pieces
+	gaps               sample  // between arrivals, on average, while each of the last pieces travelled
+	peak               float64 // pieces a second, fading
 }
 
 func newPace(pieces, pieceBytes int) pace {
@@ -79,8 +86,9 @@ func (p *pace) crawlTime() time.Duration {
 func (p *pace) usual() time.Duration { return min(p.typical, p.best*3/2) }
 
 // start takes the round trip to the holder that a piece goes to.
-func (p *pace) start(roundTrip time.Duration) {
+func (p *pace) start(roundTrip time.Duration, bearsLoss bool) {
 	p.roundTrips.add(roundTrip)
+	p.bearsLoss = bearsLoss
 	if p.roundTrip = p.roundTrips.mean(); p.roundTrip < longRoundTrip {
 		p.Most = p.flowsFor(shortFlightBytes)
 		p.Limit = min(p.Limit, p.Most)
@@ -90,11 +98,21 @@ func (p *pace) start(roundTrip time.Duration) {
 		first := int(float64(p.pieces) * firstRoundTrips * p.roundTrip.Seconds() / firstTime.Seconds())
 		if p.pieces <= mostFirstFlows {
 			first = p.pieces
+		} else if p.parts(p.roundTrip) > 1 {
+			first = min(first, partsFirstFlows)
 		}
 		if len(p.roundTrips) >= min(leastFirstFlows, p.pieces) {
 			p.Widen(min(first, mostFirstFlows))
 		}
 	}
+}
+
+// parts returns in how many parts a piece should go to a holder that is so far away.
+func (p *pace) parts(roundTrip time.Duration) int {
+	if p.bearsLoss || roundTrip < partsRoundTrip {
+		return 1
+	}
+	return max(min(p.pieceBytes/partBytes, mostParts, transport.MaxFlows()*7/8/p.Limit), 1)
 }
 
 // observe takes the time in which a piece reached a holder, and the pieces that
@@ -109,6 +127,9 @@ func (p *pace) observe(took time.Duration, before int64) {
 	}
 	p.peak = max(p.peak*(1-1/float64(fadeWaves*p.Limit)), 1/max(p.gaps.quantile(0.4), time.Microsecond).Seconds())
 	flight := max(min(time.Duration(headroom*float64(p.best)), mostFlightRoundTrips*p.roundTrip), leastFlightTime)
+	if p.parts(p.roundTrip) > 1 {
+		flight = time.Duration(partsFactor * float64(flight))
+	}
 	p.Least = max(int(p.peak*flight.Seconds()), leastFlows)
 	p.Widen(min(p.Least, p.Limit+2))
 }

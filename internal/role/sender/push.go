@@ -127,7 +127,7 @@ func (u *upload) entry(p *parcel, now time.Time) (best *holding) {
 func (u *upload) put(p *parcel, h *holding, now time.Time) {
 	r := h.relay
 	ctx, cancel := context.WithCancel(r.calls)
-	t, first := &try{parcel: p, to: h, started: now, before: u.pace.arrived, cancel: cancel}, p.tries == 0
+	t, first := &try{parcel: p, to: h, started: now, before: u.pace.arrived, cancel: cancel, buffered: socketBytes}, p.tries == 0
 	moved := func(n int) {
 		u.left.Add(t.wrote(n))
 		if first { // bytes that are refused over and over are no progress
@@ -137,20 +137,37 @@ func (u *upload) put(p *parcel, h *holding, now time.Time) {
 	p.tries, p.running = p.tries+1, append(p.running, t)
 	u.inFlight[t] = struct{}{}
 	r.puts++
-	u.pace.start(r.roundTrip)
-	peer, at := r.Peer(), holder.Piece{Delivery: u.admitted.ID, Lot: p.lot, Row: p.row}
-	crawl := u.pace.crawlTime()
+	u.pace.start(r.roundTrip, u.Client.BearsLoss())
+	peer, at, put := r.Peer(), holder.Piece{Delivery: u.admitted.ID, Lot: p.lot, Row: p.row}, wire.PutPiece{Signature: p.signature}
+	crawl, parts := u.pace.crawlTime(), 1
+	if r.takesParts {
+		parts = u.pace.parts(r.roundTrip)
+	}
+	if parts > 1 {
+		t.buffered = 0
+	}
 	u.spawn(func() func() error {
 		defer cancel()
-		var conn net.Conn
-		ctx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
-		err := holder.Put(ctx, u.Client, peer, at, wire.PutPiece{Signature: p.signature}, p.sealed, moved)
-		ended := time.Now()
-		if err == nil && ended.Sub(now) > crawl {
-			_ = conn.Close()
+		var err error
+		if parts > 1 {
+			err = holder.PutParts(ctx, u.Client, peer, at, put, p.sealed, parts, moved)
+		} else {
+			err = dropIfSlow(ctx, crawl, func(ctx context.Context) error { return holder.Put(ctx, u.Client, peer, at, put, p.sealed, moved) })
 		}
+		ended := time.Now()
 		return func() error { return u.tried(t, err, ended) }
 	})
+}
+
+// dropIfSlow closes the connection of a call that takes longer than limit.
+func dropIfSlow(ctx context.Context, limit time.Duration, call func(context.Context) error) error {
+	var conn net.Conn
+	began := time.Now()
+	err := call(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }}))
+	if err == nil && time.Since(began) > limit {
+		_ = conn.Close()
+	}
+	return err
 }
 
 func (u *upload) tried(t *try, err error, now time.Time) error {
@@ -162,8 +179,8 @@ func (u *upload) tried(t *try, err error, now time.Time) error {
 	}
 	p.running = slices.DeleteFunc(p.running, func(other *try) bool { return other == t })
 	if err == nil {
-		u.left.Add(min(t.written.Load(), socketBytes))
-		p.arrived, h.relay.silentFrom, u.answered = true, now, now
+		u.left.Add(min(t.written.Load(), t.buffered))
+		p.arrived, h.relay.silentFrom, h.relay.took, u.answered = true, now, now, now
 		u.pace.observe(now.Sub(t.started), t.before)
 		h.relay.slowness = max(now.Sub(t.started)-2*u.pace.usual(), 0)
 		u.received(h, p.row)
