@@ -101,7 +101,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := l.build(ctx, random); err != nil {
 		return err
 	}
-	l.history.Add(history.Event{Setting: &history.Setting{Seed: l.Seed, Overloaded: l.overloaded, LeftOut: l.leftOut}})
+	l.history.Add(history.Event{Setting: &history.Setting{Seed: l.Seed, Overloaded: l.overloaded, LeftOut: l.leftOut, Spare: l.faulty}})
 	if err := l.play(ctx, random); err != nil {
 		return err
 	}

@@ -118,7 +118,7 @@ func (b *blow) partitionOneWay(ctx context.Context) {
 func (b *blow) split(ctx context.Context) {
 	parties := b.parties()
 	across := flow{parties[:len(parties)/2], parties[len(parties)/2:]}
-	b.Detail = fmt.Sprint(across)
+	b.Detail, b.Splits = fmt.Sprint(across), true
 	b.lasting(ctx)(b.links.drop(ctx, 100, across, across.back()))
 }
 

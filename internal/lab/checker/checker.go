@@ -21,6 +21,8 @@ const (
 	Copies    Rule = "copies"     // the disks held fewer copies than were promised
 	Dropped   Rule = "dropped"    // a relay deleted a signed lot before the release
 	Unmended  Rule = "unmended"   // copies stayed short after the faults
+	Share     Rule = "share"      // mended copies rested on a volunteer beyond its share
+	Silent    Rule = "silent"     // a query got no answer though a quorum was up
 	WrongByte Rule = "wrong-byte" // what stood under a final name was not the source
 	Stale     Rule = "stale"      // no order of the writes explains the reads of a record
 	Record    Rule = "record"     // a record said what can't be true
@@ -69,6 +71,7 @@ func (c Counts) Add(other Counts) {
 func Check(events []history.Event, skew time.Duration) Report {
 	c := index(events, skew)
 	c.checkCommands()
+	c.checkAnswers()
 	for _, id := range slices.Sorted(maps.Keys(c.deliveries)) {
 		d := c.deliveries[id]
 		c.checkDelivered(d)
@@ -77,6 +80,7 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkOrder(d)
 		c.checkProof(d)
 		c.checkCustody(d)
+		c.checkMended(d)
 	}
 	c.checkNodes()
 	return c.Report
@@ -125,6 +129,7 @@ type checker struct {
 	Report
 	events     []history.Event
 	overloaded bool
+	spare      int
 	jobs       map[int64]*job
 	deliveries map[string]*delivery
 	commands   []command
@@ -157,7 +162,7 @@ func index(events []history.Event, skew time.Duration) *checker {
 		at := span{e.Start.Add(-skew / 2), e.End.Add(skew / 2)}
 		switch {
 		case e.Setting != nil:
-			c.overloaded, c.LeftOut = e.Setting.Overloaded, e.Setting.LeftOut
+			c.overloaded, c.LeftOut, c.spare = e.Setting.Overloaded, e.Setting.LeftOut, max(c.spare, e.Setting.Spare)
 		case e.Job != nil:
 			c.jobs[e.Job.Bytes] = &job{Job: e.Job}
 		case e.Command != nil:
@@ -240,6 +245,14 @@ func succeeded(runs []command) time.Time {
 	return at
 }
 
+// effective returns when the first of runs started, or never if none succeeded.
+func effective(runs []command) time.Time {
+	if succeeded(runs).Equal(never) {
+		return never
+	}
+	return began(runs)
+}
+
 func earlier(a, b time.Time) time.Time {
 	if b.Before(a) {
 		return b
@@ -273,15 +286,15 @@ func (d *delivery) releasable() time.Time {
 	if d.Keep == 0 {
 		all = time.Time{}
 		for _, who := range d.promised() {
-			if done := earlier(began(d.finishing(who)), began(d.runs(history.Revoke, who))); done.After(all) {
+			if done := earlier(began(d.finishing(who)), effective(d.runs(history.Revoke, who))); done.After(all) {
 				all = done
 			}
 		}
 	}
-	return earlier(all, began(d.runs(history.Cancel, "")))
+	return earlier(all, effective(d.runs(history.Cancel, "")))
 }
 
 // excused reports whether who may fail to get d after at.
 func (d *delivery) excused(who string, at time.Time) bool {
-	return d.ruined || began(d.runs(history.Cancel, "")).Before(at) || began(d.runs(history.Revoke, who)).Before(at)
+	return d.ruined || effective(d.runs(history.Cancel, "")).Before(at) || effective(d.runs(history.Revoke, who)).Before(at)
 }

@@ -59,6 +59,13 @@ func goodStory() story {
 	return s
 }
 
+func (s story) loseDelivery() {
+	s["receive"].Command.Code, s["receive"].Command.Tree = 4, ""
+	for _, name := range []string{"late", "proof", "verify"} {
+		s[name].Command.Results = record("in_custody", "receiving")
+	}
+}
+
 func (s story) broken(skew time.Duration) (rules []Rule) {
 	var events []history.Event
 	for _, e := range s {
@@ -78,23 +85,26 @@ func TestEachRuleCanFail(t *testing.T) {
 		spoil func(story)
 		want  []Rule
 	}{
-		"nothing wrong":             {func(story) {}, nil},
-		"a copy was never synced":   {func(s story) { lose(s, "census", 0); lose(s, "second census", 0) }, []Rule{Copies}},
-		"a copy differs":            {func(s story) { s["census"].Census.Disks[0].Lots["d"][0]++; delete(s, "second census") }, []Rule{Copies}},
-		"a copy went with its disk": {func(s story) { lose(s, "second census", 0); s["loss"] = loss }, nil},
-		"another relay dropped it":  {func(s story) { lose(s, "second census", 1); s["loss"] = loss }, []Rule{Copies, Dropped}},
-		"no repair":                 {func(s story) { s["custody"].Command.Results[0].MinCopies = 2 }, []Rule{Unmended}},
-		"past the capacity":         {func(s story) { s["census"].Census.Disks[0].Bytes++ }, []Rule{Capacity}},
-		"wrong bytes":               {func(s story) { s["receive"].Command.Tree = "other" }, []Rule{WrongByte}},
-		"half a package is named":   {func(s story) { s["killed"].Command.Tree = "half" }, []Rule{WrongByte}},
-		"the package is not synced": {func(s story) { s["kept"].Kept.Tree = "" }, []Rule{WrongByte}},
-		"stale after complete":      {func(s story) { s["late"].Command.Results = record("in_custody", "receiving") }, []Rule{Stale}},
-		"progress goes back":        {func(s story) { s["during"].Command.Results[0].Recipients[0].Percent = 5 }, []Rule{Stale}},
-		"complete with no package":  {func(s story) { s["halfway"].Command.Results = record("delivered", "complete") }, []Rule{Stale}},
-		"released early":            {func(s story) { s["early"].Command.Results[0].Released = true }, []Rule{Record, Stale}},
-		"another root":              {func(s story) { s["late"].Command.Results[0].Root = "other" }, []Rule{Record}},
-		"missing from the inbox":    {func(s story) { s.run("inbox", 10, history.Command{Verb: history.Inbox, User: "bo"}) }, []Rule{Stale}},
-		"the proof fails":           {func(s story) { s["verify"].Command.Code, s["verify"].Command.Results = 4, nil }, []Rule{Proof}},
+		"nothing wrong":                {func(story) {}, nil},
+		"a copy was never synced":      {func(s story) { lose(s, "census", 0); lose(s, "second census", 0) }, []Rule{Copies}},
+		"a copy differs":               {func(s story) { s["census"].Census.Disks[0].Lots["d"][0]++; delete(s, "second census") }, []Rule{Copies}},
+		"a copy went with its disk":    {func(s story) { lose(s, "second census", 0); s["loss"] = loss }, nil},
+		"another relay dropped it":     {func(s story) { lose(s, "second census", 1); s["loss"] = loss }, []Rule{Copies, Dropped}},
+		"no repair":                    {func(s story) { s["custody"].Command.Results[0].MinCopies = 2 }, []Rule{Unmended}},
+		"one volunteer has two copies": {func(s story) { s["census"].Census.Disks[1].Volunteer = "relay-0" }, []Rule{Copies}},
+		"custody never answers":        {func(s story) { s["custody"].Command.Code, s["custody"].Command.Results = 75, nil }, []Rule{Unmended}},
+		"nobody asks after a kept one": {func(s story) { s["job"].Job.Keep = time.Hour; delete(s, "custody") }, []Rule{Unmended}},
+		"past the capacity":            {func(s story) { s["census"].Census.Disks[0].Bytes++ }, []Rule{Capacity}},
+		"wrong bytes":                  {func(s story) { s["receive"].Command.Tree = "other" }, []Rule{WrongByte}},
+		"half a package is named":      {func(s story) { s["killed"].Command.Tree = "half" }, []Rule{WrongByte}},
+		"the package is not synced":    {func(s story) { s["kept"].Kept.Tree = "" }, []Rule{WrongByte}},
+		"stale after complete":         {func(s story) { s["late"].Command.Results = record("in_custody", "receiving") }, []Rule{Stale}},
+		"progress goes back":           {func(s story) { s["during"].Command.Results[0].Recipients[0].Percent = 5 }, []Rule{Stale}},
+		"complete with no package":     {func(s story) { s["halfway"].Command.Results = record("delivered", "complete") }, []Rule{Stale}},
+		"released early":               {func(s story) { s["early"].Command.Results[0].Released = true }, []Rule{Record, Stale}},
+		"another root":                 {func(s story) { s["late"].Command.Results[0].Root = "other" }, []Rule{Record}},
+		"missing from the inbox":       {func(s story) { s.run("inbox", 10, history.Command{Verb: history.Inbox, User: "bo"}) }, []Rule{Stale}},
+		"the proof fails":              {func(s story) { s["verify"].Command.Code, s["verify"].Command.Results = 4, nil }, []Rule{Proof}},
 		"a forgery passes": {func(s story) {
 			s["forged"].Command.Code, s["forged"].Command.Results = 0, record("in_custody", "waiting")
 		}, []Rule{Proof}},
@@ -102,12 +112,23 @@ func TestEachRuleCanFail(t *testing.T) {
 		"a crash by itself": {func(s story) { s["killed"].Command.Signal = "" }, []Rule{ExitCode}},
 		"a slow query":      {func(s story) { s["late"].End = at(70) }, []Rule{Hang}},
 		"a node panics":     {func(s story) { s["exit"] = &history.Event{Exit: &history.Exit{Code: 2, DiskFull: true}} }, []Rule{Crash}},
-		"never received": {func(s story) {
-			s["receive"].Command.Code, s["receive"].Command.Tree = 4, ""
-			for _, name := range []string{"late", "proof", "verify"} {
-				s[name].Command.Results = record("in_custody", "receiving")
-			}
+		"never received":    {story.loseDelivery, []Rule{ExitCode, Lost}},
+		"lost after a cancel that failed": {func(s story) {
+			s.loseDelivery()
+			s.run("cancel", 35, history.Command{Verb: history.Cancel, User: "ana", Code: 1})
 		}, []Rule{ExitCode, Lost}},
+		"lost after a revoke that failed": {func(s story) {
+			s.loseDelivery()
+			s.run("revoke", 35, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Code: 1})
+		}, []Rule{ExitCode, Lost}},
+		"not received after a revoke": {func(s story) {
+			s.loseDelivery()
+			s.run("revoke", 35, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: record("delivered", "revoked")})
+			for _, name := range []string{"revoke", "during", "late", "proof", "verify"} {
+				s[name].Command.Results = record("in_custody", "receiving")
+				s[name].Command.Results[0].Recipients[0].State = "revoked"
+			}
+		}, nil},
 		"received though revoked": {func(s story) {
 			s.run("revoke", 12, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: record("delivered", "revoked")})
 			delete(s, "halfway")

@@ -21,13 +21,17 @@ const (
 // queryLimit is the time within which a plain query gives up by itself.
 const queryLimit = 15 * time.Second
 
+func (c command) isQuery() bool {
+	return slices.Contains([]string{history.Status, history.Inbox, history.Custody, history.Proof}, c.Verb)
+}
+
 func (c *checker) checkCommands() {
 	for _, cmd := range c.commands {
 		c.Counts["commands"]++
 		if cmd.Signal != "" && cmd.Code != 0 {
 			c.Counts["commands cut short"]++
 		}
-		query := slices.Contains([]string{history.Status, history.Inbox, history.Custody, history.Proof}, cmd.Verb)
+		query := cmd.isQuery()
 		switch {
 		case (query || cmd.Signal == history.Overdue) && cmd.end.Sub(cmd.start) > queryLimit:
 			c.broke(Hang, "%s: %.600s", cmd, cmd.Stderr)
@@ -57,7 +61,7 @@ func (c *checker) allowed(cmd command, query bool) bool {
 	case cmd.Code == exitInterrupted:
 		return cmd.Signal == history.Interrupted
 	case cmd.Code == exitLater:
-		// Only queries, and commands with --timeout, give up.
+		// Only queries, which checkAnswers judges, and commands with --timeout give up.
 		return query || cmd.Verb == history.Send && c.overloaded || cmd.Verb == history.Receive && d != nil && d.ruined
 	case d == nil:
 		return false
@@ -101,7 +105,7 @@ func (c *checker) checkDelivered(d *delivery) {
 	}
 	if received {
 		c.Counts[Delivered]++
-		if stripes, _ := d.shape(); stripes > 1 {
+		if d.shape().stripes > 1 {
 			c.Counts[Striped]++
 		}
 	}
@@ -151,10 +155,13 @@ func sameRecord(a, b history.Result) bool {
 	return a.Delivery == b.Delivery && a.Root == b.Root && a.State == b.State && a.Released == b.Released && slices.Equal(a.Recipients, b.Recipients)
 }
 
-// shape returns the stripes and lots that d's proof showed, or zeros.
-func (d *delivery) shape() (stripes, lots int) {
+// A shape is how a delivery is cut.
+type shape struct{ stripes, lots, parity int }
+
+// shape returns what d's proof showed, or zeros.
+func (d *delivery) shape() shape {
 	for _, run := range d.runs(history.Verify, "") {
-		return run.Stripes, run.Lots
+		return shape{run.Stripes, run.Lots, run.Parity}
 	}
-	return 0, 0
+	return shape{}
 }

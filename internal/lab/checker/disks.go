@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -27,13 +28,6 @@ func (c *checker) checkCustody(d *delivery) {
 		}
 		previous = &now
 	}
-	// The load asks until all copies are back, or its patience is over.
-	asked := slices.DeleteFunc(d.runs(history.Custody, ""), func(run command) bool { return len(run.Results) == 0 })
-	if len(asked) > 0 {
-		if last := asked[len(asked)-1]; last.Results[0].MinCopies < d.Copies {
-			c.broke(Unmended, "%s still found a lot with %d copies, in the last of %d tries", last, last.Results[0].MinCopies, len(asked))
-		}
-	}
 }
 
 // losers returns the relays that lost data between two times.
@@ -44,20 +38,24 @@ func (c *checker) losers(from, to time.Time) (nodes []string) {
 		}
 	}
 	slices.Sort(nodes)
-	return slices.DeleteFunc(slices.Compact(nodes), func(node string) bool { return !strings.HasPrefix(node, "relay") })
+	return slices.DeleteFunc(slices.Compact(nodes), func(node string) bool { return !isRelay(node) })
 }
+
+func isRelay(node string) bool { return strings.HasPrefix(node, "relay") }
+
+func volunteer(disk history.Disk) string { return cmp.Or(disk.Volunteer, disk.Node) }
 
 func (c *checker) checkCopies(d *delivery, now census) {
 	losers := c.losers(began(d.sends), now.end)
-	_, lots := d.shape()
-	for lot := range lots {
-		// Copies count if they agree, and a file with no header or only zeros has no checksum.
+	for lot := range d.shape().lots {
+		// Copies count if they agree and their volunteers differ,
+		// and a file with no header or only zeros has no checksum.
 		var best int
-		agreeing := map[uint32]int{}
+		agreeing := map[uint32][]string{}
 		for _, disk := range now.Disks {
-			if sum := disk.Lots[d.id][lot]; sum != 0 && !slices.Contains(losers, disk.Node) {
-				agreeing[sum]++
-				best = max(best, agreeing[sum])
+			if sum := disk.Lots[d.id][lot]; sum != 0 && !slices.Contains(losers, disk.Node) && !slices.Contains(agreeing[sum], volunteer(disk)) {
+				agreeing[sum] = append(agreeing[sum], volunteer(disk))
+				best = max(best, len(agreeing[sum]))
 			}
 		}
 		if best < d.Copies-len(losers) {

@@ -40,6 +40,8 @@ type Setting struct {
 	// Overloaded means that more is sent than fits, so a send may give up.
 	Overloaded bool     `json:"overloaded,omitempty"`
 	LeftOut    []string `json:"left_out,omitempty"` // faults that this machine can't make
+	// Spare is how many record nodes a quorum can do without.
+	Spare int `json:"spare,omitempty"`
 }
 
 // A Job is a package that a user is about to send. Its size tells it from all others.
@@ -89,9 +91,10 @@ type Command struct {
 	Tree string `json:"tree,omitempty"`
 	// Forged marks a verify of a proof that the lab has altered.
 	Forged bool `json:"forged,omitempty"`
-	// Stripes and Lots are from the offer in a verified proof.
+	// Stripes, Lots and Parity are from the offer in a verified proof.
 	Stripes int `json:"stripes,omitempty"`
 	Lots    int `json:"lots,omitempty"`
+	Parity  int `json:"parity,omitempty"`
 }
 
 // A Result is a line of a command's JSON output.
@@ -106,6 +109,12 @@ type Result struct {
 	Released   bool        `json:"released,omitempty"`
 	HandedOff  string      `json:"handed_off,omitempty"`
 	Recipients []Recipient `json:"recipients,omitempty"`
+	Holders    []Holder    `json:"holders,omitempty"`
+}
+
+// A Holder is a relay that answered a custody command.
+type Holder struct {
+	Volunteer string `json:"volunteer"`
 }
 
 // A Recipient is one recipient's part of a record.
@@ -126,8 +135,10 @@ type Kept struct {
 // A Fault struck some nodes from the event's start to its end.
 type Fault struct {
 	Kind   string   `json:"kind"`
-	Nodes  []string `json:"nodes"`
+	Nodes  []string `json:"nodes"` // the names of relays start with "relay"
 	Detail string   `json:"detail,omitempty"`
+	// Splits means that it cut the links between other nodes too.
+	Splits bool `json:"splits,omitempty"`
 	// Live means that a node held lots, or was a record node while clients ran.
 	Live bool `json:"live,omitempty"`
 	// Loses means that the nodes lost data that they had synced.
@@ -154,9 +165,11 @@ type Census struct {
 
 // A Disk is one relay's part of a census.
 type Disk struct {
-	Node     string `json:"node"`
-	Capacity int64  `json:"capacity"`
-	Bytes    int64  `json:"bytes"` // of all its lots, signed or not
+	Node string `json:"node"`
+	// Volunteer may be left out if it runs no other relay.
+	Volunteer string `json:"volunteer,omitempty"`
+	Capacity  int64  `json:"capacity"`
+	Bytes     int64  `json:"bytes"` // of all its lots, signed or not
 	// Lots has, by delivery and lot, a checksum of the pieces of each signed lot.
 	Lots map[string]map[int]uint32 `json:"lots"`
 }
