@@ -42,7 +42,7 @@ C, in `internal/mech/flows`. It needs no guess about the cause of a low rate. La
 the median of the last 31 pieces. Once nothing is queued, a late piece is raced on a second connection
 and not cancelled, since the link is idle anyway.
 
-## What is still missed
+## What C missed
 
 - Under C with BBR the link is full for most of the run. About 4 s go before it fills (round trips,
   then slow start) and about 3 s after it (tail, roll call, certificate). A 20 s transfer at 200 ms
@@ -60,3 +60,41 @@ and not cancelled, since the link is idle anyway.
 On two busy cores, a 100 MB send uploaded 1.133 times the package, past the limit of 1.12. A starved machine
 makes many of the last pieces look late. Early races may now add a 150th of the upload, or two pieces. Twelve
 sends on two shared cores then uploaded 1.106 to 1.117 times.
+
+## A model in place of trials
+
+With `batonlab far` I could run this link on one machine. It gave 32.7 s for C, where the real machines gave 31.2.
+The machine was shared, and runs of one build differ by up to 3 s.
+
+C's trials judged a rate over 0.8 s while a piece took 1.3 s, so they mostly judged noise. The link was 92% full in
+mid-transfer, and took 5 s to get there. Now the pieces in flight are the best rate so far times 1.5 times the
+best piece time, and the first wave is sized as if the package needed 20 s. Trials remain for what the model can't see, and none starts near the end.
+
+| Rule | Handoff |
+|---|---|
+| C, with smaller pieces | 33.5 s |
+| the model at 1.7 times, with trials to the end | 36.5 s: the link was full throughout, and the last pieces took 8 s |
+| at 1.5 times, no late trial, and a connection that crawled is closed | 28.9, 31.7 and 32.5 s |
+
+The slow tail was connections and not relays. The pool hands out the connection that finished last, which at the end is
+a slow one, so the racing copy crawled too. My guess is that BBR takes the heavy loss for a policer, and holds its rate for 48 round trips.
+
+**A wrong turn.** On a starved machine the flows ran away, so I cut them whenever pieces took three times their best. On 270 machines
+the cause of slow pieces was a few slow relays. They took all the flows, the rule cut those to 11, and a link stood at 5% for 28 s.
+I removed it. Now a relay gets no third piece while two are late, and late pieces don't count as flows while the link is idle.
+
+## Pieces in parts, without BBR
+
+CUBIC at 200 ms and 2% loss needs about 500 flows, and that many whole pieces don't fit in memory. Smaller pieces would
+cost every user CPU, since the geometry is fixed before any round trip is known. So a sender without BBR puts a piece to a far
+holder in up to 10 parts at once, and the relay joins them in one buffer.
+
+| Link, CUBIC, 200 ms | Package | Handoff |
+|---|---|---|
+| 200 Mbit/s, 2% loss, before, on real machines | 500 MB | 56.4 s |
+| the same in parts, 12 relays | 500 MB | 32.4 and 32.8 s |
+| the same, 100 relays | 500 MB | 33.6 s |
+| 200 Mbit/s, no loss | 500 MB | 30.0 s |
+| 20 Mbit/s, no loss | 100 MB | 50.2 s, of which the bytes need 46 |
+
+It costs the sender about half as much CPU again, and the first holder up to ten requests for one.
