@@ -73,7 +73,7 @@ func (f *Fetcher) Warm(stripe int) {
 	g, roundTrip, count := f.cfg.Geometry, f.window.roundTrip(), f.cfg.Geometry.Data
 	if roundTrip < longLink {
 		return
-	} else if roundTrip >= farLink {
+	} else if roundTrip >= farLink && !hasSmallFiles(g) {
 		count = min(max(count, int(firstBytes(g.ContentBytes, roundTrip)/leastPacedBytes)), maxRivals*g.Data)
 	}
 	for i := range count {

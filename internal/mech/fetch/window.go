@@ -41,7 +41,8 @@ type window struct {
 	pieceBytes   int
 	maxFlows     int
 	packageBytes int64
-	bySize       int // the flows that the package's size calls for at first
+	smallFiles   bool // the disk is the limit, and short ranges would only add requests
+	bySize       int  // the flows that the package's size calls for at first
 	received     atomic.Int64
 	turn         chan struct{} // held by the first in line
 	freed        chan struct{}
@@ -73,15 +74,18 @@ func newWindow(g geometry.Geometry, maxFlows int, roundTrip time.Duration, now t
 	w := &window{
 		bySize:     flows.ForPieces(g.Pieces(), mostFirstFlows/2),
 		pieceBytes: g.SealedBytes(), maxFlows: maxFlows, guess: roundTrip, unloaded: roundTrip,
-		packageBytes: g.ContentBytes,
-		tuner:        flows.NewTuner(firstFlows(roundTrip), maxFlows*3/4, now), // the rest is for second attempts
-		turn:         make(chan struct{}, 1), freed: make(chan struct{}, 1), probes: make(chan struct{}, max(1, min(maxProbes, maxFlows/2))),
+		packageBytes: g.ContentBytes, smallFiles: hasSmallFiles(g),
+		tuner: flows.NewTuner(firstFlows(roundTrip), maxFlows*3/4, now), // the rest is for second attempts
+		turn:  make(chan struct{}, 1), freed: make(chan struct{}, 1), probes: make(chan struct{}, max(1, min(maxProbes, maxFlows/2))),
 		attempts: map[*attempt]struct{}{},
 	}
 	w.tuner.Grain = grainBytes
 	w.tuner.Widen(w.bySize)
 	return w
 }
+
+// hasSmallFiles reports whether a package's files are a kilobyte or two each.
+func hasSmallFiles(g geometry.Geometry) bool { return g.ContentBytes < 64*g.ListingBytes }
 
 func firstFlows(roundTrip time.Duration) int {
 	return min(max(int(roundTrip/roundTripPerFlow), leastFlows), mostFirstFlows)
@@ -111,7 +115,7 @@ func (w *window) admit(left int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.pieces == 0 {
-		if w.paced = w.unloaded >= farLink; w.paced {
+		if w.paced = w.unloaded >= farLink && !w.smallFiles; w.paced {
 			w.pacer = newPacer(w.packageBytes, w.received.Load(), w.unloaded, time.Now())
 		}
 	}
@@ -171,7 +175,7 @@ func (w *window) rangeBytes() int {
 	if w.unloaded >= longLink {
 		// Ranges get shorter towards the end, so that the last pieces fill the flows.
 		perFlow := w.tuner.Rate / float64(w.limit())
-		size = min(size, max(w.left*w.pieceBytes/w.limit(), int(2*perFlow*roundTrip.Seconds())))
+		size = min(size, max((w.left+w.pieces)*w.pieceBytes/w.limit(), int(2*perFlow*roundTrip.Seconds())))
 	}
 	return max(size, leastRangeBytes)
 }
