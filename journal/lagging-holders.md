@@ -40,10 +40,10 @@ The machine was shared, so only large differences count. From the second row on,
 | Change | Stretch of the senders |
 |---|---|
 | the scale above (100 MB) | 1.32, 1.36, 1.45, 1.47 |
-| half as many relays, the nearest holder as entry, flows by the model in [sender-flows](sender-flows.md) | 1.23, 1.31, 1.35, 1.54 |
+| half as many relays, the nearest holder as entry, flows by the model in [sender-flows](sender-flows.md) | 1.26, 1.60; and 1.23, 1.31, 1.35, 1.54 |
 | a relay that failed once has all its lots passed, and the fixes after 270 machines | 1.26, 1.26, 1.29, 1.30 |
 
-The 1.54 was a relay with a very lossy path. It had hung pieces all through the upload, signed in the end, and then
+In the 1.60 a half-reachable relay had lagged on two lots and got spares for those. It signed for another, and then
 missed the roll call, which cost 7 s. That is why one failure now makes a relay a suspect for 30 s.
 
 ## What went wrong
