@@ -7,8 +7,8 @@ import (
 )
 
 // An attempt's bytes are fetched by lanes. Each is one flow, which takes a range
-// after another until none is left. The window lends its spare flows to the attempts
-// that have most left, and takes them back between two ranges. So a change of its
+// after another until none is left. The window lends its spare flows to the attempts,
+// and takes them back between two ranges. So a change of its
 // limit acts at once, and a flow that stalls holds up one short range.
 
 // A span is a run of a piece's bytes.
@@ -112,10 +112,9 @@ func (w *window) lend() {
 	}
 	for size := w.rangeBytes(); w.flows < w.limit() && w.due(); w.flows++ {
 		var best *attempt
-		most := 0.0
 		for a := range w.attempts {
-			if need := w.need(a, size); need > most {
-				best, most = a, need
+			if w.helps(a, size) && (best == nil || w.before(a, best)) {
+				best = a
 			}
 		}
 		if best == nil {
@@ -125,23 +124,32 @@ func (w *window) lend() {
 	}
 }
 
-// need returns the ranges that each of a's lanes still has to do, or 0 if one
-// more lane would not help.
-func (w *window) need(a *attempt, rangeBytes int) float64 {
+// helps reports whether a could use one more lane.
+func (w *window) helps(a *attempt, rangeBytes int) bool {
 	// Unless the end is near, a slow holder does not get flows that others could fill.
-	if a.running == 0 || a.failed || !w.draining && a.running > 4*w.flows/max(w.pieces, 1)+1 {
-		return 0
+	if a.running == 0 || a.failed || len(a.todo) == 0 || !w.draining && a.running > 2*w.flows/max(w.pieces, 1)+1 {
+		return false
 	}
-	ranges := float64(total(a.todo)) / float64(rangeBytes*a.running)
 	switch {
 	case a.relay.idle.Load() > 0:
-		return ranges
-	case !w.stocked && !w.draining && w.pieces < mostFirstFlows*3/4: // a new piece may find one
-		return 0
-	case ranges > 1 || a.got.Load() == 0 && a.cold: // a new connection would be in time
-		return ranges / 2
+		return true
+	case !w.stocked && !w.draining && w.pieces < mostFirstFlows*3/4: // a new piece may find an open connection
+		return false
+	default: // a new one must be in time
+		return w.unloaded < longLink || total(a.todo) > a.running*rangeBytes || a.cold && a.got.Load() == 0
+	}
+}
+
+// before says who gets a lane first. Open connections come first. Then it is the
+// oldest, so that pieces don't all end at once and leave a gap, except at the end.
+func (w *window) before(a, b *attempt) bool {
+	switch open := a.relay.idle.Load() > 0; {
+	case open != (b.relay.idle.Load() > 0):
+		return open
+	case w.draining:
+		return total(a.todo)*b.running > total(b.todo)*a.running
 	default:
-		return 0
+		return a.began.Before(b.began)
 	}
 }
 

@@ -62,8 +62,11 @@ func (s sample) late(n norms) bool {
 		return true // a lost packet is mended sooner, and an heir fetches only the rest
 	case s.got == 0 || s.elapsed < n.silence:
 		return false
-	case n.ending:
+	case n.ending && n.roundTrip >= farLink:
 		return s.left() > n.piece+leastPatience
+	case n.ending: // an heir has only the rest to fetch, on a new connection perhaps
+		rest := time.Duration(float64(n.piece) * float64(s.size-s.got) / float64(n.pieceBytes))
+		return s.left() > min(rest+4*n.roundTrip, n.piece)+leastPatience
 	case n.queued:
 		return s.left() > queuedFactor*n.piece+leastPatience
 	default:

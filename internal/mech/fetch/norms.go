@@ -21,11 +21,12 @@ const (
 
 // norms say how attempts fare at present.
 type norms struct {
-	roundTrip time.Duration
-	piece     time.Duration // what a fresh attempt should take
-	silence   time.Duration // the longest that a working holder sends nothing
-	queued    bool          // so many pieces are still to start that a slow one holds up nothing
-	ending    bool          // no piece waits for a flow, and the link has room
+	roundTrip  time.Duration
+	pieceBytes int
+	piece      time.Duration // what a fresh attempt should take
+	silence    time.Duration // the longest that a working holder sends nothing
+	queued     bool          // so many pieces are still to start that a slow one holds up nothing
+	ending     bool          // no piece waits for a flow, and the link has room
 }
 
 func (w *window) norms(now time.Time) norms {
@@ -45,7 +46,7 @@ func (w *window) measure(now time.Time) norms {
 			anew, quiet, rate = append(anew, s.anew()), append(quiet, s.elapsed-s.latest), rate+s.bestRate()
 		}
 	}
-	n, crowd := norms{roundTrip: w.roundTripLocked()}, len(anew) > maxRivals
+	n, crowd := norms{roundTrip: w.roundTripLocked(), pieceBytes: w.pieceBytes}, len(anew) > maxRivals
 	// A new connection takes three round trips, and one more if a packet is lost.
 	n.silence = leastPatience + 4*n.roundTrip
 	switch {

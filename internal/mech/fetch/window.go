@@ -32,7 +32,7 @@ const (
 	// maxProbes is every copy of a stripe's data lots.
 	maxProbes = 192
 	// A range below this costs more in its request than a flow gains.
-	leastRangeBytes = 64 << 10
+	leastRangeBytes, leastLastBytes = 64 << 10, 128 << 10
 )
 
 // A window lets pieces start, in order, while the flows and bytes in flight are
@@ -172,10 +172,11 @@ func (w *window) rangeBytes() int {
 		return w.pacer.rangeBytes()
 	}
 	size := w.bytes(roundTrip) / w.limit()
-	if w.unloaded >= longLink {
-		// Ranges get shorter towards the end, so that the last pieces fill the flows.
+	if w.left <= w.limit() && w.pieceBytes >= 2*leastLastBytes && !w.smallFiles {
+		// The last pieces go in shorter ranges, so that flows which fall free can help.
+		// Each range costs a round trip, so it lasts two at least.
 		perFlow := w.tuner.Rate / float64(w.limit())
-		size = min(size, max((w.left+w.pieces)*w.pieceBytes/w.limit(), int(2*perFlow*roundTrip.Seconds())))
+		size = min(size, max(w.pieceBytes/4, leastLastBytes, int(2*perFlow*roundTrip.Seconds())))
 	}
 	return max(size, leastRangeBytes)
 }
