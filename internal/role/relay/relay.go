@@ -34,7 +34,7 @@ import (
 
 // MaxProcs is how many threads should run Go code in a process that runs one relay.
 // More only add wake-ups, on a machine that its volunteer uses for other things.
-const MaxProcs = 8
+const MaxProcs = 4
 
 // A relay's memory, whatever its load.
 const (
