@@ -37,6 +37,7 @@ type relay struct {
 	restEnd   time.Time
 	trouble   error     // why it rests
 	busySince time.Time // its first "busy" since it last gave a piece
+	gaveAt    time.Time // when that was
 	shunned   bool      // it has sent wrong bytes
 	audited   time.Time
 }
@@ -203,7 +204,7 @@ func (d *directory) answered(r *relay, withBytes bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if r.failures = 0; withBytes {
-		r.busySince = time.Time{}
+		r.busySince, r.gaveAt = time.Time{}, time.Now()
 	}
 }
 

@@ -281,8 +281,8 @@ func TestAHolderThatOnlyEvadesDoesNotHideALoss(t *testing.T) {
 			t.Run(string(code), func(t *testing.T) {
 				inWorld(t, small(), 3, func(t *testing.T, w *world) {
 					evadingHolder(w, func(int, int) error { return code.Refuse("not now") })
-					end := w.fetch(t, 3*time.Minute, indexes...)
-					if !fault.Integrity.Has(end.err) || end.took < 2*time.Minute {
+					end := w.fetch(t, 6*time.Minute, indexes...)
+					if !fault.Integrity.Has(end.err) || end.took < 5*time.Minute {
 						t.Fatalf("got %v after %s", end.err, end.took)
 					}
 					mustSay(t, end.err.Error(), "probably lost", "relay-0 ("+string(code), "sent wrong bytes")
@@ -292,24 +292,21 @@ func TestAHolderThatOnlyEvadesDoesNotHideALoss(t *testing.T) {
 	}
 }
 
-func TestHoldersThatLeftDoNotHideALoss(t *testing.T) {
+func TestOneBadCopyAndPausedHoldersAreNoLoss(t *testing.T) {
 	inWorld(t, small(), 3, func(t *testing.T, w *world) {
-		w.relays[0].refuse, w.relays[1].dead, w.relays[2].refuse = gone, true, busy
-		end := w.fetch(t, 11*time.Minute, 0)
-		if !fault.Integrity.Has(end.err) || end.took < 10*time.Minute {
-			t.Fatalf("got %v after %s", end.err, end.took)
-		}
-		mustSay(t, end.err.Error(), "probably lost", "relay-1 (can't be reached)")
+		w.relays[0].garble, w.relays[1].uplink, w.relays[2].dead = always, 0, true
+		w.after(20*time.Minute, func() { w.relays[1].uplink = 100 * mbit })
+		w.fetch(t, time.Hour, 0).mustSucceed(t, 21*time.Minute, 1000)
 	})
 }
 
 func TestTheLastGoodHolderIsWaitedFor(t *testing.T) {
 	troubles := map[string]func(w *world, last *mock){
-		"busy for a while": func(w *world, last *mock) { w.after(110*time.Second, func() { last.refuse = nil }) },
+		"busy for a while": func(w *world, last *mock) { w.after(290*time.Second, func() { last.refuse = nil }) },
 		"away for a while": func(w *world, last *mock) {
-			w.after(time.Minute, func() { last.dead = true })
-			w.after(8*time.Minute, func() { last.dead = false })
-			w.after(9*time.Minute, func() { last.refuse = nil })
+			w.after(4*time.Minute, func() { last.dead = true })
+			w.after(12*time.Minute, func() { last.dead = false })
+			w.after(14*time.Minute, func() { last.refuse = nil })
 		},
 		"slow": func(_ *world, last *mock) { last.refuse, last.uplink = nil, 16<<10 },
 	}

@@ -10,32 +10,37 @@ import (
 	"baton/internal/core/wire"
 )
 
-// These outlast a holder's rests and the pauses between searches, which a
-// network's time scale does not shorten.
-const leastForRefusals, leastForSilence = 15 * time.Second, 45 * time.Second
+const (
+	// leastEvasion outlasts a holder's rests and the pauses between searches, which a
+	// network's time scale does not shorten.
+	leastEvasion = 15 * time.Second
+	// One bad copy is an everyday event, and no reason to doubt another holder.
+	leastRefuters = 2
+)
 
 // An outlook is what may still be hoped of a piece's holders, best first.
 type outlook int
 
 const (
 	hopeful  outlook = iota
-	doubtful         // one has no good copy, and the others have given nothing for long
-	hopeless         // each has shown that it has no good copy
+	doubtful         // all but one have shown that they have no good copy, and the last has long refused
+	hopeless         // all have
 )
 
 // refutes reports whether err shows that a holder has no good copy.
 func refutes(err error) bool { return errors.Is(err, errWrongBytes) || wire.Unknown.Has(err) }
 
-func refuses(err error) bool {
+// evades reports whether err comes from a holder that answers, and neither gives a
+// piece nor admits that it can't.
+func evades(err error) bool {
 	_, refused := errors.AsType[*wire.Refusal](err)
-	return refused
+	return refused && !refutes(err)
 }
 
 // outlook judges p by its holders' answers. A liar need never admit that it has no
-// good copy, and neither does a relay that has left. So once one copy is known to be
-// bad, the others get a limited time: a lone holder that keeps refusing as long as
-// the network gives a reboot, and any others as long as lies between two audits.
-// Without a bad copy it is an outage or an overload, and those are waited out.
+// good copy. So when all other copies are bad, a holder that keeps answering and
+// gives no piece at all gets as long as the network takes to replace one. A holder
+// that is silent, slow or out of reach is always waited for.
 func (p *piece) outlook(holders []*relay, timers network.Timers, now time.Time) outlook {
 	var open []tried
 	for _, r := range holders {
@@ -48,12 +53,10 @@ func (p *piece) outlook(holders []*relay, timers network.Timers, now time.Time) 
 	if len(open) == 0 {
 		return hopeless
 	}
-	patience := max(timers.Audit, leastForSilence)
-	if len(open) == 1 && !open[0].silent {
-		patience = max(timers.Grace, leastForRefusals)
-	}
-	if !slices.ContainsFunc(p.tried, func(t tried) bool { return refutes(t.err) }) ||
-		slices.ContainsFunc(open, func(t tried) bool { return now.Sub(t.since) < patience }) {
+	refuters := len(slices.DeleteFunc(slices.Clone(p.tried), func(t tried) bool { return !refutes(t.err) }))
+	last, patience := open[0], max(timers.Grace+timers.Turn, leastEvasion)
+	if len(open) > 1 || refuters < leastRefuters || last.since.IsZero() ||
+		now.Sub(last.since) < patience || now.Sub(last.relay.gaveAt) < patience {
 		return hopeful
 	}
 	return doubtful
@@ -67,7 +70,7 @@ func (r *run) loss(w *row) error {
 		return fault.Integrity.Errorf("%s can't be recovered, and too little of its row is left to rebuild it: %s", r.name(p), p.account())
 	}
 	if p := r.beyondRepair(w, doubtful); p != nil {
-		err := fault.Integrity.Errorf("%s is probably lost: copies of it and of its row are bad, and the other holders have given nothing for too long: %s", r.name(p), p.account())
+		err := fault.Integrity.Errorf("%s is probably lost: copies of it and of its row are bad, and the last holder keeps refusing: %s", r.name(p), p.account())
 		return fault.WithHint(err, "ask the sender to send it again, or run the same command later to go on from here")
 	}
 	return nil

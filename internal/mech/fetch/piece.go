@@ -30,12 +30,11 @@ type piece struct {
 }
 
 type tried struct {
-	relay  *relay
-	peer   network.Peer
-	err    error     // the last
-	wrong  int       // times that it sent wrong bytes
-	since  time.Time // when it began to fail without refuting the piece
-	silent bool      // some failure of its was no refusal
+	relay *relay
+	peer  network.Peer
+	err   error     // the last
+	wrong int       // times that it sent wrong bytes
+	since time.Time // when its unbroken run of evasions began; zero if the last answer was none
 }
 
 func (p *piece) find(r *relay) int {
@@ -48,11 +47,10 @@ func (p *piece) note(r *relay, peer network.Peer, err error, now time.Time) {
 		i, p.tried = len(p.tried), append(p.tried, tried{relay: r})
 	}
 	t := &p.tried[i]
-	if t.err == nil || refutes(err) != refutes(t.err) {
+	if !evades(err) {
+		t.since = time.Time{}
+	} else if t.since.IsZero() {
 		t.since = now
-	}
-	if !refuses(err) {
-		t.silent = true
 	}
 	if t.peer, t.err = peer, err; errors.Is(err, errWrongBytes) {
 		t.wrong++
