@@ -81,7 +81,7 @@ type job struct {
 }
 
 // Run fails unless every recipient gets exactly the package and the record says
-// so. Making and checking the data are not timed.
+// so. Starting the nodes, and making and checking the data, are not timed.
 func Run(ctx context.Context, config Config, say func(step string)) (report Report, err error) {
 	r := &run{Report: Report{Config: config}}
 	var users []string
@@ -135,6 +135,9 @@ func (r *run) write(context.Context) (err error) {
 }
 
 func (r *run) send(ctx context.Context) error {
+	if err := errors.Join(discount(&r.RelayCost, r.cluster.Relays()), discount(&r.RecordsCost, r.cluster.Records())); err != nil {
+		return err
+	}
 	sends, ctx := errgroup.WithContext(ctx)
 	for _, j := range r.jobs {
 		sends.Go(func() (err error) {
@@ -192,6 +195,13 @@ func charge(cost *Cost, nodes ...*cluster.Node) error {
 		cost.add(usage)
 	}
 	return nil
+}
+
+// discount leaves out of cost the CPU time that nodes have used so far.
+func discount(cost *Cost, nodes []*cluster.Node) error {
+	err := charge(cost, nodes...)
+	cost.CPUSeconds = -cost.CPUSeconds
+	return err
 }
 
 func (r *run) check(ctx context.Context) error {
