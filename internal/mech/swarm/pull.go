@@ -48,6 +48,7 @@ type pull struct {
 	seen    int64 // got, at the last look
 	movedAt time.Time
 	late    bool
+	peeked  bool // the other peers were asked whether they have the piece
 }
 
 // next books a pull of the rarest row that some peer has room for, or returns nil.
@@ -140,6 +141,9 @@ func (s *Swarm) cancelLate(now time.Time) {
 			patience := max(leastPatience, lateFactor*other.link.pace)
 			left := age.Seconds() * float64(size-got) / float64(got+1)
 			p.late = p.late || age > patience && max(left, now.Sub(p.movedAt).Seconds()) > patience.Seconds()
+		} else if !p.peeked && age > 2*p.from.link.pace {
+			p.peeked = true
+			s.peek(p.job, p.from)
 		}
 		if p.late {
 			p.cancel()

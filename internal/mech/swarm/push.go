@@ -12,7 +12,6 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/mech/holder"
 	"baton/internal/mech/lotstore"
-	"baton/internal/mech/transport"
 )
 
 const (
@@ -183,13 +182,7 @@ func (s *Swarm) warm(src *source) {
 	}
 	src.link.out.warmed = true
 	peer := src.peer
-	s.start(func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, pollSlack)
-		defer cancel()
-		if peer, ok := s.Locate(ctx, peer); ok {
-			_, _ = transport.Do(ctx, s.Client, peer, wire.Haves, wire.HavesRequest{Delivery: src.key.delivery})
-		}
-	})
+	s.start(func(ctx context.Context) { _, _ = s.ask(ctx, peer, wire.HavesRequest{Delivery: src.key.delivery}) })
 }
 
 // An Arrival is a piece that a peer is pushing to this relay. Meanwhile nobody

@@ -38,6 +38,7 @@ type source struct {
 	peer    network.Peer
 	link    *link
 	offers  map[*job]*offer
+	peeking bool
 	stale   bool               // the next poll must be answered at once
 	restart context.CancelFunc // ends the running poll, or the wait for work
 }
@@ -167,6 +168,37 @@ func (s *Swarm) poll(ctx context.Context, src *source, request wire.HavesRequest
 	s.mu.Lock()
 	src.peer.Addr = peer.Addr
 	s.mu.Unlock()
+	return transport.Do(ctx, s.Client, peer, wire.Haves, request)
+}
+
+// peek asks a job's other peers for their rows at once, since their polls gather
+// news for seconds. The lock is held.
+func (s *Swarm) peek(j *job, but *source) {
+	for _, src := range j.sources {
+		if src == but || src.peeking {
+			continue
+		}
+		src.peeking = true
+		peer, request := src.peer, wire.HavesRequest{Delivery: j.id, Lots: delivery.Lots(j.lot.Index())}
+		s.start(func(ctx context.Context) {
+			reply, _ := s.ask(ctx, peer, request) // the poll deals with a peer that fails
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if src.peeking = false; len(reply.Filling) == 1 && src.offers[j] != nil {
+				src.offers[j].rows = src.offers[j].rows.Union(reply.Filling[0].Rows)
+			}
+		})
+	}
+}
+
+// ask makes one call beside a peer's poll.
+func (s *Swarm) ask(ctx context.Context, peer network.Peer, request wire.HavesRequest) (wire.HavesReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollSlack)
+	defer cancel()
+	peer, ok := s.Locate(ctx, peer)
+	if !ok {
+		return wire.HavesReply{}, errStranger
+	}
 	return transport.Do(ctx, s.Client, peer, wire.Haves, request)
 }
 

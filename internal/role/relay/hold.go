@@ -20,7 +20,7 @@ const (
 	maxPolls = maxConns / 2
 	// A poll gathers new rows for this long. Peers get theirs by push, and hear at
 	// once of one that they must pull.
-	senderGather, peerGather = 200 * time.Millisecond, 3 * time.Second
+	senderGather, peerGather = 200 * time.Millisecond, 2 * time.Second
 )
 
 func (r *relay) serveHold(_ context.Context, from identity.ID, request wire.HoldRequest) (wire.HoldReply, error) {

@@ -15,7 +15,7 @@ const (
 	behind            // its relay gets no new lot or piece
 	passed            // the lot gets a spare holder, within a budget
 	writtenOff        // the rows that only it has are sent again
-	stuck             // the spare needs no budget; see [upload.rescue]
+	stuck             // the spare needs no budget: it is silent, or see [upload.rescue]
 )
 
 const (
@@ -25,11 +25,8 @@ const (
 	lagFactor = 3
 	// It is passed once it would hold up the handoff, or lags this much.
 	mostLag = 20 * time.Second
-	// It is written off this much later.
-	writeOffLag = 2 * time.Second
-	// A relay stays a suspect for this long. Where more than one relay in
-	// suspectShare is, the fault is hardly theirs.
-	suspectTime, suspectShare = 30 * time.Second, 4
+	// A relay stays a suspect for this long.
+	suspectTime = 30 * time.Second
 	// A spare is expected to need these round trips, and to copy at this many bytes a second.
 	spareRoundTrips, spareRate = 10, 20e6
 )
@@ -73,25 +70,40 @@ func (u *upload) judgeLag(elapsed time.Duration) {
 	}
 	u.lagLimit = max(leastLag+4*u.roundTrip+u.pollPause(), lagFactor*lags.quantile(0.5), 2*u.caughtUp.quantile(0.75))
 	u.caughtUp.add(0) // so that it forgets within two seconds
-	left, suspects := u.timeLeft(), 0
-	for _, r := range u.relays {
-		if len(r.holdings) > 0 && u.suspect(r) {
-			suspects++
-		}
-	}
+	left := u.timeLeft()
+	fewSuspects, fewSilent := u.few(u.suspect), u.few((*relay).silent)
 	for l := range u.openLots() {
 		spareTime := leastLag + spareRoundTrips*u.roundTrip + time.Duration(float64(u.g.LotBytes(l.index))/spareRate*float64(time.Second))
 		for _, h := range l.holdings {
-			health := h.judge(u.lagLimit, spareTime, left)
-			if health >= passed {
-				u.blame(h.relay, "it lags")
-			} else if u.suspect(h.relay) && suspects*suspectShare <= len(lags) {
+			r, health := h.relay, h.judge(u.lagLimit, spareTime, left)
+			switch {
+			case fewSilent && r.silent() && (r.absent || h.lag > spareTime):
+				health = stuck
+			case health >= writtenOff:
+				u.blame(r, "it lags")
+			case fewSuspects && u.suspect(r):
 				health = passed
 			}
 			h.health, h.wasPassed = health, h.wasPassed || health >= passed
 		}
 	}
 }
+
+// few reports whether so few holders pass test that the fault is likely theirs.
+func (u *upload) few(test func(*relay) bool) bool {
+	const share = 4
+	all, some := 0, 0
+	for _, r := range u.relays {
+		if len(r.holdings) > 0 {
+			if all++; test(r) {
+				some++
+			}
+		}
+	}
+	return some*share <= all
+}
+
+func (r *relay) silent() bool { return r.absent || r.failures > 0 }
 
 // blame makes r a suspect.
 func (u *upload) blame(r *relay, why string) {
@@ -106,7 +118,8 @@ func (u *upload) blame(r *relay, why string) {
 func (u *upload) suspect(r *relay) bool { return r.blamed != 0 && u.clock-r.blamed < suspectTime }
 
 // judge returns h's health. A spare is worth its cost once h has lagged for as
-// long as the spare would need, and can wait while the upload has time left.
+// long as the spare would need, and can wait while the upload has time left. Under
+// load many lag a little, so only twice that lag says that the relay is at fault.
 func (h *holding) judge(limit, spareTime, left time.Duration) health {
 	due := max(limit, spareTime)
 	switch {
@@ -114,9 +127,9 @@ func (h *holding) judge(limit, spareTime, left time.Duration) health {
 		return stuck
 	case h.lag <= limit:
 		return keepingUp
-	case h.lag <= due || h.lag+2*due < left && h.lag < due+mostLag && h.still < stallTime/2:
+	case h.lag <= due || h.lag+2*due < left && h.lag < due+mostLag && h.still < 2*due:
 		return behind
-	case h.lag <= due+writeOffLag:
+	case h.lag <= 2*due:
 		return passed
 	default:
 		return writtenOff

@@ -118,7 +118,7 @@ func (p *pace) parts(roundTrip time.Duration) int {
 // observe takes the time in which a piece reached a holder, and the pieces that
 // had arrived when it set out.
 func (p *pace) observe(took time.Duration, before int64) {
-	const fadeWaves = 16
+	const fadeWaves = 48
 	p.arrived++
 	p.recent.add(took)
 	p.gaps.add(took / time.Duration(p.arrived-before))

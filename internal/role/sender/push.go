@@ -62,12 +62,12 @@ func (u *upload) dropQueue() {
 	u.queue = nil
 }
 
-// hasRoom reports whether another put may start. Those that slow relays hold up
-// don't count, as long as they leave the link idle.
+// hasRoom reports whether another put may start. While slow relays leave the link
+// idle, there may be as many as would fill it.
 func (u *upload) hasRoom() bool {
 	limit := u.pace.Limit
 	if u.pace.slack() {
-		limit += min(u.dormant, 2*limit)
+		limit = min(max(limit+u.dormant, int(u.pace.peak*u.pace.typical.Seconds())), 3*limit)
 	}
 	return len(u.inFlight) < min(limit, u.pace.Most)
 }
