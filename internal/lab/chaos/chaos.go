@@ -40,6 +40,9 @@ type Config struct {
 // HistoryFile is the history's name in [Config.Dir].
 const HistoryFile = "history.jsonl"
 
+// farSeeds has the congestion control of the runs whose clients are far away, by their seed modulo 5.
+var farSeeds = map[uint64]string{3: "cubic", 4: "bbr"}
+
 // A shape is the cluster that a seed draws.
 type shape struct {
 	relays, records, faulty int
@@ -102,6 +105,14 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	l.history.Add(history.Event{Setting: &history.Setting{Seed: l.Seed, Overloaded: l.overloaded, LeftOut: l.leftOut, Spare: l.faulty}})
+	if congestion, far := farSeeds[l.Seed%5]; far && l.links != nil {
+		stop, err := l.links.moveClientsAway(ctx, congestion)
+		if err != nil {
+			return err
+		}
+		defer func() { l.check(stop()) }()
+		l.history.Add(history.Event{Fault: &history.Fault{Kind: "far clients, under " + congestion}})
+	}
 	if err := l.play(ctx, random); err != nil {
 		return err
 	}

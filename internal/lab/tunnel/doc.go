@@ -1,0 +1,2 @@
+// Package tunnel lets a lab program carry IP packets itself.
+package tunnel

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package tunnel
+
+import (
+	"errors"
+	"os"
+)
+
+// Open fails, as only Linux has the device.
+func Open(string) (*os.File, error) { return nil, errors.ErrUnsupported }
