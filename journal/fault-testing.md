@@ -33,9 +33,10 @@ describes them and has the counts.
    going from "finding the delivery" to "reading the record" counted as progress. It shows when the record nodes come
    back just long enough for the first step. 126 queries in 40 runs broke the limit, the longest at 25 s. A query now has
    13 s in all; only 8 runs came after that change, and none broke it.
-3. **Open: with every copy damaged and a lying holder, `receive` may never end** (seeds 434 and 461). It reports a loss
+3. **With every copy damaged and a lying holder, `receive` may never end** (seeds 434 and 461). It reports a loss
    only when every holder has refuted its piece, and a holder that says "busy" or babbles never does. This is past the promises, and no
    wrong byte is kept. In seed 434 the message named only holders that had answered, so that cause is inferred.
+   [Fetching](fetching.md#a-wait-with-no-end) has the fix, and the case that still waits.
 
 **Unexplained:** in seed 347 a relay ended by a signal, with no output and no kill in the schedule. The lab did not note
 which signal; it now does. A kill by a stale process id from other work on the machine is possible, and not shown.

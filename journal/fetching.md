@@ -89,3 +89,28 @@ The goal is 1.5 s a GB. I measured 4.3 to 4.9 s a GiB, never on a quiet machine.
 0.55 s and TLS's copy at 0.43 s. Those four are over the goal by themselves there, with AES at only
 2.7 GB/s. Aligning each piece so that its plaintext starts a page removed the copy before a
 direct write: `memmove` fell from 0.80 s to 0.41 s.
+
+## A wait with no end
+
+The fault runs damage every copy of a delivery. With a holder that only says "busy", `receive` never ended, since
+a loss needed every holder to admit that it has no good copy. It took three tries.
+
+1. Once one copy was bad, a lone holder that refused got 2 minutes and silent ones 10, and then the exit was 75,
+   since nothing was proved. Seed 434 hung all the same: the lab repeats a command that exits with 75, as any script would.
+2. The same with exit 4. Seeds 434, 461 and 9126 passed. But an independent check damaged one relay and paused the
+   other two, and was told to ask for a new send. That is a wrong answer, which is worse than a wait.
+3. Now two copies must be bad, and the last holder must keep answering and give no piece at all for 5 minutes.
+   Silence starts the clock anew.
+
+Seeds 461 and 9126 had a second cause, which I had taken for a liar: a holder that was gone for good. That can't be told
+from a pause, so the receive names the relay and waits. After the third step, 434 and 461 passed, and 9126 met that case.
+
+## The last piece on a starved machine
+
+`TestReceiveGetsOrNamesTheLastPiece` had failed under load. I could not make it fail again, in 12 runs on two
+cores beside 10 to 50 busy loops. By reading: with three late attempts a race cancelled the oldest to make room, even
+when no fourth holder existed. On a starved machine the healthy holder is late too. On the model that left two
+tricklers alone until their 10 s ran out, in 4 of 15 timings. Now it cancels the one that has least, and only for a fresh
+holder. That this was the failure that was seen is not proved.
+
+Pacing, ranges and second holders changed later: see [far links](far-links.md).

@@ -47,6 +47,10 @@ Commit took 2.9 s with one `syncfs` and 15.2 s with an `fsync` for each file. `s
 other programs' writes, so packages of up to 256 entries are synced file by file, and so is anything on
 FUSE or a share, where I don't trust it to reach the server.
 
+That limit was too blunt. With 1 GiB of another program's writes pending, receiving 1,000 tiny files took 0.76 to
+1.39 s with `syncfs` and 0.13 to 0.15 s file by file, in three turns. So the choice now weighs the entries against the
+kernel's count of unwritten bytes.
+
 Early writeback for every write was a second wrong guess. For 2,000 files of 1 MB it lost all three
 comparisons (1.5 against 1.0 s, 8.8 against 2.1 s, 17.1 against 7.2 s), and for the 8,000-byte files it
 only moved time from the commit to the writes. It stays for large files that can't be written directly.

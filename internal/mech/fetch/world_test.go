@@ -294,7 +294,7 @@ func (w *world) fetch(t *testing.T, limit time.Duration, indexes ...int) ending 
 	})
 	f := New(ctx, Config{
 		Network: &network.Network{Records: make([]network.Peer, 1), Timers: network.DefaultTimers(1)}, Delivery: testDelivery, Geometry: w.g, LotRoots: w.roots,
-		Relays: w, RoundTrip: w.roundTrip, MaxFlows: 512, Progress: w.tracker,
+		Relays: w, RoundTrip: w.roundTrip, MaxFlows: 768, Progress: w.tracker,
 	})
 	defer f.Close()
 	began, downlink := time.Now(), w.downlink
