@@ -58,7 +58,7 @@ with 4 threads each, three runs in turns (1c19505, and the same with buffered fi
 | Direct | 2.50 to 2.80 | 1.55 to 1.82 | 28.7 to 30.6 |
 | Buffered, early writeback | 2.77 to 2.95 | 0.80 to 0.82 | 30.4 to 30.8 |
 
-Buffered was chosen (aa3ee46): about the same CPU, and the whole job takes 3.6 s instead of 4.3. The last
+Buffered was chosen at first (aa3ee46): about the same CPU, and the whole job takes 3.6 s instead of 4.3. The last
 direct commit is 1c19505. The memory cache is gone.
 
 Two things speak against it, and remain true:
@@ -72,6 +72,30 @@ Two things speak against it, and remain true:
 Two things followed from the cache. Audits and scrubs still read directly, or they would check memory instead
 of the disk. And a filling lot keeps one descriptor open until its sync: the direct version opened the file for
 each write, but a writeback error can be forgotten once nobody has the file open.
+
+## Direct again
+
+A day later 4 GiB took 13.6 to 18.3 s to hand off, against 5.3 to 13.5 for the direct `baseline`, and the buffered writes
+were the suspect. One build with switches, on a fresh 32-core machine, three rounds in this order:
+
+| 4 GiB | Handoff, s | Fetch, s | Relays' CPU, s |
+|---|---|---|---|
+| Buffered | 17.9, 14.6, 14.2 | 6.0, 2.8, 6.9 | 145, 63, 63 |
+| Direct, read in 256 KiB | 6.6, 14.1, 15.3 | 9.4, 7.7, 6.3 | 66, 69, 66 |
+| Direct, read a piece at a time | 5.6, 13.6, 17.0 | 2.4, 3.6, 3.1 | 58, 63, 60 |
+| Only writing the same bytes: buffered; direct | 5.0, 5.9; 10.1, 9.9 | 10.1, 8.4; 2.5, 7.1 | |
+
+The suspicion was half right. On memory that the machine had never touched, the cache more than doubled the relays' CPU and tripled
+the handoff. After that both ways took 14 s, because the disk has a quick and a slow state, and `baseline`'s one good run
+had met the quick one.
+
+What had made direct fetches slow was the size of the reads. So d03110e writes directly again and reads a piece in one request, while
+20 MiB last. The last buffered commit is 071423b. The cache still serves where it earns its keep: reads of up to 256 KiB, which far
+recipients make, and a lot that was read more than one and a half times. A lot that is being written is never read through it. Readahead
+beside a direct write might keep a row's old zeros, and the checksum would then condemn a good lot. That is reasoning; I did not see it happen.
+
+The price: a recipient who comes seconds after the handoff no longer finds 2 GiB in the relays' memory, and takes 1.3 s instead of 0.8.
+Keeping one of the three copies cached would win that back, but only in a benchmark.
 
 ## Checking what is served
 
