@@ -208,9 +208,6 @@ func (s *send) certify(ctx context.Context, u *upload, known *record.Record) (di
 		s.Log.Debug("the roll call is clean", "holders", len(call.Receipts))
 		var group errgroup.Group
 		group.Go(func() error { return u.publish(ctx, call) })
-		if len(s.recipients) >= crowd {
-			group.Go(func() error { u.cache(ctx, call); return nil })
-		}
 		if !certified {
 			err = s.propose(ctx, u, root, call, seq)
 			certified = err == nil
