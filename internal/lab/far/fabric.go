@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"baton/internal/lab/hosted"
+	"baton/internal/lab/tunnel"
 )
 
 const (
@@ -97,7 +98,7 @@ func (f *fabric) connect(ctx context.Context, p *port) (err error) {
 	if p.Host, err = hosted.NewHost(ctx, p.number, p.mbit); err != nil {
 		return err
 	}
-	if p.device, err = openTunnel(p.Name); err != nil {
+	if p.device, err = tunnel.Open(p.Name); err != nil {
 		return fmt.Errorf("make a TUN device: %w", err)
 	}
 	return hosted.Script(ctx, fmt.Sprintf(`ip link set %[1]s netns %[1]s
