@@ -93,10 +93,15 @@ func (r *Run) edit(ctx context.Context, d *delivery) {
 	r.look(ctx, d, j.from)
 }
 
-// conclude checks the proof of a delivery, and waits for one that is kept to
-// have all its copies again.
+// conclude asks every record node about a delivery, checks its proof, and waits
+// for one that is kept to have all its copies again.
 func (r *Run) conclude(ctx context.Context, d *delivery) {
 	from, file := d.job.from, filepath.Join(r.Dir, d.id+".proof")
+	if r.Script == nil {
+		for _, node := range r.network.Records {
+			r.lookAt(ctx, d, from, node.Addr)
+		}
+	}
 	saved := r.persist(ctx, r.about(d, from, history.Proof, "--out", file))
 	if saved.Code != 0 {
 		return
@@ -123,7 +128,8 @@ func (r *Run) verify(ctx context.Context, d *delivery, file string, forged bool)
 	c := r.call(d.job.from, history.Verify, file, "--network", r.networkFile)
 	c.Job, c.Delivery, c.Forged = d.job.bytes, d.id, forged
 	if proved, err := record.VerifyProof(d.proof, r.network); err == nil {
-		c.Stripes, c.Lots = proved.Admitted.Geometry.Stripes(), proved.Admitted.Geometry.Lots()
+		g := proved.Admitted.Geometry
+		c.Stripes, c.Lots, c.Parity = g.Stripes(), g.Lots(), g.Parity
 	}
 	r.once(ctx, c)
 }
