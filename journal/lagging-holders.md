@@ -22,7 +22,7 @@ silent relay needs no rule of its own, since it soon owes something. The lag map
 |---|---|---|
 | behind | lag over three times the usual | gives it no new lot or piece |
 | passed | as long as a spare would need, and the end is near | adds a spare, within a budget |
-| written off | 2 s more | sends again the rows that only it has |
+| written off | twice that | sends again the rows that only it has |
 | stuck | no gain for 10 s, whatever is usual | feeds it directly or dismisses it, 8 lots at a time |
 
 Only the last step is absolute, and it is what makes a send end. The others are relative, so a stall of every
@@ -58,3 +58,9 @@ missed the roll call, which cost 7 s. That is why one failure now makes a relay 
   end is near, and the usual lag forgets within 2 s.
 - **A late poll is not a late holder.** On a full lossy link polls take seconds. Healthy relays were replaced, and the
   delivery took 3.6 times its size on disk. A relay that takes pieces while its poll is out is now judged as of its last answer.
+- **270 machines again: a median of 1.82, and tails of 9 to 18 s.** Under load many holders lagged 3.3 s against a limit of 3.2. Each became a
+  suspect, and they used up the budget. Holders that had really died then waited 10 s for a rescue. Now suspicion takes twice the lag, and a silent
+  holder's spares need no budget. Some of that lag was probably mine: I had slowed the peers' polls to 3 s, so a holder with a late piece
+  did not know who else had it. It now asks them at once.
+- **Feeding a broken relay.** A rescue served the holder that lacked least, even one whose puts hung, and the lot took no piece elsewhere meanwhile.
+  That cost 5 s at the end of a send. Such a relay is no longer fed.

@@ -32,8 +32,8 @@ type Tuner struct {
 	Rate, FullRate float64
 	// Full is set by the caller whenever a piece has to wait for a flow.
 	Full bool
-	// Frozen keeps the tuner from starting a trial.
-	Frozen bool
+	// Frozen keeps the tuner from trying more flows, and Shed has it try fewer.
+	Frozen, Shed bool
 
 	epochAt     time.Time
 	epochBytes  int64
@@ -91,7 +91,9 @@ func (t *Tuner) judge() {
 	// New flows take some epochs to get up to speed, which no trial may take for its gain.
 	rising := t.Rate > worthwhile*t.beforeRate
 	t.beforeRate = max(t.Rate, (t.beforeRate+t.Rate)/2)
-	if t.wait > 0 {
+	if t.Shed {
+		t.tryFewer()
+	} else if t.wait > 0 {
 		t.wait--
 	} else if !rising {
 		t.try(t.Limit * 2 / 3)
@@ -127,7 +129,7 @@ func (t *Tuner) tryFewer() {
 }
 
 func (t *Tuner) try(more int) {
-	if t.before = 0; t.Limit < t.Most && !t.Frozen {
+	if t.before = 0; t.Limit < t.Most && !t.Frozen && !t.Shed {
 		t.before, t.trialEpochs = t.Limit, 0
 		t.Limit, t.settled = min(t.Limit+max(more, 1), t.Most), false
 	}

@@ -54,7 +54,7 @@ func (u *upload) hurryLate(now time.Time) {
 	for t := range u.inFlight {
 		p, overdue := t.parcel, min(now.Sub(t.started), t.needs(now))
 		if overdue > u.pace.patience()<<min(p.tries-1, 4) {
-			u.blame(t.to.relay, "a piece hangs")
+			u.hung(t.to)
 			t.cancel()
 		} else if overdue > u.pace.tailPatience() && !p.arrived && len(p.running) < maxRacers && t == p.running[len(p.running)-1] {
 			late = append(late, t)
@@ -78,6 +78,14 @@ func (u *upload) hurryLate(now time.Time) {
 			u.put(t.parcel, entry, now)
 			u.raced++
 		}
+	}
+}
+
+// hung notes that a put to h has hung. Feeding h would hold up its lot.
+func (u *upload) hung(h *holding) {
+	u.blame(h.relay, "a piece hangs")
+	if h.relay.hung = u.clock; h.lot.fed == h {
+		h.lot.fed = nil
 	}
 }
 

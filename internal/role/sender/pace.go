@@ -11,6 +11,10 @@ import (
 const (
 	// From this round trip on, a link needs more flows and more bytes in flight.
 	longRoundTrip = 15 * time.Millisecond
+	// A call that takes longer than this has met a queue, and more flows would add to it.
+	farthest = 350 * time.Millisecond
+	// The same holds for pieces that take this long.
+	jamTime = 4 * time.Second
 
 	// The first flows would send the package in this time, if each piece took
 	// firstRoundTrips, as it does in slow start. A quicker upload is short anyway.
@@ -65,11 +69,13 @@ func (p *pace) flowsFor(flightBytes int) int {
 	return min(max(flightBytes/p.pieceBytes, 4), transport.MaxFlows())
 }
 
-// update lets the tuner try more flows, unless the end is too near for a trial to
-// pay. Too many flows make some crawl, and the last of those hold up the handoff.
+// update lets the tuner try more flows, unless the first are still under way, pieces
+// are in a jam, or the end is too near for a trial to pay. Too many flows make some
+// crawl, and the last of those hold up the handoff.
 func (p *pace) update(left int64, timeLeft time.Duration, now time.Time) {
 	const trialWaves = 12
-	p.Frozen = timeLeft < trialWaves*p.typical
+	p.Frozen = p.arrived < int64(p.Limit) || timeLeft < trialWaves*p.typical
+	p.Shed = p.typical > jamTime
 	p.Update(left, max(p.roundTrip, min(p.typical, 2*time.Second)/4), now)
 }
 
@@ -87,7 +93,7 @@ func (p *pace) usual() time.Duration { return min(p.typical, p.best*3/2) }
 
 // start takes the round trip to the holder that a piece goes to.
 func (p *pace) start(roundTrip time.Duration, bearsLoss bool) {
-	p.roundTrips.add(roundTrip)
+	p.roundTrips.add(min(roundTrip, farthest))
 	p.bearsLoss = bearsLoss
 	if p.roundTrip = p.roundTrips.mean(); p.roundTrip < longRoundTrip {
 		p.Most = p.flowsFor(shortFlightBytes)

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http/httptrace"
@@ -39,6 +40,18 @@ func newPusher(g geometry.Geometry) pusher {
 	return pusher{inFlight: map[*try]struct{}{}, pace: newPace(g.Rows()*g.Width(), g.SealedBytes()), left: new(atomic.Int64)}
 }
 
+// slowestFirst orders the last row, so that the pieces for which the handoff waits
+// have a fast relay to pass them on.
+func (u *upload) slowestFirst(pieces []piece) {
+	fastest := func(p piece) (uplink int64) {
+		for _, h := range u.lot(p.lot).holdings {
+			uplink = max(uplink, placement.Uplink(&h.relay.Relay))
+		}
+		return uplink
+	}
+	slices.SortStableFunc(pieces, func(a, b piece) int { return cmp.Compare(fastest(a), fastest(b)) })
+}
+
 // enqueue puts pieces that are sent again first, since holders wait for them.
 func (u *upload) enqueue(pieces []piece) {
 	for _, p := range pieces {
@@ -67,7 +80,7 @@ func (u *upload) dropQueue() {
 func (u *upload) hasRoom() bool {
 	limit := u.pace.Limit
 	if u.pace.slack() {
-		limit = min(max(limit+u.dormant, int(u.pace.peak*u.pace.typical.Seconds())), 3*limit)
+		limit = min(max(limit+u.dormant, int(u.pace.peak*min(u.pace.typical, jamTime).Seconds())), 5*limit/2)
 	}
 	return len(u.inFlight) < min(limit, u.pace.Most)
 }

@@ -54,7 +54,8 @@ func (u *upload) rescue(l *lot, standing func(*holding) bool) {
 			continue
 		}
 		h.health = stuck
-		if h.reserved && h.rows != anywhere && (l.fed == nil || h.rows.Len() >= l.fed.rows.Len()) {
+		takesPieces := h.reserved && (h.relay.hung == 0 || u.clock-h.relay.hung > suspectTime)
+		if takesPieces && h.rows != anywhere && (l.fed == nil || h.rows.Len() >= l.fed.rows.Len()) {
 			l.fed = h
 		}
 	}

@@ -171,3 +171,15 @@ func TestAStallOfAllGetsFewSpares(t *testing.T) {
 		t.Errorf("%d spares", spares)
 	}
 }
+
+// The row is sent again as soon as its holder is written off, long before a rescue.
+func TestARowThatOneHolderKeepsIsSentAgainEarly(t *testing.T) {
+	m := newModel(t, 1)
+	if err := m.place(time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	keeper := m.lot(0).holdings[0]
+	m.received(keeper, 0)
+	m.reaches = func(from, _ *relay) bool { return from != keeper.relay }
+	m.run(t, stallTime*3/4)
+}

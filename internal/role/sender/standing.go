@@ -32,6 +32,7 @@ type standing struct {
 	distrusted bool      // it signed for what it could not show
 	restedAt   time.Time // when it last refused lots or was given up; zero if that is forgiven
 	blamed     moment    // when it last let the upload down
+	hung       moment    // and when by a put that hung
 	nextPut    time.Time
 	excluded   bool // from placement
 }

@@ -307,7 +307,9 @@ func (u *upload) encode(s *stripe, row int, columns []int) {
 				}
 				return err
 			}
-			s.encoded.Add(row)
+			if s.encoded.Add(row); u.g.FirstRow(s.index)+row == u.g.Rows()-1 {
+				u.slowestFirst(pieces)
+			}
 			u.enqueue(pieces)
 			return nil
 		}
