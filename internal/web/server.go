@@ -129,11 +129,10 @@ const patience = 11 * time.Second
 
 // query runs work as the user, and ends it once it stalls.
 func query[T any](ctx context.Context, s *server, work func(context.Context, *account.Account) (T, error)) (T, error) {
-	user := *s.shared
-	user.Progress = progress.New(func(string) {})
+	user := s.shared.Reporting(progress.New(func(string) {}))
 	ctx, cancel := user.Progress.Limit(ctx, patience)
 	defer cancel()
-	result, err := work(ctx, &user)
+	result, err := work(ctx, user)
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = context.Cause(ctx)
 	}

@@ -39,6 +39,11 @@ func New(h *home.Home, link *transport.Link, tracker *progress.Tracker) *Account
 	return &Account{Home: h, Client: client, Records: quorum.New(h.Network, h.Key, client), Progress: tracker}
 }
 
+// Reporting returns an account that shares a's connections and reports to tracker.
+func (a *Account) Reporting(tracker *progress.Tracker) *Account {
+	return &Account{Home: a.Home, Client: a.Client, Records: a.Records, Progress: tracker}
+}
+
 // Close drops the account's connections.
 func (a *Account) Close() {
 	a.ahead.close()
