@@ -91,11 +91,12 @@ func (t *Tuner) judge() {
 	// New flows take some epochs to get up to speed, which no trial may take for its gain.
 	rising := t.Rate > worthwhile*t.beforeRate
 	t.beforeRate = max(t.Rate, (t.beforeRate+t.Rate)/2)
-	if t.Shed {
+	switch {
+	case t.Shed:
 		t.tryFewer()
-	} else if t.wait > 0 {
+	case t.wait > 0:
 		t.wait--
-	} else if !rising {
+	case !rising:
 		t.try(t.Limit * 2 / 3)
 	}
 }
