@@ -79,8 +79,8 @@ On 270 machines, relays with 1,100 to 1,900 sockets sat at the collector's limit
 
 In the next such run they used 0.04 core for 70 Mbit/s. But 15 of the 105 relays that reported passed 256 MB during the overload, and the worst
 reached 283 MB with 1,981 open files. I suspected huge pages. Without them a crowded relay on one machine took no less
-(221 MB against 200), so it is live memory. Closing idle connections would meet the goal, at the price of
-handshakes in the middle of an overload. I left that.
+(221 MB against 200), so it is live memory. A relay now keeps 256 idle outbound connections, not 512, and closes inbound ones past 320 once they have
+been idle for 5 s. By my sums that is up to 40 MB, at the price of more handshakes. [Scale](../docs/scale.md) has the run that followed.
 
 ## What is left
 

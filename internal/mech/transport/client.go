@@ -66,6 +66,9 @@ func NewLocalClient(key *identity.Key) *Client {
 	return c
 }
 
+// KeepIdle lowers the number of idle connections that c keeps. Call it before any request.
+func (c *Client) KeepIdle(most int) { c.pool.MaxIdleConns = min(c.pool.MaxIdleConns, most) }
+
 // Link returns the link that c uses.
 func (c *Client) Link() *Link { return c.link }
 

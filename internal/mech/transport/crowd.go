@@ -6,7 +6,12 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"time"
 )
+
+// A connection that has been idle for less than this is not surplus: it is in a
+// handshake, or between two pieces.
+const surplusAge = 5 * time.Second
 
 // A crowd is a server's connections. When they reach the limit it closes the one
 // that has gone longest without a request, so idle and abandoned connections
@@ -16,6 +21,7 @@ import (
 // less than that. Until then a source may have any number, as an office has.
 type crowd struct {
 	limit, share int
+	idle         int // if not 0, more idle connections than this are surplus
 
 	mu      sync.Mutex
 	open    map[net.Conn]*guest
@@ -33,6 +39,7 @@ type source struct {
 type guest struct {
 	conn      net.Conn
 	source    *source
+	rested    time.Time
 	all, same *list.Element // its places in the two lists; nil while a request is served
 }
 
@@ -54,6 +61,9 @@ func (c *crowd) note(conn net.Conn, state http.ConnState) {
 		c.makeRoom()
 	default:
 		c.forget(g)
+	}
+	for c.idle > 0 && c.quiet.Len() > c.idle && time.Since(c.quiet.Front().Value.(*guest).rested) >= surplusAge {
+		c.closeFirst(&c.quiet)
 	}
 }
 
@@ -83,7 +93,7 @@ func prefixOf(addr net.Addr) netip.Prefix {
 
 func (c *crowd) rest(g *guest) {
 	c.wake(g)
-	g.all, g.same = c.quiet.PushBack(g), g.source.quiet.PushBack(g)
+	g.all, g.same, g.rested = c.quiet.PushBack(g), g.source.quiet.PushBack(g), time.Now()
 }
 
 func (c *crowd) wake(g *guest) {

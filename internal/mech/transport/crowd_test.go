@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/netip"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 type fakeConn struct {
@@ -58,4 +60,31 @@ func TestOneAddressCannotFillAServer(t *testing.T) {
 			t.Fatalf("%s: with no connection, %d sources are remembered", name, len(c.sources))
 		}
 	}
+}
+
+func TestOnlyLongIdleConnectionsAreSurplus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, conns := newCrowd(100, 0), make([]*fakeConn, 10)
+		c.idle = 3
+		closed := func() (indexes []int) {
+			for i, conn := range conns {
+				if conn.closed {
+					indexes = append(indexes, i)
+				}
+			}
+			return indexes
+		}
+		for i := range conns {
+			conns[i] = &fakeConn{from: "192.0.2.1"}
+			c.note(conns[i], http.StateNew)
+		}
+		c.note(conns[0], http.StateActive)
+		if len(closed()) > 0 {
+			t.Fatalf("a burst of handshakes lost %v", closed())
+		}
+		time.Sleep(surplusAge)
+		if c.note(conns[1], http.StateActive); fmt.Sprint(closed()) != "[2 3 4 5 6]" {
+			t.Fatalf("closed %v, not the longest idle ones past the limit", closed())
+		}
+	})
 }

@@ -28,6 +28,7 @@ type Server struct {
 	Link     *Link
 	Handler  http.Handler
 	MaxConns int // at the limit the longest idle one is closed; with none idle, callers wait
+	MaxIdle  int // if not 0, how many idle connections are kept for more than a few seconds
 	// Share, if not 0, is how many connections one address may have before the last
 	// quarter of MaxConns is closed to it.
 	Share int
@@ -36,13 +37,15 @@ type Server struct {
 
 // Serve answers on listener until ctx ends, and then closes every connection.
 func (s Server) Serve(ctx context.Context, listener net.Listener) error {
+	crowd := newCrowd(s.MaxConns, s.Share)
+	crowd.idle = s.MaxIdle
 	server := &http.Server{
 		Handler:           s.Handler,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout + headerTimeout, // so that the client closes first
 		MaxHeaderBytes:    8 << 10,
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
-		ConnState:         newCrowd(s.MaxConns, s.Share).note,
+		ConnState:         crowd.note,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)

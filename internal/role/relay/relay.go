@@ -47,6 +47,8 @@ const (
 	// Pushed and pulled pieces are seldom both at their bound, and then share.
 	poolBytes = intakeBytes + swarm.PullBytes + 2*auditBytes
 	maxConns  = 1024
+	// An idle connection takes about 60 KB, and saves a handshake.
+	idleInbound, idleOutbound = 320, 256
 )
 
 // LotsFolder is the folder in a relay's store that holds the lot files.
@@ -114,7 +116,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
-	server := transport.Server{Key: r.node.Key, Link: r.link, Handler: r.routes(), MaxConns: maxConns, Log: r.log}
+	server := transport.Server{Key: r.node.Key, Link: r.link, Handler: r.routes(), MaxConns: maxConns, MaxIdle: idleInbound, Log: r.log}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
@@ -147,6 +149,7 @@ func open(config Config) (*relay, error) {
 	}
 	rand.Read(r.boot[:])
 	r.client = transport.NewClient(node.Key, r.link)
+	r.client.KeepIdle(idleOutbound)
 	r.records = quorum.New(r.net, node.Key, r.client)
 	if config.FS == nil {
 		config.FS = lotstore.Dir(filepath.Join(node.StoreDir, LotsFolder), node.CheckStore)
