@@ -71,7 +71,11 @@ func (u *upload) judgeLag(elapsed time.Duration) {
 	u.lagLimit = max(leastLag+4*u.roundTrip+u.pollPause(), lagFactor*lags.quantile(0.5), 2*u.caughtUp.quantile(0.75))
 	u.caughtUp.add(0) // so that it forgets within two seconds
 	left := u.timeLeft()
-	fewSuspects, fewSilent := u.few(u.suspect), u.few((*relay).silent)
+	// A holder that freezes between two rows owes nothing, until it is too late for a spare.
+	overdue := func(r *relay) bool {
+		return r.failures > 0 || r.watching && r.knownUntil(u.clock)-r.answerDue > u.lagLimit
+	}
+	fewSuspects, fewSilent, fewOverdue := u.few(u.suspect), u.few((*relay).silent), u.few(overdue)
 	for l := range u.openLots() {
 		spareTime := leastLag + spareRoundTrips*u.roundTrip + time.Duration(float64(u.g.LotBytes(l.index))/spareRate*float64(time.Second))
 		for _, h := range l.holdings {
@@ -81,7 +85,7 @@ func (u *upload) judgeLag(elapsed time.Duration) {
 				health = stuck
 			case health >= writtenOff:
 				u.blame(r, "it lags")
-			case fewSuspects && u.suspect(r):
+			case fewSuspects && u.suspect(r), fewOverdue && overdue(r) && left < 3*spareTime+time.Second:
 				health = passed
 			}
 			h.health, h.wasPassed = health, h.wasPassed || health >= passed

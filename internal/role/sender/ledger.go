@@ -76,6 +76,7 @@ type relay struct {
 	takesParts bool
 	took       time.Time // when it last took a piece
 	heard      moment    // when its last answered poll began
+	answerDue  moment    // of the poll that is out
 	boot       roster.Boot
 	version    uint64
 	roundTrip  time.Duration // the quickest call so far

@@ -19,7 +19,7 @@ const (
 	// The have-lists of a relay that lags are read this often, by the time left.
 	// Near the end they are read at once.
 	pollsLeft, longestPause = 6, 3 * time.Second
-	// Those of a relay that owes nothing are read this often.
+	// Those of a relay that owes nothing are read half as often, to see that it lives.
 	idlePause = 6 * time.Second
 )
 
@@ -115,7 +115,7 @@ func (u *upload) watch(r *relay, now time.Time) {
 	case len(u.queue) == 0 && !u.encoding:
 		pause = 0
 	case !r.awaited:
-		pause = idlePause
+		pause = min(max(2*pause, leastLag), idlePause)
 	}
 	if r.watching || r.down || now.Sub(r.watched) < pause || u.calls >= transport.MaxFlows() {
 		return
@@ -129,10 +129,10 @@ func (u *upload) watch(r *relay, now time.Time) {
 		lots[i], h.acked = h.lot.index, delivery.RowSet{}
 	}
 	request := wire.HavesRequest{Delivery: u.admitted.ID, Lots: delivery.Lots(lots...), Boot: r.boot, After: r.version, Wait: pollWait}
-	if r.failures > 0 || pause > pollWait || 2*u.calls >= transport.MaxFlows() {
+	if r.failures > 0 || pause > pollWait || !r.awaited && pause > 0 || 2*u.calls >= transport.MaxFlows() {
 		request.Wait = 0
 	}
-	r.watching, r.watched = true, now
+	r.watching, r.watched, r.answerDue = true, now, u.clock+request.Wait
 	asked := u.clock
 	callRelay(u, r, wire.Haves, request, request.Wait, func(reply wire.HavesReply, err error) error {
 		r.watching = false
