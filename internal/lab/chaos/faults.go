@@ -204,6 +204,7 @@ func (b *blow) damagedFiles(ctx context.Context) {
 }
 
 func (b *blow) goneForGood(ctx context.Context) {
+	b.target.gone.Store(true)
 	b.target.hold()
 	b.target.locked(func() error { return b.target.empty(ctx) })
 }

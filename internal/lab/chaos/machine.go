@@ -36,6 +36,7 @@ type machine struct {
 	lie             string // what it tells, if it is a liar
 
 	claimed atomic.Bool // by a lane of faults
+	gone    atomic.Bool // for good
 	process atomic.Pointer[os.Process]
 
 	mu      sync.Mutex

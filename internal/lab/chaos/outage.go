@@ -148,5 +148,14 @@ func (l *lab) ruin() {
 	each(l.relays, (*machine).hold)
 	each(l.relays, func(m *machine) { m.locked(func() error { return m.damage(delivery, spoilEveryPiece) }) })
 	each(l.relays, (*machine).release)
-	l.history.Add(history.Event{Start: start, Fault: &history.Fault{Kind: "every copy damaged", Ruins: delivery, Live: true}})
+	fault := history.Fault{Kind: "every copy damaged", Ruins: delivery, Live: true}
+	for _, m := range l.relays {
+		if m.gone.Load() {
+			fault.Gone = append(fault.Gone, m.addr)
+		}
+	}
+	if len(fault.Gone) > 0 {
+		l.load.Strand(delivery)
+	}
+	l.history.Add(history.Event{Start: start, Fault: &fault})
 }

@@ -149,6 +149,7 @@ type delivery struct {
 	reads    []read
 	kept     []*history.Kept
 	ruined   bool
+	gone     []string // the addresses of relays that had left for good when it was ruined
 }
 
 func (c *checker) broke(rule Rule, format string, args ...any) {
@@ -181,7 +182,8 @@ func index(events []history.Event, skew time.Duration) *checker {
 			d := c.deliveries[e.Kept.Delivery]
 			d.kept = append(d.kept, e.Kept)
 		} else if e.Fault != nil && c.deliveries[e.Fault.Ruins] != nil {
-			c.deliveries[e.Fault.Ruins].ruined = true
+			d := c.deliveries[e.Fault.Ruins]
+			d.ruined, d.gone = true, e.Fault.Gone
 		}
 	}
 	return c

@@ -62,7 +62,7 @@ func (c *checker) allowed(cmd command, query bool) bool {
 		return cmd.Signal == history.Interrupted
 	case cmd.Code == exitLater:
 		// Only queries, which checkAnswers judges, and commands with --timeout give up.
-		return query || cmd.Verb == history.Send && c.overloaded || cmd.Verb == history.Receive && d != nil && d.ruined
+		return query || cmd.Verb == history.Send && c.overloaded || cmd.Verb == history.Receive && d != nil && d.awaitsGone(cmd)
 	case d == nil:
 		return false
 	case cmd.Verb == history.Receive:
@@ -75,6 +75,13 @@ func (c *checker) allowed(cmd command, query bool) bool {
 		return cmd.Code == exitOther && d.releasableWithout(cmd.Target).Before(cmd.end)
 	}
 	return false
+}
+
+// awaitsGone reports whether a receive of a ruined delivery left nothing, and named in its
+// error a holder that has gone for good. It can't tell that from a pause, so it may time out.
+func (d *delivery) awaitsGone(receive command) bool {
+	_, failure, _ := strings.Cut(receive.Stderr, "baton: no progress for ")
+	return receive.Tree == "" && slices.ContainsFunc(d.gone, func(addr string) bool { return strings.Contains(failure, " at "+addr+" ") })
 }
 
 // releasableWithout is releasable as it was before who was added or revoked.
@@ -119,6 +126,8 @@ func (c *checker) checkTrees(d *delivery) {
 			c.broke(WrongByte, "%s exited with %d and left %q, where the source is %q", run, run.Code, run.Tree, d.Tree)
 		case run.Code == exitIntegrity && run.Tree != "":
 			c.broke(WrongByte, "%s reported bad data, and gave it the final name", run)
+		case d.ruined && run.Code == exitLater:
+			c.Counts["receives of a ruined delivery that timed out"]++
 		case d.ruined && run.Code > 0 && run.Signal == "":
 			c.Counts["receives that reported a ruined delivery"]++
 		}

@@ -147,6 +147,8 @@ type Fault struct {
 	Liar string `json:"liar,omitempty"`
 	// Ruins names a delivery of which every copy was damaged.
 	Ruins string `json:"ruins,omitempty"`
+	// Gone has the addresses of the relays that had left for good by then.
+	Gone []string `json:"gone,omitempty"`
 }
 
 // An Exit is the end of a node that nobody stopped.

@@ -26,6 +26,8 @@ type call struct {
 	as   *cluster.User
 	args []string
 	cut  time.Duration // if not 0, it is killed or interrupted after this long
+	// stop, if it is closed, interrupts the command for good.
+	stop <-chan struct{}
 	// then adds to the command what can be seen only once it has ended.
 	then func(*history.Command)
 }
@@ -47,7 +49,7 @@ func (r *Run) once(ctx context.Context, c call) history.Command {
 	defer r.running.Add(-1)
 	start := time.Now()
 	process := c.as.Start(context.WithoutCancel(ctx), c.args...)
-	c.Signal = cutShort(ctx, process, c.cut)
+	c.Signal = cutShort(ctx, process, c.cut, c.stop)
 	result := process.Wait()
 	end := time.Now()
 
@@ -73,7 +75,7 @@ func (r *Run) once(ctx context.Context, c call) history.Command {
 }
 
 // cutShort waits for process to end or to be due for a signal, and names the signal.
-func cutShort(ctx context.Context, process *cluster.Process, after time.Duration) string {
+func cutShort(ctx context.Context, process *cluster.Process, after time.Duration, stop <-chan struct{}) string {
 	var due <-chan time.Time
 	if after > 0 {
 		due = time.After(after)
@@ -88,6 +90,9 @@ func cutShort(ctx context.Context, process *cluster.Process, after time.Duration
 				process.Kill()
 			}
 			return history.Overdue
+		case <-stop:
+			name, stop, due = history.Interrupted, nil, nil
+			_ = process.Signal(os.Interrupt) // it may have ended just now
 		case <-due:
 			signal := os.Kill
 			if name = history.Killed; after%4 == 0 {
@@ -109,9 +114,18 @@ func (r *Run) insist(ctx context.Context, c call, kills []time.Duration, giveUp 
 		}
 		done := r.once(ctx, c)
 		refused := done.Code == tryLater && (giveUp.IsZero() || time.Now().Before(giveUp))
-		if done.Code == 0 || done.Signal == "" && !refused || progress.Sleep(ctx, retryPause) != nil {
+		if done.Code == 0 || done.Signal == "" && !refused || closed(c.stop) || progress.Sleep(ctx, retryPause) != nil {
 			return done
 		}
+	}
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
 	}
 }
 

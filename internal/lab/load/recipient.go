@@ -80,7 +80,12 @@ func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 			r.look(ctx, d, user)
 		}
 	})
+	c.stop = d.stranded
 	done := r.insist(ctx, c, turn.kills, time.Time{})
+	if done.Code != 0 && closed(c.stop) {
+		c.stop, c.args = nil, append(c.args, "--timeout", (r.Patience*3/4).String())
+		done = r.insist(ctx, c, nil, r.Start)
+	}
 	stop()
 	r.look(ctx, d, user)
 

@@ -64,10 +64,11 @@ type Run struct {
 // A delivery is a job that has an id. A send that is killed just after its
 // handoff can make two of one job.
 type delivery struct {
-	id    string
-	job   *job
-	taken map[string]bool // the local recipients who know of it
-	proof []byte
+	id       string
+	job      *job
+	taken    map[string]bool // the local recipients who know of it
+	proof    []byte
+	stranded chan struct{} // closed by [Run.Strand]
 }
 
 // Received is a package that a recipient was told is complete.
@@ -185,6 +186,14 @@ func (r *Run) Unfetched() string {
 	return ""
 }
 
+// Strand says that a delivery from [Run.Unfetched] may wait for a holder that will
+// never return. Its receives are run once more, with a timeout within the patience.
+func (r *Run) Strand(id string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	close(r.deliveries[id].stranded)
+}
+
 func (r *Run) known() []*delivery {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -198,7 +207,7 @@ func (r *Run) learn(ctx context.Context, j *job, id string, named ...string) *de
 	defer r.mu.Unlock()
 	d := r.deliveries[id]
 	if d == nil {
-		d = &delivery{id: id, job: j, taken: map[string]bool{}}
+		d = &delivery{id: id, job: j, taken: map[string]bool{}, stranded: make(chan struct{})}
 		r.deliveries[id] = d
 	}
 	for _, user := range named {
