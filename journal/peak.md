@@ -86,6 +86,8 @@ the docs. I had planned a direct test, with every relay's link doubled (`--load 
 By arithmetic, it changes on a large network of slow relays: 192 holders at 100 Mbit/s feed 40 recipients
 at no more than 480 Mbit/s each. I did not measure that case.
 
+They were built and measured later: see [cached copies](cached-copies.md).
+
 ## Not tried
 
 - Placement by two choices on live load. The fast relays ended near 70% and the slow ones near 40%, so
