@@ -98,3 +98,19 @@ holder in up to 10 parts at once, and the relay joins them in one buffer.
 | 20 Mbit/s, no loss | 100 MB | 50.2 s, of which the bytes need 46 |
 
 It costs the sender about half as much CPU again, and the first holder up to ten requests for one.
+
+## A slow link with a deep queue
+
+I had tried nothing under 20 Mbit/s. At 2 Mbit/s, 40 ms and 800 ms of queue, a send of 12 MB (55 s of bytes) never ended. The
+first version took 98 s there, and sent 2.1 times the package. It was found by trying odd links after the run on 1,000 machines had begun.
+
+The sender's own handshakes filled the queue, so the first calls took 530 ms. It took that for distance and started all 70 pieces, in three parts
+each. Then every call timed out, and it gave up healthy relays and began again with others.
+
+| Change | Handoff | Sent |
+|---|---|---|
+| the round trip comes from the first TCP connects; what calls take beyond it is a queue, and bounds the first wave; a call's time limit doubles with each failure; nobody is given up early while many are silent | 67.2 s | 1.33x |
+| polls take at most a 50th of the link; a holder is not dismissed while a piece is on its way to it | 60.6 s | 1.19x |
+
+Still poor: 3 MB at 0.5 Mbit/s with 2 s of queue took 115 s, and in a second run over 120 s, where the bytes need about 56. The first wave is still too large there.
+And with 110 relays at 2 Mbit/s and 200 ms, late polls made spares that left 4.8 times the package on disk.

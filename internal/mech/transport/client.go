@@ -37,11 +37,12 @@ var ErrWrongKey = errors.New("another key answers at this address")
 // A Client calls peers as one identity. It keeps connections for reuse, and is
 // safe for concurrent use.
 type Client struct {
-	tls  *tls.Config
-	link *Link
-	pool *http.Transport
-	bbr  atomic.Bool
-	tcp  func(ctx context.Context, addr string) (net.Conn, error)
+	tls   *tls.Config
+	link  *Link
+	pool  *http.Transport
+	dials dials
+	bbr   atomic.Bool
+	tcp   func(ctx context.Context, addr string) (net.Conn, error)
 }
 
 // NewClient returns a client that proves key and uses link.
@@ -109,10 +110,12 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	began := time.Now()
 	raw, err := c.tcp(ctx, string(addr))
 	if err != nil {
 		return nil, err
 	}
+	c.dials.note(time.Since(began))
 	if socket, ok := raw.(syscall.Conn); ok {
 		if conn, err := socket.SyscallConn(); err == nil {
 			c.bbr.Store(congestionOf(conn) == "bbr")

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -68,7 +69,8 @@ func (u *upload) judgeLag(elapsed time.Duration) {
 			lags = append(lags, r.lag)
 		}
 	}
-	u.lagLimit = max(leastLag+4*u.roundTrip+u.pollPause(), lagFactor*lags.quantile(0.5), 2*u.caughtUp.quantile(0.75))
+	u.pause = u.pollPause()
+	u.lagLimit = max(u.pause+max(leastLag+4*u.roundTrip, 2*u.answerTimes.quantile(0.9)), lagFactor*lags.quantile(0.5), 2*u.caughtUp.quantile(0.75))
 	u.caughtUp.add(0) // so that it forgets within two seconds
 	left := u.timeLeft()
 	// A holder that freezes between two rows owes nothing, until it is too late for a spare.
@@ -235,7 +237,7 @@ func (u *upload) behind(r *relay) bool { return r.lag > u.lagLimit || r.failures
 // timeLeft estimates the time until the last piece has left the sender.
 func (u *upload) timeLeft() time.Duration {
 	left := float64(int64(u.g.Rows()*u.g.Width()) - u.pieces)
-	seconds := left * max(u.pace.typical, tick).Seconds() / float64(u.pace.Limit)
+	seconds := left * max(cmp.Or(u.pace.typical, u.clock), tick).Seconds() / float64(u.pace.Limit)
 	if u.pace.FullRate > 0 {
 		seconds = left * float64(u.g.SealedBytes()) / u.pace.FullRate
 	}

@@ -19,6 +19,8 @@ const (
 	// The have-lists of a relay that lags are read this often, by the time left.
 	// Near the end they are read at once.
 	pollsLeft, longestPause = 6, 3 * time.Second
+	// On a slow link they are read less often, to take one byte in pollShare.
+	pollBytes, pollShare = 400, 50
 	// Those of a relay that owes nothing are read half as often, to see that it lives.
 	idlePause = 6 * time.Second
 )
@@ -104,18 +106,25 @@ func (u *upload) ordered(r *relay, ordered []*holding, reply wire.HoldReply) err
 	return u.checkReleased(refusal)
 }
 
-func (u *upload) pollPause() time.Duration { return min(u.timeLeft()/pollsLeft, longestPause) }
+// pollPause returns how long a relay that lags is left alone between polls.
+func (u *upload) pollPause() time.Duration {
+	left, affordable := u.timeLeft(), time.Duration(0)
+	if rate := u.pace.peak * float64(u.pace.pieceBytes); rate > 0 {
+		affordable = time.Duration(float64(len(u.relays)*pollBytes*pollShare) / rate * float64(time.Second))
+	}
+	return max(min(left/pollsLeft, longestPause), min(affordable, left/2, time.Minute))
+}
 
 // watch polls the have-lists of r's unsigned lots.
 func (u *upload) watch(r *relay, now time.Time) {
-	pause := u.pollPause()
+	pause := u.pause
 	switch {
 	case r.failures > 0:
 		pause = 2 * tick
 	case len(u.queue) == 0 && !u.encoding:
 		pause = 0
 	case !r.awaited:
-		pause = min(max(2*pause, leastLag), idlePause)
+		pause = max(min(max(2*pause, leastLag), idlePause), pause)
 	}
 	if r.watching || r.down || now.Sub(r.watched) < pause || u.calls >= transport.MaxFlows() {
 		return
@@ -203,6 +212,7 @@ func callRelay[Request, Reply any](u *upload, r *relay, call wire.Call[Request, 
 			}
 			if u.judge(r, began, err); err == nil {
 				u.noteRoundTrip(r, took)
+				u.answerTimes.add(max(time.Since(began)-wait, 0))
 			}
 			return u.checkReleased(err)
 		}

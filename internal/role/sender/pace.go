@@ -13,6 +13,8 @@ const (
 	longRoundTrip = 15 * time.Millisecond
 	// A call that takes longer than this has met a queue, and more flows would add to it.
 	farthest = 350 * time.Millisecond
+	// So has one that takes this much longer than the first connections did.
+	leastQueue = 80 * time.Millisecond
 	// The same holds for pieces that take this long.
 	jamTime = 4 * time.Second
 
@@ -20,6 +22,8 @@ const (
 	// firstRoundTrips, as it does in slow start. A quicker upload is short anyway.
 	firstTime, firstRoundTrips      = 20 * time.Second, 7
 	leastFirstFlows, mostFirstFlows = 8, 96
+	// A package of this size goes all at once.
+	tinyBytes = 2 << 20
 	// More flows than a slow link needs overrun its queue, and some then starve.
 	leastFlows = 5
 	// Bytes in flight are sent again after a kill, and have no copies yet.
@@ -52,6 +56,8 @@ type pace struct {
 	recent             sample        // the times that the last pieces took
 	typical            time.Duration // their median; 0 before the first
 	best               time.Duration // the lowest that it has been
+	quiet              time.Duration // the round trip of the empty link
+	opening            int64         // the bytes that were sent before the first piece
 	bearsLoss          bool
 	arrived            int64   // pieces
 	gaps               sample  // between arrivals, on average, while each of the last pieces travelled
@@ -92,30 +98,45 @@ func (p *pace) crawlTime() time.Duration {
 func (p *pace) usual() time.Duration { return min(p.typical, p.best*3/2) }
 
 // start takes the round trip to the holder that a piece goes to.
-func (p *pace) start(roundTrip time.Duration, bearsLoss bool) {
-	p.roundTrips.add(min(roundTrip, farthest))
-	p.bearsLoss = bearsLoss
-	if p.roundTrip = p.roundTrips.mean(); p.roundTrip < longRoundTrip {
+func (p *pace) start(roundTrip time.Duration, client *transport.Client) {
+	if len(p.roundTrips) == 0 {
+		p.quiet, p.opening = client.QuietRoundTrip(), client.Link().Sent()
+	}
+	p.bearsLoss = client.BearsLoss()
+	p.roundTrips.add(roundTrip)
+	if p.roundTrip = min(p.roundTrips.mean(), p.quiet+leastQueue, farthest); p.roundTrip < longRoundTrip {
 		p.Most = p.flowsFor(shortFlightBytes)
 		p.Limit = min(p.Limit, p.Most)
 		return
 	}
-	if p.Most = p.flowsFor(longFlightBytes); p.typical == 0 {
-		first := int(float64(p.pieces) * firstRoundTrips * p.roundTrip.Seconds() / firstTime.Seconds())
-		if p.pieces <= mostFirstFlows {
-			first = p.pieces
-		} else if p.parts(p.roundTrip) > 1 {
-			first = min(first, partsFirstFlows)
-		}
-		if len(p.roundTrips) >= min(leastFirstFlows, p.pieces) {
-			p.Widen(min(first, mostFirstFlows))
-		}
+	if p.Most = p.flowsFor(longFlightBytes); p.typical == 0 && len(p.roundTrips) >= min(leastFirstFlows, p.pieces) {
+		p.Widen(p.firstFlows())
 	}
 }
 
+// firstFlows returns how many pieces to start a long link with.
+func (p *pace) firstFlows() int {
+	first := int(float64(p.pieces) * firstRoundTrips * p.roundTrip.Seconds() / firstTime.Seconds())
+	if p.pieces <= mostFirstFlows {
+		first = min(p.pieces, max(tinyBytes/p.pieceBytes, first))
+	} else if p.parts(p.roundTrip) > 1 {
+		first = min(first, partsFirstFlows)
+	}
+	if queued := p.queued(); queued > 0 {
+		first = min(first, int(float64(p.opening)/queued.Seconds()*jamTime.Seconds())/p.pieceBytes)
+	}
+	return min(first, mostFirstFlows)
+}
+
+// queued returns how long calls wait on the sender's own link, if that is beyond
+// doubt. A link that the first handshakes and orders fill is a slow one.
+func (p *pace) queued() time.Duration { return max(p.roundTrips.mean()-p.quiet-leastQueue, 0) }
+
 // parts returns in how many parts a piece should go to a holder that is so far away.
+// On a link that is full they would only add to its queue.
 func (p *pace) parts(roundTrip time.Duration) int {
-	if p.bearsLoss || roundTrip < partsRoundTrip {
+	const jamRoundTrips = 20
+	if p.bearsLoss || min(roundTrip, p.quiet) < partsRoundTrip || p.queued() > 0 || p.typical > max(jamTime, jamRoundTrips*p.quiet) {
 		return 1
 	}
 	return max(min(p.pieceBytes/partBytes, mostParts, transport.MaxFlows()*7/8/p.Limit), 1)

@@ -110,7 +110,7 @@ func (u *upload) dismissSpares(s *stripe) {
 			return h.present() || !h.signed && !h.wasPassed && h.health == keepingUp && h.reserved && h.rows == anywhere
 		}) >= l.wanted
 		for _, h := range slices.Clone(l.holdings) {
-			if !h.signed && (done || overtaken && h.wasPassed) {
+			if !h.signed && (done || overtaken && h.wasPassed && h.relay.puts == h.relay.dormant) {
 				u.dismiss(h)
 			}
 		}

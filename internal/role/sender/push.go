@@ -150,7 +150,7 @@ func (u *upload) put(p *parcel, h *holding, now time.Time) {
 	p.tries, p.running = p.tries+1, append(p.running, t)
 	u.inFlight[t] = struct{}{}
 	r.puts++
-	u.pace.start(r.roundTrip, u.Client.BearsLoss())
+	u.pace.start(r.roundTrip, u.Client)
 	peer, at, put := r.Peer(), holder.Piece{Delivery: u.admitted.ID, Lot: p.lot, Row: p.row}, wire.PutPiece{Signature: p.signature}
 	crawl, parts := u.pace.crawlTime(), 1
 	if r.takesParts {

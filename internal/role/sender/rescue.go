@@ -19,7 +19,7 @@ const (
 // whenever the sender reaches enough working relays, whatever they can reach:
 // every stuck holder is in the end either fed by the sender or dismissed.
 func (u *upload) rescueLots() {
-	patience := stallTime + 4*u.roundTrip + 2*u.pace.usual()
+	patience := stallTime + 4*u.roundTrip + 2*u.pace.usual() + u.pause
 	standing := func(h *holding) bool { return h.still > patience }
 	moving := func(h *holding) bool { return h.reliable() && !standing(h) }
 	room := maxRescues

@@ -39,18 +39,20 @@ type standing struct {
 
 // swarmHealth is what the upload knows of the relays as a whole.
 type swarmHealth struct {
-	calls      int // in flight, beside puts
-	clock      moment
-	roundTrip  time.Duration // to the farther relays
-	lagLimit   time.Duration // beyond which a holder is behind
-	caughtUp   sample        // the lags with which holders got what they owed
-	answered   time.Time     // the last answer from any peer: proof that the sender's own link is up
-	refreshing bool
-	refreshed  time.Time
-	starved    bool  // some lot finds no relay
-	refusal    error // the last reason for which a relay fell out
-	checked    time.Time
-	placed     time.Time
+	calls       int // in flight, beside puts
+	clock       moment
+	roundTrip   time.Duration // to the farther relays
+	pause       time.Duration // see [upload.pollPause]
+	lagLimit    time.Duration // beyond which a holder is behind
+	answerTimes sample        // of the last calls, less what they asked to wait
+	caughtUp    sample        // the lags with which holders got what they owed
+	answered    time.Time     // the last answer from any peer: proof that the sender's own link is up
+	refreshing  bool
+	refreshed   time.Time
+	starved     bool  // some lot finds no relay
+	refusal     error // the last reason for which a relay fell out
+	checked     time.Time
+	placed      time.Time
 }
 
 // connect gives r a context for the calls of this fill.
@@ -58,11 +60,13 @@ func (u *upload) connect(r *relay) { r.calls, r.hangUp = context.WithCancel(u.ct
 
 // answerTime returns how long a small call to r may take. Pieces queue before
 // it on a full link, so it grows with the time that they take.
+// It doubles with each failure.
 func (u *upload) answerTime(r *relay) time.Duration {
+	allowed := leastAnswerTime + 4*r.roundTrip + min(u.pace.typical, 10*time.Second)
 	if r.roundTrip == 0 {
-		return 3*leastAnswerTime + u.pace.typical
+		allowed = 3*leastAnswerTime + u.pace.typical
 	}
-	return leastAnswerTime + 4*r.roundTrip + min(u.pace.typical, 10*time.Second)
+	return max(allowed, 3*u.answerTimes.quantile(0.9)) << min(r.failures, 2)
 }
 
 // judge notes the outcome of a call to r. A relay is given up only when it fails
@@ -92,10 +96,14 @@ func (u *upload) judge(r *relay, began time.Time, err error) {
 
 // silenceAllowed returns how long a relay may fail with err. On a full link the
 // sender's own pieces starve some calls, and a silent holder can be replaced
-// later at no cost, as long as the upload still runs.
+// later at no cost, as long as the upload still runs. Where many are silent, or no
+// piece has arrived yet, the link is the likelier cause.
 func (u *upload) silenceAllowed(err error) time.Duration {
 	if !errors.Is(err, context.DeadlineExceeded) {
 		return 0
+	}
+	if u.pace.typical == 0 || !u.few((*relay).silent) {
+		return mostSilence
 	}
 	return min(u.timeLeft(), mostSilence)
 }
