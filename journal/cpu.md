@@ -80,7 +80,18 @@ On 270 machines, relays with 1,100 to 1,900 sockets sat at the collector's limit
 In the next such run they used 0.04 core for 70 Mbit/s. But 15 of the 105 relays that reported passed 256 MB during the overload, and the worst
 reached 283 MB with 1,981 open files. I suspected huge pages. Without them a crowded relay on one machine took no less
 (221 MB against 200), so it is live memory. A relay now keeps 256 idle outbound connections, not 512, and closes inbound ones past 320 once they have
-been idle for 5 s. By my sums that is up to 40 MB, at the price of more handshakes. [Scale](../docs/scale.md) has the run that followed.
+been idle for 5 s. By my sums that is up to 40 MB, at the price of more handshakes. On 1,000 machines, under a lighter load, no relay passed 233 MB.
+
+## The disk, not the code
+
+The same build handed off 4 GiB in 5.5 s and in 15.8 s. So I wrote 22.8 GB with a small program, directly, to 32 files. MB in each second:
+3246, 3774, 3682, 2835, and then 293 to 578 for fifteen seconds. A handoff of 4 GiB is 14.1 GB, right at that edge. Writing it as relays do
+(210 files at a time, 1 MiB a write) took 5.0 and 5.9 s, and as the floor does 4.3 to 4.6 s. That program had no source to write first, which I take
+to be why it never met the slow state.
+
+When the disk stalls, the sender takes some holders for laggards and replaces them: slow runs stored 3.34 and 3.50 times the package, not 3.30.
+
+1 MB still takes about 30 ms longer than at `baseline`. It took 60 ms longer before. I did not find the cause.
 
 ## What is left
 
