@@ -1,9 +1,17 @@
 # What broke on 10, 100 and 1,000 machines
 
-The figures are in [docs/scale.md](../docs/scale.md). Each size ran once, on a later commit than the
-one before, so no comparison here changes only one thing.
+There were two rounds. [docs/scale.md](../docs/scale.md) has the figures of the second. Every run was on a
+later commit than the one before, so no comparison here changes only one thing.
 
-## 10 machines: the sender blamed relays for its own full link
+| Stretch, median and p99 | Senders, first round | second | Recipients, first round | second |
+|---|---|---|---|---|
+| 10 machines | 1.33, 1.34 | 1.22, 1.24 | 1.19, 1.31 | 1.07, 1.20 |
+| 100 | 1.25, 4.36 | 1.24, 4.10 | 1.03, 1.22 | 1.04, 1.17 |
+| 1,000 | 74 of 300 hung; the rest 3.87, 10.7 | 1.25, 1.73 | 1.14, 1.55 | 1.09, 1.24 |
+
+## The first round
+
+### 10 machines: the sender blamed relays for its own full link
 
 The sender at 250 ms called three of six healthy, nearly idle relays down or late. It sent 1.26 times
 its package, and the three deliveries took 5.1 times their size on disk, where 3.3 is due. Its pieces
@@ -14,7 +22,7 @@ The sender now bears silence while its pieces move (3cff87e), and spares have a 
 with 9,000-byte packets and before that change, sends were 1.10 to 1.14 times their size, and no relay was
 called down before the faults began. So the packet size may have been most of it.
 
-## 100 machines: admission waited for repair that was not running
+### 100 machines: admission waited for repair that was not running
 
 Nothing was lost, and 40 recipients of 20 GB kept their links full through every fault. Even those in
 the site that was cut off stayed at 1.07 or better.
@@ -26,7 +34,7 @@ all 300 offers were admitted, but most came before the faults.
 
 No metric counted a relay's requests, so I added `baton_relay_requests_total`.
 
-## 1,000 machines: a quarter of the sends never ended
+### 1,000 machines: a quarter of the sends never ended
 
 Starting 600 relays and joining 394 users worked at the first try. The uploads then brought a fault
 that the smaller runs did not have. The test network's tunnels gave way on about 40 relays, which could
@@ -54,7 +62,7 @@ Recipients, who ask another holder when one is late, did far better on the same 
 of them ran after the worst was over. The 826 receives that ran all ended with the right bytes, with 6%
 of the relays and a record node gone.
 
-## My own mistakes
+### My own mistakes
 
 - I started the load in groups, and that took minutes. Most senders began late and in two bursts, not
   spread over three minutes as planned, which made the peak sharper.
@@ -63,3 +71,81 @@ of the relays and a record node gone.
   the history. Together that made 513 of the checker's violations, and left 230 receipts untested.
 - The metrics file was too large for the last fetch, and I gave the machines back without reading the
   fetch's result. Only the few readings that I had taken by hand are left, and none of the new counter.
+
+## The second round
+
+### A rig first
+
+Only the cluster had distance, and a run there took minutes and a share of a small budget. The kernel here has no
+netem, so `batonlab far` gives each host a TUN device, and one Go process holds the packets in a heap until they
+are due. A queue of 50 ms with a rate stands on each side of every link.
+
+I checked it against the virtual machines' figures for the code of the first round:
+
+| 200 Mbit/s, 200 ms | Virtual machines | `far` |
+|---|---|---|
+| 1 MB handed off, round trips | 17 | 17.2 |
+| 500 MB at 2% loss with BBR, send and receive | 31.2 s, 26.3 s | 32.7 s, 26.6 s |
+
+baton asks for BBR on each socket, so a namespace's default would not give CUBIC. A route's `congctl lock` does.
+
+### The measurement
+
+- The checker's search was exponential in the number of readers at one time, and 40 recipients polled one record.
+  A record only grows, so each answer is right during one stretch of time. Of all reads with that answer, only the first
+  to end and the last to start can decide. A test holds the verdict equal to the full search's on 3,000 random
+  timelines. The first round's record with no verdict turned out sound: 603 violations, not 604.
+- Sources are written before the start is given, so the sends start on the common clock. The 20 GB one still
+  began 28 s late on 1,000 machines: its source took 109 s to write and hash, against 71 s on 100.
+- Each machine samples its own metrics, and hands them with its logs to one collector. All 1,000 came to 7 MB.
+
+### 270 machines: relays ran out of processor
+
+The test network changes above 256 machines, where it opens tunnels on demand. So I rehearsed on 270, with 171 relays of
+one core and 80 sends that start within 40 s. That is an overload, and denser than the large run.
+Nothing hung, but the median send took 2.5 times its link's time. I had expected the tunnels to be the cause. The
+relays' metrics showed three of baton's own:
+
+| What the metrics showed | Cause | Change |
+|---|---|---|
+| With 1,100 idle sockets a relay used half a core to serve 30 to 50 Mbit/s. Earlier in the run it had moved 260 Mbit/s on 0.22. | It sat at its soft memory limit, and the collector ran without pause. | fbba7f4: idle buffers are let go, and the limit stays above the live heap. |
+| A 250 Mbit/s relay got 1,290 MB and a 100 Mbit/s one 112 MB. | Placement favoured fast relays far beyond their share. | 7f665d9: in step with the uplinks. |
+| 31 GB were served at the top priority, for 31 GB of packages. There were five have-list polls for each put. | Senders took busy relays for bad ones, and their spares added load. | 7f665d9: spares have a ceiling and no priority, and polls are rarer. |
+
+| The same script | f9a47f9 | 7f665d9 |
+|---|---|---|
+| Senders, median and worst | 2.51, 3.85 | 1.82, 2.83 |
+| Recipients, median and worst | 1.10, 1.31 | 1.08, 1.17 |
+| A fast relay's CPU while it serves about 75 Mbit/s, cores | 0.55 | 0.04 |
+| Largest relay's memory | 291 MB | 283 MB |
+
+I fetched the second run too early, and have the metrics of only 103 relays. Their cores were still full for about 20 s, three
+quarters of it outside baton. The memory was over the 256 MB allowed, with up to 2,000 sockets, so a7e2782 bounds the idle ones.
+On 1,000 machines the most was 1,130 sockets and 233 MB.
+
+Neither the 100 machines nor `far` with a few senders showed any of this. It takes many senders on each relay.
+
+### 100 machines: nothing new
+
+This time three relays were half-reachable from the start, the fault that had hung the large run. No send took more than
+1.32 for it. The two worst began in the site that was cut off, and waited for the record nodes.
+
+### 1,000 machines: it passes, and misses the goals
+
+All 300 sends and 1,176 receives ended, though 13 relays again had broken tunnels. A send now uses about 100 relays
+rather than 210. All 300 senders logged 1,555 suspicions, where 75 of them had logged over 15,000.
+
+To fit the budget the run differed from the first. Harder: the relays had 123 Gbit/s rather than 165, all on one
+core, and the packages were 197 GB rather than 181. Easier: the 20 GB went to 3 recipients rather than 40, so the receives
+were 708 GB rather than over 1,213. And the sends started as planned rather than in two bursts. I can't say how much of the
+gain is due to that.
+
+What is left:
+
+- The median sender's 1.25 is 1.10 of parity and about 6 s of fixed cost, half of it after the last byte. The goal
+  leaves a send of 20 s one second for all that.
+- The tail is holders that die or can't be reached at the end. In the worst roll call, 33 s, one holder was absent, then five
+  more that had just been destroyed, then another, and each round was found and mended in turn.
+- Under load a record node answers nine times as many roster polls as when idle, which is two thirds of its requests.
+  It used under a core, so I left that.
+- Few sends and receives overlapped. `batonlab peak` mixes them, but only on 56 relays.
