@@ -5,7 +5,7 @@
 Each part had tests by its author, one fault at a time. Nothing showed that the promises hold when faults
 overlap, and an author's test shares the author's blind spots. So the history format and the checker were written
 from the design and the docs, by someone who wrote none of the parts. [docs/promises.md](../docs/promises.md)
-describes them and has the counts.
+describes them and has the last check.
 
 ## Choices
 
@@ -98,13 +98,29 @@ The schedule grew stricter from batch to batch, as described above, so a seed's 
 | 401 to 466 | d7b7fad | 30s | 66 | bug 3, twice |
 | 501 to 508 | 1188b5a | 30s | 8 | none at all |
 
+Together:
+
+| | |
+|---|---|
+| Runs | 224 |
+| Faults on nodes with live work | 15,369 |
+| Power cuts on all relays at a handoff | 283 |
+| Power cuts on all record nodes at a completion | 272 |
+| Restarts with a record node first up on an old disk | 347 |
+| Lying nodes | 315 |
+| Deliveries handed off | 6,567 |
+| Of those, received (the rest were cancelled, revoked or damaged on purpose) | 6,336 |
+| Of those, in several stripes | 1,047 |
+| Commands killed or interrupted | 5,618 |
+| Reads of records checked for order | 84,938 |
+
 Only the last three batches have the whole schedule, and the first has the looser census. Two batches were stopped early, and the runs
 that this cut short are not counted.
 
 The machine had 32 cores and a load of 200 to 900 from other work, so processes also stalled for seconds at random.
 About 25 runs before these, while the lab was being written, are not counted; they showed bug 2 and the mistakes above.
 
-## Not covered
+## Not covered by those runs
 
 - Runs last under two minutes, with packages of at most 12 MB. No `--expires`, `--keep` or abandonment comes due, so the
   checker treats any expiry as wrong. No relay drains or joins.
@@ -116,7 +132,7 @@ About 25 runs before these, while the lab was being written, are not counted; th
 - A power cut here closes the node's connections, and tears no block. The links have no delay but that of queues.
 - Linearizability is checked for each recipient and for the delivery's state apart, not across them.
 
-## The check repeated on the final code
+## The second check
 
 Someone who wrote none of baton or the lab repeated the check, with new seeds. None of the five promises was broken,
 but the check did not pass: `unmended` and `hang` were broken. 684c9e9 differs from d5460bb in two lines that tune flows.
@@ -149,3 +165,64 @@ Gaps in the checker: a query may always exit with 75, so promise 3 is checked fo
 A failed cancel or revoke excuses a lost delivery, and a `custody` that never answers passes. Neither happened in the runs at d5460bb. Nothing watches
 the volunteers' fair shares. The deadline for each command is looser than the shared one, but apart from seed 9126 every transfer at d5460bb ended
 within 25 s of the faults. The 24 machines had no liars, overload, clock jumps or added delay, and their clients never lost power.
+
+## The third check
+
+The sender's handling of lagging holders, the roll call, record reads, the lot store's I/O and fetching were then rewritten. A model
+that wrote none of that read the changes, closed the gaps above, and checked again. The last commit, b2bd0d3, passed on one machine
+and on 26; [the docs](../docs/promises.md#the-last-check) have its counts.
+
+### The gaps, and what closed them
+
+| Gap | Now | Limit |
+|---|---|---|
+| A query could always exit with 75. | `silent`: only faults on more record nodes than a quorum can spare excuse that. After the faults every node is asked for every delivery. Before, 40 runs had 109 `status` calls from 15 s after the faults on; now 60 have 1,341. | During the faults most queries overlap enough of them to be excused. |
+| A cancel or revoke that failed excused a loss. | Only one that succeeded does. | |
+| A `custody` that never answered passed. | It breaks `unmended`. | |
+| Nothing watched fair shares. | `share` deals the lots on the disks out to volunteers, with a matching of its own. `copies` counts volunteers, not relays. | Only after repair: at the handoff the share depends on the roster that the sender saw, which a history does not hold. Only the 26 machines had volunteers with two relays. |
+| No run had a long link. Pacing, pieces in parts and a second holder's inherited bytes all start at 50 ms, so none had met a fault. | Two seeds in five delay the clients' packets by 30 ms each way, under CUBIC or BBR. | The kernel had no `netem`, so they go through a TUN device and back. |
+
+The new rules can fail on made-up histories, in the checker's tests. No build was broken on purpose for them. The second check's
+40 histories break none of them, apart from `share`, for which they lack the data.
+
+### Found
+
+1. **`receive` reported a sound delivery as lost.** Found by reading the fix for bug 3, and then shown on three relays: damage one
+   holder's copies and pause the other two. After 56 s at `--time-scale 60`, `receive` exited with 4 and signed a failure. 14 s later the
+   same command got every byte. One bad copy started a clock on the other holders, and silence ran it. No fault run had shown this, as no
+   pause there lasts over 6 s. Fixed in a7b30fb: the same steps now end with 0.
+2. **The fix set the product against the checker** (seed 11218). With every copy damaged and one holder gone for good, `receive` waited
+   and named the holder, which broke `hang`. But that looks exactly like two damaged holders and a paused one, where exit 4 is the wrong
+   answer. So the rule asked for what no recipient can know. It stood until the model that led the work had ruled on it, and that one reviewed the change.
+   In just that case the receive now gets a timeout, and must exit with 75, name the holder and leave no file. Exit 75 of any other
+   receive, which a ruined delivery used to excuse, is now a violation. In 11 runs of a lab bent towards the case, it timed out twice, rightly.
+   The final 60 seeds did not need the exception.
+
+Read and not shown:
+
+- The roll call reuses a spot check that is up to 20 s old. A holder that discards its lots in between passes, as one that
+  discards them just after the roll call always did.
+- If one part of a piece comes more than 10 s after the others, every part is answered as taken and nothing is stored. The next
+  have-list should put that right.
+
+The test of a stalled lot was replaced by a model of the whole sender, which asks for more: that the send ends. Removing the direct
+feeding or the whole rescue fails it. Putting bug 1 back does not, since the modelled send then still ends in time. Removing only
+the writing off of a lagging holder's rows fails nothing.
+
+### The runs
+
+| Seeds | baton at | Runs | Broken |
+|---|---|---|---|
+| 11000 to 11013 | 7f665d9 | 14 | none |
+| 11100 to 11111 | 308dd70 | 12 | none |
+| 11203 to 11254, those with far clients | 656765d, e5b1152 | 22 | `hang`, in 11218 |
+| 11400 to 11413 | d23afc9 | 14 | none |
+| 12000 to 12059, without the exception | 46096f3 | 60 | none |
+| 13000 to 13059 | b2bd0d3 | 60 | none |
+| 13501, on 26 machines | b2bd0d3 | 1 | none |
+
+The relay's unexplained exit did not come back. On the 26 machines, `unmended` passed with little to spare: the last delivery was
+whole after 150 s of asking, and the limit is 180 s. A lot that is one copy short waits two minutes for its holder by design.
+
+One mistake: a rehearsal of the rolling upgrade restarted two relays 0.3 s after killing them, before the old processes had ended.
+The new ones rightly refused the locked folder, which counted as `crash`. The script now waits.
