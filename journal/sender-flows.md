@@ -114,3 +114,6 @@ each. Then every call timed out, and it gave up healthy relays and began again w
 
 Still poor: 3 MB at 0.5 Mbit/s with 2 s of queue took 115 s, and in a second run over 120 s, where the bytes need about 56. The first wave is still too large there.
 And with 110 relays at 2 Mbit/s and 200 ms, late polls made spares that left 4.8 times the package on disk.
+
+That change brought a latch. Parts were off while pieces took over 4 s, and one trial pushed a lossy CUBIC link past that. Whole pieces then took 10 to 19 s,
+so parts never came back, and 2 GB took 234 s. My runs of 500 MB were too short to show it. Parts now depend on the best piece time, and that send took 108 to 120 s in five runs.

@@ -81,8 +81,14 @@ func (p *pace) flowsFor(flightBytes int) int {
 func (p *pace) update(left int64, timeLeft time.Duration, now time.Time) {
 	const trialWaves = 12
 	p.Frozen = p.arrived < int64(p.Limit) || timeLeft < trialWaves*p.typical
-	p.Shed = p.typical > jamTime
+	p.Shed = p.typical > p.jam()
 	p.Update(left, max(p.roundTrip, min(p.typical, 2*time.Second)/4), now)
+}
+
+// jam returns the time for a piece that only a queue explains.
+func (p *pace) jam() time.Duration {
+	const roundTrips = 20
+	return max(jamTime, roundTrips*p.quiet)
 }
 
 // slack reports whether the link carries much less than it can.
@@ -133,10 +139,9 @@ func (p *pace) firstFlows() int {
 func (p *pace) queued() time.Duration { return max(p.roundTrips.mean()-p.quiet-leastQueue, 0) }
 
 // parts returns in how many parts a piece should go to a holder that is so far away.
-// On a link that is full they would only add to its queue.
+// On a link that was full from the start they would only add to its queue.
 func (p *pace) parts(roundTrip time.Duration) int {
-	const jamRoundTrips = 20
-	if p.bearsLoss || min(roundTrip, p.quiet) < partsRoundTrip || p.queued() > 0 || p.typical > max(jamTime, jamRoundTrips*p.quiet) {
+	if p.bearsLoss || min(roundTrip, p.quiet) < partsRoundTrip || p.queued() > 0 || p.best > p.jam() {
 		return 1
 	}
 	return max(min(p.pieceBytes/partBytes, mostParts, transport.MaxFlows()*7/8/p.Limit), 1)

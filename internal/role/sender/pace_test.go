@@ -34,3 +34,17 @@ func TestAQueueOnASlowLinkIsNotTakenForDistance(t *testing.T) {
 		}
 	}
 }
+
+// Whole pieces would be slower still, so the jam would never seem to end.
+func TestPartsOutlastAJam(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	p := opened(2240, 1<<20, roundTrip, roundTrip)
+	for _, took := range []time.Duration{2 * time.Second, 3 * jamTime} {
+		for range 40 {
+			p.observe(took, max(p.arrived-40, 0))
+		}
+	}
+	if p.parts(roundTrip) == 1 {
+		t.Errorf("pieces go whole after they took %v, with %d in flight", p.typical, p.Limit)
+	}
+}
