@@ -94,3 +94,25 @@ They were built and measured later: see [cached copies](cached-copies.md).
   declared uplinks were enough here. They would not be if relays overstate them.
 - One slice a holder in the roll call. It would save a 50 Mbit/s sender about 0.15 s, at the cost of
   the audit's strength.
+
+## The second round
+
+Recipients had a p99 of 1.11. They now have 1.04 to 1.05, and [docs/stretch.md](../docs/stretch.md) has the runs. The sender, placement
+and the transport all changed on the same day, so I can't give each change its own gain.
+
+| Commit | Seeds | Recipients p50 | p99 | Waited for the host |
+|---|---|---|---|---|
+| f2cb4ff: a new placement, and the old fetcher; the first run on its VM | 1 | 1.326 | 2.410 | 453 s |
+| 72a2749: lanes, and a second holder sends only the rest | 1, 2 | 1.069, 1.154 | 1.306, 1.463 | 262, 224 s |
+| e758eb0: placement in step with uplinks; the last pieces in quarters | 11 to 13 | 1.020 to 1.025 | 1.047 to 1.066 | 19 to 82 s |
+| b2bd0d3 | 201 to 203 | 1.021 to 1.023 | 1.042 to 1.047 | 2 to 6 s |
+
+- **The first two rows lost their time in mid-transfer**, with the 200 Mbit/s relays 87 to 98% full. The fetcher can only choose among
+  a lot's three holders, so that was placement's to mend.
+- **The rig misled again.** The first run on a new VM was far worse for any build, most likely because its host backs memory only
+  when it is first touched. So the gap between the first two rows is no measure of the fetcher. From the third row on, 75 GB were
+  written and deleted beforehand. That may also be what spoiled the first pair of the first round's final runs.
+- **The tail.** The five worst recipients used to lose up to 0.9 s at the end, and once 2.4 s; now it is 0.5 s at most. A late piece
+  is no longer fetched whole a second time, so the second holder can be asked sooner. See [far links](far-links.md).
+- **Raising the load** found no cliff. Up to 72% of the relays' uplink the medians don't move. The slowest relays stay 55 to 73% full when
+  the fast ones are at 99%, so step 1 leans a little too far under overload. I did not try to mend that.
