@@ -169,8 +169,9 @@ within 25 s of the faults. The 24 machines had no liars, overload, clock jumps o
 ## The third check
 
 The sender's handling of lagging holders, the roll call, record reads, the lot store's I/O and fetching were then rewritten. A model
-that wrote none of that read the changes, closed the gaps above, and checked again. The last commit, b2bd0d3, passed on one machine
-and on 26; [the docs](../docs/promises.md#the-last-check) have its counts.
+that wrote none of that read the changes, closed the gaps above, and checked again. b2bd0d3 passed on one machine
+and on 26. A change to the sender's pacing followed, so both were repeated with new seeds at 3358580. That passed on 26 machines, and
+broke `hang` in one run of 60 on one. [The docs](../docs/promises.md#the-last-check) have its counts.
 
 ### The gaps, and what closed them
 
@@ -196,7 +197,11 @@ The new rules can fail on made-up histories, in the checker's tests. No build wa
    answer. So the rule asked for what no recipient can know. It stood until the model that led the work had ruled on it, and that one reviewed the change.
    In just that case the receive now gets a timeout, and must exit with 75, name the holder and leave no file. Exit 75 of any other
    receive, which a ruined delivery used to excuse, is now a violation. In 11 runs of a lab bent towards the case, it timed out twice, rightly.
-   The final 60 seeds did not need the exception.
+   No seed of the later batches needed the exception.
+3. **Open: bug 3 is back for a holder that garbles** (seed 14011). Every copy was damaged, and one holder flipped a bit in its answers,
+   also in its refusals: "tnknown: the relay does not have it". Some of its answers showed as "can't be reached", and since the fix of
+   finding 1 such a holder is always waited for. So `receive` was still waiting after 90 s. That cause is read from the messages and the code.
+   The fetching code was the same at b2bd0d3, whose 60 seeds did not meet the case. Counting garbled answers as refusals would not close it, as a liar can also stay silent.
 
 Read and not shown:
 
@@ -220,9 +225,12 @@ the writing off of a lagging holder's rows fails nothing.
 | 12000 to 12059, without the exception | 46096f3 | 60 | none |
 | 13000 to 13059 | b2bd0d3 | 60 | none |
 | 13501, on 26 machines | b2bd0d3 | 1 | none |
+| 13900: 21 nodes on one machine upgraded one at a time under load, with old and new clients; 80 sends | b2bd0d3 | 1 | none |
+| 14000 to 14059 | 3358580 | 60 | `hang`, in 14011 |
+| 14501, on 26 machines | 3358580 | 1 | none |
 
 The relay's unexplained exit did not come back. On the 26 machines, `unmended` passed with little to spare: the last delivery was
-whole after 150 s of asking, and the limit is 180 s. A lot that is one copy short waits two minutes for its holder by design.
+whole after 150 s and 156 s of asking in the two runs, and the limit is 180 s. A lot that is one copy short waits two minutes for its holder by design.
 
 One mistake: a rehearsal of the rolling upgrade restarted two relays 0.3 s after killing them, before the old processes had ended.
 The new ones rightly refused the locked folder, which counted as `crash`. The script now waits.
