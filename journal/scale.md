@@ -149,3 +149,14 @@ What is left:
 - Under load a record node answers nine times as many roster polls as when idle, which is two thirds of its requests.
   It used under a core, so I left that.
 - Few sends and receives overlapped. `batonlab peak` mixes them, but only on 56 relays.
+
+### The long link: a longer package found a latch
+
+Sends of 500 MB without BBR looked well, at 31 to 33 s. At b2bd0d3 the first send of 2 GB took 234 s, against about 100 s with BBR,
+and the second was slower still. Half a minute in, a trial with more flows took the pieces' time past 4 s. The sender took that for a full link, and stopped
+cutting pieces into parts. Whole pieces under CUBIC then took 10 to 19 s, so the jam never seemed to end. The rule now looks at the
+best time so far (3358580), and the same send takes 111 s. I had meant the 2 GB runs only to show the fixed costs fade.
+
+Two things there are not explained. One send of 500 MB in twelve began with 12 flows rather than about 80, and took 40 s. My guess is that
+loss on its first calls looked like the queue of a slow link. And 2 GB with BBR took 100 to 104 s at b2bd0d3, but 109 to 112 s
+at 3358580. Those ran three at a time on a busier machine, and I did not separate that from the change.
