@@ -34,7 +34,7 @@ type tried struct {
 	peer  network.Peer
 	err   error     // the last
 	wrong int       // times that it sent wrong bytes
-	since time.Time // when its unbroken run of evasions began; zero if the last answer was none
+	since time.Time // when its unbroken run of useless answers began; zero if the last answer was none
 }
 
 func (p *piece) find(r *relay) int {
@@ -47,7 +47,7 @@ func (p *piece) note(r *relay, peer network.Peer, err error, now time.Time) {
 		i, p.tried = len(p.tried), append(p.tried, tried{relay: r})
 	}
 	t := &p.tried[i]
-	if !evades(err) {
+	if !evades(err) && !refutes(err) {
 		t.since = time.Time{}
 	} else if t.since.IsZero() {
 		t.since = now

@@ -162,9 +162,14 @@ func (c *Client) Send(req *http.Request) (*http.Response, error) {
 	if resp.StatusCode == http.StatusOK {
 		return resp, nil
 	}
-	refusal, err := readMessage[wire.Refusal](resp, maxRefusalBytes)
+	defer resp.Body.Close()
+	body, err := readBody(resp.Body, resp.ContentLength, maxRefusalBytes)
 	if err != nil {
 		return nil, fault.Later.Errorf("HTTP status %d: %w", resp.StatusCode, err)
+	}
+	refusal, err := codec.Decode[wire.Refusal](body)
+	if err != nil { // TLS shows that the peer sent it so, which is an answer and no outage
+		refusal = *wire.Unavailable.Refuse(fmt.Sprintf("HTTP status %d: %v", resp.StatusCode, err))
 	}
 	return nil, Printable(&refusal)
 }
@@ -183,15 +188,18 @@ func readMessage[T any](resp *http.Response, limit int64) (T, error) {
 	return decodeBody[T](resp.Body, resp.ContentLength, limit)
 }
 
-// decodeBody takes memory only as the bytes arrive, not on the peer's word.
-func decodeBody[T any](body io.Reader, length, limit int64) (T, error) {
-	var none T
-	if length < 0 || length > limit {
-		return none, fmt.Errorf("a message of %d bytes, where 0 to %d are allowed", length, limit)
-	}
-	data, err := io.ReadAll(body)
+func decodeBody[T any](body io.Reader, length, limit int64) (none T, _ error) {
+	data, err := readBody(body, length, limit)
 	if err != nil {
 		return none, err
 	}
 	return codec.Decode[T](data)
+}
+
+// readBody takes memory only as the bytes arrive, not on the peer's word.
+func readBody(body io.Reader, length, limit int64) ([]byte, error) {
+	if length < 0 || length > limit {
+		return nil, fmt.Errorf("a message of %d bytes, where 0 to %d are allowed", length, limit)
+	}
+	return io.ReadAll(body)
 }

@@ -104,3 +104,13 @@ func BenchmarkDownload(b *testing.B) {
 		}
 	}
 }
+
+func TestAGarbledRefusalIsStillAnAnswer(t *testing.T) {
+	mux := http.NewServeMux()
+	mux.HandleFunc(echo.Path, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "\xff", http.StatusBadRequest) })
+	client := transport.NewClient(identity.NewKey(), new(transport.Link))
+	defer client.Close()
+	if _, err := transport.Do(t.Context(), client, start(t, mux), echo, ""); !wire.Unavailable.Has(err) {
+		t.Errorf("got %v, want a refusal", err)
+	}
+}
