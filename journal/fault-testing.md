@@ -171,7 +171,8 @@ within 25 s of the faults. The 24 machines had no liars, overload, clock jumps o
 The sender's handling of lagging holders, the roll call, record reads, the lot store's I/O and fetching were then rewritten. A model
 that wrote none of that read the changes, closed the gaps above, and checked again. b2bd0d3 passed on one machine
 and on 26. A change to the sender's pacing followed, so both were repeated with new seeds at 3358580. That passed on 26 machines, and
-broke `hang` in one run of 60 on one. [The docs](../docs/promises.md#the-last-check) have its counts.
+broke `hang` in one run of 60 on one (finding 3). After the fix, another model repeated both with new seeds at 889b8e6, and both passed.
+[The docs](../docs/promises.md#the-last-check) have those counts.
 
 ### The gaps, and what closed them
 
@@ -197,11 +198,14 @@ The new rules can fail on made-up histories, in the checker's tests. No build wa
    answer. So the rule asked for what no recipient can know. It stood until the model that led the work had ruled on it, and that one reviewed the change.
    In just that case the receive now gets a timeout, and must exit with 75, name the holder and leave no file. Exit 75 of any other
    receive, which a ruined delivery used to excuse, is now a violation. In 11 runs of a lab bent towards the case, it timed out twice, rightly.
-   No seed of the later batches needed the exception.
-3. **Open: bug 3 is back for a holder that garbles** (seed 14011). Every copy was damaged, and one holder flipped a bit in its answers,
+   Of the later batches, only seed 15015 needed the exception.
+3. **Bug 3 came back for a holder that garbles** (seed 14011). Every copy was damaged, and one holder flipped a bit in its answers,
    also in its refusals: "tnknown: the relay does not have it". Some of its answers showed as "can't be reached", and since the fix of
    finding 1 such a holder is always waited for. So `receive` was still waiting after 90 s. That cause is read from the messages and the code.
-   The fetching code was the same at b2bd0d3, whose 60 seeds did not meet the case. Counting garbled answers as refusals would not close it, as a liar can also stay silent.
+   The fetching code was the same at b2bd0d3, whose 60 seeds did not meet the case.
+   Fixed in 889b8e6: a garbled refusal is now an answer. Seed 14011 then ran three times and broke no rule, and each time `receive` exited with 4.
+   Only one of the three met the case, with the garbling relay among the piece's holders. It reported the loss after 36 s, and the other two after 3 s.
+   A liar that stays silent is still waited for, since it can't be told from a paused holder.
 
 Read and not shown:
 
@@ -228,9 +232,14 @@ the writing off of a lagging holder's rows fails nothing.
 | 13900: 21 nodes on one machine upgraded one at a time under load, with old and new clients; 80 sends | b2bd0d3 | 1 | none |
 | 14000 to 14059 | 3358580 | 60 | `hang`, in 14011 |
 | 14501, on 26 machines | 3358580 | 1 | none |
+| 14011 again, to test the fix; not in the docs' counts | 889b8e6 | 3 | none |
+| 15000 to 15059 | 889b8e6 | 60 | none |
+| 15501, on 26 machines | 889b8e6 | 1 | none |
 
 The relay's unexplained exit did not come back. On the 26 machines, `unmended` passed with little to spare: the last delivery was
-whole after 150 s and 156 s of asking in the two runs, and the limit is 180 s. A lot that is one copy short waits two minutes for its holder by design.
+whole after 150 s, 156 s and 139 s of asking in the three runs, and the limit is 180 s. A lot that is one copy short waits two minutes for its holder by design.
 
 One mistake: a rehearsal of the rolling upgrade restarted two relays 0.3 s after killing them, before the old processes had ended.
 The new ones rightly refused the locked folder, which counted as `crash`. The script now waits.
+
+The fault plan of 14501 had not been saved. For 15501 its times were rebuilt from the nodes' records, and the partitions' sides were chosen anew.
