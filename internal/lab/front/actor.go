@@ -1,0 +1,69 @@
+package front
+
+import (
+	"context"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/wire"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/home"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
+)
+
+// An Actor says whatever one member's key allows, whatever the protocol's rules.
+type Actor struct {
+	Key     *identity.Key
+	Network *network.Network
+	Member  network.Membership
+	Records *quorum.Client
+
+	client *transport.Client
+}
+
+// AsUser returns the actor of the user whose home is dir.
+func AsUser(dir string) (*Actor, error) {
+	h, err := home.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	return newActor(h.Key, h.Network, h.Member)
+}
+
+// AsRelay returns the actor of the relay in dir, which may be running.
+func AsRelay(dir string) (*Actor, error) {
+	node, err := nodedir.Inspect(dir)
+	if err != nil {
+		return nil, err
+	}
+	return newActor(node.Key, node.Network, node.Relay.Member)
+}
+
+func newActor(key *identity.Key, net *network.Network, member network.Membership) (*Actor, error) {
+	if net == nil || !net.Private {
+		return nil, fault.Usage.Errorf("lies are for private test networks only")
+	}
+	client := transport.NewClient(key, &transport.Link{})
+	return &Actor{Key: key, Network: net, Member: member, Records: quorum.New(net, key, client), client: client}, nil
+}
+
+// Close drops the actor's idle connections.
+func (a *Actor) Close() { a.client.Close() }
+
+// Sign signs body with the actor's key.
+func (a *Actor) Sign(body signed.Body) signed.Message { return signed.Sign(a.Key, a.Network.ID, body) }
+
+// Roster returns the relays that are up.
+func (a *Actor) Roster(ctx context.Context) (*roster.Roster, error) {
+	return follow.Fetch(ctx, a.Network, a.client, "")
+}
+
+// Ask makes one call as a.
+func Ask[Request, Reply any](ctx context.Context, a *Actor, peer network.Peer, call wire.Call[Request, Reply], request Request) (Reply, error) {
+	return transport.Do(ctx, a.client, peer, call, request)
+}
