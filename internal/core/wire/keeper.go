@@ -14,12 +14,12 @@ import (
 // The calls that a relay serves as a keeper.
 var (
 	// Announce is a holder's. It brings the holder's own records.
-	Announce = Call[AnnounceRequest, AnnounceReply]{"/v1/announce", 4 << 20, 1 << 20}
+	Announce = Call[AnnounceRequest, AnnounceReply]{"/v2/announce", 4 << 20, 1 << 20}
 	// Publish is the sender's. It brings a whole roll call, which fills the keeper up.
-	Publish = Call[PublishRequest, None]{"/v1/publish", 8 << 20, 1 << 10}
+	Publish = Call[PublishRequest, None]{"/v2/publish", 8 << 20, 1 << 10}
 	// Lookup is for the sender, its recipients and relays. A keeper that has not
 	// filled up refuses with [Unavailable].
-	Lookup = Call[LookupRequest, LookupReply]{"/v1/lookup", 256 << 10, 16 << 20}
+	Lookup = Call[LookupRequest, LookupReply]{"/v2/lookup", 256 << 10, 16 << 20}
 )
 
 // MaxAnnouncements bounds one [AnnounceRequest].

@@ -4,9 +4,9 @@ import "baton/internal/core/identity"
 
 // The calls of a relay's operator, who proves the relay's own key.
 var (
-	Status = Call[None, RelayStatus]{"/v1/status", 16, 16 << 10}
+	Status = Call[None, RelayStatus]{"/v2/status", 16, 16 << 10}
 	// Drain starts a drain, if none is running.
-	Drain = Call[None, RelayStatus]{"/v1/drain", 16, 16 << 10}
+	Drain = Call[None, RelayStatus]{"/v2/drain", 16, 16 << 10}
 )
 
 // A RelayStatus is a relay's account of itself. Sizes are in bytes.

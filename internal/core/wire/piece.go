@@ -9,11 +9,11 @@ import (
 )
 
 // PiecePattern is the route of [PiecePath].
-const PiecePattern = "/v1/piece/{delivery}/{lot}/{row}"
+const PiecePattern = "/v2/piece/{delivery}/{lot}/{row}"
 
 // PiecePath returns where a piece is put and got. The body is the sealed piece.
 func PiecePath(id delivery.ID, lot, row int) string {
-	return fmt.Sprintf("/v1/piece/%s/%d/%d", id, lot, row)
+	return fmt.Sprintf("/v2/piece/%s/%d/%d", id, lot, row)
 }
 
 // PieceHeader is the HTTP header that carries, in base64, the [PutPiece] or

@@ -14,29 +14,29 @@ import (
 var (
 	// RecordAdmit asks for a vote on an offer. Once it is admitted, the call is
 	// the sender's sign of life.
-	RecordAdmit = Call[AdmitRequest, Votes]{"/v1/record/admit", 8 << 10, 4 << 10}
+	RecordAdmit = Call[AdmitRequest, Votes]{"/v2/record/admit", 8 << 10, 4 << 10}
 	// RecordVote asks for votes on the sender's later statements.
-	RecordVote = Call[VoteRequest, Votes]{"/v1/record/vote", record.MaxProofBytes, 64 << 10}
+	RecordVote = Call[VoteRequest, Votes]{"/v2/record/vote", record.MaxProofBytes, 64 << 10}
 	// RecordWrite stores entries.
-	RecordWrite = Call[WriteRequest, WriteReply]{"/v1/record/write", record.MaxProofBytes, 4 << 10}
+	RecordWrite = Call[WriteRequest, WriteReply]{"/v2/record/write", record.MaxProofBytes, 4 << 10}
 	// RecordView asks for one node's set. A stranger is shown an empty one.
-	RecordView = Call[ReadRequest, ViewReply]{"/v1/record/view", 1 << 10, record.MaxProofBytes}
+	RecordView = Call[ReadRequest, ViewReply]{"/v2/record/view", 1 << 10, record.MaxProofBytes}
 	// RecordViews asks for one node's brief views of several deliveries.
-	RecordViews = Call[ViewsRequest, ViewsReply]{"/v1/record/views", 16 << 10, record.MaxProofBytes}
+	RecordViews = Call[ViewsRequest, ViewsReply]{"/v2/record/views", 16 << 10, record.MaxProofBytes}
 	// RecordRead asks one node to read from a quorum.
-	RecordRead = Call[ReadRequest, record.Answer]{"/v1/record/read", 1 << 10, record.MaxProofBytes}
+	RecordRead = Call[ReadRequest, record.Answer]{"/v2/record/read", 1 << 10, record.MaxProofBytes}
 	// RecordAttachment asks for an attachment.
-	RecordAttachment = Call[AttachmentRequest, Attachment]{"/v1/record/attachment", 1 << 10, record.MaxAttachmentBytes + 1<<10}
+	RecordAttachment = Call[AttachmentRequest, Attachment]{"/v2/record/attachment", 1 << 10, record.MaxAttachmentBytes + 1<<10}
 	// RecordList asks for a page of the caller's deliveries.
-	RecordList = Call[ListRequest, ListReply]{"/v1/record/list", 1 << 10, record.MaxProofBytes}
+	RecordList = Call[ListRequest, ListReply]{"/v2/record/list", 1 << 10, record.MaxProofBytes}
 	// RecordReleases asks which of some deliveries have ended.
-	RecordReleases = Call[ReleasesRequest, ReleasesReply]{"/v1/record/releases", 64 << 10, 8 << 20}
+	RecordReleases = Call[ReleasesRequest, ReleasesReply]{"/v2/record/releases", 64 << 10, 8 << 20}
 	// RecordJoin asks for a vote to spend an invite on the caller.
-	RecordJoin = Call[record.Member, Votes]{"/v1/record/join", 8 << 10, 4 << 10}
+	RecordJoin = Call[record.Member, Votes]{"/v2/record/join", 8 << 10, 4 << 10}
 	// RecordStanding stores a member or a withdrawal.
-	RecordStanding = Call[record.Standing, None]{"/v1/record/standing", 32 << 10, 1 << 10}
+	RecordStanding = Call[record.Standing, None]{"/v2/record/standing", 32 << 10, 1 << 10}
 	// RecordKey asks for a member's public keys.
-	RecordKey = Call[KeyRequest, KeyReply]{"/v1/record/key", 1 << 10, 4 << 10}
+	RecordKey = Call[KeyRequest, KeyReply]{"/v2/record/key", 1 << 10, 4 << 10}
 )
 
 // The codes that only record nodes give.

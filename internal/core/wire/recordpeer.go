@@ -12,15 +12,15 @@ import (
 // is starting.
 var (
 	// RecordRelease asks whether a release is due, or for the vote. [Busy] means that it is not.
-	RecordRelease = Call[ReleaseRequest, Votes]{"/v1/record/release", 1 << 10, 4 << 10}
+	RecordRelease = Call[ReleaseRequest, Votes]{"/v2/record/release", 1 << 10, 4 << 10}
 	// MergeSums finds the shelves on which two nodes differ.
-	MergeSums = Call[SumsRequest, SumsReply]{"/v1/merge/sums", 4 << 10, 4 << 20}
+	MergeSums = Call[SumsRequest, SumsReply]{"/v2/merge/sums", 4 << 10, 4 << 20}
 	// MergeIndex lists shelves.
-	MergeIndex = Call[IndexRequest, IndexReply]{"/v1/merge/index", 32 << 10, 1 << 20}
+	MergeIndex = Call[IndexRequest, IndexReply]{"/v2/merge/index", 32 << 10, 1 << 20}
 	// MergeItems fetches the first of some items, as many as make a reply.
-	MergeItems = Call[ItemsRequest, ItemsReply]{"/v1/merge/items", 16 << 10, 2 * record.MaxProofBytes}
+	MergeItems = Call[ItemsRequest, ItemsReply]{"/v2/merge/items", 16 << 10, 2 * record.MaxProofBytes}
 	// MergeAttachments fetches the first of some attachments, as many as make a reply.
-	MergeAttachments = Call[AttachmentsRequest, AttachmentsReply]{"/v1/merge/attachments", 64 << 10, 2 * record.MaxAttachmentBytes}
+	MergeAttachments = Call[AttachmentsRequest, AttachmentsReply]{"/v2/merge/attachments", 64 << 10, 2 * record.MaxAttachmentBytes}
 )
 
 // A node's items, which are deliveries and invites, stand on shelves by the

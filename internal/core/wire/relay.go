@@ -17,13 +17,13 @@ import (
 var (
 	// Hold is the sender's. It reserves lots, which the relay then fills from the
 	// sender and from its peers. Repeating it replaces a lot's peers.
-	Hold = Call[HoldRequest, HoldReply]{"/v1/hold", 4 << 20, 1 << 20}
+	Hold = Call[HoldRequest, HoldReply]{"/v2/hold", 4 << 20, 1 << 20}
 	// Haves is a long poll for have-lists, by the sender and by fellow holders.
-	Haves = Call[HavesRequest, HavesReply]{"/v1/haves", 256 << 10, 1 << 20}
+	Haves = Call[HavesRequest, HavesReply]{"/v2/haves", 256 << 10, 1 << 20}
 	// Custody is a probe, an audit and a roll call.
-	Custody = Call[CustodyRequest, CustodyReply]{"/v1/custody", 4 << 10, 1 << 20}
+	Custody = Call[CustodyRequest, CustodyReply]{"/v2/custody", 4 << 10, 1 << 20}
 	// Mend is a keeper's request to become a holder of lots that are short.
-	Mend = Call[MendRequest, HoldReply]{"/v1/mend", 1 << 20, 1 << 20}
+	Mend = Call[MendRequest, HoldReply]{"/v2/mend", 1 << 20, 1 << 20}
 )
 
 // The limits of the lists below.

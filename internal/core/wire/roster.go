@@ -12,11 +12,11 @@ import (
 // The calls that keep the roster.
 var (
 	// CheckIn puts a relay in a record node's view, or changes its entry.
-	CheckIn = Call[CheckInRequest, None]{"/v1/roster/check-in", 4 << 10, 64}
+	CheckIn = Call[CheckInRequest, None]{"/v2/roster/check-in", 4 << 10, 64}
 	// Watch asks a record node what changed in its view. A relay's is also its sign of life.
-	Watch = Call[WatchRequest, WatchReply]{"/v1/roster/watch", 1 << 10, 24 << 20}
+	Watch = Call[WatchRequest, WatchReply]{"/v2/roster/watch", 1 << 10, 24 << 20}
 	// DialBack is served by a relay. It shows that the relay can be called.
-	DialBack = Call[None, roster.Boot]{"/v1/roster/dial-back", 64, 64}
+	DialBack = Call[None, roster.Boot]{"/v2/roster/dial-back", 64, 64}
 )
 
 // Unreachable refuses a check-in whose address failed the dial-back.

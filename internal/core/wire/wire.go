@@ -45,6 +45,12 @@ type Refusal struct {
 	Release    statement.Release `cbor:",omitempty"`
 }
 
+// FormerPrefix starts the paths that programs of the first version call.
+const FormerPrefix = "/v1/"
+
+// Outdated answers them. They take it for an outage, so they wait and delete nothing.
+var Outdated = Unavailable.Refuse("this network runs a newer baton: upgrade yours, and run the same command again")
+
 // Refuse returns a refusal with this code.
 func (c Code) Refuse(reason string) *Refusal { return &Refusal{Code: c, Reason: reason} }
 

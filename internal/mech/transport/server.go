@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/net/netutil"
 
 	"baton/internal/core/identity"
+	"baton/internal/core/wire"
 )
 
 // headerTimeout bounds a handshake and a request's headers.
@@ -40,7 +42,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	crowd := newCrowd(s.MaxConns, s.Share)
 	crowd.idle = s.MaxIdle
 	server := &http.Server{
-		Handler:           s.Handler,
+		Handler:           sameVersion(s.Handler),
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout + headerTimeout, // so that the client closes first
 		MaxHeaderBytes:    8 << 10,
@@ -62,6 +64,17 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		return nil
 	}
 	return err
+}
+
+// sameVersion tells a program of the first version why it is not served.
+func sameVersion(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, wire.FormerPrefix) {
+			Refuse(w, wire.Outdated)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 type connKey struct{}
