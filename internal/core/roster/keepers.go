@@ -28,14 +28,14 @@ func (r *Roster) Keepers(id delivery.ID) []Relay {
 }
 
 // Ranked returns the n usable relays of different volunteers that rank highest
-// for a delivery, best first. A draining relay is never among them.
+// for a delivery, best first. All of them count.
 func (r *Roster) Ranked(id delivery.ID, n int, usable func(Relay) bool) []Relay {
 	best := make([]Relay, 0, n+1)
 	worse := func(a Relay, rank uint64) int { return cmp.Compare(rank, Rank(id, a.Serial)) }
 	for i := range r.relays {
 		relay := &r.relays[i]
 		rank := Rank(id, relay.Serial)
-		if len(best) == n && worse(best[n-1], rank) <= 0 || relay.Draining || !usable(*relay) {
+		if len(best) == n && worse(best[n-1], rank) <= 0 || !relay.Counts() || !usable(*relay) {
 			continue
 		}
 		at, _ := slices.BinarySearchFunc(best, rank, worse)

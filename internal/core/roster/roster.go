@@ -25,8 +25,15 @@ type Relay struct {
 	Capacity  int64 // bytes that it offers
 	Free      int64 // of those, roughly; 0 while it can't write
 	Uplink    int64 // declared, in bytes a second
-	Draining  bool  // it serves, but takes no lots and counts as no copy
+	Draining  bool  // its volunteer is taking it out of service
+	RankKey   RankKey
+	// OutOfReach says that it has no address of the family that all recipients can call.
+	OutOfReach bool
 }
+
+// Counts reports whether r's copies count. A relay whose copies don't still
+// serves what it holds, but takes no lots and keeps no delivery.
+func (r Relay) Counts() bool { return !r.Draining && !r.OutOfReach }
 
 // Peer returns what is needed to call r.
 func (r Relay) Peer() network.Peer { return network.Peer{ID: r.ID, Addr: r.Addr} }

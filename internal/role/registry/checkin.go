@@ -55,6 +55,7 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 		ID: from, Serial: invite.Serial, Volunteer: invite.Volunteer, Region: invite.Region, Boot: request.Boot,
 		Capacity: capacity, Free: min(max(request.Free, 0), capacity),
 		Uplink: min(max(request.Uplink, 0), maxDeclaredBytes), Draining: request.Draining,
+		RankKey: roster.NameRankKey(invite.Volunteer),
 	}
 	source := sourceOf(ctx)
 	if done, err := s.beginCheckIn(entry, request, source); done {
