@@ -34,7 +34,7 @@ func TestGoldenVectors(t *testing.T) {
 	key := crypt.PackageKey(sender, digest.Hash{3})
 	g := geometry.Geometry{ListingBytes: 7, ContentBytes: 4096, PieceBytes: 4096, Data: 2, Parity: 1, StripeRows: 1}
 	offer := signed.Sign(sender, network, statement.Offer{
-		Salt: digest.Hash{3}, Geometry: g, Copies: 3, PackageKey: key.Commitment(), ListingKey: key.Listing().Commitment(),
+		Format: statement.Format1, Salt: digest.Hash{3}, Geometry: g, Copies: 3, PackageKey: key.Commitment(), ListingKey: key.Listing().Commitment(),
 	})
 	id := delivery.ID(offer.Hash())
 	line("offer", codec.Encode(offer))

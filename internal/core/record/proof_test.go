@@ -51,7 +51,7 @@ func (s scene) answer(t testing.TB) (*record.Answer, *record.Record) {
 }
 
 func TestGoldenVectors(t *testing.T) {
-	s := newScene(5, statement.Offer{})
+	s := newScene(5, statement.Offer{Format: statement.Format1})
 	_, r := s.answer(t)
 	golden(t, "delivered.proof", r.Proof())
 	if got, err := record.VerifyProof(r.Proof(), s.Net); err != nil || got.State != record.Delivered || got.Seal.Root != s.Root || !bytes.Equal(got.Proof(), r.Proof()) {

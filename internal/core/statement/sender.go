@@ -10,9 +10,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
-	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/signed"
 )
 
@@ -24,21 +22,6 @@ const (
 
 // AttachmentHash returns the hash by which a statement names an attachment.
 func AttachmentHash(attachment []byte) digest.Hash { return digest.Sum("attachment", attachment) }
-
-// An Offer opens a delivery, and its hash is the delivery's id. It takes
-// effect with a quorum of votes.
-type Offer struct {
-	_          struct{}    `cbor:",toarray"`
-	Salt       digest.Hash // random; the package key derives from it and the sender's secret
-	Geometry   geometry.Geometry
-	Copies     int
-	PackageKey digest.Hash   // commitment
-	ListingKey digest.Hash   // commitment
-	Expires    time.Duration // from the handoff; 0 is never
-	Keep       time.Duration // after the last recipient signs
-	Time       int64         // Unix milliseconds by the author's clock, here and below: shown, never trusted
-	Member     network.Membership
-}
 
 // Recipients names recipients, the first ones or added ones. It takes effect
 // with a quorum of votes.
@@ -109,9 +92,6 @@ type Cancel struct {
 	Seq      int
 	Time     int64
 }
-
-// Kind implements [signed.Body].
-func (Offer) Kind() signed.Kind { return "offer" }
 
 // Kind implements [signed.Body].
 func (Recipients) Kind() signed.Kind { return "recipients" }

@@ -47,6 +47,8 @@ func (n *node) admit(ctx context.Context, from identity.ID, request wire.AdmitRe
 		return wire.Votes{}, nil
 	case b.Set.Len() > 0:
 		err = n.heartbeat(ctx, b.Set.Record(), invite)
+	case offer.Format == statement.Format1:
+		err = wire.Forbidden.Refuse("new offers of format 1 are no longer admitted; send again, which makes one of format 2")
 	default:
 		if err = n.claim(ctx, invite.Serial, from); err == nil {
 			err = n.consider(id, offer, invite)

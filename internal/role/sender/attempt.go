@@ -32,7 +32,7 @@ func (s *send) offer() error {
 		return err
 	}
 	offer := statement.Offer{
-		Geometry: g, Copies: s.Copies, Expires: s.Expires, Keep: s.Keep,
+		Format: statement.Format2, Geometry: g, Copies: s.Copies, Expires: s.Expires, Keep: s.Keep,
 		Time: time.Now().UnixMilli(), Member: s.Home.Member,
 	}
 	rand.Read(offer.Salt[:])
@@ -68,6 +68,9 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	if known != nil && (known.State == record.Cancelled || known.State == record.Expired) {
 		s.Progress.Warn("the earlier attempt " + known.ID.Short() + " has ended (" + string(known.State) + "); starting a new delivery")
 		return Result{}, errStartAnew
+	}
+	if offer, _ := signed.Decode[statement.Offer](s.attempt.Offer); known == nil && offer.Format == statement.Format1 {
+		return Result{}, errStartAnew // it was not admitted, and no longer can be
 	}
 	e, err := s.newEncoder()
 	if err == nil {
