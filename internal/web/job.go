@@ -26,6 +26,8 @@ type job struct {
 	Limit   int64       `json:"limit"`
 	Send    *sendJob    `json:"send,omitempty"`
 	Receive *receiveJob `json:"receive,omitempty"`
+
+	begun string // the delivery of an earlier run, if any
 }
 
 type sendJob struct {
@@ -54,6 +56,11 @@ func (j job) run(ctx context.Context, h *home.Home, tracker *progress.Tracker) (
 	user := account.New(h, transport.NewLink(j.Limit, j.Limit), tracker)
 	defer user.Close()
 	if s := j.Send; s != nil {
+		if ended, err := ending(ctx, user, j.begun); err != nil {
+			return outcome{}, err
+		} else if ended != nil {
+			return *ended, nil
+		}
 		sent, err := user.Send(ctx, sender.Options{
 			Path: string(j.Path), Title: s.Title, Note: s.Note, To: s.To, Copies: s.Copies, Expires: s.Expires, Keep: s.Keep,
 		})

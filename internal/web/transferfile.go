@@ -47,7 +47,7 @@ func (f transferFile) read() (list []*transfer, err error) {
 		return nil, err
 	}
 	if slices.ContainsFunc(list, func(t *transfer) bool {
-		return t == nil || t.State != done && (t.Job.Send == nil) == (t.Job.Receive == nil)
+		return t == nil || !t.State.final() && (t.Job.Send == nil) == (t.Job.Receive == nil)
 	}) {
 		return nil, errors.New("a transfer is damaged")
 	}

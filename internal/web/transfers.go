@@ -3,7 +3,7 @@ package web
 import (
 	"context"
 	"encoding/json"
-	"reflect"
+	"errors"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -33,7 +33,11 @@ const (
 	stopped state = "stopped"
 	failed  state = "failed"
 	done    state = "done"
+	// A send whose delivery was cancelled can't be resumed.
+	cancelled state = "cancelled"
 )
+
+func (s state) final() bool { return s == done || s == cancelled }
 
 // A transfer is a job and where it stands.
 type transfer struct {
@@ -127,10 +131,12 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 	t.tracker = progress.New(func(message string) { ts.warn(t, message) })
 	ts.announce()
 	j, tracker := t.Job, t.tracker
+	j.begun = t.Delivery
 	return func() {
 		result, err := ts.work(ctx, j, tracker)
 		_ = ts.update(func() (*transfer, error) {
 			t.finish(result, err, ctx.Err() != nil)
+			ts.absorb(t)
 			return t, nil
 		})
 		debug.FreeOSMemory() // the page may now idle for days
@@ -144,6 +150,8 @@ func (t *transfer) finish(result outcome, err error, cut bool) {
 	switch {
 	case err == nil:
 		t.State, t.Outcome, t.Job = done, &result, job{}
+	case errors.Is(err, errCancelled):
+		t.State, t.Job = cancelled, job{}
 	case cut:
 		t.State = stopped
 	default:
@@ -151,7 +159,7 @@ func (t *transfer) finish(result outcome, err error, cut bool) {
 	}
 }
 
-// add queues a job. One that is in the list and not done is resumed instead.
+// add queues a job. It takes the row of an unfinished one that does the same work.
 func (ts *transfers) add(j job, heading string) (added transferView, err error) {
 	err = ts.update(func() (*transfer, error) {
 		t, err := ts.entry(j, heading)
@@ -165,11 +173,15 @@ func (ts *transfers) add(j job, heading string) (added transferView, err error) 
 }
 
 func (ts *transfers) entry(j job, heading string) (*transfer, error) {
-	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return reflect.DeepEqual(t.Job, j) }); i >= 0 {
-		return ts.list[i], nil
+	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return sameWork(t.Job, j) }); i >= 0 {
+		t := ts.list[i]
+		if t.Job = j; t.Sending && t.State != running {
+			t.Delivery = "" // the user asks anew, whatever became of it
+		}
+		return t, nil
 	}
 	if len(ts.list) >= maxTransfers {
-		oldest := slices.IndexFunc(ts.list, func(t *transfer) bool { return t.State == done })
+		oldest := slices.IndexFunc(ts.list, func(t *transfer) bool { return t.State.final() })
 		if oldest < 0 {
 			return nil, fault.Later.Errorf("%d transfers are unfinished, which is the most that the list holds", maxTransfers)
 		}

@@ -38,14 +38,14 @@ func TestTransfersTakeTurnsAndOutliveTheProgram(t *testing.T) {
 		ends := []chan error{make(chan error), make(chan error), make(chan error), make(chan error), make(chan error)}
 		ts.slots, ts.work = 2, func(ctx context.Context, j job, _ *progress.Tracker) (outcome, error) {
 			select {
-			case err := <-ends[j.Limit]:
+			case err := <-ends[j.Send.Copies]:
 				return outcome{}, err
 			case <-ctx.Done():
 				return outcome{}, ctx.Err()
 			}
 		}
 		add := func(i int) {
-			_, err := ts.add(job{Path: []byte("/\xff"), Limit: int64(i), Send: &sendJob{}}, fmt.Sprint(i))
+			_, err := ts.add(job{Path: []byte("/\xff"), Send: &sendJob{Copies: i}}, fmt.Sprint(i))
 			must(err)
 		}
 		ctx, stop := context.WithCancel(t.Context())

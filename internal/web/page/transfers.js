@@ -45,16 +45,18 @@ function summary(t) {
     return parts(sentence(t.phase || "starting"), amount, moving && `${size(t.rate)}/s`,
       moving && t.total > t.done && `${duration((t.total - t.done) / t.rate)} left`, t.waiting && `waiting: ${t.waiting}`);
   }
+  if (t.state === "cancelled") return "This delivery was cancelled. To send these files after all, make a new one.";
   if (t.state !== "done") return parts(amount, "Resuming keeps what was done");
   if (t.sending) return `Handed off ${size(t.outcome.bytes)}. It is safe to go offline.`;
   return `Verified ${size(t.outcome.bytes)}. ${t.outcome.partial ? "That is only a part, so you have not signed for it." : "Your receipt is on record."}`;
 }
 
-const badges = { queued: ["quiet", "Queued"], stopped: ["warn", "Stopped"], failed: ["bad", "Failed"], done: ["good", "Done"] };
+const badges = { queued: ["quiet", "Queued"], stopped: ["warn", "Stopped"], failed: ["bad", "Failed"], done: ["good", "Done"], cancelled: ["quiet", "Cancelled"] };
 
 function build(t) {
   const act = (label, action, key) => button(".small", label, () => post(`transfers/${t.number}/${action}`).catch((error) => toast(error.message)), { "data-key": key });
   const active = t.state === "running" || t.state === "queued";
+  const unfinished = t.state !== "done" && t.state !== "cancelled";
   const title = h("bdi", t.heading);
   return [
     h(".disc", icon(t.sending ? "up" : "down")),
@@ -62,11 +64,11 @@ function build(t) {
       h(".line", h("strong", t.delivery ? h("a", { href: `#/${t.sending ? "sent" : "inbox"}/${t.delivery}`, "data-key": "link" }, title) : title),
         badges[t.state] && badge(...badges[t.state])),
       h("small", `${t.sending ? "From" : "To"} ${t.outcome?.path ?? t.place}`),
-      t.state !== "done" && h("progress", { max: 1, "aria-label": "Progress" }),
+      unfinished && h("progress", { max: 1, "aria-label": "Progress" }),
       h("p.summary"),
       t.problem && problem(t.problem),
       t.warnings && h("details.warnings", h("summary", count(t.warnings.length, "warning")), h("ul", t.warnings.map((w) => h("li", w))))),
-    h(".tools", active ? act("Stop", "stop", "steer") : [t.state !== "done" && act("Resume", "resume", "steer"), act("Remove", "remove", "remove")]),
+    h(".tools", active ? act("Stop", "stop", "steer") : [unfinished && act("Resume", "resume", "steer"), act("Remove", "remove", "remove")]),
   ];
 }
 

@@ -1,0 +1,84 @@
+package page
+
+import (
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
+)
+
+// An upload is one browser that sends one folder to bob, on its own cluster.
+type upload struct {
+	*tab
+	alice, bob *cluster.User
+	source     string
+}
+
+func newUpload(t *testing.T) upload {
+	t.Parallel()
+	u := upload{tab: openBrowser(t)}
+	c := ct.Start(t, cluster.Options{Relays: 3})
+	u.alice, u.bob = c.User("alice"), c.User("bob")
+	u.source, _ = ct.Package(t, 3, 20e6, 1)
+	u.open(startUI(t, u.alice).link(t))
+	return u
+}
+
+func (u upload) begin(limit string) {
+	u.click("New delivery")
+	u.fill("File or folder to send", u.source)
+	u.fill("limit", limit)
+	u.click("bob")
+	u.click("Send")
+}
+
+// stopMidway leaves an unfinished upload, and returns its delivery.
+func (u upload) stopMidway() string {
+	u.begin("500kB")
+	u.until(`document.querySelector(".transfer progress")?.value > 0`)
+	u.click("Stop")
+	u.see("Stopped")
+	return u.only().Delivery
+}
+
+func (u upload) only() cluster.Status {
+	u.t.Helper()
+	sent := ct.Must(u.alice.Sent(u.t.Context()))(u.t)
+	ct.Check(u.t, ct.Want("the number of deliveries", len(sent), 1))
+	return sent[0]
+}
+
+func (u upload) settle() {
+	u.until(`!document.querySelector(".transfer:is([data-state=stopped], [data-state=queued], [data-state=running])")`)
+}
+
+func TestACancelledUploadStaysCancelled(t *testing.T) {
+	u := newUpload(t)
+	ct.Check(t, u.alice.Run(t.Context(), "cancel", u.stopMidway()).Err())
+	u.click("Resume")
+	u.settle()
+	ct.Check(t, ct.Want("its state", u.only().State, "cancelled"))
+	u.see("Cancelled")
+	u.until(`!document.body.innerText.includes("Resume")`)
+}
+
+func TestASendAtAnotherSpeedTakesOverItsRow(t *testing.T) {
+	u := newUpload(t)
+	begun := u.stopMidway()
+	u.begin("")
+	u.see("It is safe to go offline")
+	u.click("Transfers")
+	ct.Check(t, ct.Want("the number of rows", eval[int](u.tab, `document.querySelectorAll(".transfer").length`), 1))
+	ct.Check(t, ct.Want("the delivery", u.only().Delivery, begun))
+}
+
+func TestResumeSendsNothingThatWasDeliveredMeanwhile(t *testing.T) {
+	u := newUpload(t)
+	begun := u.stopMidway()
+	ct.Must(u.alice.Send(t.Context(), u.source, "bob"))(t)
+	ct.Must(u.bob.Receive(t.Context(), begun, t.TempDir()))(t)
+	u.click("Resume")
+	u.settle()
+	u.see("It is safe to go offline")
+	ct.Check(t, ct.Want("the delivery", u.only().Delivery, begun))
+}
