@@ -60,7 +60,7 @@ restarted at any time.`,
 	flags.StringArrayVar(&w.from, "from", nil, "the trusted senders, `WHO`: contacts, ids or @groups")
 	flags.StringVar(&w.out, "out", "", "the folder `DIR` to write into; it is made if need be")
 	flags.Var((*units.Duration)(&w.every), "every", "look for deliveries this often")
-	flags.BoolVar(&w.once, "once", false, "receive what is there now and exit, with 0 only if all arrived")
+	flags.BoolVar(&w.once, "once", false, "receive what is there now and exit, with 0 only if all arrived and no hook failed")
 	flags.BoolVar(&w.hashList, "mhl", false, "write an ASC MHL hash list beside each delivery's folder")
 	w.add(w.cmd)
 	addLimitFlag(w.cmd)
@@ -107,7 +107,7 @@ func (w *watcher) run() error {
 		},
 	})
 	if w.once {
-		return cmp.Or(err, w.drain(user.Progress, outbox))
+		return cmp.Or(err, w.drain(user.Progress, outbox), outbox.Failure())
 	}
 	return err
 }

@@ -185,3 +185,12 @@ func TestAWaitingSenderIsToldOfEachEvent(t *testing.T) {
 	ct.Fails(t, s.try(s.alice, "status", ended.Delivery, "--wait", "--webhook", hook.URL), 1, "cancelled")
 	hook.await(t, ended.Delivery, "handed_off cancelled")
 }
+
+func TestAFailedIngestFailsASingleWatch(t *testing.T) {
+	s := newScene(t)
+	sent := s.send(s.file("reel", "take one"))
+	script := s.file("ingest.sh", "#!/bin/sh\n"+`[ "$BATON_EVENT" != received ]`)
+	args := line("watch", "--from", "alice", "--out", t.TempDir(), "--once", "--exec", script)
+	ct.Fails(t, s.try(s.bob, args...), 1, "not every event was taken", "the command failed")
+	s.wantState(sent.Delivery, s.bob, "complete")
+}

@@ -4,6 +4,7 @@
 package notify
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -52,8 +53,9 @@ type Outbox struct {
 	queues  []*queue
 	stop    func()
 
-	mu   sync.Mutex
-	last int64 // the highest number of a queued message
+	mu      sync.Mutex
+	last    int64 // the highest number of a queued message
+	failure error // the first with which a hook gave a message up
 }
 
 type queue struct {
@@ -142,6 +144,22 @@ func (o *Outbox) Drain(ctx context.Context) error {
 	return nil
 }
 
+// Failure returns an error if a hook has given up on a message since Open.
+func (o *Outbox) Failure() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.failure == nil {
+		return nil
+	}
+	return fault.Other.Errorf("not every event was taken: %w", o.failure)
+}
+
+func (o *Outbox) note(failure error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.failure = cmp.Or(o.failure, failure)
+}
+
 // pending returns the names of the queued messages, oldest first.
 func (q *queue) pending() (names []string) {
 	entries, _ := os.ReadDir(q.dir) // if it is gone, the next Post says so
@@ -161,6 +179,7 @@ func (o *Outbox) serve(ctx context.Context, q *queue) {
 			if err != nil && ctx.Err() != nil {
 				return
 			}
+			o.note(err) // before Drain can see the queue empty
 			if err = errors.Join(err, os.Remove(path)); err != nil {
 				o.tracker.Warn(err.Error())
 			}
