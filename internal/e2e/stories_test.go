@@ -30,6 +30,7 @@ const storyPatience = 2 * time.Minute
 //	exits CODE USER ARGS         the same, expecting CODE
 //	until REGEXP USER ARGS       repeat until standard output matches
 //	field VAR NAME               set $VAR from the last JSON result
+//	start VAR TEXT N             set $VAR to the first N characters of TEXT
 //	invite USER FLAGS            give USER an empty home, and set $INVITE
 //	random PATH SIZE             write a file of random bytes
 //	same PATH PATH               compare two trees, modes and times too
@@ -75,7 +76,7 @@ func storyCommands() map[string]func(*testscript.TestScript, bool, []string) {
 		define(user, func(s story, args []string) { s.exits(append([]string{"0", user}, args...)) })
 	}
 	for name, run := range map[string]func(story, []string){
-		"exits": story.exits, "until": story.until, "field": story.field, "invite": story.invite,
+		"exits": story.exits, "until": story.until, "field": story.field, "start": story.start, "invite": story.invite,
 		"random": story.random, "same": story.same, "crash": story.crash, "stored": story.stored,
 	} {
 		define(name, run)
@@ -125,6 +126,12 @@ func (s story) field(args []string) {
 		s.Fatalf("the result has no field %q", args[1])
 	}
 	s.Setenv(args[0], fmt.Sprint(value))
+}
+
+func (s story) start(args []string) {
+	n, err := strconv.Atoi(args[2])
+	s.Check(err)
+	s.Setenv(args[0], args[1][:n])
 }
 
 func (s story) invite(args []string) {
