@@ -2,10 +2,14 @@ package main
 
 import (
 	"encoding/json"
+	"go/ast"
+	"go/parser"
+	"go/token"
 	"io/fs"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -97,6 +101,82 @@ func TestBatonHoldsNoTestCode(t *testing.T) {
 	for _, dep := range baton.Deps {
 		if within(dep, "internal/lab") || dep == "testing" {
 			t.Errorf("baton contains %s", dep)
+		}
+	}
+}
+
+// parseAll returns the Go files below some paths, tests included.
+func parseAll(t *testing.T, roots ...string) map[string]*ast.File {
+	t.Helper()
+	files := map[string]*ast.File{}
+	for _, root := range roots {
+		err := filepath.WalkDir(filepath.Join("../..", root), func(path string, _ fs.DirEntry, err error) error {
+			if err == nil && filepath.Ext(path) == ".go" {
+				files[path], err = parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return files
+}
+
+// dataPathNames returns what package wire declares for holders and their pieces.
+func dataPathNames(t *testing.T) map[string]bool {
+	names := map[string]bool{}
+	for _, file := range parseAll(t, "internal/core/wire/relay.go", "internal/core/wire/piece.go") {
+		ast.Inspect(file, func(node ast.Node) bool {
+			switch node := node.(type) {
+			case *ast.FuncDecl:
+				names[node.Name.Name] = node.Recv == nil
+				return false
+			case *ast.TypeSpec:
+				names[node.Name.Name] = true
+			case *ast.ValueSpec:
+				for _, name := range node.Names {
+					names[name.Name] = true
+				}
+			}
+			return true
+		})
+	}
+	return names
+}
+
+// wireKnowledge returns the imports and names by which file knows how data travels.
+func wireKnowledge(file *ast.File, names map[string]bool) (found []string) {
+	carriers := []string{"internal/mech/transport", "internal/mech/holder", "internal/mech/swarm", "internal/mech/fetch"}
+	ast.Inspect(file, func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.ImportSpec:
+			path, _ := strconv.Unquote(node.Path.Value) // it was parsed
+			if slices.ContainsFunc(carriers, func(folder string) bool { return within(path, folder) }) {
+				found = append(found, path)
+			}
+		case *ast.SelectorExpr:
+			if from, ok := node.X.(*ast.Ident); ok && from.Name == "wire" && names[node.Sel.Name] {
+				found = append(found, "wire."+node.Sel.Name)
+			}
+		}
+		return true
+	})
+	return found
+}
+
+func TestLiesAndStoriesReachTheWireOnlyThroughTheFront(t *testing.T) {
+	names := dataPathNames(t)
+	var inFront []string
+	for _, file := range parseAll(t, "internal/lab/front") {
+		inFront = append(inFront, wireKnowledge(file, names)...)
+	}
+	if !slices.Contains(inFront, "wire.Hold") || !slices.Contains(inFront, "baton/internal/mech/transport") {
+		t.Fatalf("in the front itself the check finds only %q", inFront)
+	}
+	for path, file := range parseAll(t, "internal/lab/liar", "internal/lab/clustertest", "internal/e2e") {
+		if found := wireKnowledge(file, names); found != nil {
+			t.Errorf("%s uses %q, which is for internal/lab/front", path, found)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"testing"
 
 	"baton/internal/core/delivery"
@@ -14,8 +13,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
-	"baton/internal/mech/home"
-	"baton/internal/mech/transport"
+	"baton/internal/lab/front"
 )
 
 func TestNodesRefuseMalformedMessagesAndCarryOn(t *testing.T) {
@@ -23,8 +21,8 @@ func TestNodesRefuseMalformedMessagesAndCarryOn(t *testing.T) {
 	c := ct.Start(t, cluster.Options{Relays: 3})
 	source, want := ct.Package(t, 4, 2_000_000, 9)
 	sent := ct.Must(c.User("alice").Send(t.Context(), source, "bob"))(t)
-	client := transport.NewClient(ct.Must(home.Open(c.User("alice").Home))(t).Key, &transport.Link{})
-	defer client.Close()
+	alice := ct.Must(front.AsUser(c.User("alice").Home))(t)
+	defer alice.Close()
 
 	noise := make([]byte, 700)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
@@ -33,29 +31,15 @@ func TestNodesRefuseMalformedMessagesAndCarryOn(t *testing.T) {
 		"an endless array": {0x9b, 0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff},
 		"oversized":        make([]byte, 40<<20),
 	}
-	routes := map[string][][2]string{
-		"relay": {
-			{http.MethodPut, wire.PiecePath(ct.Must(delivery.ParseID(sent.Delivery))(t), 0, 1<<30)},
-			{http.MethodPost, wire.Hold.Path}, {http.MethodPost, wire.Haves.Path}, {http.MethodPost, wire.Custody.Path},
-			{http.MethodPost, wire.Mend.Path}, {http.MethodPost, wire.Announce.Path}, {http.MethodPost, wire.Publish.Path},
-			{http.MethodPost, wire.Lookup.Path},
-		},
-		"record": {
-			{http.MethodPost, wire.RecordAdmit.Path}, {http.MethodPost, wire.RecordVote.Path}, {http.MethodPost, wire.RecordWrite.Path},
-			{http.MethodPost, wire.RecordView.Path}, {http.MethodPost, wire.RecordJoin.Path}, {http.MethodPost, wire.CheckIn.Path},
-		},
-	}
+	inlets := map[string][]front.Inlet{"relay": front.RelayInlets(ct.Must(delivery.ParseID(sent.Delivery))(t)), "record": front.RecordInlets()}
 	for _, node := range c.Nodes() {
 		peer := network.Peer{ID: ct.Must(identity.ParseID(node.ID))(t), Addr: node.Addr}
-		for _, route := range routes[node.Role] {
+		for _, inlet := range inlets[node.Role] {
 			for name, body := range bodies {
-				reply, err := client.Send(ct.Must(transport.NewRequest(t.Context(), route[0], peer, route[1], bytes.NewReader(body)))(t))
-				if err == nil {
-					reply.Body.Close()
-				}
+				err := alice.SendRaw(t.Context(), peer, inlet, body)
 				// A node may hang up on an oversized message before its refusal is read.
 				if _, refused := errors.AsType[*wire.Refusal](err); !refused && (err == nil || name != "oversized") {
-					t.Errorf("%s answers a message to %s that is %s with %v", node.Name, route[1], name, err)
+					t.Errorf("%s answers a message to %s that is %s with %v", node.Name, inlet, name, err)
 				}
 			}
 		}

@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +18,6 @@ import (
 	"baton/internal/lab/front"
 	"baton/internal/lab/sample"
 	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
 )
 
 // A parcel is a delivery that waits for bob.
@@ -114,11 +112,11 @@ func TestReceiveResumesWithLittleFetchedTwice(t *testing.T) {
 	meddle := frontEveryNode(t, c)
 	p := sendParcel(t, c, 0, size)
 	var served atomic.Int64
-	count := meddler(func(_ *cluster.Node, w http.ResponseWriter, _ *http.Request, pass func(http.ResponseWriter)) {
-		pass(front.Rewriter{ResponseWriter: w, Rewrite: func(body []byte) (int, error) {
-			served.Add(int64(len(body)))
-			return w.Write(body)
-		}})
+	count := meddler(func(_ *cluster.Node, x *front.Exchange) {
+		x.PassThrough(func(data []byte, send func([]byte) error) error {
+			served.Add(int64(len(data)))
+			return send(data)
+		})
 	})
 	meddle.Store(&count)
 	first := p.start("--limit", "200MB")
@@ -168,20 +166,20 @@ func TestReceiveSurvivesAKillAtEveryRequest(t *testing.T) {
 func (p *parcel) killedAt(meddle *atomic.Pointer[meddler], request int32, takesEffect bool) bool {
 	var seen atomic.Int32
 	reached := make(chan struct{})
-	hold := meddler(func(_ *cluster.Node, w http.ResponseWriter, r *http.Request, pass func(http.ResponseWriter)) {
+	hold := meddler(func(_ *cluster.Node, x *front.Exchange) {
 		n := seen.Add(1) - 1
 		if n < request {
-			pass(w)
+			x.Pass()
 			return
 		}
 		if takesEffect {
-			pass(front.Rewriter{ResponseWriter: w, Rewrite: func(body []byte) (int, error) { return len(body), nil }})
+			x.PassThrough(func([]byte, func([]byte) error) error { return nil })
 		}
 		if n == request {
 			close(reached)
 		}
-		_ = progress.Sleep(r.Context(), time.Second)
-		panic(http.ErrAbortHandler)
+		_ = progress.Sleep(x.Context(), time.Second)
+		x.HangUp()
 	})
 	meddle.Store(&hold)
 	defer meddle.Store(nil)
@@ -226,24 +224,15 @@ func TestReceiveRebuildsLotsThatLostEveryCopy(t *testing.T) {
 	c := ct.Start(t, cluster.Options{})
 	meddle := frontEveryNode(t, c)
 	p := sendParcel(t, c, 10, 150_000_000)
-	hide := meddler(func(_ *cluster.Node, w http.ResponseWriter, r *http.Request, pass func(http.ResponseWriter)) {
-		if lot, _, ok := pieceAsked(r); ok && slices.Contains([]int{0, 1, 17, 40, 63, 65}, lot) {
-			transport.Refuse(w, wire.Unknown.Refuse("no such lot"))
+	hide := meddler(func(_ *cluster.Node, x *front.Exchange) {
+		if lot, _, ok := x.PieceAsked(); ok && slices.Contains([]int{0, 1, 17, 40, 63, 65}, lot) {
+			x.Refuse(wire.Unknown.Refuse("no such lot"))
 		} else {
-			pass(w)
+			x.Pass()
 		}
 	})
 	meddle.Store(&hide)
 	p.arrives()
-}
-
-func pieceAsked(r *http.Request) (lot, row int, ok bool) {
-	parts := strings.Split(r.URL.Path, "/")
-	if len(parts) != 6 || parts[2] != "piece" {
-		return 0, 0, false
-	}
-	_, err := fmt.Sscan(parts[4]+" "+parts[5], &lot, &row)
-	return lot, row, err == nil
 }
 
 func TestReceiveWaitsForHoldersThatAreAway(t *testing.T) {
@@ -272,25 +261,18 @@ func TestReceiveGetsOrNamesTheLastPiece(t *testing.T) {
 	lastLot, lastRow := g.Locate(g.Pieces() - 1)
 	trickler, liar := c.Relays()[0], c.Relays()[1]
 	var healthyIsGone atomic.Bool
-	spoil := meddler(func(node *cluster.Node, w http.ResponseWriter, r *http.Request, pass func(http.ResponseWriter)) {
-		lot, row, isPiece := pieceAsked(r)
+	spoil := meddler(func(node *cluster.Node, x *front.Exchange) {
+		lot, row, isPiece := x.PieceAsked()
 		last := isPiece && lot == lastLot && row == lastRow
 		switch {
 		case last && node == trickler:
-			pass(front.Rewriter{ResponseWriter: w, Rewrite: func(body []byte) (n int, err error) {
-				for ; n < len(body) && err == nil; n++ {
-					_, _ = w.Write(body[n : n+1])
-					_ = http.NewResponseController(w).Flush()
-					err = progress.Sleep(r.Context(), time.Second)
-				}
-				return n, err
-			}})
+			x.Drip(1, time.Second)
 		case last && node == liar:
-			pass(front.Rewriter{ResponseWriter: w, Rewrite: func(body []byte) (int, error) { return w.Write(make([]byte, len(body))) }})
+			x.PassThrough(func(data []byte, send func([]byte) error) error { return send(make([]byte, len(data))) })
 		case last && healthyIsGone.Load(), isPiece && g.Column(lot) >= g.Data:
-			transport.Refuse(w, wire.Unknown.Refuse("no such lot"))
+			x.Refuse(wire.Unknown.Refuse("no such lot"))
 		default:
-			pass(w)
+			x.Pass()
 		}
 	})
 	meddle.Store(&spoil)

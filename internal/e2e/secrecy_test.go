@@ -6,11 +6,9 @@ import (
 	"encoding/hex"
 	"io/fs"
 	"maps"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"baton/internal/core/crypt"
@@ -18,9 +16,9 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/front"
 	"baton/internal/lab/sample"
 	"baton/internal/mech/home"
-	"baton/internal/mech/transport"
 )
 
 func TestNodesNeverSeeSecrets(t *testing.T) {
@@ -77,7 +75,7 @@ func TestNodesNeverSeeSecrets(t *testing.T) {
 		t.Errorf("the search finds only %q in the sender's own files", found)
 	}
 	relay := c.Relays()[0]
-	leak(t, relay, sender, hidden)
+	leak(t, relay, alice, hidden)
 	for place, contents := range map[string][]byte{"disk": contentsOf(t, filepath.Join(relay.Dir, "leak")), "traffic": traffic.contents()} {
 		if found := hidden.in(contents); len(found) != len(hidden) {
 			t.Errorf("of %d secrets leaked into a relay's %s, the search finds only %q", len(hidden), place, found)
@@ -112,16 +110,13 @@ func (s secrets) in(data []byte) (found []string) {
 
 // leak does what baton must not: it puts every secret on a relay's disk, raw,
 // and sends it to the relay over TLS, in base64 at an odd offset.
-func leak(t *testing.T, relay *cluster.Node, as *identity.Key, hidden secrets) {
-	client := transport.NewClient(as, &transport.Link{})
-	defer client.Close()
+func leak(t *testing.T, relay *cluster.Node, as *cluster.User, hidden secrets) {
+	actor := ct.Must(front.AsUser(as.Home))(t)
+	defer actor.Close()
 	peer := network.Peer{ID: ct.Must(identity.ParseID(relay.ID))(t), Addr: relay.Addr}
 	all := bytes.Join(slices.Collect(maps.Values(hidden)), []byte("x"))
 	ct.Check(t, os.WriteFile(filepath.Join(relay.Dir, "leak"), all, 0o600))
-	request := ct.Must(transport.NewRequest(t.Context(), http.MethodPost, peer, "/leak", strings.NewReader(base64.StdEncoding.EncodeToString(all))))(t)
-	if reply, err := client.Send(request); err == nil {
-		reply.Body.Close()
-	}
+	_ = actor.SendRaw(t.Context(), peer, front.Nowhere, []byte(base64.StdEncoding.EncodeToString(all))) // it is heard, and refused
 }
 
 func diskContents(t *testing.T, c *cluster.Cluster) []byte {

@@ -18,12 +18,12 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/front"
 	"baton/internal/lab/powercut"
 	"baton/internal/mech/authority"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
 	"baton/internal/role/recipient"
 	"baton/internal/role/sender"
 )
@@ -153,7 +153,7 @@ func twoStripes(listingBytes, contentBytes int64) (geometry.Geometry, error) {
 }
 
 func (d *desk) send(ctx context.Context, on disk.Disk) (err error) {
-	client := transport.NewClient(d.alice.Key, &transport.Link{})
+	client := front.NewClient(d.alice.Key)
 	defer client.Close()
 	d.alice.Disk = on
 	d.sent, err = sender.Send(ctx, sender.Options{
@@ -166,7 +166,7 @@ func (d *desk) send(ctx context.Context, on disk.Disk) (err error) {
 func (d *desk) delivers() {
 	d.t.Helper()
 	d.run(never, d.send)
-	client := transport.NewClient(d.bob.Key, &transport.Link{})
+	client := front.NewClient(d.bob.Key)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(d.t.Context(), patience)
 	defer cancel()

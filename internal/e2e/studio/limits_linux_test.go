@@ -3,7 +3,6 @@ package studio
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,11 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/core/network"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/front"
-	"baton/internal/mech/transport"
 )
 
 // frames writes a folder of random files whose paths have 200 bytes.
@@ -32,17 +29,14 @@ func (s scene) frames(count, bytes int) string {
 func TestManyFilesTakeFewRequestsAndLittleMemory(t *testing.T) {
 	t.Parallel()
 	s := startScene(t, cluster.Options{Relays: 3, Records: 4})
-	files, callers := sized(40_000, 250_000), front.NewCallers(s.Dir)
-	t.Cleanup(callers.Close)
+	files := sized(40_000, 250_000)
 	requests := map[string]*atomic.Int64{s.alice.ID: {}, s.bob.ID: {}}
-	ct.MoveEveryNode(t, s.Cluster, func(_ *cluster.Node, moved network.Peer) http.HandlerFunc {
-		return func(w http.ResponseWriter, r *http.Request) {
-			if count := requests[transport.Caller(r).String()]; count != nil {
-				count.Add(1)
-				time.Sleep(100 * time.Millisecond)
-			}
-			callers.Pass(moved, w, r)
+	ct.FrontEveryNode(t, s.Cluster, func(_ *cluster.Node, x *front.Exchange) {
+		if count := requests[x.From.String()]; count != nil {
+			count.Add(1)
+			time.Sleep(100 * time.Millisecond)
 		}
+		x.Pass()
 	})
 	sent, got := s.deliver(s.frames(files, 1024))
 	for id, run := range map[string]cluster.Result{s.alice.ID: sent.Run, s.bob.ID: got.Run} {

@@ -32,7 +32,7 @@ func AsUser(dir string) (*Actor, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newActor(h.Key, h.Network, h.Member)
+	return NewActor(h.Key, h.Network, h.Member)
 }
 
 // AsRelay returns the actor of the relay in dir, which may be running.
@@ -41,14 +41,15 @@ func AsRelay(dir string) (*Actor, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newActor(node.Key, node.Network, node.Relay.Member)
+	return NewActor(node.Key, node.Network, node.Relay.Member)
 }
 
-func newActor(key *identity.Key, net *network.Network, member network.Membership) (*Actor, error) {
+// NewActor returns the actor of key, which member admits to net.
+func NewActor(key *identity.Key, net *network.Network, member network.Membership) (*Actor, error) {
 	if net == nil || !net.Private {
 		return nil, fault.Usage.Errorf("lies are for private test networks only")
 	}
-	client := transport.NewClient(key, &transport.Link{})
+	client := NewClient(key)
 	return &Actor{Key: key, Network: net, Member: member, Records: quorum.New(net, key, client), client: client}, nil
 }
 

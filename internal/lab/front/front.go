@@ -1,132 +1,49 @@
-// Package front stands before a node of a dev cluster, inside TLS. It answers
-// with the node's key, and passes requests on as their callers, whose keys are
-// in the cluster's folder. So the node itself needs no hook.
+// Package front is the only way from lies and end-to-end tests to the wire. They
+// speak of a piece served, a reservation, a probe's answer or an order, and this
+// package knows how those travel.
+//
+// An [Actor] says what a member's key allows. A [Front] stands before a node of a
+// dev cluster, inside TLS. It answers with the node's key, and passes requests on
+// as their callers, whose keys are in the cluster's folder. So the node itself
+// needs no hook.
 package front
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
-	"sync"
 
-	"baton/internal/cli/dev"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/mech/home"
-	"baton/internal/mech/nodedir"
+	"baton/internal/core/wire"
 	"baton/internal/mech/transport"
 )
 
-// Callers can call as any user or node of a cluster. It is safe for concurrent use.
-type Callers struct {
-	dir string
+// A Front leaves to its node whatever no hook takes. Hooks are set before
+// [Front.Serve], and at most one for each kind of request.
+type Front struct {
+	// Node is where the real role listens.
+	Node network.Peer
 
-	mu       sync.Mutex
-	clients  map[identity.ID]*transport.Client
-	stranger *transport.Client
+	key      *identity.Key
+	callers  *Callers
+	listener net.Listener
+	mux      *http.ServeMux
 }
 
-// NewCallers returns the callers of the cluster in dir, also those that join later.
-func NewCallers(dir string) *Callers {
-	return &Callers{dir: dir, clients: map[identity.ID]*transport.Client{}, stranger: transport.NewClient(identity.NewKey(), &transport.Link{})}
-}
-
-// As returns a client that proves id, or a stranger's if the cluster lacks that key.
-func (c *Callers) As(id identity.ID) *transport.Client {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.clients[id] == nil {
-		key := c.find(id)
-		if key == nil {
-			return c.stranger
-		}
-		c.clients[id] = transport.NewClient(key, &transport.Link{})
-	}
-	return c.clients[id]
-}
-
-func (c *Callers) find(id identity.ID) *identity.Key {
-	cluster, err := dev.Load(c.dir)
-	if err != nil {
-		return nil
-	}
-	for _, user := range cluster.Users {
-		if user.ID == id {
-			if h, err := home.Open(user.Home); err == nil {
-				return h.Key
-			}
-		}
-	}
-	for _, node := range cluster.Nodes {
-		if node.ID == id {
-			if n, err := nodedir.Inspect(node.Dir); err == nil {
-				return n.Key
-			}
-		}
-	}
-	return nil
-}
-
-// Close drops the idle connections.
-func (c *Callers) Close() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.stranger.Close()
-	for _, client := range c.clients {
-		client.Close()
-	}
-}
-
-// Send repeats r to node as r's caller. r can be read again afterwards. The
-// errors are those of [transport.Client.Send].
-func (c *Callers) Send(node network.Peer, r *http.Request) (*http.Response, error) {
-	body, err := Body(r)
+// Listen takes a node's address, and chooses a loopback one for the node itself.
+func Listen(ctx context.Context, callers *Callers, key *identity.Key, addr string) (*Front, error) {
+	listener, err := transport.Listen(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	onward, err := transport.NewRequest(r.Context(), r.Method, node, r.URL.RequestURI(), bytes.NewReader(body))
+	hidden, err := SpareAddr(ctx)
 	if err != nil {
+		_ = listener.Close() // nobody has called yet
 		return nil, err
 	}
-	maps.Copy(onward.Header, r.Header)
-	return c.As(transport.Caller(r)).Send(onward)
-}
-
-// Pass has node answer r, through w.
-func (c *Callers) Pass(node network.Peer, w http.ResponseWriter, r *http.Request) {
-	reply, err := c.Send(node, r)
-	if err != nil {
-		transport.Refuse(w, err)
-		return
-	}
-	defer reply.Body.Close()
-	maps.Copy(w.Header(), reply.Header)
-	_, _ = io.Copy(w, reply.Body) // the caller sees that it is cut short
-}
-
-// Body returns r's body, and leaves it to be read again.
-func Body(r *http.Request) ([]byte, error) {
-	body, err := io.ReadAll(r.Body)
-	r.Body = io.NopCloser(bytes.NewReader(body))
-	return body, err
-}
-
-// A Rewriter changes a reply's body on its way.
-type Rewriter struct {
-	http.ResponseWriter
-	Rewrite func(p []byte) (int, error)
-}
-
-func (r Rewriter) Write(p []byte) (int, error) { return r.Rewrite(p) }
-
-// Serve answers on listener as key, until ctx ends.
-func Serve(ctx context.Context, listener net.Listener, key *identity.Key, handler http.Handler) error {
-	server := transport.Server{Key: key, Link: &transport.Link{}, Handler: handler, MaxConns: 4096, Log: slog.Default()}
-	return server.Serve(ctx, listener)
+	return &Front{Node: network.Peer{ID: key.ID(), Addr: hidden}, key: key, callers: callers, listener: listener, mux: http.NewServeMux()}, nil
 }
 
 // SpareAddr returns a loopback address that is free at this moment.
@@ -136,4 +53,46 @@ func SpareAddr(ctx context.Context) (string, error) {
 		return "", err
 	}
 	return listener.Addr().String(), listener.Close()
+}
+
+// Serve answers until ctx ends.
+func (f *Front) Serve(ctx context.Context) error {
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, pattern := f.mux.Handler(r); pattern == "" {
+			f.exchange(w, r).Pass()
+			return
+		}
+		f.mux.ServeHTTP(w, r)
+	})
+	server := transport.Server{Key: f.key, Link: &transport.Link{}, Handler: handler, MaxConns: 4096, Log: slog.Default()}
+	return server.Serve(ctx, f.listener)
+}
+
+// OnAny has handle take every request that no other hook takes.
+func (f *Front) OnAny(handle func(*Exchange)) { f.on("/", handle) }
+
+// OnMessage has handle take every request but pieces and the record nodes'
+// check of a relay's address, if no other hook takes it.
+func (f *Front) OnMessage(handle func(*Exchange)) {
+	f.on(http.MethodPost+" /", handle)
+	f.on(http.MethodPost+" "+wire.DialBack.Path, (*Exchange).Pass)
+}
+
+func (f *Front) on(pattern string, handle func(*Exchange)) {
+	f.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { handle(f.exchange(w, r)) })
+}
+
+// Handle has serve answer call, in the node's stead.
+func Handle[Request, Reply any](f *Front, call wire.Call[Request, Reply], serve func(ctx context.Context, from identity.ID, request Request) (Reply, error)) {
+	transport.Handle(f.mux, call, serve)
+}
+
+// Truth returns what the node answers to from.
+func Truth[Request, Reply any](ctx context.Context, f *Front, call wire.Call[Request, Reply], from identity.ID, request Request) (Reply, error) {
+	return transport.Do(ctx, f.callers.as(from), f.Node, call, request)
+}
+
+// Refuse answers every request of call with refusal.
+func Refuse[Request, Reply any](f *Front, call wire.Call[Request, Reply], refusal *wire.Refusal) {
+	f.on(call.Path, func(x *Exchange) { x.Refuse(refusal) })
 }

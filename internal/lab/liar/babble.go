@@ -1,24 +1,18 @@
 package liar
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
-	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/signed"
-	"baton/internal/core/wire"
 	"baton/internal/lab/front"
-	"baton/internal/mech/transport"
 )
 
 const (
@@ -31,38 +25,23 @@ const (
 // value is in a message of its own. Its real role gets changed requests too.
 // All are well-formed, so they reach the code behind the parser.
 func babble(l *liar) {
-	l.mux.HandleFunc(http.MethodPost+" /", func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == wire.DialBack.Path { // it stays on the roster
-			l.pass(w, r)
-			return
+	l.front.OnMessage(func(x *front.Exchange) {
+		request := x.Request()
+		for range mangledCopies {
+			ctx, cancel := context.WithTimeout(x.Context(), mangledTime)
+			_, _ = x.Ask(ctx, l.mangle(request))
+			cancel()
 		}
-		l.pester(r)
-		reply, err := l.callers.Send(l.honest, r)
+		answer, err := x.Ask(x.Context(), request)
 		if err != nil {
-			transport.Refuse(w, err)
+			x.Refuse(err)
 			return
 		}
-		defer reply.Body.Close()
-		body, _ := io.ReadAll(reply.Body) // a part is as good a lie
 		if rand.IntN(2) == 0 {
-			body = l.mangle(body)
+			answer = l.mangle(answer)
 		}
-		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-		_, _ = w.Write(body)
+		x.Answer(answer)
 	})
-}
-
-func (l *liar) pester(r *http.Request) {
-	body, _ := front.Body(r) // the true request fails in its turn
-	for range mangledCopies {
-		ctx, cancel := context.WithTimeout(r.Context(), mangledTime)
-		changed := r.Clone(ctx)
-		changed.Body = io.NopCloser(bytes.NewReader(l.mangle(body)))
-		if reply, err := l.callers.Send(l.honest, changed); err == nil {
-			_ = reply.Body.Close()
-		}
-		cancel()
-	}
 }
 
 // mangle returns a CBOR item with one value in it changed.

@@ -11,11 +11,11 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/transport"
+	"baton/internal/lab/front"
 )
 
 // idle holds its lots truly. As a keeper it takes every record, promises to
@@ -37,11 +37,11 @@ func swallow(_ identity.ID, request wire.AnnounceRequest) wire.AnnounceReply {
 func mislead(l *liar) {
 	var rollCalls memory[delivery.ID, []signed.Message]
 	invent(l, wire.Announce, swallow)
-	transport.Handle(l.mux, wire.Publish, func(ctx context.Context, _ identity.ID, request wire.PublishRequest) (wire.None, error) {
+	front.Handle(l.front, wire.Publish, func(ctx context.Context, _ identity.ID, request wire.PublishRequest) (wire.None, error) {
 		rollCalls.first(request.Grant.ID(), request.Receipts)
 		return wire.None{}, l.orderEverything(ctx, request.Grant)
 	})
-	transport.Handle(l.mux, wire.Lookup, func(_ context.Context, from identity.ID, request wire.LookupRequest) (reply wire.LookupReply, _ error) {
+	front.Handle(l.front, wire.Lookup, func(_ context.Context, from identity.ID, request wire.LookupRequest) (reply wire.LookupReply, _ error) {
 		if l.takesOtherSide(from) {
 			vote := sign(l, statement.ReleaseVote{Delivery: request.Delivery, Reason: statement.Cancelled})
 			return reply, &wire.Refusal{Code: wire.Released, Release: slices.Repeat([]signed.Message{vote}, len(l.Network.Records))}
@@ -67,40 +67,43 @@ func (l *liar) orderEverything(ctx context.Context, grant statement.Grant) error
 	if err != nil {
 		return err
 	}
-	request := wire.MendRequest{Grant: grant}
-	self := []network.Peer{{ID: l.Key.ID(), Addr: l.Relay.Addr}}
-	for lot := range min(a.Geometry.Lots(), wire.MaxOrders) {
-		request.Lots = append(request.Lots, wire.MendOrder{LotOrder: wire.LotOrder{Lot: lot, Peers: self}, Endangered: true})
+	order := front.Order{Grant: grant, Lots: firstLots(a.Geometry.Lots()), Sources: []network.Peer{{ID: l.Key.ID(), Addr: l.Relay.Addr}}, Endangered: true}
+	return everyRelay(ctx, l.actor, func(relay roster.Relay) { _, _ = l.actor.Order(ctx, relay.Peer(), order) })
+}
+
+func firstLots(n int) []int {
+	lots := make([]int, n)
+	for lot := range lots {
+		lots[lot] = lot
 	}
-	return tellAll(ctx, l, wire.Mend, request)
+	return lots
 }
 
 // pad holds its lots truly. It is the first to tell the other keepers of a new
 // delivery, with a valid grant that junk makes too large for their orders to carry.
 func pad(l *liar) {
 	var told memory[delivery.ID, *sync.Once]
-	transport.Handle(l.mux, wire.Hold, func(ctx context.Context, from identity.ID, request wire.HoldRequest) (wire.HoldReply, error) {
-		grant := request.Grant
+	l.front.BeforeReservation(func(ctx context.Context, grant statement.Grant) {
 		told.first(grant.ID(), new(sync.Once)).Do(func() {
-			grant.Votes = append(slices.Clone(grant.Votes), signed.Message{Body: make([]byte, wire.Mend.MaxRequestBytes)})
+			grant.Votes = append(slices.Clone(grant.Votes), signed.Message{Body: make([]byte, front.MaxOrderBytes)})
 			news := wire.Announcement{Delivery: grant.ID(), Record: sign(l, custody.Record{Delivery: grant.ID()}), Grant: &grant}
-			_ = tellAll(ctx, l, wire.Announce, wire.AnnounceRequest{Announcements: []wire.Announcement{news}}) // at worst it stays honest
+			_ = everyRelay(ctx, l.actor, func(relay roster.Relay) { // at worst it stays honest
+				_, _ = front.Ask(ctx, l.actor, relay.Peer(), wire.Announce, wire.AnnounceRequest{Announcements: []wire.Announcement{news}})
+			})
 		})
-		return truth(ctx, l, wire.Hold, from, request)
 	})
 }
 
-// tellAll makes a call to every other relay, whatever they answer.
-func tellAll[Request, Reply any](ctx context.Context, l *liar, call wire.Call[Request, Reply], request Request) error {
-	client := l.callers.As(l.Key.ID())
-	relays, err := follow.Fetch(ctx, l.Network, client, "")
+// everyRelay runs do for all relays but the actor at once, and waits for it.
+func everyRelay(ctx context.Context, a *front.Actor, do func(roster.Relay)) error {
+	relays, err := a.Roster(ctx)
 	if err != nil {
 		return err
 	}
 	var calls sync.WaitGroup
 	for _, relay := range relays.Relays() {
-		if relay.ID != l.Key.ID() {
-			calls.Go(func() { _, _ = transport.Do(ctx, client, relay.Peer(), call, request) })
+		if relay.ID != a.Key.ID() {
+			calls.Go(func() { do(relay) })
 		}
 	}
 	calls.Wait()

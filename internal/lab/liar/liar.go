@@ -9,7 +9,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,12 +18,10 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/lab/front"
 	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
 	"baton/internal/role/recordnode"
 	"baton/internal/role/relay"
 )
@@ -50,9 +47,8 @@ func Command(batonlab, dir, lie string) []string {
 // A liar is the front of one node.
 type liar struct {
 	*nodedir.Node
-	mux     *http.ServeMux
-	callers *front.Callers
-	honest  network.Peer // the real role
+	front *front.Front
+	actor *front.Actor // the node's own voice
 }
 
 // Run is the node in dir, which must be in a dev cluster's folder, telling lie
@@ -67,24 +63,22 @@ func Run(ctx context.Context, dir, lie string) error {
 	if err != nil {
 		return err
 	}
-	if err := checkPrivate(node.Network); err != nil {
-		return err
-	}
-	public, err := transport.Listen(ctx, node.Listen)
+	actor, err := front.NewActor(node.Key, node.Network, node.Relay.Member)
 	if err != nil {
 		return err
 	}
-	defer public.Close()
-	if node.Listen, err = front.SpareAddr(ctx); err != nil {
+	defer actor.Close()
+	callers := front.NewCallers(filepath.Dir(node.Dir))
+	defer callers.Close()
+	l := &liar{Node: node, actor: actor}
+	if l.front, err = front.Listen(ctx, callers, node.Key, node.Listen); err != nil {
 		return err
 	}
-	l := &liar{Node: node, mux: http.NewServeMux(), callers: front.NewCallers(filepath.Dir(node.Dir))}
-	defer l.callers.Close()
-	l.honest = network.Peer{ID: node.Key.ID(), Addr: node.Listen}
+	node.Listen = l.front.Node.Addr
 	mount(l)
 	slog.Info("lying", "role", node.Role, "lie", lie)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return front.Serve(ctx, public, node.Key, http.HandlerFunc(l.serve)) })
+	group.Go(func() error { return l.front.Serve(ctx) })
 	group.Go(func() error {
 		if node.Role == nodedir.Relay {
 			return relay.Run(ctx, relay.Config{Node: node, Log: slog.Default()})
@@ -102,33 +96,10 @@ func choose[T any](lies map[string]T, name string) (T, error) {
 	return lie, nil
 }
 
-func checkPrivate(net *network.Network) error {
-	if net == nil || !net.Private {
-		return fault.Usage.Errorf("lies are for private test networks only")
-	}
-	return nil
-}
-
-// serve leaves to the real role whatever the lie has not mounted.
-func (l *liar) serve(w http.ResponseWriter, r *http.Request) {
-	if _, pattern := l.mux.Handler(r); pattern == "" {
-		l.pass(w, r)
-		return
-	}
-	l.mux.ServeHTTP(w, r)
-}
-
-func (l *liar) pass(w http.ResponseWriter, r *http.Request) { l.callers.Pass(l.honest, w, r) }
-
-// truth returns what the real role answers to from.
-func truth[Request, Reply any](ctx context.Context, l *liar, call wire.Call[Request, Reply], from identity.ID, request Request) (Reply, error) {
-	return transport.Do(ctx, l.callers.As(from), l.honest, call, request)
-}
-
 // bend has edit change each successful reply to call.
 func bend[Request, Reply any](l *liar, call wire.Call[Request, Reply], edit func(from identity.ID, request Request, reply *Reply)) {
-	transport.Handle(l.mux, call, func(ctx context.Context, from identity.ID, request Request) (Reply, error) {
-		reply, err := truth(ctx, l, call, from, request)
+	front.Handle(l.front, call, func(ctx context.Context, from identity.ID, request Request) (Reply, error) {
+		reply, err := front.Truth(ctx, l.front, call, from, request)
 		if err == nil {
 			edit(from, request, &reply)
 		}
@@ -138,14 +109,9 @@ func bend[Request, Reply any](l *liar, call wire.Call[Request, Reply], edit func
 
 // invent answers call without the real role.
 func invent[Request, Reply any](l *liar, call wire.Call[Request, Reply], answer func(from identity.ID, request Request) Reply) {
-	transport.Handle(l.mux, call, func(_ context.Context, from identity.ID, request Request) (Reply, error) {
+	front.Handle(l.front, call, func(_ context.Context, from identity.ID, request Request) (Reply, error) {
 		return answer(from, request), nil
 	})
-}
-
-// refuse answers every request to path with refusal.
-func (l *liar) refuse(path string, refusal *wire.Refusal) {
-	l.mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { transport.Refuse(w, refusal) })
 }
 
 func sign[T signed.Body](l *liar, body T) signed.Message {

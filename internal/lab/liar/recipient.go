@@ -12,8 +12,8 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/front"
 	"baton/internal/mech/home"
-	"baton/internal/mech/transport"
 )
 
 // A Forgery is one try at speaking for another, and what came of it.
@@ -30,8 +30,8 @@ func Forge(ctx context.Context, h *home.Home, id delivery.ID, victim identity.ID
 	if err != nil {
 		return nil, err
 	}
-	defer u.client.Close()
-	r, err := u.records.Read(ctx, id)
+	defer u.Close()
+	r, err := u.Records.Read(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func Forge(ctx context.Context, h *home.Home, id delivery.ID, victim identity.ID
 	if !ok || r.Seal == nil {
 		return nil, errors.New("the delivery must be handed off, and name the victim")
 	}
-	public, err := u.records.PublicKey(ctx, victim)
+	public, err := u.Records.PublicKey(ctx, victim)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (u user) forgeries(r *record.Record, victim identity.Card, ticket identity.
 	}
 	complete := statement.Complete{Delivery: r.ID, Root: r.Seal.Root}
 	for _, body := range []signed.Body{complete, statement.Collected{Delivery: r.ID}, statement.Failed{Delivery: r.ID, Seq: 1}} {
-		m := u.sign(body)
+		m := u.Sign(body)
 		add("under the victim's name", signed.Attach(victim, body, m.Signature))
 		add("with the victim's ticket as its signature", signed.Attach(victim, body, ticket))
 		spliced := signed.Attach(identity.Card{Signing: m.Author.Signing, Wrapping: victim.Wrapping}, body, m.Signature)
@@ -70,19 +70,19 @@ func (u user) forgeries(r *record.Record, victim identity.Card, ticket identity.
 	}
 	add("from a stranger", signed.Sign(identity.NewKey(), u.Network.ID, complete))
 	complete.Root[0]++
-	add("for another root", u.sign(complete))
+	add("for another root", u.Sign(complete))
 	cancel := statement.Cancel{Delivery: r.ID, Seq: r.NextSeq}
-	add("in its own name", u.sign(cancel))
-	add("under the sender's name", signed.Attach(r.Admitted.Grant.Offer.Author, cancel, u.sign(cancel).Signature))
-	add("as if a record node", u.sign(statement.ReleaseVote{Delivery: r.ID, Reason: statement.Delivered}))
-	revoke := u.sign(statement.Revoke{Delivery: r.ID, Seq: r.NextSeq, Revoked: []identity.ID{victim.ID()}})
-	add("with its own votes", revoke, slices.Repeat([]signed.Message{u.sign(statement.Vote{Delivery: r.ID, For: revoke.Hash()})}, u.Network.Quorum())...)
+	add("in its own name", u.Sign(cancel))
+	add("under the sender's name", signed.Attach(r.Admitted.Grant.Offer.Author, cancel, u.Sign(cancel).Signature))
+	add("as if a record node", u.Sign(statement.ReleaseVote{Delivery: r.ID, Reason: statement.Delivered}))
+	revoke := u.Sign(statement.Revoke{Delivery: r.ID, Seq: r.NextSeq, Revoked: []identity.ID{victim.ID()}})
+	add("with its own votes", revoke, slices.Repeat([]signed.Message{u.Sign(statement.Vote{Delivery: r.ID, For: revoke.Hash()})}, u.Network.Quorum())...)
 	return all
 }
 
 func accepted[Request, Reply any](ctx context.Context, u user, call wire.Call[Request, Reply], request Request) (nodes int) {
 	for _, node := range u.Network.Records {
-		if _, err := transport.Do(ctx, u.client, node, call, request); err == nil {
+		if _, err := front.Ask(ctx, u.Actor, node, call, request); err == nil {
 			nodes++
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/front"
 )
 
 // stale signs for writes that it does not store. It shows each record as it was
@@ -75,12 +76,13 @@ func withhold(l *liar) {
 	forget(l)
 	l.show(func(identity.ID, []record.Entry) []record.Entry { return nil }, func(_ identity.ID, reply *wire.ListReply) { *reply = wire.ListReply{} })
 	invent(l, wire.RecordKey, func(identity.ID, wire.KeyRequest) wire.KeyReply { return wire.KeyReply{Withdrawn: true} })
-	for _, path := range []string{wire.RecordRead.Path, wire.RecordAttachment.Path} {
-		l.refuse(path, wire.Unknown.Refuse("no such delivery, or not yours"))
-	}
-	for _, path := range []string{wire.RecordAdmit.Path, wire.RecordVote.Path, wire.RecordJoin.Path, wire.RecordRelease.Path} {
-		l.refuse(path, wire.Conflict.Refuse("it contradicts the record"))
-	}
+	unknown, conflict := wire.Unknown.Refuse("no such delivery, or not yours"), wire.Conflict.Refuse("it contradicts the record")
+	front.Refuse(l.front, wire.RecordRead, unknown)
+	front.Refuse(l.front, wire.RecordAttachment, unknown)
+	front.Refuse(l.front, wire.RecordAdmit, conflict)
+	front.Refuse(l.front, wire.RecordVote, conflict)
+	front.Refuse(l.front, wire.RecordJoin, conflict)
+	front.Refuse(l.front, wire.RecordRelease, conflict)
 	bend(l, wire.Watch, func(_ identity.ID, _ wire.WatchRequest, reply *wire.WatchReply) {
 		reply.Delta, reply.Settled, reply.Released = roster.Delta{Full: true}, true, nil
 	})
@@ -139,7 +141,7 @@ func bendForHalf[Request, Reply any](l *liar, call wire.Call[Request, Reply], ed
 // otherRoster moves every relay to the liar's own address, and gives each a double.
 func (l *liar) otherRoster(reply *wire.WatchReply) {
 	for i, relay := range reply.Delta.Up {
-		relay.Addr, relay.Free = l.honest.Addr, math.MaxInt64
+		relay.Addr, relay.Free = l.front.Node.Addr, math.MaxInt64
 		reply.Delta.Up[i] = relay
 		relay.ID[0]++
 		reply.Delta.Up = append(reply.Delta.Up, relay)

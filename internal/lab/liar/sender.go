@@ -18,31 +18,20 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/core/wire"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/holder"
+	"baton/internal/lab/front"
 	"baton/internal/mech/home"
-	"baton/internal/mech/lookup"
 	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
 )
 
 const copies = 3
 
 // A user is a member who cheats.
-type user struct {
-	*home.Home
-	client  *transport.Client
-	records *quorum.Client
-}
+type user struct{ *front.Actor }
 
 func newUser(h *home.Home) (user, error) {
-	client := transport.NewClient(h.Key, &transport.Link{})
-	return user{h, client, quorum.New(h.Network, h.Key, client)}, checkPrivate(h.Network)
+	a, err := front.NewActor(h.Key, h.Network, h.Member)
+	return user{a}, err
 }
-
-func (u user) sign(body signed.Body) signed.Message { return signed.Sign(u.Key, u.Network.ID, body) }
 
 // A swindle is one send. It is the shortest way through the protocol: all is in
 // memory, every holder gets every piece from the sender, and none is replaced.
@@ -70,7 +59,7 @@ func Send(ctx context.Context, h *home.Home, cheat, path string, to []identity.I
 	if s.user, err = newUser(h); err != nil {
 		return delivery.ID{}, err
 	}
-	defer s.client.Close()
+	defer s.Close()
 	spoil(s.plot)
 	if err := s.offer(ctx, tracker); err != nil {
 		return delivery.ID{}, err
@@ -94,7 +83,7 @@ func (s *swindle) offer(ctx context.Context, tracker *progress.Tracker) error {
 	rand.Read(offer.Salt[:])
 	s.key = crypt.PackageKey(s.Key, offer.Salt)
 	offer.PackageKey, offer.ListingKey = s.key.Commitment(), s.key.Listing().Commitment()
-	grant, err := progress.Await(ctx, tracker, func() (statement.Grant, error) { return s.records.Admit(ctx, s.sign(offer)) })
+	grant, err := progress.Await(ctx, tracker, func() (statement.Grant, error) { return s.Records.Admit(ctx, s.Sign(offer)) })
 	if err != nil {
 		return err
 	}
@@ -110,9 +99,9 @@ func (s *swindle) offer(ctx context.Context, tracker *progress.Tracker) error {
 		s.lotRoots = append(s.lotRoots, merkle.Lot(s.a.ID, lot, hashes))
 	}
 	for roots := range slices.Chunk(s.lotRoots, g.Width()) {
-		s.roots = append(s.roots, s.sign(statement.StripeRoots{Delivery: s.a.ID, Stripe: len(s.roots), Roots: roots}))
+		s.roots = append(s.roots, s.Sign(statement.StripeRoots{Delivery: s.a.ID, Stripe: len(s.roots), Roots: roots}))
 	}
-	return tracker.Retry(ctx, func() error { return s.records.Confirm(ctx, grant) })
+	return tracker.Retry(ctx, func() error { return s.Records.Confirm(ctx, grant) })
 }
 
 type proposal struct {
@@ -126,13 +115,13 @@ func (p *proposal) attach(data []byte) digest.Hash {
 }
 
 func (s *swindle) propose(ctx context.Context, p proposal) error {
-	return s.records.Propose(ctx, s.a.ID, p.statements, p.attachments)
+	return s.Records.Propose(ctx, s.a.ID, p.statements, p.attachments)
 }
 
 func (s *swindle) naming(ctx context.Context, to []identity.ID) (p proposal, _ error) {
 	body := statement.Recipients{Delivery: s.a.ID, Seq: 1}
 	for i, id := range to {
-		public, err := s.records.PublicKey(ctx, id)
+		public, err := s.Records.PublicKey(ctx, id)
 		if err != nil {
 			return p, err
 		}
@@ -148,15 +137,15 @@ func (s *swindle) naming(ctx context.Context, to []identity.ID) (p proposal, _ e
 			}
 			hashes = append(hashes, p.attach(wrapped))
 		}
-		ticket := s.sign(statement.Ticket{Delivery: s.a.ID, Recipient: id}).Signature
+		ticket := s.Sign(statement.Ticket{Delivery: s.a.ID, Recipient: id}).Signature
 		body.Named = append(body.Named, statement.Recipient{ID: id, Ticket: ticket, PackageKey: hashes[0], ListingKey: hashes[1]})
 	}
-	p.statements = []signed.Message{s.sign(body)}
+	p.statements = []signed.Message{s.Sign(body)}
 	return p, nil
 }
 
 func (s *swindle) handOff(ctx context.Context, tracker *progress.Tracker) error {
-	relays, err := progress.Await(ctx, tracker, func() (*roster.Roster, error) { return follow.Fetch(ctx, s.Network, s.client, "") })
+	relays, err := progress.Await(ctx, tracker, func() (*roster.Roster, error) { return s.Roster(ctx) })
 	if err != nil {
 		return err
 	}
@@ -169,7 +158,7 @@ func (s *swindle) handOff(ctx context.Context, tracker *progress.Tracker) error 
 		}
 		held[relay] = append(held[relay], i/copies)
 	}
-	call := custody.RollCall{Nonce: holder.NewNonce(), Share: placer.Share()}
+	call := custody.RollCall{Nonce: front.NewNonce(), Share: placer.Share()}
 	var receipts []signed.Message
 	for relay, lots := range held {
 		receipt, err := progress.Await(ctx, tracker, func() (signed.Message, error) { return s.give(ctx, relay, lots, call.Nonce) })
@@ -181,33 +170,31 @@ func (s *swindle) handOff(ctx context.Context, tracker *progress.Tracker) error 
 	var p proposal
 	root := merkle.Root(s.a.ID, s.lotRoots)
 	p.statements = []signed.Message{
-		s.sign(statement.Seal{Delivery: s.a.ID, Seq: 2, Root: root, LotRoots: p.attach(digest.Join(s.lotRoots))}),
-		s.sign(statement.Certificate{Delivery: s.a.ID, Seq: 3, Root: root, Receipts: p.attach(codec.Encode(call))}),
+		s.Sign(statement.Seal{Delivery: s.a.ID, Seq: 2, Root: root, LotRoots: p.attach(digest.Join(s.lotRoots))}),
+		s.Sign(statement.Certificate{Delivery: s.a.ID, Seq: 3, Root: root, Receipts: p.attach(codec.Encode(call))}),
 	}
 	if err := tracker.Retry(ctx, func() error { return s.propose(ctx, p) }); err != nil {
 		return err
 	}
-	finder := lookup.Finder{Client: s.client, Network: s.Network, Delivery: s.a}
-	return tracker.Retry(ctx, func() error { return finder.Publish(ctx, relays, receipts) })
+	return tracker.Retry(ctx, func() error { return s.Publish(ctx, relays, s.a, receipts) })
 }
 
 // give puts lots on relay, and returns its receipt once it has signed for them.
 func (s *swindle) give(ctx context.Context, relay roster.Relay, lots []int, nonce custody.Nonce) (none signed.Message, _ error) {
 	for _, lot := range lots {
-		request := wire.HoldRequest{Grant: s.a.Grant, Lots: []wire.LotOrder{{Lot: lot}}, Roots: s.roots[s.a.Geometry.Stripe(lot):][:1]}
-		if _, err := transport.Do(ctx, s.client, relay.Peer(), wire.Hold, request); err != nil {
+		reservation := front.Reservation{Grant: s.a.Grant, Lots: []int{lot}, Roots: s.roots[s.a.Geometry.Stripe(lot):][:1]}
+		if _, err := s.Reserve(ctx, relay.Peer(), reservation); err != nil {
 			return none, err
 		}
 		for row, sealed := range s.lots[lot] {
-			put := wire.PutPiece{Signature: s.sign(statement.Piece{Delivery: s.a.ID, Lot: lot, Row: row, Hash: merkle.Piece(sealed)}).Signature}
-			if err := holder.Put(ctx, s.client, relay.Peer(), holder.Piece{Delivery: s.a.ID, Lot: lot, Row: row}, put, sealed, nil); err != nil {
+			if err := s.PutPiece(ctx, relay.Peer(), s.a.ID, lot, row, sealed); err != nil {
 				return none, err
 			}
 		}
 	}
-	answer, err := holder.Auditor{Client: s.client, Network: s.Network, Delivery: s.a}.Ask(ctx, relay.Peer(), nonce)
-	if err == nil && delivery.Lots(lots...).Without(answer.Lots).Len() > 0 {
+	held, receipt, err := s.Probe(ctx, relay.Peer(), s.a, nonce)
+	if err == nil && delivery.Lots(lots...).Without(held).Len() > 0 {
 		err = fault.Later.Errorf("%s has yet to sign", relay.ID.Short())
 	}
-	return answer.Signed, err
+	return receipt, err
 }

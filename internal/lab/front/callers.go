@@ -1,0 +1,76 @@
+package front
+
+import (
+	"sync"
+
+	"baton/internal/cli/dev"
+	"baton/internal/core/identity"
+	"baton/internal/mech/home"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/transport"
+)
+
+// Callers can call as any user or node of a cluster. It is safe for concurrent use.
+type Callers struct {
+	dir string
+
+	mu       sync.Mutex
+	clients  map[identity.ID]*transport.Client
+	stranger *transport.Client
+}
+
+// NewCallers returns the callers of the cluster in dir, also those that join later.
+func NewCallers(dir string) *Callers {
+	return &Callers{dir: dir, clients: map[identity.ID]*transport.Client{}, stranger: NewClient(identity.NewKey())}
+}
+
+// as returns a client that proves id, or a stranger's if the cluster lacks that key.
+func (c *Callers) as(id identity.ID) *transport.Client {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.clients[id] == nil {
+		key := c.find(id)
+		if key == nil {
+			return c.stranger
+		}
+		c.clients[id] = NewClient(key)
+	}
+	return c.clients[id]
+}
+
+func (c *Callers) find(id identity.ID) *identity.Key {
+	cluster, err := dev.Load(c.dir)
+	if err != nil {
+		return nil
+	}
+	for _, user := range cluster.Users {
+		if user.ID == id {
+			if h, err := home.Open(user.Home); err == nil {
+				return h.Key
+			}
+		}
+	}
+	for _, node := range cluster.Nodes {
+		if node.ID == id {
+			if n, err := nodedir.Inspect(node.Dir); err == nil {
+				return n.Key
+			}
+		}
+	}
+	return nil
+}
+
+// Close drops the idle connections.
+func (c *Callers) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stranger.Close()
+	for _, client := range c.clients {
+		client.Close()
+	}
+}
+
+// NewClient returns what a role that runs inside a test needs to call as key.
+func NewClient(key *identity.Key) *transport.Client {
+	return transport.NewClient(key, &transport.Link{})
+}

@@ -1,0 +1,94 @@
+package front
+
+import (
+	"context"
+	"net/http"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// A Probe asks a holder what it has of a delivery. Audits and roll calls are probes too.
+type Probe wire.CustodyRequest
+
+// A ProbeAnswer is a holder's signed record, its proofs, and the lots that it says it is fetching.
+type ProbeAnswer wire.CustodyReply
+
+// OnPieceServed has handle take every request for a piece.
+func (f *Front) OnPieceServed(handle func(*Exchange)) {
+	f.on(http.MethodGet+" "+wire.PiecePattern, handle)
+}
+
+// SwallowPieces takes every piece that is put or pushed, and keeps it from the node.
+func (f *Front) SwallowPieces() {
+	f.on(http.MethodPut+" "+wire.PiecePattern, func(x *Exchange) { x.Request() })
+}
+
+// OnProbe has answer take every probe. truth asks the node, as the probe's caller.
+func (f *Front) OnProbe(answer func(from identity.ID, probe Probe, truth func(Probe) (ProbeAnswer, error)) (ProbeAnswer, error)) {
+	Handle(f, wire.Custody, func(ctx context.Context, from identity.ID, request wire.CustodyRequest) (wire.CustodyReply, error) {
+		reply, err := answer(from, Probe(request), func(probe Probe) (ProbeAnswer, error) {
+			reply, err := Truth(ctx, f, wire.Custody, from, wire.CustodyRequest(probe))
+			return ProbeAnswer(reply), err
+		})
+		return wire.CustodyReply(reply), err
+	})
+}
+
+// BendProbeAnswers has edit change each answer that the node gives to a probe.
+func (f *Front) BendProbeAnswers(edit func(Probe, *ProbeAnswer)) {
+	f.OnProbe(func(_ identity.ID, probe Probe, truth func(Probe) (ProbeAnswer, error)) (ProbeAnswer, error) {
+		answer, err := truth(probe)
+		if err == nil {
+			edit(probe, &answer)
+		}
+		return answer, err
+	})
+}
+
+// OnProbeBytes has handle take every probe, to change how its answer travels.
+func (f *Front) OnProbeBytes(handle func(*Exchange)) { f.on(wire.Custody.Path, handle) }
+
+// BeforeReservation calls see with the grant of each reservation, before the node has it.
+func (f *Front) BeforeReservation(see func(context.Context, statement.Grant)) {
+	f.editReservations(func(ctx context.Context, request *wire.HoldRequest) { see(ctx, request.Grant) })
+}
+
+// HideFellowHolders keeps from the node who else holds its lots, so it passes no piece on.
+func (f *Front) HideFellowHolders() {
+	f.editReservations(func(_ context.Context, request *wire.HoldRequest) {
+		for i := range request.Lots {
+			request.Lots[i].Peers = nil
+		}
+	})
+}
+
+func (f *Front) editReservations(edit func(context.Context, *wire.HoldRequest)) {
+	Handle(f, wire.Hold, func(ctx context.Context, from identity.ID, request wire.HoldRequest) (wire.HoldReply, error) {
+		edit(ctx, &request)
+		return Truth(ctx, f, wire.Hold, from, request)
+	})
+}
+
+// ReportLotsSigned tells the sender and fellow holders that each lot they wait for is signed for.
+func (f *Front) ReportLotsSigned() {
+	Handle(f, wire.Haves, func(ctx context.Context, from identity.ID, request wire.HavesRequest) (wire.HavesReply, error) {
+		reply, err := Truth(ctx, f, wire.Haves, from, request)
+		reply.Signed, reply.Filling = request.Lots, nil
+		return reply, err
+	})
+}
+
+// OnOrder has take answer every order to mend, and keeps it from the node. It
+// returns the lots that it says it will fetch.
+func (f *Front) OnOrder(take func(from identity.ID, grant statement.Grant, lots delivery.LotSet) delivery.LotSet) {
+	Handle(f, wire.Mend, func(_ context.Context, from identity.ID, request wire.MendRequest) (wire.HoldReply, error) {
+		var lots []int
+		for _, order := range request.Lots {
+			lots = append(lots, order.Lot)
+		}
+		return wire.HoldReply{Accepted: take(from, request.Grant, delivery.Lots(lots...))}, nil
+	})
+}
