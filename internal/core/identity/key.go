@@ -24,11 +24,6 @@ func (c Card) ID() ID { return ID(digest.Sum("identity", c.Signing[:], c.Wrappin
 // A Signature is an Ed25519 signature.
 type Signature [ed25519.SignatureSize]byte
 
-// Verify reports whether c's owner signed hash.
-func (c Card) Verify(hash digest.Hash, sig Signature) bool {
-	return ed25519.Verify(c.Signing[:], hash[:], sig[:])
-}
-
 // Public holds both of an identity's public keys in full.
 type Public struct {
 	_        struct{} `cbor:",toarray"`

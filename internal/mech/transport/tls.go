@@ -51,5 +51,6 @@ func provenID(state tls.ConnectionState) (identity.ID, error) {
 	if !ok || err != nil {
 		return identity.ID{}, errors.New("the peer's certificate holds no baton identity")
 	}
-	return identity.Card{Signing: [32]byte(signing), Wrapping: wrapping}.ID(), nil
+	card := identity.Card{Signing: [32]byte(signing), Wrapping: wrapping}
+	return card.ID(), card.Check()
 }

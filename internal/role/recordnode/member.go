@@ -1,6 +1,7 @@
 package recordnode
 
 import (
+	"cmp"
 	"context"
 
 	"baton/internal/core/identity"
@@ -17,7 +18,7 @@ var (
 
 func (n *node) join(ctx context.Context, from identity.ID, member record.Member) (wire.Votes, error) {
 	welcome, err := member.Welcome(n.net)
-	if err != nil {
+	if err := cmp.Or(err, member.Public.Check()); err != nil {
 		return wire.Votes{}, err
 	}
 	if welcome.Member != from {
