@@ -70,7 +70,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 func sameVersion(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasPrefix(r.URL.Path, wire.FormerPrefix) {
-			Refuse(w, wire.Outdated)
+			Refuse(w, wire.Outdated(r.URL.Path))
 			return
 		}
 		next.ServeHTTP(w, r)
