@@ -18,7 +18,12 @@ type Status struct {
 	Delivery, Root, From, State string
 	Bytes                       int64
 	Released                    bool
-	Recipients                  []struct{ ID, State string }
+	Expires                     string
+	KeepSeconds                 float64 `json:"keep_seconds"`
+	Recipients                  []struct {
+		ID, State string
+		Percent   int
+	}
 }
 
 // Of returns user's state as a recipient, or "".

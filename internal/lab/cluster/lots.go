@@ -11,12 +11,20 @@ import (
 // a relay that holds one delivery.
 func (n *Node) SignedLots() map[int]string {
 	files := map[int]string{}
-	_ = filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, _ error) error {
-		if fields := strings.Split(filepath.Base(path), "-"); filepath.Ext(path) == ".lot" && len(fields) > 1 {
-			lot, _ := strconv.Atoi(fields[1])
-			files[lot] = path
-		}
-		return nil
-	})
+	for _, path := range n.Files("*-*.lot") {
+		lot, _ := strconv.Atoi(strings.Split(filepath.Base(path), "-")[1])
+		files[lot] = path
+	}
 	return files
+}
+
+// Files returns the paths in the node's folder whose last element matches pattern.
+func (n *Node) Files(pattern string) (paths []string) {
+	_ = filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		if matches, _ := filepath.Match(pattern, filepath.Base(path)); matches {
+			paths = append(paths, path)
+		}
+		return nil // a running node's files come and go
+	})
+	return paths
 }

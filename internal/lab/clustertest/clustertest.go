@@ -81,12 +81,13 @@ func Reserve(t testing.TB, nodes int) {
 	t.Cleanup(func() { room.Release(weight) })
 }
 
-// Start returns a cluster that lasts until the test ends. It fills in Binary
-// and Dir. The test fails if a node panics, and a failed test shows the ends of
-// the nodes' logs. With $BATON_TEST_KEEP set, it also keeps the cluster's files.
+// Start returns a cluster that lasts until the test ends. It fills in Dir, and
+// Binary if that is empty. The test fails if a node panics, and a failed test
+// shows the ends of the nodes' logs. With $BATON_TEST_KEEP set, it also keeps the
+// cluster's files.
 func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Helper()
-	options.Binary = Binary(t)
+	options.Binary = cmp.Or(options.Binary, Binary(t))
 	Reserve(t, cmp.Or(options.Relays, 8)+cmp.Or(options.Records, 5))
 	options.Dir = Must(os.MkdirTemp("", "baton-cluster-"))(t)
 	t.Cleanup(func() {
