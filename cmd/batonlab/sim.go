@@ -20,7 +20,7 @@ func simCommand() *cobra.Command {
 		Use:   "sim",
 		Short: "Simulate a large network in virtual time",
 		Long: "Sim runs the daemons' placement, admission and repair rules on simulated relays and links.\n" +
-			"The defaults are the peak load for seven days, which takes minutes. GOMAXPROCS limits\n" +
+			"The defaults are the peak load for seven days, which takes hours of CPU. GOMAXPROCS limits\n" +
 			"the cores that it uses, and has no effect on the result.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -33,23 +33,36 @@ func simCommand() *cobra.Command {
 			return runSim(cmd, s, out)
 		},
 	}
+	addWorldFlags(cmd, &s)
+	addLoadFlags(cmd, &s)
+	f := cmd.Flags()
+	f.Float64Var(&linkScale, "link-scale", linkScale, "factor on the relays' links of 100 to 1,000 Mbit/s")
+	f.BoolVar(&outages, "outages", outages, "lose a tenth of the relays at once, and later the largest volunteer")
+	f.StringVar(&out, "out", "", outUsage)
+	cmd.AddCommand(simCollusionCommand(), simBlockadeCommand(), simAbsenceCommand(), simPlotCommand(), simCompareCommand(), simOddsCommand())
+	return cmd
+}
+
+const outUsage = "also write the whole report to this `file`, for sim plot"
+
+func addWorldFlags(cmd *cobra.Command, s *sim.Scenario) {
 	f := cmd.Flags()
 	f.Uint64Var(&s.Seed, "seed", s.Seed, "seed of all random choices")
-	f.Var((*units.Duration)(&s.Duration), "for", "virtual time to run for")
 	f.Var((*units.Duration)(&s.Tick), "tick", "step of the virtual clock")
 	f.IntVar(&s.Relays, "relays", s.Relays, "relays that are up")
-	f.Float64Var(&linkScale, "link-scale", linkScale, "factor on the relays' links of 100 to 1,000 Mbit/s")
 	f.Float64Var(&s.Churn, "churn", s.Churn, "share of the relays that leave in an hour")
 	f.Float64Var(&s.Largest, "largest", s.Largest, "share of the relays that the largest volunteer runs")
-	f.BoolVar(&outages, "outages", outages, "lose a tenth of the relays at once, and later the largest volunteer")
+	f.IntVar(&s.Copies, "copies", s.Copies, "copies of each lot")
+	f.IntVar(&s.Keepers, "keepers", s.Keepers, "how many of each delivery's 8 keepers do their work")
+}
+
+func addLoadFlags(cmd *cobra.Command, s *sim.Scenario) {
+	f := cmd.Flags()
+	f.Var((*units.Duration)(&s.Duration), "for", "virtual time to run for")
 	f.IntVar(&s.Deliveries, "deliveries", s.Deliveries, "live deliveries")
 	f.Var((*units.Size)(&s.Smallest), "smallest", "size of the smallest package")
 	f.Var((*units.Size)(&s.Biggest), "biggest", "size of the biggest package")
-	f.IntVar(&s.Copies, "copies", s.Copies, "copies of each lot")
 	f.Var((*units.Duration)(&s.Hold), "hold", "time from a handoff to its release")
-	f.StringVar(&out, "out", "", "also write the whole report to this `file`, for sim plot")
-	cmd.AddCommand(simPlotCommand(), simCompareCommand(), simOddsCommand())
-	return cmd
 }
 
 func runSim(cmd *cobra.Command, s sim.Scenario, out string) error {

@@ -26,7 +26,7 @@ func (d *job) describeHandoff() *Handoff {
 		volunteers, first := make([][]string, d.g.Width()), make([]int, d.g.Width())
 		for _, c := range d.stripes[i].copies {
 			r := &w.all[c.relay]
-			if !c.signed || !r.alive {
+			if !r.alive {
 				continue
 			}
 			lotsOf[c.relay] = append(lotsOf[c.relay], d.g.Lot(i, int(c.column)))
@@ -36,8 +36,8 @@ func (d *job) describeHandoff() *Handoff {
 			first[c.column] += one(c.first)
 		}
 		for column := range volunteers {
-			h.Gaps += one(len(volunteers[column]) < w.Copies)
-			h.Stale += one(first[column] < w.Copies)
+			h.Gaps += one(len(volunteers[column]) < d.copies())
+			h.Stale += one(first[column] < d.copies())
 			h.Void += one(first[column] == 0)
 		}
 	}

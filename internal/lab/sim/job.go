@@ -1,69 +1,50 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
 	"baton/internal/core/placement"
-	"baton/internal/core/repair"
 )
 
 // A job is one delivery, from its offer to its release. In the deciding part of
 // a tick all jobs run at once: each reads the world and changes only itself.
 type job struct {
 	Job
-	w        *world
-	rng      *rand.Rand
-	id       delivery.ID
-	g        geometry.Geometry
-	patience time.Duration // with a fill that has no source
+	w    *world
+	rng  *rand.Rand
+	id   delivery.ID
+	g    geometry.Geometry
+	user int
 
 	offered, handedOff, releaseAt time.Duration
 	held                          bool // it has been handed off
 	lost, over                    bool
 
 	stripes []stripe
-	// holders has the stripes of each relay that the keepers count on. Each
-	// entry is one provider record.
-	holders        map[relayIndex][]int32
+	// Each holding with a lot in it is one provider record.
+	holdings       map[relayIndex]*holding
+	changed        []relayIndex // holders with something to announce
 	started, ended []*fill
 
 	upload     *upload // nil once it is handed off
 	recipients []recipient
 	keeping
+	conspiracy
 	tally tally
 }
 
-type stripe struct {
-	index    int
-	lotBytes int64
-	seeded   int64 // of each lot, by the sender
-	kept     bool  // the sender is done with it
-	copies   []lotCopy
-
-	dirty  bool
-	danger int
-	gaps   []gap
-}
-
-type lotCopy struct {
-	relay  relayIndex
-	column uint8
-	signed bool
-	first  bool // the sender placed it before the roll call
-}
-
-func (w *world) newJob(j Job) (*job, error) {
+func (w *world) newJob(j Job, user int) (*job, error) {
 	g, err := geometry.Plan(listingBytes, j.Bytes)
 	if err != nil {
 		return nil, err
 	}
 	d := &job{
-		Job: j, w: w, g: g, offered: w.now, patience: w.policy.Patience(g),
-		rng: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), holders: map[relayIndex][]int32{},
+		Job: j, w: w, g: g, user: user, offered: w.now,
+		rng: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), holdings: map[relayIndex]*holding{},
 	}
 	fillRandom(d.id[:], d.rng)
 	return d, nil
@@ -71,25 +52,21 @@ func (w *world) newJob(j Job) (*job, error) {
 
 const listingBytes = 1000
 
-func (d *job) cut() {
-	d.stripes = make([]stripe, d.g.Stripes())
-	for i := range d.stripes {
-		d.stripes[i] = stripe{index: i, lotBytes: d.g.LotBytes(d.g.Lot(i, 0))}
-	}
-}
+func (d *job) copies() int { return cmp.Or(d.Job.Copies, d.w.Copies) }
 
 // decide is the job's part of a tick.
 func (d *job) decide() {
-	for _, f := range d.ended {
-		d.settle(f)
-	}
-	d.ended = d.ended[:0]
+	d.settleEnded()
 	d.follow()
 	if d.upload != nil {
 		d.send()
 	}
+	if d.Target {
+		d.conspire()
+	}
 	if !d.lost {
-		d.repair()
+		d.keep()
+		d.round()
 	}
 }
 
@@ -106,66 +83,41 @@ func (d *job) pick(p *placement.Placer, lot int) (relayIndex, error) {
 	}
 }
 
-func (d *job) addCopy(s *stripe, c lotCopy) {
-	s.copies = append(s.copies, c)
-	d.holders[c.relay] = append(d.holders[c.relay], int32(s.index))
-}
-
-// start begins a copy on target, from the lot's signed holders.
+// start begins a copy on target, from the lot's holders.
 func (d *job) start(s *stripe, column int, target relayIndex, c class) *fill {
-	f := &fill{delivery: d, stripe: s, column: column, class: c, target: target, need: s.lotBytes, began: d.w.now}
-	for _, other := range s.copies {
-		if int(other.column) == column && other.signed && d.w.all[other.relay].listed {
-			f.addSource(other.relay)
-		}
-	}
-	d.addCopy(s, lotCopy{relay: target, column: uint8(column), first: !s.kept})
+	f := &fill{delivery: d, stripe: s, column: column, class: c, target: target, need: s.lotBytes, began: d.w.now, first: !s.kept}
+	f.findSources()
+	h := d.holding(target)
+	h.filling = h.filling.Union(delivery.Lots(f.lot()))
 	d.started = append(d.started, f)
 	return f
 }
 
-// settle takes the outcome of a fill.
-func (d *job) settle(f *fill) {
-	s, done := f.stripe, f.moved == f.need
-	at := slices.IndexFunc(s.copies, func(c lotCopy) bool { return c.relay == f.target && int(c.column) == f.column && !c.signed })
-	switch {
-	case at < 0:
-	case done:
-		s.copies[at].signed = true
-	case f.keeper == nil || d.w.all[f.target].alive: // a keeper learns of a death only later
-		s.copies = slices.Delete(s.copies, at, at+1)
+func (d *job) settleEnded() {
+	for _, f := range d.ended {
+		d.settle(f)
 	}
-	if !done || f.rebuild || len(s.gaps) > 0 {
-		d.touch(s)
-	}
-	if f.keeper == nil {
-		d.settleOwn(f, done)
-	} else {
-		d.settleOrder(f, done)
-	}
+	d.ended = d.ended[:0]
 }
 
-// view returns the copies of each lot in s, as the keepers know them.
-func (d *job) view(s *stripe) [][]repair.Copy {
-	w := d.w
-	s.copies = slices.DeleteFunc(s.copies, func(c lotCopy) bool {
-		r := &w.all[c.relay]
-		return !r.listed && (!c.signed || w.now >= r.noticeAt+w.policy.Grace)
-	})
-	if d.columns == nil {
-		d.columns = make([][]repair.Copy, d.g.Width())
+// settle takes the outcome of a fill.
+func (d *job) settle(f *fill) {
+	done := f.moved == f.need
+	if done {
+		d.sign(f.stripe, lotCopy{relay: f.target, column: uint8(f.column), first: f.first && !f.ordered})
 	}
-	for i := range d.columns {
-		d.columns[i] = d.columns[i][:0]
-	}
-	for _, c := range s.copies {
-		r, state := &w.all[c.relay], repair.Held
-		if !r.listed {
-			state = repair.Away
-		} else if !c.signed {
-			state = repair.Filling
+	if h := d.holdings[f.target]; h != nil {
+		if h.filling = h.filling.Without(delivery.Lots(f.lot())); h.lots.Len()+h.filling.Len() == 0 {
+			delete(d.holdings, f.target)
 		}
-		d.columns[c.column] = append(d.columns[c.column], repair.Copy{Volunteer: r.Volunteer, State: state})
 	}
-	return d.columns
+	switch {
+	case !f.ordered:
+		d.settleOwn(f, done)
+	case done:
+		d.tally.repairs++
+		d.tally.rebuilds += one(f.rebuild)
+		d.tally.repairedPieces += d.g.RowsIn(f.stripe.index)
+		d.tally.fetching.add(d.w.now - f.began)
+	}
 }

@@ -1,275 +1,208 @@
 package sim
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
-	"baton/internal/core/placement"
 	"baton/internal/core/repair"
-	"baton/internal/core/roster"
 )
 
-// keeping is the state of a delivery's keepers. They share one view of it.
-type keeping struct {
-	ranked  []roster.Relay
-	keepers []*keeper // of ranked
-	share   int
-	shareOf *roster.Roster
-
-	dirty    []*stripe
-	troubled []*stripe // with gaps
-	columns  [][]repair.Copy
-	shunned  []shunning
-	// mending is the copies under way, and mendingUrgent those of endangered lots.
-	mending, mendingUrgent int
-	refusals               int // in a row, in this tick
-}
-
-// After mostRefusals in a row, a delivery's keepers wait for the next tick.
-const mostRefusals = 16
-
+// A keeper drives a real [repair.Duty], as the daemon does. Its calls take no time.
 type keeper struct {
-	index    relayIndex
-	inFlight int
-	budget   repair.Budget
+	*repair.Duty
+	index relayIndex
+	asked []request // in this round
 }
 
-type gap struct {
-	repair.Gap
-	from time.Duration // when the first keeper's turn starts
+// A request is an order on its way to a relay.
+type request struct {
+	repair.Order
+	fills []*fill // for the lots that are news to the relay
 }
 
-func (d *job) touch(s *stripe) {
-	if s.kept && !s.dirty {
-		s.dirty, d.dirty = true, append(d.dirty, s)
+// keeping is the state of a delivery's keepers.
+type keeping struct {
+	seats   []relayIndex // of all its keepers
+	keepers []*keeper    // those that do their work
+	// What all of them would report to the record nodes.
+	backlog, endangered int
+}
+
+func (w *world) clock() time.Time { return epoch.Add(w.now) }
+
+// appoint follows the roster's choice of keepers.
+func (d *job) appoint() {
+	d.seats = d.seats[:0]
+	for _, r := range d.w.roster.Keepers(d.id) {
+		d.seats = append(d.seats, indexOf(r.ID))
 	}
-}
-
-// follow takes in the changes of the roster.
-func (d *job) follow() {
-	for _, gone := range d.w.noticed {
-		for _, index := range d.holders[gone] {
-			d.touch(&d.stripes[index])
+	d.keepers = slices.DeleteFunc(d.keepers, func(k *keeper) bool { return !slices.Contains(d.seats, k.index) })
+	for _, seat := range d.seats {
+		atWork := slices.ContainsFunc(d.keepers, func(k *keeper) bool { return k.index == seat })
+		if r := &d.w.all[seat]; len(d.keepers) < d.w.Keepers && r.alive && !r.colludes && !atWork {
+			d.keepers = append(d.keepers, d.newKeeper(seat))
 		}
-		delete(d.holders, gone)
-	}
-	gone := func(k *keeper) bool { return !d.w.all[k.index].listed }
-	outranks := func(i relayIndex) bool {
-		return roster.Rank(d.id, d.w.all[i].Serial) > roster.Rank(d.id, d.ranked[len(d.ranked)-1].Serial)
-	}
-	if len(d.ranked) < roster.KeeperCount || slices.ContainsFunc(d.keepers, gone) || slices.ContainsFunc(d.w.newcomers, outranks) {
-		d.rank()
 	}
 }
 
-func (d *job) rank() {
-	before := d.keepers
-	d.ranked = d.w.roster.Ranked(d.id, roster.KeeperCount, func(r roster.Relay) bool { return d.w.all[indexOf(r.ID)].listed })
-	d.keepers = nil
-	for _, r := range d.ranked {
-		k := &keeper{index: indexOf(r.ID)}
-		if at := slices.IndexFunc(before, func(old *keeper) bool { return old.index == k.index }); at >= 0 {
-			k = before[at]
-		} else if before != nil {
-			d.tally.toNewKeepers += len(d.holders)
-		}
-		d.keepers = append(d.keepers, k)
-	}
-}
-
-// repair judges the stripes that changed, and orders the copies that are due.
-func (d *job) repair() {
-	for _, s := range d.dirty {
-		d.assess(s)
-	}
-	d.dirty = d.dirty[:0]
-	d.troubled = slices.DeleteFunc(d.troubled, func(s *stripe) bool { return len(s.gaps) == 0 })
-	slices.SortFunc(d.troubled, func(a, b *stripe) int { return cmp.Or(b.danger-a.danger, a.index-b.index) })
-	d.troubled = slices.Compact(d.troubled)
-
-	var placer *placement.Placer
-	d.refusals = 0
-	for _, s := range d.troubled {
-		if d.refusals == mostRefusals {
-			return
-		}
-		noted := false
-		s.gaps = slices.DeleteFunc(s.gaps, func(g gap) bool {
-			k := d.whoseTurn(g)
-			if k == nil {
-				return false
-			}
-			if placer == nil {
-				placer = d.repairPlacer()
-			}
-			if !noted {
-				noted = true
-				d.note(placer, s, func(r *relay) bool { return r.listed })
-			}
-			return d.order(k, placer, s, g)
-		})
-	}
-}
-
-func (d *job) assess(s *stripe) {
+// newKeeper returns one to which every live holder has announced itself.
+func (d *job) newKeeper(index relayIndex) *keeper {
 	w := d.w
-	if d.shareOf != w.roster {
-		d.share, d.shareOf = placement.Share(d.g, w.Copies, w.roster), w.roster
+	config := repair.Config{Delivery: d.id, Geometry: d.g, Copies: d.copies(), Self: w.all[index].ID, Policy: w.policy}
+	k := &keeper{Duty: repair.NewDuty(config, w.roster, true, d.rng, w.clock()), index: index}
+	for _, holder := range slices.Sorted(maps.Keys(d.holdings)) {
+		d.announce(k, holder)
 	}
-	a := repair.Assess(d.g, w.Copies, d.share, s.index, d.view(s))
-	d.tally.mostLost = max(d.tally.mostLost, a.Lost)
-	d.lost = d.lost || a.Unmendable
-	old := s.gaps
-	s.dirty, s.danger, s.gaps = false, a.Danger(), nil
-	for _, g := range a.Gaps {
-		from := w.now + w.policy.Wait(g, 0)
-		if at := slices.IndexFunc(old, func(o gap) bool { return o.Lot == g.Lot }); at >= 0 {
-			from = min(from, old[at].from)
-		}
-		g.Patient = false // from lies after the grace
-		s.gaps = append(s.gaps, gap{g, from})
+	if d.held {
+		k.NoteUploaded()
+	} else {
+		k.NoteSender()
 	}
-	if len(old) == 0 {
-		d.troubled = append(d.troubled, s)
+	if w.turn > 1 {
+		d.tally.toNewKeepers += len(d.holdings)
+	}
+	return k
+}
+
+func (d *job) announce(k *keeper, holder relayIndex) {
+	if r := &d.w.all[holder]; r.alive {
+		k.Announced(r.ID, d.record(holder), d.w.clock())
 	}
 }
 
-// whoseTurn returns a keeper whose turn for g has come and whose limits allow
-// the order, or nil.
-func (d *job) whoseTurn(g gap) *keeper {
+// keep brings the keepers up to date, and makes the probes that are due.
+func (d *job) keep() {
 	w := d.w
-	if w.now < g.from || d.refusals == mostRefusals {
-		return nil
+	d.keepers = slices.DeleteFunc(d.keepers, func(k *keeper) bool { return !w.all[k.index].alive })
+	if w.published || d.seats == nil {
+		d.appoint()
 	}
-	limit := w.policy.InFlight(d.g)
-	if g.Endangered {
-		limit *= 2
-	}
-	for i, k := range d.keepers {
-		if k.inFlight < limit && w.all[k.index].alive &&
-			w.now-g.from >= w.policy.Wait(g.Gap, repair.Turn(d.id, g.Lot, d.ranked, d.ranked[i].Serial)) &&
-			(g.Endangered || k.budget.Take(w.policy, d.g, w.Copies, epoch.Add(w.now))) {
-			return k
+	slices.Sort(d.changed)
+	d.changed = slices.Compact(d.changed)
+	var backlog, endangered int
+	for _, k := range d.keepers {
+		k.SetRoster(w.roster, true, w.clock())
+		for _, holder := range d.changed {
+			d.announce(k, holder)
+		}
+		for _, p := range k.Probes(len(w.all), w.clock()) {
+			d.probe(k, p)
+		}
+		if w.published {
+			short, atRisk := k.Backlog(w.clock())
+			backlog, endangered = backlog+short, endangered+atRisk
 		}
 	}
-	return nil
+	if atWork := len(d.keepers); w.published && atWork > 0 { // each reports the lots for which it comes first
+		d.backlog, d.endangered = backlog*len(d.seats)/atWork, endangered*len(d.seats)/atWork
+	}
+	d.changed = d.changed[:0]
 }
 
-func (d *job) repairPlacer() *placement.Placer {
-	config := placement.Config{Geometry: d.g, Copies: d.w.Copies}
-	if !d.held {
-		config.Pool = make([]identity.ID, 0, len(d.holders))
-		for _, i := range slices.Sorted(maps.Keys(d.holders)) {
-			config.Pool = append(config.Pool, d.w.all[i].ID)
-		}
-	}
-	p := placement.New(config, d.w.roster, d.rng)
-	d.shunned = slices.DeleteFunc(d.shunned, func(s shunning) bool { return s.until <= d.w.now })
-	for _, s := range d.shunned {
-		p.Exclude(d.w.all[s.relay].ID)
-	}
-	return p
-}
-
-// note tells p of the copies in s on relays that count.
-func (d *job) note(p *placement.Placer, s *stripe, counts func(*relay) bool) {
-	for _, c := range s.copies {
-		if r := &d.w.all[c.relay]; counts(r) {
-			p.Note(d.g.Lot(s.index, int(c.column)), r.Relay)
-		}
-	}
-}
-
-// order has k order the copies that g lacks, and reports whether it placed any.
-func (d *job) order(k *keeper, p *placement.Placer, s *stripe, g gap) bool {
-	for placed := range g.Missing {
-		target, found := d.findMender(p, g)
-		if !found {
-			return placed > 0 && d.leaveRest(s)
-		}
-		c := routine
-		if g.Endangered {
-			c, d.mendingUrgent = urgent, d.mendingUrgent+1
-		}
-		f := d.start(s, d.g.Column(g.Lot), target, c)
-		if f.rebuild = g.Sources == 0; f.rebuild {
-			f.need *= int64(d.g.Data)
-		}
-		f.keeper, k.inFlight, d.mending = k, k.inFlight+1, d.mending+1
-	}
-	return true
-}
-
-// findMender picks relays until one is not busy.
-func (d *job) findMender(p *placement.Placer, g gap) (target relayIndex, found bool) {
-	for d.refusals < mostRefusals {
-		target, err := d.pick(p, g.Lot)
-		if err != nil {
-			d.refusals = mostRefusals
-			break
-		}
-		r := &d.w.all[target]
-		if !r.busy(g.Endangered) {
-			d.refusals = 0
-			return target, true
-		}
-		p.Drop(g.Lot, r.ID)
-		p.Exclude(r.ID)
-		d.shun(target)
-		d.refusals++
-	}
-	return 0, false
-}
-
-// A shunning passes over a relay that refused an order, for a turn.
-type shunning struct {
-	relay relayIndex
-	until time.Duration
-}
-
-func (d *job) shun(r relayIndex) {
-	d.shunned = append(d.shunned, shunning{r, d.w.now + d.w.policy.Turn})
-	d.tally.refusals++
-}
-
-// leaveRest has s judged again, for the copies that found no place.
-func (d *job) leaveRest(s *stripe) bool {
-	d.touch(s)
-	return true
-}
-
-func (d *job) settleOrder(f *fill, done bool) {
-	f.keeper.inFlight--
-	if d.mending--; f.class == urgent {
-		d.mendingUrgent--
-	}
-	if !done {
-		if f.moved == 0 && d.w.all[f.target].alive {
-			d.shun(f.target)
-		}
+func (d *job) probe(k *keeper, p repair.Probe) {
+	index := indexOf(p.Peer.ID)
+	if !d.w.all[index].alive {
+		k.Failed(p, repair.Silent, d.w.clock())
 		return
 	}
-	d.tally.repairs++
-	d.tally.repairedPieces += d.g.RowsIn(f.stripe.index)
-	d.tally.fetching.add(d.w.now - f.began)
-	if f.rebuild {
-		d.tally.rebuilds++
+	answer := repair.Answer{Record: d.record(index)}
+	if h := d.holdings[index]; h != nil {
+		answer.Filling = h.filling
+	}
+	if d.w.all[index].colludes {
+		answer.Filling = answer.Filling.Union(d.claimed)
+	}
+	k.Answered(p, answer, d.w.clock())
+}
+
+// round has each keeper take the answers to its orders, and give those that are due.
+func (d *job) round() {
+	d.takeAnswers()
+	for _, k := range d.keepers {
+		due := k.Due(d.w.clock())
+		if due.Len() == 0 {
+			continue
+		}
+		d.askFellows(k, due)
+		for _, o := range k.Orders(due, d.w.clock()) {
+			k.asked = append(k.asked, d.request(o))
+		}
 	}
 }
 
-// backlog returns the copies that are missing or under way, and those of them
-// that endangered lots wait for.
-func (d *job) backlog() (all, endangered int) {
-	all, endangered = d.mending, d.mendingUrgent
-	for _, s := range d.troubled {
-		for _, g := range s.gaps {
-			if all += g.Missing; g.Endangered {
-				endangered += g.Missing
-			}
+// askFellows probes the relays that other keepers name for the lots that are due.
+func (d *job) askFellows(k *keeper, due delivery.LotSet) {
+	var menders []identity.ID
+	for _, fellow := range d.keepers {
+		if fellow != k {
+			_, named := fellow.Holders(due)
+			menders = append(menders, named...)
 		}
 	}
-	return all, endangered
+	menders = append(menders, d.falseMenders(due)...)
+	slices.SortFunc(menders, identity.Compare)
+	for _, id := range slices.Compact(menders) {
+		if p, news := k.Check(id, due, d.w.clock()); news {
+			d.probe(k, p)
+		}
+	}
+}
+
+func (d *job) request(o repair.Order) request {
+	r, target := request{Order: o}, indexOf(o.Target.ID)
+	if d.w.all[target].colludes && d.w.tries(Stall) {
+		return r
+	}
+	for _, mend := range o.Lots {
+		if h := d.holdings[target]; h != nil && (h.lots.Has(mend.Lot) || h.filling.Has(mend.Lot)) {
+			continue
+		}
+		c := routine
+		if mend.Endangered {
+			c = urgent
+		}
+		f := d.start(&d.stripes[d.g.Stripe(mend.Lot)], d.g.Column(mend.Lot), target, c)
+		f.ordered, f.needless = true, d.needless(f)
+		if len(mend.Peers) == 0 && f.nSources == 0 {
+			f.turnToRebuild()
+		}
+		r.fills = append(r.fills, f)
+	}
+	return r
+}
+
+// needless is the mender's own check that the lot is short.
+func (d *job) needless(f *fill) bool {
+	var volunteers []string
+	for _, c := range f.stripe.copies {
+		if r := &d.w.all[c.relay]; int(c.column) == f.column && r.alive && !slices.Contains(volunteers, r.Volunteer) {
+			volunteers = append(volunteers, r.Volunteer)
+		}
+	}
+	return len(volunteers) >= d.copies()
+}
+
+func (d *job) takeAnswers() {
+	for _, k := range d.keepers {
+		for _, r := range k.asked {
+			var taken []int
+			for _, mend := range r.Lots {
+				refused := slices.ContainsFunc(r.fills, func(f *fill) bool { return f.refused && f.lot() == mend.Lot })
+				if !refused && d.w.all[indexOf(r.Target.ID)].alive {
+					taken = append(taken, mend.Lot)
+				}
+			}
+			d.tally.refusals += len(r.Lots) - len(taken)
+			k.Ordered(r.Order, delivery.Lots(taken...), false, d.w.clock())
+		}
+		k.asked = k.asked[:0]
+	}
+	d.settleEnded()
+}
+
+func (d *job) hasAsked() bool {
+	return slices.ContainsFunc(d.keepers, func(k *keeper) bool { return len(k.asked) > 0 })
 }

@@ -38,7 +38,8 @@ const mostCopies = 6
 type fill struct {
 	delivery *job
 	stripe   *stripe
-	keeper   *keeper // nil if the sender ordered it
+	ordered  bool // by a keeper, not the sender
+	first    bool // it began before the sender was done with its stripe
 	column   int
 	class    class
 	target   relayIndex
@@ -48,18 +49,29 @@ type fill struct {
 	rebuild     bool
 	moved, need int64
 	began       time.Duration
-	stalled     time.Duration // for which it has had no source
-	abandoned   bool          // by whoever ordered it
+	charged     int64 // to its target's queue of repairs
+	// It is refused, or found needless, by its target, or abandoned for want of a source.
+	refused, needless, abandoned bool
 }
 
 func (f *fill) lot() int { return f.delivery.g.Lot(f.stripe.index, f.column) }
 
-// queued returns what f adds to its target's queue of repairs.
-func (f *fill) queued() int64 {
-	if f.keeper == nil {
-		return 0
+// findSources looks up the holders that serve f's lot.
+func (f *fill) findSources() {
+	w := f.delivery.w
+	f.nSources = 0
+	for _, c := range f.stripe.copies {
+		if int(c.column) == f.column && w.serves(&w.all[c.relay]) {
+			f.addSource(c.relay)
+		}
 	}
-	return f.need
+}
+
+func (w *world) serves(r *relay) bool { return r.alive && (!r.colludes || !w.tries(Withhold)) }
+
+func (f *fill) turnToRebuild() {
+	data := int64(f.delivery.g.Data)
+	f.rebuild, f.moved, f.need = true, f.moved*data, f.need*data
 }
 
 func (f *fill) addSource(r relayIndex) {
@@ -71,13 +83,10 @@ func (f *fill) addSource(r relayIndex) {
 // accept has each target reserve space for its new fills, or refuse them.
 func (w *world) accept(d *job) {
 	for _, f := range d.started {
-		r := &w.all[f.target]
-		if !r.alive || r.Free < f.stripe.lotBytes || f.keeper != nil && r.busy(f.class == urgent) {
+		if f.refused = !w.reserve(f); f.refused {
 			d.ended = append(d.ended, f)
 			continue
 		}
-		r.Free -= f.stripe.lotBytes
-		r.queued += f.queued()
 		w.fills[f.class] = append(w.fills[f.class], f)
 	}
 	d.started = d.started[:0]
@@ -99,14 +108,12 @@ func (w *world) carry() {
 func (w *world) move(c class, spareHalves int64) {
 	w.fills[c] = slices.DeleteFunc(w.fills[c], func(f *fill) bool {
 		target := &w.all[f.target]
-		over := !target.alive || f.abandoned || f.delivery.over || f.stalled > f.delivery.patience
-		if over {
-			target.Free += f.stripe.lotBytes
-		} else {
+		over := !target.alive || f.abandoned || f.needless || f.delivery.over
+		if !over {
 			w.advance(f, target, spareHalves)
 		}
 		if over = over || f.moved == f.need; over {
-			target.queued -= f.queued()
+			w.unreserve(f)
 			f.delivery.ended = append(f.delivery.ended, f)
 		}
 		return over
@@ -115,7 +122,7 @@ func (w *world) move(c class, spareHalves int64) {
 
 func (w *world) advance(f *fill, target *relay, spareHalves int64) {
 	limit := f.need
-	if f.keeper == nil {
+	if !f.ordered {
 		limit = f.stripe.seeded
 	}
 	want := min(limit-f.moved, target.down.room(w.turn, spareHalves))
@@ -123,11 +130,15 @@ func (w *world) advance(f *fill, target *relay, spareHalves int64) {
 		return
 	}
 	got, sourced := w.draw(f, want, spareHalves)
-	if !sourced && spareHalves == 0 {
-		f.stalled += w.Tick
+	if !sourced && f.rebuild {
+		f.abandoned = true
+	} else if !sourced {
+		if f.findSources(); f.nSources == 0 {
+			f.turnToRebuild()
+		}
 	}
 	f.moved, target.down.left = f.moved+got, target.down.left-got
-	if f.keeper != nil {
+	if f.ordered {
 		w.totals.repairBytes += got
 	}
 }
@@ -142,12 +153,12 @@ func (w *world) draw(f *fill, want, spareHalves int64) (got int64, sourced bool)
 		got = want / int64(f.nSources+1)
 	}
 	for _, i := range f.sources[:f.nSources] {
-		if source := &w.all[i]; source.alive {
+		if source := &w.all[i]; w.serves(source) {
 			n := min(want-got, source.up.room(w.turn, spareHalves))
 			got, source.up.left, sourced = got+n, source.up.left-n, true
 		}
 	}
-	if !sourced && f.keeper == nil { // the sender reads the source again
+	if !sourced && !f.ordered { // the sender reads the source again
 		return want, true
 	}
 	return got, sourced
@@ -161,7 +172,7 @@ func (w *world) drawRows(d *job, s *stripe, want, spareHalves int64) (got int64,
 	each, lots := (want+int64(d.g.Data)-1)/int64(d.g.Data), 0
 	for _, c := range s.copies {
 		source := &w.all[c.relay]
-		if !c.signed || !source.alive {
+		if !w.serves(source) {
 			continue
 		}
 		if !seen[c.column] {

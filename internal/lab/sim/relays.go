@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"baton/internal/core/identity"
-	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
 
@@ -27,31 +26,30 @@ func indexOf(id identity.ID) relayIndex {
 }
 
 type relay struct {
-	alive, listed bool
+	alive, listed, colludes bool
 	roster.Relay
 	up, down link
 	// noticeAt is when the roster and the keepers learn that it is gone.
 	noticeAt time.Duration
-	queued   int64 // bytes of repair that it has taken on
+	backAt   time.Duration // when it returns, if it is away
+	accounts
 }
-
-func (r *relay) busy(endangered bool) bool { return placement.Busy(r.queued, r.Uplink, endangered) }
 
 // A fleet is all relays that ever joined.
 type fleet struct {
 	scenario *Scenario
 	rng      *rand.Rand
 	all      []relay
-	live     []relayIndex
+	live     []relayIndex // the colluders first
+	staying  int          // those colluders
+	away     []relayIndex
 	listed   []relayIndex // by id
 	dying    []relayIndex // gone and still listed, in the order of their going
 	// silence is how long a relay is gone before that is known.
 	silence time.Duration
 
 	roster *roster.Roster
-	joined []relayIndex // since the last roster
-	// The changes of this tick.
-	noticed, newcomers []relayIndex
+	moved  []relayIndex // those that left or returned in this tick
 
 	untilLeave float64 // the churn, in relays, before the next one leaves
 	owed       float64 // relays that join to make up for an outage
@@ -59,7 +57,7 @@ type fleet struct {
 }
 
 func newFleet(s *Scenario, silence time.Duration, rng *rand.Rand) *fleet {
-	f := &fleet{scenario: s, rng: rng, silence: silence, untilLeave: rng.ExpFloat64()}
+	f := &fleet{scenario: s, rng: rng, silence: silence, untilLeave: rng.ExpFloat64(), staying: s.Colluders}
 	for range s.Relays {
 		f.join()
 	}
@@ -69,18 +67,30 @@ func newFleet(s *Scenario, silence time.Duration, rng *rand.Rand) *fleet {
 
 func (f *fleet) join() {
 	index, class := relayIndex(len(f.all)), f.drawClass()
-	r := relay{alive: true, listed: true, Relay: roster.Relay{
+	r := relay{Relay: roster.Relay{
 		Volunteer: f.drawVolunteer(index), Region: fmt.Sprint(f.rng.IntN(regions)),
 		Capacity: class.Disk, Free: class.Disk, Uplink: class.Link,
 	}}
+	if r.colludes = int(index) < f.scenario.Colluders; r.colludes {
+		r.Volunteer = fmt.Sprint("colluder-", index)
+	}
+	r.RankKey, r.Boot = roster.NameRankKey(fmt.Sprint(f.scenario.Seed, r.Volunteer)), roster.Boot{1}
 	fillRandom(r.ID[:], f.rng)
 	fillRandom(r.Serial[:], f.rng)
 	binary.BigEndian.PutUint32(r.ID[len(r.ID)-4:], uint32(index))
 	r.up = link{perTick: int64(float64(class.Link) * f.scenario.Tick.Seconds())}
 	r.down = r.up
-	at, _ := slices.BinarySearchFunc(f.listed, r.ID, func(i relayIndex, id identity.ID) int { return identity.Compare(f.all[i].ID, id) })
-	f.all, f.listed = append(f.all, r), slices.Insert(f.listed, at, index)
-	f.live, f.joined = append(f.live, index), append(f.joined, index)
+	f.all = append(f.all, r)
+	f.checkIn(index)
+}
+
+func (f *fleet) checkIn(index relayIndex) {
+	r := &f.all[index]
+	r.alive, r.listed, r.backAt, f.live = true, true, 0, append(f.live, index)
+	at, found := slices.BinarySearchFunc(f.listed, r.ID, func(i relayIndex, id identity.ID) int { return identity.Compare(f.all[i].ID, id) })
+	if !found {
+		f.listed = slices.Insert(f.listed, at, index)
+	}
 }
 
 func fillRandom(b []byte, rng *rand.Rand) {
@@ -112,23 +122,37 @@ func (f *fleet) drawVolunteer(index relayIndex) string {
 	}
 }
 
-// churn lets one tick's relays leave and join.
+// churn lets one tick's relays leave, join and return.
 func (f *fleet) churn(now time.Duration) {
-	expected := f.scenario.Churn * f.scenario.Tick.Hours() * float64(f.scenario.Relays)
+	f.moved = f.moved[:0]
+	present := f.scenario.Relays - len(f.away)
+	expected := f.scenario.Churn * f.scenario.Tick.Hours() * float64(present)
 	for f.untilLeave -= expected; f.untilLeave <= 0; f.untilLeave += f.rng.ExpFloat64() {
+		if len(f.live) > f.staying {
+			f.kill(f.anyLeaver(), now)
+		}
 		f.join()
-		f.kill(f.rng.IntN(len(f.live)-1), now)
 	}
-	if len(f.live) < f.scenario.Relays {
-		for f.owed += expected; f.owed >= 1 && len(f.live) < f.scenario.Relays; f.owed-- {
+	if len(f.live) < present {
+		for f.owed += expected; f.owed >= 1 && len(f.live) < present; f.owed-- {
 			f.join()
 		}
 	}
-	f.noticed, f.newcomers = f.noticed[:0], nil
+	f.away = slices.DeleteFunc(f.away, func(i relayIndex) bool {
+		back := f.all[i].backAt <= now
+		if back {
+			f.checkIn(i)
+			f.moved = append(f.moved, i)
+		}
+		return back
+	})
 	for ; len(f.dying) > 0 && f.all[f.dying[0]].noticeAt <= now; f.dying = f.dying[1:] {
-		f.all[f.dying[0]].listed, f.noticed = false, append(f.noticed, f.dying[0])
+		f.all[f.dying[0]].listed = f.all[f.dying[0]].alive
 	}
 }
+
+// anyLeaver returns a place in f.live.
+func (f *fleet) anyLeaver() int { return f.staying + f.rng.IntN(len(f.live)-f.staying) }
 
 // kill ends the relay at a place in f.live.
 func (f *fleet) kill(place int, now time.Duration) {
@@ -136,17 +160,24 @@ func (f *fleet) kill(place int, now time.Duration) {
 	f.live[place] = f.live[len(f.live)-1]
 	f.live, f.dying, f.left = f.live[:len(f.live)-1], append(f.dying, index), f.left+1
 	f.all[index].alive, f.all[index].noticeAt = false, now+f.silence
+	f.moved = append(f.moved, index)
 }
 
 // strike carries out an outage, and returns how many relays it took.
 func (f *fleet) strike(o Outage, now time.Duration) int {
 	before := len(f.live)
-	for range min(int(o.Share*float64(before)+0.5), before) {
-		f.kill(f.rng.IntN(len(f.live)), now)
+	take := func(place int) {
+		if index := f.live[place]; o.For > 0 {
+			f.all[index].backAt, f.away, f.left = now+o.For, append(f.away, index), f.left-1
+		}
+		f.kill(place, now)
+	}
+	for range min(int(o.Share*float64(before)+0.5), before-f.staying) {
+		take(f.anyLeaver())
 	}
 	for place := len(f.live) - 1; place >= 0 && o.Share == 0; place-- {
 		if f.all[f.live[place]].Volunteer == largestVolunteer {
-			f.kill(place, now)
+			take(place)
 		}
 	}
 	return before - len(f.live)
@@ -157,7 +188,7 @@ func (f *fleet) publish() {
 	f.listed = slices.DeleteFunc(f.listed, func(i relayIndex) bool { return !f.all[i].listed })
 	entries := make([]roster.Relay, len(f.listed))
 	for place, i := range f.listed {
-		entries[place] = f.all[i].Relay
+		entries[place] = f.scenario.declare(i, &f.all[i])
 	}
-	f.roster, f.newcomers, f.joined = roster.New(entries), f.joined, nil
+	f.roster = roster.New(entries)
 }

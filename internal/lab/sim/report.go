@@ -11,15 +11,16 @@ import (
 // A Report is the outcome of a run.
 type Report struct {
 	Scenario Scenario `json:"scenario"`
-	// Lost counts handed-off deliveries with a stripe beyond repair, and
-	// LostUploads those whose sender was still there to send them again.
-	Lost        int            `json:"lost"`
-	LostUploads int            `json:"lost_uploads"`
-	FirstLoss   time.Duration  `json:"first_loss_ns"`
-	Released    int            `json:"released"`
-	RelaysLeft  int            `json:"relays_left"`
-	Handoffs    []Handoff      `json:"handoffs"`
-	Outages     []OutageReport `json:"outages"`
+	// Lost counts handed-off deliveries with a stripe that honest relays can't restore.
+	Lost   int    `json:"lost"`
+	Losses Losses `json:"losses"`
+	// Admitted is the content of the honest offers that were admitted during the run.
+	Admitted   int64          `json:"admitted"`
+	FirstLoss  time.Duration  `json:"first_loss_ns"`
+	Released   int            `json:"released"`
+	RelaysLeft int            `json:"relays_left"`
+	Handoffs   []Handoff      `json:"handoffs"`
+	Outages    []OutageReport `json:"outages"`
 
 	SenderStretch    Spread `json:"sender_stretch"`
 	RecipientStretch Spread `json:"recipient_stretch"`
@@ -28,11 +29,24 @@ type Report struct {
 	Rebuilds    int    `json:"rebuilds"` // of those, from parity
 	Refusals    int    `json:"refusals"` // by busy relays
 	RepairBytes int64  `json:"repair_bytes"`
-	MostLost    int    `json:"most_lost"` // lots of one stripe without a copy at once
+	MostLost    int    `json:"most_lost"` // lots of one stripe without an honest copy at once
 	Fetch       Spread `json:"fetch_seconds"`
 
 	Messages Messages `json:"messages"`
 	Samples  []Sample `json:"samples"`
+}
+
+// Losses counts single lots of handed-off deliveries, which parity may yet restore.
+type Losses struct {
+	Lots int `json:"lots"` // that lost their last honest copy
+	// Neglected is those of them that had been short for an hour, with a live holder.
+	Neglected int `json:"neglected"`
+	// Stranded is the same, with those that still had a copy on a relay that was away.
+	Stranded int `json:"stranded"`
+}
+
+func (l *Losses) add(more Losses) {
+	l.Lots, l.Neglected, l.Stranded = l.Lots+more.Lots, l.Neglected+more.Neglected, l.Stranded+more.Stranded
 }
 
 // A Handoff describes one at the instant of its clean roll call.
@@ -112,8 +126,6 @@ func (r *Report) noteEnd(d *job) {
 	switch {
 	case !d.lost:
 		r.Released++
-	case !d.held:
-		r.LostUploads++
 	default:
 		if r.Lost++; r.Lost == 1 {
 			r.FirstLoss = d.w.now

@@ -1,8 +1,8 @@
 // Package sim runs a whole baton network in virtual time.
 //
-// The decisions are the daemons' own: placement, admission, the ranking of
-// keepers and the rules of repair. The package supplies the world around them:
-// relays that come and go, links with limits, senders and recipients.
+// The decisions are the daemons' own: placement, admission, each keeper's duty
+// and a relay's accounts. The package supplies the world around them: relays
+// that come and go, links with limits, senders, recipients and hostile members.
 // docs/simulation.md says what it leaves out.
 package sim
 
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/roster"
 )
 
 const (
@@ -39,6 +40,10 @@ type Scenario struct {
 	// every relay has its own volunteer.
 	Largest float64  `json:"largest"`
 	Outages []Outage `json:"outages"`
+	// Keepers is how many of each delivery's keepers do their work. The others
+	// let their turns pass, which is worse for the delivery and cheaper to run.
+	Keepers   int `json:"keepers"`
+	Hostility `json:"hostility"`
 
 	// Deliveries are live at all times: as one is released, its like is offered.
 	Deliveries int           `json:"deliveries"`
@@ -57,12 +62,14 @@ type RelayClass struct {
 	Disk  int64   `json:"disk"`
 }
 
-// An Outage takes many relays at once. Fresh ones replace them within hours,
-// at the rate of the churn.
+// An Outage takes many relays at once.
 type Outage struct {
 	At time.Duration `json:"at_ns"`
 	// Share of the relays, at random; 0 means those of the largest volunteer.
 	Share float64 `json:"share"`
+	// For is the time after which they return with their disks. With 0 they never
+	// do, and fresh ones replace them at the rate of the churn.
+	For time.Duration `json:"for_ns,omitempty"`
 }
 
 // A Job is one package, its sender's link and its audience.
@@ -72,13 +79,19 @@ type Job struct {
 	Recipients int   `json:"recipients"`
 	// RecipientLink is that of every recipient; with 0 each draws its own.
 	RecipientLink int64 `json:"recipient_link,omitempty"`
+	// CollectAfter is the time from the handoff until they begin; with 0 each draws its own.
+	CollectAfter time.Duration `json:"collect_after_ns,omitempty"`
+	// Copies, unless 0, takes the place of the scenario's.
+	Copies int `json:"copies,omitempty"`
+	// Target says that the colluders are out to destroy it.
+	Target bool `json:"target,omitempty"`
 }
 
 // Peak returns the design load on the given number of relays, with no outage.
 func Peak(relays int) Scenario {
 	return Scenario{
 		Seed: 1, Duration: 7 * day, Tick: 10 * time.Second, TimeScale: 1,
-		Relays: relays, Churn: 0.05, Largest: 0.1,
+		Relays: relays, Churn: 0.05, Largest: 0.1, Keepers: 1,
 		Classes: []RelayClass{
 			{0.3, 100 * mbit, 1 * tb}, {0.3, 300 * mbit, 2 * tb}, {0.2, 500 * mbit, 2 * tb}, {0.2, 1000 * mbit, 2 * tb},
 		},
@@ -102,8 +115,10 @@ func (s Scenario) validate() error {
 		return fault.Usage.Errorf("the churn must be 0 to 100 an hour, and the largest volunteer's share at least 0 and below 1")
 	case len(s.Jobs) == 0 && (s.Deliveries < 1 || s.Smallest < 1 || s.Biggest < s.Smallest):
 		return fault.Usage.Errorf("there must be a delivery, and the smallest size must not exceed the biggest")
+	case s.Keepers < 1 || s.Keepers > roster.KeeperCount:
+		return fault.Usage.Errorf("1 to %d keepers can be at work", roster.KeeperCount)
 	}
-	return nil
+	return s.Hostility.validate(s.Relays)
 }
 
 // clientLinks are the links of senders and recipients.
@@ -132,7 +147,7 @@ const (
 
 // workload returns the jobs, with sizes spread evenly on a log scale.
 func (s Scenario) workload(rng *rand.Rand) []Job {
-	jobs := []Job{{Bytes: s.Biggest, Link: 1000 * mbit, Recipients: 40}, {Bytes: s.Biggest / 4 * 3, Link: 1000 * mbit, Recipients: 40}}
+	jobs := []Job{{Bytes: s.Biggest, Link: 1000 * mbit, Recipients: 40}, {Bytes: s.Biggest / 4 * 3, Link: 1000 * mbit, Recipients: 40, Target: true}}
 	for i := showcases; i < s.Deliveries; i++ {
 		place := (float64(s.Deliveries-i) - 0.5) / float64(s.Deliveries-showcases)
 		bytes := int64(float64(s.Smallest) * math.Pow(float64(s.Biggest)/float64(s.Smallest), place))

@@ -33,7 +33,7 @@ type openStripe struct {
 }
 
 func (d *job) newPlacer() *placement.Placer {
-	config := placement.Config{Geometry: d.g, Copies: d.w.Copies, Spread: placement.HandoffSpread(d.g, d.w.Copies)}
+	config := placement.Config{Geometry: d.g, Copies: d.copies(), Spread: placement.HandoffSpread(d.g, d.copies())}
 	return placement.New(config, d.w.roster, d.rng)
 }
 
@@ -47,7 +47,6 @@ func (d *job) send() {
 		done := len(s.fills)+len(s.wanted) == 0
 		if done {
 			s.kept = true
-			d.touch(s.stripe)
 		}
 		return done
 	})
@@ -70,8 +69,8 @@ func (d *job) openStripes() {
 	}
 	for ; ahead > 0 && u.opened < len(d.stripes) && len(u.open) < mostOpenStripes; u.opened++ {
 		s := &openStripe{stripe: &d.stripes[u.opened]}
-		for i := range d.g.Width() * d.w.Copies {
-			s.wanted = append(s.wanted, i/d.w.Copies)
+		for i := range d.g.Width() * d.copies() {
+			s.wanted = append(s.wanted, i/d.copies())
 		}
 		u.open, ahead = append(u.open, s), ahead-s.lotBytes*width
 	}
@@ -151,15 +150,15 @@ func (d *job) rollCall() {
 	u.placer = d.newPlacer()
 	volunteers := make([][]string, d.g.Lots())
 	for i := range d.stripes {
-		d.note(u.placer, &d.stripes[i], func(r *relay) bool { return r.alive })
 		for _, c := range d.stripes[i].copies {
-			if r, lot := &w.all[c.relay], d.g.Lot(i, int(c.column)); c.signed && r.alive {
+			if r, lot := &w.all[c.relay], d.g.Lot(i, int(c.column)); r.alive {
+				u.placer.Note(lot, r.Relay)
 				volunteers[lot] = append(volunteers[lot], r.Volunteer)
 			}
 		}
 	}
 	for lot, copies := range placement.Credit(d.g, u.placer.Share(), volunteers) {
-		for ; copies < w.Copies; copies++ {
+		for ; copies < d.copies(); copies++ {
 			if s := &d.stripes[d.g.Stripe(lot)]; len(u.open) == 0 || u.open[len(u.open)-1].stripe != s {
 				u.open = append(u.open, &openStripe{stripe: s})
 			}
@@ -176,11 +175,18 @@ func (d *job) rollCall() {
 // handOff starts the time for which the delivery is held.
 func (d *job) handOff(hold time.Duration) {
 	d.upload, d.held, d.handedOff, d.releaseAt = nil, true, d.w.now, d.w.now+hold
+	for _, k := range d.keepers {
+		k.NoteUploaded()
+	}
+	for i := range d.stripes {
+		d.judge(&d.stripes[i])
+	}
 	for range d.Recipients {
 		link := cmp.Or(d.RecipientLink, clientLink(d.Bytes, d.rng))
 		// A delivery that was there before the run has had some of its recipients.
 		latest := max(0, d.w.Hold-seconds(d.Bytes, link)*5/4)
-		if start := d.releaseAt - d.w.Hold + time.Duration(d.rng.Float64()*float64(latest)); start >= d.w.now {
+		after := cmp.Or(d.CollectAfter, time.Duration(d.rng.Float64()*float64(latest)))
+		if start := d.releaseAt - d.w.Hold + after; start >= d.w.now {
 			d.recipients = append(d.recipients, recipient{link: link, start: start.Truncate(d.w.Tick) + d.w.Tick})
 		}
 	}
@@ -190,15 +196,13 @@ func (d *job) handOff(hold time.Duration) {
 // A copy that finds no place is left to repair.
 func (d *job) preload() {
 	d.cut()
-	p := placement.New(placement.Config{Geometry: d.g, Copies: d.w.Copies}, d.w.roster, d.rng)
+	p := placement.New(placement.Config{Geometry: d.g, Copies: d.copies()}, d.w.roster, d.rng)
 	for i := range d.stripes {
 		s := &d.stripes[i]
 		s.kept, s.seeded = true, s.lotBytes
-		for n := range d.g.Width() * d.w.Copies {
-			if target, err := d.pick(p, d.g.Lot(i, n/d.w.Copies)); err == nil {
-				d.addCopy(s, lotCopy{relay: target, column: uint8(n / d.w.Copies), signed: true})
-			} else {
-				d.touch(s)
+		for n := range d.g.Width() * d.copies() {
+			if target, err := d.pick(p, d.g.Lot(i, n/d.copies())); err == nil {
+				d.sign(s, lotCopy{relay: target, column: uint8(n / d.copies())})
 			}
 		}
 	}

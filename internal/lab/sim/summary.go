@@ -26,11 +26,12 @@ type rowFunc func(name, format string, args ...any)
 func (r *Report) lossRows(row rowFunc) {
 	s := r.Scenario
 	row("run", "%s of %d relays, %.3g%% leaving an hour, seed %d; %d relays left", s.Duration, s.Relays, 100*s.Churn, s.Seed, r.RelaysLeft)
-	row("lost", "%d handed-off deliveries, %d uploads; %d released whole", r.Lost, r.LostUploads, r.Released)
+	row("lost", "%d handed-off deliveries; %d released whole", r.Lost, r.Released)
 	if r.Lost > 0 {
 		row("first loss", "after %s", r.FirstLoss)
 	}
 	row("closest call", "%d lots of one stripe without a copy; %d lots rebuilt from parity", r.MostLost, r.Rebuilds)
+	row("last copies", "%d lots lost theirs, %d after an hour short; %d lost their last live one after such an hour", r.Losses.Lots, r.Losses.Neglected, r.Losses.Stranded)
 	for _, o := range r.Outages {
 		recovery := "not made good by the end"
 		if o.Recovery > 0 {
@@ -71,6 +72,7 @@ func (r *Report) loadRows(row rowFunc) {
 	}
 	m := r.Messages
 	row("mean load", "%d deliveries live, %d waiting; %s stored of %s usable", mean.Live/n, mean.Waiting/n, size(mean.Stored), size(mean.Usable))
+	row("admitted", "%s of honest senders", size(r.Admitted))
 	row("mean traffic", "repair %s, recipients %s, of %s of uplink", rate(mean.Repair), rate(mean.Served), rate(float64(mean.Uplink)))
 	row("repair", "%d copies, %s, %d refusals; mean backlog %d, %d endangered", r.Repairs, size(r.RepairBytes), r.Refusals, mean.Backlog/n, mean.Endangered/n)
 	row("seconds to fetch", "%s", r.Fetch)

@@ -20,6 +20,7 @@ type tally struct {
 	repairedPieces             int
 	toNewKeepers, refusals     int
 	mostLost                   int
+	losses                     Losses
 	fetching                   histogram
 	handoff                    *Handoff
 }
@@ -86,6 +87,7 @@ func (w *world) collect(d *job) (perKeeper float64) {
 	t, r, m := &d.tally, &w.report, &w.totals.messages
 	r.Repairs, r.Rebuilds, r.MostLost = r.Repairs+t.repairs, r.Rebuilds+t.rebuilds, max(r.MostLost, t.mostLost)
 	r.Refusals += t.refusals
+	r.Losses.add(t.losses)
 	for bucket, n := range t.fetching {
 		w.totals.fetching[bucket] += n
 	}
@@ -93,15 +95,16 @@ func (w *world) collect(d *job) (perKeeper float64) {
 		r.Handoffs = append(r.Handoffs, *t.handoff)
 		m.Statements += float64(senderStatements) + t.handoff.Wait.Seconds()/w.timers.Heartbeat.Seconds()
 	}
-	span, holders, keepers := (w.now - w.totals.sampled).Seconds(), float64(len(d.holders)), float64(len(d.keepers))
+	span, holders, keepers := (w.now - w.totals.sampled).Seconds(), float64(len(d.holdings)), float64(len(d.seats))
 	repeats := holders * span / w.timers.Announce.Seconds()
-	probes := holders * span / w.policy.Period(len(d.holders), true).Seconds()
+	probes := holders * span / w.policy.Period(len(d.holdings), true).Seconds()
 	m.Repaired += float64(t.repairs) * keepers
 	m.Uploaded += float64(t.uploads) * keepers
-	m.NewKeeper += float64(t.toNewKeepers)
+	toNewKeepers := float64(t.toNewKeepers) * keepers / float64(max(len(d.keepers), 1))
+	m.NewKeeper += toNewKeepers
 	m.Repeated += repeats * keepers
 	m.Probes += probes * keepers
-	m.PerPiece += float64(t.repairedPieces)*keepers + float64(t.toNewKeepers)/max(holders, 1)*float64(d.pieces()*w.Copies)
+	m.PerPiece += float64(t.repairedPieces)*keepers + toNewKeepers/max(holders, 1)*float64(d.pieces()*w.Copies)
 	// At worst each order is a round of its own: a question to each fellow, and the order.
 	orders := float64(t.repairs+t.refusals) / roster.KeeperCount * (2*roster.KeeperCount - 1)
 	perKeeper = float64(t.repairs+t.uploads) + repeats + probes + orders
@@ -112,24 +115,24 @@ func (w *world) collect(d *job) (perKeeper float64) {
 func (d *job) pieces() int { return d.g.Rows() * d.g.Width() }
 
 func (w *world) sample() Sample {
-	span, load := (w.now - w.totals.sampled).Seconds(), w.load()
+	span := (w.now - w.totals.sampled).Seconds()
 	s := Sample{
 		At: w.now, Relays: len(w.live), Live: len(w.jobs), Waiting: len(w.waiting), Lost: w.report.Lost,
 		Repair: float64(w.totals.repairBytes) / span, Served: float64(w.totals.servedBytes) / span,
-		Backlog: load.Backlog, Endangered: load.Endangered,
 	}
-	for _, i := range w.live {
+	s.Backlog, s.Endangered = w.short()
+	for _, i := range w.live[w.staying:] {
 		r := &w.all[i].Relay
 		s.Stored, s.Usable, s.Uplink = s.Stored+r.Capacity-r.Free, s.Usable+placement.Usable(r), s.Uplink+r.Uplink
 	}
 	messages := map[relayIndex]float64{}
 	for _, d := range w.jobs {
 		perKeeper := w.collect(d)
-		for _, k := range d.keepers {
-			messages[k.index] += perKeeper
-			w.report.Messages.BusiestKeeper = max(w.report.Messages.BusiestKeeper, messages[k.index]/span)
+		for _, seat := range d.seats {
+			messages[seat] += perKeeper
+			w.report.Messages.BusiestKeeper = max(w.report.Messages.BusiestKeeper, messages[seat]/span)
 		}
-		s.Records += len(d.holders)
+		s.Records += len(d.holdings)
 		for i := range d.stripes {
 			s.Pieces += int64(len(d.stripes[i].copies) * d.g.RowsIn(i))
 		}

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"baton/internal/core/roster"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/sample"
 	"baton/internal/mech/progress"
@@ -42,8 +43,8 @@ func (t Trial) Simulate(ctx context.Context, seed uint64) (Outcome, error) {
 		Seed: seed, Duration: 3 * time.Hour, Tick: 100 * time.Millisecond, TimeScale: t.TimeScale,
 		Relays: t.Relays, Classes: []RelayClass{{1, t.RelayLink, trialDisk}},
 		Outages: []Outage{{At: trialPatience, Share: float64(t.Killed) / float64(t.Relays)}},
-		Copies:  trialCopies, Hold: 2 * time.Hour,
-		Jobs: []Job{{Bytes: t.Bytes, Link: t.ClientLink, Recipients: 1, RecipientLink: t.ClientLink}},
+		Keepers: roster.KeeperCount, Copies: trialCopies, Hold: 2 * time.Hour,
+		Jobs: []Job{{Bytes: t.Bytes, Link: t.ClientLink, Recipients: 1, RecipientLink: t.ClientLink, CollectAfter: time.Hour}},
 	}, nil)
 	if err != nil {
 		return Outcome{}, err

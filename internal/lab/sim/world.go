@@ -27,10 +27,9 @@ type world struct {
 	turn      int  // counts ticks, from 1
 	published bool // the roster is new in this tick
 
-	gate    admission.Gate
-	waiting []*job
-	jobs    []*job // admitted and not released
-	fills   [classes][]*fill
+	admitting
+	jobs  []*job // admitted and not released
+	fills [classes][]*fill
 
 	totals totals
 	report Report
@@ -74,6 +73,7 @@ func (w *world) every(period time.Duration) bool { return w.turn%max(1, int(peri
 func (w *world) step() error {
 	w.churn(w.now)
 	w.startOutages()
+	w.desert()
 	if w.published = w.every(2 * w.timers.CheckIn); w.published {
 		w.publish()
 		if err := w.release(); err != nil {
@@ -84,14 +84,35 @@ func (w *world) step() error {
 		w.admit()
 	}
 	inParallel(w.jobs, (*job).decide)
-	for _, d := range w.jobs {
-		w.accept(d)
-	}
+	w.rounds()
 	w.carry()
 	return nil
 }
 
+// mostRounds of orders fit in one tick.
+const mostRounds = 8
+
+// rounds has the relays answer the jobs, and the keepers order again, until they are done.
+func (w *world) rounds() {
+	jobs := slices.Clone(w.jobs)
+	for round := 1; len(jobs) > 0; round++ {
+		for _, d := range jobs {
+			w.accept(d)
+		}
+		jobs = slices.DeleteFunc(jobs, func(d *job) bool { return !d.hasAsked() })
+		if round == mostRounds {
+			inParallel(jobs, (*job).takeAnswers)
+			return
+		}
+		inParallel(jobs, (*job).round)
+	}
+}
+
 func inParallel(jobs []*job, do func(*job)) {
+	if len(jobs) == 1 {
+		do(jobs[0])
+		return
+	}
 	var next atomic.Int64
 	var workers sync.WaitGroup
 	for range min(runtime.GOMAXPROCS(0), len(jobs)) {
@@ -115,11 +136,11 @@ func (w *world) populate() error {
 		jobs = w.workload(w.rng)
 	}
 	for i, j := range jobs {
-		d, err := w.newJob(j)
+		d, err := w.newJob(j, i)
 		if err != nil {
 			return err
 		}
-		if !standing || w.decideOffer(d, w.load()) != nil {
+		if !standing || w.decideOffer(d) != nil {
 			w.waiting = append(w.waiting, d)
 			continue
 		}
@@ -143,46 +164,11 @@ func (w *world) populate() error {
 func (w *world) claim(d *job, sign int64) {
 	for i := range d.stripes {
 		for _, c := range d.stripes[i].copies {
-			if c.signed {
-				w.all[c.relay].Free -= sign * d.stripes[i].lotBytes
+			if r := &w.all[c.relay]; !r.colludes {
+				r.Free -= sign * d.stripes[i].lotBytes
 			}
 		}
 	}
-}
-
-func (w *world) load() (load admission.Load) {
-	for _, d := range w.jobs {
-		backlog, endangered := d.backlog()
-		load.Stored += admission.Stored(d.g, w.Copies)
-		load.Lots += d.g.Lots()
-		load.Backlog += backlog
-		load.Endangered += endangered
-	}
-	return load
-}
-
-func (w *world) decideOffer(d *job, load admission.Load) error {
-	offer := admission.Offer{ID: d.id, Geometry: d.g, Copies: w.Copies, Time: d.offered.Milliseconds()}
-	return w.gate.Decide(offer, load, w.roster, epoch.Add(w.now))
-}
-
-// mostAsking bounds the waiting senders that ask in one round. The rest would be
-// refused too, since room is held for the first.
-const mostAsking = 4
-
-func (w *world) admit() {
-	asked := 0
-	w.waiting = slices.DeleteFunc(w.waiting, func(d *job) bool {
-		if asked == mostAsking || w.decideOffer(d, w.load()) != nil {
-			asked = min(asked+1, mostAsking)
-			return false
-		}
-		d.cut()
-		d.upload = &upload{placer: d.newPlacer()}
-		d.tally.admitted = w.now
-		w.jobs = append(w.jobs, d)
-		return true
-	})
 }
 
 // release ends the deliveries whose time is up, and the lost ones. Under a
@@ -192,16 +178,14 @@ func (w *world) release() error {
 		if d.over = d.lost || d.held && w.now >= d.releaseAt && len(d.recipients) == 0; !d.over {
 			continue
 		}
-		for _, f := range d.ended {
-			d.settle(f)
-		}
+		d.settleEnded()
 		w.claim(d, -1)
 		w.collect(d)
 		w.report.noteEnd(d)
 		if len(w.Jobs) > 0 {
 			continue
 		}
-		again, err := w.newJob(d.Job)
+		again, err := w.newJob(d.Job, d.user)
 		if err != nil {
 			return err
 		}
@@ -224,12 +208,21 @@ func (w *world) startOutages() {
 func (w *world) watchOutages() {
 	for i := range w.report.Outages {
 		o := &w.report.Outages[i]
-		if o.Recovery > 0 || w.now <= o.At+w.silence+2*w.Tick {
+		if o.Recovery > 0 || w.now <= o.At+w.Tick {
 			continue
 		}
-		backlog := w.load().Backlog
+		backlog, _ := w.short()
 		if o.Backlog = max(o.Backlog, backlog); backlog <= o.usual*3/2 {
 			o.Recovery = w.now - w.Tick - o.At
 		}
 	}
+}
+
+// short sums [job.short].
+func (w *world) short() (all, endangered int) {
+	for _, d := range w.jobs {
+		missing, urgently := d.short()
+		all, endangered = all+missing, endangered+urgently
+	}
+	return all, endangered
 }

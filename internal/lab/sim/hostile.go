@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/roster"
+)
+
+// Hostility says who works against the network, and how. They act as one, see
+// everything, and have all the disk and link that they want.
+type Hostility struct {
+	// Colluders are relays, each of its own volunteer. They stay while others leave.
+	Colluders int `json:"colluders"`
+	// Users send what blocks the most, and never end a delivery.
+	Users   int      `json:"users"`
+	Tactics []Tactic `json:"tactics"`
+}
+
+// A Tactic is one misbehaviour.
+type Tactic string
+
+// The tactics; [Tactics] describes them.
+const (
+	Boast    Tactic = "boast"
+	Hoard    Tactic = "hoard"
+	Stall    Tactic = "stall"
+	Withhold Tactic = "withhold"
+
+	SayFull   Tactic = "say-full"
+	SayBehind Tactic = "say-behind"
+	Pester    Tactic = "pester"
+	Fill      Tactic = "fill"
+	Pad       Tactic = "pad"
+	Squat     Tactic = "squat"
+	Reserve   Tactic = "reserve"
+)
+
+// Tactics has each tactic, and what it is.
+var Tactics = map[Tactic]string{
+	Boast:     "colluders declare a huge empty disk and a fast link",
+	Hoard:     "they fetch and announce eight lots of each stripe, unasked",
+	Stall:     "they take orders and do nothing; as keepers they name each other as menders, and claim every lot that is due",
+	Withhold:  "they pass audits, and serve no mender or recipient",
+	SayFull:   "they declare a huge disk that is full",
+	SayBehind: "they report a huge backlog",
+	Pester:    "they give every relay needless orders",
+	Fill:      "hostile users keep as much stored as they are admitted, with the most copies",
+	Pad:       "they offer packages that are all listing and parity, with one byte of content",
+	Squat:     "they keep large offers at the head of the line",
+	Reserve:   "they reserve lots on every relay, and send nothing",
+}
+
+func (h Hostility) validate(relays int) error {
+	for _, t := range h.Tactics {
+		if Tactics[t] == "" {
+			return fault.Usage.Errorf("there is no tactic %q; there are %v", t, slices.Sorted(maps.Keys(Tactics)))
+		}
+	}
+	if h.Users < 0 || h.Colluders < 0 || h.Colluders > relays/2 {
+		return fault.Usage.Errorf("the hostile users can't be below zero, and the colluders must be none to half of the relays")
+	}
+	return nil
+}
+
+func (h Hostility) tries(t Tactic) bool { return slices.Contains(h.Tactics, t) }
+
+// The size that colluders declare.
+const (
+	boastedDisk = 1000 * tb
+	boastedLink = 100_000 * mbit
+)
+
+// declare returns the roster entry that r checks in with.
+func (h Hostility) declare(index relayIndex, r *relay) roster.Relay {
+	entry := r.Relay
+	if !r.colludes {
+		return entry
+	}
+	if boast, full := h.tries(Boast), h.tries(SayFull); boast || full {
+		entry.Capacity, entry.Free, entry.Uplink = boastedDisk, boastedDisk, boastedLink
+		if full && (!boast || index%2 == 1) {
+			entry.Free = 0
+		}
+	}
+	return entry
+}

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Collusion returns the scenario in which one volunteer in a hundred works
+// against one delivery, from its upload to its release a week later.
+func Collusion(relays int, bytes int64) Scenario {
+	s := Peak(relays)
+	s.Tick, s.Largest = time.Minute, 0
+	s.Jobs = []Job{{Bytes: bytes, Link: 1000 * mbit, Recipients: 1, Target: true}}
+	s.Duration = s.Hold + seconds(bytes, 1000*mbit)*5/4 + time.Hour
+	s.Hostility = Hostility{Colluders: relays / 100, Tactics: []Tactic{Boast, Hoard, Stall, Withhold}}
+	return s
+}
+
+// Blockade returns the peak load, with one volunteer and one user in a hundred
+// trying to keep everyone else out.
+func Blockade(relays, deliveries int) Scenario {
+	s := Peak(relays)
+	s.Tick, s.Deliveries = time.Minute, deliveries
+	s.Hostility = Hostility{Colluders: relays / 100, Users: max(1, deliveries/100)}
+	s.Tactics = []Tactic{Boast, Hoard, Stall, Withhold, SayFull, SayBehind, Pester, Fill, Pad, Squat, Reserve}
+	return s
+}
+
+// Absence returns the peak load, with a share of the relays away for ten hours.
+// They go after two hours, and the run ends two hours after their return.
+func Absence(relays int, share float64) Scenario {
+	s := Peak(relays)
+	s.Tick, s.Duration = time.Minute, 14*time.Hour
+	s.Outages = []Outage{{At: 2 * time.Hour, Share: share, For: 10 * time.Hour}}
+	return s
+}
+
+// RunAll plays the scenarios side by side, and returns their reports in order.
+func RunAll(ctx context.Context, scenarios []Scenario, done func(*Report)) ([]*Report, error) {
+	reports, finished := make([]*Report, len(scenarios)), make(chan *Report, len(scenarios))
+	runs, ctx := errgroup.WithContext(ctx)
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	var err error
+	go func() {
+		defer close(finished)
+		for i, s := range scenarios {
+			runs.Go(func() (err error) {
+				if reports[i], err = Run(ctx, s, nil); err == nil {
+					finished <- reports[i]
+				}
+				return err
+			})
+		}
+		err = runs.Wait()
+	}()
+	for r := range finished {
+		done(r)
+	}
+	return reports, err
+}
