@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
+	"baton/internal/mech/disk"
 )
 
 // A place is a local path. JSON can't hold every name, so one that the server
@@ -32,12 +33,16 @@ func (p place) path() (string, error) {
 	}
 	if path == "~" || strings.HasPrefix(filepath.ToSlash(path), "~/") {
 		dir, err := os.UserHomeDir()
-		return filepath.Join(dir, path[1:]), fault.Local.Wrap(err)
+		if err != nil {
+			return "", fault.Local.Wrap(err)
+		}
+		path = dir + path[1:]
 	}
 	if !filepath.IsAbs(path) {
 		return "", fault.WithHint(fault.Usage.Errorf("%s is no full path", printable.Text(path)), "start it at the top of a drive, or with ~/")
 	}
-	return filepath.Clean(path), nil
+	path, err := disk.ResolveParents(path)
+	return filepath.Clean(path), err
 }
 
 type folderQuery struct {

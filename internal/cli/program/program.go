@@ -63,6 +63,9 @@ func prepare(cmd *cobra.Command, started *bool) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			*started = true
+			if err := resolvePaths(cmd, args); err != nil {
+				return err
+			}
 			return run(cmd, args)
 		}
 	} else if cmd.Run == nil {

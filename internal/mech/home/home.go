@@ -52,6 +52,10 @@ type Home struct {
 // DefaultDir returns $BATON_HOME, or else a folder in the user's config folder.
 func DefaultDir() (string, error) {
 	if dir := os.Getenv(Variable); dir != "" {
+		dir, err := disk.ResolveParents(dir)
+		if err != nil {
+			return "", err
+		}
 		return filepath.Abs(dir)
 	}
 	config, err := os.UserConfigDir()

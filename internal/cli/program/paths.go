@@ -1,0 +1,65 @@
+package program
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"baton/internal/mech/disk"
+)
+
+// A flag or argument is a path if the help calls its value one of these.
+var pathWords = []string{"PATH", "FILE", "NETWORK_FILE", "DIR", "FOLDER", "PROGRAM"}
+
+func isPath(word string) bool {
+	return slices.Contains(pathWords, strings.ToUpper(strings.Trim(word, "[].")))
+}
+
+// resolvePaths applies [disk.ResolveParents] to each path that cmd was given,
+// so that no command can read one differently from the system.
+func resolvePaths(cmd *cobra.Command, args []string) (err error) {
+	resolve := func(path string) string {
+		resolved, failed := disk.ResolveParents(path)
+		err = errors.Join(err, failed)
+		return resolved
+	}
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if word, _ := pflag.UnquoteUsage(flag); !isPath(word) {
+			return
+		}
+		var failed error
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			paths := list.GetSlice()
+			for i := range paths {
+				paths[i] = resolve(paths[i])
+			}
+			failed = list.Replace(paths)
+		} else {
+			failed = flag.Value.Set(resolve(flag.Value.String()))
+		}
+		err = errors.Join(err, failed)
+	})
+	words := argumentWords(cmd.Use)
+	for i := range args {
+		if len(words) > 0 && isPath(words[min(i, len(words)-1)]) { // the last may repeat
+			args[i] = resolve(args[i])
+		}
+	}
+	return err
+}
+
+// argumentWords returns what a usage line calls the arguments that are not flags.
+func argumentWords(use string) (words []string) {
+	fields := strings.Fields(use)
+	for i := 1; i < len(fields); i++ {
+		if strings.Contains(fields[i], "--") {
+			i++ // its value
+		} else {
+			words = append(words, fields[i])
+		}
+	}
+	return words
+}
