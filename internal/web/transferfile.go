@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -37,7 +36,7 @@ func openTransferFile(h *home.Home) (transferFile, []*transfer, error) {
 }
 
 func (f transferFile) read() (list []*transfer, err error) {
-	data, err := os.ReadFile(f.path)
+	data, err := disk.ReadFile(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

@@ -5,7 +5,6 @@ package dev
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -52,7 +51,7 @@ func (n Node) Peer() network.Peer { return network.Peer{ID: n.ID, Addr: n.Addr} 
 // Load reads the description of the cluster in dir.
 func Load(dir string) (*Cluster, error) {
 	var c Cluster
-	data, err := os.ReadFile(filepath.Join(dir, clusterFile))
+	data, err := disk.ReadFile(filepath.Join(dir, clusterFile))
 	if err == nil {
 		err = json.Unmarshal(data, &c)
 	}

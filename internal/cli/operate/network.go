@@ -3,7 +3,6 @@ package operate
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -14,6 +13,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/mech/authority"
+	"baton/internal/mech/disk"
 )
 
 func networkCommand() *cobra.Command {
@@ -74,10 +74,12 @@ func reportNetwork(cmd *cobra.Command, operator *authority.Authority) error {
 		n.Name, n.Quorum(), len(n.Records), n.Faulty, file))
 }
 
+const maxCardBytes = 4 << 10
+
 // readCard reads ID@HOST:PORT from arg, or from the file that arg names.
 func readCard(arg string) (network.Peer, error) {
 	text, where := arg, "a card"
-	if data, err := os.ReadFile(arg); err == nil {
+	if data, err := disk.ReadAtMost(arg, maxCardBytes); err == nil {
 		text, where = string(data), arg
 	} else if !strings.Contains(arg, "@") && !identity.IsSecret(arg) {
 		return network.Peer{}, fault.Usage.Errorf("neither a card like ID@HOST:PORT nor a file: %w", err)

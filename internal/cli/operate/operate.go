@@ -99,7 +99,7 @@ func restoreCommand(f *folder) *cobra.Command {
 		Use: "restore --dir DIR", Short: "Declare the node's data gone, so that it starts empty", Args: cobra.NoArgs,
 		Long: `Declare that the node's data is gone for good, so that it starts empty and
 catches up. DIR/identity must be in place. Nothing is deleted. If the data's
-disk is only not mounted, mount it instead.`,
+disk is only not mounted, mount it instead. A damaged marker is written again.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node, err := f.inspect()
 			if err != nil {
@@ -111,7 +111,7 @@ disk is only not mounted, mount it instead.`,
 			}
 			text := "The store in %s is in place, so nothing was changed."
 			if restored {
-				text = "The node has a new store in %s, and catches up when it runs."
+				text = "The store in %s has a new marker. The node keeps what is there, and catches up when it runs."
 			}
 			return output.For(cmd).Result("restore", struct {
 				ID       identity.ID `json:"id"`

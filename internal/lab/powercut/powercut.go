@@ -201,6 +201,14 @@ func (f *FS) SyncDir(dir string) error {
 	})
 }
 
+// SyncAfter implements [disk.FS].
+func (f *FS) SyncAfter(dir string, change func() error) error {
+	if err := change(); err != nil {
+		return err
+	}
+	return f.SyncDir(dir)
+}
+
 // OpenFile implements [disk.FS].
 func (f *FS) OpenFile(path string, flag int, perm fs.FileMode) (disk.File, error) {
 	opened := &file{fs: f}

@@ -66,7 +66,7 @@ func Init(dir string, n network.Network) (*Authority, error) {
 
 // Open reads what [Init] stored in dir.
 func Open(dir string) (*Authority, error) {
-	secret, err := os.ReadFile(filepath.Join(dir, keyFile))
+	secret, err := disk.ReadFile(filepath.Join(dir, keyFile))
 	if err != nil {
 		return nil, fault.WithHint(fault.Local.Errorf("read the network's key: %w", err), "--dir is the folder that `baton network init` made")
 	}
@@ -85,7 +85,7 @@ func Open(dir string) (*Authority, error) {
 
 // ReadNetwork reads a network's public file.
 func ReadNetwork(file string) (*network.Network, error) {
-	data, err := os.ReadFile(file)
+	data, err := disk.ReadFile(file)
 	if err != nil {
 		return nil, fault.Local.Errorf("read the network's file: %w", err)
 	}
@@ -147,7 +147,7 @@ func (a *Authority) Invites() ([]Issued, error) {
 		}
 		var note Issued
 		path := filepath.Join(a.Dir, invitesDir, entry.Name())
-		data, err := os.ReadFile(path)
+		data, err := disk.ReadFile(path)
 		if err == nil {
 			err = json.Unmarshal(data, &note)
 		}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -17,12 +18,13 @@ import (
 
 // What a temporary area holds.
 const (
-	lockName   = "lock"
-	ownerName  = "owner" // apart from the lock, which Windows lets nobody else read
-	stateName  = "state"
-	treeName   = "tree"
-	readyMark  = "ready"  // the tree passed its checks and may hold content
-	sealedMark = "sealed" // the tree is whole and synced, and is moving to its final name
+	lockName     = "lock"
+	ownerName    = "owner" // apart from the lock, which Windows lets nobody else read
+	stateName    = "state"
+	treeName     = "tree"
+	movingFolder = "moving" // holds an entry of the tree for an instant
+	readyMark    = "ready"  // the tree passed its checks and may hold content
+	sealedMark   = "sealed" // the tree is whole and synced, and is moving to its final name
 )
 
 // An area is the locked temporary folder of one package.
@@ -31,12 +33,13 @@ type area struct {
 	since   *os.File // dir again, open from the start so that syncAll reports every failed write
 	dirPath string
 	name    string
+	opened  time.Time
 	lock    *flock.Flock
 	volume  volume
 }
 
 func openArea(dir string, id digest.Hash, v volume, warn *warner) (*area, error) {
-	a := &area{name: fmt.Sprintf(".baton-%x.partial", id[:8]), volume: v}
+	a := &area{name: fmt.Sprintf(".baton-%x.partial", id[:8]), opened: time.Now(), volume: v}
 	err := makeDurable(dir, v)
 	if err == nil {
 		a.dirPath, err = filepath.Abs(dir)
@@ -71,7 +74,11 @@ func makeDurable(dir string, v volume) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
 	}
-	return v.syncFolder(tree.ByPath, parent)
+	err := v.syncFolder(tree.ByPath, parent)
+	if err != nil {
+		_ = os.Remove(dir) // or the next run would take it for durable
+	}
+	return err
 }
 
 func (a *area) claim(warn *warner) error {
@@ -152,7 +159,7 @@ func (a *area) clear(names ...string) error {
 
 // reset leaves an empty tree folder and no marks.
 func (a *area) reset() error {
-	if err := a.clear(readyMark, sealedMark, stateName, treeName); err != nil {
+	if err := a.clear(readyMark, sealedMark, stateName, treeName, movingFolder); err != nil {
 		return err
 	}
 	return tree.Failure("create", a.path(treeName), a.dir.Mkdir(a.inner(treeName), 0o700))

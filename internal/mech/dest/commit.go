@@ -18,6 +18,9 @@ const (
 	fewEntries = 256
 	// Syncing one more file takes about as long as writing this much.
 	entrySyncBytes = 64 << 10
+	// In a run this long the system may forget a closed file, and its failed write
+	// with it. Only a sync of the whole file system still reports that.
+	longRun = 5 * time.Minute
 
 	// timeSlack is FAT's rounding.
 	timeSlack = 2 * time.Second
@@ -82,8 +85,10 @@ func (d *Dest) syncExisting(ctx context.Context) error {
 
 func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {
 	defer t.Release()
-	if d.syncAllIsCheaper() {
-		return tree.Failure("sync", d.final.tree.Path(0), d.volume.syncAll(d.area.since))
+	if d.wantsSyncAll() {
+		if err := d.volume.syncAll(d.area.since); err != nil || d.volume.syncAllReports() {
+			return tree.Failure("sync", d.final.tree.Path(0), err)
+		}
 	}
 	return tree.Each(ctx, len(d.listing.Entries), func(i int) error {
 		var err error
@@ -92,17 +97,21 @@ func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {
 		case kind == listing.Folder:
 			err = t.At(i, d.volume.syncFolder)
 		case kind == listing.File:
-			if err = t.At(i, d.volume.syncFile); !written && errors.Is(err, fs.ErrPermission) {
-				err = nil // Windows syncs only what may be written
-			}
+			err = t.At(i, d.volume.syncFile)
+		}
+		if !written && errors.Is(err, fs.ErrPermission) {
+			return nil // Windows syncs only what may be written
 		}
 		return tree.Failure("sync", d.final.tree.Path(i), err)
 	})
 }
 
-// syncAllIsCheaper weighs a call for each wanted entry against what other programs
+// wantsSyncAll weighs a call for each wanted entry against what other programs
 // have left unwritten.
-func (d *Dest) syncAllIsCheaper() bool {
+func (d *Dest) wantsSyncAll() bool {
+	if time.Since(d.area.opened) > longRun {
+		return d.volume.isLocal(d.area.dirPath)
+	}
 	var entries, cachedBytes int64
 	for i := range d.listing.Entries {
 		if !d.only.Has(i) {

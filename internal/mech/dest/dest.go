@@ -90,18 +90,21 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 
 // begin works out how far an earlier run got, and goes on from there.
 func (d *Dest) begin(ctx context.Context) error {
+	if err := d.sealIfMoved(ctx); err != nil {
+		return err
+	}
 	if d.area.has(sealedMark) {
 		if err := d.resumePublishing(ctx); err != nil {
 			return err
 		}
 	}
-	d.resumed = d.area.has(readyMark) && d.area.has(d.stagedName(0))
+	d.resumed = d.area.has(readyMark) && (d.area.has(d.stagedName(0)) || d.area.has(movingName(0)))
 	found, err := d.survey(ctx, d.final.tree)
 	if err != nil {
 		return err
 	}
 	if !d.resumed && found.complete() {
-		return nil
+		return d.uncache(ctx, d.final.tree, found)
 	}
 	if err := d.refuseConflicts(ctx, found, true); err != nil {
 		return err
@@ -126,7 +129,7 @@ func (d *Dest) startStage(ctx context.Context) error {
 }
 
 // Resumed reports whether an earlier run left partial data. None of it can be
-// trusted before it is read back and checked.
+// trusted before it is read back and checked. ReadAt gets it from the device.
 func (d *Dest) Resumed() bool { return d.resumed }
 
 // Existing reports whether everything wanted is already under the final name,
@@ -134,6 +137,9 @@ func (d *Dest) Resumed() bool { return d.resumed }
 // bytes through ReadAt, and calls Commit if they are right, or else Conflicts
 // or Replace.
 func (d *Dest) Existing() bool { return d.stage == nil }
+
+// PartialPath names the hidden folder that holds the partial data.
+func (d *Dest) PartialPath() string { return d.area.path("") }
 
 // StatePath names a file for the caller's own notes. It lasts as long as the
 // partial data does.

@@ -97,6 +97,32 @@ func TestOtherProgramsWritesAreNotWaitedFor(t *testing.T) {
 	}
 }
 
+func TestAFailedWriteIsFoundWhereASyncOfAllDoesNotReportIt(t *testing.T) {
+	content := files{}
+	for i := range 300 {
+		content[fmt.Sprint("film/", i)] = "x"
+	}
+	p, v := pack(t, content), failing(map[string]error{"syncFile": syscall.EIO})
+	for _, v.kernel = range []string{"3.10.0-1160.el7.x86_64", "5.7.19", "unknown"} {
+		_, err := p.receive(t.Context(), t.TempDir(), Options{}, v)
+		refused(t, err, "input/output error")
+	}
+	for _, v.kernel = range []string{"5.8.0", "5.15.0-91-generic", "6.1"} {
+		p.mustReceive(t, t.TempDir(), Options{}, v)
+	}
+}
+
+func TestALongRunSyncsTheWholeFileSystem(t *testing.T) {
+	p := pack(t, sample)
+	d, err := open(t.Context(), t.TempDir(), p.listing, Options{}, failing(map[string]error{"syncAll": syscall.EIO}))
+	must(t, err)
+	defer d.Close()
+	must(t, d.WriteAt(p.contents, 0))
+	d.area.opened = d.area.opened.Add(-2 * longRun)
+	_, err = d.Commit(t.Context())
+	refused(t, err, "input/output error")
+}
+
 func TestManyFilesNeedFewHandlesAndOneSync(t *testing.T) {
 	content := files{}
 	for i := range 1500 {
@@ -249,7 +275,7 @@ func TestInspect(t *testing.T) {
 	top := filepath.Join(p.dir, "renamed")
 	must(t, os.Rename(filepath.Join(p.dir, "film"), top))
 	treetest.Write(t, top, files{".DS_Store": "junk", "r/notes": "mine"})
-	v, err := Inspect(top, p.listing)
+	v, err := Inspect(t.Context(), top, p.listing)
 	must(t, err)
 	defer v.Close()
 	got := make([]byte, 6)
@@ -261,11 +287,11 @@ func TestInspect(t *testing.T) {
 	refused(t, v.Conflicts(nil), "differs")
 	must(t, os.Remove(filepath.Join(top, "2")))
 	must(t, os.RemoveAll(filepath.Join(top, "r")))
-	_, err = Inspect(top, p.listing)
+	_, err = Inspect(t.Context(), top, p.listing)
 	refused(t, fault.Local.Wrap(err), "renamed/2: missing", "renamed/r: missing")
 	if !fault.Integrity.Has(err) {
 		t.Errorf("a tree that differs gives an error of class %d", fault.ClassOf(err))
 	}
-	_, err = Inspect(top+"-unmounted", p.listing)
+	_, err = Inspect(t.Context(), top+"-unmounted", p.listing)
 	refused(t, err, "renamed-unmounted")
 }

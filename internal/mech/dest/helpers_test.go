@@ -4,6 +4,7 @@ package dest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io/fs"
 	"math/rand/v2"
@@ -131,6 +132,7 @@ type spy struct {
 	disk
 	before    func(call, name string) error
 	unwritten int64
+	kernel    string
 }
 
 func (s spy) around(call, name string, do func() error) error {
@@ -196,6 +198,8 @@ func (s spy) syncFolder(in tree.Parent, name string) error {
 
 // syncAll is not passed on, so that tests don't wait for other programs' writes.
 func (s spy) syncAll(*os.File) error { return s.before("syncAll", "") }
+
+func (s spy) syncAllReports() bool { return syncfsReports(cmp.Or(s.kernel, "5.8.0")) }
 
 func (s spy) unwrittenBytes() int64 { return s.unwritten }
 

@@ -48,10 +48,16 @@ func (s *stage) makeFolder(i int) error {
 // usage is what some files take of a file system.
 type usage struct{ bytes, files int64 }
 
-// reopen undoes what a power cut or an unfinished commit did to the tree, and
-// returns what its files already take.
+// reopen undoes what a power cut, a failed write or an unfinished commit did to
+// the tree, and returns what its files already take.
 func (s *stage) reopen(ctx context.Context) (usage, error) {
+	if err := s.area.dir.MkdirAll(s.area.inner(movingFolder), 0o700); err != nil {
+		return usage{}, tree.Failure("create", s.area.path(movingFolder), err)
+	}
 	err := s.eachFolder(ctx, func(i int) error {
+		if err := s.rewriteName(i); err != nil {
+			return s.failure("resume", i, err)
+		}
 		if err := s.makeFolder(i); !errors.Is(err, fs.ErrExist) {
 			return s.failure("create", i, err)
 		}
@@ -62,6 +68,9 @@ func (s *stage) reopen(ctx context.Context) (usage, error) {
 	}
 	var bytes, files atomic.Int64
 	err = s.eachLeaf(ctx, func(i int) error {
+		if err := s.rewriteName(i); err != nil {
+			return s.failure("resume", i, err)
+		}
 		return s.failure("resume", i, s.at(i, func(folder *os.Root, name string) error {
 			info, err := folder.Lstat(name)
 			switch {
@@ -75,9 +84,11 @@ func (s *stage) reopen(ctx context.Context) (usage, error) {
 			bytes.Add(allocated(info))
 			files.Add(1)
 			if mode := info.Mode().Perm(); mode&0o200 == 0 {
-				return s.volume.chmod(folder, name, mode|0o200)
+				if err := s.volume.chmod(folder, name, mode|0o200); err != nil {
+					return err
+				}
 			}
-			return nil
+			return s.reopenFile(folder, name, info.Size())
 		}))
 	})
 	return usage{bytes.Load(), files.Load()}, err

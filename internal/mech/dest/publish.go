@@ -2,12 +2,14 @@ package dest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"path/filepath"
 
 	"baton/internal/core/listing"
+	system "baton/internal/mech/disk"
 	"baton/internal/mech/tree"
 )
 
@@ -21,6 +23,9 @@ func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	defer d.final.tree.Release()
 	found, err := d.survey(ctx, d.final.tree)
 	if err != nil {
+		return nil, err
+	}
+	if err := d.uncache(ctx, d.final.tree, found); err != nil {
 		return nil, err
 	}
 	err = d.eachLeaf(ctx, func(i int) error {
@@ -50,7 +55,11 @@ func (d *Dest) equalContent(ctx context.Context, staged *tree.Tree, i int) (bool
 			return false, err
 		}
 		n := min(size-off, compareBytes)
-		if err := errors.Join(staged.ReadAt(i, ours[:n], off), d.final.tree.ReadAt(i, theirs[:n], off)); err != nil {
+		err := d.final.tree.ReadAt(i, theirs[:n], off)
+		if d.overwrite && system.Lost(err) {
+			return false, nil
+		}
+		if err = cmp.Or(err, staged.ReadAt(i, ours[:n], off)); err != nil {
 			return false, tree.Failure("compare", d.final.tree.Path(i), err)
 		}
 		if !bytes.Equal(ours[:n], theirs[:n]) {
@@ -98,8 +107,11 @@ func (d *Dest) move(i int, found finding) error {
 	return d.volume.renameNew(d.area.dir, from, to)
 }
 
-// resumePublishing ends what a run was doing when it was killed after the seal.
+// resumePublishing ends what a run was doing when it was killed, or failed, after the seal.
 func (d *Dest) resumePublishing(ctx context.Context) error {
+	if err := d.takeBack(ctx); err != nil {
+		return err
+	}
 	plan, err := d.plan(ctx, tree.New(d.area.path(d.stagedName(0)), d.listing))
 	if err != nil {
 		return err

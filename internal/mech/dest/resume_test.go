@@ -122,6 +122,29 @@ func receiveUntilKilled(t *testing.T, args []string) {
 	}})
 }
 
+// The second run moves what the first has left, and is stopped at each step of that.
+func TestARerunThatFailsAtEveryStepLosesNothing(t *testing.T) {
+	p := pack(t, sample)
+	for _, first := range []string{"syncFile a", "syncFolder ."} {
+		for step, stopped := int64(1), true; stopped; step++ {
+			out := t.TempDir()
+			_, err := p.receive(t.Context(), out, Options{}, spy{before: func(call, name string) error {
+				return map[string]error{first: syscall.EIO}[call+" "+name]
+			}})
+			refused(t, err, "input/output error")
+			var calls atomic.Int64
+			_, err = p.receive(t.Context(), out, Options{}, spy{before: func(string, string) error {
+				return map[bool]error{true: syscall.EIO}[calls.Add(1) >= step]
+			}})
+			stopped = err != nil
+			if written := p.mustReceive(t, out, Options{}, disk{}); written > 0 {
+				t.Errorf("after %s, step %d lost %d pieces", first, step, written)
+			}
+			expect(t, out, p.files)
+		}
+	}
+}
+
 func TestAStopBetweenCommitAndFinish(t *testing.T) {
 	p, out := pack(t, sample), t.TempDir()
 	d, err := Open(t.Context(), out, p.listing, Options{})

@@ -22,15 +22,15 @@ type View struct {
 func (s *shape) view(path string) *View { return &View{s, tree.New(path, s.listing)} }
 
 // Inspect opens the file or folder at path, whatever it is called now, as the
-// package that l describes. If entries are missing, or are of another kind,
+// package that l describes, to be read from the device. If entries are missing, or are of another kind,
 // size or link target, the error lists them and is of class [fault.Integrity].
-func Inspect(path string, l *listing.Listing) (*View, error) {
+func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error) {
 	top, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return nil, tree.Failure("examine", path, err)
 	}
 	v := (&shape{listing: l, layout: l.Layout()}).view(top)
-	found, err := v.survey(context.Background(), v.tree)
+	found, err := v.survey(ctx, v.tree)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ func Inspect(path string, l *listing.Listing) (*View, error) {
 	if err := problems.Err(printable.Text(path) + " is not what was sent"); err != nil {
 		return nil, fault.Integrity.Wrap(err)
 	}
-	return v, nil
+	return v, v.uncache(ctx, v.tree, found)
 }
 
 // ReadAt fills p with the contents from off on.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	system "baton/internal/mech/disk"
 	"baton/internal/mech/tree"
 )
 
@@ -34,7 +35,8 @@ type volume interface {
 	// What syncFile wrote is durable after a later syncFolder.
 	syncFile(parent tree.Parent, name string) error
 	syncFolder(parent tree.Parent, name string) error
-	syncAll(f *os.File) error // f's whole file system; reports writes that failed since f was opened
+	syncAll(f *os.File) error // f's whole file system
+	syncAllReports() bool     // whether syncAll reports the writes that failed since f was opened
 	unwrittenBytes() int64    // the most that syncAll would have to write; 0 if unknown
 }
 
@@ -74,6 +76,10 @@ func (disk) resize(f *os.File, size int64) error { return f.Truncate(size) }
 func (disk) write(f *os.File, p []byte, off int64) error {
 	_, err := f.WriteAt(p, off)
 	return err
+}
+
+func (disk) syncFolder(parent tree.Parent, name string) error {
+	return withFile(parent, name, tree.ReadOnly, system.SyncFolder)
 }
 
 // renameIfFree is for file systems that can't refuse to replace in the rename itself.

@@ -44,6 +44,18 @@ func (disk) reserve(f *os.File, size int64) error {
 
 func (disk) syncAll(f *os.File) error { return unix.Syncfs(int(f.Fd())) }
 
+func (disk) syncAllReports() bool {
+	var name unix.Utsname
+	return unix.Uname(&name) == nil && syncfsReports(unix.ByteSliceToString(name.Release[:]))
+}
+
+// syncfsReports is false for a kernel before 5.8, whose syncfs always succeeds.
+func syncfsReports(release string) bool {
+	var major, minor int
+	_, _ = fmt.Sscanf(release, "%d.%d", &major, &minor)
+	return major > 5 || major == 5 && minor >= 8
+}
+
 func (disk) unwrittenBytes() (bytes int64) {
 	info, _ := os.ReadFile("/proc/meminfo")
 	for line := range strings.Lines(string(info)) {

@@ -18,4 +18,5 @@ func stopReadahead(*os.File)              {}
 func (disk) isLocal(string) bool           { return false }
 func (disk) reserve(*os.File, int64) error { return errors.ErrUnsupported }
 func (disk) syncAll(*os.File) error        { return errors.ErrUnsupported }
+func (disk) syncAllReports() bool          { return false }
 func (disk) unwrittenBytes() int64         { return 0 }

@@ -52,13 +52,6 @@ func (disk) syncFile(parent tree.Parent, name string) error {
 	})
 }
 
-func (disk) syncFolder(parent tree.Parent, name string) error {
-	if err := withFile(parent, name, tree.ReadOnly, (*os.File).Sync); !unsupported(err) {
-		return err
-	}
-	return nil
-}
-
 func allocated(info fs.FileInfo) int64 {
 	stat, _ := info.Sys().(*syscall.Stat_t)
 	return stat.Blocks * 512

@@ -40,20 +40,6 @@ func (disk) syncFile(parent tree.Parent, name string) error {
 	return withFile(parent, name, os.O_WRONLY, (*os.File).Sync)
 }
 
-// syncFolder flushes the folder where the file system lets it be opened for
-// writing, as NTFS does.
-func (disk) syncFolder(parent tree.Parent, name string) error {
-	f, err := parent.OpenFile(name, os.O_WRONLY|windows.O_FILE_FLAG_BACKUP_SEMANTICS, 0)
-	if err != nil {
-		return nil //nolint:nilerr // there is no other way to ask
-	}
-	defer f.Close()
-	if err := f.Sync(); !unsupported(err) && !errors.Is(err, windows.ERROR_INVALID_FUNCTION) {
-		return err
-	}
-	return nil
-}
-
 func allocated(info fs.FileInfo) int64 { return info.Size() }
 
 func isFull(err error) bool {

@@ -1,5 +1,5 @@
-// Package disk writes small files so that they survive a power cut, and locks
-// work against a second process.
+// Package disk writes small files so that they survive a power cut, keeps a
+// failed write from passing for a stored one, and locks work against a second process.
 package disk
 
 import (
@@ -40,12 +40,22 @@ func (d Disk) WriteFile(path string, data []byte, perm fs.FileMode) error {
 	}
 	_, err = temp.WriteAt(data, 0)
 	if err = errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close()); err == nil {
-		err = d.FS().Rename(name, path)
+		err = d.FS().SyncAfter(dir, func() error { return d.FS().Rename(name, path) })
 	}
 	if err != nil {
-		return errors.Join(err, d.FS().Remove(name))
+		_ = d.FS().Remove(name) // it is gone if only the folder's sync failed
 	}
-	return d.FS().SyncDir(dir)
+	return err
+}
+
+// Rewrite makes a small file that an earlier run wrote survive a power cut. A
+// sync would not do: if that run's failed, the next succeeds and writes nothing.
+func (d Disk) Rewrite(path string, perm fs.FileMode) error {
+	data, err := ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return d.WriteFile(path, data, perm)
 }
 
 // MkdirAll is [os.MkdirAll] for folders that must survive a power cut.
@@ -62,5 +72,9 @@ func (d Disk) MkdirAll(dir string, perm fs.FileMode) error {
 	if err := d.FS().MkdirAll(dir, perm); err != nil {
 		return err
 	}
-	return d.FS().SyncDir(parent)
+	err := d.FS().SyncDir(parent)
+	if err != nil {
+		_ = d.FS().Remove(dir) // or the next call would take it for durable
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 )
 
 // An FS is the calls that change the system's files, as in package os.
@@ -13,9 +14,10 @@ type FS interface {
 	Rename(from, to string) error
 	Remove(path string) error
 	SyncDir(dir string) error
+	SyncAfter(dir string, change func() error) error
 }
 
-// A File is part of an [*os.File].
+// A File is part of an [*os.File]. Once a Sync has failed, every later one does.
 type File interface {
 	io.ReaderAt
 	io.WriterAt
@@ -27,7 +29,7 @@ type File interface {
 	Sync() error
 }
 
-// System is the [FS] that only calls package os.
+// System is the [FS] of the operating system.
 type System struct{}
 
 // MkdirAll implements [FS].
@@ -39,14 +41,32 @@ func (System) OpenFile(path string, flag int, perm fs.FileMode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file, nil
+	return &systemFile{File: file}, nil
+}
+
+type systemFile struct {
+	*os.File
+	syncing sync.Mutex
+	failure error // the system reports it only once
+}
+
+func (f *systemFile) Sync() error {
+	f.syncing.Lock()
+	defer f.syncing.Unlock()
+	if f.failure == nil {
+		f.failure = f.File.Sync()
+	}
+	return f.failure
 }
 
 // Rename implements [FS].
-func (System) Rename(from, to string) error { return os.Rename(from, to) }
+func (System) Rename(from, to string) error { return Rename(from, to) }
 
 // Remove implements [FS].
 func (System) Remove(path string) error { return os.Remove(path) }
 
 // SyncDir implements [FS].
 func (System) SyncDir(dir string) error { return SyncDir(dir) }
+
+// SyncAfter implements [FS].
+func (System) SyncAfter(dir string, change func() error) error { return SyncAfter(dir, change) }

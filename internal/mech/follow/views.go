@@ -6,7 +6,6 @@ package follow
 import (
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/mech/disk"
 )
 
 // A source is the copy of one record node's view.
@@ -139,7 +139,7 @@ type cachedView struct {
 
 // readCache returns an empty cache for a file that is missing, damaged or foreign.
 func readCache(net *network.Network, file string) cache {
-	data, _ := os.ReadFile(file)
+	data, _ := disk.ReadFile(file)
 	c, err := codec.Decode[cache](data)
 	if err != nil || c.Format != cacheFormat || c.Network != net.ID {
 		return cache{}

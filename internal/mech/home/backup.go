@@ -142,7 +142,7 @@ func isBackedUp(name string) bool {
 
 func (h *Home) restoreFile(name string, data []byte) error {
 	target := h.path(name)
-	if old, err := os.ReadFile(target); name == keyFile && !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(old, data) {
+	if old, err := disk.ReadFile(target); name == keyFile && !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(old, data) {
 		return h.occupied()
 	}
 	err := disk.MkdirAll(filepath.Dir(target), privateFolder)

@@ -112,15 +112,18 @@ func (h *Home) RosterFile() string { return h.path(rosterFile) }
 // WorkDir makes and returns a private folder for the resume state of one piece
 // of work. kind and key must be plain file names. The caller removes it.
 func (h *Home) WorkDir(kind, key string) (string, error) {
-	dir := filepath.Join(h.Dir, workFolder, kind, key)
+	dir := h.WorkPath(kind, key)
 	return dir, fault.Local.Wrap(h.Disk.MkdirAll(dir, privateFolder))
 }
+
+// WorkPath returns the folder that [Home.WorkDir] makes.
+func (h *Home) WorkPath(kind, key string) string { return filepath.Join(h.Dir, workFolder, kind, key) }
 
 func (h *Home) path(name string) string { return filepath.Join(h.Dir, name) }
 
 func parseFile[T any](path string, parse func([]byte) (T, error)) (T, error) {
 	var none T
-	data, err := os.ReadFile(path)
+	data, err := disk.ReadFile(path)
 	if err != nil {
 		return none, err
 	}

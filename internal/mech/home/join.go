@@ -40,7 +40,10 @@ func JoinOn(ctx context.Context, d disk.Disk, dir string, token network.Token, t
 	}
 	defer unlock()
 	if joined, err := Peek(dir); err == nil {
-		return joined, errors.Join(joined.checkJoinedWith(token), d.FS().SyncDir(dir))
+		if err := joined.checkJoinedWith(token); err != nil {
+			return joined, err
+		}
+		return joined, fault.Local.Wrap(d.Rewrite(h.path(membershipFile), privateFile))
 	} else if !errors.Is(err, ErrNotJoined) {
 		return nil, err
 	}
@@ -68,13 +71,15 @@ func (h *Home) checkJoinedWith(token network.Token) error {
 		"the invite is unspent; to make a second identity with it, set "+Variable+" to another folder")
 }
 
-// keepKey returns the key in path, which it makes if there is none.
+// keepKey returns the key in path, which it makes if there is none. It writes an
+// earlier run's again, since that write may have failed.
 func keepKey(d disk.Disk, path string) (*identity.Key, error) {
 	key, err := readKey(path)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return key, err
+	if errors.Is(err, fs.ErrNotExist) {
+		key = identity.NewKey()
+	} else if err != nil {
+		return nil, err
 	}
-	key = identity.NewKey()
 	return key, d.WriteFile(path, []byte(key.Secret()+"\n"), privateFile)
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"runtime/debug"
 
 	"filippo.io/age"
@@ -13,6 +12,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/mech/disk"
 )
 
 // ErrProtected means that the key needs a passphrase.
@@ -20,7 +20,7 @@ var ErrProtected = errors.New("the key is protected by a passphrase")
 
 // Unlock sets h.Key from a key that is protected.
 func (h *Home) Unlock(passphrase string) error {
-	data, err := os.ReadFile(h.path(keyFile))
+	data, err := disk.ReadFile(h.path(keyFile))
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (h *Home) Protect(passphrase string) error {
 
 // readKey returns [ErrProtected] for a key that needs [Home.Unlock].
 func readKey(path string) (*identity.Key, error) {
-	data, err := os.ReadFile(path)
+	data, err := disk.ReadFile(path)
 	if err != nil {
 		return nil, err
 	} else if bytes.HasPrefix(data, []byte(armor.Header)) {

@@ -5,7 +5,6 @@ package label
 import (
 	"cmp"
 	"encoding/json"
-	"os"
 	"path/filepath"
 
 	"baton/internal/core/delivery"
@@ -52,7 +51,7 @@ func Of(h *home.Home, id delivery.ID) (l Label) {
 	if err != nil {
 		return Label{}
 	}
-	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &l) != nil {
+	if data, err := disk.ReadFile(path); err != nil || json.Unmarshal(data, &l) != nil {
 		return Label{}
 	}
 	return l

@@ -112,7 +112,7 @@ func (l List) Save(ctx context.Context, file, top string, tracker *progress.Trac
 	defer os.Remove(temp.Name())
 	_ = temp.Chmod(0o644) // a share may have no modes
 	if err = errors.Join(l.write(temp, sums, time.Now()), temp.Sync(), temp.Close()); err == nil {
-		err = os.Rename(temp.Name(), file)
+		err = disk.Rename(temp.Name(), file)
 	}
 	if err == nil {
 		err = disk.SyncDir(filepath.Dir(file))

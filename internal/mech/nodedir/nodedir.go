@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"baton/internal/core/fault"
@@ -103,7 +102,7 @@ func Inspect(dir string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := os.ReadFile(identityPath(dir, settingsFile))
+	data, err := disk.ReadFile(identityPath(dir, settingsFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fault.WithHint(fault.Local.Errorf("%s holds no node: %w", dir, err),
 			"make one with `baton relay init` or `baton record init`, or put the backup of identity/ there")
@@ -127,14 +126,14 @@ func load(dir string, data []byte) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", settingsFile, err)
 	}
-	secret, err := os.ReadFile(identityPath(dir, keyFile))
+	secret, err := disk.ReadFile(identityPath(dir, keyFile))
 	if err != nil {
 		return nil, err
 	}
 	if n.Key, err = identity.ParseSecret(string(secret)); err != nil {
 		return nil, fmt.Errorf("%s: %w", keyFile, err)
 	}
-	data, err = os.ReadFile(identityPath(dir, networkFile))
+	data, err = disk.ReadFile(identityPath(dir, networkFile))
 	if errors.Is(err, fs.ErrNotExist) && n.Role == Record {
 		return n, nil
 	} else if err != nil {

@@ -195,7 +195,7 @@ func (o *Outbox) serve(ctx context.Context, q *queue) {
 
 func (o *Outbox) tell(ctx context.Context, hook Hook, path string) error {
 	var m Message
-	data, readErr := os.ReadFile(path)
+	data, readErr := disk.ReadFile(path)
 	info, statErr := os.Stat(path)
 	if err := errors.Join(readErr, statErr, json.Unmarshal(data, &m)); err != nil {
 		return fmt.Errorf("an event for the %s is lost: %w", hook.Kind(), err)

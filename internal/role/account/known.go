@@ -2,7 +2,6 @@ package account
 
 import (
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -44,7 +43,7 @@ func (a *Account) knownFile() (string, error) {
 func (a *Account) readKnown() known {
 	var kept known
 	if path, err := a.knownFile(); err == nil {
-		if data, err := os.ReadFile(path); err == nil && json.Unmarshal(data, &kept) == nil && kept != nil {
+		if data, err := disk.ReadFile(path); err == nil && json.Unmarshal(data, &kept) == nil && kept != nil {
 			return kept
 		}
 	}

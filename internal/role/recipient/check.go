@@ -32,7 +32,7 @@ func Check(ctx context.Context, opts Options, path string) error {
 		return err
 	}
 	p.packageKey = start(s.tasks, s.collect)
-	view, err := dest.Inspect(path, p.listing)
+	view, err := dest.Inspect(ctx, path, p.listing)
 	if err != nil {
 		return suggestInner(err, filepath.Join(path, p.listing.Name))
 	}

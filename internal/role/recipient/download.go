@@ -64,7 +64,7 @@ func (d *download) fetchAndRecheck(ctx context.Context, kept func(int) bool) (ag
 
 func (d *download) recheck(ctx context.Context, kept func(int) bool) ([]int, error) {
 	p := d.parcel
-	v := &verifier{session: d.session, parcel: p, files: d.dest, marks: d.marks, has: kept, read: d.meter.see, passed: d.meter.pass}
+	v := &verifier{session: d.session, parcel: p, files: d.dest, marks: d.marks, has: kept, read: d.meter.see, passed: d.meter.pass, mending: true}
 	found, err := v.run(ctx)
 	if err != nil {
 		return nil, err

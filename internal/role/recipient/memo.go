@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/home"
 )
@@ -22,15 +23,20 @@ type memo struct {
 }
 
 func openMemo(h *home.Home, id delivery.ID) (*memo, error) {
-	dir, err := h.WorkDir("received", id.String())
-	return &memo{dir, id}, err
+	_, err := h.WorkDir(memoKind, id.String())
+	return memoOf(h, id), err
 }
+
+const memoKind = "received"
+
+// memoOf is openMemo for reading alone. It creates nothing.
+func memoOf(h *home.Home, id delivery.ID) *memo { return &memo{h.WorkPath(memoKind, id.String()), id} }
 
 func (m *memo) listingFile() string { return filepath.Join(m.dir, "listing.1") }
 
 // listing returns the encoded listing, or nil if it is missing or damaged.
 func (m *memo) listing() []byte {
-	stored, err := os.ReadFile(m.listingFile())
+	stored, err := disk.ReadAtMost(m.listingFile(), digest.Size+listing.MaxEncodedBytes)
 	if err != nil || len(stored) < digest.Size || digest.Hash(stored) != m.sum(stored[digest.Size:]) {
 		return nil
 	}

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"sync"
 
+	"baton/internal/core/fault"
 	"baton/internal/mech/dest"
+	"baton/internal/mech/disk"
 	"baton/internal/mech/fetch"
 )
 
@@ -15,16 +17,17 @@ import (
 // under its final name and, for a whole package, the receipt is on a quorum of
 // record nodes. After a failure or a kill, the same call goes on from there.
 func Receive(ctx context.Context, opts Options) (Result, error) {
+	m := memoOf(opts.Home, opts.Delivery)
 	s := newSession(ctx, opts)
 	defer s.close()
 	if err := s.load(ctx); err != nil {
-		return Result{}, err
+		return Result{}, m.nameLeftovers(err)
 	}
 	result, err := s.receive(ctx)
 	if err != nil && ctx.Err() != nil {
 		return Result{}, context.Cause(ctx)
 	} else if err != nil {
-		return Result{}, s.explain(ctx, err)
+		return Result{}, m.nameLeftovers(s.explain(ctx, err))
 	}
 	return result, nil
 }
@@ -45,6 +48,9 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if p.only, err = p.listing.Select(s.Only, s.Entries...); err != nil {
 		return Result{}, err
 	}
+	if err := p.memo.checkMounted(s.Out); err != nil {
+		return Result{}, err
+	}
 	r := &reception{session: s, parcel: p}
 	if r.marks, err = p.memo.openMarks(); err != nil {
 		return Result{}, err
@@ -57,6 +63,10 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer r.dest.Close()
+	// A full home must not keep a package that is there from its receipt.
+	if err := p.memo.notePlace(r.dest.PartialPath()); err != nil && !r.dest.Existing() {
+		return Result{}, fault.Local.Wrap(err)
+	}
 	if err := r.fill(ctx); err != nil {
 		return Result{}, err
 	}
@@ -94,7 +104,7 @@ func (r *reception) compare(ctx context.Context) (wrong []int, err error) {
 	p := r.parcel
 	_, total := p.bytes(p.wanted())
 	m := newMeter(r.geometry, r.Progress, "checking what is there", total)
-	v := &verifier{session: r.session, parcel: p, files: r.dest, marks: r.marks, has: p.whole, read: m.see, passed: m.pass}
+	v := &verifier{session: r.session, parcel: p, files: r.dest, marks: r.marks, has: p.whole, read: m.see, passed: m.pass, mending: r.Overwrite}
 	found, err := v.run(ctx)
 	if err != nil || len(found.wrong) > 0 {
 		return found.wrong, err
@@ -121,7 +131,9 @@ func (r *reception) isOnDisk(ctx context.Context, index int, sealed []byte) (boo
 		return false, err
 	}
 	stored := slices.Clone(plain) // ReadAt leaves the bytes of unwanted files as they are
-	err = r.dest.ReadAt(stored, off)
+	if err = r.dest.ReadAt(stored, off); r.Overwrite && disk.Lost(err) {
+		return false, nil
+	}
 	return bytes.Equal(stored, plain), err
 }
 

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/merkle"
 	"baton/internal/mech/buffer"
+	"baton/internal/mech/disk"
 )
 
 // verifyBytes bounds the pieces that are being read back.
@@ -21,12 +22,13 @@ const verifyBytes = 32 << 20
 // all there needs only its root. Any other needs its piece hashes from a holder.
 type verifier struct {
 	*session
-	parcel *parcel
-	files  contents
-	marks  marks
-	has    func(index int) bool // the pieces of the contents to check
-	read   func(index int)      // is told of each as it is read back
-	passed func(index int)      // and when it has passed
+	parcel  *parcel
+	files   contents
+	marks   marks
+	has     func(index int) bool // the pieces of the contents to check
+	read    func(index int)      // is told of each as it is read back
+	passed  func(index int)      // and when it has passed
+	mending bool                 // a piece that the disk has lost is wrong, and no error
 
 	mu sync.Mutex
 	findings
@@ -98,10 +100,14 @@ func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error)
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				}
-				if err := v.parcel.seal(ctx, v.files, index, sealed); err != nil {
+				switch err := v.parcel.seal(ctx, v.files, index, sealed); {
+				case err == nil:
+					pieces[index-from] = resealed{merkle.Piece(sealed), [markBytes]byte(sealed), true}
+				case v.mending && disk.Lost(err):
+					pieces[index-from].made = true
+				default:
 					return err
 				}
-				pieces[index-from] = resealed{merkle.Piece(sealed), [markBytes]byte(sealed), true}
 				if v.wants(index) {
 					v.read(index)
 				}

@@ -106,7 +106,7 @@ func (n *node) run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return n.registry.Run(ctx) })
-	group.Go(func() error { n.store.run(ctx); return nil })
+	group.Go(func() error { return n.store.run(ctx) })
 	group.Go(func() error { n.keepTime(ctx); return nil })
 	merged := make(chan struct{}, len(n.net.Records))
 	for _, peer := range n.net.Records {

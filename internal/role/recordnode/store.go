@@ -17,7 +17,6 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
-	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
@@ -32,8 +31,6 @@ const (
 	maxBatch = 1024
 	// cachedEntries bounds the records in memory. An entry takes about a kilobyte.
 	cachedEntries = 60_000
-
-	damagedHint = "if the file is damaged, move it away: the node then starts empty and catches up"
 )
 
 // The buckets. docs/record.md lists their keys and values.
@@ -81,6 +78,7 @@ type store struct {
 	stopped   chan struct{}
 
 	syncing sync.RWMutex // held for writing from a commit's start until memory agrees with it
+	broken  error        // why db is closed, after a failed commit
 
 	mu        sync.Mutex
 	cache     map[delivery.ID]record.Ballot
@@ -96,20 +94,25 @@ type write struct {
 }
 
 func openStore(path string, net *network.Network, self identity.ID, present func() error) (*store, error) {
-	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
+	db, err := openDatabase(path)
 	if err != nil {
-		return nil, fault.WithHint(fmt.Errorf("open %s: %w", path, err),
-			damagedHint)
+		return nil, storeFailure(path, err)
 	}
 	s := &store{
 		db: db, net: net, self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}),
 		cache: map[delivery.ID]record.Ballot{}, withdrawn: map[network.Serial]bool{},
 	}
-	if err = s.create(); err == nil {
-		err = db.View(s.load)
-	}
+	err = guard(func() error {
+		if err := checkDatabase(db); err != nil {
+			return err
+		}
+		if err := s.create(); err != nil {
+			return err
+		}
+		return db.View(s.load)
+	})
 	if err != nil {
-		return nil, errors.Join(fault.WithHint(fmt.Errorf("open %s: %w", path, err), damagedHint), db.Close())
+		return nil, errors.Join(storeFailure(path, err), db.Close())
 	}
 	return s, nil
 }
@@ -192,14 +195,15 @@ func (s *store) updateAll(ctx context.Context, writes []func(*txn) error) error 
 	})
 }
 
-// run commits writes until ctx ends, and then saves the clock.
-func (s *store) run(ctx context.Context) {
+// run commits writes until ctx ends, and then saves the clock. It ends early if
+// a failed commit has left the store unreadable.
+func (s *store) run(ctx context.Context) error {
 	defer close(s.stopped)
-	for {
+	for s.broken == nil {
 		select {
 		case <-ctx.Done():
 			s.commit(nil)
-			return
+			return nil
 		case first := <-s.writes:
 			batch := []write{first}
 			for len(batch) < maxBatch && len(s.writes) > 0 {
@@ -208,6 +212,7 @@ func (s *store) run(ctx context.Context) {
 			s.commit(batch)
 		}
 	}
+	return s.broken
 }
 
 func (s *store) commit(batch []write) {
@@ -215,7 +220,7 @@ func (s *store) commit(batch []write) {
 	s.syncing.Lock()
 	err := s.present()
 	if err == nil {
-		err = s.db.Update(func(tx *bolt.Tx) error {
+		err = s.transact(func(tx *bolt.Tx) error {
 			t.tx = tx
 			for i, w := range batch {
 				results[i] = w.apply(t)

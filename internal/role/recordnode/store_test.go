@@ -28,7 +28,7 @@ func present() error { return nil }
 func runStore(t testing.TB, w *recordtest.World, path string, committed func([]change)) (s *store, stop func()) {
 	s = must(openStore(path, w.Net, w.Nodes[0].ID(), present))(t)
 	s.committed = committed
-	return s, background(t, func(ctx context.Context) { s.run(ctx); _ = s.close() })
+	return s, background(t, func(ctx context.Context) { _ = s.run(ctx); _ = s.close() })
 }
 
 func merging(set *record.Set) func(*txn) error {

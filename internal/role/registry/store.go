@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -38,7 +37,7 @@ func (s *Service) viewPath() string { return filepath.Join(s.config.Node.StoreDi
 
 func (s *Service) load() savedView {
 	var saved savedView
-	data, err := os.ReadFile(s.viewPath())
+	data, err := disk.ReadFile(s.viewPath())
 	if err == nil {
 		saved, err = codec.Decode[savedView](data)
 	}

@@ -49,6 +49,9 @@ func openJournal(d disk.Disk, dir, what string) (*journal, error) {
 	j := &journal{disk: d, dir: dir, unlock: unlock}
 	j.hashes, err = d.FS().OpenFile(filepath.Join(dir, "hashes"), os.O_RDWR|os.O_CREATE, 0o600)
 	if err == nil {
+		err = disk.UncachePath(j.hashes.Name())
+	}
+	if err == nil {
 		j.relays, err = d.FS().OpenFile(filepath.Join(dir, "relays"), os.O_RDWR|os.O_CREATE, 0o600)
 	}
 	if err != nil {
@@ -88,7 +91,7 @@ func (j *journal) attemptFile() string { return filepath.Join(j.dir, "attempt") 
 
 // load returns the attempt of an earlier run, or nil.
 func (j *journal) load() (*attempt, error) {
-	data, err := os.ReadFile(j.attemptFile())
+	data, err := disk.ReadFile(j.attemptFile())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil //nolint:nilnil // no attempt is no error
 	} else if err != nil {
@@ -102,7 +105,7 @@ func (j *journal) load() (*attempt, error) {
 		return nil, fault.WithHint(fault.Local.Errorf("%s: %w", j.attemptFile(), err), "delete that file to start the send anew")
 	}
 	j.id = a.id()
-	return &a, fault.Local.Wrap(j.disk.FS().SyncDir(j.dir)) // the run that saved it may have been killed first
+	return &a, fault.Local.Wrap(j.disk.Rewrite(j.attemptFile(), 0o600))
 }
 
 // begin saves a in place of any earlier attempt, whose rows then count no more.
@@ -137,7 +140,7 @@ func (j *journal) putRow(g geometry.Geometry, row int, hashes []digest.Hash) err
 // row returns what putRow noted, or nil if it noted nothing that survived.
 func (j *journal) row(g geometry.Geometry, row int) ([]digest.Hash, error) {
 	entry := make([]byte, rowEntryBytes(g))
-	if _, err := j.hashes.ReadAt(entry, int64(row)*int64(len(entry))); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := j.hashes.ReadAt(entry, int64(row)*int64(len(entry))); err != nil && !errors.Is(err, io.EOF) && !disk.Lost(err) {
 		return nil, fault.Local.Wrap(err)
 	}
 	if sum := j.rowSum(row, entry[digest.Size:]); !bytes.HasPrefix(entry, sum[:]) {
@@ -156,7 +159,7 @@ func (j *journal) putRelay(n int, id identity.ID) error {
 
 // usedRelays returns what putRelay noted. They are only hints where to look.
 func (j *journal) usedRelays() ([]identity.ID, error) {
-	data, err := os.ReadFile(j.relays.Name())
+	data, err := disk.ReadFile(j.relays.Name())
 	ids := make([]identity.ID, len(data)/digest.Size)
 	for i := range ids {
 		ids[i] = identity.ID(data[i*digest.Size:])

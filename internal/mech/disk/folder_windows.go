@@ -1,0 +1,55 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/windows"
+)
+
+// SyncFolder makes the names in an open folder survive a power cut. A flush needs
+// another handle, with the right to add a file or else a folder. Some shares have
+// no such call, which is no error.
+func SyncFolder(folder *os.File) error {
+	handle, err := open(folder.Name(), windows.FILE_WRITE_DATA, windows.FILE_FLAG_BACKUP_SEMANTICS)
+	if errors.Is(err, fs.ErrPermission) {
+		handle, err = open(folder.Name(), windows.FILE_APPEND_DATA, windows.FILE_FLAG_BACKUP_SEMANTICS)
+	}
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	if err := handle.Sync(); !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, windows.ERROR_INVALID_FUNCTION) {
+		return err
+	}
+	return nil
+}
+
+// open asks for what package os can't, and keeps nobody else out.
+func open(path string, access, flags uint32) (*os.File, error) {
+	const share = windows.FILE_SHARE_READ | windows.FILE_SHARE_WRITE | windows.FILE_SHARE_DELETE
+	name, err := windows.UTF16PtrFromString(path)
+	if err != nil {
+		return nil, err
+	}
+	handle, err := windows.CreateFile(name, access, share, nil, windows.OPEN_EXISTING, flags, 0)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(handle), path), nil
+}
+
+// Rename is [os.Rename], but returns only once the move is on the disk.
+func Rename(from, to string) error {
+	source, sourceErr := windows.UTF16PtrFromString(from)
+	target, targetErr := windows.UTF16PtrFromString(to)
+	err := errors.Join(sourceErr, targetErr)
+	if err == nil {
+		err = windows.MoveFileEx(source, target, windows.MOVEFILE_REPLACE_EXISTING|windows.MOVEFILE_WRITE_THROUGH)
+	}
+	if err != nil {
+		return &os.LinkError{Op: "rename", Old: from, New: to, Err: err}
+	}
+	return nil
+}

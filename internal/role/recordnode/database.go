@@ -1,0 +1,118 @@
+package recordnode
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"runtime/debug"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/fault"
+	"baton/internal/mech/disk"
+)
+
+const damagedHint = "if the file is damaged, move it away: the node then starts empty and catches up"
+
+var errDamaged = errors.New("the file is damaged")
+
+func storeFailure(path string, err error) error {
+	return fault.WithHint(fault.Local.Errorf("%s: %w", path, err), damagedHint)
+}
+
+// openDatabase opens what the device holds. After a failed commit the cache holds
+// more: a state that a power cut takes back, and whose next commit writes over
+// pages that the device's state still needs.
+func openDatabase(path string) (db *bolt.DB, err error) {
+	if err := disk.UncachePath(path); err != nil {
+		return nil, err
+	}
+	err = guard(func() (err error) {
+		db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The last commit may have got no further than the drive's own cache.
+	if err := db.Sync(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
+}
+
+// guard returns as an error what bbolt does on a damaged file: a panic, or a
+// fault in its memory map.
+func guard(use func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", errDamaged, cause)
+		}
+	}()
+	return use()
+}
+
+// checkDatabase finds a broken structure at the start, and not when some call
+// comes upon it.
+func checkDatabase(db *bolt.DB) error {
+	file, err := os.Open(db.Path())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	_, _ = io.Copy(io.Discard, file) // it fills the cache faster than page by page
+	return db.View(func(tx *bolt.Tx) error {
+		if info.Size() < tx.Size() {
+			return fmt.Errorf("%w: it has %d of %d bytes", errDamaged, info.Size(), tx.Size())
+		}
+		// Check runs in a goroutine of its own, where a fault is fatal. So this one reads every row first.
+		err := tx.ForEach(func(_ []byte, b *bolt.Bucket) error {
+			return b.ForEach(func(key, value []byte) error {
+				_, _ = crc32.ChecksumIEEE(key), crc32.ChecksumIEEE(value)
+				return nil
+			})
+		})
+		for problem := range tx.Check() {
+			if err == nil {
+				err = fmt.Errorf("%w: %w", errDamaged, problem)
+			}
+		}
+		return err
+	})
+}
+
+// transact commits what change does, or else leaves the store as the device has
+// it. s.syncing is held for writing.
+func (s *store) transact(change func(*bolt.Tx) error) error {
+	var id int
+	var changeErr error
+	err := s.db.Update(func(tx *bolt.Tx) error {
+		id, changeErr = tx.ID(), change(tx)
+		return changeErr
+	})
+	if err == nil || changeErr != nil {
+		return err
+	}
+	path := s.db.Path()
+	_ = s.db.Close() // the commit's error says more
+	db, openErr := openDatabase(path)
+	if openErr != nil {
+		s.broken = fault.WithHint(fault.Local.Errorf("write %s: %w; open it again: %w", path, err, openErr), "mend the disk, and start the node again")
+		return s.broken
+	}
+	s.db = db
+	return db.View(func(tx *bolt.Tx) error {
+		if tx.ID() == id { // it has landed after all
+			return nil
+		}
+		return err
+	})
+}
