@@ -62,6 +62,7 @@ func addLoadFlags(cmd *cobra.Command, s *sim.Scenario) {
 	f.IntVar(&s.Deliveries, "deliveries", s.Deliveries, "live deliveries")
 	f.Var((*units.Size)(&s.Smallest), "smallest", "size of the smallest package")
 	f.Var((*units.Size)(&s.Biggest), "biggest", "size of the biggest package")
+	f.IntVar(&s.Coarse, "coarse", s.Coarse, "make pieces this many times as large, for a quicker run with fewer lots")
 	f.Var((*units.Duration)(&s.Hold), "hold", "time from a handoff to its release")
 }
 

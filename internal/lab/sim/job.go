@@ -42,6 +42,7 @@ func (w *world) newJob(j Job, user int) (*job, error) {
 	if err != nil {
 		return nil, err
 	}
+	g.PieceBytes *= w.Coarse
 	d := &job{
 		Job: j, w: w, g: g, user: user, offered: w.now,
 		rng: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), holdings: map[relayIndex]*holding{},

@@ -51,6 +51,9 @@ type Scenario struct {
 	Biggest    int64         `json:"biggest"`
 	Copies     int           `json:"copies"`
 	Hold       time.Duration `json:"hold_ns"`
+	// Coarse makes every piece this many times as large. There are that many fewer
+	// lots to follow, and each takes that much longer to copy.
+	Coarse int `json:"coarse"`
 	// Jobs, if any, are offered to an empty network once, in place of Deliveries.
 	Jobs []Job `json:"jobs,omitempty"`
 }
@@ -95,7 +98,7 @@ func Peak(relays int) Scenario {
 		Classes: []RelayClass{
 			{0.3, 100 * mbit, 1 * tb}, {0.3, 300 * mbit, 2 * tb}, {0.2, 500 * mbit, 2 * tb}, {0.2, 1000 * mbit, 2 * tb},
 		},
-		Deliveries: 300, Smallest: 50 * gb, Biggest: 8 * tb, Copies: 3, Hold: 7 * day,
+		Deliveries: 300, Smallest: 50 * gb, Biggest: 8 * tb, Copies: 3, Hold: 7 * day, Coarse: 1,
 	}
 }
 
@@ -115,6 +118,8 @@ func (s Scenario) validate() error {
 		return fault.Usage.Errorf("the churn must be 0 to 100 an hour, and the largest volunteer's share at least 0 and below 1")
 	case len(s.Jobs) == 0 && (s.Deliveries < 1 || s.Smallest < 1 || s.Biggest < s.Smallest):
 		return fault.Usage.Errorf("there must be a delivery, and the smallest size must not exceed the biggest")
+	case s.Coarse < 1 || s.Coarse > 256:
+		return fault.Usage.Errorf("pieces can be 1 to 256 times as large as they really are")
 	case s.Keepers < 1 || s.Keepers > roster.KeeperCount:
 		return fault.Usage.Errorf("1 to %d keepers can be at work", roster.KeeperCount)
 	}

@@ -43,7 +43,7 @@ func (t Trial) Simulate(ctx context.Context, seed uint64) (Outcome, error) {
 		Seed: seed, Duration: 3 * time.Hour, Tick: 100 * time.Millisecond, TimeScale: t.TimeScale,
 		Relays: t.Relays, Classes: []RelayClass{{1, t.RelayLink, trialDisk}},
 		Outages: []Outage{{At: trialPatience, Share: float64(t.Killed) / float64(t.Relays)}},
-		Keepers: roster.KeeperCount, Copies: trialCopies, Hold: 2 * time.Hour,
+		Keepers: roster.KeeperCount, Copies: trialCopies, Hold: 2 * time.Hour, Coarse: 1,
 		Jobs: []Job{{Bytes: t.Bytes, Link: t.ClientLink, Recipients: 1, RecipientLink: t.ClientLink, CollectAfter: time.Hour}},
 	}, nil)
 	if err != nil {
