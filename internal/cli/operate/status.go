@@ -29,19 +29,24 @@ import (
 const surveyTimeout = 6 * time.Second
 
 type networkStatus struct {
-	ID         identity.ID    `json:"id"`
-	Name       string         `json:"name"`
-	RelaysUp   int            `json:"relays_up"`
-	Volunteers int            `json:"volunteers"`
-	Capacity   int64          `json:"capacity"`
-	Usable     int64          `json:"usable"`
-	Free       int64          `json:"free"`
-	Backlog    int            `json:"backlog"`
-	Endangered int            `json:"endangered"`
-	RecordsUp  int            `json:"records_up"`
-	Quorum     int            `json:"quorum"`
-	Records    []recordStatus `json:"records"`
-	Relays     []relayEntry   `json:"relays"`
+	ID         identity.ID `json:"id"`
+	Name       string      `json:"name"`
+	RelaysUp   int         `json:"relays_up"`
+	Volunteers int         `json:"volunteers"`
+	Capacity   int64       `json:"capacity"`
+	Usable     int64       `json:"usable"`
+	Free       int64       `json:"free"`
+	Backlog    int         `json:"backlog"`
+	Endangered int         `json:"endangered"`
+	Lost       int         `json:"lost"`
+
+	EndangeredDeliveries int `json:"endangered_deliveries"`
+	LostDeliveries       int `json:"lost_deliveries"`
+
+	RecordsUp int            `json:"records_up"`
+	Quorum    int            `json:"quorum"`
+	Records   []recordStatus `json:"records"`
+	Relays    []relayEntry   `json:"relays"`
 }
 
 type recordStatus struct {
@@ -156,7 +161,8 @@ func RecordReady(ctx context.Context, client *transport.Client, peer network.Pee
 func summarize(n *network.Network, survey follow.Survey) networkStatus {
 	s := networkStatus{
 		ID: n.ID, Name: n.Name, Quorum: n.Quorum(), Relays: []relayEntry{},
-		Backlog: survey.Backlog.Lots, Endangered: survey.Backlog.Endangered,
+		Backlog: survey.Backlog.Lots, Endangered: survey.Backlog.Endangered, Lost: survey.Backlog.Lost,
+		EndangeredDeliveries: survey.Backlog.EndangeredDeliveries, LostDeliveries: survey.Backlog.LostDeliveries,
 	}
 	for _, answer := range survey.Nodes {
 		node := recordStatus{ID: answer.Peer.ID, Addr: answer.Peer.Addr, Up: answer.Err == nil, Relays: len(answer.View)}
@@ -183,6 +189,12 @@ func (s networkStatus) text(listRelays bool) string {
 	fmt.Fprintf(&text, "Relays    %d up, of %d volunteers\n", s.RelaysUp, s.Volunteers)
 	fmt.Fprintf(&text, "Space     %s free of %s; their uplinks can keep %s repaired\n", units.Size(s.Free), units.Size(s.Capacity), units.Size(s.Usable))
 	fmt.Fprintf(&text, "Repair    %d lots short of copies, %d endangered\n", s.Backlog, s.Endangered)
+	if s.EndangeredDeliveries > 0 {
+		fmt.Fprintf(&text, "At risk   %d deliveries have a lot with one copy or none\n", s.EndangeredDeliveries)
+	}
+	if s.LostDeliveries > 0 {
+		fmt.Fprintf(&text, "Lost      %d deliveries can't be read unless holders of their %d missing lots return\n", s.LostDeliveries, s.Lost)
+	}
 	fmt.Fprintf(&text, "Records   %d of %d nodes up; a quorum is %d\n\n", s.RecordsUp, len(s.Records), s.Quorum)
 	text.WriteString(output.Table(s.Records, []string{"RECORD NODE", "ADDRESS", "STATE"}, func(r recordStatus) []string {
 		if !r.Up {

@@ -8,8 +8,9 @@ import (
 	"baton/internal/core/roster"
 )
 
-// A volunteer may count for this many halves of an even share of a stripe.
-const shareHalves = 5
+// A volunteer may count for this many halves of an even share of a stripe. A
+// sender that finds no other place gives it up to mostHalves.
+const shareHalves, mostHalves = 5, 6
 
 // tallyBuckets is the size of the tables that bound a count by volunteer.
 const tallyBuckets = 1024
@@ -20,7 +21,18 @@ const tallyBuckets = 1024
 // hold every copy of some lots can't take more of them than parity rebuilds. In
 // a small or nearly full one the share grows to the whole stripe.
 func Share(g geometry.Geometry, copies int, r *roster.Roster) int {
-	want := g.Width() * copies * shareHalves / 2
+	return shareOf(g, g.Width()*copies*shareHalves/2, r)
+}
+
+// uploadShare returns the most lots of a stripe that a sender gives one volunteer:
+// three times an even share of a pool of spread relays, or of r if that is smaller.
+func uploadShare(g geometry.Geometry, copies, spread int, r *roster.Roster) int {
+	want := g.Width() * copies * mostHalves / 2
+	return max(shareOf(g, want, r), want/spread)
+}
+
+// shareOf returns the least share with which r's volunteers have room for want lots.
+func shareOf(g geometry.Geometry, want int, r *roster.Roster) int {
 	columnBytes := g.UploadBytes() / int64(g.Width())
 	lots := func(room int64, share int) int { return int(min(room/columnBytes, int64(share))) }
 
@@ -51,7 +63,7 @@ func Share(g geometry.Geometry, copies int, r *roster.Roster) int {
 
 // Credit returns the copies that count for each lot. holders names the
 // volunteer of each holder, by lot, for one or more whole stripes; the caller
-// leaves out relays that are down or draining.
+// leaves out the copies that don't count, as [Tally] does.
 //
 // A volunteer counts once for a lot, and for at most share lots of a stripe.
 // One that holds more counts where it is needed most, so a further holder never

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"baton/internal/core/fault"
-	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 )
 
@@ -14,8 +13,10 @@ const (
 	costRegion    = 1.5 // for each holder of the lot in its region
 	costPair      = 0.6 // for each other lot that it shares with a holder of this one
 	costSameSet   = 2   // for each other lot that would have the same holders
+	costSlack     = 300 // it is in the second half of the lot's window
 	costReserve   = 500 // it has only its reserve left
 	costOverRoom  = 1e3 // its disk has space, but its uplink can't keep more repaired
+	costAvoided   = 3e3 // it has lately let an order come to nothing
 	costOverShare = 1e4 // its volunteer has its share of the stripe
 )
 
@@ -37,11 +38,14 @@ const (
 	// A relay weighs as much as its room, up to what its link moves in this many
 	// seconds. By room alone, repair would swamp the links of the newest relays.
 	weighedSeconds = 5000
+	// In an upload no relay weighs more than this many median ones. Room and links
+	// are only declared, and what the sender places counts for life.
+	mostWeight = 4
 )
 
 // A norm is what is usual on a roster.
 type norm struct {
-	share        int
+	share, most  int     // for which a volunteer counts, and that it may be given
 	room, uplink float64 // medians
 }
 
@@ -58,7 +62,11 @@ func (p *Placer) normal() *norm {
 			rooms, uplinks = append(rooms, room), append(uplinks, Uplink(&relays[i]))
 		}
 	}
-	p.norm = &norm{Share(p.cfg.Geometry, p.cfg.Copies, p.roster), median(rooms), median(uplinks)}
+	g := p.cfg.Geometry
+	p.norm = &norm{Share(g, p.cfg.Copies, p.roster), g.Width(), median(rooms), median(uplinks)}
+	if p.cfg.Spread > 0 {
+		p.norm.most = uploadShare(g, p.cfg.Copies, p.cfg.Spread, p.roster)
+	}
 	return p.norm
 }
 
@@ -71,37 +79,54 @@ func median(values []int64) float64 {
 }
 
 // Pick chooses one more holder for lot, and notes it. The relay has space for
-// the lot, and its volunteer holds no copy of it. If there is no such relay,
-// the error says why and is of class [fault.Later].
-func (p *Placer) Pick(lot int) (roster.Relay, error) {
-	s, relays := p.newSearch(lot), p.roster.Relays()
-	pool := p.fullPool()
-	s.among(len(pool), func(i int) {
-		if relay, up := p.roster.Get(pool[i]); up {
-			s.consider(&relay)
+// the lot, and its volunteer holds no copy of it and is not among except. If
+// there is no such relay, the error says why and is of class [fault.Later].
+//
+// With a [Config.Counter], it chooses only a candidate whose copy will count.
+func (p *Placer) Pick(lot int, except ...string) (roster.Relay, error) {
+	if p.cfg.Counter == nil {
+		return p.PickAnywhere(lot, except...)
+	}
+	s := p.newSearch(lot, except)
+	for relay, place := range p.cfg.Counter.Candidates(lot) {
+		var cost float64
+		if place >= preferred && len(p.cfg.Counter.ranking.keys) > Window {
+			cost += costSlack
 		}
-	})
+		if p.cfg.Holds != nil && !p.cfg.Holds(relay.ID) {
+			cost += poolCost
+		}
+		s.consider(relay, cost)
+	}
+	if s.cost >= costOverShare {
+		return roster.Relay{}, fault.Later.Errorf("none of the first %d volunteers for lot %d can take it", Window, lot)
+	}
+	return s.take(), nil
+}
+
+// PickAnywhere is [Placer.Pick] among all relays, whether or not the copy will count.
+func (p *Placer) PickAnywhere(lot int, except ...string) (roster.Relay, error) {
+	s, relays := p.newSearch(lot, except), p.roster.Relays()
+	if p.cfg.Spread > 0 && len(p.pool) >= p.cfg.Spread {
+		s.among(len(p.pool), func(i int) {
+			if relay, up := p.roster.Get(p.pool[i]); up {
+				s.consider(&relay, 0)
+			}
+		})
+	}
 	if s.cost >= poolCost {
-		s.among(len(relays), func(i int) { s.consider(&relays[i]) })
+		s.among(len(relays), func(i int) { s.consider(&relays[i], 0) })
 	}
 	if math.IsInf(s.cost, 1) {
 		return roster.Relay{}, s.whyNone()
 	}
-	p.Note(lot, s.best)
-	p.pending[s.best.ID] += s.bytes
-	return s.best, nil
+	return s.take(), nil
 }
 
-// fullPool returns the relays to keep to, or none while the delivery may spread.
-func (p *Placer) fullPool() []identity.ID {
-	switch {
-	case p.cfg.Spread > 0 && len(p.pool) >= p.cfg.Spread:
-		return p.pool
-	case len(p.cfg.Pool) > HandoffSpread(p.cfg.Geometry, p.cfg.Copies)/2:
-		return p.cfg.Pool
-	default:
-		return nil
-	}
+func (s *search) take() roster.Relay {
+	s.Note(s.lot, s.best)
+	s.pending[s.best.ID] += s.bytes
+	return s.best
 }
 
 // An upload looks beyond its pool once the best relay in it costs this much.
@@ -110,6 +135,8 @@ const poolCost = 4
 // A search finds the relay that costs least, by weighted lot among equals.
 type search struct {
 	*Placer
+	lot     int
+	except  []string // volunteers
 	stripe  *stripe
 	column  uint8
 	bytes   int64
@@ -120,8 +147,8 @@ type search struct {
 	cost, weight float64 // best's cost, and the weight of all that cost as much
 }
 
-func (p *Placer) newSearch(lot int) *search {
-	s := &search{Placer: p, bytes: p.cfg.Geometry.LotBytes(lot), cost: math.Inf(1)}
+func (p *Placer) newSearch(lot int, except []string) *search {
+	s := &search{Placer: p, lot: lot, except: except, bytes: p.cfg.Geometry.LotBytes(lot), cost: math.Inf(1)}
 	s.stripe, s.column = p.locate(lot)
 	for _, h := range s.stripe.held {
 		if h.column == s.column {
@@ -152,20 +179,28 @@ func (s *search) among(n int, visit func(i int)) {
 	}
 }
 
-func (s *search) consider(r *roster.Relay) {
+func (s *search) consider(r *roster.Relay, cost float64) {
 	pending := s.pending[r.ID]
-	if r.Draining || r.Free < s.bytes+pending || s.excluded[r.ID] {
+	if !r.Counts() || r.Free < s.bytes+pending || s.excluded[r.ID] || slices.Contains(s.except, r.Volunteer) {
 		return
 	}
-	ofRelay, ofVolunteer := s.stripe.columnsOf(idKey(&r.ID), nameKey(r.Volunteer))
-	if ofVolunteer.has(s.column) {
+	volunteer, usual := nameKey(r.Volunteer), s.normal()
+	ofRelay, ofVolunteer := s.stripe.columnsOf(idKey(&r.ID), volunteer)
+	if ofVolunteer.has(s.column) || ofVolunteer.count() >= usual.most {
 		return
 	}
 	room := Room(r) - pending
 	pace, slowness := s.pace(r, room)
-	cost := (float64(ofRelay.count())+s.overlapCost(r, ofRelay))/pace + slowness
-	if ofVolunteer.count() >= s.normal().share {
+	cost += float64(ofRelay.count())/pace + slowness
+	if s.cfg.Spread > 0 && len(s.roster.Relays()) > few {
+		pace = min(pace, 1) // or a boast would win every pick that has no flawless relay
+	}
+	cost += s.overlapCost(r, ofRelay) / pace
+	if s.stripe.everGiven(volunteer, ofVolunteer) >= usual.share {
 		cost += costOverShare
+	}
+	if s.avoided[r.ID] {
+		cost += costAvoided
 	}
 	if room < s.bytes {
 		cost += costOverRoom
@@ -177,6 +212,9 @@ func (s *search) consider(r *roster.Relay) {
 	}
 	if cost == s.cost {
 		weight := float64(min(max(room, s.bytes), Uplink(r)*weighedSeconds))
+		if s.cfg.Spread > 0 {
+			weight = min(weight, mostWeight*max(min(usual.room, usual.uplink*weighedSeconds), float64(s.bytes)))
+		}
 		if s.weight += weight; s.rng.Float64()*s.weight < weight {
 			s.best = *r
 		}
@@ -222,13 +260,13 @@ func (s *search) whyNone() error {
 	full, silent := 0, 0
 	for _, r := range s.roster.Relays() {
 		switch _, ofVolunteer := s.stripe.columnsOf(0, nameKey(r.Volunteer)); {
-		case r.Draining || ofVolunteer.has(s.column):
+		case !r.Counts() || ofVolunteer.has(s.column):
 		case s.excluded[r.ID]:
 			silent++
 		default:
 			full++
 		}
 	}
-	return fault.Later.Errorf("no relay can take copy %d of a lot: of the other volunteers' relays, %d are full and %d are busy or not answering",
+	return fault.Later.Errorf("no relay can take copy %d of a lot: of the other volunteers' relays, %d are full or have their share and %d are busy or not answering",
 		len(s.held)+1, full, silent)
 }

@@ -34,6 +34,7 @@ func network(n int, edit func(i int, r *roster.Relay)) *roster.Roster {
 		if edit != nil {
 			edit(i, r)
 		}
+		r.RankKey = roster.NameRankKey(r.Volunteer)
 	}
 	return roster.New(relays)
 }
@@ -92,6 +93,16 @@ func loads(holders [][]roster.Relay) map[identity.ID]int {
 	return lots
 }
 
+// ofStripe returns how many lots of lot's stripe a volunteer holds.
+func ofStripe(g geometry.Geometry, holders [][]roster.Relay, lot int, volunteer string) (n int) {
+	for _, r := range slices.Concat(holders[lot-g.Column(lot):][:g.Width()]...) {
+		if r.Volunteer == volunteer {
+			n++
+		}
+	}
+	return n
+}
+
 func TestPicksFitAndCertifyOnAnyNetwork(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		g := plan(t, rapid.Int64Range(0, 3e9).Draw(t, "bytes"))
@@ -123,7 +134,7 @@ func TestPicksFitAndCertifyOnAnyNetwork(t *testing.T) {
 		}
 		lot := slices.IndexFunc(holders, func(h []roster.Relay) bool { return len(h) < copies })
 		for _, c := range r.Relays() {
-			could := !c.Draining && c.Free-taken[c.ID] >= g.LotBytes(lot) && !slices.Contains(volunteers(holders)[lot], c.Volunteer)
+			could := ofStripe(g, holders, lot, c.Volunteer) < placement.Share(g, copies, r) && !c.Draining && c.Free-taken[c.ID] >= g.LotBytes(lot) && !slices.Contains(volunteers(holders)[lot], c.Volunteer)
 			if could || !fault.Later.Has(err) {
 				t.Fatalf("gave up on lot %d with %q; candidate %+v", lot, err, c)
 			}
@@ -284,23 +295,6 @@ func TestBusyFollowsTheLink(t *testing.T) {
 	const lot, slow, fast = 256 << 20, 12_500_000, 125_000_000
 	if placement.Busy(0, 1, false) || !placement.Busy(8*lot, slow, false) || placement.Busy(8*lot, slow, true) || placement.Busy(8*lot, fast, false) {
 		t.Error("want an idle relay to take any lot, and 8 lots to fill only a slow link's routine queue")
-	}
-}
-
-func TestRepairKeepsToThePool(t *testing.T) {
-	g, r := plan(t, 5e9), network(2000, nil)
-	cfg := placement.Config{Geometry: g, Copies: 3}
-	for _, relay := range r.Relays()[:250] {
-		cfg.Pool = append(cfg.Pool, relay.ID)
-	}
-	holders, err := placeAll(placement.New(cfg, r, seeded(1)), g, 3)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for id := range loads(holders) {
-		if !slices.Contains(cfg.Pool, id) {
-			t.Fatalf("%s is outside the pool", id.Short())
-		}
 	}
 }
 

@@ -17,10 +17,12 @@ type Config struct {
 	// room; see [HandoffSpread]. An upload also avoids slow relays. Repair uses
 	// 0, which is any number of relays, slow ones too.
 	Spread int
-	// Pool is for repair before the handoff: the relays that hold lots of the
-	// delivery. Picks keep to them while they are many enough and have room,
-	// or repair would spread the delivery too wide for any roll call.
-	Pool []identity.ID
+	// Counter is for repair, which picks among its candidates. It must be on the
+	// placer's roster.
+	Counter *Counter
+	// Holds is for repair before the handoff, which prefers the relays that hold
+	// lots of the delivery. A roll call over all relays would be slow and large.
+	Holds func(identity.ID) bool
 }
 
 // A Placer chooses holders for the lots of one delivery. It is not safe for
@@ -36,7 +38,7 @@ type Placer struct {
 	last      *stripe
 	lastFirst int
 
-	excluded map[identity.ID]bool
+	excluded, avoided map[identity.ID]bool
 	// pending is what was picked for a relay and its roster entry doesn't show yet.
 	pending map[identity.ID]int64
 	// pool is the relays that an upload uses, and poolLots what each holds.
@@ -48,7 +50,7 @@ type Placer struct {
 func New(cfg Config, r *roster.Roster, rng *rand.Rand) *Placer {
 	return &Placer{
 		cfg: cfg, rng: rng, roster: r,
-		stripes: map[int]*stripe{}, excluded: map[identity.ID]bool{},
+		stripes: map[int]*stripe{}, excluded: map[identity.ID]bool{}, avoided: map[identity.ID]bool{},
 		pending: map[identity.ID]int64{}, poolLots: map[identity.ID]int{},
 	}
 }
@@ -89,6 +91,9 @@ func (p *Placer) join(id identity.ID) {
 // Exclude keeps a relay from being picked. What it holds stays noted.
 func (p *Placer) Exclude(id identity.ID) { p.excluded[id] = true }
 
+// Avoid has a relay picked only where no other copy would count.
+func (p *Placer) Avoid(id identity.ID) { p.avoided[id] = true }
+
 // Readmit undoes [Placer.Exclude].
 func (p *Placer) Readmit(id identity.ID) { delete(p.excluded, id) }
 
@@ -111,6 +116,9 @@ func (p *Placer) Drop(lot int, id identity.ID) {
 	at := s.find(idKey(&id), column)
 	if at < 0 {
 		return
+	}
+	if p.cfg.Spread > 0 {
+		s.recalled = append(s.recalled, s.held[at])
 	}
 	s.held = slices.Delete(s.held, at, at+1)
 	if p.pending[id] -= p.cfg.Geometry.LotBytes(lot); p.pending[id] <= 0 {

@@ -35,7 +35,7 @@ func Uplink(r *roster.Relay) int64 {
 // Usable returns the bytes that r can hold and still keep up with repair: the
 // lesser of its disk and what a third of its uplink moves in a mean life.
 func Usable(r *roster.Relay) int64 {
-	if r.Draining {
+	if !r.Counts() {
 		return 0
 	}
 	return max(0, min(r.Capacity, Uplink(r)*int64(MeanLife/time.Second)/repairPart))
@@ -62,7 +62,7 @@ func HandoffSpread(g geometry.Geometry, copies int) int {
 func Feasible(_ geometry.Geometry, copies int, r *roster.Roster) error {
 	volunteers := make(map[string]bool, copies)
 	for _, relay := range r.Relays() {
-		if !relay.Draining {
+		if relay.Counts() {
 			volunteers[relay.Volunteer] = true
 		}
 		if len(volunteers) >= copies {

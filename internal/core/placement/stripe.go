@@ -30,6 +30,8 @@ type holding struct {
 // mends, so they are a flat list with no pointers.
 type stripe struct {
 	held []holding
+	// recalled has what an upload took back. Its signed placements still stand.
+	recalled []holding
 	// seen has a bit for each copy, by hash, and spares most searches for one.
 	seen [64]uint64
 }
@@ -63,6 +65,16 @@ func (s *stripe) columnsOf(relay, volunteer key) (ofRelay, ofVolunteer columns) 
 		}
 	}
 	return ofRelay, ofVolunteer
+}
+
+// everGiven returns how many lots a volunteer that now holds these has ever been given.
+func (s *stripe) everGiven(volunteer key, now columns) int {
+	for _, h := range s.recalled {
+		if h.volunteer == volunteer {
+			now.add(h.column)
+		}
+	}
+	return now.count()
 }
 
 // columns is a set of one stripe's lots.

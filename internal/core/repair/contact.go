@@ -20,20 +20,22 @@ type contact struct {
 	lots     delivery.LotSet
 	news     int // counts what was heard outside probes, so that a slow answer can't undo it
 	draining bool
-	// dropped has the lots that it gave up when audited. Should it claim one
-	// again, that counts only once it has been proved.
-	dropped delivery.LotSet
+	placed   delivery.LotSet // by the sender's signed word
+	// dropped has the lots that it has withdrawn. Should it claim one again, that
+	// counts only once it has been proved. restored has those that it has proved
+	// so, and forfeited those that it then withdrew again, which are strays for good.
+	dropped, restored, forfeited delivery.LotSet
 
-	filling    delivery.LotSet
-	ordering   int       // orders that it has not answered yet
-	mending    bool      // a keeper is waiting for it
-	progressAt time.Time // when it began to fill, or last finished a lot
-	stalled    bool
+	filling  delivery.LotSet
+	ordering int  // orders that it has not answered yet
+	mending  bool // a keeper is waiting for it
 
 	strikes       int
+	struckAt      time.Time // of the first of them
 	downAt        time.Time // zero while it answers
 	distrustUntil time.Time // zero while it passes its audits
 	shunnedUntil  time.Time // before which it is given no order
+	avoidedUntil  time.Time // before which it is the last choice
 
 	place    int // in the queue, or -1
 	probeAt  time.Time
@@ -53,10 +55,10 @@ func (c *contact) distrusted() bool { return !c.distrustUntil.IsZero() }
 func (c *contact) unproved() delivery.LotSet { return c.dropped.Intersect(c.lots) }
 
 // standing is all about a contact that bears on each of its lots.
-type standing struct{ down, draining, distrusted, stalled bool }
+type standing struct{ down, draining, distrusted bool }
 
 func (c *contact) standing() standing {
-	return standing{c.isDown(), c.draining, c.distrusted(), c.stalled}
+	return standing{c.isDown(), c.draining, c.distrusted()}
 }
 
 // contact returns the contact for id, new if need be, or nil for a relay that
@@ -69,7 +71,7 @@ func (d *Duty) contact(id identity.ID, now time.Time) *contact {
 	if !listed {
 		return nil
 	}
-	c := &contact{relay: relay, listed: true, draining: relay.Draining, place: -1, cursor: d.rng.IntN(delivery.MaxLots)}
+	c := &contact{relay: relay, listed: true, draining: !relay.Counts(), place: -1, cursor: d.rng.IntN(delivery.MaxLots)}
 	d.contacts[id] = c
 	_, period := d.Watched()
 	c.auditAt = now.Add(d.within(d.cfg.Policy.Audit))
@@ -97,7 +99,7 @@ func (d *Duty) Announced(id identity.ID, record custody.Record, now time.Time) b
 		return false
 	}
 	c.news++
-	d.setRecord(c, record, now)
+	d.setRecord(c, record)
 	return true
 }
 
@@ -117,19 +119,37 @@ func (d *Duty) Relayed(id identity.ID, record custody.Record, now time.Time) boo
 	if known && record.Seq <= c.seq {
 		return false
 	}
-	d.setRecord(c, record, now)
+	d.setRecord(c, record)
 	return true
+}
+
+// Placed takes the lots of a checked placement for a relay whose record it has
+// been given, and reports whether that placement is now the one that counts.
+func (d *Duty) Placed(id identity.ID, lots delivery.LotSet) bool {
+	c := d.contacts[id]
+	if c == nil || c.placed.Equal(lots) || custody.Outdated(lots, c.placed, c.lots) {
+		return false
+	}
+	d.touchChanges(c, c.placed, lots)
+	c.placed = lots
+	return true
+}
+
+// withdraw keeps a relay from dodging audits, or putting repair off for ever,
+// by giving lots up and announcing them again.
+func (c *contact) withdraw(lots delivery.LotSet) {
+	c.dropped, c.forfeited = c.dropped.Union(lots), c.forfeited.Union(lots.Intersect(c.restored))
 }
 
 // sweepRounds is how often each lot of a holder is audited after it lost one.
 const sweepRounds = 2
 
-func (d *Duty) setRecord(c *contact, record custody.Record, now time.Time) {
+func (d *Duty) setRecord(c *contact, record custody.Record) {
 	old, sameBoot := c.lots, c.boot == record.Boot
 	c.boot, c.seq, c.lots = record.Boot, record.Seq, record.Lots
 	gained, lost := d.touchChanges(c, old, c.lots)
-	if gained {
-		c.progressAt = now
+	if lost {
+		c.withdraw(old.Without(c.lots))
 	}
 	if lost && sameBoot { // a disk that lost one lot has probably lost more
 		c.sweep = sweepRounds * c.lots.Len()
@@ -139,17 +159,14 @@ func (d *Duty) setRecord(c *contact, record custody.Record, now time.Time) {
 		d.hurry(c)
 	}
 	if c.filling.Len() > 0 {
-		d.setFilling(c, c.filling, now)
+		d.setFilling(c, c.filling)
 	}
 }
 
 // setFilling notes the lots that c is fetching, less those that it holds.
-func (d *Duty) setFilling(c *contact, lots delivery.LotSet, now time.Time) {
+func (d *Duty) setFilling(c *contact, lots delivery.LotSet) {
 	old := c.filling
 	c.filling = lots.Without(c.lots)
-	if old.Len() == 0 {
-		c.progressAt = now
-	}
 	c.mending = c.mending && c.filling.Len() > 0
 	d.touchChanges(c, old, c.filling)
 }

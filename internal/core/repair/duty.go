@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
-	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
@@ -15,11 +14,9 @@ import (
 
 // A Config names a keeper and the delivery that it keeps.
 type Config struct {
-	Delivery delivery.ID
-	Geometry geometry.Geometry
-	Copies   int
-	Self     identity.ID
-	Policy   Policy
+	placement.Terms
+	Self   identity.ID
+	Policy Policy
 }
 
 // A Duty is all that one keeper knows of one delivery. Its driver reports what
@@ -29,11 +26,11 @@ type Config struct {
 // A Duty is not safe for concurrent use. The same calls with the same random
 // source give the same results.
 type Duty struct {
-	cfg    Config
-	rng    *rand.Rand
-	roster *roster.Roster
-	fresh  bool
-	share  int
+	cfg     Config
+	rng     *rand.Rand
+	roster  *roster.Roster
+	fresh   bool
+	counter *placement.Counter
 
 	keepers []roster.Relay // the best in rank that answer
 	self    int            // this keeper's place among them, or -1
@@ -42,18 +39,19 @@ type Duty struct {
 	contacts map[identity.ID]*contact
 	down     map[identity.ID]*contact
 	queue    probeQueue
-	unheard  bool // no other relay has answered since the last one went down
+	link     link
 
 	stripes   []*stripe // nil until a lot of it is heard of
 	dirty     []*stripe
-	troubled  map[int]*stripe // with short lots, or young
+	troubled  map[int]*stripe // with short lots
 	seen      int             // stripes that were signed for
 	seenAt    time.Time       // when the last of them was
+	reviewAt  time.Time       // the earliest of the troubled stripes', or zero
 	whole     int             // stripes that once had all their copies
 	uploaded  bool
 	attended  bool      // some holder has had the sender at work since this keeper began
 	activeAt  time.Time // no turn starts before this
-	ordered   []order   // this keeper's, under way
+	ordered   []*order  // this keeper's, under way
 	budget    Budget
 	nextCheck time.Time // before which no gap is due, unless a stripe changes
 }
@@ -61,7 +59,7 @@ type Duty struct {
 // NewDuty returns a duty that knows of no holder yet.
 func NewDuty(cfg Config, r *roster.Roster, fresh bool, rng *rand.Rand, now time.Time) *Duty {
 	d := &Duty{
-		cfg: cfg, rng: rng, activeAt: now,
+		cfg: cfg, rng: rng, activeAt: now, counter: placement.NewCounter(cfg.Terms, r),
 		contacts: map[identity.ID]*contact{}, down: map[identity.ID]*contact{},
 		stripes: make([]*stripe, cfg.Geometry.Stripes()), troubled: map[int]*stripe{},
 	}
@@ -70,8 +68,8 @@ func NewDuty(cfg Config, r *roster.Roster, fresh bool, rng *rand.Rand, now time.
 }
 
 // SetRoster takes a new roster; fresh says that the record nodes answer. The
-// roster changes no count of copies by itself: a holder that has left it,
-// restarted or begun to drain is probed at once.
+// roster moves the lots' windows, but takes no holder for gone: one that has
+// left it, restarted or begun to drain is probed at once.
 func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	d.fresh = fresh
 	if r == d.roster {
@@ -81,7 +79,7 @@ func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	var changed []*contact
 	for id, c := range d.contacts {
 		relay, listed := r.Get(id)
-		if listed != c.listed || listed && (relay.Boot != c.relay.Boot || relay.Addr != c.relay.Addr || relay.Draining != c.relay.Draining) {
+		if listed != c.listed || listed && (relay.Boot != c.relay.Boot || relay.Addr != c.relay.Addr || relay.Counts() != c.relay.Counts()) {
 			changed = append(changed, c)
 			c.listed, c.listedAt, c.shunnedUntil = listed, now, time.Time{}
 		}
@@ -93,8 +91,11 @@ func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	for _, c := range changed {
 		d.hurry(c)
 	}
-	if share := placement.Share(d.cfg.Geometry, d.cfg.Copies, r); share != d.share {
-		d.share = share
+	share := d.counter.Share
+	for _, lot := range d.counter.SetRoster(r) {
+		d.touch(d.stripes[d.cfg.Geometry.Stripe(lot)])
+	}
+	if share != d.counter.Share {
 		d.touchStripes()
 	}
 	d.unpark(now)
@@ -185,7 +186,7 @@ func (d *Duty) Holders(lots delivery.LotSet) (holders, menders []identity.ID) {
 		if overlaps(c.lots) {
 			holders = append(holders, c.relay.ID)
 		}
-		if !c.stalled && overlaps(c.filling) {
+		if overlaps(c.filling) {
 			menders = append(menders, c.relay.ID)
 		}
 	}
@@ -201,19 +202,4 @@ func (d *Duty) Watched() (relays int, period time.Duration) {
 // Claims reports whether a relay is known to claim any lot.
 func (d *Duty) Claims(id identity.ID) bool {
 	return d.contacts[id] != nil && d.contacts[id].lots.Len() > 0
-}
-
-// leastSuspicious holders must fail together before a keeper doubts its own link.
-const leastSuspicious = 3
-
-// suspectsLink reports whether most relays have just stopped answering without
-// the roster bearing that out.
-func (d *Duty) suspectsLink(now time.Time) bool {
-	sudden := 0
-	for _, c := range d.down {
-		if c.listed && now.Sub(c.downAt) < d.cfg.Policy.Young {
-			sudden++
-		}
-	}
-	return sudden >= leastSuspicious && sudden > len(d.contacts)-len(d.down)
 }

@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
 
@@ -28,7 +29,7 @@ func TestGapsWithoutATargetAreOrderedOnceWhenRelaysJoin(t *testing.T) {
 	w := newWorld(t, 4, stripes(1), 1).handOff()
 	w.kill(w.relays[:2]...)
 	w.run(time.Hour)
-	if lots, _ := w.backlog(); lots != w.g.Lots() {
+	if lots := w.backlog().Lots; lots != w.g.Lots() {
 		t.Fatalf("the backlog has %d of %d short lots", lots, w.g.Lots())
 	}
 	w.add(2)
@@ -89,7 +90,7 @@ func TestLostLotsAreRebuiltUnlessTheStripeIsGone(t *testing.T) {
 	}
 	w.ordered = 0
 	w.run(time.Hour)
-	if lots, _ := w.backlog(); lots > 0 || w.ordered > 0 {
+	if lots := w.backlog().Lots; lots > 0 || w.ordered > 0 {
 		t.Fatalf("an unmendable stripe has a backlog of %d and %d orders", lots, w.ordered)
 	}
 	returning.lots[0] = true
@@ -109,7 +110,7 @@ func TestRebuildsThatKeepFailingAreGivenUp(t *testing.T) {
 			clear(r.filling)
 		}
 	}
-	if lots, _ := w.backlog(); lots > 0 || w.rebuilt == 0 || w.rebuilt > maxRebuilds*roster.KeeperCount {
+	if lots := w.backlog().Lots; lots > 0 || w.rebuilt == 0 || w.rebuilt > maxRebuilds*roster.KeeperCount {
 		t.Fatalf("%d rebuilds were ordered, and the backlog is %d", w.rebuilt, lots)
 	}
 }
@@ -178,14 +179,14 @@ func TestAHealedLotCountsOnceItIsProved(t *testing.T) {
 	r := w.relays[0]
 	r.lots[7] = false
 	w.run(2 * time.Hour)
-	if lots, _ := w.backlog(); lots != 1 && w.ordered == 0 {
+	if lots := w.backlog().Lots; lots != 1 && w.ordered == 0 {
 		t.Fatal("the damage was not found")
 	}
 	w.mended(time.Hour)
 	if w.run(time.Minute); w.ordered != 1 {
 		t.Fatalf("%d copies were ordered", w.ordered)
 	}
-	if lots, _ := w.backlog(); lots > 0 {
+	if lots := w.backlog().Lots; lots > 0 {
 		t.Fatal("the healed lot does not count")
 	}
 }
@@ -216,7 +217,7 @@ func TestLotsThatAreStillFillingAreNoGaps(t *testing.T) {
 	}
 	sign(w.relays[0], 0)
 	w.run(w.policy.Young - time.Minute)
-	if lots, _ := w.backlog(); lots > 0 || w.ordered > 0 {
+	if lots := w.backlog().Lots; lots > 0 || w.ordered > 0 {
 		t.Fatalf("a young stripe has a backlog of %d and %d orders", lots, w.ordered)
 	}
 	w.run(20 * time.Minute) // the sender has stopped
@@ -338,13 +339,13 @@ func TestTurnsSplitTheLotsEvenly(t *testing.T) {
 
 func BenchmarkAssess(b *testing.B) {
 	w := newWorld(b, 300, stripes(1), 1).handOff()
-	columns := make([][]Copy, w.g.Width())
+	columns := make([][]placement.Copy, w.g.Width())
 	for lot := range columns {
 		for _, r := range w.holdersOf(lot) {
-			columns[lot] = append(columns[lot], Copy{Volunteer: r.Volunteer})
+			columns[lot] = append(columns[lot], placement.Copy{Volunteer: r.Volunteer})
 		}
 	}
-	columns[3][0].State = Away
+	columns[3][0].State = placement.Away
 	for b.Loop() {
 		Assess(w.g, copies, w.g.Parity, 0, columns)
 	}

@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/placement"
 )
-
-// maxRebuilds that came to nothing mean that the sender's parity is bad.
-const maxRebuilds = 3
 
 // A stripe is the keeper's view of one.
 type stripe struct {
@@ -19,23 +17,19 @@ type stripe struct {
 	dirty    bool
 	whole    bool      // it once had all its copies
 	young    bool      // its short lots may still be filling from the sender
-	signedAt time.Time // when enough of it was first signed for to mend it
+	begunAt  time.Time // when a lot of it was first signed for
+	signedAt time.Time // when enough were to rebuild the rest
+	strays   bool      // a short lot has one, which a new roster may bring into its window
+	reviewAt time.Time // when time alone changes its gaps, or zero
 	Assessment
-	waits    map[int]*wait // by lot, for the gaps
-	rebuilds map[int]int   // by lot: orders that were taken since it was lost
-}
-
-// A wait is the time that a gap has been left to the keepers.
-type wait struct {
-	from   time.Time // when the first keeper's turn starts
-	parked bool      // no relay can take the lot; the turns start again when one may
+	short map[int]*shortage // by lot
 }
 
 // join notes that c has a part in lot's stripe.
 func (d *Duty) join(c *contact, lot int) {
 	index := d.cfg.Geometry.Stripe(lot)
 	if d.stripes[index] == nil {
-		d.stripes[index] = &stripe{index: index}
+		d.stripes[index] = &stripe{index: index, short: map[int]*shortage{}}
 	}
 	s := d.stripes[index]
 	if !slices.Contains(s.contacts, c) {
@@ -53,33 +47,37 @@ func (d *Duty) touch(s *stripe) {
 // part is one contact's part in a lot.
 type part struct {
 	*contact
-	column int
-	state  State
+	lot int
+	placement.Copy
 }
 
 // parts yields the copies that s has, counts on, or has just lost.
 func (d *Duty) parts(s *stripe, now time.Time) iter.Seq[part] {
 	return func(yield func(part) bool) {
+		emit := func(c *contact, lot int, state placement.State) bool {
+			stray := c.forfeited.Has(lot) || d.counter.Stray(lot, &c.relay, c.placed)
+			return state == placement.Away && stray || yield(part{c, lot, placement.Copy{Volunteer: c.relay.Volunteer, State: state, Stray: stray}})
+		}
 		for _, c := range s.contacts {
-			state := Held
+			state := placement.Held
 			switch {
 			case c.distrusted(), c.isDown() && (c.draining || now.Sub(c.downAt) >= d.cfg.Policy.Grace):
 				continue
 			case c.isDown():
-				state = Away
+				state = placement.Away
 			case c.draining:
-				state = Leaving
+				state = placement.Leaving
 			}
-			for column := range d.columns(s, c.lots) {
-				if state == Held && c.dropped.Has(d.cfg.Geometry.Lot(s.index, column)) {
-					continue
-				}
-				if !yield(part{c, column, state}) {
+			promise := func(lot int) bool {
+				return state != placement.Held || !s.short[lot].believes(c, now) || emit(c, lot, placement.Filling)
+			}
+			for lot := range d.lotsIn(s, c.lots) {
+				if unproved := c.dropped.Has(lot); unproved && !promise(lot) || !unproved && !emit(c, lot, state) {
 					return
 				}
 			}
-			for column := range d.columns(s, c.filling) {
-				if state == Held && !c.stalled && !yield(part{c, column, Filling}) {
+			for lot := range d.lotsIn(s, c.filling) {
+				if !promise(lot) {
 					return
 				}
 			}
@@ -87,19 +85,28 @@ func (d *Duty) parts(s *stripe, now time.Time) iter.Seq[part] {
 	}
 }
 
-// columns yields the columns of those lots that are in s.
-func (d *Duty) columns(s *stripe, lots delivery.LotSet) iter.Seq[int] {
+// lotsIn yields those of lots that are in s.
+func (d *Duty) lotsIn(s *stripe, lots delivery.LotSet) iter.Seq[int] {
 	first, width := d.cfg.Geometry.Lot(s.index, 0), d.cfg.Geometry.Width()
 	return func(yield func(int) bool) {
 		i := sort.Search(lots.Len(), func(i int) bool { return lots.At(i) >= first })
-		for i < lots.Len() && lots.At(i) < first+width && yield(lots.At(i)-first) {
+		for i < lots.Len() && lots.At(i) < first+width && yield(lots.At(i)) {
 			i++
 		}
 	}
 }
 
-// reassess brings the stripes that changed up to date.
+// reassess brings up to date the stripes that changed, or whose time has come.
 func (d *Duty) reassess(now time.Time) {
+	if !d.reviewAt.IsZero() && !now.Before(d.reviewAt) {
+		d.reviewAt = time.Time{}
+		for _, s := range d.troubled {
+			if !s.reviewAt.IsZero() && !now.Before(s.reviewAt) {
+				d.touch(s)
+			}
+			bringForward(&d.reviewAt, s.reviewAt, now)
+		}
+	}
 	for _, s := range d.dirty {
 		d.assess(s, now)
 		d.nextCheck = time.Time{}
@@ -110,59 +117,118 @@ func (d *Duty) reassess(now time.Time) {
 	}
 }
 
+// bringForward makes next the earlier of itself and at, if at is yet to come.
+func bringForward(next *time.Time, at, now time.Time) {
+	if at.After(now) && (next.IsZero() || at.Before(*next)) {
+		*next = at
+	}
+}
+
 func (d *Duty) assess(s *stripe, now time.Time) {
 	g := d.cfg.Geometry
 	s.contacts = slices.DeleteFunc(s.contacts, func(c *contact) bool {
 		for _, lots := range []delivery.LotSet{c.lots, c.filling} {
-			for range d.columns(s, lots) {
+			for range d.lotsIn(s, lots) {
 				return false
 			}
 		}
 		return true
 	})
-	columns := make([][]Copy, g.Width())
+	for _, l := range s.short {
+		d.reviewOrders(l, now)
+	}
+	columns, first := make([][]placement.Copy, g.Width()), g.Lot(s.index, 0)
+	room := make([]placement.Copy, g.Width()*(d.cfg.Copies+1))
+	for column := range columns {
+		columns[column] = room[column*(d.cfg.Copies+1):][: 0 : d.cfg.Copies+1]
+	}
 	for p := range d.parts(s, now) {
-		columns[p.column] = append(columns[p.column], Copy{p.relay.Volunteer, p.state})
+		columns[p.lot-first] = append(columns[p.lot-first], p.Copy)
 	}
-	lost := s.Lost
-	s.Assessment, s.dirty = Assess(g, d.cfg.Copies, d.share, s.index, columns), false
-	if s.Lost < lost {
-		s.rebuilds = nil
-	}
-	if !s.Unmendable && s.signedAt.IsZero() {
-		s.signedAt, d.seenAt, d.seen = now, now, d.seen+1
-	}
-	unexplained := func(lot int) bool {
-		copies := columns[g.Column(lot)]
-		return count(copies, Leaving) == 0 || sources(copies) < d.cfg.Copies
-	}
-	if !s.Unmendable && !s.whole && !slices.ContainsFunc(s.Short, unexplained) {
-		s.whole, d.whole = true, d.whole+1
-	}
-	s.young = !s.whole && d.attended && !d.uploaded && now.Sub(s.signedAt) < d.cfg.Policy.Young
-	delete(d.troubled, s.index)
-	if len(s.Short) > 0 {
-		d.troubled[s.index] = s
+	gone := s.Gone
+	s.Assessment, s.dirty, s.reviewAt = Assess(g, d.cfg.Copies, d.counter.Share, s.index, columns), false, time.Time{}
+	d.age(s, now)
+	s.strays = false
+	for column, count := range s.Counts {
+		if l := d.noteCount(s, first+column, columns[column], now); l != nil {
+			if s.strays = s.strays || count.Sources > count.Sure; s.Gone < gone { // a rebuild may work now
+				l.rebuilds, l.restUntil = 0, time.Time{}
+			}
+		}
 	}
 	d.timeGaps(s, now)
+	delete(d.troubled, s.index)
+	if s.Short > 0 {
+		d.troubled[s.index] = s
+		bringForward(&d.reviewAt, s.reviewAt, now)
+	}
+}
+
+// age notes how far the upload of s has come, and whether it is left to the sender.
+func (d *Duty) age(s *stripe, now time.Time) {
+	if s.begunAt.IsZero() && slices.ContainsFunc(s.Counts, func(n placement.Count) bool { return n.Sources > 0 }) {
+		s.begunAt = now
+	}
+	if s.signedAt.IsZero() && s.Lost == 0 {
+		s.signedAt, s.begunAt, d.seenAt, d.seen = now, now, now, d.seen+1
+	}
+	if !s.whole && !slices.ContainsFunc(s.Counts, func(n placement.Count) bool { return n.Sure < d.cfg.Copies }) {
+		s.whole, d.whole = true, d.whole+1
+	}
+	grown := s.begunAt.Add(d.cfg.Policy.Young)
+	if s.young = !s.whole && d.attended && !d.uploaded && now.Before(grown); s.young {
+		bringForward(&s.reviewAt, grown, now)
+	}
+}
+
+// noteCount begins, continues or ends the shortage of a lot, and returns it.
+func (d *Duty) noteCount(s *stripe, lot int, copies []placement.Copy, now time.Time) *shortage {
+	count, l := s.Counts[d.cfg.Geometry.Column(lot)], s.short[lot]
+	if count.Copies >= d.cfg.Copies {
+		for l != nil && len(l.orders) > 0 {
+			l.end(l.orders[0])
+		}
+		delete(s.short, lot)
+		return nil
+	}
+	if l == nil {
+		l = &shortage{best: count.Copies}
+		s.short[lot] = l
+	}
+	if count.Copies > l.best {
+		if !l.trustUntil.IsZero() && !now.Before(l.trustUntil) {
+			s.reviewAt = now.Add(1) // this count believed nobody
+		}
+		l.best, l.trustUntil = count.Copies, time.Time{}
+	}
+	mendable := !s.young && (count.Sources > 0 || s.Lost == 0)
+	if l.trustUntil.IsZero() && mendable && inState(copies, placement.Filling) > len(l.orders) {
+		l.trustUntil = now.Add(d.cfg.Policy.Patience(d.cfg.Geometry))
+	}
+	for _, at := range l.deadlines() {
+		bringForward(&s.reviewAt, at, now)
+	}
+	return l
 }
 
 // timeGaps starts the turns of new gaps, and keeps those of the old ones.
 func (d *Duty) timeGaps(s *stripe, now time.Time) {
-	old := s.waits
-	if s.waits = nil; s.young || len(s.Gaps) == 0 {
-		return
+	if s.young {
+		s.Gaps = nil
 	}
-	s.waits = make(map[int]*wait, len(s.Gaps))
-	for _, gap := range s.Gaps {
-		from := now.Add(d.cfg.Policy.Wait(gap, 0))
-		w := old[gap.Lot]
-		if w == nil {
-			w = &wait{from: from}
-		} else if !w.parked && from.Before(w.from) {
-			w.from = from
+	for lot, l := range s.short {
+		at := slices.IndexFunc(s.Gaps, func(gap Gap) bool { return gap.Lot == lot })
+		if at < 0 {
+			l.turns, l.housed = nil, false
+			continue
 		}
-		s.waits[gap.Lot] = w
+		gap := s.Gaps[at]
+		from := now.Add(d.cfg.Policy.Wait(gap, 0))
+		if l.turns == nil || l.housed && gap.Homeless > 0 {
+			l.turns, l.housed = &wait{from: from}, false
+		} else if !l.turns.parked && from.Before(l.turns.from) {
+			l.turns.from = from
+		}
 	}
 }
 
@@ -170,37 +236,13 @@ func (d *Duty) timeGaps(s *stripe, now time.Time) {
 // keepers just tried again, a new relay would get each order eight times.
 func (d *Duty) unpark(now time.Time) {
 	for _, s := range d.troubled {
-		for _, w := range s.waits {
-			if w.parked {
-				*w, d.nextCheck = wait{from: now}, time.Time{}
+		if s.strays {
+			d.touch(s)
+		}
+		for _, l := range s.short {
+			if l.turns != nil && l.turns.parked && !l.housed {
+				*l.turns, d.nextCheck = wait{from: now}, time.Time{}
 			}
 		}
 	}
-}
-
-// Backlog returns the short lots for which this keeper comes first, and how many
-// of them are endangered. Summed over the keepers, each lot counts once. Lots
-// that are still being uploaded, wait for a reboot or can't be mended are left
-// out: repair is not behind with them.
-func (d *Duty) Backlog(now time.Time) (lots, endangered int) {
-	if d.reassess(now); !d.Keeping() {
-		return 0, 0
-	}
-	for _, s := range d.troubled {
-		for _, lot := range s.Short {
-			w := s.waits[lot]
-			inGrace := w != nil && !w.parked && now.Before(w.from)
-			if s.young || inGrace || s.rebuilds[lot] >= maxRebuilds || d.ahead(lot) > 0 {
-				continue
-			}
-			if lots++; slices.Contains(s.Endangered, lot) {
-				endangered++
-			}
-		}
-	}
-	return lots, endangered
-}
-
-func (d *Duty) ahead(lot int) int {
-	return Turn(d.cfg.Delivery, lot, d.keepers, d.keepers[d.self].Serial)
 }

@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
+	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 )
 
@@ -26,13 +27,7 @@ const (
 type Order struct {
 	Target network.Peer
 	Lots   []wire.MendOrder
-	from   []time.Time // of each lot's turns
-}
-
-// order is one copy that this keeper has ordered.
-type order struct {
-	target *contact
-	lot    int
+	orders []*order
 }
 
 type dueGap struct {
@@ -53,28 +48,13 @@ func (d *Duty) Due(now time.Time) delivery.LotSet {
 
 // due returns the gaps to order now, those of the most endangered stripe first.
 func (d *Duty) due(now time.Time) (due []dueGap) {
-	if d.reassess(now); len(d.troubled) == 0 || !d.Keeping() || now.Before(d.nextCheck) {
+	if d.reassess(now); len(d.troubled) == 0 || !d.Keeping() || now.Before(d.nextCheck) || d.doubtsLink(now) {
 		return nil
 	}
-	if d.suspectsLink(now) {
-		d.Start(now)
-		return nil
-	}
-	if d.unheard { // a broken link looks like one dead holder at first
-		for _, fellow := range d.Fellows() {
-			if c := d.contact(fellow.ID, now); c.place >= 0 {
-				d.hurry(c)
-			}
-		}
-		return nil
-	}
-	d.ordered = slices.DeleteFunc(d.ordered, func(o order) bool {
-		return !o.target.filling.Has(o.lot) || o.target.stalled || o.target.isDown()
-	})
-	room, budget := d.cfg.Policy.InFlight(d.cfg.Geometry)-len(d.ordered), d.budget
-	for _, s := range d.byDanger(now) {
+	room, budget := d.room(), d.budget
+	for _, s := range d.byDanger() {
 		for _, gap := range s.Gaps {
-			if len(due) < MaxDue && d.turnHasCome(s, gap, now) && d.allows(gap, room, &budget, now) {
+			if len(due) < MaxDue && d.turnHasCome(s.short[gap.Lot], gap, now) && d.allows(gap, room, &budget, now) {
 				due, room = append(due, dueGap{gap, s}), room-gap.Missing
 			}
 		}
@@ -85,29 +65,39 @@ func (d *Duty) due(now time.Time) (due []dueGap) {
 	return due
 }
 
-// byDanger returns the stripes with gaps, after ending the youth of those that
-// the sender has had long enough.
-func (d *Duty) byDanger(now time.Time) []*stripe {
-	stripes := slices.Collect(maps.Values(d.troubled))
-	for _, s := range stripes {
-		if s.young && now.Sub(s.signedAt) >= d.cfg.Policy.Young {
-			d.assess(s, now)
+// room returns how many more orders may be under way. One volunteer's take up a
+// quarter at most, so one that sits on them holds up no other lots.
+func (d *Duty) room() int {
+	d.ordered = slices.DeleteFunc(d.ordered, func(o *order) bool { return o.over })
+	limit := d.cfg.Policy.InFlight(d.cfg.Geometry)
+	room, taken := limit, map[string]int{}
+	for _, o := range d.ordered {
+		if taken[o.target.relay.Volunteer]++; taken[o.target.relay.Volunteer] <= limit/4 {
+			room--
 		}
 	}
-	stripes = slices.DeleteFunc(stripes, func(s *stripe) bool { return len(s.waits) == 0 })
+	return room
+}
+
+// byDanger returns the stripes with gaps.
+func (d *Duty) byDanger() []*stripe {
+	stripes := slices.DeleteFunc(slices.Collect(maps.Values(d.troubled)), func(s *stripe) bool { return len(s.Gaps) == 0 })
 	slices.SortFunc(stripes, func(a, b *stripe) int { return cmp.Or(b.Danger()-a.Danger(), a.index-b.index) })
 	return stripes
 }
 
-func (d *Duty) turnHasCome(s *stripe, gap Gap, now time.Time) bool {
-	from := s.waits[gap.Lot].from
+func (d *Duty) turnHasCome(l *shortage, gap Gap, now time.Time) bool {
+	from := l.turns.from
+	if now.Before(from) || gap.Sources == 0 && now.Before(l.restUntil) {
+		return false
+	}
 	// from lies after the grace. But a keeper that found the gap open when it
 	// started can't tell whether the holder is rebooting.
 	found := !from.After(d.activeAt)
 	if gap.Patient = found && !gap.Endangered && !gap.Leaving; found {
 		from = d.activeAt
 	}
-	return s.rebuilds[gap.Lot] < maxRebuilds && now.Sub(from) >= d.cfg.Policy.Wait(gap, d.ahead(gap.Lot))
+	return now.Sub(from) >= d.cfg.Policy.Wait(gap, d.ahead(gap.Lot))
 }
 
 func (d *Duty) allows(gap Gap, room int, budget *Budget, now time.Time) bool {
@@ -131,110 +121,145 @@ func (d *Duty) Orders(lots delivery.LotSet, now time.Time) (orders []Order) {
 		if gap.stripe != noted {
 			noted, peers = gap.stripe, d.note(placer, gap.stripe, now)
 		}
-		w := gap.stripe.waits[gap.Lot]
-		for i := range gap.Missing {
-			target, err := placer.Pick(gap.Lot)
-			if err != nil {
-				*w = wait{from: now.Add(d.cfg.Policy.Turn), parked: true}
-				break
-			}
-			if i == 0 && !gap.Endangered {
-				d.budget.Take(d.cfg.Policy, d.cfg.Geometry, d.cfg.Copies, now)
-			}
-			orders = d.addOrder(orders, d.contact(target.ID, now), d.mendOrder(gap.Gap, peers), w.from, now)
+		l := gap.stripe.short[gap.Lot]
+		from := l.turns.from
+		for _, target := range d.targets(placer, gap.Gap, l, now) {
+			o := &order{target: d.contact(target.ID, now), lot: gap.Lot, rebuild: gap.Sources == 0, from: from}
+			o.until = now.Add(d.cfg.Policy.Patience(d.cfg.Geometry))
+			o.budgeted = !gap.Endangered && d.budget.Take(d.cfg.Policy, d.cfg.Geometry, d.cfg.Copies, now)
+			l.orders, d.ordered = append(l.orders, o), append(d.ordered, o)
+			orders = d.addOrder(orders, o, d.mendOrder(gap.Gap, peers))
 		}
 	}
 	return orders
 }
 
+// targets picks the new holders of a lot. If its window has too few, the lot gets
+// its copies anywhere, and the gap is parked.
+func (d *Duty) targets(placer *placement.Placer, gap Gap, l *shortage, now time.Time) (targets []roster.Relay) {
+	pick := func(from func(int, ...string) (roster.Relay, error), want int) bool {
+		for len(targets) < want {
+			target, err := from(gap.Lot, l.failed...)
+			if err != nil {
+				return false
+			}
+			targets = append(targets, target)
+		}
+		return true
+	}
+	if pick(placer.Pick, gap.Missing) {
+		l.housed = false
+		return targets
+	}
+	l.housed = pick(placer.PickAnywhere, gap.Homeless)
+	l.turns, l.failed = &wait{from: now.Add(d.cfg.Policy.Turn), parked: true}, nil
+	if l.housed {
+		l.turns.from = now.Add(d.cfg.Policy.Young)
+	}
+	return targets
+}
+
 // placer returns one that passes over the relays that are no use as targets.
-// During an upload it keeps to the delivery's holders, since a roll call over
-// thousands of relays would never find them all alive.
 func (d *Duty) placer(now time.Time) *placement.Placer {
-	cfg := placement.Config{Geometry: d.cfg.Geometry, Copies: d.cfg.Copies}
+	cfg := placement.Config{Geometry: d.cfg.Geometry, Copies: d.cfg.Copies, Counter: d.counter}
 	if !d.uploaded && (d.seen < len(d.stripes) || d.attended && now.Sub(d.seenAt) < d.cfg.Policy.Refill) {
-		cfg.Pool, _ = d.Holders(delivery.LotSet{})
+		cfg.Holds = d.Claims
 	}
 	placer := placement.New(cfg, d.roster, d.rng)
 	for id, c := range d.contacts {
 		if c.standing() != (standing{}) || c.strikes > 0 || c.unproved().Len() > 0 || now.Before(c.shunnedUntil) {
 			placer.Exclude(id)
+		} else if now.Before(c.avoidedUntil) {
+			placer.Avoid(id)
 		}
 	}
 	return placer
 }
 
-// note tells placer of a stripe's holders, and returns the sources of each column.
+// note tells placer of a stripe's holders, and returns the sources of each
+// column. Strays come last, so that they can't crowd the others out of an order.
 func (d *Duty) note(placer *placement.Placer, s *stripe, now time.Time) [][]network.Peer {
-	peers := make([][]network.Peer, d.cfg.Geometry.Width())
+	peers, strays := make([][]network.Peer, d.cfg.Geometry.Width()), make([][]network.Peer, d.cfg.Geometry.Width())
 	for p := range d.parts(s, now) {
-		if p.state == Held || p.state == Filling {
-			placer.Note(d.cfg.Geometry.Lot(s.index, p.column), p.relay)
+		if p.State == placement.Held || p.State == placement.Filling {
+			placer.Note(p.lot, p.relay)
 		}
-		if (p.state == Held || p.state == Leaving) && len(peers[p.column]) < wire.MaxPeers {
-			peers[p.column] = append(peers[p.column], p.relay.Peer())
+		list := peers
+		if p.Stray {
+			list = strays
 		}
+		if column := d.cfg.Geometry.Column(p.lot); p.State == placement.Held || p.State == placement.Leaving {
+			list[column] = append(list[column], p.relay.Peer())
+		}
+	}
+	for column := range peers {
+		all := append(peers[column], strays[column]...)
+		peers[column] = all[:min(len(all), wire.MaxPeers)]
 	}
 	return peers
 }
 
+// mendOrder names the rest of the stripe too if the lot has no sure source.
 func (d *Duty) mendOrder(gap Gap, peers [][]network.Peer) wire.MendOrder {
 	g := d.cfg.Geometry
 	mend := wire.MendOrder{LotOrder: wire.LotOrder{Lot: gap.Lot, Peers: peers[g.Column(gap.Lot)]}, Endangered: gap.Endangered}
 	for column, sources := range peers {
-		if gap.Sources == 0 && len(sources) > 0 {
-			lot := g.Lot(g.Stripe(gap.Lot), column)
+		if lot := g.Lot(g.Stripe(gap.Lot), column); gap.Sure == 0 && len(sources) > 0 && lot != gap.Lot {
 			mend.Stripe = append(mend.Stripe, wire.LotOrder{Lot: lot, Peers: sources[:min(len(sources), rebuildPeers)]})
 		}
 	}
 	return mend
 }
 
-func (d *Duty) addOrder(orders []Order, target *contact, mend wire.MendOrder, from, now time.Time) []Order {
+func (d *Duty) addOrder(orders []Order, o *order, mend wire.MendOrder) []Order {
+	target := o.target
 	at := slices.IndexFunc(orders, func(o Order) bool { return o.Target.ID == target.relay.ID && len(o.Lots) < maxPerOrder })
 	if at < 0 {
 		at, orders = len(orders), append(orders, Order{Target: target.relay.Peer()})
 		target.ordering++
 	}
-	orders[at].Lots, orders[at].from = append(orders[at].Lots, mend), append(orders[at].from, from)
+	orders[at].Lots, orders[at].orders = append(orders[at].Lots, mend), append(orders[at].orders, o)
 	target.mending = true
-	d.setFilling(target, target.filling.Union(delivery.Lots(mend.Lot)), now)
-	d.ordered = append(d.ordered, order{target, mend.Lot})
+	d.setFilling(target, target.filling.Union(delivery.Lots(o.lot)))
+	d.join(target, o.lot)
 	return orders
 }
 
 // Ordered takes the answer to an order: the lots that the target accepted, and
 // whether it said that the others can't be rebuilt. Those are due again at once,
 // from another relay.
-func (d *Duty) Ordered(o Order, accepted delivery.LotSet, impossible bool, now time.Time) {
-	c := d.contacts[o.Target.ID]
+func (d *Duty) Ordered(sent Order, accepted delivery.LotSet, impossible bool, now time.Time) {
+	c := d.contacts[sent.Target.ID]
 	if c == nil {
 		return
 	}
 	c.ordering, c.news = max(0, c.ordering-1), c.news+1
-	for i, mend := range o.Lots {
-		s, taken := d.stripes[d.cfg.Geometry.Stripe(mend.Lot)], accepted.Has(mend.Lot)
-		if len(mend.Peers) == 0 && (taken || impossible) {
-			if s.rebuilds == nil {
-				s.rebuilds = map[int]int{}
+	for _, o := range sent.orders {
+		s := d.stripes[d.cfg.Geometry.Stripe(o.lot)]
+		l := s.short[o.lot]
+		if accepted.Has(o.lot) {
+			if !o.over && l.trustUntil.IsZero() {
+				l.trustUntil = o.until
 			}
-			s.rebuilds[mend.Lot]++
-		}
-		if taken {
 			continue
 		}
 		c.shunnedUntil = now.Add(d.cfg.Policy.Turn)
-		d.setFilling(c, c.filling.Without(delivery.Lots(mend.Lot)), now)
-		if s.waits == nil {
-			s.waits = map[int]*wait{}
+		d.setFilling(c, c.filling.Without(delivery.Lots(o.lot)))
+		if o.over {
+			continue
 		}
-		s.waits[mend.Lot] = &wait{from: o.from[i]}
+		if impossible && o.rebuild {
+			d.fail(l, o, now)
+		} else {
+			d.cancel(l, o)
+		}
+		l.turns, l.housed = &wait{from: o.from}, false
 		d.touch(s)
 	}
 	if c.place >= 0 && now.Add(d.period(c)).Before(c.probeAt) {
 		d.schedule(c, now.Add(d.period(c)))
 	}
-	if accepted.Len() < len(o.Lots) { // it may be dead, or hold the lots already
+	if accepted.Len() < len(sent.Lots) { // it may be dead, or hold the lots already
 		d.hurry(c)
 	}
 }

@@ -18,10 +18,13 @@ type Policy struct {
 	Turn   time.Duration // that each keeper is given before the next steps in
 	// Young is how long a stripe that never had all its copies is left to the
 	// sender. It is also how long a keeper waits when it suspects its own link,
-	// and how long it passes over a relay that dropped an order.
+	// and between tries to move a lot's stray copies into its window.
 	Young time.Duration
-	// Distrust is how long a holder that failed an audit counts for nothing.
+	// Distrust is how long a holder that failed an audit counts for nothing, and
+	// a relay that let an order come to nothing is the last choice.
 	Distrust time.Duration
+	// GiveUp is how long a lot rests after its rebuilds have failed.
+	GiveUp time.Duration
 	// Linger is how long a relay that left the roster is remembered.
 	Linger time.Duration
 	// LeastRate, in bytes a second, is the slowest mender that is waited for.
@@ -45,6 +48,7 @@ func NewPolicy(t network.Timers) Policy {
 		Turn:      max(t.Turn, 2*time.Second),
 		Young:     max(t.Grace+t.Turn, 8*time.Second),
 		Distrust:  max(t.Announce, time.Minute),
+		GiveUp:    max(t.Scrub, time.Minute),
 		Linger:    max(10*t.Probe, 30*time.Second),
 		LeastRate: 512 << 10,
 		Burst:     0.25,
@@ -84,8 +88,7 @@ func (p Policy) Spots(holders int) int { return min(max(256/max(holders, 1), 1),
 // Endangered lots may use as many again.
 func (p Policy) InFlight(g geometry.Geometry) int { return max(64, g.Lots()/128) }
 
-// Patience returns how long a relay that says it is fetching lots is believed
-// without finishing one.
+// Patience returns how long a lot waits for relays that say they are fetching it.
 func (p Policy) Patience(g geometry.Geometry) time.Duration {
 	return p.Young + time.Duration(g.LotBytes(0)/p.LeastRate)*time.Second
 }
@@ -96,14 +99,23 @@ type Budget struct{ fullAt time.Time }
 
 // Take reports whether the budget has room for another copy, and spends it.
 func (b *Budget) Take(p Policy, g geometry.Geometry, copies int, now time.Time) bool {
-	burst := max(p.Burst*float64(g.Lots()*copies), float64(g.Width()))
 	if b.fullAt.Before(now) {
 		b.fullAt = now
 	}
-	fullAt := b.fullAt.Add(time.Duration(float64(p.Refill) / burst))
+	fullAt := b.fullAt.Add(p.price(g, copies))
 	if fullAt.Sub(now) > p.Refill {
 		return false
 	}
 	b.fullAt = fullAt
 	return true
+}
+
+// Refund gives back what was taken for a copy that was never made.
+func (b *Budget) Refund(p Policy, g geometry.Geometry, copies int) {
+	b.fullAt = b.fullAt.Add(-p.price(g, copies))
+}
+
+// price returns the time in which a budget regains one copy.
+func (p Policy) price(g geometry.Geometry, copies int) time.Duration {
+	return time.Duration(float64(p.Refill) / max(p.Burst*float64(g.Lots()*copies), float64(g.Width())))
 }

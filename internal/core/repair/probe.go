@@ -2,7 +2,6 @@ package repair
 
 import (
 	"container/heap"
-	"maps"
 	"slices"
 	"time"
 
@@ -63,7 +62,7 @@ func (d *Duty) Probes(limit int, now time.Time) (probes []Probe) {
 // lots, any relay that has not answered yet is news.
 func (d *Duty) Check(id identity.ID, lots delivery.LotSet, now time.Time) (Probe, bool) {
 	c := d.contact(id, now)
-	if c == nil || c.distrusted() || c.stalled || c.isDown() && now.Sub(c.probedAt) < d.cfg.Policy.Turn {
+	if c == nil || c.distrusted() || c.isDown() && now.Sub(c.probedAt) < d.cfg.Policy.Turn {
 		return Probe{}, false
 	}
 	if lots.Len() > 0 && !c.isDown() && lots.Without(c.lots).Without(c.filling).Len() == 0 {
@@ -109,47 +108,33 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 		if a.Record.Boot == (roster.Boot{}) { // it holds nothing, so no earlier record may come back
 			a.Record.Boot, a.Record.Seq = c.boot, c.seq
 		}
-		d.setRecord(c, a.Record, now)
+		d.setRecord(c, a.Record)
 	}
 	if overtaken || c.ordering > 0 {
 		a.Filling = a.Filling.Union(c.filling)
 	}
-	if c.mending && c.filling.Without(a.Filling).Len() > 0 { // it took lots on and dropped them
-		c.shunnedUntil = now.Add(d.cfg.Policy.Young)
-	}
-	d.setFilling(c, a.Filling, now)
+	d.setFilling(c, a.Filling)
 	d.audited(c, p, a, now)
-	c.stalled = c.filling.Len() > 0 && now.Sub(c.progressAt) > d.cfg.Policy.Patience(d.cfg.Geometry)
 	// Recipients look for holders on the roster, so one that stays off it is no copy.
-	c.draining = a.Draining || !c.listed && now.Sub(c.listedAt) > d.cfg.Policy.Linger
-	if c.isDown() && 2*len(d.down) > len(d.contacts) {
-		d.reconnected(now)
+	c.draining = a.Draining || c.relay.OutOfReach || !c.listed && now.Sub(c.listedAt) > d.cfg.Policy.Linger
+	if c.relay.ID != d.cfg.Self {
+		d.heard(now)
 	}
 	c.strikes, c.downAt = 0, time.Time{}
-	d.unheard = d.unheard && c.relay.ID == d.cfg.Self
 	d.settle(c, before, now)
 	return taken
 }
 
-// reconnected is for a keeper that hears from a relay again while most are down.
-// Its own link was probably at fault, so it asks the others before it acts.
-func (d *Duty) reconnected(now time.Time) {
-	for _, c := range slices.SortedFunc(maps.Values(d.down), byID) {
-		d.hurry(c)
-	}
-	d.Start(now)
-}
-
-// noteDropped keeps a relay from dodging audits by giving its lots up for the
-// answer and announcing them again.
+// noteDropped takes the audited lots that c still claims for proved, and the
+// others for withdrawn. [Duty.audited] deals with proofs that failed.
 func (d *Duty) noteDropped(c *contact, p Probe, a Answer) {
-	audited := delivery.Lots(p.Audit...)
-	dropped := c.dropped.Without(audited.Intersect(a.Record.Lots))
+	audited, before := delivery.Lots(p.Audit...), c.dropped
+	proved := audited.Intersect(a.Record.Lots).Intersect(c.dropped)
+	c.dropped, c.restored = c.dropped.Without(proved), c.restored.Union(proved)
 	if audited.Without(a.Record.Lots).Len() > 0 {
-		dropped = dropped.Union(c.lots.Union(audited).Without(a.Record.Lots))
+		c.withdraw(c.lots.Union(audited).Without(a.Record.Lots))
 	}
-	d.touchChanges(c, c.dropped, dropped)
-	c.dropped = dropped
+	d.touchChanges(c, before, c.dropped)
 }
 
 // audited distrusts a relay that claims a lot and won't prove it. One that
@@ -177,9 +162,14 @@ func (d *Duty) Failed(p Probe, f Failure, now time.Time) {
 		return
 	}
 	before := c.standing()
+	if c.strikes == 0 {
+		c.struckAt = now
+	}
 	c.strikes = min(c.strikes+int(f), downWeight)
 	if !c.isDown() && (c.strikes == downWeight || f == Silent && !c.listed) {
-		c.downAt, d.unheard = now, true
+		d.reassess(now) // so that a copy which has just arrived ends its lot's shortage first
+		c.downAt = now
+		d.link.fell(c)
 	}
 	d.settle(c, before, now)
 }
@@ -232,7 +222,7 @@ func (d *Duty) needless(c *contact, now time.Time) bool {
 		return !c.listed && now.Sub(c.downAt) > d.cfg.Policy.Linger
 	}
 	return c.lots.Len() == 0 && c.filling.Len() == 0 && c.dropped.Len() == 0 && c.ordering == 0 && c.strikes == 0 &&
-		!c.distrusted() && now.After(c.shunnedUntil) && !d.isKeeper(c)
+		!c.distrusted() && now.After(c.shunnedUntil) && now.After(c.avoidedUntil) && !d.isKeeper(c)
 }
 
 func (d *Duty) forget(c *contact) {

@@ -3,6 +3,9 @@
 //
 // The rules are functions of one stripe: [Assess], [Turn] and those of [Policy].
 // A [Duty] applies them to what one keeper learns of one delivery.
+//
+// A relay's word may start work. It may delay it by one fixed period, which no
+// later word renews.
 package repair
 
 import (
@@ -17,108 +20,70 @@ import (
 	"baton/internal/core/roster"
 )
 
-// A State is how a relay stands to one lot.
-type State uint8
-
-// The states.
-const (
-	Held    State = iota // signed for, by a relay that passes its probes and audits
-	Leaving              // held by a draining relay: a source, but no copy
-	Filling              // on its way
-	Away                 // held by a relay that has just gone, and may be rebooting
-)
-
-// A Copy is one relay's part in a lot.
-type Copy struct {
-	Volunteer string
-	State     State
-}
-
 // A Gap is a lot for which copies are to be ordered.
 type Gap struct {
 	Lot        int
 	Missing    int  // copies to order, beyond those on their way
-	Sources    int  // relays to copy it from; with none it is rebuilt from its stripe
-	Endangered bool // one more loss leaves no source, or none is left
+	Homeless   int  // of those, the ones that are worth having even where they don't count
+	Sources    int  // volunteers to copy it from; with none it is rebuilt from its stripe
+	Sure       int  // those of them that are no strays
+	Endangered bool // see [placement.Count.Endangered]
 	Leaving    bool // a draining holder explains it
 	Patient    bool // it may wait out the grace for a holder that is away
 }
 
-// An Assessment is the health of one stripe. If too few lots are left to rebuild
-// the others, only Lost and Unmendable are set.
+// An Assessment is the health of one stripe.
 type Assessment struct {
-	Gaps       []Gap // those with the fewest sources first
-	Short      []int // lots with too few copies, whether or not more are on their way
-	Endangered []int // those of Short with one source or none
-	Lost       int   // lots with no source
-	Unmendable bool
+	placement.Health
+	Counts []placement.Count // by column
+	Gaps   []Gap             // those with the fewest sure sources first
+	Gone   int               // lots with no sure source
 }
 
 // Danger orders stripes: the one with the highest is mended first.
-func (a Assessment) Danger() int { return a.Lost*(geometry.MaxWidth+1) + len(a.Endangered) }
+func (a Assessment) Danger() int { return a.Gone*(geometry.MaxWidth+1) + a.Endangered }
 
 // Assess judges a stripe. columns has the copies of each of its lots, and share
-// is the roster's [placement.Share].
-func Assess(g geometry.Geometry, copies, share, stripe int, columns [][]Copy) (a Assessment) {
-	filling := false
-	for _, lot := range columns {
-		if sources(lot) == 0 {
-			a.Lost++
-		}
-		filling = filling || count(lot, Filling) > 0
-	}
-	if a.Unmendable = a.Lost > g.Parity; a.Unmendable {
+// is the roster's [placement.Share]. A lot that has a source is copied even if
+// too few are left to rebuild the others, since their holders may return.
+func Assess(g geometry.Geometry, copies, share, stripe int, columns [][]placement.Copy) (a Assessment) {
+	a.Counts = placement.Tally(g, share, columns, placement.Held)
+	if a.Health = placement.Judge(g, copies, a.Counts); a.Short == 0 {
 		return a
 	}
-	held := placement.Credit(g, share, volunteers(columns, false))
-	expected := held
-	if filling {
-		expected = placement.Credit(g, share, volunteers(columns, true))
+	expected := a.Counts
+	if slices.ContainsFunc(columns, func(lot []placement.Copy) bool { return inState(lot, placement.Filling) > 0 }) {
+		expected = placement.Tally(g, share, columns, placement.Filling)
 	}
-	for column, lot := range columns {
-		gap := Gap{Lot: g.Lot(stripe, column), Missing: copies - expected[column], Sources: sources(lot)}
-		gap.Endangered, gap.Leaving = gap.Sources <= 1, count(lot, Leaving) > 0
-		if held[column] < copies {
-			a.Short = append(a.Short, gap.Lot)
-			if gap.Endangered {
-				a.Endangered = append(a.Endangered, gap.Lot)
-			}
+	for column, held := range a.Counts {
+		want := copies
+		if held.Sure == 0 { // one relay rebuilds it or gets it from a stray, and the others copy from that one
+			a.Gone, want = a.Gone+1, 1
 		}
-		if gap.Sources == 0 { // one relay rebuilds, and the others copy from it
-			gap.Missing = 1 - count(lot, Filling)
+		gap := Gap{
+			Lot: g.Lot(stripe, column), Missing: want - expected[column].Copies, Sources: held.Sources, Sure: held.Sure,
+			Endangered: held.Endangered(copies), Leaving: inState(columns[column], placement.Leaving) > 0,
 		}
-		gap.Patient = !gap.Endangered && held[column] == copies-1 && count(lot, Away) > 0
-		if gap.Missing > 0 {
+		if held.Sources > 0 {
+			want = copies
+		}
+		gap.Homeless = min(gap.Missing, want-expected[column].Anywhere)
+		gap.Patient = !gap.Endangered && held.Copies == copies-1 && inState(columns[column], placement.Away) > 0
+		if held.Copies < copies && gap.Missing > 0 && (held.Sources > 0 || a.Lost == 0) {
 			a.Gaps = append(a.Gaps, gap)
 		}
 	}
-	slices.SortStableFunc(a.Gaps, func(x, y Gap) int { return cmp.Compare(x.Sources, y.Sources) })
+	slices.SortStableFunc(a.Gaps, func(x, y Gap) int { return cmp.Compare(x.Sure, y.Sure) })
 	return a
 }
 
-func sources(lot []Copy) int { return count(lot, Held) + count(lot, Leaving) }
-
-func count(lot []Copy, state State) (n int) {
+func inState(lot []placement.Copy, state placement.State) (n int) {
 	for _, c := range lot {
 		if c.State == state {
 			n++
 		}
 	}
 	return n
-}
-
-func volunteers(columns [][]Copy, withFilling bool) [][]string {
-	names, all := make([][]string, len(columns)), make([]string, 0, 4*len(columns))
-	for column, lot := range columns {
-		start := len(all)
-		for _, c := range lot {
-			if c.State == Held || withFilling && c.State == Filling {
-				all = append(all, c.Volunteer)
-			}
-		}
-		names[column] = all[start:]
-	}
-	return names
 }
 
 // Turn returns how many of a delivery's keepers come before self for a lot.

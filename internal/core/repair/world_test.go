@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
+	"baton/internal/core/wire"
 )
 
 const (
@@ -34,6 +35,7 @@ type world struct {
 	relays   []*relay
 	byID     map[identity.ID]*relay
 	roster   *roster.Roster
+	unplaced bool          // the delivery is of format 1
 	frozen   bool          // the record nodes are down
 	copyTime time.Duration // that a mender takes
 
@@ -43,13 +45,16 @@ type world struct {
 type relay struct {
 	roster.Relay
 	dead, cutOff bool
-	idle         bool // as a keeper
-	stalls       bool // it takes orders and never carries them out
-	drops        bool // it takes orders and forgets them
-	dodges       bool // it answers audits with nothing, and announces its lots again
-	cheats       bool // it goes on claiming what it has lost
+	idle         bool            // as a keeper
+	stalls       bool            // it takes orders and never carries them out
+	drops        bool            // it takes orders and forgets them
+	dodges       bool            // it answers audits with nothing, and announces its lots again
+	cheats       bool            // it goes on claiming what it has lost
+	refuses      bool            // it takes no order
+	feigns       delivery.LotSet // lots that it says it is fetching
 	seq          uint64
 	lots         map[int]bool // false: claimed, but gone from the disk
+	placed       delivery.LotSet
 	filling      map[int]time.Time
 	duty         *Duty
 }
@@ -81,6 +86,7 @@ func (w *world) add(n int) {
 		w.random(r.ID[:])
 		w.random(r.Serial[:])
 		w.random(r.Boot[:])
+		r.RankKey = roster.NameRankKey(fmt.Sprint(r.Serial))
 		w.relays, w.byID[r.ID] = append(w.relays, r), r
 	}
 	w.list()
@@ -108,7 +114,8 @@ func (w *world) handOff() *world {
 			if err != nil {
 				w.t.Fatal(err)
 			}
-			w.byID[target.ID].lots[lot] = true
+			r := w.byID[target.ID]
+			r.lots[lot], r.placed = true, r.placed.Union(delivery.Lots(lot))
 		}
 	}
 	w.appoint()
@@ -133,10 +140,10 @@ func (w *world) appoint() {
 		if k.duty != nil {
 			continue
 		}
-		k.duty = NewDuty(Config{w.id, w.g, copies, k.ID, w.policy}, w.roster, !w.frozen, w.rng, w.now)
+		k.duty = NewDuty(Config{w.terms(), k.ID, w.policy}, w.roster, !w.frozen, w.rng, w.now)
 		for _, r := range w.relays {
 			if !r.dead && len(r.lots) > 0 {
-				k.duty.Announced(r.ID, r.record(), w.now)
+				w.tell(k, r)
 			}
 		}
 		if slices.ContainsFunc(w.relays, func(r *relay) bool { return r.duty != nil && r.duty.Uploaded() }) {
@@ -145,11 +152,20 @@ func (w *world) appoint() {
 	}
 }
 
+func (w *world) terms() placement.Terms {
+	return placement.Terms{Delivery: w.id, Geometry: w.g, Copies: copies, Unplaced: w.unplaced}
+}
+
+func (w *world) tell(k, r *relay) {
+	k.duty.Announced(r.ID, r.record(), w.now)
+	k.duty.Placed(r.ID, r.placed)
+}
+
 func (w *world) announce(r *relay) {
 	r.seq++
 	for _, k := range w.keepers() {
 		if k.duty != nil && !k.cutOff {
-			k.duty.Announced(r.ID, r.record(), w.now)
+			w.tell(k, r)
 		}
 	}
 }
@@ -219,7 +235,7 @@ func (w *world) keep(k *relay) {
 func (w *world) carryOut(o Order, k *relay) (accepted delivery.LotSet) {
 	target := w.byID[o.Target.ID]
 	for _, mend := range o.Lots {
-		if target.dead || k.cutOff && target != k {
+		if target.dead || target.refuses || k.cutOff && target != k {
 			break
 		}
 		if len(mend.Peers) == 0 {
@@ -245,7 +261,7 @@ func (w *world) probe(k *relay, p Probe) {
 		w.announce(r)
 		return
 	}
-	a := Answer{Draining: r.Draining, Filling: delivery.CollectLots(maps.Keys(r.filling))}
+	a := Answer{Draining: r.Draining, Filling: delivery.CollectLots(maps.Keys(r.filling)).Union(r.feigns)}
 	for _, lot := range p.Audit {
 		if intact, claimed := r.lots[lot]; claimed && !intact && r.cheats {
 			a.Failed = append(a.Failed, lot)
@@ -256,6 +272,7 @@ func (w *world) probe(k *relay, p Probe) {
 	}
 	a.Record = r.record()
 	k.duty.Answered(p, a, w.now)
+	k.duty.Placed(r.ID, r.placed)
 }
 
 // counts returns the least true copies of a lot, and those of all lots.
@@ -303,10 +320,9 @@ func (w *world) holdersOf(lot int) (holders []*relay) {
 	return holders
 }
 
-func (w *world) backlog() (lots, endangered int) {
+func (w *world) backlog() (sum wire.Backlog) {
 	for _, k := range w.keepers() {
-		short, atRisk := k.duty.Backlog(w.now)
-		lots, endangered = lots+short, endangered+atRisk
+		sum = sum.Plus(k.duty.Backlog(w.now), 1)
 	}
-	return lots, endangered
+	return sum
 }

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 )
 
@@ -51,7 +52,8 @@ func (d *job) appoint() {
 // newKeeper returns one to which every live holder has announced itself.
 func (d *job) newKeeper(index relayIndex) *keeper {
 	w := d.w
-	config := repair.Config{Delivery: d.id, Geometry: d.g, Copies: d.copies(), Self: w.all[index].ID, Policy: w.policy}
+	terms := placement.Terms{Delivery: d.id, Geometry: d.g, Copies: d.copies(), Unplaced: true}
+	config := repair.Config{Terms: terms, Self: w.all[index].ID, Policy: w.policy}
 	k := &keeper{Duty: repair.NewDuty(config, w.roster, true, d.rng, w.clock()), index: index}
 	for _, holder := range slices.Sorted(maps.Keys(d.holdings)) {
 		d.announce(k, holder)
@@ -92,8 +94,8 @@ func (d *job) keep() {
 			d.probe(k, p)
 		}
 		if w.published {
-			short, atRisk := k.Backlog(w.clock())
-			backlog, endangered = backlog+short, endangered+atRisk
+			b := k.Backlog(w.clock())
+			backlog, endangered = backlog+b.Lots, endangered+b.Endangered
 		}
 	}
 	if atWork := len(d.keepers); w.published && atWork > 0 { // each reports the lots for which it comes first

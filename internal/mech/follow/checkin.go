@@ -52,11 +52,17 @@ func (f *Follower) tell(now Report, first bool) bool {
 		now.Free, now.Withheld = told.Free, told.Withheld
 	}
 	if !first && now.Free == told.Free && now.Draining == told.Draining &&
-		!countMoved(told.Backlog, now.Backlog) && !countMoved(told.Endangered, now.Endangered) {
+		!backlogMoved(told.Backlog, now.Backlog) {
 		return false
 	}
 	f.told = now
 	return true
+}
+
+// backlogMoved takes any change in the deliveries for news.
+func backlogMoved(told, now wire.Backlog) bool {
+	return countMoved(told.Lots, now.Lots) || countMoved(told.Endangered, now.Endangered) || countMoved(told.Lost, now.Lost) ||
+		told.EndangeredDeliveries != now.EndangeredDeliveries || told.LostDeliveries != now.LostDeliveries
 }
 
 // countMoved reports a change of more than an eighth.
@@ -107,7 +113,7 @@ func (f *Follower) checkInRequest() wire.CheckInRequest {
 	return wire.CheckInRequest{
 		Member: settings.Member, Addr: settings.Addr, Boot: f.config.Boot,
 		Capacity: settings.Capacity - f.told.Withheld, Free: f.told.Free, Uplink: settings.DeclaredUplink(), Draining: f.told.Draining,
-		Backlog: wire.Backlog{Lots: f.told.Backlog, Endangered: f.told.Endangered}, Time: time.Now().Unix(),
+		Backlog: f.told.Backlog, Time: time.Now().Unix(),
 	}
 }
 

@@ -163,7 +163,6 @@ func (v *views) conclude(survey Survey, backlogs []wire.Backlog) (Survey, error)
 		return survey, class.Errorf("%d of the %d record nodes answered, and the roster needs %d: %w",
 			len(v.opinions()), len(v.sources), 2*v.net.Faulty+1, cause)
 	}
-	slices.SortFunc(backlogs, func(a, b wire.Backlog) int { return a.Lots - b.Lots })
-	survey.Backlog = backlogs[len(backlogs)/2]
+	survey.Backlog = wire.MedianBacklog(backlogs)
 	return survey, nil
 }

@@ -36,9 +36,9 @@ type Report struct {
 	Free int64
 	// Withheld is the part of the capacity that is neither used nor free, since
 	// the disk lacks it. It is not declared, or the network would take it for used.
-	Withheld            int64
-	Draining            bool
-	Backlog, Endangered int // lots, as a keeper
+	Withheld int64
+	Draining bool
+	Backlog  wire.Backlog // as a keeper
 }
 
 // A Notice is a hint from one record node, which may lie.

@@ -17,10 +17,12 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/core/wire"
 	"baton/internal/mech/lookup"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/transport"
@@ -217,7 +219,8 @@ func (k *Keeper) locked(do func(now time.Time)) {
 func (k *Keeper) duty(a *statement.Admitted, r *roster.Roster, fresh bool, now time.Time) *duty {
 	d := k.duties[a.ID]
 	if d == nil && len(k.duties) < maxDuties {
-		cfg := repair.Config{Delivery: a.ID, Geometry: a.Geometry, Copies: a.Copies, Self: k.Node.Key.ID(), Policy: k.policy}
+		cfg := repair.Config{Terms: placement.TermsOf(a), Self: k.Node.Key.ID(), Policy: k.policy}
+		cfg.Unplaced = true // senders sign no placements yet
 		d = &duty{
 			Duty:     repair.NewDuty(cfg, r, fresh, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), now),
 			admitted: a, records: map[identity.ID]signed.Message{},
@@ -244,18 +247,17 @@ func (k *Keeper) ended(d *duty, err error) bool {
 	return ok
 }
 
-// Backlog returns the short lots for which this keeper comes first, and how many
-// of them have one source or none. Summed over all relays, each lot counts once.
-func (k *Keeper) Backlog() (lots, endangered int) {
+// Backlog returns this keeper's part of the network's. Summed over all relays,
+// each lot and each delivery counts once.
+func (k *Keeper) Backlog() (sum wire.Backlog) {
 	k.locked(func(now time.Time) {
 		for _, d := range k.duties {
 			if d.filled {
-				short, atRisk := d.Backlog(now)
-				lots, endangered = lots+short, endangered+atRisk
+				sum = sum.Plus(d.Backlog(now), 1)
 			}
 		}
 	})
-	return lots, endangered
+	return sum
 }
 
 // Deliveries returns those that the relay keeps.

@@ -62,13 +62,10 @@ func (k *Keeper) Collectors() []prometheus.Collector {
 	return []prometheus.Collector{
 		m.announcements, m.lookups, m.probes, m.audits, m.orders,
 		gauge("deliveries", "Deliveries that this relay keeps.", func() int { return len(k.Deliveries()) }),
-		gauge("backlog_lots", "Short lots for which this keeper comes first.", func() int {
-			lots, _ := k.Backlog()
-			return lots
-		}),
-		gauge("endangered_lots", "Lots of the backlog with one source or none.", func() int {
-			_, endangered := k.Backlog()
-			return endangered
-		}),
+		gauge("backlog_lots", "Short lots for which this keeper comes first.", func() int { return k.Backlog().Lots }),
+		gauge("endangered_lots", "Lots of the backlog with one sure source or none.", func() int { return k.Backlog().Endangered }),
+		gauge("lost_lots", "Lots that can be neither copied nor rebuilt just now.", func() int { return k.Backlog().Lost }),
+		gauge("endangered_deliveries", "Deliveries with an endangered lot and no lost one.", func() int { return k.Backlog().EndangeredDeliveries }),
+		gauge("lost_deliveries", "Deliveries with a lost lot.", func() int { return k.Backlog().LostDeliveries }),
 	}
 }

@@ -121,10 +121,7 @@ func (s *Service) current(id identity.ID, boot roster.Boot, source netip.Addr) b
 
 func (s *Service) list(m *member, entry roster.Relay, request wire.CheckInRequest) {
 	m.silence, m.offset = 0, time.Since(time.Unix(request.Time, 0))
-	s.setBacklog(m, wire.Backlog{
-		Lots:       min(max(request.Backlog.Lots, 0), maxDeclaredLots),
-		Endangered: min(max(request.Backlog.Endangered, 0), maxDeclaredLots),
-	})
+	s.setBacklog(m, request.Backlog.Each(func(n int) int { return min(max(n, 0), maxDeclaredLots) }))
 	s.ledger.Put(entry)
 	s.announce()
 }

@@ -184,8 +184,7 @@ func (s *Service) announce() {
 }
 
 func (s *Service) setBacklog(m *member, backlog wire.Backlog) {
-	s.backlog.Lots += backlog.Lots - m.backlog.Lots
-	s.backlog.Endangered += backlog.Endangered - m.backlog.Endangered
+	s.backlog = s.backlog.Plus(backlog, 1).Plus(m.backlog, -1)
 	m.backlog = backlog
 }
 

@@ -29,8 +29,8 @@ func TestChangesReachEveryRelay(t *testing.T) {
 	relays := w.relays(3)
 	a, b := relays[0], relays[1]
 
-	a.report.Store(follow.Report{Free: 400, Withheld: 300, Draining: true, Backlog: 1000})
-	b.report.Store(follow.Report{Free: 1000, Backlog: 7})
+	a.report.Store(follow.Report{Free: 400, Withheld: 300, Draining: true, Backlog: wire.Backlog{Lots: 1000}})
+	b.report.Store(follow.Report{Free: 1000, Backlog: wire.Backlog{Lots: 7}})
 	w.await("the report", func() bool { return a.seenBy(b).Free == 400 && a.seenBy(b).Capacity == 700 && a.seenBy(b).Draining })
 	w.await("a backlog that one volunteer can't inflate", func() bool { lots, _ := w.records[0].Backlog(); return lots == 14 })
 

@@ -39,7 +39,7 @@ func (r *relay) status() Status {
 		Draining: r.drain.active(), DrainLeft: int(r.drain.left.Load()), Drained: r.drain.finished.Load(),
 		SentBytes: r.link.Sent(), ReceivedBytes: r.link.Received(), UptimeSeconds: int64(time.Since(r.started).Seconds()),
 	}
-	status.Backlog, _ = r.keeper.Backlog()
+	status.Backlog = r.keeper.Backlog().Lots
 	if err := r.store.Trouble(); err != nil {
 		status.Trouble = err.Error()
 	}

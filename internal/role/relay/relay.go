@@ -208,7 +208,7 @@ func (r *relay) routes() http.Handler {
 func (r *relay) report() follow.Report {
 	report := follow.Report{Free: r.store.Free(), Draining: r.drain.active()}
 	report.Withheld = max(0, r.node.Relay.Capacity-r.store.Usage().Bytes-report.Free)
-	report.Backlog, report.Endangered = r.keeper.Backlog()
+	report.Backlog = r.keeper.Backlog()
 	return report
 }
 

@@ -1,0 +1,127 @@
+package placement
+
+import (
+	"iter"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
+	"baton/internal/core/roster"
+	"baton/internal/core/statement"
+)
+
+// Terms are what the count of a delivery's copies depends on.
+type Terms struct {
+	Delivery delivery.ID
+	Geometry geometry.Geometry
+	Copies   int
+	// Unplaced is for format 1, whose senders signed no placements. No copy of
+	// such a delivery is a stray.
+	Unplaced bool
+}
+
+// TermsOf returns a delivery's terms.
+func TermsOf(a *statement.Admitted) Terms {
+	return Terms{Delivery: a.ID, Geometry: a.Geometry, Copies: a.Copies, Unplaced: a.Format == statement.Format1}
+}
+
+// A Counter says which copies of one delivery count on one roster. It is not
+// safe for concurrent use.
+type Counter struct {
+	Terms
+	// Share is the roster's [Share], unless the caller sets another.
+	Share   int
+	roster  *roster.Roster
+	ranking ranking
+}
+
+// NewCounter returns the counter for r.
+func NewCounter(t Terms, r *roster.Roster) *Counter {
+	c := &Counter{Terms: t, ranking: ranking{delivery: t.Delivery, lots: t.Geometry.Lots()}}
+	c.SetRoster(r)
+	return c
+}
+
+// SetRoster moves on to r. It returns the lots of which a copy that
+// [Counter.Stray] has passed may now be a stray.
+func (c *Counter) SetRoster(r *roster.Roster) (fallen []int) {
+	c.roster, c.Share = r, Share(c.Geometry, c.Copies, r)
+	return c.ranking.setRoster(r)
+}
+
+// Stray reports whether a relay's copy of lot is one that it may have chosen for
+// itself: the sender did not place it there, and its volunteer is not among the
+// first [Window] for the lot. placed is the lots of the relay's signed placement.
+func (c *Counter) Stray(lot int, relay *roster.Relay, placed delivery.LotSet) bool {
+	return !c.Unplaced && !placed.Has(lot) && !c.ranking.within(lot, rankKey(relay))
+}
+
+// Candidates yields the relays of the first [Window] volunteers for lot, in the
+// roster's order, each with its volunteer's place from 0.
+func (c *Counter) Candidates(lot int) iter.Seq2[*roster.Relay, int] {
+	return func(yield func(*roster.Relay, int) bool) {
+		o := c.ranking.order(lot)
+		best, relays := c.ranking.best(o), c.roster.Relays()
+		for i := 0; i < len(relays) && len(best) > 0; i++ {
+			if score := o.score(rankKey(&relays[i])); score >= best[0] && relays[i].Counts() {
+				if !yield(&relays[i], len(best)-1-slices.Index(best, score)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// A Holding is what one relay has shown of the delivery.
+type Holding struct {
+	Relay  roster.Relay
+	Lots   delivery.LotSet
+	Placed delivery.LotSet // the lots of its signed placement
+}
+
+// Count returns the count of each lot of the delivery.
+func (c *Counter) Count(holdings []Holding) []Count {
+	return c.count(holdings, 0, c.Geometry.Lots())
+}
+
+// CountStripe returns the count of each lot of one stripe, by column.
+func (c *Counter) CountStripe(stripe int, holdings []Holding) []Count {
+	return c.count(holdings, c.Geometry.Lot(stripe, 0), c.Geometry.Width())
+}
+
+func (c *Counter) count(holdings []Holding, first, lots int) []Count {
+	copies := make([][]Copy, lots)
+	for i := range holdings {
+		h, state := &holdings[i], Held
+		if !h.Relay.Counts() {
+			state = Leaving
+		}
+		for lot := range h.Lots.All() {
+			if lot >= first && lot < first+lots {
+				copies[lot-first] = append(copies[lot-first], Copy{h.Relay.Volunteer, state, c.Stray(lot, &h.Relay, h.Placed)})
+			}
+		}
+	}
+	return Tally(c.Geometry, c.Share, copies, Held)
+}
+
+// Lacks reports whether another copy of lot on relay is of use, if others give
+// the lot count n. A stray one is only while there are too few of any kind.
+func (c *Counter) Lacks(lot int, n Count, relay *roster.Relay) bool {
+	return n.Copies < c.Copies && (n.Anywhere < c.Copies || !c.Stray(lot, relay, delivery.LotSet{}))
+}
+
+// Settled reports whether lot, with count n, is as safe as repair can make it:
+// it has its copies, or has them anywhere while no candidate but its holders has space.
+func (c *Counter) Settled(lot int, n Count, holdings []Holding) bool {
+	if n.Copies >= c.Copies || n.Anywhere < c.Copies {
+		return n.Copies >= c.Copies
+	}
+	for relay := range c.Candidates(lot) {
+		holds := func(h Holding) bool { return h.Relay.Volunteer == relay.Volunteer && h.Lots.Has(lot) }
+		if relay.Free >= c.Geometry.LotBytes(lot) && !slices.ContainsFunc(holdings, holds) {
+			return false
+		}
+	}
+	return true
+}

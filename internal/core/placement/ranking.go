@@ -1,0 +1,148 @@
+package placement
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/roster"
+)
+
+const (
+	// Window is how many volunteers, from the top of a lot's ranking, count for it.
+	Window = 16
+	// preferred of those get repair's copies where they can take them. The other
+	// places are slack, so that a copy seldom drops out when volunteers join.
+	preferred = 8
+)
+
+// A ranking orders a roster's volunteers for each lot of one delivery. The order
+// of two volunteers is the same on every roster, and for ever.
+//
+// It stores no order. For each lot it keeps only the lowest score that it has
+// found inside the window, and how many volunteers beat that. So a new roster
+// costs one multiplication for each lot and each volunteer that came or went.
+type ranking struct {
+	delivery delivery.ID
+	keys     []uint64 // of the volunteers, sorted
+	bars     []bar    // by lot; nil until the first is found
+	lots     int
+}
+
+type bar struct {
+	score uint64
+	place uint8 // from 1; 0 if none is known
+}
+
+// An order gives the volunteers' scores for one lot. Rank keys are random and
+// nobody's choice, so a multiplication by the lot's own odd number is as good as
+// a hash, and gives no two keys the same score.
+type order struct{ mask, factor uint64 }
+
+func (o order) score(key uint64) uint64 { return (key ^ o.mask) * o.factor }
+
+func rankKey(r *roster.Relay) uint64 { return binary.BigEndian.Uint64(r.RankKey[:]) }
+
+func (k *ranking) order(lot int) order {
+	mix := func(word []byte) uint64 {
+		x := binary.BigEndian.Uint64(word) + uint64(lot+1)*0x9e3779b97f4a7c15
+		x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+		x = (x ^ x>>27) * 0x94d049bb133111eb
+		return x ^ x>>31
+	}
+	return order{mix(k.delivery[16:]), mix(k.delivery[24:]) | 1}
+}
+
+func keysOf(r *roster.Roster) []uint64 {
+	relays := r.Relays()
+	keys := make([]uint64, 0, len(relays))
+	for i := range relays {
+		if relays[i].Counts() {
+			keys = append(keys, rankKey(&relays[i]))
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// setRoster returns the lots of which a holder may have dropped out of the window.
+func (k *ranking) setRoster(r *roster.Roster) (fallen []int) {
+	keys := keysOf(r)
+	came, went := differences(keys, k.keys)
+	if k.keys = keys; len(came)+len(went) == 0 {
+		return nil
+	}
+	for lot := range k.bars {
+		b := &k.bars[lot]
+		if b.place == 0 {
+			continue
+		}
+		o := k.order(lot)
+		place := int(b.place) + o.above(b.score, came, len(came)) - o.above(b.score, went, len(went))
+		if b.place = uint8(place); place > Window {
+			b.place, fallen = 0, append(fallen, lot)
+		}
+	}
+	return fallen
+}
+
+// differences returns what is only in a and what is only in b. Both are sorted.
+func differences(a, b []uint64) (onlyA, onlyB []uint64) {
+	for len(a) > 0 && len(b) > 0 {
+		switch {
+		case a[0] < b[0]:
+			onlyA, a = append(onlyA, a[0]), a[1:]
+		case a[0] > b[0]:
+			onlyB, b = append(onlyB, b[0]), b[1:]
+		default:
+			a, b = a[1:], b[1:]
+		}
+	}
+	return append(onlyA, a...), append(onlyB, b...)
+}
+
+// above counts the keys that beat score, up to limit.
+func (o order) above(score uint64, keys []uint64, limit int) (n int) {
+	for _, key := range keys {
+		if o.score(key) > score {
+			if n++; n == limit {
+				break
+			}
+		}
+	}
+	return n
+}
+
+// within reports whether fewer than [Window] of the volunteers beat key for lot.
+func (k *ranking) within(lot int, key uint64) bool {
+	o := k.order(lot)
+	score := o.score(key)
+	if k.bars != nil && k.bars[lot].place > 0 && score >= k.bars[lot].score {
+		return true
+	}
+	ahead := o.above(score, k.keys, Window)
+	if ahead == Window {
+		return false
+	}
+	if k.bars == nil {
+		k.bars = make([]bar, k.lots)
+	}
+	k.bars[lot] = bar{score, uint8(ahead + 1)}
+	return true
+}
+
+// best returns the scores inside lot's window, the lowest first.
+func (k *ranking) best(o order) []uint64 {
+	best := make([]uint64, 0, Window+1)
+	for _, key := range k.keys {
+		score := o.score(key)
+		if len(best) == Window && score < best[0] {
+			continue
+		}
+		at, _ := slices.BinarySearch(best, score)
+		if best = slices.Insert(best, at, score); len(best) > Window {
+			best = slices.Delete(best, 0, 1)
+		}
+	}
+	return best
+}

@@ -1,0 +1,102 @@
+package repair
+
+import (
+	"slices"
+	"time"
+)
+
+// maxRebuilds that came to nothing, by different volunteers, mean that the
+// sender's parity is bad.
+const maxRebuilds = 3
+
+// A shortage is a keeper's memory of a lot, for as long as it has too few copies.
+type shortage struct {
+	turns *wait // nil while no copy is to be ordered
+
+	// Relays' word that they are fetching the lot is believed until trustUntil. The
+	// first such word sets it. Only a count above best, the most so far, clears it.
+	trustUntil time.Time
+	best       int
+
+	orders    []*order  // this keeper's, under way
+	failed    []string  // volunteers whose orders came to nothing
+	rebuilds  int       // of those orders
+	restUntil time.Time // after maxRebuilds
+	// housed says that no candidate took the lot, and it has its copies anywhere.
+	housed bool
+}
+
+// A wait is the time that a gap has been left to the keepers.
+type wait struct {
+	from   time.Time // when the first keeper's turn starts
+	parked bool      // no relay can take the lot; the turns start again when one may
+}
+
+// An order is one copy that this keeper has ordered.
+type order struct {
+	target   *contact
+	lot      int
+	rebuild  bool
+	budgeted bool
+	from     time.Time // of the lot's turns
+	until    time.Time // for which the target is believed
+	over     bool
+}
+
+// believes reports whether c's word that it is fetching the lot still stands.
+func (l *shortage) believes(c *contact, now time.Time) bool {
+	if l == nil {
+		return true
+	}
+	if slices.ContainsFunc(l.orders, func(o *order) bool { return o.target == c }) {
+		return true
+	}
+	return !slices.Contains(l.failed, c.relay.Volunteer) && (l.trustUntil.IsZero() || now.Before(l.trustUntil))
+}
+
+// reviewOrders ends the orders for a lot that are done, dropped or overdue.
+func (d *Duty) reviewOrders(l *shortage, now time.Time) {
+	for _, o := range slices.Clone(l.orders) {
+		switch c := o.target; {
+		case c.lots.Has(o.lot) && !c.dropped.Has(o.lot):
+			l.end(o)
+		case c.isDown() || c.distrusted() || c.draining:
+			d.cancel(l, o)
+		case !c.filling.Has(o.lot) && !c.lots.Has(o.lot) || !now.Before(o.until):
+			c.avoidedUntil = now.Add(d.cfg.Policy.Distrust)
+			d.fail(l, o, now)
+		}
+	}
+}
+
+func (l *shortage) end(o *order) {
+	o.over, l.orders = true, slices.DeleteFunc(l.orders, func(other *order) bool { return other == o })
+}
+
+// cancel ends an order that made no copy.
+func (d *Duty) cancel(l *shortage, o *order) {
+	if l.end(o); o.budgeted {
+		d.budget.Refund(d.cfg.Policy, d.cfg.Geometry, d.cfg.Copies)
+	}
+}
+
+// fail is [Duty.cancel] for a target that has had its chance at the lot.
+func (d *Duty) fail(l *shortage, o *order, now time.Time) {
+	d.cancel(l, o)
+	l.failed = append(l.failed, o.target.relay.Volunteer)
+	if !o.rebuild {
+		return
+	}
+	if l.rebuilds++; l.rebuilds >= max(maxRebuilds, d.cfg.Copies) {
+		l.rebuilds, l.restUntil = 0, now.Add(d.cfg.Policy.GiveUp)
+	}
+}
+
+// deadlines returns the times at which the keeper stops believing a relay.
+func (l *shortage) deadlines() []time.Time {
+	times := []time.Time{l.trustUntil}
+	for _, o := range l.orders {
+		times = append(times, o.until)
+	}
+	return times
+}
