@@ -69,7 +69,8 @@ func TestLossesShow(t *testing.T) {
 func TestRebuildFromParity(t *testing.T) {
 	s := small()
 	s.Duration, s.Outages, s.Hold = 3*time.Hour, []Outage{{At: time.Minute, Share: 0.2}}, 1000*day
-	if r := run(t, s); r.Lost > 0 || r.Rebuilds == 0 || r.Outages[0].Recovery == 0 {
+	s.Keepers = 8 // a lone one waits up to seven turns, so under churn the backlog is seldom empty
+	if r := run(t, s); r.Lost > 0 || r.Rebuilds == 0 || r.Outages[0].Recovery == 0 || r.Outages[0].Recovery > 30*time.Minute {
 		t.Errorf("20%% of the relays vanished:\n%s", r)
 	}
 }
