@@ -48,7 +48,65 @@ come from reasoning; no other design was built.
 The usable capacity allows a third of the uplink for repair. But a new relay starts empty, and with
 a symmetric link it needs a third of a mean life to fill. Over lifetimes that are exponential, such
 relays are 85% full on average even if their downlinks never rest. So the 85% limit has no slack
-where every relay is bound by a symmetric link, and the backlog check is what holds offers back.
+where every relay is bound by a symmetric link. A check on the backlog held offers back then, until it
+was removed (see below).
 This is arithmetic. The simulator agrees in kind: at 71% full, 2,000 such relays made good
 the loss of a tenth of them in 84 minutes, where 20,000 nearly empty ones took 8. A run at the
 limit itself was cut short after 5 hours, too early to tell.
+
+## Strangers
+
+The first gate believed everyone. Each of these was reproduced before it was changed.
+
+| One member | Did | Because |
+|---|---|---|
+| a user with a quota of 1 byte | left 945 kB of a 40 GB network | the quota counted contents, and the sender chooses listing and parity |
+| the same | had 12 live 1 GB deliveries on a 1 GB quota | votes never lapsed |
+| a relay that declared 70 TB as used | left no room beside 7 empty relays | the greater of admitted and reported bytes counted |
+| a sender of `--copies 8` on 8 volunteers | closed admission when one left: 414 of 420 lots short | the backlog counted lots that no repair could help |
+| 20 of 2,000 relays, overstating their size | raised the limit from 1.7 PB to 6.8 PB | only the largest k - 1 were capped |
+
+**Reports of use and backlog are gone.** Trimming the sums was the alternative. A trimmed backlog still counts
+the honest keepers of one sender's hopeless lots, and trimmed use still counts surplus copies, which kept
+admission closed after a region's pause. The cost is that nothing slows admission when repair falls behind on
+a steady roster. That needs a signal that record nodes see for themselves, such as departures.
+
+**The quota has two measures, and the greater counts.** Charging stored bytes alone would have changed what every
+existing quota means. With 3.5 bytes on relays for a byte of quota and 4 MB uncharged, a default send counts
+as its size at every size from 1 byte to 16 TB, in steps of 2%.
+
+### Offers that are never uploaded
+
+These were argued, and only the last was built.
+
+| Option | Against it |
+|---|---|
+| The sender shows receipts to keep its room | a few colluding relays sign for anything; and it ties admission to the data path |
+| Each offer lapses after a time | the sender cancels and offers again |
+| Uploads hold only an even share, with no timer | on a full network every waiting offer is admitted into the same room |
+| Release an idle upload when another wants the room | it destroys days of an honest slow upload |
+| A lease for the invite, in bytes times hours | an upload of more than a day may wait at its handoff |
+
+The same lease bounds the room that is held for the head of the line. Clamping the signed time stopped backdating,
+but an offer that can never fit beside long-lived deliveries would still have blocked everyone for good.
+
+### Shares
+
+A fixed share for each invite would idle most of a network that has one big user. So an invite may pass an even
+share by as much as it leaves free, which is no limit for a user who is alone. That user could then fill the
+network before anyone else came, so each also leaves as much as it holds, up to a twentieth. It costs a lone
+user one package in seven in the test of simultaneous offers, whose seventh package falls into that twentieth.
+
+No rule here tells a hostile user who really uploads 16 TB from a studio. The quota is the bound for that.
+
+### Votes that lapse without a clock
+
+A time in each vote would let relays refuse old grants, but it changes signed bytes and trusts clocks. Refusing
+a late grant at the record nodes would leave relays with lots that nothing ever releases. So a late grant is stored,
+decided afresh, and released at once if it does not fit.
+
+### What an ended delivery leaves
+
+A wrong guess: that nothing needs the lot roots after the release. `baton check` and a repeated `receive` do, and
+four tests on real processes said so. They stay for a delivery that was in custody. Deleting the statements of ended offers
+was rejected, since peers would merge them back and relays that return need the release. They are charged instead.

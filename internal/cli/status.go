@@ -88,6 +88,8 @@ func printStatus(cmd *cobra.Command, s account.Status) error {
 
 func recipientState(r account.Recipient) string {
 	switch {
+	case r.Withdrawn:
+		return string(r.State) + ", but its invite is withdrawn"
 	case r.State == record.Receiving:
 		return fmt.Sprintf("%s, %d%%", r.State, r.Percent)
 	case r.State != record.Complete && r.Collected:

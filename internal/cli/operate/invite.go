@@ -11,6 +11,7 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
+	"baton/internal/core/admission"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/mech/authority"
@@ -30,7 +31,7 @@ no lot has two of its copies with one volunteer.`,
 	dir := authorityFlag(cmd)
 	var terms network.Invite
 	user := cmd.Flags().String("user", "", "invite a user, whom only you know by this `name`")
-	cmd.Flags().Var((*units.Size)(&terms.Quota), "quota", "how much the user may have in the network at once (default: no limit)")
+	cmd.Flags().Var((*units.Size)(&terms.Quota), "quota", "how much the user may have in the network at once (default: 16TB)")
 	cmd.Flags().StringVar(&terms.Volunteer, "relay", "", "invite a relay of this `volunteer`")
 	cmd.Flags().StringVar(&terms.Region, "region", "", "the relay's `region`")
 	cmd.MarkFlagsOneRequired("user", "relay")
@@ -47,7 +48,10 @@ no lot has two of its copies with one volunteer.`,
 		}
 		if cmd.Flags().Changed("quota") && terms.Quota == 0 { // which an invite would read as no limit
 			return fault.WithHint(fault.Usage.Errorf("--quota must be above zero"),
-				"leave it out for no limit, or give 1B to a user who only receives")
+				"give 1B to a user who only receives, or more than the network holds for no limit")
+		}
+		if terms.Role == network.User {
+			terms.Quota = cmp.Or(terms.Quota, admission.DefaultQuota)
 		}
 		operator, err := authority.Open(*dir)
 		if err != nil {
@@ -96,7 +100,8 @@ func withdrawCommand() *cobra.Command {
 		Long: `End an invite for good. INVITE is its serial, the start of that, or its name.
 
 A relay drops off the roster, and its lots are repaired from other copies.
-A user can send no more, and can't be named as a recipient.`,
+A user can't send, change or cancel a delivery, or be named as a recipient.
+What it has handed off goes on, and its unfinished uploads are released.`,
 	}
 	dir := authorityFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
@@ -36,46 +37,98 @@ func relays(capacities ...int64) []roster.Relay {
 
 func eight() *roster.Roster { return roster.New(relays(slices.Repeat([]int64{1e9}, 8)...)) }
 
+// offer returns offer n, of a user who makes no other.
 func offer(n int, bytes int64) admission.Offer {
 	g, err := geometry.Plan(100, bytes)
 	if err != nil {
 		panic(err)
 	}
-	return admission.Offer{ID: delivery.ID{byte(n), byte(n >> 8)}, Geometry: g, Copies: 3, Time: int64(n)}
+	return admission.Offer{ID: delivery.ID{byte(n), byte(n >> 8)}, Invite: network.Serial{byte(n), byte(n >> 8)}, Geometry: g, Copies: 3, Time: start.UnixMilli() + int64(n)}
+}
+
+// eves returns offer n, of a user who makes many.
+func eves(n int, bytes int64) admission.Offer {
+	o := offer(n, bytes)
+	o.Invite = network.Serial{15: 1}
+	return o
+}
+
+func withQuota(o admission.Offer, quota int64) admission.Offer {
+	o.Quota = quota
+	return o
+}
+
+func gateWith(handedOff ...admission.Offer) *admission.Gate {
+	gate := admission.NewGate(network.DefaultTimers(1))
+	for _, o := range handedOff {
+		gate.HandedOff(o, start)
+	}
+	return gate
 }
 
 func TestReasons(t *testing.T) {
-	quota := func(limit, used int64) admission.Offer {
-		o := offer(0, 100e6)
-		o.Quota, o.QuotaUsed = limit, used
-		return o
-	}
 	full := relays(slices.Repeat([]int64{1e9}, 8)...)
-	for i := range full {
-		full[i].Free = 1e8
+	full[0].Capacity, full[0].Free, full[0].Uplink = 70e12, 0, 1<<40
+	manyCopies, padded, splintered := offer(0, 100e6), offer(0, 0), offer(0, 0)
+	manyCopies.Copies = 8
+	padded.Geometry = geometry.Geometry{ListingBytes: 1 << 20, PieceBytes: 1 << 20, Data: 1, Parity: 159, StripeRows: 1}
+	splintered.Geometry = geometry.Geometry{ListingBytes: 819 * 4096, PieceBytes: 4096, Data: 1, Parity: 159, StripeRows: 1}
+	var tiny []admission.Offer
+	for n := range 1024 {
+		tiny = append(tiny, eves(1+n, 10))
 	}
-	for _, c := range []struct {
+	for name, c := range map[string]struct {
 		offer  admission.Offer
-		load   admission.Load
+		gate   *admission.Gate
 		roster *roster.Roster
 		class  fault.Class
 		want   string
 	}{
-		{quota(99e6, 0), admission.Load{}, eight(), fault.Local, "can never fit your quota of 99 MB"},
-		{quota(150e6, 60e6), admission.Load{}, eight(), fault.Later, "over quota"},
-		{quota(150e6, 50e6), admission.Load{}, eight(), 0, ""},
-		{offer(0, 1), admission.Load{}, roster.New(relays(1e9, 1e9)), fault.Later, "2 of 3 volunteers"},
-		{offer(0, 3e9), admission.Load{}, eight(), fault.Later, "too small"},
-		{offer(0, 1e9), admission.Load{Stored: 4e9}, eight(), fault.Later, "full"},
-		{offer(0, 1e6), admission.Load{}, roster.New(full), fault.Later, "full"},
-		{offer(0, 1e6), admission.Load{Lots: 1e4, Backlog: 2000}, eight(), fault.Later, "repair"},
-		{offer(0, 1e6), admission.Load{Lots: 1e4, Backlog: 300, Endangered: 300}, eight(), fault.Later, "repair"},
-		{offer(0, 1e6), admission.Load{Lots: 1e4, Backlog: 300, Endangered: 3}, eight(), 0, ""},
+		"more than the quota":      {withQuota(offer(0, 100e6), 99e6), gateWith(), eight(), fault.Local, "can never fit your quota of 99 MB"},
+		"over quota":               {withQuota(eves(0, 100e6), 150e6), gateWith(eves(1, 60e6)), eight(), fault.Later, "over quota"},
+		"all of the quota":         {withQuota(eves(0, 100e6), 150e6), gateWith(eves(1, 50e6)), eight(), 0, ""},
+		"many copies":              {withQuota(manyCopies, 150e6), gateWith(), eight(), fault.Local, "counts as 25"},
+		"nothing but parity":       {withQuota(padded, 1), gateWith(), eight(), fault.Local, "quota"},
+		"many tiny lots":           {splintered, gateWith(), eight(), fault.Later, "small lots"},
+		"many tiny deliveries":     {eves(0, 10), gateWith(tiny...), eight(), fault.Later, "1024 live deliveries"},
+		"beside those":             {offer(0, 10), gateWith(tiny...), eight(), 0, ""},
+		"few volunteers":           {offer(0, 1), gateWith(), roster.New(relays(1e9, 1e9)), fault.Later, "2 of 3 volunteers"},
+		"a small network":          {offer(0, 3e9), gateWith(), eight(), fault.Later, "too small"},
+		"a full network":           {offer(0, 1e9), gateWith(offer(1, 1.2e9)), eight(), fault.Later, "full"},
+		"a relay that claims 70TB": {offer(0, 1e9), gateWith(), roster.New(full), 0, ""},
+		"a lone user":              {eves(0, 800e6), gateWith(eves(1, 1e9)), eight(), 0, ""},
+		"beyond its share":         {eves(0, 800e6), gateWith(eves(1, 1e9), offer(2, 10)), eight(), fault.Later, "kept for other users"},
 	} {
-		err := new(admission.Gate).Decide(c.offer, c.load, c.roster, start)
+		err := c.gate.Decide(c.offer, c.roster, start)
 		if (err == nil) != (c.want == "") || err != nil && (!c.class.Has(err) || !strings.Contains(err.Error(), c.want)) {
-			t.Errorf("got %v, want %q of class %d", err, c.want, c.class)
+			t.Errorf("%s: got %v, want %q of class %d", name, err, c.want, c.class)
 		}
+	}
+}
+
+func TestADefaultSendCountsAsItsBytes(t *testing.T) {
+	huge := relays(slices.Repeat([]int64{100e12}, 5)...)
+	for i := range huge {
+		huge[i].Uplink = 12.5e9
+	}
+	for bytes := int64(admission.DefaultQuota); bytes > 0; bytes = bytes * 49 / 50 {
+		if err := gateWith().Decide(withQuota(offer(0, bytes), bytes), roster.New(huge), start); err != nil {
+			t.Fatalf("%d bytes: %v", bytes, err)
+		}
+	}
+}
+
+func TestOverstatedSizesAdmitNoMore(t *testing.T) {
+	list := relays(slices.Repeat([]int64{1e12}, 2000)...)
+	for i := range list {
+		list[i].ID[1] = byte(i >> 8)
+	}
+	honest := admission.Measure(roster.New(slices.Clone(list)), 3, 0).Limit
+	for i := range 20 {
+		list[i].Capacity, list[i].Uplink = 1<<50, 1<<40
+	}
+	if got := admission.Measure(roster.New(list), 3, 0).Limit; got != honest {
+		t.Errorf("the limit is %d with 1%% of liars, and %d without", got, honest)
 	}
 }
 
@@ -84,30 +137,6 @@ func TestUplinkBoundsCapacity(t *testing.T) {
 	list[0].Uplink, list[1].Uplink = 12.5e6, 12.5e6
 	if got := admission.Measure(roster.New(list), 1, 0).Usable; got != 400e9 {
 		t.Errorf("usable = %d, want 300 GB by uplink and 100 GB by disk", got)
-	}
-}
-
-func TestSmallOffersDoNotStarveALargeOne(t *testing.T) {
-	var gate admission.Gate
-	large, small, load := offer(1, 1.5e9), offer(2, 500e6), admission.Load{Stored: 3e9}
-	want := func(o admission.Offer, after time.Duration, admitted bool) {
-		t.Helper()
-		if err := gate.Decide(o, load, eight(), start.Add(after)); (err == nil) != admitted {
-			t.Fatalf("offer %d after %v: %v", o.Time, after, err)
-		}
-	}
-	want(large, 0, false)
-	want(small, time.Second, true) // a sender that gave up at once blocks nobody
-	want(large, admission.Patience, false)
-	want(small, admission.Patience, false)
-	want(small, 2*admission.Patience+time.Second, true) // nor does one that went away
-	want(large, 3*admission.Patience, false)
-	want(large, 4*admission.Patience, false)
-	load.Stored = 0
-	want(small, 4*admission.Patience, false)
-	want(large, 4*admission.Patience, true)
-	if gate.Waiting() != 1 {
-		t.Errorf("%d offers wait, want 1", gate.Waiting())
 	}
 }
 
@@ -146,16 +175,15 @@ func TestWhatIsAdmittedFitsAndCanBeRepaired(t *testing.T) {
 		r := roster.New(slices.Clone(list))
 		total := admission.Measure(r, 3, 0).Usable
 
-		var load admission.Load
+		gate := gateWith()
 		var admitted []admission.Offer
 		for n := range 48 { // three times the space, all at once
-			o := offer(n, 1+rng.Int64N(total/26))
-			if new(admission.Gate).Decide(o, load, r, start) == nil {
-				load.Stored, admitted = load.Stored+admission.Stored(o.Geometry, 3), append(admitted, o)
+			if o := offer(n, 1+rng.Int64N(total/26)); gate.Decide(o, r, start) == nil {
+				admitted = append(admitted, o)
 			}
 		}
-		if even && load.Stored < total*7/10 {
-			t.Fatalf("only %d of %d bytes were admitted", load.Stored, total)
+		if even && gate.Stored() < total*7/10 {
+			t.Fatalf("only %d of %d bytes were admitted", gate.Stored(), total)
 		}
 		holders := make([][][]roster.Relay, len(admitted))
 		for i, o := range admitted {

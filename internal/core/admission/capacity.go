@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"baton/internal/core/geometry"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
@@ -21,16 +20,19 @@ const (
 	// A repair needs room on a volunteer that lacks the lot, so the largest few
 	// volunteers count for at most this many times the next one.
 	outsize = 2
+	// Sizes are declared, so this share of the volunteers, the largest, count for
+	// no more than the next one.
+	doubtedPercent = 2
 )
 
 // Capacity is what the relays can hold, in stored bytes.
 type Capacity struct {
-	Usable int64 // the sum of the relays' usable capacities
-	Used   int64 // of Usable, by the relays' own reports
+	Usable int64 // the sum of the relays' usable capacities, as they declare them
 	Limit  int64 // of Usable, what may be promised
 }
 
-// Measure returns r's capacity for lots of lotBytes, with copies of each.
+// Measure returns r's capacity for lots of lotBytes, with copies of each. What
+// relays say that they have in use plays no part.
 func Measure(r *roster.Roster, copies int, lotBytes int64) Capacity {
 	var c Capacity
 	byVolunteer := map[string]int64{}
@@ -38,7 +40,6 @@ func Measure(r *roster.Roster, copies int, lotBytes int64) Capacity {
 	for i := range relays {
 		if usable := placement.Usable(&relays[i]); usable >= max(lotBytes, 1) {
 			c.Usable += usable
-			c.Used += usable - placement.Room(&relays[i])
 			byVolunteer[relays[i].Volunteer] += usable
 		}
 	}
@@ -46,6 +47,10 @@ func Measure(r *roster.Roster, copies int, lotBytes int64) Capacity {
 		return c
 	}
 	sizes := slices.Sorted(maps.Values(byVolunteer))
+	believed := sizes[len(sizes)-1-len(sizes)*doubtedPercent/100]
+	for i := range sizes {
+		sizes[i] = min(sizes[i], believed)
+	}
 	c.Limit = percent(fit(sizes, copies), fillPercent)
 	if len(sizes) > copies {
 		c.Limit = min(c.Limit, percent(fit(sizes[:len(sizes)-1], copies), survivorPercent))
@@ -68,8 +73,5 @@ func fit(sizes []int64, copies int) int64 {
 	}
 	return oneCopy * int64(copies)
 }
-
-// Stored returns the bytes that a delivery takes on all relays together.
-func Stored(g geometry.Geometry, copies int) int64 { return g.UploadBytes() * int64(copies) }
 
 func percent(n, p int64) int64 { return n/100*p + n%100*p/100 }

@@ -1,152 +1,241 @@
 package admission
 
 import (
-	"bytes"
 	"cmp"
+	"maps"
 	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
+	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
 
-const (
-	// Churn alone keeps a few lots in a hundred short. Offers wait while more
-	// than these shares are short, or down to one copy.
-	backlogPercent, endangeredPercent = 15, 2
-	// A backlog of fewer lots is small on any network.
-	smallBacklog = 100
-
-	// Patience is how long a refused offer keeps its place without being
-	// repeated. Room is held for an offer once it has waited for as long.
-	Patience = time.Minute
-	// mostWaiting bounds the line. Later offers are refused without a place.
-	mostWaiting = 4096
-)
+// An invite leaves as much room as it holds, up to this part of the limit. So no
+// user, alone, keeps a small send out.
+const leftPart = 20
 
 // An Offer is what admission needs to know of one.
 type Offer struct {
 	ID       delivery.ID
+	Invite   network.Serial
+	Quota    int64 // the invite's; 0 is no limit
 	Geometry geometry.Geometry
 	Copies   int
-	// Time is the one in the signed offer. It only orders the line, which must
-	// be the same on every record node or no offer would get a quorum.
-	Time      int64
-	Quota     int64 // the sender's, in content bytes; 0 is no limit
-	QuotaUsed int64 // the content bytes of the sender's other live offers
+	Time     int64 // the one in the signed offer; it only orders the line
 }
 
-// A Load is what the network has on its hands, without the offer in question.
-type Load struct {
-	Stored     int64 // the sum of [Stored] over offers that are admitted or voted for, and not released
-	Lots       int   // of those offers
-	Backlog    int   // lots that are short of copies
-	Endangered int   // of those, the lots with one copy or none
-}
-
-// A Gate decides on offers, and keeps the line of those that wait for room. The
-// zero value is ready. It is not safe for concurrent use, and needn't be stored.
+// A Gate decides on offers, and keeps the books of what each invite has. It is
+// not safe for concurrent use. After a restart, [Gate.Enter] and [Gate.HandedOff]
+// give it all that it needs.
 type Gate struct {
-	line map[delivery.ID]waiter
+	lease    time.Duration
+	offers   map[delivery.ID]entry
+	accounts map[network.Serial]*account
 }
 
-type waiter struct {
-	id          delivery.ID
-	offered     int64
-	stored      int64
-	first, last time.Time
+// A stage says for whom an admitted offer takes room.
+type stage int
+
+const (
+	uploading stage = iota // for its own invite, and for others while that has credit
+	finished               // for all new offers; its handoff waits for room
+	promised               // for all
+	stages
+)
+
+type entry struct {
+	account *account
+	charge  charge
+	stage   stage
 }
 
-func (w waiter) before(other waiter) bool {
-	return cmp.Or(cmp.Compare(w.offered, other.offered), bytes.Compare(w.id[:], other.id[:])) < 0
+type account struct {
+	live    charge
+	bytes   [stages]int64
+	uploads credit // for the room of its uploads
+	queued  credit // for the room that is held while it is first in line
+	line    map[delivery.ID]waiter
 }
 
-// Decide returns nil if o may be admitted, and else why not. The error is of
-// class [fault.Later], unless the package exceeds the sender's whole quota.
-func (g *Gate) Decide(o Offer, load Load, r *roster.Roster, now time.Time) error {
-	if err := cmp.Or(checkQuota(o), placement.Feasible(o.Geometry, o.Copies, r)); err != nil {
+// NewGate returns the gate of an empty network.
+func NewGate(timers network.Timers) *Gate {
+	// A day at the default timers, in which a gigabit link uploads 9 TB.
+	return &Gate{lease: timers.Abandon / 3, offers: map[delivery.ID]entry{}, accounts: map[network.Serial]*account{}}
+}
+
+// Decide admits o and counts it until [Gate.Drop], or says why not. The error is
+// of class [fault.Later], unless the package exceeds the sender's whole quota.
+func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
+	if _, admitted := g.offers[o.ID]; admitted {
+		return nil
+	}
+	g.reckon(now)
+	own := g.account(o.Invite)
+	if err := cmp.Or(checkLimits(o, own.live, len(r.Relays())), placement.Feasible(o.Geometry, o.Copies, r)); err != nil {
 		return err
 	}
-	need, c := Stored(o.Geometry, o.Copies), Measure(r, o.Copies, o.Geometry.LotBytes(0))
-	if need > c.Limit {
+	need, limit := Stored(o.Geometry, o.Copies), limitFor(o, r)
+	if most := limit - limit/leftPart; need > most {
 		return fault.WithHint(
-			fault.Later.Errorf("the network is too small: %d copies of the package need %s, and its relays can keep %s in all",
-				o.Copies, size(need), size(c.Limit)),
+			fault.Later.Errorf("the network is too small: %d copies of the package need %s, and its relays can keep %s for one user",
+				o.Copies, size(need), size(most)),
 			"send less at a time, or try again when more relays have joined")
 	}
-	me := waiter{id: o.ID, offered: o.Time, stored: need, first: now, last: now}
-	if earlier, ok := g.line[o.ID]; ok {
-		me.first = earlier.first
-	}
-	delete(g.line, o.ID)
-	ahead, held := g.ahead(me, c.Limit, now)
-
-	var err error
-	switch room := max(0, c.Limit-max(load.Stored, c.Used)); {
+	ahead, held := g.head(own.stand(o, need, now), limit, now)
+	switch room := max(0, limit-g.taken(own)); {
 	case need > room:
-		err = fault.Later.Errorf("the network is full: the package needs %s on relays and there is room for %s; %d earlier offers wait",
+		return fault.Later.Errorf("the network is full: the package needs %s on relays and there is room for %s; %d earlier offers wait",
 			size(need), size(room), ahead)
+	case need+toLeave(own, need, limit, g.senders()) > room:
+		return fault.Later.Errorf("the network is full: its last %s are kept for other users, since you would have %s on relays",
+			size(room), size(own.live.stored+need))
 	case need+held > room:
-		err = fault.Later.Errorf("the network is full: its room for %s is held for an earlier offer; %d earlier offers wait", size(room), ahead)
-	case load.behind():
-		err = fault.Later.Errorf("the network is busy with repair: %d of %d lots are short of copies", load.Backlog, load.Lots)
-	default:
-		return nil
+		return fault.Later.Errorf("the network is full: its room for %s is held for an earlier offer; %d earlier offers wait", size(room), ahead)
 	}
-	if g.line == nil {
-		g.line = map[delivery.ID]waiter{}
-	}
-	if len(g.line) < mostWaiting {
-		g.line[o.ID] = me
-	}
-	return err
+	g.Enter(o, now)
+	return nil
 }
 
-// Waiting returns the length of the line at the last decision.
-func (g *Gate) Waiting() int { return len(g.line) }
+func limitFor(o Offer, r *roster.Roster) int64 {
+	return Measure(r, o.Copies, o.Geometry.LotBytes(0)).Limit
+}
 
-// ahead returns how many offers wait before me, and the bytes held for the
-// first of them. Without that, small offers would starve a large one.
-func (g *Gate) ahead(me waiter, limit int64, now time.Time) (count int, held int64) {
-	first := me
-	for id, w := range g.line {
-		switch {
-		case now.Sub(w.last) > Patience || w.stored > limit:
-			delete(g.line, id)
-		case w.before(me):
-			count++
-			if w.last.Sub(w.first) >= Patience && w.before(first) {
-				first, held = w, w.stored
-			}
+// toLeave returns the room that an invite must leave to others if it takes need
+// more. With several deliveries, that is also all it would have beyond an even share.
+func toLeave(own *account, need, limit int64, senders int) int64 {
+	all := own.live.stored + need
+	leave := min(all, limit/leftPart)
+	if own.live.deliveries > 0 {
+		leave = max(leave, all-limit/int64(senders))
+	}
+	return leave
+}
+
+// senders returns how many invites have something admitted or in line.
+func (g *Gate) senders() (n int) {
+	for _, a := range g.accounts {
+		if a.live.deliveries > 0 || len(a.line) > 0 {
+			n++
 		}
 	}
-	return count, held
+	return n
 }
 
-func (l Load) behind() bool {
-	return l.Backlog > max(smallBacklog, l.Lots*backlogPercent/100) ||
-		l.Endangered > max(smallBacklog, l.Lots*endangeredPercent/100)
+// taken returns the room that own can't have.
+func (g *Gate) taken(own *account) (bytes int64) {
+	for _, a := range g.accounts {
+		if bytes += a.bytes[promised] + a.bytes[finished]; a == own || a.uploads.good() {
+			bytes += a.bytes[uploading]
+		}
+	}
+	return bytes
 }
 
-func checkQuota(o Offer) error {
-	content := o.Geometry.ContentBytes
-	switch {
-	case o.Quota == 0 || content <= o.Quota-o.QuotaUsed:
+// Finish reports whether an admitted offer, whose lots are all signed for, may be
+// handed off. It may, unless its invite has run out of credit and the room has
+// gone to others. It then waits for room before all new offers.
+func (g *Gate) Finish(o Offer, r *roster.Roster, now time.Time) error {
+	if err := g.Decide(o, r, now); err != nil {
+		return err
+	}
+	g.reckon(now)
+	e := g.offers[o.ID]
+	if e.stage == promised || e.stage == uploading && e.account.uploads.good() {
 		return nil
-	case content > o.Quota:
-		return fault.WithHint(
-			fault.Local.Errorf("the package of %s can never fit your quota of %s", size(content), size(o.Quota)),
-			"send it in smaller parts, or ask the network's operator for an invite with a larger quota")
-	default:
-		return fault.WithHint(
-			fault.Later.Errorf("over quota: your other deliveries take %s of your %s, and the package has %s",
-				size(o.QuotaUsed), size(o.Quota), size(content)),
-			"wait until one of them is delivered, or cancel one")
+	}
+	g.move(o, finished, now)
+	room := limitFor(o, r)
+	for _, a := range g.accounts {
+		if room -= a.bytes[promised]; a.uploads.good() {
+			room -= a.bytes[uploading]
+		}
+	}
+	if e.charge.stored > room {
+		return fault.Later.Errorf("the network is full: the upload took so long that its room went to others; it needs %s and there is room for %s",
+			size(e.charge.stored), size(room))
+	}
+	g.move(o, promised, now)
+	return nil
+}
+
+// Enter counts an offer that was admitted earlier.
+func (g *Gate) Enter(o Offer, now time.Time) {
+	if _, admitted := g.offers[o.ID]; !admitted {
+		g.move(o, uploading, now)
 	}
 }
 
-func size(n int64) string { return humanize.Bytes(uint64(max(n, 0))) }
+// HandedOff counts a delivery that is in custody, whatever was decided about it.
+// It is called once for each.
+func (g *Gate) HandedOff(o Offer, now time.Time) {
+	g.move(o, promised, now)
+	e := g.offers[o.ID]
+	e.account.uploads.pay(e.charge.stored)
+	e.account.queued.pay(e.charge.stored)
+	delete(e.account.line, o.ID)
+}
+
+// Drop frees what a delivery took.
+func (g *Gate) Drop(id delivery.ID, now time.Time) {
+	if e, admitted := g.offers[id]; admitted {
+		delete(e.account.line, id)
+		g.Yield(id, now)
+	}
+}
+
+// Yield is [Gate.Drop] for an offer that found no quorum, and keeps its place in line.
+func (g *Gate) Yield(id delivery.ID, now time.Time) {
+	if e, admitted := g.offers[id]; admitted {
+		g.count(e, -1, now)
+		delete(g.offers, id)
+	}
+}
+
+// Admitted reports whether the gate counts a delivery.
+func (g *Gate) Admitted(id delivery.ID) bool {
+	_, admitted := g.offers[id]
+	return admitted
+}
+
+// Stored returns what all admitted offers take on relays.
+func (g *Gate) Stored() (bytes int64) {
+	for _, a := range g.accounts {
+		bytes += a.live.stored
+	}
+	return bytes
+}
+
+func (g *Gate) move(o Offer, to stage, now time.Time) {
+	g.Yield(o.ID, now)
+	e := entry{g.account(o.Invite), chargeOf(o), to}
+	g.offers[o.ID] = e
+	g.count(e, 1, now)
+}
+
+func (g *Gate) count(e entry, sign int64, now time.Time) {
+	a := e.account
+	a.live = a.live.plus(e.charge, sign)
+	a.bytes[e.stage] += sign * e.charge.stored
+	a.uploads.hold(a.bytes[uploading], now, g.lease)
+}
+
+func (g *Gate) account(invite network.Serial) *account {
+	if g.accounts[invite] == nil {
+		g.accounts[invite] = &account{line: map[delivery.ID]waiter{}}
+	}
+	return g.accounts[invite]
+}
+
+// reckon brings the accounts up to now, and closes those that say nothing.
+func (g *Gate) reckon(now time.Time) {
+	for invite, a := range g.accounts {
+		a.uploads.hold(a.uploads.held, now, g.lease)
+		maps.DeleteFunc(a.line, func(_ delivery.ID, w waiter) bool { return now.Sub(w.last) > Patience })
+		if a.live.deliveries == 0 && len(a.line) == 0 && a.uploads.debt+a.queued.debt == 0 {
+			delete(g.accounts, invite)
+		}
+	}
+}

@@ -42,6 +42,10 @@ type Notes struct {
 	Heard   time.Duration // the sender's last sign of life
 	Handoff time.Duration // when it learned of the certificate
 	Settled time.Duration // when it last learned who must sign, or who has
+
+	Unwanted  bool          `cbor:",omitempty"` // the network no longer waits for the handoff
+	Excused   []identity.ID `cbor:",omitempty"` // the pending recipients whose invites are withdrawn
+	ExcusedAt time.Duration `cbor:",omitempty"` // when it learned of the last of them
 }
 
 // A Proposal is a statement that may have a quorum of votes which the node has

@@ -201,7 +201,7 @@ func (r *Record) state() State {
 // sender may be about to name someone else.
 func (r *Record) allSigned() (anyone bool) {
 	for _, recipient := range r.Recipients {
-		if recipient.State != Complete && recipient.State != Revoked {
+		if recipient.Pending() {
 			return false
 		}
 		anyone = anyone || recipient.State == Complete

@@ -118,6 +118,9 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 		if slices.ContainsFunc(known, func(it *item) bool { return it.kind() == kindCertificate }) {
 			return Never, ""
 		}
+		if b.Unwanted {
+			return 0, statement.Abandoned
+		}
 		return after(b.Heard, b.Set.net.Timers.Abandon), statement.Abandoned
 	}
 	expires, keep := b.longestTerms(actual, known)
@@ -126,6 +129,7 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 		expiry = after(b.Handoff, expires)
 	}
 	slices.SortFunc(known, compareItems)
+	expiry = min(expiry, b.excusedExpiry(actual, known, keep))
 	if at := after(b.Settled, keep); at <= expiry && actual.allSigned() && b.Set.fold(known).allSigned() {
 		return at, statement.Delivered
 	}

@@ -37,6 +37,8 @@ var (
 	RecordStanding = Call[record.Standing, None]{"/v2/record/standing", 32 << 10, 1 << 10}
 	// RecordKey asks for a member's public keys.
 	RecordKey = Call[KeyRequest, KeyReply]{"/v2/record/key", 1 << 10, 4 << 10}
+	// RecordWithdrawn asks which of some users have no good invite left.
+	RecordWithdrawn = Call[Users, Users]{"/v2/record/withdrawn", 64 << 10, 64 << 10}
 )
 
 // The codes that only record nodes give.
@@ -147,6 +149,9 @@ type Ended struct {
 	Delivery delivery.ID
 	Release  codec.List[signed.Message] // a statement.Release
 }
+
+// Users are at most as many as a delivery's recipients.
+type Users struct{ IDs codec.List[identity.ID] }
 
 // A KeyRequest names a user.
 type KeyRequest struct{ Member identity.ID }

@@ -5,47 +5,39 @@ import (
 
 	"baton/internal/core/admission"
 	"baton/internal/core/geometry"
+	"baton/internal/core/network"
 	"baton/internal/core/statement"
 )
 
 // The record node's side of admission.
 type admitting struct {
-	gate    admission.Gate
+	gate    *admission.Gate
 	waiting []*job
+	sending []*job // admitted, and not yet known to the gate as handed off
 	// Hostile users' offers. Those that are admitted are never sent, or ended.
 	blocking []*job
 }
 
 const quota = 16 * tb
 
-func (w *world) load() (load admission.Load) {
-	for _, d := range slices.Concat(w.jobs, w.blocking) {
-		load.Stored += admission.Stored(d.g, d.copies())
-		load.Lots += d.g.Lots()
-		load.Backlog += d.backlog
-		load.Endangered += d.endangered
-	}
-	if w.tries(SayBehind) && w.Colluders > 1 && w.turn > 0 {
-		load.Backlog += 1 << 30
-	}
-	return load
+func (d *job) offer() admission.Offer {
+	invite := network.Serial{byte(d.user), byte(d.user >> 8), byte(d.user >> 16)}
+	return admission.Offer{ID: d.id, Geometry: d.g, Copies: d.copies(), Time: epoch.Add(d.offered).UnixMilli(), Quota: quota, Invite: invite}
 }
 
-func (w *world) decideOffer(d *job) error {
-	offer := admission.Offer{ID: d.id, Geometry: d.g, Copies: d.copies(), Time: d.offered.Milliseconds(), Quota: quota}
-	for _, other := range w.blocking {
-		if other.user == d.user {
-			offer.QuotaUsed += other.g.ContentBytes
-		}
-	}
-	return w.gate.Decide(offer, w.load(), w.roster, w.clock())
-}
+func (w *world) decideOffer(d *job) error { return w.gate.Decide(d.offer(), w.roster, w.clock()) }
 
 // mostAsking bounds the waiting senders that ask in one round. The rest would be
 // refused too, since room is held for the first.
 const mostAsking = 4
 
 func (w *world) admit() {
+	w.sending = slices.DeleteFunc(w.sending, func(d *job) bool {
+		if d.held && !d.over {
+			w.gate.HandedOff(d.offer(), w.clock())
+		}
+		return d.held || d.over
+	})
 	w.block()
 	asked := 0
 	w.waiting = slices.DeleteFunc(w.waiting, func(d *job) bool {
@@ -56,7 +48,7 @@ func (w *world) admit() {
 		d.cut()
 		d.upload = &upload{placer: d.newPlacer()}
 		d.tally.admitted = w.now
-		w.jobs = append(w.jobs, d)
+		w.jobs, w.sending = append(w.jobs, d), append(w.sending, d)
 		w.report.Admitted += d.Bytes
 		return true
 	})

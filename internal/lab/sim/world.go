@@ -42,6 +42,7 @@ func Run(ctx context.Context, s Scenario, watch func(Sample)) (*Report, error) {
 		return nil, err
 	}
 	w := &world{Scenario: s, timers: network.DefaultTimers(s.TimeScale), report: Report{Scenario: s}}
+	w.gate = admission.NewGate(w.timers)
 	w.policy = repair.NewPolicy(w.timers)
 	// A record node drops a silent relay, and keepers hear of it at their next check-in.
 	w.fleet = newFleet(&w.Scenario, w.timers.RelayDown+w.timers.CheckIn, rand.New(rand.NewPCG(s.Seed, 0)))
@@ -149,6 +150,7 @@ func (w *world) populate() error {
 			d.releaseAt = min(showcaseAt, w.Duration/4)
 		}
 		w.jobs = append(w.jobs, d)
+		w.gate.HandedOff(d.offer(), w.clock())
 	}
 	for batch := range slices.Chunk(w.jobs, min(preloadBatch, 1+len(jobs)/30)) {
 		inParallel(batch, (*job).preload)
@@ -180,6 +182,7 @@ func (w *world) release() error {
 		}
 		d.settleEnded()
 		w.claim(d, -1)
+		w.gate.Drop(d.id, w.clock())
 		w.collect(d)
 		w.report.noteEnd(d)
 		if len(w.Jobs) > 0 {

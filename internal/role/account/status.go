@@ -43,6 +43,8 @@ type Recipient struct {
 	Percent   int                   `json:"percent"`
 	Collected bool                  `json:"key_collected"`
 	Time      time.Time             `json:"time,omitzero"` // of its latest statement
+	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no good invite left.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
 // A Viewer is who looks at a record. The zero value is a stranger.
@@ -80,7 +82,9 @@ func (v Viewer) Status(r *record.Record) Status {
 		if named.State == record.Complete {
 			percent = 100
 		}
-		s.Recipients = append(s.Recipients, Recipient{named.ID, v.Contacts.NameOf(named.ID), named.State, percent, named.Collected, moment(named.Time)})
+		s.Recipients = append(s.Recipients, Recipient{
+			ID: named.ID, Name: v.Contacts.NameOf(named.ID), State: named.State, Percent: percent, Collected: named.Collected, Time: moment(named.Time),
+		})
 		if named.ID == v.ID {
 			s.Mine = named.State
 		}
@@ -121,7 +125,7 @@ func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Stat
 	if err != nil {
 		return Status{}, withListHint(err)
 	}
-	return viewer.Status(read), nil
+	return a.statusOf(ctx, viewer, read)
 }
 
 // FoundStatus is [Account.Status] for work that has done nothing since [Account.Find],
@@ -132,7 +136,10 @@ func (a *Account) FoundStatus(ctx context.Context, id delivery.ID, node string) 
 		return a.Status(ctx, id, node)
 	}
 	viewer, err := a.Viewer()
-	return viewer.Status(found), err
+	if err != nil {
+		return Status{}, err
+	}
+	return a.statusOf(ctx, viewer, found)
 }
 
 // AwaitDelivered returns the status once every recipient has signed. It fails

@@ -2,6 +2,7 @@ package recordnode
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"baton/internal/core/admission"
@@ -16,19 +17,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-const (
-	// leastHold outlasts the round trip from a vote to its confirmation, at any time scale.
-	leastHold = 3 * time.Second
-	// maxLivePerInvite bounds what one member can make a node keep in memory.
-	maxLivePerInvite = 10_000
-)
-
-// A hold is the space of an offer that the node voted for, and that is not on
-// record yet. It is in memory only: relays' reservations are the hard limit.
-type hold struct {
-	row   *liveRow
-	until time.Duration
-}
+// leastHold outlasts the round trip from a vote to its confirmation, at any time scale.
+const leastHold = 3 * time.Second
 
 func (n *node) admit(ctx context.Context, from identity.ID, request wire.AdmitRequest) (wire.Votes, error) {
 	id := delivery.ID(request.Offer.Hash())
@@ -51,7 +41,7 @@ func (n *node) admit(ctx context.Context, from identity.ID, request wire.AdmitRe
 		err = wire.Forbidden.Refuse("new offers of format 1 are no longer admitted; send again, which makes one of format 2")
 	default:
 		if err = n.claim(ctx, invite.Serial, from); err == nil {
-			err = n.consider(id, offer, invite)
+			err = n.consider(toAdmit(id, offer))
 		}
 	}
 	if err != nil {
@@ -76,6 +66,7 @@ func (n *node) heartbeat(ctx context.Context, r *record.Record, invite network.I
 	case n.store.isWithdrawn(invite.Serial): // or its sender could hold the space for good
 		return errWithdrawn
 	}
+	n.live.reconsider(r.ID, n.registry.Roster())
 	return n.store.update(ctx, func(t *txn) error {
 		return t.edit(r.ID, func(b record.Ballot) (record.Ballot, error) {
 			b.Heard = t.now
@@ -88,12 +79,46 @@ func released(r *record.Record) error {
 	return &wire.Refusal{Code: wire.Released, Reason: "the delivery has ended", Release: r.Release}
 }
 
-func (n *node) consider(id delivery.ID, offer statement.Offer, invite network.Invite) error {
-	var load admission.Load
-	load.Backlog, load.Endangered = n.registry.Backlog()
-	err := n.live.hold(
-		admission.Offer{ID: id, Geometry: offer.Geometry, Copies: offer.Copies, Time: offer.Time, Quota: invite.Quota},
-		rowOf(offer), load, n.registry.Roster(), max(n.net.Timers.OfferHold, leastHold))
+func (n *node) consider(offer admission.Offer) error {
+	onRecord, err := n.recordBytes(offer.Invite)
+	if err != nil {
+		return err
+	}
+	if err := admission.CheckRecordToOffer(onRecord); err != nil {
+		return refusalOf(err)
+	}
+	return refusalOf(n.live.hold(offer, n.registry.Roster(), max(n.net.Timers.OfferHold, leastHold)))
+}
+
+// checkProposals reports whether the sender's invite allows what it puts to the
+// vote. b has the proposals open, and they are borne out by the attachments.
+func (n *node) checkProposals(b record.Ballot, request wire.VoteRequest) error {
+	offer := toAdmit(b.Set.ID(), b.Set.Admitted().Offer)
+	if n.store.isWithdrawn(offer.Invite) {
+		return errWithdrawn
+	}
+	onRecord, err := n.recordBytes(offer.Invite)
+	if err != nil {
+		return err
+	}
+	for _, data := range request.Attachments {
+		onRecord += int64(len(data))
+	}
+	proposes := func(body signed.Body) bool {
+		return slices.ContainsFunc(request.Proposals, func(m signed.Message) bool { return m.Kind == body.Kind() })
+	}
+	// A sender can always shut someone out of a live delivery, or end it.
+	takesBack := n.live.has(offer.ID) && len(request.Proposals) == 1 && (proposes(statement.Revoke{}) || proposes(statement.Cancel{}))
+	if err := admission.CheckRecordToAdd(onRecord); err != nil && !takesBack {
+		return refusalOf(err)
+	}
+	if proposes(statement.Certificate{}) && b.Set.Record().Release == nil {
+		return refusalOf(n.live.finish(offer, n.registry.Roster()))
+	}
+	return nil
+}
+
+func refusalOf(err error) error {
 	if err == nil {
 		return nil
 	}
@@ -106,7 +131,8 @@ func (n *node) consider(id delivery.ID, offer statement.Offer, invite network.In
 
 // hold sets space aside for an offer, or says why not. Repeating an offer
 // decides it afresh, so one that never finds a quorum can't sit on its space.
-func (l *liveTable) hold(offer admission.Offer, row *liveRow, load admission.Load, relays *roster.Roster, holdFor time.Duration) error {
+// Holds are in memory only: relays' reservations are the hard limit.
+func (l *liveTable) hold(offer admission.Offer, relays *roster.Roster, holdFor time.Duration) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.rows[offer.ID] != nil {
@@ -114,17 +140,38 @@ func (l *liveTable) hold(offer admission.Offer, row *liveRow, load admission.Loa
 	}
 	l.unhold(offer.ID)
 	l.lapseHolds()
-	own := l.invites[row.Serial]
-	if own.Deliveries >= maxLivePerInvite {
-		return fault.Later.Errorf("you have %d live deliveries, which is the limit", own.Deliveries)
-	}
-	offer.QuotaUsed, load.Stored, load.Lots = own.Content, l.total.Stored, l.total.Lots
-	if err := l.gate.Decide(offer, load, relays, time.Now()); err != nil {
+	if err := l.gate.Decide(offer, relays, time.Now()); err != nil {
 		return err
 	}
-	l.holds[offer.ID] = hold{row, l.clock.now() + holdFor}
-	l.count(row, 1)
+	l.holds[offer.ID] = l.clock.now() + holdFor
 	return nil
+}
+
+// reconsider admits a live delivery that did not fit when its grant came, if it does now.
+func (l *liveTable) reconsider(id delivery.ID, relays *roster.Roster) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if row := l.rows[id]; row != nil && !l.gate.Admitted(id) && l.gate.Decide(row.Offer, relays, time.Now()) == nil {
+		l.schedule(id, row.Wake)
+	}
+}
+
+// finish reports whether there is room to hand a delivery off.
+func (l *liveTable) finish(offer admission.Offer, relays *roster.Roster) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, held := l.holds[offer.ID]; !held && l.rows[offer.ID] == nil { // its grant comes with the certificate
+		l.holds[offer.ID] = l.clock.now() + leastHold
+	}
+	return l.gate.Finish(offer, relays, time.Now())
+}
+
+// judged returns b, unwanted if its grant came late and has not fitted since.
+func (l *liveTable) judged(b record.Ballot) record.Ballot {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	b.Unwanted = b.Unwanted || l.rows[b.Set.ID()] != nil && !l.gate.Admitted(b.Set.ID())
+	return b
 }
 
 func (l *liveTable) yield(id delivery.ID) {
@@ -135,8 +182,8 @@ func (l *liveTable) yield(id delivery.ID) {
 
 // unhold needs l.mu.
 func (l *liveTable) unhold(id delivery.ID) {
-	if h, held := l.holds[id]; held {
-		l.count(h.row, -1)
+	if _, held := l.holds[id]; held {
+		l.gate.Yield(id, time.Now())
 		delete(l.holds, id)
 	}
 }
@@ -144,8 +191,8 @@ func (l *liveTable) unhold(id delivery.ID) {
 // lapseHolds needs l.mu.
 func (l *liveTable) lapseHolds() {
 	now := l.clock.now()
-	for id, h := range l.holds {
-		if h.until <= now {
+	for id, until := range l.holds {
+		if until <= now {
 			l.unhold(id)
 		}
 	}

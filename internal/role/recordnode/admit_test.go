@@ -20,9 +20,9 @@ const (
 	smallPackage = 18 << 20
 )
 
-// room returns how many small packages six small relays may take, less one relay's worth.
+// room returns how many small packages one user may have on six small relays, less one relay's worth.
 func room(d *recordtest.Delivery) int {
-	return int(5 * smallRelay * 9 / 10 / admission.Stored(d.Geometry, 3))
+	return int(5 * smallRelay * 9 / 10 * 19 / 20 / admission.Stored(d.Geometry, 3))
 }
 
 func TestSimultaneousOffersFillTheNetwork(t *testing.T) {

@@ -1,6 +1,8 @@
 package recordnode
 
 import (
+	"cmp"
+	"fmt"
 	"sync"
 	"time"
 
@@ -12,45 +14,35 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 )
 
 // A liveRow is all of an unreleased delivery that stays in memory.
 type liveRow struct {
-	_      struct{} `cbor:",toarray"`
-	Serial network.Serial
-	Share  usage
-	Wake   time.Duration // record.Ballot.Wake
-	Open   bool          // it has open proposals
+	Offer       admission.Offer
+	HandedOff   bool
+	RecordBytes int64
+	Wake        time.Duration // record.Ballot.Wake
+	Open        bool          // it has open proposals
 }
 
-// A usage is what some deliveries take.
-type usage struct {
-	_          struct{} `cbor:",toarray"`
-	Deliveries int
-	Lots       int
-	Content    int64
-	Stored     int64
-}
-
-func (u usage) plus(other usage, sign int) usage {
-	return usage{
-		Deliveries: u.Deliveries + sign*other.Deliveries, Lots: u.Lots + sign*other.Lots,
-		Content: u.Content + int64(sign)*other.Content, Stored: u.Stored + int64(sign)*other.Stored,
-	}
-}
-
-func rowOf(offer statement.Offer) *liveRow {
+func inviteOf(offer statement.Offer) network.Invite {
 	invite, _ := signed.Decode[network.Invite](offer.Member.Invite) // checked with the offer
-	g := offer.Geometry
-	return &liveRow{Serial: invite.Serial, Share: usage{Deliveries: 1, Lots: g.Lots(), Content: g.ContentBytes, Stored: admission.Stored(g, offer.Copies)}}
+	return invite
 }
 
-func newLiveRow(b record.Ballot) *liveRow {
-	row := rowOf(b.Set.Admitted().Offer)
-	row.Wake, row.Open = b.Wake(), len(b.Open) > 0
-	return row
+func toAdmit(id delivery.ID, offer statement.Offer) admission.Offer {
+	invite := inviteOf(offer)
+	return admission.Offer{ID: id, Invite: invite.Serial, Quota: invite.Quota, Geometry: offer.Geometry, Copies: offer.Copies, Time: offer.Time}
+}
+
+func newLiveRow(tx *bolt.Tx, b record.Ballot) *liveRow {
+	return &liveRow{
+		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: b.Set.Record().Certificate != nil,
+		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0,
+	}
 }
 
 // A liveTable is the deliveries that take space: those on record and not
@@ -61,59 +53,81 @@ type liveTable struct {
 
 	mu      sync.Mutex
 	rows    map[delivery.ID]*liveRow
-	holds   map[delivery.ID]hold
-	total   usage
-	invites map[network.Serial]usage
-	gate    admission.Gate
+	holds   map[delivery.ID]time.Duration // until when an offer that is not on record yet keeps its space
+	records map[network.Serial]int64      // the rows' RecordBytes
+	gate    *admission.Gate
 	timers  map[delivery.ID]*timer // of the rows that will wake
 	next    time.Duration          // when the release loop looks next
 }
 
 func newLiveTable(s *store) (*liveTable, error) {
 	l := &liveTable{
-		clock: s.clock, news: make(chan struct{}, 1), rows: map[delivery.ID]*liveRow{}, holds: map[delivery.ID]hold{},
-		invites: map[network.Serial]usage{}, timers: map[delivery.ID]*timer{},
+		clock: s.clock, news: make(chan struct{}, 1), rows: map[delivery.ID]*liveRow{}, holds: map[delivery.ID]time.Duration{},
+		records: map[network.Serial]int64{}, gate: admission.NewGate(s.net.Timers), timers: map[delivery.ID]*timer{},
 	}
 	return query(s, func(tx *bolt.Tx) (*liveTable, error) {
 		for id, value := range scan(tx.Bucket(liveBucket), nil, nil) {
 			row, err := codec.Decode[*liveRow](value)
-			if err != nil {
-				return nil, err
+			if err != nil { // an earlier version's row, which says less
+				b, err := s.ballotIn(tx, delivery.ID(id))
+				if err != nil || b.Set.Len() == 0 {
+					return nil, cmp.Or(err, fmt.Errorf("the store lacks the record of live delivery %x", id))
+				}
+				row = newLiveRow(tx, b)
 			}
-			l.apply(change{delivery.ID(id), row})
+			l.apply(change{delivery.ID(id), row}, nil)
 		}
 		return l, nil
 	})
 }
 
-// apply reports whether c ended a delivery that was live.
-func (l *liveTable) apply(c change) (ended bool) {
+// apply reports whether c ended a delivery that was live. A grant whose hold has
+// lapsed is decided afresh on relays, and is due for release if it no longer fits.
+// With nil, as at a start, every grant stands.
+func (l *liveTable) apply(c change, relays *roster.Roster) (ended bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.unhold(c.id)
+	now := time.Now()
+	delete(l.holds, c.id)
 	old, was := l.rows[c.id]
 	if was {
-		l.count(old, -1)
+		l.records[old.Offer.Invite] -= old.RecordBytes
 		delete(l.rows, c.id)
 	}
 	if c.row == nil {
+		l.gate.Drop(c.id, now)
 		delete(l.timers, c.id)
 		return was
 	}
 	l.rows[c.id] = c.row
-	l.count(c.row, 1)
-	if !was || old.Wake != c.row.Wake {
+	l.records[c.row.Offer.Invite] += c.row.RecordBytes
+	switch {
+	case c.row.HandedOff && (!was || !old.HandedOff):
+		l.gate.HandedOff(c.row.Offer, now)
+	case !was && relays == nil:
+		l.gate.Enter(c.row.Offer, now)
+	case !was:
+		l.lapseHolds()
+		_ = l.gate.Decide(c.row.Offer, relays, now) // the gate remembers
+	}
+	if !l.gate.Admitted(c.id) {
+		l.schedule(c.id, 0)
+	} else if !was || old.Wake != c.row.Wake {
 		l.schedule(c.id, c.row.Wake)
 	}
 	return false
 }
 
-// count needs l.mu.
-func (l *liveTable) count(row *liveRow, sign int) {
-	l.total = l.total.plus(row.Share, sign)
-	if l.invites[row.Serial] = l.invites[row.Serial].plus(row.Share, sign); l.invites[row.Serial].Deliveries == 0 {
-		delete(l.invites, row.Serial)
-	}
+func (l *liveTable) has(id delivery.ID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.rows[id] != nil
+}
+
+func (l *liveTable) recordBytes(invite network.Serial) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.records[invite]
 }
 
 // open returns the deliveries that have open proposals.
@@ -135,10 +149,15 @@ func (l *liveTable) timed() bool {
 	return len(l.timers) > 0
 }
 
-// figures returns what is promised, and how many offers wait.
-func (l *liveTable) figures() (total usage, waiting int) {
+// figures are what is promised, and how many offers wait.
+type figures struct {
+	deliveries, waiting int
+	stored              int64
+}
+
+func (l *liveTable) figures() figures {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lapseHolds()
-	return l.total, l.gate.Waiting()
+	return figures{len(l.rows) + len(l.holds), l.gate.Waiting(), l.gate.Stored()}
 }

@@ -20,7 +20,7 @@ func newMetrics(n *node) *metrics {
 	counter := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: "baton_record_" + name, Help: help}
 	}
-	gauge := func(name, help string, value func(total usage, waiting int) float64) prometheus.Collector {
+	gauge := func(name, help string, value func(figures) float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_record_" + name, Help: help}, func() float64 { return value(n.live.figures()) })
 	}
 	m := &metrics{
@@ -31,10 +31,10 @@ func newMetrics(n *node) *metrics {
 	}
 	m.collectors = []prometheus.Collector{
 		m.calls, m.merges, m.commits, m.releases,
-		gauge("live_deliveries", "Deliveries that are admitted and not released.", func(u usage, _ int) float64 { return float64(u.Deliveries) }),
-		gauge("promised_bytes", "Space that live deliveries take on relays.", func(u usage, _ int) float64 { return float64(u.Stored) }),
-		gauge("waiting_offers", "Offers that wait for room.", func(_ usage, waiting int) float64 { return float64(waiting) }),
-		gauge("ready", "1 once the node has caught up and answers.", func(usage, int) float64 {
+		gauge("live_deliveries", "Deliveries that are admitted and not released.", func(f figures) float64 { return float64(f.deliveries) }),
+		gauge("promised_bytes", "Space that live deliveries take on relays.", func(f figures) float64 { return float64(f.stored) }),
+		gauge("waiting_offers", "Offers that wait for room.", func(f figures) float64 { return float64(f.waiting) }),
+		gauge("ready", "1 once the node has caught up and answers.", func(figures) float64 {
 			if n.isReady() {
 				return 1
 			}

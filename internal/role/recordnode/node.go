@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
+	"baton/internal/core/roster"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/quorum"
 	"baton/internal/mech/transport"
@@ -119,6 +120,7 @@ func (n *node) run(ctx context.Context, config Config) error {
 			if config.Ready != nil {
 				config.Ready()
 			}
+			n.reviewWithdrawn(ctx)
 			n.releaseLoop(ctx)
 		}
 		return nil
@@ -129,8 +131,12 @@ func (n *node) run(ctx context.Context, config Config) error {
 // committed runs after each commit, before its writers are answered.
 func (n *node) committed(changes []change) {
 	n.metrics.commits.Inc()
+	var relays *roster.Roster
+	if n.isReady() {
+		relays = n.registry.Roster()
+	}
 	for _, c := range changes {
-		if ended := n.live.apply(c); ended {
+		if ended := n.live.apply(c, relays); ended {
 			n.registry.NoteRelease(c.id)
 			n.metrics.releases.Inc()
 			n.log.Info("delivery released", "delivery", c.id.Short())

@@ -93,7 +93,10 @@ func (s *store) list(party identity.ID, request wire.ListRequest) (wire.ListRepl
 		matches := func(hash []byte) bool {
 			return hash != nil && strings.HasPrefix(digest.Hash(hash).String(), request.Prefix)
 		}
-		for id := range scan(tx.Bucket(partiesBucket), party[:], join(request.After[:], marked)) {
+		for id, mark := range scan(tx.Bucket(partiesBucket), party[:], join(request.After[:], marked)) {
+			if request.Prefix == "" && bytes.Equal(mark, unlisted) {
+				continue
+			}
 			if matches(id) || matches(tx.Bucket(rootsBucket).Get(id)) {
 				page.Deliveries = append(page.Deliveries, delivery.ID(id))
 				if request.Versions {

@@ -121,7 +121,7 @@ func (n *node) release(ctx context.Context, id delivery.ID) error {
 		return err
 	}
 	now := n.store.clock.now()
-	if _, due := b.Due(now); due {
+	if _, due := n.live.judged(b).Due(now); due {
 		return n.quorum.Release(ctx, id)
 	}
 	if len(b.Lapse(now).Open) == len(b.Open) {
@@ -141,7 +141,7 @@ func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.Rele
 		return wire.Votes{}, err
 	}
 	if b.ReleaseVote() == nil {
-		if _, due := b.Due(n.store.clock.now()); !due {
+		if _, due := n.live.judged(b).Due(n.store.clock.now()); !due {
 			return wire.Votes{}, errNotDue
 		}
 		if !request.Vote {
@@ -149,7 +149,7 @@ func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.Rele
 		}
 		err := n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
-				if b, ok := b.Release(n.key, t.now); ok {
+				if b, ok := n.live.judged(b).Release(n.key, t.now); ok {
 					return b, nil
 				}
 				return b, errNotDue

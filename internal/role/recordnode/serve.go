@@ -39,6 +39,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordJoin, whenReady(n, n.join))
 	handle(n, mux, wire.RecordStanding, whenReady(n, n.putStanding))
 	handle(n, mux, wire.RecordKey, whenReady(n, n.publicKey))
+	handle(n, mux, wire.RecordWithdrawn, whenReady(n, n.withdrawn))
 	handle(n, mux, wire.RecordRelease, forPeers(n, whenReady(n, n.voteRelease)))
 	handle(n, mux, wire.MergeSums, forPeers(n, n.serveSums))
 	handle(n, mux, wire.MergeIndex, forPeers(n, n.serveIndex))

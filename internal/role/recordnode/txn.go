@@ -70,7 +70,9 @@ func (t *txn) edit(id delivery.ID, apply func(record.Ballot) (record.Ballot, err
 }
 
 func (t *txn) attach(id delivery.ID, hash digest.Hash, data []byte) {
-	if key := join(id[:], hash[:]); t.tx.Bucket(attachmentsBucket).Get(key) == nil {
+	key := join(id[:], hash[:])
+	trimmed := t.tx.Bucket(releasesBucket).Get(id[:]) != nil && t.tx.Bucket(wantedBucket).Get(key) == nil
+	if !trimmed && t.tx.Bucket(attachmentsBucket).Get(key) == nil {
 		t.put(attachmentsBucket, key, data)
 		t.remove(wantedBucket, key)
 	}
@@ -79,7 +81,8 @@ func (t *txn) attach(id delivery.ID, hash digest.Hash, data []byte) {
 // flush writes the edited ballots, and all that derives from them.
 func (t *txn) flush() error {
 	for _, id := range slices.SortedFunc(maps.Keys(t.after), delivery.Compare) {
-		before, b := t.before[id], t.after[id]
+		before, b := t.before[id], t.noteWithdrawals(t.after[id])
+		t.after[id] = b
 		t.put(notesBucket, id[:], codec.Encode(b.Notes))
 		r := b.Set.Record()
 		if b.Set != before.Set {
@@ -91,11 +94,14 @@ func (t *txn) flush() error {
 		}
 		c := change{id: id}
 		if r.Release == nil {
-			c.row = newLiveRow(b)
+			c.row = newLiveRow(t.tx, b)
 			t.put(liveBucket, id[:], codec.Encode(c.row))
 		} else if t.tx.Bucket(releasesBucket).Get(id[:]) == nil {
 			t.put(releasesBucket, id[:], codec.Encode(r.Release[:t.store.net.Quorum()]))
 			t.remove(liveBucket, id[:])
+		}
+		if r.Release != nil {
+			t.end(before, b)
 		}
 		t.changes = append(t.changes, c)
 	}
@@ -164,7 +170,7 @@ func (t *txn) stand(news record.Standing) error {
 		t.put(withdrawnBucket, s.Serial[:], marked)
 		t.withdrawn[s.Serial] = true
 	}
-	return nil
+	return t.review(s.Serial[:])
 }
 
 // claim ties an invite to member unless it is tied already, and returns to whom it is.

@@ -17,9 +17,12 @@ import (
 )
 
 // write takes entries from anyone: they prove themselves.
-func (n *node) write(ctx context.Context, _ identity.ID, request wire.WriteRequest) (wire.WriteReply, error) {
+func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRequest) (wire.WriteReply, error) {
 	id := request.Delivery
 	b, verified, err := n.verify(id, request.Entries)
+	if err == nil {
+		err = cmp.Or(n.checkCancel(from, b.Set, verified), n.checkGrant(from, b.Set, verified))
+	}
 	if err == nil && b.Set.Merge(verified) != b.Set {
 		err = n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(b record.Ballot) (record.Ballot, error) { return b.Merge(verified, t.now), nil })
@@ -73,6 +76,9 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 		return wire.Votes{}, err
 	}
 	attachments, err := n.checkAttachments(b, request)
+	if err == nil {
+		err = n.checkProposals(b, request)
+	}
 	if err != nil {
 		return wire.Votes{}, err
 	}

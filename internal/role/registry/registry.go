@@ -140,31 +140,6 @@ func (s *Service) Roster() *roster.Roster {
 	return s.snapshot
 }
 
-// Backlog returns the lots that wait for repair, as keepers report them. No
-// volunteer counts for more than the next one, so one liar can't stop admission.
-func (s *Service) Backlog() (lots, endangered int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	short, critical := map[string]int{}, map[string]int{}
-	for id, m := range s.members {
-		if m.backlog != (wire.Backlog{}) {
-			volunteer := s.ledger.View()[id].Volunteer
-			short[volunteer] += m.backlog.Lots
-			critical[volunteer] += m.backlog.Endangered
-		}
-	}
-	return trimmedSum(short), trimmedSum(critical)
-}
-
-func trimmedSum(counts map[string]int) int {
-	var sum, first, second int
-	for _, n := range counts {
-		sum += n
-		first, second = max(first, n), max(second, min(first, n))
-	}
-	return sum - first + second
-}
-
 // NoteRelease tells every relay, soon, to ask whether a delivery has ended.
 func (s *Service) NoteRelease(id delivery.ID) {
 	s.mu.Lock()

@@ -32,7 +32,6 @@ func TestChangesReachEveryRelay(t *testing.T) {
 	a.report.Store(follow.Report{Free: 400, Withheld: 300, Draining: true, Backlog: wire.Backlog{Lots: 1000}})
 	b.report.Store(follow.Report{Free: 1000, Backlog: wire.Backlog{Lots: 7}})
 	w.await("the report", func() bool { return a.seenBy(b).Free == 400 && a.seenBy(b).Capacity == 700 && a.seenBy(b).Draining })
-	w.await("a backlog that one volunteer can't inflate", func() bool { lots, _ := w.records[0].Backlog(); return lots == 14 })
 
 	w.records[2].NoteRelease(delivery.ID{5})
 	w.await("the hint", func() bool { return len(b.notices) > 0 && slices.Contains((<-b.notices).Released, delivery.ID{5}) })

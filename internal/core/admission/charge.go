@@ -1,0 +1,84 @@
+package admission
+
+import (
+	"github.com/dustin/go-humanize"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
+)
+
+// DefaultQuota is a user's unless its invite names another. The largest package fits it.
+const DefaultQuota = geometry.MaxContentBytes
+
+const (
+	// A relay gives each lot a file with a head, and keeps each delivery's grant.
+	lotCost, deliveryCost = 8 << 10, 64 << 10
+
+	// A byte of quota pays for this much on relays, in tenths. Three copies with
+	// parity take 3.28, and the rest is for padding and the listing.
+	tenthsPerQuotaByte = 35
+	// uncharged covers the larger overhead of a few small packages.
+	uncharged = 4_000_000
+
+	// A relay keeps track of so many deliveries and lots, whatever their size. One
+	// invite may take a slotShare-th of them.
+	relayDeliveries, relayLots, slotShare = 1 << 13, 1 << 17, 8
+	// mostSmallLots bounds an invite's small lots on a network of any size.
+	mostSmallLots = 1 << 20
+	// Lots of this size fill a relay's disk long before its slots.
+	largeLot = 128 << 20
+)
+
+// A charge is what some deliveries take.
+type charge struct {
+	deliveries int64
+	content    int64
+	stored     int64
+	smallLots  int64 // the copies of lots beyond one for each largeLot stored
+}
+
+func (c charge) plus(other charge, sign int64) charge {
+	return charge{c.deliveries + sign*other.deliveries, c.content + sign*other.content, c.stored + sign*other.stored, c.smallLots + sign*other.smallLots}
+}
+
+func chargeOf(o Offer) charge {
+	stored := Stored(o.Geometry, o.Copies)
+	return charge{1, o.Geometry.ContentBytes, stored, max(0, int64(o.Geometry.Lots()*o.Copies)-stored/largeLot)}
+}
+
+// Stored returns the bytes that a delivery takes on all relays together.
+func Stored(g geometry.Geometry, copies int) int64 {
+	const padding = geometry.Align - geometry.Overhead // relays store each piece in whole blocks
+	lots := int64(g.Lots())
+	return deliveryCost + int64(copies)*(g.UploadBytes()+int64(g.Rows()*g.Width())*padding+lots*lotCost)
+}
+
+// quota returns how much of a quota c takes: the packages' bytes, unless their
+// shape or copies make them dearer than a default send.
+func (c charge) quota() int64 { return max(c.content, (c.stored-uncharged)*10/tenthsPerQuotaByte) }
+
+// checkLimits reports whether an invite that has held may also have o, on a
+// network of so many relays.
+func checkLimits(o Offer, held charge, relays int) error {
+	alone := chargeOf(o)
+	all, smallLots := held.plus(alone, 1), min(int64(relays)*relayLots/slotShare, mostSmallLots)
+	const waitHint = "wait until one of them has ended, or cancel one"
+	switch {
+	case o.Quota > 0 && alone.quota() > o.Quota:
+		return fault.WithHint(
+			fault.Local.Errorf("the package, which counts as %s, can never fit your quota of %s", size(alone.quota()), size(o.Quota)),
+			"send it in smaller parts or fewer copies, or ask the network's operator for an invite with a larger quota")
+	case o.Quota > 0 && all.quota() > o.Quota:
+		return fault.WithHint(
+			fault.Later.Errorf("over quota: your other deliveries take %s of your %s, and the package counts as %s",
+				size(held.quota()), size(o.Quota), size(all.quota()-held.quota())), waitHint)
+	case all.deliveries > relayDeliveries/slotShare:
+		return fault.WithHint(fault.Later.Errorf("you have %d live deliveries, which is the limit", held.deliveries), waitHint)
+	case relays > 0 && all.smallLots > smallLots:
+		return fault.WithHint(
+			fault.Later.Errorf("your deliveries would take %d small lots on relays, and one user may have %d", all.smallLots, smallLots), waitHint)
+	}
+	return nil
+}
+
+func size(n int64) string { return humanize.Bytes(uint64(max(n, 0))) }

@@ -1,0 +1,91 @@
+package admission
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"baton/internal/core/delivery"
+)
+
+const (
+	// Patience is how long a refused offer keeps its place without being
+	// repeated. Room is held for an offer once it has waited for as long.
+	Patience = time.Minute
+	// mostPlaces bounds one invite's part of the line. Its further offers wait behind all others.
+	mostPlaces = 64
+)
+
+// A waiter is an offer's place in the line.
+type waiter struct {
+	id          delivery.ID
+	turn        int64 // in Unix milliseconds
+	stored      int64
+	first, last time.Time
+}
+
+func (w waiter) before(other waiter) bool {
+	return cmp.Or(cmp.Compare(w.turn, other.turn), bytes.Compare(w.id[:], other.id[:])) < 0
+}
+
+// stand returns o's place. Its turn is the time in the offer, on which all record
+// nodes agree, as far as that is near the time at which it came.
+func (a *account) stand(o Offer, stored int64, now time.Time) waiter {
+	w, known := a.line[o.ID]
+	if !known {
+		w = waiter{id: o.ID, stored: stored, first: now, turn: min(max(o.Time, now.Add(-Patience).UnixMilli()), now.Add(Patience).UnixMilli())}
+	}
+	if w.last = now; known || len(a.line) < mostPlaces {
+		a.line[o.ID] = w
+	}
+	return w
+}
+
+// head returns how many offers wait before me, and the bytes held for the first
+// of them that has earned it. Without that, small offers would starve a large
+// one. The first one's invite is charged for the room.
+func (g *Gate) head(me waiter, limit int64, now time.Time) (ahead int, held int64) {
+	var first waiter
+	var payer *account
+	senders := g.senders()
+	for _, a := range g.accounts {
+		a.queued.rest(now, g.lease)
+		for id, w := range a.line {
+			if _, admitted := g.offers[id]; admitted {
+				continue
+			}
+			if w.before(me) {
+				ahead++
+			}
+			if a.earns(w, limit, senders) && (payer == nil || w.before(first)) {
+				first, payer = w, a
+			}
+		}
+	}
+	if payer == nil {
+		return ahead, 0
+	}
+	if payer.queued.hold(first.stored, now, g.lease); first.before(me) {
+		held = first.stored + toLeave(payer, first.stored, limit, senders)
+	}
+	return ahead, held
+}
+
+// earns reports whether room may be held for w. None is held for an invite that
+// is out of credit, or has an even share already.
+func (a *account) earns(w waiter, limit int64, senders int) bool {
+	return w.last.Sub(w.first) >= Patience && w.stored <= limit && a.live.stored <= limit/int64(senders) &&
+		a.queued.covers(w.stored) && a.uploads.covers(a.uploads.held+w.stored)
+}
+
+// Waiting returns the length of the line at the last decision.
+func (g *Gate) Waiting() (offers int) {
+	for _, a := range g.accounts {
+		for id := range a.line {
+			if _, admitted := g.offers[id]; !admitted {
+				offers++
+			}
+		}
+	}
+	return offers
+}

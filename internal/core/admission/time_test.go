@@ -1,0 +1,110 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/core/admission"
+)
+
+const day = 24 * time.Hour
+
+// asking returns what asks gate about an offer on eight relays, and expects an answer.
+func asking(t *testing.T, gate *admission.Gate) func(o admission.Offer, after time.Duration, admitted bool) {
+	return func(o admission.Offer, after time.Duration, admitted bool) {
+		t.Helper()
+		if err := gate.Decide(o, eight(), start.Add(after)); (err == nil) != admitted {
+			t.Fatalf("offer %s after %v: %v", o.ID.Short(), after, err)
+		}
+	}
+}
+
+func TestSmallOffersDoNotStarveALargeOne(t *testing.T) {
+	large, small, old := offer(1, 1.5e9), offer(2, 500e6), offer(3, 900e6)
+	gate := gateWith(old)
+	want := asking(t, gate)
+	want(large, 0, false)
+	want(small, time.Second, true) // a sender that gave up at once blocks nobody
+	gate.Drop(small.ID, start.Add(time.Second))
+	want(large, admission.Patience, false)
+	want(small, admission.Patience, false)
+	want(small, 2*admission.Patience+time.Second, true) // nor does one that went away
+	gate.Drop(small.ID, start.Add(3*admission.Patience))
+	want(large, 3*admission.Patience, false)
+	want(large, 4*admission.Patience, false)
+	gate.Drop(old.ID, start.Add(4*admission.Patience))
+	want(small, 4*admission.Patience, false)
+	want(large, 4*admission.Patience, true)
+	if gate.Waiting() != 1 {
+		t.Errorf("%d offers wait, want 1", gate.Waiting())
+	}
+}
+
+func TestBackdatingJumpsNoLine(t *testing.T) {
+	early, backdated, old := offer(1, 1.5e9), offer(2, 1.5e9), offer(3, 900e6)
+	backdated.Time = 0
+	gate := gateWith(old)
+	want := asking(t, gate)
+	for after := time.Duration(0); after < 5*time.Minute; after += time.Minute {
+		if want(early, after, false); after > time.Minute {
+			want(backdated, after, false)
+		}
+	}
+	gate.Drop(old.ID, start.Add(4*time.Minute))
+	want(backdated, 4*time.Minute, false)
+	want(early, 4*time.Minute, true)
+}
+
+func TestTheHeadOfTheLineIsHeldForADay(t *testing.T) {
+	gate := gateWith(offer(3, 900e6)) // for good, so the large offers never fit
+	small := offer(2, 500e6)
+	small.Time += time.Hour.Milliseconds()
+	want := asking(t, gate)
+	for after := time.Duration(0); after < day+10*time.Minute; after += time.Minute {
+		if want(eves(1, 1.5e9), after, false); after > time.Minute && after < day {
+			want(small, after, false)
+		}
+	}
+	want(small, day+10*time.Minute, true)
+}
+
+func TestRenewedIdleOffersHoldRoomForADayInAll(t *testing.T) {
+	gate, honest := gateWith(), offer(1, 1e9)
+	want := asking(t, gate)
+	for hour := range 25 {
+		after := time.Duration(hour) * time.Hour
+		gate.Drop(eves(hour+1, 1).ID, start.Add(after))
+		want(eves(hour+2, 1.5e9), after, true)
+		if hour < 24 {
+			want(honest, after+time.Minute, false)
+		}
+	}
+	want(honest, day+time.Minute, true)
+}
+
+func TestASlowUploadWaitsOnlyIfItsRoomIsGone(t *testing.T) {
+	slow, next, later := offer(1, 1.2e9), offer(2, 1.2e9), offer(3, 1.2e9)
+	gate := gateWith()
+	want := asking(t, gate)
+	finish := func(o admission.Offer, after time.Duration, allowed bool) {
+		t.Helper()
+		if err := gate.Finish(o, eight(), start.Add(after)); (err == nil) != allowed {
+			t.Fatalf("the handoff of %s after %v: %v", o.ID.Short(), after, err)
+		} else if allowed {
+			gate.HandedOff(o, start.Add(after))
+		}
+	}
+	want(slow, 0, true)
+	want(next, 2*day, true)
+	finish(slow, 2*day, false)
+	finish(next, 2*day, true)
+	gate.Drop(next.ID, start.Add(3*day))
+	want(later, 3*day, false) // the finished upload comes first
+	finish(slow, 3*day, true)
+
+	// The handoff has paid for the time, so the same user's next upload holds its room.
+	gate.Drop(slow.ID, start.Add(4*day))
+	slow.ID[9]++
+	want(slow, 4*day, true)
+	want(later, 4*day+time.Hour, false)
+}

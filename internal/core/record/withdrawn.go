@@ -1,0 +1,41 @@
+package record
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/identity"
+)
+
+// Pending reports whether the recipient is still expected to sign.
+func (r Recipient) Pending() bool { return r.State != Complete && r.State != Revoked }
+
+// Excuse returns b, knowing at now which of its recipients have no good invite left.
+func (b Ballot) Excuse(withdrawn []identity.ID, now time.Duration) Ballot {
+	if slices.ContainsFunc(withdrawn, func(id identity.ID) bool { return !slices.Contains(b.Excused, id) }) {
+		b.ExcusedAt = now
+	}
+	b.Excused = withdrawn
+	return b
+}
+
+// excusedExpiry returns when the delivery ends because all whom it waits for are
+// withdrawn, or [Never]. The sender first has as long as a silent one to name
+// others, since a withdrawal often stands for a lost key.
+func (b Ballot) excusedExpiry(actual *Record, known []*item, keep time.Duration) time.Duration {
+	if len(b.Excused) == 0 || !b.waitsOnlyForExcused(actual) || !b.waitsOnlyForExcused(b.Set.fold(known)) {
+		return Never
+	}
+	return max(after(b.Settled, keep), after(max(b.ExcusedAt, b.Handoff), b.Set.net.Timers.Abandon))
+}
+
+func (b Ballot) waitsOnlyForExcused(r *Record) (anyone bool) {
+	for _, recipient := range r.Recipients {
+		if recipient.Pending() {
+			if anyone = slices.Contains(b.Excused, recipient.ID); !anyone {
+				return false
+			}
+		}
+	}
+	return anyone
+}

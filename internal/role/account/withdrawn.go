@@ -1,0 +1,30 @@
+package account
+
+import (
+	"context"
+	"slices"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/mech/progress"
+)
+
+// statusOf is [Viewer.Status], and also tells a sender which of the recipients
+// that it waits for are withdrawn.
+func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
+	s := viewer.Status(r)
+	var pending []identity.ID
+	for _, recipient := range r.Recipients {
+		if recipient.Pending() {
+			pending = append(pending, recipient.ID)
+		}
+	}
+	if r.Sender != viewer.ID || len(pending) == 0 {
+		return s, nil
+	}
+	withdrawn, err := progress.Await(ctx, a.Progress, func() ([]identity.ID, error) { return a.Records.Withdrawn(ctx, pending) })
+	for i := range s.Recipients {
+		s.Recipients[i].Withdrawn = slices.Contains(withdrawn, s.Recipients[i].ID)
+	}
+	return s, err
+}

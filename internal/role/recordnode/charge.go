@@ -1,0 +1,109 @@
+package recordnode
+
+import (
+	"encoding/binary"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/admission"
+	"baton/internal/core/codec"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+)
+
+// unlisted is the value of a party's row that only a search by id finds.
+var unlisted = []byte{2}
+
+// keptKey is the row of the meta bucket that sums what an invite's ended deliveries cost.
+func keptKey(invite network.Serial) []byte { return join([]byte("kept"), invite[:]) }
+
+func keptIn(tx *bolt.Tx, invite network.Serial) int64 {
+	kept, _ := binary.Varint(tx.Bucket(metaBucket).Get(keptKey(invite))) // 0 for no row
+	return kept
+}
+
+// recordBytes returns what is charged to an invite on this node.
+func (n *node) recordBytes(invite network.Serial) (int64, error) {
+	kept, err := query(n.store, func(tx *bolt.Tx) (int64, error) { return keptIn(tx, invite), nil })
+	return kept + n.live.recordBytes(invite), err
+}
+
+// checkGrant refuses a grant that is news, once its invite has no room on record.
+// Grants can be saved up, and each leaves a trace even if it is released at once.
+// A relay may still write one, or it could never delete the lots.
+func (n *node) checkGrant(from identity.ID, own, verified *record.Set) error {
+	if own.Len() > 0 || verified.Len() == 0 || n.net.IsRecordNode(from) {
+		return nil
+	}
+	onRecord, err := n.recordBytes(inviteOf(verified.Admitted().Offer).Serial)
+	if _, isRelay := n.registry.Roster().Get(from); err != nil || isRelay {
+		return err
+	}
+	return refusalOf(admission.CheckRecordToAdd(onRecord))
+}
+
+// storedBytes returns the size of a set and of the attachments that the store has for it.
+func storedBytes(tx *bolt.Tx, set *record.Set) int64 {
+	id, size := set.ID(), record.Bytes(set.Entries())
+	for _, data := range scan(tx.Bucket(attachmentsBucket), id[:], nil) {
+		size += len(data)
+	}
+	return int64(size)
+}
+
+// liveBytes returns what a live delivery takes in the store, with what its
+// recipients may yet sign.
+func liveBytes(tx *bolt.Tx, b record.Ballot) int64 {
+	return storedBytes(tx, b.Set) + int64(len(codec.Encode(b.Notes))+len(b.Set.Parties())*admission.ReceiptBytes)
+}
+
+// end does what follows from a commit to a released delivery: it drops what nobody
+// needs any more, and charges the rest to the invite.
+func (t *txn) end(before, b record.Ballot) {
+	r := b.Set.Record()
+	if r.Admitted.Format != statement.Format1 {
+		t.trim(r)
+	}
+	if r.Certificate == nil {
+		for _, recipient := range r.Recipients {
+			if recipient.ID != r.Sender {
+				t.put(partiesBucket, join(recipient.ID[:], r.ID[:]), unlisted)
+			}
+		}
+	}
+	size := storedBytes(t.tx, b.Set) + int64(len(codec.Encode(b.Notes)))
+	kept := func(size int64) int64 { return admission.Kept(size, r.Admitted.Geometry, r.Certificate != nil) }
+	charge := kept(size)
+	if old := before.Set.Record(); old != nil && old.Release != nil {
+		charge -= kept(size - int64(record.Bytes(b.Set.Entries())-record.Bytes(before.Set.Entries())))
+	}
+	if invite := inviteOf(r.Admitted.Offer).Serial; charge > 0 {
+		t.put(metaBucket, keptKey(invite), binary.AppendVarint(nil, keptIn(t.tx, invite)+charge))
+	}
+}
+
+// trim deletes a released delivery's attachments. One that was in custody keeps its
+// lot roots and wrapped keys, with which a recipient checks its files later.
+func (t *txn) trim(r *record.Record) {
+	keep := map[digest.Hash]bool{}
+	if r.Certificate != nil {
+		keep[r.Seal.LotRoots] = true
+		for _, recipient := range r.Recipients {
+			keep[recipient.PackageKey], keep[recipient.ListingKey] = true, true
+		}
+	}
+	for _, bucket := range [][]byte{attachmentsBucket, wantedBucket} {
+		var drop [][]byte
+		for hash := range scan(t.tx.Bucket(bucket), r.ID[:], nil) {
+			if !keep[digest.Hash(hash)] {
+				drop = append(drop, join(r.ID[:], hash))
+			}
+		}
+		for _, key := range drop {
+			t.remove(bucket, key)
+		}
+	}
+}

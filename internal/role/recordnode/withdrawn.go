@@ -1,0 +1,102 @@
+package recordnode
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// withdrawnIn reports whether a user has joined, and has no good invite left.
+func withdrawnIn(tx *bolt.Tx, user identity.ID) (withdrawn bool) {
+	for serial := range scan(tx.Bucket(membersBucket), user[:], nil) {
+		if withdrawn = tx.Bucket(withdrawnBucket).Get(serial) != nil; !withdrawn {
+			break
+		}
+	}
+	return withdrawn
+}
+
+// noteWithdrawals returns b, knowing whose invites are withdrawn.
+func (t *txn) noteWithdrawals(b record.Ballot) record.Ballot {
+	if first, _ := t.tx.Bucket(withdrawnBucket).Cursor().First(); first == nil {
+		return b
+	}
+	r := b.Set.Record()
+	invite := inviteOf(r.Admitted.Offer).Serial
+	b.Unwanted = t.tx.Bucket(withdrawnBucket).Get(invite[:]) != nil
+	var excused []identity.ID
+	for _, recipient := range r.Recipients {
+		if recipient.Pending() && withdrawnIn(t.tx, recipient.ID) {
+			excused = append(excused, recipient.ID)
+		}
+	}
+	return b.Excuse(excused, t.now)
+}
+
+// review has the commit look again at the live deliveries of an invite's user.
+func (t *txn) review(invite []byte) error {
+	user := t.tx.Bucket(claimsBucket).Get(invite)
+	if user == nil {
+		return nil
+	}
+	for id := range scan(t.tx.Bucket(partiesBucket), user, nil) {
+		if t.tx.Bucket(liveBucket).Get(id) == nil {
+			continue
+		}
+		if err := t.edit(delivery.ID(id), func(b record.Ballot) (record.Ballot, error) { return b, nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reviewWithdrawn applies the withdrawals that an earlier version only stored.
+func (n *node) reviewWithdrawn(ctx context.Context) {
+	var reviews []func(*txn) error
+	_, err := query(n.store, func(tx *bolt.Tx) (none struct{}, _ error) {
+		for key := range scan(tx.Bucket(withdrawnBucket), nil, nil) {
+			invite := network.Serial(key)
+			reviews = append(reviews, func(t *txn) error { return t.review(invite[:]) })
+		}
+		return none, nil
+	})
+	if err == nil {
+		err = n.store.updateAll(ctx, reviews)
+	}
+	if err != nil && ctx.Err() == nil {
+		n.log.Error("can't review the deliveries of withdrawn users", "err", err)
+	}
+}
+
+// checkCancel refuses a cancel that is news, from a sender whose invite is
+// withdrawn. One from before the withdrawal still comes from the node's peers.
+func (n *node) checkCancel(from identity.ID, own, verified *record.Set) error {
+	if verified == own || n.net.IsRecordNode(from) || !n.store.isWithdrawn(inviteOf(verified.Admitted().Offer).Serial) {
+		return nil
+	}
+	for _, e := range verified.Since(own) {
+		if e.Statement.Kind == (statement.Cancel{}).Kind() {
+			return errWithdrawn
+		}
+	}
+	return nil
+}
+
+// withdrawn says which of some users have no good invite left.
+func (n *node) withdrawn(_ context.Context, _ identity.ID, request wire.Users) (wire.Users, error) {
+	if len(request.IDs) > statement.MaxRecipients {
+		return wire.Users{}, wire.Malformed.Refuse(fmt.Sprintf("at most %d users are asked about at once", statement.MaxRecipients))
+	}
+	return query(n.store, func(tx *bolt.Tx) (wire.Users, error) {
+		return wire.Users{IDs: slices.DeleteFunc(request.IDs, func(id identity.ID) bool { return !withdrawnIn(tx, id) })}, nil
+	})
+}
