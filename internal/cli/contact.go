@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/output"
@@ -69,6 +71,9 @@ func importContacts(cmd *cobra.Command, args []string) error {
 	contacts := make([]contact, len(added))
 	for i, person := range added {
 		contacts[i] = contact{person.Name, person.ID}
+		if known := book.Contacts.NameOf(person.ID); known != "" {
+			output.For(cmd).Warn(fmt.Sprintf("line %d: %q has the same id as your contact %q", person.Line, person.Name, known))
+		}
 	}
 	output.For(cmd).Notef("New contacts: %d.", len(added))
 	return printContacts(cmd, contacts)

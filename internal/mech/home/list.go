@@ -50,12 +50,14 @@ func (b Book) parseList(text string) (people []Listed, err error) {
 		return nil, err
 	}
 	header, rows := b.cutHeader(rows)
+	rows = slices.DeleteFunc(rows, func(r row) bool { return slices.Equal(r.cells, header.cells) }) // two exports, joined
+	names, owners := nameColumns(header, rows), owners{}
 	var faults []error
 	for _, r := range rows {
-		if slices.Equal(r.cells, header.cells) { // two exports, joined
-			continue
+		ids, name, err := b.readRow(header, names, r)
+		if err == nil {
+			err = owners.claim(r.line, name, ids)
 		}
-		ids, name, err := b.readRow(header, r)
 		if err != nil && len(faults) < maxListFaults {
 			faults = append(faults, fmt.Errorf("line %d: %w", r.line, err))
 		}
@@ -68,7 +70,7 @@ func (b Book) parseList(text string) (people []Listed, err error) {
 	}
 	if len(faults) > 0 {
 		return nil, fault.WithHint(fault.Usage.Wrap(errors.Join(faults...)),
-			`a line holds an id, a contact or a @group; start other lines with #, or put them above a header such as "name,id"`)
+			`a line holds one person's id, a contact or a @group; start other lines with #, or put them above a header such as "name,id"`)
 	}
 	return people, nil
 }
@@ -92,8 +94,8 @@ func (b Book) namesSomeone(cell string) bool {
 	return len(ids) > 0 || damaged != nil || unknown == nil
 }
 
-func (b Book) readRow(header, r row) (ids []identity.ID, name string, err error) {
-	var others []string
+func (b Book) readRow(header row, names []int, r row) (ids []identity.ID, name string, err error) {
+	var others, besideIDs []string
 	for _, cell := range r.cells {
 		found, rest, err := cutIDs(cell)
 		if err != nil {
@@ -102,17 +104,24 @@ func (b Book) readRow(header, r row) (ids []identity.ID, name string, err error)
 		if ids = append(ids, found...); rest != "" {
 			others = append(others, rest)
 		}
+		if len(found) > 0 {
+			besideIDs = append(besideIDs, rest)
+		}
 	}
+	_, name, _ = cutIDs(r.join(names))
+	name = cmp.Or(name, firstName(besideIDs))
 	switch hasHeader := header.cells != nil; {
 	case hasHeader && len(ids) > 1 && len(header.cells) > 1:
 		return nil, "", errors.New("it has more than one id")
 	case hasHeader && len(ids) > 0:
-		_, name, _ = cutIDs(header.nameIn(r))
-		return ids, cmp.Or(name, firstName(others)), nil
+		return ids, name, nil
 	case len(ids) > 0:
-		return ids, firstName(others), b.checkOnlyNames(others, ids)
+		if !isName(name) && r.join(names) != "" { // lines without a header may differ in their order
+			name = firstName(others)
+		}
+		return ids, name, b.checkOnlyNames(others, ids)
 	case len(header.cells) > 1:
-		who := cmp.Or(r.cell(header.column(idHeadings...)), header.nameIn(r))
+		who := cmp.Or(r.cell(header.column(idHeadings...)), r.join(header.nameColumns()))
 		if who == "" {
 			return nil, "", errors.New("it has no id")
 		}
@@ -128,6 +137,44 @@ func (b Book) readRow(header, r row) (ids []identity.ID, name string, err error)
 	return ids, "", nil
 }
 
+// nameColumns returns where a table has its names: under the headings for them,
+// or else in the first column that has any. So a blank name stays blank, and the
+// company beside it does not take its place.
+func nameColumns(header row, rows []row) []int {
+	if headed := header.nameColumns(); len(headed) > 0 {
+		return headed
+	}
+	var found []int
+	for _, r := range rows {
+		at := slices.IndexFunc(r.cells, func(cell string) bool {
+			_, rest, _ := cutIDs(cell)
+			return isName(rest)
+		})
+		if at >= 0 && (found == nil || at < found[0]) {
+			found = []int{at}
+		}
+	}
+	return found
+}
+
+// owners maps an id to the first name that a list gives it.
+type owners map[identity.ID]Listed
+
+// claim refuses an id that has another name in the list: one of the two people
+// would get nothing.
+func (o owners) claim(line int, name string, ids []identity.ID) error {
+	for _, id := range ids {
+		switch first, named := o[id]; {
+		case name == "":
+		case !named:
+			o[id] = Listed{line, name, id}
+		case !strings.EqualFold(first.Name, name):
+			return fmt.Errorf("%.80q has the same id as %.80q on line %d", name, first.Name, first.Line)
+		}
+	}
+	return nil
+}
+
 // checkOnlyNames refuses a cell beside an id that could be its name, or one more person.
 func (b Book) checkOnlyNames(cells []string, ids []identity.ID) error {
 	for _, cell := range cells {
@@ -141,12 +188,14 @@ func (b Book) checkOnlyNames(cells []string, ids []identity.ID) error {
 
 func firstName(cells []string) string {
 	for _, cell := range cells {
-		if strings.ContainsFunc(cell, unicode.IsLetter) {
+		if isName(cell) {
 			return cell
 		}
 	}
 	return ""
 }
+
+func isName(cell string) bool { return strings.ContainsFunc(cell, unicode.IsLetter) }
 
 // cutIDs returns the ids in a cell such as "Bob <id…>", and the text around
 // them. A word that is as long as an id must be one, unless it is a hash in hex.
@@ -174,12 +223,15 @@ func isBeyondASCII(r rune) bool { return r > unicode.MaxASCII && !isInvisible(r)
 // Import adds the people who have a name as contacts, and returns those that
 // are new. A name loses its commas, which part recipients.
 func (c Contacts) Import(people []Listed) (added []Listed, err error) {
+	lines := map[string]int{}
 	for _, person := range people {
 		person.Name = strings.Join(strings.Fields(strings.ReplaceAll(person.Name, ",", " ")), " ")
 		if old, known := c[person.Name]; known && old == person.ID || person.Name == "" && c.NameOf(person.ID) != "" {
 			continue
 		}
-		switch {
+		switch earlier := lines[person.Name]; {
+		case earlier > 0:
+			err = fault.Usage.Errorf("%q has another id on line %d", person.Name, earlier)
 		case person.Name == "":
 			err = fault.Usage.Errorf("the id has no name beside it")
 		case strings.ContainsRune(person.Name, unicode.ReplacementChar):
@@ -192,7 +244,7 @@ func (c Contacts) Import(people []Listed) (added []Listed, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", person.Line, err)
 		}
-		added = append(added, person)
+		added, lines[person.Name] = append(added, person), person.Line
 	}
 	return added, nil
 }

@@ -31,6 +31,13 @@ var lists = map[string]string{
 	"| name | id |\n|---|---|\n| Cat | $C |\n| ann | |":      "C:Cat A:",
 	"name,note\nann,@crew is late":                           "A:",
 	"name,id,md5\nAnn,$A," + strings.Repeat("0123456789", 4): "A:Ann",
+	"name,company,id\n,Acme,$C":                              "C:",
+	"first name,last name,company,id\n,,Acme,$C":             "C:",
+	"Ann,Acme,$A\n,Acme,$C":                                  "A:Ann C:",
+	"nom;société;id\n;Acme;$C\nAnn;Acme;$A":                  "C: A:Ann",
+	"name,id\n,Cat <$C>":                                     "C:Cat",
+	"name,id\nAnn,$A\nANN,$A":                                "A:Ann A:ANN",
+	"name,id\nAnn,$A\nCat,$C\nBen,$A":                        "!line 4: \"Ben\" has the same id as \"Ann\" on line 2",
 	"name,id\nAnn Lee,\nBen,$B":                              "!line 2",
 	"name,id,role\n,,mix":                                    "!line 2: it has no id",
 	"anm\n$B":                                                "!line 1",
@@ -62,6 +69,12 @@ func TestImportNeverMovesAName(t *testing.T) {
 		if _, err := (Contacts{"ann": ann.ID()}).Import([]Listed{person}); !fault.Usage.Has(err) || !strings.HasPrefix(err.Error(), "line 7") {
 			t.Errorf("importing %q gives %v", person.Name, err)
 		}
+	}
+}
+
+func TestImportNamesBothLinesOfANameThatIsUsedTwice(t *testing.T) {
+	if _, err := (Contacts{}).Import([]Listed{{2, "Acme", ann.ID()}, {5, "Acme", ben.ID()}}); !strings.Contains(fmt.Sprint(err), "line 5: \"Acme\" has another id on line 2") {
+		t.Error(err)
 	}
 }
 

@@ -110,8 +110,19 @@ func (r row) cell(column int) string {
 
 func (r row) isHeader() bool { return r.column(idHeadings...) >= 0 || r.column(nameHeadings...) >= 0 }
 
-// nameIn returns what a row under the header r has in the columns for a name.
-func (r row) nameIn(below row) string {
-	parts := below.cell(r.column("firstname", "givenname")) + " " + below.cell(r.column("lastname", "familyname", "surname"))
-	return cmp.Or(below.cell(r.column(nameHeadings...)), trim(parts))
+// nameColumns returns the columns that the header r has for a name, or for its parts.
+func (r row) nameColumns() []int {
+	if whole := r.column(nameHeadings...); whole >= 0 {
+		return []int{whole}
+	}
+	parts := []int{r.column("firstname", "givenname"), r.column("lastname", "familyname", "surname")}
+	return slices.DeleteFunc(parts, func(column int) bool { return column < 0 })
+}
+
+// join returns the cells in columns, with spaces between them.
+func (r row) join(columns []int) (text string) {
+	for _, column := range columns {
+		text += " " + r.cell(column)
+	}
+	return trim(text)
 }
