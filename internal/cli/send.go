@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/statement"
+	"baton/internal/mech/source"
 	"baton/internal/role/account"
 	"baton/internal/role/sender"
 )
@@ -28,13 +29,17 @@ type handoff struct {
 	Bytes     int64       `json:"bytes"`
 	SentBytes int64       `json:"sent_bytes"`
 	Copies    int         `json:"copies"`
-	Expires   time.Time   `json:"-"` // an estimate; the record has the exact time
+	Repeated  bool        `json:"repeated"` // an earlier run handed it off
+	Expires   time.Time   `json:"-"`        // an estimate; the record has the exact time
 }
 
 // text gives the expiry as a date, which shows at once that 6m is no six months.
 func (h handoff) text() string {
-	text := fmt.Sprintf("Handed off %s, with %d copies on relays. It is safe to go offline.\ndelivery  %s\nroot      %s",
-		units.Size(h.Bytes), h.Copies, h.Delivery, h.Root)
+	done := fmt.Sprintf("Handed off %s, with %d copies on relays.", units.Size(h.Bytes), h.Copies)
+	if h.Repeated {
+		done = fmt.Sprintf("The same %s are already in custody for the same people; --again makes a new delivery.", units.Size(h.Bytes))
+	}
+	text := fmt.Sprintf("%s It is safe to go offline.\ndelivery  %s\nroot      %s", done, h.Delivery, h.Root)
 	if !h.Expires.IsZero() {
 		text += "\nexpires   " + when(h.Expires)
 	}
@@ -44,7 +49,7 @@ func (h handoff) text() string {
 func sendCommand() *cobra.Command {
 	var options sender.Options
 	var who addressees
-	var verbose bool
+	var verbose, followLinks, keepLinks bool
 	cmd := &cobra.Command{
 		Use:   "send PATH --to WHO[,WHO]",
 		Short: "Upload a file or folder once, then go offline",
@@ -54,7 +59,12 @@ enough relays have signed for every part of it: you may then go offline.`,
 		Args:    onePath,
 		PreRunE: func(*cobra.Command, []string) error { return checkSendOptions(options) },
 		RunE: func(cmd *cobra.Command, args []string) error {
-			options.Path = args[0]
+			options.Path, options.KeepByDefault = args[0], !cmd.Flags().Changed(keepFlag)
+			if followLinks {
+				options.Links = source.FollowLinks
+			} else if keepLinks {
+				options.Links = source.KeepLinks
+			}
 			if verbose {
 				options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 			}
@@ -76,6 +86,10 @@ enough relays have signed for every part of it: you may then go offline.`,
 	flags.StringVar(&options.Note, "note", "", "a longer `TEXT` for the recipients")
 	flags.BoolVar(&verbose, "verbose", false, "say which relays fall out, and why")
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "leave out what matches `PATTERN`, such as '*.tmp'; may be repeated")
+	flags.BoolVar(&followLinks, "follow-links", false, "send what links out of the package lead to")
+	flags.BoolVar(&keepLinks, "keep-links", false, "send links out of the package as links")
+	flags.BoolVar(&options.Again, "again", false, "make a new delivery, though the same files are still in custody for the same people")
+	cmd.MarkFlagsMutuallyExclusive("follow-links", "keep-links")
 	return cmd
 }
 
@@ -100,8 +114,12 @@ func send(ctx context.Context, user *account.Account, options sender.Options, wh
 		return handoff{}, err
 	}
 	sent, err := user.Send(ctx, options)
-	done := handoff{Delivery: sent.Delivery, Root: sent.Root, Bytes: sent.Bytes, SentBytes: user.Client.Link().Sent(), Copies: sent.Copies}
-	if options.Expires > 0 {
+	done := handoff{Delivery: sent.Delivery, Root: sent.Root, Bytes: sent.Bytes, SentBytes: user.Client.Link().Sent(), Copies: sent.Copies, Repeated: sent.Repeated}
+	if err == nil && sent.Repeated {
+		var status account.Status
+		status, err = user.Status(ctx, sent.Delivery, "")
+		done.Expires = status.Expires
+	} else if options.Expires > 0 {
 		done.Expires = time.Now().Add(options.Expires)
 	}
 	return done, err

@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"baton/internal/mech/home"
 	"baton/internal/mech/label"
 	"baton/internal/mech/progress"
+	"baton/internal/mech/source"
 	"baton/internal/mech/transport"
 	"baton/internal/role/account"
 	"baton/internal/role/recipient"
@@ -37,6 +39,8 @@ type sendJob struct {
 	Copies  int           `json:"copies"`
 	Expires time.Duration `json:"expires"`
 	Keep    time.Duration `json:"keep"`
+	Links   source.Links  `json:"links,omitempty"`
+	Again   bool          `json:"again,omitempty"`
 }
 
 type receiveJob struct {
@@ -47,9 +51,10 @@ type receiveJob struct {
 
 // An outcome is what a finished job has done.
 type outcome struct {
-	Bytes   int64  `json:"bytes"`
-	Path    string `json:"path,omitempty"` // of what was received
-	Partial bool   `json:"partial,omitempty"`
+	Bytes    int64  `json:"bytes"`
+	Path     string `json:"path,omitempty"` // of what was received
+	Partial  bool   `json:"partial,omitempty"`
+	Repeated bool   `json:"repeated,omitempty"` // an earlier send handed it off
 }
 
 func (j job) run(ctx context.Context, h *home.Home, tracker *progress.Tracker) (outcome, error) {
@@ -63,13 +68,17 @@ func (j job) run(ctx context.Context, h *home.Home, tracker *progress.Tracker) (
 		}
 		sent, err := user.Send(ctx, sender.Options{
 			Path: string(j.Path), Title: s.Title, Note: s.Note, To: s.To, Copies: s.Copies, Expires: s.Expires, Keep: s.Keep,
+			Links: s.Links, Again: s.Again,
 		})
-		return outcome{Bytes: sent.Bytes}, err
+		if errors.Is(err, source.ErrLinksOut) {
+			err = fault.WithHint(err, "make a new delivery, and choose there what becomes of links out of the folder")
+		}
+		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated}, err
 	}
 	options := user.Receiving(j.Receive.Delivery)
 	options.Out, options.Entries, options.Overwrite = string(j.Path), j.Receive.Entries, j.Receive.Overwrite
 	got, err := recipient.Receive(ctx, options)
-	return outcome{got.Bytes, placeOf(got.Path).Text, !got.Complete}, err
+	return outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete}, err
 }
 
 // A form has the fields that sending and receiving share.
@@ -89,12 +98,14 @@ func (f form) job() (job, error) {
 
 type sendForm struct {
 	form
-	To      []string `json:"to"`
-	Title   string   `json:"title"`
-	Note    string   `json:"note"`
-	Copies  int      `json:"copies"`
-	Expires string   `json:"expires"`
-	Keep    string   `json:"keep"`
+	To      []string     `json:"to"`
+	Title   string       `json:"title"`
+	Note    string       `json:"note"`
+	Copies  int          `json:"copies"`
+	Expires string       `json:"expires"`
+	Keep    string       `json:"keep"`
+	Links   source.Links `json:"links"`
+	Again   bool         `json:"again"`
 }
 
 // send queues a send, unless the form has a fault that shows at once.
@@ -106,11 +117,11 @@ func (s *server) send(f sendForm) (transferView, error) {
 	var expires, keep units.Duration
 	_, missing := os.Stat(string(j.Path))
 	to, unknown := account.Recipients(s.home, f.To)
-	if err := cmp.Or(fault.Local.Wrap(missing), unknown, fault.Usage.Wrap(listing.CheckLabels(f.Title, f.Note)),
+	if err := cmp.Or(fault.Local.Wrap(missing), unknown, f.Links.Check(), fault.Usage.Wrap(listing.CheckLabels(f.Title, f.Note)),
 		fault.Usage.Wrap(expires.Set(f.Expires)), fault.Usage.Wrap(keep.Set(f.Keep))); err != nil {
 		return transferView{}, err
 	}
-	j.Send = &sendJob{f.Title, f.Note, to, f.Copies, time.Duration(expires), time.Duration(keep)}
+	j.Send = &sendJob{f.Title, f.Note, to, f.Copies, time.Duration(expires), time.Duration(keep), f.Links, f.Again}
 	return s.transfers.add(j, label.New(string(j.Path), f.Title, "").Heading())
 }
 

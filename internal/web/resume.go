@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/mech/source"
 	"baton/internal/role/account"
 )
 
@@ -25,6 +26,7 @@ func (j job) work() job {
 	if j.Send != nil {
 		send := *j.Send
 		send.To = slices.SortedFunc(slices.Values(send.To), identity.Compare)
+		send.Links, send.Again = source.RefuseLinks, false
 		j.Send = &send
 	}
 	if j.Receive != nil {

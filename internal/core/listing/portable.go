@@ -120,27 +120,34 @@ func IsASCII(name string) bool {
 }
 
 // Leaves reports whether entry i is a link that may lead out of the package.
-// A ".." after a name counts, since that name can be a link too.
 func (l *Listing) Leaves(i int) bool {
 	e := l.Entries[i]
 	if e.Kind != Link {
 		return false
 	}
-	target := strings.ReplaceAll(e.Target, `\`, "/")
+	depth := 0
+	for folder := e.Parent; folder != 0; folder = l.Entries[folder].Parent {
+		depth++
+	}
+	return Climbs(e.Target, depth)
+}
+
+// Climbs reports whether a link's target may lead up by more than depth folders.
+// A ".." after a name counts, since that name can be a link too.
+func Climbs(target string, depth int) bool {
+	target = strings.ReplaceAll(target, `\`, "/")
 	if path.IsAbs(target) || len(target) > 1 && target[1] == ':' {
 		return true
 	}
-	folder, descended := e.Parent, false
 	for name := range strings.SplitSeq(target, "/") {
 		switch name {
 		case "", ".":
 		case "..":
-			if folder == 0 || descended {
+			if depth--; depth < 0 {
 				return true
 			}
-			folder = l.Entries[folder].Parent
 		default:
-			descended = true
+			depth = 0
 		}
 	}
 	return false

@@ -78,7 +78,7 @@ func TestLinksAreNeverFollowedNorFIFOsOpened(t *testing.T) {
 	ct.Check(t, syscall.Mkfifo(filepath.Join(reel, "pipe"), 0o644))
 	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob"), 5, "pipe", "--exclude")
 	s.wantNothingSent()
-	sent, out := s.send(reel, "--exclude", "pipe"), t.TempDir()
+	sent, out := s.send(reel, "--exclude", "pipe", "--keep-links"), t.TempDir()
 	ct.Fails(t, sent.Run, 0, "warning: reel/out")
 	ct.Check(t, ct.Want("the bytes sent", sent.Bytes, 0))
 	s.run(s.bob, line("receive", sent.Delivery, "--out", out))

@@ -8,13 +8,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func mountPoint(path string) (string, error) {
+// IsMountPoint reports whether a file system is mounted on the folder at path.
+func IsMountPoint(path string) bool {
 	var own, above unix.Stat_t
-	err := unix.Stat(path, &own)
-	for parent := filepath.Dir(path); err == nil && parent != path; path, parent = parent, filepath.Dir(parent) {
-		if err = unix.Stat(parent, &above); above.Dev != own.Dev {
-			break
-		}
+	return isMountRoot(path) || unix.Stat(path, &own) == nil && unix.Stat(path+"/..", &above) == nil && own.Dev != above.Dev
+}
+
+func mountPoint(path string) (string, error) { //nolint:unparam // it can fail on Windows
+	for path != filepath.Dir(path) && !IsMountPoint(path) {
+		path = filepath.Dir(path)
 	}
-	return path, err
+	return path, nil
 }

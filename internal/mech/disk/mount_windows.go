@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/windows"
 )
 
+// IsMountPoint is false on Windows, where a path into an absent drive leads nowhere.
+func IsMountPoint(string) bool { return false }
+
 func mountPoint(path string) (string, error) {
 	name, err := windows.UTF16FromString(path)
 	if err != nil {

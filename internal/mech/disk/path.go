@@ -30,18 +30,20 @@ func ResolveParents(path string) (string, error) {
 	}
 	dir, err := filepath.Abs(head)
 	if literal, missing := os.Stat(dir); missing != nil || !os.SameFile(meant, literal) {
-		dir, err = realFolder(head)
+		dir, err = RealPath(head)
 	}
 	return filepath.Join(slices.Insert(names[last:], 0, dir)...), fault.Local.Wrap(err)
 }
 
-func realFolder(path string) (string, error) {
-	if !filepath.IsAbs(path) {
-		here, err := os.Getwd()
-		if err != nil {
-			return "", err
-		}
-		path = here + "/" + path // Join would clean it
+// RealPath returns the full path, through no link, of what is at path.
+func RealPath(path string) (string, error) {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil || filepath.IsAbs(path) {
+		return path, err
 	}
-	return filepath.EvalSymlinks(path)
+	here, err := os.Getwd() // which may name a link
+	if err == nil {
+		here, err = filepath.EvalSymlinks(here)
+	}
+	return filepath.Join(here, path), err
 }

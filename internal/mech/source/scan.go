@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
+	"baton/internal/mech/disk"
 	"baton/internal/mech/tree"
 )
 
@@ -23,7 +24,8 @@ const foundEvery = 1024
 // caller's goroutine.
 type Options struct {
 	Title, Note string
-	Exclude     []string        // see [listing.Pattern]
+	Exclude     []string // see [listing.Pattern]
+	Links       Links
 	Warn        func(string)    // gets printable lines: skipped junk and the listing's warnings
 	Found       func(files int) // gets the count so far
 }
@@ -61,6 +63,11 @@ func Scan(ctx context.Context, path string, opts Options) (*Source, error) {
 	if err := problems.Err(heading); err != nil {
 		return nil, fault.WithHint(err, "fix these, or leave them out with --exclude")
 	}
+	if opts.Links == RefuseLinks {
+		if err := s.refuseLinks(); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.listing.Validate(); err != nil {
 		return nil, fault.Local.Errorf("%s: %w", heading, err)
 	}
@@ -68,6 +75,7 @@ func Scan(ctx context.Context, path string, opts Options) (*Source, error) {
 		opts.Warn(warning)
 	}
 	s.layout = s.listing.Layout()
+	s.findMountPoints()
 	return s, nil
 }
 
@@ -77,7 +85,7 @@ func locate(path string, opts Options) (*Source, error) {
 	if err := listing.CheckLabels(opts.Title, opts.Note); err != nil {
 		return nil, fault.Usage.Wrap(err)
 	}
-	w, err := newWalker(path, opts.Exclude)
+	w, err := newWalker(path, opts)
 	if err != nil {
 		return nil, err
 	}
@@ -93,21 +101,19 @@ func locate(path string, opts Options) (*Source, error) {
 	return &Source{listing: l, tree: tree.New(w.top, l), walker: w}, nil
 }
 
-func newWalker(path string, exclude []string) (w walker, err error) {
+func newWalker(path string, opts Options) (w walker, err error) {
 	if path == "" {
 		return w, fault.Usage.Errorf("the path to send is empty")
 	}
-	for _, text := range exclude {
+	w.links = opts.Links
+	for _, text := range opts.Exclude {
 		pattern, err := listing.ParsePattern(text)
 		if err != nil {
 			return w, err
 		}
 		w.exclude = append(w.exclude, pattern)
 	}
-	if w.top, err = filepath.EvalSymlinks(path); err == nil {
-		w.top, err = filepath.Abs(w.top)
-	}
-	if err != nil {
+	if w.top, err = disk.RealPath(path); err != nil {
 		return w, tree.Failure("send", path, err)
 	}
 	if w.name = filepath.Base(path); w.name == "." || w.name == ".." {
@@ -127,10 +133,13 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 	}
 	files, skipped := 0, junkTally{}
 	err := s.walker.walk(ctx, visitor{
-		entry: func(e listing.Entry) error {
+		entry: func(e listing.Entry, followed string) error {
 			if len(l.Entries) == listing.MaxEntries {
 				return tree.Failure("send", s.walker.top,
 					fmt.Errorf("it holds more than %d files and folders; send it in parts", listing.MaxEntries))
+			}
+			if followed != "" {
+				s.tree.Graft(len(l.Entries), followed)
 			}
 			if l.Entries = append(l.Entries, e); e.Kind == listing.File {
 				if files++; files%foundEvery == 0 {
@@ -185,7 +194,11 @@ func (s *Source) openAndStat(i int) (fs.FileInfo, error) {
 		return nil, err
 	}
 	defer f.Close()
-	return f.Stat()
+	info, err := f.Stat()
+	if err == nil && info.Mode().IsRegular() && info.Size() > 0 && !s.settle(f, markOf(info)) {
+		s.unsettled.Store(true)
+	}
+	return info, err
 }
 
 // modTime is in nanoseconds since 1970. Times before 1678 and after 2262 stop at those years.

@@ -1,5 +1,6 @@
 // Package source reads a file or folder as a package: a listing and contents.
-// It never changes what it reads, and follows no link below the path it is given.
+// It never changes what it reads, and follows no link below the path it is given
+// unless it is told to.
 package source
 
 import (
@@ -7,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"sync/atomic"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -21,6 +23,10 @@ type Source struct {
 	tree    *tree.Tree
 	walker  walker
 	marks   []mark // by entry
+	mounts  []string
+
+	volumes   volumes
+	unsettled atomic.Bool
 }
 
 // A mark holds what shows a change to a file whose size and time were put back.
@@ -105,14 +111,15 @@ func (s *Source) compareNames(ctx context.Context) error {
 	}
 	count := 1
 	err := s.walker.walk(ctx, visitor{
-		entry: func(e listing.Entry) error {
+		entry: func(e listing.Entry, followed string) error {
 			if count == len(entries) {
 				return errChanged
 			}
 			was := entries[count]
-			if count++; e.Name != was.Name || e.Parent != was.Parent || e.Kind != was.Kind {
+			if e.Name != was.Name || e.Parent != was.Parent || e.Kind != was.Kind || followed != s.tree.Grafted(count) {
 				return errChanged
 			}
+			count++
 			return nil
 		},
 		problem: func(path string, err error) error {

@@ -27,7 +27,7 @@ func film(t *testing.T, files treetest.Files) string {
 
 func scan(t *testing.T, path string, exclude ...string) (s *source.Source, warnings string) {
 	t.Helper()
-	s, err := source.Scan(t.Context(), path, source.Options{Exclude: exclude, Warn: func(w string) { warnings += w + "\n" }})
+	s, err := source.Scan(t.Context(), path, source.Options{Exclude: exclude, Links: source.KeepLinks, Warn: func(w string) { warnings += w + "\n" }})
 	must(t, err)
 	t.Cleanup(func() { must(t, s.Close()) })
 	return s, warnings

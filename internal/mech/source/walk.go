@@ -20,49 +20,76 @@ var errSpecial = errors.New("only files, folders and links can be sent")
 type walker struct {
 	top, name string
 	exclude   []listing.Pattern
+	links     Links
 }
 
 // A visitor is told what a walk finds. An error from it ends the walk.
 type visitor struct {
-	entry   func(listing.Entry) error // with only Name, Parent and Kind set
+	// entry gets only Name, Parent and Kind, and the real path if a link was followed.
+	entry   func(e listing.Entry, followed string) error
 	problem func(path string, err error) error
 	junk    func(folder, name string)
 }
 
+// A spot is a folder that a walk has come to.
+type spot struct {
+	folder    string   // its real path
+	entryPath string   // its path in the package
+	depth     int      // below the top, or the last link that was followed
+	left      []string // the folders of the links that were followed to it
+}
+
+func (in spot) enter(name, followed string) spot {
+	if followed != "" {
+		return spot{followed, in.entryPath + "/" + name, 0, append(slices.Clip(in.left), in.folder)}
+	}
+	return spot{filepath.Join(in.folder, name), in.entryPath + "/" + name, in.depth + 1, in.left}
+}
+
 func (w walker) walk(ctx context.Context, v visitor) error {
 	var last int32
-	var descend func(folder, entryPath string) error
-	descend = func(folder, entryPath string) error {
+	var descend func(in spot) error
+	visit := func(in spot, parent int32, name string, mode fs.FileMode) (err error) {
+		var followed string
+		if mode == fs.ModeSymlink && w.links == FollowLinks {
+			followed, mode, err = in.follow(name)
+		}
+		kind := tree.KindOf(mode)
+		if err == nil && kind == 0 {
+			err = special(mode)
+		}
+		if err != nil {
+			return v.problem(filepath.Join(in.folder, name), err)
+		}
+		last++
+		if err := v.entry(listing.Entry{Name: name, Parent: parent, Kind: kind}, followed); err != nil || kind != listing.Folder {
+			return err
+		}
+		return descend(in.enter(name, followed))
+	}
+	descend = func(in spot) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		children, err := os.ReadDir(folder)
+		children, err := os.ReadDir(in.folder)
 		if err != nil {
-			return v.problem(folder, err)
+			return v.problem(in.folder, err)
 		}
 		parent := last
 		for _, child := range children {
-			name, kind := child.Name(), tree.KindOf(child.Type())
-			switch {
-			case w.excludes(entryPath, name):
+			switch name := child.Name(); {
+			case w.excludes(in.entryPath, name):
 			case listing.IsJunk(name):
-				v.junk(folder, name)
-			case kind == 0:
-				err = v.problem(filepath.Join(folder, name), special(child.Type()))
+				v.junk(in.folder, name)
 			default:
-				last++
-				err = v.entry(listing.Entry{Name: name, Parent: parent, Kind: kind})
-				if err == nil && kind == listing.Folder {
-					err = descend(filepath.Join(folder, name), entryPath+"/"+name)
+				if err := visit(in, parent, name, child.Type()); err != nil {
+					return err
 				}
-			}
-			if err != nil {
-				return err
 			}
 		}
 		return nil
 	}
-	return descend(w.top, w.name)
+	return descend(spot{folder: w.top, entryPath: w.name})
 }
 
 func (w walker) excludes(folderPath, name string) bool {

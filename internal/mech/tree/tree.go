@@ -31,8 +31,8 @@ const (
 // taken a file's place.
 const ReadOnly = os.O_RDONLY | syscall.O_NONBLOCK
 
-// A Parent is the folder around an entry. For all entries but the first it is
-// an [os.Root], so a link can't lead out of it.
+// A Parent is the folder around an entry. For all entries but the first and
+// grafts it is an [os.Root], so a link can't lead out of it.
 type Parent interface {
 	Lstat(name string) (fs.FileInfo, error)
 	OpenFile(name string, flag int, perm fs.FileMode) (*os.File, error)
@@ -43,38 +43,49 @@ type Parent interface {
 // A Tree is a listing's entries at a place on disk. It is safe for concurrent use.
 type Tree struct {
 	listing *listing.Listing
-	top     string
+	grafts  map[int]string // the entries that are reached by a path of their own, as entry 0 is
 	folders *Pool[int32, *os.Root]
 	files   *Pool[int, *os.File]
 }
 
 // New returns the tree whose entry 0 is at top. It opens nothing yet.
 func New(top string, l *listing.Listing) *Tree {
-	t := &Tree{listing: l, top: top}
+	t := &Tree{listing: l, grafts: map[int]string{0: top}}
 	t.folders = NewPool(maxFolders, t.openFolder)
 	t.files = NewPool(MaxFiles, t.Open)
 	return t
 }
 
+// Graft says that entry i, with all below it, is at path. It must come before
+// any other use of the tree.
+func (t *Tree) Graft(i int, path string) { t.grafts[i] = path }
+
+// Grafted returns the path that entry i was given, or "".
+func (t *Tree) Grafted(i int) string { return t.grafts[i] }
+
 func (t *Tree) openFolder(i int32) (*os.Root, error) {
-	top, err := os.OpenRoot(t.top)
-	if err != nil || i == 0 {
+	var inner string
+	for ; t.grafts[int(i)] == "" && i != 0; i = t.listing.Entries[i].Parent {
+		inner = filepath.Join(t.listing.Entries[i].Name, inner)
+	}
+	top, err := os.OpenRoot(t.grafts[int(i)])
+	if err != nil || inner == "" {
 		return top, err
 	}
 	defer top.Close()
-	return top.OpenRoot(t.listing.Inner(int(i)))
+	return top.OpenRoot(inner)
 }
 
 // Path returns where entry i is.
-func (t *Tree) Path(i int) string { return filepath.Join(t.top, t.listing.Inner(i)) }
+func (t *Tree) Path(i int) string { return filepath.Join(t.grafts[0], t.listing.Inner(i)) }
 
 // InFolder calls use with the folder that is entry i.
 func (t *Tree) InFolder(i int32, use func(*os.Root) error) error { return t.folders.Use(i, use) }
 
 // At calls use with the folder around entry i and the entry's name there.
 func (t *Tree) At(i int, use func(parent Parent, name string) error) error {
-	if i == 0 {
-		return use(ByPath, t.top)
+	if path, grafted := t.grafts[i]; grafted {
+		return use(ByPath, path)
 	}
 	e := &t.listing.Entries[i]
 	return t.InFolder(e.Parent, func(folder *os.Root) error { return use(folder, e.Name) })

@@ -101,6 +101,9 @@ func (a *Account) Prove(ctx context.Context, id delivery.ID) (*record.Record, er
 func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Result, error) {
 	options.Home, options.Client, options.Progress = a.Home, a.Client, a.Progress
 	sent, err := sender.Send(ctx, options)
+	if err == nil && sent.Repeated {
+		sent, err = a.confirmRepeat(ctx, options, sent)
+	}
 	if err != nil {
 		return sent, err
 	}

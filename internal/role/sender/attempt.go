@@ -23,6 +23,12 @@ var errStartAnew = errors.New("the earlier attempt can't go on")
 
 func (a *attempt) id() delivery.ID { return delivery.ID(a.Offer.Hash()) }
 
+// terms returns the attempt's offer, which this user signed.
+func (a *attempt) terms() statement.Offer {
+	offer, _ := signed.Decode[statement.Offer](a.Offer) // newEncoder reports a damaged one
+	return offer
+}
+
 func listingHash(encoded []byte) digest.Hash { return digest.Sum("listing", encoded) }
 
 // offer begins a new attempt, with a new key.
@@ -40,8 +46,9 @@ func (s *send) offer() error {
 	offer.PackageKey, offer.ListingKey = key.Commitment(), key.Listing().Commitment()
 	s.attempt = &attempt{
 		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer),
-		Listing: listingHash(s.listing), Stamp: s.source.Stamp(),
+		Listing: listingHash(s.listing),
 	}
+	s.attempt.note(s.source)
 	return s.journal.begin(s.attempt)
 }
 
@@ -65,16 +72,22 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	if err := s.checkDrives(known != nil && known.State == record.Uploading); err != nil {
+		return Result{}, err
+	}
+	if s.attempt.HandedOff {
+		return s.repeat(ctx, known)
+	}
 	if known != nil && (known.State == record.Cancelled || known.State == record.Expired) {
 		s.Progress.Warn("the earlier attempt " + known.ID.Short() + " has ended (" + string(known.State) + "); starting a new delivery")
 		return Result{}, errStartAnew
 	}
-	if offer, _ := signed.Decode[statement.Offer](s.attempt.Offer); known == nil && offer.Format == statement.Format1 {
+	if known == nil && s.attempt.terms().Format == statement.Format1 {
 		return Result{}, errStartAnew // it was not admitted, and no longer can be
 	}
 	e, err := s.newEncoder()
 	if err == nil {
-		err = s.matchSource(ctx, e)
+		err = s.matchSource(func() error { return s.reread(ctx, e, false) })
 	}
 	if errors.Is(err, errChanged) {
 		s.Progress.Warn("the source has changed since the earlier attempt " + s.attempt.id().Short() + "; starting a new delivery")
@@ -103,20 +116,29 @@ func (s *send) read(ctx context.Context) (*record.Record, error) {
 func (s *send) editor() Editor { return Editor{Home: s.Home, Client: s.Client, Progress: s.Progress} }
 
 // matchSource returns errChanged unless the last scan gives the attempt's
-// listing and all the rows that were encoded. It reads them only if some file
-// was touched.
-func (s *send) matchSource(ctx context.Context, e *encoder) error {
+// listing and bytes. It calls compare on the bytes only if some may be new.
+func (s *send) matchSource(compare func() error) error {
 	if listingHash(s.listing) != s.attempt.Listing {
 		return errChanged
 	}
-	if s.source.Stamp() == s.attempt.Stamp {
+	if s.source.Stamp() == s.attempt.Stamp && s.source.TimesTell() {
 		return nil
 	}
+	if err := compare(); err != nil {
+		return err
+	}
+	s.attempt.note(s.source)
+	return s.journal.save(s.attempt)
+}
+
+// reread encodes again the rows that the journal has, which must match it, and
+// with all set the others too.
+func (s *send) reread(ctx context.Context, e *encoder, all bool) error {
 	s.Progress.Phase("comparing the source with what was sent", e.g.ContentBytes)
 	for stripe := range e.g.Stripes() {
 		rows, _, err := e.notedRows(stripe)
 		for row := 0; row < e.g.RowsIn(stripe) && err == nil; row++ {
-			if rows.Has(row) {
+			if all || rows.Has(row) {
 				_, err = e.encode(ctx, stripe, row, nil)
 			}
 			s.Progress.Advance(e.g.ContentBytes / int64(e.g.Rows()))
@@ -125,26 +147,33 @@ func (s *send) matchSource(ctx context.Context, e *encoder) error {
 			return err
 		}
 	}
-	s.attempt.Stamp = s.source.Stamp()
-	return s.journal.save(s.attempt)
+	return nil
 }
 
 // checkSource makes sure, before the seal, that all pieces come from one state
 // of the source.
 func (s *send) checkSource(ctx context.Context, e *encoder) error {
 	const rereads = 2
+	compare := func() error { return s.reread(ctx, e, false) }
 	for read := 0; ; read++ {
-		same, err := s.source.Unchanged(ctx)
-		if same || err != nil {
+		switch same, err := s.source.Unchanged(ctx); {
+		case err != nil:
 			return err
-		} else if read == rereads {
+		case same && read == 0 && !s.source.TimesTell():
+			return compare()
+		case same:
+			return nil
+		case read == rereads:
 			return errChanged
 		}
 		if err := s.scan(ctx, nil); err != nil {
 			return err
 		}
+		if err := s.checkDrives(true); err != nil {
+			return err
+		}
 		e.contents = s.source
-		if err := s.matchSource(ctx, e); err != nil {
+		if err := s.matchSource(compare); err != nil {
 			return err
 		}
 	}

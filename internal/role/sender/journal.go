@@ -17,16 +17,37 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/signed"
 	"baton/internal/mech/disk"
+	"baton/internal/mech/source"
 )
 
-const journalVersion = 1
+// journalVersion adds the fields of an attempt that may be left out to version 1.
+const journalVersion = 2
 
-// An attempt is what a killed send must know to go on under the same offer.
+// An attempt is what a killed send must know to go on under the same offer, and
+// a repeated one to know that it is done.
 type attempt struct {
 	Version int
 	Offer   signed.Message
 	Listing digest.Hash // of the encoded listing
 	Stamp   digest.Hash // of the source, when the journal's hashes were last known to match it
+
+	Mounts    [][]byte `cbor:",omitempty"` // the source's mount points, which need not be UTF-8
+	HandedOff bool     `cbor:",omitempty"`
+}
+
+func (a *attempt) mountPoints() (folders []string) {
+	for _, folder := range a.Mounts {
+		folders = append(folders, string(folder))
+	}
+	return folders
+}
+
+// note keeps the state of a source that is known to give the attempt's bytes.
+func (a *attempt) note(s *source.Source) {
+	a.Stamp, a.Mounts = s.Stamp(), nil
+	for _, folder := range s.MountPoints() {
+		a.Mounts = append(a.Mounts, []byte(folder))
+	}
 }
 
 // A journal is the resume state of one send: its attempt, the piece hashes of
@@ -74,8 +95,14 @@ func (j *journal) closeFiles() {
 	}
 }
 
-// remove deletes the journal of a send that has ended. The attempt is gone for
-// good first: without its hashes it would pass for one that has sent nothing.
+// finish notes that a was handed off. Its rows and relays go only after that.
+func (j *journal) finish(a *attempt) error {
+	a.HandedOff = true
+	return j.begin(a)
+}
+
+// remove deletes the journal of a send that has failed for good. The attempt is gone
+// first: without its hashes it would pass for one that has sent nothing.
 func (j *journal) remove() error {
 	j.closeFiles()
 	if err := j.disk.FS().Remove(j.attemptFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -98,8 +125,8 @@ func (j *journal) load() (*attempt, error) {
 		return nil, fault.Local.Wrap(err)
 	}
 	a, err := codec.Decode[attempt](data)
-	if err == nil && a.Version != journalVersion {
-		err = fmt.Errorf("format %d, where this program reads format %d", a.Version, journalVersion)
+	if err == nil && (a.Version < 1 || a.Version > journalVersion) {
+		err = fmt.Errorf("format %d, where this program reads up to format %d", a.Version, journalVersion)
 	}
 	if err != nil {
 		return nil, fault.WithHint(fault.Local.Errorf("%s: %w", j.attemptFile(), err), "delete that file to start the send anew")
@@ -114,6 +141,10 @@ func (j *journal) begin(a *attempt) error {
 		return err
 	}
 	j.id = a.id()
+	return j.forgetRows()
+}
+
+func (j *journal) forgetRows() error {
 	return fault.Local.Wrap(errors.Join(j.hashes.Truncate(0), j.relays.Truncate(0)))
 }
 

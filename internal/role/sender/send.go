@@ -12,13 +12,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -36,7 +36,7 @@ import (
 )
 
 // Options describe one send. A send with the same options resumes one that was
-// cut short.
+// cut short, and reports one that is still in custody.
 type Options struct {
 	Home     *home.Home
 	Client   *transport.Client
@@ -46,13 +46,20 @@ type Options struct {
 	Path        string
 	Title, Note string
 	Exclude     []string
+	Links       source.Links
 	To          []identity.ID
 	Copies      int
 	Expires     time.Duration // from the handoff; 0 is never
 	Keep        time.Duration // after the last recipient signs
+	// KeepByDefault says that the user left Keep to the program.
+	KeepByDefault bool
+	// Again makes a new delivery, though an earlier one is still in custody.
+	Again bool
 
 	// Plan cuts the package into pieces. Nil is [geometry.Plan].
 	Plan func(listingBytes, contentBytes int64) (geometry.Geometry, error)
+
+	firstVersion bool // it may finish an attempt, and begins none
 }
 
 // A Result names a delivery that was handed off.
@@ -61,6 +68,7 @@ type Result struct {
 	Root     digest.Hash
 	Bytes    int64
 	Copies   int
+	Repeated bool // an earlier run handed it off, and this one asked no holder
 }
 
 // A send is one run of [Send].
@@ -85,7 +93,17 @@ func Send(ctx context.Context, opts Options) (Result, error) {
 	if err := opts.normalize(); err != nil {
 		return Result{}, err
 	}
-	dir, err := opts.Home.WorkDir("send", opts.workKey())
+	then := opts.asFirstVersion()
+	if _, err := os.Stat(opts.Home.WorkPath(workKind, then.workKey())); err == nil {
+		if result, err := sendWith(ctx, then); !errors.Is(err, errStartAnew) {
+			return result, err
+		}
+	}
+	return sendWith(ctx, opts)
+}
+
+func sendWith(ctx context.Context, opts Options) (Result, error) {
+	dir, err := opts.Home.WorkDir(workKind, opts.workKey())
 	if err != nil {
 		return Result{}, err
 	}
@@ -99,7 +117,10 @@ func Send(ctx context.Context, opts Options) (Result, error) {
 		return Result{}, err
 	}
 	result, err := s.run(ctx)
-	if err == nil || s.attempt == nil {
+	switch {
+	case err == nil && !result.Repeated:
+		err = s.journal.finish(s.attempt)
+	case errors.Is(err, errStartAnew) || s.attempt == nil:
 		err = errors.Join(err, s.journal.remove())
 	}
 	return result, err
@@ -118,19 +139,15 @@ func (o *Options) normalize() (err error) {
 	if o.Path == "" {
 		return fault.Usage.Errorf("the path to send is empty")
 	}
+	if err := o.Links.Check(); err != nil {
+		return err
+	}
 	o.Log = cmp.Or(o.Log, slog.Default())
 	if o.Plan == nil {
 		o.Plan = geometry.Plan
 	}
 	o.Path, err = filepath.Abs(o.Path)
 	return fault.Local.Wrap(err)
-}
-
-// workKey is the same for two commands that ask for the same delivery.
-func (o *Options) workKey() string {
-	to := slices.SortedFunc(slices.Values(o.To), identity.Compare)
-	return digest.Sum("send", []byte(o.Path), codec.Encode(to),
-		digest.Number(o.Copies), digest.Number(o.Expires), digest.Number(o.Keep)).String()[:32]
 }
 
 // run fetches the roster and the recipients' keys beside the scan and the offer.
@@ -167,7 +184,7 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 			return result, err
 		}
 	}
-	for {
+	for !s.firstVersion {
 		if err := s.offer(); err != nil {
 			return Result{}, err
 		}
@@ -176,6 +193,7 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 			return result, err
 		}
 	}
+	return Result{}, errStartAnew
 }
 
 func (s *send) fetchPeers(ctx context.Context) error {
@@ -207,7 +225,7 @@ func (s *send) updateRoster(ctx context.Context) error {
 // scan reads the source's listing, in place of any earlier one.
 func (s *send) scan(ctx context.Context, warn func(string)) error {
 	found, err := source.Scan(ctx, s.Path, source.Options{
-		Title: s.Title, Note: s.Note, Exclude: s.Exclude, Warn: warn,
+		Title: s.Title, Note: s.Note, Exclude: s.Exclude, Links: s.Links, Warn: warn,
 		Found: func(int) { s.Progress.Advance(0) },
 	})
 	if err != nil {

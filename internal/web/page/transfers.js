@@ -47,6 +47,7 @@ function summary(t) {
   }
   if (t.state === "cancelled") return "This delivery was cancelled. To send these files after all, make a new one.";
   if (t.state !== "done") return parts(amount, "Resuming keeps what was done");
+  if (t.outcome.repeated) return `The same ${size(t.outcome.bytes)} are already in custody for the same people. It is safe to go offline.`;
   if (t.sending) return `Handed off ${size(t.outcome.bytes)}. It is safe to go offline.`;
   return `Verified ${size(t.outcome.bytes)}. ${t.outcome.partial ? "That is only a part, so you have not signed for it." : "Your receipt is on record."}`;
 }

@@ -1,0 +1,27 @@
+package studio
+
+import (
+	"path/filepath"
+	"testing"
+
+	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/treetest"
+)
+
+func TestLinksOutOfThePackageNeedAChoice(t *testing.T) {
+	s := newScene(t)
+	links := treetest.Files{"clip.mov": treetest.Link("../media/clip.mov"), "day1": treetest.Link("../media/day1"), "first": treetest.Link("day1/a")}
+	reel := s.folder(links)
+	treetest.Write(t, filepath.Dir(reel), treetest.Files{"media/clip.mov": "clip", "media/day1/a": "frame"})
+	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob"), 5, "clip.mov", "day1", "--follow-links", "--keep-links")
+	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob", "--follow-links", "--keep-links"), 2)
+	s.wantNothingSent()
+	for flag, want := range map[string]treetest.Files{
+		"--keep-links":   links,
+		"--follow-links": {"clip.mov": "clip", "day1": treetest.Folder, "day1/a": "frame", "first": links["first"]},
+	} {
+		out := t.TempDir()
+		s.run(s.bob, line("receive", s.send(reel, flag).Delivery, "--out", out))
+		treetest.Expect(t, filepath.Join(out, "reel"), want)
+	}
+}

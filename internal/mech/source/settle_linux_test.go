@@ -1,0 +1,40 @@
+package source_test
+
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"baton/internal/lab/treetest"
+)
+
+// A writer that never rests makes its page dirty again right after each sync.
+func TestABusyMappedWriterIsNoticed(t *testing.T) {
+	path := filepath.Join(film(t, treetest.Files{"a": "frame"}), "a")
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	mapped, err := syscall.Mmap(int(file.Fd()), 0, 5, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	must(t, err)
+	must(t, file.Close())
+	defer func() { must(t, syscall.Munmap(mapped)) }()
+	for range 10 {
+		var scanned atomic.Bool
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			for last := false; !last; time.Sleep(time.Microsecond) {
+				last = scanned.Load()
+				mapped[0]++
+			}
+		}()
+		s, _ := scan(t, path)
+		scanned.Store(true)
+		<-done
+		if same, err := s.Unchanged(t.Context()); same && s.TimesTell() || err != nil {
+			t.Fatalf("Unchanged = %v, %v", same, err)
+		}
+	}
+}
