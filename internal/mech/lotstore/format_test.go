@@ -42,6 +42,10 @@ func TestALotFileOfANewerFormatIsKeptAndNotSignedFor(t *testing.T) {
 	disk.Edit(name, func([]byte) []byte { data[11] = 2; return data })
 	s := open(t, w, disk, 1<<30)
 	lots := signedLots(t, s, d)
+	s.Shelf(d.ID).Learn(d.Admitted)
+	if _, err := heal(d, s.Shelf(d.ID).Lot(1), true); err == nil {
+		t.Error("it was taken for damage, and overwritten")
+	}
 	s.Close()
 	if _, err := disk.Size(strings.TrimSuffix(name, "lot") + "bad"); err != nil || lots.Len() != 0 {
 		t.Fatalf("it signs for %v, and the file: %v", lots, err)
