@@ -1,0 +1,75 @@
+package share
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"baton/internal/core/geometry"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+)
+
+// A Crowd is what a relay needs to know of the others to tell its even share.
+type Crowd struct {
+	Volunteers int
+	MedianRoom int64 // a median, so that no few volunteers can move it
+}
+
+// CrowdOf counts the volunteers on r that can take lots.
+func CrowdOf(r *roster.Roster) Crowd {
+	rooms := map[string]int64{}
+	relays := r.Relays()
+	for i := range relays {
+		if relays[i].Counts() {
+			rooms[relays[i].Volunteer] += placement.Room(&relays[i])
+		}
+	}
+	if len(rooms) == 0 {
+		return Crowd{}
+	}
+	return Crowd{len(rooms), slices.Sorted(maps.Values(rooms))[(len(rooms)-1)/2]}
+}
+
+// An Offer is what a delivery was admitted for.
+type Offer struct {
+	Sender   Account
+	Quota    int64 // the invite's; 0 is no limit
+	Geometry geometry.Geometry
+	Copies   int
+}
+
+const (
+	// A relay takes this many even shares of the network's copies, since others may
+	// be full, down or out of the sender's reach.
+	networkSlack = 3
+	// An upload uses only some relays. Each takes this many even shares of those.
+	poolSlack = 2
+)
+
+// evenShare returns the part of all copies that falls to a relay with that much
+// room, if they are spread over at most among volunteers.
+func (c Crowd) evenShare(room int64, among int) float64 {
+	weight := max(1, float64(room)/float64(max(c.MedianRoom, 1)))
+	return weight / float64(max(1, min(c.Volunteers, among)))
+}
+
+// MostLots returns how many lots of o a relay with that much room takes from the
+// sender. Repair is not bound by it.
+func (c Crowd) MostLots(o Offer, room int64) int {
+	g := o.Geometry
+	part := max(networkSlack*c.evenShare(room, math.MaxInt), poolSlack*c.evenShare(room, placement.HandoffSpread(g, o.Copies)))
+	return max(g.Parity, int(math.Ceil(min(1, part*float64(o.Copies))*float64(g.Lots()))))
+}
+
+// mostBytes returns how much o's invite may have on a relay, over all its offers.
+func (c Crowd) mostBytes(o Offer, room int64) float64 {
+	if o.Quota == 0 {
+		return math.Inf(1)
+	}
+	g := o.Geometry
+	// Padding and a file's header can be most of a small package.
+	const leastBytes = 1 << 30
+	ofQuota := networkSlack * c.evenShare(room, math.MaxInt) * float64(o.Quota) * float64(o.Copies)
+	return leastBytes + max(ofQuota, float64(c.MostLots(o, room))*float64(g.LotBytes(g.Lots()-1)))
+}

@@ -1,0 +1,205 @@
+package share
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+)
+
+const (
+	// MaxMends bounds the mends that are queued or running. They fit in repair's part of the slots.
+	MaxMends = MaxFillingLots / repairPart
+	// This many mends run at once, and one more for each volunteer that has none running.
+	running = 16
+
+	// A relay takes on a quarter of its capacity in mends at once, and as much
+	// again each hour, so that a partition can't fill every disk before it heals.
+	budgetPart  = 4
+	leastBudget = 2 << 30 // more than the largest lot
+
+	// A volunteer's orders may waste this much at once, and as much again each hour.
+	wasteAllowed = 1 << 30
+	// leastWaste stands for the lookup and the audits that show an order to be needless.
+	leastWaste = 4 << 20
+)
+
+// A Mend is an order that a relay has taken.
+type Mend struct {
+	By         Account
+	Bytes      int64 // of the lot
+	Fetch      int64 // to download: for a rebuild, a whole stripe
+	Endangered bool  // on the orderer's word, so it gains nothing over other volunteers' orders
+
+	due     time.Time // by when it ends, if its sources keep the link half busy
+	started time.Time
+}
+
+// An Outcome is how a mend ended.
+type Outcome struct {
+	Stored bool  // the relay has signed for the lot
+	Read   int64 // bytes that it downloaded
+}
+
+// Orders is a relay's queue of mends. A mend that stores a lot is charged to the
+// relay's hourly budget, of which each volunteer gets a share. One that doesn't is
+// charged to its orderer alone.
+type Orders struct {
+	link   int64 // bytes a second
+	hour   time.Duration
+	budget int64
+	now    time.Time
+
+	volunteers map[Account]*orderer
+	turns      []*orderer // the next to start a mend comes first
+	spent      int64      // of the budget
+	reserved   int64      // by the mends that have not ended
+	mends      int
+	running    int
+}
+
+type orderer struct {
+	account                 Account
+	mends                   []*Mend // oldest first
+	running                 int
+	spent, reserved, wasted int64
+}
+
+// NewOrders returns the empty queue of a relay that downloads link bytes a second.
+// hour is shorter in a network whose timers are scaled.
+func NewOrders(capacity, link int64, hour time.Duration) *Orders {
+	link = placement.Uplink(&roster.Relay{Uplink: link})
+	return &Orders{link: link, hour: hour, budget: max(capacity/budgetPart, leastBudget), volunteers: map[Account]*orderer{}}
+}
+
+// Len returns the mends that are queued or running.
+func (o *Orders) Len() int { return o.mends }
+
+// Take queues m, or reports that the relay is too busy for it. free is the relay's
+// space. Each mend that is taken must be given to [Orders.End].
+func (o *Orders) Take(m *Mend, free int64, now time.Time) bool {
+	o.advance(now)
+	v := o.volunteers[m.By]
+	if v == nil {
+		v = &orderer{account: m.By}
+	}
+	idle, ahead := len(v.mends) == 0, o.ahead(v, m)
+	switch {
+	case v.wasted+leastWaste > wasteAllowed, v.inArrears() && !idle:
+		return false
+	case !fits(MaxMends, int64(o.mends), int64(len(v.mends)), 1), !fits(o.budget, o.spent, v.spent, m.Bytes):
+		return false
+	case !idle && !fits(free+o.reserved, o.reserved, v.reserved, m.Bytes):
+		return false
+	case placement.Busy(ahead, o.link, m.Endangered) && !(idle && m.Endangered):
+		return false
+	}
+	const patience = 2
+	m.due = now.Add(time.Minute + patience*o.TimeFor(ahead+m.Bytes))
+	if o.volunteers[m.By] == nil {
+		o.volunteers[m.By], o.turns = v, slices.Insert(o.turns, 0, v)
+	}
+	v.mends, o.mends = append(v.mends, m), o.mends+1
+	v.spent, o.spent = v.spent+m.Bytes, o.spent+m.Bytes
+	v.reserved, o.reserved = v.reserved+m.Bytes, o.reserved+m.Bytes
+	return true
+}
+
+func (v *orderer) inArrears() bool { return v.wasted > wasteAllowed/2 }
+
+// TimeFor returns how long the relay's link takes for that many bytes.
+func (o *Orders) TimeFor(bytes int64) time.Duration {
+	return time.Duration(float64(bytes) / float64(o.link) * float64(time.Second))
+}
+
+// ahead returns what the link must move before m ends, other than m. Volunteers
+// take turns, so another's queue counts for no more than v's own. Nor does it count
+// if it stands still, or its orders come to nothing.
+func (o *Orders) ahead(v *orderer, m *Mend) (bytes int64) {
+	bytes = v.queued()
+	most := bytes + m.Fetch
+	for _, other := range o.turns {
+		if other != v && !other.inArrears() && len(other.mends) > 0 && o.now.Before(other.mends[0].due) {
+			bytes += min(other.queued(), most)
+		}
+	}
+	return bytes
+}
+
+func (v *orderer) queued() (bytes int64) {
+	for _, m := range v.mends {
+		bytes += m.Fetch
+	}
+	return bytes
+}
+
+// Start returns the mend whose turn it is, or nil if none may start.
+func (o *Orders) Start(now time.Time) *Mend {
+	at := -1
+	for i, v := range o.turns {
+		if v.running < len(v.mends) && (v.running == 0 || o.running < running) && (at < 0 || v.running < o.turns[at].running) {
+			at = i
+		}
+	}
+	if at < 0 {
+		return nil
+	}
+	v := o.turns[at]
+	var next *Mend
+	for _, m := range v.mends {
+		if m.started.IsZero() && (next == nil || m.Endangered && !next.Endangered) {
+			next = m
+		}
+	}
+	next.started, v.running, o.running = now, v.running+1, o.running+1
+	o.turns = append(slices.Delete(o.turns, at, at+1), v)
+	return next
+}
+
+// End takes m off the queue. If it stored nothing, the budget gets its bytes back,
+// and the orderer pays for what was read, or for the time that it held the link.
+func (o *Orders) End(m *Mend, outcome Outcome, now time.Time) {
+	o.advance(now)
+	v := o.volunteers[m.By]
+	v.mends, o.mends = slices.DeleteFunc(v.mends, func(other *Mend) bool { return other == m }), o.mends-1
+	v.reserved, o.reserved = v.reserved-m.Bytes, o.reserved-m.Bytes
+	if !outcome.Stored {
+		refund := min(m.Bytes, v.spent)
+		v.spent, o.spent = v.spent-refund, o.spent-refund
+	}
+	if m.started.IsZero() {
+		return
+	}
+	v.running, o.running = v.running-1, o.running-1
+	if !outcome.Stored {
+		held := int64(min(float64(m.Bytes), now.Sub(m.started).Seconds()*float64(o.link)))
+		v.wasted = min(wasteAllowed, v.wasted+max(leastWaste, held, outcome.Read))
+	}
+}
+
+// advance forgives what the time since the last call allows. The budget comes back
+// to all that have spent some in equal parts, so the modest have theirs first.
+func (o *Orders) advance(now time.Time) {
+	hours := float64(now.Sub(o.now)) / float64(o.hour)
+	if hours <= 0 {
+		return
+	}
+	o.now, hours = now, min(hours, 1)
+	spenders := slices.DeleteFunc(slices.Clone(o.turns), func(v *orderer) bool { return v.spent == 0 })
+	slices.SortStableFunc(spenders, func(a, b *orderer) int { return cmp.Compare(a.spent, b.spent) })
+	refill := int64(hours * float64(o.budget))
+	for i, v := range spenders {
+		part := min(v.spent, refill/int64(len(spenders)-i))
+		v.spent, o.spent, refill = v.spent-part, o.spent-part, refill-part
+	}
+	o.turns = slices.DeleteFunc(o.turns, func(v *orderer) bool {
+		v.wasted = max(0, v.wasted-int64(hours*wasteAllowed))
+		settled := len(v.mends) == 0 && v.spent == 0 && v.wasted == 0
+		if settled {
+			delete(o.volunteers, v.account)
+		}
+		return settled
+	})
+}

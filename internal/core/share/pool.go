@@ -1,0 +1,105 @@
+// Package share charges what a relay has to whoever uses it: lots and space to
+// the sender's invite, and mends to the volunteer who orders them. Nobody gets more
+// than a share, and repair keeps a part that nobody else can take.
+//
+// Nothing here has a clock or does I/O, and nothing is safe for concurrent use.
+package share
+
+import (
+	"net/netip"
+
+	"baton/internal/core/identity"
+)
+
+// An Account is who is charged. Keys cost nothing, so none is an account by itself.
+type Account struct {
+	sender    identity.ID
+	volunteer string
+	address   netip.Prefix
+}
+
+// Sender returns the account of the invite that admitted a sender. Its offers and
+// their recipients share it.
+func Sender(id identity.ID) Account { return Account{sender: id} }
+
+// Volunteer returns the account that all of a volunteer's relays share.
+func Volunteer(name string) Account { return Account{volunteer: name} }
+
+// Address returns the account of callers that have shown nothing but where they are.
+func Address(source netip.Prefix) Account { return Account{address: source} }
+
+// smallShares is how many accounts, each at its limit, it takes to fill a pool's
+// last quarter.
+const smallShares = 32
+
+// A Pool is a resource that can't be taken back. Three quarters go to whoever comes
+// first, so a relay with one user serves it fully. The rest is for accounts that
+// hold next to nothing: one item, or a [smallShares]th of that quarter.
+type Pool struct {
+	size, used int64
+	held       map[Account]int64
+}
+
+// NewPool returns an unused pool.
+func NewPool(size int64) *Pool { return &Pool{size: size, held: map[Account]int64{}} }
+
+// Fits reports whether a may take cost more.
+func (p *Pool) Fits(a Account, cost int64) bool { return fits(p.size, p.used, p.held[a], cost) }
+
+func fits(size, used, held, cost int64) bool {
+	small := held == 0 || held+cost <= size/4/smallShares
+	return used+cost <= size-size/4 || small && used+cost <= size
+}
+
+// Add charges cost to a, whether or not it fits. A negative cost gives back.
+func (p *Pool) Add(a Account, cost int64) {
+	p.used += cost
+	if p.held[a] += cost; p.held[a] == 0 {
+		delete(p.held, a)
+	}
+}
+
+// Held returns what a is charged.
+func (p *Pool) Held(a Account) int64 { return p.held[a] }
+
+// Used returns what all are charged.
+func (p *Pool) Used() int64 { return p.used }
+
+// Size returns what there is.
+func (p *Pool) Size() int64 { return p.size }
+
+// repairPart is the part of a table, a link or a buffer that only repair may take.
+const repairPart = 8
+
+func forUsers(size int64) int64 { return size - size/repairPart }
+
+// A Split is a [Pool] of which a part may be kept for repair. Users take only from
+// the rest, and repair from all that is free.
+type Split struct{ users, repair *Pool }
+
+// NewSplit returns an unused resource, of which repair keeps an eighth.
+func NewSplit(size int64) *Split { return &Split{NewPool(forUsers(size)), NewPool(size)} }
+
+// NewWhole returns an unused resource that repair has no need of.
+func NewWhole(size int64) *Split { return &Split{NewPool(size), NewPool(size)} }
+
+// Fits reports whether a may take cost more.
+func (s *Split) Fits(a Account, forRepair bool, cost int64) bool {
+	if forRepair {
+		return fits(s.repair.size-s.users.used, s.repair.used, s.repair.held[a], cost)
+	}
+	// What repair holds beyond its own part is not there for users.
+	return fits(min(s.users.size, s.repair.size-s.repair.used), s.users.used, s.users.held[a], cost)
+}
+
+// Add charges cost to a, whether or not it fits. A negative cost gives back.
+func (s *Split) Add(a Account, forRepair bool, cost int64) {
+	if forRepair {
+		s.repair.Add(a, cost)
+	} else {
+		s.users.Add(a, cost)
+	}
+}
+
+// Held returns what a is charged.
+func (s *Split) Held(a Account) int64 { return s.users.held[a] + s.repair.held[a] }
