@@ -19,20 +19,17 @@ const Never = time.Duration(math.MaxInt64)
 // leastLapse keeps a proposal open over many round trips at any time scale.
 const leastLapse = time.Minute
 
-// lapse is the silence that ends an upload, an open proposal, or a download's overtime.
-func (s *Set) lapse() time.Duration { return max(s.net.Timers.Abandon, leastLapse) }
-
 // ReleaseVote returns the node's own vote to release, or nil.
 func (b Ballot) ReleaseVote() *signed.Message {
-	if it := b.Set.releaseOf(b.Node); it != nil {
+	if it := b.ownRelease(); it != nil {
 		return &it.Statement
 	}
 	return nil
 }
 
-func (s *Set) releaseOf(node identity.ID) *item {
-	for _, it := range s.slots {
-		if it.kind() == kindRelease && it.author == node {
+func (b Ballot) ownRelease() *item {
+	for _, it := range b.Set.slots {
+		if it.kind() == kindRelease && it.author == b.Node {
 			return it
 		}
 	}
@@ -42,16 +39,15 @@ func (s *Set) releaseOf(node identity.ID) *item {
 // Late reports whether the node voted to release before it knew of a promise
 // among entries. Its having stored them then proves nothing to their sender.
 func (b Ballot) Late(entries []Entry) bool {
-	own := b.Set.releaseOf(b.Node)
+	own := b.ownRelease()
 	return own != nil && slices.ContainsFunc(entries, func(e Entry) bool {
+		kind := e.Statement.Kind
+		if kind != kindCertificate && kind != kindRecipients && kind != kindTerms {
+			return false
+		}
 		it, err := parse(e)
-		return err == nil && it.promises() && (it.seq > own.body.(statement.ReleaseVote).Seen || slices.Contains(b.Overdue, it.hash))
+		return err == nil && it.seq > own.body.(statement.ReleaseVote).Seen
 	})
-}
-
-// promises reports whether it may oblige the relays to keep the data longer.
-func (it *item) promises() bool {
-	return it.kind() == kindCertificate || it.kind() == kindRecipients || it.kind() == kindTerms || it.kind() == kindAmendment
 }
 
 // Due returns the vote that the node may sign at now to release the delivery.
@@ -74,14 +70,18 @@ func (b Ballot) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
 // Release returns b with the node's vote to release, signed by its key, if it
 // has voted before or may at now.
 func (b Ballot) Release(key *identity.Key, now time.Duration) (_ Ballot, voted bool) {
-	if b.Set.releaseOf(b.Node) != nil {
+	if b.ownRelease() != nil {
 		return b, true
 	}
 	vote, due := b.Due(now)
 	if !due {
 		return b, false
 	}
-	return b.Lapse(now).Merge(b.Set.own(signed.Sign(key, b.Set.net.ID, vote)), now), true
+	own, err := Restore(b.Set.net, b.Set.id, []Entry{{Statement: signed.Sign(key, b.Set.net.ID, vote)}})
+	if err != nil {
+		panic(err) // Due gives only votes within the format's limits
+	}
+	return b.Lapse(now).Merge(own, now), true
 }
 
 // Wake returns the earliest time at which [Ballot.Due] may hold with no
@@ -101,7 +101,7 @@ func (b Ballot) Lapse(now time.Duration) Ballot {
 }
 
 func (b Ballot) lapsesAt(p Proposal) time.Duration {
-	return after(p.Since, b.Set.lapse())
+	return after(p.Since, max(b.Set.net.Timers.Abandon, leastLapse))
 }
 
 func (b Ballot) deadline() (time.Duration, statement.Reason) {
@@ -109,8 +109,8 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 	if actual == nil {
 		return Never, ""
 	}
-	if actual.Cancelled {
-		return 0, actual.reason(statement.Cancelled)
+	if actual.State == Cancelled {
+		return 0, statement.Cancelled
 	}
 	// An open revocation is left out: only what promises more holds back a release.
 	known := slices.DeleteFunc(b.known(), func(it *item) bool { return it.kind() == kindRevoke && !b.Set.holds(it) })
@@ -123,21 +123,37 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 		}
 		return after(b.Heard, b.Set.net.Timers.Abandon), statement.Abandoned
 	}
+	expires, keep := b.longestTerms(actual, known)
+	expiry := Never
+	if expires > 0 {
+		expiry = after(b.Handoff, expires)
+	}
 	slices.SortFunc(known, compareItems)
-	keep, hoped := b.longestKeep(actual, known), b.Set.fold(known)
-	expiry := min(b.expiry(actual, known), b.excusedExpiry(actual, known, keep))
-	if at := after(b.Settled, keep); at <= expiry && actual.releasable() && hoped.releasable() {
+	expiry = min(expiry, b.excusedExpiry(actual, known, keep))
+	if at := after(b.Settled, keep); at <= expiry && actual.allSigned() && b.Set.fold(known).allSigned() {
 		return at, statement.Delivered
 	}
-	return expiry, hoped.reason(statement.Expired)
+	return expiry, statement.Expired
 }
 
-// reason returns why r is released. Delivered outranks all else.
-func (r *Record) reason(otherwise statement.Reason) statement.Reason {
-	if r.State == Delivered {
-		return statement.Delivered
+// longestTerms returns the most that the terms in effect, or open ones that
+// could replace them, promise.
+func (b Ballot) longestTerms(actual *Record, known []*item) (expires, keep time.Duration) {
+	expires, keep = actual.Expires, actual.Keep
+	var current *item
+	for _, it := range known { // those in effect come first, in order
+		terms, ok := it.body.(statement.Terms)
+		switch {
+		case !ok:
+		case b.Set.holds(it):
+			current = it
+		case current == nil || compareItems(it, current) > 0:
+			if keep = max(keep, terms.Keep); expires > 0 && (terms.Expires == 0 || terms.Expires > expires) {
+				expires = terms.Expires
+			}
+		}
 	}
-	return otherwise
+	return expires, keep
 }
 
 func after(start, wait time.Duration) time.Duration { return start + min(wait, Never-start) }

@@ -68,6 +68,9 @@ type Priority int
 const (
 	Handoff    Priority = iota // holders filling a new lot
 	Repair                     // a lot that is short
-	Receiving                  // a recipient
-	Endangered                 // a lot close to loss, or one that holds up a roll call
+	Receiving                  // a recipient, or a sender that waits for a replacement
+	Endangered                 // a lot close to loss
 )
+
+// Repairs reports whether work of priority p may use what a relay keeps for repair.
+func (p Priority) Repairs() bool { return p == Repair || p == Endangered }

@@ -206,11 +206,8 @@ func (d *Disk) Remove(name string) error {
 	return d.do(Remove, name, func(*inode) { delete(d.names, name) })
 }
 
-// SyncAfter implements [lotstore.FS].
-func (d *Disk) SyncAfter(change func() error) error {
-	if err := change(); err != nil {
-		return err
-	}
+// SyncDir implements [lotstore.FS].
+func (d *Disk) SyncDir() error {
 	return d.do(SyncDir, "", func(*inode) { d.durable = maps.Clone(d.names) })
 }
 
@@ -221,12 +218,6 @@ type file struct {
 }
 
 func (f file) Close() error { return nil }
-
-func (f file) Truncate(size int64) error {
-	return f.disk.do(Write, f.name, func(*inode) {
-		f.node.data = append(f.node.data, make([]byte, max(0, int(size)-len(f.node.data)))...)[:size]
-	})
-}
 
 func (f file) Sync() error {
 	return f.disk.do(Sync, f.name, func(*inode) { f.node.synced = bytes.Clone(f.node.data) })

@@ -64,8 +64,14 @@ type Delivery struct {
 
 // NewDelivery returns a delivery of random pieces with true parity.
 func (w *World) NewDelivery(g geometry.Geometry, copies int) *Delivery {
-	d := &Delivery{Key: w.NewKey(), Pieces: make([][][]byte, g.Lots()), world: w}
-	grant := statement.Grant{Offer: signed.Sign(d.Key, w.Network.ID, statement.Offer{Geometry: g, Copies: copies})}
+	return w.NewDeliveryFrom(w.NewKey(), statement.Offer{Geometry: g, Copies: copies})
+}
+
+// NewDeliveryFrom is [World.NewDelivery] for a given sender and offer.
+func (w *World) NewDeliveryFrom(sender *identity.Key, offer statement.Offer) *Delivery {
+	g := offer.Geometry
+	d := &Delivery{Key: sender, Pieces: make([][][]byte, g.Lots()), world: w}
+	grant := statement.Grant{Offer: signed.Sign(d.Key, w.Network.ID, offer)}
 	grant.Votes = append(grant.Votes, signed.Sign(w.RecordKey, w.Network.ID, statement.Vote{Delivery: grant.ID(), For: digest.Hash(grant.ID())}))
 	var err error
 	if d.Admitted, err = grant.Open(w.Network); err != nil {

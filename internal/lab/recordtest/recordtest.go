@@ -4,7 +4,6 @@ package recordtest
 
 import (
 	"fmt"
-	"time"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
@@ -85,7 +84,6 @@ type Delivery struct {
 	*World
 	Sender      *Member
 	Offer       signed.Message
-	Format      statement.Format
 	ID          delivery.ID
 	Geometry    geometry.Geometry
 	LotRoots    []digest.Hash
@@ -106,7 +104,7 @@ func (w *World) Offer(sender *Member, contentBytes int64, base statement.Offer) 
 		panic(err)
 	}
 	base.Geometry, base.Copies, base.Member = g, 3, sender.Membership
-	d := &Delivery{World: w, Sender: sender, Offer: signed.Sign(sender.Key, w.Net.ID, base), Format: base.Format, Geometry: g}
+	d := &Delivery{World: w, Sender: sender, Offer: signed.Sign(sender.Key, w.Net.ID, base), Geometry: g}
 	d.ID = delivery.ID(d.Offer.Hash())
 	for lot := range g.Lots() {
 		d.LotRoots = append(d.LotRoots, digest.Sum("test lot", d.ID[:], digest.Number(lot)))
@@ -136,29 +134,20 @@ func (d *Delivery) Attachment(hash digest.Hash) []byte {
 
 func (d *Delivery) next() int { d.Seq++; return d.Seq }
 
-// Handoff names recipients, seals, and certifies a roll call of relays.
-func (d *Delivery) Handoff(relays []*Member, recipients ...*Member) []signed.Message {
-	return append(d.NameAll(recipients...), d.Seal(), d.Certify(d.RollCall(relays)))
-}
-
-// NameAll returns a naming for each of recipients.
-func (d *Delivery) NameAll(recipients ...*Member) (namings []signed.Message) {
-	for _, r := range recipients {
-		namings = append(namings, d.Name(r))
-	}
-	return namings
-}
-
-// Name names r, with stand-ins of the true size for its wrapped keys.
-func (d *Delivery) Name(r *Member) signed.Message {
+// Name names recipients, with stand-ins of the true size for their wrapped keys.
+func (d *Delivery) Name(recipients ...*Member) signed.Message {
 	const wrappedBytes = 1168
-	wrapped := func(which string) digest.Hash {
-		return d.Attach(fmt.Appendf(nil, "%-*s", wrappedBytes, which+" key for "+r.Name))
+	body := statement.Recipients{Delivery: d.ID, Seq: d.next()}
+	for _, r := range recipients {
+		wrapped := func(which string) digest.Hash {
+			return d.Attach(fmt.Appendf(nil, "%-*s", wrappedBytes, which+" key for "+r.Name))
+		}
+		body.Named = append(body.Named, statement.Recipient{
+			ID: r.ID(), Ticket: d.Sign(d.Sender.Key, statement.Ticket{Delivery: d.ID, Recipient: r.ID()}).Signature,
+			PackageKey: wrapped("package"), ListingKey: wrapped("listing"),
+		})
 	}
-	return d.Sign(d.Sender.Key, statement.Recipients{Delivery: d.ID, Seq: d.next(), Named: []statement.Recipient{{
-		ID: r.ID(), Ticket: d.Sign(d.Sender.Key, statement.Ticket{Delivery: d.ID, Recipient: r.ID()}).Signature,
-		PackageKey: wrapped("package"), ListingKey: wrapped("listing"),
-	}}})
+	return d.Sign(d.Sender.Key, body)
 }
 
 // Seal seals the delivery.
@@ -192,13 +181,10 @@ func (d *Delivery) Revoke(r *Member) signed.Message {
 	return d.Sign(d.Sender.Key, statement.Revoke{Delivery: d.ID, Seq: d.next(), Revoked: []identity.ID{r.ID()}})
 }
 
-// Terms signs both terms as the delivery's format does, under the next number.
+// Terms signs terms, and fills in their delivery and number.
 func (d *Delivery) Terms(terms statement.Terms) signed.Message {
 	terms.Delivery, terms.Seq = d.ID, d.next()
-	if d.Format == statement.Format1 {
-		return d.Sign(d.Sender.Key, terms)
-	}
-	return d.Sign(d.Sender.Key, statement.Amendment{Delivery: d.ID, Seq: terms.Seq, Expires: &terms.Expires, Keep: &terms.Keep})
+	return d.Sign(d.Sender.Key, terms)
 }
 
 // Cancel cancels the delivery.
@@ -219,11 +205,6 @@ func (d *Delivery) Progress(r *Member, seq, step int) signed.Message {
 // Complete signs r's completion.
 func (d *Delivery) Complete(r *Member) signed.Message {
 	return d.Sign(r.Key, statement.Complete{Delivery: d.ID, Root: d.Root})
-}
-
-// Stamp signs the stamp of the ith record node on m.
-func (d *Delivery) Stamp(i int, m signed.Message, at time.Time) signed.Message {
-	return d.Sign(d.Nodes[i], statement.Stamp{Delivery: d.ID, For: m.Hash(), Time: at.UnixMilli()})
 }
 
 // Entries puts statements in effect, with the votes of the first nodes where needed.

@@ -17,13 +17,7 @@ import (
 // BenchmarkRoundTrip receives a package into the temporary folder, and then
 // reads it as a sender does. Run one shape at a time, with -benchtime=1x: the
 // peak memory is the whole process's.
-func BenchmarkRoundTrip(b *testing.B) { eachShape(b, false) }
-
-// BenchmarkResume also stops before the commit, and goes on as a rerun does.
-func BenchmarkResume(b *testing.B) { eachShape(b, true) }
-
-func eachShape(b *testing.B, resume bool) {
-	b.Helper()
+func BenchmarkRoundTrip(b *testing.B) {
 	for name, shape := range map[string]struct{ files, size, nameBytes int }{
 		"master":    {1, 4 << 30, 16},
 		"frames":    {320, 12_746_001, 16},
@@ -41,7 +35,7 @@ func eachShape(b *testing.B, resume bool) {
 				}
 			}
 			for b.Loop() {
-				roundTrip(b, l, resume)
+				roundTrip(b, l)
 			}
 			var used syscall.Rusage
 			must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &used))
@@ -50,7 +44,7 @@ func eachShape(b *testing.B, resume bool) {
 	}
 }
 
-func roundTrip(b *testing.B, l *listing.Listing, resume bool) {
+func roundTrip(b *testing.B, l *listing.Listing) {
 	b.Helper()
 	const piece, inFlight = 1 << 20, 16
 	buffers, total := make(chan []byte, inFlight), l.ContentBytes()
@@ -73,20 +67,11 @@ func roundTrip(b *testing.B, l *listing.Listing, resume bool) {
 		b.ReportMetric(time.Since(start).Seconds(), unit)
 		start = time.Now()
 	}
-	out := b.TempDir()
-	d, err := Open(b.Context(), out, l, Options{})
+	d, err := Open(b.Context(), b.TempDir(), l, Options{})
 	must(b, err)
 	lap("open-s")
 	eachPiece(d.WriteAt)
 	lap("write-s")
-	if resume {
-		must(b, d.Close())
-		d, err = Open(b.Context(), out, l, Options{})
-		must(b, err)
-		lap("reopen-s")
-		eachPiece(d.ReadAt)
-		lap("readback-s")
-	}
 	path, err := d.Commit(b.Context())
 	must(b, err)
 	must(b, d.Finish())

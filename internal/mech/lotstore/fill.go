@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
 	"baton/internal/core/signed"
+	"baton/internal/mech/buffer"
 )
 
 // A fill is what a lot keeps in memory until it is signed for.
@@ -26,7 +27,7 @@ type fill struct {
 	hashes  []digest.Hash   // the true ones, once a head is known
 
 	created, committing bool
-	touched             time.Time
+	reserved            time.Time
 	done                chan struct{}
 }
 
@@ -37,7 +38,7 @@ type pieceInfo struct {
 }
 
 func newFill(rows int) *fill {
-	return &fill{rows: rows, touched: time.Now(), done: make(chan struct{})}
+	return &fill{rows: rows, reserved: time.Now(), done: make(chan struct{})}
 }
 
 // Progress is how far a lot is filled.
@@ -141,7 +142,7 @@ func (l *Lot) take(p *Piece, info pieceInfo) (*fill, error) {
 	f.pieces[row] = info
 	f.taken.Add(row)
 	f.writing++
-	l.touch()
+	l.shelf.touched = time.Now()
 	return f, nil
 }
 
@@ -257,7 +258,10 @@ func (l *Lot) finish() {
 func (l *Lot) commit(h *header) {
 	s := l.shelf.store
 	s.commits <- struct{}{}
-	err := errors.Join(l.put(h.pages(), 0, true), l.closeWriter())
+	encoded := h.encode()
+	pages := buffer.New(buffer.RoundUp(len(encoded)))
+	copy(pages, encoded)
+	err := errors.Join(l.put(pages, 0, true), l.closeWriter())
 	if err == nil {
 		err = l.rename(signedFile)
 	}

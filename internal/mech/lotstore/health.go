@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"baton/internal/core/share"
 	"baton/internal/mech/buffer"
 )
 
@@ -53,7 +54,7 @@ func (s *Store) Free() int64 {
 }
 
 func (s *Store) free() int64 {
-	if s.usage.Signed+s.usage.Filling+s.usage.Damaged >= maxLots {
+	if s.usage.Signed+s.usage.Filling+s.usage.Damaged >= share.MaxLots {
 		return 0
 	}
 	return max(0, min(s.Capacity-s.usage.Bytes, s.health.diskFree-s.health.claimed))

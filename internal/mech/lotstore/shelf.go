@@ -1,7 +1,6 @@
 package lotstore
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -29,8 +28,9 @@ type Shelf struct {
 
 	admitted         *statement.Admitted // nil until a file was read
 	lots             map[int]*Lot
-	filling          int
-	touched          time.Time
+	bytes            int64         // of all its lots
+	filling, rows    int           // its unsigned lots, and their rows
+	touched          time.Time     // when it got its first lot, or its latest new piece
 	seq              uint64        // the version at which the signed lots last changed
 	dropped          uint64        // the version at which a lot last left
 	changed, pressed chan struct{} // closed at any change, and at a pressing one; nil while nobody waits
@@ -50,14 +50,6 @@ func (h *Shelf) Admitted() (*statement.Admitted, error) {
 		}
 	}
 	return nil, err
-}
-
-// Learn gives the shelf its checked grant, if no header has, and returns the one that it has.
-func (h *Shelf) Learn(a *statement.Admitted) *statement.Admitted {
-	h.store.mu.Lock()
-	defer h.store.mu.Unlock()
-	h.admitted = cmp.Or(h.admitted, a)
-	return h.admitted
 }
 
 func (h *Shelf) known() *statement.Admitted {
@@ -88,13 +80,6 @@ func (h *Shelf) all(states ...state) []*Lot {
 	lots := slices.DeleteFunc(slices.Collect(maps.Values(h.lots)), func(l *Lot) bool { return !slices.Contains(states, l.state) })
 	slices.SortFunc(lots, func(a, b *Lot) int { return a.Index() - b.Index() })
 	return lots
-}
-
-// Touch notes a sign of life from the sender, which keeps its lots reserved.
-func (h *Shelf) Touch() {
-	h.store.mu.Lock()
-	defer h.store.mu.Unlock()
-	h.touched = time.Now()
 }
 
 // SetRoots checks the sender's roots of a stripe, and gives them to the lots
@@ -158,7 +143,7 @@ func (h *Shelf) takeCensus() error {
 
 func (h *Shelf) lapse(since time.Time) {
 	for _, lot := range h.lots {
-		if lot.state == filling && !lot.fill.committing && lot.fill.touched.Before(since) {
+		if lot.state == filling && !lot.fill.committing && lot.fill.reserved.Before(since) {
 			lot.drop()
 		}
 	}

@@ -21,24 +21,20 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/mech/buffer"
 )
 
 // The errors that callers tell apart. Any other comes from the disk.
 var (
-	ErrFull    = errors.New("no space")
-	ErrBusy    = errors.New("too many lots are being filled")
+	ErrFull    = share.ErrFull
+	ErrBusy    = share.ErrBusy
 	ErrAbsent  = errors.New("not held here")
 	ErrDamaged = errors.New("damaged")
 )
 
 const (
-	// Each row of an unsigned lot keeps a hash, a signature and checksums in memory.
-	maxFillingRows = 1 << 17
-	maxFillingLots = 4096
-	// A stored lot takes about 250 bytes of memory, and a delivery its grant.
-	maxLots, maxDeliveries = 1 << 17, 1 << 13
 	// A grant is an offer, and a vote for each record node.
 	maxOfferBytes, maxVoteBytes = 2 << 10, 256
 	// Syncs that run side by side share the file system's journal commits.
@@ -82,8 +78,8 @@ type Usage struct {
 	Lost                     int   // signed lots found deleted or damaged since the start
 }
 
-// Open lists a store's files and opens only the partial ones, which are dropped
-// unless they are whole. It succeeds on a disk that is full or read-only.
+// Open lists a store's files and opens none. Lots that were not signed for are
+// dropped. It succeeds on a disk that is full or read-only.
 func Open(config Config) (*Store, error) {
 	s := &Store{
 		Config: config, commits: make(chan struct{}, maxCommits), version: 1,
@@ -93,15 +89,44 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the stored lots: %w", err)
 	}
-	s.adoptAll(names)
+	for _, text := range names {
+		if name, ok := parseName(text); ok {
+			s.adopt(name)
+		}
+	}
 	// A killed relay may have left a name that is not synced, and is about to sign for it.
 	if len(s.shelves) > 0 {
-		if err := s.FS.SyncAfter(func() error { return nil }); err != nil {
+		if err := s.FS.SyncDir(); err != nil {
 			s.health.trouble = err
 		}
 	}
 	s.measureDisk()
 	return s, nil
+}
+
+func (s *Store) adopt(name fileName) {
+	s.serial = max(s.serial, name.serial)
+	s.usage.Bytes += name.bytes
+	if name.kind == partialFile {
+		s.litter = append(s.litter, name)
+		return
+	}
+	shelf := s.shelfFor(name.delivery)
+	if other := shelf.lots[name.lot]; other != nil {
+		if other.name.serial > name.serial {
+			s.litter = append(s.litter, name)
+			return
+		}
+		s.litter = append(s.litter, other.name)
+		other.become(gone)
+	}
+	lot := &Lot{shelf: shelf, name: name, kind: name.kind}
+	shelf.lots[name.lot] = lot
+	if name.kind == signedFile {
+		lot.become(held)
+	} else {
+		lot.become(damaged)
+	}
 }
 
 // Close waits for the syncs and removals that have begun, and starts no more.
@@ -140,6 +165,22 @@ func (s *Store) Deliveries() []delivery.ID {
 	return slices.Collect(maps.Keys(s.shelves))
 }
 
+// Holdings returns what each delivery takes of the store. One whose grant has not
+// been read yet is charged to nobody.
+func (s *Store) Holdings() []share.Holding {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	holdings := make([]share.Holding, 0, len(s.shelves))
+	for id, shelf := range s.shelves {
+		h := share.Holding{Delivery: id, Bytes: shelf.bytes, Lots: len(shelf.lots), Filling: shelf.filling, Rows: shelf.rows}
+		if shelf.admitted != nil {
+			h.Sender = share.Sender(shelf.admitted.Sender)
+		}
+		holdings = append(holdings, h)
+	}
+	return holdings
+}
+
 // Shelf returns the lots of a delivery, or nil.
 func (s *Store) Shelf(id delivery.ID) *Shelf {
 	s.mu.Lock()
@@ -157,7 +198,7 @@ func (s *Store) shelfFor(id delivery.ID) *Shelf {
 }
 
 // Reserve sets space aside for a lot, or returns the one that is filling or
-// signed. A damaged copy stays until the new one is signed. The lot must be of the delivery.
+// signed. A damaged copy is dropped for it. The lot must be of the delivery.
 func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -169,7 +210,6 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 		a, old = shelf.admitted, shelf.lots[index]
 	}
 	if old != nil && old.state != damaged {
-		old.touch()
 		return old, nil
 	}
 	grantBytes := len(codec.Encode(a.Grant))
@@ -180,14 +220,20 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 	if err := s.admit(a.ID, size, rows); err != nil {
 		return nil, err
 	}
+	if old != nil {
+		old.drop()
+	}
 	shelf := s.shelfFor(a.ID)
-	shelf.admitted, shelf.touched = a, time.Now()
+	if shelf.admitted = a; len(shelf.lots) == 0 {
+		shelf.touched = time.Now()
+	}
 	s.serial++
 	s.usage.Bytes += size
 	s.health.claimed += size
 	s.rows += rows
 	lot := &Lot{shelf: shelf, name: fileName{a.ID, index, size, s.serial, partialFile}, fill: newFill(rows)}
-	lot.shelve(filling)
+	shelf.lots[index] = lot
+	lot.become(filling)
 	return lot, nil
 }
 
@@ -198,10 +244,10 @@ func (s *Store) admit(id delivery.ID, size int64, rows int) error {
 	if free := s.free(); size > free {
 		return fmt.Errorf("%w: a lot needs %d bytes and %d are free", ErrFull, size, free)
 	}
-	if s.shelves[id] == nil && len(s.shelves) >= maxDeliveries {
-		return fmt.Errorf("%w: a relay holds at most %d deliveries", ErrFull, maxDeliveries)
+	if s.shelves[id] == nil && len(s.shelves) >= share.MaxDeliveries {
+		return fmt.Errorf("%w: a relay holds at most %d deliveries", ErrFull, share.MaxDeliveries)
 	}
-	if s.rows+rows > maxFillingRows || s.usage.Filling >= maxFillingLots {
+	if s.rows+rows > share.MaxFillingRows || s.usage.Filling >= share.MaxFillingLots {
 		return ErrBusy
 	}
 	return nil
@@ -219,8 +265,8 @@ func (s *Store) Release(id delivery.ID) {
 	}
 }
 
-// Lapse drops the unsigned lots that have got no piece, and no word from their
-// sender, since the given time. It returns the deliveries of which nothing is left.
+// Lapse drops the lots that were reserved before the given time, if their delivery
+// has got no new piece since. It returns the deliveries of which nothing is left.
 func (s *Store) Lapse(since time.Time) (emptied []delivery.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

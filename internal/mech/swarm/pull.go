@@ -35,15 +35,15 @@ const (
 
 // A pull is one piece on its way from one peer, asked for or pushed.
 type pull struct {
-	job      *job
-	from     *source
-	peer     network.Peer
-	row      int
-	priority wire.Priority
-	voucher  bool
-	cancel   context.CancelFunc
-	started  time.Time
-	got      atomic.Int64
+	job  *job
+	from *source
+	peer network.Peer
+	row  int
+	charge
+	voucher bool
+	cancel  context.CancelFunc
+	started time.Time
+	got     atomic.Int64
 
 	seen    int64 // got, at the last look
 	movedAt time.Time
@@ -74,7 +74,7 @@ func (s *Swarm) next(j *job, progress lotstore.Progress, now time.Time) *pull {
 		return nil
 	}
 	src := j.quickest(row, func(src *source) bool { return src.link.open(j.pieceBytes, now) })
-	p := &pull{job: j, from: src, peer: src.peer, row: row, priority: j.priority, voucher: !progress.HasHead, started: now, movedAt: now}
+	p := &pull{job: j, from: src, peer: src.peer, row: row, charge: j.charge, voucher: !progress.HasHead, started: now, movedAt: now}
 	s.book(p, 1)
 	s.pulls[p] = struct{}{}
 	j.pulling.Add(row)
@@ -82,18 +82,16 @@ func (s *Swarm) next(j *job, progress lotstore.Progress, now time.Time) *pull {
 }
 
 func (s *Swarm) hasRoom(j *job) bool {
-	total := j.pieceBytes
-	for _, bytes := range s.inFlight {
-		total += bytes
-	}
-	return total <= PullBytes && s.asked < maxPulls &&
-		(j.priority != wire.Repair || s.inFlight[wire.Repair]+j.pieceBytes <= PullBytes/2)
+	return j.fits(s.pullBytes, j.pieceBytes) && j.fits(s.pullSlots, 1) && (j.priority != wire.Repair || s.routine+j.pieceBytes <= PullBytes/2)
 }
 
 func (s *Swarm) book(p *pull, n int) {
 	p.from.link.in.book(p.job.pieceBytes, n)
-	s.asked += n
-	s.inFlight[p.priority] += n * p.job.pieceBytes
+	p.add(s.pullSlots, n)
+	p.add(s.pullBytes, n*p.job.pieceBytes)
+	if p.priority == wire.Repair {
+		s.routine += n * p.job.pieceBytes
+	}
 }
 
 func (j *job) rarest(available, claimed delivery.RowSet) int {

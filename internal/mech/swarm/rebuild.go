@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +49,7 @@ type Stripe struct {
 	priority wire.Priority
 	code     *parity.Code
 	columns  []column
+	fetched  atomic.Int64
 
 	mu    sync.Mutex
 	roots *signed.Message // every head must be under the same ones
@@ -70,18 +72,33 @@ func (s *Swarm) Stripe(a *statement.Admitted, index int, holdersOf func(lot int)
 	return st
 }
 
+// Fetched returns the bytes that have come from holders.
+func (st *Stripe) Fetched() int64 { return st.fetched.Load() }
+
+// A Turn runs the work on one row, when it sees fit.
+type Turn func(ctx context.Context, row func(context.Context) error) error
+
 // Rebuild fills lot from the other lots of the stripe, and hands it to the store
 // to be signed if it matches its root. Otherwise the error is [ErrBadParity], or
-// says that too few lots could be read.
-func (st *Stripe) Rebuild(ctx context.Context, lot *lotstore.Lot) error {
-	g := st.delivery.Geometry
+// says that too few lots could be read. It leaves out the rows that a copy has
+// brought meanwhile, and stops once the lot is no longer filling.
+func (st *Stripe) Rebuild(ctx context.Context, lot *lotstore.Lot, turn Turn) error {
 	var head custody.Head
-	for row := range g.LotRows(lot.Index()) {
-		hash, err := st.rebuildPiece(ctx, lot, row)
+	for row := range st.delivery.Geometry.LotRows(lot.Index()) {
+		err := turn(ctx, func(ctx context.Context) error {
+			if has := lot.Progress(); !has.Filling || has.HasHead && has.Rows.Has(row) {
+				return nil
+			}
+			hash, err := st.rebuildPiece(ctx, lot, row)
+			head.Pieces = append(head.Pieces, hash)
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		head.Pieces = append(head.Pieces, hash)
+	}
+	if has := lot.Progress(); !has.Filling || has.HasHead {
+		return nil
 	}
 	head.Roots = *st.roots
 	return asBadParity(lot.SetHead(head))
@@ -198,7 +215,10 @@ func (st *Stripe) readFrom(ctx context.Context, peer network.Peer, c, row int, s
 	col, lot := &st.columns[c], st.delivery.Geometry.Lot(st.index, c)
 	at := holder.Piece{Delivery: st.delivery.ID, Lot: lot, Row: row}
 	get := wire.GetPiece{Voucher: col.hashes == nil, Priority: st.priority}
-	voucher, err := holder.Get(ctx, st.swarm.Client, peer, at, get, sealed, func(int) { silence.Reset(leastSilence) })
+	voucher, err := holder.Get(ctx, st.swarm.Client, peer, at, get, sealed, func(n int) {
+		st.fetched.Add(int64(n))
+		silence.Reset(leastSilence)
+	})
 	if err == nil && col.hashes == nil {
 		col.hashes, err = st.open(voucher.Head, lot)
 	}

@@ -34,6 +34,7 @@ type sourceKey struct {
 
 // A source is one peer's part in one delivery.
 type source struct {
+	charge  // of the job that it first served
 	key     sourceKey
 	peer    network.Peer
 	link    *link
@@ -70,16 +71,17 @@ func (src *source) doubt() {
 func (s *Swarm) join(j *job, peer network.Peer) {
 	key := sourceKey{j.id, peer.ID}
 	src := s.sources[key]
-	if len(j.sources) >= wire.MaxPeers || src == nil && len(s.sources) >= maxSources {
+	if len(j.sources) >= wire.MaxPeers || src == nil && !j.fits(s.sourceSlots, 1) {
 		return
 	}
 	if src == nil {
 		if s.links[peer.ID] == nil {
 			s.links[peer.ID] = newLink()
 		}
-		src = &source{key: key, peer: peer, link: s.links[peer.ID], offers: map[*job]*offer{}}
+		src = &source{charge: j.charge, key: key, peer: peer, link: s.links[peer.ID], offers: map[*job]*offer{}}
 		src.link.sources++
 		s.sources[key] = src
+		src.add(s.sourceSlots, 1)
 		s.start(func(ctx context.Context) { s.follow(ctx, src) })
 	}
 	if src.offers[j] == nil {
@@ -142,6 +144,7 @@ func (s *Swarm) prepare(src *source, request *wire.HavesRequest, cancel context.
 	defer s.mu.Unlock()
 	if len(src.offers) == 0 {
 		delete(s.sources, src.key)
+		src.add(s.sourceSlots, -1)
 		if src.link.sources--; src.link.sources == 0 {
 			delete(s.links, src.peer.ID)
 		}

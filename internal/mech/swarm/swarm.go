@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/share"
 	"baton/internal/core/wire"
 	"baton/internal/mech/buffer"
 	"baton/internal/mech/lotstore"
@@ -26,7 +27,7 @@ const (
 	// trip of 250 ms. Routine repair gets half of it, so handoffs go on.
 	PullBytes = 40 << 20
 	maxPulls  = 192
-	// Each source is a goroutine and a connection. Further peers are left out.
+	// Each source is a goroutine and a connection. Peers past an account's share are left out.
 	maxSources = 1024
 	// tick is how often late pulls and paused peers are looked at.
 	tick = 50 * time.Millisecond
@@ -52,21 +53,37 @@ type Swarm struct {
 	Config
 	kick chan struct{}
 
-	mu       sync.Mutex
-	jobs     []*job // the most urgent first, then the oldest
-	byLot    map[*lotstore.Lot]*job
-	sources  map[sourceKey]*source
-	links    map[identity.ID]*link
-	pulls    map[*pull]struct{}
-	inFlight [wire.Endangered + 1]int // bytes, by priority
-	asked    int                      // pulls, less those that peers push
-	pushing  int                      // bytes of the pieces being pushed
-	pushed   chan struct{}            // closed when a push ends; nil while nobody waits
-	pushes   int
+	mu      sync.Mutex
+	jobs    []*job // the most urgent first, then the oldest
+	byLot   map[*lotstore.Lot]*job
+	sources map[sourceKey]*source
+	links   map[identity.ID]*link
+	pulls   map[*pull]struct{}
+	routine int           // bytes of the pulls for routine repair
+	pushing int           // bytes of the pieces being pushed
+	pushed  chan struct{} // closed when a push ends; nil while nobody waits
+	pushes  int
+
+	// What the jobs' accounts hold. Pieces that peers push are not counted.
+	pullBytes, pullSlots, sourceSlots *share.Split
 
 	tasks   []func(context.Context)     // wait for Run
 	launch  func(func(context.Context)) // set while Run runs
 	stopped bool
+}
+
+// A charge says whose work something is, and how pressing.
+type charge struct {
+	account  share.Account
+	priority wire.Priority
+}
+
+func (c charge) fits(resource *share.Split, cost int) bool {
+	return resource.Fits(c.account, c.priority.Repairs(), int64(cost))
+}
+
+func (c charge) add(resource *share.Split, cost int) {
+	resource.Add(c.account, c.priority.Repairs(), int64(cost))
 }
 
 // A job is a lot that is being filled.
@@ -75,12 +92,12 @@ type job struct {
 	id         delivery.ID
 	rows       int
 	pieceBytes int
-	priority   wire.Priority
-	sources    []*source
-	pulling    delivery.RowSet
-	supplied   time.Time // when a usable peer last had a row that it lacks
-	held       int       // rows, at the last step
-	moved      time.Time // when it was last ordered, being pulled, or gained a row
+	charge
+	sources  []*source
+	pulling  delivery.RowSet
+	supplied time.Time // when a usable peer last had a row that it lacks
+	held     int       // rows, at the last step
+	moved    time.Time // when it was last ordered, being pulled, or gained a row
 }
 
 // New returns a swarm with nothing to fill.
@@ -88,41 +105,42 @@ func New(config Config) *Swarm {
 	return &Swarm{
 		Config: config, kick: make(chan struct{}, 1), byLot: map[*lotstore.Lot]*job{},
 		sources: map[sourceKey]*source{}, links: map[identity.ID]*link{}, pulls: map[*pull]struct{}{},
+		pullBytes: share.NewSplit(PullBytes), pullSlots: share.NewSplit(maxPulls), sourceSlots: share.NewSplit(maxSources),
 	}
 }
 
 // Fill pulls a lot's missing pieces from peers, in place of any earlier ones,
-// until the lot is signed for or dropped.
+// until the lot is signed for or dropped. Its sender is charged.
 func (s *Swarm) Fill(lot *lotstore.Lot, peers []network.Peer, priority wire.Priority) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	j := s.extend(lot, peers, priority)
+	j := s.extend(lot, peers, charge{share.Sender(lot.Admitted().Sender), priority})
 	s.leave(j, func(src *source) bool {
 		return !slices.ContainsFunc(peers, func(p network.Peer) bool { return p.ID == src.peer.ID })
 	})
 }
 
-// Extend is [Swarm.Fill], but keeps the lot's earlier peers too.
-func (s *Swarm) Extend(lot *lotstore.Lot, peers []network.Peer, priority wire.Priority) {
+// Extend is [Swarm.Fill], but keeps the lot's earlier peers too, and charges by.
+func (s *Swarm) Extend(lot *lotstore.Lot, peers []network.Peer, by share.Account, priority wire.Priority) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.extend(lot, peers, priority)
+	s.extend(lot, peers, charge{by, priority})
 }
 
-func (s *Swarm) extend(lot *lotstore.Lot, peers []network.Peer, priority wire.Priority) *job {
+func (s *Swarm) extend(lot *lotstore.Lot, peers []network.Peer, c charge) *job {
 	j := s.byLot[lot]
 	if j == nil {
 		a := lot.Admitted()
-		j = &job{lot: lot, id: a.ID, rows: a.Geometry.LotRows(lot.Index()), pieceBytes: a.Geometry.SealedBytes(), priority: -1}
+		j = &job{lot: lot, id: a.ID, rows: a.Geometry.LotRows(lot.Index()), pieceBytes: a.Geometry.SealedBytes(), charge: charge{priority: -1}}
 		s.byLot[lot] = j
 	}
-	if priority > j.priority {
+	if c.priority > j.priority {
 		if j.priority >= 0 {
 			s.jobs = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j })
 		}
-		j.priority = priority
+		j.charge = c
 		at := len(s.jobs)
-		for at > 0 && s.jobs[at-1].priority < priority {
+		for at > 0 && s.jobs[at-1].priority < c.priority {
 			at--
 		}
 		s.jobs = slices.Insert(s.jobs, at, j)

@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/share"
 	"baton/internal/core/wire"
 	"baton/internal/lab/lotkit"
 	"baton/internal/mech/buffer"
@@ -158,7 +159,7 @@ func TestItMovesOnFromABadPeer(t *testing.T) {
 			for bad.gets.Load() == 0 {
 				time.Sleep(time.Millisecond)
 			}
-			r.Extend(lot, []network.Peer{r.start(&peer{give: honest})}, wire.Handoff)
+			r.Extend(lot, []network.Peer{r.start(&peer{give: honest})}, share.Account{}, wire.Handoff)
 			r.await(lot)
 		})
 	}
@@ -241,7 +242,7 @@ func TestARebuildPassesOverBadHolders(t *testing.T) {
 			holders := map[int][]network.Peer{0: {bad}, 2: {bad, good}, 3: {good}, 4: {good}, 5: {good}, 6: {good}}
 			stripe := r.Stripe(r.delivery.Admitted, 0, func(lot int) []network.Peer { return holders[lot] }, wire.Endangered)
 			lot := r.reserve(1)
-			if err := stripe.Rebuild(t.Context(), lot); err != nil {
+			if err := stripe.Rebuild(t.Context(), lot, atOnce); err != nil {
 				t.Fatal(err)
 			}
 			r.await(lot)
@@ -249,9 +250,11 @@ func TestARebuildPassesOverBadHolders(t *testing.T) {
 			delete(holders, 0)
 			delete(holders, 2)
 			stripe = r.Stripe(r.delivery.Admitted, 0, func(lot int) []network.Peer { return holders[lot] }, wire.Endangered)
-			if err := stripe.Rebuild(t.Context(), r.reserve(0)); !fault.Later.Has(err) {
+			if err := stripe.Rebuild(t.Context(), r.reserve(0), atOnce); !fault.Later.Has(err) {
 				t.Fatalf("with too few lots: %v", err)
 			}
 		})
 	}
 }
+
+func atOnce(ctx context.Context, row func(context.Context) error) error { return row(ctx) }

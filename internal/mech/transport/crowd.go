@@ -83,6 +83,11 @@ func (c *crowd) admit(conn net.Conn) {
 	c.rest(g)
 }
 
+// Source returns the IPv4 address or the IPv6 network from which a [Server] got a request.
+func Source(r *http.Request) netip.Prefix {
+	return prefixOf(r.Context().Value(connKey{}).(*secureConn).RemoteAddr())
+}
+
 func prefixOf(addr net.Addr) netip.Prefix {
 	const siteBits = 64
 	remote, _ := netip.ParseAddrPort(addr.String()) // of a TCP connection

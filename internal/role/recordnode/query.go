@@ -100,7 +100,9 @@ func (s *store) list(party identity.ID, request wire.ListRequest) (wire.ListRepl
 			if matches(id) || matches(tx.Bucket(rootsBucket).Get(id)) {
 				page.Deliveries = append(page.Deliveries, delivery.ID(id))
 				if request.Versions {
-					page.Versions = append(page.Versions, versionIn(tx, id))
+					var version digest.Hash
+					copy(version[:], tx.Bucket(indexBucket).Get(id))
+					page.Versions = append(page.Versions, version)
 				}
 			}
 			if len(page.Deliveries) == wire.MaxListed {

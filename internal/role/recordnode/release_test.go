@@ -122,9 +122,7 @@ func TestAnAddedRecipientRacesTheRelease(t *testing.T) {
 			}
 			n.complete(d, n.carol)
 		case errors.Is(err, quorum.ErrRefused):
-			if err := n.propose(d, d.Revoke(n.carol)); !errors.Is(err, quorum.ErrReleased) {
-				check(t, err)
-			}
+			check(t, n.propose(d, d.Revoke(n.carol)))
 		default:
 			t.Fatal(err)
 		}

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/mech/lotstore"
@@ -66,6 +67,20 @@ func (r *relay) mayRead(ctx context.Context, a *statement.Admitted, from identit
 		return false, wire.Forbidden.Refuse("only the sender, its recipients and relays on the roster may ask")
 	}
 	return true, nil
+}
+
+// volunteer returns the account of a relay. Those that are not on the roster just now share one.
+func (r *relay) volunteer(id identity.ID) share.Account {
+	listed, _ := r.follower.Roster().Get(id)
+	return share.Volunteer(listed.Volunteer)
+}
+
+// reader returns who is charged for a caller that [relay.mayRead] has admitted.
+func (r *relay) reader(a *statement.Admitted, from identity.ID, isRelay bool) share.Account {
+	if isRelay {
+		return r.volunteer(from)
+	}
+	return share.Sender(a.Sender)
 }
 
 // locate returns a peer's address on the roster. Only a private network takes

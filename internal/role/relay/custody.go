@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
+	"baton/internal/core/share"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -29,13 +30,14 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	if err != nil {
 		return reply, err
 	}
-	if _, err := r.mayRead(ctx, a, from, &request.Ticket); err != nil {
+	isRelay, err := r.mayRead(ctx, a, from, &request.Ticket)
+	if err != nil {
 		return reply, err
 	}
 	r.announcer.Probed(a.ID, from)
 	// Filling is read first, so that a lot which is signed meanwhile is in one of the two.
 	reply.Filling = indexes(shelf.Filling())
-	if reply.Proofs, err = r.prove(ctx, from, shelf, a, request.Spots); err != nil {
+	if reply.Proofs, err = r.prove(ctx, r.reader(a, from, isRelay), shelf, a, request.Spots); err != nil {
 		return reply, err
 	}
 	record, err := shelf.Record()
@@ -66,7 +68,7 @@ func (r *relay) sign(record custody.Record, nonce custody.Nonce) signed.Message 
 
 // prove answers each spot from the disk. A lot that is absent or turns out to be
 // damaged gets an empty proof.
-func (r *relay) prove(ctx context.Context, from identity.ID, shelf *lotstore.Shelf, a *statement.Admitted, spots []custody.Spot) ([]custody.Proof, error) {
+func (r *relay) prove(ctx context.Context, from share.Account, shelf *lotstore.Shelf, a *statement.Admitted, spots []custody.Spot) ([]custody.Proof, error) {
 	if len(spots) == 0 {
 		return nil, nil
 	}
@@ -76,7 +78,7 @@ func (r *relay) prove(ctx context.Context, from identity.ID, shelf *lotstore.She
 	}) {
 		return nil, wire.Malformed.Refuse("too many spots, or one outside the delivery")
 	}
-	leave, err := r.audits.enter(ctx, from, wire.Endangered, buffer.RoundUp(size))
+	leave, err := r.audits.enter(ctx, from, wire.Receiving, buffer.RoundUp(size))
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"baton/internal/core/identity"
+	"baton/internal/core/share"
 	"baton/internal/core/wire"
 )
 
@@ -24,31 +24,49 @@ func errBusy() *wire.Refusal {
 	return &wire.Refusal{Code: wire.Busy, Reason: "the relay is busy", RetryAfter: busyRetry}
 }
 
-// A gate bounds what requests hold of one resource. Those that must wait go by
-// priority, and within one to the caller that holds least. No caller gets more
-// than three quarters of the resource or of the queue.
+// weights say how much of a gate an account may hold, against others, before its
+// priority stops putting it first. So a priority that is only claimed gains little.
+var weights = [...]int64{wire.Handoff: 1, wire.Repair: 4, wire.Receiving: 16, wire.Endangered: 32}
+
+// A gate bounds what requests hold of one resource, and its queue. Those that must
+// wait go by what their account holds, for their priority's weight.
 type gate struct {
 	size int
 
-	mu      sync.Mutex
-	used    int
-	callers map[identity.ID]int
-	queue   []*waiter // oldest first
-	turns   int
+	mu            sync.Mutex
+	held, waiting *share.Split
+	queue         []*waiter // oldest first
+	turns         int
 }
 
 type waiter struct {
-	from     identity.ID
+	from     share.Account
 	priority wire.Priority
-	weight   int
+	cost     int64
 	granted  chan struct{}
 }
 
-func newGate(size int) *gate { return &gate{size: size, callers: map[identity.ID]int{}} }
+func (w *waiter) fits(resource *share.Split, cost int64) bool {
+	return resource.Fits(w.from, w.priority.Repairs(), cost)
+}
 
-// enter takes weight of the resource until leave is called, or refuses as busy.
-func (g *gate) enter(ctx context.Context, from identity.ID, priority wire.Priority, weight int) (leave func(), err error) {
-	w := &waiter{from, priority, min(weight, g.size), make(chan struct{})}
+func (w *waiter) add(resource *share.Split, cost int64) {
+	resource.Add(w.from, w.priority.Repairs(), cost)
+}
+
+// newGate returns a gate to what repair has no need of.
+func newGate(size int) *gate {
+	return &gate{size: size, held: share.NewWhole(int64(size)), waiting: share.NewWhole(maxWaiting)}
+}
+
+// newSplitGate returns a gate of which repair keeps a part.
+func newSplitGate(size int) *gate {
+	return &gate{size: size, held: share.NewSplit(int64(size)), waiting: share.NewSplit(maxWaiting)}
+}
+
+// enter takes cost of the resource until leave is called, or refuses as busy.
+func (g *gate) enter(ctx context.Context, from share.Account, priority wire.Priority, cost int) (leave func(), err error) {
+	w := &waiter{from, priority, int64(cost), make(chan struct{})}
 	leave = func() { g.leave(w) }
 	if !g.enqueue(w) {
 		return nil, errBusy()
@@ -68,15 +86,10 @@ func (g *gate) enter(ctx context.Context, from identity.ID, priority wire.Priori
 func (g *gate) enqueue(w *waiter) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	own := 0
-	for _, other := range g.queue {
-		if other.from == w.from {
-			own++
-		}
-	}
-	if len(g.queue) >= maxWaiting || own >= maxWaiting*3/4 {
+	if !w.fits(g.waiting, 1) {
 		return false
 	}
+	w.add(g.waiting, 1)
 	g.queue = append(g.queue, w)
 	g.grant()
 	return true
@@ -88,8 +101,7 @@ func (g *gate) giveUp(w *waiter) bool {
 	defer g.mu.Unlock()
 	i := slices.Index(g.queue, w)
 	if i >= 0 {
-		g.queue = slices.Delete(g.queue, i, i+1)
-		g.grant()
+		g.dequeue(i)
 	}
 	return i >= 0
 }
@@ -97,19 +109,21 @@ func (g *gate) giveUp(w *waiter) bool {
 func (g *gate) leave(w *waiter) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.used -= w.weight
-	if g.callers[w.from] -= w.weight; g.callers[w.from] == 0 {
-		delete(g.callers, w.from)
-	}
+	w.add(g.held, -w.cost)
 	g.grant()
 }
 
+func (g *gate) dequeue(i int) *waiter {
+	w := g.queue[i]
+	g.queue = slices.Delete(g.queue, i, i+1)
+	w.add(g.waiting, -1)
+	return w
+}
+
 func (g *gate) grant() {
-	for i := g.next(); i >= 0 && g.used+g.queue[i].weight <= g.size; i = g.next() {
-		w := g.queue[i]
-		g.queue = slices.Delete(g.queue, i, i+1)
-		g.used += w.weight
-		g.callers[w.from] += w.weight
+	for i := g.next(); i >= 0; i = g.next() {
+		w := g.dequeue(i)
+		w.add(g.held, w.cost)
 		g.turns++
 		close(w.granted)
 	}
@@ -117,17 +131,16 @@ func (g *gate) grant() {
 
 // next returns the place in the queue of the waiter whose turn it is, or -1.
 func (g *gate) next() int {
-	best, bestHeld := -1, 0
+	best, least := -1, 0.0
 	for i, w := range g.queue {
-		held := g.callers[w.from]
-		if held > 0 && held+w.weight > g.size*3/4 {
+		if !w.fits(g.held, w.cost) {
 			continue
 		}
 		if g.turns%fairTurn == fairTurn-1 {
 			return i
 		}
-		if best < 0 || w.priority > g.queue[best].priority || w.priority == g.queue[best].priority && held < bestHeld {
-			best, bestHeld = i, held
+		if load := float64(g.held.Held(w.from)+w.cost) / float64(weights[w.priority]); best < 0 || load < least {
+			best, least = i, load
 		}
 	}
 	return best

@@ -8,18 +8,19 @@ import (
 	"time"
 
 	"baton/internal/core/identity"
+	"baton/internal/core/share"
 	"baton/internal/core/wire"
 )
 
 func TestAGateGoesByPriorityAndStarvesNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGate(1)
-		leave, _ := g.enter(t.Context(), identity.ID{}, wire.Handoff, 1)
+		leave, _ := g.enter(t.Context(), share.Sender(identity.ID{}), wire.Handoff, 1)
 		var order []wire.Priority
 		var waiting sync.WaitGroup
 		for i, priority := range []wire.Priority{wire.Repair, wire.Handoff, wire.Receiving, wire.Receiving, wire.Receiving, wire.Endangered} {
 			waiting.Go(func() {
-				if leave, err := g.enter(t.Context(), identity.ID{byte(i + 1)}, priority, 1); err == nil {
+				if leave, err := g.enter(t.Context(), share.Sender(identity.ID{byte(i + 1)}), priority, 1); err == nil {
 					order = append(order, priority)
 					leave()
 				}
@@ -36,13 +37,13 @@ func TestAGateGoesByPriorityAndStarvesNobody(t *testing.T) {
 
 func TestOneCallerCannotFillAGateOrItsQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, greedy, start := newGate(8), identity.ID{1}, time.Now()
+		g, greedy, start := newGate(8), share.Sender(identity.ID{1}), time.Now()
 		outcomes := make(chan error, 1000)
 		for range cap(outcomes) {
 			go func() { _, err := g.enter(t.Context(), greedy, wire.Endangered, 1); outcomes <- err }()
 		}
 		synctest.Wait()
-		if _, err := g.enter(t.Context(), identity.ID{2}, wire.Handoff, 2); err != nil || time.Since(start) > 0 || len(outcomes) < cap(outcomes)-maxWaiting {
+		if _, err := g.enter(t.Context(), share.Sender(identity.ID{2}), wire.Handoff, 2); err != nil || time.Since(start) > 0 || len(outcomes) < cap(outcomes)-maxWaiting {
 			t.Fatalf("another caller got %v after %s, with %d answered", err, time.Since(start), len(outcomes))
 		}
 		admitted := 0

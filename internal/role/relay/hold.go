@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/mech/lotstore"
@@ -38,11 +39,12 @@ func (r *relay) serveHold(_ context.Context, from identity.ID, request wire.Hold
 	r.forget(a.ID, request.Forget)
 	priority := wire.Handoff
 	if request.Urgent {
-		priority = wire.Endangered
+		priority = wire.Receiving // a user waits, which gives no claim on what repair keeps
 	}
 	var accepted []int
+	booking := r.newBooking(a)
 	for _, order := range request.Lots {
-		lot, err := r.reserve(a, order.Lot)
+		lot, err := booking.reserve(order.Lot)
 		if err != nil {
 			reply.Refusal = r.refusal(err)
 			continue
@@ -51,9 +53,9 @@ func (r *relay) serveHold(_ context.Context, from identity.ID, request wire.Hold
 		r.swarm.Fill(lot, r.others(order.Peers), priority)
 		accepted = append(accepted, order.Lot)
 	}
+	booking.end()
 	reply.Accepted = delivery.Lots(accepted...)
 	if shelf := r.store.Shelf(a.ID); shelf != nil {
-		shelf.Touch()
 		for _, roots := range request.Roots {
 			if err := shelf.SetRoots(roots); err != nil {
 				return reply, r.refusal(err)
@@ -88,32 +90,12 @@ func (r *relay) forget(id delivery.ID, lots delivery.LotSet) {
 	}
 }
 
-// reserve sets space aside for a lot, unless the relay is leaving or the delivery has ended.
-func (r *relay) reserve(a *statement.Admitted, index int) (*lotstore.Lot, error) {
-	if r.drain.active() {
-		return nil, wire.Full.Refuse("the relay is draining")
-	}
-	isNew := r.store.Shelf(a.ID) == nil
-	lot, err := r.store.Reserve(a, index)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.releases.refusal(a.ID); err != nil {
-		r.store.Release(a.ID) // the release came in between
-		return nil, err
-	}
-	if isNew {
-		r.releases.doubt(a.ID)
-	}
-	return lot, nil
-}
-
 func (r *relay) others(peers []network.Peer) []network.Peer {
 	return slices.DeleteFunc(slices.Clone(peers), func(p network.Peer) bool { return p.ID == r.node.Key.ID() })
 }
 
 func (r *relay) serveHaves(ctx context.Context, from identity.ID, request wire.HavesRequest) (wire.HavesReply, error) {
-	gather, err := r.mayPoll(ctx, from, request.Delivery)
+	account, gather, err := r.mayPoll(ctx, from, request.Delivery)
 	if err != nil {
 		return wire.HavesReply{}, r.refusal(err)
 	}
@@ -121,7 +103,7 @@ func (r *relay) serveHaves(ctx context.Context, from identity.ID, request wire.H
 		request.After = 0
 	}
 	if request.After != 0 {
-		leave, err := r.polls.enter(ctx, from, wire.Handoff, 1)
+		leave, err := r.polls.enter(ctx, account, wire.Handoff, 1)
 		if err != nil {
 			request.After = 0 // the wait at the gate has paced it
 		} else {
@@ -133,25 +115,25 @@ func (r *relay) serveHaves(ctx context.Context, from identity.ID, request wire.H
 	reply := r.store.Haves(ctx, request.Delivery, request.Lots, request.After, gather)
 	reply.Boot = r.boot
 	// The delivery may have arrived or ended meanwhile.
-	if _, err := r.mayPoll(ctx, from, request.Delivery); err != nil {
+	if _, _, err := r.mayPoll(ctx, from, request.Delivery); err != nil {
 		return wire.HavesReply{}, r.refusal(err)
 	}
 	return reply, nil
 }
 
 // mayPoll lets anyone learn that the relay has nothing of a delivery: a sender
-// must, after the relay's restart, and a peer may be ahead of the Hold.
-func (r *relay) mayPoll(ctx context.Context, from identity.ID, id delivery.ID) (gather time.Duration, err error) {
-	shelf, a, err := r.shelf(id)
-	if errors.Is(err, lotstore.ErrAbsent) {
-		return senderGather, nil
-	} else if err != nil {
-		return 0, err
+// must, after the relay's restart, and a peer may be ahead of the Hold. Callers
+// that show no right to more share one account.
+func (r *relay) mayPoll(ctx context.Context, from identity.ID, id delivery.ID) (account share.Account, gather time.Duration, err error) {
+	_, a, err := r.shelf(id)
+	switch {
+	case errors.Is(err, lotstore.ErrAbsent):
+		return r.volunteer(from), senderGather, nil
+	case err != nil:
+		return account, 0, err
+	case from == a.Sender:
+		return share.Sender(from), senderGather, nil
 	}
-	if from == a.Sender {
-		shelf.Touch()
-		return senderGather, nil
-	}
-	_, err = r.mayRead(ctx, a, from, nil)
-	return peerGather, err
+	isRelay, err := r.mayRead(ctx, a, from, nil)
+	return r.reader(a, from, isRelay), peerGather, err
 }

@@ -10,9 +10,12 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/mech/lookup"
 	"baton/internal/mech/lotstore"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/swarm"
 )
 
@@ -33,7 +36,7 @@ func (r *relay) serveMend(ctx context.Context, from identity.ID, request wire.Me
 	}
 	var accepted []int
 	for _, order := range request.Lots {
-		if err := r.queueMend(a, order); err == nil {
+		if err := r.queueMend(a, order, r.volunteer(from)); err == nil {
 			accepted = append(accepted, order.Lot)
 		} else if reply.Refusal == nil || wire.Conflict.Has(err) {
 			reply.Refusal = r.refusal(err)
@@ -55,7 +58,7 @@ func checkMends(a *statement.Admitted, orders []wire.MendOrder) error {
 	return nil
 }
 
-func (r *relay) queueMend(a *statement.Admitted, order wire.MendOrder) error {
+func (r *relay) queueMend(a *statement.Admitted, order wire.MendOrder, by share.Account) error {
 	var existing *lotstore.Lot
 	if shelf := r.store.Shelf(a.ID); shelf != nil {
 		existing = shelf.Lot(order.Lot)
@@ -70,62 +73,56 @@ func (r *relay) queueMend(a *statement.Admitted, order wire.MendOrder) error {
 	case final && len(order.Peers) == 0:
 		return wire.Conflict.Refuse(fmt.Sprintf("lot %d: %v", order.Lot, swarm.ErrBadParity))
 	}
-	return r.mender.add(order, existing, a.Geometry, func() (*lotstore.Lot, error) { return r.reserve(a, order.Lot) })
+	return r.mender.add(newMendJob(a.Geometry, order, by), existing, r.store.Free(), func() (*lotstore.Lot, error) { return r.reserve(a, order.Lot) })
 }
 
 func (r *relay) mend(ctx context.Context) error {
-	var workers sync.WaitGroup
-	for range mendWorkers {
-		workers.Go(func() {
-			for job := r.mender.next(ctx); job != nil && ctx.Err() == nil; job = r.mender.next(ctx) {
-				r.metrics.mends.WithLabelValues(r.mendLot(ctx, job)).Inc()
-				r.mender.done(job)
-			}
+	var running sync.WaitGroup
+	defer running.Wait()
+	for job := r.mender.next(ctx); job != nil; job = r.mender.next(ctx) {
+		running.Go(func() {
+			r.metrics.mends.WithLabelValues(r.mendLot(ctx, job)).Inc()
+			r.mender.done(job)
 		})
 	}
-	workers.Wait()
 	return nil
 }
 
 // mendLot takes nobody's word that the lot is short. It returns the outcome's name.
 func (r *relay) mendLot(ctx context.Context, job *mendJob) string {
-	a := job.lot.Admitted()
 	if !job.lot.Progress().Filling {
 		return "needless"
 	}
-	stripe := a.Geometry.Stripe(job.Lot)
-	found := r.findStripe(ctx, a, stripe)
-	peers := r.others(union(job.Peers, found.Of(job.Lot)))
-	peers = peers[:min(len(peers), wire.MaxPeers)]
-	if !r.isShort(ctx, a, job.Lot, r.withinShare(a, stripe, found, peers)) {
+	found, peers, short := r.survey(ctx, job)
+	if !short {
 		return "needless"
 	}
 	if r.copyLot(ctx, job, peers) {
 		return "copied"
 	}
-	holdersOf := func(lot int) []network.Peer {
-		for _, order := range job.Stripe {
-			if order.Lot == lot {
-				return union(order.Peers, found.Of(lot))
-			}
-		}
-		return found.Of(lot)
-	}
-	err := r.mender.alone(ctx, func() error {
-		if !job.lot.Progress().Filling {
-			return lotstore.ErrAbsent
-		}
-		return r.swarm.Stripe(a, stripe, holdersOf, wire.Endangered).Rebuild(ctx, job.lot)
-	})
-	if err == nil {
+	a, err := job.lot.Admitted(), r.rebuild(ctx, job, found)
+	switch {
+	case err == nil:
 		r.log.Info("rebuilt a lot from its stripe", "delivery", a.ID.Short(), "lot", job.Lot)
 		return "rebuilt"
-	}
-	if errors.Is(err, swarm.ErrBadParity) {
+	case errors.Is(err, errNeedless):
+		return "needless"
+	case errors.Is(err, swarm.ErrBadParity):
 		r.mender.final.Put(lotKey{a.ID, job.Lot}, struct{}{})
 	}
 	r.log.Info("could not mend a lot", "delivery", a.ID.Short(), "lot", job.Lot, "err", err)
 	return "failed"
+}
+
+// survey returns the holders of a job's stripe, those that may have its lot, and
+// whether the lot is short.
+func (r *relay) survey(ctx context.Context, job *mendJob) (found lookup.Holders, peers []network.Peer, short bool) {
+	a := job.lot.Admitted()
+	stripe := a.Geometry.Stripe(job.Lot)
+	found = r.findStripe(ctx, a, stripe)
+	peers = r.others(union(job.Peers, found.Of(job.Lot)))
+	peers = peers[:min(len(peers), wire.MaxPeers)]
+	return found, peers, r.isShort(ctx, a, job.Lot, r.withinShare(a, stripe, found, peers))
 }
 
 // copyLot pulls the lot until it is signed, or its peers give no more.
@@ -138,7 +135,7 @@ func (r *relay) copyLot(ctx context.Context, job *mendJob, peers []network.Peer)
 	if len(peers) == 0 {
 		return false
 	}
-	r.swarm.Extend(job.lot, peers, job.priority())
+	r.swarm.Extend(job.lot, peers, job.By, job.priority())
 	for r.swarm.Starved(job.lot) < patience {
 		select {
 		case <-job.lot.Progress().Done:
@@ -149,4 +146,53 @@ func (r *relay) copyLot(ctx context.Context, job *mendJob, peers []network.Peer)
 		}
 	}
 	return false
+}
+
+// heal mends the relay's damaged lots in place, and drops those that k others hold.
+func (r *relay) heal(ctx context.Context) error {
+	for progress.Sleep(ctx, leastSweep) == nil {
+		var again <-chan time.Time
+		if r.store.Usage().Damaged > 0 {
+			again = time.After(r.net.Timers.Probe)
+		}
+		select {
+		case <-r.mender.damaged:
+		case <-again:
+		case <-ctx.Done():
+		}
+		for _, id := range r.store.Deliveries() {
+			shelf, a, err := r.shelf(id)
+			if err != nil {
+				continue
+			}
+			for _, lot := range shelf.Damaged() {
+				if err := r.healLot(ctx, a, lot); err != nil {
+					r.log.Debug("could not heal a lot", "delivery", id.Short(), "lot", lot.Index(), "err", err)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (r *relay) healLot(ctx context.Context, a *statement.Admitted, lot *lotstore.Lot) error {
+	index := a.Geometry.Stripe(lot.Index())
+	found := r.findStripe(ctx, a, index)
+	if !r.isShort(ctx, a, lot.Index(), r.others(found.Of(lot.Index()))) {
+		lot.Abandon()
+		return nil
+	}
+	return r.mender.alone(ctx, func() error {
+		sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes())
+		if err != nil {
+			return err
+		}
+		defer r.pool.Put(sealed)
+		stripe := r.swarm.Stripe(a, index, found.Of, wire.Repair)
+		err = lot.Heal(sealed, func(row int) error { return stripe.Piece(ctx, lot.Index(), row, sealed) })
+		if err == nil {
+			r.metrics.mends.WithLabelValues("healed").Inc()
+		}
+		return err
+	})
 }

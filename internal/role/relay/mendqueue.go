@@ -6,27 +6,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
-	"baton/internal/core/placement"
+	"baton/internal/core/share"
 	"baton/internal/core/wire"
 	"baton/internal/mech/cache"
 	"baton/internal/mech/lotstore"
 	"baton/internal/mech/nodedir"
 )
 
-const (
-	maxMends    = 512 // queued and running
-	mendWorkers = 16
-	maxFinal    = 4096
-	// A relay takes on a quarter of its capacity in mends at once, and as much
-	// again each hour, so that a partition can't fill every disk before it heals.
-	mendShare      = 4
-	leastMendBurst = 2 << 30 // more than the largest lot
-	mendUnit       = 1 << 10
-)
+const maxFinal = 4096
 
 type lotKey struct {
 	delivery delivery.ID
@@ -35,10 +24,20 @@ type lotKey struct {
 
 // A mendJob is an order whose lot is reserved.
 type mendJob struct {
-	wire.MendOrder
+	wire.LotOrder
+	share.Mend
+	stripe []wire.LotOrder
 	lot    *lotstore.Lot
-	fetch  int64       // bytes that it will download
+	read   int64       // bytes that its rebuild downloaded
 	placed atomic.Bool // the sender wants the lot here too, so the mend must not drop it
+}
+
+func newMendJob(g geometry.Geometry, order wire.MendOrder, by share.Account) *mendJob {
+	mend := share.Mend{By: by, Bytes: g.LotBytes(order.Lot), Fetch: g.LotBytes(order.Lot), Endangered: order.Endangered}
+	if len(order.Peers) == 0 {
+		mend.Fetch *= int64(g.Data)
+	}
+	return &mendJob{LotOrder: order.LotOrder, Mend: mend, stripe: order.Stripe}
 }
 
 func (j *mendJob) priority() wire.Priority {
@@ -48,68 +47,55 @@ func (j *mendJob) priority() wire.Priority {
 	return wire.Repair
 }
 
-// A mender is the bounded queue of mends.
+// A mender runs a relay's [share.Orders].
 type mender struct {
-	link       int64                        // bytes a second
-	budget     *rate.Limiter                // in mendUnits
 	final      *cache.Map[lotKey, struct{}] // lots whose rebuild missed the signed root
-	rebuilding chan struct{}                // one rebuild at a time, for its memory
+	rebuilding chan struct{}                // one rebuild reads at a time, for its memory
 	damaged    chan struct{}                // wakes the healer
-
-	urgent, routine chan *mendJob
-	turns           atomic.Int64
+	changed    chan struct{}                // a mend may be able to start
 
 	mu     sync.Mutex
+	orders *share.Orders
 	jobs   map[*lotstore.Lot]*mendJob
-	queued int64 // the sum of their fetch
+	byMend map[*share.Mend]*mendJob
 }
 
 func newMender(node *nodedir.Node) *mender {
-	burst := max(node.Relay.Capacity/mendShare, leastMendBurst) / mendUnit
 	hour := time.Hour / time.Duration(max(node.Network.TimeScale, 1))
 	link := node.Relay.Uplink
 	if limit := node.Relay.DownloadLimit; limit > 0 {
 		link = min(link, limit)
 	}
 	return &mender{
-		link:   link,
-		budget: rate.NewLimiter(rate.Limit(float64(burst)/hour.Seconds()), int(burst)),
-		final:  cache.New[lotKey, struct{}](maxFinal), rebuilding: make(chan struct{}, 1), damaged: make(chan struct{}, 1),
-		urgent: make(chan *mendJob, maxMends), routine: make(chan *mendJob, maxMends), jobs: map[*lotstore.Lot]*mendJob{},
+		final: cache.New[lotKey, struct{}](maxFinal), rebuilding: make(chan struct{}, 1), damaged: make(chan struct{}, 1), changed: make(chan struct{}, 1),
+		orders: share.NewOrders(node.Relay.Capacity, link, hour), jobs: map[*lotstore.Lot]*mendJob{}, byMend: map[*share.Mend]*mendJob{},
 	}
 }
 
-// add queues a job for the lot that reserve returns, unless it has one. The last
-// quarter of the queue is kept for endangered lots.
-func (m *mender) add(order wire.MendOrder, existing *lotstore.Lot, g geometry.Geometry, reserve func() (*lotstore.Lot, error)) error {
+// add queues job for the lot that reserve returns, unless that has one.
+func (m *mender) add(job *mendJob, existing *lotstore.Lot, free int64, reserve func() (*lotstore.Lot, error)) (err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.jobs[existing] != nil {
 		return nil
 	}
-	queue, limit := m.routine, maxMends*3/4
-	if order.Endangered {
-		queue, limit = m.urgent, maxMends
-	}
-	fetch := g.LotBytes(order.Lot)
-	cost := int(fetch/mendUnit) + 1
-	if len(order.Peers) == 0 {
-		fetch *= int64(g.Data)
-	}
-	if len(m.jobs) >= limit || placement.Busy(m.queued, m.link, order.Endangered) || m.budget.Tokens() < float64(cost) {
+	if !m.orders.Take(&job.Mend, free, time.Now()) {
 		return errBusy()
 	}
-	lot, err := reserve()
-	if err != nil {
+	if job.lot, err = reserve(); err != nil || m.jobs[job.lot] != nil {
+		m.orders.End(&job.Mend, share.Outcome{}, time.Now())
 		return err
 	}
-	m.budget.ReserveN(time.Now(), cost)
-	job := &mendJob{MendOrder: order, lot: lot, fetch: fetch}
-	m.queued += fetch
 	job.placed.Store(existing != nil)
-	m.jobs[lot] = job
-	queue <- job
+	m.jobs[job.lot], m.byMend[&job.Mend] = job, job
+	signal(m.changed)
 	return nil
+}
+
+func (m *mender) has(lot *lotstore.Lot) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.jobs[lot] != nil
 }
 
 // yield says that the sender has placed lot here.
@@ -123,33 +109,32 @@ func (m *mender) yield(lot *lotstore.Lot) {
 
 // next returns the job whose turn it is, or nil once ctx has ended.
 func (m *mender) next(ctx context.Context) *mendJob {
-	first := m.urgent
-	if m.turns.Add(1)%fairTurn == 0 {
-		first = m.routine
+	for ctx.Err() == nil {
+		m.mu.Lock()
+		job := m.byMend[m.orders.Start(time.Now())]
+		m.mu.Unlock()
+		if job != nil {
+			return job
+		}
+		select {
+		case <-m.changed:
+		case <-ctx.Done():
+		}
 	}
-	select {
-	case job := <-first:
-		return job
-	default:
-	}
-	select {
-	case job := <-m.urgent:
-		return job
-	case job := <-m.routine:
-		return job
-	case <-ctx.Done():
-		return nil
-	}
+	return nil
 }
 
 func (m *mender) done(job *mendJob) {
+	outcome := share.Outcome{Stored: job.lot.IsSigned(), Read: job.read}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !job.placed.Load() {
 		job.lot.Abandon()
 	}
 	delete(m.jobs, job.lot)
-	m.queued -= job.fetch
+	delete(m.byMend, &job.Mend)
+	m.orders.End(&job.Mend, outcome, time.Now())
+	signal(m.changed)
 }
 
 func (m *mender) len() int {
@@ -158,7 +143,7 @@ func (m *mender) len() int {
 	return len(m.jobs)
 }
 
-// alone runs work while no other rebuild does.
+// alone runs work while no other rebuild reads. Those that wait go in turn.
 func (m *mender) alone(ctx context.Context, work func() error) error {
 	select {
 	case m.rebuilding <- struct{}{}:

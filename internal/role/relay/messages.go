@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"baton/internal/core/identity"
+	"baton/internal/core/share"
 	"baton/internal/core/wire"
 	"baton/internal/mech/transport"
 )
@@ -27,10 +27,10 @@ func (r *relay) boundMessages(next http.Handler) http.Handler {
 		if req.Method == http.MethodPost && req.ContentLength > smallMessageBytes {
 			body := &meteredBody{
 				ReadCloser: req.Body, control: http.NewResponseController(w), request: req,
-				gate: others, from: transport.Caller(req), deadline: time.Now().Add(messageTimeout),
+				gate: others, from: share.Address(transport.Source(req)), deadline: time.Now().Add(messageTimeout),
 			}
-			if _, listed := r.follower.Roster().Get(body.from); listed {
-				body.gate = relays
+			if caller, listed := r.follower.Roster().Get(transport.Caller(req)); listed {
+				body.gate, body.from = relays, share.Volunteer(caller.Volunteer)
 			}
 			defer body.leave()
 			req = req.WithContext(req.Context()) // net/http looks at the body of its own copy
@@ -47,7 +47,7 @@ type meteredBody struct {
 	control  *http.ResponseController
 	request  *http.Request
 	gate     *gate
-	from     identity.ID
+	from     share.Account
 	deadline time.Time
 	credit   int
 	held     []func()

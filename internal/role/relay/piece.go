@@ -112,7 +112,7 @@ func (r *relay) serveGet(w http.ResponseWriter, req *http.Request) error {
 	// A range may reach into one more block than its length fills.
 	blocks := (get.Offset%lotstore.BlockBytes + get.Length + lotstore.BlockBytes - 1) / lotstore.BlockBytes
 	scratchBytes := min(blocks*lotstore.BlockBytes, chunkBytes)
-	leave, err := r.outlet.enter(req.Context(), from, get.Priority, scratchBytes)
+	leave, err := r.outlet.enter(req.Context(), r.reader(at.delivery, from, isRelay), get.Priority, scratchBytes)
 	if err != nil {
 		return err
 	}

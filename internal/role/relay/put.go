@@ -57,7 +57,7 @@ func (r *relay) servePut(w http.ResponseWriter, req *http.Request) error {
 	if in.from != at.delivery.Sender {
 		return r.putFromPeer(in, part)
 	}
-	if at.shelf.Touch(); part.Of > 1 {
+	if part.Of > 1 {
 		return r.putPart(in, part)
 	}
 	lent, err := r.receive(in, r.intake, func(int) {})
@@ -118,7 +118,8 @@ func (l loan) release() {
 }
 
 func (r *relay) borrow(ctx context.Context, in *inbound, g *gate) (loan, error) {
-	leave, err := g.enter(ctx, in.from, r.swarm.Priority(in.lot), buffer.RoundUp(in.lot.Admitted().Geometry.SealedBytes()))
+	a := in.lot.Admitted()
+	leave, err := g.enter(ctx, r.reader(a, in.from, in.from != a.Sender), r.swarm.Priority(in.lot), buffer.RoundUp(a.Geometry.SealedBytes()))
 	if err != nil {
 		return loan{}, err
 	}

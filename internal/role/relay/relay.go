@@ -47,6 +47,8 @@ const (
 	// Pushed and pulled pieces are seldom both at their bound, and then share.
 	poolBytes = intakeBytes + swarm.PullBytes + 2*auditBytes
 	maxConns  = 1024
+	// The last quarter of the connections is closed to an address that has this many.
+	addressConns = 16
 	// An idle connection takes about 60 KB, and saves a handshake.
 	idleInbound, idleOutbound = 320, 256
 )
@@ -87,6 +89,7 @@ type relay struct {
 	keeper    *keeper.Keeper
 
 	intake, pushed, outlet, audits, polls *gate
+	desk                                  desk
 	parts                                 assemblies
 	tickets                               *cache.Map[ticketKey, struct{}]
 	placed                                *cache.Map[delivery.ID, time.Time]
@@ -116,7 +119,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
-	server := transport.Server{Key: r.node.Key, Link: r.link, Handler: r.routes(), MaxConns: maxConns, MaxIdle: idleInbound, Log: r.log}
+	server := transport.Server{Key: r.node.Key, Link: r.link, Handler: r.routes(), MaxConns: maxConns, MaxIdle: idleInbound, Share: addressConns, Log: r.log}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
@@ -142,7 +145,7 @@ func open(config Config) (*relay, error) {
 		node: node, net: node.Network, log: config.Log, started: time.Now(),
 		link: transport.NewLink(node.Relay.UploadLimit, node.Relay.DownloadLimit), pool: buffer.NewPool(poolBytes),
 		chunks: buffer.NewPool(mostStreams * chunkBytes), wholes: buffer.NewPool(wholesBytes),
-		intake: newGate(intakeBytes), pushed: newGate(pushedBytes), outlet: newGate(outletBytes(node.Relay.UploadLimit)),
+		intake: newGate(intakeBytes), pushed: newGate(pushedBytes), outlet: newSplitGate(outletBytes(node.Relay.UploadLimit)),
 		audits: newGate(auditBytes), polls: newGate(maxPolls),
 		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxAttended), releases: newReleases(),
 		mender: newMender(node), drain: newDrain(), metrics: newMetrics(),

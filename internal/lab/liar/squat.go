@@ -1,0 +1,62 @@
+package liar
+
+import (
+	"context"
+	"crypto/rand"
+	"sync/atomic"
+
+	"baton/internal/core/geometry"
+	"baton/internal/core/roster"
+	"baton/internal/core/statement"
+	"baton/internal/lab/front"
+)
+
+// A Squatter is a user who has offers admitted, reserves their lots, and uploads nothing.
+type Squatter struct {
+	*front.Actor
+	Offers []*statement.Admitted
+}
+
+// NewSquatter has some offers of that many bytes and copies admitted.
+func NewSquatter(ctx context.Context, a *front.Actor, offers int, bytes int64, copies int) (*Squatter, error) {
+	g, err := geometry.Plan(1, bytes)
+	if err != nil {
+		return nil, err
+	}
+	s := &Squatter{Actor: a}
+	for range offers {
+		offer := statement.Offer{Geometry: g, Copies: copies, Member: a.Member}
+		rand.Read(offer.Salt[:])
+		grant, err := a.Records.Admit(ctx, a.Sign(offer))
+		if err == nil {
+			err = a.Records.Confirm(ctx, grant)
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.Offers = append(s.Offers, grant.Trust(a.Network, offer))
+	}
+	return s, nil
+}
+
+// Squat reserves every lot on every relay, as urgent, and returns how many it got.
+func (s *Squatter) Squat(ctx context.Context) (int, error) {
+	return s.reserve(ctx, firstLots)
+}
+
+// Linger tells every relay that the sender is still there, and asks for nothing.
+func (s *Squatter) Linger(ctx context.Context) error {
+	_, err := s.reserve(ctx, func(int) []int { return nil })
+	return err
+}
+
+func (s *Squatter) reserve(ctx context.Context, pick func(lots int) []int) (int, error) {
+	var reserved atomic.Int64
+	err := everyRelay(ctx, s.Actor, func(relay roster.Relay) {
+		for _, offer := range s.Offers {
+			taken, _ := s.Reserve(ctx, relay.Peer(), front.Reservation{Grant: offer.Grant, Lots: pick(offer.Geometry.Lots()), Urgent: true})
+			reserved.Add(int64(taken.Len()))
+		}
+	})
+	return int(reserved.Load()), err
+}

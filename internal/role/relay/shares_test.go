@@ -1,0 +1,73 @@
+package relay_test
+
+import (
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"baton/internal/core/share"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/lab/lotkit"
+	"baton/internal/mech/holder"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/transport"
+)
+
+func TestOneSendersTinyDeliveriesLeaveRoomForOthers(t *testing.T) {
+	t.Parallel()
+	const uploaders = 8
+	r := newRig(t, 1)
+	a, b := r.add(lotkit.NewDisk()), r.add(nil)
+	key := r.NewKey()
+	client, tiny := r.client(key), make(chan *parcel, share.MaxDeliveries)
+	for i := range cap(tiny) {
+		tiny <- &parcel{r.NewDeliveryFrom(key, statement.Offer{Geometry: lotkit.Shape(1, 1, 1, 4096), Copies: 1, Time: int64(i)}), r, client}
+	}
+	close(tiny)
+	var stored atomic.Int64
+	var running sync.WaitGroup
+	for range uploaders {
+		running.Go(func() {
+			for p := range tiny {
+				if p.hold(a, 0) == nil && p.put(a, 0, 0) == nil {
+					stored.Add(1)
+				}
+			}
+		})
+	}
+	running.Wait()
+	if stored.Load() < share.MaxDeliveries/2 {
+		t.Errorf("alone on the relay, a sender could store only %d deliveries", stored.Load())
+	}
+	r.parcel(1, 1, 1, 4096, 1).store(0, a)
+	short := r.parcel(1, 1, 1, 4096, 2)
+	short.store(0, b)
+	check(t, short.mend(b, a, wire.MendOrder{LotOrder: wire.LotOrder{Peers: peers(b)}}))
+	short.await(a, 0)
+}
+
+// A sender can name any number of keys as recipients.
+func TestOneSendersRecipientsLeaveStreamsForOthers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	a := r.add(nil, func(s *nodedir.RelaySettings) { s.UploadLimit = 6 << 20 }) // 12 streams
+	hog, other := r.parcel(1, 1, 1, 4<<20, 1), r.parcel(1, 1, 1, 4096, 1)
+	hog.store(0, a)
+	other.store(0, a)
+	for refusals := 0; refusals == 0; {
+		key := r.NewKey()
+		request, err := transport.NewRequest(t.Context(), http.MethodGet, a.Peer, wire.PiecePath(hog.ID, 0, 0), nil)
+		check(t, err)
+		holder.SetHeader(request.Header, wire.GetPiece{Ticket: new(hog.Ticket(key.ID())), Length: hog.Geometry.SealedBytes()})
+		reply, err := r.client(key).Send(request)
+		if wire.Busy.Has(err) {
+			refusals++
+			continue
+		}
+		check(t, err)
+		defer reply.Body.Close() // and never read
+	}
+	check(t, other.read(a, 0))
+}
