@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
+	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
@@ -102,4 +103,17 @@ func TestAWithdrawnRecipientPinsNothing(t *testing.T) {
 	n.kept(shared, 0, 1, 2, 3, 4)
 	n.complete(shared, n.bob)
 	n.awaitRelease(shared, record.Expired)
+}
+
+func TestASavedGrantBuysNoHandoff(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: func(timers *network.Timers) { timers.OfferHold = time.Millisecond }})
+	dave := n.User("dave", 10<<20)
+	saved, next := n.offer(dave, 6<<20, keep), n.offer(dave, 6<<20, keep)
+	grant := must(n.as(dave).Admit(t.Context(), saved.Offer))(t)
+	eventually(t, "the hold has lapsed", func() bool { return n.admit(next) == nil })
+	all := append([]signed.Message{saved.Offer, saved.Name(n.bob), saved.Seal(), saved.Certify(saved.RollCall(n.relays))}, grant.Votes...)
+	if err := n.propose(saved, all...); !fault.Later.Has(err) || !strings.Contains(err.Error(), "over quota") {
+		t.Fatalf("a handoff that brings its grant along: %v", err)
+	}
 }
