@@ -144,7 +144,7 @@ func TestAWriteThroughAMemoryMapNeverMixesVersions(t *testing.T) {
 	for name, parent := range map[string]string{"disk": "", "memory": "/dev/shm"} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)
-			dir, err := os.MkdirTemp(parent, "baton-mapped-") //nolint:usetesting // it chooses the file system
+			dir, err := os.MkdirTemp(parent, "baton-mapped-")
 			if err != nil {
 				t.Skip(err)
 			}

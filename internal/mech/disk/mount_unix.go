@@ -14,7 +14,7 @@ func IsMountPoint(path string) bool {
 	return isMountRoot(path) || unix.Stat(path, &own) == nil && unix.Stat(path+"/..", &above) == nil && own.Dev != above.Dev
 }
 
-func mountPoint(path string) (string, error) { //nolint:unparam // it can fail on Windows
+func mountPoint(path string) (string, error) {
 	for path != filepath.Dir(path) && !IsMountPoint(path) {
 		path = filepath.Dir(path)
 	}

@@ -1,0 +1,69 @@
+# What makes two runs the same send
+
+Three faults had one root: the sender knew too little about its source to tell "the same", "changed"
+and "not there" apart. Each was reproduced through the command line before it was fixed.
+
+| Fault | Seen |
+|---|---|
+| A program writes both ends of a file through a memory map | version 1 at the head and 2 at the tail, signed as complete, on ext4 and on tmpfs |
+| A killed send is rerun without its drive | it cancelled the upload, and handed off what lay beneath the mount point in 50 ms |
+| A finished send is repeated, or killed just before it prints | a second upload |
+
+## Writes that move no time
+
+The kernel sets a file's times when a clean mapped page is first written. Later writes to that page are
+silent until it is written back.
+
+The obvious cure is to sync and then note the times. It fails against a writer that never rests: 20 of 20
+runs of `TestABusyMappedWriterIsNoticed`. The writer dirties its page again between the two calls, so the
+noted time already includes that fault. The order must be: note the times, wait until the file system's
+clock has moved on, sync. Then every later write either faults and shows, or came before the first read.
+That passed 20 of 20.
+
+Cost for 20,000 files of 8 kB, 16 at a time, on ext4 in a virtual machine:
+
+| Way | Just written | Second pass |
+|---|---|---|
+| open and stat alone | 53 ms | 56 ms |
+| `fdatasync` | 757 ms | 278 ms |
+| `sync_file_range` | 321 ms | 59 ms |
+| a read lease, which shows that nobody has the file open for writing | 58 ms | 57 ms |
+
+Syncing also makes a send wait until a fresh render is on the disk, which it never needed. So on the
+local Linux file systems the lease comes first, and `sync_file_range` follows only if there is a writer or the
+user is not the owner. Elsewhere it is `fdatasync`, which an overlay passes down to the real file.
+
+Reading everything twice would be right on any system, and doubles the reading of 6 TB. It is kept for
+tmpfs, whose pages are never clean. There a send of 1 GB took 2.3 s of user CPU against 1.4 from ext4
+(three runs each). Windows has neither means, and stays a documented limit.
+
+## An absent drive
+
+| Sign | Verdict |
+|---|---|
+| The source has shrunk by some share | a threshold, and people do delete files between runs |
+| The device or inode of the top has changed | both change at a remount, or when a folder is rendered anew |
+| A marker file on the drive | the sender must not write to its source |
+| A folder that was a mount point is none now | exact; also for a drive inside the package, and for stray files beneath the mount point |
+| A folder that had data has none | needs nothing stored, so it covers sends that the first version began |
+
+The last two are used, and only when the listing differs: a source that was copied off its drive goes on.
+Comparing devices misses a bind mount, so Linux is asked with `statx`. `--again` does not overrule the
+check while an upload is at stake, since a script that always passes it would lose its work. Another
+drive at the same place is a changed source.
+
+## A repeated send
+
+The journal used to be deleted at the handoff. No order of deleting and printing is safe against a kill,
+so it now stays. All its hashes would be 200 MB for 6 TB, with a need to prune them. But sealing is
+repeatable, and the root is on record: the attempt alone (800 bytes) can tell whether touched files still
+have the same bytes. An untouched 1 GB is reported in 0.06 s.
+
+`in_custody` says that the handoff happened, not that the data is still there. Someone who repeats a send
+may do so because it was lost, so the holders are asked first. A lot with no copy means a new delivery,
+even where parity might rebuild it: a needless upload is the cheaper mistake.
+
+The terms stay part of a send's identity. Otherwise a repeat with `--expires 30d` would exit 0 on a
+delivery that ends tomorrow. That made the new default of `--keep` a trap, since the same words now mean
+other terms. So the first version's journals keep a name space of their own, a command looks there first
+under the old defaults, and may finish what it finds there but begins nothing.
