@@ -83,8 +83,13 @@ Exit code 0 means that the proof is genuine. Its states say who signed.`,
 			if err != nil {
 				return err
 			}
-			output.For(cmd).Notef("The proof is genuine: a quorum of the record nodes of %q signed it.", net.Name)
-			return printStatus(cmd, account.Viewer{}.Status(proven))
+			status := account.Viewer{}.Status(proven)
+			output.For(cmd).Notef("The proof is genuine: %d or more of the %d record nodes that %s lists for network %s signed it.",
+				net.Quorum(), len(net.Records), printable.Text(networkFile), net.ID)
+			if !status.TimesClaimed {
+				output.For(cmd).Notef("They had the handoff and each receipt on record by the time shown. Other times are their signers' own claims.")
+			}
+			return printStatus(cmd, status)
 		},
 	}
 	cmd.Flags().StringVar(&networkFile, "network", "", "the network's public file, `NETWORK_FILE`")

@@ -77,6 +77,10 @@ func printStatus(cmd *cobra.Command, s account.Status) error {
 		field("data", "released: the relays no longer keep it")
 	} else {
 		field("expires", when(s.Expires))
+		field("kept until", when(s.KeptUntil))
+	}
+	if s.TimesClaimed {
+		field("times", "the signers' own claims: this delivery is of format 1, which the record nodes don't date")
 	}
 	if len(s.Recipients) > 0 {
 		text.WriteString("\n" + output.Table(s.Recipients, []string{"RECIPIENT", "STATE", "SINCE"}, func(r account.Recipient) []string {
@@ -92,6 +96,8 @@ func recipientState(r account.Recipient) string {
 		return string(r.State) + ", but its invite is withdrawn"
 	case r.State == record.Receiving:
 		return fmt.Sprintf("%s, %d%%", r.State, r.Percent)
+	case r.State == record.Complete && r.Revoked:
+		return "complete, though revoked"
 	case r.State != record.Complete && r.Collected:
 		return string(r.State) + ", has the key"
 	}

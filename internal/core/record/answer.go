@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -14,13 +15,14 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 )
 
-const (
-	proofHeader = "baton proof 1\n"
-	// MaxProofBytes bounds a proof, and any message that carries a whole record.
-	MaxProofBytes = 32 << 20
-)
+// MaxProofBytes bounds a proof, and any message that carries a whole record.
+const MaxProofBytes = 32 << 20
+
+// proofHeader is a proof's first line, which has the format of its delivery.
+func proofHeader(format statement.Format) []byte { return fmt.Appendf(nil, "baton proof %d\n", format) }
 
 // A View is a record node's word that, after it learned Nonce, its set of a
 // delivery had exactly this digest.
@@ -66,9 +68,12 @@ type SignedView struct {
 // VerifyProof checks what [Record.Proof] wrote, with no call to anyone. Its
 // errors are of class [fault.Integrity].
 func VerifyProof(data []byte, net *network.Network) (*Record, error) {
-	body, headed := bytes.CutPrefix(data, []byte(proofHeader))
+	body, headed := bytes.CutPrefix(data, proofHeader(statement.Format2))
+	if !headed {
+		body, headed = bytes.CutPrefix(data, proofHeader(statement.Format1))
+	}
 	if !headed || len(data) > MaxProofBytes {
-		return nil, fault.Integrity.Errorf("not a proof of format 1")
+		return nil, fault.Integrity.Errorf("not a proof of format 1 or 2")
 	}
 	answer, err := codec.Decode[Answer](body)
 	if err != nil || !bytes.Equal(codec.Encode(answer), body) {
@@ -77,6 +82,9 @@ func VerifyProof(data []byte, net *network.Network) (*Record, error) {
 	r, err := answer.Open(net)
 	if err == nil && r == nil {
 		return nil, fault.Integrity.Errorf("the proof holds no record")
+	}
+	if err == nil && !bytes.HasPrefix(data, proofHeader(r.Admitted.Format)) {
+		return nil, fault.Integrity.Errorf("the proof's first line does not have the format of its delivery")
 	}
 	return r, err
 }
@@ -90,6 +98,9 @@ func (a *Answer) Open(net *network.Network) (*Record, error) {
 	set, err := NewSet(net, a.Delivery).Add(a.Entries...)
 	if err != nil {
 		return nil, fault.Integrity.Wrap(err)
+	}
+	if !set.Dated() {
+		return nil, fault.Integrity.Errorf("a statement has the stamps of fewer than %d record nodes", set.enoughStamps())
 	}
 	synced, err := a.checkViews(net)
 	if err != nil {
@@ -139,8 +150,10 @@ func (a *Answer) checkViews(net *network.Network) (whole voterSet, err error) {
 			whole[v.View.Author.ID()] = true
 		}
 	}
-	if len(covered) != len(hashes) {
-		return nil, fault.Integrity.Errorf("the record holds a statement that no record node showed")
+	for i, hash := range hashes {
+		if !covered[hash] && !IsStamp(a.Entries[i]) { // the read itself may have asked for stamps
+			return nil, fault.Integrity.Errorf("the record holds a statement that no record node showed")
+		}
 	}
 	return whole, nil
 }

@@ -1,9 +1,11 @@
 package record
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/core/digest"
@@ -24,6 +26,7 @@ var budgets = map[signed.Kind]int{
 	kindSeal:        64,
 	kindCertificate: 64,
 	kindTerms:       256,
+	kindAmendment:   256,
 }
 
 // A Ballot is all that one record node knows of a delivery: the shared set, and
@@ -42,6 +45,9 @@ type Notes struct {
 	Heard   time.Duration // the sender's last sign of life
 	Handoff time.Duration // when it learned of the certificate
 	Settled time.Duration // when it last learned who must sign, or who has
+	Amended time.Duration `cbor:",omitempty"` // when it last learned of a new time to expire
+	Fetched time.Duration `cbor:",omitempty"` // when it last learned of a download's progress
+	Overdue []digest.Hash `cbor:",omitempty"` // the promises that it learned of after its vote to release
 
 	Unwanted  bool          `cbor:",omitempty"` // the network no longer waits for the handoff
 	Excused   []identity.ID `cbor:",omitempty"` // the pending recipients whose invites are withdrawn
@@ -62,10 +68,15 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 	if b.Set = old.Merge(set); b.Set == old {
 		return b
 	}
-	certified := slices.ContainsFunc(old.items(), func(it *item) bool { return it.kind() == kindCertificate })
-	for _, it := range b.Set.slots {
+	certified := old.certified()
+	voted := old.releaseOf(b.Node) != nil
+	record := sync.OnceValue(b.Set.Record)
+	for _, it := range b.Set.items() {
 		if old.holds(it) {
 			continue
+		}
+		if voted && it.promises() {
+			b.Overdue = append(slices.Clip(b.Overdue), it.hash)
 		}
 		if NeedsVotes(it.kind()) {
 			b.Heard = now
@@ -77,6 +88,14 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 			}
 		case kindRecipients, kindRevoke:
 			b.Settled = now
+		case kindAmendment:
+			if it.expires != nil {
+				b.Amended = now
+			}
+		case kindProgress:
+			if recipient, _ := record().Recipient(it.author); recipient.State == Receiving {
+				b.Fetched = now
+			}
 		case kindComplete:
 			if _, again := old.slots[it.slot]; !again {
 				b.Settled = now
@@ -95,24 +114,35 @@ func (b Ballot) without(drop func(Proposal) bool) Ballot {
 // the sender's statement m. The caller then checks the attachments with
 // [Ballot.CheckAttachments]. Its errors are [ErrConflict] and those of [Set.Add].
 func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
-	it, err := b.proposed(m)
-	if err != nil || b.Set.holds(it) {
-		return b, err
-	}
-	known := b.known()
-	if it.kind() != kindRevoke { // which promises nothing, and may free the others to release
-		if r := b.Set.Record(); b.ReleaseVote() != nil || r.Release != nil || r.State == Cancelled {
+	return b.VoteAll([]signed.Message{m}, now)
+}
+
+// VoteAll is [Ballot.Vote] for each of proposals in turn.
+func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, error) {
+	r, known := b.Set.Record(), b.known()
+	voted := b.ReleaseVote() != nil
+	var open []Proposal
+	opened := map[digest.Hash]bool{}
+	for _, m := range proposals {
+		it, err := b.proposed(m)
+		if err != nil {
+			return b, err
+		} else if b.Set.holds(it) || opened[it.hash] {
+			continue
+		}
+		// A revocation promises nothing, and may free the others to release.
+		if r.Release != nil || r.Cancelled || voted && it.kind() != kindRevoke {
 			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
 		}
+		if err := cmp.Or(checkRoot(it, known), checkBudget(it, known)); err != nil {
+			return b, err
+		}
+		open, known, opened[it.hash] = append(open, Proposal{Statement: m, Since: now}), append(known, it), true
 	}
-	if err := checkRoot(it, known); err != nil {
-		return b, err
+	if len(open) > 0 {
+		b = b.without(func(p Proposal) bool { return opened[p.Statement.Hash()] })
+		b.Open, b.Heard = append(b.Open, open...), now
 	}
-	if err := checkBudget(it, known); err != nil {
-		return b, err
-	}
-	b = b.without(func(p Proposal) bool { return p.Statement.Hash() == it.hash })
-	b.Open, b.Heard = append(b.Open, Proposal{Statement: m, Since: now}), now
 	return b, nil
 }
 
@@ -121,6 +151,9 @@ func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
 func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
 	known := b.known()
 	for _, m := range proposals {
+		if _, err := parse(Entry{Statement: m}); err != nil {
+			continue // of a later version, for which this one never voted
+		}
 		it, err := b.proposed(m)
 		if err != nil || checkBudget(it, known) != nil {
 			break // the peer or the sender is breaking the rules
@@ -196,8 +229,10 @@ func checkBudget(it *item, known []*item) error {
 		}
 	}
 	count(it)
+	counted := map[digest.Hash]bool{it.hash: true}
 	for _, k := range known {
-		if k.kind() == it.kind() && k.hash != it.hash {
+		if k.kind() == it.kind() && !counted[k.hash] {
+			counted[k.hash] = true
 			count(k)
 		}
 	}

@@ -42,16 +42,12 @@ func vote(t *testing.T, b record.Ballot, m signed.Message, now time.Duration) re
 
 func TestWhenAReleaseIsDue(t *testing.T) {
 	const hour = time.Hour
-	s := newScene(5, statement.Offer{Expires: 10 * hour, Keep: 2 * hour})
+	s := newScene(5, statement.Offer{Format: statement.Format1, Expires: 10 * hour, Keep: 2 * hour})
 	abandon, complete := s.Net.Timers.Abandon, s.Complete(s.bob)
 	uploading, handedOff := s.ballot(s.Set(s.handoff[:2]...), hour), s.ballot(s.after(), hour)
 	delivered := handedOff.Merge(s.after(complete), 3*hour)
 	add, forever := s.Name(s.carol), s.Terms(statement.Terms{Keep: 2 * hour})
-	for name, c := range map[string]struct {
-		ballot record.Ballot
-		at     time.Duration
-		reason statement.Reason
-	}{
+	checkDue(t, map[string]dueCase{
 		"a silent sender":            {uploading, hour + abandon, statement.Abandoned},
 		"an open certificate":        {vote(t, uploading, s.handoff[2], 5*hour), 5*hour + abandon, statement.Abandoned},
 		"expiry from the handoff":    {uploading.Merge(s.after(), 4*hour), 14 * hour, statement.Expired},
@@ -68,7 +64,18 @@ func TestWhenAReleaseIsDue(t *testing.T) {
 		"no expiry":                  {handedOff.Merge(s.after(forever), 2*hour), record.Never, ""},
 		"the longest expiry":         {handedOff.Merge(s.after(s.Terms(statement.Terms{Expires: record.Never})), 2*hour), record.Never, ""},
 		"everyone revoked":           {handedOff.Merge(s.after(s.Revoke(s.bob)), 2*hour), 11 * hour, statement.Expired},
-	} {
+	})
+}
+
+type dueCase struct {
+	ballot record.Ballot
+	at     time.Duration
+	reason statement.Reason
+}
+
+func checkDue(t *testing.T, cases map[string]dueCase) {
+	t.Helper()
+	for name, c := range cases {
 		if _, early := c.ballot.Due(c.at - 1); early || c.ballot.Wake() > c.at {
 			t.Errorf("%s: due before %v, or not looked at until %v", name, c.at, c.ballot.Wake())
 		}
@@ -82,7 +89,8 @@ func TestVotesThatANodeNeverGives(t *testing.T) {
 	s := newScene(5, statement.Offer{})
 	released, _ := s.ballot(s.after(s.Complete(s.bob)), 0).Release(s.Nodes[0], 0)
 	otherSeal := s.Sign(s.Sender.Key, statement.Seal{Delivery: s.ID, Seq: 9, Root: digest.Hash{1}})
-	crowd := statement.Recipients{Delivery: s.ID, Seq: 9, Named: make([]statement.Recipient, statement.MaxRecipients)}
+	old := newScene(5, statement.Offer{Format: statement.Format1})
+	crowd := statement.Recipients{Delivery: old.ID, Seq: 9, Named: make([]statement.Recipient, statement.MaxRecipients)}
 	for i := range crowd.Named {
 		crowd.Named[i].ID = identity.ID(digest.Sum("crowd", digest.Number(i)))
 	}
@@ -100,7 +108,9 @@ func TestVotesThatANodeNeverGives(t *testing.T) {
 		"a second root":                       {s.ballot(s.after(), 0), otherSeal},
 		"a second root beside an open seal":   {vote(t, s.ballot(s.Set(), 0), s.handoff[1], 0), otherSeal},
 		"a second root beside an adopted one": {s.ballot(s.Set(), 0).Adopt(s.handoff[1:2], 0), otherSeal},
-		"recipient 1,001":                     {s.ballot(s.after(), 0), s.Sign(s.Sender.Key, crowd)},
+		"recipient 1,001":                     {old.ballot(old.after(), 0), s.Sign(s.Sender.Key, crowd)},
+		"a revocation after the release":      {s.ballot(s.after(s.releaseVotes(4)...), 0), s.Revoke(s.bob)},
+		"a revocation after a cancellation":   {s.ballot(s.after(s.Cancel()), 0), s.Revoke(s.bob)},
 		"certificate 65":                      {spent, s.handoff[2]},
 	} {
 		if _, err := c.ballot.Vote(c.m, 0); !errors.Is(err, record.ErrConflict) {

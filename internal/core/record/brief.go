@@ -7,8 +7,9 @@ import (
 )
 
 // Brief returns [Set.Entries] without the progress that later progress has made
-// pointless, which is most of a large record. They add up to the same [Record],
-// apart from its count of statements. It also returns their [Digest].
+// pointless, which is most of a large record, and with only the earliest stamps.
+// They add up to the same [Record], apart from its count of statements.
+// It also returns their [Digest].
 func (s *Set) Brief() ([]Entry, digest.Hash) {
 	latest, furthest := map[identity.ID]*item{}, map[identity.ID]*item{}
 	step := func(it *item) int { return it.body.(statement.Progress).Step }
@@ -20,10 +21,16 @@ func (s *Set) Brief() ([]Entry, digest.Hash) {
 			furthest[it.author] = it
 		}
 	}
+	spare := map[*item]bool{}
+	for _, stamps := range s.stamps() {
+		for _, it := range stamps[min(len(stamps), s.enoughStamps()):] {
+			spare[it] = true
+		}
+	}
 	var entries []Entry
 	var hashes []digest.Hash
 	for _, it := range s.items() {
-		if it.kind() != kindProgress || it == latest[it.author] || it == furthest[it.author] {
+		if it.kind() != kindProgress && !spare[it] || it == latest[it.author] || it == furthest[it.author] {
 			entries, hashes = append(entries, it.Entry), append(hashes, it.hash)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 // ErrContext means that a statement rests on one that the set lacks: the
-// offer, the seal, or the naming of its author.
+// offer, the seal, the naming of its author, or what it stamps.
 var ErrContext = errors.New("the record lacks what the statement rests on")
 
 // An Entry is a statement in effect. Its name is the statement's hash, so two
@@ -34,6 +34,7 @@ var (
 	kindSeal        = statement.Seal{}.Kind()
 	kindCertificate = statement.Certificate{}.Kind()
 	kindTerms       = statement.Terms{}.Kind()
+	kindAmendment   = statement.Amendment{}.Kind()
 	kindRevoke      = statement.Revoke{}.Kind()
 	kindCancel      = statement.Cancel{}.Kind()
 	kindCollected   = statement.Collected{}.Kind()
@@ -41,6 +42,7 @@ var (
 	kindFailed      = statement.Failed{}.Kind()
 	kindComplete    = statement.Complete{}.Kind()
 	kindRelease     = statement.ReleaseVote{}.Kind()
+	kindStamp       = statement.Stamp{}.Kind()
 )
 
 // NeedsVotes reports whether a statement of this kind takes effect only with a

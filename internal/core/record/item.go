@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -23,6 +24,8 @@ type item struct {
 	delivery delivery.ID
 	seq      int
 	time     int64
+	// The terms that it sets, or nil.
+	expires, keep *time.Duration
 	// A set keeps one item for each slot, the one that ranks highest. That bounds
 	// what an author can add, and sets still merge in any order to one result.
 	slot digest.Hash
@@ -52,6 +55,8 @@ func stage(kind signed.Kind) int {
 		return 0
 	case NeedsVotes(kind):
 		return 1
+	case kind == kindStamp:
+		return 3
 	default:
 		return 2
 	}
@@ -63,6 +68,7 @@ var decoders = map[signed.Kind]func(signed.Message) (signed.Body, error){
 	kindSeal:        decodeAs[statement.Seal],
 	kindCertificate: decodeAs[statement.Certificate],
 	kindTerms:       decodeAs[statement.Terms],
+	kindAmendment:   decodeAs[statement.Amendment],
 	kindRevoke:      decodeAs[statement.Revoke],
 	kindCancel:      decodeAs[statement.Cancel],
 	kindCollected:   decodeAs[statement.Collected],
@@ -70,6 +76,7 @@ var decoders = map[signed.Kind]func(signed.Message) (signed.Body, error){
 	kindFailed:      decodeAs[statement.Failed],
 	kindComplete:    decodeAs[statement.Complete],
 	kindRelease:     decodeAs[statement.ReleaseVote],
+	kindStamp:       decodeAs[statement.Stamp],
 }
 
 func decodeAs[T signed.Body](m signed.Message) (signed.Body, error) { return signed.Decode[T](m) }
@@ -78,43 +85,49 @@ func decodeAs[T signed.Body](m signed.Message) (signed.Body, error) { return sig
 func parse(e Entry) (*item, error) {
 	decode, known := decoders[e.Statement.Kind]
 	if !known {
-		return nil, fault.Integrity.Errorf("a %.32q message is no part of a record", e.Statement.Kind)
+		return nil, fault.Integrity.Errorf("a %.32q message is no part of a record, for this version of the program", e.Statement.Kind)
 	}
 	body, err := decode(e.Statement)
 	if err != nil {
 		return nil, err
 	}
 	it := &item{Entry: e, hash: e.Statement.Hash(), author: e.Statement.Author.ID(), body: body, seq: 1}
-	step, ok := it.describe()
+	part, ok := it.describe()
 	if !ok || it.seq < 1 || it.seq > MaxSeq {
 		return nil, fault.Integrity.Errorf("a %s statement lies outside the format's limits", it.kind())
 	}
 	it.slot = it.hash // the votes bound these
 	if !NeedsVotes(it.kind()) {
-		it.slot = digest.Sum("slot", []byte(it.kind()), it.author[:], digest.Number(step))
+		it.slot = digest.Sum("slot", []byte(it.kind()), it.author[:], part)
 	}
 	return it, nil
 }
 
 // describe fills in the fields that come from the body. It returns which of
 // its author's slots for the kind the item takes, and whether it is within limits.
-func (it *item) describe() (step int, ok bool) {
+func (it *item) describe() (part []byte, ok bool) {
+	only := digest.Number(0)
 	switch b := it.body.(type) {
 	case statement.Offer:
 		it.delivery = delivery.ID(it.hash)
+		return only, b.Format == statement.Format1 || b.Format == statement.Format2
 	case statement.Recipients:
 		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
-		return 0, len(b.Named) > 0 && len(b.Named) <= statement.MaxRecipients
+		return only, len(b.Named) > 0 && len(b.Named) <= statement.MaxRecipients
 	case statement.Seal:
 		it.delivery, it.seq = b.Delivery, b.Seq
 	case statement.Certificate:
 		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
 	case statement.Terms:
 		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
-		return 0, b.Expires >= 0 && b.Keep >= 0
+		it.expires, it.keep = &b.Expires, &b.Keep
+		return only, b.Expires >= 0 && b.Keep >= 0
+	case statement.Amendment:
+		it.delivery, it.seq, it.expires, it.keep = b.Delivery, b.Seq, b.Expires, b.Keep
+		return only, (b.Expires == nil || *b.Expires >= 0) && (b.Keep == nil || *b.Keep >= 0)
 	case statement.Revoke:
 		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
-		return 0, len(b.Revoked) > 0 && len(b.Revoked) <= statement.MaxRecipients
+		return only, len(b.Revoked) > 0 && len(b.Revoked) <= statement.MaxRecipients
 	case statement.Cancel:
 		it.delivery, it.seq, it.time, it.rank = b.Delivery, b.Seq, b.Time, ^b.Time
 	case statement.Collected:
@@ -125,13 +138,16 @@ func (it *item) describe() (step int, ok bool) {
 		it.delivery, it.seq, it.time, it.rank = b.Delivery, b.Seq, b.Time, int64(b.Seq)
 	case statement.Progress:
 		it.delivery, it.seq, it.time, it.rank = b.Delivery, b.Seq, b.Time, int64(b.Seq)
-		return b.Step, b.Step >= 0 && b.Step <= statement.ProgressSteps
+		return digest.Number(b.Step), b.Step >= 0 && b.Step <= statement.ProgressSteps
 	case statement.ReleaseVote:
 		it.delivery, it.rank = b.Delivery, ^int64(b.Seen)
-		return 0, b.Reason == statement.Delivered || b.Reason == statement.Cancelled ||
-			b.Reason == statement.Expired || b.Reason == statement.Abandoned
+		return only, b.Epoch == statement.FirstEpoch && (b.Reason == statement.Delivered || b.Reason == statement.Cancelled ||
+			b.Reason == statement.Expired || b.Reason == statement.Abandoned)
+	case statement.Stamp:
+		it.delivery, it.time, it.rank = b.Delivery, b.Time, ^b.Time
+		return b.For[:], b.Epoch == statement.FirstEpoch && b.Time > 0 && b.Time <= lastStamp
 	}
-	return 0, true
+	return only, true
 }
 
 // attachments returns the hashes of the attachments that it names.

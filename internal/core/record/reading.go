@@ -1,6 +1,7 @@
 package record
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -53,6 +54,14 @@ func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry
 	if err := CheckVote(r.union.net, view, node, View{Delivery: r.union.id, Nonce: r.nonce, Digest: digestOf(hashes)}); err != nil {
 		return err
 	}
+	if err := r.add(fresh); err != nil {
+		return err
+	}
+	r.views = append(r.views, heldView{view, held})
+	return nil
+}
+
+func (r *Reading) add(fresh []Entry) error {
 	union, items, err := r.union.add(fresh, func(*item) bool { return false }, r.trusted)
 	if err != nil {
 		return err
@@ -60,7 +69,19 @@ func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry
 	for _, it := range items {
 		r.verified[it.hash] = it.Entry
 	}
-	r.union, r.views = union, append(r.views, heldView{view, held})
+	r.union = union
+	return nil
+}
+
+// AddStamps takes the stamps that a node gave for what is [Set.Undated], once it
+// had stored that. After a quorum's, nothing is undated.
+func (r *Reading) AddStamps(node identity.ID, stamps []Entry) error {
+	if err := r.add(slices.DeleteFunc(slices.Clone(stamps), func(e Entry) bool { return !IsStamp(e) })); err != nil {
+		return err
+	}
+	if len(r.union.Undated(node)) > 0 {
+		return errors.New("it withholds its stamp")
+	}
 	return nil
 }
 

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"baton/internal/core/codec"
@@ -44,24 +46,36 @@ type Record struct {
 	Seal          *statement.Seal        // nil until the upload is whole
 	Certificate   *statement.Certificate // nil until the handoff
 	Expires, Keep time.Duration
-	Recipients    []Recipient // in the order of their first naming
-	NextSeq       int         // for the sender's next statement
+	Terms         []statement.Terms // of format 1; the last counts
+	Cancelled     bool              // also if it is delivered, which a cancel only releases early
+	Recipients    []Recipient       // in the order of their first naming
+	NextSeq       int               // for the sender's next statement
 	Release       statement.Release
 
-	index  map[identity.ID]int
-	shared []digest.Hash // the attachments that are for every party
-	answer *Answer
+	// These are by the record nodes' stamps, and in format 1 by the sender's clock.
+	// Each is zero if it does not apply.
+	HandedOff time.Time
+	ExpiresAt time.Time
+	KeptUntil time.Time // the end of the grace, once it is delivered; not in format 1
+
+	index   map[identity.ID]int
+	shared  []digest.Hash            // the attachments that are for every party
+	reasons map[statement.Reason]int // of the votes to release
+	answer  *Answer
 }
 
 // A Recipient is one recipient's part of a [Record].
 type Recipient struct {
 	statement.Recipient
-	State      RecipientState
-	Step       int   // twentieths verified
-	Collected  bool  // it has signed for the package key
-	Time       int64 // of the statement that gave it its state, by its author's clock
-	NextSeq    int   // for its next progress or failure
-	Statements int   // of its own, on record
+	State     RecipientState
+	Step      int  // twentieths verified
+	Collected bool // it has signed for the package key
+	Revoked   bool // also if it is complete
+	// Time is of the statement that gave it its state: by the stamps for a receipt of
+	// format 2, and otherwise by the author's clock.
+	Time       time.Time
+	NextSeq    int // for its next progress or failure
+	Statements int // of its own, on record
 
 	namedAt int // Seq of its latest naming
 }
@@ -82,7 +96,7 @@ func (r *Record) Proof() []byte {
 	if r.answer == nil {
 		return nil
 	}
-	return append([]byte(proofHeader), codec.Encode(r.answer)...)
+	return append(proofHeader(r.Admitted.Format), codec.Encode(r.answer)...)
 }
 
 // Record returns what s adds up to, or nil if s is empty.
@@ -94,7 +108,10 @@ func (s *Set) fold(items []*item) *Record {
 	if a == nil {
 		return nil
 	}
-	r := &Record{ID: s.id, Admitted: a, Sender: a.Sender, Expires: a.Expires, Keep: a.Keep, NextSeq: 1, index: map[identity.ID]int{}}
+	r := &Record{
+		ID: s.id, Admitted: a, Sender: a.Sender, Expires: a.Expires, Keep: a.Keep, NextSeq: 1,
+		index: map[identity.ID]int{}, reasons: map[statement.Reason]int{},
+	}
 	for _, it := range items {
 		if it.kind() != kindOffer && (NeedsVotes(it.kind()) || it.kind() == kindCancel) {
 			r.foldSender(it)
@@ -111,7 +128,8 @@ func (s *Set) fold(items []*item) *Record {
 	if len(r.Release) < s.net.Quorum() {
 		r.Release = nil
 	}
-	r.State = r.state()
+	r.settle(s.net.Quorum() - s.net.Faulty)
+	s.date(r, items)
 	return r
 }
 
@@ -128,17 +146,18 @@ func (r *Record) foldSender(it *item) {
 				at, r.index[named.ID] = len(r.Recipients), len(r.Recipients)
 				r.Recipients = append(r.Recipients, Recipient{})
 			}
-			r.Recipients[at] = Recipient{Recipient: named, State: Waiting, Time: b.Time, NextSeq: 1, namedAt: b.Seq}
+			r.Recipients[at] = Recipient{Recipient: named, State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq}
 		}
 	case statement.Seal:
 		if r.Seal == nil {
 			r.Seal = &b
 		}
 	case statement.Terms:
-		r.Expires, r.Keep = b.Expires, b.Keep
+		r.Terms = append(r.Terms, b)
 	case statement.Cancel:
-		r.State = Cancelled
+		r.Cancelled = true
 	}
+	r.Expires, r.Keep = *cmp.Or(it.expires, &r.Expires), *cmp.Or(it.keep, &r.Keep)
 }
 
 func (r *Recipient) fold(it *item) {
@@ -160,7 +179,7 @@ func (r *Recipient) fold(it *item) {
 	}
 	r.Statements++
 	if state != "" && r.State != Complete {
-		r.State, r.Time = state, it.time
+		r.State, r.Time = state, Claimed(it.time)
 	}
 }
 
@@ -173,28 +192,50 @@ func (r *Record) foldLast(it *item) {
 		}
 	case statement.Revoke:
 		for _, id := range b.Revoked {
-			if at, named := r.index[id]; named && r.Recipients[at].namedAt <= b.Seq && r.Recipients[at].State != Complete {
-				r.Recipients[at].State, r.Recipients[at].Time = Revoked, b.Time
+			if at, named := r.index[id]; named && r.Recipients[at].namedAt <= b.Seq {
+				r.Recipients[at].revoke(Claimed(b.Time))
 			}
 		}
 	case statement.ReleaseVote:
 		r.Release = append(r.Release, it.Statement)
+		r.reasons[b.Reason]++
 	}
 }
 
-func (r *Record) state() State {
-	switch {
-	case r.State == Cancelled:
-		return Cancelled
-	case r.Certificate != nil && r.allSigned():
-		return Delivered
-	case r.Release != nil:
-		return Expired
-	case r.Certificate != nil:
-		return InCustody
-	default:
-		return Uploading
+func (r *Recipient) revoke(at time.Time) {
+	if r.Revoked = true; r.State != Complete {
+		r.State, r.Time = Revoked, at
 	}
+}
+
+// settle gives r its state. A release holds at least honest votes of honest nodes,
+// and the reason that so many give stands against what the sender adds afterwards.
+func (r *Record) settle(honest int) {
+	if r.Release != nil && r.reasons[statement.Delivered] >= honest {
+		for i, recipient := range r.Recipients {
+			if !recipient.Revoked && recipient.State != Complete { // named too late
+				r.Recipients[i].revoke(recipient.Time)
+			}
+		}
+	}
+	switch {
+	case r.Certificate != nil && r.allSigned():
+		r.State = Delivered
+	case r.Cancelled && r.reasons[statement.Expired]+r.reasons[statement.Abandoned] < honest:
+		r.State = Cancelled
+	case r.Release != nil || r.Cancelled:
+		r.State = Expired
+	case r.Certificate != nil:
+		r.State = InCustody
+	default:
+		r.State = Uploading
+	}
+}
+
+// releasable reports whether it is delivered by more than the word of those whom
+// the sender has revoked.
+func (r *Record) releasable() bool {
+	return r.allSigned() && slices.ContainsFunc(r.Recipients, func(recipient Recipient) bool { return !recipient.Revoked })
 }
 
 // allSigned is false while everyone is revoked: nobody has the package, and the

@@ -19,17 +19,20 @@ const Never = time.Duration(math.MaxInt64)
 // leastLapse keeps a proposal open over many round trips at any time scale.
 const leastLapse = time.Minute
 
+// lapse is the silence that ends an upload, an open proposal, or a download's overtime.
+func (s *Set) lapse() time.Duration { return max(s.net.Timers.Abandon, leastLapse) }
+
 // ReleaseVote returns the node's own vote to release, or nil.
 func (b Ballot) ReleaseVote() *signed.Message {
-	if it := b.ownRelease(); it != nil {
+	if it := b.Set.releaseOf(b.Node); it != nil {
 		return &it.Statement
 	}
 	return nil
 }
 
-func (b Ballot) ownRelease() *item {
-	for _, it := range b.Set.slots {
-		if it.kind() == kindRelease && it.author == b.Node {
+func (s *Set) releaseOf(node identity.ID) *item {
+	for _, it := range s.slots {
+		if it.kind() == kindRelease && it.author == node {
 			return it
 		}
 	}
@@ -39,15 +42,16 @@ func (b Ballot) ownRelease() *item {
 // Late reports whether the node voted to release before it knew of a promise
 // among entries. Its having stored them then proves nothing to their sender.
 func (b Ballot) Late(entries []Entry) bool {
-	own := b.ownRelease()
+	own := b.Set.releaseOf(b.Node)
 	return own != nil && slices.ContainsFunc(entries, func(e Entry) bool {
-		kind := e.Statement.Kind
-		if kind != kindCertificate && kind != kindRecipients && kind != kindTerms {
-			return false
-		}
 		it, err := parse(e)
-		return err == nil && it.seq > own.body.(statement.ReleaseVote).Seen
+		return err == nil && it.promises() && (it.seq > own.body.(statement.ReleaseVote).Seen || slices.Contains(b.Overdue, it.hash))
 	})
+}
+
+// promises reports whether it may oblige the relays to keep the data longer.
+func (it *item) promises() bool {
+	return it.kind() == kindCertificate || it.kind() == kindRecipients || it.kind() == kindTerms || it.kind() == kindAmendment
 }
 
 // Due returns the vote that the node may sign at now to release the delivery.
@@ -70,18 +74,14 @@ func (b Ballot) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
 // Release returns b with the node's vote to release, signed by its key, if it
 // has voted before or may at now.
 func (b Ballot) Release(key *identity.Key, now time.Duration) (_ Ballot, voted bool) {
-	if b.ownRelease() != nil {
+	if b.Set.releaseOf(b.Node) != nil {
 		return b, true
 	}
 	vote, due := b.Due(now)
 	if !due {
 		return b, false
 	}
-	own, err := Restore(b.Set.net, b.Set.id, []Entry{{Statement: signed.Sign(key, b.Set.net.ID, vote)}})
-	if err != nil {
-		panic(err) // Due gives only votes within the format's limits
-	}
-	return b.Lapse(now).Merge(own, now), true
+	return b.Lapse(now).Merge(b.Set.own(signed.Sign(key, b.Set.net.ID, vote)), now), true
 }
 
 // Wake returns the earliest time at which [Ballot.Due] may hold with no
@@ -101,7 +101,7 @@ func (b Ballot) Lapse(now time.Duration) Ballot {
 }
 
 func (b Ballot) lapsesAt(p Proposal) time.Duration {
-	return after(p.Since, max(b.Set.net.Timers.Abandon, leastLapse))
+	return after(p.Since, b.Set.lapse())
 }
 
 func (b Ballot) deadline() (time.Duration, statement.Reason) {
@@ -109,8 +109,8 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 	if actual == nil {
 		return Never, ""
 	}
-	if actual.State == Cancelled {
-		return 0, statement.Cancelled
+	if actual.Cancelled {
+		return 0, actual.reason(statement.Cancelled)
 	}
 	// An open revocation is left out: only what promises more holds back a release.
 	known := slices.DeleteFunc(b.known(), func(it *item) bool { return it.kind() == kindRevoke && !b.Set.holds(it) })
@@ -123,37 +123,21 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 		}
 		return after(b.Heard, b.Set.net.Timers.Abandon), statement.Abandoned
 	}
-	expires, keep := b.longestTerms(actual, known)
-	expiry := Never
-	if expires > 0 {
-		expiry = after(b.Handoff, expires)
-	}
 	slices.SortFunc(known, compareItems)
-	expiry = min(expiry, b.excusedExpiry(actual, known, keep))
-	if at := after(b.Settled, keep); at <= expiry && actual.allSigned() && b.Set.fold(known).allSigned() {
+	keep, hoped := b.longestKeep(actual, known), b.Set.fold(known)
+	expiry := min(b.expiry(actual, known), b.excusedExpiry(actual, known, keep))
+	if at := after(b.Settled, keep); at <= expiry && actual.releasable() && hoped.releasable() {
 		return at, statement.Delivered
 	}
-	return expiry, statement.Expired
+	return expiry, hoped.reason(statement.Expired)
 }
 
-// longestTerms returns the most that the terms in effect, or open ones that
-// could replace them, promise.
-func (b Ballot) longestTerms(actual *Record, known []*item) (expires, keep time.Duration) {
-	expires, keep = actual.Expires, actual.Keep
-	var current *item
-	for _, it := range known { // those in effect come first, in order
-		terms, ok := it.body.(statement.Terms)
-		switch {
-		case !ok:
-		case b.Set.holds(it):
-			current = it
-		case current == nil || compareItems(it, current) > 0:
-			if keep = max(keep, terms.Keep); expires > 0 && (terms.Expires == 0 || terms.Expires > expires) {
-				expires = terms.Expires
-			}
-		}
+// reason returns why r is released. Delivered outranks all else.
+func (r *Record) reason(otherwise statement.Reason) statement.Reason {
+	if r.State == Delivered {
+		return statement.Delivered
 	}
-	return expires, keep
+	return otherwise
 }
 
 func after(start, wait time.Duration) time.Duration { return start + min(wait, Never-start) }

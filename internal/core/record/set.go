@@ -22,24 +22,31 @@ const MaxEntries = 1 << 16
 // A Set is the verified entries of one delivery. It never changes, so it is
 // safe for concurrent use. Sets merge in any order to the same result.
 type Set struct {
-	net      *network.Network
-	id       delivery.ID
-	admitted *statement.Admitted // nil while the set is empty
-	slots    map[digest.Hash]*item
-	named    map[identity.ID]bool
-	roots    map[digest.Hash]bool // of its seals
-	items    func() []*item       // in the order of compareItems
+	net       *network.Network
+	id        delivery.ID
+	admitted  *statement.Admitted // nil while the set is empty
+	slots     map[digest.Hash]*item
+	named     map[identity.ID]bool
+	roots     map[digest.Hash]bool // of its seals
+	stampable map[digest.Hash]bool // its statements that take stamps
+	items     func() []*item       // in the order of compareItems
 }
 
 // NewSet returns the empty set of a delivery.
 func NewSet(net *network.Network, id delivery.ID) *Set {
-	empty := Set{net: net, id: id, slots: map[digest.Hash]*item{}, named: map[identity.ID]bool{}, roots: map[digest.Hash]bool{}}
+	empty := Set{
+		net: net, id: id, slots: map[digest.Hash]*item{}, named: map[identity.ID]bool{},
+		roots: map[digest.Hash]bool{}, stampable: map[digest.Hash]bool{},
+	}
 	return empty.draft()
 }
 
 // draft returns a copy that its maker may change until it calls items.
 func (s *Set) draft() *Set {
-	d := &Set{net: s.net, id: s.id, admitted: s.admitted, slots: maps.Clone(s.slots), named: maps.Clone(s.named), roots: maps.Clone(s.roots)}
+	d := &Set{
+		net: s.net, id: s.id, admitted: s.admitted, slots: maps.Clone(s.slots), named: maps.Clone(s.named),
+		roots: maps.Clone(s.roots), stampable: maps.Clone(s.stampable),
+	}
 	d.items = sync.OnceValue(func() []*item { return slices.SortedFunc(maps.Values(d.slots), compareItems) })
 	return d
 }
@@ -114,6 +121,9 @@ func (s *Set) put(it *item) {
 		return
 	}
 	s.slots[it.slot] = it
+	if it.takesStamps() {
+		s.stampable[it.hash] = true
+	}
 	switch b := it.body.(type) {
 	case statement.Offer:
 		s.admitted = statement.Grant{Offer: it.Statement, Votes: []signed.Message(it.Votes)}.Trust(s.net, b)
@@ -140,17 +150,23 @@ func (s *Set) checkStatement(it *item) error {
 	if s.admitted == nil {
 		return fmt.Errorf("%w: the offer", ErrContext)
 	}
+	if err := s.checkFormat(it); err != nil {
+		return err
+	}
 	switch {
 	case NeedsVotes(it.kind()) || it.kind() == kindCancel:
 		if it.author != s.admitted.Sender {
 			return fault.Integrity.Errorf("only the sender may sign a %s statement", it.kind())
 		}
-	case it.kind() == kindRelease:
+	case it.kind() == kindRelease || it.kind() == kindStamp:
 		if !s.net.IsRecordNode(it.author) {
-			return fault.Integrity.Errorf("only a record node may vote for a release")
+			return fault.Integrity.Errorf("only a record node may sign a %s statement", it.kind())
 		}
 	case !s.named[it.author]:
 		return fmt.Errorf("%w: %s as a recipient", ErrContext, it.author.Short())
+	}
+	if stamp, ok := it.body.(statement.Stamp); ok && !s.stampable[stamp.For] {
+		return fmt.Errorf("%w: what a stamp dates", ErrContext)
 	}
 	if complete, ok := it.body.(statement.Complete); ok && !s.roots[complete.Root] {
 		if len(s.roots) == 0 {

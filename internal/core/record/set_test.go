@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -107,7 +108,17 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 		"an unknown reason":          entry(s.Sign(s.Nodes[0], statement.ReleaseVote{Delivery: s.ID, Reason: "full"})),
 		"a step too many":            entry(s.Progress(s.bob, 1, statement.ProgressSteps+1)),
 		"a number too high":          entry(s.failed(record.MaxSeq + 1)),
-		"a ticket":                   entry(s.Sign(s.Sender.Key, statement.Ticket{Delivery: s.ID})),
+		"a receipt with a time":      entry(s.Sign(s.bob.Key, statement.Complete{Delivery: s.ID, Root: s.Root, Time: 1})),
+		"two in one naming":          entry(s.Sign(s.Sender.Key, statement.Recipients{Delivery: s.ID, Seq: 9, Named: make([]statement.Recipient, 2)})),
+		"two in one revocation":      entry(s.Sign(s.Sender.Key, statement.Revoke{Delivery: s.ID, Seq: 9, Revoked: make([]identity.ID, 2)})),
+		"terms of format 1":          entry(s.Sign(s.Sender.Key, statement.Terms{Delivery: s.ID, Seq: 9})),
+		"a user's stamp":             entry(s.Sign(s.Sender.Key, statement.Stamp{Delivery: s.ID, For: s.handoff[2].Hash(), Time: 1})),
+		"a stamp of another epoch":   entry(s.Sign(s.Nodes[0], statement.Stamp{Delivery: s.ID, For: s.handoff[2].Hash(), Time: 1, Epoch: 1})),
+		"a release of another epoch": entry(s.Sign(s.Nodes[0], statement.ReleaseVote{Delivery: s.ID, Reason: statement.Expired, Epoch: 1})),
+		"a vote of another epoch": edited(s.Name(s.carol), func(e *record.Entry) {
+			e.Votes[0] = s.Sign(s.Nodes[0], statement.Vote{Delivery: s.ID, For: e.Statement.Hash(), Epoch: 1})
+		}),
+		"a ticket": entry(s.Sign(s.Sender.Key, statement.Ticket{Delivery: s.ID})),
 	} {
 		if _, err := set.Add(e); !fault.Integrity.Has(err) {
 			t.Errorf("%s: %v", name, err)
@@ -121,7 +132,7 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 }
 
 func TestSetsMergeInAnyOrderAndStayBounded(t *testing.T) {
-	s, rng := newScene(5, statement.Offer{}), rand.New(rand.NewPCG(1, 2))
+	s, rng := newScene(5, statement.Offer{Format: statement.Format1}), rand.New(rand.NewPCG(1, 2))
 	base := s.after()
 	var sets []*record.Set
 	for i := range 400 {
@@ -207,7 +218,7 @@ func TestTrustSparesSignaturesAndNothingElse(t *testing.T) {
 func FuzzEntry(f *testing.F) {
 	s := newScene(5, statement.Offer{})
 	set := s.after()
-	for _, m := range s.everyKind() {
+	for _, m := range append(s.everyKind(), s.Stamp(0, s.handoff[2], noon)) {
 		f.Add(string(m.Kind), m.Body)
 	}
 	f.Fuzz(func(t *testing.T, kind string, body []byte) {

@@ -54,7 +54,7 @@ func (g Grant) Open(net *network.Network) (*Admitted, error) {
 		return nil, err
 	}
 	id := g.ID()
-	if g.Votes, err = quorumOf(net, g.Votes, func(v Vote) bool { return v.Delivery == id && v.For == digest.Hash(id) }); err != nil {
+	if g.Votes, err = quorumOf(net, g.Votes, func(v Vote) bool { return v == Vote{Delivery: id, For: digest.Hash(id)} }); err != nil {
 		return nil, err
 	}
 	return g.Trust(net, offer), nil

@@ -17,7 +17,7 @@ type Collected struct {
 }
 
 // Progress says that Step twentieths of the package are verified. A recipient
-// signs each step at most once, and may skip steps.
+// may skip steps, and signs a long one again to show that it goes on.
 type Progress struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
@@ -41,7 +41,7 @@ type Failed struct {
 type Complete struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
-	Time     int64
+	Time     int64 // 0 in format 2, where a recipient so has only one receipt
 	Root     digest.Hash
 }
 

@@ -23,8 +23,9 @@ const (
 // AttachmentHash returns the hash by which a statement names an attachment.
 func AttachmentHash(attachment []byte) digest.Hash { return digest.Sum("attachment", attachment) }
 
-// Recipients names recipients, the first ones or added ones. It takes effect
-// with a quorum of votes.
+// Recipients names recipients, the first ones or added ones: in format 2 only
+// one, so that it can be shown without the others. It takes effect with a quorum
+// of votes.
 type Recipients struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
@@ -63,8 +64,8 @@ type Certificate struct {
 	Receipts digest.Hash // attachment: an encoded custody.RollCall
 }
 
-// Terms replaces the offer's Expires and Keep. It takes effect with a quorum
-// of votes.
+// Terms replaces the Expires and Keep of an offer of format 1. It takes effect
+// with a quorum of votes.
 type Terms struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
@@ -74,8 +75,18 @@ type Terms struct {
 	Keep     time.Duration
 }
 
-// A Revoke takes back the naming of recipients in statements up to Seq. It
-// also withdraws a [Recipients] on which the vote split.
+// An Amendment changes the terms that it names of an offer of format 2, and no
+// others. It takes effect with a quorum of votes.
+type Amendment struct {
+	Delivery delivery.ID `cbor:"1,keyasint"`
+	Seq      int         `cbor:"2,keyasint"`
+	// Expires counts from when this is on record, or from the handoff if that is later. 0 is never.
+	Expires *time.Duration `cbor:"3,keyasint,omitzero"`
+	Keep    *time.Duration `cbor:"4,keyasint,omitzero"`
+}
+
+// A Revoke takes back the naming of recipients, in format 2 of only one, in
+// statements up to Seq. It also withdraws a [Recipients] on which the vote split.
 type Revoke struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
@@ -104,6 +115,9 @@ func (Certificate) Kind() signed.Kind { return "certificate" }
 
 // Kind implements [signed.Body].
 func (Terms) Kind() signed.Kind { return "terms" }
+
+// Kind implements [signed.Body].
+func (Amendment) Kind() signed.Kind { return "amendment" }
 
 // Kind implements [signed.Body].
 func (Revoke) Kind() signed.Kind { return "revoke" }

@@ -12,9 +12,9 @@ import (
 
 // A Vote is a record node's consent to one of the sender's statements.
 type Vote struct {
-	_        struct{} `cbor:",toarray"`
-	Delivery delivery.ID
-	For      digest.Hash
+	Delivery delivery.ID `cbor:"1,keyasint"`
+	For      digest.Hash `cbor:"2,keyasint"`
+	Epoch    Epoch       `cbor:"3,keyasint"`
 }
 
 // Kind implements [signed.Body].
@@ -34,10 +34,10 @@ const (
 // A ReleaseVote is a record node's consent to delete a delivery. After it the
 // node votes for no later statement of the sender's.
 type ReleaseVote struct {
-	_        struct{} `cbor:",toarray"`
-	Delivery delivery.ID
-	Reason   Reason
-	Seen     int // the highest Seq of the sender's that the node had
+	Delivery delivery.ID `cbor:"1,keyasint"`
+	Reason   Reason      `cbor:"2,keyasint"`
+	Seen     int         `cbor:"3,keyasint,omitzero"` // the highest Seq of the sender's that the node had
+	Epoch    Epoch       `cbor:"4,keyasint"`
 }
 
 // Kind implements [signed.Body].
@@ -53,7 +53,7 @@ func (r *Release) UnmarshalCBOR(data []byte) error {
 
 // Check reports whether r releases the delivery.
 func (r Release) Check(net *network.Network, id delivery.ID) error {
-	_, err := quorumOf(net, r, func(v ReleaseVote) bool { return v.Delivery == id })
+	_, err := quorumOf(net, r, func(v ReleaseVote) bool { return v.Delivery == id && v.Epoch == FirstEpoch })
 	return err
 }
 

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
@@ -8,6 +10,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 )
 
 // The calls that a record node serves about deliveries and members.
@@ -16,9 +19,9 @@ var (
 	// the sender's sign of life.
 	RecordAdmit = Call[AdmitRequest, Votes]{"/v2/record/admit", 8 << 10, 4 << 10}
 	// RecordVote asks for votes on the sender's later statements.
-	RecordVote = Call[VoteRequest, Votes]{"/v2/record/vote", record.MaxProofBytes, 64 << 10}
+	RecordVote = Call[VoteRequest, Votes]{"/v2/record/vote", record.MaxProofBytes, 256 << 10}
 	// RecordWrite stores entries.
-	RecordWrite = Call[WriteRequest, WriteReply]{"/v2/record/write", record.MaxProofBytes, 4 << 10}
+	RecordWrite = Call[WriteRequest, WriteReply]{"/v2/record/write", record.MaxProofBytes, 4 << 20}
 	// RecordView asks for one node's set. A stranger is shown an empty one.
 	RecordView = Call[ReadRequest, ViewReply]{"/v2/record/view", 1 << 10, record.MaxProofBytes}
 	// RecordViews asks for one node's brief views of several deliveries.
@@ -49,7 +52,7 @@ const (
 
 // The limits of the lists below.
 const (
-	MaxProposals  = 16
+	MaxProposals  = statement.MaxRecipients + 16 // a naming for each, and the rest of a handoff
 	MaxListed     = 4096
 	MaxViews      = 256
 	MaxReleaseIDs = 1024
@@ -77,12 +80,14 @@ type VoteRequest struct {
 type WriteRequest struct {
 	Delivery delivery.ID
 	Entries  codec.List[record.Entry]
+	Date     codec.List[digest.Hash] `cbor:",omitempty"` // statements whose stamps a party wants
 }
 
 // A WriteReply is sent once the entries are synced.
 type WriteReply struct {
-	Stored signed.Message // record.Stored
-	Late   bool           `cbor:",omitempty"` // see [record.Ballot.Late]
+	Stored signed.Message           // record.Stored
+	Late   bool                     `cbor:",omitempty"` // see [record.Ballot.Late]
+	Stamps codec.List[record.Entry] `cbor:",omitempty"`
 }
 
 // A ReadRequest asks for a fresh record.
@@ -105,6 +110,7 @@ type ViewsReply struct{ Views codec.List[ViewReply] }
 type ViewReply struct {
 	View    signed.Message // record.View
 	Entries codec.List[record.Entry]
+	Held    time.Duration `cbor:",omitempty"` // of format 1: see [record.Ballot.Held]
 }
 
 // An AttachmentRequest names an attachment.

@@ -83,10 +83,9 @@ type ItemsReply struct{ Items codec.List[*Item] }
 
 // An Item is a delivery or an invite.
 type Item struct {
-	_        struct{} `cbor:",toarray"`
-	Entries  codec.List[record.Entry]
-	Open     codec.List[signed.Message]
-	Standing []byte // an encoded record.Standing
+	Entries  codec.List[record.Entry]   `cbor:",omitempty"`
+	Open     codec.List[signed.Message] `cbor:",omitempty"`
+	Standing []byte                     `cbor:",omitempty"` // an encoded record.Standing
 }
 
 // An AttachmentsRequest has at most [MaxFetched] names.

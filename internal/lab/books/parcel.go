@@ -111,7 +111,7 @@ func (r *run) handOff(ctx context.Context, p *parcel) error {
 		}
 		p.Attachments = nil
 	}
-	propose("name recipients", p.Name(members(p.recipients, func(u *user) *recordtest.Member { return u.Member })...))
+	propose("name recipients", p.NameAll(members(p.recipients, func(u *user) *recordtest.Member { return u.Member })...)...)
 	roll := p.RollCall(members(p.holders, func(a *actor) *recordtest.Member { return a.Member }))
 	if err == nil && p.keeper != nil {
 		err = r.tellKeeper(ctx, p, grant, roll)

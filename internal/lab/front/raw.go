@@ -21,7 +21,7 @@ var Nowhere = Inlet{http.MethodPost, "/nowhere"}
 
 // RelayInlets returns a relay's inlets. That for pieces names one that the delivery can't have.
 func RelayInlets(id delivery.ID) []Inlet {
-	return append(posts(wire.Hold.Path, wire.Haves.Path, wire.Custody.Path, wire.Mend.Path, wire.Announce.Path, wire.Publish.Path, wire.Lookup.Path),
+	return append(posts(wire.Hold.Path, wire.Haves.Path, wire.Custody.Path, wire.Mend.Path, wire.Announce.Path, wire.Publish.Path, wire.Lookup.Path, wire.Grant.Path),
 		Inlet{http.MethodPut, wire.PiecePath(id, 0, 1<<30)})
 }
 

@@ -119,7 +119,6 @@ func (s *swindle) propose(ctx context.Context, p proposal) error {
 }
 
 func (s *swindle) naming(ctx context.Context, to []identity.ID) (p proposal, _ error) {
-	body := statement.Recipients{Delivery: s.a.ID, Seq: 1}
 	for i, id := range to {
 		public, err := s.Records.PublicKey(ctx, id)
 		if err != nil {
@@ -138,9 +137,9 @@ func (s *swindle) naming(ctx context.Context, to []identity.ID) (p proposal, _ e
 			hashes = append(hashes, p.attach(wrapped))
 		}
 		ticket := s.Sign(statement.Ticket{Delivery: s.a.ID, Recipient: id}).Signature
-		body.Named = append(body.Named, statement.Recipient{ID: id, Ticket: ticket, PackageKey: hashes[0], ListingKey: hashes[1]})
+		named := statement.Recipient{ID: id, Ticket: ticket, PackageKey: hashes[0], ListingKey: hashes[1]}
+		p.statements = append(p.statements, s.Sign(statement.Recipients{Delivery: s.a.ID, Seq: 1, Named: []statement.Recipient{named}}))
 	}
-	p.statements = []signed.Message{s.Sign(body)}
 	return p, nil
 }
 

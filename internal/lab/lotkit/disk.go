@@ -206,8 +206,11 @@ func (d *Disk) Remove(name string) error {
 	return d.do(Remove, name, func(*inode) { delete(d.names, name) })
 }
 
-// SyncDir implements [lotstore.FS].
-func (d *Disk) SyncDir() error {
+// SyncAfter implements [lotstore.FS].
+func (d *Disk) SyncAfter(change func() error) error {
+	if err := change(); err != nil {
+		return err
+	}
 	return d.do(SyncDir, "", func(*inode) { d.durable = maps.Clone(d.names) })
 }
 
@@ -218,6 +221,12 @@ type file struct {
 }
 
 func (f file) Close() error { return nil }
+
+func (f file) Truncate(size int64) error {
+	return f.disk.do(Write, f.name, func(*inode) {
+		f.node.data = append(f.node.data, make([]byte, max(0, int(size)-len(f.node.data)))...)[:size]
+	})
+}
 
 func (f file) Sync() error {
 	return f.disk.do(Sync, f.name, func(*inode) { f.node.synced = bytes.Clone(f.node.data) })

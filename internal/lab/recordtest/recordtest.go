@@ -4,6 +4,7 @@ package recordtest
 
 import (
 	"fmt"
+	"time"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
@@ -84,6 +85,7 @@ type Delivery struct {
 	*World
 	Sender      *Member
 	Offer       signed.Message
+	Format      statement.Format
 	ID          delivery.ID
 	Geometry    geometry.Geometry
 	LotRoots    []digest.Hash
@@ -104,7 +106,7 @@ func (w *World) Offer(sender *Member, contentBytes int64, base statement.Offer) 
 		panic(err)
 	}
 	base.Geometry, base.Copies, base.Member = g, 3, sender.Membership
-	d := &Delivery{World: w, Sender: sender, Offer: signed.Sign(sender.Key, w.Net.ID, base), Geometry: g}
+	d := &Delivery{World: w, Sender: sender, Offer: signed.Sign(sender.Key, w.Net.ID, base), Format: base.Format, Geometry: g}
 	d.ID = delivery.ID(d.Offer.Hash())
 	for lot := range g.Lots() {
 		d.LotRoots = append(d.LotRoots, digest.Sum("test lot", d.ID[:], digest.Number(lot)))
@@ -134,20 +136,29 @@ func (d *Delivery) Attachment(hash digest.Hash) []byte {
 
 func (d *Delivery) next() int { d.Seq++; return d.Seq }
 
-// Name names recipients, with stand-ins of the true size for their wrapped keys.
-func (d *Delivery) Name(recipients ...*Member) signed.Message {
-	const wrappedBytes = 1168
-	body := statement.Recipients{Delivery: d.ID, Seq: d.next()}
+// Handoff names recipients, seals, and certifies a roll call of relays.
+func (d *Delivery) Handoff(relays []*Member, recipients ...*Member) []signed.Message {
+	return append(d.NameAll(recipients...), d.Seal(), d.Certify(d.RollCall(relays)))
+}
+
+// NameAll returns a naming for each of recipients.
+func (d *Delivery) NameAll(recipients ...*Member) (namings []signed.Message) {
 	for _, r := range recipients {
-		wrapped := func(which string) digest.Hash {
-			return d.Attach(fmt.Appendf(nil, "%-*s", wrappedBytes, which+" key for "+r.Name))
-		}
-		body.Named = append(body.Named, statement.Recipient{
-			ID: r.ID(), Ticket: d.Sign(d.Sender.Key, statement.Ticket{Delivery: d.ID, Recipient: r.ID()}).Signature,
-			PackageKey: wrapped("package"), ListingKey: wrapped("listing"),
-		})
+		namings = append(namings, d.Name(r))
 	}
-	return d.Sign(d.Sender.Key, body)
+	return namings
+}
+
+// Name names r, with stand-ins of the true size for its wrapped keys.
+func (d *Delivery) Name(r *Member) signed.Message {
+	const wrappedBytes = 1168
+	wrapped := func(which string) digest.Hash {
+		return d.Attach(fmt.Appendf(nil, "%-*s", wrappedBytes, which+" key for "+r.Name))
+	}
+	return d.Sign(d.Sender.Key, statement.Recipients{Delivery: d.ID, Seq: d.next(), Named: []statement.Recipient{{
+		ID: r.ID(), Ticket: d.Sign(d.Sender.Key, statement.Ticket{Delivery: d.ID, Recipient: r.ID()}).Signature,
+		PackageKey: wrapped("package"), ListingKey: wrapped("listing"),
+	}}})
 }
 
 // Seal seals the delivery.
@@ -181,10 +192,13 @@ func (d *Delivery) Revoke(r *Member) signed.Message {
 	return d.Sign(d.Sender.Key, statement.Revoke{Delivery: d.ID, Seq: d.next(), Revoked: []identity.ID{r.ID()}})
 }
 
-// Terms signs terms, and fills in their delivery and number.
+// Terms signs both terms as the delivery's format does, under the next number.
 func (d *Delivery) Terms(terms statement.Terms) signed.Message {
 	terms.Delivery, terms.Seq = d.ID, d.next()
-	return d.Sign(d.Sender.Key, terms)
+	if d.Format == statement.Format1 {
+		return d.Sign(d.Sender.Key, terms)
+	}
+	return d.Sign(d.Sender.Key, statement.Amendment{Delivery: d.ID, Seq: terms.Seq, Expires: &terms.Expires, Keep: &terms.Keep})
 }
 
 // Cancel cancels the delivery.
@@ -205,6 +219,11 @@ func (d *Delivery) Progress(r *Member, seq, step int) signed.Message {
 // Complete signs r's completion.
 func (d *Delivery) Complete(r *Member) signed.Message {
 	return d.Sign(r.Key, statement.Complete{Delivery: d.ID, Root: d.Root})
+}
+
+// Stamp signs the stamp of the ith record node on m.
+func (d *Delivery) Stamp(i int, m signed.Message, at time.Time) signed.Message {
+	return d.Sign(d.Nodes[i], statement.Stamp{Delivery: d.ID, For: m.Hash(), Time: at.UnixMilli()})
 }
 
 // Entries puts statements in effect, with the votes of the first nodes where needed.

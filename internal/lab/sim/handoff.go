@@ -77,11 +77,13 @@ func (d *job) recordBytes(lotsOf map[relayIndex][]int) int {
 		record := custody.Record{Seq: uint64(len(lots)), Lots: delivery.Lots(lots...)}
 		call.Receipts = append(call.Receipts, custody.Receipt{Addr: longAddr, Record: envelope(record)})
 	}
+	stamps := votes * sizeOf(statement.Stamp{Time: lateTime})
+	naming := sizeOf(statement.Recipients{Time: lateTime, Named: make([]statement.Recipient, 1)}) + votes*sizeOf(statement.Vote{})
 	sender := sizeOf(statement.Offer{Geometry: d.g, Time: lateTime}) + membershipBytes +
-		sizeOf(statement.Recipients{Time: lateTime, Named: make([]statement.Recipient, d.Recipients)}) +
+		stamps +
 		sizeOf(statement.Seal{}) + sizeOf(statement.Certificate{Time: lateTime}) +
 		votes*(senderStatements*sizeOf(statement.Vote{})+sizeOf(statement.ReleaseVote{Reason: statement.Delivered}))
-	each := 2*wrappedKeyBytes + sizeOf(statement.Collected{Time: lateTime}) + sizeOf(statement.Complete{Time: lateTime}) +
+	each := naming + stamps + 2*wrappedKeyBytes + sizeOf(statement.Collected{Time: lateTime}) + sizeOf(statement.Complete{}) +
 		(Receipts-2)*sizeOf(statement.Progress{Time: lateTime})
 	return sender + d.g.Lots()*len(digest.Hash{}) + len(codec.Encode(call)) + d.Recipients*each
 }

@@ -17,7 +17,13 @@ import (
 // BenchmarkRoundTrip receives a package into the temporary folder, and then
 // reads it as a sender does. Run one shape at a time, with -benchtime=1x: the
 // peak memory is the whole process's.
-func BenchmarkRoundTrip(b *testing.B) {
+func BenchmarkRoundTrip(b *testing.B) { eachShape(b, false) }
+
+// BenchmarkResume also stops before the commit, and goes on as a rerun does.
+func BenchmarkResume(b *testing.B) { eachShape(b, true) }
+
+func eachShape(b *testing.B, resume bool) {
+	b.Helper()
 	for name, shape := range map[string]struct{ files, size, nameBytes int }{
 		"master":    {1, 4 << 30, 16},
 		"frames":    {320, 12_746_001, 16},
@@ -35,7 +41,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 				}
 			}
 			for b.Loop() {
-				roundTrip(b, l)
+				roundTrip(b, l, resume)
 			}
 			var used syscall.Rusage
 			must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &used))
@@ -44,7 +50,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 	}
 }
 
-func roundTrip(b *testing.B, l *listing.Listing) {
+func roundTrip(b *testing.B, l *listing.Listing, resume bool) {
 	b.Helper()
 	const piece, inFlight = 1 << 20, 16
 	buffers, total := make(chan []byte, inFlight), l.ContentBytes()
@@ -67,11 +73,20 @@ func roundTrip(b *testing.B, l *listing.Listing) {
 		b.ReportMetric(time.Since(start).Seconds(), unit)
 		start = time.Now()
 	}
-	d, err := Open(b.Context(), b.TempDir(), l, Options{})
+	out := b.TempDir()
+	d, err := Open(b.Context(), out, l, Options{})
 	must(b, err)
 	lap("open-s")
 	eachPiece(d.WriteAt)
 	lap("write-s")
+	if resume {
+		must(b, d.Close())
+		d, err = Open(b.Context(), out, l, Options{})
+		must(b, err)
+		lap("reopen-s")
+		eachPiece(d.ReadAt)
+		lap("readback-s")
+	}
 	path, err := d.Commit(b.Context())
 	must(b, err)
 	must(b, d.Finish())

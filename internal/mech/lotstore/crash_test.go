@@ -103,7 +103,7 @@ func TestNothingIsSignedForWhenAnyOneOperationFails(t *testing.T) {
 	}
 }
 
-// There is no index to damage. A damaged file costs only its own lot.
+// There is no index to damage. A damaged file withdraws only its own lot.
 func TestFilesDamagedWhileStopped(t *testing.T) {
 	w, disk := lotkit.NewWorld(10, 1), lotkit.NewDisk()
 	d := w.NewDelivery(lotkit.Shape(5, 1, 2, 4096), 1)
@@ -130,11 +130,18 @@ func TestFilesDamagedWhileStopped(t *testing.T) {
 		t.Fatalf("it signs for %v, with usage %+v", lots, s.Usage())
 	}
 	for lot := range 5 {
-		if err := intact(s, d, lot); !errors.Is(err, lotstore.ErrAbsent) {
+		if err := intact(s, d, lot); !errors.Is(err, lotstore.ErrDamaged) {
 			t.Errorf("lot %d: %v", lot, err)
 		}
+		_, err := heal(d, s.Shelf(d.ID).Lot(lot), true)
+		check(t, err)
 	}
-	check(t, intact(s, d, 5))
+	s = open(t, w, disk.PowerCut(nil), 1<<30)
+	for lot := range 6 {
+		if err := intact(s, d, lot); err != nil || !signedLots(t, s, d).Has(lot) {
+			t.Errorf("after healing, lot %d is not signed for, or: %v", lot, err)
+		}
+	}
 	s.Probe()
 	_, err := disk.Size("notes.txt")
 	check(t, err)

@@ -12,7 +12,6 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
 	"baton/internal/core/signed"
-	"baton/internal/mech/buffer"
 )
 
 // A fill is what a lot keeps in memory until it is signed for.
@@ -258,10 +257,7 @@ func (l *Lot) finish() {
 func (l *Lot) commit(h *header) {
 	s := l.shelf.store
 	s.commits <- struct{}{}
-	encoded := h.encode()
-	pages := buffer.New(buffer.RoundUp(len(encoded)))
-	copy(pages, encoded)
-	err := errors.Join(l.put(pages, 0, true), l.closeWriter())
+	err := errors.Join(l.put(h.pages(), 0, true), l.closeWriter())
 	if err == nil {
 		err = l.rename(signedFile)
 	}

@@ -25,6 +25,7 @@ const (
 	magic         = "batonlot"
 	formatVersion = 1
 	preambleBytes = len(magic) + 12 // version, length and checksum
+	checksumAt    = len(magic) + 8
 
 	maxHeaderBytes = 256 << 10
 
@@ -50,21 +51,21 @@ type header struct {
 	Sums  []byte // the CRC-32C of each block of each piece
 }
 
-func (h *header) encode() []byte {
+// pages returns the header as it begins the file.
+func (h *header) pages() []byte {
 	body := codec.Encode(h)
 	out := binary.BigEndian.AppendUint32([]byte(magic), formatVersion)
 	out = binary.BigEndian.AppendUint32(out, uint32(len(body)))
 	out = binary.BigEndian.AppendUint32(out, crc32.Checksum(body, castagnoli))
-	return append(out, body...)
+	pages := buffer.New(buffer.RoundUp(len(out) + len(body)))
+	copy(pages, append(out, body...))
+	return pages
 }
 
 // headerLength returns the length of the header that data begins with.
 func headerLength(data []byte) (int, error) {
 	if len(data) < preambleBytes || !bytes.HasPrefix(data, []byte(magic)) {
 		return 0, fmt.Errorf("%w: it is no lot file", ErrDamaged)
-	}
-	if version := binary.BigEndian.Uint32(data[len(magic):]); version != formatVersion {
-		return 0, fmt.Errorf("%w: it has format %d", errForeign, version)
 	}
 	length := binary.BigEndian.Uint32(data[len(magic)+4:])
 	if length > maxHeaderBytes {
@@ -78,8 +79,11 @@ func decodeHeader(data []byte) (*header, error) {
 	if err != nil {
 		return nil, err
 	}
-	if length > len(data) || crc32.Checksum(data[preambleBytes:length], castagnoli) != binary.BigEndian.Uint32(data[len(magic)+8:]) {
+	if length > len(data) || crc32.Checksum(data[preambleBytes:length], castagnoli) != binary.BigEndian.Uint32(data[checksumAt:]) {
 		return nil, fmt.Errorf("%w: its header fails its checksum", ErrDamaged)
+	}
+	if version := binary.BigEndian.Uint32(data[len(magic):]); version != formatVersion {
+		return nil, fmt.Errorf("%w: it has format %d", errForeign, version)
 	}
 	h, err := codec.Decode[header](data[preambleBytes:length])
 	if err != nil {

@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"baton/internal/core/digest"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 	"baton/internal/lab/lotkit"
 )
 
@@ -14,10 +17,15 @@ var update = flag.Bool("update", false, "write the golden lot file")
 
 const goldenFile = "testdata/v1.lot"
 
-// golden stores one lot, and returns its file.
+// golden stores one lot of an offer of format 1, and returns its file.
 func golden(t testing.TB) (w *lotkit.World, d *lotkit.Delivery, name string, data []byte) {
 	w, disk := lotkit.NewWorld(0, 1), lotkit.NewDisk()
 	d = w.NewDelivery(lotkit.Shape(2, 1, 1, 4096), 1)
+	grant := statement.Grant{Offer: signed.Sign(d.Key, w.Network.ID, statement.Offer{Format: statement.Format1, Geometry: d.Geometry, Copies: 1})}
+	grant.Votes = append(grant.Votes, signed.Sign(w.RecordKey, w.Network.ID, statement.Vote{Delivery: grant.ID(), For: digest.Hash(grant.ID())}))
+	var err error
+	d.Admitted, err = grant.Open(w.Network)
+	check(t, err)
 	check(t, upload(t, open(t, w, disk, 1<<30), d, 1))
 	name = fileOf(t, disk, d, 1)
 	disk.Edit(name, func(stored []byte) []byte { data = stored; return stored })
@@ -42,6 +50,10 @@ func TestALotFileOfANewerFormatIsKeptAndNotSignedFor(t *testing.T) {
 	disk.Edit(name, func([]byte) []byte { data[11] = 2; return data })
 	s := open(t, w, disk, 1<<30)
 	lots := signedLots(t, s, d)
+	s.Shelf(d.ID).Learn(d.Admitted)
+	if _, err := heal(d, s.Shelf(d.ID).Lot(1), true); err == nil {
+		t.Error("it was taken for damage, and overwritten")
+	}
 	s.Close()
 	if _, err := disk.Size(strings.TrimSuffix(name, "lot") + "bad"); err != nil || lots.Len() != 0 {
 		t.Fatalf("it signs for %v, and the file: %v", lots, err)

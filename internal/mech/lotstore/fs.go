@@ -11,7 +11,7 @@ import (
 )
 
 // FS is the one folder that holds a store's files. Nothing in it need survive a
-// power cut until it is synced: contents by [File.Sync], names by SyncDir.
+// power cut until it is synced: contents by [File.Sync], names by SyncAfter.
 type FS interface {
 	// Present fails while the disk is not mounted. Then no file counts as lost.
 	Present() error
@@ -22,7 +22,8 @@ type FS interface {
 	Size(name string) (int64, error)
 	Rename(from, to string) error
 	Remove(name string) error
-	SyncDir() error
+	// SyncAfter makes a change to the names, and then all of them durable.
+	SyncAfter(change func() error) error
 	// Free returns the bytes that the disk has left.
 	Free() (int64, error)
 }
@@ -32,9 +33,10 @@ type Mode int
 
 // The modes.
 const (
-	Cached Mode = iota // read through the system's cache
-	Direct             // read from the disk itself
-	Write              // write past the cache
+	Cached   Mode = iota // read through the system's cache
+	Direct               // read from the disk itself
+	Write                // write past the cache
+	Uncached             // have later reads come from the disk, also where Direct can't
 )
 
 // A File is read and written only in whole pages, at aligned offsets and addresses.
@@ -42,6 +44,7 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	Truncate(size int64) error
 	Sync() error
 }
 
@@ -56,11 +59,11 @@ type dir struct {
 
 func (d dir) at(name string) string { return filepath.Join(d.path, name) }
 
-func (d dir) Present() error               { return d.present() }
-func (d dir) Rename(from, to string) error { return os.Rename(d.at(from), d.at(to)) }
-func (d dir) Remove(name string) error     { return os.Remove(d.at(name)) }
-func (d dir) SyncDir() error               { return disk.SyncDir(d.path) }
-func (d dir) Free() (int64, error)         { return disk.Free(filepath.Dir(d.path)) }
+func (d dir) Present() error                      { return d.present() }
+func (d dir) Rename(from, to string) error        { return disk.Rename(d.at(from), d.at(to)) }
+func (d dir) Remove(name string) error            { return os.Remove(d.at(name)) }
+func (d dir) SyncAfter(change func() error) error { return disk.SyncAfter(d.path, change) }
+func (d dir) Free() (int64, error)                { return disk.Free(filepath.Dir(d.path)) }
 
 func (d dir) List() ([]string, error) {
 	f, err := os.Open(d.path)
@@ -88,13 +91,7 @@ func (d dir) make() error {
 	if err := d.present(); err != nil {
 		return err
 	}
-	if _, err := os.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := os.Mkdir(d.path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return disk.SyncDir(filepath.Dir(d.path))
+	return disk.MkdirAll(d.path, 0o700)
 }
 
 func (d dir) Open(name string, mode Mode) (File, error) {
@@ -106,8 +103,14 @@ func (d dir) Open(name string, mode Mode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if mode != Cached {
+	switch mode {
+	case Direct, Write:
 		bypassCache(f)
+	case Uncached:
+		if err := disk.Uncache(f); err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+	case Cached:
 	}
 	return f, nil
 }

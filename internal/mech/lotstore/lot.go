@@ -28,6 +28,7 @@ type Lot struct {
 	writer File
 
 	state    state
+	former   *Lot        // the damaged copy whose place it took; kept until this one is signed for
 	fill     *fill       // while filling
 	root     digest.Hash // zero until known
 	version  uint64      // of the last change
@@ -57,12 +58,12 @@ func (l *Lot) is(want state) bool {
 	return l.state == want
 }
 
-// Abandon drops a lot that is damaged, or filling and not yet whole. A lot that
-// is signed for stays.
+// Abandon drops a lot that is filling and not yet whole. One that is or was
+// signed for stays.
 func (l *Lot) Abandon() {
 	l.shelf.store.mu.Lock()
 	defer l.shelf.store.mu.Unlock()
-	if l.state == damaged || l.state == filling && !l.fill.committing {
+	if l.state == filling && !l.fill.committing {
 		l.drop()
 	}
 }
@@ -111,19 +112,18 @@ func (l *Lot) closeWriter() error {
 // rename gives the file another ending, durably.
 func (l *Lot) rename(kind fileKind) error {
 	fs := l.shelf.store.FS
-	l.file.Lock()
-	err := ErrAbsent
-	if l.kind != "" {
-		err = fs.Rename(l.path(), l.named(kind).String())
-	}
-	if err == nil {
-		l.kind = kind
-	}
-	l.file.Unlock()
-	if err != nil {
+	return fs.SyncAfter(func() error {
+		l.file.Lock()
+		defer l.file.Unlock()
+		if l.kind == "" {
+			return ErrAbsent
+		}
+		err := fs.Rename(l.path(), l.named(kind).String())
+		if err == nil {
+			l.kind = kind
+		}
 		return err
-	}
-	return fs.SyncDir()
+	})
 }
 
 // The methods below need the store's lock.
@@ -172,6 +172,10 @@ func (l *Lot) become(next state) {
 	if was == held || next == held {
 		l.shelf.seq = s.version
 	}
+	if next == held && l.former != nil {
+		s.discard(l.former)
+		l.former = nil
+	}
 	if next == gone {
 		l.shelf.dropped = s.version
 		delete(l.shelf.lots, l.Index())
@@ -179,12 +183,40 @@ func (l *Lot) become(next state) {
 	}
 }
 
-func (l *Lot) drop() { l.shelf.store.drop([]*Lot{l}) }
+// shelve puts a new lot on its shelf, in the place of any other copy.
+func (l *Lot) shelve(as state) {
+	if l.former = l.shelf.lots[l.Index()]; l.former != nil {
+		l.former.become(gone)
+	}
+	l.shelf.lots[l.Index()] = l
+	l.become(as)
+}
+
+// drop takes the lot out of the store, and brings back the copy whose place it took.
+func (l *Lot) drop() {
+	former := l.former
+	l.former = nil
+	l.shelf.store.drop([]*Lot{l})
+	if former != nil {
+		l.shelf.lots[l.Index()] = former
+		former.become(damaged)
+	}
+}
 
 // drop takes lots out of the store at once, and removes their files in the background.
 func (s *Store) drop(lots []*Lot) {
 	for _, lot := range lots {
 		lot.become(gone)
+	}
+	s.discard(lots...)
+}
+
+// discard removes the files of lots that are gone, and of their former copies.
+func (s *Store) discard(lots ...*Lot) {
+	for i := 0; i < len(lots); i++ {
+		if lots[i].former != nil {
+			lots = append(lots, lots[i].former)
+		}
 	}
 	s.background(func() {
 		for _, lot := range lots {

@@ -7,13 +7,13 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"syscall"
 
 	"baton/internal/core/custody"
 	"baton/internal/core/digest"
 	"baton/internal/core/merkle"
 	"baton/internal/core/wire"
 	"baton/internal/mech/buffer"
+	"baton/internal/mech/disk"
 )
 
 // maxHeaders bounds the headers kept in memory, at about 30 KB for a full lot.
@@ -68,7 +68,7 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 		err = fmt.Errorf("%w: row %d fails its checksum", ErrDamaged, row)
 	}
 	if err != nil {
-		return nil, l.blame(err, damaged)
+		return nil, l.blame(err)
 	}
 	return scratch[offset-start : min(offset+length, end)-start], nil
 }
@@ -107,6 +107,13 @@ func (l *Lot) sums(row int) ([]byte, error) {
 }
 
 func (l *Lot) readAt(mode Mode, pages []byte, offset int64) error {
+	return l.withFile(mode, func(f File) error {
+		_, err := f.ReadAt(pages, offset)
+		return err
+	})
+}
+
+func (l *Lot) withFile(mode Mode, use func(File) error) error {
 	l.file.RLock()
 	defer l.file.RUnlock()
 	if l.kind == "" {
@@ -116,9 +123,7 @@ func (l *Lot) readAt(mode Mode, pages []byte, offset int64) error {
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	_, err = f.ReadAt(pages, offset)
-	return err
+	return errors.Join(use(f), f.Close())
 }
 
 // header returns the checked header of a lot that is signed or damaged.
@@ -136,15 +141,21 @@ func (l *Lot) header() (*header, error) {
 	return l.loadHeader()
 }
 
+// loadHeader reads the header from the disk. A damaged one withdraws the lot, and
+// is still returned if it can be made out.
 func (l *Lot) loadHeader() (*header, error) {
 	h, err := l.readHeader()
 	if err == nil {
 		err = l.adoptHeader(h)
 	}
-	if err != nil {
-		return nil, l.blame(err, gone)
+	if err = l.blame(err); err == nil {
+		return h, nil
+	} else if errors.Is(err, ErrDamaged) {
+		if h := l.salvageHeader(); h != nil {
+			return h, nil
+		}
 	}
-	return h, nil
+	return nil, err
 }
 
 func (l *Lot) readHeader() (*header, error) {
@@ -207,10 +218,14 @@ func (s *Store) remember(l *Lot, h *header) {
 	}
 }
 
+func (l *Lot) readRow(row int, sealed []byte) error {
+	return l.readAt(Direct, sealed[:buffer.RoundUp(len(sealed))], l.slot(l.Admitted().Geometry, row))
+}
+
 // checkRow reads a whole row from the disk, and checks it by the sender's hash.
 // sealed is a page-aligned buffer of the piece's length.
 func (l *Lot) checkRow(h *header, row int, sealed []byte) error {
-	if err := l.readAt(Direct, sealed[:buffer.RoundUp(len(sealed))], l.slot(l.Admitted().Geometry, row)); err != nil {
+	if err := l.readRow(row, sealed); err != nil {
 		return err
 	}
 	if merkle.Piece(sealed) != h.Head.Pieces[row] {
@@ -234,7 +249,7 @@ func (l *Lot) Verify(row int, sealed []byte) (custody.Head, error) {
 	if err != nil {
 		return custody.Head{}, err
 	}
-	return h.Head, l.blame(l.checkRow(h, row, sealed), damaged)
+	return h.Head, l.blame(l.checkRow(h, row, sealed))
 }
 
 // look withdraws a signed lot whose file is gone or has the wrong size, and
@@ -250,14 +265,14 @@ func (l *Lot) look() {
 	s.mu.Lock()
 	unread := l.root == digest.Hash{}
 	s.mu.Unlock()
-	if l.blame(err, gone) == nil && unread {
+	if l.blame(err) == nil && unread {
 		_, _ = l.loadHeader() // a lot that can't be read stays out of the record
 	}
 }
 
-// blame withdraws the lot, into the given state, if err is the file's fault. A
+// blame withdraws the lot if err is the file's fault. A
 // missing mount, or a process short of descriptors, is not.
-func (l *Lot) blame(err error, next state) error {
+func (l *Lot) blame(err error) error {
 	if err == nil {
 		return nil
 	}
@@ -265,12 +280,12 @@ func (l *Lot) blame(err error, next state) error {
 	if missing := s.FS.Present(); missing != nil {
 		return missing
 	}
+	next := damaged
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && l.missing():
 		next = gone
-	case errors.Is(err, syscall.EIO), errors.Is(err, errForeign):
-		next = damaged // the file may read again
-	case !errors.Is(err, ErrDamaged) && !errors.Is(err, io.EOF):
+	case disk.Lost(err), errors.Is(err, errForeign), errors.Is(err, ErrDamaged), errors.Is(err, io.EOF):
+	default:
 		return err
 	}
 	l.withdraw(next, err)

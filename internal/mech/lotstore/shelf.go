@@ -1,6 +1,7 @@
 package lotstore
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -50,6 +51,14 @@ func (h *Shelf) Admitted() (*statement.Admitted, error) {
 		}
 	}
 	return nil, err
+}
+
+// Learn gives the shelf its checked grant, if no header has, and returns the one that it has.
+func (h *Shelf) Learn(a *statement.Admitted) *statement.Admitted {
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	h.admitted = cmp.Or(h.admitted, a)
+	return h.admitted
 }
 
 func (h *Shelf) known() *statement.Admitted {

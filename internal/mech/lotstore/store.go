@@ -78,8 +78,8 @@ type Usage struct {
 	Lost                     int   // signed lots found deleted or damaged since the start
 }
 
-// Open lists a store's files and opens none. Lots that were not signed for are
-// dropped. It succeeds on a disk that is full or read-only.
+// Open lists a store's files and opens only the partial ones, which are dropped
+// unless they are whole. It succeeds on a disk that is full or read-only.
 func Open(config Config) (*Store, error) {
 	s := &Store{
 		Config: config, commits: make(chan struct{}, maxCommits), version: 1,
@@ -89,44 +89,15 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the stored lots: %w", err)
 	}
-	for _, text := range names {
-		if name, ok := parseName(text); ok {
-			s.adopt(name)
-		}
-	}
+	s.adoptAll(names)
 	// A killed relay may have left a name that is not synced, and is about to sign for it.
 	if len(s.shelves) > 0 {
-		if err := s.FS.SyncDir(); err != nil {
+		if err := s.FS.SyncAfter(func() error { return nil }); err != nil {
 			s.health.trouble = err
 		}
 	}
 	s.measureDisk()
 	return s, nil
-}
-
-func (s *Store) adopt(name fileName) {
-	s.serial = max(s.serial, name.serial)
-	s.usage.Bytes += name.bytes
-	if name.kind == partialFile {
-		s.litter = append(s.litter, name)
-		return
-	}
-	shelf := s.shelfFor(name.delivery)
-	if other := shelf.lots[name.lot]; other != nil {
-		if other.name.serial > name.serial {
-			s.litter = append(s.litter, name)
-			return
-		}
-		s.litter = append(s.litter, other.name)
-		other.become(gone)
-	}
-	lot := &Lot{shelf: shelf, name: name, kind: name.kind}
-	shelf.lots[name.lot] = lot
-	if name.kind == signedFile {
-		lot.become(held)
-	} else {
-		lot.become(damaged)
-	}
 }
 
 // Close waits for the syncs and removals that have begun, and starts no more.
@@ -198,7 +169,7 @@ func (s *Store) shelfFor(id delivery.ID) *Shelf {
 }
 
 // Reserve sets space aside for a lot, or returns the one that is filling or
-// signed. A damaged copy is dropped for it. The lot must be of the delivery.
+// signed. A damaged copy stays until the new one is signed. The lot must be of the delivery.
 func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -220,9 +191,6 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 	if err := s.admit(a.ID, size, rows); err != nil {
 		return nil, err
 	}
-	if old != nil {
-		old.drop()
-	}
 	shelf := s.shelfFor(a.ID)
 	if shelf.admitted = a; len(shelf.lots) == 0 {
 		shelf.touched = time.Now()
@@ -232,8 +200,7 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 	s.health.claimed += size
 	s.rows += rows
 	lot := &Lot{shelf: shelf, name: fileName{a.ID, index, size, s.serial, partialFile}, fill: newFill(rows)}
-	shelf.lots[index] = lot
-	lot.become(filling)
+	lot.shelve(filling)
 	return lot, nil
 }
 

@@ -161,11 +161,11 @@ func TestDamageIsNeverServedAndCanBeHealed(t *testing.T) {
 		t.Fatalf("a sound row of the damaged lot: %v", err)
 	}
 	sealed := buffer.New(size)
-	if err := lot.Heal(sealed, func(int) error { return nil }); !fault.Integrity.Has(err) {
+	if err := lot.Heal(sealed, lotstore.Source{Piece: func(int) error { return nil }}); !fault.Integrity.Has(err) {
 		t.Fatalf("healing with a false piece: %v", err)
 	}
-	var fetched []int
-	check(t, lot.Heal(sealed, func(row int) error { fetched = append(fetched, row); copy(sealed, d.Pieces[0][row]); return nil }))
+	fetched, err := heal(d, lot, true)
+	check(t, err)
 	if len(fetched) != 1 || signedLots(t, s, d).Len() != 2 {
 		t.Fatalf("healing fetched rows %v, and the record has %v", fetched, signedLots(t, s, d))
 	}

@@ -84,9 +84,6 @@ func newNonce() (nonce custody.Nonce) {
 	return nonce
 }
 
-// readBrief gives each node only the entries that it lacks. It needs no signature
-// for them, so a node that turns out to lack none counts at once, however late its
-// view: one stale or lying node among a healthy quorum costs no round trip.
 func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, error) {
 	v := c.askViews(ctx, q)
 	defer v.stop()
@@ -94,28 +91,15 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 	if err != nil {
 		return nil, err
 	}
-	union := reading.Union()
-	if !union.Readable(c.key.ID()) {
-		return nil, notFound(union.ID())
+	if !reading.Union().Readable(c.key.ID()) {
+		return nil, notFound(q.checked.ID())
 	}
-	if len(c.whole(reading)) >= c.net.Quorum() {
-		return union.Record(), nil
+	if len(c.whole(reading)) < c.net.Quorum() || !reading.Union().Dated() {
+		if err := v.spread(ctx, reading); err != nil {
+			return nil, err
+		}
 	}
-	entries, _ := union.Brief()
-	err = gather(ctx, c, round[wire.WriteReply]{
-		what: "write back the record", delivery: union.ID(),
-		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
-			shown, _ := v.calls[node.ID].wait(ctx) // a node that showed nothing is given all
-			if lacking := record.Lacking(shown.Entries, entries); len(lacking) > 0 {
-				return c.store(ctx, node, union.ID(), lacking)
-			}
-			return wire.WriteReply{}, nil
-		},
-	})
-	if err != nil {
-		return nil, err
-	}
-	return union.Record(), nil
+	return reading.Union().Record(), nil
 }
 
 // readWhole gathers a quorum of views, and a quorum's signatures for their union.
@@ -125,6 +109,11 @@ func (c *Client) readWhole(ctx context.Context, id delivery.ID, nonce custody.No
 	reading, err := v.gather(ctx)
 	if err != nil || !reading.Union().Readable(c.key.ID()) {
 		return reading, err
+	}
+	if !reading.Union().Dated() {
+		if err := v.spread(ctx, reading); err != nil {
+			return reading, err
+		}
 	}
 	return reading, c.writeBack(ctx, reading)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
@@ -55,6 +56,40 @@ func (v *views) gather(ctx context.Context) (*record.Reading, error) {
 		return v.take(ctx, reading.Union(), reading.Union().Entries())
 	}
 	return reading, err
+}
+
+// spread gives each node the statements that it lacks, until a quorum has them all,
+// and takes the stamps on those that too few had stored. It needs no signature for
+// them, so a node that turns out to lack none counts at once, however late its
+// view: one stale or lying node among a healthy quorum costs no round trip.
+func (v *views) spread(ctx context.Context, reading *record.Reading) error {
+	id, undated := reading.Union().ID(), reading.Union().Undated(identity.ID{})
+	entries, _ := reading.Union().Brief()
+	entries = slices.DeleteFunc(entries, record.IsStamp) // they decide nothing, and the nodes merge them soon
+	return gather(ctx, v.client, round[wire.WriteReply]{
+		what: "write back the record", delivery: id,
+		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
+			shown, _ := v.calls[node.ID].wait(ctx) // a node that showed nothing is given all
+			if lacking := record.Lacking(shown.Entries, entries); len(lacking)+len(undated) > 0 {
+				return v.client.store(ctx, node, id, lacking, undated...)
+			}
+			return wire.WriteReply{}, nil
+		},
+		take: func(node network.Peer, reply wire.WriteReply) error { return reading.AddStamps(node.ID, reply.Stamps) },
+	})
+}
+
+// Held returns the longest that a quorum's nodes have known of the handoff of a
+// delivery of format 1. A liar can only make it longer.
+func (c *Client) Held(ctx context.Context, id delivery.ID) (longest time.Duration, _ error) {
+	err := gather(ctx, c, round[wire.ViewReply]{
+		what: "read the record", delivery: id, ask: calling(c, wire.RecordView, wire.ReadRequest{Delivery: id, Brief: true}),
+		take: func(_ network.Peer, reply wire.ViewReply) error {
+			longest = max(longest, reply.Held)
+			return nil
+		},
+	})
+	return longest, err
 }
 
 // take returns the first quorum of views. Given what is known of the record, it

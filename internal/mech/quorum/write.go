@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
@@ -121,9 +122,10 @@ func (c *Client) checkVotes(node network.Peer, reply wire.Votes, id delivery.ID,
 	return nil
 }
 
-// store writes entries to one node, and checks its signature for them.
-func (c *Client) store(ctx context.Context, node network.Peer, id delivery.ID, entries []record.Entry) (wire.WriteReply, error) {
-	reply, err := do(ctx, c, node, wire.RecordWrite, wire.WriteRequest{Delivery: id, Entries: entries})
+// store writes entries to one node, and checks its signature for them. The reply
+// has its stamps on the statements in date.
+func (c *Client) store(ctx context.Context, node network.Peer, id delivery.ID, entries []record.Entry, date ...digest.Hash) (wire.WriteReply, error) {
+	reply, err := do(ctx, c, node, wire.RecordWrite, wire.WriteRequest{Delivery: id, Entries: entries, Date: date})
 	if err != nil {
 		return reply, err
 	}

@@ -14,7 +14,8 @@ import (
 )
 
 // A Status is what a record says, in the form that people and scripts get.
-// Times are by their authors' clocks.
+// The handoff, the receipts and the terms are dated by the record nodes, unless
+// TimesClaimed. Other times are by their authors' clocks.
 type Status struct {
 	Delivery delivery.ID `json:"delivery"`
 	Root     string      `json:"root"` // "" until the upload is sealed
@@ -26,10 +27,12 @@ type Status struct {
 	State    record.State `json:"state"`
 	Released bool         `json:"released"` // the relays may delete the data
 
-	Offered     time.Time `json:"offered"`
-	HandedOff   time.Time `json:"handed_off,omitzero"`
-	Expires     time.Time `json:"expires,omitzero"`
-	KeepSeconds float64   `json:"keep_seconds"`
+	Offered      time.Time `json:"offered"`
+	HandedOff    time.Time `json:"handed_off,omitzero"`
+	Expires      time.Time `json:"expires,omitzero"`
+	KeepSeconds  float64   `json:"keep_seconds"`
+	KeptUntil    time.Time `json:"kept_until,omitzero"`     // once it is delivered
+	TimesClaimed bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
 
 	Recipients []Recipient           `json:"recipients"`
 	Mine       record.RecipientState `json:"my_state,omitempty"` // if the viewer is a recipient
@@ -42,7 +45,8 @@ type Recipient struct {
 	State     record.RecipientState `json:"state"`
 	Percent   int                   `json:"percent"`
 	Collected bool                  `json:"key_collected"`
-	Time      time.Time             `json:"time,omitzero"` // of its latest statement
+	Time      time.Time             `json:"time,omitzero"`     // of its latest statement
+	Revoked   bool                  `json:"revoked,omitempty"` // also if it has signed
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no good invite left.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
@@ -65,17 +69,12 @@ func (v Viewer) Status(r *record.Record) Status {
 		Delivery: r.ID, From: r.Sender, FromName: v.Contacts.NameOf(r.Sender),
 		Bytes: r.Admitted.Geometry.ContentBytes, Copies: r.Admitted.Copies,
 		State: r.State, Released: len(r.Release) > 0,
-		Offered: moment(r.Admitted.Time), KeepSeconds: r.Keep.Seconds(),
+		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
+		KeepSeconds: r.Keep.Seconds(), KeptUntil: r.KeptUntil, TimesClaimed: r.Admitted.Format == statement.Format1,
 		Recipients: make([]Recipient, 0, len(r.Recipients)),
 	}
 	if r.Seal != nil {
 		s.Root = r.Seal.Root.String()
-	}
-	if r.Certificate != nil {
-		s.HandedOff = moment(r.Certificate.Time)
-	}
-	if r.Expires > 0 && !s.HandedOff.IsZero() {
-		s.Expires = s.HandedOff.Add(r.Expires)
 	}
 	for _, named := range r.Recipients {
 		percent := 100 * named.Step / statement.ProgressSteps
@@ -83,23 +82,14 @@ func (v Viewer) Status(r *record.Record) Status {
 			percent = 100
 		}
 		s.Recipients = append(s.Recipients, Recipient{
-			ID: named.ID, Name: v.Contacts.NameOf(named.ID), State: named.State, Percent: percent, Collected: named.Collected, Time: moment(named.Time),
+			ID: named.ID, Name: v.Contacts.NameOf(named.ID), State: named.State, Percent: percent,
+			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked,
 		})
 		if named.ID == v.ID {
 			s.Mine = named.State
 		}
 	}
 	return s
-}
-
-// moment reads a statement's time. Its author may have signed any number, and
-// one that JSON can't hold would hide the whole record, so that counts as none.
-func moment(unixMilli int64) time.Time {
-	const lastYear = 9000
-	if at := time.UnixMilli(unixMilli).UTC(); unixMilli > 0 && at.Year() <= lastYear {
-		return at
-	}
-	return time.Time{}
 }
 
 // Signed counts the recipients that are complete, and all that are not revoked.

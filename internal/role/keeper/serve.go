@@ -20,6 +20,7 @@ func (k *Keeper) Mount(mux *http.ServeMux) {
 	transport.Handle(mux, wire.Announce, k.announce)
 	transport.Handle(mux, wire.Publish, k.publish)
 	transport.Handle(mux, wire.Lookup, k.lookup)
+	transport.Handle(mux, wire.Grant, k.grant)
 }
 
 func errFull() error { return wire.Full.Refuse("this relay keeps too many deliveries") }

@@ -54,6 +54,12 @@ func (m *meter) pass(index int) {
 	m.verified += int64(m.geometry.Span(index).Length)
 }
 
+func (m *meter) verifiedBytes() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.verified
+}
+
 // step returns the twentieths that are verified. The last is left to the completion.
 func (m *meter) step() int {
 	m.mu.Lock()

@@ -43,14 +43,22 @@ func (s *session) collect(ctx context.Context) (crypt.Key, error) {
 }
 
 // report signs progress until ctx ends. A step is noted in the ledger before it
-// leaves, so no run signs it again, even if it reached too few nodes to be read.
+// leaves, so no run signs it again for being new, even if it reached too few nodes
+// to be read. A long step is signed again while it advances, which holds off an expiry.
 func (s *session) report(ctx context.Context, m *meter, l *ledger) {
+	var signedAt time.Time
+	var signedBytes int64
+	if s.record.Expires == 0 {
+		signedAt = time.Now()
+	}
 	for last := max(s.me.Step, l.step()); progress.Sleep(ctx, reportEvery) == nil; {
-		step := m.step()
-		if step <= last || l.setStep(step) != nil {
+		step, bytes := m.step(), m.verifiedBytes()
+		if step > last && l.setStep(step) == nil {
+			last = step
+		} else if bytes == signedBytes || time.Since(signedAt) < s.record.Patience(s.Home.Network)/3 {
 			continue
 		}
-		last = step
+		signedAt, signedBytes = time.Now(), bytes
 		body := statement.Progress{
 			Delivery: s.Delivery, Seq: s.nextSeq(), Time: time.Now().UnixMilli(), Step: step,
 			Verified: merkle.Subset(s.Delivery, m.lots(), func(lot int) digest.Hash { return s.lotRoots[lot] }),
@@ -70,7 +78,11 @@ func (s *session) complete(ctx context.Context) error {
 		return nil
 	}
 	s.Progress.Phase("signing the receipt", 0)
-	return s.put(ctx, sign(s, statement.Complete{Delivery: s.Delivery, Time: time.Now().UnixMilli(), Root: s.record.Seal.Root}))
+	receipt := statement.Complete{Delivery: s.Delivery, Root: s.record.Seal.Root}
+	if s.record.Admitted.Format == statement.Format1 {
+		receipt.Time = time.Now().UnixMilli()
+	}
+	return s.put(ctx, sign(s, receipt))
 }
 
 // explain returns the error that a failed run should end with. Data that has

@@ -108,7 +108,7 @@ func (n *node) checkProposals(b record.Ballot, request wire.VoteRequest) error {
 		return slices.ContainsFunc(request.Proposals, func(m signed.Message) bool { return m.Kind == body.Kind() })
 	}
 	// A sender can always shut someone out of a live delivery, or end it.
-	takesBack := n.live.has(offer.ID) && len(request.Proposals) == 1 && (proposes(statement.Revoke{}) || proposes(statement.Cancel{}))
+	takesBack := n.live.has(offer.ID) && !slices.ContainsFunc(request.Proposals, func(m signed.Message) bool { return m.Kind != statement.Revoke{}.Kind() })
 	if err := admission.CheckRecordToAdd(onRecord); err != nil && !takesBack {
 		return refusalOf(err)
 	}

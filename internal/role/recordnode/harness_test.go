@@ -345,7 +345,7 @@ func (n *testNet) handOff(terms statement.Offer, to ...*recordtest.Member) *reco
 	n.t.Helper()
 	d := n.offer(n.alice, 1<<20, terms)
 	check(n.t, n.admit(d))
-	check(n.t, n.propose(d, d.Name(to...), d.Seal(), d.Certify(d.RollCall(n.relays))))
+	check(n.t, n.propose(d, d.Handoff(n.relays, to...)...))
 	return d
 }
 

@@ -184,31 +184,44 @@ func (n *node) storeItems(ctx context.Context, keys []digest.Hash, items []*wire
 }
 
 // checkItem verifies a peer's item, and returns the write that merges it, or nil
-// if it has no news.
+// if it has no news. What only a later version can read is left out.
 func (n *node) checkItem(key digest.Hash, item *wire.Item, adopt bool) (func(*txn) error, error) {
 	if item.Standing != nil {
 		standing, err := codec.Decode[record.Standing](item.Standing)
-		if err != nil || standingKey(standing.Serial) != key {
+		if err != nil {
+			n.noteUnreadable(key)
+			return nil, nil
+		} else if standingKey(standing.Serial) != key {
 			return nil, errNoProgress
 		}
 		return func(t *txn) error { return t.stand(standing) }, standing.Check(n.net)
-	}
-	if len(item.Entries) == 0 {
-		return nil, errNoProgress
 	}
 	if !adopt {
 		item.Open = nil
 	}
 	id := delivery.ID(key)
-	b, verified, err := n.verify(id, item.Entries)
+	b, err := n.store.ballot(id)
+	if err != nil {
+		return nil, err
+	}
+	verified, skipped, err := b.Set.AddReadable(item.Entries...)
+	if skipped > 0 || len(item.Entries) == 0 {
+		n.noteUnreadable(key)
+	}
 	if err != nil || b.Set.Merge(verified) == b.Set && len(item.Open) == 0 {
 		return nil, err
 	}
 	return func(t *txn) error {
 		return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
-			return b.Merge(verified, t.now).Adopt(item.Open, t.now), nil
+			return n.learn(b, verified, t.now).Adopt(item.Open, t.now), nil
 		})
 	}, nil
+}
+
+func (n *node) noteUnreadable(key digest.Hash) {
+	if n.unreadable.Allow() {
+		n.log.Warn("a record node has statements that this version can't read; upgrade this node", "item", delivery.ID(key).Short())
+	}
 }
 
 // mergeAttachments asks peer for each attachment that the node lacks. One that

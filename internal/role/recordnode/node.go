@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -45,19 +46,20 @@ type Config struct {
 }
 
 type node struct {
-	net      *network.Network
-	key      *identity.Key
-	log      *slog.Logger
-	client   *transport.Client
-	quorum   *quorum.Client
-	store    *store
-	live     *liveTable
-	registry *registry.Service
-	relays   *recentRelays
-	merging  sync.Mutex // held while a peer's items are verified and stored
-	metrics  *metrics
-	large    *budget       // bytes of large requests in memory
-	ready    chan struct{} // closed once caught up
+	net        *network.Network
+	key        *identity.Key
+	log        *slog.Logger
+	client     *transport.Client
+	quorum     *quorum.Client
+	store      *store
+	live       *liveTable
+	registry   *registry.Service
+	relays     *recentRelays
+	merging    sync.Mutex    // held while a peer's items are verified and stored
+	unreadable *rate.Limiter // of warnings
+	metrics    *metrics
+	large      *budget       // bytes of large requests in memory
+	ready      chan struct{} // closed once caught up
 }
 
 // Run serves as a record node until ctx ends, and then returns nil.
@@ -69,6 +71,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n := &node{
 		net: dir.Network, key: dir.Key, log: config.Log, client: transport.NewClient(dir.Key, &transport.Link{}),
 		large: newBudget(largeRequestsBytes, record.MaxProofBytes), ready: make(chan struct{}),
+		unreadable: rate.NewLimiter(rate.Every(warnEvery), 1),
 	}
 	defer n.client.Close()
 	n.quorum = quorum.New(n.net, n.key, n.client)

@@ -166,7 +166,7 @@ func TestRecordOfEightTerabytes(t *testing.T) {
 	}
 	d := n.offer(n.alice, 8e12, keep)
 	check(t, n.admit(d))
-	check(t, n.propose(d, d.Name(recipients...), d.Seal(), d.Certify(d.RollCall(n.relays))))
+	check(t, n.propose(d, d.Handoff(n.relays, recipients...)...))
 	var group sync.WaitGroup
 	for _, r := range recipients {
 		group.Go(func() {
@@ -192,7 +192,7 @@ func TestRecordOfEightTerabytes(t *testing.T) {
 	size := len(r.Proof()) + len(codec.Encode(d.Attachments))
 	t.Logf("%d lots; proof %d bytes; with attachments %d", d.Geometry.Lots(), len(r.Proof()), size)
 	brief := must(call(n, n.alice.Key, 0, wire.RecordView, wire.ReadRequest{Delivery: d.ID, Brief: true}))(t)
-	if t.Logf("a brief view has %d bytes", len(codec.Encode(brief))); len(codec.Encode(brief)) > len(r.Proof())/3 {
+	if t.Logf("a brief view has %d bytes", len(codec.Encode(brief))); len(codec.Encode(brief)) > len(recipients)*3000 { // a naming, three statements and three stamps
 		t.Error("that is too much")
 	}
 	if size > 5e6 {

@@ -100,9 +100,7 @@ func (s *store) list(party identity.ID, request wire.ListRequest) (wire.ListRepl
 			if matches(id) || matches(tx.Bucket(rootsBucket).Get(id)) {
 				page.Deliveries = append(page.Deliveries, delivery.ID(id))
 				if request.Versions {
-					var version digest.Hash
-					copy(version[:], tx.Bucket(indexBucket).Get(id))
-					page.Versions = append(page.Versions, version)
+					page.Versions = append(page.Versions, versionIn(tx, id))
 				}
 			}
 			if len(page.Deliveries) == wire.MaxListed {

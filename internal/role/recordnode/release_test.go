@@ -122,7 +122,9 @@ func TestAnAddedRecipientRacesTheRelease(t *testing.T) {
 			}
 			n.complete(d, n.carol)
 		case errors.Is(err, quorum.ErrRefused):
-			check(t, n.propose(d, d.Revoke(n.carol)))
+			if err := n.propose(d, d.Revoke(n.carol)); !errors.Is(err, quorum.ErrReleased) {
+				check(t, err)
+			}
 		default:
 			t.Fatal(err)
 		}

@@ -88,6 +88,7 @@ func (t *txn) flush() error {
 		if b.Set != before.Set {
 			t.putEntries(b.Set, before.Set)
 			t.index(digest.Hash(id), b.Set.Digest())
+			t.putVersion(b.Set)
 			if r.Seal != nil && t.tx.Bucket(rootsBucket).Get(id[:]) == nil {
 				t.put(rootsBucket, id[:], r.Seal.Root[:])
 			}

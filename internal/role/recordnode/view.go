@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 )
 
@@ -33,6 +34,8 @@ func (n *node) show(reader identity.ID, request wire.ReadRequest) (reply wire.Vi
 	set := b.Set
 	if !set.Readable(reader) {
 		set = record.NewSet(n.net, request.Delivery)
+	} else if set.Admitted().Format == statement.Format1 {
+		reply.Held = b.Held(n.store.clock.now())
 	}
 	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce}
 	if request.Brief {

@@ -25,7 +25,7 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	}
 	if err == nil && b.Set.Merge(verified) != b.Set {
 		err = n.store.update(ctx, func(t *txn) error {
-			return t.edit(id, func(b record.Ballot) (record.Ballot, error) { return b.Merge(verified, t.now), nil })
+			return t.edit(id, func(b record.Ballot) (record.Ballot, error) { return n.learn(b, verified, t.now), nil })
 		})
 		if err == nil {
 			b, err = n.store.ballot(id)
@@ -35,7 +35,11 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 		return wire.WriteReply{}, err
 	}
 	stored := record.Stored{Delivery: id, Digest: record.Digest(request.Entries)}
-	return wire.WriteReply{Stored: signed.Sign(n.key, n.net.ID, stored), Late: b.Late(request.Entries)}, nil
+	reply := wire.WriteReply{Stored: signed.Sign(n.key, n.net.ID, stored), Late: b.Late(request.Entries)}
+	if len(request.Date) > 0 && b.Set.Readable(from) {
+		reply.Stamps = b.Set.Stamps(request.Date)
+	}
+	return reply, nil
 }
 
 // verify returns the node's ballot, and its set with entries added. Signatures
@@ -45,8 +49,13 @@ func (n *node) verify(id delivery.ID, entries []record.Entry) (record.Ballot, *r
 	if err != nil {
 		return b, nil, err
 	}
-	verified, err := b.Set.Add(entries...)
+	verified, err := b.Set.Add(b.Set.WithoutSecondReceipts(entries)...)
 	return b, verified, err
+}
+
+// learn returns b with the entries of verified, and the node's stamps on them.
+func (n *node) learn(b record.Ballot, verified *record.Set, now time.Duration) record.Ballot {
+	return b.Merge(b.Set.Merge(verified).Stamp(n.key, time.Now()), now)
 }
 
 func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequest) (wire.Votes, error) {
@@ -62,15 +71,10 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 		return wire.Votes{}, errNotYours
 	}
 	cast := func(b record.Ballot, now time.Duration) (_ record.Ballot, err error) {
-		b = b.Merge(verified, now)
-		for _, m := range request.Proposals {
-			if b, err = b.Vote(m, now); errors.Is(err, record.ErrConflict) && b.Set.Record().Release != nil {
-				return b, released(b.Set.Record())
-			} else if err != nil {
-				return b, err
-			}
+		if b, err = n.learn(b, verified, now).VoteAll(request.Proposals, now); errors.Is(err, record.ErrConflict) && b.Set.Record().Release != nil {
+			return b, released(b.Set.Record())
 		}
-		return b, nil
+		return b, err
 	}
 	if b, err = cast(b, 0); err != nil { // a trial, which also gives a certificate its seal
 		return wire.Votes{}, err

@@ -15,7 +15,6 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/mech/lookup"
 	"baton/internal/mech/lotstore"
-	"baton/internal/mech/progress"
 	"baton/internal/mech/swarm"
 )
 
@@ -146,53 +145,4 @@ func (r *relay) copyLot(ctx context.Context, job *mendJob, peers []network.Peer)
 		}
 	}
 	return false
-}
-
-// heal mends the relay's damaged lots in place, and drops those that k others hold.
-func (r *relay) heal(ctx context.Context) error {
-	for progress.Sleep(ctx, leastSweep) == nil {
-		var again <-chan time.Time
-		if r.store.Usage().Damaged > 0 {
-			again = time.After(r.net.Timers.Probe)
-		}
-		select {
-		case <-r.mender.damaged:
-		case <-again:
-		case <-ctx.Done():
-		}
-		for _, id := range r.store.Deliveries() {
-			shelf, a, err := r.shelf(id)
-			if err != nil {
-				continue
-			}
-			for _, lot := range shelf.Damaged() {
-				if err := r.healLot(ctx, a, lot); err != nil {
-					r.log.Debug("could not heal a lot", "delivery", id.Short(), "lot", lot.Index(), "err", err)
-				}
-			}
-		}
-	}
-	return nil
-}
-
-func (r *relay) healLot(ctx context.Context, a *statement.Admitted, lot *lotstore.Lot) error {
-	index := a.Geometry.Stripe(lot.Index())
-	found := r.findStripe(ctx, a, index)
-	if !r.isShort(ctx, a, lot.Index(), r.others(found.Of(lot.Index()))) {
-		lot.Abandon()
-		return nil
-	}
-	return r.mender.alone(ctx, func() error {
-		sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes())
-		if err != nil {
-			return err
-		}
-		defer r.pool.Put(sealed)
-		stripe := r.swarm.Stripe(a, index, found.Of, wire.Repair)
-		err = lot.Heal(sealed, func(row int) error { return stripe.Piece(ctx, lot.Index(), row, sealed) })
-		if err == nil {
-			r.metrics.mends.WithLabelValues("healed").Inc()
-		}
-		return err
-	})
 }

@@ -104,6 +104,9 @@ func outcome(r account.Recipient) string {
 	var text string
 	switch r.State {
 	case record.Complete:
+		if r.Revoked {
+			return "Signed for the whole package, though revoked by the sender"
+		}
 		return "Signed for the whole package"
 	case record.Receiving:
 		text = fmt.Sprintf("Not signed: %d%% received", r.Percent)

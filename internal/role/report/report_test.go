@@ -27,7 +27,7 @@ func TestThePageSaysWhoSignedAndKeepsTextAsText(t *testing.T) {
 	if err != nil || !Wrote(page) || strings.Contains(string(page), "<script") {
 		t.Fatalf("%v\n%s", err, page)
 	}
-	for _, phrase := range []string{"1 of 2 recipients", `&lt;script&gt;\u202e`, "2027-01-02 03:04:05 UTC", "35% received; has collected the key", "Revoked", "own clocks"} {
+	for _, phrase := range []string{"1 of 2 recipients", `&lt;script&gt;\u202e`, "2027-01-02 03:04:05 UTC", "35% received; has collected the key", "Revoked", "on record by", "by the signer's clock"} {
 		if !strings.Contains(string(page), phrase) {
 			t.Errorf("the page lacks %q", phrase)
 		}

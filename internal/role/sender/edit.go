@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
@@ -42,18 +43,32 @@ func (e Editor) own(ctx context.Context, id delivery.ID) (*record.Record, error)
 // live is own for a delivery whose data the relays still keep.
 func (e Editor) live(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	known, err := e.own(ctx, id)
-	if err == nil && (known.Release != nil || known.State == record.Cancelled || known.State == record.Expired) {
-		return nil, tooLate(fmt.Errorf("delivery %s is %s, and its data is released", id.Short(), known.State))
+	if err != nil {
+		return nil, err
 	}
-	return known, err
+	return known, checkLive(known)
+}
+
+func checkLive(known *record.Record) error {
+	if known.Release != nil || known.Cancelled {
+		return tooLate(fmt.Errorf("delivery %s is %s, and its data is released", known.ID.Short(), known.State))
+	}
+	return nil
+}
+
+// overtaken is the error of a change that another, made at the same time with the
+// same key, has undone.
+func overtaken(id delivery.ID, how string) error {
+	return fault.WithHint(fmt.Errorf("another command changed delivery %s at the same time, and %s", id.Short(), how),
+		"see `baton status`, and run this again if it is still what you want")
 }
 
 func tooLate(err error) error { return fault.WithHint(err, "send the package again") }
 
-// propose makes a statement take effect. The record nodes refuse once they have
+// propose makes statements take effect. The record nodes refuse once they have
 // voted to release the data.
-func (e Editor) propose(ctx context.Context, id delivery.ID, m signed.Message, attachments [][]byte) error {
-	err := e.Progress.Retry(ctx, func() error { return e.records().Propose(ctx, id, []signed.Message{m}, attachments) })
+func (e Editor) propose(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) error {
+	err := e.Progress.Retry(ctx, func() error { return e.records().Propose(ctx, id, statements, attachments) })
 	if errors.Is(err, quorum.ErrRefused) {
 		return tooLate(fmt.Errorf("delivery %s can't be changed: %w", id.Short(), err))
 	}
@@ -91,15 +106,42 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to []identity.ID) error
 	if err != nil {
 		return err
 	}
-	naming, wrapped, err := name(e.Home, known.Admitted, known.NextSeq, keys)
+	namings, wrapped, err := name(e.Home, known.Admitted, known.NextSeq, keys)
 	if err != nil {
 		return err
 	}
-	if err = e.propose(ctx, id, naming, wrapped); errors.Is(err, quorum.ErrRefused) {
-		// The withdrawal frees the nodes that did vote for it to release the data.
-		_ = e.revoke(ctx, id, known.NextSeq+1, to)
+	if err = e.propose(ctx, id, namings, wrapped); errors.Is(err, quorum.ErrRefused) {
+		e.withdraw(ctx, known, to, wrapped)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	if known, err = e.own(ctx, id); err != nil {
+		return err
+	}
+	for _, who := range to {
+		if recipient, _ := known.Recipient(who); recipient.State == record.Revoked {
+			return overtaken(id, "revoked "+who.String())
+		}
+	}
+	return nil
+}
+
+// withdraw frees the nodes that voted for refused namings to release the data. It
+// spares those whom another command has named meanwhile.
+func (e Editor) withdraw(ctx context.Context, before *record.Record, to []identity.ID, wrapped [][]byte) {
+	known, err := e.live(ctx, before.ID)
+	if err != nil {
+		return
+	}
+	own := map[digest.Hash]bool{}
+	for _, key := range wrapped {
+		own[statement.AttachmentHash(key)] = true
+	}
+	_ = e.revoke(ctx, known, before.NextSeq, slices.DeleteFunc(to, func(who identity.ID) bool {
+		recipient, named := known.Recipient(who)
+		return named && !recipient.Revoked && !own[recipient.PackageKey]
+	}))
 }
 
 // Revoke keeps recipients from collecting the key. It warns of those who have it.
@@ -121,7 +163,10 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 		}
 	}
 	if len(active) > 0 {
-		if err := e.revoke(ctx, id, known.NextSeq, active); err != nil {
+		if known.Release != nil || known.Cancelled {
+			return fmt.Errorf("delivery %s is %s: nobody can fetch it any more, and its record is final", id.Short(), known.State)
+		}
+		if err := e.revoke(ctx, known, known.NextSeq, active); err != nil {
 			return err
 		}
 		if known, err = e.own(ctx, id); err != nil { // a key may have been collected meanwhile
@@ -129,46 +174,30 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 		}
 	}
 	for _, who := range to {
-		if recipient, _ := known.Recipient(who); recipient.Collected || recipient.State == record.Complete {
+		recipient, _ := known.Recipient(who)
+		if !recipient.Revoked && recipient.State != record.Complete {
+			return overtaken(id, "named "+who.String()+" again")
+		}
+		if recipient.Collected || recipient.State == record.Complete {
 			e.Progress.Warn(who.String() + " has collected the key already, and revoking can't take it back")
 		}
 	}
 	return nil
 }
 
-func (e Editor) revoke(ctx context.Context, id delivery.ID, seq int, to []identity.ID) error {
-	return e.propose(ctx, id, sign(e, statement.Revoke{Delivery: id, Seq: seq, Time: time.Now().UnixMilli(), Revoked: to}), nil)
+func (e Editor) revoke(ctx context.Context, known *record.Record, seq int, to []identity.ID) error {
+	var revocations []signed.Message
+	for revoked := range apart(known.Admitted, to) {
+		revocations = append(revocations, sign(e, statement.Revoke{Delivery: known.ID, Seq: seq, Time: time.Now().UnixMilli(), Revoked: revoked}))
+	}
+	return e.propose(ctx, known.ID, revocations, nil)
 }
 
-// Cancel ends a delivery, and the relays delete it.
+// Cancel ends a delivery, and the relays delete it. One that is delivered stays so.
 func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	known, err := e.own(ctx, id)
-	if err != nil || known.State == record.Cancelled || known.Release != nil {
+	if err != nil || known.Cancelled || known.Release != nil {
 		return err
 	}
-	return e.propose(ctx, id, sign(e, statement.Cancel{Delivery: id, Seq: known.NextSeq, Time: time.Now().UnixMilli()}), nil)
-}
-
-// SetTerms changes the times to expire and to keep. Nil leaves one as it is.
-// After the handoff expires counts from now, so a new term is never over already.
-func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *time.Duration) error {
-	known, err := e.live(ctx, id)
-	if err != nil {
-		return err
-	}
-	terms := statement.Terms{Delivery: id, Seq: known.NextSeq, Time: time.Now().UnixMilli(), Expires: known.Expires, Keep: known.Keep}
-	if expires != nil {
-		terms.Expires = *expires
-	}
-	if keep != nil {
-		terms.Keep = *keep
-	}
-	if terms.Expires < 0 || terms.Keep < 0 {
-		return fault.Usage.Errorf("the times to expire and to keep can't be negative")
-	}
-	if expires != nil && *expires > 0 && known.Certificate != nil { // the record counts from the handoff
-		passed := max(time.Since(time.UnixMilli(known.Certificate.Time)), 0)
-		terms.Expires += min(passed, record.Never-terms.Expires)
-	}
-	return e.propose(ctx, id, sign(e, terms), nil)
+	return e.propose(ctx, id, []signed.Message{sign(e, statement.Cancel{Delivery: id, Seq: known.NextSeq, Time: time.Now().UnixMilli()})}, nil)
 }

@@ -156,11 +156,11 @@ func (s *send) nameRecipients(ctx context.Context, a *statement.Admitted, known 
 	if len(missing) == 0 {
 		return nil
 	}
-	naming, wrapped, err := name(s.Home, a, recipientsSeq, missing)
+	namings, wrapped, err := name(s.Home, a, recipientsSeq, missing)
 	if err != nil {
 		return err
 	}
-	statements := append([]signed.Message{a.Grant.Offer, naming}, a.Grant.Votes...) // it need not wait for the confirmation
+	statements := append(append(namings, a.Grant.Offer), a.Grant.Votes...) // it need not wait for the confirmation
 	return s.Progress.Retry(ctx, func() error { return s.records.Propose(ctx, a.ID, statements, wrapped) })
 }
 

@@ -3,6 +3,7 @@ package sender
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -49,26 +50,39 @@ func unnamed(known *record.Record, recipients []identity.Public) []identity.Publ
 	})
 }
 
-// name returns the statement that names recipients, and the wrapped keys that
-// are its attachments.
-func name(h *home.Home, a *statement.Admitted, seq int, recipients []identity.Public) (naming signed.Message, wrapped [][]byte, err error) {
+// apart returns people in the lists that one statement about a may hold. In format
+// 2 that is one each, so that none need be shown another.
+func apart[T any](a *statement.Admitted, people []T) iter.Seq[[]T] {
+	if a.Format == statement.Format1 {
+		return slices.Chunk(people, statement.MaxRecipients)
+	}
+	return slices.Chunk(people, 1)
+}
+
+// name returns the statements that name recipients, and the wrapped keys that
+// are their attachments.
+func name(h *home.Home, a *statement.Admitted, seq int, recipients []identity.Public) (namings []signed.Message, wrapped [][]byte, err error) {
 	key := crypt.PackageKey(h.Key, a.Salt)
-	body := statement.Recipients{Delivery: a.ID, Seq: seq, Time: time.Now().UnixMilli()}
+	var all []statement.Recipient
 	for _, public := range recipients {
 		id := public.Card().ID()
 		for _, k := range []crypt.Key{key, key.Listing()} {
 			attachment, err := k.Wrap(public, a.ID)
 			if err != nil {
-				return naming, nil, fmt.Errorf("wrap the key: %w", err)
+				return nil, nil, fmt.Errorf("wrap the key: %w", err)
 			}
 			wrapped = append(wrapped, attachment)
 		}
-		body.Named = append(body.Named, statement.Recipient{
+		all = append(all, statement.Recipient{
 			ID:         id,
 			Ticket:     signed.Sign(h.Key, h.Network.ID, statement.Ticket{Delivery: a.ID, Recipient: id}).Signature,
 			PackageKey: statement.AttachmentHash(wrapped[len(wrapped)-2]),
 			ListingKey: statement.AttachmentHash(wrapped[len(wrapped)-1]),
 		})
 	}
-	return signed.Sign(h.Key, h.Network.ID, body), wrapped, nil
+	now := time.Now().UnixMilli()
+	for named := range apart(a, all) {
+		namings = append(namings, signed.Sign(h.Key, h.Network.ID, statement.Recipients{Delivery: a.ID, Seq: seq, Time: now, Named: named}))
+	}
+	return namings, wrapped, nil
 }

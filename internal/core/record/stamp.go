@@ -1,0 +1,167 @@
+package record
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+const (
+	// resolution is what the times of handoffs and receipts are rounded up to, so
+	// that a stamp which is seen late seldom changes them.
+	resolution = time.Second
+	// lastStamp is in the year 9000, which every format for dates can show.
+	lastStamp = 221_845_392_000_000
+)
+
+// takesStamps reports whether the record nodes date it, in format 2.
+func (it *item) takesStamps() bool {
+	return it.kind() == kindCertificate || it.kind() == kindComplete || it.kind() == kindAmendment && it.expires != nil
+}
+
+// IsStamp reports whether e only dates another entry.
+func IsStamp(e Entry) bool { return e.Statement.Kind == kindStamp }
+
+// stamps returns the stamps on each statement, earliest first.
+func (s *Set) stamps() map[digest.Hash][]*item {
+	on := map[digest.Hash][]*item{}
+	for _, it := range s.items() {
+		if stamp, ok := it.body.(statement.Stamp); ok {
+			on[stamp.For] = append(on[stamp.For], it)
+		}
+	}
+	return on
+}
+
+// enoughStamps is so many that the (f+1)th earliest lies between two honest ones.
+func (s *Set) enoughStamps() int { return 2*s.net.Faulty + 1 }
+
+// dates returns when each statement with enough stamps was on record.
+func (s *Set) dates() map[digest.Hash]time.Time {
+	dates := map[digest.Hash]time.Time{}
+	for hash, stamps := range s.stamps() {
+		if len(stamps) >= s.enoughStamps() {
+			dates[hash] = time.UnixMilli(stamps[s.net.Faulty].time).UTC()
+		}
+	}
+	return dates
+}
+
+// Undated returns the statements that need more stamps, and have none of node's.
+// The zero id is no node.
+func (s *Set) Undated(node identity.ID) (undated []digest.Hash) {
+	if s.admitted == nil || s.admitted.Format == statement.Format1 {
+		return nil
+	}
+	on := s.stamps()
+	for _, it := range s.items() {
+		stamps := on[it.hash]
+		if s.stampable[it.hash] && len(stamps) < s.enoughStamps() &&
+			!slices.ContainsFunc(stamps, func(stamp *item) bool { return stamp.author == node }) {
+			undated = append(undated, it.hash)
+		}
+	}
+	return undated
+}
+
+// Dated reports whether every statement that takes stamps has enough.
+func (s *Set) Dated() bool { return len(s.Undated(identity.ID{})) == 0 }
+
+// Stamps returns the earliest stamps on statements, as many as date each.
+func (s *Set) Stamps(statements []digest.Hash) (entries []Entry) {
+	on := s.stamps()
+	for _, hash := range statements {
+		for _, it := range on[hash][:min(len(on[hash]), s.enoughStamps())] {
+			entries = append(entries, it.Entry)
+		}
+		delete(on, hash)
+	}
+	return entries
+}
+
+// Version is [Set.Digest] without the stamps, on which nodes differ until they merge.
+func (s *Set) Version() digest.Hash { return Digest(slices.DeleteFunc(s.Entries(), IsStamp)) }
+
+// Stamp returns s with key's stamp on all that is [Set.Undated]. A node that
+// learns of a statement with enough stamps adds none, so neither its lateness nor
+// its clock can move the time.
+func (s *Set) Stamp(key *identity.Key, now time.Time) *Set {
+	var stamps []signed.Message
+	for _, hash := range s.Undated(key.ID()) {
+		stamps = append(stamps, signed.Sign(key, s.net.ID, statement.Stamp{Delivery: s.id, For: hash, Time: min(max(now.UnixMilli(), 1), lastStamp)}))
+	}
+	return s.Merge(s.own(stamps...))
+}
+
+// own returns a set to merge, of statements that the node itself has just signed.
+func (s *Set) own(statements ...signed.Message) *Set {
+	entries, _ := Group(s.net, statements)
+	own, err := Restore(s.net, s.id, entries)
+	if err != nil {
+		panic(err) // a node signs only what is within the format's limits
+	}
+	return own
+}
+
+// date gives r its times: by the stamps, or in format 1 by the authors' claims.
+func (s *Set) date(r *Record, items []*item) {
+	if s.admitted.Format == statement.Format1 {
+		if r.Certificate != nil {
+			r.HandedOff = Claimed(r.Certificate.Time)
+			r.ExpiresAt = later(r.HandedOff, r.Expires)
+		}
+		return
+	}
+	dates := s.dates()
+	var handedOff, amended, lastSigned time.Time
+	for _, it := range items {
+		at, dated := dates[it.hash]
+		switch {
+		case !dated:
+		case it.kind() == kindAmendment:
+			amended = at
+		case it.kind() == kindComplete:
+			recipient := &r.Recipients[r.index[it.author]]
+			if recipient.Time = roundUp(at); !recipient.Revoked && at.After(lastSigned) {
+				lastSigned = at
+			}
+		case r.Certificate != nil && (handedOff.IsZero() || at.Before(handedOff)): // no later certificate moves it
+			handedOff = at
+		}
+	}
+	if handedOff.IsZero() {
+		return
+	}
+	r.HandedOff = roundUp(handedOff)
+	if r.ExpiresAt = later(r.HandedOff, r.Expires); amended.After(handedOff) {
+		r.ExpiresAt = later(amended, r.Expires)
+	}
+	if r.releasable() && !r.Cancelled {
+		if r.KeptUntil = later(lastSigned.Truncate(resolution), r.Keep); !r.ExpiresAt.IsZero() && r.ExpiresAt.Before(r.KeptUntil) {
+			r.KeptUntil = r.ExpiresAt
+		}
+	}
+}
+
+func roundUp(at time.Time) time.Time { return at.Add(resolution - 1).Truncate(resolution) }
+
+// later returns the end of a term, or zero if it has no start or no length.
+func later(start time.Time, term time.Duration) time.Time {
+	if start.IsZero() || term == 0 {
+		return time.Time{}
+	}
+	return start.Add(term)
+}
+
+// Claimed reads the time that an author put in its statement. That may be any
+// number, so one that no date can show counts as none.
+func Claimed(unixMilli int64) time.Time {
+	if unixMilli <= 0 || unixMilli > lastStamp {
+		return time.Time{}
+	}
+	return time.UnixMilli(unixMilli).UTC()
+}

@@ -1,0 +1,73 @@
+package record
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/network"
+	"baton/internal/core/statement"
+)
+
+// leastPatience outlasts a few round trips and a piece, at any time scale and term.
+const leastPatience = 10 * time.Second
+
+// Patience returns for how long after its last progress a download holds off the
+// expiry. A recipient shows progress several times in it.
+func (r *Record) Patience(net *network.Network) time.Duration {
+	patience := 3 * net.Timers.Heartbeat
+	if r.Expires > 0 {
+		patience = min(patience, r.Expires)
+	}
+	return max(patience, leastPatience)
+}
+
+// Held returns for how long the node has known of the handoff, from which the
+// terms of format 1 count.
+func (b Ballot) Held(now time.Duration) time.Duration {
+	if !b.Set.certified() {
+		return 0
+	}
+	return now - b.Handoff
+}
+
+func (s *Set) certified() bool {
+	return slices.ContainsFunc(s.items(), func(it *item) bool { return it.kind() == kindCertificate })
+}
+
+// contenders returns the values that open proposals would give to a term, were
+// they in effect. known is in order.
+func (b Ballot) contenders(known []*item, term func(*item) *time.Duration) (values []time.Duration) {
+	for _, it := range known {
+		if value := term(it); value != nil && b.Set.holds(it) {
+			values = nil
+		} else if value != nil {
+			values = append(values, *value)
+		}
+	}
+	return values
+}
+
+func (b Ballot) longestKeep(actual *Record, known []*item) time.Duration {
+	return slices.Max(append(b.contenders(known, func(it *item) *time.Duration { return it.keep }), actual.Keep))
+}
+
+// expiry returns when the delivery expires however the open proposals end, with
+// the overtime of a download that is under way.
+func (b Ballot) expiry(actual *Record, known []*item) time.Duration {
+	open := b.contenders(known, func(it *item) *time.Duration { return it.expires })
+	terms, start := append(open, actual.Expires), b.Handoff
+	if slices.Contains(terms, 0) {
+		return Never
+	}
+	if actual.Admitted.Format != statement.Format1 {
+		if len(open) > 0 { // its term has not begun
+			return Never
+		}
+		start = max(b.Handoff+resolution, b.Amended)
+	}
+	at := after(start, slices.Max(terms))
+	if b.Fetched > 0 && slices.ContainsFunc(actual.Recipients, func(r Recipient) bool { return r.State == Receiving }) {
+		return min(max(at, after(b.Fetched, actual.Patience(b.Set.net))), after(at, b.Set.lapse()))
+	}
+	return at
+}

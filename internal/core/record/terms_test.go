@@ -1,0 +1,94 @@
+package record_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+func (s scene) amend(seq int, expires, keep *time.Duration) signed.Message {
+	return s.Sign(s.Sender.Key, statement.Amendment{Delivery: s.ID, Seq: seq, Expires: expires, Keep: keep})
+}
+
+func TestWhenAnAmendedDeliveryIsDue(t *testing.T) {
+	const hour = time.Hour
+	s := newScene(5, statement.Offer{Expires: 10 * hour, Keep: 2 * hour})
+	abandon, handedOff := s.Net.Timers.Abandon, s.ballot(s.after(), hour)
+	delivered := handedOff.Merge(s.after(s.Complete(s.bob)), 3*hour)
+	longer, shorter, keep := s.amend(9, new(30*hour), nil), s.amend(9, new(hour), nil), s.amend(9, nil, new(7*hour))
+	checkDue(t, map[string]dueCase{
+		"from the handoff, rounded up": {handedOff, 11*hour + time.Second, statement.Expired},
+		"from the amendment":           {handedOff.Merge(s.after(shorter), 5*hour), 6 * hour, statement.Expired},
+		"amended during the upload":    {s.ballot(s.Set(shorter), 0).Merge(s.after(), 4*hour), 5*hour + time.Second, statement.Expired},
+		"two under one number":         {handedOff.Merge(s.after(longer), 2*hour).Merge(s.after(keep), 4*hour), 32 * hour, statement.Expired},
+		"the other of the two":         {delivered.Merge(s.after(longer, keep), 4*hour), 10 * hour, statement.Delivered},
+		"an open term":                 {vote(t, handedOff, shorter, 2*hour), 2*hour + abandon, statement.Expired},
+		"an open grace":                {vote(t, delivered, keep, 4*hour), 10 * hour, statement.Delivered},
+		"a grace past the expiry":      {handedOff.Merge(s.after(s.Complete(s.bob)), 10*hour), 11*hour + time.Second, statement.Delivered},
+		"a cancel in the grace":        {delivered.Merge(s.after(s.Cancel()), 4*hour), 0, statement.Delivered},
+	})
+}
+
+func TestARevokedRecipientsReceiptReleasesNothing(t *testing.T) {
+	for _, format := range []statement.Format{statement.Format1, statement.Format2} {
+		s := newScene(5, statement.Offer{Format: format})
+		signedAnyway := []signed.Message{s.Revoke(s.bob), s.Collect(s.bob), s.Complete(s.bob)}
+		checkDue(t, map[string]dueCase{
+			"alone":                {s.ballot(s.after(signedAnyway...), 1), record.Never, ""},
+			"with another revoked": {s.ballot(s.after(append(signedAnyway, s.Name(s.carol), s.Revoke(s.carol))...), 1), record.Never, ""},
+			"with another signed":  {s.ballot(s.after(append(signedAnyway, s.Name(s.carol), s.Complete(s.carol))...), 1), 1, statement.Delivered},
+			"named again":          {s.ballot(s.after(append(signedAnyway, s.Name(s.bob))...), 1), 1, statement.Delivered},
+		})
+	}
+}
+
+func TestADownloadHoldsOffTheExpiryForABoundedTime(t *testing.T) {
+	const term = 24 * time.Hour
+	s := newScene(5, statement.Offer{Expires: term})
+	expiry, patience, last := term+time.Second, 3*s.Net.Timers.Heartbeat, term-time.Minute
+	handedOff := s.ballot(s.after(s.Name(s.carol)), 0)
+	fetching := handedOff.Merge(s.after(s.Progress(s.bob, 1, 7)), last)
+	endless := fetching
+	for seq, now := 2, last; now < expiry+2*s.Net.Timers.Abandon; seq, now = seq+1, now+patience-1 {
+		endless = endless.Merge(s.after(s.Progress(s.bob, seq, 7)), now)
+	}
+	revoked := handedOff.Merge(s.after(s.Name(s.carol), s.Collect(s.carol), s.Revoke(s.bob)), 1)
+	checkDue(t, map[string]dueCase{
+		"one under way":        {fetching, last + patience, statement.Expired},
+		"one that has stalled": {handedOff.Merge(s.after(s.Progress(s.bob, 1, 7)), time.Hour), expiry, statement.Expired},
+		"one that has failed":  {fetching.Merge(s.after(s.failed(2)), last), expiry, statement.Expired},
+		"one that has ended":   {fetching.Merge(s.after(s.Complete(s.bob)), last), expiry, statement.Expired},
+		"one that never ends":  {endless, expiry + s.Net.Timers.Abandon, statement.Expired},
+		"one who is revoked":   {revoked.Merge(s.after(s.Progress(s.bob, 1, 7)), last), expiry, statement.Expired},
+	})
+}
+
+// A sender may have gathered votes before the end, and write them afterwards.
+func TestTheEndIsFinal(t *testing.T) {
+	for _, format := range []statement.Format{statement.Format1, statement.Format2} {
+		s := newScene(5, statement.Offer{Format: format})
+		receipt := s.Complete(s.bob)
+		var asDelivered []signed.Message
+		for _, node := range s.Nodes[:4] {
+			asDelivered = append(asDelivered, s.Sign(node, statement.ReleaseVote{Delivery: s.ID, Reason: statement.Delivered}))
+		}
+		for name, c := range map[string]struct {
+			end, afterwards []signed.Message
+			state           record.State
+		}{
+			"a cancel in the grace":        {[]signed.Message{receipt}, []signed.Message{s.Cancel()}, record.Delivered},
+			"a revocation of the signer":   {[]signed.Message{receipt}, []signed.Message{s.Revoke(s.bob), s.Cancel()}, record.Delivered},
+			"a naming after the release":   {append(asDelivered, receipt), []signed.Message{s.Name(s.carol), s.Cancel()}, record.Delivered},
+			"a cancel after the expiry":    {s.releaseVotes(4), []signed.Message{s.Cancel()}, record.Expired},
+			"a liar's vote after a cancel": {[]signed.Message{s.Cancel()}, s.releaseVotes(2), record.Cancelled},
+		} {
+			if before, after := s.after(c.end...).Record(), s.after(slices.Concat(c.end, c.afterwards)...).Record(); before.State != c.state || after.State != c.state {
+				t.Errorf("format %d, %s: %s became %s, want %s", format, name, before.State, after.State, c.state)
+			}
+		}
+	}
+}

@@ -1,0 +1,19 @@
+package statement
+
+import (
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/signed"
+)
+
+// A Stamp is a record node's word that it first stored a statement at Time, by
+// its own clock. Stamps date a record, and decide no state or release.
+type Stamp struct {
+	Delivery delivery.ID `cbor:"1,keyasint"`
+	For      digest.Hash `cbor:"2,keyasint"`
+	Time     int64       `cbor:"3,keyasint"`
+	Epoch    Epoch       `cbor:"4,keyasint,omitzero"`
+}
+
+// Kind implements [signed.Body].
+func (Stamp) Kind() signed.Kind { return "stamp" }

@@ -1,0 +1,85 @@
+package sender
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/mech/progress"
+)
+
+// DefaultKeep is the grace after the last receipt, in which a recipient can fetch
+// again and the sender can add one.
+const DefaultKeep = 24 * time.Hour
+
+// SetTerms changes the times to expire and to keep. Nil leaves one as it is.
+// After the handoff expires counts from now, so a new term is never over already.
+func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *time.Duration) error {
+	if expires != nil && *expires < 0 || keep != nil && *keep < 0 {
+		return fault.Usage.Errorf("the times to expire and to keep can't be negative")
+	}
+	known, err := e.live(ctx, id)
+	if err != nil {
+		return err
+	}
+	if known.Admitted.Format == statement.Format1 {
+		return e.replaceTerms(ctx, known, expires, keep)
+	}
+	amendment := statement.Amendment{Delivery: id, Seq: known.NextSeq, Expires: expires, Keep: keep}
+	if err := e.propose(ctx, id, []signed.Message{sign(e, amendment)}, nil); err != nil {
+		return err
+	}
+	if known, err = e.own(ctx, id); err == nil && !hasTerms(known, expires, keep) {
+		return overtaken(id, "set another term")
+	}
+	return err
+}
+
+func hasTerms(known *record.Record, expires, keep *time.Duration) bool {
+	return (expires == nil || *expires == known.Expires) && (keep == nil || *keep == known.Keep)
+}
+
+// replaceTerms is SetTerms for format 1, where a statement holds both terms. So it
+// goes on until they have its own change and those that were made beside it.
+func (e Editor) replaceTerms(ctx context.Context, known *record.Record, expires, keep *time.Duration) error {
+	if expires != nil && *expires > 0 && known.Certificate != nil { // the record counts from the handoff
+		held, err := progress.Await(ctx, e.Progress, func() (time.Duration, error) { return e.records().Held(ctx, known.ID) })
+		if err != nil {
+			return err
+		}
+		passed := max(held, time.Since(time.UnixMilli(known.Certificate.Time))) // the user's clock can only lengthen it
+		expires = new(*expires + min(passed, record.Never-*expires))
+	}
+	for want := (statement.Terms{Delivery: known.ID, Expires: known.Expires, Keep: known.Keep}); ; {
+		before := *known
+		want.Seq, want.Time = known.NextSeq, time.Now().UnixMilli()
+		want.Expires, want.Keep = *cmp.Or(expires, &want.Expires), *cmp.Or(keep, &want.Keep)
+		err := e.propose(ctx, known.ID, []signed.Message{sign(e, want)}, nil)
+		if err == nil {
+			known, err = e.own(ctx, known.ID)
+		}
+		if err != nil {
+			return err
+		}
+		for _, other := range known.Terms {
+			if slices.Contains(before.Terms, other) {
+				continue
+			}
+			if expires == nil && other.Expires != before.Expires {
+				want.Expires = other.Expires
+			}
+			if keep == nil && other.Keep != before.Keep {
+				want.Keep = other.Keep
+			}
+		}
+		if hasTerms(known, &want.Expires, &want.Keep) {
+			return nil
+		}
+	}
+}
