@@ -23,6 +23,7 @@ type goPackage struct {
 // own layer and from those below.
 var layers = [][]string{
 	{"internal/core"},
+	{"internal/engine"},
 	{"internal/mech"},
 	{"internal/role"},
 	{"internal/cli", "internal/web", "cmd/baton"},
@@ -69,6 +70,9 @@ func TestImportsPointDown(t *testing.T) {
 			}
 			if within(path, "internal/core") && slices.Contains([]string{"os", "os/exec", "net/http", "syscall"}, imported) {
 				t.Errorf("%s imports %s, but core does no I/O", path, imported)
+			}
+			if within(path, "internal/engine") && slices.Contains([]string{"os", "net", "net/http", "syscall", "sync", "context", "crypto/rand"}, imported) {
+				t.Errorf("%s imports %s, but a machine only takes events and returns effects", path, imported)
 			}
 		}
 	}

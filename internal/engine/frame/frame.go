@@ -1,0 +1,176 @@
+// Package frame defines what users and relays say to each other while pieces
+// move. Either end of a connection may send any frame, whoever dialled.
+package frame
+
+import (
+	"baton/internal/core/codec"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// A Frame is one of the types in this package.
+type Frame interface{ isFrame() }
+
+// A Lot names a lot of some delivery.
+type Lot struct {
+	Delivery delivery.ID
+	Index    int
+}
+
+// A Piece names a sealed piece.
+type Piece struct {
+	Lot Lot
+	Row int
+}
+
+// A Range is some bytes of a sealed piece.
+type Range struct {
+	Piece
+	Offset, Length int
+}
+
+// End returns the offset after r.
+func (r Range) End() int { return r.Offset + r.Length }
+
+// Signs of life. A frozen process keeps its connections, but answers no ping.
+type (
+	// Ping asks for a [Pong] with the same number.
+	Ping struct{ Number uint32 }
+	// Pong answers a [Ping].
+	Pong struct{ Number uint32 }
+)
+
+// Fetching, by recipients and by holders. Every byte of a [Want] is answered once,
+// on its connection and in rising order: by [Data], or for all the rest by a [Lack].
+// Wants of one priority are answered in order, but for those that wait for their piece.
+type (
+	// Ticket shows that the sender named this end, for all that follows on the connection.
+	Ticket struct {
+		Delivery  delivery.ID
+		Signature identity.Signature
+	}
+	// Want asks for a range. It may name a piece that a [Have] showed as coming.
+	Want struct {
+		Range    Range
+		Priority wire.Priority // a relay's claim; a recipient's is always Receiving
+	}
+	// Data is followed by the bytes of its range.
+	Data struct{ Range Range }
+	// Cancel takes back what is left of a piece's wants on this connection, or a [Put].
+	Cancel struct{ Piece Piece }
+	// Lack ends a [Want] early, or refuses a [Put].
+	Lack struct {
+		Range   Range
+		Refusal *wire.Refusal // nil after a Cancel
+	}
+
+	// WantHashes asks for the [Hashes] of a lot that is signed for.
+	WantHashes struct {
+		Lot   Lot
+		Roots bool // the asker lacks the lot's root
+	}
+	// Hashes are a lot's piece hashes, or why there are none.
+	Hashes struct {
+		Lot     Lot
+		Pieces  codec.List[digest.Hash]
+		Roots   *signed.Message // statement.StripeRoots
+		Refusal *wire.Refusal
+	}
+)
+
+// Placing, by the sender. It need not wait for an answer before it goes on.
+type (
+	// Reserve asks a relay to hold lots, and names their other holders. Repeating
+	// it replaces those. It also follows the lots, as [Follow] does.
+	Reserve struct {
+		Grant statement.Grant
+		Lots  codec.List[wire.LotOrder]
+	}
+	// Roots gives a stripe's signed lot roots.
+	Roots struct {
+		Delivery delivery.ID
+		Signed   signed.Message // statement.StripeRoots
+	}
+	// Forget gives up lots that are not yet signed for.
+	Forget struct {
+		Delivery delivery.ID
+		Lots     delivery.LotSet
+	}
+	// Put comes before the [Data] of a piece that was not asked for, on each
+	// connection that carries some of it.
+	Put struct {
+		Piece     Piece
+		Signature identity.Signature // on statement.Piece
+	}
+	// Ack counts the bytes of put pieces that have arrived on this connection.
+	Ack struct{ Bytes int64 }
+	// Credit says how many bytes of pieces a sender may have put and not yet seen in a [Have].
+	Credit struct {
+		Delivery delivery.ID
+		Bytes    int
+	}
+
+	// Roll asks for a [Receipt] as soon as the relay has signed for Lots.
+	Roll struct {
+		Delivery delivery.ID
+		Nonce    custody.Nonce
+		Lots     delivery.LotSet
+		Spots    codec.List[custody.Spot]
+	}
+	// Receipt answers a [Roll].
+	Receipt struct {
+		Delivery delivery.ID
+		Record   signed.Message            // custody.Record
+		Proofs   codec.List[custody.Proof] // one for each spot
+		Refusal  *wire.Refusal
+	}
+)
+
+// Following, by the sender and by a lot's other holders.
+type (
+	// Follow asks for a [Have] of each of these lots now, and whenever it changes.
+	// It replaces the connection's last one for the delivery.
+	Follow struct {
+		Delivery delivery.ID
+		Lots     delivery.LotSet
+	}
+	// Have is the state of one lot on a relay.
+	Have struct {
+		Lot     Lot
+		Rows    delivery.RowSet // checked and written
+		Coming  delivery.RowSet // on their way from the sender
+		Signed  bool            // whole, checked and synced
+		Refusal *wire.Refusal   // why the relay neither holds nor fills it
+	}
+	// Vouch comes before the last [Data] of a wanted range whose lot has no root yet.
+	Vouch struct {
+		Piece     Piece
+		Signature identity.Signature // the sender's, on statement.Piece
+	}
+)
+
+func (Ping) isFrame()       {}
+func (Pong) isFrame()       {}
+func (Ticket) isFrame()     {}
+func (Want) isFrame()       {}
+func (Data) isFrame()       {}
+func (Cancel) isFrame()     {}
+func (Lack) isFrame()       {}
+func (WantHashes) isFrame() {}
+func (Hashes) isFrame()     {}
+func (Reserve) isFrame()    {}
+func (Roots) isFrame()      {}
+func (Forget) isFrame()     {}
+func (Put) isFrame()        {}
+func (Ack) isFrame()        {}
+func (Credit) isFrame()     {}
+func (Roll) isFrame()       {}
+func (Receipt) isFrame()    {}
+func (Follow) isFrame()     {}
+func (Have) isFrame()       {}
+func (Vouch) isFrame()      {}
