@@ -16,6 +16,7 @@ import (
 	"baton/internal/cli/operate"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/mech/authority"
@@ -129,20 +130,20 @@ func awaitReady(ctx context.Context, operator *authority.Authority, nodes []Node
 	}
 	return until(func(ctx context.Context) error {
 		survey, err := follow.AskAll(ctx, operator.Network, client)
-		if err != nil {
-			return noRecordsToAsk(err, survey, nodes)
+		if noQuorumToJoin(operator.Network, survey, nodes) {
+			return nil
+		} else if err != nil {
+			return err
 		}
 		return allListed(survey, nodes, boots)
 	})
 }
 
-// noRecordsToAsk lets relays be added while the record nodes are down: they
-// check in once those are back.
-func noRecordsToAsk(err error, survey follow.Survey, nodes []Node) error {
-	if nodes[0].Role == nodedir.Relay && !slices.ContainsFunc(survey.Nodes, func(a follow.Answer) bool { return errors.Is(a.Err, context.DeadlineExceeded) }) {
-		return nil
-	}
-	return err
+// noQuorumToJoin lets relays be added while too many record nodes are down: they
+// join once those are back.
+func noQuorumToJoin(n *network.Network, survey follow.Survey, nodes []Node) bool {
+	down := slices.DeleteFunc(slices.Clone(survey.Nodes), func(a follow.Answer) bool { return a.Err == nil || errors.Is(a.Err, context.DeadlineExceeded) })
+	return nodes[0].Role == nodedir.Relay && len(n.Records)-len(down) < n.Quorum()
 }
 
 // allListed reports a relay among nodes that a record node does not list under

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/nodedir"
@@ -82,7 +84,7 @@ func examineHome(ctx context.Context) []finding {
 	if err != nil {
 		return []finding{failed("identity", err)}
 	}
-	survey, findings := examineNetwork(ctx, h.Network)
+	survey, findings := examineNetwork(ctx, h.Network, h.Key)
 	findings = append([]finding{{"identity", passed, h.ID().Short() + " in " + h.Dir, ""}}, findings...)
 	if len(survey.Roster.Relays()) > 0 || findings[1].Result != problem {
 		findings = append(findings, checkRelays(ctx, survey.Roster))
@@ -105,7 +107,7 @@ func examineNode(ctx context.Context, dir string) []finding {
 	if node.Network == nil {
 		return append(findings, finding{"record nodes", problem, "this node has no network yet", "run it with --network FILE"}, checkStore(ctx, node, false))
 	}
-	survey, network := examineNetwork(ctx, node.Network)
+	survey, network := examineNetwork(ctx, node.Network, node.Key)
 	if findings = append(findings, network...); running {
 		findings = append(findings, checkReachability(ctx, node, survey))
 	}
@@ -113,8 +115,11 @@ func examineNode(ctx context.Context, dir string) []finding {
 }
 
 // examineNetwork checks the record nodes first, and then the clock if it can.
-func examineNetwork(ctx context.Context, n *network.Network) (follow.Survey, []finding) {
-	survey, err := surveyNetwork(ctx, n)
+func examineNetwork(ctx context.Context, n *network.Network, key *identity.Key) (follow.Survey, []finding) {
+	survey, err := surveyNetwork(ctx, n, key)
+	if errors.Is(err, follow.ErrOutsider) {
+		return survey, []finding{{"record nodes", problem, err.Error(), "a new relay joins when it first runs; otherwise ask the network's operator"}}
+	}
 	findings := []finding{checkRecords(n, survey)}
 	if err == nil {
 		findings = append(findings, checkClock(survey))

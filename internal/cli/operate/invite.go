@@ -34,6 +34,8 @@ no lot has two of its copies with one volunteer.`,
 	cmd.Flags().Var((*units.Size)(&terms.Quota), "quota", "how much the user may have in the network at once (default: 16TB)")
 	cmd.Flags().StringVar(&terms.Volunteer, "relay", "", "invite a relay of this `volunteer`")
 	cmd.Flags().StringVar(&terms.Region, "region", "", "the relay's `region`")
+	term := units.Duration(authority.DefaultTerm)
+	cmd.Flags().Var(&term, "expires", "how long the invite may stay unused")
 	cmd.MarkFlagsOneRequired("user", "relay")
 	cmd.MarkFlagsMutuallyExclusive("user", "relay")
 	cmd.MarkFlagsMutuallyExclusive("user", "region")
@@ -57,6 +59,10 @@ no lot has two of its copies with one volunteer.`,
 		if err != nil {
 			return err
 		}
+		if term <= 0 {
+			return fault.Usage.Errorf("--expires must be above zero")
+		}
+		terms.Expires = time.Now().Add(time.Duration(term)).Unix()
 		token, note, err := operator.Invite(terms, name)
 		if err != nil {
 			return err
@@ -81,14 +87,18 @@ func invitesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return output.List(output.For(cmd), "invite", notes, []string{"SERIAL", "ROLE", "NAME", "SIGNED", "TERMS"}, func(n authority.Issued) []string {
+		return output.List(output.For(cmd), "invite", notes, []string{"SERIAL", "ROLE", "NAME", "SIGNED", "USE BY", "TERMS"}, func(n authority.Issued) []string {
 			terms := n.Region
 			if n.Withdrawn {
 				terms = "withdrawn"
 			} else if n.Quota > 0 {
 				terms = units.Size(n.Quota).String()
 			}
-			return []string{n.Serial, string(n.Role), n.Name, n.Time.Format(time.DateOnly), terms}
+			useBy := "any time"
+			if !n.Expires.IsZero() {
+				useBy = n.Expires.Format(time.DateOnly)
+			}
+			return []string{n.Serial, string(n.Role), n.Name, n.Time.Format(time.DateOnly), useBy, terms}
 		})
 	}
 	return cmd

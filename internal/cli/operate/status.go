@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,15 +15,9 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/authority"
 	"baton/internal/mech/follow"
-	"baton/internal/mech/home"
-	"baton/internal/mech/nodedir"
 	"baton/internal/mech/transport"
 )
-
-// surveyTimeout is how long a silent record node is waited for.
-const surveyTimeout = 6 * time.Second
 
 type networkStatus struct {
 	ID         identity.ID `json:"id"`
@@ -75,15 +66,18 @@ func networkStatusCommand() *cobra.Command {
 		Long: "Show the state of a network: by default the one that you have joined. It exits 75\nif too few record nodes answer.",
 	}
 	dir := cmd.Flags().String("dir", "", "the `folder` of the network, or of one of its nodes")
-	file := cmd.Flags().String("network", "", "the network's public `file`")
+	file := cmd.Flags().String("network", "", "the public `file` of the network that you have joined")
 	listRelays := cmd.Flags().Bool("relays", false, "list every relay")
 	cmd.MarkFlagsMutuallyExclusive("dir", "network")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		n, err := findNetwork(*dir, *file)
+		n, key, err := findNetwork(*dir, *file)
 		if err != nil {
 			return err
 		}
-		survey, surveyErr := surveyNetwork(cmd.Context(), n)
+		survey, surveyErr := surveyNetwork(cmd.Context(), n, key)
+		if errors.Is(surveyErr, follow.ErrOutsider) {
+			return fault.WithHint(surveyErr, "pass --dir with the folder of the network's key or of one of its nodes, or join the network")
+		}
 		if warning := follow.ClockWarning(survey.ClockOffset); warning != "" {
 			output.For(cmd).Warn(warning)
 		}
@@ -97,55 +91,6 @@ func networkStatusCommand() *cobra.Command {
 		return surveyErr
 	}
 	return cmd
-}
-
-func findNetwork(dir, file string) (*network.Network, error) {
-	if file != "" {
-		return authority.ReadNetwork(file)
-	}
-	if dir != "" {
-		if node, err := nodedir.Inspect(dir); err == nil && node.Network != nil {
-			return node.Network, nil
-		}
-		return authority.ReadNetwork(filepath.Join(dir, authority.NetworkFile))
-	}
-	h, err := openHome()
-	if errors.Is(err, home.ErrNotJoined) {
-		return nil, fault.WithHint(fault.Usage.Errorf("no network is named, and you have joined none"), "pass --dir or --network")
-	} else if err != nil {
-		return nil, err
-	}
-	return h.Network, nil
-}
-
-func openHome() (*home.Home, error) {
-	dir, err := home.DefaultDir()
-	if err != nil {
-		return nil, err
-	}
-	return home.Peek(dir)
-}
-
-// surveyNetwork asks every record node, as nobody in particular. One that keeps
-// the roster but has not caught up on the records has that as its error.
-func surveyNetwork(ctx context.Context, n *network.Network) (follow.Survey, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	client := transport.NewClient(identity.NewKey(), new(transport.Link))
-	defer client.Close()
-	var group sync.WaitGroup
-	unready := make([]error, len(n.Records))
-	for i, peer := range n.Records {
-		group.Go(func() { unready[i] = RecordReady(ctx, client, peer) })
-	}
-	survey, err := follow.AskAll(ctx, n, client)
-	group.Wait()
-	for i := range survey.Nodes {
-		if survey.Nodes[i].Err == nil {
-			survey.Nodes[i].Err = unready[i]
-		}
-	}
-	return survey, err
 }
 
 // RecordReady returns nil if a record node answers about records, which it does

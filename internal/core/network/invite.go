@@ -1,6 +1,9 @@
 package network
 
 import (
+	"time"
+
+	"baton/internal/core/codec"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/signed"
@@ -15,19 +18,64 @@ const (
 	Relay Role = "relay"
 )
 
-// A Serial is random and names one invite. Quotas and keeper ranks go by it,
-// because a member can choose its key but not its serial.
+// A Serial names one invite. Quotas go by it, because a member can choose its key
+// but not its serial.
 type Serial [16]byte
 
-// An Invite is signed by the network's key.
+// An Invite is signed by its issuer. One of format 1 has no issuer, name or expiry,
+// and is signed by the network's key.
 type Invite struct {
+	Role      Role        `cbor:"1,keyasint,omitzero"`
+	Serial    Serial      `cbor:"2,keyasint,omitzero"`
+	Bearer    identity.ID `cbor:"3,keyasint,omitzero"` // a one-time key, whose secret only the invited party gets
+	Quota     int64       `cbor:"4,keyasint,omitzero"` // a user's package bytes in the network at once; 0 is no limit
+	Volunteer string      `cbor:"5,keyasint,omitzero"` // who runs a relay
+	Region    string      `cbor:"6,keyasint,omitzero"` // where
+	Issuer    identity.ID `cbor:"7,keyasint,omitzero"`
+	Name      string      `cbor:"8,keyasint,omitzero"` // under which the network admits a user
+	Expires   int64       `cbor:"9,keyasint,omitzero"` // in Unix seconds, unless it is spent by then; 0 is never
+}
+
+type invite1 struct {
 	_         struct{} `cbor:",toarray"`
 	Role      Role
 	Serial    Serial
-	Bearer    identity.ID // a one-time key, whose secret only the invited party gets
-	Quota     int64       // a user's package bytes in the network at once; 0 is no limit
-	Volunteer string      // who runs a relay
-	Region    string      // where
+	Bearer    identity.ID
+	Quota     int64
+	Volunteer string
+	Region    string
+}
+
+// invite2 is an [Invite] without its methods.
+type invite2 Invite
+
+func (i Invite) isFormat1() bool { return i.Issuer == identity.ID{} && i.Name == "" && i.Expires == 0 }
+
+// MarshalCBOR encodes i in its format.
+func (i Invite) MarshalCBOR() ([]byte, error) {
+	if i.isFormat1() {
+		return codec.Encode(invite1{Role: i.Role, Serial: i.Serial, Bearer: i.Bearer, Quota: i.Quota, Volunteer: i.Volunteer, Region: i.Region}), nil
+	}
+	return codec.Encode(invite2(i)), nil
+}
+
+// UnmarshalCBOR decodes an invite of either format.
+func (i *Invite) UnmarshalCBOR(data []byte) error {
+	return codec.DecodeEither(data, (*invite2)(i), func(old invite1) invite2 {
+		return invite2{Role: old.Role, Serial: old.Serial, Bearer: old.Bearer, Quota: old.Quota, Volunteer: old.Volunteer, Region: old.Region}
+	})
+}
+
+// Expired reports whether it is too late to spend i. Only a record node's clock may give now.
+func (i Invite) Expired(now time.Time) bool { return i.Expires != 0 && now.Unix() >= i.Expires }
+
+// openInvite returns the terms in m, if their issuer signed them and may invite to network.
+func openInvite(m signed.Message, network identity.ID) (Invite, error) {
+	invite, err := signed.OpenFrom[Invite](m, network, network)
+	if err == nil && !invite.isFormat1() && invite.Issuer != network {
+		return Invite{}, fault.Integrity.Errorf("the invite is not signed by the issuer that it names")
+	}
+	return invite, err
 }
 
 // Kind implements [signed.Body].
@@ -52,7 +100,7 @@ type Membership struct {
 
 // Check returns the invite, if it admits member to the network as role.
 func (m Membership) Check(network, member identity.ID, role Role) (Invite, error) {
-	invite, err := signed.OpenFrom[Invite](m.Invite, network, network)
+	invite, err := openInvite(m.Invite, network)
 	if err != nil {
 		return Invite{}, err
 	}

@@ -17,7 +17,6 @@ import (
 
 const (
 	tokenPrefix        = "baton-invite-"
-	tokenFormat        = "1."
 	tokenChecksumBytes = 4
 )
 
@@ -67,7 +66,8 @@ func tokenBody(text string) ([]byte, error) {
 	if !ok {
 		return nil, errors.New("that is not an invite: one starts with " + tokenPrefix)
 	}
-	if text, ok = strings.CutPrefix(text, tokenFormat); !ok {
+	format, text, _ := strings.Cut(text, ".")
+	if format != "1" && format != "2" {
 		return nil, errors.New("the invite is of a format that this program can't read")
 	}
 	raw, err := base64.RawURLEncoding.Strict().DecodeString(text)
@@ -90,7 +90,7 @@ func (t Token) check() error {
 	if err := t.Network.Validate(); err != nil {
 		return err
 	}
-	invite, err := signed.OpenFrom[Invite](t.Invite, t.Network.ID, t.Network.ID)
+	invite, err := openInvite(t.Invite, t.Network.ID)
 	if err == nil && invite.Bearer != identity.FromSeed(t.Bearer).ID() {
 		return errors.New("its secret is not the one that was signed for")
 	}
@@ -99,8 +99,11 @@ func (t Token) check() error {
 
 // String returns the token as one word, secret included.
 func (t Token) String() string {
-	body := codec.Encode(t)
-	return tokenPrefix + tokenFormat + base64.RawURLEncoding.EncodeToString(append(body, tokenChecksum(body)...))
+	body, format := codec.Encode(t), "2." // so that an older program says why it can't read it
+	if t.Terms().isFormat1() {
+		format = "1."
+	}
+	return tokenPrefix + format + base64.RawURLEncoding.EncodeToString(append(body, tokenChecksum(body)...))
 }
 
 // LogValue implements [slog.LogValuer].

@@ -30,7 +30,7 @@ func (Welcome) Kind() signed.Kind { return "welcome" }
 // Kind implements [signed.Body].
 func (Withdrawal) Kind() signed.Kind { return "withdrawal" }
 
-// A Member is a user's keys, and the quorum that spent an invite on them.
+// A Member is a user's or a relay's keys, and the quorum that spent an invite on them.
 type Member struct {
 	_          struct{} `cbor:",toarray"`
 	Membership network.Membership
@@ -38,22 +38,46 @@ type Member struct {
 	Votes      codec.List[signed.Message] // on its [Welcome]
 }
 
-// Welcome checks all of m but its votes, and returns what they must say.
+// ID returns the member's id.
+func (m Member) ID() identity.ID { return m.Public.Card().ID() }
+
+// Terms returns the invite of a member that was checked.
+func (m Member) Terms() network.Invite {
+	invite, _ := signed.Decode[network.Invite](m.Membership.Invite)
+	return invite
+}
+
+// Welcome checks m's invite, and returns what its votes must say.
 func (m Member) Welcome(net *network.Network) (Welcome, error) {
-	if _, err := identity.KEM().NewPublicKey(m.Public.Wrapping); err != nil {
-		return Welcome{}, fault.Integrity.Errorf("the member's wrapping key is malformed: %w", err)
+	role := network.User
+	if m.Terms().Role == network.Relay {
+		role = network.Relay
 	}
-	id := m.Public.Card().ID()
-	invite, err := m.Membership.Check(net.ID, id, network.User)
-	return Welcome{Serial: invite.Serial, Member: id}, err
+	invite, err := m.Membership.Check(net.ID, m.ID(), role)
+	return Welcome{Serial: invite.Serial, Member: m.ID()}, err
 }
 
 // A Standing is all that record nodes share about one invite.
 type Standing struct {
+	Serial     network.Serial  `cbor:"1,keyasint,omitzero"`
+	Member     *Member         `cbor:"2,keyasint,omitzero"` // nil until someone has joined with it
+	Withdrawal *signed.Message `cbor:"3,keyasint,omitzero"` // nil while it is good
+	Rank       *RankQuorum     `cbor:"4,keyasint,omitzero"` // fixes the rank key of a relay's volunteer
+}
+
+type standing1 struct {
 	_          struct{} `cbor:",toarray"`
 	Serial     network.Serial
-	Member     *Member         // nil until a user has joined with it
-	Withdrawal *signed.Message // nil while it is good
+	Member     *Member
+	Withdrawal *signed.Message
+}
+
+// UnmarshalCBOR decodes a standing of either format.
+func (s *Standing) UnmarshalCBOR(data []byte) error {
+	type standing2 Standing
+	return codec.DecodeEither(data, (*standing2)(s), func(old standing1) standing2 {
+		return standing2{Serial: old.Serial, Member: old.Member, Withdrawal: old.Withdrawal}
+	})
 }
 
 // Check verifies s.
@@ -64,6 +88,14 @@ func (s Standing) Check(net *network.Network) error {
 	if s.Withdrawal != nil {
 		if err := CheckVote(net, *s.Withdrawal, net.ID, Withdrawal{Serial: s.Serial}); err != nil {
 			return fault.Integrity.Errorf("only the network's key can withdraw an invite")
+		}
+	}
+	if s.Rank != nil {
+		if s.Member == nil || s.Member.Terms().Role != network.Relay || !s.Rank.final() {
+			return fault.Integrity.Errorf("a rank key needs a relay, and final votes")
+		}
+		if err := s.Rank.check(net, s.Member.Terms().Volunteer); err != nil {
+			return err
 		}
 	}
 	if s.Member == nil {
@@ -78,7 +110,10 @@ func (s Standing) Check(net *network.Network) error {
 
 // Merge returns all that two checked standings of one invite say.
 func (s Standing) Merge(other Standing) Standing {
-	return Standing{Serial: other.Serial, Member: cmp.Or(s.Member, other.Member), Withdrawal: cmp.Or(s.Withdrawal, other.Withdrawal)}
+	return Standing{
+		Serial: other.Serial, Member: cmp.Or(s.Member, other.Member),
+		Withdrawal: cmp.Or(s.Withdrawal, other.Withdrawal), Rank: cmp.Or(s.Rank, other.Rank),
+	}
 }
 
 // Digest is equal for two standings of one invite if neither adds to the other.
@@ -86,6 +121,9 @@ func (s Standing) Digest() digest.Hash {
 	var has [2]byte
 	if s.Member != nil {
 		has[0] = 1
+	}
+	if s.Rank != nil {
+		has[0] = 2
 	}
 	if s.Withdrawal != nil {
 		has[1] = 1

@@ -3,23 +3,29 @@ package roster
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"baton/internal/core/delivery"
-	"baton/internal/core/network"
 )
 
 // KeeperCount is how many keepers a delivery has, where there are that many volunteers.
 const KeeperCount = 8
 
-// Rank returns a relay's score for a delivery in rendezvous hashing. Serials
-// and ids are random, so a quick mix of the two is as good as a hash.
-func Rank(id delivery.ID, serial network.Serial) uint64 {
-	x := binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(serial[:])
+// Rank returns a key's score for a delivery in rendezvous hashing. Keys and ids
+// are random, so a quick mix of the two is as good as a hash.
+func Rank(id delivery.ID, key [16]byte) uint64 {
+	x := binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(key[:])
 	x = (x ^ x>>32) * 0x9e3779b97f4a7c15
-	x ^= binary.BigEndian.Uint64(id[8:]) + binary.BigEndian.Uint64(serial[8:])
+	x ^= binary.BigEndian.Uint64(id[8:]) + binary.BigEndian.Uint64(key[8:])
 	x = (x ^ x>>29) * 0xbf58476d1ce4e5b9
 	return x ^ x>>32
+}
+
+// KeeperRank returns r's score as a keeper of a delivery. The rank key orders the
+// volunteers. The serial, which an inviter can choose, only picks among one's relays.
+func (r *Relay) KeeperRank(id delivery.ID) uint64 {
+	return Rank(id, r.RankKey)&^math.MaxUint32 | Rank(id, r.Serial)>>32
 }
 
 // Keepers returns a delivery's keepers, best first.
@@ -31,10 +37,10 @@ func (r *Roster) Keepers(id delivery.ID) []Relay {
 // for a delivery, best first. All of them count.
 func (r *Roster) Ranked(id delivery.ID, n int, usable func(Relay) bool) []Relay {
 	best := make([]Relay, 0, n+1)
-	worse := func(a Relay, rank uint64) int { return cmp.Compare(rank, Rank(id, a.Serial)) }
+	worse := func(a Relay, rank uint64) int { return cmp.Compare(rank, a.KeeperRank(id)) }
 	for i := range r.relays {
 		relay := &r.relays[i]
-		rank := Rank(id, relay.Serial)
+		rank := relay.KeeperRank(id)
 		if len(best) == n && worse(best[n-1], rank) <= 0 || !relay.Counts() || !usable(*relay) {
 			continue
 		}

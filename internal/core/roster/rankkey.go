@@ -2,10 +2,12 @@ package roster
 
 import "baton/internal/core/digest"
 
-// A RankKey places a volunteer in every ranking. All its relays have the same.
+// A RankKey places a volunteer in every ranking. The record nodes draw it when the
+// first of its relays joins, and all its relays have the same.
 type RankKey [16]byte
 
-// NameRankKey returns the rank key of a volunteer whose invite is of format 1.
+// NameRankKey stands in for the rank key in an entry that format 1 saved, until
+// its relay checks in again.
 func NameRankKey(volunteer string) RankKey {
 	hash := digest.Sum("rank key of a name", []byte(volunteer))
 	return RankKey(hash[:])

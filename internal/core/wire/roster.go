@@ -8,14 +8,19 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
+	"baton/internal/core/record"
 	"baton/internal/core/roster"
 )
 
 // The calls that keep the roster.
 var (
-	// CheckIn puts a relay in a record node's view, or changes its entry.
+	// RecordDraw is a joining relay's bid for its volunteer's rank key.
+	RecordDraw = Call[DrawRequest, record.RankAnswer]{"/v2/record/draw", 16 << 10, 16 << 10}
+	// CheckIn puts a relay in a record node's view, or changes its entry. [Unknown]
+	// means that the relay must join first.
 	CheckIn = Call[CheckInRequest, None]{"/v2/roster/check-in", 4 << 10, 64}
-	// Watch asks a record node what changed in its view. A relay's is also its sign of life.
+	// Watch asks a record node what changed in its view. It is for members only, and a
+	// relay's is also its sign of life.
 	Watch = Call[WatchRequest, WatchReply]{"/v2/roster/watch", 1 << 10, 24 << 20}
 	// DialBack is served by a relay. It shows that the relay can be called.
 	DialBack = Call[None, roster.Boot]{"/v2/roster/dial-back", 64, 64}
@@ -23,6 +28,12 @@ var (
 
 // Unreachable refuses a check-in whose address failed the dial-back.
 const Unreachable Code = "unreachable"
+
+// A DrawRequest names the caller's invite, which must be spent on it.
+type DrawRequest struct {
+	Serial network.Serial
+	Bid    record.RankBid
+}
 
 // A CheckInRequest describes the calling relay.
 type CheckInRequest struct {

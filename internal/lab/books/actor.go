@@ -20,6 +20,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
 	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
 	"baton/internal/mech/transport"
 )
 
@@ -94,6 +95,13 @@ func (a *actor) listen(ctx context.Context) error {
 	server := transport.Server{Key: a.Key, Link: a.client.Link(), Handler: mux, MaxConns: 64, Log: slog.New(slog.DiscardHandler)}
 	a.troupe.running.Go(func() { _ = server.Serve(ctx, listener) }) // the record nodes drop an actor that fails
 	return nil
+}
+
+// join leaves no connection open.
+func (a *actor) join(ctx context.Context) error {
+	client := transport.NewClient(a.Key, a.client.Link())
+	defer client.Close()
+	return quorum.New(a.troupe.Net, a.Key, client).JoinAsRelay(ctx, a.Membership)
 }
 
 func (a *actor) checkIn(ctx context.Context, node network.Peer, name string) (state, error) {

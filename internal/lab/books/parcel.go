@@ -85,9 +85,10 @@ func (r *run) newParcel(i int, relays *roster.Roster) *parcel {
 // rig tries salts until keeper ranks first for p.
 func (r *run) rig(p *parcel, keeper *recordtest.Member, relays *roster.Roster) {
 	offer, _ := signed.Decode[statement.Offer](p.Offer) // it was just encoded
+	entry, _ := relays.Get(keeper.ID())
 	for ; ; offer.Time++ {
 		id := delivery.ID(signed.Attach(p.Offer.Author, offer, p.Offer.Signature).Hash())
-		if roster.Rank(id, keeper.Serial) < math.MaxUint64-math.MaxUint64/uint64(r.Relays) {
+		if entry.KeeperRank(id) < math.MaxUint64-math.MaxUint64/uint64(r.Relays) {
 			continue
 		}
 		if first := relays.Keepers(id)[0]; first.ID == keeper.ID() {

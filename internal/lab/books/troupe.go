@@ -84,6 +84,9 @@ func (t *troupe) enrol(ctx context.Context) error {
 			if err := a.listen(life); err != nil {
 				return err
 			}
+			if err := t.watch.time(life, "relay's join", func() error { return a.join(life) }); err != nil {
+				return err
+			}
 			t.running.Go(func() { t.linger(life, a) })
 			return t.checkInAll(life, a, "check-in with dial-back")
 		})

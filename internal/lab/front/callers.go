@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/cli/dev"
 	"baton/internal/core/identity"
+	"baton/internal/mech/authority"
 	"baton/internal/mech/home"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/transport"
@@ -56,6 +57,9 @@ func (c *Callers) find(id identity.ID) *identity.Key {
 				return n.Key
 			}
 		}
+	}
+	if operator, err := authority.Open(c.dir); err == nil && operator.Key.ID() == id {
+		return operator.Key
 	}
 	return nil
 }

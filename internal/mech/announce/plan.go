@@ -159,8 +159,8 @@ func (a *Announcer) rank(h *holding) {
 		return !givenUp
 	})
 	if len(chosen) == roster.KeeperCount {
-		lowest := roster.Rank(h.id, chosen[len(chosen)-1].Serial)
-		passed = slices.DeleteFunc(passed, func(relay roster.Relay) bool { return roster.Rank(h.id, relay.Serial) < lowest })
+		lowest := chosen[len(chosen)-1].KeeperRank(h.id)
+		passed = slices.DeleteFunc(passed, func(relay roster.Relay) bool { return relay.KeeperRank(h.id) < lowest })
 	}
 	told := make(map[identity.ID]*telling, len(chosen))
 	for _, relay := range append(chosen, passed...) {

@@ -4,6 +4,7 @@
 package authority
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
@@ -101,23 +102,31 @@ type Issued struct {
 	Format    int          `json:"format"`
 	Serial    string       `json:"serial"`
 	Role      network.Role `json:"role"`
-	Name      string       `json:"name"` // a relay's volunteer, or the operator's name for a user
+	Name      string       `json:"name"` // a relay's volunteer, or a user's name
 	Region    string       `json:"region,omitempty"`
 	Quota     int64        `json:"quota,omitempty"`
 	Time      time.Time    `json:"time"`
+	Expires   time.Time    `json:"expires,omitzero"` // unless it is spent by then
 	Withdrawn bool         `json:"withdrawn"`
 }
 
-// Invite signs terms under a new serial, and notes that under name.
+// DefaultTerm is how long an invite may stay unused, unless its terms say otherwise.
+const DefaultTerm = 30 * 24 * time.Hour
+
+// Invite signs terms for the user or volunteer with name, under a new serial, and notes that.
 func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Issued, error) {
 	err := errors.Join(network.CheckLabel("name", name), network.CheckLabel("volunteer", terms.Volunteer), network.CheckLabel("region", terms.Region))
 	if err != nil {
 		return network.Token{}, Issued{}, err
 	}
 	rand.Read(terms.Serial[:])
+	terms.Issuer, terms.Expires = a.Key.ID(), cmp.Or(terms.Expires, time.Now().Add(DefaultTerm).Unix())
+	if terms.Role == network.User {
+		terms.Name = name
+	}
 	note := Issued{
 		Format: inviteFormat, Serial: hex.EncodeToString(terms.Serial[:]), Role: terms.Role,
-		Name: name, Region: terms.Region, Quota: terms.Quota, Time: time.Now().UTC(),
+		Name: name, Region: terms.Region, Quota: terms.Quota, Time: time.Now().UTC(), Expires: time.Unix(terms.Expires, 0).UTC(),
 	}
 	return network.NewToken(a.Network, a.Key, terms, identity.NewKey()), note, a.Note(note)
 }

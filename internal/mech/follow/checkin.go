@@ -77,7 +77,9 @@ func (f *Follower) checkInLoop(ctx context.Context, l *link) {
 				break
 			}
 			pace := f.pace()
-			if refusal, ok := errors.AsType[*wire.Refusal](err); ok && refusal.Code != wire.Busy {
+			if wire.Unknown.Has(err) {
+				f.join.raise()
+			} else if refused(err) || wire.Full.Has(err) {
 				pace.Push = pace.CheckIn / 2 // a person has to mend this
 			}
 			_ = progress.Sleep(ctx, backoff(failures, pace))
@@ -128,8 +130,10 @@ func (f *Follower) Reachability() error {
 		switch {
 		case refused(l.checkInErr):
 			refusal = l.checkInErr
+		case wire.Unknown.Has(l.checkInErr):
+			silence = cmp.Or(f.joinErr, l.checkInErr)
 		case l.checkInErr != nil || l.watchErr != nil:
-			silence = cmp.Or(l.watchErr, l.checkInErr)
+			silence = cmp.Or(silence, l.watchErr, l.checkInErr)
 		default:
 			accepted++
 		}

@@ -22,6 +22,9 @@ const (
 	linger = 300 * time.Millisecond
 )
 
+// ErrOutsider means that the asker is no member, or no longer one.
+var ErrOutsider = errors.New("the record nodes don't show the roster")
+
 var errNoAnswer = errors.New("no answer in time")
 
 // A Survey is what the record nodes say of the roster at one moment.
@@ -147,10 +150,24 @@ func (v *views) decided() bool {
 	return agreed > 0 && !slices.ContainsFunc(opinions, func(o roster.Opinion) bool { return len(o.View) != agreed })
 }
 
+// turnedAway returns an error if more nodes call the asker an outsider than may
+// lie, or lag behind its join.
+func (v *views) turnedAway(survey Survey) error {
+	refusals := slices.DeleteFunc(slices.Clone(survey.Nodes), func(a Answer) bool { return !wire.Forbidden.Has(a.Err) })
+	if len(refusals) <= max(v.net.Faulty, len(v.sources)-v.net.Quorum()) {
+		return nil
+	}
+	refusal, _ := errors.AsType[*wire.Refusal](refusals[len(refusals)-1].Err)
+	return fault.Other.Errorf("%w: %s", ErrOutsider, refusal.Reason)
+}
+
 func (v *views) conclude(survey Survey, backlogs []wire.Backlog) (Survey, error) {
 	v.merge()
 	survey.Roster, survey.ClockOffset = v.merged, v.clockOffset()
 	if !v.enough() {
+		if err := v.turnedAway(survey); err != nil {
+			return survey, err
+		}
 		failed := slices.IndexFunc(survey.Nodes, func(a Answer) bool { return a.Err != nil && !errors.Is(a.Err, errNoAnswer) })
 		cause := errNoAnswer
 		if failed >= 0 {

@@ -55,7 +55,7 @@ type Follower struct {
 	current atomic.Pointer[roster.Roster]
 	fresh   atomic.Bool
 
-	remerge, resave, report, refresh signal
+	remerge, resave, report, refresh, join signal
 
 	mu        sync.Mutex
 	views     *views
@@ -64,6 +64,7 @@ type Follower struct {
 	left      map[identity.ID]time.Time
 	told      Report // what check-ins carry
 	lastFree  int64  // as last read
+	joinErr   error
 	clockOff  bool
 }
 
@@ -71,7 +72,7 @@ type Follower struct {
 func New(config Config) *Follower {
 	f := &Follower{
 		config: config, left: map[identity.ID]time.Time{},
-		remerge: newSignal(), resave: newSignal(), report: newSignal(), refresh: newSignal(),
+		remerge: newSignal(), resave: newSignal(), report: newSignal(), refresh: newSignal(), join: newSignal(),
 		changed: make(chan struct{}), refreshed: make(chan struct{}),
 	}
 	f.views = loadViews(config.Node.Network, f.cacheFile())
@@ -101,7 +102,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		group.Go(func() { f.watchLoop(ctx, l) })
 		group.Go(func() { f.checkInLoop(ctx, l) })
 	}
-	for _, loop := range []func(context.Context){f.mergeLoop, f.saveLoop, f.reportLoop, f.refreshLoop} {
+	for _, loop := range []func(context.Context){f.mergeLoop, f.saveLoop, f.reportLoop, f.refreshLoop, f.joinLoop} {
 		group.Go(func() { loop(ctx) })
 	}
 	group.Wait()

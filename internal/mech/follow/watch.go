@@ -58,7 +58,7 @@ func (f *Follower) watchLoop(ctx context.Context, l *link) {
 func (f *Follower) noteWatch(l *link, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if wire.Busy.Has(err) && l.checkInErr == nil { // only callers that the node does not list are told so
+	if (wire.Busy.Has(err) || wire.Forbidden.Has(err)) && l.checkInErr == nil { // only callers that the node does not list are told so
 		l.due.raise()
 	}
 	if l.watchErr = err; err != nil && l.fresh {

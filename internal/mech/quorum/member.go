@@ -14,12 +14,17 @@ import (
 )
 
 // Join spends an invite on the client's identity, and publishes its keys. It
-// returns [ErrRefused] if the invite is withdrawn, or spent on someone else.
+// returns [ErrRefused] if the invite is withdrawn, expired or spent on someone else.
 func (c *Client) Join(ctx context.Context, membership network.Membership) error {
+	_, err := c.spend(ctx, membership)
+	return err
+}
+
+func (c *Client) spend(ctx context.Context, membership network.Membership) (record.Standing, error) {
 	member := record.Member{Membership: membership, Public: c.key.Public()}
 	welcome, err := member.Welcome(c.net)
 	if err != nil {
-		return err
+		return record.Standing{}, err
 	}
 	err = gather(ctx, c, round[wire.Votes]{
 		what: "join", ask: calling(c, wire.RecordJoin, member),
@@ -35,9 +40,14 @@ func (c *Client) Join(ctx context.Context, membership network.Membership) error 
 		},
 	})
 	if err != nil {
-		return err
+		return record.Standing{}, err
 	}
-	return gather(ctx, c, round[wire.None]{what: "join", ask: calling(c, wire.RecordStanding, record.Standing{Serial: welcome.Serial, Member: &member})})
+	standing := record.Standing{Serial: welcome.Serial, Member: &member}
+	return standing, c.putStanding(ctx, "join", standing)
+}
+
+func (c *Client) putStanding(ctx context.Context, what string, standing record.Standing) error {
+	return gather(ctx, c, round[wire.None]{what: what, ask: calling(c, wire.RecordStanding, standing)})
 }
 
 // Withdraw ends a user's or a relay's invite for good. The client's key must be
@@ -48,7 +58,7 @@ func (c *Client) Withdraw(ctx context.Context, serial network.Serial) error {
 	if err := standing.Check(c.net); err != nil {
 		return err
 	}
-	return gather(ctx, c, round[wire.None]{what: "withdraw the invite", ask: calling(c, wire.RecordStanding, standing)})
+	return c.putStanding(ctx, "withdraw the invite", standing)
 }
 
 // PublicKey returns a user's keys, checked against its id. The error is of class

@@ -68,7 +68,7 @@ func TestNodeReturnsOnAnOldOrEmptyDisk(t *testing.T) {
 				t.Fatalf("on its %s disk the node lacks an attachment", name)
 			}
 		}
-		if must(call(n, n.alice.Key, 0, wire.RecordKey, wire.KeyRequest{Member: n.carol.ID()}))(t).Public == nil {
+		if must(call(n, n.carol.Key, 0, wire.RecordKey, wire.KeyRequest{Member: n.carol.ID()}))(t).Public == nil {
 			t.Fatalf("on its %s disk the node lacks a member", name)
 		}
 	}

@@ -282,7 +282,7 @@ func (n *testNet) awaitRelays(nodes ...int) {
 }
 
 func (n *testNet) listed(i int) int {
-	reply, err := call(n, n.alice.Key, i, wire.Watch, wire.WatchRequest{})
+	reply, err := call(n, n.Nodes[i], i, wire.Watch, wire.WatchRequest{})
 	if err != nil {
 		return -1
 	}

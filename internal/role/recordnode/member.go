@@ -3,6 +3,7 @@ package recordnode
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -24,14 +25,15 @@ func (n *node) join(ctx context.Context, from identity.ID, member record.Member)
 	if welcome.Member != from {
 		return wire.Votes{}, wire.Forbidden.Refuse("nobody may join for another")
 	}
-	if err := n.claim(ctx, welcome.Serial, from); err != nil {
+	if err := n.claim(ctx, member.Terms(), from); err != nil {
 		return wire.Votes{}, err
 	}
 	return wire.Votes{Votes: []signed.Message{signed.Sign(n.key, n.net.ID, welcome)}}, nil
 }
 
 // claim returns nil once the invite is good, and durably tied to member.
-func (n *node) claim(ctx context.Context, serial network.Serial, member identity.ID) error {
+func (n *node) claim(ctx context.Context, invite network.Invite, member identity.ID) error {
+	serial := invite.Serial
 	if n.store.isWithdrawn(serial) {
 		return errWithdrawn
 	}
@@ -39,8 +41,10 @@ func (n *node) claim(ctx context.Context, serial network.Serial, member identity
 	switch {
 	case err != nil || holder == member:
 		return err
-	case holder != identity.ID{}:
+	case holder != identity.ID{} || n.registry.ClaimedByAnother(serial, member):
 		return errSpent
+	case invite.Expired(time.Now()):
+		return wire.Conflict.Refuse("the invite expired unused at " + time.Unix(invite.Expires, 0).UTC().Format("2006-01-02 15:04 MST") + "; ask for a new one")
 	}
 	return n.store.update(ctx, func(t *txn) error {
 		if t.claim(serial, member) != member {
@@ -57,6 +61,9 @@ func (n *node) putStanding(ctx context.Context, _ identity.ID, standing record.S
 	return wire.None{}, n.store.update(ctx, func(t *txn) error { return t.stand(standing) })
 }
 
-func (n *node) publicKey(_ context.Context, _ identity.ID, request wire.KeyRequest) (wire.KeyReply, error) {
+func (n *node) publicKey(_ context.Context, from identity.ID, request wire.KeyRequest) (wire.KeyReply, error) {
+	if err := n.Insider(from); err != nil {
+		return wire.KeyReply{}, err
+	}
 	return n.store.member(request.Member)
 }

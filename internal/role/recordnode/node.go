@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.close()) }()
-	n.registry = registry.New(registry.Config{Node: dir, Client: n.client, Log: n.log, Withdrawn: n.store.isWithdrawn})
+	n.registry = registry.New(registry.Config{Node: dir, Client: n.client, Log: n.log, Members: n})
 	n.relays = &recentRelays{clock: n.store.clock, net: n.net, roster: n.registry.Roster}
 	if n.live, err = newLiveTable(n.store); err != nil {
 		return err

@@ -119,6 +119,7 @@ func TestAnInviteAdmitsOneIdentity(t *testing.T) {
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{}), t.Context()
 	alice := n.as(n.alice)
+	check(t, alice.Join(ctx, n.alice.Membership))
 	wantClass(t, "before joining", second(alice.PublicKey(ctx, n.bob.ID())), fault.NotFound)
 	for range 2 {
 		check(t, n.as(n.bob).Join(ctx, n.bob.Membership))

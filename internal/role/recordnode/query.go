@@ -144,6 +144,9 @@ func (s *store) member(id identity.ID) (wire.KeyReply, error) {
 			if err != nil {
 				return reply, err
 			}
+			if standing.Member.Terms().Role != network.User {
+				continue
+			}
 			if standing.Withdrawal == nil {
 				return wire.KeyReply{Public: &standing.Member.Public}, nil
 			}

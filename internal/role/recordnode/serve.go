@@ -24,6 +24,8 @@ const (
 	largeRequestWait   = 5 * time.Second
 )
 
+var errCatchingUp = wire.Unavailable.Refuse("the record node is catching up with the others")
+
 type handler[Request, Reply any] = func(context.Context, identity.ID, Request) (Reply, error)
 
 func (n *node) mount(mux *http.ServeMux) {
@@ -37,6 +39,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordList, whenReady(n, n.list))
 	handle(n, mux, wire.RecordReleases, whenReady(n, n.releases))
 	handle(n, mux, wire.RecordJoin, whenReady(n, n.join))
+	handle(n, mux, wire.RecordDraw, whenReady(n, n.draw))
 	handle(n, mux, wire.RecordStanding, whenReady(n, n.putStanding))
 	handle(n, mux, wire.RecordKey, whenReady(n, n.publicKey))
 	handle(n, mux, wire.RecordWithdrawn, whenReady(n, n.withdrawn))
@@ -74,7 +77,7 @@ func whenReady[Request, Reply any](n *node, serve handler[Request, Reply]) handl
 		case <-time.After(startingWait):
 		case <-ctx.Done():
 		}
-		return none, wire.Unavailable.Refuse("the record node is catching up with the others")
+		return none, errCatchingUp
 	}
 }
 

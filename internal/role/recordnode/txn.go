@@ -163,13 +163,18 @@ func (t *txn) stand(news record.Standing) error {
 	t.put(standingsBucket, key[:], codec.Encode(s))
 	t.index(key, s.Digest())
 	if s.Member != nil {
-		member := s.Member.Public.Card().ID()
+		member := s.Member.ID()
 		t.put(claimsBucket, s.Serial[:], member[:]) // a quorum overrules the node's own vote
 		t.put(membersBucket, join(member[:], s.Serial[:]), marked)
 	}
 	if s.Withdrawal != nil {
 		t.put(withdrawnBucket, s.Serial[:], marked)
 		t.withdrawn[s.Serial] = true
+	}
+	if s.Rank != nil {
+		if err := t.editDraw(s.Rank.For.Volunteer, func(d record.Draw) record.Draw { return d.Learn(s.Rank) }); err != nil {
+			return err
+		}
 	}
 	return t.review(s.Serial[:])
 }

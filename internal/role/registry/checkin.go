@@ -47,7 +47,7 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 	if err != nil {
 		return wire.Forbidden.Refuse(err.Error())
 	}
-	if s.config.Withdrawn(invite.Serial) {
+	if s.config.Members.Withdrawn(invite.Serial) {
 		return wire.Forbidden.Refuse("the network's operator has withdrawn this relay's invite")
 	}
 	capacity := min(max(request.Capacity, 0), maxDeclaredBytes)
@@ -55,38 +55,49 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 		ID: from, Serial: invite.Serial, Volunteer: invite.Volunteer, Region: invite.Region, Boot: request.Boot,
 		Capacity: capacity, Free: min(max(request.Free, 0), capacity),
 		Uplink: min(max(request.Uplink, 0), maxDeclaredBytes), Draining: request.Draining,
-		RankKey: roster.NameRankKey(invite.Volunteer),
 	}
 	source := sourceOf(ctx)
-	if done, err := s.beginCheckIn(entry, request, source); done {
+	if s.update(entry, request, source) {
+		return nil
+	}
+	if entry.RankKey, err = s.config.Members.RankKey(invite.Serial, from); err != nil {
+		if wire.Unavailable.Has(err) {
+			s.unsettle()
+		}
+		return err
+	}
+	if err := s.beginCheckIn(entry); err != nil {
 		return err
 	}
 	entry.Addr, err = s.dialBack(ctx, entry, request.Addr, source)
 	return s.endCheckIn(entry, request, source, err)
 }
 
-// beginCheckIn finishes a check-in that needs no dial-back. Otherwise it takes
-// the invite's one turn to be dialled, which endCheckIn gives back.
-func (s *Service) beginCheckIn(entry roster.Relay, request wire.CheckInRequest, source netip.Addr) (done bool, err error) {
+// update changes a relay's entry if that needs no dial-back, and reports whether it did.
+func (s *Service) update(entry roster.Relay, request wire.CheckInRequest, source netip.Addr) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c, spent := s.claims[entry.Serial]; spent && c.Relay != entry.ID {
-		return true, wire.Conflict.Refuse(fmt.Sprintf("this invite admits one relay, and %s has used it", c.Relay.Short()))
-	}
 	m, old := s.members[entry.ID], s.ledger.View()[entry.ID]
-	if s.current(entry.ID, entry.Boot, source) && m.asked == request.Addr && old.Serial == entry.Serial {
-		entry.Addr = old.Addr
-		s.list(m, entry, request)
-		return true, nil
+	if !s.current(entry.ID, entry.Boot, source) || m.asked != request.Addr || old.Serial != entry.Serial {
+		return false
 	}
-	if m == nil && len(s.members)+len(s.dialing) >= roster.MaxRelays {
-		return true, wire.Full.Refuse("the roster is full")
+	entry.Addr, entry.RankKey = old.Addr, old.RankKey
+	s.list(m, entry, request)
+	return true
+}
+
+// beginCheckIn takes the invite's one turn to be dialled, which endCheckIn gives back.
+func (s *Service) beginCheckIn(entry roster.Relay) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.members[entry.ID] == nil && len(s.members)+len(s.dialing) >= roster.MaxRelays {
+		return wire.Full.Refuse("the roster is full")
 	}
 	if s.dialing[entry.Serial] || len(s.dialing) >= MaxDialBacks {
-		return true, wire.Busy.Refuse("dial-backs are under way")
+		return wire.Busy.Refuse("dial-backs are under way")
 	}
 	s.dialing[entry.Serial] = true
-	return false, nil
+	return nil
 }
 
 func (s *Service) endCheckIn(entry roster.Relay, request wire.CheckInRequest, source netip.Addr, dialErr error) error {
@@ -106,7 +117,6 @@ func (s *Service) endCheckIn(entry roster.Relay, request wire.CheckInRequest, so
 		s.config.Log.Info("relay joined the view", "relay", entry.ID.Short(), "addr", entry.Addr)
 	}
 	m.asked, m.source, m.proven, m.failing = request.Addr, source, time.Now(), false
-	s.claims[entry.Serial] = claim{Relay: entry.ID}
 	s.list(m, entry, request)
 	return nil
 }

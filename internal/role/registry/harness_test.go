@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
+	"baton/internal/core/wire"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/transport"
@@ -29,6 +30,7 @@ type world struct {
 	net       *network.Network
 	records   []*recordNode
 	withdrawn sync.Map
+	spent     sync.Map     // a serial, and the first relay that showed it
 	source    atomic.Value // if set, the IP address from which record nodes see every call come
 	boots     byte
 }
@@ -144,11 +146,25 @@ func (w *world) startRecords() {
 	for _, r := range w.records {
 		r.Service = registry.New(registry.Config{
 			Node: r.node, Client: w.client(r.node.Key), Log: quiet,
-			Withdrawn: func(serial network.Serial) bool { _, ok := w.withdrawn.Load(serial); return ok },
+			Members: w,
 		})
 		r.stop = w.serve(r.node.Key, r.port, r.Mount, r.Run)
 	}
 }
+
+func (w *world) Withdrawn(serial network.Serial) bool {
+	_, withdrawn := w.withdrawn.Load(serial)
+	return withdrawn
+}
+
+func (w *world) RankKey(serial network.Serial, relay identity.ID) (roster.RankKey, error) {
+	if first, _ := w.spent.LoadOrStore(serial, relay); first != relay {
+		return roster.RankKey{}, wire.Conflict.Refuse("this invite admits one relay")
+	}
+	return roster.RankKey(serial), nil
+}
+
+func (*world) Insider(identity.ID) error { return nil }
 
 func (w *world) stopRecords() {
 	for _, r := range w.records {

@@ -1,5 +1,5 @@
-// Package registry is the roster's part of a record node. It admits the relays
-// that check in with an invite and can be called back, drops the silent ones,
+// Package registry is the roster's part of a record node. It lists the relays
+// that have joined, check in and can be called back, drops the silent ones,
 // and tells followers what changed. Its view is its own: followers merge the
 // views of all record nodes.
 package registry
@@ -27,27 +27,36 @@ import (
 
 // A Config is what a [Service] needs.
 type Config struct {
-	Node   *nodedir.Node
-	Client *transport.Client
-	Log    *slog.Logger
-	// Withdrawn reports whether an invite was withdrawn. It is asked about every
-	// relay each second, and must not call the service.
-	Withdrawn func(network.Serial) bool
+	Node    *nodedir.Node
+	Client  *transport.Client
+	Log     *slog.Logger
+	Members Members
+}
+
+// Members is what the record says of invites. Its errors are refusals for the
+// caller, and its methods must not call the service.
+type Members interface {
+	// RankKey returns the rank key of a relay that has joined with the invite.
+	RankKey(invite network.Serial, relay identity.ID) (roster.RankKey, error)
+	// Withdrawn is asked about every relay each second.
+	Withdrawn(invite network.Serial) bool
+	// Insider returns nil for a member, a record node and the network's key.
+	Insider(id identity.ID) error
 }
 
 // A Service keeps one record node's view. It is safe for concurrent use.
 type Service struct {
-	config    Config
-	timers    network.Timers
-	dialer    *transport.Client // apart from config.Client, so that each dial-back is a new connection
-	strangers *rate.Limiter     // on the entries of whole views sent to callers that are no relays
-	changed   chan struct{}     // the ledger has news
-	metrics   metrics
+	config  Config
+	timers  network.Timers
+	dialer  *transport.Client // apart from config.Client, so that each dial-back is a new connection
+	users   *rate.Limiter     // on the entries of whole views sent to callers that are no relays
+	changed chan struct{}     // the ledger has news
+	claims  []savedClaim      // as format 1 left them
+	metrics metrics
 
 	mu        sync.Mutex
 	ledger    *roster.Ledger
 	members   map[identity.ID]*member // those in the ledger's view
-	claims    map[network.Serial]claim
 	dialing   map[network.Serial]bool
 	published uint64        // the version for which polls were last woken
 	news      chan struct{} // closed at the next such wake
@@ -73,21 +82,14 @@ type member struct {
 	offset  time.Duration // of this node's clock from the relay's
 }
 
-// A claim ties an invite to the relay that spent it.
-type claim struct {
-	_      struct{} `cbor:",toarray"`
-	Relay  identity.ID
-	Absent time.Duration // for how long that relay has been out of the view
-}
-
 // New returns the service, with the view that the node's store holds.
 func New(config Config) *Service {
 	s := &Service{
 		config: config, timers: config.Node.Network.Timers,
-		dialer:    transport.NewClient(config.Node.Key, config.Client.Link()),
-		strangers: rate.NewLimiter(4*roster.MaxRelays, 16*roster.MaxRelays),
-		changed:   make(chan struct{}, 1), news: make(chan struct{}),
-		members: map[identity.ID]*member{}, claims: map[network.Serial]claim{}, dialing: map[network.Serial]bool{},
+		dialer:  transport.NewClient(config.Node.Key, config.Client.Link()),
+		users:   rate.NewLimiter(4*roster.MaxRelays, 16*roster.MaxRelays),
+		changed: make(chan struct{}, 1), news: make(chan struct{}),
+		members: map[identity.ID]*member{}, dialing: map[network.Serial]bool{},
 		metrics: newMetrics(),
 	}
 	saved := s.load()
@@ -97,9 +99,7 @@ func New(config Config) *Service {
 	for id := range s.ledger.View() {
 		s.members[id] = &member{}
 	}
-	for _, c := range saved.Claims {
-		s.claims[c.Serial] = c.Claim
-	}
+	s.claims = saved.Claims
 	s.published, s.warmUp = s.ledger.Cursor().Version, s.pace().Down
 	return s
 }

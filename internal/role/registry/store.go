@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"baton/internal/core/codec"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/mech/disk"
@@ -27,10 +29,22 @@ type savedView struct {
 	Claims []savedClaim
 }
 
+// A savedClaim ties an invite to the relay that spent it under format 1, when
+// relays did not join.
 type savedClaim struct {
 	_      struct{} `cbor:",toarray"`
 	Serial network.Serial
-	Claim  claim
+	Claim  struct {
+		_      struct{} `cbor:",toarray"`
+		Relay  identity.ID
+		Absent time.Duration
+	}
+}
+
+// ClaimedByAnother reports whether a relay other than id spent an invite under
+// format 1. The invite stays that one's, until it is upgraded and joins.
+func (s *Service) ClaimedByAnother(invite network.Serial, id identity.ID) bool {
+	return slices.ContainsFunc(s.claims, func(c savedClaim) bool { return c.Serial == invite && c.Claim.Relay != id })
 }
 
 func (s *Service) viewPath() string { return filepath.Join(s.config.Node.StoreDir, "roster.cbor") }
@@ -80,9 +94,5 @@ func (s *Service) unsaved(onDisk roster.Cursor) (saved *savedView, wait time.Dur
 	if s.ledger.Cursor() == onDisk {
 		return nil, wait
 	}
-	saved = &savedView{Format: viewFormat, Ledger: s.ledger.Save()}
-	for serial, c := range s.claims {
-		saved.Claims = append(saved.Claims, savedClaim{Serial: serial, Claim: c})
-	}
-	return saved, wait
+	return &savedView{Format: viewFormat, Ledger: s.ledger.Save(), Claims: s.claims}, wait
 }

@@ -34,13 +34,12 @@ func (s *Service) sweep() {
 		down += max(s.timers.Grace, down/2)
 	}
 	for id, m := range s.members {
-		if s.config.Withdrawn(s.ledger.View()[id].Serial) {
+		if s.config.Members.Withdrawn(s.ledger.View()[id].Serial) {
 			s.drop(id, "invite withdrawn")
 		} else if m.silence > down {
 			s.drop(id, "silent or unreachable")
 		}
 	}
-	s.ageClaims()
 	s.checkClock()
 }
 
@@ -57,17 +56,12 @@ func (s *Service) suspect(now bool) bool {
 	return now
 }
 
-// ageClaims frees an invite whose relay has been away for as long as a sender may be.
-func (s *Service) ageClaims() {
-	for serial, c := range s.claims {
-		if s.ledger.View()[c.Relay].Serial == serial {
-			continue
-		}
-		c.Absent += sweepEvery
-		if s.claims[serial] = c; c.Absent > s.timers.Abandon {
-			delete(s.claims, serial)
-		}
-	}
+// unsettle notes that the node turned a relay away only for trouble of its own,
+// so that followers don't rely on what it leaves out.
+func (s *Service) unsettle() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.warmUp = s.pace().Down
 }
 
 func (s *Service) checkClock() {

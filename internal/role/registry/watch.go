@@ -30,6 +30,11 @@ type edition struct {
 }
 
 func (s *Service) watch(ctx context.Context, from identity.ID, request wire.WatchRequest) (transport.Encoded, error) {
+	if !s.lists(from) {
+		if err := s.config.Members.Insider(from); err != nil {
+			return nil, err
+		}
+	}
 	if news, wait := s.heard(from, request); wait > 0 {
 		select {
 		case <-news:
@@ -46,6 +51,12 @@ func (s *Service) watch(ctx context.Context, from identity.ID, request wire.Watc
 	return e.encoded(), nil
 }
 
+func (s *Service) lists(id identity.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.members[id] != nil
+}
+
 // answer gives followers that are far behind a reply which may be a moment old.
 // After a node's start on an empty disk that is every relay, and a reply of its
 // own for each would take memory and time by the square of their number.
@@ -53,7 +64,7 @@ func (s *Service) answer(from identity.ID, request wire.WatchRequest, source net
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, isRelay := s.members[from]
-	if !isRelay && !s.ledger.Covers(request.From) && !s.strangers.AllowN(time.Now(), len(s.members)) {
+	if !isRelay && !s.ledger.Covers(request.From) && !s.users.AllowN(time.Now(), len(s.members)) {
 		return edition{}, wire.Busy.Refuse("too many callers ask for the whole roster")
 	}
 	readers := readership{request.From, isRelay, !s.current(from, request.Boot, source)}

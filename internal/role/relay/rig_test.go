@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -64,6 +65,16 @@ type rig struct {
 	asked    atomic.Int64
 }
 
+// everyone is a member, and has joined.
+type everyone struct{}
+
+func (everyone) Withdrawn(network.Serial) bool { return false }
+func (everyone) Insider(identity.ID) error     { return nil }
+
+func (everyone) RankKey(serial network.Serial, _ identity.ID) (roster.RankKey, error) {
+	return roster.RankKey(serial), nil
+}
+
 func newRig(t *testing.T, scale int) *rig {
 	r := &rig{World: lotkit.NewWorld(1, scale), t: t}
 	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
@@ -72,7 +83,7 @@ func newRig(t *testing.T, scale int) *rig {
 	r.Network.Timers.RelayDown = time.Hour // a starved test process is no outage
 	node := &nodedir.Node{Role: nodedir.Record, Dir: t.TempDir(), Key: r.RecordKey, Network: r.Network, Listen: listener.Addr().String()}
 	check(t, nodedir.Init(node))
-	r.registry = registry.New(registry.Config{Node: node, Client: r.client(r.RecordKey), Log: quiet, Withdrawn: func(network.Serial) bool { return false }})
+	r.registry = registry.New(registry.Config{Node: node, Client: r.client(r.RecordKey), Log: quiet, Members: everyone{}})
 	mux := http.NewServeMux()
 	r.registry.Mount(mux)
 	transport.Handle(mux, wire.RecordReleases, r.serveReleases)

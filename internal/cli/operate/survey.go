@@ -1,0 +1,79 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/mech/authority"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/home"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/transport"
+)
+
+// surveyTimeout is how long a silent record node is waited for.
+const surveyTimeout = 6 * time.Second
+
+// findNetwork returns the network that dir or file names, or else the one that
+// the user has joined, and the key with which to ask about it.
+func findNetwork(dir, file string) (*network.Network, *identity.Key, error) {
+	if dir != "" {
+		if node, err := nodedir.Inspect(dir); err == nil && node.Network != nil {
+			return node.Network, node.Key, nil
+		}
+		if operator, err := authority.Open(dir); err == nil {
+			return operator.Network, operator.Key, nil
+		}
+		file = filepath.Join(dir, authority.NetworkFile)
+	}
+	h, err := openHome()
+	if file != "" {
+		n, readErr := authority.ReadNetwork(file)
+		if err != nil {
+			return n, identity.NewKey(), readErr // the record nodes say why that won't do
+		}
+		return n, h.Key, readErr
+	}
+	if errors.Is(err, home.ErrNotJoined) {
+		return nil, nil, fault.WithHint(fault.Usage.Errorf("no network is named, and you have joined none"), "pass --dir")
+	} else if err != nil {
+		return nil, nil, err
+	}
+	return h.Network, h.Key, nil
+}
+
+func openHome() (*home.Home, error) {
+	dir, err := home.DefaultDir()
+	if err != nil {
+		return nil, err
+	}
+	return home.Peek(dir)
+}
+
+// surveyNetwork asks every record node, as key. One that keeps the roster but has
+// not caught up on the records has that as its error.
+func surveyNetwork(ctx context.Context, n *network.Network, key *identity.Key) (follow.Survey, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	client := transport.NewClient(key, new(transport.Link))
+	defer client.Close()
+	var group sync.WaitGroup
+	unready := make([]error, len(n.Records))
+	for i, peer := range n.Records {
+		group.Go(func() { unready[i] = RecordReady(ctx, client, peer) })
+	}
+	survey, err := follow.AskAll(ctx, n, client)
+	group.Wait()
+	for i := range survey.Nodes {
+		if survey.Nodes[i].Err == nil {
+			survey.Nodes[i].Err = unready[i]
+		}
+	}
+	return survey, err
+}

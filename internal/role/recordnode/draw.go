@@ -1,0 +1,66 @@
+package recordnode
+
+import (
+	"cmp"
+	"context"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
+)
+
+// drawsBucket is made by its first write, since a store of format 1 lacks it.
+var drawsBucket = []byte("draws")
+
+// draw answers only a relay whose invite is spent, and only for its own volunteer.
+func (n *node) draw(ctx context.Context, from identity.ID, request wire.DrawRequest) (record.RankAnswer, error) {
+	standing, err := n.joinedRelay(request.Serial, from)
+	if err != nil {
+		return record.RankAnswer{}, err
+	}
+	volunteer := standing.Member.Terms().Volunteer
+	drawn, err := request.Bid.Check(n.net, volunteer)
+	if err != nil {
+		return record.RankAnswer{}, err
+	}
+	draw, err := query(n.store, func(tx *bolt.Tx) (record.Draw, error) { return drawIn(tx, volunteer) })
+	if err == nil && draw.Take(volunteer, request.Bid, drawn) != draw {
+		err = n.store.update(ctx, func(t *txn) error {
+			return t.editDraw(volunteer, func(old record.Draw) record.Draw {
+				draw = old.Take(volunteer, request.Bid, drawn)
+				return draw
+			})
+		})
+	}
+	if err != nil {
+		return record.RankAnswer{}, err
+	}
+	return draw.Answer(n.net, n.key, volunteer, request.Bid), nil
+}
+
+// drawKey is never empty, as a key of the store must not be.
+func drawKey(volunteer string) []byte { return codec.Encode(volunteer) }
+
+func drawIn(tx *bolt.Tx, volunteer string) (record.Draw, error) {
+	if bucket := tx.Bucket(drawsBucket); bucket != nil {
+		if value := bucket.Get(drawKey(volunteer)); value != nil {
+			return codec.Decode[record.Draw](value)
+		}
+	}
+	return record.Draw{}, nil
+}
+
+func (t *txn) editDraw(volunteer string, apply func(record.Draw) record.Draw) error {
+	draw, err := drawIn(t.tx, volunteer)
+	if err != nil {
+		return err
+	}
+	_, err = t.tx.CreateBucketIfNotExists(drawsBucket)
+	if t.err = cmp.Or(t.err, err); err == nil {
+		t.put(drawsBucket, drawKey(volunteer), codec.Encode(apply(draw)))
+	}
+	return nil
+}

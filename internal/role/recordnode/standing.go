@@ -1,0 +1,80 @@
+package recordnode
+
+import (
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+)
+
+var (
+	errOutsider   = wire.Forbidden.Refuse("that is for the network's members only")
+	errNotJoined  = wire.Unknown.Refuse("the relay has not joined yet")
+	errRelaySpent = wire.Conflict.Refuse("this invite admits one relay, and another has used it")
+)
+
+// lacking returns refusal, unless the node may only be on an old disk.
+func (n *node) lacking(refusal error) error {
+	if !n.isReady() {
+		return errCatchingUp
+	}
+	return refusal
+}
+
+// joinedRelay returns the standing of a relay's invite, if it is good and a quorum has spent it on id.
+func (n *node) joinedRelay(serial network.Serial, id identity.ID) (record.Standing, error) {
+	standing, err := query(n.store, func(tx *bolt.Tx) (record.Standing, error) { return standingIn(tx, serial) })
+	switch {
+	case err != nil:
+		return standing, err
+	case standing.Withdrawal != nil:
+		return standing, errWithdrawn
+	case standing.Member == nil:
+		return standing, n.lacking(errNotJoined)
+	case standing.Member.ID() != id || standing.Member.Terms().Role != network.Relay:
+		return standing, errRelaySpent
+	}
+	return standing, nil
+}
+
+// RankKey implements [registry.Members].
+func (n *node) RankKey(serial network.Serial, relay identity.ID) (roster.RankKey, error) {
+	standing, err := n.joinedRelay(serial, relay)
+	switch {
+	case err != nil:
+		return roster.RankKey{}, err
+	case standing.Rank == nil:
+		return roster.RankKey{}, n.lacking(errNotJoined)
+	}
+	return standing.Rank.For.Key, nil
+}
+
+// Withdrawn implements [registry.Members].
+func (n *node) Withdrawn(serial network.Serial) bool { return n.store.isWithdrawn(serial) }
+
+// Insider implements [registry.Members].
+func (n *node) Insider(id identity.ID) error {
+	if id == n.net.ID || n.net.IsRecordNode(id) {
+		return nil
+	}
+	serials, err := query(n.store, func(tx *bolt.Tx) (serials []network.Serial, _ error) {
+		for serial := range scan(tx.Bucket(membersBucket), id[:], nil) {
+			serials = append(serials, network.Serial(serial))
+		}
+		return serials, nil
+	})
+	if err != nil {
+		return err
+	}
+	refusal := errOutsider
+	for _, serial := range serials {
+		if !n.store.isWithdrawn(serial) {
+			return nil
+		}
+		refusal = wire.Forbidden.Refuse(errWithdrawn.Reason)
+	}
+	return n.lacking(refusal)
+}
