@@ -1,21 +1,27 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
 )
 
 // A conspiracy is the colluders' work against one delivery.
 type conspiracy struct {
 	claimed delivery.LotSet // they all say that they are fetching these
 	hoarded int             // stripes
+	shirked []*fill
+	near    *placement.Counter // on a roster without half of the honest relays
 }
 
 const (
 	// The colluders leave this long before the release, so that a run shows what follows.
-	lastStand = 6 * time.Hour
+	lastStand  = 6 * time.Hour
+	creepEvery = 12 * time.Hour
 	// They feign progress this often.
 	feignEvery = 4 * time.Minute
 )
@@ -26,14 +32,61 @@ func (d *job) conspire() {
 	if w.Colluders == 0 || !w.all[0].alive {
 		return
 	}
-	for ; w.tries(Hoard) && d.hoarded < len(d.stripes) && d.stripes[d.hoarded].kept; d.hoarded++ {
-		for n := range (d.g.Parity + 2) * d.copies() {
-			d.sign(&d.stripes[d.hoarded], lotCopy{relay: relayIndex(n % w.Colluders), column: uint8(n / d.copies())})
-		}
+	for ; d.hoarded < len(d.stripes) && d.stripes[d.hoarded].kept; d.hoarded++ {
+		d.hoard(&d.stripes[d.hoarded])
+		d.creep(d.hoarded, d.hoarded+1)
 	}
+	if w.every(creepEvery) {
+		d.near = nil
+		d.creep(0, d.hoarded)
+	}
+	d.shirked = slices.DeleteFunc(d.shirked, func(f *fill) bool {
+		if f.stripe.kept {
+			d.sign(f.stripe, lotCopy{relay: f.target, column: uint8(f.column)})
+		}
+		return f.stripe.kept
+	})
 	if w.tries(Stall) && w.every(feignEvery) && d.stripes[0].kept {
 		d.feignProgress()
 	}
+}
+
+func (d *job) hoard(s *stripe) {
+	for n := 0; d.w.tries(Hoard) && n < (d.g.Parity+2)*d.copies(); n++ {
+		d.sign(s, lotCopy{relay: relayIndex(n % d.w.Colluders), column: uint8(n / d.copies())})
+	}
+}
+
+// creep has the colluders fetch each lot of some stripes for which they are
+// within about twice the window. So they hold it from the moment that they count.
+func (d *job) creep(from, to int) {
+	w := d.w
+	if !w.tries(Creep) {
+		return
+	}
+	if d.near == nil {
+		thinned := slices.DeleteFunc(slices.Clone(w.roster.Relays()), func(r roster.Relay) bool {
+			return !w.all[indexOf(r.ID)].colludes && d.rng.IntN(2) == 0
+		})
+		d.near = placement.NewCounter(d.terms(), roster.New(thinned))
+	}
+	for lot := d.g.Lot(from, 0); lot < d.g.Lot(to, 0); lot++ {
+		for r := range d.near.Candidates(lot) {
+			if index := indexOf(r.ID); w.all[index].colludes {
+				d.sign(&d.stripes[d.g.Stripe(lot)], lotCopy{relay: index, column: uint8(d.g.Column(lot))})
+			}
+		}
+	}
+}
+
+// shirks reports whether a colluder turns a lot down, and keeps the placement.
+func (d *job) shirks(f *fill) bool {
+	h := d.holdings[f.target] // its first lot keeps it in the sender's pool
+	shirks := d.Target && d.w.all[f.target].colludes && d.w.tries(Shirk) && h.placed.Len() > 1
+	if shirks {
+		d.shirked = append(d.shirked, f)
+	}
+	return shirks
 }
 
 // feignProgress has each colluder withdraw a lot and announce it again. It also

@@ -12,6 +12,7 @@ import (
 type holding struct {
 	seq           uint64
 	lots, filling delivery.LotSet
+	placed        delivery.LotSet // by the sender's signed word
 }
 
 // A stripe is the truth about one, which no keeper sees.

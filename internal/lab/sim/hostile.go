@@ -25,6 +25,8 @@ type Tactic string
 const (
 	Boast    Tactic = "boast"
 	Hoard    Tactic = "hoard"
+	Creep    Tactic = "creep"
+	Shirk    Tactic = "shirk"
 	Stall    Tactic = "stall"
 	Withhold Tactic = "withhold"
 
@@ -41,6 +43,8 @@ const (
 var Tactics = map[Tactic]string{
 	Boast:     "colluders declare a huge empty disk and a fast link",
 	Hoard:     "they fetch and announce eight lots of each stripe, unasked",
+	Creep:     "they fetch and announce each lot for which they rank near the window",
+	Shirk:     "they turn the sender's lots down to be offered more, and later fetch all that it signed",
 	Stall:     "they take orders and do nothing; as keepers they name each other as menders, and claim every lot that is due",
 	Withhold:  "they pass audits, and serve no mender or recipient",
 	SayFull:   "they declare a huge disk that is full",

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
 	"baton/internal/core/placement"
+	"baton/internal/core/roster"
 )
 
 // A job is one delivery, from its offer to its release. In the deciding part of
@@ -29,6 +30,9 @@ type job struct {
 	holdings       map[relayIndex]*holding
 	changed        []relayIndex // holders with something to announce
 	started, ended []*fill
+
+	counting  *placement.Counter
+	countedOn *roster.Roster
 
 	upload     *upload // nil once it is handed off
 	recipients []recipient
@@ -76,6 +80,9 @@ func (d *job) decide() {
 func (d *job) pick(p *placement.Placer, lot int) (relayIndex, error) {
 	for {
 		relay, err := p.Pick(lot)
+		if err != nil {
+			relay, err = p.PickAnywhere(lot)
+		}
 		if index := indexOf(relay.ID); err != nil || d.w.all[index].alive {
 			return index, err
 		}
@@ -108,7 +115,7 @@ func (d *job) settle(f *fill) {
 		d.sign(f.stripe, lotCopy{relay: f.target, column: uint8(f.column), first: f.first && !f.ordered})
 	}
 	if h := d.holdings[f.target]; h != nil {
-		if h.filling = h.filling.Without(delivery.Lots(f.lot())); h.lots.Len()+h.filling.Len() == 0 {
+		if h.filling = h.filling.Without(delivery.Lots(f.lot())); h.lots.Len()+h.filling.Len()+h.placed.Len() == 0 {
 			delete(d.holdings, f.target)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
-	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 )
 
@@ -28,8 +27,6 @@ type request struct {
 type keeping struct {
 	seats   []relayIndex // of all its keepers
 	keepers []*keeper    // those that do their work
-	// What all of them would report to the record nodes.
-	backlog, endangered int
 }
 
 func (w *world) clock() time.Time { return epoch.Add(w.now) }
@@ -52,8 +49,7 @@ func (d *job) appoint() {
 // newKeeper returns one to which every live holder has announced itself.
 func (d *job) newKeeper(index relayIndex) *keeper {
 	w := d.w
-	terms := placement.Terms{Delivery: d.id, Geometry: d.g, Copies: d.copies(), Unplaced: true}
-	config := repair.Config{Terms: terms, Self: w.all[index].ID, Policy: w.policy}
+	config := repair.Config{Terms: d.terms(), Self: w.all[index].ID, Policy: w.policy}
 	k := &keeper{Duty: repair.NewDuty(config, w.roster, true, d.rng, w.clock()), index: index}
 	for _, holder := range slices.Sorted(maps.Keys(d.holdings)) {
 		d.announce(k, holder)
@@ -72,6 +68,7 @@ func (d *job) newKeeper(index relayIndex) *keeper {
 func (d *job) announce(k *keeper, holder relayIndex) {
 	if r := &d.w.all[holder]; r.alive {
 		k.Announced(r.ID, d.record(holder), d.w.clock())
+		d.showPlacement(k, holder)
 	}
 }
 
@@ -84,7 +81,6 @@ func (d *job) keep() {
 	}
 	slices.Sort(d.changed)
 	d.changed = slices.Compact(d.changed)
-	var backlog, endangered int
 	for _, k := range d.keepers {
 		k.SetRoster(w.roster, true, w.clock())
 		for _, holder := range d.changed {
@@ -93,13 +89,6 @@ func (d *job) keep() {
 		for _, p := range k.Probes(len(w.all), w.clock()) {
 			d.probe(k, p)
 		}
-		if w.published {
-			b := k.Backlog(w.clock())
-			backlog, endangered = backlog+b.Lots, endangered+b.Endangered
-		}
-	}
-	if atWork := len(d.keepers); w.published && atWork > 0 { // each reports the lots for which it comes first
-		d.backlog, d.endangered = backlog*len(d.seats)/atWork, endangered*len(d.seats)/atWork
 	}
 	d.changed = d.changed[:0]
 }
@@ -118,6 +107,13 @@ func (d *job) probe(k *keeper, p repair.Probe) {
 		answer.Filling = answer.Filling.Union(d.claimed)
 	}
 	k.Answered(p, answer, d.w.clock())
+	d.showPlacement(k, index)
+}
+
+func (d *job) showPlacement(k *keeper, holder relayIndex) {
+	if h := d.holdings[holder]; h != nil && h.placed.Len() > 0 {
+		k.Placed(d.w.all[holder].ID, h.placed)
+	}
 }
 
 // round has each keeper take the answers to its orders, and give those that are due.
@@ -174,17 +170,6 @@ func (d *job) request(o repair.Order) request {
 		r.fills = append(r.fills, f)
 	}
 	return r
-}
-
-// needless is the mender's own check that the lot is short.
-func (d *job) needless(f *fill) bool {
-	var volunteers []string
-	for _, c := range f.stripe.copies {
-		if r := &d.w.all[c.relay]; int(c.column) == f.column && r.alive && !slices.Contains(volunteers, r.Volunteer) {
-			volunteers = append(volunteers, r.Volunteer)
-		}
-	}
-	return len(volunteers) >= d.copies()
 }
 
 func (d *job) takeAnswers() {

@@ -52,6 +52,7 @@ type fill struct {
 	charged     int64 // to its target's queue of repairs
 	// It is refused, or found needless, by its target, or abandoned for want of a source.
 	refused, needless, abandoned bool
+	shirked                      bool // see [Shirk]
 }
 
 func (f *fill) lot() int { return f.delivery.g.Lot(f.stripe.index, f.column) }
@@ -83,7 +84,7 @@ func (f *fill) addSource(r relayIndex) {
 // accept has each target reserve space for its new fills, or refuse them.
 func (w *world) accept(d *job) {
 	for _, f := range d.started {
-		if f.refused = !w.reserve(f); f.refused {
+		if f.refused = f.shirked || !w.reserve(f); f.refused {
 			d.ended = append(d.ended, f)
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/placement"
 )
 
@@ -87,7 +88,9 @@ func (d *job) place(s *openStripe) {
 	s.wanted = slices.DeleteFunc(s.wanted, func(column int) bool {
 		target, err := d.pick(d.upload.placer, d.g.Lot(s.index, column))
 		if err == nil {
-			s.fills = append(s.fills, d.start(s.stripe, column, target, c))
+			f, h := d.start(s.stripe, column, target, c), d.holding(target)
+			s.fills, h.placed = append(s.fills, f), h.placed.Union(delivery.Lots(f.lot()))
+			f.shirked = d.shirks(f)
 		}
 		return err == nil
 	})
@@ -144,31 +147,35 @@ func (d *job) settleOwn(f *fill, done bool) {
 // the stripes that are short.
 func (d *job) rollCall() {
 	u, w := d.upload, d.w
+	u.placer = d.newPlacer()
 	if u.rounds++; !u.calling {
 		u.calling, u.sentAt = true, w.now
 	}
-	u.placer = d.newPlacer()
-	volunteers := make([][]string, d.g.Lots())
 	for i := range d.stripes {
-		for _, c := range d.stripes[i].copies {
-			if r, lot := &w.all[c.relay], d.g.Lot(i, int(c.column)); r.alive {
-				u.placer.Note(lot, r.Relay)
-				volunteers[lot] = append(volunteers[lot], r.Volunteer)
-			}
-		}
-	}
-	for lot, copies := range placement.Credit(d.g, u.placer.Share(), volunteers) {
-		for ; copies < d.copies(); copies++ {
-			if s := &d.stripes[d.g.Stripe(lot)]; len(u.open) == 0 || u.open[len(u.open)-1].stripe != s {
-				u.open = append(u.open, &openStripe{stripe: s})
-			}
-			short := u.open[len(u.open)-1]
-			short.wanted = append(short.wanted, d.g.Column(lot))
-		}
+		d.reopen(&d.stripes[i])
 	}
 	if len(u.open) == 0 {
 		d.tally.handoff = d.describeHandoff()
 		d.handOff(w.Hold)
+	}
+}
+
+// reopen opens a stripe again if the roll call finds it short.
+func (d *job) reopen(s *stripe) {
+	u, short := d.upload, &openStripe{stripe: s}
+	for column, count := range placement.Tally(d.g, d.counter().Share, d.census(s), placement.Held) {
+		for range d.copies() - count.Copies {
+			short.wanted = append(short.wanted, column)
+		}
+	}
+	if len(short.wanted) == 0 {
+		return
+	}
+	u.open = append(u.open, short)
+	for _, c := range s.copies {
+		if r := &d.w.all[c.relay]; r.alive {
+			u.placer.Note(d.g.Lot(s.index, int(c.column)), r.Relay)
+		}
 	}
 }
 
@@ -192,11 +199,11 @@ func (d *job) handOff(hold time.Duration) {
 	}
 }
 
-// preload puts the delivery on the relays as if it had been handed off earlier.
+// preload puts the delivery on the relays where repair would have put it by now.
 // A copy that finds no place is left to repair.
 func (d *job) preload() {
 	d.cut()
-	p := placement.New(placement.Config{Geometry: d.g, Copies: d.copies()}, d.w.roster, d.rng)
+	p := placement.New(placement.Config{Geometry: d.g, Copies: d.copies(), Counter: d.counter()}, d.w.roster, d.rng)
 	for i := range d.stripes {
 		s := &d.stripes[i]
 		s.kept, s.seeded = true, s.lotBytes

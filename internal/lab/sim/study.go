@@ -15,7 +15,7 @@ func Collusion(relays int, bytes int64) Scenario {
 	s.Tick, s.Largest = time.Minute, 0
 	s.Jobs = []Job{{Bytes: bytes, Link: 1000 * mbit, Recipients: 1, Target: true}}
 	s.Duration = s.Hold + seconds(bytes, 1000*mbit)*5/4 + time.Hour
-	s.Hostility = Hostility{Colluders: relays / 100, Tactics: []Tactic{Boast, Hoard, Stall, Withhold}}
+	s.Hostility = Hostility{Colluders: relays / 100, Tactics: []Tactic{Boast, Hoard, Creep, Shirk, Stall, Withhold}}
 	return s
 }
 
@@ -25,7 +25,7 @@ func Blockade(relays, deliveries int) Scenario {
 	s := Peak(relays)
 	s.Tick, s.Deliveries = time.Minute, deliveries
 	s.Hostility = Hostility{Colluders: relays / 100, Users: max(1, deliveries/100)}
-	s.Tactics = []Tactic{Boast, Hoard, Stall, Withhold, SayFull, SayBehind, Pester, Fill, Pad, Squat, Reserve}
+	s.Tactics = []Tactic{Boast, Hoard, Creep, Shirk, Stall, Withhold, SayFull, SayBehind, Pester, Fill, Pad, Squat, Reserve}
 	return s
 }
 

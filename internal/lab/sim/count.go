@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"slices"
+
+	"baton/internal/core/placement"
+)
+
+func (d *job) terms() placement.Terms {
+	return placement.Terms{Delivery: d.id, Geometry: d.g, Copies: d.copies()}
+}
+
+// counter returns the one that the sender and the menders use, on today's roster.
+func (d *job) counter() *placement.Counter {
+	if d.counting == nil {
+		d.counting = placement.NewCounter(d.terms(), d.w.roster)
+	} else if d.countedOn != d.w.roster {
+		d.counting.SetRoster(d.w.roster)
+	}
+	d.countedOn = d.w.roster
+	return d.counting
+}
+
+// census returns what the live holders of a stripe show when they are asked.
+func (d *job) census(s *stripe) [][]placement.Copy {
+	lots, counter := make([][]placement.Copy, d.g.Width()), d.counter()
+	for _, c := range s.copies {
+		if r := &d.w.all[c.relay]; r.alive {
+			stray := counter.Stray(d.g.Lot(s.index, int(c.column)), &r.Relay, d.holdings[c.relay].placed)
+			lots[c.column] = append(lots[c.column], placement.Copy{Volunteer: r.Volunteer, Stray: stray})
+		}
+	}
+	return lots
+}
+
+// needless is the mender's own check that the lot lacks its copy.
+func (d *job) needless(f *fill) bool {
+	holders := 0
+	for _, c := range f.stripe.copies {
+		holders += one(int(c.column) == f.column && d.w.all[c.relay].alive)
+	}
+	if holders < d.copies() {
+		return false
+	}
+	counter := d.counter()
+	count := placement.Tally(d.g, counter.Share, d.census(f.stripe), placement.Held)[f.column]
+	return !counter.Lacks(f.lot(), count, &d.w.all[f.target].Relay)
+}
+
+// strays returns the live copies that do not count, and the lots that
+// have too few that do.
+func (d *job) strays() (copies, shortLots int) {
+	for i := range d.stripes {
+		lots := d.census(&d.stripes[i])
+		for column, count := range placement.Tally(d.g, d.counter().Share, lots, placement.Held) {
+			shortLots += one(d.stripes[i].kept && count.Copies < d.copies())
+			copies += len(slices.DeleteFunc(lots[column], func(c placement.Copy) bool { return !c.Stray }))
+		}
+	}
+	return copies, shortLots
+}
