@@ -62,9 +62,30 @@ func (s LotSet) All() iter.Seq[int] {
 
 // Union returns the lots that are in s or in other.
 func (s LotSet) Union(other LotSet) LotSet {
-	sorted := slices.Concat(s.sorted, other.sorted)
-	slices.Sort(sorted)
-	return LotSet{slices.Compact(sorted)}
+	a, b := s.sorted, other.sorted
+	if len(a) < len(b) {
+		a, b = b, a
+	}
+	if len(b) == 0 {
+		return LotSet{a}
+	}
+	sorted := make([]int32, 0, len(a)+len(b))
+	for _, lot := range b {
+		before, found := seek(a, lot)
+		if sorted, a = append(append(sorted, a[:before]...), lot), a[before:]; found {
+			a = a[1:]
+		}
+	}
+	return LotSet{append(sorted, a...)}
+}
+
+// seek is a binary search that is quick if lot comes first, as it does in a walk
+// over two sets that are nearly the same.
+func seek(sorted []int32, lot int32) (at int, found bool) {
+	if len(sorted) == 0 || sorted[0] >= lot {
+		return 0, len(sorted) > 0 && sorted[0] == lot
+	}
+	return slices.BinarySearch(sorted, lot)
 }
 
 // Intersect returns the lots of s that are in other.
@@ -74,8 +95,16 @@ func (s LotSet) Intersect(other LotSet) LotSet { return s.filter(other, true) }
 func (s LotSet) Without(other LotSet) LotSet { return s.filter(other, false) }
 
 func (s LotSet) filter(other LotSet, inOther bool) (kept LotSet) {
+	rest := other.sorted
+	if len(rest) == 0 && !inOther {
+		return s
+	}
 	for _, lot := range s.sorted {
-		if other.Has(int(lot)) == inOther {
+		before, found := seek(rest, lot)
+		if rest = rest[before:]; found {
+			rest = rest[1:]
+		}
+		if found == inOther {
 			kept.sorted = append(kept.sorted, lot)
 		}
 	}

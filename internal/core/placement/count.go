@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math/bits"
 	"slices"
 
 	"baton/internal/core/geometry"
@@ -38,35 +39,80 @@ func (n Count) Endangered(copies int) bool { return n.Sure <= 1 && n.Sure < copi
 // Tally counts the copies of one or more whole stripes, by lot. upTo is [Held],
 // or [Filling] for the count once all that is on its way has arrived.
 func Tally(g geometry.Geometry, share int, lots [][]Copy, upTo State) []Count {
-	counts, names, all := make([]Count, len(lots)), make([][]string, len(lots)), make([]string, 0, 4*len(lots))
+	t := NewTallies(len(lots), upTo)
 	for lot, copies := range lots {
-		start := len(all)
-		for _, c := range copies {
-			if c.State <= upTo && !c.Stray {
-				all = append(all, c.Volunteer)
+		t.Set(lot, copies)
+	}
+	return t.Counts(g, share)
+}
+
+// Tallies is [Tally] for lots that change one at a time.
+type Tallies struct {
+	upTo    State
+	counts  []Count    // without Copies, which depends on the rest of the stripe
+	counted [][]string // the volunteers of the copies that are no strays
+}
+
+// NewTallies returns those of so many lots, with no copies.
+func NewTallies(lots int, upTo State) *Tallies {
+	const usual = 3
+	t, room := &Tallies{upTo, make([]Count, lots), make([][]string, lots)}, make([]string, lots*usual)
+	for lot := range t.counted {
+		t.counted[lot] = room[lot*usual:][:0:usual]
+	}
+	return t
+}
+
+// Set takes all the copies of one lot.
+func (t *Tallies) Set(lot int, copies []Copy) {
+	var n Count
+	t.counted[lot] = t.counted[lot][:0]
+	for i, c := range copies {
+		adds := c.kinds(t.upTo)
+		if c.State <= t.upTo && !c.Stray {
+			t.counted[lot] = append(t.counted[lot], c.Volunteer)
+		}
+		for j := 0; j < i && adds != 0; j++ {
+			if copies[j].Volunteer == c.Volunteer {
+				adds &^= copies[j].kinds(t.upTo)
 			}
 		}
-		names[lot] = all[start:]
-		counts[lot] = Count{
-			Anywhere: volunteers(copies, func(c Copy) bool { return c.State <= upTo }),
-			Sure:     volunteers(copies, func(c Copy) bool { return !c.Stray && (c.State <= upTo || c.State == Leaving) }),
-			Sources:  volunteers(copies, func(c Copy) bool { return c.State <= upTo || c.State == Leaving }),
-		}
+		n.Anywhere, n.Sure, n.Sources = n.Anywhere+adds.count(anywhere), n.Sure+adds.count(sure), n.Sources+adds.count(source)
 	}
-	for lot, copies := range Credit(g, share, names) {
+	t.counts[lot] = n
+}
+
+// Counts returns the count of each lot.
+func (t *Tallies) Counts(g geometry.Geometry, share int) []Count {
+	counts := slices.Clone(t.counts)
+	for lot, copies := range Credit(g, share, t.counted) {
 		counts[lot].Copies = copies
 	}
 	return counts
 }
 
-// volunteers returns how many have a copy that passes test.
-func volunteers(copies []Copy, test func(Copy) bool) (n int) {
-	for i, c := range copies {
-		if test(c) && !slices.ContainsFunc(copies[:i], func(o Copy) bool { return o.Volunteer == c.Volunteer && test(o) }) {
-			n++
-		}
+// kinds is a set of the figures of a [Count].
+type kinds uint8
+
+const (
+	anywhere kinds = 1 << iota
+	sure
+	source
+)
+
+func (k kinds) count(kind kinds) int { return bits.OnesCount8(uint8(k & kind)) }
+
+// kinds returns the figures that c is part of.
+func (c Copy) kinds(upTo State) (k kinds) {
+	if c.State <= upTo {
+		k = anywhere
+	} else if c.State != Leaving {
+		return 0
 	}
-	return n
+	if !c.Stray {
+		k |= sure
+	}
+	return k | source
 }
 
 // A Verdict is the state of a delivery's copies in a word.

@@ -53,18 +53,17 @@ func (c *Counter) SetRoster(r *roster.Roster) (fallen []int) {
 // itself: the sender did not place it there, and its volunteer is not among the
 // first [Window] for the lot. placed is the lots of the relay's signed placement.
 func (c *Counter) Stray(lot int, relay *roster.Relay, placed delivery.LotSet) bool {
-	return !c.Unplaced && !placed.Has(lot) && !c.ranking.within(lot, rankKey(relay))
+	return !c.Unplaced && !placed.Has(lot) && !c.ranking.within(lot, relay.RankWord())
 }
 
-// Candidates yields the relays of the first [Window] volunteers for lot, in the
-// roster's order, each with its volunteer's place from 0.
+// Candidates yields the relays of the first [Window] volunteers for lot, the best
+// first, each with its volunteer's place from 0.
 func (c *Counter) Candidates(lot int) iter.Seq2[*roster.Relay, int] {
 	return func(yield func(*roster.Relay, int) bool) {
-		o := c.ranking.order(lot)
-		best, relays := c.ranking.best(o), c.roster.Relays()
-		for i := 0; i < len(relays) && len(best) > 0; i++ {
-			if score := o.score(rankKey(&relays[i])); score >= best[0] && relays[i].Counts() {
-				if !yield(&relays[i], len(best)-1-slices.Index(best, score)) {
+		relays := c.roster.Volunteers().Relays
+		for place, volunteer := range c.ranking.best(c.ranking.order(lot)) {
+			for _, relay := range relays[volunteer] {
+				if !yield(relay, place) {
 					return
 				}
 			}

@@ -30,7 +30,7 @@ func window(c *placement.Counter, lot int) (relays []roster.Relay) {
 	for relay := range c.Candidates(lot) {
 		relays = append(relays, *relay)
 	}
-	return relays
+	return roster.New(relays).Relays()
 }
 
 func TestExactlyTheWindowCountsAsTheRosterChanges(t *testing.T) {

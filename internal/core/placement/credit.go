@@ -91,30 +91,34 @@ func creditStripe(share int, holders [][]string, copies []int) {
 			}
 		}
 	}
-	if !crowded || mostHeld(holders) <= share {
-		return
+	if crowded {
+		dealShares(share, holders, copies, func(v string) bool { return int(buckets[nameKey(v)%tallyBuckets]) > share })
 	}
-	m := matching{share: share, holders: holders, credited: map[string][]int{}}
-	most := slices.Max(copies)
-	clear(copies)
+}
+
+// dealShares counts again for the volunteers who may be over their share. All
+// others count wherever they are.
+func dealShares(share int, holders [][]string, copies []int, mayBeOver func(string) bool) {
+	m, most := matching{share: share, holders: make([][]string, len(holders)), credited: map[string][]int{}}, slices.Max(copies)
+	for lot, volunteers := range holders {
+		for _, v := range volunteers {
+			if mayBeOver(v) && !slices.Contains(m.holders[lot], v) {
+				m.holders[lot] = append(m.holders[lot], v)
+				copies[lot]--
+			}
+		}
+	}
+	tried := map[string]bool{}
 	for level := range most {
 		for lot := range holders {
-			if copies[lot] == level && m.grow(lot, map[string]bool{}) {
+			if copies[lot] != level || len(m.holders[lot]) == 0 {
+				continue
+			}
+			if clear(tried); m.grow(lot, tried) {
 				copies[lot]++
 			}
 		}
 	}
-}
-
-func mostHeld(holders [][]string) (most int) {
-	held := make(map[string]int, 3*len(holders))
-	for _, volunteers := range holders {
-		for _, v := range volunteers {
-			held[v]++
-			most = max(most, held[v])
-		}
-	}
-	return most
 }
 
 // A matching deals each volunteer's share out to lots.

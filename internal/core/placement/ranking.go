@@ -41,8 +41,6 @@ type order struct{ mask, factor uint64 }
 
 func (o order) score(key uint64) uint64 { return (key ^ o.mask) * o.factor }
 
-func rankKey(r *roster.Relay) uint64 { return binary.BigEndian.Uint64(r.RankKey[:]) }
-
 func (k *ranking) order(lot int) order {
 	mix := func(word []byte) uint64 {
 		x := binary.BigEndian.Uint64(word) + uint64(lot+1)*0x9e3779b97f4a7c15
@@ -53,21 +51,9 @@ func (k *ranking) order(lot int) order {
 	return order{mix(k.delivery[16:]), mix(k.delivery[24:]) | 1}
 }
 
-func keysOf(r *roster.Roster) []uint64 {
-	relays := r.Relays()
-	keys := make([]uint64, 0, len(relays))
-	for i := range relays {
-		if relays[i].Counts() {
-			keys = append(keys, rankKey(&relays[i]))
-		}
-	}
-	slices.Sort(keys)
-	return slices.Compact(keys)
-}
-
 // setRoster returns the lots of which a holder may have dropped out of the window.
 func (k *ranking) setRoster(r *roster.Roster) (fallen []int) {
-	keys := keysOf(r)
+	keys := r.Volunteers().Keys
 	came, went := differences(keys, k.keys)
 	if k.keys = keys; len(came)+len(went) == 0 {
 		return nil
@@ -131,17 +117,20 @@ func (k *ranking) within(lot int, key uint64) bool {
 	return true
 }
 
-// best returns the scores inside lot's window, the lowest first.
-func (k *ranking) best(o order) []uint64 {
-	best := make([]uint64, 0, Window+1)
-	for _, key := range k.keys {
+// best returns the places in k.keys of those inside a lot's window, the best first.
+func (k *ranking) best(o order) []int {
+	best, bar := make([]int, 0, Window+1), uint64(0)
+	for i, key := range k.keys {
 		score := o.score(key)
-		if len(best) == Window && score < best[0] {
+		if score < bar {
 			continue
 		}
-		at, _ := slices.BinarySearch(best, score)
-		if best = slices.Insert(best, at, score); len(best) > Window {
-			best = slices.Delete(best, 0, 1)
+		at := len(best)
+		for at > 0 && o.score(k.keys[best[at-1]]) < score {
+			at--
+		}
+		if best = slices.Insert(best, at, i); len(best) >= Window {
+			best, bar = best[:Window], o.score(k.keys[best[Window-1]])
 		}
 	}
 	return best

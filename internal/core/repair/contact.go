@@ -171,7 +171,7 @@ func (d *Duty) setFilling(c *contact, lots delivery.LotSet) {
 	d.touchChanges(c, old, c.filling)
 }
 
-// touchChanges marks the stripes of the lots that are in only one of the sets.
+// touchChanges marks the lots that are in only one of the sets.
 func (d *Duty) touchChanges(c *contact, before, after delivery.LotSet) (gained, lost bool) {
 	if before.Equal(after) {
 		return false, false
@@ -182,16 +182,16 @@ func (d *Duty) touchChanges(c *contact, before, after delivery.LotSet) (gained, 
 	}
 	for lot := range before.Without(after).All() {
 		lost = true
-		d.touch(d.stripes[d.cfg.Geometry.Stripe(lot)])
+		d.touchLot(lot)
 	}
 	return gained, lost
 }
 
-// touchAll marks every stripe in which c has a part.
+// touchAll marks every lot in which c has a part.
 func (d *Duty) touchAll(c *contact) {
 	for _, lots := range []delivery.LotSet{c.lots, c.filling} {
 		for lot := range lots.All() {
-			d.touch(d.stripes[d.cfg.Geometry.Stripe(lot)])
+			d.touchLot(lot)
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	}
 	share := d.counter.Share
 	for _, lot := range d.counter.SetRoster(r) {
-		d.touch(d.stripes[d.cfg.Geometry.Stripe(lot)])
+		d.touchLot(lot)
 	}
 	if share != d.counter.Share {
 		d.touchStripes()

@@ -346,8 +346,12 @@ func BenchmarkAssess(b *testing.B) {
 		}
 	}
 	columns[3][0].State = placement.Away
+	view := NewView(w.g)
+	for column, lot := range columns {
+		view.Set(column, lot)
+	}
 	for b.Loop() {
-		Assess(w.g, copies, w.g.Parity, 0, columns)
+		Assess(w.g, copies, w.g.Parity, 0, view)
 	}
 }
 

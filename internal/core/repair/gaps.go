@@ -1,19 +1,17 @@
 package repair
 
 import (
-	"iter"
 	"slices"
-	"sort"
 	"time"
 
-	"baton/internal/core/delivery"
 	"baton/internal/core/placement"
 )
 
 // A stripe is the keeper's view of one.
 type stripe struct {
 	index    int
-	contacts []*contact // those with a part in it, and some that had one
+	columns  []column
+	view     *View // of the columns
 	dirty    bool
 	whole    bool      // it once had all its copies
 	young    bool      // its short lots may still be filling from the sender
@@ -23,77 +21,6 @@ type stripe struct {
 	reviewAt time.Time // when time alone changes its gaps, or zero
 	Assessment
 	short map[int]*shortage // by lot
-}
-
-// join notes that c has a part in lot's stripe.
-func (d *Duty) join(c *contact, lot int) {
-	index := d.cfg.Geometry.Stripe(lot)
-	if d.stripes[index] == nil {
-		d.stripes[index] = &stripe{index: index, short: map[int]*shortage{}}
-	}
-	s := d.stripes[index]
-	if !slices.Contains(s.contacts, c) {
-		s.contacts = append(s.contacts, c)
-	}
-	d.touch(s)
-}
-
-func (d *Duty) touch(s *stripe) {
-	if s != nil && !s.dirty {
-		s.dirty, d.dirty = true, append(d.dirty, s)
-	}
-}
-
-// part is one contact's part in a lot.
-type part struct {
-	*contact
-	lot int
-	placement.Copy
-}
-
-// parts yields the copies that s has, counts on, or has just lost.
-func (d *Duty) parts(s *stripe, now time.Time) iter.Seq[part] {
-	return func(yield func(part) bool) {
-		emit := func(c *contact, lot int, state placement.State) bool {
-			stray := c.forfeited.Has(lot) || d.counter.Stray(lot, &c.relay, c.placed)
-			return state == placement.Away && stray || yield(part{c, lot, placement.Copy{Volunteer: c.relay.Volunteer, State: state, Stray: stray}})
-		}
-		for _, c := range s.contacts {
-			state := placement.Held
-			switch {
-			case c.distrusted(), c.isDown() && (c.draining || now.Sub(c.downAt) >= d.cfg.Policy.Grace):
-				continue
-			case c.isDown():
-				state = placement.Away
-			case c.draining:
-				state = placement.Leaving
-			}
-			promise := func(lot int) bool {
-				return state != placement.Held || !s.short[lot].believes(c, now) || emit(c, lot, placement.Filling)
-			}
-			for lot := range d.lotsIn(s, c.lots) {
-				if unproved := c.dropped.Has(lot); unproved && !promise(lot) || !unproved && !emit(c, lot, state) {
-					return
-				}
-			}
-			for lot := range d.lotsIn(s, c.filling) {
-				if !promise(lot) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// lotsIn yields those of lots that are in s.
-func (d *Duty) lotsIn(s *stripe, lots delivery.LotSet) iter.Seq[int] {
-	first, width := d.cfg.Geometry.Lot(s.index, 0), d.cfg.Geometry.Width()
-	return func(yield func(int) bool) {
-		i := sort.Search(lots.Len(), func(i int) bool { return lots.At(i) >= first })
-		for i < lots.Len() && lots.At(i) < first+width && yield(lots.At(i)) {
-			i++
-		}
-	}
 }
 
 // reassess brings up to date the stripes that changed, or whose time has come.
@@ -126,31 +53,21 @@ func bringForward(next *time.Time, at, now time.Time) {
 
 func (d *Duty) assess(s *stripe, now time.Time) {
 	g := d.cfg.Geometry
-	s.contacts = slices.DeleteFunc(s.contacts, func(c *contact) bool {
-		for _, lots := range []delivery.LotSet{c.lots, c.filling} {
-			for range d.lotsIn(s, lots) {
-				return false
-			}
-		}
-		return true
-	})
 	for _, l := range s.short {
 		d.reviewOrders(l, now)
 	}
-	columns, first := make([][]placement.Copy, g.Width()), g.Lot(s.index, 0)
-	room := make([]placement.Copy, g.Width()*(d.cfg.Copies+1))
-	for column := range columns {
-		columns[column] = room[column*(d.cfg.Copies+1):][: 0 : d.cfg.Copies+1]
-	}
-	for p := range d.parts(s, now) {
-		columns[p.lot-first] = append(columns[p.lot-first], p.Copy)
-	}
+	d.review(s, now)
+	first := g.Lot(s.index, 0)
 	gone := s.Gone
-	s.Assessment, s.dirty, s.reviewAt = Assess(g, d.cfg.Copies, d.counter.Share, s.index, columns), false, time.Time{}
+	s.Assessment, s.dirty, s.reviewAt = Assess(g, d.cfg.Copies, d.counter.Share, s.index, s.view), false, time.Time{}
 	d.age(s, now)
 	s.strays = false
 	for column, count := range s.Counts {
-		if l := d.noteCount(s, first+column, columns[column], now); l != nil {
+		if count.Copies >= d.cfg.Copies && !s.columns[column].short {
+			continue
+		}
+		s.columns[column].short = count.Copies < d.cfg.Copies
+		if l := d.noteCount(s, first+column, s.columns[column].copies, now); l != nil {
 			if s.strays = s.strays || count.Sources > count.Sure; s.Gone < gone { // a rebuild may work now
 				l.rebuilds, l.restUntil = 0, time.Time{}
 			}

@@ -116,10 +116,10 @@ func (d *Duty) Orders(lots delivery.LotSet, now time.Time) (orders []Order) {
 	}
 	placer := d.placer(now)
 	var noted *stripe
-	var peers [][]network.Peer
 	for _, gap := range due {
 		if gap.stripe != noted {
-			noted, peers = gap.stripe, d.note(placer, gap.stripe, now)
+			noted = gap.stripe
+			d.note(placer, noted)
 		}
 		l := gap.stripe.short[gap.Lot]
 		from := l.turns.from
@@ -128,7 +128,7 @@ func (d *Duty) Orders(lots delivery.LotSet, now time.Time) (orders []Order) {
 			o.until = now.Add(d.cfg.Policy.Patience(d.cfg.Geometry))
 			o.budgeted = !gap.Endangered && d.budget.Take(d.cfg.Policy, d.cfg.Geometry, d.cfg.Copies, now)
 			l.orders, d.ordered = append(l.orders, o), append(d.ordered, o)
-			orders = d.addOrder(orders, o, d.mendOrder(gap.Gap, peers))
+			orders = d.addOrder(orders, o, d.mendOrder(gap))
 		}
 	}
 	return orders
@@ -176,36 +176,41 @@ func (d *Duty) placer(now time.Time) *placement.Placer {
 	return placer
 }
 
-// note tells placer of a stripe's holders, and returns the sources of each
-// column. Strays come last, so that they can't crowd the others out of an order.
-func (d *Duty) note(placer *placement.Placer, s *stripe, now time.Time) [][]network.Peer {
-	peers, strays := make([][]network.Peer, d.cfg.Geometry.Width()), make([][]network.Peer, d.cfg.Geometry.Width())
-	for p := range d.parts(s, now) {
-		if p.State == placement.Held || p.State == placement.Filling {
-			placer.Note(p.lot, p.relay)
-		}
-		list := peers
-		if p.Stray {
-			list = strays
-		}
-		if column := d.cfg.Geometry.Column(p.lot); p.State == placement.Held || p.State == placement.Leaving {
-			list[column] = append(list[column], p.relay.Peer())
+// note tells placer of the holders of a stripe that has been assessed.
+func (d *Duty) note(placer *placement.Placer, s *stripe) {
+	first := d.cfg.Geometry.Lot(s.index, 0)
+	for i := range s.columns {
+		for at, c := range s.columns[i].copies {
+			if c.State == placement.Held || c.State == placement.Filling {
+				placer.Note(first+i, s.columns[i].holders[at].relay)
+			}
 		}
 	}
-	for column := range peers {
-		all := append(peers[column], strays[column]...)
-		peers[column] = all[:min(len(all), wire.MaxPeers)]
+}
+
+// sources returns at most limit of the lot's sources. Strays come last, so that
+// they can't crowd the others out of an order.
+func (col *column) sources(limit int) (peers []network.Peer) {
+	for _, stray := range []bool{false, true} {
+		for at, c := range col.copies {
+			if c.Stray == stray && (c.State == placement.Held || c.State == placement.Leaving) && len(peers) < limit {
+				peers = append(peers, col.holders[at].relay.Peer())
+			}
+		}
 	}
 	return peers
 }
 
 // mendOrder names the rest of the stripe too if the lot has no sure source.
-func (d *Duty) mendOrder(gap Gap, peers [][]network.Peer) wire.MendOrder {
-	g := d.cfg.Geometry
-	mend := wire.MendOrder{LotOrder: wire.LotOrder{Lot: gap.Lot, Peers: peers[g.Column(gap.Lot)]}, Endangered: gap.Endangered}
-	for column, sources := range peers {
-		if lot := g.Lot(g.Stripe(gap.Lot), column); gap.Sure == 0 && len(sources) > 0 && lot != gap.Lot {
-			mend.Stripe = append(mend.Stripe, wire.LotOrder{Lot: lot, Peers: sources[:min(len(sources), rebuildPeers)]})
+func (d *Duty) mendOrder(gap dueGap) wire.MendOrder {
+	g, columns := d.cfg.Geometry, gap.stripe.columns
+	mend := wire.MendOrder{LotOrder: wire.LotOrder{Lot: gap.Lot, Peers: columns[g.Column(gap.Lot)].sources(wire.MaxPeers)}, Endangered: gap.Endangered}
+	if gap.Sure > 0 {
+		return mend
+	}
+	for i := range columns {
+		if lot, peers := g.Lot(gap.stripe.index, i), columns[i].sources(rebuildPeers); len(peers) > 0 && lot != gap.Lot {
+			mend.Stripe = append(mend.Stripe, wire.LotOrder{Lot: lot, Peers: peers})
 		}
 	}
 	return mend

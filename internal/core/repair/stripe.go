@@ -43,33 +43,60 @@ type Assessment struct {
 // Danger orders stripes: the one with the highest is mended first.
 func (a Assessment) Danger() int { return a.Gone*(geometry.MaxWidth+1) + a.Endangered }
 
-// Assess judges a stripe. columns has the copies of each of its lots, and share
-// is the roster's [placement.Share]. A lot that has a source is copied even if
-// too few are left to rebuild the others, since their holders may return.
-func Assess(g geometry.Geometry, copies, share, stripe int, columns [][]placement.Copy) (a Assessment) {
-	a.Counts = placement.Tally(g, share, columns, placement.Held)
+// A View is the copies of each lot of one stripe.
+type View struct {
+	held, expected *placement.Tallies
+	states         []states
+}
+
+// states says in which states a lot has a copy.
+type states [placement.Away + 1]bool
+
+// NewView returns that of a stripe with no copies.
+func NewView(g geometry.Geometry) *View {
+	return &View{placement.NewTallies(g.Width(), placement.Held), placement.NewTallies(g.Width(), placement.Filling), make([]states, g.Width())}
+}
+
+// Set takes all the copies of one lot.
+func (v *View) Set(column int, copies []placement.Copy) {
+	v.held.Set(column, copies)
+	v.expected.Set(column, copies)
+	v.states[column] = states{}
+	for _, c := range copies {
+		v.states[column][c.State] = true
+	}
+}
+
+// Assess judges a stripe. share is the roster's [placement.Share]. A lot that has
+// a source is copied even if too few are left to rebuild the others, since their
+// holders may return.
+func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessment) {
+	a.Counts = v.held.Counts(g, share)
 	if a.Health = placement.Judge(g, copies, a.Counts); a.Short == 0 {
 		return a
 	}
 	expected := a.Counts
-	if slices.ContainsFunc(columns, func(lot []placement.Copy) bool { return inState(lot, placement.Filling) > 0 }) {
-		expected = placement.Tally(g, share, columns, placement.Filling)
+	if slices.ContainsFunc(v.states, func(has states) bool { return has[placement.Filling] }) {
+		expected = v.expected.Counts(g, share)
 	}
 	for column, held := range a.Counts {
+		if held.Copies >= copies {
+			continue
+		}
 		want := copies
 		if held.Sure == 0 { // one relay rebuilds it or gets it from a stray, and the others copy from that one
 			a.Gone, want = a.Gone+1, 1
 		}
 		gap := Gap{
 			Lot: g.Lot(stripe, column), Missing: want - expected[column].Copies, Sources: held.Sources, Sure: held.Sure,
-			Endangered: held.Endangered(copies), Leaving: inState(columns[column], placement.Leaving) > 0,
+			Endangered: held.Endangered(copies), Leaving: v.states[column][placement.Leaving],
 		}
 		if held.Sources > 0 {
 			want = copies
 		}
 		gap.Homeless = min(gap.Missing, want-expected[column].Anywhere)
-		gap.Patient = !gap.Endangered && held.Copies == copies-1 && inState(columns[column], placement.Away) > 0
-		if held.Copies < copies && gap.Missing > 0 && (held.Sources > 0 || a.Lost == 0) {
+		gap.Patient = !gap.Endangered && held.Copies == copies-1 && v.states[column][placement.Away]
+		if gap.Missing > 0 && (held.Sources > 0 || a.Lost == 0) {
 			a.Gaps = append(a.Gaps, gap)
 		}
 	}

@@ -44,7 +44,8 @@ type Roster struct {
 	relays []Relay
 	index  map[identity.ID]int
 	// contested says that the merge left out a relay for another with its invite.
-	contested bool
+	contested  bool
+	volunteers lazyVolunteers
 }
 
 // New returns the roster of relays, which must have distinct ids. It keeps the slice.
