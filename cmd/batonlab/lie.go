@@ -20,7 +20,7 @@ import (
 
 func init() {
 	cmd := &cobra.Command{Use: "lie", Short: "Be a node or a user of a dev cluster that breaks the protocol"}
-	cmd.AddCommand(lieNodeCommand(), lieSendCommand(), lieForgeCommand())
+	cmd.AddCommand(lieNodeCommand(), lieSendCommand(), lieForgeCommand(), lieSquatCommand(), lieNagCommand(), lieOfferCommand())
 	root.AddCommand(cmd)
 }
 
@@ -66,9 +66,7 @@ func lieSendCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return output.For(cmd).Result("handoff", struct {
-				Delivery delivery.ID `json:"delivery"`
-			}{id}, id.String())
+			return printDelivery(cmd, "handoff", id)
 		},
 	}
 	program.AddTimeoutFlag(cmd)

@@ -4,18 +4,17 @@ import (
 	"context"
 	"sync/atomic"
 
-	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/lab/front"
 )
 
 // Nag has a relay order every lot of a delivery from every other relay, as endangered,
-// whether or not it is short. With no sources it asks for rebuilds. It returns how
-// many lots were taken on that the relays did not have.
-func Nag(ctx context.Context, a *front.Actor, d *statement.Admitted, sources ...network.Peer) (int, error) {
+// whether or not it is short. It names no source, so it asks for rebuilds. It
+// returns how many lots were taken on that the relays did not have.
+func Nag(ctx context.Context, a *front.Actor, d *statement.Admitted) (int, error) {
 	var taken atomic.Int64
-	order := front.Order{Grant: d.Grant, Lots: firstLots(d.Geometry.Lots()), Sources: sources, Endangered: true}
+	order := front.Order{Grant: d.Grant, Lots: firstLots(d.Geometry.Lots()), Endangered: true}
 	err := everyRelay(ctx, a, func(relay roster.Relay) {
 		held, _, _ := a.Probe(ctx, relay.Peer(), d, front.NewNonce()) // one that has none refuses
 		lots, _ := a.Order(ctx, relay.Peer(), order)

@@ -2,7 +2,6 @@ package liar
 
 import (
 	"context"
-	"crypto/rand"
 	"sync/atomic"
 
 	"baton/internal/core/geometry"
@@ -25,16 +24,15 @@ func NewSquatter(ctx context.Context, a *front.Actor, offers int, bytes int64, c
 	}
 	s := &Squatter{Actor: a}
 	for range offers {
-		offer := statement.Offer{Geometry: g, Copies: copies, Member: a.Member}
-		rand.Read(offer.Salt[:])
-		grant, err := a.Records.Admit(ctx, a.Sign(offer))
-		if err == nil {
-			err = a.Records.Confirm(ctx, grant)
-		}
+		grant, err := putOnRecord(ctx, a, offerOf(a, g, copies))
 		if err != nil {
 			return nil, err
 		}
-		s.Offers = append(s.Offers, grant.Trust(a.Network, offer))
+		offer, err := grant.Open(a.Network)
+		if err != nil {
+			return nil, err
+		}
+		s.Offers = append(s.Offers, offer)
 	}
 	return s, nil
 }
