@@ -57,3 +57,21 @@ func TestOneCallerCannotFillAGateOrItsQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestUsersOfAnyNumberLeaveRepairItsPartOfAGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 96
+		g, admitted := newSplitGate(size), 0
+		for n := range 2 * size {
+			for {
+				if _, err := g.enter(t.Context(), share.Sender(identity.ID{1, byte(n)}), wire.Receiving, 1); err != nil {
+					break
+				}
+				admitted++
+			}
+		}
+		if _, err := g.enter(t.Context(), share.Volunteer("mender"), wire.Repair, 1); err != nil || admitted != size*7/8 {
+			t.Errorf("users hold %d of %d, and repair got %v", admitted, size, err)
+		}
+	})
+}

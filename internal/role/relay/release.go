@@ -148,7 +148,7 @@ func (r *relay) askReleases(ctx context.Context, ids []delivery.ID) {
 	}
 	// A delivery that is not on record would never be released.
 	for _, id := range unrecorded {
-		if shelf, a, err := r.shelf(id); err == nil && len(shelf.Signed()) > 0 {
+		if shelf, a, err := r.shelf(id); err == nil && len(shelf.Signed())+len(shelf.Filling()) > 0 {
 			if err := r.records.Confirm(ctx, a.Grant); err != nil {
 				r.log.Debug("could not put a grant on record", "delivery", id.Short(), "err", err)
 			}

@@ -1,0 +1,43 @@
+package relay_test
+
+import (
+	"testing"
+
+	"baton/internal/core/wire"
+	"baton/internal/mech/nodedir"
+)
+
+// The lot's only holder comes back during a rebuild that needs 48 s.
+func TestARebuildStopsWhenAHolderReturns(t *testing.T) {
+	t.Parallel()
+	const data, rows, pieceBytes = 4, 24, 256 << 10
+	for name, story := range map[string]struct {
+		copies, lotsAfter int
+		holdersUplink     int64
+	}{
+		"the lot can be copied":      {copies: 2, lotsAfter: 1},
+		"the lot is no longer short": {copies: 1, holdersUplink: 20 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1)
+			rest := r.add(nil, func(s *nodedir.RelaySettings) { s.UploadLimit = 512 << 10 })
+			away, mender := r.add(nil, func(s *nodedir.RelaySettings) { s.UploadLimit = story.holdersUplink }), r.add(nil)
+			p := r.parcel(data, 1, rows, pieceBytes, story.copies)
+			p.store(0, away)
+			away.stop()
+			order := wire.MendOrder{LotOrder: wire.LotOrder{Peers: peers(away)}}
+			for lot := 1; lot <= data; lot++ {
+				p.store(lot, rest)
+				order.Stripe = append(order.Stripe, wire.LotOrder{Lot: lot, Peers: peers(rest)})
+			}
+			check(t, p.mend(rest, mender, order))
+			eventually(t, "the rebuild has begun", func() bool { return mender.status().ReceivedBytes > data*pieceBytes })
+			away.start()
+			eventually(t, "the mend has ended", func() bool { return mender.status().Mending == 0 })
+			if sent, lots := rest.status().SentBytes, mender.status().Lots; sent > data*rows*pieceBytes*3/4 || lots != story.lotsAfter {
+				t.Errorf("%d bytes of the stripe were read, and the mender has %d lots", sent, lots)
+			}
+		})
+	}
+}
