@@ -1,0 +1,87 @@
+# Sharing a relay among strangers
+
+The problem: every limit of a relay was global, so whoever reached it first shut out the rest.
+`docs/relay.md` has today's rules. Each of these was seen on real relays before the change.
+
+| One member | Before | After |
+|---|---|---|
+| reserves 4,480 lots on each of 5 relays, and a holder of another's delivery dies | still 2 copies after 60 s; every order is refused as busy | mended, and a second send arrives, within 8 s |
+| reserves a 1-copy offer of 70 lots on 9 relays, then sends empty calls | 630 copies, all there after 2 minutes | at most 219, gone in under a minute |
+| orders lots that are not short from 5 relays of 4 GB | 4,580 orders taken; then all 5 refuse another volunteer | 705 taken; none refuses another |
+| stores 8,192 one-piece deliveries | `full` for all | another sender and a mend get in |
+| reads slowly under many recipients' keys | another delivery's reader gets `busy` | it is served |
+| (no ill will) a holder returns during a rebuild | all 25 MB of the stripe are read, in 48 s | it ends in 4 s if the lot can be copied, and in 15 s if it is whole again |
+
+The gates had a rule already, that no caller gets over three quarters. It was worth nothing: two keys
+took all, and a sender makes tickets for any number of keys. So the first decision was what an account is.
+
+## How much is a share
+
+Suppose 20 members take all that they can, one after another, and then an honest one comes. The figures are arithmetic.
+
+| Rule | A member alone gets | The newcomer gets |
+|---|---|---|
+| A fixed 64th each | 1.6% | 1.6% |
+| No more than stays free | 50% | 2^-21 |
+| No more than an eighth of what stays free | 11% | 1.05% |
+| Three quarters to anyone, the rest in 32 small shares | 75% | 0.8%, or one item |
+| Whoever has most gives way | 100% | 4.8% |
+
+A small network has one user, who needs most of everything, so the first and third fail. The second is
+the classic rule for a switch's buffers, where holders let go within microseconds; these never do.
+
+Giving way is best, but needs something that can be taken back. Unsigned lots can: the sender already
+places a lot again when a relay has dropped it. It matters most there, too, since a sender on few relays needs all 70 lots of a
+stripe at once, and 0.8% of the slots is 28. A lot changes hands only if the loser keeps at least as much as the winner
+gets, so equals don't take turns at destroying each other's work. Signed lots, streams in flight and
+spent budget can't be taken back, and follow the fourth rule.
+
+## What keeps a reservation
+
+Any call of the sender did. A new piece of the same lot would be the tightest rule, but a sender on a slow link
+feeds 70 lots in turn, so a new piece of the delivery counts. A squatter can still pay 4 KB each half hour, or
+reserve again. That is why lapsing alone was never the fix, and giving way is.
+
+## Copies beyond the offer
+
+A relay can't tell a member of an upload's 384 relays from the 385th. An honest 16 TB upload puts 137 GB on each
+relay that it picks, so any local rule lets a cheat put as much on all 2,000. The rule that was built bounds this at 3 times the admitted
+copies in networks of up to 570 volunteers, and at 10 times for a large offer on 2,000. Before, it was 667 times.
+A small offer can do more, so an invite is also held to its quota's share over all its offers.
+
+None of these was built:
+
+| Option | Why not |
+|---|---|
+| Count bytes over an even share of the whole network as borrowed, from a small pool | an honest upload is 5 to 19 even shares wherever it lands; one user of 500 relays would stall at a quarter full |
+| Ask the keepers how many copies exist before signing | a round trip in every handoff, and a cheat that signs everywhere at once wins the race |
+| Bar an invite whose lots have too many holders | volunteers who fetch unasked could frame an honest sender |
+| Let only the delivery's highest-ranked relays take more than an even share | it bounds the cheat at any size, but the sender must then draw its pool by rank and not by room and load. It is the next step if trimming surplus is not enough |
+
+## Orders
+
+The budget exists so that a partition can't fill the disks. It was charged when an order was taken, so orders that
+stored nothing spent it. Now it gets those back, and the orderer pays in what was lost: bytes read, or the link's time.
+Charging the whole lot was the first idea. But a holder that reboots late makes a hundred honest orders needless at once,
+and that would have shut its keeper out for hours. The debt is capped for the same reason.
+
+The check of the link's queue was a second way in: six volunteers whose sources stall fill two minutes of a
+100 Mbit/s link for ever. The first fix left out each mend once it was overdue. In the test with 20 stallers an honest order
+was still refused after 40 minutes, since they added new mends as the old ones stopped counting. Now a volunteer's
+whole queue stops counting once its oldest mend is overdue, and the honest order is taken at 20 minutes. An endangered lot never waits for that.
+
+"Endangered" could be checked against the keepers' lists, but uncounted copies can pose as sources there, and would then lower
+a true order. It is bounded instead. So is a sender's "urgent", which used to outrank recipients and repair.
+
+## Looked at, and left
+
+| Table | Why one member can't use it against others |
+|---|---|
+| Checked tickets | a miss costs one signature check |
+| Known releases, and hints of them | a miss has the record nodes asked |
+| Lots with bad parity | a repeated rebuild is charged to its orderer |
+| Pushes | what is not pushed is pulled |
+| Announcements waiting | one for each delivery held |
+
+Rebuilds take turns by the row. Twenty volunteers and a sender together can still slow an honest rebuild on a relay
+to a row in each round of theirs; its keeper then orders it elsewhere.
