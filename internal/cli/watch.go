@@ -99,6 +99,11 @@ func (w *watcher) run() error {
 	err = watch.Run(ctx, watch.Config{
 		Account: user, Out: w.out, Every: w.every, Once: w.once, Trusted: w.trusted, Fetch: w.fetch, Told: outbox.Posted,
 		Tell: func(e watch.Event) error {
+			if e.Kind == watch.Ended {
+				for _, line := range recipient.Leftovers(w.home, e.Status.Delivery) {
+					user.Progress.Warn(line)
+				}
+			}
 			shown, err := post(outbox, e)
 			if err != nil {
 				return err
@@ -119,11 +124,19 @@ func (w *watcher) prepare() (err error) {
 	} else if len(trusted) == 0 {
 		return fault.Usage.Errorf("--from names nobody")
 	}
+	if err := w.places().CheckMounted(w.out); err != nil {
+		return err
+	}
 	if err = os.MkdirAll(w.out, 0o777); err == nil {
 		w.out, err = realPath(w.out)
 	}
+	if err == nil {
+		err = w.places().Note(w.out)
+	}
 	return fault.Local.Wrap(err)
 }
+
+func (w *watcher) places() home.Places { return w.home.Places("watched", "folders") }
 
 func (w *watcher) drain(tracker *progress.Tracker, outbox *notify.Outbox) error {
 	tracker.Phase("telling of the last events", 0)
@@ -135,6 +148,9 @@ func (w *watcher) drain(tracker *progress.Tracker, outbox *notify.Outbox) error 
 func (w *watcher) trusted() ([]identity.ID, error) { return account.People(w.home, w.from) }
 
 func (w *watcher) fetch(_ context.Context, id delivery.ID, dir string) (watch.Fetched, error) {
+	if err := w.places().CheckMounted(dir); err != nil {
+		return watch.Fetched{}, err
+	}
 	return asUserOf(w.cmd, w.home, watchPatience, func(ctx context.Context, user *account.Account) (watch.Fetched, error) {
 		options := user.Receiving(id)
 		options.Out = dir

@@ -14,12 +14,17 @@ import (
 func startReceiving(t *testing.T, user *cluster.User, id, out string) (running *cluster.Process, partial string) {
 	t.Helper()
 	running = user.Start(t.Context(), "receive", id, "--out", out, "--limit", "1MB")
+	return running, awaitPartial(t, out)
+}
+
+func awaitPartial(t *testing.T, out string) string {
+	t.Helper()
 	var found []string
 	ct.Eventually(t, patience, func() error {
 		found, _ = filepath.Glob(filepath.Join(out, ".baton-*.partial", "state"))
 		return ct.Want("the hidden folders", len(found), 1)
 	})
-	return running, filepath.Dir(found[0])
+	return filepath.Dir(found[0])
 }
 
 func TestAReceiveThatCannotGoOnNamesItsPartialData(t *testing.T) {
@@ -44,4 +49,33 @@ func TestAReceiveThatCannotGoOnNamesItsPartialData(t *testing.T) {
 			t.Errorf("a folder that is gone is named: %s", run.Stderr)
 		}
 	}
+}
+
+func TestAReceiveThatFindsTheDataLostNamesItsPartialData(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 1, Records: 1})
+	path, _ := ct.Package(t, 0, 40<<20, 7)
+	id, bob, out := send(t, c, path, "--copies", "1"), c.User("bob"), t.TempDir()
+	running, partial := startReceiving(t, bob, id, out)
+	running.Kill()
+	relay := c.Relays()[0]
+	ct.Check(t, relay.Kill())
+	for _, file := range relay.SignedLots() {
+		edit(t, file, func(p []byte) []byte { p[len(p)-5000]++; return p })
+	}
+	ct.Check(t, relay.Restart(t.Context()))
+	ct.Fails(t, bob.Run(t.Context(), "receive", id, "--out", out, "--timeout", patience.String()), 4, partial, "can be deleted")
+}
+
+func TestAWatchNamesThePartialDataOfADeliveryThatHasEnded(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1})
+	path, _ := ct.Package(t, 0, 40<<20, 8)
+	id, bob, out := send(t, c, path), c.User("bob"), t.TempDir()
+	watch := []string{"watch", "--from", "alice", "--out", out, "--once", "--limit", "1MB"}
+	running := bob.Start(t.Context(), watch...)
+	partial := awaitPartial(t, filepath.Join(out, "*"))
+	running.Kill()
+	ct.Check(t, c.User("alice").Run(t.Context(), "cancel", id).Err())
+	ct.Fails(t, bob.Run(t.Context(), watch...), 0, partial, "can be deleted")
 }

@@ -184,3 +184,17 @@ func TestARerunDoesNotTakeAnAbsentDriveForAFreshStart(t *testing.T) {
 	d.Unplug()
 	ct.Receive(t, bob, id, want)
 }
+
+func TestAWatchThatIsStartedAgainWithoutItsDriveWritesNothing(t *testing.T) {
+	t.Parallel()
+	d, c := baddisk.New(t, baddisk.Ext4), smallNetwork(t)
+	watch := []string{"watch", "--from", "alice", "--out", filepath.Join(d.Dir, "in"), "--once"}
+	ct.Check(t, c.User("bob").Run(t.Context(), watch...).Err())
+	path, _ := reel(t, 1, 1000)
+	send(t, c, path)
+	d.Unplug()
+	ct.Fails(t, c.User("bob").Run(t.Context(), watch...), 5, d.Dir, "not mounted")
+	ct.Check(t, ct.Want("the entries in the mount point", len(ct.Must(os.ReadDir(d.Dir))(t)), 0))
+	d.Plug()
+	ct.Check(t, c.User("bob").Run(t.Context(), watch...).Err())
+}

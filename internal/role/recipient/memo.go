@@ -22,15 +22,12 @@ type memo struct {
 	id  delivery.ID
 }
 
-func openMemo(h *home.Home, id delivery.ID) (*memo, error) {
-	_, err := h.WorkDir(memoKind, id.String())
-	return memoOf(h, id), err
-}
-
 const memoKind = "received"
 
-// memoOf is openMemo for reading alone. It creates nothing.
-func memoOf(h *home.Home, id delivery.ID) *memo { return &memo{h.WorkPath(memoKind, id.String()), id} }
+func openMemo(h *home.Home, id delivery.ID) (*memo, error) {
+	dir, err := h.WorkDir(memoKind, id.String())
+	return &memo{dir, id}, err
+}
 
 func (m *memo) listingFile() string { return filepath.Join(m.dir, "listing.1") }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"baton/internal/core/fault"
 	"baton/internal/mech/dest"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/fetch"
@@ -17,17 +16,16 @@ import (
 // under its final name and, for a whole package, the receipt is on a quorum of
 // record nodes. After a failure or a kill, the same call goes on from there.
 func Receive(ctx context.Context, opts Options) (Result, error) {
-	m := memoOf(opts.Home, opts.Delivery)
 	s := newSession(ctx, opts)
 	defer s.close()
 	if err := s.load(ctx); err != nil {
-		return Result{}, m.nameLeftovers(err)
+		return Result{}, s.nameLeftovers(err)
 	}
 	result, err := s.receive(ctx)
 	if err != nil && ctx.Err() != nil {
 		return Result{}, context.Cause(ctx)
 	} else if err != nil {
-		return Result{}, m.nameLeftovers(s.explain(ctx, err))
+		return Result{}, s.nameLeftovers(s.explain(ctx, err))
 	}
 	return result, nil
 }
@@ -48,7 +46,8 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if p.only, err = p.listing.Select(s.Only, s.Entries...); err != nil {
 		return Result{}, err
 	}
-	if err := p.memo.checkMounted(s.Out); err != nil {
+	places := placesOf(s.Home, s.Delivery)
+	if err := places.CheckMounted(s.Out); err != nil {
 		return Result{}, err
 	}
 	r := &reception{session: s, parcel: p}
@@ -64,8 +63,8 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	}
 	defer r.dest.Close()
 	// A full home must not keep a package that is there from its receipt.
-	if err := p.memo.notePlace(r.dest.PartialPath()); err != nil && !r.dest.Existing() {
-		return Result{}, fault.Local.Wrap(err)
+	if err := places.Note(r.dest.PartialPath()); err != nil && !r.dest.Existing() {
+		return Result{}, err
 	}
 	if err := r.fill(ctx); err != nil {
 		return Result{}, err

@@ -1,0 +1,31 @@
+package recipient
+
+import (
+	"fmt"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+	"baton/internal/mech/home"
+)
+
+// Leftovers returns a line for the user on each hidden folder that holds partial
+// data of a delivery.
+func Leftovers(h *home.Home, id delivery.ID) (lines []string) {
+	for _, folder := range placesOf(h, id).Remaining() {
+		lines = append(lines, "what had arrived is in the hidden folder "+printable.Text(folder)+", which can be deleted")
+	}
+	return lines
+}
+
+func placesOf(h *home.Home, id delivery.ID) home.Places { return h.Places(memoKind, id.String()) }
+
+// nameLeftovers adds them to an error that no rerun is likely to cure.
+func (s *session) nameLeftovers(cause error) error {
+	if fault.NotFound.Has(cause) || fault.Integrity.Has(cause) {
+		for _, line := range Leftovers(s.Home, s.Delivery) {
+			cause = fmt.Errorf("%w\n%s", cause, line)
+		}
+	}
+	return cause
+}
