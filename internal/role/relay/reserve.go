@@ -41,7 +41,9 @@ func (b *booking) begin() {
 	a := b.delivery
 	invite, _ := signed.Decode[network.Invite](a.Member.Invite) // the record nodes checked it
 	b.offer = share.Offer{Sender: share.Sender(a.Sender), Quota: invite.Quota, Geometry: a.Geometry, Copies: a.Copies}
-	b.space = share.NewSpace(b.store.Capacity, b.store.Free(), b.desk.crowd, b.store.Holdings())
+	free := b.store.Free()
+	capacity := min(b.store.Capacity, b.store.Usage().Bytes+free) // the disk may hold less than was offered
+	b.space = share.NewSpace(capacity, free, b.desk.crowd, b.store.Holdings())
 	b.unsigned = map[delivery.ID][]*lotstore.Lot{}
 }
 
