@@ -93,7 +93,7 @@ func (o *Orders) Take(m *Mend, free int64, now time.Time) bool {
 		return false
 	case !idle && !fits(free+o.reserved, o.reserved, v.reserved, m.Bytes):
 		return false
-	case placement.Busy(ahead, o.link, m.Endangered) && !(idle && m.Endangered):
+	case placement.Busy(ahead, o.link, m.Endangered) && (!idle || !m.Endangered):
 		return false
 	}
 	const patience = 2

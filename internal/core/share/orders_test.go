@@ -30,6 +30,16 @@ var abuses = map[string]struct {
 	"failing rebuilds":    {time.Minute, share.Outcome{Read: 750e6}},
 }
 
+func flood(o *share.Orders, now time.Time) {
+	for n := range hostile {
+		for taken := true; taken; {
+			m := mendBy(fmt.Sprint(n))
+			m.Endangered = true
+			taken = o.Take(m, capacity/20, now)
+		}
+	}
+}
+
 // Twenty volunteers order all that a relay will take, for two hours. An honest one
 // wants a routine copy every ten minutes, once they have shown what they are.
 func TestAbusedOrdersLeaveAnHonestVolunteerItsMends(t *testing.T) {
@@ -38,13 +48,7 @@ func TestAbusedOrdersLeaveAnHonestVolunteerItsMends(t *testing.T) {
 		var running []*share.Mend
 		for second := range 7200 {
 			now := start.Add(time.Duration(second) * time.Second)
-			for n := range hostile {
-				for m := mendBy(fmt.Sprint(n)); ; m = mendBy(fmt.Sprint(n)) {
-					if m.Endangered = true; !o.Take(m, capacity/20, now) {
-						break
-					}
-				}
-			}
+			flood(o, now)
 			var honest *share.Mend
 			if second >= 1200 && second%600 == 0 {
 				if honest = mendBy("honest"); !o.Take(honest, capacity/20, now) {

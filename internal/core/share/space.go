@@ -10,9 +10,11 @@ import (
 // The sizes of a relay's tables.
 const (
 	// A stored lot takes about 250 bytes of memory, and a delivery its grant.
-	MaxLots, MaxDeliveries = 1 << 17, 1 << 13
+	MaxLots       = 1 << 17
+	MaxDeliveries = 1 << 13
 	// Each row of an unsigned lot keeps a hash, a signature and checksums in memory.
-	MaxFillingLots, MaxFillingRows = 4096, 1 << 17
+	MaxFillingLots = 4096
+	MaxFillingRows = 1 << 17
 )
 
 // repairSpacePart is the part of a relay's capacity that only repair may take.
