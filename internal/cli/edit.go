@@ -53,7 +53,7 @@ func addCommand() *cobra.Command {
 func revokeCommand() *cobra.Command {
 	cmd := recipientsCommand("revoke DELIVERY --to WHO[,WHO]", "Take recipients off a delivery", sender.Editor.Revoke)
 	cmd.Long = cmd.Short + ". This can't take back a key that one has already collected.\n" +
-		"Add a replacement first: once all who are left have signed, the relays delete the data."
+		"Once all who are left have signed, the relays keep the data only for the time of --keep."
 	return cmd
 }
 
@@ -84,5 +84,5 @@ func expireCommand() *cobra.Command {
 
 func addTermsFlags(cmd *cobra.Command, counted string, expires, keep *time.Duration) {
 	cmd.Flags().Var((*units.Duration)(expires), expiresFlag, "delete the data this long "+counted+", such as 14d; 0 is never")
-	cmd.Flags().Var((*units.Duration)(keep), keepFlag, "hold the data this long after the last recipient signs")
+	cmd.Flags().Var((*units.Duration)(keep), keepFlag, "hold the data this long after the last recipient signs; 0 is not at all")
 }

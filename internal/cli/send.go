@@ -30,7 +30,7 @@ type handoff struct {
 	SentBytes int64       `json:"sent_bytes"`
 	Copies    int         `json:"copies"`
 	Repeated  bool        `json:"repeated"` // an earlier run handed it off
-	Expires   time.Time   `json:"-"`        // an estimate; the record has the exact time
+	Expires   time.Time   `json:"-"`
 }
 
 // text gives the expiry as a date, which shows at once that 6m is no six months.
@@ -47,7 +47,7 @@ func (h handoff) text() string {
 }
 
 func sendCommand() *cobra.Command {
-	var options sender.Options
+	options := sender.Options{Keep: sender.DefaultKeep}
 	var who addressees
 	var verbose, followLinks, keepLinks bool
 	cmd := &cobra.Command{
@@ -69,7 +69,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 				options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 			}
 			done, err := asUser(cmd, program.Patient, func(ctx context.Context, user *account.Account) (handoff, error) {
-				return send(ctx, user, options, who)
+				return send(ctx, user, options, who, !output.For(cmd).JSON)
 			})
 			if err != nil {
 				return err
@@ -108,19 +108,18 @@ func checkSendOptions(options sender.Options) error {
 	return listing.CheckLabels(options.Title, options.Note)
 }
 
-func send(ctx context.Context, user *account.Account, options sender.Options, who addressees) (handoff, error) {
+func send(ctx context.Context, user *account.Account, options sender.Options, who addressees, dated bool) (handoff, error) {
 	var err error
 	if options.To, err = who.ids(user.Home); err != nil {
 		return handoff{}, err
 	}
 	sent, err := user.Send(ctx, options)
 	done := handoff{Delivery: sent.Delivery, Root: sent.Root, Bytes: sent.Bytes, SentBytes: user.Client.Link().Sent(), Copies: sent.Copies, Repeated: sent.Repeated}
-	if err == nil && sent.Repeated {
-		var status account.Status
-		status, err = user.Status(ctx, sent.Delivery, "")
-		done.Expires = status.Expires
-	} else if options.Expires > 0 {
-		done.Expires = time.Now().Add(options.Expires)
+	if err == nil && dated && (sent.Repeated || options.Expires > 0) {
+		// The date is the record's. The handoff stands also if that can't be read just now.
+		if known, err := user.Records.Read(ctx, sent.Delivery); err == nil {
+			done.Expires = known.ExpiresAt
+		}
 	}
 	return done, err
 }

@@ -327,7 +327,7 @@ func TestReceiveAgainChecksWhatIsThere(t *testing.T) {
 	ct.Fails(t, kept.start().Wait(), 5, filepath.Base(file))
 	kept.arrives("--overwrite")
 
-	released := sendParcel(t, c, 20, 40_000_000)
+	released := sendParcel(t, c, 20, 40_000_000, "--keep", "0")
 	released.arrives()
 	ct.Eventually(t, time.Minute, func() error {
 		return ct.Want("released", ct.Must(released.bob.Status(t.Context(), released.id))(t).Released, true)

@@ -55,7 +55,7 @@ func (b Ballot) longestKeep(actual *Record, known []*item) time.Duration {
 // the overtime of a download that is under way.
 func (b Ballot) expiry(actual *Record, known []*item) time.Duration {
 	open := b.contenders(known, func(it *item) *time.Duration { return it.expires })
-	terms, start := append(open, actual.Expires), b.Handoff
+	terms, start := append([]time.Duration{actual.Expires}, open...), b.Handoff
 	if slices.Contains(terms, 0) {
 		return Never
 	}

@@ -89,7 +89,7 @@ type parcel struct {
 func (s *scene) send(what string, flags ...string) parcel {
 	s.t.Helper()
 	path, manifest := ct.Package(s.t, 0, packageBytes, 1)
-	run := s.User("alice").Start(s.t.Context(), append([]string{"--json", "send", path, "--to", "bob,carol", "--verbose"}, flags...)...)
+	run := s.User("alice").Start(s.t.Context(), append([]string{"--json", "send", path, "--to", "bob,carol", "--keep", "0", "--verbose"}, flags...)...)
 	defer time.AfterFunc(patience, func() { run.Kill() }).Stop()
 	sent := ct.Must(cluster.Last[cluster.Transfer](run.Wait()))(s.t)
 	s.t.Logf("send %s: %.1f s, %.2f times the package", what, run.Wait().Wall.Seconds(), float64(sent.SentBytes)/packageBytes)

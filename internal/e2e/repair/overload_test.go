@@ -71,7 +71,7 @@ func TestOverloadRefusesOffersAndKeepsPromises(t *testing.T) {
 	}
 	var running []*cluster.Process
 	for _, path := range paths {
-		running = append(running, alice.Start(t.Context(), "send", path, "--to", "bob", "--timeout", "20s", "--json"))
+		running = append(running, alice.Start(t.Context(), "send", path, "--to", "bob", "--keep", "0", "--timeout", "20s", "--json"))
 	}
 	handedOff, refused := map[int]string{}, ""
 	for i, send := range running {

@@ -28,7 +28,7 @@ func (s scene) lose(user *cluster.User) *cluster.User {
 func TestRestoredKeysCarryOn(t *testing.T) {
 	s := newScene(t)
 	old, wantOld := ct.Package(t, 5, 100_000, 1)
-	released := ct.Must(s.alice.Send(t.Context(), old, "bob", "--title", "Old"))(t)
+	released := ct.Must(s.alice.Send(t.Context(), old, "bob", "--title", "Old", "--keep", "0"))(t)
 	kept := ct.Receive(t, s.bob, released.Delivery, wantOld).Path
 	ct.Eventually(t, patience, func() error {
 		return ct.Want("released", ct.Must(s.bob.Status(t.Context(), released.Delivery))(t).Released, true)

@@ -21,7 +21,7 @@ func TestACrewIsImportedGroupedAndSentTo(t *testing.T) {
 	ct.Fails(t, s.try(s.alice, "send", path, "--to", "crew"), 2, "write @crew")
 
 	s.run(s.alice, line("group", "remove", "crew", "carol")) // by her other name
-	sent := ct.Must(s.alice.Send(t.Context(), path, "@crew,bob"))(t)
+	sent := ct.Must(s.alice.Send(t.Context(), path, "@crew,bob", "--keep", "0"))(t)
 	s.wantState(sent.Delivery, s.carol, "")
 	s.run(s.alice, line("add", sent.Delivery, "--to-file", sheet))
 	ct.Receive(t, s.bob, sent.Delivery, want)

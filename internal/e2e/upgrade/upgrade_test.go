@@ -116,6 +116,8 @@ func (l *legacy) allOpens() {
 
 func (l *legacy) verify(proof string) cluster.Status {
 	l.t.Helper()
+	ct.Check(l.t, ct.Want("verify calls its times claims",
+		strings.Contains(l.Operator().Run(l.t.Context(), "verify", proof, "--network", l.NetworkFile).Stdout, "the signers' own claims"), true))
 	return ct.Must(cluster.Last[cluster.Status](l.run(l.Operator(), "verify", proof, "--network", l.NetworkFile)))(l.t)
 }
 

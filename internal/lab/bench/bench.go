@@ -141,7 +141,7 @@ func (r *run) send(ctx context.Context) error {
 	sends, ctx := errgroup.WithContext(ctx)
 	for _, j := range r.jobs {
 		sends.Go(func() (err error) {
-			j.sent, err = r.cluster.User(j.sender).Send(ctx, j.source, strings.Join(j.recipients, ","), r.flags()...)
+			j.sent, err = r.cluster.User(j.sender).Send(ctx, j.source, strings.Join(j.recipients, ","), append(r.flags(), "--keep", "0")...)
 			return err
 		})
 	}

@@ -99,12 +99,18 @@ func TestEachRuleCanFail(t *testing.T) {
 		"half a package is named":      {func(s story) { s["killed"].Command.Tree = "half" }, []Rule{WrongByte}},
 		"the package is not synced":    {func(s story) { s["kept"].Kept.Tree = "" }, []Rule{WrongByte}},
 		"stale after complete":         {func(s story) { s["late"].Command.Results = record("in_custody", "receiving") }, []Rule{Stale}},
-		"progress goes back":           {func(s story) { s["during"].Command.Results[0].Recipients[0].Percent = 5 }, []Rule{Stale}},
-		"complete with no package":     {func(s story) { s["halfway"].Command.Results = record("delivered", "complete") }, []Rule{Stale}},
-		"released early":               {func(s story) { s["early"].Command.Results[0].Released = true }, []Rule{Record, Stale}},
-		"another root":                 {func(s story) { s["late"].Command.Results[0].Root = "other" }, []Rule{Record}},
-		"missing from the inbox":       {func(s story) { s.run("inbox", 10, history.Command{Verb: history.Inbox, User: "bo"}) }, []Rule{Stale}},
-		"the proof fails":              {func(s story) { s["verify"].Command.Code, s["verify"].Command.Results = 4, nil }, []Rule{Proof}},
+		"a cancel in the grace": {func(s story) {
+			s.run("cancel", 56, history.Command{Verb: history.Cancel, User: "ana", Results: record("delivered", "complete")})
+		}, nil},
+		"cancelled once it was delivered": {func(s story) {
+			s.run("cancel", 80, history.Command{Verb: history.Cancel, User: "ana", Results: record("cancelled", "complete")})
+		}, []Rule{Record}},
+		"progress goes back":       {func(s story) { s["during"].Command.Results[0].Recipients[0].Percent = 5 }, []Rule{Stale}},
+		"complete with no package": {func(s story) { s["halfway"].Command.Results = record("delivered", "complete") }, []Rule{Record, Stale}},
+		"released early":           {func(s story) { s["early"].Command.Results[0].Released = true }, []Rule{Record, Stale}},
+		"another root":             {func(s story) { s["late"].Command.Results[0].Root = "other" }, []Rule{Record}},
+		"missing from the inbox":   {func(s story) { s.run("inbox", 10, history.Command{Verb: history.Inbox, User: "bo"}) }, []Rule{Stale}},
+		"the proof fails":          {func(s story) { s["verify"].Command.Code, s["verify"].Command.Results = 4, nil }, []Rule{Proof}},
 		"a forgery passes": {func(s story) {
 			s["forged"].Command.Code, s["forged"].Command.Results = 0, record("in_custody", "waiting")
 		}, []Rule{Proof}},

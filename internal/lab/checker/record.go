@@ -153,7 +153,7 @@ func (d *delivery) timeline() (t timeline) {
 	for _, r := range d.reads {
 		t.read(r.command, step{
 			facts: when(r.HandedOff != "", handedOff) | when(r.State == "cancelled", cancelled) | when(r.Released, released),
-			blind: when(r.Released && r.State == "delivered", cancelled), // a cancel after the release changes nothing
+			blind: when(r.State == "delivered", cancelled), // which outranks it
 		})
 	}
 	return t
@@ -213,6 +213,10 @@ func (c *checker) checkReads(d *delivery) {
 	}
 }
 
+func (d *delivery) deliveredBefore(at time.Time) bool {
+	return slices.ContainsFunc(d.reads, func(r read) bool { return r.State == "delivered" && r.end.Before(at) })
+}
+
 func (d *delivery) impossible(r read) string {
 	var open bool
 	for _, line := range r.Recipients {
@@ -229,6 +233,8 @@ func (d *delivery) impossible(r read) string {
 		return "another sender or number of copies"
 	case r.State == "expired":
 		return "an expiry before its time"
+	case r.State != "delivered" && d.deliveredBefore(r.start) && len(d.runs(history.Add, "")) == 0:
+		return "a delivery that was delivered, and that nobody has reopened"
 	case open && r.State != "cancelled" && (r.Released || r.State == "delivered"):
 		return "an end while a recipient has yet to sign"
 	}

@@ -180,7 +180,7 @@ func (r *run) sendAll(ctx context.Context) ([]Transfer, error) {
 			ids = append(ids, recipient.ID)
 		}
 		group.Go(func() (err error) {
-			sends[i], err = r.time(ctx, p, 0, "send", p.path, "--to", strings.Join(ids, ","), "--verbose")
+			sends[i], err = r.time(ctx, p, 0, "send", p.path, "--to", strings.Join(ids, ","), "--keep", "0", "--verbose")
 			p.delivery = sends[i].delivery
 			return errors.Join(err, os.Remove(p.path))
 		})

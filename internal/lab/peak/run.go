@@ -112,12 +112,13 @@ func (r *run) await(ctx context.Context, at time.Duration) error {
 }
 
 func (r *run) deliver(ctx context.Context, p parcel) error {
-	var ids, flags []string
+	var ids []string
+	flags := []string{"--keep", "0"} // the relays have room for the live deliveries only
 	for _, recipient := range p.to {
 		ids = append(ids, recipient.ID)
 	}
 	if r.Logs != "" {
-		flags = []string{"--verbose"}
+		flags = append(flags, "--verbose")
 	}
 	sent, err := r.travel(ctx, Sender, p.Sender, p.from, p.Bytes, func(ctx context.Context) (cluster.Transfer, error) {
 		return p.from.Send(ctx, p.path, strings.Join(ids, ","), flags...)

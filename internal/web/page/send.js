@@ -18,7 +18,7 @@ export function sendView() {
     card("Recipients", null, h(".pad", people.el)),
     card("Terms", null, h(".pad.columns",
       field("Expires", choice("expires", expiries, "0")),
-      field("Once all have signed", choice("keep", { "Delete from the relays": "0", "Keep for 1 day": "1d", "Keep for 7 days": "7d", "Keep for 30 days": "30d" }, "0")),
+      field("Once all have signed", choice("keep", { "Delete from the relays": "0", "Keep for 1 day": "1d", "Keep for 7 days": "7d", "Keep for 30 days": "30d" }, "1d")),
       field("Copies on relays", h("input", { name: "copies", type: "number", min: 1, max: 16, value: 3, required: true })),
       limitField())),
   ];
