@@ -30,7 +30,7 @@ no lot has two of its copies with one volunteer.`,
 	}
 	dir := authorityFlag(cmd)
 	var terms network.Invite
-	user := cmd.Flags().String("user", "", "invite a user, whom only you know by this `name`")
+	user := cmd.Flags().String("user", "", "invite a user under this `name`, which the invite carries")
 	cmd.Flags().Var((*units.Size)(&terms.Quota), "quota", "how much the user may have in the network at once (default: 16TB)")
 	cmd.Flags().StringVar(&terms.Volunteer, "relay", "", "invite a relay of this `volunteer`")
 	cmd.Flags().StringVar(&terms.Region, "region", "", "the relay's `region`")

@@ -37,6 +37,7 @@ func networkInitCommand() *cobra.Command {
 	var n network.Network
 	cmd.Flags().StringVar(&n.Name, "name", "baton", "the network's `name`")
 	cmd.Flags().BoolVar(&n.Private, "private", false, "allow private and loopback addresses")
+	cmd.Flags().BoolVar(&n.IPv6Only, "ipv6-only", false, "every member has IPv6: count the copies that IPv6 reaches, not those that IPv4 does")
 	cmd.Flags().IntVar(&n.Faulty, "faulty", 0, "how many record nodes may lie (default: the most that they can bear)")
 	cmd.Flags().IntVar(&n.TimeScale, "time-scale", 1, "divide every protocol timer by `N`, for tests")
 	cmd.RunE = func(cmd *cobra.Command, cards []string) error {
@@ -87,7 +88,7 @@ func readCard(arg string) (network.Peer, error) {
 	idText, addr, _ := strings.Cut(text, "@")
 	id, idErr := identity.ParseID(idText)
 	addr = strings.TrimSpace(addr)
-	_, _, addrErr := network.SplitAddr(addr)
+	addrErr := (&network.Network{Private: true}).CheckAddr(addr)
 	if err := cmp.Or(idErr, addrErr); err != nil {
 		return network.Peer{}, fmt.Errorf("%s: %w", where, err)
 	}

@@ -88,7 +88,7 @@ func listenFor(addr string) string {
 	if ip, err := netip.ParseAddrPort(addr); err == nil && ip.Addr().IsLoopback() {
 		return addr
 	}
-	_, port, _ := net.SplitHostPort(addr)
+	_, port, _ := net.SplitHostPort(network.Addrs(addr)[0])
 	return ":" + port
 }
 

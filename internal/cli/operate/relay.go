@@ -37,7 +37,7 @@ type relayFlags struct {
 
 func newRelayFlags(flags *pflag.FlagSet, addr string) *relayFlags {
 	r := new(relayFlags)
-	flags.StringVar(&r.Addr, "addr", addr, "the `address` at which others call the relay; with no host, the one it calls from")
+	flags.StringVar(&r.Addr, "addr", addr, "the `address` at which others call the relay, or IPV4:PORT,[IPV6]:PORT; with no host, those it calls from")
 	flags.StringVar(&r.listen, "listen", "", "the `address` to listen on, if not the port of --addr")
 	flags.Var((*units.Size)(&r.Capacity), "capacity", "the most disk space to use")
 	flags.Var((*units.Rate)(&r.Uplink), "uplink", "how fast this machine's link can send")

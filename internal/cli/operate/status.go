@@ -49,15 +49,17 @@ type recordStatus struct {
 }
 
 type relayEntry struct {
-	ID        identity.ID `json:"id"`
-	Serial    string      `json:"serial"`
-	Addr      string      `json:"addr"`
-	Volunteer string      `json:"volunteer"`
-	Region    string      `json:"region"`
-	Capacity  int64       `json:"capacity"`
-	Free      int64       `json:"free"`
-	Uplink    int64       `json:"uplink"`
-	Draining  bool        `json:"draining"`
+	ID         identity.ID `json:"id"`
+	Serial     string      `json:"serial"`
+	Addr       string      `json:"addr"` // the first of Addrs
+	Addrs      []string    `json:"addrs"`
+	Volunteer  string      `json:"volunteer"`
+	Region     string      `json:"region"`
+	Capacity   int64       `json:"capacity"`
+	Free       int64       `json:"free"`
+	Uplink     int64       `json:"uplink"`
+	Draining   bool        `json:"draining"`
+	OutOfReach bool        `json:"out_of_reach"`
 }
 
 func networkStatusCommand() *cobra.Command {
@@ -122,7 +124,8 @@ func summarize(n *network.Network, survey follow.Survey) networkStatus {
 	for _, r := range survey.Roster.Relays() {
 		volunteers[r.Volunteer] = true
 		s.Capacity, s.Usable, s.Free = s.Capacity+r.Capacity, s.Usable+placement.Usable(&r), s.Free+r.Free
-		s.Relays = append(s.Relays, relayEntry{r.ID, fmt.Sprintf("%x", r.Serial), r.Addr, r.Volunteer, r.Region, r.Capacity, r.Free, r.Uplink, r.Draining})
+		addrs := network.Addrs(r.Addr)
+		s.Relays = append(s.Relays, relayEntry{r.ID, fmt.Sprintf("%x", r.Serial), addrs[0], addrs, r.Volunteer, r.Region, r.Capacity, r.Free, r.Uplink, r.Draining, r.OutOfReach})
 	}
 	s.RelaysUp, s.Volunteers = len(s.Relays), len(volunteers)
 	return s
@@ -153,8 +156,10 @@ func (s networkStatus) text(listRelays bool) string {
 			free := units.Size(r.Free).String()
 			if r.Draining {
 				free = "draining"
+			} else if r.OutOfReach {
+				free = "out of reach"
 			}
-			return []string{r.ID.Short(), r.Serial[:12], r.Addr, r.Volunteer, r.Region, units.Rate(r.Uplink).String(), units.Size(r.Capacity).String(), free}
+			return []string{r.ID.Short(), r.Serial[:12], network.AddrList(r.Addrs...), r.Volunteer, r.Region, units.Rate(r.Uplink).String(), units.Size(r.Capacity).String(), free}
 		}))
 	}
 	return text.String()

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -39,9 +40,20 @@ func SplitAddr(addr string) (host string, port uint16, err error) {
 	return host, uint16(number), nil
 }
 
-// CheckAddr reports why a node of n may not have addr. What a name resolves to
-// must also pass [Network.CheckIP].
-func (n *Network) CheckAddr(addr string) error {
+// CheckAddr reports why a node of n may not have the addresses in list. What a
+// name resolves to must also pass [Network.CheckIP].
+func (n *Network) CheckAddr(list string) (err error) {
+	addrs := Addrs(list)
+	if len(addrs) > Families {
+		return fault.Usage.Errorf("%.80q lists more than one address for each of IPv4 and IPv6", list)
+	}
+	for _, addr := range addrs {
+		err = cmp.Or(err, n.checkOneAddr(addr))
+	}
+	return err
+}
+
+func (n *Network) checkOneAddr(addr string) error {
 	host, _, err := SplitAddr(addr)
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/identity"
 )
 
-// A Peer is a node and the address at which it must prove its key.
+// A Peer is a node and the address at which it must prove its key; see [Addrs].
 type Peer struct {
 	_    struct{}    `cbor:",toarray"`
 	ID   identity.ID `json:"id"`
@@ -21,8 +21,9 @@ type Network struct {
 	ID        identity.ID `json:"id"` // of the key that signs invites
 	Name      string      `json:"name"`
 	Records   []Peer      `json:"records"`
-	Faulty    int         `json:"faulty"`  // f: record nodes that may lie
-	Private   bool        `json:"private"` // private and loopback addresses are allowed
+	Faulty    int         `json:"faulty"`              // f: record nodes that may lie
+	Private   bool        `json:"private"`             // private and loopback addresses are allowed
+	IPv6Only  bool        `json:"ipv6_only,omitempty"` // the operator says that every member has IPv6
 	TimeScale int         `json:"time_scale"`
 	Timers    Timers      `json:"timers"` // already divided by TimeScale
 }

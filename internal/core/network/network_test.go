@@ -66,12 +66,12 @@ func TestBadFiles(t *testing.T) {
 func TestAddresses(t *testing.T) {
 	public, private := sample(), &network.Network{Private: true}
 	for allowed, addrs := range map[[2]bool][]string{
-		{true, true}: {"203.0.113.9:1", "[2001:db8::1]:443", "relay.example.org:65535"},
+		{true, true}: {"203.0.113.9:1", "[2001:db8::1]:443", "relay.example.org:65535", "203.0.113.9:1,[2001:db8::1]:2"},
 		{false, true}: {
 			"127.0.0.1:1", "LocalHost:1", "10.1.2.3:1", "192.168.0.1:1", "100.64.0.1:1",
-			"[::1]:1", "[fd00::1]:1", "[::ffff:10.0.0.1]:1", "[64:ff9b::a00:1]:1",
+			"[::1]:1", "[fd00::1]:1", "[::ffff:10.0.0.1]:1", "[64:ff9b::a00:1]:1", "203.0.113.9:1,[::1]:1",
 		},
-		{false, false}: {"0.0.0.0:1", "[::]:1", "169.254.1.1:1", "224.0.0.1:1", "[fe80::1%eth0]:1", "a:0", "a:65536", "a", ":1", "a b:1", "a\r\n:1"},
+		{false, false}: {"0.0.0.0:1", "[::]:1", "169.254.1.1:1", "224.0.0.1:1", "[fe80::1%eth0]:1", "a:0", "a:65536", "a", ":1", "a b:1", "a:1,", "a:1,b:1,c:1", "a\r\n:1"},
 	} {
 		for _, addr := range addrs {
 			if got := [2]bool{public.CheckAddr(addr) == nil, private.CheckAddr(addr) == nil}; got != allowed {

@@ -115,7 +115,7 @@ func (j jury) judge(id identity.ID) (best candidate, up bool) {
 		}
 	}
 	old, known := j.last.Get(id)
-	if best = plurality(listings, old); best.votes > j.faulty {
+	if best = plurality(listings, old, j.faulty); best.votes > j.faulty {
 		return best, true
 	}
 	best.Relay = old
@@ -155,25 +155,35 @@ func (c candidate) beats(rival candidate) bool {
 	return c.votes > rival.votes || c.votes == rival.votes && identity.Compare(c.ID, rival.ID) < 0
 }
 
-// plurality returns the entry that most listings agree on, with the median of
-// their free space. A tie goes to old, so that the roster does not flap.
-func plurality(listings []Relay, old Relay) (best candidate) {
+// plurality returns the entry that most listings agree on, at the addresses on which
+// they agree, with the median of their free space. A tie goes to old, so that the
+// roster does not flap.
+func plurality(listings []Relay, old Relay, faulty int) (best candidate) {
 	var room [network.MaxRecords]int64
+	var places [network.MaxRecords]Reach
 	for _, relay := range listings {
-		free := room[:0]
+		free, reaches := room[:0], places[:0]
 		for _, other := range listings {
-			if sameButSpace(relay, other) {
-				free = append(free, other.Free)
+			if sameButPlace(relay, other) {
+				free, reaches = append(free, other.Free), append(reaches, other.Reach())
 			}
 		}
-		if len(free) > best.votes || len(free) == best.votes && sameButSpace(relay, old) {
+		reach, votes := agreedReach(reaches, old.Reach(), faulty)
+		relay.SetReach(reach)
+		if votes > best.votes || votes == best.votes && sameButSpace(relay, old) {
 			slices.Sort(free)
 			relay.Free = max(min(free[len(free)/2], relay.Capacity), 0)
-			best = candidate{relay, len(free)}
+			best = candidate{relay, votes}
 		}
-		if best.votes == len(listings) {
+		if len(free) == len(listings) {
 			break
 		}
 	}
 	return best
+}
+
+// sameButPlace reports whether a and b differ in their addresses and Free at most.
+func sameButPlace(a, b Relay) bool {
+	a.Addr, a.OutOfReach = b.Addr, b.OutOfReach
+	return sameButSpace(a, b)
 }

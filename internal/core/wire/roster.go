@@ -22,6 +22,8 @@ var (
 	// Watch asks a record node what changed in its view. It is for members only, and a
 	// relay's is also its sign of life.
 	Watch = Call[WatchRequest, WatchReply]{"/v2/roster/watch", 1 << 10, 24 << 20}
+	// Source returns the IP address from which the call came.
+	Source = Call[None, string]{"/v2/roster/source", 64, 128}
 	// DialBack is served by a relay. It shows that the relay can be called.
 	DialBack = Call[None, roster.Boot]{"/v2/roster/dial-back", 64, 64}
 )
@@ -38,7 +40,7 @@ type DrawRequest struct {
 // A CheckInRequest describes the calling relay.
 type CheckInRequest struct {
 	Member   network.Membership
-	Addr     string // with no host, the caller's own address stands in
+	Addr     string // a list of at most three; with no host, the caller's own address stands in
 	Boot     roster.Boot
 	Capacity int64
 	Free     int64

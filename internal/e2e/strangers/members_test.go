@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -35,17 +34,23 @@ type guest struct {
 // startGuest runs a new relay on a loopback port.
 func startGuest(t *testing.T, c *cluster.Cluster, invite string) *guest {
 	t.Helper()
-	return startGuestAt(t, c, invite, ct.Must(front.SpareAddr(t.Context()))(t))
+	return initGuest(t, c, invite, ct.Must(front.SpareAddr(t.Context()))(t)).start(t, c)
 }
 
-func startGuestAt(t *testing.T, c *cluster.Cluster, invite, addr string) *guest {
+func initGuest(t *testing.T, c *cluster.Cluster, invite, addr string) *guest {
 	t.Helper()
 	dir := t.TempDir()
 	g := ct.Must(cluster.Last[guest](c.Operator().JSON(t.Context(),
 		"relay", "init", invite, "--dir", dir, "--addr", addr, "--capacity", "1GB", "--uplink", "1Gbit")))(t)
-	g.dir, g.run = dir, c.Operator().Start(t.Context(), "relay", "run", "--dir", dir)
-	t.Cleanup(func() { g.run.Kill() })
+	g.dir = dir
 	return &g
+}
+
+func (g *guest) start(t *testing.T, c *cluster.Cluster) *guest {
+	run := c.Operator().Start(t.Context(), "relay", "run", "--dir", g.dir)
+	t.Cleanup(func() { run.Kill() })
+	g.run = run
+	return g
 }
 
 // awaitStatus waits until the relay's status has phrase.
@@ -98,13 +103,7 @@ func TestSpentRelayInviteStaysSpent(t *testing.T) {
 	for name, forget := range map[string]func(*testing.T, *cluster.Cluster){
 		"through lost disks": loseEveryRecordDisk,
 		"however long its relay is away": func(t *testing.T, c *cluster.Cluster) {
-			for _, node := range c.Records() { // the longest timer becomes a second
-				file := filepath.Join(node.Dir, "identity", "network.json")
-				short := regexp.MustCompile(`"abandon": \d+`).ReplaceAll(ct.Must(os.ReadFile(file))(t), []byte(`"abandon": 1000000000`))
-				ct.Check(t, node.Kill())
-				ct.Check(t, os.WriteFile(file, short, 0o600))
-				ct.Check(t, node.Restart(t.Context()))
-			}
+			editRecordNodes(t, c, "network.json", fmt.Sprintf(`"abandon": %d`, network.DefaultTimers(60).Abandon), `"abandon": 1000000000`) // the longest timer
 			ct.Eventually(t, time.Minute, func() error {
 				relays, err := actor(t, c.User("alice")).Roster(t.Context())
 				if err != nil {
@@ -170,8 +169,7 @@ func TestUnusedInvitesExpire(t *testing.T) {
 
 	early.run.Kill()
 	loseEveryRecordDisk(t, c)
-	early.run = c.Operator().Start(t.Context(), "relay", "run", "--dir", early.dir)
-	early.entry(t, actor(t, earlyUser))
+	early.start(t, c).entry(t, actor(t, earlyUser))
 	path, _ := ct.Package(t, 1, 1000, 1)
 	ct.Must(earlyUser.Send(t.Context(), path, c.User("alice").ID))(t)
 }

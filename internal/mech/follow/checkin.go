@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/mech/progress"
@@ -99,6 +100,9 @@ func (f *Follower) checkIn(ctx context.Context, l *link) error {
 	if refused(err) && !refused(l.checkInErr) {
 		f.config.Log.Warn("a record node refuses this relay", "err", err)
 	}
+	if wire.Unreachable.Has(err) || err == nil && l.checkInErr != nil {
+		f.relocate()
+	}
 	l.checkInErr = err
 	return err
 }
@@ -113,14 +117,14 @@ func (f *Follower) checkInRequest() wire.CheckInRequest {
 	defer f.mu.Unlock()
 	settings := f.config.Node.Relay
 	return wire.CheckInRequest{
-		Member: settings.Member, Addr: settings.Addr, Boot: f.config.Boot,
+		Member: settings.Member, Addr: network.AddrList(settings.Addr, f.located[network.IPv4], f.located[network.IPv6]), Boot: f.config.Boot,
 		Capacity: settings.Capacity - f.told.Withheld, Free: f.told.Free, Uplink: settings.DeclaredUplink(), Draining: f.told.Draining,
 		Backlog: f.told.Backlog, Time: time.Now().Unix(),
 	}
 }
 
 // Reachability returns nil if enough record nodes have called this relay back
-// and list it. Otherwise it says why they don't.
+// where every recipient can, and list it. Otherwise it says why they don't.
 func (f *Follower) Reachability() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -138,8 +142,11 @@ func (f *Follower) Reachability() error {
 			accepted++
 		}
 	}
-	if accepted > f.views.net.Faulty {
-		return nil
+	if accepted <= f.views.net.Faulty {
+		return fmt.Errorf("%d of %d record nodes list this relay: %w", accepted, len(f.links), cmp.Or(refusal, silence))
 	}
-	return fmt.Errorf("%d of %d record nodes list this relay: %w", accepted, len(f.links), cmp.Or(refusal, silence))
+	if entry, _ := f.Roster().Get(f.config.Node.Key.ID()); entry.OutOfReach {
+		return fmt.Errorf("it answers only at %s, and its copies count only if it can be called over %s", entry.Addr, f.views.net.Family())
+	}
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/mech/disk"
@@ -56,14 +57,16 @@ type Follower struct {
 	fresh   atomic.Bool
 
 	remerge, resave, report, refresh, join signal
+	locate                                 [network.Families]signal
 
 	mu        sync.Mutex
 	views     *views
 	changed   chan struct{}
 	refreshed chan struct{} // closed at the end of the next refresh to begin
 	left      map[identity.ID]time.Time
-	told      Report // what check-ins carry
-	lastFree  int64  // as last read
+	told      Report                   // what check-ins carry
+	lastFree  int64                    // as last read
+	located   [network.Families]string // the relay's own addresses, as last found
 	joinErr   error
 	clockOff  bool
 }
@@ -73,6 +76,7 @@ func New(config Config) *Follower {
 	f := &Follower{
 		config: config, left: map[identity.ID]time.Time{},
 		remerge: newSignal(), resave: newSignal(), report: newSignal(), refresh: newSignal(), join: newSignal(),
+		locate:  [network.Families]signal{newSignal(), newSignal()},
 		changed: make(chan struct{}), refreshed: make(chan struct{}),
 	}
 	f.views = loadViews(config.Node.Network, f.cacheFile())
@@ -104,6 +108,9 @@ func (f *Follower) Run(ctx context.Context) error {
 	}
 	for _, loop := range []func(context.Context){f.mergeLoop, f.saveLoop, f.reportLoop, f.refreshLoop, f.joinLoop} {
 		group.Go(func() { loop(ctx) })
+	}
+	for family := range network.Family(network.Families) {
+		group.Go(func() { f.locateLoop(ctx, family) })
 	}
 	group.Wait()
 	return nil

@@ -97,6 +97,7 @@ func (f *Follower) take(l *link, from roster.Cursor, reply wire.WatchReply) (Not
 	}
 	if reply.CheckIn && l.checkInErr == nil {
 		l.due.raise()
+		f.relocate()
 	}
 	// Hints go only to listed relays, and don't outlive a record node's crash.
 	reset := reply.Delta.Full || from.Epoch != reply.At.Epoch || listed && !wasListed

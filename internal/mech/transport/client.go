@@ -110,11 +110,19 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	return race(ctx, string(addr), func(ctx context.Context, addr string, accepted func()) (net.Conn, error) {
+		return c.open(ctx, network.Peer{ID: identity.ID(want), Addr: addr}, accepted)
+	})
+}
+
+// open connects to a peer at one address.
+func (c *Client) open(ctx context.Context, peer network.Peer, accepted func()) (net.Conn, error) {
 	began := time.Now()
-	raw, err := c.tcp(ctx, string(addr))
+	raw, err := c.tcp(ctx, peer.Addr)
 	if err != nil {
 		return nil, err
 	}
+	accepted()
 	c.dials.note(time.Since(began))
 	if socket, ok := raw.(syscall.Conn); ok {
 		if conn, err := socket.SyscallConn(); err == nil {
@@ -124,7 +132,7 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 	config := c.tls.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		got, err := provenID(state)
-		if err == nil && got != identity.ID(want) {
+		if err == nil && got != peer.ID {
 			return ErrWrongKey
 		}
 		return err

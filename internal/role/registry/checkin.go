@@ -3,27 +3,17 @@ package registry
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net"
 	"net/netip"
-	"slices"
-	"strings"
 	"time"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
-// MaxDialBacks are under way at once. Further check-ins are told "busy".
-const MaxDialBacks = 1024
-
 const (
-	dialBackTimeout = 8 * time.Second // four round trips of a long link, with losses
-	maxResolved     = 4               // addresses of one name that are tried
-	leastRedial     = time.Minute     // between dial-backs of a relay that changes nothing
+	leastRedial = time.Minute // between dial-backs of a relay that changes nothing
 	// What a relay may declare. Sums over every relay stay within an int64.
 	maxDeclaredBytes = 1 << 46
 	maxDeclaredLots  = 1 << 24
@@ -69,7 +59,8 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 	if err := s.beginCheckIn(entry); err != nil {
 		return err
 	}
-	entry.Addr, err = s.dialBack(ctx, entry, request.Addr, source)
+	reach, err := s.dialBack(ctx, entry, request.Addr, source)
+	entry.SetReach(reach)
 	return s.endCheckIn(entry, request, source, err)
 }
 
@@ -81,7 +72,7 @@ func (s *Service) update(entry roster.Relay, request wire.CheckInRequest, source
 	if !s.current(entry.ID, entry.Boot, source) || m.asked != request.Addr || old.Serial != entry.Serial {
 		return false
 	}
-	entry.Addr, entry.RankKey = old.Addr, old.RankKey
+	entry.Addr, entry.OutOfReach, entry.RankKey = old.Addr, old.OutOfReach, old.RankKey
 	s.list(m, entry, request)
 	return true
 }
@@ -93,7 +84,7 @@ func (s *Service) beginCheckIn(entry roster.Relay) error {
 	if s.members[entry.ID] == nil && len(s.members)+len(s.dialing) >= roster.MaxRelays {
 		return wire.Full.Refuse("the roster is full")
 	}
-	if s.dialing[entry.Serial] || len(s.dialing) >= MaxDialBacks {
+	if s.dialing[entry.Serial] || len(s.dialing) >= MaxDialBacks/network.Families {
 		return wire.Busy.Refuse("dial-backs are under way")
 	}
 	s.dialing[entry.Serial] = true
@@ -124,9 +115,11 @@ func (s *Service) endCheckIn(entry roster.Relay, request wire.CheckInRequest, so
 // current reports whether the last dial-back of a relay still stands for this
 // start of it, calling from source. It needs s.mu.
 func (s *Service) current(id identity.ID, boot roster.Boot, source netip.Addr) bool {
-	m := s.members[id]
-	return m != nil && !m.failing && m.source == source && s.ledger.View()[id].Boot == boot &&
-		time.Since(m.proven) < max(s.timers.Audit, leastRedial)
+	m, entry, stands := s.members[id], s.ledger.View()[id], max(s.timers.Audit, leastRedial)
+	if entry.OutOfReach { // which may have been one lost packet
+		stands = leastRedial
+	}
+	return m != nil && !m.failing && m.source == source && entry.Boot == boot && time.Since(m.proven) < stands
 }
 
 func (s *Service) list(m *member, entry roster.Relay, request wire.CheckInRequest) {
@@ -134,56 +127,4 @@ func (s *Service) list(m *member, entry roster.Relay, request wire.CheckInReques
 	s.setBacklog(m, request.Backlog.Each(func(n int) int { return min(max(n, 0), maxDeclaredLots) }))
 	s.ledger.Put(entry)
 	s.announce()
-}
-
-// dialBack returns the IP address and port at which the relay proved its key.
-// The roster holds that, never a name, so a name can't later lead peers elsewhere.
-func (s *Service) dialBack(ctx context.Context, entry roster.Relay, asked string, source netip.Addr) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
-	defer cancel()
-	targets, err := s.resolve(ctx, asked, source)
-	if err != nil {
-		return "", err
-	}
-	defer s.dialer.Close()
-	for i, target := range targets {
-		deadline, _ := ctx.Deadline()
-		share, cancel := context.WithTimeout(ctx, time.Until(deadline)/time.Duration(len(targets)-i))
-		var boot roster.Boot
-		boot, err = transport.Do(share, s.dialer, network.Peer{ID: entry.ID, Addr: target}, wire.DialBack, wire.None{})
-		cancel()
-		switch {
-		case errors.Is(err, context.DeadlineExceeded):
-			err = fmt.Errorf("no answer at %s: a firewall or NAT may drop inbound connections", target)
-		case err == nil && boot != entry.Boot:
-			err = fmt.Errorf("another process with this relay's key answers at %s", target)
-		case err == nil:
-			return target, nil
-		}
-	}
-	return "", err
-}
-
-// resolve returns the addresses that asked stands for, if the network allows all of them.
-func (s *Service) resolve(ctx context.Context, asked string, source netip.Addr) ([]string, error) {
-	if port, hostless := strings.CutPrefix(asked, ":"); hostless {
-		asked = net.JoinHostPort(source.String(), port)
-	}
-	host, port, err := network.SplitAddr(asked)
-	if err != nil {
-		return nil, err
-	}
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(ips, netip.Addr.Compare) // so that record nodes agree
-	var targets []string
-	for _, ip := range ips[:min(len(ips), maxResolved)] {
-		if err := s.config.Node.Network.CheckIP(ip); err != nil {
-			return nil, err
-		}
-		targets = append(targets, netip.AddrPortFrom(ip.Unmap(), port).String())
-	}
-	return targets, nil
 }

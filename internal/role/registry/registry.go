@@ -111,12 +111,16 @@ func (s *Service) Mount(mux *http.ServeMux) {
 	calls := http.NewServeMux()
 	transport.Handle(calls, wire.CheckIn, s.checkIn)
 	transport.Handle(calls, wire.Call[wire.WatchRequest, transport.Encoded](wire.Watch), s.watch)
+	transport.Handle(calls, wire.Source, func(ctx context.Context, _ identity.ID, _ wire.None) (string, error) {
+		return sourceOf(ctx).String(), nil
+	})
 	withSource := func(w http.ResponseWriter, r *http.Request) {
 		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // of a TCP connection
 		calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, remote.Addr().Unmap())))
 	}
 	mux.HandleFunc(wire.CheckIn.Path, withSource)
 	mux.HandleFunc(wire.Watch.Path, withSource)
+	mux.HandleFunc(wire.Source.Path, withSource)
 }
 
 func sourceOf(ctx context.Context) netip.Addr { return ctx.Value(sourceKey{}).(netip.Addr) }

@@ -1,0 +1,100 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+const (
+	// MaxDialBacks are under way at once, and a check-in takes one for each family.
+	// Further check-ins are told "busy".
+	MaxDialBacks    = 1024
+	dialBackTimeout = 8 * time.Second // four round trips of a long link, with losses
+	maxTargets      = 4               // addresses of one family that are tried
+)
+
+// dialBack returns the IP addresses and ports at which the relay proved its key.
+// The roster holds those, never a name, so a name can't later lead peers elsewhere.
+func (s *Service) dialBack(ctx context.Context, entry roster.Relay, asked string, source netip.Addr) (roster.Reach, error) {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
+	defer cancel()
+	main, other, err := s.targets(ctx, asked, source)
+	if len(main)+len(other) == 0 {
+		return roster.Reach{}, err
+	}
+	defer s.dialer.Close()
+	var reach roster.Reach
+	otherErr := make(chan error, 1)
+	go func() {
+		var err error
+		reach.Other, err = s.firstToAnswer(ctx, entry, other)
+		otherErr <- err
+	}()
+	if reach.Main, err = s.firstToAnswer(ctx, entry, main); reach.Main != "" {
+		// The relay counts already, so a family that is dead gets only the time for a lost packet.
+		patience := time.AfterFunc(time.Second+time.Since(began), cancel)
+		defer patience.Stop()
+	}
+	if err = cmp.Or(err, <-otherErr); reach == (roster.Reach{}) {
+		return reach, err
+	}
+	return reach, nil
+}
+
+// firstToAnswer returns "" and no error if there are no targets.
+func (s *Service) firstToAnswer(ctx context.Context, entry roster.Relay, targets []string) (_ string, err error) {
+	for i, target := range targets {
+		deadline, _ := ctx.Deadline()
+		share, cancel := context.WithTimeout(ctx, time.Until(deadline)/time.Duration(len(targets)-i))
+		var boot roster.Boot
+		boot, err = transport.Do(share, s.dialer, network.Peer{ID: entry.ID, Addr: target}, wire.DialBack, wire.None{})
+		cancel()
+		switch {
+		case errors.Is(err, context.DeadlineExceeded):
+			err = fmt.Errorf("no answer at %s: a firewall or NAT may drop inbound connections", target)
+		case err == nil && boot != entry.Boot:
+			err = fmt.Errorf("another process with this relay's key answers at %s", target)
+		case err == nil:
+			return target, nil
+		}
+	}
+	return "", err
+}
+
+// targets returns the addresses that asked stands for and the network allows: those
+// of its own family, and the others. The error says why some were left out.
+func (s *Service) targets(ctx context.Context, asked string, source netip.Addr) (main, other []string, trouble error) {
+	addrs := network.Addrs(asked)
+	for _, addr := range addrs[:min(len(addrs), 1+network.Families)] {
+		if port, hostless := strings.CutPrefix(addr, ":"); hostless {
+			addr = net.JoinHostPort(source.String(), port)
+		}
+		resolved, err := transport.Resolve(ctx, addr)
+		trouble = cmp.Or(trouble, err)
+		for _, target := range resolved {
+			family := &other
+			if network.FamilyOf(target.Addr()) == s.config.Node.Network.Family() {
+				family = &main
+			}
+			if err := s.config.Node.Network.CheckIP(target.Addr()); err != nil {
+				trouble = cmp.Or(trouble, err)
+			} else if len(*family) < maxTargets && !slices.Contains(*family, target.String()) {
+				*family = append(*family, target.String())
+			}
+		}
+	}
+	return main, other, trouble
+}
