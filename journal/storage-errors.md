@@ -36,13 +36,13 @@ and after a power cut the package that had been signed for was not there. A repe
 | Drop the cache, then read back as before | a few calls a file | Chosen. It needs no memory, and also covers files that another program copied badly. |
 
 A first run gains one small synced note in the home, of its drive. A rerun pays for each file. These are seconds from
-`go test ./internal/mech/dest -run '^$' -bench 'Resume/(small|master)' -benchtime 1x`, two runs each, on 32 cores
+`go test ./internal/mech/dest -run '^$' -bench 'Resume/(small|master)' -benchtime 1x`, two or three runs each, on 32 cores
 with a load of 25 to 60, and ext4 without a journal. The small files were all still unwritten, which is the worst case.
 
 | | Open, before | after | Read back, before | after |
 |---|---|---|---|---|
-| One file of 4 GiB (one run after) | 0.0 | 0.0 | 1.4, 1.6 | 1.4 |
-| 172,800 files of 8,000 bytes | 0.2, 0.3 | 17, 24 | 0.7, 0.7 | 2.6, 7.0 |
+| One file of 4 GiB | 0.0 | 0.0 | 1.4, 1.6 | 1.3, 1.4 |
+| 172,800 files of 8,000 bytes | 0.2, 0.3 | 17, 24, 24 | 0.7, 0.7 | 2.4, 2.6, 7.0 |
 
 Nearly two thirds of that opening's CPU time is the two renames of each entry. They could be left out on file systems with a journal, or
 unless a mark says that a commit began. The first can't be told for ext4 from `statfs`. The second misses a block
