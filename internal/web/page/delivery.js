@@ -37,7 +37,10 @@ function facts(d) {
     fact("From", d.from === me.id ? "You" : [h("bdi", who(d.from_name, d.from)), !d.from_name && [" ", badge("warn", "Not a contact")]]),
     fact("Size", size(d.bytes)),
     fact("Handed off", when(d.handed_off) || "Not yet"),
-    d.released ? fact("On the relays", "Released") : isOpen(d) && fact("Expires", when(d.expires) || "Never"),
+    d.times_claimed && fact("Times", "By the signers' own clocks"),
+    d.released ? fact("On the relays", "Released")
+      : d.kept_until ? fact("Kept until", when(d.kept_until))
+      : isOpen(d) && fact("Expires", when(d.expires) || "Never"),
     fact("Signed", `${d.signed.toLocaleString()} of ${d.named.toLocaleString()}`));
 }
 
