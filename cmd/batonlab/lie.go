@@ -20,7 +20,8 @@ import (
 
 func init() {
 	cmd := &cobra.Command{Use: "lie", Short: "Be a node or a user of a dev cluster that breaks the protocol"}
-	cmd.AddCommand(lieNodeCommand(), lieSendCommand(), lieForgeCommand(), lieSquatCommand(), lieNagCommand(), lieOfferCommand())
+	cmd.AddCommand(lieNodeCommand(), lieSendCommand(), lieForgeCommand(), lieSquatCommand(), lieNagCommand(), lieOfferCommand(),
+		lieBloatCommand(), lieOverstateCommand(), lieGrabCommand())
 	root.AddCommand(cmd)
 }
 

@@ -42,9 +42,7 @@ func inRounds(cmd *cobra.Command, lots string) func(round func(context.Context) 
 		for done := 1; ; done++ {
 			n, err := round(cmd.Context())
 			if err == nil {
-				err = output.For(cmd).Result("round", struct {
-					Lots int `json:"lots"`
-				}{n}, fmt.Sprintf("%d lots %s", n, lots))
+				err = printLots(cmd, n, lots)
 			}
 			if err != nil || done == *rounds {
 				return err
@@ -77,8 +75,7 @@ func lieNagCommand() *cobra.Command {
 		Use: "nag DELIVERY --dir DIR", Short: "As a relay, order every lot of a delivery from every other relay", Args: cobra.ExactArgs(1),
 		Long: "The grant is read from the record, so $BATON_HOME is the delivery's sender or a recipient.",
 	}
-	dir := cmd.Flags().String("dir", "", "the relay's `DIR` in a dev cluster")
-	_ = cmd.MarkFlagRequired("dir") // it exists
+	dir := relayDirFlag(cmd)
 	play := inRounds(cmd, "were taken on")
 	cmd.RunE = asUser(func(cmd *cobra.Command, party *front.Actor, args []string) error {
 		id, err := delivery.ParseID(args[0])
@@ -118,6 +115,66 @@ func lieOfferCommand() *cobra.Command {
 		return err
 	})
 	return cmd
+}
+
+func lieBloatCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "bloat VICTIM", Short: "Put a large seal and a victim's name on record, and cancel", Args: cobra.ExactArgs(1),
+		RunE: asUser(func(cmd *cobra.Command, a *front.Actor, args []string) error {
+			_, victims, err := cheater(args[0])
+			if err != nil {
+				return err
+			}
+			id, err := liar.Bloat(cmd.Context(), a, victims[0])
+			if err != nil {
+				return err
+			}
+			return printDelivery(cmd, "offer", id)
+		}),
+	}
+}
+
+func lieOverstateCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "overstate --dir DIR", Short: "As a running relay, report 70 TB in use and a huge backlog", Args: cobra.NoArgs}
+	dir, play := relayDirFlag(cmd), inRounds(cmd, "are said to be short")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		relay, err := front.AsRelay(*dir)
+		if err != nil {
+			return err
+		}
+		defer relay.Close()
+		return play(func(ctx context.Context) (int, error) { return liar.Overstate(ctx, relay) })
+	}
+	return cmd
+}
+
+func lieGrabCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "grab DELIVERY --dir DIR", Short: "Give a stopped relay lots that nobody placed on it", Args: cobra.ExactArgs(1)}
+	dir, lots := relayDirFlag(cmd), cmd.Flags().IntSlice("lots", []int{0, 1, 2, 3, 4, 5, 6, 7}, "the `LOTS` to take")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id, err := delivery.ParseID(args[0])
+		if err != nil {
+			return err
+		}
+		grabbed, err := liar.Grab(*dir, id, *lots)
+		if err != nil {
+			return err
+		}
+		return printLots(cmd, grabbed, "were taken")
+	}
+	return cmd
+}
+
+func relayDirFlag(cmd *cobra.Command) *string {
+	dir := cmd.Flags().String("dir", "", "the relay's `DIR` in a dev cluster")
+	_ = cmd.MarkFlagRequired("dir") // it exists
+	return dir
+}
+
+func printLots(cmd *cobra.Command, n int, what string) error {
+	return output.For(cmd).Result("lots", struct {
+		Lots int `json:"lots"`
+	}{n}, fmt.Sprintf("%d lots %s", n, what))
 }
 
 func printDelivery(cmd *cobra.Command, kind string, id delivery.ID) error {

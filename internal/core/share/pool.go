@@ -46,6 +46,12 @@ func NewPool(size int64) *Pool { return &Pool{size: size, held: map[Account]int6
 // Fits reports whether a may take cost more.
 func (p *Pool) Fits(a Account, cost int64) bool { return fits(p.size, p.used, p.held[a], cost) }
 
+// Room returns how many items of cost 1 a may take.
+func (p *Pool) Room(a Account) int64 {
+	small := max(1, p.size/4/smallShares) - p.held[a]
+	return max(0, p.size-p.size/4-p.used, min(small, p.size-p.used))
+}
+
 func fits(size, used, held, cost int64) bool {
 	small := held == 0 || held+cost <= size/4/smallShares
 	return used+cost <= size-size/4 || small && used+cost <= size

@@ -44,6 +44,21 @@ func TestGreedyUsersLeaveSomeForANewcomerAndAnEighthForRepair(t *testing.T) {
 	}
 }
 
+func TestRoomIsWhatFitsOneByOne(t *testing.T) {
+	for _, size := range []int64{1, 16, 128, 1000} {
+		p := share.NewPool(size)
+		for n := range 64 {
+			room := p.Room(sender(n))
+			for p.Fits(sender(n), 1) {
+				p.Add(sender(n), 1)
+			}
+			if got := p.Held(sender(n)); got != room || p.Room(sender(n)) != 0 {
+				t.Fatalf("account %d had room for %d of %d, and got %d", n, room, size, got)
+			}
+		}
+	}
+}
+
 // A shelf plays a relay's store.
 type shelf struct {
 	*share.Space
