@@ -1,0 +1,60 @@
+package world
+
+import "time"
+
+// callExtra is the HTTP headers of a request or a reply.
+const callExtra = 150
+
+// A Reply ends a call. It carries so many bytes, and then runs on the caller.
+type Reply func(bytes int, then func())
+
+// Call models a request over HTTP, on a connection that is kept for the next call.
+// serve runs on the other node when the request is there, and may answer later.
+// Either the reply runs on the caller, or failed does, unless its process has ended.
+func (n *Node) Call(to *Node, bytes int, timeout time.Duration, serve func(Reply), failed func(error)) {
+	p := n.process
+	if p == nil {
+		return
+	}
+	s, ended := p.callSocket(to), false
+	s.failed = func(why error) {
+		ended = true
+		failed(why)
+	}
+	n.After(timeout, func() {
+		if !ended {
+			s.fail(ErrTimeout)
+		}
+	})
+	s.post(bytes, func(server *socket) {
+		serve(func(bytes int, then func()) {
+			server.post(bytes, func(*socket) {
+				ended, s.failed = true, nil
+				p.idle[to] = append(p.idle[to], s)
+				then()
+			})
+		})
+	})
+}
+
+func (s *socket) post(bytes int, read func(*socket)) {
+	if !s.closed {
+		s.out.write(item{kind: message, read: read}, bytes+callExtra)
+		s.out.pump()
+	}
+}
+
+func (p *process) callSocket(to *Node) *socket {
+	if p.idle == nil {
+		p.idle = map[*Node][]*socket{}
+	}
+	for idle := p.idle[to]; len(idle) > 0; idle = p.idle[to] {
+		s := idle[len(idle)-1]
+		if p.idle[to] = idle[:len(idle)-1]; !s.closed {
+			return s
+		}
+	}
+	s := p.dial(to)
+	s.calls = true
+	return s
+}

@@ -1,0 +1,176 @@
+package world
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/engine/machine"
+)
+
+// A Node is a computer with a link. It runs one process at a time.
+type Node struct {
+	Name string
+	ID   identity.ID
+	// Traced sends the node's events and effects to [World.Trace].
+	Traced bool
+	// Side parts the network: nodes on different sides lose each other's packets.
+	Side int
+	// HalfHidden cuts the node off from a fixed half of the others.
+	HalfHidden bool
+
+	// Finished says that the machine gave [machine.Finish], with Err at FinishedAt.
+	Finished   bool
+	Err        error
+	FinishedAt time.Duration
+	Counts
+
+	world            *World
+	number           uint64
+	link             Link
+	up, down         line
+	limitUp, limitIn Worker
+	process          *process // nil while none runs
+	dark             bool     // the computer is off, and answers no packet
+}
+
+// Counts sum up all the processes of a node.
+type Counts struct {
+	DataOut, DataIn     int64 // of pieces: taken by sockets, and given to the machine
+	StreamOut, StreamIn int64 // all bytes through sockets, with TLS and without packets' headers
+	Dials               int
+	Conns, PeakConns    int
+	Memory, PeakMemory  int // in buffers
+}
+
+// Add makes a node whose id follows from its name. It refuses connections until it starts.
+func (w *World) Add(name string, link Link) *Node {
+	return w.AddAs(sha256.Sum256([]byte(name)), name, link)
+}
+
+// AddAs is [World.Add] for a node that has an id.
+func (w *World) AddAs(id identity.ID, name string, link Link) *Node {
+	n := &Node{Name: name, ID: id, world: w, number: uint64(len(w.nodes))}
+	n.SetLink(link)
+	w.nodes, w.byID[id] = append(w.nodes, n), n
+	return n
+}
+
+// World returns the node's world.
+func (n *Node) World() *World { return n.world }
+
+// Peer returns what others dial.
+func (n *Node) Peer() network.Peer { return network.Peer{ID: n.ID, Addr: n.Name + ":1"} }
+
+// Link returns the node's link.
+func (n *Node) Link() Link { return n.link }
+
+// SetLink changes the node's link, also under open connections.
+func (n *Node) SetLink(link Link) {
+	n.link = link
+	depth := cmp.Or(link.Queue, 50*time.Millisecond)
+	n.up.set(link.Up, depth)
+	n.down.set(link.Down, depth)
+}
+
+// Scale multiplies the rates of the node's link.
+func (n *Node) Scale(factor float64) {
+	link := n.link
+	link.Up, link.Down = link.Up*factor, link.Down*factor
+	n.SetLink(link)
+}
+
+// Carried returns the bytes that the link has carried each way, with headers and resent packets.
+func (n *Node) Carried() (up, down int64) { return n.up.carried, n.down.carried }
+
+// Reaches reports whether packets pass between two nodes.
+func (n *Node) Reaches(other *Node) bool {
+	if n.Side != other.Side || n.dark || other.dark {
+		return false
+	}
+	hidden := (n.HalfHidden || other.HalfHidden) && n != other
+	return !hidden || (n.ID[0]^other.ID[0])&1 == 0
+}
+
+// Start runs a machine, in place of any that ran. do gets each of its jobs: it models
+// the work with [Node.After] and [Node.Buffer], and answers with [Node.Tell]. A node
+// with a nil machine only makes and answers calls.
+func (n *Node) Start(m machine.Machine, do func(machine.Job)) {
+	n.Kill()
+	n.dark, n.Finished, n.Err = false, false, nil
+	n.process = &process{
+		node: n, machine: m, do: do, wakeAt: never,
+		conns: map[machine.Conn]*socket{}, buffers: map[machine.Buffer]*Buffer{}, sockets: map[int]*socket{},
+	}
+	if m != nil {
+		n.Tell(machine.Tick{})
+	}
+}
+
+// Running reports whether the node has a process, frozen or not.
+func (n *Node) Running() bool { return n.process != nil }
+
+// Frozen reports whether the node's process is frozen.
+func (n *Node) Frozen() bool { return n.process != nil && n.process.frozen }
+
+// Tell gives the machine an event, after the step that is under way.
+func (n *Node) Tell(event machine.Event) { n.TellAfter(0, event) }
+
+// TellAfter gives the machine an event once some time has passed.
+func (n *Node) TellAfter(wait time.Duration, event machine.Event) {
+	p := n.process
+	n.After(wait, func() { p.step(event) })
+}
+
+// After calls do once some time has passed. It waits while the process is frozen,
+// and is forgotten if the process ends.
+func (n *Node) After(wait time.Duration, do func()) {
+	if p := n.process; p != nil {
+		n.world.After(wait, func() { p.run(do) })
+	}
+}
+
+// Kill ends the process. Its computer resets its connections and refuses new ones.
+func (n *Node) Kill() { n.end((*socket).abort) }
+
+// Vanish cuts the node's power. Its peers hear nothing.
+func (n *Node) Vanish() {
+	n.dark = true
+	n.Kill()
+}
+
+func (n *Node) end(shut func(*socket)) {
+	p := n.process
+	if p == nil {
+		return
+	}
+	n.Logf("ends")
+	n.process, n.Memory = nil, 0
+	for _, number := range slices.Sorted(maps.Keys(p.sockets)) {
+		shut(p.sockets[number])
+	}
+}
+
+// Freeze stops the process. Its computer still accepts connections and some bytes.
+func (n *Node) Freeze() {
+	if n.process != nil {
+		n.Logf("freezes")
+		n.process.frozen = true
+	}
+}
+
+// Thaw lets a frozen process go on.
+func (n *Node) Thaw() {
+	if p := n.process; n.Frozen() {
+		n.Logf("thaws")
+		p.frozen = false
+		for _, do := range p.postponed {
+			n.After(0, do)
+		}
+		p.postponed = nil
+	}
+}

@@ -1,0 +1,193 @@
+package world
+
+import (
+	"math"
+	"time"
+
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// timerLag is how late a real timer is, at least.
+	timerLag = 100 * time.Microsecond
+	// mostSpins is how often in a row a machine may ask for a Tick that is already due.
+	mostSpins = 10_000
+)
+
+// A process is one run of a machine. It is the host of package machine's contract.
+type process struct {
+	node      *Node
+	machine   machine.Machine
+	do        func(machine.Job)
+	out       machine.Effects
+	wakeAt    time.Duration
+	spins     int
+	frozen    bool
+	postponed []func()
+
+	conns    map[machine.Conn]*socket // those that the machine may use
+	accepted machine.Conn
+	sockets  map[int]*socket // all that are open, by number
+	numbered int
+	idle     map[*Node][]*socket // kept for the next call
+	buffers  map[machine.Buffer]*Buffer
+	written  []*pipe // in this step
+	got      arrival // the data of this step, if any
+}
+
+// An arrival is the bytes that came with a [frame.Data].
+type arrival struct {
+	frame.Range
+	sound bool
+}
+
+func (p *process) alive() bool { return p.node.process == p }
+
+func (p *process) run(do func()) {
+	switch {
+	case !p.alive():
+	case p.frozen:
+		p.postponed = append(p.postponed, do)
+	default:
+		do()
+	}
+}
+
+// happen is the process's timer.
+func (p *process) happen() {
+	if p.wakeAt == p.node.world.now {
+		p.run(p.tick)
+	}
+}
+
+func (p *process) tick() {
+	p.wakeAt = never
+	p.step(machine.Tick{})
+}
+
+func (p *process) step(event machine.Event) {
+	n, w := p.node, p.node.world
+	w.Steps++
+	now := w.Now()
+	p.machine.Step(now, event, &p.out)
+	w.mix(uint64(w.now) ^ n.number<<48 ^ uint64(len(p.out.List))<<40)
+	if n.Traced && w.Trace != nil {
+		p.trace(event)
+	}
+	for _, effect := range p.out.List {
+		if p.alive() {
+			p.carryOut(effect)
+		}
+	}
+	if !p.out.WakeAt.IsZero() {
+		p.wake(p.out.WakeAt.Sub(now), event)
+	}
+	p.out.Reset()
+	p.got.Length = 0
+	for _, pipe := range p.written {
+		pipe.written = false
+		pipe.pump()
+	}
+	p.written = p.written[:0]
+}
+
+func (p *process) wake(wait time.Duration, after machine.Event) {
+	w := p.node.world
+	if wait > 0 {
+		p.spins = 0
+	} else if _, tick := after.(machine.Tick); tick {
+		if p.spins++; p.spins > mostSpins {
+			p.node.Breakf("keeps asking for a Tick that is already due")
+		}
+	}
+	if at := w.now + min(max(wait, 0), never/2) + timerLag; at < p.wakeAt {
+		p.wakeAt = at
+		w.agenda.add(at, p)
+	}
+}
+
+func (p *process) carryOut(effect machine.Effect) {
+	n := p.node
+	switch e := effect.(type) {
+	case machine.SendData:
+		p.sendData(e)
+	case machine.Keep:
+		p.keep(e)
+	case machine.Send:
+		if _, data := e.Frame.(frame.Data); data || e.Frame == nil {
+			n.Breakf("gives Send the frame %v", e.Frame)
+			return
+		}
+		p.write(e.Conn, item{kind: smallFrame, frame: e.Frame}, FrameBytes(e.Frame))
+	case machine.Lend:
+		p.lend(e)
+	case machine.Return:
+		if b := n.Buffer(e.Buffer); b.Bytes > 0 {
+			n.Memory -= b.Bytes
+			delete(p.buffers, e.Buffer)
+		}
+	case machine.Dial:
+		if e.Conn <= 0 || p.conns[e.Conn] != nil {
+			n.Breakf("dials with the number %d", e.Conn)
+			return
+		}
+		s := p.dial(n.world.byID[e.To.ID])
+		s.conn, p.conns[e.Conn] = e.Conn, s
+	case machine.Close:
+		if s := p.conns[e.Conn]; s != nil {
+			s.close()
+		}
+	case machine.Finish:
+		n.Finished, n.Err, n.FinishedAt = true, e.Err, n.world.now
+		n.end((*socket).close)
+	case machine.Job:
+		p.do(e)
+	}
+}
+
+func (p *process) write(conn machine.Conn, it item, bytes int) {
+	s := p.conns[conn]
+	if s == nil {
+		return
+	}
+	p.node.world.mix(uint64(conn)<<32 ^ uint64(bytes))
+	s.out.write(it, bytes)
+	if !s.out.written {
+		s.out.written, p.written = true, append(p.written, &s.out)
+	}
+}
+
+func (p *process) sendData(e machine.SendData) {
+	state := p.node.Buffer(e.From).Holds(e.At, e.Range)
+	if state == Other || e.Range.Length <= 0 {
+		p.node.Breakf("sends %s from %d in buffer %d, which holds other bytes", Describe(e.Range), e.At, e.From)
+		return
+	}
+	data := frame.Data{Range: e.Range}
+	p.write(e.Conn, item{kind: dataFrame, data: arrival{e.Range, state == Sound}}, FrameBytes(data)+e.Range.Length)
+}
+
+func (p *process) keep(e machine.Keep) {
+	kept := p.got.Range
+	if kept.Length == 0 || e.Skip < 0 || e.Skip > kept.Length || e.Length < 0 {
+		p.node.Breakf("keeps bytes that this step did not get: %s", Describe(e))
+		return
+	}
+	kept.Offset, kept.Length = kept.Offset+e.Skip, min(kept.Length-e.Skip, e.Length)
+	p.node.Buffer(e.Into).Put(e.At, kept, p.got.sound)
+}
+
+func (p *process) lend(e machine.Lend) {
+	n := p.node
+	if p.buffers[e.Buffer] != nil || e.Bytes <= 0 {
+		n.Breakf("lends buffer %d of %d bytes, which is empty or lent already", e.Buffer, e.Bytes)
+		return
+	}
+	b := &Buffer{Bytes: e.Bytes, node: n}
+	b.extents = b.few[:0]
+	p.buffers[e.Buffer] = b
+	n.Memory += e.Bytes
+	n.PeakMemory = max(n.PeakMemory, n.Memory)
+}

@@ -1,0 +1,245 @@
+package world
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+)
+
+// Why a connection ends.
+var (
+	ErrRefused = errors.New("connection refused")
+	ErrReset   = errors.New("connection reset")
+	ErrTimeout = errors.New("timed out")
+)
+
+const (
+	dialTimeout = 10 * time.Second
+	// unsentBytes is what a socket takes beyond what it has sent.
+	unsentBytes = 128 << 10
+	recordBytes = 16 << 10 // of TLS, which gives a reader only whole records
+	recordExtra = 22
+)
+
+type itemKind uint8
+
+// What a stream carries. The first five open a connection, in this order.
+const (
+	syn itemKind = iota
+	synAck
+	clientHello
+	serverHello
+	clientFinished
+	smallFrame
+	dataFrame
+	message // of a call
+	fin
+)
+
+// handshakeBytes is for TLS 1.3 with X25519 and a certificate from each end.
+var handshakeBytes = [...]int64{syn: 8, synAck: 8, clientHello: 290, serverHello: 800, clientFinished: 560}
+
+type item struct {
+	kind  itemKind
+	end   int64 // in the stream
+	frame frame.Frame
+	data  arrival // what the reader has not yet got
+	read  func(*socket)
+}
+
+// A socket is one end of a connection.
+type socket struct {
+	node    *Node
+	process *process // nil until a SYN finds one
+	number  int
+	conn    machine.Conn // zero on a connection for calls
+	peer    *socket
+	out     pipe
+	began   time.Duration
+	dialled bool
+	calls   bool
+	open    bool        // the handshake is done
+	closed  bool        // the process is done with it
+	failed  func(error) // of the call under way
+	telling bool
+}
+
+func (p *process) dial(to *Node) *socket {
+	n := p.node
+	n.Dials++
+	if to == nil {
+		to = &Node{world: n.world, dark: true, link: n.link, up: n.up, down: n.down}
+	}
+	client, server := &socket{node: n, dialled: true, began: n.world.now}, &socket{node: to}
+	client.peer, server.peer = server, client
+	p.own(client)
+	client.out.begin(client, syn, clientHello, clientFinished)
+	server.out.begin(server, synAck, serverHello)
+	client.out.release(syn)
+	n.After(dialTimeout, func() {
+		if !client.open {
+			client.fail(ErrTimeout)
+		}
+	})
+	return client
+}
+
+func (p *process) own(s *socket) {
+	p.numbered++
+	s.process, s.number, p.sockets[p.numbered] = p, p.numbered, s
+	p.node.Conns++
+	p.node.PeakConns = max(p.node.PeakConns, p.node.Conns)
+}
+
+// disown ends the process's use of s, and reports whether it had any.
+func (s *socket) disown() bool {
+	if s.closed || s.process == nil {
+		return false
+	}
+	s.closed = true
+	s.node.Conns--
+	delete(s.process.sockets, s.number)
+	delete(s.process.conns, s.conn)
+	return true
+}
+
+// close ends the stream after what the socket has taken.
+func (s *socket) close() {
+	if !s.open {
+		s.abort()
+	} else if s.disown() {
+		s.out.finish()
+	}
+}
+
+// abort drops all that is unsent, and resets the peer.
+func (s *socket) abort() {
+	s.disown()
+	s.out.dead = true
+	s.reset(ErrReset)
+}
+
+func (s *socket) reset(why error) {
+	n, peer := s.node, s.peer
+	if w := n.world; n.Reaches(peer.node) && !peer.out.dead {
+		wait := n.up.backlog(w.now) + w.RoundTrip(n, peer.node)/2 + peer.node.down.backlog(w.now)
+		w.After(max(wait, s.out.lastArrival-w.now+1), func() { peer.broke(why) })
+	}
+}
+
+// broke is the kernel's news that the connection is gone.
+func (s *socket) broke(why error) {
+	s.out.dead = true
+	if s.process != nil {
+		s.process.run(func() { s.fail(why) })
+	}
+}
+
+// fail tells the process that the connection has ended.
+func (s *socket) fail(why error) {
+	if s.closed {
+		return
+	}
+	s.abort()
+	if s.failed != nil {
+		s.failed(why)
+	} else if s.conn != 0 {
+		s.process.step(machine.Closed{Conn: s.conn, Err: why})
+	}
+}
+
+// accepts says whether the kernel takes packets for s, and answers them if not.
+func (s *socket) accepts() bool {
+	switch p := s.node.process; {
+	case s.closed || s.out.dead:
+		s.abort()
+		return false
+	case s.process == nil && p == nil:
+		s.reset(ErrRefused)
+		return false
+	case s.process == nil:
+		s.calls, s.began = s.peer.calls, s.node.world.now
+		p.own(s)
+	}
+	return true
+}
+
+// readUpTo gives the process what has arrived.
+func (s *socket) readUpTo(upTo int64) {
+	in := &s.peer.out
+	if upTo <= in.read {
+		return
+	}
+	s.node.StreamIn += upTo - in.read
+	in.read = upTo
+	for !in.items.empty() && !s.closed {
+		it := in.items.first()
+		if it.end > upTo {
+			if whole := (it.data.Length - int(it.end-upTo)) / recordBytes * recordBytes; it.kind == dataFrame && whole > 0 {
+				part := it.data
+				part.Length = whole
+				it.data.Offset, it.data.Length = part.End(), it.data.Length-whole
+				s.giveData(part)
+			}
+			return
+		}
+		s.give(in.items.pop())
+	}
+}
+
+func (s *socket) give(it item) {
+	switch it.kind {
+	case syn, synAck: // the kernel has answered
+	case clientHello:
+		s.out.release(serverHello)
+	case serverHello:
+		s.opened()
+	case clientFinished:
+		if !s.calls && s.process.machine == nil {
+			s.abort()
+			return
+		}
+		if p := s.process; !s.calls {
+			p.accepted--
+			s.conn, p.conns[p.accepted] = p.accepted, s
+		}
+		s.opened()
+	case smallFrame:
+		s.process.step(machine.Got{Conn: s.conn, Frame: it.frame})
+	case dataFrame:
+		s.giveData(it.data)
+	case message:
+		it.read(s)
+	case fin:
+		s.fail(io.EOF)
+	}
+}
+
+func (s *socket) giveData(data arrival) {
+	s.node.DataIn += int64(data.Length)
+	s.process.got = data
+	s.process.step(machine.Got{Conn: s.conn, Frame: frame.Data{Range: data.Range}})
+}
+
+func (s *socket) opened() {
+	s.open, s.out.gate = true, 1<<62
+	if s.conn != 0 {
+		s.process.step(machine.Opened{Conn: s.conn, Peer: s.peer.node.ID, RoundTrip: (s.node.world.now - s.began) / 2})
+	}
+	s.out.pump()
+}
+
+// happen gives the machine a Sent for each frame of data that the socket has taken.
+func (s *socket) happen() {
+	if s.process.frozen {
+		s.process.run(s.happen)
+		return
+	}
+	for ; s.out.untold > 0 && !s.closed; s.out.untold-- {
+		s.process.step(machine.Sent{Conn: s.conn})
+	}
+	s.telling = false
+}

@@ -1,0 +1,122 @@
+// Package world runs machines over modelled links, from a seed. The same seed and
+// the same calls always give the same run.
+//
+//	w := world.New(seed, world.Regions(200*time.Millisecond))
+//	relay := w.Add("relay", world.Link{Region: 1, Up: 1e9, Down: 1e9})
+//	relay.Start(someMachine, func(job machine.Job) { ... relay.Tell(result) })
+//	w.After(5*time.Second, relay.Freeze)
+//	err := w.Run(time.Minute, func() bool { return user.Finished })
+//
+// A world knows the contract in package machine, and nothing of any one machine.
+package world
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"baton/internal/core/identity"
+)
+
+// Epoch is the time at which every world begins.
+var Epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// ErrTimeUp means that a run reached its limit before it was done.
+var ErrTimeUp = errors.New("the time is up")
+
+// RoundTrips has the round trip between each two regions, with no queue.
+type RoundTrips [][]time.Duration
+
+// Regions returns region 0, and one more at each of these round trips from it.
+// All others are 2 ms apart.
+func Regions(fromFirst ...time.Duration) RoundTrips {
+	trips := make(RoundTrips, len(fromFirst)+1)
+	for a := range trips {
+		for b := range trips {
+			trip := 2 * time.Millisecond
+			if (a == 0) != (b == 0) {
+				trip = fromFirst[a+b-1]
+			}
+			trips[a] = append(trips[a], trip)
+		}
+	}
+	return trips
+}
+
+// A World is a clock, some nodes and the network between them.
+type World struct {
+	// Rand is for scenarios and models. The network draws from a stream of its own.
+	Rand *rand.Rand
+	// Trace, if set, gets a line for each event and effect of the nodes that are [Node.Traced].
+	Trace io.Writer
+	// Steps counts the events that machines have taken.
+	Steps int64
+
+	now    time.Duration
+	agenda agenda
+	trips  RoundTrips
+	nodes  []*Node
+	byID   map[identity.ID]*Node
+	chance *rand.Rand
+	hash   uint64
+	broken error
+	spare  []*train
+}
+
+// New returns an empty world.
+func New(seed uint64, trips RoundTrips) *World {
+	return &World{
+		Rand:   rand.New(rand.NewPCG(seed, 1)),
+		chance: rand.New(rand.NewPCG(seed, 2)),
+		trips:  trips,
+		byID:   map[identity.ID]*Node{},
+	}
+}
+
+// Elapsed returns the time since [Epoch].
+func (w *World) Elapsed() time.Duration { return w.now }
+
+// Now returns the time that machines see.
+func (w *World) Now() time.Time { return Epoch.Add(w.now) }
+
+// Node returns the node with an id, or nil.
+func (w *World) Node(id identity.ID) *Node { return w.byID[id] }
+
+// RoundTrip returns the round trip between two nodes, with no queue.
+func (w *World) RoundTrip(a, b *Node) time.Duration { return w.trips[a.link.Region][b.link.Region] }
+
+// After calls do once some time has passed, whatever happens to the nodes.
+func (w *World) After(wait time.Duration, do func()) { w.agenda.add(w.now+max(wait, 0), call(do)) }
+
+// Breakf ends the run with an error, unless it has one.
+func (w *World) Breakf(format string, args ...any) {
+	if w.broken == nil {
+		w.broken = fmt.Errorf("at %.6fs: %w", w.now.Seconds(), fmt.Errorf(format, args...))
+	}
+}
+
+// Run lets time pass until done is true. It returns [ErrTimeUp] if that takes longer
+// than limit, or the first broken rule. With a nil done it runs for limit.
+func (w *World) Run(limit time.Duration, done func() bool) error {
+	end := w.now + limit
+	for w.broken == nil && (done == nil || !done()) {
+		next, due := w.agenda.next(end)
+		if !due {
+			w.now = end
+			if done == nil {
+				return nil
+			}
+			return ErrTimeUp
+		}
+		w.now = next.at
+		next.what.happen()
+	}
+	return w.broken
+}
+
+// Hash sums up every step so far. Two runs that differ have different hashes.
+func (w *World) Hash() uint64 { return w.hash }
+
+func (w *World) mix(v uint64) { w.hash = (w.hash<<5 ^ w.hash>>59 ^ v) * 0x9e3779b97f4a7c15 }
