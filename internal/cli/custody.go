@@ -10,6 +10,7 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/core/delivery"
+	"baton/internal/core/placement"
 	"baton/internal/core/printable"
 	"baton/internal/role/account"
 )
@@ -35,7 +36,7 @@ func custodyCommand() *cobra.Command {
 
 func custodyText(held account.Custody) string {
 	if len(held.Holders) == 0 {
-		return fmt.Sprintf("No relay holds any of the %d lots.", held.Lots)
+		return fmt.Sprintf("No relay holds any of the %d lots.", held.Lots) + "\n" + verdictText(held)
 	}
 	table := output.Table(held.Holders, []string{"RELAY", "LOTS", "VOLUNTEER", "REGION"}, func(h account.Holder) []string {
 		cells := []string{h.ID.Short(), strconv.Itoa(h.Lots), printable.Text(h.Volunteer), printable.Text(h.Region)}
@@ -45,7 +46,25 @@ func custodyText(held account.Custody) string {
 		return cells
 	})
 	if held.ShortLots == 0 {
-		return fmt.Sprintf("%s\nEach of the %d lots has at least %d copies.", table, held.Lots, held.MinCopies)
+		return fmt.Sprintf("%s\nEach of the %d lots has at least %d copies.\n%s", table, held.Lots, held.MinCopies, verdictText(held))
 	}
-	return fmt.Sprintf("%s\n%d of the %d lots have fewer than %d copies; the fewest is %d.", table, held.ShortLots, held.Lots, held.Copies, held.MinCopies)
+	return fmt.Sprintf("%s\n%d of the %d lots have fewer than %d copies; the fewest is %d.\n%s",
+		table, held.ShortLots, held.Lots, held.Copies, held.MinCopies, verdictText(held))
+}
+
+func verdictText(held account.Custody) string {
+	switch held.Verdict {
+	case placement.Safe:
+		return "Safe: it has every copy that the sender asked for."
+	case placement.Short:
+		return "Short: it can be received, and the relays make the missing copies where there is room."
+	case placement.Endangered:
+		return fmt.Sprintf("Endangered: it can be received now, but %d lots are down to one copy or to parity.", held.EndangeredLots)
+	case placement.Lost:
+		return fmt.Sprintf("Lost: %d lots have no holder that answers, and parity can't rebuild them. Unless holders return, it must be sent again.", held.LostLots)
+	case account.Uploading:
+		return "Uploading: the sender has not handed it off yet."
+	default:
+		return "Released: the delivery has ended, and the relays delete it."
+	}
 }

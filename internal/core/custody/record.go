@@ -46,10 +46,27 @@ func (r Record) Binds(lotRoots []digest.Hash) bool {
 
 // A RollCall is the attachment of a certificate: the answers to one nonce.
 type RollCall struct {
+	Nonce      Nonce                 `cbor:"1,keyasint,omitzero"`
+	Receipts   codec.List[Receipt]   `cbor:"2,keyasint,omitempty"`
+	Share      int                   `cbor:"3,keyasint,omitzero"`  // most lots of a stripe for which one volunteer counts; see placement.Credit
+	Placements codec.List[Placement] `cbor:"4,keyasint,omitempty"` // for the relays of the receipts; none in format 1
+}
+
+type rollCall1 struct {
 	_        struct{} `cbor:",toarray"`
 	Nonce    Nonce
 	Receipts codec.List[Receipt]
-	Share    int // most lots of a stripe for which one volunteer counts; see placement.Credit
+	Share    int
+}
+
+// rollCall2 is a [RollCall] without its methods.
+type rollCall2 RollCall
+
+// UnmarshalCBOR decodes a roll call of either format.
+func (c *RollCall) UnmarshalCBOR(data []byte) error {
+	return codec.DecodeEither(data, (*rollCall2)(c), func(old rollCall1) rollCall2 {
+		return rollCall2{Nonce: old.Nonce, Receipts: old.Receipts, Share: old.Share}
+	})
 }
 
 // A Receipt is a signed [Record], and where its relay was found.

@@ -144,7 +144,8 @@ func (p *Placer) locate(lot int) (s *stripe, column uint8) {
 }
 
 // Share returns the share for a roll call to state and to pass to [Credit]. It
-// is the roster's [Share], raised where needed so that every noted holder counts.
+// is the roster's [Share], raised where needed so that every noted holder counts,
+// up to the most that an upload gives a volunteer.
 func (p *Placer) Share() int {
 	share := p.normal().share
 	lots := map[key]int{}
@@ -155,5 +156,5 @@ func (p *Placer) Share() int {
 			share = max(share, lots[h.volunteer])
 		}
 	}
-	return min(share, p.cfg.Geometry.Width())
+	return min(share, p.normal().most)
 }

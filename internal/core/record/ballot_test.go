@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 )
@@ -21,14 +22,15 @@ func (s scene) ballot(set *record.Set, now time.Duration) record.Ballot {
 }
 
 func (s scene) evidence() record.Evidence {
-	return record.Evidence{Attachment: s.Attachment, Volunteer: func(id identity.ID) string {
-		for _, relay := range s.relays {
-			if relay.ID() == id {
-				return relay.Name
-			}
-		}
-		return ""
-	}}
+	var relays []roster.Relay
+	for _, relay := range s.relays {
+		relays = append(relays, roster.Relay{ID: relay.ID(), Volunteer: relay.Name, RankKey: roster.NameRankKey(relay.Name)})
+	}
+	for i := range 300 { // so that only the placements make the holders count
+		relays = append(relays, roster.Relay{ID: identity.ID{0: byte(i), 1: byte(i >> 8)}, RankKey: roster.NameRankKey(fmt.Sprint(i))})
+	}
+	r := roster.New(relays)
+	return record.Evidence{Attachment: s.Attachment, Roster: r, Relay: r.Get}
 }
 
 func vote(t *testing.T, b record.Ballot, m signed.Message, now time.Duration) record.Ballot {
@@ -163,6 +165,7 @@ func TestAttachmentsMustBearAStatementOut(t *testing.T) {
 		"other bytes held":    receipt(func(r *custody.Record) { r.Roots[0]++ }),
 		"a lot past the last": receipt(func(r *custody.Record) { r.Lots = delivery.Lots(len(s.LotRoots)) }),
 		"a forged receipt":    certify(func(roll *custody.RollCall) { roll.Receipts[0].Record.Signature[0] ^= 1 }),
+		"a forged placement":  certify(func(roll *custody.RollCall) { roll.Placements[0].Signature[0] ^= 1 }),
 		"one receipt twice":   certify(func(roll *custody.RollCall) { roll.Receipts[0] = roll.Receipts[1] }),
 	} {
 		if err := checked(m, s.evidence()); !fault.Integrity.Has(err) {
@@ -170,9 +173,12 @@ func TestAttachmentsMustBearAStatementOut(t *testing.T) {
 		}
 	}
 	twoVolunteers := s.evidence()
-	twoVolunteers.Volunteer = func(id identity.ID) string { return fmt.Sprint(id == s.relays[0].ID()) }
+	twoVolunteers.Relay = func(id identity.ID) (roster.Relay, bool) {
+		return roster.Relay{ID: id, Volunteer: fmt.Sprint(id == s.relays[0].ID())}, true
+	}
 	for name, err := range map[string]error{
-		"two receipts":   checked(certify(func(roll *custody.RollCall) { roll.Receipts = roll.Receipts[1:] }), s.evidence()),
+		"no placements":  checked(certify(func(roll *custody.RollCall) { roll.Placements = nil }), s.evidence()),
+		"two receipts":   checked(certify(func(roll *custody.RollCall) { roll.Receipts, roll.Placements = roll.Receipts[1:], roll.Placements[1:] }), s.evidence()),
 		"two volunteers": checked(s.handoff[2], twoVolunteers),
 	} {
 		if !errors.Is(err, record.ErrShort) {

@@ -7,11 +7,13 @@ import (
 
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
 	"baton/internal/core/placement"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 )
@@ -35,8 +37,10 @@ var (
 type Evidence struct {
 	// Attachment returns the attachment with a hash, or nil.
 	Attachment func(digest.Hash) []byte
-	// Volunteer returns who runs a relay, or "" for one that is not on the roster.
-	Volunteer func(identity.ID) string
+	// Roster ranks the holders that the sender did not place.
+	Roster *roster.Roster
+	// Relay returns the entry of a relay whose receipt may count.
+	Relay func(identity.ID) (roster.Relay, bool)
 }
 
 // CheckAttachments reports whether m's attachments bear it out. b is what
@@ -90,7 +94,7 @@ func (b Ballot) checkCertificate(certificate statement.Certificate, e Evidence) 
 			return err
 		}
 		roll, err := codec.Decode[custody.RollCall](e.Attachment(certificate.Receipts))
-		if err != nil || roll.Nonce == (custody.Nonce{}) || len(roll.Receipts) > maxReceipts {
+		if err != nil || roll.Nonce == (custody.Nonce{}) || len(roll.Receipts) > maxReceipts || len(roll.Placements) > len(roll.Receipts) {
 			return fault.Integrity.Errorf("the roll call is malformed, has no nonce, or has over %d receipts", maxReceipts)
 		}
 		return b.checkRollCall(roll, roots, e)
@@ -100,7 +104,15 @@ func (b Ballot) checkCertificate(certificate statement.Certificate, e Evidence) 
 
 func (b Ballot) checkRollCall(roll custody.RollCall, roots []digest.Hash, e Evidence) error {
 	a := b.Set.admitted
-	holders, relays := make([][]string, len(roots)), map[identity.ID]bool{}
+	placed := map[identity.ID]delivery.LotSet{}
+	for _, p := range roll.Placements {
+		if err := p.Check(b.Set.net.ID, a, p.Relay); err != nil {
+			return err
+		}
+		placed[p.Relay] = p.Lots
+	}
+	var holdings []placement.Holding
+	relays := map[identity.ID]bool{}
 	for _, receipt := range roll.Receipts {
 		relay := receipt.Record.Author.ID()
 		held, err := custody.Open(receipt.Record, b.Set.net.ID, a.ID, len(roots))
@@ -111,15 +123,16 @@ func (b Ballot) checkRollCall(roll custody.RollCall, roots []digest.Hash, e Evid
 			return fault.Integrity.Errorf("the receipt of relay %s is repeated, stale, or for other lot roots", relay.Short())
 		}
 		relays[relay] = true
-		if volunteer := e.Volunteer(relay); volunteer != "" {
-			for lot := range held.Lots.All() {
-				holders[lot] = append(holders[lot], volunteer)
-			}
+		if entry, ok := e.Relay(relay); ok {
+			holdings = append(holdings, placement.Holding{Relay: entry, Lots: held.Lots, Placed: placed[relay]})
 		}
 	}
-	credit := placement.Credit(a.Geometry, min(max(roll.Share, 0), a.Geometry.Width()), holders)
-	if lot := slices.IndexFunc(credit, func(n int) bool { return n < a.Copies }); lot >= 0 {
-		return fmt.Errorf("%w: lot %d has %d of %d on the roster's relays", ErrShort, lot, credit[lot], a.Copies)
+	counter := placement.NewCounter(placement.TermsOf(a), e.Roster)
+	counter.Share = min(max(roll.Share, 0), a.Geometry.Width())
+	for lot, count := range counter.Count(holdings) {
+		if count.Copies < a.Copies {
+			return fmt.Errorf("%w: lot %d has %d of %d on the roster's relays", ErrShort, lot, count.Copies, a.Copies)
+		}
 	}
 	return nil
 }

@@ -127,7 +127,7 @@ func (d *Duty) Relayed(id identity.ID, record custody.Record, now time.Time) boo
 // been given, and reports whether that placement is now the one that counts.
 func (d *Duty) Placed(id identity.ID, lots delivery.LotSet) bool {
 	c := d.contacts[id]
-	if c == nil || c.placed.Equal(lots) || custody.Outdated(lots, c.placed, c.lots) {
+	if c == nil || custody.Outdated(lots, c.placed, c.lots) {
 		return false
 	}
 	d.touchChanges(c, c.placed, lots)

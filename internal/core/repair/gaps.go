@@ -113,7 +113,7 @@ func (d *Duty) noteCount(s *stripe, lot int, copies []placement.Copy, now time.T
 		s.short[lot] = l
 	}
 	if count.Copies > l.best {
-		if !l.trustUntil.IsZero() && !now.Before(l.trustUntil) {
+		if l.overdue(now) {
 			s.reviewAt = now.Add(1) // this count believed nobody
 		}
 		l.best, l.trustUntil = count.Copies, time.Time{}

@@ -128,7 +128,7 @@ func (d *Duty) Orders(lots delivery.LotSet, now time.Time) (orders []Order) {
 			o.until = now.Add(d.cfg.Policy.Patience(d.cfg.Geometry))
 			o.budgeted = !gap.Endangered && d.budget.Take(d.cfg.Policy, d.cfg.Geometry, d.cfg.Copies, now)
 			l.orders, d.ordered = append(l.orders, o), append(d.ordered, o)
-			orders = d.addOrder(orders, o, d.mendOrder(gap))
+			orders = d.addOrder(orders, o, d.mendOrder(gap, now))
 		}
 	}
 	return orders
@@ -201,11 +201,12 @@ func (col *column) sources(limit int) (peers []network.Peer) {
 	return peers
 }
 
-// mendOrder names the rest of the stripe too if the lot has no sure source.
-func (d *Duty) mendOrder(gap dueGap) wire.MendOrder {
+// mendOrder names the rest of the stripe too if the lot has no sure source, or one
+// from which no copy has come in time.
+func (d *Duty) mendOrder(gap dueGap, now time.Time) wire.MendOrder {
 	g, columns := d.cfg.Geometry, gap.stripe.columns
 	mend := wire.MendOrder{LotOrder: wire.LotOrder{Lot: gap.Lot, Peers: columns[g.Column(gap.Lot)].sources(wire.MaxPeers)}, Endangered: gap.Endangered}
-	if gap.Sure > 0 {
+	if gap.Sure > 1 || gap.Sure == 1 && !gap.stripe.short[gap.Lot].overdue(now) {
 		return mend
 	}
 	for i := range columns {

@@ -51,7 +51,12 @@ func (l *shortage) believes(c *contact, now time.Time) bool {
 	if slices.ContainsFunc(l.orders, func(o *order) bool { return o.target == c }) {
 		return true
 	}
-	return !slices.Contains(l.failed, c.relay.Volunteer) && (l.trustUntil.IsZero() || now.Before(l.trustUntil))
+	return !slices.Contains(l.failed, c.relay.Volunteer) && !l.overdue(now)
+}
+
+// overdue reports whether the lot has been waited for in vain.
+func (l *shortage) overdue(now time.Time) bool {
+	return !l.trustUntil.IsZero() && !now.Before(l.trustUntil)
 }
 
 // reviewOrders ends the orders for a lot that are done, dropped or overdue.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/core/codec"
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
@@ -20,7 +21,13 @@ var (
 	// Lookup is for the sender, its recipients and relays. A keeper that has not
 	// filled up refuses with [Unavailable].
 	Lookup = Call[LookupRequest, LookupReply]{"/v2/lookup", 256 << 10, 16 << 20}
+	// Remind is a record node's, to a delivery's first keeper. Without it, a
+	// delivery with no holder left would have nobody to report it.
+	Remind = Call[RemindRequest, RemindReply]{"/v2/remind", 1 << 20, 16 << 10}
 )
+
+// MaxReminders bounds each list of a [RemindRequest].
+const MaxReminders = 128
 
 // MaxAnnouncements bounds one [AnnounceRequest].
 const MaxAnnouncements = 128
@@ -32,9 +39,10 @@ type AnnounceRequest struct {
 
 // An Announcement is a holder's record on one delivery.
 type Announcement struct {
-	Delivery delivery.ID
-	Record   signed.Message   // custody.Record
-	Grant    *statement.Grant `cbor:",omitempty"` // unless the keeper has it
+	Delivery  delivery.ID
+	Record    signed.Message    // custody.Record
+	Placement custody.Placement `cbor:",omitzero"`
+	Grant     *statement.Grant  `cbor:",omitempty"` // unless the keeper has it
 	// Unattended says that, for all the holder knows, the sender is not placing lots.
 	Unattended bool `cbor:",omitempty"`
 }
@@ -54,20 +62,35 @@ type AnnounceResult struct {
 
 // A PublishRequest has the receipts of a clean roll call.
 type PublishRequest struct {
-	Grant    statement.Grant
-	Receipts codec.List[signed.Message] // custody.Record
+	Grant      statement.Grant
+	Receipts   codec.List[signed.Message]    // custody.Record
+	Placements codec.List[custody.Placement] `cbor:",omitempty"`
+}
+
+// A RemindRequest names deliveries that are handed off and not released, and
+// brings the grants of some more.
+type RemindRequest struct {
+	Deliveries codec.List[delivery.ID]     `cbor:",omitempty"`
+	Grants     codec.List[statement.Grant] `cbor:",omitempty"`
+}
+
+// A RemindReply asks for the grants of the deliveries that the keeper does not know.
+type RemindReply struct {
+	Unknown codec.List[delivery.ID] `cbor:",omitempty"`
 }
 
 // A LookupRequest asks who holds some lots or, if it names none, any lot.
 type LookupRequest struct {
-	Delivery delivery.ID
-	Ticket   identity.Signature // a recipient's; zero from the sender or a relay
-	Lots     delivery.LotSet
+	Delivery   delivery.ID
+	Ticket     identity.Signature // a recipient's; zero from the sender or a relay
+	Lots       delivery.LotSet
+	Placements bool `cbor:",omitempty"` // a new keeper wants those too
 }
 
-// A LookupReply is a list of hints. Only the records are signed.
+// A LookupReply is a list of hints. Only the records and placements are signed.
 type LookupReply struct {
-	Records  codec.List[signed.Message] // custody.Record, of holders that answer the keeper's probes
-	Menders  codec.List[identity.ID]    `cbor:",omitempty"` // relays that are fetching the lots
-	Uploaded bool                       `cbor:",omitempty"` // no lot still waits for its first holders
+	Records    codec.List[signed.Message]    // custody.Record, of holders that answer the keeper's probes
+	Placements codec.List[custody.Placement] `cbor:",omitempty"`
+	Menders    codec.List[identity.ID]       `cbor:",omitempty"` // relays that are fetching the lots
+	Uploaded   bool                          `cbor:",omitempty"` // no lot still waits for its first holders
 }

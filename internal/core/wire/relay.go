@@ -36,11 +36,13 @@ const (
 
 // A HoldRequest may carry any mix of its three lists.
 type HoldRequest struct {
-	Grant  statement.Grant
-	Lots   codec.List[LotOrder]       `cbor:",omitempty"`
-	Roots  codec.List[signed.Message] `cbor:",omitempty"` // statement.StripeRoots of stripes in which the relay has lots
-	Forget delivery.LotSet            // lots that went elsewhere; dropped only if not yet signed for
-	Urgent bool                       `cbor:",omitempty"` // the lots replace holders that fell out
+	Grant statement.Grant
+	Lots  codec.List[LotOrder]       `cbor:",omitempty"`
+	Roots codec.List[signed.Message] `cbor:",omitempty"` // statement.StripeRoots of stripes in which the relay has lots
+	// Placement has all that the sender has placed on the relay, Lots included.
+	Placement custody.Placement `cbor:",omitzero"`
+	Forget    delivery.LotSet   // lots that went elsewhere; dropped only if not yet signed for
+	Urgent    bool              `cbor:",omitempty"` // the lots replace holders that fell out
 }
 
 // A LotOrder is a lot and its other holders.
@@ -95,10 +97,11 @@ type CustodyRequest struct {
 // A CustodyReply is signed after the spots were read, so it leaves out a lot
 // that they showed to be damaged.
 type CustodyReply struct {
-	Record   signed.Message            // custody.Record
-	Proofs   codec.List[custody.Proof] // one for each spot
-	Draining bool                      `cbor:",omitempty"`
-	Filling  delivery.LotSet           // lots that it is still fetching
+	Record    signed.Message            // custody.Record
+	Proofs    codec.List[custody.Proof] // one for each spot
+	Placement custody.Placement         `cbor:",omitzero"`
+	Draining  bool                      `cbor:",omitempty"`
+	Filling   delivery.LotSet           // lots that it is still fetching
 }
 
 // A MendRequest is answered once the lots are queued, not once they are held.

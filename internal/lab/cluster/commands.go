@@ -38,6 +38,7 @@ func (s Status) Of(user *User) string {
 
 // Custody is the result of `baton custody`.
 type Custody struct {
+	Verdict   string
 	Lots      int
 	MinCopies int `json:"min_copies"`
 	Holders   []struct {

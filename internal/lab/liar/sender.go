@@ -165,6 +165,7 @@ func (s *swindle) handOff(ctx context.Context, tracker *progress.Tracker) error 
 			return err
 		}
 		receipts, call.Receipts = append(receipts, receipt), append(call.Receipts, custody.Receipt{Addr: relay.Addr, Record: receipt})
+		call.Placements = append(call.Placements, custody.Place(s.Key, s.Network.ID, s.a.ID, relay.ID, delivery.Lots(lots...)))
 	}
 	var p proposal
 	root := merkle.Root(s.a.ID, s.lotRoots)

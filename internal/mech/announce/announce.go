@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -41,6 +42,8 @@ type Config struct {
 	// the announcements until the next change. A relay that lost its last lot
 	// should return an empty record.
 	Record func(delivery.ID) (statement.Grant, signed.Message, bool)
+	// Placement returns the one to show with that record.
+	Placement func(delivery.ID) custody.Placement
 	// Attended reports whether the delivery's sender is placing lots on the relay.
 	Attended func(delivery.ID) bool
 	// Release, if not nil, is told of a checked release that a keeper answered with.

@@ -57,8 +57,8 @@ func (a *Announcer) build(due []item) (request wire.AnnounceRequest, items []ite
 			a.forgetUnchanged(it)
 			continue
 		}
-		announcement := wire.Announcement{Delivery: it.holding.id, Record: record, Unattended: !a.Attended(it.holding.id)}
-		if size += len(record.Body); it.withGrant {
+		announcement := wire.Announcement{Delivery: it.holding.id, Record: record, Placement: a.Placement(it.holding.id), Unattended: !a.Attended(it.holding.id)}
+		if size += len(record.Body) + announcement.Placement.Lots.Len(); it.withGrant {
 			announcement.Grant, size = &grant, size+grantBytes
 		}
 		request.Announcements, items = append(request.Announcements, announcement), append(items, it)

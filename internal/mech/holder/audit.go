@@ -10,6 +10,8 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -27,11 +29,18 @@ type Auditor struct {
 // An Answer is a relay's own word, fresh and checked.
 type Answer struct {
 	custody.Record
-	Signed   signed.Message
-	Draining bool
-	Filling  delivery.LotSet
+	Signed    signed.Message
+	Placement custody.Placement
+	Draining  bool
+	Filling   delivery.LotSet
 	// Failed has the audited lots that the relay signed for and could not prove.
 	Failed []int
+}
+
+// Holding returns what the answer shows of relay, to be counted.
+func (a Answer) Holding(relay roster.Relay) placement.Holding {
+	relay.Draining = relay.Draining || a.Draining
+	return placement.Holding{Relay: relay, Lots: a.Lots, Placed: a.Placement.Lots}
 }
 
 // NewNonce returns a nonce that no relay can have signed before.
@@ -57,10 +66,13 @@ func (a Auditor) Ask(ctx context.Context, peer network.Peer, nonce custody.Nonce
 	if err == nil && (reply.Record.Author.ID() != peer.ID || record.Nonce != nonce || !reply.Filling.Below(g.Lots())) {
 		err = fault.Integrity.Errorf("its custody record is not a fresh one of its own")
 	}
+	if err == nil {
+		err = reply.Placement.Check(a.Network.ID, a.Delivery, peer.ID)
+	}
 	if err != nil {
 		return Answer{}, transport.Blame(peer, err)
 	}
-	answer := Answer{Record: record, Signed: reply.Record, Draining: reply.Draining, Filling: reply.Filling}
+	answer := Answer{Record: record, Signed: reply.Record, Placement: reply.Placement, Draining: reply.Draining, Filling: reply.Filling}
 	for i, spot := range request.Spots {
 		if record.Lots.Has(spot.Lot) && (i >= len(reply.Proofs) || reply.Proofs[i].Check(a.Delivery, spot) != nil) {
 			answer.Failed = append(answer.Failed, spot.Lot)

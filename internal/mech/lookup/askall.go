@@ -38,7 +38,7 @@ func (f Finder) AskAll(ctx context.Context, r *roster.Roster) (Holders, error) {
 			if err == nil && answer.Lots.Len() > 0 {
 				mu.Lock()
 				defer mu.Unlock()
-				found.add(Holder{relay.Peer(), answer.Record, answer.Signed, true})
+				found.add(Holder{relay.Peer(), answer.Record, answer.Signed, true, answer.Placement})
 			}
 			return nil
 		})

@@ -19,6 +19,8 @@ type Holder struct {
 	// Current is false if the record is from another start of the relay than the
 	// roster knows, or if the roster lacks the relay. Either may be out of date.
 	Current bool
+	// Placement is set only by [Finder.AskAll].
+	Placement custody.Placement
 }
 
 // beats reports whether h says more about its relay than other does.
@@ -105,7 +107,7 @@ func (f Finder) take(found claims, r *roster.Roster, m signed.Message, addr stri
 	}
 	record, err := custody.Open(m, f.Network.ID, f.Delivery.ID, f.Delivery.Geometry.Lots())
 	if err == nil {
-		found.add(Holder{network.Peer{ID: id, Addr: addr}, record, m, listed && relay.Boot == record.Boot})
+		found.add(Holder{Peer: network.Peer{ID: id, Addr: addr}, Record: record, Signed: m, Current: listed && relay.Boot == record.Boot})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -100,12 +101,12 @@ func (f Finder) covered(h Holders, lots delivery.LotSet) bool {
 	return true
 }
 
-// Publish gives the receipts of a clean roll call to the keepers, with the next
+// Publish gives the receipts and placements of a clean roll call to the keepers, with the next
 // in rank standing in for those that fail. It returns nil once most have them,
 // and the others have had a moment more: one that misses them is slow to take its turns.
-func (f Finder) Publish(ctx context.Context, r *roster.Roster, receipts []signed.Message) error {
+func (f Finder) Publish(ctx context.Context, r *roster.Roster, receipts []signed.Message, placements ...custody.Placement) error {
 	start, keepers := time.Now(), len(r.Keepers(f.Delivery.ID))
-	calls := startCalls(ctx, f, r, wire.Publish, wire.PublishRequest{Grant: f.Delivery.Grant, Receipts: receipts}, keepers)
+	calls := startCalls(ctx, f, r, wire.Publish, wire.PublishRequest{Grant: f.Delivery.Grant, Receipts: receipts, Placements: placements}, keepers)
 	defer calls.stop()
 	for range keepers/2 + 1 {
 		if _, ok := calls.next(); !ok {

@@ -5,19 +5,29 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/placement"
 	"baton/internal/role/recipient"
 )
 
 // Custody is what a delivery's holders said just now.
 type Custody struct {
-	Delivery  delivery.ID `json:"delivery"`
-	Lots      int         `json:"lots"`
-	Copies    int         `json:"copies"` // that the sender asked for
-	MinCopies int         `json:"min_copies"`
-	ShortLots int         `json:"short_lots"` // with fewer than Copies
-	Holders   []Holder    `json:"holders"`
-	ByLot     []int       `json:"-"` // each lot's copies
+	Delivery       delivery.ID       `json:"delivery"`
+	Verdict        placement.Verdict `json:"verdict"` // or [Uploading] or [Released]
+	Lots           int               `json:"lots"`
+	Copies         int               `json:"copies"` // that the sender asked for
+	MinCopies      int               `json:"min_copies"`
+	ShortLots      int               `json:"short_lots"`      // with fewer than Copies
+	EndangeredLots int               `json:"endangered_lots"` // of those, with one sure source or none
+	LostLots       int               `json:"lost_lots"`       // of those, that can be neither copied nor rebuilt just now
+	Holders        []Holder          `json:"holders"`
+	ByLot          []int             `json:"-"` // each lot's copies
 }
+
+// The verdicts on a delivery whose relays are not meant to hold all of it.
+const (
+	Uploading placement.Verdict = "uploading"
+	Released  placement.Verdict = "released"
+)
 
 // A Holder is a relay that has signed for lots.
 type Holder struct {
@@ -36,10 +46,12 @@ func (a *Account) Custody(ctx context.Context, id delivery.ID) (Custody, error) 
 		return Custody{}, err
 	}
 	c := Custody{Delivery: id, Lots: report.Lots, Copies: report.Wanted, MinCopies: report.MinCopies, Holders: []Holder{}, ByLot: report.Copies}
-	for _, copies := range report.Copies {
-		if copies < report.Wanted {
-			c.ShortLots++
-		}
+	c.ShortLots, c.EndangeredLots, c.LostLots = report.Health.Short, report.Health.Endangered, report.Health.Lost
+	switch c.Verdict = report.Health.Verdict(); {
+	case report.Released:
+		c.Verdict, c.EndangeredLots, c.LostLots = Released, 0, 0
+	case !report.HandedOff:
+		c.Verdict, c.EndangeredLots, c.LostLots = Uploading, 0, 0
 	}
 	for _, h := range report.Holders {
 		c.Holders = append(c.Holders, Holder{h.ID, h.Lots, h.Addr, h.Volunteer, h.Region, h.Draining})

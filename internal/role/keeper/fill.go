@@ -41,6 +41,7 @@ func (k *Keeper) fill(ctx context.Context, d *duty) {
 	replies := k.askFellows(ctx, d, delivery.LotSet{})
 	for _, reply := range replies {
 		k.relayed(d, reply.Records)
+		k.placed(d, reply.Placements...)
 		if reply.Uploaded {
 			k.locked(func(time.Time) { d.NoteUploaded() })
 		}
@@ -64,6 +65,7 @@ func (k *Keeper) askAll(ctx context.Context, d *duty) {
 		for _, h := range holders.All() {
 			if d.Announced(h.ID, h.Record, now) {
 				d.records[h.ID] = h.Signed
+				d.place(h.Placement)
 			}
 		}
 	})

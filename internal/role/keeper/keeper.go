@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
@@ -76,13 +77,14 @@ type Keeper struct {
 // A duty is one delivery. The keeper's lock guards all but admitted.
 type duty struct {
 	*repair.Duty
-	admitted *statement.Admitted
-	records  map[identity.ID]signed.Message // as they count in Duty
-	filled   bool
-	fillAt   time.Time // of the next step in filling up
-	fillBy   time.Time // by when every holder has had time to announce
-	inRound  bool
-	neededAt time.Time // when it last heard from a holder, as one of the keepers or not
+	admitted   *statement.Admitted
+	records    map[identity.ID]signed.Message    // as they count in Duty
+	placements map[identity.ID]custody.Placement // likewise
+	filled     bool
+	fillAt     time.Time // of the next step in filling up
+	fillBy     time.Time // by when every holder has had time to announce
+	inRound    bool
+	neededAt   time.Time // when it last heard from a holder, as one of the keepers or not
 }
 
 // New returns a keeper that knows of no delivery yet.
@@ -196,8 +198,8 @@ func (k *Keeper) nextRound(d *duty, now time.Time) func(context.Context) {
 	return nil
 }
 
-// expired reports whether no holder has turned to this relay for the delivery,
-// or answered it, for so long that it has ended or has other keepers.
+// expired reports whether no holder or record node has turned to this relay for the
+// delivery, nor a holder answered it, for so long that it has ended or has other keepers.
 func (k *Keeper) expired(d *duty, now time.Time) bool {
 	return now.Sub(d.neededAt) > k.policy.Linger+4*k.watch(d)
 }
@@ -220,10 +222,9 @@ func (k *Keeper) duty(a *statement.Admitted, r *roster.Roster, fresh bool, now t
 	d := k.duties[a.ID]
 	if d == nil && len(k.duties) < maxDuties {
 		cfg := repair.Config{Terms: placement.TermsOf(a), Self: k.Node.Key.ID(), Policy: k.policy}
-		cfg.Unplaced = true // senders sign no placements yet
 		d = &duty{
 			Duty:     repair.NewDuty(cfg, r, fresh, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), now),
-			admitted: a, records: map[identity.ID]signed.Message{},
+			admitted: a, records: map[identity.ID]signed.Message{}, placements: map[identity.ID]custody.Placement{},
 			fillAt: now.Add(k.policy.Retry), fillBy: now.Add(k.fillTime()),
 		}
 		if k.duties[a.ID] = d; len(k.duties) == 1 {

@@ -44,6 +44,7 @@ func (k *Keeper) probe(ctx context.Context, d *duty, p repair.Probe) {
 			if d.Answered(p, got, now) {
 				d.records[p.Peer.ID] = answer.Signed
 			}
+			d.place(answer.Placement)
 			if answer.Lots.Len() > 0 && d.Keeping() {
 				d.neededAt = now
 			}
@@ -54,6 +55,7 @@ func (k *Keeper) probe(ctx context.Context, d *duty, p repair.Probe) {
 		}
 		if !d.Claims(p.Peer.ID) {
 			delete(d.records, p.Peer.ID)
+			delete(d.placements, p.Peer.ID)
 		}
 	})
 }
@@ -126,7 +128,7 @@ func (k *Keeper) askFellows(ctx context.Context, d *duty, lots delivery.LotSet) 
 	start, late := time.Now(), time.AfterFunc(k.callTimeout(), cancel)
 	defer late.Stop()
 	each(fellows, func(fellow roster.Relay) {
-		reply, err := transport.Do(ctx, k.Client, fellow.Peer(), wire.Lookup, wire.LookupRequest{Delivery: d.admitted.ID, Lots: lots})
+		reply, err := transport.Do(ctx, k.Client, fellow.Peer(), wire.Lookup, wire.LookupRequest{Delivery: d.admitted.ID, Lots: lots, Placements: lots.Len() == 0})
 		if k.ended(d, err) || err != nil {
 			return
 		}

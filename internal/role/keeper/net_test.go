@@ -110,7 +110,8 @@ func (n *testNet) start(r *node) {
 	})
 	r.announcer = announce.New(announce.Config{
 		Network: n.net, Client: client, Follower: n, Log: log, Release: r.release, Attended: func(delivery.ID) bool { return true },
-		Record: func(id delivery.ID) (statement.Grant, signed.Message, bool) { return record(id, custody.Nonce{}) },
+		Placement: func(delivery.ID) custody.Placement { return custody.Placement{} },
+		Record:    func(id delivery.ID) (statement.Grant, signed.Message, bool) { return record(id, custody.Nonce{}) },
 	})
 	mux, keepers := http.NewServeMux(), http.NewServeMux()
 	r.keeper.Mount(keepers)

@@ -21,6 +21,7 @@ func (k *Keeper) Mount(mux *http.ServeMux) {
 	transport.Handle(mux, wire.Publish, k.publish)
 	transport.Handle(mux, wire.Lookup, k.lookup)
 	transport.Handle(mux, wire.Grant, k.grant)
+	transport.Handle(mux, wire.Remind, k.remind)
 }
 
 func errFull() error { return wire.Full.Refuse("this relay keeps too many deliveries") }
@@ -76,6 +77,9 @@ func (k *Keeper) take(from identity.ID, announcement wire.Announcement) (time.Du
 	if announcement.Record.Author.ID() != from {
 		return 0, wire.Forbidden.Refuse("a relay announces only its own record")
 	}
+	if err := announcement.Placement.Check(k.Node.Network.ID, a, from); err != nil {
+		return 0, err
+	}
 	r, fresh := k.Follower.Roster(), k.Follower.Fresh()
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -90,6 +94,7 @@ func (k *Keeper) take(from identity.ID, announcement wire.Announcement) (time.Du
 	if d.Announced(from, record, now) {
 		d.records[from] = announcement.Record
 	}
+	d.place(announcement.Placement)
 	if !d.Keeping() { // it will not probe, so the holder has to come back
 		return k.policy.Probe, nil
 	}
@@ -113,17 +118,51 @@ func (k *Keeper) publish(ctx context.Context, from identity.ID, request wire.Pub
 			break
 		}
 	}
-	r, fresh := k.Follower.Roster(), k.Follower.Fresh()
-	var d *duty
-	if k.locked(func(now time.Time) { d = k.duty(a, r, fresh, now) }); d == nil {
+	d := k.takeOn(a)
+	if d == nil {
 		return wire.None{}, errFull()
 	}
 	k.relayed(d, request.Receipts)
+	k.placed(d, request.Placements...)
 	k.locked(func(now time.Time) {
 		d.NoteUploaded()
 		d.markFilled(now)
 	})
 	return wire.None{}, nil
+}
+
+// takeOn is [Keeper.duty] for a caller that holds no lock.
+func (k *Keeper) takeOn(a *statement.Admitted) (d *duty) {
+	r, fresh := k.Follower.Roster(), k.Follower.Fresh()
+	k.locked(func(now time.Time) { d = k.duty(a, r, fresh, now) })
+	return d
+}
+
+// remind keeps deliveries of which no holder may be left to speak.
+func (k *Keeper) remind(_ context.Context, from identity.ID, request wire.RemindRequest) (reply wire.RemindReply, _ error) {
+	if !k.Node.Network.IsRecordNode(from) {
+		return reply, wire.Forbidden.Refuse("only record nodes remind keepers")
+	}
+	if max(len(request.Deliveries), len(request.Grants)) > wire.MaxReminders {
+		return reply, wire.Malformed.Refuse("too many deliveries in one reminder")
+	}
+	keep := func(id delivery.ID, grant *statement.Grant) {
+		a, err := k.admitted(id, grant)
+		if wire.Unknown.Has(err) {
+			reply.Unknown = append(reply.Unknown, id)
+		} else if err == nil {
+			if d := k.takeOn(a); d != nil {
+				k.locked(func(time.Time) { d.NoteUploaded() })
+			}
+		}
+	}
+	for _, id := range request.Deliveries {
+		keep(id, nil)
+	}
+	for _, grant := range request.Grants {
+		keep(grant.ID(), &grant)
+	}
+	return reply, nil
 }
 
 // relayed takes the true ones of records that did not come from their authors.
@@ -162,6 +201,9 @@ func (k *Keeper) lookup(ctx context.Context, from identity.ID, request wire.Look
 	holders, menders := d.Holders(request.Lots)
 	for _, id := range holders {
 		reply.Records = append(reply.Records, d.records[id])
+		if p, placed := d.placements[id]; placed && request.Placements {
+			reply.Placements = append(reply.Placements, p)
+		}
 	}
 	if request.Lots.Len() > 0 {
 		reply.Menders = menders

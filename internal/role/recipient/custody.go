@@ -34,6 +34,9 @@ type CustodyReport struct {
 	MinCopies int      // of the lot that has fewest
 	Copies    []int    // by lot, as the placement rules credit them
 	Holders   []Holder // by id
+	Health    placement.Health
+	Released  bool // it has ended, so nobody was asked
+	HandedOff bool
 }
 
 // A Holder is a relay on the roster that answered with a fresh record.
@@ -151,21 +154,19 @@ func (c *census) note(id identity.ID, answer holder.Answer) {
 
 func (c *census) report() CustodyReport {
 	g, wanted := c.geometry, c.record.Admitted.Copies
-	report, volunteers := CustodyReport{Lots: g.Lots(), Wanted: wanted}, make([][]string, g.Lots())
+	report := CustodyReport{Lots: g.Lots(), Wanted: wanted, Released: c.released(), HandedOff: c.record.Certificate != nil}
+	var holdings []placement.Holding
 	for _, relay := range c.relays.Relays() {
-		answer, holds := c.answers[relay.ID]
-		if !holds {
-			continue
-		}
-		draining := relay.Draining || answer.Draining
-		report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, answer.Lots.Len(), draining})
-		for lot := range answer.Lots.All() {
-			if !draining {
-				volunteers[lot] = append(volunteers[lot], relay.Volunteer)
-			}
+		if answer, holds := c.answers[relay.ID]; holds {
+			h := answer.Holding(relay)
+			holdings = append(holdings, h)
+			report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, answer.Lots.Len(), h.Relay.Draining})
 		}
 	}
-	report.Copies = placement.Credit(g, placement.Share(g, wanted, c.relays), volunteers)
-	report.MinCopies = slices.Min(report.Copies)
+	counts := placement.NewCounter(placement.TermsOf(c.record.Admitted), c.relays).Count(holdings)
+	for _, n := range counts {
+		report.Copies = append(report.Copies, n.Copies)
+	}
+	report.MinCopies, report.Health = slices.Min(report.Copies), placement.Judge(g, wanted, counts)
 	return report
 }

@@ -124,6 +124,7 @@ func (n *node) run(ctx context.Context, config Config) error {
 				config.Ready()
 			}
 			n.reviewWithdrawn(ctx)
+			group.Go(func() error { n.remindKeepers(ctx); return nil })
 			n.releaseLoop(ctx)
 		}
 		return nil

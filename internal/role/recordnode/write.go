@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -118,11 +119,10 @@ func (n *node) checkAttachments(b record.Ballot, request wire.VoteRequest) (name
 			readErr = cmp.Or(readErr, err)
 			return data
 		},
-		Volunteer: func(id identity.ID) string {
-			if relay, ok := n.relays.get(id); ok && !n.store.isWithdrawn(relay.Serial) {
-				return relay.Volunteer
-			}
-			return ""
+		Roster: n.registry.Roster(),
+		Relay: func(id identity.ID) (roster.Relay, bool) {
+			relay, ok := n.relays.get(id)
+			return relay, ok && !n.store.isWithdrawn(relay.Serial)
 		},
 	}
 	named = map[digest.Hash][]byte{}

@@ -17,10 +17,14 @@ const maxAttended = 4096
 // noteHold serves a Hold, which shows that the sender is at work.
 func (r *relay) noteHold(ctx context.Context, from identity.ID, request wire.HoldRequest) (wire.HoldReply, error) {
 	reply, err := r.serveHold(ctx, from, request)
-	if err == nil {
-		r.placed.Put(request.Grant.ID(), time.Now())
+	if err != nil {
+		return reply, err
 	}
-	return reply, err
+	r.placed.Put(request.Grant.ID(), time.Now())
+	if err := r.keepPlacement(request.Grant.ID(), request.Placement); err != nil {
+		return reply, r.refusal(err)
+	}
+	return reply, nil
 }
 
 // noteRollCall serves a Custody call. The sender's shows that it has placed every lot.
@@ -30,7 +34,11 @@ func (r *relay) noteRollCall(ctx context.Context, from identity.ID, request wire
 			r.placed.Put(a.ID, time.Time{})
 		}
 	}
-	return r.serveCustody(ctx, from, request)
+	reply, err := r.serveCustody(ctx, from, request)
+	if err == nil {
+		reply.Placement = r.placement(request.Delivery)
+	}
+	return reply, err
 }
 
 // attended reports whether a delivery's sender has lately placed lots here, and

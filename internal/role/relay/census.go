@@ -41,19 +41,22 @@ func union(a, b []network.Peer) []network.Peer {
 	return peers
 }
 
-// ask returns a peer's own word on what it holds, and its volunteer. It reports
-// false if the peer counts as no copy: it is silent, draining or not on the roster.
-func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Peer, audit ...int) (answer holder.Answer, volunteer string, counts bool) {
+// ask returns a peer's own word on what it holds. That is nothing if it is silent,
+// fails the audit, or could count for no lot.
+func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Peer, audit ...int) placement.Holding {
 	listed, ok := r.follower.Roster().Get(peer.ID)
-	if !ok || listed.Draining || peer.ID == r.node.Key.ID() {
-		return answer, "", false
+	if !ok || !listed.Counts() || peer.ID == r.node.Key.ID() {
+		return placement.Holding{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	auditor := holder.Auditor{Client: r.client, Network: r.net, Delivery: a}
 	answer, err := auditor.Ask(ctx, listed.Peer(), holder.NewNonce(), audit...)
 	r.refused(a.ID, err)
-	return answer, listed.Volunteer, err == nil && !answer.Draining && len(answer.Failed) == 0
+	if err != nil || len(answer.Failed) > 0 {
+		return placement.Holding{}
+	}
+	return answer.Holding(listed)
 }
 
 // withinShare leaves out the peers whose volunteer holds more of a stripe than its
@@ -74,8 +77,8 @@ func (r *relay) withinShare(a *statement.Admitted, stripe int, found lookup.Hold
 	return slices.DeleteFunc(slices.Clone(peers), func(peer network.Peer) bool { return held[volunteer(peer)] > share })
 }
 
-// isShort reports whether fewer than k other volunteers among peers prove that
-// they hold a lot.
+// isShort reports whether a copy of lot on this relay is of use, beside those that
+// peers prove. They are taken to be within their shares.
 func (r *relay) isShort(ctx context.Context, a *statement.Admitted, lot int, peers []network.Peer) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	var asking sync.WaitGroup
@@ -84,21 +87,25 @@ func (r *relay) isShort(ctx context.Context, a *statement.Admitted, lot int, pee
 	if len(peers) < a.Copies {
 		return true
 	}
-	proved := make(chan []string, len(peers))
+	answers := make(chan placement.Holding, len(peers))
 	for _, peer := range peers {
-		asking.Go(func() {
-			if answer, volunteer, counts := r.ask(ctx, a, peer, lot); counts && answer.Lots.Has(lot) {
-				proved <- []string{volunteer}
-			} else {
-				proved <- nil
-			}
-		})
+		asking.Go(func() { answers <- r.ask(ctx, a, peer, lot) })
 	}
-	volunteers := map[string]bool{}
-	for left := len(peers); len(volunteers) < a.Copies && len(volunteers)+left >= a.Copies; left-- {
-		for _, volunteer := range <-proved {
-			volunteers[volunteer] = true
+	g, relays := a.Geometry, r.follower.Roster()
+	counter := placement.NewCounter(placement.TermsOf(a), relays)
+	counter.Share = g.Width()
+	self, listed := relays.Get(r.node.Key.ID())
+	counts := !listed || r.placement(a.ID).Lots.Has(lot) // wherever it ranks
+	var holdings []placement.Holding
+	for left := len(peers) - 1; left >= 0; left-- {
+		holdings = append(holdings, <-answers)
+		n := counter.CountStripe(g.Stripe(lot), holdings)[g.Column(lot)]
+		if n.Copies >= a.Copies || !counts && !counter.Lacks(lot, n, &self) {
+			return false
+		}
+		if n.Anywhere+left < a.Copies {
+			break
 		}
 	}
-	return len(volunteers) < a.Copies
+	return true
 }

@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/placement"
 	"baton/internal/core/wire"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/lotstore"
@@ -120,7 +121,7 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 }
 
 // stillNeeded returns how many of the relay's lots of a delivery lack k other
-// holders. Damaged ones count too, as their sound rows may be the last.
+// copies that count. Damaged ones count too, as their sound rows may be the last.
 func (r *relay) stillNeeded(ctx context.Context, id delivery.ID) (left int) {
 	shelf, a, err := r.shelf(id)
 	if wire.Released.Has(err) || errors.Is(err, lotstore.ErrAbsent) {
@@ -136,35 +137,27 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID) (left int) {
 	if mine.Len() == 0 {
 		return left
 	}
-	found, err := r.finder(a).Find(ctx, r.follower.Roster())
+	relays := r.follower.Roster()
+	found, err := r.finder(a).Find(ctx, relays)
 	r.refused(id, err)
-	var mu sync.Mutex
-	volunteers := map[int]map[string]bool{}
-	for lot := range mine.All() {
-		volunteers[lot] = map[string]bool{}
-	}
+	holdings := make([]placement.Holding, len(found.All()))
 	var group errgroup.Group
 	group.SetLimit(maxDrainAsks)
-	for _, other := range found.All() {
-		shared := firstShared(other.Record.Lots, mine)
-		if shared < 0 {
-			continue
+	for i, other := range found.All() {
+		if shared := firstShared(other.Record.Lots, mine); shared >= 0 {
+			group.Go(func() error {
+				holdings[i] = r.ask(ctx, a, other.Peer, shared)
+				return nil
+			})
+		} else if listed, ok := relays.Get(other.ID); ok { // it bears only on where others' shares are needed
+			holdings[i] = placement.Holding{Relay: listed, Lots: other.Record.Lots, Placed: other.Record.Lots}
 		}
-		group.Go(func() error {
-			answer, volunteer, counts := r.ask(ctx, a, other.Peer, shared)
-			mu.Lock()
-			defer mu.Unlock()
-			for lot := range answer.Lots.All() {
-				if counts && mine.Has(lot) {
-					volunteers[lot][volunteer] = true
-				}
-			}
-			return nil
-		})
 	}
 	_ = group.Wait() // nothing fails
-	for _, holders := range volunteers {
-		if len(holders) < a.Copies {
+	counter := placement.NewCounter(placement.TermsOf(a), relays)
+	counts := counter.Count(holdings)
+	for lot := range mine.All() {
+		if !counter.Settled(lot, counts[lot], holdings) {
 			left++
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/repair"
 	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -124,7 +125,8 @@ func (r *relay) survey(ctx context.Context, job *mendJob) (found lookup.Holders,
 	return found, peers, r.isShort(ctx, a, job.Lot, r.withinShare(a, stripe, found, peers))
 }
 
-// copyLot pulls the lot until it is signed, or its peers give no more.
+// copyLot pulls the lot until it is signed, or its peers give no more. Peers that
+// the keeper doubts, so that it has named the stripe too, get a fixed time.
 func (r *relay) copyLot(ctx context.Context, job *mendJob, peers []network.Peer) bool {
 	// With no peer in the order, the keeper has just found every holder silent.
 	patience := starvedTime
@@ -135,7 +137,8 @@ func (r *relay) copyLot(ctx context.Context, job *mendJob, peers []network.Peer)
 		return false
 	}
 	r.swarm.Extend(job.lot, peers, job.By, job.priority())
-	for r.swarm.Starved(job.lot) < patience {
+	doubtAt := time.Now().Add(repair.NewPolicy(r.net.Timers).Patience(job.lot.Admitted().Geometry) / 2)
+	for r.swarm.Starved(job.lot) < patience && (len(job.stripe) == 0 || time.Now().Before(doubtAt)) {
 		select {
 		case <-job.lot.Progress().Done:
 			return job.lot.IsSigned()

@@ -93,6 +93,7 @@ type relay struct {
 	parts                                 assemblies
 	tickets                               *cache.Map[ticketKey, struct{}]
 	placed                                *cache.Map[delivery.ID, time.Time]
+	placements                            *placements
 	releases                              *releases
 	mender                                *mender
 	drain                                 *drain
@@ -124,7 +125,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
 		r.follower.Run, r.announcer.Run, r.keeper.Run, r.swarm.Run,
-		r.followReleases, r.watchDisk, r.lapse, r.scrub, r.heal, r.mend, r.awaitDrain,
+		r.followReleases, r.watchDisk, r.lapse, r.scrub, r.heal, r.mend, r.awaitDrain, r.savePlacements,
 	} {
 		group.Go(func() error {
 			if err := duty(ctx); ctx.Err() == nil {
@@ -148,7 +149,7 @@ func open(config Config) (*relay, error) {
 		intake: newGate(intakeBytes), pushed: newGate(pushedBytes), outlet: newSplitGate(outletBytes(node.Relay.UploadLimit)),
 		audits: newGate(auditBytes), polls: newGate(maxPolls),
 		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxAttended), releases: newReleases(),
-		mender: newMender(node), drain: newDrain(), metrics: newMetrics(),
+		mender: newMender(node), drain: newDrain(), placements: newPlacements(), metrics: newMetrics(),
 	}
 	rand.Read(r.boot[:])
 	r.client = transport.NewClient(node.Key, r.link)
@@ -167,7 +168,7 @@ func open(config Config) (*relay, error) {
 	}
 	r.swarm = swarm.New(swarm.Config{Client: r.client, Pool: r.pool, Locate: r.locate, Refused: r.refused, Log: r.log})
 	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Log: r.log, Report: r.report, Notice: r.releases.notice})
-	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Attended: r.attended, Release: r.release})
+	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Attended: r.attended, Release: r.release})
 	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Released: r.releases.known.Get, Release: r.release})
 	r.resumeDrain()
 	r.announceAll()

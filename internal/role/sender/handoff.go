@@ -255,7 +255,7 @@ func (u *upload) publish(ctx context.Context, call custody.RollCall) error {
 	}
 	relays := u.roster
 	return u.Progress.Retry(ctx, func() error {
-		err := u.finder().Publish(ctx, relays, receipts)
+		err := u.finder().Publish(ctx, relays, receipts, call.Placements...)
 		if released := u.checkReleased(err); err == nil || released != nil {
 			return released
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
@@ -44,6 +45,7 @@ type holding struct {
 	lot      *lot
 	relay    *relay
 	linked   moment
+	placed   bool // the sender chose it, in this run or an earlier one
 	reserved bool
 	signed   bool
 	outdated bool // the relay has yet to hear of the lot, its peers or its roots
@@ -61,9 +63,10 @@ type holding struct {
 // A relay is one that the upload has used.
 type relay struct {
 	roster.Relay
-	holdings map[int]*holding
-	unsigned map[int]*holding
-	forget   []int
+	holdings  map[int]*holding
+	unsigned  map[int]*holding
+	forget    []int
+	placement custody.Placement // the last that was signed for it
 
 	// calls ends when the relay is given up, and with it all calls to it.
 	calls  context.Context //nolint:containedctx // it is the relay's lifetime in the upload, not one call's

@@ -66,6 +66,9 @@ func (u *upload) holdRequest(r *relay) (request wire.HoldRequest, ordered []*hol
 			request.Roots = append(request.Roots, *s.roots)
 		}
 	}
+	if len(ordered) > 0 {
+		request.Placement = u.placement(r)
+	}
 	return request, ordered
 }
 

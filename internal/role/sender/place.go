@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
@@ -24,6 +26,7 @@ func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint
 func (u *upload) setRoster(relays *roster.Roster) {
 	u.roster = relays
 	u.placer.SetRoster(relays)
+	u.counter.SetRoster(relays)
 	for id, r := range u.relays {
 		if entry, ok := relays.Get(id); ok {
 			r.Relay = entry
@@ -67,7 +70,8 @@ func (u *upload) place(now time.Time) error {
 				u.spareBytes -= u.g.LotBytes(l.index)
 			}
 			r.forget = slices.DeleteFunc(r.forget, func(lot int) bool { return lot == l.index })
-			link(l, r, u.clock).urgent = !budgeted && l.counted.Len() > 0
+			h := link(l, r, u.clock)
+			h.placed, h.urgent = true, !budgeted && l.counted.Len() > 0
 		}
 	}
 	return nil
@@ -135,11 +139,37 @@ func (u *upload) reopen(s *stripe) {
 	}
 }
 
-// claim returns r's holding of a lot that r says it has.
-func (u *upload) claim(r *relay, index int) *holding {
+// claim returns r's holding of a lot that r says it has, or nil if r may have
+// chosen that lot for itself. shown is r's checked placement.
+func (u *upload) claim(r *relay, index int, shown custody.Placement) *holding {
 	if h, known := r.holdings[index]; known {
 		return h
 	}
+	if u.counter.Stray(index, &r.Relay, shown.Lots) {
+		return nil
+	}
 	u.placer.Note(index, r.Relay)
-	return link(u.lot(index), r, u.clock)
+	h := link(u.lot(index), r, u.clock)
+	h.placed = shown.Lots.Has(index)
+	return h
+}
+
+// lots returns those of r's holdings that pass test.
+func (r *relay) lots(test func(*holding) bool) delivery.LotSet {
+	var lots []int
+	for lot, h := range r.holdings {
+		if test(h) {
+			lots = append(lots, lot)
+		}
+	}
+	return delivery.Lots(lots...)
+}
+
+// placement returns the sender's signed word on the lots that it has placed on r.
+func (u *upload) placement(r *relay) custody.Placement {
+	lots := r.lots(func(h *holding) bool { return h.placed })
+	if !u.counter.Unplaced && !lots.Equal(r.placement.Lots) {
+		r.placement = custody.Place(u.Home.Key, u.Home.Network.ID, u.admitted.ID, r.ID, lots)
+	}
+	return r.placement
 }

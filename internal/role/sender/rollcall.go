@@ -60,6 +60,9 @@ func (u *upload) rollCall(ctx context.Context) (custody.RollCall, error) {
 		}
 		if u.accept(q) {
 			call.Receipts = append(call.Receipts, custody.Receipt{Addr: q.to.Addr, Record: q.answer.Signed})
+			if p := u.placement(q.to); !p.IsZero() {
+				call.Placements = append(call.Placements, p)
+			}
 		}
 	}
 	call.Share = u.placer.Share()
@@ -121,7 +124,9 @@ func (u *upload) accept(q *question) bool {
 		u.distrust(r, errCantShow(r))
 	default:
 		for lot := range q.answer.Lots.All() {
-			u.claim(r, lot).sign()
+			if h := u.claim(r, lot, q.answer.Placement); h != nil {
+				h.sign()
+			}
 		}
 		return true
 	}
@@ -131,20 +136,15 @@ func (u *upload) accept(q *question) bool {
 // credit reports whether the rules credit every lot with its copies. A lot with
 // signed copies that earn no credit is marked as wanting that many more.
 func (u *upload) credit(share int) (enough bool) {
-	volunteers := make([][]string, u.g.Lots())
-	for lot := range volunteers {
-		for _, h := range u.lot(lot).holdings {
-			if h.present() {
-				volunteers[lot] = append(volunteers[lot], h.relay.Volunteer)
-			}
-		}
+	var holdings []placement.Holding
+	for _, r := range u.relays {
+		holdings = append(holdings, placement.Holding{Relay: r.Relay, Lots: r.lots((*holding).present), Placed: u.placement(r).Lots})
 	}
-	enough = true
-	for lot, credited := range placement.Credit(u.g, share, volunteers) {
-		short := max(u.admitted.Copies-credited, 0)
-		u.lot(lot).wanted = u.admitted.Copies
-		if short > 0 {
-			u.lot(lot).wanted, enough = len(volunteers[lot])+short, false
+	u.counter.Share, enough = share, true
+	for index, count := range u.counter.Count(holdings) {
+		l, short := u.lot(index), u.admitted.Copies-count.Copies
+		if l.wanted = u.admitted.Copies; short > 0 {
+			l.wanted, enough = l.count((*holding).present)+short, false
 		}
 	}
 	return enough

@@ -7,11 +7,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/mech/holder"
 	"baton/internal/mech/lookup"
 	"baton/internal/mech/transport"
 )
@@ -60,7 +62,7 @@ func (u *upload) surveyMenders(ctx context.Context) error {
 func (u *upload) survey(ctx context.Context, ids []identity.ID) error {
 	var relays []*relay
 	for _, id := range ids {
-		if entry, up := u.roster.Get(id); up && !entry.Draining {
+		if entry, up := u.roster.Get(id); up && entry.Counts() {
 			r, err := u.use(entry)
 			if err != nil {
 				return err
@@ -68,7 +70,7 @@ func (u *upload) survey(ctx context.Context, ids []identity.ID) error {
 			relays = append(relays, r)
 		}
 	}
-	replies, errs := askEach(relays, func(entry roster.Relay) (wire.HavesReply, error) { return u.askHaves(ctx, entry.Peer()) })
+	replies, errs := askEach(relays, func(entry roster.Relay) (finding, error) { return u.askHaves(ctx, entry.Peer()) })
 	for i, r := range relays {
 		if err := u.checkReleased(errs[i]); err != nil {
 			return err
@@ -96,8 +98,14 @@ func askEach[T any](relays []*relay, ask func(roster.Relay) (T, error)) ([]T, []
 	return replies, errs
 }
 
+// A finding is what a relay has of the delivery, and the placement that it keeps.
+type finding struct {
+	wire.HavesReply
+	placement custody.Placement
+}
+
 // askHaves asks peer about every lot of the delivery.
-func (u *upload) askHaves(ctx context.Context, peer network.Peer) (wire.HavesReply, error) {
+func (u *upload) askHaves(ctx context.Context, peer network.Peer) (finding, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
 	all := delivery.CollectLots(func(yield func(int) bool) {
@@ -105,14 +113,18 @@ func (u *upload) askHaves(ctx context.Context, peer network.Peer) (wire.HavesRep
 		}
 	})
 	reply, err := transport.Do(ctx, u.Client, peer, wire.Haves, wire.HavesRequest{Delivery: u.admitted.ID, Lots: all})
+	var answer holder.Answer
+	if err == nil && reply.Signed.Len()+len(reply.Filling) > 0 && !u.counter.Unplaced {
+		answer, err = holder.Auditor(u.finder()).Ask(ctx, peer, holder.NewNonce())
+	}
 	if wire.Unknown.Has(err) {
 		err = nil
 	}
-	return reply, err
+	return finding{reply, answer.Placement}, err
 }
 
 // adopt counts on what r says it has, if it has not lied before.
-func (u *upload) adopt(r *relay, reply wire.HavesReply) {
+func (u *upload) adopt(r *relay, reply finding) {
 	if r.distrusted {
 		return
 	}
@@ -124,9 +136,12 @@ func (u *upload) adopt(r *relay, reply wire.HavesReply) {
 		lots = append(lots, have.Lot)
 	}
 	for _, lot := range lots {
-		if lot >= 0 && lot < u.g.Lots() {
-			claimed = append(claimed, u.claim(r, lot))
+		if lot < 0 || lot >= u.g.Lots() {
+			continue
+		}
+		if h := u.claim(r, lot, reply.placement); h != nil {
+			claimed = append(claimed, h)
 		}
 	}
-	u.noteHaves(claimed, reply)
+	u.noteHaves(claimed, reply.HavesReply)
 }

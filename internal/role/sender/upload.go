@@ -38,6 +38,7 @@ type upload struct {
 	encoder  *encoder
 	roster   *roster.Roster
 	placer   *placement.Placer
+	counter  *placement.Counter
 	// spareBytes is what is left of [placement.SpareBytes].
 	spareBytes int64
 	// confirmed is closed once the offer is on record. Before that no relay may
@@ -66,6 +67,7 @@ func newUpload(opts Options, admitted *statement.Admitted, e *encoder, relays *r
 	u := &upload{
 		Options: opts, admitted: admitted, g: g, encoder: e, roster: relays, confirmed: confirmed,
 		placer:      newPlacer(g, admitted.Copies, relays, newRand()),
+		counter:     placement.NewCounter(placement.TermsOf(admitted), relays),
 		spareBytes:  placement.SpareBytes(g, admitted.Copies, relays),
 		lotRoots:    make([]digest.Hash, g.Lots()),
 		relays:      map[identity.ID]*relay{},

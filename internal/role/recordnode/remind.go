@@ -1,0 +1,82 @@
+package recordnode
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/repair"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/transport"
+)
+
+const (
+	maxReminding  = 16 // keepers at once
+	remindTimeout = 10 * time.Second
+)
+
+// remindKeepers tells the first keeper of each handed-off delivery that it exists.
+// Keepers learn of deliveries from holders, so one with no holder left would
+// otherwise be reported by nobody. A keeper remembers for four times as long.
+func (n *node) remindKeepers(ctx context.Context) {
+	for progress.Sleep(ctx, repair.NewPolicy(n.net.Timers).Linger/4) == nil {
+		relays, kept := n.registry.Roster(), map[network.Peer][]delivery.ID{}
+		for _, id := range n.live.handedOff() {
+			for _, first := range relays.Ranked(id, 1, func(roster.Relay) bool { return true }) {
+				kept[first.Peer()] = append(kept[first.Peer()], id)
+			}
+		}
+		var group errgroup.Group
+		group.SetLimit(maxReminding)
+		for keeper, ids := range kept {
+			group.Go(func() error {
+				if err := n.remind(ctx, keeper, ids); err != nil {
+					n.log.Debug("could not remind a keeper", "keeper", keeper.ID.Short(), "err", err)
+				}
+				return nil
+			})
+		}
+		_ = group.Wait() // nothing fails
+	}
+}
+
+func (n *node) remind(ctx context.Context, keeper network.Peer, ids []delivery.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, remindTimeout)
+	defer cancel()
+	for batch := range slices.Chunk(ids, wire.MaxReminders) {
+		reply, err := transport.Do(ctx, n.client, keeper, wire.Remind, wire.RemindRequest{Deliveries: batch})
+		var news wire.RemindRequest
+		for _, id := range batch {
+			if !slices.Contains(reply.Unknown, id) {
+				continue
+			}
+			if b, err := n.store.ballot(id); err == nil && b.Set.Len() > 0 && b.Set.Record().Release == nil {
+				news.Grants = append(news.Grants, b.Set.Admitted().Grant)
+			}
+		}
+		if err == nil && len(news.Grants) > 0 {
+			_, err = transport.Do(ctx, n.client, keeper, wire.Remind, news)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *liveTable) handedOff() (ids []delivery.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for id, row := range l.rows {
+		if row.HandedOff {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,153 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/statement"
+	"baton/internal/mech/disk"
+)
+
+// placementsFolder, in a relay's store, has a file for each delivery whose sender
+// placed lots here. To lose one costs new copies elsewhere, and no data.
+const placementsFolder = "placements"
+
+// placements is the relay's signed placement for each delivery.
+type placements struct {
+	changed chan struct{}
+
+	mu      sync.Mutex
+	kept    map[delivery.ID]custody.Placement // zero if there is none
+	unsaved map[delivery.ID]bool
+}
+
+func newPlacements() *placements {
+	return &placements{changed: make(chan struct{}, 1), kept: map[delivery.ID]custody.Placement{}, unsaved: map[delivery.ID]bool{}}
+}
+
+func (r *relay) placementFile(id delivery.ID) string {
+	return filepath.Join(r.node.StoreDir, placementsFolder, id.String())
+}
+
+// placement returns the one to show with the relay's record on a delivery.
+func (r *relay) placement(id delivery.ID) custody.Placement {
+	_, a, err := r.shelf(id)
+	if err != nil || a.Format == statement.Format1 {
+		return custody.Placement{}
+	}
+	r.placements.mu.Lock()
+	p, known := r.placements.kept[id]
+	r.placements.mu.Unlock()
+	if known {
+		return p
+	}
+	data, err := os.ReadFile(r.placementFile(id))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) || r.node.CheckStore() != nil {
+		return custody.Placement{} // the next call tries again
+	}
+	if p, err = codec.Decode[custody.Placement](data); err != nil || p.Check(r.net.ID, a, r.node.Key.ID()) != nil {
+		p = custody.Placement{}
+	}
+	r.placements.mu.Lock()
+	defer r.placements.mu.Unlock()
+	if _, known := r.placements.kept[id]; !known {
+		r.placements.kept[id] = p
+	}
+	return r.placements.kept[id]
+}
+
+// keepPlacement takes a placement for a delivery of which the relay has lots.
+func (r *relay) keepPlacement(id delivery.ID, p custody.Placement) error {
+	shelf, a, err := r.shelf(id)
+	old := r.placement(id)
+	if err != nil || p.IsZero() || p.Signature == old.Signature {
+		return nil //nolint:nilerr // with no lot there is nothing to place
+	}
+	if err := p.Check(r.net.ID, a, r.node.Key.ID()); err != nil {
+		return err
+	}
+	if custody.Outdated(p.Lots, old.Lots, indexes(slices.Concat(shelf.Filling(), shelf.Signed()))) {
+		return nil
+	}
+	r.placements.mu.Lock()
+	defer r.placements.mu.Unlock()
+	r.placements.kept[id], r.placements.unsaved[id] = p, true
+	signal(r.placements.changed)
+	return nil
+}
+
+// savePlacements writes each placement while its lots are still being filled, and
+// removes those of which no lot is left.
+func (r *relay) savePlacements(ctx context.Context) error {
+	tidy := time.NewTicker(max(r.net.Timers.Probe, idleInterval))
+	defer tidy.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-r.placements.changed:
+		case <-tidy.C:
+			r.tidyPlacements()
+		case <-ctx.Done():
+		}
+		if err := r.writePlacements(); err != nil {
+			r.log.Warn("could not save a placement; will try again", "err", err)
+		}
+	}
+	return nil
+}
+
+func (r *relay) writePlacements() error {
+	ps := r.placements
+	ps.mu.Lock()
+	unsaved := slices.Collect(maps.Keys(ps.unsaved))
+	ps.mu.Unlock()
+	for _, id := range unsaved {
+		p := r.placement(id)
+		if !p.IsZero() {
+			if err := r.writePlacement(id, p); err != nil {
+				return err
+			}
+		}
+		ps.mu.Lock()
+		if ps.kept[id].Signature == p.Signature {
+			delete(ps.unsaved, id)
+		}
+		ps.mu.Unlock()
+	}
+	return nil
+}
+
+func (r *relay) writePlacement(id delivery.ID, p custody.Placement) error {
+	if err := r.node.CheckStore(); err != nil {
+		return err
+	}
+	file := r.placementFile(id)
+	if err := disk.MkdirAll(filepath.Dir(file), 0o700); err != nil {
+		return err
+	}
+	return disk.WriteFile(file, codec.Encode(p), 0o600)
+}
+
+func (r *relay) tidyPlacements() {
+	ps, gone := r.placements, func(id delivery.ID) bool { return r.store.Shelf(id) == nil }
+	ps.mu.Lock()
+	maps.DeleteFunc(ps.kept, func(id delivery.ID, _ custody.Placement) bool { return gone(id) })
+	maps.DeleteFunc(ps.unsaved, func(id delivery.ID, _ bool) bool { return gone(id) })
+	ps.mu.Unlock()
+	folder := filepath.Join(r.node.StoreDir, placementsFolder)
+	entries, _ := os.ReadDir(folder) // what is missed now goes next time
+	for _, entry := range entries {
+		if id, err := delivery.ParseID(entry.Name()); err != nil || gone(id) {
+			_ = os.Remove(filepath.Join(folder, entry.Name()))
+		}
+	}
+}

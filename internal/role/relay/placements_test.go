@@ -1,0 +1,47 @@
+package relay_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 60)
+	a, other := r.add(nil), r.add(nil)
+	p := r.parcel(2, 1, 1, 4096, 1)
+	p.store(0, a)
+	p.store(1, a)
+	give := func(placement custody.Placement) error {
+		_, err := transport.Do(t.Context(), p.client, a.Peer, wire.Hold, wire.HoldRequest{Grant: p.Grant, Placement: placement})
+		return err
+	}
+	both := custody.Place(p.Key, r.Network.ID, p.ID, a.ID, delivery.Lots(0, 1))
+	check(t, give(both))
+	check(t, give(custody.Place(p.Key, r.Network.ID, p.ID, a.ID, delivery.Lots(0)))) // an earlier one, come late
+	for what, bad := range map[string]custody.Placement{
+		"the relay's own": custody.Place(a.Key, r.Network.ID, p.ID, a.ID, delivery.Lots(0, 1, 2)),
+		"another relay's": custody.Place(p.Key, r.Network.ID, p.ID, other.ID, delivery.Lots(0, 1, 2)),
+	} {
+		if give(bad) == nil {
+			t.Errorf("%s placement was taken", what)
+		}
+	}
+	a.stop()
+	a.start()
+	answer, err := p.ask(a)
+	if check(t, err); answer.Placement.Signature != both.Signature {
+		t.Fatalf("after a restart the relay shows a placement of %d lots", answer.Placement.Lots.Len())
+	}
+	r.ended.Store(p.ID, p.Release())
+	eventually(t, "the placement is removed", func() bool {
+		left, err := os.ReadDir(filepath.Join(a.StoreDir, "placements"))
+		return err == nil && len(left) == 0
+	})
+}
