@@ -62,6 +62,14 @@ type rollCall1 struct {
 // rollCall2 is a [RollCall] without its methods.
 type rollCall2 RollCall
 
+// MarshalCBOR encodes a roll call with no placements as format 1 does.
+func (c RollCall) MarshalCBOR() ([]byte, error) {
+	if len(c.Placements) == 0 {
+		return codec.Encode(rollCall1{Nonce: c.Nonce, Receipts: c.Receipts, Share: c.Share}), nil
+	}
+	return codec.Encode(rollCall2(c)), nil
+}
+
 // UnmarshalCBOR decodes a roll call of either format.
 func (c *RollCall) UnmarshalCBOR(data []byte) error {
 	return codec.DecodeEither(data, (*rollCall2)(c), func(old rollCall1) rollCall2 {

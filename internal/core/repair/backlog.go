@@ -60,5 +60,5 @@ func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 }
 
 func (d *Duty) ahead(lot int) int {
-	return Turn(d.cfg.Delivery, lot, d.keepers, d.keepers[d.self].Serial)
+	return Turn(d.cfg.Delivery, lot, d.keepers, &d.keepers[d.self])
 }

@@ -321,7 +321,7 @@ func TestTurnsSplitTheLotsEvenly(t *testing.T) {
 	for lot := range 8000 {
 		places := 0
 		for i, k := range keepers {
-			ahead := Turn(w.id, lot, keepers, k.Serial)
+			ahead := Turn(w.id, lot, keepers, &k)
 			if places |= 1 << ahead; ahead == 0 {
 				first[i]++
 			}

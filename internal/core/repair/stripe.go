@@ -15,7 +15,6 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
-	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
@@ -116,11 +115,11 @@ func inState(lot []placement.Copy, state placement.State) (n int) {
 // Turn returns how many of a delivery's keepers come before self for a lot.
 // Each lot has its own order, and a keeper that comes or goes leaves the order
 // of the others as it was.
-func Turn(id delivery.ID, lot int, keepers []roster.Relay, self network.Serial) (ahead int) {
+func Turn(id delivery.ID, lot int, keepers []roster.Relay, self *roster.Relay) (ahead int) {
 	binary.BigEndian.PutUint64(id[:], binary.BigEndian.Uint64(id[16:])+uint64(lot+1)*0x9e3779b97f4a7c15)
-	own := roster.Rank(id, self)
+	own := self.KeeperRank(id)
 	for i := range keepers {
-		if roster.Rank(id, keepers[i].Serial) > own {
+		if keepers[i].KeeperRank(id) > own {
 			ahead++
 		}
 	}

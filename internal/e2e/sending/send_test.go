@@ -71,8 +71,18 @@ func TestSendReplacesHoldersThatDieAndFreeze(t *testing.T) {
 
 func TestSendResumesWithLittleSentTwice(t *testing.T) {
 	t.Parallel()
+	resumeWithLittleSentTwice(t, 8)
+}
+
+// Among this many relays, most copies count only by the first run's placements.
+func TestSendResumesOnTheRelaysThatItChose(t *testing.T) {
+	t.Parallel()
+	resumeWithLittleSentTwice(t, 48)
+}
+
+func resumeWithLittleSentTwice(t *testing.T, relays int) {
 	const size = 1 << 30
-	c := ct.Start(t, cluster.Options{})
+	c := ct.Start(t, cluster.Options{Relays: relays})
 	alice := c.User("alice")
 	path, want := ct.Package(t, 0, size, 2)
 	args := sendArgs(path, "300MB")

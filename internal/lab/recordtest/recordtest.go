@@ -178,7 +178,9 @@ func (d *Delivery) RollCall(relays []*Member) custody.RollCall {
 		roll.Receipts = append(roll.Receipts, custody.Receipt{
 			Addr: relay.Name + ".invalid:1", Record: d.Sign(relay.Key, custody.Record{Delivery: d.ID, Lots: lots, Roots: roots, Nonce: roll.Nonce}),
 		})
-		roll.Placements = append(roll.Placements, custody.Place(d.Sender.Key, d.Net.ID, d.ID, relay.ID(), lots))
+		if d.Format != statement.Format1 {
+			roll.Placements = append(roll.Placements, custody.Place(d.Sender.Key, d.Net.ID, d.ID, relay.ID(), lots))
+		}
 	}
 	return roll
 }
