@@ -10,6 +10,7 @@ The problem: every limit of a relay was global, so whoever reached it first shut
 | orders lots that are not short from 5 relays of 4 GB | 4,580 orders taken; then all 5 refuse another volunteer | 705 taken; none refuses another |
 | stores 8,192 one-piece deliveries | `full` for all | another sender and a mend get in |
 | reads slowly under many recipients' keys | another delivery's reader gets `busy` | it is served |
+| publishes 8,192 deliveries to a keeper | `full` for all | another sender's is kept |
 | (no ill will) a holder returns during a rebuild | all 25 MB of the stripe are read, in 48 s | it ends in 4 s if the lot can be copied, and in 15 s if it is whole again |
 
 The gates had a rule already, that no caller gets over three quarters. It was worth nothing: two keys
@@ -82,6 +83,8 @@ a true order. It is bounded instead. So is a sender's "urgent", which used to ou
 | Lots with bad parity | a repeated rebuild is charged to its orderer |
 | Pushes | what is not pushed is pulled |
 | Announcements waiting | one for each delivery held |
+
+Replies are not metered, so slow readers of large lookups are bounded only by their address's connections.
 
 Rebuilds take turns by the row. Twenty volunteers and a sender together can still slow an honest rebuild on a relay
 to a row in each round of theirs; its keeper then orders it elsewhere.

@@ -21,6 +21,7 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 	"baton/internal/core/roster"
+	"baton/internal/core/share"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -29,7 +30,7 @@ import (
 	"baton/internal/mech/transport"
 )
 
-// The limits of a relay's work as a keeper, over all deliveries.
+// The limits of a relay's work as a keeper, over all deliveries. Senders share them.
 const (
 	maxDuties       = 8192 // further deliveries are refused
 	probesPerSecond = 200  // further probes wait
@@ -69,14 +70,14 @@ type Keeper struct {
 	mu      sync.Mutex
 	duties  map[delivery.ID]*duty
 	limiter *rate.Limiter
-	probing int
-	rounds  int
+	shares  shares
 	watched int // relays to probe, over all duties
 }
 
 // A duty is one delivery. The keeper's lock guards all but admitted.
 type duty struct {
 	*repair.Duty
+	account    share.Account
 	admitted   *statement.Admitted
 	records    map[identity.ID]signed.Message    // as they count in Duty
 	placements map[identity.ID]custody.Placement // likewise
@@ -95,6 +96,7 @@ func New(c Config) *Keeper {
 		metrics: newMetrics(),
 		wake:    make(chan struct{}, 1),
 		duties:  map[delivery.ID]*duty{},
+		shares:  newShares(),
 		limiter: rate.NewLimiter(probesPerSecond, 3*probesPerSecond),
 	}
 }
@@ -144,37 +146,40 @@ func (k *Keeper) nudge() {
 	}
 }
 
-// step returns the work that is due. Deliveries take it in random order, so
-// none is starved when a limit is reached.
+// step returns the work that is due.
 func (k *Keeper) step(r *roster.Roster, fresh bool, now time.Time) (jobs []func(context.Context)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.watched = 0
-	for id, d := range k.duties {
+	for _, d := range k.inTurns() {
 		if k.expired(d, now) {
-			delete(k.duties, id)
+			k.remove(d)
 			continue
 		}
 		d.SetRoster(r, fresh, now)
 		relays, _ := d.Watched()
 		k.watched += relays
-		for _, probe := range d.Probes(min(maxProbing-k.probing, int(k.limiter.TokensAt(now))), now) {
+		for _, probe := range d.Probes(min(int(k.shares.probing.Room(d.account)), int(k.limiter.TokensAt(now))), now) {
 			k.limiter.AllowN(now, 1)
-			k.probing++
+			k.shares.probing.Add(d.account, 1)
 			jobs = append(jobs, func(ctx context.Context) {
 				k.probe(ctx, d, probe)
 				k.locked(func(time.Time) {
-					if k.probing--; k.probing == maxProbing/2 { // more may be waiting
+					if k.shares.probing.Add(d.account, -1); k.shares.probing.Used() == maxProbing/2 { // more may be waiting
 						k.nudge()
 					}
 				})
 			})
 		}
 		if round := k.nextRound(d, now); round != nil {
-			d.inRound, k.rounds = true, k.rounds+1
+			d.inRound = true
+			k.shares.rounds.Add(d.account, 1)
 			jobs = append(jobs, func(ctx context.Context) {
 				round(ctx)
-				k.locked(func(time.Time) { d.inRound, k.rounds = false, k.rounds-1 })
+				k.locked(func(time.Time) {
+					d.inRound = false
+					k.shares.rounds.Add(d.account, -1)
+				})
 				k.nudge()
 			})
 		}
@@ -183,7 +188,7 @@ func (k *Keeper) step(r *roster.Roster, fresh bool, now time.Time) (jobs []func(
 }
 
 func (k *Keeper) nextRound(d *duty, now time.Time) func(context.Context) {
-	if d.inRound || k.rounds == maxRounds {
+	if d.inRound || !k.shares.rounds.Fits(d.account, 1) {
 		return nil
 	}
 	if !d.ready(now) {
@@ -220,21 +225,22 @@ func (k *Keeper) locked(do func(now time.Time)) {
 // many. The caller holds the lock.
 func (k *Keeper) duty(a *statement.Admitted, r *roster.Roster, fresh bool, now time.Time) *duty {
 	d := k.duties[a.ID]
-	if d == nil && len(k.duties) < maxDuties {
+	if d == nil {
 		cfg := repair.Config{Terms: placement.TermsOf(a), Self: k.Node.Key.ID(), Policy: k.policy}
 		d = &duty{
 			Duty:     repair.NewDuty(cfg, r, fresh, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), now),
 			admitted: a, records: map[identity.ID]signed.Message{}, placements: map[identity.ID]custody.Placement{},
 			fillAt: now.Add(k.policy.Retry), fillBy: now.Add(k.fillTime()),
 		}
-		if k.duties[a.ID] = d; len(k.duties) == 1 {
+		if !k.add(d) {
+			return nil
+		}
+		if len(k.duties) == 1 {
 			k.nudge()
 		}
 	}
-	if d != nil {
-		d.SetRoster(r, fresh, now)
-		d.neededAt = now
-	}
+	d.SetRoster(r, fresh, now)
+	d.neededAt = now
 	return d
 }
 
@@ -272,5 +278,7 @@ func (k *Keeper) Deliveries() []delivery.ID {
 func (k *Keeper) Forget(id delivery.ID) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	delete(k.duties, id)
+	if d := k.duties[id]; d != nil {
+		k.remove(d)
+	}
 }
