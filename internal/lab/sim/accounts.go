@@ -1,46 +1,125 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
-	"baton/internal/core/placement"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/share"
 )
 
-// accounts is what a relay has taken on.
+// accounts is what a relay has taken on, in the daemon's own books.
 type accounts struct {
-	queued   int64 // bytes of repair
-	budgetAt time.Duration
+	orders   *share.Orders
+	queue    []*fill // ordered, and waiting for their turn
+	reserved []*fill // for senders
+
+	space     *share.Space
+	spaceTurn int
+	besieged
+}
+
+func (d *job) shareOffer() share.Offer {
+	invite := d.offer().Invite
+	return share.Offer{Sender: share.Sender(identity.ID(slices.Concat(invite[:], invite[:]))), Quota: d.offer().Quota, Geometry: d.g, Copies: d.copies()}
 }
 
 // reserve has the target of f set room aside for it, or refuse it.
 func (w *world) reserve(f *fill) bool {
 	r := &w.all[f.target]
-	if !r.alive || !r.colludes && r.Free < f.stripe.lotBytes {
+	switch {
+	case !r.alive:
 		return false
-	}
-	if w.tries(Reserve) && w.Users > 0 && !r.colludes {
+	case r.colludes:
+		f.running = true
+		return true
+	case r.Free < f.stripe.lotBytes:
 		return false
-	}
-	if f.ordered {
-		cost := time.Duration(float64(time.Hour) * float64(f.stripe.lotBytes) / float64(r.Capacity/4))
-		if w.tries(Pester) && !r.colludes {
-			r.budgetAt = w.now + time.Hour
-		}
-		if placement.Busy(r.queued, r.Uplink, f.class == urgent) || r.budgetAt+cost > w.now+time.Hour {
+	case f.ordered:
+		if !r.orders.Take(&f.mend, r.Free, w.clock()) {
 			return false
 		}
-		r.budgetAt = max(r.budgetAt, w.now) + cost
-		f.charged = f.need
+		r.queue = append(r.queue, f)
+		w.startMends(r)
+	default:
+		if r.spaceTurn != w.turn {
+			r.space, r.spaceTurn = w.newSpace(f.target), w.turn
+		}
+		if r.space.Reserve(f.delivery.id, f.delivery.shareOffer(), f.lot(), r.evict) != nil {
+			return false
+		}
+		r.reserved, f.running = append(r.reserved, f), true
 	}
-	r.Free, r.queued = r.Free-f.stripe.lotBytes, r.queued+f.charged
+	r.Free -= f.stripe.lotBytes
 	return true
+}
+
+func (w *world) startMends(r *relay) {
+	for m := r.orders.Start(w.clock()); m != nil; m = r.orders.Start(w.clock()) {
+		if at := slices.IndexFunc(r.queue, func(f *fill) bool { return &f.mend == m }); at >= 0 {
+			r.queue[at].running = true
+			r.queue = slices.Delete(r.queue, at, at+1)
+		}
+	}
+}
+
+func (w *world) newSpace(index relayIndex) *share.Space {
+	r := &w.all[index]
+	holdings := slices.Clone(r.squats)
+	for _, d := range w.jobs {
+		if h := d.holdings[index]; h != nil && h.lots.Len() > 0 {
+			lots := h.lots.Len()
+			holdings = append(holdings, share.Holding{Delivery: d.id, Sender: d.shareOffer().Sender, Lots: lots, Bytes: int64(lots) * d.stripes[0].lotBytes})
+		}
+	}
+	for _, f := range r.reserved {
+		d := f.delivery
+		holdings = append(holdings, share.Holding{
+			Delivery: d.id, Sender: d.shareOffer().Sender, Lots: 1, Bytes: f.stripe.lotBytes, Filling: 1, Rows: d.g.RowsIn(f.stripe.index),
+		})
+	}
+	return share.NewSpace(r.Capacity, r.Free, w.crowd(), holdings)
+}
+
+func (w *world) crowd() share.Crowd {
+	if w.crowdOn != w.roster {
+		w.lastCrowd, w.crowdOn = share.CrowdOf(w.roster), w.roster
+	}
+	return w.lastCrowd
+}
+
+// evict is the relay's [share.Evictor]. A hostile user takes its place again
+// before the next tick.
+func (a *accounts) evict(id delivery.ID) (rows int) {
+	for _, f := range a.reserved {
+		if f.delivery.id == id && !f.abandoned {
+			f.abandoned = true
+			return f.delivery.g.RowsIn(f.stripe.index)
+		}
+	}
+	if at := slices.IndexFunc(a.squats, func(h share.Holding) bool { return h.Delivery == id && h.Filling > 0 }); at >= 0 {
+		return a.squats[at].Rows / a.squats[at].Filling
+	}
+	return 0
 }
 
 // unreserve closes the account of a fill that was reserved.
 func (w *world) unreserve(f *fill) {
-	r := &w.all[f.target]
-	r.queued -= f.charged
-	if f.moved < f.need || r.colludes {
+	r, stored := &w.all[f.target], f.moved == f.need
+	if r.colludes {
+		return
+	}
+	if !stored {
 		r.Free += f.stripe.lotBytes
 	}
+	isThis := func(other *fill) bool { return other == f }
+	if r.reserved, r.queue = slices.DeleteFunc(r.reserved, isThis), slices.DeleteFunc(r.queue, isThis); f.ordered {
+		r.orders.End(&f.mend, share.Outcome{Stored: stored, Read: f.moved}, w.clock())
+		w.startMends(r)
+	}
+}
+
+func newAccounts(c RelayClass, timeScale int) accounts {
+	return accounts{orders: share.NewOrders(c.Disk, c.Link, time.Hour/time.Duration(timeScale))}
 }

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"slices"
-
 	"baton/internal/core/placement"
 )
 
@@ -47,15 +45,16 @@ func (d *job) needless(f *fill) bool {
 	return !counter.Lacks(f.lot(), count, &d.w.all[f.target].Relay)
 }
 
-// strays returns the live copies that do not count, and the lots that
-// have too few that do.
-func (d *job) strays() (copies, shortLots int) {
+// uncounted returns the live copies that are strays, and the lots that have too
+// few others.
+func (d *job) uncounted() (strays, shortLots int) {
 	for i := range d.stripes {
-		lots := d.census(&d.stripes[i])
-		for column, count := range placement.Tally(d.g, d.counter().Share, lots, placement.Held) {
-			shortLots += one(d.stripes[i].kept && count.Copies < d.copies())
-			copies += len(slices.DeleteFunc(lots[column], func(c placement.Copy) bool { return !c.Stray }))
+		if !d.stripes[i].kept {
+			continue
+		}
+		for _, count := range placement.Tally(d.g, d.counter().Share, d.census(&d.stripes[i]), placement.Held) {
+			strays, shortLots = strays+count.Sources-count.Sure, shortLots+one(count.Copies < d.copies())
 		}
 	}
-	return copies, shortLots
+	return strays, shortLots
 }

@@ -30,30 +30,32 @@ const (
 	Stall    Tactic = "stall"
 	Withhold Tactic = "withhold"
 
-	SayFull   Tactic = "say-full"
-	SayBehind Tactic = "say-behind"
-	Pester    Tactic = "pester"
-	Fill      Tactic = "fill"
-	Pad       Tactic = "pad"
-	Squat     Tactic = "squat"
-	Reserve   Tactic = "reserve"
+	SayFull Tactic = "say-full"
+	Pester  Tactic = "pester"
+	Fill    Tactic = "fill"
+	Pad     Tactic = "pad"
+	Squat   Tactic = "squat"
+	Crumble Tactic = "crumble"
+	Flood   Tactic = "flood"
+	Reserve Tactic = "reserve"
 )
 
 // Tactics has each tactic, and what it is.
 var Tactics = map[Tactic]string{
-	Boast:     "colluders declare a huge empty disk and a fast link",
-	Hoard:     "they fetch and announce eight lots of each stripe, unasked",
-	Creep:     "they fetch and announce each lot for which they rank near the window",
-	Shirk:     "they turn the sender's lots down to be offered more, and later fetch all that it signed",
-	Stall:     "they take orders and do nothing; as keepers they name each other as menders, and claim every lot that is due",
-	Withhold:  "they pass audits, and serve no mender or recipient",
-	SayFull:   "they declare a huge disk that is full",
-	SayBehind: "they report a huge backlog",
-	Pester:    "they give every relay needless orders",
-	Fill:      "hostile users keep as much stored as they are admitted, with the most copies",
-	Pad:       "they offer packages that are all listing and parity, with one byte of content",
-	Squat:     "they keep large offers at the head of the line",
-	Reserve:   "they reserve lots on every relay, and send nothing",
+	Boast:    "colluders declare a huge empty disk and a fast link",
+	Hoard:    "they fetch and announce eight lots of each stripe, unasked",
+	Creep:    "they fetch and announce each lot for which they rank near the window",
+	Shirk:    "they turn the sender's lots down to be offered more, and later fetch all that it signed",
+	Stall:    "they take orders and do nothing; as keepers they name each other as menders, and claim every lot that is due",
+	Withhold: "they pass audits, and serve no mender or recipient",
+	SayFull:  "they declare a huge disk that is full",
+	Pester:   "they keep every relay full of urgent orders, which are needless or spend its budget",
+	Fill:     "hostile users store all that their quotas allow, for ever",
+	Squat:    "they make an offer as large as their quota, date it early, never finish it, and renew it",
+	Crumble:  "they do the same with a thousand packages of one byte",
+	Pad:      "they do the same with packages that are all listing and parity",
+	Reserve:  "they reserve lots of those offers on every relay, and keep them",
+	Flood:    "they also upload such lots, at 10 Gbit/s each",
 }
 
 func (h Hostility) validate(relays int) error {

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/repair"
+	"baton/internal/core/share"
 )
 
 // A keeper drives a real [repair.Duty], as the daemon does. Its calls take no time.
@@ -126,7 +127,7 @@ func (d *job) round() {
 		}
 		d.askFellows(k, due)
 		for _, o := range k.Orders(due, d.w.clock()) {
-			k.asked = append(k.asked, d.request(o))
+			k.asked = append(k.asked, d.request(k, o))
 		}
 	}
 }
@@ -149,7 +150,7 @@ func (d *job) askFellows(k *keeper, due delivery.LotSet) {
 	}
 }
 
-func (d *job) request(o repair.Order) request {
+func (d *job) request(k *keeper, o repair.Order) request {
 	r, target := request{Order: o}, indexOf(o.Target.ID)
 	if d.w.all[target].colludes && d.w.tries(Stall) {
 		return r
@@ -167,6 +168,7 @@ func (d *job) request(o repair.Order) request {
 		if len(mend.Peers) == 0 && f.nSources == 0 {
 			f.turnToRebuild()
 		}
+		f.mend = share.Mend{By: share.Volunteer(d.w.all[k.index].Volunteer), Bytes: f.stripe.lotBytes, Fetch: f.need, Endangered: mend.Endangered}
 		r.fills = append(r.fills, f)
 	}
 	return r

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"baton/internal/core/share"
 )
 
 // A link is one direction of a relay's connection.
@@ -49,7 +51,8 @@ type fill struct {
 	rebuild     bool
 	moved, need int64
 	began       time.Duration
-	charged     int64 // to its target's queue of repairs
+	mend        share.Mend // if it is ordered
+	running     bool       // its target has begun with it
 	// It is refused, or found needless, by its target, or abandoned for want of a source.
 	refused, needless, abandoned bool
 	shirked                      bool // see [Shirk]
@@ -109,8 +112,8 @@ func (w *world) carry() {
 func (w *world) move(c class, spareHalves int64) {
 	w.fills[c] = slices.DeleteFunc(w.fills[c], func(f *fill) bool {
 		target := &w.all[f.target]
-		over := !target.alive || f.abandoned || f.needless || f.delivery.over
-		if !over {
+		over := !target.alive || f.abandoned || f.needless && f.running || f.delivery.over
+		if !over && f.running {
 			w.advance(f, target, spareHalves)
 		}
 		if over = over || f.moved == f.need; over {

@@ -67,7 +67,7 @@ func newFleet(s *Scenario, silence time.Duration, rng *rand.Rand) *fleet {
 
 func (f *fleet) join() {
 	index, class := relayIndex(len(f.all)), f.drawClass()
-	r := relay{Relay: roster.Relay{
+	r := relay{accounts: newAccounts(class, f.scenario.TimeScale), Relay: roster.Relay{
 		Volunteer: f.drawVolunteer(index), Region: fmt.Sprint(f.rng.IntN(regions)),
 		Capacity: class.Disk, Free: class.Disk, Uplink: class.Link,
 	}}

@@ -32,6 +32,7 @@ type Report struct {
 	MostLost    int    `json:"most_lost"` // lots of one stripe without an honest copy at once
 	Fetch       Spread `json:"fetch_seconds"`
 
+	End      Ending   `json:"end"`
 	Messages Messages `json:"messages"`
 	Samples  []Sample `json:"samples"`
 }
@@ -47,6 +48,14 @@ type Losses struct {
 
 func (l *Losses) add(more Losses) {
 	l.Lots, l.Neglected, l.Stranded = l.Lots+more.Lots, l.Neglected+more.Neglected, l.Stranded+more.Stranded
+}
+
+// An Ending is the state of the live deliveries when the run ends.
+type Ending struct {
+	Promised int64 `json:"promised"` // the stored bytes that admission counts
+	Lots     int   `json:"lots"`
+	Short    int   `json:"short"`  // lots with too few copies that count
+	Strays   int   `json:"strays"` // copies that don't count
 }
 
 // A Handoff describes one at the instant of its clean roll call.
@@ -124,6 +133,7 @@ type Sample struct {
 
 func (r *Report) noteEnd(d *job) {
 	switch {
+	case d.user < 0:
 	case !d.lost:
 		r.Released++
 	default:

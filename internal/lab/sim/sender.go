@@ -13,6 +13,7 @@ import (
 const (
 	mostOpenStripes = 6
 	mostLag         = time.Minute
+	restTime        = 10 * time.Minute
 )
 
 // An upload is the sender's state.
@@ -23,6 +24,7 @@ type upload struct {
 	calling bool          // every stripe was closed once
 	sentAt  time.Duration // when that was
 	rounds  int
+	resting []relayIndex // they refused a lot
 }
 
 // An openStripe is one for which the sender waits.
@@ -43,6 +45,12 @@ func (d *job) send() {
 	u := d.upload
 	if d.w.published {
 		u.placer.SetRoster(d.w.roster)
+	}
+	if d.w.every(restTime) {
+		for _, r := range u.resting {
+			u.placer.Readmit(d.w.all[r].ID)
+		}
+		u.resting = nil
 	}
 	u.open = slices.DeleteFunc(u.open, func(s *openStripe) bool {
 		done := len(s.fills)+len(s.wanted) == 0
@@ -140,11 +148,14 @@ func (d *job) settleOwn(f *fill, done bool) {
 		return
 	}
 	u.placer.Drop(f.lot(), d.w.all[f.target].ID)
+	if f.refused && !f.shirked {
+		u.placer.Exclude(d.w.all[f.target].ID)
+		u.resting = append(u.resting, f.target)
+	}
 	s.wanted = append(s.wanted, f.column)
 }
 
-// rollCall asks every holder at one instant. It hands the delivery off, or opens
-// the stripes that are short.
+// rollCall asks every holder at one instant. It opens the stripes that are short.
 func (d *job) rollCall() {
 	u, w := d.upload, d.w
 	u.placer = d.newPlacer()
@@ -154,11 +165,10 @@ func (d *job) rollCall() {
 	for i := range d.stripes {
 		d.reopen(&d.stripes[i])
 	}
-	if len(u.open) == 0 {
-		d.tally.handoff = d.describeHandoff()
-		d.handOff(w.Hold)
-	}
 }
+
+// clean reports whether this tick's roll call found every lot with its copies.
+func (u *upload) clean() bool { return u.calling && len(u.open) == 0 }
 
 // reopen opens a stripe again if the roll call finds it short.
 func (d *job) reopen(s *stripe) {

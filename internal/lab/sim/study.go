@@ -25,7 +25,7 @@ func Blockade(relays, deliveries int) Scenario {
 	s := Peak(relays)
 	s.Tick, s.Deliveries = time.Minute, deliveries
 	s.Hostility = Hostility{Colluders: relays / 100, Users: max(1, deliveries/100)}
-	s.Tactics = []Tactic{Boast, Hoard, Creep, Shirk, Stall, Withhold, SayFull, SayBehind, Pester, Fill, Pad, Squat, Reserve}
+	s.Tactics = []Tactic{Boast, Hoard, Creep, Shirk, Stall, Withhold, SayFull, Pester, Fill, Squat, Crumble, Pad, Reserve, Flood}
 	return s
 }
 

@@ -156,8 +156,11 @@ func (w *world) finish() *Report {
 		if d.lost {
 			r.noteEnd(d)
 		}
+		strays, short := d.uncounted()
+		r.End.Lots, r.End.Short, r.End.Strays = r.End.Lots+d.g.Lots(), r.End.Short+short, r.End.Strays+strays
 	}
 	r.SenderStretch, r.RecipientStretch = spreadOf(stretches), spreadOf(w.totals.recipientStretch)
+	r.End.Promised = w.gate.Stored()
 	r.Fetch, r.RelaysLeft = w.totals.fetching.spread(), w.left
 	r.Messages = Messages{
 		Repaired: counts.Repaired / span, NewKeeper: counts.NewKeeper / span, Uploaded: counts.Uploaded / span,

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -12,6 +13,8 @@ import (
 	"baton/internal/core/admission"
 	"baton/internal/core/network"
 	"baton/internal/core/repair"
+	"baton/internal/core/roster"
+	"baton/internal/core/share"
 )
 
 // epoch is the clock's reading at the start of a run.
@@ -28,6 +31,12 @@ type world struct {
 	published bool // the roster is new in this tick
 
 	admitting
+	blockers []*blocker
+	plots    *rand.Rand // the hostile users' own, so that the others draw the same without them
+
+	lastCrowd share.Crowd
+	crowdOn   *roster.Roster
+
 	jobs  []*job // admitted and not released
 	fills [classes][]*fill
 
@@ -42,11 +51,11 @@ func Run(ctx context.Context, s Scenario, watch func(Sample)) (*Report, error) {
 		return nil, err
 	}
 	w := &world{Scenario: s, timers: network.DefaultTimers(s.TimeScale), report: Report{Scenario: s}}
-	w.gate = admission.NewGate(w.timers)
+	w.gate, w.plots = admission.NewGate(w.timers), rand.New(rand.NewPCG(s.Seed, 1))
 	w.policy = repair.NewPolicy(w.timers)
 	// A record node drops a silent relay, and keepers hear of it at their next check-in.
 	w.fleet = newFleet(&w.Scenario, w.timers.RelayDown+w.timers.CheckIn, rand.New(rand.NewPCG(s.Seed, 0)))
-	if err := w.populate(); err != nil {
+	if err := errors.Join(w.populate(), w.enlistBlockers()); err != nil {
 		return nil, err
 	}
 	for w.turn = 1; w.now < s.Duration; w.turn++ {
@@ -82,9 +91,12 @@ func (w *world) step() error {
 		}
 	}
 	if w.turn == 1 || w.every(admission.Patience/2) {
+		w.block()
 		w.admit()
 	}
+	w.besiege()
 	inParallel(w.jobs, (*job).decide)
+	w.certify()
 	w.rounds()
 	w.carry()
 	return nil
@@ -109,17 +121,17 @@ func (w *world) rounds() {
 	}
 }
 
-func inParallel(jobs []*job, do func(*job)) {
-	if len(jobs) == 1 {
-		do(jobs[0])
+func inParallel[T any](items []T, do func(T)) {
+	if len(items) == 1 {
+		do(items[0])
 		return
 	}
 	var next atomic.Int64
 	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(jobs)) {
+	for range min(runtime.GOMAXPROCS(0), len(items)) {
 		workers.Go(func() {
-			for i := int(next.Add(1)) - 1; i < len(jobs); i = int(next.Add(1)) - 1 {
-				do(jobs[i])
+			for i := int(next.Add(1)) - 1; i < len(items); i = int(next.Add(1)) - 1 {
+				do(items[i])
 			}
 		})
 	}
@@ -141,7 +153,7 @@ func (w *world) populate() error {
 		if err != nil {
 			return err
 		}
-		if !standing || w.decideOffer(d) != nil {
+		if !standing || !w.admits(d) {
 			w.waiting = append(w.waiting, d)
 			continue
 		}
@@ -185,7 +197,7 @@ func (w *world) release() error {
 		w.gate.Drop(d.id, w.clock())
 		w.collect(d)
 		w.report.noteEnd(d)
-		if len(w.Jobs) > 0 {
+		if len(w.Jobs) > 0 || d.user < 0 {
 			continue
 		}
 		again, err := w.newJob(d.Job, d.user)

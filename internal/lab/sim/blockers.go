@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"baton/internal/core/admission"
+	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
+	"baton/internal/core/placement"
+	"baton/internal/core/share"
+	"baton/internal/core/statement"
+)
+
+// A blocker is a hostile user.
+type blocker struct {
+	user   int  // below zero
+	filler *job // until it is admitted
+	// idle has its admitted offers that it never hands off, and next the one that
+	// it is trying, for each tactic.
+	idle []*job
+	next map[Tactic]*job
+}
+
+// besieged is what the hostile members have at one relay.
+type besieged struct {
+	squats []share.Holding
+	offers int // for which squats was last filled up
+	pests  []*share.Mend
+}
+
+const (
+	// A hostile user replaces its idle offers this often, for the credit of new ones.
+	renewEvery = 12 * time.Hour
+	// The hostile members visit every relay this often.
+	besiegeEvery = 10 * time.Minute
+	// floodLink is each hostile user's link.
+	floodLink = 10_000 * mbit
+)
+
+// idleTactics are those that make offers, in the order in which they spend a quota.
+var idleTactics = []Tactic{Squat, Crumble, Pad}
+
+func (w *world) enlistBlockers() error {
+	for user := -w.Users; user < 0; user++ {
+		b := &blocker{user: user, next: map[Tactic]*job{}}
+		w.blockers = append(w.blockers, b)
+		if !w.tries(Fill) {
+			continue
+		}
+		// With four copies, what is stored uses up the quota.
+		filler := Job{Bytes: admission.DefaultQuota / 100 * 79, Copies: 4}
+		if slices.ContainsFunc(idleTactics, w.tries) {
+			filler.Bytes -= filler.Bytes / 8
+		}
+		var err error
+		if b.filler, err = w.newJob(filler, user); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// block has the hostile users make their offers, before anyone else.
+func (w *world) block() {
+	for _, b := range w.blockers {
+		if d := b.filler; d != nil && w.admits(d) {
+			d.releaseAt, b.filler = math.MaxInt64/2, nil
+			d.preload()
+			w.claim(d, 1)
+			w.gate.HandedOff(d.offer(), w.clock())
+			w.jobs = append(w.jobs, d)
+		}
+		if w.every(renewEvery) {
+			for _, d := range b.idle {
+				w.gate.Drop(d.id, w.clock())
+			}
+			b.idle = nil
+		}
+		for _, t := range idleTactics {
+			for w.tries(t) && w.offerIdle(b, t) {
+			}
+		}
+	}
+}
+
+// offerIdle makes or repeats an offer, and reports whether it is admitted and
+// another may follow.
+func (w *world) offerIdle(b *blocker, t Tactic) bool {
+	d := b.next[t]
+	if d == nil {
+		d = &job{w: w, user: b.user, offered: -time.Hour}
+		fillRandom(d.id[:], w.plots)
+		d.g, d.Copies = w.idleShape(t)
+		b.next[t] = d
+	}
+	// It leaves room in its quota and among its deliveries for the other tactics.
+	if t == Crumble && len(b.idle) >= 1000 || t == Squat && slices.ContainsFunc(b.idle, func(o *job) bool { return o.g == d.g }) || !w.admits(d) {
+		return false
+	}
+	b.idle, b.next[t] = append(b.idle, d), nil
+	return true
+}
+
+func (w *world) idleShape(t Tactic) (g geometry.Geometry, copies int) {
+	g = geometry.Geometry{ListingBytes: 1, ContentBytes: 1, PieceBytes: geometry.MaxPieceBytes, Data: 64, Parity: 6, StripeRows: delivery.MaxRows}
+	switch t {
+	case Crumble:
+		g.PieceBytes = geometry.Align
+		return g, 3
+	case Pad:
+		g.ListingBytes, g.Data, g.Parity = geometry.MaxListingBytes, 1, geometry.MaxWidth-1
+		return g, statement.MaxCopies
+	default:
+		if g.ContentBytes = admission.DefaultQuota / 100 * 99; w.tries(Fill) {
+			g.ContentBytes /= 8
+		}
+		return g, 3
+	}
+}
+
+// besiege has the hostile members take what each honest relay lets them.
+func (w *world) besiege() {
+	if !w.every(besiegeEvery) || !w.tries(Reserve) && !w.tries(Pester) {
+		return
+	}
+	var idle []*job
+	for _, b := range w.blockers {
+		idle = append(idle, b.idle...)
+	}
+	w.crowd()
+	inParallel(w.live[w.staying:], func(index relayIndex) {
+		if r := &w.all[index]; w.tries(Reserve) && r.offers < len(idle) {
+			r.offers = len(idle)
+			w.squat(index, idle)
+		}
+		if w.tries(Pester) {
+			w.pester(&w.all[index])
+		}
+	})
+}
+
+// squat reserves lots of the idle offers until the relay refuses. With [Flood],
+// each user first uploads what its link can keep on every relay.
+func (w *world) squat(index relayIndex, idle []*job) {
+	r := &w.all[index]
+	for _, h := range r.squats {
+		r.Free += h.Bytes
+	}
+	r.squats = nil
+	if w.tries(Flood) {
+		sent := map[int]int64{}
+		w.take(index, idle, func(d *job, h *share.Holding) bool {
+			h.Filling, h.Rows = 0, 0
+			sent[d.user] += d.g.LotBytes(0)
+			return sent[d.user] < floodLink*int64(placement.MeanLife/time.Second)/int64(w.Relays)
+		})
+	}
+	w.take(index, idle, func(*job, *share.Holding) bool { return true })
+}
+
+// take reserves lots of each offer for as long as the relay agrees, and took asks for more.
+func (w *world) take(index relayIndex, offers []*job, took func(*job, *share.Holding) bool) {
+	r, space := &w.all[index], w.newSpace(index)
+	for _, d := range offers {
+		offer := d.shareOffer()
+		h, more := share.Holding{Delivery: d.id, Sender: offer.Sender}, true
+		for more && space.Reserve(d.id, offer, 0, func(delivery.ID) int { return 0 }) == nil {
+			h.Lots, h.Bytes, h.Filling, h.Rows = h.Lots+1, h.Bytes+d.g.LotBytes(0), h.Filling+1, h.Rows+d.g.LotRows(0)
+			more = took(d, &h)
+		}
+		if h.Lots > 0 {
+			r.squats, r.Free = append(r.squats, h), r.Free-h.Bytes
+		}
+	}
+}
+
+// pester has each colluder end its orders at r, and give as many new ones as r
+// takes. Half of them sit on theirs until they fail. The others see theirs
+// through, for lots of a hostile user, and so spend the relay's budget.
+func (w *world) pester(r *relay) {
+	const lotBytes = delivery.MaxRows << 20
+	for _, m := range r.pests {
+		r.orders.End(m, share.Outcome{Stored: m.Fetch == m.Bytes}, w.clock())
+	}
+	r.pests = r.pests[:0]
+	for i := range w.staying {
+		for {
+			m := &share.Mend{By: share.Volunteer(w.all[i].Volunteer), Bytes: lotBytes, Fetch: lotBytes << (i % 2 * 6), Endangered: true}
+			if !r.orders.Take(m, r.Free, w.clock()) {
+				break
+			}
+			r.pests = append(r.pests, m)
+		}
+	}
+	w.startMends(r)
+}
