@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
@@ -22,6 +23,7 @@ const (
 	// The colluders leave this long before the release, so that a run shows what follows.
 	lastStand  = 6 * time.Hour
 	creepEvery = 12 * time.Hour
+	countEvery = 20 * time.Minute
 	// They feign progress this often.
 	feignEvery = 4 * time.Minute
 )
@@ -46,9 +48,30 @@ func (d *job) conspire() {
 		}
 		return f.stripe.kept
 	})
+	if d.held && w.every(countEvery) {
+		d.countSeats()
+	}
 	if w.tries(Stall) && w.every(feignEvery) && d.stripes[0].kept {
 		d.feignProgress()
 	}
+}
+
+// countSeats notes for how many lots of one stripe the colluders alone have all the
+// copies that count. No keeper replaces the honest copies of such a lot. Without
+// keepers, more of them than the parity are taken for a loss.
+func (d *job) countSeats() {
+	for i := range d.stripes {
+		var seats [geometry.MaxWidth]int
+		owned := 0
+		for _, c := range d.stripes[i].copies {
+			if int(c.relay) < d.w.Colluders && !d.counter().Stray(d.g.Lot(i, int(c.column)), &d.w.all[c.relay].Relay, d.holdings[c.relay].placed) {
+				seats[c.column]++
+				owned += one(seats[c.column] == d.copies())
+			}
+		}
+		d.tally.mostOwned = max(d.tally.mostOwned, owned)
+	}
+	d.lost = d.lost || d.w.Keepers == 0 && d.tally.mostOwned > d.g.Parity
 }
 
 func (d *job) hoard(s *stripe) {

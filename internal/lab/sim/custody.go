@@ -36,8 +36,8 @@ type lotCopy struct {
 // A lotState counts a lot's copies on honest relays.
 type lotState struct {
 	live, stored int16 // stored includes those of relays that are away
-	// shortAt is since when it has had a live holder, and too few.
-	shortAt time.Duration
+	// Since when it has had a live holder and too few, and since when only one.
+	shortAt, loneAt time.Duration
 }
 
 // neglect is how long a short lot may have a live holder and not be mended.
@@ -116,6 +116,9 @@ func (d *job) count(s *stripe, column int, live, stored int16) {
 	if was.live == 0 || int(was.live) >= d.copies() {
 		l.shortAt = d.w.now
 	}
+	if l.live == 1 && was.live != 1 {
+		l.loneAt = d.w.now
+	}
 	if !d.held || l.live > 0 {
 		return
 	}
@@ -124,6 +127,7 @@ func (d *job) count(s *stripe, column int, live, stored int16) {
 	if l.stored == 0 {
 		d.tally.losses.Lots++
 		d.tally.losses.Neglected += one(neglected)
+		d.tally.losses.Lone += one(d.w.now-l.loneAt >= neglect)
 		d.judge(s)
 	}
 }

@@ -62,7 +62,9 @@ func (d *job) copies() int { return cmp.Or(d.Job.Copies, d.w.Copies) }
 // decide is the job's part of a tick.
 func (d *job) decide() {
 	d.settleEnded()
-	d.follow()
+	if d.w.Keepers > 0 {
+		d.follow()
+	}
 	if d.upload != nil {
 		d.send()
 	}

@@ -29,7 +29,8 @@ type Report struct {
 	Rebuilds    int    `json:"rebuilds"` // of those, from parity
 	Refusals    int    `json:"refusals"` // by busy relays
 	RepairBytes int64  `json:"repair_bytes"`
-	MostLost    int    `json:"most_lost"` // lots of one stripe without an honest copy at once
+	MostLost    int    `json:"most_lost"`  // lots of one stripe without an honest copy at once
+	MostOwned   int    `json:"most_owned"` // lots of one stripe for which colluders' copies alone were enough
 	Fetch       Spread `json:"fetch_seconds"`
 
 	End      Ending   `json:"end"`
@@ -42,12 +43,15 @@ type Losses struct {
 	Lots int `json:"lots"` // that lost their last honest copy
 	// Neglected is those of them that had been short for an hour, with a live holder.
 	Neglected int `json:"neglected"`
-	// Stranded is the same, with those that still had a copy on a relay that was away.
+	// Lone is those of them whose last holder had been the only live one for an hour.
+	Lone int `json:"lone"`
+	// Stranded is Neglected, with the lots that still had a copy on a relay that was away.
 	Stranded int `json:"stranded"`
 }
 
 func (l *Losses) add(more Losses) {
 	l.Lots, l.Neglected, l.Stranded = l.Lots+more.Lots, l.Neglected+more.Neglected, l.Stranded+more.Stranded
+	l.Lone += more.Lone
 }
 
 // An Ending is the state of the live deliveries when the run ends.

@@ -42,6 +42,7 @@ type Scenario struct {
 	Outages []Outage `json:"outages"`
 	// Keepers is how many of each delivery's keepers do their work. The others
 	// let their turns pass, which is worse for the delivery and cheaper to run.
+	// With 0 no repair is run and no honest copy leaves: only [Report.MostOwned] is judged.
 	Keepers   int `json:"keepers"`
 	Hostility `json:"hostility"`
 
@@ -120,8 +121,8 @@ func (s Scenario) validate() error {
 		return fault.Usage.Errorf("there must be a delivery, and the smallest size must not exceed the biggest")
 	case s.Coarse < 1 || s.Coarse > 256:
 		return fault.Usage.Errorf("pieces can be 1 to 256 times as large as they really are")
-	case s.Keepers < 1 || s.Keepers > roster.KeeperCount:
-		return fault.Usage.Errorf("1 to %d keepers can be at work", roster.KeeperCount)
+	case s.Keepers < 0 || s.Keepers > roster.KeeperCount:
+		return fault.Usage.Errorf("0 to %d keepers can be at work", roster.KeeperCount)
 	}
 	return s.Hostility.validate(s.Relays)
 }

@@ -162,7 +162,7 @@ func (d *job) rollCall() {
 	if u.rounds++; !u.calling {
 		u.calling, u.sentAt = true, w.now
 	}
-	for i := range d.stripes {
+	for i := 0; i < len(d.stripes) && w.Keepers > 0; i++ {
 		d.reopen(&d.stripes[i])
 	}
 }

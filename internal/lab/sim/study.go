@@ -9,12 +9,14 @@ import (
 )
 
 // Collusion returns the scenario in which one volunteer in a hundred works
-// against one delivery, from its upload to its release a week later.
+// against one delivery, from its upload to its release a week later. Whatever its
+// size, the upload takes as long as 6 TB do at 1 Gbit/s.
 func Collusion(relays int, bytes int64) Scenario {
 	s := Peak(relays)
 	s.Tick, s.Largest = time.Minute, 0
-	s.Jobs = []Job{{Bytes: bytes, Link: 1000 * mbit, Recipients: 1, Target: true}}
-	s.Duration = s.Hold + seconds(bytes, 1000*mbit)*5/4 + time.Hour
+	const upload = 48_000 * time.Second
+	s.Jobs = []Job{{Bytes: bytes, Link: max(1, bytes/int64(upload/time.Second)), Target: true}}
+	s.Duration = s.Hold + upload*5/4
 	s.Hostility = Hostility{Colluders: relays / 100, Tactics: []Tactic{Boast, Hoard, Creep, Shirk, Stall, Withhold}}
 	return s
 }

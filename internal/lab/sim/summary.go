@@ -31,7 +31,8 @@ func (r *Report) lossRows(row rowFunc) {
 		row("first loss", "after %s", r.FirstLoss)
 	}
 	row("closest call", "%d lots of one stripe without a copy; %d lots rebuilt from parity", r.MostLost, r.Rebuilds)
-	row("last copies", "%d lots lost theirs, %d after an hour short; %d lost their last live one after such an hour", r.Losses.Lots, r.Losses.Neglected, r.Losses.Stranded)
+	row("last copies", "%d lots lost theirs: %d after an hour short, %d after an hour with one holder; %d lost their last live one after an hour short",
+		r.Losses.Lots, r.Losses.Neglected, r.Losses.Lone, r.Losses.Stranded)
 	for _, o := range r.Outages {
 		recovery := "not made good by the end"
 		if o.Recovery > 0 {

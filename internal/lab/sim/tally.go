@@ -19,7 +19,7 @@ type tally struct {
 	uploads, repairs, rebuilds int
 	repairedPieces             int
 	toNewKeepers, refusals     int
-	mostLost                   int
+	mostLost, mostOwned        int
 	losses                     Losses
 	fetching                   histogram
 	handoff                    *Handoff
@@ -87,6 +87,7 @@ func (w *world) collect(d *job) (perKeeper float64) {
 	t, r, m := &d.tally, &w.report, &w.totals.messages
 	r.Repairs, r.Rebuilds, r.MostLost = r.Repairs+t.repairs, r.Rebuilds+t.rebuilds, max(r.MostLost, t.mostLost)
 	r.Refusals += t.refusals
+	r.MostOwned = max(r.MostOwned, t.mostOwned)
 	r.Losses.add(t.losses)
 	for bucket, n := range t.fetching {
 		w.totals.fetching[bucket] += n

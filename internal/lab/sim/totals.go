@@ -14,17 +14,20 @@ type Total struct {
 	// LostAfter has the time of the first loss of each run that had one, in rising order.
 	LostAfter []time.Duration `json:"lost_after_ns"`
 	// Closest counts the runs by their [Report.MostLost].
-	Closest     map[int]int `json:"closest"`
+	Closest map[int]int `json:"closest"`
+	// Owned counts them by their [Report.MostOwned].
+	Owned       map[int]int `json:"owned"`
 	RepairBytes int64       `json:"repair_bytes"` // the mean
 	Rebuilds    int         `json:"rebuilds"`     // the mean
 }
 
 // Sum returns the total of some reports.
 func Sum(reports ...*Report) Total {
-	t := Total{Runs: len(reports), Closest: map[int]int{}}
+	t := Total{Runs: len(reports), Closest: map[int]int{}, Owned: map[int]int{}}
 	for _, r := range reports {
 		t.HandedOff, t.Lost = t.HandedOff+len(r.Handoffs), t.Lost+r.Lost
 		t.RepairBytes, t.Rebuilds = t.RepairBytes+r.RepairBytes, t.Rebuilds+r.Rebuilds
+		t.Owned[r.MostOwned]++
 		if t.Closest[r.MostLost]++; r.Lost > 0 {
 			t.LostAfter = append(t.LostAfter, r.FirstLoss)
 		}
@@ -39,8 +42,8 @@ func (t Total) String() string {
 	if n := len(t.LostAfter); n > 0 {
 		text += fmt.Sprintf(" after %s to %s", t.LostAfter[0], t.LostAfter[n-1])
 	}
-	return text + fmt.Sprintf("; runs by most lots of a stripe with no honest copy %s; a run repairs %s and rebuilds %d lots",
-		fmt.Sprint(t.Closest)[len("map"):], size(t.RepairBytes), t.Rebuilds)
+	return text + fmt.Sprintf("; runs by most lots of a stripe with no honest copy %s, and with only colluders counting %s; a run repairs %s and rebuilds %d lots",
+		fmt.Sprint(t.Closest)[len("map"):], fmt.Sprint(t.Owned)[len("map"):], size(t.RepairBytes), t.Rebuilds)
 }
 
 // A Comparison is one scenario without its hostile members, and with them.
