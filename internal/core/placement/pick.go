@@ -191,12 +191,14 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 	}
 	room := Room(r) - pending
 	pace, slowness := s.pace(r, room)
-	cost += float64(ofRelay.count())/pace + slowness
+	// A lot that was turned down counts as held, or that would earn an offer of the next.
+	given := s.stripe.everGiven(volunteer, ofVolunteer)
+	cost += float64(ofRelay.count()+given-ofVolunteer.count())/pace + slowness
 	if s.cfg.Spread > 0 && len(s.roster.Relays()) > few {
 		pace = min(pace, 1) // or a boast would win every pick that has no flawless relay
 	}
 	cost += s.overlapCost(r, ofRelay) / pace
-	if s.stripe.everGiven(volunteer, ofVolunteer) >= usual.share {
+	if given >= usual.share {
 		cost += costOverShare
 	}
 	if s.avoided[r.ID] {
