@@ -2,7 +2,6 @@ package placement
 
 import (
 	"iter"
-	"slices"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
@@ -108,19 +107,4 @@ func (c *Counter) count(holdings []Holding, first, lots int) []Count {
 // the lot count n. A stray one is only while there are too few of any kind.
 func (c *Counter) Lacks(lot int, n Count, relay *roster.Relay) bool {
 	return n.Copies < c.Copies && (n.Anywhere < c.Copies || !c.Stray(lot, relay, delivery.LotSet{}))
-}
-
-// Settled reports whether lot, with count n, is as safe as repair can make it:
-// it has its copies, or has them anywhere while no candidate but its holders has space.
-func (c *Counter) Settled(lot int, n Count, holdings []Holding) bool {
-	if n.Copies >= c.Copies || n.Anywhere < c.Copies {
-		return n.Copies >= c.Copies
-	}
-	for relay := range c.Candidates(lot) {
-		holds := func(h Holding) bool { return h.Relay.Volunteer == relay.Volunteer && h.Lots.Has(lot) }
-		if relay.Free >= c.Geometry.LotBytes(lot) && !slices.ContainsFunc(holdings, holds) {
-			return false
-		}
-	}
-	return true
 }

@@ -24,8 +24,10 @@ func (o *orphan) awaitTruth(verdict string, test func(troubles) bool) {
 	o.t.Helper()
 	ct.Eventually(o.t, outageLimit, func() error {
 		seen, err := cluster.Last[troubles](o.User("bob").JSON(o.t.Context(), "network", "status"))
-		if err != nil || !test(seen) {
-			return fmt.Errorf("network status shows %+v: %w", seen, err)
+		if err != nil {
+			return err
+		} else if !test(seen) {
+			return fmt.Errorf("network status shows %+v", seen)
 		}
 		held, err := o.User("bob").Custody(o.t.Context(), o.sent.Delivery)
 		if err != nil {

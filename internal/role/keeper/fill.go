@@ -34,12 +34,11 @@ func (d *duty) markFilled(now time.Time) {
 // fill takes one of two steps for a keeper that is new to a delivery. It copies
 // what its fellows know, soon after the first announcement and again when the
 // holders have had time to announce. With a frozen roster they may not know of
-// this keeper, so if no fellow helps, it asks every relay.
+// this keeper, so if its fellows leave a lot short, it asks every relay.
 func (k *Keeper) fill(ctx context.Context, d *duty) {
 	last := false
 	k.locked(func(now time.Time) { last, d.fillAt = !now.Before(d.fillBy), d.fillBy })
-	replies := k.askFellows(ctx, d, delivery.LotSet{})
-	for _, reply := range replies {
+	for _, reply := range k.askFellows(ctx, d, delivery.LotSet{}) {
 		k.relayed(d, reply.Records)
 		k.placed(d, reply.Placements...)
 		if reply.Uploaded {
@@ -49,7 +48,8 @@ func (k *Keeper) fill(ctx context.Context, d *duty) {
 	if !last {
 		return
 	}
-	if len(replies) == 0 && !k.Follower.Fresh() {
+	complete := false
+	if k.locked(func(now time.Time) { complete = d.Complete(now) }); !complete && !k.Follower.Fresh() {
 		k.askAll(ctx, d)
 	}
 	k.locked(d.markFilled)

@@ -114,6 +114,20 @@ func TestAStartingKeeperDoesNotAnswer(t *testing.T) {
 	eventually(t, knows(t, n, k, a.ID, 4)) // no fellow and no fresh roster: it asks every relay
 }
 
+func TestAFellowThatKnowsNothingDoesNotEndTheSearch(t *testing.T) {
+	t.Parallel()
+	n := newTestNet(t, 12)
+	a := n.admit()
+	holders, receipts := n.spread(a)
+	ranked := n.ranked(a)
+	ranked[1].behave(serving(wire.Lookup, wire.LookupReply{}, nil))
+	_, err := transport.Do(t.Context(), n.finder(holders[0].key, a).Client, ranked[0].Peer(), wire.Announce, wire.AnnounceRequest{
+		Announcements: []wire.Announcement{{Delivery: a.ID, Record: receipts[0], Grant: &a.Grant}},
+	})
+	must(t, err)
+	eventually(t, knows(t, n, ranked[0], a.ID, 4))
+}
+
 func TestHoldersFindRestartedAndDeadKeepersWithAFrozenRoster(t *testing.T) {
 	t.Parallel()
 	n := newTestNet(t, 20)

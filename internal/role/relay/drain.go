@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
+	"baton/internal/core/repair"
 	"baton/internal/core/wire"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/lotstore"
@@ -105,10 +106,11 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		return nil
 	}
 	r.log.Info("draining")
+	began := time.Now()
 	for interval := leastDrainInterval; progress.Sleep(ctx, interval) == nil; interval = min(interval*9/8, mostDrainInterval) {
 		left := 0
 		for _, id := range r.store.Deliveries() {
-			left += r.stillNeeded(ctx, id)
+			left += r.stillNeeded(ctx, id, time.Since(began) > repair.NewPolicy(r.net.Timers).Refill)
 		}
 		r.drain.left.Store(int64(left))
 		if left == 0 {
@@ -122,7 +124,8 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 
 // stillNeeded returns how many of the relay's lots of a delivery lack k other
 // copies that count. Damaged ones count too, as their sound rows may be the last.
-func (r *relay) stillNeeded(ctx context.Context, id delivery.ID) (left int) {
+// With anywhere, any k copies will do: keepers make no others where a window is full.
+func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) (left int) {
 	shelf, a, err := r.shelf(id)
 	if wire.Released.Has(err) || errors.Is(err, lotstore.ErrAbsent) {
 		return 0
@@ -154,10 +157,9 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID) (left int) {
 		}
 	}
 	_ = group.Wait() // nothing fails
-	counter := placement.NewCounter(placement.TermsOf(a), relays)
-	counts := counter.Count(holdings)
+	counts := placement.NewCounter(placement.TermsOf(a), relays).Count(holdings)
 	for lot := range mine.All() {
-		if !counter.Settled(lot, counts[lot], holdings) {
+		if n := counts[lot]; n.Copies < a.Copies && (!anywhere || n.Anywhere < a.Copies) {
 			left++
 		}
 	}
