@@ -1,0 +1,124 @@
+// Package sched moves pieces between a machine and its peers, in either direction.
+//
+// A machine says which pieces are needed and with whom each lot can be moved. The
+// scheduler dials, pings, chooses peers and flows, cuts ranges, and duplicates work
+// that is late. Each step of a machine has this shape:
+//
+//	if !s.Step(now, event, out) {
+//		// The machine's own event. Call any method of s.
+//	}
+//	for notice := range s.Run() {
+//		// Call any method of s.
+//	}
+package sched
+
+import (
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+)
+
+// A Config holds what a scheduler shares with its machine.
+type Config struct {
+	// Budget lends the buffers of pulled pieces. The last Spare bytes of it are
+	// left to the machine.
+	Budget *machine.Budget
+	Spare  int
+	// Greet, if set, is called for each new connection before anything is sent on
+	// it, and may add effects but not call the scheduler. home says that
+	// [Scheduler.Send] uses conn from now on: what was asked on an earlier one is lost.
+	Greet func(conn machine.Conn, peer identity.ID, home bool)
+}
+
+// A Source is a peer with which rows of a lot can be moved.
+type Source struct {
+	Peer   network.Peer
+	Uplink float64         // declared, in bytes a second, or 0; a guess until it is measured
+	Rows   delivery.RowSet // for a pull, those that it has or has coming; for a push, those that it may be given
+}
+
+// A Pull asks for rows of a lot.
+type Pull struct {
+	Lot      frame.Lot
+	Rows     delivery.RowSet
+	Bytes    int   // the first so many of each sealed piece
+	Rank     int64 // lower starts first; within a rank the scheduler chooses
+	Priority wire.Priority
+	Single   bool // each piece from one peer, so that wrong bytes have an author
+}
+
+// A Push gives a piece whole to one source of its lot that has credit. The buffer
+// stays the machine's, and must last until the piece is [Moved] or dropped.
+type Push struct {
+	Piece     frame.Piece
+	From      machine.Buffer
+	At, Bytes int
+	Signature identity.Signature
+	Rank      int64 // lower starts first; within a rank the scheduler chooses
+}
+
+// A Notice is one of the types below.
+type Notice interface{ isNotice() }
+
+type (
+	// Moved says that a pulled piece is in Buffer, which is now the machine's, or
+	// that a peer has acknowledged all of a pushed one. The piece is no longer needed.
+	Moved struct {
+		Piece  frame.Piece
+		Buffer machine.Buffer
+		Bytes  int
+		Peers  []identity.ID       // who gave its bytes, or took them
+		Vouch  *identity.Signature // if one came with it
+	}
+	// Refused passes on a refusal. The piece, if still needed, is tried elsewhere, and
+	// with this peer after a rest. A pushed piece may be refused after it has [Moved].
+	Refused struct {
+		Piece   frame.Piece
+		Peer    identity.ID
+		Refusal *wire.Refusal
+	}
+	// Down says that a peer can't be reached or answers no ping. It is tried again
+	// from time to time, for as long as it is a source or is kept warm.
+	Down struct {
+		Peer identity.ID
+		Err  error
+	}
+	// Up says that a peer has answered, for the first time or after [Down].
+	Up struct{ Peer identity.ID }
+	// Stuck says that a lot has needed rows which no working source offers. It comes
+	// once each time that this begins; see [Scheduler.Stuck].
+	Stuck struct{ Lot frame.Lot }
+)
+
+func (Moved) isNotice()   {}
+func (Refused) isNotice() {}
+func (Down) isNotice()    {}
+func (Up) isNotice()      {}
+func (Stuck) isNotice()   {}
+
+// A PeerState is what is known of a peer.
+type PeerState struct {
+	Down      bool
+	Heard     time.Time     // its last frame, or zero
+	RoundTrip time.Duration // unloaded; a guess until it is heard
+	Rate      float64       // bytes a second while it owed any; a guess until measured
+	Owed      int           // bytes asked of it, or sent to it and not acknowledged
+}
+
+// Totals count the bytes of pieces.
+type Totals struct {
+	// Kept counts bytes that arrived or were acknowledged for the first time, less those
+	// of pieces that had to start again. While it passes no earlier value, nothing advances.
+	Kept int64
+	// Wasted counts the other bytes that were moved.
+	Wasted int64
+	// Left counts the needed bytes that have not moved.
+	Left int64
+	// Rate is the recent speed of all flows together, in bytes a second.
+	Rate float64
+}
