@@ -1,0 +1,155 @@
+package workload
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A size is the recipe for a workload. Times are in seconds and links in Mbit/s.
+type size struct {
+	name   string
+	relays int
+	groups []group
+	crowd  crowd
+}
+
+// A group is deliveries to one recipient each.
+type group struct {
+	count    int
+	links    []float64  // of the senders, in turn
+	needs    [2]float64 // on the sender's link: the least and the most
+	startsBy float64
+	faster   float64 // the recipient's link, over the sender's
+}
+
+// The crowd is the one delivery to 40 recipients, who start within 10 s of at.
+type crowd struct {
+	bytes  int64
+	sender float64
+	links  []float64
+	at     float64
+}
+
+var (
+	everyLink = []float64{2, 5, 10, 20, 50, 100, 200, 500, 1000}
+	// usualLinks has 100 links, and fewer fast ones: these move most of the bytes.
+	usualLinks = repeated(everyLink, 15, 15, 15, 17, 18, 11, 6, 2, 1)
+	// relayLinks has the relays' links in proportion. They are scaled to the demand.
+	relayLinks = repeated([]float64{1, 2, 4, 10}, 6, 7, 5, 2)
+)
+
+var sizes = []size{
+	{"full", 200, []group{
+		{54, everyLink, [2]float64{20, 21}, 800, 1},
+		{54, everyLink, [2]float64{21, 59}, 800, 1},
+		{100, usualLinks, [2]float64{61, 299}, 600, 1},
+		{100, usualLinks, [2]float64{301, 360}, 400, 1},
+	}, crowd{3e9, 500, []float64{50, 100, 100, 200, 200, 200, 500, 1000}, 500}},
+	// The smaller copies last about 7 minutes, so a long send has a short receive, and the reverse.
+	{"small", 60, []group{
+		{21, everyLink[:7], [2]float64{20, 22}, 280, 1},
+		{6, everyLink[3:6], [2]float64{30.1, 31}, 10, 0.1},
+		{20, everyLink[:5], [2]float64{61, 120}, 70, 1},
+		{6, everyLink[:3], [2]float64{301, 310}, 10, 10},
+	}, crowd{100e6, 20, []float64{5, 10, 10, 20}, 130}},
+	{"machines", 80, []group{
+		{56, everyLink[:7], [2]float64{20, 22}, 280, 1},
+		{12, everyLink[3:6], [2]float64{30.1, 31}, 10, 0.1},
+		{48, everyLink[:6], [2]float64{61, 120}, 70, 1},
+		{12, everyLink[:3], [2]float64{301, 310}, 10, 10},
+	}, crowd{400e6, 50, []float64{20, 50, 50, 100}, 130}},
+}
+
+// Names returns what [Named] takes: "full", which runs from seeds, "small" for the
+// processes of one machine, and "machines" for a hundred; each also with "-cut" and "-overload".
+func Names() (names []string) {
+	for _, s := range sizes {
+		names = append(names, s.name, s.name+"-cut", s.name+"-overload")
+	}
+	return names
+}
+
+// Named returns a workload.
+func Named(name string, seed uint64) (Workload, error) {
+	for _, s := range sizes {
+		switch name {
+		case s.name:
+			return s.draw(seed), nil
+		case s.name + "-cut":
+			return s.draw(seed).WithCut(), nil
+		case s.name + "-overload":
+			return s.draw(seed).Overloaded(), nil
+		}
+	}
+	return Workload{}, fmt.Errorf("there is no workload %q, only %s", name, strings.Join(Names(), ", "))
+}
+
+func random(seed, stream uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0x776f726b+stream)) }
+
+func repeated(values []float64, counts ...int) (all []float64) {
+	for i, count := range counts {
+		all = append(all, slices.Repeat(values[i:i+1], count)...)
+	}
+	return all
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * 1e9).Round(time.Millisecond) }
+
+func (s size) draw(seed uint64) Workload {
+	rng := random(seed, 0)
+	w := Workload{Name: s.name, Seed: seed, Keep: 24 * time.Hour}
+	for i := range 5 {
+		w.Records = append(w.Records, Link{Region: i % len(RoundTrips), Mbit: 1000, Queue: 50 * time.Millisecond})
+	}
+	for i := range s.relays {
+		link := Link{Region: i % len(RoundTrips), Mbit: relayLinks[i%len(relayLinks)], Queue: 50 * time.Millisecond}
+		w.Relays = append(w.Relays, Relay{Link: link})
+	}
+
+	crowded := Delivery{Bytes: s.crowd.bytes, Sender: trip(rng, s.crowd.sender, 0, 10)}
+	for i := range 40 {
+		crowded.Recipients = append(crowded.Recipients, trip(rng, s.crowd.links[i%len(s.crowd.links)], s.crowd.at, 10))
+	}
+	w.Deliveries = append(w.Deliveries, crowded)
+	for _, g := range s.groups {
+		for i := range g.count {
+			sender := trip(rng, g.links[i%len(g.links)], 0, g.startsBy)
+			needs := g.needs[0] * math.Pow(g.needs[1]/g.needs[0], rng.Float64())
+			recipient := trip(rng, sender.Mbit*g.faster, sender.At.Seconds()+1.15*needs+5, 10)
+			w.Deliveries = append(w.Deliveries, Delivery{int64(needs*sender.PayloadRate()) + 1, sender, []Trip{recipient}})
+		}
+	}
+	w.strike(rng)
+	return w.asking(0.35, 0.25)
+}
+
+// trip draws a region and a start. Slow links have deep queues, as they do in homes.
+func trip(rng *rand.Rand, mbit, from, within float64) Trip {
+	link := Link{Region: rng.IntN(len(RoundTrips)), Mbit: mbit, Queue: 50 * time.Millisecond}
+	if mbit <= 10 {
+		link.Queue = 250 * time.Millisecond
+	}
+	return Trip{link, seconds(from + within*rng.Float64())}
+}
+
+// strike has 5% of the relays die, freeze or slow, hides 2% more, and kills a record
+// node. Each fault comes in the middle of some send.
+func (w *Workload) strike(rng *rand.Rand) {
+	during := func() time.Duration {
+		d := w.Deliveries[rng.IntN(len(w.Deliveries))]
+		return d.Sender.At + seconds(d.Sender.Needs(d.Bytes).Seconds()*rng.Float64())
+	}
+	victims, struck := rng.Perm(len(w.Relays)), (len(w.Relays)+19)/20
+	for i, relay := range victims[:struck] {
+		w.Faults = append(w.Faults, Fault{At: during(), Kind: []FaultKind{Dies, Freezes, Slows}[i%3], Node: relay})
+	}
+	for _, relay := range victims[struck:][:(len(w.Relays)+49)/50] {
+		w.Relays[relay].HalfHidden = true
+	}
+	w.Faults = append(w.Faults, Fault{At: during(), Kind: RecordDies, Node: rng.IntN(len(w.Records))})
+	sortFaults(w.Faults)
+}

@@ -1,0 +1,207 @@
+// Package workload is the work by which transfers are judged, as data. The seeded
+// host and the rigs with real processes play the same. A seed draws the starts,
+// sizes, regions and victims; all else is fixed, so that nobody can tune it.
+package workload
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// RoundTrips has the round trip between each two of the three regions.
+var RoundTrips = [][]time.Duration{
+	{10 * time.Millisecond, 80 * time.Millisecond, 250 * time.Millisecond},
+	{80 * time.Millisecond, 10 * time.Millisecond, 160 * time.Millisecond},
+	{250 * time.Millisecond, 160 * time.Millisecond, 10 * time.Millisecond},
+}
+
+// What every workload has in common.
+const (
+	PacketBytes = 1500
+	Copies      = 3
+	// TimeScale divides the network's timers, so that repair competes within the run.
+	TimeScale = 10
+	// LeastNeed is the least time that a transfer is said to need.
+	LeastNeed = 20 * time.Second
+
+	payloadShare = (PacketBytes - 52.0) / PacketBytes
+	withParity   = 70.0 / 64
+)
+
+// A Link is the same in both directions. It loses only what does not fit its queue.
+type Link struct {
+	Region int
+	Mbit   float64 // a second, with IP and TCP headers
+	Queue  time.Duration
+}
+
+// PayloadRate returns the bytes a second that TCP carries.
+func (l Link) PayloadRate() float64 { return l.Mbit * 1e6 / 8 * payloadShare }
+
+// Needs returns the time by which stretch divides the wait for a package.
+func (l Link) Needs(bytes int64) time.Duration {
+	return max(time.Duration(float64(bytes)/l.PayloadRate()*1e9), LeastNeed)
+}
+
+// A Class is the transfers that need about the same time.
+type Class int
+
+// The classes.
+const (
+	Short  Class = iota // 20 to 60 s
+	Medium              // to 5 minutes
+	Long
+	Classes
+)
+
+// ClassOf returns the class of a transfer.
+func ClassOf(needs time.Duration) Class {
+	switch {
+	case needs < time.Minute:
+		return Short
+	case needs < 5*time.Minute:
+		return Medium
+	default:
+		return Long
+	}
+}
+
+func (c Class) String() string { return [...]string{"20 to 60 s", "1 to 5 min", "over 5 min"}[c] }
+
+// A Workload is all that happens in a run. Times count from when all relays have joined.
+type Workload struct {
+	Name       string
+	Seed       uint64
+	Records    []Link
+	Relays     []Relay
+	Deliveries []Delivery
+	Faults     []Fault       // in order of time
+	Keep       time.Duration // of a delivery, after its last receipt
+}
+
+// A Relay is of a volunteer of its own, and declares its true uplink.
+type Relay struct {
+	Link
+	DiskBytes int64
+	// HalfHidden relays exchange no packets with a fixed half of the users and other relays.
+	HalfHidden bool
+}
+
+// A Delivery is one new file and the people who move it.
+type Delivery struct {
+	Bytes      int64
+	Sender     Trip
+	Recipients []Trip
+}
+
+// A Trip is one user's transfer, on a link of its own, with the roster cached. A
+// recipient starts at At or at the handoff, whichever is later, and its wait counts from then.
+type Trip struct {
+	Link
+	At time.Duration
+}
+
+// A Fault strikes one node.
+type Fault struct {
+	At   time.Duration
+	Kind FaultKind
+	Node int           // among the relays, or among the record nodes for RecordDies
+	For  time.Duration // only CutOff ends
+}
+
+// A FaultKind is what happens to a node.
+type FaultKind string
+
+// The faults.
+const (
+	Dies       FaultKind = "dies" // the process is killed
+	Freezes    FaultKind = "freezes"
+	Slows      FaultKind = "slows" // to a tenth of its link
+	CutOff     FaultKind = "cut off"
+	RecordDies FaultKind = "record node dies"
+)
+
+// Uplink returns the relays' uplink in Mbit/s.
+func (w Workload) Uplink() (mbit float64) {
+	for _, r := range w.Relays {
+		mbit += r.Mbit
+	}
+	return mbit
+}
+
+// StoredBytes returns what all deliveries take on the relays, but for padding.
+func (w Workload) StoredBytes() (bytes int64) {
+	for _, d := range w.Deliveries {
+		bytes += int64(float64(d.Bytes) * withParity * Copies)
+	}
+	return bytes
+}
+
+// Peak returns when the busiest 20 s begin, and the Mbit/s that they ask of the relays'
+// uplinks if every transfer fills its link: all that recipients get, and the copies
+// that holders make of what senders put.
+func (w Workload) Peak() (at time.Duration, mbit float64) {
+	var bySecond []float64
+	ask := func(t Trip, lasts time.Duration, mbit float64) {
+		for second := int(t.At.Seconds()); second < int((t.At + lasts).Seconds()); second++ {
+			for len(bySecond) <= second {
+				bySecond = append(bySecond, 0)
+			}
+			bySecond[second] += mbit
+		}
+	}
+	for _, d := range w.Deliveries {
+		ask(d.Sender, scale(d.Sender.Needs(d.Bytes), withParity), d.Sender.Mbit*(Copies-1))
+		for _, r := range d.Recipients {
+			ask(r, r.Needs(d.Bytes), r.Mbit)
+		}
+	}
+	const seconds = 20
+	sum := 0.0
+	for second, asked := range bySecond {
+		if sum += asked; second >= seconds {
+			sum -= bySecond[second-seconds]
+		}
+		if sum/seconds > mbit {
+			at, mbit = time.Duration(max(second+1-seconds, 0))*time.Second, sum/seconds
+		}
+	}
+	return at, mbit
+}
+
+// WithCut returns w with a third of the relays cut off from all others for 40 s, at the peak.
+func (w Workload) WithCut() Workload {
+	at, _ := w.Peak()
+	w.Name, w.Faults = w.Name+"-cut", slices.Clone(w.Faults)
+	for _, relay := range random(w.Seed, 1).Perm(len(w.Relays))[:len(w.Relays)/3] {
+		w.Faults = append(w.Faults, Fault{At: at, Kind: CutOff, Node: relay, For: 40 * time.Second})
+	}
+	sortFaults(w.Faults)
+	return w
+}
+
+// Overloaded returns w on relays that have a third of the uplink that the peak asks for,
+// and a third of the space that all deliveries take. Each is deleted at its last receipt.
+func (w Workload) Overloaded() Workload {
+	w.Name, w.Keep = w.Name+"-overload", 0
+	return w.asking(3, 3)
+}
+
+// asking sets the relays so that w asks for these shares of their uplink and their space.
+func (w Workload) asking(uplink, space float64) Workload {
+	_, asked := w.Peak()
+	factor := asked / uplink / w.Uplink()
+	w.Relays = slices.Clone(w.Relays)
+	for i := range w.Relays {
+		w.Relays[i].Mbit *= factor
+		w.Relays[i].DiskBytes = int64(float64(w.StoredBytes()) / space / float64(len(w.Relays)))
+	}
+	return w
+}
+
+func sortFaults(faults []Fault) {
+	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+}
+
+func scale(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }

@@ -1,0 +1,63 @@
+package workload
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"testing"
+)
+
+func named(t *testing.T, name string, seed uint64) Workload {
+	t.Helper()
+	w, err := Named(name, seed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func TestEveryClassIsThereAndThePeakIsHigh(t *testing.T) {
+	for name, least := range map[string]int{"full": 100, "small": 6, "machines": 12} {
+		for seed := range uint64(20) {
+			w := named(t, name, seed)
+			var sends, receives [Classes]int
+			for _, d := range w.Deliveries {
+				sends[ClassOf(d.Sender.Needs(d.Bytes))]++
+				for _, r := range d.Recipients {
+					receives[ClassOf(r.Needs(d.Bytes))]++
+				}
+			}
+			at, asked := w.Peak()
+			if seed == 1 {
+				t.Logf("%s: sends %v, receives %v, %.0f GB stored, %.0f Mbit/s at %v, slowest relay %.0f Mbit/s",
+					name, sends, receives, float64(w.StoredBytes())/1e9, asked, at, w.Relays[0].Mbit)
+			}
+			for class := range Classes {
+				if min(sends[class], receives[class]) < least {
+					t.Errorf("%s, seed %d: %d sends and %d receives need %v", name, seed, sends[class], receives[class], class)
+				}
+			}
+			if asked < w.Uplink()/3 {
+				t.Errorf("%s, seed %d: the peak asks for %.0f of %.0f Mbit/s", name, seed, asked, w.Uplink())
+			}
+			if over := w.Overloaded(); math.Abs(asked/over.Uplink()-3) > 0.01 {
+				t.Errorf("%s, seed %d: overload asks for %.2f times the uplink", name, seed, asked/over.Uplink())
+			}
+		}
+	}
+}
+
+// Figures of different builds compare only while this holds.
+func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
+	hash := sha256.New()
+	for _, name := range Names() {
+		w := named(t, name, 1)
+		fmt.Fprintf(hash, "%v %v %v %.0f", w.Records, w.Faults, w.Keep, w.Uplink())
+		for _, d := range w.Deliveries {
+			fmt.Fprint(hash, d.Bytes/1000, d.Sender, d.Recipients)
+		}
+	}
+	if got, want := fmt.Sprintf("%x", hash.Sum(nil)[:8]), "a2f1aa880f0ded74"; got != want {
+		t.Errorf("the workloads hash to %s, not %s", got, want)
+	}
+}
