@@ -19,7 +19,8 @@ Only the chosen options were built; the others were ruled out on paper.
 | f+1 views must agree on the whole entry | f+1 list the id, take any entry | One liar beside one honest node could otherwise move a relay's address. |
 | The roster holds the IP address that answered | The relay's name | A name can be pointed at a private address after the check, and every peer would then call it. |
 | Absence counts only in settled views | A starting node refuses to answer | After a restart of the whole network nobody would answer for a minute. |
-| An invite is bound to its relay for 72 hours of absence | For good | At 1,000 new relays an hour the table would grow without bound. |
+| A relay joins on record, which binds its invite for good | A note at each record node, dropped after 72 hours of absence | We first chose the note, to bound the table. Then the invite admitted a second key after 72 hours, and at once after the nodes' disks were replaced in turn. The table is bounded by the invites that were signed: 200 relays took `record.db` from 64 KB to 2 MB. |
+| The roster is for members | Anyone with the network's file | Auditors have that file, and got every volunteer's name and address. |
 
 ## What went wrong
 
@@ -43,6 +44,21 @@ Only the chosen options were built; the others were ruled out on paper.
 - **A merge is not incremental.** Five views of 20,000 take 79 ms. Merging after each reply would
   cost 2.6% of a core, so merges share the pace of the news. Merging only the ids that changed is the
   next step if that ever matters.
+
+## Two families
+
+On a dual-stack host a relay's calls leave by IPv6. The record nodes listed the address that they saw, a
+send was called safe, and an IPv4-only recipient could fetch nothing. With four record nodes called at `::1`
+and one at `127.0.0.1`, the relay was listed at `[::1]` alone. Only the chosen options were built.
+
+| Chosen | Instead of | Why |
+|---|---|---|
+| The relay asks the record nodes, over each family, where it calls from, and tells all of them | Its interfaces' addresses | Behind a router those don't include the public IPv4 address. |
+| | A check-in over each family | A node that is only called over IPv6 would never hear of the IPv4 address, and its own view judges roll calls. |
+| Each family's address needs f+1 views by itself | f+1 equal entries | Three nodes that see IPv4, IPv6 and both agree on nothing, though each address has two witnesses. |
+| A relay without IPv4 is listed, and does not count | Refusing it | It may hold the last copy of a lot. Listed, it is a source for repair. |
+| Both addresses in one string | A list | Entries and peers stay comparable, and signed roll calls keep their form. |
+| The second address starts after 250 ms unless TCP has connected | A race of whole handshakes | A handshake takes two round trips, so every peer more than 125 ms away would get two. |
 
 ## Checked by hand
 

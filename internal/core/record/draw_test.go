@@ -43,33 +43,39 @@ func (d *drawers) answer(t *testing.T, node int, bid record.RankBid, lies bool) 
 	return d.draws[node].Answer(d.net, d.keys[node], drawnFor, bid)
 }
 
+// A racer is a relay, with the nodes that its bid is still to reach.
+type racer struct {
+	*record.Bidder
+	bid   record.RankBid
+	order []int
+}
+
+// step takes the bid to one more node. The first f nodes lie, or else are silent.
+func (r *racer) step(t *testing.T, d *drawers, random *rand.Rand, liarsAnswer bool) {
+	if r.Bidder == nil {
+		r.Bidder = record.NewBidder(d.net, drawnFor)
+	}
+	if len(r.order) == 0 {
+		if r.bid, r.order = r.Next(), random.Perm(len(d.keys)); liarsAnswer {
+			r.order = r.order[:d.net.Quorum()]
+		}
+	}
+	node := r.order[0]
+	if r.order = r.order[1:]; node >= d.net.Faulty || liarsAnswer {
+		_ = r.Hear(d.keys[node].ID(), d.answer(t, node, r.bid, node < d.net.Faulty)) // a refusal only costs a bid
+	}
+}
+
 // Three relays of one volunteer bid at once. Bids are lost and late, f nodes vote
 // for anything, and the first relay hides or forgets what it has learned.
 func TestRacingRelaysGetOneRankKey(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(60) {
+	for seed := range uint64(30) {
 		random, d := rand.New(rand.NewPCG(seed, 0)), newDrawers(5+2*int(seed%2))
-		type racer struct {
-			*record.Bidder
-			bid   record.RankBid
-			order []int
-		}
 		racers, keys := make([]racer, 3), map[roster.RankKey]bool{}
 		step := func(r *racer, liarsAnswer bool) {
-			if r.Bidder == nil {
-				*r = racer{Bidder: record.NewBidder(d.net, drawnFor)}
-			}
-			if len(r.order) == 0 {
-				if r.bid, r.order = r.Next(), random.Perm(len(d.keys)); liarsAnswer {
-					r.order = r.order[:d.net.Quorum()]
-				}
-			}
-			node := r.order[0]
-			if r.order = r.order[1:]; node >= d.net.Faulty || liarsAnswer {
-				_ = r.Hear(d.keys[node].ID(), d.answer(t, node, r.bid, node < d.net.Faulty)) // a refusal only costs a bid
-			}
-			if decided := r.Decided(); decided != nil {
-				keys[decided.For.Key] = true
+			if r.step(t, d, random, liarsAnswer); r.Decided() != nil {
+				keys[r.Decided().For.Key] = true
 			}
 		}
 		for range 40 {

@@ -185,13 +185,16 @@ func TestRosterIsForMembersOnly(t *testing.T) {
 		for name, outsider := range map[string]*front.Actor{"an auditor": auditor, "a withdrawn user": former} {
 			ct.Eventually(t, 10*time.Second, func() error {
 				if reply, err := front.Ask(t.Context(), outsider, node, wire.Watch, wire.WatchRequest{}); !wire.Forbidden.Has(err) {
-					return fmt.Errorf("%s is shown %d relays (%v)", name, len(reply.Delta.Up), err)
+					return fmt.Errorf("%s is shown %d relays (%s)", name, len(reply.Delta.Up), fmt.Sprint(err))
 				}
 				return nil
 			})
 		}
 		if _, err := front.Ask(t.Context(), auditor, node, wire.RecordKey, wire.KeyRequest{Member: alice.Key.ID()}); !wire.Forbidden.Has(err) {
 			t.Errorf("an auditor learns whether an id is a member's (%v)", err)
+		}
+		if _, err := front.Ask(t.Context(), auditor, node, wire.RecordWithdrawn, wire.Users{}); !wire.Forbidden.Has(err) {
+			t.Errorf("an auditor learns who is withdrawn (%v)", err)
 		}
 	}
 

@@ -1,6 +1,7 @@
 package recordnode
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -92,7 +93,10 @@ func (n *node) checkCancel(from identity.ID, own, verified *record.Set) error {
 }
 
 // withdrawn says which of some users have no good invite left.
-func (n *node) withdrawn(_ context.Context, _ identity.ID, request wire.Users) (wire.Users, error) {
+func (n *node) withdrawn(_ context.Context, from identity.ID, request wire.Users) (wire.Users, error) {
+	if known, err := n.store.knows(from); !known { // a withdrawn sender may still ask
+		return wire.Users{}, cmp.Or(err, error(errOutsider))
+	}
 	if len(request.IDs) > statement.MaxRecipients {
 		return wire.Users{}, wire.Malformed.Refuse(fmt.Sprintf("at most %d users are asked about at once", statement.MaxRecipients))
 	}
