@@ -1,0 +1,112 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"text/tabwriter"
+	"time"
+)
+
+// Sender stands in an [Outcome] where a recipient has its number.
+const Sender = -1
+
+// An Outcome is how one trip went, on any host.
+type Outcome struct {
+	Seed      uint64        `json:"seed"`
+	Delivery  int           `json:"delivery"`
+	Recipient int           `json:"recipient"`
+	Bytes     int64         `json:"bytes"` // of the package
+	Link      Link          `json:"link"`
+	Started   time.Duration `json:"started"`
+	Wait      time.Duration `json:"wait"`
+	Moved     int64         `json:"moved"`           // TCP payload in the package's direction, without what TCP sent again
+	Error     string        `json:"error,omitempty"` // why it failed, or did not end
+}
+
+// Sends reports whether the trip was a sender's.
+func (o Outcome) Sends() bool { return o.Recipient == Sender }
+
+// Needs returns the time that the package needs on the user's link.
+func (o Outcome) Needs() time.Duration { return o.Link.Needs(o.Bytes) }
+
+// Stretch returns the wait over the need. It is infinite for a trip that failed.
+func (o Outcome) Stretch() float64 {
+	if o.Error != "" {
+		return math.Inf(1)
+	}
+	return float64(o.Wait) / float64(o.Needs())
+}
+
+// Beyond returns the bytes moved beyond the package and a sender's parity, as a share of the package.
+func (o Outcome) Beyond() float64 {
+	due := 1.0
+	if o.Sends() {
+		due = withParity
+	}
+	return float64(o.Moved)/float64(o.Bytes) - due
+}
+
+// Quantile returns the least of the values that a share of them don't exceed, or NaN if there are none.
+func Quantile(values []float64, share float64) float64 {
+	if len(values) == 0 {
+		return math.NaN()
+	}
+	return slices.Sorted(slices.Values(values))[max(int(math.Ceil(share*float64(len(values))))-1, 0)]
+}
+
+// A Band is the outcomes that one goal is about.
+type Band struct {
+	Name string
+	Has  func(Outcome) bool
+}
+
+// Bands has each class, and the two bands for which there are goals.
+var Bands = []Band{
+	{"about 20 s", func(o Outcome) bool { return o.Needs() < 25*time.Second }},
+	{Short.String(), func(o Outcome) bool { return ClassOf(o.Needs()) == Short }},
+	{Medium.String(), func(o Outcome) bool { return ClassOf(o.Needs()) == Medium }},
+	{Long.String(), func(o Outcome) bool { return ClassOf(o.Needs()) == Long }},
+	{"60 s or more", func(o Outcome) bool { return ClassOf(o.Needs()) != Short }},
+}
+
+// WriteTable prints the stretch of each band, and the bytes beyond packages of 20 MB or more.
+func WriteTable(to io.Writer, outcomes []Outcome) {
+	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "who\tneeds\tcount\tfailed\tstretch p50\tp90\tp99\tworst\tbytes beyond p50\tp99")
+	for _, who := range []string{"senders", "recipients"} {
+		for _, band := range Bands {
+			var stretches, beyond []float64
+			failed := 0
+			for _, o := range outcomes {
+				if o.Sends() != (who == "senders") || !band.Has(o) {
+					continue
+				}
+				if stretches = append(stretches, o.Stretch()); o.Error != "" {
+					failed++
+				} else if o.Bytes >= 20e6 {
+					beyond = append(beyond, 100*o.Beyond())
+				}
+			}
+			if len(stretches) > 0 {
+				fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%.3f\t%.3f\t%.3f\t%.3f\t%.1f%%\t%.1f%%\n", who, band.Name, len(stretches), failed,
+					Quantile(stretches, 0.5), Quantile(stretches, 0.9), Quantile(stretches, 0.99), Quantile(stretches, 1),
+					Quantile(beyond, 0.5), Quantile(beyond, 0.99))
+			}
+		}
+	}
+}
+
+// WorstFirst orders outcomes by how far they are from the best that their role allows.
+func WorstFirst(a, b Outcome) int {
+	excess := func(o Outcome) float64 {
+		if o.Sends() {
+			return o.Stretch() - withParity
+		}
+		return o.Stretch() - 1
+	}
+	return cmp.Compare(excess(b), excess(a))
+}
