@@ -51,6 +51,7 @@ stands for progress only. `TestNoOrderOfBidsFixesTwoRankKeys` tries every order,
 
 A join is six round trips and five commits on each node. On a 32-core machine at a load of 55, `baton dev up` took
 0.17 to 0.28 s before and 0.30 to 0.45 s after with 8 relays (three runs each), and 1.3 s and 2.9 s with 200 (one run each).
+In `batonlab books`, 2,000 played relays joined and checked in within 7.6 s, for 12.6 s of each record node's CPU.
 A relay that has never joined is not listed until a quorum is up, where f+1 nodes used to do.
 
 The random function comes from curve25519-voi, which also refuses keys of small order. It checks a signature in 26 µs,

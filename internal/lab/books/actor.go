@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
@@ -110,6 +111,9 @@ func (a *actor) checkIn(ctx context.Context, node network.Peer, name string) (st
 		_, err := transport.Do(ctx, a.client, node, wire.CheckIn, wire.CheckInRequest{
 			Member: a.Membership, Addr: a.addr, Boot: now.boot, Capacity: capacity, Free: now.free, Uplink: uplink, Time: time.Now().Unix(),
 		})
+		if wire.Unknown.Has(err) { // the join did not wait for this node
+			return fault.Later.Errorf("%s", err.Error())
+		}
 		return err
 	})
 }
