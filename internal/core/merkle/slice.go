@@ -11,35 +11,59 @@ import (
 
 const (
 	// SliceBytes is how much of a piece an audit asks for.
-	SliceBytes = 1024 << sliceGroup
+	SliceBytes = ChunkBytes << sliceGroup
 	sliceGroup = 4
+	// ChunkBytes is the least that can be proved. A sender's audit asks for that,
+	// since it audits every holder over one link.
+	ChunkBytes = 1024
 )
 
 // Slices returns the number of slices in a piece of sealedBytes.
 func Slices(sealedBytes int) int { return (sealedBytes + SliceBytes - 1) / SliceBytes }
 
+// Chunks returns the number of chunks in a piece of sealedBytes.
+func Chunks(sealedBytes int) int { return (sealedBytes + ChunkBytes - 1) / ChunkBytes }
+
 // ProveSlice returns one of a piece's slices with its path to the piece's
 // hash, and that hash as the data gives it.
 func ProveSlice(sealed []byte, slice int) (proof []byte, hash digest.Hash, err error) {
-	outboard, hash := bao.EncodeBuf(sealed, sliceGroup, true)
-	offset, length := sliceRange(len(sealed), slice)
-	var out bytes.Buffer
-	err = bao.ExtractSlice(&out, bytes.NewReader(sealed[offset:]), bytes.NewReader(outboard), sliceGroup, offset, length)
-	return out.Bytes(), hash, err
+	return prove(sealed, sliceGroup, slice)
+}
+
+// ProveChunk is [ProveSlice] for a chunk.
+func ProveChunk(sealed []byte, chunk int) (proof []byte, hash digest.Hash, err error) {
+	return prove(sealed, 0, chunk)
 }
 
 // CheckSlice reports whether proof shows that slice of the piece with hash.
 func CheckSlice(proof []byte, sealedBytes, slice int, hash digest.Hash) bool {
+	return check(proof, sealedBytes, sliceGroup, slice, hash)
+}
+
+// CheckChunk is [CheckSlice] for a chunk.
+func CheckChunk(proof []byte, sealedBytes, chunk int, hash digest.Hash) bool {
+	return check(proof, sealedBytes, 0, chunk, hash)
+}
+
+func prove(sealed []byte, group, index int) (proof []byte, hash digest.Hash, err error) {
+	outboard, hash := bao.EncodeBuf(sealed, group, true)
+	offset, length := groupRange(len(sealed), group, index)
+	var out bytes.Buffer
+	err = bao.ExtractSlice(&out, bytes.NewReader(sealed[offset:]), bytes.NewReader(outboard), group, offset, length)
+	return out.Bytes(), hash, err
+}
+
+func check(proof []byte, sealedBytes, group, index int, hash digest.Hash) bool {
 	// The proof states the piece's length, and a false one would let it pass with less data.
 	if !bytes.HasPrefix(proof, binary.LittleEndian.AppendUint64(nil, uint64(sealedBytes))) {
 		return false
 	}
-	offset, length := sliceRange(sealedBytes, slice)
-	data, ok := bao.VerifySlice(proof, sliceGroup, offset, length, hash)
+	offset, length := groupRange(sealedBytes, group, index)
+	data, ok := bao.VerifySlice(proof, group, offset, length, hash)
 	return ok && uint64(len(data)) == length
 }
 
-func sliceRange(sealedBytes, slice int) (offset, length uint64) {
-	start := slice * SliceBytes
-	return uint64(start), uint64(min(SliceBytes, sealedBytes-start))
+func groupRange(sealedBytes, group, index int) (offset, length uint64) {
+	size := ChunkBytes << group
+	return uint64(index * size), uint64(min(size, sealedBytes-index*size))
 }

@@ -86,14 +86,17 @@ type (
 // Placing, by the sender. It need not wait for an answer before it goes on.
 type (
 	// Reserve asks a relay to hold lots, and names their other holders. Repeating
-	// it replaces those. It also follows the lots, as [Follow] does.
+	// it replaces those. Each lot is answered by a [Have], and is followed from then on.
 	Reserve struct {
-		Grant statement.Grant
-		Lots  codec.List[wire.LotOrder]
+		Delivery  delivery.ID
+		Grant     *statement.Grant // needed only in a connection's first for the delivery
+		Lots      codec.List[wire.LotOrder]
+		Placement custody.Placement // all that is placed on the relay, Lots included
 	}
-	// Roots gives a stripe's signed lot roots.
+	// Roots gives a stripe's signed lot roots, to the lots that are reserved by then.
 	Roots struct {
 		Delivery delivery.ID
+		Stripe   int
 		Signed   signed.Message // statement.StripeRoots
 	}
 	// Forget gives up lots that are not yet signed for.
@@ -102,31 +105,36 @@ type (
 		Lots     delivery.LotSet
 	}
 	// Put comes before the [Data] of a piece that was not asked for, on each
-	// connection that carries some of it.
+	// connection that carries some of it. The lot's [Reserve] must have come, so on a
+	// new connection it is repeated. A [Lack] of the whole piece refuses it.
 	Put struct {
 		Piece     Piece
 		Signature identity.Signature // on statement.Piece
 	}
-	// Ack counts the bytes of put pieces that have arrived on this connection.
+	// Ack counts the bytes of put pieces that have arrived on this connection, kept or not.
 	Ack struct{ Bytes int64 }
 	// Credit says how many bytes of pieces a sender may have put and not yet seen in a [Have].
+	// It answers a Reserve, and comes again when it changes. Until then it is one piece.
+	// At 0 the relay is well but overloaded, and the sender waits.
 	Credit struct {
 		Delivery delivery.ID
 		Bytes    int
 	}
 
-	// Roll asks for a [Receipt] as soon as the relay has signed for Lots.
+	// Roll asks for a [Receipt] as soon as none of Lots is filling. It replaces the
+	// connection's last one for the delivery.
 	Roll struct {
 		Delivery delivery.ID
 		Nonce    custody.Nonce
 		Lots     delivery.LotSet
-		Spots    codec.List[custody.Spot]
+		Spots    codec.List[custody.Spot] // whose slices are of merkle.ChunkBytes
 	}
 	// Receipt answers a [Roll].
 	Receipt struct {
 		Delivery delivery.ID
-		Record   signed.Message            // custody.Record
-		Proofs   codec.List[custody.Proof] // one for each spot
+		Record   signed.Message     // custody.Record
+		Proofs   codec.List[[]byte] // for each spot from merkle.ProveChunk, or empty
+		Draining bool
 		Refusal  *wire.Refusal
 	}
 )
@@ -134,7 +142,7 @@ type (
 // Following, by the sender and by a lot's other holders.
 type (
 	// Follow asks for a [Have] of each of these lots now, and whenever it changes.
-	// It replaces the connection's last one for the delivery.
+	// It adds to what the connection follows. A lot that is signed for stays followed.
 	Follow struct {
 		Delivery delivery.ID
 		Lots     delivery.LotSet
@@ -143,11 +151,12 @@ type (
 	Have struct {
 		Lot     Lot
 		Rows    delivery.RowSet // checked and written
-		Coming  delivery.RowSet // on their way from the sender
+		Coming  delivery.RowSet // on their way from the sender, who is not told
 		Signed  bool            // whole, checked and synced
 		Refusal *wire.Refusal   // why the relay neither holds nor fills it
 	}
-	// Vouch comes before the last [Data] of a wanted range whose lot has no root yet.
+	// Vouch comes to a relay before the first [Data] of a wanted range, if the
+	// holder has the signature. Otherwise it has the lot's [Hashes].
 	Vouch struct {
 		Piece     Piece
 		Signature identity.Signature // the sender's, on statement.Piece
