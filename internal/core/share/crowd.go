@@ -45,6 +45,11 @@ const (
 	networkSlack = 3
 	// An upload uses only some relays. Each takes this many even shares of those.
 	poolSlack = 2
+	// Admission lets a byte of quota pay for this much on relays, however many copies it has.
+	mostPerQuotaByte = 3.5
+	// An invite's uploads have this much under way at most: a few stripes of each of a few
+	// packages, spread over up to openAmong volunteers.
+	openBytes, openAmong = 1 << 40, 100
 )
 
 // evenShare returns the part of all copies that falls to a relay with that much
@@ -70,6 +75,15 @@ func (c Crowd) mostBytes(o Offer, room int64) float64 {
 	g := o.Geometry
 	// Padding and a file's header can be most of a small package.
 	const leastBytes = 1 << 30
-	ofQuota := networkSlack * c.evenShare(room, math.MaxInt) * float64(o.Quota) * float64(o.Copies)
+	ofQuota := networkSlack * c.evenShare(room, math.MaxInt) * float64(o.Quota) * min(float64(o.Copies), mostPerQuotaByte)
 	return leastBytes + max(ofQuota, float64(c.MostLots(o, room))*float64(g.LotBytes(g.Lots()-1)))
 }
+
+// mostUnsigned returns how much one invite may have reserved on a relay and not
+// yet sent. That costs it nothing, so it could otherwise hold every relay's room.
+func (c Crowd) mostUnsigned(o Offer) int64 {
+	return max(poolSlack*openBytes/int64(max(1, min(c.Volunteers, openAmong))), leastUnsigned*o.Geometry.LotBytes(0))
+}
+
+// leastUnsigned lots are always allowed, whatever their size.
+const leastUnsigned = 8

@@ -158,11 +158,13 @@ func TestTinyDeliveriesOfSomeLeaveRoomForOthers(t *testing.T) {
 
 func TestAnInviteIsHeldToItsQuotaOverManyOffers(t *testing.T) {
 	const quota, volunteers = 16e12, 2000
-	s, taken := newShelf(1e12, share.Crowd{Volunteers: volunteers, MedianRoom: 1e12}), int64(0)
-	o := planned(t, 0, 3, 5e10)
+	var signed []share.Holding
+	o, taken := planned(t, 0, 3, 5e10), int64(0)
 	o.Quota = quota
 	for n := range int(quota / 5e10) {
-		got, _ := s.fill(delivery.ID{byte(n), byte(n >> 8)}, o)
+		id, crowd := delivery.ID{byte(n), byte(n >> 8)}, share.Crowd{Volunteers: volunteers, MedianRoom: 1e12}
+		got, _ := (&shelf{share.NewSpace(1e12, 1e12-taken, crowd, signed), map[delivery.ID]int{}, map[delivery.ID]int{}, 0}).fill(id, o)
+		signed = append(signed, share.Holding{Delivery: id, Sender: o.Sender, Lots: got, Bytes: int64(got) * o.Geometry.LotBytes(0)})
 		taken += int64(got) * o.Geometry.LotBytes(0)
 	}
 	if admitted := quota * 3 * 70 / 64; float64(taken)*volunteers > 3*admitted || float64(taken)*volunteers < 2*admitted {
@@ -193,5 +195,15 @@ func TestAFewVolunteersCannotMoveTheEvenShare(t *testing.T) {
 	}
 	if crowd := share.CrowdOf(roster.New(relays)); crowd != (share.Crowd{Volunteers: 61, MedianRoom: 1e9}) {
 		t.Errorf("got %+v", crowd)
+	}
+}
+
+func TestReservationsAloneTakeLittleOfALargeNetwork(t *testing.T) {
+	const capacity, volunteers = 2e12, 2000
+	o := planned(t, 0, 16, 2e12)
+	o.Quota, o.Geometry.PieceBytes = 16e12, geometry.MaxPieceBytes
+	got, err := newShelf(capacity, share.Crowd{Volunteers: volunteers, MedianRoom: capacity / 10}).fill(delivery.ID{}, o)
+	if taken := int64(got) * o.Geometry.LotBytes(0); !errors.Is(err, share.ErrBusy) || taken > capacity/50 || got < o.Geometry.Parity {
+		t.Errorf("a sender that has sent nothing holds %d lots, %d bytes, and then got %v", got, taken, err)
 	}
 }

@@ -37,6 +37,8 @@ type Holding struct {
 	Rows     int // of those that are filling
 }
 
+func (h *Holding) unsigned() int64 { return h.Bytes / int64(max(h.Lots, 1)) * int64(h.Filling) }
+
 // A Space decides on senders' reservations at one relay, as it is at one moment.
 //
 // The slots and rows of unsigned lots can be taken back, so one invite may use all
@@ -54,6 +56,7 @@ type Space struct {
 type invite struct {
 	holdings      []*Holding
 	bytes         int64
+	unsigned      int64 // of bytes, if the lots of a delivery are alike
 	filling, rows int
 }
 
@@ -86,7 +89,9 @@ func (s *Space) add(more Holding) {
 		s.holdings[h.Delivery], in.holdings = h, append(in.holdings, h)
 		s.deliveries.Add(h.Sender, 1)
 	}
+	in.unsigned -= h.unsigned()
 	h.Bytes, h.Lots, h.Filling, h.Rows = h.Bytes+more.Bytes, h.Lots+more.Lots, h.Filling+more.Filling, h.Rows+more.Rows
+	in.unsigned += h.unsigned()
 	in.bytes, in.filling, in.rows = in.bytes+more.Bytes, in.filling+more.Filling, in.rows+more.Rows
 	s.filling, s.rows = s.filling+more.Filling, s.rows+more.Rows
 	s.lots.Add(h.Sender, int64(more.Lots))
@@ -121,6 +126,8 @@ func (s *Space) Reserve(id delivery.ID, o Offer, lot int, evict Evictor) error {
 		return fmt.Errorf("%w: the sender has its share of the relay's deliveries", ErrFull)
 	case s.lots.Used() >= s.lots.Size(), !large && !s.lots.Fits(o.Sender, 1):
 		return fmt.Errorf("%w: the sender has its share of the relay's lots", ErrFull)
+	case in.unsigned+bytes > s.crowd.mostUnsigned(o):
+		return ErrBusy
 	}
 	for int64(s.filling) >= forUsers(MaxFillingLots) || int64(s.rows+rows) > forUsers(MaxFillingRows) {
 		if !s.makeWay(in.load(1, rows), evict) {
