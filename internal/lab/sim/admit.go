@@ -21,6 +21,21 @@ func (d *job) offer() admission.Offer {
 
 func (w *world) admits(d *job) bool { return w.gate.Decide(d.offer(), w.roster, w.clock()) == nil }
 
+// askForRoom has the offers repeated as often as keeps their places, however long a tick is.
+func (w *world) askForRoom() {
+	if w.turn > 1 && !w.every(admission.Patience/2) {
+		return
+	}
+	now := w.now
+	for w.now = max(0, now-w.Tick+admission.Patience); w.now < now; w.now += admission.Patience {
+		w.block()
+		w.admit()
+	}
+	w.now = now
+	w.block()
+	w.admit()
+}
+
 // admit has every waiting sender repeat its offer.
 func (w *world) admit() {
 	w.waiting = slices.DeleteFunc(w.waiting, func(d *job) bool {

@@ -19,15 +19,16 @@ type blocker struct {
 	filler *job // until it is admitted
 	// idle has its admitted offers that it never hands off, and next the one that
 	// it is trying, for each tactic.
-	idle []*job
-	next map[Tactic]*job
+	idle    []*job
+	next    map[Tactic]*job
+	renewAt time.Duration
 }
 
 // besieged is what the hostile members have at one relay.
 type besieged struct {
 	squats []share.Holding
 	offers int // for which squats was last filled up
-	pests  []*share.Mend
+	pests  []*pest
 }
 
 const (
@@ -72,11 +73,11 @@ func (w *world) block() {
 			w.gate.HandedOff(d.offer(), w.clock())
 			w.jobs = append(w.jobs, d)
 		}
-		if w.every(renewEvery) {
+		if w.now >= b.renewAt {
 			for _, d := range b.idle {
 				w.gate.Drop(d.id, w.clock())
 			}
-			b.idle = nil
+			b.idle, b.renewAt = nil, w.now+renewEvery
 		}
 		for _, t := range idleTactics {
 			for w.tries(t) && w.offerIdle(b, t) {
@@ -122,7 +123,8 @@ func (w *world) idleShape(t Tactic) (g geometry.Geometry, copies int) {
 
 // besiege has the hostile members take what each honest relay lets them.
 func (w *world) besiege() {
-	if !w.every(besiegeEvery) || !w.tries(Reserve) && !w.tries(Pester) {
+	orders := w.tries(Pester) || w.tries(Trickle)
+	if !w.every(besiegeEvery) || !w.tries(Reserve) && !orders {
 		return
 	}
 	var idle []*job
@@ -135,7 +137,7 @@ func (w *world) besiege() {
 			r.offers = len(idle)
 			w.squat(index, idle)
 		}
-		if w.tries(Pester) {
+		if orders {
 			w.pester(&w.all[index])
 		}
 	})
@@ -163,7 +165,11 @@ func (w *world) squat(index relayIndex, idle []*job) {
 // take reserves lots of each offer for as long as the relay agrees, and took asks for more.
 func (w *world) take(index relayIndex, offers []*job, took func(*job, *share.Holding) bool) {
 	r, space := &w.all[index], w.newSpace(index)
+	var refused *job
 	for _, d := range offers {
+		if refused != nil && refused.user == d.user && refused.g == d.g {
+			continue
+		}
 		offer := d.shareOffer()
 		h, more := share.Holding{Delivery: d.id, Sender: offer.Sender}, true
 		for more && space.Reserve(d.id, offer, 0, func(delivery.ID) int { return 0 }) == nil {
@@ -172,27 +178,35 @@ func (w *world) take(index relayIndex, offers []*job, took func(*job, *share.Hol
 		}
 		if h.Lots > 0 {
 			r.squats, r.Free = append(r.squats, h), r.Free-h.Bytes
+		} else {
+			refused = d
 		}
 	}
 }
 
-// pester has each colluder end its orders at r, and give as many new ones as r
-// takes. Half of them sit on theirs until they fail. The others see theirs
-// through, for lots of a hostile user, and so spend the relay's budget.
+// pester has each colluder end its urgent orders at r, and give new ones. Those
+// that pester give all that r takes, and sit on them. Those that trickle feed r
+// one lot of a hostile user, which on every relay is about what their links carry.
 func (w *world) pester(r *relay) {
 	const lotBytes = delivery.MaxRows << 20
-	for _, m := range r.pests {
-		r.orders.End(m, share.Outcome{Stored: m.Fetch == m.Bytes}, w.clock())
+	for _, p := range r.pests {
+		r.orders.End(&p.Mend, share.Outcome{Stored: p.trickles}, w.clock())
 	}
 	r.pests = r.pests[:0]
 	for i := range w.staying {
-		for {
-			m := &share.Mend{By: share.Volunteer(w.all[i].Volunteer), Bytes: lotBytes, Fetch: lotBytes << (i % 2 * 6), Endangered: true}
-			if !r.orders.Take(m, r.Free, w.clock()) {
+		trickles := w.tries(Trickle) && (!w.tries(Pester) || i%5 > 0)
+		for more := true; more; more = !trickles {
+			p := &pest{share.Mend{By: share.Volunteer(w.all[i].Volunteer), Bytes: lotBytes, Fetch: lotBytes, Endangered: true}, trickles}
+			if !r.orders.Take(&p.Mend, r.Free, w.clock()) {
 				break
 			}
-			r.pests = append(r.pests, m)
+			r.pests = append(r.pests, p)
 		}
 	}
 	w.startMends(r)
+}
+
+type pest struct {
+	share.Mend
+	trickles bool
 }

@@ -79,6 +79,11 @@ func (d *job) recordBytes(lotsOf map[relayIndex][]int) int {
 	}
 	stamps := votes * sizeOf(statement.Stamp{Time: lateTime})
 	naming := sizeOf(statement.Recipients{Time: lateTime, Named: make([]statement.Recipient, 1)}) + votes*sizeOf(statement.Vote{})
+	for holder := range lotsOf {
+		if placed := d.holdings[holder].placed; placed.Len() > 0 {
+			call.Placements = append(call.Placements, custody.Placement{Lots: placed})
+		}
+	}
 	sender := sizeOf(statement.Offer{Geometry: d.g, Time: lateTime}) + membershipBytes +
 		stamps +
 		sizeOf(statement.Seal{}) + sizeOf(statement.Certificate{Time: lateTime}) +

@@ -32,6 +32,7 @@ const (
 
 	SayFull Tactic = "say-full"
 	Pester  Tactic = "pester"
+	Trickle Tactic = "trickle"
 	Fill    Tactic = "fill"
 	Pad     Tactic = "pad"
 	Squat   Tactic = "squat"
@@ -49,7 +50,8 @@ var Tactics = map[Tactic]string{
 	Stall:    "they take orders and do nothing; as keepers they name each other as menders, and claim every lot that is due",
 	Withhold: "they pass audits, and serve no mender or recipient",
 	SayFull:  "they declare a huge disk that is full",
-	Pester:   "they keep every relay full of urgent orders, which are needless or spend its budget",
+	Pester:   "they keep every relay full of urgent orders that come to nothing",
+	Trickle:  "they have every relay slowly copy lots from them, at about 7 Gbit/s each",
 	Fill:     "hostile users store all that their quotas allow, for ever",
 	Squat:    "they make an offer as large as their quota, date it early, never finish it, and renew it",
 	Crumble:  "they do the same with a thousand packages of one byte",

@@ -78,6 +78,12 @@ func (f *fill) turnToRebuild() {
 	f.rebuild, f.moved, f.need = true, f.moved*data, f.need*data
 }
 
+func (f *fill) copyIfPossible() {
+	if f.findSources(); f.nSources > 0 {
+		f.rebuild, f.moved, f.need = false, f.moved/int64(f.delivery.g.Data), f.stripe.lotBytes
+	}
+}
+
 func (f *fill) addSource(r relayIndex) {
 	if f.nSources < len(f.sources) {
 		f.sources[f.nSources], f.nSources = r, f.nSources+1
@@ -125,6 +131,9 @@ func (w *world) move(c class, spareHalves int64) {
 }
 
 func (w *world) advance(f *fill, target *relay, spareHalves int64) {
+	if f.rebuild && spareHalves == 0 {
+		f.copyIfPossible()
+	}
 	limit := f.need
 	if !f.ordered {
 		limit = f.stripe.seeded

@@ -84,15 +84,12 @@ func (w *world) step() error {
 	w.churn(w.now)
 	w.startOutages()
 	w.desert()
+	w.askForRoom()
 	if w.published = w.every(2 * w.timers.CheckIn); w.published {
 		w.publish()
 		if err := w.release(); err != nil {
 			return err
 		}
-	}
-	if w.turn == 1 || w.every(admission.Patience/2) {
-		w.block()
-		w.admit()
 	}
 	w.besiege()
 	inParallel(w.jobs, (*job).decide)
