@@ -147,7 +147,7 @@ const (
 	// showcases is how many jobs lead the workload: the biggest package and
 	// three quarters of it, each from 1 Gbit/s to 40 recipients.
 	showcases = 2
-	// They are offered once relays of all ages are in the network.
+	// In a run that lasts a whole hold, they are offered once relays of all ages are in the network.
 	showcaseAt = 12 * time.Hour
 )
 

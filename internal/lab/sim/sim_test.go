@@ -94,7 +94,8 @@ func TestLinksLimit(t *testing.T) {
 func TestBadScenario(t *testing.T) {
 	for _, spoil := range []func(*Scenario){
 		func(s *Scenario) { s.Tick = 0 }, func(s *Scenario) { s.Relays = 2 }, func(s *Scenario) { s.Churn = math.NaN() },
-		func(s *Scenario) { s.Deliveries = 0 }, func(s *Scenario) { s.Classes[0].Link = 0 },
+		func(s *Scenario) { s.Deliveries = 0 }, func(s *Scenario) { s.Keepers = 9 }, func(s *Scenario) { s.Coarse = 0 },
+		func(s *Scenario) { s.Colluders = s.Relays }, func(s *Scenario) { s.Tactics = []Tactic{"sulk"} }, func(s *Scenario) { s.Classes[0].Link = 0 },
 	} {
 		s := small()
 		spoil(&s)

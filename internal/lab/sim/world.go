@@ -155,7 +155,7 @@ func (w *world) populate() error {
 			continue
 		}
 		d.releaseAt = time.Duration(w.rng.Float64() * float64(w.Hold))
-		if i < showcases {
+		if i < showcases && w.Hold <= w.Duration {
 			d.releaseAt = min(showcaseAt, w.Duration/4)
 		}
 		w.jobs = append(w.jobs, d)

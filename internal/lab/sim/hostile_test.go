@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/core/roster"
+)
+
+// smallCollusion has twice the share of colluders that the design allows for, and
+// runs for three days, in which a lot that they own loses its honest copies.
+func smallCollusion(seed uint64, tactics ...Tactic) Scenario {
+	s := Collusion(400, gb)
+	s.Seed, s.Colluders, s.Hold, s.Duration = seed, 8, 3*day, 4*day
+	s.Jobs[0].Link, s.Tick = 10*mbit, 2*time.Minute
+	if len(tactics) > 0 {
+		s.Tactics = tactics
+	}
+	return s
+}
+
+func TestColludersDestroyNothing(t *testing.T) {
+	t.Parallel()
+	everyKeeper := smallCollusion(4)
+	everyKeeper.Keepers = roster.KeeperCount
+	scenarios := []Scenario{smallCollusion(1), smallCollusion(2, Hoard), smallCollusion(3, Stall), everyKeeper}
+	reports, err := RunAll(t.Context(), scenarios, func(*Report) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range reports {
+		if r.Lost > 0 || r.Released != 1 || r.Repairs == 0 {
+			t.Errorf("against %v:\n%s", r.Scenario.Tactics, r)
+		}
+	}
+}
+
+// The scenario must be able to fail.
+func TestEnoughColludersDestroyADelivery(t *testing.T) {
+	t.Parallel()
+	s := smallCollusion(1)
+	s.Colluders = s.Relays / 3
+	s.Tactics = []Tactic{Creep}
+	if r := run(t, s); r.Lost != 1 || r.MostOwned <= 6 {
+		t.Errorf("a third of the volunteers owned %d lots of a stripe:\n%s", r.MostOwned, r)
+	}
+}
+
+func TestTurningLotsDownEarnsNoMorePlacements(t *testing.T) {
+	t.Parallel()
+	s := Collusion(2000, 2*tb)
+	s.Keepers, s.Tick, s.Duration = 0, 10*time.Minute, day
+	s.Tactics = []Tactic{Boast, Creep, Shirk}
+	if r := run(t, s); len(r.Handoffs) != 1 || r.MostOwned > 3 {
+		t.Errorf("the colluders own %d lots of one stripe", r.MostOwned)
+	}
+}
+
+func TestBlockersKeepNobodyOut(t *testing.T) {
+	t.Parallel()
+	s := Blockade(400, 40)
+	s.Duration, s.Hold, s.Biggest = 36*time.Hour, 12*time.Hour, 2*tb
+	calm := s
+	calm.Hostility = Hostility{}
+	c := Comparison{run(t, calm), run(t, s)}
+	if admitted, handedOff := c.Kept(); admitted < 0.95 || handedOff < 0.95 || c.Attacked.Lost > 0 || c.Attacked.End.Promised < 2*c.Calm.End.Promised {
+		t.Error(c)
+	}
+}
+
+func TestLotsWithALiveHolderOutlastAnAbsence(t *testing.T) {
+	t.Parallel()
+	for _, share := range []float64{0.3, 0.5} {
+		s := Absence(400, share)
+		s.Deliveries, s.Smallest, s.Biggest, s.Hold = 4, 50*gb, 200*gb, 1000*day
+		if r := run(t, s); r.Lost > 0 || r.Losses.Stranded > 0 || r.Outages[0].Backlog == 0 || r.Outages[0].Recovery == 0 {
+			t.Errorf("with %.0f%% away:\n%s", 100*share, r)
+		}
+	}
+}
