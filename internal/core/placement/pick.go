@@ -29,8 +29,8 @@ const (
 	few     = samples * sampleSize
 	// Bounds on the lots of a stripe that a relay takes, against the median relay.
 	leastPace, mostPace = 1.0 / 16, 16
-	// In an upload, a fast link earns a relay up to this many times the lots that
-	// its room does. So nearly every lot has a holder that can serve a crowd.
+	// In an upload among few, a fast link earns a relay up to this many times the
+	// lots that its room does. So nearly every lot has a holder that can serve a crowd.
 	mostBoost = 4
 	// Among few relays, one part in this many of each fills last. A repair
 	// needs room on a volunteer that lacks the lot, not all of it in one place.
@@ -40,7 +40,7 @@ const (
 	weighedSeconds = 5000
 	// In an upload no relay weighs more than this many median ones. Room and links
 	// are only declared, and what the sender places counts for life.
-	mostWeight = 4
+	mostWeight = 2
 )
 
 // A norm is what is usual on a roster.
@@ -191,12 +191,12 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 	}
 	room := Room(r) - pending
 	pace, slowness := s.pace(r, room)
-	// A lot that was turned down counts as held, or that would earn an offer of the next.
-	given := s.stripe.everGiven(volunteer, ofVolunteer)
-	cost += float64(ofRelay.count()+given-ofVolunteer.count())/pace + slowness
 	if s.cfg.Spread > 0 && len(s.roster.Relays()) > few {
 		pace = min(pace, 1) // or a boast would win every pick that has no flawless relay
 	}
+	// A lot that was turned down counts as held, or that would earn an offer of the next.
+	given := s.stripe.everGiven(volunteer, ofVolunteer)
+	cost += float64(ofRelay.count()+given-ofVolunteer.count())/pace + slowness
 	cost += s.overlapCost(r, ofRelay) / pace
 	if given >= usual.share {
 		cost += costOverShare
