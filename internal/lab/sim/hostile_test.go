@@ -58,12 +58,12 @@ func TestTurningLotsDownEarnsNoMorePlacements(t *testing.T) {
 
 func TestBlockersKeepNobodyOut(t *testing.T) {
 	t.Parallel()
-	s := Blockade(400, 40)
-	s.Duration, s.Hold, s.Biggest = 36*time.Hour, 12*time.Hour, 2*tb
+	s := Blockade(400, 60)
+	s.Duration, s.Hold, s.Smallest, s.Biggest = 26*time.Hour, 12*time.Hour, 200*gb, 500*gb
 	calm := s
 	calm.Hostility = Hostility{}
 	c := Comparison{run(t, calm), run(t, s)}
-	if admitted, handedOff := c.Kept(); admitted < 0.95 || handedOff < 0.95 || c.Attacked.Lost > 0 || c.Attacked.End.Promised < 2*c.Calm.End.Promised {
+	if admitted, handedOff := c.Kept(); admitted < 0.95 || handedOff < 0.95 || c.Attacked.Lost > 0 || c.Attacked.End.Promised < c.Calm.End.Promised+40*tb {
 		t.Error(c)
 	}
 }
@@ -75,6 +75,18 @@ func TestLotsWithALiveHolderOutlastAnAbsence(t *testing.T) {
 		s.Deliveries, s.Smallest, s.Biggest, s.Hold = 4, 50*gb, 200*gb, 1000*day
 		if r := run(t, s); r.Lost > 0 || r.Losses.Stranded > 0 || r.Outages[0].Backlog == 0 || r.Outages[0].Recovery == 0 {
 			t.Errorf("with %.0f%% away:\n%s", 100*share, r)
+		}
+	}
+}
+
+// A small package has a small pool, in which a few relays that boast weigh most.
+func TestBoastersOwnNoSmallDelivery(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := Collusion(2000, 2*gb)
+		s.Seed, s.Keepers, s.Tick, s.Duration = seed, 0, 30*time.Minute, 2*day
+		if r := run(t, s); len(r.Handoffs) != 1 || r.MostOwned > 2 {
+			t.Errorf("seed %d: the colluders own %d lots of one stripe", seed, r.MostOwned)
 		}
 	}
 }

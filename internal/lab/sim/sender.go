@@ -162,7 +162,11 @@ func (d *job) rollCall() {
 	if u.rounds++; !u.calling {
 		u.calling, u.sentAt = true, w.now
 	}
-	for i := 0; i < len(d.stripes) && w.Keepers > 0; i++ {
+	// Coarse lots take so long to replace that some holder would leave in every round.
+	if w.Keepers == 0 || w.Coarse > 1 && u.rounds > 1 {
+		return
+	}
+	for i := range d.stripes {
 		d.reopen(&d.stripes[i])
 	}
 }
