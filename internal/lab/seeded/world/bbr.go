@@ -33,6 +33,7 @@ type bbr struct {
 	cycle        int
 	cycleAt      time.Duration
 	windowBefore float64 // a recovery or a pause
+	conserving   bool    // for the first round of a recovery, it sends only as much as arrives
 	policer
 }
 
@@ -67,12 +68,12 @@ func (b *bbr) resume(*pipe, time.Duration) {
 	}
 }
 
-func (b *bbr) lost(p *pipe, timeout bool) {
+func (b *bbr) lost(p *pipe, acked int, timeout bool) {
 	b.windowBefore = max(b.windowBefore, p.window)
-	if timeout {
+	if b.conserving = !timeout; timeout {
 		b.plateau = 0
 	} else {
-		p.window, b.roundEnds = float64(p.inFlight), p.delivered
+		p.window, b.roundEnds = float64(p.inFlight+acked), p.delivered
 	}
 }
 
@@ -83,7 +84,7 @@ func (b *bbr) acked(p *pipe, t *train, roundTrip time.Duration, lost int) {
 	starved := t.mark.starvedUntil > t.mark.delivered
 	newRound := t.mark.delivered >= b.roundEnds
 	if newRound {
-		b.roundEnds = p.delivered
+		b.roundEnds, b.conserving = p.delivered, false
 	}
 	interval := max(t.ackAt-t.mark.deliveredAt, t.sentAt-t.mark.firstSentAt, b.least)
 	b.sample(float64(p.delivered-t.mark.delivered)/interval.Seconds(), starved, newRound)
@@ -163,11 +164,12 @@ func (b *bbr) cruise(p *pipe, now time.Duration) {
 }
 
 func (b *bbr) setWindow(p *pipe, acked, lost int) {
-	if p.recoverAt != 0 {
-		p.window = max(p.window-float64(lost), float64(p.inFlight+acked))
+	p.window = max(p.window-float64(lost), 1)
+	if b.conserving && p.recoverAt != 0 {
+		p.window = max(p.window, float64(p.inFlight+acked))
 		return
 	}
-	if b.phase != pausing {
+	if b.phase != pausing && p.recoverAt == 0 {
 		p.window, b.windowBefore = max(p.window, b.windowBefore), 0
 	}
 	gain := 2.0

@@ -58,3 +58,20 @@ func (p *process) callSocket(to *Node) *socket {
 	s.calls = true
 	return s
 }
+
+// Post returns how long a short message takes on a connection that is open, and false
+// if it does not arrive. It loads both links, and costs far less to model than a call.
+func (n *Node) Post(to *Node, bytes int) (time.Duration, bool) {
+	w := n.world
+	if !n.Reaches(to) {
+		return 0, false
+	}
+	packets := (bytes + callExtra + payloadBytes - 1) / payloadBytes
+	each, trip := (bytes+callExtra)/packets+headerBytes, w.RoundTrip(n, to)
+	fitted := n.up.carry(w.now, w.now, packets, each) + to.down.carry(w.now, w.now, packets, each)
+	wait := n.up.backlog(w.now) + trip/2 + to.down.backlog(w.now)
+	if fitted < 2*packets {
+		wait += trip + leastTimeout
+	}
+	return wait, true
+}

@@ -32,7 +32,7 @@ func (c *cubic) resume(p *pipe, idle time.Duration) {
 	}
 }
 
-func (c *cubic) lost(p *pipe, timeout bool) {
+func (c *cubic) lost(p *pipe, _ int, timeout bool) {
 	if timeout && p.recoverAt != 0 {
 		return
 	}

@@ -20,8 +20,8 @@ type Node struct {
 	Traced bool
 	// Side parts the network: nodes on different sides lose each other's packets.
 	Side int
-	// HalfHidden cuts the node off from a fixed half of the others.
-	HalfHidden bool
+	// HalfHidden cuts the node off from a fixed half of those that are not SeenByAll.
+	HalfHidden, SeenByAll bool
 
 	// Finished says that the machine gave [machine.Finish], with Err at FinishedAt.
 	Finished   bool
@@ -92,7 +92,7 @@ func (n *Node) Reaches(other *Node) bool {
 	if n.Side != other.Side || n.dark || other.dark {
 		return false
 	}
-	hidden := (n.HalfHidden || other.HalfHidden) && n != other
+	hidden := (n.HalfHidden || other.HalfHidden) && !n.SeenByAll && !other.SeenByAll && n != other
 	return !hidden || (n.ID[0]^other.ID[0])&1 == 0
 }
 

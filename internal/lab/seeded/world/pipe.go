@@ -10,7 +10,7 @@ const (
 	mostTrainPackets = 96
 	mostTrainTime    = 8 * time.Millisecond
 
-	mostWindow     = 2200      // packets; Linux gives a socket 4 MB to send from
+	mostWindow     = 2000      // packets; Linux gives a socket 4 MB to send from
 	receiveBytes   = 256 << 10 // what a socket takes while its process does not read, beyond one window
 	firstTimeout   = time.Second
 	leastTimeout   = 200 * time.Millisecond
@@ -46,7 +46,7 @@ type pipe struct {
 	lastArrival, lastAckDue time.Duration
 	smoothed, spread        time.Duration // of round trips
 	timeouts                int           // in a row; the first only sends a probe
-	recoverAt               int64         // recovery ends with the ack of a later train
+	recoverAt               int64         // recovery ends once this place is acknowledged
 	permitted               int64         // the place up to which the stream is within the program's limit
 
 	window  float64
@@ -74,6 +74,7 @@ type train struct {
 	sentAt, spread           time.Duration // the middle of its sending, and from first to last packet
 	queued                   bool          // on the receiver's link
 	ackAt                    time.Duration
+	ackUpTo                  int64
 	mark                     sampler
 }
 
@@ -81,7 +82,7 @@ type train struct {
 type congestion interface {
 	acked(p *pipe, t *train, roundTrip time.Duration, lost int)
 	// lost is called once for each recovery, and for each timeout.
-	lost(p *pipe, timeout bool)
+	lost(p *pipe, acked int, timeout bool)
 	// resume is called before a pipe with nothing in flight sends.
 	resume(p *pipe, idle time.Duration)
 	// pace returns packets a second, or zero.
@@ -198,7 +199,7 @@ func (p *pipe) trainPackets() int {
 	a, b := p.from.node, p.from.peer.node
 	most := float64(mostTrainTime) / packetBytes / max(a.up.perByte, b.down.perByte)
 	if pace := p.control.pace(); pace > 0 {
-		most = min(most, pace*max(p.path.Seconds(), mostTrainTime.Seconds()))
+		most = min(most, pace*max(p.path/4, mostTrainTime).Seconds())
 	}
 	if a.link.Limit > 0 {
 		most = min(most, recordBytes/payloadBytes)
@@ -275,7 +276,7 @@ func (p *pipe) launch(what hole, start int64) {
 	t.sentAt, p.lastSent = w.now+t.spread/2, w.now
 
 	first := max(n.up.freeAt, w.now)
-	t.lose(n.up.carry(w.now, w.now+t.spread, t.packets, t.eachBytes), true)
+	t.lose(n.up.carry(w.now, w.now, t.packets, t.eachBytes), true)
 	last := max(n.up.freeAt, first+t.spread)
 	t.spread = last - first
 	if !n.Reaches(to) {
@@ -368,7 +369,7 @@ func (t *train) happen() {
 	if !p.spans.empty() {
 		p.arrived = p.spans.first().sound
 	}
-	if p.arrived > before {
+	if t.ackUpTo = p.arrived; p.arrived > before {
 		p.deliver(before)
 	}
 }
@@ -403,7 +404,8 @@ func (p *pipe) deliver(before int64) {
 }
 
 func (p *pipe) acked(t *train) {
-	roundTrip := max(t.ackAt-t.sentAt, 2*p.path)
+	w := p.from.node.world
+	roundTrip := max(t.ackAt-t.sentAt, 2*p.path) + time.Duration(w.chance.Uint32()>>15) // real ones differ a little
 	if p.smoothed == 0 {
 		p.smoothed, p.spread = roundTrip, roundTrip/2
 	}
@@ -414,17 +416,16 @@ func (p *pipe) acked(t *train) {
 	p.lastAck, p.timeouts = t.ackAt, 0
 	p.delivered += int64(t.packets)
 	p.deliveredAt, p.firstSentAt = t.ackAt, t.sentAt
-	if t.number > p.recoverAt {
+	if t.ackUpTo >= p.recoverAt {
 		p.recoverAt = 0
 	}
 	lost := p.markLost(t.number)
-	if lost > 0 && p.recoverAt == 0 {
-		p.recoverAt = p.trains
-		p.control.lost(p, false)
-	}
 	p.control.acked(p, t, roundTrip, lost)
+	if lost > 0 && p.recoverAt == 0 {
+		p.recoverAt = p.next
+		p.control.lost(p, t.packets, false)
+	}
 	p.window = min(p.window, mostWindow)
-	w := p.from.node.world
 	w.spare = append(w.spare, t)
 }
 
@@ -483,6 +484,6 @@ func (p *pipe) timedOut() {
 		return
 	}
 	p.markLost(math.MaxInt64)
-	p.control.lost(p, true)
-	p.recoverAt, p.window, p.paceAt = p.trains, float64(p.inFlight+1), 0
+	p.control.lost(p, 0, true)
+	p.recoverAt, p.window, p.paceAt = p.next, float64(p.inFlight+1), 0
 }

@@ -64,12 +64,12 @@ func TestFlowsCarryWhatRealOnesDo(t *testing.T) {
 		flows       int
 		least, most float64 // Mbit/s
 	}{
-		"one BBR flow":        {world.Link{Up: 200e6, Down: 200e6}, 1, 100, 150},
-		"8 BBR flows":         {world.Link{Up: 200e6, Down: 200e6}, 8, 170, 194},
-		"48 BBR flows":        {world.Link{Up: 200e6, Down: 200e6}, 48, 170, 194},
-		"48 BBR flows, lossy": {world.Link{Up: 200e6, Down: 200e6, Loss: 0.02}, 48, 170, 194},
+		"one BBR flow":        {world.Link{Up: 200e6, Down: 200e6}, 1, 95, 115},
+		"8 BBR flows":         {world.Link{Up: 200e6, Down: 200e6}, 8, 175, 194},
+		"48 BBR flows":        {world.Link{Up: 200e6, Down: 200e6}, 48, 175, 194},
+		"48 BBR flows, lossy": {world.Link{Up: 200e6, Down: 200e6, Loss: 0.02}, 48, 175, 194},
 		"8 CUBIC flows":       {world.Link{Up: 200e6, Down: 200e6, Cubic: true}, 8, 160, 194},
-		"100 CUBIC, lossy":    {world.Link{Up: 200e6, Down: 200e6, Loss: 0.02, Cubic: true}, 100, 38, 58},
+		"100 CUBIC, lossy":    {world.Link{Up: 200e6, Down: 200e6, Loss: 0.02, Cubic: true}, 100, 42, 54},
 		"a slow, deep link":   {world.Link{Up: 2e6, Down: 2e6, Queue: time.Second, Cubic: true}, 4, 1.8, 2},
 		"a limit of 1 MB/s":   {world.Link{Up: 200e6, Down: 200e6, Limit: 1e6}, 8, 7.5, 8.2},
 	} {
