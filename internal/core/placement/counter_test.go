@@ -184,19 +184,26 @@ func TestBoastsWinFewPlacements(t *testing.T) {
 	}
 }
 
+// repaired returns three of the first eight for each lot.
+func repaired(c *placement.Counter) [][]*roster.Relay {
+	holders := make([][]*roster.Relay, c.Geometry.Lots())
+	for lot := range holders {
+		for relay, place := range c.Candidates(lot) {
+			if place%3 == 1 && place < 8 {
+				holders[lot] = append(holders[lot], relay)
+			}
+		}
+	}
+	return holders
+}
+
 // BenchmarkRanking is one keeper's work for 6 TB whose copies were all made by repair.
 func BenchmarkRanking(b *testing.B) {
 	g := plan(b, 6e12)
 	for _, n := range []int{2000, 20000} {
 		rosters := []*roster.Roster{shifted(n, 0), shifted(n, 1)}
-		c, holders := placement.NewCounter(terms(g, 3), rosters[0]), make([][]*roster.Relay, g.Lots())
-		for lot := range holders {
-			for relay, place := range c.Candidates(lot) {
-				if place%3 == 1 && place < 8 {
-					holders[lot] = append(holders[lot], relay)
-				}
-			}
-		}
+		c := placement.NewCounter(terms(g, 3), rosters[0])
+		holders := repaired(c)
 		check := func(c *placement.Counter, lot int) {
 			for _, relay := range holders[lot] {
 				c.Stray(lot, relay, delivery.LotSet{})

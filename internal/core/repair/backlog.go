@@ -22,9 +22,6 @@ func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 		if s.young {
 			continue
 		}
-		if d.uploaded || !s.signedAt.IsZero() {
-			whole.Lost += s.Lost
-		}
 		for lot, l := range s.short {
 			count := s.Counts[d.cfg.Geometry.Column(lot)]
 			inGrace := l.turns != nil && !l.turns.parked && now.Before(l.turns.from)
@@ -46,17 +43,25 @@ func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 	if d.self > 0 {
 		return b
 	}
-	for _, s := range d.stripes {
-		if s == nil && d.uploaded {
-			whole.Lost += d.cfg.Geometry.Width()
-		}
-	}
+	whole.Lost = d.lost()
 	if b.Lost = whole.Lost; whole.Verdict() == placement.Lost {
 		b.LostDeliveries = 1
 	} else if whole.Verdict() == placement.Endangered {
 		b.EndangeredDeliveries = 1
 	}
 	return b
+}
+
+// lost counts the lost lots of the stripes that are known to have been uploaded.
+func (d *Duty) lost() (lots int) {
+	for _, s := range d.stripes {
+		if s == nil && d.uploaded {
+			lots += d.cfg.Geometry.Width()
+		} else if s != nil && !s.young && (d.uploaded || !s.signedAt.IsZero()) {
+			lots += s.Lost
+		}
+	}
+	return lots
 }
 
 func (d *Duty) ahead(lot int) int {

@@ -43,6 +43,16 @@ func (w *world) least(liars []*relay) int {
 	return fewest
 }
 
+// wholeFrom fails unless each lot from first on has its copies. Liars play with the earlier ones.
+func (w *world) wholeFrom(first int) {
+	w.t.Helper()
+	for lot := first; lot < w.g.Lots(); lot++ {
+		if got := len(w.holdersOf(lot)); got < copies {
+			w.t.Fatalf("lot %d has %d copies", lot, got)
+		}
+	}
+}
+
 // joinLiars adds relays that hold nothing and take no order.
 func (w *world) joinLiars(n int) []*relay {
 	w.add(n)
@@ -69,11 +79,7 @@ func TestSayingFillingDelaysALotOnce(t *testing.T) {
 				}
 				w.run(time.Minute)
 			}
-			for lot := len(liars); lot < w.g.Lots(); lot++ {
-				if got := len(w.holdersOf(lot)); got < copies {
-					t.Fatalf("lot %d has %d copies after %s", lot, got, w.delay())
-				}
-			}
+			w.wholeFrom(len(liars))
 		}
 	}
 }
@@ -111,11 +117,7 @@ func TestOrdersThatAreNeverFinishedUseUpNothing(t *testing.T) {
 			w.flicker(r, i)
 		}
 	}
-	for lot := len(liars); lot < w.g.Lots(); lot++ {
-		if got := len(w.holdersOf(lot)); got < copies {
-			t.Fatalf("lot %d has %d copies", lot, got)
-		}
-	}
+	w.wholeFrom(len(liars))
 }
 
 func TestFallingSilentTogetherDelaysRepairOnce(t *testing.T) {
@@ -137,11 +139,7 @@ func TestFallingSilentTogetherDelaysRepairOnce(t *testing.T) {
 			w.run(70 * time.Second)
 		}
 	}
-	for lot := len(liars); lot < w.g.Lots(); lot++ {
-		if got := len(w.holdersOf(lot)); got < copies {
-			t.Fatalf("lot %d has %d copies", lot, got)
-		}
-	}
+	w.wholeFrom(len(liars))
 }
 
 // Four volunteers fetch eight lots unasked, and the honest holders leave one by one.

@@ -51,8 +51,13 @@ func TestRelaysThatFeignRepairDoNotStopIt(t *testing.T) {
 	for _, n := range relays[:2] {
 		ct.Check(t, n.Kill())
 		ctx, stop := context.WithCancel(t.Context())
-		done := make(chan error)
-		go func() { done <- liar.Run(ctx, n.Dir, "feign") }()
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			if err := liar.Run(ctx, n.Dir, "feign"); ctx.Err() == nil {
+				t.Errorf("%s stopped lying: %v", n.Name, err)
+			}
+		}()
 		t.Cleanup(func() { stop(); <-done })
 	}
 	for _, n := range relays[2:4] {

@@ -97,13 +97,13 @@ func (r *relay) isShort(ctx context.Context, a *statement.Admitted, lot int, pee
 	self, listed := relays.Get(r.node.Key.ID())
 	counts := !listed || r.placement(a.ID).Lots.Has(lot) // wherever it ranks
 	var holdings []placement.Holding
-	for left := len(peers) - 1; left >= 0; left-- {
+	for range peers {
 		holdings = append(holdings, <-answers)
 		n := counter.CountStripe(g.Stripe(lot), holdings)[g.Column(lot)]
 		if n.Copies >= a.Copies || !counts && !counter.Lacks(lot, n, &self) {
 			return false
 		}
-		if n.Anywhere+left < a.Copies {
+		if n.Anywhere+len(peers)-len(holdings) < a.Copies {
 			break
 		}
 	}
