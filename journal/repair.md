@@ -83,6 +83,33 @@ from the keeper's, the two loop for ever.
 - **A relay that accepts orders and drops them** stays the emptiest, and so every keeper's first choice.
   It is now passed over for a while.
 
+## A stripe that could not be rebuilt was not copied either
+
+A stripe with more lots out of reach than parity was called unmendable and left alone, backlog and all. That took "away" for "gone".
+With 8 of 18 relays paused while the other 10 were replaced one by one, 3 of 12 deliveries were lost, and 11 of 12 with 9 paused: the lots that
+could have been copied left with their holders, and the paused relays brought back only the others. Status showed nothing endangered,
+because those stripes were left out.
+
+Now a lot with a source is copied whatever its stripe. In the model the same outage lost lots with 9 of 18 away, and loses none with 8, 9 or 12.
+
+That rule had also been, by accident, the guard of a keeper whose own link came back: its stripes stayed unmendable until most holders had answered again. It
+now orders nothing for a minute after such a return. The 5 minutes of suspicion used to start anew with each relay that fell silent, so
+12 relays that did so together every 3.5 minutes stopped a delivery's repair for all 70 minutes of a test. Each doubt is now granted once an hour.
+The hourly budget needed no change for outages, since endangered lots are exempt from it.
+
+## A lost delivery had nobody to report it
+
+Keepers learn of a delivery from its holders, and forgot it 10 minutes after the last one.
+
+| Option | Why not |
+|---|---|
+| Keepers never forget | Their successors never hear of it, and it dies with the last of them. |
+| Record nodes compare their count of deliveries with the keepers' | A sum of strangers' figures, off by every delivery in passing. |
+| Record nodes poll all eight keepers and take the median | It resists a lying keeper, at eight times the calls. Left for when one is seen. |
+
+Only the record nodes know what should exist, so they remind each delivery's first keeper: one batched call for each such keeper in 2.5 minutes.
+Repair does not depend on it.
+
 ## Lots that are still filling
 
 During an upload a lot's first record reaches the keeper before its second, which looks like a gap.
@@ -100,7 +127,8 @@ means cheating, and the holder then counts for nothing.
 
 That left a hole, which we saw on rereading and then reproduced in the model: a relay with no data
 answers each audit with "I hold nothing" and announces its lots again at once. It never fails a proof,
-and it counted for ever. A lot given up in an audit now counts again only once it has been proved.
+and it counted for ever. A lot given up in an audit now counts again only once it has been proved. [Counting](counting.md)
+widens that to every withdrawal.
 
 ## A drain that took 159 s
 

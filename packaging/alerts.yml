@@ -4,6 +4,12 @@
 groups:
   - name: baton-network
     rules:
+      - alert: BatonDeliveriesLost
+        expr: quantile(0.5, baton_roster_lost_deliveries) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} deliveries can't be read. Bring back the relays that have left, with their disks."
       - alert: BatonLotsEndangered
         expr: quantile(0.5, baton_roster_endangered_lots) > 0
         for: 10m
