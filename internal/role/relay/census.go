@@ -43,12 +43,12 @@ func union(a, b []network.Peer) []network.Peer {
 
 // ask returns a peer's own word on what it holds. That is nothing if it is silent,
 // fails the audit, or could count for no lot.
-func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Peer, audit ...int) placement.Holding {
+func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Peer, patience time.Duration, audit ...int) placement.Holding {
 	listed, ok := r.follower.Roster().Get(peer.ID)
 	if !ok || !listed.Counts() || peer.ID == r.node.Key.ID() {
 		return placement.Holding{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	auditor := holder.Auditor{Client: r.client, Network: r.net, Delivery: a}
 	answer, err := auditor.Ask(ctx, listed.Peer(), holder.NewNonce(), audit...)
@@ -78,8 +78,8 @@ func (r *relay) withinShare(a *statement.Admitted, stripe int, found lookup.Hold
 }
 
 // isShort reports whether a copy of lot on this relay is of use, beside those that
-// peers prove. They are taken to be within their shares.
-func (r *relay) isShort(ctx context.Context, a *statement.Admitted, lot int, peers []network.Peer) bool {
+// peers prove within patience. They are taken to be within their shares.
+func (r *relay) isShort(ctx context.Context, a *statement.Admitted, lot int, peers []network.Peer, patience time.Duration) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -89,7 +89,7 @@ func (r *relay) isShort(ctx context.Context, a *statement.Admitted, lot int, pee
 	}
 	answers := make(chan placement.Holding, len(peers))
 	for _, peer := range peers {
-		asking.Go(func() { answers <- r.ask(ctx, a, peer, lot) })
+		asking.Go(func() { answers <- r.ask(ctx, a, peer, patience, lot) })
 	}
 	g, relays := a.Geometry, r.follower.Roster()
 	counter := placement.NewCounter(placement.TermsOf(a), relays)

@@ -149,7 +149,7 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) 
 	for i, other := range found.All() {
 		if shared := firstShared(other.Record.Lots, mine); shared >= 0 {
 			group.Go(func() error {
-				holdings[i] = r.ask(ctx, a, other.Peer, shared)
+				holdings[i] = r.ask(ctx, a, other.Peer, askTimeout, shared)
 				return nil
 			})
 		} else if listed, ok := relays.Get(other.ID); ok { // it bears only on where others' shares are needed

@@ -93,7 +93,7 @@ func (r *relay) mendLot(ctx context.Context, job *mendJob) string {
 	if !job.lot.Progress().Filling {
 		return "needless"
 	}
-	found, peers, short := r.survey(ctx, job)
+	found, peers, short := r.survey(ctx, job, askTimeout)
 	if !short {
 		return "needless"
 	}
@@ -116,13 +116,13 @@ func (r *relay) mendLot(ctx context.Context, job *mendJob) string {
 
 // survey returns the holders of a job's stripe, those that may have its lot, and
 // whether the lot is short.
-func (r *relay) survey(ctx context.Context, job *mendJob) (found lookup.Holders, peers []network.Peer, short bool) {
+func (r *relay) survey(ctx context.Context, job *mendJob, patience time.Duration) (found lookup.Holders, peers []network.Peer, short bool) {
 	a := job.lot.Admitted()
 	stripe := a.Geometry.Stripe(job.Lot)
 	found = r.findStripe(ctx, a, stripe)
 	peers = r.others(union(job.Peers, found.Of(job.Lot)))
 	peers = peers[:min(len(peers), wire.MaxPeers)]
-	return found, peers, r.isShort(ctx, a, job.Lot, r.withinShare(a, stripe, found, peers))
+	return found, peers, r.isShort(ctx, a, job.Lot, r.withinShare(a, stripe, found, peers), patience)
 }
 
 // copyLot pulls the lot until it is signed, or its peers give no more. Peers that

@@ -71,8 +71,10 @@ func (j *mendJob) holdersOf(found lookup.Holders) func(lot int) []network.Peer {
 // watchNeed returns [errNeedless] once a job's lot is not short. Until then it has
 // the swarm pull from any holder that comes back.
 func (r *relay) watchNeed(ctx context.Context, job *mendJob) error {
-	for progress.Sleep(ctx, max(r.net.Timers.Probe/4, starvedTime)) == nil {
-		_, peers, short := r.survey(ctx, job)
+	// A holder that is back may be slow to answer, since the mend itself fills its link.
+	period := max(r.net.Timers.Probe/4, starvedTime)
+	for progress.Sleep(ctx, period) == nil {
+		_, peers, short := r.survey(ctx, job, period)
 		if !short {
 			return errNeedless
 		}
