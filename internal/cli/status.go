@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
+	"baton/internal/core/placement"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/mech/home"
@@ -46,7 +48,11 @@ func statusCommand() *cobra.Command {
 				if wait {
 					return awaitDelivered(ctx, user, id, node, hooks, fmt.Sprintf("%q", told))
 				}
-				return user.FoundStatus(ctx, id, node)
+				status, err := user.FoundStatus(ctx, id, node)
+				if err != nil || node != "" {
+					return status, err
+				}
+				return user.Judged(ctx, status), nil
 			})
 			if err != nil {
 				return err
@@ -58,6 +64,14 @@ func statusCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every recipient has signed; fail if the delivery ends first")
 	told.add(cmd)
 	return cmd
+}
+
+var custodyWords = map[placement.Verdict]string{
+	placement.Safe:       "safe",
+	placement.Short:      "short of some copies, which the relays replace",
+	placement.Endangered: "ENDANGERED: parts of it are down to one copy or to parity",
+	placement.Lost:       "LOST: unless its holders return, it must be sent again",
+	account.Unknown:      "unknown: the relays could not be asked in time",
 }
 
 func printStatus(cmd *cobra.Command, s account.Status) error {
@@ -72,6 +86,7 @@ func printStatus(cmd *cobra.Command, s account.Status) error {
 	field("from", strings.TrimSpace(s.From.String()+" "+printable.Text(s.FromName)))
 	field("size", units.Size(s.Bytes).String())
 	field("state", string(s.State))
+	field("custody", custodyWords[s.Custody])
 	field("handed off", when(s.HandedOff))
 	if s.Released {
 		field("data", "released: the relays no longer keep it")
@@ -140,7 +155,9 @@ func listCommand(use, short string, list func(*account.Account, context.Context)
 			var h *home.Home
 			all, err := asUser(cmd, program.Query, func(ctx context.Context, user *account.Account) ([]account.Status, error) {
 				h = user.Home
-				return list(user, ctx)
+				all, err := list(user, ctx)
+				user.Judge(ctx, all)
+				return all, err
 			})
 			if err != nil {
 				return err
@@ -149,8 +166,8 @@ func listCommand(use, short string, list func(*account.Account, context.Context)
 			if len(all) == 0 && !printer.JSON {
 				printer.Notef("There are no deliveries.")
 			}
-			return output.List(printer, "delivery", all, append([]string{"DELIVERY", "SENT", "SIZE", "STATE"}, header...), func(s account.Status) []string {
-				return append([]string{s.Delivery.Short(), when(s.Offered), units.Size(s.Bytes).String(), string(s.State)}, cells(h, s)...)
+			return output.List(printer, "delivery", all, slices.Concat([]string{"DELIVERY", "SENT", "SIZE", "STATE"}, header, []string{"CUSTODY"}), func(s account.Status) []string {
+				return slices.Concat([]string{s.Delivery.Short(), when(s.Offered), units.Size(s.Bytes).String(), string(s.State)}, cells(h, s), []string{string(s.Custody)})
 			})
 		},
 	}

@@ -9,6 +9,7 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
+	"baton/internal/core/placement"
 	"baton/internal/mech/label"
 	"baton/internal/role/account"
 	"baton/internal/role/report"
@@ -57,6 +58,14 @@ type picture struct {
 func custody(ctx context.Context, user *account.Account, id delivery.ID, _ *http.Request) (picture, error) {
 	held, err := user.Custody(ctx, id)
 	return picture{held, held.ByLot}, err
+}
+
+func verdict(ctx context.Context, user *account.Account, id delivery.ID, _ *http.Request) (placement.Verdict, error) {
+	status, err := user.Status(ctx, id, "")
+	if err != nil {
+		return "", err
+	}
+	return user.Judged(ctx, status).Custody, nil
 }
 
 func evidence(ctx context.Context, user *account.Account, id delivery.ID, r *http.Request) (download, error) {

@@ -89,6 +89,7 @@ func (s *server) routes() http.Handler {
 	api.Handle("GET /api/deliveries/{id}/label", about(s, s.label))
 	api.Handle("GET /api/deliveries/{id}/files", about(s, s.files))
 	api.Handle("GET /api/deliveries/{id}/custody", about(s, custody))
+	api.Handle("GET /api/deliveries/{id}/verdict", about(s, verdict))
 	api.Handle("GET /api/deliveries/{id}/evidence/{kind}", about(s, evidence))
 	api.Handle("POST /api/deliveries/{id}/{change}", about(s, s.edit))
 

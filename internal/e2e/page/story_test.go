@@ -267,7 +267,7 @@ func (s *story) drawManyLots() {
 		by_lot[5000] = 2; by_lot[20000] = 1; by_lot[32999] = 0;
 		const holders = Array.from({ length: 2000 }, (_, i) => ({ id: "id" + i, lots: 49, volunteer: "v" + i, region: "region " + i % 7 % 5 }));
 		const began = performance.now();
-		document.querySelector(".custody").replaceChildren(...custodyPicture({ lots: 33000, copies: 3, min_copies: 0, short_lots: 3, by_lot, holders }));
+		document.querySelector(".custody").replaceChildren(...custodyPicture({ lots: 33000, copies: 3, min_copies: 0, verdict: "endangered", short_lots: 3, endangered_lots: 2, lost_lots: 0, by_lot, holders }));
 		document.body.offsetHeight;
 		return performance.now() - began;
 	})`)

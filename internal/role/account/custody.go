@@ -45,6 +45,10 @@ func (a *Account) Custody(ctx context.Context, id delivery.ID) (Custody, error) 
 	if err != nil {
 		return Custody{}, err
 	}
+	return custodyOf(id, report), nil
+}
+
+func custodyOf(id delivery.ID, report recipient.CustodyReport) Custody {
 	c := Custody{Delivery: id, Lots: report.Lots, Copies: report.Wanted, MinCopies: report.MinCopies, Holders: []Holder{}, ByLot: report.Copies}
 	c.ShortLots, c.EndangeredLots, c.LostLots = report.Health.Short, report.Health.Endangered, report.Health.Lost
 	switch c.Verdict = report.Health.Verdict(); {
@@ -56,5 +60,5 @@ func (a *Account) Custody(ctx context.Context, id delivery.ID) (Custody, error) 
 	for _, h := range report.Holders {
 		c.Holders = append(c.Holders, Holder{h.ID, h.Lots, h.Addr, h.Volunteer, h.Region, h.Draining})
 	}
-	return c, nil
+	return c
 }

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/mech/home"
@@ -26,6 +27,8 @@ type Status struct {
 
 	State    record.State `json:"state"`
 	Released bool         `json:"released"` // the relays may delete the data
+	// Custody says how well the relays hold it. Only [Account.Judge] sets it.
+	Custody placement.Verdict `json:"custody,omitempty"`
 
 	Offered      time.Time `json:"offered"`
 	HandedOff    time.Time `json:"handed_off,omitzero"`
@@ -138,6 +141,7 @@ func (a *Account) FoundStatus(ctx context.Context, id delivery.ID, node string) 
 func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, see func(Status) error) (Status, error) {
 	const first, longest = 100 * time.Millisecond, 5 * time.Second
 	var seen string
+	var danger lookout
 	for pause := first; ; pause = min(pause*5/4, longest) {
 		s, err := a.Status(ctx, id, node)
 		if err == nil {
@@ -151,6 +155,7 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 		if s.State == record.Cancelled || s.State == record.Expired {
 			return s, fmt.Errorf("delivery %s is %s, and %d of %d recipients had signed", id.Short(), s.State, complete, named)
 		}
+		danger.see(ctx, a, s)
 		if now := fmt.Sprint(s.State, s.Recipients); now != seen {
 			seen = now
 			a.Progress.Phase(fmt.Sprintf("waiting for receipts: %d of %d", complete, named), 0)

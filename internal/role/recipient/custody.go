@@ -53,9 +53,22 @@ type Holder struct {
 func Custody(ctx context.Context, opts Options) (CustodyReport, error) {
 	s := newSession(ctx, opts)
 	defer s.close()
-	rec, err := progress.Await(ctx, s.Progress, func() (*record.Record, error) { return s.read(ctx) })
+	c, err := s.newCensus(ctx)
 	if err != nil {
 		return CustodyReport{}, err
+	}
+	if !s.released() {
+		s.Progress.Phase("asking the holders", 0)
+		c.take(ctx)
+	}
+	return c.report(), context.Cause(ctx)
+}
+
+// newCensus waits for the record and the roster.
+func (s *session) newCensus(ctx context.Context) (*census, error) {
+	rec, err := progress.Await(ctx, s.Progress, func() (*record.Record, error) { return s.read(ctx) })
+	if err != nil {
+		return nil, err
 	}
 	me, _ := rec.Recipient(s.Home.Key.ID())
 	s.record, s.geometry = rec, rec.Admitted.Geometry
@@ -68,17 +81,12 @@ func Custody(ctx context.Context, opts Options) (CustodyReport, error) {
 		return relays, err
 	})
 	if err != nil {
-		return CustodyReport{}, err
+		return nil, err
 	}
-	c := &census{
+	return &census{
 		session: s, relays: relays, nonce: holder.NewNonce(), timeout: answerTime + 6*s.RoundTrip,
 		slots: make(chan struct{}, transport.MaxFlows()), asked: map[identity.ID]bool{}, answers: map[identity.ID]holder.Answer{},
-	}
-	if !s.released() {
-		s.Progress.Phase("asking the holders", 0)
-		c.take(ctx)
-	}
-	return c.report(), context.Cause(ctx)
+	}, nil
 }
 
 // A census asks each relay at most once.
@@ -152,16 +160,23 @@ func (c *census) note(id identity.ID, answer holder.Answer) {
 	}
 }
 
+// report judges the answers so far.
 func (c *census) report() CustodyReport {
-	g, wanted := c.geometry, c.record.Admitted.Copies
-	report := CustodyReport{Lots: g.Lots(), Wanted: wanted, Released: c.released(), HandedOff: c.record.Certificate != nil}
 	var holdings []placement.Holding
 	for _, relay := range c.relays.Relays() {
 		if answer, holds := c.answers[relay.ID]; holds {
-			h := answer.Holding(relay)
-			holdings = append(holdings, h)
-			report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, answer.Lots.Len(), h.Relay.Draining})
+			holdings = append(holdings, answer.Holding(relay))
 		}
+	}
+	return c.reportOf(holdings)
+}
+
+func (c *census) reportOf(holdings []placement.Holding) CustodyReport {
+	g, wanted := c.geometry, c.record.Admitted.Copies
+	report := CustodyReport{Lots: g.Lots(), Wanted: wanted, Released: c.released(), HandedOff: c.record.Certificate != nil}
+	for _, h := range holdings {
+		relay := h.Relay
+		report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, h.Lots.Len(), relay.Draining})
 	}
 	counts := placement.NewCounter(placement.TermsOf(c.record.Admitted), c.relays).Count(holdings)
 	for _, n := range counts {

@@ -1,7 +1,7 @@
 // The picture of where a delivery is held.
 import { get } from "./api.js";
 import { badge, button, card, empty, fill, h, latest, loading, paged, problem, table } from "./dom.js";
-import { count } from "./format.js";
+import { count, isOpen, sentence, when } from "./format.js";
 
 // maxStacks bounds the picture. Beyond it a stack stands for a run of lots, and
 // shows the worst of them, so that one short lot among thousands is seen.
@@ -30,11 +30,29 @@ function regions(held) {
 }
 
 function verdict(held) {
-  const none = held.by_lot.filter((copies) => copies === 0).length;
-  if (held.short_lots === 0) return [badge("good", "Safe"), `Every lot has ${count(held.min_copies, "copy", "copies")} or more.`];
   const short = `${count(held.short_lots, "lot has", "lots have")} fewer than ${count(held.copies, "copy", "copies")}`;
-  if (none === 0) return [badge("warn", "Short"), `${short}. The relays mend this.`];
-  return [badge("bad", "At risk"), `${short}, and ${count(none, "has", "have")} none. Parity can rebuild a few such lots.`];
+  return {
+    safe: [badge("good", "Safe"), `Every lot has ${count(held.min_copies, "copy", "copies")} or more.`],
+    short: [badge("warn", "Short"), `${short}. The relays mend this.`],
+    endangered: [badge("bad", "Endangered"), `It can be received now, but ${count(held.endangered_lots, "lot is", "lots are")} down to one copy or to parity.`],
+    lost: [badge("bad", "Lost"), `${count(held.lost_lots, "lot has", "lots have")} no holder that answers. Unless holders return, it must be sent again.`],
+    uploading: [badge("warn", "Uploading"), "The sender has not handed it off yet."],
+    released: [badge("quiet", "Released"), "The delivery has ended, and the relays delete it."],
+  }[held.verdict];
+}
+
+const verdicts = new Map(); // by delivery: the last verdict, and when it was asked for
+
+// dangerOf returns a badge if a delivery is endangered or lost. It asks at most
+// once a minute, and calls changed when the answer is news.
+export function dangerOf(d, signal, changed) {
+  if (!d.handed_off || !isOpen(d) || d.my_state === "revoked") return false;
+  const known = verdicts.get(d.delivery) ?? verdicts.set(d.delivery, { asked: -Infinity }).get(d.delivery);
+  if (performance.now() - known.asked > 60_000) {
+    known.asked = performance.now();
+    get(`deliveries/${d.delivery}/verdict`, signal).then((now) => known.verdict !== (known.verdict = now) && changed(), () => (known.asked = -Infinity));
+  }
+  return ["endangered", "lost"].includes(known.verdict) && badge("bad", sentence(known.verdict));
 }
 
 export function custodyPicture(held) {
@@ -42,7 +60,7 @@ export function custodyPicture(held) {
     h("tr", h("td", h("code", relay.id.slice(0, 14)), relay.draining && badge("warn", "Leaving")), h("td", h("bdi", relay.volunteer)), h("td", h("bdi", relay.region)), h("td", relay.lots.toLocaleString())))));
   relays.show(held.holders.toSorted((a, b) => b.lots - a.lots));
   return [
-    h(".pad.stack", h("p.verdict", verdict(held)), stacks(held), regions(held)),
+    h(".pad.stack", h("p.verdict", verdict(held)), h("small", `Checked ${when(Date.now())}`), stacks(held), regions(held)),
     h("details.relays", h("summary", `${count(held.lots, "lot")} on ${count(held.holders.length, "relay")}`), relays.el),
   ];
 }

@@ -1,6 +1,6 @@
 // One delivery: its record, its custody, its files, and the changes to it.
 import { download, events, get, me, post, repeat } from "./api.js";
-import { custodyCard } from "./custody.js";
+import { custodyCard, dangerOf } from "./custody.js";
 import { ask, badge, button, card, choice, empty, field, fill, h, icon, latest, loading, paged, problem, searchBox, table, toast } from "./dom.js";
 import { askReceive, filesCard } from "./files.js";
 import { canReceive, deliveryBadge, expiries, heading, inboxBadge, isOpen, recipientBadge, size, when, who } from "./format.js";
@@ -66,7 +66,7 @@ function recipientsCard(edit) {
   const search = h(".pad.tight", searchBox("Search by name or status", (text) => { filter = text.toLowerCase(); draw(); }));
   const add = button(".small", [icon("plus"), "Add"], () => edit.add(d), { "data-key": "add" });
   return {
-    el: card("Recipients", add, search, rows.el, h("p.foot", "Times are by each signer's own clock.")),
+    el: card("Recipients", add, search, rows.el, h("p.foot", "The record nodes date each receipt. Other times are by each signer's own clock.")),
     show(now) {
       d = now;
       add.hidden = !mayEdit();
@@ -77,7 +77,7 @@ function recipientsCard(edit) {
 }
 
 export function deliveryView(signal, id, box) {
-  const top = h("", loading("Reading the record…")), trouble = h(""), files = h(""), custody = h(""), pair = h(".pair"), last = h("");
+  const top = h("", loading("Reading the record…")), trouble = h(""), files = h(""), custody = h(""), pair = h(".pair"), last = h(""), danger = h("span");
   const edit = changes(id, show), recipients = recipientsCard(edit), evidence = evidenceCard(id);
   let shown, stage;
 
@@ -85,7 +85,7 @@ export function deliveryView(signal, id, box) {
     const sender = d.from === me.id && isOpen(d);
     document.title = `${heading(d)} · baton`;
     fill(top,
-      h("header.top", h(".title", h("h1", h("bdi", heading(d))), box === "inbox" && d.my_state ? inboxBadge(d) : deliveryBadge(d)),
+      h("header.top", h(".title", h("h1", h("bdi", heading(d))), box === "inbox" && d.my_state ? inboxBadge(d) : deliveryBadge(d), danger),
         h(".tools", sender && [d.handed_off && button("", "Change expiry", edit.expire), button("", "Cancel delivery", edit.cancel)],
           canReceive(d) && button(".primary", [icon("down"), "Receive all"], () => askReceive(id, d.bytes), { "data-key": "receive" }))),
       d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note), facts(d));
@@ -93,6 +93,7 @@ export function deliveryView(signal, id, box) {
 
   function show(d) {
     fill(trouble);
+    fill(danger, dangerOf(d, signal, refresh));
     if (JSON.stringify(d) === JSON.stringify(shown)) return;
     drawTop((shown = d));
     recipients.show(d);

@@ -1,5 +1,6 @@
 // The inbox, and the list of what was sent.
 import { get, me, repeat } from "./api.js";
+import { dangerOf } from "./custody.js";
 import { empty, fill, h, latest, loading, paged, problem, searchBox, table } from "./dom.js";
 import { canReceive, deliveryBadge, heading, inboxBadge, size, when, who } from "./format.js";
 
@@ -32,7 +33,7 @@ export function listView(signal, name) {
   let filter = "";
   const row = (d) => h("tr",
     h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))), h("small", d.title ? d.name : d.name && d.delivery.slice(0, 12))),
-    h("td", h("bdi", box.people(d))), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.offered)), h("td", box.status(d)));
+    h("td", h("bdi", box.people(d))), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d)));
   const rows = paged(50, (page) => {
     if (page.length > 0) return table(".deliveries", box.headings, page.map(row));
     return filter ? empty("Nothing matches", "Try a title, a name or the start of an id.") : empty(...box.none);

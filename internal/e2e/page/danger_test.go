@@ -1,0 +1,30 @@
+package page
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
+)
+
+func TestThePageShowsALostDeliveryUnasked(t *testing.T) {
+	t.Parallel()
+	b := openBrowser(t)
+	c := ct.Start(t, cluster.Options{Relays: 3, TimeScale: 60})
+	path, _ := ct.Package(t, 0, 1e6, 1)
+	id := ct.Must(c.User("alice").Send(t.Context(), path, "bob"))(t).Delivery
+	for _, relay := range c.Relays() {
+		ct.Check(t, relay.Kill())
+	}
+	ct.Eventually(t, time.Minute, func() error {
+		held, _ := c.User("bob").Custody(t.Context(), id)
+		return ct.Want("lots with a holder", held.Lots > 0 && len(held.Holders) == 0, true)
+	})
+	b.open(startUI(t, c.User("bob")).link(t))
+	b.see("Lost")
+	b.click("Delivery " + id[:12])
+	b.see("Lost", "Check now")
+	b.click("Check now")
+	b.see("it must be sent again", "Checked ")
+}

@@ -1,0 +1,89 @@
+package account
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/placement"
+	"baton/internal/core/record"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/progress"
+	"baton/internal/role/recipient"
+)
+
+// Unknown is the verdict on a delivery whose relays could not be asked in time.
+const Unknown placement.Verdict = "unknown"
+
+const (
+	// judgeTime lets silent keepers and holders time out, and keeps a query within its 15 s.
+	judgeTime = 9 * time.Second
+	// judgedAtOnce deliveries share the user's link.
+	judgedAtOnce = 16
+)
+
+// held reports whether the relays are meant to hold it for the viewer.
+func (s Status) held() bool {
+	return !s.Released && s.Mine != record.Revoked && (s.State == record.InCustody || s.State == record.Delivered)
+}
+
+// Judge sets Custody in those of statuses that the relays are meant to hold. The
+// record can't say that, since it does not change when holders leave.
+func (a *Account) Judge(ctx context.Context, statuses []Status) {
+	ctx, cancel := context.WithTimeout(ctx, judgeTime)
+	defer cancel()
+	quiet := a.Reporting(progress.New(func(string) {}))
+	roster := sync.OnceValues(func() (follow.Survey, error) {
+		return follow.Ask(ctx, a.Home.Network, a.Client, a.Home.RosterFile())
+	})
+	var group errgroup.Group
+	group.SetLimit(judgedAtOnce)
+	for i, s := range slices.Backward(statuses) { // the newest first
+		if !s.held() {
+			continue
+		}
+		statuses[i].Custody = Unknown
+		group.Go(func() error {
+			options := quiet.Receiving(s.Delivery)
+			options.Roster = func(context.Context) (follow.Survey, error) { return roster() }
+			if report, err := recipient.Verdict(ctx, options); err == nil {
+				statuses[i].Custody = custodyOf(s.Delivery, report).Verdict
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // what failed is Unknown
+}
+
+// Judged is [Account.Judge] for one delivery.
+func (a *Account) Judged(ctx context.Context, s Status) Status {
+	one := []Status{s}
+	a.Judge(ctx, one)
+	return one[0]
+}
+
+// InDanger reports whether s was judged to be endangered or lost.
+func (s Status) InDanger() bool {
+	return s.Custody == placement.Endangered || s.Custody == placement.Lost
+}
+
+// A lookout warns one who waits for receipts of a delivery that may never arrive.
+type lookout struct {
+	last placement.Verdict
+	next time.Time
+}
+
+// see judges s once in each of the keepers' rounds, since they learn nothing sooner.
+func (l *lookout) see(ctx context.Context, a *Account, s Status) {
+	if time.Now().Before(l.next) {
+		return
+	}
+	if s = a.Judged(ctx, s); s.InDanger() && s.Custody != l.last {
+		a.Progress.Warn(fmt.Sprintf("delivery %s is %s; `baton custody` has the details", s.Delivery.Short(), s.Custody))
+	}
+	l.last, l.next = s.Custody, time.Now().Add(a.Home.Network.Timers.Probe)
+}
