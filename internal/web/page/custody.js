@@ -41,7 +41,7 @@ function verdict(held) {
   }[held.verdict];
 }
 
-const verdicts = new Map(); // by delivery: the last verdict, and when it was asked for
+const verdicts = new Map(); // by delivery: its danger, if any, and when that was asked
 
 // dangerOf returns a badge if a delivery is endangered or lost. It asks at most
 // once a minute, and calls changed when the answer is news.
@@ -50,9 +50,13 @@ export function dangerOf(d, signal, changed) {
   const known = verdicts.get(d.delivery) ?? verdicts.set(d.delivery, { asked: -Infinity }).get(d.delivery);
   if (performance.now() - known.asked > 60_000) {
     known.asked = performance.now();
-    get(`deliveries/${d.delivery}/verdict`, signal).then((now) => known.verdict !== (known.verdict = now) && changed(), () => (known.asked = -Infinity));
+    get(`deliveries/${d.delivery}/verdict`, signal).then((verdict) => {
+      const before = known.danger;
+      known.danger = ["endangered", "lost"].find((danger) => danger === verdict);
+      if (known.danger !== before) changed(); // a needless redraw could swallow a click
+    }, () => (known.asked = -Infinity));
   }
-  return ["endangered", "lost"].includes(known.verdict) && badge("bad", sentence(known.verdict));
+  return Boolean(known.danger) && badge("bad", sentence(known.danger));
 }
 
 export function custodyPicture(held) {
