@@ -43,6 +43,17 @@ func readAhead(conn net.Conn) net.Conn {
 	return conn
 }
 
+// hasAhead reports whether a read of conn needs no system call.
+func hasAhead(conn net.Conn) bool {
+	c, ok := conn.(*aheadConn)
+	if !ok {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.ahead) > 0
+}
+
 func (c *aheadConn) Read(p []byte) (n int, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

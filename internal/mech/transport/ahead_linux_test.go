@@ -22,10 +22,11 @@ func aheadPair(t *testing.T) (reader *aheadConn, writer net.Conn) {
 	if writer, err = dialDirect(t.Context(), listener.Addr().String()); err != nil {
 		t.Fatal(err)
 	}
-	conn, err := aheadListener{listener}.Accept()
+	conn, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
+	conn = readAhead(conn)
 	t.Cleanup(func() { _ = errors.Join(conn.Close(), writer.Close()) })
 	return conn.(*aheadConn), writer
 }

@@ -5,3 +5,5 @@ package transport
 import "net"
 
 func readAhead(conn net.Conn) net.Conn { return conn }
+
+func hasAhead(net.Conn) bool { return false }

@@ -46,7 +46,7 @@ func Blame(peer network.Peer, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s at %s: %w", peer.ID.Short(), shown(peer.Addr), err)
+	return fmt.Errorf("%s at %s: %w", peer.ID.Short(), wire.Shown(peer.Addr), err)
 }
 
 // Handle serves call on mux. from is the identity that the caller proved; it is
@@ -85,7 +85,7 @@ type Encoded []byte
 func Refuse(w http.ResponseWriter, err error) {
 	refusal, ok := errors.AsType[*wire.Refusal](err)
 	if !ok {
-		refusal = wire.Unavailable.Refuse(shown(err.Error()))
+		refusal = wire.Unavailable.Refuse(wire.Shown(err.Error()))
 		if fault.Integrity.Has(err) {
 			refusal.Code = wire.Malformed
 		}

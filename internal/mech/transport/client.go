@@ -19,7 +19,6 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/core/printable"
 	"baton/internal/core/wire"
 )
 
@@ -28,7 +27,6 @@ const (
 	idleTimeout     = 90 * time.Second
 	maxIdleConns    = 512
 	maxRefusalBytes = 16 << 10
-	maxReasonBytes  = 512
 )
 
 // ErrWrongKey means that another identity answered at a peer's address.
@@ -108,15 +106,20 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 	if err := errors.Join(idErr, addrErr); err != nil {
 		return nil, err
 	}
+	return c.connect(ctx, network.Peer{ID: identity.ID(want), Addr: string(addr)})
+}
+
+// connect opens a connection to any address of peer, and asks for protocols.
+func (c *Client) connect(ctx context.Context, peer network.Peer, protocols ...string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	return race(ctx, string(addr), func(ctx context.Context, addr string, accepted func()) (net.Conn, error) {
-		return c.open(ctx, network.Peer{ID: identity.ID(want), Addr: addr}, accepted)
+	return race(ctx, peer.Addr, func(ctx context.Context, addr string, accepted func()) (net.Conn, error) {
+		return c.open(ctx, network.Peer{ID: peer.ID, Addr: addr}, protocols, accepted)
 	})
 }
 
 // open connects to a peer at one address.
-func (c *Client) open(ctx context.Context, peer network.Peer, accepted func()) (net.Conn, error) {
+func (c *Client) open(ctx context.Context, peer network.Peer, protocols []string, accepted func()) (net.Conn, error) {
 	began := time.Now()
 	raw, err := c.tcp(ctx, peer.Addr)
 	if err != nil {
@@ -130,6 +133,7 @@ func (c *Client) open(ctx context.Context, peer network.Peer, accepted func()) (
 		}
 	}
 	config := c.tls.Clone()
+	config.NextProtos = protocols
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		got, err := provenID(state)
 		if err == nil && got != peer.ID {
@@ -137,8 +141,8 @@ func (c *Client) open(ctx context.Context, peer network.Peer, accepted func()) (
 		}
 		return err
 	}
-	conn := secure(readAhead(raw), c.link, tls.Client, config)
-	if err := conn.tls.HandshakeContext(ctx); err != nil {
+	conn := secure(raw, c.link, tls.Client, config)
+	if err := conn.shakeHands(ctx); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return conn, nil
@@ -179,17 +183,11 @@ func (c *Client) Send(req *http.Request) (*http.Response, error) {
 	if err != nil { // TLS shows that the peer sent it so, which is an answer and no outage
 		refusal = *wire.Unavailable.Refuse(fmt.Sprintf("HTTP status %d: %v", resp.StatusCode, err))
 	}
-	return nil, Printable(&refusal)
+	return nil, refusal.Printable()
 }
 
 // Printable returns a peer's refusal with text that is short and safe to show.
-func Printable(refusal *wire.Refusal) *wire.Refusal {
-	safe := *refusal
-	safe.Code, safe.Reason = wire.Code(shown(string(safe.Code))), shown(safe.Reason)
-	return &safe
-}
-
-func shown(text string) string { return printable.Text(text[:min(len(text), maxReasonBytes)]) }
+func Printable(refusal *wire.Refusal) *wire.Refusal { return refusal.Printable() }
 
 func readMessage[T any](resp *http.Response, limit int64) (T, error) {
 	defer resp.Body.Close()

@@ -1,13 +1,15 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
+
+	"baton/internal/core/identity"
 )
 
 // recordBytes is the most in one TLS record.
@@ -19,6 +21,7 @@ const recordBytes = 16 << 10
 const (
 	batchBytes     = 256 << 10
 	slowBatchBytes = 64 << 10
+	headBytes      = 2 << 10 // a batch may be this much over, so that headers cause no write of their own
 
 	quickRate   = 25e6           // bytes a second
 	sampleBytes = 3 * batchBytes // well over what a socket takes at once
@@ -27,7 +30,7 @@ const (
 var batches, slowBatches = batchPool(batchBytes), batchPool(slowBatchBytes)
 
 func batchPool(size int) *sync.Pool {
-	const framingBytes = 1024
+	const framingBytes = 4096
 	return &sync.Pool{New: func() any { return new(make([]byte, size+framingBytes)) }}
 }
 
@@ -45,9 +48,11 @@ func withBatch(size int, use func(buffer []byte)) {
 // A socket lies under TLS. It belongs to a [Link], and gathers records into batches.
 type socket struct {
 	net.Conn
-	link   *Link
-	closed chan struct{}
-	close  func() error
+	link    *Link
+	closed  chan struct{}
+	close   func() error
+	onClose func() // or nil
+	hurried bool   // a read must not wait
 
 	mu    sync.Mutex
 	batch []byte // non-nil while gathering
@@ -57,6 +62,9 @@ func newSocket(conn net.Conn, link *Link) *socket {
 	s := &socket{Conn: conn, link: link, closed: make(chan struct{})}
 	s.close = sync.OnceValue(func() error {
 		close(s.closed)
+		if s.onClose != nil {
+			defer s.onClose()
+		}
 		return conn.Close()
 	})
 	return s
@@ -64,7 +72,12 @@ func newSocket(conn net.Conn, link *Link) *socket {
 
 func (s *socket) Close() error { return s.close() }
 
-func (s *socket) Read(p []byte) (int, error) { return s.link.read(s.Conn, p, s.closed) }
+func (s *socket) Read(p []byte) (int, error) {
+	if s.hurried && (s.link.down.limiter != nil || !hasAhead(s.Conn)) {
+		return 0, errNotReady
+	}
+	return s.link.read(s.Conn, p, s.closed)
+}
 
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
@@ -92,36 +105,75 @@ func (s *socket) gather(buffer []byte, write func() error) error {
 // A secureConn is a TLS connection that writes in batches.
 type secureConn struct {
 	net.Conn
-	tls    *tls.Conn
-	socket *socket
-	pace   pace
+	tls       *tls.Conn
+	socket    *socket
+	pace      pace
+	roundTrip time.Duration
 }
 
 func secure(conn net.Conn, link *Link, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *secureConn {
-	s := newSocket(conn, link)
+	s := newSocket(readAhead(conn), link)
 	t := side(s, config)
 	return &secureConn{Conn: t, tls: t, socket: s}
+}
+
+func (c *secureConn) shakeHands(ctx context.Context) error {
+	began := time.Now()
+	err := c.tls.HandshakeContext(ctx)
+	c.roundTrip = time.Since(began)
+	return err
+}
+
+// peer returns the identity that the handshake proved.
+func (c *secureConn) peer() identity.ID {
+	id, _ := provenID(c.tls.ConnectionState())
+	return id
 }
 
 // Close skips TLS's farewell, which can block. Every message states its length.
 func (c *secureConn) Close() error { return c.socket.Close() }
 
-func (c *secureConn) Write(p []byte) (written int, err error) {
-	if len(p) <= recordBytes {
-		return c.tls.Write(p)
+func (c *secureConn) Write(p []byte) (int, error) {
+	if err := c.writeAll([][]byte{p}); err != nil {
+		return 0, err
 	}
-	began := time.Now()
-	for part := range slices.Chunk(p, c.pace.batchBytes()) {
-		withBatch(len(part), func(buffer []byte) {
-			err = c.socket.gather(buffer, func() error { _, err := c.tls.Write(part); return err })
+	return len(p), nil
+}
+
+// writeAll sends parts in batches. It changes the list, but not the bytes.
+func (c *secureConn) writeAll(parts [][]byte) (err error) {
+	if len(parts) == 1 && len(parts[0]) <= recordBytes {
+		_, err = c.tls.Write(parts[0])
+		return err
+	}
+	began, total := time.Now(), 0
+	for _, part := range parts {
+		total += len(part)
+	}
+	for left := total; left > 0 && err == nil; {
+		size := c.pace.batchBytes()
+		withBatch(min(size, left-headBytes), func(buffer []byte) {
+			if left <= size+headBytes {
+				size = left
+			}
+			err = c.socket.gather(buffer, func() (err error) { parts, err = c.seal(parts, size); return err })
 		})
-		if err != nil {
-			return written, err
-		}
-		written += len(part)
+		left -= size
 	}
-	c.pace.observe(written, time.Since(began))
-	return written, nil
+	c.pace.observe(total, time.Since(began))
+	return err
+}
+
+// seal gives TLS the first size bytes of parts, and returns the rest.
+func (c *secureConn) seal(parts [][]byte, size int) (rest [][]byte, err error) {
+	for size > 0 && err == nil {
+		n := min(size, len(parts[0]))
+		_, err = c.tls.Write(parts[0][:n])
+		if size, parts[0] = size-n, parts[0][n:]; len(parts[0]) == 0 {
+			parts = parts[1:]
+		}
+	}
+	return parts, err
 }
 
 // ReadFrom lets net/http send a request's body in batches.

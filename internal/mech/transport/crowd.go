@@ -51,9 +51,9 @@ func (c *crowd) note(conn net.Conn, state http.ConnState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch g := c.open[conn]; {
-	case state == http.StateNew:
+	case g == nil && state == http.StateNew:
 		c.admit(conn)
-	case g == nil: // it was closed here
+	case g == nil, state == http.StateNew: // it was closed here, or net/http got it after the handshake
 	case state == http.StateActive:
 		c.wake(g)
 	case state == http.StateIdle:

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/wire"
 )
 
 // maxProxyReplyBytes bounds a proxy's answer to CONNECT.
@@ -71,7 +72,7 @@ func connect(conn net.Conn, proxy *url.URL, addr string) error {
 	resp, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxProxyReplyBytes)), req) //nolint:bodyclose // the body is the tunnel
 	switch {
 	case err != nil:
-		return errors.New(shown(err.Error()))
+		return errors.New(wire.Shown(err.Error()))
 	case resp.StatusCode == http.StatusProxyAuthRequired:
 		return fault.WithHint(fmt.Errorf("%w: it rejects the user name or password (HTTP 407)", ErrProxyRefused),
 			"set HTTPS_PROXY to http://USER:PASSWORD@HOST:PORT")

@@ -3,14 +3,12 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
@@ -26,9 +24,11 @@ func Listen(ctx context.Context, addr string) (net.Listener, error) {
 
 // A Server answers peers as one identity.
 type Server struct {
-	Key      *identity.Key
-	Link     *Link
-	Handler  http.Handler
+	Key     *identity.Key
+	Link    *Link
+	Handler http.Handler
+	// Streams, if not nil, serves a caller that asks for a stream, until it is to be closed.
+	Streams  func(*Stream)
 	MaxConns int // at the limit the longest idle one is closed; with none idle, callers wait
 	MaxIdle  int // if not 0, how many idle connections are kept for more than a few seconds
 	// Share, if not 0, is how many connections one address may have before the last
@@ -39,6 +39,8 @@ type Server struct {
 
 // Serve answers on listener until ctx ends, and then closes every connection.
 func (s Server) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	crowd := newCrowd(s.MaxConns, s.Share)
 	crowd.idle = s.MaxIdle
 	server := &http.Server{
@@ -53,16 +55,24 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	config := tlsConfig(s.Key)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		_, err := provenID(state)
 		return err
 	}
-	err := server.Serve(secureListener{netutil.LimitListener(aheadListener{listener}, s.MaxConns), s.Link, config})
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
+	if s.Streams != nil {
+		config.NextProtos = []string{streamProtocol}
 	}
+	door := &door{Listener: listener, server: s, config: config, crowd: crowd, callers: make(chan caller), done: ctx.Done()}
+	var admitting sync.WaitGroup
+	admitting.Go(func() { door.admit(ctx) })
+	err := server.Serve(door) // which closes the listener
+	if ctx.Err() != nil {
+		err = nil
+	}
+	stop()
+	_ = server.Close()
+	admitting.Wait()
 	return err
 }
 
@@ -80,28 +90,4 @@ func sameVersion(next http.Handler) http.Handler {
 type connKey struct{}
 
 // Caller returns the identity that a request's sender proved to a [Server].
-func Caller(r *http.Request) identity.ID {
-	id, _ := provenID(r.Context().Value(connKey{}).(*secureConn).tls.ConnectionState()) // checked in the handshake
-	return id
-}
-
-type aheadListener struct{ net.Listener }
-
-func (l aheadListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	return readAhead(conn), err
-}
-
-type secureListener struct {
-	net.Listener
-	link   *Link
-	config *tls.Config
-}
-
-func (l secureListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return secure(conn, l.link, tls.Server, l.config), nil
-}
+func Caller(r *http.Request) identity.ID { return r.Context().Value(connKey{}).(*secureConn).peer() }

@@ -1,0 +1,89 @@
+package host
+
+import (
+	"sync"
+
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/tuning"
+	"baton/internal/mech/transport"
+)
+
+// A turn is the memory for what one read brings. A connection that waits has none.
+type turn struct {
+	bytes    [tuning.TurnBytes]byte
+	arrivals [64]arrival // stepped under one hold of the lock
+}
+
+type arrival struct {
+	frame frame.Frame
+	data  []byte
+}
+
+var turns = sync.Pool{New: func() any { return new(turn) }}
+
+// A reader takes frames from a stream.
+type reader struct {
+	stream  *transport.Stream
+	decoder frame.Decoder
+	first   [1]byte
+}
+
+func newReader(stream *transport.Stream) *reader { return &reader{stream: stream} }
+
+// hello reads the first frame, and no more.
+func (r *reader) hello() error {
+	for {
+		if _, err := r.stream.Read(r.first[:]); err != nil {
+			return err
+		}
+		in := r.first[:]
+		if f, _, err := r.decoder.Next(&in); f != nil || err != nil {
+			return err
+		}
+	}
+}
+
+// read gives the machine c's frames until c ends.
+func (c *conn) read(r *reader) {
+	var err error
+	for err == nil {
+		if _, err = r.stream.Read(r.first[:]); err == nil {
+			t := turns.Get().(*turn)
+			t.bytes[0] = r.first[0]
+			err = c.decode(&r.decoder, t.bytes[:1+r.stream.ReadReady(t.bytes[1:])], t.arrivals[:0])
+			clear(t.arrivals[:])
+			turns.Put(t)
+		}
+	}
+	c.host.Inspect(func() { c.fail(err) })
+}
+
+func (c *conn) decode(d *frame.Decoder, in []byte, arrivals []arrival) (err error) {
+	for len(in) > 0 && err == nil {
+		var a arrival
+		a.frame, a.data, err = d.Next(&in)
+		if _, hello := a.frame.(frame.Hello); a.frame != nil && !hello {
+			arrivals = append(arrivals, a)
+		}
+		if len(in) == 0 || err != nil || len(arrivals) == cap(arrivals) {
+			c.give(arrivals, d.Held())
+			arrivals = arrivals[:0]
+		}
+	}
+	return err
+}
+
+func (c *conn) give(arrivals []arrival, partial int) {
+	h := c.host
+	h.lock()
+	defer h.unlock()
+	for _, a := range arrivals {
+		if !c.gone {
+			h.stepWith(machine.Got{Conn: c.number, Frame: a.frame}, c, a.data)
+		}
+	}
+	if !c.gone {
+		h.held, c.partial = h.held+partial-c.partial, partial
+	}
+}

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+)
+
+// streamProtocol is what a caller names in its handshake to get a [Stream] in place of HTTP.
+const streamProtocol = "baton"
+
+// ErrNoStreams means that a peer answers calls alone.
+var ErrNoStreams = errors.New("the peer moves no pieces in this protocol: it runs an older baton, or is no relay")
+
+// A Stream is a connection on which two identities exchange bytes. One goroutine
+// may read it while another writes, and any may close it.
+type Stream struct {
+	Peer      identity.ID
+	RoundTrip time.Duration // as the handshake showed it
+
+	conn  *secureConn
+	crowd *crowd // nil if it was dialled
+}
+
+// Dial opens a stream to peer. ctx bounds only the dial.
+func (c *Client) Dial(ctx context.Context, peer network.Peer) (*Stream, error) {
+	opened, err := c.connect(ctx, peer, streamProtocol)
+	if err != nil {
+		return nil, err
+	}
+	conn := opened.(*secureConn)
+	if !conn.isStream() {
+		return nil, errors.Join(ErrNoStreams, conn.Close())
+	}
+	return &Stream{Peer: peer.ID, RoundTrip: conn.roundTrip, conn: conn}, nil
+}
+
+func (c *secureConn) isStream() bool {
+	return c.tls.ConnectionState().NegotiatedProtocol == streamProtocol
+}
+
+// Read waits for at least one byte.
+func (s *Stream) Read(p []byte) (int, error) { return s.conn.tls.Read(p) }
+
+// ReadReady is Read for what has already been taken from the kernel: it never
+// waits, and may return nothing. The next Read returns any error.
+func (s *Stream) ReadReady(p []byte) (filled int) {
+	s.conn.socket.hurried = true
+	for err := error(nil); err == nil && filled < len(p); {
+		var n int
+		n, err = s.conn.tls.Read(p[filled:])
+		filled += n
+	}
+	s.conn.socket.hurried = false
+	return filled
+}
+
+// errNotReady ends a hurried read. TLS takes it for a timeout, and so can go on later.
+var errNotReady = os.ErrDeadlineExceeded
+
+// Write returns once the socket has taken all parts, in few system calls.
+func (s *Stream) Write(parts ...[]byte) error { return s.conn.writeAll(parts) }
+
+// SetDeadline is that of a [net.Conn].
+func (s *Stream) SetDeadline(t time.Time) error { return s.conn.SetDeadline(t) }
+
+// RemoteAddr returns the address of the other end, or of a proxy.
+func (s *Stream) RemoteAddr() net.Addr { return s.conn.RemoteAddr() }
+
+// SetBusy says whether an accepted stream is at work. One that is not, as at
+// first, is closed when its [Server] needs room.
+func (s *Stream) SetBusy(busy bool) {
+	if state := http.StateIdle; s.crowd != nil {
+		if busy {
+			state = http.StateActive
+		}
+		s.crowd.note(s.conn, state)
+	}
+}
+
+// Close ends the stream after what the socket has taken.
+func (s *Stream) Close() error { return s.conn.Close() }
