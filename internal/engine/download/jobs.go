@@ -1,0 +1,130 @@
+package download
+
+import (
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/network"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+)
+
+// Ended may end any job in place of its event, and ends the download with it. A job
+// waits out passing trouble by itself.
+type Ended struct {
+	machine.News
+	Err error
+}
+
+// The steps of a receive, in order. Each job is followed by its event.
+type (
+	// Prepare reads the listing, whose pieces have been taken, and opens the destination.
+	Prepare struct{ machine.Work }
+	// Plan ends a [Prepare] or a [Check]. It also ends a [Commit] that finds more to do.
+	Plan struct {
+		machine.News
+		Fetch Pieces // are needed too
+		Held  Pieces // are on the disk, or were; a [rebuild.Fold] may read them back
+		Check bool   // a [Check] is due, beside the fetching
+	}
+
+	// Collect puts "collected" on record, and gets the package key.
+	Collect struct{ machine.Work }
+	// Collected ends [Collect].
+	Collected struct{ machine.News }
+
+	// Check reads back what is on the disk. It may send [Ask].
+	Check struct{ machine.Work }
+
+	// Commit syncs what is not yet synced, and gives the package its name.
+	Commit struct{ machine.Work }
+	// Committed ends [Commit].
+	Committed struct{ machine.News }
+
+	// Sign puts the receipt on record, if one is due. It ends in [Ended].
+	Sign struct{ machine.Work }
+)
+
+// The work on pieces. A [rebuild.Fold] is a job of this machine too.
+type (
+	// Take pads the data piece in Buffer, checks it, decrypts it and writes it.
+	Take struct {
+		machine.Work
+		Index  int            // in the plain stream
+		Buffer machine.Buffer // of Bytes; the job may overwrite it
+		Bytes  int            // fewer than a sealed piece has, if the rest is padding
+		// Hash is nil for a rebuilt piece whose lot's hashes no holder gives. The
+		// machine checks the lot's root before it goes on to [Prepare] or [Commit].
+		Hash    *digest.Hash
+		Discard bool // only its hash is wanted
+	}
+	// Taken ends a [Take].
+	Taken struct {
+		machine.News
+		Buffer machine.Buffer
+		Hash   digest.Hash // if it is not the job's, nothing was written
+		Held   bool        // all of it is on the disk, and can be read back
+	}
+
+	// Ask asks for a lot's piece hashes. It ends in an [Answer].
+	Ask struct {
+		machine.News
+		Lot int
+	}
+	// Answer gives checked hashes, or nil if no holder gives them promptly. It has no event.
+	Answer struct {
+		machine.Work
+		Lot    int
+		Hashes []digest.Hash
+	}
+)
+
+// The search for holders, and what users are told.
+type (
+	// Search looks for holders. Any number of [Found] come before its [Searched].
+	// A proven release gives [Ended].
+	Search struct {
+		machine.Work
+		Reach Reach
+	}
+	// Found names some holders.
+	Found struct {
+		machine.News
+		Holders []Holder
+	}
+	// Searched ends a [Search].
+	Searched struct {
+		machine.News
+		Partial bool // the roster or the roll call could not be had
+	}
+
+	// Audit makes a relay read a piece of its own that arrived damaged. It has no event.
+	Audit struct {
+		machine.Work
+		Peer  network.Peer
+		Piece frame.Piece
+		First bool // the user has not been warned of this relay
+	}
+
+	// Report says that bytes are arriving or, with Waiting, why none are. It has no event.
+	Report struct {
+		machine.Work
+		Waiting string
+	}
+)
+
+// A Reach says who is asked in a [Search].
+type Reach int
+
+// The reaches, from the cheapest.
+const (
+	Signers  Reach = iota // those of the certificate's roll call who are on the roster
+	Keepers               // the delivery's keepers
+	Everyone              // the keepers, every relay on the roster, and every address in the roll call
+)
+
+// A Holder is a relay that claims some lots.
+type Holder struct {
+	Peer   network.Peer
+	Uplink float64 // declared, in bytes a second, or 0
+	Lots   delivery.LotSet
+}
