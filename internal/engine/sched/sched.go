@@ -39,7 +39,8 @@ type Config struct {
 type Source struct {
 	Peer   network.Peer
 	Uplink float64         // declared, in bytes a second, or 0; a guess until it is measured
-	Rows   delivery.RowSet // for a pull, those that it has or has coming; for a push, those that it may be given
+	Rows   delivery.RowSet // for a pull, those that it has; for a push, those that it may be given
+	Coming delivery.RowSet // may be asked for, but are not owed until some source has them
 }
 
 // A Pull asks for rows of a lot.
