@@ -29,6 +29,8 @@ type Config struct {
 	// left to the machine.
 	Budget *machine.Budget
 	Spare  int
+	// Limit is the bytes a second to which the host holds the program, or 0.
+	Limit float64
 	// Greet, if set, is called for each new connection before anything is sent on
 	// it, and may add effects but not call the scheduler. home says that
 	// [Scheduler.Send] uses conn from now on: what was asked on an earlier one is lost.
@@ -75,6 +77,7 @@ type (
 		Bytes  int
 		Peers  []identity.ID       // who gave its bytes, or took them
 		Vouch  *identity.Signature // if one came with it
+		lent   bool
 	}
 	// Refused passes on a refusal. The piece, if still needed, is tried elsewhere, and
 	// with this peer after a rest. A pushed piece may be refused after it has [Moved].

@@ -1,0 +1,42 @@
+package sched
+
+import (
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/engine/frame"
+)
+
+// untold is a peer's credit until it names one. It allows one piece.
+const untold = -1
+
+// A charge is a piece that was put and has not yet shown in a Have.
+type charge struct {
+	frame.Piece
+	bytes int
+}
+
+func (p *peer) affords(bytes int) bool {
+	if p.credit == untold {
+		return len(p.charges) == 0
+	}
+	for _, c := range p.charges {
+		bytes += c.bytes
+	}
+	return bytes <= p.credit
+}
+
+func (s *Scheduler) gotHave(p *peer, have frame.Have) {
+	if have.Refusal != nil {
+		have.Rows = allRows
+	}
+	s.refund(p, have.Lot, have.Rows)
+}
+
+// refund ends the charges for rows of a lot, and reports whether there were any.
+func (s *Scheduler) refund(p *peer, lot frame.Lot, rows delivery.RowSet) bool {
+	before := len(p.charges)
+	p.charges = slices.DeleteFunc(p.charges, func(c charge) bool { return c.Lot == lot && rows.Has(c.Row) })
+	s.stale = s.stale || len(p.charges) < before && p.short
+	return len(p.charges) < before
+}

@@ -1,0 +1,233 @@
+package sched
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/tuning"
+)
+
+// leastSpan is one record of TLS. A reader gets nothing smaller at a time.
+const leastSpan = 16 << 10
+
+// A flow is a connection and the ranges that are under way on it.
+type flow struct {
+	meter
+	conn   machine.Conn
+	peer   *peer
+	open   bool
+	used   time.Time // when it was dialled, or last had a use
+	pinged time.Time // zero once answered
+	claim  int       // the last plan that kept it for a lot
+
+	spans  []*span // in the order of asking
+	window int
+	moved  int64 // all its bytes of pieces
+	lot    *lot  // that it serves, while it holds a place
+	late   bool  // it gets no work until it owes nothing
+}
+
+// A span is what is left of a range that was wanted or put.
+type span struct {
+	extent
+	name   frame.Piece
+	piece  *piece // nil once cancelled
+	flow   *flow
+	asked  time.Time
+	before int64 // what the flow had moved by then
+	pushed bool
+	waits  bool // for a coming piece, so it is not owed
+	spare  bool // nothing counts on it
+}
+
+// aim is how long a span should take. A flow owes what it moves in that time.
+func (p *peer) aim() time.Duration {
+	return time.Duration(tuning.WindowTrips)*p.roundTrip + tuning.Slack
+}
+
+// spanBytes is the length of the next span, and the room that the window needs for it.
+func (f *flow) spanBytes() int { return min(max(f.window/4/leastSpan, 1)*leastSpan, mostSpan) }
+
+const mostSpan = 256 << 10
+
+func (f *flow) hasRoom() bool { return !f.late && f.owed+f.spanBytes() <= f.window }
+
+// ask starts up to so many of c's first unasked bytes on f.
+func (s *Scheduler) ask(f *flow, c *piece, bytes int, waits bool) {
+	e := c.unasked[0]
+	if e.length() >= bytes+leastSpan/2 {
+		e.to = e.from + bytes
+	}
+	c.lot.unasked -= c.unasked.remove(e)
+	if len(c.unasked) == 0 {
+		c.lot.requeue(c)
+	}
+	a := &span{extent: e, name: c.Piece, piece: c, flow: f, pushed: c.push != nil, waits: true}
+	f.spans, c.spans, f.used = append(f.spans, a), append(c.spans, a), s.now
+	if !waits {
+		s.owe(a)
+	}
+	r := frame.Range{Piece: c.Piece, Offset: e.from, Length: e.length()}
+	if c.push == nil {
+		s.out.Add(machine.Send{Conn: f.conn, Frame: frame.Want{Range: r, Priority: c.priority}})
+		return
+	}
+	if !slices.Contains(c.told, f) {
+		c.told = append(c.told, f)
+		s.out.Add(machine.Send{Conn: f.conn, Frame: frame.Put{Piece: c.Piece, Signature: c.push.Signature}})
+	}
+	s.out.Add(machine.SendData{Conn: f.conn, Range: r, From: c.buffer, At: c.push.At + e.from})
+}
+
+// owe starts a span's clock.
+func (s *Scheduler) owe(a *span) {
+	f := a.flow
+	a.waits, a.asked, a.before = false, s.now, f.moved
+	for _, m := range s.meters(f) {
+		m.owe(s.now, a.length())
+	}
+	if a.piece != nil && !f.late {
+		s.serve(f, a.piece.lot)
+	}
+}
+
+func (s *Scheduler) meters(f *flow) [3]*meter { return [...]*meter{&f.meter, &f.peer.meter, &s.link} }
+
+// serve gives f a place, in the service of l. A nil l frees it.
+func (s *Scheduler) serve(f *flow, l *lot) {
+	if f.lot != nil {
+		f.lot.flows--
+		s.busy--
+	}
+	if f.lot = l; l != nil {
+		l.flows++
+		s.busy++
+	}
+}
+
+// stopWaiting starts the clocks of the spans on f whose pieces a source has.
+func (s *Scheduler) stopWaiting(f *flow, o *source) {
+	for _, a := range f.spans {
+		if a.waits && a.name.Lot == o.lot.name && o.rows.Has(a.name.Row) {
+			s.owe(a)
+		}
+	}
+}
+
+func (s *Scheduler) gotData(f *flow, r frame.Range) {
+	i := slices.IndexFunc(f.spans, func(a *span) bool {
+		return a.from == r.Offset && a.name == r.Piece && 0 < r.Length && r.Length <= a.length() && !a.pushed
+	})
+	if i < 0 {
+		s.totals.Wasted += int64(max(r.Length, 0))
+		return
+	}
+	s.advance(f.spans[i], r.Length)
+	s.refill(f)
+}
+
+func (s *Scheduler) gotAck(f *flow, total int64) {
+	for total > f.moved && len(f.spans) > 0 && f.spans[0].pushed {
+		s.advance(f.spans[0], int(min(total-f.moved, int64(f.spans[0].length()))))
+	}
+	s.refill(f)
+}
+
+// advance counts the first bytes of a span as moved.
+func (s *Scheduler) advance(a *span, bytes int) {
+	f, c, moved := a.flow, a.piece, extent{a.from, a.from + bytes}
+	if a.waits {
+		s.owe(a)
+	}
+	for _, m := range s.meters(f) {
+		m.pay(s.now, bytes)
+	}
+	f.moved, f.used, f.peer.rest = f.moved+int64(bytes), s.now, backoff{}
+	f.resize(s.now.Sub(a.asked), f.moved-a.before, bytes)
+	if a.from += bytes; a.spare {
+		s.racing -= int64(bytes)
+	}
+	if a.length() == 0 {
+		s.remove(a)
+	}
+	if c != nil {
+		if o := c.lot.source(f.peer.to.ID); o.busy {
+			o.rest.wait = 0
+		}
+		bytes -= s.keep(c, f.peer, moved)
+	}
+	s.totals.Wasted += int64(bytes)
+}
+
+// resize steers the window to what the flow moves in its aim. It moved so many bytes
+// while the last ones were under way, which took so long. The window at most triples in that time.
+func (f *flow) resize(took time.Duration, moved int64, last int) {
+	aim := f.peer.aim()
+	fits := int(float64(moved) * float64(aim) / float64(max(took, time.Microsecond)))
+	if took > aim {
+		f.window = max(min(f.window, fits), tuning.LeastWindow)
+	} else {
+		f.window = max(f.window, min(fits, f.window+2*last))
+	}
+}
+
+// remove takes a span off its flow. What it had left may be asked for again.
+func (s *Scheduler) remove(a *span) {
+	f, same := a.flow, func(other *span) bool { return other == a }
+	if a.length() > 0 {
+		s.spare(a)
+		s.racing -= int64(a.length())
+	}
+	if a.piece != nil {
+		a.piece.spans = slices.DeleteFunc(a.piece.spans, same)
+	}
+	f.spans = slices.DeleteFunc(f.spans, same)
+	for _, m := range s.meters(f) {
+		if !a.waits {
+			m.owed -= a.length()
+		}
+	}
+}
+
+// refill gives more work to a flow that holds a place, and frees the place if there is none.
+func (s *Scheduler) refill(f *flow) {
+	if f.lot != nil && s.busy <= s.places() {
+		s.fill(f)
+	}
+	if f.owed == 0 {
+		s.serve(f, nil)
+		f.late, s.stale = false, true
+	}
+}
+
+// gotLack takes the end of a want, or the refusal of a put.
+func (s *Scheduler) gotLack(f *flow, lack frame.Lack) {
+	name, p := lack.Range.Piece, f.peer
+	i := slices.IndexFunc(f.spans, func(a *span) bool { return a.name == name && a.to == lack.Range.End() && !a.pushed })
+	refused := i >= 0 && f.spans[i].piece != nil || i < 0 && lack.Refusal != nil && s.refund(p, name.Lot, only(name.Row))
+	if i >= 0 {
+		s.remove(f.spans[i])
+	}
+	if refused {
+		refusal := cmp.Or(lack.Refusal, wire.Unknown.Refuse("it gave no reason"))
+		s.refuse(s.lots[name.Lot].source(p.to.ID), name.Row, refusal, i < 0)
+		if c := s.piece(name); c != nil {
+			s.takeFrom(c, p)
+		}
+		s.notify(Refused{Piece: name, Peer: p.to.ID, Refusal: refusal})
+	}
+	s.refill(f)
+}
+
+// only returns the set of one row, which may come from a peer.
+func only(row int) (rows delivery.RowSet) {
+	if 0 <= row && row < delivery.MaxRows {
+		rows.Add(row)
+	}
+	return rows
+}

@@ -1,0 +1,56 @@
+package sched
+
+import (
+	"time"
+
+	"baton/internal/engine/tuning"
+)
+
+// A meter measures a rate over the time in which bytes were owed.
+type meter struct {
+	owed           int
+	since          time.Time // the last arrival, or when the debt began
+	bytes, seconds float64
+}
+
+// owe changes the debt.
+func (m *meter) owe(now time.Time, bytes int) {
+	if m.owed == 0 {
+		if now.Sub(m.since) > tuning.Stall {
+			*m = meter{}
+		}
+		m.since = now
+	}
+	m.owed += bytes
+}
+
+// pay counts bytes of the debt that have moved. The past fades once it holds both
+// enough time and enough bytes, since a slow flow moves in lumps.
+func (m *meter) pay(now time.Time, bytes int) {
+	m.bytes, m.seconds = m.bytes+float64(bytes), m.seconds+now.Sub(m.since).Seconds()
+	m.owed, m.since = m.owed-bytes, now
+	if keep := max(tuning.Memory.Seconds()/m.seconds, float64(tuning.LeastWindow)/m.bytes); keep < 1 {
+		m.bytes, m.seconds = m.bytes*keep, m.seconds*keep
+	}
+}
+
+// silence returns how long bytes have been owed with none arriving.
+func (m *meter) silence(now time.Time) time.Duration {
+	if m.owed == 0 {
+		return 0
+	}
+	return now.Sub(m.since)
+}
+
+// rate returns bytes a second, or guess if nothing has been measured.
+func (m *meter) rate(guess float64) float64 {
+	if m.seconds == 0 {
+		return guess
+	}
+	return m.bytes / m.seconds
+}
+
+// timeFor returns how long bytes take at a rate, or an hour if that is less.
+func timeFor[N int | int64](bytes N, rate float64) time.Duration {
+	return time.Duration(min(float64(bytes)/max(rate, 1), time.Hour.Seconds()) * float64(time.Second))
+}

@@ -1,0 +1,298 @@
+package sched
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/tuning"
+)
+
+// ErrSilent is why a peer is [Down] whose connections stand, but bring no answer.
+var ErrSilent = errors.New("it does not answer")
+
+// pingBytes is what a ping or a pong takes of a link, with its packet and that of TCP's ack.
+const pingBytes = 140
+
+type peer struct {
+	meter
+	to        network.Peer
+	uplink    float64
+	roundTrip time.Duration // the least that was seen, or zero
+	sources   []*source
+	flows     []*flow
+	home      *flow
+
+	heard      time.Time
+	asked      time.Time // for a sign of life; zero once there is one
+	warm, down bool
+	rest       backoff   // before the next dial
+	shunned    time.Time // until when it gets no work
+
+	credit  int
+	charges []charge
+	short   bool // a piece has waited for its credit
+
+	dry int // the last plan in which it had nothing more to move
+}
+
+func (p *peer) works(now time.Time) bool { return !p.down && !now.Before(p.shunned) }
+
+func (s *Scheduler) peer(to network.Peer) *peer {
+	p := s.peers[to.ID]
+	if p == nil {
+		p = &peer{credit: untold}
+		s.peers[to.ID], s.peerList = p, append(s.peerList, p)
+	}
+	p.to = to
+	return p
+}
+
+// Peer returns what is known of a peer.
+func (s *Scheduler) Peer(id identity.ID) PeerState {
+	p := cmp.Or(s.peers[id], &peer{})
+	return PeerState{Down: p.down, Heard: p.heard, RoundTrip: p.trip(), Rate: s.rate(p), Owed: p.owed}
+}
+
+// trip returns the round trip, or that of a far peer.
+func (p *peer) trip() time.Duration { return cmp.Or(p.roundTrip, 2*tuning.Review) }
+
+// rate returns a peer's rate. Until it is measured, that is its share of the link, within its uplink.
+func (s *Scheduler) rate(p *peer) float64 {
+	share := s.linkRate() / float64(s.busy+1)
+	return p.rate(min(share, cmp.Or(p.uplink, share)))
+}
+
+// PeerOf returns the peer of a connection that the scheduler dialled.
+func (s *Scheduler) PeerOf(conn machine.Conn) (identity.ID, bool) {
+	if f := s.flows[conn]; f != nil {
+		return f.peer.to.ID, true
+	}
+	return identity.ID{}, false
+}
+
+// Send sends a small frame on the peer's home connection, which it dials if need be.
+// Answers reach the machine as [machine.Got]; see [Scheduler.PeerOf]. A Ping makes
+// sure of the peer now: it is [Down] unless it is heard soon.
+func (s *Scheduler) Send(to network.Peer, f frame.Frame) {
+	p := s.peer(to)
+	if p.home == nil {
+		s.dial(p)
+	}
+	if _, ping := f.(frame.Ping); ping {
+		s.ping(p)
+		return
+	}
+	p.home.used = s.now
+	s.out.Add(machine.Send{Conn: p.home.conn, Frame: f})
+}
+
+// Warm keeps a home connection to a peer open, and the peer pinged, until [Scheduler.Cool].
+// Other connections close some time after their last use.
+func (s *Scheduler) Warm(to network.Peer) {
+	p := s.peer(to)
+	p.warm = true
+	if p.home == nil && !p.rest.holds(s.now) {
+		s.dial(p)
+	}
+}
+
+// Cool undoes [Scheduler.Warm].
+func (s *Scheduler) Cool(id identity.ID) {
+	if p := s.peers[id]; p != nil {
+		p.warm = false
+	}
+}
+
+// Distrust stops all work with a peer that gave wrong bytes, and gives it none until then.
+// Pieces that hold any of its bytes start again.
+func (s *Scheduler) Distrust(id identity.ID, until time.Time) {
+	if p := s.peers[id]; p != nil {
+		p.shunned = until
+		s.dismiss(p, true)
+	}
+}
+
+// dismiss takes all work from a peer.
+func (s *Scheduler) dismiss(p *peer, tainted bool) {
+	for _, o := range p.sources {
+		for row := range o.rows.Union(o.coming).All() {
+			if c := o.lot.pieces[row]; c != nil && tainted && slices.Contains(c.peers, p.to.ID) {
+				s.restart(c)
+			} else if c != nil {
+				s.takeFrom(c, p)
+			}
+		}
+	}
+	s.stale = true
+}
+
+func (s *Scheduler) dial(p *peer) *flow {
+	s.lastConn++
+	f := &flow{conn: s.lastConn, peer: p, used: s.now, window: tuning.LeastWindow}
+	s.flows[f.conn], p.flows, p.home = f, append(p.flows, f), cmp.Or(p.home, f)
+	s.out.Add(machine.Dial{Conn: f.conn, To: p.to})
+	if s.config.Greet != nil {
+		s.config.Greet(f.conn, p.to.ID, f == p.home)
+	}
+	s.await(p)
+	return f
+}
+
+func (s *Scheduler) open(f *flow, roundTrip time.Duration) {
+	f.open, f.used, s.stale = true, s.now, true
+	f.peer.measure(roundTrip)
+	s.hear(f.peer)
+}
+
+func (p *peer) measure(roundTrip time.Duration) {
+	p.roundTrip = max(min(roundTrip, cmp.Or(p.roundTrip, roundTrip)), 1)
+}
+
+// await starts the wait for a sign of life.
+func (s *Scheduler) await(p *peer) {
+	if p.asked.IsZero() {
+		p.asked = s.now
+		s.reviewSoon()
+	}
+}
+
+func (s *Scheduler) hear(p *peer) {
+	if p.down || p.heard.IsZero() {
+		p.down, s.stale = false, true
+		s.notify(Up{Peer: p.to.ID})
+	}
+	p.heard, p.asked = s.now, time.Time{}
+}
+
+// ping asks on the flow that should answer first.
+func (s *Scheduler) ping(p *peer) {
+	f := slices.MinFunc(p.flows, func(a, b *flow) int { return cmp.Or(a.pinged.Compare(b.pinged), a.owed-b.owed) })
+	if f.open && f.pinged.IsZero() {
+		f.pinged = s.now
+		s.out.Add(machine.Send{Conn: f.conn, Frame: frame.Ping{}})
+	}
+	s.await(p)
+}
+
+func (s *Scheduler) gotPong(f *flow) {
+	if !f.pinged.IsZero() {
+		f.peer.measure(s.now.Sub(f.pinged))
+		f.pinged, f.peer.rest = time.Time{}, backoff{}
+	}
+}
+
+// close ends a flow, and frees its work.
+func (s *Scheduler) close(f *flow) {
+	s.out.Add(machine.Close{Conn: f.conn})
+	for len(f.spans) > 0 {
+		s.remove(f.spans[len(f.spans)-1])
+	}
+	s.serve(f, nil)
+	p := f.peer
+	delete(s.flows, f.conn)
+	if p.flows = slices.DeleteFunc(p.flows, func(other *flow) bool { return other == f }); p.home == f {
+		p.home = nil
+	}
+	s.stale = true
+}
+
+// lose takes the end of a connection. One that did some good may be replaced at once,
+// since a proxy may cut each. A peer that keeps none up is down.
+func (s *Scheduler) lose(f *flow, err error) {
+	p, again := f.peer, f.peer.rest.wait > 0 && !f.peer.rest.holds(s.now)
+	s.close(f)
+	if f.moved == 0 {
+		p.rest.fail(s.now, 0)
+		if (!f.open || again) && !slices.ContainsFunc(p.flows, func(other *flow) bool { return other.open }) {
+			s.fail(p, err)
+		}
+	}
+	if len(p.flows) == 0 {
+		p.asked = time.Time{}
+	}
+	if p.warm {
+		s.Warm(p.to)
+	}
+}
+
+// fail takes a peer for down. A dial that is under way may still bring it back.
+func (s *Scheduler) fail(p *peer, err error) {
+	if !p.down {
+		p.down = true
+		s.notify(Down{Peer: p.to.ID, Err: err})
+	}
+	for _, f := range slices.Clone(p.flows) {
+		if f.open {
+			s.close(f)
+		}
+	}
+	s.dismiss(p, false)
+	p.asked, p.charges, p.credit = time.Time{}, nil, untold
+}
+
+// watchPeers looks for signs of life, closes idle flows, and forgets the peers that are of no use.
+func (s *Scheduler) watchPeers() {
+	backlog, between := s.backlog(), tuning.Patience/2
+	if s.link.owed > 0 {
+		between = min(max(between, timeFor(len(s.flows)*pingBytes, tuning.PingShare*s.linkRate())), tuning.Stall)
+	}
+	s.peerList = slices.DeleteFunc(s.peerList, func(p *peer) bool {
+		for i := len(p.flows) - 1; i >= 0; i-- {
+			s.watchFlow(p.flows[i], backlog)
+		}
+		if p.warm {
+			s.Warm(p.to)
+		}
+		if len(p.flows) > 0 {
+			s.watchPeer(p, backlog, between)
+			return false
+		}
+		p.asked = time.Time{}
+		useless := !p.warm && len(p.sources) == 0 && !s.now.Before(p.shunned) && !p.rest.holds(s.now)
+		if useless {
+			delete(s.peers, p.to.ID)
+		}
+		return useless
+	})
+}
+
+// watchPeer pings a peer that is quiet. If that brings nothing it dials, since a pong can
+// be held up by bulk or by lost packets. Only if neither is answered is the peer down.
+func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
+	if p.asked.IsZero() {
+		if p.owed > 0 {
+			between = p.aim() + backlog
+		}
+		if !p.down && s.now.Sub(p.heard) > between {
+			s.ping(p)
+		}
+		return
+	}
+	s.reviewSoon()
+	switch waited, patience := s.now.Sub(p.asked), tuning.Patience+4*p.trip()+2*backlog; {
+	case waited > patience:
+		s.fail(p, ErrSilent)
+	case waited > patience/3 && !slices.ContainsFunc(p.flows, func(f *flow) bool { return !f.open }) && !p.rest.holds(s.now):
+		s.dial(p)
+	}
+}
+
+func (s *Scheduler) watchFlow(f *flow, backlog time.Duration) {
+	p, stall := f.peer, tuning.Stall+2*backlog
+	switch {
+	case f.silence(s.now) > stall:
+		if s.close(f); s.now.Sub(p.since) > stall {
+			p.shunned = s.now.Add(tuning.Stall / 4)
+			s.dismiss(p, false)
+		}
+	case !f.pinged.IsZero() && s.now.Sub(f.pinged) > stall && f.owed == 0,
+		f.open && len(f.spans) == 0 && s.now.Sub(f.used) > tuning.Stall/2 && (f != p.home || !p.warm && len(p.flows) == 1):
+		s.close(f)
+	}
+}

@@ -1,0 +1,285 @@
+package sched
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/engine/tuning"
+)
+
+// places returns how many flows may be busy.
+func (s *Scheduler) places() int {
+	places := int(s.best / tuning.FlowRate)
+	if s.best == 0 || s.now.Sub(s.opened) < tuning.Patience {
+		places = max(places, min(int((s.totals.Left+s.expected)/int64(tuning.OpeningBytes)), tuning.OpeningFlows))
+	}
+	if s.config.Limit > 0 {
+		places = min(places, int(s.config.Limit/tuning.FlowRate))
+	}
+	return min(tuning.LeastFlows+places, tuning.MostFlows)
+}
+
+// plan shares the free places among the lots, and dials ahead for the lots that come next.
+// Each lot gets one flow before any gets two. Those of a better rank go first, and then
+// those with the most to do, so that all end together.
+func (s *Scheduler) plan() {
+	s.plans++
+	wanting := s.survey()
+	s.starved, s.needRoom = math.MaxInt64, 0
+	for _, l := range wanting {
+		for _, o := range l.sources {
+			s.askAhead(o)
+		}
+	}
+	places := s.places()
+	claims := places - s.busy + min(places/2, tuning.LeastFlows)
+	for share := 1; claims > 0 && len(wanting) > 0; share++ {
+		wanting = slices.DeleteFunc(wanting, func(l *lot) bool {
+			if claims == 0 || l.flows+l.claims >= share {
+				return false
+			}
+			f := s.flowFor(l)
+			if f == nil {
+				return true
+			}
+			f.claim, f.used = s.plans, s.now
+			if claims--; f.open && s.busy < places {
+				s.fillFrom(f, l.source(f.peer.to.ID))
+			}
+			if f.lot != l {
+				l.claims++
+			}
+			if f.open && f.lot == nil && l.flows == 0 {
+				s.starved = min(s.starved, l.rank)
+			}
+			return false
+		})
+	}
+	for _, p := range s.peerList {
+		for _, f := range p.flows {
+			if f.lot != nil && s.busy <= places && p.dry != s.plans && !s.fill(f) {
+				p.dry = s.plans
+			}
+		}
+	}
+	s.stale = false
+}
+
+// survey puts the active lots in order, and returns those that have unasked bytes.
+func (s *Scheduler) survey() []*lot {
+	s.active = slices.DeleteFunc(s.active, func(l *lot) bool {
+		if l.listed = len(l.pieces) > 0; !l.listed {
+			l.stuck = false
+		}
+		return !l.listed
+	})
+	slices.SortStableFunc(s.active, func(a, b *lot) int { return cmp.Or(cmp.Compare(a.rank, b.rank), b.unasked-a.unasked) })
+	s.setHorizons()
+	s.wanting = s.wanting[:0]
+	for _, l := range s.active {
+		s.noteStuck(l)
+		if l.claims = 0; l.unasked == 0 {
+			continue
+		}
+		for _, o := range l.sources {
+			if p := o.peer; p.down && len(p.flows) == 0 && !p.rest.holds(s.now) {
+				s.dial(p)
+			}
+		}
+		s.wanting = append(s.wanting, l)
+	}
+	return s.wanting
+}
+
+// noteStuck tells of a lot that has become stuck, and takes back its buffers if others need them.
+func (s *Scheduler) noteStuck(l *lot) {
+	rows := s.stuckRows(l)
+	stuck := rows != delivery.RowSet{}
+	if stuck && !l.stuck {
+		s.notify(Stuck{Lot: l.name})
+	}
+	if l.stuck = stuck; stuck && s.needRoom > 0 {
+		for row := range rows.All() {
+			s.restart(l.pieces[row])
+		}
+	}
+}
+
+// askAhead asks for the pieces that a source has coming and none has, so that they
+// are sent as soon as they are whole. It does so only on a flow that keeps up.
+func (s *Scheduler) askAhead(o *source) {
+	rows, p := o.coming.Intersect(o.lot.queued), o.peer
+	if rows == (delivery.RowSet{}) || !p.works(s.now) || o.rest.holds(s.now) || p.home == nil {
+		return
+	}
+	for _, other := range o.lot.sources {
+		rows = rows.Without(other.usable(s.now))
+	}
+	f := slices.MinFunc(p.flows, func(a, b *flow) int { return a.owed - b.owed })
+	for row := range rows.All() {
+		if c := o.lot.pieces[row]; f.open && !f.late && f.owed < f.window && !c.started && s.start(c, p) {
+			s.ask(f, c, c.bytes, true)
+		}
+	}
+}
+
+// flowFor returns the best flow that a lot can add: an idle one, one that is being
+// dialled, or a new one. It prefers peers that the lot does not use yet, and then fast ones.
+func (s *Scheduler) flowFor(l *lot) *flow {
+	if l.unasked <= l.claims*tuning.LeastWindow {
+		return nil
+	}
+	var best *peer
+	var bestFlow *flow
+	var bestState int
+	var bestRate float64
+	// A handshake must end before the flows that the lot has would finish it.
+	worthDialling := l.flows == 0 || l.unasked > l.left-l.unasked+l.claims*tuning.LeastWindow
+	for _, o := range l.sources {
+		p := o.peer
+		if s.next(o) == nil {
+			continue
+		}
+		f, taken := s.freeFlow(p)
+		state := 0
+		switch {
+		case f != nil && f.open:
+			state = 2
+		case f != nil:
+			state = 1
+		case !worthDialling || !s.mayDial(p):
+			continue
+		}
+		rate := p.rate(cmp.Or(p.uplink, tuning.FlowRate)) / float64(taken+1)
+		if len(p.flows) == 0 {
+			rate = math.MaxFloat32 * (1 - 1/(p.uplink+2))
+		}
+		if best == nil || cmp.Or(state-bestState, cmp.Compare(rate, bestRate)) > 0 {
+			best, bestFlow, bestState, bestRate = p, f, state, rate
+		}
+	}
+	if best != nil && bestFlow == nil {
+		return s.dial(best)
+	}
+	return bestFlow
+}
+
+// freeFlow returns a flow to p that has no use in this plan, and counts the others.
+// A dial that has taken too long is not counted on.
+func (s *Scheduler) freeFlow(p *peer) (free *flow, taken int) {
+	overdue := s.now.Sub(p.asked) > 3*p.trip()+s.backlog() && !p.asked.IsZero()
+	for _, f := range p.flows {
+		switch {
+		case f.lot != nil || f.late || f.claim == s.plans || overdue:
+			taken++
+		case free == nil || f.open && (!free.open || f.window > free.window):
+			free = f
+		}
+	}
+	return free, taken
+}
+
+// mayDial reports whether one more flow to p could help. Each must be worth some packets in flight.
+func (s *Scheduler) mayDial(p *peer) bool {
+	if p.rest.holds(s.now) {
+		return false
+	}
+	inFlight := p.rate(cmp.Or(p.uplink, s.linkRate())) * p.roundTrip.Seconds()
+	return len(p.flows) == 0 || inFlight > float64(len(p.flows)*leastSpan/2) && p.silence(s.now) < p.aim()
+}
+
+// fill gives f work until its window is full, and reports whether there was enough.
+// It finishes its pieces, and then turns to the peer's most urgent lot.
+func (s *Scheduler) fill(f *flow) bool {
+	for f.hasRoom() {
+		var best *source
+		for _, o := range f.peer.sources {
+			if l := o.lot; l.unasked > 0 && (best == nil || f.prefers(l, best.lot)) && s.next(o) != nil {
+				best = o
+			}
+		}
+		if best == nil || !s.fillFrom(f, best) {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *flow) prefers(a, b *lot) bool {
+	others := func(l *lot) int {
+		if l == f.lot {
+			return l.flows - 1
+		}
+		return l.flows
+	}
+	if a.queue[0].started != b.queue[0].started {
+		return a.queue[0].started
+	}
+	return cmp.Or(cmp.Compare(a.rank, b.rank), others(a)-others(b), b.unasked-a.unasked) < 0
+}
+
+// fillFrom asks for as much of a source's next piece as f has room for, and reports whether it could.
+func (s *Scheduler) fillFrom(f *flow, o *source) bool {
+	c := s.next(o)
+	if !c.started && !s.start(c, f.peer) {
+		return false
+	}
+	for len(c.unasked) > 0 && f.hasRoom() {
+		s.ask(f, c, f.spanBytes(), false)
+	}
+	return true
+}
+
+// next returns the piece that a source should move next, or nil.
+func (s *Scheduler) next(o *source) *piece {
+	l, p := o.lot, o.peer
+	rows := o.usable(s.now)
+	if rows.Intersect(l.queued) == (delivery.RowSet{}) {
+		return nil
+	}
+	for _, c := range l.queue {
+		switch {
+		case !rows.Has(c.Row) || c.bound != nil && c.bound != p:
+		case c.bound == p:
+			return c
+		case !c.started && !s.mayStart(c, p), s.wouldBeLate(c, p):
+			return nil
+		default:
+			return c
+		}
+	}
+	return nil
+}
+
+// mayStart reports whether there is a buffer or credit for c, and nothing more urgent waits for one.
+func (s *Scheduler) mayStart(c *piece, p *peer) bool {
+	switch {
+	case c.rank > s.starved:
+		return false
+	case c.push != nil:
+		p.short = !p.affords(c.bytes)
+		return !p.short
+	case s.room() < c.bytes:
+		s.starved, s.needRoom = c.rank, min(cmp.Or(s.needRoom, c.bytes), c.bytes)
+		return false
+	}
+	return true
+}
+
+func (s *Scheduler) start(c *piece, p *peer) bool {
+	if !s.mayStart(c, p) {
+		return false
+	}
+	if c.push == nil {
+		c.buffer, _ = s.config.Budget.Lend(c.bytes, s.out)
+	} else {
+		p.charges = append(p.charges, charge{c.Piece, c.bytes})
+	}
+	if c.started = true; !c.mixed {
+		c.bound = p
+	}
+	c.lot.requeue(c)
+	return true
+}

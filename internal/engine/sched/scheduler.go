@@ -1,0 +1,174 @@
+package sched
+
+import (
+	"iter"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/tuning"
+)
+
+// A Scheduler belongs to one machine, and numbers all the connections that it dials.
+//
+// Between steps:
+//   - Each missing byte of a piece is unasked, or in a span that is not spare.
+//   - The meters of a flow, its peer and the link owe the bytes of their spans, but
+//     for those that wait for a coming piece.
+//   - A piece that is not mixed has its kept bytes and its spans, but for spare ones,
+//     with the one peer that it is bound to.
+type Scheduler struct {
+	config  Config
+	now     time.Time
+	out     *machine.Effects
+	notices []Notice
+
+	lots     map[frame.Lot]*lot
+	active   []*lot // with needed pieces, or until the next plan
+	wanting  []*lot // kept for its memory
+	peers    map[identity.ID]*peer
+	peerList []*peer
+	flows    map[machine.Conn]*flow
+	lastConn machine.Conn
+
+	link     meter
+	best     float64   // the link's best recent rate
+	opened   time.Time // when work last came after none
+	busy     int       // flows that hold a place
+	totals   Totals
+	expected int64
+	racing   int64 // bytes of spare spans that may still move
+
+	plans    int
+	horizon  time.Duration // until the work in hand should end
+	stale    bool          // something can start that the last plan did not see
+	starved  int64         // the best rank that waits for a place or a buffer
+	needRoom int           // the smallest buffer that was not to be had
+	reviewAt time.Time
+}
+
+// New returns a scheduler with nothing to do.
+func New(config Config) *Scheduler {
+	return &Scheduler{
+		config: config,
+		lots:   map[frame.Lot]*lot{},
+		peers:  map[identity.ID]*peer{},
+		flows:  map[machine.Conn]*flow{},
+	}
+}
+
+// Step must see every event first. It reports whether the event was the scheduler's
+// alone: a Ping on any connection, and on those that it dialled all but the frames
+// that move no piece. Credit and Have bound what is pushed, and are passed on too.
+func (s *Scheduler) Step(now time.Time, event machine.Event, out *machine.Effects) bool {
+	s.now, s.out = now, out
+	switch e := event.(type) {
+	case machine.Tick:
+		if !now.Before(s.reviewAt) {
+			s.review()
+		}
+	case machine.Opened:
+		if f := s.flows[e.Conn]; f != nil {
+			s.open(f, e.RoundTrip)
+		}
+		return e.Conn > 0
+	case machine.Sent:
+		return e.Conn > 0
+	case machine.Closed:
+		if f := s.flows[e.Conn]; f != nil {
+			s.lose(f, e.Err)
+		}
+		return e.Conn > 0
+	case machine.Got:
+		if ping, ok := e.Frame.(frame.Ping); ok {
+			out.Add(machine.Send{Conn: e.Conn, Frame: frame.Pong(ping)})
+			return true
+		}
+		if f := s.flows[e.Conn]; f != nil {
+			return s.got(f, e.Frame)
+		}
+	}
+	return false
+}
+
+func (s *Scheduler) got(f *flow, got frame.Frame) bool {
+	s.hear(f.peer)
+	switch got := got.(type) {
+	case frame.Data:
+		s.gotData(f, got.Range)
+	case frame.Ack:
+		s.gotAck(f, got.Bytes)
+	case frame.Lack:
+		s.gotLack(f, got)
+	case frame.Vouch:
+		if c := s.piece(got.Piece); c != nil && (c.mixed || c.bound == f.peer) {
+			c.vouch = &got.Signature
+		}
+	case frame.Pong:
+		s.gotPong(f)
+	case frame.Credit:
+		f.peer.credit, s.stale = max(got.Bytes, 0), true
+		return false
+	case frame.Have:
+		s.gotHave(f.peer, got)
+		return false
+	default:
+		return false
+	}
+	return true
+}
+
+// Run must end every step. It starts what can start, and yields what has happened.
+func (s *Scheduler) Run() iter.Seq[Notice] {
+	return func(yield func(Notice) bool) {
+		for {
+			for len(s.notices) > 0 {
+				notice := s.notices[0]
+				if s.notices = s.notices[1:]; !yield(notice) {
+					return
+				}
+			}
+			if !s.stale && (s.needRoom == 0 || s.room() < s.needRoom) {
+				break
+			}
+			s.plan()
+		}
+		if len(s.peerList) > 0 {
+			s.out.Wake(s.reviewAt)
+		}
+	}
+}
+
+func (s *Scheduler) notify(notice Notice) { s.notices = append(s.notices, notice) }
+
+// room returns the bytes that pulled pieces may still borrow.
+func (s *Scheduler) room() int { return s.config.Budget.Room() - s.config.Spare }
+
+// review does all that depends on the passing of time.
+func (s *Scheduler) review() {
+	s.reviewAt = s.now.Add(tuning.Patience / 2)
+	if s.link.owed > 0 {
+		fading := tuning.Review.Seconds() / (tuning.Memory + tuning.Patience).Seconds()
+		s.best = max(s.link.rate(0), s.best*(1-fading))
+	}
+	s.watchPeers()
+	if len(s.active) > 0 {
+		s.reviewSoon()
+		s.hedge()
+		s.stale = true
+	}
+}
+
+func (s *Scheduler) reviewSoon() {
+	if at := s.now.Add(tuning.Review); at.Before(s.reviewAt) {
+		s.reviewAt = at
+	}
+}
+
+// Totals returns the counts so far.
+func (s *Scheduler) Totals() Totals {
+	totals := s.totals
+	totals.Rate = s.link.rate(0)
+	return totals
+}

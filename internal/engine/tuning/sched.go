@@ -1,0 +1,45 @@
+package tuning
+
+import "time"
+
+// Flows and their windows.
+var (
+	// LeastWindow is what a flow may always owe. A new connection sends this much in
+	// its first two round trips, so slow start never waits for a request.
+	LeastWindow = 48 << 10
+	// WindowTrips is how many unloaded round trips of its rate a flow owes: one on the
+	// path, one with which TCP can double, and one behind a lost packet.
+	WindowTrips = 3
+	// Slack is added to those trips, for queues, disks and busy cores.
+	Slack = 150 * time.Millisecond
+	// FlowRate is the link's rate, in bytes a second, that earns one more flow. It is a
+	// little under what CUBIC carries at 200 ms with 2% loss, so flows grow there too.
+	FlowRate = 40e3
+	// LeastFlows keep a slow link full while some of their peers are slow or frozen.
+	LeastFlows = 8
+	// MostFlows fill 200 Mbit/s at FlowRate's worst, and bound sockets and their memory.
+	MostFlows = 512
+	// OpeningBytes of a transfer earn one flow before the link's rate is known. A large
+	// transfer is likely on a fast link, and loses little if it is not.
+	OpeningBytes = 1 << 20
+	OpeningFlows = 192
+	// Memory is how much busy time a rate looks back on: a few far round trips.
+	Memory = time.Second
+)
+
+// Lateness and signs of life.
+var (
+	// WasteShare bounds the bytes that are moved twice, as a share of those that are kept.
+	// With handshakes and small frames, it keeps all waste under 5%.
+	WasteShare = 0.025
+	// Patience is how long an answer may take beyond its round trips and the link's
+	// backlog. It covers a packet that is lost twice. It also spaces pings.
+	Patience = 2 * time.Second
+	// Stall is how long a peer that answers pings may give nothing of what it owes, and the
+	// longest rest or silence between pings. A saturated relay serves each peer well within it.
+	Stall = 30 * time.Second
+	// PingShare bounds the share of a busy link that pings take.
+	PingShare = 0.005
+	// Review is how often predictions are renewed: about half of a far round trip.
+	Review = 100 * time.Millisecond
+)
