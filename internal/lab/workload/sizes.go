@@ -120,7 +120,7 @@ func (s size) draw(seed uint64) Workload {
 			sender := trip(rng, g.links[i%len(g.links)], 0, g.startsBy)
 			needs := g.needs[0] * math.Pow(g.needs[1]/g.needs[0], rng.Float64())
 			recipient := trip(rng, sender.Mbit*g.faster, sender.At.Seconds()+1.15*needs+5, 10)
-			w.Deliveries = append(w.Deliveries, Delivery{int64(needs*sender.PayloadRate()) + 1, sender, []Trip{recipient}})
+			w.Deliveries = append(w.Deliveries, Delivery{Bytes: int64(needs*sender.PayloadRate()) + 1, Sender: sender, Recipients: []Trip{recipient}})
 		}
 	}
 	w.strike(rng)

@@ -7,6 +7,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"baton/internal/core/geometry"
 )
 
 // RoundTrips has the round trip between each two of the three regions.
@@ -93,6 +95,8 @@ type Delivery struct {
 	Bytes      int64
 	Sender     Trip
 	Recipients []Trip
+	// Geometry, if set, replaces the one that a sender would plan. Only a model can do that.
+	Geometry *geometry.Geometry
 }
 
 // A Trip is one user's transfer, on a link of its own, with the roster cached. A

@@ -37,6 +37,14 @@ func (n *Node) Call(to *Node, bytes int, timeout time.Duration, serve func(Reply
 	})
 }
 
+// Greet opens a connection for the next call, unless there is one.
+func (n *Node) Greet(to *Node) {
+	if p := n.process; p != nil {
+		s := p.callSocket(to)
+		p.idle[to] = append(p.idle[to], s)
+	}
+}
+
 func (s *socket) post(bytes int, read func(*socket)) {
 	if !s.closed {
 		s.out.write(item{kind: message, read: read}, bytes+callExtra)

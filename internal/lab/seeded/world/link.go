@@ -12,6 +12,7 @@ const (
 // A Link joins a node to a network that has delay and no other limit.
 type Link struct {
 	Region   int
+	Delay    time.Duration // that it adds to every round trip
 	Up, Down float64       // bits a second, headers included
 	Queue    time.Duration // what each direction holds before it drops packets; 50 ms if zero
 	Loss     float64       // the share of packets that is lost at random, each way

@@ -27,6 +27,8 @@ type Node struct {
 	Finished   bool
 	Err        error
 	FinishedAt time.Duration
+	// OnFinish, if set, is called then.
+	OnFinish func(error)
 	Counts
 
 	world            *World
@@ -103,12 +105,18 @@ func (n *Node) Start(m machine.Machine, do func(machine.Job)) {
 	n.Kill()
 	n.dark, n.Finished, n.Err = false, false, nil
 	n.process = &process{
-		node: n, machine: m, do: do, wakeAt: never,
+		node: n, wakeAt: never,
 		conns: map[machine.Conn]*socket{}, buffers: map[machine.Buffer]*Buffer{}, sockets: map[int]*socket{},
 	}
 	if m != nil {
-		n.Tell(machine.Tick{})
+		n.Adopt(m, do)
 	}
+}
+
+// Adopt gives a process that has only made calls its machine.
+func (n *Node) Adopt(m machine.Machine, do func(machine.Job)) {
+	n.process.machine, n.process.do = m, do
+	n.Tell(machine.Tick{})
 }
 
 // Running reports whether the node has a process, frozen or not.

@@ -120,7 +120,7 @@ func (p *process) carryOut(effect machine.Effect) {
 			n.Breakf("gives Send the frame %v", e.Frame)
 			return
 		}
-		p.write(e.Conn, item{kind: smallFrame, frame: e.Frame}, FrameBytes(e.Frame))
+		p.write(e.Conn, item{kind: smallFrame, frame: e.Frame}, frame.Size(e.Frame))
 	case machine.Lend:
 		p.lend(e)
 	case machine.Return:
@@ -142,6 +142,9 @@ func (p *process) carryOut(effect machine.Effect) {
 	case machine.Finish:
 		n.Finished, n.Err, n.FinishedAt = true, e.Err, n.world.now
 		n.end((*socket).close)
+		if n.OnFinish != nil {
+			n.OnFinish(e.Err)
+		}
 	case machine.Job:
 		p.do(e)
 	}
@@ -166,7 +169,7 @@ func (p *process) sendData(e machine.SendData) {
 		return
 	}
 	data := frame.Data{Range: e.Range}
-	p.write(e.Conn, item{kind: dataFrame, data: arrival{e.Range, state == Sound}}, FrameBytes(data)+e.Range.Length)
+	p.write(e.Conn, item{kind: dataFrame, data: arrival{e.Range, state == Sound}}, frame.Size(data)+e.Range.Length)
 }
 
 func (p *process) keep(e machine.Keep) {

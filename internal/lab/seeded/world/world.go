@@ -85,7 +85,9 @@ func (w *World) Now() time.Time { return Epoch.Add(w.now) }
 func (w *World) Node(id identity.ID) *Node { return w.byID[id] }
 
 // RoundTrip returns the round trip between two nodes, with no queue.
-func (w *World) RoundTrip(a, b *Node) time.Duration { return w.trips[a.link.Region][b.link.Region] }
+func (w *World) RoundTrip(a, b *Node) time.Duration {
+	return w.trips[a.link.Region][b.link.Region] + a.link.Delay + b.link.Delay
+}
 
 // After calls do once some time has passed, whatever happens to the nodes.
 func (w *World) After(wait time.Duration, do func()) { w.agenda.add(w.now+max(wait, 0), call(do)) }
@@ -120,3 +122,6 @@ func (w *World) Run(limit time.Duration, done func() bool) error {
 func (w *World) Hash() uint64 { return w.hash }
 
 func (w *World) mix(v uint64) { w.hash = (w.hash<<5 ^ w.hash>>59 ^ v) * 0x9e3779b97f4a7c15 }
+
+// Nodes returns all nodes, in the order of adding.
+func (w *World) Nodes() []*Node { return w.nodes }

@@ -1,0 +1,41 @@
+package seeded
+
+import (
+	"slices"
+
+	"baton/internal/engine/frame"
+	"baton/internal/engine/rebuild"
+	"baton/internal/lab/seeded/world"
+)
+
+// A sum is what has gone into a rebuild.
+type sum struct {
+	columns []int
+	tainted bool
+}
+
+// fold is the end of a [rebuild.Fold]. The sums are sound only once each input has gone
+// in, sound and once. has says which pieces the node has with no buffer.
+func (net *Network) fold(n *world.Node, job rebuild.Fold, has func(frame.Piece) bool) rebuild.Folded {
+	recipe, folded := job.Recipe, rebuild.Folded{Row: job.Row}
+	bytes := recipe.Geometry.SealedBytes()
+	if job.First {
+		net.sums[recipe] = &sum{}
+	}
+	s := net.sums[recipe]
+	for _, part := range job.Parts {
+		piece := recipe.Piece(part.Column)
+		sound := part.Buffer == 0 && has(piece) || part.Buffer != 0 && n.Buffer(part.Buffer).Verify(piece, bytes)
+		if part.Buffer == 0 && !sound || part.Hash != nil && (!sound || *part.Hash != hashOf(piece)) {
+			folded.False = append(folded.False, part.Column)
+			continue
+		}
+		s.tainted = s.tainted || !sound || slices.Contains(s.columns, part.Column) || !slices.Contains(recipe.Inputs, part.Column)
+		s.columns = append(s.columns, part.Column)
+	}
+	whole := len(s.columns) == recipe.Geometry.Data
+	for i, column := range recipe.Wanted {
+		n.Buffer(job.Sums[i]).Fill(recipe.Piece(column), bytes, whole && !s.tainted)
+	}
+	return folded
+}

@@ -1,0 +1,37 @@
+package seeded
+
+import (
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+)
+
+// A Lie is one way in which a relay misbehaves.
+type Lie string
+
+// The lies.
+const (
+	Honest       Lie = ""
+	Corrupts     Lie = "corrupts"      // all that it sends of a piece is wrong
+	ForgesHashes Lie = "forges hashes" // of its lots' pieces
+	Discards     Lie = "discards"      // it signs for lots, and can read none
+	Withholds    Lie = "withholds"     // it answers pings, and no request for a piece
+	Swallows     Lie = "swallows"      // it takes pieces, and never signs
+	SkipsRoll    Lie = "skips the roll"
+)
+
+// Lies has all but [Honest].
+var Lies = []Lie{Corrupts, ForgesHashes, Discards, Withholds, Swallows, SkipsRoll}
+
+func (r *Relay) ignores(event machine.Event) bool {
+	got, _ := event.(machine.Got)
+	switch got.Frame.(type) {
+	case frame.Want, frame.Cancel:
+		return r.Lie == Withholds
+	case frame.Roots, frame.Hashes:
+		return r.Lie == Swallows
+	case frame.Roll:
+		return r.Lie == SkipsRoll
+	default:
+		return false
+	}
+}

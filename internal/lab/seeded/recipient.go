@@ -1,0 +1,212 @@
+package seeded
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/engine/download"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/rebuild"
+	"baton/internal/lab/seeded/world"
+)
+
+const (
+	wholeRecordBytes = 7000
+	// enclosedBytes is the most of the lot roots and the roll call that come with the record.
+	enclosedBytes = 14 << 10
+)
+
+// What a recipient's disk has of a piece.
+type pieceState uint8
+
+const (
+	absent pieceState = iota
+	wrong
+	unchecked // sound, but written without its hash
+	checked
+)
+
+// A recipient models the jobs of a download. It outlasts the user's process, as the disk does.
+type recipient struct {
+	*Transfer
+	net       *Network
+	pieces    []pieceState // by index in the plain stream
+	collected bool
+	committed bool
+	signed    bool
+}
+
+func newRecipient(t *Transfer) *recipient {
+	return &recipient{Transfer: t, net: t.Of.net, pieces: make([]pieceState, t.Of.Geometry.Pieces())}
+}
+
+// run reads the record, and then starts the machine.
+func (r *recipient) run() {
+	d := r.Of
+	r.admit()
+	r.collected = false
+	r.OnFinish = func(err error) {
+		if err == nil {
+			r.checkComplete()
+		}
+		r.end(err)
+	}
+	begin := func() {
+		r.begin(download.New(download.Config{
+			Delivery: d.ID, Geometry: d.Geometry, Ticket: ticketOf(r.ID), Timers: r.net.Config.Timers, IsRoot: d.areHashes,
+			Listed: r.pieces[0] == checked, Whole: true,
+		}), r.do)
+	}
+	attached := len(d.rollCall)*recordBytes + 32*d.Geometry.Lots()
+	if attached <= enclosedBytes {
+		r.net.quorum(r.Node, recordCall{request: askBytes, reply: wholeRecordBytes + attached}, begin)
+		return
+	}
+	r.net.quorum(r.Node, recordCall{request: askBytes, reply: wholeRecordBytes}, func() { r.net.nearest(r.Node, attached, begin) })
+}
+
+func (r *recipient) do(job machine.Job) {
+	switch j := job.(type) {
+	case download.Take:
+		r.take(j)
+	case download.Report:
+		if j.Waiting == "" {
+			r.advanced()
+		}
+	case rebuild.Fold:
+		r.compute(len(j.Parts)*r.Of.Geometry.SealedBytes(), openRate, func() { r.Tell(r.net.fold(r.Node, j, r.readsBack)) })
+	case download.Search:
+		r.search(j.Reach)
+	case download.Prepare:
+		r.checkWritten(r.Of.Geometry.ListingPieces())
+		r.TellAfter(2*userSync, r.plan())
+	case download.Collect:
+		r.net.quorum(r.Node, recordCall{recordBytes, namingBytes / 2, true}, func() {
+			r.collected = true
+			r.Tell(download.Collected{})
+		})
+	case download.Commit:
+		r.checkWritten(len(r.pieces))
+		r.After(3*userSync, func() {
+			r.committed = true
+			r.Tell(download.Committed{})
+		})
+	case download.Sign:
+		r.checkCommitted()
+		r.net.quorum(r.Node, recordCall{recordBytes, voteBytes, true}, func() {
+			r.signed = true
+			r.Tell(download.Ended{})
+		})
+	case download.Audit:
+		holder := r.net.relays[j.Peer.ID]
+		r.Call(holder.Node, askBytes, keeperTimeout, func(reply world.Reply) {
+			holder.proves(j.Piece.Lot, j.Piece.Row)
+			reply(proofBytes, func() {})
+		}, func(error) {})
+	default:
+		r.Breakf("asks for %T, which has no model", job)
+	}
+}
+
+func (r *recipient) plan() (plan download.Plan) {
+	for index := r.Of.Geometry.ListingPieces(); index < len(r.pieces); index++ {
+		if r.pieces[index] == checked {
+			plan.Held.Add(index)
+		} else {
+			plan.Fetch.Add(index)
+		}
+	}
+	return plan
+}
+
+// readsBack reports whether the recipient can seal a piece again from what it has.
+func (r *recipient) readsBack(p frame.Piece) bool {
+	g := r.Of.Geometry
+	if g.Column(p.Lot.Index) >= g.Data {
+		return false
+	}
+	index := g.Index(p.Lot.Index, p.Row)
+	return index >= len(r.pieces) || r.pieces[index] >= unchecked
+}
+
+func (r *recipient) take(job download.Take) {
+	g := r.Of.Geometry
+	lot, row := g.Locate(job.Index)
+	piece := frame.Piece{Lot: r.Of.lot(lot), Row: row}
+	r.compute(2*g.SealedBytes(), openRate, func() {
+		buffer, taken := r.Buffer(job.Buffer), download.Taken{Buffer: job.Buffer, Hash: hashOf(piece)}
+		sound := buffer.Verify(piece, job.Bytes) && job.Bytes >= g.Span(job.Index).Length
+		if !sound {
+			taken.Hash = digest.Hash{1}
+		}
+		buffer.Fill(frame.Piece{}, job.Bytes, false) // it is decrypted in place
+		if !job.Discard && (job.Hash == nil || *job.Hash == taken.Hash) {
+			r.write(job, sound)
+			taken.Held = true
+		}
+		r.Tell(taken)
+	})
+}
+
+func (r *recipient) write(job download.Take, sound bool) {
+	r.checkNew(job.Index)
+	if r.pieces[job.Index] == absent {
+		bytes := int64(r.Of.Geometry.Span(job.Index).Length)
+		r.Kept, r.net.meter.useful = r.Kept+bytes, r.net.meter.useful+bytes
+	}
+	switch {
+	case !sound:
+		r.pieces[job.Index] = wrong
+	case job.Hash == nil:
+		r.pieces[job.Index] = unchecked
+	default:
+		r.pieces[job.Index] = checked
+	}
+}
+
+func (r *recipient) found(claims []claim) {
+	var found download.Found
+	seen := map[*Relay]int{}
+	for _, c := range claims {
+		if at, twice := seen[c.holder]; twice {
+			found.Holders[at].Lots = found.Holders[at].Lots.Union(c.record.Lots)
+		} else if c.record.Lots.Len() > 0 {
+			seen[c.holder] = len(found.Holders)
+			found.Holders = append(found.Holders, download.Holder{Peer: c.holder.Peer(), Uplink: float64(c.holder.entry.Uplink), Lots: c.record.Lots})
+		}
+	}
+	if len(found.Holders) > 0 {
+		r.Tell(found)
+	}
+}
+
+func (r *recipient) search(reach download.Reach) {
+	d, listed := r.Of, r.net.roster
+	end := func() { r.Tell(download.Searched{}) }
+	if reach == download.Signers {
+		r.found(slices.DeleteFunc(slices.Clone(d.rollCall), func(c claim) bool {
+			_, on := listed.Get(c.holder.ID)
+			return !on
+		}))
+		end()
+		return
+	}
+	d.lookUp(r.Node, listed, delivery.LotSet{}, func(claims []claim) {
+		if r.found(claims); reach == download.Keepers {
+			end()
+			return
+		}
+		all(r.net.Relays, end, func(relay *Relay, done func()) {
+			r.Call(relay.Node, askBytes, 5*time.Second, func(reply world.Reply) {
+				c, _ := relay.probed(d, nil)
+				reply(recordBytes, func() {
+					r.found([]claim{c})
+					done()
+				})
+			}, func(error) { done() })
+		})
+	})
+}

@@ -1,0 +1,111 @@
+package seeded
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"baton/internal/engine/hold"
+	"baton/internal/lab/workload"
+)
+
+// Report prints the figures of some runs together, and their worst transfers.
+func Report(to io.Writer, results []Result, worst int) {
+	var trips []Trip
+	var outcomes []workload.Outcome
+	for _, r := range results {
+		for _, t := range r.Trips {
+			trips, outcomes = append(trips, t), append(outcomes, t.Outcome)
+		}
+	}
+	workload.WriteTable(to, outcomes)
+	fmt.Fprintln(to)
+	reportRelays(to, results)
+	reportUsers(to, trips)
+	if worst > 0 {
+		fmt.Fprintln(to)
+		reportWorst(to, trips, worst)
+	}
+}
+
+func reportRelays(to io.Writer, results []Result) {
+	var all, saturated Second
+	var stored, due int64
+	memory, busiest, mends := 0, 0.0, map[hold.Outcome]int{}
+	for _, r := range results {
+		for _, s := range r.Seconds {
+			all, busiest = all.plus(s), max(busiest, s.Carried/max(s.Capacity, 1))
+		}
+		for outcome, count := range r.Mends {
+			mends[outcome] += count
+		}
+		saturated, memory, stored, due = saturated.plus(r.Saturated()), max(memory, r.RelayMemory), stored+r.Stored, due+r.Due
+	}
+	fmt.Fprintf(to, "uplink: %.0f%% busy in the busiest second; %.1f%% of what it carried was useful\n", 100*busiest, 100*all.Useful/all.Carried)
+	if saturated.Capacity > 0 {
+		fmt.Fprintf(to, "while more was asked: %.1f%% busy, %.1f%% useful\n", 100*saturated.Carried/saturated.Capacity, 100*saturated.Useful/saturated.Capacity)
+	}
+	fmt.Fprintf(to, "relays: at most %d MB in buffers", memory/1e6)
+	if due > 0 {
+		fmt.Fprintf(to, "; %.3f times the due copies stored", float64(stored)/float64(due))
+	}
+	for _, outcome := range slices.Sorted(maps.Keys(mends)) {
+		fmt.Fprintf(to, "; %d mends %s", mends[outcome], outcome)
+	}
+	fmt.Fprintln(to)
+}
+
+func reportUsers(to io.Writer, trips []Trip) {
+	var shares []float64
+	memory, conns := 0, 0
+	for _, t := range trips {
+		if memory, conns = max(memory, t.PeakMemory), max(conns, t.PeakConns); t.FairShare >= 0 && t.Wait-t.Queued >= workload.LeastNeed {
+			shares = append(shares, t.FairShare)
+		}
+	}
+	fmt.Fprintf(to, "users: at most %d MB in buffers and %d connections; of their fair share the least got %.2f, p1 %.2f, p50 %.2f\n",
+		memory/1e6, conns, workload.Quantile(shares, 0), workload.Quantile(shares, 0.01), workload.Quantile(shares, 0.5))
+}
+
+// reportWorst lists the worst senders and recipients among the short and the longer transfers.
+func reportWorst(to io.Writer, trips []Trip, each int) {
+	slices.SortStableFunc(trips, func(a, b Trip) int { return workload.WorstFirst(a.Outcome, b.Outcome) })
+	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "seed\twho\tMbit/s\tregion\tMB\tat\tneeds\tstretch\tstart\tidle\twaste\ttail\tdials\terror")
+	seconds := func(d time.Duration) string { return fmt.Sprintf("%.1f", d.Seconds()) }
+	for _, kind := range []struct{ sends, short bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		listed := 0
+		for _, t := range trips {
+			if listed < each && t.Sends() == kind.sends && (workload.ClassOf(t.Needs()) == workload.Short) == kind.short {
+				listed++
+				fmt.Fprintf(table, "%d\t%s\t%g\t%d\t%d\t%s\t%s\t%.3f\t%s\t%s\t%s\t%s\t%d\t%s\n", t.Seed, t.Name, t.Link.Mbit, t.Link.Region, t.Bytes/1e6,
+					seconds(t.Started), seconds(t.Needs()), t.Stretch(), seconds(t.Start), seconds(t.Idle), seconds(t.Waste), seconds(t.Tail), t.Dials, t.Error)
+			}
+		}
+	}
+}
+
+// ReportFailures prints the first runs that broke a promise or missed a goal, and counts all of them.
+func ReportFailures(to io.Writer, results []Result) (failed int) {
+	const most = 20
+	broken, missed, hash, steps := 0, 0, uint64(0), int64(0)
+	for _, r := range results {
+		hash, steps = hash*31+r.Hash, steps+r.Steps
+		if r.Broken != nil {
+			if broken++; broken <= most {
+				fmt.Fprintf(to, "seed %d broke a promise: %v\n", r.Seed, r.Broken)
+			}
+		} else if r.Missed != nil {
+			if missed++; missed <= most {
+				fmt.Fprintf(to, "seed %d missed a goal: %s\n", r.Seed, strings.ReplaceAll(r.Missed.Error(), "\n", "; "))
+			}
+		}
+	}
+	fmt.Fprintf(to, "%d of %d runs broke a promise and %d missed a goal; %d steps, with the hash %016x\n\n", broken, len(results), missed, steps, hash)
+	return broken + missed
+}

@@ -1,0 +1,89 @@
+package seeded
+
+import (
+	"time"
+
+	"baton/internal/engine/hold"
+	"baton/internal/lab/seeded/world"
+	"baton/internal/lab/workload"
+)
+
+// A Result is what is left of one run.
+type Result struct {
+	Seed  uint64
+	Hash  uint64
+	Steps int64
+	// Broken is a promise that the run broke, and Missed a goal of its scenario.
+	Broken, Missed error
+
+	Trips       []Trip
+	Seconds     []Second
+	RelayMemory int
+	Mends       map[hold.Outcome]int
+	// Stored is what the relays have set aside at the end, and Due what the copies of
+	// the deliveries that they keep need.
+	Stored, Due int64
+}
+
+// A Trip is an outcome, and what only a model can know of it.
+type Trip struct {
+	workload.Outcome
+	Name string
+	// The wait is the time for the package and its parity, and these four.
+	Start, Idle, Waste, Tail time.Duration
+	// Queued is the part of Start in which an offer waited for admission.
+	Queued    time.Duration
+	FairShare float64
+	world.Counts
+}
+
+func (t *Transfer) trip() Trip {
+	trip := Trip{Outcome: t.Outcome(), Name: t.Name, FairShare: t.FairShare(), Counts: t.Counts}
+	if trip.Queued = trip.Wait; t.admitted {
+		trip.Queued = t.AdmittedAt - t.StartedAt
+	}
+	if t.FirstData > 0 {
+		rate := t.Trip.PayloadRate()
+		trip.Start, trip.Tail = t.FirstData-t.StartedAt, t.StartedAt+trip.Wait-t.LastData
+		trip.Waste = time.Duration(trip.Beyond() * float64(world.TimeFor(trip.Bytes, rate)))
+		trip.Idle = t.LastData - t.FirstData - world.TimeFor(trip.Moved, rate)
+	}
+	return trip
+}
+
+// Result returns how the run stands.
+func (net *Network) Result() Result {
+	result := Result{Seed: net.Work.Seed, Hash: net.Hash(), Steps: net.Steps, Seconds: net.meter.seconds, Mends: map[hold.Outcome]int{}}
+	for _, t := range net.Transfers {
+		result.Trips = append(result.Trips, t.trip())
+	}
+	for _, r := range net.Relays {
+		result.RelayMemory = max(result.RelayMemory, r.PeakMemory)
+		if r.Running() {
+			result.Stored += r.Used()
+		}
+		for outcome, count := range r.Mends {
+			result.Mends[outcome] += count
+		}
+	}
+	for _, d := range net.Deliveries {
+		if d.Sender.admitted && !d.Released {
+			result.Due += d.Geometry.UploadBytes() * int64(d.Copies)
+		}
+	}
+	return result
+}
+
+// Saturated sums up the seconds in which the admitted transfers asked for more than the uplink.
+func (r Result) Saturated() (sum Second) {
+	for _, s := range r.Seconds {
+		if s.Asked > s.Capacity {
+			sum = sum.plus(s)
+		}
+	}
+	return sum
+}
+
+func (s Second) plus(t Second) Second {
+	return Second{s.Capacity + t.Capacity, s.Asked + t.Asked, s.Carried + t.Carried, s.Useful + t.Useful}
+}

@@ -1,0 +1,166 @@
+package seeded
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/lab/seeded/world"
+	"baton/internal/lab/workload"
+)
+
+// What a user's computer does, in bytes a second.
+const (
+	sealRate = 2e9 // to read, seal, give parity and hash, on a few cores
+	openRate = 2e9 // to hash, and again to decrypt and write
+)
+
+const (
+	userSync = 5 * time.Millisecond
+	// startUp is the time from the command to the machine's first step.
+	startUp = 30 * time.Millisecond
+)
+
+// A Transfer is one user's send or receive, on a node of its own.
+type Transfer struct {
+	*world.Node
+	Of        *Delivery
+	Trip      workload.Trip
+	Recipient int // or workload.Sender
+	// Timeout is the command's; it waits for ever if that is zero.
+	Timeout time.Duration
+	// Started is set from StartedAt on, and Ended from EndedAt.
+	Started, Ended     bool
+	StartedAt, EndedAt time.Duration
+	// FirstData and LastData are when pieces began and ceased to arrive.
+	FirstData, LastData time.Duration
+	// AdmittedAt is when a sender's offer was admitted, or a recipient started.
+	AdmittedAt time.Duration
+	// Kept is the bytes of pieces that a sender reports as placed, or that a recipient has written.
+	Kept int64
+
+	admitted   bool
+	fairBytes  float64 // what its max-min fair share of the relays' uplink would have moved
+	cores      world.Worker
+	run        func()
+	advancedAt time.Duration
+	inner      machine.Machine
+}
+
+func (d *Delivery) addTransfer(id identity.ID, name string, recipient int, trip workload.Trip) *Transfer {
+	t := &Transfer{Node: d.net.AddAs(id, name, modelLink(trip.Link)), Of: d, Trip: trip, Recipient: recipient}
+	if t.Sends() {
+		t.run = newSender(t).run
+	} else {
+		t.run = newRecipient(t).run
+	}
+	d.net.Transfers = append(d.net.Transfers, t)
+	d.net.unfinished++
+	return t
+}
+
+// Sends reports whether the transfer is its delivery's upload.
+func (t *Transfer) Sends() bool { return t.Recipient == workload.Sender }
+
+// Restart runs the user's command, which goes on from what an earlier run has left.
+func (t *Transfer) Restart() {
+	net := t.Of.net
+	if t.Ended {
+		return
+	}
+	if !t.Started {
+		t.Started, t.StartedAt = true, net.Elapsed()
+	}
+	t.Kill()
+	net.After(startUp, func() {
+		if t.Ended {
+			return
+		}
+		t.Start(nil, nil)
+		t.advanced()
+		t.watch()
+		t.run()
+	})
+}
+
+func (t *Transfer) begin(m machine.Machine, do func(machine.Job)) {
+	t.inner = t.Of.net.wrapped(t.Node, m)
+	t.Adopt(t, do)
+}
+
+func (t *Transfer) advanced() { t.advancedAt = t.Of.net.Elapsed() }
+
+// watch ends a transfer that has not advanced within its timeout.
+func (t *Transfer) watch() {
+	if left := t.advancedAt + t.Timeout - t.Of.net.Elapsed(); left > 0 {
+		t.After(left, t.watch)
+	} else if t.Timeout > 0 {
+		t.Kill()
+		t.end(errors.New("no progress within the timeout"))
+	}
+}
+
+// Step passes an event to the user's machine, and notes when pieces arrive.
+func (t *Transfer) Step(now time.Time, event machine.Event, out *machine.Effects) {
+	if got, is := event.(machine.Got); is {
+		switch got.Frame.(type) {
+		case frame.Data, frame.Ack:
+			if t.LastData = t.Of.net.Elapsed(); t.FirstData == 0 {
+				t.FirstData = t.LastData
+			}
+		}
+	}
+	t.inner.Step(now, event, out)
+	t.checkMemory()
+}
+
+func (t *Transfer) admit() {
+	if !t.admitted {
+		t.admitted, t.AdmittedAt = true, t.Of.net.Elapsed()
+	}
+}
+
+// end is the moment at which the user is told the result.
+func (t *Transfer) end(err error) {
+	net := t.Of.net
+	t.Ended, t.EndedAt, t.Err = true, net.Elapsed(), err
+	net.unfinished--
+	switch {
+	case !t.Sends():
+		t.Of.received()
+	case err == nil:
+		t.Of.sent()
+	default:
+		net.unfinished -= len(t.Of.Recipients)
+	}
+}
+
+// compute runs done when the user's cores have worked through some bytes.
+func (t *Transfer) compute(bytes int, rate float64, done func()) {
+	t.After(t.cores.Book(t.World(), world.TimeFor(bytes, rate)), done)
+}
+
+func (net *Network) newRand() *rand.Rand { return rand.New(rand.NewPCG(net.Rand.Uint64(), 0)) }
+
+// Outcome returns how the transfer went.
+func (t *Transfer) Outcome() workload.Outcome {
+	o := workload.Outcome{
+		Seed: t.Of.net.Work.Seed, Delivery: t.Of.Number, Recipient: t.Recipient, Bytes: t.Of.Geometry.ContentBytes,
+		Link: t.Trip.Link, Started: t.StartedAt, Wait: t.EndedAt - t.StartedAt, Moved: t.StreamIn,
+	}
+	if t.Sends() {
+		o.Moved = t.StreamOut
+	}
+	switch {
+	case !t.Started:
+		o.Error = "it never began"
+	case !t.Ended:
+		o.Wait, o.Error = t.Of.net.Elapsed()-t.StartedAt, "it did not end"
+	case t.Err != nil:
+		o.Error = t.Err.Error()
+	}
+	return o
+}
