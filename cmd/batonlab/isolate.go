@@ -24,12 +24,14 @@ func isolated(cmd *cobra.Command, config *hosted.Config, play func() error) {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !*child {
 			return runAgain(cmd, *config)
-		} else if !chaos.IsIsolated() {
+		} else if !chaos.IsIsolated() && !cmd.Flags().Changed(machinesFlag) {
 			return errNoNamespace
 		}
 		return play()
 	}
 }
+
+const machinesFlag = "machines"
 
 var errNoNamespace = errors.New("can't make a network namespace: this needs root on Linux, and the ip command")
 
@@ -55,6 +57,9 @@ func runAgain(cmd *cobra.Command, config hosted.Config) (err error) {
 	child.Cancel = func() error { return child.Process.Signal(os.Interrupt) }
 	if !chaos.Isolate(cmd.Context(), child) {
 		return errNoNamespace
+	}
+	if cmd.Flags().Changed(machinesFlag) {
+		chaos.ShareNetwork(child) // to reach the other machines; its hosts still have no way out
 	}
 	return child.Run()
 }

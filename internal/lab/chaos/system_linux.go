@@ -27,6 +27,9 @@ func Isolate(ctx context.Context, cmd *exec.Cmd) bool {
 	return true
 }
 
+// ShareNetwork leaves a command that was isolated in this process's network namespace.
+func ShareNetwork(cmd *exec.Cmd) { cmd.SysProcAttr.Unshareflags &^= syscall.CLONE_NEWNET }
+
 // IsIsolated reports whether this process has other network and mount namespaces than its parent.
 func IsIsolated() bool {
 	for _, kind := range []string{"net", "mnt"} {

@@ -1,6 +1,7 @@
 package far
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"errors"
@@ -23,15 +24,16 @@ const (
 	devicePackets = 10_000
 )
 
-// A fabric carries packets between hosts, in this process. A packet passes its
+// A fabric carries packets between hosts, in this process and through trunks. A packet passes its
 // sender's uplink, the path's delay and loss, and its receiver's downlink.
 type fabric struct {
 	seed       uint64
-	queue      time.Duration
+	trips      [][]time.Duration // between sites
 	congestion string
 	began      time.Time
 
 	ports   []*port
+	trunks  []*trunk // by machine
 	byAddr  map[netip.Addr]*port
 	workers sync.WaitGroup
 }
@@ -40,12 +42,13 @@ type fabric struct {
 type port struct {
 	*hosted.Host
 	place
-	mbit     float64
+	machine  int
 	mtu      int
 	device   *os.File
 	up, down line
 	// sent and received count the bytes that crossed its link, with IP headers.
 	sent, received atomic.Int64
+	slowed, cutOff atomic.Bool
 
 	mu     sync.Mutex
 	coming packets
@@ -58,13 +61,73 @@ type packet struct {
 	passed bool // the downlink
 }
 
-// plan adds a port, which has no host until [fabric.start].
-func (f *fabric) plan(at place, mbit float64, mtu int) *port {
+// plan adds a port, whose host is made by [fabric.start].
+func (f *fabric) plan(at place, mbit float64, queue time.Duration, mtu int) *port {
 	at.number = len(f.ports) + 1
-	link := newLine(mbit*1e6/8, f.queue)
-	p := &port{place: at, mbit: mbit, mtu: mtu, up: link, down: link, sooner: make(chan struct{}, 1)}
-	f.ports = append(f.ports, p)
+	link := newLine(mbit*1e6/8, queue)
+	p := &port{Host: hosted.NewHost(at.number, mbit), place: at, mtu: mtu, up: link, down: link, sooner: make(chan struct{}, 1)}
+	if f.ports = append(f.ports, p); f.byAddr == nil {
+		f.began, f.byAddr = time.Now(), map[netip.Addr]*port{}
+	}
+	f.byAddr[netip.MustParseAddr(p.Addr)] = p
 	return p
+}
+
+func (f *fabric) now() time.Duration { return time.Since(f.began) }
+
+// spread deals the ports out to machines, the fastest first, and keeps those of machine self.
+func (f *fabric) spread(machines, self int) {
+	slices.SortStableFunc(f.ports, func(a, b *port) int { return cmp.Compare(b.Mbit, a.Mbit) })
+	load := make([]float64, max(machines, 1))
+	for _, p := range f.ports {
+		p.machine = slices.Index(load, slices.Min(load))
+		p.Remote = p.machine != self
+		load[p.machine] += p.Mbit
+	}
+	f.ports = slices.DeleteFunc(f.ports, func(p *port) bool { return p.Remote })
+}
+
+// join opens the trunks. It calls fail if a machine leaves before it has said how the run went.
+func (f *fabric) join(ctx context.Context, machines []string, self int, board *hosted.Board, fail func(error)) (err error) {
+	if f.trunks, err = joinMachines(ctx, machines, self); err != nil {
+		return err
+	}
+	board.Forward = func(key, text string) {
+		for _, t := range f.trunks {
+			if t != nil {
+				t.post(key, text)
+			}
+		}
+	}
+	for machine, t := range f.trunks {
+		if t == nil {
+			continue
+		}
+		context.AfterFunc(ctx, func() { t.conn.Close() })
+		go func() {
+			err := t.receive(board, func(data []byte, delay time.Duration) {
+				f.addressee(data).expect(&packet{data: data, due: f.now() + delay})
+			})
+			if !board.Has(noteOf(playedNote, machine)) {
+				fail(fmt.Errorf("machine %d has left the run: %w", machine, err))
+			}
+		}()
+	}
+	return nil
+}
+
+func (f *fabric) addressee(packet []byte) *port {
+	return f.byAddr[netip.AddrFrom4([4]byte(packet[16:]))]
+}
+
+// pass takes a packet through one direction of p's link.
+func (p *port) pass(l *line, at time.Duration, bytes int) (time.Duration, bool) {
+	if p.cutOff.Load() {
+		return 0, false
+	} else if p.slowed.Load() {
+		bytes *= 10
+	}
+	return l.pass(at, bytes)
 }
 
 // start makes the hosts, and carries their packets until stop is called.
@@ -74,10 +137,6 @@ func (f *fabric) start(ctx context.Context) (stop func(), err error) {
 	}
 	if err := hosted.Each(len(f.ports), func(i int) error { return f.connect(ctx, f.ports[i]) }); err != nil {
 		return nil, err
-	}
-	f.began, f.byAddr = time.Now(), map[netip.Addr]*port{}
-	for _, p := range f.ports {
-		f.byAddr[netip.MustParseAddr(p.Addr)] = p
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	for _, p := range f.ports {
@@ -95,7 +154,7 @@ func (f *fabric) start(ctx context.Context) (stop func(), err error) {
 
 // connect makes p's host. The route's congestion control overrides a socket's choice.
 func (f *fabric) connect(ctx context.Context, p *port) (err error) {
-	if p.Host, err = hosted.NewHost(ctx, p.number, p.mbit); err != nil {
+	if err := p.Make(ctx); err != nil {
 		return err
 	}
 	if p.device, err = tunnel.Open(p.Name); err != nil {
@@ -117,14 +176,20 @@ func (f *fabric) collect(from *port) {
 		if n < ipHeaderBytes || buffer[0]>>4 != 4 {
 			continue
 		}
-		left, ok := from.up.pass(time.Since(f.began), n)
-		to := f.byAddr[netip.AddrFrom4([4]byte(buffer[16:]))]
+		left, ok := from.pass(&from.up, f.now(), n)
+		to := f.addressee(buffer)
 		if !ok || to == nil {
 			continue
 		}
 		from.sent.Add(int64(n))
-		if delay, loss := path(from.place, to.place, f.seed); rand.Float64() >= loss {
-			to.expect(&packet{data: slices.Clone(buffer[:n]), due: left + delay})
+		delay, loss := f.path(from.place, to.place)
+		if rand.Float64() < loss {
+			continue
+		}
+		if next := (&packet{data: slices.Clone(buffer[:n]), due: left + delay}); to.Remote {
+			f.trunks[to.machine].carry(next, f.now)
+		} else {
+			to.expect(next)
 		}
 	}
 }
@@ -144,7 +209,7 @@ func (p *port) expect(next *packet) {
 func (f *fabric) deliver(ctx context.Context, to *port) {
 	timer := time.NewTimer(time.Hour)
 	for {
-		data, wait := to.next(time.Since(f.began))
+		data, wait := to.next(f.now())
 		if data != nil {
 			to.received.Add(int64(len(data)))
 			_, _ = to.device.Write(data) // a packet may be lost
@@ -172,7 +237,7 @@ func (p *port) next(now time.Duration) (data []byte, wait time.Duration) {
 		if first.passed {
 			return first.data, 0
 		}
-		if first.due, first.passed = p.down.pass(first.due, len(first.data)); first.passed {
+		if first.due, first.passed = p.pass(&p.down, first.due, len(first.data)); first.passed {
 			heap.Push(&p.coming, first)
 		}
 	}

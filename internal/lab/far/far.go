@@ -13,14 +13,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/lab/cluster"
 	"baton/internal/lab/hosted"
-	"baton/internal/lab/sample"
 )
 
 const (
@@ -64,22 +61,13 @@ type run struct {
 	parcels         []*parcel
 }
 
-// A parcel is one delivery. Its first user sends, and the others receive.
-type parcel struct {
-	ports    []*port
-	people   []*hosted.Person
-	path     string
-	manifest sample.Manifest
-	delivery string // "" until it is handed off
-}
-
 // Run has all senders send at once, and then all recipients receive. It needs
 // network and mount namespaces of its own. A wrong download is an error, and a
 // command that fails is a [Transfer] that says so.
 func Run(ctx context.Context, config Config) (report Report, err error) {
 	r := &run{Config: config, network: &hosted.Network{Config: config.Config, TimeScale: 1}}
-	f := &fabric{seed: r.Seed, queue: r.Queue, congestion: r.Congestion}
-	desk := f.plan(place{sound: true}, fastMbit, nodeMTU)
+	f := &fabric{seed: r.Seed, trips: siteTrips, congestion: r.Congestion}
+	desk := f.plan(place{sound: true}, fastMbit, r.Queue, nodeMTU)
 	r.plan(f)
 	stop, err := f.start(ctx)
 	if err != nil {
@@ -87,11 +75,13 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 	}
 	defer stop()
 	defer func() { err = errors.Join(err, r.network.Stop()) }()
-	r.network.Desk = desk.Enter()
+	r.network.Desk = desk.Host
 	if err := r.network.Start(ctx, hostsOf(r.records), hostsOf(r.relays)); err != nil {
 		return report, err
 	}
-	if err := errors.Join(r.keepRoster(ctx), hosted.Each(len(r.parcels), func(i int) error { return r.prepare(ctx, i) })); err != nil {
+	if err := errors.Join(r.keepRoster(ctx), hosted.Each(len(r.parcels), func(i int) error {
+		return r.parcels[i].prepare(ctx, r.network, r.Bytes, r.Seed<<16+uint64(i))
+	})); err != nil {
 		return report, err
 	}
 
@@ -116,16 +106,16 @@ func (r *run) plan(f *fabric) {
 		links = []float64{r.RelayMbit}
 	}
 	for i := range recordNodes {
-		r.records = append(r.records, f.plan(place{site: i % sites, sound: true}, fastMbit, nodeMTU))
+		r.records = append(r.records, f.plan(place{site: i % sites, sound: true}, fastMbit, r.Queue, nodeMTU))
 	}
 	broken := int(math.Ceil(float64(r.Relays) * r.BrokenPercent / 100))
 	for i, rank := range rand.New(rand.NewPCG(r.Seed, 0)).Perm(r.Relays) {
-		r.relays = append(r.relays, f.plan(place{site: i % sites, broken: rank < broken}, links[i%len(links)], nodeMTU))
+		r.relays = append(r.relays, f.plan(place{site: i % sites, broken: rank < broken}, links[i%len(links)], r.Queue, nodeMTU))
 	}
 	for i := range r.Senders {
 		p := &parcel{path: filepath.Join(r.Dir, "sources", fmt.Sprint("package-", i))}
 		for user := range 1 + r.Recipients {
-			p.ports = append(p.ports, f.plan(place{site: (i + user) % sites, trip: r.Trip, loss: r.LossPercent / 100}, r.Mbit, r.MTU))
+			p.ports = append(p.ports, f.plan(place{site: (i + user) % sites, trip: r.Trip, loss: r.LossPercent / 100}, r.Mbit, r.Queue, r.MTU))
 		}
 		r.parcels = append(r.parcels, p)
 	}
@@ -145,23 +135,10 @@ func (r *run) keepRoster(ctx context.Context) error {
 	}
 	var text strings.Builder
 	for _, p := range r.relays {
-		fmt.Fprintf(&text, "%s %s site=%d mbit=%.0f broken=%t\n", p.Name, p.Addr, p.site, p.mbit, p.broken)
+		fmt.Fprintf(&text, "%s %s site=%d mbit=%.0f broken=%t\n", p.Name, p.Addr, p.site, p.Mbit, p.broken)
 	}
 	text.WriteString(r.network.Operate(ctx, "status", "--json").Stdout)
 	return os.WriteFile(filepath.Join(r.Logs, "relays.txt"), []byte(text.String()), 0o644)
-}
-
-func (r *run) prepare(ctx context.Context, i int) (err error) {
-	p := r.parcels[i]
-	p.people = make([]*hosted.Person, len(p.ports))
-	if err := errors.Join(sample.File(p.path, r.Bytes, r.Seed<<16+uint64(i)), hosted.Each(len(p.ports), func(user int) (err error) {
-		p.people[user], err = r.network.Join(ctx, p.ports[user].Host)
-		return err
-	})); err != nil {
-		return err
-	}
-	p.manifest, err = sample.Describe(p.path)
-	return err
 }
 
 func (r *run) stored() (bytes int64) {
@@ -175,12 +152,8 @@ func (r *run) sendAll(ctx context.Context) ([]Transfer, error) {
 	var group errgroup.Group
 	sends := make([]Transfer, len(r.parcels))
 	for i, p := range r.parcels {
-		var ids []string
-		for _, recipient := range p.people[1:] {
-			ids = append(ids, recipient.ID)
-		}
 		group.Go(func() (err error) {
-			sends[i], err = r.time(ctx, p, 0, "send", p.path, "--to", strings.Join(ids, ","), "--keep", "0", "--verbose")
+			sends[i], err = r.time(ctx, p, 0, "send", p.path, "--to", p.recipients(), "--keep", "0", "--verbose")
 			p.delivery = sends[i].delivery
 			return errors.Join(err, os.Remove(p.path))
 		})
@@ -206,7 +179,7 @@ func (r *run) receiveAll(ctx context.Context) ([]Transfer, error) {
 	return receives, group.Wait()
 }
 
-// time runs one user's command. One that takes too long is ended with its stacks in its log.
+// time runs one user's command.
 func (r *run) time(ctx context.Context, p *parcel, user int, args ...string) (Transfer, error) {
 	at := p.ports[user]
 	wire := &at.received
@@ -214,16 +187,8 @@ func (r *run) time(ctx context.Context, p *parcel, user int, args ...string) (Tr
 		wire = &at.sent
 	}
 	before := wire.Load()
-	process := p.people[user].Start(ctx, append([]string{"--json"}, args...)...)
-	overdue := time.AfterFunc(r.Timeout, func() { _ = process.Signal(syscall.SIGQUIT) }) // it may have ended just now
-	result := process.Wait()
-	done, err := cluster.Last[cluster.Transfer](result)
+	result, done, failure := within(ctx, p.people[user], r.Timeout, args...)
 	t := r.measure(at, result, max(done.SentBytes, done.ReceivedBytes), wire.Load()-before)
-	t.delivery = done.Delivery
-	if !overdue.Stop() {
-		t.Failure = "it ran out of time"
-	} else if err != nil {
-		t.Failure = err.Error()
-	}
+	t.delivery, t.Failure = done.Delivery, failure
 	return t, r.network.KeepLog(args[0], at.Host, result.Stderr)
 }

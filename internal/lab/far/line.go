@@ -36,7 +36,7 @@ func (l *line) pass(at time.Duration, bytes int) (time.Duration, bool) {
 }
 
 // siteTrips are the round trips between the three sites.
-var siteTrips = [3][3]time.Duration{
+var siteTrips = [][]time.Duration{
 	{0, 80 * time.Millisecond, 160 * time.Millisecond},
 	{80 * time.Millisecond, 0, 250 * time.Millisecond},
 	{160 * time.Millisecond, 250 * time.Millisecond, 0},
@@ -49,6 +49,7 @@ type place struct {
 	trip   time.Duration // that its own link adds to a round trip
 	loss   float64       // the share of the packets that its own link loses, each way
 	broken bool          // half of its paths are dead or very lossy
+	hidden bool          // half of its paths are dead
 	sound  bool          // no broken host has trouble with it
 }
 
@@ -56,16 +57,18 @@ type place struct {
 const brokenLoss = 0.4
 
 // path returns the one-way delay and the loss between two places, alike both ways.
-func path(a, b place, seed uint64) (delay time.Duration, loss float64) {
-	delay, loss = (a.trip+b.trip+siteTrips[a.site][b.site])/2, 1-(1-a.loss)*(1-b.loss)
-	if (a.broken || b.broken) && !a.sound && !b.sound {
+func (f *fabric) path(a, b place) (delay time.Duration, loss float64) {
+	delay, loss = (a.trip+b.trip+f.trips[a.site][b.site])/2, 1-(1-a.loss)*(1-b.loss)
+	if (a.broken || b.broken || a.hidden || b.hidden) && !a.sound && !b.sound {
 		var pair rand.PCG
-		pair.Seed(seed, uint64(min(a.number, b.number))<<32|uint64(max(a.number, b.number)))
+		pair.Seed(f.seed, uint64(min(a.number, b.number))<<32|uint64(max(a.number, b.number)))
 		switch pair.Uint64() % 6 {
 		case 0, 1:
 			loss = 1
 		case 2:
-			loss = brokenLoss
+			if loss = 1; a.broken || b.broken {
+				loss = brokenLoss
+			}
 		}
 	}
 	return delay, loss

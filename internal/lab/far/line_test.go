@@ -25,15 +25,15 @@ func TestABrokenRelayHasTroubleWithHalfOfItsPeersBothWays(t *testing.T) {
 	var troubled int
 	for number := 2; number < 1002; number++ {
 		peer := place{number: number, site: 2, trip: 50 * time.Millisecond}
-		delay, loss := path(broken, peer, 7)
-		if _, back := path(peer, broken, 7); back != loss || delay != 150*time.Millisecond {
+		delay, loss := (&fabric{seed: 7, trips: siteTrips}).path(broken, peer)
+		if _, back := (&fabric{seed: 7, trips: siteTrips}).path(peer, broken); back != loss || delay != 150*time.Millisecond {
 			t.Fatalf("peer %d: delay %s, loss %v there and %v back", number, delay, loss, back)
 		}
 		if loss > 0 {
 			troubled++
 		}
 		peer.sound = true
-		if _, loss := path(broken, peer, 7); loss > 0 {
+		if _, loss := (&fabric{seed: 7, trips: siteTrips}).path(broken, peer); loss > 0 {
 			t.Fatalf("it has trouble with record node %d", number)
 		}
 	}
@@ -43,7 +43,7 @@ func TestABrokenRelayHasTroubleWithHalfOfItsPeersBothWays(t *testing.T) {
 }
 
 func TestAPortHoldsPacketsUntilTheyHavePassedItsDownlink(t *testing.T) {
-	p := new(fabric).plan(place{}, 8, 1500)
+	p := new(fabric).plan(place{}, 8, 0, 1500)
 	p.expect(&packet{data: make([]byte, 1000), due: 20 * time.Millisecond})
 	p.expect(&packet{data: make([]byte, 500), due: 10 * time.Millisecond})
 	for _, step := range []struct {

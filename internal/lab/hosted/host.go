@@ -22,6 +22,8 @@ const (
 type Host struct {
 	Name, Addr string
 	Mbit       float64 // the rate of its link
+	DiskBytes  int64   // a relay's; 0 is 20 GB
+	Remote     bool    // another machine runs it
 }
 
 // Prepare hides the machine's list of namespaces, so that runs don't meet.
@@ -29,11 +31,15 @@ func Prepare(ctx context.Context) error {
 	return Script(ctx, fmt.Sprintf("mkdir -p %[1]s; mount -t tmpfs tmpfs %[1]s", namespaceDir))
 }
 
-// NewHost makes the nth host, counting from 1, with no link yet. Its address is in
-// the range that RFC 2544 sets aside for benchmarks.
-func NewHost(ctx context.Context, n int, mbit float64) (*Host, error) {
-	h := &Host{Name: fmt.Sprint("host", n), Addr: fmt.Sprintf("198.18.%d.%d", 1+n/200, 1+n%200), Mbit: mbit}
-	return h, Script(ctx, fmt.Sprintf("ip netns add %[1]s; ip -n %[1]s link set lo up", h.Name))
+// NewHost names the nth host, counting from 1. Its address is in the range that
+// RFC 2544 sets aside for benchmarks.
+func NewHost(n int, mbit float64) *Host {
+	return &Host{Name: fmt.Sprint("host", n), Addr: fmt.Sprintf("198.18.%d.%d", 1+n/200, 1+n%200), Mbit: mbit}
+}
+
+// Make makes h's namespace, with no link yet.
+func (h *Host) Make(ctx context.Context) error {
+	return Script(ctx, fmt.Sprintf("ip netns add %[1]s; ip -n %[1]s link set lo up", h.Name))
 }
 
 // Enter returns the words that run a command on h.

@@ -1,6 +1,7 @@
 package hosted
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 
 const (
 	port         = ":7440"
-	relayDisk    = "20GB"
+	relayDisk    = 20e9
 	readyTimeout = 2 * time.Minute
 	readyEvery   = 250 * time.Millisecond
 )
@@ -37,7 +38,8 @@ type Config struct {
 type Network struct {
 	Config
 	TimeScale int
-	Desk      []string // the words that run the operator's commands where they reach the hosts
+	Desk      *Host // where the operator's commands run; nil is this process's own namespace
+	Board     Board // every machine makes the same calls, and each does the part of its own hosts
 
 	Records, Relays []*Node
 	inviting        sync.Mutex
@@ -67,17 +69,39 @@ func (w *Network) on(h *Host) *cluster.User {
 
 // Operate runs a `baton network` command.
 func (w *Network) Operate(ctx context.Context, args ...string) cluster.Result {
-	operator := cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, "no-home"), Prefix: w.Desk}
+	operator := cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, "no-home")}
+	if w.Desk != nil {
+		operator.Prefix = w.Desk.Enter()
+	}
 	return operator.Run(ctx, append([]string{"network", "--dir", w.networkDir()}, args...)...)
 }
 
 func (w *Network) networkDir() string { return filepath.Join(w.Dir, "network") }
 
-func (w *Network) invite(ctx context.Context, args ...string) (string, error) {
-	w.inviting.Lock()
-	defer w.inviting.Unlock()
-	result := w.Operate(ctx, append([]string{"invite"}, args...)...)
+func (w *Network) operates() bool { return w.Desk == nil || !w.Desk.Remote }
+
+// share returns what the machine that is at it has made, on every machine.
+func (w *Network) share(ctx context.Context, key string, atIt bool, produce func() (string, error)) (string, error) {
+	if atIt {
+		text, err := produce()
+		if err != nil {
+			return "", err
+		}
+		w.Board.Post(key, text)
+	}
+	return w.Board.Read(ctx, key)
+}
+
+func said(result cluster.Result) (string, error) {
 	return strings.TrimSpace(result.Stdout), result.Err()
+}
+
+func (w *Network) invite(ctx context.Context, h *Host, args ...string) (string, error) {
+	return w.share(ctx, "the invite of "+h.Name, w.operates(), func() (string, error) {
+		w.inviting.Lock()
+		defer w.inviting.Unlock()
+		return said(w.Operate(ctx, append([]string{"invite"}, args...)...))
+	})
 }
 
 func (w *Network) nodes(hosts []*Host) (nodes []*Node) {
@@ -96,17 +120,22 @@ func (w *Network) Start(ctx context.Context, records, relays []*Host) error {
 	if err := Each(len(relays), func(i int) error { return w.startRelay(ctx, i) }); err != nil {
 		return err
 	}
+	_, err := w.share(ctx, "the roster", w.operates(), func() (string, error) { return "", w.awaitRelays(ctx) })
+	return err
+}
+
+func (w *Network) awaitRelays(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	for {
 		status, err := cluster.Last[struct {
 			Up int `json:"relays_up"`
 		}](w.Operate(ctx, "status", "--json"))
-		if status.Up == len(relays) {
+		if status.Up == len(w.Relays) {
 			return nil
 		}
 		if progress.Sleep(ctx, readyEvery) != nil {
-			return errors.Join(fmt.Errorf("only %d of %d relays came up", status.Up, len(relays)), err)
+			return errors.Join(fmt.Errorf("only %d of %d relays came up", status.Up, len(w.Relays)), err)
 		}
 	}
 }
@@ -114,30 +143,40 @@ func (w *Network) Start(ctx context.Context, records, relays []*Host) error {
 func (w *Network) startRecords(ctx context.Context) error {
 	args := []string{"init", "--private", "--time-scale", strconv.Itoa(w.TimeScale)}
 	for _, n := range w.Records {
-		card := w.on(n.Host).Run(ctx, "record", "init", "--dir", n.Dir, "--addr", n.Host.Addr+port)
-		if err := card.Err(); err != nil {
+		card, err := w.share(ctx, "the card of "+n.Host.Name, !n.Host.Remote, func() (string, error) {
+			return said(w.on(n.Host).Run(ctx, "record", "init", "--dir", n.Dir, "--addr", n.Host.Addr+port))
+		})
+		if err != nil {
 			return err
 		}
-		args = append(args, strings.TrimSpace(card.Stdout))
+		args = append(args, card)
 	}
-	if err := w.Operate(ctx, args...).Err(); err != nil {
+	public, err := w.share(ctx, "the network's file", w.operates(), func() (string, error) {
+		initErr := w.Operate(ctx, args...).Err()
+		public, err := os.ReadFile(filepath.Join(w.networkDir(), "network.json"))
+		return string(public), cmp.Or(initErr, err)
+	})
+	file := filepath.Join(w.Dir, "network.json")
+	if err := cmp.Or(err, os.WriteFile(file, []byte(public), 0o644)); err != nil {
 		return err
 	}
 	for _, n := range w.Records {
-		n.Process = w.on(n.Host).Start(ctx, "record", "run", "--dir", n.Dir, "--network", filepath.Join(w.networkDir(), "network.json"))
+		if !n.Host.Remote {
+			n.Process = w.on(n.Host).Start(ctx, "record", "run", "--dir", n.Dir, "--network", file)
+		}
 	}
 	return nil
 }
 
 func (w *Network) startRelay(ctx context.Context, i int) error {
-	token, err := w.invite(ctx, "--relay", "volunteer-"+strconv.Itoa(i), "--region", Regions[i%len(Regions)])
-	if err != nil {
+	n := w.Relays[i]
+	token, err := w.invite(ctx, n.Host, "--relay", "volunteer-"+strconv.Itoa(i), "--region", Regions[i%len(Regions)])
+	if err != nil || n.Host.Remote {
 		return err
 	}
-	n := w.Relays[i]
 	volunteer := w.on(n.Host)
 	if err := volunteer.Run(ctx, "relay", "init", token, "--dir", n.Dir, "--addr", n.Host.Addr+port,
-		"--capacity", relayDisk, "--uplink", fmt.Sprintf("%.0fMbit", n.Host.Mbit)).Err(); err != nil {
+		"--capacity", fmt.Sprint(cmp.Or(n.Host.DiskBytes, relayDisk), "B"), "--uplink", fmt.Sprintf("%.0fMbit", n.Host.Mbit)).Err(); err != nil {
 		return err
 	}
 	n.Process = volunteer.Start(ctx, "relay", "run", "--dir", n.Dir)
@@ -146,13 +185,15 @@ func (w *Network) startRelay(ctx context.Context, i int) error {
 
 // Join makes a user on h.
 func (w *Network) Join(ctx context.Context, h *Host) (*Person, error) {
-	token, err := w.invite(ctx, "--user", h.Name)
+	token, err := w.invite(ctx, h, "--user", h.Name)
 	if err != nil {
 		return nil, err
 	}
 	user := w.on(h)
-	joined, err := cluster.Last[struct{ ID string }](user.JSON(ctx, "join", token))
-	user.ID = joined.ID
+	user.ID, err = w.share(ctx, "the id of "+h.Name, !h.Remote, func() (string, error) {
+		joined, err := cluster.Last[struct{ ID string }](user.JSON(ctx, "join", token))
+		return joined.ID, err
+	})
 	return &Person{user, h}, err
 }
 

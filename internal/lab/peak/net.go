@@ -39,8 +39,8 @@ func newHub(ctx context.Context) (*hub, error) {
 func (b *hub) add(ctx context.Context, link Link, mtu int) (*hosted.Host, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	h, err := hosted.NewHost(ctx, len(b.hosts)+1, float64(link))
-	if err != nil {
+	h := hosted.NewHost(len(b.hosts)+1, float64(link))
+	if err := h.Make(ctx); err != nil {
 		return nil, err
 	}
 	b.hosts[h.Name] = &host{h, link, mtu}
