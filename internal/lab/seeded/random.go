@@ -34,7 +34,7 @@ func randomWork(seed uint64) workload.Workload {
 	trip := func(bytes float64) workload.Trip {
 		mbit := max(pick(rng, 2.0, 10, 50, 200, 1000), bytes*8/30e6)
 		return workload.Trip{
-			Link: workload.Link{Region: rng.IntN(3), Mbit: mbit, Queue: pick[time.Duration](rng, 20, 50, 250, 800) * time.Millisecond},
+			Link: workload.Link{Region: rng.IntN(3), Mbit: mbit, Queue: time.Duration(pick(rng, 20, 50, 250, 800)) * time.Millisecond},
 			At:   time.Duration(rng.Int64N(int64(stormLasts / 2))),
 		}
 	}

@@ -77,7 +77,7 @@ func (r *recipient) do(job machine.Job) {
 			r.advanced()
 		}
 	case rebuild.Fold:
-		r.compute(len(j.Parts)*r.Of.Geometry.SealedBytes(), openRate, func() { r.Tell(r.net.fold(r.Node, j, r.readsBack)) })
+		r.compute(len(j.Parts)*r.Of.Geometry.SealedBytes(), func() { r.Tell(r.net.fold(r.Node, j, r.readsBack)) })
 	case download.Search:
 		r.search(j.Reach)
 	case download.Prepare:
@@ -136,7 +136,7 @@ func (r *recipient) take(job download.Take) {
 	g := r.Of.Geometry
 	lot, row := g.Locate(job.Index)
 	piece := frame.Piece{Lot: r.Of.lot(lot), Row: row}
-	r.compute(2*g.SealedBytes(), openRate, func() {
+	r.compute(2*g.SealedBytes(), func() {
 		buffer, taken := r.Buffer(job.Buffer), download.Taken{Buffer: job.Buffer, Hash: hashOf(piece)}
 		sound := buffer.Verify(piece, job.Bytes) && job.Bytes >= g.Span(job.Index).Length
 		if !sound {

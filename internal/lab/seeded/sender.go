@@ -259,7 +259,7 @@ func (s *sender) encode(job upload.Encode) {
 			pieces++
 		}
 	}
-	s.compute(pieces*g.PieceBytes, sealRate, func() {
+	s.compute(pieces*g.PieceBytes, func() {
 		signatures := make([]identity.Signature, g.Width())
 		for column, buffer := range job.Into {
 			piece := frame.Piece{Lot: s.Of.lot(g.Lot(job.Stripe, column)), Row: job.Row}
@@ -287,5 +287,5 @@ func (s *sender) verify(job upload.Verify) {
 	if err == nil {
 		s.receipts[s.net.relays[job.Relay]] = receipt{record.Lots, s.net.Elapsed()}
 	}
-	s.compute(200<<10, sealRate, func() { s.Tell(upload.Verified{Relay: job.Relay, Lots: record.Lots, Err: err}) })
+	s.compute(200<<10, func() { s.Tell(upload.Verified{Relay: job.Relay, Lots: record.Lots, Err: err}) })
 }

@@ -53,7 +53,8 @@ type lot struct {
 	index       int
 	state       hold.State
 	rows, wrong delivery.RowSet // written, and of those the ones with other bytes
-	healing     roster.Boot     // the run of the program that is fetching a piece for it
+	signedAt    time.Duration
+	healing     roster.Boot // the run of the program that is fetching a piece for it
 }
 
 func (r *Relay) holding(of *Delivery) *holding {
@@ -149,8 +150,10 @@ func (r *Relay) doOnDisk(job machine.Job) bool {
 	case hold.Allot:
 		r.allot(r.net.deliveries[j.Delivery.ID], j.Lot)
 	case hold.Drop:
-		if l := r.store.lots[j.Lot]; l != nil && l.state == hold.Filling { // a commit may have overtaken it
+		if l := r.store.lots[j.Lot]; l != nil && l.state == hold.Filling {
 			r.setState(l, hold.Gone)
+		} else if l != nil && l.signedAt < r.net.Elapsed() {
+			r.Breakf("drops %s, which it has signed for", world.Describe(j.Lot))
 		}
 	case hold.Write:
 		r.write(j)
@@ -192,7 +195,8 @@ func (r *Relay) write(job hold.Write) {
 		buffer, hash := r.Buffer(job.Buffer), hashOf(job.Piece)
 		sound, written := buffer.Verify(job.Piece, bytes), hold.Written{Buffer: job.Buffer}
 		switch {
-		case job.Hash != nil && !(sound && *job.Hash == hash), job.Hash == nil && job.Signature != nil && !(sound && *job.Signature == signatureOn(hash)):
+		case job.Hash != nil && (!sound || *job.Hash != hash),
+			job.Hash == nil && job.Signature != nil && (!sound || *job.Signature != signatureOn(hash)):
 			written.False = true
 		case l == nil || l.state != hold.Filling:
 			written.Refusal = errAbsent
@@ -233,6 +237,7 @@ func (r *Relay) commit(job hold.Commit, l *lot) hold.Committed {
 		}
 	default:
 		r.checkSigning(d)
+		l.signedAt = r.net.Elapsed()
 		r.setState(l, hold.Signed)
 	}
 	return committed

@@ -12,13 +12,9 @@ import (
 	"baton/internal/lab/workload"
 )
 
-// What a user's computer does, in bytes a second.
 const (
-	sealRate = 2e9 // to read, seal, give parity and hash, on a few cores
-	openRate = 2e9 // to hash, and again to decrypt and write
-)
-
-const (
+	// userRate is the bytes a second that a few cores seal with parity, or hash, or decrypt and write.
+	userRate = 2e9
 	userSync = 5 * time.Millisecond
 	// startUp is the time from the command to the machine's first step.
 	startUp = 30 * time.Millisecond
@@ -139,8 +135,8 @@ func (t *Transfer) end(err error) {
 }
 
 // compute runs done when the user's cores have worked through some bytes.
-func (t *Transfer) compute(bytes int, rate float64, done func()) {
-	t.After(t.cores.Book(t.World(), world.TimeFor(bytes, rate)), done)
+func (t *Transfer) compute(bytes int, done func()) {
+	t.After(t.cores.Book(t.World(), world.TimeFor(bytes, userRate)), done)
 }
 
 func (net *Network) newRand() *rand.Rand { return rand.New(rand.NewPCG(net.Rand.Uint64(), 0)) }

@@ -73,7 +73,7 @@ func (d describer) describe(v reflect.Value) string {
 }
 
 func (d describer) describeKnown(v reflect.Value) (string, bool) {
-	if rows, is := v.Interface().(delivery.RowSet); is {
+	if rows, is := reflect.TypeAssert[delivery.RowSet](v); is {
 		return fmt.Sprint(delivery.CollectLots(rows.All())), true
 	}
 	if v.Kind() == reflect.Array && v.Type().Elem().Kind() == reflect.Uint8 && v.Len() == 32 {
