@@ -15,6 +15,9 @@ import (
 // leastSpan is one record of TLS. A reader gets nothing smaller at a time.
 const leastSpan = 16 << 10
 
+// leastWindow has one span under way while the next is asked for.
+const leastWindow = 2 * leastSpan
+
 // A flow is a connection and the ranges that are under way on it.
 type flow struct {
 	meter
@@ -29,6 +32,7 @@ type flow struct {
 	window int
 	moved  int64 // all its bytes of pieces
 	lot    *lot  // that it serves, while it holds a place
+	gauge  bool  // it gets no work at all
 	late   bool  // it gets no work until it owes nothing
 }
 
@@ -170,7 +174,7 @@ func (f *flow) resize(took time.Duration, moved int64, last int) {
 	aim := f.peer.aim()
 	fits := int(float64(moved) * float64(aim) / float64(max(took, time.Microsecond)))
 	if took > aim {
-		f.window = max(min(f.window, fits), tuning.LeastWindow)
+		f.window = max(min(f.window, fits), leastWindow)
 	} else {
 		f.window = max(f.window, min(fits, f.window+2*last))
 	}
@@ -196,7 +200,7 @@ func (s *Scheduler) remove(a *span) {
 
 // refill gives more work to a flow that holds a place, and frees the place if there is none.
 func (s *Scheduler) refill(f *flow) {
-	if f.lot != nil && s.busy <= s.places() {
+	if f.lot != nil {
 		s.fill(f)
 	}
 	if f.owed == 0 {

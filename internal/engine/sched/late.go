@@ -53,7 +53,7 @@ func (s *Scheduler) linkRate() float64 {
 	if s.best > 0 {
 		return s.best
 	}
-	guess := float64(s.places()) * tuning.FlowRate
+	guess := max(s.width, 1) * tuning.SlowFlow
 	return min(guess, cmp.Or(s.config.Limit, guess))
 }
 
@@ -64,24 +64,35 @@ func (s *Scheduler) backlog() time.Duration { return timeFor(s.link.owed, s.link
 // of the work in hand, since a machine may need that done before it gives more. A pull
 // need not wait for less urgent work either, nor for long: its bytes are kept.
 func (s *Scheduler) setHorizons() {
-	all, most := timeFor(s.totals.Left, s.linkRate()), tuning.Patience+s.backlog()
+	all, most := timeFor(s.totals.Left, s.linkRate()), tuning.Stall/4+s.backlog()
 	var left int
 	for from, to := 0, 0; from < len(s.active); from = to {
 		for ; to < len(s.active) && s.active[to].rank == s.active[from].rank; to++ {
 			left += s.active[to].left
 		}
 		for _, l := range s.active[from:to] {
-			l.horizon = min(timeFor(left, s.linkRate()), most)
+			l.horizon = min(max(timeFor(left, s.linkRate()), s.lotTime(l)), most)
 		}
 	}
 	s.horizon = all
+}
+
+// lotTime predicts how long a lot's sources need for its unasked bytes.
+func (s *Scheduler) lotTime(l *lot) time.Duration {
+	var rate float64
+	for _, o := range l.sources {
+		if o.peer.works(s.now) {
+			rate += s.rate(o.peer)
+		}
+	}
+	return timeFor(l.unasked, rate)
 }
 
 func (s *Scheduler) horizonOf(c *piece) time.Duration {
 	if c.mixed {
 		return c.lot.horizon
 	}
-	return s.horizon
+	return max(s.horizon, c.lot.horizon)
 }
 
 // cost predicts how long p would take for so many more bytes.
@@ -153,7 +164,7 @@ func (s *Scheduler) hedgeFlow(f *flow) {
 			s.restart(c)
 		}
 		s.serve(f, nil)
-		f.late, f.window = true, tuning.LeastWindow
+		f.late, f.window = true, leastWindow
 	}
 }
 

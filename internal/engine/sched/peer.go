@@ -173,16 +173,23 @@ func (s *Scheduler) hear(p *peer) {
 // ping asks on the flow that should answer first.
 func (s *Scheduler) ping(p *peer) {
 	f := slices.MinFunc(p.flows, func(a, b *flow) int { return cmp.Or(a.pinged.Compare(b.pinged), a.owed-b.owed) })
+	s.pingOn(f)
+	s.await(p)
+}
+
+func (s *Scheduler) pingOn(f *flow) {
 	if f.open && f.pinged.IsZero() {
 		f.pinged = s.now
 		s.out.Add(machine.Send{Conn: f.conn, Frame: frame.Ping{}})
 	}
-	s.await(p)
 }
 
 func (s *Scheduler) gotPong(f *flow) {
 	if !f.pinged.IsZero() {
-		f.peer.measure(s.now.Sub(f.pinged))
+		took := s.now.Sub(f.pinged)
+		if f.peer.measure(took); f.gauge {
+			s.readGauge(took - f.peer.roundTrip)
+		}
 		f.pinged, f.peer.rest = time.Time{}, backoff{}
 	}
 }
@@ -275,10 +282,10 @@ func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
 		return
 	}
 	s.reviewSoon()
-	switch waited, patience := s.now.Sub(p.asked), tuning.Patience+4*p.trip()+2*backlog; {
-	case waited > patience:
+	switch waited, patience := s.now.Sub(p.asked), tuning.Patience/2+2*p.trip()+backlog; {
+	case waited > 2*patience+p.trip():
 		s.fail(p, ErrSilent)
-	case waited > patience/3 && !slices.ContainsFunc(p.flows, func(f *flow) bool { return !f.open }) && !p.rest.holds(s.now):
+	case waited > patience && !slices.ContainsFunc(p.flows, func(f *flow) bool { return !f.open }) && !p.rest.holds(s.now):
 		s.dial(p)
 	}
 }

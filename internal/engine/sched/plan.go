@@ -9,18 +9,6 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// places returns how many flows may be busy.
-func (s *Scheduler) places() int {
-	places := int(s.best / tuning.FlowRate)
-	if s.best == 0 || s.now.Sub(s.opened) < tuning.Patience {
-		places = max(places, min(int((s.totals.Left+s.expected)/int64(tuning.OpeningBytes)), tuning.OpeningFlows))
-	}
-	if s.config.Limit > 0 {
-		places = min(places, int(s.config.Limit/tuning.FlowRate))
-	}
-	return min(tuning.LeastFlows+places, tuning.MostFlows)
-}
-
 // plan shares the free places among the lots, and dials ahead for the lots that come next.
 // Each lot gets one flow before any gets two. Those of a better rank go first, and then
 // those with the most to do, so that all end together.
@@ -33,8 +21,18 @@ func (s *Scheduler) plan() {
 			s.askAhead(o)
 		}
 	}
+	s.fitPlaces()
+	s.shed()
 	places := s.places()
 	claims := places - s.busy + min(places/2, tuning.LeastFlows)
+	s.dials = claims
+	for _, p := range s.peerList {
+		for _, f := range p.flows {
+			if !f.open && !s.overdue(p) && !p.down {
+				s.dials--
+			}
+		}
+	}
 	for share := 1; claims > 0 && len(wanting) > 0; share++ {
 		wanting = slices.DeleteFunc(wanting, func(l *lot) bool {
 			if claims == 0 || l.flows+l.claims >= share {
@@ -59,7 +57,7 @@ func (s *Scheduler) plan() {
 	}
 	for _, p := range s.peerList {
 		for _, f := range p.flows {
-			if f.lot != nil && s.busy <= places && p.dry != s.plans && !s.fill(f) {
+			if f.lot != nil && p.dry != s.plans && !s.fill(f) {
 				p.dry = s.plans
 			}
 		}
@@ -136,7 +134,7 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 	var bestState int
 	var bestRate float64
 	// A handshake must end before the flows that the lot has would finish it.
-	worthDialling := l.flows == 0 || l.unasked > l.left-l.unasked+l.claims*tuning.LeastWindow
+	worthDialling := l.flows+l.claims == 0 || s.dials > 0 && l.unasked > (l.left-l.unasked)/2+l.claims*tuning.LeastWindow
 	for _, o := range l.sources {
 		p := o.peer
 		if s.next(o) == nil {
@@ -152,7 +150,7 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 		case !worthDialling || !s.mayDial(p):
 			continue
 		}
-		rate := p.rate(cmp.Or(p.uplink, tuning.FlowRate)) / float64(taken+1)
+		rate := p.rate(cmp.Or(p.uplink, tuning.SlowFlow)) / float64(taken+1)
 		if len(p.flows) == 0 {
 			rate = math.MaxFloat32 * (1 - 1/(p.uplink+2))
 		}
@@ -161,6 +159,7 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 		}
 	}
 	if best != nil && bestFlow == nil {
+		s.dials--
 		return s.dial(best)
 	}
 	return bestFlow
@@ -169,9 +168,10 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 // freeFlow returns a flow to p that has no use in this plan, and counts the others.
 // A dial that has taken too long is not counted on.
 func (s *Scheduler) freeFlow(p *peer) (free *flow, taken int) {
-	overdue := s.now.Sub(p.asked) > 3*p.trip()+s.backlog() && !p.asked.IsZero()
+	overdue := s.overdue(p)
 	for _, f := range p.flows {
 		switch {
+		case f.gauge:
 		case f.lot != nil || f.late || f.claim == s.plans || overdue:
 			taken++
 		case free == nil || f.open && (!free.open || f.window > free.window):
@@ -181,13 +181,23 @@ func (s *Scheduler) freeFlow(p *peer) (free *flow, taken int) {
 	return free, taken
 }
 
+func (s *Scheduler) overdue(p *peer) bool {
+	return !p.asked.IsZero() && s.now.Sub(p.asked) > 3*p.trip()+s.backlog()
+}
+
 // mayDial reports whether one more flow to p could help. Each must be worth some packets in flight.
 func (s *Scheduler) mayDial(p *peer) bool {
 	if p.rest.holds(s.now) {
 		return false
 	}
 	inFlight := p.rate(cmp.Or(p.uplink, s.linkRate())) * p.roundTrip.Seconds()
-	return len(p.flows) == 0 || inFlight > float64(len(p.flows)*leastSpan/2) && p.silence(s.now) < p.aim()
+	sound := 0
+	for _, f := range p.flows {
+		if !f.late && !f.gauge {
+			sound++
+		}
+	}
+	return sound == 0 && len(p.flows) < tuning.LeastFlows || (sound < 3 && p.roundTrip > gaugeNoise || inFlight > float64(sound*leastSpan/2)) && p.silence(s.now) < p.aim()
 }
 
 // fill gives f work until its window is full, and reports whether there was enough.

@@ -21,9 +21,9 @@ type trial struct {
 	bytes   int64
 	link    world.Link
 	push    bool
-	relays  int                                  // 300 if zero
+	relays  int                                    // 300 if zero
 	relayOf func(w *world.World, i int) world.Link // far and fast if nil
-	copies  int                                  // 3 if zero
+	copies  int                                    // 3 if zero
 	memory  int
 }
 
@@ -41,7 +41,7 @@ func far(*world.World, int) world.Link { return world.Link{Region: 3, Up: 1e9, D
 
 // unequal spreads relays over the workload's regions.
 func unequal(w *world.World, i int) world.Link {
-	bits := []float64{20e6, 50e6, 100e6, 100e6, 300e6, 1e9}[w.Rand.IntN(6)]
+	bits := []float64{50e6, 50e6, 100e6, 100e6, 200e6, 500e6}[w.Rand.IntN(6)]
 	return world.Link{Region: i % 3, Up: bits, Down: bits}
 }
 

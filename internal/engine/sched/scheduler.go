@@ -35,11 +35,15 @@ type Scheduler struct {
 	link     meter
 	best     float64   // the link's best recent rate
 	opened   time.Time // when work last came after none
-	busy     int       // flows that hold a place
+	width    float64   // the places, with their fraction
+	gauges   []*flow
+	gaugeAt  time.Time
+	busy     int // flows that hold a place
 	totals   Totals
 	expected int64
 	racing   int64 // bytes of spare spans that may still move
 
+	dials    int // that the present plan may still make for lots that have a flow
 	plans    int
 	horizon  time.Duration // until the work in hand should end
 	stale    bool          // something can start that the last plan did not see
@@ -156,6 +160,7 @@ func (s *Scheduler) review() {
 	if len(s.active) > 0 {
 		s.reviewSoon()
 		s.hedge()
+		s.watchQueue()
 		s.stale = true
 	}
 }

@@ -12,12 +12,14 @@ var (
 	WindowTrips = 3
 	// Slack is added to those trips, for queues, disks and busy cores.
 	Slack = 150 * time.Millisecond
-	// FlowRate is the link's rate, in bytes a second, that earns one more flow. It is a
-	// little under what CUBIC carries at 200 ms with 2% loss, so flows grow there too.
-	FlowRate = 40e3
+	// SlowFlow and FastFlow bound the bytes a second that the link has for each busy flow.
+	// The first is under what CUBIC carries at 250 ms with 2% loss. The second
+	// spreads a fast link over enough relays, whatever their own queues seem to say.
+	SlowFlow = 30e3
+	FastFlow = 500e3
 	// LeastFlows keep a slow link full while some of their peers are slow or frozen.
-	LeastFlows = 8
-	// MostFlows fill 200 Mbit/s at FlowRate's worst, and bound sockets and their memory.
+	LeastFlows = 6
+	// MostFlows fill 200 Mbit/s of the slowest, and bound sockets and their memory.
 	MostFlows = 512
 	// OpeningBytes of a transfer earn one flow before the link's rate is known. A large
 	// transfer is likely on a fast link, and loses little if it is not.

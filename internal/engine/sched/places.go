@@ -1,0 +1,96 @@
+package sched
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/engine/tuning"
+)
+
+// A flow needs a place to be given work. Too few places leave the link idle, and too many
+// overrun its queue, so that flows wait behind lost packets. The link's rate does not tell
+// which is the case, but its queue does. So while places run short, two flows without bulk
+// are pinged as gauges: a pong that met no queue adds many places, and any other takes a few.
+const (
+	gauges     = 2 // one may be behind its own peer's queue
+	gaugeGain  = 1.12
+	gaugeFade  = 0.99
+	gaugeNoise = 4 * time.Millisecond
+)
+
+// places returns how many flows may be busy.
+func (s *Scheduler) places() int { return int(s.width) }
+
+// fitPlaces keeps the places within what the link's rate makes sensible.
+func (s *Scheduler) fitPlaces() {
+	least, most := s.best/tuning.FastFlow, s.best/tuning.SlowFlow
+	if s.best == 0 || s.now.Sub(s.opened) < tuning.Memory {
+		opening := min(float64(s.totals.Left+s.expected)/float64(tuning.OpeningBytes), float64(tuning.OpeningFlows))
+		if all := s.totals.Kept + s.totals.Left + s.expected; all <= 2*int64(tuning.OpeningBytes) {
+			opening = float64(all) / leastWindow
+		}
+		least, most = max(least, opening), max(most, opening)
+	}
+	if limit := s.config.Limit; limit > 0 {
+		least, most = min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
+	}
+	base := float64(tuning.LeastFlows)
+	s.width = min(max(s.width, base+min(least, float64(tuning.MostFlows)/2)), base+most, float64(tuning.MostFlows))
+}
+
+// short reports whether places are what limits the work.
+func (s *Scheduler) short() bool { return float64(s.busy) >= s.width/gaugeGain }
+
+// watchQueue pings the gauges, and dials those that are missing to the nearest peers.
+func (s *Scheduler) watchQueue() {
+	if !s.short() || s.now.Before(s.gaugeAt) || s.End().Sub(s.now) < tuning.Patience {
+		return
+	}
+	s.gaugeAt = s.now.Add(timeFor(gauges*pingBytes, tuning.PingShare*s.linkRate()))
+	s.gauges = slices.DeleteFunc(s.gauges, func(f *flow) bool { return s.flows[f.conn] == nil })
+	for _, f := range s.gauges {
+		f.used = s.now
+		s.pingOn(f)
+	}
+	if len(s.gauges) == gauges {
+		return
+	}
+	var nearest *peer
+	for _, p := range s.peerList {
+		fits := p.home != nil && p.home.open && !p.rest.holds(s.now) && !slices.ContainsFunc(p.flows, func(f *flow) bool { return f.gauge })
+		if fits && (nearest == nil || cmp.Or(cmp.Compare(p.roundTrip/tuning.Review, nearest.roundTrip/tuning.Review), cmp.Compare(nearest.uplink, p.uplink)) < 0) {
+			nearest = p
+		}
+	}
+	if nearest != nil {
+		f := s.dial(nearest)
+		f.gauge, s.gauges = true, append(s.gauges, f)
+	}
+}
+
+// readGauge takes the time that a pong spent in queues.
+func (s *Scheduler) readGauge(queued time.Duration) {
+	if queued > gaugeNoise {
+		s.width *= gaugeFade
+	} else if s.short() {
+		s.width *= gaugeGain
+	}
+	s.fitPlaces()
+}
+
+// shed takes the places that are too many from the lots that are nearest to their end.
+func (s *Scheduler) shed() {
+	for _, l := range slices.Backward(s.active) {
+		for _, o := range l.sources {
+			for _, f := range o.peer.flows {
+				if s.busy <= s.places() {
+					return
+				}
+				if f.lot == l && (l.flows > 1 || s.busy <= len(s.active)) {
+					s.serve(f, nil)
+				}
+			}
+		}
+	}
+}
