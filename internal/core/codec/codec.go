@@ -31,10 +31,16 @@ func Encode[T any](v T) []byte { return must(encoder.Marshal(v)) }
 // Decode parses data, all of it, as a T.
 func Decode[T any](data []byte) (T, error) {
 	var v T
-	if err := decoder.Unmarshal(data, &v); err != nil {
-		return v, fmt.Errorf("malformed message: %w", err)
+	err := DecodeInto(data, &v)
+	return v, err
+}
+
+// DecodeInto is [Decode] for a type that is known only at run time.
+func DecodeInto(data []byte, pointer any) error {
+	if err := decoder.Unmarshal(data, pointer); err != nil {
+		return fmt.Errorf("malformed message: %w", err)
 	}
-	return v, nil
+	return nil
 }
 
 func must[T any](v T, err error) T {

@@ -1,13 +1,21 @@
 package frame
 
-import "fmt"
+import (
+	"fmt"
+
+	"baton/internal/core/wire"
+)
 
 // Hello is the first frame from each end, and names the versions that it speaks.
 // Neither end waits for the other's: until that comes it keeps to its oldest.
 // Hosts exchange it, and a machine never sees it.
 type Hello struct{ Oldest, Newest int }
 
-func (Hello) isFrame() {}
+// Goodbye is a host's last frame to a peer whose bytes it could not read.
+type Goodbye struct{ Refusal *wire.Refusal }
+
+func (Hello) isFrame()   {}
+func (Goodbye) isFrame() {}
 
 // Ours returns this program's [Hello].
 func Ours() Hello { return Hello{Oldest: 2, Newest: 2} }

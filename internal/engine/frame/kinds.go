@@ -49,6 +49,7 @@ var kinds = [...]kind{
 	18: mapped[Roll](medium),
 	19: mapped[Receipt](large),
 	20: mapped[Follow](medium),
+	21: mapped[Goodbye](small),
 }
 
 // A kind is how one type of frame is written and read.

@@ -1,107 +1,67 @@
 package front
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
 	"net/http"
-	"net/http/httputil"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"baton/internal/core/identity"
 	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
 )
 
 // An Exchange is one request to a node, and the answer to come.
 type Exchange struct {
 	From identity.ID
 
-	front *Front
-	w     http.ResponseWriter
-	r     *http.Request
+	done    func() context.Context
+	request request
 }
 
-func (f *Front) exchange(w http.ResponseWriter, r *http.Request) *Exchange {
-	return &Exchange{From: transport.Caller(r), front: f, w: w, r: r}
+// A request is a call, or something that was asked on a stream.
+type request interface {
+	pass(context.Context, Filter)
+	passAndRecord(ctx context.Context, record func([]byte))
+	refuse(error)
 }
 
-// Context ends when the caller has gone.
-func (x *Exchange) Context() context.Context { return x.r.Context() }
+// Context ends when the caller has gone, or has taken the request back.
+func (x *Exchange) Context() context.Context { return x.done() }
 
-// PieceAsked returns the piece that the request asks for or brings, if any.
+// PieceAsked returns the piece that the request asks for, if any.
 func (x *Exchange) PieceAsked() (lot, row int, ok bool) {
-	parts := strings.Split(x.r.URL.Path, "/")
-	if len(parts) != 6 || parts[2] != "piece" {
-		return 0, 0, false
+	switch r := x.request.(type) {
+	case *fetch:
+		return r.of.Lot.Index, r.of.Row, true
+	case *call:
+		if parts := strings.Split(r.r.URL.Path, "/"); len(parts) == 6 && parts[2] == "piece" {
+			_, err := fmt.Sscan(parts[4]+" "+parts[5], &lot, &row)
+			return lot, row, err == nil
+		}
 	}
-	_, err := fmt.Sscan(parts[4]+" "+parts[5], &lot, &row)
-	return lot, row, err == nil
-}
-
-// Request returns the request's encoded message, or its piece. Of one that is
-// cut short it returns what came.
-func (x *Exchange) Request() []byte {
-	body, _ := x.body()
-	return body
-}
-
-func (x *Exchange) body() ([]byte, error) {
-	body, err := io.ReadAll(x.r.Body)
-	x.r.Body = io.NopCloser(bytes.NewReader(body))
-	return body, err
-}
-
-// Ask gives the node request in place of the caller's, and returns its answer, or
-// as much of it as came.
-func (x *Exchange) Ask(ctx context.Context, request []byte) ([]byte, error) {
-	reply, err := x.send(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	defer reply.Body.Close()
-	answer, _ := io.ReadAll(reply.Body)
-	return answer, nil
-}
-
-func (x *Exchange) send(ctx context.Context, body []byte) (*http.Response, error) {
-	onward, err := transport.NewRequest(ctx, x.r.Method, x.front.Node, x.r.URL.RequestURI(), bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	maps.Copy(onward.Header, x.r.Header)
-	return x.front.callers.as(x.From).Send(onward)
-}
-
-// Answer answers with an encoded message.
-func (x *Exchange) Answer(message []byte) {
-	x.w.Header().Set("Content-Length", strconv.Itoa(len(message)))
-	_, _ = x.w.Write(message) // a caller that left needs no answer
+	return 0, 0, false
 }
 
 // Refuse answers with a refusal.
-func (x *Exchange) Refuse(err error) { transport.Refuse(x.w, err) }
+func (x *Exchange) Refuse(err error) { x.request.refuse(err) }
 
 // HangUp breaks the connection. It does not return.
 func (x *Exchange) HangUp() { panic(http.ErrAbortHandler) }
 
 // Pass has the node answer.
-func (x *Exchange) Pass() { x.pass(x.w, func(*http.Response, error) {}) }
+func (x *Exchange) Pass() { x.PassThrough(unfiltered) }
 
-// A Filter gets the bytes of an answer as they come from the node. Whatever it
-// gives to send leaves for the caller at once. An error cuts the answer short.
+// A Filter gets the bytes of a piece, a receipt or a call's reply as they come from the
+// node. Whatever it gives to send leaves for the caller at once. An error cuts the answer short.
 type Filter func(data []byte, send func([]byte) error) error
 
+func unfiltered(data []byte, send func([]byte) error) error { return send(data) }
+
 // PassThrough has the node answer, through filter.
-func (x *Exchange) PassThrough(filter Filter) {
-	x.pass(filtered{x.w, filter}, func(*http.Response, error) {})
-}
+func (x *Exchange) PassThrough(filter Filter) { x.request.pass(x.Context(), filter) }
 
 // Drip has the node answer, and lets that many bytes through in each interval.
 func (x *Exchange) Drip(bytes int, interval time.Duration) {
@@ -116,50 +76,5 @@ func (x *Exchange) Drip(bytes int, interval time.Duration) {
 }
 
 // PassAndRecord has the node answer, and gives record every byte that it hears
-// and says, as they are inside TLS.
-func (x *Exchange) PassAndRecord(record func([]byte)) {
-	keep := func(dump []byte, err error) {
-		if record(dump); err != nil {
-			x.HangUp()
-		}
-	}
-	keep(httputil.DumpRequest(x.r, true))
-	x.pass(x.w, func(reply *http.Response, err error) {
-		if err != nil {
-			record([]byte(err.Error()))
-		} else {
-			keep(httputil.DumpResponse(reply, true))
-		}
-	})
-}
-
-func (x *Exchange) pass(to io.Writer, see func(*http.Response, error)) {
-	var reply *http.Response
-	body, err := x.body()
-	if err == nil {
-		reply, err = x.send(x.Context(), body)
-	}
-	if err != nil {
-		see(nil, err)
-		x.Refuse(err)
-		return
-	}
-	defer reply.Body.Close()
-	see(reply, nil)
-	maps.Copy(x.w.Header(), reply.Header)
-	_, _ = io.Copy(to, reply.Body) // the caller sees that it is cut short
-}
-
-type filtered struct {
-	w      http.ResponseWriter
-	filter Filter
-}
-
-func (f filtered) Write(data []byte) (int, error) {
-	return len(data), f.filter(data, func(out []byte) error {
-		if _, err := f.w.Write(out); err != nil {
-			return err
-		}
-		return http.NewResponseController(f.w).Flush()
-	})
-}
+// and says, as they are inside TLS. At a stream's opening that is all of the stream.
+func (x *Exchange) PassAndRecord(record func([]byte)) { x.request.passAndRecord(x.Context(), record) }

@@ -30,6 +30,7 @@ type Front struct {
 	callers  *Callers
 	listener net.Listener
 	mux      *http.ServeMux
+	hooks    hooks
 }
 
 // Listen takes a node's address, and chooses a loopback one for the node itself.
@@ -59,27 +60,31 @@ func SpareAddr(ctx context.Context) (string, error) {
 func (f *Front) Serve(ctx context.Context) error {
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if _, pattern := f.mux.Handler(r); pattern == "" {
-			f.exchange(w, r).Pass()
+			f.call(w, r).Pass()
 			return
 		}
 		f.mux.ServeHTTP(w, r)
 	})
 	server := transport.Server{Key: f.key, Link: &transport.Link{}, Handler: handler, MaxConns: 4096, Log: slog.Default()}
+	server.Streams = func(stream *transport.Stream) { f.join(ctx, stream) }
 	return server.Serve(ctx, f.listener)
 }
 
 // OnAny has handle take every request that no other hook takes.
-func (f *Front) OnAny(handle func(*Exchange)) { f.on("/", handle) }
+func (f *Front) OnAny(handle func(*Exchange)) {
+	f.hooks.any = handle
+	f.on("/", handle)
+}
 
-// OnMessage has handle take every request but pieces and the record nodes'
-// check of a relay's address, if no other hook takes it.
-func (f *Front) OnMessage(handle func(*Exchange)) {
-	f.on(http.MethodPost+" /", handle)
+// OnCall has handle take every call but the record nodes' check of a relay's
+// address, if no other hook takes it.
+func (f *Front) OnCall(handle func(Call)) {
+	f.mux.HandleFunc(http.MethodPost+" /", func(w http.ResponseWriter, r *http.Request) { handle(f.call(w, r)) })
 	f.on(http.MethodPost+" "+wire.DialBack.Path, (*Exchange).Pass)
 }
 
 func (f *Front) on(pattern string, handle func(*Exchange)) {
-	f.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { handle(f.exchange(w, r)) })
+	f.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { handle(f.call(w, r).Exchange) })
 }
 
 // Handle has serve answer call, in the node's stead.

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
 )
 
 // A Probe asks a holder what it has of a delivery. Audits and roll calls are probes too.
@@ -18,16 +19,19 @@ type ProbeAnswer wire.CustodyReply
 
 // OnPieceServed has handle take every request for a piece.
 func (f *Front) OnPieceServed(handle func(*Exchange)) {
+	f.hooks.pieces = handle
 	f.on(http.MethodGet+" "+wire.PiecePattern, handle)
 }
 
-// SwallowPieces takes every piece that is put or pushed, and keeps it from the node.
+// SwallowPieces takes every piece that is put, and keeps it from the node.
 func (f *Front) SwallowPieces() {
-	f.on(http.MethodPut+" "+wire.PiecePattern, func(x *Exchange) { x.Request() })
+	f.hooks.swallow = true
+	f.mux.HandleFunc(http.MethodPut+" "+wire.PiecePattern, func(w http.ResponseWriter, r *http.Request) { f.call(w, r).Request() })
 }
 
 // OnProbe has answer take every probe. truth asks the node, as the probe's caller.
 func (f *Front) OnProbe(answer func(from identity.ID, probe Probe, truth func(Probe) (ProbeAnswer, error)) (ProbeAnswer, error)) {
+	f.hooks.probe = answer
 	Handle(f, wire.Custody, func(ctx context.Context, from identity.ID, request wire.CustodyRequest) (wire.CustodyReply, error) {
 		reply, err := answer(from, Probe(request), func(probe Probe) (ProbeAnswer, error) {
 			reply, err := Truth(ctx, f, wire.Custody, from, wire.CustodyRequest(probe))
@@ -49,15 +53,28 @@ func (f *Front) BendProbeAnswers(edit func(Probe, *ProbeAnswer)) {
 }
 
 // OnProbeBytes has handle take every probe, to change how its answer travels.
-func (f *Front) OnProbeBytes(handle func(*Exchange)) { f.on(wire.Custody.Path, handle) }
+func (f *Front) OnProbeBytes(handle func(*Exchange)) {
+	f.hooks.probeBytes = handle
+	f.on(wire.Custody.Path, handle)
+}
 
 // BeforeReservation calls see with the grant of each reservation, before the node has it.
 func (f *Front) BeforeReservation(see func(context.Context, statement.Grant)) {
+	f.hooks.reservations = append(f.hooks.reservations, func(ctx context.Context, r *frame.Reserve) {
+		if r.Grant != nil {
+			see(ctx, *r.Grant)
+		}
+	})
 	f.editReservations(func(ctx context.Context, request *wire.HoldRequest) { see(ctx, request.Grant) })
 }
 
-// HideFellowHolders keeps from the node who else holds its lots, so it passes no piece on.
+// HideFellowHolders keeps from the node who else holds its lots, so it fetches no piece from them.
 func (f *Front) HideFellowHolders() {
+	f.hooks.reservations = append(f.hooks.reservations, func(_ context.Context, r *frame.Reserve) {
+		for i := range r.Lots {
+			r.Lots[i].Peers = nil
+		}
+	})
 	f.editReservations(func(_ context.Context, request *wire.HoldRequest) {
 		for i := range request.Lots {
 			request.Lots[i].Peers = nil
@@ -74,6 +91,7 @@ func (f *Front) editReservations(edit func(context.Context, *wire.HoldRequest)) 
 
 // ReportLotsSigned tells the sender and fellow holders that each lot they wait for is signed for.
 func (f *Front) ReportLotsSigned() {
+	f.hooks.boast = true
 	Handle(f, wire.Haves, func(ctx context.Context, from identity.ID, request wire.HavesRequest) (wire.HavesReply, error) {
 		reply, err := Truth(ctx, f, wire.Haves, from, request)
 		reply.Signed, reply.Filling = request.Lots, nil

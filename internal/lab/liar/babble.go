@@ -21,11 +21,12 @@ const (
 	mangledTime   = 20 * time.Millisecond
 )
 
-// babble changes one value in half of its replies, and signs anew where the
+// babble changes one value in half of its replies and in some frames, and signs anew where the
 // value is in a message of its own. Its real role gets changed requests too.
 // All are well-formed, so they reach the code behind the parser.
 func babble(l *liar) {
-	l.front.OnMessage(func(x *front.Exchange) {
+	l.front.MangleFrames(func(message []byte) []byte { return l.mangle(message) })
+	l.front.OnCall(func(x front.Call) {
 		request := x.Request()
 		for range mangledCopies {
 			ctx, cancel := context.WithTimeout(x.Context(), mangledTime)

@@ -69,6 +69,7 @@ func hoard(l *liar) {
 func boast(l *liar) {
 	discard(l)
 	l.front.SwallowPieces()
+	l.front.HideFellowHolders()
 	l.front.ReportLotsSigned()
 }
 

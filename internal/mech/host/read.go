@@ -1,8 +1,12 @@
 package host
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"sync"
 
+	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
@@ -56,14 +60,29 @@ func (c *conn) read(r *reader) {
 			turns.Put(t)
 		}
 	}
-	c.host.Inspect(func() { c.fail(err) })
+	c.host.Inspect(func() { c.failToRead(err) })
+}
+
+// failToRead is fail, but tells a peer what was wrong with its bytes.
+func (c *conn) failToRead(why error) {
+	if c.gone || !errors.Is(why, frame.ErrMalformed) {
+		c.fail(why)
+		return
+	}
+	c.send(frame.Goodbye{Refusal: wire.Malformed.Refuse(why.Error())})
+	c.leave()
+	c.host.step(machine.Closed{Conn: c.number, Err: why})
 }
 
 func (c *conn) decode(d *frame.Decoder, in []byte, arrivals []arrival) (err error) {
 	for len(in) > 0 && err == nil {
 		var a arrival
 		a.frame, a.data, err = d.Next(&in)
-		if _, hello := a.frame.(frame.Hello); a.frame != nil && !hello {
+		switch f := a.frame.(type) {
+		case nil, frame.Hello:
+		case frame.Goodbye:
+			err = fmt.Errorf("the peer hung up: %w", cmp.Or(f.Refusal, wire.Malformed.Refuse("it gave no reason")))
+		default:
 			arrivals = append(arrivals, a)
 		}
 		if len(in) == 0 || err != nil || len(arrivals) == cap(arrivals) {

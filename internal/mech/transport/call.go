@@ -80,9 +80,9 @@ func Handle[Request, Reply any](mux *http.ServeMux, call wire.Call[Request, Repl
 // Encoded is a reply that [Handle] sends as it is, so that many callers can share it.
 type Encoded []byte
 
-// Refuse answers with err: a [*wire.Refusal] as it is, an error of class
+// RefusalOf returns a [*wire.Refusal] as it is, an error of class
 // [fault.Integrity] as [wire.Malformed], and any other as [wire.Unavailable].
-func Refuse(w http.ResponseWriter, err error) {
+func RefusalOf(err error) *wire.Refusal {
 	refusal, ok := errors.AsType[*wire.Refusal](err)
 	if !ok {
 		refusal = wire.Unavailable.Refuse(wire.Shown(err.Error()))
@@ -90,6 +90,12 @@ func Refuse(w http.ResponseWriter, err error) {
 			refusal.Code = wire.Malformed
 		}
 	}
+	return refusal
+}
+
+// Refuse answers with the [RefusalOf] err.
+func Refuse(w http.ResponseWriter, err error) {
+	refusal := RefusalOf(err)
 	status := http.StatusBadRequest
 	if refusal.Class() == fault.Later {
 		status = http.StatusServiceUnavailable
