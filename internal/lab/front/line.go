@@ -76,16 +76,3 @@ func (l *line) write(parts ...[]byte) error {
 	defer l.writing.Unlock()
 	return l.Write(parts...)
 }
-
-// await reads until done reports true. A goodbye gives its refusal.
-func (l *line) await(done func(f frame.Frame, data []byte) bool) error {
-	for {
-		f, data, err := l.next()
-		if bye, ok := f.(frame.Goodbye); ok && bye.Refusal != nil {
-			return bye.Refusal
-		}
-		if err != nil || done(f, data) {
-			return err
-		}
-	}
-}

@@ -44,11 +44,12 @@ func (h *Host) dial(number machine.Conn, to network.Peer) {
 		defer cancel()
 		stream, err := h.config.Client.Dial(abandoned, to)
 		h.Inspect(func() {
-			if err != nil {
+			switch {
+			case err != nil:
 				c.fail(err)
-			} else if c.gone {
+			case c.gone:
 				_ = stream.Close()
-			} else {
+			default:
 				c.open(stream)
 			}
 		})
