@@ -162,3 +162,5 @@ func (w *world) desert() {
 		}
 	}
 }
+
+func (w *world) blinking() bool { return w.tries(Blink) && w.now/(5*time.Minute)%2 == 0 }

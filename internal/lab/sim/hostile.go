@@ -28,6 +28,7 @@ const (
 	Creep    Tactic = "creep"
 	Shirk    Tactic = "shirk"
 	Stall    Tactic = "stall"
+	Blink    Tactic = "blink"
 	Withhold Tactic = "withhold"
 
 	SayFull Tactic = "say-full"
@@ -48,6 +49,7 @@ var Tactics = map[Tactic]string{
 	Creep:    "they fetch and announce each lot for which they rank near the window",
 	Shirk:    "they turn the sender's lots down to be offered more, and later fetch all that it signed",
 	Stall:    "they take orders and do nothing; as keepers they name each other as menders, and claim every lot that is due",
+	Blink:    "they all fall silent to keepers for five minutes in ten, and stay on the roster",
 	Withhold: "they pass audits, and serve no mender or recipient",
 	SayFull:  "they declare a huge disk that is full",
 	Pester:   "they keep every relay full of urgent orders that come to nothing",

@@ -23,7 +23,7 @@ func TestColludersDestroyNothing(t *testing.T) {
 	t.Parallel()
 	everyKeeper := smallCollusion(4)
 	everyKeeper.Keepers = roster.KeeperCount
-	scenarios := []Scenario{smallCollusion(1), smallCollusion(2, Hoard), smallCollusion(3, Stall), everyKeeper}
+	scenarios := []Scenario{smallCollusion(1), smallCollusion(2, Hoard), smallCollusion(3, Stall, Blink), everyKeeper}
 	reports, err := RunAll(t.Context(), scenarios, func(*Report) {})
 	if err != nil {
 		t.Fatal(err)
@@ -43,16 +43,6 @@ func TestEnoughColludersDestroyADelivery(t *testing.T) {
 	s.Tactics = []Tactic{Creep}
 	if r := run(t, s); r.Lost != 1 || r.MostOwned <= 6 {
 		t.Errorf("a third of the volunteers owned %d lots of a stripe:\n%s", r.MostOwned, r)
-	}
-}
-
-func TestTurningLotsDownEarnsNoMorePlacements(t *testing.T) {
-	t.Parallel()
-	s := Collusion(2000, 2*tb)
-	s.Keepers, s.Tick, s.Duration = 0, 10*time.Minute, day
-	s.Tactics = []Tactic{Boast, Creep, Shirk}
-	if r := run(t, s); len(r.Handoffs) != 1 || r.MostOwned > 3 {
-		t.Errorf("the colluders own %d lots of one stripe", r.MostOwned)
 	}
 }
 

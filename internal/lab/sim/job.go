@@ -57,7 +57,7 @@ func (w *world) newJob(j Job, user int) (*job, error) {
 
 const listingBytes = 1000
 
-func (d *job) copies() int { return cmp.Or(d.Job.Copies, d.w.Copies) }
+func (d *job) copies() int { return cmp.Or(d.Copies, d.w.Copies) }
 
 // decide is the job's part of a tick.
 func (d *job) decide() {

@@ -96,7 +96,7 @@ func (d *job) keep() {
 
 func (d *job) probe(k *keeper, p repair.Probe) {
 	index := indexOf(p.Peer.ID)
-	if !d.w.all[index].alive {
+	if r := &d.w.all[index]; !r.alive || r.colludes && d.w.blinking() {
 		k.Failed(p, repair.Silent, d.w.clock())
 		return
 	}
