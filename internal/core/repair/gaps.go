@@ -132,6 +132,8 @@ func (d *Duty) noteCount(s *stripe, lot int, copies []placement.Copy, now time.T
 func (d *Duty) timeGaps(s *stripe, now time.Time) {
 	if s.young {
 		s.Gaps = nil
+	} else if s.Gone > 0 && len(d.roster.Volunteers().Keys) > placement.Window { // among fewer, a copy may never find a place
+		s.copyFirst(d.cfg.Geometry, d.cfg.Copies)
 	}
 	for lot, l := range s.short {
 		at := slices.IndexFunc(s.Gaps, func(gap Gap) bool { return gap.Lot == lot })

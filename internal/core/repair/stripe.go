@@ -103,6 +103,28 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 	return a
 }
 
+// copyFirst puts rebuilds off while more lots than the stripe has parity need a
+// copy, except for those that keep half of the parity in hand. One rebuild moves
+// as much as all those copies. After a wide outage, rebuilding every lot whose
+// holders are away would leave no link for lots that are down to their last holder.
+func (a *Assessment) copyFirst(g geometry.Geometry, copies int) {
+	thin, pressing := 0, a.Gone-g.Parity/2
+	var later []int
+	for column, n := range a.Counts {
+		switch {
+		case n.Sources == 0 && pressing > 0:
+			pressing--
+		case n.Sources == 0:
+			later = append(later, column)
+		case n.Sources < copies:
+			thin++
+		}
+	}
+	if thin > g.Parity {
+		a.Gaps = slices.DeleteFunc(a.Gaps, func(gap Gap) bool { return slices.Contains(later, g.Column(gap.Lot)) })
+	}
+}
+
 func inState(lot []placement.Copy, state placement.State) (n int) {
 	for _, c := range lot {
 		if c.State == state {
