@@ -7,6 +7,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 )
@@ -142,6 +143,13 @@ type (
 		Relay identity.ID
 		Lots  delivery.LotSet // of the record
 		Err   error           // why the answer is false
+	}
+
+	// CheckRelease ends in [Failed] if a refusal proves that the delivery has ended.
+	// Otherwise it has no event.
+	CheckRelease struct {
+		machine.Work
+		Refusal *wire.Refusal
 	}
 
 	// Remember journals a relay that is given lots, for a later run. It has no event.

@@ -1,17 +1,27 @@
 // Package upload is the sender's machine. It takes a delivery from its offer to
 // the moment at which the sender may go offline, and then ends with [machine.Finish].
+//
+// ledger.go has what is known of each copy. place.go gives lots their holders,
+// rows.go encodes and puts the rows that they lack, talk.go exchanges frames with
+// them, late.go judges them, and roll.go gathers and records their receipts.
 package upload
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
+	"baton/internal/core/statement"
+	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
+	"baton/internal/engine/sched"
+	"baton/internal/engine/tuning"
 )
 
 // A Config describes one run of an upload.
@@ -24,6 +34,8 @@ type Config struct {
 	Earlier *Earlier
 	// Probe is the time after which keepers may have mended what is short.
 	Probe time.Duration
+	// Limit is the most bytes a second that the user allows, or 0.
+	Limit float64
 	// Rand gives the picks, the nonce and the spots. Relays must not be able to predict it.
 	Rand *rand.Rand
 	// Place signs a placement. It is not called for Unplaced terms.
@@ -38,10 +50,227 @@ type Earlier struct {
 }
 
 // A Machine is one upload.
-type Machine struct{ config Config }
+type Machine struct {
+	config Config
+	g      geometry.Geometry
+	sched  *sched.Scheduler
+	budget machine.Budget
+	now    time.Time
+	out    *machine.Effects
+
+	began, nextReview time.Time
+	grant             *statement.Grant
+	confirmed         bool
+	finished          bool
+
+	stripes []*stripe
+	opened  int    // the first so many stripes are open
+	active  []*lot // open, and not known to be done
+	dirty   []*lot
+	relays  []*relay // in the order of their first use
+	byID    map[identity.ID]*relay
+	untold  []*relay
+	homes   map[identity.ID]machine.Conn // also of relays that were only foreseen
+
+	placing
+	encoding
+	judging
+	calling
+	progress
+}
+
+// progress is what the user is told.
+type progress struct {
+	sent, mostKept int64
+	advanced       bool
+}
 
 // New returns an upload that starts with its first [machine.Tick].
-func New(config Config) *Machine { return &Machine{config: config} }
+func New(config Config) *Machine {
+	g := config.Geometry
+	row := g.Width() * g.SealedBytes()
+	m := &Machine{
+		config: config, g: g, byID: map[identity.ID]*relay{}, homes: map[identity.ID]machine.Conn{},
+		placing: placing{unplaced: map[*lot]bool{}},
+		budget:  machine.Budget{Limit: max(min(tuning.UploadMemory, tuning.RowsAhead*row), 2*row)},
+	}
+	m.sched = sched.New(sched.Config{Budget: &m.budget, Greet: m.greet, Limit: config.Limit})
+	for index := range g.Stripes() {
+		s := &stripe{index: index}
+		if config.Earlier != nil && index < len(config.Earlier.Encoded) {
+			s.encoded = config.Earlier.Encoded[index]
+		}
+		for column := range g.Width() {
+			s.lots = append(s.lots, &lot{
+				name: frame.Lot{Delivery: config.Delivery, Index: g.Lot(index, column)}, stripe: s,
+				all: delivery.FirstRows(g.RowsIn(index)), wanted: config.Copies, sent: s.encoded,
+			})
+		}
+		m.unencoded += g.RowsIn(index) - s.encoded.Len()
+		m.stripes = append(m.stripes, s)
+	}
+	for i := range m.nonce {
+		m.nonce[i] = byte(config.Rand.Uint32())
+	}
+	return m
+}
 
 // Step implements [machine.Machine].
-func (m *Machine) Step(time.Time, machine.Event, *machine.Effects) {}
+func (m *Machine) Step(now time.Time, event machine.Event, out *machine.Effects) {
+	if m.finished {
+		return
+	}
+	m.now, m.out = now, out
+	if !m.sched.Step(now, event, out) {
+		m.handle(event)
+	}
+	if m.began.IsZero() {
+		m.begin()
+	}
+	if !now.Before(m.nextReview) {
+		m.review()
+	}
+	m.settle()
+	for notice := range m.sched.Run() {
+		m.notice(notice)
+		m.settle()
+	}
+	if !m.finished {
+		m.handOff()
+	}
+	out.Wake(m.nextReview)
+}
+
+func (m *Machine) begin() {
+	m.began = m.now
+	m.out.Add(Admit{})
+	m.fetchRoster()
+	if earlier := m.config.Earlier; earlier != nil {
+		m.remembered, m.certified = slices.Clone(earlier.Relays), earlier.Certified
+	} else if m.config.Cached != nil {
+		m.foresee()
+	}
+	m.expect()
+}
+
+func (m *Machine) handle(event machine.Event) {
+	switch e := event.(type) {
+	case machine.Got:
+		m.got(e)
+	case Failed:
+		m.finish(e.Err)
+	case Admitted:
+		m.admitted(e.Grant)
+	case Listed:
+		m.listed(e.Roster)
+	case Confirmed:
+		m.confirmed = true
+		m.touchRelays()
+	case Named:
+		m.named = true
+	case Surveyed:
+		m.surveyed(e.Found)
+	case Encoded:
+		m.encoded(e)
+	case Rooted:
+		m.rooted(e)
+	case SourceChecked:
+		m.reading, m.sourceChecked = false, true
+	case Verified:
+		m.verified(e)
+	case Certified:
+		m.recorded(e.Short)
+	case Published:
+		m.publishing = false
+	}
+}
+
+func (m *Machine) notice(notice sched.Notice) {
+	switch n := notice.(type) {
+	case sched.Moved:
+		m.moved(n)
+	case sched.Refused:
+		m.refusedPiece(n)
+	case sched.Down:
+		m.down(n)
+	case sched.Up:
+		m.up(n.Peer)
+	}
+}
+
+func (m *Machine) finish(err error) {
+	m.finished = true
+	m.out.Add(machine.Finish{Err: err})
+}
+
+func (m *Machine) touchRelays() {
+	for _, r := range m.relays {
+		m.touchRelay(r)
+	}
+}
+
+// settle starts whatever the changes of this step call for.
+func (m *Machine) settle() {
+	for again := true; again; again = m.openStripe() {
+		for i := 0; i < len(m.dirty); i++ {
+			m.tend(m.dirty[i])
+		}
+		m.dirty = m.dirty[:0]
+	}
+	m.encodeNext()
+	for _, r := range m.untold {
+		r.dirty = false
+		m.tell(r)
+	}
+	m.untold = m.untold[:0]
+}
+
+// tend brings one lot's holders, puts and debts in line with the ledger.
+func (m *Machine) tend(l *lot) {
+	if m.placer != nil && !m.surveying {
+		m.staff(l)
+	}
+	l.dirty = false
+	m.supply(l)
+	m.charge(l)
+	if !l.active && !l.done() {
+		l.active, m.active = true, append(m.active, l)
+	}
+}
+
+// review does what depends on time, more often as the end comes near.
+func (m *Machine) review() {
+	const perTimeLeft, shortest, longest = 20, 50 * time.Millisecond, time.Second
+	pause := min(max(m.timeLeft()/perTimeLeft, shortest), longest)
+	if m.placer != nil {
+		m.active = slices.DeleteFunc(m.active, func(l *lot) bool {
+			l.active = !l.done()
+			return !l.active
+		})
+		m.judge()
+		m.reviewRelays()
+		m.callRoll()
+	} else if pause = longest; m.now.Sub(m.began) > tuning.Standstill {
+		m.dropForeseen()
+	}
+	m.nextReview = m.now.Add(pause)
+	m.report()
+}
+
+// timeLeft returns how long the sender's link will still be busy.
+func (m *Machine) timeLeft() time.Duration { return max(m.sched.End().Sub(m.now), 0) }
+
+func (m *Machine) report() {
+	phase := Uploading
+	switch {
+	case m.placer == nil:
+		phase = Admitting
+	case m.sourceChecked && len(m.active) == 0 || m.certifying || m.certified && m.rolling:
+		phase = CallingTheRoll
+	}
+	if kept := m.sched.Totals().Kept; kept > m.mostKept {
+		m.mostKept, m.advanced = kept, true
+	}
+	m.out.Add(Report{Phase: phase, Sent: m.sent, Advanced: m.advanced, Waiting: m.waiting()})
+	m.advanced = false
+}

@@ -102,7 +102,7 @@ func (s *sender) do(job machine.Job) {
 		if s.Kept = j.Sent; j.Advanced {
 			s.advanced()
 		}
-	case upload.Note:
+	case upload.Note, upload.CheckRelease:
 	default:
 		s.Breakf("asks for %T, which has no model", job)
 	}

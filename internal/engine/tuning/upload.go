@@ -1,0 +1,31 @@
+package tuning
+
+import "time"
+
+// The sender's.
+const (
+	// UploadMemory bounds a sender's pieces: a row that is being encoded, and enough
+	// in flight for 5 Gbit/s over 250 ms. The whole program then stays under 512 MB.
+	UploadMemory = 240 << 20
+	// RowsAhead is the most rows that are encoded and not yet sent. With fewer, one
+	// slow holder would leave the link idle; more would only reserve lots early.
+	RowsAhead = 4
+	// Spares is how many holders a lot may have beyond its copies. Two late ones
+	// show that the fault is with those who should give them the rows.
+	Spares = 2
+	// Standstill is how long a holder may gain nothing, however usual that is. It
+	// makes a send end where relays lie or can't reach each other.
+	Standstill = 10 * time.Second
+	// Rescues is how many lots may get help beyond the budgets at one time, so that
+	// a jam of all relays, which looks the same, is not fed.
+	Rescues = 8
+	// ReceiptLife is the age up to which a receipt shows that its holder is there.
+	ReceiptLife = 10 * time.Second
+	// SpotChecks is how many of its lots each holder must prove a slice of.
+	SpotChecks = 2
+	// Rest is how long a relay that refused lots gets none, and a roster is used.
+	// Space and members change no faster.
+	Rest = 30 * time.Second
+	// ShortRest takes its place while some lot finds no holder.
+	ShortRest = time.Second
+)

@@ -1,0 +1,327 @@
+package upload
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/placement"
+	"baton/internal/engine/sched"
+	"baton/internal/engine/tuning"
+)
+
+// A debt is what a holder owes: an answer, rows that others have, its signature or
+// its receipt. It lasts from when the holder last owed nothing.
+type debt struct {
+	owed, paid    int
+	since, paidAt time.Time
+	// late says that a spare would help, and stuck that nothing comes of it at all.
+	// Both hold until all is paid.
+	late, stuck bool
+}
+
+// set notes that so many things are owed.
+func (d *debt) set(owed int, now time.Time) {
+	if owed == 0 || d.owed == 0 {
+		*d = debt{since: now, paidAt: now}
+	}
+	d.owed = owed
+}
+
+// left predicts how long the rest will take, from how it has gone so far.
+func (d *debt) left(now time.Time) time.Duration {
+	if d.owed == 0 {
+		return 0
+	}
+	return max(now.Sub(d.since)/time.Duration(d.paid+1)*time.Duration(d.owed), now.Sub(d.paidAt))
+}
+
+// postpone takes a time in which the sender could not hear out of the debt's age.
+func (d *debt) postpone(by time.Duration, now time.Time) {
+	if d.since, d.paidAt = d.since.Add(by), d.paidAt.Add(by); d.paidAt.After(now) {
+		d.paidAt = now
+	}
+	if d.since.After(now) {
+		d.since = now
+	}
+}
+
+// judging is what the upload knows of its holders as a whole.
+type judging struct {
+	reviewedAt time.Time
+	keptAt     time.Time // when a piece last came further, or none was to be put
+	// usual is how long most holders take to pay, and usualPace how long they took.
+	usual, usualPace, roundTrip time.Duration
+	// While most relays are down, the sender's own link may be. No relay is taken to
+	// be gone until doubtUntil, which stays ahead until a record node has answered.
+	outage, doubtUntil time.Time
+	resendBytes        int64 // put again because a holder was only slow
+}
+
+func (r *relay) uplink() float64 { return float64(placement.Uplink(&r.Relay)) }
+
+// charge works out what l's holders owe.
+func (m *Machine) charge(l *lot) {
+	out := l.out()
+	for _, h := range l.copies {
+		owed := 0
+		switch {
+		case h.state >= whole || !h.present():
+		case h.rows == l.all && l.stripe.roots != nil && m.confirmed:
+			owed = 1
+		default:
+			owed = out.Union(h.has()).Without(h.rows).Len()
+			if h.state == reserved || l.rescued && l.busy.Intersect(h.offered) != (delivery.RowSet{}) {
+				owed = max(owed, 1)
+			}
+		}
+		wasLate := h.debt.late
+		if h.debt.set(owed, m.now); wasLate && owed == 0 {
+			m.touch(l)
+		}
+	}
+}
+
+// gain notes that h has paid so many things.
+func (m *Machine) gain(h *holding, n int) {
+	r, d := h.relay, &h.debt
+	if r.gainedAt = m.now; d.owed > 0 {
+		r.pace = (r.pace + m.now.Sub(d.paidAt)) / 2
+		d.paid, d.paidAt, d.stuck = d.paid+n, m.now, false
+	}
+}
+
+func (m *Machine) down(n sched.Down) {
+	if r := m.byID[n.Peer]; r != nil && r.downAt.IsZero() {
+		r.downAt, r.refused, m.nextReview = m.now, m.now, m.now
+		m.blame(r, len(r.copies), cmp.Or(n.Err, errors.New("it does not answer")))
+		m.touchLotsOf(r)
+	}
+}
+
+func (m *Machine) up(id identity.ID) {
+	r := m.byID[id]
+	if r == nil || r.downAt.IsZero() {
+		return
+	}
+	if r.gone {
+		for _, h := range r.copies {
+			m.placer.Note(h.lot.name.Index, r.Relay)
+			m.regroup(h.lot)
+		}
+	}
+	r.downAt, r.gone, r.gainedAt = time.Time{}, false, m.now
+	m.reconsider(r)
+	m.touchLotsOf(r)
+	m.touchRelay(r)
+}
+
+// judge finds the holders that are gone, late or stuck.
+func (m *Machine) judge() {
+	elapsed := m.now.Sub(m.reviewedAt)
+	m.reviewedAt = m.now
+	if totals := m.sched.Totals(); totals.Kept > m.mostKept || totals.Left == 0 || m.keptAt.IsZero() {
+		m.keptAt = m.now
+	}
+	if m.inDoubt() || elapsed > tuning.Standstill/2 { // or the sender slept
+		m.excuse(elapsed)
+		return
+	}
+	m.measure()
+	for _, r := range m.relays {
+		m.judgeRelay(r)
+	}
+	rescues := tuning.Rescues
+	for _, l := range m.active {
+		if l.rescued = l.rescued && l.troubled(); l.rescued {
+			rescues--
+		}
+	}
+	for _, l := range m.active {
+		if stuck := m.judgeLot(l, l.rescued || rescues > 0); stuck && !l.rescued {
+			l.rescued = true
+			rescues--
+		}
+		m.touch(l)
+	}
+}
+
+// troubled reports whether the sender is still doing a holder's work for l.
+func (l *lot) troubled() bool {
+	return l.lacking != delivery.RowSet{} && slices.ContainsFunc(l.copies, func(h *holding) bool { return h.mute || h.debt.stuck })
+}
+
+// inDoubt reports whether silence may be the fault of the sender's own link.
+func (m *Machine) inDoubt() bool {
+	silent, others := 0, 0
+	for _, r := range m.relays {
+		switch {
+		case len(r.copies) == 0 || r.gone && m.outage.IsZero() && m.now.Sub(r.downAt) > tuning.Standstill:
+		case r.downAt.IsZero():
+			others++
+		default:
+			silent++
+		}
+	}
+	switch {
+	case silent > others && m.outage.IsZero():
+		m.outage = m.now
+	case silent <= others && !m.outage.IsZero():
+		if m.now.Sub(m.outage) > m.config.Probe && !m.surveying {
+			m.survey(nil, true)
+		}
+		m.outage = time.Time{}
+	}
+	if !m.outage.IsZero() && !m.rosterAt.After(m.outage) {
+		m.doubtUntil = m.now.Add(tuning.Standstill)
+		m.fetchRoster()
+	}
+	if silent == 0 {
+		m.doubtUntil = time.Time{}
+	}
+	return m.now.Before(m.doubtUntil)
+}
+
+func (m *Machine) excuse(by time.Duration) {
+	m.keptAt = m.now
+	for _, r := range m.relays {
+		r.gainedAt = m.now
+		r.debt.postpone(by, m.now)
+	}
+	for _, l := range m.active {
+		for _, h := range l.copies {
+			h.debt.postpone(by, m.now)
+		}
+	}
+}
+
+// measure finds what is usual among the holders.
+func (m *Machine) measure() {
+	for _, r := range m.relays {
+		r.left = r.debt.left(m.now)
+	}
+	for _, l := range m.active {
+		for _, h := range l.copies {
+			h.relay.left = max(h.relay.left, h.debt.left(m.now))
+		}
+	}
+	var lefts, paces, trips []time.Duration
+	for _, r := range m.relays {
+		if len(r.copies) > 0 && r.downAt.IsZero() {
+			lefts, paces = append(lefts, max(r.left, r.pace)), append(paces, r.pace)
+			trips = append(trips, m.sched.Peer(r.ID).RoundTrip)
+		}
+	}
+	m.usual, m.usualPace, m.roundTrip = most(lefts), most(paces), most(trips)
+}
+
+// most returns the value that two in three don't pass.
+func most(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)*2/3]
+}
+
+// fresh predicts how long a new holder would take for l: two handshakes, the rows
+// at half the best uplink that has them, and the wait that is usual now.
+func (m *Machine) fresh(l *lot) time.Duration {
+	const handshakes, leastWork = 5, 250 * time.Millisecond
+	uplink := 1.0
+	for _, h := range l.copies {
+		uplink = max(uplink, h.relay.uplink()/2)
+	}
+	bytes := float64(l.sent.Len() * m.g.SealedBytes())
+	return handshakes*m.roundTrip + leastWork + 2*m.usual + time.Duration(bytes/uplink*float64(time.Second))
+}
+
+// overdue reports whether d has had the time of a fresh attempt, and one would end sooner.
+func (m *Machine) overdue(d *debt, fresh time.Duration) bool {
+	return d.owed > 0 && m.now.Sub(d.since) > fresh && m.sched.Late(m.now.Add(d.left(m.now)), max(fresh-m.timeLeft(), 0))
+}
+
+// idle reports whether nothing has happened since then for longer than can be borne.
+func (m *Machine) idle(since time.Time) bool {
+	return m.now.Sub(since) > tuning.Standstill+4*(m.roundTrip+m.usualPace)
+}
+
+func (m *Machine) judgeRelay(r *relay) {
+	if len(r.copies) == 0 {
+		r.behind = false
+		return
+	}
+	fresh := m.fresh(r.copies[len(r.copies)-1].lot)
+	r.behind = r.left > fresh
+	// One that only restarts is worth a wait, if the lots can spare it.
+	if !r.downAt.IsZero() && !r.gone && (m.idle(r.downAt) || m.sched.Late(m.now.Add(tuning.Standstill+fresh), 0)) {
+		r.gone = true
+		for _, h := range r.copies {
+			m.placer.Drop(h.lot.name.Index, r.ID)
+			m.regroup(h.lot)
+		}
+	}
+	late, stuck := m.overdue(&r.debt, fresh), r.debt.owed > 0 && m.idle(r.debt.paidAt)
+	if late && !r.debt.late || stuck && !r.debt.stuck {
+		r.debt.late, r.debt.stuck = true, stuck
+		m.blame(r, len(r.copies), errors.New("it does not answer the roll call"))
+		m.touchLotsOf(r)
+	}
+}
+
+// judgeLot marks l's late holders, and reports whether it found one stuck.
+func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
+	fresh := m.fresh(l)
+	for _, h := range l.copies {
+		d := &h.debt
+		if d.owed > 0 && mayRescue && m.idle(d.paidAt) && (m.idle(h.relay.gainedAt) || h.mute) && !d.stuck {
+			d.late, d.stuck, stuck = true, true, true
+		}
+		d.late = d.late || m.overdue(d, fresh)
+	}
+	m.findMute(l)
+	return stuck || mayRescue && l.busy != delivery.RowSet{} && m.idle(m.keptAt)
+}
+
+// findMute blames the holders of rows that two late copies lack, or one that is stuck
+// and can get no spare. The sender then puts those rows again.
+func (m *Machine) findMute(l *lot) {
+	var once, twice, forGood delivery.RowSet
+	out := l.out()
+	alone := l.count((*holding).working) < l.wanted && l.rescued
+	for _, h := range l.copies {
+		if !h.debt.late {
+			continue
+		}
+		lacks := out.Without(h.rows)
+		if twice, once = twice.Union(once.Intersect(lacks)), once.Union(lacks); h.debt.stuck {
+			forGood = forGood.Union(lacks)
+		}
+	}
+	if alone {
+		twice = twice.Union(forGood)
+	}
+	if twice == (delivery.RowSet{}) {
+		return
+	}
+	if twice.Intersect(forGood) == (delivery.RowSet{}) {
+		const share = 40 // of the package, which leaves as much for the scheduler's own duplicates
+		bytes := int64(twice.Len() * m.g.SealedBytes())
+		if m.resendBytes+bytes > m.g.UploadBytes()/share {
+			return
+		}
+		m.resendBytes += bytes
+	}
+	for _, h := range l.copies {
+		if !h.mute && h.has().Intersect(twice) != (delivery.RowSet{}) {
+			h.mute, h.relay.mute, h.taken = true, true, delivery.RowSet{}
+			m.out.Add(Note{Relay: h.relay.ID, Lots: 1, Why: errors.New("others get no rows from it")})
+		}
+	}
+	for _, h := range l.copies {
+		h.debt = debt{}
+	}
+}

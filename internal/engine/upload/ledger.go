@@ -1,0 +1,218 @@
+package upload
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+)
+
+// A stripe is open from the time that its lots may be placed.
+type stripe struct {
+	index   int
+	lots    []*lot
+	encoded delivery.RowSet // the rows whose hashes the journal has
+	roots   *signed.Message
+	open    bool
+}
+
+// A lot is done when wanted holders that the sender relies on have signed for it.
+type lot struct {
+	name   frame.Lot
+	stripe *stripe
+	all    delivery.RowSet
+	wanted int // the delivery's copies, and one more for each that earns no credit
+	copies []*holding
+
+	// sent has the rows that have ever left the sender. No claim to another counts.
+	sent delivery.RowSet
+	// lacking has the rows that the sender should put, and busy those that it is
+	// encoding or putting. buffers holds the latter.
+	lacking, busy delivery.RowSet
+	known         delivery.RowSet // those that were busy when holders were last offered rows
+	buffers       map[int]machine.Buffer
+
+	counted, best int // rows that are out, and the most that its copies ever had
+	rescued       bool
+
+	dirty, active, needy bool // it is in the machine's list of that name
+}
+
+// A state is how far a copy has come.
+type state int
+
+const (
+	reserved state = iota // the relay is asked, and has not answered on this connection
+	filling
+	whole    // it says that it has signed
+	attested // its receipt under this run's nonce shows the lot
+)
+
+// A holding is one copy of a lot.
+type holding struct {
+	lot    *lot
+	relay  *relay
+	state  state
+	placed bool // by the sender, not by keepers
+
+	rows  delivery.RowSet // by its last Have
+	taken delivery.RowSet // acknowledged, and perhaps not yet in a Have
+	// mute says that others did not get rows from it, so that its rows count for itself alone.
+	mute bool
+	debt debt
+
+	offered         delivery.RowSet // what the scheduler may give it
+	ordered, rooted bool            // it was told the present holders, and the roots
+}
+
+// A relay is one that the upload has given lots.
+type relay struct {
+	roster.Relay
+	copies []*holding // in the order of their lots
+	home   machine.Conn
+	// granted says that the grant went out on home.
+	granted bool
+	// forget has the lots that it was told to give up. They are told again on each
+	// new connection, and owedForget says that home lacks some.
+	forget     delivery.LotSet
+	owedForget bool
+	placement  custody.Placement
+
+	downAt   time.Time // when the scheduler found it down, or zero
+	gone     bool      // and the sender's own link is not to blame
+	barred   bool      // it has lied or is leaving
+	refused  time.Time // when it last refused a lot, or zero if that is forgiven
+	behind   bool      // it would be late if the upload ended now
+	mute     bool      // some copy of it is
+	excluded bool      // from picks
+
+	gainedAt time.Time     // when it last came further with any lot
+	pace     time.Duration // how long its last gains took
+	left     time.Duration // for its worst debt, at the last review
+
+	attendance
+	dirty bool
+}
+
+// has returns the rows that h is taken to have.
+func (h *holding) has() delivery.RowSet { return h.rows.Union(h.taken).Intersect(h.lot.sent) }
+
+// present reports whether h's relay is there.
+func (h *holding) present() bool { return !h.relay.gone }
+
+// reliable reports whether h needs no spare.
+func (h *holding) reliable() bool {
+	return h.present() && !h.debt.late && (h.state != whole || !h.relay.debt.late)
+}
+
+// working reports whether h is at worst slow.
+func (h *holding) working() bool {
+	return h.present() && !h.debt.stuck && (h.state != whole || !h.relay.debt.stuck)
+}
+
+func (h *holding) settled() bool { return h.state >= whole && h.reliable() }
+
+func (l *lot) count(test func(*holding) bool) (n int) {
+	for _, h := range l.copies {
+		if test(h) {
+			n++
+		}
+	}
+	return n
+}
+
+func (l *lot) done() bool { return l.count((*holding).settled) >= l.wanted }
+
+// out returns the rows that the lot's holders can get from each other.
+func (l *lot) out() (rows delivery.RowSet) {
+	for _, h := range l.copies {
+		if h.present() && !h.mute {
+			rows = rows.Union(h.has())
+		}
+	}
+	return rows
+}
+
+func (r *relay) find(lot int) (at int, found bool) {
+	return slices.BinarySearchFunc(r.copies, lot, func(h *holding, lot int) int { return h.lot.name.Index - lot })
+}
+
+// holding returns r's copy of a lot, or nil.
+func (r *relay) holding(lot int) *holding {
+	if at, found := r.find(lot); found {
+		return r.copies[at]
+	}
+	return nil
+}
+
+// lots returns those of r's copies that pass test.
+func (r *relay) lots(test func(*holding) bool) delivery.LotSet {
+	var lots []int
+	for _, h := range r.copies {
+		if test(h) {
+			lots = append(lots, h.lot.name.Index)
+		}
+	}
+	return delivery.Lots(lots...)
+}
+
+// link starts a copy of l on r.
+func (m *Machine) link(l *lot, r *relay) *holding {
+	h := &holding{lot: l, relay: r}
+	at, _ := r.find(l.name.Index)
+	r.copies, l.copies = slices.Insert(r.copies, at, h), append(l.copies, h)
+	r.forget = r.forget.Without(delivery.Lots(l.name.Index))
+	m.regroup(l)
+	return h
+}
+
+// dismiss stops counting on h, and has its relay give up what it has not signed for.
+func (m *Machine) dismiss(h *holding) {
+	l, r := h.lot, h.relay
+	at, _ := r.find(l.name.Index)
+	r.copies = slices.Delete(r.copies, at, at+1)
+	l.copies = slices.DeleteFunc(l.copies, func(other *holding) bool { return other == h })
+	m.placer.Drop(l.name.Index, r.ID)
+	m.offer(h, delivery.RowSet{})
+	if h.state < whole {
+		r.forget, r.owedForget = r.forget.Union(delivery.Lots(l.name.Index)), true
+	}
+	m.touchRelay(r)
+	m.touch(l)
+}
+
+// regroup has l's unsigned holders told who the others are.
+func (m *Machine) regroup(l *lot) {
+	for _, h := range l.copies {
+		if h.state < whole {
+			h.ordered = false
+			m.touchRelay(h.relay)
+		}
+	}
+	m.touch(l)
+}
+
+// touch has l looked at before the step ends.
+func (m *Machine) touch(l *lot) {
+	if !l.dirty && l.stripe.open {
+		l.dirty, m.dirty = true, append(m.dirty, l)
+	}
+}
+
+func (m *Machine) touchLotsOf(r *relay) {
+	for _, h := range r.copies {
+		m.touch(h.lot)
+	}
+}
+
+// touchRelay has r told what is new before the step ends.
+func (m *Machine) touchRelay(r *relay) {
+	if !r.dirty {
+		r.dirty, m.untold = true, append(m.untold, r)
+	}
+}

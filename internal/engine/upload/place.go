@@ -1,0 +1,312 @@
+package upload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+	"baton/internal/core/statement"
+	"baton/internal/engine/tuning"
+)
+
+// placing is the state of the choice of holders.
+type placing struct {
+	roster   *roster.Roster
+	rosterAt time.Time
+	fetching bool
+	// placer is nil until the offer is admitted and the roster is fresh.
+	placer     *placement.Placer
+	counter    *placement.Counter
+	foreseen   []identity.ID // dialled during admission
+	remembered []identity.ID
+	surveying  bool
+	// spareBytes is what is left of [placement.SpareBytes].
+	spareBytes int64
+	// starved is why some lot found no holder since the last review, and trouble
+	// why the last relay fell out.
+	starved, trouble error
+	shortage         error // starved, as of the last review
+	unplaced         map[*lot]bool
+}
+
+func (m *Machine) newPlacer(relays *roster.Roster) *placement.Placer {
+	copies := m.config.Copies
+	return placement.New(placement.Config{Geometry: m.g, Copies: copies, Spread: placement.HandoffSpread(m.g, copies)}, relays, m.config.Rand)
+}
+
+// foresee dials likely holders of the first stripe, which saves two round trips.
+func (m *Machine) foresee() {
+	placer := m.newPlacer(m.config.Cached)
+	for lot := range m.g.Width() {
+		for range m.config.Copies {
+			if r, err := placer.Pick(lot); err == nil && !slices.Contains(m.foreseen, r.ID) {
+				m.foreseen = append(m.foreseen, r.ID)
+				m.sched.Warm(r.Peer())
+			}
+		}
+	}
+}
+
+func (m *Machine) dropForeseen() {
+	for _, id := range m.foreseen {
+		if m.byID[id] == nil {
+			m.sched.Cool(id)
+		}
+	}
+	m.foreseen = nil
+}
+
+func (m *Machine) fetchRoster() {
+	if !m.fetching {
+		m.fetching = true
+		m.out.Add(FetchRoster{})
+	}
+}
+
+func (m *Machine) admitted(grant statement.Grant) {
+	m.grant = &grant
+	m.out.Add(Confirm{})
+	m.out.Add(Name{})
+	if m.roster != nil && m.now.Sub(m.rosterAt) < tuning.Standstill {
+		m.startPlacing()
+	} else {
+		m.fetchRoster()
+	}
+}
+
+func (m *Machine) listed(relays *roster.Roster) {
+	m.roster, m.rosterAt, m.fetching = relays, m.now, false
+	if m.placer == nil {
+		if m.grant != nil {
+			m.startPlacing()
+		}
+		return
+	}
+	m.placer.SetRoster(relays)
+	m.counter.SetRoster(relays)
+	for _, r := range m.relays {
+		entry, listed := relays.Get(r.ID)
+		switch {
+		case listed:
+			r.Relay = entry
+		case r.gone || m.uncredited:
+			m.dismissAll(r, errors.New("it has left the roster"))
+		}
+	}
+	m.uncredited = false
+}
+
+func (m *Machine) startPlacing() {
+	m.placer, m.counter = m.newPlacer(m.roster), placement.NewCounter(m.config.Terms, m.roster)
+	m.placer.Prefer(m.foreseen)
+	m.spareBytes = placement.SpareBytes(m.g, m.config.Copies, m.roster)
+	m.reviewedAt, m.nextReview = m.now, m.now
+	if m.config.Earlier != nil {
+		m.survey(m.remembered, false)
+	}
+	for _, l := range m.active {
+		m.touch(l)
+	}
+}
+
+func (m *Machine) survey(ids []identity.ID, menders bool) {
+	m.surveying = true
+	m.out.Add(Survey{Relays: slices.Clone(ids), Menders: menders, Roster: m.roster})
+}
+
+// surveyed counts on what relays say they have. A lot that one is filling is taken
+// to be there, until its Have shows which rows are not.
+func (m *Machine) surveyed(found []Finding) {
+	m.surveying = false
+	for _, f := range found {
+		entry, listed := m.roster.Get(f.Relay)
+		if !listed || !entry.Counts() {
+			continue
+		}
+		r := m.use(entry)
+		for index := range f.Signed.Union(f.Filling).All() {
+			if r.holding(index) != nil {
+				continue
+			}
+			if h := m.claim(r, index, f.Placed); h != nil {
+				if h.taken = h.lot.all; f.Signed.Has(index) && h.lot.stripe.encoded == h.lot.all {
+					h.state, h.rows = whole, h.lot.all
+				}
+			}
+		}
+	}
+	for _, l := range m.active {
+		m.touch(l)
+	}
+}
+
+// claim returns a copy for a lot that r says it has, or nil if r may have chosen
+// that lot for itself.
+func (m *Machine) claim(r *relay, index int, placed delivery.LotSet) *holding {
+	if r.barred || index < 0 || index >= m.g.Lots() || m.counter.Stray(index, &r.Relay, placed) {
+		return nil
+	}
+	m.placer.Note(index, r.Relay)
+	h := m.link(m.lot(index), r)
+	h.placed = placed.Has(index)
+	return h
+}
+
+func (m *Machine) lot(index int) *lot { return m.stripes[m.g.Stripe(index)].lots[m.g.Column(index)] }
+
+// use returns the upload's state for a relay, and journals one that is new.
+func (m *Machine) use(entry roster.Relay) *relay {
+	if r := m.byID[entry.ID]; r != nil {
+		return r
+	}
+	r := &relay{Relay: entry, home: m.homes[entry.ID], gainedAt: m.now}
+	m.byID[r.ID], m.relays = r, append(m.relays, r)
+	if !slices.Contains(m.remembered, r.ID) {
+		m.out.Add(Remember{Number: len(m.remembered), Relay: r.ID})
+		m.remembered = append(m.remembered, r.ID)
+	}
+	if m.sched.Peer(r.ID).Down {
+		r.downAt = m.now
+	}
+	return r
+}
+
+// staff gives l its holders. One that is late keeps the lot and gets a spare beside
+// it, and those that sign first stay.
+func (m *Machine) staff(l *lot) {
+	for l.count((*holding).reliable) < l.wanted && m.addHolder(l) {
+	}
+	if len(l.copies) <= l.wanted {
+		return
+	}
+	done := l.done()
+	for _, h := range slices.Backward(slices.Clone(l.copies)) {
+		unused := h.has() == delivery.RowSet{} && l.count(func(o *holding) bool { return o != h && o.reliable() }) >= l.wanted
+		if h.state < whole && (done || unused) {
+			m.dismiss(h)
+		}
+	}
+}
+
+// addHolder reports whether l may have another holder, and got one. Spares beside
+// holders that are only slow have a budget, since all may sign.
+func (m *Machine) addHolder(l *lot) bool {
+	bytes := m.g.LotBytes(l.name.Index)
+	needed := l.count((*holding).working) < l.wanted
+	if !needed && m.spareBytes < bytes {
+		return false
+	}
+	var worst *holding // makes room
+	if l.count((*holding).present) >= l.wanted+tuning.Spares {
+		for _, h := range l.copies {
+			if h.present() && !h.working() && (worst == nil || h.has().Len() < worst.has().Len()) {
+				worst = h
+			}
+		}
+		if worst == nil {
+			return false
+		}
+	}
+	if m.starved != nil && m.unplaced[l] {
+		return false // until the next review
+	}
+	entry, err := m.placer.Pick(l.name.Index)
+	if err != nil {
+		if l.count((*holding).present) < l.wanted {
+			m.starved, m.unplaced[l] = err, true
+		}
+		return false
+	}
+	if worst != nil {
+		m.dismiss(worst)
+		m.rest(worst.relay, 1, errors.New("it gains nothing"))
+	}
+	if !needed {
+		m.spareBytes -= bytes
+	}
+	m.link(l, m.use(entry)).placed = true
+	return true
+}
+
+// waiting returns what keeps the upload from going on, or nil.
+func (m *Machine) waiting() error {
+	switch {
+	case m.shortage != nil && m.trouble != nil:
+		return fmt.Errorf("%w; the last relay to fall out: %w", m.shortage, m.trouble)
+	case m.shortage != nil:
+		return m.shortage
+	case m.now.Before(m.doubtUntil):
+		return m.trouble
+	}
+	return nil
+}
+
+// rest keeps new lots from r for a while.
+func (m *Machine) rest(r *relay, lots int, why error) {
+	r.refused = m.now
+	m.blame(r, lots, why)
+}
+
+func (m *Machine) blame(r *relay, lots int, why error) {
+	m.trouble = fmt.Errorf("relay %s: %w", r.ID.Short(), why)
+	m.out.Add(Note{Relay: r.ID, Lots: lots, Why: why})
+	m.reconsider(r)
+}
+
+// bar ends the upload's use of r.
+func (m *Machine) bar(r *relay, why error) {
+	r.barred = true
+	m.dismissAll(r, why)
+}
+
+func (m *Machine) dismissAll(r *relay, why error) {
+	lots := len(r.copies)
+	for len(r.copies) > 0 {
+		m.dismiss(r.copies[len(r.copies)-1])
+	}
+	if lots > 0 || r.barred {
+		m.rest(r, lots, why)
+	}
+}
+
+// reconsider tells the placer whether r may get lots.
+func (m *Machine) reconsider(r *relay) {
+	exclude := r.barred || !r.downAt.IsZero() || !r.refused.IsZero() || r.behind && m.shortage == nil
+	if exclude == r.excluded {
+		return
+	}
+	if r.excluded = exclude; exclude {
+		m.placer.Exclude(r.ID)
+	} else {
+		m.placer.Readmit(r.ID)
+	}
+}
+
+// reviewRelays ends rests, and renews the roster.
+func (m *Machine) reviewRelays() {
+	m.shortage, m.starved = m.starved, nil
+	clear(m.unplaced)
+	rest := tuning.Rest
+	if m.shortage != nil || m.uncredited {
+		rest = tuning.ShortRest
+	}
+	if m.now.Sub(m.rosterAt) >= rest && (m.shortage != nil || m.uncredited || m.opened < len(m.stripes)) {
+		m.fetchRoster()
+	}
+	for _, r := range m.relays {
+		if !r.refused.IsZero() && m.now.Sub(r.refused) >= rest {
+			if r.refused = (time.Time{}); len(r.copies) == 0 {
+				r.downAt, r.gone = time.Time{}, false // nobody pings it, so only a try can tell
+			}
+		}
+		m.reconsider(r)
+	}
+	if len(m.relays) > 0 {
+		m.dropForeseen()
+	}
+}

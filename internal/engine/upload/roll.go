@@ -1,0 +1,269 @@
+package upload
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/merkle"
+	"baton/internal/core/placement"
+	"baton/internal/core/signed"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/tuning"
+)
+
+// calling is the state of the roll call and of the handoff.
+type calling struct {
+	nonce   custody.Nonce
+	rolling bool // holders are asked for their receipts
+	named   bool
+	short   *lot // the one that last kept the roll call from being clean
+
+	certifying, certified bool
+	uncredited            bool // the record nodes want other holders, and a new roster will show which
+	publishing            bool
+	published             []*holding // the copies in the last roll call that went to the keepers
+}
+
+// An attendance is a relay's part in the roll call.
+type attendance struct {
+	roll     *frame.Roll // asked, and not yet answered
+	rollSent bool
+	checking *answer // with a [Verify] job
+	last     *answer // that was sound
+	audited  bool
+	debt     debt
+}
+
+type answer struct {
+	roll   frame.Roll
+	signed delivery.LotSet // what the relay had said it had signed for
+	record signed.Message
+	at     time.Time
+}
+
+// age counts a time in which the sender slept, and none by which its clock was set back.
+func (m *Machine) age(a *answer) time.Duration { return max(m.now.Sub(a.at), m.now.Round(0).Sub(a.at)) }
+
+// callRoll begins the roll call when receipts will still be young at the end, and
+// renews those that won't be.
+func (m *Machine) callRoll() {
+	if !m.rolling && m.rootedStripes == len(m.stripes) && m.confirmed && m.timeLeft() < tuning.ReceiptLife/3 {
+		m.rolling = true
+		m.out.Add(Greet{Roster: m.roster})
+	}
+	for _, r := range m.relays {
+		if m.wantsReceipt(r) || r.roll != nil && !r.rollSent {
+			m.touchRelay(r)
+		}
+		m.chargeReceipt(r)
+	}
+}
+
+func (m *Machine) wantsReceipt(r *relay) bool {
+	if !m.rolling || r.checking != nil || len(r.copies) == 0 {
+		return false
+	}
+	if r.roll != nil {
+		return false
+	}
+	if slices.ContainsFunc(r.copies, func(h *holding) bool { return h.state != attested }) {
+		return true
+	}
+	return m.age(r.last) > tuning.ReceiptLife*2/3 && m.timeLeft() < tuning.ReceiptLife/3
+}
+
+// ask prepares a question for r, if one is due.
+func (m *Machine) ask(r *relay) {
+	if m.wantsReceipt(r) {
+		roll := frame.Roll{Delivery: m.config.Delivery, Nonce: m.nonce, Lots: r.lots(func(*holding) bool { return true })}
+		if !r.audited {
+			roll.Spots = m.spots(r)
+		}
+		r.roll, r.rollSent = &roll, false
+	}
+	m.chargeReceipt(r)
+}
+
+func (m *Machine) spots(r *relay) (spots []custody.Spot) {
+	for _, i := range m.config.Rand.Perm(len(r.copies))[:min(len(r.copies), tuning.SpotChecks)] {
+		lot, rng := r.copies[i].lot.name.Index, m.config.Rand
+		spots = append(spots, custody.Spot{Lot: lot, Row: rng.IntN(m.g.LotRows(lot)), Slice: rng.IntN(merkle.Chunks(m.g.SealedBytes()))})
+	}
+	return spots
+}
+
+// chargeReceipt has r owe its receipt from when it has signed for all its lots. An
+// answer that attests nothing new pays nothing.
+func (m *Machine) chargeReceipt(r *relay) {
+	owed := 0
+	if (r.roll != nil || r.checking != nil) && len(r.copies) > 0 && !slices.ContainsFunc(r.copies, func(h *holding) bool { return h.state < whole }) {
+		owed = 1
+	}
+	if owed == 0 && r.debt.late {
+		m.touchLotsOf(r)
+	}
+	r.debt.set(owed, m.now)
+	if r.last != nil && m.age(r.last) > tuning.ReceiptLife {
+		for _, h := range r.copies {
+			h.state = min(h.state, whole)
+		}
+		r.last = nil
+		m.touchLotsOf(r)
+	}
+}
+
+func (m *Machine) receipt(r *relay, f frame.Receipt) {
+	if r.roll == nil || f.Delivery != m.config.Delivery {
+		return
+	}
+	roll := *r.roll
+	r.roll = nil
+	switch {
+	case f.Refusal != nil && wire.Busy.Has(f.Refusal):
+		m.trouble = f.Refusal // the next review asks again
+		r.roll, r.rollSent = &roll, false
+	case f.Refusal != nil:
+		m.dismissAll(r, m.refusal(f.Refusal))
+	case f.Draining:
+		m.bar(r, errors.New("it is leaving"))
+	default:
+		r.checking = &answer{roll: roll, signed: r.lots(func(h *holding) bool { return h.state >= whole }).Intersect(roll.Lots), record: f.Record, at: m.now}
+		m.out.Add(Verify{Relay: r.ID, Roll: roll, Receipt: f})
+	}
+}
+
+// verified leaves in the ledger only what a receipt bears out.
+func (m *Machine) verified(e Verified) {
+	r := m.byID[e.Relay]
+	a := r.checking
+	r.checking = nil
+	if e.Err != nil {
+		m.bar(r, e.Err)
+		return
+	}
+	defer func() {
+		if slices.ContainsFunc(r.copies, func(h *holding) bool { return h.state == whole }) {
+			m.touchRelay(r)
+		}
+	}()
+	// A lot that it disowns proves nothing.
+	r.audited = r.audited || slices.ContainsFunc(a.roll.Spots, func(s custody.Spot) bool { return e.Lots.Has(s.Lot) })
+	for _, h := range slices.Clone(r.copies) {
+		switch index := h.lot.name.Index; {
+		case e.Lots.Has(index):
+		case h.state == attested || a.signed.Has(index):
+			m.dismiss(h)
+			m.rest(r, 1, errors.New("it lost a lot that it had signed for"))
+		}
+	}
+	if !r.audited || r.barred {
+		return
+	}
+	r.last = a
+	for index := range e.Lots.All() {
+		h := r.holding(index)
+		if h == nil {
+			h = m.claim(r, index, delivery.LotSet{})
+		}
+		if h != nil {
+			h.state, h.rows = attested, h.lot.all
+			m.touch(h.lot)
+		}
+	}
+	r.debt, r.gainedAt = debt{}, m.now
+}
+
+// counts reports whether h may stand in a roll call just now.
+func (m *Machine) counts(h *holding) bool {
+	r := h.relay
+	return h.state == attested && r.downAt.IsZero() && m.age(r.last) <= tuning.ReceiptLife
+}
+
+// handOff records a clean roll call, and ends the upload if one that is on record
+// and with the keepers still holds.
+func (m *Machine) handOff() {
+	if !m.rolling || !m.named || !m.sourceChecked || m.certifying || m.publishing || m.uncredited {
+		return
+	}
+	if m.short != nil && m.short.count(m.counts) < m.short.wanted {
+		return
+	}
+	for _, s := range m.stripes {
+		for _, l := range s.lots {
+			if l.count(m.counts) < l.wanted {
+				m.short = l
+				return
+			}
+		}
+	}
+	if m.certified && m.published != nil && m.credited(m.published) {
+		m.finish(nil)
+		return
+	}
+	var copies []*holding
+	call := custody.RollCall{Nonce: m.nonce, Share: m.placer.Share()}
+	for _, r := range m.relays {
+		if slices.ContainsFunc(r.copies, m.counts) {
+			copies = append(copies, r.copies...)
+			call.Receipts = append(call.Receipts, custody.Receipt{Addr: r.Addr, Record: r.last.record})
+			if p := m.placement(r); !p.IsZero() {
+				call.Placements = append(call.Placements, p)
+			}
+		}
+	}
+	if copies = slices.DeleteFunc(copies, func(h *holding) bool { return !m.counts(h) }); !m.credited(copies) {
+		m.wantMore(copies)
+		return
+	}
+	if !m.certified {
+		m.certifying = true
+		m.out.Add(Certify{Call: call})
+	}
+	m.publishing, m.published = true, copies
+	m.out.Add(Publish{Call: call, Roster: m.roster})
+	m.report()
+}
+
+// credit returns the count of each lot, from those of some copies that count now.
+// They come relay by relay.
+func (m *Machine) credit(copies []*holding) []placement.Count {
+	var holdings []placement.Holding
+	for len(copies) > 0 {
+		r := copies[0].relay
+		var lots []int
+		for ; len(copies) > 0 && copies[0].relay == r; copies = copies[1:] {
+			if h := copies[0]; r.holding(h.lot.name.Index) == h && m.counts(h) {
+				lots = append(lots, h.lot.name.Index)
+			}
+		}
+		holdings = append(holdings, placement.Holding{Relay: r.Relay, Lots: delivery.Lots(lots...), Placed: m.placement(r).Lots})
+	}
+	m.counter.Share = m.placer.Share()
+	return m.counter.Count(holdings)
+}
+
+func (m *Machine) credited(copies []*holding) bool {
+	return !slices.ContainsFunc(m.credit(copies), func(n placement.Count) bool { return n.Copies < m.config.Copies })
+}
+
+// wantMore has each lot want as many more holders as it has copies that earn no credit.
+func (m *Machine) wantMore(copies []*holding) {
+	for index, n := range m.credit(copies) {
+		if l := m.lot(index); n.Copies < m.config.Copies {
+			l.wanted = l.count(m.counts) + m.config.Copies - n.Copies
+			m.touch(l)
+		}
+	}
+	m.nextReview = m.now
+}
+
+func (m *Machine) recorded(short bool) {
+	m.certifying, m.certified, m.uncredited = false, !short, short
+	if short {
+		m.rosterAt = m.now // the nodes' own rosters need a moment to agree
+	}
+}

@@ -1,0 +1,258 @@
+package upload
+
+import (
+	"cmp"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/sched"
+)
+
+// encoding is the state of the reading of the source. First sending, resuming and
+// mending are one rule: a row that a lot lacks is encoded and put.
+type encoding struct {
+	unencoded int    // rows of the package whose hashes the journal lacks
+	cursor    int    // no stripe before this one has such a row
+	needy     []*lot // that lack rows which were encoded before
+	// reading says that an [Encode] or a [CheckSource] runs, and job is the former.
+	reading       bool
+	job           Encode
+	sourceChecked bool
+	rootedStripes int
+}
+
+// expect tells the scheduler what is not yet encoded.
+func (m *Machine) expect() {
+	m.sched.Expect(int64(m.unencoded) * int64(m.g.Width()) * int64(m.g.SealedBytes()))
+}
+
+// openStripe opens the next stripe once the encoder has reached it, which is some
+// rows ahead of the link. It reports whether it did.
+func (m *Machine) openStripe() bool {
+	if m.opened == len(m.stripes) || m.config.Earlier != nil && (m.placer == nil || m.surveying) {
+		return false
+	}
+	if _, _, found := m.nextRow(); found {
+		return false
+	}
+	s := m.stripes[m.opened]
+	s.open = true
+	m.opened++
+	for _, l := range s.lots {
+		m.touch(l)
+		for _, h := range l.copies {
+			m.touchRelay(h.relay)
+		}
+	}
+	m.signRoots(s)
+	return true
+}
+
+func (m *Machine) signRoots(s *stripe) {
+	if s.encoded == s.lots[0].all {
+		m.out.Add(SignRoots{Stripe: s.index})
+	}
+}
+
+func (m *Machine) rooted(e Rooted) {
+	s := m.stripes[e.Stripe]
+	s.roots = &e.Signed
+	m.rootedStripes++
+	for _, l := range s.lots {
+		m.touch(l)
+		for _, h := range l.copies {
+			m.touchRelay(h.relay)
+		}
+	}
+	if m.rootedStripes == len(m.stripes) {
+		m.nextReview = m.now
+	}
+}
+
+func first(rows delivery.RowSet) (int, bool) {
+	for row := range rows.All() {
+		return row, true
+	}
+	return 0, false
+}
+
+// nextRow returns the first row of an open stripe that is still to be encoded.
+func (m *Machine) nextRow() (s *stripe, row int, found bool) {
+	m.needy = slices.DeleteFunc(m.needy, func(l *lot) bool {
+		next, lacks := first(l.lacking.Without(l.busy))
+		if lacks && (!found || cmp.Or(l.stripe.index-s.index, next-row) < 0) {
+			s, row, found = l.stripe, next, true
+		}
+		l.needy = lacks
+		return !lacks
+	})
+	for !found && m.cursor < m.opened {
+		s = m.stripes[m.cursor]
+		if row, found = first(s.lots[0].all.Without(s.encoded)); !found {
+			m.cursor++
+		}
+	}
+	return s, row, found
+}
+
+// encodeNext reads the source, as far as memory allows.
+func (m *Machine) encodeNext() {
+	size := m.g.SealedBytes()
+	if m.reading {
+		return
+	}
+	if m.unencoded == 0 && !m.sourceChecked {
+		m.reading = true
+		m.out.Add(CheckSource{})
+		return
+	}
+	if m.budget.Room() < m.g.Width()*size {
+		return
+	}
+	s, row, found := m.nextRow()
+	if !found {
+		return
+	}
+	wanted := func(l *lot) bool { return !s.encoded.Has(row) || l.lacking.Without(l.busy).Has(row) }
+	all := slices.ContainsFunc(s.lots[m.g.Data:], wanted)
+	m.reading, m.job = true, Encode{Stripe: s.index, Row: row, Into: make([]machine.Buffer, len(s.lots))}
+	for column, l := range s.lots {
+		if all || wanted(l) {
+			m.job.Into[column], _ = m.budget.Lend(size, m.out)
+		}
+	}
+	m.out.Add(m.job)
+}
+
+func (m *Machine) encoded(e Encoded) {
+	s, row := m.stripes[e.Stripe], e.Row
+	fresh := !s.encoded.Has(row)
+	m.reading = false
+	s.encoded.Add(row)
+	for column, buffer := range m.job.Into {
+		l := s.lots[column]
+		switch {
+		case buffer == 0:
+		case !fresh && !l.lacking.Without(l.busy).Has(row):
+			m.budget.Return(buffer, m.out)
+		default:
+			if l.buffers == nil {
+				l.buffers = map[int]machine.Buffer{}
+			}
+			l.buffers[row] = buffer
+			l.busy.Add(row)
+			m.sched.Push(sched.Push{
+				Piece: frame.Piece{Lot: l.name, Row: row}, From: buffer, Bytes: m.g.SealedBytes(),
+				Signature: e.Signatures[column], Rank: int64(m.g.FirstRow(s.index) + row),
+			})
+			m.touch(l)
+		}
+	}
+	if fresh {
+		m.unencoded--
+		m.signRoots(s)
+	}
+	m.expect()
+}
+
+func (m *Machine) moved(n sched.Moved) {
+	l := m.lot(n.Piece.Lot.Index)
+	m.release(l, n.Piece.Row)
+	l.sent.Add(n.Piece.Row)
+	for _, h := range l.copies {
+		if slices.Contains(n.Peers, h.relay.ID) {
+			h.taken.Add(n.Piece.Row)
+		}
+	}
+	m.touch(l)
+}
+
+func (m *Machine) release(l *lot, row int) {
+	m.budget.Return(l.buffers[row], m.out)
+	delete(l.buffers, row)
+	l.busy.Remove(row)
+}
+
+// supply works out which rows the sender should put for l, and to whom. As long as
+// some holder passes rows on, each goes to one such. Otherwise the holders that lack
+// least are served one by one.
+func (m *Machine) supply(l *lot) {
+	takers, lacking := l.takers()
+	choice := slices.ContainsFunc(takers, func(h *holding) bool { return !h.doubtful() })
+	for _, h := range l.copies {
+		var rows delivery.RowSet
+		switch {
+		case !slices.Contains(takers, h):
+		case h.mute:
+			rows = l.all.Without(h.has())
+		case choice && h.doubtful():
+			rows = h.offered.Intersect(l.busy).Intersect(l.known) // they may be on their way
+		default:
+			rows = l.all
+		}
+		m.offer(h, rows)
+	}
+	l.lacking, l.known = lacking.Intersect(l.stripe.encoded), l.busy
+	if needless := l.busy.Without(l.lacking); needless != (delivery.RowSet{}) {
+		m.sched.Drop(l.name, needless)
+		for row := range needless.All() {
+			m.release(l, row)
+		}
+	}
+	if !l.needy && l.lacking != l.busy {
+		l.needy, m.needy = true, append(m.needy, l)
+	}
+	if l.done() {
+		m.sched.Forget(l.name)
+	}
+	m.tally(l)
+}
+
+// doubtful reports whether h may be slow to pass rows on.
+func (h *holding) doubtful() bool { return h.relay.behind || h.relay.mute || !h.relay.downAt.IsZero() }
+
+// takers returns the holders that may be given rows, and the rows that they lack.
+func (l *lot) takers() (takers []*holding, lacking delivery.RowSet) {
+	if l.done() {
+		return nil, lacking
+	}
+	present := slices.DeleteFunc(slices.Clone(l.copies), func(h *holding) bool { return !h.present() })
+	if len(present) == 0 || slices.ContainsFunc(present, func(h *holding) bool { return !h.mute }) {
+		takers = slices.DeleteFunc(present, func(h *holding) bool { return h.mute })
+		return takers, l.all.Without(l.out())
+	}
+	slices.SortStableFunc(present, func(a, b *holding) int { return b.has().Len() - a.has().Len() })
+	takers = present[:min(len(present), l.wanted)]
+	for _, h := range takers {
+		lacking = lacking.Union(l.all.Without(h.has()))
+	}
+	return takers, lacking
+}
+
+func (m *Machine) offer(h *holding, rows delivery.RowSet) {
+	switch {
+	case rows == h.offered:
+	case rows == delivery.RowSet{}:
+		m.sched.Withdraw(h.lot.name, h.relay.ID)
+	default:
+		m.sched.Offer(h.lot.name, sched.Source{Peer: h.relay.Peer(), Uplink: h.relay.uplink(), Rows: rows})
+	}
+	h.offered = rows
+}
+
+// tally counts l's part in the upload's progress.
+func (m *Machine) tally(l *lot) {
+	var anywhere delivery.RowSet
+	held := 0
+	for _, h := range l.copies {
+		if h.present() {
+			anywhere, held = anywhere.Union(h.has()), held+h.has().Len()+int(h.state)
+		}
+	}
+	m.sent += int64(anywhere.Len()-l.counted) * int64(m.g.SealedBytes())
+	if l.counted = anywhere.Len(); held > l.best {
+		l.best, m.advanced = held, true
+	}
+}

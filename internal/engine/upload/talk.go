@@ -1,0 +1,198 @@
+package upload
+
+import (
+	"errors"
+	"slices"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/sched"
+)
+
+// greet begins a connection. What went out on an earlier home may be lost, so all
+// of it is said again. Another flow needs only the reservations that a piece on it
+// could overtake.
+func (m *Machine) greet(conn machine.Conn, id identity.ID, home bool) {
+	if home {
+		m.homes[id] = conn
+	}
+	r := m.byID[id]
+	if r == nil {
+		return
+	}
+	send := func(f frame.Frame) { m.out.Add(machine.Send{Conn: conn, Frame: f}) }
+	if !home {
+		m.reserve(r, slices.DeleteFunc(r.unsigned(), func(h *holding) bool { return h.state != reserved }), true, send)
+		return
+	}
+	r.home, r.granted, r.owedForget, r.rollSent = conn, false, r.forget.Len() > 0, false
+	for _, h := range r.unsigned() {
+		h.state, h.ordered, h.rooted = reserved, false, false
+	}
+	m.update(r, send)
+}
+
+// unsigned returns r's copies in open stripes that it has not signed for.
+func (r *relay) unsigned() (copies []*holding) {
+	for _, h := range r.copies {
+		if h.state < whole && h.lot.stripe.open {
+			copies = append(copies, h)
+		}
+	}
+	return copies
+}
+
+// tell brings r up to date, and keeps it pinged for as long as it holds lots.
+func (m *Machine) tell(r *relay) {
+	if len(r.copies) > 0 {
+		m.sched.Warm(r.Peer())
+	}
+	if r.home != 0 && r.downAt.IsZero() {
+		m.update(r, func(f frame.Frame) { m.sched.Send(r.Peer(), f) })
+	}
+	if len(r.copies) == 0 {
+		m.sched.Cool(r.ID)
+	}
+}
+
+// update sends what r has not been told on its home connection.
+func (m *Machine) update(r *relay, send func(frame.Frame)) {
+	id := m.config.Delivery
+	if r.owedForget {
+		r.owedForget = false
+		send(frame.Forget{Delivery: id, Lots: r.forget})
+	}
+	if unordered := slices.DeleteFunc(r.unsigned(), func(h *holding) bool { return h.ordered }); len(unordered) > 0 {
+		grant := !r.granted
+		r.granted = true
+		for _, h := range unordered {
+			h.ordered = true
+		}
+		m.reserve(r, unordered, grant, send)
+	}
+	var last *stripe
+	for _, h := range r.unsigned() {
+		if s := h.lot.stripe; s.roots != nil && m.confirmed && !h.rooted {
+			if h.rooted = true; s != last {
+				send(frame.Roots{Delivery: id, Stripe: s.index, Signed: *s.roots})
+			}
+			last = s
+		}
+	}
+	if m.ask(r); r.roll != nil && !r.rollSent {
+		r.rollSent = true
+		send(*r.roll)
+	}
+}
+
+func (m *Machine) reserve(r *relay, copies []*holding, grant bool, send func(frame.Frame)) {
+	for batch := range slices.Chunk(copies, wire.MaxOrders) {
+		reserve := frame.Reserve{Delivery: m.config.Delivery, Placement: m.placement(r)}
+		if grant {
+			reserve.Grant, grant = m.grant, false
+		}
+		for _, h := range batch {
+			reserve.Lots = append(reserve.Lots, wire.LotOrder{Lot: h.lot.name.Index, Peers: h.fellows()})
+		}
+		send(reserve)
+	}
+}
+
+// fellows returns the other holders of h's lot.
+func (h *holding) fellows() (peers []network.Peer) {
+	for _, other := range h.lot.copies {
+		if other != h && other.present() && len(peers) < wire.MaxPeers {
+			peers = append(peers, other.relay.Peer())
+		}
+	}
+	return peers
+}
+
+// placement returns the sender's signed word on the lots that it has placed on r.
+func (m *Machine) placement(r *relay) custody.Placement {
+	if lots := r.lots(func(h *holding) bool { return h.placed }); !m.config.Unplaced && !lots.Equal(r.placement.Lots) {
+		r.placement = m.config.Place(r.ID, lots)
+	}
+	return r.placement
+}
+
+// got takes a relay's word. Only its home connection keeps that in order.
+func (m *Machine) got(e machine.Got) {
+	id, _ := m.sched.PeerOf(e.Conn)
+	r := m.byID[id]
+	if r == nil || r.home != e.Conn {
+		return
+	}
+	switch f := e.Frame.(type) {
+	case frame.Have:
+		if h := r.holding(f.Lot.Index); h != nil && f.Lot == h.lot.name {
+			m.have(h, f)
+		}
+	case frame.Receipt:
+		m.receipt(r, f)
+	}
+}
+
+func (m *Machine) have(h *holding, f frame.Have) {
+	l, r := h.lot, h.relay
+	switch {
+	case f.Refusal != nil:
+		m.dismiss(h)
+		m.rest(r, 1, m.refusal(f.Refusal))
+		return
+	case f.Signed && l.stripe.encoded != l.all && m.config.Earlier == nil:
+		m.bar(r, errors.New("it says that it has signed for a lot that has no root"))
+		return
+	case f.Signed && h.state >= whole:
+		return
+	}
+	rows, state := f.Rows.Intersect(l.all), filling
+	if f.Signed {
+		rows, state = l.all, whole
+	}
+	if h.state == reserved {
+		h.taken = delivery.RowSet{}
+	}
+	if gain := rows.Without(h.rows).Len(); gain > 0 || state > h.state {
+		m.gain(h, max(gain, 1))
+	}
+	h.taken = h.taken.Without(rows)
+	if h.rows, h.state = rows, state; state == whole && m.rolling {
+		m.touchRelay(r)
+	}
+	m.touch(l)
+}
+
+// refusal returns a relay's refusal as an error, and has one checked that would
+// end the upload.
+func (m *Machine) refusal(refusal *wire.Refusal) error {
+	if refusal.Code == wire.Released {
+		m.out.Add(CheckRelease{Refusal: refusal})
+	}
+	return refusal
+}
+
+func (m *Machine) refusedPiece(n sched.Refused) {
+	r := m.byID[n.Peer]
+	if r == nil || n.Piece.Lot.Delivery != m.config.Delivery {
+		return
+	}
+	h := r.holding(n.Piece.Lot.Index)
+	if h == nil || !m.g.HasPiece(n.Piece.Lot.Index, n.Piece.Row) {
+		return
+	}
+	h.taken.Remove(n.Piece.Row)
+	m.touch(h.lot)
+	if n.Refusal == nil {
+		return
+	}
+	if m.trouble = m.refusal(n.Refusal); n.Refusal.Code == wire.Unknown && h.state == filling {
+		h.state, h.ordered, h.rooted = reserved, false, false
+		m.touchRelay(r)
+	}
+}
