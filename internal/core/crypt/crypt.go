@@ -9,12 +9,13 @@ import (
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
 )
 
 // NonceBytes is the length of the nonce that leads a sealed piece.
-const NonceBytes = 12
+const NonceBytes = geometry.NonceBytes
 
 // A Key is a package key or a listing key. It never prints.
 type Key [32]byte

@@ -17,6 +17,7 @@ import (
 const (
 	Align           = 4096 // plain pieces are a multiple of this, so disks can write them directly
 	Overhead        = 28   // nonce and tag that encryption adds to a piece
+	NonceBytes      = 12   // of those, the bytes that lead it
 	MaxPieceBytes   = 4 << 20
 	MaxWidth        = 160
 	MaxContentBytes = 16_000_000_000_000

@@ -1,5 +1,10 @@
 // Package download is the recipient's machine. It starts when the record and the
 // lot roots have been read, and ends with [machine.Finish] when the receipt is on record.
+//
+// steps.go has the order of a receive. Pieces are asked of the scheduler stripe by
+// stripe (stripes.go), and checked as they arrive (take.go) against their lot's hashes
+// (hashes.go). What no holder gives is rebuilt from its row (mend.go), searched
+// for (search.go), and at last reported as lost (loss.go).
 package download
 
 import (
@@ -10,7 +15,11 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
+	"baton/internal/engine/rebuild"
+	"baton/internal/engine/sched"
+	"baton/internal/engine/tuning"
 )
 
 // A Config describes one run of a download.
@@ -19,6 +28,7 @@ type Config struct {
 	Geometry geometry.Geometry
 	Ticket   identity.Signature
 	Timers   network.Timers
+	Limit    float64 // the bytes a second to which the host holds the program, or 0
 	// IsRoot reports whether these piece hashes, one for each row, give the lot's root.
 	IsRoot func(lot int, hashes []digest.Hash) bool
 	// Listed says that the listing is at hand, from an earlier run.
@@ -28,11 +38,164 @@ type Config struct {
 	Whole bool
 }
 
+const (
+	// rebuildBytes is the part of the memory that pulls leave to the sums of rebuilds.
+	rebuildBytes = tuning.DownloadBytes / 8
+	// unwrittenBytes bounds what a kill loses when the disk is slower than the link.
+	unwrittenBytes = tuning.DownloadBytes / 8
+)
+
 // A Machine is one download.
-type Machine struct{ config Config }
+type Machine struct {
+	config Config
+	g      geometry.Geometry
+	budget machine.Budget
+	sched  *sched.Scheduler
+	now    time.Time
+	out    *machine.Effects
+	scanAt time.Time
+
+	step     step
+	keyed    bool // the package key is there
+	checking bool
+
+	relays  map[identity.ID]*relay
+	holders [][]*relay // by lot
+	search  search
+	pulse   pulse
+
+	wanted  Pieces    // needed, and in no open stripe yet
+	unasked int       // how many those are
+	held    Pieces    // can be read back
+	stripes []*stripe // those that are open, in order
+	needed  int       // pieces in them
+	taking  map[machine.Buffer]taking
+	mends   map[*rebuild.Row]*mend
+	sums    int  // buffers that mends have
+	stirred bool // something has happened after which more may be possible
+}
 
 // New returns a download that starts with its first [machine.Tick].
-func New(config Config) *Machine { return &Machine{config: config} }
+func New(config Config) *Machine {
+	m := &Machine{
+		config: config, g: config.Geometry, budget: machine.Budget{Limit: tuning.DownloadBytes},
+		relays: map[identity.ID]*relay{}, holders: make([][]*relay, config.Geometry.Lots()),
+		taking: map[machine.Buffer]taking{}, mends: map[*rebuild.Row]*mend{},
+	}
+	m.sched = sched.New(sched.Config{Budget: &m.budget, Spare: rebuildBytes, Limit: config.Limit, Greet: func(conn machine.Conn, _ identity.ID, _ bool) {
+		m.out.Add(machine.Send{Conn: conn, Frame: frame.Ticket{Delivery: config.Delivery, Signature: config.Ticket}})
+	}})
+	return m
+}
+
+// Totals returns the scheduler's counts.
+func (m *Machine) Totals() sched.Totals { return m.sched.Totals() }
 
 // Step implements [machine.Machine].
-func (m *Machine) Step(time.Time, machine.Event, *machine.Effects) {}
+func (m *Machine) Step(now time.Time, event machine.Event, out *machine.Effects) {
+	if m.step == finished {
+		return
+	}
+	m.now, m.out = now, out
+	if !m.sched.Step(now, event, out) {
+		m.handle(event)
+	}
+	if m.step == starting {
+		m.start()
+	}
+	if !now.Before(m.scanAt) {
+		m.scan()
+	}
+	for again := true; again && m.step != finished; again = m.stirred {
+		if m.stirred {
+			m.stirred = false
+			m.advance()
+		}
+		m.budget.Limit = tuning.DownloadBytes
+		if len(m.taking)*m.g.PieceBytes > unwrittenBytes {
+			m.budget.Limit = 0
+		}
+		for notice := range m.sched.Run() {
+			m.notice(notice)
+		}
+	}
+	out.Wake(m.scanAt)
+}
+
+func (m *Machine) handle(event machine.Event) {
+	switch e := event.(type) {
+	case machine.Got:
+		hashes, ok := e.Frame.(frame.Hashes)
+		if id, known := m.sched.PeerOf(e.Conn); ok && known {
+			m.gotHashes(m.relays[id], hashes)
+		}
+	case Taken:
+		m.taken(e)
+	case rebuild.Folded:
+		m.folded(e)
+	case Found:
+		m.found(e.Holders)
+	case Searched:
+		m.searched(e)
+	case Ask:
+		m.ask(e.Lot)
+	case Plan:
+		m.plan(e)
+	case Collected:
+		m.collected()
+	case Committed:
+		m.out.Add(Sign{})
+	case Ended:
+		m.finish(e.Err)
+	}
+}
+
+func (m *Machine) notice(notice sched.Notice) {
+	switch n := notice.(type) {
+	case sched.Moved:
+		m.moved(n)
+	case sched.Refused:
+		if l := m.openLot(n.Piece.Lot); l != nil {
+			m.refused(l, m.relays[n.Peer], n.Refusal)
+		}
+	case sched.Up:
+		m.up(m.relays[n.Peer])
+	case sched.Down:
+		m.down(m.relays[n.Peer], n.Err)
+	case sched.Stuck:
+		if l := m.openLot(n.Lot); l != nil {
+			l.stripe.troubled, m.stirred = true, true
+		}
+	}
+}
+
+// scan looks after all that waits for time to pass.
+func (m *Machine) scan() {
+	m.scanAt, m.stirred = m.now.Add(tuning.SearchPause), true
+	for l := range m.openLots() {
+		m.pressForHashes(l)
+		l.stripe.troubled = l.stripe.troubled || m.isLate(l)
+	}
+	m.report()
+}
+
+// advance does what has become possible. It runs when something is [Machine.stirred],
+// which the arrival of a piece is only at the end of a stripe.
+func (m *Machine) advance() {
+	m.closeStripes()
+	m.openStripes()
+	for _, s := range m.stripes {
+		if s.troubled {
+			m.review(s)
+		}
+	}
+	m.startSearch()
+	m.nextStep()
+}
+
+func (m *Machine) finish(err error) {
+	if m.step != finished {
+		m.step = finished
+		m.out.Add(machine.Finish{Err: err})
+	}
+}

@@ -18,7 +18,10 @@ type Ended struct {
 // The steps of a receive, in order. Each job is followed by its event.
 type (
 	// Prepare reads the listing, whose pieces have been taken, and opens the destination.
-	Prepare struct{ machine.Work }
+	Prepare struct {
+		machine.Work
+		Proven bool // if not, the listing was rebuilt, and is checked against the root before [Commit]
+	}
 	// Plan ends a [Prepare] or a [Check]. It also ends a [Commit] that finds more to do.
 	Plan struct {
 		machine.News
@@ -50,10 +53,10 @@ type (
 	Take struct {
 		machine.Work
 		Index  int            // in the plain stream
-		Buffer machine.Buffer // of Bytes; the job may overwrite it
+		Buffer machine.Buffer // the job may overwrite it
 		Bytes  int            // fewer than a sealed piece has, if the rest is padding
 		// Hash is nil for a rebuilt piece whose lot's hashes no holder gives. The
-		// machine checks the lot's root before it goes on to [Prepare] or [Commit].
+		// machine checks the lot's root before [Commit].
 		Hash    *digest.Hash
 		Discard bool // only its hash is wanted
 	}
@@ -81,7 +84,6 @@ type (
 // The search for holders, and what users are told.
 type (
 	// Search looks for holders. Any number of [Found] come before its [Searched].
-	// A proven release gives [Ended].
 	Search struct {
 		machine.Work
 		Reach Reach
@@ -94,7 +96,8 @@ type (
 	// Searched ends a [Search].
 	Searched struct {
 		machine.News
-		Partial bool // the roster or the roll call could not be had
+		Partial  bool  // the roster or the roll call could not be had
+		Released error // proves that the relays have deleted the delivery
 	}
 
 	// Audit makes a relay read a piece of its own that arrived damaged. It has no event.

@@ -58,3 +58,10 @@ func (p Pieces) first() (index int, ok bool) {
 	}
 	return 0, false
 }
+
+func (p *Pieces) keepBelow(limit int) {
+	if limit/64 < len(p.words) {
+		p.words = p.words[:limit/64+1]
+		p.words[limit/64] &= 1<<(limit%64) - 1
+	}
+}

@@ -1,0 +1,184 @@
+package download
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/sched"
+	"baton/internal/engine/tuning"
+)
+
+// maxHolders bounds what lying keepers can add to one lot.
+const maxHolders = 64
+
+// A relay is what a holder has said and done. How fast it is, only the scheduler knows.
+type relay struct {
+	peer     network.Peer
+	uplink   float64
+	dialled  bool
+	down     bool
+	trouble  error     // why it is down, or its last refusal
+	refusing time.Time // since when it has answered, and only with refusals
+	shunned  bool      // it has sent wrong bytes
+	audited  time.Time
+	pinged   time.Time
+}
+
+// A holding is one relay's claim to an open lot.
+type holding struct {
+	*relay
+	gone    bool            // it has said that it lacks the lot
+	wrong   delivery.RowSet // it has sent these wrong
+	barred  delivery.RowSet // it is not asked for these just now
+	denied  bool            // it has not given the lot's hashes, since the last search
+	askedAt time.Time       // for those
+}
+
+func (l *lot) holding(r *relay) *holding {
+	if i := slices.IndexFunc(l.holders, func(h *holding) bool { return h.relay == r }); i >= 0 {
+		return l.holders[i]
+	}
+	return nil
+}
+
+// offers returns the rows that h may be asked for.
+func (m *Machine) offers(l *lot, h *holding) (rows delivery.RowSet) {
+	if h.denied && l.hashes == nil {
+		return rows
+	}
+	return delivery.FirstRows(m.g.LotRows(l.name.Index)).Without(h.barred)
+}
+
+// mayGive reports whether a piece has a holder of which nothing says that it won't give it.
+func (m *Machine) mayGive(l *lot, row int) bool {
+	return slices.ContainsFunc(l.holders, func(h *holding) bool { return !h.down && m.offers(l, h).Has(row) })
+}
+
+// works is [Machine.mayGive] for a holder that is not just refusing.
+func (m *Machine) works(l *lot, row int) bool {
+	return slices.ContainsFunc(l.holders, func(h *holding) bool {
+		return !h.down && h.refusing.IsZero() && !h.gone && m.offers(l, h).Has(row)
+	})
+}
+
+func (m *Machine) found(holders []Holder) {
+	for _, holder := range holders {
+		r := m.relays[holder.Peer.ID]
+		if r == nil {
+			r = &relay{}
+			m.relays[holder.Peer.ID] = r
+		}
+		r.peer, r.uplink = holder.Peer, holder.Uplink
+		for lot := range holder.Lots.All() {
+			if lot < len(m.holders) && !slices.Contains(m.holders[lot], r) {
+				known := m.holders[lot]
+				m.holders[lot] = append(known[max(0, len(known)+1-maxHolders):], r)
+			}
+		}
+	}
+	for l := range m.openLots() {
+		m.offerAll(l)
+	}
+	m.search.answered, m.stirred = true, true
+}
+
+// offerAll brings the scheduler's sources of a lot up to date.
+func (m *Machine) offerAll(l *lot) {
+	known := m.holders[l.name.Index]
+	l.holders = slices.DeleteFunc(l.holders, func(h *holding) bool {
+		ousted := !slices.Contains(known, h.relay)
+		if ousted {
+			m.sched.Withdraw(l.name, h.peer.ID)
+		}
+		return ousted
+	})
+	for _, r := range known {
+		h := l.holding(r)
+		if h == nil {
+			h = &holding{relay: r}
+			l.holders, l.hashless = append(l.holders, h), false
+		}
+		m.offer(l, h)
+	}
+}
+
+func (m *Machine) offer(l *lot, h *holding) {
+	if rows := m.offers(l, h); rows.Len() == 0 || h.shunned && !l.lastResort {
+		m.sched.Withdraw(l.name, h.peer.ID)
+	} else {
+		m.sched.Offer(l.name, sched.Source{Peer: h.peer, Uplink: h.uplink, Rows: rows})
+	}
+}
+
+func (m *Machine) up(r *relay) {
+	r.down, r.dialled = false, true
+	for l := range m.openLots() {
+		if h := l.holding(r); h != nil {
+			l.hashless = l.hashless && h.denied
+			if l.hashes == nil && l.askAgain.IsZero() && l.pulled.Len() > 0 {
+				m.askHolder(l, h)
+			}
+		}
+	}
+}
+
+func (m *Machine) down(r *relay, err error) {
+	r.down, r.trouble, r.refusing = true, err, time.Time{}
+	for l := range m.openLots() {
+		if h := l.holding(r); h != nil && !h.askedAt.IsZero() {
+			l.askAgain = time.Time{}
+			m.pressForHashes(l)
+		}
+	}
+}
+
+func (m *Machine) refused(l *lot, r *relay, refusal *wire.Refusal) {
+	if h := l.holding(r); refusal.Code == wire.Unknown && h != nil {
+		h.gone, h.barred = true, delivery.FirstRows(delivery.MaxRows)
+		m.offer(l, h)
+		return
+	}
+	if r.trouble = refusal; r.refusing.IsZero() {
+		r.refusing = m.now
+	}
+}
+
+// blame notes that r alone sent these rows wrong, and has it look at the first.
+// It may have the only good copy of other pieces, so it stays the last resort.
+func (m *Machine) blame(l *lot, r *relay, rows delivery.RowSet) {
+	first := !r.shunned
+	if first || m.now.Sub(r.audited) >= tuning.SearchPause {
+		r.audited = m.now
+		m.out.Add(Audit{Peer: r.peer, Piece: frame.Piece{Lot: l.name, Row: lowest(rows)}, First: first})
+	}
+	r.shunned = true
+	if h := l.holding(r); h != nil {
+		h.wrong, h.barred = h.wrong.Union(rows), h.barred.Union(rows)
+	}
+	for other := range m.openLots() {
+		if (first || other == l) && other.holding(r) != nil {
+			other.lastResort = !slices.ContainsFunc(other.holders, func(h *holding) bool { return !h.shunned && !h.down && !h.gone })
+			m.offerAll(other)
+		}
+	}
+}
+
+// credit notes that r gave a piece of l that passed its check.
+func (l *lot) credit(r *relay, row int) {
+	r.refusing = time.Time{}
+	if h := l.holding(r); h != nil {
+		h.gone = false
+		h.wrong.Remove(row)
+	}
+}
+
+func lowest(rows delivery.RowSet) int {
+	for row := range rows.All() {
+		return row
+	}
+	return 0
+}

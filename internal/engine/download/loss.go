@@ -1,0 +1,154 @@
+package download
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/tuning"
+)
+
+// leastRefuters is two, since one bad copy is an everyday event, and no reason to doubt another holder.
+const leastRefuters = 2
+
+// An outlook is what may still be hoped of a piece's holders, best first.
+type outlook int
+
+const (
+	hopeful  outlook = iota
+	evaded           // all but one have shown that they have no good copy, and the last has long refused
+	hopeless         // all have
+)
+
+// outlook judges a piece by its holders' answers. A liar need never admit that it has
+// no good copy. So when all other copies are bad, a holder that keeps answering and gives
+// no piece at all gets as long as the network takes to replace one, and at least long
+// enough to outlast its rests. A holder that is silent, slow or out of reach is always waited for.
+func (m *Machine) outlook(l *lot, row int) outlook {
+	open := slices.DeleteFunc(slices.Clone(l.holders), func(h *holding) bool { return h.gone || h.wrong.Has(row) })
+	patience := max(m.config.Timers.Grace+m.config.Timers.Turn, tuning.LongWait*3/2)
+	switch {
+	case l.inHand.Has(row) || !l.need.Has(row) && m.isLocal(l, row):
+		return hopeful
+	case len(open) == 0:
+		return hopeless
+	case len(open) == 1 && len(l.holders) > leastRefuters && !open[0].refusing.IsZero() && m.now.Sub(open[0].refusing) >= patience:
+		return evaded
+	}
+	return hopeful
+}
+
+// judge ends the download if whole searches agree on a loss, and else says what it waits for.
+func (m *Machine) judge(whole bool) {
+	var waiting string
+	var loss error
+	for l := range m.openLots() {
+		for row := range l.blocked.All() {
+			if waiting == "" {
+				waiting = m.whyWait(l, row)
+			}
+			if whole && loss == nil {
+				loss = m.loss(l, row)
+			}
+		}
+	}
+	s := &m.search
+	switch {
+	case waiting == "":
+		m.unblock()
+		return
+	case loss != nil:
+		s.lost++
+	case whole:
+		s.lost = 0
+	}
+	if s.lost >= lossRounds && loss != nil && !m.retrying() {
+		m.finish(loss)
+	} else {
+		m.out.Add(Report{Waiting: waiting})
+	}
+}
+
+// retrying reports whether every blocked piece is being asked for again.
+func (m *Machine) retrying() bool {
+	for l := range m.openLots() {
+		if l.blocked.Len() > 0 && m.sched.Stuck(l.name).Intersect(l.blocked).Len() > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// loss returns why a piece can't be had, or nil while it may be.
+func (m *Machine) loss(l *lot, row int) error {
+	beyondRepair := func(least outlook) bool {
+		gone := 0
+		for _, other := range l.stripe.lots {
+			if m.outlook(other, row) >= least {
+				gone++
+			}
+		}
+		return gone > m.g.Parity
+	}
+	switch own := m.outlook(l, row); {
+	case own == hopeless && beyondRepair(hopeless):
+		return fault.Integrity.Errorf("%s can't be recovered, and too little of its row is left to rebuild it: %s", m.name(l, row), l.account(row))
+	case own >= evaded && beyondRepair(evaded):
+		err := fault.Integrity.Errorf("%s is probably lost: copies of it and of its row are bad, and the last holder keeps refusing: %s", m.name(l, row), l.account(row))
+		return fault.WithHint(err, "ask the sender to send it again, or run the same command later to go on from here")
+	}
+	return nil
+}
+
+// whyWait names a blocked piece and, if only its row can still give it, one that is out of reach there.
+func (m *Machine) whyWait(l *lot, row int) string {
+	why := fmt.Sprintf("no holder gives %s right now: %s", m.name(l, row), l.account(row))
+	away := slices.IndexFunc(l.stripe.lots, func(other *lot) bool {
+		return m.supplyOf(other, row, nil) == unusable && m.outlook(other, row) != hopeless
+	})
+	if away >= 0 && m.outlook(l, row) == hopeless {
+		other := l.stripe.lots[away]
+		why += fmt.Sprintf("; it may yet be rebuilt with %s: %s", m.name(other, row), other.account(row))
+	}
+	return why
+}
+
+func (m *Machine) name(l *lot, row int) string {
+	if l.column >= m.g.Data {
+		return fmt.Sprintf("a parity piece (lot %d, row %d)", l.name.Index, row)
+	}
+	return fmt.Sprintf("piece %d (lot %d, row %d)", m.g.Index(l.name.Index, row), l.name.Index, row)
+}
+
+// account names a piece's holders, and what came of each.
+func (l *lot) account(row int) string {
+	if len(l.holders) == 0 {
+		return "no relay says that it holds it"
+	}
+	var lines []string
+	for _, h := range l.holders {
+		lines = append(lines, fmt.Sprintf("%s at %s (%s)", h.peer.ID.Short(), printable.Text(h.peer.Addr), h.outcome(row)))
+	}
+	return "tried " + strings.Join(lines, "; ")
+}
+
+func (h *holding) outcome(row int) string {
+	_, refused := errors.AsType[*wire.Refusal](h.trouble)
+	_, outdated := errors.AsType[*frame.VersionError](h.trouble)
+	switch {
+	case h.wrong.Has(row):
+		return "sent wrong bytes"
+	case h.gone:
+		return "no longer has it"
+	case h.down && outdated, refused && !h.refusing.IsZero():
+		return h.trouble.Error()
+	case h.down:
+		return "can't be reached"
+	}
+	return "stopped sending, or only trickles"
+}

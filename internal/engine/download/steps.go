@@ -1,0 +1,117 @@
+package download
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/engine/tuning"
+)
+
+// A step is how far a receive has come.
+type step int
+
+const (
+	starting step = iota
+	listing       // its pieces are fetched, and beside them the first contents
+	preparing
+	filling
+	committing
+	finished
+)
+
+func (m *Machine) start() {
+	m.step = listing
+	m.search.due = true
+	pieces := Between(0, m.g.ListingPieces())
+	if m.config.Listed {
+		m.held = pieces
+		return
+	}
+	if m.config.Whole {
+		early := max(1, tuning.EarlyBytes/m.g.PieceBytes)
+		pieces = Between(0, min(m.g.ListingPieces()+early, m.g.Pieces()))
+	}
+	m.want(pieces)
+}
+
+// nextStep goes on once no piece is missing, and none is unproven that must be proven by then.
+func (m *Machine) nextStep() {
+	switch m.step {
+	case listing:
+		for index := range m.g.ListingPieces() {
+			if !m.held.Has(index) {
+				return
+			}
+		}
+		if proven := !m.anyBlind(); proven || m.config.Whole {
+			m.step = preparing
+			m.out.Add(Prepare{Proven: proven})
+		}
+	case filling:
+		if m.keyed && !m.checking && m.needed+m.unasked == 0 && !m.anyBlind() {
+			m.step = committing
+			m.out.Add(Commit{})
+		}
+	default:
+	}
+}
+
+func (m *Machine) anyBlind() bool { return slices.ContainsFunc(m.stripes, (*stripe).blind) }
+
+func (m *Machine) plan(p Plan) {
+	if m.step == preparing {
+		m.dropEarly(p.Fetch)
+		m.out.Add(Collect{})
+	}
+	m.step, m.checking = filling, p.Check
+	m.held.addAll(p.Held)
+	m.want(p.Fetch)
+	if m.checking && m.keyed {
+		m.out.Add(Check{})
+	}
+}
+
+// dropEarly gives up the contents that were asked for beside the listing, but for some.
+// It reports whether there were any.
+func (m *Machine) dropEarly(keep Pieces) bool {
+	before := m.needed
+	for l := range m.openLots() {
+		for row := range l.need.Without(l.probes).All() {
+			if index := m.g.Index(l.name.Index, row); index >= m.g.ListingPieces() && !keep.Has(index) {
+				m.drop(l, row)
+			}
+		}
+	}
+	m.wanted.keepBelow(m.g.ListingPieces())
+	m.unasked = m.wanted.Len()
+	return m.needed < before
+}
+
+func (m *Machine) collected() {
+	m.keyed, m.stirred = true, true
+	for l := range m.openLots() {
+		m.release(l)
+	}
+	if m.checking {
+		m.out.Add(Check{})
+	}
+}
+
+// A pulse tells whether a download advances, also on a link that takes minutes for a piece.
+type pulse struct {
+	void     int64 // bytes that arrived and were of no use
+	mark     int64 // the most useful bytes that there were at markedAt
+	markedAt time.Time
+	beatAt   time.Time
+}
+
+func (m *Machine) report() {
+	p := &m.pulse
+	switch useful := m.sched.Totals().Kept - p.void; {
+	case useful >= p.mark+tuning.TrickleBytes:
+		p.mark, p.markedAt, p.beatAt = useful, m.now, m.now
+		m.out.Add(Report{})
+	case m.now.Sub(p.markedAt) >= tuning.LongWait:
+		p.mark, p.markedAt = max(p.mark, useful), m.now
+	}
+}

@@ -1,0 +1,247 @@
+package download
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/geometry"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/sched"
+	"baton/internal/engine/tuning"
+)
+
+// maxStripes bounds the memory for hashes, when few pieces of each stripe are needed.
+const maxStripes = 16
+
+// A stripe has state only while it is open: while pieces or hashes of it are needed.
+type stripe struct {
+	index    int
+	lots     []*lot // by column
+	needed   int
+	mends    [delivery.MaxRows]*mend
+	troubled bool // some pulls are stuck, or some rows are being rebuilt
+}
+
+type lot struct {
+	name    frame.Lot
+	stripe  *stripe
+	column  int
+	holders []*holding
+
+	need    delivery.RowSet // to be taken
+	pulled  delivery.RowSet // the scheduler has them: needed, or inputs of a mend
+	inHand  delivery.RowSet // arrived or rebuilt, and not yet taken or folded
+	careful bool            // pieces are fetched in full from one holder, so that wrong bytes have an author
+	waiting []arrival       // for hashes or the key
+
+	hashes   []digest.Hash // checked against the root
+	asks     int           // [Ask] events that wait for them
+	urgent   time.Time     // since when something has waited for them
+	askAgain time.Time
+	hashless bool // no holder gave them, since the last search
+
+	// Pieces that were rebuilt without hashes can be checked only all together.
+	seen   delivery.RowSet
+	unsure []digest.Hash   // by row
+	probes delivery.RowSet // the rows of need that are wanted only for their hash
+
+	stuck      delivery.RowSet
+	stuckAt    time.Time
+	sought     bool            // the keepers were asked for other holders
+	blocked    delivery.RowSet // stuck, and their row can't rebuild them
+	failed     delivery.RowSet // as inputs, since the last search
+	doubted    delivery.RowSet // as inputs, ever
+	lastResort bool            // holders that have sent wrong bytes are asked too
+}
+
+func (s *stripe) blind() bool {
+	return slices.ContainsFunc(s.lots, func(l *lot) bool { return l.unsure != nil })
+}
+
+func (m *Machine) openLots() iter.Seq[*lot] {
+	return func(yield func(*lot) bool) {
+		for _, s := range m.stripes {
+			for _, l := range s.lots {
+				if !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (m *Machine) findStripe(index int) (at int, open bool) {
+	return slices.BinarySearchFunc(m.stripes, index, func(s *stripe, index int) int { return s.index - index })
+}
+
+// openLot returns nil unless the lot, which a peer may have named, is in an open stripe.
+func (m *Machine) openLot(name frame.Lot) *lot {
+	if at, open := m.findStripe(m.g.Stripe(name.Index)); open && name.Delivery == m.config.Delivery {
+		return m.stripes[at].lots[m.g.Column(name.Index)]
+	}
+	return nil
+}
+
+// stripe opens a stripe, unless it is open.
+func (m *Machine) stripe(index int) *stripe {
+	at, open := m.findStripe(index)
+	if !open {
+		s := &stripe{index: index}
+		for column := range m.g.Width() {
+			l := &lot{name: frame.Lot{Delivery: m.config.Delivery, Index: m.g.Lot(index, column)}, stripe: s, column: column}
+			s.lots = append(s.lots, l)
+			m.offerAll(l)
+		}
+		m.stripes = slices.Insert(m.stripes, at, s)
+	}
+	return m.stripes[at]
+}
+
+func (m *Machine) want(pieces Pieces) {
+	m.wanted.addAll(pieces)
+	for _, s := range m.stripes {
+		m.admit(s)
+	}
+	m.unasked, m.stirred = m.wanted.Len(), true
+	m.expect()
+}
+
+func (m *Machine) expect() {
+	pieces := m.unasked
+	if m.config.Whole && m.step < filling {
+		pieces = m.g.Pieces() - m.needed
+	}
+	m.sched.Expect(int64(pieces) * int64(m.g.SealedBytes()))
+}
+
+func (m *Machine) wantsStripe() bool {
+	return m.unasked > 0 && int64(m.needed)*int64(m.g.PieceBytes) < tuning.AheadBytes && len(m.stripes) < maxStripes
+}
+
+func (m *Machine) openStripes() {
+	for m.search.answered && m.wantsStripe() {
+		index, _ := m.wanted.first()
+		lot, _ := m.g.Locate(index)
+		s := m.stripe(m.g.Stripe(lot))
+		m.unasked -= m.admit(s)
+		m.expect()
+		m.approach(s)
+	}
+}
+
+// admit pulls the wanted pieces of a stripe, and returns how many there were.
+func (m *Machine) admit(s *stripe) (count int) {
+	for _, l := range s.lots[:m.g.Data] {
+		var rows delivery.RowSet
+		for row := range m.g.RowsIn(s.index) {
+			if index := m.g.Index(l.name.Index, row); m.wanted.Has(index) {
+				m.wanted.remove(index)
+				m.held.remove(index)
+				rows.Add(row)
+				count++
+			}
+		}
+		l.probes = l.probes.Without(rows)
+		m.need(l, rows)
+	}
+	return count
+}
+
+func (m *Machine) need(l *lot, rows delivery.RowSet) {
+	rows = rows.Without(l.need)
+	l.need = l.need.Union(rows)
+	l.stripe.needed += rows.Len()
+	m.needed += rows.Len()
+	m.pull(l, rows)
+}
+
+// pull hands rows to the scheduler, unless they are on their way.
+func (m *Machine) pull(l *lot, rows delivery.RowSet) {
+	rows = rows.Without(l.pulled).Without(l.inHand)
+	l.pulled = l.pulled.Union(rows)
+	var batch sched.Pull
+	var batched delivery.RowSet
+	flush := func() {
+		if batch.Rows, batched = batched, (delivery.RowSet{}); batch.Rows.Len() > 0 {
+			m.sched.Pull(batch)
+		}
+	}
+	for row := range rows.All() {
+		if next := m.pullOf(l, row); next != batch {
+			flush()
+			batch = next
+		}
+		batched.Add(row)
+	}
+	flush()
+}
+
+// pullOf says how a piece is to be pulled. Padding is left out of one that is only to be taken.
+func (m *Machine) pullOf(l *lot, row int) sched.Pull {
+	pull := sched.Pull{Lot: l.name, Bytes: m.g.SealedBytes(), Rank: int64(l.stripe.index), Priority: wire.Receiving, Single: l.careful}
+	if !l.need.Has(row) {
+		return pull
+	}
+	span := m.g.Span(m.g.Index(l.name.Index, row))
+	if span.Listing {
+		pull.Rank = -1
+	}
+	if span.Length < m.g.PieceBytes && !pull.Single && !l.probes.Has(row) {
+		pull.Bytes = geometry.NonceBytes + span.Length
+	}
+	return pull
+}
+
+func (m *Machine) unpull(l *lot, row int) {
+	if l.pulled.Has(row) {
+		l.pulled.Remove(row)
+		l.stuck.Remove(row)
+		m.sched.Drop(l.name, only(row))
+	}
+}
+
+// drop gives up a piece, as needed and as an input. No job may have it.
+func (m *Machine) drop(l *lot, row int) {
+	m.unpull(l, row)
+	m.discard(l, only(row))
+	if l.need.Has(row) {
+		m.satisfy(l, row)
+	}
+}
+
+func (m *Machine) satisfy(l *lot, row int) {
+	l.need.Remove(row)
+	l.probes.Remove(row)
+	l.blocked.Remove(row)
+	l.stripe.needed--
+	m.needed--
+	m.stirred = m.stirred || l.stripe.needed == 0 || m.step == listing
+}
+
+// closeStripes forgets those that are done with, once their blind lots are proven.
+func (m *Machine) closeStripes() {
+	if m.step < filling && m.config.Whole {
+		return // their contents are about to be needed
+	}
+	m.stripes = slices.DeleteFunc(m.stripes, func(s *stripe) bool {
+		if s.needed == 0 {
+			m.probeBlind(s)
+		}
+		if m.step < filling || s.needed > 0 || slices.ContainsFunc(s.lots, func(l *lot) bool { return l.asks > 0 }) {
+			return false
+		}
+		for _, l := range s.lots {
+			m.sched.Forget(l.name)
+		}
+		return true
+	})
+}
+
+func only(row int) (rows delivery.RowSet) {
+	rows.Add(row)
+	return rows
+}
