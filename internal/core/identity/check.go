@@ -1,29 +1,27 @@
 package identity
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"crypto/hpke"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"filippo.io/edwards25519"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 )
 
-// strict accepts what crypto/ed25519 does, but no key that [Card.Check] refuses.
-var strict = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, CofactorlessVerify: true}}
-
-// Verify reports whether c's owner signed hash.
+// Verify reports whether sig is c's on hash. It takes any key, since what format 1
+// stored must stay valid. [Card.Check] guards each way by which a key gets in.
 func (c Card) Verify(hash digest.Hash, sig Signature) bool {
-	return ed25519.VerifyWithOptions(c.Signing[:], hash[:], sig[:], strict)
+	return ed25519.Verify(c.Signing[:], hash[:], sig[:])
 }
 
 // Check refuses a signing key that is not the one encoding of a point of large
 // order. Anyone can sign for a point of small order, so its owner could deny everything.
 func (c Card) Check() error {
-	encoded := curve.CompressedEdwardsY(c.Signing)
-	point, err := new(curve.EdwardsPoint).SetCompressedY(&encoded)
-	if err != nil || !encoded.IsCanonicalVartime() || point.IsSmallOrder() {
+	point, err := new(edwards25519.Point).SetBytes(c.Signing[:])
+	if err != nil || !bytes.Equal(point.Bytes(), c.Signing[:]) || point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
 		return fault.Integrity.Errorf("the signing key of %s is malformed, or one for which anyone can sign", c.ID().Short())
 	}
 	return nil

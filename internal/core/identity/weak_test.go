@@ -19,17 +19,11 @@ var weakKeys = []string{
 	"01" + strings.Repeat("00", 30) + "80", "ee" + strings.Repeat("ff", 30) + "7f", "ed" + strings.Repeat("ff", 30) + "7f",
 }
 
-func TestSmallOrderKeysSignNothing(t *testing.T) {
+func TestSmallOrderKeysAreRefused(t *testing.T) {
 	for _, text := range weakKeys {
 		raw, _ := hex.DecodeString(text)
 		public := identity.NewKey().Public()
 		public.Signing = [32]byte(raw)
-		for i := range 64 { // one in eight would do, for the highest order
-			if public.Card().Verify(digest.Sum("any message", digest.Number(i)), identity.Signature{1}) {
-				t.Errorf("%s: a constant signature fits message %d", text, i)
-				break
-			}
-		}
 		if public.Card().Check() == nil || public.Check() == nil {
 			t.Errorf("%s is accepted", text)
 		}

@@ -48,6 +48,9 @@ type Notes struct {
 	Amended time.Duration `cbor:",omitempty"` // when it last learned of a new time to expire
 	Fetched time.Duration `cbor:",omitempty"` // when it last learned of a download's progress
 	Overdue []digest.Hash `cbor:",omitempty"` // the promises that it learned of after its vote to release
+	// Lapsed is what the proposals that it no longer waits for take of the budgets.
+	// Their votes stay good.
+	Lapsed map[signed.Kind]int `cbor:",omitempty"`
 
 	Unwanted  bool          `cbor:",omitempty"` // the network no longer waits for the handoff
 	Excused   []identity.ID `cbor:",omitempty"` // the pending recipients whose invites are withdrawn
@@ -134,7 +137,7 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		if r.Release != nil || r.Cancelled || voted && it.kind() != kindRevoke {
 			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
 		}
-		if err := cmp.Or(checkRoot(it, known), checkBudget(it, known)); err != nil {
+		if err := cmp.Or(checkRoot(it, known), checkBudget(it, known, b.Lapsed[it.kind()])); err != nil {
 			return b, err
 		}
 		open, known, opened[it.hash] = append(open, Proposal{Statement: m, Since: now}), append(known, it), true
@@ -155,7 +158,7 @@ func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
 			continue // of a later version, for which this one never voted
 		}
 		it, err := b.proposed(m)
-		if err != nil || checkBudget(it, known) != nil {
+		if err != nil || checkBudget(it, known, 0) != nil {
 			break // the peer or the sender is breaking the rules
 		}
 		if !slices.ContainsFunc(known, func(k *item) bool { return k.hash == it.hash }) {
@@ -213,19 +216,27 @@ func checkRoot(it *item, known []*item) error {
 	return nil
 }
 
-func checkBudget(it *item, known []*item) error {
-	spent, named := 0, map[identity.ID]bool{}
+// cost returns how much of its kind's budget it takes.
+func (it *item) cost() int {
+	switch b := it.body.(type) {
+	case statement.Recipients:
+		return len(b.Named)
+	case statement.Revoke:
+		return len(b.Revoked)
+	default:
+		return 1
+	}
+}
+
+// checkBudget takes each lapsed naming for another recipient.
+func checkBudget(it *item, known []*item, lapsed int) error {
+	spent, named := lapsed, map[identity.ID]bool{}
 	count := func(k *item) {
-		switch b := k.body.(type) {
-		case statement.Recipients:
-			spent += len(b.Named)
+		spent += k.cost()
+		if b, ok := k.body.(statement.Recipients); ok {
 			for _, r := range b.Named {
 				named[r.ID] = true
 			}
-		case statement.Revoke:
-			spent += len(b.Revoked)
-		default:
-			spent++
 		}
 	}
 	count(it)
@@ -236,7 +247,7 @@ func checkBudget(it *item, known []*item) error {
 			count(k)
 		}
 	}
-	if len(named) > statement.MaxRecipients {
+	if it.kind() == kindRecipients && len(named)+lapsed > statement.MaxRecipients {
 		return fmt.Errorf("%w: a delivery has at most %d recipients", ErrConflict, statement.MaxRecipients)
 	}
 	if spent > budgets[it.kind()] {

@@ -29,6 +29,15 @@ func (s *Set) checkFormat(it *item) error {
 	return nil
 }
 
+// checkKey refuses an author for whom anyone can sign. Format 1 took such keys, and
+// to refuse them there would make the whole record unreadable.
+func (s *Set) checkKey(it *item) error {
+	if s.admitted.Format == statement.Format1 || it.kind() == kindStamp || it.kind() == kindRelease {
+		return nil
+	}
+	return it.Statement.Author.Check()
+}
+
 // AddReadable is [Set.Add] for a peer that may run a later version. It leaves out
 // the entries that this program can't read, and those that may rest on them, and
 // returns how many.

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -97,7 +98,19 @@ func (b Ballot) Wake() time.Duration {
 // Lapse returns b without the proposals that their sender has left open for as
 // long as ends an upload. [Ballot.Late] still guards a sender that returns.
 func (b Ballot) Lapse(now time.Duration) Ballot {
-	return b.without(func(p Proposal) bool { return b.lapsesAt(p) <= now })
+	lapses := func(p Proposal) bool { return b.lapsesAt(p) <= now }
+	if !slices.ContainsFunc(b.Open, lapses) {
+		return b
+	}
+	lapsed := map[signed.Kind]int{}
+	maps.Copy(lapsed, b.Lapsed)
+	for _, p := range b.Open {
+		if it, err := parse(Entry{Statement: p.Statement}); err == nil && lapses(p) {
+			lapsed[it.kind()] += it.cost()
+		}
+	}
+	b.Lapsed = lapsed
+	return b.without(lapses)
 }
 
 func (b Ballot) lapsesAt(p Proposal) time.Duration {

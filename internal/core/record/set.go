@@ -177,7 +177,7 @@ func (s *Set) checkStatement(it *item) error {
 	if it.vouched {
 		return nil
 	}
-	return it.Statement.Verify(s.net.ID)
+	return cmp.Or(s.checkKey(it), it.Statement.Verify(s.net.ID))
 }
 
 func (s *Set) checkEffect(it *item) error {

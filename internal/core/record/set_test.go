@@ -132,14 +132,20 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 }
 
 func TestSetsMergeInAnyOrderAndStayBounded(t *testing.T) {
-	s, rng := newScene(5, statement.Offer{Format: statement.Format1}), rand.New(rand.NewPCG(1, 2))
+	mergeInAnyOrder(t, statement.Format1, 1)
+	mergeInAnyOrder(t, statement.Format2, 0)
+}
+
+// mergeInAnyOrder gives receipts a time if timed is 1.
+func mergeInAnyOrder(t *testing.T, format statement.Format, timed int64) {
+	s, rng := newScene(5, statement.Offer{Format: format}), rand.New(rand.NewPCG(1, 2))
 	base := s.after()
 	var sets []*record.Set
 	for i := range 400 {
 		seq, time := 1+rng.IntN(50), rng.Int64N(50)
 		body := []signed.Body{
 			statement.Collected{Delivery: s.ID, Time: time}, statement.Failed{Delivery: s.ID, Seq: seq, Time: time},
-			statement.Complete{Delivery: s.ID, Time: time, Root: s.Root},
+			statement.Complete{Delivery: s.ID, Time: time * timed, Root: s.Root},
 			statement.Progress{Delivery: s.ID, Seq: seq, Time: time, Step: 1 + i/4%statement.ProgressSteps},
 		}[i%4]
 		set, err := base.Add(s.Entries(s.Sign(s.bob.Key, body))...)

@@ -30,6 +30,12 @@ func TestWhenAnAmendedDeliveryIsDue(t *testing.T) {
 		"an open grace":                {vote(t, delivered, keep, 4*hour), 10 * hour, statement.Delivered},
 		"a grace past the expiry":      {handedOff.Merge(s.after(s.Complete(s.bob)), 10*hour), 11*hour + time.Second, statement.Delivered},
 		"a cancel in the grace":        {delivered.Merge(s.after(s.Cancel()), 4*hour), 0, statement.Delivered},
+		"a second certificate":         {handedOff.Merge(s.after(s.Certify(s.RollCall(s.relays))), 4*hour), 11*hour + time.Second, statement.Expired},
+		"an open recipient":            {vote(t, delivered, s.Name(s.carol), 4*hour), 11*hour + time.Second, statement.Expired},
+		"an outdated open term":        {vote(t, handedOff, longer, 2*hour).Merge(s.after(s.amend(10, new(5*hour), nil)), 2*hour), 7 * hour, statement.Expired},
+		"no expiry":                    {handedOff.Merge(s.after(s.amend(9, new(time.Duration(0)), nil)), 2*hour), record.Never, ""},
+		"the longest expiry":           {handedOff.Merge(s.after(s.amend(9, new(record.Never), nil)), 2*hour), record.Never, ""},
+		"everyone revoked":             {handedOff.Merge(s.after(s.Revoke(s.bob)), 2*hour), 11*hour + time.Second, statement.Expired},
 	})
 }
 
