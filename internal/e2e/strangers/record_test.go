@@ -70,3 +70,17 @@ func TestARevokedRecipientCannotDeleteTheData(t *testing.T) {
 	ct.Receive(t, c.User("carol"), id.String(), want)
 	awaitReleased(t, c, id)
 }
+
+// A script that waits for the delivery may go on to delete its source.
+func TestARevokedRecipientsReceiptEndsNoWait(t *testing.T) {
+	t.Parallel()
+	c, ctx := ct.Start(t, cluster.Options{Relays: 3}), t.Context()
+	alice := c.User("alice")
+	id, _ := sentToBob(t, c)
+	ct.Check(t, alice.Run(ctx, "revoke", id.String(), "--to", "bob").Err())
+	ct.Check(t, liar.SignReceipt(ctx, actor(t, c.User("bob")), id, time.Time{}))
+	ct.Fails(t, alice.Run(ctx, "status", id.String(), "--wait", "--timeout", "2s"), 75)
+	ct.Check(t, alice.Run(ctx, "cancel", id.String()).Err())
+	awaitReleased(t, c, id)
+	ct.Fails(t, alice.Run(ctx, "status", id.String(), "--wait"), 1)
+}

@@ -50,7 +50,7 @@ func (s Status) Events() (events []Event) {
 		add(r.State == record.Complete, Signed, &r)
 		add(r.State == record.Revoked, Revoked, &r)
 	}
-	add(s.State == record.Delivered, Delivered, nil)
+	add(s.Arrived(), Delivered, nil)
 	add(s.State == record.Cancelled, Cancelled, nil)
 	add(s.State == record.Expired, Expired, nil)
 	return events

@@ -3,6 +3,7 @@ package account
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -108,6 +109,12 @@ func (s Status) Signed() (complete, named int) {
 	return complete, named
 }
 
+// Arrived reports whether it is delivered by more than the word of those whom the
+// sender has revoked, who may never have had the key.
+func (s Status) Arrived() bool {
+	return s.State == record.Delivered && slices.ContainsFunc(s.Recipients, func(r Recipient) bool { return r.State == record.Complete && !r.Revoked })
+}
+
 // Status is [Account.Read] as the user sees it.
 func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Status, error) {
 	viewer, err := a.Viewer()
@@ -147,13 +154,16 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 		if err == nil {
 			err = see(s)
 		}
-		if err != nil || s.State == record.Delivered {
+		if err != nil || s.Arrived() {
 			return s, err
 		}
 		a.Progress.Wait("")
 		complete, named := s.Signed()
 		if s.State == record.Cancelled || s.State == record.Expired {
 			return s, fmt.Errorf("delivery %s is %s, and %d of %d recipients had signed", id.Short(), s.State, complete, named)
+		}
+		if s.State == record.Delivered && s.Released {
+			return s, fmt.Errorf("delivery %s has ended, and only revoked recipients had signed", id.Short())
 		}
 		danger.see(ctx, a, s)
 		if now := fmt.Sprint(s.State, s.Recipients); now != seen {
