@@ -99,6 +99,20 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 	return nil
 }
 
+// Brake reports whether a new offer may be decided while repair is behind. It may
+// up to half of the limit: on an emptier network the lack is not of room or uplink,
+// and a few members could be most of those who say so.
+func (g *Gate) Brake(o Offer, r *roster.Roster) error {
+	var promises int64
+	for _, a := range g.accounts {
+		promises += a.bytes[promised]
+	}
+	if promises <= limitFor(o, r)/2 {
+		return nil
+	}
+	return fault.Later.Errorf("the network is busy with repair: most of its keepers find many lots short of copies")
+}
+
 func limitFor(o Offer, r *roster.Roster) int64 {
 	return Measure(r, o.Copies, o.Geometry.LotBytes(0)).Limit
 }

@@ -7,17 +7,56 @@ import (
 	"baton/internal/core/wire"
 )
 
+// Reporters is how many of a delivery's keepers, the first ones, report its loss.
+const Reporters = 2
+
+const (
+	// Churn alone keeps a few lots in a hundred short.
+	behindPercent = 15
+	// A sender can ask for more copies than there are volunteers left, so only so many count as strain.
+	strainCopies = 3
+)
+
 // Backlog returns this keeper's part of what is wrong with the delivery. Summed
-// over the keepers, each lot and the delivery count once.
+// over the keepers, each lot and the delivery count once in each figure.
 //
-// A keeper reports the short lots for which it comes first, and leaves out those
-// that repair is not behind with: they are being uploaded, wait for a reboot, or
-// have their copies anywhere. The first keeper reports the rest.
+// A keeper reports the overdue lots for which it comes first. The first keeper
+// reports the rest, and the second repeats the losses.
 func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 	if d.reassess(now); !d.Keeping() {
 		return b
 	}
 	var whole placement.Health
+	d.eachOverdue(now, func(lot int, l *shortage, count placement.Count) {
+		endangered := count.Endangered(d.cfg.Copies)
+		if endangered {
+			whole.Endangered++
+		}
+		if now.Before(l.restUntil) || d.ahead(lot) > 0 {
+			return
+		}
+		if b.Lots++; endangered {
+			b.Endangered++
+		}
+	})
+	if d.self >= Reporters {
+		return b
+	}
+	whole.Lost = d.lost()
+	switch verdict := whole.Verdict(); {
+	case verdict == placement.Lost && d.self == 0:
+		b.Lost, b.LostDeliveries = whole.Lost, 1
+	case verdict == placement.Lost:
+		b.SecondLost, b.SecondLostDeliveries = whole.Lost, 1
+	case verdict == placement.Endangered && d.self == 0:
+		b.EndangeredDeliveries = 1
+	}
+	return b
+}
+
+// eachOverdue visits the short lots that repair is behind with. It leaves out those that
+// are being uploaded, wait for a reboot, have their copies anywhere, or are lost.
+func (d *Duty) eachOverdue(now time.Time, visit func(lot int, l *shortage, count placement.Count)) {
 	for _, s := range d.troubled {
 		if s.young {
 			continue
@@ -25,31 +64,32 @@ func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 		for lot, l := range s.short {
 			count := s.Counts[d.cfg.Geometry.Column(lot)]
 			inGrace := l.turns != nil && !l.turns.parked && now.Before(l.turns.from)
-			if inGrace || l.housed || count.Sources == 0 && s.Lost > 0 {
-				continue
-			}
-			endangered := count.Endangered(d.cfg.Copies)
-			if endangered {
-				whole.Endangered++
-			}
-			if now.Before(l.restUntil) || d.ahead(lot) > 0 {
-				continue
-			}
-			if b.Lots++; endangered {
-				b.Endangered++
+			if !inGrace && !l.housed && (count.Sources > 0 || s.Lost == 0) {
+				visit(lot, l, count)
 			}
 		}
 	}
-	if d.self > 0 {
-		return b
+}
+
+// A Strain says how far repair is behind. It goes by bytes, so that many small
+// deliveries which their senders have spoiled weigh nothing.
+type Strain struct{ Kept, Overdue int64 }
+
+// Behind reports whether more is overdue than churn explains.
+func (s Strain) Behind() bool { return s.Overdue > s.Kept/100*behindPercent }
+
+// Weigh adds the delivery to s.
+func (d *Duty) Weigh(s *Strain, now time.Time) {
+	if d.reassess(now); !d.Keeping() {
+		return
 	}
-	whole.Lost = d.lost()
-	if b.Lost = whole.Lost; whole.Verdict() == placement.Lost {
-		b.LostDeliveries = 1
-	} else if whole.Verdict() == placement.Endangered {
-		b.EndangeredDeliveries = 1
-	}
-	return b
+	g := d.cfg.Geometry
+	s.Kept += g.UploadBytes()
+	d.eachOverdue(now, func(lot int, l *shortage, count placement.Count) {
+		if count.Anywhere < min(d.cfg.Copies, strainCopies) && !now.Before(l.restUntil) {
+			s.Overdue += g.LotBytes(lot)
+		}
+	})
 }
 
 // lost counts the lost lots of the stripes that are known to have been uploaded.

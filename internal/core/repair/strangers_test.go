@@ -257,9 +257,38 @@ func TestTheBacklogNamesEndangeredAndLostDeliveries(t *testing.T) {
 	for lot := range w.g.Parity + 1 {
 		lose(lot, 0)
 	}
-	check(wire.Backlog{Lots: 1, Endangered: 1, Lost: w.g.Parity + 1, LostDeliveries: 1})
+	check(wire.Backlog{Lots: 1, Endangered: 1, Lost: w.g.Parity + 1, LostDeliveries: 1, SecondLost: w.g.Parity + 1, SecondLostDeliveries: 1})
 	for lot := range w.g.Lots() {
 		lose(lot, 0)
 	}
-	check(wire.Backlog{Lost: w.g.Lots(), LostDeliveries: 1})
+	check(wire.Backlog{Lost: w.g.Lots(), LostDeliveries: 1, SecondLost: w.g.Lots(), SecondLostDeliveries: 1})
+	for _, silent := range w.keepers() {
+		if rest := w.backlog().Plus(silent.duty.Backlog(w.now), -1).Worst(); rest.LostDeliveries != 1 || rest.Lost != w.g.Lots() {
+			t.Fatalf("one keeper's silence leaves %+v", rest)
+		}
+	}
+}
+
+func TestRepairIsBehindWhenManyLotsStayShort(t *testing.T) {
+	w := newWorld(t, 12, stripes(2), 8).handOff()
+	for _, r := range w.relays {
+		r.refuses = true
+	}
+	for _, c := range []struct {
+		from, to int // in tenths of the lots
+		behind   bool
+	}{{0, 1, false}, {1, 2, true}} {
+		for lot := w.g.Lots() * c.from / 10; lot < w.g.Lots()*c.to/10; lot++ {
+			holder := w.holdersOf(lot)[0]
+			delete(holder.lots, lot)
+			w.announce(holder)
+		}
+		w.run(10 * time.Minute)
+		for _, k := range w.keepers() {
+			var strain Strain
+			if k.duty.Weigh(&strain, w.now); strain.Behind() != c.behind {
+				t.Fatalf("with %d tenths short a keeper has %+v", c.to, strain)
+			}
+		}
+	}
 }

@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"baton/internal/core/codec"
@@ -48,45 +46,6 @@ type CheckInRequest struct {
 	Draining bool `cbor:",omitempty"`
 	Backlog  Backlog
 	Time     int64 // the relay's clock, in Unix seconds; only ever warned about
-}
-
-// A Backlog counts the lots that keepers know to be short of copies.
-type Backlog struct {
-	_          struct{} `cbor:",toarray"`
-	Lots       int
-	Endangered int // of those, the ones close to loss
-	Lost       int // beside those: lots that can be neither copied nor rebuilt just now
-
-	// Each delivery is in one of these at most.
-	EndangeredDeliveries, LostDeliveries int
-}
-
-// Plus returns b with times of other added.
-func (b Backlog) Plus(other Backlog, times int) Backlog {
-	return Backlog{
-		Lots: b.Lots + times*other.Lots, Endangered: b.Endangered + times*other.Endangered, Lost: b.Lost + times*other.Lost,
-		EndangeredDeliveries: b.EndangeredDeliveries + times*other.EndangeredDeliveries,
-		LostDeliveries:       b.LostDeliveries + times*other.LostDeliveries,
-	}
-}
-
-// Each returns the backlog that has f of each of b's figures.
-func (b Backlog) Each(f func(int) int) Backlog {
-	return Backlog{Lots: f(b.Lots), Endangered: f(b.Endangered), Lost: f(b.Lost), EndangeredDeliveries: f(b.EndangeredDeliveries), LostDeliveries: f(b.LostDeliveries)}
-}
-
-// MedianBacklog returns the median of each figure of one or more backlogs.
-func MedianBacklog(backlogs []Backlog) Backlog {
-	median := func(figure func(Backlog) int) int {
-		return figure(slices.SortedFunc(slices.Values(backlogs), func(a, b Backlog) int { return cmp.Compare(figure(a), figure(b)) })[len(backlogs)/2])
-	}
-	return Backlog{
-		Lots:                 median(func(b Backlog) int { return b.Lots }),
-		Endangered:           median(func(b Backlog) int { return b.Endangered }),
-		Lost:                 median(func(b Backlog) int { return b.Lost }),
-		EndangeredDeliveries: median(func(b Backlog) int { return b.EndangeredDeliveries }),
-		LostDeliveries:       median(func(b Backlog) int { return b.LostDeliveries }),
-	}
 }
 
 // A WatchRequest asks for the changes after From.

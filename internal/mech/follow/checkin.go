@@ -63,7 +63,8 @@ func (f *Follower) tell(now Report, first bool) bool {
 // backlogMoved takes any change in the deliveries for news.
 func backlogMoved(told, now wire.Backlog) bool {
 	return countMoved(told.Lots, now.Lots) || countMoved(told.Endangered, now.Endangered) || countMoved(told.Lost, now.Lost) ||
-		told.EndangeredDeliveries != now.EndangeredDeliveries || told.LostDeliveries != now.LostDeliveries
+		told.EndangeredDeliveries != now.EndangeredDeliveries || told.LostDeliveries != now.LostDeliveries ||
+		told.SecondLostDeliveries != now.SecondLostDeliveries || told.Keeping != now.Keeping || told.Behind != now.Behind
 }
 
 // countMoved reports a change of more than an eighth.

@@ -257,13 +257,21 @@ func (k *Keeper) ended(d *duty, err error) bool {
 // Backlog returns this keeper's part of the network's. Summed over all relays,
 // each lot and each delivery counts once.
 func (k *Keeper) Backlog() (sum wire.Backlog) {
+	var strain repair.Strain
 	k.locked(func(now time.Time) {
 		for _, d := range k.duties {
 			if d.filled {
 				sum = sum.Plus(d.Backlog(now), 1)
+				d.Weigh(&strain, now)
 			}
 		}
 	})
+	if strain.Kept > 0 {
+		sum.Keeping = 1
+	}
+	if strain.Behind() {
+		sum.Behind = 1
+	}
 	return sum
 }
 

@@ -87,7 +87,7 @@ func (n *node) consider(offer admission.Offer) error {
 	if err := admission.CheckRecordToOffer(onRecord); err != nil {
 		return refusalOf(err)
 	}
-	return refusalOf(n.live.hold(offer, n.registry.Roster(), max(n.net.Timers.OfferHold, leastHold)))
+	return refusalOf(n.live.hold(offer, n.registry.Roster(), n.registry.Behind(), max(n.net.Timers.OfferHold, leastHold)))
 }
 
 // checkProposals reports whether the sender's invite allows what it puts to the
@@ -132,7 +132,7 @@ func refusalOf(err error) error {
 // hold sets space aside for an offer, or says why not. Repeating an offer
 // decides it afresh, so one that never finds a quorum can't sit on its space.
 // Holds are in memory only: relays' reservations are the hard limit.
-func (l *liveTable) hold(offer admission.Offer, relays *roster.Roster, holdFor time.Duration) error {
+func (l *liveTable) hold(offer admission.Offer, relays *roster.Roster, behind bool, holdFor time.Duration) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.rows[offer.ID] != nil {
@@ -140,6 +140,11 @@ func (l *liveTable) hold(offer admission.Offer, relays *roster.Roster, holdFor t
 	}
 	l.unhold(offer.ID)
 	l.lapseHolds()
+	if behind {
+		if err := l.gate.Brake(offer, relays); err != nil {
+			return err
+		}
+	}
 	if err := l.gate.Decide(offer, relays, time.Now()); err != nil {
 		return err
 	}

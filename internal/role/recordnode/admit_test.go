@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
+	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
 )
 
@@ -96,4 +97,33 @@ func TestQuotaGoesByInviteAndSurvivesARestart(t *testing.T) {
 	}
 	check(t, n.propose(first, first.Cancel()))
 	eventually(t, "the quota is free", func() bool { return n.admit(next) == nil })
+}
+
+func TestOffersWaitWhileMostKeepersAreBehind(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{relayBytes: smallRelay})
+	behind := func(relays int) {
+		n.behind.Store(int32(relays))
+		eventually(t, "every node has the relays' word", func() bool {
+			for i := range n.nodes {
+				if must(call(n, n.Key, i, wire.Watch, wire.WatchRequest{}))(t).Backlog.Lots != relays {
+					return false
+				}
+			}
+			return true
+		})
+	}
+	behind(len(n.relays))
+	large := n.offer(n.alice, 4*smallPackage, keep)
+	check(t, n.admit(large)) // whatever they say, on an empty network
+	begun := n.offer(n.bob, 1, keep)
+	check(t, n.admit(begun))
+	check(t, n.propose(large, large.Handoff(n.relays, n.bob)...))
+	waiting := n.offer(n.bob, 1, keep)
+	if err := n.admit(waiting); !fault.Later.Has(err) || !strings.Contains(err.Error(), "busy with repair") {
+		t.Fatalf("an offer while repair is behind: %v", err)
+	}
+	check(t, n.propose(begun, begun.Handoff(n.relays, n.carol)...))
+	behind(len(n.relays) / 2)
+	check(t, n.admit(waiting))
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -131,6 +132,7 @@ type testNet struct {
 	nodes             []*testNode
 	relays            []*recordtest.Member
 	alice, bob, carol *recordtest.Member
+	behind            atomic.Int32 // so many relays say that repair is
 	offers            atomic.Int32
 	mu                sync.Mutex
 	callers           map[identity.ID]caller
@@ -267,7 +269,14 @@ func (n *testNet) startRelay(relay *recordtest.Member, capacity int64) {
 	check(n.t, nodedir.Init(dir))
 	follower := follow.New(follow.Config{
 		Node: dir, Client: n.transport(relay.Key), Boot: roster.Boot{1}, Log: quiet,
-		Report: func() follow.Report { return follow.Report{Free: capacity} }, Notice: func(follow.Notice) {},
+		Notice: func(follow.Notice) {},
+		Report: func() follow.Report {
+			report := follow.Report{Free: capacity, Backlog: wire.Backlog{Keeping: 1}}
+			if slices.Index(n.relays, relay) < int(n.behind.Load()) {
+				report.Backlog.Behind, report.Backlog.Lots = 1, 1
+			}
+			return report
+		},
 	})
 	follower.Mount(mux)
 	background(n.t, func(ctx context.Context) { _ = follower.Run(ctx) })

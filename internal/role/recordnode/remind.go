@@ -21,14 +21,14 @@ const (
 	remindTimeout = 10 * time.Second
 )
 
-// remindKeepers tells the first keeper of each handed-off delivery that it exists.
+// remindKeepers tells the first keepers of each handed-off delivery that it exists.
 // Keepers learn of deliveries from holders, so one with no holder left would
 // otherwise be reported by nobody. A keeper remembers for four times as long.
 func (n *node) remindKeepers(ctx context.Context) {
 	for progress.Sleep(ctx, repair.NewPolicy(n.net.Timers).Linger/4) == nil {
 		relays, kept := n.registry.Roster(), map[network.Peer][]delivery.ID{}
 		for _, id := range n.live.handedOff() {
-			for _, first := range relays.Ranked(id, 1, func(roster.Relay) bool { return true }) {
+			for _, first := range relays.Ranked(id, repair.Reporters, func(roster.Relay) bool { return true }) {
 				kept[first.Peer()] = append(kept[first.Peer()], id)
 			}
 		}

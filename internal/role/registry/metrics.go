@@ -43,8 +43,8 @@ func (s *Service) Collectors() []prometheus.Collector {
 		gauge("free_bytes", "Space that they report free.", sum(func(r roster.Relay) int64 { return r.Free })),
 		gauge("backlog_lots", "Lots that keepers report short of copies.", func() int64 { return int64(s.backlog.Lots) }),
 		gauge("endangered_lots", "Lots that keepers report close to loss.", func() int64 { return int64(s.backlog.Endangered) }),
-		gauge("lost_lots", "Lots that keepers can neither copy nor rebuild just now.", func() int64 { return int64(s.backlog.Lost) }),
+		gauge("lost_lots", "Lots that keepers can neither copy nor rebuild just now.", func() int64 { return int64(s.backlog.Worst().Lost) }),
 		gauge("endangered_deliveries", "Deliveries with an endangered lot and no lost one.", func() int64 { return int64(s.backlog.EndangeredDeliveries) }),
-		gauge("lost_deliveries", "Deliveries with a lost lot.", func() int64 { return int64(s.backlog.LostDeliveries) }),
+		gauge("lost_deliveries", "Deliveries with a lost lot.", func() int64 { return int64(s.backlog.Worst().LostDeliveries) }),
 	}
 }

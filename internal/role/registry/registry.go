@@ -144,6 +144,25 @@ func (s *Service) Roster() *roster.Roster {
 	return s.snapshot
 }
 
+// Behind reports whether most of the volunteers who keep a delivery find repair
+// behind. Each has one say, however many relays it runs.
+func (s *Service) Behind() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.backlog.Behind == 0 {
+		return false
+	}
+	keeping, behind := map[string]bool{}, map[string]bool{}
+	for id, m := range s.members {
+		if volunteer := s.ledger.View()[id].Volunteer; m.backlog.Keeping > 0 {
+			if keeping[volunteer] = true; m.backlog.Behind > 0 {
+				behind[volunteer] = true
+			}
+		}
+	}
+	return 2*len(behind) > len(keeping)
+}
+
 // NoteRelease tells every relay, soon, to ask whether a delivery has ended.
 func (s *Service) NoteRelease(id delivery.ID) {
 	s.mu.Lock()
