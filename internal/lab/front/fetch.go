@@ -42,6 +42,7 @@ func (s *splice) want(ctx context.Context, want frame.Want) error {
 		s.fetches[f.of] = f
 		s.tasks.Go(func() {
 			defer stop()
+			s.front.hooks.meet(Pieces, s.front.hooks.pieces != nil)
 			s.exchange(ctx, s.front.hooks.forPieces(), f)
 			if ctx.Err() != nil {
 				f.lack(nil)

@@ -32,7 +32,7 @@ func (s *splice) mangled(f frame.Frame) frame.Frame {
 }
 
 func (s *splice) bent(f frame.Frame) frame.Frame {
-	if s.front.hooks.mangle != nil && rand.IntN(mangleOdds) == 0 {
+	if s.front.hooks.meet(Mangling, s.front.hooks.mangle != nil && rand.IntN(mangleOdds) == 0) {
 		return s.mangled(f)
 	}
 	return f

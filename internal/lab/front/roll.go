@@ -19,6 +19,7 @@ type roll struct {
 
 func (s *splice) roll(ctx context.Context, asked frame.Roll) {
 	hooks := &s.front.hooks
+	hooks.meet(Probes, hooks.probe != nil || hooks.probeBytes != nil)
 	if hooks.boast {
 		asked.Lots = delivery.LotSet{} // so that the node waits for none
 	}

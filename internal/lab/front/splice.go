@@ -98,12 +98,13 @@ func (s *splice) fromCaller(ctx context.Context, f frame.Frame, data []byte) err
 	case frame.Ping, frame.Pong:
 		return s.node.send(f)
 	case frame.Put:
-		if hooks.swallow {
+		if hooks.meet(Swallowing, hooks.swallow) {
 			return nil
 		}
 	case frame.WantHashes:
 		handle = hooks.forPieces()
 	case frame.Reserve:
+		hooks.meet(Reservations, hooks.reservations != nil)
 		for _, edit := range hooks.reservations {
 			edit(ctx, &got)
 		}
@@ -127,7 +128,7 @@ func (s *splice) fromNode(f frame.Frame, data []byte) error {
 		s.receipt(got)
 		return nil
 	case frame.Have:
-		if s.front.hooks.boast {
+		if s.front.hooks.meet(Boasting, s.front.hooks.boast) {
 			f = frame.Have{Lot: got.Lot, Rows: delivery.FirstRows(delivery.MaxRows), Signed: true}
 		}
 	}
