@@ -33,7 +33,7 @@ type flow struct {
 	moved  int64 // all its bytes of pieces
 	lot    *lot  // that it serves, while it holds a place
 	gauge  bool  // it gets no work at all
-	late   bool  // it gets no work until it owes nothing
+	lateAt time.Time
 }
 
 // A span is what is left of a range that was wanted or put.
@@ -59,7 +59,12 @@ func (f *flow) spanBytes() int { return min(max(f.window/4/leastSpan, 1)*leastSp
 
 const mostSpan = 256 << 10
 
-func (f *flow) hasRoom() bool { return !f.late && f.owed+f.spanBytes() <= f.window }
+// late reports whether f was found late, and has not yet caught up and rested.
+func (f *flow) late(now time.Time) bool {
+	return !f.lateAt.IsZero() && (now.Sub(f.lateAt) < tuning.Patience || f.owed > 0 && f.spans[0].asked.Before(f.lateAt))
+}
+
+func (f *flow) hasRoom(now time.Time) bool { return !f.late(now) && f.owed+f.spanBytes() <= f.window }
 
 // ask starts up to so many of c's first unasked bytes on f.
 func (s *Scheduler) ask(f *flow, c *piece, bytes int, waits bool) {
@@ -95,7 +100,7 @@ func (s *Scheduler) owe(a *span) {
 	for _, m := range s.meters(f) {
 		m.owe(s.now, a.length())
 	}
-	if a.piece != nil && !f.late {
+	if a.piece != nil && !f.late(s.now) {
 		s.serve(f, a.piece.lot)
 	}
 }
@@ -205,7 +210,7 @@ func (s *Scheduler) refill(f *flow) {
 	}
 	if f.owed == 0 {
 		s.serve(f, nil)
-		f.late, s.stale = false, true
+		s.stale = true
 	}
 }
 

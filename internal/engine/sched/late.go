@@ -3,6 +3,7 @@ package sched
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -60,74 +61,76 @@ func (s *Scheduler) linkRate() float64 {
 // backlog returns how long the link needs for all that is owed. Any answer may wait that long.
 func (s *Scheduler) backlog() time.Duration { return timeFor(s.link.owed, s.linkRate()) }
 
-// setHorizons gives each active lot the end against which it is late. That is the end
-// of the work in hand, since a machine may need that done before it gives more. A pull
-// need not wait for less urgent work either, nor for long: its bytes are kept.
-func (s *Scheduler) setHorizons() {
-	all, most := timeFor(s.totals.Left, s.linkRate()), tuning.Stall/4+s.backlog()
-	var left int
-	for from, to := 0, 0; from < len(s.active); from = to {
-		for ; to < len(s.active) && s.active[to].rank == s.active[from].rank; to++ {
-			left += s.active[to].left
-		}
-		for _, l := range s.active[from:to] {
-			l.horizon = min(max(timeFor(left, s.linkRate()), s.lotTime(l)), most)
-		}
-	}
-	s.horizon = all
-}
-
-// lotTime predicts how long a lot's sources need for its unasked bytes.
-func (s *Scheduler) lotTime(l *lot) time.Duration {
+// horizon returns the end against which c is late. That is the end of the work in hand,
+// since a machine may need that done before it gives more. A piece that mixes peers loses
+// little by a second attempt, so it need not wait long for work that may be less urgent.
+func (s *Scheduler) horizon(c *piece) time.Duration {
 	var rate float64
-	for _, o := range l.sources {
+	for _, o := range c.lot.sources {
 		if o.peer.works(s.now) {
-			rate += s.rate(o.peer)
+			rate += s.hope(o.peer)
 		}
 	}
-	return timeFor(l.unasked, rate)
-}
-
-func (s *Scheduler) horizonOf(c *piece) time.Duration {
+	end := max(timeFor(s.totals.Left, s.linkRate()), timeFor(c.lot.unasked, rate))
 	if c.mixed {
-		return c.lot.horizon
+		end = min(end, 2*tuning.Patience+s.backlog())
 	}
-	return max(s.horizon, c.lot.horizon)
+	return end
 }
 
-// cost predicts how long p would take for so many more bytes.
-func (s *Scheduler) cost(p *peer, bytes int) time.Duration {
-	trips := p.trip()
-	if p.home == nil || !p.home.open {
-		trips *= 3
-	}
-	return trips + p.silence(s.now) + timeFor(bytes, s.rate(p))
+// hope returns the rate that a new flow to p may reach: more than was measured, once the link has room.
+func (s *Scheduler) hope(p *peer) float64 {
+	share := s.linkRate() * tuning.Memory.Seconds() / (tuning.Memory.Seconds() + float64(s.link.owed)/leastWindow)
+	return max(p.rate(0), min(share, cmp.Or(p.uplink/4, share)))
 }
 
-// fresh returns the least cost of some bytes of c with a source other than p.
-func (s *Scheduler) fresh(c *piece, p *peer, bytes int) time.Duration {
+// fresh predicts how long p needs for some bytes on a flow that has to gather speed.
+func (s *Scheduler) fresh(p *peer, bytes int, dial bool) time.Duration {
+	trips := 1 + bits.Len(uint(bytes/tuning.LeastWindow))/2
+	if dial || p.home == nil || !p.home.open {
+		trips += 2
+	}
+	return time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(bytes, s.hope(p))
+}
+
+// elsewhere returns the least time that a source other than p needs for some bytes of c.
+func (s *Scheduler) elsewhere(c *piece, p *peer, bytes int) time.Duration {
 	least := never
 	for _, o := range c.lot.sources {
-		if o.peer != p && o.usable(s.now).Has(c.Row) && (c.push == nil || o.peer.affords(c.bytes)) {
-			least = min(least, s.cost(o.peer, bytes))
+		if o.peer != p && s.couldTake(o, c) {
+			least = min(least, s.fresh(o.peer, bytes, false))
 		}
 	}
 	return least
 }
 
-// wouldBeLate reports whether the next work on c is better left to another peer than p.
-func (s *Scheduler) wouldBeLate(c *piece, p *peer) bool {
-	bytes := c.bytes
+func (s *Scheduler) couldTake(o *source, c *piece) bool {
+	return o.usable(s.now).Has(c.Row) && (c.push == nil || o.peer.affords(c.bytes))
+}
+
+// again returns the least time in which bytes of c that p owes could move on another flow.
+func (s *Scheduler) again(c *piece, p *peer, bytes int) time.Duration {
+	same := s.fresh(p, bytes, true)
 	if c.mixed {
-		bytes = min(c.unasked[0].length(), leastSpan)
+		return min(same, s.elsewhere(c, p, bytes))
 	}
-	end, horizon := s.cost(p, p.owed+bytes), s.horizonOf(c)
-	return end > horizon && late(end, horizon, s.fresh(c, p, p.owed+bytes))
+	return same
+}
+
+// wouldBeLate reports whether a piece that goes whole is better left to another peer than p.
+func (s *Scheduler) wouldBeLate(c *piece, p *peer) bool {
+	if c.mixed {
+		return false
+	}
+	cost := func(p *peer) time.Duration { return p.trip() + p.silence(s.now) + timeFor(p.owed+c.bytes, s.rate(p)) }
+	end, horizon := cost(p), s.horizon(c)
+	return end > horizon && slices.ContainsFunc(c.lot.sources, func(o *source) bool {
+		return s.couldTake(o, c) && late(end, horizon, cost(o.peer))
+	})
 }
 
 // hedge has late work done again, as far as the waste allows.
 func (s *Scheduler) hedge() {
-	s.setHorizons()
 	for _, p := range s.peerList {
 		for _, f := range p.flows {
 			if f.owed > 0 {
@@ -138,34 +141,37 @@ func (s *Scheduler) hedge() {
 }
 
 // hedgeFlow judges a flow's spans, from the last. A silence is expected to last as long again.
+// A late span is left to race. A piece that goes whole starts again only if its peer is late too.
 func (s *Scheduler) hedgeFlow(f *flow) {
-	p, ahead := f.peer, f.owed
+	p, ahead, spared := f.peer, f.owed, 0
 	silence, rate := f.silence(s.now), f.rate(s.rate(p))
 	for _, a := range slices.Backward(f.spans) {
 		if a.waits {
 			continue
 		}
 		c, end := a.piece, silence+timeFor(ahead, rate)
-		if ahead -= a.length(); a.spare || s.now.Sub(a.asked) < p.trip() {
+		if ahead -= a.length(); c == nil || s.now.Sub(a.asked) < p.trip() {
 			continue
 		}
-		again, wasted := f.owed-ahead, a.length()
-		if !c.mixed {
-			end += timeFor(c.unasked.length(), s.rate(p))
-			again, wasted = c.bytes, c.bytes-c.unasked.length()
-		}
-		horizon := s.horizonOf(c)
-		if end <= horizon || !late(end, horizon, s.fresh(c, p, again)) || !s.mayWaste(wasted) {
-			continue
-		}
-		if c.mixed {
-			s.spare(a)
-		} else {
+		horizon := s.horizon(c)
+		if !c.mixed && s.peerIsLate(c, horizon) && s.mayWaste(c.bytes-c.unasked.length()) {
 			s.restart(c)
+		} else if bytes := spared + a.length(); !a.spare && end > horizon && late(end, horizon, s.again(c, p, bytes)) && s.mayWaste(a.length()) {
+			s.spare(a)
+			spared = bytes
+		} else {
+			continue
 		}
 		s.serve(f, nil)
-		f.late, f.window = true, leastWindow
+		f.lateAt, f.window = s.now, leastWindow
 	}
+}
+
+// peerIsLate reports whether a piece that goes whole would be done sooner by another peer.
+func (s *Scheduler) peerIsLate(c *piece, horizon time.Duration) bool {
+	p := c.bound
+	end := 2*p.silence(s.now) + timeFor(c.missing.length(), s.rate(p))
+	return end > horizon && late(end, horizon, s.elsewhere(c, p, c.bytes))
 }
 
 // mayWaste reports whether more bytes may move in vain. Half of the share is saved for the end.

@@ -21,9 +21,9 @@ type lot struct {
 	rank    int64           // of the queue's head, or the last that it had
 
 	left, unasked int
-	flows         int           // busy flows whose last span is of this lot
-	claims        int           // flows that the present plan keeps for it
-	horizon       time.Duration // until the work that is as urgent as this should end
+	flows         int // busy flows whose last span is of this lot
+	claims        int // flows that the present plan keeps for it
+	weight        float64
 	listed, stuck bool
 }
 

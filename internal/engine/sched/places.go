@@ -14,8 +14,6 @@ import (
 // are pinged as gauges: a pong that met no queue adds many places, and any other takes a few.
 const (
 	gauges     = 2 // one may be behind its own peer's queue
-	gaugeGain  = 1.12
-	gaugeFade  = 0.99
 	gaugeNoise = 4 * time.Millisecond
 )
 
@@ -25,7 +23,7 @@ func (s *Scheduler) places() int { return int(s.width) }
 // fitPlaces keeps the places within what the link's rate makes sensible.
 func (s *Scheduler) fitPlaces() {
 	least, most := s.best/tuning.FastFlow, s.best/tuning.SlowFlow
-	if s.best == 0 || s.now.Sub(s.opened) < tuning.Memory {
+	if s.best == 0 || s.now.Sub(s.opened) < tuning.Memory+tuning.Patience {
 		opening := min(float64(s.totals.Left+s.expected)/float64(tuning.OpeningBytes), float64(tuning.OpeningFlows))
 		if all := s.totals.Kept + s.totals.Left + s.expected; all <= 2*int64(tuning.OpeningBytes) {
 			opening = float64(all) / leastWindow
@@ -40,7 +38,7 @@ func (s *Scheduler) fitPlaces() {
 }
 
 // short reports whether places are what limits the work.
-func (s *Scheduler) short() bool { return float64(s.busy) >= s.width/gaugeGain }
+func (s *Scheduler) short() bool { return float64(s.busy) >= s.width/tuning.Gain }
 
 // watchQueue pings the gauges, and dials those that are missing to the nearest peers.
 func (s *Scheduler) watchQueue() {
@@ -72,25 +70,44 @@ func (s *Scheduler) watchQueue() {
 // readGauge takes the time that a pong spent in queues.
 func (s *Scheduler) readGauge(queued time.Duration) {
 	if queued > gaugeNoise {
-		s.width *= gaugeFade
+		s.width *= tuning.Fade
 	} else if s.short() {
-		s.width *= gaugeGain
+		s.width *= tuning.Gain
 	}
 	s.fitPlaces()
 }
 
-// shed takes the places that are too many from the lots that are nearest to their end.
-func (s *Scheduler) shed() {
-	for _, l := range slices.Backward(s.active) {
-		for _, o := range l.sources {
-			for _, f := range o.peer.flows {
-				if s.busy <= s.places() {
-					return
-				}
-				if f.lot == l && (l.flows > 1 || s.busy <= len(s.active)) {
-					s.serve(f, nil)
-				}
+// shed frees the places that are too many, and those of lots that are far ahead of one that
+// could use them. The lots that are furthest ahead lose theirs first, each with its slowest flow.
+func (s *Scheduler) shed(wanting []*lot) {
+	if s.busy < s.places() || !s.reviewed {
+		return
+	}
+	s.reviewed = false
+	var busy []*flow
+	for _, p := range s.peerList {
+		for _, f := range p.flows {
+			if f.lot != nil {
+				busy = append(busy, f)
 			}
 		}
+	}
+	hold := func(f *flow) float64 { return f.lot.weight / float64(f.lot.flows) }
+	slices.SortStableFunc(busy, func(a, b *flow) int { return cmp.Or(cmp.Compare(hold(a), hold(b)), a.window-b.window) })
+	claim := func(l *lot) float64 { return l.weight / float64(l.flows+1) }
+	slices.SortStableFunc(wanting, func(a, b *lot) int { return cmp.Compare(claim(b), claim(a)) })
+	var last *lot
+	for _, f := range busy {
+		if s.busy <= s.places() {
+			if len(wanting) == 0 || claim(wanting[0]) < 1.5*hold(f) || wanting[0].unasked < mostSpan {
+				return
+			}
+			if f.lot == last || f.lot.flows == 1 && (wanting[0].flows > 0 && len(wanting) < s.places() || wanting[0].name.Delivery != f.lot.name.Delivery) {
+				continue
+			}
+			wanting = wanting[1:]
+		}
+		last = f.lot
+		s.serve(f, nil)
 	}
 }

@@ -22,7 +22,7 @@ func (s *Scheduler) plan() {
 		}
 	}
 	s.fitPlaces()
-	s.shed()
+	s.shed(wanting)
 	places := s.places()
 	claims := places - s.busy + min(places/2, tuning.LeastFlows)
 	s.dials = claims
@@ -33,9 +33,10 @@ func (s *Scheduler) plan() {
 			}
 		}
 	}
-	for share := 1; claims > 0 && len(wanting) > 0; share++ {
+	for claims > 0 && len(wanting) > 0 {
+		slices.SortStableFunc(wanting, compareClaims)
 		wanting = slices.DeleteFunc(wanting, func(l *lot) bool {
-			if claims == 0 || l.flows+l.claims >= share {
+			if claims == 0 {
 				return false
 			}
 			f := s.flowFor(l)
@@ -65,6 +66,30 @@ func (s *Scheduler) plan() {
 	s.stale = false
 }
 
+// compareClaims puts first the lot that should have the next place.
+func compareClaims(a, b *lot) int {
+	has, other := a.flows+a.claims, b.flows+b.claims
+	if has == 0 || other == 0 {
+		return cmp.Or(min(has, 1)-min(other, 1), cmp.Compare(a.rank, b.rank), cmp.Compare(b.weight, a.weight))
+	}
+	return cmp.Compare(b.weight/float64(other+1), a.weight/float64(has+1))
+}
+
+// weigh gives each lot its share of all the work that is as urgent as its own, or more so.
+// With flows in proportion, the lots of a rank end together, and before those of the next.
+func (s *Scheduler) weigh() {
+	slices.SortStableFunc(s.active, func(a, b *lot) int { return cmp.Compare(a.rank, b.rank) })
+	left := 0
+	for from, to := 0, 0; from < len(s.active); from = to {
+		for ; to < len(s.active) && s.active[to].rank == s.active[from].rank; to++ {
+			left += s.active[to].left
+		}
+		for _, l := range s.active[from:to] {
+			l.weight = float64(l.left) / float64(left)
+		}
+	}
+}
+
 // survey puts the active lots in order, and returns those that have unasked bytes.
 func (s *Scheduler) survey() []*lot {
 	s.active = slices.DeleteFunc(s.active, func(l *lot) bool {
@@ -73,8 +98,7 @@ func (s *Scheduler) survey() []*lot {
 		}
 		return !l.listed
 	})
-	slices.SortStableFunc(s.active, func(a, b *lot) int { return cmp.Or(cmp.Compare(a.rank, b.rank), b.unasked-a.unasked) })
-	s.setHorizons()
+	s.weigh()
 	s.wanting = s.wanting[:0]
 	for _, l := range s.active {
 		s.noteStuck(l)
@@ -117,7 +141,7 @@ func (s *Scheduler) askAhead(o *source) {
 	}
 	f := slices.MinFunc(p.flows, func(a, b *flow) int { return a.owed - b.owed })
 	for row := range rows.All() {
-		if c := o.lot.pieces[row]; f.open && !f.late && f.owed < f.window && !c.started && s.start(c, p) {
+		if c := o.lot.pieces[row]; f.open && !f.late(s.now) && f.owed < f.window && !c.started && s.start(c, p) {
 			s.ask(f, c, c.bytes, true)
 		}
 	}
@@ -172,7 +196,7 @@ func (s *Scheduler) freeFlow(p *peer) (free *flow, taken int) {
 	for _, f := range p.flows {
 		switch {
 		case f.gauge:
-		case f.lot != nil || f.late || f.claim == s.plans || overdue:
+		case f.lot != nil || f.late(s.now) || f.claim == s.plans || overdue:
 			taken++
 		case free == nil || f.open && (!free.open || f.window > free.window):
 			free = f
@@ -193,7 +217,7 @@ func (s *Scheduler) mayDial(p *peer) bool {
 	inFlight := p.rate(cmp.Or(p.uplink, s.linkRate())) * p.roundTrip.Seconds()
 	sound := 0
 	for _, f := range p.flows {
-		if !f.late && !f.gauge {
+		if !f.late(s.now) && !f.gauge {
 			sound++
 		}
 	}
@@ -203,7 +227,7 @@ func (s *Scheduler) mayDial(p *peer) bool {
 // fill gives f work until its window is full, and reports whether there was enough.
 // It finishes its pieces, and then turns to the peer's most urgent lot.
 func (s *Scheduler) fill(f *flow) bool {
-	for f.hasRoom() {
+	for f.hasRoom(s.now) {
 		var best *source
 		for _, o := range f.peer.sources {
 			if l := o.lot; l.unasked > 0 && (best == nil || f.prefers(l, best.lot)) && s.next(o) != nil {
@@ -236,7 +260,7 @@ func (s *Scheduler) fillFrom(f *flow, o *source) bool {
 	if !c.started && !s.start(c, f.peer) {
 		return false
 	}
-	for len(c.unasked) > 0 && f.hasRoom() {
+	for len(c.unasked) > 0 && f.hasRoom(s.now) {
 		s.ask(f, c, f.spanBytes(), false)
 	}
 	return true

@@ -44,11 +44,11 @@ type Scheduler struct {
 	racing   int64 // bytes of spare spans that may still move
 
 	dials    int // that the present plan may still make for lots that have a flow
+	reviewed bool
 	plans    int
-	horizon  time.Duration // until the work in hand should end
-	stale    bool          // something can start that the last plan did not see
-	starved  int64         // the best rank that waits for a place or a buffer
-	needRoom int           // the smallest buffer that was not to be had
+	stale    bool  // something can start that the last plan did not see
+	starved  int64 // the best rank that waits for a place or a buffer
+	needRoom int   // the smallest buffer that was not to be had
 	reviewAt time.Time
 }
 
@@ -161,7 +161,7 @@ func (s *Scheduler) review() {
 		s.reviewSoon()
 		s.hedge()
 		s.watchQueue()
-		s.stale = true
+		s.stale, s.reviewed = true, true
 	}
 }
 

@@ -25,6 +25,8 @@ var (
 	// transfer is likely on a fast link, and loses little if it is not.
 	OpeningBytes = 1 << 20
 	OpeningFlows = 192
+	Gain = 1.12
+	Fade = 0.99
 	// Memory is how much busy time a rate looks back on: a few far round trips.
 	Memory = time.Second
 )
