@@ -69,7 +69,7 @@ The first gate believed everyone. Each of these was reproduced before it was cha
 **Reports of use and backlog are gone.** Trimming the sums was the alternative. A trimmed backlog still counts
 the honest keepers of one sender's hopeless lots, and trimmed use still counts surplus copies, which kept
 admission closed after a region's pause. The cost is that nothing slows admission when repair falls behind on
-a steady roster. That needs a signal that record nodes see for themselves, such as departures.
+a steady roster. A brake [came back later](fresh-look-record.md), on the word of most volunteers.
 
 **The quota has two measures, and the greater counts.** Charging stored bytes alone would have changed what every
 existing quota means. With 3.5 bytes on relays for a byte of quota and 4 MB uncharged, a default send counts

@@ -54,8 +54,8 @@ A join is six round trips and five commits on each node. On a 32-core machine at
 In `batonlab books`, 2,000 played relays joined and checked in within 7.6 s, for 12.6 s of each record node's CPU.
 A relay that has never joined is not listed until a quorum is up, where f+1 nodes used to do.
 
-The random function comes from curve25519-voi, which also refuses keys of small order. It checks a signature in 26 µs,
-where the standard library took 36.
+The random function comes from curve25519-voi. For a while it also checked signatures, in 26 µs where the standard
+library takes 36; [that was undone](fresh-look-record.md).
 
 ## Later
 

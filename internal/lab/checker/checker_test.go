@@ -105,6 +105,10 @@ func TestEachRuleCanFail(t *testing.T) {
 		"cancelled once it was delivered": {func(s story) {
 			s.run("cancel", 80, history.Command{Verb: history.Cancel, User: "ana", Results: record("cancelled", "complete")})
 		}, []Rule{Record}},
+		"reopened by an add that came later": {func(s story) {
+			s.run("cancel", 80, history.Command{Verb: history.Cancel, User: "ana", Results: record("cancelled", "complete")})
+			s.run("add", 90, history.Command{Verb: history.Add, User: "ana", Target: "bo", Code: 1})
+		}, []Rule{Record}},
 		"progress goes back":       {func(s story) { s["during"].Command.Results[0].Recipients[0].Percent = 5 }, []Rule{Stale}},
 		"complete with no package": {func(s story) { s["halfway"].Command.Results = record("delivered", "complete") }, []Rule{Record, Stale}},
 		"released early":           {func(s story) { s["early"].Command.Results[0].Released = true }, []Rule{Record, Stale}},

@@ -213,8 +213,15 @@ func (c *checker) checkReads(d *delivery) {
 	}
 }
 
-func (d *delivery) deliveredBefore(at time.Time) bool {
-	return slices.ContainsFunc(d.reads, func(r read) bool { return r.State == "delivered" && r.end.Before(at) })
+// closedBefore reports whether a read before later saw it delivered, and no add can
+// have taken effect between the two. One that failed can at any time after its start.
+func (d *delivery) closedBefore(later read) bool {
+	adds := d.runs(history.Add, "")
+	return slices.ContainsFunc(d.reads, func(r read) bool {
+		return r.State == "delivered" && r.end.Before(later.start) && !slices.ContainsFunc(adds, func(add command) bool {
+			return !add.start.After(later.end) && (add.Code != 0 || !add.end.Before(r.start))
+		})
+	})
 }
 
 func (d *delivery) impossible(r read) string {
@@ -233,7 +240,7 @@ func (d *delivery) impossible(r read) string {
 		return "another sender or number of copies"
 	case r.State == "expired":
 		return "an expiry before its time"
-	case r.State != "delivered" && d.deliveredBefore(r.start) && len(d.runs(history.Add, "")) == 0:
+	case r.State != "delivered" && d.closedBefore(r):
 		return "a delivery that was delivered, and that nobody has reopened"
 	case open && r.State != "cancelled" && (r.Released || r.State == "delivered"):
 		return "an end while a recipient has yet to sign"

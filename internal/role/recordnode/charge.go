@@ -80,7 +80,7 @@ func (t *txn) end(before, b record.Ballot) {
 	if old := before.Set.Record(); old != nil && old.Release != nil {
 		charge -= kept(size - int64(record.Bytes(b.Set.Entries())-record.Bytes(before.Set.Entries())))
 	}
-	if invite := inviteOf(r.Admitted.Offer).Serial; charge > 0 {
+	if invite := inviteOf(r.Admitted.Offer).Serial; charge != 0 {
 		t.put(metaBucket, keptKey(invite), binary.AppendVarint(nil, keptIn(t.tx, invite)+charge))
 	}
 }

@@ -2,6 +2,8 @@ package recordnode
 
 import (
 	"encoding/binary"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -115,5 +117,33 @@ func TestASavedGrantBuysNoHandoff(t *testing.T) {
 	all := append([]signed.Message{saved.Offer, saved.Name(n.bob), saved.Seal(), saved.Certify(saved.RollCall(n.relays))}, grant.Votes...)
 	if err := n.propose(saved, all...); !fault.Later.Has(err) || !strings.Contains(err.Error(), "over quota") {
 		t.Fatalf("a handoff that brings its grant along: %v", err)
+	}
+}
+
+// A recipient may replace its own statements at will, by longer ones and shorter ones.
+func TestARecipientCannotRunUpTheSendersCharge(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	d, seq := n.handOff(statement.Offer{}, n.bob), 0
+	n.complete(d, n.bob)
+	n.awaitRelease(d, record.Delivered)
+	eventually(t, "the node has the release", func() bool { return n.own(0, d.ID).Release != nil })
+	chargeAfter := func(rounds int) (kept int64) {
+		for _, claimed := range slices.Repeat([]int64{1 << 40, 0}, rounds) {
+			seq++
+			entries := d.Entries(d.Sign(n.bob.Key, statement.Progress{Delivery: d.ID, Seq: seq, Time: claimed}))
+			must(call(n, n.bob.Key, 0, wire.RecordWrite, wire.WriteRequest{Delivery: d.ID, Entries: entries}))(t)
+		}
+		size := record.Bytes(must(call(n, n.bob.Key, 0, wire.RecordView, wire.ReadRequest{Delivery: d.ID}))(t).Entries)
+		snapshot := filepath.Join(t.TempDir(), "copy") // the node holds the file's lock
+		check(t, os.WriteFile(snapshot, must(os.ReadFile(n.file(0)))(t), 0o600))
+		db := must(bolt.Open(snapshot, 0o600, nil))(t)
+		defer db.Close()
+		check(t, db.View(func(tx *bolt.Tx) error { kept = keptIn(tx, n.alice.Serial); return nil }))
+		return kept - int64(size)
+	}
+	n.stop(1, 2, 3, 4) // so that no vote or stamp comes later
+	if before, after := chargeAfter(1), chargeAfter(10); after > before {
+		t.Errorf("the charge grew by %d bytes more than the record", after-before)
 	}
 }
