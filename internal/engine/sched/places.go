@@ -25,7 +25,7 @@ func (s *Scheduler) fitPlaces() {
 	least, most := s.best/tuning.FastFlow, s.best/tuning.SlowFlow
 	if s.best == 0 || s.now.Sub(s.opened) < tuning.Memory+tuning.Patience {
 		opening := min(float64(s.totals.Left+s.expected)/float64(tuning.OpeningBytes), float64(tuning.OpeningFlows))
-		if all := s.totals.Kept + s.totals.Left + s.expected; all <= 2*int64(tuning.OpeningBytes) {
+		if all := s.totals.Kept + s.totals.Left + s.expected; all <= 1500e3 {
 			opening = float64(all) / leastWindow
 		}
 		least, most = max(least, opening), max(most, opening)

@@ -16,14 +16,14 @@ var (
 	// The first is under what CUBIC carries at 250 ms with 2% loss. The second
 	// spreads a fast link over enough relays, whatever their own queues seem to say.
 	SlowFlow = 30e3
-	FastFlow = 500e3
+	FastFlow = 160e3
 	// LeastFlows keep a slow link full while some of their peers are slow or frozen.
 	LeastFlows = 6
 	// MostFlows fill 200 Mbit/s of the slowest, and bound sockets and their memory.
 	MostFlows = 512
 	// OpeningBytes of a transfer earn one flow before the link's rate is known. A large
 	// transfer is likely on a fast link, and loses little if it is not.
-	OpeningBytes = 1 << 20
+	OpeningBytes = 3 << 20
 	OpeningFlows = 192
 	Gain = 1.12
 	Fade = 0.99
