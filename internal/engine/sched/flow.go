@@ -28,12 +28,13 @@ type flow struct {
 	pinged time.Time // zero once answered
 	claim  int       // the last plan that kept it for a lot
 
-	spans  []*span // in the order of asking
-	window int
-	moved  int64 // all its bytes of pieces
-	lot    *lot  // that it serves, while it holds a place
-	gauge  bool  // it gets no work at all
-	lateAt time.Time
+	spans   []*span   // in the order of asking
+	stepped time.Time // when it last moved a span's worth, or began to owe
+	window  int
+	moved   int64 // all its bytes of pieces
+	lot     *lot  // that it serves, while it holds a place
+	gauge   bool  // it gets no work at all
+	lateAt  time.Time
 }
 
 // A span is what is left of a range that was wanted or put.
@@ -97,6 +98,9 @@ func (s *Scheduler) ask(f *flow, c *piece, bytes int, waits bool) {
 func (s *Scheduler) owe(a *span) {
 	f := a.flow
 	a.waits, a.asked, a.before = false, s.now, f.moved
+	if f.owed == 0 {
+		f.stepped = s.now
+	}
 	for _, m := range s.meters(f) {
 		m.owe(s.now, a.length())
 	}
@@ -156,12 +160,12 @@ func (s *Scheduler) advance(a *span, bytes int) {
 	for _, m := range s.meters(f) {
 		m.pay(s.now, bytes)
 	}
+	if (f.moved+int64(bytes))/leastSpan > f.moved/leastSpan {
+		f.stepped = s.now
+	}
 	f.moved, f.used, f.peer.rest = f.moved+int64(bytes), s.now, backoff{}
 	f.resize(s.now.Sub(a.asked), f.moved-a.before, bytes)
-	if a.from += bytes; a.spare {
-		s.racing -= int64(bytes)
-	}
-	if a.length() == 0 {
+	if a.from += bytes; a.length() == 0 {
 		s.remove(a)
 	}
 	if c != nil {
@@ -188,9 +192,8 @@ func (f *flow) resize(took time.Duration, moved int64, last int) {
 // remove takes a span off its flow. What it had left may be asked for again.
 func (s *Scheduler) remove(a *span) {
 	f, same := a.flow, func(other *span) bool { return other == a }
-	if a.length() > 0 {
+	if a.length() > 0 && a.piece != nil {
 		s.spare(a)
-		s.racing -= int64(a.length())
 	}
 	if a.piece != nil {
 		a.piece.spans = slices.DeleteFunc(a.piece.spans, same)

@@ -40,7 +40,7 @@ func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 		case p.owed == 0 && p.seconds == 0:
 			return s.now
 		default:
-			rate += (p.bytes + leastSpan) / (p.seconds + p.silence(s.now).Seconds())
+			rate += p.pace(s.now)
 		}
 	}
 	if rate == 0 {
@@ -90,7 +90,7 @@ func (s *Scheduler) fresh(p *peer, bytes int, dial bool) time.Duration {
 	if dial || p.home == nil || !p.home.open {
 		trips += 2
 	}
-	return time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(bytes, s.hope(p))
+	return tuning.Margin + time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(bytes, s.hope(p))
 }
 
 // elsewhere returns the least time that a source other than p needs for some bytes of c.
@@ -131,6 +131,10 @@ func (s *Scheduler) wouldBeLate(c *piece, p *peer) bool {
 
 // hedge has late work done again, as far as the waste allows.
 func (s *Scheduler) hedge() {
+	s.racing = 0
+	for _, f := range s.flows {
+		s.racing += f.racing(s.now)
+	}
 	for _, p := range s.peerList {
 		for _, f := range p.flows {
 			if f.owed > 0 {
@@ -138,6 +142,16 @@ func (s *Scheduler) hedge() {
 			}
 		}
 	}
+}
+
+// racing returns how many bytes of its spare spans f may still move before they are called off.
+func (f *flow) racing(now time.Time) (bytes int64) {
+	for _, a := range f.spans {
+		if a.spare && !a.waits {
+			bytes += int64(a.length())
+		}
+	}
+	return min(bytes, int64(f.pace(now)*tuning.Patience.Seconds()))
 }
 
 // hedgeFlow judges a flow's spans, from the last. A silence is expected to last as long again.
@@ -158,7 +172,7 @@ func (s *Scheduler) hedgeFlow(f *flow) {
 			s.restart(c)
 		} else if bytes := spared + a.length(); !a.spare && end > horizon && late(end, horizon, s.again(c, p, bytes)) && s.mayWaste(a.length()) {
 			s.spare(a)
-			spared = bytes
+			spared, s.racing = bytes, s.racing+int64(a.length())
 		} else {
 			continue
 		}

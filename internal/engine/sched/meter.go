@@ -50,6 +50,11 @@ func (m *meter) rate(guess float64) float64 {
 	return m.bytes / m.seconds
 }
 
+// pace returns the rate as if a span were to end the present silence.
+func (m *meter) pace(now time.Time) float64 {
+	return (m.bytes + leastSpan) / max(m.seconds+m.silence(now).Seconds(), tuning.Review.Seconds())
+}
+
 // timeFor returns how long bytes take at a rate, or an hour if that is less.
 func timeFor[N int | int64](bytes N, rate float64) time.Duration {
 	return time.Duration(min(float64(bytes)/max(rate, 1), time.Hour.Seconds()) * float64(time.Second))

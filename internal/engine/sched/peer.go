@@ -276,7 +276,8 @@ func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
 		if p.owed > 0 {
 			between = p.aim() + backlog
 		}
-		if !p.down && s.now.Sub(p.heard) > between {
+		matters := p.warm || slices.ContainsFunc(p.flows, func(f *flow) bool { return len(f.spans) > 0 || f.used.After(p.heard) })
+		if matters && !p.down && s.now.Sub(p.heard) > between {
 			s.ping(p)
 		}
 		return
@@ -293,13 +294,14 @@ func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
 func (s *Scheduler) watchFlow(f *flow, backlog time.Duration) {
 	p, stall := f.peer, tuning.Stall+2*backlog
 	switch {
-	case f.silence(s.now) > stall:
-		if s.close(f); s.now.Sub(p.since) > stall {
+	case f.owed > 0 && s.now.Sub(f.stepped) > stall:
+		moves := func(other *flow) bool { return other.moved >= leastSpan && s.now.Sub(other.stepped) < stall }
+		if s.close(f); !slices.ContainsFunc(p.flows, moves) {
 			p.shunned = s.now.Add(tuning.Stall / 4)
 			s.dismiss(p, false)
 		}
 	case !f.pinged.IsZero() && s.now.Sub(f.pinged) > stall && f.owed == 0,
-		f.open && len(f.spans) == 0 && s.now.Sub(f.used) > tuning.Stall/2 && (f != p.home || !p.warm && len(p.flows) == 1):
+		f.open && len(f.spans) == 0 && s.now.Sub(f.used) > tuning.Stall && (f != p.home || !p.warm && len(p.flows) == 1):
 		s.close(f)
 	}
 }

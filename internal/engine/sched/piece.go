@@ -173,7 +173,7 @@ func (s *Scheduler) spare(a *span) {
 	if a.spare {
 		return
 	}
-	a.spare, s.racing = true, s.racing+int64(a.length())
+	a.spare = true
 	c := a.piece
 	for _, missing := range c.missing {
 		if again := missing.within(a.extent); again.length() > 0 {
