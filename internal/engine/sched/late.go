@@ -90,7 +90,7 @@ func (s *Scheduler) fresh(p *peer, bytes int, dial bool) time.Duration {
 	if dial || p.home == nil || !p.home.open {
 		trips += 2
 	}
-	return tuning.Margin + time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(bytes, s.hope(p))
+	return 2*tuning.Slack + time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(bytes, s.hope(p))
 }
 
 // elsewhere returns the least time that a source other than p needs for some bytes of c.

@@ -82,6 +82,16 @@ func (l *lot) source(id identity.ID) *source {
 	return nil
 }
 
+func (l *lot) hasBound() bool { return len(l.queue) > 0 && l.queue[0].bound != nil }
+
+// begun returns 1 if a piece that has started has unasked bytes, and otherwise 0.
+func (l *lot) begun() int {
+	if len(l.queue) > 0 && l.queue[0].started {
+		return 1
+	}
+	return 0
+}
+
 // requeue gives c its place in the queue, if it has unasked bytes.
 func (l *lot) requeue(c *piece) {
 	if l.queued.Has(c.Row) {

@@ -77,13 +77,11 @@ func (s *Scheduler) readGauge(queued time.Duration) {
 	s.fitPlaces()
 }
 
-// shed frees the places that are too many, and those of lots that are far ahead of one that
-// could use them. The lots that are furthest ahead lose theirs first, each with its slowest flow.
-func (s *Scheduler) shed(wanting []*lot) {
-	if s.busy < s.places() || !s.reviewed {
+// shed frees the places that are too many: first those of lots that have others, each with its slowest flow.
+func (s *Scheduler) shed() {
+	if s.busy <= s.places() {
 		return
 	}
-	s.reviewed = false
 	var busy []*flow
 	for _, p := range s.peerList {
 		for _, f := range p.flows {
@@ -92,22 +90,21 @@ func (s *Scheduler) shed(wanting []*lot) {
 			}
 		}
 	}
-	hold := func(f *flow) float64 { return f.lot.weight / float64(f.lot.flows) }
-	slices.SortStableFunc(busy, func(a, b *flow) int { return cmp.Or(cmp.Compare(hold(a), hold(b)), a.window-b.window) })
-	claim := func(l *lot) float64 { return l.weight / float64(l.flows+1) }
-	slices.SortStableFunc(wanting, func(a, b *lot) int { return cmp.Compare(claim(b), claim(a)) })
-	var last *lot
+	slices.SortStableFunc(busy, func(a, b *flow) int { return cmp.Or(b.lot.flows-a.lot.flows, a.window-b.window) })
 	for _, f := range busy {
-		if s.busy <= s.places() {
-			if len(wanting) == 0 || claim(wanting[0]) < 1.5*hold(f) || wanting[0].unasked < mostSpan {
-				return
-			}
-			if f.lot == last || f.lot.flows == 1 && (wanting[0].flows > 0 && len(wanting) < s.places() || wanting[0].name.Delivery != f.lot.name.Delivery) {
-				continue
-			}
-			wanting = wanting[1:]
+		// A piece that goes whole is finished if it can be, since its peer keeps a part only for a while.
+		if spare := f.lot.flows > 1 || !f.lot.hasBound() || s.busy > 2*s.places(); spare && s.busy > s.places() {
+			s.serve(f, nil)
 		}
-		last = f.lot
-		s.serve(f, nil)
 	}
+}
+
+// yields reports whether f should give up its place rather than start another piece of l:
+// there are too many, or a lot that is far behind could use it.
+func (s *Scheduler) yields(f *flow, l *lot) bool {
+	flows := l.flows
+	if f.lot != l {
+		flows++
+	}
+	return s.busy > s.places() || s.busy == s.places() && s.neediest > 1.5*l.weight/float64(flows)
 }

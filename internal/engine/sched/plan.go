@@ -15,14 +15,14 @@ import (
 func (s *Scheduler) plan() {
 	s.plans++
 	wanting := s.survey()
-	s.starved, s.needRoom = math.MaxInt64, 0
+	s.starved, s.needRoom, s.neediest = math.MaxInt64, 0, 0
 	for _, l := range wanting {
 		for _, o := range l.sources {
 			s.askAhead(o)
 		}
 	}
 	s.fitPlaces()
-	s.shed(wanting)
+	s.shed()
 	places := s.places()
 	claims := places - s.busy + min(places/2, tuning.LeastFlows)
 	s.dials = claims
@@ -50,8 +50,11 @@ func (s *Scheduler) plan() {
 			if f.lot != l {
 				l.claims++
 			}
-			if f.open && f.lot == nil && l.flows == 0 {
-				s.starved = min(s.starved, l.rank)
+			if f.open && f.lot == nil {
+				s.neediest = max(s.neediest, l.weight/float64(l.flows+1))
+				if l.flows == 0 {
+					s.starved = min(s.starved, l.rank)
+				}
 			}
 			return false
 		})
@@ -70,24 +73,34 @@ func (s *Scheduler) plan() {
 func compareClaims(a, b *lot) int {
 	has, other := a.flows+a.claims, b.flows+b.claims
 	if has == 0 || other == 0 {
-		return cmp.Or(min(has, 1)-min(other, 1), cmp.Compare(a.rank, b.rank), cmp.Compare(b.weight, a.weight))
+		return cmp.Or(min(has, 1)-min(other, 1), b.begun()-a.begun(), cmp.Compare(a.rank, b.rank), cmp.Compare(b.weight, a.weight))
 	}
 	return cmp.Compare(b.weight/float64(other+1), a.weight/float64(has+1))
 }
 
-// weigh gives each lot its share of all the work that is as urgent as its own, or more so.
+// weigh gives each lot its share of its delivery's work that is as urgent as its own, or more so.
 // With flows in proportion, the lots of a rank end together, and before those of the next.
 func (s *Scheduler) weigh() {
-	slices.SortStableFunc(s.active, func(a, b *lot) int { return cmp.Compare(a.rank, b.rank) })
+	slices.SortStableFunc(s.active, compareLots)
 	left := 0
 	for from, to := 0, 0; from < len(s.active); from = to {
-		for ; to < len(s.active) && s.active[to].rank == s.active[from].rank; to++ {
+		if from > 0 && s.active[from-1].name.Delivery != s.active[from].name.Delivery {
+			left = 0
+		}
+		for ; to < len(s.active) && compareLots(s.active[to], s.active[from]) == 0; to++ {
 			left += s.active[to].left
 		}
 		for _, l := range s.active[from:to] {
 			l.weight = float64(l.left) / float64(left)
 		}
 	}
+}
+
+func compareLots(a, b *lot) int {
+	if a.name.Delivery != b.name.Delivery {
+		return delivery.Compare(a.name.Delivery, b.name.Delivery)
+	}
+	return cmp.Compare(a.rank, b.rank)
 }
 
 // survey puts the active lots in order, and returns those that have unasked bytes.
@@ -234,6 +247,11 @@ func (s *Scheduler) fill(f *flow) bool {
 				best = o
 			}
 		}
+		if best != nil && !s.next(best).started && s.yields(f, best.lot) {
+			s.serve(f, nil)
+			s.stale = true
+			break
+		}
 		if best == nil || !s.fillFrom(f, best) {
 			return false
 		}
@@ -248,10 +266,7 @@ func (f *flow) prefers(a, b *lot) bool {
 		}
 		return l.flows
 	}
-	if a.queue[0].started != b.queue[0].started {
-		return a.queue[0].started
-	}
-	return cmp.Or(cmp.Compare(a.rank, b.rank), others(a)-others(b), b.unasked-a.unasked) < 0
+	return cmp.Or(b.begun()-a.begun(), cmp.Compare(a.rank, b.rank), others(a)-others(b), b.unasked-a.unasked) < 0
 }
 
 // fillFrom asks for as much of a source's next piece as f has room for, and reports whether it could.

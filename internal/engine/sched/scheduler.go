@@ -43,8 +43,8 @@ type Scheduler struct {
 	expected int64
 	racing   int64 // bytes of spare spans that may still move
 
-	dials    int // that the present plan may still make for lots that have a flow
-	reviewed bool
+	dials    int     // that the present plan may still make for lots that have a flow
+	neediest float64 // the best claim to a place that the last plan did not meet
 	plans    int
 	stale    bool  // something can start that the last plan did not see
 	starved  int64 // the best rank that waits for a place or a buffer
@@ -161,7 +161,7 @@ func (s *Scheduler) review() {
 		s.reviewSoon()
 		s.hedge()
 		s.watchQueue()
-		s.stale, s.reviewed = true, true
+		s.stale = true
 	}
 }
 

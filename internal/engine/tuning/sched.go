@@ -25,7 +25,6 @@ var (
 	// transfer is likely on a fast link, and loses little if it is not.
 	OpeningBytes = 3 << 20
 	OpeningFlows = 192
-	Margin = time.Duration(0)
 	Gain = 1.12
 	Fade = 0.995
 	// Memory is how much busy time a rate looks back on: a few far round trips.
