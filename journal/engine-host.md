@@ -31,6 +31,8 @@ make it hold memory without bound. Frames make that harder than HTTP did: there 
   whose frames are small.
 - **No timeout on writes.** Under a rate limit of 1 Mbit/s with 200 connections, an honest batch of 64 KiB takes 100 s. The machines
   already judge who is alive.
+- **Small writes still pass a rate limit's queue, but only by 8 KiB for each socket.** With requests that was harmless. With frames, a
+  peer that asked for ranges of 500 bytes would have had no limit at all, and put everyone else behind its debt.
 - **Sleep.** Go's timers stand still while a computer sleeps, so a machine would wait on connections that its peers forgot hours ago.
   Giving it the date instead would fire every timeout at once, and follow each correction of the clock. The host notices that the date has
   moved more than the timers, and closes what it dialled.

@@ -48,14 +48,16 @@ func withBatch(size int, use func(buffer []byte)) {
 // A socket lies under TLS. It belongs to a [Link], and gathers records into batches.
 type socket struct {
 	net.Conn
-	link    *Link
-	closed  chan struct{}
-	close   func() error
-	onClose func() // or nil
-	hurried bool   // a read must not wait
+	link     *Link
+	closed   chan struct{}
+	close    func() error
+	onClose  func() // or nil
+	hurried  bool   // a read must not wait
+	readLead lead
 
-	mu    sync.Mutex
-	batch []byte // non-nil while gathering
+	mu        sync.Mutex
+	writeLead lead
+	batch     []byte // non-nil while gathering
 }
 
 func newSocket(conn net.Conn, link *Link) *socket {
@@ -76,7 +78,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.hurried && (s.link.down.limiter != nil || !hasAhead(s.Conn)) {
 		return 0, errNotReady
 	}
-	return s.link.read(s.Conn, p, s.closed)
+	return s.link.read(s, p)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
@@ -86,7 +88,7 @@ func (s *socket) Write(p []byte) (int, error) {
 		s.batch = append(s.batch, p...)
 		return len(p), nil
 	}
-	return s.link.write(s.Conn, p, s.closed)
+	return s.link.write(s, p)
 }
 
 // gather sends all that write puts on the socket in one go.
@@ -97,7 +99,7 @@ func (s *socket) gather(buffer []byte, write func() error) error {
 	err := write()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, sendErr := s.link.write(s.Conn, s.batch, s.closed)
+	_, sendErr := s.link.write(s, s.batch)
 	s.batch = nil
 	return errors.Join(err, sendErr)
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +33,8 @@ const (
 	// Handshakes and small calls are this short. They are counted, but go ahead
 	// of the pieces that wait, or a full link would look like a dead peer.
 	expressBytes = 2048
+	// No socket gets further ahead than this, or small frames would evade the limit.
+	leadBytes = 4 * expressBytes
 )
 
 type throttle struct {
@@ -56,14 +57,29 @@ func (t throttle) turn(p []byte) []byte {
 	return p[:min(len(p), t.turnBytes)]
 }
 
+// A lead is what one direction of a socket has moved before its turn.
+type lead struct {
+	bytes int
+	until time.Time // when the first of them had its turn
+}
+
+// allows reports whether n more bytes may go ahead of a turn that is wait away.
+func (l *lead) allows(n int, now time.Time, wait time.Duration) bool {
+	if !now.Before(l.until) {
+		*l = lead{until: now.Add(wait)}
+	}
+	l.bytes += n
+	return l.bytes <= leadBytes
+}
+
 // take spends n bytes. It waits for them unless they may go ahead.
-func (t throttle) take(n int, express bool, closed <-chan struct{}) {
+func (t throttle) take(n int, express bool, lead *lead, closed <-chan struct{}) {
 	if t.limiter == nil || n == 0 {
 		return
 	}
 	now := time.Now()
 	reservation := t.limiter.ReserveN(now, n)
-	if wait := reservation.DelayFrom(now); wait > 0 && !express {
+	if wait := reservation.DelayFrom(now); wait > 0 && (!express || !lead.allows(n, now, wait)) {
 		select {
 		case <-time.After(wait):
 		case <-closed:
@@ -72,22 +88,22 @@ func (t throttle) take(n int, express bool, closed <-chan struct{}) {
 	}
 }
 
-func (l *Link) write(conn net.Conn, p []byte, closed <-chan struct{}) (written int, err error) {
+func (l *Link) write(s *socket, p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		turn := l.up.turn(p[written:])
-		l.up.take(len(turn), len(p) <= expressBytes, closed)
+		l.up.take(len(turn), len(p) <= expressBytes, &s.writeLead, s.closed)
 		var n int
-		n, err = conn.Write(turn)
+		n, err = s.Conn.Write(turn)
 		l.sent.Add(int64(n))
 		written += n
 	}
 	return written, err
 }
 
-func (l *Link) read(conn net.Conn, p []byte, closed <-chan struct{}) (int, error) {
+func (l *Link) read(s *socket, p []byte) (int, error) {
 	turn := l.down.turn(p)
-	n, err := conn.Read(turn)
+	n, err := s.Conn.Read(turn)
 	l.received.Add(int64(n))
-	l.down.take(n, n <= expressBytes && n < len(turn), closed)
+	l.down.take(n, n <= expressBytes && n < len(turn), &s.readLead, s.closed)
 	return n, err
 }
