@@ -49,6 +49,7 @@ type pipe struct {
 	window  float64
 	control congestion
 	sampler
+	paused bool // it had nothing to send
 }
 
 // A span is the bytes of one train's first sending.
@@ -199,10 +200,11 @@ func (p *pipe) sendTrain() bool {
 	if !p.resend.empty() {
 		wanted = p.resend.first().packets
 	}
-	if wanted <= 0 {
-		if float64(p.inFlight) < p.window {
-			p.starve()
-		}
+	// Linux looks at each write, so what follows a pause is marked too.
+	if (wanted <= 0 || p.paused) && float64(p.inFlight) < p.window {
+		p.starve()
+	}
+	if p.paused = wanted <= 0; p.paused {
 		return false
 	}
 	if p.inFlight == 0 {
