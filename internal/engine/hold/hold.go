@@ -4,17 +4,24 @@
 package hold
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/repair"
 	"baton/internal/core/roster"
+	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
+	"baton/internal/engine/rebuild"
+	"baton/internal/engine/sched"
+	"baton/internal/engine/tuning"
 )
 
 // Config is what [New] needs.
@@ -24,7 +31,7 @@ type Config struct {
 	Network  *network.Network // for its timers and time scale
 	Capacity int64
 	Uplink   int64 // bytes a second: the operator's word, or the upload limit
-	Downlink int64
+	Downlink int64 // the download limit, or 0
 	Stored   []Stored // what the disk has at the start
 	Facts    Facts
 }
@@ -60,11 +67,203 @@ type Stored struct {
 	State State
 }
 
+// Counts are what a relay has done since its start.
+type Counts struct {
+	Put, Pulled int64                      // pieces written, from senders and from holders
+	Served      [wire.Endangered + 1]int64 // bytes, by priority
+	Refusals    map[wire.Code]int64
+	Mending     int // queued or running now
+}
+
+// sweepInterval is how often timeouts are looked at while anything waits.
+const sweepInterval = 250 * time.Millisecond
+
 // A Machine is one relay.
-type Machine struct{ config Config }
+type Machine struct {
+	Config
+	policy repair.Policy
+	now    time.Time
+	out    *machine.Effects
+	counts Counts
+
+	budget machine.Budget
+	sched  *sched.Scheduler
+
+	shelves  map[delivery.ID]*shelf
+	shelved  []*shelf // the same, oldest first
+	active   []*shelf // those that have lots filling
+	crowd    share.Crowd
+	crowdOf  *roster.Roster
+	draining bool
+	serial   int64 // of the last fill
+
+	callers
+	intake intake
+	outlet outlet
+	pulls  pulls
+	mends  mends
+
+	sweepAt time.Time // zero while nothing waits
+}
 
 // New returns the machine of a relay that has just started.
-func New(config Config) *Machine { return &Machine{config: config} }
+func New(config Config) *Machine {
+	config.Uplink = placement.Uplink(&roster.Relay{Uplink: config.Uplink})
+	m := &Machine{
+		Config: config, policy: repair.NewPolicy(config.Network.Timers), counts: Counts{Refusals: map[wire.Code]int64{}},
+		budget: machine.Budget{Limit: tuning.PullBytes + lotPullBytes}, shelves: map[delivery.ID]*shelf{},
+		callers: newCallers(), intake: newIntake(), outlet: newOutlet(), pulls: newPulls(), mends: newMends(config),
+	}
+	m.sched = sched.New(sched.Config{Budget: &m.budget, Limit: float64(config.Downlink), Greet: m.greet})
+	for _, stored := range config.Stored {
+		m.shelf(stored.Lot.Delivery).add(stored.Lot.Index, stored.Bytes).state = stored.State
+	}
+	m.Stored = nil
+	return m
+}
+
+// Counts returns the counts so far. The map is the machine's.
+func (m *Machine) Counts() Counts {
+	counts := m.counts
+	counts.Mending = m.mends.orders.Len()
+	return counts
+}
 
 // Step implements [machine.Machine].
-func (m *Machine) Step(time.Time, machine.Event, *machine.Effects) {}
+func (m *Machine) Step(now time.Time, event machine.Event, out *machine.Effects) {
+	m.now, m.out = now, out
+	if !m.sched.Step(now, event, out) {
+		m.take(event)
+	}
+	m.startWork()
+	for notice := range m.sched.Run() {
+		m.notice(notice)
+		m.startWork()
+	}
+	m.grantTurns()
+	if len(m.active)+len(m.mends.rebuilds)+len(m.intake.fresh)+m.outlet.turns > 0 {
+		if m.sweepAt.IsZero() {
+			m.sweepAt = now.Add(sweepInterval)
+		}
+		out.Wake(m.sweepAt)
+	}
+}
+
+func (m *Machine) startWork() {
+	m.startMends()
+	m.advanceRebuild()
+	m.startPulls()
+}
+
+func (m *Machine) take(event machine.Event) {
+	switch e := event.(type) {
+	case machine.Got:
+		m.got(e)
+	case machine.Sent:
+		m.sent(e.Conn)
+	case machine.Tick:
+		m.sweep()
+	case machine.Opened:
+		m.conns[e.Conn] = &conn{id: e.Conn, peer: e.Peer}
+	case machine.Closed:
+		m.forgetConn(m.conns[e.Conn])
+	case Loaded:
+		m.loaded(e)
+	case Written:
+		m.written(e)
+	case Committed:
+		m.committed(e)
+	case Reply:
+		m.replied(e)
+	default:
+		m.takeRare(event)
+	}
+}
+
+func (m *Machine) takeRare(event machine.Event) {
+	switch e := event.(type) {
+	case Known:
+		m.known(e)
+	case Located:
+		m.located(e)
+	case Order:
+		m.ordered(e)
+	case Surveyed:
+		m.surveyed(e)
+	case Fetch:
+		m.fetch(e)
+	case rebuild.Folded:
+		m.folded(e)
+	case Changed:
+		m.changed(e)
+	case Released:
+		m.released(e.Delivery)
+	case Drain:
+		m.draining = true
+		for _, s := range slices.Clone(m.active) {
+			m.abandon(s, errDraining, func(*fill) bool { return true })
+		}
+	}
+}
+
+func (m *Machine) notice(notice sched.Notice) {
+	switch n := notice.(type) {
+	case sched.Moved:
+		m.moved(n)
+	case sched.Refused:
+		m.checkRelease(n.Piece.Lot.Delivery, n.Refusal)
+		if n.Refusal.Code == wire.Unknown {
+			m.dropInput(n.Piece.Lot, n.Peer)
+		}
+	case sched.Up:
+		m.cameBack(n.Peer)
+	}
+}
+
+// sweep does all that depends on the passing of time.
+func (m *Machine) sweep() {
+	if m.now.Before(m.sweepAt) {
+		return
+	}
+	m.sweepAt = time.Time{}
+	m.closeStalled()
+	m.dropStale()
+	for _, s := range slices.Clone(m.active) {
+		m.lapse(s)
+		m.dropPartials(s)
+		for _, f := range slices.Clone(s.filling) {
+			m.watchPulls(f)
+			m.watchMend(f)
+		}
+		m.giveCredit(s)
+	}
+	m.watchRebuild()
+}
+
+// lend makes a buffer beside those of the scheduler. Its caller keeps to a share of its own.
+func (m *Machine) lend(bytes int) machine.Buffer {
+	m.budget.Limit += bytes
+	buffer, _ := m.budget.Lend(bytes, m.out)
+	return buffer
+}
+
+// giveBack undoes [Machine.lend].
+func (m *Machine) giveBack(buffer machine.Buffer, bytes int) {
+	m.budget.Return(buffer, m.out)
+	m.budget.Limit -= bytes
+}
+
+func (m *Machine) checkRelease(id delivery.ID, refusal *wire.Refusal) {
+	if s := m.shelves[id]; s != nil && refusal != nil && refusal.Code == wire.Released && m.now.After(s.doubted.Add(time.Second)) {
+		s.doubted = m.now
+		m.out.Add(CheckRelease{Delivery: id, Release: refusal.Release})
+	}
+}
+
+// without returns list less item, in place.
+func without[T comparable](list []T, item T) []T {
+	if i := slices.Index(list, item); i >= 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
+}

@@ -122,7 +122,7 @@ type (
 		Refusal *wire.Refusal
 	}
 
-	// ReadHashes answers a [frame.WantHashes] for a lot that is or was signed for.
+	// ReadHashes answers a [frame.WantHashes] for a lot that is or was signed for. With no Conn, a rebuild asks.
 	ReadHashes struct {
 		machine.Work
 		Conn machine.Conn
@@ -200,6 +200,7 @@ type (
 	// It ends in a [Hand].
 	Fetch struct {
 		machine.News
+		Delivery *statement.Admitted
 		Piece  frame.Piece
 		Stripe [][]network.Peer
 	}

@@ -1,0 +1,103 @@
+package hold
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/tuning"
+)
+
+// upload is a shelf's dealings with its sender.
+type upload struct {
+	senders   []*conn // oldest first
+	roll      *roll
+	placement identity.Signature // the last that was passed on
+	attended  time.Time          // and when
+	credit    int                // as the sender was last told
+	put       time.Time          // when its latest piece began to arrive
+	unspread  []unspread         // oldest first
+}
+
+// An unspread piece has come from the sender, and no other holder had it then.
+type unspread struct {
+	fill  *fill
+	row   int
+	since time.Time
+}
+
+func (s *shelf) newest() *conn {
+	if len(s.senders) == 0 {
+		return nil
+	}
+	return s.senders[len(s.senders)-1]
+}
+
+func (m *Machine) senderCame(s *shelf, c *conn) {
+	if !slices.Contains(s.senders, c) {
+		c.sends = slices.DeleteFunc(c.sends, func(old *shelf) bool { return m.shelves[old.id] != old })
+		s.senders, c.sends = append(s.senders, c), append(c.sends, s)
+	}
+}
+
+func (m *Machine) senderLeft(s *shelf, c *conn) {
+	if s.roll != nil && s.roll.conn == c {
+		s.roll = nil
+	}
+	wasNewest := s.newest() == c
+	if s.senders = without(s.senders, c); wasNewest && s.newest() != nil {
+		m.send(s.newest(), frame.Credit{Delivery: s.id, Bytes: s.credit})
+	}
+}
+
+// giveCredit tells a sender of a change in its credit that is worth a frame.
+func (m *Machine) giveCredit(s *shelf) {
+	if credit := m.creditFor(s); s.newest() != nil && (credit < s.credit || credit > s.credit*3/2) {
+		s.credit = credit
+		m.send(s.newest(), frame.Credit{Delivery: s.id, Bytes: credit})
+	}
+}
+
+// creditFor shares the intake among the uploads. It gives none while the relay can't
+// pass on what it has of this one. Nor does it let a new one begin while it can't pass
+// on those that have begun: their pieces would wait longer, and none would end sooner.
+func (m *Machine) creditFor(s *shelf) int {
+	uploads, behind := 1, 0
+	for _, other := range m.active {
+		if other != s && m.now.Sub(other.put) < tuning.Partial {
+			if uploads++; m.isBehind(other) {
+				behind++
+			}
+		}
+	}
+	if m.isBehind(s) || s.put.IsZero() && behind > 1 && m.outlet.saturated(m.now) {
+		return 0
+	}
+	// The last quarter of the intake is for those that have nothing in it.
+	return max(tuning.IntakeBytes*3/4/uploads/s.pieceBytes(), 1) * s.pieceBytes()
+}
+
+// isBehind reports whether a piece of s has waited too long for a second holder that is
+// at work. One that has waited for much longer is not held up by this relay.
+func (m *Machine) isBehind(s *shelf) bool {
+	for len(s.unspread) > 0 {
+		u := s.unspread[0]
+		age := m.now.Sub(u.since)
+		if age < tuning.Partial && !u.fill.ended() && m.awaitsFellow(u.fill, u.row) {
+			return age > tuning.Spread
+		}
+		s.unspread = s.unspread[1:]
+	}
+	return false
+}
+
+func (m *Machine) awaitsFellow(f *fill, row int) (awaits bool) {
+	for _, w := range f.fellows {
+		if w.rows.Has(row) {
+			return false
+		}
+		awaits = awaits || w.holds && !m.sched.Peer(w.to.ID).Down
+	}
+	return awaits
+}

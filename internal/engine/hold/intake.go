@@ -1,0 +1,290 @@
+package hold
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/share"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/tuning"
+)
+
+const (
+	freshBytes = tuning.ServeBytes * 2 / 3
+	// maxGaps bounds the parts in which a piece may lie about.
+	maxGaps = 256
+)
+
+var errFalse = wire.Malformed.Refuse("the piece is not the one that its sender signed")
+
+// intake is the state of the pieces that senders put.
+type intake struct {
+	bytes  *share.Pool // of the arrivals
+	writes map[machine.Buffer]write
+
+	fresh      []*fresh // oldest first
+	freshOf    map[frame.Piece]*fresh
+	freshBytes int // also of those that only a turn still uses
+}
+
+func newIntake() intake {
+	return intake{bytes: share.NewPool(tuning.IntakeBytes), writes: map[machine.Buffer]write{}, freshOf: map[frame.Piece]*fresh{}}
+}
+
+// taking is a fill's part in the intake.
+type taking struct {
+	arrivals  []*arrival
+	refused   delivery.RowSet // lately, for want of room; their other parts may still be on the way
+	refusedAt time.Time
+}
+
+// An arrival is a piece from the sender, until it is written.
+type arrival struct {
+	row       int
+	buffer    machine.Buffer
+	signature identity.Signature
+	gaps      []gap // in order
+	conn      *conn // of its latest Put
+	touched   time.Time
+	writing   bool
+}
+
+type gap struct{ from, to int }
+
+func (f *fill) arrival(row int) *arrival {
+	for _, a := range f.arrivals {
+		if a.row == row {
+			return a
+		}
+	}
+	return nil
+}
+
+func (m *Machine) gotPut(c *conn, put frame.Put) {
+	l, row := m.lot(put.Piece.Lot), put.Piece.Row
+	var refusal *wire.Refusal
+	switch {
+	case l == nil || l.shelf.admitted == nil || l.state == Damaged:
+		refusal = m.absence(put.Piece.Lot.Delivery)
+	case !l.shelf.isSender(c):
+		refusal = errNotSender
+	case !l.shelf.admitted.Geometry.HasPiece(l.index, row):
+		refusal = wire.Malformed.Refuse("the delivery has no such piece")
+	case l.fill == nil || l.fill.rows.Has(row):
+		m.send(c, m.have(put.Piece.Lot, nil))
+	default:
+		refusal = m.expect(c, l.fill, put)
+	}
+	if refusal != nil {
+		m.refusePut(c, put.Piece, refusal)
+	}
+}
+
+func (m *Machine) refusePut(c *conn, piece frame.Piece, refusal *wire.Refusal) {
+	whole := frame.Range{Piece: piece}
+	if s := m.shelves[piece.Lot.Delivery]; s != nil && s.isSender(c) {
+		whole.Length = s.pieceBytes()
+	}
+	m.send(c, frame.Lack{Range: whole, Refusal: m.refusing(refusal)})
+}
+
+// expect begins or continues an arrival. A piece that was just refused stays so, since
+// its first parts are lost and the others would wait for them in vain.
+func (m *Machine) expect(c *conn, f *fill, put frame.Put) *wire.Refusal {
+	s, row := f.shelf, put.Piece.Row
+	if a := f.arrival(row); a != nil {
+		a.conn, a.touched = c, m.now
+		return nil
+	}
+	if m.now.Sub(f.refusedAt) >= errBusy.RetryAfter {
+		f.refused = delivery.RowSet{}
+	}
+	if f.refused.Has(row) {
+		return errBusy
+	}
+	if !m.intake.bytes.Fits(s.sender(), int64(s.pieceBytes())) {
+		f.refused.Add(row)
+		f.refusedAt = m.now
+		return errBusy
+	}
+	m.intake.bytes.Add(s.sender(), int64(s.pieceBytes()))
+	f.arrivals = append(f.arrivals, &arrival{
+		row: row, buffer: m.lend(s.pieceBytes()), signature: put.Signature, gaps: []gap{{0, s.pieceBytes()}}, conn: c, touched: m.now,
+	})
+	s.put = m.now
+	f.coming.Add(row)
+	m.tell(f.name(), nil, false)
+	return nil
+}
+
+func (m *Machine) gotData(c *conn, r frame.Range) {
+	c.acked += int64(r.Length)
+	m.send(c, frame.Ack{Bytes: c.acked})
+	f := m.fill(r.Lot)
+	if f == nil || !f.shelf.isSender(c) {
+		return
+	}
+	a := f.arrival(r.Row)
+	if a == nil || len(a.gaps) == 0 {
+		return
+	}
+	if r.End() <= f.shelf.pieceBytes() && a.fill(r) {
+		a.touched = m.now
+		m.out.Add(machine.Keep{Length: r.Length, Into: a.buffer, At: r.Offset})
+	}
+	if len(a.gaps) > maxGaps {
+		m.discard(f, a, wire.Malformed.Refuse("the piece comes in too many parts"))
+	} else {
+		m.resumePut(f, a.row)
+	}
+}
+
+// fill closes the gaps that r covers, and reports whether there were any.
+func (a *arrival) fill(r frame.Range) (news bool) {
+	for i := len(a.gaps) - 1; i >= 0; i-- {
+		g := a.gaps[i]
+		if r.Offset >= g.to || r.End() <= g.from || r.Length == 0 {
+			continue
+		}
+		news = true
+		rest := slices.DeleteFunc([]gap{{g.from, r.Offset}, {r.End(), g.to}}, func(g gap) bool { return g.from >= g.to })
+		a.gaps = slices.Replace(a.gaps, i, i+1, rest...)
+	}
+	return news
+}
+
+// resumePut writes a row's arrival once it is whole, or ends it if a holder has given the row.
+func (m *Machine) resumePut(f *fill, row int) {
+	switch a := f.arrival(row); {
+	case a == nil || f.writing.Has(row):
+	case f.rows.Has(row):
+		m.discard(f, a, nil)
+	case len(a.gaps) == 0:
+		a.writing = true
+		m.write(write{fill: f, row: row, signature: &a.signature, put: a}, a.buffer)
+	}
+}
+
+// leave takes an arrival off the books, but for its buffer.
+func (m *Machine) leave(f *fill, a *arrival) {
+	m.intake.bytes.Add(f.shelf.sender(), -int64(f.shelf.pieceBytes()))
+	f.arrivals = without(f.arrivals, a)
+	f.coming.Remove(a.row)
+}
+
+// discard gives up an arrival that is not being written. why, if not nil, goes to its sender.
+func (m *Machine) discard(f *fill, a *arrival, why *wire.Refusal) {
+	m.leave(f, a)
+	m.giveBack(a.buffer, f.shelf.pieceBytes())
+	if why != nil {
+		m.refusePut(f.shelf.reach(a.conn), f.piece(a.row), why)
+	}
+	if !f.ended() && !f.rows.Has(a.row) {
+		m.wake(f, only(a.row), errBusy)
+		m.tell(f.name(), nil, false)
+	}
+}
+
+func (m *Machine) cancelPut(c *conn, piece frame.Piece) {
+	if f := m.fill(piece.Lot); f != nil && f.shelf.isSender(c) {
+		if a := f.arrival(piece.Row); a != nil && len(a.gaps) > 0 {
+			m.discard(f, a, nil)
+		}
+	}
+}
+
+func (m *Machine) dropPartials(s *shelf) {
+	for _, f := range s.filling {
+		for i := len(f.arrivals) - 1; i >= 0; i-- {
+			if a := f.arrivals[i]; len(a.gaps) > 0 && m.now.Sub(a.touched) > tuning.Partial {
+				m.discard(f, a, errBusy)
+			}
+		}
+	}
+}
+
+func (m *Machine) endTaking(f *fill, why *wire.Refusal) {
+	for _, a := range slices.Clone(f.arrivals) {
+		if !a.writing {
+			m.discard(f, a, why)
+		}
+	}
+}
+
+func (m *Machine) putWritten(w write, sound bool) {
+	f, a := w.fill, w.put
+	m.leave(f, a)
+	if !sound && !f.ended() {
+		m.refusePut(f.shelf.reach(a.conn), f.piece(a.row), errFalse)
+	}
+	if !sound || f.ended() || !m.keepFresh(f, a) {
+		m.giveBack(a.buffer, f.shelf.pieceBytes())
+	}
+	if sound && !f.ended() {
+		m.counts.Put++
+		f.shelf.unspread = append(f.shelf.unspread, unspread{f, a.row, m.now})
+		m.giveCredit(f.shelf)
+	}
+}
+
+// A fresh piece is one that its sender has just put, and that other holders are about to want.
+type fresh struct {
+	piece     frame.Piece
+	buffer    machine.Buffer
+	bytes     int
+	signature *identity.Signature
+	since     time.Time
+	unserved  int // bytes, for all of them
+	users     int // turns, and one while it is listed
+}
+
+func (m *Machine) keepFresh(f *fill, a *arrival) bool {
+	in, bytes := &m.intake, f.shelf.pieceBytes()
+	if len(f.fellows) == 0 {
+		return false
+	}
+	if len(in.fresh) > 0 && in.freshBytes+bytes > freshBytes {
+		m.dropFresh(in.fresh[0].piece)
+	}
+	if in.freshBytes+bytes > freshBytes {
+		return false
+	}
+	p := &fresh{piece: f.piece(a.row), buffer: a.buffer, bytes: bytes, signature: f.signatures[a.row], since: m.now, unserved: len(f.fellows) * bytes, users: 1}
+	m.dropFresh(p.piece)
+	in.fresh, in.freshOf[p.piece], in.freshBytes = append(in.fresh, p), p, in.freshBytes+bytes
+	return true
+}
+
+func (m *Machine) dropFresh(piece frame.Piece) {
+	if p := m.intake.freshOf[piece]; p != nil {
+		delete(m.intake.freshOf, piece)
+		m.intake.fresh = without(m.intake.fresh, p)
+		m.unuse(p)
+	}
+}
+
+func (m *Machine) unuse(p *fresh) {
+	if p.users--; p.users == 0 {
+		m.intake.freshBytes -= p.bytes
+		m.giveBack(p.buffer, p.bytes)
+	}
+}
+
+func (m *Machine) dropStale() {
+	for len(m.intake.fresh) > 0 && m.now.Sub(m.intake.fresh[0].since) > tuning.Spread {
+		m.dropFresh(m.intake.fresh[0].piece)
+	}
+}
+
+// reach returns c, or if that has closed the sender's newest connection.
+func (s *shelf) reach(c *conn) *conn {
+	if c.closed {
+		return cmp.Or(s.newest(), c)
+	}
+	return c
+}

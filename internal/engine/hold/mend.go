@@ -1,0 +1,267 @@
+package hold
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/share"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/tuning"
+)
+
+const maxFinal = 4096
+
+// mends is the state of the orders that keepers have given.
+type mends struct {
+	orders   *share.Orders
+	of       map[*share.Mend]*fill
+	stale    bool          // one may be able to start
+	final    []frame.Lot   // whose rebuild missed the signed root, oldest first
+	rebuilds []*rebuilding // the first one runs
+}
+
+func newMends(config Config) mends {
+	link := config.Uplink
+	if config.Downlink > 0 {
+		link = min(link, config.Downlink)
+	}
+	hour := time.Hour / time.Duration(max(config.Network.TimeScale, 1))
+	return mends{orders: share.NewOrders(config.Capacity, link, hour), of: map[*share.Mend]*fill{}}
+}
+
+// A mend is an order whose lot is reserved. It takes nobody's word that the lot is short.
+type mend struct {
+	share.Mend
+	order     wire.MendOrder
+	stripe    [][]network.Peer // by column, as the order and the keepers say
+	began     time.Time        // when it was first found short
+	surveying bool
+	surveyed  time.Time
+	copied    time.Time // when a holder last gave a row
+	read      int64     // bytes that its rebuilds downloaded
+	rebuild   *rebuilding
+}
+
+func (m *Machine) ordered(e Order) {
+	answer := Answer{Order: e.Number, Refusal: checkMends(e.Delivery, e.Lots)}
+	if released := m.Facts.Released(e.Delivery.ID); released != nil {
+		answer.Refusal = released
+	}
+	if answer.Refusal != nil {
+		e.Lots = nil
+	}
+	listed, _ := m.Facts.Roster().Get(e.From)
+	var accepted []int
+	for _, order := range e.Lots {
+		if refusal := m.queueMend(e.Delivery, order, share.Volunteer(listed.Volunteer)); refusal == nil {
+			accepted = append(accepted, order.Lot)
+		} else if answer.Refusal == nil || refusal.Code == wire.Conflict {
+			answer.Refusal = refusal
+		}
+	}
+	answer.Accepted = delivery.Lots(accepted...)
+	m.refusing(answer.Refusal)
+	m.out.Add(answer)
+}
+
+func checkMends(a *statement.Admitted, orders []wire.MendOrder) *wire.Refusal {
+	if len(orders) > wire.MaxOrders {
+		return wire.Malformed.Refuse(fmt.Sprintf("a list is longer than %d", wire.MaxOrders))
+	}
+	for _, order := range orders {
+		if len(order.Stripe) > a.Geometry.Width() {
+			return wire.Malformed.Refuse("an order lists more lots than a stripe has")
+		}
+		if refusal := checkOrders(a, append([]wire.LotOrder{order.LotOrder}, order.Stripe...)); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+func (m *Machine) queueMend(a *statement.Admitted, order wire.MendOrder, by share.Account) *wire.Refusal {
+	name, g := frame.Lot{Delivery: a.ID, Index: order.Lot}, a.Geometry
+	l := m.lot(name)
+	// The sound rows of a damaged lot may be the last ones, so it is healed in place.
+	if l != nil && (l.fill == nil || l.fill.mend != nil) {
+		return nil
+	}
+	if len(order.Peers) == 0 && slices.Contains(m.mends.final, name) {
+		return wire.Conflict.Refuse(fmt.Sprintf("lot %d: the sender's parity does not match its signed roots", order.Lot))
+	}
+	d := &mend{Mend: share.Mend{By: by, Bytes: g.LotBytes(order.Lot), Fetch: g.LotBytes(order.Lot), Endangered: order.Endangered}, order: order}
+	if len(order.Peers) == 0 {
+		d.Fetch *= int64(g.Data)
+	}
+	free, refusal := m.free()
+	switch {
+	case refusal != nil:
+		return refusal
+	case l == nil && d.Bytes > free:
+		return wire.Full.Refuse(fmt.Sprintf("a lot needs %d bytes and %d are free", d.Bytes, free))
+	case !m.mends.orders.Take(&d.Mend, free, m.now):
+		return errBusy
+	case l == nil:
+		l = m.beginFill(a, order.Lot).lot
+		m.tell(name, nil, true)
+	}
+	l.fill.mend, m.mends.of[&d.Mend], m.mends.stale = d, l.fill, true
+	return nil
+}
+
+func (m *Machine) startMends() {
+	for m.mends.stale {
+		f := m.mends.of[m.mends.orders.Start(m.now)]
+		if m.mends.stale = f != nil; f != nil {
+			m.survey(f)
+		}
+	}
+}
+
+func (m *Machine) survey(f *fill) {
+	if d := f.mend; !d.surveying {
+		d.surveying = true
+		m.out.Add(Survey{Delivery: f.shelf.admitted, Lot: f.index, Peers: d.order.Peers})
+	}
+}
+
+func (m *Machine) surveyed(e Surveyed) {
+	f := m.fill(e.Lot)
+	if f == nil || f.mend == nil || !f.mend.surveying {
+		return
+	}
+	d, g := f.mend, f.shelf.admitted.Geometry
+	d.surveying, d.surveyed = false, m.now
+	if !e.Short {
+		m.giveUp(f, Needless)
+		return
+	}
+	d.stripe = make([][]network.Peer, g.Width())
+	for _, order := range append([]wire.LotOrder{d.order.LotOrder}, d.order.Stripe...) {
+		if g.Stripe(order.Lot) == g.Stripe(f.index) {
+			d.stripe[g.Column(order.Lot)] = union(d.stripe[g.Column(order.Lot)], order.Peers)
+		}
+	}
+	for column, peers := range e.Stripe {
+		d.stripe[column] = union(d.stripe[column], peers)
+	}
+	if d.began.IsZero() {
+		d.began, f.supplied, f.shelf.touched = m.now, m.now, m.now
+		if !f.placed {
+			m.setCharge(f, d.charge())
+		}
+	}
+	for _, peer := range d.stripe[g.Column(f.index)] {
+		m.join(f, peer)
+	}
+	m.watchMend(f)
+}
+
+func (d *mend) charge() charge {
+	if d.Endangered {
+		return charge{d.By, wire.Endangered}
+	}
+	return charge{d.By, wire.Repair}
+}
+
+// union returns the peers of both lists, each once and within the limit.
+func union(a, b []network.Peer) []network.Peer {
+	for _, peer := range b {
+		if len(a) < wire.MaxPeers && !slices.ContainsFunc(a, func(p network.Peer) bool { return p.ID == peer.ID }) {
+			a = append(a, peer)
+		}
+	}
+	return a
+}
+
+// watchMend turns a copy into a rebuild, which reads a stripe for one lot, only while
+// nothing else will do. A holder that is merely busy or slow is waited for, unless the
+// keeper doubts it and has named the stripe too.
+func (m *Machine) watchMend(f *fill) {
+	d := f.mend
+	if d == nil || d.began.IsZero() || f.missing().Len() == 0 && f.roots != nil {
+		return
+	}
+	patience := tuning.Starved
+	if len(f.fellows) == 0 {
+		patience = 0
+	} else if len(d.order.Peers) == 0 {
+		patience /= 4 // the keeper has just found every holder silent
+	}
+	doubted := len(d.order.Stripe) > 0 && m.now.Sub(d.began) > m.policy.Patience(f.shelf.admitted.Geometry)/2
+	switch {
+	case d.rebuild != nil:
+		if m.now.Sub(d.surveyed) > max(m.Network.Timers.Probe/4, tuning.Starved) {
+			m.survey(f)
+		}
+	case m.now.Sub(f.supplied) < patience && (!doubted || m.now.Sub(d.copied) < tuning.Starved):
+	case m.now.Sub(d.surveyed) > tuning.Starved:
+		m.survey(f)
+	default:
+		d.rebuild = m.beginRebuild(f.lot, d.stripe, d.charge())
+		d.rebuild.fill = f
+	}
+}
+
+// copied ends a fill's rebuild, since a holder has just given a row.
+func (m *Machine) copied(f *fill) {
+	if d := f.mend; d != nil {
+		if d.copied = m.now; d.rebuild != nil {
+			m.endRebuild(d.rebuild)
+			m.survey(f)
+		}
+	}
+}
+
+// cameBack checks the need for the mends that a holder could not serve.
+func (m *Machine) cameBack(id identity.ID) {
+	if h := m.pulls.holders[id]; h != nil {
+		for _, f := range h.fills {
+			if d := f.mend; d != nil && !d.began.IsZero() && m.now.Sub(d.surveyed) > tuning.Starved {
+				m.survey(f)
+			}
+		}
+	}
+}
+
+func (m *Machine) badParity(f *fill) {
+	m.mends.final = append(m.mends.final[max(0, len(m.mends.final)+1-maxFinal):], f.name())
+	m.drop(f, errMismatch)
+}
+
+// giveUp ends a mend, and drops its lot unless that is whole or the sender wants it here.
+func (m *Machine) giveUp(f *fill, outcome Outcome) {
+	if f.committing {
+		return
+	}
+	if m.endMend(f, outcome); !f.placed {
+		m.drop(f, errAbsent)
+	}
+}
+
+// endMend takes a fill's order off the queue. outcome counts unless the lot is signed for.
+func (m *Machine) endMend(f *fill, outcome Outcome) {
+	d := f.mend
+	if d == nil {
+		return
+	}
+	if d.rebuild != nil {
+		m.endRebuild(d.rebuild)
+	}
+	stored := f.state == Signed
+	if stored && f.rebuilt.Len() > 0 {
+		outcome = Rebuilt
+	} else if stored {
+		outcome = Copied
+	}
+	delete(m.mends.of, &d.Mend)
+	m.mends.orders.End(&d.Mend, share.Outcome{Stored: stored, Read: d.read}, m.now)
+	f.mend, m.mends.stale = nil, true
+	m.out.Add(Mended{Lot: f.name(), Outcome: outcome})
+}

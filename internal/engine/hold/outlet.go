@@ -1,0 +1,386 @@
+package hold
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/core/share"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/tuning"
+)
+
+const (
+	// A connection has one turn that is being sent and one that is being read, and as many frames at its socket.
+	connTurns = 2
+	// frameBytes is the most that a small frame or a cancel waits for, twice.
+	frameBytes = 2 * BlockBytes
+	// payloadShare of a link is left by the headers of TLS, TCP and IP.
+	payloadShare = 0.94
+)
+
+// The outlet decides who gets the uplink. Wants are served in turns, each of one read.
+// While the link has room every connection gets all that it takes. Once turns are
+// granted at the uplink's rate, the claim that has had least for its weight goes next.
+type outlet struct {
+	claims map[claimKey]*claim
+	groups map[claimKey]int // how many claims in each have wants
+	queued []*claim         // those that have wants
+	clock  float64          // the service of the last claim that had a turn
+	stale  bool             // a turn may be possible
+
+	bytes   *share.Split
+	turns   int
+	reading map[machine.Buffer]*turn
+	sending []*conn // with frames at their sockets, or lately
+
+	paidUntil time.Time // when the uplink will have carried all turns so far
+	retryAt   time.Time // for turns that wait for that
+	waited    time.Time // when one last did
+}
+
+func newOutlet() outlet {
+	return outlet{claims: map[claimKey]*claim{}, groups: map[claimKey]int{}, bytes: share.NewSplit(tuning.ServeBytes), reading: map[machine.Buffer]*turn{}}
+}
+
+// saturated reports whether wants have lately had to wait for the uplink.
+func (o *outlet) saturated(now time.Time) bool { return now.Sub(o.waited) < tuning.Spread }
+
+// A claimKey is a recipient, or one volunteer's relays at one priority.
+type claimKey struct {
+	account   share.Account
+	recipient identity.ID
+	priority  wire.Priority
+}
+
+// A claim is one party to the fair sharing of the uplink.
+type claim struct {
+	claimKey
+	lanes   []*lane // that have wants; the next to have a turn comes first
+	users   int     // lanes of any kind
+	service float64 // bytes for each unit of weight
+}
+
+// group returns whose claims together weigh no more than most, so that no number of
+// keys or orders can crowd others out. Each by itself weighs at most 1.
+func (k claimKey) group() (group claimKey, most float64) {
+	switch k.priority {
+	case wire.Repair:
+		return claimKey{priority: k.priority}, 0.25
+	case wire.Endangered:
+		return claimKey{priority: k.priority}, 1
+	case wire.Handoff, wire.Receiving:
+	}
+	if k.recipient == (identity.ID{}) {
+		return claimKey{account: k.account}, 1
+	}
+	return claimKey{account: k.account}, 32
+}
+
+// serving is a connection's part in the outlet.
+type serving struct {
+	wants     []*want
+	lanes     []*lane
+	turns     []*turn // oldest first
+	unsent    []*turn // for each frame at the socket
+	turnBytes int
+	progress  time.Time // when the socket last took a frame, or had none
+	listed    bool
+}
+
+// A turn is some bytes of a want, and the buffer that they lie in.
+type turn struct {
+	want     *want
+	end      int // the offset at which they end
+	since    time.Time
+	buffer   machine.Buffer
+	start    int    // the offset of the buffer's first byte
+	bytes    int    // of the buffer, if it is the turn's own
+	fresh    *fresh // whose buffer it is otherwise
+	vouch    *identity.Signature
+	reading  bool
+	refusal  *wire.Refusal
+	frames   int // at the socket
+	cost     int
+	isRepair bool
+}
+
+func (m *Machine) laneFor(c *conn, by caller, priority wire.Priority) *lane {
+	key := claimKey{account: by.account, priority: priority}
+	if !by.isRelay {
+		key.recipient = c.peer
+	}
+	for _, l := range c.lanes {
+		if l.claim.claimKey == key {
+			return l
+		}
+	}
+	k := m.outlet.claims[key]
+	if k == nil {
+		k = &claim{claimKey: key}
+		m.outlet.claims[key] = k
+	}
+	k.users++
+	c.lanes = append(c.lanes, &lane{conn: c, claim: k})
+	return c.lanes[len(c.lanes)-1]
+}
+
+// queue puts a want whose piece is here in line. A claim gains nothing by having been idle.
+func (m *Machine) queue(w *want) {
+	o, l, k := &m.outlet, w.lane, w.lane.claim
+	o.stale = true
+	if l.wants = append(l.wants, w); len(l.wants) > 1 {
+		return
+	}
+	if k.lanes = append(k.lanes, l); len(k.lanes) == 1 {
+		group, _ := k.group()
+		o.groups[group]++
+		k.service, o.queued = max(k.service, o.clock), append(o.queued, k)
+	}
+}
+
+func (m *Machine) unqueue(w *want) {
+	o, l, k := &m.outlet, w.lane, w.lane.claim
+	if l.wants = without(l.wants, w); len(l.wants) > 0 {
+		return
+	}
+	if k.lanes = without(k.lanes, l); len(k.lanes) == 0 {
+		group, _ := k.group()
+		if o.groups[group]--; o.groups[group] == 0 {
+			delete(o.groups, group)
+		}
+		o.queued = without(o.queued, k)
+	}
+}
+
+// grantTurns ends every step.
+func (m *Machine) grantTurns() {
+	o := &m.outlet
+	if o.stale || !o.retryAt.IsZero() && !m.now.Before(o.retryAt) {
+		o.retryAt = time.Time{}
+		for l := m.nextLane(); l != nil; l = m.nextLane() {
+			m.grant(l)
+		}
+		o.stale = false
+	}
+	if !o.retryAt.IsZero() {
+		m.out.Wake(o.retryAt)
+	}
+}
+
+func (m *Machine) nextLane() (next *lane) {
+	o := &m.outlet
+	paid := !o.paidUntil.After(m.now)
+	for _, k := range o.queued {
+		if next != nil && k.service >= next.claim.service {
+			continue
+		}
+		i := slices.IndexFunc(k.lanes, func(l *lane) bool { return len(l.conn.turns) < connTurns })
+		if i < 0 {
+			continue
+		}
+		free := tuning.FreeTurns
+		if k.priority.Repairs() {
+			free /= 4
+		}
+		if !paid && o.turns >= free {
+			o.retryAt, o.waited = o.paidUntil, m.now
+			if o.turns >= tuning.FreeTurns {
+				return nil
+			}
+		} else if o.bytes.Fits(k.account, k.priority.Repairs(), BlockBytes) {
+			next = k.lanes[i]
+		}
+	}
+	return next
+}
+
+// grant gives a lane's first want a turn.
+func (m *Machine) grant(l *lane) {
+	o, c, k, w := &m.outlet, l.conn, l.claim, l.wants[0]
+	held := m.lot(w.Lot)
+	if held == nil || !held.serves(w.Row) || w.End() > held.shelf.sealedOrZero() {
+		m.lack(w, m.refusing(m.absence(w.Lot.Delivery)))
+		m.feed(c)
+		return
+	}
+	t := &turn{want: w, since: m.now, start: w.granted / BlockBytes * BlockBytes, isRepair: k.priority.Repairs()}
+	if c.turnBytes == 0 {
+		c.turnBytes = 2 * frameBytes
+	}
+	for c.turnBytes > BlockBytes && !o.bytes.Fits(k.account, t.isRepair, int64(c.turnBytes)) {
+		c.turnBytes /= 2
+	}
+	t.end = min(w.End(), t.start+c.turnBytes)
+	m.load(t, held)
+	o.bytes.Add(k.account, t.isRepair, int64(t.cost))
+	o.turns, c.turns = o.turns+1, append(c.turns, t)
+	m.pay(k, t.end-w.granted)
+	if w.granted = t.end; t.end == w.End() {
+		m.unqueue(w)
+	}
+	if len(l.wants) > 0 {
+		k.lanes = append(without(k.lanes, l), l)
+	}
+	m.feed(c)
+}
+
+func (s *shelf) sealedOrZero() int {
+	if s.admitted == nil {
+		return 0
+	}
+	return s.pieceBytes()
+}
+
+// load finds a turn's bytes in a fresh piece, or has them read.
+func (m *Machine) load(t *turn, l *lot) {
+	w := t.want
+	if l.fill != nil {
+		t.vouch = l.fill.signatures[w.Row]
+	}
+	if p := m.intake.freshOf[w.Piece]; p != nil {
+		t.fresh, t.buffer, t.start, t.vouch, t.cost = p, p.buffer, 0, p.signature, BlockBytes
+		p.users++
+		if p.unserved -= t.end - w.granted; p.unserved <= 0 {
+			m.dropFresh(p.piece)
+		}
+		return
+	}
+	end := min((t.end+BlockBytes-1)/BlockBytes*BlockBytes, l.shelf.pieceBytes())
+	t.bytes, t.reading = end-t.start, true
+	t.buffer, t.cost = m.lend(t.bytes), t.bytes
+	m.outlet.reading[t.buffer] = t
+	m.out.Add(Read{Range: frame.Range{Piece: w.Piece, Offset: t.start, Length: t.bytes}, Buffer: t.buffer})
+}
+
+// pay charges a turn to its claim and to the uplink. Neither the link's idle time nor
+// what it has carried beyond its rate counts for longer than a turn.
+func (m *Machine) pay(k *claim, bytes int) {
+	o := &m.outlet
+	group, most := k.group()
+	o.clock = max(o.clock, k.service)
+	k.service += float64(bytes) * max(1, float64(o.groups[group])/most)
+	if least := m.now.Add(-tuning.Turn); o.paidUntil.Before(least) {
+		o.paidUntil = least
+	}
+	if o.paidUntil.Before(m.now.Add(tuning.Turn)) {
+		o.paidUntil = o.paidUntil.Add(time.Duration(float64(bytes) / (payloadShare * float64(m.Uplink)) * float64(time.Second)))
+	}
+}
+
+func (m *Machine) loaded(e Loaded) {
+	t := m.outlet.reading[e.Buffer]
+	delete(m.outlet.reading, e.Buffer)
+	t.reading, t.refusal = false, e.Refusal
+	m.feed(t.want.lane.conn)
+}
+
+// feed hands a connection's turns to its socket in order, and ends those that are done.
+func (m *Machine) feed(c *conn) {
+	for _, t := range c.turns {
+		w := t.want
+		if t.reading && !w.ended {
+			break
+		}
+		if t.refusal != nil && !w.ended {
+			m.lack(w, m.refusing(t.refusal))
+		}
+		for t.hasMore() && len(c.unsent) < connTurns {
+			m.hand(c, t)
+		}
+		if t.hasMore() {
+			break
+		}
+	}
+	c.turns = slices.DeleteFunc(c.turns, func(t *turn) bool {
+		done := !t.reading && t.frames == 0 && !t.hasMore()
+		if done {
+			m.endTurn(c, t)
+		}
+		return done
+	})
+}
+
+func (t *turn) hasMore() bool { return !t.want.ended && t.want.Offset < t.end }
+
+func (m *Machine) hand(c *conn, t *turn) {
+	w := t.want
+	if t.vouch != nil && w.lane.claim.recipient == (identity.ID{}) && !w.vouched {
+		w.vouched = true
+		m.send(c, frame.Vouch{Piece: w.Piece, Signature: *t.vouch})
+	}
+	r := frame.Range{Piece: w.Piece, Offset: w.Offset, Length: t.end - w.Offset}
+	if r.Length >= frameBytes+geometry.Align {
+		r.Length = frameBytes
+	}
+	m.out.Add(machine.SendData{Conn: c.id, Range: r, From: t.buffer, At: r.Offset - t.start})
+	m.counts.Served[w.lane.claim.priority] += int64(r.Length)
+	if len(c.unsent) == 0 {
+		c.progress = m.now
+	}
+	if !c.listed {
+		c.listed, m.outlet.sending = true, append(m.outlet.sending, c)
+	}
+	t.frames, c.unsent = t.frames+1, append(c.unsent, t)
+	if w.Offset, w.Length = r.End(), w.Length-r.Length; w.Length == 0 {
+		m.endWant(w)
+	}
+}
+
+func (m *Machine) sent(id machine.Conn) {
+	if c := m.conns[id]; c != nil && len(c.unsent) > 0 {
+		c.unsent[0].frames--
+		c.unsent, c.progress = slices.Delete(c.unsent, 0, 1), m.now
+		m.feed(c)
+	}
+}
+
+func (m *Machine) endTurn(c *conn, t *turn) {
+	o := &m.outlet
+	o.turns, o.stale = o.turns-1, true
+	o.bytes.Add(t.want.account, t.isRepair, -int64(t.cost))
+	if t.fresh != nil {
+		m.unuse(t.fresh)
+	} else {
+		m.giveBack(t.buffer, t.bytes)
+	}
+	// A turn waits for the one before it.
+	if took := m.now.Sub(t.since); took > connTurns*tuning.Turn {
+		c.turnBytes = max(c.turnBytes/2, BlockBytes)
+	} else if took < tuning.Turn {
+		c.turnBytes = min(2*c.turnBytes, 16*BlockBytes)
+	}
+}
+
+func (m *Machine) stopServing(c *conn) {
+	for len(c.wants) > 0 {
+		m.endWant(c.wants[len(c.wants)-1])
+	}
+	for _, t := range c.unsent {
+		t.frames--
+	}
+	c.unsent = nil
+	m.feed(c)
+	for _, l := range c.lanes {
+		if l.claim.users--; l.claim.users == 0 {
+			delete(m.outlet.claims, l.claim.claimKey)
+		}
+	}
+}
+
+// closeStalled cuts off the peers that take no frame for long. Under an upload limit
+// a socket may have to wait for all the others.
+func (m *Machine) closeStalled() {
+	o := &m.outlet
+	patience := tuning.Stall + time.Duration(int64(o.turns*frameBytes)/m.Uplink)*time.Second
+	o.sending = slices.DeleteFunc(o.sending, func(c *conn) bool {
+		if len(c.unsent) > 0 && m.now.Sub(c.progress) > patience {
+			m.hangUp(c)
+		}
+		c.listed = len(c.unsent) > 0
+		return !c.listed
+	})
+}

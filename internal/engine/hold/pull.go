@@ -1,0 +1,423 @@
+package hold
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/share"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/sched"
+	"baton/internal/engine/tuning"
+)
+
+const (
+	lotPullBytes = tuning.PullBytes / 4
+	// Each holder that is followed takes a connection. Those past an account's share are left out.
+	maxHolders = 512
+)
+
+// pulls is the state of what the relay fetches from other holders.
+type pulls struct {
+	holders map[identity.ID]*holder
+	slots   *share.Split // of the holders
+	bytes   *share.Split // of the rows that the scheduler has been given
+	queues  []*pullQueue // the next to be served comes first
+	stale   bool         // more rows may fit
+}
+
+func newPulls() pulls {
+	return pulls{holders: map[identity.ID]*holder{}, slots: share.NewSplit(maxHolders), bytes: share.NewSplit(tuning.PullBytes)}
+}
+
+// A charge says whose work something is, and how pressing.
+type charge struct {
+	account  share.Account
+	priority wire.Priority
+}
+
+func (c charge) fits(resource *share.Split, cost int) bool {
+	return resource.Fits(c.account, c.priority.Repairs(), int64(cost))
+}
+
+func (c charge) add(resource *share.Split, cost int) {
+	resource.Add(c.account, c.priority.Repairs(), int64(cost))
+}
+
+// A pullQueue is the fills of one charge that have rows on offer, oldest first.
+type pullQueue struct {
+	charge
+	fills []*fill
+}
+
+// A holder is another relay that some fills follow.
+type holder struct {
+	charge // of the fill that it first served
+	to     network.Peer
+	uplink float64
+	found  bool // on the roster, so that it may be dialled
+	fills  []*fill
+}
+
+// A fellow is a holder's part in one fill, as it last said.
+type fellow struct {
+	*holder
+	rows, coming delivery.RowSet
+	holds        bool // it has reserved the lot, or signed for it
+	askedHashes  bool
+}
+
+// pulling is a fill's part in the pulls.
+type pulling struct {
+	charge
+	fellows   []*fellow
+	asked     delivery.RowSet // given to the scheduler
+	stuck     delivery.RowSet // of those, the ones that no working holder offers
+	charged   int             // bytes
+	queue     *pullQueue
+	unvouched []unvouched
+	supplied  time.Time // when a working holder last offered a row that is missing
+}
+
+// An unvouched piece has come without a signature, and waits for its lot's hashes.
+type unvouched struct {
+	row    int
+	buffer machine.Buffer
+	from   identity.ID
+	since  time.Time
+}
+
+func (f *fill) fellow(id identity.ID) *fellow {
+	for _, w := range f.fellows {
+		if w.to.ID == id {
+			return w
+		}
+	}
+	return nil
+}
+
+// setFellows has f follow peers. A mend keeps its own beside them.
+func (m *Machine) setFellows(f *fill, peers []network.Peer) {
+	for _, w := range slices.Clone(f.fellows) {
+		if f.mend == nil && !slices.ContainsFunc(peers, func(p network.Peer) bool { return p.ID == w.to.ID }) {
+			m.part(f, w)
+		}
+	}
+	for _, peer := range peers {
+		m.join(f, peer)
+	}
+}
+
+// listed returns a peer's address on the roster, so that nobody can point the relay at one of their choice.
+func (m *Machine) listed(id identity.ID) (to network.Peer, uplink float64, ok bool) {
+	relay, ok := m.Facts.Roster().Get(id)
+	return relay.Peer(), float64(relay.Uplink), ok
+}
+
+func (m *Machine) join(f *fill, peer network.Peer) {
+	h := m.pulls.holders[peer.ID]
+	if peer.ID == m.Self || f.fellow(peer.ID) != nil || len(f.fellows) == wire.MaxPeers || h == nil && !f.fits(m.pulls.slots, 1) {
+		return
+	}
+	if h == nil {
+		h = &holder{charge: f.charge, to: peer}
+		m.pulls.holders[peer.ID] = h
+		h.add(m.pulls.slots, 1)
+	}
+	if to, uplink, ok := m.listed(peer.ID); ok {
+		m.found(h, to)
+		h.uplink = uplink
+	} else if !h.found {
+		m.locate(peer)
+	}
+	if h.found {
+		m.sched.Send(h.to, frame.Follow{Delivery: f.shelf.id, Lots: delivery.Lots(f.index)})
+	}
+	h.fills, f.fellows, f.supplied = append(h.fills, f), append(f.fellows, &fellow{holder: h}), m.now
+}
+
+func (m *Machine) found(h *holder, to network.Peer) {
+	h.to, h.found = to, true
+	m.sched.Warm(to)
+}
+
+func (m *Machine) locatedHolder(e Located) {
+	if h := m.pulls.holders[e.Peer.ID]; h != nil && !h.found && e.Found && e.Peer.Addr != "" {
+		m.found(h, e.Peer)
+	}
+}
+
+func (m *Machine) part(f *fill, w *fellow) {
+	f.fellows = without(f.fellows, w)
+	m.sched.Withdraw(f.name(), w.to.ID)
+	if w.fills = without(w.fills, f); len(w.fills) == 0 {
+		delete(m.pulls.holders, w.to.ID)
+		w.add(m.pulls.slots, -1)
+		m.sched.Cool(w.to.ID)
+	}
+}
+
+// greet begins a holder's home connection with all that is followed there.
+func (m *Machine) greet(conn machine.Conn, peer identity.ID, home bool) {
+	h := m.pulls.holders[peer]
+	if h == nil || !home {
+		return
+	}
+	for fills := h.fills; len(fills) > 0; {
+		s, lots := fills[0].shelf, []int(nil)
+		for ; len(fills) > 0 && fills[0].shelf == s && len(lots) < wire.MaxOrders; fills = fills[1:] {
+			lots = append(lots, fills[0].index)
+			fills[0].fellow(peer).askedHashes = false
+		}
+		m.out.Add(machine.Send{Conn: conn, Frame: frame.Follow{Delivery: s.id, Lots: delivery.Lots(lots...)}})
+	}
+}
+
+func (m *Machine) gotFromHolder(e machine.Got) {
+	peer, _ := m.sched.PeerOf(e.Conn)
+	switch got := e.Frame.(type) {
+	case frame.Have:
+		m.checkRelease(got.Lot.Delivery, got.Refusal)
+		if f := m.fill(got.Lot); f != nil && f.fellow(peer) != nil {
+			m.gotHave(f, f.fellow(peer), got)
+		}
+	case frame.Hashes:
+		m.checkRelease(got.Lot.Delivery, got.Refusal)
+		m.gotHashes(peer, got)
+	}
+}
+
+func (m *Machine) gotHave(f *fill, w *fellow, have frame.Have) {
+	w.holds, w.rows, w.coming = have.Refusal == nil, have.Rows.Intersect(f.all), have.Coming.Intersect(f.all)
+	if have.Signed {
+		w.rows = f.all
+		if f.roots == nil || f.missing().Len() > 0 {
+			m.askHashes(f, w)
+		}
+	}
+	m.sched.Offer(f.name(), sched.Source{Peer: w.to, Uplink: w.uplink, Rows: w.rows, Coming: w.coming})
+	m.offerRows(f)
+	if f.shelf.credit == 0 {
+		m.giveCredit(f.shelf)
+	}
+}
+
+func (m *Machine) askHashes(f *fill, w *fellow) {
+	if f.hashes == nil && w != nil && !w.askedHashes {
+		m.sched.Send(w.to, frame.WantHashes{Lot: f.name(), Roots: true})
+		w.askedHashes = true
+	}
+}
+
+// checkHashes returns the head in an answer, if it is true. A peer that forges one is shunned.
+func (m *Machine) checkHashes(s *shelf, from identity.ID, got frame.Hashes) (head custody.Head, ok bool) {
+	if got.Refusal != nil || got.Roots == nil {
+		return head, false
+	}
+	head = custody.Head{Roots: *got.Roots, Pieces: got.Pieces}
+	if m.Facts.CheckHead(s.admitted, got.Lot.Index, head) != nil {
+		m.distrust(from)
+		return head, false
+	}
+	return head, true
+}
+
+func (m *Machine) distrust(id identity.ID) { m.sched.Distrust(id, m.now.Add(2*tuning.Stall)) }
+
+func (m *Machine) gotHashes(from identity.ID, got frame.Hashes) {
+	f := m.fill(got.Lot)
+	if f == nil {
+		m.gotInputHashes(from, got)
+		return
+	}
+	w := f.fellow(from)
+	if w == nil || !w.askedHashes || f.hashes != nil {
+		return
+	}
+	head, ok := m.checkHashes(f.shelf, from, got)
+	if w.askedHashes = false; !ok {
+		return
+	}
+	f.hashes = head.Pieces
+	if !f.committing {
+		f.roots = &head.Roots
+	}
+	for len(f.unvouched) > 0 {
+		u := f.unvouched[0]
+		f.unvouched = f.unvouched[1:]
+		m.write(write{fill: f, row: u.row, from: u.from}, u.buffer)
+	}
+	m.commit(f)
+}
+
+// offered returns the missing rows that some holder has or has coming, and that the scheduler has not been given.
+func (f *fill) offered() (rows delivery.RowSet) {
+	for _, w := range f.fellows {
+		rows = rows.Union(w.rows).Union(w.coming)
+	}
+	return rows.Intersect(f.missing()).Without(f.asked)
+}
+
+// offerRows puts f in line, if it has rows to pull.
+func (m *Machine) offerRows(f *fill) {
+	m.recharge(f)
+	if f.queue != nil || f.offered() == (delivery.RowSet{}) {
+		return
+	}
+	p := &m.pulls
+	i := slices.IndexFunc(p.queues, func(q *pullQueue) bool { return q.charge == f.charge })
+	if i < 0 {
+		i, p.queues = 0, slices.Insert(p.queues, 0, &pullQueue{charge: f.charge})
+	}
+	q := p.queues[i]
+	at, _ := slices.BinarySearchFunc(q.fills, f, func(a, b *fill) int { return cmp.Compare(a.serial, b.serial) })
+	f.queue, q.fills, p.stale = q, slices.Insert(q.fills, at, f), true
+}
+
+// recharge brings what f's account pays up to date. Stuck rows have no buffer.
+func (m *Machine) recharge(f *fill) {
+	bytes := f.asked.Without(f.stuck).Union(f.writing.Without(f.coming)).Len() * f.shelf.pieceBytes()
+	if f.ended() {
+		bytes = 0
+	}
+	m.pulls.stale = m.pulls.stale || bytes < f.charged
+	f.add(m.pulls.bytes, bytes-f.charged)
+	f.charged = bytes
+}
+
+// setCharge has another account pay for f's pulls from now on.
+func (m *Machine) setCharge(f *fill, c charge) {
+	m.dequeue(f)
+	f.add(m.pulls.bytes, -f.charged)
+	f.charge, f.charged = c, 0
+	m.offerRows(f)
+}
+
+func (m *Machine) dequeue(f *fill) {
+	if f.queue != nil {
+		f.queue.fills, f.queue = without(f.queue.fills, f), nil
+	}
+}
+
+// startPulls gives the scheduler the rows that fit their accounts' shares, a lot for each account in turn.
+func (m *Machine) startPulls() {
+	p := &m.pulls
+	if !p.stale {
+		return
+	}
+	for i := 0; i < len(p.queues); {
+		switch q := p.queues[i]; {
+		case len(q.fills) == 0:
+			p.queues = slices.Delete(p.queues, i, i+1)
+		case m.pullRows(q.fills[0]):
+			p.queues = append(slices.Delete(p.queues, i, i+1), q)
+		default:
+			i++
+		}
+	}
+	p.stale = false
+}
+
+// pullRows reports whether f has left its queue, or got anywhere.
+func (m *Machine) pullRows(f *fill) bool {
+	var rows delivery.RowSet
+	bytes, more := f.shelf.pieceBytes(), false
+	for row := range f.offered().All() {
+		if f.charged > 0 && f.charged+bytes > lotPullBytes {
+			break
+		}
+		if more = !f.fits(m.pulls.bytes, bytes); more {
+			break
+		}
+		rows.Add(row)
+		f.add(m.pulls.bytes, bytes)
+		f.charged += bytes
+	}
+	if !more {
+		m.dequeue(f)
+	}
+	if rows.Len() > 0 {
+		f.asked = f.asked.Union(rows)
+		m.sched.Pull(sched.Pull{Lot: f.name(), Rows: rows, Bytes: bytes, Priority: f.priority, Single: true})
+	}
+	return !more || rows.Len() > 0
+}
+
+func (m *Machine) stopPull(f *fill, row int) {
+	if f.asked.Has(row) {
+		f.asked.Remove(row)
+		f.stuck.Remove(row)
+		m.sched.Drop(f.name(), only(row))
+	}
+}
+
+func (m *Machine) moved(n sched.Moved) {
+	f, row := m.fill(n.Piece.Lot), n.Piece.Row
+	if f == nil {
+		m.gotInput(n)
+		return
+	}
+	f.asked.Remove(row)
+	f.stuck.Remove(row)
+	if n.Vouch != nil || f.hashes != nil {
+		m.write(write{fill: f, row: row, signature: n.Vouch, from: n.Peers[0]}, n.Buffer)
+		return
+	}
+	f.writing.Add(row)
+	f.unvouched = append(f.unvouched, unvouched{row, n.Buffer, n.Peers[0], m.now})
+	m.askHashes(f, f.fellow(n.Peers[0]))
+}
+
+func (m *Machine) pullWritten(w write, e Written) {
+	switch f := w.fill; {
+	case w.isRebuilt():
+	case e.False:
+		m.distrust(w.from)
+	case e.Refusal == nil:
+		m.counts.Pulled++
+		f.supplied = m.now
+		m.copied(f)
+	}
+}
+
+func (m *Machine) dropUnvouched(f *fill) {
+	u := f.unvouched[0]
+	f.unvouched = f.unvouched[1:]
+	f.writing.Remove(u.row)
+	m.budget.Return(u.buffer, m.out)
+}
+
+// watchPulls notes which rows are stuck, and gives up pieces that nothing has come to vouch for.
+func (m *Machine) watchPulls(f *fill) {
+	for len(f.unvouched) > 0 && m.now.Sub(f.unvouched[0].since) > tuning.Partial {
+		u := f.unvouched[0]
+		m.dropUnvouched(f)
+		m.distrust(u.from)
+		m.resumePut(f, u.row)
+	}
+	if f.asked.Len() > 0 {
+		f.stuck = m.sched.Stuck(f.name())
+	}
+	if f.asked != f.stuck || f.queue != nil || f.missing().Len() == 0 {
+		f.supplied = m.now
+	}
+	m.offerRows(f)
+}
+
+func (m *Machine) endPulling(f *fill) {
+	m.sched.Forget(f.name())
+	for len(f.fellows) > 0 {
+		m.part(f, f.fellows[0])
+	}
+	for len(f.unvouched) > 0 {
+		m.dropUnvouched(f)
+	}
+	m.dequeue(f)
+	m.recharge(f)
+}

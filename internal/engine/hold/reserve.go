@@ -1,0 +1,210 @@
+package hold
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/share"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+)
+
+func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
+	a, refusal := m.grantOf(r)
+	if refusal == nil && c.peer != a.Sender {
+		refusal = errNotSender
+	} else if refusal == nil {
+		refusal = checkOrders(a, r.Lots)
+	}
+	if refusal != nil {
+		for _, order := range r.Lots[:min(len(r.Lots), wire.MaxOrders)] {
+			if 0 <= order.Lot && order.Lot < delivery.MaxLots {
+				m.send(c, frame.Have{Lot: frame.Lot{Delivery: r.Delivery, Index: order.Lot}, Refusal: m.refusing(refusal)})
+			}
+		}
+		if refusal.Code == wire.Malformed || refusal.Code == wire.Forbidden {
+			m.hangUp(c) // so each grant that is checked in vain costs a handshake
+		}
+		return
+	}
+	b := booking{Machine: m, delivery: a}
+	for _, order := range r.Lots {
+		name := frame.Lot{Delivery: a.ID, Index: order.Lot}
+		if refusal := b.reserve(order); refusal != nil {
+			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(refusal)})
+			continue
+		}
+		m.follow(c, share.Sender(a.Sender), name)
+		m.send(c, m.have(name, nil))
+	}
+	if s := m.shelves[a.ID]; s != nil {
+		s.admitted = a
+		m.senderCame(s, c)
+		s.credit = m.creditFor(s)
+		m.send(c, frame.Credit{Delivery: s.id, Bytes: s.credit})
+		m.place(s, r)
+	}
+}
+
+// place passes a placement on, unless it has just done so.
+func (m *Machine) place(s *shelf, r frame.Reserve) {
+	if r.Placement.Signature != s.placement || m.now.Sub(s.attended) > sweepInterval {
+		s.placement, s.attended = r.Placement.Signature, m.now
+		m.out.Add(Place{Delivery: s.id, Placement: r.Placement})
+	}
+}
+
+// grantOf returns the checked grant of a delivery that has not ended.
+func (m *Machine) grantOf(r frame.Reserve) (*statement.Admitted, *wire.Refusal) {
+	if s := m.shelves[r.Delivery]; s != nil && s.admitted != nil {
+		return s.admitted, nil
+	}
+	if refusal := m.absence(r.Delivery); refusal != errAbsent || r.Grant == nil {
+		return nil, refusal
+	}
+	a, err := m.Facts.OpenGrant(*r.Grant)
+	if err == nil && a.ID != r.Delivery {
+		err = errors.New("it is for another delivery")
+	}
+	if err != nil {
+		return nil, wire.Malformed.Refuse("the grant is not valid: " + err.Error())
+	}
+	return a, nil
+}
+
+func checkOrders(a *statement.Admitted, orders []wire.LotOrder) *wire.Refusal {
+	if len(orders) > wire.MaxOrders {
+		return wire.Malformed.Refuse(fmt.Sprintf("a list is longer than %d", wire.MaxOrders))
+	}
+	for _, order := range orders {
+		if !a.Geometry.HasPiece(order.Lot, 0) || len(order.Peers) > wire.MaxPeers {
+			return wire.Malformed.Refuse(fmt.Sprintf("lot %d is not of this delivery, or has more than %d peers", order.Lot, wire.MaxPeers))
+		}
+	}
+	return nil
+}
+
+// free returns the bytes that can be allotted, or why the relay takes no lots.
+func (m *Machine) free() (int64, *wire.Refusal) {
+	if m.draining {
+		return 0, errDraining
+	}
+	return m.Facts.Free()
+}
+
+// A booking is one request of a sender for lots.
+type booking struct {
+	*Machine
+	delivery *statement.Admitted
+	offer    share.Offer
+	space    *share.Space // nil until a lot is new
+}
+
+func (b *booking) reserve(order wire.LotOrder) *wire.Refusal {
+	name := frame.Lot{Delivery: b.delivery.ID, Index: order.Lot}
+	l := b.lot(name)
+	if l != nil && l.state == Signed {
+		return nil
+	}
+	if l == nil || l.fill == nil {
+		if refusal := b.makeRoom(order.Lot); refusal != nil {
+			return refusal
+		}
+		l = b.beginFill(b.delivery, order.Lot).lot
+		b.tell(name, nil, false)
+	}
+	l.fill.placed = true
+	b.setFellows(l.fill, order.Peers)
+	return nil
+}
+
+func (b *booking) makeRoom(index int) *wire.Refusal {
+	free, refusal := b.free()
+	if refusal != nil {
+		return refusal
+	}
+	if b.space == nil {
+		b.begin(free)
+	}
+	switch err := b.space.Reserve(b.delivery.ID, b.offer, index, b.evict); {
+	case errors.Is(err, share.ErrBusy):
+		return errBusy
+	case err != nil:
+		return wire.Full.Refuse(err.Error())
+	}
+	return nil
+}
+
+func (b *booking) begin(free int64) {
+	if relays := b.Facts.Roster(); relays != b.crowdOf {
+		b.crowdOf, b.crowd = relays, share.CrowdOf(relays)
+	}
+	a := b.delivery
+	invite, _ := signed.Decode[network.Invite](a.Member.Invite) // the record nodes checked it
+	b.offer = share.Offer{Sender: share.Sender(a.Sender), Quota: invite.Quota, Geometry: a.Geometry, Copies: a.Copies}
+	holdings, used := make([]share.Holding, len(b.shelved)), int64(0)
+	for i, s := range b.shelved {
+		holdings[i], used = s.holding(), used+s.bytes
+	}
+	// The disk may hold less than was offered.
+	b.space = share.NewSpace(min(b.Capacity, used+free), free, b.crowd, holdings)
+}
+
+// holding returns what s takes of the relay. One whose grant has not been read yet is charged to nobody.
+func (s *shelf) holding() share.Holding {
+	h := share.Holding{Delivery: s.id, Bytes: s.bytes, Lots: len(s.lots), Filling: len(s.filling)}
+	if s.admitted != nil {
+		h.Sender = s.sender()
+	}
+	for _, f := range s.filling {
+		h.Rows += f.all.Len()
+	}
+	return h
+}
+
+// evict drops the lot that a delivery's sender has filled least.
+func (m *Machine) evict(id delivery.ID) (rows int) {
+	var least *fill
+	if s := m.shelves[id]; s != nil {
+		for _, f := range slices.Backward(s.filling) {
+			if f.mend == nil && !f.committing && (least == nil || f.rows.Len() < least.rows.Len()) {
+				least = f
+			}
+		}
+	}
+	if least == nil {
+		return 0
+	}
+	m.drop(least, errBusy)
+	return least.all.Len()
+}
+
+// sendersShelf returns a delivery's shelf, if c is its sender's.
+func (m *Machine) sendersShelf(c *conn, id delivery.ID) *shelf {
+	if s := m.shelves[id]; s != nil && s.isSender(c) {
+		return s
+	}
+	return nil
+}
+
+func (m *Machine) gotRoots(c *conn, roots frame.Roots) {
+	if s := m.sendersShelf(c, roots.Delivery); s != nil {
+		for _, f := range s.filling {
+			if f.roots == nil && s.admitted.Geometry.Stripe(f.index) == roots.Stripe {
+				f.roots = &roots.Signed
+				m.commit(f)
+			}
+		}
+	}
+}
+
+func (m *Machine) gotForget(c *conn, forget frame.Forget) {
+	if s := m.sendersShelf(c, forget.Delivery); s != nil {
+		m.abandon(s, errAbsent, func(f *fill) bool { return forget.Lots.Has(f.index) })
+	}
+}

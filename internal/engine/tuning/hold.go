@@ -1,0 +1,33 @@
+package tuning
+
+import "time"
+
+// A relay's buffers. With 8 MiB for audits they make 128 MiB, whatever its load.
+const (
+	// IntakeBytes hold the pieces that senders are putting: 1 Gbit/s over a far round trip.
+	IntakeBytes = 32 << 20
+	// PullBytes hold the pieces that come from other holders. One lot gets a quarter, so
+	// that a slow holder can't hold up the rest, and so do the inputs of a rebuild.
+	PullBytes = 40 << 20
+	// ServeBytes hold what is on its way out. Half as much again keeps a sender's pieces
+	// until the other holders have them, which saves reading them back.
+	ServeBytes = 24 << 20
+)
+
+// A relay's turns and waits.
+var (
+	// Turn is how long one read from the disk should last a connection. A fast reader so
+	// gets whole pieces, and a slow one pins a single block.
+	Turn = 100 * time.Millisecond
+	// FreeTurns may run beyond the uplink's declared rate, so that too modest a figure
+	// costs nothing. More would leave it to TCP who gets a full link. Repair gets a quarter.
+	FreeTurns = 16
+	// Spread is how long a sender's piece may wait for a second holder before the sender's
+	// credit stops. A new far flow takes about two seconds for the largest piece.
+	Spread = 3 * time.Second
+	// Starved is how long no working holder may offer a lot before it is rebuilt, which
+	// moves a whole stripe. It is longer than it takes to find a holder down.
+	Starved = 4 * time.Second
+	// Partial is how long a part of a piece waits for the rest, which may need a new connection.
+	Partial = 10 * time.Second
+)
