@@ -30,8 +30,8 @@ type Config struct {
 	Seed     uint64
 	Network  *network.Network // for its timers and time scale
 	Capacity int64
-	Uplink   int64 // bytes a second: the operator's word, or the upload limit
-	Downlink int64 // the download limit, or 0
+	Uplink   int64    // bytes a second: the operator's word, or the upload limit
+	Downlink int64    // the download limit, or 0
 	Stored   []Stored // what the disk has at the start
 	Facts    Facts
 }

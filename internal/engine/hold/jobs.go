@@ -201,8 +201,8 @@ type (
 	Fetch struct {
 		machine.News
 		Delivery *statement.Admitted
-		Piece  frame.Piece
-		Stripe [][]network.Peer
+		Piece    frame.Piece
+		Stripe   [][]network.Peer
 	}
 	// Changed says that the store has withdrawn, healed or lost a lot.
 	Changed struct {

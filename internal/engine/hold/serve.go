@@ -78,7 +78,6 @@ func (m *Machine) wake(f *fill, rows delivery.RowSet, why *wire.Refusal) {
 	}
 }
 
-
 // lack ends a want early. Its turns end as their reads and frames do.
 func (m *Machine) lack(w *want, refusal *wire.Refusal) {
 	m.send(w.lane.conn, frame.Lack{Range: w.Range, Refusal: refusal})

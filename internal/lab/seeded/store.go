@@ -299,7 +299,7 @@ func (r *Relay) heal(h *holding) {
 		r.After(r.net.Config.Timers.Probe, func() {
 			r.findStripe(h.of, l.index, func(stripe [][]network.Peer) {
 				row := slices.Collect(l.wrong.All())[0]
-				r.Tell(hold.Fetch{Piece: frame.Piece{Lot: h.of.lot(l.index), Row: row}, Stripe: stripe})
+				r.Tell(hold.Fetch{Delivery: h.of.Admitted, Piece: frame.Piece{Lot: h.of.lot(l.index), Row: row}, Stripe: stripe})
 			})
 		})
 	}
