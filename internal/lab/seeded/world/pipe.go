@@ -239,6 +239,7 @@ func (p *pipe) sendTrain() bool {
 	p.spans.push(span{sound: p.next, end: p.next + bytes, missing: packets})
 	p.launch(hole{span: p.spans.tail - 1, packets: packets, eachBytes: int(bytes)/packets + headerBytes}, p.next)
 	p.next += bytes
+	p.paused = p.sendable() <= 0
 	return true
 }
 
