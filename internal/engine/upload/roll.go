@@ -96,11 +96,12 @@ func (m *Machine) spots(r *relay) (spots []custody.Spot) {
 	return spots
 }
 
-// chargeReceipt has r owe its receipt from when it has signed for all its lots. An
-// answer that attests nothing new pays nothing.
+// chargeReceipt has r owe its receipt from when it has signed for the lots in question,
+// and lets an old one lapse.
 func (m *Machine) chargeReceipt(r *relay) {
 	owed := 0
-	if (r.roll != nil || r.checking != nil) && len(r.copies) > 0 && !slices.ContainsFunc(r.copies, func(h *holding) bool { return h.state < whole }) {
+	awaited := func(h *holding) bool { return h.state < whole && r.roll.Lots.Has(h.lot.name.Index) }
+	if len(r.copies) > 0 && (r.checking != nil || r.roll != nil && !slices.ContainsFunc(r.copies, awaited)) {
 		owed = 1
 	}
 	if owed == 0 && r.debt.late {

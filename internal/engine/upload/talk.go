@@ -15,26 +15,21 @@ import (
 )
 
 // greet begins a connection. What went out on an earlier home may be lost, so all
-// of it is said again. Another flow needs only the reservations that a piece on it
-// could overtake.
+// of it is said again. Other flows carry only pieces.
 func (m *Machine) greet(conn machine.Conn, id identity.ID, home bool) {
-	if home {
-		m.homes[id] = conn
-	}
-	r := m.byID[id]
-	if r == nil {
+	if !home {
 		return
 	}
-	send := func(f frame.Frame) { m.out.Add(machine.Send{Conn: conn, Frame: f}) }
-	if !home {
-		m.reserve(r, slices.DeleteFunc(r.unsigned(), func(h *holding) bool { return h.state != reserved }), true, send)
+	m.homes[id] = conn
+	r := m.byID[id]
+	if r == nil {
 		return
 	}
 	r.home, r.granted, r.owedForget, r.rollSent = conn, false, r.forget.Len() > 0, false
 	for _, h := range r.unsigned() {
 		h.state, h.ordered, h.rooted = reserved, false, false
 	}
-	m.update(r, send)
+	m.update(r, func(f frame.Frame) { m.out.Add(machine.Send{Conn: conn, Frame: f}) })
 }
 
 // unsigned returns r's copies in open stripes that it has not signed for.

@@ -25,7 +25,7 @@ type Scenario struct {
 
 // Scenarios returns all of them.
 func Scenarios() []Scenario {
-	return slices.Concat(workloadScenarios(), linkScenarios, faultScenarios, []Scenario{randomFaults})
+	return slices.Concat(workloadScenarios(), linkScenarios, faultScenarios, sendScenarios, []Scenario{randomFaults})
 }
 
 // Named returns one scenario.

@@ -58,13 +58,21 @@ func Fetch(ctx context.Context, net *network.Network, client *transport.Client, 
 
 // Ask is [Fetch] with all that was learned on the way, also beside an error.
 func Ask(ctx context.Context, net *network.Network, client *transport.Client, cacheFile string) (Survey, error) {
+	survey, cache, err := AskFirst(ctx, net, client, cacheFile)
+	cache()
+	return survey, err
+}
+
+// AskFirst is [Ask] for a caller in a hurry, who updates cacheFile by calling cache.
+func AskFirst(ctx context.Context, net *network.Network, client *transport.Client, cacheFile string) (_ Survey, cache func(), _ error) {
 	v := loadViews(net, cacheFile)
 	before := v.merged
 	survey, err := v.survey(ctx, client, true)
-	if cacheFile != "" && v.merged != before {
-		_ = disk.WriteFile(cacheFile, v.encode(), 0o600) // a full disk only makes the next fetch longer
-	}
-	return survey, err
+	return survey, func() {
+		if cacheFile != "" && v.merged != before {
+			_ = disk.WriteFile(cacheFile, v.encode(), 0o600) // a full disk only makes the next fetch longer
+		}
+	}, err
 }
 
 // AskAll is [Ask] with no cache, and waits for every record node until ctx ends.

@@ -20,6 +20,9 @@ func NewLink(upLimit, downLimit int64) *Link {
 	return &Link{up: newThrottle(upLimit), down: newThrottle(downLimit)}
 }
 
+// UpLimit returns the limit on sending in bytes a second, or 0.
+func (l *Link) UpLimit() float64 { return l.up.limit() }
+
 // Sent returns the bytes written to sockets so far.
 func (l *Link) Sent() int64 { return l.sent.Load() }
 
@@ -48,6 +51,13 @@ func newThrottle(limit int64) throttle {
 	}
 	turn := int(min(max(limit/turnsPerSecond, 2*expressBytes), batchBytes))
 	return throttle{rate.NewLimiter(rate.Limit(limit), max(turn, int(limit/burstsPerSecond))), turn}
+}
+
+func (t throttle) limit() float64 {
+	if t.limiter == nil {
+		return 0
+	}
+	return float64(t.limiter.Limit())
 }
 
 func (t throttle) turn(p []byte) []byte {

@@ -1,0 +1,127 @@
+package seeded
+
+import (
+	"errors"
+	"time"
+
+	"baton/internal/engine/hold"
+	"baton/internal/lab/workload"
+)
+
+// aSend is one delivery with no recipient, over a link of 100 Mbit/s.
+func aSend(relays int, bytes float64) func(uint64) workload.Workload {
+	return func(seed uint64) workload.Workload {
+		return plain(seed, relays, 3, single(bytes, workload.Link{Region: int(seed % 3), Mbit: 100}))
+	}
+}
+
+// sendEnds is the goal that the first send takes at most so long, puts at most so many
+// times its pieces, and leaves at most so many times its copies on the relays.
+func sendEnds(limit time.Duration, puts, stored float64) func(*Network) error {
+	return func(net *Network) error {
+		t := net.Transfers[0]
+		wait, put := t.Outcome().Wait, float64(t.DataOut)/float64(t.Of.Geometry.UploadBytes())
+		result := net.Result()
+		kept := float64(result.Stored) / float64(result.Due)
+		return errors.Join(miss(wait <= limit, "the send takes %v, not %v", wait, limit),
+			miss(put <= puts, "it puts %.3f times its pieces, not %.3f", put, puts),
+			miss(kept <= stored, "the relays keep %.3f times its copies, not %.3f", kept, stored))
+	}
+}
+
+// lying has every nth relay tell a lie, from the first on.
+func (net *Network) lying(lie Lie, first, nth int) {
+	for i := first; i < len(net.Relays); i += nth {
+		net.Relays[i].Lie = lie
+	}
+}
+
+// lastSeconds is a send of some seconds in whose last six one holder fails.
+func lastSeconds(name string, seconds, stretch float64) Scenario {
+	return Scenario{
+		Name: name, About: "one holder dies, freezes or slows to a tenth in the last seconds of a send",
+		work: aSend(200, seconds*workload.Link{Mbit: 100}.PayloadRate()),
+		prepare: func(net *Network) {
+			d := net.Deliveries[0]
+			d.Sender.at(1-6/seconds, func() {
+				net.After(time.Duration(net.Rand.Float64()*float64(7*time.Second)), func() {
+					if holders := append(d.holders(hold.Filling), d.holders(hold.Signed)...); len(holders) > 0 {
+						r := holders[0]
+						[]func(){r.Kill, r.Vanish, r.Freeze, func() { r.Scale(0.1) }}[net.Work.Seed/3%4]()
+					}
+				})
+			})
+		},
+		goals: within(stretch, anyStretch, 0.05),
+	}
+}
+
+// sendScenarios try the sender's rules one at a time.
+var sendScenarios = []Scenario{
+	{
+		Name: "send-healthy", About: "with no fault, each piece is put once and no lot gets a spare",
+		work: aSend(200, 240e6), goals: sendEnds(25*time.Second, 1.005, 1),
+	},
+	lastSeconds("send-tail-short", 21, 1.35),
+	lastSeconds("send-tail", 61, 1.2),
+	{
+		Name: "send-half-hidden", About: "one relay in ten reaches only half of the others, and one in twenty never signs",
+		work: aSend(200, 20e6),
+		prepare: func(net *Network) {
+			net.Transfers[0].SeenByAll = true
+			for i := 0; i < len(net.Relays); i += 10 {
+				net.Relays[i].HalfHidden = true
+			}
+			net.lying(Swallows, 1, 20)
+		},
+		goals: sendEnds(40*time.Second, 1.1, 1.25),
+	},
+	{
+		Name: "send-one-hoarder", About: "a holder passes no row on, so its rows must be put again long before a rescue",
+		work: aSend(30, 20e6), prepare: func(net *Network) { net.lying(Withholds, 0, 30) },
+		goals: sendEnds(10*time.Second, 1.1, 1.25),
+	},
+	{
+		Name: "send-all-hoarders", About: "no relay gives another a row, so the sender must make every copy",
+		work: aSend(200, 20e6), prepare: func(net *Network) { net.lying(Withholds, 0, 1) },
+		goals: sendEnds(10*time.Minute, 4, 1.7),
+	},
+	{
+		Name: "send-half-unsigned", About: "half of the relays never sign",
+		work: aSend(200, 20e6), prepare: func(net *Network) { net.lying(Swallows, 0, 2) },
+		goals: sendEnds(10*time.Minute, 1.1, 2.5),
+	},
+	{
+		Name: "send-all-stall", About: "no relay signs for 20 s, and more holders would only fill more disks",
+		work: aSend(200, 20e6),
+		prepare: func(net *Network) {
+			for _, r := range net.Relays {
+				net.Deliveries[0].Sender.at(0.5, r.Freeze)
+				net.After(22*time.Second, r.Thaw)
+			}
+		},
+		goals: sendEnds(time.Minute, 2, 1.08),
+	},
+	{
+		Name: "send-own-link-down", About: "the sender's own link is down for a minute, which is no holder's fault",
+		work: aSend(200, 240e6),
+		prepare: func(net *Network) {
+			t := net.Transfers[0]
+			t.at(0.5, func() {
+				t.Side = 1
+				net.After(time.Minute, func() { t.Side = 0 })
+			})
+		},
+		goals: sendEnds(110*time.Second, 1.1, 1.02),
+	},
+	{
+		Name: "send-resumed", About: "the sender is killed twice, and goes on from what the relays have",
+		work: aSend(200, 240e6),
+		prepare: func(net *Network) {
+			t := net.Transfers[0]
+			t.at(0.3, t.Restart)
+			t.at(0.98, t.Restart)
+		},
+		goals: sendEnds(40*time.Second, 1.15, 1.02),
+	},
+}
