@@ -1,6 +1,8 @@
 package hold
 
 import (
+	"time"
+
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -176,6 +178,7 @@ type (
 		Delivery *statement.Admitted
 		Lot      int
 		Peers    []network.Peer
+		Patience time.Duration // for the audits, if longer than usual
 	}
 	// Surveyed ends a [Survey].
 	Surveyed struct {

@@ -126,9 +126,17 @@ func (m *Machine) startMends() {
 
 func (m *Machine) survey(f *fill) {
 	if d := f.mend; !d.surveying {
+		job := Survey{Delivery: f.shelf.admitted, Lot: f.index, Peers: d.order.Peers}
+		if d.rebuild != nil { // a holder that is back may be slow to answer, since the rebuild fills the link
+			job.Patience = m.surveyInterval()
+		}
 		d.surveying = true
-		m.out.Add(Survey{Delivery: f.shelf.admitted, Lot: f.index, Peers: d.order.Peers})
+		m.out.Add(job)
 	}
+}
+
+func (m *Machine) surveyInterval() time.Duration {
+	return max(m.Network.Timers.Probe/4, tuning.Starved)
 }
 
 func (m *Machine) surveyed(e Surveyed) {
@@ -197,7 +205,7 @@ func (m *Machine) watchMend(f *fill) {
 	doubted := len(d.order.Stripe) > 0 && m.now.Sub(d.began) > m.policy.Patience(f.shelf.admitted.Geometry)/2
 	switch {
 	case d.rebuild != nil:
-		if m.now.Sub(d.surveyed) > max(m.Network.Timers.Probe/4, tuning.Starved) {
+		if m.now.Sub(d.surveyed) > m.surveyInterval() {
 			m.survey(f)
 		}
 	case m.now.Sub(f.supplied) < patience && (!doubted || m.now.Sub(d.copied) < tuning.Starved):

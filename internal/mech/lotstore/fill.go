@@ -273,6 +273,6 @@ func (l *Lot) commit(h *header) {
 	}
 	s.mu.Unlock()
 	if done {
-		s.Changed(l.shelf.ID)
+		s.Changed(l.shelf.ID, l.Index())
 	}
 }

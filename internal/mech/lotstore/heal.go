@@ -28,13 +28,13 @@ func (l *Lot) withdraw(next state, cause error) {
 		l.become(damaged)
 	}
 	s.mu.Unlock()
-	if was != held {
+	if was == gone || was == next {
 		return
 	}
-	if next == damaged {
+	if was == held && next == damaged {
 		_ = l.rename(damagedFile) // under its old name, the next scrub finds it again
 	}
-	s.Changed(l.shelf.ID)
+	s.Changed(l.shelf.ID, l.Index())
 }
 
 // A Source has what a damaged lot may lack. Nothing from it is trusted.
@@ -82,7 +82,7 @@ func (l *Lot) Heal(sealed []byte, from Source) error {
 		s.remember(l, healed)
 	}
 	s.mu.Unlock()
-	s.Changed(l.shelf.ID)
+	s.Changed(l.shelf.ID, l.Index())
 	return nil
 }
 

@@ -67,6 +67,7 @@ func (s *Store) Probe() {
 	litter := s.litter
 	s.litter, s.health.probing = nil, time.Now()
 	s.mu.Unlock()
+	s.closeReaders()
 	for _, name := range litter {
 		s.remove(name)
 	}

@@ -27,7 +27,7 @@ func open(t testing.TB, w *lotkit.World, fs lotstore.FS, capacity int64) *lotsto
 	t.Helper()
 	s, err := lotstore.Open(lotstore.Config{
 		FS: fs, Network: w.Network, Capacity: capacity, Pool: buffer.NewPool(poolBytes),
-		Changed: func(delivery.ID) {}, Log: slog.New(slog.DiscardHandler),
+		Changed: func(delivery.ID, int) {}, Log: slog.New(slog.DiscardHandler),
 	})
 	check(t, err)
 	t.Cleanup(s.Close)

@@ -22,8 +22,9 @@ type Lot struct {
 	shelf *Shelf
 	name  fileName // never changes; kind has the file's present ending
 
-	file sync.RWMutex // shared for I/O; exclusive to create, rename or remove the file
-	kind fileKind     // empty while there is no file
+	edits sync.RWMutex // shared to write a row; exclusive to commit
+	file  sync.RWMutex // shared for I/O; exclusive to create, rename or remove the file
+	kind  fileKind     // empty while there is no file
 	// writer stays open until the sync, which then reports every failed writeback.
 	writer File
 
@@ -118,6 +119,7 @@ func (l *Lot) rename(kind fileKind) error {
 		if l.kind == "" {
 			return ErrAbsent
 		}
+		l.closeIdleReaders()
 		err := fs.Rename(l.path(), l.named(kind).String())
 		if err == nil {
 			l.kind = kind
@@ -223,6 +225,7 @@ func (s *Store) discard(lots ...*Lot) {
 			lot.file.Lock()
 			name := lot.named(lot.kind)
 			lot.kind = ""
+			lot.closeIdleReaders()
 			lot.file.Unlock()
 			_ = lot.closeWriter() // nothing of it is kept
 			if name.kind == "" {

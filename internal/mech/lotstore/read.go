@@ -19,7 +19,7 @@ import (
 // maxHeaders bounds the headers kept in memory, at about 30 KB for a full lot.
 const maxHeaders = 384
 
-// ShortReadBytes is the longest read that is not worth a request to the disk of its own.
+// ShortReadBytes is the shortest read that is worth a request to the disk of its own.
 const ShortReadBytes = 4 * BlockBytes
 
 // Voucher returns what a row can be checked against.
@@ -32,6 +32,15 @@ func (l *Lot) Voucher(row int) (wire.PieceVoucher, error) {
 		return wire.PieceVoucher{}, err
 	}
 	return wire.PieceVoucher{Head: &h.Head}, nil
+}
+
+// Head returns the checked hashes of a lot that is or was signed for.
+func (l *Lot) Head() (custody.Head, error) {
+	h, err := l.header()
+	if err != nil {
+		return custody.Head{}, err
+	}
+	return h.Head, nil
 }
 
 func (l *Lot) fillingVoucher(row int) (voucher wire.PieceVoucher, isFilling bool, err error) {
@@ -63,7 +72,7 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	first := offset / BlockBytes
 	start := first * BlockBytes
 	end := min((offset+length+BlockBytes-1)/BlockBytes*BlockBytes, start+len(scratch), g.SealedBytes())
-	err = l.readAt(l.readMode(end-start), scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
+	err = l.serve(l.readMode(end-start), scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
 	if err == nil && !bytes.HasPrefix(sums[first*crc32.Size:], appendSums(nil, scratch[:end-start])) {
 		err = fmt.Errorf("%w: row %d fails its checksum", ErrDamaged, row)
 	}
@@ -81,7 +90,7 @@ func (l *Lot) readMode(n int) Mode {
 	l.shelf.store.mu.Lock()
 	defer l.shelf.store.mu.Unlock()
 	l.served += int64(n)
-	if l.state == held && (n <= ShortReadBytes || l.served > l.name.bytes*3/2) {
+	if l.state == held && (n < ShortReadBytes || l.served > l.name.bytes*3/2) {
 		return Cached
 	}
 	return Direct

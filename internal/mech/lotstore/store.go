@@ -47,8 +47,8 @@ type Config struct {
 	Network  *network.Network
 	Capacity int64
 	Pool     *buffer.Pool // lends the buffers of pieces
-	// Changed is called, with no lock held, after a delivery's signed lots changed.
-	Changed func(delivery.ID)
+	// Changed is called, with no lock held, after a lot was signed for, withdrawn or lost.
+	Changed func(id delivery.ID, lot int)
 	Log     *slog.Logger
 }
 
@@ -62,7 +62,9 @@ type Store struct {
 	closed   bool
 	shelves  map[delivery.ID]*Shelf
 	headers  map[*Lot]*header // of signed lots that were read lately
-	litter   []fileName       // files that still count as used, until their removal succeeds
+	readers  map[reader]File
+	reading  []*Lot     // those that have one, oldest first
+	litter   []fileName // files that still count as used, until their removal succeeds
 	usage    Usage
 	rows     int // of all lots that are filling
 	serial   uint64
@@ -83,7 +85,7 @@ type Usage struct {
 func Open(config Config) (*Store, error) {
 	s := &Store{
 		Config: config, commits: make(chan struct{}, maxCommits), version: 1,
-		shelves: map[delivery.ID]*Shelf{}, headers: map[*Lot]*header{}, newShelf: make(chan struct{}),
+		shelves: map[delivery.ID]*Shelf{}, headers: map[*Lot]*header{}, readers: map[reader]File{}, newShelf: make(chan struct{}),
 	}
 	names, err := s.FS.List()
 	if err != nil {
@@ -106,6 +108,7 @@ func (s *Store) Close() {
 	s.closed = true
 	s.mu.Unlock()
 	s.workers.Wait()
+	s.closeReaders()
 	for _, id := range s.Deliveries() {
 		if shelf := s.Shelf(id); shelf != nil {
 			for _, lot := range shelf.Filling() {

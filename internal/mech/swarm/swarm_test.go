@@ -45,7 +45,7 @@ func newRig(t *testing.T, data, rows, pieceBytes int) *rig {
 	r, pool := &rig{t: t, world: lotkit.NewWorld(1, 1)}, buffer.NewPool(poolBytes)
 	r.delivery = r.world.NewDelivery(lotkit.Shape(data, 2, rows, pieceBytes), 3)
 	var err error
-	r.store, err = lotstore.Open(lotstore.Config{FS: lotkit.NewDisk(), Network: r.world.Network, Capacity: 1 << 30, Pool: pool, Changed: func(delivery.ID) {}, Log: quiet})
+	r.store, err = lotstore.Open(lotstore.Config{FS: lotkit.NewDisk(), Network: r.world.Network, Capacity: 1 << 30, Pool: pool, Changed: func(delivery.ID, int) {}, Log: quiet})
 	if err != nil {
 		t.Fatal(err)
 	}

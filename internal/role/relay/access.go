@@ -98,11 +98,18 @@ func (r *relay) locate(ctx context.Context, peer network.Peer) (network.Peer, bo
 	return peer, r.net.Private
 }
 
-// refusal turns an error into what a peer is told. It keeps the relay's paths to itself.
+// refusal counts a refusal, and returns it.
 func (r *relay) refusal(err error) *wire.Refusal {
+	refusal := r.asRefusal(err)
+	r.metrics.refusals.WithLabelValues(string(refusal.Code)).Inc()
+	return refusal
+}
+
+// asRefusal turns an error, if any, into what a peer is told. It keeps the relay's paths to itself.
+func (r *relay) asRefusal(err error) *wire.Refusal {
 	refusal, ok := errors.AsType[*wire.Refusal](err)
 	switch {
-	case ok:
+	case ok, err == nil:
 	case errors.Is(err, lotstore.ErrAbsent):
 		refusal = wire.Unknown.Refuse("the relay does not have it")
 	case errors.Is(err, lotstore.ErrDamaged):
@@ -117,6 +124,5 @@ func (r *relay) refusal(err error) *wire.Refusal {
 		r.log.Debug("refused for the disk's sake", "err", err)
 		refusal = wire.Unavailable.Refuse("the relay's disk is missing or failing")
 	}
-	r.metrics.refusals.WithLabelValues(string(refusal.Code)).Inc()
 	return refusal
 }

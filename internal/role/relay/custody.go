@@ -66,48 +66,54 @@ func (r *relay) sign(record custody.Record, nonce custody.Nonce) signed.Message 
 	return signed.Sign(r.node.Key, r.net.ID, record)
 }
 
-// prove answers each spot from the disk. A lot that is absent or turns out to be
-// damaged gets an empty proof.
+// prove answers each spot from the disk.
 func (r *relay) prove(ctx context.Context, from share.Account, shelf *lotstore.Shelf, a *statement.Admitted, spots []custody.Spot) ([]custody.Proof, error) {
-	if len(spots) == 0 {
-		return nil, nil
-	}
-	size := a.Geometry.SealedBytes()
 	if len(spots) > wire.MaxSpots || slices.ContainsFunc(spots, func(s custody.Spot) bool {
-		return !a.Geometry.HasPiece(s.Lot, s.Row) || s.Slice < 0 || s.Slice >= merkle.Slices(size)
+		return !a.Geometry.HasPiece(s.Lot, s.Row) || s.Slice < 0 || s.Slice >= merkle.Slices(a.Geometry.SealedBytes())
 	}) {
 		return nil, wire.Malformed.Refuse("too many spots, or one outside the delivery")
 	}
+	proofs := make([]custody.Proof, len(spots))
+	return proofs, r.audit(ctx, from, shelf, a, spots, func(i int, head custody.Head, sealed []byte) (err error) {
+		proofs[i].Head = head
+		proofs[i].Slice, _, err = merkle.ProveSlice(sealed, spots[i].Slice)
+		return err
+	})
+}
+
+// audit reads and checks each spot's piece, and shows it to prove. It leaves out a lot
+// that is absent or turns out to be damaged.
+func (r *relay) audit(ctx context.Context, from share.Account, shelf *lotstore.Shelf, a *statement.Admitted, spots []custody.Spot,
+	prove func(spot int, head custody.Head, sealed []byte) error,
+) error {
+	if len(spots) == 0 {
+		return nil
+	}
+	size := a.Geometry.SealedBytes()
 	leave, err := r.audits.enter(ctx, from, wire.Receiving, buffer.RoundUp(size))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer leave()
 	sealed, err := r.pool.Get(ctx, size)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer r.pool.Put(sealed)
-	proofs := make([]custody.Proof, len(spots))
 	for i, spot := range spots {
-		proof, err := proveSpot(shelf.Lot(spot.Lot), spot, sealed)
+		lot := shelf.Lot(spot.Lot)
+		if lot == nil {
+			continue
+		}
+		head, err := lot.Verify(spot.Row, sealed)
 		if err == nil {
-			proofs[i] = proof
-		} else if !errors.Is(err, lotstore.ErrAbsent) && !errors.Is(err, lotstore.ErrDamaged) {
-			return nil, err
+			err = prove(i, head, sealed)
+		}
+		if err != nil && !errors.Is(err, lotstore.ErrAbsent) && !errors.Is(err, lotstore.ErrDamaged) {
+			return err
 		}
 	}
-	return proofs, nil
-}
-
-func proveSpot(lot *lotstore.Lot, spot custody.Spot, sealed []byte) (proof custody.Proof, err error) {
-	if lot == nil {
-		return proof, lotstore.ErrAbsent
-	}
-	if proof.Head, err = lot.Verify(spot.Row, sealed); err == nil {
-		proof.Slice, _, err = merkle.ProveSlice(sealed, spot.Slice)
-	}
-	return proof, err
+	return nil
 }
 
 // announcement returns the relay's record on a delivery, for its keepers.

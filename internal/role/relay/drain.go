@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 	"baton/internal/core/wire"
+	"baton/internal/engine/hold"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/lotstore"
 	"baton/internal/mech/nodedir"
@@ -75,6 +76,7 @@ func (r *relay) beginDrain() {
 	usage := r.store.Usage()
 	r.drain.left.Store(int64(usage.Signed + usage.Damaged))
 	r.drain.begin()
+	r.host.Post(hold.Drain{})
 }
 
 // resumeDrain goes on with the drain of an earlier start, if there was one.

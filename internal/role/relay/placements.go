@@ -27,20 +27,47 @@ type placements struct {
 	changed chan struct{}
 
 	mu      sync.Mutex
+	offered map[delivery.ID]custody.Placement // not checked yet
 	kept    map[delivery.ID]custody.Placement // zero if there is none
 	unsaved map[delivery.ID]bool
 }
 
 func newPlacements() *placements {
-	return &placements{changed: make(chan struct{}, 1), kept: map[delivery.ID]custody.Placement{}, unsaved: map[delivery.ID]bool{}}
+	return &placements{changed: make(chan struct{}, 1), offered: map[delivery.ID]custody.Placement{}, kept: map[delivery.ID]custody.Placement{}, unsaved: map[delivery.ID]bool{}}
 }
 
 func (r *relay) placementFile(id delivery.ID) string {
 	return filepath.Join(r.node.StoreDir, placementsFolder, id.String())
 }
 
+// offer notes a sender's latest placement, which is checked when it is next needed.
+func (ps *placements) offer(id delivery.ID, p custody.Placement) {
+	if !p.IsZero() {
+		ps.mu.Lock()
+		defer ps.mu.Unlock()
+		ps.offered[id], ps.unsaved[id] = p, true
+		signal(ps.changed)
+	}
+}
+
 // placement returns the one to show with the relay's record on a delivery.
 func (r *relay) placement(id delivery.ID) custody.Placement {
+	ps := r.placements
+	ps.mu.Lock()
+	p := ps.offered[id]
+	ps.mu.Unlock()
+	if err := r.keepPlacement(id, p); err != nil {
+		r.log.Debug("a sender's placement is not valid", "delivery", id.Short(), "err", err)
+	}
+	ps.mu.Lock()
+	if ps.offered[id].Signature == p.Signature {
+		delete(ps.offered, id)
+	}
+	ps.mu.Unlock()
+	return r.keptPlacement(id)
+}
+
+func (r *relay) keptPlacement(id delivery.ID) custody.Placement {
 	_, a, err := r.shelf(id)
 	if err != nil || a.Format == statement.Format1 {
 		return custody.Placement{}
@@ -69,7 +96,7 @@ func (r *relay) placement(id delivery.ID) custody.Placement {
 // keepPlacement takes a placement for a delivery of which the relay has lots.
 func (r *relay) keepPlacement(id delivery.ID, p custody.Placement) error {
 	shelf, a, err := r.shelf(id)
-	old := r.placement(id)
+	old := r.keptPlacement(id)
 	if err != nil || p.IsZero() || p.Signature == old.Signature {
 		return nil //nolint:nilerr // with no lot there is nothing to place
 	}
@@ -118,7 +145,7 @@ func (r *relay) writePlacements() error {
 			}
 		}
 		ps.mu.Lock()
-		if ps.kept[id].Signature == p.Signature {
+		if ps.kept[id].Signature == p.Signature && ps.offered[id].IsZero() {
 			delete(ps.unsaved, id)
 		}
 		ps.mu.Unlock()

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,10 +21,12 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/engine/hold"
 	"baton/internal/mech/announce"
 	"baton/internal/mech/buffer"
 	"baton/internal/mech/cache"
 	"baton/internal/mech/follow"
+	"baton/internal/mech/host"
 	"baton/internal/mech/lotstore"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/quorum"
@@ -83,6 +86,11 @@ type relay struct {
 	wholes    *buffer.Pool // for those that are read in one go
 	store     *lotstore.Store
 	swarm     *swarm.Swarm
+	machine   *hold.Machine
+	host      *host.Host
+	telling   sync.Mutex // keeps the news of the store in order
+	orders    orders
+	fetched   chan []byte // for the healer
 	records   *quorum.Client
 	follower  *follow.Follower
 	announcer *announce.Announcer
@@ -120,11 +128,11 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
-	server := transport.Server{Key: r.node.Key, Link: r.link, Handler: r.routes(), MaxConns: maxConns, MaxIdle: idleInbound, Share: addressConns, Log: r.log}
+	server := transport.Server{Key: r.node.Key, Link: r.link, Handler: r.routes(), MaxConns: maxConns, MaxIdle: idleInbound, Share: addressConns, Streams: r.host.Accept, Log: r.log}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
-		r.follower.Run, r.announcer.Run, r.keeper.Run, r.swarm.Run,
+		r.host.Run, r.follower.Run, r.announcer.Run, r.keeper.Run, r.swarm.Run,
 		r.followReleases, r.watchDisk, r.lapse, r.scrub, r.heal, r.mend, r.awaitDrain, r.savePlacements,
 	} {
 		group.Go(func() error {
@@ -149,7 +157,7 @@ func open(config Config) (*relay, error) {
 		intake: newGate(intakeBytes), pushed: newGate(pushedBytes), outlet: newSplitGate(outletBytes(node.Relay.UploadLimit)),
 		audits: newGate(auditBytes), polls: newGate(maxPolls),
 		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxAttended), releases: newReleases(),
-		mender: newMender(node), drain: newDrain(), placements: newPlacements(), metrics: newMetrics(),
+		fetched: make(chan []byte, 1), mender: newMender(node), drain: newDrain(), placements: newPlacements(), metrics: newMetrics(),
 	}
 	rand.Read(r.boot[:])
 	r.client = transport.NewClient(node.Key, r.link)
@@ -170,6 +178,7 @@ func open(config Config) (*relay, error) {
 	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Log: r.log, Report: r.report, Notice: r.releases.notice})
 	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Attended: r.attended, Release: r.release})
 	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Released: r.releases.known.Get, Release: r.release})
+	r.startMachine()
 	r.resumeDrain()
 	r.announceAll()
 	return r, nil
@@ -179,13 +188,6 @@ func open(config Config) (*relay, error) {
 func lotCapacity(capacity int64) int64 {
 	const otherFilesBytes = 16 << 20 // the roster of 20,000 relays, twice while it is replaced
 	return capacity - min(capacity/200, otherFilesBytes)
-}
-
-func (r *relay) changed(id delivery.ID) {
-	r.announcer.Changed(id)
-	if r.store.Usage().Damaged > 0 {
-		signal(r.mender.damaged)
-	}
 }
 
 func (r *relay) announceAll() {

@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/engine/hold"
 	"baton/internal/mech/cache"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/lookup"
@@ -99,6 +100,7 @@ func (r *relay) release(id delivery.ID, release statement.Release) {
 		r.releases.known.Put(id, release)
 	}
 	r.store.Release(id)
+	r.host.Post(hold.Released{Delivery: id})
 	r.announcer.Forget(id)
 	r.keeper.Forget(id)
 	r.follower.CheckInNow()

@@ -1,0 +1,118 @@
+package lotstore
+
+import (
+	"errors"
+	"slices"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/merkle"
+	"baton/internal/core/signed"
+)
+
+// Write hashes a piece and, if check passes that hash, writes it without a sync.
+// sealed is page-aligned, and its capacity ends with a page. For a lot that is signed
+// for it writes nothing. A failed write drops the lot, and starts [Store.Trouble].
+func (l *Lot) Write(row int, sealed []byte, check func(digest.Hash) error) error {
+	stream, info := merkle.NewStream(), pieceInfo{}
+	for block := range slices.Chunk(sealed, BlockBytes) { // both passes find it in the processor's cache
+		stream.Add(block)
+		info.sums = appendSums(info.sums, block)
+	}
+	info.hash = stream.Sum()
+	if err := check(info.hash); err != nil {
+		return err
+	}
+	pages := sealed[:cap(sealed)]
+	clear(pages[len(sealed):])
+	l.edits.RLock()
+	defer l.edits.RUnlock()
+	f, err := l.unsigned()
+	if f == nil {
+		return err
+	}
+	err = l.write(f, row, pages)
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	switch {
+	case l.state != filling:
+		return ErrAbsent
+	case err != nil:
+		l.fail(err)
+		return err
+	case f.pieces == nil:
+		f.pieces = make([]pieceInfo, f.rows)
+	}
+	f.pieces[row] = info
+	f.have.Add(row)
+	return nil
+}
+
+// unsigned returns the fill of a lot that has one. For a lot that is signed for there is no error either.
+func (l *Lot) unsigned() (*fill, error) {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	if l.state != filling && l.state != held {
+		return nil, ErrAbsent
+	}
+	return l.fill, nil
+}
+
+// Commit signs for a lot whose rows are all written and match the sender's roots. Once it
+// returns no rows and no error, the lot survives a power cut. Otherwise it returns
+// the rows that miss hashes, which may be nil, or else all. An error of the disk drops the lot.
+func (l *Lot) Commit(roots signed.Message, hashes []digest.Hash) (wrong delivery.RowSet, err error) {
+	l.edits.Lock()
+	defer l.edits.Unlock()
+	f, err := l.unsigned()
+	if f == nil {
+		return wrong, err
+	}
+	s, a := l.shelf.store, l.Admitted()
+	opened, err := a.OpenRoots(roots)
+	if err != nil {
+		return wrong, err
+	}
+	h := &header{Grant: a.Grant, Lot: l.Index(), Head: custody.Head{Roots: roots}}
+	for row, piece := range f.pieces {
+		h.Head.Pieces, h.Sums = append(h.Head.Pieces, piece.hash), append(h.Sums, piece.sums...)
+		if row >= len(hashes) || hashes[row] != piece.hash {
+			wrong.Add(row)
+		}
+	}
+	root := opened.Roots[a.Geometry.Column(l.Index())]
+	if opened.Stripe != a.Geometry.Stripe(l.Index()) || merkle.Lot(a.ID, l.Index(), h.Head.Pieces) != root {
+		s.Log.Warn("a lot's pieces miss its signed root", "delivery", a.ID.Short(), "lot", l.Index())
+		if wrong.Len() == 0 {
+			wrong = delivery.FirstRows(f.rows)
+		}
+		return wrong, nil
+	}
+	return delivery.RowSet{}, l.sign(h, root)
+}
+
+// sign makes a whole lot durable. The rename comes after the sync, so a file with the final name is whole.
+func (l *Lot) sign(h *header, root digest.Hash) error {
+	s := l.shelf.store
+	err := errors.Join(l.put(h.pages(), 0, true), l.closeWriter())
+	if err == nil {
+		err = l.rename(signedFile)
+	}
+	s.mu.Lock()
+	switch {
+	case l.state != filling:
+		err = ErrAbsent
+	case err != nil:
+		l.fail(err)
+	default:
+		l.root = root
+		l.become(held)
+		s.remember(l, h)
+	}
+	s.mu.Unlock()
+	if err == nil {
+		s.Changed(l.shelf.ID, l.Index())
+	}
+	return err
+}

@@ -1,0 +1,98 @@
+package relay
+
+import (
+	"math/rand/v2"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/roster"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/hold"
+	"baton/internal/engine/tuning"
+	"baton/internal/mech/host"
+	"baton/internal/mech/lotstore"
+)
+
+// startMachine gives the relay its machine, which learns what the store holds.
+func (r *relay) startMachine() {
+	settings := r.node.Relay
+	config := hold.Config{
+		Self: r.node.Key.ID(), Seed: rand.Uint64(), Network: r.net, Facts: facts{r},
+		Capacity: r.store.Capacity, Uplink: settings.Uplink, Downlink: settings.DownloadLimit,
+	}
+	if limit := settings.UploadLimit; limit > 0 && (config.Uplink <= 0 || limit < config.Uplink) {
+		config.Uplink = limit
+	}
+	for _, id := range r.store.Deliveries() {
+		shelf := r.store.Shelf(id)
+		for _, lot := range append(shelf.Signed(), shelf.Damaged()...) {
+			config.Stored = append(config.Stored, hold.Stored{Lot: frame.Lot{Delivery: id, Index: lot.Index()}, Bytes: lot.Bytes(), State: stateOf(lot)})
+		}
+	}
+	r.machine = hold.New(config)
+	r.host = host.New(host.Config{
+		Machine: r.machine, Client: r.client, Do: r.do, Lane: laneOf, Workers: workers[:],
+		BufferBytes: tuning.IntakeBytes + tuning.PullBytes + tuning.ServeBytes,
+	})
+}
+
+func stateOf(lot *lotstore.Lot) hold.State {
+	switch {
+	case lot == nil:
+		return hold.Gone
+	case lot.IsSigned():
+		return hold.Signed
+	case lot.IsDamaged():
+		return hold.Damaged
+	}
+	return hold.Filling
+}
+
+// lot returns a lot in any state, or nil.
+func (r *relay) lot(name frame.Lot) *lotstore.Lot {
+	if shelf := r.store.Shelf(name.Delivery); shelf != nil {
+		return shelf.Lot(name.Index)
+	}
+	return nil
+}
+
+// changed passes on that the store has signed for, withdrawn or lost a lot.
+func (r *relay) changed(id delivery.ID, index int) {
+	name := frame.Lot{Delivery: id, Index: index}
+	r.telling.Lock()
+	state := stateOf(r.lot(name))
+	if state != hold.Filling {
+		r.host.Post(hold.Changed{Lot: name, State: state})
+	}
+	r.telling.Unlock()
+	r.announcer.Changed(id)
+	if state == hold.Damaged {
+		signal(r.mender.damaged)
+	}
+}
+
+// facts are the [hold.Facts] of a real relay.
+type facts struct{ *relay }
+
+func (f facts) Roster() *roster.Roster { return f.follower.Roster() }
+
+func (f facts) Free() (int64, *wire.Refusal) { return f.store.Free(), f.asRefusal(f.store.Trouble()) }
+
+func (f facts) Released(id delivery.ID) *wire.Refusal { return f.asRefusal(f.releases.refusal(id)) }
+
+func (f facts) OpenGrant(grant statement.Grant) (*statement.Admitted, error) {
+	grant.Votes = grant.Votes[:min(len(grant.Votes), len(f.net.Records))]
+	return grant.Open(f.net)
+}
+
+func (facts) CheckTicket(a *statement.Admitted, recipient identity.ID, ticket identity.Signature) error {
+	return a.CheckTicket(recipient, ticket)
+}
+
+func (facts) CheckHead(a *statement.Admitted, lot int, head custody.Head) error {
+	_, err := head.Check(a, lot)
+	return err
+}

@@ -1,0 +1,223 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/merkle"
+	"baton/internal/core/share"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/hold"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/rebuild"
+	"baton/internal/mech/host"
+	"baton/internal/mech/lotstore"
+)
+
+// The lanes of the machine's jobs. A disk that stalls on writes holds up no read, and
+// a silent peer neither. Syncs that run side by side share the file system's journal commits.
+const (
+	writeLane = iota
+	commitLane
+	readLane
+	headerLane
+	auditLane
+	surveyLane
+	locateLane
+	lanes
+)
+
+var workers = [lanes]int{writeLane: 16, commitLane: 32, readLane: 32, headerLane: 8, auditLane: 8, surveyLane: 32, locateLane: 64}
+
+func laneOf(job machine.Job) int {
+	switch job.(type) {
+	case hold.Write, rebuild.Fold:
+		return writeLane
+	case hold.Commit:
+		return commitLane
+	case hold.Read:
+		return readLane
+	case hold.Open, hold.ReadHashes, hold.CheckRelease:
+		return headerLane
+	case hold.Attest:
+		return auditLane
+	case hold.Survey:
+		return surveyLane
+	case hold.Locate:
+		return locateLane
+	}
+	return host.AtOnce
+}
+
+// do does one of the machine's jobs, and returns the event that ends it, if any.
+func (r *relay) do(ctx context.Context, job machine.Job) machine.Event {
+	switch j := job.(type) {
+	case hold.Read:
+		return hold.Loaded{Buffer: j.Buffer, Refusal: r.read(j)}
+	case hold.Write:
+		return r.write(j)
+	case hold.Commit:
+		return r.commit(j)
+	case hold.Open:
+		_, a, err := r.shelf(j.Delivery)
+		return hold.Known{Delivery: j.Delivery, Admitted: a, Refusal: r.asRefusal(err)}
+	case hold.ReadHashes:
+		return hold.Reply{Conn: j.Conn, Frame: r.readHashes(j.Want)}
+	case hold.Attest:
+		receipt, err := r.attest(ctx, j.Roll)
+		if err != nil {
+			receipt = frame.Receipt{Delivery: j.Roll.Delivery, Refusal: r.refusal(err)}
+		}
+		return hold.Reply{Conn: j.Conn, Frame: receipt}
+	case rebuild.Fold:
+		return r.fold(ctx, j)
+	case hold.Locate:
+		peer, found := r.locate(ctx, j.Peer)
+		return hold.Located{Peer: peer, Found: found}
+	case hold.Survey:
+		return r.surveyLot(ctx, j)
+	case hold.CheckRelease:
+		r.release(j.Delivery, j.Release)
+		return nil
+	}
+	return r.doAtOnce(job)
+}
+
+func (r *relay) doAtOnce(job machine.Job) machine.Event {
+	switch j := job.(type) {
+	case hold.Allot:
+		name := frame.Lot{Delivery: j.Delivery.ID, Index: j.Lot}
+		lot, _ := r.reserve(j.Delivery, j.Lot) // the machine has judged by the same figures
+		if state := stateOf(lot); state != hold.Filling {
+			return hold.Changed{Lot: name, State: state}
+		}
+	case hold.Drop:
+		if lot := r.lot(j.Lot); lot != nil {
+			lot.Abandon()
+		}
+	case hold.Place:
+		r.placed.Put(j.Delivery, time.Now())
+		r.placements.offer(j.Delivery, j.Placement)
+	case hold.Mended:
+		r.metrics.mends.WithLabelValues(string(j.Outcome)).Inc()
+		if j.Outcome == hold.Rebuilt || j.Outcome == hold.Failed {
+			r.log.Info("a mend has ended", "delivery", j.Lot.Delivery.Short(), "lot", j.Lot.Index, "outcome", j.Outcome)
+		}
+	case hold.Answer:
+		r.orders.answer(j)
+	case hold.Hand:
+		var piece []byte
+		if j.Buffer != 0 {
+			piece = bytes.Clone(r.host.Bytes(j.Buffer))
+		}
+		r.fetched <- piece // it has room, since the healer fetches one at a time
+	default:
+		panic(fmt.Sprintf("the machine asks for a %T", job))
+	}
+	return nil
+}
+
+var errBadRow = wire.Unavailable.Refuse("the relay's copy of that row is damaged")
+
+func (r *relay) read(job hold.Read) *wire.Refusal {
+	lot := r.lot(job.Range.Lot)
+	if lot == nil {
+		return r.asRefusal(lotstore.ErrAbsent)
+	}
+	_, err := lot.Read(job.Range.Row, job.Range.Offset, job.Range.Length, r.host.Bytes(job.Buffer))
+	if errors.Is(err, lotstore.ErrDamaged) && lot.IsDamaged() {
+		return errBadRow
+	}
+	return r.asRefusal(err)
+}
+
+func (r *relay) write(job hold.Write) hold.Written {
+	written, lot, row := hold.Written{Buffer: job.Buffer}, r.lot(job.Piece.Lot), job.Piece.Row
+	err := lotstore.ErrAbsent
+	if lot != nil {
+		err = lot.Write(row, r.host.Bytes(job.Buffer), func(hash digest.Hash) error {
+			switch {
+			case job.Hash != nil && hash != *job.Hash:
+				return fault.Integrity.Errorf("row %d of lot %d misses its signed hash", row, lot.Index())
+			case job.Hash == nil && job.Signature != nil:
+				return lot.Admitted().CheckPiece(lot.Index(), row, hash, *job.Signature)
+			}
+			return nil
+		})
+	}
+	if written.False = fault.Integrity.Has(err); !written.False {
+		written.Refusal = r.asRefusal(err)
+	}
+	return written
+}
+
+func (r *relay) commit(job hold.Commit) hold.Committed {
+	committed, err := hold.Committed{Lot: job.Lot}, lotstore.ErrAbsent
+	if lot := r.lot(job.Lot); lot != nil {
+		committed.Wrong, err = lot.Commit(job.Roots, job.Hashes)
+	}
+	committed.Refusal = r.asRefusal(err)
+	return committed
+}
+
+func (r *relay) readHashes(want frame.WantHashes) frame.Hashes {
+	head, err := custody.Head{}, lotstore.ErrAbsent
+	if lot := r.lot(want.Lot); lot != nil {
+		head, err = lot.Head()
+	}
+	hashes := frame.Hashes{Lot: want.Lot, Pieces: head.Pieces}
+	if err != nil {
+		hashes.Refusal = r.refusal(err)
+	} else if want.Roots {
+		hashes.Roots = &head.Roots
+	}
+	return hashes
+}
+
+// attest answers a sender's roll call, which shows that it has placed every lot.
+func (r *relay) attest(ctx context.Context, roll frame.Roll) (frame.Receipt, error) {
+	receipt := frame.Receipt{Delivery: roll.Delivery, Proofs: make([][]byte, len(roll.Spots)), Draining: r.drain.active()}
+	shelf, a, err := r.shelf(roll.Delivery)
+	if err != nil {
+		return receipt, err
+	}
+	r.placed.Put(a.ID, time.Time{})
+	err = r.audit(ctx, share.Sender(a.Sender), shelf, a, roll.Spots, func(i int, _ custody.Head, sealed []byte) (err error) {
+		receipt.Proofs[i], _, err = merkle.ProveChunk(sealed, roll.Spots[i].Slice)
+		return err
+	})
+	if err != nil {
+		return receipt, err
+	}
+	record, err := shelf.Record()
+	receipt.Record = r.sign(record, roll.Nonce)
+	return receipt, err
+}
+
+// fold adds inputs to a rebuild. Those that the relay holds itself come from its disk.
+func (r *relay) fold(ctx context.Context, job rebuild.Fold) rebuild.Folded {
+	var sealed []byte
+	defer func() { r.pool.Put(sealed) }()
+	return job.Do([][]byte{r.host.Bytes(job.Sums[0])}, func(part rebuild.Part) []byte {
+		if part.Buffer != 0 {
+			return r.host.Bytes(part.Buffer)
+		}
+		piece, size := job.Recipe.Piece(part.Column), job.Recipe.Geometry.SealedBytes()
+		if sealed == nil {
+			sealed, _ = r.pool.Get(ctx, size) // it fails only as the relay stops
+		}
+		lot := r.lot(piece.Lot)
+		if lot == nil || sealed == nil {
+			return nil
+		}
+		input, _ := lot.Read(piece.Row, 0, size, sealed)
+		return input
+	})
+}
