@@ -8,15 +8,28 @@ import (
 	"baton/internal/mech/lotstore"
 )
 
-// modeDisk notes how a file was last opened.
+// modeDisk notes how the file was opened that was last read, and counts the opens.
 type modeDisk struct {
 	*lotkit.Disk
-	last lotstore.Mode
+	last  lotstore.Mode
+	opens int
+}
+
+type modeFile struct {
+	lotstore.File
+	disk *modeDisk
+	mode lotstore.Mode
 }
 
 func (d *modeDisk) Open(name string, mode lotstore.Mode) (lotstore.File, error) {
-	d.last = mode
-	return d.Disk.Open(name, mode)
+	d.opens++
+	f, err := d.Disk.Open(name, mode)
+	return modeFile{f, d, mode}, err
+}
+
+func (f modeFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.disk.last = f.mode
+	return f.File.ReadAt(p, offset)
 }
 
 func TestTheCacheServesOnlyShortOrRepeatedReadsOfSignedLots(t *testing.T) {
@@ -44,8 +57,12 @@ func TestTheCacheServesOnlyShortOrRepeatedReadsOfSignedLots(t *testing.T) {
 			t.Errorf("the first read of row %d filled the cache", row)
 		}
 	}
+	opens := disk.opens
 	for row := range rows {
 		modeOf(row, whole)
+	}
+	if disk.opens != opens {
+		t.Error("a lot's file was opened again for a read")
 	}
 	if modeOf(0, whole) != lotstore.Cached {
 		t.Error("a lot's third reader went to the disk")
