@@ -151,7 +151,7 @@ func dataPathNames(t *testing.T) map[string]bool {
 
 // wireKnowledge returns the imports and names by which file knows how data travels.
 func wireKnowledge(file *ast.File, names map[string]bool) (found []string) {
-	carriers := []string{"internal/mech/transport", "internal/mech/holder", "internal/mech/swarm", "internal/mech/fetch"}
+	carriers := []string{"internal/engine", "internal/mech/host", "internal/mech/transport", "internal/mech/holder", "internal/mech/swarm", "internal/mech/fetch"}
 	ast.Inspect(file, func(node ast.Node) bool {
 		switch node := node.(type) {
 		case *ast.ImportSpec:
@@ -175,7 +175,7 @@ func TestLiesAndStoriesReachTheWireOnlyThroughTheFront(t *testing.T) {
 	for _, file := range parseAll(t, "internal/lab/front") {
 		inFront = append(inFront, wireKnowledge(file, names)...)
 	}
-	if !slices.Contains(inFront, "wire.Hold") || !slices.Contains(inFront, "baton/internal/mech/transport") {
+	if !slices.Contains(inFront, "wire.Mend") || !slices.Contains(inFront, "baton/internal/mech/transport") {
 		t.Fatalf("in the front itself the check finds only %q", inFront)
 	}
 	for path, file := range parseAll(t, "internal/lab/liar", "internal/lab/clustertest", "internal/e2e") {

@@ -7,7 +7,6 @@ import (
 	"net"
 	"testing"
 
-	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
@@ -31,7 +30,7 @@ func TestNodesRefuseMalformedMessagesAndCarryOn(t *testing.T) {
 		"an endless array": {0x9b, 0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff},
 		"oversized":        make([]byte, 40<<20),
 	}
-	inlets := map[string][]front.Inlet{"relay": front.RelayInlets(ct.Must(delivery.ParseID(sent.Delivery))(t)), "record": front.RecordInlets()}
+	inlets := map[string][]front.Inlet{"relay": front.RelayInlets(), "record": front.RecordInlets()}
 	for _, node := range c.Nodes() {
 		peer := network.Peer{ID: ct.Must(identity.ParseID(node.ID))(t), Addr: node.Addr}
 		for _, inlet := range inlets[node.Role] {

@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"sync"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -24,6 +25,7 @@ type Actor struct {
 	Records *quorum.Client
 
 	client *transport.Client
+	talks  sync.Map // by network.Peer, of *talk
 }
 
 // AsUser returns the actor of the user whose home is dir.
@@ -53,8 +55,16 @@ func NewActor(key *identity.Key, net *network.Network, member network.Membership
 	return &Actor{Key: key, Network: net, Member: member, Records: quorum.New(net, key, client), client: client}, nil
 }
 
-// Close drops the actor's idle connections.
-func (a *Actor) Close() { a.client.Close() }
+// Close drops the actor's connections, once they are idle.
+func (a *Actor) Close() {
+	a.client.Close()
+	for _, found := range a.talks.Range {
+		t := found.(*talk)
+		t.mu.Lock()
+		t.hangUp()
+		t.mu.Unlock()
+	}
+}
 
 // Sign signs body with the actor's key.
 func (a *Actor) Sign(body signed.Body) signed.Message { return signed.Sign(a.Key, a.Network.ID, body) }

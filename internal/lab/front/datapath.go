@@ -6,13 +6,13 @@ import (
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
-	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
 	"baton/internal/mech/holder"
 	"baton/internal/mech/lookup"
 )
@@ -20,20 +20,40 @@ import (
 // A Reservation is a sender's request that a relay set space aside for lots. One
 // with no lots is only a sign of life.
 type Reservation struct {
-	Grant  statement.Grant
-	Lots   []int
-	Roots  []signed.Message // of the lots' stripes, once known
-	Urgent bool
+	Grant statement.Grant
+	Lots  []int
+	Roots []signed.Message // of the lots' stripes, once known
 }
 
 // Reserve returns the lots that relay took. The error says why it left others.
 func (a *Actor) Reserve(ctx context.Context, relay network.Peer, r Reservation) (delivery.LotSet, error) {
-	return inBatches(r.Lots, func(lots []int) (wire.HoldReply, error) {
-		request := wire.HoldRequest{Grant: r.Grant, Roots: r.Roots, Urgent: r.Urgent}
+	return inBatches(r.Lots, func(lots []int) (reply wire.HoldReply, _ error) {
+		reserve := frame.Reserve{Delivery: r.Grant.ID(), Grant: &r.Grant}
+		open := map[frame.Lot]bool{}
 		for _, lot := range lots {
-			request.Lots = append(request.Lots, wire.LotOrder{Lot: lot})
+			reserve.Lots, open[frame.Lot{Delivery: reserve.Delivery, Index: lot}] = append(reserve.Lots, wire.LotOrder{Lot: lot}), true
 		}
-		return Ask(ctx, a, relay, wire.Hold, request)
+		encoded := encode(reserve)
+		for _, m := range r.Roots {
+			roots, _ := signed.Decode[statement.StripeRoots](m) // the relay judges them
+			encoded = frame.Append(encoded, frame.Roots{Delivery: reserve.Delivery, Stripe: roots.Stripe, Signed: m})
+		}
+		if len(lots) == 0 {
+			return reply, a.say(ctx, relay, encoded, nil)
+		}
+		var taken []int
+		err := a.say(ctx, relay, encoded, func(f frame.Frame, _ []byte) bool {
+			if have, ok := f.(frame.Have); ok && open[have.Lot] {
+				if delete(open, have.Lot); have.Refusal == nil {
+					taken = append(taken, have.Lot.Index)
+				} else {
+					reply.Refusal = have.Refusal
+				}
+			}
+			return len(open) == 0
+		})
+		reply.Accepted = delivery.Lots(taken...)
+		return reply, err
 	})
 }
 
@@ -77,17 +97,26 @@ func inBatches(lots []int, ask func([]int) (wire.HoldReply, error)) (taken deliv
 	return taken, refusal
 }
 
-// PutPiece signs a piece of the actor's own delivery, and gives it to relay.
+// PutPiece signs a piece of a lot that the actor has reserved, and gives it to relay.
 func (a *Actor) PutPiece(ctx context.Context, relay network.Peer, id delivery.ID, lot, row int, sealed []byte) error {
 	signature := a.Sign(statement.Piece{Delivery: id, Lot: lot, Row: row, Hash: merkle.Piece(sealed)}).Signature
-	return holder.Put(ctx, a.client, relay, holder.Piece{Delivery: id, Lot: lot, Row: row}, wire.PutPiece{Signature: signature}, sealed, nil)
-}
-
-// GetPiece returns a piece from relay, unchecked. ticket is nil for the sender or a relay.
-func (a *Actor) GetPiece(ctx context.Context, relay network.Peer, d *statement.Admitted, lot, row int, ticket *identity.Signature) ([]byte, error) {
-	sealed := make([]byte, d.Geometry.SealedBytes())
-	_, err := holder.Get(ctx, a.client, relay, holder.Piece{Delivery: d.ID, Lot: lot, Row: row}, wire.GetPiece{Ticket: ticket}, sealed, nil)
-	return sealed, err
+	piece := frame.Piece{Lot: frame.Lot{Delivery: id, Index: lot}, Row: row}
+	encoded := encode(frame.Follow{Delivery: id, Lots: delivery.Lots(lot)}, frame.Put{Piece: piece, Signature: signature},
+		frame.Data{Range: frame.Range{Piece: piece, Length: len(sealed)}})
+	var refusal *wire.Refusal
+	err := a.say(ctx, relay, append(encoded, sealed...), func(f frame.Frame, _ []byte) bool {
+		if lack, ok := f.(frame.Lack); ok && lack.Range.Piece == piece {
+			refusal = lack.Refusal
+		} else if have, ok := f.(frame.Have); ok && have.Lot == piece.Lot {
+			refusal = have.Refusal
+			return refusal != nil || have.Signed || have.Rows.Has(row)
+		}
+		return refusal != nil
+	})
+	if refusal != nil {
+		return refusal
+	}
+	return err
 }
 
 // NewNonce returns a nonce that no relay can have signed before.

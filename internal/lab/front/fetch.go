@@ -110,10 +110,7 @@ func (f *fetch) pass(ctx context.Context, filter Filter) {
 	f.node.writing.Lock() // or a later want could pass these
 	f.mu.Lock()
 	f.passing = true
-	var encoded []byte
-	for _, want := range f.ask(f.wants...) {
-		encoded = frame.Append(encoded, want)
-	}
+	encoded := encode(f.ask(f.wants...)...)
 	f.mu.Unlock()
 	err := f.node.Write(encoded)
 	f.node.writing.Unlock()

@@ -60,13 +60,7 @@ func (l *line) next() (frame.Frame, []byte, error) {
 	}
 }
 
-func (l *line) send(frames ...frame.Frame) error {
-	var encoded []byte
-	for _, f := range frames {
-		encoded = frame.Append(encoded, f)
-	}
-	return l.write(encoded)
-}
+func (l *line) send(frames ...frame.Frame) error { return l.write(encode(frames...)) }
 
 // pass sends what next returned.
 func (l *line) pass(f frame.Frame, data []byte) error { return l.write(frame.Append(nil, f), data) }
@@ -75,4 +69,17 @@ func (l *line) write(parts ...[]byte) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	return l.Write(parts...)
+}
+
+// await reads until done reports true. A goodbye gives its refusal.
+func (l *line) await(done func(f frame.Frame, data []byte) bool) error {
+	for {
+		f, data, err := l.next()
+		if bye, ok := f.(frame.Goodbye); ok && bye.Refusal != nil {
+			return bye.Refusal
+		}
+		if err != nil || done(f, data) {
+			return err
+		}
+	}
 }

@@ -37,7 +37,7 @@ func NewSquatter(ctx context.Context, a *front.Actor, offers int, bytes int64, c
 	return s, nil
 }
 
-// Squat reserves every lot on every relay, as urgent, and returns how many it got.
+// Squat reserves every lot on every relay, and returns how many it got.
 func (s *Squatter) Squat(ctx context.Context) (int, error) {
 	return s.reserve(ctx, firstLots)
 }
@@ -52,7 +52,7 @@ func (s *Squatter) reserve(ctx context.Context, pick func(lots int) []int) (int,
 	var reserved atomic.Int64
 	err := everyRelay(ctx, s.Actor, func(relay roster.Relay) {
 		for _, offer := range s.Offers {
-			taken, _ := s.Reserve(ctx, relay.Peer(), front.Reservation{Grant: offer.Grant, Lots: pick(offer.Geometry.Lots()), Urgent: true})
+			taken, _ := s.Reserve(ctx, relay.Peer(), front.Reservation{Grant: offer.Grant, Lots: pick(offer.Geometry.Lots())})
 			reserved.Add(int64(taken.Len()))
 		}
 	})
