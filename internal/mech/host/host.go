@@ -100,11 +100,11 @@ func (h *Host) Run(ctx context.Context) error {
 	return h.result
 }
 
-// Post gives the machine an event: now, or after the step that is under way. It
-// never waits for that. Events keep their order, and after the run are dropped.
+// Post has the machine get an event soon. It runs no step itself, so its caller may
+// hold any lock. Events keep their order, and after the run are dropped.
 func (h *Host) Post(event machine.Event) {
-	if h.inbox.add(event); h.mu.TryLock() {
-		h.unlock()
+	if h.inbox.add(event) {
+		go h.Inspect(func() {})
 	}
 }
 
@@ -119,20 +119,21 @@ func (h *Host) Inspect(look func()) {
 // Bytes returns a buffer that is lent. Its capacity reaches to the end of a page.
 func (h *Host) Bytes(b machine.Buffer) []byte { return h.buffers.find(b).bytes }
 
-func (h *Host) lock() { h.mu.Lock() }
+// lock and unlock both step what was posted, so that no later event passes it.
+func (h *Host) lock() {
+	h.mu.Lock()
+	h.settle()
+}
 
 func (h *Host) unlock() {
-	for {
-		begun := h.phase != waiting
-		for begun && h.inbox.filled.Load() {
-			for _, event := range h.inbox.take() {
-				h.step(event)
-			}
-		}
-		h.shed()
-		// What was posted meanwhile is for whoever has the lock next.
-		if h.mu.Unlock(); !begun || !h.inbox.filled.Load() || !h.mu.TryLock() {
-			return
+	h.settle()
+	h.mu.Unlock()
+}
+
+func (h *Host) settle() {
+	for h.shed(); h.phase != waiting && h.inbox.filled.Load(); h.shed() {
+		for _, event := range h.inbox.take() {
+			h.step(event)
 		}
 	}
 }

@@ -182,3 +182,32 @@ func BenchmarkPull(b *testing.B) {
 		})
 	}
 }
+
+func TestAnEventMayBePostedUnderALockThatAJobTakes(t *testing.T) {
+	var mu sync.Mutex
+	h := New(Config{
+		Lane: func(machine.Job) int { return AtOnce },
+		Do: func(context.Context, machine.Job) machine.Event {
+			mu.Lock()
+			defer mu.Unlock()
+			return counted{n: 2}
+		},
+		Machine: script(func(_ time.Time, event machine.Event, out *machine.Effects) {
+			switch event {
+			case counted{n: 1}:
+				out.Add(count{})
+			case counted{n: 2}:
+				out.Add(machine.Finish{})
+			}
+		}),
+	})
+	go func() {
+		<-h.started
+		mu.Lock()
+		defer mu.Unlock()
+		h.Post(counted{n: 1})
+	}()
+	if err := h.Run(t.Context()); err != nil {
+		t.Error(err)
+	}
+}

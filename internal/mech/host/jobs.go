@@ -65,11 +65,12 @@ type inbox struct {
 	events []machine.Event
 }
 
-func (i *inbox) add(event machine.Event) {
+// add reports whether the inbox was empty.
+func (i *inbox) add(event machine.Event) (first bool) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	i.events = append(i.events, event)
-	i.filled.Store(true)
+	return !i.filled.Swap(true)
 }
 
 func (i *inbox) take() (events []machine.Event) {
