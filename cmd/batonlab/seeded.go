@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"text/tabwriter"
 	"time"
@@ -80,6 +81,7 @@ func (o seededOptions) run(cmd *cobra.Command, out *bufio.Writer, names []string
 		}
 		defer pprof.StopCPUProfile()
 	}
+	debug.SetGCPercent(300) // a run makes much garbage, and keeps little
 	var lines []byte
 	failed := 0
 	for _, name := range names {

@@ -16,11 +16,14 @@ var anyStretch = math.Inf(1)
 
 func workloadScenarios() (scenarios []Scenario) {
 	for _, name := range workload.Names() {
-		s := Scenario{Name: name, About: "the workload of that name", goals: peakGoals, limit: 4 * time.Hour}
+		s := Scenario{Name: name, About: "the workload of that name", goals: peakGoals, limit: 15 * time.Minute}
+		if strings.HasPrefix(name, "full") {
+			s.limit *= 2
+		}
 		if strings.HasSuffix(name, "-cut") {
 			s.goals = cutGoals
 		} else if strings.HasSuffix(name, "-overload") {
-			s.goals = overloadGoals
+			s.goals, s.limit = overloadGoals, 5*s.limit
 		}
 		s.work = func(seed uint64) workload.Workload {
 			w, _ := workload.Named(name, seed) // the name is one of its own
