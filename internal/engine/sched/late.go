@@ -49,33 +49,32 @@ func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 	return s.now.Add(timeFor(l.left, rate))
 }
 
-// linkRate returns the link's best recent rate. At first it is what the places stand for.
+// linkRate returns the link's best recent rate. Until it is measured, the link is taken for slow.
 func (s *Scheduler) linkRate() float64 {
 	if s.best > 0 {
 		return s.best
 	}
-	guess := max(s.width, 1) * tuning.SlowFlow
+	guess := float64(tuning.LeastFlows) * tuning.SlowFlow
 	return min(guess, cmp.Or(s.config.Limit, guess))
 }
 
 // backlog returns how long the link needs for all that is owed. Any answer may wait that long.
 func (s *Scheduler) backlog() time.Duration { return timeFor(s.link.owed, s.linkRate()) }
 
-// horizon returns the end against which c is late. That is the end of the work in hand,
-// since a machine may need that done before it gives more. A piece that mixes peers loses
-// little by a second attempt, so it need not wait long for work that may be less urgent.
-func (s *Scheduler) horizon(c *piece) time.Duration {
+// horizon returns the end against which a lot's pieces are late. That is the end of the work
+// in hand once the link runs short of it, since a machine may need it done before it gives more.
+func (s *Scheduler) horizon(l *lot) time.Duration {
 	var rate float64
-	for _, o := range c.lot.sources {
+	for _, o := range l.sources {
 		if o.peer.works(s.now) {
 			rate += s.hope(o.peer)
 		}
 	}
-	end := max(timeFor(s.totals.Left, s.linkRate()), timeFor(c.lot.unasked, rate))
-	if c.mixed {
-		end = min(end, 2*tuning.Patience+s.backlog())
+	left := s.totals.Left
+	if s.short() {
+		left += s.expected
 	}
-	return end
+	return max(timeFor(left, s.linkRate()), timeFor(l.unasked, rate))
 }
 
 // hope returns the rate that a new flow to p may reach: more than was measured, once the link has room.
@@ -123,7 +122,7 @@ func (s *Scheduler) wouldBeLate(c *piece, p *peer) bool {
 		return false
 	}
 	cost := func(p *peer) time.Duration { return p.trip() + p.silence(s.now) + timeFor(p.owed+c.bytes, s.rate(p)) }
-	end, horizon := cost(p), s.horizon(c)
+	end, horizon := cost(p), s.horizon(c.lot)
 	return end > horizon && slices.ContainsFunc(c.lot.sources, func(o *source) bool {
 		return s.couldTake(o, c) && late(end, horizon, cost(o.peer))
 	})
@@ -155,7 +154,7 @@ func (f *flow) racing(now time.Time) (bytes int64) {
 }
 
 // hedgeFlow judges a flow's spans, from the last. A silence is expected to last as long again.
-// A late span is left to race. A piece that goes whole starts again only if its peer is late too.
+// A late span is left to race, and its flow gives way to another.
 func (s *Scheduler) hedgeFlow(f *flow) {
 	p, ahead, spared := f.peer, f.owed, 0
 	silence, rate := f.silence(s.now), f.rate(s.rate(p))
@@ -167,17 +166,17 @@ func (s *Scheduler) hedgeFlow(f *flow) {
 		if ahead -= a.length(); c == nil || s.now.Sub(a.asked) < p.trip() {
 			continue
 		}
-		horizon := s.horizon(c)
-		if !c.mixed && s.peerIsLate(c, horizon) && s.mayWaste(c.bytes-c.unasked.length()) {
-			s.restart(c)
-		} else if bytes := spared + a.length(); !a.spare && end > horizon && late(end, horizon, s.again(c, p, bytes)) && s.mayWaste(a.length()) {
-			s.spare(a)
-			spared, s.racing = bytes, s.racing+int64(a.length())
-		} else {
-			continue
+		horizon := s.horizon(c.lot)
+		if !c.mixed && s.peerIsLate(c, horizon) {
+			s.hedgeWhole(c, f)
 		}
-		s.serve(f, nil)
-		f.lateAt, f.window = s.now, leastWindow
+		// A span costs little to repeat, so it does not wait long for work that may be less urgent.
+		soon, bytes := min(horizon, 2*tuning.Patience+s.backlog()), spared+a.length()
+		if !a.spare && end > soon && late(end, soon, s.again(c, p, bytes)) && s.mayWaste(a.length(), p) {
+			s.spare(a)
+			s.retire(f)
+			spared, s.racing = bytes, s.racing+int64(a.length())
+		}
 	}
 }
 
@@ -188,10 +187,31 @@ func (s *Scheduler) peerIsLate(c *piece, horizon time.Duration) bool {
 	return end > horizon && late(end, horizon, s.elsewhere(c, p, c.bytes))
 }
 
-// mayWaste reports whether more bytes may move in vain. Half of the share is saved for the end.
-func (s *Scheduler) mayWaste(bytes int) bool {
+// hedgeWhole starts a piece again, unless the fault may be that of one flow. Then another is tried first.
+func (s *Scheduler) hedgeWhole(c *piece, f *flow) {
+	p := f.peer
+	tried := slices.ContainsFunc(p.flows, func(f *flow) bool { return f.late(s.now) && s.now.Sub(f.lateAt) > 2*p.aim() })
+	if (tried || p.silence(s.now) > p.aim()) && s.mayWaste(c.bytes-c.unasked.length(), p) {
+		s.restart(c)
+	}
+	s.retire(f)
+}
+
+// retire takes a flow's place, and gives it no work for a while.
+func (s *Scheduler) retire(f *flow) {
+	if !f.late(s.now) {
+		f.lateAt, f.window = s.now, leastWindow
+	}
+	s.serve(f, nil)
+}
+
+// mayWaste reports whether more bytes with p may move in vain. Half of the share is saved for
+// the end. A silent peer's bytes are likely lost anyway, so they may go beyond it.
+func (s *Scheduler) mayWaste(bytes int, p *peer) bool {
 	share := tuning.WasteShare
-	if s.End().Sub(s.now) > tuning.Patience+s.backlog() {
+	if p.silence(s.now) > 2*p.aim() {
+		share *= 2
+	} else if s.End().Sub(s.now) > tuning.Patience+s.backlog() {
 		share /= 2
 	}
 	allowed := int64(share * float64(s.totals.Kept+s.totals.Left))

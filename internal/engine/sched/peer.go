@@ -134,7 +134,7 @@ func (s *Scheduler) dismiss(p *peer, tainted bool) {
 
 func (s *Scheduler) dial(p *peer) *flow {
 	s.lastConn++
-	f := &flow{conn: s.lastConn, peer: p, used: s.now, window: tuning.LeastWindow}
+	f := &flow{conn: s.lastConn, peer: p, dialled: s.now, used: s.now, window: tuning.LeastWindow}
 	s.flows[f.conn], p.flows, p.home = f, append(p.flows, f), cmp.Or(p.home, f)
 	s.out.Add(machine.Dial{Conn: f.conn, To: p.to})
 	if s.config.Greet != nil {
@@ -210,13 +210,14 @@ func (s *Scheduler) close(f *flow) {
 }
 
 // lose takes the end of a connection. One that did some good may be replaced at once,
-// since a proxy may cut each. A peer that keeps none up is down.
+// since a proxy may cut each. A peer that refuses, or keeps none up, is down.
+// One dial that takes too long may only have waited in the link's queue.
 func (s *Scheduler) lose(f *flow, err error) {
 	p, again := f.peer, f.peer.rest.wait > 0 && !f.peer.rest.holds(s.now)
 	s.close(f)
 	if f.moved == 0 {
 		p.rest.fail(s.now, 0)
-		if (!f.open || again) && !slices.ContainsFunc(p.flows, func(other *flow) bool { return other.open }) {
+		if (again || !f.open && s.now.Sub(f.dialled) < tuning.Patience) && !slices.ContainsFunc(p.flows, func(other *flow) bool { return other.open }) {
 			s.fail(p, err)
 		}
 	}

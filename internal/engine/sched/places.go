@@ -22,7 +22,7 @@ func (s *Scheduler) places() int { return int(s.width) }
 
 // fitPlaces keeps the places within what the link's rate makes sensible.
 func (s *Scheduler) fitPlaces() {
-	least, most := s.best/tuning.FastFlow, s.best/tuning.SlowFlow
+	base, least, most := float64(tuning.LeastFlows), s.best/tuning.FastFlow, s.best/tuning.SlowFlow
 	if s.best == 0 || s.now.Sub(s.opened) < tuning.Memory+tuning.Patience {
 		opening := min(float64(s.totals.Left+s.expected)/float64(tuning.OpeningBytes), float64(tuning.OpeningFlows))
 		if all := s.totals.Kept + s.totals.Left + s.expected; all <= 1500e3 {
@@ -31,9 +31,8 @@ func (s *Scheduler) fitPlaces() {
 		least, most = max(least, opening), max(most, opening)
 	}
 	if limit := s.config.Limit; limit > 0 {
-		least, most = min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
+		base, least, most = min(base, 2+limit/tuning.SlowFlow), min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
 	}
-	base := float64(tuning.LeastFlows)
 	s.width = min(max(s.width, base+min(least, float64(tuning.MostFlows)/2)), base+most, float64(tuning.MostFlows))
 }
 

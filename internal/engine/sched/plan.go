@@ -224,7 +224,7 @@ func (s *Scheduler) overdue(p *peer) bool {
 
 // mayDial reports whether one more flow to p could help. Each must be worth some packets in flight.
 func (s *Scheduler) mayDial(p *peer) bool {
-	if p.rest.holds(s.now) {
+	if p.rest.holds(s.now) || p.rest.wait > 0 && len(p.flows) > 0 {
 		return false
 	}
 	inFlight := p.rate(cmp.Or(p.uplink, s.linkRate())) * p.roundTrip.Seconds()

@@ -1,6 +1,7 @@
 package sched_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -21,6 +22,7 @@ type trial struct {
 	bytes   int64
 	link    world.Link
 	push    bool
+	single  bool
 	relays  int                                    // 300 if zero
 	relayOf func(w *world.World, i int) world.Link // far and fast if nil
 	copies  int                                    // 3 if zero
@@ -55,7 +57,7 @@ func newRig(t testing.TB, seed uint64, tr trial) *rig {
 		tr.relayOf = far
 	}
 	r := &rig{trial: tr, t: t, world: world.New(seed, trips)}
-	for i := range orElse(tr.relays, 300) {
+	for i := range cmp.Or(tr.relays, 300) {
 		link := tr.relayOf(r.world, i)
 		link.Cubic = tr.link.Cubic
 		r.servers = append(r.servers, newServer(r.world.Add(fmt.Sprint("relay", i), link)))
@@ -65,23 +67,16 @@ func newRig(t testing.TB, seed uint64, tr trial) *rig {
 	return r
 }
 
-func orElse(n, otherwise int) int {
-	if n == 0 {
-		return otherwise
-	}
-	return n
-}
-
 func (r *rig) newUser(node *world.Node) *user {
 	g, err := geometry.Plan(100, r.bytes)
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	u := &user{node: node, g: g, push: r.push, budget: machine.Budget{Limit: orElse(r.memory, 256<<20)}}
+	u := &user{node: node, g: g, push: r.push, single: r.single, budget: machine.Budget{Limit: cmp.Or(r.memory, 256<<20)}}
 	u.s = sched.New(sched.Config{Budget: &u.budget, Limit: node.Link().Limit})
 	for range g.Lots() {
 		var holders []*server
-		for _, i := range r.world.Rand.Perm(len(r.servers))[:orElse(r.copies, 3)] {
+		for _, i := range r.world.Rand.Perm(len(r.servers))[:cmp.Or(r.copies, 3)] {
 			holders = append(holders, r.servers[i])
 		}
 		u.holders = append(u.holders, holders)
@@ -124,6 +119,12 @@ type chore struct {
 	do func()
 }
 
+// An errand is an event that does what it says, within a step.
+type errand struct {
+	machine.News
+	do func(*machine.Effects)
+}
+
 // A user moves a package, two stripes or a memoryful at a time, and checks each piece.
 type user struct {
 	node    *world.Node
@@ -131,10 +132,12 @@ type user struct {
 	budget  machine.Budget
 	g       geometry.Geometry
 	push    bool
+	single  bool
 	holders [][]*server
 	columns int
 	bytes   int64
 
+	audited     bool // after every step
 	begun       bool
 	left, given int // pieces
 	stripe      int // the next to be offered
@@ -143,15 +146,25 @@ type user struct {
 
 func (u *user) Step(now time.Time, event machine.Event, out *machine.Effects) {
 	u.s.Step(now, event, out)
+	if e, ok := event.(errand); ok {
+		e.do(out)
+	}
+	if u.audited {
+		defer func() {
+			if err := u.s.Audit(); err != nil {
+				u.node.Breakf("after %T: %v", event, err)
+			}
+		}()
+	}
 	if !u.begun {
 		u.begun = true
 		u.s.Expect(u.bytes)
 		u.give(out)
 	}
 	for notice := range u.s.Run() {
+		u.notices = append(u.notices, notice)
 		moved, ok := notice.(sched.Moved)
 		if !ok {
-			u.notices = append(u.notices, notice)
 			continue
 		}
 		out.Add(chore{do: func() { u.check(moved) }})
@@ -191,7 +204,7 @@ func (u *user) give(out *machine.Effects) {
 	for !u.push && u.stripe < g.Stripes() && (u.stripe < 2 || all-u.left >= g.FirstRow(u.stripe-1)*u.columns) {
 		for column := range u.columns {
 			lot, rows := frame.Lot{Index: g.Lot(u.stripe, column)}, delivery.FirstRows(g.RowsIn(u.stripe))
-			u.s.Pull(sched.Pull{Lot: lot, Rows: rows, Bytes: g.SealedBytes(), Rank: int64(u.stripe)})
+			u.s.Pull(sched.Pull{Lot: lot, Rows: rows, Bytes: g.SealedBytes(), Rank: int64(u.stripe), Single: u.single})
 		}
 		u.offer()
 	}
@@ -279,12 +292,11 @@ func (s *server) got(conn machine.Conn, got frame.Frame, out *machine.Effects) {
 	case frame.Data:
 		c.acked += int64(f.Range.Length)
 		send(frame.Ack{Bytes: c.acked})
-		if piece := f.Range.Piece; s.refusal == nil {
-			if s.put[piece] = append(s.put[piece], f.Range); s.covers(piece, s.sealed) {
-				have := frame.Have{Lot: piece.Lot}
-				have.Rows.Add(piece.Row)
-				send(have)
-			}
+		piece := f.Range.Piece
+		if s.put[piece] = append(s.put[piece], f.Range); s.covers(piece, s.sealed) {
+			have := frame.Have{Lot: piece.Lot}
+			have.Rows.Add(piece.Row)
+			send(have)
 		}
 	}
 }
