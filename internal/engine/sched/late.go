@@ -12,7 +12,7 @@ import (
 )
 
 // never is later than any prediction.
-const never = time.Duration(math.MaxInt64 / 4)
+const never = 24 * time.Hour
 
 // late is the one rule: work is late if its end passes that of the transfer
 // by more than a fresh attempt takes.
@@ -59,7 +59,9 @@ func (s *Scheduler) linkRate() float64 {
 }
 
 // backlog returns how long the link needs for all that is owed. Any answer may wait that long.
-func (s *Scheduler) backlog() time.Duration { return timeFor(s.link.owed, s.linkRate()) }
+func (s *Scheduler) backlog() time.Duration {
+	return max(min(timeFor(s.link.owed, s.linkRate()), tuning.Stall/2), timeFor(s.link.owed, cmp.Or(s.config.Limit, math.Inf(1))))
+}
 
 // horizon returns the end against which a lot's pieces are late. That is the end of the work
 // in hand once the link runs short of it, since a machine may need it done before it gives more.
@@ -85,7 +87,7 @@ func (s *Scheduler) hope(p *peer) float64 {
 
 // fresh predicts how long p needs for some bytes on a flow that has to gather speed.
 func (s *Scheduler) fresh(p *peer, bytes int, dial bool) time.Duration {
-	trips := 1 + bits.Len(uint(bytes/tuning.LeastWindow))/2
+	trips := 1 + bits.Len(uint(bytes/tuning.LeastWindow))
 	if dial || p.home == nil || !p.home.open {
 		trips += 2
 	}
@@ -167,12 +169,14 @@ func (s *Scheduler) hedgeFlow(f *flow) {
 			continue
 		}
 		horizon := s.horizon(c.lot)
-		if !c.mixed && s.peerIsLate(c, horizon) {
-			s.hedgeWhole(c, f)
+		sure := s.now.Sub(a.asked) > 2*p.aim()+s.backlog()
+		if !c.mixed && s.peerIsLate(c, horizon) && s.mayWaste(c.bytes-c.unasked.length(), sure) {
+			s.restart(c)
+			s.retire(f)
 		}
 		// A span costs little to repeat, so it does not wait long for work that may be less urgent.
 		soon, bytes := min(horizon, 2*tuning.Patience+s.backlog()), spared+a.length()
-		if !a.spare && end > soon && late(end, soon, s.again(c, p, bytes)) && s.mayWaste(a.length(), p) {
+		if !a.spare && end > soon && late(end, soon, s.again(c, p, bytes)) && s.mayWaste(a.length(), sure) {
 			s.spare(a)
 			s.retire(f)
 			spared, s.racing = bytes, s.racing+int64(a.length())
@@ -181,20 +185,15 @@ func (s *Scheduler) hedgeFlow(f *flow) {
 }
 
 // peerIsLate reports whether a piece that goes whole would be done sooner by another peer.
+// Each attempt that was given up shows that the cost of one is more than was thought.
 func (s *Scheduler) peerIsLate(c *piece, horizon time.Duration) bool {
 	p := c.bound
-	end := 2*p.silence(s.now) + timeFor(c.missing.length(), s.rate(p))
-	return end > horizon && late(end, horizon, s.elsewhere(c, p, c.bytes))
-}
-
-// hedgeWhole starts a piece again, unless the fault may be that of one flow. Then another is tried first.
-func (s *Scheduler) hedgeWhole(c *piece, f *flow) {
-	p := f.peer
-	tried := slices.ContainsFunc(p.flows, func(f *flow) bool { return f.late(s.now) && s.now.Sub(f.lateAt) > 2*p.aim() })
-	if (tried || p.silence(s.now) > p.aim()) && s.mayWaste(c.bytes-c.unasked.length(), p) {
-		s.restart(c)
+	end := p.silence(s.now) + timeFor(c.missing.length(), s.rate(p))
+	if end <= horizon {
+		return false
 	}
-	s.retire(f)
+	fresh := s.elsewhere(c, p, c.bytes) * time.Duration(c.attempts)
+	return late(end, horizon, fresh) && s.now.Sub(c.began) > fresh/2
 }
 
 // retire takes a flow's place, and gives it no work for a while.
@@ -205,13 +204,14 @@ func (s *Scheduler) retire(f *flow) {
 	s.serve(f, nil)
 }
 
-// mayWaste reports whether more bytes with p may move in vain. Half of the share is saved for
-// the end. A silent peer's bytes are likely lost anyway, so they may go beyond it.
-func (s *Scheduler) mayWaste(bytes int, p *peer) bool {
+// mayWaste reports whether more bytes may move in vain. Most of the share is saved for
+// work that is sure to be late, and half of it for the end.
+func (s *Scheduler) mayWaste(bytes int, sure bool) bool {
 	share := tuning.WasteShare
-	if p.silence(s.now) > 2*p.aim() {
-		share *= 2
-	} else if s.End().Sub(s.now) > tuning.Patience+s.backlog() {
+	if sure {
+		share *= 2.5
+	}
+	if s.End().Sub(s.now) > tuning.Patience+s.backlog() {
 		share /= 2
 	}
 	allowed := int64(share * float64(s.totals.Kept+s.totals.Left))

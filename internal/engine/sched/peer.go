@@ -135,6 +135,9 @@ func (s *Scheduler) dismiss(p *peer, tainted bool) {
 func (s *Scheduler) dial(p *peer) *flow {
 	s.lastConn++
 	f := &flow{conn: s.lastConn, peer: p, dialled: s.now, used: s.now, window: tuning.LeastWindow}
+	if s.linkRate() < float64(f.window) {
+		f.window = leastWindow
+	}
 	s.flows[f.conn], p.flows, p.home = f, append(p.flows, f), cmp.Or(p.home, f)
 	s.out.Add(machine.Dial{Conn: f.conn, To: p.to})
 	if s.config.Greet != nil {

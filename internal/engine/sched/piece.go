@@ -2,6 +2,7 @@ package sched
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -23,7 +24,9 @@ type piece struct {
 	buffer           machine.Buffer
 	missing, unasked extents
 	spans            []*span
-	bound            *peer   // of one that is started and not mixed
+	bound            *peer     // of one that is started and not mixed
+	began            time.Time // when it was bound
+	attempts         int
 	told             []*flow // on which it was put
 	peers            []identity.ID
 	vouch            *identity.Signature

@@ -31,7 +31,7 @@ func (s *Scheduler) fitPlaces() {
 		least, most = max(least, opening), max(most, opening)
 	}
 	if limit := s.config.Limit; limit > 0 {
-		base, least, most = min(base, 2+limit/tuning.SlowFlow), min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
+		base, least, most = min(base, 3+limit/tuning.SlowFlow), min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
 	}
 	s.width = min(max(s.width, base+min(least, float64(tuning.MostFlows)/2)), base+most, float64(tuning.MostFlows))
 }

@@ -115,15 +115,14 @@ func (s *Scheduler) survey() []*lot {
 	s.wanting = s.wanting[:0]
 	for _, l := range s.active {
 		s.noteStuck(l)
-		if l.claims = 0; l.unasked == 0 {
-			continue
-		}
 		for _, o := range l.sources {
 			if p := o.peer; p.down && len(p.flows) == 0 && !p.rest.holds(s.now) {
 				s.dial(p)
 			}
 		}
-		s.wanting = append(s.wanting, l)
+		if l.claims = 0; l.unasked > 0 {
+			s.wanting = append(s.wanting, l)
+		}
 	}
 	return s.wanting
 }
@@ -234,7 +233,8 @@ func (s *Scheduler) mayDial(p *peer) bool {
 			sound++
 		}
 	}
-	return sound == 0 && len(p.flows) < tuning.LeastFlows || (sound < 3 && p.roundTrip > gaugeNoise || inFlight > float64(sound*leastSpan/2)) && p.silence(s.now) < p.aim()
+	few := len(p.flows) < tuning.LeastFlows && (sound == 0 || sound < 3 && p.roundTrip > gaugeNoise)
+	return len(p.flows) == 0 || (few || inFlight > float64((len(p.flows)+sound)*leastSpan/4)) && (sound == 0 || p.silence(s.now) < p.aim())
 }
 
 // fill gives f work until its window is full, and reports whether there was enough.
@@ -327,7 +327,7 @@ func (s *Scheduler) start(c *piece, p *peer) bool {
 		p.charges = append(p.charges, charge{c.Piece, c.bytes})
 	}
 	if c.started = true; !c.mixed {
-		c.bound = p
+		c.bound, c.began, c.attempts = p, s.now, min(c.attempts+1, 10)
 	}
 	c.lot.requeue(c)
 	return true

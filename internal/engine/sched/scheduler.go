@@ -154,6 +154,9 @@ func (s *Scheduler) review() {
 	s.reviewAt = s.now.Add(tuning.Patience / 2)
 	if s.link.owed > 0 {
 		fading := tuning.Review.Seconds() / (tuning.Memory + tuning.Patience).Seconds()
+		if !s.short() {
+			fading /= 8 // the link may not be what holds the work up
+		}
 		s.best = max(s.link.rate(0), s.best*(1-fading))
 	}
 	s.watchPeers()

@@ -35,7 +35,7 @@ var (
 var (
 	// WasteShare bounds the bytes that are moved twice, as a share of those that are kept.
 	// With handshakes and small frames, it keeps all waste under 5%.
-	WasteShare = 0.025
+	WasteShare = 0.015
 	// Patience is how long an answer may take beyond its round trips and the link's
 	// backlog. It covers a packet that is lost twice. It also spaces pings.
 	Patience = 2 * time.Second
