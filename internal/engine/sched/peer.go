@@ -249,7 +249,8 @@ func (s *Scheduler) fail(p *peer, err error) {
 
 // watchPeers looks for signs of life, closes idle flows, and forgets the peers that are of no use.
 func (s *Scheduler) watchPeers() {
-	backlog, between := s.backlog(), tuning.Patience/2
+	// The first part of the backlog is on the path or with the peers, and holds up no answer.
+	backlog, between := max(s.backlog()-tuning.Patience/4, 0), tuning.Patience/2
 	if s.link.owed > 0 {
 		between = min(max(between, timeFor(len(s.flows)*pingBytes, tuning.PingShare*s.linkRate())), tuning.Stall)
 	}
@@ -288,7 +289,7 @@ func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
 	}
 	s.reviewSoon()
 	switch waited, patience := s.now.Sub(p.asked), tuning.Patience/2+2*p.trip()+backlog; {
-	case waited > 2*patience+p.trip():
+	case waited > 2*patience+p.trip()+backlog:
 		s.fail(p, ErrSilent)
 	case waited > patience && !slices.ContainsFunc(p.flows, func(f *flow) bool { return !f.open }) && !p.rest.holds(s.now):
 		s.dial(p)
