@@ -55,9 +55,10 @@ type judging struct {
 	keptAt     time.Time // when a piece last came further, or none was to be put
 	// usual is how long most holders take to pay, and usualPace how long they took.
 	usual, usualPace, roundTrip time.Duration
-	// While most relays are down, the sender's own link may be. No relay is taken to
-	// be gone until doubtUntil, which stays ahead until a record node has answered.
-	outage, doubtUntil time.Time
+	backlog                     time.Duration // of the sender's own link, behind which any question waits
+	// While no relay is heard, the sender's own link may be down. None is taken to
+	// be gone until doubtUntil, which stays ahead until some peer has answered.
+	heard, outage, doubtUntil time.Time
 	resendBytes        int64 // put again because a holder was only slow
 }
 
@@ -99,6 +100,7 @@ func (m *Machine) down(n sched.Down) {
 		r.downAt, r.refused, m.nextReview = m.now, m.now, m.now
 		m.blame(r, len(r.copies), cmp.Or(n.Err, errors.New("it does not answer")))
 		m.touchLotsOf(r)
+		m.touchRelay(r)
 	}
 }
 
@@ -156,33 +158,37 @@ func (l *lot) troubled() bool {
 
 // inDoubt reports whether silence may be the fault of the sender's own link.
 func (m *Machine) inDoubt() bool {
-	silent, others := 0, 0
+	holders, undecided := false, false
 	for _, r := range m.relays {
-		switch {
-		case len(r.copies) == 0 || r.gone && m.outage.IsZero() && m.now.Sub(r.downAt) > tuning.Standstill:
-		case r.downAt.IsZero():
-			others++
-		default:
-			silent++
+		if heard := m.sched.Peer(r.ID).Heard; heard.After(m.heard) {
+			m.heard = heard
+		}
+		if len(r.copies) > 0 && !r.gone {
+			holders, undecided = true, undecided || !r.downAt.IsZero()
 		}
 	}
+	silent := holders && m.now.Sub(m.heard) > tuning.Patience
 	switch {
-	case silent > others && m.outage.IsZero():
+	case silent && undecided && m.outage.IsZero():
 		m.outage = m.now
-	case silent <= others && !m.outage.IsZero():
+	case m.heard.After(m.outage) && !m.outage.IsZero():
 		if m.now.Sub(m.outage) > m.config.Probe && !m.surveying {
 			m.survey(nil, true)
 		}
 		m.outage = time.Time{}
 	}
-	if !m.outage.IsZero() && !m.rosterAt.After(m.outage) {
+	if !undecided {
+		m.doubtUntil = time.Time{}
+	} else if !m.outage.IsZero() && !m.rosterAt.After(m.outage) {
 		m.doubtUntil = m.now.Add(tuning.Standstill)
 		m.fetchRoster()
 	}
-	if silent == 0 {
-		m.doubtUntil = time.Time{}
-	}
-	return m.now.Before(m.doubtUntil)
+	return m.now.Before(m.doubtUntil) || silent && m.outage.IsZero()
+}
+
+// linkWorked reports whether some peer has answered since then.
+func (m *Machine) linkWorked(since time.Time) bool {
+	return m.heard.After(since) || !m.outage.IsZero() && m.rosterAt.After(m.outage)
 }
 
 func (m *Machine) excuse(by time.Duration) {
@@ -209,13 +215,18 @@ func (m *Machine) measure() {
 		}
 	}
 	var lefts, paces, trips []time.Duration
+	owed := 0
 	for _, r := range m.relays {
 		if len(r.copies) > 0 && r.downAt.IsZero() {
+			peer := m.sched.Peer(r.ID)
 			lefts, paces = append(lefts, max(r.left, r.pace)), append(paces, r.pace)
-			trips = append(trips, m.sched.Peer(r.ID).RoundTrip)
+			trips, owed = append(trips, peer.RoundTrip), owed+peer.Owed
 		}
 	}
-	m.usual, m.usualPace, m.roundTrip = most(lefts), most(paces), most(trips)
+	m.usual, m.usualPace, m.roundTrip, m.backlog = most(lefts), most(paces), most(trips), 0
+	if rate := m.sched.Totals().Rate; rate > 0 {
+		m.backlog = min(timeFor(owed, rate), tuning.Standstill)
+	}
 }
 
 // most returns the value that two in three don't pass.
@@ -235,8 +246,11 @@ func (m *Machine) fresh(l *lot) time.Duration {
 	for _, h := range l.copies {
 		uplink = max(uplink, h.relay.uplink()/2)
 	}
-	bytes := float64(l.sent.Len() * m.g.SealedBytes())
-	return handshakes*m.roundTrip + leastWork + 2*m.usual + time.Duration(bytes/uplink*float64(time.Second))
+	return m.backlog + handshakes*m.roundTrip + leastWork + 2*m.usual + timeFor(l.sent.Len()*m.g.SealedBytes(), uplink)
+}
+
+func timeFor(bytes int, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
 }
 
 // overdue reports whether d has had the time of a fresh attempt, and one would end sooner.
@@ -257,14 +271,15 @@ func (m *Machine) judgeRelay(r *relay) {
 	fresh := m.fresh(r.copies[len(r.copies)-1].lot)
 	r.behind = r.left > fresh
 	// One that only restarts is worth a wait, if the lots can spare it.
-	if !r.downAt.IsZero() && !r.gone && (m.idle(r.downAt) || m.sched.Late(m.now.Add(tuning.Standstill+fresh), 0)) {
+	if !r.downAt.IsZero() && !r.gone && m.linkWorked(r.downAt) && (m.idle(r.downAt) || m.sched.Late(m.now.Add(tuning.Standstill+fresh), 0)) {
 		r.gone = true
 		for _, h := range r.copies {
 			m.placer.Drop(h.lot.name.Index, r.ID)
 			m.regroup(h.lot)
 		}
 	}
-	late, stuck := m.overdue(&r.debt, fresh), r.debt.owed > 0 && m.idle(r.debt.paidAt)
+	late := r.debt.owed > 0 && m.sched.Late(m.now.Add(r.debt.left(m.now)), fresh)
+	stuck := r.debt.owed > 0 && m.idle(r.debt.paidAt)
 	if late && !r.debt.late || stuck && !r.debt.stuck {
 		r.debt.late, r.debt.stuck = true, stuck
 		m.blame(r, len(r.copies), errors.New("it does not answer the roll call"))
@@ -282,26 +297,29 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
 		}
 		d.late = d.late || m.overdue(d, fresh)
 	}
-	m.findMute(l)
+	m.findMute(l, fresh)
 	return stuck || mayRescue && l.busy != delivery.RowSet{} && m.idle(m.keptAt)
 }
 
-// findMute blames the holders of rows that two late copies lack, or one that is stuck
+// findMute blames the holders of rows that a late copy and another lack, or one that is stuck
 // and can get no spare. The sender then puts those rows again.
-func (m *Machine) findMute(l *lot) {
-	var once, twice, forGood delivery.RowSet
+func (m *Machine) findMute(l *lot, fresh time.Duration) {
+	var once, twice, late, forGood delivery.RowSet
 	out := l.out()
 	alone := l.count((*holding).working) < l.wanted && l.rescued
 	for _, h := range l.copies {
-		if !h.debt.late {
+		if !h.debt.late && (h.debt.owed == 0 || m.now.Sub(h.debt.since) < fresh/2) || !h.relay.downAt.IsZero() {
 			continue
 		}
 		lacks := out.Without(h.rows)
+		if h.debt.late {
+			late = late.Union(lacks)
+		}
 		if twice, once = twice.Union(once.Intersect(lacks)), once.Union(lacks); h.debt.stuck {
 			forGood = forGood.Union(lacks)
 		}
 	}
-	if alone {
+	if twice = twice.Intersect(late); alone {
 		twice = twice.Union(forGood)
 	}
 	if twice == (delivery.RowSet{}) {

@@ -96,6 +96,8 @@ func (m *Machine) listed(relays *roster.Roster) {
 			r.Relay = entry
 		case r.gone || m.uncredited:
 			m.dismissAll(r, errors.New("it has left the roster"))
+			r.downAt, r.gone, r.owedForget = time.Time{}, false, false
+			m.touchRelay(r)
 		}
 	}
 	m.uncredited = false
@@ -181,16 +183,31 @@ func (m *Machine) use(entry roster.Relay) *relay {
 func (m *Machine) staff(l *lot) {
 	for l.count((*holding).reliable) < l.wanted && m.addHolder(l) {
 	}
-	if len(l.copies) <= l.wanted {
-		return
+	for len(l.copies) > l.wanted {
+		h := l.surplus()
+		if h == nil {
+			return
+		}
+		m.dismiss(h)
 	}
-	done := l.done()
-	for _, h := range slices.Backward(slices.Clone(l.copies)) {
-		unused := h.has() == delivery.RowSet{} && l.count(func(o *holding) bool { return o != h && o.reliable() }) >= l.wanted
-		if h.state < whole && (done || unused) {
-			m.dismiss(h)
+}
+
+// surplus returns the unsigned copy that has come least far, of those that l can do without.
+func (l *lot) surplus() (least *holding) {
+	done, plenty := l.done(), l.count((*holding).reliable) > l.wanted
+	for _, h := range l.copies {
+		var elsewhere delivery.RowSet
+		for _, other := range l.copies {
+			if other != h && other.present() && !other.mute {
+				elsewhere = elsewhere.Union(other.has())
+			}
+		}
+		needless := done || h.has().Without(elsewhere) == delivery.RowSet{} && (plenty && h.reliable() || !h.present() && h.has().Len() == 0)
+		if h.state < whole && needless && (least == nil || h.has().Len() <= least.has().Len()) {
+			least = h
 		}
 	}
+	return least
 }
 
 // addHolder reports whether l may have another holder, and got one. Spares beside
@@ -300,9 +317,7 @@ func (m *Machine) reviewRelays() {
 	}
 	for _, r := range m.relays {
 		if !r.refused.IsZero() && m.now.Sub(r.refused) >= rest {
-			if r.refused = (time.Time{}); len(r.copies) == 0 {
-				r.downAt, r.gone = time.Time{}, false // nobody pings it, so only a try can tell
-			}
+			r.refused = time.Time{}
 		}
 		m.reconsider(r)
 	}

@@ -43,14 +43,16 @@ func (r *relay) unsigned() (copies []*holding) {
 }
 
 // tell brings r up to date, and keeps it pinged for as long as it holds lots.
+// One that is down is dialled until it is back, to be told what it may forget.
 func (m *Machine) tell(r *relay) {
-	if len(r.copies) > 0 {
+	needed := len(r.copies) > 0 || !r.downAt.IsZero()
+	if needed {
 		m.sched.Warm(r.Peer())
 	}
 	if r.home != 0 && r.downAt.IsZero() {
 		m.update(r, func(f frame.Frame) { m.sched.Send(r.Peer(), f) })
 	}
-	if len(r.copies) == 0 {
+	if !needed {
 		m.sched.Cool(r.ID)
 	}
 }

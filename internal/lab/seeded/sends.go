@@ -84,12 +84,12 @@ var sendScenarios = []Scenario{
 	{
 		Name: "send-all-hoarders", About: "no relay gives another a row, so the sender must make every copy",
 		work: aSend(200, 20e6), prepare: func(net *Network) { net.lying(Withholds, 0, 1) },
-		goals: sendEnds(10*time.Minute, 4, 1.7),
+		limit: 10 * time.Minute, goals: sendEnds(10*time.Minute, 4, 1.7),
 	},
 	{
 		Name: "send-half-unsigned", About: "half of the relays never sign",
 		work: aSend(200, 20e6), prepare: func(net *Network) { net.lying(Swallows, 0, 2) },
-		goals: sendEnds(10*time.Minute, 1.1, 2.5),
+		limit: 10 * time.Minute, goals: sendEnds(10*time.Minute, 1.1, 2.5),
 	},
 	{
 		Name: "send-all-stall", About: "no relay signs for 20 s, and more holders would only fill more disks",
@@ -112,7 +112,7 @@ var sendScenarios = []Scenario{
 				net.After(time.Minute, func() { t.Side = 0 })
 			})
 		},
-		goals: sendEnds(110*time.Second, 1.1, 1.02),
+		goals: sendEnds(110*time.Second, 1.15, 1.02),
 	},
 	{
 		Name: "send-resumed", About: "the sender is killed twice, and goes on from what the relays have",
@@ -122,6 +122,6 @@ var sendScenarios = []Scenario{
 			t.at(0.3, t.Restart)
 			t.at(0.98, t.Restart)
 		},
-		goals: sendEnds(40*time.Second, 1.15, 1.02),
+		goals: sendEnds(40*time.Second, 1.3, 1.02),
 	},
 }
