@@ -53,6 +53,7 @@ type lot struct {
 	index       int
 	state       hold.State
 	rows, wrong delivery.RowSet // written, and of those the ones with other bytes
+	replaces    *lot            // a damaged one, which stays until this is signed for
 	signedAt    time.Duration
 	healing     roster.Boot // the run of the program that is fetching a piece for it
 }
@@ -87,7 +88,11 @@ func (r *Relay) setState(l *lot, state hold.State) {
 	case hold.Filling:
 		h.filling = h.filling.Union(one)
 	case hold.Gone:
-		delete(r.store.lots, h.of.lot(l.index))
+		if name := h.of.lot(l.index); r.store.lots[name] == l {
+			if delete(r.store.lots, name); l.replaces != nil && l.replaces.state != hold.Gone {
+				r.store.lots[name] = l.replaces
+			}
+		}
 		h.lots = slices.DeleteFunc(h.lots, func(other *lot) bool { return other == l })
 		r.store.used -= h.of.Geometry.LotBytes(l.index)
 		for row := range l.rows.All() {
@@ -172,9 +177,10 @@ func (r *Relay) doOnDisk(job machine.Job) bool {
 
 func (r *Relay) allot(d *Delivery, index int) {
 	name, bytes := d.lot(index), d.Geometry.LotBytes(index)
-	if l := r.store.lots[name]; l != nil {
-		if l.state != hold.Filling {
-			r.Tell(hold.Changed{Lot: name, State: l.state})
+	old := r.store.lots[name]
+	if old != nil && old.state != hold.Damaged {
+		if old.state == hold.Signed {
+			r.Tell(hold.Changed{Lot: name, State: hold.Signed})
 		}
 		return
 	}
@@ -182,7 +188,7 @@ func (r *Relay) allot(d *Delivery, index int) {
 		r.Tell(hold.Changed{Lot: name, State: hold.Gone})
 		return
 	}
-	l := &lot{in: r.holding(d), index: index}
+	l := &lot{in: r.holding(d), index: index, replaces: old}
 	r.store.lots[name], l.in.lots = l, append(l.in.lots, l)
 	r.store.used += bytes
 	r.setState(l, hold.Filling)
@@ -236,7 +242,9 @@ func (r *Relay) commit(job hold.Commit, l *lot) hold.Committed {
 			committed.Wrong = whole
 		}
 	default:
-		r.checkSigning(d)
+		if r.checkSigning(d); l.replaces != nil {
+			r.setState(l.replaces, hold.Gone)
+		}
 		l.signedAt = r.net.Elapsed()
 		r.setState(l, hold.Signed)
 	}
@@ -246,6 +254,9 @@ func (r *Relay) commit(job hold.Commit, l *lot) hold.Committed {
 // readable says whether a piece passes the store's own check. If not, its lot is withdrawn.
 func (r *Relay) readable(name frame.Lot, row int) bool {
 	l := r.store.lots[name]
+	if l != nil && l.replaces != nil && !l.rows.Has(row) {
+		l = l.replaces
+	}
 	if l == nil || !l.rows.Has(row) {
 		return false
 	}
@@ -298,6 +309,9 @@ func (r *Relay) heal(h *holding) {
 		l.healing = r.boot
 		r.After(r.net.Config.Timers.Probe, func() {
 			r.findStripe(h.of, l.index, func(stripe [][]network.Peer) {
+				if r.store.lots[h.of.lot(l.index)] != l {
+					return
+				}
 				row := slices.Collect(l.wrong.All())[0]
 				r.Tell(hold.Fetch{Delivery: h.of.Admitted, Piece: frame.Piece{Lot: h.of.lot(l.index), Row: row}, Stripe: stripe})
 			})
@@ -307,7 +321,7 @@ func (r *Relay) heal(h *holding) {
 
 func (r *Relay) healWith(job hold.Hand) {
 	l := r.store.lots[job.Piece.Lot]
-	if l == nil {
+	if l == nil || l.state != hold.Damaged {
 		return
 	}
 	if job.Buffer != 0 && r.Buffer(job.Buffer).Verify(job.Piece, l.in.of.Geometry.SealedBytes()) {

@@ -3,10 +3,15 @@ package world
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 )
@@ -74,7 +79,7 @@ func (d describer) describe(v reflect.Value) string {
 
 func (d describer) describeKnown(v reflect.Value) (string, bool) {
 	if rows, is := reflect.TypeAssert[delivery.RowSet](v); is {
-		return fmt.Sprint(delivery.CollectLots(rows.All())), true
+		return fmt.Sprint(slices.Collect(rows.All())), true
 	}
 	if v.Kind() == reflect.Array && v.Type().Elem().Kind() == reflect.Uint8 && v.Len() == 32 {
 		id := v.Convert(reflect.TypeFor[[32]byte]()).Interface().([32]byte)
@@ -88,6 +93,16 @@ func (d describer) describeKnown(v reflect.Value) (string, bool) {
 		if d.process != nil && d.conns[x] != nil {
 			return fmt.Sprintf("%d(%s)", x, d.conns[x].peer.node.Name), true
 		}
+	case delivery.LotSet:
+		return fmt.Sprint(slices.Collect(x.All())), true
+	case network.Peer:
+		return strings.TrimSuffix(x.Addr, ":1"), true
+	case signed.Message:
+		return string(x.Kind), true
+	case identity.Signature:
+		return "yes", true
+	case statement.Admitted:
+		return Describe(x.ID), true
 	case frame.Lot:
 		return fmt.Sprintf("%x/%d", x.Delivery[:2], x.Index), true
 	case frame.Piece:
