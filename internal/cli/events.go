@@ -153,5 +153,5 @@ func awaitDelivered(ctx context.Context, user *account.Account, id delivery.ID, 
 	if ctx.Err() == nil {
 		user.Progress.Phase("telling of the last events", 0)
 	}
-	return status, cmp.Or(outbox.Drain(ctx), err)
+	return status, cmp.Or(outbox.Drain(ctx), err, outbox.Failure())
 }

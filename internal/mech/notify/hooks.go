@@ -54,8 +54,11 @@ func (c command) Tell(ctx context.Context, m Message) error {
 		// Ctrl-C and service managers signal the command too, and it may end first.
 		// If ctx follows, the event stays for the next run.
 		_ = progress.Sleep(ctx, signalLag)
+		if !errors.Is(err, exec.ErrWaitDelay) { // it succeeded, and left a child running
+			return fmt.Errorf("%w; %w", err, errMendable)
+		}
 	}
-	return err
+	return nil
 }
 
 type webhook struct {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -84,4 +86,52 @@ func TestWhichAnswersOfAWebhookAreRetried(t *testing.T) {
 	if err := tell(200); !fault.Later.Has(err) {
 		t.Errorf("a server that is away gives %v", err)
 	}
+}
+
+func TestAFailedCommandIsRepeatedAndHoldsUpNoOtherEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var told []string
+		o, err := Open(t.Context(), t.TempDir(), "a test", progress.New(func(string) {}), fake{"command", func(m Message) error {
+			if told = append(told, m.ID); m.ID == "a" && len(told) < 4 {
+				return errMendable
+			}
+			return nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer o.Close()
+		if err := errors.Join(o.Post(Message{ID: "a"}), o.Post(Message{ID: "b"}), o.Drain(t.Context())); err != nil || o.Failure() == nil {
+			t.Fatalf("the outbox gives %v, and the failure %v", err, o.Failure())
+		}
+		time.Sleep(24 * time.Hour)
+		if synctest.Wait(); !slices.Equal(told, []string{"a", "b", "a", "a"}) {
+			t.Errorf("the command was told %v", told)
+		}
+	})
+}
+
+// So it looks after a long holiday, or when the clock was far behind at the post.
+func TestAnOldEventOutlastsAShortAbsenceOfItsHook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, tries := t.TempDir(), 0
+		event := filepath.Join(dir, format, "hook", "1")
+		if err := errors.Join(os.MkdirAll(filepath.Dir(event), 0o700), os.WriteFile(event, []byte("{}"), 0o600),
+			os.Chtimes(event, time.Time{}, time.Now().Add(-2*giveUpAfter))); err != nil {
+			t.Fatal(err)
+		}
+		o, err := Open(t.Context(), dir, "a test", progress.New(func(string) {}), fake{"hook", func(Message) error {
+			if tries++; tries < 4 {
+				return fault.Later.Errorf("still starting")
+			}
+			return nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer o.Close()
+		if err := errors.Join(o.Drain(t.Context()), o.Failure()); err != nil {
+			t.Error(err)
+		}
+	})
 }

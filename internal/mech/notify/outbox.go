@@ -1,6 +1,6 @@
 // Package notify tells commands and webhooks of events. An event is on disk
-// until each has been told, so each hears of it at least once, and in order,
-// across restarts.
+// until each has been told, so each hears of it at least once, and first in
+// order, across restarts.
 package notify
 
 import (
@@ -27,9 +27,15 @@ const (
 	format = "1"
 	// The pauses between tries of a hook that is away.
 	firstPause, longestPause = 500 * time.Millisecond, time.Minute
+	// repeatAfter is the pause before a command gets an event on which it failed.
+	repeatAfter = time.Hour
 	// giveUpAfter bounds the queue of a hook that never comes back.
 	giveUpAfter = 7 * 24 * time.Hour
 )
+
+// errMendable marks a failure that someone may put right. Its message stays
+// for the next run, or a later hour of this one, and holds up no other.
+var errMendable = errors.New("it is tried again later")
 
 // A Message is one event.
 type Message struct {
@@ -55,13 +61,14 @@ type Outbox struct {
 
 	mu      sync.Mutex
 	last    int64 // the highest number of a queued message
-	failure error // the first with which a hook gave a message up
+	failure error // the first with which a hook failed on a message
 }
 
 type queue struct {
 	Hook
-	dir  string
-	wake chan struct{}
+	dir    string
+	wake   chan struct{}
+	failed map[string]bool // the messages that wait for their repeat; under the outbox's mu
 }
 
 // Open takes the outbox in dir for the work named by what, and starts telling
@@ -75,7 +82,7 @@ func Open(ctx context.Context, dir, what string, tracker *progress.Tracker, hook
 	o := &Outbox{dir: filepath.Join(dir, format), tracker: tracker}
 	err = disk.MkdirAll(o.postedPath(""), 0o700)
 	for _, hook := range hooks {
-		q := &queue{hook, filepath.Join(o.dir, hook.Kind()), make(chan struct{}, 1)}
+		q := &queue{hook, filepath.Join(o.dir, hook.Kind()), make(chan struct{}, 1), map[string]bool{}}
 		o.queues, err = append(o.queues, q), errors.Join(err, disk.MkdirAll(q.dir, 0o700))
 		for _, name := range q.pending() {
 			number, _ := strconv.ParseInt(name, 10, 64)
@@ -134,9 +141,9 @@ func (o *Outbox) Post(m Message) error {
 	return fault.Local.Wrap(err)
 }
 
-// Drain returns once every hook has been told all.
+// Drain returns once every hook has taken each message, or failed on it.
 func (o *Outbox) Drain(ctx context.Context) error {
-	for slices.ContainsFunc(o.queues, func(q *queue) bool { return len(q.pending()) > 0 }) {
+	for slices.ContainsFunc(o.queues, func(q *queue) bool { return len(o.due(q)) > 0 }) {
 		if err := progress.Sleep(ctx, 20*time.Millisecond); err != nil {
 			return err
 		}
@@ -144,7 +151,7 @@ func (o *Outbox) Drain(ctx context.Context) error {
 	return nil
 }
 
-// Failure returns an error if a hook has given up on a message since Open.
+// Failure returns an error if a hook has failed on a message since Open.
 func (o *Outbox) Failure() error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -154,10 +161,22 @@ func (o *Outbox) Failure() error {
 	return fault.Other.Errorf("not every event was taken: %w", o.failure)
 }
 
-func (o *Outbox) note(failure error) {
+// conclude takes a message off those that are due, and reports its failure.
+func (o *Outbox) conclude(q *queue, name string, failure error) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.failure = cmp.Or(o.failure, failure)
+	if errors.Is(failure, errMendable) {
+		q.failed[name] = true
+		return failure
+	}
+	return errors.Join(failure, os.Remove(filepath.Join(q.dir, name)))
+}
+
+func (o *Outbox) due(q *queue) []string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.DeleteFunc(q.pending(), func(name string) bool { return q.failed[name] })
 }
 
 // pending returns the names of the queued messages, oldest first.
@@ -172,21 +191,25 @@ func (q *queue) pending() (names []string) {
 }
 
 func (o *Outbox) serve(ctx context.Context, q *queue) {
+	repeats := time.NewTicker(repeatAfter)
+	defer repeats.Stop()
 	for {
-		for _, name := range q.pending() {
-			path := filepath.Join(q.dir, name)
-			err := o.tell(ctx, q, path)
+		for _, name := range o.due(q) {
+			err := o.tell(ctx, q, filepath.Join(q.dir, name))
 			if err != nil && ctx.Err() != nil {
 				return
 			}
-			o.note(err) // before Drain can see the queue empty
-			if err = errors.Join(err, os.Remove(path)); err != nil {
+			if err = o.conclude(q, name, err); err != nil {
 				o.tracker.Warn(err.Error())
 			}
 			o.tracker.Advance(0)
 		}
 		select {
 		case <-q.wake:
+		case <-repeats.C:
+			o.mu.Lock()
+			clear(q.failed)
+			o.mu.Unlock()
 		case <-ctx.Done():
 			return
 		}
@@ -202,9 +225,13 @@ func (o *Outbox) tell(ctx context.Context, hook Hook, path string) error {
 	}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		err := hook.Tell(ctx, m)
-		if err == nil {
+		away, old := fault.Later.Has(err), time.Since(info.ModTime()) > giveUpAfter
+		switch {
+		case err == nil:
 			return nil
-		} else if !fault.Later.Has(err) || time.Since(info.ModTime()) > giveUpAfter {
+		case old && (!away || pause == longestPause): // after a holiday, the hook may only be starting
+			return fmt.Errorf("the %s has not taken the event %s in a week, so it is dropped", hook.Kind(), m.ID)
+		case !away:
 			return fmt.Errorf("the %s failed on the event %s: %w", hook.Kind(), m.ID, err)
 		}
 		trouble := fmt.Sprintf("the %s is tried again: %s", hook.Kind(), err)

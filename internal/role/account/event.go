@@ -3,6 +3,7 @@ package account
 import (
 	"fmt"
 
+	"baton/internal/core/placement"
 	"baton/internal/core/record"
 )
 
@@ -19,6 +20,8 @@ const (
 	Delivered       EventKind = "delivered"
 	Cancelled       EventKind = "cancelled"
 	Expired         EventKind = "expired"
+	Endangered      EventKind = "endangered" // these two only in a status that was judged
+	Lost            EventKind = "lost"
 )
 
 // An Event is one thing that has happened to a delivery.
@@ -50,6 +53,8 @@ func (s Status) Events() (events []Event) {
 		add(r.State == record.Complete, Signed, &r)
 		add(r.State == record.Revoked, Revoked, &r)
 	}
+	add(s.Custody == placement.Endangered, Endangered, nil)
+	add(s.Custody == placement.Lost, Lost, nil)
 	add(s.Arrived(), Delivered, nil)
 	add(s.State == record.Cancelled, Cancelled, nil)
 	add(s.State == record.Expired, Expired, nil)

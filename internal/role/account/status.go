@@ -144,7 +144,7 @@ func (a *Account) FoundStatus(ctx context.Context, id delivery.ID, node string) 
 
 // AwaitDelivered returns the status once every recipient has signed. It fails
 // if the delivery ends in another way. A recipient's step counts as progress.
-// see gets each status that it reads.
+// see gets each status that it reads, and once more if it is judged to be in danger.
 func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, see func(Status) error) (Status, error) {
 	const first, longest = 100 * time.Millisecond, 5 * time.Second
 	var seen string
@@ -165,7 +165,11 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 		if s.State == record.Delivered && s.Released {
 			return s, fmt.Errorf("delivery %s has ended, and only revoked recipients had signed", id.Short())
 		}
-		danger.see(ctx, a, s)
+		if judged := danger.see(ctx, a, s); judged.InDanger() {
+			if err := see(judged); err != nil {
+				return s, err
+			}
+		}
 		if now := fmt.Sprint(s.State, s.Recipients); now != seen {
 			seen = now
 			a.Progress.Phase(fmt.Sprintf("waiting for receipts: %d of %d", complete, named), 0)

@@ -78,12 +78,13 @@ type lookout struct {
 }
 
 // see judges s once in each of the keepers' rounds, since they learn nothing sooner.
-func (l *lookout) see(ctx context.Context, a *Account, s Status) {
+func (l *lookout) see(ctx context.Context, a *Account, s Status) Status {
 	if time.Now().Before(l.next) {
-		return
+		return s
 	}
 	if s = a.Judged(ctx, s); s.InDanger() && s.Custody != l.last {
 		a.Progress.Warn(fmt.Sprintf("delivery %s is %s; `baton custody` has the details", s.Delivery.Short(), s.Custody))
 	}
 	l.last, l.next = s.Custody, time.Now().Add(a.Home.Network.Timers.Probe)
+	return s
 }
