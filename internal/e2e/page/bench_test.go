@@ -19,15 +19,15 @@ type bench struct {
 	*testing.B
 	alice, bob       *cluster.User
 	aliceTab, bobTab *tab
-	aliceUI          *ui
+	aliceUI          *ct.UI
 }
 
 func newBench(b *testing.B) *bench {
 	c := ct.Start(b, cluster.Options{Relays: 4})
 	w := &bench{B: b, alice: c.User("alice"), bob: c.User("bob"), aliceTab: openBrowser(b), bobTab: openBrowser(b)}
-	w.aliceUI = startUI(b, w.alice)
-	w.aliceTab.open(w.aliceUI.link(b))
-	w.bobTab.open(startUI(b, w.bob).link(b))
+	w.aliceUI = ct.StartUI(b, w.alice)
+	w.aliceTab.open(w.aliceUI.Link(b))
+	w.bobTab.open(ct.StartUI(b, w.bob).Link(b))
 	return w
 }
 
@@ -128,7 +128,7 @@ func BenchmarkSixSendsAtOnce(b *testing.B) {
 		w.aliceTab.click("Transfers")
 		w.aliceTab.until(`document.querySelectorAll("[data-state=done]").length === 6`)
 		time.Sleep(2 * time.Second)
-		status := ct.Must(os.ReadFile(fmt.Sprintf("/proc/%d/status", w.aliceUI.cmd.Process.Pid)))(b)
+		status := ct.Must(os.ReadFile(fmt.Sprintf("/proc/%d/status", w.aliceUI.PID())))(b)
 		fmt.Println(strings.Join(regexp.MustCompile(`Vm(HWM|RSS):.*`).FindAllString(string(status), -1), ", "))
 	}
 }

@@ -21,7 +21,7 @@ func TestThePageShowsALostDeliveryUnasked(t *testing.T) {
 		held, _ := c.User("bob").Custody(t.Context(), id)
 		return ct.Want("lots with a holder", held.Lots > 0 && len(held.Holders) == 0, true)
 	})
-	b.open(startUI(t, c.User("bob")).link(t))
+	b.open(ct.StartUI(t, c.User("bob")).Link(t))
 	b.see("Lost")
 	b.click("Delivery " + id[:12])
 	b.see("Lost", "Check now")

@@ -20,7 +20,7 @@ func newUpload(t *testing.T) upload {
 	c := ct.Start(t, cluster.Options{Relays: 3})
 	u.alice, u.bob = c.User("alice"), c.User("bob")
 	u.source, _ = ct.Package(t, 3, 20e6, 1)
-	u.open(startUI(t, u.alice).link(t))
+	u.open(ct.StartUI(t, u.alice).Link(t))
 	return u
 }
 

@@ -42,7 +42,7 @@ func TestThePageInABrowser(t *testing.T) {
 
 	alice := s.send()
 	s.receivePartThenAll()
-	s.open(alice.link(t))
+	s.open(alice.Link(t))
 	s.follow()
 	s.saveEvidence()
 	s.keepTextAsText()
@@ -65,10 +65,10 @@ func (s *story) writeSource() {
 }
 
 // send stops a send, loses the program, and resumes it in a new one.
-func (s *story) send() *ui {
+func (s *story) send() *ct.UI {
 	ct.Check(s.t, ct.Must(home.Open(s.alice.Home))(s.t).EditGroups(func(all home.Groups) error { return all.Add("sound", []string{"carol", "erin"}) }))
-	first := startUI(s.t, s.alice)
-	s.open(first.link(s.t))
+	first := ct.StartUI(s.t, s.alice)
+	s.open(first.Link(s.t))
 	s.see("Nothing has arrived")
 	s.until(`!location.href.includes("key") && document.cookie === ""`)
 	s.click("New delivery")
@@ -99,10 +99,10 @@ func (s *story) send() *ui {
 	s.see("Stopped")
 	begun := ct.Must(s.alice.Sent(s.t.Context()))(s.t)
 
-	first.kill()
+	first.Kill()
 	s.see("baton does not answer")
-	second := startUI(s.t, s.alice)
-	s.open(second.link(s.t))
+	second := ct.StartUI(s.t, s.alice)
+	s.open(second.Link(s.t))
 	s.click("Transfers")
 	s.click("Resume")
 	s.until(`/uploading|safe to go/i.test(document.body.innerText)`)
@@ -123,7 +123,7 @@ func (s *story) wantState(user *cluster.User, state string) {
 }
 
 func (s *story) receivePartThenAll() {
-	s.open(startUI(s.t, s.bob).link(s.t))
+	s.open(ct.StartUI(s.t, s.bob).Link(s.t))
 	s.see(title, "Ready")
 	s.shoot("inbox")
 	s.click(title)

@@ -119,10 +119,14 @@ func (l *legacy) killReceive() {
 	l.halfReceived = l.send(24e6, "bob")
 	l.receiveArgs = []string{"receive", l.halfReceived.id, "--out", l.t.TempDir()}
 	running := l.bob.Start(l.t.Context(), append(l.receiveArgs, "--limit", "2MB")...)
-	ct.Eventually(l.t, patience, func() error {
-		return ct.Want("bob has a fifth", l.status(l.halfReceived.id).Recipients[0].Percent >= 20, true)
-	})
+	l.awaitAFifth(l.halfReceived)
 	ct.Fails(l.t, running.Kill(), -1)
+}
+
+func (l *legacy) awaitAFifth(p parcel) {
+	ct.Eventually(l.t, patience, func() error {
+		return ct.Want("bob has a fifth", l.status(p.id).Recipients[0].Percent >= 20, true)
+	})
 }
 
 // killSend leaves an upload with a link that the first program let pass.
