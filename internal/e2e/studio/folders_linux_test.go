@@ -77,6 +77,7 @@ func TestLinksAreNeverFollowedNorFIFOsOpened(t *testing.T) {
 	ct.Check(t, os.WriteFile(filepath.Join(reel, "..", "marker"), []byte("not to be sent"), 0o644))
 	ct.Check(t, syscall.Mkfifo(filepath.Join(reel, "pipe"), 0o644))
 	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob"), 5, "pipe", "--exclude")
+	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob", "--exclude", "pipe"), 5, "reel/out", "--follow-links")
 	s.wantNothingSent()
 	sent, out := s.send(reel, "--exclude", "pipe", "--keep-links"), t.TempDir()
 	ct.Fails(t, sent.Run, 0, "warning: reel/out")

@@ -179,3 +179,16 @@ func headIsRead(user *cluster.User) bool {
 		return len(bytes.Trim(noted[:min(len(noted), 32)], "\x00")) > 0
 	})
 }
+
+func TestAnAbsentDriveIsNoSourceForAnotherSend(t *testing.T) {
+	s := newScene(t)
+	drive, _ := ct.Package(t, 1, 1e5, 1)
+	at := t.TempDir()
+	unplug := byMounting(t, drive, at)
+	s.send(filepath.Join(at, "reel-0"))
+	unplug()
+	whole := line("send", at, "--to", "carol")
+	ct.Fails(t, s.try(s.alice, whole...), 5, "no drive is mounted", "--again")
+	s.run(s.alice, append(whole, "--again"), "holds no data")
+	s.run(s.alice, line("send", at, "--to", "bob")) // the drive is forgotten
+}

@@ -16,7 +16,7 @@ import (
 
 const placePrefix = "place.1."
 
-// Places are the folders that the runs of one piece of work have written to, with
+// Places are the folders that the runs of one piece of work have used, with
 // the drives that they were on.
 type Places struct{ dir string }
 
@@ -78,17 +78,27 @@ func (p Places) Remaining() (folders []string) {
 // none is there. What went into it would fill the disk beneath, and vanish under
 // the drive when that comes back.
 func (p Places) CheckMounted(folder string) error {
-	resolved, mount, err := disk.Locate(folder)
+	drive, note := p.AbsentDrive(folder)
+	if drive == "" {
+		return nil
+	}
+	err := fault.Local.Errorf("an earlier run wrote to a drive at %s, which is not mounted", printable.Text(drive))
+	return fault.WithHint(err, "mount it, or receive into another place; if the drive is gone for good, delete "+printable.Text(note))
+}
+
+// AbsentDrive returns a mount point at or above path that had a drive and has
+// none now, and the file that says so. Both are empty if there is none.
+func (p Places) AbsentDrive(path string) (drive, note string) {
+	resolved, mount, err := disk.Locate(path)
 	if err != nil {
-		return nil //nolint:nilerr // whoever opens the folder says what is wrong with it
+		return "", "" // whoever opens the path says what is wrong with it
 	}
 	for _, noted := range p.all() {
 		if drive := string(noted.Mount); within(resolved, drive) && !within(mount, drive) {
-			err := fault.Local.Errorf("an earlier run wrote to a drive at %s, which is not mounted", printable.Text(drive))
-			return fault.WithHint(err, "mount it, or receive into another place; if the drive is gone for good, delete "+printable.Text(noted.note))
+			return drive, noted.note
 		}
 	}
-	return nil
+	return "", ""
 }
 
 func within(path, folder string) bool {

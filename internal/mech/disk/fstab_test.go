@@ -1,0 +1,25 @@
+//go:build unix
+
+package disk
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestOnlyAnEmptyMountPointOfTheTableAwaitsADrive(t *testing.T) {
+	top := t.TempDir()
+	table := "# /dev/sdb1 " + top + "/retired\n#/dev/sdb1 " + top + "/retired\n\nLABEL=raid\t" + top + `/the\040raid/ xfs nofail 0 2` + "\nnas:/in " + top + "/used nfs"
+	for folder, want := range map[string]bool{"the raid": true, "retired": false, "other": false, "used/reel": false} {
+		if err := os.MkdirAll(filepath.Join(top, folder), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if got := awaitsDrive(table, filepath.Join(top, folder)); got != want {
+			t.Errorf("%s awaits a drive: %v", folder, got)
+		}
+	}
+	if awaitsDrive(table, filepath.Join(top, "used")) {
+		t.Error("a folder that is in use awaits a drive")
+	}
+}
