@@ -34,7 +34,7 @@ type flow struct {
 	window  int
 	moved   int64 // all its bytes of pieces
 	lot     *lot  // that it serves, while it holds a place
-	gauge   bool  // it gets no work at all
+	barred  bool  // from all work: it is a gauge, or near its cut
 	lateAt  time.Time
 }
 
@@ -66,7 +66,9 @@ func (f *flow) late(now time.Time) bool {
 	return !f.lateAt.IsZero() && (now.Sub(f.lateAt) < tuning.Patience || f.owed > 0 && f.spans[0].asked.Before(f.lateAt))
 }
 
-func (f *flow) hasRoom(now time.Time) bool { return !f.late(now) && f.owed+f.spanBytes() <= f.window }
+func (s *Scheduler) hasRoom(f *flow) bool {
+	return f.owed+f.spanBytes() <= f.window && !f.late(s.now) && s.tunnel.allows(s.now, f, f.spanBytes())
+}
 
 // ask starts up to so many of c's first unasked bytes on f.
 func (s *Scheduler) ask(f *flow, c *piece, bytes int, waits bool) {
@@ -165,6 +167,8 @@ func (s *Scheduler) advance(a *span, bytes int) {
 		f.stepped = s.now
 	}
 	f.moved, f.used, f.peer.rest = f.moved+int64(bytes), s.now, backoff{}
+	s.tunnel.furthest = max(s.tunnel.furthest, f.moved)
+	s.answered(a.asked)
 	f.resize(s.now.Sub(a.asked), f.moved-a.before, bytes)
 	if a.from += bytes; a.length() == 0 {
 		s.remove(a)
@@ -215,6 +219,9 @@ func (s *Scheduler) refill(f *flow) {
 	if f.owed == 0 {
 		s.serve(f, nil)
 		s.stale = true
+		if f.barred = f.barred || !s.tunnel.allows(s.now, f, f.spanBytes()); f.barred && f != f.peer.home && !slices.Contains(s.gauges, f) {
+			s.close(f)
+		}
 	}
 }
 

@@ -30,14 +30,14 @@ func (s *Scheduler) End() time.Time {
 }
 
 // EndOf predicts when the needed pieces of a lot will have moved, at the pace of its working
-// sources. It is now for a lot that could have another source, or that has none.
+// sources. It is now for a lot that has none, or one that is idle.
 func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 	l := cmp.Or(s.lots[name], &lot{})
 	var rate float64
 	for _, o := range l.sources {
 		switch p := o.peer; {
 		case !p.works(s.now):
-		case p.owed == 0 && p.seconds == 0:
+		case p.owed == 0:
 			return s.now
 		default:
 			rate += p.pace(s.now)
@@ -45,6 +45,9 @@ func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 	}
 	if rate == 0 {
 		return s.now
+	}
+	if s.short() {
+		rate *= 4 // they compete with other flows, and gain as those end
 	}
 	return s.now.Add(timeFor(l.left, rate))
 }

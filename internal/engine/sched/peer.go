@@ -150,6 +150,7 @@ func (s *Scheduler) dial(p *peer) *flow {
 func (s *Scheduler) open(f *flow, roundTrip time.Duration) {
 	f.open, f.used, s.stale = true, s.now, true
 	f.peer.measure(roundTrip)
+	s.answered(s.now.Add(-roundTrip))
 	s.hear(f.peer)
 }
 
@@ -170,7 +171,23 @@ func (s *Scheduler) hear(p *peer) {
 		p.down, s.stale = false, true
 		s.notify(Up{Peer: p.to.ID})
 	}
-	p.heard, p.asked = s.now, time.Time{}
+	s.heard, p.heard, p.asked = s.now, s.now, time.Time{}
+}
+
+func (s *Scheduler) answered(asked time.Time) {
+	if asked.After(s.cleared) {
+		s.cleared = asked
+	}
+}
+
+// waited returns how long p has kept an answer back. Time does not count in which all that
+// arrives was asked for earlier: the link's queue may hold it, with frames that nobody here counts.
+func (s *Scheduler) waited(p *peer) time.Duration {
+	waited := s.now.Sub(p.asked)
+	if s.now.Sub(s.heard) > tuning.Patience/2 {
+		return waited
+	}
+	return max(s.cleared.Sub(p.asked), waited/4)
 }
 
 // ping asks on the flow that should answer first.
@@ -190,7 +207,8 @@ func (s *Scheduler) pingOn(f *flow) {
 func (s *Scheduler) gotPong(f *flow) {
 	if !f.pinged.IsZero() {
 		took := s.now.Sub(f.pinged)
-		if f.peer.measure(took); f.gauge {
+		s.answered(f.pinged)
+		if f.peer.measure(took); slices.Contains(s.gauges, f) {
 			s.readGauge(took - f.peer.roundTrip)
 		}
 		f.pinged, f.peer.rest = time.Time{}, backoff{}
@@ -217,6 +235,7 @@ func (s *Scheduler) close(f *flow) {
 // One dial that takes too long may only have waited in the link's queue.
 func (s *Scheduler) lose(f *flow, err error) {
 	p, again := f.peer, f.peer.rest.wait > 0 && !f.peer.rest.holds(s.now)
+	s.tunnel.cut(s.now, f)
 	s.close(f)
 	if f.moved == 0 {
 		p.rest.fail(s.now, 0)
@@ -251,8 +270,12 @@ func (s *Scheduler) fail(p *peer, err error) {
 func (s *Scheduler) watchPeers() {
 	// The first part of the backlog is on the path or with the peers, and holds up no answer.
 	backlog, between := max(s.backlog()-tuning.Patience/4, 0), tuning.Patience/2
+	rate := s.config.Limit
 	if s.link.owed > 0 {
-		between = min(max(between, timeFor(len(s.flows)*pingBytes, tuning.PingShare*s.linkRate())), tuning.Stall)
+		rate = s.linkRate()
+	}
+	if rate > 0 {
+		between = min(max(between, timeFor(len(s.peerList)*pingBytes, tuning.PingShare*rate)), tuning.Stall)
 	}
 	s.peerList = slices.DeleteFunc(s.peerList, func(p *peer) bool {
 		for i := len(p.flows) - 1; i >= 0; i-- {
@@ -288,8 +311,8 @@ func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
 		return
 	}
 	s.reviewSoon()
-	switch waited, patience := s.now.Sub(p.asked), tuning.Patience/2+2*p.trip()+backlog; {
-	case waited > 2*patience+p.trip()+backlog:
+	switch waited, patience := s.waited(p), tuning.Patience/2+2*p.trip()+backlog; {
+	case waited > 2*patience+backlog:
 		s.fail(p, ErrSilent)
 	case waited > patience && !slices.ContainsFunc(p.flows, func(f *flow) bool { return !f.open }) && !p.rest.holds(s.now):
 		s.dial(p)

@@ -55,14 +55,14 @@ func (s *Scheduler) watchQueue() {
 	}
 	var nearest *peer
 	for _, p := range s.peerList {
-		fits := p.home != nil && p.home.open && !p.rest.holds(s.now) && !slices.ContainsFunc(p.flows, func(f *flow) bool { return f.gauge })
+		fits := p.home != nil && p.home.open && !p.rest.holds(s.now) && !slices.ContainsFunc(p.flows, func(f *flow) bool { return f.barred })
 		if fits && (nearest == nil || cmp.Or(cmp.Compare(p.roundTrip/tuning.Review, nearest.roundTrip/tuning.Review), cmp.Compare(nearest.uplink, p.uplink)) < 0) {
 			nearest = p
 		}
 	}
 	if nearest != nil {
 		f := s.dial(nearest)
-		f.gauge, s.gauges = true, append(s.gauges, f)
+		f.barred, s.gauges = true, append(s.gauges, f)
 	}
 }
 

@@ -207,7 +207,7 @@ func (s *Scheduler) freeFlow(p *peer) (free *flow, taken int) {
 	overdue := s.overdue(p)
 	for _, f := range p.flows {
 		switch {
-		case f.gauge:
+		case f.barred:
 		case f.lot != nil || f.late(s.now) || f.claim == s.plans || overdue:
 			taken++
 		case free == nil || f.open && (!free.open || f.window > free.window):
@@ -229,7 +229,7 @@ func (s *Scheduler) mayDial(p *peer) bool {
 	inFlight := p.rate(cmp.Or(p.uplink, s.linkRate())) * p.roundTrip.Seconds()
 	sound := 0
 	for _, f := range p.flows {
-		if !f.late(s.now) && !f.gauge {
+		if !f.late(s.now) && !f.barred {
 			sound++
 		}
 	}
@@ -240,7 +240,7 @@ func (s *Scheduler) mayDial(p *peer) bool {
 // fill gives f work until its window is full, and reports whether there was enough.
 // It finishes its pieces, and then turns to the peer's most urgent lot.
 func (s *Scheduler) fill(f *flow) bool {
-	for f.hasRoom(s.now) {
+	for s.hasRoom(f) {
 		var best *source
 		for _, o := range f.peer.sources {
 			if l := o.lot; l.unasked > 0 && (best == nil || f.prefers(l, best.lot)) && s.next(o) != nil {
@@ -275,7 +275,7 @@ func (s *Scheduler) fillFrom(f *flow, o *source) bool {
 	if !c.started && !s.start(c, f.peer) {
 		return false
 	}
-	for len(c.unasked) > 0 && f.hasRoom(s.now) {
+	for len(c.unasked) > 0 && s.hasRoom(f) {
 		s.ask(f, c, f.spanBytes(), false)
 	}
 	return true

@@ -104,7 +104,7 @@ func TestARelayThatFailsNearTheEndCostsLittle(t *testing.T) {
 func TestBytesAreKeptWhenTunnelsAreCut(t *testing.T) {
 	cut := with(link(20), func(l *world.Link) { l.CutAfter = 60e3 })
 	bothWays(t, trial{bytes: 100e6, link: cut, relayOf: unequal}, func(t *testing.T, r *rig) {
-		if over, waste := r.run(); waste > 1.5 {
+		if over, waste := r.run(); waste > 0.4 {
 			t.Errorf("it ended %v late, and wasted %.2f", over, waste)
 		}
 	})

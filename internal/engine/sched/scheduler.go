@@ -32,6 +32,9 @@ type Scheduler struct {
 	flows    map[machine.Conn]*flow
 	lastConn machine.Conn
 
+	tunnel   tunnel
+	heard    time.Time // from any peer
+	cleared  time.Time // the latest time at which something was asked that has been answered
 	link     meter
 	best     float64   // the link's best recent rate
 	opened   time.Time // when work last came after none
