@@ -180,14 +180,15 @@ func (s *Scheduler) answered(asked time.Time) {
 	}
 }
 
-// waited returns how long p has kept an answer back. Time does not count in which all that
-// arrives was asked for earlier: the link's queue may hold it, with frames that nobody here counts.
+// waited returns how long p has kept an answer back. Time counts little in which all that arrives
+// was asked for earlier, or many peers are silent at once: the link's queue may hold the answer,
+// behind frames and calls that nobody here counts.
 func (s *Scheduler) waited(p *peer) time.Duration {
 	waited := s.now.Sub(p.asked)
-	if s.now.Sub(s.heard) > tuning.Patience/2 {
+	if s.now.Sub(s.heard) > tuning.Patience/2 && s.awaited < tuning.LeastFlows {
 		return waited
 	}
-	return max(s.cleared.Sub(p.asked), waited/4)
+	return max(s.cleared.Sub(p.asked), waited/8)
 }
 
 // ping asks on the flow that should answer first.
@@ -276,6 +277,12 @@ func (s *Scheduler) watchPeers() {
 	}
 	if rate > 0 {
 		between = min(max(between, timeFor(len(s.peerList)*pingBytes, tuning.PingShare*rate)), tuning.Stall)
+	}
+	s.awaited = 0
+	for _, p := range s.peerList {
+		if !p.asked.IsZero() && !p.down {
+			s.awaited++
+		}
 	}
 	s.peerList = slices.DeleteFunc(s.peerList, func(p *peer) bool {
 		for i := len(p.flows) - 1; i >= 0; i-- {

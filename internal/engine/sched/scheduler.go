@@ -35,6 +35,7 @@ type Scheduler struct {
 	tunnel   tunnel
 	heard    time.Time // from any peer
 	cleared  time.Time // the latest time at which something was asked that has been answered
+	awaited  int       // peers that owe a sign of life
 	link     meter
 	best     float64   // the link's best recent rate
 	opened   time.Time // when work last came after none
