@@ -179,10 +179,10 @@ func (s *Scheduler) Stuck(name frame.Lot) (rows delivery.RowSet) {
 
 func (s *Scheduler) stuckRows(l *lot) delivery.RowSet {
 	rows := l.queued
-	if l.unasked == 0 {
-		return rows
-	}
 	for _, o := range l.sources {
+		if rows == (delivery.RowSet{}) {
+			break
+		}
 		if !o.peer.works(s.now) {
 			continue
 		}
