@@ -113,7 +113,7 @@ func send(ctx context.Context, user *account.Account, options sender.Options, wh
 	if options.To, err = who.ids(user.Home); err != nil {
 		return handoff{}, err
 	}
-	sent, err := user.SendFromDrive(ctx, options)
+	sent, err := user.SendChecked(ctx, options)
 	done := handoff{Delivery: sent.Delivery, Root: sent.Root, Bytes: sent.Bytes, SentBytes: user.Client.Link().Sent(), Copies: sent.Copies, Repeated: sent.Repeated}
 	if err == nil && dated && (sent.Repeated || options.Expires > 0) {
 		// The date is the record's. The handoff stands also if that can't be read just now.

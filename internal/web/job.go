@@ -66,7 +66,7 @@ func (j job) run(ctx context.Context, h *home.Home, tracker *progress.Tracker) (
 		} else if ended != nil {
 			return *ended, nil
 		}
-		sent, err := user.SendFromDrive(ctx, sender.Options{
+		sent, err := user.SendChecked(ctx, sender.Options{
 			Path: string(j.Path), Title: s.Title, Note: s.Note, To: s.To, Copies: s.Copies, Expires: s.Expires, Keep: s.Keep,
 			Links: s.Links, Again: s.Again,
 		})

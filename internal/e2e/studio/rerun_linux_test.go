@@ -192,3 +192,16 @@ func TestAnAbsentDriveIsNoSourceForAnotherSend(t *testing.T) {
 	s.run(s.alice, append(whole, "--again"), "holds no data")
 	s.run(s.alice, line("send", at, "--to", "bob")) // the drive is forgotten
 }
+
+func TestARepeatedSendDoesNotSettleForAShorterTerm(t *testing.T) {
+	s := newScene(t)
+	reel := s.file("reel", "take one")
+	for _, c := range []struct {
+		flag, term string
+		same       bool
+	}{{"--expires", "60d", true}, {"--expires", "0", true}, {"--keep", "2h", true}, {"--expires", "1h", false}, {"--keep", "0", false}} {
+		earlier := s.send(reel, "--expires", "30d").Delivery
+		s.run(s.alice, line("expire", earlier, c.flag, c.term))
+		ct.Check(t, ct.Want("the same delivery after "+c.flag+" "+c.term, s.send(reel, "--expires", "30d").Delivery == earlier, c.same))
+	}
+}

@@ -106,12 +106,8 @@ func newWalker(path string, opts Options) (w walker, err error) {
 		return w, fault.Usage.Errorf("the path to send is empty")
 	}
 	w.links = opts.Links
-	for _, text := range opts.Exclude {
-		pattern, err := listing.ParsePattern(text)
-		if err != nil {
-			return w, err
-		}
-		w.exclude = append(w.exclude, pattern)
+	if w.exclude, err = exclusions(opts.Exclude, path); err != nil {
+		return w, err
 	}
 	if w.top, err = disk.RealPath(path); err != nil {
 		return w, tree.Failure("send", path, err)

@@ -80,7 +80,7 @@ func (s *send) repeat(ctx context.Context, known *record.Record) (Result, error)
 		recipient, named := known.Recipient(id)
 		return !named || recipient.State == record.Revoked
 	}
-	if s.Again || known == nil || known.State != record.InCustody || slices.ContainsFunc(s.To, revoked) {
+	if s.Again || known == nil || known.State != record.InCustody || slices.ContainsFunc(s.To, revoked) || s.outlasts(known) {
 		return Result{}, errStartAnew
 	}
 	e, err := s.newEncoder()
@@ -93,6 +93,12 @@ func (s *send) repeat(ctx context.Context, known *record.Record) (Result, error)
 	result := resultOf(known.Admitted, known.Certificate.Root)
 	result.Repeated = true
 	return result, err
+}
+
+// outlasts reports whether the command asks for a longer term than known has come to have.
+func (o *Options) outlasts(known *record.Record) bool {
+	sooner := !known.ExpiresAt.IsZero() && (o.Expires == 0 || known.Expires != o.Expires && known.ExpiresAt.Sub(known.HandedOff) < o.Expires)
+	return sooner || known.Keep < o.Keep
 }
 
 // matchRoot returns errChanged unless the source gives root. It sends nothing.

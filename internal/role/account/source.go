@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
@@ -11,10 +14,10 @@ import (
 	"baton/internal/role/sender"
 )
 
-// SendFromDrive is [Account.Send], unless the source lies where a drive belongs
-// and none is mounted. It knows those places from the user's earlier sends, to
-// whomever, and from the system's table.
-func (a *Account) SendFromDrive(ctx context.Context, options sender.Options) (sender.Result, error) {
+// SendChecked is [Account.Send] for a path that a person chose. It leaves out the
+// user's home, and refuses a source that lies where a drive belongs and none is
+// mounted. It knows those places from earlier sends, and from the system's table.
+func (a *Account) SendChecked(ctx context.Context, options sender.Options) (sender.Result, error) {
 	drives := a.Home.Places("sent", "drives")
 	noted, note := drives.AbsentDrive(options.Path)
 	path, mount, unknown := disk.Locate(options.Path) // the scan says what is wrong with a path
@@ -26,6 +29,7 @@ func (a *Account) SendFromDrive(ctx context.Context, options sender.Options) (se
 		if err := drives.Note(mount); err != nil {
 			return sender.Result{}, err
 		}
+		options.Exclude = slices.Concat(options.Exclude, a.homeWithin(path))
 	}
 	sent, err := a.Send(ctx, options)
 	if err != nil {
@@ -38,4 +42,17 @@ func (a *Account) SendFromDrive(ctx context.Context, options sender.Options) (se
 		a.Progress.Warn(printable.Text(options.Path) + " holds no data: only names were sent")
 	}
 	return sent, nil
+}
+
+var globEscapes = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)
+
+// homeWithin returns the pattern for the user's home, if that lies below a real path.
+func (a *Account) homeWithin(source string) []string {
+	dir, _ := disk.RealPath(a.Home.Dir)
+	inner, err := filepath.Rel(source, dir)
+	if err != nil || inner == "." || !filepath.IsLocal(inner) {
+		return nil
+	}
+	a.Progress.Warn("skipped " + printable.Text(dir) + ": baton keeps your key and its notes there")
+	return []string{"./" + globEscapes.Replace(filepath.ToSlash(inner))}
 }
