@@ -8,30 +8,37 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// A flow needs a place to be given work. Too few places leave the link idle, and too many
-// overrun its queue, so that flows wait behind lost packets. The link's rate does not tell
-// which is the case, but its queue does. So while places run short, two flows without bulk
-// are pinged as gauges: a pong that met no queue adds many places, and any other takes a few.
-const (
-	gauges     = 2 // one may be behind its own peer's queue
-	gaugeNoise = 4 * time.Millisecond
-)
+// gauges is two, since one may be behind its own peer's queue.
+const gauges = 2
+
+// seating is how many flows may be given work: each needs a place. Too few places leave
+// the link idle, and too many overrun its queue, so that flows wait behind lost packets.
+// The link's rate does not tell which is the case, but its queue does. So while places run
+// short, flows without bulk are pinged as gauges: a pong that met no queue adds many
+// places, and any other takes a few.
+type seating struct {
+	width   float64   // the places, with their fraction
+	busy    int       // flows that hold one
+	opened  time.Time // when work last came after none
+	gauges  []*flow
+	gaugeAt time.Time // of their next ping
+}
 
 // places returns how many flows may be busy.
 func (s *Scheduler) places() int { return int(s.width) }
 
 // fitPlaces keeps the places within what the link's rate makes sensible.
 func (s *Scheduler) fitPlaces() {
-	base, least, most := float64(tuning.LeastFlows), s.best/tuning.FastFlow, s.best/tuning.SlowFlow
+	base, least, most := float64(tuning.LeastFlows), max(s.best, s.config.Link)/tuning.FastFlow, max(s.best/tuning.SlowFlow, s.config.Link/tuning.FastFlow)
 	if s.best == 0 || s.now.Sub(s.opened) < tuning.Memory+tuning.Patience {
 		opening := min(float64(s.totals.Left+s.expected)/float64(tuning.OpeningBytes), float64(tuning.OpeningFlows))
-		if all := s.totals.Kept + s.totals.Left + s.expected; all <= 1500e3 {
-			opening = float64(all) / leastWindow
+		if all := s.totals.Kept + s.totals.Left + s.expected; all <= int64(tuning.OpeningBytes/2) {
+			opening = float64(all) / leastWindow // no link takes long for it, so it is asked for at once
 		}
 		least, most = max(least, opening), max(most, opening)
 	}
 	if limit := s.config.Limit; limit > 0 {
-		base, least, most = min(base, 3+limit/tuning.SlowFlow), min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
+		base, least, most = min(base, base/2+limit/tuning.SlowFlow), min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
 	}
 	s.width = min(max(s.width, base+min(least, float64(tuning.MostFlows)/2)), base+most, float64(tuning.MostFlows))
 }
@@ -68,7 +75,7 @@ func (s *Scheduler) watchQueue() {
 
 // readGauge takes the time that a pong spent in queues.
 func (s *Scheduler) readGauge(queued time.Duration) {
-	if queued > gaugeNoise {
+	if queued > tuning.Jitter {
 		s.width *= tuning.Fade
 	} else if s.short() {
 		s.width *= tuning.Gain
@@ -82,11 +89,9 @@ func (s *Scheduler) shed() {
 		return
 	}
 	var busy []*flow
-	for _, p := range s.peerList {
-		for _, f := range p.flows {
-			if f.lot != nil {
-				busy = append(busy, f)
-			}
+	for f := range s.allFlows() {
+		if f.lot != nil {
+			busy = append(busy, f)
 		}
 	}
 	slices.SortStableFunc(busy, func(a, b *flow) int { return cmp.Or(b.lot.flows-a.lot.flows, a.window-b.window) })

@@ -31,6 +31,8 @@ type Config struct {
 	Spare  int
 	// Limit is the bytes a second to which the host holds the program, or 0.
 	Limit float64
+	// Link is the bytes a second that the link is declared to carry, or 0.
+	Link float64
 	// Greet, if set, is called for each new connection before anything is sent on
 	// it, and may add effects but not call the scheduler. home says that
 	// [Scheduler.Send] uses conn from now on: what was asked on an earlier one is lost.

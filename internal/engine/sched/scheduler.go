@@ -16,8 +16,9 @@ import (
 //   - Each missing byte of a piece is unasked, or in a span that is not spare.
 //   - The meters of a flow, its peer and the link owe the bytes of their spans, but
 //     for those that wait for a coming piece.
-//   - A piece that is not mixed has its kept bytes and its spans, but for spare ones,
-//     with the one peer that it is bound to.
+//   - A piece that is not mixed has its kept bytes and its spans with the one peer
+//     that it is bound to.
+//   - A flow that holds a place owes some bytes.
 type Scheduler struct {
 	config  Config
 	now     time.Time
@@ -31,29 +32,17 @@ type Scheduler struct {
 	peerList []*peer
 	flows    map[machine.Conn]*flow
 	lastConn machine.Conn
+	reviewAt time.Time
 
-	tunnel   tunnel
-	heard    time.Time // from any peer
-	cleared  time.Time // the latest time at which something was asked that has been answered
-	awaited  int       // peers that owe a sign of life
 	link     meter
-	best     float64   // the link's best recent rate
-	opened   time.Time // when work last came after none
-	width    float64   // the places, with their fraction
-	gauges   []*flow
-	gaugeAt  time.Time
-	busy     int // flows that hold a place
+	best     float64 // the link's best recent rate
 	totals   Totals
 	expected int64
 	racing   int64 // bytes of spare spans that may still move
-
-	dials    int     // that the present plan may still make for lots that have a flow
-	neediest float64 // the best claim to a place that the last plan did not meet
-	plans    int
-	stale    bool  // something can start that the last plan did not see
-	starved  int64 // the best rank that waits for a place or a buffer
-	needRoom int   // the smallest buffer that was not to be had
-	reviewAt time.Time
+	tunnel   tunnel
+	seating
+	outlook
+	pulse
 }
 
 // New returns a scheduler with nothing to do.
@@ -149,6 +138,18 @@ func (s *Scheduler) Run() iter.Seq[Notice] {
 }
 
 func (s *Scheduler) notify(notice Notice) { s.notices = append(s.notices, notice) }
+
+func (s *Scheduler) allFlows() iter.Seq[*flow] {
+	return func(yield func(*flow) bool) {
+		for _, p := range s.peerList {
+			for _, f := range p.flows {
+				if !yield(f) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // room returns the bytes that pulled pieces may still borrow.
 func (s *Scheduler) room() int { return s.config.Budget.Room() - s.config.Spare }

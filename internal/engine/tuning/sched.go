@@ -4,9 +4,9 @@ import "time"
 
 // Flows and their windows.
 var (
-	// LeastWindow is what a flow may always owe. A new connection sends this much in
-	// its first two round trips, so slow start never waits for a request.
-	LeastWindow = 48 << 10
+	// FirstWindow is what a new flow may owe. A connection sends this much in its
+	// first two round trips, so slow start never waits for a request.
+	FirstWindow = 48 << 10
 	// WindowTrips is how many unloaded round trips of its rate a flow owes: one on the
 	// path, one with which TCP can double, and one behind a lost packet.
 	WindowTrips = 3
@@ -25,16 +25,20 @@ var (
 	// transfer is likely on a fast link, and loses little if it is not.
 	OpeningBytes = 3 << 20
 	OpeningFlows = 192
+	// Gain and Fade scale the places for each pong that met no queue, and for each that
+	// did. They balance where the link is idle for one pong in 24.
 	Gain = 1.12
 	Fade = 0.995
+	// Jitter is how much a round trip varies with no queue on its path.
+	Jitter = 4 * time.Millisecond
 	// Memory is how much busy time a rate looks back on: a few far round trips.
 	Memory = time.Second
 )
 
 // Lateness and signs of life.
 var (
-	// WasteShare bounds the bytes that are moved twice, as a share of those that are kept.
-	// With handshakes and small frames, it keeps all waste under 5%.
+	// WasteShare bounds the bytes that are moved twice on a prediction, as a share of the
+	// transfer. With those for work that is overdue, and handshakes, waste stays under 5%.
 	WasteShare = 0.015
 	// Patience is how long an answer may take beyond its round trips and the link's
 	// backlog. It covers a packet that is lost twice. It also spaces pings.

@@ -1,0 +1,158 @@
+package sched
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/tuning"
+)
+
+// ErrSilent is why a peer is [Down] whose connections stand, but bring no answer.
+var ErrSilent = errors.New("it does not answer")
+
+// pingBytes is what a ping or a pong takes of a link, with its packet and that of TCP's ack.
+const pingBytes = 140
+
+// A pulse is what all peers' answers say together.
+type pulse struct {
+	heard   time.Time // from any peer
+	cleared time.Time // the latest time at which something was asked that has been answered
+	awaited int       // peers that owe a sign of life
+}
+
+// await starts the wait for a sign of life.
+func (s *Scheduler) await(p *peer) {
+	if p.asked.IsZero() {
+		p.asked = s.now
+		s.reviewSoon()
+	}
+}
+
+func (s *Scheduler) hear(p *peer) {
+	if p.down || p.heard.IsZero() {
+		p.down, s.stale = false, true
+		s.notify(Up{Peer: p.to.ID})
+	}
+	s.heard, p.heard, p.asked = s.now, s.now, time.Time{}
+}
+
+func (s *Scheduler) answered(asked time.Time) {
+	if asked.After(s.cleared) {
+		s.cleared = asked
+	}
+}
+
+// waited returns how long p has kept an answer back. Time counts little in which all that arrives
+// was asked for earlier, or many peers are silent at once: the link's queue may hold the answer,
+// behind frames and calls that nobody here counts.
+func (s *Scheduler) waited(p *peer) time.Duration {
+	waited := s.now.Sub(p.asked)
+	if s.now.Sub(s.heard) > tuning.Patience/2 && s.awaited < tuning.LeastFlows {
+		return waited
+	}
+	return max(s.cleared.Sub(p.asked), waited/8)
+}
+
+// ping asks on the flow that should answer first.
+func (s *Scheduler) ping(p *peer) {
+	f := slices.MinFunc(p.flows, func(a, b *flow) int { return cmp.Or(a.pinged.Compare(b.pinged), a.owed-b.owed) })
+	s.pingOn(f)
+	s.await(p)
+}
+
+func (s *Scheduler) pingOn(f *flow) {
+	if f.open && f.pinged.IsZero() {
+		f.pinged = s.now
+		s.out.Add(machine.Send{Conn: f.conn, Frame: frame.Ping{}})
+	}
+}
+
+func (s *Scheduler) gotPong(f *flow) {
+	if !f.pinged.IsZero() {
+		took := s.now.Sub(f.pinged)
+		s.answered(f.pinged)
+		if f.peer.measure(took); slices.Contains(s.gauges, f) {
+			s.readGauge(took - f.peer.roundTrip)
+		}
+		f.pinged, f.peer.rest = time.Time{}, backoff{}
+	}
+}
+
+// watchPeers looks for signs of life, closes idle flows, and forgets the peers that are of no use.
+func (s *Scheduler) watchPeers() {
+	// The first part of the backlog is on the path or with the peers, and holds up no answer.
+	backlog, between := max(s.backlog()-tuning.Patience/4, 0), tuning.Patience/2
+	rate := s.config.Limit
+	if s.link.owed > 0 {
+		rate = s.linkRate()
+	}
+	if rate > 0 {
+		between = min(max(between, timeFor(len(s.peerList)*pingBytes, tuning.PingShare*rate)), tuning.Stall)
+	}
+	s.awaited = 0
+	for _, p := range s.peerList {
+		if !p.asked.IsZero() && !p.down {
+			s.awaited++
+		}
+	}
+	s.peerList = slices.DeleteFunc(s.peerList, func(p *peer) bool {
+		for _, f := range slices.Backward(p.flows) {
+			s.watchFlow(f, backlog)
+		}
+		if p.warm {
+			s.Warm(p.to)
+		}
+		if len(p.flows) > 0 {
+			s.watchPeer(p, backlog, between)
+			return false
+		}
+		p.asked = time.Time{}
+		useless := !p.warm && len(p.sources) == 0 && !s.now.Before(p.shunned) && !p.rest.holds(s.now)
+		if useless {
+			delete(s.peers, p.to.ID)
+		}
+		return useless
+	})
+}
+
+// watchPeer pings a peer that is quiet. If that brings nothing it dials, since a pong can
+// be held up by bulk or by lost packets. Only if neither is answered is the peer down.
+func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
+	if p.asked.IsZero() {
+		if p.owed > 0 {
+			between = p.aim() + backlog
+		}
+		matters := p.warm || slices.ContainsFunc(p.flows, func(f *flow) bool { return len(f.spans) > 0 || f.used.After(p.heard) })
+		if matters && !p.down && s.now.Sub(p.heard) > between {
+			s.ping(p)
+		}
+		return
+	}
+	s.reviewSoon()
+	switch waited, patience := s.waited(p), tuning.Patience/2+2*p.trip()+backlog; {
+	case waited > 2*patience+backlog:
+		s.fail(p, ErrSilent)
+	case waited > patience && !slices.ContainsFunc(p.flows, func(f *flow) bool { return !f.open }) && !p.rest.holds(s.now):
+		s.dial(p)
+	}
+}
+
+// watchFlow closes a flow that is stalled, deaf or long idle. A peer whose flows all stall gets a rest.
+func (s *Scheduler) watchFlow(f *flow, backlog time.Duration) {
+	p, stall := f.peer, tuning.Stall+2*backlog
+	switch {
+	case f.owed > 0 && s.now.Sub(f.stepped) > stall:
+		moves := func(other *flow) bool { return other.moved >= leastSpan && s.now.Sub(other.stepped) < stall }
+		if s.close(f); !slices.ContainsFunc(p.flows, moves) {
+			p.shunned = s.now.Add(tuning.Stall / 4)
+			s.dismiss(p, false)
+		}
+	case !f.pinged.IsZero() && s.now.Sub(f.pinged) > stall && f.owed == 0,
+		f.open && len(f.spans) == 0 && s.now.Sub(f.used) > tuning.Stall && (f != p.home || !p.warm && len(p.flows) == 1):
+		s.close(f)
+	}
+}

@@ -1,0 +1,99 @@
+package sched
+
+import (
+	"cmp"
+	"math"
+
+	"baton/internal/engine/tuning"
+)
+
+// A choice is a way to give a lot one more flow.
+type choice struct {
+	peer  *peer
+	flow  *flow   // nil for a new one
+	ready int     // 2 if it is open, and 1 if it is being dialled
+	rate  float64 // the peer's, shared with its other flows
+}
+
+// flowFor returns the best flow that a lot can add, or nil: the readiest, and then the fastest.
+func (s *Scheduler) flowFor(l *lot) *flow {
+	promised := l.claims * tuning.FirstWindow
+	if l.unasked <= promised {
+		return nil
+	}
+	// A handshake must end before the flows that the lot has would finish it.
+	worthDialling := l.flows+l.claims == 0 || s.dials > 0 && l.unasked > promised+(l.left-l.unasked)/2
+	var best choice
+	for _, o := range l.sources {
+		if s.next(o) == nil {
+			continue
+		}
+		c := s.choiceOf(o.peer)
+		if c.flow == nil && (!worthDialling || !s.mayDial(o.peer)) {
+			continue
+		}
+		if best.peer == nil || cmp.Or(c.ready-best.ready, cmp.Compare(c.rate, best.rate)) > 0 {
+			best = c
+		}
+	}
+	if best.peer != nil && best.flow == nil {
+		s.dials--
+		return s.dial(best.peer)
+	}
+	return best.flow
+}
+
+// choiceOf returns the best of p's flows that has no use in this plan. A peer that has
+// none at all comes before any second flow, since it brings an uplink of its own.
+func (s *Scheduler) choiceOf(p *peer) choice {
+	c, taken, overdue := choice{peer: p}, 0, s.overdue(p)
+	for _, f := range p.flows {
+		switch {
+		case f.barred:
+		case f.lot != nil || f.late(s.now) || f.claim == s.plans || overdue:
+			taken++
+		case f.open && (c.ready < 2 || f.window > c.flow.window):
+			c.flow, c.ready = f, 2
+		case c.flow == nil:
+			c.flow, c.ready = f, 1
+		}
+	}
+	if c.rate = p.rate(cmp.Or(p.uplink, tuning.SlowFlow)) / float64(taken+1); len(p.flows) == 0 {
+		c.rate += math.MaxUint32
+	}
+	return c
+}
+
+// overdue reports whether p has been too slow with a sign of life to be counted on.
+func (s *Scheduler) overdue(p *peer) bool {
+	return !p.asked.IsZero() && s.now.Sub(p.asked) > 3*p.trip()+s.backlog()
+}
+
+// mayDial reports whether one more flow to p could help. A few are worth trying, since
+// one may be held back by losses. Beyond them, each must be worth some packets in flight.
+func (s *Scheduler) mayDial(p *peer) bool {
+	switch {
+	case p.rest.holds(s.now):
+		return false
+	case len(p.flows) == 0:
+		return true
+	case p.rest.wait > 0: // its last one failed
+		return false
+	}
+	sound := 0
+	for _, f := range p.flows {
+		if !f.late(s.now) && !f.barred {
+			sound++
+		}
+	}
+	if sound == 0 {
+		return len(p.flows) < tuning.LeastFlows || s.earns(p, len(p.flows)/2)
+	}
+	few := len(p.flows) < tuning.LeastFlows && sound < tuning.LeastFlows/2 && p.roundTrip > tuning.Jitter
+	return (few || s.earns(p, (len(p.flows)+sound)/2)) && p.silence(s.now) < p.aim()
+}
+
+// earns reports whether p has enough in flight to share among so many flows.
+func (s *Scheduler) earns(p *peer, flows int) bool {
+	return p.rate(cmp.Or(p.uplink, s.linkRate()))*p.roundTrip.Seconds() > float64(flows*leastSpan/2)
+}

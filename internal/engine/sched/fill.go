@@ -1,0 +1,122 @@
+package sched
+
+import (
+	"cmp"
+	"slices"
+
+	"baton/internal/core/delivery"
+)
+
+// fill gives f work until its window is full, and reports whether there was enough.
+// It finishes its pieces, and then turns to the peer's most urgent lot.
+func (s *Scheduler) fill(f *flow) bool {
+	for s.hasRoom(f) {
+		var best *source
+		for _, o := range f.peer.sources {
+			if l := o.lot; l.unasked > 0 && (best == nil || f.prefers(l, best.lot)) && s.next(o) != nil {
+				best = o
+			}
+		}
+		if best != nil && !s.next(best).started && s.yields(f, best.lot) {
+			s.serve(f, nil)
+			s.stale = true
+			break
+		}
+		if best == nil || !s.fillFrom(f, best) {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *flow) prefers(a, b *lot) bool {
+	others := func(l *lot) int {
+		if l == f.lot {
+			return l.flows - 1
+		}
+		return l.flows
+	}
+	return cmp.Or(b.begun()-a.begun(), cmp.Compare(a.rank, b.rank), others(a)-others(b), b.unasked-a.unasked) < 0
+}
+
+// fillFrom asks for as much of a source's next piece as f has room for, and reports whether it could.
+func (s *Scheduler) fillFrom(f *flow, o *source) bool {
+	c := s.next(o)
+	if !c.started && !s.start(c, f.peer) {
+		return false
+	}
+	for len(c.unasked) > 0 && s.hasRoom(f) {
+		s.ask(f, c, f.spanBytes(), false)
+	}
+	return true
+}
+
+// next returns the piece that a source should move next, or nil.
+func (s *Scheduler) next(o *source) *piece {
+	l, p := o.lot, o.peer
+	rows := o.usable(s.now)
+	if rows.Intersect(l.queued) == (delivery.RowSet{}) {
+		return nil
+	}
+	for _, c := range l.queue {
+		switch {
+		case !rows.Has(c.Row) || c.bound != nil && c.bound != p:
+		case c.bound == p:
+			return c
+		case !c.started && !s.mayStart(c, p), s.wouldBeLate(c, p):
+			return nil
+		default:
+			return c
+		}
+	}
+	return nil
+}
+
+// mayStart reports whether there is a buffer or credit for c, and nothing more urgent waits for one.
+func (s *Scheduler) mayStart(c *piece, p *peer) bool {
+	switch {
+	case c.rank > s.starved:
+		return false
+	case c.push != nil:
+		p.short = !p.affords(c.bytes)
+		return !p.short
+	case s.room() < c.bytes:
+		s.starved, s.needRoom = c.rank, min(cmp.Or(s.needRoom, c.bytes), c.bytes)
+		return false
+	}
+	return true
+}
+
+func (s *Scheduler) start(c *piece, p *peer) bool {
+	if !s.mayStart(c, p) {
+		return false
+	}
+	if c.push == nil {
+		c.buffer, _ = s.config.Budget.Lend(c.bytes, s.out)
+	} else {
+		p.charges = append(p.charges, charge{c.Piece, c.bytes})
+	}
+	if c.started = true; !c.mixed {
+		c.bound, c.began, c.attempts = p, s.now, min(c.attempts+1, 10)
+	}
+	c.lot.requeue(c)
+	return true
+}
+
+// askAhead asks for the pieces that a source has coming and none has, so that they
+// are sent as soon as they are whole. It does so only on a flow that keeps up.
+func (s *Scheduler) askAhead(o *source) {
+	rows, p := o.coming.Intersect(o.lot.queued), o.peer
+	if rows == (delivery.RowSet{}) || !p.works(s.now) || o.rest.holds(s.now) || p.home == nil {
+		return
+	}
+	for _, other := range o.lot.sources {
+		rows = rows.Without(other.usable(s.now))
+	}
+	f := slices.MinFunc(p.flows, func(a, b *flow) int { return a.owed - b.owed })
+	for row := range rows.All() {
+		if c := o.lot.pieces[row]; f.open && !f.late(s.now) && f.owed < f.window && !c.started && s.start(c, p) {
+			s.ask(f, c, c.bytes, true)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package sched
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"time"
+
+	"baton/internal/engine/frame"
+	"baton/internal/engine/tuning"
+)
+
+// End predicts when all that is needed and expected will have moved, if nothing is late.
+func (s *Scheduler) End() time.Time {
+	return s.now.Add(timeFor(s.totals.Left+s.expected, s.linkRate()))
+}
+
+// EndOf predicts when the needed pieces of a lot will have moved, at the pace of its working
+// sources. It is now for a lot that has none, or one that is idle.
+func (s *Scheduler) EndOf(name frame.Lot) time.Time {
+	l := cmp.Or(s.lots[name], &lot{})
+	var rate float64
+	for _, o := range l.sources {
+		switch p := o.peer; {
+		case !p.works(s.now):
+		case p.owed == 0:
+			return s.now
+		default:
+			rate += p.pace(s.now)
+		}
+	}
+	if rate == 0 {
+		return s.now
+	}
+	if s.short() {
+		rate *= 4 // they compete with other flows, and gain as those end
+	}
+	return s.now.Add(timeFor(l.left, rate))
+}
+
+// linkRate returns the link's best recent rate. Until it is measured, the link is taken for slow.
+func (s *Scheduler) linkRate() float64 {
+	if s.best > 0 {
+		return s.best
+	}
+	guess := float64(tuning.LeastFlows) * tuning.SlowFlow
+	return min(guess, cmp.Or(s.config.Limit, guess))
+}
+
+// backlog returns how long the link needs for all that is owed. Any answer may wait that long.
+func (s *Scheduler) backlog() time.Duration {
+	return max(min(timeFor(s.link.owed, s.linkRate()), tuning.Stall/2), timeFor(s.link.owed, cmp.Or(s.config.Limit, math.Inf(1))))
+}
+
+// hope returns the rate that a new flow to p may reach: more than was measured, once the link has room.
+func (s *Scheduler) hope(p *peer) float64 {
+	share := s.linkRate() / (1 + float64(s.link.owed)/leastWindow)
+	return max(p.rate(0), min(share, cmp.Or(p.uplink/4, share)))
+}
+
+// fresh predicts how long p needs for some bytes on a flow that has to gather speed.
+func (s *Scheduler) fresh(p *peer, bytes int, dial bool) time.Duration {
+	trips := 1 + bits.Len(uint(bytes/tuning.FirstWindow))
+	if dial || p.home == nil || !p.home.open {
+		trips += 2
+	}
+	return 2*tuning.Slack + time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(bytes, s.hope(p))
+}
