@@ -47,7 +47,7 @@ With --only you take some files, and the record does not say complete.`,
 				var got recipient.Result
 				top := func(name string) string { return filepath.Join(out, name) }
 				err := withHashList(ctx, user, id, hashList, only, top, func() (err error) {
-					got, err = recipient.Receive(ctx, options)
+					got, err = user.Receive(ctx, options)
 					return err
 				})
 				return receipt{got.Delivery, got.Root, got.Bytes, user.Client.Link().Received(), got.Complete, output.NewPath(got.Path)}, err

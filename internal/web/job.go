@@ -18,7 +18,6 @@ import (
 	"baton/internal/mech/source"
 	"baton/internal/mech/transport"
 	"baton/internal/role/account"
-	"baton/internal/role/recipient"
 	"baton/internal/role/sender"
 )
 
@@ -77,7 +76,7 @@ func (j job) run(ctx context.Context, h *home.Home, tracker *progress.Tracker) (
 	}
 	options := user.Receiving(j.Receive.Delivery)
 	options.Out, options.Entries, options.Overwrite = string(j.Path), j.Receive.Entries, j.Receive.Overwrite
-	got, err := recipient.Receive(ctx, options)
+	got, err := user.Receive(ctx, options)
 	return outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete}, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/mech/source"
 	"baton/internal/role/account"
@@ -39,7 +40,7 @@ func (j job) work() job {
 
 // ending looks at the delivery that a send began, since it may have been finished
 // or cancelled elsewhere. It returns neither an outcome nor an error if the send
-// is still to do.
+// is still to do, as it is if the relays have lost it.
 func ending(ctx context.Context, user *account.Account, begun string) (*outcome, error) {
 	id, err := digest.Parse(begun)
 	if err != nil {
@@ -53,6 +54,8 @@ func ending(ctx context.Context, user *account.Account, begun string) (*outcome,
 		return nil, err
 	case known.State == record.Cancelled:
 		return nil, errCancelled
+	case known.State == record.InCustody && user.Judged(ctx, account.Viewer{}.Status(known)).Custody == placement.Lost:
+		return nil, nil
 	case known.Certificate != nil && known.State != record.Expired:
 		return &outcome{Bytes: known.Admitted.Geometry.ContentBytes}, nil
 	}

@@ -2,6 +2,7 @@ package page
 
 import (
 	"testing"
+	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
@@ -10,6 +11,7 @@ import (
 // An upload is one browser that sends one folder to bob, on its own cluster.
 type upload struct {
 	*tab
+	network    *cluster.Cluster
 	alice, bob *cluster.User
 	source     string
 }
@@ -18,7 +20,7 @@ func newUpload(t *testing.T) upload {
 	t.Parallel()
 	u := upload{tab: openBrowser(t)}
 	c := ct.Start(t, cluster.Options{Relays: 3})
-	u.alice, u.bob = c.User("alice"), c.User("bob")
+	u.network, u.alice, u.bob = c, c.User("alice"), c.User("bob")
 	u.source, _ = ct.Package(t, 3, 20e6, 1)
 	u.open(ct.StartUI(t, u.alice).Link(t))
 	return u
@@ -81,4 +83,19 @@ func TestResumeSendsNothingThatWasDeliveredMeanwhile(t *testing.T) {
 	u.settle()
 	u.see("It is safe to go offline")
 	ct.Check(t, ct.Want("the delivery", u.only().Delivery, begun))
+}
+
+func TestResumeDoesNotCallALostDeliverySafe(t *testing.T) {
+	u := newUpload(t)
+	begun := u.stopMidway()
+	ct.Must(u.alice.Send(t.Context(), u.source, "bob"))(t)
+	for _, relay := range u.network.Relays() {
+		ct.Check(t, relay.Kill())
+	}
+	ct.Must(u.network.AddRelays(t.Context(), 3))(t)
+	u.click("Resume")
+	ct.Eventually(t, time.Minute, func() error {
+		sent := ct.Must(u.alice.Sent(t.Context()))(t)
+		return ct.Want("a new delivery is begun", sent[len(sent)-1].Delivery != begun, true)
+	})
 }

@@ -205,3 +205,15 @@ func TestARepeatedSendDoesNotSettleForAShorterTerm(t *testing.T) {
 		ct.Check(t, ct.Want("the same delivery after "+c.flag+" "+c.term, s.send(reel, "--expires", "30d").Delivery == earlier, c.same))
 	}
 }
+
+func TestAnAbsentDriveIsNoPlaceForAnotherDelivery(t *testing.T) {
+	s, at := newScene(t), t.TempDir()
+	receive := func(name string) []string {
+		return line("receive", s.send(s.file(name, name)).Delivery, "--out", filepath.Join(at, "in"))
+	}
+	unplug := byMounting(t, t.TempDir(), at)
+	s.run(s.bob, receive("monday"))
+	unplug()
+	ct.Fails(t, s.try(s.bob, receive("tuesday")...), 5, "not mounted")
+	ct.Check(t, ct.Want("the entries in the mount point", len(ct.Must(os.ReadDir(at))(t)), 0))
+}

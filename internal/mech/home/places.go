@@ -82,7 +82,7 @@ func (p Places) CheckMounted(folder string) error {
 	if drive == "" {
 		return nil
 	}
-	err := fault.Local.Errorf("an earlier run wrote to a drive at %s, which is not mounted", printable.Text(drive))
+	err := fault.Local.Errorf("an earlier run used a drive at %s, which is not mounted", printable.Text(drive))
 	return fault.WithHint(err, "mount it, or receive into another place; if the drive is gone for good, delete "+printable.Text(note))
 }
 

@@ -16,9 +16,9 @@ import (
 
 // SendChecked is [Account.Send] for a path that a person chose. It leaves out the
 // user's home, and refuses a source that lies where a drive belongs and none is
-// mounted. It knows those places from earlier sends, and from the system's table.
+// mounted. It knows those places from earlier transfers, and from the system's table.
 func (a *Account) SendChecked(ctx context.Context, options sender.Options) (sender.Result, error) {
-	drives := a.Home.Places("sent", "drives")
+	drives := a.drives()
 	noted, note := drives.AbsentDrive(options.Path)
 	path, mount, unknown := disk.Locate(options.Path) // the scan says what is wrong with a path
 	if absent := cmp.Or(noted, disk.AwaitsDrive(path)); absent != "" && !options.Again {
