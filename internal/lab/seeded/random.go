@@ -15,9 +15,9 @@ const stormLasts = 20 * time.Second
 
 var randomFaults = Scenario{
 	Name: "random", About: "a small network with random links, packages, faults and lies",
-	work: randomWork, prepare: (*Network).storm,
+	work: randomWork, prepare: (*Network).storm, limit: 10 * time.Minute,
 	goals: func(net *Network) error {
-		if err := net.mendedWithin(20*time.Minute, net.Deliveries...); err != nil {
+		if err := net.mendedWithin(10*time.Minute, net.Deliveries...); err != nil {
 			net.Breakf("%w", err)
 		} else if err := net.settles(); err != nil {
 			net.Breakf("%w", err)

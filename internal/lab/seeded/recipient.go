@@ -34,6 +34,7 @@ type recipient struct {
 	*Transfer
 	net       *Network
 	pieces    []pieceState // by index in the plain stream
+	listed    bool
 	collected bool
 	committed bool
 	signed    bool
@@ -47,7 +48,9 @@ func newRecipient(t *Transfer) *recipient {
 func (r *recipient) run() {
 	d := r.Of
 	r.admit()
-	r.collected = false
+	if r.collected = false; !r.listed {
+		clear(r.pieces)
+	}
 	r.OnFinish = func(err error) {
 		if err == nil {
 			r.checkComplete()
@@ -57,7 +60,7 @@ func (r *recipient) run() {
 	begin := func() {
 		r.begin(download.New(download.Config{
 			Delivery: d.ID, Geometry: d.Geometry, Ticket: ticketOf(r.ID), Timers: r.net.Config.Timers, IsRoot: d.areHashes,
-			Listed: r.pieces[0] == checked, Whole: true,
+			Listed: r.listed, Whole: true,
 		}), r.do)
 	}
 	attached := len(d.rollCall)*recordBytes + 32*d.Geometry.Lots()
@@ -82,6 +85,7 @@ func (r *recipient) do(job machine.Job) {
 		r.search(j.Reach)
 	case download.Prepare:
 		r.checkWritten(r.Of.Geometry.ListingPieces())
+		r.listed = true
 		r.TellAfter(2*userSync, r.plan())
 	case download.Collect:
 		r.net.quorum(r.Node, recordCall{recordBytes, namingBytes / 2, true}, func() {

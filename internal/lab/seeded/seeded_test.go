@@ -1,0 +1,33 @@
+package seeded
+
+import (
+	"slices"
+	"testing"
+)
+
+// quickSeeds is the share of the random runs that every test run makes.
+const quickSeeds = 200
+
+func TestRandomFaultsBreakNoPromise(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(quickSeeds) {
+		result := randomFaults.Run(seed, nil)
+		if result.Broken != nil {
+			t.Errorf("batonlab seeded random --seed %d: %v", seed, result.Broken)
+		}
+		if seed%4 == 0 && randomFaults.Run(seed, nil).Hash != result.Hash {
+			t.Errorf("seed %d does not replay", seed)
+		}
+	}
+}
+
+func TestScenariosMeetTheirGoals(t *testing.T) {
+	for _, s := range slices.Concat(linkScenarios, faultScenarios) {
+		t.Run(s.Name, func(t *testing.T) {
+			t.Parallel()
+			if result := s.Run(1, nil); result.Broken != nil || result.Missed != nil {
+				t.Errorf("batonlab seeded %s: broken: %v; missed: %v", s.Name, result.Broken, result.Missed)
+			}
+		})
+	}
+}
