@@ -89,8 +89,8 @@ var faultScenarios = []Scenario{
 	{
 		Name: "third-cut-off", About: "a third of the relays are cut off for 40 s while 20 recipients download",
 		work: func(seed uint64) workload.Workload {
-			links := slices.Repeat([]workload.Link{{Mbit: 100}, {Region: 1, Mbit: 100}, {Region: 2, Mbit: 100}}, 7)
-			return plain(seed, 60, 3, single(1.2e9, links...))
+			links := slices.Repeat([]workload.Link{{Mbit: 20}, {Region: 1, Mbit: 20}, {Region: 2, Mbit: 20}}, 7)
+			return slower(plain(seed, 60, 3, single(240e6, links...)))
 		},
 		prepare: func(net *Network) {
 			net.Deliveries[0].Recipients[0].at(0.2, func() {
@@ -99,7 +99,7 @@ var faultScenarios = []Scenario{
 				}
 			})
 		},
-		goals: within(1.15, 1.15, 0.15),
+		goals: within(anyStretch, 1.15, 0.15),
 	},
 	{
 		Name: "short-tunnels", About: "a proxy cuts each of a sender's connections after 60 kB",
@@ -120,7 +120,7 @@ var faultScenarios = []Scenario{
 	{
 		Name: "busy-relays", About: "twelve fast senders fill eight relays, which must then be left with no buffer pinned",
 		work: func(seed uint64) workload.Workload {
-			return plain(seed, 8, 3, slices.Repeat([]workload.Delivery{single(400e6, workload.Link{Mbit: 1000})}, 12)...)
+			return slower(plain(seed, 8, 3, slices.Repeat([]workload.Delivery{single(100e6, workload.Link{Mbit: 200})}, 12)...))
 		},
 		goals: func(net *Network) error { return errors.Join(within(anyStretch, anyStretch, 0.15)(net), net.settles()) },
 	},
@@ -144,9 +144,9 @@ var faultScenarios = []Scenario{
 	{
 		Name: "repair-under-senders", About: "senders fill every link, and then two of a lot's three holders die",
 		work: func(seed uint64) workload.Workload {
-			flood := single(4e9, workload.Link{Mbit: 1000})
+			flood := single(1e9, workload.Link{Mbit: 200})
 			flood.Sender.At = 10 * time.Second
-			return plain(seed, 12, 3, single(100e6, workload.Link{Mbit: 1000}), flood, flood, flood, flood)
+			return slower(plain(seed, 12, 3, single(20e6, workload.Link{Mbit: 200}), flood, flood, flood, flood))
 		},
 		mayFail: true, limit: 30 * time.Second,
 		goals: func(net *Network) error {

@@ -112,6 +112,14 @@ func plain(seed uint64, relays, regions int, deliveries ...workload.Delivery) wo
 	return w
 }
 
+// slower returns w with a fifth of the relays' links, so that fewer bytes fill them.
+func slower(w workload.Workload) workload.Workload {
+	for i := range w.Relays {
+		w.Relays[i].Mbit /= 5
+	}
+	return w
+}
+
 // single returns a delivery from the first link to each of the others.
 func single(bytes float64, links ...workload.Link) workload.Delivery {
 	d := workload.Delivery{Bytes: int64(bytes), Sender: workload.Trip{Link: links[0]}}

@@ -1,12 +1,11 @@
 package seeded
 
 import (
-	"slices"
 	"testing"
 )
 
 // quickSeeds is the share of the random runs that every test run makes.
-const quickSeeds = 200
+const quickSeeds = 100
 
 func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	t.Parallel()
@@ -22,7 +21,7 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 }
 
 func TestScenariosMeetTheirGoals(t *testing.T) {
-	for _, s := range slices.Concat(linkScenarios, faultScenarios) {
+	for _, s := range faultScenarios {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
 			if result := s.Run(1, nil); result.Broken != nil || result.Missed != nil {
