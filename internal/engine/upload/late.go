@@ -54,12 +54,12 @@ type judging struct {
 	reviewedAt time.Time
 	keptAt     time.Time // when a piece last came further, or none was to be put
 	// usual is how long most holders take to pay, and usualPace how long they took.
-	usual, usualPace, roundTrip time.Duration
-	backlog                     time.Duration // of the sender's own link, behind which any question waits
+	usual, usualPace, usualAnswer, roundTrip time.Duration
+	backlog                                  time.Duration // of the sender's own link, behind which any question waits
 	// While no relay is heard, the sender's own link may be down. None is taken to
 	// be gone until doubtUntil, which stays ahead until some peer has answered.
 	heard, outage, doubtUntil time.Time
-	resendBytes        int64 // put again because a holder was only slow
+	resendBytes               int64 // put again because a holder was only slow
 }
 
 func (r *relay) uplink() float64 { return float64(placement.Uplink(&r.Relay)) }
@@ -214,16 +214,18 @@ func (m *Machine) measure() {
 			h.relay.left = max(h.relay.left, h.debt.left(m.now))
 		}
 	}
-	var lefts, paces, trips []time.Duration
+	var lefts, paces, trips, answers []time.Duration
 	owed := 0
 	for _, r := range m.relays {
 		if len(r.copies) > 0 && r.downAt.IsZero() {
 			peer := m.sched.Peer(r.ID)
 			lefts, paces = append(lefts, max(r.left, r.pace)), append(paces, r.pace)
+			answers = append(answers, max(r.answerTime, r.debt.left(m.now)))
 			trips, owed = append(trips, peer.RoundTrip), owed+peer.Owed
 		}
 	}
-	m.usual, m.usualPace, m.roundTrip, m.backlog = most(lefts), most(paces), most(trips), 0
+	m.usual, m.usualPace, m.usualAnswer = most(lefts), most(paces), most(answers)
+	m.roundTrip, m.backlog = most(trips), 0
 	if rate := m.sched.Totals().Rate; rate > 0 {
 		m.backlog = min(timeFor(owed, rate), tuning.Standstill)
 	}
@@ -241,13 +243,21 @@ func most(values []time.Duration) time.Duration {
 // fresh predicts how long a new holder would take for l: two handshakes, the rows
 // at half the best uplink that has them, and the wait that is usual now.
 func (m *Machine) fresh(l *lot) time.Duration {
-	const handshakes, leastWork = 5, 250 * time.Millisecond
 	uplink := 1.0
 	for _, h := range l.copies {
 		uplink = max(uplink, h.relay.uplink()/2)
 	}
-	return m.backlog + handshakes*m.roundTrip + leastWork + 2*m.usual + timeFor(l.sent.Len()*m.g.SealedBytes(), uplink)
+	return m.contact() + 2*m.usual + timeFor(l.sent.Len()*m.g.SealedBytes(), uplink)
 }
+
+// contact returns how long it takes until a new holder has reached the others.
+func (m *Machine) contact() time.Duration {
+	const trips, work = 5, 250 * time.Millisecond
+	return m.backlog + trips*m.roundTrip + work
+}
+
+// prompt returns how long an answer may take.
+func (m *Machine) prompt() time.Duration { return m.contact() + 2*m.usualAnswer }
 
 func timeFor(bytes int, rate float64) time.Duration {
 	return time.Duration(float64(bytes) / rate * float64(time.Second))
@@ -278,7 +288,7 @@ func (m *Machine) judgeRelay(r *relay) {
 			m.regroup(h.lot)
 		}
 	}
-	late := r.debt.owed > 0 && m.sched.Late(m.now.Add(r.debt.left(m.now)), fresh)
+	late := r.debt.owed > 0 && m.sched.Late(m.now.Add(r.debt.left(m.now)), m.prompt())
 	stuck := r.debt.owed > 0 && m.idle(r.debt.paidAt)
 	if late && !r.debt.late || stuck && !r.debt.stuck {
 		r.debt.late, r.debt.stuck = true, stuck

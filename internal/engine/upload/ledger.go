@@ -68,6 +68,7 @@ type holding struct {
 
 	offered         delivery.RowSet // what the scheduler may give it
 	ordered, rooted bool            // it was told the present holders, and the roots
+	orderedAt       time.Time
 }
 
 // A relay is one that the upload has given lots.

@@ -36,6 +36,9 @@ type attendance struct {
 	last     *answer // that was sound
 	audited  bool
 	debt     debt
+	// answerTime is how long its last reservation or roll call took to answer.
+	answerTime time.Duration
+	tardy      int // audits that it answered too late to count
 }
 
 type answer struct {
@@ -101,7 +104,7 @@ func (m *Machine) spots(r *relay) (spots []custody.Spot) {
 func (m *Machine) chargeReceipt(r *relay) {
 	owed := 0
 	awaited := func(h *holding) bool { return h.state < whole && r.roll.Lots.Has(h.lot.name.Index) }
-	if len(r.copies) > 0 && (r.checking != nil || r.roll != nil && !slices.ContainsFunc(r.copies, awaited)) {
+	if len(r.copies) > 0 && (r.checking != nil || r.debt.late && !r.audited || r.roll != nil && !slices.ContainsFunc(r.copies, awaited)) {
 		owed = 1
 	}
 	if owed == 0 && r.debt.late {
@@ -131,10 +134,23 @@ func (m *Machine) receipt(r *relay, f frame.Receipt) {
 		m.dismissAll(r, m.refusal(f.Refusal))
 	case f.Draining:
 		m.bar(r, errors.New("it is leaving"))
+	case m.tooSlow(r, roll):
+		r.tardy++
+		m.touchRelay(r)
 	default:
 		r.checking = &answer{roll: roll, signed: r.lots(func(h *holding) bool { return h.state >= whole }).Intersect(roll.Lots), record: f.Record, at: m.now}
 		m.out.Add(Verify{Relay: r.ID, Roll: roll, Receipt: f})
 	}
+}
+
+// tooSlow reports whether proofs took so much longer than is usual that r may have
+// fetched them elsewhere, or would serve no better. It gets twice as long each time.
+func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
+	if r.debt.owed == 0 {
+		return false
+	}
+	r.answerTime, r.debt.paidAt = m.now.Sub(r.debt.paidAt), m.now
+	return len(roll.Spots) > 0 && r.debt.late && r.answerTime > m.prompt()<<(r.tardy+1)
 }
 
 // verified leaves in the ledger only what a receipt bears out.

@@ -68,7 +68,7 @@ func (m *Machine) update(r *relay, send func(frame.Frame)) {
 		grant := !r.granted
 		r.granted = true
 		for _, h := range unordered {
-			h.ordered = true
+			h.ordered, h.orderedAt = true, m.now
 		}
 		m.reserve(r, unordered, grant, send)
 	}
@@ -153,7 +153,7 @@ func (m *Machine) have(h *holding, f frame.Have) {
 		rows, state = l.all, whole
 	}
 	if h.state == reserved {
-		h.taken = delivery.RowSet{}
+		h.taken, r.answerTime = delivery.RowSet{}, m.now.Sub(h.orderedAt)
 	}
 	if gain := rows.Without(h.rows).Len(); gain > 0 || state > h.state {
 		m.gain(h, max(gain, 1))

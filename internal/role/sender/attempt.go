@@ -44,12 +44,17 @@ func (s *send) offer() error {
 	rand.Read(offer.Salt[:])
 	key := crypt.PackageKey(s.Home.Key, offer.Salt)
 	offer.PackageKey, offer.ListingKey = key.Commitment(), key.Listing().Commitment()
+	replaces := s.journal.id != delivery.ID{}
 	s.attempt = &attempt{
 		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer),
 		Listing: listingHash(s.listing),
 	}
 	s.attempt.note(s.source)
-	return s.journal.begin(s.attempt)
+	if replaces {
+		return s.journal.begin(s.attempt)
+	}
+	s.saved, err = s.journal.beginFirst(s.attempt)
+	return err
 }
 
 // newEncoder returns the encoder of the present attempt.
@@ -61,7 +66,7 @@ func (s *send) newEncoder() (*encoder, error) {
 	return &encoder{
 		id: s.attempt.id(), g: offer.Geometry, key: crypt.PackageKey(s.Home.Key, offer.Salt),
 		listing: s.listing, contents: s.source, sender: s.Home.Key, network: s.Home.Network.ID,
-		journal: s.journal, code: parity.New(offer.Geometry), buffers: newBuffers(offer.Geometry),
+		journal: s.journal, code: parity.New(offer.Geometry),
 	}, nil
 }
 
@@ -135,11 +140,15 @@ func (s *send) matchSource(compare func() error) error {
 // with all set the others too.
 func (s *send) reread(ctx context.Context, e *encoder, all bool) error {
 	s.Progress.Phase("comparing the source with what was sent", e.g.ContentBytes)
+	into := make([][]byte, e.g.Width())
+	for column := range into {
+		into[column] = make([]byte, e.g.SealedBytes())
+	}
 	for stripe := range e.g.Stripes() {
 		rows, _, err := e.notedRows(stripe)
 		for row := 0; row < e.g.RowsIn(stripe) && err == nil; row++ {
 			if all || rows.Has(row) {
-				_, err = e.encode(ctx, stripe, row, nil)
+				_, err = e.encode(ctx, stripe, row, into)
 			}
 			s.Progress.Advance(e.g.ContentBytes / int64(e.g.Rows()))
 		}

@@ -21,10 +21,6 @@ import (
 	"baton/internal/mech/buffer"
 )
 
-// bufferBytes bounds the pieces in memory: a row that is being encrypted, and
-// enough in flight for 1 Gbit/s over 250 ms.
-const bufferBytes = 240 << 20
-
 // plains take the source's bytes. They stay in the processor's cache, and are
 // aligned as the file's pages are, without which some processors copy slowly.
 var plains = buffer.NewPool(12 << 20)
@@ -51,10 +47,9 @@ type encoder struct {
 	network  identity.ID
 	journal  *journal
 	code     *parity.Code
-	buffers  *buffer.Pool
 }
 
-// A piece is a sealed piece in a buffer of the encoder's.
+// A piece is one that is being sealed.
 type piece struct {
 	lot, row  int
 	sealed    []byte
@@ -62,48 +57,30 @@ type piece struct {
 	signature identity.Signature
 }
 
-func newBuffers(g geometry.Geometry) *buffer.Pool {
-	const mostRows, leastRows = 4, 2
-	row := g.Width() * buffer.RoundUp(g.SealedBytes())
-	return buffer.NewPool(max(min(bufferBytes, mostRows*row), leastRows*row))
-}
-
-// encode returns the pieces of one row in the wanted columns. The caller hands
-// them back with release.
-func (e *encoder) encode(ctx context.Context, stripe, row int, wanted []int) (_ []piece, err error) {
+// encode seals the pieces of one row into those columns that have room for one, and
+// returns their signatures. With any parity, all must have.
+func (e *encoder) encode(ctx context.Context, stripe, row int, into [][]byte) ([]identity.Signature, error) {
 	packageRow := e.g.FirstRow(stripe) + row
 	noted, err := e.journal.row(e.g, packageRow)
 	if err != nil {
 		return nil, err
 	}
-	whole := noted == nil || len(wanted) == 0 || slices.Max(wanted) >= e.g.Data
-	pieces := make([]piece, e.g.Width())
-	defer func() { e.release(pieces...) }()
-	for column := range pieces {
-		if whole || slices.Contains(wanted, column) {
-			pieces[column] = piece{lot: e.g.Lot(stripe, column), row: row}
-			if pieces[column].sealed, err = e.buffers.Get(ctx, e.g.SealedBytes()); err != nil {
-				return nil, err
-			}
-		}
+	whole := !slices.ContainsFunc(into, func(sealed []byte) bool { return sealed == nil })
+	if noted == nil && !whole {
+		return nil, e.journal.errLost()
+	}
+	pieces := make([]piece, len(into))
+	for column, sealed := range into {
+		pieces[column] = piece{lot: e.g.Lot(stripe, column), row: row, sealed: sealed}
 	}
 	if err := e.compute(ctx, pieces, whole); err != nil {
 		return nil, err
 	}
-	if err := e.note(packageRow, noted, pieces); err != nil {
-		return nil, err
+	signatures := make([]identity.Signature, len(pieces))
+	for column, p := range pieces {
+		signatures[column] = p.signature
 	}
-	kept := make([]piece, len(wanted))
-	for i, column := range wanted {
-		kept[i], pieces[column] = pieces[column], piece{}
-	}
-	return kept, nil
-}
-
-func (e *encoder) release(pieces ...piece) {
-	for _, p := range pieces {
-		e.buffers.Put(p.sealed)
-	}
+	return signatures, e.note(packageRow, noted, pieces)
 }
 
 // compute fills those of a row's pieces that have a buffer.
@@ -206,7 +183,7 @@ func (e *encoder) roots(stripe int) (statement.StripeRoots, error) {
 	roots := statement.StripeRoots{Delivery: e.id, Stripe: stripe}
 	rows, columns, err := e.notedRows(stripe)
 	if err == nil && rows.Len() < e.g.RowsIn(stripe) {
-		err = fault.Local.Errorf("%s lost what was written to it", e.journal.hashes.Name())
+		err = e.journal.errLost()
 	}
 	if err != nil {
 		return roots, err

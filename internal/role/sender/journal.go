@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sync/errgroup"
+
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -144,6 +146,18 @@ func (j *journal) begin(a *attempt) error {
 	return j.forgetRows()
 }
 
+// beginFirst is begin where there is no earlier attempt. Rows may be noted at once,
+// and saved waits until a is durable.
+func (j *journal) beginFirst(a *attempt) (saved func() error, err error) {
+	j.id = a.id()
+	if err := j.forgetRows(); err != nil {
+		return nil, err
+	}
+	var saving errgroup.Group
+	saving.Go(func() error { return j.save(a) })
+	return saving.Wait, nil
+}
+
 func (j *journal) forgetRows() error {
 	return fault.Local.Wrap(errors.Join(j.hashes.Truncate(0), j.relays.Truncate(0)))
 }
@@ -178,6 +192,11 @@ func (j *journal) row(g geometry.Geometry, row int) ([]digest.Hash, error) {
 		return nil, nil
 	}
 	return digest.Split(entry[digest.Size:])
+}
+
+// errLost is for a row that putRow noted, and row does not return.
+func (j *journal) errLost() error {
+	return fault.Local.Errorf("%s lost what was written to it", j.hashes.Name())
 }
 
 func (j *journal) sync() error { return fault.Local.Wrap(j.hashes.Sync()) }

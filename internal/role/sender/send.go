@@ -1,10 +1,9 @@
 // Package sender hands a file or folder to the relays, and changes a delivery
 // afterwards.
 //
-// A piece's way: encode.go reads and seals it, push.go gives it to one holder,
-// order.go watches the other holders get it, and rollcall.go has them all prove
-// it before handoff.go puts their receipts on record. lag.go judges each holder,
-// and place.go and rescue.go act on that.
+// The decisions are those of [upload.Machine]. run.go does its jobs on this computer,
+// and calls.go and survey.go those on the network. attempt.go and rerun.go decide
+// what a command that is run again goes on with.
 package sender
 
 import (
@@ -15,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,7 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
+	"baton/internal/engine/tuning"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
@@ -79,11 +81,15 @@ type send struct {
 	source  *source.Source
 	listing []byte
 	attempt *attempt
+	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before.
+	saved func() error
 
-	fetched    func() error // waits for what follows
-	roster     *roster.Roster
-	rosterAt   time.Time
-	recipients []identity.Public
+	// firstRoster was fetched beside the scan, and is used once.
+	firstRoster atomic.Pointer[roster.Roster]
+	caching     sync.WaitGroup
+	firstAt     time.Time
+	fetched     func() error // waits for it, and for the recipients
+	recipients  []identity.Public
 }
 
 // Send returns once it is safe for the sender to go offline: every lot is synced
@@ -167,6 +173,7 @@ func (s *send) run(ctx context.Context) (result Result, err error) {
 		err = context.Cause(ctx)
 	}
 	cancel(nil)
+	defer s.caching.Wait()
 	if fault.Usage.Has(s.fetched()) && !resumed {
 		s.attempt = nil // its offer was never confirmed, and lapses
 	}
@@ -202,7 +209,7 @@ func (s *send) fetchPeers(ctx context.Context) error {
 		s.recipients, err = publicKeys(ctx, s.records, s.Progress, s.To)
 		return err
 	})
-	group.Go(func() error { return s.Progress.Retry(ctx, func() error { return s.updateRoster(ctx) }) })
+	group.Go(func() error { return s.Progress.Retry(ctx, func() error { return s.fetchFirstRoster(ctx) }) })
 	return group.Wait()
 }
 
@@ -210,16 +217,29 @@ func (o *Options) fetchRoster(ctx context.Context) (*roster.Roster, error) {
 	return follow.Fetch(ctx, o.Home.Network, o.Client, o.Home.RosterFile())
 }
 
-func (s *send) updateRoster(ctx context.Context) error {
-	survey, err := follow.Ask(ctx, s.Home.Network, s.Client, s.Home.RosterFile())
+func (s *send) fetchFirstRoster(ctx context.Context) error {
+	survey, cache, err := follow.AskFirst(ctx, s.Home.Network, s.Client, s.Home.RosterFile())
+	s.caching.Go(cache)
 	if err != nil {
 		return err
 	}
-	if warning := follow.ClockWarning(survey.ClockOffset); warning != "" && s.roster == nil {
+	if warning := follow.ClockWarning(survey.ClockOffset); warning != "" {
 		s.Progress.Warn(warning)
 	}
-	s.roster, s.rosterAt = survey.Roster, time.Now()
+	s.firstAt = time.Now()
+	s.firstRoster.Store(survey.Roster)
 	return nil
+}
+
+// freshRoster returns the first roster unless a long scan has outdated it.
+func (s *send) freshRoster(ctx context.Context) (*roster.Roster, error) {
+	if err := s.fetched(); err != nil {
+		return nil, err
+	}
+	if first := s.firstRoster.Swap(nil); first != nil && time.Since(s.firstAt) < tuning.Standstill {
+		return first, nil
+	}
+	return progress.Await(ctx, s.Progress, func() (*roster.Roster, error) { return s.fetchRoster(ctx) })
 }
 
 // scan reads the source's listing, in place of any earlier one.

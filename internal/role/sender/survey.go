@@ -2,146 +2,73 @@ package sender
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/core/custody"
-	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/upload"
 	"baton/internal/mech/holder"
 	"baton/internal/mech/lookup"
 	"baton/internal/mech/transport"
 )
 
-// surveyTime bounds each step of a survey. A relay that misses it only costs a
+// surveyTime bounds each call of a survey. A relay that misses it only costs a
 // new copy of its lots.
-const surveyTime = 3 * time.Second
+const surveyTime = 5 * time.Second
 
-func (u *upload) finder() lookup.Finder {
-	return lookup.Finder{Client: u.Client, Network: u.Home.Network, Delivery: u.admitted}
+func (r *run) finder() lookup.Finder {
+	return lookup.Finder{Client: r.Client, Network: r.Home.Network, Delivery: r.admitted}
 }
 
-// resume takes over what the relays of an earlier run still hold.
-func (u *upload) resume(ctx context.Context) error {
-	used, err := u.encoder.journal.usedRelays()
-	if err != nil {
-		return err
+// survey finds what the relays of an earlier run still hold, and the copies that
+// keepers have made meanwhile.
+func (r *run) survey(ctx context.Context, job upload.Survey) (machine.Event, error) {
+	found, err := r.askEach(ctx, job.Roster, job.Relays)
+	if err != nil || len(found) == len(job.Relays) && !job.Menders {
+		return upload.Surveyed{Found: found}, err
 	}
-	if err := u.survey(ctx, used); err != nil {
-		return err
-	}
-	if slices.ContainsFunc(used, func(id identity.ID) bool { return u.relays[id] == nil || u.relays[id].down }) {
-		return u.surveyMenders(ctx)
-	}
-	return nil
-}
-
-// surveyMenders takes over the copies that keepers have made meanwhile.
-func (u *upload) surveyMenders(ctx context.Context) error {
-	findCtx, cancel := context.WithTimeout(ctx, surveyTime+4*u.roundTrip)
+	findCtx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
-	holders, err := u.finder().Find(findCtx, u.roster)
+	holders, err := r.finder().Find(findCtx, job.Roster)
+	if err := r.checkReleased(err); err != nil {
+		return nil, err
+	}
 	var menders []identity.ID
 	for _, h := range holders.All() {
-		if r := u.relays[h.ID]; r == nil || !r.down {
+		if !slices.Contains(job.Relays, h.ID) {
 			menders = append(menders, h.ID)
 		}
 	}
-	if err := u.checkReleased(err); err != nil {
-		return err
-	}
-	return u.survey(ctx, menders)
+	more, err := r.askEach(ctx, job.Roster, menders)
+	return upload.Surveyed{Found: append(found, more...)}, err
 }
 
-// survey asks relays what they have of the delivery, and counts on it.
-func (u *upload) survey(ctx context.Context, ids []identity.ID) error {
-	var relays []*relay
-	for _, id := range ids {
-		if entry, up := u.roster.Get(id); up && entry.Counts() {
-			r, err := u.use(entry)
-			if err != nil {
-				return err
-			}
-			relays = append(relays, r)
-		}
-	}
-	replies, errs := askEach(relays, func(entry roster.Relay) (finding, error) { return u.askHaves(ctx, entry.Peer()) })
-	for i, r := range relays {
-		if err := u.checkReleased(errs[i]); err != nil {
-			return err
-		} else if errs[i] != nil {
-			u.giveUp(r, errs[i])
-		} else {
-			u.adopt(r, replies[i])
-		}
-	}
-	return context.Cause(ctx)
-}
-
-// askEach calls ask for all relays side by side.
-func askEach[T any](relays []*relay, ask func(roster.Relay) (T, error)) ([]T, []error) {
-	replies, errs := make([]T, len(relays)), make([]error, len(relays))
+// askEach returns a finding for each of the relays that answers.
+func (r *run) askEach(ctx context.Context, relays *roster.Roster, ids []identity.ID) ([]upload.Finding, error) {
+	found := make([]upload.Finding, len(ids))
 	var group errgroup.Group
 	group.SetLimit(transport.MaxFlows())
-	for i, r := range relays {
-		group.Go(func() error {
-			replies[i], errs[i] = ask(r.Relay)
-			return nil
-		})
-	}
-	_ = group.Wait() // the errors are in errs
-	return replies, errs
-}
-
-// A finding is what a relay has of the delivery, and the placement that it keeps.
-type finding struct {
-	wire.HavesReply
-	placement custody.Placement
-}
-
-// askHaves asks peer about every lot of the delivery.
-func (u *upload) askHaves(ctx context.Context, peer network.Peer) (finding, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTime)
-	defer cancel()
-	all := delivery.CollectLots(func(yield func(int) bool) {
-		for lot := 0; lot < u.g.Lots() && yield(lot); lot++ {
-		}
-	})
-	reply, err := transport.Do(ctx, u.Client, peer, wire.Haves, wire.HavesRequest{Delivery: u.admitted.ID, Lots: all})
-	var answer holder.Answer
-	if err == nil && reply.Signed.Len()+len(reply.Filling) > 0 && !u.counter.Unplaced {
-		answer, err = holder.Auditor(u.finder()).Ask(ctx, peer, holder.NewNonce())
-	}
-	if wire.Unknown.Has(err) {
-		err = nil
-	}
-	return finding{reply, answer.Placement}, err
-}
-
-// adopt counts on what r says it has, if it has not lied before.
-func (u *upload) adopt(r *relay, reply finding) {
-	if r.distrusted {
-		return
-	}
-	r.down, r.restedAt = false, time.Time{}
-	u.reconsider(r)
-	var claimed []*holding
-	lots := slices.Collect(reply.Signed.All())
-	for _, have := range reply.Filling {
-		lots = append(lots, have.Lot)
-	}
-	for _, lot := range lots {
-		if lot < 0 || lot >= u.g.Lots() {
+	for i, id := range ids {
+		entry, listed := relays.Get(id)
+		if !listed {
 			continue
 		}
-		if h := u.claim(r, lot, reply.placement); h != nil {
-			claimed = append(claimed, h)
-		}
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, surveyTime)
+			defer cancel()
+			answer, err := holder.Auditor(r.finder()).Ask(ctx, entry.Peer(), holder.NewNonce())
+			if err == nil || wire.Unknown.Has(err) {
+				found[i] = upload.Finding{Relay: id, Signed: answer.Lots, Filling: answer.Filling, Placed: answer.Placement.Lots}
+			}
+			return r.checkReleased(err)
+		})
 	}
-	u.noteHaves(claimed, reply.HavesReply)
+	err := errors.Join(group.Wait(), context.Cause(ctx))
+	return slices.DeleteFunc(found, func(f upload.Finding) bool { return f.Relay == identity.ID{} }), err
 }

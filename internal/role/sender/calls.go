@@ -1,0 +1,144 @@
+package sender
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/custody"
+	"baton/internal/core/digest"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/upload"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
+)
+
+// A resumed send signs the same seal again, since a node votes for only one.
+const recipientsSeq, sealSeq, certificateSeq = 1, 2, 3
+
+// call does the jobs that wait for record nodes, keepers or holders.
+func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) {
+	switch j := job.(type) {
+	case upload.Admit:
+		return r.admit(ctx)
+	case upload.FetchRoster:
+		relays, err := r.freshRoster(ctx)
+		return upload.Listed{Roster: relays}, err
+	case upload.Confirm:
+		if err := r.Progress.Retry(ctx, func() error { return r.records.Confirm(ctx, r.admitted.Grant) }); err != nil {
+			return nil, err
+		}
+		r.host.Post(upload.Confirmed{})
+		return nil, r.beat(ctx)
+	case upload.Name:
+		return upload.Named{}, r.nameRecipients(ctx)
+	case upload.Greet:
+		r.greet(ctx, j.Roster)
+		return nil, nil //nolint:nilnil // it has no event
+	case upload.Certify:
+		return r.certify(ctx, j.Call)
+	case upload.Publish:
+		return upload.Published{}, r.publish(ctx, j.Call, j.Roster)
+	case upload.Survey:
+		return r.survey(ctx, j)
+	default:
+		return r.work(ctx, job)
+	}
+}
+
+// admit waits until the network has room for the offer, and the recipients are known.
+func (r *run) admit(ctx context.Context) (machine.Event, error) {
+	grant, err := progress.Await(ctx, r.Progress, func() (statement.Grant, error) { return r.records.Admit(ctx, r.attempt.Offer) })
+	if err == nil {
+		err = cmp.Or(r.awaitSaved(), r.fetched())
+	}
+	if err == nil {
+		r.admitted, err = grant.Open(r.Home.Network)
+	}
+	if err == nil {
+		r.Progress.Name(r.admitted.ID.String())
+	}
+	return upload.Admitted{Grant: grant}, err
+}
+
+// nameRecipients puts on record the recipients that an earlier run did not.
+func (r *run) nameRecipients(ctx context.Context) error {
+	a, missing := r.admitted, unnamed(r.known, r.recipients)
+	if len(missing) == 0 {
+		return nil
+	}
+	namings, wrapped, err := name(r.Home, a, recipientsSeq, missing)
+	if err != nil {
+		return err
+	}
+	statements := append(append(namings, a.Grant.Offer), a.Grant.Votes...) // it need not wait for the confirmation
+	return r.Progress.Retry(ctx, func() error { return r.records.Propose(ctx, a.ID, statements, wrapped) })
+}
+
+// beat tells the record nodes that the upload is not abandoned, until ctx ends.
+func (r *run) beat(ctx context.Context) error {
+	for progress.Sleep(ctx, max(r.Home.Network.Timers.Heartbeat, time.Second)) == nil {
+		if _, err := r.records.Admit(ctx, r.admitted.Grant.Offer); errors.Is(err, quorum.ErrReleased) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) greet(ctx context.Context, relays *roster.Roster) {
+	var dials sync.WaitGroup
+	for _, peer := range r.Home.Network.Records {
+		dials.Go(func() { r.Client.Warm(ctx, peer) })
+	}
+	for _, keeper := range relays.Keepers(r.encoder.id) {
+		dials.Go(func() { r.Client.Warm(ctx, keeper.Peer()) })
+	}
+	dials.Wait()
+}
+
+// certify puts the seal and the certificate on record.
+func (r *run) certify(ctx context.Context, call custody.RollCall) (machine.Event, error) {
+	r.Log.Debug("the roll call is clean", "holders", len(call.Receipts))
+	id, key, network, root := r.admitted.ID, r.Home.Key, r.Home.Network.ID, r.root()
+	lotRoots, receipts := digest.Join(r.roots()), codec.Encode(call)
+	statements := []signed.Message{
+		signed.Sign(key, network, statement.Seal{Delivery: id, Seq: sealSeq, Root: root, LotRoots: statement.AttachmentHash(lotRoots)}),
+		signed.Sign(key, network, statement.Certificate{
+			Delivery: id, Seq: certificateSeq + int(r.certificates.Add(1)-1), Time: time.Now().UnixMilli(),
+			Root: root, Receipts: statement.AttachmentHash(receipts),
+		}),
+	}
+	var result upload.Certified
+	err := r.Progress.Retry(ctx, func() error {
+		err := r.records.Propose(ctx, id, statements, [][]byte{lotRoots, receipts})
+		if result.Short = errors.Is(err, quorum.ErrShort); result.Short {
+			r.Progress.Wait(err.Error())
+			return nil
+		}
+		return err
+	})
+	return result, err
+}
+
+func (r *run) publish(ctx context.Context, call custody.RollCall, relays *roster.Roster) error {
+	receipts := make([]signed.Message, len(call.Receipts))
+	for i, receipt := range call.Receipts {
+		receipts[i] = receipt.Record
+	}
+	return r.Progress.Retry(ctx, func() error {
+		err := r.finder().Publish(ctx, relays, receipts, call.Placements...)
+		if released := r.checkReleased(err); err == nil || released != nil {
+			return released
+		}
+		if fresh, err := r.fetchRoster(ctx); err == nil {
+			relays = fresh
+		}
+		return err
+	})
+}

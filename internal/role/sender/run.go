@@ -1,0 +1,266 @@
+package sender
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/merkle"
+	"baton/internal/core/placement"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/tuning"
+	"baton/internal/engine/upload"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/host"
+	"baton/internal/mech/lookup"
+	"baton/internal/mech/quorum"
+)
+
+// A run does the jobs of one upload machine.
+type run struct {
+	*send
+	host    *host.Host
+	encoder *encoder
+	known   *record.Record // what an earlier run put on record, or nil
+	// admitted is set by the Admit job, before any job that needs it.
+	admitted *statement.Admitted
+
+	mu       sync.Mutex
+	lotRoots []digest.Hash
+
+	certificates atomic.Int64 // that this run has signed
+	comparing    atomic.Bool  // the source check has the user's attention
+	shown        upload.Report
+}
+
+// Why a receipt is false.
+var (
+	errStale    = errors.New("its receipt is not a fresh one of its own")
+	errCantShow = errors.New("it signed for lots that it can't show")
+)
+
+// The lanes in which jobs wait.
+const (
+	calls = iota
+	work
+	notes // in order
+)
+
+// upload takes the present attempt to its handoff.
+func (s *send) upload(ctx context.Context, known *record.Record) (Result, error) {
+	defer s.awaitSaved() //nolint:errcheck // the jobs that need it report it
+	e, err := s.newEncoder()
+	if err != nil {
+		return Result{}, err
+	}
+	r := &run{send: s, encoder: e, known: known, lotRoots: make([]digest.Hash, e.g.Lots())}
+	config, err := r.config()
+	if err != nil {
+		return Result{}, err
+	}
+	const callsAtOnce = 16 // more than the machine has kinds of
+	r.host = host.New(host.Config{
+		Machine: upload.New(config), Client: s.Client, BufferBytes: tuning.UploadMemory,
+		Do: r.do, Lane: lane, Workers: []int{calls: callsAtOnce, work: runtime.GOMAXPROCS(0) + 2, notes: 1},
+	})
+	r.showPhase(upload.Admitting)
+	if err := r.host.Run(ctx); err != nil {
+		return Result{}, err
+	}
+	return resultOf(r.admitted, r.root()), nil
+}
+
+func (s *send) awaitSaved() error {
+	if s.saved == nil {
+		return nil
+	}
+	return s.saved()
+}
+
+func (r *run) config() (upload.Config, error) {
+	var seed [32]byte
+	crand.Read(seed[:])
+	e, offer := r.encoder, r.attempt.terms()
+	config := upload.Config{
+		Terms:  placement.Terms{Delivery: e.id, Geometry: e.g, Copies: offer.Copies, Unplaced: offer.Format == statement.Format1},
+		Cached: follow.Cached(r.Home.Network, r.Home.RosterFile()),
+		Probe:  r.Home.Network.Timers.Probe, Limit: r.Client.Link().UpLimit(), Rand: rand.New(rand.NewChaCha8(seed)),
+		Place: func(relay identity.ID, lots delivery.LotSet) custody.Placement {
+			return custody.Place(r.Home.Key, r.Home.Network.ID, e.id, relay, lots)
+		},
+	}
+	if r.known == nil {
+		return config, nil
+	}
+	used, err := r.journal.usedRelays()
+	config.Earlier = &upload.Earlier{Relays: used, Certified: r.known.Certificate != nil}
+	for stripe := 0; stripe < e.g.Stripes() && err == nil; stripe++ {
+		var rows delivery.RowSet
+		rows, _, err = e.notedRows(stripe)
+		config.Earlier.Encoded = append(config.Earlier.Encoded, rows)
+	}
+	return config, err
+}
+
+func lane(job machine.Job) int {
+	switch job.(type) {
+	case upload.Report:
+		return host.AtOnce
+	case upload.Remember, upload.Note:
+		return notes
+	case upload.Encode, upload.SignRoots, upload.CheckSource, upload.Verify, upload.CheckRelease:
+		return work
+	default:
+		return calls
+	}
+}
+
+func (r *run) do(ctx context.Context, job machine.Job) machine.Event {
+	event, err := r.call(ctx, job)
+	if err != nil {
+		return upload.Failed{Err: err}
+	}
+	return event
+}
+
+// work does the jobs that need no peer.
+func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, err error) {
+	switch j := job.(type) {
+	case upload.Encode:
+		return r.encode(ctx, j)
+	case upload.SignRoots:
+		return r.signRoots(j.Stripe)
+	case upload.CheckSource:
+		if err := r.awaitSaved(); err != nil {
+			return nil, err
+		}
+		r.comparing.Store(true)
+		defer r.comparing.Store(false)
+		return upload.SourceChecked{}, r.checkSource(ctx, r.encoder)
+	case upload.Verify:
+		return r.verify(j)
+	case upload.CheckRelease:
+		err = r.checkReleased(j.Refusal)
+	case upload.Remember:
+		err = r.journal.putRelay(j.Number, j.Relay)
+	case upload.Report:
+		r.report(j)
+	case upload.Note:
+		r.Log.Debug("a relay falls out", "relay", j.Relay.Short(), "lots", j.Lots, "err", j.Why)
+	default:
+		panic(fmt.Sprintf("no way to do %T", job))
+	}
+	return nil, err
+}
+
+func (r *run) encode(ctx context.Context, job upload.Encode) (machine.Event, error) {
+	into := make([][]byte, len(job.Into))
+	for column, buffer := range job.Into {
+		if buffer != 0 {
+			into[column] = r.host.Bytes(buffer)
+		}
+	}
+	signatures, err := r.encoder.encode(ctx, job.Stripe, job.Row, into)
+	return upload.Encoded{Stripe: job.Stripe, Row: job.Row, Signatures: signatures}, err
+}
+
+func (r *run) signRoots(stripe int) (machine.Event, error) {
+	roots, err := r.encoder.roots(stripe)
+	if err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	copy(r.lotRoots[r.encoder.g.Lot(stripe, 0):], roots.Roots)
+	return upload.Rooted{Stripe: stripe, Signed: signed.Sign(r.Home.Key, r.Home.Network.ID, roots)}, nil
+}
+
+// roots returns the lot roots, which no longer change once the roll is called.
+func (r *run) roots() []digest.Hash {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lotRoots
+}
+
+func (r *run) root() digest.Hash { return merkle.Root(r.encoder.id, r.roots()) }
+
+// verify fails only if the journal does. A false receipt is told in its event.
+func (r *run) verify(job upload.Verify) (machine.Event, error) {
+	g, proofs := r.encoder.g, job.Receipt.Proofs
+	held, err := custody.Open(job.Receipt.Record, r.Home.Network.ID, r.encoder.id, g.Lots())
+	if err != nil || job.Receipt.Record.Author.ID() != job.Relay || held.Nonce != job.Roll.Nonce {
+		return upload.Verified{Relay: job.Relay, Err: errStale}, nil //nolint:nilerr // the relay's fault, not the job's
+	}
+	shown := held.Lots.Len() == 0 || held.Binds(r.roots())
+	for i, spot := range job.Roll.Spots {
+		hashes, err := r.journal.row(g, g.FirstRow(g.Stripe(spot.Lot))+spot.Row)
+		if err != nil {
+			return nil, err
+		} else if hashes == nil {
+			return nil, r.journal.errLost()
+		}
+		if held.Lots.Has(spot.Lot) {
+			shown = shown && i < len(proofs) && merkle.CheckChunk(proofs[i], g.SealedBytes(), spot.Slice, hashes[g.Column(spot.Lot)])
+		}
+	}
+	if !shown {
+		return upload.Verified{Relay: job.Relay, Err: errCantShow}, nil
+	}
+	return upload.Verified{Relay: job.Relay, Lots: held.Lots}, nil
+}
+
+// checkReleased returns [quorum.ErrReleased] if err proves that the delivery has ended.
+func (r *run) checkReleased(err error) error {
+	if _, released := lookup.ReleaseIn(err, r.Home.Network, r.encoder.id); released {
+		return quorum.ErrReleased
+	}
+	return nil
+}
+
+var phaseNames = [...]string{
+	upload.Admitting: "waiting for admission", upload.Uploading: "uploading", upload.CallingTheRoll: "calling the roll",
+}
+
+func (r *run) showPhase(phase upload.Phase) {
+	total := int64(0)
+	if phase == upload.Uploading {
+		total = r.encoder.g.ContentBytes
+	}
+	r.Progress.Phase(phaseNames[phase], total)
+}
+
+// report shows how far the upload has ever come, in bytes of the contents.
+func (r *run) report(now upload.Report) {
+	if r.comparing.Load() {
+		return
+	}
+	now.Phase, now.Sent = max(now.Phase, r.shown.Phase), max(now.Sent, r.shown.Sent)
+	shown := r.Progress.Snapshot()
+	if shown.Phase == phaseNames[upload.Uploading] {
+		g := r.encoder.g
+		done := int64(float64(now.Sent) / float64(g.UploadBytes()) * float64(g.ContentBytes))
+		if done > shown.Done || now.Advanced {
+			r.Progress.Advance(done - shown.Done)
+		}
+	} else if now.Advanced && now.Phase != upload.Admitting {
+		r.Progress.Advance(0)
+	}
+	if r.shown = now; shown.Phase != phaseNames[now.Phase] {
+		r.showPhase(now.Phase)
+	}
+	if now.Waiting != nil {
+		r.Progress.Wait(now.Waiting.Error())
+	}
+}
