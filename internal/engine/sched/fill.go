@@ -104,7 +104,8 @@ func (s *Scheduler) start(c *piece, p *peer) bool {
 }
 
 // askAhead asks for the pieces that a source has coming and none has, so that they
-// are sent as soon as they are whole. It does so only on a flow that keeps up.
+// are sent as soon as they are whole. It does so only on a flow that keeps up, and with
+// half of the memory, since they may never come.
 func (s *Scheduler) askAhead(o *source) {
 	rows, p := o.coming.Intersect(o.lot.queued), o.peer
 	if rows == (delivery.RowSet{}) || !p.works(s.now) || o.rest.holds(s.now) || p.home == nil {
@@ -115,7 +116,10 @@ func (s *Scheduler) askAhead(o *source) {
 	}
 	f := slices.MinFunc(p.flows, func(a, b *flow) int { return a.owed - b.owed })
 	for row := range rows.All() {
-		if c := o.lot.pieces[row]; f.open && !f.late(s.now) && f.owed < f.window && !c.started && s.start(c, p) {
+		if !f.open || f.late(s.now) || f.owed >= f.window || s.room() < s.config.Budget.Limit/2 {
+			return
+		}
+		if c := o.lot.pieces[row]; !c.started && s.start(c, p) {
 			s.ask(f, c, c.bytes, true)
 		}
 	}

@@ -147,8 +147,9 @@ func (s *Scheduler) open(f *flow, roundTrip time.Duration) {
 	s.hear(f.peer)
 }
 
+// measure takes a round trip. No path is so long as to need more patience than a queue does.
 func (p *peer) measure(roundTrip time.Duration) {
-	p.roundTrip = max(min(roundTrip, cmp.Or(p.roundTrip, roundTrip)), 1)
+	p.roundTrip = max(min(roundTrip, cmp.Or(p.roundTrip, tuning.Patience/2)), 1)
 }
 
 // close ends a flow, and frees its work.

@@ -187,6 +187,22 @@ func (s *Scheduler) spare(a *span) {
 	c.lot.requeue(c)
 }
 
+// gotVouch keeps the first signature that a peer sends with bytes that it was asked for.
+// A false one spoils the piece as false bytes do, so its peer counts among the authors.
+func (s *Scheduler) gotVouch(f *flow, vouch frame.Vouch) {
+	c := s.piece(vouch.Piece)
+	if c != nil && c.vouch == nil && slices.ContainsFunc(c.spans, func(a *span) bool { return a.flow == f }) {
+		c.vouch = &vouch.Signature
+		c.addAuthor(f.peer)
+	}
+}
+
+func (c *piece) addAuthor(p *peer) {
+	if !slices.Contains(c.peers, p.to.ID) {
+		c.peers = append(c.peers, p.to.ID)
+	}
+}
+
 // keep counts bytes of c that have moved with p, and returns how many are new.
 func (s *Scheduler) keep(c *piece, p *peer, moved extent) int {
 	for _, missing := range c.missing {
@@ -201,8 +217,8 @@ func (s *Scheduler) keep(c *piece, p *peer, moved extent) int {
 		l.unasked -= unasked
 		l.requeue(c)
 	}
-	if bytes > 0 && !slices.Contains(c.peers, p.to.ID) {
-		c.peers = append(c.peers, p.to.ID)
+	if bytes > 0 {
+		c.addAuthor(p)
 	}
 	if len(c.missing) == 0 {
 		s.notify(Moved{Piece: c.Piece, Buffer: c.buffer, Bytes: c.bytes, Peers: c.peers, Vouch: c.vouch, lent: c.push == nil})

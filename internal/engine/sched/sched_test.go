@@ -201,6 +201,19 @@ func TestAComingPieceIsAskedForButNotOwed(t *testing.T) {
 	}
 }
 
+func TestPiecesThatNeverComeLeaveMemoryForOthers(t *testing.T) {
+	r := newRig(t, 1, trial{bytes: 50e6, link: link(20), relays: 4, memory: 8 << 20})
+	liar := newServer(r.world.Add("liar", far(nil, 0)))
+	liar.withhold = true
+	r.node.Tell(errand{do: func(*machine.Effects) {
+		lot, all := frame.Lot{Index: 1000}, delivery.FirstRows(delivery.MaxRows)
+		r.user.s.Warm(liar.node.Peer())
+		r.user.s.Offer(lot, sched.Source{Peer: liar.node.Peer(), Coming: all})
+		r.user.s.Pull(sched.Pull{Lot: lot, Rows: all, Bytes: 1 << 20, Rank: -1})
+	}})
+	r.run()
+}
+
 // meddle strikes a relay or makes a call at random, and undoes that a little later.
 func (r *rig) meddle() {
 	random, s := r.world.Rand, r.user.s

@@ -99,13 +99,11 @@ func (s *Scheduler) got(f *flow, got frame.Frame) bool {
 	case frame.Lack:
 		s.gotLack(f, got)
 	case frame.Vouch:
-		if c := s.piece(got.Piece); c != nil && (c.mixed || c.bound == f.peer) {
-			c.vouch = &got.Signature
-		}
+		s.gotVouch(f, got)
 	case frame.Pong:
 		s.gotPong(f)
 	case frame.Credit:
-		f.peer.credit, s.stale = max(got.Bytes, 0), true
+		f.peer.credit, s.stale = max(got.Bytes, 0), s.stale || f.peer.short
 		return false
 	case frame.Have:
 		s.gotHave(f.peer, got)
