@@ -60,7 +60,7 @@ func (r *recipient) run() {
 	begin := func() {
 		r.begin(download.New(download.Config{
 			Delivery: d.ID, Geometry: d.Geometry, Ticket: ticketOf(r.ID), Timers: r.net.Config.Timers, IsRoot: d.areHashes,
-			Listed: r.listed, Whole: true,
+			Listed: r.listed, Whole: true, Limit: r.Link().Limit,
 		}), r.do)
 	}
 	attached := len(d.rollCall)*recordBytes + 32*d.Geometry.Lots()

@@ -61,6 +61,18 @@ func (k *Worker) Book(w *World, work time.Duration) time.Duration {
 	return k.freeAt - w.now
 }
 
+// A limiter is one direction of a program's limit.
+type limiter struct{ Worker }
+
+// turn returns how long some bytes wait. A socket with little to move goes ahead, as in package transport.
+func (l *limiter) turn(n *Node, bytes, pending int64) time.Duration {
+	const expressBytes = 2048
+	if wait := l.Book(n.world, TimeFor(bytes, n.link.Limit)); pending > expressBytes {
+		return wait
+	}
+	return 0
+}
+
 // TimeFor returns how long bytes take at a rate in bytes a second.
 func TimeFor[N int | int64](bytes N, rate float64) time.Duration {
 	return time.Duration(float64(bytes) / rate * 1e9)

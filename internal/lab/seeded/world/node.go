@@ -35,7 +35,7 @@ type Node struct {
 	number           uint64
 	link             Link
 	up, down         line
-	limitUp, limitIn Worker
+	limitUp, limitIn limiter
 	process          *process // nil while none runs
 	dark             bool     // the computer is off, and answers no packet
 }

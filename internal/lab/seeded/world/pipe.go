@@ -230,10 +230,12 @@ func (p *pipe) sendTrain() bool {
 	}
 	bytes = min(bytes, int64(packets)*payloadBytes)
 	if n.link.Limit > 0 && p.permitted < p.next+bytes {
-		p.paceAt = n.world.now + n.limitUp.Book(n.world, TimeFor(p.next+bytes-max(p.permitted, p.next), n.link.Limit))
+		wait := n.limitUp.turn(n, p.next+bytes-max(p.permitted, p.next), p.end-p.next)
 		p.permitted = p.next + bytes
-		p.starve()
-		return false
+		if p.starve(); wait > 0 {
+			p.paceAt = n.world.now + wait
+			return false
+		}
 	}
 	n.StreamOut += bytes
 	p.spans.push(span{sound: p.next, end: p.next + bytes, missing: packets})

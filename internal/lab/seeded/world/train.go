@@ -155,7 +155,7 @@ func (p *pipe) deliver(before int64) {
 	}
 	var wait time.Duration
 	if n.link.Limit > 0 {
-		wait = n.limitIn.Book(n.world, TimeFor(upTo-before, n.link.Limit))
+		wait = n.limitIn.turn(n, upTo-before, p.end-p.read)
 	}
 	n.After(wait, func() {
 		to.readUpTo(upTo)
