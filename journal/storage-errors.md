@@ -73,8 +73,7 @@ drops the cache and opens it again. If the commit is there after all, it counts.
 ## Other systems
 
 - `syncfs` reports no error before Linux 5.8. There it is kept for its speed, and each file is synced after it.
-- Linux may forget a closed file, and its error with it. Only `syncfs` covers that, so a run of over five minutes uses it
-  even if that means waiting for other programs. A shorter run, an older kernel and a share keep this gap.
+- Linux may forget a closed file, and its error with it. [Pins, or else `syncfs`](fresh-look-files.md#a-forgotten-write-error), cover that.
 - Microsoft's file system specification has a flush of a folder's handle persist its structure. The old code opened
   that handle in a way that fails, and ignored the error.
 - On macOS `fsync` reaches only the drive's cache, and one later `F_FULLFSYNC` covers it. That was already so.

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/gofrs/flock"
 
@@ -33,13 +32,12 @@ type area struct {
 	since   *os.File // dir again, open from the start so that syncAll reports every failed write
 	dirPath string
 	name    string
-	opened  time.Time
 	lock    *flock.Flock
 	volume  volume
 }
 
 func openArea(dir string, id digest.Hash, v volume, warn *warner) (*area, error) {
-	a := &area{name: fmt.Sprintf(".baton-%x.partial", id[:8]), opened: time.Now(), volume: v}
+	a := &area{name: fmt.Sprintf(".baton-%x.partial", id[:8]), volume: v}
 	err := makeDurable(dir, v)
 	if err == nil {
 		a.dirPath, err = filepath.Abs(dir)

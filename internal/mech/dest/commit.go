@@ -18,9 +18,6 @@ const (
 	fewEntries = 256
 	// Syncing one more file takes about as long as writing this much.
 	entrySyncBytes = 64 << 10
-	// In a run this long the system may forget a closed file, and its failed write
-	// with it. Only a sync of the whole file system still reports that.
-	longRun = 5 * time.Minute
 
 	// timeSlack is FAT's rounding.
 	timeSlack = 2 * time.Second
@@ -109,10 +106,13 @@ func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {
 // wantsSyncAll weighs a call for each wanted entry against what other programs
 // have left unwritten.
 func (d *Dest) wantsSyncAll() bool {
-	if time.Since(d.area.opened) > longRun {
-		return d.volume.isLocal(d.area.dirPath)
-	}
-	var entries, cachedBytes int64
+	entries, cachedBytes := d.wanted()
+	return d.volume.isLocal(d.area.dirPath) &&
+		(d.pins.missed.Load() || entries > fewEntries && d.volume.unwrittenBytes()-cachedBytes < entries*entrySyncBytes)
+}
+
+// wanted counts the wanted entries, and their bytes that go through the page cache.
+func (d *Dest) wanted() (entries, cachedBytes int64) {
 	for i := range d.listing.Entries {
 		if !d.only.Has(i) {
 			continue
@@ -121,8 +121,7 @@ func (d *Dest) wantsSyncAll() bool {
 			cachedBytes += d.listing.Entries[i].Size
 		}
 	}
-	return entries > fewEntries && d.volume.isLocal(d.area.dirPath) &&
-		d.volume.unwrittenBytes()-cachedBytes < entries*entrySyncBytes
+	return entries, cachedBytes
 }
 
 // complete gives the files their times and modes, and then makes the links.

@@ -45,6 +45,7 @@ type Dest struct {
 	stage     *stage // nil when the package is under its final name
 
 	resumed, committed bool
+	pins               pins
 }
 
 // A shape is the entries that are wanted from a listing.
@@ -121,6 +122,8 @@ func (d *Dest) startStage(ctx context.Context) error {
 			return err
 		}
 	}
+	entries, _ := d.wanted()
+	d.pins.start(d.volume, int(entries))
 	d.stage = newStage(d)
 	if err := d.stage.prepare(ctx, d.resumed); err != nil {
 		return err
@@ -231,6 +234,7 @@ func (d *Dest) abandon() {
 
 func (d *Dest) release() {
 	d.final.tree.Release()
+	d.pins.release()
 	if d.stage != nil {
 		_ = d.stage.release() // only Commit vouches for writes, and it checks this itself
 	}

@@ -112,15 +112,33 @@ func TestAFailedWriteIsFoundWhereASyncOfAllDoesNotReportIt(t *testing.T) {
 	}
 }
 
-func TestALongRunSyncsTheWholeFileSystem(t *testing.T) {
-	p := pack(t, sample)
-	d, err := open(t.Context(), t.TempDir(), p.listing, Options{}, failing(map[string]error{"syncAll": syscall.EIO}))
-	must(t, err)
-	defer d.Close()
-	must(t, d.WriteAt(p.contents, 0))
-	d.area.opened = d.area.opened.Add(-2 * longRun)
-	_, err = d.Commit(t.Context())
+func TestEveryClosedFileIsPinnedOrElseAllIsSynced(t *testing.T) {
+	content := files{}
+	for i := range 100 {
+		content[fmt.Sprint("film/", i)] = "x"
+	}
+	p := pack(t, content)
+	var pinned atomic.Int64
+	p.mustReceive(t, t.TempDir(), Options{}, spy{before: func(call, _ string) error {
+		if call == "syncFile" {
+			pinned.Store(pinnedFiles())
+		}
+		return nil
+	}})
+	if pinned.Load() != 100 || pinnedFiles() != 0 {
+		t.Errorf("%d of 100 files were pinned at the sync, and %d still are", pinned.Load(), pinnedFiles())
+	}
+	_, err := p.receive(t.Context(), t.TempDir(), Options{}, failing(map[string]error{"pins": syscall.EMFILE, "syncAll": syscall.EIO}))
 	refused(t, err, "input/output error")
+}
+
+func pinnedFiles() (count int64) {
+	handles, _ := filepath.Glob("/proc/self/fdinfo/*")
+	for _, handle := range handles {
+		info, _ := os.ReadFile(handle)
+		count += int64(strings.Count(string(info), "inotify wd:"))
+	}
+	return count
 }
 
 func TestManyFilesNeedFewHandlesAndOneSync(t *testing.T) {

@@ -201,6 +201,11 @@ func (s spy) syncAll(*os.File) error { return s.before("syncAll", "") }
 
 func (s spy) syncAllReports() bool { return syncfsReports(cmp.Or(s.kernel, "5.8.0")) }
 
+func (s spy) newPinner() (p pinner, err error) {
+	err = s.around("pins", "", func() error { p, err = s.disk.newPinner(); return err })
+	return p, err
+}
+
 func (s spy) unwrittenBytes() int64 { return s.unwritten }
 
 func (spy) isLocal(string) bool { return true }

@@ -18,6 +18,9 @@ import (
 // Smaller files reach the disk faster all together.
 const largeFileBytes = 4 << 20
 
+// openFiles is how many files a stage keeps open.
+const openFiles = 2 * tree.MaxFiles
+
 // A stage is the package's tree in the temporary area.
 type stage struct {
 	*shape
@@ -27,6 +30,7 @@ type stage struct {
 	final  *tree.Tree // for messages, which give the path that the user asked for
 	tree   *tree.Tree
 	files  *tree.Pool[handle, *os.File]
+	pins   *pins
 
 	// made says which files this run has seen. They are not created again, so
 	// that one that is deleted meanwhile can't come back with holes.
@@ -65,12 +69,12 @@ type handle struct {
 
 func newStage(d *Dest) *stage {
 	s := &stage{
-		shape: d.shape, area: d.area, volume: d.volume, warn: d.warn, final: d.final.tree,
+		shape: d.shape, area: d.area, volume: d.volume, warn: d.warn, final: d.final.tree, pins: &d.pins,
 		tree:     tree.New(d.area.path(d.stagedName(0)), d.listing),
 		made:     make([]atomic.Bool, len(d.listing.Entries)),
 		creating: newTurns(), writing: newTurns(),
 	}
-	s.files = tree.NewPool(2*tree.MaxFiles, s.open)
+	s.files = tree.NewPool(openFiles, s.open)
 	s.direct.Store(d.volume.isLocal(d.area.dirPath) && directFlag != 0)
 	return s
 }
@@ -127,6 +131,7 @@ func (s *stage) open(h handle) (*os.File, error) {
 	if s.isDirect(h.entry) {
 		stopReadahead(f)
 	}
+	s.pins.add(f)
 	s.made[h.entry].Store(true)
 	return f, nil
 }

@@ -37,7 +37,8 @@ type volume interface {
 	syncFolder(parent tree.Parent, name string) error
 	syncAll(f *os.File) error // f's whole file system
 	syncAllReports() bool     // whether syncAll reports the writes that failed since f was opened
-	unwrittenBytes() int64    // the most that syncAll would have to write; 0 if unknown
+	newPinner() (pinner, error)
+	unwrittenBytes() int64 // the most that syncAll would have to write; 0 if unknown
 }
 
 // space is what a file system has free, and has in all. A total is 0 if unknown.

@@ -68,6 +68,24 @@ func (disk) unwrittenBytes() (bytes int64) {
 	return bytes
 }
 
+// watches pin files: Linux keeps an inode for as long as inotify watches it.
+type watches int
+
+func (disk) newPinner() (pinner, error) {
+	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	return watches(fd), nil
+}
+
+func (w watches) pin(f *os.File) error {
+	_, err := unix.InotifyAddWatch(int(w), fmt.Sprint("/proc/self/fd/", f.Fd()), unix.IN_DELETE_SELF)
+	return err
+}
+
+func (w watches) Close() error { return unix.Close(int(w)) }
+
 // stopReadahead keeps reads from caching blocks that direct writes are about to fill.
 func stopReadahead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 
