@@ -177,7 +177,7 @@ func TestAWaitingSenderIsToldOfEachEvent(t *testing.T) {
 	s.run(s.alice, line("revoke", sent.Delivery, "--to", "carol"))
 	ct.Eventually(t, patience, func() error { return ct.Want("a second try", hook.refused.Load() > 1, true) })
 	hook.down.Store(false)
-	ct.Check(t, waiting.Wait().Err())
+	ct.Fails(t, waiting.Wait(), 1, "not every event was taken", "the command failed")
 	hook.await(t, sent.Delivery, "handed_off collected:bob signed:bob revoked:carol delivered")
 
 	ended := s.send(path, "--title", "another")
