@@ -22,7 +22,7 @@ func TestFolderArrivesAfterSenderAndTwoRelaysAreGone(t *testing.T) {
 	const size = 300_000_000
 	source, want := ct.Package(t, 200, size, 1)
 
-	sent := ct.Must(alice.Send(t.Context(), source, "bob,carol", "--timeout", "2m"))(t)
+	sent := ct.Must(alice.Send(t.Context(), source, "bob,carol", "--keep", "0", "--timeout", "2m"))(t)
 	if sent.Bytes != size || sent.Copies != 3 || sent.SentBytes < size || sent.SentBytes > size*1.12 {
 		t.Errorf("handed off %d bytes in %d copies by sending %d", sent.Bytes, sent.Copies, sent.SentBytes)
 	}

@@ -17,7 +17,7 @@ func TestProofHoldsOfflineAndAgainstEveryChangedByte(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol"}})
 	source, want := ct.Package(t, 3, 100_000, 4)
-	sent := ct.Must(c.User("alice").Send(t.Context(), source, "bob,carol"))(t)
+	sent := ct.Must(c.User("alice").Send(t.Context(), source, "bob,carol", "--keep", "0"))(t)
 	ct.Receive(t, c.User("bob"), sent.Delivery, want)
 	path := filepath.Join(t.TempDir(), "proof")
 	ct.Check(t, c.User("alice").Run(t.Context(), "proof", sent.Delivery, "--out", path).Err())

@@ -33,7 +33,7 @@ type parcel struct {
 func sendParcel(t *testing.T, c *cluster.Cluster, files int, bytes int64, flags ...string) *parcel {
 	t.Helper()
 	source, want := ct.Package(t, files, bytes, 7)
-	sent := ct.Must(c.User("alice").Send(t.Context(), source, "bob", flags...))(t)
+	sent := ct.Must(c.User("alice").Send(t.Context(), source, "bob", append([]string{"--keep", "0"}, flags...)...))(t)
 	ct.Check(t, os.RemoveAll(source))
 	out := t.TempDir()
 	return &parcel{c, t, c.User("bob"), sent.Delivery, want, out, filepath.Join(out, filepath.Base(source))}
@@ -327,7 +327,7 @@ func TestReceiveAgainChecksWhatIsThere(t *testing.T) {
 	ct.Fails(t, kept.start().Wait(), 5, filepath.Base(file))
 	kept.arrives("--overwrite")
 
-	released := sendParcel(t, c, 20, 40_000_000, "--keep", "0")
+	released := sendParcel(t, c, 20, 40_000_000)
 	released.arrives()
 	ct.Eventually(t, time.Minute, func() error {
 		return ct.Want("released", ct.Must(released.bob.Status(t.Context(), released.id))(t).Released, true)
