@@ -51,10 +51,14 @@ type answer struct {
 // age counts a time in which the sender slept, and none by which its clock was set back.
 func (m *Machine) age(a *answer) time.Duration { return max(m.now.Sub(a.at), m.now.Round(0).Sub(a.at)) }
 
-// callRoll begins the roll call when receipts will still be young at the end, and
-// renews those that won't be.
+// rollIsDue reports whether the roll call should begin: receipts will still be young at the end.
+func (m *Machine) rollIsDue() bool {
+	return !m.rolling && m.placer != nil && m.rootedStripes == len(m.stripes) && m.confirmed && m.timeLeft() < tuning.ReceiptLife/3
+}
+
+// callRoll begins the roll call, and renews receipts that won't be young at the end.
 func (m *Machine) callRoll() {
-	if !m.rolling && m.rootedStripes == len(m.stripes) && m.confirmed && m.timeLeft() < tuning.ReceiptLife/3 {
+	if m.rollIsDue() {
 		m.rolling = true
 		m.out.Add(Greet{Roster: m.roster})
 	}

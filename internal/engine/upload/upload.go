@@ -127,7 +127,7 @@ func (m *Machine) Step(now time.Time, event machine.Event, out *machine.Effects)
 	if m.began.IsZero() {
 		m.begin()
 	}
-	if !now.Before(m.nextReview) {
+	if !now.Before(m.nextReview) || m.rollIsDue() {
 		m.review()
 	}
 	m.settle()
