@@ -1,11 +1,15 @@
 package lie
 
 import (
+	"bytes"
+	"os"
+	"slices"
 	"testing"
 
 	"baton/internal/core/delivery"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/front"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/home"
 )
@@ -32,7 +36,26 @@ func TestLyingHolders(t *testing.T) {
 			during := s.send("among liars")
 			ct.Check(t, during.held(counted, copies))
 			during.receive("of that", "bob")
+			s.wantMet(hooksOf[lie]...)
 		})
+	}
+}
+
+// hooksOf has what honest programs must have met, for a lie to count as told.
+var hooksOf = map[string][]front.Hook{
+	"discard": {front.Pieces, front.Probes}, "garble": {front.Pieces, front.Probes}, "trickle": {front.Pieces, front.Probes},
+	"replay": {front.Pieces, front.Probes}, "hoard": {front.Pieces, front.Reservations}, "boast": {front.Swallowing, front.Boasting},
+	"deny": {front.Pieces}, "babble": {front.Mangling},
+}
+
+func (s *scene) wantMet(hooks ...front.Hook) {
+	s.t.Helper()
+	for _, hook := range hooks {
+		if !slices.ContainsFunc(s.liars, func(liar *cluster.Node) bool {
+			return bytes.Contains(ct.Must(os.ReadFile(liar.LogFile()))(s.t), []byte(hook.Logged()))
+		}) {
+			s.t.Errorf("no stream met a liar's hook for %s", hook)
+		}
 	}
 }
 
@@ -69,6 +92,7 @@ func TestAPaddedGrantStopsNoRepair(t *testing.T) {
 	ct.Check(t, s.Relays()[0].Kill())
 	p.awaitRepair(s.honestRelays())
 	p.receive("after the repair", "bob")
+	s.wantMet(front.Reservations)
 }
 
 // keepers returns the delivery's keepers, best first.
