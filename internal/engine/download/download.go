@@ -42,7 +42,7 @@ const (
 	// rebuildBytes is the part of the memory that pulls leave to the sums of rebuilds.
 	rebuildBytes = tuning.DownloadBytes / 8
 	// unwrittenBytes bounds what a kill loses when the disk is slower than the link.
-	unwrittenBytes = tuning.DownloadBytes / 8
+	unwrittenBytes = tuning.DownloadBytes / 16
 )
 
 // A Machine is one download.
@@ -156,7 +156,7 @@ func (m *Machine) notice(notice sched.Notice) {
 		m.moved(n)
 	case sched.Refused:
 		if l := m.openLot(n.Piece.Lot); l != nil {
-			m.refused(l, m.relays[n.Peer], n.Refusal)
+			m.refused(l, only(n.Piece.Row), m.relays[n.Peer], n.Refusal)
 		}
 	case sched.Up:
 		m.up(m.relays[n.Peer])
@@ -173,8 +173,9 @@ func (m *Machine) notice(notice sched.Notice) {
 func (m *Machine) scan() {
 	m.scanAt, m.stirred = m.now.Add(tuning.SearchPause), true
 	for l := range m.openLots() {
+		m.askBeside(l)
 		m.pressForHashes(l)
-		l.stripe.troubled = l.stripe.troubled || m.isLate(l)
+		l.stripe.troubled = l.stripe.troubled || m.isLate(l) || m.sched.Stuck(l.name).Len() > 0
 	}
 	m.report()
 }
@@ -185,7 +186,7 @@ func (m *Machine) advance() {
 	m.closeStripes()
 	m.openStripes()
 	for _, s := range m.stripes {
-		if s.troubled {
+		if s.troubled && !m.search.starting() {
 			m.review(s)
 		}
 	}

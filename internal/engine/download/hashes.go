@@ -14,19 +14,22 @@ import (
 // coldTrips are the round trips of a question on a new connection.
 const coldTrips = 3
 
-// approach readies a stripe that has just opened. Asking for hashes opens connections
-// to the holders of the first contents while the listing is on its way.
+// approach readies a stripe that has just opened. While the listing is on its way, asking
+// for hashes opens as many connections as the scheduler will want for the contents.
 func (m *Machine) approach(s *stripe) {
-	for _, l := range s.lots[:m.g.Data] {
+	for column, l := range s.lots[:m.g.Data] {
 		soon := m.step == listing && m.config.Whole && m.g.Index(l.name.Index, 0) < m.g.Pieces()
-		if l.pulled.Len() == 0 && !soon {
-			continue
-		}
-		if len(l.holders) < 2 {
-			m.askKeepersOnce()
-		}
-		if l.hashes == nil && l.askAgain.IsZero() {
+		if soon && int64(column)*int64(tuning.OpeningBytes) < m.g.ContentBytes {
 			m.askHolder(l, m.nextToAsk(l))
+		}
+	}
+}
+
+// askBeside asks for the hashes of a pulled lot, if that takes no new connection.
+func (m *Machine) askBeside(l *lot) {
+	for _, h := range l.holders {
+		if l.hashes == nil && l.askAgain.IsZero() && l.pulled.Len() > 0 && m.sched.Peer(h.peer.ID).Owed > 0 {
+			m.askHolder(l, h)
 		}
 	}
 }
@@ -77,7 +80,7 @@ func (m *Machine) pressForHashes(l *lot) {
 func (m *Machine) nextToAsk(l *lot) (best *holding) {
 	for _, h := range l.holders {
 		switch {
-		case h.down || m.offers(l, h).Len() == 0:
+		case h.down || h.denied || m.offers(l, h).Len() == 0:
 		case best == nil || h.askedAt.Before(best.askedAt):
 			best = h
 		case h.askedAt.After(best.askedAt):
@@ -89,7 +92,7 @@ func (m *Machine) nextToAsk(l *lot) (best *holding) {
 }
 
 func (m *Machine) askHolder(l *lot, h *holding) {
-	if h != nil && m.offers(l, h).Len() > 0 {
+	if h != nil && !h.denied && m.offers(l, h).Len() > 0 {
 		h.askedAt, h.dialled = m.now, true
 		l.askAgain = m.now.Add(tuning.SearchPause + coldTrips*m.sched.Peer(h.peer.ID).RoundTrip)
 		m.sched.Send(h.peer, frame.WantHashes{Lot: l.name})
@@ -108,8 +111,7 @@ func (m *Machine) gotHashes(r *relay, reply frame.Hashes) {
 	switch rows := m.g.LotRows(l.name.Index); {
 	case reply.Refusal != nil:
 		h.denied = true
-		m.refused(l, r, reply.Refusal)
-		m.offer(l, h)
+		m.refused(l, delivery.FirstRows(rows), r, reply.Refusal)
 	case len(reply.Pieces) != rows || !m.config.IsRoot(l.name.Index, reply.Pieces):
 		m.blame(l, r, delivery.FirstRows(rows))
 	default:
@@ -166,10 +168,16 @@ func (m *Machine) sawBlind(l *lot, row int, hash digest.Hash) {
 	}
 }
 
-// probeBlind needs the other rows of each blind lot, for their hashes.
+// probeBlind needs the other rows of each blind lot for their hashes, if its holders still give none.
 func (m *Machine) probeBlind(s *stripe) {
 	for _, l := range s.lots {
-		if l.unsure != nil {
+		if l.unsure != nil && !l.hashless && l.urgent.IsZero() {
+			for _, h := range l.holders {
+				h.denied = false
+			}
+			m.awaitHashes(l)
+		}
+		if l.unsure != nil && l.hashless {
 			l.probes = delivery.FirstRows(len(l.unsure)).Without(l.seen)
 			m.need(l, l.probes)
 		}

@@ -32,7 +32,8 @@ type relay struct {
 type holding struct {
 	*relay
 	gone    bool            // it has said that it lacks the lot
-	wrong   delivery.RowSet // it has sent these wrong
+	wrong   delivery.RowSet // it has sent these wrong, or said that they are damaged
+	admits  bool            // it has said so of some
 	barred  delivery.RowSet // it is not asked for these just now
 	denied  bool            // it has not given the lot's hashes, since the last search
 	askedAt time.Time       // for those
@@ -47,7 +48,7 @@ func (l *lot) holding(r *relay) *holding {
 
 // offers returns the rows that h may be asked for.
 func (m *Machine) offers(l *lot, h *holding) (rows delivery.RowSet) {
-	if h.denied && l.hashes == nil {
+	if h.denied && l.hashless {
 		return rows
 	}
 	return delivery.FirstRows(m.g.LotRows(l.name.Index)).Without(h.barred)
@@ -136,14 +137,19 @@ func (m *Machine) down(r *relay, err error) {
 	}
 }
 
-func (m *Machine) refused(l *lot, r *relay, refusal *wire.Refusal) {
-	if h := l.holding(r); refusal.Code == wire.Unknown && h != nil {
+// refused tells a holder that admits to having no good copy from one that only puts the asker off.
+func (m *Machine) refused(l *lot, rows delivery.RowSet, r *relay, refusal *wire.Refusal) {
+	switch h := l.holding(r); {
+	case h != nil && refusal.Code == wire.Unknown:
 		h.gone, h.barred = true, delivery.FirstRows(delivery.MaxRows)
 		m.offer(l, h)
-		return
-	}
-	if r.trouble = refusal; r.refusing.IsZero() {
-		r.refusing = m.now
+	case h != nil && refusal.Code == wire.Conflict:
+		h.admits, h.wrong, h.barred = true, h.wrong.Union(rows), h.barred.Union(rows)
+		m.offer(l, h)
+	default:
+		if r.trouble = refusal; r.refusing.IsZero() {
+			r.refusing = m.now
+		}
 	}
 }
 
@@ -160,11 +166,12 @@ func (m *Machine) blame(l *lot, r *relay, rows delivery.RowSet) {
 		h.wrong, h.barred = h.wrong.Union(rows), h.barred.Union(rows)
 	}
 	for other := range m.openLots() {
-		if (first || other == l) && other.holding(r) != nil {
+		if first && other.holding(r) != nil {
 			other.lastResort = !slices.ContainsFunc(other.holders, func(h *holding) bool { return !h.shunned && !h.down && !h.gone })
 			m.offerAll(other)
 		}
 	}
+	m.offerAll(l)
 }
 
 // credit notes that r gave a piece of l that passed its check.

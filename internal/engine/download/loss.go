@@ -48,7 +48,14 @@ func (m *Machine) judge(whole bool) {
 	var waiting string
 	var loss error
 	for l := range m.openLots() {
+		if l.blocked.Len() > 0 {
+			m.noteStuck(l)
+		}
 		for row := range l.blocked.All() {
+			if m.works(l, row) && !l.stuck.Has(row) || m.canMend(l, row) {
+				l.blocked.Remove(row) // it only waits its turn
+				continue
+			}
 			if waiting == "" {
 				waiting = m.whyWait(l, row)
 			}
@@ -72,6 +79,12 @@ func (m *Machine) judge(whole bool) {
 	} else {
 		m.out.Add(Report{Waiting: waiting})
 	}
+}
+
+// canMend reports whether a piece's row has enough inputs of which none has failed before.
+func (m *Machine) canMend(l *lot, row int) bool {
+	inputs, _ := m.choose(l.stripe, row, nil)
+	return inputs != nil && !slices.Contains(inputs, l.column) && m.supplyOf(l.stripe.lots[inputs[len(inputs)-1]], row, nil) != doubtful
 }
 
 // retrying reports whether every blocked piece is being asked for again.
@@ -141,6 +154,8 @@ func (h *holding) outcome(row int) string {
 	_, refused := errors.AsType[*wire.Refusal](h.trouble)
 	_, outdated := errors.AsType[*frame.VersionError](h.trouble)
 	switch {
+	case h.wrong.Has(row) && h.admits:
+		return "its copy is damaged"
 	case h.wrong.Has(row):
 		return "sent wrong bytes"
 	case h.gone:

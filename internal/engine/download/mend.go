@@ -65,6 +65,9 @@ func (m *Machine) isImplied(l *lot, row int) bool {
 func (m *Machine) review(s *stripe) {
 	var rows delivery.RowSet
 	for _, l := range s.lots {
+		if l.pulled.Len() > 0 && len(l.holders) < 2 {
+			m.askKeepersOnce()
+		}
 		m.noteStuck(l)
 		rows = rows.Union(l.stuck.Intersect(l.need))
 	}
@@ -110,9 +113,12 @@ func (m *Machine) noteStuck(l *lot) {
 
 // isLate reports whether all holders of a lot together are so slow that its parity would come sooner.
 func (m *Machine) isLate(l *lot) bool {
-	rate := m.sched.Totals().Rate
-	if l.pulled.Len() == 0 || len(l.holders) == 0 || rate == 0 {
+	if l.pulled.Len() == 0 || len(l.holders) == 0 {
 		return false
+	}
+	rate := m.sched.Totals().Rate
+	if m.stalled() || rate == 0 {
+		return m.stalled()
 	}
 	fetching := time.Duration(float64(l.pulled.Len()*m.g.SealedBytes()) / rate * float64(time.Second))
 	return m.sched.Late(m.sched.EndOf(l.name), coldTrips*m.sched.Peer(l.holders[0].peer.ID).RoundTrip+fetching)
@@ -187,7 +193,8 @@ func (m *Machine) startMend(s *stripe, row int, unread []int) bool {
 // despairs reports whether a stuck piece is worth many pieces of traffic: the keepers
 // know no holder that works, or its holders have been late for long.
 func (m *Machine) despairs(l *lot, row int) bool {
-	return !m.works(l, row) && m.search.keepersAt.After(l.stuckAt) || m.now.Sub(l.stuckAt) >= tuning.LongWait
+	asking := m.search.due || m.search.running && m.search.reach != Everyone
+	return l.sought && !asking && !m.works(l, row) || m.now.Sub(l.stuckAt) >= tuning.LongWait
 }
 
 // tend moves a row's mend on, if it has one. It starts again if an input has failed.
@@ -243,9 +250,6 @@ func (m *Machine) feed(r *mend) {
 	}
 	for _, l := range slices.Concat(pulls[:]...) {
 		m.pull(l, only(r.row))
-		if l.hashes == nil && l.askAgain.IsZero() {
-			m.askHolder(l, m.nextToAsk(l))
-		}
 	}
 	if len(parts) > 0 {
 		r.Give(m.out, parts...)

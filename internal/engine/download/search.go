@@ -27,9 +27,12 @@ type search struct {
 	lost    int  // and those of everyone that showed a loss
 }
 
+// starting reports whether more of the handoff's signers may yet be named.
+func (s *search) starting() bool { return s.beganAt.IsZero() || s.running && s.reach == Signers }
+
 // askKeepers starts a search soon, unless they are being asked.
 func (m *Machine) askKeepers() {
-	m.search.due = m.search.due || !m.search.running || m.search.reach == Signers
+	m.search.due = m.search.due || !m.search.running || m.search.starting()
 }
 
 func (m *Machine) askKeepersOnce() {
@@ -105,7 +108,7 @@ func (m *Machine) forgive() {
 func (m *Machine) block(s *stripe, row int, columns []int) {
 	for _, column := range columns {
 		l := s.lots[column]
-		if !m.works(l, row) || m.despairs(l, row) && m.now.Sub(m.pulse.beatAt) >= tuning.LongWait {
+		if !m.works(l, row) || m.stalled() {
 			l.blocked.Add(row)
 			m.search.blocked = true
 		}

@@ -105,8 +105,14 @@ type pulse struct {
 	beatAt   time.Time
 }
 
+// stalled reports whether pieces have long been needed, and only trickle.
+func (m *Machine) stalled() bool { return m.now.Sub(m.pulse.beatAt) >= tuning.LongWait }
+
 func (m *Machine) report() {
 	p := &m.pulse
+	if m.sched.Totals().Left == 0 || m.budget.Limit == 0 || !m.keyed && m.step > listing {
+		p.beatAt = m.now // it is not the holders that are waited for
+	}
 	switch useful := m.sched.Totals().Kept - p.void; {
 	case useful >= p.mark+tuning.TrickleBytes:
 		p.mark, p.markedAt, p.beatAt = useful, m.now, m.now

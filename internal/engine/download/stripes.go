@@ -156,6 +156,7 @@ func (m *Machine) need(l *lot, rows delivery.RowSet) {
 	l.need = l.need.Union(rows)
 	l.stripe.needed += rows.Len()
 	m.needed += rows.Len()
+	l.stripe.troubled = true // until a review finds otherwise
 	m.pull(l, rows)
 }
 
@@ -231,7 +232,7 @@ func (m *Machine) closeStripes() {
 		if s.needed == 0 {
 			m.probeBlind(s)
 		}
-		if m.step < filling || s.needed > 0 || slices.ContainsFunc(s.lots, func(l *lot) bool { return l.asks > 0 }) {
+		if m.step < filling || s.needed > 0 || s.blind() || slices.ContainsFunc(s.lots, func(l *lot) bool { return l.asks > 0 }) {
 			return false
 		}
 		for _, l := range s.lots {

@@ -65,8 +65,10 @@ type (
 	Cancel struct{ Piece Piece }
 	// Lack ends a [Want] early, or refuses a [Put].
 	Lack struct {
-		Range   Range
-		Refusal *wire.Refusal // nil after a Cancel
+		Range Range
+		// Refusal is nil after a Cancel. To a Want, wire.Unknown says that the relay
+		// lacks the lot, and wire.Conflict that its copy of this piece is damaged.
+		Refusal *wire.Refusal
 	}
 
 	// WantHashes asks for the [Hashes] of a lot that is signed for.

@@ -6,7 +6,7 @@ import "time"
 const (
 	// DownloadBytes bounds the pieces in a recipient's memory. It covers three round trips of
 	// 250 ms at 2 Gbit/s, and leaves room within 512 MB for a listing and the collector.
-	// An eighth is kept for rebuilding, and no piece starts while as much waits for the disk.
+	// An eighth is kept for rebuilding, and no piece starts while a sixteenth waits for the disk.
 	DownloadBytes = 256 << 20
 
 	// EarlyBytes of the contents are asked for beside the listing: all of a small

@@ -124,7 +124,7 @@ func (r *relay) doAtOnce(job machine.Job) machine.Event {
 	return nil
 }
 
-var errBadRow = wire.Unavailable.Refuse("the relay's copy of that row is damaged")
+var errBadRow = wire.Conflict.Refuse("the relay's copy of that row is damaged")
 
 func (r *relay) read(job hold.Read) *wire.Refusal {
 	lot := r.lot(job.Range.Lot)

@@ -1,0 +1,101 @@
+package download_test
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/wire"
+	"baton/internal/engine/download"
+	"baton/internal/engine/tuning"
+)
+
+func TestParityStandsInForLostLots(t *testing.T) {
+	losses := map[string]func(*relay){
+		"no holder":    nil,
+		"frozen":       func(m *relay) { m.Freeze() },
+		"trickling":    func(m *relay) { m.crawl = always },
+		"wrong bytes":  func(m *relay) { m.garble = always },
+		"gone already": func(m *relay) { m.refusal = wire.Unknown },
+	}
+	for name, lose := range losses {
+		t.Run(name, func(t *testing.T) {
+			r := small(t, 8)
+			var last []*relay
+			if lose != nil {
+				last = append(last, r.addRelay())
+				lose(last[0])
+			}
+			for _, lot := range []int{1, 5, r.g.Lot(1, 2), r.g.Lot(1, r.g.Data)} {
+				r.holders[lot] = last
+			}
+			r.fetch(time.Minute).mustSucceed(t, 2*time.Second+tuning.Patience, 0.25) // each lost piece is asked for once: 24 of 96
+		})
+	}
+}
+
+func TestTheListingIsRebuiltFromItsRow(t *testing.T) {
+	r := small(t, 8)
+	r.holders[0] = nil
+	r.fetch(time.Minute).mustSucceed(t, 2*time.Second, 0.1)
+}
+
+func TestARebuiltPieceCostsOnePiece(t *testing.T) {
+	r := newRig(t, planned(t, 2e9), 100, near)
+	r.setLink(1000*mbit, 0)
+	for column := range r.g.Parity {
+		r.holders[r.g.Lot(column%2, 1+3*column)] = nil
+	}
+	r.fetch(time.Minute).mustSucceed(t, 18*time.Second, 0.01)
+}
+
+func TestAHolderThatGivesPiecesButNoHashesIsReplacedByParity(t *testing.T) {
+	r := small(t, 8)
+	mute := r.addRelay()
+	mute.hashes, r.holders[3] = func(int) []digest.Hash { return nil }, []*relay{mute}
+	r.fetch(time.Minute).mustSucceed(t, 12*time.Second, 0.1)
+}
+
+func TestARottenPieceOnDiskSpoilsNoRebuild(t *testing.T) {
+	r := small(t, 8)
+	r.kept, r.holders[r.g.Lot(0, 7)] = download.Between(1, 7), nil
+	r.rotten.Add(3)
+	r.fetch(time.Minute).mustSucceed(t, 2*time.Second, 0.2)
+}
+
+func TestOnePieceOfALostLotIsCheckedAgainstItsRoot(t *testing.T) {
+	r := small(t, 8)
+	r.holders[1] = nil
+	r.fetch(time.Minute, 9).mustSucceed(t, 2*time.Second, 6*8)
+}
+
+func TestFalseParityIsCaught(t *testing.T) {
+	cases := map[string]struct {
+		lot         int
+		hashesKnown bool
+		only        []int
+	}{
+		"hashes known": {1, true, nil},
+		"whole lot":    {1, false, nil},
+		"the listing":  {0, false, nil},
+		"one piece":    {1, false, []int{9}},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			r := small(t, 8)
+			r.falseParity = true
+			for _, m := range r.holders[c.lot] {
+				m.garble = func(lot, _ int) bool { return lot == c.lot }
+			}
+			if !c.hashesKnown {
+				r.holders[c.lot] = nil
+			}
+			end := r.fetch(time.Minute, c.only...)
+			if !fault.Integrity.Has(end.err) {
+				t.Fatalf("got %v", end.err)
+			}
+			mustSay(t, end.err.Error(), "parity is false")
+		})
+	}
+}
