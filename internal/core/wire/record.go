@@ -23,13 +23,13 @@ var (
 	// RecordWrite stores entries.
 	RecordWrite = Call[WriteRequest, WriteReply]{"/v2/record/write", record.MaxProofBytes, 4 << 20}
 	// RecordView asks for one node's set. A stranger is shown an empty one.
-	RecordView = Call[ReadRequest, ViewReply]{"/v2/record/view", 1 << 10, record.MaxProofBytes}
+	RecordView = Call[ReadRequest, ViewReply]{"/v2/record/view", 64 << 10, record.MaxProofBytes}
 	// RecordViews asks for one node's brief views of several deliveries.
 	RecordViews = Call[ViewsRequest, ViewsReply]{"/v2/record/views", 16 << 10, record.MaxProofBytes}
 	// RecordRead asks one node to read from a quorum.
 	RecordRead = Call[ReadRequest, record.Answer]{"/v2/record/read", 1 << 10, record.MaxProofBytes}
 	// RecordAttachment asks for an attachment.
-	RecordAttachment = Call[AttachmentRequest, Attachment]{"/v2/record/attachment", 1 << 10, record.MaxAttachmentBytes + 1<<10}
+	RecordAttachment = Call[AttachmentRequest, Attachment]{"/v2/record/attachment", 2 << 10, record.MaxAttachmentBytes + 1<<10}
 	// RecordList asks for a page of the caller's deliveries.
 	RecordList = Call[ListRequest, ListReply]{"/v2/record/list", 1 << 10, record.MaxProofBytes}
 	// RecordReleases asks which of some deliveries have ended.
@@ -95,6 +95,8 @@ type ReadRequest struct {
 	Delivery delivery.ID
 	Nonce    custody.Nonce
 	Brief    bool `cbor:",omitempty"` // of a view: [record.Set.Brief] will do
+	// Have names the entries that a view need only name.
+	Have codec.List[EntryName] `cbor:",omitempty"`
 }
 
 // A ViewsRequest names at most [MaxViews] deliveries.
@@ -110,13 +112,16 @@ type ViewsReply struct{ Views codec.List[ViewReply] }
 type ViewReply struct {
 	View    signed.Message // record.View
 	Entries codec.List[record.Entry]
-	Held    time.Duration `cbor:",omitempty"` // of format 1: see [record.Ballot.Held]
+	Named   codec.List[EntryName] `cbor:",omitempty"` // its other entries, if the request allows that
+	Held    time.Duration         `cbor:",omitempty"` // of format 1: see [record.Ballot.Held]
 }
 
 // An AttachmentRequest names an attachment.
 type AttachmentRequest struct {
 	Delivery delivery.ID
 	Hash     digest.Hash
+	// Collected is stored first. The package key then takes no round trip after the write.
+	Collected *signed.Message `cbor:",omitempty"`
 }
 
 // An Attachment is to be checked against its hash.
@@ -127,6 +132,7 @@ type ListRequest struct {
 	After  delivery.ID
 	Prefix string `cbor:",omitempty"` // only those whose id or root starts so, in hex
 	// Show, if not nil, asks for a brief view under this nonce, should there be one match.
+	// Of a large view, the node gives its [EntryName.Share] and names the rest.
 	Show     *custody.Nonce `cbor:",omitempty"`
 	Versions bool           `cbor:",omitempty"`
 }
@@ -136,8 +142,9 @@ type ListReply struct {
 	Deliveries codec.List[delivery.ID]
 	Versions   codec.List[digest.Hash] `cbor:",omitempty"` // if asked for: the digest of each one's set
 	Shown      *ViewReply              `cbor:",omitempty"`
-	// Attachments are the shown delivery's lot roots and roll call, if they are small.
-	Attachments codec.List[[]byte] `cbor:",omitempty"`
+	// A recipient also gets the shown delivery's lot roots if they are few, and the signers for its first stripe.
+	LotRoots []byte           `cbor:",omitempty"`
+	Hints    codec.List[Hint] `cbor:",omitempty"`
 }
 
 // A ReleasesRequest names deliveries of which the caller holds something.

@@ -52,7 +52,7 @@ func early(entries []record.Entry) []record.Entry {
 func (l *liar) show(pick func(from identity.ID, entries []record.Entry) []record.Entry, list func(from identity.ID, reply *wire.ListReply)) {
 	edit := func(from identity.ID, reply *wire.ViewReply) {
 		view, _ := signed.Decode[record.View](reply.View) // the honest node's
-		reply.Entries = pick(from, reply.Entries)
+		reply.Entries, reply.Named = pick(from, reply.Entries), nil
 		view.Digest = record.Digest(reply.Entries)
 		reply.View = sign(l, view)
 	}

@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/mech/transport"
@@ -21,8 +22,6 @@ const (
 	// firstHedge is the wait before more nodes are asked than may lie. It doubles for
 	// each further one, so that a slow link is not filled with copies.
 	firstHedge = 500 * time.Millisecond
-	// A node may enclose this many attachments, of this size, with a list.
-	maxEnclosed, maxEnclosedBytes = 2, 16 << 10
 )
 
 // Attachment returns the attachment with hash. A recipient gets only its own
@@ -32,6 +31,30 @@ func (c *Client) Attachment(ctx context.Context, id delivery.ID, hash digest.Has
 	if data, ok := c.enclosed.Get(hash); ok {
 		return data, nil
 	}
+	return c.attachment(ctx, wire.AttachmentRequest{Delivery: id, Hash: hash})
+}
+
+// Collect puts a statement.Collected on record and returns the wrapped package key with
+// hash, in one round trip. A node gives the key once it has seen the statement on a quorum.
+func (c *Client) Collect(ctx context.Context, id delivery.ID, collected signed.Message, hash digest.Hash) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	key := make(chan outcome[[]byte], 1)
+	go func() {
+		data, err := c.attachment(ctx, wire.AttachmentRequest{Delivery: id, Hash: hash, Collected: &collected})
+		key <- outcome[[]byte]{reply: data, err: err}
+	}()
+	if err := c.Write(ctx, id, collected); err != nil {
+		return nil, err
+	}
+	if o := <-key; o.err == nil {
+		return o.reply, nil
+	}
+	return c.Attachment(ctx, id, hash) // nodes that lagged have been taught by now
+}
+
+func (c *Client) attachment(ctx context.Context, request wire.AttachmentRequest) ([]byte, error) {
+	id, hash := request.Delivery, request.Hash
 	calls, cancel := context.WithTimeout(context.WithoutCancel(ctx), attachmentTimeout)
 	defer func() { time.AfterFunc(grace, cancel) }() // a call that is cut short loses its connection
 	nodes := c.preferred(int(c.fetching.Add(1) - 1))
@@ -44,7 +67,7 @@ func (c *Client) Attachment(ctx context.Context, id delivery.ID, hash digest.Has
 		if asked < len(nodes) {
 			node := nodes[asked]
 			go func() {
-				reply, err := do(calls, c, node, wire.RecordAttachment, wire.AttachmentRequest{Delivery: id, Hash: hash})
+				reply, err := do(calls, c, node, wire.RecordAttachment, request)
 				if err == nil && statement.AttachmentHash(reply.Data) != hash {
 					err = transport.Blame(node, errors.New("it gave other bytes"))
 				}
@@ -88,12 +111,4 @@ func (c *Client) preferred(turn int) (nodes []network.Peer) {
 		}
 	}
 	return nodes
-}
-
-func (c *Client) keepEnclosed(attachments [][]byte) {
-	for _, data := range attachments[:min(len(attachments), maxEnclosed)] {
-		if len(data) <= maxEnclosedBytes {
-			c.enclosed.Put(statement.AttachmentHash(data), data)
-		}
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -14,10 +15,14 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
+	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
+
+// ColdCallTrips are the round trips of a first call: two handshakes and the call.
+const ColdCallTrips = 3
 
 const (
 	// maxPages bounds one user's list at a million deliveries.
@@ -75,7 +80,7 @@ func (c *Client) Resolve(ctx context.Context, prefix string) (*record.Record, er
 	if prefix == "" || len(prefix) > 2*digest.Size || strings.Trim(prefix, "0123456789abcdef") != "" {
 		return nil, fault.Usage.Errorf("%.80q is not a delivery's id or root, nor the start of one", prefix)
 	}
-	nonce := newNonce()
+	nonce, began := newNonce(), time.Now()
 	l := c.askLists(ctx, wire.ListRequest{Prefix: prefix, Show: &nonce})
 	defer l.stop()
 	ids, err := l.gather(ctx)
@@ -88,11 +93,15 @@ func (c *Client) Resolve(ctx context.Context, prefix string) (*record.Record, er
 		err := fault.Usage.Errorf("%s starts %d deliveries, such as %s and %s", prefix, len(ids), ids[0], ids[1])
 		return nil, fault.WithHint(err, "give more of the id")
 	}
+	l.keepHints(ids[0])
+	shown := shares{l, wire.ReadRequest{Delivery: ids[0], Nonce: nonce, Brief: true}, time.Now().Add(time.Since(began) / ColdCallTrips)}
 	return c.readBrief(ctx, question{
 		checked: record.NewSet(c.net, ids[0]), nonce: nonce, brief: true,
 		early: func(ctx context.Context, node network.Peer) *wire.ViewReply {
-			if reply, err := l.calls[node.ID].wait(ctx); err == nil && slices.Equal(reply.ids, ids) {
-				return reply.shown
+			if reply, err := l.calls[node.ID].wait(ctx); err == nil && slices.Equal(reply.ids, ids) && reply.shown != nil {
+				if view, err := shown.view(ctx, node, *reply.shown); err == nil {
+					return &view
+				}
 			}
 			return nil
 		},
@@ -104,6 +113,8 @@ type list struct {
 	ids      []delivery.ID // sorted, and none twice
 	versions map[delivery.ID]digest.Hash
 	shown    *wire.ViewReply
+	named    func() map[wire.EntryName]record.Entry // the entries of shown
+	hints    []wire.Hint
 }
 
 // lists are the calls that ask every node for its list.
@@ -224,9 +235,12 @@ func (c *Client) listAt(ctx context.Context, node network.Peer, request wire.Lis
 			versions[page.Deliveries[i]] = page.Versions[i]
 		}
 		if len(page.Deliveries) < wire.MaxListed {
-			c.keepEnclosed(page.Attachments)
+			if 0 < len(page.LotRoots) && len(page.LotRoots) <= wire.MaxEnclosedBytes {
+				c.enclosed.Put(statement.AttachmentHash(page.LotRoots), page.LotRoots)
+			}
+			named := sync.OnceValue(func() map[wire.EntryName]record.Entry { return namesIn(page.Shown) })
 			slices.SortFunc(ids, delivery.Compare)
-			return list{slices.Compact(ids), versions, page.Shown}, nil
+			return list{slices.Compact(ids), versions, page.Shown, named, page.Hints}, nil
 		}
 		request.After = ids[len(ids)-1]
 	}

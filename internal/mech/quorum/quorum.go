@@ -56,13 +56,14 @@ type Client struct {
 	gaveUp   atomic.Int32                    // rounds that left a silent node behind since then
 	fetching atomic.Int32                    // attachments in flight
 	enclosed *cache.Map[digest.Hash, []byte] // attachments that came unasked
+	hints    *cache.Map[delivery.ID, []wire.Hint]
 }
 
 // New returns a client. client must prove key.
 func New(net *network.Network, key *identity.Key, client *transport.Client) *Client {
 	c := &Client{
 		net: net, key: key, client: client, calls: map[identity.ID]chan struct{}{},
-		enclosed: cache.New[digest.Hash, []byte](maxEnclosed * len(net.Records)),
+		enclosed: cache.New[digest.Hash, []byte](len(net.Records)), hints: cache.New[delivery.ID, []wire.Hint](1),
 	}
 	for _, node := range net.Records {
 		c.calls[node.ID] = make(chan struct{}, maxCalls)

@@ -69,7 +69,7 @@ func (a *Account) Find(ctx context.Context, text string) (delivery.ID, error) {
 	if err != nil {
 		return delivery.ID{}, withListHint(err)
 	}
-	a.ahead.keep(found, time.Since(began)/coldCallTrips)
+	a.ahead.keep(found, time.Since(began)/quorum.ColdCallTrips)
 	return found.ID, nil
 }
 

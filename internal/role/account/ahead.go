@@ -11,9 +11,6 @@ import (
 	"baton/internal/mech/progress"
 )
 
-// coldCallTrips are the round trips of a first call: two handshakes and the call.
-const coldCallTrips = 3
-
 // ahead is what a command has fetched while it found its delivery. Each thing is
 // handed over once, so that nothing later is served a stale one.
 type ahead struct {

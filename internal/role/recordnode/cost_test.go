@@ -2,6 +2,7 @@ package recordnode
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"strings"
@@ -9,8 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
@@ -18,6 +21,7 @@ import (
 	"baton/internal/lab/recordtest"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
 	"baton/internal/mech/transport"
 	"baton/internal/role/account"
 )
@@ -63,7 +67,13 @@ func TestFindingAndListingTakeFewCalls(t *testing.T) {
 	n.costs("finding a delivery and its holders", map[string]int{"list": 1}, func() {
 		r := must(bob.Resolve(ctx, d.ID.String()[:12]))(t)
 		must(bob.Attachment(ctx, d.ID, r.Seal.LotRoots))(t)
-		must(bob.Attachment(ctx, d.ID, r.Certificate.Receipts))(t)
+		var hinted delivery.LotSet
+		for _, hint := range bob.Hints(d.ID) {
+			hinted = hinted.Union(hint.Lots)
+		}
+		if hinted.Len() != r.Admitted.Geometry.Width() {
+			t.Errorf("holders are named for %d lots", hinted.Len())
+		}
 	})
 	n.costs("reading an inbox", map[string]int{"list": 1, "views": 1}, func() {
 		ids := must(bob.List(ctx))(t)
@@ -77,8 +87,8 @@ func TestFindingAndListingTakeFewCalls(t *testing.T) {
 
 	check(t, n.propose(d, d.Revoke(n.bob)))
 	request := wire.ListRequest{Prefix: d.ID.String(), Show: &custody.Nonce{1}}
-	if reply := must(call(n, n.bob.Key, 1, wire.RecordList, request))(t); reply.Shown == nil || len(reply.Attachments) > 0 {
-		t.Fatalf("a revoked recipient is given %d attachments", len(reply.Attachments))
+	if reply := must(call(n, n.bob.Key, 1, wire.RecordList, request))(t); reply.Shown == nil || len(reply.LotRoots)+len(reply.Hints) > 0 {
+		t.Fatalf("a revoked recipient is given %d bytes of roots and %d holders", len(reply.LotRoots), len(reply.Hints))
 	}
 }
 
@@ -181,4 +191,45 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 	query, stop := bob.Progress.Deadline(ctx, 0, time.Hour)
 	defer stop()
 	eventually(t, "a query's time is up, though records have just been read", func() bool { return query.Err() != nil })
+}
+
+func TestALargeRecordCrossesTheLinkAboutOnce(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
+	to := []*recordtest.Member{n.bob}
+	for i := range 39 {
+		to = append(to, n.User(fmt.Sprint("house", i), 0))
+	}
+	d := n.handOff(keep, to...)
+	for _, r := range to[1:] {
+		n.writeTo(d, d.Entries(d.Collect(r), d.Progress(r, 1, 3)), 0, 1, 2, 3, 4)
+	}
+	n.writeTo(d, d.Entries(d.Progress(to[1], 2, 4)), 1, 2, 3, 4)
+	whole := len(codec.Encode(must(call(n, n.bob.Key, 1, wire.RecordView, wire.ReadRequest{Delivery: d.ID, Brief: true}))(t)))
+	for _, trouble := range []func(){func() {}, func() { n.freeze(0) }} {
+		trouble()
+		link := &transport.Link{}
+		client := transport.NewClient(n.bob.Key, link)
+		defer client.Close()
+		r := must(quorum.New(n.Net, n.bob.Key, client).Resolve(ctx, d.ID.String()))(t)
+		t.Logf("%d bytes for a record of %d", link.Received(), whole)
+		if first, _ := r.Recipient(to[1].ID()); len(r.Recipients) != 40 || first.Step != 4 || link.Received() > int64(3*whole) {
+			t.Fatalf("%d bytes for a record of %d, with %d recipients and step %d", link.Received(), whole, len(r.Recipients), first.Step)
+		}
+	}
+}
+
+func TestTheKeyComesWithTheWriteOfCollected(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
+	d := n.handOff(keep, n.bob, n.carol)
+	named := n.read(d).Recipients
+	request := wire.AttachmentRequest{Delivery: d.ID, Hash: named[0].PackageKey, Collected: new(d.Collect(n.bob))}
+	must(call(n, n.bob.Key, 0, wire.RecordAttachment, request))(t)
+	n.stop(0)
+	if !n.read(d).Recipients[0].Collected {
+		t.Fatal("a node gave the key for a statement that only it had")
+	}
+	check(t, n.propose(d, d.Revoke(n.carol)))
+	wantClass(t, "a revoked recipient", second(n.as(n.carol).Collect(ctx, d.ID, d.Collect(n.carol), named[1].PackageKey)), fault.NotFound)
 }

@@ -31,6 +31,12 @@ func (n *node) read(ctx context.Context, from identity.ID, request wire.ReadRequ
 }
 
 func (n *node) attachment(ctx context.Context, from identity.ID, request wire.AttachmentRequest) (wire.Attachment, error) {
+	if request.Collected != nil {
+		entries := []record.Entry{{Statement: *request.Collected}}
+		if _, err := n.write(ctx, from, wire.WriteRequest{Delivery: request.Delivery, Entries: entries}); err != nil {
+			return wire.Attachment{}, err
+		}
+	}
 	b, err := n.store.ballot(request.Delivery)
 	if err != nil {
 		return wire.Attachment{}, err

@@ -3,10 +3,14 @@ package recordnode
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"baton/internal/core/codec"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -16,12 +20,20 @@ import (
 const (
 	// viewsBytes ends a reply of several views. The caller asks for the rest one by one.
 	viewsBytes = 2 << 20
-	// firstFlightBytes is what a new TCP connection sends without waiting.
-	firstFlightBytes = 14 << 10
+	// A view of up to wholeViewBytes is shown whole with a list. All nodes' copies then take
+	// a quarter of a second of a slow link, and no silent node costs a round trip.
+	wholeViewBytes = 12 << 10
 )
 
 func (n *node) view(_ context.Context, from identity.ID, request wire.ReadRequest) (wire.ViewReply, error) {
 	reply, _, err := n.show(from, request)
+	if len(request.Have) > 0 {
+		have := map[wire.EntryName]bool{}
+		for _, name := range request.Have {
+			have[name] = true
+		}
+		reply.Abridge(func(name wire.EntryName) bool { return have[name] })
+	}
 	return reply, err
 }
 
@@ -73,28 +85,33 @@ func (n *node) list(_ context.Context, from identity.ID, request wire.ListReques
 	if err != nil {
 		return reply, err
 	}
+	if record.Bytes(view.Entries) > wholeViewBytes {
+		own := slices.IndexFunc(n.net.Records, func(p network.Peer) bool { return p.ID == n.key.ID() })
+		view.Abridge(func(name wire.EntryName) bool { return name.Share(len(n.net.Records)) != own })
+	}
 	reply.Shown = &view
-	reply.Attachments, err = n.enclosures(from, set.Record(), firstFlightBytes-len(codec.Encode(reply)))
-	return reply, err
+	return reply, n.enclose(&reply, from, set.Record())
 }
 
-// enclosures returns those of the attachments that a recipient asks for next which
-// fit into room.
-func (n *node) enclosures(reader identity.ID, r *record.Record, room int) (enclosed [][]byte, _ error) {
-	if r == nil || r.Certificate == nil || r.Release != nil {
-		return nil, nil
+// enclose adds what a recipient needs before it can ask a relay for anything.
+func (n *node) enclose(reply *wire.ListReply, reader identity.ID, r *record.Record) (err error) {
+	if r == nil || r.Certificate == nil || r.Release != nil || reader == r.Sender || r.MayFetch(reader, r.Seal.LotRoots) != nil {
+		return nil
 	}
-	for _, hash := range []digest.Hash{r.Seal.LotRoots, r.Certificate.Receipts} {
-		if room <= 0 || r.MayFetch(reader, hash) != nil {
-			break
-		}
-		data, err := n.store.attachment(r.ID, hash)
-		if err != nil {
-			return nil, err
-		}
-		if data != nil && len(data) <= room {
-			enclosed, room = append(enclosed, data), room-len(data)
+	g := r.Admitted.Geometry
+	if g.Lots()*digest.Size <= wire.MaxEnclosedBytes {
+		if reply.LotRoots, err = n.store.attachment(r.ID, r.Seal.LotRoots); err != nil {
+			return err
 		}
 	}
-	return enclosed, nil
+	encoded, err := n.store.attachment(r.ID, r.Certificate.Receipts)
+	call, _ := codec.Decode[custody.RollCall](encoded) // a node that still lacks it gives no hints
+	for _, receipt := range call.Receipts {
+		held, _ := signed.Decode[custody.Record](receipt.Record) // it was checked for the vote
+		first := slices.DeleteFunc(slices.Collect(held.Lots.All()), func(lot int) bool { return g.Stripe(lot) > 0 })
+		if id := receipt.Record.Author.ID(); len(first) > 0 {
+			reply.Hints = append(reply.Hints, wire.Hint{Relay: wire.RelayPrefix(id[:]), Lots: delivery.Lots(first...)})
+		}
+	}
+	return err
 }
