@@ -23,6 +23,9 @@ func NewLink(upLimit, downLimit int64) *Link {
 // UpLimit returns the limit on sending in bytes a second, or 0.
 func (l *Link) UpLimit() float64 { return l.up.limit() }
 
+// DownLimit is [Link.UpLimit] for what is received.
+func (l *Link) DownLimit() float64 { return l.down.limit() }
+
 // Sent returns the bytes written to sockets so far.
 func (l *Link) Sent() int64 { return l.sent.Load() }
 

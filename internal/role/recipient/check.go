@@ -8,6 +8,8 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
+	"baton/internal/engine/download"
+	"baton/internal/engine/machine"
 	"baton/internal/mech/dest"
 )
 
@@ -27,20 +29,38 @@ func Check(ctx context.Context, opts Options, path string) error {
 	if !s.me.Collected {
 		return fault.WithHint(fault.NotFound.Errorf("you have not collected the key of delivery %s", s.Delivery.Short()), "receive it first")
 	}
-	p, err := s.open(ctx, false)
+	t, err := s.newTransfer(ctx)
 	if err != nil {
 		return err
 	}
-	p.packageKey = start(s.tasks, s.collect)
-	view, err := dest.Inspect(ctx, path, p.listing)
-	if err != nil {
-		return suggestInner(err, filepath.Join(path, p.listing.Name))
+	c := &inspection{transfer: t, path: path}
+	err = t.run(ctx, c, false)
+	if c.view != nil {
+		_ = c.view.Close() // it was only read
 	}
-	defer view.Close()
-	if err := s.checkBytes(ctx, p, view); err != nil {
-		return err
+	return err
+}
+
+// An inspection is the errand of [Check].
+type inspection struct {
+	*transfer
+	readOnly
+	path string
+	view *dest.View
+}
+
+func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event, err error) {
+	if _, first := job.(download.Prepare); first {
+		if c.view, err = dest.Inspect(ctx, c.path, c.parcel.listing); err != nil {
+			return nil, suggestInner(err, filepath.Join(c.path, c.parcel.listing.Name))
+		}
+		c.parcel.files = c.view
+		return download.Plan{Check: true}, nil
 	}
-	return s.warnOfExtra(ctx, view)
+	if err := c.checkBytes(ctx); err != nil {
+		return nil, err
+	}
+	return download.Ended{}, c.warnOfExtra(ctx, c.view)
 }
 
 // suggestInner helps one who has named the folder around the package.
@@ -51,21 +71,22 @@ func suggestInner(err error, inner string) error {
 	return fault.WithHint(err, "did you mean "+printable.Text(inner)+"?")
 }
 
-func (s *session) checkBytes(ctx context.Context, p *parcel, view *dest.View) error {
+func (c *inspection) checkBytes(ctx context.Context) error {
+	p := c.parcel
 	marks, err := p.memo.openMarks()
 	if err != nil {
 		return err
 	}
 	defer marks.close()
-	m := newMeter(s.geometry, s.Progress, "checking", s.geometry.ContentBytes)
-	v := &verifier{session: s, parcel: p, files: view, marks: marks, has: p.whole, read: m.see, passed: m.pass}
+	m := newMeter(c.geometry, c.Progress, "checking", c.geometry.ContentBytes)
+	v := &verifier{transfer: c.transfer, marks: marks, has: p.whole, read: m.see, passed: m.pass}
 	found, err := v.run(ctx)
 	if err != nil {
 		return err
 	}
 	// Every lot is whole here, so no piece is unproven unless another is wrong.
 	if len(found.wrong) > 0 {
-		return fault.Integrity.Wrap(view.Conflicts(p.ranges(found.wrong)))
+		return fault.Integrity.Wrap(c.view.Conflicts(p.ranges(found.wrong)))
 	}
 	m.finish()
 	return nil

@@ -2,20 +2,19 @@ package recipient
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/fetch"
+	"baton/internal/engine/download"
+	"baton/internal/engine/machine"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/lookup"
 )
@@ -23,15 +22,15 @@ import (
 // keeperTimeout is short because the roll call and the roster stand in for keepers.
 const keeperTimeout = 5 * time.Second
 
-// A finder is the network as the fetcher sees it.
+var errReleased = fault.NotFound.Errorf("the delivery has ended, and the relays have deleted it")
+
+// A finder looks for a delivery's holders. It runs one search at a time.
 type finder struct {
-	fetch.Remote
 	session  *session
 	lookup   lookup.Finder
 	roster   *future[*roster.Roster]
-	rollCall *future[custody.RollCall]
-	searched bool
-	known    atomic.Pointer[roster.Roster] // set before any holder is found
+	askedAt  time.Time                        // for the roster
+	rollCall func() *future[custody.RollCall] // starts to fetch it
 
 	warnOfClock sync.Once
 }
@@ -50,6 +49,7 @@ func (f *finder) refreshRoster() {
 			return follow.Ask(ctx, h.Network, f.session.Client, h.RosterFile())
 		}
 	}
+	f.askedAt = time.Now()
 	f.roster = start(f.session.tasks, func(ctx context.Context) (*roster.Roster, error) {
 		survey, err := ask(ctx)
 		if err != nil {
@@ -62,12 +62,11 @@ func (f *finder) refreshRoster() {
 	})
 }
 
-// aim points f at a delivery, and starts fetching its roll call.
+// aim points f at a delivery.
 func (f *finder) aim(rec *record.Record, ticket identity.Signature) {
 	s := f.session
-	f.Remote = fetch.Remote{Client: s.Client, Ticket: ticket}
 	f.lookup = lookup.Finder{Client: s.Client, Network: s.Home.Network, Delivery: rec.Admitted, Ticket: ticket}
-	f.rollCall = start(s.tasks, func(ctx context.Context) (custody.RollCall, error) {
+	read := func(ctx context.Context) (custody.RollCall, error) {
 		if rec.Certificate == nil || len(rec.Release) > 0 {
 			return custody.RollCall{}, nil
 		}
@@ -76,51 +75,74 @@ func (f *finder) aim(rec *record.Record, ticket identity.Signature) {
 			return custody.RollCall{}, err
 		}
 		return codec.Decode[custody.RollCall](encoded)
-	})
+	}
+	f.rollCall = sync.OnceValue(func() *future[custody.RollCall] { return start(s.tasks, read) })
 }
 
-// Find implements [fetch.Relays]. The keepers know best, but the roll call comes
-// over connections that are open already, so both are asked at once.
-func (f *finder) Find(ctx context.Context, wide bool, found func(fetch.Holders)) error {
-	if f.searched {
+// search does a [download.Search]. Holders that the roster lacks are left to the
+// widest: days after the handoff, most of them are gone for good.
+func (f *finder) search(ctx context.Context, reach download.Reach, post func(machine.Event)) download.Searched {
+	if f.session.released() {
+		return download.Searched{Released: errReleased}
+	}
+	if reach == download.Everyone || time.Since(f.askedAt) > keeperTimeout {
 		f.refreshRoster()
 	}
-	f.searched = true
 	relays, rosterErr := f.roster.wait(ctx)
 	if relays == nil {
-		return rosterErr
+		return download.Searched{Partial: true}
 	}
-	f.known.Store(relays)
+	if hints := f.session.Records.Hints(f.session.Delivery); reach == download.Signers && hints != nil {
+		if post(hinted(hints, relays)); f.session.geometry.Stripes() == 1 {
+			return download.Searched{}
+		}
+	}
 	var asking sync.WaitGroup
-	var keepersErr, allErr error
+	var keepersErr, allErr, rollCallErr error
 	ask := func(err *error, source func() (lookup.Holders, error)) {
 		asking.Go(func() {
 			var holders lookup.Holders
 			if holders, *err = source(); *err == nil {
-				found(holders)
+				post(found(holders, relays, reach == download.Everyone))
 			}
 		})
 	}
-	ask(&keepersErr, func() (lookup.Holders, error) { return f.askKeepers(ctx, relays, keeperTimeout) })
-	if wide {
+	if reach != download.Signers {
+		ask(&keepersErr, func() (lookup.Holders, error) { return f.askKeepers(ctx, relays, keeperTimeout) })
+	}
+	if reach == download.Everyone {
 		ask(&allErr, func() (lookup.Holders, error) { return f.lookup.AskAll(ctx, relays) })
 	}
-	signers, rollCallErr := f.signers(ctx, relays)
-	if wide {
-		found(signers)
-	} else if rollCallErr == nil {
-		found(listed{signers, relays})
+	if reach != download.Keepers {
+		ask(&rollCallErr, func() (lookup.Holders, error) { return f.signers(ctx, relays) })
 	}
 	asking.Wait()
 	if wire.Released.Has(keepersErr) || wire.Released.Has(allErr) {
-		return fetch.ErrReleased
+		return download.Searched{Released: errReleased}
 	}
-	return errors.Join(rosterErr, rollCallErr)
+	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil}
 }
 
-func (f *finder) uplink(id identity.ID) int64 {
-	relay, _ := f.known.Load().Get(id)
-	return relay.Uplink
+func hinted(hints []wire.Hint, relays *roster.Roster) (event download.Found) {
+	lots := map[wire.RelayPrefix]delivery.LotSet{}
+	for _, hint := range hints {
+		lots[hint.Relay] = lots[hint.Relay].Union(hint.Lots)
+	}
+	for _, relay := range relays.Relays() {
+		if held, ok := lots[wire.RelayPrefix(relay.ID[:])]; ok {
+			event.Holders = append(event.Holders, download.Holder{Peer: relay.Peer(), Uplink: float64(relay.Uplink), Lots: held})
+		}
+	}
+	return event
+}
+
+func found(holders lookup.Holders, relays *roster.Roster, unlisted bool) (event download.Found) {
+	for _, h := range holders.All() {
+		if relay, listed := relays.Get(h.ID); listed || unlisted {
+			event.Holders = append(event.Holders, download.Holder{Peer: h.Peer, Uplink: float64(relay.Uplink), Lots: h.Record.Lots})
+		}
+	}
+	return event
 }
 
 func (f *finder) askKeepers(ctx context.Context, relays *roster.Roster, timeout time.Duration) (lookup.Holders, error) {
@@ -133,20 +155,6 @@ func (f *finder) askKeepers(ctx context.Context, relays *roster.Roster, timeout 
 func (f *finder) signers(ctx context.Context, relays *roster.Roster) (lookup.Holders, error) {
 	ctx, cancel := context.WithTimeout(ctx, keeperTimeout)
 	defer cancel()
-	call, err := f.rollCall.wait(ctx)
+	call, err := f.rollCall().wait(ctx)
 	return f.lookup.FromRollCall(relays, call), err
-}
-
-// listed leaves out the holders that the roster lacks. Days after the handoff,
-// most of them are gone for good.
-type listed struct {
-	holders lookup.Holders
-	relays  *roster.Roster
-}
-
-func (l listed) Of(lot int) []network.Peer {
-	return slices.DeleteFunc(l.holders.Of(lot), func(p network.Peer) bool {
-		_, up := l.relays.Get(p.ID)
-		return !up
-	})
 }

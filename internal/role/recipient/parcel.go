@@ -14,16 +14,18 @@ type contents interface {
 	ReadAt(p []byte, off int64) error
 }
 
-// A parcel is a package whose listing is known. It turns pieces into plaintext
+// A parcel is a package, as far as it is known. It turns pieces into plaintext
 // and, since sealing is repeatable, plaintext back into the sender's pieces.
 type parcel struct {
 	geometry   geometry.Geometry
 	encoded    []byte // the listing
 	listing    *listing.Listing
 	only       listing.Selection
-	listingKey crypt.Key
-	packageKey *future[crypt.Key]
+	listingKey *future[crypt.Key]
+	packageKey crypt.Key // once it is collected
+	files      contents
 	memo       *memo
+	kept       bool // the memo has the listing
 }
 
 // wanted yields the pieces that hold bytes of the wanted files.
@@ -46,28 +48,44 @@ func (p *parcel) implied(index int) bool {
 	return span.Listing || span.Length == 0
 }
 
-// open decrypts a piece of the contents in place, and returns its bytes and their place.
+func (p *parcel) key(ctx context.Context, span geometry.Span) (crypt.Key, error) {
+	if span.Listing {
+		return p.listingKey.wait(ctx)
+	}
+	return p.packageKey, nil
+}
+
+// pad returns the whole piece that begins with lead, if the rest of its plaintext is zeros.
+func (p *parcel) pad(ctx context.Context, index int, lead []byte) ([]byte, error) {
+	span, sealed := p.geometry.Span(index), make([]byte, p.geometry.SealedBytes())
+	key, err := p.key(ctx, span)
+	if err == nil {
+		copy(sealed, lead)
+		key.Pad(sealed, span.Length, index)
+	}
+	return sealed, err
+}
+
+// open decrypts a piece in place, and returns its bytes and their place.
 func (p *parcel) open(ctx context.Context, index int, sealed []byte) (plain []byte, off int64, err error) {
-	key, err := p.packageKey.wait(ctx)
+	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
+	key, err := p.key(ctx, span)
 	if err != nil {
 		return nil, 0, err
 	}
-	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
 	return plain[:span.Length], span.Offset, key.Open(plain, sealed, index)
 }
 
-// seal makes the data piece at index from what files holds.
-func (p *parcel) seal(ctx context.Context, files contents, index int, sealed []byte) error {
+// seal makes the data piece at index from the listing or the files.
+func (p *parcel) seal(ctx context.Context, index int, sealed []byte) error {
 	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
 	clear(plain[span.Length:])
-	if span.Listing {
+	key, err := p.key(ctx, span)
+	switch {
+	case span.Listing:
 		copy(plain, p.encoded[span.Offset:])
-		p.listingKey.Seal(sealed, plain, index)
-		return nil
-	}
-	key, err := p.packageKey.wait(ctx)
-	if err == nil && span.Length > 0 {
-		err = files.ReadAt(plain[:span.Length], span.Offset)
+	case span.Length > 0:
+		err = p.files.ReadAt(plain[:span.Length], span.Offset)
 	}
 	if err == nil {
 		key.Seal(sealed, plain, index)
@@ -102,6 +120,14 @@ func filter(all iter.Seq[int], keep func(int) bool) iter.Seq[int] {
 			if keep(i) && !yield(i) {
 				return
 			}
+		}
+	}
+}
+
+// between yields from, and what follows it below to.
+func between(from, to int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := from; i < to && yield(i); i++ {
 		}
 	}
 }

@@ -1,14 +1,12 @@
 package recipient
 
 import (
-	"bytes"
 	"context"
 	"slices"
-	"sync"
 
+	"baton/internal/engine/download"
+	"baton/internal/engine/machine"
 	"baton/internal/mech/dest"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/fetch"
 )
 
 // Receive writes a delivery into opts.Out, and waits out passing trouble until
@@ -30,130 +28,128 @@ func Receive(ctx context.Context, opts Options) (Result, error) {
 	return result, nil
 }
 
-// A reception is one run of [Receive] from the moment that the destination is open.
+// A reception is the errand of [Receive]. It either fills the destination, or
+// compares what is there already, and may then fill it after all.
 type reception struct {
-	*session
-	parcel *parcel
-	dest   *dest.Dest
-	marks  marks
+	*transfer
+	dest    *dest.Dest
+	marks   marks
+	filling *filling
+	differs differences
+	path    string
 }
 
 func (s *session) receive(ctx context.Context) (Result, error) {
-	p, err := s.open(ctx, len(s.Only)+len(s.Entries) == 0)
+	t, err := s.newTransfer(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	if p.only, err = p.listing.Select(s.Only, s.Entries...); err != nil {
+	r := &reception{transfer: t}
+	if r.marks, err = t.parcel.memo.openMarks(); err != nil {
 		return Result{}, err
 	}
-	places := placesOf(s.Home, s.Delivery)
-	if err := places.CheckMounted(s.Out); err != nil {
+	defer r.close()
+	if err := t.run(ctx, r, len(s.Only)+len(s.Entries) == 0); err != nil {
 		return Result{}, err
-	}
-	r := &reception{session: s, parcel: p}
-	if r.marks, err = p.memo.openMarks(); err != nil {
-		return Result{}, err
-	}
-	defer r.marks.close()
-	options := dest.Options{Tag: s.Delivery.String(), Overwrite: s.Overwrite, Only: p.only, Warn: s.Progress.Warn}
-	done := s.localPhase(ctx, "preparing the destination")
-	r.dest, err = dest.Open(ctx, s.Out, p.listing, options)
-	if done(); err != nil {
-		return Result{}, err
-	}
-	defer r.dest.Close()
-	// A full home must not keep a package that is there from its receipt.
-	if err := places.Note(r.dest.PartialPath()); err != nil && !r.dest.Existing() {
-		return Result{}, err
-	}
-	if err := r.fill(ctx); err != nil {
-		return Result{}, err
-	}
-	return r.finish(ctx)
-}
-
-// fill returns once the destination holds every wanted byte, verified.
-func (r *reception) fill(ctx context.Context) error {
-	if r.released() && !r.dest.Existing() {
-		_ = r.dest.Discard() // at worst a hidden folder stays
-		return ended(r.record)
-	}
-	// Ciphertext is fetched while the key is on its way.
-	r.parcel.packageKey = start(r.tasks, r.collect)
-	if r.dest.Existing() {
-		wrong, err := r.compare(ctx)
-		switch {
-		case err != nil || len(wrong) == 0:
-			return err
-		case !r.Overwrite:
-			return r.dest.Conflicts(r.parcel.ranges(wrong))
-		case r.released():
-			return ended(r.record)
-		}
-		if err := r.dest.Replace(ctx); err != nil {
-			return err
-		}
-	}
-	return r.download(ctx)
-}
-
-// compare returns the pieces in which a tree under the final name differs from
-// the package. It fetches only those that can't be checked otherwise.
-func (r *reception) compare(ctx context.Context) (wrong []int, err error) {
-	p := r.parcel
-	_, total := p.bytes(p.wanted())
-	m := newMeter(r.geometry, r.Progress, "checking what is there", total)
-	v := &verifier{session: r.session, parcel: p, files: r.dest, marks: r.marks, has: p.whole, read: m.see, passed: m.pass, mending: r.Overwrite}
-	found, err := v.run(ctx)
-	if err != nil || len(found.wrong) > 0 {
-		return found.wrong, err
-	}
-	open := slices.AppendSeq(found.unproven, filter(p.wanted(), func(index int) bool { return !p.whole(index) }))
-	slices.Sort(open)
-	var mu sync.Mutex
-	err = r.fetch(ctx, fetch.Job{Pieces: slices.Values(open), Count: len(open), Deliver: func(index int, sealed []byte) error {
-		same, err := r.isOnDisk(ctx, index, sealed)
-		mu.Lock()
-		defer mu.Unlock()
-		if r.Progress.Advance(0); !same {
-			wrong = append(wrong, index)
-		}
-		return err
-	}})
-	slices.Sort(wrong)
-	return wrong, err
-}
-
-func (r *reception) isOnDisk(ctx context.Context, index int, sealed []byte) (bool, error) {
-	plain, off, err := r.parcel.open(ctx, index, sealed)
-	if err != nil {
-		return false, err
-	}
-	stored := slices.Clone(plain) // ReadAt leaves the bytes of unwanted files as they are
-	if err = r.dest.ReadAt(stored, off); r.Overwrite && disk.Lost(err) {
-		return false, nil
-	}
-	return bytes.Equal(stored, plain), err
-}
-
-func (r *reception) finish(ctx context.Context) (Result, error) {
-	p := r.parcel
-	// A package of empty files has had no piece that needed the key.
-	if _, err := p.packageKey.wait(ctx); err != nil {
-		return Result{}, err
-	}
-	done := r.localPhase(ctx, "syncing")
-	path, err := r.dest.Commit(ctx)
-	if done(); err != nil {
-		return Result{}, err
-	}
-	if p.only.All() {
-		if err := r.complete(ctx); err != nil {
-			return Result{}, err
-		}
 	}
 	if err := r.dest.Finish(); err != nil {
 		r.Progress.Warn(err.Error())
 	}
-	return Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: path, Complete: p.only.All()}, nil
+	p := r.parcel
+	return Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All()}, nil
+}
+
+func (r *reception) close() {
+	if r.filling != nil {
+		r.filling.close()
+	}
+	if r.dest != nil {
+		_ = r.dest.Close() // it gives no error
+	}
+	r.marks.close()
+}
+
+func (r *reception) step(ctx context.Context, job machine.Job) (machine.Event, error) {
+	switch job.(type) {
+	case download.Prepare:
+		return r.prepare(ctx)
+	case download.Check:
+		if r.filling != nil {
+			return r.filling.recheck(ctx)
+		}
+		return r.compare(ctx)
+	case download.Commit:
+		if len(r.differs.pieces) > 0 {
+			return r.replace(ctx)
+		}
+		return download.Committed{}, r.commit(ctx)
+	}
+	if !r.parcel.only.All() {
+		return download.Ended{}, nil
+	}
+	return download.Ended{}, r.complete(ctx)
+}
+
+func (r *reception) store(ctx context.Context, index int, sealed []byte) (bool, error) {
+	if r.filling != nil {
+		return r.filling.write(ctx, index, sealed)
+	}
+	return false, r.comparePiece(ctx, index, sealed)
+}
+
+func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error) {
+	p := r.parcel
+	if p.only, err = p.listing.Select(r.Only, r.Entries...); err != nil {
+		return plan, err
+	}
+	places := placesOf(r.Home, r.Delivery)
+	if err := places.CheckMounted(r.Out); err != nil {
+		return plan, err
+	}
+	options := dest.Options{Tag: r.Delivery.String(), Overwrite: r.Overwrite, Only: p.only, Warn: r.Progress.Warn}
+	done := r.localPhase(ctx, "preparing the destination")
+	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
+	if done(); err != nil {
+		return plan, err
+	}
+	p.files = r.dest
+	// A full home must not keep a package that is there from its receipt.
+	switch err := places.Note(r.dest.PartialPath()); {
+	case r.dest.Existing():
+		return download.Plan{Check: true}, nil
+	case err != nil:
+		return plan, err
+	case r.released():
+		_ = r.dest.Discard() // at worst a hidden folder stays
+		return plan, ended(r.record)
+	}
+	return r.fill(ctx)
+}
+
+// replace deals with a tree under the final name that differs from the package.
+func (r *reception) replace(ctx context.Context) (plan download.Plan, err error) {
+	wrong := r.differs.pieces
+	slices.Sort(wrong)
+	switch r.differs.pieces = nil; {
+	case !r.Overwrite:
+		return plan, r.dest.Conflicts(r.parcel.ranges(wrong))
+	case r.released():
+		return plan, ended(r.record)
+	}
+	if err := r.dest.Replace(ctx); err != nil {
+		return plan, err
+	}
+	return r.fill(ctx)
+}
+
+func (r *reception) commit(ctx context.Context) (err error) {
+	if r.filling != nil {
+		r.filling.finish()
+	}
+	if err := r.parcel.keepListing(); err != nil {
+		return err
+	}
+	defer r.localPhase(ctx, "syncing")()
+	r.path, err = r.dest.Commit(ctx)
+	return err
 }

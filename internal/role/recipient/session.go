@@ -9,10 +9,8 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/record"
-	"baton/internal/mech/fetch"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
 )
 
 // A session is one command's work on a delivery that has been handed off.
@@ -26,9 +24,7 @@ type session struct {
 	me       record.Recipient
 	geometry geometry.Geometry
 
-	// Set by connect.
-	lotRoots []digest.Hash
-	fetcher  *fetch.Fetcher
+	lotRoots []digest.Hash // set by newTransfer
 }
 
 // newSession starts fetching the roster. The caller must close the session.
@@ -43,12 +39,7 @@ func newSession(ctx context.Context, opts Options) *session {
 	return s
 }
 
-func (s *session) close() {
-	if s.fetcher != nil {
-		s.fetcher.Close()
-	}
-	s.stop()
-}
+func (s *session) close() { s.stop() }
 
 // localPhase starts work on the user's own disk that has no measure. It counts
 // as progress until done, so that no timeout ends the sync of a huge package.
@@ -126,26 +117,6 @@ func ended(rec *record.Record) error {
 
 func (s *session) released() bool { return len(s.record.Release) > 0 }
 
-// connect gets the lot roots, starts looking for holders, and asks for the listing
-// key, which nothing needs before the first bytes have come.
-func (s *session) connect(ctx context.Context) (listingKey *future[crypt.Key], err error) {
-	s.finder.aim(s.record, s.me.Ticket)
-	listingKey = start(s.tasks, func(ctx context.Context) (crypt.Key, error) {
-		return s.unwrap(ctx, s.me.ListingKey, s.record.Admitted.ListingKey)
-	})
-	if s.lotRoots, err = s.readLotRoots(ctx); err != nil {
-		return nil, err
-	}
-	if !s.released() {
-		s.fetcher = fetch.New(ctx, fetch.Config{
-			Network: s.Home.Network, Delivery: s.Delivery, Geometry: s.geometry, LotRoots: s.lotRoots,
-			Relays: s.finder, RoundTrip: s.RoundTrip, MaxFlows: transport.MaxFlows(), Progress: s.Progress,
-			AlignedAt: crypt.NonceBytes, Uplink: s.finder.uplink,
-		})
-	}
-	return listingKey, nil
-}
-
 func (s *session) attachment(ctx context.Context, hash digest.Hash) ([]byte, error) {
 	return progress.Await(ctx, s.Progress, func() ([]byte, error) { return s.Records.Attachment(ctx, s.Delivery, hash) })
 }
@@ -164,16 +135,4 @@ func (s *session) unwrap(ctx context.Context, attachment, commitment digest.Hash
 		return crypt.Key{}, err
 	}
 	return crypt.Unwrap(wrapped, s.Home.Key, s.Delivery, commitment)
-}
-
-// fetch runs job, unless the relays have deleted the delivery.
-func (s *session) fetch(ctx context.Context, job fetch.Job) error {
-	switch {
-	case job.Count == 0:
-		return nil
-	case s.released():
-		return ended(s.record)
-	default:
-		return s.fetcher.Run(ctx, job)
-	}
 }

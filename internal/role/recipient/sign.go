@@ -12,13 +12,14 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/mech/fetch"
 	"baton/internal/mech/progress"
 )
 
 const (
 	// reportEvery keeps a quick transfer from signing every step.
 	reportEvery = 500 * time.Millisecond
+	// reportBytes keeps the statements under a thousandth of a small package.
+	reportBytes = 4 << 20
 	// farewellTimeout bounds the calls of a run that has failed.
 	farewellTimeout = 10 * time.Second
 )
@@ -27,25 +28,24 @@ func sign[T signed.Body](s *session, body T) signed.Message {
 	return signed.Sign(s.Home.Key, s.Home.Network.ID, body)
 }
 
-// put returns once m is on a quorum of record nodes.
-func (s *session) put(ctx context.Context, m signed.Message) error {
-	return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, m) })
-}
-
 // collect signs for the package key, unless that is on record, and gets it.
 func (s *session) collect(ctx context.Context) (crypt.Key, error) {
-	if !s.me.Collected {
-		if err := s.put(ctx, sign(s, statement.Collected{Delivery: s.Delivery, Time: time.Now().UnixMilli()})); err != nil {
-			return crypt.Key{}, err
-		}
+	if s.me.Collected {
+		return s.unwrap(ctx, s.me.PackageKey, s.record.Admitted.PackageKey)
 	}
-	return s.unwrap(ctx, s.me.PackageKey, s.record.Admitted.PackageKey)
+	collected := sign(s, statement.Collected{Delivery: s.Delivery, Time: time.Now().UnixMilli()})
+	wrapped, err := progress.Await(ctx, s.Progress, func() ([]byte, error) { return s.Records.Collect(ctx, s.Delivery, collected, s.me.PackageKey) })
+	if err != nil {
+		return crypt.Key{}, err
+	}
+	return crypt.Unwrap(wrapped, s.Home.Key, s.Delivery, s.record.Admitted.PackageKey)
 }
 
 // report signs progress until ctx ends. A step is noted in the ledger before it
 // leaves, so no run signs it again for being new, even if it reached too few nodes
 // to be read. A long step is signed again while it advances, which holds off an expiry.
-func (s *session) report(ctx context.Context, m *meter, l *ledger) {
+// A run for part of the package signs only for that, and no new step.
+func (s *session) report(ctx context.Context, m *meter, l *ledger, whole bool) {
 	var signedAt time.Time
 	var signedBytes int64
 	if s.record.Expires == 0 {
@@ -53,14 +53,14 @@ func (s *session) report(ctx context.Context, m *meter, l *ledger) {
 	}
 	for last := max(s.me.Step, l.step()); progress.Sleep(ctx, reportEvery) == nil; {
 		step, bytes := m.step(), m.verifiedBytes()
-		if step > last && l.setStep(step) == nil {
+		if whole && step > last && (signedBytes == 0 || bytes >= signedBytes+reportBytes) && l.setStep(step) == nil {
 			last = step
-		} else if bytes == signedBytes || time.Since(signedAt) < s.record.Patience(s.Home.Network)/3 {
+		} else if bytes == signedBytes || !whole && s.record.Expires == 0 || time.Since(signedAt) < s.record.Patience(s.Home.Network)/3 {
 			continue
 		}
 		signedAt, signedBytes = time.Now(), bytes
 		body := statement.Progress{
-			Delivery: s.Delivery, Seq: s.nextSeq(), Time: time.Now().UnixMilli(), Step: step,
+			Delivery: s.Delivery, Seq: s.nextSeq(), Time: time.Now().UnixMilli(), Step: last,
 			Verified: merkle.Subset(s.Delivery, m.lots(), func(lot int) digest.Hash { return s.lotRoots[lot] }),
 		}
 		_ = s.Records.Write(ctx, s.Delivery, sign(s, body)) // the next step or the completion says more
@@ -82,7 +82,8 @@ func (s *session) complete(ctx context.Context) error {
 	if s.record.Admitted.Format == statement.Format1 {
 		receipt.Time = time.Now().UnixMilli()
 	}
-	return s.put(ctx, sign(s, receipt))
+	m := sign(s, receipt)
+	return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, m) })
 }
 
 // explain returns the error that a failed run should end with. Data that has
@@ -96,7 +97,7 @@ func (s *session) explain(ctx context.Context, cause error) error {
 	if rec, err := s.Records.Read(ctx, s.Delivery); err == nil {
 		if _, err := s.standing(rec); err != nil {
 			return err
-		} else if errors.Is(cause, fetch.ErrReleased) {
+		} else if errors.Is(cause, errReleased) {
 			return ended(rec)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/digest"
-	"baton/internal/core/fault"
 	"baton/internal/core/merkle"
 	"baton/internal/mech/buffer"
 	"baton/internal/mech/disk"
@@ -21,9 +20,7 @@ const verifyBytes = 32 << 20
 // A verifier checks files against the root, by sealing them again. A lot that is
 // all there needs only its root. Any other needs its piece hashes from a holder.
 type verifier struct {
-	*session
-	parcel  *parcel
-	files   contents
+	*transfer
 	marks   marks
 	has     func(index int) bool // the pieces of the contents to check
 	read    func(index int)      // is told of each as it is read back
@@ -100,7 +97,7 @@ func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error)
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				}
-				switch err := v.parcel.seal(ctx, v.files, index, sealed); {
+				switch err := v.parcel.seal(ctx, index, sealed); {
 				case err == nil:
 					pieces[index-from] = resealed{merkle.Piece(sealed), [markBytes]byte(sealed), true}
 				case v.mending && disk.Lost(err):
@@ -127,7 +124,7 @@ func (v *verifier) checkLot(ctx context.Context, lot int, rows []resealed) error
 			asked = append(asked, row)
 		}
 	}
-	if len(asked) > 0 && (!whole || merkle.Lot(v.Delivery, lot, hashes) != v.lotRoots[lot]) {
+	if len(asked) > 0 && (!whole || !v.isRoot(lot, hashes)) {
 		var err error
 		if hashes, err = v.pieceHashes(ctx, lot); err != nil {
 			return err
@@ -147,18 +144,6 @@ func (v *verifier) checkLot(ctx context.Context, lot int, rows []resealed) error
 		}
 	}
 	return nil
-}
-
-// pieceHashes returns nil if no holder gives them.
-func (v *verifier) pieceHashes(ctx context.Context, lot int) ([]digest.Hash, error) {
-	if v.released() {
-		return nil, nil
-	}
-	hashes, err := v.fetcher.Hashes(ctx, lot)
-	if fault.Later.Has(err) && ctx.Err() == nil {
-		return nil, nil
-	}
-	return hashes, err
 }
 
 // judgeBlind sorts the pieces of a lot whose piece hashes can't be had. If it is

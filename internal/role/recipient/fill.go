@@ -1,0 +1,87 @@
+package recipient
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"baton/internal/core/record"
+	"baton/internal/engine/download"
+)
+
+// A filling writes pieces into a destination.
+type filling struct {
+	*reception
+	ledger   *ledger
+	kept     func(index int) bool // from an earlier run
+	meter    *meter
+	reporter *tasks
+}
+
+// fill plans to fetch what is missing while it checks what was kept.
+func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
+	p := r.parcel
+	l, err := openLedger(r.dest.StatePath(), r.geometry.Pieces(), r.dest.Resumed())
+	if err != nil {
+		return plan, err
+	}
+	kept, phase := l.snapshot(), "receiving"
+	plan.Held = setOf(filter(p.wanted(), kept))
+	plan.Fetch = setOf(filter(p.wanted(), func(index int) bool { return !kept(index) }))
+	if plan.Check = plan.Held.Len() > 0; plan.Check {
+		phase = "receiving, and checking what was kept"
+	}
+	_, total := p.bytes(p.wanted())
+	f := &filling{r, l, kept, newMeter(r.geometry, r.Progress, phase, total), newTasks(ctx)}
+	if r.filling = f; r.me.State != record.Complete {
+		f.reporter.spawn(func(ctx context.Context) { r.report(ctx, f.meter, l, p.only.All()) })
+	}
+	return plan, nil
+}
+
+func (f *filling) finish() {
+	f.reporter.stop()
+	f.meter.finish()
+}
+
+func (f *filling) close() {
+	f.reporter.stop()
+	f.ledger.close()
+}
+
+// recheck plans to fetch the kept pieces that do not pass.
+func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
+	v := &verifier{transfer: f.transfer, marks: f.marks, has: f.kept, read: f.meter.see, passed: f.meter.pass, mending: true}
+	found, err := v.run(ctx)
+	if err != nil {
+		return plan, err
+	}
+	if len(found.wrong) > 0 {
+		f.Progress.Warn(fmt.Sprintf("%d of the pieces kept from an earlier run are damaged, and are fetched again", len(found.wrong)))
+	}
+	for _, index := range slices.Concat(found.wrong, found.unproven) {
+		f.meter.unsee(index)
+		plan.Fetch.Add(index)
+		if err := f.ledger.remove(index); err != nil {
+			return plan, err
+		}
+	}
+	return plan, nil
+}
+
+func (f *filling) write(ctx context.Context, index int, sealed []byte) (held bool, err error) {
+	plain, off, err := f.parcel.open(ctx, index, sealed)
+	if err != nil {
+		return false, err
+	}
+	if err := f.dest.WriteAt(plain, off); err != nil {
+		return false, err
+	}
+	f.marks.set(index, sealed)
+	f.meter.see(index)
+	f.meter.pass(index)
+	if !f.parcel.whole(index) {
+		return false, nil // it can't be checked from disk, so a later run fetches it again
+	}
+	return true, f.ledger.add(index)
+}

@@ -1,0 +1,217 @@
+package recipient
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"runtime"
+	"sync"
+	"time"
+
+	"baton/internal/core/crypt"
+	"baton/internal/core/custody"
+	"baton/internal/core/digest"
+	"baton/internal/core/merkle"
+	"baton/internal/core/wire"
+	"baton/internal/engine/download"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/rebuild"
+	"baton/internal/engine/tuning"
+	"baton/internal/mech/buffer"
+	"baton/internal/mech/holder"
+	"baton/internal/mech/host"
+	"baton/internal/mech/transport"
+)
+
+const auditTimeout = 10 * time.Second
+
+// The lanes of the machine's jobs.
+const (
+	stepLane = iota
+	pieceLane
+	foldLane
+)
+
+// laneWorkers lets a search run beside a step, and keeps a fast disk's queue full.
+var laneWorkers = []int{stepLane: 3, pieceLane: 32, foldLane: min(runtime.GOMAXPROCS(0), 8)}
+
+// An errand is what a command does with a delivery, once its listing is known.
+type errand interface {
+	// step does a [download.Prepare], [download.Check], [download.Commit] or [download.Sign].
+	step(ctx context.Context, job machine.Job) (machine.Event, error)
+	// store takes a checked piece of the contents, which it may overwrite. It reports
+	// whether the piece can be read back from the parcel's files.
+	store(ctx context.Context, index int, sealed []byte) (held bool, err error)
+}
+
+// A transfer does the jobs of a [download.Machine] for real.
+type transfer struct {
+	*session
+	errand  errand
+	parcel  *parcel
+	host    *host.Host
+	answers sync.Map // by lot, a channel for the hashes that were asked for
+	scratch sync.Pool
+}
+
+// newTransfer gets the lot roots and the kept listing, and starts on all else that comes from the record.
+func (s *session) newTransfer(ctx context.Context) (*transfer, error) {
+	s.finder.aim(s.record, s.me.Ticket)
+	p, err := s.newParcel()
+	if err != nil {
+		return nil, err
+	}
+	if s.lotRoots, err = s.readLotRoots(ctx); err != nil {
+		return nil, err
+	}
+	t := &transfer{session: s, parcel: p}
+	t.scratch.New = func() any { return new(buffer.New(s.geometry.SealedBytes())) }
+	return t, nil
+}
+
+// run returns when the errand has ended. With whole, it expects to need all the contents.
+func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
+	if !t.parcel.kept {
+		t.Progress.Phase("reading the file list", 0)
+	}
+	m := download.New(download.Config{
+		Delivery: t.Delivery, Geometry: t.geometry, Ticket: t.me.Ticket, Timers: t.Home.Network.Timers,
+		Limit: t.Client.Link().DownLimit(), IsRoot: t.isRoot, Listed: t.parcel.kept, Whole: whole,
+	})
+	t.errand = e
+	t.host = host.New(host.Config{
+		Machine: m, Client: t.Client, Do: t.do, Lane: laneOf, Workers: laneWorkers,
+		BufferBytes: tuning.DownloadBytes, AlignedAt: crypt.NonceBytes,
+	})
+	return t.host.Run(ctx)
+}
+
+func (s *session) isRoot(lot int, hashes []digest.Hash) bool {
+	return merkle.Lot(s.Delivery, lot, hashes) == s.lotRoots[lot]
+}
+
+func laneOf(job machine.Job) int {
+	switch job.(type) {
+	case download.Take:
+		return pieceLane
+	case rebuild.Fold:
+		return foldLane
+	case download.Answer, download.Audit, download.Report:
+		return host.AtOnce
+	}
+	return stepLane
+}
+
+func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event) {
+	var err error
+	switch j := job.(type) {
+	case download.Take:
+		event, err = t.take(ctx, j)
+	case rebuild.Fold:
+		event = t.fold(ctx, j)
+	case download.Search:
+		event = t.finder.search(ctx, j.Reach, t.host.Post)
+	case download.Prepare:
+		if err = t.parcel.readListing(j.Proven); err == nil {
+			event, err = t.errand.step(ctx, j)
+		}
+	case download.Collect:
+		t.parcel.packageKey, err = t.collect(ctx)
+		event = download.Collected{}
+	case download.Answer:
+		if asker, ok := t.answers.LoadAndDelete(j.Lot); ok {
+			asker.(chan []digest.Hash) <- j.Hashes
+		}
+	case download.Audit:
+		t.spawn(func(ctx context.Context) { t.audit(ctx, j) })
+	case download.Report:
+		if j.Waiting == "" {
+			t.Progress.Advance(0)
+		} else {
+			t.Progress.Wait(j.Waiting)
+		}
+	default:
+		event, err = t.errand.step(ctx, job)
+	}
+	if err != nil {
+		return download.Ended{Err: err}
+	}
+	return event
+}
+
+func (t *transfer) take(ctx context.Context, job download.Take) (taken download.Taken, err error) {
+	p, sealed := t.parcel, t.host.Bytes(job.Buffer)[:job.Bytes]
+	if job.Bytes < t.geometry.SealedBytes() {
+		if sealed, err = p.pad(ctx, job.Index, sealed); err != nil {
+			return taken, err
+		}
+	}
+	taken = download.Taken{Buffer: job.Buffer, Hash: merkle.Piece(sealed)}
+	switch {
+	case job.Discard || job.Hash != nil && *job.Hash != taken.Hash:
+	case job.Index < t.geometry.ListingPieces():
+		taken.Held, err = true, p.storeListing(ctx, job.Index, sealed)
+		t.Progress.Advance(0)
+	default:
+		taken.Held, err = t.errand.store(ctx, job.Index, sealed)
+	}
+	return taken, err
+}
+
+func (t *transfer) fold(ctx context.Context, job rebuild.Fold) rebuild.Folded {
+	bytes := func(b machine.Buffer) []byte { return t.host.Bytes(b)[:t.geometry.SealedBytes()] }
+	var sums [][]byte
+	for _, sum := range job.Sums {
+		sums = append(sums, bytes(sum))
+	}
+	scratch := t.scratch.Get().(*[]byte)
+	defer t.scratch.Put(scratch)
+	return job.Do(sums, func(part rebuild.Part) []byte {
+		if part.Buffer != 0 {
+			return bytes(part.Buffer)
+		}
+		piece := job.Recipe.Piece(part.Column)
+		if ctx.Err() != nil || t.parcel.seal(ctx, t.geometry.Index(piece.Lot.Index, piece.Row), *scratch) != nil {
+			return nil // the machine fetches it
+		}
+		return *scratch
+	})
+}
+
+// pieceHashes returns a lot's checked hashes, or nil if no holder gives them.
+// One call at a time may ask for a lot.
+func (t *transfer) pieceHashes(ctx context.Context, lot int) ([]digest.Hash, error) {
+	if t.released() {
+		return nil, nil
+	}
+	answer := make(chan []digest.Hash, 1)
+	t.answers.Store(lot, answer)
+	t.host.Post(download.Ask{Lot: lot})
+	select {
+	case hashes := <-answer:
+		return hashes, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (t *transfer) audit(ctx context.Context, job download.Audit) {
+	if job.First {
+		t.Progress.Warn(fmt.Sprintf("relay %s sent wrong bytes; other holders are asked first from now on", job.Peer.ID.Short()))
+	}
+	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	request := wire.CustodyRequest{
+		Delivery: t.Delivery, Ticket: t.me.Ticket, Nonce: holder.NewNonce(),
+		Spots: []custody.Spot{{Lot: job.Piece.Lot.Index, Row: job.Piece.Row}},
+	}
+	_, _ = transport.Do(ctx, t.Client, job.Peer, wire.Custody, request) // the point is that the relay looks
+}
+
+// setOf collects pieces for the machine.
+func setOf(pieces iter.Seq[int]) (set download.Pieces) {
+	for index := range pieces {
+		set.Add(index)
+	}
+	return set
+}
