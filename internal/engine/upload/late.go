@@ -59,7 +59,7 @@ type judging struct {
 	// While no relay is heard, the sender's own link may be down. None is taken to
 	// be gone until doubtUntil, which stays ahead until some peer has answered.
 	heard, outage, doubtUntil time.Time
-	resendBytes               int64 // put again because a holder was only slow
+	resentBytes               int64 // put again because a holder was only slow
 }
 
 func (r *relay) uplink() float64 { return float64(placement.Uplink(&r.Relay)) }
@@ -151,9 +151,9 @@ func (m *Machine) judge() {
 	}
 }
 
-// troubled reports whether the sender is still doing a holder's work for l.
+// troubled reports whether l still has a stuck holder, or rows to be put for a mute one.
 func (l *lot) troubled() bool {
-	return l.lacking != delivery.RowSet{} && slices.ContainsFunc(l.copies, func(h *holding) bool { return h.mute || h.debt.stuck })
+	return slices.ContainsFunc(l.copies, func(h *holding) bool { return h.debt.stuck || h.mute && l.lacking != delivery.RowSet{} })
 }
 
 // inDoubt reports whether silence may be the fault of the sender's own link.
@@ -297,59 +297,78 @@ func (m *Machine) judgeRelay(r *relay) {
 	}
 }
 
-// judgeLot marks l's late holders, and reports whether it found one stuck.
+// judgeLot marks l's late holders, and reports whether it needs a rescue.
 func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
-	fresh := m.fresh(l)
+	fresh, noSpare := m.fresh(l), l.count((*holding).working) < l.wanted
 	for _, h := range l.copies {
 		d := &h.debt
 		if d.owed > 0 && mayRescue && m.idle(d.paidAt) && (m.idle(h.relay.gainedAt) || h.mute) && !d.stuck {
 			d.late, d.stuck, stuck = true, true, true
 		}
 		d.late = d.late || m.overdue(d, fresh)
+		h.wasLate = h.wasLate || d.late
 	}
-	m.findMute(l, fresh)
+	if likely, surely := m.withheld(l, fresh, noSpare); surely != (delivery.RowSet{}) || m.mayResend(likely) {
+		m.mute(l, likely.Union(surely))
+	}
 	return stuck || mayRescue && l.busy != delivery.RowSet{} && m.idle(m.keptAt)
 }
 
-// findMute blames the holders of rows that a late copy and another lack, or one that is stuck
-// and can get no spare. The sender then puts those rows again.
-func (m *Machine) findMute(l *lot, fresh time.Duration) {
-	var once, twice, late, forGood delivery.RowSet
+// withheld returns the rows that their holders seem to keep from the others, since
+// two wait for them in vain. That is likely if one is late and a single holder has
+// them. It is sure if one is stuck, and for a stuck one with no spare it takes no second.
+func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, surely delivery.RowSet) {
+	var held, waiting overlap
 	out := l.out()
-	alone := l.count((*holding).working) < l.wanted && l.rescued
 	for _, h := range l.copies {
-		if !h.debt.late && (h.debt.owed == 0 || m.now.Sub(h.debt.since) < fresh/2) || !h.relay.downAt.IsZero() {
+		if h.present() {
+			held.add(h.has())
+		}
+		lacks, d := out.Without(h.rows), &h.debt
+		if d.owed == 0 || !h.relay.downAt.IsZero() {
 			continue
 		}
-		lacks := out.Without(h.rows)
-		if h.debt.late {
-			late = late.Union(lacks)
+		if d.stuck || m.now.Sub(d.paidAt) > fresh/2 {
+			waiting.add(lacks)
 		}
-		if twice, once = twice.Union(once.Intersect(lacks)), once.Union(lacks); h.debt.stuck {
-			forGood = forGood.Union(lacks)
+		if d.late {
+			likely = likely.Union(lacks)
+		}
+		if d.stuck {
+			surely = surely.Union(lacks)
 		}
 	}
-	if twice = twice.Intersect(late); alone {
-		twice = twice.Union(forGood)
+	if !noSpare {
+		surely = surely.Intersect(waiting.twice)
 	}
-	if twice == (delivery.RowSet{}) {
-		return
+	return likely.Intersect(waiting.twice).Without(held.twice), surely
+}
+
+// An overlap has the rows that are in one or more of some sets, and in two or more.
+type overlap struct{ once, twice delivery.RowSet }
+
+func (o *overlap) add(rows delivery.RowSet) {
+	o.once, o.twice = o.once.Union(rows), o.twice.Union(o.once.Intersect(rows))
+}
+
+// mayResend reports whether there are rows, and a budget to put them again.
+func (m *Machine) mayResend(rows delivery.RowSet) bool {
+	bytes := int64(rows.Len() * m.g.SealedBytes())
+	if bytes == 0 || float64(m.resentBytes) > tuning.ResendShare*float64(m.g.UploadBytes()) {
+		return false
 	}
-	if twice.Intersect(forGood) == (delivery.RowSet{}) {
-		const share = 40 // of the package, which leaves as much for the scheduler's own duplicates
-		bytes := int64(twice.Len() * m.g.SealedBytes())
-		if m.resendBytes+bytes > m.g.UploadBytes()/share {
-			return
-		}
-		m.resendBytes += bytes
-	}
+	m.resentBytes += bytes
+	return true
+}
+
+// mute stops counting on the holders of some rows to pass them on, so that the
+// sender puts those again. The others were not to blame.
+func (m *Machine) mute(l *lot, rows delivery.RowSet) {
 	for _, h := range l.copies {
-		if !h.mute && h.has().Intersect(twice) != (delivery.RowSet{}) {
+		if !h.mute && h.has().Intersect(rows) != (delivery.RowSet{}) {
 			h.mute, h.relay.mute, h.taken = true, true, delivery.RowSet{}
 			m.out.Add(Note{Relay: h.relay.ID, Lots: 1, Why: errors.New("others get no rows from it")})
 		}
-	}
-	for _, h := range l.copies {
-		h.debt = debt{}
+		h.debt, h.wasLate = debt{}, false
 	}
 }

@@ -63,8 +63,9 @@ type holding struct {
 	rows  delivery.RowSet // by its last Have
 	taken delivery.RowSet // acknowledged, and perhaps not yet in a Have
 	// mute says that others did not get rows from it, so that its rows count for itself alone.
-	mute bool
-	debt debt
+	mute    bool
+	debt    debt
+	wasLate bool
 
 	offered         delivery.RowSet // what the scheduler may give it
 	ordered, rooted bool            // it was told the present holders, and the roots

@@ -192,22 +192,24 @@ func (m *Machine) staff(l *lot) {
 	}
 }
 
-// surplus returns the unsigned copy that has come least far, of those that l can do without.
-func (l *lot) surplus() (least *holding) {
-	done, plenty := l.done(), l.count((*holding).reliable) > l.wanted
-	for _, h := range l.copies {
-		var elsewhere delivery.RowSet
-		for _, other := range l.copies {
-			if other != h && other.present() && !other.mute {
-				elsewhere = elsewhere.Union(other.has())
-			}
+// surplus returns an unsigned copy that l can do without: enough others that were
+// never late have come as far.
+func (l *lot) surplus() *holding {
+	done := l.done()
+	for _, h := range slices.Backward(l.copies) {
+		rows := h.has()
+		if h.wasLate {
+			rows = rows.Union(l.out()) // or nothing would show that the fault is not its own
 		}
-		needless := done || h.has().Without(elsewhere) == delivery.RowSet{} && (plenty && h.reliable() || !h.present() && h.has().Len() == 0)
-		if h.state < whole && needless && (least == nil || h.has().Len() <= least.has().Len()) {
-			least = h
+		ahead := l.count(func(other *holding) bool {
+			return other != h && other.reliable() && !other.wasLate && (!other.mute || h.mute || other.state >= whole) &&
+				rows.Without(other.has()) == delivery.RowSet{}
+		})
+		if h.state < whole && (done || ahead >= l.wanted || !h.present() && h.has().Len() == 0) {
+			return h
 		}
 	}
-	return least
+	return nil
 }
 
 // addHolder reports whether l may have another holder, and got one. Spares beside

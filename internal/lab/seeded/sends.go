@@ -84,12 +84,12 @@ var sendScenarios = []Scenario{
 	{
 		Name: "send-all-hoarders", About: "no relay gives another a row, so the sender must make every copy",
 		work: aSend(200, 20e6), prepare: func(net *Network) { net.lying(Withholds, 0, 1) },
-		limit: 10 * time.Minute, goals: sendEnds(10*time.Minute, 4, 1.7),
+		limit: 3 * time.Minute, goals: sendEnds(3*time.Minute, 4, 1.7),
 	},
 	{
 		Name: "send-half-unsigned", About: "half of the relays never sign",
 		work: aSend(200, 20e6), prepare: func(net *Network) { net.lying(Swallows, 0, 2) },
-		limit: 10 * time.Minute, goals: sendEnds(10*time.Minute, 1.1, 2.5),
+		limit: 3 * time.Minute, goals: sendEnds(3*time.Minute, 1.1, 2.5),
 	},
 	{
 		Name: "send-all-stall", About: "no relay signs for 20 s, and more holders would only fill more disks",
