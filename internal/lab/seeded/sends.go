@@ -89,7 +89,7 @@ var sendScenarios = []Scenario{
 	{
 		Name: "send-half-unsigned", About: "half of the relays never sign",
 		work: aSend(200, 20e6), prepare: func(net *Network) { net.lying(Swallows, 0, 2) },
-		limit: 3 * time.Minute, goals: sendEnds(3*time.Minute, 1.1, 2.5),
+		limit: 3 * time.Minute, goals: sendEnds(3*time.Minute, 1.2, 1.25),
 	},
 	{
 		Name: "send-all-stall", About: "no relay signs for 20 s, and more holders would only fill more disks",
