@@ -117,7 +117,8 @@ func (b *tab) click(label string) {
 	for hit := false; !hit; hit = eval[bool](b, "window.hit") {
 		b.until(control)
 		at := eval[[2]float64](b, `{ const el = `+control+`; el.scrollIntoView({block: "nearest"}); window.hit = false;
-			addEventListener("click", (e) => { if (!(hit = el.contains(e.target))) { e.preventDefault(); e.stopPropagation(); } }, {capture: true, once: true});
+			removeEventListener("click", window.guard, true); // a miss may have made no click at all
+			addEventListener("click", window.guard = (e) => { if (!(hit = el.contains(e.target))) { e.preventDefault(); e.stopPropagation(); } }, {capture: true, once: true});
 			const r = el.getBoundingClientRect(); [r.x + r.width/2, r.y + r.height/2] }`)
 		b.do("click "+label, chromedp.MouseClickXY(at[0], at[1]))
 	}
