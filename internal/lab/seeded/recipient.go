@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/wire"
 	"baton/internal/engine/download"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
@@ -15,8 +16,8 @@ import (
 
 const (
 	wholeRecordBytes = 7000
-	// enclosedBytes is the most of the lot roots and the roll call that come with the record.
-	enclosedBytes = 14 << 10
+	// hintBytes names a holder of the first stripe in each node's first answer.
+	hintBytes = 12
 )
 
 // What a recipient's disk has of a piece.
@@ -63,12 +64,23 @@ func (r *recipient) run() {
 			Listed: r.listed, Whole: true, Limit: r.Link().Limit,
 		}), r.do)
 	}
-	attached := len(d.rollCall)*recordBytes + 32*d.Geometry.Lots()
-	if attached <= enclosedBytes {
-		r.net.quorum(r.Node, recordCall{request: askBytes, reply: wholeRecordBytes + attached}, begin)
+	roots, first := digest.Size*d.Geometry.Lots(), wholeRecordBytes+hintBytes*len(r.signers(d.Geometry.Width()))
+	if roots <= wire.MaxEnclosedBytes {
+		r.net.quorum(r.Node, recordCall{request: askBytes, reply: first + roots}, begin)
 		return
 	}
-	r.net.quorum(r.Node, recordCall{request: askBytes, reply: wholeRecordBytes}, func() { r.net.nearest(r.Node, attached, begin) })
+	r.net.quorum(r.Node, recordCall{request: askBytes, reply: first}, func() { r.net.nearest(r.Node, roots, begin) })
+}
+
+// signers returns the roll call's claims to the lots below a limit, by relays that are on the roster.
+func (r *recipient) signers(limit int) (claims []claim) {
+	for _, c := range r.Of.rollCall {
+		c.record.Lots = delivery.Lots(slices.DeleteFunc(slices.Collect(c.record.Lots.All()), func(lot int) bool { return lot >= limit })...)
+		if _, on := r.net.roster.Get(c.holder.ID); on && c.record.Lots.Len() > 0 {
+			claims = append(claims, c)
+		}
+	}
+	return claims
 }
 
 func (r *recipient) do(job machine.Job) {
@@ -191,11 +203,14 @@ func (r *recipient) search(reach download.Reach) {
 	d, listed := r.Of, r.net.roster
 	end := func() { r.Tell(download.Searched{}) }
 	if reach == download.Signers {
-		r.found(slices.DeleteFunc(slices.Clone(d.rollCall), func(c claim) bool {
-			_, on := listed.Get(c.holder.ID)
-			return !on
-		}))
-		end()
+		if r.found(r.signers(d.Geometry.Width())); d.Geometry.Stripes() == 1 {
+			end()
+			return
+		}
+		r.net.nearest(r.Node, len(d.rollCall)*recordBytes, func() {
+			r.found(r.signers(d.Geometry.Lots()))
+			end()
+		})
 		return
 	}
 	d.lookUp(r.Node, listed, delivery.LotSet{}, func(claims []claim) {
