@@ -28,7 +28,6 @@ type pulse struct {
 func (s *Scheduler) await(p *peer) {
 	if p.asked.IsZero() {
 		p.asked = s.now
-		s.reviewSoon()
 	}
 }
 
@@ -132,7 +131,9 @@ func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
 		}
 		return
 	}
-	s.reviewSoon()
+	if s.now.Sub(p.asked) > tuning.Patience/4 {
+		s.reviewSoon()
+	}
 	switch waited, patience := s.waited(p), tuning.Patience/2+2*p.trip()+backlog; {
 	case waited > 2*patience+backlog:
 		s.fail(p, ErrSilent)

@@ -56,8 +56,10 @@ func (p *peer) aim() time.Duration {
 	return time.Duration(tuning.WindowTrips)*p.roundTrip + tuning.Slack
 }
 
-// spanBytes is the length of the next span, and the room that the window needs for it.
-func (f *flow) spanBytes() int { return min(max(f.window/4/leastSpan, 1)*leastSpan, mostSpan) }
+// spanBytes is the length of the next span: half of the window, since each costs a frame and a read.
+func (f *flow) spanBytes() int {
+	return min(max((f.window+leastSpan)/2/leastSpan, 1)*leastSpan, mostSpan)
+}
 
 const mostSpan = 256 << 10
 
@@ -67,7 +69,7 @@ func (f *flow) late(now time.Time) bool {
 }
 
 func (s *Scheduler) hasRoom(f *flow) bool {
-	return f.owed+f.spanBytes() <= f.window && !f.late(s.now) && s.tunnel.allows(s.now, f, f.spanBytes())
+	return f.owed+f.spanBytes()/2 <= f.window && !f.late(s.now) && s.tunnel.allows(s.now, f, f.spanBytes())
 }
 
 // ask starts up to so many of c's first unasked bytes on f.
@@ -103,6 +105,7 @@ func (s *Scheduler) owe(a *span) {
 	a.waits, a.asked, a.before = false, s.now, f.moved
 	if f.owed == 0 {
 		f.stepped = s.now
+		s.reviewSoon()
 	}
 	for _, m := range s.meters(f) {
 		m.owe(s.now, a.length())

@@ -77,7 +77,6 @@ func (s *Scheduler) need(l *lot, row, bytes int) *piece {
 	if !l.listed {
 		l.listed, s.active = true, append(s.active, l)
 	}
-	s.reviewSoon()
 	return c
 }
 

@@ -67,6 +67,7 @@ func (s *Scheduler) claim(l *lot) bool {
 		return false
 	}
 	f.claim, f.used = s.plans, s.now
+	s.reviewSoon()
 	if f.open && s.busy < s.places() {
 		s.fillFrom(f, l.source(f.peer.to.ID))
 	}
@@ -131,6 +132,11 @@ func (s *Scheduler) survey() []*lot {
 		for _, o := range l.sources {
 			if p := o.peer; p.down && len(p.flows) == 0 && !p.rest.holds(s.now) {
 				s.dial(p)
+			}
+			for _, rest := range []*backoff{&o.rest, &o.peer.rest} {
+				if rest.wait > 0 && rest.holds(s.now) {
+					s.reviewBy(rest.until)
+				}
 			}
 		}
 		if l.claims = 0; l.unasked > 0 {

@@ -64,5 +64,5 @@ func (s *Scheduler) fresh(p *peer, bytes int, dial bool) time.Duration {
 	if dial || p.home == nil || !p.home.open {
 		trips += 2
 	}
-	return 2*tuning.Slack + time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(bytes, s.hope(p))
+	return tuning.Slack + time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(bytes, s.hope(p))
 }

@@ -161,18 +161,20 @@ func (s *Scheduler) review() {
 			fading /= 8 // the link may not be what holds the work up
 		}
 		s.best = max(s.link.rate(0), s.best*(1-fading))
+		s.reviewSoon()
 	}
 	s.watchPeers()
 	if len(s.active) > 0 {
-		s.reviewSoon()
 		s.hedge()
 		s.watchQueue()
 		s.stale = true
 	}
 }
 
-func (s *Scheduler) reviewSoon() {
-	if at := s.now.Add(tuning.Review); at.Before(s.reviewAt) {
+func (s *Scheduler) reviewSoon() { s.reviewBy(s.now.Add(tuning.Review)) }
+
+func (s *Scheduler) reviewBy(at time.Time) {
+	if at.Before(s.reviewAt) {
 		s.reviewAt = at
 	}
 }

@@ -11,12 +11,12 @@ var (
 	// path, one with which TCP can double, and one behind a lost packet.
 	WindowTrips = 3
 	// Slack is added to those trips, for queues, disks and busy cores.
-	Slack = 150 * time.Millisecond
+	Slack = 250 * time.Millisecond
 	// SlowFlow and FastFlow bound the bytes a second that the link has for each busy flow.
 	// The first is under what CUBIC carries at 250 ms with 2% loss. The second
 	// spreads a fast link over enough relays, whatever their own queues seem to say.
 	SlowFlow = 30e3
-	FastFlow = 160e3
+	FastFlow = 200e3
 	// LeastFlows keep a slow link full while some of their peers are slow or frozen.
 	LeastFlows = 6
 	// MostFlows fill 200 Mbit/s of the slowest, and bound sockets and their memory.
