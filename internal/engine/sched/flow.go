@@ -58,7 +58,7 @@ func (p *peer) aim() time.Duration {
 
 // spanBytes is the length of the next span: half of the window, since each costs a frame and a read.
 func (f *flow) spanBytes() int {
-	return min(max((f.window+leastSpan)/2/leastSpan, 1)*leastSpan, mostSpan)
+	return min(max(f.window/2/leastSpan, 1)*leastSpan, mostSpan)
 }
 
 const mostSpan = 256 << 10

@@ -38,13 +38,14 @@ func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 	return s.now.Add(timeFor(l.left, rate))
 }
 
-// linkRate returns the link's best recent rate. Until it is measured, the link is taken for slow.
+// linkRate returns the link's best recent rate. Until it is measured, the link is taken
+// for slow. A mere trickle is taken for the fault of the peers.
 func (s *Scheduler) linkRate() float64 {
-	if s.best > 0 {
-		return s.best
+	rate := max(s.best, tuning.SlowFlow/float64(tuning.LeastFlows))
+	if s.best == 0 {
+		rate = float64(tuning.LeastFlows) * tuning.SlowFlow
 	}
-	guess := float64(tuning.LeastFlows) * tuning.SlowFlow
-	return min(guess, cmp.Or(s.config.Limit, guess))
+	return min(rate, cmp.Or(s.config.Limit, rate))
 }
 
 // backlog returns how long the link needs for all that is owed. Any answer may wait that long.
@@ -64,5 +65,5 @@ func (s *Scheduler) fresh(p *peer, bytes int, dial bool) time.Duration {
 	if dial || p.home == nil || !p.home.open {
 		trips += 2
 	}
-	return tuning.Slack + time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(bytes, s.hope(p))
+	return 2*tuning.Slack + time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(bytes, s.hope(p))
 }

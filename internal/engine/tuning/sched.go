@@ -11,7 +11,7 @@ var (
 	// path, one with which TCP can double, and one behind a lost packet.
 	WindowTrips = 3
 	// Slack is added to those trips, for queues, disks and busy cores.
-	Slack = 250 * time.Millisecond
+	Slack = 200 * time.Millisecond
 	// SlowFlow and FastFlow bound the bytes a second that the link has for each busy flow.
 	// The first is under what CUBIC carries at 250 ms with 2% loss. The second
 	// spreads a fast link over enough relays, whatever their own queues seem to say.
