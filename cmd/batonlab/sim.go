@@ -35,6 +35,7 @@ func simCommand() *cobra.Command {
 	}
 	addWorldFlags(cmd, &s)
 	addLoadFlags(cmd, &s)
+	addHostileFlags(cmd, &s.Hostility)
 	f := cmd.Flags()
 	f.Float64Var(&linkScale, "link-scale", linkScale, "factor on the relays' links of 100 to 1,000 Mbit/s")
 	f.BoolVar(&outages, "outages", outages, "lose a tenth of the relays at once, and later the largest volunteer")

@@ -35,6 +35,7 @@ func (f *tacticsFlag) Set(list string) error {
 
 func addHostileFlags(cmd *cobra.Command, h *sim.Hostility) {
 	cmd.Flags().IntVar(&h.Colluders, "colluders", h.Colluders, "hostile volunteers, with a relay each")
+	cmd.Flags().IntVar(&h.Users, "users", h.Users, "hostile users")
 	cmd.Flags().Var((*tacticsFlag)(&h.Tactics), "tactics", "what the hostile members do, or none")
 	cmd.Long += "\n\nTactics:"
 	for _, tactic := range slices.Sorted(maps.Keys(sim.Tactics)) {
@@ -97,7 +98,6 @@ func simBlockadeCommand() *cobra.Command {
 	addWorldFlags(cmd, &s)
 	addLoadFlags(cmd, &s)
 	addHostileFlags(cmd, &s.Hostility)
-	cmd.Flags().IntVar(&s.Users, "users", s.Users, "hostile users")
 	return cmd
 }
 

@@ -49,6 +49,7 @@ func TestEnoughColludersDestroyADelivery(t *testing.T) {
 func TestBlockersKeepNobodyOut(t *testing.T) {
 	t.Parallel()
 	s := Blockade(400, 60)
+	s.Tick, s.Coarse = 5*time.Minute, 32
 	s.Duration, s.Hold, s.Smallest, s.Biggest = 26*time.Hour, 12*time.Hour, 200*gb, 500*gb
 	calm := s
 	calm.Hostility = Hostility{}

@@ -25,7 +25,7 @@ func Collusion(relays int, bytes int64) Scenario {
 // trying to keep everyone else out. It is coarse, since it is run twice for a week.
 func Blockade(relays, deliveries int) Scenario {
 	s := Peak(relays)
-	s.Tick, s.Coarse, s.Deliveries = 5*time.Minute, 32, deliveries
+	s.Tick, s.Coarse, s.Deliveries = 2*time.Minute, 8, deliveries
 	s.Hostility = Hostility{Colluders: relays / 100, Users: max(1, deliveries/100)}
 	s.Tactics = []Tactic{Boast, Hoard, Creep, Shirk, Stall, Withhold, SayFull, Pester, Trickle, Fill, Squat, Crumble, Pad, Reserve, Flood}
 	return s
