@@ -7,9 +7,10 @@ results and what the model leaves out.
 ## What to run for real
 
 A whole `repair.Duty` for each of 2,400 keepers would follow every holder of every delivery eight
-times over. So the rules of repair were split into functions of one stripe, which the daemon's `Duty`
-and the simulator both call, and the simulator keeps one view for each delivery. The price is that
-it can't find bugs in probes, audits or keepers that disagree. Tests on real processes cover those.
+times over. So the simulator first kept one view of its own for each delivery, and called only the
+rules for a stripe. No lie could reach that view, and it was replaced: see `collusion.md`. With it,
+a week at full size lost nothing on 2,000 or 20,000 relays, and losses began between 10% and 15%
+churn an hour on 250 (`docs/simulation.md` at commit `3108eda`). Those runs have not been repeated.
 
 Links are budgets of bytes for each tick, spent in order of priority. Reserving each link's next free
 moment would cost less, but has no priorities; it was not built. Deliveries decide in parallel, each
@@ -20,7 +21,7 @@ network would spend the first day below the peak.
 
 ## Speed
 
-A repair costs about 80 µs of CPU, mostly in judging and noting a stripe's 210 copies. That is about
+With that first view a repair cost about 80 µs of CPU, mostly in judging and noting a stripe's 210 copies. That is about
 26 CPU-seconds for a virtual hour, and a whole week with its outages took 2 hours of CPU. I had planned on 30 µs. A
 network that can't keep up costs far more, because most orders are refused and picked again.
 
