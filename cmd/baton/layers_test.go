@@ -151,7 +151,7 @@ func dataPathNames(t *testing.T) map[string]bool {
 
 // wireKnowledge returns the imports and names by which file knows how data travels.
 func wireKnowledge(file *ast.File, names map[string]bool) (found []string) {
-	carriers := []string{"internal/engine", "internal/mech/host", "internal/mech/transport", "internal/mech/holder", "internal/mech/swarm"}
+	carriers := []string{"internal/engine", "internal/mech/host", "internal/mech/transport", "internal/mech/holder"}
 	ast.Inspect(file, func(node ast.Node) bool {
 		switch node := node.(type) {
 		case *ast.ImportSpec:

@@ -65,15 +65,15 @@ func both[Request, Reply any](call wire.Call[Request, Reply]) []message {
 
 var calls = [][]message{
 	both(wire.Announce), both(wire.Publish), both(wire.Lookup), both(wire.Remind), both(wire.Grant), both(wire.Status), both(wire.Drain),
-	both(wire.Hold), both(wire.Haves), both(wire.Custody), both(wire.Mend), both(wire.CheckIn), both(wire.Watch), both(wire.DialBack), both(wire.Source),
+	both(wire.Custody), both(wire.Mend), both(wire.CheckIn), both(wire.Watch), both(wire.DialBack), both(wire.Source),
 	both(wire.RecordAdmit), both(wire.RecordVote), both(wire.RecordWrite), both(wire.RecordView), both(wire.RecordViews), both(wire.RecordRead),
 	both(wire.RecordAttachment), both(wire.RecordList), both(wire.RecordReleases), both(wire.RecordJoin), both(wire.RecordStanding), both(wire.RecordDraw),
 	both(wire.RecordKey), both(wire.RecordWithdrawn), both(wire.RecordRelease), both(wire.MergeSums), both(wire.MergeIndex), both(wire.MergeItems), both(wire.MergeAttachments),
 }
 
-// carried are decoded from a header, a signed body or an attachment.
+// carried are decoded from a refusal, a signed body or an attachment.
 var carried = [][]message{
-	of[wire.Refusal](16 << 10), of[wire.PutPiece](8 << 10), of[wire.GetPiece](8 << 10), of[wire.PieceVoucher](64 << 10),
+	of[wire.Refusal](16 << 10),
 	of[custody.RollCall](record.MaxAttachmentBytes), of[custody.Record](16 << 20), of[statement.StripeRoots](4 << 20),
 	of[record.Standing](record.MaxProofBytes), of[statement.Offer](record.MaxProofBytes),
 	of[statement.Recipients](record.MaxProofBytes), of[statement.Revoke](record.MaxProofBytes),

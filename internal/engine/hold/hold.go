@@ -4,6 +4,7 @@
 package hold
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -122,12 +123,15 @@ func New(config Config) *Machine {
 	return m
 }
 
-// Counts returns the counts so far. The map is the machine's.
+// Counts returns the counts so far.
 func (m *Machine) Counts() Counts {
 	counts := m.counts
-	counts.Mending = m.mends.orders.Len()
+	counts.Refusals, counts.Mending = maps.Clone(counts.Refusals), m.mends.orders.Len()
 	return counts
 }
+
+// CountRefusal adds one that the relay gave outside its machine.
+func (m *Machine) CountRefusal(refusal *wire.Refusal) { m.refusing(refusal) }
 
 // Step implements [machine.Machine].
 func (m *Machine) Step(now time.Time, event machine.Event, out *machine.Effects) {

@@ -133,7 +133,11 @@ func (m *Machine) gotData(c *conn, r frame.Range) {
 	if a == nil || len(a.gaps) == 0 {
 		return
 	}
-	if r.End() <= f.shelf.pieceBytes() && a.fill(r) {
+	if r.End() > f.shelf.pieceBytes() {
+		m.discard(f, a, errRange)
+		return
+	}
+	if a.fill(r) {
 		a.touched = m.now
 		m.out.Add(machine.Keep{Length: r.Length, Into: a.buffer, At: r.Offset})
 	}

@@ -23,9 +23,7 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 	}
 	if refusal != nil {
 		for _, order := range r.Lots[:min(len(r.Lots), wire.MaxOrders)] {
-			if 0 <= order.Lot && order.Lot < delivery.MaxLots {
-				m.send(c, frame.Have{Lot: frame.Lot{Delivery: r.Delivery, Index: order.Lot}, Refusal: m.refusing(refusal)})
-			}
+			m.send(c, frame.Have{Lot: frame.Lot{Delivery: r.Delivery, Index: min(max(order.Lot, 0), delivery.MaxLots-1)}, Refusal: m.refusing(refusal)})
 		}
 		if refusal.Code == wire.Malformed || refusal.Code == wire.Forbidden {
 			m.hangUp(c) // so each grant that is checked in vain costs a handshake

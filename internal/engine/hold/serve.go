@@ -35,7 +35,7 @@ func (m *Machine) gotWant(c *conn, by caller, w frame.Want, refusal *wire.Refusa
 	case l == nil:
 		refusal = errAbsent
 	case !l.shelf.admitted.Geometry.HasPiece(l.index, r.Row) || r.Offset < 0 || r.Length <= 0 || r.End() > l.shelf.pieceBytes():
-		refusal = wire.Malformed.Refuse("the range is not within a piece")
+		refusal = errRange
 	case !l.serves(r.Row) && !l.fill.coming.Has(r.Row):
 		refusal = errNotYet
 	case !m.charge(c, by.account, 1):
@@ -57,7 +57,10 @@ func (m *Machine) gotWant(c *conn, by caller, w frame.Want, refusal *wire.Refusa
 	}
 }
 
-var errNotYet = wire.Unavailable.Refuse("the relay does not have that row yet")
+var (
+	errRange  = wire.Malformed.Refuse("the range is not within a piece")
+	errNotYet = wire.Unavailable.Refuse("the relay does not have that row yet")
+)
 
 func (l *lot) serves(row int) bool {
 	return l.fill == nil || l.fill.rows.Has(row) && !l.fill.rebuilt.Has(row)

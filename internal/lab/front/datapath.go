@@ -27,7 +27,7 @@ type Reservation struct {
 
 // Reserve returns the lots that relay took. The error says why it left others.
 func (a *Actor) Reserve(ctx context.Context, relay network.Peer, r Reservation) (delivery.LotSet, error) {
-	return inBatches(r.Lots, func(lots []int) (reply wire.HoldReply, _ error) {
+	return inBatches(r.Lots, func(lots []int) (reply wire.MendReply, _ error) {
 		reserve := frame.Reserve{Delivery: r.Grant.ID(), Grant: &r.Grant}
 		open := map[frame.Lot]bool{}
 		for _, lot := range lots {
@@ -70,7 +70,7 @@ type Order struct {
 
 // Order returns the lots that relay took on. The error says why it left others.
 func (a *Actor) Order(ctx context.Context, relay network.Peer, o Order) (delivery.LotSet, error) {
-	return inBatches(o.Lots, func(lots []int) (wire.HoldReply, error) {
+	return inBatches(o.Lots, func(lots []int) (wire.MendReply, error) {
 		request := wire.MendRequest{Grant: o.Grant}
 		for _, lot := range lots {
 			request.Lots = append(request.Lots, wire.MendOrder{LotOrder: wire.LotOrder{Lot: lot, Peers: o.Sources}, Endangered: o.Endangered})
@@ -80,7 +80,7 @@ func (a *Actor) Order(ctx context.Context, relay network.Peer, o Order) (deliver
 }
 
 // inBatches asks for all lots, whatever the relay refuses, and asks once for none.
-func inBatches(lots []int, ask func([]int) (wire.HoldReply, error)) (taken delivery.LotSet, refusal error) {
+func inBatches(lots []int, ask func([]int) (wire.MendReply, error)) (taken delivery.LotSet, refusal error) {
 	batches := slices.Collect(slices.Chunk(lots, wire.MaxOrders))
 	if len(batches) == 0 {
 		batches = [][]int{nil}

@@ -2,7 +2,6 @@ package front
 
 import (
 	"context"
-	"net/http"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -20,13 +19,11 @@ type ProbeAnswer wire.CustodyReply
 // OnPieceServed has handle take every request for a piece.
 func (f *Front) OnPieceServed(handle func(*Exchange)) {
 	f.hooks.pieces = handle
-	f.on(http.MethodGet+" "+wire.PiecePattern, handle)
 }
 
 // SwallowPieces takes every piece that is put, and keeps it from the node.
 func (f *Front) SwallowPieces() {
 	f.hooks.swallow = true
-	f.mux.HandleFunc(http.MethodPut+" "+wire.PiecePattern, func(w http.ResponseWriter, r *http.Request) { f.call(w, r).Request() })
 }
 
 // OnProbe has answer take every probe. truth asks the node, as the probe's caller.
@@ -65,7 +62,6 @@ func (f *Front) BeforeReservation(see func(context.Context, statement.Grant)) {
 			see(ctx, *r.Grant)
 		}
 	})
-	f.editReservations(func(ctx context.Context, request *wire.HoldRequest) { see(ctx, request.Grant) })
 }
 
 // HideFellowHolders keeps from the node who else holds its lots, so it fetches no piece from them.
@@ -75,38 +71,21 @@ func (f *Front) HideFellowHolders() {
 			r.Lots[i].Peers = nil
 		}
 	})
-	f.editReservations(func(_ context.Context, request *wire.HoldRequest) {
-		for i := range request.Lots {
-			request.Lots[i].Peers = nil
-		}
-	})
-}
-
-func (f *Front) editReservations(edit func(context.Context, *wire.HoldRequest)) {
-	Handle(f, wire.Hold, func(ctx context.Context, from identity.ID, request wire.HoldRequest) (wire.HoldReply, error) {
-		edit(ctx, &request)
-		return Truth(ctx, f, wire.Hold, from, request)
-	})
 }
 
 // ReportLotsSigned tells the sender and fellow holders that each lot they wait for is signed for.
 func (f *Front) ReportLotsSigned() {
 	f.hooks.boast = true
-	Handle(f, wire.Haves, func(ctx context.Context, from identity.ID, request wire.HavesRequest) (wire.HavesReply, error) {
-		reply, err := Truth(ctx, f, wire.Haves, from, request)
-		reply.Signed, reply.Filling = request.Lots, nil
-		return reply, err
-	})
 }
 
 // OnOrder has take answer every order to mend, and keeps it from the node. It
 // returns the lots that it says it will fetch.
 func (f *Front) OnOrder(take func(from identity.ID, grant statement.Grant, lots delivery.LotSet) delivery.LotSet) {
-	Handle(f, wire.Mend, func(_ context.Context, from identity.ID, request wire.MendRequest) (wire.HoldReply, error) {
+	Handle(f, wire.Mend, func(_ context.Context, from identity.ID, request wire.MendRequest) (wire.MendReply, error) {
 		var lots []int
 		for _, order := range request.Lots {
 			lots = append(lots, order.Lot)
 		}
-		return wire.HoldReply{Accepted: take(from, request.Grant, delivery.Lots(lots...))}, nil
+		return wire.MendReply{Accepted: take(from, request.Grant, delivery.Lots(lots...))}, nil
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/lab/lotkit"
@@ -34,7 +33,7 @@ func TestPowerCutAtEveryOperation(t *testing.T) {
 	note := func(op lotkit.Op, _ string) error {
 		mu.Lock()
 		defer mu.Unlock()
-		c := cut{op, s.Haves(t.Context(), kept.ID, delivery.Lots(0, 1, 2), 0, 0).Signed, []*lotkit.Disk{disk.PowerCut(nil)}, disk.Kill()}
+		c := cut{op, signedNow(s, kept), []*lotkit.Disk{disk.PowerCut(nil)}, disk.Kill()}
 		for range 8 {
 			c.disks = append(c.disks, disk.PowerCut(rng))
 		}
@@ -221,7 +220,11 @@ func TestTheCapacityHoldsThroughAbortsDuplicatesReleasesAndKills(t *testing.T) {
 			t.Fatalf("round %d: the disk held %d bytes", round, peak)
 		}
 	}
-	s.Lapse(time.Now().Add(time.Hour))
+	for _, id := range s.Deliveries() {
+		for _, lot := range s.Shelf(id).Filling() {
+			lot.Abandon()
+		}
+	}
 	eventually(t, "the use equals a recount", func() bool { now, _ := disk.Bytes(); return now == s.Usage().Bytes })
 	for _, d := range all {
 		s.Release(d.ID)

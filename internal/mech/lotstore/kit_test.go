@@ -9,12 +9,11 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/lab/lotkit"
 	"baton/internal/mech/buffer"
 	"baton/internal/mech/lotstore"
 )
-
-const poolBytes = 16 << 20
 
 func check(t testing.TB, err error) {
 	t.Helper()
@@ -26,7 +25,7 @@ func check(t testing.TB, err error) {
 func open(t testing.TB, w *lotkit.World, fs lotstore.FS, capacity int64) *lotstore.Store {
 	t.Helper()
 	s, err := lotstore.Open(lotstore.Config{
-		FS: fs, Network: w.Network, Capacity: capacity, Pool: buffer.NewPool(poolBytes),
+		FS: fs, Network: w.Network, Capacity: capacity,
 		Changed: func(delivery.ID, int) {}, Log: slog.New(slog.DiscardHandler),
 	})
 	check(t, err)
@@ -34,16 +33,10 @@ func open(t testing.TB, w *lotkit.World, fs lotstore.FS, capacity int64) *lotsto
 	return s
 }
 
-func put(t testing.TB, d *lotkit.Delivery, lot *lotstore.Lot, row int) error {
-	p, err := lot.NewPiece(t.Context(), row)
-	if err != nil {
-		return err
-	}
-	defer p.Release()
-	copy(p.Sealed, d.Pieces[lot.Index()][row])
-	p.Arrived(row * 50_000)
-	p.Signature = new(d.Signature(lot.Index(), row))
-	return lot.Put(p)
+func put(_ testing.TB, d *lotkit.Delivery, lot *lotstore.Lot, row int) error {
+	sealed := buffer.New(d.Geometry.SealedBytes())
+	copy(sealed, d.Pieces[lot.Index()][row])
+	return lot.Write(row, sealed, func(digest.Hash) error { return nil })
 }
 
 // upload returns nil once the lot is signed for.
@@ -57,15 +50,11 @@ func upload(t testing.TB, s *lotstore.Store, d *lotkit.Delivery, index int) erro
 			return err
 		}
 	}
-	if shelf := s.Shelf(d.ID); shelf != nil {
-		if err := shelf.SetRoots(d.Roots(d.Geometry.Stripe(index))); err != nil {
-			return err
-		}
+	wrong, err := lot.Commit(d.Roots(d.Geometry.Stripe(index)), nil)
+	if wrong.Len() > 0 {
+		return fmt.Errorf("%d rows are wrong", wrong.Len())
 	}
-	if <-lot.Progress().Done; !lot.IsSigned() {
-		return lotstore.ErrAbsent
-	}
-	return nil
+	return err
 }
 
 func read(lot *lotstore.Lot, row, offset, length int) (got []byte, err error) {
@@ -106,6 +95,17 @@ func signedLots(t testing.TB, s *lotstore.Store, d *lotkit.Delivery) delivery.Lo
 	record, err := shelf.Record()
 	check(t, err)
 	return record.Lots
+}
+
+// signedNow returns the lots that the store counts as signed for, without a look at the disk.
+func signedNow(s *lotstore.Store, d *lotkit.Delivery) delivery.LotSet {
+	var lots []int
+	if shelf := s.Shelf(d.ID); shelf != nil {
+		for _, lot := range shelf.Signed() {
+			lots = append(lots, lot.Index())
+		}
+	}
+	return delivery.Lots(lots...)
 }
 
 func fileOf(t testing.TB, fs lotstore.FS, d *lotkit.Delivery, lot int) string {

@@ -2,6 +2,7 @@ package lotstore
 
 import (
 	"sync"
+	"time"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/geometry"
@@ -28,13 +29,11 @@ type Lot struct {
 	// writer stays open until the sync, which then reports every failed writeback.
 	writer File
 
-	state    state
-	former   *Lot        // the damaged copy whose place it took; kept until this one is signed for
-	fill     *fill       // while filling
-	root     digest.Hash // zero until known
-	version  uint64      // of the last change
-	pressing uint64      // of the last change that a poll should not sit on
-	served   int64       // bytes read since the start
+	state  state
+	former *Lot        // the damaged copy whose place it took; kept until this one is signed for
+	fill   *fill       // while filling
+	root   digest.Hash // zero until known
+	served int64       // bytes read since the start
 }
 
 // Index returns the lot's index in its delivery.
@@ -50,6 +49,9 @@ func (l *Lot) Bytes() int64 { return l.name.bytes }
 // IsSigned reports whether the lot is whole, checked and synced.
 func (l *Lot) IsSigned() bool { return l.is(held) }
 
+// IsFilling reports whether the lot is reserved, and not yet signed for.
+func (l *Lot) IsFilling() bool { return l.is(filling) }
+
 // IsDamaged reports whether the lot is withdrawn, and waits for [Lot.Heal].
 func (l *Lot) IsDamaged() bool { return l.is(damaged) }
 
@@ -59,12 +61,11 @@ func (l *Lot) is(want state) bool {
 	return l.state == want
 }
 
-// Abandon drops a lot that is filling and not yet whole. One that is or was
-// signed for stays.
+// Abandon drops a lot that is filling. One that is or was signed for stays.
 func (l *Lot) Abandon() {
 	l.shelf.store.mu.Lock()
 	defer l.shelf.store.mu.Unlock()
-	if l.state == filling && !l.fill.committing {
+	if l.state == filling {
 		l.drop()
 	}
 }
@@ -130,25 +131,11 @@ func (l *Lot) rename(kind fileKind) error {
 
 // The methods below need the store's lock.
 
-func (l *Lot) note(pressing bool) {
-	s := l.shelf.store
-	s.version++
-	if l.version = s.version; pressing {
-		l.pressing = s.version
-	}
-	l.shelf.wake(pressing)
-}
-
 func (l *Lot) count(n int) {
 	usage := &l.shelf.store.usage
-	if l.state != gone {
-		l.shelf.bytes += int64(n) * l.name.bytes
-	}
 	switch l.state {
 	case filling:
 		usage.Filling += n
-		l.shelf.filling += n
-		l.shelf.rows += n * l.fill.rows
 	case held:
 		usage.Signed += n
 	case damaged:
@@ -162,24 +149,22 @@ func (l *Lot) become(next state) {
 	l.count(-1)
 	l.state = next
 	l.count(1)
-	l.note(true)
 	if was == filling {
 		s.rows -= l.fill.rows
 		if !l.fill.created {
 			s.health.claimed -= l.name.bytes
 		}
-		close(l.fill.done)
 		l.fill = nil
 	}
 	if was == held || next == held {
-		l.shelf.seq = s.version
+		s.version++
+		l.shelf.seq, l.shelf.changed = s.version, time.Now()
 	}
 	if next == held && l.former != nil {
 		s.discard(l.former)
 		l.former = nil
 	}
 	if next == gone {
-		l.shelf.dropped = s.version
 		delete(l.shelf.lots, l.Index())
 		delete(s.headers, l)
 	}
@@ -202,6 +187,9 @@ func (l *Lot) drop() {
 	if former != nil {
 		l.shelf.lots[l.Index()] = former
 		former.become(damaged)
+	}
+	if s := l.shelf.store; len(l.shelf.lots) == 0 && l.shelf.seq == 0 && s.shelves[l.shelf.ID] == l.shelf {
+		delete(s.shelves, l.shelf.ID) // no keeper has heard of it
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/digest"
 	"baton/internal/core/merkle"
-	"baton/internal/core/wire"
 	"baton/internal/mech/buffer"
 	"baton/internal/mech/disk"
 )
@@ -22,18 +21,6 @@ const maxHeaders = 384
 // ShortReadBytes is the shortest read that is worth a request to the disk of its own.
 const ShortReadBytes = 4 * BlockBytes
 
-// Voucher returns what a row can be checked against.
-func (l *Lot) Voucher(row int) (wire.PieceVoucher, error) {
-	if voucher, filling, err := l.fillingVoucher(row); filling {
-		return voucher, err
-	}
-	h, err := l.header()
-	if err != nil {
-		return wire.PieceVoucher{}, err
-	}
-	return wire.PieceVoucher{Head: &h.Head}, nil
-}
-
 // Head returns the checked hashes of a lot that is or was signed for.
 func (l *Lot) Head() (custody.Head, error) {
 	h, err := l.header()
@@ -41,22 +28,6 @@ func (l *Lot) Head() (custody.Head, error) {
 		return custody.Head{}, err
 	}
 	return h.Head, nil
-}
-
-func (l *Lot) fillingVoucher(row int) (voucher wire.PieceVoucher, isFilling bool, err error) {
-	l.shelf.store.mu.Lock()
-	defer l.shelf.store.mu.Unlock()
-	switch f := l.fill; {
-	case f == nil:
-		return voucher, false, nil
-	case !f.have.Has(row):
-		err = ErrAbsent
-	case f.hashes != nil:
-		voucher.Head = &custody.Head{Roots: *f.roots, Pieces: f.hashes}
-	default:
-		voucher.Signature = f.pieces[row].signature
-	}
-	return voucher, true, err
 }
 
 // Read returns checked bytes of a row from offset on: at least one and at most

@@ -12,7 +12,6 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/merkle"
-	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 )
 
@@ -27,14 +26,10 @@ type Shelf struct {
 	census   sync.Mutex
 	censused time.Time
 
-	admitted         *statement.Admitted // nil until a file was read
-	lots             map[int]*Lot
-	bytes            int64         // of all its lots
-	filling, rows    int           // its unsigned lots, and their rows
-	touched          time.Time     // when it got its first lot, or its latest new piece
-	seq              uint64        // the version at which the signed lots last changed
-	dropped          uint64        // the version at which a lot last left
-	changed, pressed chan struct{} // closed at any change, and at a pressing one; nil while nobody waits
+	admitted *statement.Admitted // nil until a file was read
+	lots     map[int]*Lot
+	seq      uint64    // the version at which the signed lots last changed
+	changed  time.Time // and when
 }
 
 // Admitted returns the delivery's checked grant, which it may have to read from a lot.
@@ -91,28 +86,6 @@ func (h *Shelf) all(states ...state) []*Lot {
 	return lots
 }
 
-// SetRoots checks the sender's roots of a stripe, and gives them to the lots
-// that are filling. Those that are whole are then signed in the background.
-func (h *Shelf) SetRoots(m signed.Message) error {
-	a, err := h.Admitted()
-	if err != nil {
-		return err
-	}
-	roots, err := a.OpenRoots(m)
-	if err != nil {
-		return err
-	}
-	h.store.mu.Lock()
-	defer h.store.mu.Unlock()
-	for column, root := range roots.Roots {
-		if lot := h.lots[a.Geometry.Lot(roots.Stripe, column)]; lot != nil && lot.state == filling && lot.fill.roots == nil {
-			lot.fill.roots, lot.root = &m, root
-			lot.finish()
-		}
-	}
-	return nil
-}
-
 // Record returns what the relay can sign for now, without Boot and Nonce. It
 // first looks for the lots' files, and withdraws those that are gone or cut
 // short. It fails while the disk is not mounted.
@@ -148,23 +121,4 @@ func (h *Shelf) takeCensus() error {
 		h.censused = time.Time{}
 	}
 	return err
-}
-
-func (h *Shelf) lapse(since time.Time) {
-	for _, lot := range h.lots {
-		if lot.state == filling && !lot.fill.committing && lot.fill.reserved.Before(since) {
-			lot.drop()
-		}
-	}
-}
-
-func (h *Shelf) wake(pressing bool) {
-	if pressing && h.pressed != nil {
-		close(h.pressed)
-		h.pressed = nil
-	}
-	if h.changed != nil {
-		close(h.changed)
-		h.changed = nil
-	}
 }

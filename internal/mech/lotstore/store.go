@@ -23,7 +23,6 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/share"
 	"baton/internal/core/statement"
-	"baton/internal/mech/buffer"
 )
 
 // The errors that callers tell apart. Any other comes from the disk.
@@ -34,19 +33,14 @@ var (
 	ErrDamaged = errors.New("damaged")
 )
 
-const (
-	// A grant is an offer, and a vote for each record node.
-	maxOfferBytes, maxVoteBytes = 2 << 10, 256
-	// Syncs that run side by side share the file system's journal commits.
-	maxCommits = 32
-)
+// A grant is an offer, and a vote for each record node.
+const maxOfferBytes, maxVoteBytes = 2 << 10, 256
 
 // Config is what [Open] needs.
 type Config struct {
 	FS       FS
 	Network  *network.Network
 	Capacity int64
-	Pool     *buffer.Pool // lends the buffers of pieces
 	// Changed is called, with no lock held, after a lot was signed for, withdrawn or lost.
 	Changed func(id delivery.ID, lot int)
 	Log     *slog.Logger
@@ -56,21 +50,19 @@ type Config struct {
 type Store struct {
 	Config
 	workers sync.WaitGroup
-	commits chan struct{}
 
-	mu       sync.Mutex // guards the store, its shelves and their lots; never held over I/O
-	closed   bool
-	shelves  map[delivery.ID]*Shelf
-	headers  map[*Lot]*header // of signed lots that were read lately
-	readers  map[reader]File
-	reading  []*Lot     // those that have one, oldest first
-	litter   []fileName // files that still count as used, until their removal succeeds
-	usage    Usage
-	rows     int // of all lots that are filling
-	serial   uint64
-	version  uint64
-	newShelf chan struct{}
-	health   health
+	mu      sync.Mutex // guards the store, its shelves and their lots; never held over I/O
+	closed  bool
+	shelves map[delivery.ID]*Shelf
+	headers map[*Lot]*header // of signed lots that were read lately
+	readers map[reader]File
+	reading []*Lot     // those that have one, oldest first
+	litter  []fileName // files that still count as used, until their removal succeeds
+	usage   Usage
+	rows    int // of all lots that are filling
+	serial  uint64
+	version uint64
+	health  health
 }
 
 // Usage is a store's account.
@@ -84,8 +76,8 @@ type Usage struct {
 // unless they are whole. It succeeds on a disk that is full or read-only.
 func Open(config Config) (*Store, error) {
 	s := &Store{
-		Config: config, commits: make(chan struct{}, maxCommits), version: 1,
-		shelves: map[delivery.ID]*Shelf{}, headers: map[*Lot]*header{}, readers: map[reader]File{}, newShelf: make(chan struct{}),
+		Config: config, version: 1,
+		shelves: map[delivery.ID]*Shelf{}, headers: map[*Lot]*header{}, readers: map[reader]File{},
 	}
 	names, err := s.FS.List()
 	if err != nil {
@@ -102,7 +94,7 @@ func Open(config Config) (*Store, error) {
 	return s, nil
 }
 
-// Close waits for the syncs and removals that have begun, and starts no more.
+// Close waits for the removals that have begun, and starts no more.
 func (s *Store) Close() {
 	s.mu.Lock()
 	s.closed = true
@@ -139,22 +131,6 @@ func (s *Store) Deliveries() []delivery.ID {
 	return slices.Collect(maps.Keys(s.shelves))
 }
 
-// Holdings returns what each delivery takes of the store. One whose grant has not
-// been read yet is charged to nobody.
-func (s *Store) Holdings() []share.Holding {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	holdings := make([]share.Holding, 0, len(s.shelves))
-	for id, shelf := range s.shelves {
-		h := share.Holding{Delivery: id, Bytes: shelf.bytes, Lots: len(shelf.lots), Filling: shelf.filling, Rows: shelf.rows}
-		if shelf.admitted != nil {
-			h.Sender = share.Sender(shelf.admitted.Sender)
-		}
-		holdings = append(holdings, h)
-	}
-	return holdings
-}
-
 // Shelf returns the lots of a delivery, or nil.
 func (s *Store) Shelf(id delivery.ID) *Shelf {
 	s.mu.Lock()
@@ -165,8 +141,6 @@ func (s *Store) Shelf(id delivery.ID) *Shelf {
 func (s *Store) shelfFor(id delivery.ID) *Shelf {
 	if s.shelves[id] == nil {
 		s.shelves[id] = &Shelf{store: s, ID: id, lots: map[int]*Lot{}}
-		close(s.newShelf)
-		s.newShelf = make(chan struct{})
 	}
 	return s.shelves[id]
 }
@@ -195,14 +169,12 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 		return nil, err
 	}
 	shelf := s.shelfFor(a.ID)
-	if shelf.admitted = a; len(shelf.lots) == 0 {
-		shelf.touched = time.Now()
-	}
+	shelf.admitted = a
 	s.serial++
 	s.usage.Bytes += size
 	s.health.claimed += size
 	s.rows += rows
-	lot := &Lot{shelf: shelf, name: fileName{a.ID, index, size, s.serial, partialFile}, fill: newFill(rows)}
+	lot := &Lot{shelf: shelf, name: fileName{a.ID, index, size, s.serial, partialFile}, fill: &fill{rows: rows}}
 	lot.shelve(filling)
 	return lot, nil
 }
@@ -230,26 +202,18 @@ func (s *Store) Release(id delivery.ID) {
 	defer s.mu.Unlock()
 	if shelf := s.shelves[id]; shelf != nil {
 		s.drop(slices.Collect(maps.Values(shelf.lots)))
-		shelf.wake(true)
 		delete(s.shelves, id)
 	}
 }
 
-// Lapse drops the lots that were reserved before the given time, if their delivery
-// has got no new piece since. It returns the deliveries of which nothing is left.
-func (s *Store) Lapse(since time.Time) (emptied []delivery.ID) {
+// Tidy forgets the deliveries whose last lot was lost before the given time, and returns them.
+func (s *Store) Tidy(before time.Time) (emptied []delivery.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, shelf := range s.shelves {
-		if shelf.touched.After(since) {
-			continue
-		}
-		if len(shelf.lots) == 0 {
-			shelf.wake(true)
+		if len(shelf.lots) == 0 && shelf.changed.Before(before) {
 			delete(s.shelves, id)
 			emptied = append(emptied, id)
-		} else if shelf.filling > 0 {
-			shelf.lapse(since)
 		}
 	}
 	return emptied

@@ -2,7 +2,6 @@ package lotstore_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
@@ -10,8 +9,8 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
-	"baton/internal/core/identity"
 	"baton/internal/lab/lotkit"
 	"baton/internal/mech/buffer"
 	"baton/internal/mech/lotstore"
@@ -51,81 +50,40 @@ func TestTheLargestHeaderFitsBeforeTheFirstPiece(t *testing.T) {
 	check(t, errors.Join(intact(s, d, 0), intact(s, wide, 159)))
 }
 
-func TestFalsePiecesAreRefused(t *testing.T) {
+func TestAPieceThatFailsItsCheckIsNotKept(t *testing.T) {
 	w := lotkit.NewWorld(3, 1)
 	d := w.NewDelivery(lotkit.Shape(2, 1, 2, 4096), 1)
-	s := open(t, w, lotkit.NewDisk(), 1<<30)
-	lot, err := s.Reserve(d.Admitted, 0)
+	lot, err := open(t, w, lotkit.NewDisk(), 1<<30).Reserve(d.Admitted, 0)
 	check(t, err)
-	offer := func(what string, row int, signature *identity.Signature, data []byte) {
-		t.Helper()
-		p, err := lot.NewPiece(t.Context(), row)
-		check(t, err)
-		defer p.Release()
-		copy(p.Sealed, data)
-		p.Signature = signature
-		if err := lot.Put(p); !fault.Integrity.Has(err) {
-			t.Errorf("%s: got %v", what, err)
-		}
-	}
-	good := new(d.Signature(0, 0))
-	offer("other bytes", 0, good, d.Pieces[0][1])
-	offer("another row", 1, good, d.Pieces[0][0])
-	offer("no such row", 2, good, d.Pieces[0][0])
-	offer("no signature", 0, nil, d.Pieces[0][0])
-	if err := lot.SetHead(d.Head(1)); !fault.Integrity.Has(err) {
-		t.Errorf("another lot's head: got %v", err)
-	}
-	check(t, lot.SetHead(d.Head(0)))
-	offer("against the head", 0, nil, d.Pieces[0][1])
-	if _, whole := s.Pool.TryGet(poolBytes); !whole || lot.Progress().Rows.Len() != 0 {
-		t.Error("a refused piece was kept, or its buffer was")
+	sealed := buffer.New(d.Geometry.SealedBytes())
+	copy(sealed, d.Pieces[0][1])
+	err = lot.Write(0, sealed, func(hash digest.Hash) error { return d.CheckPiece(0, 0, hash, d.Signature(0, 0)) })
+	if _, readErr := read(lot, 0, 0, 1); !fault.Integrity.Has(err) || !errors.Is(readErr, lotstore.ErrAbsent) {
+		t.Errorf("the write gave %v, and a read %v", err, readErr)
 	}
 }
 
-func TestALotThatMissesItsRootIsEmptiedAndNotSigned(t *testing.T) {
+func TestALotThatMissesItsRootIsNotSigned(t *testing.T) {
 	w := lotkit.NewWorld(4, 1)
-	d := w.NewDelivery(lotkit.Shape(2, 1, 2, 4096), 3)
+	d, other := w.NewDelivery(lotkit.Shape(2, 1, 2, 4096), 3), w.NewDelivery(lotkit.Shape(2, 1, 2, 4096), 3)
 	s := open(t, w, lotkit.NewDisk(), 1<<30)
 	lot, err := s.Reserve(d.Admitted, 0)
 	check(t, err)
 	check(t, errors.Join(put(t, d, lot, 0), put(t, d, lot, 1)))
+	if _, err := lot.Commit(other.Roots(0), nil); err == nil {
+		t.Error("another sender's roots were taken")
+	}
 	d.Pieces[0][0][7]++
-	check(t, s.Shelf(d.ID).SetRoots(d.Roots(0)))
-	haves := s.Haves(t.Context(), d.ID, delivery.Lots(0), 0, 0)
-	if haves.Signed.Len() != 0 || len(haves.Filling) != 1 || haves.Filling[0].Rows.Len() != 0 {
-		t.Fatalf("the have-list is %+v", haves)
+	for want, hashes := range map[delivery.RowSet][]digest.Hash{delivery.FirstRows(2): nil, delivery.FirstRows(1): d.Head(0).Pieces} {
+		if wrong, err := lot.Commit(d.Roots(0), hashes); err != nil || wrong != want || lot.IsSigned() {
+			t.Fatalf("%d rows are called wrong, not %d: %v", wrong.Len(), want.Len(), err)
+		}
 	}
 	check(t, upload(t, s, d, 0))
 	check(t, intact(s, d, 0))
 }
 
-func TestAPollWaitsForItsLotsEvenBeforeTheyAreReserved(t *testing.T) {
-	w := lotkit.NewWorld(5, 1)
-	d := w.NewDelivery(lotkit.Shape(2, 1, 2, 4096), 3)
-	s := open(t, w, lotkit.NewDisk(), 1<<30)
-	version := s.Haves(t.Context(), d.ID, delivery.Lots(1), 0, 0).Version
-	answered := make(chan int)
-	go func() { answered <- len(s.Haves(t.Context(), d.ID, delivery.Lots(1), version, 0).Filling) }()
-	check(t, upload(t, s, d, 0))
-	select {
-	case <-answered:
-		t.Fatal("another lot's change ended the poll")
-	case <-time.After(50 * time.Millisecond):
-	}
-	_, err := s.Reserve(d.Admitted, 1)
-	check(t, err)
-	if n := <-answered; n != 1 {
-		t.Fatalf("%d lots are filling", n)
-	}
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	if reply := s.Haves(ended, d.ID, delivery.Lots(0, 2), 1<<60, 0); !reply.Signed.Equal(delivery.Lots(0)) {
-		t.Fatalf("a poll that timed out says %+v", reply)
-	}
-}
-
-func TestOnlyUnsignedLotsLapseOrAreAbandoned(t *testing.T) {
+func TestOnlyUnsignedLotsAreAbandoned(t *testing.T) {
 	w := lotkit.NewWorld(6, 1)
 	d := w.NewDelivery(lotkit.Shape(2, 1, 2, 4096), 1)
 	s := open(t, w, lotkit.NewDisk(), 1<<30)
@@ -133,11 +91,9 @@ func TestOnlyUnsignedLotsLapseOrAreAbandoned(t *testing.T) {
 	one := s.Usage()
 	lot, err := s.Reserve(d.Admitted, 1)
 	check(t, errors.Join(err, put(t, d, lot, 0)))
-	if s.Lapse(time.Now().Add(-time.Hour)); s.Usage().Filling != 1 {
-		t.Fatal("a live reservation lapsed")
-	}
-	s.Lapse(time.Now().Add(1000 * time.Hour))
+	lot.Abandon()
 	s.Shelf(d.ID).Lot(0).Abandon()
+	s.Tidy(time.Now().Add(time.Hour))
 	eventually(t, "the space is back", func() bool { return s.Usage() == one })
 	check(t, intact(s, d, 0))
 }

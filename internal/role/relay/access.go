@@ -41,8 +41,7 @@ func (r *relay) admitted(grant statement.Grant) (*statement.Admitted, error) {
 	if err == nil || wire.Released.Has(err) {
 		return a, err
 	}
-	grant.Votes = append(grant.Votes[:0:0], grant.Votes[:min(len(grant.Votes), len(r.net.Records))]...)
-	a, err = grant.Open(r.net)
+	a, err = facts{r}.OpenGrant(grant)
 	if err != nil {
 		return nil, wire.Malformed.Refuse("the grant is not valid: " + err.Error())
 	}
@@ -101,7 +100,7 @@ func (r *relay) locate(ctx context.Context, peer network.Peer) (network.Peer, bo
 // refusal counts a refusal, and returns it.
 func (r *relay) refusal(err error) *wire.Refusal {
 	refusal := r.asRefusal(err)
-	r.metrics.refusals.WithLabelValues(string(refusal.Code)).Inc()
+	r.host.Inspect(func() { r.machine.CountRefusal(refusal) })
 	return refusal
 }
 

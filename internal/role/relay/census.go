@@ -30,17 +30,6 @@ func (r *relay) findStripe(ctx context.Context, a *statement.Admitted, stripe in
 	return found
 }
 
-// union returns the peers of both lists, each once.
-func union(a, b []network.Peer) []network.Peer {
-	peers := slices.Clone(a)
-	for _, peer := range b {
-		if !slices.ContainsFunc(peers, func(p network.Peer) bool { return p.ID == peer.ID }) {
-			peers = append(peers, peer)
-		}
-	}
-	return peers
-}
-
 // ask returns a peer's own word on what it holds. That is nothing if it is silent,
 // fails the audit, or could count for no lot.
 func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Peer, patience time.Duration, audit ...int) placement.Holding {

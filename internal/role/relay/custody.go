@@ -47,7 +47,7 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	if record.Seq == 0 && reply.Filling.Len() == 0 {
 		return reply, lotstore.ErrAbsent
 	}
-	reply.Record, reply.Draining = r.sign(record, request.Nonce), r.drain.active()
+	reply.Record, reply.Draining, reply.Placement = r.sign(record, request.Nonce), r.drain.active(), r.placement(a.ID)
 	return reply, nil
 }
 
@@ -90,7 +90,7 @@ func (r *relay) audit(ctx context.Context, from share.Account, shelf *lotstore.S
 		return nil
 	}
 	size := a.Geometry.SealedBytes()
-	leave, err := r.audits.enter(ctx, from, wire.Receiving, buffer.RoundUp(size))
+	leave, err := r.audits.enter(ctx, from, buffer.RoundUp(size))
 	if err != nil {
 		return err
 	}

@@ -86,8 +86,8 @@ func TestADiskThatIsFullOrReadOnlyAndThenWell(t *testing.T) {
 					listed, _ := r.registry.Roster().Get(a.ID)
 					return strings.Contains(a.status().Trouble, c.says) && listed.Free == 0
 				})
-				if haves := p.haves(a, 1); haves.Signed.Len()+len(haves.Filling) > 0 {
-					t.Fatalf("the sender is told %+v, and would not move on", haves)
+				if have, err := p.have(a, 1); !wire.Unknown.Has(err) {
+					t.Fatalf("the sender is told %+v, and would not move on", have)
 				}
 				refused(t, "a new lot", c.code, p.hold(a, 2))
 				check(t, p.read(a, 0))

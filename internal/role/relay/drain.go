@@ -134,9 +134,6 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) 
 	} else if err != nil {
 		return 1
 	}
-	for _, lot := range shelf.Filling() {
-		lot.Abandon()
-	}
 	left = len(shelf.Filling())                                                     // those that are being synced
 	mine := indexes(slices.Concat(shelf.Signed(), shelf.Damaged(), shelf.Signed())) // a lot may change between the two
 	if mine.Len() == 0 {

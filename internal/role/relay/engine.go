@@ -39,6 +39,11 @@ func (r *relay) startMachine() {
 	})
 }
 
+func (r *relay) counts() (counts hold.Counts) {
+	r.host.Inspect(func() { counts = r.machine.Counts() })
+	return counts
+}
+
 func stateOf(lot *lotstore.Lot) hold.State {
 	switch {
 	case lot == nil:
@@ -47,8 +52,10 @@ func stateOf(lot *lotstore.Lot) hold.State {
 		return hold.Signed
 	case lot.IsDamaged():
 		return hold.Damaged
+	case lot.IsFilling():
+		return hold.Filling
 	}
-	return hold.Filling
+	return hold.Gone
 }
 
 // lot returns a lot in any state, or nil.
@@ -57,6 +64,23 @@ func (r *relay) lot(name frame.Lot) *lotstore.Lot {
 		return shelf.Lot(name.Index)
 	}
 	return nil
+}
+
+// reserve sets space aside for a lot, unless the delivery has ended.
+func (r *relay) reserve(a *statement.Admitted, index int) (*lotstore.Lot, error) {
+	isNew := r.store.Shelf(a.ID) == nil
+	lot, err := r.store.Reserve(a, index)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.releases.refusal(a.ID); err != nil {
+		r.store.Release(a.ID) // the release came in between
+		return nil, err
+	}
+	if isNew {
+		r.releases.doubt(a.ID)
+	}
+	return lot, nil
 }
 
 // changed passes on that the store has signed for, withdrawn or lost a lot.
@@ -70,7 +94,7 @@ func (r *relay) changed(id delivery.ID, index int) {
 	r.telling.Unlock()
 	r.announcer.Changed(id)
 	if state == hold.Damaged {
-		signal(r.mender.damaged)
+		signal(r.damaged)
 	}
 }
 

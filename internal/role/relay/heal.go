@@ -3,12 +3,19 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/merkle"
+	"baton/internal/core/network"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/hold"
 	"baton/internal/mech/lotstore"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
@@ -23,7 +30,7 @@ func (r *relay) heal(ctx context.Context) error {
 			again = time.After(pause)
 		}
 		select {
-		case <-r.mender.damaged:
+		case <-r.damaged:
 			pause = r.net.Timers.Probe
 		case <-again:
 			pause = min(2*pause, r.net.Timers.Audit)
@@ -70,22 +77,65 @@ func (r *relay) askForGrant(ctx context.Context, id delivery.ID) *statement.Admi
 }
 
 func (r *relay) healLot(ctx context.Context, a *statement.Admitted, lot *lotstore.Lot) error {
-	index := a.Geometry.Stripe(lot.Index())
-	found := r.findStripe(ctx, a, index)
-	return r.mender.alone(ctx, func() error {
-		sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes())
-		if err != nil {
-			return err
-		}
-		defer r.pool.Put(sealed)
-		stripe := r.swarm.Stripe(a, index, found.Of, wire.Repair)
-		err = lot.Heal(sealed, lotstore.Source{
-			Piece: func(row int) error { return stripe.Piece(ctx, lot.Index(), row, sealed) },
-			Roots: func() (signed.Message, error) { return stripe.Roots(ctx, sealed) },
-		})
-		if err == nil {
-			r.metrics.mends.WithLabelValues("healed").Inc()
-		}
+	stripe := a.Geometry.Stripe(lot.Index())
+	holders := byColumn(a, stripe, r.findStripe(ctx, a, stripe))
+	sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes())
+	if err != nil {
 		return err
+	}
+	defer r.pool.Put(sealed)
+	err = lot.Heal(sealed, lotstore.Source{
+		Piece: func(row int) error { return r.fetchRow(ctx, lot, row, holders, sealed) },
+		Roots: func() (signed.Message, error) { return r.askForRoots(ctx, a, stripe, holders) },
 	})
+	if err == nil {
+		r.metrics.mends.WithLabelValues("healed").Inc()
+	}
+	return err
+}
+
+// fetchRow has the machine get a row from each holder in turn, and at last from the rest of
+// the stripe. It strikes the holders that fail off the list.
+func (r *relay) fetchRow(ctx context.Context, lot *lotstore.Lot, row int, holders [][]network.Peer, sealed []byte) error {
+	a := lot.Admitted()
+	own := a.Geometry.Column(lot.Index())
+	head, headErr := lot.Head()
+	for {
+		fetch := hold.Fetch{Delivery: a, Piece: frame.Piece{Lot: frame.Lot{Delivery: a.ID, Index: lot.Index()}, Row: row}, Stripe: slices.Clone(holders)}
+		if len(holders[own]) > 0 {
+			fetch.Stripe = make([][]network.Peer, len(holders))
+			fetch.Stripe[own] = holders[own][:1]
+		}
+		r.host.Post(fetch)
+		select {
+		case piece := <-r.fetched:
+			if copy(sealed, piece) > 0 && (headErr != nil || merkle.Piece(piece) == head.Pieces[row]) {
+				return nil
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if len(holders[own]) == 0 {
+			return fault.Later.Errorf("row %d can be neither copied nor rebuilt", row)
+		}
+		holders[own] = holders[own][1:]
+	}
+}
+
+// askForRoots returns a stripe's signed roots, which come with an audit of any of its lots.
+func (r *relay) askForRoots(ctx context.Context, a *statement.Admitted, stripe int, holders [][]network.Peer) (signed.Message, error) {
+	for column, peers := range holders {
+		spot := custody.Spot{Lot: a.Geometry.Lot(stripe, column)}
+		for _, peer := range peers {
+			ctx, cancel := context.WithTimeout(ctx, askTimeout)
+			var reply wire.CustodyReply
+			if peer, ok := r.locate(ctx, peer); ok { // one that fails gives no proof
+				reply, _ = transport.Do(ctx, r.client, peer, wire.Custody, wire.CustodyRequest{Delivery: a.ID, Spots: []custody.Spot{spot}})
+			}
+			if cancel(); len(reply.Proofs) > 0 && reply.Proofs[0].Check(a, spot) == nil {
+				return reply.Proofs[0].Head.Roots, nil
+			}
+		}
+	}
+	return signed.Message{}, fault.Later.Errorf("no holder gave the roots of stripe %d", stripe)
 }

@@ -8,10 +8,11 @@ import (
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/merkle"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
 	"baton/internal/lab/lotkit"
-	"baton/internal/mech/holder"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/transport"
 	"baton/internal/role/relay"
@@ -38,7 +39,7 @@ func TestHoldersSwarmSignAndSignAgainAfterARestart(t *testing.T) {
 		t.Fatalf("before the restart %+v, after it %+v", before.Record, after.Record)
 	}
 	for _, n := range []*node{a, b, c} {
-		check(t, errors.Join(p.read(n, 0), p.read(n, 1), p.get(p.client, n, 1, 6, wire.GetPiece{Offset: 70_001})))
+		check(t, errors.Join(p.read(n, 0), p.read(n, 1), p.get(p.client, n, request{lot: 1, row: 6, offset: 70_001})))
 	}
 }
 
@@ -88,13 +89,13 @@ func TestOnlyTheRightCallersAreServed(t *testing.T) {
 	named, strange := r.NewKey(), r.NewKey()
 	recipient, stranger, ticket := r.client(named), r.client(strange), p.Ticket(named.ID())
 
-	check(t, p.get(recipient, a, 0, 0, wire.GetPiece{Ticket: &ticket}))
-	check(t, p.get(r.client(b.Key), a, 0, 0, wire.GetPiece{}))
-	refused(t, "no ticket", wire.Forbidden, p.get(stranger, a, 0, 0, wire.GetPiece{}))
-	refused(t, "another's ticket", wire.Forbidden, p.get(stranger, a, 0, 0, wire.GetPiece{Ticket: &ticket}))
+	check(t, p.get(recipient, a, request{ticket: &ticket}))
+	check(t, p.get(r.client(b.Key), a, request{}))
+	refused(t, "no ticket", wire.Forbidden, p.get(stranger, a, request{}))
+	refused(t, "another's ticket", wire.Forbidden, p.get(stranger, a, request{ticket: &ticket}))
 	other := r.parcel(2, 1, 1, 4096, 1)
 	other.store(0, a)
-	refused(t, "another delivery's ticket", wire.Forbidden, other.get(recipient, a, 0, 0, wire.GetPiece{Ticket: &ticket}))
+	refused(t, "another delivery's ticket", wire.Forbidden, other.get(recipient, a, request{ticket: &ticket}))
 
 	check(t, p.hold(a, 1))
 	asStranger := &parcel{p.Delivery, r, stranger}
@@ -103,8 +104,9 @@ func TestOnlyTheRightCallersAreServed(t *testing.T) {
 	refused(t, "a push from a relay that is no holder", wire.Forbidden, (&parcel{p.Delivery, r, r.client(b.Key)}).put(a, 1, 0))
 	_, err := asStranger.ask(a)
 	refused(t, "custody", wire.Forbidden, err)
-	_, err = transport.Do(ctx, stranger, a.Peer, wire.Haves, wire.HavesRequest{Delivery: p.ID, Lots: delivery.Lots(0)})
+	_, err = asStranger.have(a, 0)
 	refused(t, "haves", wire.Forbidden, err)
+	refused(t, "a roll call by a relay", wire.Forbidden, a.exchange(r.client(b.Key), is[frame.Receipt], encode(frame.Roll{Delivery: p.ID})))
 	_, err = transport.Do(ctx, p.client, a.Peer, wire.Mend, wire.MendRequest{Grant: p.Grant})
 	refused(t, "mend", wire.Forbidden, err)
 	_, err = transport.Do(ctx, r.client(b.Key), a.Peer, wire.Drain, wire.None{})
@@ -125,18 +127,20 @@ func TestBadRequestsAreRefusedAndCostNothing(t *testing.T) {
 	refused(t, "over capacity", wire.Full, p.hold(a, 2))
 	refused(t, "no such lot", wire.Malformed, p.hold(a, 3))
 	refused(t, "a negative lot", wire.Malformed, p.hold(a, -1))
-	refused(t, "a row that has not come", wire.Unknown, p.read(a, 1))
+	refused(t, "a row that has not come", wire.Unavailable, p.read(a, 1))
 
-	at, signature := holder.Piece{Delivery: p.ID, Lot: 1}, wire.PutPiece{Signature: p.Signature(1, 0)}
-	refused(t, "other bytes", wire.Malformed, holder.Put(ctx, p.client, a.Peer, at, signature, p.Pieces[1][1], nil))
-	refused(t, "too short", wire.Malformed, holder.Put(ctx, p.client, a.Peer, at, signature, p.Pieces[1][0][1:], nil))
+	refused(t, "other bytes", wire.Malformed, p.putBytes(a, 1, 0, p.Pieces[1][1]))
+	refused(t, "too long", wire.Malformed, p.putBytes(a, 1, 0, append(p.Pieces[1][0], 0)))
 	for _, offset := range []int{-1, 4100, 1 << 62} {
-		_, err := holder.Get(ctx, p.client, a.Peer, holder.Piece{Delivery: p.ID}, wire.GetPiece{Offset: offset}, make([]byte, 100), nil)
-		refused(t, "a range outside the piece", wire.Malformed, err)
+		want := frame.Want{Range: frame.Range{Piece: p.piece(0, 0), Offset: offset, Length: 100}}
+		refused(t, "a range outside the piece", wire.Malformed, a.exchange(p.client, is[frame.Data], encode(want)))
 	}
 	for _, spot := range []custody.Spot{{Row: 2}, {Lot: -1}, {Slice: 1}} {
 		_, err := transport.Do(ctx, p.client, a.Peer, wire.Custody, wire.CustodyRequest{Delivery: p.ID, Spots: []custody.Spot{spot}})
 		refused(t, "a spot outside the delivery", wire.Malformed, err)
+	}
+	for _, spot := range []custody.Spot{{Row: 2}, {Lot: -1}, {Slice: 5}} {
+		refused(t, "a roll call's spot outside the delivery", wire.Malformed, a.exchange(p.client, is[frame.Receipt], encode(frame.Roll{Delivery: p.ID, Spots: []custody.Spot{spot}})))
 	}
 	unvoted := r.parcel(2, 1, 1, 4096, 1)
 	unvoted.Grant.Votes = p.Grant.Votes
@@ -144,8 +148,7 @@ func TestBadRequestsAreRefusedAndCostNothing(t *testing.T) {
 	_, err := unvoted.ask(a)
 	refused(t, "custody of an unknown delivery", wire.Unknown, err)
 
-	_, err = transport.Do(ctx, p.client, a.Peer, wire.Hold, wire.HoldRequest{Grant: p.Grant, Forget: delivery.Lots(0, 1)})
-	check(t, errors.Join(err, p.read(a, 0)))
+	check(t, errors.Join(p.tell(a, frame.Forget{Delivery: p.ID, Lots: delivery.Lots(0, 1)}), p.read(a, 0)))
 	eventually(t, "the forgotten lot's space is back", func() bool { return p.hold(a, 2) == nil })
 }
 
@@ -191,6 +194,32 @@ func TestOnlyAValidReleaseDeletes(t *testing.T) {
 	eventually(t, "all space is back", func() bool { return a.status().Used == 0 })
 }
 
+func TestARollCallIsAnsweredOnceItsLotsAreSignedFor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	a, p := r.add(nil), r.parcel(2, 1, 2, 1<<20, 1)
+	p.store(0, a)
+	check(t, p.hold(a, 1))
+	roll := frame.Roll{Delivery: p.ID, Nonce: custody.Nonce{7}, Lots: delivery.Lots(0, 1), Spots: []custody.Spot{{Lot: 1, Row: 1, Slice: 1024}}}
+	l, err := a.dial(p.client, encode(roll, frame.Ping{}))
+	check(t, err)
+	defer l.Close()
+	check(t, errors.Join(l.await(t.Context(), is[frame.Pong]), p.put(a, 1, 0), p.put(a, 1, 1)))
+	var receipt frame.Receipt
+	check(t, l.await(t.Context(), func(f frame.Frame, _ []byte) (ok bool) {
+		receipt, ok = f.(frame.Receipt)
+		return ok
+	}))
+	record, err := custody.Open(receipt.Record, r.Network.ID, p.ID, p.Geometry.Lots())
+	if err != nil || record.Nonce != roll.Nonce || !record.Lots.Equal(roll.Lots) {
+		t.Fatalf("the receipt is %+v: %v", record, err)
+	}
+	size, hash := p.Geometry.SealedBytes(), merkle.Piece(p.Pieces[1][1])
+	if !merkle.CheckChunk(receipt.Proofs[0], size, 1024, hash) || merkle.CheckChunk(receipt.Proofs[0], size, 1023, hash) || frame.Size(receipt) > 2500 {
+		t.Errorf("a receipt of %d bytes does not prove just its spot", frame.Size(receipt))
+	}
+}
+
 func flipLastPiece(t *testing.T, path string) {
 	data, err := os.ReadFile(path)
 	check(t, err)
@@ -214,7 +243,7 @@ func TestAnAuditWithdrawsWhatIsDeletedOrDamaged(t *testing.T) {
 		t.Fatalf("the answer is %+v: %v", after.Record, err)
 	}
 	refused(t, "the deleted lot", wire.Unknown, p.read(a, 0))
-	refused(t, "the damaged lot", wire.Unknown, p.read(a, 1))
+	refused(t, "the damaged lot", wire.Unavailable, p.read(a, 1))
 }
 
 func TestAScrubFindsDamageAndTheLotIsHealed(t *testing.T) {

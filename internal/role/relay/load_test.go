@@ -13,10 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/lab/lotkit"
-	"baton/internal/mech/holder"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/transport"
 )
@@ -38,11 +36,12 @@ func TestTheUploadLimitCoversRecipientsAndRelays(t *testing.T) {
 	t.Cleanup(running.Wait)
 	for i := range got {
 		key := r.NewKey()
-		client, get := r.client(key), wire.GetPiece{Ticket: new(p.Ticket(key.ID()))}
+		client, get := r.client(key), request{row: i, ticket: new(p.Ticket(key.ID()))}
 		running.Go(func() {
-			into := make([]byte, p.Geometry.SealedBytes())
 			for t.Context().Err() == nil {
-				_, _ = holder.Get(t.Context(), client, a.Peer, holder.Piece{Delivery: p.ID, Row: i}, get, into, func(n int) { got[i].Add(int64(n)) })
+				if p.get(client, a, get) == nil {
+					got[i].Add(int64(p.Geometry.SealedBytes()))
+				}
 			}
 		})
 	}
@@ -71,7 +70,7 @@ func TestTheUploadLimitCoversRecipientsAndRelays(t *testing.T) {
 			t.Errorf("downloader %d got %d bytes", i, got[i].Load())
 		}
 	}
-	if haves := p.haves(b, 0); haves.Filling[0].Rows.Len() == 0 {
+	if have, _ := p.have(b, 0); have.Rows.Len() == 0 {
 		t.Error("the copy to the other relay did not advance")
 	}
 }
@@ -81,11 +80,11 @@ func TestMessagesThatNeverArriveKeepNoOthersOut(t *testing.T) {
 	r := newRig(t, 1)
 	a, p := r.add(nil), r.parcel(1, 1, 1, 4096, 1)
 	var silent sync.WaitGroup
-	for range 12 {
+	for range 48 {
 		body, feed := io.Pipe()
-		req, err := transport.NewRequest(t.Context(), http.MethodPost, a.Peer, wire.Hold.Path, body)
+		req, err := transport.NewRequest(t.Context(), http.MethodPost, a.Peer, wire.Mend.Path, body)
 		check(t, err)
-		req.ContentLength = wire.Hold.MaxRequestBytes
+		req.ContentLength = wire.Mend.MaxRequestBytes
 		client := r.client(r.NewKey())
 		silent.Go(func() {
 			defer feed.Close()
@@ -95,8 +94,9 @@ func TestMessagesThatNeverArriveKeepNoOthersOut(t *testing.T) {
 		_, err = feed.Write(make([]byte, 20<<10))
 		check(t, err)
 	}
-	large := wire.HoldRequest{Grant: p.Grant, Lots: []wire.LotOrder{{Lot: 0}}, Roots: slices.Repeat([]signed.Message{p.Roots(0)}, 500)}
-	reply, err := transport.Do(t.Context(), p.client, a.Peer, wire.Hold, large)
+	p.store(0, a)
+	large := wire.MendRequest{Grant: p.Grant, Lots: slices.Repeat([]wire.MendOrder{{LotOrder: wire.LotOrder{Peers: peers(a, a, a)}}}, 1000)}
+	reply, err := transport.Do(t.Context(), r.client(a.Key), a.Peer, wire.Mend, large)
 	if err != nil || !reply.Accepted.Has(0) {
 		t.Errorf("a large message: %v", err)
 	}
@@ -140,6 +140,7 @@ func TestAStalledDiskAndAbandonedConnectionsExhaustNothing(t *testing.T) {
 			for err := p.put(a, 0, row); err != nil && t.Context().Err() == nil; err = p.put(a, 0, row) {
 				if wire.Busy.Has(err) {
 					busy.Add(1)
+					time.Sleep(100 * time.Millisecond)
 				}
 			}
 		})
@@ -162,7 +163,7 @@ func TestAStalledDiskAndAbandonedConnectionsExhaustNothing(t *testing.T) {
 		conns[i%len(conns)], err = net.Dial("tcp", a.Addr)
 		check(t, err)
 	}
-	check(t, kept.get(r.client(kept.Key), a, 0, 0, wire.GetPiece{}))
+	check(t, kept.get(r.client(kept.Key), a, request{}))
 	if n := runtime.NumGoroutine(); n > idleGoroutines+1100 || stalledBytes > idleBytes+mostBytes {
 		t.Errorf("%d goroutines in the flood, and %d MiB more in the stall", n, (stalledBytes-idleBytes)>>20)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"baton/internal/core/share"
-	"baton/internal/core/wire"
 	"baton/internal/mech/transport"
 )
 
@@ -23,7 +22,11 @@ const (
 // budget of their own, so that no stranger can keep repair's messages out.
 func (r *relay) boundMessages(next http.Handler) http.Handler {
 	relays, others := newGate(messageBytes), newGate(messageBytes)
-	return r.refusing(func(w http.ResponseWriter, req *http.Request) error {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		// net/http reads what is left of a body, and must not wait for it for ever.
+		if req.ContentLength != 0 {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(messageTimeout / 2))
+		}
 		if req.Method == http.MethodPost && req.ContentLength > smallMessageBytes {
 			body := &meteredBody{
 				ReadCloser: req.Body, control: http.NewResponseController(w), request: req,
@@ -37,7 +40,6 @@ func (r *relay) boundMessages(next http.Handler) http.Handler {
 			req.Body = body
 		}
 		next.ServeHTTP(w, req)
-		return nil
 	})
 }
 
@@ -55,7 +57,7 @@ type meteredBody struct {
 
 func (b *meteredBody) Read(p []byte) (int, error) {
 	if b.credit == 0 {
-		leave, err := b.gate.enter(b.request.Context(), b.from, wire.Handoff, smallMessageBytes)
+		leave, err := b.gate.enter(b.request.Context(), b.from, smallMessageBytes)
 		if err != nil {
 			return 0, err
 		}

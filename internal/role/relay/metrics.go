@@ -11,9 +11,8 @@ import (
 var priorityNames = [...]string{wire.Handoff: "handoff", wire.Repair: "repair", wire.Receiving: "receiving", wire.Endangered: "endangered"}
 
 type metrics struct {
-	scrubbedBytes, releases                prometheus.Counter
-	piecesIn, servedBytes, refusals, mends *prometheus.CounterVec
-	requests                               *prometheus.CounterVec
+	scrubbedBytes, releases prometheus.Counter
+	mends, requests         *prometheus.CounterVec
 }
 
 func options(name, help string) prometheus.Opts {
@@ -24,17 +23,48 @@ func newMetrics() metrics {
 	counter := func(name, help string) prometheus.Counter {
 		return prometheus.NewCounter(prometheus.CounterOpts(options(name, help)))
 	}
-	labelled := func(name, help, label string) *prometheus.CounterVec {
+	vector := func(name, help, label string) *prometheus.CounterVec {
 		return prometheus.NewCounterVec(prometheus.CounterOpts(options(name, help)), []string{label})
 	}
 	return metrics{
-		piecesIn:      labelled("pieces_put_total", "Pieces that were put here.", "by"),
 		scrubbedBytes: counter("scrubbed_bytes_total", "Bytes reread and found sound."),
 		releases:      counter("releases_total", "Deliveries deleted on a release."),
-		servedBytes:   labelled("served_bytes_total", "Bytes of pieces served.", "priority"),
-		refusals:      labelled("refusals_total", "Requests and orders refused.", "code"),
-		mends:         labelled("mends_total", "Mends that have ended.", "outcome"),
-		requests:      labelled("requests_total", "Requests served.", "route"),
+		mends:         vector("mends_total", "Mends that have ended.", "outcome"),
+		requests:      vector("requests_total", "Requests served.", "route"),
+	}
+}
+
+func labelled(name, help, label string) *prometheus.Desc {
+	return prometheus.NewDesc("baton_relay_"+name, help, []string{label}, nil)
+}
+
+var (
+	piecesPut   = labelled("pieces_put_total", "Pieces that were written here.", "by")
+	servedBytes = labelled("served_bytes_total", "Bytes of pieces served.", "priority")
+	refusals    = labelled("refusals_total", "Requests and orders refused.", "code")
+)
+
+// machineCounts collects what the relay's machine has counted.
+type machineCounts struct{ *relay }
+
+func (machineCounts) Describe(out chan<- *prometheus.Desc) {
+	out <- piecesPut
+	out <- servedBytes
+	out <- refusals
+}
+
+func (c machineCounts) Collect(out chan<- prometheus.Metric) {
+	total := func(desc *prometheus.Desc, n int64, label string) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(n), label)
+	}
+	counts := c.counts()
+	total(piecesPut, counts.Put, "sender")
+	total(piecesPut, counts.Pulled, "peer")
+	for priority, bytes := range counts.Served {
+		total(servedBytes, bytes, priorityNames[priority])
+	}
+	for code, n := range counts.Refusals {
+		total(refusals, n, string(code))
 	}
 }
 
@@ -63,14 +93,14 @@ func (r *relay) collectors() []prometheus.Collector {
 	}
 	m := r.metrics
 	return append(r.keeper.Collectors(),
-		m.piecesIn, m.scrubbedBytes, m.releases, m.servedBytes, m.refusals, m.mends, m.requests,
+		machineCounts{r}, m.scrubbedBytes, m.releases, m.mends, m.requests,
 		gauge("capacity_bytes", "Space that the operator gave.", func() int64 { return r.node.Relay.Capacity }),
 		gauge("used_bytes", "Space stored and reserved.", func() int64 { return r.store.Usage().Bytes }),
 		gauge("free_bytes", "Space on offer.", r.store.Free),
 		gauge("signed_lots", "Lots signed for.", func() int64 { return int64(r.store.Usage().Signed) }),
 		gauge("filling_lots", "Lots reserved and not yet signed for.", func() int64 { return int64(r.store.Usage().Filling) }),
 		gauge("damaged_lots", "Lots withdrawn and not yet healed.", func() int64 { return int64(r.store.Usage().Damaged) }),
-		gauge("mending_lots", "Mends queued or running.", func() int64 { return int64(r.mender.len()) }),
+		gauge("mending_lots", "Mends queued or running.", func() int64 { return int64(r.counts().Mending) }),
 		total("lost_lots_total", "Signed lots found deleted or damaged.", func() int64 { return int64(r.store.Usage().Lost) }),
 		total("sent_bytes_total", "Socket bytes sent.", r.link.Sent),
 		total("received_bytes_total", "Socket bytes received.", r.link.Received),

@@ -35,7 +35,7 @@ func (r *relay) status() Status {
 	status := Status{
 		ID: r.node.Key.ID(), Capacity: r.node.Relay.Capacity, Used: usage.Bytes, Free: r.store.Free(),
 		Deliveries: len(r.store.Deliveries()), Lots: usage.Signed, Filling: usage.Filling,
-		Damaged: usage.Damaged, Lost: usage.Lost, Mending: r.mender.len(), Kept: len(r.keeper.Deliveries()),
+		Damaged: usage.Damaged, Lost: usage.Lost, Mending: r.counts().Mending, Kept: len(r.keeper.Deliveries()),
 		Draining: r.drain.active(), DrainLeft: int(r.drain.left.Load()), Drained: r.drain.finished.Load(),
 		SentBytes: r.link.Sent(), ReceivedBytes: r.link.Received(), UptimeSeconds: int64(time.Since(r.started).Seconds()),
 	}

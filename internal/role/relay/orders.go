@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"baton/internal/core/identity"
@@ -39,8 +40,8 @@ func (o *orders) answer(answer hold.Answer) {
 	delete(o.waiting, answer.Order)
 }
 
-func (r *relay) serveOrder(ctx context.Context, from identity.ID, request wire.MendRequest) (wire.HoldReply, error) {
-	reply := wire.HoldReply{Boot: r.boot}
+func (r *relay) serveMend(ctx context.Context, from identity.ID, request wire.MendRequest) (wire.MendReply, error) {
+	reply := wire.MendReply{Boot: r.boot}
 	if from != r.node.Key.ID() && !r.follower.Knows(ctx, from) {
 		return reply, r.refusal(wire.Forbidden.Refuse("only relays on the roster order mends"))
 	}
@@ -50,7 +51,7 @@ func (r *relay) serveOrder(ctx context.Context, from identity.ID, request wire.M
 	}
 	for _, order := range request.Lots {
 		if stateOf(r.lot(frame.Lot{Delivery: a.ID, Index: order.Lot})) == hold.Damaged {
-			signal(r.mender.damaged)
+			signal(r.damaged)
 		}
 	}
 	number, answered := r.orders.open()
@@ -72,8 +73,8 @@ func (r *relay) surveyLot(ctx context.Context, job hold.Survey) hold.Surveyed {
 	a := job.Delivery
 	stripe := a.Geometry.Stripe(job.Lot)
 	found := r.findStripe(ctx, a, stripe)
-	peers := r.others(union(job.Peers, found.Of(job.Lot)))
-	peers = r.withinShare(a, stripe, found, peers[:min(len(peers), wire.MaxPeers)])
+	peers := slices.DeleteFunc(hold.Union(slices.Clone(job.Peers), found.Of(job.Lot)), func(p network.Peer) bool { return p.ID == r.node.Key.ID() })
+	peers = r.withinShare(a, stripe, found, peers)
 	return hold.Surveyed{Lot: frame.Lot{Delivery: a.ID, Index: job.Lot}, Short: r.isShort(ctx, a, job.Lot, peers, max(job.Patience, askTimeout)), Stripe: byColumn(a, stripe, found)}
 }
 

@@ -1,14 +1,14 @@
 package relay_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
-	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
+	"baton/internal/engine/frame"
 )
 
 func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
@@ -19,13 +19,18 @@ func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
 	p.store(0, a)
 	p.store(1, a)
 	give := func(placement custody.Placement) error {
-		_, err := transport.Do(t.Context(), p.client, a.Peer, wire.Hold, wire.HoldRequest{Grant: p.Grant, Placement: placement})
+		err := p.tell(a, frame.Reserve{Delivery: p.ID, Placement: placement})
+		answer, askErr := p.ask(a)
+		if err == nil && answer.Placement.Signature != placement.Signature {
+			err = errors.New("the relay shows another")
+		}
+		check(t, askErr)
 		return err
 	}
 	both := custody.Place(p.Key, r.Network.ID, p.ID, a.ID, delivery.Lots(0, 1))
 	check(t, give(both))
-	check(t, give(custody.Place(p.Key, r.Network.ID, p.ID, a.ID, delivery.Lots(0)))) // an earlier one, come late
 	for what, bad := range map[string]custody.Placement{
+		"an earlier":      custody.Place(p.Key, r.Network.ID, p.ID, a.ID, delivery.Lots(0)),
 		"the relay's own": custody.Place(a.Key, r.Network.ID, p.ID, a.ID, delivery.Lots(0, 1, 2)),
 		"another relay's": custody.Place(p.Key, r.Network.ID, p.ID, other.ID, delivery.Lots(0, 1, 2)),
 	} {
@@ -33,6 +38,10 @@ func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
 			t.Errorf("%s placement was taken", what)
 		}
 	}
+	eventually(t, "it is saved", func() bool {
+		_, err := os.Stat(filepath.Join(a.StoreDir, "placements", p.ID.String()))
+		return err == nil
+	})
 	a.stop()
 	a.start()
 	answer, err := p.ask(a)

@@ -1,5 +1,5 @@
-// Package relay is a volunteer's node. It holds lots, serves their pieces, mends
-// what keepers find short, and deletes a signed lot only on a release.
+// Package relay is a volunteer's node. It joins the machine of package hold to the lot
+// store and the network, answers audits, and deletes a signed lot only on a release.
 // docs/relay.md has the protocol and the limits.
 package relay
 
@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
@@ -30,7 +31,6 @@ import (
 	"baton/internal/mech/lotstore"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/quorum"
-	"baton/internal/mech/swarm"
 	"baton/internal/mech/transport"
 	"baton/internal/role/keeper"
 )
@@ -39,16 +39,14 @@ import (
 // More only add wake-ups, on a machine that its volunteer uses for other things.
 const MaxProcs = 4
 
-// A relay's memory, whatever its load.
+// A relay's memory, whatever its load. Package tuning has the buffers of its machine.
 const (
 	// SoftMemoryBytes is the garbage collector's limit for a process that runs one relay.
 	SoftMemoryBytes = 176 << 20
 
-	intakeBytes = 16<<20 + swarm.PushBytes // pieces from senders, until they are written and pushed on
-	pushedBytes = 32 << 20                 // pieces from fellow holders
-	auditBytes  = 8 << 20
-	// Pushed and pulled pieces are seldom both at their bound, and then share.
-	poolBytes = intakeBytes + swarm.PullBytes + 2*auditBytes
+	auditBytes = 8 << 20
+	// A scrub, a healing and a rebuild each read one piece at a time.
+	poolBytes = auditBytes + 3*(geometry.MaxPieceBytes+buffer.PageBytes)
 	maxConns  = 1024
 	// The last quarter of the connections is closed to an address that has this many.
 	addressConns = 16
@@ -81,31 +79,26 @@ type relay struct {
 
 	link      *transport.Link
 	client    *transport.Client
-	pool      *buffer.Pool // for whole pieces
-	chunks    *buffer.Pool // for pieces on their way out
-	wholes    *buffer.Pool // for those that are read in one go
+	pool      *buffer.Pool // for the pieces that it reads for itself
 	store     *lotstore.Store
-	swarm     *swarm.Swarm
 	machine   *hold.Machine
 	host      *host.Host
 	telling   sync.Mutex // keeps the news of the store in order
 	orders    orders
-	fetched   chan []byte // for the healer
+	fetched   chan []byte   // for the healer
+	damaged   chan struct{} // wakes it
 	records   *quorum.Client
 	follower  *follow.Follower
 	announcer *announce.Announcer
 	keeper    *keeper.Keeper
 
-	intake, pushed, outlet, audits, polls *gate
-	desk                                  desk
-	parts                                 assemblies
-	tickets                               *cache.Map[ticketKey, struct{}]
-	placed                                *cache.Map[delivery.ID, time.Time]
-	placements                            *placements
-	releases                              *releases
-	mender                                *mender
-	drain                                 *drain
-	metrics                               metrics
+	audits     *gate
+	tickets    *cache.Map[ticketKey, struct{}]
+	placed     *cache.Map[delivery.ID, time.Time]
+	placements *placements
+	releases   *releases
+	drain      *drain
+	metrics    metrics
 }
 
 // Run serves until ctx ends, and then returns nil. Every start has a new boot
@@ -132,8 +125,8 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
-		r.host.Run, r.follower.Run, r.announcer.Run, r.keeper.Run, r.swarm.Run,
-		r.followReleases, r.watchDisk, r.lapse, r.scrub, r.heal, r.mend, r.awaitDrain, r.savePlacements,
+		r.host.Run, r.follower.Run, r.announcer.Run, r.keeper.Run,
+		r.followReleases, r.watchDisk, r.tidy, r.scrub, r.heal, r.awaitDrain, r.savePlacements,
 	} {
 		group.Go(func() error {
 			if err := duty(ctx); ctx.Err() == nil {
@@ -153,11 +146,9 @@ func open(config Config) (*relay, error) {
 	r := &relay{
 		node: node, net: node.Network, log: config.Log, started: time.Now(),
 		link: transport.NewLink(node.Relay.UploadLimit, node.Relay.DownloadLimit), pool: buffer.NewPool(poolBytes),
-		chunks: buffer.NewPool(mostStreams * chunkBytes), wholes: buffer.NewPool(wholesBytes),
-		intake: newGate(intakeBytes), pushed: newGate(pushedBytes), outlet: newSplitGate(outletBytes(node.Relay.UploadLimit)),
-		audits: newGate(auditBytes), polls: newGate(maxPolls),
+		audits:  newGate(auditBytes),
 		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxAttended), releases: newReleases(),
-		fetched: make(chan []byte, 1), mender: newMender(node), drain: newDrain(), placements: newPlacements(), metrics: newMetrics(),
+		fetched: make(chan []byte, 1), damaged: make(chan struct{}, 1), drain: newDrain(), placements: newPlacements(), metrics: newMetrics(),
 	}
 	rand.Read(r.boot[:])
 	r.client = transport.NewClient(node.Key, r.link)
@@ -168,13 +159,12 @@ func open(config Config) (*relay, error) {
 	}
 	var err error
 	r.store, err = lotstore.Open(lotstore.Config{
-		FS: config.FS, Network: r.net, Capacity: lotCapacity(node.Relay.Capacity), Pool: r.pool,
+		FS: config.FS, Network: r.net, Capacity: lotCapacity(node.Relay.Capacity),
 		Changed: r.changed, Log: r.log,
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.swarm = swarm.New(swarm.Config{Client: r.client, Pool: r.pool, Locate: r.locate, Refused: r.refused, Log: r.log})
 	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Log: r.log, Report: r.report, Notice: r.releases.notice})
 	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Attended: r.attended, Release: r.release})
 	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Released: r.releases.known.Get, Release: r.release})
@@ -198,14 +188,10 @@ func (r *relay) announceAll() {
 
 func (r *relay) routes() http.Handler {
 	mux := http.NewServeMux()
-	transport.Handle(mux, wire.Hold, r.noteHold)
-	transport.Handle(mux, wire.Haves, r.serveHaves)
-	transport.Handle(mux, wire.Custody, r.noteRollCall)
+	transport.Handle(mux, wire.Custody, r.serveCustody)
 	transport.Handle(mux, wire.Mend, r.serveMend)
 	transport.Handle(mux, wire.Status, r.serveStatus)
 	transport.Handle(mux, wire.Drain, r.serveDrain)
-	mux.HandleFunc(http.MethodPut+" "+wire.PiecePattern, r.refusing(r.servePut))
-	mux.HandleFunc(http.MethodGet+" "+wire.PiecePattern, r.refusing(r.serveGet))
 	r.follower.Mount(mux)
 	r.keeper.Mount(mux)
 	return r.boundMessages(r.metrics.countRequests(mux))

@@ -1,7 +1,6 @@
 package relay_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -13,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
@@ -208,67 +206,6 @@ func peers(nodes ...*node) (peers []network.Peer) {
 		peers = append(peers, n.Peer)
 	}
 	return peers
-}
-
-// hold reserves a lot, and gives the roots with it.
-func (p *parcel) hold(n *node, lot int, others ...*node) error {
-	request := wire.HoldRequest{Grant: p.Grant, Lots: []wire.LotOrder{{Lot: lot, Peers: peers(others...)}}}
-	request.Roots = append(request.Roots, p.Roots(0))
-	reply, err := transport.Do(p.rig.t.Context(), p.client, n.Peer, wire.Hold, request)
-	if err == nil && !reply.Accepted.Has(lot) {
-		return reply.Refusal
-	}
-	return err
-}
-
-func (p *parcel) put(n *node, lot, row int) error {
-	at := holder.Piece{Delivery: p.ID, Lot: lot, Row: row}
-	return holder.Put(p.rig.t.Context(), p.client, n.Peer, at, wire.PutPiece{Signature: p.Signature(lot, row)}, p.Pieces[lot][row], nil)
-}
-
-func (p *parcel) haves(n *node, lot int) wire.HavesReply {
-	p.rig.t.Helper()
-	reply, err := transport.Do(p.rig.t.Context(), p.client, n.Peer, wire.Haves, wire.HavesRequest{Delivery: p.ID, Lots: delivery.Lots(lot)})
-	check(p.rig.t, err)
-	return reply
-}
-
-func (p *parcel) await(n *node, lot int) {
-	p.rig.t.Helper()
-	eventually(p.rig.t, fmt.Sprint("lot ", lot, " is signed for"), func() bool { return p.haves(n, lot).Signed.Has(lot) })
-}
-
-// store gives each piece of a lot to one of its holders, and waits until all have signed.
-func (p *parcel) store(lot int, holders ...*node) {
-	p.rig.t.Helper()
-	for _, n := range holders {
-		check(p.rig.t, p.hold(n, lot, holders...))
-	}
-	for row := range p.Pieces[lot] {
-		check(p.rig.t, p.put(holders[row%len(holders)], lot, row))
-	}
-	for _, n := range holders {
-		p.await(n, lot)
-	}
-}
-
-// get fails the test if the relay serves a wrong byte.
-func (p *parcel) get(client *transport.Client, n *node, lot, row int, get wire.GetPiece) error {
-	got := make([]byte, p.Geometry.SealedBytes()-get.Offset)
-	_, err := holder.Get(p.rig.t.Context(), client, n.Peer, holder.Piece{Delivery: p.ID, Lot: lot, Row: row}, get, got, nil)
-	if err == nil && !bytes.Equal(got, p.Pieces[lot][row][get.Offset:]) {
-		p.rig.t.Errorf("row %d of lot %d was served with wrong bytes", row, lot)
-	}
-	return err
-}
-
-func (p *parcel) read(n *node, lot int) error {
-	for row := range p.Pieces[lot] {
-		if err := p.get(p.client, n, lot, row, wire.GetPiece{}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (p *parcel) ask(n *node, audit ...int) (holder.Answer, error) {

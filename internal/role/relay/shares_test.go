@@ -1,7 +1,7 @@
 package relay_test
 
 import (
-	"net/http"
+	"bytes"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,9 +10,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/lotkit"
-	"baton/internal/mech/holder"
 	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
 )
 
 func TestOneSendersTinyDeliveriesLeaveRoomForOthers(t *testing.T) {
@@ -52,22 +50,15 @@ func TestOneSendersTinyDeliveriesLeaveRoomForOthers(t *testing.T) {
 func TestOneSendersRecipientsLeaveStreamsForOthers(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
-	a := r.add(nil, func(s *nodedir.RelaySettings) { s.UploadLimit = 6 << 20 }) // 12 streams
+	a := r.add(nil, func(s *nodedir.RelaySettings) { s.UploadLimit = 6 << 20 })
 	hog, other := r.parcel(1, 1, 1, 4<<20, 1), r.parcel(1, 1, 1, 4096, 1)
 	hog.store(0, a)
 	other.store(0, a)
-	for refusals := 0; refusals == 0; {
+	for range 200 {
 		key := r.NewKey()
-		request, err := transport.NewRequest(t.Context(), http.MethodGet, a.Peer, wire.PiecePath(hog.ID, 0, 0), nil)
+		l, err := a.dial(r.client(key), bytes.Repeat(hog.want(request{ticket: new(hog.Ticket(key.ID()))}), 8))
 		check(t, err)
-		holder.SetHeader(request.Header, wire.GetPiece{Ticket: new(hog.Ticket(key.ID())), Length: hog.Geometry.SealedBytes()})
-		reply, err := r.client(key).Send(request)
-		if wire.Busy.Has(err) {
-			refusals++
-			continue
-		}
-		check(t, err)
-		defer reply.Body.Close() // and never read
+		defer l.Close() // and never read
 	}
 	check(t, other.read(a, 0))
 }

@@ -13,8 +13,6 @@ const (
 	probeInterval, troubleProbeInterval = 10 * time.Second, time.Second
 	// However fast the timers, a relay with nothing to do wakes no more often.
 	idleInterval = 4 * time.Second
-	// leastReserve lets a killed sender start again, whatever the time scale.
-	leastReserve = 45 * time.Second
 	// A scrub takes longer than its timer rather than read faster than this.
 	fastestScrub = 64 << 20
 )
@@ -42,11 +40,11 @@ func (r *relay) watchDisk(ctx context.Context) error {
 	}
 }
 
-// lapse frees the reservations of senders that have gone quiet.
-func (r *relay) lapse(ctx context.Context) error {
-	patience := max(r.net.Timers.Reserve, leastReserve)
+// tidy forgets the deliveries of which every lot was lost, once their keepers have had time to hear of it.
+func (r *relay) tidy(ctx context.Context) error {
+	patience := max(r.net.Timers.Reserve, time.Minute)
 	for progress.Sleep(ctx, patience/8) == nil {
-		for _, id := range r.store.Lapse(time.Now().Add(-patience)) {
+		for _, id := range r.store.Tidy(time.Now().Add(-patience)) {
 			r.announcer.Forget(id)
 		}
 	}

@@ -1,0 +1,15 @@
+package wire
+
+// A Priority orders the work of a busy relay, most pressing last.
+type Priority int
+
+// The priorities.
+const (
+	Handoff    Priority = iota // holders filling a new lot
+	Repair                     // a lot that is short
+	Receiving                  // a recipient
+	Endangered                 // a lot close to loss
+)
+
+// Repairs reports whether work of priority p may use what a relay keeps for repair.
+func (p Priority) Repairs() bool { return p == Repair || p == Endangered }
