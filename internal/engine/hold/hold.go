@@ -35,6 +35,8 @@ type Config struct {
 	Downlink int64    // the download limit, or 0
 	Stored   []Stored // what the disk has at the start
 	Facts    Facts
+	// FileBytes returns what a lot takes of the disk. If nil, that is its pieces alone.
+	FileBytes func(a *statement.Admitted, lot int) int64
 }
 
 // Facts answers from memory, and changes nothing.
@@ -97,6 +99,7 @@ type Machine struct {
 	crowdOf  *roster.Roster
 	draining bool
 	serial   int64 // of the last fill
+	allotted int64 // bytes, in this step
 
 	callers
 	intake intake
@@ -135,7 +138,7 @@ func (m *Machine) CountRefusal(refusal *wire.Refusal) { m.refusing(refusal) }
 
 // Step implements [machine.Machine].
 func (m *Machine) Step(now time.Time, event machine.Event, out *machine.Effects) {
-	m.now, m.out = now, out
+	m.now, m.out, m.allotted = now, out, 0
 	if !m.sched.Step(now, event, out) {
 		m.take(event)
 	}

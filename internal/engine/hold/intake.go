@@ -220,11 +220,11 @@ func (m *Machine) endTaking(f *fill, why *wire.Refusal) {
 	}
 }
 
-func (m *Machine) putWritten(w write, sound bool) {
-	f, a := w.fill, w.put
+func (m *Machine) putWritten(w write, e Written) {
+	f, a, sound := w.fill, w.put, !e.False && e.Refusal == nil
 	m.leave(f, a)
 	if !sound && !f.ended() {
-		m.refusePut(f.shelf.reach(a.conn), f.piece(a.row), errFalse)
+		m.refusePut(f.shelf.reach(a.conn), f.piece(a.row), cmp.Or(e.Refusal, errFalse))
 	}
 	if !sound || f.ended() || !m.keepFresh(f, a) {
 		m.giveBack(a.buffer, f.shelf.pieceBytes())

@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -116,16 +117,37 @@ func (m *Machine) absence(id delivery.ID) *wire.Refusal {
 	return errAbsent
 }
 
+func (m *Machine) fileBytes(a *statement.Admitted, index int) int64 {
+	if m.FileBytes == nil {
+		return a.Geometry.LotBytes(index)
+	}
+	return m.FileBytes(a, index)
+}
+
+// room returns the free bytes, less what this step has allotted, or why a lot can't be taken.
+func (m *Machine) room(a *statement.Admitted, index int) (int64, *wire.Refusal) {
+	free, refusal := m.Facts.Free()
+	free -= m.allotted
+	switch bytes := m.fileBytes(a, index); {
+	case m.draining:
+		refusal = errDraining
+	case refusal == nil && bytes > free:
+		refusal = wire.Full.Refuse(fmt.Sprintf("no space: a lot needs %d bytes and %d are free", bytes, free))
+	}
+	return free, refusal
+}
+
 // beginFill allots a lot that is absent or damaged.
 func (m *Machine) beginFill(a *statement.Admitted, index int) *fill {
 	s := m.shelf(a.ID)
 	s.admitted = a
 	l := s.lots[index]
 	if l == nil {
-		l = s.add(index, a.Geometry.LotBytes(index))
+		l = s.add(index, m.fileBytes(a, index))
 	}
 	m.yieldInput(l.name())
 	m.serial++
+	m.allotted += l.bytes
 	f := &fill{lot: l, serial: m.serial, reserved: m.now, replaces: l.state == Damaged, all: delivery.FirstRows(a.Geometry.LotRows(index))}
 	f.account = s.sender()
 	l.state, l.fill = Filling, f
@@ -245,7 +267,7 @@ func (m *Machine) written(e Written) {
 		f.shelf.touched = m.now
 	}
 	if w.put != nil {
-		m.putWritten(w, sound)
+		m.putWritten(w, e)
 	} else {
 		m.budget.Return(e.Buffer, m.out)
 		m.pullWritten(w, e)

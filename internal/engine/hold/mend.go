@@ -99,12 +99,10 @@ func (m *Machine) queueMend(a *statement.Admitted, order wire.MendOrder, by shar
 	if len(order.Peers) == 0 {
 		d.Fetch *= int64(g.Data)
 	}
-	free, refusal := m.free()
+	free, refusal := m.room(a, order.Lot)
 	switch {
-	case refusal != nil:
+	case refusal != nil && l == nil:
 		return refusal
-	case l == nil && d.Bytes > free:
-		return wire.Full.Refuse(fmt.Sprintf("a lot needs %d bytes and %d are free", d.Bytes, free))
 	case !m.mends.orders.Take(&d.Mend, free, m.now):
 		return errBusy
 	case l == nil:

@@ -87,14 +87,6 @@ func checkOrders(a *statement.Admitted, orders []wire.LotOrder) *wire.Refusal {
 	return nil
 }
 
-// free returns the bytes that can be allotted, or why the relay takes no lots.
-func (m *Machine) free() (int64, *wire.Refusal) {
-	if m.draining {
-		return 0, errDraining
-	}
-	return m.Facts.Free()
-}
-
 // A booking is one request of a sender for lots.
 type booking struct {
 	*Machine
@@ -122,7 +114,7 @@ func (b *booking) reserve(order wire.LotOrder) *wire.Refusal {
 }
 
 func (b *booking) makeRoom(index int) *wire.Refusal {
-	free, refusal := b.free()
+	free, refusal := b.room(b.delivery, index)
 	if refusal != nil {
 		return refusal
 	}

@@ -179,6 +179,11 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 	return lot, nil
 }
 
+// FileBytes returns the size of the file that [Store.Reserve] would make for a lot.
+func FileBytes(a *statement.Admitted, index int) int64 {
+	return fileBytes(a.Geometry, index, len(codec.Encode(a.Grant)))
+}
+
 func (s *Store) admit(id delivery.ID, size int64, rows int) error {
 	if err := s.health.err(); err != nil {
 		return err

@@ -20,7 +20,7 @@ import (
 func (r *relay) startMachine() {
 	settings := r.node.Relay
 	config := hold.Config{
-		Self: r.node.Key.ID(), Seed: rand.Uint64(), Network: r.net, Facts: facts{r},
+		Self: r.node.Key.ID(), Seed: rand.Uint64(), Network: r.net, Facts: facts{r}, FileBytes: lotstore.FileBytes,
 		Capacity: r.store.Capacity, Uplink: settings.Uplink, Downlink: settings.DownloadLimit,
 	}
 	if limit := settings.UploadLimit; limit > 0 && (config.Uplink <= 0 || limit < config.Uplink) {

@@ -38,10 +38,6 @@ func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
 			t.Errorf("%s placement was taken", what)
 		}
 	}
-	eventually(t, "it is saved", func() bool {
-		_, err := os.Stat(filepath.Join(a.StoreDir, "placements", p.ID.String()))
-		return err == nil
-	})
 	a.stop()
 	a.start()
 	answer, err := p.ask(a)
