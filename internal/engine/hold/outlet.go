@@ -20,6 +20,8 @@ const (
 	frameBytes = 2 * BlockBytes
 	// payloadShare of a link is left by the headers of TLS, TCP and IP.
 	payloadShare = 0.94
+	// strictTime is long, since each trial floods a full link with all that its sockets will take.
+	strictTime = 10 * time.Minute
 )
 
 // The outlet decides who gets the uplink. Wants are served in turns, each of one read.
@@ -40,6 +42,12 @@ type outlet struct {
 	paidUntil time.Time // when the uplink will have carried all turns so far
 	retryAt   time.Time // for turns that wait for that
 	waited    time.Time // when one last did
+
+	// The declared rate is on trial while turns wait for it. Unless free turns get the
+	// link to carry more, there are none for a while: they would only fill its queue.
+	tried       time.Time // when the trial began
+	carried     int       // since then
+	strictUntil time.Time
 }
 
 func newOutlet() outlet {
@@ -171,9 +179,25 @@ func (m *Machine) grantTurns() {
 	}
 }
 
+func (m *Machine) freeTurns() int {
+	o := &m.outlet
+	if m.now.Before(o.strictUntil) && m.now.Sub(o.waited) < tuning.Stall {
+		return 0
+	}
+	switch took := m.now.Sub(o.tried); {
+	case took < tuning.Memory:
+		return tuning.FreeTurns
+	case took < 2*tuning.Memory && m.now.Sub(o.waited) < tuning.Turn && float64(o.carried) < 1.25*float64(m.Uplink)*took.Seconds():
+		o.strictUntil = m.now.Add(strictTime)
+		return 0
+	}
+	o.tried, o.carried, o.strictUntil = m.now, 0, time.Time{}
+	return tuning.FreeTurns
+}
+
 func (m *Machine) nextLane() (next *lane) {
 	o := &m.outlet
-	paid := !o.paidUntil.After(m.now)
+	paid, free := !o.paidUntil.After(m.now), m.freeTurns()
 	for _, k := range o.queued {
 		if next != nil && k.service >= next.claim.service {
 			continue
@@ -182,13 +206,9 @@ func (m *Machine) nextLane() (next *lane) {
 		if i < 0 {
 			continue
 		}
-		free := tuning.FreeTurns
-		if k.priority.Repairs() {
-			free /= 4
-		}
-		if !paid && o.turns >= free {
+		if !paid && (o.turns >= free || k.priority.Repairs() && o.turns >= free/4) {
 			o.retryAt, o.waited = o.paidUntil, m.now
-			if o.turns >= tuning.FreeTurns {
+			if o.turns >= free {
 				return nil
 			}
 		} else if o.bytes.Fits(k.account, k.priority.Repairs(), BlockBytes) {
@@ -211,7 +231,7 @@ func (m *Machine) grant(l *lane) {
 	if c.turnBytes == 0 {
 		c.turnBytes = 2 * frameBytes
 	}
-	for c.turnBytes > BlockBytes && !o.bytes.Fits(k.account, t.isRepair, int64(c.turnBytes)) {
+	for c.turnBytes > BlockBytes && (m.isBurst(c.turnBytes) || !o.bytes.Fits(k.account, t.isRepair, int64(c.turnBytes))) {
 		c.turnBytes /= 2
 	}
 	t.end = min(w.End(), t.start+c.turnBytes)
@@ -226,6 +246,11 @@ func (m *Machine) grant(l *lane) {
 		k.lanes = append(without(k.lanes, l), l)
 	}
 	m.feed(c)
+}
+
+// isBurst reports whether a turn would hold a full uplink for so long that other flows slow down.
+func (m *Machine) isBurst(bytes int) bool {
+	return m.now.Before(m.outlet.strictUntil) && m.outlet.saturated(m.now) && float64(bytes) > float64(m.Uplink)*tuning.Turn.Seconds()/16
 }
 
 func (s *shelf) sealedOrZero() int {
@@ -261,7 +286,7 @@ func (m *Machine) load(t *turn, l *lot) {
 func (m *Machine) pay(k *claim, bytes int) {
 	o := &m.outlet
 	group, most := k.group()
-	o.clock = max(o.clock, k.service)
+	o.clock, o.carried = max(o.clock, k.service), o.carried+bytes
 	k.service += float64(bytes) * max(1, float64(o.groups[group])/most)
 	if least := m.now.Add(-tuning.Turn); o.paidUntil.Before(least) {
 		o.paidUntil = least
