@@ -18,12 +18,12 @@ type upload struct {
 	credit    int                // as the sender was last told
 	put       time.Time          // when its latest piece began to arrive
 	unspread  []unspread         // oldest first
+	passed    time.Time          // when another holder last got bytes
 }
 
-// An unspread piece has come from the sender, and no other holder had it then.
+// An unspread piece has come from the sender, and has not been passed on.
 type unspread struct {
-	fill  *fill
-	row   int
+	piece frame.Piece
 	since time.Time
 }
 
@@ -78,26 +78,25 @@ func (m *Machine) creditFor(s *shelf) int {
 	return max(tuning.IntakeBytes*3/4/uploads/s.pieceBytes(), 1) * s.pieceBytes()
 }
 
-// isBehind reports whether a piece of s has waited too long for a second holder that is
-// at work. One that has waited for much longer is not held up by this relay.
+// isBehind reports whether a piece of s has waited too long to be passed on, while other
+// holders are at work. One that has waited for much longer is not held up by this relay.
 func (m *Machine) isBehind(s *shelf) bool {
-	for len(s.unspread) > 0 {
-		u := s.unspread[0]
-		age := m.now.Sub(u.since)
-		if age < tuning.Partial && !u.fill.ended() && m.awaitsFellow(u.fill, u.row) {
-			return age > tuning.Spread
-		}
+	for len(s.unspread) > 0 && m.now.Sub(s.unspread[0].since) > tuning.Partial {
 		s.unspread = s.unspread[1:]
 	}
-	return false
+	return len(s.unspread) > 0 && m.now.Sub(s.unspread[0].since) > tuning.Spread && m.now.Sub(s.passed) < tuning.Spread
 }
 
-func (m *Machine) awaitsFellow(f *fill, row int) (awaits bool) {
-	for _, w := range f.fellows {
-		if w.rows.Has(row) {
-			return false
-		}
-		awaits = awaits || w.holds && !m.sched.Peer(w.to.ID).Down
+// passOn notes that a range has gone to another holder.
+func (m *Machine) passOn(r frame.Range) {
+	s := m.shelves[r.Lot.Delivery]
+	if s == nil || len(s.unspread) == 0 {
+		return
 	}
-	return awaits
+	if s.passed = m.now; r.End() == s.pieceBytes() {
+		s.unspread = slices.DeleteFunc(s.unspread, func(u unspread) bool { return u.piece == r.Piece })
+		if s.credit == 0 {
+			m.giveCredit(s)
+		}
+	}
 }

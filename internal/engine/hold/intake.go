@@ -231,7 +231,9 @@ func (m *Machine) putWritten(w write, e Written) {
 	}
 	if sound && !f.ended() {
 		m.counts.Put++
-		f.shelf.unspread = append(f.shelf.unspread, unspread{f, a.row, m.now})
+		if len(f.fellows) > 0 {
+			f.shelf.unspread = append(f.shelf.unspread, unspread{f.piece(a.row), m.now})
+		}
 		m.giveCredit(f.shelf)
 	}
 }

@@ -343,6 +343,9 @@ func (m *Machine) hand(c *conn, t *turn) {
 	}
 	m.out.Add(machine.SendData{Conn: c.id, Range: r, From: t.buffer, At: r.Offset - t.start})
 	m.counts.Served[w.lane.claim.priority] += int64(r.Length)
+	if w.lane.claim.priority == wire.Handoff {
+		m.passOn(r)
+	}
 	if len(c.unsent) == 0 {
 		c.progress = m.now
 	}

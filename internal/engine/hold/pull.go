@@ -69,7 +69,6 @@ type holder struct {
 type fellow struct {
 	*holder
 	rows, coming delivery.RowSet
-	holds        bool // it has reserved the lot, or signed for it
 	askedHashes  bool
 }
 
@@ -194,7 +193,7 @@ func (m *Machine) gotFromHolder(e machine.Got) {
 }
 
 func (m *Machine) gotHave(f *fill, w *fellow, have frame.Have) {
-	w.holds, w.rows, w.coming = have.Refusal == nil, have.Rows.Intersect(f.all), have.Coming.Intersect(f.all)
+	w.rows, w.coming = have.Rows.Intersect(f.all), have.Coming.Intersect(f.all)
 	if have.Signed {
 		w.rows = f.all
 		if f.roots == nil || f.missing().Len() > 0 {
@@ -203,9 +202,6 @@ func (m *Machine) gotHave(f *fill, w *fellow, have frame.Have) {
 	}
 	m.sched.Offer(f.name(), sched.Source{Peer: w.to, Uplink: w.uplink, Rows: w.rows, Coming: w.coming})
 	m.offerRows(f)
-	if f.shelf.credit == 0 {
-		m.giveCredit(f.shelf)
-	}
 }
 
 func (m *Machine) askHashes(f *fill, w *fellow) {
@@ -401,7 +397,7 @@ func (m *Machine) watchPulls(f *fill) {
 		m.distrust(u.from)
 		m.resumePut(f, u.row)
 	}
-	if f.asked.Len() > 0 {
+	if f.asked != (delivery.RowSet{}) {
 		f.stuck = m.sched.Stuck(f.name())
 	}
 	if f.asked != f.stuck || f.queue != nil || f.missing().Len() == 0 {

@@ -61,7 +61,9 @@ type relay struct {
 // A fault may take an event from the relay's machine, and act in its place.
 type fault func(n *relay, event machine.Event, out *machine.Effects) (taken bool)
 
-func mbit(n float64) world.Link { return world.Link{Up: n * 1e6, Down: n * 1e6, Delay: 10 * time.Millisecond} }
+func mbit(n float64) world.Link {
+	return world.Link{Up: n * 1e6, Down: n * 1e6, Delay: 10 * time.Millisecond}
+}
 
 func (r *rig) relay(link world.Link, stored ...frame.Lot) *relay {
 	n := &relay{Node: r.Add(fmt.Sprint("relay", len(r.relays)), link), rig: r, signed: map[frame.Lot]bool{}, short: true}
