@@ -53,6 +53,7 @@ type conn struct {
 	id      machine.Conn
 	peer    identity.ID
 	closed  bool
+	heard   time.Time
 	tickets []ticket
 
 	located  time.Time // when the record nodes last answered about the peer

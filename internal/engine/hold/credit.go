@@ -13,6 +13,7 @@ import (
 type upload struct {
 	senders   []*conn // oldest first
 	roll      *roll
+	stripe    int                // the last of which it has placed a lot here
 	placement identity.Signature // the last that was passed on
 	attended  time.Time          // and when
 	credit    int                // as the sender was last told
@@ -32,6 +33,13 @@ func (s *shelf) newest() *conn {
 		return nil
 	}
 	return s.senders[len(s.senders)-1]
+}
+
+// isBeingSent reports whether a stripe is one of the last two that a live sender has
+// placed here. The sender replaces its holders itself. On crowded links that outlasts
+// the keepers' patience, and their copies would take the room and the time that it needs.
+func (m *Machine) isBeingSent(s *shelf, stripe int) bool {
+	return stripe >= s.stripe-1 && slices.ContainsFunc(s.senders, func(c *conn) bool { return m.now.Sub(c.heard) < tuning.Stall })
 }
 
 func (m *Machine) senderCame(s *shelf, c *conn) {

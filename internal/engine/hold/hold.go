@@ -139,6 +139,9 @@ func (m *Machine) CountRefusal(refusal *wire.Refusal) { m.refusing(refusal) }
 // Step implements [machine.Machine].
 func (m *Machine) Step(now time.Time, event machine.Event, out *machine.Effects) {
 	m.now, m.out, m.allotted = now, out, 0
+	if got, ok := event.(machine.Got); ok && m.conns[got.Conn] != nil {
+		m.conns[got.Conn].heard = now
+	}
 	if !m.sched.Step(now, event, out) {
 		m.take(event)
 	}

@@ -17,6 +17,8 @@ import (
 
 const maxFinal = 4096
 
+var errSending = wire.Busy.Refuse("the sender is still placing that stripe")
+
 // mends is the state of the orders that keepers have given.
 type mends struct {
 	orders   *share.Orders
@@ -91,6 +93,9 @@ func (m *Machine) queueMend(a *statement.Admitted, order wire.MendOrder, by shar
 	// The sound rows of a damaged lot may be the last ones, so it is healed in place.
 	if l != nil && (l.fill == nil || l.fill.mend != nil) {
 		return nil
+	}
+	if s := m.shelves[a.ID]; s != nil && m.isBeingSent(s, g.Stripe(order.Lot)) {
+		return errSending
 	}
 	if len(order.Peers) == 0 && slices.Contains(m.mends.final, name) {
 		return wire.Conflict.Refuse(fmt.Sprintf("lot %d: the sender's parity does not match its signed roots", order.Lot))

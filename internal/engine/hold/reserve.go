@@ -108,7 +108,7 @@ func (b *booking) reserve(order wire.LotOrder) *wire.Refusal {
 		l = b.beginFill(b.delivery, order.Lot).lot
 		b.tell(name, nil, false)
 	}
-	l.fill.placed = true
+	l.fill.placed, l.shelf.stripe = true, max(l.shelf.stripe, b.delivery.Geometry.Stripe(order.Lot))
 	b.setFellows(l.fill, order.Peers)
 	return nil
 }
