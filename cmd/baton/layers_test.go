@@ -130,7 +130,7 @@ func parseAll(t *testing.T, roots ...string) map[string]*ast.File {
 // dataPathNames returns what package wire declares for holders and their pieces.
 func dataPathNames(t *testing.T) map[string]bool {
 	names := map[string]bool{}
-	for _, file := range parseAll(t, "internal/core/wire/relay.go", "internal/core/wire/piece.go") {
+	for _, file := range parseAll(t, "internal/core/wire/relay.go", "internal/core/wire/priority.go") {
 		ast.Inspect(file, func(node ast.Node) bool {
 			switch node := node.(type) {
 			case *ast.FuncDecl:

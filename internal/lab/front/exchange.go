@@ -3,10 +3,8 @@ package front
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"baton/internal/core/identity"
@@ -33,14 +31,8 @@ func (x *Exchange) Context() context.Context { return x.done() }
 
 // PieceAsked returns the piece that the request asks for, if any.
 func (x *Exchange) PieceAsked() (lot, row int, ok bool) {
-	switch r := x.request.(type) {
-	case *fetch:
+	if r, ok := x.request.(*fetch); ok {
 		return r.of.Lot.Index, r.of.Row, true
-	case *call:
-		if parts := strings.Split(r.r.URL.Path, "/"); len(parts) == 6 && parts[2] == "piece" {
-			_, err := fmt.Sscan(parts[4]+" "+parts[5], &lot, &row)
-			return lot, row, err == nil
-		}
 	}
 	return 0, 0, false
 }

@@ -243,7 +243,7 @@ func TestAnAuditWithdrawsWhatIsDeletedOrDamaged(t *testing.T) {
 		t.Fatalf("the answer is %+v: %v", after.Record, err)
 	}
 	refused(t, "the deleted lot", wire.Unknown, p.read(a, 0))
-	refused(t, "the damaged lot", wire.Unavailable, p.read(a, 1))
+	refused(t, "the damaged lot", wire.Conflict, p.read(a, 1))
 }
 
 func TestAScrubFindsDamageAndTheLotIsHealed(t *testing.T) {
