@@ -87,9 +87,7 @@ func (m *Machine) send(c *conn, f frame.Frame) {
 
 // refusing counts a refusal that is about to be given.
 func (m *Machine) refusing(refusal *wire.Refusal) *wire.Refusal {
-	if refusal != nil {
-		m.counts.Refusals[refusal.Code]++
-	}
+	m.CountRefusal(refusal)
 	return refusal
 }
 

@@ -71,19 +71,28 @@ func (m *Machine) giveCredit(s *shelf) {
 // pass on what it has of this one. Nor does it let a new one begin while it can't pass
 // on those that have begun: their pieces would wait longer, and none would end sooner.
 func (m *Machine) creditFor(s *shelf) int {
-	uploads, behind := 1, 0
-	for _, other := range m.active {
-		if other != s && m.now.Sub(other.put) < tuning.Partial {
-			if uploads++; m.isBehind(other) {
-				behind++
+	if m.isBehind(s) || s.put.IsZero() && m.intake.behind > 1 && m.outlet.saturated(m.now) {
+		return 0
+	}
+	uploads := m.intake.uploads
+	if !m.isUploading(s) {
+		uploads++
+	}
+	// The last quarter of the intake is for those that have nothing in it.
+	return max(tuning.IntakeBytes*3/4/max(uploads, 1)/s.pieceBytes(), 1) * s.pieceBytes()
+}
+
+func (m *Machine) isUploading(s *shelf) bool { return m.now.Sub(s.put) < tuning.Partial }
+
+func (m *Machine) countUploads() {
+	m.intake.uploads, m.intake.behind = 0, 0
+	for _, s := range m.active {
+		if m.isUploading(s) {
+			if m.intake.uploads++; m.isBehind(s) {
+				m.intake.behind++
 			}
 		}
 	}
-	if m.isBehind(s) || s.put.IsZero() && behind > 1 && m.outlet.saturated(m.now) {
-		return 0
-	}
-	// The last quarter of the intake is for those that have nothing in it.
-	return max(tuning.IntakeBytes*3/4/uploads/s.pieceBytes(), 1) * s.pieceBytes()
 }
 
 // isBehind reports whether a piece of s has waited too long to be passed on, while other

@@ -256,6 +256,20 @@ func TestARebuildEndsWithThePartitionThatCausedIt(t *testing.T) {
 	}
 }
 
+func TestAStripeIsLeftToItsSenderWhileThatIsAlive(t *testing.T) {
+	r := newRig(t)
+	p := r.parcel(2, 1, 2, 4096)
+	holder, n := r.relay(mbit(100), p.lot(1)), r.relay(mbit(100))
+	p.reserve(n, 0)
+	for _, accepted := range []bool{false, true} {
+		r.run(tuning.Stall * 2 / 3)
+		n.order(p, wire.MendOrder{LotOrder: wire.LotOrder{Lot: 1, Peers: peers(holder)}})
+		if r.run(time.Second); n.answer.Accepted.Has(1) != accepted {
+			t.Fatalf("after %v the answer is %+v", r.Elapsed(), n.answer.Refusal)
+		}
+	}
+}
+
 func TestManySmallLotsAreCopiedSideBySideOnFewConnections(t *testing.T) {
 	const lots = 16
 	r := newRig(t)

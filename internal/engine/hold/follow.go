@@ -142,7 +142,7 @@ func (m *Machine) gotWantHashes(c *conn, by caller, want frame.WantHashes, refus
 	default:
 		answer.Refusal = errBusy
 	}
-	m.refusing(answer.Refusal)
+	m.CountRefusal(answer.Refusal)
 	m.send(c, answer)
 }
 

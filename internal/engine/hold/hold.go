@@ -92,14 +92,16 @@ type Machine struct {
 	budget machine.Budget
 	sched  *sched.Scheduler
 
-	shelves  map[delivery.ID]*shelf
-	shelved  []*shelf // the same, oldest first
-	active   []*shelf // those that have lots filling
-	crowd    share.Crowd
-	crowdOf  *roster.Roster
-	draining bool
-	serial   int64 // of the last fill
-	allotted int64 // bytes, in this step
+	shelves    map[delivery.ID]*shelf
+	shelved    []*shelf     // the same, oldest first
+	active     []*shelf     // those that have lots filling
+	space      *share.Space // as it was lately
+	spaceUntil time.Time
+	crowd      share.Crowd
+	crowdOf    *roster.Roster
+	draining   bool
+	serial     int64 // of the last fill
+	allotted   int64 // bytes, in this step
 
 	callers
 	intake intake
@@ -133,8 +135,12 @@ func (m *Machine) Counts() Counts {
 	return counts
 }
 
-// CountRefusal adds one that the relay gave outside its machine.
-func (m *Machine) CountRefusal(refusal *wire.Refusal) { m.refusing(refusal) }
+// CountRefusal counts one, if it is not nil. The relay gives some outside its machine.
+func (m *Machine) CountRefusal(refusal *wire.Refusal) {
+	if refusal != nil {
+		m.counts.Refusals[refusal.Code]++
+	}
+}
 
 // Step implements [machine.Machine].
 func (m *Machine) Step(now time.Time, event machine.Event, out *machine.Effects) {
@@ -238,6 +244,7 @@ func (m *Machine) sweep() {
 	m.sweepAt = time.Time{}
 	m.closeStalled()
 	m.dropStale()
+	m.countUploads()
 	for _, s := range slices.Clone(m.active) {
 		m.lapse(s)
 		m.dropPartials(s)

@@ -24,8 +24,9 @@ var errFalse = wire.Malformed.Refuse("the piece is not the one that its sender s
 
 // intake is the state of the pieces that senders put.
 type intake struct {
-	bytes  *share.Pool // of the arrivals
-	writes map[machine.Buffer]write
+	bytes           *share.Pool // of the arrivals
+	writes          map[machine.Buffer]write
+	uploads, behind int // deliveries that are being put, and those of them that wait to be passed on
 
 	fresh      []*fresh // oldest first
 	freshOf    map[frame.Piece]*fresh
@@ -116,6 +117,9 @@ func (m *Machine) expect(c *conn, f *fill, put frame.Put) *wire.Refusal {
 	f.arrivals = append(f.arrivals, &arrival{
 		row: row, buffer: m.lend(s.pieceBytes()), signature: put.Signature, gaps: []gap{{0, s.pieceBytes()}}, conn: c, touched: m.now,
 	})
+	if !m.isUploading(s) {
+		m.intake.uploads++
+	}
 	s.put = m.now
 	f.coming.Add(row)
 	m.tell(f.name(), nil, false)
@@ -204,8 +208,8 @@ func (m *Machine) cancelPut(c *conn, piece frame.Piece) {
 
 func (m *Machine) dropPartials(s *shelf) {
 	for _, f := range s.filling {
-		for i := len(f.arrivals) - 1; i >= 0; i-- {
-			if a := f.arrivals[i]; len(a.gaps) > 0 && m.now.Sub(a.touched) > tuning.Partial {
+		for _, a := range slices.Clone(f.arrivals) {
+			if len(a.gaps) > 0 && m.now.Sub(a.touched) > tuning.Partial {
 				m.discard(f, a, errBusy)
 			}
 		}

@@ -205,7 +205,7 @@ func (m *Machine) become(l *lot, state State, why *wire.Refusal) {
 
 func (m *Machine) changed(e Changed) {
 	switch l := m.lot(e.Lot); {
-	case l == nil && e.State == Gone, l != nil && l.state == e.State:
+	case l == nil && (e.State == Gone || m.Facts.Released(e.Lot.Delivery) != nil), l != nil && l.state == e.State:
 	case l == nil:
 		m.become(m.shelf(e.Lot.Delivery).add(e.Lot.Index, 0), e.State, nil)
 	case l.fill != nil && e.State == Gone:

@@ -68,7 +68,7 @@ func (m *Machine) ordered(e Order) {
 		}
 	}
 	answer.Accepted = delivery.Lots(accepted...)
-	m.refusing(answer.Refusal)
+	m.CountRefusal(answer.Refusal)
 	m.out.Add(answer)
 }
 

@@ -64,7 +64,7 @@ func (m *Machine) beginRebuild(l *lot, stripe [][]network.Peer, by charge) *rebu
 			}
 		}
 		if n := len(c.peers); n > 1 { // so that menders don't all ask the same holder first
-			turn := int((m.Seed + uint64(i)) % uint64(n)) //nolint:gosec // both are small and positive
+			turn := int((m.Seed + uint64(i)) % uint64(n))
 			c.peers = slices.Concat(c.peers[turn:], c.peers[:turn])
 		}
 	}

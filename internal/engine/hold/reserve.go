@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
@@ -30,10 +31,9 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 		}
 		return
 	}
-	b := booking{Machine: m, delivery: a}
 	for _, order := range r.Lots {
 		name := frame.Lot{Delivery: a.ID, Index: order.Lot}
-		if refusal := b.reserve(order); refusal != nil {
+		if refusal := m.reserve(a, order); refusal != nil {
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(refusal)})
 			continue
 		}
@@ -87,41 +87,36 @@ func checkOrders(a *statement.Admitted, orders []wire.LotOrder) *wire.Refusal {
 	return nil
 }
 
-// A booking is one request of a sender for lots.
-type booking struct {
-	*Machine
-	delivery *statement.Admitted
-	offer    share.Offer
-	space    *share.Space // nil until a lot is new
-}
-
-func (b *booking) reserve(order wire.LotOrder) *wire.Refusal {
-	name := frame.Lot{Delivery: b.delivery.ID, Index: order.Lot}
-	l := b.lot(name)
+func (m *Machine) reserve(a *statement.Admitted, order wire.LotOrder) *wire.Refusal {
+	name := frame.Lot{Delivery: a.ID, Index: order.Lot}
+	l := m.lot(name)
 	if l != nil && l.state == Signed {
 		return nil
 	}
 	if l == nil || l.fill == nil {
-		if refusal := b.makeRoom(order.Lot); refusal != nil {
+		if refusal := m.makeRoom(a, order.Lot); refusal != nil {
 			return refusal
 		}
-		l = b.beginFill(b.delivery, order.Lot).lot
-		b.tell(name, nil, false)
+		l = m.beginFill(a, order.Lot).lot
+		m.tell(name, nil, false)
 	}
-	l.fill.placed, l.shelf.stripe = true, max(l.shelf.stripe, b.delivery.Geometry.Stripe(order.Lot))
-	b.setFellows(l.fill, order.Peers)
+	l.fill.placed, l.shelf.stripe = true, max(l.shelf.stripe, a.Geometry.Stripe(order.Lot))
+	m.setFellows(l.fill, order.Peers)
 	return nil
 }
 
-func (b *booking) makeRoom(index int) *wire.Refusal {
-	free, refusal := b.room(b.delivery, index)
+// makeRoom charges a new lot to its sender's invite, if it is within its share.
+func (m *Machine) makeRoom(a *statement.Admitted, index int) *wire.Refusal {
+	free, refusal := m.room(a, index)
 	if refusal != nil {
 		return refusal
 	}
-	if b.space == nil {
-		b.begin(free)
+	if m.space == nil || m.now.After(m.spaceUntil) {
+		m.measureSpace(free)
 	}
-	switch err := b.space.Reserve(b.delivery.ID, b.offer, index, b.evict); {
+	invite, _ := signed.Decode[network.Invite](a.Member.Invite) // the record nodes checked it
+	offer := share.Offer{Sender: share.Sender(a.Sender), Quota: invite.Quota, Geometry: a.Geometry, Copies: a.Copies}
+	switch err := m.space.Reserve(a.ID, offer, index, m.evict); {
 	case errors.Is(err, share.ErrBusy):
 		return errBusy
 	case err != nil:
@@ -130,19 +125,19 @@ func (b *booking) makeRoom(index int) *wire.Refusal {
 	return nil
 }
 
-func (b *booking) begin(free int64) {
-	if relays := b.Facts.Roster(); relays != b.crowdOf {
-		b.crowdOf, b.crowd = relays, share.CrowdOf(relays)
+// measureSpace adds up all deliveries. The sums then serve for about fifty times as long
+// as that took, so no flood of reservations can keep the machine at it.
+func (m *Machine) measureSpace(free int64) {
+	if relays := m.Facts.Roster(); relays != m.crowdOf {
+		m.crowdOf, m.crowd = relays, share.CrowdOf(relays)
 	}
-	a := b.delivery
-	invite, _ := signed.Decode[network.Invite](a.Member.Invite) // the record nodes checked it
-	b.offer = share.Offer{Sender: share.Sender(a.Sender), Quota: invite.Quota, Geometry: a.Geometry, Copies: a.Copies}
-	holdings, used := make([]share.Holding, len(b.shelved)), int64(0)
-	for i, s := range b.shelved {
+	holdings, used := make([]share.Holding, len(m.shelved)), int64(0)
+	for i, s := range m.shelved {
 		holdings[i], used = s.holding(), used+s.bytes
 	}
 	// The disk may hold less than was offered.
-	b.space = share.NewSpace(min(b.Capacity, used+free), free, b.crowd, holdings)
+	m.space = share.NewSpace(min(m.Capacity, used+free), free, m.crowd, holdings)
+	m.spaceUntil = m.now.Add(time.Duration(len(holdings)) * 10 * time.Microsecond)
 }
 
 // holding returns what s takes of the relay. One whose grant has not been read yet is charged to nobody.

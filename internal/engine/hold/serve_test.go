@@ -208,20 +208,20 @@ func TestNoOrderOfFramesAndNewsBreaksARelayOrLeavesAnythingLent(t *testing.T) {
 		users := []*user{p.sender, p.sender, p.sender, r.user(mbit(100)), r.asRelay()}
 		for range 3000 {
 			u, n, lot := users[rng.IntN(len(users))], holders[rng.IntN(len(holders))], rng.IntN(4)
-			switch conn := u.conns - machine.Conn(rng.IntN(4)); {
-			case conn <= 0 || rng.IntN(25) == 0:
+			switch conn, what := u.conns-machine.Conn(rng.IntN(4)), rng.IntN(1000); {
+			case conn <= 0 || what < 40:
 				u.dial(n)
-			case rng.IntN(100) == 0:
+			case what < 50:
 				u.Tell(act{do: func(out *machine.Effects) { out.Add(machine.Close{Conn: conn}) }})
-			case rng.IntN(60) == 0:
+			case what < 65:
 				order := stripeOrder(p, holders[:rng.IntN(3)], holders)
 				order.Lot, n.short = lot, rng.IntN(4) > 0
 				n.order(p, order)
-			case rng.IntN(60) == 0:
+			case what < 80:
 				n.Tell(hold.Changed{Lot: p.lot(lot), State: []hold.State{hold.Gone, hold.Signed, hold.Damaged}[rng.IntN(3)]})
-			case rng.IntN(60) == 0:
+			case what < 95:
 				n.Tell(hold.Fetch{Delivery: p.Admitted, Piece: p.whole(lot, rng.IntN(3)).Piece, Stripe: [][]network.Peer{peers(holders...), nil, peers(holders...), peers(holders...)}})
-			case rng.IntN(1000) == 0:
+			case what < 96:
 				n.Tell(hold.Released{Delivery: p.ID})
 			default:
 				u.say(conn, randomFrame(rng, p, holders))

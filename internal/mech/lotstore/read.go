@@ -86,8 +86,8 @@ func (l *Lot) sums(row int) ([]byte, error) {
 	return h.Sums[row*n:][:n], nil
 }
 
-func (l *Lot) readAt(mode Mode, pages []byte, offset int64) error {
-	return l.withFile(mode, func(f File) error {
+func (l *Lot) readAt(pages []byte, offset int64) error {
+	return l.withFile(Direct, func(f File) error {
 		_, err := f.ReadAt(pages, offset)
 		return err
 	})
@@ -140,13 +140,13 @@ func (l *Lot) loadHeader() (*header, error) {
 
 func (l *Lot) readHeader() (*header, error) {
 	pages := buffer.New(buffer.PageBytes)
-	if err := l.readAt(Direct, pages, 0); err != nil {
+	if err := l.readAt(pages, 0); err != nil {
 		return nil, err
 	}
 	length, err := headerLength(pages)
 	if err == nil && length > len(pages) {
 		pages = buffer.New(buffer.RoundUp(length))
-		err = l.readAt(Direct, pages, 0)
+		err = l.readAt(pages, 0)
 	}
 	if err != nil {
 		return nil, err
@@ -199,7 +199,7 @@ func (s *Store) remember(l *Lot, h *header) {
 }
 
 func (l *Lot) readRow(row int, sealed []byte) error {
-	return l.readAt(Direct, sealed[:buffer.RoundUp(len(sealed))], l.slot(l.Admitted().Geometry, row))
+	return l.readAt(sealed[:buffer.RoundUp(len(sealed))], l.slot(l.Admitted().Geometry, row))
 }
 
 // checkRow reads a whole row from the disk, and checks it by the sender's hash.

@@ -16,7 +16,7 @@ import (
 // checksums in it are not signed, and a wrong one refuses a row but passes none.
 func (l *Lot) salvageHeader() *header {
 	pages := buffer.New(buffer.RoundUp(preambleBytes + maxHeaderBytes))
-	_ = l.readAt(Direct, pages, 0) // the file may end before that
+	_ = l.readAt(pages, 0) // the file may end before that
 	for bit := range 8 * preambleBytes {
 		flip(pages, bit)
 		if h, err := decodeHeader(pages); err == nil && l.adoptHeader(h) == nil {
