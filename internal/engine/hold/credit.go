@@ -13,7 +13,6 @@ import (
 type upload struct {
 	senders   []*conn // oldest first
 	roll      *roll
-	stripe    int                // the last of which it has placed a lot here
 	placement identity.Signature // the last that was passed on
 	attended  time.Time          // and when
 	credit    int                // as the sender was last told
@@ -35,11 +34,12 @@ func (s *shelf) newest() *conn {
 	return s.senders[len(s.senders)-1]
 }
 
-// isBeingSent reports whether a stripe is one of the last two that a live sender has
-// placed here. The sender replaces its holders itself. On crowded links that outlasts
-// the keepers' patience, and their copies would take the room and the time that it needs.
+// isBeingSent reports whether a live sender still waits for this very relay in a stripe.
+// The sender replaces the stripe's holders itself. On crowded links that outlasts the
+// keepers' patience, and their copies would take the room and the time that it needs.
 func (m *Machine) isBeingSent(s *shelf, stripe int) bool {
-	return stripe >= s.stripe-1 && slices.ContainsFunc(s.senders, func(c *conn) bool { return m.now.Sub(c.heard) < tuning.Stall })
+	return slices.ContainsFunc(s.filling, func(f *fill) bool { return f.placed && s.admitted.Geometry.Stripe(f.index) == stripe }) &&
+		slices.ContainsFunc(s.senders, func(c *conn) bool { return m.now.Sub(c.heard) < tuning.Stall })
 }
 
 func (m *Machine) senderCame(s *shelf, c *conn) {

@@ -100,7 +100,7 @@ func (m *Machine) reserve(a *statement.Admitted, order wire.LotOrder) *wire.Refu
 		l = m.beginFill(a, order.Lot).lot
 		m.tell(name, nil, false)
 	}
-	l.fill.placed, l.shelf.stripe = true, max(l.shelf.stripe, a.Geometry.Stripe(order.Lot))
+	l.fill.placed = true
 	m.setFellows(l.fill, order.Peers)
 	return nil
 }
