@@ -128,6 +128,7 @@ func (d *Dest) startStage(ctx context.Context) error {
 	if err := d.stage.prepare(ctx, d.resumed); err != nil {
 		return err
 	}
+	d.stage.startFlusher()
 	return d.area.mark(readyMark)
 }
 

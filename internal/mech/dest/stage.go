@@ -24,13 +24,14 @@ const openFiles = 2 * tree.MaxFiles
 // A stage is the package's tree in the temporary area.
 type stage struct {
 	*shape
-	area   *area
-	volume volume
-	warn   *warner
-	final  *tree.Tree // for messages, which give the path that the user asked for
-	tree   *tree.Tree
-	files  *tree.Pool[handle, *os.File]
-	pins   *pins
+	area    *area
+	volume  volume
+	warn    *warner
+	final   *tree.Tree // for messages, which give the path that the user asked for
+	tree    *tree.Tree
+	files   *tree.Pool[handle, *os.File]
+	pins    *pins
+	flusher flusher
 
 	// made says which files this run has seen. They are not created again, so
 	// that one that is deleted meanwhile can't come back with holes.
@@ -161,6 +162,7 @@ func (s *stage) writeThrough(h handle, p []byte, off int64) error {
 		done := s.writing.take(h.entry)
 		err := s.volume.write(f, p, off)
 		done()
+		s.flusher.cached.Add(int64(len(p)))
 		if len(p) >= blockBytes && s.listing.Entries[h.entry].Size >= largeFileBytes {
 			startWriteback(f, off, len(p))
 		}
@@ -195,6 +197,9 @@ func (s *stage) failure(action string, i int, err error) error {
 }
 
 func (s *stage) release() error {
+	if s.flusher.stop != nil {
+		s.flusher.stop()
+	}
 	defer s.tree.Release()
 	return tree.Failure("write", s.final.Path(0), s.files.Drain())
 }
