@@ -28,6 +28,7 @@ type Delivery struct {
 	HandedOff, Released bool
 
 	net         *Network
+	cancelled   bool
 	confirmed   bool
 	signedRoots []signed.Message
 	rollCall    []claim

@@ -32,6 +32,12 @@ func (d *Delivery) signers(lot int) []*Relay {
 	return slices.DeleteFunc(d.Holders(lot), func(r *Relay) bool { return r.State(d, lot) != hold.Signed || r.Frozen() })
 }
 
+func (net *Network) cutOffAThird(lasts time.Duration) {
+	for _, i := range net.Rand.Perm(len(net.Relays))[:len(net.Relays)/3] {
+		net.strike(workload.Fault{Kind: workload.CutOff, Node: i, For: lasts})
+	}
+}
+
 // mendedWithin plays on until every lot has its copies again.
 func (net *Network) mendedWithin(limit time.Duration, deliveries ...*Delivery) error {
 	short := func(d *Delivery) bool {
@@ -93,11 +99,7 @@ var faultScenarios = []Scenario{
 			return slower(plain(seed, 60, 3, single(240e6, links...)))
 		},
 		prepare: func(net *Network) {
-			net.Deliveries[0].Recipients[0].at(0.2, func() {
-				for _, i := range net.Rand.Perm(len(net.Relays))[:len(net.Relays)/3] {
-					net.strike(workload.Fault{Kind: workload.CutOff, Node: i, For: 40 * time.Second})
-				}
-			})
+			net.Deliveries[0].Recipients[0].at(0.2, func() { net.cutOffAThird(40 * time.Second) })
 		},
 		goals: within(anyStretch, 1.15, 0.15),
 	},

@@ -34,7 +34,7 @@ func (s *sender) checkSafe() {
 		}
 	}
 	for lot, count := range copies {
-		if count < d.Copies {
+		if count < d.Copies && !d.cancelled {
 			s.Breakf("is told to go while lot %d has %d fresh receipts for signed copies", lot, count)
 		}
 	}
@@ -78,7 +78,7 @@ func (t *Transfer) checkMemory() {
 // checkAllSucceeded is for a run whose faults have passed, and have left enough copies.
 func (net *Network) checkAllSucceeded() {
 	for _, t := range net.Transfers {
-		if why := t.Outcome().Error; why != "" {
+		if why := t.Outcome().Error; why != "" && !t.Of.cancelled {
 			t.Breakf("failed: %s", why)
 		}
 	}

@@ -1,6 +1,7 @@
 package seeded
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -31,6 +32,9 @@ func pick[T any](rng *rand.Rand, among ...T) T { return among[rng.IntN(len(among
 func randomWork(seed uint64) workload.Workload {
 	rng := rand.New(rand.NewPCG(seed, 3))
 	w := plain(seed, pick(rng, 6, 8, 12, 20), 1+rng.IntN(3))
+	if len(w.Relays) > 8 {
+		w.Relays[0].DiskBytes = pick[int64](rng, 1e6, 10e6, 1e9)
+	}
 	trip := func(bytes float64) workload.Trip {
 		mbit := max(pick(rng, 2.0, 10, 50, 200, 1000), bytes*8/30e6)
 		return workload.Trip{
@@ -63,17 +67,27 @@ func (net *Network) storm() {
 	rng := net.Rand
 	net.eachUser(func(l *world.Link) { l.Loss, l.Cubic = pick(rng, 0, 0, 0.005, 0.03), rng.IntN(3) == 0 })
 	soon := func() time.Duration { return time.Duration(rng.Int64N(int64(stormLasts))) }
+	// Most faults wait for a transfer to come some way, often nearly to its end.
+	sometime := func(do func()) {
+		if t := pick(rng, net.Transfers...); rng.IntN(4) > 0 {
+			t.at(pick(rng, 0.01, rng.Float64(), rng.Float64(), 0.9, 0.99), do)
+		} else {
+			net.After(soon(), do)
+		}
+	}
 	passing := func(begin, end func()) {
-		at := soon()
-		net.After(at, begin)
-		net.After(at+soon(), end)
+		lasts := pick(rng, soon(), soon()/20)
+		sometime(func() {
+			begin()
+			net.After(lasts, end)
+		})
 	}
 	order, lost := rng.Perm(len(net.Relays)), rng.IntN(workload.Copies)
 	for _, i := range order[:lost] {
 		r, lie := net.Relays[i], pick(rng, Lies...)
-		net.After(soon(), pick(rng, r.Kill, r.Vanish, r.Freeze, func() { r.Lie = lie }, func() { r.Lie = lie }, func() { net.rotAll(r) }))
+		sometime(pick(rng, r.Kill, r.Vanish, r.Freeze, func() { r.Lie = lie }, func() { r.Lie = lie }, func() { net.rotAll(r) }))
 	}
-	for range rng.IntN(8) {
+	for range rng.IntN(12) {
 		r, t := net.Relays[pick(rng, order[lost:]...)], pick(rng, net.Transfers...)
 		n, factor := pick(rng, r.Node, t.Node, pick(rng, net.Records...)), pick(rng, 0.1, 0.01)
 		again := func() {
@@ -81,7 +95,7 @@ func (net *Network) storm() {
 				t.Restart()
 			}
 		}
-		switch rng.IntN(8) {
+		switch rng.IntN(10) {
 		case 0:
 			passing(pick(rng, r.Kill, r.Vanish), r.Restart)
 		case 1:
@@ -97,11 +111,32 @@ func (net *Network) storm() {
 		case 6:
 			passing(func() { r.FailWrites(true) }, func() { r.FailWrites(false) })
 		case 7:
-			for _, i := range rng.Perm(len(net.Relays))[:len(net.Relays)/3] {
-				net.After(stormLasts/4, func() { net.strike(workload.Fault{Kind: workload.CutOff, Node: i, For: stormLasts / 2}) })
+			sometime(func() { net.cutOffAThird(soon()) })
+		case 8:
+			passing(func() { r.DiskRate = diskRate / 1000 }, func() { r.DiskRate = diskRate })
+		case 9:
+			if rng.IntN(3) == 0 {
+				sometime(t.Of.cancel)
 			}
 		}
 	}
+}
+
+// cancel releases a delivery in mid-flight. Its users give up a while later.
+func (d *Delivery) cancel() {
+	if !d.confirmed {
+		return
+	}
+	d.Release()
+	d.net.After(stormLasts, func() {
+		for _, t := range append(d.Recipients, d.Sender) {
+			if !t.Ended {
+				t.Kill()
+				t.end(errors.New("the delivery was cancelled"))
+			}
+		}
+	})
+	d.cancelled = true
 }
 
 // rotAll changes one piece of each lot that a relay has signed for.

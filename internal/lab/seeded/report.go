@@ -38,7 +38,7 @@ func reportRelays(to io.Writer, results []Result) {
 	memory, busiest, mends := 0, 0.0, map[hold.Outcome]int{}
 	for _, r := range results {
 		for _, s := range r.Seconds {
-			all, busiest = all.plus(s), max(busiest, s.Carried/max(s.Capacity, 1))
+			all, busiest = all.plus(s), max(busiest, min(s.Carried/max(s.Capacity, 1), 1))
 		}
 		for outcome, count := range r.Mends {
 			mends[outcome] += count

@@ -123,15 +123,19 @@ func (t *Transfer) admit() {
 func (t *Transfer) end(err error) {
 	net := t.Of.net
 	t.Ended, t.EndedAt, t.Err = true, net.Elapsed(), err
-	net.unfinished--
 	switch {
 	case !t.Sends():
 		t.Of.received()
 	case err == nil:
 		t.Of.sent()
 	default:
-		net.unfinished -= len(t.Of.Recipients)
+		for _, recipient := range t.Of.Recipients {
+			if !recipient.Ended {
+				recipient.end(errors.New("it was never sent"))
+			}
+		}
 	}
+	net.unfinished--
 }
 
 // compute runs done when the user's cores have worked through some bytes.

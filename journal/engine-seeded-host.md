@@ -1,0 +1,76 @@
+# The seeded host
+
+## The problem
+
+The week-long simulator predicted a sender's p99 of 1.25 where 1,000 machines gave 1.73. It ran none of the data path, and
+had no packets. The old engines could not be run from a seed at all, so a bad run could only be guessed at from logs.
+The tail comes from slow start, full queues and frozen peers. A model has to have those, and the real machines.
+
+## How much of TCP to model
+
+| Option | For | Against |
+|---|---|---|
+| Fluid rates, shared max-min | fastest | No queue, loss or slow start. Those caused the old faults: handshakes that fill a slow link, flows that collapse. |
+| Every packet | exact | A terabyte is 700 million packets. |
+| **Trains of packets** through drop-tail queues, with CUBIC and BBR acting on their acks | 98 GB a second of CPU with a trivial machine on 16 flows | A train's acks come as one. |
+
+A train is at most 8 ms of the slower link, and at most an eighth of a round trip of BBR's pace. Acks wake a flow only if it waits
+for them. A timer is set only when a packet was in fact lost, so there are no spurious timeouts.
+
+I ran plain Linux flows through the lab's packet fabric on 16 links, and the model on the same. Each flow does a
+handshake and then sends for 25 s. Figures are Mbit/s in the 2nd second and from 10 to 25 s, of one run each.
+
+| Link, 200 Mbit/s and 200 ms unless it says otherwise | Real | First model | Now |
+|---|---|---|---|
+| 1 BBR flow | 17, 105 | 7, 117 | 16, 105 |
+| 8 BBR | 92, 194 | 50, 191 | 92, 180 |
+| 150 BBR | 118, 189 | 121, 146 | 138, 185 |
+| 8 BBR, 2% loss | 21, 182 | 18, 122 | 24, 182 |
+| 48 CUBIC | 166, 193 | 148, 193 | 148, 193 |
+| 100 CUBIC, 2% loss | 145, 48 | 87, 40 | 117, 44 |
+| 450 CUBIC, 2% loss | 150, 189 | 141, 185 | 136, 189 |
+| 70 BBR at 20 Mbit/s and 80 ms | 19, 19 | 13, 17 | 19, 19 |
+| 70 BBR at 2 Mbit/s, 160 ms, 250 ms of queue | 0.7, 1.9 | 0.1, 1.9 | 0.1, 1.9 |
+
+The first model passed my own test of steady rates, and was wrong in four ways:
+
+| Seen | Cause |
+|---|---|
+| Half of 150 BBR flows carried nothing for 15 s. I first took it for the collapse that real flows show. | A paced train was let into the queue for the whole time over which it is spread. The queue was then over its depth, and every single resent packet was dropped. |
+| BBR at 2% loss grew at a third of the real speed. | Recovery ended after one round trip and began again on the same ack, so the window never grew. Linux leaves it when the whole window is acknowledged. |
+| CUBIC left slow start too low. | The loss in a train was counted before the packets ahead of it. |
+| After three pings, a flow stayed at 35 kB/s. Only the real machines showed it, since my test sent bulk from the start. | Linux marks a flow as limited by its program at each write. The model did so only after one. |
+
+What is still off: real flows are less even. The slowest of 48 BBR flows had 1.35 Mbit/s and the fastest 17, against 2.3 and 5.4.
+Of 70 on 20 Mbit/s, a tenth of the real ones stood still for 15 s and none of the model's. Real flows also dip in the third second, after
+slow start overshoots. So the model flatters a scheduler that opens too many flows.
+
+## Marks in place of cryptography
+
+A buffer has no bytes, but a list of which piece's bytes lie where, and whether they are sound. A hash is the piece's name. No machine can
+make either, so a check in a job's model is as true as the real one, and costs nothing. It also catches what real bytes would hide until a hash
+fails far away: a range sent from the wrong offset, or a buffer that is returned while a job uses it, ends the run at that step.
+
+The keepers run the real `repair.Duty`. What drives it, and the record nodes, are models: a call is its bytes and round trips, and admission is the real gate.
+So the fourth promise (no plaintext) and the record's own agreement are not checked here.
+
+## Planted bugs
+
+A wrapper between a machine and its host rewrites events and effects, so `baton` has no switch. Sixteen are planted, five or six in each machine.
+Fifteen are caught by the first seed. One of those was at first caught for the wrong reason: the wrapper looked into a buffer before
+the same step's `Keep` had filled it. Planted properly, "checks no hash" needs a lying relay, and takes 28 seeds.
+
+My own wrong alarms were more than the machines' faults at first: a frozen relay keeps its buffers, a real store fills a damaged lot anew beside
+the old one, and a listing of several pieces is not there when its first piece is.
+
+## Speed
+
+I aimed at a minute for the full workload, from the network's own speed. That was wrong by far. The scheduler asks for ranges of 16 KiB on many
+thin flows, so there is a step for each 4 kB. A step took 3 µs in a run with one transfer and 12 µs in the small workload, on a busy VM:
+each touches another node's memory. The machines have 60% of that time.
+
+| Tried | Gain | |
+|---|---|---|
+| Probes and announcements as delays on the links, with no TCP | not measured | kept: the full workload has 13,000 a second |
+| Huge pages, and a third as many collections | 15% | only the second is kept |
+| Each connection in one block of memory, and reading ahead for all events of the next half millisecond | 6% | taken back |
