@@ -121,7 +121,8 @@ func (m *Machine) isLate(l *lot) bool {
 		return m.stalled()
 	}
 	fetching := time.Duration(float64(l.pulled.Len()*m.g.SealedBytes()) / rate * float64(time.Second))
-	return m.sched.Late(m.sched.EndOf(l.name), coldTrips*m.sched.Peer(l.holders[0].peer.ID).RoundTrip+fetching)
+	// Without the patience, a flow in slow start passes for a slow holder.
+	return m.sched.Late(m.sched.EndOf(l.name), coldTrips*m.sched.Peer(l.holders[0].peer.ID).RoundTrip+fetching+tuning.Patience)
 }
 
 // missing returns the columns of a row that a mend would make.

@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/download"
 	"baton/internal/engine/tuning"
+	"baton/internal/lab/seeded/world"
 )
 
 func TestParityStandsInForLostLots(t *testing.T) {
@@ -32,6 +33,16 @@ func TestParityStandsInForLostLots(t *testing.T) {
 			}
 			r.fetch(time.Minute).mustSucceed(t, 2*time.Second+tuning.Patience, 0.25) // each lost piece is asked for once: 24 of 96
 		})
+	}
+}
+
+func TestParityOvertakesALotWhoseHoldersAreAllSlow(t *testing.T) {
+	for _, bits := range []float64{0.1 * mbit, 0.5 * mbit} {
+		r := newRig(t, planned(t, 240e6), 200, 100*time.Millisecond)
+		slow := r.addRelay()
+		slow.SetLink(world.Link{Region: 1, Up: bits, Down: mbit})
+		r.holders[7] = []*relay{slow}
+		r.fetch(time.Hour).mustSucceed(t, 23*time.Second, 0.01)
 	}
 }
 

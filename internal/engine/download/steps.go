@@ -28,7 +28,8 @@ func (m *Machine) start() {
 		return
 	}
 	if m.config.Whole {
-		early := max(1, tuning.EarlyBytes/m.g.PieceBytes)
+		bytes := min(max(m.g.ContentBytes/32, tuning.EarlyBytes/16), tuning.EarlyBytes)
+		early := max(1, int(bytes)/m.g.PieceBytes)
 		pieces = Between(0, min(m.g.ListingPieces()+early, m.g.Pieces()))
 	}
 	m.want(pieces)

@@ -9,9 +9,10 @@ const (
 	// An eighth is kept for rebuilding, and no piece starts while a sixteenth waits for the disk.
 	DownloadBytes = 256 << 20
 
-	// EarlyBytes of the contents are asked for beside the listing: all of a small
-	// package, yet too little to matter if the destination is then refused.
-	EarlyBytes = 2 << 20
+	// EarlyBytes bounds the contents that are asked for beside the listing. They fill a fast link's
+	// first two round trips. A sixteenth of it is all of a small package, and between the two it is
+	// a thirty-second of the package: too little to matter if the destination is then refused.
+	EarlyBytes = 32 << 20
 
 	// AheadBytes of pieces are known to the scheduler. On the fastest link they last long
 	// enough to reach the next stripe's holders.
