@@ -17,11 +17,13 @@ const (
 	// A connection has one turn that is being sent and one that is being read, and as many frames at its socket.
 	connTurns = 2
 	// frameBytes is the most that a small frame or a cancel waits for, twice.
-	frameBytes = 2 * BlockBytes
+	frameBytes    = 2 * BlockBytes
+	mostTurnBytes = 16 * BlockBytes
 	// payloadShare of a link is left by the headers of TLS, TCP and IP.
 	payloadShare = 0.94
-	// strictTime is long, since each trial floods a full link with all that its sockets will take.
-	strictTime = 10 * time.Minute
+	// Sockets take about socketBytes each whether or not the link has room. So once it has
+	// been full, only a few connections try it again: all together would flood it for long.
+	socketBytes, mostProbes = 4 * frameBytes, 2
 )
 
 // The outlet decides who gets the uplink. Wants are served in turns, each of one read.
@@ -31,7 +33,7 @@ type outlet struct {
 	claims map[claimKey]*claim
 	groups map[claimKey]int // how many claims in each have wants
 	queued []*claim         // those that have wants
-	clock  float64          // the service of the last claim that had a turn
+	clock  float64          // the service of the last claim that had a turn within the uplink's rate
 	stale  bool             // a turn may be possible
 
 	bytes   *share.Split
@@ -48,6 +50,7 @@ type outlet struct {
 	tried       time.Time // when the trial began
 	carried     int       // since then
 	strictUntil time.Time
+	probes      []*conn // that have had free turns in a later trial
 }
 
 func newOutlet() outlet {
@@ -98,6 +101,8 @@ type serving struct {
 	progress  time.Time // when the socket last took a frame, or had none
 	listed    bool
 }
+
+func (s *serving) hasRoom() bool { return len(s.turns) < connTurns }
 
 // A turn is some bytes of a want, and the buffer that they lie in.
 type turn struct {
@@ -179,20 +184,31 @@ func (m *Machine) grantTurns() {
 	}
 }
 
+// freeTurns judges the trial of the declared rate, which counts only while turns keep waiting.
 func (m *Machine) freeTurns() int {
 	o := &m.outlet
-	if m.now.Before(o.strictUntil) && m.now.Sub(o.waited) < tuning.Stall {
-		return 0
+	idle, took := m.now.Sub(o.waited), m.now.Sub(o.tried)
+	if idle > tuning.Stall {
+		o.strictUntil = time.Time{}
 	}
-	switch took := m.now.Sub(o.tried); {
-	case took < tuning.Memory:
+	switch {
+	case m.now.Before(o.strictUntil):
+		return 0
+	case idle > 2*tuning.Turn || o.tried.Before(o.strictUntil):
+	case took < tuning.Memory, len(o.probes) > 0 && took < tuning.Spread:
 		return tuning.FreeTurns
-	case took < 2*tuning.Memory && m.now.Sub(o.waited) < tuning.Turn && float64(o.carried) < 1.25*float64(m.Uplink)*took.Seconds():
-		o.strictUntil = m.now.Add(strictTime)
+	case float64(o.carried-len(o.probes)*socketBytes) < 1.25*float64(m.Uplink)*took.Seconds():
+		o.strictUntil = m.now.Add(tuning.Partial)
 		return 0
+	default:
+		o.strictUntil = time.Time{}
 	}
-	o.tried, o.carried, o.strictUntil = m.now, 0, time.Time{}
+	o.tried, o.carried, o.probes = m.now, 0, nil
 	return tuning.FreeTurns
+}
+
+func (o *outlet) mayProbe(c *conn) bool {
+	return o.strictUntil.IsZero() || len(o.probes) < mostProbes || slices.Contains(o.probes, c)
 }
 
 func (m *Machine) nextLane() (next *lane) {
@@ -202,16 +218,17 @@ func (m *Machine) nextLane() (next *lane) {
 		if next != nil && k.service >= next.claim.service {
 			continue
 		}
-		i := slices.IndexFunc(k.lanes, func(l *lane) bool { return len(l.conn.turns) < connTurns })
+		i := slices.IndexFunc(k.lanes, func(l *lane) bool { return l.conn.hasRoom() })
 		if i < 0 {
 			continue
 		}
-		if !paid && (o.turns >= free || k.priority.Repairs() && o.turns >= free/4) {
-			o.retryAt, o.waited = o.paidUntil, m.now
-			if o.turns >= free {
+		if !paid && (o.turns >= free || k.priority.Repairs() && o.turns >= free/4 || !o.mayProbe(k.lanes[i].conn)) {
+			if o.retryAt, o.waited = o.paidUntil, m.now; o.turns >= free {
 				return nil
 			}
-		} else if o.bytes.Fits(k.account, k.priority.Repairs(), BlockBytes) {
+			i = slices.IndexFunc(k.lanes, func(l *lane) bool { return l.conn.hasRoom() && slices.Contains(o.probes, l.conn) })
+		}
+		if i >= 0 && o.bytes.Fits(k.account, k.priority.Repairs(), BlockBytes) {
 			next = k.lanes[i]
 		}
 	}
@@ -238,6 +255,9 @@ func (m *Machine) grant(l *lane) {
 	m.load(t, held)
 	o.bytes.Add(k.account, t.isRepair, int64(t.cost))
 	o.turns, c.turns = o.turns+1, append(c.turns, t)
+	if !o.strictUntil.IsZero() && o.paidUntil.After(m.now) && !slices.Contains(o.probes, c) {
+		o.probes = append(o.probes, c)
+	}
 	m.pay(k, t.end-w.granted)
 	if w.granted = t.end; t.end == w.End() {
 		m.unqueue(w)
@@ -250,7 +270,7 @@ func (m *Machine) grant(l *lane) {
 
 // isBurst reports whether a turn would hold a full uplink for so long that other flows slow down.
 func (m *Machine) isBurst(bytes int) bool {
-	return m.now.Before(m.outlet.strictUntil) && m.outlet.saturated(m.now) && float64(bytes) > float64(m.Uplink)*tuning.Turn.Seconds()/16
+	return !m.outlet.strictUntil.IsZero() && m.outlet.saturated(m.now) && float64(bytes) > float64(m.Uplink)*tuning.Turn.Seconds()/16
 }
 
 func (s *shelf) sealedOrZero() int {
@@ -286,7 +306,10 @@ func (m *Machine) load(t *turn, l *lot) {
 func (m *Machine) pay(k *claim, bytes int) {
 	o := &m.outlet
 	group, most := k.group()
-	o.clock, o.carried = max(o.clock, k.service), o.carried+bytes
+	if o.carried += bytes; !o.paidUntil.After(m.now) {
+		o.clock = max(o.clock, k.service)
+	}
+	k.service = max(k.service, o.clock-mostTurnBytes) // one that could take nothing saves up little
 	k.service += float64(bytes) * max(1, float64(o.groups[group])/most)
 	if least := m.now.Add(-tuning.Turn); o.paidUntil.Before(least) {
 		o.paidUntil = least
@@ -379,7 +402,7 @@ func (m *Machine) endTurn(c *conn, t *turn) {
 	if took := m.now.Sub(t.since); took > connTurns*tuning.Turn {
 		c.turnBytes = max(c.turnBytes/2, BlockBytes)
 	} else if took < tuning.Turn {
-		c.turnBytes = min(2*c.turnBytes, 16*BlockBytes)
+		c.turnBytes = min(2*c.turnBytes, mostTurnBytes)
 	}
 }
 

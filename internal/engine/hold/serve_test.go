@@ -75,6 +75,19 @@ func TestTooModestAnUplinkCostsNothing(t *testing.T) {
 	}
 }
 
+func TestAnUplinkThatWasFullIsUsedAgainOnceItGrows(t *testing.T) {
+	r := newRig(t)
+	p := r.parcel(1, 1, 1, 1<<20)
+	n, u := r.relay(mbit(20), p.lot(0)), r.user(mbit(1000))
+	u.drain(n, p, 30, wire.Receiving, p.ticket())
+	r.run(10 * time.Second)
+	n.SetLink(mbit(100))
+	r.run(time.Minute)
+	if shares := r.rates(u); shares[0] < 0.95 {
+		t.Errorf("it carried %.2f of the link", shares[0])
+	}
+}
+
 // No number of menders crowds a recipient out, and no number of recipients or senders does that to repair.
 func TestRepairAndUsersEachKeepTheirPart(t *testing.T) {
 	for _, c := range []struct {

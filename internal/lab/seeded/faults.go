@@ -127,6 +127,22 @@ var faultScenarios = []Scenario{
 		goals: func(net *Network) error { return errors.Join(within(anyStretch, anyStretch, 0.15)(net), net.settles()) },
 	},
 	{
+		Name: "full-uplinks", About: "twenty recipients ask for three times the relays' uplink, and then four senders begin",
+		work: func(seed uint64) workload.Workload {
+			links := slices.Repeat([]workload.Link{{Mbit: 100}, {Region: 1, Mbit: 100}, {Region: 2, Mbit: 100}}, 7)
+			w := plain(seed, 24, 3, single(120e6, links...))
+			for i := range 4 {
+				w.Deliveries = append(w.Deliveries, single(40e6, workload.Link{Region: i % 3, Mbit: 100}))
+				w.Deliveries[i+1].Sender.At = 20 * time.Second
+			}
+			for i := range w.Relays {
+				w.Relays[i].Mbit = []float64{10, 20, 20, 60}[i%4]
+			}
+			return w
+		},
+		goals: overloadGoals,
+	},
+	{
 		Name: "rotten-last-copy", About: "a lot's other holders die, and a piece of the last copy rots",
 		work: aMinute,
 		prepare: func(net *Network) {
