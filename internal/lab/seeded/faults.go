@@ -140,7 +140,7 @@ var faultScenarios = []Scenario{
 			}
 			return w
 		},
-		goals: overloadGoals,
+		goals: func(net *Network) error { return net.sharesWell(0.85) }, // so short a run spends much of its time on handshakes
 	},
 	{
 		Name: "rotten-last-copy", About: "a lot's other holders die, and a piece of the last copy rots",

@@ -65,7 +65,10 @@ func peakGoals(net *Network) error {
 
 func cutGoals(net *Network) error { return net.stretchGoal(false, false, 1.15) }
 
-func overloadGoals(net *Network) error {
+func overloadGoals(net *Network) error { return net.sharesWell(0.9) }
+
+// sharesWell is the goal that a full uplink is of use, and that every transfer gets its part.
+func (net *Network) sharesWell(leastUseful float64) error {
 	result := net.Result()
 	saturated := result.Saturated()
 	useful, least := saturated.Useful/saturated.Capacity, Trip{FairShare: 1}
@@ -74,7 +77,7 @@ func overloadGoals(net *Network) error {
 			least = t
 		}
 	}
-	return errors.Join(net.bytesGoal(0.15), miss(useful >= 0.9, "%.1f%% of the uplink is useful, not 90%%", 100*useful),
+	return errors.Join(net.bytesGoal(0.15), miss(useful >= leastUseful, "%.1f%% of the uplink is useful, not %.0f%%", 100*useful, 100*leastUseful),
 		miss(least.FairShare >= 0.5, "%s gets %.2f of its fair share, not half", least.Name, least.FairShare))
 }
 
