@@ -17,7 +17,7 @@ type choice struct {
 
 // flowFor returns the best flow that a lot can add, or nil: the readiest, and then the fastest.
 func (s *Scheduler) flowFor(l *lot) *flow {
-	promised := l.claims * tuning.FirstWindow
+	promised := l.claims * s.firstWindow()
 	if l.unasked <= promised {
 		return nil
 	}
@@ -36,7 +36,7 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 			best = c
 		}
 	}
-	if best.peer != nil && best.flow == nil {
+	if best.peer != nil && best.flow == nil && s.makeRoom() {
 		s.dials--
 		return s.dial(best.peer)
 	}
@@ -79,6 +79,8 @@ func (s *Scheduler) mayDial(p *peer) bool {
 		return true
 	case p.rest.wait > 0: // its last one failed
 		return false
+	case s.small() && s.heard.IsZero():
+		return len(p.flows) < tuning.LeastFlows
 	}
 	sound := 0
 	for _, f := range p.flows {
@@ -95,5 +97,9 @@ func (s *Scheduler) mayDial(p *peer) bool {
 
 // earns reports whether p has enough in flight to share among so many flows.
 func (s *Scheduler) earns(p *peer, flows int) bool {
-	return p.rate(cmp.Or(p.uplink, s.linkRate()))*p.roundTrip.Seconds() > float64(flows*leastSpan/2)
+	roundTrip := p.roundTrip
+	if s.heard.IsZero() && !p.asked.IsZero() {
+		roundTrip = s.now.Sub(p.asked) / 2 // no handshake has ended yet, so all peers are at least this far
+	}
+	return p.rate(cmp.Or(p.uplink, s.linkRate()))*roundTrip.Seconds() > float64(flows*leastSpan/2)
 }

@@ -48,6 +48,7 @@ type span struct {
 	before int64 // what the flow had moved by then
 	pushed bool
 	waits  bool // for a coming piece, so it is not owed
+	alone  bool // nothing is asked behind it, since bytes in the same record of TLS would hold it up
 	spare  bool // nothing counts on it
 }
 
@@ -69,6 +70,9 @@ func (f *flow) late(now time.Time) bool {
 }
 
 func (s *Scheduler) hasRoom(f *flow) bool {
+	if n := len(f.spans); n > 0 && f.spans[n-1].alone {
+		return false
+	}
 	return f.owed+f.spanBytes()/2 <= f.window && !f.late(s.now) && s.tunnel.allows(s.now, f, f.spanBytes())
 }
 
@@ -83,6 +87,7 @@ func (s *Scheduler) ask(f *flow, c *piece, bytes int, waits bool) {
 		c.lot.requeue(c)
 	}
 	a := &span{extent: e, name: c.Piece, piece: c, flow: f, pushed: c.push != nil, waits: true}
+	a.alone = c.rank < 0 && c.bytes < leastSpan && !waits
 	f.spans, c.spans, f.used = append(f.spans, a), append(c.spans, a), s.now
 	if !waits {
 		s.owe(a)

@@ -27,7 +27,10 @@ func (f *flow) racing(now time.Time) (bytes int64) {
 			bytes += int64(a.length())
 		}
 	}
-	return min(bytes, int64(f.pace(now)*tuning.Patience.Seconds()))
+	if now.Sub(f.stepped) > 2*f.peer.aim() {
+		return min(bytes, int64(f.rate(0)*tuning.Patience.Seconds()))
+	}
+	return bytes
 }
 
 // hedgeFlow judges a flow's spans, from the last. A silence is expected to last as long again.

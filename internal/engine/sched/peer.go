@@ -125,12 +125,28 @@ func (s *Scheduler) dismiss(p *peer, tainted bool) {
 	s.stale = true
 }
 
-func (s *Scheduler) dial(p *peer) *flow {
-	s.lastConn++
-	f := &flow{conn: s.lastConn, peer: p, dialled: s.now, used: s.now, window: tuning.FirstWindow}
-	if s.linkRate() < float64(f.window) {
-		f.window = leastWindow
+// makeRoom reports whether another connection fits, if need be in place of the one that is longest idle.
+func (s *Scheduler) makeRoom() bool {
+	if len(s.flows) < s.config.MaxConns {
+		return true
 	}
+	var oldest *flow
+	for f := range s.allFlows() {
+		needed := f == f.peer.home && (f.peer.warm || f.used.After(f.peer.heard))
+		if f.open && len(f.spans) == 0 && f.claim < s.plans-1 && !needed && (oldest == nil || f.used.Before(oldest.used)) {
+			oldest = f
+		}
+	}
+	if oldest != nil {
+		s.close(oldest)
+	}
+	return len(s.flows) < s.config.MaxConns
+}
+
+func (s *Scheduler) dial(p *peer) *flow {
+	s.makeRoom()
+	s.lastConn++
+	f := &flow{conn: s.lastConn, peer: p, dialled: s.now, used: s.now, window: s.firstWindow()}
 	s.flows[f.conn], p.flows, p.home = f, append(p.flows, f), cmp.Or(p.home, f)
 	s.out.Add(machine.Dial{Conn: f.conn, To: p.to})
 	if s.config.Greet != nil {

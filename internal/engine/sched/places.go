@@ -32,15 +32,28 @@ func (s *Scheduler) fitPlaces() {
 	base, least, most := float64(tuning.LeastFlows), max(s.best, s.config.Link)/tuning.FastFlow, max(s.best/tuning.SlowFlow, s.config.Link/tuning.FastFlow)
 	if s.best == 0 || s.now.Sub(s.opened) < tuning.Memory+tuning.Patience {
 		opening := min(float64(s.totals.Left+s.expected)/float64(tuning.OpeningBytes), float64(tuning.OpeningFlows))
-		if all := s.totals.Kept + s.totals.Left + s.expected; all <= int64(tuning.OpeningBytes/2) {
-			opening = float64(all) / leastWindow // no link takes long for it, so it is asked for at once
+		if s.small() {
+			opening = float64(s.totals.Left+s.expected) / leastWindow
 		}
 		least, most = max(least, opening), max(most, opening)
 	}
 	if limit := s.config.Limit; limit > 0 {
 		base, least, most = min(base, base/2+limit/tuning.SlowFlow), min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
 	}
-	s.width = min(max(s.width, base+min(least, float64(tuning.MostFlows)/2)), base+most, float64(tuning.MostFlows))
+	s.width = min(max(s.width, base+min(least, float64(tuning.MostFlows)/2)), base+most, float64(min(tuning.MostFlows, 1+s.config.MaxConns*3/4)))
+}
+
+// small reports whether no link takes long for the whole transfer, so that it is asked for at once.
+func (s *Scheduler) small() bool {
+	return s.totals.Kept+s.totals.Left+s.expected <= int64(tuning.OpeningBytes/2)
+}
+
+// firstWindow returns what a new flow may owe.
+func (s *Scheduler) firstWindow() int {
+	if s.small() || s.linkRate() < float64(tuning.FirstWindow) {
+		return leastWindow
+	}
+	return tuning.FirstWindow
 }
 
 // short reports whether places are what limits the work.
@@ -67,7 +80,7 @@ func (s *Scheduler) watchQueue() {
 			nearest = p
 		}
 	}
-	if nearest != nil {
+	if nearest != nil && s.makeRoom() {
 		f := s.dial(nearest)
 		f.barred, s.gauges = true, append(s.gauges, f)
 	}

@@ -130,7 +130,7 @@ func (s *Scheduler) survey() []*lot {
 	for _, l := range s.active {
 		s.noteStuck(l)
 		for _, o := range l.sources {
-			if p := o.peer; p.down && len(p.flows) == 0 && !p.rest.holds(s.now) {
+			if p := o.peer; p.down && len(p.flows) == 0 && !p.rest.holds(s.now) && s.makeRoom() {
 				s.dial(p)
 			}
 			for _, rest := range []*backoff{&o.rest, &o.peer.rest} {

@@ -26,6 +26,7 @@ type trial struct {
 	relays  int                                    // 300 if zero
 	relayOf func(w *world.World, i int) world.Link // far and fast if nil
 	copies  int                                    // 3 if zero
+	conns   int
 	memory  int
 }
 
@@ -73,7 +74,7 @@ func (r *rig) newUser(node *world.Node) *user {
 		r.t.Fatal(err)
 	}
 	u := &user{node: node, g: g, push: r.push, single: r.single, budget: machine.Budget{Limit: cmp.Or(r.memory, 256<<20)}}
-	u.s = sched.New(sched.Config{Budget: &u.budget, Limit: node.Link().Limit})
+	u.s = sched.New(sched.Config{Budget: &u.budget, Limit: node.Link().Limit, MaxConns: r.conns})
 	for range g.Lots() {
 		var holders []*server
 		for _, i := range r.world.Rand.Perm(len(r.servers))[:cmp.Or(r.copies, 3)] {

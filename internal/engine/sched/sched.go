@@ -33,6 +33,9 @@ type Config struct {
 	Limit float64
 	// Link is the bytes a second that the link is declared to carry, or 0.
 	Link float64
+	// MaxConns bounds the connections, or is 0. Only the homes of peers that are warm or
+	// have just been sent a frame may go beyond it.
+	MaxConns int
 	// Greet, if set, is called for each new connection before anything is sent on
 	// it, and may add effects but not call the scheduler. home says that
 	// [Scheduler.Send] uses conn from now on: what was asked on an earlier one is lost.
@@ -52,7 +55,7 @@ type Pull struct {
 	Lot      frame.Lot
 	Rows     delivery.RowSet
 	Bytes    int   // the first so many of each sealed piece
-	Rank     int64 // lower starts first; within a rank the scheduler chooses
+	Rank     int64 // lower starts first; within a rank the scheduler chooses; below 0 is for what all else waits on
 	Priority wire.Priority
 	Single   bool // each piece from one peer, so that wrong bytes have an author
 }

@@ -171,6 +171,14 @@ func TestALotWithNoWorkingSourceIsStuckUntilOneComesBack(t *testing.T) {
 	}
 }
 
+func TestConnectionsStayWithinTheirBound(t *testing.T) {
+	bothWays(t, trial{bytes: 300e6, link: link(200), relayOf: unequal, conns: 40}, func(t *testing.T, r *rig) {
+		if over, _ := r.run(); r.node.PeakConns > 42 || over > r.ideal()/2 {
+			t.Errorf("it had %d connections, and ended %v late", r.node.PeakConns, over)
+		}
+	})
+}
+
 func TestASinglePullHasOneAuthor(t *testing.T) {
 	r := newRig(t, 1, trial{bytes: 300e6, link: link(200), relays: 6, single: true})
 	r.world.After(5*time.Second, func() { r.busiest().node.Freeze() })

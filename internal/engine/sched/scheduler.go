@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -47,6 +48,7 @@ type Scheduler struct {
 
 // New returns a scheduler with nothing to do.
 func New(config Config) *Scheduler {
+	config.MaxConns = cmp.Or(config.MaxConns, 3*tuning.MostFlows)
 	return &Scheduler{
 		config: config,
 		lots:   map[frame.Lot]*lot{},

@@ -36,6 +36,8 @@ type Config struct {
 	Probe time.Duration
 	// Limit is the most bytes a second that the user allows, or 0.
 	Limit float64
+	// MaxConns bounds the connections beyond one to each holder, or is 0.
+	MaxConns int
 	// Rand gives the picks, the nonce and the spots. Relays must not be able to predict it.
 	Rand *rand.Rand
 	// Place signs a placement. It is not called for Unplaced terms.
@@ -94,7 +96,7 @@ func New(config Config) *Machine {
 		placing: placing{unplaced: map[*lot]bool{}},
 		budget:  machine.Budget{Limit: max(min(tuning.UploadMemory, tuning.RowsAhead*row), 2*row)},
 	}
-	m.sched = sched.New(sched.Config{Budget: &m.budget, Greet: m.greet, Limit: config.Limit})
+	m.sched = sched.New(sched.Config{Budget: &m.budget, Greet: m.greet, Limit: config.Limit, MaxConns: config.MaxConns})
 	for index := range g.Stripes() {
 		s := &stripe{index: index}
 		if config.Earlier != nil && index < len(config.Earlier.Encoded) {

@@ -75,6 +75,7 @@ func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
 		t.Progress.Phase("reading the file list", 0)
 	}
 	m := download.New(download.Config{
+		MaxConns: 2 * transport.MaxFlows(),
 		Delivery: t.Delivery, Geometry: t.geometry, Ticket: t.me.Ticket, Timers: t.Home.Network.Timers,
 		Limit: t.Client.Link().DownLimit(), IsRoot: t.isRoot, Listed: t.parcel.kept, Whole: whole,
 	})

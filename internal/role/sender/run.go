@@ -26,6 +26,7 @@ import (
 	"baton/internal/mech/host"
 	"baton/internal/mech/lookup"
 	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
 )
 
 // A run does the jobs of one upload machine.
@@ -94,9 +95,10 @@ func (r *run) config() (upload.Config, error) {
 	crand.Read(seed[:])
 	e, offer := r.encoder, r.attempt.terms()
 	config := upload.Config{
-		Terms:  placement.Terms{Delivery: e.id, Geometry: e.g, Copies: offer.Copies, Unplaced: offer.Format == statement.Format1},
-		Cached: follow.Cached(r.Home.Network, r.Home.RosterFile()),
-		Probe:  r.Home.Network.Timers.Probe, Limit: r.Client.Link().UpLimit(), Rand: rand.New(rand.NewChaCha8(seed)),
+		MaxConns: 2 * transport.MaxFlows(),
+		Terms:    placement.Terms{Delivery: e.id, Geometry: e.g, Copies: offer.Copies, Unplaced: offer.Format == statement.Format1},
+		Cached:   follow.Cached(r.Home.Network, r.Home.RosterFile()),
+		Probe:    r.Home.Network.Timers.Probe, Limit: r.Client.Link().UpLimit(), Rand: rand.New(rand.NewChaCha8(seed)),
 		Place: func(relay identity.ID, lots delivery.LotSet) custody.Placement {
 			return custody.Place(r.Home.Key, r.Home.Network.ID, e.id, relay, lots)
 		},
