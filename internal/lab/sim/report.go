@@ -22,7 +22,6 @@ type Report struct {
 	Handoffs   []Handoff      `json:"handoffs"`
 	Outages    []OutageReport `json:"outages"`
 
-	SenderStretch    Spread `json:"sender_stretch"`
 	RecipientStretch Spread `json:"recipient_stretch"`
 
 	Repairs     int    `json:"repairs"`  // copies made

@@ -9,7 +9,8 @@ import (
 	"baton/internal/core/placement"
 )
 
-// The sender's own limits, which its role keeps to itself.
+// The stand-in for a sender is coarse. It makes the load of uploads, and predicts no wait:
+// package seeded runs the real one.
 const (
 	mostOpenStripes = 6
 	mostLag         = time.Minute

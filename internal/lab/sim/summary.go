@@ -56,7 +56,6 @@ func (r *Report) handoffRows(row rowFunc) {
 	}
 	row("handoffs", "%d; longest wait for admission %s, longest roll call %s", len(r.Handoffs), sum.Queued, sum.RollCall)
 	row("custody gaps", "%d of %d lots; by first receipts alone %d, of which %d with no copy", sum.Gaps, sum.Lots, sum.Stale, sum.Void)
-	row("sender stretch", "%s", r.SenderStretch)
 	row("recipient stretch", "%s", r.RecipientStretch)
 }
 

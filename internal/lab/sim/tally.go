@@ -149,10 +149,6 @@ func (w *world) finish() *Report {
 		w.sample()
 	}
 	r, counts, span := &w.report, w.totals.messages, w.now.Seconds()
-	var stretches []float64
-	for _, h := range r.Handoffs {
-		stretches = append(stretches, h.Stretch)
-	}
 	for _, d := range w.jobs {
 		if d.lost {
 			r.noteEnd(d)
@@ -160,7 +156,7 @@ func (w *world) finish() *Report {
 		strays, short := d.uncounted()
 		r.End.Lots, r.End.Short, r.End.Strays = r.End.Lots+d.g.Lots(), r.End.Short+short, r.End.Strays+strays
 	}
-	r.SenderStretch, r.RecipientStretch = spreadOf(stretches), spreadOf(w.totals.recipientStretch)
+	r.RecipientStretch = spreadOf(w.totals.recipientStretch)
 	r.End.Promised = w.gate.Stored()
 	r.Fetch, r.RelaysLeft = w.totals.fetching.spread(), w.left
 	r.Messages = Messages{
