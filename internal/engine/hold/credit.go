@@ -79,7 +79,7 @@ func (m *Machine) creditFor(s *shelf) int {
 		uploads++
 	}
 	// The last quarter of the intake is for those that have nothing in it.
-	return max(tuning.IntakeBytes*3/4/max(uploads, 1)/s.pieceBytes(), 1) * s.pieceBytes()
+	return min(max(tuning.IntakeBytes*3/4/max(uploads, 1)/s.pieceBytes(), 1), m.freshRoom(s)/s.pieceBytes()) * s.pieceBytes()
 }
 
 func (m *Machine) isUploading(s *shelf) bool { return m.now.Sub(s.put) < tuning.Partial }
@@ -93,6 +93,25 @@ func (m *Machine) countUploads() {
 			}
 		}
 	}
+}
+
+// freshRoom returns how much more of s could stay in memory for the other holders,
+// if pieces come so fast that they would push out those that have only just come. A
+// sender that got ahead would have every piece read back from the disk, twice.
+func (m *Machine) freshRoom(s *shelf) int {
+	young := 0
+	for _, p := range m.intake.fresh {
+		if p.piece.Lot.Delivery == s.id && m.now.Sub(p.since) < tuning.Young {
+			young += p.bytes
+		}
+	}
+	if young < max(freshBytes/4, 2*s.pieceBytes()) {
+		return tuning.IntakeBytes
+	}
+	if at := m.now.Add(tuning.Young); at.Before(m.sweepAt) {
+		m.sweepAt = at
+	}
+	return freshBytes - young
 }
 
 // isBehind reports whether a piece of s has waited too long to be passed on, while other

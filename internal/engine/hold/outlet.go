@@ -291,6 +291,7 @@ func (m *Machine) load(t *turn, l *lot) {
 		p.users++
 		if p.unserved -= t.end - w.granted; p.unserved <= 0 {
 			m.dropFresh(p.piece)
+			m.giveCredit(l.shelf)
 		}
 		return
 	}

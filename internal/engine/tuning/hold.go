@@ -25,6 +25,9 @@ var (
 	// Spread is how long a sender's piece may wait for a second holder before the sender's
 	// credit stops. A new far flow takes about two seconds for the largest piece.
 	Spread = 3 * time.Second
+	// Young is how long a sender's piece is kept in memory for the other holders even if
+	// that holds up the sender. It can slow only one who gives a relay over 60 MB a second.
+	Young = 250 * time.Millisecond
 	// Starved is how long no working holder may offer a lot before it is rebuilt, which
 	// moves a whole stripe. It is longer than it takes to find a holder down.
 	Starved = 4 * time.Second
