@@ -81,6 +81,8 @@ func (s *Scheduler) mayDial(p *peer) bool {
 		return false
 	case s.small() && s.heard.IsZero():
 		return len(p.flows) < tuning.LeastFlows
+	case s.isAtHand(p) && len(p.flows) >= tuning.LeastFlows*2/3:
+		return false
 	}
 	sound := 0
 	for _, f := range p.flows {
@@ -93,6 +95,13 @@ func (s *Scheduler) mayDial(p *peer) bool {
 	}
 	few := len(p.flows) < tuning.LeastFlows && sound < tuning.LeastFlows/2 && p.roundTrip > tuning.Jitter
 	return (few || s.earns(p, (len(p.flows)+sound)/2)) && p.silence(s.now) < p.aim()
+}
+
+// isAtHand reports whether p is so near and its flows so fast that only cores and disks
+// hold them back. More flows would cut its pieces into more reads and frames.
+func (s *Scheduler) isAtHand(p *peer) bool {
+	const fast = 16 // times a fast flow on a far link
+	return 0 < p.roundTrip && p.roundTrip < 4*tuning.Jitter && p.rate(cmp.Or(p.uplink, s.linkRate())) > fast*tuning.FastFlow*float64(len(p.flows))
 }
 
 // earns reports whether p has enough in flight to share among so many flows.

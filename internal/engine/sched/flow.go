@@ -62,7 +62,8 @@ func (f *flow) spanBytes() int {
 	return min(max(f.window/2/leastSpan, 1)*leastSpan, mostSpan)
 }
 
-const mostSpan = 256 << 10
+// mostSpan is a whole piece of the usual size, which a relay reads from its disk at once.
+const mostSpan = 1 << 20
 
 // late reports whether f was found late, and has not yet caught up and rested.
 func (f *flow) late(now time.Time) bool {
