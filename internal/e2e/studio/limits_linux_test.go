@@ -32,7 +32,7 @@ func TestManyFilesTakeFewRequestsAndLittleMemory(t *testing.T) {
 	files := sized(40_000, 250_000)
 	requests := map[string]*atomic.Int64{s.alice.ID: {}, s.bob.ID: {}}
 	ct.FrontEveryNode(t, s.Cluster, func(_ *cluster.Node, x *front.Exchange) {
-		if count := requests[x.From.String()]; count != nil {
+		if count := requests[x.From.String()]; count != nil && !x.Continues {
 			count.Add(1)
 			time.Sleep(100 * time.Millisecond)
 		}

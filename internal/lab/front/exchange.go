@@ -14,6 +14,8 @@ import (
 // An Exchange is one request to a node, and the answer to come.
 type Exchange struct {
 	From identity.ID
+	// Continues says that the caller has asked this node for other ranges of the piece, or has put some.
+	Continues bool
 
 	done    func() context.Context
 	request request

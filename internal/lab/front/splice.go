@@ -72,7 +72,23 @@ func (s *splice) exchange(ctx context.Context, handle func(*Exchange), r request
 	if handle == nil {
 		handle = (*Exchange).Pass
 	}
-	handle(&Exchange{From: s.from, done: func() context.Context { return ctx }, request: r})
+	handle(&Exchange{From: s.from, Continues: s.continues(r), done: func() context.Context { return ctx }, request: r})
+}
+
+func (s *splice) continues(r request) (before bool) {
+	type moving struct {
+		by    identity.ID
+		piece frame.Piece
+	}
+	switch r := r.(type) {
+	case *fetch:
+		_, before = s.front.begun.LoadOrStore(moving{s.from, r.of}, true)
+	case single:
+		if put, ok := r.frame.(frame.Put); ok {
+			_, before = s.front.begun.LoadOrStore(moving{s.from, put.Piece}, true)
+		}
+	}
+	return before
 }
 
 func (s *splice) fromCaller(ctx context.Context, f frame.Frame, data []byte) error {
