@@ -10,8 +10,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"baton/internal/core/codec"
@@ -35,12 +33,10 @@ var ErrWrongKey = errors.New("another key answers at this address")
 // A Client calls peers as one identity. It keeps connections for reuse, and is
 // safe for concurrent use.
 type Client struct {
-	tls   *tls.Config
-	link  *Link
-	pool  *http.Transport
-	dials dials
-	bbr   atomic.Bool
-	tcp   func(ctx context.Context, addr string) (net.Conn, error)
+	tls  *tls.Config
+	link *Link
+	pool *http.Transport
+	tcp  func(ctx context.Context, addr string) (net.Conn, error)
 }
 
 // NewClient returns a client that proves key and uses link.
@@ -70,10 +66,6 @@ func (c *Client) KeepIdle(most int) { c.pool.MaxIdleConns = min(c.pool.MaxIdleCo
 
 // Link returns the link that c uses.
 func (c *Client) Link() *Link { return c.link }
-
-// BearsLoss reports whether c's last connection got a congestion control that keeps
-// its rate when packets are lost.
-func (c *Client) BearsLoss() bool { return c.bbr.Load() }
 
 // Close drops the connections that are not in use.
 func (c *Client) Close() { c.pool.CloseIdleConnections() }
@@ -120,18 +112,11 @@ func (c *Client) connect(ctx context.Context, peer network.Peer, protocols ...st
 
 // open connects to a peer at one address.
 func (c *Client) open(ctx context.Context, peer network.Peer, protocols []string, accepted func()) (net.Conn, error) {
-	began := time.Now()
 	raw, err := c.tcp(ctx, peer.Addr)
 	if err != nil {
 		return nil, err
 	}
 	accepted()
-	c.dials.note(time.Since(began))
-	if socket, ok := raw.(syscall.Conn); ok {
-		if conn, err := socket.SyscallConn(); err == nil {
-			c.bbr.Store(congestionOf(conn) == "bbr")
-		}
-	}
 	config := c.tls.Clone()
 	config.NextProtos = protocols
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -185,9 +170,6 @@ func (c *Client) Send(req *http.Request) (*http.Response, error) {
 	}
 	return nil, refusal.Printable()
 }
-
-// Printable returns a peer's refusal with text that is short and safe to show.
-func Printable(refusal *wire.Refusal) *wire.Refusal { return refusal.Printable() }
 
 func readMessage[T any](resp *http.Response, limit int64) (T, error) {
 	defer resp.Body.Close()

@@ -12,7 +12,7 @@ import (
 func Congestion(ctx context.Context) (name string, err error) {
 	config := net.ListenConfig{Control: func(network, addr string, conn syscall.RawConn) error {
 		err := tune(network, addr, conn)
-		name = congestionOf(conn)
+		_ = conn.Control(func(fd uintptr) { name, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
 		return err
 	}}
 	listener, err := config.Listen(ctx, "tcp", "127.0.0.1:0")
@@ -20,9 +20,4 @@ func Congestion(ctx context.Context) (name string, err error) {
 		return "", err
 	}
 	return name, listener.Close()
-}
-
-func congestionOf(conn syscall.RawConn) (name string) {
-	_ = conn.Control(func(fd uintptr) { name, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
-	return name
 }

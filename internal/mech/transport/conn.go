@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -178,15 +177,7 @@ func (c *secureConn) seal(parts [][]byte, size int) (rest [][]byte, err error) {
 	return parts, err
 }
 
-// ReadFrom lets net/http send a request's body in batches.
-func (c *secureConn) ReadFrom(r io.Reader) (n int64, err error) {
-	size := c.pace.batchBytes()
-	withBatch(size, func(buffer []byte) { n, err = io.CopyBuffer(struct{ io.Writer }{c}, r, buffer[:size]) })
-	return n, err
-}
-
-// A pace is how fast a connection has lately taken batches. net/http writes to a
-// connection from one goroutine at a time.
+// A pace is how fast a connection has lately taken batches. One goroutine writes at a time.
 type pace struct {
 	quick bool
 	bytes int

@@ -10,7 +10,7 @@ import (
 )
 
 // A connection that has been idle for less than this is not surplus: it is in a
-// handshake, or between two pieces.
+// handshake, or between two calls.
 const surplusAge = 5 * time.Second
 
 // A crowd is a server's connections. When they reach the limit it closes the one

@@ -1,4 +1,4 @@
-// Package transport carries calls and pieces over HTTP/1.1 and mutual TLS 1.3.
+// Package transport carries calls in HTTP/1.1, and streams of frames, over mutual TLS 1.3.
 // There are no certificate authorities: each side proves an identity, and the
 // caller names the one that it expects.
 package transport
@@ -34,9 +34,8 @@ func tlsConfig(key *identity.Key) *tls.Config {
 		InsecureSkipVerify: true, //nolint:gosec // peers are checked by id, in provenID
 		// Pieces and keys are sealed against quantum computers on their own, and
 		// a hybrid exchange would triple the bytes of each of many handshakes.
-		CurvePreferences:            []tls.CurveID{tls.X25519},
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
+		CurvePreferences:       []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled: true,
 	}
 }
 

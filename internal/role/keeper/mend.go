@@ -107,7 +107,7 @@ func (k *Keeper) order(ctx context.Context, d *duty, o repair.Order) {
 	defer cancel()
 	reply, err := transport.Do(ctx, k.Client, o.Target, wire.Mend, wire.MendRequest{Grant: d.admitted.Grant, Lots: o.Lots})
 	if err == nil && reply.Refusal != nil {
-		err = transport.Printable(reply.Refusal)
+		err = reply.Refusal.Printable()
 	}
 	if k.ended(d, err) {
 		return
