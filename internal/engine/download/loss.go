@@ -52,7 +52,7 @@ func (m *Machine) judge(whole bool) {
 			m.noteStuck(l)
 		}
 		for row := range l.blocked.All() {
-			if m.works(l, row) && !l.stuck.Has(row) || m.canMend(l, row) {
+			if !m.stalled() && (m.works(l, row) && !l.stuck.Has(row) || m.canMend(l, row)) {
 				l.blocked.Remove(row) // it only waits its turn
 				continue
 			}

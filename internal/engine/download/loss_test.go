@@ -108,7 +108,7 @@ func TestAnOverloadAloneIsNoLoss(t *testing.T) {
 		m.refusal = wire.Busy
 		r.After(12*time.Minute, func() { m.refusal = "" })
 	}
-	r.fetch(time.Hour, 1).mustSucceed(t, 13*time.Minute, float64(r.g.Data)) // its row may race it
+	r.fetch(time.Hour, 1).mustSucceed(t, 13*time.Minute, float64(2*r.g.Data)) // a rebuild may race it
 }
 
 func TestUnreachableHoldersAreWaitedFor(t *testing.T) {

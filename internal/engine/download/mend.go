@@ -79,6 +79,9 @@ func (m *Machine) review(s *stripe) {
 		}
 	}
 	for row := range rows.All() {
+		if m.stalled() {
+			m.block(s, row, m.missing(s, row))
+		}
 		if s.mends[row] == nil && !m.startMend(s, row, nil) {
 			return
 		}
@@ -233,23 +236,27 @@ func (m *Machine) tend(s *stripe, row int) {
 // Doubtful ones come first and alone, since the others are wasted if they fail again.
 func (m *Machine) feed(r *mend) {
 	var parts []rebuild.Part
-	var pulls [unusable][]*lot
+	var fresh, doubted []*lot
 	for _, column := range r.Lacking() {
 		l := r.stripe.lots[column]
-		switch supply := m.supplyOf(l, r.row, r.unread); supply {
+		switch m.supplyOf(l, r.row, r.unread) {
 		case onDisk:
 			if hash, known := m.localHash(l, r.row); known {
 				parts = append(parts, rebuild.Part{Column: column, Hash: hash})
 			}
-		case fetchable, doubtful:
-			pulls[supply] = append(pulls[supply], l)
-		default:
+		case fetchable:
+			fresh = append(fresh, l)
+		case doubtful, unusable: // the mend has no better
+			if !l.need.Has(r.row) {
+				doubted = append(doubted, l)
+			}
+		case coming:
 		}
 	}
-	if len(pulls[doubtful]) > 0 {
-		pulls[fetchable] = nil
+	if len(doubted) > 0 {
+		fresh = doubted
 	}
-	for _, l := range slices.Concat(pulls[:]...) {
+	for _, l := range fresh {
 		m.pull(l, only(r.row))
 	}
 	if len(parts) > 0 {

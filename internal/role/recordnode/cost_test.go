@@ -201,6 +201,9 @@ func TestALargeRecordCrossesTheLinkAboutOnce(t *testing.T) {
 		to = append(to, n.User(fmt.Sprint("house", i), 0))
 	}
 	d := n.handOff(keep, to...)
+	for i := range n.nodes {
+		eventually(t, "every node has the handoff", func() bool { return len(n.own(i, d.ID).Recipients) == len(to) })
+	}
 	for _, r := range to[1:] {
 		n.writeTo(d, d.Entries(d.Collect(r), d.Progress(r, 1, 3)), 0, 1, 2, 3, 4)
 	}

@@ -7,6 +7,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 )
 
@@ -32,10 +33,7 @@ func (n *node) read(ctx context.Context, from identity.ID, request wire.ReadRequ
 
 func (n *node) attachment(ctx context.Context, from identity.ID, request wire.AttachmentRequest) (wire.Attachment, error) {
 	if request.Collected != nil {
-		entries := []record.Entry{{Statement: *request.Collected}}
-		if _, err := n.write(ctx, from, wire.WriteRequest{Delivery: request.Delivery, Entries: entries}); err != nil {
-			return wire.Attachment{}, err
-		}
+		return n.collect(ctx, from, request)
 	}
 	b, err := n.store.ballot(request.Delivery)
 	if err != nil {
@@ -58,6 +56,23 @@ func (n *node) attachment(ctx context.Context, from identity.ID, request wire.At
 		return wire.Attachment{}, wire.Unknown.Refuse("no such attachment")
 	}
 	return wire.Attachment{Data: data}, err
+}
+
+// collect stores the statement that comes with a request for the package key. The read
+// for the key then writes it back to a quorum, unless that quorum leaves out this node.
+func (n *node) collect(ctx context.Context, from identity.ID, request wire.AttachmentRequest) (wire.Attachment, error) {
+	collected := *request.Collected
+	if request.Collected = nil; collected.Kind != (statement.Collected{}).Kind() {
+		return wire.Attachment{}, wire.Malformed.Refuse("only a recipient's signature for the key comes with the request")
+	}
+	if _, err := n.write(ctx, from, wire.WriteRequest{Delivery: request.Delivery, Entries: []record.Entry{{Statement: collected}}}); err != nil {
+		return wire.Attachment{}, err
+	}
+	key, err := n.attachment(ctx, from, request)
+	if wire.Forbidden.Has(err) && n.quorum.Write(ctx, request.Delivery, collected) == nil {
+		return n.attachment(ctx, from, request)
+	}
+	return key, err
 }
 
 // recordForKey returns the record by which a key is handed out. The node's own

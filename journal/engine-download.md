@@ -1,0 +1,89 @@
+# The recipient as a state machine
+
+## The problem
+
+The old fetcher was a goroutine for each piece, attempt and lane, with a window, a tuner, a pacer and norms above TCP.
+It judged an attempt by whole pieces and threw away what a late one had. On a 2 Mbit/s link with pieces of 1 MiB it kept
+6 MB of 135. On real processes, 20 MB at 3 Mbit/s from three regions moved 1.06, 1.07 and 2.30 times the package, and
+the last took 151 s for 55. Its model did not replay: one seed gave four stretches.
+
+Now the scheduler moves bytes, and `engine/download` only knows what is needed, what is true and who lied. The same
+real run moved 1.015, 1.016 and 1.021 times the package, in 57 s each.
+
+    batonlab far --size 20MB --link 3Mbit --queue 250ms --sites --relays 60 --recipients 3 --seed 5
+
+## What is in the machine
+
+The order of a receive is in it too: listing, destination, key, contents, commit, receipt. I first meant to keep the
+role's straight-line code and have it call the machine for each set of pieces. Then the seeded host would have had to
+imitate that order, and the order is where the round trips are. Resuming, checking and comparing stay in the role. They
+reach the machine as a plan (these pieces are needed, those are on disk) and as questions for a lot's hashes.
+
+State is kept only for open stripes, as sets of rows. For 6 TB the rest is two bits a piece and three pointers a lot.
+
+## Rebuilding
+
+| Option | Memory for a row | Why not |
+|---|---|---|
+| Keep the row until it is whole | 64 pieces | 256 rows of a lost lot are open at once |
+| One running sum for each parity column (the old fetcher) | 8 pieces | a sender may choose 159 parity columns |
+| One sum for one missing piece (the old relays) | 1 piece | two missing pieces fetch three of parity, and read the row twice |
+| **One sum for each missing piece, inputs fixed first** | 1 for each | it starts again if an input fails |
+
+The parity piece is fetched at once, in place of the missing one, and the row's other pieces are added as they reach
+the disk. So the last row does not wait a round trip after all else has come. Six lost lots of a 2 GB package cost no
+traffic beyond the scheduler's races.
+
+## Rules that were tried
+
+Seconds beyond the link's own time, and bytes beyond the package, from the first dial to the last piece. Means of four
+worlds of 300 relays, all 200 ms away, on the modelled TCP of `lab/seeded/world`.
+
+| Rule | 125 MB, 50 Mbit/s | 500 MB, 200 Mbit/s | 2.4 GB, 1 Gbit/s |
+|---|---|---|---|
+| 2 MiB of contents beside the listing | 1.52 s, 0.5% | 2.57 s, 3.4% | 2.32 s, 0.9% |
+| the same, and no holder dialled ahead | 1.57 s, 0.6% | 2.24 s, 2.1% | 2.58 s, 1.2% |
+| the same, and all three holders of a lot dialled ahead | 1.43 s, 0.7% | 1.86 s, 0.8% | 2.21 s, 1.0% |
+| 16 MiB | 1.37 s, 1.1% | 1.83 s, 0.7% | 2.17 s, 1.1% |
+| 64 MiB | 1.45 s, 1.1% | 1.59 s, 0.6% | 2.06 s, 1.6% |
+| a thirty-second, from 2 to 32 MiB | 1.46 s, 0.8% | 1.87 s, 0.7% | 2.16 s, 1.1% |
+| and a lot is late only if it takes twice the time that is left | 1.46 s, 0.7% | 1.87 s, 0.6% | 2.09 s, 0.7% |
+| **and a lot is late only by 2 s more** | 1.46 s, 0.5% | 1.98 s, 0.5% | 2.13 s, 0.4% |
+| and no lot is ever late | 1.46 s, 0.5% | 1.98 s, 0.5% | 2.13 s, 0.4% |
+
+- 64 MiB is quickest, but is no longer "nothing" when the destination is then refused.
+- The 3.4% was parity. Flows in slow start passed for slow holders, and healthy lots were rebuilt. With 2 s of patience
+  a healthy run rebuilds nothing, and a lot whose only holder has 0.1 Mbit/s costs 0.7 s. Without the rule it takes minutes.
+
+## The ends
+
+| Cost | Before | Now |
+|---|---|---|
+| The record of 40 recipients, 68 kB | five copies | 95 kB; 143 kB with a node frozen |
+| Holders | the roll call from two nodes, and three keepers | 12 bytes for each holder of the first stripe, with the record |
+| The key | a write, then a request | one request that carries the statement, beside the write |
+| Progress in 20 MB | up to 19 writes | 5 |
+| Commit of 1,000 files of 1 MB, or 20,000 of 50 kB, that came at 1 Gbit/s | 0.48 s, 0.53 s | 0.04 s, 0.08 s |
+
+- **The record.** The obvious way is bulk from one node and digests from the rest. But digests differ whenever another
+  recipient is writing, and the one node may be the dead or far one. Shares come from five nodes at once, so slow start is
+  shorter too, and names of entries survive any difference.
+- **Hints are not signed.** Pieces are checked anyway. They must come from f+1 nodes, so one liar can't name frozen relays.
+- **Syncing.** Starting the writeback of each small file had [already lost](files-on-disk.md). One `syncfs` a second on a
+  handle of its own leaves the rules for failing disks as they are.
+
+## Wrong guesses and bugs
+
+| Seen | Cause | Change |
+|---|---|---|
+| Every copy was damaged, and the run waited for ever | Relays answered "unavailable" for a bad row, which is also what one that only evades says. | A damaged row has its own code. |
+| A holder that sent a byte a second hid a stall | With nothing else moving, the link's rate was that byte, so nothing was late. | Under 16 KiB in 10 s makes every pulled piece stuck. |
+| 14 times the package with two garbling holders and a slow one | Each wrong piece withdrew the liar's other work, and lateness brought it back. | Only its first wrong piece does. |
+| 44 pieces fetched for one after an overload | A holder that had refused the hashes was not asked again before the whole lot was rebuilt. | It is asked first. |
+| 10 of 1,500 runs with random faults stalled for 5 minutes or more | An input that had been late was kept for want of another, came wrong, and was never asked for again. None of the written scenarios found it. | It is. A stall of any cause also starts the searches. |
+| The key was refused now and then | A node's quorum read need not include the node itself, which alone had the statement. | It then writes the statement to a quorum. |
+
+## Not done
+
+Relays are dialled only when a quorum has answered. The nearest two nodes' hints would allow that up to 0.6 s sooner
+from a far region, which is 3% of a 20 s transfer. A listing that has to be rebuilt costs its row twice.
