@@ -75,7 +75,7 @@ func (m *Machine) charge(l *lot) {
 			owed = 1
 		default:
 			owed = out.Union(h.has()).Without(h.rows).Len()
-			if h.state == reserved || l.rescued && l.busy.Intersect(h.offered) != (delivery.RowSet{}) {
+			if h.state == reserved || (l.slow || l.rescued) && l.busy.Intersect(h.offered) != (delivery.RowSet{}) {
 				owed = max(owed, 1)
 			}
 		}
@@ -153,7 +153,7 @@ func (m *Machine) judge() {
 
 // troubled reports whether l still has a stuck holder, or rows to be put for a mute one.
 func (l *lot) troubled() bool {
-	return slices.ContainsFunc(l.copies, func(h *holding) bool { return h.debt.stuck || h.mute && l.lacking != delivery.RowSet{} })
+	return slices.ContainsFunc(l.copies, func(h *holding) bool { return h.debt.stuck || h.mute() && l.lacking != delivery.RowSet{} })
 }
 
 // inDoubt reports whether silence may be the fault of the sender's own link.
@@ -300,16 +300,17 @@ func (m *Machine) judgeRelay(r *relay) {
 // judgeLot marks l's late holders, and reports whether it needs a rescue.
 func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
 	fresh, noSpare := m.fresh(l), l.count((*holding).working) < l.wanted
+	l.slow = l.busy != delivery.RowSet{} && (l.slow || m.sched.Late(m.sched.EndOf(l.name), fresh))
 	for _, h := range l.copies {
 		d := &h.debt
-		if d.owed > 0 && mayRescue && m.idle(d.paidAt) && (m.idle(h.relay.gainedAt) || h.mute) && !d.stuck {
+		if d.owed > 0 && mayRescue && m.idle(d.paidAt) && (m.idle(h.relay.gainedAt) || h.mute()) && !d.stuck {
 			d.late, d.stuck, stuck = true, true, true
 		}
 		d.late = d.late || m.overdue(d, fresh)
 		h.wasLate = h.wasLate || d.late
 	}
 	if likely, surely := m.withheld(l, fresh, noSpare); surely != (delivery.RowSet{}) || m.mayResend(likely) {
-		m.mute(l, likely.Union(surely))
+		m.mute(l, likely, surely)
 	}
 	return stuck || mayRescue && l.busy != delivery.RowSet{} && m.idle(m.keptAt)
 }
@@ -361,12 +362,16 @@ func (m *Machine) mayResend(rows delivery.RowSet) bool {
 	return true
 }
 
-// mute stops counting on the holders of some rows to pass them on, so that the
-// sender puts those again. The others were not to blame.
-func (m *Machine) mute(l *lot, rows delivery.RowSet) {
+// mute stops counting on holders to pass on the rows that they likely withhold, or any
+// if they surely do, so that the sender puts those again. The others were not to blame.
+func (m *Machine) mute(l *lot, likely, surely delivery.RowSet) {
 	for _, h := range l.copies {
-		if !h.mute && h.has().Intersect(rows) != (delivery.RowSet{}) {
-			h.mute, h.relay.mute, h.taken = true, true, delivery.RowSet{}
+		rows := h.has().Intersect(likely)
+		if h.has().Intersect(surely) != (delivery.RowSet{}) {
+			rows = l.all
+		}
+		if rows.Without(h.withheld) != (delivery.RowSet{}) {
+			h.withheld, h.relay.mute, h.taken = h.withheld.Union(rows), true, h.taken.Without(rows)
 			m.out.Add(Note{Relay: h.relay.ID, Lots: 1, Why: errors.New("others get no rows from it")})
 		}
 		h.debt, h.wasLate = debt{}, false

@@ -37,7 +37,8 @@ type lot struct {
 	known         delivery.RowSet // those that were busy when holders were last offered rows
 	buffers       map[int]machine.Buffer
 
-	counted, best int // rows that are out, and the most that its copies ever had
+	counted, best int  // rows that are out, and the most that its copies ever had
+	slow          bool // its puts would end late
 	rescued       bool
 
 	dirty, active, needy bool // it is in the machine's list of that name
@@ -62,10 +63,10 @@ type holding struct {
 
 	rows  delivery.RowSet // by its last Have
 	taken delivery.RowSet // acknowledged, and perhaps not yet in a Have
-	// mute says that others did not get rows from it, so that its rows count for itself alone.
-	mute    bool
-	debt    debt
-	wasLate bool
+	// withheld has the rows that others did not get from it, and that count for itself alone.
+	withheld delivery.RowSet
+	debt     debt
+	wasLate  bool
 
 	offered         delivery.RowSet // what the scheduler may give it
 	ordered, rooted bool            // it was told the present holders, and the roots
@@ -90,7 +91,7 @@ type relay struct {
 	barred   bool      // it has lied or is leaving
 	refused  time.Time // when it last refused a lot, or zero if that is forgiven
 	behind   bool      // it would be late if the upload ended now
-	mute     bool      // some copy of it is
+	mute     bool      // it has withheld rows
 	excluded bool      // from picks
 
 	gainedAt time.Time     // when it last came further with any lot
@@ -103,6 +104,9 @@ type relay struct {
 
 // has returns the rows that h is taken to have.
 func (h *holding) has() delivery.RowSet { return h.rows.Union(h.taken).Intersect(h.lot.sent) }
+
+// mute reports whether h is taken to pass nothing on.
+func (h *holding) mute() bool { return h.withheld == h.lot.all }
 
 // present reports whether h's relay is there.
 func (h *holding) present() bool { return !h.relay.gone }
@@ -133,8 +137,8 @@ func (l *lot) done() bool { return l.count((*holding).settled) >= l.wanted }
 // out returns the rows that the lot's holders can get from each other.
 func (l *lot) out() (rows delivery.RowSet) {
 	for _, h := range l.copies {
-		if h.present() && !h.mute {
-			rows = rows.Union(h.has())
+		if h.present() {
+			rows = rows.Union(h.has().Without(h.withheld))
 		}
 	}
 	return rows

@@ -202,7 +202,7 @@ func (l *lot) surplus() *holding {
 			rows = rows.Union(l.out()) // or nothing would show that the fault is not its own
 		}
 		ahead := l.count(func(other *holding) bool {
-			return other != h && other.reliable() && !other.wasLate && (!other.mute || h.mute || other.state >= whole) &&
+			return other != h && other.reliable() && !other.wasLate && (!other.mute() || h.mute() || other.state >= whole) &&
 				rows.Without(other.has()) == delivery.RowSet{}
 		})
 		if h.state < whole && (done || ahead >= l.wanted || !h.present() && h.has().Len() == 0) {

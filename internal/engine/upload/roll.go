@@ -139,7 +139,9 @@ func (m *Machine) receipt(r *relay, f frame.Receipt) {
 	case f.Draining:
 		m.bar(r, errors.New("it is leaving"))
 	case m.tooSlow(r, roll):
-		r.tardy++
+		if r.needed() {
+			r.tardy++
+		}
 		m.touchRelay(r)
 	default:
 		r.checking = &answer{roll: roll, signed: r.lots(func(h *holding) bool { return h.state >= whole }).Intersect(roll.Lots), record: f.Record, at: m.now}
@@ -148,13 +150,21 @@ func (m *Machine) receipt(r *relay, f frame.Receipt) {
 }
 
 // tooSlow reports whether proofs took so much longer than is usual that r may have
-// fetched them elsewhere, or would serve no better. It gets twice as long each time.
+// fetched them elsewhere, or would serve no better. While it is needed, it gets
+// twice as long each time.
 func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 	if r.debt.owed == 0 {
 		return false
 	}
 	r.answerTime, r.debt.paidAt = m.now.Sub(r.debt.paidAt), m.now
 	return len(roll.Spots) > 0 && r.debt.late && r.answerTime > m.prompt()<<(r.tardy+1)
+}
+
+// needed reports whether some lot of r's has too few holders whose answers are in time.
+func (r *relay) needed() bool {
+	return slices.ContainsFunc(r.copies, func(h *holding) bool {
+		return h.lot.count(func(other *holding) bool { return other.present() && !other.relay.debt.late }) < h.lot.wanted
+	})
 }
 
 // verified leaves in the ledger only what a receipt bears out.

@@ -175,25 +175,22 @@ func (m *Machine) release(l *lot, row int) {
 	l.busy.Remove(row)
 }
 
-// supply works out which rows the sender should put for l, and to whom. As long as
-// some holder passes rows on, each goes to one such. Otherwise the holders that lack
-// least are served one by one.
+// supply works out which rows the sender should put for l, and to whom.
 func (m *Machine) supply(l *lot) {
-	takers, lacking := l.takers()
-	choice := slices.ContainsFunc(takers, func(h *holding) bool { return !h.doubtful() })
+	var lacking delivery.RowSet
+	choice := !l.slow && slices.ContainsFunc(l.copies, func(h *holding) bool { return h.present() && h.withheld.Len() == 0 && !h.doubtful() })
+	if !l.done() && l.count((*holding).present) == 0 {
+		lacking = l.all
+	}
 	for _, h := range l.copies {
-		var rows delivery.RowSet
-		switch {
-		case !slices.Contains(takers, h):
-		case h.mute:
-			rows = l.all.Without(h.has())
-		case choice && h.doubtful():
-			rows = h.offered.Intersect(l.busy).Intersect(l.known) // they may be on their way
-		default:
-			rows = l.all
+		rows := h.takes()
+		lacking = lacking.Union(rows.Without(h.has()))
+		if choice && h.doubtful() {
+			rows = rows.Intersect(h.offered).Intersect(l.busy).Intersect(l.known) // they may be on their way
 		}
 		m.offer(h, rows)
 	}
+	lacking = lacking.Without(l.out())
 	l.lacking, l.known = lacking.Intersect(l.stripe.encoded), l.busy
 	if needless := l.busy.Without(l.lacking); needless != (delivery.RowSet{}) {
 		m.sched.Drop(l.name, needless)
@@ -213,22 +210,33 @@ func (m *Machine) supply(l *lot) {
 // doubtful reports whether h may be slow to pass rows on.
 func (h *holding) doubtful() bool { return h.relay.behind || h.relay.mute || !h.relay.downAt.IsZero() }
 
-// takers returns the holders that may be given rows, and the rows that they lack.
-func (l *lot) takers() (takers []*holding, lacking delivery.RowSet) {
-	if l.done() {
-		return nil, lacking
+// takes returns the rows that h may be given. As long as some holder may pass a row on,
+// it goes to one such. Otherwise the holders that lack least are served one by one.
+func (h *holding) takes() delivery.RowSet {
+	l := h.lot
+	if !h.present() || l.done() {
+		return delivery.RowSet{}
 	}
-	present := slices.DeleteFunc(slices.Clone(l.copies), func(h *holding) bool { return !h.present() })
-	if len(present) == 0 || slices.ContainsFunc(present, func(h *holding) bool { return !h.mute }) {
-		takers = slices.DeleteFunc(present, func(h *holding) bool { return h.mute })
-		return takers, l.all.Without(l.out())
+	rows := l.all.Without(h.withheld.Intersect(h.has()))
+	if !h.mute() {
+		return rows
 	}
-	slices.SortStableFunc(present, func(a, b *holding) int { return b.has().Len() - a.has().Len() })
-	takers = present[:min(len(present), l.wanted)]
-	for _, h := range takers {
-		lacking = lacking.Union(l.all.Without(h.has()))
+	ahead, earlier := 0, true
+	for _, other := range l.copies {
+		switch lead := other.has().Len() - h.has().Len(); {
+		case other == h:
+			earlier = false
+		case !other.present():
+		case !other.mute():
+			rows = rows.Intersect(other.withheld).Intersect(other.has())
+		case other.working() && (lead > 0 || lead == 0 && earlier):
+			ahead++
+		}
 	}
-	return takers, lacking
+	if ahead >= l.wanted {
+		return delivery.RowSet{}
+	}
+	return rows
 }
 
 func (m *Machine) offer(h *holding, rows delivery.RowSet) {
