@@ -13,14 +13,15 @@ const (
 	// A package aims for this many stripes, so that mending one lot takes a
 	// small share of the upload's time.
 	stripesWanted   = 32
-	leastStripeRows = 16
+	leastStripeRows = leastRows + rowChoices
 
 	// A small package has this many rows, in smaller pieces. Its last row then
 	// travels on connections that are past slow start, and quickly.
-	leastRows = 5
+	leastRows = 12
 
-	// Plan tries this many row counts, and takes the one with the least padding.
-	rowChoices = 8
+	// Plan tries this many row counts and numbers of data lots, and takes what is least
+	// to upload. Fewer data lots are safer, and pay only if they save padding.
+	rowChoices, dataChoices = 8, 4
 )
 
 // Plan returns the geometry for a package.
@@ -60,9 +61,12 @@ func narrowParity(data int) int {
 func (g Geometry) leastPadded() Geometry {
 	first := max(g.Rows(), min(leastRows, g.withPiece(3*smallestPiece).Rows()))
 	best := g.inRows(first)
-	for rows := first + 1; rows < first+rowChoices; rows++ {
-		if c := g.inRows(rows); c.PieceBytes >= smallestPiece && c.UploadBytes() < best.UploadBytes() {
-			best = c
+	for ; g.Data > fullData-dataChoices; g.Data-- {
+		for rows := first; rows < first+rowChoices; rows++ {
+			c := g.inRows(rows)
+			if smallestPiece <= c.PieceBytes && c.PieceBytes <= largestPiece && c.UploadBytes() < best.UploadBytes() {
+				best = c
+			}
 		}
 	}
 	return best

@@ -18,15 +18,21 @@ import (
 type debt struct {
 	owed, paid    int
 	since, paidAt time.Time
+	// row is the first that is owed, since rowAt. Others may pass it for ever.
+	row int
+	rowAt time.Time
 	// late says that a spare would help, and stuck that nothing comes of it at all.
 	// Both hold until all is paid.
 	late, stuck bool
 }
 
 // set notes that so many things are owed.
-func (d *debt) set(owed int, now time.Time) {
+func (d *debt) set(owed, row int, now time.Time) {
 	if owed == 0 || d.owed == 0 {
-		*d = debt{since: now, paidAt: now}
+		*d = debt{since: now, paidAt: now, rowAt: now}
+	}
+	if row != d.row {
+		d.row, d.rowAt = row, now
 	}
 	d.owed = owed
 }
@@ -36,16 +42,13 @@ func (d *debt) left(now time.Time) time.Duration {
 	if d.owed == 0 {
 		return 0
 	}
-	return max(now.Sub(d.since)/time.Duration(d.paid+1)*time.Duration(d.owed), now.Sub(d.paidAt))
+	return max(now.Sub(d.since)/time.Duration(d.paid+1)*time.Duration(d.owed), now.Sub(d.rowAt))
 }
 
 // postpone takes a time in which the sender could not hear out of the debt's age.
 func (d *debt) postpone(by time.Duration, now time.Time) {
-	if d.since, d.paidAt = d.since.Add(by), d.paidAt.Add(by); d.paidAt.After(now) {
-		d.paidAt = now
-	}
-	if d.since.After(now) {
-		d.since = now
+	for _, at := range []*time.Time{&d.since, &d.paidAt, &d.rowAt} {
+		*at = at.Add(min(by, now.Sub(*at)))
 	}
 }
 
@@ -68,19 +71,21 @@ func (r *relay) uplink() float64 { return float64(placement.Uplink(&r.Relay)) }
 func (m *Machine) charge(l *lot) {
 	out := l.out()
 	for _, h := range l.copies {
-		owed := 0
+		owed, row := 0, -1
 		switch {
 		case h.state >= whole || !h.present():
 		case h.rows == l.all && l.stripe.roots != nil && m.confirmed:
 			owed = 1
 		default:
-			owed = out.Union(h.has()).Without(h.rows).Len()
+			rows := out.Union(h.has()).Without(h.rows)
+			owed = rows.Len()
+			row, _ = first(rows)
 			if h.state == reserved || (l.slow || l.rescued) && l.busy.Intersect(h.offered) != (delivery.RowSet{}) {
 				owed = max(owed, 1)
 			}
 		}
 		wasLate := h.debt.late
-		if h.debt.set(owed, m.now); wasLate && owed == 0 {
+		if h.debt.set(owed, row, m.now); wasLate && owed == 0 {
 			m.touch(l)
 		}
 	}
@@ -316,21 +321,20 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
 }
 
 // withheld returns the rows that their holders seem to keep from the others, since
-// two wait for them in vain. That is likely if one is late and a single holder has
-// them. It is sure if one is stuck, and for a stuck one with no spare it takes no second.
+// two wait for them in vain. That is likely if one is late.
+// It is sure if one is stuck, and for a stuck one with no spare it takes no second.
 func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, surely delivery.RowSet) {
-	var held, waiting overlap
+	var waiting overlap
 	out := l.out()
 	for _, h := range l.copies {
-		if h.present() {
-			held.add(h.has())
-		}
 		lacks, d := out.Without(h.rows), &h.debt
 		if d.owed == 0 || !h.relay.downAt.IsZero() {
 			continue
 		}
 		if d.stuck || m.now.Sub(d.paidAt) > fresh/2 {
 			waiting.add(lacks)
+		} else if m.now.Sub(d.rowAt) > fresh {
+			waiting.add(lacks.Intersect(delivery.FirstRows(d.row + 1)))
 		}
 		if d.late {
 			likely = likely.Union(lacks)
@@ -342,7 +346,7 @@ func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, s
 	if !noSpare {
 		surely = surely.Intersect(waiting.twice)
 	}
-	return likely.Intersect(waiting.twice).Without(held.twice), surely
+	return likely.Intersect(waiting.twice), surely
 }
 
 // An overlap has the rows that are in one or more of some sets, and in two or more.

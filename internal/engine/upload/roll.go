@@ -114,7 +114,7 @@ func (m *Machine) chargeReceipt(r *relay) {
 	if owed == 0 && r.debt.late {
 		m.touchLotsOf(r)
 	}
-	r.debt.set(owed, m.now)
+	r.debt.set(owed, 0, m.now)
 	if r.last != nil && m.age(r.last) > tuning.ReceiptLife {
 		for _, h := range r.copies {
 			h.state = min(h.state, whole)
