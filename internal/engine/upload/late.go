@@ -367,7 +367,7 @@ func (m *Machine) mayResend(rows delivery.RowSet) bool {
 }
 
 // mute stops counting on holders to pass on the rows that they likely withhold, or any
-// if they surely do, so that the sender puts those again. The others were not to blame.
+// if they surely do, so that the sender puts those again.
 func (m *Machine) mute(l *lot, likely, surely delivery.RowSet) {
 	for _, h := range l.copies {
 		rows := h.has().Intersect(likely)
@@ -378,6 +378,8 @@ func (m *Machine) mute(l *lot, likely, surely delivery.RowSet) {
 			h.withheld, h.relay.mute, h.taken = h.withheld.Union(rows), true, h.taken.Without(rows)
 			m.out.Add(Note{Relay: h.relay.ID, Lots: 1, Why: errors.New("others get no rows from it")})
 		}
-		h.debt, h.wasLate = debt{}, false
+		if surely != (delivery.RowSet{}) {
+			h.debt, h.wasLate = debt{}, false
+		}
 	}
 }
