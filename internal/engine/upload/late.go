@@ -245,24 +245,24 @@ func most(values []time.Duration) time.Duration {
 	return values[(len(values)-1)*2/3]
 }
 
-// fresh predicts how long a new holder would take for l: two handshakes, the rows
-// at half the best uplink that has them, and the wait that is usual now.
+// fresh returns the least that a new holder would take for l: its reservation, its
+// handshake with the others, the rows at the best uplink that has them, and the wait
+// that is usual now.
 func (m *Machine) fresh(l *lot) time.Duration {
 	uplink := 1.0
 	for _, h := range l.copies {
-		uplink = max(uplink, h.relay.uplink()/2)
+		uplink = max(uplink, h.relay.uplink())
 	}
-	return m.contact() + 2*m.usual + timeFor(l.sent.Len()*m.g.SealedBytes(), uplink)
+	return m.contact() + m.usual + timeFor(l.sent.Len()*m.g.SealedBytes(), uplink)
 }
 
 // contact returns how long it takes until a new holder has reached the others.
 func (m *Machine) contact() time.Duration {
-	const trips, work = 5, 250 * time.Millisecond
-	return m.backlog + trips*m.roundTrip + work
+	return m.backlog + m.roundTrip*5/2 + tuning.Slack
 }
 
-// prompt returns how long an answer may take.
-func (m *Machine) prompt() time.Duration { return m.contact() + 2*m.usualAnswer }
+// prompt returns how long an answer may take, with a packet lost.
+func (m *Machine) prompt() time.Duration { return 2 * (m.contact() + m.usualAnswer) }
 
 func timeFor(bytes int, rate float64) time.Duration {
 	return time.Duration(float64(bytes) / rate * float64(time.Second))
