@@ -13,11 +13,12 @@ const (
 	// A package aims for this many stripes, so that mending one lot takes a
 	// small share of the upload's time.
 	stripesWanted   = 32
-	leastStripeRows = leastRows + rowChoices
+	leastStripeRows = 16
 
 	// A small package has this many rows, in smaller pieces. Its last row then
-	// travels on connections that are past slow start, and quickly.
-	leastRows = 12
+	// travels on connections that are past slow start, and quickly. With the
+	// choices below it still fits in one stripe.
+	leastRows = 9
 
 	// Plan tries this many row counts and numbers of data lots, and takes what is least
 	// to upload. Fewer data lots are safer, and pay only if they save padding.
