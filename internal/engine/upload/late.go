@@ -19,7 +19,7 @@ type debt struct {
 	owed, paid    int
 	since, paidAt time.Time
 	// row is the first that is owed, since rowAt. Others may pass it for ever.
-	row int
+	row   int
 	rowAt time.Time
 	// late says that a spare would help, and stuck that nothing comes of it at all.
 	// Both hold until all is paid.

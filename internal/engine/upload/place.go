@@ -22,7 +22,7 @@ type placing struct {
 	// placer is nil until the offer is admitted and the roster is fresh.
 	placer     *placement.Placer
 	counter    *placement.Counter
-	foreseen   []identity.ID // dialled during admission
+	foreseen   []pick // dialled during admission
 	remembered []identity.ID
 	surveying  bool
 	// spareBytes is what is left of [placement.SpareBytes].
@@ -32,6 +32,11 @@ type placing struct {
 	starved, trouble error
 	shortage         error // starved, as of the last review
 	unplaced         map[*lot]bool
+}
+
+type pick struct {
+	lot   int
+	relay identity.ID
 }
 
 func (m *Machine) newPlacer(relays *roster.Roster) *placement.Placer {
@@ -44,18 +49,33 @@ func (m *Machine) foresee() {
 	placer := m.newPlacer(m.config.Cached)
 	for lot := range m.g.Width() {
 		for range m.config.Copies {
-			if r, err := placer.Pick(lot); err == nil && !slices.Contains(m.foreseen, r.ID) {
-				m.foreseen = append(m.foreseen, r.ID)
+			if r, err := placer.Pick(lot); err == nil {
+				m.foreseen = append(m.foreseen, pick{lot, r.ID})
 				m.sched.Warm(r.Peer())
 			}
 		}
 	}
 }
 
+// keepForeseen places the first stripe as foreseen, as far as the fresh roster agrees.
+// If that has grown much, the picks would crowd the old relays, and are only preferred.
+func (m *Machine) keepForeseen() {
+	for _, p := range m.foreseen {
+		entry, listed := m.roster.Get(p.relay)
+		cached, _ := m.config.Cached.Get(p.relay)
+		if 4*len(m.roster.Relays()) > 5*len(m.config.Cached.Relays()) {
+			m.placer.Prefer([]identity.ID{p.relay})
+		} else if listed && entry.Counts() && placement.Room(&entry) > placement.Room(&cached)/2 && !m.sched.Peer(p.relay).Down {
+			m.placer.Note(p.lot, entry)
+			m.link(m.lot(p.lot), m.use(entry)).placed = true
+		}
+	}
+}
+
 func (m *Machine) dropForeseen() {
-	for _, id := range m.foreseen {
-		if m.byID[id] == nil {
-			m.sched.Cool(id)
+	for _, p := range m.foreseen {
+		if m.byID[p.relay] == nil {
+			m.sched.Cool(p.relay)
 		}
 	}
 	m.foreseen = nil
@@ -105,7 +125,7 @@ func (m *Machine) listed(relays *roster.Roster) {
 
 func (m *Machine) startPlacing() {
 	m.placer, m.counter = m.newPlacer(m.roster), placement.NewCounter(m.config.Terms, m.roster)
-	m.placer.Prefer(m.foreseen)
+	m.keepForeseen()
 	m.spareBytes = placement.SpareBytes(m.g, m.config.Copies, m.roster)
 	m.reviewedAt, m.nextReview = m.now, m.now
 	if m.config.Earlier != nil {

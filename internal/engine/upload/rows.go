@@ -208,7 +208,9 @@ func (m *Machine) supply(l *lot) {
 }
 
 // doubtful reports whether h may be slow to pass rows on.
-func (h *holding) doubtful() bool { return h.wasLate || h.relay.behind || h.relay.mute || !h.relay.downAt.IsZero() }
+func (h *holding) doubtful() bool {
+	return h.wasLate || h.relay.behind || h.relay.mute || !h.relay.downAt.IsZero()
+}
 
 // takes returns the rows that h may be given. As long as some holder may pass a row on,
 // it goes to one such. Otherwise the holders that lack least are served one by one.

@@ -1,6 +1,7 @@
 package seeded
 
 import (
+	"slices"
 	"testing"
 )
 
@@ -21,7 +22,7 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 }
 
 func TestScenariosMeetTheirGoals(t *testing.T) {
-	for _, s := range faultScenarios {
+	for _, s := range slices.Concat(faultScenarios, sendScenarios) {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
 			if result := s.Run(1, nil); result.Broken != nil || result.Missed != nil {

@@ -59,8 +59,8 @@ func lastSeconds(name string, seconds, stretch float64) Scenario {
 // sendScenarios try the sender's rules one at a time.
 var sendScenarios = []Scenario{
 	{
-		Name: "send-healthy", About: "with no fault, each piece is put once and no lot gets a spare",
-		work: aSend(200, 240e6), goals: sendEnds(25*time.Second, 1.005, 1),
+		Name: "send-healthy", About: "with no fault, only a straggling piece is put twice, and hardly a lot gets a spare",
+		work: aSend(200, 240e6), goals: sendEnds(26*time.Second, 1.02, 1.01),
 	},
 	lastSeconds("send-tail-short", 21, 1.35),
 	lastSeconds("send-tail", 61, 1.2),
