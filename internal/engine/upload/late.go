@@ -258,7 +258,7 @@ func (m *Machine) fresh(l *lot) time.Duration {
 
 // contact returns how long it takes until a new holder has reached the others.
 func (m *Machine) contact() time.Duration {
-	return m.backlog + m.roundTrip*5/2 + tuning.Slack
+	return m.backlog + 3*m.roundTrip + tuning.Slack
 }
 
 // prompt returns how long an answer may take, with a packet lost.
@@ -321,12 +321,15 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
 }
 
 // withheld returns the rows that their holders seem to keep from the others, since
-// two wait for them in vain. That is likely if one is late.
-// It is sure if one is stuck, and for a stuck one with no spare it takes no second.
+// two wait for them in vain. That is likely if both are late, or one is and a single
+// holder has them. It is sure if one is stuck, and for a stuck one with no spare it takes no second.
 func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, surely delivery.RowSet) {
-	var waiting overlap
+	var held, waiting, late overlap
 	out := l.out()
 	for _, h := range l.copies {
+		if h.present() {
+			held.add(h.has())
+		}
 		lacks, d := out.Without(h.rows), &h.debt
 		if d.owed == 0 || !h.relay.downAt.IsZero() {
 			continue
@@ -337,7 +340,7 @@ func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, s
 			waiting.add(lacks.Intersect(delivery.FirstRows(d.row + 1)))
 		}
 		if d.late {
-			likely = likely.Union(lacks)
+			late.add(lacks)
 		}
 		if d.stuck {
 			surely = surely.Union(lacks)
@@ -346,7 +349,7 @@ func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, s
 	if !noSpare {
 		surely = surely.Intersect(waiting.twice)
 	}
-	return likely.Intersect(waiting.twice), surely
+	return late.once.Without(held.twice).Union(late.twice).Intersect(waiting.twice), surely
 }
 
 // An overlap has the rows that are in one or more of some sets, and in two or more.
