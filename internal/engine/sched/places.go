@@ -29,8 +29,8 @@ func (s *Scheduler) places() int { return int(s.width) }
 
 // fitPlaces keeps the places within what the link's rate makes sensible.
 func (s *Scheduler) fitPlaces() {
-	base, least, most := float64(tuning.LeastFlows), max(s.best, s.config.Link)/tuning.FastFlow, max(s.best/tuning.SlowFlow, s.config.Link/tuning.FastFlow)
-	if s.best == 0 || s.now.Sub(s.opened) < tuning.Memory+tuning.Patience {
+	base, least, most := float64(tuning.LeastFlows), s.best/tuning.FastFlow, s.best/tuning.SlowFlow
+	if s.opening() {
 		opening := min(float64(s.totals.Left+s.expected)/float64(tuning.OpeningBytes), float64(tuning.OpeningFlows))
 		if s.small() {
 			opening = float64(s.totals.Left+s.expected) / leastWindow
@@ -41,6 +41,11 @@ func (s *Scheduler) fitPlaces() {
 		base, least, most = min(base, base/2+limit/tuning.SlowFlow), min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
 	}
 	s.width = min(max(s.width, base+min(least, float64(tuning.MostFlows)/2)), base+most, float64(min(tuning.MostFlows, 1+s.config.MaxConns*3/4)))
+}
+
+// opening reports whether the link's rate is still to be found.
+func (s *Scheduler) opening() bool {
+	return s.best == 0 || s.now.Sub(s.opened) < tuning.Memory+tuning.Patience
 }
 
 // small reports whether no link takes long for the whole transfer, so that it is asked for at once.

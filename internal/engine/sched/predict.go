@@ -16,14 +16,15 @@ func (s *Scheduler) End() time.Time {
 }
 
 // EndOf predicts when the needed pieces of a lot will have moved, at the pace of its working
-// sources. It is now for a lot that has none, or one that is idle.
+// sources. It is now for a lot that has none, or one that is idle, and while the link is
+// busy with its opening, whose rates say little.
 func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 	l := cmp.Or(s.lots[name], &lot{})
 	var rate float64
 	for _, o := range l.sources {
 		switch p := o.peer; {
 		case !p.works(s.now):
-		case p.owed == 0:
+		case p.owed == 0 || s.opening() && s.short():
 			return s.now
 		default:
 			rate += p.pace(s.now)

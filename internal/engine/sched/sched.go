@@ -31,8 +31,6 @@ type Config struct {
 	Spare  int
 	// Limit is the bytes a second to which the host holds the program, or 0.
 	Limit float64
-	// Link is the bytes a second that the link is declared to carry, or 0.
-	Link float64
 	// MaxConns bounds the connections, or is 0. Only the homes of peers that are warm or
 	// have just been sent a frame may go beyond it.
 	MaxConns int
