@@ -14,7 +14,8 @@ import (
 // An Exchange is one request to a node, and the answer to come.
 type Exchange struct {
 	From identity.ID
-	// Continues says that the caller has asked this node for other ranges of the piece, or has put some.
+	// Continues says that the caller has asked this node for other ranges of the piece, or has
+	// put some. A lot's hashes count as a part of its first piece.
 	Continues bool
 
 	done    func() context.Context

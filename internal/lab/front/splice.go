@@ -84,8 +84,11 @@ func (s *splice) continues(r request) (before bool) {
 	case *fetch:
 		_, before = s.front.begun.LoadOrStore(moving{s.from, r.of}, true)
 	case single:
-		if put, ok := r.frame.(frame.Put); ok {
-			_, before = s.front.begun.LoadOrStore(moving{s.from, put.Piece}, true)
+		switch f := r.frame.(type) {
+		case frame.Put:
+			_, before = s.front.begun.LoadOrStore(moving{s.from, f.Piece}, true)
+		case frame.WantHashes:
+			_, before = s.front.begun.LoadOrStore(moving{s.from, frame.Piece{Lot: f.Lot}}, true)
 		}
 	}
 	return before
@@ -96,7 +99,6 @@ func (s *splice) fromCaller(ctx context.Context, f frame.Frame, data []byte) err
 	if hooks.mangle != nil && data == nil {
 		s.tryMangled(ctx, f)
 	}
-	handle := hooks.any
 	switch got := f.(type) {
 	case frame.Want:
 		return s.want(ctx, got)
@@ -111,14 +113,15 @@ func (s *splice) fromCaller(ctx context.Context, f frame.Frame, data []byte) err
 			return s.caller.send(frame.Ack{Bytes: s.swallowed})
 		}
 		return s.node.pass(f, data)
-	case frame.Ping, frame.Pong:
+	case frame.Ping, frame.Pong, frame.Ticket:
 		return s.node.send(f)
 	case frame.Put:
 		if hooks.meet(Swallowing, hooks.swallow) {
 			return nil
 		}
 	case frame.WantHashes:
-		handle = hooks.forPieces()
+		s.tasks.Go(func() { s.exchange(ctx, hooks.forPieces(), single{s, got}) })
+		return nil
 	case frame.Reserve:
 		hooks.meet(Reservations, hooks.reservations != nil)
 		for _, edit := range hooks.reservations {
@@ -126,7 +129,7 @@ func (s *splice) fromCaller(ctx context.Context, f frame.Frame, data []byte) err
 		}
 		f = got
 	}
-	s.exchange(ctx, handle, single{s, f})
+	s.exchange(ctx, hooks.any, single{s, f})
 	return ctx.Err()
 }
 
