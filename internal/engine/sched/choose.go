@@ -97,11 +97,13 @@ func (s *Scheduler) mayDial(p *peer) bool {
 	return (few || s.earns(p, (len(p.flows)+sound)/2)) && p.silence(s.now) < p.aim()
 }
 
+func (p *peer) isNear() bool { return 0 < p.roundTrip && p.roundTrip < 4*tuning.Jitter }
+
 // isAtHand reports whether p is so near and its flows so fast that only cores and disks
 // hold them back. More flows would cut its pieces into more reads and frames.
 func (s *Scheduler) isAtHand(p *peer) bool {
 	const fast = 16 // times a fast flow on a far link
-	return 0 < p.roundTrip && p.roundTrip < 4*tuning.Jitter && p.rate(cmp.Or(p.uplink, s.linkRate())) > fast*tuning.FastFlow*float64(len(p.flows))
+	return p.isNear() && p.rate(cmp.Or(p.uplink, s.linkRate())) > fast*tuning.FastFlow*float64(len(p.flows))
 }
 
 // earns reports whether p has enough in flight to share among so many flows.

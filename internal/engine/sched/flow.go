@@ -201,6 +201,9 @@ func (f *flow) resize(took time.Duration, moved int64, last int) {
 	} else {
 		f.window = max(f.window, min(fits, f.window+2*last))
 	}
+	if f.peer.isNear() { // more would only queue at the peer, in buffers that other flows then lack
+		f.window = min(f.window, 4*mostSpan)
+	}
 }
 
 // remove takes a span off its flow. What it had left may be asked for again.
