@@ -3,6 +3,7 @@ package sched
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"baton/internal/engine/tuning"
 )
@@ -97,20 +98,26 @@ func (s *Scheduler) mayDial(p *peer) bool {
 	return (few || s.earns(p, (len(p.flows)+sound)/2)) && p.silence(s.now) < p.aim()
 }
 
-func (p *peer) isNear() bool { return 0 < p.roundTrip && p.roundTrip < 4*tuning.Jitter }
+// near is the round trip within a site, with a handshake's work on busy cores.
+func near(roundTrip time.Duration) bool { return roundTrip < 4*tuning.Jitter }
 
 // isAtHand reports whether p is so near and its flows so fast that only cores and disks
 // hold them back. More flows would cut its pieces into more reads and frames.
 func (s *Scheduler) isAtHand(p *peer) bool {
 	const fast = 16 // times a fast flow on a far link
-	return p.isNear() && p.rate(cmp.Or(p.uplink, s.linkRate())) > fast*tuning.FastFlow*float64(len(p.flows))
+	trip := s.leastTrip(p)
+	return trip > 0 && near(trip) && p.rate(cmp.Or(p.uplink, s.linkRate())) > fast*tuning.FastFlow*float64(len(p.flows))
 }
 
 // earns reports whether p has enough in flight to share among so many flows.
 func (s *Scheduler) earns(p *peer, flows int) bool {
-	roundTrip := p.roundTrip
+	return p.rate(cmp.Or(p.uplink, s.linkRate()))*s.leastTrip(p).Seconds() > float64(flows*leastSpan/2)
+}
+
+// leastTrip returns what p's round trip is known to be at least.
+func (s *Scheduler) leastTrip(p *peer) time.Duration {
 	if s.heard.IsZero() && !p.asked.IsZero() {
-		roundTrip = s.now.Sub(p.asked) / 2 // no handshake has ended yet, so all peers are at least this far
+		return s.now.Sub(p.asked) / 2 // no handshake has ended yet, so all peers are at least this far
 	}
-	return p.rate(cmp.Or(p.uplink, s.linkRate()))*roundTrip.Seconds() > float64(flows*leastSpan/2)
+	return p.roundTrip
 }

@@ -201,7 +201,7 @@ func (f *flow) resize(took time.Duration, moved int64, last int) {
 	} else {
 		f.window = max(f.window, min(fits, f.window+2*last))
 	}
-	if f.peer.isNear() { // more would only queue at the peer, in buffers that other flows then lack
+	if near(f.peer.roundTrip) { // more would only queue at the peer, in buffers that other flows then lack
 		f.window = min(f.window, 4*mostSpan)
 	}
 }
