@@ -25,6 +25,8 @@ type lot struct {
 	claims        int // flows that the present plan keeps for it
 	weight        float64
 	company       *int // what was left of its delivery at the last plan
+	moved         int
+	served        time.Duration // for how long bytes of it have been under way
 	listed, stuck bool
 }
 

@@ -210,7 +210,7 @@ func (s *Scheduler) keep(c *piece, p *peer, moved extent) int {
 		}
 	}
 	l, bytes := c.lot, c.missing.remove(moved)
-	l.left -= bytes
+	l.left, l.moved = l.left-bytes, l.moved+bytes
 	s.totals.Left, s.totals.Kept = s.totals.Left-int64(bytes), s.totals.Kept+int64(bytes)
 	if unasked := c.unasked.remove(moved); unasked > 0 {
 		l.unasked -= unasked

@@ -16,15 +16,15 @@ func (s *Scheduler) End() time.Time {
 }
 
 // EndOf predicts when the needed pieces of a lot will have moved, at the pace of its working
-// sources. It is now for a lot that has none, or one that is idle, and while the link is
-// busy with its opening, whose rates say little.
+// sources. It is now for a lot that has none, or one that is idle. On a busy link a flow may
+// be slow for some seconds by chance, so there a lot is watched for a part of the time that is left.
 func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 	l := cmp.Or(s.lots[name], &lot{})
 	var rate float64
 	for _, o := range l.sources {
 		switch p := o.peer; {
 		case !p.works(s.now):
-		case p.owed == 0 || s.opening() && s.short():
+		case p.owed == 0:
 			return s.now
 		default:
 			rate += p.pace(s.now)
@@ -34,7 +34,10 @@ func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 		return s.now
 	}
 	if s.short() {
-		rate *= 4 // they compete with other flows, and gain as those end
+		if s.opening() || l.served <= min(s.End().Sub(s.now)/8, tuning.Stall/2) {
+			return s.now
+		}
+		rate = 4 * max(rate, float64(l.moved)/l.served.Seconds()) // they gain as other flows end
 	}
 	return s.now.Add(timeFor(l.left, rate))
 }

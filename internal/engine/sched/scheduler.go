@@ -165,6 +165,11 @@ func (s *Scheduler) review() {
 		s.best = max(s.link.rate(0), s.best*(1-fading))
 		s.reviewSoon()
 	}
+	for _, l := range s.active {
+		if l.left > l.unasked {
+			l.served += tuning.Review
+		}
+	}
 	s.watchPeers()
 	if len(s.active) > 0 {
 		s.hedge()
