@@ -38,8 +38,11 @@ func (s *shelf) newest() *conn {
 // The sender replaces the stripe's holders itself. On crowded links that outlasts the
 // keepers' patience, and their copies would take the room and the time that it needs.
 func (m *Machine) isBeingSent(s *shelf, stripe int) bool {
-	return slices.ContainsFunc(s.filling, func(f *fill) bool { return f.placed && s.admitted.Geometry.Stripe(f.index) == stripe }) &&
-		slices.ContainsFunc(s.senders, func(c *conn) bool { return m.now.Sub(c.heard) < tuning.Stall })
+	return m.hearsSender(s) && slices.ContainsFunc(s.filling, func(f *fill) bool { return f.placed && s.admitted.Geometry.Stripe(f.index) == stripe })
+}
+
+func (m *Machine) hearsSender(s *shelf) bool {
+	return slices.ContainsFunc(s.senders, func(c *conn) bool { return m.now.Sub(c.heard) < 2*tuning.Stall })
 }
 
 func (m *Machine) senderCame(s *shelf, c *conn) {
@@ -71,7 +74,7 @@ func (m *Machine) giveCredit(s *shelf) {
 // pass on what it has of this one. Nor does it let a new one begin while it can't pass
 // on those that have begun: their pieces would wait longer, and none would end sooner.
 func (m *Machine) creditFor(s *shelf) int {
-	if m.isBehind(s) || s.put.IsZero() && m.intake.behind > 1 && m.outlet.saturated(m.now) {
+	if m.outlet.saturated(m.now) && (m.isBehind(s) || s.put.IsZero() && m.intake.behind > 1) {
 		return 0
 	}
 	uploads := m.intake.uploads

@@ -114,6 +114,24 @@ func TestOnlyReservationsThatGetNoPiecesLapse(t *testing.T) {
 	r.until("the signed lot is served", time.Second, func() bool { return idle.sender.DataIn > 0 })
 }
 
+// At 20 kB/s a row of 70 pieces of 1 MiB takes an hour.
+func TestASlowSenderKeepsTheLotsThatItHasBegunWhileItIsThere(t *testing.T) {
+	r := newRig(t)
+	p, n := r.parcel(2, 1, 3, 4096), r.relay(mbit(100))
+	conn := p.reserve(n, 0)
+	for row := range 3 {
+		r.run(time.Second)
+		p.put(conn, p.whole(0, row))
+		for range 3 * 60 * 2 {
+			p.sender.say(conn, frame.Ping{})
+			r.run(tuning.Stall)
+		}
+	}
+	if !n.signed[p.lot(0)] {
+		t.Error("the lot has lapsed")
+	}
+}
+
 // onWant makes a relay that answers all but wants as it should.
 func onWant(answer func(n *relay, conn machine.Conn, r frame.Range, out *machine.Effects)) fault {
 	return func(n *relay, event machine.Event, out *machine.Effects) bool {
@@ -262,7 +280,7 @@ func TestAStripeIsLeftToItsSenderWhileThatIsAlive(t *testing.T) {
 	holder, n := r.relay(mbit(100), p.lot(1)), r.relay(mbit(100))
 	p.reserve(n, 0)
 	for _, accepted := range []bool{false, true} {
-		r.run(tuning.Stall * 2 / 3)
+		r.run(tuning.Stall * 3 / 2)
 		n.order(p, wire.MendOrder{LotOrder: wire.LotOrder{Lot: 1, Peers: peers(holder)}})
 		if r.run(time.Second); n.answer.Accepted.Has(1) != accepted {
 			t.Fatalf("after %v the answer is %+v", r.Elapsed(), n.answer.Refusal)

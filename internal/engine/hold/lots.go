@@ -225,12 +225,16 @@ func (m *Machine) released(id delivery.ID) {
 	}
 }
 
-// lapse frees the reservations of a delivery that gets no new pieces.
+// lapse frees the reservations of a delivery that gets no new pieces. A lot gets one
+// in each row, which takes a sender at 20 kB/s an hour. So those that have some last
+// longer while it is there.
 func (m *Machine) lapse(s *shelf) {
 	// A killed sender can start again, whatever the time scale.
-	const leastReserve = 45 * time.Second
-	if since := m.now.Add(-max(m.Network.Timers.Reserve, leastReserve)); s.touched.Before(since) {
-		m.abandon(s, errAbsent, func(f *fill) bool { return f.reserved.Before(since) })
+	const leastReserve, slowSender = 45 * time.Second, 8
+	patience := max(m.Network.Timers.Reserve, leastReserve)
+	if idle := m.now.Sub(s.touched); idle > patience {
+		waits := idle < slowSender*patience && m.hearsSender(s)
+		m.abandon(s, errAbsent, func(f *fill) bool { return m.now.Sub(f.reserved) > patience && (!waits || f.rows.Len() == 0) })
 	}
 }
 

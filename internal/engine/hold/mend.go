@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/repair"
 	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -156,11 +157,11 @@ func (m *Machine) surveyed(e Surveyed) {
 	d.stripe = make([][]network.Peer, g.Width())
 	for _, order := range append([]wire.LotOrder{d.order.LotOrder}, d.order.Stripe...) {
 		if g.Stripe(order.Lot) == g.Stripe(f.index) {
-			d.stripe[g.Column(order.Lot)] = Union(d.stripe[g.Column(order.Lot)], order.Peers)
+			d.stripe[g.Column(order.Lot)] = repair.Union(d.stripe[g.Column(order.Lot)], order.Peers)
 		}
 	}
 	for column, peers := range e.Stripe {
-		d.stripe[column] = Union(d.stripe[column], peers)
+		d.stripe[column] = repair.Union(d.stripe[column], peers)
 	}
 	if d.began.IsZero() {
 		d.began, f.supplied, f.shelf.touched = m.now, m.now, m.now
@@ -179,16 +180,6 @@ func (d *mend) charge() charge {
 		return charge{d.By, wire.Endangered}
 	}
 	return charge{d.By, wire.Repair}
-}
-
-// Union appends to a those of b that it lacks, up to the limit of a lot's peers.
-func Union(a, b []network.Peer) []network.Peer {
-	for _, peer := range b {
-		if len(a) < wire.MaxPeers && !slices.ContainsFunc(a, func(p network.Peer) bool { return p.ID == peer.ID }) {
-			a = append(a, peer)
-		}
-	}
-	return a
 }
 
 // watchMend turns a copy into a rebuild, which reads a stripe for one lot, only while

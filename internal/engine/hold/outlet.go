@@ -44,6 +44,7 @@ type outlet struct {
 	paidUntil time.Time // when the uplink will have carried all turns so far
 	retryAt   time.Time // for turns that wait for that
 	waited    time.Time // when one last did
+	full      time.Time // when it was last ahead of the clock
 
 	// The declared rate is on trial while turns wait for it. Unless free turns get the
 	// link to carry more, there are none for a while: they would only fill its queue.
@@ -57,8 +58,8 @@ func newOutlet() outlet {
 	return outlet{claims: map[claimKey]*claim{}, groups: map[claimKey]int{}, bytes: share.NewSplit(tuning.ServeBytes), reading: map[machine.Buffer]*turn{}}
 }
 
-// saturated reports whether wants have lately had to wait for the uplink.
-func (o *outlet) saturated(now time.Time) bool { return now.Sub(o.waited) < tuning.Spread }
+// saturated reports whether turns have lately used up the uplink's declared rate.
+func (o *outlet) saturated(now time.Time) bool { return now.Sub(o.full) < tuning.Spread }
 
 // A claimKey is a recipient, or one volunteer's relays at one priority.
 type claimKey struct {
@@ -317,6 +318,9 @@ func (m *Machine) pay(k *claim, bytes int) {
 	}
 	if o.paidUntil.Before(m.now.Add(tuning.Turn)) {
 		o.paidUntil = o.paidUntil.Add(time.Duration(float64(bytes) / (payloadShare * float64(m.Uplink)) * float64(time.Second)))
+	}
+	if o.paidUntil.After(m.now) {
+		o.full = m.now
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
@@ -201,26 +202,34 @@ func (r *Relay) findStripe(d *Delivery, index int, done func([][]network.Peer)) 
 func (r *Relay) survey(job hold.Survey) {
 	d := r.net.deliveries[job.Delivery.ID]
 	r.findStripe(d, job.Lot, func(stripe [][]network.Peer) {
-		peers := slices.Clone(job.Peers)
-		if stripe != nil {
-			peers = append(peers, stripe[d.Geometry.Column(job.Lot)]...)
+		h := r.store.byID[d.ID]
+		census := repair.Census{Terms: placement.TermsOf(d.Admitted), Roster: r.roster, Lot: job.Lot, Self: r.ID, Placed: h != nil && h.placed.Has(job.Lot)}
+		surveyed, witnesses := hold.Surveyed{Lot: d.lot(job.Lot), Short: true, Stripe: stripe}, census.Witnesses(job.Peers, stripe)
+		if len(witnesses) < d.Copies {
+			r.Tell(surveyed)
+			return
 		}
-		proven := map[*Relay]bool{}
-		all(peers, func() {
-			r.Tell(hold.Surveyed{Lot: d.lot(job.Lot), Short: len(proven) < d.Copies, Stripe: stripe})
-		}, func(peer network.Peer, done func()) {
-			other, holds := r.net.relays[peer.ID], false
+		var proved []placement.Holding
+		sure := false
+		for _, peer := range witnesses {
+			other, holding := r.net.relays[peer.ID], placement.Holding{}
 			r.exchange(other, askBytes, func() int {
 				c, answer := other.probed(d, []int{job.Lot})
-				holds = c.record.Lots.Has(job.Lot) && len(answer.Failed) == 0
+				if listed, ok := census.Roster.Get(other.ID); ok && len(answer.Failed) == 0 {
+					holding = placement.Holding{Relay: listed, Lots: c.record.Lots, Placed: c.placed}
+				}
 				return recordBytes + proofBytes
 			}, func(answered bool) {
-				if answered && holds && other != r {
-					proven[other] = true
+				if !answered {
+					holding = placement.Holding{}
 				}
-				done()
+				if proved = append(proved, holding); !sure {
+					if surveyed.Short, sure = census.Judge(proved, len(witnesses)-len(proved)); sure {
+						r.Tell(surveyed)
+					}
+				}
 			})
-		})
+		}
 	})
 }
 

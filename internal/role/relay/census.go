@@ -2,12 +2,12 @@ package relay
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
+	"baton/internal/core/repair"
 	"baton/internal/core/statement"
 	"baton/internal/mech/holder"
 	"baton/internal/mech/lookup"
@@ -48,53 +48,24 @@ func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Pee
 	return answer.Holding(listed)
 }
 
-// withinShare leaves out the peers whose volunteer holds more of a stripe than its
-// fair share. Keepers may not credit those with a given lot.
-func (r *relay) withinShare(a *statement.Admitted, stripe int, found lookup.Holders, peers []network.Peer) []network.Peer {
-	g, relays := a.Geometry, r.follower.Roster()
-	volunteer := func(peer network.Peer) string {
-		listed, _ := relays.Get(peer.ID)
-		return listed.Volunteer
+// isShort audits a lot's witnesses side by side, until the count is sure.
+func (r *relay) isShort(ctx context.Context, a *statement.Admitted, census repair.Census, witnesses []network.Peer, patience time.Duration) bool {
+	if len(witnesses) < a.Copies {
+		return true
 	}
-	held := map[string]int{}
-	for column := range g.Width() {
-		for _, peer := range found.Of(g.Lot(stripe, column)) {
-			held[volunteer(peer)]++
-		}
-	}
-	share := placement.Share(g, a.Copies, relays)
-	return slices.DeleteFunc(slices.Clone(peers), func(peer network.Peer) bool { return held[volunteer(peer)] > share })
-}
-
-// isShort reports whether a copy of lot on this relay is of use, beside those that
-// peers prove within patience. They are taken to be within their shares.
-func (r *relay) isShort(ctx context.Context, a *statement.Admitted, lot int, peers []network.Peer, patience time.Duration) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer cancel()
-	if len(peers) < a.Copies {
-		return true
+	answers := make(chan placement.Holding, len(witnesses))
+	for _, peer := range witnesses {
+		asking.Go(func() { answers <- r.ask(ctx, a, peer, patience, census.Lot) })
 	}
-	answers := make(chan placement.Holding, len(peers))
-	for _, peer := range peers {
-		asking.Go(func() { answers <- r.ask(ctx, a, peer, patience, lot) })
-	}
-	g, relays := a.Geometry, r.follower.Roster()
-	counter := placement.NewCounter(placement.TermsOf(a), relays)
-	counter.Share = g.Width()
-	self, listed := relays.Get(r.node.Key.ID())
-	counts := !listed || r.placement(a.ID).Lots.Has(lot) // wherever it ranks
-	var holdings []placement.Holding
-	for range peers {
-		holdings = append(holdings, <-answers)
-		n := counter.CountStripe(g.Stripe(lot), holdings)[g.Column(lot)]
-		if n.Copies >= a.Copies || !counts && !counter.Lacks(lot, n, &self) {
-			return false
-		}
-		if n.Anywhere+len(peers)-len(holdings) < a.Copies {
-			break
+	var proved []placement.Holding
+	for {
+		proved = append(proved, <-answers)
+		if short, sure := census.Judge(proved, len(witnesses)-len(proved)); sure {
+			return short
 		}
 	}
-	return true
 }

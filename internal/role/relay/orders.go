@@ -2,11 +2,12 @@ package relay
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/repair"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
@@ -72,10 +73,10 @@ func (r *relay) serveMend(ctx context.Context, from identity.ID, request wire.Me
 func (r *relay) surveyLot(ctx context.Context, job hold.Survey) hold.Surveyed {
 	a := job.Delivery
 	stripe := a.Geometry.Stripe(job.Lot)
-	found := r.findStripe(ctx, a, stripe)
-	peers := slices.DeleteFunc(hold.Union(slices.Clone(job.Peers), found.Of(job.Lot)), func(p network.Peer) bool { return p.ID == r.node.Key.ID() })
-	peers = r.withinShare(a, stripe, found, peers)
-	return hold.Surveyed{Lot: frame.Lot{Delivery: a.ID, Index: job.Lot}, Short: r.isShort(ctx, a, job.Lot, peers, max(job.Patience, askTimeout)), Stripe: byColumn(a, stripe, found)}
+	holders := byColumn(a, stripe, r.findStripe(ctx, a, stripe))
+	census := repair.Census{Terms: placement.TermsOf(a), Roster: r.follower.Roster(), Lot: job.Lot, Self: r.node.Key.ID(), Placed: r.placement(a.ID).Lots.Has(job.Lot)}
+	short := r.isShort(ctx, a, census, census.Witnesses(job.Peers, holders), max(job.Patience, askTimeout))
+	return hold.Surveyed{Lot: frame.Lot{Delivery: a.ID, Index: job.Lot}, Short: short, Stripe: holders}
 }
 
 func byColumn(a *statement.Admitted, stripe int, found lookup.Holders) [][]network.Peer {

@@ -1,0 +1,65 @@
+package repair
+
+import (
+	"slices"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+)
+
+// A Census is a relay's own count of a lot that it has been ordered to mend.
+type Census struct {
+	placement.Terms
+	Roster *roster.Roster
+	Lot    int
+	Self   identity.ID
+	Placed bool // the sender chose this relay for the lot, so it counts wherever it ranks
+}
+
+// Witnesses returns the peers whose copies can show the order to be needless: the named
+// ones and the lot's in stripe, which has the holders by column. It leaves out those whose
+// volunteer has more of the stripe than its share, since keepers may not credit them with this lot.
+func (c Census) Witnesses(named []network.Peer, stripe [][]network.Peer) (witnesses []network.Peer) {
+	volunteer := func(peer network.Peer) string {
+		listed, _ := c.Roster.Get(peer.ID)
+		return listed.Volunteer
+	}
+	held := map[string]int{}
+	for column, holders := range stripe {
+		for _, peer := range holders {
+			held[volunteer(peer)]++
+		}
+		if column == c.Geometry.Column(c.Lot) {
+			named = Union(slices.Clone(named), holders)
+		}
+	}
+	share := placement.Share(c.Geometry, c.Copies, c.Roster)
+	return slices.DeleteFunc(slices.Clone(named), func(peer network.Peer) bool { return peer.ID == c.Self || held[volunteer(peer)] > share })
+}
+
+// Judge reports whether a copy on this relay is of use, beside what witnesses have proved.
+// It is sure once the silent ones, who have yet to answer, can't change that.
+func (c Census) Judge(proved []placement.Holding, silent int) (short, sure bool) {
+	g, counter := c.Geometry, placement.NewCounter(c.Terms, c.Roster)
+	counter.Share = g.Width()
+	self, listed := c.Roster.Get(c.Self)
+	n := counter.CountStripe(g.Stripe(c.Lot), proved)[g.Column(c.Lot)]
+	if n.Copies >= c.Copies || listed && !c.Placed && !counter.Lacks(c.Lot, n, &self) {
+		return false, true
+	}
+	return true, silent == 0 || n.Anywhere+silent < c.Copies
+}
+
+// Union appends to a those of b that it lacks, up to the limit of a lot's peers.
+func Union(a, b []network.Peer) []network.Peer {
+	for _, peer := range b {
+		if len(a) < wire.MaxPeers && !slices.ContainsFunc(a, func(p network.Peer) bool { return p.ID == peer.ID }) {
+			a = append(a, peer)
+		}
+	}
+	return a
+}
+
