@@ -209,7 +209,7 @@ func (m *Machine) cancelPut(c *conn, piece frame.Piece) {
 func (m *Machine) dropPartials(s *shelf) {
 	for _, f := range s.filling {
 		for _, a := range slices.Clone(f.arrivals) {
-			if len(a.gaps) > 0 && m.now.Sub(a.touched) > tuning.Partial {
+			if idle := m.now.Sub(a.touched); len(a.gaps) > 0 && (idle > tuning.Stall || idle > tuning.Partial && a.conn.closed) {
 				m.discard(f, a, errBusy)
 			}
 		}

@@ -31,6 +31,6 @@ var (
 	// Starved is how long no working holder may offer a lot before it is rebuilt, which
 	// moves a whole stripe. It is longer than it takes to find a holder down.
 	Starved = 4 * time.Second
-	// Partial is how long a part of a piece waits for the rest, which may need a new connection.
+	// Partial is how long a part of a piece waits for the rest on a new connection.
 	Partial = 10 * time.Second
 )
