@@ -242,9 +242,9 @@ func (h *holding) takes() delivery.RowSet {
 }
 
 func (m *Machine) offer(h *holding, rows delivery.RowSet) {
-	switch {
-	case rows == h.offered:
-	case rows == delivery.RowSet{}:
+	switch rows {
+	case h.offered:
+	case delivery.RowSet{}:
 		m.sched.Withdraw(h.lot.name, h.relay.ID)
 	default:
 		m.sched.Offer(h.lot.name, sched.Source{Peer: h.relay.Peer(), Uplink: h.relay.uplink(), Rows: rows})

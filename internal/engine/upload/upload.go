@@ -214,10 +214,11 @@ func (m *Machine) touchRelays() {
 // settle starts whatever the changes of this step call for.
 func (m *Machine) settle() {
 	for again := true; again; again = m.openStripe() {
-		for i := 0; i < len(m.dirty); i++ {
-			m.tend(m.dirty[i])
+		for len(m.dirty) > 0 {
+			l := m.dirty[0]
+			m.dirty = m.dirty[1:]
+			m.tend(l)
 		}
-		m.dirty = m.dirty[:0]
 	}
 	m.encodeNext()
 	for _, r := range m.untold {
