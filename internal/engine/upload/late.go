@@ -246,14 +246,15 @@ func most(values []time.Duration) time.Duration {
 }
 
 // fresh returns the least that a new holder would take for l: its reservation, its
-// handshake with the others, the rows at the best uplink that has them, and the wait
-// that is usual now.
+// handshake with the others, the wait that is usual now, and the rows at the best uplink
+// that has them, or in a jam as slowly as others get theirs.
 func (m *Machine) fresh(l *lot) time.Duration {
 	uplink := 1.0
 	for _, h := range l.copies {
 		uplink = max(uplink, h.relay.uplink())
 	}
-	return m.contact() + m.usual + timeFor(l.sent.Len()*m.g.SealedBytes(), uplink)
+	row := max(timeFor(m.g.SealedBytes(), uplink), m.usualPace-m.contact())
+	return m.contact() + m.usual + time.Duration(l.sent.Len())*row
 }
 
 // contact returns how long it takes until a new holder has reached the others.
