@@ -53,7 +53,7 @@ worlds of 300 relays, all 200 ms away, on the modelled TCP of `lab/seeded/world`
 
 - 64 MiB is quickest, but is no longer "nothing" when the destination is then refused.
 - The 3.4% was parity. Flows in slow start passed for slow holders, and healthy lots were rebuilt. With 2 s of patience
-  a healthy run rebuilds nothing, and a lot whose only holder has 0.1 Mbit/s costs 0.7 s. Without the rule it takes minutes.
+  a healthy run rebuilds nothing, and 20 s of bytes take 20.6 s though one lot has a single holder at 0.1 Mbit/s. Without the rule they take minutes.
 
 ## The ends
 
