@@ -39,18 +39,12 @@ type Config struct {
 	Whole bool
 }
 
-const (
-	// rebuildBytes is the part of the memory that pulls leave to the sums of rebuilds.
-	rebuildBytes = tuning.DownloadBytes / 8
-	// unwrittenBytes bounds what a kill loses when the disk is slower than the link.
-	unwrittenBytes = tuning.DownloadBytes / 16
-)
-
 // A Machine is one download.
 type Machine struct {
 	config Config
 	g      geometry.Geometry
 	budget machine.Budget
+	memory int // its limit, while the disk keeps up
 	sched  *sched.Scheduler
 	now    time.Time
 	out    *machine.Effects
@@ -112,10 +106,7 @@ func (m *Machine) Step(now time.Time, event machine.Event, out *machine.Effects)
 			m.stirred = false
 			m.advance()
 		}
-		m.budget.Limit = tuning.DownloadBytes
-		if len(m.taking)*m.g.PieceBytes > unwrittenBytes {
-			m.budget.Limit = 0
-		}
+		m.limitMemory()
 		for notice := range m.sched.Run() {
 			m.notice(notice)
 		}
@@ -178,6 +169,7 @@ func (m *Machine) scan() {
 		m.pressForHashes(l)
 		l.stripe.troubled = l.stripe.troubled || m.isLate(l) || m.sched.Stuck(l.name).Len() > 0
 	}
+	m.fitMemory()
 	m.report()
 }
 

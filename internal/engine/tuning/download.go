@@ -9,6 +9,11 @@ const (
 	// An eighth is kept for rebuilding, and no piece starts while a sixteenth waits for the disk.
 	DownloadBytes = 256 << 20
 
+	// NearBytes of pieces may be open beside what the FastestLink, in bytes a second, carries
+	// in a round trip. They keep a disk and all cores busy, and a kill loses little.
+	NearBytes   = 40 << 20
+	FastestLink = 1.25e9
+
 	// EarlyBytes bounds the contents that are asked for beside the listing. They fill a fast link's
 	// first two round trips. A sixteenth of it is all of a small package, and between the two it is
 	// a thirty-second of the package: too little to matter if the destination is then refused.

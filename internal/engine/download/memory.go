@@ -1,0 +1,36 @@
+package download
+
+import (
+	"time"
+
+	"baton/internal/engine/tuning"
+)
+
+const (
+	// rebuildBytes is the part of the memory that pulls leave to the sums of rebuilds.
+	rebuildBytes = tuning.DownloadBytes / 8
+	// unwrittenBytes may wait for a disk that is slower than the link.
+	unwrittenBytes = tuning.DownloadBytes / 16
+)
+
+// fitMemory opens no more pieces than the way to the holders needs, since a kill loses them.
+func (m *Machine) fitMemory() {
+	var sum, count time.Duration
+	for l := range m.openLots() {
+		for _, h := range l.holders {
+			if peer := m.sched.Peer(h.peer.ID); !peer.Heard.IsZero() {
+				sum, count = sum+peer.RoundTrip, count+1
+			}
+		}
+	}
+	m.memory = tuning.DownloadBytes
+	if count > 0 {
+		m.memory = min(m.memory, rebuildBytes+tuning.NearBytes+int((sum/count).Seconds()*tuning.FastestLink))
+	}
+}
+
+func (m *Machine) limitMemory() {
+	if m.budget.Limit = m.memory; len(m.taking)*m.g.PieceBytes > unwrittenBytes {
+		m.budget.Limit = 0
+	}
+}
