@@ -54,7 +54,7 @@ type span struct {
 
 // aim is how long a span should take. A flow owes what it moves in that time.
 func (p *peer) aim() time.Duration {
-	return time.Duration(tuning.WindowTrips)*p.roundTrip + tuning.Slack
+	return tuning.WindowTrips*p.roundTrip + tuning.Slack
 }
 
 // spanBytes is the length of the next span: half of the window, since each costs a frame and a read.

@@ -93,5 +93,5 @@ func (s *Scheduler) mayWaste(bytes int, sure bool) bool {
 		share /= 2
 	}
 	allowed := int64(share * float64(s.totals.Kept+s.totals.Left))
-	return s.totals.Wasted+s.racing < max(allowed-int64(bytes), 2*int64(tuning.FirstWindow))
+	return s.totals.Wasted+s.racing < max(allowed-int64(bytes), 2*tuning.FirstWindow)
 }

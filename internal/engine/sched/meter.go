@@ -29,7 +29,7 @@ func (m *meter) owe(now time.Time, bytes int) {
 func (m *meter) pay(now time.Time, bytes int) {
 	m.bytes, m.seconds = m.bytes+float64(bytes), m.seconds+now.Sub(m.since).Seconds()
 	m.owed, m.since = m.owed-bytes, now
-	if keep := max(tuning.Memory.Seconds()/m.seconds, float64(tuning.FirstWindow)/m.bytes); keep < 1 {
+	if keep := max(tuning.Memory.Seconds()/m.seconds, tuning.FirstWindow/m.bytes); keep < 1 {
 		m.bytes, m.seconds = m.bytes*keep, m.seconds*keep
 	}
 }

@@ -31,7 +31,7 @@ func (s *Scheduler) places() int { return int(s.width) }
 func (s *Scheduler) fitPlaces() {
 	base, least, most := float64(tuning.LeastFlows), s.best/tuning.FastFlow, s.best/tuning.SlowFlow
 	if s.opening() {
-		opening := min(float64(s.totals.Left+s.expected)/float64(tuning.OpeningBytes), float64(tuning.OpeningFlows))
+		opening := min(float64(s.totals.Left+s.expected)/tuning.OpeningBytes, tuning.OpeningFlows)
 		if s.small() {
 			opening = float64(s.totals.Left+s.expected) / leastWindow
 		}
@@ -40,7 +40,7 @@ func (s *Scheduler) fitPlaces() {
 	if limit := s.config.Limit; limit > 0 {
 		base, least, most = min(base, base/2+limit/tuning.SlowFlow), min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
 	}
-	s.width = min(max(s.width, base+min(least, float64(tuning.MostFlows)/2)), base+most, float64(min(tuning.MostFlows, 1+s.config.MaxConns*3/4)))
+	s.width = min(max(s.width, base+min(least, tuning.MostFlows/2)), base+most, float64(min(tuning.MostFlows, 1+s.config.MaxConns*3/4)))
 }
 
 // opening reports whether the link's rate is still to be found.
@@ -50,12 +50,12 @@ func (s *Scheduler) opening() bool {
 
 // small reports whether no link takes long for the whole transfer, so that it is asked for at once.
 func (s *Scheduler) small() bool {
-	return s.totals.Kept+s.totals.Left+s.expected <= int64(tuning.OpeningBytes/2)
+	return s.totals.Kept+s.totals.Left+s.expected <= tuning.OpeningBytes/2
 }
 
 // firstWindow returns what a new flow may owe.
 func (s *Scheduler) firstWindow() int {
-	if s.small() || s.linkRate() < float64(tuning.FirstWindow) {
+	if s.small() || s.linkRate() < tuning.FirstWindow {
 		return leastWindow
 	}
 	return tuning.FirstWindow

@@ -45,9 +45,9 @@ func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 // linkRate returns the link's best recent rate. Until it is measured, the link is taken
 // for slow. A mere trickle is taken for the fault of the peers.
 func (s *Scheduler) linkRate() float64 {
-	rate := max(s.best, tuning.SlowFlow/float64(tuning.LeastFlows))
+	rate := max(s.best, tuning.SlowFlow/tuning.LeastFlows)
 	if s.best == 0 {
-		rate = float64(tuning.LeastFlows) * tuning.SlowFlow
+		rate = tuning.LeastFlows * tuning.SlowFlow
 	}
 	return min(rate, cmp.Or(s.config.Limit, rate))
 }

@@ -3,7 +3,7 @@ package tuning
 import "time"
 
 // Flows and their windows.
-var (
+const (
 	// FirstWindow is what a new flow may owe. A connection sends this much in its
 	// first two round trips, so slow start never waits for a request.
 	FirstWindow = 48 << 10
@@ -36,7 +36,7 @@ var (
 )
 
 // Lateness and signs of life.
-var (
+const (
 	// WasteShare bounds the bytes that are moved twice on a prediction, as a share of the
 	// transfer. With those for work that is overdue, and handshakes, waste stays under 5%.
 	WasteShare = 0.015
