@@ -25,13 +25,3 @@ func New(g geometry.Geometry) *Code {
 
 // Encode fills row's parity columns from its data columns.
 func (c *Code) Encode(row [][]byte) error { return c.rs.Encode(row) }
-
-// Rebuild fills the wanted columns from any Data others. A missing column has
-// length 0, and is rebuilt in place if it has the capacity.
-func (c *Code) Rebuild(row [][]byte, wanted ...int) error {
-	required := make([]bool, len(row))
-	for _, column := range wanted {
-		required[column] = true
-	}
-	return c.rs.ReconstructSome(row, required)
-}

@@ -7,8 +7,7 @@ type Weight byte
 
 // Weights returns, for each of Data distinct input columns of a stripe that is
 // width wide, its weight in the wanted column. With them any column is rebuilt in
-// one buffer, whatever geometry a sender chose. A [Sum] takes a buffer for each
-// parity column, and in return needs no inputs chosen beforehand.
+// one buffer, whatever geometry a sender chose.
 func (c *Code) Weights(width int, inputs []int, wanted int) ([]Weight, error) {
 	// The code is linear, so rebuilding from unit vectors gives the weights.
 	row := make([][]byte, width)

@@ -3,8 +3,8 @@
 //
 // steps.go has the order of a receive. Pieces are asked of the scheduler stripe by
 // stripe (stripes.go), and checked as they arrive (take.go) against their lot's hashes
-// (hashes.go). What no holder gives is rebuilt from its row (mend.go), searched
-// for (search.go), and at last reported as lost (loss.go).
+// (hashes.go). What no holder gives (stuck.go) is rebuilt from its row (mend.go),
+// searched for (search.go), and at last reported as lost (loss.go).
 package download
 
 import (
@@ -173,8 +173,8 @@ func (m *Machine) scan() {
 	m.report()
 }
 
-// advance does what has become possible. It runs when something is [Machine.stirred],
-// which the arrival of a piece is only at the end of a stripe.
+// advance does what has become possible. It looks at every open stripe, so the arrival
+// of a piece stirs it only at the end of one.
 func (m *Machine) advance() {
 	m.closeStripes()
 	m.openStripes()

@@ -283,6 +283,12 @@ func TestOneNearHolderDoesNotHoldBackTheFarOnes(t *testing.T) {
 	r.fetch(time.Hour).mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(100*mbit)/1.1), 0)
 }
 
+func TestStripesFollowEachOtherWithNoGap(t *testing.T) {
+	r := newRig(t, shape(4<<20, 16, 2, 100, 4), 60, 100*time.Millisecond)
+	r.setLink(1000*mbit, 0)
+	r.fetch(time.Hour).mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(1000*mbit)/1.05), 0)
+}
+
 func TestAFewFilesOfAHugePackageNeedLittleMemory(t *testing.T) {
 	r := newRig(t, planned(t, 6e12), 2000, near)
 	r.setLink(1000*mbit, 0)

@@ -1,14 +1,10 @@
 package download
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
-	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/engine/rebuild"
-	"baton/internal/engine/tuning"
 )
 
 // A mend rebuilds the stuck pieces of a row. They stay pulled meanwhile, and the first to
@@ -20,144 +16,6 @@ type mend struct {
 	row     int
 	fetched map[int]arrival // the inputs that holders gave, by column
 	unread  []int           // the columns that failed to be read back
-}
-
-// A supply says how an input can be had, from the cheapest way.
-type supply int
-
-const (
-	onDisk supply = iota
-	coming        // it is needed anyway
-	fetchable
-	doubtful // fetchable, but has failed before
-	unusable
-)
-
-func (m *Machine) supplyOf(l *lot, row int, unread []int) supply {
-	switch {
-	case l.need.Has(row) && !l.stuck.Has(row):
-		return coming
-	case l.need.Has(row):
-		return unusable
-	case m.isLocal(l, row) && !slices.Contains(unread, l.column) && (!l.hashless || l.seen.Has(row) || m.isImplied(l, row)):
-		return onDisk
-	case l.failed.Has(row) || !m.mayGive(l, row):
-		return unusable
-	case l.doubted.Has(row):
-		return doubtful
-	}
-	return fetchable
-}
-
-// isLocal reports whether the host can make a piece without the network.
-func (m *Machine) isLocal(l *lot, row int) bool {
-	index := m.g.Index(l.name.Index, row)
-	return l.column < m.g.Data && (m.held.Has(index) || m.keyed && index >= m.g.Pieces())
-}
-
-// isImplied reports whether a data piece needs no disk, and so no check: it is of the listing, or pads.
-func (m *Machine) isImplied(l *lot, row int) bool {
-	index := m.g.Index(l.name.Index, row)
-	return index < m.g.ListingPieces() || index >= m.g.Pieces()
-}
-
-// review looks at a stripe's stuck pieces, and mends the lowest rows that there is room for.
-func (m *Machine) review(s *stripe) {
-	var rows delivery.RowSet
-	for _, l := range s.lots {
-		if l.pulled.Len() > 0 && len(l.holders) < 2 {
-			m.askKeepersOnce()
-		}
-		m.noteStuck(l)
-		rows = rows.Union(l.stuck.Intersect(l.need))
-	}
-	s.troubled = rows.Len() > 0
-	for row, running := range s.mends {
-		if running != nil {
-			s.troubled = true
-			m.tend(s, row)
-		}
-	}
-	for row := range rows.All() {
-		if m.stalled() {
-			m.block(s, row, m.missing(s, row))
-		}
-		if s.mends[row] == nil && !m.startMend(s, row, nil) {
-			return
-		}
-	}
-}
-
-func (m *Machine) noteStuck(l *lot) {
-	var stuck delivery.RowSet
-	if l.pulled.Len() > 0 {
-		stuck = m.sched.Stuck(l.name)
-	}
-	if (stuck.Len() > 0 || m.isLate(l)) && !l.lastResort {
-		l.lastResort = true
-		m.offerAll(l)
-		stuck = m.sched.Stuck(l.name)
-	}
-	if m.isLate(l) {
-		stuck = l.pulled
-	}
-	if l.stuck = stuck; stuck.Len() == 0 {
-		l.stuckAt = time.Time{}
-		return
-	}
-	if l.stuckAt.IsZero() {
-		l.stuckAt = m.now
-	}
-	if !l.sought && !m.works(l, lowest(stuck)) {
-		l.sought = true
-		m.askKeepers()
-	}
-}
-
-// isLate reports whether all holders of a lot together are so slow that its parity would come sooner.
-func (m *Machine) isLate(l *lot) bool {
-	if l.pulled.Len() == 0 || len(l.holders) == 0 {
-		return false
-	}
-	rate := m.sched.Totals().Rate
-	if m.stalled() || rate == 0 {
-		return m.stalled()
-	}
-	fetching := time.Duration(float64(l.pulled.Len()*m.g.SealedBytes()) / rate * float64(time.Second))
-	// Without the patience, a flow in slow start passes for a slow holder.
-	return m.sched.Late(m.sched.EndOf(l.name), coldTrips*m.sched.Peer(l.holders[0].peer.ID).RoundTrip+fetching+tuning.Patience)
-}
-
-// missing returns the columns of a row that a mend would make.
-func (m *Machine) missing(s *stripe, row int) (columns []int) {
-	for _, l := range s.lots[:m.g.Data] {
-		if l.need.Has(row) && l.stuck.Has(row) && m.canTake(l, row) {
-			columns = append(columns, l.column)
-		}
-	}
-	return columns
-}
-
-// choose returns the cheapest inputs of a row, or nil, and how many of them take traffic.
-func (m *Machine) choose(s *stripe, row int, unread []int) (inputs []int, fetched int) {
-	supplies := make([]supply, len(s.lots))
-	for column, l := range s.lots {
-		if supplies[column] = m.supplyOf(l, row, unread); supplies[column] != unusable {
-			inputs = append(inputs, column)
-		}
-	}
-	if len(inputs) < m.g.Data {
-		return nil, 0
-	}
-	// Rows take turns among the parity lots, whose holders then share the work.
-	turn := func(column int) int { return (column + row) % m.g.Parity }
-	slices.SortStableFunc(inputs, func(a, b int) int { return cmp.Or(cmp.Compare(supplies[a], supplies[b]), turn(a)-turn(b)) })
-	for _, column := range inputs[:m.g.Data] {
-		if supplies[column] >= fetchable {
-			fetched++
-		}
-	}
-	return inputs[:m.g.Data], fetched
 }
 
 // startMend reports false if it has no room.
@@ -192,13 +50,6 @@ func (m *Machine) startMend(s *stripe, row int, unread []int) bool {
 	m.sums += len(wanted)
 	m.feed(s.mends[row])
 	return true
-}
-
-// despairs reports whether a stuck piece is worth many pieces of traffic: the keepers
-// know no holder that works, or its holders have been late for long.
-func (m *Machine) despairs(l *lot, row int) bool {
-	asking := m.search.due || m.search.running && m.search.reach != Everyone
-	return l.sought && !asking && !m.works(l, row) || m.now.Sub(l.stuckAt) >= tuning.LongWait
 }
 
 // tend moves a row's mend on, if it has one. It starts again if an input has failed.
