@@ -45,6 +45,26 @@ What is still off: real flows are less even. The slowest of 48 BBR flows had 1.3
 Of 70 on 20 Mbit/s, a tenth of the real ones stood still for 15 s and none of the model's. Real flows also dip in the third second, after
 slow start overshoots. So the model flatters a scheduler that opens too many flows.
 
+## Against real processes
+
+The small workload with seed 1, at commit 490b4fd, ran once on real processes on ten machines. The model played it five times, with the
+same trips and faults but other ids and chances. I changed nothing in the model after seeing a real run of the workload.
+
+| | Real p50 | Model p50 | Real p99 | Model p99 |
+|---|---|---|---|---|
+| 21 sends of about 20 s | 1.358 | 1.290 to 1.335 | 1.73 | 1.52 to 3.79 |
+| 26 sends of 60 s or more | 1.177 | 1.165 to 1.173 | 1.27 | 1.24 to 1.71 |
+| 21 receives of about 20 s | 1.084 | 1.076 to 1.085 | 1.146 | 1.139 to 1.185 |
+| 56 receives of 60 s or more | 1.026 | 1.020 to 1.022 | 1.047 | 1.032 to 1.041 |
+
+The medians are within 0.02, but for short sends, where the model is 0.02 to 0.07 too kind: most on links of 2, 10 and 200 Mbit/s, with
+three sends on each. I have not found why; the evenness of its flows is my guess. The recipients' p99 is within 0.04.
+With so few sends p99 is the worst one, and two runs of the model differ by far more than 0.05. So the senders' p99 is not shown to
+be within that: the real one only lies inside the model's range.
+
+An earlier real run had all six long sends hang, which the model did not show. They hung after exactly the time of a reservation, while the relay
+still had the old path beside its machine, and no longer once that was gone. Whatever a role does around its machine is beyond the model's sight.
+
 ## Marks in place of cryptography
 
 A buffer has no bytes, but a list of which piece's bytes lie where, and whether they are sound. A hash is the piece's name. No machine can
@@ -62,6 +82,15 @@ the same step's `Keep` had filled it. Planted properly, "checks no hash" needs a
 
 My own wrong alarms were more than the machines' faults at first: a frozen relay keeps its buffers, a real store fills a damaged lot anew beside
 the old one, and a listing of several pieces is not there when its first piece is.
+
+The first random runs struck at random times, though most of their transfers last a few seconds. Faults now wait for a transfer to come some way, often 90 or 99%.
+1,500 seeds reach 94 to 99% of the statements of the three machines and the scheduler. They don't reach a sender's false parity, a lost package,
+the check of files that are already there, or eviction.
+
+## What stays in the week-long simulator
+
+Its stand-in for a sender has a rule for lagging holders that imitated the old engine, so I took it out. In 12 hours of 250 relays the senders' median stretch then rose
+from 1.22 to 1.95, which changes the load that the simulator is there to carry. The rule stays. Its p99 for senders is gone.
 
 ## Speed
 
