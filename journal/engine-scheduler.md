@@ -117,5 +117,9 @@ A proxy that cuts each connection after 60 kB takes all that is in flight. Keepi
 
 These were the first runs of rules that had been tuned only on the model.
 
+With all three machines, on four seeds of the small workload, recipients had a p99 of 1.122 (20 s) and 1.039 (60 s or more), and moved
+2.6% beyond their packages at p99. In the traces of seven senders the link was full from the first second to the last row, and 0.5 to 1.8%
+was sent twice. What they lost came after that, in replacing holders.
+
 **A lossy send can't reach 87% of its link.** Parity leaves 91.4%. Packets that are lost beyond the link cross it twice, which leaves
 89.6%. Of 2 GB, 87% then allows 2.7 s for admission, the opening, the tail and the certificate. It reaches 84 to 85%.
