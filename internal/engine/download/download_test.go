@@ -203,8 +203,8 @@ func TestSearchesAreQuickAgainAfterOneHasHelped(t *testing.T) {
 			r.After(10*time.Millisecond, watch)
 			return
 		}
-		replace(1)
-		r.After(2*time.Second, func() { r.Breakf("the second stripe's new holder is not yet found") })
+		r.After(time.Second, func() { replace(1) })
+		r.After(4*time.Second, func() { r.Breakf("the second stripe's new holder is not yet found") })
 	}
 	watch()
 	r.fetch(time.Hour).mustSucceed(t, 75*time.Second, 0.01)

@@ -48,8 +48,8 @@ func (b *bench) part(column, bytesOf int) rebuild.Part {
 
 // work does the jobs until there are none.
 func (b *bench) work() (rebuilt []machine.Buffer) {
-	for i := 0; i < len(b.out.List); i++ {
-		if job, ok := b.out.List[i].(rebuild.Fold); ok {
+	for ; len(b.out.List) > 0; b.out.List = b.out.List[1:] {
+		if job, ok := b.out.List[0].(rebuild.Fold); ok {
 			var sums [][]byte
 			for _, sum := range job.Sums {
 				if b.buffers[sum] == nil {
@@ -60,7 +60,6 @@ func (b *bench) work() (rebuilt []machine.Buffer) {
 			rebuilt = job.Row.Folded(job.Do(sums, func(part rebuild.Part) []byte { return b.buffers[part.Buffer] }), &b.out)
 		}
 	}
-	b.out.Reset()
 	return rebuilt
 }
 
