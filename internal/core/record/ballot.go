@@ -21,12 +21,13 @@ var ErrConflict = errors.New("the record node can't vote for it")
 // budgets bounds what a node votes for in one delivery, and so the size of its
 // record. Recipients and Revoke count by the ids that they list.
 var budgets = map[signed.Kind]int{
-	kindRecipients:  2 * statement.MaxRecipients,
-	kindRevoke:      4 * statement.MaxRecipients,
-	kindSeal:        64,
-	kindCertificate: 64,
-	kindTerms:       256,
-	kindAmendment:   256,
+	kindRecipients:   2 * statement.MaxRecipients,
+	kindRevoke:       4 * statement.MaxRecipients,
+	kindSeal:         64,
+	kindCertificate:  64,
+	kindTerms:        256,
+	kindAmendment:    256,
+	kindCancellation: 64,
 }
 
 // A Ballot is all that one record node knows of a delivery: the shared set, and
@@ -133,8 +134,8 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		} else if b.Set.holds(it) || opened[it.hash] {
 			continue
 		}
-		// A revocation promises nothing, and may free the others to release.
-		if r.Release != nil || r.Cancelled || voted && it.kind() != kindRevoke {
+		// A revocation or cancellation promises nothing, and may free the others to release.
+		if ending := r.Release != nil || r.Cancelled || voted && it.kind() != kindRevoke; ending && it.kind() != kindCancellation {
 			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
 		}
 		if err := cmp.Or(checkRoot(it, known), checkBudget(it, known, b.Lapsed[it.kind()])); err != nil {

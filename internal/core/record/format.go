@@ -12,9 +12,9 @@ import (
 func (s *Set) checkFormat(it *item) error {
 	old, allowed := s.admitted.Format == statement.Format1, true
 	switch b := it.body.(type) {
-	case statement.Terms:
+	case statement.Terms, statement.Cancel:
 		allowed = old
-	case statement.Amendment, statement.Stamp:
+	case statement.Amendment, statement.Cancellation, statement.Stamp:
 		allowed = !old
 	case statement.Recipients:
 		allowed = old || len(b.Named) == 1

@@ -63,20 +63,21 @@ func stage(kind signed.Kind) int {
 }
 
 var decoders = map[signed.Kind]func(signed.Message) (signed.Body, error){
-	kindOffer:       decodeAs[statement.Offer],
-	kindRecipients:  decodeAs[statement.Recipients],
-	kindSeal:        decodeAs[statement.Seal],
-	kindCertificate: decodeAs[statement.Certificate],
-	kindTerms:       decodeAs[statement.Terms],
-	kindAmendment:   decodeAs[statement.Amendment],
-	kindRevoke:      decodeAs[statement.Revoke],
-	kindCancel:      decodeAs[statement.Cancel],
-	kindCollected:   decodeAs[statement.Collected],
-	kindProgress:    decodeAs[statement.Progress],
-	kindFailed:      decodeAs[statement.Failed],
-	kindComplete:    decodeAs[statement.Complete],
-	kindRelease:     decodeAs[statement.ReleaseVote],
-	kindStamp:       decodeAs[statement.Stamp],
+	kindOffer:        decodeAs[statement.Offer],
+	kindRecipients:   decodeAs[statement.Recipients],
+	kindSeal:         decodeAs[statement.Seal],
+	kindCertificate:  decodeAs[statement.Certificate],
+	kindTerms:        decodeAs[statement.Terms],
+	kindAmendment:    decodeAs[statement.Amendment],
+	kindRevoke:       decodeAs[statement.Revoke],
+	kindCancel:       decodeAs[statement.Cancel],
+	kindCancellation: decodeAs[statement.Cancellation],
+	kindCollected:    decodeAs[statement.Collected],
+	kindProgress:     decodeAs[statement.Progress],
+	kindFailed:       decodeAs[statement.Failed],
+	kindComplete:     decodeAs[statement.Complete],
+	kindRelease:      decodeAs[statement.ReleaseVote],
+	kindStamp:        decodeAs[statement.Stamp],
 }
 
 func decodeAs[T signed.Body](m signed.Message) (signed.Body, error) { return signed.Decode[T](m) }
@@ -130,6 +131,8 @@ func (it *item) describe() (part []byte, ok bool) {
 		return only, len(b.Revoked) > 0 && len(b.Revoked) <= statement.MaxRecipients
 	case statement.Cancel:
 		it.delivery, it.seq, it.time, it.rank = b.Delivery, b.Seq, b.Time, ^b.Time
+	case statement.Cancellation:
+		it.delivery, it.seq = b.Delivery, b.Seq
 	case statement.Collected:
 		it.delivery, it.time, it.rank = b.Delivery, b.Time, ^b.Time
 	case statement.Complete:

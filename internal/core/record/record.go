@@ -154,7 +154,7 @@ func (r *Record) foldSender(it *item) {
 		}
 	case statement.Terms:
 		r.Terms = append(r.Terms, b)
-	case statement.Cancel:
+	case statement.Cancel, statement.Cancellation:
 		r.Cancelled = true
 	}
 	r.Expires, r.Keep = *cmp.Or(it.expires, &r.Expires), *cmp.Or(it.keep, &r.Keep)

@@ -95,8 +95,23 @@ type Revoke struct {
 	Revoked  codec.List[identity.ID]
 }
 
-// A Cancel ends a delivery. It also withdraws a [Certificate] on which the
-// vote split.
+// A Cancellation ends a delivery of format 2, and withdraws a [Certificate] on which
+// the vote split. It takes effect with a quorum of votes, so no one node can accept
+// it from a sender whose invite is withdrawn.
+type Cancellation struct {
+	Delivery delivery.ID `cbor:"1,keyasint"`
+	Seq      int         `cbor:"2,keyasint"`
+}
+
+// Cancelling returns the statement that cancels a.
+func (a *Admitted) Cancelling(seq int, claimed time.Time) signed.Body {
+	if a.Format == Format1 {
+		return Cancel{Delivery: a.ID, Seq: seq, Time: claimed.UnixMilli()}
+	}
+	return Cancellation{Delivery: a.ID, Seq: seq}
+}
+
+// A Cancel is the [Cancellation] of format 1. It needs no votes.
 type Cancel struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
@@ -124,3 +139,6 @@ func (Revoke) Kind() signed.Kind { return "revoke" }
 
 // Kind implements [signed.Body].
 func (Cancel) Kind() signed.Kind { return "cancel" }
+
+// Kind implements [signed.Body].
+func (Cancellation) Kind() signed.Kind { return "cancellation" }

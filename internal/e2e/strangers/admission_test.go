@@ -6,10 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/geometry"
 	"baton/internal/core/statement"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/front"
 	"baton/internal/lab/liar"
 )
 
@@ -124,4 +127,19 @@ func TestOneSendersBacklogStopsNobody(t *testing.T) {
 		return cmp.Or(err, ct.Want("a backlog of over 300 lots", status.Backlog > 300, true))
 	})
 	aliceSends(t, c, 1e5)
+}
+
+// A node that lies, or has not heard of the withdrawal, takes a cancel that the others refuse.
+func TestOneNodeCannotCancelForAWithdrawnSender(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 4, TimeScale: 60})
+	path, manifest := ct.Package(t, 0, 1e5, 1)
+	d := ct.Must(c.User("alice").Send(t.Context(), path, "bob"))(t).Delivery
+	ct.Check(t, c.Operator().Run(t.Context(), "network", "withdraw", "--dir", c.Dir, "alice").Err())
+	node := ct.Must(front.AsRecordNode(c.Records()[0].Dir))(t)
+	defer node.Close()
+	if err := liar.CancelThrough(t.Context(), actor(t, c.User("alice")), node, delivery.ID(ct.Must(digest.Parse(d))(t))); err == nil {
+		t.Error("the record nodes took the cancel")
+	}
+	ct.Receive(t, c.User("bob"), d, manifest)
 }

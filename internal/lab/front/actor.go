@@ -46,6 +46,15 @@ func AsRelay(dir string) (*Actor, error) {
 	return NewActor(node.Key, node.Network, node.Relay.Member)
 }
 
+// AsRecordNode returns the actor of the record node in dir, which may be running.
+func AsRecordNode(dir string) (*Actor, error) {
+	node, err := nodedir.Inspect(dir)
+	if err != nil {
+		return nil, err
+	}
+	return NewActor(node.Key, node.Network, network.Membership{})
+}
+
 // NewActor returns the actor of key, which member admits to net.
 func NewActor(key *identity.Key, net *network.Network, member network.Membership) (*Actor, error) {
 	if net == nil || !net.Private {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -71,7 +72,7 @@ func (u user) forgeries(r *record.Record, victim identity.Card, ticket identity.
 	add("from a stranger", signed.Sign(identity.NewKey(), u.Network.ID, complete))
 	complete.Root[0]++
 	add("for another root", u.Sign(complete))
-	cancel := statement.Cancel{Delivery: r.ID, Seq: r.NextSeq}
+	cancel := r.Admitted.Cancelling(r.NextSeq, time.Now())
 	add("in its own name", u.Sign(cancel))
 	add("under the sender's name", signed.Attach(r.Admitted.Grant.Offer.Author, cancel, u.Sign(cancel).Signature))
 	add("as if a record node", u.Sign(statement.ReleaseVote{Delivery: r.ID, Reason: statement.Delivered}))

@@ -25,5 +25,14 @@ func SignReceipt(ctx context.Context, a *front.Actor, id delivery.ID, at time.Ti
 
 // CancelLate signs a backdated cancel, also for a delivery that has ended.
 func CancelLate(ctx context.Context, a *front.Actor, id delivery.ID) error {
-	return a.Records.Write(ctx, id, a.Sign(statement.Cancel{Delivery: id, Seq: 1, Time: 1}))
+	r, err := a.Records.Read(ctx, id)
+	if err != nil {
+		return err
+	}
+	return a.Records.Write(ctx, id, a.Sign(r.Admitted.Cancelling(1, time.UnixMilli(1))))
+}
+
+// CancelThrough has a record node pass a sender's cancel to its peers, with no votes.
+func CancelThrough(ctx context.Context, sender, node *front.Actor, id delivery.ID) error {
+	return node.Records.Write(ctx, id, sender.Sign(statement.Cancel{Delivery: id, Seq: 99}))
 }

@@ -206,7 +206,10 @@ func (d *Delivery) Terms(terms statement.Terms) signed.Message {
 
 // Cancel cancels the delivery.
 func (d *Delivery) Cancel() signed.Message {
-	return d.Sign(d.Sender.Key, statement.Cancel{Delivery: d.ID, Seq: d.next()})
+	if d.Format == statement.Format1 {
+		return d.Sign(d.Sender.Key, statement.Cancel{Delivery: d.ID, Seq: d.next()})
+	}
+	return d.Sign(d.Sender.Key, statement.Cancellation{Delivery: d.ID, Seq: d.next()})
 }
 
 // Collect signs for r's key.

@@ -108,7 +108,9 @@ func (n *node) checkProposals(b record.Ballot, request wire.VoteRequest) error {
 		return slices.ContainsFunc(request.Proposals, func(m signed.Message) bool { return m.Kind == body.Kind() })
 	}
 	// A sender can always shut someone out of a live delivery, or end it.
-	takesBack := n.live.has(offer.ID) && !slices.ContainsFunc(request.Proposals, func(m signed.Message) bool { return m.Kind != statement.Revoke{}.Kind() })
+	takesBack := n.live.has(offer.ID) && !slices.ContainsFunc(request.Proposals, func(m signed.Message) bool {
+		return m.Kind != statement.Revoke{}.Kind() && m.Kind != statement.Cancellation{}.Kind()
+	})
 	if err := admission.CheckRecordToAdd(onRecord); err != nil && !takesBack {
 		return refusalOf(err)
 	}

@@ -144,7 +144,8 @@ func (e Editor) withdraw(ctx context.Context, before *record.Record, to []identi
 	}))
 }
 
-// Revoke keeps recipients from collecting the key. It warns of those who have it.
+// Revoke keeps recipients from collecting the key, and their receipts from releasing
+// the data. It warns of those who have the key.
 func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) error {
 	to, err := distinct(to)
 	if err != nil {
@@ -155,15 +156,16 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 		return err
 	}
 	var active []identity.ID
+	over := known.Release != nil || known.Cancelled
 	for _, who := range to {
 		if recipient, named := known.Recipient(who); !named {
 			return fault.Usage.Errorf("%s is no recipient of delivery %s", who, id.Short())
-		} else if recipient.State != record.Revoked && recipient.State != record.Complete {
+		} else if !recipient.Revoked && (recipient.State != record.Complete || !over) {
 			active = append(active, who)
 		}
 	}
 	if len(active) > 0 {
-		if known.Release != nil || known.Cancelled {
+		if over {
 			return fmt.Errorf("delivery %s is %s: nobody can fetch it any more, and its record is final", id.Short(), known.State)
 		}
 		if err := e.revoke(ctx, known, known.NextSeq, active); err != nil {
@@ -175,7 +177,7 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 	}
 	for _, who := range to {
 		recipient, _ := known.Recipient(who)
-		if !recipient.Revoked && recipient.State != record.Complete {
+		if !recipient.Revoked && slices.Contains(active, who) {
 			return overtaken(id, "named "+who.String()+" again")
 		}
 		if recipient.Collected || recipient.State == record.Complete {
@@ -199,5 +201,5 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	if err != nil || known.Cancelled || known.Release != nil {
 		return err
 	}
-	return e.propose(ctx, id, []signed.Message{sign(e, statement.Cancel{Delivery: id, Seq: known.NextSeq, Time: time.Now().UnixMilli()})}, nil)
+	return e.propose(ctx, id, []signed.Message{sign(e, known.Admitted.Cancelling(known.NextSeq, time.Now()))}, nil)
 }
