@@ -175,7 +175,7 @@ func (b *blow) clockJump(ctx context.Context) {
 		most = 15 * time.Minute
 	}
 	offset := between(b.random, -most, most)
-	b.Detail = offset.Round(time.Second).String()
+	b.Detail, b.Clock = offset.Round(time.Second).String(), new(offset.Truncate(time.Second))
 	b.check(b.target.clock.set(offset))
 	if b.random.IntN(3) == 0 {
 		b.Detail += ", and the clients' too"

@@ -26,6 +26,10 @@ const (
 	WrongByte Rule = "wrong-byte" // what stood under a final name was not the source
 	Stale     Rule = "stale"      // no order of the writes explains the reads of a record
 	Record    Rule = "record"     // a record said what can't be true
+	Stamp     Rule = "stamp"      // a time on record was missing, outside the true moments, or later than before
+	Grace     Rule = "grace"      // the data did not stay for the time to keep
+	Edit      Rule = "edit"       // an edit that exited with 0 was not in effect
+	Verdict   Rule = "verdict"    // a party was told that copies are safe which were not
 	Revoked   Rule = "revoked"    // a recipient got a package after being revoked
 	Proof     Rule = "proof"      // a true proof failed, or an altered one passed
 	Leak      Rule = "leak"       // a node wrote plaintext, a name or a key
@@ -79,6 +83,10 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkReads(d)
 		c.checkOrder(d)
 		c.checkProof(d)
+		c.checkStamps(d)
+		c.checkGrace(d)
+		c.checkEdits(d)
+		c.checkVerdicts(d)
 		c.checkCustody(d)
 		c.checkMended(d)
 	}
@@ -130,6 +138,7 @@ type checker struct {
 	events     []history.Event
 	overloaded bool
 	spare      int
+	skew       time.Duration
 	jobs       map[int64]*job
 	deliveries map[string]*delivery
 	commands   []command
@@ -158,7 +167,7 @@ func (c *checker) broke(rule Rule, format string, args ...any) {
 
 func index(events []history.Event, skew time.Duration) *checker {
 	events = slices.SortedStableFunc(slices.Values(events), func(a, b history.Event) int { return a.Start.Compare(b.Start) })
-	c := &checker{Report: Report{Counts: Counts{}}, events: events, jobs: map[int64]*job{}, deliveries: map[string]*delivery{}}
+	c := &checker{Report: Report{Counts: Counts{}}, events: events, skew: skew, jobs: map[int64]*job{}, deliveries: map[string]*delivery{}}
 	for _, e := range events {
 		at := span{e.Start.Add(-skew / 2), e.End.Add(skew / 2)}
 		switch {
@@ -282,18 +291,20 @@ func (d *delivery) finishing(who string) []command {
 }
 
 // releasable returns the first moment at which a release of d could be right.
-// No run lasts until a delivery expires, or until its time to keep is over.
+// No run lasts until a delivery expires, and no edit shortens its time to keep.
 func (d *delivery) releasable() time.Time {
-	all := never
-	if d.Keep == 0 {
-		all = time.Time{}
-		for _, who := range d.promised() {
-			if done := earlier(began(d.finishing(who)), effective(d.runs(history.Revoke, who))); done.After(all) {
-				all = done
-			}
+	var all time.Time
+	for _, who := range d.promised() {
+		if done := earlier(began(d.finishing(who)), effective(d.runs(history.Revoke, who))); done.After(all) {
+			all = done
 		}
 	}
-	return earlier(all, effective(d.runs(history.Cancel, "")))
+	return earlier(earlier(all.Add(d.Keep), never), effective(d.runs(history.Cancel, "")))
+}
+
+// outlasts reports whether d is still kept when the run ends.
+func (d *delivery) outlasts() bool {
+	return d.Keep >= time.Hour && !d.handedOff().Equal(never) && len(d.runs(history.Cancel, "")) == 0
 }
 
 // excused reports whether who may fail to get d after at.

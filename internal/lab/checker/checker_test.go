@@ -21,11 +21,13 @@ func (s story) run(name string, second int, c history.Command) {
 	s[name] = &history.Event{Start: at(second), End: at(second + 5), Command: &c}
 }
 
+func date(second int) string { return at(second).Format(time.RFC3339) }
+
 func record(state, bo string) []history.Result {
 	percent := map[string]int{"complete": 100, "receiving": 50}[bo]
 	return []history.Result{{
-		Delivery: "d", Root: "root", From: "ana", Bytes: 1000, Copies: 3, State: state, HandedOff: "then",
-		Recipients: []history.Recipient{{ID: "bo", State: bo, Percent: percent, Collected: percent > 0}},
+		Delivery: "d", Root: "root", From: "ana", Bytes: 1000, Copies: 3, State: state, HandedOff: date(3),
+		Recipients: []history.Recipient{{ID: "bo", State: bo, Percent: percent, Collected: percent > 0, Time: date(44)}},
 	}}
 }
 
@@ -78,13 +80,29 @@ func (s story) broken(skew time.Duration) (rules []Rule) {
 	return slices.Compact(rules)
 }
 
+// A plant spoils the good story, and names the rules that this breaks.
+type plant struct {
+	spoil func(story)
+	want  []Rule
+}
+
+func wantCaught(t *testing.T, plants map[string]plant) {
+	t.Helper()
+	for name, test := range plants {
+		s := goodStory()
+		test.spoil(s)
+		if got := s.broken(0); !slices.Equal(got, test.want) {
+			t.Errorf("%s: broke %v, want %v", name, got, test.want)
+		}
+	}
+}
+
+func (s story) result(name string) *history.Result { return &s[name].Command.Results[0] }
+
 func TestEachRuleCanFail(t *testing.T) {
 	loss := &history.Event{Start: at(5), End: at(6), Fault: &history.Fault{Nodes: []string{"relay-0"}, Loses: true}}
 	lose := func(s story, census string, relay int) { delete(s[census].Census.Disks[relay].Lots, "d") }
-	for name, test := range map[string]struct {
-		spoil func(story)
-		want  []Rule
-	}{
+	wantCaught(t, map[string]plant{
 		"nothing wrong":                {func(story) {}, nil},
 		"a copy was never synced":      {func(s story) { lose(s, "census", 0); lose(s, "second census", 0) }, []Rule{Copies}},
 		"a copy differs":               {func(s story) { s["census"].Census.Disks[0].Lots["d"][0]++; delete(s, "second census") }, []Rule{Copies}},
@@ -110,7 +128,7 @@ func TestEachRuleCanFail(t *testing.T) {
 			s.run("add", 90, history.Command{Verb: history.Add, User: "ana", Target: "bo", Code: 1})
 		}, []Rule{Record}},
 		"progress goes back":       {func(s story) { s["during"].Command.Results[0].Recipients[0].Percent = 5 }, []Rule{Stale}},
-		"complete with no package": {func(s story) { s["halfway"].Command.Results = record("delivered", "complete") }, []Rule{Record, Stale}},
+		"complete with no package": {func(s story) { s["halfway"].Command.Results = record("delivered", "complete") }, []Rule{Record, Stale, Stamp}},
 		"released early":           {func(s story) { s["early"].Command.Results[0].Released = true }, []Rule{Record, Stale}},
 		"another root":             {func(s story) { s["late"].Command.Results[0].Root = "other" }, []Rule{Record}},
 		"missing from the inbox":   {func(s story) { s.run("inbox", 10, history.Command{Verb: history.Inbox, User: "bo"}) }, []Rule{Stale}},
@@ -143,14 +161,8 @@ func TestEachRuleCanFail(t *testing.T) {
 			s.run("revoke", 12, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: record("delivered", "revoked")})
 			delete(s, "halfway")
 			delete(s, "during")
-		}, []Rule{Revoked}},
-	} {
-		s := goodStory()
-		test.spoil(s)
-		if got := s.broken(0); !slices.Equal(got, test.want) {
-			t.Errorf("%s: broke %v, want %v", name, got, test.want)
-		}
-	}
+		}, []Rule{Edit, Revoked}},
+	})
 }
 
 func TestSkewExcusesOnlyWhatClocksCanExplain(t *testing.T) {

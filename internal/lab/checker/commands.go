@@ -142,9 +142,9 @@ func (c *checker) checkTrees(d *delivery) {
 // checkProof wants a proof of every handed-off delivery that verifies and says what was saved.
 func (c *checker) checkProof(d *delivery) {
 	var proved bool
-	saved := slices.IndexFunc(d.reads, func(r read) bool { return r.Verb == history.Proof })
+	saved := d.proofs() // the last is the one that is verified
 	for _, run := range d.runs(history.Verify, "") {
-		same := saved >= 0 && len(run.Results) == 1 && sameRecord(run.Results[0], d.reads[saved].Result)
+		same := len(saved) > 0 && len(run.Results) == 1 && sameRecord(run.Results[0], saved[len(saved)-1].Result)
 		switch {
 		case run.Forged && run.Code == 0 && !same:
 			c.broke(Proof, "%s accepted an altered proof that says something else", run)
@@ -160,8 +160,13 @@ func (c *checker) checkProof(d *delivery) {
 	}
 }
 
+func (d *delivery) proofs() []read {
+	return slices.DeleteFunc(slices.Clone(d.reads), func(r read) bool { return r.Verb != history.Proof })
+}
+
 func sameRecord(a, b history.Result) bool {
-	return a.Delivery == b.Delivery && a.Root == b.Root && a.State == b.State && a.Released == b.Released && slices.Equal(a.Recipients, b.Recipients)
+	return a.Delivery == b.Delivery && a.Root == b.Root && a.State == b.State && a.Released == b.Released &&
+		a.HandedOff == b.HandedOff && slices.Equal(a.Recipients, b.Recipients)
 }
 
 // A shape is how a delivery is cut.

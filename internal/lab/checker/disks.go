@@ -31,14 +31,19 @@ func (c *checker) checkCustody(d *delivery) {
 }
 
 // losers returns the relays that lost data between two times.
-func (c *checker) losers(from, to time.Time) (nodes []string) {
+func (c *checker) losers(from, to time.Time) []string {
+	return slices.DeleteFunc(c.lostData(span{from, to}), func(node string) bool { return !isRelay(node) })
+}
+
+// lostData returns the nodes that lost data or lied during s.
+func (c *checker) lostData(s span) (nodes []string) {
 	for _, f := range c.faults {
-		if f.Loses && f.end.After(from) && f.start.Before(to) {
+		if f.Loses && f.end.After(s.start) && f.start.Before(s.end) {
 			nodes = append(nodes, f.Nodes...)
 		}
 	}
 	slices.Sort(nodes)
-	return slices.DeleteFunc(slices.Compact(nodes), func(node string) bool { return !isRelay(node) })
+	return slices.Compact(nodes)
 }
 
 func isRelay(node string) bool { return strings.HasPrefix(node, "relay") }

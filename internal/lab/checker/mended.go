@@ -9,8 +9,8 @@ import (
 // checkMended wants a kept delivery to have all its copies again after the faults.
 // The load asks until it has, or its patience is over.
 func (c *checker) checkMended(d *delivery) {
-	asked := d.runs(history.Custody, "")
-	due := d.Keep > 0 && !c.overloaded && !d.handedOff().Equal(never) && len(d.runs(history.Cancel, "")) == 0
+	asked := slices.DeleteFunc(d.runs(history.Custody, ""), func(run command) bool { return run.Interim })
+	due := d.outlasts() && !c.overloaded
 	if d.ruined || len(asked) == 0 && !due {
 		return
 	}

@@ -63,6 +63,7 @@ const (
 	Add     = "add"
 	Revoke  = "revoke"
 	Cancel  = "cancel"
+	Expire  = "expire"
 	Custody = "custody"
 	Proof   = "proof"
 	Verify  = "verify"
@@ -89,6 +90,13 @@ type Command struct {
 	Results []Result `json:"results,omitempty"` // the lines of its output
 	// Tree is the hash of what stood under the final name after a receive, if anything did.
 	Tree string `json:"tree,omitempty"`
+	// Again marks a receive, into a new folder, by one who has the package already.
+	Again bool `json:"again,omitempty"`
+	// Interim marks a custody that was asked in passing, and may find copies short.
+	Interim bool `json:"interim,omitempty"`
+	// Keep and Expires are the terms that an expire sets; 0 leaves one as it is.
+	Keep    time.Duration `json:"keep,omitempty"`
+	Expires time.Duration `json:"expires,omitempty"`
 	// Forged marks a verify of a proof that the lab has altered.
 	Forged bool `json:"forged,omitempty"`
 	// Stripes, Lots and Parity are from the offer in a verified proof.
@@ -99,17 +107,21 @@ type Command struct {
 
 // A Result is a line of a command's JSON output.
 type Result struct {
-	Delivery   string      `json:"delivery"`
-	Root       string      `json:"root,omitempty"`
-	From       string      `json:"from,omitempty"`
-	Bytes      int64       `json:"bytes,omitempty"`
-	Copies     int         `json:"copies,omitempty"`
-	MinCopies  int         `json:"min_copies,omitempty"`
-	State      string      `json:"state,omitempty"`
-	Released   bool        `json:"released,omitempty"`
-	HandedOff  string      `json:"handed_off,omitempty"`
-	Recipients []Recipient `json:"recipients,omitempty"`
-	Holders    []Holder    `json:"holders,omitempty"`
+	Delivery    string      `json:"delivery"`
+	Root        string      `json:"root,omitempty"`
+	From        string      `json:"from,omitempty"`
+	Bytes       int64       `json:"bytes,omitempty"`
+	Copies      int         `json:"copies,omitempty"`
+	MinCopies   int         `json:"min_copies,omitempty"`
+	State       string      `json:"state,omitempty"`
+	Released    bool        `json:"released,omitempty"`
+	HandedOff   string      `json:"handed_off,omitempty"`
+	Expires     string      `json:"expires,omitempty"`
+	KeepSeconds float64     `json:"keep_seconds,omitempty"`
+	Verdict     string      `json:"verdict,omitempty"` // of custody
+	Custody     string      `json:"custody,omitempty"` // the same, in a status or an inbox
+	Recipients  []Recipient `json:"recipients,omitempty"`
+	Holders     []Holder    `json:"holders,omitempty"`
 }
 
 // A Holder is a relay that answered a custody command.
@@ -123,6 +135,8 @@ type Recipient struct {
 	State     string `json:"state"`
 	Percent   int    `json:"percent,omitempty"`
 	Collected bool   `json:"key_collected,omitempty"`
+	Revoked   bool   `json:"revoked,omitempty"`
+	Time      string `json:"time,omitempty"`
 }
 
 // Kept is what stood under a received package's name after its disk lost power.
@@ -143,6 +157,8 @@ type Fault struct {
 	Live bool `json:"live,omitempty"`
 	// Loses means that the nodes lost data that they had synced.
 	Loses bool `json:"loses,omitempty"`
+	// Clock is how far the nodes' dates are wrong, from now until their next jump.
+	Clock *time.Duration `json:"clock,omitempty"`
 	// Liar is the address of a node that lied.
 	Liar string `json:"liar,omitempty"`
 	// Ruins names a delivery of which every copy was damaged.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	tryLater = 75
+	unrecoverable, tryLater = 4, 75
 	// An overdue command is asked for its stacks, which are long.
 	stderrBytes, stackBytes = 3000, 300_000
 	retryPause              = 200 * time.Millisecond

@@ -45,7 +45,11 @@ type job struct {
 
 	edit, target string // a change after the handoff, and whom it concerns
 	editAfter    time.Duration
+	amended      bool // both its terms are changed as well, by two commands at once
 }
+
+// outlasts reports whether j is still kept when the run ends.
+func (j *job) outlasts() bool { return j.keep > briefly && j.edit != history.Cancel }
 
 // A turn is one user's transfer.
 type turn struct {
@@ -59,6 +63,8 @@ const (
 	slowTransfer = 3 * time.Second
 	// forever outlasts any run.
 	forever = 6 * time.Hour
+	// briefly is a time to keep that ends within a run.
+	briefly = 8 * time.Second
 )
 
 func (t Traffic) plan() []*job {
@@ -72,6 +78,10 @@ func (t Traffic) plan() []*job {
 		for slices.ContainsFunc(jobs, func(other *job) bool { return other.bytes == j.bytes }) {
 			j.bytes++
 		}
+		if j.keep == 0 && j.edit == "" && i%5 == 2 {
+			j.keep = briefly
+		}
+		j.amended = j.outlasts()
 		jobs = append(jobs, j)
 	}
 	return jobs

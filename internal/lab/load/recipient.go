@@ -68,9 +68,7 @@ func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 	r.await(ctx, turn.at)
 	defer r.takeLink(ctx, user)()
 	out := filepath.Join(r.Out, d.id[:16]+"-"+user[:10])
-	final := filepath.Join(out, d.job.name())
-	c := r.about(d, user, history.Receive, append([]string{"--out", out}, d.job.limitFlags()...)...)
-	c.then = func(done *history.Command) { done.Tree = Tree(final) }
+	c, final := r.receiveCall(d, user, out, d.job.limitFlags()...)
 
 	var readers sync.WaitGroup
 	defer readers.Wait()
@@ -88,6 +86,9 @@ func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 	}
 	stop()
 	r.look(ctx, d, user)
+	if r.Script == nil {
+		defer r.followUp(ctx, d, user, done)
+	}
 
 	if !r.KeepReceived {
 		r.fail(os.RemoveAll(out))
@@ -96,6 +97,44 @@ func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 		defer r.mu.Unlock()
 		r.received = append(r.received, Received{user, d.id, final})
 	}
+}
+
+func (r *Run) receiveCall(d *delivery, user, out string, flags ...string) (c call, final string) {
+	final = filepath.Join(out, d.job.name())
+	c = r.about(d, user, history.Receive, append([]string{"--out", out}, flags...)...)
+	c.then = func(done *history.Command) { done.Tree = Tree(final) }
+	return c, final
+}
+
+// followUp asks how the relays hold what could not be received. Of what could, it
+// saves a proof, whose times the later ones must keep to.
+func (r *Run) followUp(ctx context.Context, d *delivery, user string, done history.Command) {
+	if done.Code == unrecoverable {
+		r.askHolders(ctx, d, user)
+	} else if done.Code == 0 && user == d.job.to[0] && ctx.Err() == nil {
+		r.once(context.WithoutCancel(ctx), r.about(d, user, history.Proof, "--out", filepath.Join(r.Dir, d.id+".early.proof")))
+	}
+}
+
+// askHolders gets a verdict on d's copies, whatever faults are under way.
+func (r *Run) askHolders(ctx context.Context, d *delivery, user string) {
+	c := r.about(d, user, history.Custody)
+	if c.Interim = true; ctx.Err() == nil {
+		r.once(context.WithoutCancel(ctx), c)
+	}
+}
+
+// fetchAgain uses the grace: when all have signed, d's last recipient gets it once more.
+func (r *Run) fetchAgain(ctx context.Context, d *delivery) {
+	user := d.job.to[len(d.job.to)-1]
+	if r.Script != nil || !d.job.outlasts() || r.homes[user] == nil || user == d.job.target {
+		return
+	}
+	out := filepath.Join(r.Out, d.id[:16]+"-again")
+	c, _ := r.receiveCall(d, user, out)
+	c.Again = true
+	r.persist(ctx, c)
+	r.fail(os.RemoveAll(out))
 }
 
 // look reads d's record once: mostly as one record node returns it.

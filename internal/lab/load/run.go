@@ -123,6 +123,7 @@ func (r *Run) Play(ctx context.Context) {
 // lab has: what baton gets wrong is for the checker to find in the history.
 func (r *Run) Conclude(ctx context.Context) error {
 	for _, d := range r.known() {
+		r.work.Go(func() { r.fetchAgain(ctx, d) })
 		if r.homes[d.job.from] != nil {
 			r.work.Go(func() { r.conclude(ctx, d) })
 		}
@@ -179,7 +180,7 @@ func (r *Run) Proofs() map[string][][]byte {
 // recipient will ask for only when the faults are over; or "".
 func (r *Run) Unfetched() string {
 	for _, d := range r.known() {
-		if d.job.edit == "" && d.job.keep == 0 && slices.ContainsFunc(d.job.to, func(user string) bool { return d.job.turns[user].at >= r.Over }) {
+		if d.job.edit == "" && !d.job.outlasts() && slices.ContainsFunc(d.job.to, func(user string) bool { return d.job.turns[user].at >= r.Over }) {
 			return d.id
 		}
 	}

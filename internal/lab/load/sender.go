@@ -18,6 +18,9 @@ import (
 // refusalPatience is how long a sender waits its turn in an overloaded network before it starts over.
 const refusalPatience = "5s"
 
+// interimAsks is how often a sender asks for a kept delivery's custody after the handoff.
+const interimAsks = 3
+
 // send hands j off, deletes its source, and makes the planned change.
 func (r *Run) send(ctx context.Context, j *job) {
 	defer func() {
@@ -44,6 +47,18 @@ func (r *Run) send(ctx context.Context, j *job) {
 	}
 	d := r.learn(ctx, j, done.Results[0].Delivery, j.to...)
 	r.look(ctx, d, j.from)
+	if r.Script == nil && j.keep > 0 {
+		r.work.Go(func() {
+			for range interimAsks {
+				r.askHolders(ctx, d, j.from)
+				_ = progress.Sleep(ctx, r.Over/10)
+			}
+		})
+	}
+	if j.amended {
+		r.work.Go(func() { r.amend(ctx, d, "--keep", forever+time.Hour, 0) })
+		r.work.Go(func() { r.amend(ctx, d, "--expires", 0, 2*forever) })
+	}
 	if j.edit != "" && progress.Sleep(ctx, j.editAfter) == nil {
 		r.edit(ctx, d)
 	}
@@ -93,6 +108,16 @@ func (r *Run) edit(ctx context.Context, d *delivery) {
 	r.look(ctx, d, j.from)
 }
 
+// amend lengthens one of d's terms, and leaves the other at 0.
+func (r *Run) amend(ctx context.Context, d *delivery, flag string, keep, expires time.Duration) {
+	c := r.about(d, d.job.from, history.Expire, flag, (keep + expires).String())
+	c.Keep, c.Expires = keep, expires
+	if progress.Sleep(ctx, d.job.editAfter) == nil {
+		r.persist(ctx, c)
+		r.look(ctx, d, d.job.from)
+	}
+}
+
 // conclude asks every record node about a delivery, checks its proof, and waits
 // for one that is kept to have all its copies again.
 func (r *Run) conclude(ctx context.Context, d *delivery) {
@@ -119,7 +144,7 @@ func (r *Run) conclude(ctx context.Context, d *delivery) {
 		r.fail(os.WriteFile(file, forged, 0o644))
 		r.verify(ctx, d, file, true)
 	}
-	if d.job.keep > 0 && d.job.edit != history.Cancel && !r.Overloaded {
+	if d.job.outlasts() && !r.Overloaded {
 		r.awaitCopies(ctx, d)
 	}
 }
