@@ -142,9 +142,9 @@ func (c *checker) checkTrees(d *delivery) {
 // checkProof wants a proof of every handed-off delivery that verifies and says what was saved.
 func (c *checker) checkProof(d *delivery) {
 	var proved bool
-	saved := d.proofs() // the last is the one that is verified
+	saved := slices.IndexFunc(d.reads, func(r read) bool { return r.Verb == history.Proof && r.User == d.From })
 	for _, run := range d.runs(history.Verify, "") {
-		same := len(saved) > 0 && len(run.Results) == 1 && sameRecord(run.Results[0], saved[len(saved)-1].Result)
+		same := saved >= 0 && len(run.Results) == 1 && sameRecord(run.Results[0], d.reads[saved].Result)
 		switch {
 		case run.Forged && run.Code == 0 && !same:
 			c.broke(Proof, "%s accepted an altered proof that says something else", run)
@@ -158,10 +158,6 @@ func (c *checker) checkProof(d *delivery) {
 	if !proved && !d.handedOff().Equal(never) {
 		c.broke(Proof, "%.12s has no proof that verifies as it was saved", d.id)
 	}
-}
-
-func (d *delivery) proofs() []read {
-	return slices.DeleteFunc(slices.Clone(d.reads), func(r read) bool { return r.Verb != history.Proof })
 }
 
 func sameRecord(a, b history.Result) bool {

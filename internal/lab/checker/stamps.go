@@ -116,7 +116,9 @@ func (c *checker) offsets(s span) (least, most []time.Duration) {
 		}
 	}
 	// The nodes that no fault names are right. To assume f+1 of them only widens the bounds.
-	least, most = make([]time.Duration, c.spare+1), make([]time.Duration, c.spare+1)
+	for range c.spare + 1 {
+		least, most = append(least, 0), append(most, 0)
+	}
 	for offsets := range maps.Values(had) {
 		least, most = append(least, slices.Min(offsets)), append(most, slices.Max(offsets))
 	}
