@@ -10,7 +10,10 @@ import (
 // checkGrace wants the data to stay for the time to keep: no release before
 // it is over, none on the word of revoked recipients, and a second fetch that works.
 func (c *checker) checkGrace(d *delivery) {
-	unwanted := !slices.ContainsFunc(d.promised(), func(who string) bool { return succeeded(d.runs(history.Revoke, who)).Equal(never) })
+	// A revocation stops no release that can have been due before it ended.
+	unwanted := !slices.ContainsFunc(d.promised(), func(who string) bool {
+		return !succeeded(d.runs(history.Revoke, who)).Before(earlier(began(d.finishing(who)).Add(d.Keep), never))
+	})
 	if i := slices.IndexFunc(d.reads, func(r read) bool { return r.Released }); i >= 0 {
 		first := d.reads[i]
 		if d.Keep > 0 {
@@ -18,7 +21,7 @@ func (c *checker) checkGrace(d *delivery) {
 		}
 		if d.Keep > 0 && first.end.Before(d.releasable()) {
 			c.broke(Grace, "%s shows a release, where --keep %s lasts until %s", first.command, d.Keep, clock(d.releasable()))
-		} else if unwanted && len(d.runs(history.Cancel, "")) == 0 && !slices.ContainsFunc(first.Recipients, standing) {
+		} else if unwanted && len(d.runs(history.Cancel, "")) == 0 {
 			c.broke(Grace, "%s shows a release, and every recipient is revoked", first.command)
 		}
 	}
@@ -33,8 +36,6 @@ func (c *checker) checkGrace(d *delivery) {
 }
 
 func isReleased(r history.Result) bool { return r.Released }
-
-func standing(line history.Recipient) bool { return !line.Revoked }
 
 // checkEdits wants an edit that exited with 0 in every read that began after it.
 // No run changes a term or a recipient twice.

@@ -20,18 +20,22 @@ func TestDataStaysForTheGrace(t *testing.T) {
 			s.run("again", 80, history.Command{Verb: history.Receive, User: "bo", Again: true, Code: code, Tree: tree, Results: []history.Result{{Delivery: "d"}}})
 		}
 	}
+	revokedWith := func(keep time.Duration) func(story) {
+		return func(s story) {
+			releasedAfter(keep)(s)
+			s.run("revoke", 41, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: record("in_custody", "receiving")})
+			for _, name := range []string{"late", "proof", "verify"} {
+				s.result(name).Recipients[0].Revoked = true
+			}
+		}
+	}
 	wantCaught(t, map[string]plant{
 		"released after it": {releasedAfter(20 * time.Second), nil},
 		"released in it":    {releasedAfter(30 * time.Second), []Rule{Grace, Stale}},
 		"fetched again":     {fetchAgain(0, "tree"), nil},
 		"gone when asked":   {fetchAgain(4, ""), []Rule{ExitCode, Grace}},
-		"released by a revoked recipient's receipt": {func(s story) {
-			releasedAfter(0)(s)
-			s.run("revoke", 41, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: record("in_custody", "receiving")})
-			for _, name := range []string{"late", "proof", "verify"} {
-				s.result(name).Recipients[0].Revoked = true
-			}
-		}, []Rule{Grace}},
+		"released by a revoked recipient's receipt": {revokedWith(10 * time.Second), []Rule{Grace}},
+		"revoked when the release was due":          {revokedWith(0), nil},
 	})
 }
 
