@@ -62,4 +62,3 @@ func Union(a, b []network.Peer) []network.Peer {
 	}
 	return a
 }
-

@@ -30,6 +30,7 @@ type Duty struct {
 	rng     *rand.Rand
 	roster  *roster.Roster
 	fresh   bool
+	filled  bool
 	counter *placement.Counter
 
 	keepers []roster.Relay // the best in rank that answer

@@ -39,10 +39,10 @@ type keeper struct {
 
 type duty struct {
 	*repair.Duty
-	of              *Delivery
-	claims          map[identity.ID]claim
-	filled, inRound bool
-	fillAt, fillBy  time.Duration
+	of             *Delivery
+	claims         map[identity.ID]claim
+	inRound        bool
+	fillAt, fillBy time.Duration
 }
 
 // A claim is a holder's signed record, and the lots of its placement.
@@ -113,7 +113,7 @@ func (k *keeper) step() {
 		}
 		switch {
 		case d.inRound:
-		case !d.ready(now):
+		case !d.Ready(now):
 			if k.net.Elapsed() >= d.fillAt {
 				k.fill(d)
 			}
@@ -124,20 +124,6 @@ func (k *keeper) step() {
 		}
 	}
 	k.After(pause, k.step)
-}
-
-func (d *duty) ready(now time.Time) bool {
-	if !d.filled && d.Complete(now) {
-		d.markFilled(now)
-	}
-	return d.filled
-}
-
-func (d *duty) markFilled(now time.Time) {
-	if !d.filled {
-		d.filled = true
-		d.Start(now)
-	}
 }
 
 // note keeps a claim that the duty has taken, and in any case tells it of the placement.
@@ -185,7 +171,7 @@ func (f *finding) bytes() int {
 // lookup returns nil if the keeper does not know the delivery well enough.
 func (k *keeper) lookup(of *Delivery, lots delivery.LotSet) *finding {
 	d := k.byID[of.ID]
-	if d == nil || !d.ready(k.net.Now()) {
+	if d == nil || !d.Ready(k.net.Now()) {
 		return nil
 	}
 	holders, menders := d.Holders(lots)
@@ -205,7 +191,7 @@ func (k *keeper) published(of *Delivery, claims []claim) {
 		d.note(c, d.Relayed(c.holder.ID, c.record, now))
 	}
 	d.NoteUploaded()
-	d.markFilled(now)
+	d.MarkFilled(now)
 }
 
 // askFellows gives the rest a while more once half have answered.
@@ -249,7 +235,7 @@ func (k *keeper) fill(d *duty) {
 			}
 		}
 		if d.inRound = false; last {
-			d.markFilled(now)
+			d.MarkFilled(now)
 		}
 	})
 }

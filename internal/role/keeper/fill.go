@@ -15,22 +15,6 @@ func (k *Keeper) fillTime() time.Duration {
 	return max(2*t.CheckIn+3*t.Debounce, 2*time.Second)
 }
 
-// ready reports whether d has filled up. It has once it knows enough holders of
-// every lot, whatever else it may have missed.
-func (d *duty) ready(now time.Time) bool {
-	if !d.filled && d.Complete(now) {
-		d.markFilled(now)
-	}
-	return d.filled
-}
-
-func (d *duty) markFilled(now time.Time) {
-	if !d.filled {
-		d.filled = true
-		d.Start(now)
-	}
-}
-
 // fill takes one of two steps for a keeper that is new to a delivery. It copies
 // what its fellows know, soon after the first announcement and again when the
 // holders have had time to announce. With a frozen roster they may not know of
@@ -52,7 +36,7 @@ func (k *Keeper) fill(ctx context.Context, d *duty) {
 	if k.locked(func(now time.Time) { complete = d.Complete(now) }); !complete && !k.Follower.Fresh() {
 		k.askAll(ctx, d)
 	}
-	k.locked(d.markFilled)
+	k.locked(d.MarkFilled)
 }
 
 func (k *Keeper) askAll(ctx context.Context, d *duty) {

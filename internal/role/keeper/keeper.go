@@ -81,9 +81,8 @@ type duty struct {
 	admitted   *statement.Admitted
 	records    map[identity.ID]signed.Message    // as they count in Duty
 	placements map[identity.ID]custody.Placement // likewise
-	filled     bool
-	fillAt     time.Time // of the next step in filling up
-	fillBy     time.Time // by when every holder has had time to announce
+	fillAt     time.Time                         // of the next step in filling up
+	fillBy     time.Time                         // by when every holder has had time to announce
 	inRound    bool
 	neededAt   time.Time // when it last heard from a holder, as one of the keepers or not
 }
@@ -191,7 +190,7 @@ func (k *Keeper) nextRound(d *duty, now time.Time) func(context.Context) {
 	if d.inRound || !k.shares.rounds.Fits(d.account, 1) {
 		return nil
 	}
-	if !d.ready(now) {
+	if !d.Ready(now) {
 		if now.Before(d.fillAt) {
 			return nil
 		}
@@ -260,7 +259,7 @@ func (k *Keeper) Backlog() (sum wire.Backlog) {
 	var strain repair.Strain
 	k.locked(func(now time.Time) {
 		for _, d := range k.duties {
-			if d.filled {
+			if d.Filled() {
 				sum = sum.Plus(d.Backlog(now), 1)
 				d.Weigh(&strain, now)
 			}

@@ -126,7 +126,7 @@ func (k *Keeper) publish(ctx context.Context, from identity.ID, request wire.Pub
 	k.placed(d, request.Placements...)
 	k.locked(func(now time.Time) {
 		d.NoteUploaded()
-		d.markFilled(now)
+		d.MarkFilled(now)
 	})
 	return wire.None{}, nil
 }
@@ -195,7 +195,7 @@ func (k *Keeper) lookup(ctx context.Context, from identity.ID, request wire.Look
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	d := k.duties[a.ID]
-	if d == nil || !d.ready(time.Now()) {
+	if d == nil || !d.Ready(time.Now()) {
 		return reply, wire.Unavailable.Refuse("this keeper is still gathering the holders")
 	}
 	holders, menders := d.Holders(request.Lots)
