@@ -182,17 +182,21 @@ var faultScenarios = []Scenario{
 		Name: "dismissed-holder", About: "a holder is frozen until it has been replaced, and must then sign no spare copy",
 		work: aMinute,
 		prepare: func(net *Network) {
-			d := net.Deliveries[0]
+			d, r := net.Deliveries[0], net.Relays[0]
 			d.Sender.at(0.2, func() {
-				r := d.holders(hold.Filling)[0]
-				r.Freeze()
+				if r.Freeze(); r.Used() == 0 {
+					r.Breakf("holds nothing, so the scenario shows nothing")
+				}
 				net.After(25*time.Second, r.Thaw)
 			})
 		},
 		goals: func(net *Network) error {
-			result := net.Result()
-			return errors.Join(within(1.15, 1.05, 0.05)(net),
-				miss(result.Stored <= result.Due, "the relays keep %d MB of spare copies", (result.Stored-result.Due)/1e6))
+			d, missed := net.Deliveries[0], within(1.15, 1.05, 0.05)(net)
+			for lot := range d.Geometry.Lots() {
+				holders := d.Holders(lot)
+				missed = errors.Join(missed, miss(len(holders) <= d.Copies || !slices.Contains(holders, net.Relays[0]), "it keeps a spare copy of lot %d", lot))
+			}
+			return missed
 		},
 	},
 	{
