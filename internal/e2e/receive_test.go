@@ -353,6 +353,22 @@ func TestCancelEndsARunningReceive(t *testing.T) {
 	p.wantNoFinalName()
 }
 
+// Relays that are away, or have restarted since, can't show the release.
+func TestCancelEndsAReceiveThatNoRelayTells(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3})
+	p := sendParcel(t, c, 0, 7000)
+	for _, relay := range c.Relays() {
+		ct.Check(t, relay.Kill())
+	}
+	run := p.start("--timeout", "1m")
+	ct.Eventually(t, time.Minute, func() error {
+		return ct.Want("bob waits", strings.Contains(run.Stderr(), "no holder gives"), true)
+	})
+	ct.Check(t, c.User("alice").Run(t.Context(), "cancel", p.id).Err())
+	ct.Fails(t, run.Wait(), 3, "cancelled")
+}
+
 func TestCustodyLeavesOutFrozenAndDeadHolders(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 3})

@@ -2,6 +2,7 @@ package download_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -119,4 +120,20 @@ func TestUnreachableHoldersAreWaitedFor(t *testing.T) {
 	}
 	r.After(time.Minute, func() { mustSay(t, r.waiting, "can't be reached") })
 	r.fetch(time.Hour).mustSucceed(t, 5*time.Minute+20*time.Second, 0.1)
+}
+
+// A cancel that overtakes the first request looks like this, if no relay shows the release.
+func TestAListingThatIsGoneIsReportedAsLost(t *testing.T) {
+	for seed := range 200 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := newRig(t, planned(t, int64(7000<<(seed%5*2))), 3+seed%7, time.Millisecond<<(seed%9))
+			for i, m := range r.relays {
+				m.refusal = []wire.Code{wire.Unknown, wire.Released, wire.Unavailable}[(seed/3+i*(seed/40))%3]
+				r.After(time.Duration(seed%11)*100*time.Millisecond, func() { m.refusal = wire.Unknown })
+			}
+			if end := r.fetch(time.Minute); !fault.Integrity.Has(end.err) {
+				t.Fatalf("got %v, waiting: %s", end.err, r.waiting)
+			}
+		})
+	}
 }

@@ -7,9 +7,9 @@ import (
 	"baton/internal/engine/rebuild"
 )
 
-// A mend rebuilds the stuck pieces of a row. They stay pulled meanwhile, and the first to
-// come counts. The rest of the row is read back from the disk as it gets there, so a
-// rebuilt piece costs one piece of traffic and no row stays in memory.
+// A mend rebuilds the stuck pieces of a row. They stay pulled until its parity has come. The
+// rest of the row is read back from the disk as it gets there, so a rebuilt piece costs
+// one piece of traffic and no row stays in memory.
 type mend struct {
 	*rebuild.Row
 	stripe  *stripe
@@ -58,7 +58,7 @@ func (m *Machine) tend(s *stripe, row int) {
 	if r == nil {
 		return
 	}
-	if !slices.ContainsFunc(r.Recipe().Wanted, func(column int) bool { return s.lots[column].need.Has(row) }) {
+	if !slices.ContainsFunc(r.Recipe().Wanted, func(column int) bool { return m.isOfUse(r, s.lots[column]) }) {
 		m.endMend(r)
 		return
 	}
@@ -81,6 +81,12 @@ func (m *Machine) tend(s *stripe, row int) {
 		}
 	}
 	m.feed(r)
+}
+
+// isOfUse reports whether a mend should go on for the sake of l. Until it has fetched
+// something, it yields to a holder that has recovered.
+func (m *Machine) isOfUse(r *mend, l *lot) bool {
+	return l.need.Has(r.row) && (len(r.fetched) > 0 || l.stuck.Has(r.row) || l.hashes == nil || !m.works(l, r.row))
 }
 
 // feed gives a mend the inputs that are on the disk, and pulls those that won't be.
@@ -109,6 +115,11 @@ func (m *Machine) feed(r *mend) {
 	}
 	for _, l := range fresh {
 		m.pull(l, only(r.row))
+	}
+	if len(fresh) == 0 && len(r.fetched) > 0 { // the rest costs no traffic, so the holders have lost the race
+		for _, column := range r.Recipe().Wanted {
+			m.unpull(r.stripe.lots[column], r.row)
+		}
 	}
 	if len(parts) > 0 {
 		r.Give(m.out, parts...)
@@ -181,9 +192,13 @@ func (m *Machine) endMend(r *mend) {
 			m.drop(l, r.row)
 		}
 	}
+	for _, column := range r.Recipe().Wanted {
+		l := r.stripe.lots[column]
+		m.pull(l, l.need.Intersect(only(r.row)))
+	}
 	r.Close(m.out)
 	m.pulse.void += int64(len(r.fetched) * m.g.SealedBytes())
 	m.sums -= len(r.Recipe().Wanted)
 	delete(m.mends, r.Row)
-	r.stripe.mends[r.row], m.stirred = nil, true
+	r.stripe.mends[r.row], r.stripe.troubled, m.stirred = nil, true, true
 }

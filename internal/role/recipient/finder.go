@@ -110,17 +110,27 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if reach != download.Signers {
 		ask(&keepersErr, func() (lookup.Holders, error) { return f.askKeepers(ctx, relays, keeperTimeout) })
 	}
+	var released bool
 	if reach == download.Everyone {
+		asking.Go(func() { released = f.releasedOnRecord(ctx) })
 		ask(&allErr, func() (lookup.Holders, error) { return f.lookup.AskAll(ctx, relays) })
 	}
 	if reach != download.Keepers {
 		ask(&rollCallErr, func() (lookup.Holders, error) { return f.signers(ctx, relays) })
 	}
 	asking.Wait()
-	if wire.Released.Has(keepersErr) || wire.Released.Has(allErr) {
+	if released || wire.Released.Has(keepersErr) || wire.Released.Has(allErr) {
 		return download.Searched{Released: errReleased}
 	}
 	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil}
+}
+
+// releasedOnRecord asks the record nodes, since relays forget a release when they restart.
+func (f *finder) releasedOnRecord(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, keeperTimeout)
+	defer cancel()
+	rec, err := f.session.Records.Read(ctx, f.session.Delivery)
+	return err == nil && len(rec.Release) > 0
 }
 
 func hinted(hints []wire.Hint, relays *roster.Roster) (event download.Found) {
