@@ -79,15 +79,12 @@ const repairPart = 8
 
 func forUsers(size int64) int64 { return size - size/repairPart }
 
-// A Split is a [Pool] of which a part may be kept for repair. Users take only from
+// A Split is a [Pool] of which a part is kept for repair. Users take only from
 // the rest, and repair from all that is free.
 type Split struct{ users, repair *Pool }
 
 // NewSplit returns an unused resource, of which repair keeps an eighth.
 func NewSplit(size int64) *Split { return &Split{NewPool(forUsers(size)), NewPool(size)} }
-
-// NewWhole returns an unused resource that repair has no need of.
-func NewWhole(size int64) *Split { return &Split{NewPool(size), NewPool(size)} }
 
 // Fits reports whether a may take cost more.
 func (s *Split) Fits(a Account, forRepair bool, cost int64) bool {
