@@ -65,6 +65,9 @@ worlds of 300 relays, all 200 ms away, on the modelled TCP of `lab/seeded/world`
 | Progress in 20 MB | up to 19 writes | 5 |
 | Commit of 1,000 files of 1 MB, or 20,000 of 50 kB, that came at 1 Gbit/s | 0.48 s, 0.53 s | 0.04 s, 0.08 s |
 
+On real processes 200 ms away (`batonlab far --size 1MB`), 1 MB took 12.1 round trips from 12 relays. It takes 9.7, and 8.7
+from 60. With these changes alone it took 11.4: the listing sat in a TLS record with content, and too few flows were dialled at once.
+
 - **The record.** The obvious way is bulk from one node and digests from the rest. But digests differ whenever another
   recipient is writing, and the one node may be the dead or far one. Shares come from five nodes at once, so slow start is
   shorter too, and names of entries survive any difference.
