@@ -46,6 +46,9 @@ type Decoder struct {
 // Held returns the memory that d keeps for a frame that is not yet whole.
 func (d *Decoder) Held() int { return cap(d.partial) }
 
+// InData reports whether more parts of a Data are to come.
+func (d *Decoder) InData() bool { return d.data.Length > 0 }
+
 // Next takes bytes from the front of *in until it has a frame, or returns nil
 // once it has taken them all. A Data comes in parts, each with its bytes, which
 // lie in *in. After an error, [ErrMalformed] or a [*VersionError], d is of no use.

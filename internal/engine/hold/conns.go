@@ -102,7 +102,7 @@ func (m *Machine) got(e machine.Got) {
 	}
 	switch f := e.Frame.(type) {
 	case frame.Data:
-		m.gotData(c, f.Range)
+		m.gotData(c, f.Range, e.More)
 	case frame.Put:
 		m.gotPut(c, f)
 	case frame.Reserve:

@@ -126,9 +126,11 @@ func (m *Machine) expect(c *conn, f *fill, put frame.Put) *wire.Refusal {
 	return nil
 }
 
-func (m *Machine) gotData(c *conn, r frame.Range) {
-	c.acked += int64(r.Length)
-	m.send(c, frame.Ack{Bytes: c.acked})
+func (m *Machine) gotData(c *conn, r frame.Range, more bool) {
+	// So large a part shows a fast flow, whose frame will end soon. Each Ack wakes both ends.
+	if c.acked += int64(r.Length); !more || r.Length < frameBytes {
+		m.send(c, frame.Ack{Bytes: c.acked})
+	}
 	f := m.fill(r.Lot)
 	if f == nil || !f.shelf.isSender(c) {
 		return

@@ -16,7 +16,8 @@ import (
 const (
 	// A connection has one turn that is being sent and one that is being read, and as many frames at its socket.
 	connTurns = 2
-	// frameBytes is the most that a small frame or a cancel waits for, twice.
+	// frameBytes is the most that a small frame or a cancel waits for, twice. The
+	// fastest readers get frames of twice that.
 	frameBytes    = 2 * BlockBytes
 	mostTurnBytes = 16 * BlockBytes
 	// payloadShare of a link is left by the headers of TLS, TCP and IP.
@@ -366,8 +367,8 @@ func (m *Machine) hand(c *conn, t *turn) {
 		m.send(c, frame.Vouch{Piece: w.Piece, Signature: *t.vouch})
 	}
 	r := frame.Range{Piece: w.Piece, Offset: w.Offset, Length: t.end - w.Offset}
-	if r.Length >= frameBytes+geometry.Align {
-		r.Length = frameBytes
+	if most := max(frameBytes, c.turnBytes/4); r.Length >= most+geometry.Align {
+		r.Length = most
 	}
 	m.out.Add(machine.SendData{Conn: c.id, Range: r, From: t.buffer, At: r.Offset - t.start})
 	m.counts.Served[w.lane.claim.priority] += int64(r.Length)

@@ -63,6 +63,7 @@ type (
 		News
 		Conn  Conn
 		Frame frame.Frame
+		More  bool // a host may say that this part of a Data is not its last
 	}
 
 	// Sent says that the socket has taken the oldest [SendData] of a connection.

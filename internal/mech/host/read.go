@@ -22,6 +22,7 @@ type turn struct {
 type arrival struct {
 	frame frame.Frame
 	data  []byte
+	more  bool
 }
 
 var turns = sync.Pool{New: func() any { return new(turn) }}
@@ -78,6 +79,7 @@ func (c *conn) decode(d *frame.Decoder, in []byte, arrivals []arrival) (err erro
 	for len(in) > 0 && err == nil {
 		var a arrival
 		a.frame, a.data, err = d.Next(&in)
+		a.more = d.InData()
 		switch f := a.frame.(type) {
 		case nil, frame.Hello:
 		case frame.Goodbye:
@@ -99,7 +101,7 @@ func (c *conn) give(arrivals []arrival, partial int) {
 	defer h.unlock()
 	for _, a := range arrivals {
 		if !c.gone {
-			h.stepWith(machine.Got{Conn: c.number, Frame: a.frame}, c, a.data)
+			h.stepWith(machine.Got{Conn: c.number, Frame: a.frame, More: a.more}, c, a.data)
 		}
 	}
 	if !c.gone {
