@@ -23,9 +23,15 @@ func (m *Machine) fitMemory() {
 			}
 		}
 	}
+	// Under a limit all that is asked for waits in the sockets. With none most of it
+	// waits at the relays, whose disks need the queue, and is not lost.
+	near := tuning.NearBytes
+	if m.config.Limit == 0 {
+		near *= 3
+	}
 	m.memory = tuning.DownloadBytes
 	if count > 0 {
-		m.memory = min(m.memory, rebuildBytes+tuning.NearBytes+int((sum/count).Seconds()*tuning.FastestLink))
+		m.memory = min(m.memory, rebuildBytes+near+int((sum/count).Seconds()*tuning.FastestLink))
 	}
 }
 
