@@ -148,6 +148,9 @@ func deliveryOf(request frame.Frame) delivery.ID {
 
 // request answers a frame that needs a right to read, or parks it until that can be told.
 func (m *Machine) request(c *conn, request frame.Frame) {
+	if c.closed { // by an earlier one of its parked frames
+		return
+	}
 	by, refusal, wait := m.admit(c, deliveryOf(request))
 	if wait || len(c.parked) > 0 {
 		if m.park(c, request) {

@@ -20,7 +20,8 @@ import (
 const (
 	lotPullBytes = tuning.PullBytes / 4
 	// Each holder that is followed takes a connection. Those past an account's share are left out.
-	maxHolders = 512
+	maxHolders   = 512
+	maxAddrBytes = 300 // a host's name and a port
 )
 
 // pulls is the state of what the relay fetches from other holders.
@@ -125,14 +126,14 @@ func (m *Machine) join(f *fill, peer network.Peer) {
 		return
 	}
 	if h == nil {
-		h = &holder{charge: f.charge, to: peer}
+		h = &holder{charge: f.charge, to: network.Peer{ID: peer.ID}}
 		m.pulls.holders[peer.ID] = h
 		h.add(m.pulls.slots, 1)
 	}
 	if to, uplink, ok := m.listed(peer.ID); ok {
 		m.found(h, to)
 		h.uplink = uplink
-	} else if !h.found {
+	} else if !h.found && len(peer.Addr) <= maxAddrBytes {
 		m.locate(peer)
 	}
 	if h.found {

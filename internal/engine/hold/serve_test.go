@@ -194,6 +194,27 @@ func TestEveryWantedByteIsAnsweredOnceWhateverIsCancelled(t *testing.T) {
 	}
 }
 
+// Both frames wait for the grant to be read, and the first ends the connection.
+func TestAWantBehindAnOversizedFollowLeavesNothingLent(t *testing.T) {
+	r := newRig(t)
+	p := r.parcel(1, 1, 1, 1<<20)
+	n := r.relay(mbit(100), p.lot(0))
+	n.fault = func(n *relay, event machine.Event, _ *machine.Effects) bool {
+		if _, known := event.(hold.Known); known {
+			n.fault = nil
+			n.TellAfter(time.Second, event)
+			return true
+		}
+		return false
+	}
+	lots := make([]int, wire.MaxOrders+1)
+	for i := range lots {
+		lots[i] = i
+	}
+	p.sender.dial(n, frame.Follow{Delivery: p.ID, Lots: delivery.Lots(lots...)}, frame.Want{Range: p.whole(0, 0)})
+	r.settles()
+}
+
 // randomFrame returns anything that a peer's bytes could decode to.
 func randomFrame(rng *rand.Rand, p *parcel, holders []*relay) frame.Frame {
 	r := p.whole(rng.IntN(5), rng.IntN(4))
