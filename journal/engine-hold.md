@@ -33,7 +33,7 @@ sender could make honest relays distrust each other, and the puller would take t
 ## Sharing a full uplink
 
 TCP shares a link by connection, and a relay sees only that its sockets take frames. To share by caller it must hold bytes back, and so must know its rate.
-Eight callers with 1 to 64 connections, on 100 Mbit/s, where a fair share is 0.125:
+Eight callers with 1 to 64 connections, on 100 Mbit/s, where a fair share is 0.125 (round trips of 2 and 100 ms in the first two rows, and 20 ms more after):
 
 | Rule | Least share | Why it lost |
 |---|---|---|
@@ -65,7 +65,7 @@ are that slow too. So it applies only on a full uplink. There it buys little: ov
 ## Rebuilding as the last resort
 
 The scheduler tells a holder that is down from one that is slow, so only the first starts the 4 s. A rebuild first asks for every input's hashes, and moves no piece
-until enough have come. On the small side of a partition it so fails at no cost. With a third of the relays cut off for 40 s, recipients had a p99 of 1.035 on `third-cut-off` (seeds 1001 to 1006).
+until enough have come. On the small side of a partition it so fails at no cost. With a third of the relays cut off for 40 s, recipients had a p99 of 1.035 on `third-cut-off` (seeds 1001 to 1006), and of 1.050 on `small-cut` (1001 to 1003).
 That leaves 1.33 times the due copies on the disks.
 
 ## The overload that is not solved
@@ -83,7 +83,7 @@ a share that the measure takes from all uplinks together. On symmetric links, se
 
 ## Wrong guesses
 
-- I took 5,000 needless mends in a run of `small` for a flaw of the seeded host, whose count ignored shares. It now runs the real count, and they stayed: four in five are
+- I took 5,000 needless mends in a run of `small` for a flaw of the seeded host, whose count ignored shares. It now runs the real count, and they stayed: most are
   ordered by the keepers that reach only half of the network. Each costs a lookup and three audits.
 - A reservation lapsed after 30 minutes without a piece, as before. But a relay gets one piece of each row, and at 20 kB/s a row takes an hour, so such a send could never have ended.
 
