@@ -21,7 +21,7 @@ const (
 	leastRows = 9
 
 	// Plan tries this many row counts and numbers of data lots, and takes what is least
-	// to upload. Fewer data lots are safer, and pay only if they save padding.
+	// to upload. Fewer data lots are safer, and are taken if they save a hundredth.
 	rowChoices, dataChoices = 8, 4
 )
 
@@ -65,7 +65,8 @@ func (g Geometry) leastPadded() Geometry {
 	for ; g.Data > fullData-dataChoices; g.Data-- {
 		for rows := first; rows < first+rowChoices; rows++ {
 			c := g.inRows(rows)
-			if smallestPiece <= c.PieceBytes && c.PieceBytes <= largestPiece && c.UploadBytes() < best.UploadBytes() {
+			saved := best.UploadBytes() - c.UploadBytes()
+			if smallestPiece <= c.PieceBytes && c.PieceBytes <= largestPiece && saved > 0 && (c.Data == fullData || saved > best.UploadBytes()/100) {
 				best = c
 			}
 		}

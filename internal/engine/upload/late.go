@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
+	"baton/internal/engine/frame"
 	"baton/internal/engine/sched"
 	"baton/internal/engine/tuning"
 )
@@ -172,6 +173,9 @@ func (m *Machine) inDoubt() bool {
 			holders, undecided = true, undecided || !r.downAt.IsZero()
 		}
 	}
+	if m.now.Sub(m.heard) > tuning.Patience/2 {
+		m.pingHolders()
+	}
 	silent := holders && m.now.Sub(m.heard) > tuning.Patience
 	switch {
 	case silent && undecided && m.outage.IsZero():
@@ -189,6 +193,15 @@ func (m *Machine) inDoubt() bool {
 		m.fetchRoster()
 	}
 	return m.now.Before(m.doubtUntil) || silent && m.outage.IsZero()
+}
+
+// pingHolders makes sure that a silence is no mere pause.
+func (m *Machine) pingHolders() {
+	for _, r := range m.relays {
+		if len(r.copies) > 0 && r.downAt.IsZero() && !m.sched.Peer(r.ID).Heard.IsZero() {
+			m.sched.Send(r.Peer(), frame.Ping{})
+		}
+	}
 }
 
 // linkWorked reports whether some peer has answered since then.
@@ -231,8 +244,8 @@ func (m *Machine) measure() {
 	}
 	m.usual, m.usualPace, m.usualAnswer = most(lefts), most(paces), most(answers)
 	m.roundTrip, m.backlog = most(trips), 0
-	if rate := m.sched.Totals().Rate; rate > 0 {
-		m.backlog = min(timeFor(owed, rate), tuning.Standstill)
+	if left := m.sched.Totals().Left + m.unencodedBytes(); left > 0 {
+		m.backlog = min(time.Duration(float64(m.timeLeft())*float64(owed)/float64(left)), tuning.Standstill)
 	}
 }
 

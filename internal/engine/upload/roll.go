@@ -157,7 +157,12 @@ func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 		return false
 	}
 	r.answerTime, r.debt.paidAt = m.now.Sub(r.debt.paidAt), m.now
-	return len(roll.Spots) > 0 && r.debt.late && r.answerTime > m.prompt()<<(r.tardy+1)
+	slow := len(roll.Spots) > 0 && r.answerTime > m.prompt()<<(r.tardy+1)
+	if slow && !r.debt.late {
+		r.debt.late = true
+		m.touchLotsOf(r)
+	}
+	return slow
 }
 
 // needed reports whether some lot of r's has too few holders whose answers are in time.

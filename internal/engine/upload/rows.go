@@ -23,9 +23,8 @@ type encoding struct {
 	rootedStripes int
 }
 
-// expect tells the scheduler what is not yet encoded.
-func (m *Machine) expect() {
-	m.sched.Expect(int64(m.unencoded) * int64(m.g.Width()) * int64(m.g.SealedBytes()))
+func (m *Machine) unencodedBytes() int64 {
+	return int64(m.unencoded) * int64(m.g.Width()) * int64(m.g.SealedBytes())
 }
 
 // openStripe opens the next stripe once the encoder has reached it, which is some
@@ -154,7 +153,7 @@ func (m *Machine) encoded(e Encoded) {
 		m.unencoded--
 		m.signRoots(s)
 	}
-	m.expect()
+	m.sched.Expect(m.unencodedBytes())
 }
 
 func (m *Machine) moved(n sched.Moved) {

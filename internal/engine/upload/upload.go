@@ -152,7 +152,7 @@ func (m *Machine) begin() {
 	} else if m.config.Cached != nil {
 		m.foresee()
 	}
-	m.expect()
+	m.sched.Expect(m.unencodedBytes())
 }
 
 func (m *Machine) handle(event machine.Event) {
