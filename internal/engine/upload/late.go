@@ -328,7 +328,8 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
 		d.late = d.late || m.overdue(d, fresh)
 		h.wasLate = h.wasLate || d.late
 	}
-	if likely, surely := m.withheld(l, fresh, noSpare); surely != (delivery.RowSet{}) || m.mayResend(likely) {
+	likely, surely := m.withheld(l, fresh, noSpare)
+	if surely = surely.Union(m.hoarded(l)); surely != (delivery.RowSet{}) || m.mayResend(likely) {
 		m.mute(l, likely, surely)
 	}
 	return stuck || mayRescue && l.busy != delivery.RowSet{} && m.idle(m.keptAt)
@@ -366,6 +367,23 @@ func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, s
 	return late.once.Without(held.twice).Union(late.twice).Intersect(waiting.twice), surely
 }
 
+// hoarded returns the rows that a holder has waited for, and that only relays have
+// which are known to hoard. It takes no second standstill to find that out.
+func (m *Machine) hoarded(l *lot) (rows delivery.RowSet) {
+	out := l.out()
+	for _, h := range l.copies {
+		if h.debt.owed > 0 && m.now.Sub(h.debt.paidAt) > m.prompt()+2*m.usualPace {
+			rows = rows.Union(out.Without(h.has()))
+		}
+	}
+	for _, h := range l.copies {
+		if h.present() && !h.relay.hoards {
+			rows = rows.Without(h.has().Without(h.withheld))
+		}
+	}
+	return rows
+}
+
 // An overlap has the rows that are in one or more of some sets, and in two or more.
 type overlap struct{ once, twice delivery.RowSet }
 
@@ -389,7 +407,7 @@ func (m *Machine) mute(l *lot, likely, surely delivery.RowSet) {
 	for _, h := range l.copies {
 		rows := h.has().Intersect(likely)
 		if h.has().Intersect(surely) != (delivery.RowSet{}) {
-			rows = l.all
+			rows, h.relay.hoards = l.all, h.relay.hoards || h.withheld.Intersect(surely) == delivery.RowSet{}
 		}
 		if rows.Without(h.withheld) != (delivery.RowSet{}) {
 			h.withheld, h.relay.mute, h.taken = h.withheld.Union(rows), true, h.taken.Without(rows)

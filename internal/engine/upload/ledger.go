@@ -91,7 +91,8 @@ type relay struct {
 	barred   bool      // it has lied or is leaving
 	refused  time.Time // when it last refused a lot, or zero if that is forgiven
 	behind   bool      // it would be late if the upload ended now
-	mute     bool      // it has withheld rows
+	mute     bool      // it has likely withheld rows
+	hoards   bool      // it surely has, or was too slow in an audit
 	excluded bool      // from picks
 
 	gainedAt time.Time     // when it last came further with any lot

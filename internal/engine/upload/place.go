@@ -256,7 +256,7 @@ func (m *Machine) addHolder(l *lot) bool {
 	}
 	entry, err := m.placer.Pick(l.name.Index)
 	if err != nil {
-		if l.count((*holding).present) < l.wanted {
+		if needed {
 			m.starved, m.unplaced[l] = err, true
 		}
 		return false

@@ -158,8 +158,8 @@ func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 	}
 	r.answerTime, r.debt.paidAt = m.now.Sub(r.debt.paidAt), m.now
 	slow := len(roll.Spots) > 0 && r.answerTime > m.prompt()<<(r.tardy+1)
-	if slow && !r.debt.late {
-		r.debt.late = true
+	if slow {
+		r.debt.late, r.hoards = true, true
 		m.touchLotsOf(r)
 	}
 	return slow
