@@ -367,6 +367,23 @@ func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, s
 	return late.once.Without(held.twice).Union(late.twice).Intersect(waiting.twice), surely
 }
 
+// suspect has r given no pieces to pass on for a while. If it surely hoards, the
+// other holders are told not to wait for it.
+func (m *Machine) suspect(r *relay, surely bool) {
+	if r.suspected = m.now; surely {
+		m.setHoards(r, true)
+	}
+}
+
+func (m *Machine) setHoards(r *relay, hoards bool) {
+	if r.hoards != hoards {
+		r.hoards = hoards
+		for _, h := range r.copies {
+			m.regroup(h.lot)
+		}
+	}
+}
+
 // hoarded returns the rows that a holder has waited for, and that only relays have
 // which are known to hoard. It takes no second standstill to find that out.
 func (m *Machine) hoarded(l *lot) (rows delivery.RowSet) {
@@ -407,10 +424,11 @@ func (m *Machine) mute(l *lot, likely, surely delivery.RowSet) {
 	for _, h := range l.copies {
 		rows := h.has().Intersect(likely)
 		if h.has().Intersect(surely) != (delivery.RowSet{}) {
-			rows, h.relay.hoards = l.all, h.relay.hoards || h.withheld.Intersect(surely) == delivery.RowSet{}
+			rows = l.all
 		}
 		if rows.Without(h.withheld) != (delivery.RowSet{}) {
-			h.withheld, h.relay.mute, h.taken = h.withheld.Union(rows), true, h.taken.Without(rows)
+			h.withheld, h.taken = h.withheld.Union(rows), h.taken.Without(rows)
+			m.suspect(h.relay, h.has().Intersect(surely) != delivery.RowSet{})
 			m.out.Add(Note{Relay: h.relay.ID, Lots: 1, Why: errors.New("others get no rows from it")})
 		}
 		if surely != (delivery.RowSet{}) {

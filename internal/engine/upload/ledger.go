@@ -86,14 +86,16 @@ type relay struct {
 	owedForget bool
 	placement  custody.Placement
 
-	downAt   time.Time // when the scheduler found it down, or zero
-	gone     bool      // and the sender's own link is not to blame
-	barred   bool      // it has lied or is leaving
-	refused  time.Time // when it last refused a lot, or zero if that is forgiven
-	behind   bool      // it would be late if the upload ended now
-	mute     bool      // it has likely withheld rows
-	hoards   bool      // it surely has, or was too slow in an audit
-	excluded bool      // from picks
+	downAt  time.Time // when the scheduler found it down, or zero
+	gone    bool      // and the sender's own link is not to blame
+	barred  bool      // it has lied or is leaving
+	refused time.Time // when it last refused a lot, or zero if that is forgiven
+	behind  bool      // it would be late if the upload ended now
+	// suspected is when it last likely withheld rows, or zero if that is forgiven.
+	// hoards says that it surely did, or was too slow in an audit.
+	suspected time.Time
+	hoards    bool
+	excluded  bool // from picks
 
 	gainedAt time.Time     // when it last came further with any lot
 	pace     time.Duration // how long its last gains took

@@ -315,7 +315,7 @@ func (m *Machine) dismissAll(r *relay, why error) {
 
 // reconsider tells the placer whether r may get lots.
 func (m *Machine) reconsider(r *relay) {
-	exclude := r.barred || !r.downAt.IsZero() || !r.refused.IsZero() || r.behind && m.shortage == nil
+	exclude := r.barred || !r.downAt.IsZero() || !r.refused.IsZero() || (r.behind || r.hoards) && m.shortage == nil
 	if exclude == r.excluded {
 		return
 	}
@@ -340,6 +340,10 @@ func (m *Machine) reviewRelays() {
 	for _, r := range m.relays {
 		if !r.refused.IsZero() && m.now.Sub(r.refused) >= rest {
 			r.refused = time.Time{}
+		}
+		if !r.suspected.IsZero() && m.now.Sub(r.suspected) >= tuning.Rest {
+			r.suspected = time.Time{}
+			m.setHoards(r, false)
 		}
 		m.reconsider(r)
 	}

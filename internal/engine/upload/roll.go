@@ -159,7 +159,8 @@ func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 	r.answerTime, r.debt.paidAt = m.now.Sub(r.debt.paidAt), m.now
 	slow := len(roll.Spots) > 0 && r.answerTime > m.prompt()<<(r.tardy+1)
 	if slow {
-		r.debt.late, r.hoards = true, true
+		r.debt.late = true
+		m.suspect(r, true)
 		m.touchLotsOf(r)
 	}
 	return slow

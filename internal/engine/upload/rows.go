@@ -208,7 +208,7 @@ func (m *Machine) supply(l *lot) {
 
 // doubtful reports whether h may be slow to pass rows on.
 func (h *holding) doubtful() bool {
-	return h.wasLate || h.relay.behind || h.relay.mute || h.relay.hoards || !h.relay.downAt.IsZero()
+	return h.wasLate || h.relay.behind || !h.relay.suspected.IsZero() || !h.relay.downAt.IsZero()
 }
 
 // takes returns the rows that h may be given. As long as some holder may pass a row on,

@@ -100,10 +100,10 @@ func (m *Machine) reserve(r *relay, copies []*holding, grant bool, send func(fra
 	}
 }
 
-// fellows returns the other holders of h's lot.
+// fellows returns the other holders of h's lot that are worth asking.
 func (h *holding) fellows() (peers []network.Peer) {
 	for _, other := range h.lot.copies {
-		if other != h && other.present() && len(peers) < wire.MaxPeers {
+		if other != h && other.present() && !other.relay.hoards && len(peers) < wire.MaxPeers {
 			peers = append(peers, other.relay.Peer())
 		}
 	}
