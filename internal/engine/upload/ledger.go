@@ -191,6 +191,7 @@ func (m *Machine) dismiss(h *holding) {
 	if h.state < whole {
 		r.forget, r.owedForget = r.forget.Union(delivery.Lots(l.name.Index)), true
 	}
+	r.granted = r.granted && len(r.copies) > 0
 	m.touchRelay(r)
 	m.touch(l)
 }

@@ -24,7 +24,9 @@ type placing struct {
 	counter    *placement.Counter
 	foreseen   []pick // dialled during admission
 	remembered []identity.ID
-	surveying  bool
+	// wary says that a lot was refused, so that pieces wait for the answer to a reservation.
+	wary      bool
+	surveying bool
 	// spareBytes is what is left of [placement.SpareBytes].
 	spareBytes int64
 	// starved is why some lot found no holder since the last review, and trouble
@@ -287,7 +289,7 @@ func (m *Machine) waiting() error {
 
 // rest keeps new lots from r for a while.
 func (m *Machine) rest(r *relay, lots int, why error) {
-	r.refused = m.now
+	r.refused, r.granted = m.now, false // with its last lot it forgets the grant
 	m.blame(r, lots, why)
 }
 
@@ -334,7 +336,7 @@ func (m *Machine) reviewRelays() {
 	if m.shortage != nil || m.uncredited {
 		rest = tuning.ShortRest
 	}
-	if m.now.Sub(m.rosterAt) >= rest && (m.shortage != nil || m.uncredited || m.opened < len(m.stripes)) {
+	if m.now.Sub(m.rosterAt) >= rest {
 		m.fetchRoster()
 	}
 	for _, r := range m.relays {

@@ -178,13 +178,14 @@ func (m *Machine) release(l *lot, row int) {
 func (m *Machine) supply(l *lot) {
 	var lacking delivery.RowSet
 	choice := !l.slow && slices.ContainsFunc(l.copies, func(h *holding) bool { return h.present() && h.withheld.Len() == 0 && !h.doubtful() })
+	honest := slices.ContainsFunc(l.copies, func(h *holding) bool { return h.present() && h.withheld.Len() == 0 && !h.relay.hoards })
 	if !l.done() && l.count((*holding).present) == 0 {
 		lacking = l.all
 	}
 	for _, h := range l.copies {
 		rows := h.takes()
 		lacking = lacking.Union(rows.Without(h.has()))
-		if choice && h.doubtful() {
+		if choice && h.doubtful() || honest && h.relay.hoards && !h.mute() || m.wary && h.state == reserved {
 			rows = rows.Intersect(h.offered).Intersect(l.busy).Intersect(l.known) // they may be on their way
 		}
 		m.offer(h, rows)

@@ -139,6 +139,7 @@ func (m *Machine) have(h *holding, f frame.Have) {
 	l, r := h.lot, h.relay
 	switch {
 	case f.Refusal != nil:
+		m.wary = true
 		m.dismiss(h)
 		m.rest(r, 1, m.refusal(f.Refusal))
 		return

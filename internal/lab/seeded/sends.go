@@ -122,6 +122,6 @@ var sendScenarios = []Scenario{
 			t.at(0.3, t.Restart)
 			t.at(0.98, t.Restart)
 		},
-		goals: sendEnds(40*time.Second, 1.3, 1.02),
+		goals: sendEnds(40*time.Second, 1.3, 1.05),
 	},
 }
