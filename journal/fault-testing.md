@@ -172,7 +172,7 @@ The sender's handling of lagging holders, the roll call, record reads, the lot s
 that wrote none of that read the changes, closed the gaps above, and checked again. b2bd0d3 passed on one machine
 and on 26. A change to the sender's pacing followed, so both were repeated with new seeds at 3358580. That passed on 26 machines, and
 broke `hang` in one run of 60 on one (finding 3). After the fix, another model repeated both with new seeds at 889b8e6, and both passed.
-[The docs](../docs/promises.md#the-last-check) have those counts.
+Those counts are [below](#the-counts-at-889b8e6).
 
 ### The gaps, and what closed them
 
@@ -243,3 +243,120 @@ One mistake: a rehearsal of the rolling upgrade restarted two relays 0.3 s after
 The new ones rightly refused the locked folder, which counted as `crash`. The script now waits.
 
 The fault plan of 14501 had not been saved. For 15501 its times were rebuilt from the nodes' records, and the partitions' sides were chosen anew.
+
+### The counts at 889b8e6
+
+| | One machine | 26 machines |
+|---|---|---|
+| Command | `faults --seed 15000 --runs 60 --parallel 6` | `load --seed 15501 --for 280s --deliveries 360 --largest 200MB`, then `check --skew 100ms` |
+| Hardware | 32 cores, Linux, beside other work | virtual, Linux: 5 record nodes and 16 relays with 2 cores, 5 clients with 4 |
+| Faults on nodes with live work | 4,133 | 75 |
+| Power cuts on all relays, on all record nodes, on the whole network | 60, 60, 60 | 1, 1, 2 |
+| Lying nodes | 87 | none |
+| Deliveries handed off | 1,761 | 360 |
+| Of those, received (the rest were cancelled, revoked or damaged on purpose) | 1,693 | 345 |
+| Commands killed or interrupted | 1,363 | 261 |
+| Reads of records checked for order | 28,891 | 27,797 |
+| Queries that had to be answered | 17,282 | 7,092 |
+| Deliveries counted on disks after a power cut, once for each cut | 575 | 388 |
+| Stripes checked for fair shares | 120 | 100 |
+| Searched for secrets | 11.8 GB | 3.3 GB |
+| Receives of a ruined delivery that reported it; that timed out on a holder that was gone; that hung | 23; 1; 0 | none ruined |
+| Longest query | 11.1 s | 11.0 s |
+| Last transfer's end, after the faults | 18 s; 68 s for a ruined delivery | 51 s |
+
+The 26 machines ran with real timers and carried 4.3 GB of packages. The relays had 12 volunteers. Nodes were 20 ms apart, and the clients
+80 ms away with 0.2% loss, two of them under CUBIC. A power cut dropped unsynced writes, and five more struck single nodes.
+There were two two-way partitions, a one-way one and two pauses. One relay left for good, a relay and a record node came back empty,
+and a record node started first on an old disk. Then the whole network lost power with lots still short. 39 of the 59 kept deliveries
+were one copy short when first asked. All were whole 184 s after that restart.
+
+## The fourth check
+
+Since the third, the record got format 2, copies are counted by placements and a ranking, and the whole data path was replaced.
+A model that wrote none of that listed the promises anew from the design, the command line and the docs, and compared them with the checker.
+
+### The promises under faults
+
+| Promise | Rule before | Now |
+|---|---|---|
+| k durable copies at the handoff; k-1 losses cost nothing; overload drops nothing | `copies`, `lost`, `dropped` | the same |
+| The sender's bytes or an error, synced under the final name | `wrong-byte` | also for a second fetch |
+| No older record after "complete", from any node, also on an old or empty disk | `stale`, `silent` | the same |
+| Nobody forges a record; a proof verifies offline | `record`, `proof` | `verify` must also show the saved times |
+| No plaintext or key on a node | `leak` | the same |
+| Repair without the sender, within shares and capacity | `unmended`, `share`, `capacity` | the same |
+| Killed commands resume; faults cost time, not errors; queries end in 15 s | `exit-code`, `hang`, `crash` | the same |
+| A revocation before the key gives nothing | `revoked` | the same |
+| `delivered` is final but for an `add` | `record` | the same |
+| A time on record lies between honest stamps, whatever users' clocks say | none | `stamp` |
+| Every proof has the times, and no later one shows a later time | one proof was saved | `stamp`; a recipient saves one as it signs |
+| Data stays for `--keep`, and can be fetched again | `--keep` was 0 or outlasted the run | `grace`; some are kept for 8 s, and the others fetched again |
+| A revoked recipient's receipt releases nothing | none | `grace` |
+| Every edit that exits 0 is in effect, also beside another | `stale`, blind once a recipient had signed; no `expire` was run | `edit`; two `expire` at once |
+| `custody` is never falsely safe, released or uploading | asked only after the faults | `verdict`; asked during them, and after a failed receive |
+| Strays don't count; drains; withdrawals; members' shares; expiry and abandonment come due; format 1 | tests only | tests only |
+
+The plan's draws are unchanged. Every fifth delivery that has no edit and had `--keep 0` now has 8 s, and the added commands raise the load by about a tenth.
+
+Each new rule fails on made-up histories, in the checker's tests. One build had three promises broken on purpose, and each of its four runs caught them:
+
+| Broken on purpose | Caught as |
+|---|---|
+| Stamps are 30 s early | `stamp` 312 |
+| Nodes release after a hundredth of `--keep` | `grace` 14, `stale` 14, `verdict` 12, `dropped` 6, `copies` 5 |
+| `expire --keep` exits 0 and writes nothing | `edit` 30 |
+
+**One break was missed:** a `custody` that skips its audits. None of those four runs had a ruined delivery. Two more runs that had one passed too, probably since
+the load asks only after the failed receive, whose audits have made the relays look at their copies. Asking at the moment of the damage should close that.
+
+### Found
+
+1. **Revoking a recipient who had signed exited 0 and wrote nothing** (`edit`, in about a third of the runs; first in seed 20100). So the wrong
+   recipient's receipt still started the grace, and the data went when it ended. It took no fault. `stale` could not see it, since `complete`
+   hides `revoked` in a recipient's state. Fixed in 3ad9fa9.
+2. **A receive could wait for ever for a cancelled delivery** (`hang`, seed 20312). All relays lost power just after the release. They know releases only
+   in memory, and the recipient learned of one only from them. It did not report a loss either. That part is read from the code: the nodes delete the roll call
+   at the release, so every search counted as partial. Shown without the lab: stop a receive, cancel, restart the relays, and let it go on. It timed out.
+   Fixed in 03b28ed, where the widest search also reads the record: the same steps end with 3 in a second.
+3. **33 queries got no answer after the faults** (`silent`, seeds 20523 and 20524). Not explained for certain. The two ran at the same time, at a load
+   of about 250 on 32 cores. Both had a lying record node, so a quorum needed all others, and far clients, whose packets all pass through the lab's own process.
+   Their median `status` took 11 s then and under 1 s half a minute later. Three runs beside them, with near clients, had medians of up to 6.6 s. Every transfer
+   ended rightly. That points to starvation, but only a repeat on a quiet machine can rule out a cause in baton.
+
+### Mistakes in the new rules
+
+- `verdict` first held `status` and `inbox` to the same standard as `custody`. In seed 20100 both said `safe` 2.8 s after every copy was damaged, and `lost` from 2 s
+  later. They ask the keepers, who by the guide may be a minute or two behind. The rule now allows them two minutes.
+- `edit` first wanted a revocation on record also after the release, when the record is final.
+- `grace` first forbade any release with all recipients revoked. In seed 20401, with `--keep 0`, the revoke began 23 ms after the receipt had made the release due.
+- A time need not stay the same between proofs: a stamp that is seen late may move it earlier. That happened in 3 of 2,197 comparisons.
+
+### The runs
+
+| Seeds | baton at | Runs | Faults on live work | Handed off | Received | Broken |
+|---|---|---|---|---|---|---|
+| 20000 to 20007, without the new rules | 8ff02d0 | 8 | 565 | 240 | 236 | none |
+| 20100 to 20115 | 613d738 | 16 | 1,066 | 467 | 452 | `edit` 13, `verdict` 1; both rules as first written |
+| 20200 to 20219 | 2cd6a33 | 20 | 1,317 | 584 | 571 | `edit` 7 |
+| 20300 to 20323 | 483078e | 24 | 1,631 | 708 | 689 | `edit` 8, `hang` 1 |
+| 20400 to 20411 | 18cef77, with a trial fix of finding 1 | 12 | 773 | 360 | 350 | `grace` 1, as first written |
+| 20500 to 20529 | 9d2644f | 30 | 1,905 | 881 | 856 | `silent` 33, in two runs |
+
+### Did a test get looser?
+
+All changes to existing stories, end-to-end tests, the lab's faults and the checker since 3108eda were read.
+
+| Test | Change | Judgement |
+|---|---|---|
+| `TestManyFilesTakeFewRequestsAndLittleMemory` | All ranges of a piece, to or from one node, now count as one request, and only the first is delayed. | **Looser.** The new engine failed the old count, with 655 and 899 against 400. The design's ranges are a reason, and the cost still can't grow with the files. But a piece that is asked for again and again is no longer counted. |
+| `TestARecipientSignsForAnother` | The two forged cancels are now cancellations, and are written with no votes. | **Weaker.** They are refused for that alone, whoever signs them. No forgery asks for votes, or tries the `cancel` of format 1. |
+| `TestEveryClosedFileIsPinnedOrElseAllIsSynced` | It replaces a test that a long run syncs the whole file system. | As strict: it counts the pins, and a failed sync of all must still fail the commit. It does not evict a file with a failed write. |
+| The page's click helper | It removes the last try's guard. | No assertion or limit changed. |
+| `TestAWaitingSenderIsToldOfEachEvent` | It wants exit 1, not 0, when a hook fails. | As documented now. |
+| `TestLinksAreNeverFollowedNorFIFOsOpened` | It needs `--keep-links`, and wants a refusal without. | As the command line says. |
+| `TestNodesRefuseMalformedMessagesAndCarryOn` | Every kind of frame stands in for the old calls. | Wider. |
+| The checker's `stale` | `delivered` hides a cancel, also before the release. | By the design; `record` gained the rule that it is final. |
+| Stories and tests that now pass `--keep 0` | | They keep their old meaning. |
+
+The tests inside the deleted fetcher, swarm and sender went with that code, and were not compared with the engine's own.
