@@ -1,16 +1,12 @@
 package upload
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
 
 	"baton/internal/core/delivery"
-	"baton/internal/core/identity"
 	"baton/internal/core/placement"
-	"baton/internal/engine/frame"
-	"baton/internal/engine/sched"
 	"baton/internal/engine/tuning"
 )
 
@@ -101,32 +97,6 @@ func (m *Machine) gain(h *holding, n int) {
 	}
 }
 
-func (m *Machine) down(n sched.Down) {
-	if r := m.byID[n.Peer]; r != nil && r.downAt.IsZero() {
-		r.downAt, r.refused, m.nextReview = m.now, m.now, m.now
-		m.blame(r, len(r.copies), cmp.Or(n.Err, errors.New("it does not answer")))
-		m.touchLotsOf(r)
-		m.touchRelay(r)
-	}
-}
-
-func (m *Machine) up(id identity.ID) {
-	r := m.byID[id]
-	if r == nil || r.downAt.IsZero() {
-		return
-	}
-	if r.gone {
-		for _, h := range r.copies {
-			m.placer.Note(h.lot.name.Index, r.Relay)
-			m.regroup(h.lot)
-		}
-	}
-	r.downAt, r.gone, r.gainedAt = time.Time{}, false, m.now
-	m.reconsider(r)
-	m.touchLotsOf(r)
-	m.touchRelay(r)
-}
-
 // judge finds the holders that are gone, late or stuck.
 func (m *Machine) judge() {
 	elapsed := m.now.Sub(m.reviewedAt)
@@ -160,66 +130,6 @@ func (m *Machine) judge() {
 // troubled reports whether l still has a stuck holder, or rows to be put for a mute one.
 func (l *lot) troubled() bool {
 	return slices.ContainsFunc(l.copies, func(h *holding) bool { return h.debt.stuck || h.mute() && l.lacking != delivery.RowSet{} })
-}
-
-// inDoubt reports whether silence may be the fault of the sender's own link.
-func (m *Machine) inDoubt() bool {
-	holders, undecided := false, false
-	for _, r := range m.relays {
-		if heard := m.sched.Peer(r.ID).Heard; heard.After(m.heard) {
-			m.heard = heard
-		}
-		if len(r.copies) > 0 && !r.gone {
-			holders, undecided = true, undecided || !r.downAt.IsZero()
-		}
-	}
-	if m.now.Sub(m.heard) > tuning.Patience/2 {
-		m.pingHolders()
-	}
-	silent := holders && m.now.Sub(m.heard) > tuning.Patience
-	switch {
-	case silent && undecided && m.outage.IsZero():
-		m.outage = m.now
-	case m.heard.After(m.outage) && !m.outage.IsZero():
-		if m.now.Sub(m.outage) > m.config.Probe && !m.surveying {
-			m.survey(nil, true)
-		}
-		m.outage = time.Time{}
-	}
-	if !undecided {
-		m.doubtUntil = time.Time{}
-	} else if !m.outage.IsZero() && !m.rosterAt.After(m.outage) {
-		m.doubtUntil = m.now.Add(tuning.Standstill)
-		m.fetchRoster()
-	}
-	return m.now.Before(m.doubtUntil) || silent && m.outage.IsZero()
-}
-
-// pingHolders makes sure that a silence is no mere pause.
-func (m *Machine) pingHolders() {
-	for _, r := range m.relays {
-		if len(r.copies) > 0 && r.downAt.IsZero() && !m.sched.Peer(r.ID).Heard.IsZero() {
-			m.sched.Send(r.Peer(), frame.Ping{})
-		}
-	}
-}
-
-// linkWorked reports whether some peer has answered since then.
-func (m *Machine) linkWorked(since time.Time) bool {
-	return m.heard.After(since) || !m.outage.IsZero() && m.rosterAt.After(m.outage)
-}
-
-func (m *Machine) excuse(by time.Duration) {
-	m.keptAt = m.now
-	for _, r := range m.relays {
-		r.gainedAt = m.now
-		r.debt.postpone(by, m.now)
-	}
-	for _, l := range m.active {
-		for _, h := range l.copies {
-			h.debt.postpone(by, m.now)
-		}
-	}
 }
 
 // measure finds what is usual among the holders.
@@ -333,106 +243,4 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
 		m.mute(l, likely, surely)
 	}
 	return stuck || mayRescue && l.busy != delivery.RowSet{} && m.idle(m.keptAt)
-}
-
-// withheld returns the rows that their holders seem to keep from the others, since
-// two wait for them in vain. That is likely if both are late, or one is and a single
-// holder has them. It is sure if one is stuck, and for a stuck one with no spare it takes no second.
-func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, surely delivery.RowSet) {
-	var held, waiting, late overlap
-	out := l.out()
-	for _, h := range l.copies {
-		if h.present() {
-			held.add(h.has())
-		}
-		lacks, d := out.Without(h.rows), &h.debt
-		if d.owed == 0 || !h.relay.downAt.IsZero() {
-			continue
-		}
-		if d.stuck || m.now.Sub(d.paidAt) > fresh/2 {
-			waiting.add(lacks)
-		} else if m.now.Sub(d.rowAt) > fresh {
-			waiting.add(lacks.Intersect(delivery.FirstRows(d.row + 1)))
-		}
-		if d.late {
-			late.add(lacks)
-		}
-		if d.stuck {
-			surely = surely.Union(lacks)
-		}
-	}
-	if !noSpare {
-		surely = surely.Intersect(waiting.twice)
-	}
-	return late.once.Without(held.twice).Union(late.twice).Intersect(waiting.twice), surely
-}
-
-// suspect has r given no pieces to pass on for a while. If it surely hoards, the
-// other holders are told not to wait for it.
-func (m *Machine) suspect(r *relay, surely bool) {
-	if r.suspected = m.now; surely {
-		m.setHoards(r, true)
-	}
-}
-
-func (m *Machine) setHoards(r *relay, hoards bool) {
-	if r.hoards != hoards {
-		r.hoards = hoards
-		for _, h := range r.copies {
-			m.regroup(h.lot)
-		}
-	}
-}
-
-// hoarded returns the rows that a holder has waited for, and that only relays have
-// which are known to hoard. It takes no second standstill to find that out.
-func (m *Machine) hoarded(l *lot) (rows delivery.RowSet) {
-	out := l.out()
-	for _, h := range l.copies {
-		if h.debt.owed > 0 && m.now.Sub(h.debt.paidAt) > m.prompt()+2*m.usualPace {
-			rows = rows.Union(out.Without(h.has()))
-		}
-	}
-	for _, h := range l.copies {
-		if h.present() && !h.relay.hoards {
-			rows = rows.Without(h.has().Without(h.withheld))
-		}
-	}
-	return rows
-}
-
-// An overlap has the rows that are in one or more of some sets, and in two or more.
-type overlap struct{ once, twice delivery.RowSet }
-
-func (o *overlap) add(rows delivery.RowSet) {
-	o.once, o.twice = o.once.Union(rows), o.twice.Union(o.once.Intersect(rows))
-}
-
-// mayResend reports whether there are rows, and a budget to put them again.
-func (m *Machine) mayResend(rows delivery.RowSet) bool {
-	bytes := int64(rows.Len() * m.g.SealedBytes())
-	if bytes == 0 || float64(m.resentBytes) > tuning.ResendShare*float64(m.g.UploadBytes()) {
-		return false
-	}
-	m.resentBytes += bytes
-	return true
-}
-
-// mute stops counting on holders to pass on the rows that they likely withhold, or any
-// if they surely do, so that the sender puts those again.
-func (m *Machine) mute(l *lot, likely, surely delivery.RowSet) {
-	for _, h := range l.copies {
-		rows := h.has().Intersect(likely)
-		if h.has().Intersect(surely) != (delivery.RowSet{}) {
-			rows = l.all
-		}
-		if rows.Without(h.withheld) != (delivery.RowSet{}) {
-			h.withheld, h.taken = h.withheld.Union(rows), h.taken.Without(rows)
-			m.suspect(h.relay, h.has().Intersect(surely) != delivery.RowSet{})
-			m.out.Add(Note{Relay: h.relay.ID, Lots: 1, Why: errors.New("others get no rows from it")})
-		}
-		if surely != (delivery.RowSet{}) {
-			h.debt, h.wasLate = debt{}, false
-		}
-	}
 }

@@ -118,11 +118,20 @@ func (m *Machine) listed(relays *roster.Roster) {
 			r.Relay = entry
 		case r.gone || m.uncredited:
 			m.dismissAll(r, errors.New("it has left the roster"))
-			r.downAt, r.gone, r.owedForget = time.Time{}, false, false
-			m.touchRelay(r)
+			m.letGo(r)
 		}
 	}
 	m.uncredited = false
+}
+
+// letGo stops dialling a relay that has left. One that was filling lots is tried for
+// some time more: if it was only frozen, it would go on and sign for them.
+func (m *Machine) letGo(r *relay) {
+	const rests = 10
+	if r.forget.Len() == 0 || m.now.Sub(r.downAt) > rests*tuning.Rest {
+		r.downAt, r.gone = time.Time{}, false
+		m.touchRelay(r)
+	}
 }
 
 func (m *Machine) startPlacing() {

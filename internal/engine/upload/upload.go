@@ -3,7 +3,8 @@
 //
 // ledger.go has what is known of each copy. place.go gives lots their holders,
 // rows.go encodes and puts the rows that they lack, talk.go exchanges frames with
-// them, late.go judges them, and roll.go gathers and records their receipts.
+// them, and roll.go gathers and records their receipts. late.go finds the holders that
+// are slow to get rows, withheld.go those slow to give them, and silence.go those that are gone.
 package upload
 
 import (
