@@ -1,3 +1,4 @@
+// Package holder audits what a relay says that it holds.
 package holder
 
 import (
