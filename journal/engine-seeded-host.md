@@ -87,6 +87,15 @@ The first random runs struck at random times, though most of their transfers las
 1,500 seeds reach 94 to 99% of the statements of the three machines and the scheduler. They don't reach a sender's false parity, a lost package,
 the check of files that are already there, or eviction.
 
+The first 10,000 seeds all replayed, and none gave wrong bytes or a false "safe". Three sends never ended, for two causes:
+
+| Cause | Change |
+|---|---|
+| A holder that never answers the roll is present, so the sender saw no shortage. It kept a roster that lacked the only other relays. | The roster is renewed until the end. The scenario `late-relay` hung on each seed before. |
+| A relay that was told to forget all its lots forgot the grant too, and the sender sends that once on a connection. | The grant goes again after a refusal. I found no fixed scenario for it. |
+
+Both had vanished on a later commit, with the bugs still there: any change moves every seed. So read a failing seed on its own commit.
+
 ## What stays in the week-long simulator
 
 Its stand-in for a sender has a rule for lagging holders that imitated the old engine, so I took it out. In 12 hours of 250 relays the senders' median stretch then rose
@@ -96,7 +105,8 @@ from 1.22 to 1.95, which changes the load that the simulator is there to carry. 
 
 I aimed at a minute for the full workload, from the network's own speed. That was wrong by far. The scheduler asks for ranges of 16 KiB on many
 thin flows, so there is a step for each 4 kB. A step took 3 µs in a run with one transfer and 12 µs in the small workload, on a busy VM:
-each touches another node's memory. The machines have 60% of that time.
+each touches another node's memory. The machines have 60% of that time. The small workload takes 2 minutes. I stopped the full one
+after 11 minutes, at 285 of its 1,150 seconds and 3.7 GB.
 
 | Tried | Gain | |
 |---|---|---|

@@ -214,6 +214,17 @@ var faultScenarios = []Scenario{
 		goals: within(1.25, 1.05, 0.05),
 	},
 	{
+		Name: "late-relay", About: "one of three relays never answers the roll, and a fourth joins after the last piece",
+		work: func(seed uint64) workload.Workload { return plain(seed, 4, 1, single(5e6, workload.Link{Mbit: 100})) },
+		prepare: func(net *Network) {
+			net.Relays[0].Lie = SkipsRoll
+			net.After(0, net.Relays[1].Kill)
+			net.Transfers[0].Trip.At = 15 * time.Second
+			net.After(25*time.Second, net.Relays[1].Restart)
+		},
+		limit: 5 * time.Minute,
+	},
+	{
 		Name: "liars", About: "one relay tells each of the lies",
 		work: aMinute,
 		prepare: func(net *Network) {
