@@ -4,11 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/share"
 	"baton/internal/core/wire"
-	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
 )
@@ -91,36 +89,6 @@ func (k claimKey) group() (group claimKey, most float64) {
 		return claimKey{account: k.account}, 1
 	}
 	return claimKey{account: k.account}, 32
-}
-
-// serving is a connection's part in the outlet.
-type serving struct {
-	wants     []*want
-	lanes     []*lane
-	turns     []*turn // oldest first
-	unsent    []*turn // for each frame at the socket
-	turnBytes int
-	progress  time.Time // when the socket last took a frame, or had none
-	listed    bool
-}
-
-func (s *serving) hasRoom() bool { return len(s.turns) < connTurns }
-
-// A turn is some bytes of a want, and the buffer that they lie in.
-type turn struct {
-	want     *want
-	end      int // the offset at which they end
-	since    time.Time
-	buffer   machine.Buffer
-	start    int    // the offset of the buffer's first byte
-	bytes    int    // of the buffer, if it is the turn's own
-	fresh    *fresh // whose buffer it is otherwise
-	vouch    *identity.Signature
-	reading  bool
-	refusal  *wire.Refusal
-	frames   int // at the socket
-	cost     int
-	isRepair bool
 }
 
 func (m *Machine) laneFor(c *conn, by caller, priority wire.Priority) *lane {
@@ -237,73 +205,6 @@ func (m *Machine) nextLane() (next *lane) {
 	return next
 }
 
-// grant gives a lane's first want a turn.
-func (m *Machine) grant(l *lane) {
-	o, c, k, w := &m.outlet, l.conn, l.claim, l.wants[0]
-	held := m.lot(w.Lot)
-	if held == nil || !held.serves(w.Row) || w.End() > held.shelf.sealedOrZero() {
-		m.lack(w, m.refusing(m.absence(w.Lot.Delivery)))
-		m.feed(c)
-		return
-	}
-	t := &turn{want: w, since: m.now, start: w.granted / BlockBytes * BlockBytes, isRepair: k.priority.Repairs()}
-	if c.turnBytes == 0 {
-		c.turnBytes = 2 * frameBytes
-	}
-	for c.turnBytes > BlockBytes && (m.isBurst(c.turnBytes) || !o.bytes.Fits(k.account, t.isRepair, int64(c.turnBytes))) {
-		c.turnBytes /= 2
-	}
-	t.end = min(w.End(), t.start+c.turnBytes)
-	m.load(t, held)
-	o.bytes.Add(k.account, t.isRepair, int64(t.cost))
-	o.turns, c.turns = o.turns+1, append(c.turns, t)
-	if !o.strictUntil.IsZero() && o.paidUntil.After(m.now) && !slices.Contains(o.probes, c) {
-		o.probes = append(o.probes, c)
-	}
-	m.pay(k, t.end-w.granted)
-	if w.granted = t.end; t.end == w.End() {
-		m.unqueue(w)
-	}
-	if len(l.wants) > 0 {
-		k.lanes = append(without(k.lanes, l), l)
-	}
-	m.feed(c)
-}
-
-// isBurst reports whether a turn would hold a full uplink for so long that other flows slow down.
-func (m *Machine) isBurst(bytes int) bool {
-	return !m.outlet.strictUntil.IsZero() && m.outlet.saturated(m.now) && float64(bytes) > float64(m.Uplink)*tuning.Turn.Seconds()/16
-}
-
-func (s *shelf) sealedOrZero() int {
-	if s.admitted == nil {
-		return 0
-	}
-	return s.pieceBytes()
-}
-
-// load finds a turn's bytes in a fresh piece, or has them read.
-func (m *Machine) load(t *turn, l *lot) {
-	w := t.want
-	if l.fill != nil {
-		t.vouch = l.fill.signatures[w.Row]
-	}
-	if p := m.intake.freshOf[w.Piece]; p != nil {
-		t.fresh, t.buffer, t.start, t.vouch, t.cost = p, p.buffer, 0, p.signature, BlockBytes
-		p.users++
-		if p.unserved -= t.end - w.granted; p.unserved <= 0 {
-			m.dropFresh(p.piece)
-			m.giveCredit(l.shelf)
-		}
-		return
-	}
-	end := min((t.end+BlockBytes-1)/BlockBytes*BlockBytes, l.shelf.pieceBytes())
-	t.bytes, t.reading = end-t.start, true
-	t.buffer, t.cost = m.lend(t.bytes), t.bytes
-	m.outlet.reading[t.buffer] = t
-	m.out.Add(Read{Range: frame.Range{Piece: w.Piece, Offset: t.start, Length: t.bytes}, Buffer: t.buffer})
-}
-
 // pay charges a turn to its claim and to the uplink. Neither the link's idle time nor
 // what it has carried beyond its rate counts for longer than a turn.
 func (m *Machine) pay(k *claim, bytes int) {
@@ -323,121 +224,4 @@ func (m *Machine) pay(k *claim, bytes int) {
 	if o.paidUntil.After(m.now) {
 		o.full = m.now
 	}
-}
-
-func (m *Machine) loaded(e Loaded) {
-	t := m.outlet.reading[e.Buffer]
-	delete(m.outlet.reading, e.Buffer)
-	t.reading, t.refusal = false, e.Refusal
-	m.feed(t.want.lane.conn)
-}
-
-// feed hands a connection's turns to its socket in order, and ends those that are done.
-func (m *Machine) feed(c *conn) {
-	for _, t := range c.turns {
-		w := t.want
-		if t.reading && !w.ended {
-			break
-		}
-		if t.refusal != nil && !w.ended {
-			m.lack(w, m.refusing(t.refusal))
-		}
-		for t.hasMore() && len(c.unsent) < connTurns {
-			m.hand(c, t)
-		}
-		if t.hasMore() {
-			break
-		}
-	}
-	c.turns = slices.DeleteFunc(c.turns, func(t *turn) bool {
-		done := !t.reading && t.frames == 0 && !t.hasMore()
-		if done {
-			m.endTurn(c, t)
-		}
-		return done
-	})
-}
-
-func (t *turn) hasMore() bool { return !t.want.ended && t.want.Offset < t.end }
-
-func (m *Machine) hand(c *conn, t *turn) {
-	w := t.want
-	if t.vouch != nil && w.lane.claim.recipient == (identity.ID{}) && !w.vouched {
-		w.vouched = true
-		m.send(c, frame.Vouch{Piece: w.Piece, Signature: *t.vouch})
-	}
-	r := frame.Range{Piece: w.Piece, Offset: w.Offset, Length: t.end - w.Offset}
-	if most := max(frameBytes, c.turnBytes/4); r.Length >= most+geometry.Align {
-		r.Length = most
-	}
-	m.out.Add(machine.SendData{Conn: c.id, Range: r, From: t.buffer, At: r.Offset - t.start})
-	m.counts.Served[w.lane.claim.priority] += int64(r.Length)
-	if w.lane.claim.priority == wire.Handoff {
-		m.passOn(r)
-	}
-	if len(c.unsent) == 0 {
-		c.progress = m.now
-	}
-	if !c.listed {
-		c.listed, m.outlet.sending = true, append(m.outlet.sending, c)
-	}
-	t.frames, c.unsent = t.frames+1, append(c.unsent, t)
-	if w.Offset, w.Length = r.End(), w.Length-r.Length; w.Length == 0 {
-		m.endWant(w)
-	}
-}
-
-func (m *Machine) sent(id machine.Conn) {
-	if c := m.conns[id]; c != nil && len(c.unsent) > 0 {
-		c.unsent[0].frames--
-		c.unsent, c.progress = slices.Delete(c.unsent, 0, 1), m.now
-		m.feed(c)
-	}
-}
-
-func (m *Machine) endTurn(c *conn, t *turn) {
-	o := &m.outlet
-	o.turns, o.stale = o.turns-1, true
-	o.bytes.Add(t.want.account, t.isRepair, -int64(t.cost))
-	if t.fresh != nil {
-		m.unuse(t.fresh)
-	} else {
-		m.giveBack(t.buffer, t.bytes)
-	}
-	// A turn waits for the one before it.
-	if took := m.now.Sub(t.since); took > connTurns*tuning.Turn {
-		c.turnBytes = max(c.turnBytes/2, BlockBytes)
-	} else if took < tuning.Turn {
-		c.turnBytes = min(2*c.turnBytes, mostTurnBytes)
-	}
-}
-
-func (m *Machine) stopServing(c *conn) {
-	for len(c.wants) > 0 {
-		m.endWant(c.wants[len(c.wants)-1])
-	}
-	for _, t := range c.unsent {
-		t.frames--
-	}
-	c.unsent = nil
-	m.feed(c)
-	for _, l := range c.lanes {
-		if l.claim.users--; l.claim.users == 0 {
-			delete(m.outlet.claims, l.claim.claimKey)
-		}
-	}
-}
-
-// closeStalled cuts off the peers that take no frame for long. Under an upload limit
-// a socket may have to wait for all the others.
-func (m *Machine) closeStalled() {
-	o := &m.outlet
-	patience := tuning.Stall + time.Duration(int64(o.turns*frameBytes)/m.Uplink)*time.Second
-	o.sending = slices.DeleteFunc(o.sending, func(c *conn) bool {
-		if len(c.unsent) > 0 && m.now.Sub(c.progress) > patience {
-			m.hangUp(c)
-		}
-		c.listed = len(c.unsent) > 0
-		return !c.listed
-	})
 }
