@@ -149,8 +149,7 @@ func (s *Scheduler) watchFlow(f *flow, backlog time.Duration) {
 	case f.owed > 0 && s.now.Sub(f.stepped) > stall:
 		moves := func(other *flow) bool { return other.moved >= leastSpan && s.now.Sub(other.stepped) < stall }
 		if s.close(f); !slices.ContainsFunc(p.flows, moves) {
-			p.shunned = s.now.Add(tuning.Stall / 4)
-			s.dismiss(p, false)
+			s.shun(p)
 		}
 	case !f.pinged.IsZero() && s.now.Sub(f.pinged) > stall && f.owed == 0,
 		f.open && len(f.spans) == 0 && s.now.Sub(f.used) > tuning.Stall && (f != p.home || !p.warm && len(p.flows) == 1):

@@ -148,8 +148,9 @@ func (s *Scheduler) gotData(f *flow, r frame.Range) {
 	i := slices.IndexFunc(f.spans, func(a *span) bool {
 		return a.from == r.Offset && a.name == r.Piece && 0 < r.Length && r.Length <= a.length() && !a.pushed
 	})
-	if i < 0 {
-		s.totals.Wasted += int64(max(r.Length, 0))
+	if i < 0 { // nobody asked, and more would take the link and the budget for waste
+		s.close(f)
+		s.shun(f.peer)
 		return
 	}
 	s.advance(f.spans[i], r.Length)

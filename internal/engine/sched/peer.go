@@ -111,6 +111,14 @@ func (s *Scheduler) Distrust(id identity.ID, until time.Time) {
 	}
 }
 
+// shun gives a peer a rest from all work.
+func (s *Scheduler) shun(p *peer) {
+	if until := s.now.Add(tuning.Stall / 4); until.After(p.shunned) {
+		p.shunned = until
+	}
+	s.dismiss(p, false)
+}
+
 // dismiss takes all work from a peer.
 func (s *Scheduler) dismiss(p *peer, tainted bool) {
 	for _, o := range p.sources {

@@ -56,16 +56,15 @@ func TestLinksAreFilledWithLittleWaste(t *testing.T) {
 	for name, c := range map[string]struct {
 		trial
 		share float64 // of the link, from the first dial to the last byte
-		downs int     // a large package opens with too many flows for a slow link, and some lose every packet
 	}{
-		"a limit of 20 kB a second":  {trial{bytes: 20e6, link: with(link(100), func(l *world.Link) { l.Limit = 20e3 })}, 0.93, 0},
-		"1 Mbit/s with a deep queue": {trial{bytes: 20e6, link: with(link(1), deep), relayOf: unequal}, 0.93, 0},
-		"2 Mbit/s with large pieces": {trial{bytes: 330e6, link: with(link(2), deep), relayOf: unequal}, 0.95, 3},
-		"unequal relays":             {trial{bytes: 375e6, link: link(50), relayOf: unequal}, 0.94, 0},
-		"1 Gbit/s at 200 ms":         {trial{bytes: 2500e6, link: link(1000)}, 0.85, 0},
-		"six relays at 200 ms":       {trial{bytes: 500e6, link: link(200), relays: 6}, 0.87, 0},
-		"2% loss with BBR":           {trial{bytes: 1e9, link: with(link(200), func(l *world.Link) { l.Loss = 0.02 })}, 0.89, 0},
-		"2% loss with CUBIC":         {trial{bytes: 1e9, link: with(link(200), func(l *world.Link) { l.Loss, l.Cubic = 0.02, true })}, 0.89, 0},
+		"a limit of 20 kB a second":  {trial{bytes: 20e6, link: with(link(100), func(l *world.Link) { l.Limit = 20e3 })}, 0.93},
+		"1 Mbit/s with a deep queue": {trial{bytes: 20e6, link: with(link(1), deep), relayOf: unequal}, 0.93},
+		"2 Mbit/s with large pieces": {trial{bytes: 330e6, link: with(link(2), deep), relayOf: unequal}, 0.95},
+		"unequal relays":             {trial{bytes: 375e6, link: link(50), relayOf: unequal}, 0.94},
+		"1 Gbit/s at 200 ms":         {trial{bytes: 2500e6, link: link(1000)}, 0.85},
+		"six relays at 200 ms":       {trial{bytes: 500e6, link: link(200), relays: 6}, 0.87},
+		"2% loss with BBR":           {trial{bytes: 1e9, link: with(link(200), func(l *world.Link) { l.Loss = 0.02 })}, 0.89},
+		"2% loss with CUBIC":         {trial{bytes: 1e9, link: with(link(200), func(l *world.Link) { l.Loss, l.Cubic = 0.02, true })}, 0.89},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -74,7 +73,7 @@ func TestLinksAreFilledWithLittleWaste(t *testing.T) {
 				if share := float64(r.ideal()) / float64(r.ideal()+over); share < c.share || waste > 0.05 {
 					t.Errorf("it used %.3f of the link and wasted %.3f; want %v and at most 0.05", share, waste, c.share)
 				}
-				if down := noticesOf[sched.Down](r.user); len(down) > c.downs {
+				if down := noticesOf[sched.Down](r.user); len(down) > 0 {
 					t.Errorf("%d sound relays were taken for down: %v", len(down), down[0].Err)
 				}
 			})
