@@ -145,6 +145,7 @@ type (
 type (
 	// Follow asks for a [Have] of each of these lots now, and whenever it changes.
 	// It adds to what the connection follows. A lot that is signed for stays followed.
+	// A refusal of the whole delivery comes for the first lot alone.
 	Follow struct {
 		Delivery delivery.ID
 		Lots     delivery.LotSet

@@ -118,6 +118,7 @@ func (m *Machine) gotFollow(c *conn, by caller, follow frame.Follow, refusal *wi
 		switch {
 		case refusal != nil && (refusal != errAbsent || !by.isRelay):
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(refusal)})
+			return // or a stranger's few bytes would draw a great many
 		case !m.follow(c, by.account, name):
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(errBusy)})
 		default:

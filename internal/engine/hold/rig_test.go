@@ -20,6 +20,7 @@ import (
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/rebuild"
+	"baton/internal/lab/babble"
 	"baton/internal/lab/seeded/world"
 )
 
@@ -79,7 +80,7 @@ func (r *rig) relay(link world.Link, stored ...frame.Lot) *relay {
 		n.signed[name], config.Stored = true, append(config.Stored, hold.Stored{Lot: name, State: hold.Signed})
 	}
 	n.machine = hold.New(config)
-	n.Start(n, n.do)
+	n.Start(n, babble.Beside(n.Node, n.do))
 	return n
 }
 
@@ -130,10 +131,16 @@ func (n *relay) fold(job rebuild.Fold) {
 	n.Tell(folded)
 }
 
-func (n *relay) Roster() *roster.Roster                               { return n.rig.roster }
-func (*relay) Free() (int64, *wire.Refusal)                           { return 1 << 40, nil }
-func (*relay) Released(delivery.ID) *wire.Refusal                     { return nil }
-func (*relay) CheckHead(*statement.Admitted, int, custody.Head) error { return nil }
+func (n *relay) Roster() *roster.Roster           { return n.rig.roster }
+func (*relay) Free() (int64, *wire.Refusal)       { return 1 << 40, nil }
+func (*relay) Released(delivery.ID) *wire.Refusal { return nil }
+
+func (*relay) CheckHead(a *statement.Admitted, lot int, head custody.Head) error {
+	if len(head.Pieces) != a.Geometry.LotRows(lot) {
+		return errors.New("forged")
+	}
+	return nil
+}
 
 func (n *relay) OpenGrant(grant statement.Grant) (*statement.Admitted, error) {
 	return n.rig.parcels[grant.ID()].Admitted, nil

@@ -1,0 +1,120 @@
+package hold_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/hold"
+	"baton/internal/engine/machine"
+	"baton/internal/lab/babble"
+)
+
+var seeds = flag.Int("seeds", 25, "how many runs of arbitrary frames to make")
+
+// A sender, a recipient, a stranger and a fellow holder say anything, while lots are filled, served and mended.
+func TestArbitraryFramesLeaveARelayServingAndItsMemoryFree(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
+			p := r.parcel(2, 2, 3, 64<<10<<random.IntN(3))
+			n, fellow, sound := r.relay(mbit(100), p.lot(0)), r.relay(mbit(100), p.lots(0, 4)...), r.relay(mbit(100), p.lots(0, 2)...)
+			b := &babble.Babbler{Rand: random, Delivery: p.ID, Geometry: p.Geometry, Grant: &p.Grant, Peers: peers(n, sound, fellow)}
+			fellow.fault = func(_ *relay, event machine.Event, out *machine.Effects) bool {
+				b.Interject(event, 2, out)
+				return random.IntN(8) == 0 && isGot(event)
+			}
+			callers := []*user{p.sender, p.sender, r.user(mbit(100)), r.user(mbit(100))}
+			for range 60 {
+				u, frames := callers[random.IntN(len(callers))], []frame.Frame{}
+				if u == callers[2] {
+					frames = append(frames, p.ticket())
+				}
+				for range random.IntN(30) {
+					f := b.Frame()
+					if put, ok := f.(frame.Put); ok && random.IntN(3) > 0 {
+						frames, f = append(frames, f), frame.Data{Range: frame.Range{Piece: put.Piece, Length: p.Geometry.SealedBytes()}}
+					}
+					if _, ticket := f.(frame.Ticket); !ticket || u != callers[3] { // the rig takes anyone's
+						frames = append(frames, f)
+					}
+				}
+				conn := u.dial(n, frames...)
+				if random.IntN(4) == 0 {
+					u.TellAfter(time.Duration(random.IntN(300))*time.Millisecond, act{do: func(out *machine.Effects) { out.Add(machine.Close{Conn: conn}) }})
+				}
+				if lot := 1 + random.IntN(3); random.IntN(6) == 0 {
+					order := wire.MendOrder{LotOrder: wire.LotOrder{Lot: lot, Peers: b.Peers[1+random.IntN(3):]}}
+					for other := range 4 {
+						order.Stripe = append(order.Stripe, wire.LotOrder{Lot: other, Peers: b.Peers[1+random.IntN(2):]})
+					}
+					n.order(p, order)
+				}
+				r.run(time.Duration(random.IntN(1000)) * time.Millisecond)
+			}
+			if callers[3].DataIn > 0 || slices.ContainsFunc(all[frame.Hashes](callers[3]), func(h frame.Hashes) bool { return h.Refusal == nil }) {
+				t.Error("a stranger has read something")
+			}
+			reader := r.user(mbit(100))
+			reader.dial(n, p.ticket(), frame.Want{Range: p.whole(0, 0)})
+			r.until("the signed lot is served", time.Minute, func() bool { return reader.DataIn == int64(p.Geometry.SealedBytes()) })
+			n.Tell(hold.Drain{})
+			r.settles()
+		})
+	}
+}
+
+func isGot(event machine.Event) bool {
+	_, got := event.(machine.Got)
+	return got
+}
+
+func TestAStrangerDrawsNoMoreBytesThanItSends(t *testing.T) {
+	var lots []int
+	for lot := range wire.MaxOrders {
+		lots = append(lots, lot)
+	}
+	r := newRig(t)
+	p := r.parcel(2, 1, 1, 64<<10)
+	n, u := r.relay(mbit(100), p.lot(0)), r.user(mbit(100))
+	conn := u.dial(n)
+	for range 50 {
+		u.say(conn, frame.Follow{Delivery: p.ID, Lots: delivery.Lots(lots...)}, frame.Follow{Lots: delivery.Lots(lots...)})
+	}
+	if r.run(time.Minute); u.StreamIn > u.StreamOut {
+		t.Errorf("it sent %d bytes and got %d", u.StreamOut, u.StreamIn)
+	}
+}
+
+func TestAHolderCannotDisownTheInputsThatAMenderHasItself(t *testing.T) {
+	r := newRig(t)
+	p := r.parcel(2, 2, 1, 64<<10)
+	n, liar := r.relay(mbit(100), p.lots(0, 2)...), r.relay(mbit(100), p.lot(2))
+	slow := true
+	n.fault = func(n *relay, event machine.Event, _ *machine.Effects) bool { // its disk takes a second
+		if _, read := event.(hold.Reply); read && slow {
+			n.TellAfter(time.Second, event)
+			n.After(time.Second/2, func() { slow = false })
+			return true
+		}
+		return false
+	}
+	liar.fault = func(_ *relay, event machine.Event, out *machine.Effects) bool {
+		if got, ok := event.(machine.Got); ok {
+			for lot := range 3 {
+				out.Add(machine.Send{Conn: got.Conn, Frame: frame.Hashes{Lot: p.lot(lot), Refusal: wire.Unknown.Refuse("no")}})
+			}
+		}
+		return false
+	}
+	n.order(p, wire.MendOrder{LotOrder: wire.LotOrder{Lot: 3}, Stripe: []wire.LotOrder{{Lot: 2, Peers: peers(liar)}}})
+	if r.run(time.Minute); !n.signed[p.lot(3)] {
+		t.Errorf("the mend ended as %v", n.outcomes)
+	}
+}
