@@ -89,6 +89,7 @@ type (
 type (
 	// Reserve asks a relay to hold lots, and names their other holders. Repeating
 	// it replaces those. Each lot is answered by a [Have], and is followed from then on.
+	// A refusal of the whole frame comes for the first lot alone, and ends the connection.
 	Reserve struct {
 		Delivery  delivery.ID
 		Grant     *statement.Grant // needed only in a connection's first for the delivery

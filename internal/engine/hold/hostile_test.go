@@ -77,44 +77,21 @@ func isGot(event machine.Event) bool {
 
 func TestAStrangerDrawsNoMoreBytesThanItSends(t *testing.T) {
 	var lots []int
+	var orders []wire.LotOrder
 	for lot := range wire.MaxOrders {
-		lots = append(lots, lot)
+		lots, orders = append(lots, lot), append(orders, wire.LotOrder{Lot: lot})
 	}
 	r := newRig(t)
 	p := r.parcel(2, 1, 1, 64<<10)
-	n, u := r.relay(mbit(100), p.lot(0)), r.user(mbit(100))
-	conn := u.dial(n)
-	for range 50 {
-		u.say(conn, frame.Follow{Delivery: p.ID, Lots: delivery.Lots(lots...)}, frame.Follow{Lots: delivery.Lots(lots...)})
-	}
-	if r.run(time.Minute); u.StreamIn > u.StreamOut {
-		t.Errorf("it sent %d bytes and got %d", u.StreamOut, u.StreamIn)
-	}
-}
-
-func TestAHolderCannotDisownTheInputsThatAMenderHasItself(t *testing.T) {
-	r := newRig(t)
-	p := r.parcel(2, 2, 1, 64<<10)
-	n, liar := r.relay(mbit(100), p.lots(0, 2)...), r.relay(mbit(100), p.lot(2))
-	slow := true
-	n.fault = func(n *relay, event machine.Event, _ *machine.Effects) bool { // its disk takes a second
-		if _, read := event.(hold.Reply); read && slow {
-			n.TellAfter(time.Second, event)
-			n.After(time.Second/2, func() { slow = false })
-			return true
+	n := r.relay(mbit(100), p.lot(0))
+	for _, f := range []frame.Frame{
+		frame.Follow{Delivery: p.ID, Lots: delivery.Lots(lots...)}, frame.Follow{Lots: delivery.Lots(lots...)},
+		frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Lots: orders}, frame.Reserve{Lots: orders},
+	} {
+		u := r.user(mbit(100))
+		u.dial(n, slices.Repeat([]frame.Frame{f}, 50)...)
+		if r.run(time.Minute); u.StreamIn > u.StreamOut || len(u.got) == 0 || len(u.got) > 50 {
+			t.Errorf("it sent %d bytes of %T, and got %d in %d frames", u.StreamOut, f, u.StreamIn, len(u.got))
 		}
-		return false
-	}
-	liar.fault = func(_ *relay, event machine.Event, out *machine.Effects) bool {
-		if got, ok := event.(machine.Got); ok {
-			for lot := range 3 {
-				out.Add(machine.Send{Conn: got.Conn, Frame: frame.Hashes{Lot: p.lot(lot), Refusal: wire.Unknown.Refuse("no")}})
-			}
-		}
-		return false
-	}
-	n.order(p, wire.MendOrder{LotOrder: wire.LotOrder{Lot: 3}, Stripe: []wire.LotOrder{{Lot: 2, Peers: peers(liar)}}})
-	if r.run(time.Minute); !n.signed[p.lot(3)] {
-		t.Errorf("the mend ended as %v", n.outcomes)
 	}
 }

@@ -24,12 +24,10 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 		refusal = checkOrders(a, r.Lots)
 	}
 	if refusal != nil {
-		for _, order := range r.Lots[:min(len(r.Lots), wire.MaxOrders)] {
-			m.send(c, frame.Have{Lot: frame.Lot{Delivery: r.Delivery, Index: min(max(order.Lot, 0), delivery.MaxLots-1)}, Refusal: m.refusing(refusal)})
+		if len(r.Lots) > 0 {
+			m.send(c, frame.Have{Lot: frame.Lot{Delivery: r.Delivery, Index: min(max(r.Lots[0].Lot, 0), delivery.MaxLots-1)}, Refusal: m.refusing(refusal)})
 		}
-		if refusal.Code == wire.Malformed || refusal.Code == wire.Forbidden {
-			m.hangUp(c) // so each grant that is checked in vain costs a handshake
-		}
+		m.hangUp(c) // so a stranger pays a handshake for each check and answer, and a sender shows its grant again
 		return
 	}
 	for _, order := range r.Lots {
