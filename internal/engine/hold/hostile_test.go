@@ -32,29 +32,19 @@ func TestArbitraryFramesLeaveARelayServingAndItsMemoryFree(t *testing.T) {
 			}
 			callers := []*user{p.sender, p.sender, r.user(mbit(100)), r.user(mbit(100))}
 			for range 60 {
-				u, frames := callers[random.IntN(len(callers))], []frame.Frame{}
+				u := callers[random.IntN(len(callers))]
+				frames := someFrames(b)
 				if u == callers[2] {
-					frames = append(frames, p.ticket())
-				}
-				for range random.IntN(30) {
-					f := b.Frame()
-					if put, ok := f.(frame.Put); ok && random.IntN(3) > 0 {
-						frames, f = append(frames, f), frame.Data{Range: frame.Range{Piece: put.Piece, Length: p.Geometry.SealedBytes()}}
-					}
-					if _, ticket := f.(frame.Ticket); !ticket || u != callers[3] { // the rig takes anyone's
-						frames = append(frames, f)
-					}
+					frames = slices.Insert(frames, 0, frame.Frame(p.ticket()))
+				} else { // the rig takes anyone's ticket
+					frames = slices.DeleteFunc(frames, func(f frame.Frame) bool { return f == frame.Frame(p.ticket()) })
 				}
 				conn := u.dial(n, frames...)
 				if random.IntN(4) == 0 {
 					u.TellAfter(time.Duration(random.IntN(300))*time.Millisecond, act{do: func(out *machine.Effects) { out.Add(machine.Close{Conn: conn}) }})
 				}
 				if lot := 1 + random.IntN(3); random.IntN(6) == 0 {
-					order := wire.MendOrder{LotOrder: wire.LotOrder{Lot: lot, Peers: b.Peers[1+random.IntN(3):]}}
-					for other := range 4 {
-						order.Stripe = append(order.Stripe, wire.LotOrder{Lot: other, Peers: b.Peers[1+random.IntN(2):]})
-					}
-					n.order(p, order)
+					n.order(p, someOrder(b, lot))
 				}
 				r.run(time.Duration(random.IntN(1000)) * time.Millisecond)
 			}
@@ -68,6 +58,26 @@ func TestArbitraryFramesLeaveARelayServingAndItsMemoryFree(t *testing.T) {
 			r.settles()
 		})
 	}
+}
+
+// someFrames follows most puts with their piece.
+func someFrames(b *babble.Babbler) (frames []frame.Frame) {
+	for range b.Rand.IntN(30) {
+		f := b.Frame()
+		frames = append(frames, f)
+		if put, ok := f.(frame.Put); ok && b.Rand.IntN(3) > 0 {
+			frames = append(frames, frame.Data{Range: frame.Range{Piece: put.Piece, Length: b.Geometry.SealedBytes()}})
+		}
+	}
+	return frames
+}
+
+func someOrder(b *babble.Babbler, lot int) wire.MendOrder {
+	order := wire.MendOrder{LotOrder: wire.LotOrder{Lot: lot, Peers: b.Peers[1+b.Rand.IntN(3):]}}
+	for other := range b.Geometry.Width() {
+		order.Stripe = append(order.Stripe, wire.LotOrder{Lot: other, Peers: b.Peers[1+b.Rand.IntN(2):]})
+	}
+	return order
 }
 
 func isGot(event machine.Event) bool {
