@@ -46,7 +46,9 @@ func Forge(ctx context.Context, h *home.Home, id delivery.ID, victim identity.ID
 	}
 	var forgeries []Forgery
 	for _, f := range u.forgeries(r, public.Card(), named.Ticket) {
-		forgeries = append(forgeries, Forgery{f.what, accepted(ctx, u, wire.RecordWrite, wire.WriteRequest{Delivery: id, Entries: []record.Entry{f.entry}})})
+		written := accepted(ctx, u, wire.RecordWrite, wire.WriteRequest{Delivery: id, Entries: []record.Entry{f.entry}})
+		voted := accepted(ctx, u, wire.RecordVote, wire.VoteRequest{Delivery: id, Proposals: []signed.Message{f.entry.Statement}})
+		forgeries = append(forgeries, Forgery{f.what, max(written, voted)})
 	}
 	theft := wire.AttachmentRequest{Delivery: id, Hash: named.PackageKey}
 	return append(forgeries, Forgery{"the victim's wrapped key", accepted(ctx, u, wire.RecordAttachment, theft)}), context.Cause(ctx)
