@@ -47,6 +47,14 @@ func (c charge) fits(resource *share.Split, cost int) bool {
 	return resource.Fits(c.account, c.priority.Repairs(), int64(cost))
 }
 
+// rank lets a mend have a flow before the uploads, whose lots would leave it none.
+func (c charge) rank() int64 {
+	if c.priority.Repairs() {
+		return 0
+	}
+	return 1
+}
+
 func (c charge) add(resource *share.Split, cost int) {
 	resource.Add(c.account, c.priority.Repairs(), int64(cost))
 }
@@ -341,7 +349,7 @@ func (m *Machine) pullRows(f *fill) bool {
 	}
 	if rows.Len() > 0 {
 		f.asked = f.asked.Union(rows)
-		m.sched.Pull(sched.Pull{Lot: f.name(), Rows: rows, Bytes: bytes, Priority: f.priority, Single: true})
+		m.sched.Pull(sched.Pull{Lot: f.name(), Rows: rows, Bytes: bytes, Rank: f.rank(), Priority: f.priority, Single: true})
 	}
 	return !more || rows.Len() > 0
 }
