@@ -69,7 +69,8 @@ and that would have shut its keeper out for hours. The debt is capped for the sa
 The check of the link's queue was a second way in: six volunteers whose sources stall fill two minutes of a
 100 Mbit/s link for ever. The first fix left out each mend once it was overdue. In the test with 20 stallers an honest order
 was still refused after 40 minutes, since they added new mends as the old ones stopped counting. Now a volunteer's
-whole queue stops counting once its oldest mend is overdue, and the honest order is taken at 20 minutes. An idle volunteer's endangered lot never waits for that.
+whole queue stops counting once its oldest mend is overdue, and the honest order is taken at 20 minutes.
+That rule alone let queues grow for hours on a full link; `collusion.md` has what replaced it.
 
 "Endangered" could be checked against the keepers' lists, but uncounted copies can pose as sources there, and would then lower
 a true order. It is bounded instead. So is a sender's "urgent", which used to outrank recipients and repair.

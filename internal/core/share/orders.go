@@ -24,15 +24,22 @@ const (
 	wasteAllowed = 1 << 30
 	// leastWaste stands for the lookup and the audits that show an order to be needless.
 	leastWaste = 4 << 20
+
+	// The link is full once mends have used more than fullShare of it for some seconds,
+	// and stays so for a few minutes at most after they stop.
+	fullShare, fullAfter, fullFor = 0.75, 5 * time.Second, 3 * time.Minute
+	// A volunteer is a regular to another if its mends have lately taken this part of an hour longer.
+	regularPart = 1.0 / 8
 )
 
 // A Mend is an order that a relay has taken.
 type Mend struct {
 	By         Account
 	Bytes      int64 // of the lot
-	Fetch      int64 // to download: for a rebuild, a whole stripe
+	Fetch      int64 // to download: for a rebuild, a whole stripe. The relay keeps it up to date.
 	Endangered bool  // on the orderer's word, so it gains nothing over other volunteers' orders
 
+	taken   time.Time
 	due     time.Time // by when it ends, if its sources keep the link half busy
 	started time.Time
 }
@@ -51,6 +58,8 @@ type Orders struct {
 	hour   time.Duration
 	budget int64
 	now    time.Time
+	// fullUntil runs ahead of now while mends fill the link.
+	fullUntil time.Time
 
 	volunteers map[Account]*orderer
 	turns      []*orderer // the next to start a mend comes first
@@ -65,6 +74,7 @@ type orderer struct {
 	mends                   []*Mend // oldest first
 	running                 int
 	spent, reserved, wasted int64
+	took                    float64 // hours, by its mends that have ended; it fades within the hour
 }
 
 // NewOrders returns the empty queue of a relay that downloads link bytes a second.
@@ -93,11 +103,11 @@ func (o *Orders) Take(m *Mend, free int64, now time.Time) bool {
 		return false
 	case !idle && !fits(free+o.reserved, o.reserved, v.reserved, m.Bytes):
 		return false
-	case placement.Busy(ahead, o.link, m.Endangered) && (!idle || !m.Endangered):
+	case placement.Busy(ahead, o.link, m.Endangered):
 		return false
 	}
 	const patience = 2
-	m.due = now.Add(time.Minute + patience*o.TimeFor(ahead+m.Bytes))
+	m.taken, m.due = now, now.Add(time.Minute+patience*o.TimeFor(ahead+m.Bytes))
 	if o.volunteers[m.By] == nil {
 		o.volunteers[m.By], o.turns = v, slices.Insert(o.turns, 0, v)
 	}
@@ -114,18 +124,33 @@ func (o *Orders) TimeFor(bytes int64) time.Duration {
 	return time.Duration(float64(bytes) / float64(o.link) * float64(time.Second))
 }
 
-// ahead returns what the link must move before m ends, other than m. Volunteers
-// take turns, so another's queue counts for no more than v's own. Nor does it count
-// if it stands still, or its orders come to nothing.
+// ahead returns what the link must move before m ends, other than m. A full link has
+// to move all that is queued. On one with room, the others wait for their sources, so
+// a queue counts only until it is overdue, and for no more than v's own.
+//
+// A regular's queue counts for one step less, so that a few volunteers can't keep the
+// rest away. One whose orders come to nothing does not count at all.
 func (o *Orders) ahead(v *orderer, m *Mend) (bytes int64) {
 	bytes = v.queued()
-	most := bytes + m.Fetch
+	most, full := bytes+m.Fetch, o.fullUntil.Sub(o.now) > fullAfter
 	for _, other := range o.turns {
-		if other != v && !other.inArrears() && len(other.mends) > 0 && o.now.Before(other.mends[0].due) {
+		if other == v || len(other.mends) == 0 || other.inArrears() {
+			continue
+		}
+		switch regular := other.took > v.took+regularPart; {
+		case full && !regular:
+			bytes += other.queued()
+		case full, !regular && o.now.Before(other.mends[0].due):
 			bytes += min(other.queued(), most)
 		}
 	}
 	return bytes
+}
+
+// Pulled notes that mends have just downloaded so many bytes.
+func (o *Orders) Pulled(bytes int64, now time.Time) {
+	left := max(0, o.fullUntil.Sub(now)) + time.Duration(float64(o.TimeFor(bytes))/fullShare)
+	o.fullUntil = now.Add(min(left, fullFor))
 }
 
 func (v *orderer) queued() (bytes int64) {
@@ -165,6 +190,7 @@ func (o *Orders) End(m *Mend, outcome Outcome, now time.Time) {
 	v := o.volunteers[m.By]
 	v.mends, o.mends = slices.DeleteFunc(v.mends, func(other *Mend) bool { return other == m }), o.mends-1
 	v.reserved, o.reserved = v.reserved-m.Bytes, o.reserved-m.Bytes
+	v.took += float64(now.Sub(m.taken)) / float64(o.hour)
 	if !outcome.Stored {
 		refund := min(m.Bytes, v.spent)
 		v.spent, o.spent = v.spent-refund, o.spent-refund
@@ -196,7 +222,8 @@ func (o *Orders) advance(now time.Time) {
 	}
 	o.turns = slices.DeleteFunc(o.turns, func(v *orderer) bool {
 		v.wasted = max(0, v.wasted-int64(hours*wasteAllowed))
-		settled := len(v.mends) == 0 && v.spent == 0 && v.wasted == 0
+		v.took *= 1 - hours
+		settled := len(v.mends) == 0 && v.spent == 0 && v.wasted == 0 && v.took < regularPart/4
 		if settled {
 			delete(o.volunteers, v.account)
 		}

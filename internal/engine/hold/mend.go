@@ -207,14 +207,15 @@ func (m *Machine) watchMend(f *fill) {
 		m.survey(f)
 	default:
 		d.rebuild = m.beginRebuild(f.lot, d.stripe, d.charge())
-		d.rebuild.fill = f
+		d.rebuild.fill, d.Fetch = f, d.Bytes*int64(f.shelf.admitted.Geometry.Data)
 	}
 }
 
 // copied ends a fill's rebuild, since a holder has just given a row.
 func (m *Machine) copied(f *fill) {
 	if d := f.mend; d != nil {
-		if d.copied = m.now; d.rebuild != nil {
+		m.mends.orders.Pulled(int64(f.shelf.pieceBytes()), m.now)
+		if d.copied, d.Fetch = m.now, d.Bytes; d.rebuild != nil {
 			m.endRebuild(d.rebuild)
 			m.survey(f)
 		}

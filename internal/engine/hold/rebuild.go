@@ -227,6 +227,7 @@ func (m *Machine) gotInput(n sched.Moved) {
 	}
 	if r.fill != nil {
 		r.fill.mend.read += int64(n.Bytes)
+		m.mends.orders.Pulled(int64(n.Bytes), m.now)
 	}
 	c.from, r.stale = n.Peers[0], true
 	r.row.Give(m.out, rebuild.Part{Column: column, Buffer: n.Buffer, Hash: &c.hashes[n.Piece.Row]})

@@ -1,0 +1,66 @@
+package share_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"baton/internal/core/share"
+)
+
+// Twenty volunteers each keep one lot under way, and feed it so that it is never overdue for long.
+func TestSlowlyFedOrdersTurnNobodyAway(t *testing.T) {
+	for _, lasts := range []int{240, 300, 600} {
+		const link = 3 * link
+		o, fed := share.NewOrders(capacity, link, time.Hour), map[int]*share.Mend{}
+		for second := range 7200 {
+			now := start.Add(time.Duration(second) * time.Second)
+			for n := range hostile {
+				if (second+n*lasts/hostile)%lasts == 0 {
+					if fed[n] != nil {
+						o.End(fed[n], share.Outcome{Stored: true}, now)
+					}
+					fed[n] = mendBy(fmt.Sprint(n))
+					if fed[n].Endangered = true; !o.Take(fed[n], capacity, now) {
+						delete(fed, n)
+					}
+				}
+			}
+			for o.Start(now) != nil {
+			}
+			o.Pulled(int64(len(fed)*lotBytes/lasts), now)
+			if honest := mendBy(fmt.Sprint("honest", second)); second >= 1200 && second%97 == 0 {
+				if !o.Take(honest, capacity, now) {
+					t.Fatalf("with lots of %d s each, an honest order is refused at second %d", lasts, second)
+				}
+				o.End(o.Start(now), share.Outcome{Stored: true}, now)
+			}
+		}
+	}
+}
+
+// After a wide outage, each order is another volunteer's first, and all are urgent.
+func TestAFullLinkKeepsItsQueueShort(t *testing.T) {
+	for name, fetch := range map[string]int64{"copies": lotBytes, "rebuilds": 64 * lotBytes} {
+		o := share.NewOrders(capacity, link, time.Hour)
+		var running []*share.Mend
+		var queued, moved int64
+		for second := range 3600 {
+			now, m := start.Add(time.Duration(second)*time.Second), mendBy(fmt.Sprint(second))
+			if m.Endangered = true; second%2 == 0 {
+				m.Fetch = fetch
+			}
+			if o.Take(m, capacity, now) {
+				running, queued = append(running, o.Start(now)), queued+m.Fetch
+			}
+			o.Pulled(link, now)
+			if moved += link; moved >= running[0].Fetch {
+				o.End(running[0], share.Outcome{Stored: true}, now)
+				queued, moved, running = queued-running[0].Fetch, 0, running[1:]
+			}
+			if wait := o.TimeFor(queued - fetch); wait > 8*time.Minute {
+				t.Fatalf("%s: at second %d, the last order waits for %s", name, second, wait)
+			}
+		}
+	}
+}
