@@ -31,6 +31,7 @@ type Counter struct {
 	// Share is the roster's [Share], unless the caller sets another.
 	Share   int
 	roster  *roster.Roster
+	usual   int // the roster's
 	ranking ranking
 }
 
@@ -44,7 +45,8 @@ func NewCounter(t Terms, r *roster.Roster) *Counter {
 // SetRoster moves on to r. It returns the lots of which a copy that
 // [Counter.Stray] has passed may now be a stray.
 func (c *Counter) SetRoster(r *roster.Roster) (fallen []int) {
-	c.roster, c.Share = r, Share(c.Geometry, c.Copies, r)
+	c.roster, c.usual = r, Share(c.Geometry, c.Copies, r)
+	c.Share = c.usual
 	return c.ranking.setRoster(r)
 }
 

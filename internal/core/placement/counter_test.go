@@ -234,3 +234,27 @@ func BenchmarkRanking(b *testing.B) {
 		})
 	}
 }
+
+// Repair prefers the first half of a window, so the order matters as well as who is in it.
+func TestCandidatesComeBestFirst(t *testing.T) {
+	g, r := plan(t, 1e9), shifted(100, 0)
+	ranked := func(r *roster.Roster, lot int) (ids []identity.ID) {
+		for relay, place := range placement.NewCounter(terms(g, 3), r).Candidates(lot) {
+			if place != len(ids) || slices.Contains(ids, relay.ID) {
+				t.Fatalf("candidate %d of lot %d has place %d, or comes twice", len(ids), lot, place)
+			}
+			ids = append(ids, relay.ID)
+		}
+		return ids
+	}
+	for lot := range g.Lots() {
+		window := ranked(r, lot)
+		// Among the others alone, the last candidate is the best.
+		rest := roster.New(slices.DeleteFunc(slices.Clone(r.Relays()), func(relay roster.Relay) bool {
+			return slices.Contains(window[:placement.Window-1], relay.ID)
+		}))
+		if ranked(rest, lot)[0] != window[placement.Window-1] {
+			t.Fatalf("the candidates of lot %d are not in the order of their ranks", lot)
+		}
+	}
+}

@@ -10,14 +10,15 @@ import (
 
 // What speaks against a relay, in units of one more lot of the same stripe on it.
 const (
-	costRegion    = 1.5 // for each holder of the lot in its region
-	costPair      = 0.6 // for each other lot that it shares with a holder of this one
-	costSameSet   = 2   // for each other lot that would have the same holders
-	costSlack     = 300 // it is in the second half of the lot's window
-	costReserve   = 500 // it has only its reserve left
-	costOverRoom  = 1e3 // its disk has space, but its uplink can't keep more repaired
-	costAvoided   = 3e3 // it has lately let an order come to nothing
-	costOverShare = 1e4 // its volunteer has its share of the stripe
+	costRegion      = 1.5 // for each holder of the lot in its region
+	costPair        = 0.6 // for each other lot that it shares with a holder of this one
+	costSameSet     = 2   // for each other lot that would have the same holders
+	costSlack       = 300 // it is in the second half of the lot's window
+	costReserve     = 500 // it has only its reserve left
+	costOverRoom    = 1e3 // its disk has space, but its uplink can't keep more repaired
+	costSlowRebuild = 1e3 // for each median link that it lacks of [rebuildPace]
+	costAvoided     = 3e3 // it has lately let an order come to nothing
+	costOverShare   = 1e4 // its volunteer has its share of the stripe
 )
 
 const (
@@ -32,6 +33,8 @@ const (
 	// In an upload among few, a fast link earns a relay up to this many times the
 	// lots that its room does. So nearly every lot has a holder that can serve a crowd.
 	mostBoost = 4
+	// A rebuild reads a whole stripe, so it goes to a link of this many median ones.
+	rebuildPace = 2
 	// Among few relays, one part in this many of each fills last. A repair
 	// needs room on a volunteer that lacks the lot, not all of it in one place.
 	reservePart = 5
@@ -41,6 +44,8 @@ const (
 	// In an upload no relay weighs more than this many median ones. Room and links
 	// are only declared, and what the sender places counts for life.
 	mostWeight = 2
+	// In repair no link weighs more than this many median ones. A boaster can sit on the orders that it wins.
+	mostRepairWeight = 4
 )
 
 // A norm is what is usual on a roster.
@@ -63,7 +68,12 @@ func (p *Placer) normal() *norm {
 		}
 	}
 	g := p.cfg.Geometry
-	p.norm = &norm{Share(g, p.cfg.Copies, p.roster), g.Width(), median(rooms), median(uplinks)}
+	p.norm = &norm{most: g.Width(), room: median(rooms), uplink: median(uplinks)}
+	if c := p.cfg.Counter; c != nil && c.roster == p.roster {
+		p.norm.share = c.usual // a keeper makes a placer for each round
+	} else {
+		p.norm.share = Share(g, p.cfg.Copies, p.roster)
+	}
 	if p.cfg.Spread > 0 {
 		p.norm.most = uploadShare(g, p.cfg.Copies, p.cfg.Spread, p.roster)
 	}
@@ -201,6 +211,9 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 	if given >= usual.share {
 		cost += costOverShare
 	}
+	if s.cfg.Rebuilds && len(s.held) == 0 {
+		cost += costSlowRebuild * max(0, rebuildPace-float64(Uplink(r))/usual.uplink)
+	}
 	if s.avoided[r.ID] {
 		cost += costAvoided
 	}
@@ -216,6 +229,8 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 		weight := float64(min(max(room, s.bytes), Uplink(r)*weighedSeconds))
 		if s.cfg.Spread > 0 {
 			weight = min(weight, mostWeight*max(min(usual.room, usual.uplink*weighedSeconds), float64(s.bytes)))
+		} else {
+			weight = min(weight, mostRepairWeight*usual.uplink*weighedSeconds)
 		}
 		if s.weight += weight; s.rng.Float64()*s.weight < weight {
 			s.best = *r

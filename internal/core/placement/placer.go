@@ -11,6 +11,8 @@ import (
 
 // A Config describes the delivery that a Placer places.
 type Config struct {
+	// Rebuilds says that a lot with no holder must be rebuilt from its stripe.
+	Rebuilds bool
 	Geometry geometry.Geometry
 	Copies   int
 	// Spread is the number of relays that an upload keeps to while they have
