@@ -112,6 +112,10 @@ func (d *Duty) noteCount(s *stripe, lot int, copies []placement.Copy, now time.T
 		l = &shortage{best: count.Copies}
 		s.short[lot] = l
 	}
+	if count.Sources < l.sources || l.fellAt.IsZero() {
+		l.fellAt = now
+	}
+	l.sources = count.Sources
 	if count.Copies > l.best {
 		if l.overdue(now) {
 			s.reviewAt = now.Add(1) // this count believed nobody
@@ -132,8 +136,9 @@ func (d *Duty) noteCount(s *stripe, lot int, copies []placement.Copy, now time.T
 func (d *Duty) timeGaps(s *stripe, now time.Time) {
 	if s.young {
 		s.Gaps = nil
-	} else if s.Gone > 0 && len(d.roster.Volunteers().Keys) > placement.Window { // among fewer, a copy may never find a place
+	} else if len(d.roster.Volunteers().Keys) > placement.Window { // among fewer, a copy may never find a place
 		s.copyFirst(d.cfg.Geometry, d.cfg.Copies)
+		s.rationUrgency(d.cfg.Geometry, d.cfg.Copies)
 	}
 	for lot, l := range s.short {
 		at := slices.IndexFunc(s.Gaps, func(gap Gap) bool { return gap.Lot == lot })

@@ -1,8 +1,6 @@
 package repair
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -30,11 +28,6 @@ type Order struct {
 	orders []*order
 }
 
-type dueGap struct {
-	Gap
-	stripe *stripe
-}
-
 // Due returns the lots for which this keeper's turn has come. Another keeper may
 // have ordered them or know of a holder, so the driver asks the fellows and
 // probes whom they name before it calls [Duty.Orders].
@@ -46,17 +39,15 @@ func (d *Duty) Due(now time.Time) delivery.LotSet {
 	return delivery.Lots(lots...)
 }
 
-// due returns the gaps to order now, those of the most endangered stripe first.
+// due returns the gaps to order now, the neediest first.
 func (d *Duty) due(now time.Time) (due []dueGap) {
 	if d.reassess(now); len(d.troubled) == 0 || !d.Keeping() || now.Before(d.nextCheck) || d.doubtsLink(now) {
 		return nil
 	}
 	room, budget := d.room(), d.budget
-	for _, s := range d.byDanger() {
-		for _, gap := range s.Gaps {
-			if len(due) < MaxDue && d.turnHasCome(s.short[gap.Lot], gap, now) && d.allows(gap, room, &budget, now) {
-				due, room = append(due, dueGap{gap, s}), room-gap.Missing
-			}
+	for _, gap := range d.byNeed(room > 0, now) {
+		if len(due) < MaxDue && d.turnHasCome(gap.shortage, gap.Gap, now) && d.allows(gap.Gap, room, &budget, now) {
+			due, room = append(due, gap), room-gap.Missing
 		}
 	}
 	if len(due) == 0 {
@@ -77,13 +68,6 @@ func (d *Duty) room() int {
 		}
 	}
 	return room
-}
-
-// byDanger returns the stripes with gaps.
-func (d *Duty) byDanger() []*stripe {
-	stripes := slices.DeleteFunc(slices.Collect(maps.Values(d.troubled)), func(s *stripe) bool { return len(s.Gaps) == 0 })
-	slices.SortFunc(stripes, func(a, b *stripe) int { return cmp.Or(b.Danger()-a.Danger(), a.index-b.index) })
-	return stripes
 }
 
 func (d *Duty) turnHasCome(l *shortage, gap Gap, now time.Time) bool {
@@ -121,7 +105,7 @@ func (d *Duty) Orders(lots delivery.LotSet, now time.Time) (orders []Order) {
 			noted = gap.stripe
 			d.note(placer, noted)
 		}
-		l := gap.stripe.short[gap.Lot]
+		l := gap.shortage
 		from := l.turns.from
 		for _, target := range d.targets(placer, gap.Gap, l, now) {
 			o := &order{target: d.contact(target.ID, now), lot: gap.Lot, rebuild: gap.Sources == 0, from: from}
@@ -161,7 +145,7 @@ func (d *Duty) targets(placer *placement.Placer, gap Gap, l *shortage, now time.
 
 // placer returns one that passes over the relays that are no use as targets.
 func (d *Duty) placer(now time.Time) *placement.Placer {
-	cfg := placement.Config{Geometry: d.cfg.Geometry, Copies: d.cfg.Copies, Counter: d.counter}
+	cfg := placement.Config{Geometry: d.cfg.Geometry, Copies: d.cfg.Copies, Counter: d.counter, Rebuilds: true}
 	if !d.uploaded && (d.seen < len(d.stripes) || d.attended && now.Sub(d.seenAt) < d.cfg.Policy.Refill) {
 		cfg.Holds = d.Claims
 	}
@@ -206,7 +190,7 @@ func (col *column) sources(limit int) (peers []network.Peer) {
 func (d *Duty) mendOrder(gap dueGap, now time.Time) wire.MendOrder {
 	g, columns := d.cfg.Geometry, gap.stripe.columns
 	mend := wire.MendOrder{LotOrder: wire.LotOrder{Lot: gap.Lot, Peers: columns[g.Column(gap.Lot)].sources(wire.MaxPeers)}, Endangered: gap.Endangered}
-	if gap.Sure > 1 || gap.Sure == 1 && !gap.stripe.short[gap.Lot].overdue(now) {
+	if gap.Sure > 1 || gap.Sure == 1 && !gap.shortage.overdue(now) {
 		return mend
 	}
 	for i := range columns {

@@ -18,6 +18,9 @@ type shortage struct {
 	trustUntil time.Time
 	best       int
 
+	sources int       // at the last count
+	fellAt  time.Time // when it last lost one
+
 	orders    []*order  // this keeper's, under way
 	failed    []string  // volunteers whose orders came to nothing
 	rebuilds  int       // of those orders

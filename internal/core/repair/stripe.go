@@ -39,7 +39,7 @@ type Assessment struct {
 	Gone   int               // lots with no sure source
 }
 
-// Danger orders stripes: the one with the highest is mended first.
+// Danger orders stripes: the endangered lots of the one with the highest are mended first.
 func (a Assessment) Danger() int { return a.Gone*(geometry.MaxWidth+1) + a.Endangered }
 
 // A View is the copies of each lot of one stripe.
@@ -101,28 +101,6 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 	}
 	slices.SortStableFunc(a.Gaps, func(x, y Gap) int { return cmp.Compare(x.Sure, y.Sure) })
 	return a
-}
-
-// copyFirst puts rebuilds off while more lots than the stripe has parity need a
-// copy, except for those that keep half of the parity in hand. One rebuild moves
-// as much as all those copies. After a wide outage, rebuilding every lot whose
-// holders are away would leave no link for lots that are down to their last holder.
-func (a *Assessment) copyFirst(g geometry.Geometry, copies int) {
-	thin, pressing := 0, a.Gone-g.Parity/2
-	var later []int
-	for column, n := range a.Counts {
-		switch {
-		case n.Sources == 0 && pressing > 0:
-			pressing--
-		case n.Sources == 0:
-			later = append(later, column)
-		case n.Sources < copies:
-			thin++
-		}
-	}
-	if thin > g.Parity {
-		a.Gaps = slices.DeleteFunc(a.Gaps, func(gap Gap) bool { return slices.Contains(later, g.Column(gap.Lot)) })
-	}
 }
 
 func inState(lot []placement.Copy, state placement.State) (n int) {

@@ -39,7 +39,7 @@ type world struct {
 	frozen   bool          // the record nodes are down
 	copyTime time.Duration // that a mender takes
 
-	ordered, rebuilt, probes int
+	ordered, urgent, rebuilt, probes int
 }
 
 type relay struct {
@@ -243,7 +243,9 @@ func (w *world) carryOut(o Order, k *relay) (accepted delivery.LotSet) {
 				w.t.Errorf("a rebuild of lot %d names %d inputs", mend.Lot, len(mend.Stripe))
 			}
 		}
-		w.ordered++
+		if w.ordered++; mend.Endangered {
+			w.urgent++
+		}
 		target.filling[mend.Lot], accepted = w.now.Add(w.copyTime), accepted.Union(delivery.Lots(mend.Lot))
 	}
 	return accepted
