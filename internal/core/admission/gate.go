@@ -34,6 +34,8 @@ type Gate struct {
 	lease    time.Duration
 	offers   map[delivery.ID]entry
 	accounts map[network.Serial]*account
+	measured *roster.Roster
+	limits   map[shape]int64 // on that roster
 }
 
 // A stage says for whom an admitted offer takes room.
@@ -77,7 +79,7 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 	if err := cmp.Or(checkLimits(o, own.live, len(r.Relays())), placement.Feasible(o.Geometry, o.Copies, r)); err != nil {
 		return err
 	}
-	need, limit := Stored(o.Geometry, o.Copies), limitFor(o, r)
+	need, limit := Stored(o.Geometry, o.Copies), g.limitFor(o, r)
 	if most := limit - limit/leftPart; need > most {
 		return fault.WithHint(
 			fault.Later.Errorf("the network is too small: %d copies of the package need %s, and its relays can keep %s for one user",
@@ -107,14 +109,30 @@ func (g *Gate) Brake(o Offer, r *roster.Roster) error {
 	for _, a := range g.accounts {
 		promises += a.bytes[promised]
 	}
-	if promises <= limitFor(o, r)/2 {
+	if promises <= g.limitFor(o, r)/2 {
 		return nil
 	}
 	return fault.Later.Errorf("the network is busy with repair: most of its keepers find many lots short of copies")
 }
 
-func limitFor(o Offer, r *roster.Roster) int64 {
-	return Measure(r, o.Copies, o.Geometry.LotBytes(0)).Limit
+// A shape is all of an offer that the limit depends on.
+type shape struct {
+	copies   int
+	lotBytes int64
+}
+
+// mostShapes bounds the limits that are remembered, since senders choose the shapes.
+const mostShapes = 64
+
+func (g *Gate) limitFor(o Offer, r *roster.Roster) int64 {
+	if g.measured != r || len(g.limits) >= mostShapes {
+		g.measured, g.limits = r, map[shape]int64{}
+	}
+	s := shape{o.Copies, o.Geometry.LotBytes(0)}
+	if _, known := g.limits[s]; !known {
+		g.limits[s] = Measure(r, s.copies, s.lotBytes).Limit
+	}
+	return g.limits[s]
 }
 
 // toLeave returns the room that an invite must leave to others if it takes need
@@ -161,7 +179,7 @@ func (g *Gate) Finish(o Offer, r *roster.Roster, now time.Time) error {
 		return nil
 	}
 	g.move(o, finished, now)
-	room := limitFor(o, r)
+	room := g.limitFor(o, r)
 	for _, a := range g.accounts {
 		if room -= a.bytes[promised]; a.uploads.good() {
 			room -= a.bytes[uploading]
