@@ -3,14 +3,17 @@ package sim
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"baton/internal/core/admission"
+	"baton/internal/core/repair"
 )
 
 // admitting is the record node's side of admission.
 type admitting struct {
 	gate    *admission.Gate
 	waiting []*job
+	behind  bool // by the keepers' last reports
 }
 
 func (d *job) offer() admission.Offer {
@@ -19,7 +22,42 @@ func (d *job) offer() admission.Offer {
 	return o
 }
 
-func (w *world) admits(d *job) bool { return w.gate.Decide(d.offer(), w.roster, w.clock()) == nil }
+func (w *world) admits(d *job) bool {
+	if w.behind && w.gate.Brake(d.offer(), w.roster) != nil {
+		return false
+	}
+	return w.gate.Decide(d.offer(), w.roster, w.clock()) == nil
+}
+
+// weighEvery is how often the keepers' strain is summed up.
+const weighEvery = 10 * time.Minute
+
+// weigh has the volunteers say whether repair is behind. Each keeper of a delivery
+// sees what the first one at work sees, and colluders always say that it is.
+func (w *world) weigh() {
+	inParallel(w.jobs, func(d *job) {
+		if d.strain = (repair.Strain{}); len(d.keepers) > 0 {
+			d.keepers[0].Weigh(&d.strain, w.clock())
+		}
+	})
+	strains := map[relayIndex]repair.Strain{}
+	for _, d := range w.jobs {
+		for _, seat := range d.seats {
+			strains[seat] = repair.Strain{Kept: strains[seat].Kept + d.strain.Kept, Overdue: strains[seat].Overdue + d.strain.Overdue}
+		}
+	}
+	keeping, behind := map[string]bool{}, map[string]bool{}
+	for _, index := range w.live {
+		if r := &w.all[index]; strains[index].Kept > 0 || r.colludes {
+			if keeping[r.Volunteer] = true; strains[index].Behind() || r.colludes {
+				behind[r.Volunteer] = true
+			}
+		}
+	}
+	if w.behind = 2*len(behind) > len(keeping); w.behind {
+		w.report.Braked += max(w.Tick, weighEvery/w.Tick*w.Tick)
+	}
+}
 
 // askForRoom has the offers repeated as often as keeps their places, however long a tick is.
 func (w *world) askForRoom() {

@@ -172,8 +172,9 @@ func (w *world) take(index relayIndex, offers []*job, took func(*job, *share.Hol
 		}
 		offer := d.shareOffer()
 		h, more := share.Holding{Delivery: d.id, Sender: offer.Sender}, true
+		bytes, rows := d.g.LotBytes(0), d.g.LotRows(0)
 		for more && space.Reserve(d.id, offer, 0, func(delivery.ID) int { return 0 }) == nil {
-			h.Lots, h.Bytes, h.Filling, h.Rows = h.Lots+1, h.Bytes+d.g.LotBytes(0), h.Filling+1, h.Rows+d.g.LotRows(0)
+			h.Lots, h.Bytes, h.Filling, h.Rows = h.Lots+1, h.Bytes+bytes, h.Filling+1, h.Rows+rows
 			more = took(d, &h)
 		}
 		if h.Lots > 0 {
@@ -204,6 +205,23 @@ func (w *world) pester(r *relay) {
 		}
 	}
 	w.startMends(r)
+}
+
+// trickle gives the trickled lots their part of each relay's link, before all others.
+func (w *world) trickle() {
+	if !w.tries(Trickle) {
+		return
+	}
+	for _, index := range w.live[w.staying:] {
+		r := &w.all[index]
+		var bytes int64
+		for _, p := range r.pests {
+			bytes += int64(one(p.trickles)) * p.Bytes / int64(max(1, besiegeEvery/w.Tick))
+		}
+		bytes = min(bytes, r.down.room(w.turn, 0))
+		r.down.left -= bytes
+		r.orders.Pulled(bytes, w.clock())
+	}
 }
 
 type pest struct {

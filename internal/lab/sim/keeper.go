@@ -28,6 +28,7 @@ type request struct {
 type keeping struct {
 	seats   []relayIndex // of all its keepers
 	keepers []*keeper    // those that do their work
+	strain  repair.Strain
 }
 
 func (w *world) clock() time.Time { return epoch.Add(w.now) }

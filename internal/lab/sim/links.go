@@ -76,11 +76,13 @@ func (w *world) serves(r *relay) bool { return r.alive && (!r.colludes || !w.tri
 func (f *fill) turnToRebuild() {
 	data := int64(f.delivery.g.Data)
 	f.rebuild, f.moved, f.need = true, f.moved*data, f.need*data
+	f.mend.Fetch = f.need
 }
 
 func (f *fill) copyIfPossible() {
 	if f.findSources(); f.nSources > 0 {
 		f.rebuild, f.moved, f.need = false, f.moved/int64(f.delivery.g.Data), f.stripe.lotBytes
+		f.mend.Fetch = f.need
 	}
 }
 
@@ -105,6 +107,7 @@ func (w *world) accept(d *job) {
 // carry moves one tick's bytes. Each class takes what the ones before it left,
 // oldest first, except that routine repair leaves handoffs half of a link.
 func (w *world) carry() {
+	w.trickle()
 	w.move(urgent, 0)
 	for _, d := range w.jobs {
 		d.serveRecipients()
@@ -153,6 +156,7 @@ func (w *world) advance(f *fill, target *relay, spareHalves int64) {
 	f.moved, target.down.left = f.moved+got, target.down.left-got
 	if f.ordered {
 		w.totals.repairBytes += got
+		target.orders.Pulled(got, w.clock())
 	}
 }
 

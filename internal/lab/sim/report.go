@@ -32,6 +32,9 @@ type Report struct {
 	MostOwned   int    `json:"most_owned"` // lots of one stripe for which colluders' copies alone were enough
 	Fetch       Spread `json:"fetch_seconds"`
 
+	// Braked is for how long most keepers told admission that repair was behind.
+	Braked time.Duration `json:"braked_ns"`
+
 	End      Ending   `json:"end"`
 	Messages Messages `json:"messages"`
 	Samples  []Sample `json:"samples"`

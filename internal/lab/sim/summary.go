@@ -75,7 +75,7 @@ func (r *Report) loadRows(row rowFunc) {
 	last := r.Samples[n-1]
 	row("at the end", "%s promised and %s stored of %s usable; of %d lots, %d have too few copies that count; %d strays",
 		size(r.End.Promised), size(last.Stored), size(last.Usable), r.End.Lots, r.End.Short, r.End.Strays)
-	row("admitted", "%s of honest senders", size(r.Admitted))
+	row("admitted", "%s of honest senders; braked for %s", size(r.Admitted), r.Braked)
 	row("mean traffic", "repair %s, recipients %s, of %s of uplink", rate(mean.Repair), rate(mean.Served), rate(float64(mean.Uplink)))
 	row("repair", "%d copies, %s, %d refusals; mean backlog %d, %d endangered", r.Repairs, size(r.RepairBytes), r.Refusals, mean.Backlog/n, mean.Endangered/n)
 	row("seconds to fetch", "%s", r.Fetch)

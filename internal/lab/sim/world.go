@@ -84,6 +84,9 @@ func (w *world) step() error {
 	w.churn(w.now)
 	w.startOutages()
 	w.desert()
+	if w.every(weighEvery) {
+		w.weigh()
+	}
 	w.askForRoom()
 	if w.published = w.every(2 * w.timers.CheckIn); w.published {
 		w.publish()
