@@ -57,3 +57,21 @@ func TestABoastWinsFewOrders(t *testing.T) {
 		t.Errorf("one volunteer in %d wins %d of %d orders", onePer, won, len(picked))
 	}
 }
+
+// A copy in the second half of a window often drops out of it, and is then made twice.
+// On a full network that fills the disks, which sends more copies there.
+func TestAFullNetworkStillMendsAtTheTopOfAWindow(t *testing.T) {
+	r := network(2000, func(i int, r *roster.Relay) {
+		if r.Capacity, r.Free, r.Uplink = 2e12, 1e12, 37.5e6; i%10 == 0 {
+			r.Free = r.Capacity
+		}
+	})
+	counter := placement.NewCounter(terms(plan(t, 1e11), 3), r)
+	for lot, picked := range menders(t, r, false) {
+		for relay, place := range counter.Candidates(lot) {
+			if relay.ID == picked.ID && place >= placement.Window/2 {
+				t.Fatalf("lot %d goes to place %d", lot, place)
+			}
+		}
+	}
+}

@@ -10,15 +10,15 @@ import (
 
 // What speaks against a relay, in units of one more lot of the same stripe on it.
 const (
-	costRegion      = 1.5 // for each holder of the lot in its region
-	costPair        = 0.6 // for each other lot that it shares with a holder of this one
-	costSameSet     = 2   // for each other lot that would have the same holders
-	costSlack       = 300 // it is in the second half of the lot's window
-	costReserve     = 500 // it has only its reserve left
-	costOverRoom    = 1e3 // its disk has space, but its uplink can't keep more repaired
-	costSlowRebuild = 1e3 // for each median link that it lacks of [rebuildPace]
-	costAvoided     = 3e3 // it has lately let an order come to nothing
-	costOverShare   = 1e4 // its volunteer has its share of the stripe
+	costRegion      = 1.5  // for each holder of the lot in its region
+	costPair        = 0.6  // for each other lot that it shares with a holder of this one
+	costSameSet     = 2    // for each other lot that would have the same holders
+	costReserve     = 500  // it has only its reserve left
+	costOverRoom    = 1e3  // its disk has space, but its uplink can't keep more repaired
+	costSlowRebuild = 1e3  // for each median link that it lacks of [rebuildPace]
+	costSlack       = 1800 // it is in the second half of the lot's window, from which copies drop out
+	costAvoided     = 3e3  // it has lately let an order come to nothing
+	costOverShare   = 1e4  // its volunteer has its share of the stripe
 )
 
 const (
