@@ -29,14 +29,13 @@ func TestARebuildGoesToAFastLink(t *testing.T) {
 			r.Free, r.Uplink = 5e10, fast
 		}
 	})
-	picked, onSlow := menders(t, r, true), 0
-	for _, relay := range picked {
-		if relay.Uplink == slow {
-			onSlow++
+	counter := placement.NewCounter(terms(plan(t, 1e11), 3), r)
+	for lot, picked := range menders(t, r, true) {
+		for relay, place := range counter.Candidates(lot) {
+			if picked.Uplink == slow && relay.Uplink == fast && place < placement.Window/2 {
+				t.Fatalf("lot %d is rebuilt on a slow link, with a fast one at place %d", lot, place)
+			}
 		}
-	}
-	if onSlow > len(picked)/100 {
-		t.Errorf("%d of %d rebuilds go to slow links", onSlow, len(picked))
 	}
 }
 
