@@ -48,7 +48,7 @@ left as it is, since fast links need it.
 - **Signed lots.** `Forget`, eviction, lapse and drain touch only fills, and a peer's word of a release is checked first.
 - **Indexes and lengths.** The decoder bounds them by the formats, and the machines by the delivery.
 
-Not read: the sender's check of a receipt, the recipient's check of kept files, and the store's reading and healing.
+Not read: the store's reading and healing, and the transport below the host.
 
 ## Known and left
 

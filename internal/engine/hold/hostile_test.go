@@ -105,3 +105,30 @@ func TestAStrangerDrawsNoMoreBytesThanItSends(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderCannotDisownTheInputsThatAMenderHasItself(t *testing.T) {
+	r := newRig(t)
+	p := r.parcel(2, 2, 1, 64<<10)
+	n, liar := r.relay(mbit(100), p.lots(0, 2)...), r.relay(mbit(100), p.lot(2))
+	slow := true
+	n.fault = func(n *relay, event machine.Event, _ *machine.Effects) bool { // its disk takes a second
+		if _, read := event.(hold.Reply); read && slow {
+			n.TellAfter(time.Second, event)
+			n.After(time.Second/2, func() { slow = false })
+			return true
+		}
+		return false
+	}
+	liar.fault = func(_ *relay, event machine.Event, out *machine.Effects) bool {
+		if got, ok := event.(machine.Got); ok {
+			for lot := range 3 {
+				out.Add(machine.Send{Conn: got.Conn, Frame: frame.Hashes{Lot: p.lot(lot), Refusal: wire.Unknown.Refuse("no")}})
+			}
+		}
+		return false
+	}
+	n.order(p, wire.MendOrder{LotOrder: wire.LotOrder{Lot: 3}, Stripe: []wire.LotOrder{{Lot: 2, Peers: peers(liar)}}})
+	if r.run(time.Minute); !n.signed[p.lot(3)] {
+		t.Errorf("the mend ended as %v", n.outcomes)
+	}
+}

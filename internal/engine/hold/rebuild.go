@@ -173,7 +173,7 @@ func (m *Machine) gotInputHashes(from identity.ID, got frame.Hashes) {
 		return
 	}
 	c := &r.columns[column]
-	if c.hashes != nil || c.lost() || c.asked.IsZero() || !c.local && c.peers[0].ID != from {
+	if c.hashes != nil || c.lost() || c.asked.IsZero() || c.local && from != m.Self || !c.local && c.peers[0].ID != from {
 		return
 	}
 	if head, ok := m.checkHashes(r.lot.shelf, from, got); ok {
