@@ -8,6 +8,17 @@ import (
 	"baton/internal/core/share"
 )
 
+// renew has volunteer n finish its lot, and order another.
+func renew(o *share.Orders, fed map[int]*share.Mend, n int, now time.Time) {
+	if fed[n] != nil {
+		o.End(fed[n], share.Outcome{Stored: true}, now)
+	}
+	fed[n] = mendBy(fmt.Sprint(n))
+	if fed[n].Endangered = true; !o.Take(fed[n], capacity, now) {
+		delete(fed, n)
+	}
+}
+
 // Twenty volunteers each keep one lot under way, and feed it so that it is never overdue for long.
 func TestSlowlyFedOrdersTurnNobodyAway(t *testing.T) {
 	for _, lasts := range []int{240, 300, 600} {
@@ -17,13 +28,7 @@ func TestSlowlyFedOrdersTurnNobodyAway(t *testing.T) {
 			now := start.Add(time.Duration(second) * time.Second)
 			for n := range hostile {
 				if (second+n*lasts/hostile)%lasts == 0 {
-					if fed[n] != nil {
-						o.End(fed[n], share.Outcome{Stored: true}, now)
-					}
-					fed[n] = mendBy(fmt.Sprint(n))
-					if fed[n].Endangered = true; !o.Take(fed[n], capacity, now) {
-						delete(fed, n)
-					}
+					renew(o, fed, n, now)
 				}
 			}
 			for o.Start(now) != nil {

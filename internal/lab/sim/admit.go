@@ -55,7 +55,7 @@ func (w *world) weigh() {
 		}
 	}
 	if w.behind = 2*len(behind) > len(keeping); w.behind {
-		w.report.Braked += max(w.Tick, weighEvery/w.Tick*w.Tick)
+		w.report.Braked += max(w.Tick, weighEvery.Truncate(w.Tick))
 	}
 }
 
