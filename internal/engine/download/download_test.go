@@ -52,7 +52,7 @@ func mustSay(t *testing.T, text string, phrases ...string) {
 
 func TestHealthyRelaysSendEachByteOnce(t *testing.T) {
 	r := small(t, 8)
-	r.fetch(time.Minute).mustSucceed(t, time.Second, 0)
+	r.fetch(time.Minute).butForRaces().mustSucceed(t, time.Second, 0)
 	if want := []string{"Prepare", "Collect", "Commit", "Sign"}; !slices.Equal(r.steps, want) || r.searches != [...]int{1, 0, 0} {
 		t.Errorf("the steps were %v, and the searches %v", r.steps, r.searches)
 	}
@@ -146,7 +146,7 @@ func TestASecondHolderSendsOnlyTheRest(t *testing.T) {
 		r, holders := onePiece(t)
 		r.setLink(8*mbit, 0)
 		r.After(time.Second, holders[frozen].Freeze)
-		r.fetch(time.Minute, 1).mustSucceed(t, 2*time.Second, 0.01)
+		r.fetch(time.Minute, 1).butForRaces().mustSucceed(t, 2*time.Second, 0.01)
 	}
 }
 
@@ -154,8 +154,8 @@ func TestNobodyIsBlamedForBytesOfTwoHolders(t *testing.T) {
 	r, holders := onePiece(t)
 	r.setLink(8*mbit, 0)
 	holders[0].garble, r.holders[1] = always, holders[:2]
-	r.After(time.Second, holders[0].Kill)
-	r.fetch(time.Minute, 1).mustSucceed(t, 4*time.Second, 1.01)
+	r.After(time.Second, holders[0].Freeze)
+	r.fetch(time.Minute, 1).butForRaces().mustSucceed(t, 4*time.Second, 1.01)
 	if r.warnings > 0 {
 		t.Errorf("%d warnings", r.warnings)
 	}
@@ -170,7 +170,7 @@ func TestTheOnlyGoodHolderIsUsedWhenItWakes(t *testing.T) {
 				holders[good].Freeze()
 				holders[(good+1)%3].crawl, holders[(good+2)%3].crawl = always, always
 				r.After(wakes, holders[good].Thaw)
-				r.fetch(time.Minute, 1).mustSucceed(t, wakes+2*time.Second, 0.01)
+				r.fetch(time.Minute, 1).mustSucceed(t, wakes+time.Second, 0.01)
 			})
 		}
 	}
@@ -181,7 +181,7 @@ func TestAWideSearchFindsHoldersThatKeepersHide(t *testing.T) {
 	for _, m := range r.relays {
 		m.hiddenBelow = download.Everyone
 	}
-	r.fetch(time.Minute).mustSucceed(t, 3*time.Second, 0)
+	r.fetch(time.Minute).butForRaces().mustSucceed(t, 3*time.Second, 0)
 }
 
 // A pause that kept growing would make the last lots wait for 10 s each.
@@ -207,7 +207,7 @@ func TestSearchesAreQuickAgainAfterOneHasHelped(t *testing.T) {
 		r.After(4*time.Second, func() { r.Breakf("the second stripe's new holder is not yet found") })
 	}
 	watch()
-	r.fetch(time.Hour).mustSucceed(t, 75*time.Second, 0.01)
+	r.fetch(time.Hour).butForRaces().mustSucceed(t, 75*time.Second, 0.01)
 }
 
 func TestAResumedRunFetchesWhatIsMissingOrRotten(t *testing.T) {
@@ -231,7 +231,7 @@ func TestLittleWaitsForASlowDisk(t *testing.T) {
 	r.fetch(time.Hour, slices.Collect(func(yield func(int) bool) {
 		for index := 1; index < r.g.Pieces() && yield(index); index++ {
 		}
-	})...).mustSucceed(t, 4*time.Minute, 0.01)
+	})...).butForRaces().mustSucceed(t, 4*time.Minute, 0.01)
 }
 
 func TestAFarSlowLinkIsNotFlooded(t *testing.T) {
@@ -267,7 +267,7 @@ func TestSlowLinksKeepWhatTheyGet(t *testing.T) {
 				if link.Limit > 0 {
 					rate = link.Limit
 				}
-				r.fetch(time.Hour).mustSucceed(t, world.TimeFor(g.ContentBytes, 0.9*rate), 0)
+				r.fetch(time.Hour).butForRaces().mustSucceed(t, world.TimeFor(g.ContentBytes, 0.9*rate), 0)
 				if beyond := float64(r.user.StreamIn)/float64(g.ContentBytes) - 1; beyond > 0.05 || r.longest > tuning.LongWait || r.user.PeakConns > 100 {
 					t.Errorf("%.3f beyond the package, %s without progress, and %d connections", beyond, r.longest, r.user.PeakConns)
 				}
@@ -280,13 +280,13 @@ func TestSlowLinksKeepWhatTheyGet(t *testing.T) {
 func TestOneNearHolderDoesNotHoldBackTheFarOnes(t *testing.T) {
 	r := newRig(t, planned(t, 250e6), 200, 200*time.Millisecond)
 	r.holders[0][0].SetLink(world.Link{Up: 100 * mbit, Down: 100 * mbit})
-	r.fetch(time.Hour).mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(100*mbit)/1.1), 0)
+	r.fetch(time.Hour).butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(100*mbit)/1.1), 0)
 }
 
 func TestStripesFollowEachOtherWithNoGap(t *testing.T) {
 	r := newRig(t, shape(4<<20, 16, 2, 100, 4), 60, 100*time.Millisecond)
 	r.setLink(1000*mbit, 0)
-	r.fetch(time.Hour).mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(1000*mbit)/1.05), 0)
+	r.fetch(time.Hour).butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(1000*mbit)/1.05), 0)
 }
 
 func TestAFewFilesOfAHugePackageNeedLittleMemory(t *testing.T) {
@@ -296,7 +296,7 @@ func TestAFewFilesOfAHugePackageNeedLittleMemory(t *testing.T) {
 	for index := 1; index < r.g.Pieces(); index += 9001 {
 		only = append(only, index)
 	}
-	r.fetch(time.Hour, only...).mustSucceed(t, 15*time.Second, 0)
+	r.fetch(time.Hour, only...).butForRaces().mustSucceed(t, 15*time.Second, 0)
 	if r.user.PeakMemory > tuning.DownloadBytes {
 		t.Errorf("%d bytes of buffers", r.user.PeakMemory)
 	}

@@ -72,6 +72,19 @@ func TestAHolderThatOnlyEvadesDoesNotHideALoss(t *testing.T) {
 	}
 }
 
+// A holder that garbles its refusals admits its loss in some, and evades in others.
+func TestMixedRefusalsDoNotRestartTheWait(t *testing.T) {
+	r := small(t, 3)
+	holder := evadingHolder(r, wire.Unavailable)
+	for at := 7 * time.Second; at < 6*time.Minute; at += 14 * time.Second {
+		r.After(at, func() { holder.refusal = wire.Unknown })
+		r.After(at+time.Second, func() { holder.refusal = wire.Unavailable })
+	}
+	if end := r.fetch(6*time.Minute, 1); !fault.Integrity.Has(end.err) {
+		t.Fatalf("got %v after %s", end.err, end.took)
+	}
+}
+
 func TestOneBadCopyAndPausedHoldersAreNoLoss(t *testing.T) {
 	r := small(t, 3)
 	r.relays[0].garble = always

@@ -31,7 +31,14 @@ func TestParityStandsInForLostLots(t *testing.T) {
 			for _, lot := range []int{1, 5, r.g.Lot(1, 2), r.g.Lot(1, r.g.Data)} {
 				r.holders[lot] = last
 			}
-			r.fetch(time.Minute).mustSucceed(t, 2*time.Second+tuning.Patience, 0.25) // each lost piece is asked for once: 24 of 96
+			end, within := r.fetch(time.Minute), 2*time.Second
+			switch name {
+			case "frozen":
+				within += tuning.Patience
+			case "wrong bytes":
+				end = end.butForRaces()
+			}
+			end.mustSucceed(t, within, 0.25) // each lost piece is asked for once: 24 of 96
 		})
 	}
 }
@@ -42,7 +49,7 @@ func TestParityOvertakesALotWhoseHoldersAreAllSlow(t *testing.T) {
 		slow := r.addRelay()
 		slow.SetLink(world.Link{Region: 1, Up: bits, Down: mbit})
 		r.holders[7] = []*relay{slow}
-		r.fetch(time.Hour).mustSucceed(t, 23*time.Second, 0.01)
+		r.fetch(time.Hour).butForRaces().mustSucceed(t, 23*time.Second, 0.01)
 	}
 }
 
@@ -65,7 +72,7 @@ func TestAHolderThatGivesPiecesButNoHashesIsReplacedByParity(t *testing.T) {
 	r := small(t, 8)
 	mute := r.addRelay()
 	mute.hashes, r.holders[3] = func(int) []digest.Hash { return nil }, []*relay{mute}
-	r.fetch(time.Minute).mustSucceed(t, 12*time.Second, 0.1)
+	r.fetch(time.Minute).butForRaces().mustSucceed(t, 12*time.Second, 0.1)
 }
 
 func TestARottenPieceOnDiskSpoilsNoRebuild(t *testing.T) {

@@ -101,7 +101,14 @@ func (r *rig) piece(index int) frame.Piece {
 type ending struct {
 	err   error
 	took  time.Duration
-	waste float64 // bytes of pieces received beyond those wanted and the scheduler's budget for races, as a share
+	waste float64 // bytes of pieces received beyond those wanted, as a share of them
+	races float64 // the scheduler's budget for races, as such a share
+}
+
+// butForRaces leaves the budget for races out of the waste.
+func (e ending) butForRaces() ending {
+	e.waste -= e.races
+	return e
 }
 
 // fetch gets the listing and all contents or, with the listing at hand, only some pieces.
@@ -127,7 +134,7 @@ func (r *rig) fetch(limit time.Duration, only ...int) ending {
 	}
 	wanted := float64(pieces * r.g.SealedBytes())
 	racing := max(tuning.WasteShare*wanted, float64(2*tuning.FirstWindow)) + float64(tuning.FirstWindow)
-	return ending{err, r.Elapsed(), (float64(r.user.DataIn)-racing)/wanted - 1}
+	return ending{err, r.Elapsed(), float64(r.user.DataIn)/wanted - 1, racing / wanted}
 }
 
 func (r *rig) do(job machine.Job) {

@@ -79,7 +79,7 @@ var sendScenarios = []Scenario{
 	{
 		Name: "send-one-hoarder", About: "a holder passes no row on, so its rows must be put again long before a rescue",
 		work: aSend(30, 20e6), prepare: func(net *Network) { net.lying(Withholds, 0, 30) },
-		goals: sendEnds(10*time.Second, 1.1, 1.25),
+		goals: sendEnds(7500*time.Millisecond, 1.1, 1.25),
 	},
 	{
 		Name: "send-all-hoarders", About: "no relay gives another a row, so the sender must make every copy",
