@@ -71,7 +71,8 @@ func (m *Machine) callRoll() {
 }
 
 func (m *Machine) wantsReceipt(r *relay) bool {
-	if !m.rolling || r.checking != nil || len(r.copies) == 0 {
+	// On a slow link the roll call that is being handed in would hold up a new one.
+	if !m.rolling || m.certifying || m.publishing || r.checking != nil || len(r.copies) == 0 {
 		return false
 	}
 	if r.roll != nil {

@@ -183,8 +183,9 @@ func (m *Machine) handle(event machine.Event) {
 		m.verified(e)
 	case Certified:
 		m.recorded(e.Short)
+		m.nextReview = m.now
 	case Published:
-		m.publishing = false
+		m.publishing, m.nextReview = false, m.now
 	}
 }
 

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -34,6 +35,7 @@ type calls[Reply any] struct {
 	outcomes chan outcome[Reply]
 	end      *time.Timer
 	endsAt   time.Time
+	sending  time.Duration // that the requests themselves may take
 	last     error
 	released error
 }
@@ -67,6 +69,16 @@ func (c *calls[Reply]) launch(n int) {
 	}
 }
 
+// allowFor gives a slow link the time to send so many bytes, before its silence counts.
+// More calls would only slow it further.
+func (c *calls[Reply]) allowFor(bytes int) {
+	const slowLink = 120e3 // 1 Mbit/s
+	rate := min(cmp.Or(c.finder.Client.Link().UpLimit(), slowLink), slowLink)
+	c.sending = time.Duration(float64(bytes) / rate * float64(time.Second))
+	c.endsAt = c.endsAt.Add(rankDepth / roster.KeeperCount * c.sending)
+	c.end.Reset(time.Until(c.endsAt))
+}
+
 // endWithin brings the end of the wait forward.
 func (c *calls[Reply]) endWithin(d time.Duration) {
 	if at := time.Now().Add(d); at.Before(c.endsAt) {
@@ -90,7 +102,7 @@ func (c *calls[Reply]) next() (none Reply, ok bool) {
 			}
 			c.last = got.err
 			c.launch(1)
-		case <-time.After(hedgeAfter):
+		case <-time.After(hedgeAfter + c.sending):
 			c.launch(2)
 		case <-c.end.C:
 			return none, false

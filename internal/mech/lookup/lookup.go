@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -106,8 +107,10 @@ func (f Finder) covered(h Holders, lots delivery.LotSet) bool {
 // and the others have had a moment more: one that misses them is slow to take its turns.
 func (f Finder) Publish(ctx context.Context, r *roster.Roster, receipts []signed.Message, placements ...custody.Placement) error {
 	start, keepers := time.Now(), len(r.Keepers(f.Delivery.ID))
-	calls := startCalls(ctx, f, r, wire.Publish, wire.PublishRequest{Grant: f.Delivery.Grant, Receipts: receipts, Placements: placements}, keepers)
+	request := wire.PublishRequest{Grant: f.Delivery.Grant, Receipts: receipts, Placements: placements}
+	calls := startCalls(ctx, f, r, wire.Publish, request, keepers)
 	defer calls.stop()
+	calls.allowFor(keepers * len(codec.Encode(request)))
 	for range keepers/2 + 1 {
 		if _, ok := calls.next(); !ok {
 			return calls.failure("too few keepers took the list of holders")
