@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/engine/hold"
+	"baton/internal/lab/seeded/world"
 	"baton/internal/lab/workload"
 )
 
@@ -113,6 +114,15 @@ var sendScenarios = []Scenario{
 			})
 		},
 		goals: sendEnds(110*time.Second, 1.15, 1.02),
+	},
+	{
+		Name: "send-low-limit", About: "at 20 kB/s, handing in the roll call takes longer than a receipt counts",
+		work: aSend(60, 6e6),
+		prepare: func(net *Network) {
+			net.SetTimeScale(1)
+			net.eachUser(func(l *world.Link) { l.Limit = 20e3 })
+		},
+		limit: 10 * time.Minute, goals: sendEnds(8*time.Minute, 1.1, 1.05),
 	},
 	{
 		Name: "send-resumed", About: "the sender is killed twice, and goes on from what the relays have",
