@@ -50,10 +50,12 @@ left as it is, since fast links need it.
 
 Not read: the store's reading and healing, and the transport below the host.
 
+A sender's recipients share its account, so one of them could use up the requests of the others on a relay. One key now has at most
+a sixteenth of them (`TestOneRecipientCannotUseUpTheRequestsOfTheOthers`).
+
 ## Known and left
 
 These come from reading, and have no test.
 
-- A sender's recipients share its account, so one of them can use up the requests of the others on a relay.
 - A dialled holder can still fill a reader's link with frames other than data, such as hashes that nobody asked for.
 - When a host holds too much for its peers it closes the heaviest connection. Many light ones can so have an honest one closed.

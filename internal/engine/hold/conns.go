@@ -16,6 +16,7 @@ import (
 // What callers can make a relay remember.
 const (
 	maxRequests     = 1 << 16 // wants, parked frames and the jobs that answer callers
+	maxPeerRequests = 4096    // a sender's recipients share its account
 	maxConnRequests = 1024
 	maxFollows      = 1 << 17
 	maxTickets      = 16 // on a connection
@@ -39,13 +40,14 @@ type callers struct {
 	locating  map[identity.ID]bool
 	followers map[frame.Lot][]*conn // oldest first
 	requests  *share.Pool
+	askedBy   map[identity.ID]int
 	follows   *share.Pool
 }
 
 func newCallers() callers {
 	return callers{
 		conns: map[machine.Conn]*conn{}, locating: map[identity.ID]bool{}, followers: map[frame.Lot][]*conn{},
-		requests: share.NewPool(maxRequests), follows: share.NewPool(maxFollows),
+		requests: share.NewPool(maxRequests), askedBy: map[identity.ID]int{}, follows: share.NewPool(maxFollows),
 	}
 }
 
@@ -228,9 +230,9 @@ func (m *Machine) locate(peer network.Peer) {
 	}
 }
 
-// charge counts a request against its connection and account, if it fits.
+// charge counts a request against its connection, peer and account, if it fits.
 func (m *Machine) charge(c *conn, account share.Account, cost int) bool {
-	fits := c.requests+cost <= maxConnRequests && m.requests.Fits(account, int64(cost))
+	fits := c.requests+cost <= maxConnRequests && m.askedBy[c.peer]+cost <= maxPeerRequests && m.requests.Fits(account, int64(cost))
 	if fits {
 		m.refund(c, account, -cost)
 	}
@@ -239,6 +241,9 @@ func (m *Machine) charge(c *conn, account share.Account, cost int) bool {
 
 func (m *Machine) refund(c *conn, account share.Account, cost int) {
 	c.requests -= cost
+	if m.askedBy[c.peer] -= cost; m.askedBy[c.peer] == 0 {
+		delete(m.askedBy, c.peer)
+	}
 	m.requests.Add(account, -int64(cost))
 }
 

@@ -132,3 +132,20 @@ func TestAHolderCannotDisownTheInputsThatAMenderHasItself(t *testing.T) {
 		t.Errorf("the mend ended as %v", n.outcomes)
 	}
 }
+
+// All of a sender's recipients are charged to one account.
+func TestOneRecipientCannotUseUpTheRequestsOfTheOthers(t *testing.T) {
+	r := newRig(t)
+	p := r.parcel(2, 2, 3, 1<<20)
+	n, greedy, modest := r.relay(mbit(10), p.lot(0)), r.user(mbit(1000)), r.user(mbit(100))
+	want := frame.Want{Range: p.whole(0, 0)}
+	for range 50 {
+		greedy.say(greedy.dial(n, p.ticket()), slices.Repeat([]frame.Frame{want}, 1000)...)
+	}
+	r.run(10 * time.Second)
+	modest.say(modest.dial(n, p.ticket()), slices.Repeat([]frame.Frame{want}, 100)...)
+	r.run(2 * time.Second)
+	if refused := all[frame.Lack](modest); len(refused) > 0 {
+		t.Errorf("%d of the other recipient's wants were refused, the first as %v", len(refused), refused[0].Refusal)
+	}
+}
