@@ -95,6 +95,7 @@ The first 10,000 seeds all replayed, and none gave wrong bytes or a false "safe"
 | A relay that was told to forget all its lots forgot the grant too, and the sender sends that once on a connection. | The grant goes again after a refusal. I found no fixed scenario for it. |
 
 Both had vanished on a later commit, with the bugs still there: any change moves every seed. So read a failing seed on its own commit.
+With both changes, at commit 6e81d54, seeds 20,000 to 29,999 broke no promise. They took 32 minutes of CPU.
 
 ## What stays in the week-long simulator
 
