@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/engine/frame"
+	"baton/internal/engine/tuning"
 )
 
 // untold is a peer's credit until it names one. It allows one piece.
@@ -24,6 +25,20 @@ func (p *peer) affords(bytes int) bool {
 		bytes += c.bytes
 	}
 	return bytes <= p.credit
+}
+
+func (p *peer) isNear() bool { return p.roundTrip > 0 && near(p.roundTrip) }
+
+// countNear notes whether c is being put to a near peer.
+func (s *Scheduler) countNear(c *piece, nearby bool) {
+	switch {
+	case nearby && !c.nearby:
+		s.nearBytes += c.bytes
+	case c.nearby && !nearby:
+		s.stale = s.stale || s.nearBytes >= tuning.NearBytes
+		s.nearBytes -= c.bytes
+	}
+	c.nearby = nearby
 }
 
 func (s *Scheduler) gotHave(p *peer, have frame.Have) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/core/delivery"
+	"baton/internal/engine/tuning"
 )
 
 // fill gives f work until its window is full, and reports whether there was enough.
@@ -79,7 +80,7 @@ func (s *Scheduler) mayStart(c *piece, p *peer) bool {
 		return false
 	case c.push != nil:
 		p.short = !p.affords(c.bytes)
-		return !p.short
+		return !p.short && !(p.isNear() && s.nearBytes >= tuning.NearBytes)
 	case s.room() < c.bytes:
 		s.starved, s.needRoom = c.rank, min(cmp.Or(s.needRoom, c.bytes), c.bytes)
 		return false
@@ -95,6 +96,7 @@ func (s *Scheduler) start(c *piece, p *peer) bool {
 		c.buffer, _ = s.config.Budget.Lend(c.bytes, s.out)
 	} else {
 		p.charges = append(p.charges, charge{c.Piece, c.bytes})
+		s.countNear(c, p.isNear())
 	}
 	if c.started = true; !c.mixed {
 		c.bound, c.began, c.attempts = p, s.now, min(c.attempts+1, 10)

@@ -13,6 +13,7 @@ import (
 
 type piece struct {
 	frame.Piece
+	nearby   bool // it counts in nearBytes
 	lot      *lot
 	bytes    int
 	rank     int64
@@ -114,6 +115,7 @@ func (s *Scheduler) Drop(name frame.Lot, rows delivery.RowSet) {
 
 // end takes c off the books.
 func (s *Scheduler) end(c *piece) {
+	s.countNear(c, false)
 	s.cancel(c, nil)
 	l, missing := c.lot, c.missing.length()
 	l.left, l.unasked = l.left-missing, l.unasked-c.unasked.length()
@@ -125,6 +127,7 @@ func (s *Scheduler) end(c *piece) {
 
 // restart gives up all that was done for c.
 func (s *Scheduler) restart(c *piece) {
+	s.countNear(c, false)
 	if !c.started {
 		return
 	}

@@ -33,7 +33,9 @@ type Scheduler struct {
 	peerList []*peer
 	flows    map[machine.Conn]*flow
 	lastConn machine.Conn
-	reviewAt time.Time
+	// nearBytes counts the pieces that are being put to near peers.
+	nearBytes int
+	reviewAt  time.Time
 
 	link     meter
 	best     float64 // the link's best recent rate
