@@ -13,7 +13,8 @@ import (
 
 // Callers can call as any user or node of a cluster. It is safe for concurrent use.
 type Callers struct {
-	dir string
+	dir   string
+	begun sync.Map // the pieces that each has wanted or put, at any node
 
 	mu       sync.Mutex
 	clients  map[identity.ID]*transport.Client

@@ -14,8 +14,8 @@ import (
 // An Exchange is one request to a node, and the answer to come.
 type Exchange struct {
 	From identity.ID
-	// Continues says that the caller has asked this node for other ranges of the piece, or has
-	// put some. A lot's hashes count as a part of its first piece.
+	// Continues says that it asks for nothing new: it opens a stream, or the caller has wanted
+	// or put other ranges of the piece, at any node. A lot's hashes are a part of its first piece.
 	Continues bool
 
 	done    func() context.Context

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -32,7 +31,6 @@ type Front struct {
 	listener net.Listener
 	mux      *http.ServeMux
 	hooks    hooks
-	begun    sync.Map // the pieces that each caller has wanted or put
 }
 
 // Listen takes a node's address, and chooses a loopback one for the node itself.

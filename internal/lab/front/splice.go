@@ -81,14 +81,16 @@ func (s *splice) continues(r request) (before bool) {
 		piece frame.Piece
 	}
 	switch r := r.(type) {
+	case *opening:
+		return true
 	case *fetch:
-		_, before = s.front.begun.LoadOrStore(moving{s.from, r.of}, true)
+		_, before = s.front.callers.begun.LoadOrStore(moving{s.from, r.of}, true)
 	case single:
 		switch f := r.frame.(type) {
 		case frame.Put:
-			_, before = s.front.begun.LoadOrStore(moving{s.from, f.Piece}, true)
+			_, before = s.front.callers.begun.LoadOrStore(moving{s.from, f.Piece}, true)
 		case frame.WantHashes:
-			_, before = s.front.begun.LoadOrStore(moving{s.from, frame.Piece{Lot: f.Lot}}, true)
+			_, before = s.front.callers.begun.LoadOrStore(moving{s.from, frame.Piece{Lot: f.Lot}}, true)
 		}
 	}
 	return before
