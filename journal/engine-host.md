@@ -33,6 +33,8 @@ make it hold memory without bound. Frames make that harder than HTTP did: there 
   already judge who is alive.
 - **Small writes still pass a rate limit's queue, but only by 8 KiB for each socket.** With requests that was harmless. With frames, a
   peer that asked for ranges of 500 bytes would have had no limit at all, and put everyone else behind its debt.
+- **Posting an event runs no step.** At first the poster stepped the machine if the lock was free. But a relay posts while it holds a lock
+  of its own, which a job of that step may take. I saw that by reading, not from a hang.
 - **Sleep.** Go's timers stand still while a computer sleeps, so a machine would wait on connections that its peers forgot hours ago.
   Giving it the date instead would fire every timeout at once, and follow each correction of the clock. The host notices that the date has
   moved more than the timers, and closes what it dialled.
@@ -50,9 +52,35 @@ with a load of about 20:
 
 At 256 KiB, AES-GCM takes 42%, system calls 37% and copies 11%. The lock, the encoding and the steps are under 3% together.
 
+## Against the old engines
+
+The machines were tuned on far links, and at first lost badly with no limit. These are 2 GiB through six relays on one machine.
+The first three rows are single runs on a loaded machine, the others medians of three to five on an idle one, where 3108eda
+hands off in 2.4 to 3.0 s and fetches in 1.4 to 1.5 s. A log of every step of the real machines found each cause.
+
+| Seen | Cause | Change | After |
+|---|---|---|---|
+| 1 MB handed off in 0.48 s | the roll call began only at a review, and the reviews were paced by a guess at a slow link | it begins in the step that makes it due | 0.09 s |
+| handoff 5.5 and 6.2 s | the sender outran the other holders, so pieces left the relay's memory and were read back twice, which kept the holders behind | credit also counts the pieces that are under 250 ms old and not yet passed on | 3.2 and 2.4 s |
+| 229 connections, five reads for a piece | a handshake's own work looked like distance | at most four flows to a peer that is near and fast, and ranges up to 1 MiB | relays 30.2 to 25.9 CPU-s |
+| fetch 2.1 s, with all 256 MiB lent | a few flows had windows of 30 MB, which queued at one relay while the others idled | 4 MiB for a near flow | 1.66 s |
+| seven acknowledgements for a piece | one for each read | one for each frame on a fast flow; frames of 256 KiB to fast readers | no gain that I could tell from the noise |
+| fetch 2.7 s | open pieces were cut to 40 MB, so that a kill loses little | three times that with no rate limit, where they wait at the relays and not in sockets | 1.68 s |
+
+Tried with no gain: frames of 1 MiB (fetch 2.06 s either way), two flows (2.11 against 2.06), eight flows of 2 MiB (1.73 against 1.68),
+four of 2 MiB (1.72, with 40 MB less), and three times as many pieces waiting for the recipient's disk (1.77 either way).
+
+I expected the host to be the cost, and it never was: every loss was a rule that is right at 200 ms and wrong at 0.2.
+
+**What is left.** The fetch of 2 GiB takes a fifth longer than it did, and I did not find why. The old fetcher went row by row, and so
+wrote the file nearly in order, where the scheduler goes lot by lot. That is a guess, and untested. The fetch of 1 MB takes 27 ms longer. A small download
+dials six flows to each holder before it knows how far they are, which saves round trips on a far link, and on loopback is 36 handshakes that nothing needed.
+In one trace about 10 ms passed between the dials and the listing. The round trip to the record nodes is known by then, and could decide it.
+
 ## Lies on a stream
 
 The lab's front stood before a node and handled one HTTP request at a time, and the tests are written in those terms: refuse this piece,
 drip that one, count requests. To keep them as they are, the front makes requests out of frames. Each want as its own request would let ranges
-of one piece overtake each other, which no relay does, so all open wants of a piece are one request. A lie that silently stopped working would leave
+of one piece overtake each other, which no relay does, so all open wants of a piece are one request. A test that counts requests
+failed three times before the count meant what it used to: a piece is one, however many flows and holders carry its ranges, and a connection is none. A lie that silently stopped working would leave
 its test green, so the front logs each hook that a stream meets, and the test looks for that.
