@@ -20,8 +20,8 @@ const (
 	// A repair needs room on a volunteer that lacks the lot, so the largest few
 	// volunteers count for at most this many times the next one.
 	outsize = 2
-	// Sizes are declared, so this share of the volunteers, the largest, count for
-	// no more than the next one.
+	// Sizes are declared, so this share of the relays, and then of the volunteers,
+	// the largest, count for no more than the next one.
 	doubtedPercent = 2
 )
 
@@ -35,27 +35,37 @@ type Capacity struct {
 // relays say that they have in use plays no part.
 func Measure(r *roster.Roster, copies int, lotBytes int64) Capacity {
 	var c Capacity
-	byVolunteer := map[string]int64{}
+	var volunteers []string
+	var sizes []int64
 	relays := r.Relays()
 	for i := range relays {
 		if usable := placement.Usable(&relays[i]); usable >= max(lotBytes, 1) {
 			c.Usable += usable
-			byVolunteer[relays[i].Volunteer] += usable
+			volunteers, sizes = append(volunteers, relays[i].Volunteer), append(sizes, usable)
 		}
+	}
+	byVolunteer := map[string]int64{}
+	for i, size := range believed(sizes) {
+		byVolunteer[volunteers[i]] += size
 	}
 	if len(byVolunteer) < copies {
 		return c
 	}
-	sizes := slices.Sorted(maps.Values(byVolunteer))
-	believed := sizes[len(sizes)-1-len(sizes)*doubtedPercent/100]
-	for i := range sizes {
-		sizes[i] = min(sizes[i], believed)
-	}
+	sizes = believed(slices.Sorted(maps.Values(byVolunteer)))
 	c.Limit = percent(fit(sizes, copies), fillPercent)
 	if len(sizes) > copies {
 		c.Limit = min(c.Limit, percent(fit(sizes[:len(sizes)-1], copies), survivorPercent))
 	}
 	return c
+}
+
+// believed cuts the largest of some declared sizes down to the next one, in place.
+func believed(sizes []int64) []int64 {
+	rising := slices.Sorted(slices.Values(sizes))
+	for i := range sizes {
+		sizes[i] = min(sizes[i], rising[len(rising)-1-len(rising)*doubtedPercent/100])
+	}
+	return sizes
 }
 
 // fit returns the most that volunteers of these rising sizes can store. None

@@ -1,0 +1,29 @@
+package admission_test
+
+import (
+	"fmt"
+	"testing"
+
+	"baton/internal/core/admission"
+	"baton/internal/core/roster"
+)
+
+// Where some volunteers run ten relays, a boast was believed for ten relays' worth.
+func TestOneRelayIsBelievedForOneRelay(t *testing.T) {
+	limit := func(boasters int) int64 {
+		relays := make([]roster.Relay, 2000)
+		for i := range relays {
+			r := &relays[i]
+			r.ID[0], r.ID[1], r.Volunteer, r.Capacity, r.Uplink = byte(i>>8), byte(i), fmt.Sprint(i), 1e12, 1e10
+			if i < boasters {
+				r.Capacity = 1e15
+			} else if i >= 1500 {
+				r.Volunteer = fmt.Sprint("group", i/10)
+			}
+		}
+		return admission.Measure(roster.New(relays), 3, 1<<28).Limit
+	}
+	if honest, boasted := limit(0), limit(20); honest == 0 || boasted > honest+honest/100 {
+		t.Errorf("twenty boasts raise the limit from %d to %d", honest, boasted)
+	}
+}
