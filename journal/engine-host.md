@@ -55,7 +55,7 @@ At 256 KiB, AES-GCM takes 42%, system calls 37% and copies 11%. The lock, the en
 ## Against the old engines
 
 The machines were tuned on far links, and at first lost badly with no limit. These are 2 GiB through six relays on one machine.
-The first three rows are single runs on a loaded machine, the others medians of three to five on an idle one, where 3108eda
+The first two rows are single runs on a loaded machine, the others medians of three to five on an idle one, where 3108eda
 hands off in 2.4 to 3.0 s and fetches in 1.4 to 1.5 s. A log of every step of the real machines found each cause.
 
 | Seen | Cause | Change | After |
