@@ -80,7 +80,7 @@ func (s *Scheduler) mayStart(c *piece, p *peer) bool {
 		return false
 	case c.push != nil:
 		p.short = !p.affords(c.bytes)
-		return !p.short && !(p.isNear() && s.nearBytes >= tuning.NearBytes)
+		return !p.short && (!p.isNear() || s.nearBytes < tuning.NearBytes)
 	case s.room() < c.bytes:
 		s.starved, s.needRoom = c.rank, min(cmp.Or(s.needRoom, c.bytes), c.bytes)
 		return false
