@@ -31,7 +31,11 @@ func TestManyFilesTakeFewRequestsAndLittleMemory(t *testing.T) {
 	s := startScene(t, cluster.Options{Relays: 3, Records: 4})
 	files := sized(40_000, 250_000)
 	requests := map[string]*atomic.Int64{s.alice.ID: {}, s.bob.ID: {}}
+	var ranges atomic.Int64 // they wait for no answer, but must not follow the files either
 	ct.FrontEveryNode(t, s.Cluster, func(_ *cluster.Node, x *front.Exchange) {
+		if requests[x.From.String()] != nil && x.Continues {
+			ranges.Add(1)
+		}
 		if count := requests[x.From.String()]; count != nil && !x.Continues {
 			count.Add(1)
 			time.Sleep(100 * time.Millisecond)
@@ -45,6 +49,9 @@ func TestManyFilesTakeFewRequestsAndLittleMemory(t *testing.T) {
 		if count > int64(files/100) || run.PeakBytes > 512<<20 {
 			t.Error("want under one request for 100 files, and under 512 MiB")
 		}
+	}
+	if t.Logf("%d further ranges", ranges.Load()); ranges.Load() > int64(files/4) {
+		t.Error("want under one range for 4 files")
 	}
 }
 
