@@ -92,3 +92,7 @@ handshake, the grant and the roots (5 kB), and the roll call of 37 kB goes out 1
 only (1 point), and roots passed on by holders (0.8). A smaller pool would do more, and is less safe ([handoff-spread](handoff-spread.md)).
 
 With 2% loss a send gets 85% of the link, not 87%. More memory changed nothing: 1.180 at 240 MiB, 1.178 at 282.
+
+Overload is far from its goal. In `small-overload` (seed 1001, stopped before 8 of 54 sends had ended) senders moved 21 to 38% beyond
+their packages at the median, and 49% of what relays sent was useful. Where only the uplinks are short (`busy-relays`) it is 4%.
+So the waste probably comes with full disks: lots are refused or evicted after pieces were put. I did not trace it.
