@@ -322,7 +322,7 @@ the load asks only after the failed receive, whose audits have made the relays l
 3. **33 queries got no answer after the faults** (`silent`, seeds 20523 and 20524). Not explained for certain. The two ran at the same time, at a load
    of about 250 on 32 cores. Both had a lying record node, so a quorum needed all others, and far clients, whose packets all pass through the lab's own process.
    Their median `status` took 11 s then and under 1 s half a minute later. Three runs beside them, with near clients, had medians of up to 6.6 s. Every transfer
-   ended rightly. That points to starvation, but only a repeat on a quiet machine can rule out a cause in baton.
+   ended rightly. That points to starvation, and [the repeat](#the-repeat) agrees.
 
 ### Mistakes in the new rules
 
@@ -359,4 +359,61 @@ All changes to existing stories, end-to-end tests, the lab's faults and the chec
 | The checker's `stale` | `delivered` hides a cancel, also before the release. | By the design; `record` gained the rule that it is final. |
 | Stories and tests that now pass `--keep 0` | | They keep their old meaning. |
 
-The tests inside the deleted fetcher, swarm and sender went with that code, and were not compared with the engine's own.
+## The repeat
+
+Another model that wrote none of the product repeated the fourth check. Each line ran once.
+
+| Seeds | baton at | Runs | Faults on live work | Handed off | Received | Broken |
+|---|---|---|---|---|---|---|
+| 20523 and 20524 again | 9d2644f | 2 | 133 | 60 | 57 | none |
+| 20523 and 20524 again | a492e41 | 2 | 129 | 60 | 56 | none |
+| 21000 to 21023 | a492e41 | 24 | 1,734 | 714 | 690 | none |
+
+### The silent queries
+
+The first guess was the verdict that `status` and `inbox` now fetch, which may take 9 s after the read. It was wrong. The verdict runs within the query's
+own deadline, and a late one is `unknown`, not an error. Most of the silent queries were `status --node`, which fetches none.
+
+Starvation fits. The two runs began 9 s apart, yet slowed and recovered together by the wall clock. From 0.4 s, the quickest `status --node` rose to 7.3 and
+7.8 s in the same ten seconds, and was back at 0.4 s within half a minute. One goroutine of the lab forwards all far packets in order, so they all wait when it does; its
+queue was not measured. The same commit and seeds, at a load of about 30, answered all 597 queries.
+
+### The tests of the old engine
+
+Each test of the deleted fetcher, swarm and sender, and each changed one of the relay and the lot store, was compared with its successor. The old limits were then tried on the new code.
+
+These had been loosened without need, and are as they were:
+
+| Test | Had become | Is again |
+|---|---|---|
+| Every bound on a download's waste | less the budget for races, which is 14% of one piece | whole, but where a test says `butForRaces` |
+| A waking holder is used | within 2 s | 1 s |
+| Parity stands in for a lost lot | within 4 s | 2 s, unless the lot is frozen |
+| Nobody is blamed for bytes of two holders | the liar dies | it freezes |
+| Mixed refusals don't restart the wait | deleted | tested |
+| A hoarded row is put again | within 10 s | 7.5 s |
+
+These stay looser:
+
+| Test | Was | Measured now | Does the design justify it? |
+|---|---|---|---|
+| Waste with healthy holders, or hidden ones | 0 | 0.5% | Yes: late ranges are raced. |
+| Waste when a holder fails inside one piece; if it also lied | 1%; 101% | 6.2%; 109% | Yes: what is under way comes twice. |
+| Waste with garbled lots; with a slow disk | 25%; 1% | 27%; 1.8% | Yes: races. |
+| A frozen lot is rebuilt | 2 s | 3.0 s | A price: silence now counts only after `Patience`. |
+| Bytes that wait for a slow disk | 48 MiB | 53 MiB | Tolerable, but nothing in the design asks for it. |
+| Waste for one piece, after all relays were busy | 0.1 pieces | 6 pieces; 16 are allowed | No: a rebuild races the piece on relays that were just overloaded. |
+| A healthy send | each piece once, no spare | 0.8% more put, 0.5% more kept | Yes: stragglers are raced. |
+| Puts among half-hidden relays | 1.1 times, in 20 seeds | only seed 1 is run; 4 of 20 miss, with up to 1.155 | No, though it now counts bytes on modelled links, not pieces. |
+| Holders join their pieces | exact requests | bytes within a tenth | Yes: ranges. |
+| A copy or rebuild is right | real bytes | a model's marks | Yes: the relay's tests still read real bytes. |
+| A stalled disk exhausts nothing | refused puts come again at once | after 100 ms | It passed 3 of 3 without the pause, which stays since each put now dials. |
+
+Gone with their mechanisms are the tests of polls, of parts that come twice, of a piece that is too short, of the gate's order, and of the old pace and flow counts. Tests of links and shares stand in for the last two.
+No direct successor was found for a false piece that is put in several ranges, a piece with another row's signature or none, or another lot's head.
+
+Three late edits of the new tests were read too:
+
+- `TestManyFilesTakeFewRequestsAndLittleMemory` now also bounds the further ranges, at one for four files. That catches a range for each file, but is 25 times wider than the bound on requests.
+- `dismissed-holder` once forbade every spare copy, and now only the dismissed holder's. That is what it is about, and `send-healthy` bounds the others where there is no fault. It now also checks that the holder held something.
+- `third-cut-off` lost its bound of 1.15 on the send when it was scaled down. The cut comes after the send, but there was no need: its test passes with the bound.
