@@ -101,7 +101,7 @@ var faultScenarios = []Scenario{
 		prepare: func(net *Network) {
 			net.Deliveries[0].Recipients[0].at(0.2, func() { net.cutOffAThird(40 * time.Second) })
 		},
-		goals: within(anyStretch, 1.15, 0.15),
+		goals: within(1.15, 1.15, 0.15),
 	},
 	{
 		Name: "short-tunnels", About: "a proxy cuts each of a sender's connections after 60 kB",
