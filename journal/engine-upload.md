@@ -96,3 +96,13 @@ With 2% loss a send gets 85% of the link, not 87%. More memory changed nothing: 
 Overload is far from its goal. In `small-overload` (seed 1001, stopped before 8 of 54 sends had ended) senders moved 21 to 38% beyond
 their packages at the median, and 49% of what relays sent was useful. Where only the uplinks are short (`busy-relays`) it is 4%.
 So the waste probably comes with full disks: lots are refused or evicted after pieces were put. I did not trace it.
+
+## On real processes at the end
+
+On 100 machines the senders' median came out worse than the old engines' (1.22 against 1.17 from 60 s), with a shorter tail. The bytes
+beyond package and parity account for most of that: 4.3% against 1.6%. Two earlier builds gave 1.177 and 1.163 on `small`, on tuning seeds,
+where the last gave 1.206 on a new one. So either the tuning fitted its seeds, or the last changes cost something; that was not separated.
+
+One cause is known and not yet removed. Where a piece takes longer than `Standstill` to put, `judgeLot` takes a healthy holder for stuck.
+A trial did not call a holder stuck while it had every row that anyone had and the link was moving, and stopped latching a lot as slow.
+From seeds, sends over 5 minutes went from 1.178 to 1.161, and their extra bytes from 6.5% to 4.5%. It never ran on real processes.

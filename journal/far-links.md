@@ -84,3 +84,44 @@ holders at once. Not done:
 
 A profile of 1 GB on loopback had 2.18 s of samples: 0.67 s reading through TLS, 0.45 s decrypting, 0.26 s
 hashing and 0.19 s writing. The fetcher's own bookkeeping did not show, so I found nothing here to take.
+
+## Long and slow links before frames
+
+What follows stood in the manual until the engines that it measures were replaced.
+
+**The goal is 90% of the link. Senders miss it, and recipients meet it with 2 GB but not with 500 MB.**
+
+```sh
+bin/batonlab far --baton bin/baton --link 200Mbit --rtt 200ms --loss 2 --mtu 1500 --size 2GB --congestion cubic
+```
+
+One user is 200 ms from 12 relays and the record nodes, and its link loses 2% of the packets each way.
+[`batonlab far`](../docs/scale.md#the-same-on-one-machine) makes the link, and checks every download. Figures are the median and
+range of three runs at commit 3358580, or six for 500 MB. The share is the time that the package alone needs on the full link,
+over the command's whole time. A send carries a tenth more in parity, so it can't pass 91%.
+
+| Package | Congestion control | The link needs, s | Handoff, s | Share | Fetch, s | Share |
+|---|---|---|---|---|---|---|
+| 500 MB | BBR | 20.7 | 30.8 (27.6-39.7) | 67% | 25.0 (24.6-25.8) | 83% |
+| 500 MB | CUBIC | 20.7 | 33.0 (30.0-36.6) | 63% | 26.0 (24.8-26.5) | 80% |
+| 2 GB | BBR | 82.9 | 111 (109-112) | 75% | 88.4 (87.8-89.9) | 94% |
+| 2 GB | CUBIC | 82.9 | 111 (110-119) | 75% | 89.7 (89.0-90.0) | 92% |
+
+| 1 MB, in round trips | Handoff | Fetch |
+|---|---|---|
+| No loss, BBR | 14.4 (14.4-14.4) | 12.5 (12.4-12.5) |
+| 2% loss, BBR | 17.5 (17.1-17.9) | 14.6 (14.3-15.7) |
+| 2% loss, CUBIC | 18.6 (18.2-22.1) | 14.2 (13.2-14.8) |
+
+The runs shared a 32-core virtual machine with other work, at load averages of 7 to 81, and ran two or three at a time under
+`nice -n -10`. That seems to cost senders time: the six 500 MB sends at loads under 22 took 27.6 to 31.0 s.
+
+- The slowest send of 500 MB began with 12 flows rather than about 80, and took 16 s to fill the link. That happened in one of the 18 runs.
+- A sender of 2 GB without BBR took up to 482 MB of memory, close to the limit of 512.
+- Many Linux systems let only root choose BBR; `baton doctor` checks this.
+
+### A slow link with a deep queue
+
+With `--link 2Mbit --rtt 40ms --queue 800ms --congestion cubic --relays 30 --size 12MB` and no loss, the link needs 49.7 s.
+The handoff takes 60.6 s (60.6-61.6) and the fetch 61.6 s (58.6-64.4). The sender moves 1.19 times the package, and the
+recipient 1.14 to 1.25 times.

@@ -410,10 +410,10 @@ These stay looser:
 | A stalled disk exhausts nothing | refused puts come again at once | after 100 ms | It passed 3 of 3 without the pause, which stays since each put now dials. |
 
 Gone with their mechanisms are the tests of polls, of parts that come twice, of a piece that is too short, of the gate's order, and of the old pace and flow counts. Tests of links and shares stand in for the last two.
-No direct successor was found for a false piece that is put in several ranges, a piece with another row's signature or none, or another lot's head.
+No direct successor was found for a false piece that is put in several ranges, a piece with another row's signature or none, or another lot's head. `vouch_test.go` in the relay's package has since covered them.
 
 Three late edits of the new tests were read too:
 
 - `TestManyFilesTakeFewRequestsAndLittleMemory` now also bounds the further ranges, at one for four files. That catches a range for each file, but is 25 times wider than the bound on requests.
 - `dismissed-holder` once forbade every spare copy, and now only the dismissed holder's. That is what it is about, and `send-healthy` bounds the others where there is no fault. It now also checks that the holder held something.
-- `third-cut-off` lost its bound of 1.15 on the send when it was scaled down. The cut comes after the send, but there was no need: its test passes with the bound.
+- `third-cut-off` lost its bound of 1.15 on the send when it was scaled down. The cut comes after the send, but there was no need: its test passes with the bound, which it has again.

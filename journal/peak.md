@@ -116,3 +116,83 @@ and the transport all changed on the same day, so I can't give each change its o
   is no longer fetched whole a second time, so the second holder can be asked sooner. See [far links](far-links.md).
 - **Raising the load** found no cliff. Up to 72% of the relays' uplink the medians don't move. The slowest relays stay 55 to 73% full when
   the fast ones are at 99%, so step 1 leans a little too far under overload. I did not try to mend that.
+
+## The figures of the engines before frames
+
+What follows stood in the manual until the engines that it measures were replaced.
+
+### The workload
+
+| | |
+|---|---|
+| Links | Every process has a network namespace and a `tbf` queue of 50 ms in each direction. There is no added delay or loss. |
+| Relays | 56, with equal disks: 16 at 100 Mbit/s, 20 at 200, 12 at 500 and 8 at 1,000. One of each speed leaves (7%): two freeze and two die. Timers run ten times as fast, so repair competes. |
+| Traffic | 23 deliveries, on links of 50 Mbit/s to 1 Gbit/s. One of 500 MB goes to 40 recipients. Every transfer needs 20 to 42 s. |
+| Peak | Those 40, 11 more recipients and 11 senders start within 5 s. They ask for 58% of the relays' uplink, before repair. `--load` raises that share. |
+| Checks | Every download is compared with its source. The data is new for each seed. |
+| Machine | One 32-core AMD EPYC VM, with all data in `/dev/shm`. Write and delete 75 GB there first: memory that a new VM has never touched spoils the first run. To spare it, packets are 9,000 bytes between relays and 1,500 to 9,000 for users, and each process has 2 to 4 threads. |
+
+### At peak
+
+The tag `baseline` and commit b2bd0d3 ran in turns, on seeds that were not used for tuning the peak. Every run
+admitted and delivered all bytes. With 23 senders and 62 recipients, p99 is the worst one.
+
+| Seed | Build | Senders p50 / p99 | Within 1.15 | Recipients p50 / p99 | Within 1.05 | Cores busy at the peak | CPU-s |
+|---|---|---|---|---|---|---|---|
+| 201 | baseline | 1.252 / 1.541 | 2 | 1.303 / 1.807 | 1 | 98% | 2,380 |
+| 201 | b2bd0d3 | 1.125 / **1.215** | 22 | 1.023 / 1.042 | 62 | 90% | 1,525 |
+| 202 | baseline | 1.259 / 1.566 | 2 | 1.396 / 2.637 | 1 | 97% | 2,488 |
+| 202 | b2bd0d3 | 1.127 / 1.147 | 23 | 1.021 / 1.047 | 62 | 89% | 1,497 |
+| 203 | baseline | 1.263 / 1.733 | 0 | 1.440 / 1.788 | 0 | 98% | 2,408 |
+| 203 | b2bd0d3 | 1.127 / **1.195** | 19 | 1.022 / 1.044 | 62 | 91% | 1,486 |
+
+A sender took at most 388 MB of memory, and a recipient 211 MB. The recipients' margin is thin: the VM's host was quiet
+in these runs, and [on a busier one](cached-copies.md) nearly the same code gave 1.047 to 1.066.
+
+### One holder freezes and another dies halfway
+
+A 30 s transfer on 20 relays. The two fullest fail during the send, and two more during the receive.
+A build's seven runs went at once, each on its own network. Figures are the median and range of seeds 201 to 203.
+
+| Link | Sender, baseline | Sender, b2bd0d3 | Recipient, baseline | Recipient, b2bd0d3 |
+|---|---|---|---|---|
+| 50 Mbit/s | 1.118 (1.113-1.120) | 1.119 (1.114-1.120) | 1.358 (1.218-1.466) | 1.014 (1.010-1.015) |
+| 200 Mbit/s | 1.113 (1.109-1.114) | 1.110 (1.110-1.112) | 1.481 (1.265-1.505) | 1.013 (1.012-1.015) |
+| 1 Gbit/s, one run | 1.194 | 1.110 | 1.031 | 1.029 |
+
+### Where the goals break
+
+`--load` slows the relays' links. One run each of b2bd0d3 on seed 201; every run admitted and delivered all bytes.
+Demand leaves out repair. The uplink used is that of the busiest five seconds.
+
+| `--load` | Demand | Uplink used | Senders p50 / p99 | Within 1.15 | Recipients p50 / p99 | Within 1.05 |
+|---|---|---|---|---|---|---|
+| 1 | 58% | 70% | 1.125 / 1.215 | 22 | 1.023 / 1.042 | 62 |
+| 1.25 | 72% | 85% | 1.128 / 1.198 | 19 | 1.020 / 1.060 | 61 |
+| 1.5 | 87% | 92% | 1.169 / 1.272 | 7 | 1.026 / 1.123 | 56 |
+| 1.75 | 101% | 97% | 1.157 / 1.223 | 11 | 1.130 / 1.355 | 11 |
+
+At 72% one recipient misses, by a slow start and not for want of uplink. At 87% the two faster kinds of relay are 99% full:
+recipients begin to wait in mid-transfer, and the median sender misses. At 101% the median recipient misses too.
+
+### Where the time goes
+
+The lab shows when each user's link stood idle. A 20 s transfer has 1.1 s to spare for a sender, and 1 s for a recipient.
+These are the three runs of b2bd0d3 at peak.
+
+| Who | Lost | Cause |
+|---|---|---|
+| The three worst senders, at 200 and 1,000 Mbit/s | 1.7 to 1.8 s after the last piece; the mean is 0.2 to 0.3 s | The handoff waits for the last holder to sign, and then for the roll call and the certificate. All three were in the wave that competes with the crowd. These runs kept no logs; in others it was [a holder that lags](lagging-holders.md). |
+| The two other senders that miss, at 50 Mbit/s | 0.7 s, once in the middle and once at the end | Not traced. They also send 2 to 3% beyond parity, which leaves them less to spare. |
+| All senders | 1.5% in bytes beyond parity, on average | Padding, the listing's piece, handshakes, polls and raced pieces. |
+| All recipients | 1.1% in bytes, on average | TLS, handshakes, padding and pieces that were asked for twice. |
+| The worst recipients | up to 0.4 s at the start | They start last in the burst, when the machine is nearly full and small calls are slow. The mean is 0.07 s. |
+| The worst recipients | up to 0.5 s at the end | The last pieces, and the receipt. The mean is 0.1 s. |
+
+The machine is a limit in these runs, though it should not be. How much of each loss would remain on separate machines is not known.
+
+### Forty recipients at once
+
+There are no cached copies beyond the k. A stripe's 192 copies of data lots lie on most of the relays,
+so a crowd has nearly the whole network's uplink. Two more copies gained nothing at this load, and cost the sender time:
+[the journal](cached-copies.md) has the comparison, and [another entry](peak.md) the tuning.
