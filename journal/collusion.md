@@ -15,8 +15,8 @@ The simulator had its own imitation of the keepers, which no lie could reach. It
 | A smaller network, or smaller packages | Dividing every size by 16 saved only three quarters, since small packages get small lots. Larger pieces (`--coarse`) save it all. |
 
 The duty cost 200 µs a repair, most of it walking a stripe's 210 holders for each piece of news, and liars multiplied that. It now keeps each lot's
-copies. A calm virtual hour of 6 TB went from 0.87 to 0.34 s. A week under attack still takes 6 minutes, so 100 seeds are 10 hours of CPU. Nine were run.
-The hundred are run without keepers, on the count alone. That mode also found the causes below within seconds.
+copies. A calm virtual hour of 6 TB went from 0.87 to 0.34 s. A week under attack still takes 6 minutes, so 100 seeds are 10 hours of CPU.
+A mode without keepers, on the count alone, found the causes below within seconds.
 
 ## Before
 
@@ -49,26 +49,63 @@ The cost of the chosen caps to senders' speed on large networks was not measured
 The real sender signs one placement for a relay's current lots, so `shirk`, which keeps all that were ever signed, is stronger than a real relay
 can be. The rule was changed all the same: it should not depend on how a sender treats a refusal.
 
+## Why a full network fell behind
+
+All blocking tactics together lost deliveries from hour 83, and a wide outage at the peak load neglected 1,785 lots.
+
+![Copies short under the attack, before](../docs/plots/sim-backlog.svg)
+
+We suspected four causes, and took them out one at a time under the old rules:
+
+| Run | Result |
+|---|---|
+| No hostile member | a week, nothing lost |
+| Without `flood`, which adds 83 TB | 39,000 copies short at hour 40, against 41,000 with it; stopped there |
+| Without `trickle` and `pester` | **worse**: the first loss at hour 54 |
+| With admission's brake | a loss at hour 64; the brake had not come on by hour 80 |
+
+So none of these was the cause. Printing each class of link's queue and use, hour by hour, showed it: after the outage, orders waited
+up to 12 hours on some relays while half of all uplink was idle. A relay did not count an overdue queue, always took a volunteer's first
+endangered lot, and counted another's rebuild as one lot. Each rule was made against a few hostile volunteers. With hundreds of honest ones, a
+relay that fell behind took everything, and its orders used up the keepers' places. The tricklers had helped, by making relays refuse.
+
+Changes, added one by one. The runs have 500 relays and 75 deliveries with 30% away, and lots 16 times too large.
+
+| Change | Neglected lots |
+|---|---|
+| None | 552 |
+| A full link counts its whole queue, and refuses endangered lots too | 402 |
+| A rebuild is urgent only with 5 lots of its stripe gone | 327 |
+| A rebuild goes to a fast link | 277 |
+| Only a lot's second copy is urgent | 21 |
+| Copies before rebuilds, and the newest gap first | 11 |
+| Rejected: the three before the last, without the first | 487 |
+| Rejected: the newest first and every rebuild before it, without the first | 646 |
+
+The relay now measures its link instead of guessing from deadlines. Time in the queue alone could not tell a trickler from an honest volunteer
+behind a rebuild, so only mends that have ended make a volunteer a regular. The price is refusals: 17 million in the outage, against 0.4 million.
+
+With a draft of these rules the week under attack lost nothing. We then made the attack harder, by charging trickled bytes to the relay's link, and strays
+rose to 100,000 within two days: with 1.88 PB stored, many lots found their whole window full or busy. Two more changes followed.
+
+| Change | Effect |
+|---|---|
+| The second half of a window costs more than a relay that is over its room | strays after a calm week fell from 21,600 to 3,400. Under attack they still reached 100,000. |
+| Admission believes no relay to be larger than the one 2% from the top. A boast had been believed for a volunteer of ten relays. | strays stayed near 40,000, and the week lost nothing |
+
 ## What still wins
 
-**All blocking tactics together lose deliveries after 83 hours.** Before rebuilds were put behind copies, a week with lots 32 times too large lost 123. We saw three causes, and did not tell their parts apart:
+`docs/simulation.md` has the figures: filled quotas keep 7% out, the colluders' holdings grow all week, and an outage still neglects a few lots.
+A sender can still upload more than it was admitted for (`relay-shares.md`). Not tried: telling keepers which holders serve no mender, and deleting strays that are surplus.
 
-- Admission believes a volunteer's size up to that of the one 2% from the top. Where some volunteers run ten relays, that is ten relays' worth, and twenty boasts
-  also move that mark up. The limit rose by a tenth.
-- A relay sees only itself, so a sender can upload ten times what it was admitted for. Its link is the only bound.
-- A relay refuses routine repair while two minutes of its link are queued. Twenty volunteers with one slowly fed lot each are enough for that at 300 Mbit/s.
-  Alone, `trickle` nearly trebles the backlog within eight hours.
-
-The end is always the same: late repair leaves lots with no copy, each rebuild costs 64 copies, and that makes repair later. Lots that lose their last copy go with the square of the delay,
-so one keeper and coarse lots exaggerate it.
-
-**A wide outage at the peak load neglects lots.** With eight keepers and lots 32 times too large it was 388 of 67,000 in eight hours, so the lone keeper is not the whole cause. Not tried:
-ordering only one urgent copy for a lot with one holder, and serving the newest such lots first, since theirs are the holders that will not return.
+The small test of the blockade runs on a network that is a fifth full, so it can't see the first of those. Its packages are of like sizes, since
+with sizes up to 2 TB one delivery at the end of the run moves the result between 93% and 110%.
 
 ## Wrong guesses
 
 - That the large delivery is the hard case. It has the most stripes, but a small one gives each relay more of a stripe.
 - That half of the relays away is worse than 30%. With half, few stripes can be rebuilt, so links are left for copies.
+- That the hostile tactics made repair collapse. They only brought the load at which a relay's own rules did.
 - That rebuilds are too rare to matter for load.
 - That coarse lots only cost precision. A roll call never ends with them, since some holder leaves while the last lots are replaced.
 - That the window would cost repair traffic, as newcomers push copies out. A calm week of 6 TB moved 172.3 TB under the old rule, and 171.6 TB under the new.
