@@ -111,3 +111,6 @@ with sizes up to 2 TB one delivery at the end of the run moves the result betwee
 - That the window would cost repair traffic, as newcomers push copies out. A calm week of 6 TB moved 172.3 TB under the old rule, and 171.6 TB under the new.
 
 Falling silent together (`blink`) is run only in the small test. Colluders with several relays each, and a sender who aims its lots at another delivery's windows, were not tried.
+
+The week under all tactics was also run to its end with every change. It admitted 480.8 TB of honest senders and lost nothing. At worst 3 lots of a
+stripe had no copy, and 10,462 were rebuilt, against 4 and 12,420 before repair kept to the top of a window.
