@@ -16,12 +16,11 @@ func TestLinksOutOfThePackageNeedAChoice(t *testing.T) {
 	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob"), 5, "clip.mov", "day1", "--follow-links", "--keep-links")
 	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob", "--follow-links", "--keep-links"), 2)
 	s.wantNothingSent()
-	for flag, want := range map[string]treetest.Files{
-		"--keep-links":   links,
-		"--follow-links": {"clip.mov": "clip", "day1": treetest.Folder, "day1/a": "frame", "first": links["first"]},
-	} {
+	arrives := func(flag string, want treetest.Files) {
 		out := t.TempDir()
 		s.run(s.bob, line("receive", s.send(reel, flag).Delivery, "--out", out))
 		treetest.Expect(t, filepath.Join(out, "reel"), want)
 	}
+	arrives("--follow-links", treetest.Files{"clip.mov": "clip", "day1": treetest.Folder, "day1/a": "frame", "first": links["first"]})
+	arrives("--keep-links", links) // the same folder now has no bytes, but no drive is missing
 }

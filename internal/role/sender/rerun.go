@@ -53,10 +53,16 @@ func (s *send) absentDrive() error {
 	if folder := s.source.Unmounted(s.attempt.mountPoints()); folder != "" {
 		return fault.Local.Errorf("no drive is mounted at %s, as one was for delivery %s", printable.Text(folder), earlier)
 	}
-	if now := s.source.Listing(); now.Entries[0].Kind == listing.Folder && now.ContentBytes() == 0 && s.attempt.terms().Geometry.ContentBytes > 0 {
+	if isBareFolder(s.source.Listing()) && s.attempt.terms().Geometry.ContentBytes > 0 {
 		return fault.Local.Errorf("%s holds no data, and did for delivery %s: its drive may not be mounted", printable.Text(s.Path), earlier)
 	}
 	return nil
+}
+
+// isBareFolder reports whether a source looks like a mount point with no drive.
+func isBareFolder(l *listing.Listing) bool {
+	isLink := func(e listing.Entry) bool { return e.Kind == listing.Link }
+	return l.Entries[0].Kind == listing.Folder && l.ContentBytes() == 0 && !slices.ContainsFunc(l.Entries, isLink)
 }
 
 // checkDrives keeps a rerun from taking an absent drive for a new source. Again
