@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/core/codec"
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/signed"
@@ -32,7 +33,7 @@ type Invite struct {
 	Volunteer string      `cbor:"5,keyasint,omitzero"` // who runs a relay
 	Region    string      `cbor:"6,keyasint,omitzero"` // where
 	Issuer    identity.ID `cbor:"7,keyasint,omitzero"`
-	Name      string      `cbor:"8,keyasint,omitzero"` // under which the network admits a user
+	NameHash  digest.Hash `cbor:"8,keyasint,omitzero"` // of a user's [Name]
 	Expires   int64       `cbor:"9,keyasint,omitzero"` // in Unix seconds, unless it is spent by then; 0 is never
 }
 
@@ -49,7 +50,9 @@ type invite1 struct {
 // invite2 is an [Invite] without its methods.
 type invite2 Invite
 
-func (i Invite) isFormat1() bool { return i.Issuer == identity.ID{} && i.Name == "" && i.Expires == 0 }
+func (i Invite) isFormat1() bool {
+	return i.Issuer == identity.ID{} && i.NameHash == digest.Hash{} && i.Expires == 0
+}
 
 // MarshalCBOR encodes i in its format.
 func (i Invite) MarshalCBOR() ([]byte, error) {
@@ -90,12 +93,12 @@ type Claim struct {
 // Kind implements [signed.Body].
 func (Claim) Kind() signed.Kind { return "claim" }
 
-// A Membership shows that an identity was invited. It is public: whoever sees
-// it can't use the invite for another identity.
+// A Membership shows that an identity was invited. Whoever sees it can't use the
+// invite for another identity.
 type Membership struct {
-	_      struct{} `cbor:",toarray"`
-	Invite signed.Message
-	Claim  signed.Message
+	Invite signed.Message `cbor:"1,keyasint"`
+	Claim  signed.Message `cbor:"2,keyasint"`
+	Name   Name           `cbor:"3,keyasint"` // may be left out: see [Membership.Unnamed]
 }
 
 // Check returns the invite, if it admits member to the network as role.
@@ -110,6 +113,9 @@ func (m Membership) Check(network, member identity.ID, role Role) (Invite, error
 	}
 	if claim.Member != member || invite.Role != role {
 		return Invite{}, fault.Integrity.Errorf("the invite does not admit %s as a %s", member.Short(), role)
+	}
+	if m.Name != (Name{}) {
+		return invite, invite.CheckName(m.Name)
 	}
 	return invite, nil
 }

@@ -2,6 +2,7 @@ package network
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"log/slog"
@@ -23,10 +24,10 @@ const (
 // A Token is an invite as it is handed to a person: all that is needed to join.
 // It is a secret, since whoever has it can spend the invite.
 type Token struct {
-	_       struct{} `cbor:",toarray"`
-	Network *Network
-	Invite  signed.Message
-	Bearer  identity.Seed
+	Network *Network       `cbor:"1,keyasint"`
+	Invite  signed.Message `cbor:"2,keyasint"`
+	Bearer  identity.Seed  `cbor:"3,keyasint"`
+	Name    string         `cbor:"4,keyasint"` // of which the invite has the hash
 }
 
 // NewToken signs invite, with the network's key, for the holder of bearer.
@@ -94,7 +95,7 @@ func (t Token) check() error {
 	if err == nil && invite.Bearer != identity.FromSeed(t.Bearer).ID() {
 		return errors.New("its secret is not the one that was signed for")
 	}
-	return err
+	return cmp.Or(err, invite.CheckName(t.name()))
 }
 
 // String returns the token as one word, secret included.
@@ -117,5 +118,5 @@ func (t Token) Terms() Invite {
 
 // Claim spends the token on member.
 func (t Token) Claim(member identity.ID) Membership {
-	return Membership{Invite: t.Invite, Claim: signed.Sign(identity.FromSeed(t.Bearer), t.Network.ID, Claim{Member: member})}
+	return Membership{Invite: t.Invite, Claim: signed.Sign(identity.FromSeed(t.Bearer), t.Network.ID, Claim{Member: member}), Name: t.name()}
 }

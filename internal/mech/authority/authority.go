@@ -121,14 +121,19 @@ func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Is
 	}
 	rand.Read(terms.Serial[:])
 	terms.Issuer, terms.Expires = a.Key.ID(), cmp.Or(terms.Expires, time.Now().Add(DefaultTerm).Unix())
-	if terms.Role == network.User {
-		terms.Name = name
+	bearer := identity.NewKey()
+	var admitted network.Name
+	if terms.Role == network.User && name != "" {
+		admitted = network.NewName(name, bearer)
 	}
+	terms.NameHash = admitted.Hash()
+	token := network.NewToken(a.Network, a.Key, terms, bearer)
+	token.Name = admitted.Text
 	note := Issued{
 		Format: inviteFormat, Serial: hex.EncodeToString(terms.Serial[:]), Role: terms.Role,
 		Name: name, Region: terms.Region, Quota: terms.Quota, Time: time.Now().UTC(), Expires: time.Unix(terms.Expires, 0).UTC(),
 	}
-	return network.NewToken(a.Network, a.Key, terms, identity.NewKey()), note, a.Note(note)
+	return token, note, a.Note(note)
 }
 
 // Note stores note, in place of any with its serial.
