@@ -99,6 +99,9 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 	if err != nil {
 		return failed(check, err)
 	}
+	if status.Resting != "" {
+		return finding{check, passed, "it is resting: " + status.Resting, ""}
+	}
 	if why := status.Unreachable; why != "" {
 		return finding{check, problem, why, hint}
 	}

@@ -12,11 +12,10 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/cli/units"
+	"baton/internal/core/allowance"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/core/placement"
-	"baton/internal/core/roster"
 	"baton/internal/mech/nodedir"
 	"baton/internal/role/relay"
 )
@@ -43,6 +42,8 @@ func newRelayFlags(flags *pflag.FlagSet, addr string) *relayFlags {
 	flags.Var((*units.Rate)(&r.Uplink), "uplink", "how fast this machine's link can send")
 	flags.Var((*units.Rate)(&r.UploadLimit), "upload-limit", "never send faster than this")
 	flags.Var((*units.Rate)(&r.DownloadLimit), "download-limit", "never receive faster than this")
+	flags.Var((*units.Size)(&r.MonthlyLimit), "monthly-limit", "the most to send and receive, together, in any month; 0 is no limit")
+	flags.Var(&r.Hours, "hours", "use the network only in this part of the day, such as 22-8")
 	return r
 }
 
@@ -96,6 +97,10 @@ func relaySetCommand(f *folder) *cobra.Command {
 		set("uplink", &node.Relay.Uplink, given.Uplink)
 		set("upload-limit", &node.Relay.UploadLimit, given.UploadLimit)
 		set("download-limit", &node.Relay.DownloadLimit, given.DownloadLimit)
+		set("monthly-limit", &node.Relay.MonthlyLimit, given.MonthlyLimit)
+		if cmd.Flags().Changed("hours") {
+			node.Relay.Hours = given.Hours
+		}
 		if err := node.Save(); err != nil {
 			return err
 		}
@@ -106,14 +111,24 @@ func relaySetCommand(f *folder) *cobra.Command {
 
 func reportSettings(cmd *cobra.Command, node *nodedir.Node, next string) error {
 	r := node.Relay
-	if usable := placement.Usable(&roster.Relay{Capacity: r.Capacity, Uplink: r.DeclaredUplink()}); usable < r.Capacity {
-		output.For(cmd).Warn(fmt.Sprintf("the network will use only %s of the capacity, since this uplink can't keep more repaired", units.Size(usable)))
+	if r.Usable() < r.Capacity {
+		bound := "this uplink"
+		if r.Terms != (allowance.Terms{}) {
+			bound += ", limit and hours"
+		}
+		output.For(cmd).Warn(fmt.Sprintf("the network will use only %s of the capacity, since %s can't keep more repaired", units.Size(r.Usable()), bound))
 	}
+	cost, costText := allowance.MonthlyCost(r.Usable()), "--monthly-limit sets a cap"
+	if r.MonthlyLimit > 0 {
+		cost, costText = min(cost, r.MonthlyLimit), fmt.Sprintf("it never passes %s", units.Size(r.MonthlyLimit))
+	}
+	costText = fmt.Sprintf("On a full network that costs about %s of traffic a month, both ways together; %s.", units.Size(cost), costText)
 	return output.For(cmd).Result("relay", struct {
 		ID     identity.ID `json:"id"`
 		Listen string      `json:"listen"`
+		MonthlyCost int64 `json:"monthly_cost"`
 		nodedir.RelaySettings
-	}{node.Key.ID(), node.Listen, r}, fmt.Sprintf("Relay %s offers %s at %s.\n%s", node.Key.ID().Short(), units.Size(r.Capacity), r.Addr, next))
+	}{node.Key.ID(), node.Listen, cost, r}, fmt.Sprintf("Relay %s offers %s at %s.\n%s\n%s", node.Key.ID().Short(), units.Size(r.Capacity), r.Addr, costText, next))
 }
 
 func relayRunCommand(f *folder) *cobra.Command {

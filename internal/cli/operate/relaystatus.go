@@ -58,7 +58,7 @@ func relayStatusCommand(f *folder) *cobra.Command {
 			return output.For(cmd).Result("relay", struct {
 				relay.Status
 				Reachable bool `json:"reachable"`
-			}{status, status.Unreachable == ""}, relayText(status))
+			}{status, status.Unreachable == "" && status.Resting == ""}, relayText(status))
 		},
 	}
 }
@@ -69,10 +69,15 @@ func relayText(s relay.Status) string {
 		fmt.Fprintf(&text, "%-9s %s\n", label, fmt.Sprintf(format, args...))
 	}
 	line("Relay", "%s, up for %s", s.ID.Short(), units.Duration(time.Duration(s.UptimeSeconds)*time.Second))
-	if s.Unreachable == "" {
-		line("Roster", "listed")
-	} else {
+	switch {
+	case s.Resting != "":
+		line("Roster", "resting: %s", s.Resting)
+	case s.Unreachable != "":
 		line("Roster", "unreachable: %s", s.Unreachable)
+	case s.Leaving != "":
+		line("Roster", "listed, and about to rest: %s", s.Leaving)
+	default:
+		line("Roster", "listed")
 	}
 	line("Space", "%s used of %s; it offers %s", units.Size(s.Used), units.Size(s.Capacity), units.Size(s.Free))
 	if s.Trouble != "" {
@@ -80,7 +85,13 @@ func relayText(s relay.Status) string {
 	}
 	line("Lots", "%d signed for, of %d deliveries; %d filling, %d mending, %d damaged, %d lost", s.Lots, s.Deliveries, s.Filling, s.Mending, s.Damaged, s.Lost)
 	line("Keeper", "of %d deliveries, with %d lots short of copies", s.Kept, s.Backlog)
-	line("Traffic", "%s sent, %s received", units.Size(s.SentBytes), units.Size(s.ReceivedBytes))
+	line("Traffic", "%s sent, %s received since its start", units.Size(s.SentBytes), units.Size(s.ReceivedBytes))
+	if s.MonthlyLimit > 0 {
+		line("Month", "%s of %s in the last 31 days", units.Size(s.MonthBytes), units.Size(s.MonthlyLimit))
+	} else {
+		line("Month", "%s in the last 31 days", units.Size(s.MonthBytes))
+	}
+	line("Carried", "%s to recipients and %s to other relays, in all", units.Size(s.ToRecipients), units.Size(s.ToRelays))
 	if s.Draining {
 		line("Drain", "%d lots still lack other holders", s.DrainLeft)
 	}
@@ -136,7 +147,9 @@ func drain(ctx context.Context, node *nodedir.Node, tracker *progress.Tracker) (
 			if now.DrainLeft < last.DrainLeft {
 				tracker.Advance(0)
 			}
-			if last = now; now.DrainLeft > 0 {
+			if last = now; now.Resting != "" {
+				tracker.Wait("the relay is resting: " + now.Resting)
+			} else if now.DrainLeft > 0 {
 				tracker.Wait(fmt.Sprintf("%d lots still lack other holders", now.DrainLeft))
 			}
 		}))

@@ -31,22 +31,27 @@ type Capacity struct {
 	Limit  int64 // of Usable, what may be promised
 }
 
-// Measure returns r's capacity for lots of lotBytes, with copies of each. What
-// relays say that they have in use plays no part.
+// Measure returns r's capacity for lots of lotBytes, with copies of each, in the hour
+// of the day that has least. What relays say that they have in use plays no part.
 func Measure(r *roster.Roster, copies int, lotBytes int64) Capacity {
 	var c Capacity
 	var volunteers []string
 	var sizes []int64
+	var aways []roster.HourSet
 	relays := r.Relays()
 	for i := range relays {
 		if usable := placement.Usable(&relays[i]); usable >= max(lotBytes, 1) {
 			c.Usable += usable
 			volunteers, sizes = append(volunteers, relays[i].Volunteer), append(sizes, usable)
+			aways = append(aways, relays[i].Away)
 		}
 	}
 	byVolunteer := map[string]int64{}
-	for i, size := range believed(sizes) {
-		byVolunteer[volunteers[i]] += size
+	hour := leanestHour(believed(sizes), aways)
+	for i, size := range sizes {
+		if !aways[i].Has(hour) {
+			byVolunteer[volunteers[i]] += size
+		}
 	}
 	if len(byVolunteer) < copies {
 		return c
@@ -57,6 +62,19 @@ func Measure(r *roster.Roster, copies int, lotBytes int64) Capacity {
 		c.Limit = min(c.Limit, percent(fit(sizes[:len(sizes)-1], copies), survivorPercent))
 	}
 	return c
+}
+
+// leanestHour returns the hour in which most space is away.
+func leanestHour(sizes []int64, aways []roster.HourSet) int {
+	var away [24]int64
+	for i, hours := range aways {
+		for hour := 0; hours != 0 && hour < len(away); hour++ {
+			if hours.Has(hour) {
+				away[hour] += sizes[i]
+			}
+		}
+	}
+	return slices.Index(away[:], slices.Max(away[:]))
 }
 
 // believed cuts the largest of some declared sizes down to the next one, in place.

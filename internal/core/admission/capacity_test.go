@@ -27,3 +27,18 @@ func TestOneRelayIsBelievedForOneRelay(t *testing.T) {
 		t.Errorf("twenty boasts raise the limit from %d to %d", honest, boasted)
 	}
 }
+
+func TestRelaysWithHoursAddOnlyWhatTheLeanestHourHas(t *testing.T) {
+	const nights, days roster.HourSet = 0xfff, 0xfff000
+	limit := func(aways ...roster.HourSet) int64 {
+		relays := make([]roster.Relay, 10*len(aways))
+		for i := range relays {
+			r := &relays[i]
+			r.ID[0], r.Volunteer, r.Capacity, r.Uplink, r.Away = byte(i), fmt.Sprint(i), 1e12, 1e10, aways[i/10]
+		}
+		return admission.Measure(roster.New(relays), 3, 1<<28).Limit
+	}
+	if limit(0) == 0 || limit(0, days, days) != limit(0) || limit(0, days, days, nights) != limit(0, 0) {
+		t.Errorf("limits of %d, %d and %d", limit(0), limit(0, days, days), limit(0, days, days, nights))
+	}
+}

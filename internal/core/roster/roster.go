@@ -29,6 +29,8 @@ type Relay struct {
 	RankKey   RankKey
 	// OutOfReach says that it has no address of the family that all recipients can call.
 	OutOfReach bool
+	// Away has the hours in which its volunteer does not let it work.
+	Away HourSet
 }
 
 // Counts reports whether r's copies count. A relay whose copies don't still

@@ -29,6 +29,9 @@ type RelayStatus struct {
 	Trouble     string `json:"trouble,omitempty"`     // why its disk takes no lots
 	Unreachable string `json:"unreachable,omitempty"` // why it is not on the roster
 
+	Resting string `json:"resting,omitempty"` // why it is off the network, and until when
+	Leaving string `json:"leaving,omitempty"` // the same, while it still hands its lots on
+
 	Draining  bool `json:"draining"`
 	DrainLeft int  `json:"drain_left"` // lots that lack enough other holders
 	Drained   bool `json:"drained"`
@@ -36,4 +39,14 @@ type RelayStatus struct {
 	SentBytes     int64 `json:"sent_bytes"`
 	ReceivedBytes int64 `json:"received_bytes"`
 	UptimeSeconds int64 `json:"uptime_seconds"`
+
+	MonthBytes   int64 `json:"month_bytes"` // both ways, with the packets' headers
+	MonthlyLimit int64 `json:"monthly_limit"`
+	Carried
+}
+
+// Carried is the bytes of pieces that a relay has served, over all its starts.
+type Carried struct {
+	ToRecipients int64 `json:"to_recipients"`
+	ToRelays     int64 `json:"to_relays"`
 }

@@ -22,6 +22,8 @@ var (
 	Watch = Call[WatchRequest, WatchReply]{"/v2/roster/watch", 1 << 10, 24 << 20}
 	// Source returns the IP address from which the call came.
 	Source = Call[None, string]{"/v2/roster/source", 64, 128}
+	// Clock returns the node's time, in Unix milliseconds.
+	Clock = Call[None, int64]{"/v2/roster/clock", 64, 64}
 	// DialBack is served by a relay. It shows that the relay can be called.
 	DialBack = Call[None, roster.Boot]{"/v2/roster/dial-back", 64, 64}
 )
@@ -43,7 +45,8 @@ type CheckInRequest struct {
 	Capacity int64
 	Free     int64
 	Uplink   int64
-	Draining bool `cbor:",omitempty"`
+	Draining bool           `cbor:",omitempty"`
+	Away     roster.HourSet `cbor:",omitempty"`
 	Backlog  Backlog
 	Time     int64 // the relay's clock, in Unix seconds; only ever warned about
 }

@@ -14,10 +14,10 @@ import (
 )
 
 // withClocks gives alice and bob a clock that they share.
-func withClocks(t *testing.T) (scene, clock) {
+func withClocks(t *testing.T) (scene, *chaos.Clock) {
 	s := newScene(t)
-	users := clock(s.file("clock", string(make([]byte, 8))))
-	s.alice, s.bob = with(s.alice, users.variable()), with(s.bob, users.variable())
+	users := ct.Must(chaos.NewClock(s.file("clock", "")))(t)
+	s.alice, s.bob = with(s.alice, users.Variable()), with(s.bob, users.Variable())
 	s.alice.Binary = ct.Must(chaos.BuildWithClock(t.Context(), t.TempDir()))(t)
 	s.bob.Binary = s.alice.Binary
 	return s, users
@@ -30,7 +30,7 @@ func (s scene) status(user *cluster.User, args ...string) account.Status {
 
 func TestAProofHasTheRecordNodesTimes(t *testing.T) {
 	s, users := withClocks(t)
-	users.set(t, -30*24*time.Hour)
+	ct.Check(t, users.Set(-30*24*time.Hour))
 	began := time.Now()
 	sent, _ := s.deliver(s.file("frame", "one"))
 	ended, proof := time.Now().Add(time.Second), filepath.Join(t.TempDir(), "proof")
@@ -54,7 +54,7 @@ func TestAProofHasTheRecordNodesTimes(t *testing.T) {
 
 func TestNoUsersClockShortensATerm(t *testing.T) {
 	s, users := withClocks(t)
-	users.set(t, 14*time.Hour)
+	ct.Check(t, users.Set(14*time.Hour))
 	sent := s.run(with(s.alice, "TZ=UTC"), line("send", s.file("frame", "one"), "--to", "bob", "--expires", "1h"))
 	_, date, _ := strings.Cut(sent.Stdout, "\nexpires ")
 	if printed, err := time.Parse("2006-01-02 15:04:05 MST", strings.TrimSpace(date)); err != nil || printed.After(time.Now().Add(time.Hour+time.Second)) {
@@ -62,7 +62,7 @@ func TestNoUsersClockShortensATerm(t *testing.T) {
 	}
 	id := ct.Must(s.alice.Sent(t.Context()))(t)[0].Delivery
 	for _, offset := range []time.Duration{14 * time.Hour, -14 * time.Hour, 0} {
-		users.set(t, offset)
+		ct.Check(t, users.Set(offset))
 		asked := time.Now()
 		if printed := s.status(s.alice, "expire", id, "--expires", "1h").Expires; printed.Before(asked.Add(time.Hour)) || printed.After(time.Now().Add(time.Hour)) {
 			t.Errorf("with a clock %s off, one hour from %s is %s", offset, asked, printed)

@@ -100,6 +100,7 @@ type Machine struct {
 	crowd      share.Crowd
 	crowdOf    *roster.Roster
 	draining   bool
+	onlyRelays bool
 	serial     int64 // of the last fill
 	allotted   int64 // bytes, in this step
 
@@ -215,7 +216,7 @@ func (m *Machine) takeRare(event machine.Event) {
 	case Released:
 		m.released(e.Delivery)
 	case Drain:
-		m.draining = true
+		m.draining, m.onlyRelays = true, e.OnlyRelays
 		for _, s := range slices.Clone(m.active) {
 			m.abandon(s, errDraining, func(*fill) bool { return true })
 		}

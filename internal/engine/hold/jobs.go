@@ -219,5 +219,8 @@ type (
 		Delivery delivery.ID
 	}
 	// Drain has the relay give up the lots that it is filling, and take no more.
-	Drain struct{ machine.News }
+	Drain struct {
+		machine.News
+		OnlyRelays bool // it serves no user, to keep its traffic for handing the lots on
+	}
 )

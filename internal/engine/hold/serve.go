@@ -34,6 +34,8 @@ func (m *Machine) gotWant(c *conn, by caller, w frame.Want, refusal *wire.Refusa
 	case refusal != nil:
 	case l == nil:
 		refusal = errAbsent
+	case m.onlyRelays && !by.isRelay:
+		refusal = errBusy
 	case !l.shelf.admitted.Geometry.HasPiece(l.index, r.Row) || r.Offset < 0 || r.Length <= 0 || r.End() > l.shelf.pieceBytes():
 		refusal = errRange
 	case !l.serves(r.Row) && !l.fill.coming.Has(r.Row):

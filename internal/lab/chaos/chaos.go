@@ -80,7 +80,7 @@ type lab struct {
 	users           []*cluster.User
 	links           *links // nil without the rights
 	downloads       *disk  // the recipients' disk; nil without the rights
-	clientClock     *clock
+	clientClock     *Clock
 	load            *load.Run
 	budget          budget
 	questions       sync.WaitGroup
@@ -136,7 +136,7 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 	if err := made.Stop(); err != nil {
 		return err
 	}
-	if l.clientClock, err = newClock(filepath.Join(l.work, "clock")); err != nil {
+	if l.clientClock, err = NewClock(filepath.Join(l.work, "clock")); err != nil {
 		return err
 	}
 	for _, name := range names {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -66,18 +65,21 @@ func BuildWithClock(ctx context.Context, dir string) (string, error) {
 	return program, run(ctx, "", "go", "build", "-overlay", overlayFile, "-o", program, "baton/cmd/baton")
 }
 
-// A clock is the offset of the processes that were started with its environment.
-type clock struct{ path string }
+// A Clock is the offset of the processes, from [BuildWithClock], that run with its variable.
+type Clock struct{ path string }
 
-func newClock(path string) (*clock, error) {
-	return &clock{path}, os.WriteFile(path, make([]byte, 8), 0o644)
+// NewClock keeps a clock in a new file.
+func NewClock(path string) (*Clock, error) {
+	return &Clock{path}, os.WriteFile(path, make([]byte, 8), 0o644)
 }
 
-func (c *clock) env() []string {
-	return []string{"GOMAXPROCS=2", fmt.Sprint(clockVariable, "=", c.path)}
-}
+// Variable returns the entry for a process's environment.
+func (c *Clock) Variable() string { return clockVariable + "=" + c.path }
 
-func (c *clock) set(offset time.Duration) error {
+func (c *Clock) env() []string { return []string{"GOMAXPROCS=2", c.Variable()} }
+
+// Set moves the clock.
+func (c *Clock) Set(offset time.Duration) error {
 	file, err := os.OpenFile(c.path, os.O_WRONLY, 0)
 	if err != nil {
 		return err

@@ -176,10 +176,10 @@ func (b *blow) clockJump(ctx context.Context) {
 	}
 	offset := between(b.random, -most, most)
 	b.Detail, b.Clock = offset.Round(time.Second).String(), new(offset.Truncate(time.Second))
-	b.check(b.target.clock.set(offset))
+	b.check(b.target.clock.Set(offset))
 	if b.random.IntN(3) == 0 {
 		b.Detail += ", and the clients' too"
-		b.check(b.clientClock.set(offset))
+		b.check(b.clientClock.Set(offset))
 	}
 	sleep(ctx, b.length/4)
 }

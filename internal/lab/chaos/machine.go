@@ -32,7 +32,7 @@ type machine struct {
 	command         []string
 	store           string
 	disk            *disk // nil without the rights
-	clock           *clock
+	clock           *Clock
 	lie             string // what it tells, if it is a liar
 
 	claimed atomic.Bool // by a lane of faults
@@ -58,7 +58,7 @@ func (l *lab) newMachine(ctx context.Context, node *cluster.Node) (*machine, err
 		lab: l, name: node.Name, role: node.Role, dir: node.Dir, addr: node.Addr, port: int(addr.Port()),
 		command: node.Command, store: filepath.Join(node.Dir, "store"), holds: 1,
 	}
-	if m.clock, err = newClock(filepath.Join(l.work, m.name+".clock")); err != nil {
+	if m.clock, err = NewClock(filepath.Join(l.work, m.name+".clock")); err != nil {
 		return nil, err
 	}
 	if l.links != nil {

@@ -119,7 +119,7 @@ func (f *Follower) checkInRequest() wire.CheckInRequest {
 	settings := f.config.Node.Relay
 	return wire.CheckInRequest{
 		Member: settings.Member, Addr: network.AddrList(settings.Addr, f.located[network.IPv4], f.located[network.IPv6]), Boot: f.config.Boot,
-		Capacity: settings.Capacity - f.told.Withheld, Free: f.told.Free, Uplink: settings.DeclaredUplink(), Draining: f.told.Draining,
+		Capacity: settings.Capacity - f.told.Withheld, Free: f.told.Free, Uplink: settings.DeclaredUplink(), Draining: f.told.Draining, Away: f.config.Away,
 		Backlog: f.told.Backlog, Time: time.Now().Unix(),
 	}
 }

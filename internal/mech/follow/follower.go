@@ -27,6 +27,7 @@ type Config struct {
 	Node   *nodedir.Node
 	Client *transport.Client
 	Boot   roster.Boot
+	Away   roster.HourSet
 	Log    *slog.Logger
 	Report func() Report // called about once a second, so it must be cheap
 	Notice func(Notice)  // called from several goroutines; it must not block

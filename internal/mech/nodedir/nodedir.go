@@ -10,9 +10,12 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"baton/internal/core/allowance"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
 	"baton/internal/mech/disk"
 )
 
@@ -45,10 +48,19 @@ type RelaySettings struct {
 	Uplink        int64  `json:"uplink"`
 	UploadLimit   int64  `json:"upload_limit"`   // 0 is none
 	DownloadLimit int64  `json:"download_limit"` // 0 is none
+	allowance.Terms
 }
 
-// DeclaredUplink returns the rate that the network may count on.
-func (r RelaySettings) DeclaredUplink() int64 {
+// DeclaredUplink returns the rate that the network may count on, day and night.
+func (r RelaySettings) DeclaredUplink() int64 { return r.Sustained(r.Rate()) }
+
+// Usable returns how much of the capacity the network will use.
+func (r RelaySettings) Usable() int64 {
+	return placement.Usable(&roster.Relay{Capacity: r.Capacity, Uplink: r.DeclaredUplink()})
+}
+
+// Rate returns how fast the relay can send while it works.
+func (r RelaySettings) Rate() int64 {
 	if r.UploadLimit > 0 {
 		return min(r.Uplink, r.UploadLimit)
 	}

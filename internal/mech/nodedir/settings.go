@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"baton/internal/core/allowance"
 	"baton/internal/core/codec"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
@@ -122,6 +123,9 @@ func (n *Node) validateRelay() error {
 	r := n.Relay
 	if r.Capacity <= 0 || r.Uplink <= 0 || r.UploadLimit < 0 || r.DownloadLimit < 0 {
 		return errors.New("a relay's capacity and uplink must be above zero, and its limits not below")
+	}
+	if r.MonthlyLimit != 0 && r.MonthlyLimit < allowance.LeastLimit {
+		return fmt.Errorf("a monthly limit must be at least %d MB, or 0 for none", int(allowance.LeastLimit/1e6))
 	}
 	if _, err := r.Member.Check(n.Network.ID, n.Key.ID(), network.Relay); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 // socket bytes of every client and server that shares it, with no exempt
 // address. The zero value has no limit.
 type Link struct {
+	// Toll, if not nil, is told the bytes before each write and after each read. Its error fails that.
+	Toll func(bytes int) error
+
 	up, down       throttle
 	sent, received atomic.Int64
 }
@@ -105,6 +109,9 @@ func (l *Link) write(s *socket, p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		turn := l.up.turn(p[written:])
 		l.up.take(len(turn), len(p) <= expressBytes, &s.writeLead, s.closed)
+		if err := l.pay(len(turn)); err != nil {
+			return written, err
+		}
 		var n int
 		n, err = s.Conn.Write(turn)
 		l.sent.Add(int64(n))
@@ -118,5 +125,12 @@ func (l *Link) read(s *socket, p []byte) (int, error) {
 	n, err := s.Conn.Read(turn)
 	l.received.Add(int64(n))
 	l.down.take(n, n <= expressBytes && n < len(turn), &s.readLead, s.closed)
-	return n, err
+	return n, cmp.Or(err, l.pay(n))
+}
+
+func (l *Link) pay(bytes int) error {
+	if l.Toll == nil || bytes == 0 {
+		return nil
+	}
+	return l.Toll(bytes)
 }

@@ -44,7 +44,7 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 	entry := roster.Relay{
 		ID: from, Serial: invite.Serial, Volunteer: invite.Volunteer, Region: invite.Region, Boot: request.Boot,
 		Capacity: capacity, Free: min(max(request.Free, 0), capacity),
-		Uplink: min(max(request.Uplink, 0), maxDeclaredBytes), Draining: request.Draining,
+		Uplink: min(max(request.Uplink, 0), maxDeclaredBytes), Draining: request.Draining, Away: request.Away,
 	}
 	source := sourceOf(ctx)
 	if s.update(entry, request, source) {

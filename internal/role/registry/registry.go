@@ -114,6 +114,7 @@ func (s *Service) Mount(mux *http.ServeMux) {
 	transport.Handle(calls, wire.Source, func(ctx context.Context, _ identity.ID, _ wire.None) (string, error) {
 		return sourceOf(ctx).String(), nil
 	})
+	transport.Handle(mux, wire.Clock, func(context.Context, identity.ID, wire.None) (int64, error) { return time.Now().UnixMilli(), nil })
 	withSource := func(w http.ResponseWriter, r *http.Request) {
 		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // of a TCP connection
 		calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, remote.Addr().Unmap())))

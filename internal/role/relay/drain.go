@@ -38,10 +38,11 @@ const (
 // It is not in the store, whose failing disk may be the reason for the drain.
 const drainFile = "draining"
 
-// A drain lasts until the process ends.
+// A drain lasts until the shift ends.
 type drain struct {
 	begun    chan struct{}
 	begin    func()
+	ordered  atomic.Bool // by the operator, for good
 	left     atomic.Int64
 	finished atomic.Bool
 }
@@ -62,26 +63,39 @@ func (d *drain) active() bool {
 }
 
 func (r *relay) serveDrain(ctx context.Context, from identity.ID, _ wire.None) (Status, error) {
-	if from == r.node.Key.ID() && !r.drain.active() {
-		if err := disk.WriteFile(filepath.Join(r.node.Dir, drainFile), nil, 0o600); err != nil {
-			r.log.Warn("a restart will end the drain", "err", err)
-		}
+	if from == r.node.Key.ID() && !r.drain.ordered.Swap(true) {
+		r.noteDrain()
 		r.beginDrain()
 		r.follower.CheckInNow()
 	}
 	return r.serveStatus(ctx, from, wire.None{})
 }
 
+func (s *shifts) noteDrain() {
+	if toldToDrain(s.Node) {
+		return
+	}
+	if err := disk.WriteFile(filepath.Join(s.Node.Dir, drainFile), nil, 0o600); err != nil {
+		s.Log.Warn("a restart will end the drain", "err", err)
+	}
+}
+
+func toldToDrain(node *nodedir.Node) bool {
+	_, err := os.Stat(filepath.Join(node.Dir, drainFile))
+	return err == nil
+}
+
 func (r *relay) beginDrain() {
 	usage := r.store.Usage()
 	r.drain.left.Store(int64(usage.Signed + usage.Damaged))
 	r.drain.begin()
-	r.host.Post(hold.Drain{})
+	r.host.Post(hold.Drain{OnlyRelays: r.standing.Load().ForLimit})
 }
 
 // resumeDrain goes on with the drain of an earlier start, if there was one.
 func (r *relay) resumeDrain() {
-	if _, err := os.Stat(filepath.Join(r.node.Dir, drainFile)); err == nil {
+	if toldToDrain(r.node) {
+		r.drain.ordered.Store(true)
 		r.log.Info("the relay was told to drain; to keep it, run `baton relay drain --cancel` and start it again")
 		r.beginDrain()
 	}

@@ -21,10 +21,7 @@ func (r *relay) startMachine() {
 	settings := r.node.Relay
 	config := hold.Config{
 		Self: r.node.Key.ID(), Seed: rand.Uint64(), Network: r.net, Facts: facts{r}, FileBytes: lotstore.FileBytes,
-		Capacity: r.store.Capacity, Uplink: settings.Uplink, Downlink: settings.DownloadLimit,
-	}
-	if limit := settings.UploadLimit; limit > 0 && (config.Uplink <= 0 || limit < config.Uplink) {
-		config.Uplink = limit
+		Capacity: r.store.Capacity, Uplink: settings.Rate(), Downlink: settings.DownloadLimit,
 	}
 	for _, id := range r.store.Deliveries() {
 		shelf := r.store.Shelf(id)
@@ -42,6 +39,14 @@ func (r *relay) startMachine() {
 func (r *relay) counts() (counts hold.Counts) {
 	r.host.Inspect(func() { counts = r.machine.Counts() })
 	return counts
+}
+
+// noteCarried tells the meter what the relay has served.
+func (r *relay) noteCarried() {
+	served, total := r.counts().Served, r.carriedBefore
+	total.ToRecipients += served[wire.Receiving]
+	total.ToRelays += served[wire.Handoff] + served[wire.Repair] + served[wire.Endangered]
+	r.meter.setCarried(total)
 }
 
 func stateOf(lot *lotstore.Lot) hold.State {
@@ -103,7 +108,7 @@ type facts struct{ *relay }
 
 func (f facts) Roster() *roster.Roster { return f.follower.Roster() }
 
-func (f facts) Free() (int64, *wire.Refusal) { return f.store.Free(), f.asRefusal(f.store.Trouble()) }
+func (f facts) Free() (int64, *wire.Refusal) { return f.free(), f.asRefusal(f.store.Trouble()) }
 
 func (f facts) Released(id delivery.ID) *wire.Refusal { return f.asRefusal(f.releases.refusal(id)) }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"baton/internal/core/allowance"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
@@ -16,12 +17,14 @@ import (
 
 const operatorTimeout = 10 * time.Second
 
+var errNotOperator = wire.Forbidden.Refuse("only the relay's operator may ask")
+
 // Status is a relay's account of itself.
 type Status = wire.RelayStatus
 
 func (r *relay) serveStatus(_ context.Context, from identity.ID, _ wire.None) (Status, error) {
 	if from != r.node.Key.ID() {
-		return Status{}, r.refusal(wire.Forbidden.Refuse("only the relay's operator may ask"))
+		return Status{}, r.refusal(errNotOperator)
 	}
 	status := r.status()
 	if err := r.node.CheckStore(); err != nil {
@@ -33,11 +36,15 @@ func (r *relay) serveStatus(_ context.Context, from identity.ID, _ wire.None) (S
 func (r *relay) status() Status {
 	usage := r.store.Usage()
 	status := Status{
-		ID: r.node.Key.ID(), Capacity: r.node.Relay.Capacity, Used: usage.Bytes, Free: r.store.Free(),
+		ID: r.node.Key.ID(), Capacity: r.node.Relay.Capacity, Used: usage.Bytes, Free: r.free(),
 		Deliveries: len(r.store.Deliveries()), Lots: usage.Signed, Filling: usage.Filling,
 		Damaged: usage.Damaged, Lost: usage.Lost, Mending: r.counts().Mending, Kept: len(r.keeper.Deliveries()),
 		Draining: r.drain.active(), DrainLeft: int(r.drain.left.Load()), Drained: r.drain.finished.Load(),
-		SentBytes: r.link.Sent(), ReceivedBytes: r.link.Received(), UptimeSeconds: int64(time.Since(r.started).Seconds()),
+	}
+	r.noteCarried()
+	r.addTraffic(&status)
+	if standing := r.standing.Load(); standing.State == allowance.Leaving {
+		status.Leaving = r.explain(*standing)
 	}
 	status.Backlog = r.keeper.Backlog().Lots
 	if err := r.store.Trouble(); err != nil {

@@ -12,11 +12,13 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/core/allowance"
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
 	"baton/internal/core/network"
@@ -65,19 +67,21 @@ type Config struct {
 	Node    *nodedir.Node
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // may be nil
-	Ready   func()                // if not nil, called once the relay listens
+	Ready   func()                // if not nil, called whenever the relay begins to listen
 	// FS holds the lots. If nil, it is [LotsFolder] in the node's store.
 	FS lotstore.FS
 }
 
+// A relay is one shift's work.
 type relay struct {
-	node    *nodedir.Node
-	net     *network.Network
-	log     *slog.Logger
-	boot    roster.Boot
-	started time.Time
+	*shifts
+	node          *nodedir.Node
+	net           *network.Network
+	log           *slog.Logger
+	boot          roster.Boot
+	standing      atomic.Pointer[allowance.Standing]
+	carriedBefore wire.Carried // in earlier shifts
 
-	link      *transport.Link
 	client    *transport.Client
 	pool      *buffer.Pool // for the pieces that it reads for itself
 	store     *lotstore.Store
@@ -101,20 +105,19 @@ type relay struct {
 	metrics    metrics
 }
 
-// Run serves until ctx ends, and then returns nil. Every start has a new boot
-// id, so only what the relay signs from now on counts.
-func Run(ctx context.Context, config Config) error {
-	r, err := open(config)
-	if err != nil {
-		return err
-	}
+// serve works until ctx ends, and then returns nil.
+func (r *relay) serve(ctx context.Context) error {
 	defer r.client.Close()
 	defer r.store.Close()
-	if config.Metrics != nil {
+	if err := r.judge(); err != nil {
+		return err
+	}
+	if r.Metrics != nil {
 		for _, collector := range r.collectors() {
-			if err := config.Metrics.Register(collector); err != nil {
+			if err := r.Metrics.Register(collector); err != nil {
 				return err
 			}
+			defer r.Metrics.Unregister(collector)
 		}
 	}
 	listener, err := transport.Listen(ctx, r.node.Listen)
@@ -126,7 +129,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
 		r.host.Run, r.follower.Run, r.announcer.Run, r.keeper.Run,
-		r.followReleases, r.watchDisk, r.tidy, r.scrub, r.heal, r.awaitDrain, r.savePlacements,
+		r.followReleases, r.watchDisk, r.tidy, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms,
 	} {
 		group.Go(func() error {
 			if err := duty(ctx); ctx.Err() == nil {
@@ -135,22 +138,22 @@ func Run(ctx context.Context, config Config) error {
 			return nil
 		})
 	}
-	if config.Ready != nil {
-		config.Ready()
+	if r.Ready != nil {
+		r.Ready()
 	}
 	return group.Wait()
 }
 
-func open(config Config) (*relay, error) {
-	node := config.Node
+func open(s *shifts) (*relay, error) {
+	config, node := s.Config, s.Node
 	r := &relay{
-		node: node, net: node.Network, log: config.Log, started: time.Now(),
-		link: transport.NewLink(node.Relay.UploadLimit, node.Relay.DownloadLimit), pool: buffer.NewPool(poolBytes),
+		shifts: s, node: node, net: node.Network, log: config.Log, pool: buffer.NewPool(poolBytes),
 		audits:  newGate(auditBytes),
 		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxAttended), releases: newReleases(),
 		fetched: make(chan []byte, 1), damaged: make(chan struct{}, 1), drain: newDrain(), placements: newPlacements(), metrics: newMetrics(),
 	}
 	rand.Read(r.boot[:])
+	r.standing.Store(new(allowance.Standing))
 	r.client = transport.NewClient(node.Key, r.link)
 	r.client.KeepIdle(idleOutbound)
 	r.records = quorum.New(r.net, node.Key, r.client)
@@ -165,7 +168,10 @@ func open(config Config) (*relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Log: r.log, Report: r.report, Notice: r.releases.notice})
+	tally, now := s.meter.read()
+	r.carriedBefore = tally.Carried
+	away := node.Relay.Away(now, node.Relay.Usable(), node.Relay.Rate())
+	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Away: away, Log: r.log, Report: r.report, Notice: r.releases.notice})
 	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Attended: r.attended, Release: r.release})
 	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Released: r.releases.known.Get, Release: r.release})
 	r.startMachine()
@@ -197,8 +203,11 @@ func (r *relay) routes() http.Handler {
 	return r.boundMessages(r.metrics.countRequests(mux))
 }
 
+// free returns the space that the relay offers.
+func (r *relay) free() int64 { return min(r.store.Free(), r.standing.Load().Intake) }
+
 func (r *relay) report() follow.Report {
-	report := follow.Report{Free: r.store.Free(), Draining: r.drain.active()}
+	report := follow.Report{Free: r.free(), Draining: r.drain.active()}
 	report.Withheld = max(0, r.node.Relay.Capacity-r.store.Usage().Bytes-report.Free)
 	report.Backlog = r.keeper.Backlog()
 	return report

@@ -44,6 +44,7 @@ func (r *relay) watchDisk(ctx context.Context) error {
 func (r *relay) tidy(ctx context.Context) error {
 	patience := max(r.net.Timers.Reserve, time.Minute)
 	for progress.Sleep(ctx, patience/8) == nil {
+		r.noteCarried()
 		for _, id := range r.store.Tidy(time.Now().Add(-patience)) {
 			r.announcer.Forget(id)
 		}

@@ -1,0 +1,127 @@
+// Package allowance keeps a relay within the traffic and the hours that its
+// volunteer gives, and has it hand its lots on before either runs out.
+package allowance
+
+import (
+	"time"
+
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+)
+
+// LeastLimit is the smallest monthly limit. Staying on the roster alone costs more.
+const LeastLimit = 100e6
+
+const (
+	month = monthDays * day
+	// notice is how long keepers may take to begin on a leaving relay's lots.
+	notice = 10 * time.Minute
+	// A lot that comes in is passed to its other holders, and handed on in the end.
+	costPerNewByte = 4
+)
+
+// Terms are what a volunteer gives beside disk space. The zero value has no limit.
+type Terms struct {
+	MonthlyLimit int64 `json:"monthly_limit,omitzero"` // sent and received together
+	Hours        Hours `json:"hours,omitzero"`
+}
+
+// Sustained returns how much of an uplink the network may count on, day and night.
+func (t Terms) Sustained(uplink int64) int64 {
+	uplink = int64(float64(uplink) * t.Hours.length().Hours() / day.Hours())
+	if t.MonthlyLimit > 0 {
+		uplink = min(uplink, t.MonthlyLimit/int64(month.Seconds()))
+	}
+	return max(uplink, 1)
+}
+
+// MonthlyCost returns the traffic of a relay that holds this much on a full network.
+// Repair moves every copy in and out once in a relay's mean life, and users add a third.
+func MonthlyCost(held int64) int64 {
+	return int64(float64(held) * 2 * month.Hours() / placement.MeanLife.Hours() * 4 / 3)
+}
+
+// Ceiling returns the month's bytes at which all work stops. The rest is for what
+// is still in flight, and for asking the time.
+func (t Terms) Ceiling() int64 { return t.MonthlyLimit - t.MonthlyLimit/100 }
+
+// A State is what a relay may do.
+type State int
+
+// The states.
+const (
+	Working State = iota
+	Leaving       // it drains: its copies don't count, and it takes no lots
+	Resting       // it is off the network, and keeps its lots
+)
+
+// A Standing is what follows from the terms at one moment.
+type Standing struct {
+	State State
+	// ForLimit says that the state is for lack of traffic, and not for the hour.
+	ForLimit bool
+	// Until is when it next has more time or traffic, if it is not working.
+	Until time.Time
+	// Intake is the most that it may take in new lots.
+	Intake int64
+}
+
+// Lasts reports whether now is before s.Until. It is not if the clock has since been put back by days.
+func (s Standing) Lasts(now time.Time) bool { return now.Before(s.Until) && s.Until.Sub(now) < 2*day }
+
+// Judge returns the standing of a relay that holds some bytes behind an uplink. now
+// is in the volunteer's time zone.
+func (t Terms) Judge(l *Ledger, now time.Time, held, uplink int64) Standing {
+	byLimit, byHours := t.judgeLimit(l, now, held), t.judgeHours(now, held, uplink)
+	if byHours.State > byLimit.State {
+		return byHours
+	}
+	return byLimit
+}
+
+func (t Terms) judgeLimit(l *Ledger, now time.Time, held int64) Standing {
+	const unlimited = 1 << 62
+	if t.MonthlyLimit == 0 {
+		return Standing{Intake: unlimited}
+	}
+	left, reserve := t.Ceiling()-l.Month(), held+held/4+t.MonthlyLimit/100
+	short := Standing{ForLimit: true, Until: now.Add(l.today().Add(day).Sub(l.Time))}
+	switch {
+	case left <= 0:
+		short.State = Resting
+	case left <= reserve:
+		short.State = Leaving
+	case l.last(2) > 2*t.MonthlyLimit/int64(len(l.Days)): // at this pace it would not last the month
+		return Standing{}
+	default:
+		return Standing{Intake: (left - reserve) / costPerNewByte}
+	}
+	return short
+}
+
+func (t Terms) judgeHours(now time.Time, held, uplink int64) Standing {
+	if t.Hours.AllDay() {
+		return Standing{}
+	}
+	opens, closes := t.Hours.next(now)
+	if now.Before(opens) {
+		return Standing{State: Resting, Until: opens}
+	}
+	lead := min(notice+time.Duration(float64(held)/float64(uplink)*float64(time.Second)), t.Hours.length()/2)
+	if now.Before(closes.Add(-lead)) {
+		return Standing{}
+	}
+	opens, _ = t.Hours.next(closes)
+	return Standing{State: Leaving, Until: opens}
+}
+
+// Away returns the hours of the coming day in which the copies of a relay that holds
+// this much don't count throughout.
+func (t Terms) Away(now time.Time, held, uplink int64) (away roster.HourSet) {
+	for step := time.Duration(0); step < day && !t.Hours.AllDay(); step += notice {
+		if at := now.Add(step); t.judgeHours(at, held, uplink).State != Working {
+			away = away.With(at.UTC().Hour())
+		}
+	}
+	return away
+}

@@ -1,0 +1,198 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/core/allowance"
+	"baton/internal/core/fault"
+	"baton/internal/core/wire"
+	"baton/internal/mech/disk"
+	"baton/internal/mech/follow"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/transport"
+)
+
+// trafficFile is in the node's folder, so that a new disk brings no new allowance.
+const trafficFile = "traffic.json"
+
+const (
+	// Under a limit, traffic is written down before it is spent, in parts of this
+	// share of it. That is the most that a crash can cost.
+	leasesPerLimit = 500
+	// The wall clock has jumped, or the machine has slept, once it is this far from the steady one.
+	clockSlip = time.Minute
+)
+
+var errSpent = errors.New("the relay has used up its monthly limit")
+
+// A tally is what a relay has cost and carried, over all its starts.
+type tally struct {
+	allowance.Ledger
+	wire.Carried
+}
+
+// A meter counts a relay's traffic, stops it at the limit, and knows the time.
+type meter struct {
+	node  *nodedir.Node
+	terms allowance.Terms
+
+	cost, leased atomic.Int64 // since the process began: what was spent, and what may be with no write
+
+	mu      sync.Mutex
+	tally   tally
+	booked  int64     // of cost, what is in the tally
+	ticked  time.Time // when that was brought up to date
+	told    time.Time // the record nodes' time, at
+	askedAt time.Time // this machine's
+	sure    bool      // its clock has run evenly since
+}
+
+func openMeter(node *nodedir.Node) (*meter, error) {
+	m := &meter{node: node, terms: node.Relay.Terms, ticked: time.Now()}
+	data, err := disk.ReadFile(m.path())
+	if err == nil {
+		err = json.Unmarshal(data, &m.tally)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && m.terms.MonthlyLimit > 0 {
+		return nil, fault.WithHint(fault.Local.Errorf("read this month's traffic from %s: %w", m.path(), err), "to count from zero, delete that file")
+	}
+	return m, nil
+}
+
+func (m *meter) path() string { return filepath.Join(m.node.Dir, trafficFile) }
+
+// link returns a link whose traffic stops once the month's has reached ceiling.
+func (m *meter) link(ceiling int64) *transport.Link {
+	link := transport.NewLink(m.node.Relay.UploadLimit, m.node.Relay.DownloadLimit)
+	link.Toll = func(bytes int) error {
+		cost := allowance.Cost(bytes)
+		if total := m.cost.Add(cost); m.terms.MonthlyLimit > 0 && total > m.leased.Load() {
+			return m.lease(total, cost, ceiling)
+		}
+		return nil
+	}
+	return link
+}
+
+// lease lets the traffic go on beyond total, of which the last cost is new.
+func (m *meter) lease(total, cost, ceiling int64) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if total <= m.leased.Load() {
+		return nil
+	}
+	m.update()
+	if month := m.tally.Month(); month-cost >= ceiling {
+		err = errSpent
+	} else {
+		err = m.save(max(0, min(m.terms.MonthlyLimit/leasesPerLimit, m.terms.Ceiling()-month)))
+	}
+	if err != nil {
+		m.cost.Add(-cost)
+	}
+	return err
+}
+
+// update brings the tally up to date, and returns the time: the record nodes', if they have told it.
+func (m *meter) update() time.Time {
+	now, cost := time.Now(), m.cost.Load()
+	m.tally.Spend(cost - m.booked)
+	m.tally.Pass(now.Sub(m.ticked))
+	m.booked, m.ticked = cost, now
+	if m.told.IsZero() {
+		return now
+	}
+	steady, wall := now.Sub(m.askedAt), now.Round(0).Sub(m.askedAt)
+	now = m.told.Add(steady)
+	if m.sure = m.sure && (wall-steady).Abs() < clockSlip; m.sure {
+		m.tally.Date(now)
+	}
+	return now
+}
+
+// save writes the tally, with some bytes that are yet to be spent.
+func (m *meter) save(ahead int64) error {
+	saved := m.tally
+	saved.Spend(ahead)
+	data, _ := json.Marshal(saved) // it has only numbers and a time
+	if err := disk.WriteFile(m.path(), data, 0o600); err != nil {
+		return fmt.Errorf("write down the traffic: %w", err)
+	}
+	m.leased.Store(m.booked + ahead)
+	return nil
+}
+
+// settle writes down just what was spent.
+func (m *meter) settle() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.leased.Store(0)
+	m.update()
+	return m.save(0)
+}
+
+func (m *meter) setCarried(total wire.Carried) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.tally.Carried = total
+}
+
+// read returns the tally and the time.
+func (m *meter) read() (tally, time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := m.update()
+	return m.tally, now
+}
+
+// judge returns the standing of the relay while it holds some bytes.
+func (m *meter) judge(held int64) (allowance.Standing, time.Time) {
+	tally, now := m.read()
+	return m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate()), now
+}
+
+// learnTime asks the record nodes for the time, unless it was told within a day.
+func (m *meter) learnTime(ctx context.Context) error {
+	m.mu.Lock()
+	m.update()
+	known := m.sure && time.Since(m.askedAt) < 24*time.Hour
+	m.mu.Unlock()
+	if known {
+		return nil
+	}
+	client := transport.NewClient(m.node.Key, m.link(m.terms.MonthlyLimit))
+	defer client.Close()
+	told, err := follow.AskTime(ctx, m.node.Network, client)
+	if err == nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.told, m.askedAt, m.sure = told, time.Now(), true
+	}
+	return err
+}
+
+// keepTime knows the time, and writes the traffic down now and then, until ctx ends.
+func (m *meter) keepTime(ctx context.Context) {
+	const settleEvery = 10 * time.Minute
+	least := max(m.node.Network.Timers.CheckIn, idleInterval)
+	settled := time.Now()
+	for wait := least; progress.Sleep(ctx, wait) == nil; {
+		err := m.learnTime(ctx)
+		if time.Since(settled) > settleEvery {
+			err, settled = cmp.Or(m.settle(), err), time.Now()
+		}
+		if wait = min(2*wait, settleEvery); err == nil {
+			wait = least
+		}
+	}
+}

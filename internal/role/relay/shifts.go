@@ -1,0 +1,187 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"baton/internal/core/allowance"
+	"baton/internal/core/identity"
+	"baton/internal/core/wire"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/transport"
+)
+
+// judgeInterval is how often a relay with a limit or hours looks at them.
+const judgeInterval = time.Second
+
+var errShiftOver = errors.New("the shift is over")
+
+// shifts is a relay over all the times that it works and rests.
+type shifts struct {
+	Config
+	meter   *meter
+	link    *transport.Link
+	started time.Time
+	// left is why the last shift was given up, which holds until left.Until.
+	left allowance.Standing
+	last Status // at the end of that shift
+}
+
+// Run serves, within the volunteer's limit and hours, until ctx ends, and then returns
+// nil. Every shift has a new boot id, so only what the relay signs from then on counts.
+func Run(ctx context.Context, config Config) error {
+	m, err := openMeter(config.Node)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err := m.settle(); err != nil {
+			config.Log.Warn("the last of the traffic is not counted", "err", err)
+		}
+	}()
+	if m.terms != (allowance.Terms{}) {
+		_ = m.learnTime(ctx) // or else it goes by this machine's clock for now
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	defer cancel()
+	keeping.Go(func() { m.keepTime(ctx) })
+	s := &shifts{Config: config, meter: m, link: m.link(m.terms.Ceiling()), started: time.Now()}
+	s.last = Status{ID: config.Node.Key.ID(), Capacity: config.Node.Relay.Capacity}
+	for err == nil && ctx.Err() == nil {
+		if _, resting := s.resting(); resting {
+			err = s.rest(ctx)
+		} else {
+			err = s.work(ctx)
+		}
+	}
+	return err
+}
+
+func (s *shifts) work(ctx context.Context) error {
+	r, err := open(s)
+	if err != nil {
+		return err
+	}
+	err = r.serve(ctx)
+	s.last, s.left = r.status(), *r.standing.Load()
+	if errors.Is(err, errShiftOver) || errors.Is(err, ErrDrained) && !r.drain.ordered.Load() {
+		return nil
+	}
+	return err
+}
+
+// judge takes up what the terms now ask. A relay that has begun to leave goes on with that.
+func (r *relay) judge() error {
+	was := r.standing.Load()
+	standing, now := r.meter.judge(r.store.Usage().Bytes)
+	switch {
+	case was.State == allowance.Leaving && !was.Lasts(now):
+		return errShiftOver
+	case was.State == allowance.Leaving && standing.State != allowance.Resting:
+		return nil
+	}
+	r.standing.Store(&standing)
+	switch standing.State {
+	case allowance.Resting:
+		return errShiftOver
+	case allowance.Leaving:
+		r.log.Info("handing its lots on", "why", r.explain(standing))
+		r.beginDrain()
+		r.follower.CheckInNow()
+	}
+	return nil
+}
+
+func (r *relay) keepTerms(ctx context.Context) (err error) {
+	for r.meter.terms != (allowance.Terms{}) && err == nil && progress.Sleep(ctx, judgeInterval) == nil {
+		err = r.judge()
+	}
+	return err
+}
+
+func (s *shifts) explain(standing allowance.Standing) string {
+	why := "its hours are " + s.meter.terms.Hours.String()
+	if standing.ForLimit {
+		why = "its monthly limit is nearly used up"
+	}
+	return fmt.Sprintf("%s; it looks again at %s", why, standing.Until.Local().Format("15:04 on 2 January"))
+}
+
+// resting reports whether the relay must stay off the network, and why.
+func (s *shifts) resting() (allowance.Standing, bool) {
+	standing, now := s.meter.judge(s.last.Used)
+	if standing.State != allowance.Resting && s.left.Lasts(now) {
+		return s.left, true
+	}
+	return standing, standing.State == allowance.Resting
+}
+
+// rest answers only the relay's operator, until it may work again.
+func (s *shifts) rest(ctx context.Context) error {
+	standing, _ := s.resting()
+	s.Log.Info("resting", "why", s.explain(standing))
+	listener, err := transport.Listen(ctx, self(s.Node).Addr)
+	if err != nil {
+		return fmt.Errorf("listen for the operator: %w", err)
+	}
+	if s.Ready != nil {
+		s.Ready()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel()
+	watching.Go(func() {
+		defer cancel()
+		for resting := true; resting && progress.Sleep(ctx, judgeInterval) == nil; {
+			_, resting = s.resting()
+		}
+	})
+	mux := http.NewServeMux()
+	transport.Handle(mux, wire.Status, s.serveRestingStatus)
+	transport.Handle(mux, wire.Drain, func(ctx context.Context, from identity.ID, none wire.None) (Status, error) {
+		if from == s.Node.Key.ID() {
+			s.noteDrain()
+		}
+		return s.serveRestingStatus(ctx, from, none)
+	})
+	server := transport.Server{Key: s.Node.Key, Link: new(transport.Link), Handler: mux, Streams: func(*transport.Stream) {}, MaxConns: addressConns, Log: s.Log}
+	return server.Serve(ctx, localListener{listener})
+}
+
+func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.None) (Status, error) {
+	if from != s.Node.Key.ID() {
+		return Status{}, errNotOperator
+	}
+	standing, _ := s.resting()
+	status := Status{ID: s.last.ID, Capacity: s.last.Capacity, Used: s.last.Used, Deliveries: s.last.Deliveries, Lots: s.last.Lots}
+	status.Resting, status.Draining = s.explain(standing), toldToDrain(s.Node)
+	s.addTraffic(&status)
+	return status, nil
+}
+
+func (s *shifts) addTraffic(status *Status) {
+	tally, _ := s.meter.read()
+	status.SentBytes, status.ReceivedBytes, status.UptimeSeconds = s.link.Sent(), s.link.Received(), int64(time.Since(s.started).Seconds())
+	status.MonthBytes, status.MonthlyLimit, status.Carried = tally.Month(), s.meter.terms.MonthlyLimit, tally.Carried
+}
+
+// A localListener hangs up on callers from other machines.
+type localListener struct{ net.Listener }
+
+func (l localListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil || conn.RemoteAddr().(*net.TCPAddr).IP.Equal(conn.LocalAddr().(*net.TCPAddr).IP) {
+			return conn, err
+		}
+		_ = conn.Close()
+	}
+}
