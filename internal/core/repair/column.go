@@ -84,7 +84,7 @@ func (d *Duty) stateOf(c *contact, now time.Time) (placement.State, bool) {
 	switch {
 	case c.distrusted():
 		return 0, false
-	case c.isDown():
+	case c.isAway():
 		return placement.Away, !c.draining && now.Sub(c.downAt) < d.cfg.Policy.Grace
 	case c.draining:
 		return placement.Leaving, true

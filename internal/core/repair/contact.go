@@ -33,6 +33,7 @@ type contact struct {
 	strikes       int
 	struckAt      time.Time // of the first of them
 	downAt        time.Time // zero while it answers
+	secondedAt    time.Time // when the fellows spoke for it, while that stands
 	distrustUntil time.Time // zero while it passes its audits
 	shunnedUntil  time.Time // before which it is given no order
 	avoidedUntil  time.Time // before which it is the last choice
@@ -55,10 +56,10 @@ func (c *contact) distrusted() bool { return !c.distrustUntil.IsZero() }
 func (c *contact) unproved() delivery.LotSet { return c.dropped.Intersect(c.lots) }
 
 // standing is all about a contact that bears on each of its lots.
-type standing struct{ down, draining, distrusted bool }
+type standing struct{ down, away, draining, distrusted bool }
 
 func (c *contact) standing() standing {
-	return standing{c.isDown(), c.draining, c.distrusted()}
+	return standing{c.isDown(), c.isAway(), c.draining, c.distrusted()}
 }
 
 // contact returns the contact for id, new if need be, or nil for a relay that

@@ -120,7 +120,7 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 	if c.relay.ID != d.cfg.Self {
 		d.heard(now)
 	}
-	c.strikes, c.downAt = 0, time.Time{}
+	c.strikes, c.downAt, c.secondedAt = 0, time.Time{}, time.Time{}
 	d.settle(c, before, now)
 	return taken
 }
@@ -162,6 +162,9 @@ func (d *Duty) Failed(p Probe, f Failure, now time.Time) {
 		return
 	}
 	before := c.standing()
+	if !c.listed || now.Sub(c.secondedAt) > d.cfg.Policy.Young {
+		c.secondedAt = time.Time{}
+	}
 	if c.strikes == 0 {
 		c.struckAt = now
 	}

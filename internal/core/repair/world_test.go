@@ -45,7 +45,9 @@ type world struct {
 type relay struct {
 	roster.Relay
 	dead, cutOff bool
+	halfHidden   bool            // as a keeper, it reaches only half of the others
 	idle         bool            // as a keeper
+	stale        bool            // as a keeper, it only answers lookups
 	stalls       bool            // it takes orders and never carries them out
 	drops        bool            // it takes orders and forgets them
 	dodges       bool            // it answers audits with nothing, and announces its lots again
@@ -184,7 +186,7 @@ func (w *world) run(span time.Duration) {
 			if !r.dead {
 				w.fill(r)
 			}
-			if !r.dead && !r.idle && r.duty != nil {
+			if !r.dead && !r.idle && !r.stale && r.duty != nil {
 				w.keep(r)
 			}
 		}
@@ -207,6 +209,10 @@ func (w *world) fill(r *relay) {
 	}
 }
 
+func (r *relay) reaches(other *relay) bool {
+	return !other.dead && (r == other || !r.cutOff && (!r.halfHidden || other.ID[0]%2 == 0))
+}
+
 // keep does what a keeper's driver does.
 func (w *world) keep(k *relay) {
 	k.duty.SetRoster(w.roster, !w.frozen && !k.cutOff, w.now)
@@ -217,9 +223,11 @@ func (w *world) keep(k *relay) {
 	if due.Len() == 0 {
 		return
 	}
+	var answers [][]identity.ID
 	for _, fellow := range k.duty.Fellows() {
-		if f := w.byID[fellow.ID]; !f.dead && !f.idle && !k.cutOff && f.duty != nil {
+		if f := w.byID[fellow.ID]; !f.idle && k.reaches(f) && f.duty != nil {
 			holders, menders := f.duty.Holders(due)
+			answers = append(answers, holders)
 			for _, id := range append(holders, menders...) {
 				if p, ok := k.duty.Check(id, due, w.now); ok {
 					w.probe(k, p)
@@ -227,6 +235,7 @@ func (w *world) keep(k *relay) {
 			}
 		}
 	}
+	k.duty.Seconded(answers, w.now)
 	for _, o := range k.duty.Orders(due, w.now) {
 		k.duty.Ordered(o, w.carryOut(o, k), false, w.now)
 	}
@@ -235,7 +244,7 @@ func (w *world) keep(k *relay) {
 func (w *world) carryOut(o Order, k *relay) (accepted delivery.LotSet) {
 	target := w.byID[o.Target.ID]
 	for _, mend := range o.Lots {
-		if target.dead || target.refuses || k.cutOff && target != k {
+		if target.refuses || !k.reaches(target) {
 			break
 		}
 		if len(mend.Peers) == 0 {
@@ -254,7 +263,7 @@ func (w *world) carryOut(o Order, k *relay) (accepted delivery.LotSet) {
 func (w *world) probe(k *relay, p Probe) {
 	w.probes++
 	r := w.byID[p.Peer.ID]
-	if r.dead || k.cutOff && r != k {
+	if !k.reaches(r) {
 		k.duty.Failed(p, Silent, w.now)
 		return
 	}

@@ -244,9 +244,10 @@ func (k *keeper) fill(d *duty) {
 func (k *keeper) mend(d *duty, lots delivery.LotSet) {
 	d.inRound = true
 	k.askFellows(d, lots, func(found []*finding) {
-		said := map[identity.ID]delivery.LotSet{}
-		for _, f := range found {
+		said, holders := map[identity.ID]delivery.LotSet{}, make([][]identity.ID, len(found))
+		for i, f := range found {
 			for _, c := range f.claims {
+				holders[i] = append(holders[i], c.holder.ID)
 				if held := c.record.Lots.Intersect(lots); held.Len() > said[c.holder.ID].Len() {
 					said[c.holder.ID] = held
 				}
@@ -255,6 +256,7 @@ func (k *keeper) mend(d *duty, lots delivery.LotSet) {
 				said[id] = lots
 			}
 		}
+		d.Seconded(holders, k.net.Now())
 		var probes []repair.Probe
 		for _, id := range slices.SortedFunc(maps.Keys(said), identity.Compare) {
 			if p, news := d.Check(id, said[id], k.net.Now()); news {
