@@ -34,7 +34,7 @@ func newNode(options Options, role nodedir.Role, index int, key *identity.Key, a
 // create makes the folders of a new cluster. It starts nothing.
 func create(options Options, ports *portPool) (*Cluster, error) {
 	c := &Cluster{Network: filepath.Join(options.Dir, authority.NetworkFile), Users: map[string]User{}}
-	described := network.Network{
+	described := &network.Network{
 		Name: "dev", Faulty: network.DefaultFaulty(options.Records), Private: true,
 		TimeScale: options.TimeScale, Timers: network.DefaultTimers(options.TimeScale),
 	}

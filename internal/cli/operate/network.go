@@ -52,7 +52,7 @@ func networkInitCommand() *cobra.Command {
 			n.Faulty = network.DefaultFaulty(len(n.Records))
 		}
 		n.Timers = network.DefaultTimers(max(n.TimeScale, 1))
-		operator, err := authority.Init(*dir, n)
+		operator, err := authority.Init(*dir, &n)
 		if open := (network.Network{Private: true}); fault.Usage.Has(err) && n.CheckAddr(n.Records[0].Addr) != nil && open.CheckAddr(n.Records[0].Addr) == nil {
 			return fault.WithHint(err, "--private allows such addresses")
 		} else if err != nil {

@@ -31,6 +31,7 @@ func FamilyOf(ip netip.Addr) Family {
 // copy must be in reach to count. Where the file gives each record node by an IPv6
 // address, nobody can join without IPv6.
 func (n *Network) Family() Family {
+	n = n.First() // all must agree on it, whatever epoch they know
 	if n.IPv6Only || len(n.Records) > 0 && !slices.ContainsFunc(n.Records, func(p Peer) bool {
 		ip, err := netip.ParseAddrPort(p.Addr)
 		return err != nil || FamilyOf(ip.Addr()) == IPv4

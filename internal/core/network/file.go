@@ -7,51 +7,125 @@ import (
 	"fmt"
 	"reflect"
 
+	"baton/internal/core/codec"
+	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/signed"
 )
 
 // The limits of a network's file.
 const (
-	FileFormat   = 1
 	MaxRecords   = 32
 	MaxTimeScale = 3600
-	maxFileBytes = 64 << 10
+	maxFileBytes = 2 * MaxEpochs * MaxLinkBytes
 )
 
+// A file is of the second format once it has a chain, which a program that reads
+// only the first would miss.
+const plainFormat, chainFormat = 1, 2
+
+// A file has the first epoch in plain, and each later one as its encoded [Link].
 type file struct {
 	Format int `json:"format"`
 	*Network
+	Epochs [][]byte `json:"epochs,omitempty"`
+	Draft  []byte   `json:"draft,omitempty"`
 }
 
 // DefaultFaulty returns the most record nodes, out of n, that may lie.
 func DefaultFaulty(n int) int { return max(n-1, 0) / 3 }
 
-// Parse reads and validates a network's public file.
+// Parse reads and validates a network's public file, and returns its last epoch.
 func Parse(data []byte) (*Network, error) {
+	n, _, err := ParseWithDraft(data)
+	return n, err
+}
+
+// ParseWithDraft also returns the checked draft of a next epoch, if the file has one.
+func ParseWithDraft(data []byte) (*Network, *signed.Message, error) {
 	if len(data) > maxFileBytes {
-		return nil, fault.Usage.Errorf("not a network file: it is larger than %d bytes", maxFileBytes)
+		return nil, nil, fault.Usage.Errorf("not a network file: it is larger than %d bytes", maxFileBytes)
 	}
 	parsed := file{Network: new(Network)}
 	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &parsed); err != nil {
-		return nil, fault.Usage.Errorf("not a network file: %w", err)
+		return nil, nil, fault.Usage.Errorf("not a network file: %w", err)
 	}
-	if parsed.Format != FileFormat {
-		return nil, fault.Usage.Errorf("a network file of format %d; this program reads format %d", parsed.Format, FileFormat)
+	if parsed.Format != plainFormat && parsed.Format != chainFormat {
+		return nil, nil, fault.Usage.Errorf("a network file of format %d; this program reads formats %d and %d", parsed.Format, plainFormat, chainFormat)
 	}
-	if err := parsed.Validate(); err != nil {
-		return nil, err
+	links := make([]Link, len(parsed.Epochs))
+	for i, encoded := range parsed.Epochs {
+		if err := codec.DecodeInto(encoded, &links[i]); err != nil {
+			return nil, nil, fault.Usage.Errorf("epoch %d: %w", i+1, err)
+		}
 	}
-	return parsed.Network, nil
+	n, err := parsed.assemble(links)
+	if err != nil || parsed.Draft == nil {
+		return n, nil, err
+	}
+	draft, err := codec.Decode[signed.Message](parsed.Draft)
+	if err == nil {
+		_, err = n.OpenDraft(draft)
+	}
+	if err != nil {
+		return nil, nil, fault.Usage.Errorf("the draft: %s", err.Error())
+	}
+	return n, &draft, nil
 }
 
-// Marshal returns the network's public file.
-func (n *Network) Marshal() []byte {
-	data, err := json.MarshalIndent(file{FileFormat, n}, "", "  ")
+// assemble checks a first epoch and its chain, and returns the last.
+func (n *Network) assemble(links []Link) (*Network, error) {
+	if err := n.Validate(); err != nil {
+		return nil, err
+	}
+	if err := n.Follow(links...); err != nil {
+		return nil, fault.Usage.Errorf("the chain of epochs: %s", err.Error())
+	}
+	return n.Newest(), nil
+}
+
+// Marshal returns the network's public file, up to n's epoch.
+func (n *Network) Marshal() []byte { return n.MarshalWithDraft(nil) }
+
+// MarshalWithDraft adds a draft of the next epoch, unless that is nil.
+func (n *Network) MarshalWithDraft(draft *signed.Message) []byte {
+	f := file{Format: plainFormat, Network: n.First()}
+	for _, link := range n.Links(epoch.First) {
+		f.Format, f.Epochs = chainFormat, append(f.Epochs, codec.Encode(link))
+	}
+	if draft != nil {
+		f.Draft = codec.Encode(draft)
+	}
+	data, err := json.MarshalIndent(f, "", "  ")
 	if err != nil {
 		panic(err) // every field can be encoded
 	}
 	return append(data, '\n')
+}
+
+// A chained is the file as an invite carries it.
+type chained struct {
+	*bare
+	Epochs codec.List[Link] `cbor:"epochs,omitempty"`
+}
+
+// bare is a [Network] without its methods.
+type bare Network
+
+// MarshalCBOR encodes the first epoch, and the chain up to n.
+func (n *Network) MarshalCBOR() ([]byte, error) {
+	return codec.Encode(chained{(*bare)(n.First()), n.Links(epoch.First)}), nil
+}
+
+// UnmarshalCBOR makes n the first epoch of a checked chain.
+func (n *Network) UnmarshalCBOR(data []byte) error {
+	decoded := chained{bare: (*bare)(n)}
+	err := codec.DecodeInto(data, &decoded)
+	if err == nil {
+		_, err = n.assemble(decoded.Epochs)
+	}
+	return err
 }
 
 // Validate reports, with class [fault.Usage], why n could not work.

@@ -24,7 +24,7 @@ const (
 type Serial [16]byte
 
 // An Invite is signed by its issuer. One of format 1 has no issuer, name or expiry,
-// and is signed by the network's key.
+// and is signed by the first root key.
 type Invite struct {
 	Role      Role        `cbor:"1,keyasint,omitzero"`
 	Serial    Serial      `cbor:"2,keyasint,omitzero"`
@@ -72,13 +72,25 @@ func (i *Invite) UnmarshalCBOR(data []byte) error {
 // Expired reports whether it is too late to spend i. Only a record node's clock may give now.
 func (i Invite) Expired(now time.Time) bool { return i.Expires != 0 && now.Unix() >= i.Expires }
 
-// openInvite returns the terms in m, if their issuer signed them and may invite to network.
-func openInvite(m signed.Message, network identity.ID) (Invite, error) {
-	invite, err := signed.OpenFrom[Invite](m, network, network)
-	if err == nil && !invite.isFormat1() && invite.Issuer != network {
-		return Invite{}, fault.Integrity.Errorf("the invite is not signed by the issuer that it names")
+func (i Invite) issuer(n *Network) identity.ID {
+	if i.isFormat1() {
+		return n.ID
 	}
-	return invite, err
+	return i.Issuer
+}
+
+// openInvite returns the terms in m, if their issuer signed them and could give them in some epoch.
+func openInvite(m signed.Message, n *Network) (Invite, error) {
+	invite, err := signed.Open[Invite](m, n.ID)
+	switch {
+	case err != nil:
+		return Invite{}, err
+	case m.Author.ID() != invite.issuer(n):
+		return Invite{}, fault.Integrity.Errorf("the invite is not signed by the issuer that it names")
+	case !n.Ever(func(n *Network) bool { return n.MayInvite(invite) }):
+		return Invite{}, fault.Integrity.Errorf("the invite is signed by %s, which may not give such invites", m.Author.ID().Short())
+	}
+	return invite, nil
 }
 
 // Kind implements [signed.Body].
@@ -102,12 +114,12 @@ type Membership struct {
 }
 
 // Check returns the invite, if it admits member to the network as role.
-func (m Membership) Check(network, member identity.ID, role Role) (Invite, error) {
-	invite, err := openInvite(m.Invite, network)
+func (m Membership) Check(n *Network, member identity.ID, role Role) (Invite, error) {
+	invite, err := openInvite(m.Invite, n)
 	if err != nil {
 		return Invite{}, err
 	}
-	claim, err := signed.OpenFrom[Claim](m.Claim, network, invite.Bearer)
+	claim, err := signed.OpenFrom[Claim](m.Claim, n.ID, invite.Bearer)
 	if err != nil {
 		return Invite{}, err
 	}

@@ -21,7 +21,7 @@ func TestInviteOfFormat2(t *testing.T) {
 	if err != nil || !strings.HasPrefix(text, "baton-invite-2.") {
 		t.Fatalf("%.20s: %v", text, err)
 	}
-	invite, err := token.Claim(key(20).ID()).Check(sample().ID, key(20).ID(), network.User)
+	invite, err := token.Claim(key(20).ID()).Check(sample(), key(20).ID(), network.User)
 	if err != nil || invite != terms {
 		t.Errorf("the claim gives %+v, %v", invite, err)
 	}
@@ -33,7 +33,7 @@ func TestInviteOfFormat2(t *testing.T) {
 		t.Errorf("the member is %q, or an offer would show that", member.Name.Text)
 	}
 	member.Name.Text, named.Name = "Another", "Another"
-	if _, err := member.Check(sample().ID, key(20).ID(), network.User); err == nil {
+	if _, err := member.Check(sample(), key(20).ID(), network.User); err == nil {
 		t.Error("a member can choose its name")
 	}
 	if _, err := network.ParseToken(named.String()); err == nil {

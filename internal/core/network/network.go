@@ -1,10 +1,11 @@
 // Package network describes one baton network: its record nodes, its quorums,
-// its timers, and the invites that admit members.
+// its timers, its chain of epochs, and the invites that admit members.
 package network
 
 import (
 	"slices"
 
+	"baton/internal/core/epoch"
 	"baton/internal/core/identity"
 )
 
@@ -15,29 +16,33 @@ type Peer struct {
 	Addr string      `json:"addr"`
 }
 
-// A Network is the content of a network's public file. It does not change
-// while a program runs.
+// A Network is a network in one of its epochs. Its fields don't change while a
+// program runs: a later epoch is another Network, which [Network.Newest] finds.
+// Only Records, Faulty and Epoch differ between them.
 type Network struct {
-	ID        identity.ID `json:"id"` // of the key that signs invites
-	Name      string      `json:"name"`
-	Records   []Peer      `json:"records"`
-	Faulty    int         `json:"faulty"`              // f: record nodes that may lie
-	Private   bool        `json:"private"`             // private and loopback addresses are allowed
-	IPv6Only  bool        `json:"ipv6_only,omitempty"` // the operator says that every member has IPv6
-	TimeScale int         `json:"time_scale"`
-	Timers    Timers      `json:"timers"` // already divided by TimeScale
+	ID        identity.ID  `json:"id"` // of its first root key
+	Name      string       `json:"name"`
+	Records   []Peer       `json:"records"`
+	Faulty    int          `json:"faulty"`              // f: record nodes that may lie
+	Private   bool         `json:"private"`             // private and loopback addresses are allowed
+	IPv6Only  bool         `json:"ipv6_only,omitempty"` // the operator says that every member has IPv6
+	TimeScale int          `json:"time_scale"`
+	Timers    Timers       `json:"timers"` // already divided by TimeScale
+	Epoch     epoch.Number `json:"-"`
+
+	place
 }
+
+// Size returns the numbers from which the epoch's rules follow.
+func (n *Network) Size() epoch.Size { return epoch.Size{Nodes: len(n.Records), Faulty: n.Faulty} }
 
 // Quorum returns how many record nodes make a write, a read or a vote count.
-// Any two quorums share an honest node.
-func (n *Network) Quorum() int { return (len(n.Records) + n.Faulty + 2) / 2 }
+func (n *Network) Quorum() int { return n.Size().Quorum() }
 
-// CatchUp returns how many other nodes a starting record node merges from.
-func (n *Network) CatchUp() int {
-	return min(len(n.Records)-n.Quorum()+n.Faulty+1, len(n.Records)-1)
-}
+// IsRecordNode reports whether id is one of the epoch's record nodes.
+func (n *Network) IsRecordNode(id identity.ID) bool { return Lists(n.Records, id) }
 
-// IsRecordNode reports whether id is one of the network's record nodes.
-func (n *Network) IsRecordNode(id identity.ID) bool {
-	return slices.ContainsFunc(n.Records, func(p Peer) bool { return p.ID == id })
+// Lists reports whether one of peers has id.
+func Lists(peers []Peer, id identity.ID) bool {
+	return slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == id })
 }

@@ -45,7 +45,7 @@ func TestFileVector(t *testing.T) {
 
 func TestBadFiles(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
-		{`"format": 1`, `"format": 2`, "format 2"},
+		{`"format": 1`, `"format": 3`, "format 3"},
 		{`"faulty": 1`, `"faulty": 2`, "faulty"},
 		{`"time_scale": 1`, `"time_scale": 0`, "time scale"},
 		{`"grace": 120000000000`, `"grace": 0`, "grace"},
@@ -88,10 +88,10 @@ func TestTokenVector(t *testing.T) {
 		t.Fatal(err)
 	}
 	member := token.Claim(key(20).ID())
-	if invite, err := member.Check(sample().ID, key(20).ID(), network.Relay); err != nil || invite != token.Terms() {
+	if invite, err := member.Check(sample(), key(20).ID(), network.Relay); err != nil || invite != token.Terms() {
 		t.Errorf("the claim gives %+v, %v", invite, err)
 	}
-	if _, err := member.Check(sample().ID, key(21).ID(), network.Relay); err == nil {
+	if _, err := member.Check(sample(), key(21).ID(), network.Relay); err == nil {
 		t.Error("the claim admits someone else")
 	}
 }

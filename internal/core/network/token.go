@@ -30,7 +30,7 @@ type Token struct {
 	Name    string         `cbor:"4,keyasint"` // of which the invite has the hash
 }
 
-// NewToken signs invite, with the network's key, for the holder of bearer.
+// NewToken signs invite, with a key that may invite, for the holder of bearer.
 func NewToken(n *Network, key *identity.Key, invite Invite, bearer *identity.Key) Token {
 	invite.Bearer = bearer.ID()
 	return Token{Network: n, Invite: signed.Sign(key, n.ID, invite), Bearer: bearer.Seed()}
@@ -53,6 +53,7 @@ func ParseToken(text string) (Token, error) {
 	if err != nil {
 		return Token{}, fault.Usage.Errorf("the invite is not valid: %w", err)
 	}
+	token.Network = token.Network.Newest()
 	return token, nil
 }
 
@@ -88,10 +89,7 @@ func (t Token) check() error {
 	if t.Network == nil {
 		return errors.New("it names no network")
 	}
-	if err := t.Network.Validate(); err != nil {
-		return err
-	}
-	invite, err := openInvite(t.Invite, t.Network.ID)
+	invite, err := openInvite(t.Invite, t.Network)
 	if err == nil && invite.Bearer != identity.FromSeed(t.Bearer).ID() {
 		return errors.New("its secret is not the one that was signed for")
 	}

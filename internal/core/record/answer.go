@@ -27,17 +27,17 @@ func proofHeader(format statement.Format) []byte { return fmt.Appendf(nil, "bato
 // A View is a record node's word that, after it learned Nonce, its set of a
 // delivery had exactly this digest.
 type View struct {
-	_        struct{} `cbor:",toarray"`
-	Delivery delivery.ID
-	Nonce    custody.Nonce
-	Digest   digest.Hash
+	Delivery delivery.ID     `cbor:"1,keyasint"`
+	Nonce    custody.Nonce   `cbor:"2,keyasint"`
+	Digest   digest.Hash     `cbor:"3,keyasint"`
+	Epoch    statement.Epoch `cbor:"4,keyasint,omitzero"`
 }
 
 // Stored is a record node's word that it has synced the entries with this digest.
 type Stored struct {
-	_        struct{} `cbor:",toarray"`
-	Delivery delivery.ID
-	Digest   digest.Hash
+	Delivery delivery.ID     `cbor:"1,keyasint"`
+	Digest   digest.Hash     `cbor:"2,keyasint"`
+	Epoch    statement.Epoch `cbor:"3,keyasint,omitzero"`
 }
 
 // Kind implements [signed.Body].
@@ -49,13 +49,13 @@ func (Stored) Kind() signed.Kind { return "stored" }
 // An Answer is the outcome of a read: the union of a quorum's sets, and the
 // signatures which show that nothing was left out and that a quorum now has it.
 type Answer struct {
-	_        struct{} `cbor:",toarray"`
-	Network  identity.ID
-	Delivery delivery.ID
-	Nonce    custody.Nonce
-	Entries  codec.List[Entry] // by hash
-	Views    codec.List[SignedView]
-	Stored   codec.List[signed.Message] // on the union, from nodes whose view lacks some of it
+	Network  identity.ID                `cbor:"1,keyasint"`
+	Delivery delivery.ID                `cbor:"2,keyasint"`
+	Nonce    custody.Nonce              `cbor:"3,keyasint"`
+	Entries  codec.List[Entry]          `cbor:"4,keyasint"` // by hash
+	Views    codec.List[SignedView]     `cbor:"5,keyasint"`
+	Stored   codec.List[signed.Message] `cbor:"6,keyasint,omitempty"` // on the union, from nodes whose view lacks some of it
+	Chain    codec.List[network.Link]   `cbor:"7,keyasint,omitempty"` // to the epoch of the views
 }
 
 // A SignedView is a [View] and the entries that it covers.
@@ -95,18 +95,22 @@ func (a *Answer) Open(net *network.Network) (*Record, error) {
 	if a.Network != net.ID {
 		return nil, fault.Integrity.Errorf("the record is of network %s, not of %s", a.Network.Short(), net.ID.Short())
 	}
+	net, err := net.Along(a.Chain)
+	if err != nil {
+		return nil, fault.Integrity.Wrap(err)
+	}
 	set, err := NewSet(net, a.Delivery).Add(a.Entries...)
 	if err != nil {
 		return nil, fault.Integrity.Wrap(err)
 	}
 	if !set.Dated() {
-		return nil, fault.Integrity.Errorf("a statement has the stamps of fewer than %d record nodes", set.enoughStamps())
+		return nil, fault.Integrity.Errorf("a statement has the stamps of fewer than %d record nodes", net.Size().Stamps())
 	}
 	synced, err := a.checkViews(net)
 	if err != nil {
 		return nil, err
 	}
-	stored := Stored{Delivery: a.Delivery, Digest: set.Digest()}
+	stored := Stored{Delivery: a.Delivery, Digest: set.Digest(), Epoch: net.Epoch}
 	for _, m := range a.Stored {
 		if err := cmp.Or(synced.add(net, m), CheckVote(net, m, m.Author.ID(), stored)); err != nil {
 			return nil, err
@@ -121,7 +125,7 @@ func (a *Answer) Open(net *network.Network) (*Record, error) {
 func (a *Answer) record(set *Set) *Record {
 	r := set.Record()
 	if r != nil {
-		r.answer = a
+		r.answer, r.Signers = a, set.net
 	}
 	return r
 }
@@ -141,7 +145,7 @@ func (a *Answer) checkViews(net *network.Network) (whole voterSet, err error) {
 		if !bytes.Equal(bitmap(hashes, held), v.Holds) || len(held) == 0 && len(hashes) > 0 {
 			return nil, fault.Integrity.Errorf("a record node's view does not fit the record")
 		}
-		view := View{Delivery: a.Delivery, Nonce: a.Nonce, Digest: digestOf(slices.Collect(maps.Keys(held)))}
+		view := View{Delivery: a.Delivery, Nonce: a.Nonce, Digest: digestOf(slices.Collect(maps.Keys(held))), Epoch: net.Epoch}
 		if err := cmp.Or(viewers.add(net, v.View), CheckVote(net, v.View, v.View.Author.ID(), view)); err != nil {
 			return nil, err
 		}

@@ -35,8 +35,9 @@ var budgets = map[signed.Kind]int{
 //
 // Every time in it is a reading of the node's own clock, which never runs back.
 type Ballot struct {
-	Node identity.ID
-	Set  *Set
+	Node  identity.ID
+	Epoch statement.Epoch // in which the node votes to release
+	Set   *Set
 	Notes
 }
 
@@ -53,6 +54,7 @@ type Notes struct {
 	// Their votes stay good.
 	Lapsed map[signed.Kind]int `cbor:",omitempty"`
 
+	Inherited bool          `cbor:",omitempty"` // an earlier epoch may have released it
 	Unwanted  bool          `cbor:",omitempty"` // the network no longer waits for the handoff
 	Excused   []identity.ID `cbor:",omitempty"` // the pending recipients whose invites are withdrawn
 	ExcusedAt time.Duration `cbor:",omitempty"` // when it learned of the last of them
@@ -124,7 +126,7 @@ func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
 // VoteAll is [Ballot.Vote] for each of proposals in turn.
 func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, error) {
 	r, known := b.Set.Record(), b.known()
-	voted := b.ReleaseVote() != nil
+	voted := b.Ending()
 	var open []Proposal
 	opened := map[digest.Hash]bool{}
 	for _, m := range proposals {
@@ -203,15 +205,18 @@ func checkRoot(it *item, known []*item) error {
 	default:
 		return nil
 	}
+	sealed := false
 	for _, k := range known { // those in effect come first
 		if seal, ok := k.body.(statement.Seal); ok {
-			if seal.Root != root {
+			if sealed = true; seal.Root != root {
 				return fmt.Errorf("%w: the delivery is sealed with another root", ErrConflict)
 			}
-			return nil
+			if len(k.Votes) > 0 { // of the open ones that a node adopts, any may have a quorum
+				return nil
+			}
 		}
 	}
-	if it.kind() == kindCertificate {
+	if it.kind() == kindCertificate && !sealed {
 		return fmt.Errorf("%w: the seal", ErrContext)
 	}
 	return nil

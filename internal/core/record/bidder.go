@@ -44,13 +44,13 @@ func (b *Bidder) Next() (bid RankBid) {
 	case b.best != nil && b.best.For == b.want:
 		b.want.Final = true
 	case b.best != nil:
-		b.want = RankVote{Volunteer: b.volunteer, Key: b.best.For.Key, Round: max(b.lastRound(), b.best.For.Round) + 1}
+		b.want = RankVote{Volunteer: b.volunteer, Key: b.best.For.Key, Round: max(b.lastRound(), b.best.For.Round) + 1, Epoch: b.net.Epoch}
 	case len(b.shares) >= b.net.Quorum():
 		for _, node := range slices.SortedFunc(maps.Keys(b.shares), identity.Compare)[:b.net.Quorum()] {
 			bid.Shares = append(bid.Shares, b.shares[node])
 		}
 		key, _ := RankKeyOf(b.net, b.volunteer, bid.Shares) // each was checked when it came
-		b.want = RankVote{Volunteer: b.volunteer, Key: key, Round: b.lastRound() + 1}
+		b.want = RankVote{Volunteer: b.volunteer, Key: key, Round: b.lastRound() + 1, Epoch: b.net.Epoch}
 	}
 	bid.Round, bid.Best = b.want.Round, b.best
 	return bid

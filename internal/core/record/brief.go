@@ -22,8 +22,8 @@ func (s *Set) Brief() ([]Entry, digest.Hash) {
 		}
 	}
 	spare := map[*item]bool{}
-	for _, stamps := range s.stamps() {
-		for _, it := range stamps[min(len(stamps), s.enoughStamps()):] {
+	for on, stamps := range s.stamps() {
+		for _, it := range stamps[min(len(stamps), s.size(on.epoch).Stamps()):] {
 			spare[it] = true
 		}
 	}

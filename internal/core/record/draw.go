@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 )
 
 // A RankShare is one record node's part in a volunteer's rank key.
@@ -63,10 +64,11 @@ func RankKeyOf(net *network.Network, volunteer string, shares []RankShare) (rost
 // A RankVote is a record node's vote for a volunteer's rank key. A node gives a
 // final vote once it has seen a quorum of first votes of the same round.
 type RankVote struct {
-	Volunteer string         `cbor:"1,keyasint,omitzero"`
-	Key       roster.RankKey `cbor:"2,keyasint,omitzero"`
-	Round     uint32         `cbor:"3,keyasint,omitzero"`
-	Final     bool           `cbor:"4,keyasint,omitzero"`
+	Volunteer string          `cbor:"1,keyasint,omitzero"`
+	Key       roster.RankKey  `cbor:"2,keyasint,omitzero"`
+	Round     uint32          `cbor:"3,keyasint,omitzero"`
+	Final     bool            `cbor:"4,keyasint,omitzero"`
+	Epoch     statement.Epoch `cbor:"5,keyasint,omitzero"`
 }
 
 // Kind implements [signed.Body].
@@ -83,14 +85,15 @@ func (q *RankQuorum) final() bool { return q != nil && q.For.Final }
 
 // outranks reports whether q is further on than other. Either may be nil.
 func (q *RankQuorum) outranks(other *RankQuorum) bool {
-	return q != nil && !other.final() && (other == nil || q.For.Final || q.For.Round > other.For.Round)
+	return q != nil && !other.final() && (other == nil || q.For.Final ||
+		cmp.Or(cmp.Compare(q.For.Epoch, other.For.Epoch), cmp.Compare(q.For.Round, other.For.Round)) > 0)
 }
 
 func (q *RankQuorum) check(net *network.Network, volunteer string) error {
 	if q.For.Volunteer != volunteer {
 		return fault.Integrity.Errorf("the votes are for another volunteer's rank key")
 	}
-	return checkVotes(net, q.Votes, q.For)
+	return checkVotes(net, q.For.Epoch, q.Votes, q.For)
 }
 
 // A RankBid asks a node for its vote in a round. The zero value asks only for
@@ -137,17 +140,17 @@ func (d Draw) Learn(q *RankQuorum) Draw {
 	return d
 }
 
-// Take returns d after a bid, for which [RankBid.Check] gave drawn. The node must
+// Take returns d after a bid in an epoch, for which [RankBid.Check] gave drawn. The node must
 // sync the result before it answers.
-func (d Draw) Take(volunteer string, bid RankBid, drawn roster.RankKey) Draw {
+func (d Draw) Take(in statement.Epoch, volunteer string, bid RankBid, drawn roster.RankKey) Draw {
 	d = d.Learn(bid.Best)
 	best := cmp.Or(d.Best, &RankQuorum{For: RankVote{Key: drawn}}).For
 	switch {
 	case best.Final || bid.Round == 0 || bid.Round < max(d.Voted.Round, best.Round):
-	case bid.Round == best.Round:
+	case bid.Round == best.Round && best.Epoch == in:
 		d.Voted, d.Voted.Final = best, true
-	case bid.Round > d.Voted.Round:
-		d.Voted = RankVote{Volunteer: volunteer, Key: best.Key, Round: bid.Round}
+	case bid.Round > max(d.Voted.Round, best.Round):
+		d.Voted = RankVote{Volunteer: volunteer, Key: best.Key, Round: bid.Round, Epoch: in}
 	}
 	return d
 }

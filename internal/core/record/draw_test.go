@@ -39,7 +39,7 @@ func (d *drawers) answer(t *testing.T, node int, bid record.RankBid, lies bool) 
 	if lies {
 		d.draws[node] = record.Draw{}
 	}
-	d.draws[node] = d.draws[node].Take(drawnFor, bid, drawn)
+	d.draws[node] = d.draws[node].Take(0, drawnFor, bid, drawn)
 	return d.draws[node].Answer(d.net, d.keys[node], drawnFor, bid)
 }
 

@@ -45,7 +45,7 @@ func TestNoOrderOfBidsFixesTwoRankKeys(t *testing.T) {
 	keys := []roster.RankKey{{1}, {2}}
 	votes, quorums := everyVote(keys, rounds)
 	take := func(m drawModel, node int, bid record.RankBid, drawn roster.RankKey) drawModel {
-		d := record.Draw{Voted: votes[m[node].voted], Best: quorums[m[node].best]}.Take("", bid, drawn)
+		d := record.Draw{Voted: votes[m[node].voted], Best: quorums[m[node].best]}.Take(0, "", bid, drawn)
 		m[node].voted, m[node].best = slices.Index(votes, d.Voted), slices.Index(quorums, d.Best)
 		m[node].cast |= 1 << m[node].voted &^ 1
 		slices.SortFunc(m[:], func(a, b drawState) int { return cmp.Or(a.voted-b.voted, a.best-b.best, cmp.Compare(a.cast, b.cast)) })

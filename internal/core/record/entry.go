@@ -67,11 +67,12 @@ func Group(net *network.Network, messages []signed.Message) (entries []Entry, op
 		}
 	}
 	for _, m := range statements {
-		switch got := votes[m.Hash()]; {
+		got := votes[m.Hash()]
+		switch voters, err := net.At(statement.VotedIn(got)); {
 		case !NeedsVotes(m.Kind):
 			entries = append(entries, Entry{Statement: m})
-		case len(got) >= net.Quorum():
-			entries = append(entries, Entry{Statement: m, Votes: got[:net.Quorum()]})
+		case err == nil && len(got) >= voters.Quorum():
+			entries = append(entries, Entry{Statement: m, Votes: got[:voters.Quorum()]})
 		default:
 			open = append(open, m)
 		}
@@ -87,9 +88,13 @@ func CheckVote[T signed.Body](net *network.Network, m signed.Message, voter iden
 	return m.Verify(net.ID)
 }
 
-// checkVotes accepts exactly a quorum of signatures on body, so that a proof
-// has no room for unchecked bytes.
-func checkVotes[T signed.Body](net *network.Network, votes []signed.Message, body T) error {
+// checkVotes accepts exactly a quorum of one epoch's signatures on body, so that a
+// proof has no room for unchecked bytes.
+func checkVotes[T signed.Body](net *network.Network, in statement.Epoch, votes []signed.Message, body T) error {
+	net, err := net.At(in)
+	if err != nil {
+		return err
+	}
 	if len(votes) != net.Quorum() {
 		return fault.Integrity.Errorf("%d votes where %d are due", len(votes), net.Quorum())
 	}

@@ -24,6 +24,7 @@ type item struct {
 	delivery delivery.ID
 	seq      int
 	time     int64
+	epoch    statement.Epoch // of a release vote or a stamp
 	// The terms that it sets, or nil.
 	expires, keep *time.Duration
 	// A set keeps one item for each slot, the one that ranks highest. That bounds
@@ -143,12 +144,12 @@ func (it *item) describe() (part []byte, ok bool) {
 		it.delivery, it.seq, it.time, it.rank = b.Delivery, b.Seq, b.Time, int64(b.Seq)
 		return digest.Number(b.Step), b.Step >= 0 && b.Step <= statement.ProgressSteps
 	case statement.ReleaseVote:
-		it.delivery, it.rank = b.Delivery, ^int64(b.Seen)
-		return only, b.Epoch == statement.FirstEpoch && (b.Reason == statement.Delivered || b.Reason == statement.Cancelled ||
-			b.Reason == statement.Expired || b.Reason == statement.Abandoned)
+		it.delivery, it.rank, it.epoch = b.Delivery, ^int64(b.Seen), b.Epoch
+		return digest.Number(int(b.Epoch)), b.Reason == statement.Delivered || b.Reason == statement.Cancelled ||
+			b.Reason == statement.Expired || b.Reason == statement.Abandoned
 	case statement.Stamp:
-		it.delivery, it.time, it.rank = b.Delivery, b.Time, ^b.Time
-		return b.For[:], b.Epoch == statement.FirstEpoch && b.Time > 0 && b.Time <= lastStamp
+		it.delivery, it.time, it.rank, it.epoch = b.Delivery, b.Time, ^b.Time, b.Epoch
+		return stamped{b.For, b.Epoch}.part(), b.Time > 0 && b.Time <= lastStamp
 	}
 	return only, true
 }

@@ -9,16 +9,17 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 )
 
 // A Welcome is a record node's vote to spend an invite on one identity.
 type Welcome struct {
-	_      struct{} `cbor:",toarray"`
-	Serial network.Serial
-	Member identity.ID
+	Serial network.Serial  `cbor:"1,keyasint"`
+	Member identity.ID     `cbor:"2,keyasint"`
+	Epoch  statement.Epoch `cbor:"3,keyasint"`
 }
 
-// A Withdrawal is signed by the network's key, and ends an invite for good.
+// A Withdrawal is signed by the network's root key, and ends an invite for good.
 type Withdrawal struct {
 	_      struct{} `cbor:",toarray"`
 	Serial network.Serial
@@ -47,14 +48,14 @@ func (m Member) Terms() network.Invite {
 	return invite
 }
 
-// Welcome checks m's invite, and returns what its votes must say.
+// Welcome checks m's invite, and returns what votes of net's epoch must say.
 func (m Member) Welcome(net *network.Network) (Welcome, error) {
 	role := network.User
 	if m.Terms().Role == network.Relay {
 		role = network.Relay
 	}
-	invite, err := m.Membership.Check(net.ID, m.ID(), role)
-	return Welcome{Serial: invite.Serial, Member: m.ID()}, err
+	invite, err := m.Membership.Check(net, m.ID(), role)
+	return Welcome{Serial: invite.Serial, Member: m.ID(), Epoch: net.Epoch}, err
 }
 
 // A Standing is all that record nodes share about one invite.
@@ -86,7 +87,8 @@ func (s Standing) Check(net *network.Network) error {
 		return fault.Integrity.Errorf("nothing is said about the invite")
 	}
 	if s.Withdrawal != nil {
-		if err := CheckVote(net, *s.Withdrawal, net.ID, Withdrawal{Serial: s.Serial}); err != nil {
+		author := s.Withdrawal.Author.ID()
+		if !net.Ever(func(n *network.Network) bool { return n.Root() == author }) || CheckVote(net, *s.Withdrawal, author, Withdrawal{Serial: s.Serial}) != nil {
 			return fault.Integrity.Errorf("only the network's key can withdraw an invite")
 		}
 	}
@@ -105,7 +107,11 @@ func (s Standing) Check(net *network.Network) error {
 	if err == nil && welcome.Serial != s.Serial {
 		return fault.Integrity.Errorf("the member came by another invite")
 	}
-	return cmp.Or(err, checkVotes(net, s.Member.Votes, welcome))
+	if len(s.Member.Votes) > 0 {
+		first, _ := signed.Decode[Welcome](s.Member.Votes[0]) // it is checked with the others
+		welcome.Epoch = first.Epoch
+	}
+	return cmp.Or(err, checkVotes(net, welcome.Epoch, s.Member.Votes, welcome))
 }
 
 // Merge returns all that two checked standings of one invite say.

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/epoch"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
@@ -51,7 +52,7 @@ func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry
 			fresh = append(fresh, entries[i])
 		}
 	}
-	if err := CheckVote(r.union.net, view, node, View{Delivery: r.union.id, Nonce: r.nonce, Digest: digestOf(hashes)}); err != nil {
+	if err := CheckVote(r.union.net, view, node, View{Delivery: r.union.id, Nonce: r.nonce, Digest: digestOf(hashes), Epoch: r.union.net.Epoch}); err != nil {
 		return err
 	}
 	if err := r.add(fresh); err != nil {
@@ -108,7 +109,7 @@ func (r *Reading) AddStored(m signed.Message) { r.stored = append(r.stored, m) }
 // The caller has added a quorum of views, and seen to it that a quorum has the union.
 func (r *Reading) Answer() (*Answer, *Record) {
 	hashes := slices.SortedFunc(maps.Keys(r.verified), digest.Compare)
-	a := &Answer{Network: r.union.net.ID, Delivery: r.union.id, Nonce: r.nonce, Stored: r.stored}
+	a := &Answer{Network: r.union.net.ID, Delivery: r.union.id, Nonce: r.nonce, Stored: r.stored, Chain: r.union.net.Links(epoch.First)}
 	for _, hash := range hashes {
 		a.Entries = append(a.Entries, r.verified[hash])
 	}

@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/statement"
 )
 
@@ -50,7 +51,9 @@ type Record struct {
 	Cancelled     bool              // also if it is delivered, which a cancel only releases early
 	Recipients    []Recipient       // in the order of their first naming
 	NextSeq       int               // for the sender's next statement
-	Release       statement.Release
+	Release       statement.Release // exactly a quorum, of the last epoch that has one
+
+	Signers *network.Network // the epoch whose nodes vouched for it, if it has a proof
 
 	// These are by the record nodes' stamps, and in format 1 by the sender's clock.
 	// Each is zero if it does not apply.
@@ -58,10 +61,9 @@ type Record struct {
 	ExpiresAt time.Time
 	KeptUntil time.Time // the end of the grace, once it is delivered; not in format 1
 
-	index   map[identity.ID]int
-	shared  []digest.Hash            // the attachments that are for every party
-	reasons map[statement.Reason]int // of the votes to release
-	answer  *Answer
+	index  map[identity.ID]int
+	shared []digest.Hash // the attachments that are for every party
+	answer *Answer
 }
 
 // A Recipient is one recipient's part of a [Record].
@@ -110,7 +112,7 @@ func (s *Set) fold(items []*item) *Record {
 	}
 	r := &Record{
 		ID: s.id, Admitted: a, Sender: a.Sender, Expires: a.Expires, Keep: a.Keep, NextSeq: 1,
-		index: map[identity.ID]int{}, reasons: map[statement.Reason]int{},
+		index: map[identity.ID]int{},
 	}
 	for _, it := range items {
 		if it.kind() != kindOffer && (NeedsVotes(it.kind()) || it.kind() == kindCancel) {
@@ -125,10 +127,7 @@ func (s *Set) fold(items []*item) *Record {
 	for _, it := range items {
 		r.foldLast(it)
 	}
-	if len(r.Release) < s.net.Quorum() {
-		r.Release = nil
-	}
-	r.settle(s.net.Quorum() - s.net.Faulty)
+	r.settle(s.ending(items))
 	s.date(r, items)
 	return r
 }
@@ -196,9 +195,6 @@ func (r *Record) foldLast(it *item) {
 				r.Recipients[at].revoke(Claimed(b.Time))
 			}
 		}
-	case statement.ReleaseVote:
-		r.Release = append(r.Release, it.Statement)
-		r.reasons[b.Reason]++
 	}
 }
 
@@ -208,10 +204,9 @@ func (r *Recipient) revoke(at time.Time) {
 	}
 }
 
-// settle gives r its state. A release holds at least honest votes of honest nodes,
-// and the reason that so many give stands against what the sender adds afterwards.
-func (r *Record) settle(honest int) {
-	if r.Release != nil && r.reasons[statement.Delivered] >= honest {
+// settle gives r its release and its state.
+func (r *Record) settle(end ending) {
+	if r.Release = end.release; r.Release != nil && end.delivered {
 		for i, recipient := range r.Recipients {
 			if !recipient.Revoked && recipient.State != Complete { // named too late
 				r.Recipients[i].revoke(recipient.Time)
@@ -221,7 +216,7 @@ func (r *Record) settle(honest int) {
 	switch {
 	case r.Certificate != nil && r.allSigned():
 		r.State = Delivered
-	case r.Cancelled && r.reasons[statement.Expired]+r.reasons[statement.Abandoned] < honest:
+	case r.Cancelled && !end.timedOut:
 		r.State = Cancelled
 	case r.Release != nil || r.Cancelled:
 		r.State = Expired

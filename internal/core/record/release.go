@@ -23,30 +23,33 @@ const leastLapse = time.Minute
 // lapse is the silence that ends an upload, an open proposal, or a download's overtime.
 func (s *Set) lapse() time.Duration { return max(s.net.Timers.Abandon, leastLapse) }
 
-// ReleaseVote returns the node's own vote to release, or nil.
+// ReleaseVote returns the node's own vote to release in b.Epoch, or nil.
 func (b Ballot) ReleaseVote() *signed.Message {
-	if it := b.Set.releaseOf(b.Node); it != nil {
-		return &it.Statement
-	}
-	return nil
-}
-
-func (s *Set) releaseOf(node identity.ID) *item {
-	for _, it := range s.slots {
-		if it.kind() == kindRelease && it.author == node {
-			return it
+	for _, it := range b.Set.slots {
+		if it.kind() == kindRelease && it.author == b.Node && it.epoch == b.Epoch {
+			return &it.Statement
 		}
 	}
 	return nil
 }
 
-// Late reports whether the node voted to release before it knew of a promise
-// among entries. Its having stored them then proves nothing to their sender.
+// releaseOf returns the first vote to release that node gave, or nil.
+func (s *Set) releaseOf(node identity.ID) (first *item) {
+	for _, it := range s.slots {
+		if it.kind() == kindRelease && it.author == node && (first == nil || it.epoch < first.epoch) {
+			first = it
+		}
+	}
+	return first
+}
+
+// Late reports whether the node voted to release, or inherited such votes, before
+// it knew of a promise among entries. Its having stored them then proves nothing to their sender.
 func (b Ballot) Late(entries []Entry) bool {
 	own := b.Set.releaseOf(b.Node)
-	return own != nil && slices.ContainsFunc(entries, func(e Entry) bool {
+	return b.Ending() && slices.ContainsFunc(entries, func(e Entry) bool {
 		it, err := parse(e)
-		return err == nil && it.promises() && (it.seq > own.body.(statement.ReleaseVote).Seen || slices.Contains(b.Overdue, it.hash))
+		return err == nil && it.promises() && (b.Inherited || it.seq > own.body.(statement.ReleaseVote).Seen || slices.Contains(b.Overdue, it.hash))
 	})
 }
 
@@ -63,7 +66,7 @@ func (b Ballot) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
 	if at > now {
 		return vote, false
 	}
-	vote = statement.ReleaseVote{Delivery: b.Set.id, Reason: reason}
+	vote = statement.ReleaseVote{Delivery: b.Set.id, Reason: reason, Epoch: b.Epoch}
 	for _, it := range b.known() {
 		if _, numbered := budgets[it.kind()]; numbered {
 			vote.Seen = max(vote.Seen, it.seq)
@@ -75,7 +78,7 @@ func (b Ballot) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
 // Release returns b with the node's vote to release, signed by its key, if it
 // has voted before or may at now.
 func (b Ballot) Release(key *identity.Key, now time.Duration) (_ Ballot, voted bool) {
-	if b.Set.releaseOf(b.Node) != nil {
+	if b.ReleaseVote() != nil {
 		return b, true
 	}
 	vote, due := b.Due(now)
@@ -122,6 +125,9 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 	if actual == nil {
 		return Never, ""
 	}
+	if actual.Release != nil && actual.Release.Epoch() < b.Epoch { // relays need it anew
+		return 0, statement.Reason(actual.State)
+	}
 	if actual.Cancelled {
 		return 0, actual.reason(statement.Cancelled)
 	}
@@ -155,13 +161,13 @@ func (r *Record) reason(otherwise statement.Reason) statement.Reason {
 
 func after(start, wait time.Duration) time.Duration { return start + min(wait, Never-start) }
 
-// CheckReleaseVote reports whether m is voter's vote to release a delivery.
+// CheckReleaseVote reports whether m is voter's vote to release a delivery, in net's epoch.
 func CheckReleaseVote(net *network.Network, m signed.Message, voter identity.ID, id delivery.ID) error {
 	it, err := parse(Entry{Statement: m})
 	if err != nil {
 		return err
 	}
-	if it.kind() != kindRelease || it.author != voter || it.delivery != id {
+	if it.kind() != kindRelease || it.author != voter || it.delivery != id || it.epoch != net.Epoch {
 		return fault.Integrity.Errorf("not the vote of %s to release delivery %s", voter.Short(), id.Short())
 	}
 	return m.Verify(net.ID)

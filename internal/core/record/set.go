@@ -159,7 +159,9 @@ func (s *Set) checkStatement(it *item) error {
 			return fault.Integrity.Errorf("only the sender may sign a %s statement", it.kind())
 		}
 	case it.kind() == kindRelease || it.kind() == kindStamp:
-		if !s.net.IsRecordNode(it.author) {
+		if voters, err := s.admitted.Voters(s.net, it.epoch); err != nil {
+			return err
+		} else if !voters.IsRecordNode(it.author) {
 			return fault.Integrity.Errorf("only a record node may sign a %s statement", it.kind())
 		}
 	case !s.named[it.author]:
@@ -185,7 +187,7 @@ func (s *Set) checkEffect(it *item) error {
 		return nil
 	}
 	if NeedsVotes(it.kind()) {
-		return checkVotes(s.net, it.Votes, statement.Vote{Delivery: s.id, For: it.hash})
+		return s.checkQuorum(it)
 	}
 	if len(it.Votes) > 0 {
 		return fault.Integrity.Errorf("a %s statement takes no votes", it.kind())
@@ -199,7 +201,7 @@ func OpenOffer(net *network.Network, m signed.Message) (statement.Offer, network
 	if err != nil {
 		return offer, network.Invite{}, fault.Integrity.Wrap(err)
 	}
-	invite, err := offer.Member.Check(net.ID, m.Author.ID(), network.User)
+	invite, err := offer.Member.Check(net, m.Author.ID(), network.User)
 	return offer, invite, err
 }
 
@@ -282,5 +284,5 @@ func (s *Set) Parties() []identity.ID {
 
 // Readable reports whether there is a record, and reader may see it.
 func (s *Set) Readable(reader identity.ID) bool {
-	return s.admitted != nil && (reader == s.admitted.Sender || s.named[reader] || s.net.IsRecordNode(reader))
+	return s.admitted != nil && (reader == s.admitted.Sender || s.named[reader] || s.net.Newest().IsRecordNode(reader))
 }

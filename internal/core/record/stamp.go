@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/core/digest"
+	"baton/internal/core/epoch"
 	"baton/internal/core/identity"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -26,42 +27,58 @@ func (it *item) takesStamps() bool {
 // IsStamp reports whether e only dates another entry.
 func IsStamp(e Entry) bool { return e.Statement.Kind == kindStamp }
 
-// stamps returns the stamps on each statement, earliest first.
-func (s *Set) stamps() map[digest.Hash][]*item {
-	on := map[digest.Hash][]*item{}
-	for _, it := range s.items() {
-		if stamp, ok := it.body.(statement.Stamp); ok {
-			on[stamp.For] = append(on[stamp.For], it)
-		}
-	}
-	return on
+// stamped is a statement and an epoch. Only stamps that agree in both combine.
+type stamped struct {
+	statement digest.Hash
+	epoch     statement.Epoch
 }
 
-// enoughStamps is so many that the (f+1)th earliest lies between two honest ones.
-func (s *Set) enoughStamps() int { return 2*s.net.Faulty + 1 }
+// part returns which of a node's slots such a stamp takes.
+func (on stamped) part() []byte {
+	if on.epoch == epoch.First {
+		return on.statement[:]
+	}
+	return append(on.statement[:], digest.Number(int(on.epoch))...)
+}
 
-// dates returns when each statement with enough stamps was on record.
+// stamps returns each epoch's stamps on each statement, earliest first.
+func (s *Set) stamps() map[stamped][]*item {
+	all := map[stamped][]*item{}
+	for _, it := range s.items() {
+		if stamp, ok := it.body.(statement.Stamp); ok {
+			on := stamped{stamp.For, stamp.Epoch}
+			all[on] = append(all[on], it)
+		}
+	}
+	return all
+}
+
+// dates returns when each statement with enough stamps was on record, by the epoch that had it first.
 func (s *Set) dates() map[digest.Hash]time.Time {
 	dates := map[digest.Hash]time.Time{}
-	for hash, stamps := range s.stamps() {
-		if len(stamps) >= s.enoughStamps() {
-			dates[hash] = time.UnixMilli(stamps[s.net.Faulty].time).UTC()
+	for on, stamps := range s.stamps() {
+		times := make([]int64, len(stamps))
+		for i, it := range stamps {
+			times[i] = it.time
+		}
+		at, dated := s.size(on.epoch).Date(times)
+		if other, known := dates[on.statement]; dated && (!known || at < other.UnixMilli()) {
+			dates[on.statement] = time.UnixMilli(at).UTC()
 		}
 	}
 	return dates
 }
 
-// Undated returns the statements that need more stamps, and have none of node's.
-// The zero id is no node.
+// Undated returns the statements that need more stamps, and have none that node
+// gave in the newest epoch. The zero id is no node.
 func (s *Set) Undated(node identity.ID) (undated []digest.Hash) {
 	if s.admitted == nil || s.admitted.Format == statement.Format1 {
 		return nil
 	}
-	on := s.stamps()
+	all, dates, now := s.stamps(), s.dates(), s.net.Newest().Epoch
 	for _, it := range s.items() {
-		stamps := on[it.hash]
-		if s.stampable[it.hash] && len(stamps) < s.enoughStamps() &&
-			!slices.ContainsFunc(stamps, func(stamp *item) bool { return stamp.author == node }) {
+		if _, dated := dates[it.hash]; s.stampable[it.hash] && !dated &&
+			!slices.ContainsFunc(all[stamped{it.hash, now}], func(stamp *item) bool { return stamp.author == node }) {
 			undated = append(undated, it.hash)
 		}
 	}
@@ -71,14 +88,20 @@ func (s *Set) Undated(node identity.ID) (undated []digest.Hash) {
 // Dated reports whether every statement that takes stamps has enough.
 func (s *Set) Dated() bool { return len(s.Undated(identity.ID{})) == 0 }
 
-// Stamps returns the earliest stamps on statements, as many as date each.
+// Stamps returns each epoch's earliest stamps on statements, as many as date each.
 func (s *Set) Stamps(statements []digest.Hash) (entries []Entry) {
-	on := s.stamps()
+	wanted := map[digest.Hash]bool{}
 	for _, hash := range statements {
-		for _, it := range on[hash][:min(len(on[hash]), s.enoughStamps())] {
-			entries = append(entries, it.Entry)
+		wanted[hash] = true
+	}
+	given := map[stamped]int{}
+	for _, it := range s.items() {
+		if stamp, ok := it.body.(statement.Stamp); ok && wanted[stamp.For] {
+			on := stamped{stamp.For, stamp.Epoch}
+			if given[on]++; given[on] <= s.size(on.epoch).Stamps() {
+				entries = append(entries, it.Entry)
+			}
 		}
-		delete(on, hash)
 	}
 	return entries
 }
@@ -90,9 +113,14 @@ func (s *Set) Version() digest.Hash { return Digest(slices.DeleteFunc(s.Entries(
 // learns of a statement with enough stamps adds none, so neither its lateness nor
 // its clock can move the time.
 func (s *Set) Stamp(key *identity.Key, now time.Time) *Set {
+	net := s.net.Newest()
+	if !net.IsRecordNode(key.ID()) || s.admitted == nil || net.Epoch < s.admitted.Epoch {
+		return s
+	}
 	var stamps []signed.Message
 	for _, hash := range s.Undated(key.ID()) {
-		stamps = append(stamps, signed.Sign(key, s.net.ID, statement.Stamp{Delivery: s.id, For: hash, Time: min(max(now.UnixMilli(), 1), lastStamp)}))
+		stamp := statement.Stamp{Delivery: s.id, For: hash, Time: min(max(now.UnixMilli(), 1), lastStamp), Epoch: net.Epoch}
+		stamps = append(stamps, signed.Sign(key, net.ID, stamp))
 	}
 	return s.Merge(s.own(stamps...))
 }

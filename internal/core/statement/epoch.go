@@ -4,14 +4,11 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/epoch"
 )
 
-// An Epoch numbers the sets of record nodes that a network has had. Votes and
-// stamps of different epochs never combine.
-type Epoch int
-
-// FirstEpoch is that of the network's file. Its votes have the bytes of format 1.
-const FirstEpoch Epoch = 0
+// An Epoch is the number of the one in which a record node signed.
+type Epoch = epoch.Number
 
 type (
 	firstVote struct {
@@ -32,7 +29,7 @@ type (
 
 // MarshalCBOR encodes v for its epoch.
 func (v Vote) MarshalCBOR() ([]byte, error) {
-	if v.Epoch == FirstEpoch {
+	if v.Epoch == epoch.First {
 		return codec.Encode(firstVote{Delivery: v.Delivery, For: v.For}), nil
 	}
 	return codec.Encode(laterVote(v)), nil
@@ -47,7 +44,7 @@ func (v *Vote) UnmarshalCBOR(data []byte) error {
 
 // MarshalCBOR encodes v for its epoch.
 func (v ReleaseVote) MarshalCBOR() ([]byte, error) {
-	if v.Epoch == FirstEpoch {
+	if v.Epoch == epoch.First {
 		return codec.Encode(firstReleaseVote{Delivery: v.Delivery, Reason: v.Reason, Seen: v.Seen}), nil
 	}
 	return codec.Encode(laterReleaseVote(v)), nil

@@ -53,11 +53,23 @@ func (g Grant) Open(net *network.Network) (*Admitted, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := g.ID()
-	if g.Votes, err = quorumOf(net, g.Votes, func(v Vote) bool { return v == Vote{Delivery: id, For: digest.Hash(id)} }); err != nil {
+	want := Vote{Delivery: g.ID(), For: digest.Hash(g.ID()), Epoch: VotedIn(g.Votes)}
+	voters, err := offer.Voters(net, want.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if g.Votes, err = quorumOf(voters, g.Votes, func(v Vote) bool { return v == want }); err != nil {
 		return nil, err
 	}
 	return g.Trust(net, offer), nil
+}
+
+// Voters returns the network in an epoch whose nodes have a say on the offer's delivery.
+func (o Offer) Voters(net *network.Network, in Epoch) (*network.Network, error) {
+	if in < o.Epoch {
+		return nil, fault.Integrity.Errorf("the record nodes of epoch %d have no say on a delivery of epoch %d", in, o.Epoch)
+	}
+	return net.At(in)
 }
 
 // Trust is [Grant.Open] for a grant that was checked earlier, and whose offer

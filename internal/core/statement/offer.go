@@ -33,6 +33,7 @@ type Offer struct {
 	Keep       time.Duration      `cbor:"7,keyasint,omitzero"` // after the last recipient signs
 	Time       int64              `cbor:"8,keyasint,omitzero"` // Unix milliseconds by the author's clock, here and below: shown, never trusted
 	Member     network.Membership `cbor:"9,keyasint"`
+	Epoch      Epoch              `cbor:"12,keyasint,omitzero"` // the newest that the sender knew
 }
 
 // Kind implements [signed.Body].

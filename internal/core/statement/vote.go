@@ -51,10 +51,27 @@ func (r *Release) UnmarshalCBOR(data []byte) error {
 	return (*codec.List[signed.Message])(r).UnmarshalCBOR(data)
 }
 
-// Check reports whether r releases the delivery.
+// Check reports whether r releases the delivery in the newest epoch that is known.
+// The keys of an earlier one may since have been lost.
 func (r Release) Check(net *network.Network, id delivery.ID) error {
-	_, err := quorumOf(net, r, func(v ReleaseVote) bool { return v.Delivery == id && v.Epoch == FirstEpoch })
+	net = net.Newest()
+	_, err := quorumOf(net, r, func(v ReleaseVote) bool { return v.Delivery == id && v.Epoch == net.Epoch })
 	return err
+}
+
+// Epoch returns the epoch that r claims.
+func (r Release) Epoch() Epoch {
+	return firstOf[ReleaseVote](r).Epoch
+}
+
+// VotedIn returns the epoch that the votes for a statement claim.
+func VotedIn(votes []signed.Message) Epoch { return firstOf[Vote](votes).Epoch }
+
+func firstOf[T signed.Body](votes []signed.Message) (first T) {
+	if len(votes) > 0 {
+		first, _ = signed.Decode[T](votes[0]) // whoever counts them finds it wrong
+	}
+	return first
 }
 
 // quorumOf returns the votes in which distinct record nodes signed a T that

@@ -229,7 +229,7 @@ func (d *Delivery) Complete(r *Member) signed.Message {
 
 // Stamp signs the stamp of the ith record node on m.
 func (d *Delivery) Stamp(i int, m signed.Message, at time.Time) signed.Message {
-	return d.Sign(d.Nodes[i], statement.Stamp{Delivery: d.ID, For: m.Hash(), Time: at.UnixMilli()})
+	return d.Sign(d.Nodes[i], statement.Stamp{Delivery: d.ID, For: m.Hash(), Time: at.UnixMilli(), Epoch: d.Net.Epoch})
 }
 
 // Entries puts statements in effect, with the votes of the first nodes where needed.
@@ -238,7 +238,7 @@ func (d *Delivery) Entries(statements ...signed.Message) (entries []record.Entry
 		e := record.Entry{Statement: m}
 		for _, node := range d.Nodes[:d.Net.Quorum()] {
 			if record.NeedsVotes(m.Kind) {
-				e.Votes = append(e.Votes, d.Sign(node, statement.Vote{Delivery: d.ID, For: m.Hash()}))
+				e.Votes = append(e.Votes, d.Sign(node, statement.Vote{Delivery: d.ID, For: m.Hash(), Epoch: d.Net.Epoch}))
 			}
 		}
 		entries = append(entries, e)

@@ -40,8 +40,8 @@ type Authority struct {
 
 // Init makes a key for the network that n describes but for its id, and stores
 // both in dir. It never replaces a key.
-func Init(dir string, n network.Network) (*Authority, error) {
-	a := &Authority{Dir: dir, Key: identity.NewKey(), Network: &n}
+func Init(dir string, n *network.Network) (*Authority, error) {
+	a := &Authority{Dir: dir, Key: identity.NewKey(), Network: n}
 	n.ID = a.Key.ID()
 	if err := n.Validate(); err != nil {
 		return nil, err

@@ -98,7 +98,7 @@ func syncUpwards(d disk.Disk, dir string) error {
 }
 
 func (h *Home) register(ctx context.Context, tracker *progress.Tracker) error {
-	if _, err := h.Member.Check(h.Network.ID, h.Key.ID(), network.User); err != nil {
+	if _, err := h.Member.Check(h.Network, h.Key.ID(), network.User); err != nil {
 		return fault.WithHint(fault.Usage.Errorf("this is no invite for a user: %w", err), "a relay's invite goes to `baton relay init`")
 	}
 	client := transport.NewClient(h.Key, &transport.Link{})

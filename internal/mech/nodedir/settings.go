@@ -127,7 +127,7 @@ func (n *Node) validateRelay() error {
 	if r.MonthlyLimit != 0 && r.MonthlyLimit < allowance.LeastLimit {
 		return fmt.Errorf("a monthly limit must be at least %d MB, or 0 for none", int(allowance.LeastLimit/1e6))
 	}
-	if _, err := r.Member.Check(n.Network.ID, n.Key.ID(), network.Relay); err != nil {
+	if _, err := r.Member.Check(n.Network, n.Key.ID(), network.Relay); err != nil {
 		return err
 	}
 	if strings.HasPrefix(r.Addr, ":") {

@@ -27,10 +27,10 @@ func (n *node) draw(ctx context.Context, from identity.ID, request wire.DrawRequ
 		return record.RankAnswer{}, err
 	}
 	draw, err := query(n.store, func(tx *bolt.Tx) (record.Draw, error) { return drawIn(tx, volunteer) })
-	if err == nil && draw.Take(volunteer, request.Bid, drawn) != draw {
+	if err == nil && draw.Take(n.net.Epoch, volunteer, request.Bid, drawn) != draw {
 		err = n.store.update(ctx, func(t *txn) error {
 			return t.editDraw(volunteer, func(old record.Draw) record.Draw {
-				draw = old.Take(volunteer, request.Bid, drawn)
+				draw = old.Take(n.net.Epoch, volunteer, request.Bid, drawn)
 				return draw
 			})
 		})

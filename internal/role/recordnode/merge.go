@@ -39,12 +39,13 @@ var errNoProgress = errors.New("the reply answers nothing that was asked, or mor
 // catchUp waits until the node has merged from enough peers that one honest one
 // among them had each write that is done. It reports false if ctx ended first.
 func (n *node) catchUp(ctx context.Context, merged <-chan struct{}) bool {
-	for got := 0; got < n.net.CatchUp(); {
+	wanted, _ := n.net.Size().CatchUp()
+	for got := 0; got < wanted; {
 		select {
 		case <-merged:
 			got++
 		case <-time.After(stillStarting):
-			n.log.Warn("waiting for other record nodes to catch up from", "have", got, "need", n.net.CatchUp())
+			n.log.Warn("waiting for other record nodes to catch up from", "have", got, "need", wanted)
 		case <-ctx.Done():
 			return false
 		}

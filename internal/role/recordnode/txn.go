@@ -98,7 +98,7 @@ func (t *txn) flush() error {
 			c.row = newLiveRow(t.tx, b)
 			t.put(liveBucket, id[:], codec.Encode(c.row))
 		} else if t.tx.Bucket(releasesBucket).Get(id[:]) == nil {
-			t.put(releasesBucket, id[:], codec.Encode(r.Release[:t.store.net.Quorum()]))
+			t.put(releasesBucket, id[:], codec.Encode(r.Release))
 			t.remove(liveBucket, id[:])
 		}
 		if r.Release != nil {

@@ -30,7 +30,7 @@ func (s *Service) checkIn(ctx context.Context, from identity.ID, request wire.Ch
 }
 
 func (s *Service) admit(ctx context.Context, from identity.ID, request wire.CheckInRequest) error {
-	invite, err := request.Member.Check(s.config.Node.Network.ID, from, network.Relay)
+	invite, err := request.Member.Check(s.config.Node.Network, from, network.Relay)
 	if err == nil {
 		err = errors.Join(network.CheckLabel("volunteer", invite.Volunteer), network.CheckLabel("region", invite.Region))
 	}

@@ -84,9 +84,8 @@ func TestPublicNetworkRefusesInsideAddresses(t *testing.T) {
 	r := w.newRelay(w.invite(0), "127.0.0.1:0")
 	w.stopRecords()
 	for _, record := range w.records {
-		public := *w.net
-		public.Private = false
-		record.node.Network = &public
+		record.node.Network, _ = w.net.Along(nil) // a copy
+		record.node.Network.Private = false
 	}
 	w.startRecords()
 	_, port, _ := net.SplitHostPort(r.node.Listen)

@@ -39,7 +39,7 @@ func (s *send) offer() error {
 	}
 	offer := statement.Offer{
 		Format: statement.Format2, Geometry: g, Copies: s.Copies, Expires: s.Expires, Keep: s.Keep,
-		Time: time.Now().UnixMilli(), Member: s.Home.Member.Unnamed(),
+		Time: time.Now().UnixMilli(), Member: s.Home.Member.Unnamed(), Epoch: s.Home.Network.Newest().Epoch,
 	}
 	rand.Read(offer.Salt[:])
 	key := crypt.PackageKey(s.Home.Key, offer.Salt)

@@ -1,0 +1,61 @@
+// Package epoch holds the counting rules by which one set of record nodes votes,
+// and hands over to the next. The nodes, the history checker and the exhaustive
+// model in its tests all use them. docs/record.md gives the reasoning.
+package epoch
+
+import "slices"
+
+// A Number counts the sets of record nodes and keys that a network has had.
+// Votes and stamps of different epochs never combine.
+type Number int
+
+// First is the epoch in which a network is made. Its votes have the bytes of format 1.
+const First Number = 0
+
+// A Size is how many record nodes an epoch has, and how many of them may lie.
+type Size struct{ Nodes, Faulty int }
+
+// Quorum returns how many nodes make a write, a read or a vote count. Any two
+// quorums share an honest node.
+func (s Size) Quorum() int { return (s.Nodes + s.Faulty + 2) / 2 }
+
+// Witnesses returns among how many nodes there is an honest one of every quorum.
+// So many end an epoch, and the next one merges the states of so many.
+func (s Size) Witnesses() int { return s.Nodes - s.Quorum() + s.Faulty + 1 }
+
+// Closers returns how many nodes must close for a draft of the next epoch. A
+// rival is one for which the root key has signed another before: it needs an
+// honest node of those that could make the other one count.
+func (s Size) Closers(rival bool) int {
+	if rival {
+		return max(s.Witnesses(), s.Nodes-s.Witnesses()+s.Faulty+1)
+	}
+	return s.Witnesses()
+}
+
+// CatchUp returns from how many other nodes a starting node merges: as many as
+// make up for a lost disk if it can, and at least those that make a quorum with it.
+func (s Size) CatchUp() (wanted, least int) {
+	return min(s.Witnesses(), s.Nodes-1), min(s.Witnesses(), s.Quorum()-1)
+}
+
+// MayHaveQuorum reports whether a quorum may have given a vote that pledged of the
+// asked nodes report, since liars may deny theirs. The next epoch must then honour it.
+func (s Size) MayHaveQuorum(pledged, asked int) bool {
+	return pledged+s.Nodes-asked+min(s.Faulty, asked-pledged) >= s.Quorum()
+}
+
+// MayBeInherited is [Size.MayHaveQuorum] for a node that comes late, and asks those
+// of its own epoch that have taken over. Every honest one knows a vote that had a quorum.
+func (s Size) MayBeInherited(pledged, asked int) bool { return pledged >= asked-s.Faulty }
+
+// Stamps returns how many stamps date a statement.
+func (s Size) Stamps() int { return 2*s.Faulty + 1 }
+
+// Date returns the time that one epoch's stamps give, which lies between two honest ones.
+func (s Size) Date(stamps []int64) (at int64, dated bool) {
+	if len(stamps) < s.Stamps() {
+		return 0, false
+	}
+	return slices.Sorted(slices.Values(stamps))[s.Faulty], true
+}

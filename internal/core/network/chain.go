@@ -1,0 +1,159 @@
+package network
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"baton/internal/core/epoch"
+	"baton/internal/core/fault"
+	"baton/internal/core/signed"
+)
+
+// ErrUnknownEpoch means that something was signed in an epoch that this program has not heard of.
+var ErrUnknownEpoch = errors.New("it is of an epoch that is not known here yet")
+
+// A place is where an epoch stands in its network's chain, which only grows.
+type place struct {
+	previous *Network
+	body     Epoch // zero in the first
+	link     Link
+	next     atomic.Pointer[Network]
+
+	mu      sync.Mutex // held to add the next
+	retired chan struct{}
+	made    sync.Once // of retired
+
+	holder Holder // set only in the first
+}
+
+// A Holder is where a program keeps its network's file.
+type Holder interface {
+	// Keep stores the file of a new epoch. After an error the epoch is not taken up.
+	Keep(newest *Network) error
+	// Others returns whom to ask for epochs when the record nodes are all gone.
+	Others() []Peer
+}
+
+// Hold has h keep every epoch that follows. Call it before n is shared.
+func (n *Network) Hold(h Holder) { n.First().holder = h }
+
+// Others is [Holder.Others], or nil.
+func (n *Network) Others() []Peer {
+	if h := n.First().holder; h != nil {
+		return h.Others()
+	}
+	return nil
+}
+
+// First returns the epoch in which the network was made.
+func (n *Network) First() *Network {
+	for n.previous != nil {
+		n = n.previous
+	}
+	return n
+}
+
+// Previous returns the epoch before n, or nil.
+func (n *Network) Previous() *Network { return n.previous }
+
+// Newest returns the last epoch that this program knows.
+func (n *Network) Newest() *Network {
+	for next := n.next.Load(); next != nil; next = n.next.Load() {
+		n = next
+	}
+	return n
+}
+
+// At returns an epoch of n's network, earlier or later than n.
+func (n *Network) At(number epoch.Number) (*Network, error) {
+	for n != nil && n.Epoch > number {
+		n = n.previous
+	}
+	for n != nil && n.Epoch < number {
+		n = n.next.Load()
+	}
+	if n == nil {
+		return nil, fault.Integrity.Errorf("%w: %d", ErrUnknownEpoch, number)
+	}
+	return n, nil
+}
+
+// Retired returns a channel that is closed once a later epoch than n is known.
+func (n *Network) Retired() <-chan struct{} { return n.retiring() }
+
+func (n *Network) retiring() chan struct{} {
+	n.made.Do(func() { n.retired = make(chan struct{}) })
+	return n.retired
+}
+
+// Links returns the chain that leads from the epoch after to n.
+func (n *Network) Links(after epoch.Number) (links []Link) {
+	for ; n.previous != nil && n.Epoch > after; n = n.previous {
+		links = append(links, n.link)
+	}
+	slices.Reverse(links)
+	return links
+}
+
+// Follow takes up, in order, those of links that are new and valid. They prove
+// themselves, so they may come from anyone. It is safe for concurrent use.
+func (n *Network) Follow(links ...Link) error {
+	for _, link := range links {
+		body, err := signed.Decode[Epoch](link.Epoch)
+		if err != nil {
+			return err
+		}
+		before, err := n.At(body.Number - 1)
+		if err == nil {
+			err = before.add(link)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Network) add(link Link) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if known := n.next.Load(); known != nil {
+		return known.checkSame(link)
+	}
+	next, err := n.then(link)
+	if h := n.First().holder; err == nil && h != nil {
+		err = h.Keep(next)
+	}
+	if err == nil {
+		n.next.Store(next)
+		close(n.retiring())
+	}
+	return err
+}
+
+func (n *Network) checkSame(link Link) error {
+	if link.Epoch.Hash() != n.Hash() {
+		return fault.Integrity.Errorf("the network has another epoch %d", n.Epoch)
+	}
+	return nil
+}
+
+// Along checks a whole chain, which must agree with all that n knows, and returns
+// its last epoch. That knows no later one, and n learns nothing.
+func (n *Network) Along(links []Link) (*Network, error) {
+	last := n.First().unlinked()
+	for _, link := range links {
+		if err := last.add(link); err != nil {
+			return nil, err
+		}
+		last = last.Newest()
+		if known, _ := n.At(last.Epoch); known != nil {
+			if err := known.checkSame(link); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return last, nil
+}

@@ -1,0 +1,79 @@
+package record
+
+import (
+	"maps"
+	"slices"
+
+	"baton/internal/core/epoch"
+	"baton/internal/core/statement"
+)
+
+// size returns that of an epoch in which one of the set's entries was signed.
+func (s *Set) size(in statement.Epoch) epoch.Size {
+	net, err := s.net.At(in)
+	if err != nil { // a store that is newer than the network's file: no count is enough
+		return epoch.Size{Nodes: MaxEntries, Faulty: MaxEntries}
+	}
+	return net.Size()
+}
+
+// checkQuorum checks the votes of an entry.
+func (s *Set) checkQuorum(it *item) error {
+	offer, isOffer := it.body.(statement.Offer)
+	if !isOffer && s.admitted != nil {
+		offer = s.admitted.Offer
+	}
+	vote := statement.Vote{Delivery: s.id, For: it.hash, Epoch: statement.VotedIn(it.Votes)}
+	voters, err := offer.Voters(s.net, vote.Epoch)
+	if err != nil {
+		return err
+	}
+	return checkVotes(voters, vote.Epoch, it.Votes, vote)
+}
+
+// An ending is what the votes to release add up to. A release has q-f votes of honest
+// nodes, and a reason that so many give stands against what the sender adds afterwards.
+type ending struct {
+	release             statement.Release
+	delivered, timedOut bool
+}
+
+// ending counts each epoch's votes apart.
+func (s *Set) ending(items []*item) (end ending) {
+	votes := map[statement.Epoch][]*item{}
+	for _, it := range items {
+		if it.kind() == kindRelease {
+			votes[it.epoch] = append(votes[it.epoch], it)
+		}
+	}
+	for _, in := range slices.Sorted(maps.Keys(votes)) {
+		var release statement.Release
+		reasons := map[statement.Reason]int{}
+		for _, it := range votes[in] {
+			release = append(release, it.Statement)
+			reasons[it.body.(statement.ReleaseVote).Reason]++
+		}
+		size := s.size(in)
+		if len(release) >= size.Quorum() {
+			end.release = release[:size.Quorum()]
+		}
+		honest := size.Quorum() - size.Faulty
+		end.delivered = end.delivered || reasons[statement.Delivered] >= honest
+		end.timedOut = end.timedOut || reasons[statement.Expired]+reasons[statement.Abandoned] >= honest
+	}
+	return end
+}
+
+// Ending reports whether the node votes for no more promises: it has voted to
+// release, or has taken over from an epoch that may have released the delivery.
+func (b Ballot) Ending() bool { return b.Inherited || b.Set.releaseOf(b.Node) != nil }
+
+// Forges reports whether news would end the delivery by the votes of an epoch before
+// b.Epoch, though that epoch's nodes handed over no such ending. It takes their keys.
+func (b Ballot) Forges(news *Set) bool {
+	if b.Epoch == epoch.First || b.Inherited {
+		return false
+	}
+	release := news.ending(news.items()).release
+	return release != nil && release.Epoch() < b.Epoch && b.Set.ending(b.Set.items()).release == nil
+}
