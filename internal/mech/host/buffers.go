@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"baton/internal/engine/machine"
@@ -23,6 +24,30 @@ type loan struct {
 	pooled   []byte // nil if the pool had no room
 	queued   int
 	returned bool
+
+	mu     sync.Mutex // held while copying
+	coming []arriving // oldest first
+}
+
+// arriving bytes belong at to, and still lie in a reader's turn. Copying them under the
+// host's lock, to memory that no cache has, would hold all flows to the speed of one core.
+type arriving struct{ to, from []byte }
+
+// expect notes bytes for at. Their memory must last until [loan.fill] has been called.
+func (l *loan) expect(at int, from []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.coming = append(l.coming, arriving{l.bytes[at:], from})
+}
+
+// fill returns once all bytes that were expected are in their place.
+func (l *loan) fill() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, a := range l.coming {
+		copy(a.to, a.from)
+	}
+	l.coming = slices.Delete(l.coming, 0, len(l.coming))
 }
 
 func newBuffers(budget, alignedAt int) *buffers {
@@ -45,7 +70,14 @@ func (b *buffers) lend(name machine.Buffer, bytes int) {
 	b.lent[name] = &loan{bytes: pages[b.skip:], pooled: pooled}
 }
 
+// find returns a loan with all that was kept in it.
 func (b *buffers) find(name machine.Buffer) *loan {
+	l := b.lookUp(name)
+	l.fill()
+	return l
+}
+
+func (b *buffers) lookUp(name machine.Buffer) *loan {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	l := b.lent[name]

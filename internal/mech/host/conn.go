@@ -24,6 +24,8 @@ type conn struct {
 	cancel func()            // ends the dial
 	gone   bool              // the machine hears no more of it
 
+	filling []*loan // that expect bytes of its last read; only its reader uses this
+
 	outbox
 	partial      int  // bytes of a frame that has partly come
 	busy, worked bool // the server is told so; it moved a piece since the last round

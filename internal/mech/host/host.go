@@ -162,8 +162,9 @@ func (h *Host) stepWith(event machine.Event, from *conn, data []byte) {
 func (h *Host) carryOut(effect machine.Effect, from *conn, data []byte) {
 	switch e := effect.(type) {
 	case machine.Keep:
-		kept := data[e.Skip:]
-		copy(h.Bytes(e.Into)[e.At:], kept[:min(len(kept), e.Length)])
+		kept, into := data[e.Skip:], h.buffers.lookUp(e.Into)
+		into.expect(e.At, kept[:min(len(kept), e.Length)])
+		from.filling = append(from.filling, into)
 		from.work()
 	case machine.Send:
 		if c := h.conns[e.Conn]; c != nil {

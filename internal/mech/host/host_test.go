@@ -114,6 +114,34 @@ func TestAPieceArrivesWholeInRangesOfAnySize(t *testing.T) {
 	}
 }
 
+func TestAJobSeesAllThatWasKeptBeforeItInOrder(t *testing.T) {
+	piece, peer := source(t, 100)
+	pull, kept := puller(peer, 1, 512, 1), 0
+	var seen []byte
+	var h *Host
+	h = New(Config{
+		Client: newClient(), Lane: func(machine.Job) int { return AtOnce },
+		Do: func(context.Context, machine.Job) machine.Event {
+			seen = bytes.Clone(h.Bytes(1)[:512])
+			return nil
+		},
+		Machine: script(func(now time.Time, event machine.Event, out *machine.Effects) {
+			if got, ok := event.(machine.Got); ok {
+				r := got.Frame.(frame.Data).Range
+				out.Add(machine.Keep{Skip: r.Length / 2, Length: r.Length, Into: 1, At: r.Offset}) // wrong, and then replaced
+				out.Add(machine.Keep{Length: r.Length, Into: 1, At: r.Offset})
+				if kept += r.Length; kept == 512 {
+					out.Add(machine.Work{})
+				}
+			}
+			pull(now, event, out)
+		}),
+	})
+	if err := h.Run(t.Context()); err != nil || !bytes.Equal(seen, piece[:512]) {
+		t.Errorf("other bytes, or %v", err)
+	}
+}
+
 func TestAFailedDialSaysWhy(t *testing.T) {
 	_, impostor := source(t, 100)
 	impostor.ID = identity.NewKey().ID()

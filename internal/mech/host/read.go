@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"baton/internal/core/wire"
@@ -89,7 +90,10 @@ func (c *conn) decode(d *frame.Decoder, in []byte, arrivals []arrival) (err erro
 		}
 		if len(in) == 0 || err != nil || len(arrivals) == cap(arrivals) {
 			c.give(arrivals, d.Held())
-			arrivals = arrivals[:0]
+			for _, l := range c.filling {
+				l.fill()
+			}
+			arrivals, c.filling = arrivals[:0], slices.Delete(c.filling, 0, len(c.filling))
 		}
 	}
 	return err
