@@ -1,9 +1,6 @@
 package cli
 
 import (
-	"os"
-	"runtime/debug"
-
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/output"
@@ -27,9 +24,7 @@ Transfers go on when the page is closed. They stop with this command, and can be
 			if err != nil {
 				return err
 			}
-			if os.Getenv("GOMEMLIMIT") == "" {
-				debug.SetMemoryLimit(web.MaxRunning * softMemoryBytes)
-			}
+			fitRuntime(web.MaxRunning)
 			printer := output.For(cmd)
 			lead := "Paste this link into your browser. It works once. Keep this command running; Ctrl-C ends it."
 			return web.Run(cmd.Context(), web.Config{Home: h, Port: int(port), Link: func(url string) {

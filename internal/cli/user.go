@@ -2,9 +2,6 @@ package cli
 
 import (
 	"context"
-	"os"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,13 +17,6 @@ import (
 	"baton/internal/mech/transport"
 	"baton/internal/role/account"
 )
-
-// softMemoryBytes is where the collector starts to work harder. It leaves room
-// under the promised 512 MB for what the Go runtime does not count.
-const softMemoryBytes = 400_000_000
-
-// maxProcs threads can fill 10 Gbit/s. More spend their time looking for work.
-const maxProcs = 8
 
 // peekHome opens the home for work that needs no key, and so no passphrase.
 func peekHome() (*home.Home, error) {
@@ -66,10 +56,7 @@ func asUser[T any](cmd *cobra.Command, patience time.Duration, work func(context
 
 // asUserOf is [asUser] for a home that is open.
 func asUserOf[T any](cmd *cobra.Command, h *home.Home, patience time.Duration, work func(context.Context, *account.Account) (T, error)) (T, error) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(softMemoryBytes)
-	}
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcs))
+	fitRuntime(1)
 	return program.Track(cmd, patience, func(ctx context.Context, tracker *progress.Tracker) (T, error) {
 		limit := rateLimit(cmd)
 		user := account.New(h, transport.NewLink(limit, limit), tracker)

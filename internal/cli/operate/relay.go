@@ -124,9 +124,9 @@ func reportSettings(cmd *cobra.Command, node *nodedir.Node, next string) error {
 	}
 	costText = fmt.Sprintf("On a full network that costs about %s of traffic a month, both ways together; %s.", units.Size(cost), costText)
 	return output.For(cmd).Result("relay", struct {
-		ID     identity.ID `json:"id"`
-		Listen string      `json:"listen"`
-		MonthlyCost int64 `json:"monthly_cost"`
+		ID          identity.ID `json:"id"`
+		Listen      string      `json:"listen"`
+		MonthlyCost int64       `json:"monthly_cost"`
 		nodedir.RelaySettings
 	}{node.Key.ID(), node.Listen, cost, r}, fmt.Sprintf("Relay %s offers %s at %s.\n%s\n%s", node.Key.ID().Short(), units.Size(r.Capacity), r.Addr, costText, next))
 }
