@@ -24,24 +24,12 @@ const MaxProofBytes = 32 << 20
 // proofHeader is a proof's first line, which has the format of its delivery.
 func proofHeader(format statement.Format) []byte { return fmt.Appendf(nil, "baton proof %d\n", format) }
 
-// A View is a record node's word that, after it learned Nonce, its set of a
-// delivery had exactly this digest.
-type View struct {
-	Delivery delivery.ID     `cbor:"1,keyasint"`
-	Nonce    custody.Nonce   `cbor:"2,keyasint"`
-	Digest   digest.Hash     `cbor:"3,keyasint"`
-	Epoch    statement.Epoch `cbor:"4,keyasint,omitzero"`
-}
-
 // Stored is a record node's word that it has synced the entries with this digest.
 type Stored struct {
 	Delivery delivery.ID     `cbor:"1,keyasint"`
 	Digest   digest.Hash     `cbor:"2,keyasint"`
 	Epoch    statement.Epoch `cbor:"3,keyasint,omitzero"`
 }
-
-// Kind implements [signed.Body].
-func (View) Kind() signed.Kind { return "view" }
 
 // Kind implements [signed.Body].
 func (Stored) Kind() signed.Kind { return "stored" }
@@ -107,7 +95,7 @@ func (a *Answer) Open(net *network.Network) (*Record, error) {
 		return nil, fault.Integrity.Errorf("a statement has the stamps of fewer than %d record nodes", net.Size().Stamps())
 	}
 	synced, err := a.checkViews(net)
-	if err != nil {
+	if err := cmp.Or(err, set.checkSlice(a.hearsay().slice)); err != nil {
 		return nil, err
 	}
 	stored := Stored{Delivery: a.Delivery, Digest: set.Digest(), Epoch: net.Epoch}
@@ -122,8 +110,16 @@ func (a *Answer) Open(net *network.Network) (*Record, error) {
 	return a.record(set), nil
 }
 
+func (a *Answer) hearsay() hearsay {
+	views := make([]signed.Message, len(a.Views))
+	for i, v := range a.Views {
+		views[i] = v.View
+	}
+	return hear(views)
+}
+
 func (a *Answer) record(set *Set) *Record {
-	r := set.Record()
+	r := a.hearsay().record(set)
 	if r != nil {
 		r.answer, r.Signers = a, set.net
 	}
@@ -140,12 +136,13 @@ func (a *Answer) checkViews(net *network.Network) (whole voterSet, err error) {
 		return nil, fault.Integrity.Errorf("the record's statements are out of order")
 	}
 	whole, viewers, covered := voterSet{}, voterSet{}, map[digest.Hash]bool{}
+	slice := a.hearsay().slice
 	for _, v := range a.Views {
 		held := pick(hashes, v.Holds)
 		if !bytes.Equal(bitmap(hashes, held), v.Holds) || len(held) == 0 && len(hashes) > 0 {
 			return nil, fault.Integrity.Errorf("a record node's view does not fit the record")
 		}
-		view := View{Delivery: a.Delivery, Nonce: a.Nonce, Digest: digestOf(slices.Collect(maps.Keys(held))), Epoch: net.Epoch}
+		view := View{Delivery: a.Delivery, Nonce: a.Nonce, Digest: digestOf(slices.Collect(maps.Keys(held))), Epoch: net.Epoch}.as(slice, v.View)
 		if err := cmp.Or(viewers.add(net, v.View), CheckVote(net, v.View, v.View.Author.ID(), view)); err != nil {
 			return nil, err
 		}

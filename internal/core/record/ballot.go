@@ -84,7 +84,7 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 		if voted && it.promises() {
 			b.Overdue = append(slices.Clip(b.Overdue), it.hash)
 		}
-		if NeedsVotes(it.kind()) {
+		if isProposed(it.kind()) {
 			b.Heard = now
 		}
 		switch it.kind() {
@@ -108,7 +108,7 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 			}
 		}
 	}
-	return b.without(func(p Proposal) bool { return b.Set.slots[p.Statement.Hash()] != nil })
+	return b.without(b.Set.closes)
 }
 
 func (b Ballot) without(drop func(Proposal) bool) Ballot {
@@ -159,6 +159,10 @@ func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
 	for _, m := range proposals {
 		if _, err := parse(Entry{Statement: m}); err != nil {
 			continue // of a later version, for which this one never voted
+		}
+		if bid, err := b.claimed(m); err == nil {
+			b = b.withBid(bid, now)
+			continue
 		}
 		it, err := b.proposed(m)
 		if err != nil || checkBudget(it, known, 0) != nil {

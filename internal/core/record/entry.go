@@ -42,13 +42,17 @@ var (
 	kindProgress     = statement.Progress{}.Kind()
 	kindFailed       = statement.Failed{}.Kind()
 	kindComplete     = statement.Complete{}.Kind()
+	kindLinkClaim    = statement.LinkClaim{}.Kind()
 	kindRelease      = statement.ReleaseVote{}.Kind()
 	kindStamp        = statement.Stamp{}.Kind()
 )
 
 // NeedsVotes reports whether a statement of this kind takes effect only with a
 // quorum of votes.
-func NeedsVotes(kind signed.Kind) bool {
+func NeedsVotes(kind signed.Kind) bool { return isProposed(kind) || kind == kindLinkClaim }
+
+// isProposed reports whether the sender puts statements of this kind to the vote.
+func isProposed(kind signed.Kind) bool {
 	_, budgeted := budgets[kind]
 	return budgeted || kind == kindOffer
 }

@@ -143,10 +143,15 @@ func (r *Record) Shared(hash digest.Hash) bool { return slices.Contains(r.shared
 // MayFetch says why reader may not have the attachment with hash, or returns nil.
 func (r *Record) MayFetch(reader identity.ID, hash digest.Hash) error {
 	recipient, named := r.Recipient(reader)
+	for _, line := range r.Lines(reader) {
+		if hash == line.PackageKey || hash == line.ListingKey {
+			recipient = line
+		}
+	}
 	switch {
 	case reader == r.Sender:
 		return nil
-	case !named:
+	case !named || recipient.Signer() != reader:
 		return errors.New("you are not a recipient")
 	case recipient.State == Revoked:
 		return errors.New("the sender has revoked you")

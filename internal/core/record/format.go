@@ -14,10 +14,10 @@ func (s *Set) checkFormat(it *item) error {
 	switch b := it.body.(type) {
 	case statement.Terms, statement.Cancel:
 		allowed = old
-	case statement.Amendment, statement.Cancellation, statement.Stamp:
+	case statement.Amendment, statement.Cancellation, statement.Stamp, statement.LinkClaim:
 		allowed = !old
 	case statement.Recipients:
-		allowed = old || len(b.Named) == 1
+		allowed = old && b.Plain() || !old && len(b.Named) == 1
 	case statement.Revoke:
 		allowed = old || len(b.Revoked) == 1
 	case statement.Complete:

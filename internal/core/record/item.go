@@ -25,6 +25,7 @@ type item struct {
 	seq      int
 	time     int64
 	epoch    statement.Epoch // of a release vote or a stamp
+	owner    identity.ID     // of a claim to a link
 	// The terms that it sets, or nil.
 	expires, keep *time.Duration
 	// A set keeps one item for each slot, the one that ranks highest. That bounds
@@ -54,12 +55,14 @@ func stage(kind signed.Kind) int {
 	switch {
 	case kind == kindOffer:
 		return 0
-	case NeedsVotes(kind):
+	case isProposed(kind):
 		return 1
-	case kind == kindStamp:
-		return 3
-	default:
+	case kind == kindLinkClaim:
 		return 2
+	case kind == kindStamp:
+		return 4
+	default:
+		return 3
 	}
 }
 
@@ -77,6 +80,7 @@ var decoders = map[signed.Kind]func(signed.Message) (signed.Body, error){
 	kindProgress:     decodeAs[statement.Progress],
 	kindFailed:       decodeAs[statement.Failed],
 	kindComplete:     decodeAs[statement.Complete],
+	kindLinkClaim:    decodeAs[statement.LinkClaim],
 	kindRelease:      decodeAs[statement.ReleaseVote],
 	kindStamp:        decodeAs[statement.Stamp],
 }
@@ -99,10 +103,14 @@ func parse(e Entry) (*item, error) {
 		return nil, fault.Integrity.Errorf("a %s statement lies outside the format's limits", it.kind())
 	}
 	it.slot = it.hash // the votes bound these
-	if !NeedsVotes(it.kind()) {
-		it.slot = digest.Sum("slot", []byte(it.kind()), it.author[:], part)
+	if !isProposed(it.kind()) {
+		it.slot = slotOf(it.kind(), it.author, part)
 	}
 	return it, nil
+}
+
+func slotOf(kind signed.Kind, author identity.ID, part []byte) digest.Hash {
+	return digest.Sum("slot", []byte(kind), author[:], part)
 }
 
 // describe fills in the fields that come from the body. It returns which of
@@ -115,7 +123,12 @@ func (it *item) describe() (part []byte, ok bool) {
 		return only, b.Format == statement.Format1 || b.Format == statement.Format2
 	case statement.Recipients:
 		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
-		return only, len(b.Named) > 0 && len(b.Named) <= statement.MaxRecipients
+		return only, withinLimits(b)
+	case statement.LinkClaim:
+		if it.delivery, it.seq, it.owner, it.rank = b.Delivery, b.Round, b.OwnerID(), int64(b.Round); b.Final {
+			return it.owner[:], true
+		}
+		return nil, true
 	case statement.Seal:
 		it.delivery, it.seq = b.Delivery, b.Seq
 	case statement.Certificate:

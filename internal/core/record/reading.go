@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -18,6 +19,7 @@ import (
 // It is not safe for concurrent use.
 type Reading struct {
 	nonce    custody.Nonce
+	reader   identity.ID // zero for one who sees every record whole
 	union    *Set
 	trusted  *Set
 	verified map[digest.Hash]Entry // also those that the union has outdated
@@ -40,6 +42,9 @@ func NewReading(net *network.Network, id delivery.ID, nonce custody.Nonce) *Read
 // only if a view shows them.
 func (r *Reading) Trust(set *Set) { r.trusted = set }
 
+// For has r take only the views that reader is due: of a recipient, its slice.
+func (r *Reading) For(reader identity.ID) { r.reader = reader }
+
 // AddView takes one node's reply. After an error, r is as it was: a node that
 // withholds or invents a statement loses only its own say.
 func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry) error {
@@ -52,19 +57,27 @@ func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry
 			fresh = append(fresh, entries[i])
 		}
 	}
-	if err := CheckVote(r.union.net, view, node, View{Delivery: r.union.id, Nonce: r.nonce, Digest: digestOf(hashes), Epoch: r.union.net.Epoch}); err != nil {
-		return err
-	}
-	if err := r.add(fresh); err != nil {
+	err := r.add(fresh, func(union *Set) error {
+		due := View{Delivery: union.id, Nonce: r.nonce, Digest: digestOf(hashes), Epoch: union.net.Epoch}
+		if len(entries) > 0 {
+			due = due.as(union.SliceOf(r.reader), view)
+		}
+		return CheckVote(union.net, view, node, due)
+	})
+	if err != nil {
 		return err
 	}
 	r.views = append(r.views, heldView{view, held})
 	return nil
 }
 
-func (r *Reading) add(fresh []Entry) error {
+// add takes fresh, unless check objects to the union that they would make.
+func (r *Reading) add(fresh []Entry, check func(*Set) error) error {
 	union, items, err := r.union.add(fresh, func(*item) bool { return false }, r.trusted)
 	if err != nil {
+		return err
+	}
+	if err := cmp.Or(check(union), union.checkSlice(union.SliceOf(r.reader))); err != nil {
 		return err
 	}
 	for _, it := range items {
@@ -77,7 +90,8 @@ func (r *Reading) add(fresh []Entry) error {
 // AddStamps takes the stamps that a node gave for what is [Set.Undated], once it
 // had stored that. After a quorum's, nothing is undated.
 func (r *Reading) AddStamps(node identity.ID, stamps []Entry) error {
-	if err := r.add(slices.DeleteFunc(slices.Clone(stamps), func(e Entry) bool { return !IsStamp(e) })); err != nil {
+	stamps = slices.DeleteFunc(slices.Clone(stamps), func(e Entry) bool { return !IsStamp(e) })
+	if err := r.add(stamps, func(*Set) error { return nil }); err != nil {
 		return err
 	}
 	if len(r.union.Undated(node)) > 0 {
@@ -88,6 +102,24 @@ func (r *Reading) AddStamps(node identity.ID, stamps []Entry) error {
 
 // Union returns the merged sets.
 func (r *Reading) Union() *Set { return r.union }
+
+func (r *Reading) hearsay() hearsay {
+	views := make([]signed.Message, len(r.views))
+	for i, v := range r.views {
+		views[i] = v.view
+	}
+	return hear(views)
+}
+
+// Record returns what the union adds up to, or nil if it is empty.
+func (r *Reading) Record() *Record { return r.hearsay().record(r.union) }
+
+// Doubts reports whether the views leave the state of a slice's delivery open.
+// Views that are [View.Checked] never do.
+func (r *Reading) Doubts() bool {
+	h := r.hearsay()
+	return h.delivered > 0 && !h.sure(r.union.net) && h.checked < h.views && r.union.Record().Done()
+}
 
 // Blind reports whether some node showed nothing of a record that exists. It
 // may not know the reader yet, and so may have more than it showed.

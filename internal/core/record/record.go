@@ -43,6 +43,8 @@ type Record struct {
 	ID            delivery.ID
 	Admitted      *statement.Admitted
 	Sender        identity.ID
+	SenderName    string      // under which the network admitted it; "" if its invite has none
+	Slice         identity.ID // the recipient whose slice this is, or zero for the whole record
 	State         State
 	Seal          *statement.Seal        // nil until the upload is whole
 	Certificate   *statement.Certificate // nil until the handoff
@@ -61,14 +63,21 @@ type Record struct {
 	ExpiresAt time.Time
 	KeptUntil time.Time // the end of the grace, once it is delivered; not in format 1
 
-	index  map[identity.ID]int
-	shared []digest.Hash // the attachments that are for every party
-	answer *Answer
+	index    map[identity.ID]int
+	shared   []digest.Hash // the attachments that are for every party
+	answer   *Answer
+	signers  map[identity.ID][]int // for which recipients each key signs
+	timedOut bool                  // see [ending]
 }
 
 // A Recipient is one recipient's part of a [Record].
 type Recipient struct {
 	statement.Recipient
+	Member     string      // the name under which the network admitted its signer, or ""
+	Team, Link string      // the sender's name for its team, or for the link that it is
+	Owner      identity.ID // of a link, once it is used
+	TeamSigned bool        // it or another of its team is complete
+
 	State     RecipientState
 	Step      int  // twentieths verified
 	Collected bool // it has signed for the package key
@@ -79,17 +88,8 @@ type Recipient struct {
 	NextSeq    int // for its next progress or failure
 	Statements int // of its own, on record
 
-	namedAt int // Seq of its latest naming
-}
-
-// Recipient returns the recipient with id, if it was ever named.
-func (r *Record) Recipient(id identity.ID) (Recipient, bool) {
-	for _, recipient := range r.Recipients {
-		if recipient.ID == id {
-			return recipient, true
-		}
-	}
-	return Recipient{}, false
+	namedAt int  // Seq of its latest naming
+	served  bool // it is complete, or one of its team is who is not revoked
 }
 
 // Proof returns the record as a file for [VerifyProof]. It is nil for a record
@@ -115,18 +115,20 @@ func (s *Set) fold(items []*item) *Record {
 		index: map[identity.ID]int{},
 	}
 	for _, it := range items {
-		if it.kind() != kindOffer && (NeedsVotes(it.kind()) || it.kind() == kindCancel) {
+		if it.kind() != kindOffer && (isProposed(it.kind()) || it.kind() == kindCancel) {
 			r.foldSender(it)
 		}
 	}
+	r.foldOwners(items)
 	for _, it := range items {
-		if at, named := r.index[it.author]; named {
+		for _, at := range r.signers[it.author] {
 			r.Recipients[at].fold(it)
 		}
 	}
 	for _, it := range items {
 		r.foldLast(it)
 	}
+	r.foldTeams()
 	r.settle(s.ending(items))
 	s.date(r, items)
 	return r
@@ -145,8 +147,12 @@ func (r *Record) foldSender(it *item) {
 				at, r.index[named.ID] = len(r.Recipients), len(r.Recipients)
 				r.Recipients = append(r.Recipients, Recipient{})
 			}
-			r.Recipients[at] = Recipient{Recipient: named, State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq}
+			r.Recipients[at] = Recipient{
+				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link,
+				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq,
+			}
 		}
+		r.SenderName = b.From.Text
 	case statement.Seal:
 		if r.Seal == nil {
 			r.Seal = &b
@@ -206,31 +212,36 @@ func (r *Recipient) revoke(at time.Time) {
 
 // settle gives r its release and its state.
 func (r *Record) settle(end ending) {
-	if r.Release = end.release; r.Release != nil && end.delivered {
+	if r.Release, r.timedOut = end.release, end.timedOut; r.Release != nil && end.delivered {
 		for i, recipient := range r.Recipients {
-			if !recipient.Revoked && recipient.State != Complete { // named too late
+			if recipient.Pending() { // named too late
 				r.Recipients[i].revoke(recipient.Time)
 			}
 		}
 	}
+	r.State = r.state(r.Certificate != nil && r.allSigned())
+}
+
+func (r *Record) state(delivered bool) State {
 	switch {
-	case r.Certificate != nil && r.allSigned():
-		r.State = Delivered
-	case r.Cancelled && !end.timedOut:
-		r.State = Cancelled
+	case delivered:
+		return Delivered
+	case r.Cancelled && !r.timedOut:
+		return Cancelled
 	case r.Release != nil || r.Cancelled:
-		r.State = Expired
+		return Expired
 	case r.Certificate != nil:
-		r.State = InCustody
+		return InCustody
 	default:
-		r.State = Uploading
+		return Uploading
 	}
 }
 
 // releasable reports whether it is delivered by more than the word of those whom
 // the sender has revoked.
 func (r *Record) releasable() bool {
-	return r.allSigned() && slices.ContainsFunc(r.Recipients, func(recipient Recipient) bool { return !recipient.Revoked })
+	return slices.ContainsFunc(r.Recipients, func(recipient Recipient) bool { return !recipient.Revoked }) &&
+		!slices.ContainsFunc(r.Recipients, func(recipient Recipient) bool { return !recipient.Revoked && !recipient.served })
 }
 
 // allSigned is false while everyone is revoked: nobody has the package, and the

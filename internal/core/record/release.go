@@ -117,6 +117,9 @@ func (b Ballot) Lapse(now time.Duration) Ballot {
 }
 
 func (b Ballot) lapsesAt(p Proposal) time.Duration {
+	if p.Statement.Kind == kindLinkClaim { // forgetting a bid could give its link two owners
+		return Never
+	}
 	return after(p.Since, b.Set.lapse())
 }
 

@@ -26,7 +26,8 @@ type Set struct {
 	id        delivery.ID
 	admitted  *statement.Admitted // nil while the set is empty
 	slots     map[digest.Hash]*item
-	named     map[identity.ID]bool
+	named     map[identity.ID]bool // who may sign as a recipient
+	links     map[identity.ID]bool // the keys of links
 	roots     map[digest.Hash]bool // of its seals
 	stampable map[digest.Hash]bool // its statements that take stamps
 	items     func() []*item       // in the order of compareItems
@@ -35,7 +36,7 @@ type Set struct {
 // NewSet returns the empty set of a delivery.
 func NewSet(net *network.Network, id delivery.ID) *Set {
 	empty := Set{
-		net: net, id: id, slots: map[digest.Hash]*item{}, named: map[identity.ID]bool{},
+		net: net, id: id, slots: map[digest.Hash]*item{}, named: map[identity.ID]bool{}, links: map[identity.ID]bool{},
 		roots: map[digest.Hash]bool{}, stampable: map[digest.Hash]bool{},
 	}
 	return empty.draft()
@@ -44,7 +45,7 @@ func NewSet(net *network.Network, id delivery.ID) *Set {
 // draft returns a copy that its maker may change until it calls items.
 func (s *Set) draft() *Set {
 	d := &Set{
-		net: s.net, id: s.id, admitted: s.admitted, slots: maps.Clone(s.slots), named: maps.Clone(s.named),
+		net: s.net, id: s.id, admitted: s.admitted, slots: maps.Clone(s.slots), named: maps.Clone(s.named), links: maps.Clone(s.links),
 		roots: maps.Clone(s.roots), stampable: maps.Clone(s.stampable),
 	}
 	d.items = sync.OnceValue(func() []*item { return slices.SortedFunc(maps.Values(d.slots), compareItems) })
@@ -131,7 +132,15 @@ func (s *Set) put(it *item) {
 		s.roots[b.Root] = true
 	case statement.Recipients:
 		for _, r := range b.Named {
-			s.named[r.ID] = true
+			if b.Link != "" {
+				s.links[r.ID] = true
+			} else {
+				s.named[r.ID] = true
+			}
+		}
+	case statement.LinkClaim:
+		if b.Final {
+			s.named[it.owner] = true
 		}
 	}
 }
@@ -154,7 +163,7 @@ func (s *Set) checkStatement(it *item) error {
 		return err
 	}
 	switch {
-	case NeedsVotes(it.kind()) || it.kind() == kindCancel:
+	case isProposed(it.kind()) || it.kind() == kindCancel:
 		if it.author != s.admitted.Sender {
 			return fault.Integrity.Errorf("only the sender may sign a %s statement", it.kind())
 		}
@@ -164,7 +173,8 @@ func (s *Set) checkStatement(it *item) error {
 		} else if !voters.IsRecordNode(it.author) {
 			return fault.Integrity.Errorf("only a record node may sign a %s statement", it.kind())
 		}
-	case !s.named[it.author]:
+	case it.kind() == kindLinkClaim && s.links[it.author]:
+	case it.kind() == kindLinkClaim || !s.named[it.author]:
 		return fmt.Errorf("%w: %s as a recipient", ErrContext, it.author.Short())
 	}
 	if stamp, ok := it.body.(statement.Stamp); ok && !s.stampable[stamp.For] {
@@ -179,7 +189,7 @@ func (s *Set) checkStatement(it *item) error {
 	if it.vouched {
 		return nil
 	}
-	return cmp.Or(s.checkKey(it), it.Statement.Verify(s.net.ID))
+	return cmp.Or(s.checkKey(it), it.Statement.Verify(s.net.ID), s.checkNames(it))
 }
 
 func (s *Set) checkEffect(it *item) error {
@@ -274,7 +284,7 @@ func digestOf(hashes []digest.Hash) digest.Hash {
 	return digest.Sum("record", digest.Join(slices.Compact(hashes)))
 }
 
-// Parties returns the sender and everyone whom it has named, revoked or not.
+// Parties returns the sender and everyone whom it has named or who owns a link, revoked or not.
 func (s *Set) Parties() []identity.ID {
 	if s.admitted == nil {
 		return nil

@@ -153,9 +153,10 @@ func (s *Set) date(r *Record, items []*item) {
 		case it.kind() == kindAmendment:
 			amended = at
 		case it.kind() == kindComplete:
-			recipient := &r.Recipients[r.index[it.author]]
-			if recipient.Time = roundUp(at); !recipient.Revoked && at.After(lastSigned) {
-				lastSigned = at
+			for _, line := range r.signers[it.author] {
+				if r.Recipients[line].Time = roundUp(at); !r.Recipients[line].Revoked && at.After(lastSigned) {
+					lastSigned = at
+				}
 			}
 		case r.Certificate != nil && (handedOff.IsZero() || at.Before(handedOff)): // no later certificate moves it
 			handedOff = at

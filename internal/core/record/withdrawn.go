@@ -8,7 +8,7 @@ import (
 )
 
 // Pending reports whether the recipient is still expected to sign.
-func (r Recipient) Pending() bool { return r.State != Complete && r.State != Revoked }
+func (r Recipient) Pending() bool { return r.State != Complete && r.State != Revoked && !r.TeamSigned }
 
 // Excuse returns b, knowing at now which of its recipients have no good invite left.
 func (b Ballot) Excuse(withdrawn []identity.ID, now time.Duration) Ballot {

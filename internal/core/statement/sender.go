@@ -23,26 +23,6 @@ const (
 // AttachmentHash returns the hash by which a statement names an attachment.
 func AttachmentHash(attachment []byte) digest.Hash { return digest.Sum("attachment", attachment) }
 
-// Recipients names recipients, the first ones or added ones: in format 2 only
-// one, so that it can be shown without the others. It takes effect with a quorum
-// of votes.
-type Recipients struct {
-	_        struct{} `cbor:",toarray"`
-	Delivery delivery.ID
-	Seq      int // the sender numbers its statements after the offer, from 1
-	Time     int64
-	Named    codec.List[Recipient]
-}
-
-// A Recipient is one entry of [Recipients].
-type Recipient struct {
-	_          struct{} `cbor:",toarray"`
-	ID         identity.ID
-	Ticket     identity.Signature // the sender's, on a [Ticket]
-	PackageKey digest.Hash        // attachment: the wrapped package key
-	ListingKey digest.Hash        // attachment: the wrapped listing key
-}
-
 // A Seal gives a delivery its root. It takes effect with a quorum of votes, and
 // a node votes for one seal per offer.
 type Seal struct {
@@ -118,9 +98,6 @@ type Cancel struct {
 	Seq      int
 	Time     int64
 }
-
-// Kind implements [signed.Body].
-func (Recipients) Kind() signed.Kind { return "recipients" }
 
 // Kind implements [signed.Body].
 func (Seal) Kind() signed.Kind { return "seal" }

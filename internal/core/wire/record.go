@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -20,6 +21,8 @@ var (
 	RecordAdmit = Call[AdmitRequest, Votes]{"/v2/record/admit", 8 << 10, 4 << 10}
 	// RecordVote asks for votes on the sender's later statements.
 	RecordVote = Call[VoteRequest, Votes]{"/v2/record/vote", record.MaxProofBytes, 256 << 10}
+	// RecordLink asks for a vote on a claim to a link.
+	RecordLink = Call[LinkRequest, LinkReply]{"/v2/record/link", 32 << 10, 32 << 10}
 	// RecordWrite stores entries.
 	RecordWrite = Call[WriteRequest, WriteReply]{"/v2/record/write", record.MaxProofBytes, 4 << 20}
 	// RecordView asks for one node's set. A stranger is shown an empty one.
@@ -75,6 +78,18 @@ type VoteRequest struct {
 	Attachments codec.List[[]byte] `cbor:",omitempty"`
 }
 
+// A LinkRequest has a statement.LinkClaim.
+type LinkRequest struct {
+	Claim signed.Message
+	Lock  *record.Entry `cbor:",omitempty"` // stored first
+}
+
+// A LinkReply has a vote, or else what stands in its way.
+type LinkReply struct {
+	Votes
+	Contest record.Contest
+}
+
 // A WriteRequest is stored whole or not at all. A node that lacks what an entry
 // rests on refuses with [Unknown].
 type WriteRequest struct {
@@ -97,6 +112,10 @@ type ReadRequest struct {
 	Brief    bool `cbor:",omitempty"` // of a view: [record.Set.Brief] will do
 	// Have names the entries that a view need only name.
 	Have codec.List[EntryName] `cbor:",omitempty"`
+	// Check has the node ask a quorum for the state that goes with a slice.
+	Check bool `cbor:",omitempty"`
+	// For is the user whose view a record node asks for.
+	For identity.ID `cbor:",omitzero"`
 }
 
 // A ViewsRequest names at most [MaxViews] deliveries.
@@ -171,6 +190,7 @@ type KeyRequest struct{ Member identity.ID }
 
 // A KeyReply has no keys for a user who never joined, or whose invite is withdrawn.
 type KeyReply struct {
-	Public    *identity.Public `cbor:",omitempty"`
-	Withdrawn bool             `cbor:",omitempty"`
+	Public    *identity.Public    `cbor:",omitempty"`
+	Member    *network.Membership `cbor:",omitempty"` // if it has a name, and a user asks
+	Withdrawn bool                `cbor:",omitempty"`
 }

@@ -31,6 +31,7 @@ const (
 	Edit      Rule = "edit"       // an edit that exited with 0 was not in effect
 	Verdict   Rule = "verdict"    // a party was told that copies are safe which were not
 	Revoked   Rule = "revoked"    // a recipient got a package after being revoked
+	Privacy   Rule = "privacy"    // a recipient was shown another
 	Proof     Rule = "proof"      // a true proof failed, or an altered one passed
 	Leak      Rule = "leak"       // a node wrote plaintext, a name or a key
 	Capacity  Rule = "capacity"   // a relay stored more than it offered
@@ -81,6 +82,7 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkDelivered(d)
 		c.checkTrees(d)
 		c.checkReads(d)
+		c.checkSlices(d)
 		c.checkOrder(d)
 		c.checkProof(d)
 		c.checkStamps(d)

@@ -173,6 +173,9 @@ func (c *checker) timelineOf(d *delivery, who string) (t timeline) {
 	t.writeBy(complete, d.finishing(who))
 
 	for _, r := range d.reads {
+		if !d.sees(r, who) {
+			continue
+		}
 		var s step
 		if i := slices.IndexFunc(r.Recipients, func(line history.Recipient) bool { return line.ID == who }); i >= 0 {
 			line := r.Recipients[i]

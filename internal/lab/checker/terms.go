@@ -45,7 +45,9 @@ func (c *checker) checkEdits(d *delivery) {
 			continue
 		}
 		c.Counts["edits checked"]++
-		if i := slices.IndexFunc(d.reads, func(r read) bool { return edit.end.Before(r.start) && !c.shows(r, edit) }); i >= 0 {
+		if i := slices.IndexFunc(d.reads, func(r read) bool {
+			return edit.end.Before(r.start) && (edit.Target == "" || d.sees(r, edit.Target)) && !c.shows(r, edit)
+		}); i >= 0 {
 			c.broke(Edit, "%s exited with 0, and %s shows %+v", edit, d.reads[i].command, d.reads[i].Result)
 		}
 	}

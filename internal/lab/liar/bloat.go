@@ -29,7 +29,7 @@ func Bloat(ctx context.Context, a *front.Actor, victim identity.ID) (delivery.ID
 	junk := p.attach([]byte{1})
 	named := statement.Recipient{ID: victim, Ticket: a.Sign(statement.Ticket{Delivery: id, Recipient: victim}).Signature, PackageKey: junk, ListingKey: junk}
 	p.statements = append(p.statements,
-		a.Sign(statement.Recipients{Delivery: id, Seq: 1, Named: []statement.Recipient{named}}),
+		a.Sign(statement.Recipients{Delivery: id, Seq: 1, From: a.Member.Name, Named: []statement.Recipient{named}}),
 		a.Sign(statement.Seal{Delivery: id, Seq: 2, Root: merkle.Root(id, roots), LotRoots: p.attach(digest.Join(roots))}))
 	if err := a.Records.Propose(ctx, id, p.statements, p.attachments); err != nil {
 		return id, err

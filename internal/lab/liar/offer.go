@@ -15,7 +15,7 @@ import (
 )
 
 func offerOf(a *front.Actor, g geometry.Geometry, copies int) signed.Message {
-	offer := statement.Offer{Geometry: g, Copies: copies, Member: a.Member, Time: time.Now().UnixMilli()}
+	offer := statement.Offer{Geometry: g, Copies: copies, Member: a.Member.Unnamed(), Time: time.Now().UnixMilli()}
 	rand.Read(offer.Salt[:])
 	return a.Sign(offer)
 }

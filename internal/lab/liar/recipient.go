@@ -40,7 +40,7 @@ func Forge(ctx context.Context, h *home.Home, id delivery.ID, victim identity.ID
 	if !ok || r.Seal == nil {
 		return nil, errors.New("the delivery must be handed off, and name the victim")
 	}
-	public, err := u.Records.PublicKey(ctx, victim)
+	public, err := u.Records.User(ctx, victim)
 	if err != nil {
 		return nil, err
 	}

@@ -79,7 +79,7 @@ func (s *swindle) offer(ctx context.Context, tracker *progress.Tracker) error {
 	if err != nil {
 		return err
 	}
-	offer := statement.Offer{Geometry: g, Copies: copies, Member: s.Member}
+	offer := statement.Offer{Geometry: g, Copies: copies, Member: s.Member.Unnamed()}
 	rand.Read(offer.Salt[:])
 	s.key = crypt.PackageKey(s.Key, offer.Salt)
 	offer.PackageKey, offer.ListingKey = s.key.Commitment(), s.key.Listing().Commitment()
@@ -120,7 +120,7 @@ func (s *swindle) propose(ctx context.Context, p proposal) error {
 
 func (s *swindle) naming(ctx context.Context, to []identity.ID) (p proposal, _ error) {
 	for i, id := range to {
-		public, err := s.Records.PublicKey(ctx, id)
+		public, err := s.Records.User(ctx, id)
 		if err != nil {
 			return p, err
 		}
@@ -130,7 +130,7 @@ func (s *swindle) naming(ctx context.Context, to []identity.ID) (p proposal, _ e
 		}
 		var hashes []digest.Hash
 		for _, key := range keys {
-			wrapped, err := key.Wrap(public, s.a.ID)
+			wrapped, err := key.Wrap(public.Public, s.a.ID)
 			if err != nil {
 				return p, err
 			}
@@ -138,7 +138,7 @@ func (s *swindle) naming(ctx context.Context, to []identity.ID) (p proposal, _ e
 		}
 		ticket := s.Sign(statement.Ticket{Delivery: s.a.ID, Recipient: id}).Signature
 		named := statement.Recipient{ID: id, Ticket: ticket, PackageKey: hashes[0], ListingKey: hashes[1]}
-		p.statements = append(p.statements, s.Sign(statement.Recipients{Delivery: s.a.ID, Seq: 1, Named: []statement.Recipient{named}}))
+		p.statements = append(p.statements, s.Sign(statement.Recipients{Delivery: s.a.ID, Seq: 1, From: s.Member.Name, Named: []statement.Recipient{named}}))
 	}
 	return p, nil
 }

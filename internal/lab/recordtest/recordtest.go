@@ -150,15 +150,24 @@ func (d *Delivery) NameAll(recipients ...*Member) (namings []signed.Message) {
 }
 
 // Name names r, with stand-ins of the true size for its wrapped keys.
-func (d *Delivery) Name(r *Member) signed.Message {
+func (d *Delivery) Name(r *Member) signed.Message { return d.NameAs(r, statement.Recipients{}) }
+
+// NameAs is [Delivery.Name] with the team, link and names of naming.
+func (d *Delivery) NameAs(r *Member, naming statement.Recipients) signed.Message {
 	const wrappedBytes = 1168
 	wrapped := func(which string) digest.Hash {
 		return d.Attach(fmt.Appendf(nil, "%-*s", wrappedBytes, which+" key for "+r.Name))
 	}
-	return d.Sign(d.Sender.Key, statement.Recipients{Delivery: d.ID, Seq: d.next(), Named: []statement.Recipient{{
+	naming.Delivery, naming.Seq, naming.Named = d.ID, d.next(), []statement.Recipient{{
 		ID: r.ID(), Ticket: d.Sign(d.Sender.Key, statement.Ticket{Delivery: d.ID, Recipient: r.ID()}).Signature,
 		PackageKey: wrapped("package"), ListingKey: wrapped("listing"),
-	}}})
+	}}
+	return d.Sign(d.Sender.Key, naming)
+}
+
+// Claim signs a bid for a link in a round, or the final claim.
+func (d *Delivery) Claim(link, owner *Member, round int, final bool) signed.Message {
+	return d.Sign(link.Key, statement.LinkClaim{Delivery: d.ID, Round: round, Owner: owner.Public(), Final: final})
 }
 
 // Seal seals the delivery.

@@ -61,10 +61,17 @@ func (c *Client) Withdraw(ctx context.Context, serial network.Serial) error {
 	return c.putStanding(ctx, "withdraw the invite", standing)
 }
 
-// PublicKey returns a user's keys, checked against its id. The error is of class
-// [fault.NotFound] if it never joined, or its invite is withdrawn.
-func (c *Client) PublicKey(ctx context.Context, id identity.ID) (identity.Public, error) {
+// A User is someone who can be sent to.
+type User struct {
+	identity.Public
+	Member *network.Membership // nil unless the network admitted it under a name
+}
+
+// User returns a user's keys and name, checked against its id. The error is of class
+// [fault.NotFound] if it never joined or used a link, or its invite is withdrawn.
+func (c *Client) User(ctx context.Context, id identity.ID) (User, error) {
 	var public *identity.Public
+	var member *network.Membership
 	withdrawn := 0
 	err := gather(ctx, c, round[wire.KeyReply]{
 		what: "look up " + id.Short(), ask: calling(c, wire.RecordKey, wire.KeyRequest{Member: id}),
@@ -77,17 +84,23 @@ func (c *Client) PublicKey(ctx context.Context, id identity.ID) (identity.Public
 				return errors.New("it gave another user's keys")
 			default:
 				public = reply.Public
+				if reply.Member != nil && reply.Member.Name.Text != "" {
+					if _, err := reply.Member.Check(c.net, id, network.User); err != nil {
+						return err
+					}
+					member = reply.Member
+				}
 			}
 			return nil
 		},
 	})
 	switch {
 	case err != nil:
-		return identity.Public{}, err
+		return User{}, err
 	case withdrawn > c.net.Faulty:
-		return identity.Public{}, fault.NotFound.Errorf("the invite of %s is withdrawn", id)
+		return User{}, fault.NotFound.Errorf("the invite of %s is withdrawn", id)
 	case public == nil:
-		return identity.Public{}, fault.NotFound.Errorf("%s has not joined this network", id)
+		return User{}, fault.NotFound.Errorf("%s has not joined this network", id)
 	}
-	return *public, nil
+	return User{*public, member}, nil
 }

@@ -28,9 +28,15 @@ func (c *Client) Refresh(ctx context.Context, checked *record.Set) (*record.Reco
 	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true})
 }
 
+// RefreshFor is a record node's [Client.Refresh] of what user may see. The state of
+// a slice may be short of [record.Delivered].
+func (c *Client) RefreshFor(ctx context.Context, checked *record.Set, user identity.ID) (*record.Record, error) {
+	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true, behalf: user, rough: true})
+}
+
 // Prove is [Client.Read] for a record with every statement, and a proof.
 func (c *Client) Prove(ctx context.Context, id delivery.ID) (*record.Record, error) {
-	reading, err := c.readWhole(ctx, id, newNonce())
+	reading, err := c.readWhole(ctx, id, newNonce(), identity.ID{})
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +50,7 @@ func (c *Client) Prove(ctx context.Context, id delivery.ID) (*record.Record, err
 // Answer is a record node's read for reader, under the reader's nonce. It is nil
 // if there is no record, or reader may not see it.
 func (c *Client) Answer(ctx context.Context, id delivery.ID, reader identity.ID, nonce custody.Nonce) (*record.Answer, error) {
-	reading, err := c.readWhole(ctx, id, nonce)
+	reading, err := c.readWhole(ctx, id, nonce, reader)
 	if err != nil || !reading.Union().Readable(reader) {
 		return nil, err
 	}
@@ -73,7 +79,7 @@ func (c *Client) ReadVia(ctx context.Context, addr string, id delivery.ID) (*rec
 		return nil, fault.Later.Wrap(err)
 	}
 	r, err := answer.Open(c.net)
-	if err == nil && (r == nil || answer.Delivery != id || answer.Nonce != nonce) {
+	if err == nil && (r == nil || answer.Delivery != id || answer.Nonce != nonce || !r.IsFor(c.key.ID())) {
 		return nil, transport.Blame(node, fault.Integrity.Errorf("it gave the answer to another question"))
 	}
 	return r, transport.Blame(node, err)
@@ -91,7 +97,7 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 	if err != nil {
 		return nil, err
 	}
-	if !reading.Union().Readable(c.key.ID()) {
+	if !reading.Union().Readable(v.reader()) {
 		return nil, notFound(q.checked.ID())
 	}
 	if len(c.whole(reading)) < c.net.Quorum() || !reading.Union().Dated() {
@@ -99,15 +105,15 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 			return nil, err
 		}
 	}
-	return reading.Union().Record(), nil
+	return reading.Record(), nil
 }
 
 // readWhole gathers a quorum of views, and a quorum's signatures for their union.
-func (c *Client) readWhole(ctx context.Context, id delivery.ID, nonce custody.Nonce) (*record.Reading, error) {
-	v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: nonce})
+func (c *Client) readWhole(ctx context.Context, id delivery.ID, nonce custody.Nonce, behalf identity.ID) (*record.Reading, error) {
+	v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: nonce, behalf: behalf})
 	defer v.stop()
 	reading, err := v.gather(ctx)
-	if err != nil || !reading.Union().Readable(c.key.ID()) {
+	if err != nil || !reading.Union().Readable(v.reader()) {
 		return reading, err
 	}
 	if !reading.Union().Dated() {

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,6 +21,11 @@ type question struct {
 	checked *record.Set // what the reader has verified already; may be empty
 	nonce   custody.Nonce
 	brief   bool
+	// behalf, if not zero, is the user whose view a record node asks for.
+	behalf identity.ID
+	// rough spares a slice the work of being sure that its delivery is not delivered.
+	rough bool
+	check bool // see [wire.ReadRequest]
 	// early, if not nil, returns the view that a node gave in another call, or nil.
 	early func(context.Context, network.Peer) *wire.ViewReply
 }
@@ -46,13 +52,28 @@ func (c *Client) askViews(ctx context.Context, q question) *views {
 }
 
 func (v *views) ask(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
-	return do(ctx, v.client, node, wire.RecordView, wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief})
+	return do(ctx, v.client, node, wire.RecordView, wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief, Check: v.check, For: v.behalf})
 }
 
-// gather returns a quorum of views that are all empty, or of which none is.
+func (v *views) reader() identity.ID { return cmp.Or(v.behalf, v.client.key.ID()) }
+
+// gather returns a quorum of views that are all empty, or of which none is. It asks
+// again if they leave a slice's state in doubt.
 func (v *views) gather(ctx context.Context) (*record.Reading, error) {
+	reading, err := v.gatherOnce(ctx)
+	if err != nil || v.rough || !reading.Doubts() {
+		return reading, err
+	}
+	q := v.question
+	q.checked, q.check, q.early = reading.Union(), true, nil
+	again := v.client.askViews(ctx, q)
+	defer again.stop()
+	return again.gatherOnce(ctx)
+}
+
+func (v *views) gatherOnce(ctx context.Context) (*record.Reading, error) {
 	reading, err := v.take(ctx, v.checked, nil)
-	if err == nil && reading.Union().Readable(v.client.key.ID()) && reading.Blind() {
+	if err == nil && reading.Union().Readable(v.reader()) && reading.Blind() {
 		return v.take(ctx, reading.Union(), reading.Union().Entries())
 	}
 	return reading, err
@@ -98,6 +119,7 @@ func (v *views) take(ctx context.Context, checked *record.Set, known []record.En
 	c, id := v.client, checked.ID()
 	reading := record.NewReading(c.net, id, v.nonce)
 	reading.Trust(checked)
+	reading.For(v.reader())
 	return reading, gather(ctx, c, round[wire.ViewReply]{
 		what: "read the record", delivery: id,
 		ask: func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {

@@ -37,7 +37,7 @@ func (s Status) final() bool {
 // knownFile has the number of its format in its name.
 func (a *Account) knownFile() (string, error) {
 	dir, err := a.Home.WorkDir("finished", a.Home.Key.ID().String())
-	return filepath.Join(dir, "statuses.3"), err
+	return filepath.Join(dir, "statuses.4"), err
 }
 
 func (a *Account) readKnown() known {

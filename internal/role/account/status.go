@@ -23,8 +23,10 @@ type Status struct {
 	Root     string      `json:"root"` // "" until the upload is sealed
 	From     identity.ID `json:"from"`
 	FromName string      `json:"from_name,omitempty"`
-	Bytes    int64       `json:"bytes"`
-	Copies   int         `json:"copies"`
+	// FromMember is the name under which the network admitted the sender.
+	FromMember string `json:"from_member,omitempty"`
+	Bytes      int64  `json:"bytes"`
+	Copies     int    `json:"copies"`
 
 	State    record.State `json:"state"`
 	Released bool         `json:"released"` // the relays may delete the data
@@ -38,6 +40,8 @@ type Status struct {
 	KeptUntil    time.Time `json:"kept_until,omitzero"`     // once it is delivered
 	TimesClaimed bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
 
+	// Partial says that Recipients has only the reader's own, and that there may be others.
+	Partial    bool                  `json:"partial,omitempty"`
 	Recipients []Recipient           `json:"recipients"`
 	Mine       record.RecipientState `json:"my_state,omitempty"` // if the viewer is a recipient
 }
@@ -46,6 +50,7 @@ type Status struct {
 type Recipient struct {
 	ID        identity.ID           `json:"id"`
 	Name      string                `json:"name,omitempty"`
+	Member    string                `json:"member,omitempty"` // the name under which the network admitted it
 	State     record.RecipientState `json:"state"`
 	Percent   int                   `json:"percent"`
 	Collected bool                  `json:"key_collected"`
@@ -70,7 +75,7 @@ func (a *Account) Viewer() (Viewer, error) {
 // Status returns r as v sees it.
 func (v Viewer) Status(r *record.Record) Status {
 	s := Status{
-		Delivery: r.ID, From: r.Sender, FromName: v.Contacts.NameOf(r.Sender),
+		Delivery: r.ID, From: r.Sender, FromName: v.Contacts.NameOf(r.Sender), FromMember: r.SenderName, Partial: r.Slice != identity.ID{},
 		Bytes: r.Admitted.Geometry.ContentBytes, Copies: r.Admitted.Copies,
 		State: r.State, Released: len(r.Release) > 0,
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
@@ -86,7 +91,7 @@ func (v Viewer) Status(r *record.Record) Status {
 			percent = 100
 		}
 		s.Recipients = append(s.Recipients, Recipient{
-			ID: named.ID, Name: v.Contacts.NameOf(named.ID), State: named.State, Percent: percent,
+			ID: named.ID, Name: v.Contacts.NameOf(named.ID), Member: named.Member, State: named.State, Percent: percent,
 			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked,
 		})
 		if named.ID == v.ID {

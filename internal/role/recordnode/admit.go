@@ -97,6 +97,9 @@ func (n *node) checkProposals(b record.Ballot, request wire.VoteRequest) error {
 	if n.store.isWithdrawn(offer.Invite) {
 		return errWithdrawn
 	}
+	if err := n.checkNames(request.Proposals); err != nil {
+		return err
+	}
 	onRecord, err := n.recordBytes(offer.Invite)
 	if err != nil {
 		return err

@@ -69,8 +69,8 @@ func (t *txn) end(before, b record.Ballot) {
 	}
 	if r.Certificate == nil {
 		for _, recipient := range r.Recipients {
-			if recipient.ID != r.Sender {
-				t.put(partiesBucket, join(recipient.ID[:], r.ID[:]), unlisted)
+			if signer := recipient.Signer(); signer != r.Sender && signer != (identity.ID{}) {
+				t.put(partiesBucket, join(signer[:], r.ID[:]), unlisted)
 			}
 		}
 	}

@@ -176,7 +176,7 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 	inbox := func(what string, calls map[string]int, want record.RecipientState) {
 		t.Helper()
 		n.costs(what, calls, func() {
-			if all := must(bob.Inbox(ctx))(t); len(all) != 2 || all[0].Mine != record.Waiting || all[1].Recipients[1].State != want {
+			if all := must(bob.Inbox(ctx))(t); len(all) != 2 || all[0].Mine != record.Waiting || all[1].Mine != want {
 				t.Fatalf("%s shows %+v", what, all)
 			}
 		})
@@ -184,8 +184,10 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 	inbox("the first inbox", map[string]int{"list": 1, "views": 1}, record.Waiting)
 	inbox("an inbox with no news", map[string]int{"list": 1}, record.Waiting)
 	check(t, n.as(n.carol).Write(ctx, d.ID, d.Collect(n.carol)))
+	inbox("an inbox with another's news", map[string]int{"list": 1}, record.Waiting)
+	check(t, n.as(n.bob).Write(ctx, d.ID, d.Collect(n.bob)))
 	inbox("an inbox with news", map[string]int{"list": 1, "views": 1}, record.Receiving)
-	n.writeTo(d, d.Entries(d.Complete(n.carol)), 4)
+	n.writeTo(d, d.Entries(d.Complete(n.bob)), 4)
 	inbox("an inbox with news on one node", map[string]int{"list": 1, "views": 1, "write": 1}, record.Complete)
 
 	query, stop := bob.Progress.Deadline(ctx, 0, time.Hour)
@@ -208,13 +210,13 @@ func TestALargeRecordCrossesTheLinkAboutOnce(t *testing.T) {
 		n.writeTo(d, d.Entries(d.Collect(r), d.Progress(r, 1, 3)), 0, 1, 2, 3, 4)
 	}
 	n.writeTo(d, d.Entries(d.Progress(to[1], 2, 4)), 1, 2, 3, 4)
-	whole := len(codec.Encode(must(call(n, n.bob.Key, 1, wire.RecordView, wire.ReadRequest{Delivery: d.ID, Brief: true}))(t)))
+	whole := len(codec.Encode(must(call(n, n.alice.Key, 1, wire.RecordView, wire.ReadRequest{Delivery: d.ID, Brief: true}))(t)))
 	for _, trouble := range []func(){func() {}, func() { n.freeze(0) }} {
 		trouble()
 		link := &transport.Link{}
-		client := transport.NewClient(n.bob.Key, link)
+		client := transport.NewClient(n.alice.Key, link)
 		defer client.Close()
-		r := must(quorum.New(n.Net, n.bob.Key, client).Resolve(ctx, d.ID.String()))(t)
+		r := must(quorum.New(n.Net, n.alice.Key, client).Resolve(ctx, d.ID.String()))(t)
 		t.Logf("%d bytes for a record of %d", link.Received(), whole)
 		if first, _ := r.Recipient(to[1].ID()); len(r.Recipients) != 40 || first.Step != 4 || link.Received() > int64(3*whole) {
 			t.Fatalf("%d bytes for a record of %d, with %d recipients and step %d", link.Received(), whole, len(r.Recipients), first.Step)

@@ -190,16 +190,21 @@ func TestALiarCostsOnlyItsOwnSay(t *testing.T) {
 	old := n.read(d)
 	oldEntries := must(call(n, n.alice.Key, 1, wire.RecordView, wire.ReadRequest{Delivery: d.ID}))(t).Entries
 	oldAnswer := must(call(n, n.alice.Key, 1, wire.RecordRead, wire.ReadRequest{Delivery: d.ID}))(t)
+	oldSlice := must(call(n, n.bob.Key, 1, wire.RecordView, wire.ReadRequest{Delivery: d.ID}))(t).Entries
 	n.complete(d, n.bob)
 	forged := d.Complete(n.carol)
 	forged.Signature[0] ^= 1
 
 	stories := make(chan []record.Entry, 1)
 	n.impersonate(0, func(mux *http.ServeMux) {
-		transport.Handle(mux, wire.RecordView, func(_ context.Context, _ identity.ID, r wire.ReadRequest) (wire.ViewReply, error) {
+		transport.Handle(mux, wire.RecordView, func(_ context.Context, from identity.ID, r wire.ReadRequest) (wire.ViewReply, error) {
 			entries := <-stories
 			stories <- entries
-			return wire.ViewReply{View: n.Sign(n.Nodes[0], record.View{Delivery: d.ID, Nonce: r.Nonce, Digest: record.Digest(entries)}), Entries: entries}, nil
+			view := record.View{Delivery: d.ID, Nonce: r.Nonce, Digest: record.Digest(entries)}
+			if from == n.bob.ID() && len(entries) > 0 {
+				view.Slice, view.Delivered, view.Checked = from, true, true
+			}
+			return wire.ViewReply{View: n.Sign(n.Nodes[0], view), Entries: entries}, nil
 		})
 		transport.Handle(mux, wire.RecordRead, func(context.Context, identity.ID, wire.ReadRequest) (record.Answer, error) { return oldAnswer, nil })
 		transport.Handle(mux, wire.RecordList, func(context.Context, identity.ID, wire.ListRequest) (wire.ListReply, error) {
@@ -213,13 +218,15 @@ func TestALiarCostsOnlyItsOwnSay(t *testing.T) {
 			return wire.ReleasesReply{Released: []wire.Ended{{Delivery: d.ID, Release: []signed.Message{vote, vote, vote, vote}}}}, nil
 		})
 	})
-	for name, story := range map[string][]record.Entry{"nothing": nil, "stale": oldEntries, "forged": append(d.Entries(forged), oldEntries...)} {
+	for name, story := range map[string][]record.Entry{"nothing": nil, "stale": oldEntries, "a stale slice": oldSlice, "forged": append(d.Entries(forged), oldEntries...)} {
 		stories <- story
 		for range 5 {
-			proved := must(record.VerifyProof(must(n.as(n.bob).Prove(ctx, d.ID))(t).Proof(), n.Net))(t)
-			for _, r := range []*record.Record{proved, must(n.as(n.bob).Read(ctx, d.ID))(t), must(n.as(n.bob).Resolve(ctx, d.ID.String()))(t)} {
-				if r.Recipients[0].State != record.Complete || r.Recipients[1].State != record.Waiting {
-					t.Fatalf("told %s, the reader believes %+v", name, r.Recipients)
+			for sees, reader := range map[int]*recordtest.Member{1: n.bob, 2: n.alice} {
+				proved := must(record.VerifyProof(must(n.as(reader).Prove(ctx, d.ID))(t).Proof(), n.Net))(t)
+				for _, r := range []*record.Record{proved, must(n.as(reader).Read(ctx, d.ID))(t), must(n.as(reader).Resolve(ctx, d.ID.String()))(t)} {
+					if len(r.Recipients) != sees || r.State != record.InCustody || r.Recipients[0].State != record.Complete || sees > 1 && r.Recipients[1].State != record.Waiting {
+						t.Fatalf("told %s, %s believes %s and %+v", name, reader.Name, r.State, r.Recipients)
+					}
 				}
 			}
 		}

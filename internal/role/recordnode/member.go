@@ -62,8 +62,19 @@ func (n *node) putStanding(ctx context.Context, _ identity.ID, standing record.S
 }
 
 func (n *node) publicKey(_ context.Context, from identity.ID, request wire.KeyRequest) (wire.KeyReply, error) {
-	if err := n.Insider(from); err != nil {
+	if err := n.checkInvited(from); err != nil {
 		return wire.KeyReply{}, err
 	}
-	return n.store.member(request.Member)
+	asker, err := n.store.member(from)
+	if err != nil {
+		return wire.KeyReply{}, err
+	}
+	reply, err := n.store.member(request.Member)
+	if asker.Public == nil { // a relay, which sees the id of every sender
+		reply.Member = nil
+	}
+	if err == nil && reply.Public == nil && !reply.Withdrawn {
+		reply.Public, err = n.store.guest(request.Member)
+	}
+	return reply, err
 }

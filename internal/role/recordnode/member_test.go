@@ -32,7 +32,7 @@ func TestRankShareIsSecretUntilTheInviteIsSpent(t *testing.T) {
 	if share(n.Key, relay.Serial) != nil || share(n.alice.Key, n.alice.Serial) != nil {
 		t.Error("the inviter or a user draws a share")
 	}
-	if _, err := n.as(n.alice).PublicKey(ctx, relay.ID()); err == nil {
+	if _, err := n.as(n.alice).User(ctx, relay.ID()); err == nil {
 		t.Error("a relay can be named as a recipient")
 	}
 }

@@ -120,11 +120,11 @@ func TestAnInviteAdmitsOneIdentity(t *testing.T) {
 	n, ctx := startNet(t, netOptions{}), t.Context()
 	alice := n.as(n.alice)
 	check(t, alice.Join(ctx, n.alice.Membership))
-	wantClass(t, "before joining", second(alice.PublicKey(ctx, n.bob.ID())), fault.NotFound)
+	wantClass(t, "before joining", second(alice.User(ctx, n.bob.ID())), fault.NotFound)
 	for range 2 {
 		check(t, n.as(n.bob).Join(ctx, n.bob.Membership))
 	}
-	if must(alice.PublicKey(ctx, n.bob.ID()))(t).Card() != n.bob.Card() {
+	if must(alice.User(ctx, n.bob.ID()))(t).Card() != n.bob.Card() {
 		t.Fatal("got another key")
 	}
 	twin := &recordtest.Member{Key: recordtest.Key("twin")}
@@ -137,7 +137,7 @@ func TestAnInviteAdmitsOneIdentity(t *testing.T) {
 	check(t, operator.Withdraw(ctx, n.bob.Serial))
 	check(t, operator.Withdraw(ctx, n.relays[0].Serial))
 	wantError(t, "an offer under a withdrawn invite", n.admit(n.offer(n.bob, 1, keep)), quorum.ErrRefused)
-	wantClass(t, "its key", second(alice.PublicKey(ctx, n.bob.ID())), fault.NotFound)
+	wantClass(t, "its key", second(alice.User(ctx, n.bob.ID())), fault.NotFound)
 	eventually(t, "the withdrawn relay is off the roster", func() bool { return n.listed(0) == len(n.relays)-1 })
 }
 

@@ -100,7 +100,7 @@ func (s *store) list(party identity.ID, request wire.ListRequest) (wire.ListRepl
 			if matches(id) || matches(tx.Bucket(rootsBucket).Get(id)) {
 				page.Deliveries = append(page.Deliveries, delivery.ID(id))
 				if request.Versions {
-					page.Versions = append(page.Versions, versionIn(tx, id))
+					page.Versions = append(page.Versions, versionIn(tx, id, party))
 				}
 			}
 			if len(page.Deliveries) == wire.MaxListed {
@@ -148,7 +148,11 @@ func (s *store) member(id identity.ID) (wire.KeyReply, error) {
 				continue
 			}
 			if standing.Withdrawal == nil {
-				return wire.KeyReply{Public: &standing.Member.Public}, nil
+				reply = wire.KeyReply{Public: &standing.Member.Public}
+				if standing.Member.Membership.Name.Text != "" {
+					reply.Member = &standing.Member.Membership
+				}
+				return reply, nil
 			}
 			reply.Withdrawn = true
 		}

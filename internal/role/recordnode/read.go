@@ -42,9 +42,10 @@ func (n *node) attachment(ctx context.Context, from identity.ID, request wire.At
 	if !b.Set.Readable(from) {
 		return wire.Attachment{}, errNotYours
 	}
-	r := b.Set.Record()
+	own := b.Set.SeenBy(from)
+	r := own.Record()
 	if from != r.Sender && !r.Shared(request.Hash) {
-		if r, err = n.recordForKey(ctx, from, b.Set); err != nil {
+		if r, err = n.recordForKey(ctx, from, own); err != nil {
 			return wire.Attachment{}, err
 		}
 	}
@@ -86,7 +87,7 @@ func (n *node) recordForKey(ctx context.Context, recipient identity.ID, own *rec
 	if member.Withdrawn {
 		return nil, wire.Forbidden.Refuse(errWithdrawn.Reason)
 	}
-	r, err := n.quorum.Refresh(ctx, own)
+	r, err := n.quorum.RefreshFor(ctx, own, recipient)
 	if fault.NotFound.Has(err) {
 		return nil, errNotYours
 	} else if err != nil {

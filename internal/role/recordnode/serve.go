@@ -31,6 +31,7 @@ type handler[Request, Reply any] = func(context.Context, identity.ID, Request) (
 func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordAdmit, whenReady(n, n.admit))
 	handle(n, mux, wire.RecordVote, whenReady(n, n.vote))
+	handle(n, mux, wire.RecordLink, whenReady(n, n.voteForClaim))
 	handle(n, mux, wire.RecordWrite, whenReady(n, n.write))
 	handle(n, mux, wire.RecordView, whenReady(n, n.view))
 	handle(n, mux, wire.RecordViews, whenReady(n, n.views))

@@ -55,8 +55,17 @@ func (n *node) RankKey(serial network.Serial, relay identity.ID) (roster.RankKey
 // Withdrawn implements [registry.Members].
 func (n *node) Withdrawn(serial network.Serial) bool { return n.store.isWithdrawn(serial) }
 
-// Insider implements [registry.Members].
+// Insider implements [registry.Members]. A guest is one while it has something to fetch.
 func (n *node) Insider(id identity.ID) error {
+	err := n.checkInvited(id)
+	if err != nil && n.store.awaitsGuest(id) {
+		return nil
+	}
+	return err
+}
+
+// checkInvited refuses all but the network's key, its record nodes and those with a good invite.
+func (n *node) checkInvited(id identity.ID) error {
 	if id == n.net.ID || n.net.IsRecordNode(id) {
 		return nil
 	}

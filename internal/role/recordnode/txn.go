@@ -88,7 +88,7 @@ func (t *txn) flush() error {
 		if b.Set != before.Set {
 			t.putEntries(b.Set, before.Set)
 			t.index(digest.Hash(id), b.Set.Digest())
-			t.putVersion(b.Set)
+			t.putVersion(b.Set, r.State)
 			if r.Seal != nil && t.tx.Bucket(rootsBucket).Get(id[:]) == nil {
 				t.put(rootsBucket, id[:], r.Seal.Root[:])
 			}
@@ -113,6 +113,7 @@ func (t *txn) putEntries(set, before *record.Set) {
 	id := set.ID()
 	for slot, e := range set.Since(before) {
 		t.put(entriesBucket, join(id[:], slot[:]), codec.Encode(e))
+		t.putGuest(e)
 		for _, hash := range record.Attachments(e.Statement) {
 			if key := join(id[:], hash[:]); t.tx.Bucket(attachmentsBucket).Get(key) == nil {
 				t.put(wantedBucket, key, marked)

@@ -1,6 +1,7 @@
 package recordnode
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,8 +26,11 @@ const (
 	wholeViewBytes = 12 << 10
 )
 
-func (n *node) view(_ context.Context, from identity.ID, request wire.ReadRequest) (wire.ViewReply, error) {
-	reply, _, err := n.show(from, request)
+func (n *node) view(ctx context.Context, from identity.ID, request wire.ReadRequest) (wire.ViewReply, error) {
+	if n.net.IsRecordNode(from) {
+		from = cmp.Or(request.For, from)
+	}
+	reply, _, err := n.show(ctx, from, request)
 	if len(request.Have) > 0 {
 		have := map[wire.EntryName]bool{}
 		for _, name := range request.Have {
@@ -37,19 +41,24 @@ func (n *node) view(_ context.Context, from identity.ID, request wire.ReadReques
 	return reply, err
 }
 
-// show gives a stranger what it gives for a delivery that does not exist.
-func (n *node) show(reader identity.ID, request wire.ReadRequest) (reply wire.ViewReply, _ *record.Set, _ error) {
+// show gives a stranger what it gives for a delivery that does not exist, and a
+// recipient its slice.
+func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRequest) (reply wire.ViewReply, _ *record.Set, _ error) {
 	b, err := n.store.ballot(request.Delivery)
 	if err != nil {
 		return reply, nil, err
 	}
-	set := b.Set
-	if !set.Readable(reader) {
-		set = record.NewSet(n.net, request.Delivery)
-	} else if set.Admitted().Format == statement.Format1 {
+	set := b.Set.SeenBy(reader)
+	if set.Len() > 0 && set.Admitted().Format == statement.Format1 {
 		reply.Held = b.Held(n.store.clock.now())
 	}
-	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce}
+	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Slice: set.SliceOf(reader)}
+	if view.Slice != (identity.ID{}) {
+		view.Checked = request.Check
+		if view.Delivered, err = n.delivered(ctx, b.Set, set, request.Check); err != nil {
+			return reply, nil, err
+		}
+	}
 	if request.Brief {
 		reply.Entries, view.Digest = set.Brief()
 	} else {
@@ -59,7 +68,19 @@ func (n *node) show(reader identity.ID, request wire.ReadRequest) (reply wire.Vi
 	return reply, set, nil
 }
 
-func (n *node) views(_ context.Context, from identity.ID, request wire.ViewsRequest) (reply wire.ViewsReply, _ error) {
+// delivered says whether the whole record is, by the node's own copy or by a quorum's.
+func (n *node) delivered(ctx context.Context, whole, slice *record.Set, check bool) (bool, error) {
+	if !check {
+		return slice.Record().Done() && whole.Record().State == record.Delivered, nil
+	}
+	r, err := n.quorum.Refresh(ctx, whole)
+	if err != nil { // its text may be about other recipients
+		return false, wire.Unavailable.Refuse("the record node can't reach a quorum")
+	}
+	return r.State == record.Delivered, nil
+}
+
+func (n *node) views(ctx context.Context, from identity.ID, request wire.ViewsRequest) (reply wire.ViewsReply, _ error) {
 	if len(request.Deliveries) > wire.MaxViews {
 		return reply, wire.Malformed.Refuse(fmt.Sprintf("at most %d views are asked for at once", wire.MaxViews))
 	}
@@ -67,7 +88,7 @@ func (n *node) views(_ context.Context, from identity.ID, request wire.ViewsRequ
 		return reply, err
 	}
 	for size := 0; len(reply.Views) < len(request.Deliveries) && size < viewsBytes; {
-		view, _, err := n.show(from, wire.ReadRequest{Delivery: request.Deliveries[len(reply.Views)], Nonce: request.Nonce, Brief: true})
+		view, _, err := n.show(ctx, from, wire.ReadRequest{Delivery: request.Deliveries[len(reply.Views)], Nonce: request.Nonce, Brief: true})
 		if err != nil {
 			return reply, err
 		}
@@ -76,12 +97,12 @@ func (n *node) views(_ context.Context, from identity.ID, request wire.ViewsRequ
 	return reply, nil
 }
 
-func (n *node) list(_ context.Context, from identity.ID, request wire.ListRequest) (wire.ListReply, error) {
+func (n *node) list(ctx context.Context, from identity.ID, request wire.ListRequest) (wire.ListReply, error) {
 	reply, err := n.store.list(from, request)
 	if err != nil || request.Show == nil || len(reply.Deliveries) != 1 {
 		return reply, err
 	}
-	view, set, err := n.show(from, wire.ReadRequest{Delivery: reply.Deliveries[0], Nonce: *request.Show, Brief: true})
+	view, set, err := n.show(ctx, from, wire.ReadRequest{Delivery: reply.Deliveries[0], Nonce: *request.Show, Brief: true})
 	if err != nil {
 		return reply, err
 	}

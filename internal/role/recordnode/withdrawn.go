@@ -36,7 +36,7 @@ func (t *txn) noteWithdrawals(b record.Ballot) record.Ballot {
 	b.Unwanted = t.tx.Bucket(withdrawnBucket).Get(invite[:]) != nil
 	var excused []identity.ID
 	for _, recipient := range r.Recipients {
-		if recipient.Pending() && withdrawnIn(t.tx, recipient.ID) {
+		if recipient.Pending() && withdrawnIn(t.tx, recipient.Signer()) {
 			excused = append(excused, recipient.ID)
 		}
 	}
@@ -95,6 +95,9 @@ func (n *node) checkCancel(from identity.ID, own, verified *record.Set) error {
 // withdrawn says which of some users have no good invite left.
 func (n *node) withdrawn(_ context.Context, from identity.ID, request wire.Users) (wire.Users, error) {
 	if known, err := n.store.knows(from); !known { // a withdrawn sender may still ask
+		return wire.Users{}, cmp.Or(err, error(errOutsider))
+	}
+	if guest, err := n.store.guest(from); guest != nil || err != nil {
 		return wire.Users{}, cmp.Or(err, error(errOutsider))
 	}
 	if len(request.IDs) > statement.MaxRecipients {

@@ -20,6 +20,9 @@ import (
 // write takes entries from anyone: they prove themselves.
 func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRequest) (wire.WriteReply, error) {
 	id := request.Delivery
+	if err := n.checkSigned(from, id, request.Entries); err != nil {
+		return wire.WriteReply{}, err
+	}
 	b, verified, err := n.verify(id, request.Entries)
 	if err == nil {
 		err = cmp.Or(n.checkCancel(from, b.Set, verified), n.checkGrant(from, b.Set, verified))
@@ -37,10 +40,20 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	}
 	stored := record.Stored{Delivery: id, Digest: record.Digest(request.Entries)}
 	reply := wire.WriteReply{Stored: signed.Sign(n.key, n.net.ID, stored), Late: b.Late(request.Entries)}
-	if len(request.Date) > 0 && b.Set.Readable(from) {
-		reply.Stamps = b.Set.Stamps(request.Date)
+	if len(request.Date) > 0 {
+		reply.Stamps = b.Set.SeenBy(from).Stamps(request.Date)
 	}
 	return reply, nil
+}
+
+// checkSigned keeps one who may not see all of a record from learning, by which
+// forgeries are refused and how, who is named in it and who has signed.
+func (n *node) checkSigned(from identity.ID, id delivery.ID, entries []record.Entry) error {
+	b, err := n.store.ballot(id)
+	if err != nil || b.Set.Readable(from) && b.Set.SliceOf(from) == (identity.ID{}) {
+		return err
+	}
+	return record.CheckSigned(n.net, entries)
 }
 
 // verify returns the node's ballot, and its set with entries added. Signatures
@@ -64,6 +77,9 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 		return wire.Votes{}, wire.Malformed.Refuse(fmt.Sprintf("at most %d statements are put to the vote at once", wire.MaxProposals))
 	}
 	id := request.Delivery
+	if err := n.checkSigned(from, id, request.Entries); err != nil {
+		return wire.Votes{}, err
+	}
 	b, verified, err := n.verify(id, request.Entries)
 	if err != nil {
 		return wire.Votes{}, err

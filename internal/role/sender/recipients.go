@@ -22,13 +22,13 @@ import (
 )
 
 // publicKeys fetches the full keys that ids stand for.
-func publicKeys(ctx context.Context, records *quorum.Client, tracker *progress.Tracker, ids []identity.ID) ([]identity.Public, error) {
-	keys := make([]identity.Public, len(ids))
+func publicKeys(ctx context.Context, records *quorum.Client, tracker *progress.Tracker, ids []identity.ID) ([]quorum.User, error) {
+	keys := make([]quorum.User, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(transport.MaxFlows()/12, 1)) // each asks every record node
 	for i, id := range ids {
 		group.Go(func() (err error) {
-			keys[i], err = progress.Await(ctx, tracker, func() (identity.Public, error) { return records.PublicKey(ctx, id) })
+			keys[i], err = progress.Await(ctx, tracker, func() (quorum.User, error) { return records.User(ctx, id) })
 			if fault.NotFound.Has(err) {
 				return fault.WithHint(fault.Usage.Errorf("%s has not joined this network", id), "the recipient runs `baton join` first")
 			}
@@ -40,11 +40,11 @@ func publicKeys(ctx context.Context, records *quorum.Client, tracker *progress.T
 
 // unnamed returns those of recipients that known, which may be nil, has never
 // named. It may name others: `baton add` can come between two runs of a send.
-func unnamed(known *record.Record, recipients []identity.Public) []identity.Public {
+func unnamed(known *record.Record, recipients []quorum.User) []quorum.User {
 	if known == nil {
 		return recipients
 	}
-	return slices.DeleteFunc(slices.Clone(recipients), func(public identity.Public) bool {
+	return slices.DeleteFunc(slices.Clone(recipients), func(public quorum.User) bool {
 		_, named := known.Recipient(public.Card().ID())
 		return named
 	})
@@ -61,13 +61,13 @@ func apart[T any](a *statement.Admitted, people []T) iter.Seq[[]T] {
 
 // name returns the statements that name recipients, and the wrapped keys that
 // are their attachments.
-func name(h *home.Home, a *statement.Admitted, seq int, recipients []identity.Public) (namings []signed.Message, wrapped [][]byte, err error) {
+func name(h *home.Home, a *statement.Admitted, seq int, recipients []quorum.User) (namings []signed.Message, wrapped [][]byte, err error) {
 	key := crypt.PackageKey(h.Key, a.Salt)
 	var all []statement.Recipient
 	for _, public := range recipients {
 		id := public.Card().ID()
 		for _, k := range []crypt.Key{key, key.Listing()} {
-			attachment, err := k.Wrap(public, a.ID)
+			attachment, err := k.Wrap(public.Public, a.ID)
 			if err != nil {
 				return nil, nil, fmt.Errorf("wrap the key: %w", err)
 			}
@@ -82,7 +82,11 @@ func name(h *home.Home, a *statement.Admitted, seq int, recipients []identity.Pu
 	}
 	now := time.Now().UnixMilli()
 	for named := range apart(a, all) {
-		namings = append(namings, signed.Sign(h.Key, h.Network.ID, statement.Recipients{Delivery: a.ID, Seq: seq, Time: now, Named: named}))
+		naming := statement.Recipients{Delivery: a.ID, Seq: seq, Time: now, Named: named}
+		if a.Format != statement.Format1 {
+			naming.From, naming.Member = h.Member.Name, recipients[len(namings)].Member
+		}
+		namings = append(namings, signed.Sign(h.Key, h.Network.ID, naming))
 	}
 	return namings, wrapped, nil
 }

@@ -6,6 +6,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
+	"baton/internal/mech/quorum"
 )
 
 func TestAResumedSendNamesWhomTheRecordLacks(t *testing.T) {
@@ -14,7 +15,7 @@ func TestAResumedSendNamesWhomTheRecordLacks(t *testing.T) {
 		{Recipient: statement.Recipient{ID: added.ID()}, State: record.Waiting},
 		{Recipient: statement.Recipient{ID: revoked.ID()}, State: record.Revoked},
 	}}
-	to := []identity.Public{revoked.Public(), missing.Public()}
+	to := []quorum.User{{Public: revoked.Public()}, {Public: missing.Public()}}
 	if got := unnamed(known, to); len(got) != 1 || got[0].Card().ID() != missing.ID() {
 		t.Errorf("it names %d recipients, and should name only the missing one", len(got))
 	}

@@ -89,7 +89,7 @@ type send struct {
 	caching     sync.WaitGroup
 	firstAt     time.Time
 	fetched     func() error // waits for it, and for the recipients
-	recipients  []identity.Public
+	recipients  []quorum.User
 }
 
 // Send returns once it is safe for the sender to go offline: every lot is synced

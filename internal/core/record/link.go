@@ -1,0 +1,151 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// A link gets its owner in rounds, so that a split vote wedges nothing:
+//
+//  1. A node votes for one bid in a round, and for none of a lower round after it.
+//  2. A bid with a quorum is an entry, and the highest is the link's lock. A node
+//     that has a lock votes for no bid of another owner.
+//  3. A node votes for the final claim that repeats its lock, unless it has voted
+//     in a higher round.
+//
+// A final claim's quorum thus leaves a locked node in every later quorum.
+
+// ErrOutbid means that a node can't vote for a claim as things stand. [Ballot.Contest] says why.
+var ErrOutbid = errors.New("another claim to the link is ahead")
+
+// A Contest is what a node knows of the claims to a link that has no owner yet.
+type Contest struct {
+	Lock *Entry          `cbor:",omitempty"`
+	Bid  *signed.Message `cbor:",omitempty"` // of the highest round in which it has voted, if that is above the lock
+}
+
+// Contest returns how the claims to link stand.
+func (b Ballot) Contest(link identity.ID) (c Contest) {
+	if lock := b.Set.lockOf(link); lock != nil {
+		c.Lock = &lock.Entry
+	}
+	if bids := b.bidsFor(link); len(bids) > 0 {
+		c.Bid = &bids[0].Statement
+	}
+	return c
+}
+
+func (s *Set) lockOf(link identity.ID) *item { return s.slots[slotOf(kindLinkClaim, link, nil)] }
+
+func (s *Set) owned(link identity.ID) bool {
+	return slices.ContainsFunc(s.items(), func(it *item) bool {
+		return it.kind() == kindLinkClaim && it.author == link && it.body.(statement.LinkClaim).Final
+	})
+}
+
+// bidsFor returns the open bids for link. They are all of one round.
+func (b Ballot) bidsFor(link identity.ID) (bids []*item) {
+	for _, p := range b.Open {
+		if p.Statement.Kind == kindLinkClaim && p.Statement.Author.ID() == link {
+			if it, err := parse(Entry{Statement: p.Statement}); err == nil {
+				bids = append(bids, it)
+			}
+		}
+	}
+	return bids
+}
+
+// VoteForClaim is [Ballot.Vote] for a claim to a link, which caller has brought.
+// Its errors are also [ErrOutbid].
+func (b Ballot) VoteForClaim(m signed.Message, caller identity.ID, now time.Duration) (Ballot, error) {
+	it, err := b.claimed(m)
+	if err != nil {
+		return b, err
+	}
+	r := b.Set.Record()
+	switch link := r.Recipients[r.index[it.author]]; {
+	case link.Revoked:
+		return b, fmt.Errorf("%w: the sender has revoked the link", ErrConflict)
+	case link.Owner == it.owner:
+		return b, nil
+	case link.Owner != identity.ID{}:
+		return b, fmt.Errorf("%w: the link was already used by someone else", ErrConflict)
+	case r.Release != nil || r.Cancelled:
+		return b, fmt.Errorf("%w: the delivery is %s", ErrConflict, r.State)
+	}
+	lock, final := b.Set.lockOf(it.author), it.body.(statement.LinkClaim).Final
+	ahead := slices.ContainsFunc(b.bidsFor(it.author), func(bid *item) bool {
+		return bid.seq > it.seq || bid.seq == it.seq && bid.hash != it.hash
+	})
+	switch {
+	case ahead, lock != nil && (lock.owner != it.owner || lock.seq > it.seq), final && (lock == nil || lock.seq != it.seq):
+		return b, ErrOutbid
+	case lock == nil && caller != it.owner:
+		return b, fault.Integrity.Errorf("nobody may claim a link for another")
+	case final:
+		return b, nil
+	}
+	return b.withBid(it, now), nil
+}
+
+func (b Ballot) claimed(m signed.Message) (*item, error) {
+	if m.Kind != kindLinkClaim {
+		return nil, fault.Integrity.Errorf("a %.32q message is no claim to a link", m.Kind)
+	}
+	it, err := parse(Entry{Statement: m})
+	if err != nil {
+		return nil, err
+	}
+	return it, b.Set.checkStatement(it)
+}
+
+// withBid returns b with bid open, if it is of the highest round. Two bids of that
+// round close it to all, and so stand for any number.
+func (b Ballot) withBid(bid *item, now time.Duration) Ballot {
+	open := b.bidsFor(bid.author)
+	switch {
+	case len(open) > 0 && open[0].seq < bid.seq:
+		b = b.without(func(p Proposal) bool {
+			return p.Statement.Kind == kindLinkClaim && p.Statement.Author == bid.Statement.Author
+		})
+	case len(open) > 1, len(open) == 1 && (open[0].seq > bid.seq || open[0].hash == bid.hash):
+		return b
+	}
+	if p := (Proposal{Statement: bid.Statement, Since: now}); !b.Set.closes(p) {
+		b.Open = append(slices.Clip(b.Open), p)
+	}
+	return b
+}
+
+// closes reports whether s leaves no reason to remember p.
+func (s *Set) closes(p Proposal) bool {
+	if p.Statement.Kind != kindLinkClaim {
+		return s.slots[p.Statement.Hash()] != nil
+	}
+	bid, err := parse(Entry{Statement: p.Statement})
+	if err != nil {
+		return true
+	}
+	lock := s.lockOf(bid.author)
+	return lock != nil && (lock.seq >= bid.seq || s.owned(bid.author))
+}
+
+// CheckLock returns the bid in e, if it is one for link and has a quorum.
+func (s *Set) CheckLock(e Entry, link identity.ID) (statement.LinkClaim, error) {
+	claim, err := signed.OpenFrom[statement.LinkClaim](e.Statement, s.net.ID, link)
+	if err != nil {
+		return claim, err
+	}
+	it, err := parse(e)
+	if err != nil || claim.Final || claim.Delivery != s.id {
+		return claim, fault.Integrity.Errorf("that is no bid for the link")
+	}
+	return claim, s.checkEffect(it)
+}

@@ -1,0 +1,107 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// MaxHouseBytes bounds the name of a team or a link.
+const MaxHouseBytes = 128
+
+// withinLimits reports whether a naming is of one kind, and of a bounded size.
+func withinLimits(b statement.Recipients) bool {
+	return len(b.Named) > 0 && len(b.Named) <= statement.MaxRecipients && len(b.Team) <= MaxHouseBytes &&
+		len(b.Link) <= MaxHouseBytes && (b.Link == "" || b.Team == "" && b.Member == nil)
+}
+
+// checkNames reports whether the names in it are those that the network gave.
+func (s *Set) checkNames(it *item) error {
+	switch b := it.body.(type) {
+	case statement.Recipients:
+		if s.admitted.Format == statement.Format1 {
+			return nil
+		}
+		invite, err := signed.Decode[network.Invite](s.admitted.Member.Invite)
+		return cmp.Or(err, invite.CheckName(b.From), s.checkMember(b.Member, b.Named[0].ID))
+	case statement.LinkClaim:
+		return cmp.Or(fault.Integrity.Wrap(b.Owner.Check()), s.checkMember(b.Member, b.OwnerID()))
+	}
+	return nil
+}
+
+func (s *Set) checkMember(m *network.Membership, id identity.ID) error {
+	if m == nil {
+		return nil
+	}
+	_, err := m.Check(s.net, id, network.User)
+	return err
+}
+
+func nameIn(m *network.Membership) string {
+	if m == nil {
+		return ""
+	}
+	return m.Name.Text
+}
+
+// Signer returns who signs for the recipient. For a link that is its owner, or zero.
+func (r Recipient) Signer() identity.ID {
+	if r.Link != "" {
+		return r.Owner
+	}
+	return r.ID
+}
+
+// Lines returns the recipients that id is, or owns the links of.
+func (r *Record) Lines(id identity.ID) (lines []Recipient) {
+	for _, recipient := range r.Recipients {
+		if recipient.ID == id || recipient.Owner == id && id != (identity.ID{}) {
+			lines = append(lines, recipient)
+		}
+	}
+	return lines
+}
+
+// Recipient returns the first of [Record.Lines] that is not revoked, or else the
+// first. It reports false if id was never named.
+func (r *Record) Recipient(id identity.ID) (Recipient, bool) {
+	lines := r.Lines(id)
+	if len(lines) == 0 {
+		return Recipient{}, false
+	}
+	return lines[max(slices.IndexFunc(lines, func(line Recipient) bool { return !line.Revoked }), 0)], true
+}
+
+// foldOwners gives each link its owner, and notes whose statements count for whom.
+func (r *Record) foldOwners(items []*item) {
+	for _, it := range items {
+		claim, ok := it.body.(statement.LinkClaim)
+		if at, named := r.index[it.author]; ok && claim.Final && named && r.Recipients[at].Link != "" && r.Recipients[at].Owner == (identity.ID{}) {
+			r.Recipients[at].Owner, r.Recipients[at].Member = it.owner, nameIn(claim.Member)
+		}
+	}
+	r.signers = make(map[identity.ID][]int, len(r.Recipients))
+	for at, recipient := range r.Recipients {
+		r.signers[recipient.Signer()] = append(r.signers[recipient.Signer()], at)
+	}
+}
+
+// foldTeams lets each receipt stand for its signer's whole team. One from a revoked
+// member does so too, or a revocation could undo a delivery, but it releases nothing.
+func (r *Record) foldTeams() {
+	signed, trusted := map[string]bool{}, map[string]bool{}
+	for _, member := range r.Recipients {
+		if member.Team != "" && member.State == Complete {
+			signed[member.Team], trusted[member.Team] = true, trusted[member.Team] || !member.Revoked
+		}
+	}
+	for i, member := range r.Recipients {
+		r.Recipients[i].TeamSigned, r.Recipients[i].served = signed[member.Team], member.State == Complete || trusted[member.Team]
+	}
+}

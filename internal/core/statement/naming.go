@@ -1,0 +1,86 @@
+package statement
+
+import (
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+)
+
+// Recipients names recipients, the first ones or added ones: in format 2 only
+// one, so that it can be shown without the others. It takes effect with a quorum
+// of votes.
+type Recipients struct {
+	Delivery delivery.ID           `cbor:"1,keyasint"`
+	Seq      int                   `cbor:"2,keyasint"` // the sender numbers its statements after the offer, from 1
+	Time     int64                 `cbor:"3,keyasint,omitzero"`
+	Named    codec.List[Recipient] `cbor:"4,keyasint"`
+
+	// The rest is of format 2.
+	Team   string              `cbor:"5,keyasint,omitzero"` // any one who is named with this signs for all
+	Link   string              `cbor:"6,keyasint,omitzero"` // the sender's name for a link, whose key is named
+	From   network.Name        `cbor:"7,keyasint,omitzero"` // the sender's, which its offer hides
+	Member *network.Membership `cbor:"8,keyasint,omitzero"` // the recipient's, for the name in it
+}
+
+// A Recipient is one entry of [Recipients].
+type Recipient struct {
+	_          struct{} `cbor:",toarray"`
+	ID         identity.ID
+	Ticket     identity.Signature // the sender's, on a [Ticket]
+	PackageKey digest.Hash        // attachment: the wrapped package key
+	ListingKey digest.Hash        // attachment: the wrapped listing key
+}
+
+// Plain reports whether r has only the fields of format 1.
+func (r Recipients) Plain() bool {
+	return r.Team == "" && r.Link == "" && r.From == network.Name{} && r.Member == nil
+}
+
+type (
+	plainRecipients struct {
+		_        struct{} `cbor:",toarray"`
+		Delivery delivery.ID
+		Seq      int
+		Time     int64
+		Named    codec.List[Recipient]
+	}
+	fullRecipients Recipients // without the methods below
+)
+
+// MarshalCBOR encodes r as an array for as long as it is plain.
+func (r Recipients) MarshalCBOR() ([]byte, error) {
+	if r.Plain() {
+		return codec.Encode(plainRecipients{Delivery: r.Delivery, Seq: r.Seq, Time: r.Time, Named: r.Named}), nil
+	}
+	return codec.Encode(fullRecipients(r)), nil
+}
+
+// UnmarshalCBOR decodes a naming of either form.
+func (r *Recipients) UnmarshalCBOR(data []byte) error {
+	return codec.DecodeEither(data, (*fullRecipients)(r), func(old plainRecipients) fullRecipients {
+		return fullRecipients{Delivery: old.Delivery, Seq: old.Seq, Time: old.Time, Named: old.Named}
+	})
+}
+
+// A LinkClaim is signed by a link's key, and takes effect with a quorum of votes.
+// One that is not Final is a bid, which only binds the nodes that hold it to vote
+// for no other owner. A final one makes Owner the recipient, for good.
+type LinkClaim struct {
+	Delivery delivery.ID         `cbor:"1,keyasint"`
+	Round    int                 `cbor:"2,keyasint"`          // from 1; a split vote is left behind by a higher one
+	Owner    identity.Public     `cbor:"3,keyasint"`          // in full, so that the next delivery needs no link
+	Member   *network.Membership `cbor:"4,keyasint,omitzero"` // the owner's, if it has a name
+	Final    bool                `cbor:"5,keyasint,omitzero"`
+}
+
+// OwnerID returns the id of the home that is to own the link.
+func (c LinkClaim) OwnerID() identity.ID { return c.Owner.Card().ID() }
+
+// Kind implements [signed.Body].
+func (Recipients) Kind() signed.Kind { return "recipients" }
+
+// Kind implements [signed.Body].
+func (LinkClaim) Kind() signed.Kind { return "link-claim" }

@@ -1,0 +1,110 @@
+package recordnode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// guestsBucket has the keys of all who own a link. It is made by the first commit that needs it.
+var guestsBucket = []byte("guests")
+
+// voteForClaim answers anyone who has a link's key.
+func (n *node) voteForClaim(ctx context.Context, from identity.ID, request wire.LinkRequest) (wire.LinkReply, error) {
+	claim, err := signed.Open[statement.LinkClaim](request.Claim, n.net.ID)
+	if err != nil {
+		return wire.LinkReply{}, err
+	}
+	if err := n.checkName(claim.Member, claim.OwnerID()); err != nil {
+		return wire.LinkReply{}, err
+	}
+	id, link := claim.Delivery, request.Claim.Author.ID()
+	var entries []record.Entry
+	if request.Lock != nil {
+		if _, err := record.NewSet(n.net, id).CheckLock(*request.Lock, link); err != nil {
+			return wire.LinkReply{}, err
+		}
+		entries = append(entries, *request.Lock)
+	}
+	b, verified, err := n.verify(id, entries)
+	cast := func(old record.Ballot, now time.Duration) (_ record.Ballot, err error) {
+		b, err = n.learn(old, verified, now).VoteForClaim(request.Claim, from, now)
+		return b, err
+	}
+	if err == nil {
+		_, err = cast(b, 0) // a trial, so that no refusal waits for the disk
+	}
+	if err == nil {
+		if err = n.store.update(ctx, func(t *txn) error {
+			return t.edit(id, func(old record.Ballot) (record.Ballot, error) { return cast(old, t.now) })
+		}); err == nil {
+			return wire.LinkReply{Votes: n.votes(id, request.Claim)}, nil
+		}
+	}
+	switch {
+	case errors.Is(err, record.ErrOutbid):
+		return wire.LinkReply{Contest: b.Contest(link)}, nil
+	case errors.Is(err, record.ErrContext):
+		return wire.LinkReply{}, errNotYours
+	}
+	return wire.LinkReply{}, err
+}
+
+// putGuest keeps the keys of a link's owner, if e makes one.
+func (t *txn) putGuest(e record.Entry) {
+	if e.Statement.Kind != (statement.LinkClaim{}).Kind() {
+		return
+	}
+	if claim, _ := signed.Decode[statement.LinkClaim](e.Statement); claim.Final {
+		_, err := t.tx.CreateBucketIfNotExists(guestsBucket)
+		if t.err = cmp.Or(t.err, err); err == nil {
+			owner := claim.OwnerID()
+			t.put(guestsBucket, owner[:], codec.Encode(claim.Owner))
+		}
+	}
+}
+
+// guest returns the keys of someone who owns a link and has never joined, or nil.
+func (s *store) guest(id identity.ID) (*identity.Public, error) {
+	return query(s, func(tx *bolt.Tx) (public *identity.Public, _ error) {
+		for range scan(tx.Bucket(membersBucket), id[:], nil) {
+			return public, nil
+		}
+		if guests := tx.Bucket(guestsBucket); guests != nil && guests.Get(id[:]) != nil {
+			return codec.Decode[*identity.Public](guests.Get(id[:]))
+		}
+		return public, nil
+	})
+}
+
+// awaitsGuest reports whether id is a guest that may fetch some live delivery.
+func (s *store) awaitsGuest(id identity.ID) bool {
+	if guest, _ := s.guest(id); guest == nil {
+		return false
+	}
+	awaits, _ := query(s, func(tx *bolt.Tx) (bool, error) {
+		for key := range scan(tx.Bucket(partiesBucket), id[:], nil) {
+			if tx.Bucket(liveBucket).Get(key) == nil {
+				continue
+			}
+			if b, err := s.ballotIn(tx, delivery.ID(key)); err == nil {
+				if me, _ := b.Set.SeenBy(id).Record().Recipient(id); me.State != record.Revoked {
+					return true, nil
+				}
+			}
+		}
+		return false, nil
+	})
+	return awaits
+}

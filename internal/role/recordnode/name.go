@@ -1,0 +1,40 @@
+package recordnode
+
+import (
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// checkNames is checkName for each of the namings among proposals.
+func (n *node) checkNames(proposals []signed.Message) error {
+	for _, m := range proposals {
+		if naming, err := signed.Decode[statement.Recipients](m); err == nil {
+			if err := n.checkName(naming.Member, naming.Named[0].ID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkName reports whether the invite in member, which may be nil, was spent on id.
+// Whoever has an invite can sign a membership for any key, and so give it that name.
+func (n *node) checkName(member *network.Membership, id identity.ID) error {
+	if member == nil {
+		return nil
+	}
+	invite, err := signed.Decode[network.Invite](member.Invite)
+	if err != nil {
+		return err
+	}
+	switch holder, err := n.store.claimant(invite.Serial); {
+	case err != nil || holder == id:
+		return err
+	case holder == identity.ID{}:
+		return wire.Unavailable.Refuse("the record node has not heard that " + id.Short() + " has joined")
+	}
+	return wire.Malformed.Refuse("the name of " + id.Short() + " is from an invite that someone else has used")
+}
