@@ -37,6 +37,8 @@ type Node struct {
 	Dir     string       `json:"dir"`
 	Addr    string       `json:"addr"`
 	Command []string     `json:"command"` // starts it again, in the foreground
+	// OutboundOnly says that only its operator calls it at Addr.
+	OutboundOnly bool `json:"outbound_only,omitempty"`
 }
 
 // A User has joined, and has every other user as a contact.

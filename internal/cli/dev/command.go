@@ -16,6 +16,8 @@ import (
 	"baton/internal/mech/nodedir"
 )
 
+const outboundUsage = "make the last `N` of the relays outbound-only"
+
 // Command returns `baton dev`.
 func Command() *cobra.Command {
 	cmd := &cobra.Command{Use: "dev", Short: "Run a whole network on this machine"}
@@ -48,6 +50,7 @@ func upCommand(dir *string) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&options.Relays, "relays", defaultRelays, "how many relays")
+	flags.IntVar(&options.OutboundOnly, "outbound-only", 0, outboundUsage)
 	flags.IntVar(&options.Records, "records", defaultRecords, "how many record nodes")
 	flags.StringSliceVar(&options.Users, "users", defaultUsers, "the users' `names`")
 	flags.Var((*units.Size)(&options.Capacity), "capacity", "the space that each relay offers")
@@ -56,14 +59,14 @@ func upCommand(dir *string) *cobra.Command {
 }
 
 func addCommand(dir *string) *cobra.Command {
-	var relays int
+	var relays, outboundOnly int
 	cmd := &cobra.Command{
 		Use: "add --dir DIR --relays N", Short: "Add fresh relays", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if relays < 1 {
 				return fault.Usage.Errorf("--relays must be above zero")
 			}
-			c, err := Add(cmd.Context(), *dir, relays)
+			c, err := Add(cmd.Context(), *dir, relays, outboundOnly)
 			if err != nil {
 				return err
 			}
@@ -71,6 +74,7 @@ func addCommand(dir *string) *cobra.Command {
 		},
 	}
 	cmd.Flags().IntVar(&relays, "relays", 1, "how many")
+	cmd.Flags().IntVar(&outboundOnly, "outbound-only", 0, outboundUsage)
 	return cmd
 }
 

@@ -68,6 +68,7 @@ func (c *Cluster) createRelays(options Options, operator *authority.Authority, p
 	for i := first; i < first+options.Relays; i++ {
 		key := identity.NewKey()
 		node := newNode(options, nodedir.Relay, i, key, ports.take())
+		node.OutboundOnly = i >= first+options.Relays-options.OutboundOnly
 		c.Nodes = append(c.Nodes, node)
 		group.Go(func() error {
 			volunteer := fmt.Sprintf("volunteer-%d", i)
@@ -78,7 +79,7 @@ func (c *Cluster) createRelays(options Options, operator *authority.Authority, p
 			return nodedir.Init(&nodedir.Node{
 				Role: nodedir.Relay, Dir: node.Dir, Key: key, Network: token.Network, Listen: node.Addr,
 				Relay: nodedir.RelaySettings{
-					Member: token.Claim(key.ID()), Addr: node.Addr,
+					Member: token.Claim(key.ID()), Addr: node.Addr, OutboundOnly: node.OutboundOnly,
 					Capacity: options.Capacity, Uplink: max(leastUplink, options.Capacity/capacityPerUplink),
 				},
 			})

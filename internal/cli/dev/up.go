@@ -33,13 +33,14 @@ var defaultUsers = []string{"alice", "bob"}
 
 // Options describe a cluster. A zero field has the default of `baton dev up`.
 type Options struct {
-	Dir       string
-	Binary    string // the baton program; by default, the running one
-	Relays    int    // [NoRelays] for none
-	Records   int
-	Users     []string
-	Capacity  int64 // of each relay, in bytes
-	TimeScale int
+	Dir          string
+	Binary       string // the baton program; by default, the running one
+	Relays       int    // [NoRelays] for none
+	OutboundOnly int    // of those
+	Records      int
+	Users        []string
+	Capacity     int64 // of each relay, in bytes
+	TimeScale    int
 }
 
 // NoRelays asks for a cluster of record nodes alone.
@@ -72,6 +73,9 @@ func (o Options) check() error {
 			return fault.Usage.Errorf("the user %.80q is named twice, or can't name a folder", name)
 		}
 	}
+	if o.OutboundOnly < 0 || o.OutboundOnly > o.Relays {
+		return fault.Usage.Errorf("--outbound-only must be 0 to %d, the number of relays", o.Relays)
+	}
 	if o.Relays > maxRelays || o.Records < 1 || o.Records > network.MaxRecords || o.TimeScale < 1 || o.TimeScale > network.MaxTimeScale {
 		return fault.Usage.Errorf("a cluster has at most %d relays, 1 to %d record nodes and a time scale of 1 to %d",
 			maxRelays, network.MaxRecords, network.MaxTimeScale)
@@ -86,6 +90,9 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	options, err := options.filled()
 	if err != nil {
 		return nil, err
+	}
+	if options.OutboundOnly > 0 && options.OutboundOnly == options.Relays {
+		return nil, fault.Usage.Errorf("outbound-only relays need a reachable one to attach to")
 	}
 	if err := disk.MkdirAll(options.Dir, 0o700); err != nil {
 		return nil, fault.Local.Wrap(err)
@@ -126,7 +133,7 @@ func (c *Cluster) checkStopped(dir string) error {
 
 // Add starts more relays like the first, and returns once the record nodes that
 // answer list them. It returns the whole cluster, with the new relays last.
-func Add(ctx context.Context, dir string, relays int) (*Cluster, error) {
+func Add(ctx context.Context, dir string, relays, outboundOnly int) (*Cluster, error) {
 	if _, err := Load(dir); err != nil {
 		return nil, err
 	}
@@ -135,7 +142,7 @@ func Add(ctx context.Context, dir string, relays int) (*Cluster, error) {
 		return nil, err
 	}
 	defer unlock()
-	c, options, err := loadForAdding(dir, relays)
+	c, options, err := loadForAdding(Options{Dir: dir, Relays: relays, OutboundOnly: outboundOnly})
 	if err != nil {
 		return nil, err
 	}
@@ -156,12 +163,11 @@ func Add(ctx context.Context, dir string, relays int) (*Cluster, error) {
 }
 
 // loadForAdding takes the capacity from the first relay whose folder is still there.
-func loadForAdding(dir string, relays int) (*Cluster, Options, error) {
-	c, err := Load(dir)
+func loadForAdding(options Options) (*Cluster, Options, error) {
+	c, err := Load(options.Dir)
 	if err != nil {
 		return nil, Options{}, err
 	}
-	options := Options{Dir: dir, Relays: relays}
 	for _, relay := range c.WithRole(nodedir.Relay) {
 		if node, err := nodedir.Inspect(relay.Dir); err == nil {
 			options.Capacity = node.Relay.Capacity

@@ -105,6 +105,9 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 	if why := status.Unreachable; why != "" {
 		return finding{check, problem, why, hint}
 	}
+	if status.Reach.Kind == wire.OutboundOnly {
+		return finding{check, passed, reachText(status.Reach), ""}
+	}
 	entry, _ := survey.Roster.Get(node.Key.ID())
 	return finding{check, passed, "the record nodes call it back at " + cmp.Or(entry.Addr, node.Relay.Addr), ""}
 }

@@ -36,8 +36,9 @@ type relayFlags struct {
 
 func newRelayFlags(flags *pflag.FlagSet, addr string) *relayFlags {
 	r := new(relayFlags)
-	flags.StringVar(&r.Addr, "addr", addr, "the `address` at which others call the relay, or IPV4:PORT,[IPV6]:PORT; with no host, those it calls from")
+	flags.StringVar(&r.Addr, "addr", addr, "the `address` at which others call the relay, or IPV4:PORT,[IPV6]:PORT; with no host, it finds out by itself")
 	flags.StringVar(&r.listen, "listen", "", "the `address` to listen on, if not the port of --addr")
+	flags.BoolVar(&r.OutboundOnly, "outbound-only", false, "take no inbound connection, and open no port in the router")
 	flags.Var((*units.Size)(&r.Capacity), "capacity", "the most disk space to use")
 	flags.Var((*units.Rate)(&r.Uplink), "uplink", "how fast this machine's link can send")
 	flags.Var((*units.Rate)(&r.UploadLimit), "upload-limit", "never send faster than this")
@@ -98,6 +99,9 @@ func relaySetCommand(f *folder) *cobra.Command {
 		set("upload-limit", &node.Relay.UploadLimit, given.UploadLimit)
 		set("download-limit", &node.Relay.DownloadLimit, given.DownloadLimit)
 		set("monthly-limit", &node.Relay.MonthlyLimit, given.MonthlyLimit)
+		if cmd.Flags().Changed("outbound-only") {
+			node.Relay.OutboundOnly = given.OutboundOnly
+		}
 		if cmd.Flags().Changed("hours") {
 			node.Relay.Hours = given.Hours
 		}
@@ -123,12 +127,16 @@ func reportSettings(cmd *cobra.Command, node *nodedir.Node, next string) error {
 		cost, costText = min(cost, r.MonthlyLimit), fmt.Sprintf("it never passes %s", units.Size(r.MonthlyLimit))
 	}
 	costText = fmt.Sprintf("On a full network that costs about %s of traffic a month, both ways together; %s.", units.Size(cost), costText)
+	place := "at " + r.Addr
+	if r.OutboundOnly {
+		place = "through other relays"
+	}
 	return output.For(cmd).Result("relay", struct {
 		ID          identity.ID `json:"id"`
 		Listen      string      `json:"listen"`
 		MonthlyCost int64       `json:"monthly_cost"`
 		nodedir.RelaySettings
-	}{node.Key.ID(), node.Listen, cost, r}, fmt.Sprintf("Relay %s offers %s at %s.\n%s\n%s", node.Key.ID().Short(), units.Size(r.Capacity), r.Addr, costText, next))
+	}{node.Key.ID(), node.Listen, cost, r}, fmt.Sprintf("Relay %s offers %s %s.\n%s\n%s", node.Key.ID().Short(), units.Size(r.Capacity), place, costText, next))
 }
 
 func relayRunCommand(f *folder) *cobra.Command {

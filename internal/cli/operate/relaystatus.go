@@ -14,6 +14,7 @@ import (
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
+	"baton/internal/core/wire"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/progress"
 	"baton/internal/role/relay"
@@ -79,6 +80,12 @@ func relayText(s relay.Status) string {
 	default:
 		line("Roster", "listed")
 	}
+	if reach := s.Reach; reach.Kind != "" {
+		line("Reach", "%s", reachText(reach))
+	}
+	if s.Reach.Attached > 0 || s.Reach.SplicedBytes > 0 {
+		line("Middle", "for %d outbound-only relays; %s spliced since its start", s.Reach.Attached, units.Size(s.Reach.SplicedBytes))
+	}
 	line("Space", "%s used of %s; it offers %s", units.Size(s.Used), units.Size(s.Capacity), units.Size(s.Free))
 	if s.Trouble != "" {
 		line("Disk", "%s", s.Trouble)
@@ -96,6 +103,17 @@ func relayText(s relay.Status) string {
 		line("Drain", "%d lots still lack other holders", s.DrainLeft)
 	}
 	return text.String()
+}
+
+func reachText(reach wire.ReachStatus) string {
+	text := fmt.Sprintf("%s, at %s", reach.Kind, reach.Addr)
+	if reach.Kind == wire.OutboundOnly {
+		text = fmt.Sprintf("%s, %s", reach.Kind, strings.ReplaceAll(reach.Addr, ",", ", "))
+	}
+	if reach.Detail != "" {
+		text += " (" + reach.Detail + ")"
+	}
+	return text
 }
 
 func relayDrainCommand(f *folder) *cobra.Command {

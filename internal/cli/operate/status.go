@@ -49,17 +49,18 @@ type recordStatus struct {
 }
 
 type relayEntry struct {
-	ID         identity.ID `json:"id"`
-	Serial     string      `json:"serial"`
-	Addr       string      `json:"addr"` // the first of Addrs
-	Addrs      []string    `json:"addrs"`
-	Volunteer  string      `json:"volunteer"`
-	Region     string      `json:"region"`
-	Capacity   int64       `json:"capacity"`
-	Free       int64       `json:"free"`
-	Uplink     int64       `json:"uplink"`
-	Draining   bool        `json:"draining"`
-	OutOfReach bool        `json:"out_of_reach"`
+	ID           identity.ID `json:"id"`
+	Serial       string      `json:"serial"`
+	Addr         string      `json:"addr"` // the first of Addrs
+	Addrs        []string    `json:"addrs"`
+	Volunteer    string      `json:"volunteer"`
+	Region       string      `json:"region"`
+	Capacity     int64       `json:"capacity"`
+	Free         int64       `json:"free"`
+	Uplink       int64       `json:"uplink"`
+	Draining     bool        `json:"draining"`
+	OutOfReach   bool        `json:"out_of_reach"`
+	OutboundOnly bool        `json:"outbound_only"` // its addresses are "via" those of its middle relays
 }
 
 func networkStatusCommand() *cobra.Command {
@@ -125,7 +126,7 @@ func summarize(n *network.Network, survey follow.Survey) networkStatus {
 		volunteers[r.Volunteer] = true
 		s.Capacity, s.Usable, s.Free = s.Capacity+r.Capacity, s.Usable+placement.Usable(&r), s.Free+r.Free
 		addrs := network.Addrs(r.Addr)
-		s.Relays = append(s.Relays, relayEntry{r.ID, fmt.Sprintf("%x", r.Serial), addrs[0], addrs, r.Volunteer, r.Region, r.Capacity, r.Free, r.Uplink, r.Draining, r.OutOfReach})
+		s.Relays = append(s.Relays, relayEntry{r.ID, fmt.Sprintf("%x", r.Serial), addrs[0], addrs, r.Volunteer, r.Region, r.Capacity, r.Free, r.Uplink, r.Draining, r.OutOfReach, r.OutboundOnly()})
 	}
 	s.RelaysUp, s.Volunteers = len(s.Relays), len(volunteers)
 	return s

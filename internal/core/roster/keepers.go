@@ -34,14 +34,14 @@ func (r *Roster) Keepers(id delivery.ID) []Relay {
 }
 
 // Ranked returns the n usable relays of different volunteers that rank highest
-// for a delivery, best first. All of them count.
+// for a delivery, best first. All of them are reachable.
 func (r *Roster) Ranked(id delivery.ID, n int, usable func(Relay) bool) []Relay {
 	best := make([]Relay, 0, n+1)
 	worse := func(a Relay, rank uint64) int { return cmp.Compare(rank, a.KeeperRank(id)) }
 	for i := range r.relays {
 		relay := &r.relays[i]
 		rank := relay.KeeperRank(id)
-		if len(best) == n && worse(best[n-1], rank) <= 0 || !relay.Counts() || !usable(*relay) {
+		if len(best) == n && worse(best[n-1], rank) <= 0 || !relay.Reachable() || !usable(*relay) {
 			continue
 		}
 		at, _ := slices.BinarySearchFunc(best, rank, worse)

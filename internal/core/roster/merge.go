@@ -168,7 +168,7 @@ func plurality(listings []Relay, old Relay, faulty int) (best candidate) {
 				free, reaches = append(free, other.Free), append(reaches, other.Reach())
 			}
 		}
-		reach, votes := agreedReach(reaches, old.Reach(), faulty)
+		reach, votes := AgreedReach(reaches, old.Reach(), faulty)
 		relay.SetReach(reach)
 		if votes > best.votes || votes == best.votes && sameButSpace(relay, old) {
 			slices.Sort(free)

@@ -35,3 +35,22 @@ func TestEachFamilyIsAgreedByItself(t *testing.T) {
 		}
 	}
 }
+
+func TestEachMiddleRelayIsAgreedByItself(t *testing.T) {
+	via := func(middles ...string) (r roster.Reach) {
+		copy(r.Middles[:], middles)
+		return r
+	}
+	for want, seen := range map[string][]roster.Reach{
+		"via a,via b,via c": {via("a", "b"), via("c", "b"), via("a", "c")},
+		"via a":             {via("x", "x", "x"), via("a"), via("a")},
+		"direct":            {{Main: "direct"}, {Main: "direct"}, via("a"), via("a")},
+		"six,via a":         {{Main: "liar"}, {Other: "six", Middles: [3]string{"a"}}, {Other: "six", Middles: [3]string{"a"}}},
+	} {
+		var got roster.Relay
+		agreed, _ := roster.AgreedReach(seen, roster.Reach{}, 1)
+		if got.SetReach(agreed); got.Addr != want || got.Reach() != agreed || !got.Counts() || got.Reachable() != (want == "direct") {
+			t.Errorf("got %q from %v, want %q", got.Addr, seen, want)
+		}
+	}
+}

@@ -12,7 +12,7 @@ import (
 const MaxRelays = 1 << 16
 
 // maxEntryText bounds an entry's volunteer, region and address together.
-const maxEntryText = 256
+const maxEntryText = 384
 
 // An Epoch is random, and new at each start of a record node.
 type Epoch [8]byte

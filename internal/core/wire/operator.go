@@ -26,6 +26,8 @@ type RelayStatus struct {
 	Kept    int `json:"kept"`    // deliveries of which it is a keeper
 	Backlog int `json:"backlog"` // their lots that are short
 
+	Reach ReachStatus `json:"reach"`
+
 	Trouble     string `json:"trouble,omitempty"`     // why its disk takes no lots
 	Unreachable string `json:"unreachable,omitempty"` // why it is not on the roster
 

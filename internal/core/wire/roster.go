@@ -14,9 +14,9 @@ import (
 var (
 	// RecordDraw is a joining relay's bid for its volunteer's rank key.
 	RecordDraw = Call[DrawRequest, record.RankAnswer]{"/v2/record/draw", 16 << 10, 16 << 10}
-	// CheckIn puts a relay in a record node's view, or changes its entry. [Unknown]
-	// means that the relay must join first.
-	CheckIn = Call[CheckInRequest, None]{"/v2/roster/check-in", 4 << 10, 64}
+	// CheckIn puts a relay in a record node's view, or changes its entry, and returns
+	// where it answered. [Unknown] means that the relay must join first.
+	CheckIn = Call[CheckInRequest, roster.Reach]{"/v2/roster/check-in", 4 << 10, 512}
 	// Watch asks a record node what changed in its view. It is for members only, and a
 	// relay's is also its sign of life.
 	Watch = Call[WatchRequest, WatchReply]{"/v2/roster/watch", 1 << 10, 24 << 20}
@@ -41,6 +41,7 @@ type DrawRequest struct {
 type CheckInRequest struct {
 	Member   network.Membership
 	Addr     string // a list of at most three; with no host, the caller's own address stands in
+	Way      Way    `cbor:",omitzero"`
 	Boot     roster.Boot
 	Capacity int64
 	Free     int64

@@ -16,25 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// isolated runs the calling test again in namespaces of its own, and reports
-// whether this is that run.
-func isolated(t *testing.T) bool {
-	if IsIsolated() {
-		return true
-	}
-	again := exec.Command(os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
-	if !Isolate(t.Context(), again) {
-		t.Skip("namespaces need root")
-	}
-	out, err := again.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	} else if strings.Contains(string(out), "--- SKIP") {
-		t.Skipf("%s", out)
-	}
-	return false
-}
-
 func must(t *testing.T, errs ...error) {
 	t.Helper()
 	if err := errors.Join(errs...); err != nil {
@@ -43,7 +24,7 @@ func must(t *testing.T, errs ...error) {
 }
 
 func TestAPowerCutDropsOnlyWhatWasNotSynced(t *testing.T) {
-	if !isolated(t) {
+	if !InIsolation(t) {
 		return
 	}
 	d, err := newDisk(t.Context(), filepath.Join(t.TempDir(), "disk"), 16<<20)
@@ -71,7 +52,7 @@ func TestAPowerCutDropsOnlyWhatWasNotSynced(t *testing.T) {
 }
 
 func TestLinksTellThePartiesApart(t *testing.T) {
-	if !isolated(t) {
+	if !InIsolation(t) {
 		return
 	}
 	ctx := t.Context()

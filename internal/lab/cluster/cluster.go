@@ -22,6 +22,7 @@ type Options struct {
 	Binary          string // the baton program; see [Build]
 	Dir             string
 	Relays, Records int
+	OutboundOnly    int // the last so many of the relays
 	Users           []string
 	Capacity        int64 // of each relay, in bytes
 	TimeScale       int
@@ -74,6 +75,7 @@ func (o Options) flags() []string {
 	var flags []string
 	for name, value := range map[string]int64{
 		"--relays": int64(o.Relays), "--records": int64(o.Records), "--capacity": o.Capacity, "--time-scale": int64(o.TimeScale),
+		"--outbound-only": int64(o.OutboundOnly),
 	} {
 		if value != 0 {
 			flags = append(flags, name, strconv.FormatInt(value, 10))
@@ -110,9 +112,9 @@ func (c *Cluster) Stop() error {
 }
 
 // AddRelays starts n fresh relays and returns them.
-func (c *Cluster) AddRelays(ctx context.Context, n int) ([]*Node, error) {
+func (c *Cluster) AddRelays(ctx context.Context, n int, flags ...string) ([]*Node, error) {
 	before := len(c.Nodes())
-	err := c.dev(ctx, "add", "--relays", strconv.Itoa(n))
+	err := c.dev(ctx, "add", append([]string{"--relays", strconv.Itoa(n)}, flags...)...)
 	return c.Nodes()[before:], err
 }
 

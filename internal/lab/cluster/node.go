@@ -30,6 +30,7 @@ type Node struct {
 	Dir, Addr      string
 	Command        []string // may be changed before [Node.Restart]
 	FirstPID       int      `json:"pid"`
+	OutboundOnly   bool     `json:"outbound_only"`
 
 	mu sync.Mutex
 	// process is a handle on the latest start. A bare pid may pass to a stranger

@@ -10,6 +10,7 @@ package front
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -31,6 +32,7 @@ type Front struct {
 	listener net.Listener
 	mux      *http.ServeMux
 	hooks    hooks
+	middle   func(to io.Writer, from io.Reader)
 }
 
 // Listen takes a node's address, and chooses a loopback one for the node itself.
@@ -67,6 +69,9 @@ func (f *Front) Serve(ctx context.Context) error {
 	})
 	server := transport.Server{Key: f.key, Link: &transport.Link{}, Handler: handler, MaxConns: 4096, Log: slog.Default()}
 	server.Streams = func(stream *transport.Stream) { f.join(ctx, stream) }
+	if f.middle != nil {
+		return server.Serve(ctx, f.sort(ctx))
+	}
 	return server.Serve(ctx, f.listener)
 }
 

@@ -24,6 +24,8 @@ type Host struct {
 	Mbit       float64 // the rate of its link
 	DiskBytes  int64   // a relay's; 0 is 20 GB
 	Remote     bool    // another machine runs it
+
+	home bool // see [Host.MakeHome]
 }
 
 // Prepare hides the machine's list of namespaces, so that runs don't meet.
@@ -44,7 +46,14 @@ func (h *Host) Make(ctx context.Context) error {
 
 // Enter returns the words that run a command on h.
 func (h *Host) Enter() []string {
-	return []string{"nsenter", "--net=" + filepath.Join(namespaceDir, h.Name)}
+	if h.home {
+		return enter(h.Name + "-home")
+	}
+	return enter(h.Name)
+}
+
+func enter(namespace string) []string {
+	return []string{"nsenter", "--net=" + filepath.Join(namespaceDir, namespace)}
 }
 
 // Script runs shell commands that set up links, and stops at the first that fails.

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	"baton/internal/mech/progress"
 )
@@ -175,12 +176,21 @@ func (w *Network) startRelay(ctx context.Context, i int) error {
 		return err
 	}
 	volunteer := w.on(n.Host)
-	if err := volunteer.Run(ctx, "relay", "init", token, "--dir", n.Dir, "--addr", n.Host.Addr+port,
-		"--capacity", fmt.Sprint(cmp.Or(n.Host.DiskBytes, relayDisk), "B"), "--uplink", fmt.Sprintf("%.0fMbit", n.Host.Mbit)).Err(); err != nil {
+	args := []string{"relay", "init", token, "--dir", n.Dir, "--capacity", fmt.Sprint(cmp.Or(n.Host.DiskBytes, relayDisk), "B"), "--uplink", fmt.Sprintf("%.0fMbit", n.Host.Mbit)}
+	if !n.Host.home {
+		args = append(args, "--addr", n.Host.Addr+port)
+	}
+	if err := volunteer.Run(ctx, args...).Err(); err != nil {
 		return err
 	}
 	n.Process = volunteer.Start(ctx, "relay", "run", "--dir", n.Dir)
 	return nil
+}
+
+// Reach asks a relay how it is called.
+func (w *Network) Reach(ctx context.Context, n *Node) (wire.ReachStatus, error) {
+	status, err := cluster.Last[wire.RelayStatus](w.on(n.Host).JSON(ctx, "relay", "status", "--dir", n.Dir))
+	return status.Reach, err
 }
 
 // Join makes a user on h.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/mech/progress"
@@ -30,9 +29,7 @@ func (f *Follower) CheckInNow() { f.report.raise() }
 func (f *Follower) reportLoop(ctx context.Context) {
 	for first := true; ctx.Err() == nil; first = false {
 		if f.tell(f.config.Report(), first) {
-			for _, l := range f.links {
-				l.due.raise()
-			}
+			f.checkInEverywhere()
 			_ = progress.Sleep(ctx, max(leastReportGap, f.pace().Push/2))
 		}
 		select {
@@ -84,7 +81,11 @@ func (f *Follower) checkInLoop(ctx context.Context, l *link) {
 			} else if refused(err) || wire.Full.Has(err) {
 				pace.Push = pace.CheckIn / 2 // a person has to mend this
 			}
-			_ = progress.Sleep(ctx, backoff(failures, pace))
+			select {
+			case <-time.After(backoff(failures, pace)):
+			case <-l.due: // there is something new to try
+			case <-ctx.Done():
+			}
 		}
 	}
 }
@@ -92,19 +93,22 @@ func (f *Follower) checkInLoop(ctx context.Context, l *link) {
 func (f *Follower) checkIn(ctx context.Context, l *link) error {
 	call, cancel := context.WithTimeout(ctx, checkInTimeout)
 	defer cancel()
-	_, err := transport.Do(call, l.client, l.peer, wire.CheckIn, f.checkInRequest())
+	reach, err := transport.Do(call, l.client, l.peer, wire.CheckIn, f.checkInRequest())
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if refused(err) && !refused(l.checkInErr) {
+	if refused(err) && !refused(l.checkInErr) && (f.hasFixedAddr() || !wire.Unreachable.Has(err)) {
 		f.config.Log.Warn("a record node refuses this relay", "err", err)
 	}
 	if wire.Unreachable.Has(err) || err == nil && l.checkInErr != nil {
 		f.relocate()
 	}
-	l.checkInErr = err
+	if l.checkInErr = err; err == nil || refused(err) {
+		l.reach = reach
+		f.judged.raise()
+	}
 	return err
 }
 
@@ -118,7 +122,7 @@ func (f *Follower) checkInRequest() wire.CheckInRequest {
 	defer f.mu.Unlock()
 	settings := f.config.Node.Relay
 	return wire.CheckInRequest{
-		Member: settings.Member, Addr: network.AddrList(settings.Addr, f.located[network.IPv4], f.located[network.IPv6]), Boot: f.config.Boot,
+		Member: settings.Member, Addr: f.ownAddr(), Way: f.way, Boot: f.config.Boot,
 		Capacity: settings.Capacity - f.told.Withheld, Free: f.told.Free, Uplink: settings.DeclaredUplink(), Draining: f.told.Draining, Away: f.config.Away,
 		Backlog: f.told.Backlog, Time: time.Now().Unix(),
 	}

@@ -52,8 +52,9 @@ type Notice struct {
 // A Follower keeps a relay on the roster, and the roster in the relay. It is
 // safe for concurrent use.
 type Follower struct {
-	config  Config
-	links   []*link
+	config Config
+	links  []*link
+	ways
 	current atomic.Pointer[roster.Roster]
 	fresh   atomic.Bool
 
@@ -75,7 +76,7 @@ type Follower struct {
 // New returns a follower that starts from the roster in the node's store.
 func New(config Config) *Follower {
 	f := &Follower{
-		config: config, left: map[identity.ID]time.Time{},
+		config: config, ways: newWays(), left: map[identity.ID]time.Time{},
 		remerge: newSignal(), resave: newSignal(), report: newSignal(), refresh: newSignal(), join: newSignal(),
 		locate:  [network.Families]signal{newSignal(), newSignal()},
 		changed: make(chan struct{}), refreshed: make(chan struct{}),
@@ -113,6 +114,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	for family := range network.Family(network.Families) {
 		group.Go(func() { f.locateLoop(ctx, family) })
 	}
+	f.relocate()
 	group.Wait()
 	return nil
 }

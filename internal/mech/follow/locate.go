@@ -20,9 +20,11 @@ const locateTimeout = 8 * time.Second
 // host. A record node sees only the family by which a check-in happens to come.
 func (f *Follower) locateLoop(ctx context.Context, family network.Family) {
 	port, hostless := strings.CutPrefix(f.config.Node.Relay.Addr, ":")
-	for hostless && f.locate[family].wait(ctx) {
+	for hostless && !f.config.Node.Relay.OutboundOnly && f.locate[family].wait(ctx) {
 		if ip := f.seenAt(ctx, family); ip.IsValid() {
-			f.setLocated(family, net.JoinHostPort(ip.String(), port))
+			if f.setLocated(family, net.JoinHostPort(ip.String(), port)) && family == network.IPv4 {
+				f.noteSeenAt(ip)
+			}
 		}
 		_ = progress.Sleep(ctx, f.pace().Down)
 	}
@@ -35,15 +37,14 @@ func (f *Follower) relocate() {
 	}
 }
 
-func (f *Follower) setLocated(family network.Family, addr string) {
+func (f *Follower) setLocated(family network.Family, addr string) (changed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.located[family] != addr {
+	if changed = f.located[family] != addr; changed {
 		f.located[family] = addr
-		for _, l := range f.links {
-			l.due.raise()
-		}
+		f.checkInEverywhere()
 	}
+	return changed
 }
 
 // seenAt returns the address that most record nodes see when they are called over

@@ -26,6 +26,7 @@ type link struct {
 	client     *transport.Client // its own, so that a failure can drop this node's connections alone
 	due        signal            // a check-in
 	checkInErr error
+	reach      roster.Reach // at which the node listed the relay at its last check-in
 	watchErr   error
 }
 

@@ -44,6 +44,7 @@ type RelaySettings struct {
 	// Addr is where peers call it. With no host, as in ":7440", it is wherever
 	// the relay's check-ins come from.
 	Addr          string `json:"addr"`
+	OutboundOnly  bool   `json:"outbound_only,omitempty"` // it takes no inbound connection, whatever Addr says
 	Capacity      int64  `json:"capacity"`
 	Uplink        int64  `json:"uplink"`
 	UploadLimit   int64  `json:"upload_limit"`   // 0 is none

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"reflect"
 	"strings"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 )
 
@@ -37,6 +40,8 @@ type Client struct {
 	link *Link
 	pool *http.Transport
 	tcp  func(ctx context.Context, addr string) (net.Conn, error)
+	// board is nil but for a relay.
+	board *Board
 }
 
 // NewClient returns a client that proves key and uses link.
@@ -105,28 +110,39 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 func (c *Client) connect(ctx context.Context, peer network.Peer, protocols ...string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	return race(ctx, peer.Addr, func(ctx context.Context, addr string, accepted func()) (net.Conn, error) {
-		return c.open(ctx, network.Peer{ID: peer.ID, Addr: addr}, protocols, accepted)
-	})
+	open := func(ctx context.Context, s *socket) (net.Conn, error) { return c.open(ctx, s, peer.ID, protocols) }
+	var ways []way
+	var middles []string
+	for _, addr := range network.Addrs(peer.Addr) {
+		if middle, via := network.Middle(addr); via && len(middles) < roster.MiddleCount {
+			middles = append(middles, middle)
+		} else if !via && len(ways) < network.Families {
+			ways = append(ways, way{headStart: headStart, open: func(ctx context.Context, accepted func()) (net.Conn, error) {
+				raw, err := c.tcp(ctx, addr)
+				if err != nil {
+					return nil, err
+				}
+				accepted()
+				return open(ctx, newSocket(raw, c.link))
+			}})
+		}
+	}
+	rand.Shuffle(len(middles), reflect.Swapper(middles))
+	return race(ctx, append(ways, c.waysThrough(middles, peer.ID, open)...))
 }
 
-// open connects to a peer at one address.
-func (c *Client) open(ctx context.Context, peer network.Peer, protocols []string, accepted func()) (net.Conn, error) {
-	raw, err := c.tcp(ctx, peer.Addr)
-	if err != nil {
-		return nil, err
-	}
-	accepted()
+// open shakes hands with the peer at the other end of s.
+func (c *Client) open(ctx context.Context, s *socket, peer identity.ID, protocols []string) (net.Conn, error) {
 	config := c.tls.Clone()
 	config.NextProtos = protocols
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		got, err := provenID(state)
-		if err == nil && got != peer.ID {
+		if err == nil && got != peer {
 			return ErrWrongKey
 		}
 		return err
 	}
-	conn := secure(raw, c.link, tls.Client, config)
+	conn := secure(s, tls.Client, config)
 	if err := conn.shakeHands(ctx); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}

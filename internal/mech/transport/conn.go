@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -50,7 +51,8 @@ type socket struct {
 	link     *Link
 	closed   chan struct{}
 	close    func() error
-	onClose  func() // or nil
+	vacate   func() // gives up its place at a server; or nil
+	peeked   []byte // what the next read returns
 	hurried  bool   // a read must not wait
 	readLead lead
 
@@ -60,13 +62,13 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn, link *Link) *socket {
-	s := &socket{Conn: conn, link: link, closed: make(chan struct{})}
+	s := &socket{Conn: readAhead(conn), link: link, closed: make(chan struct{})}
 	s.close = sync.OnceValue(func() error {
 		close(s.closed)
-		if s.onClose != nil {
-			defer s.onClose()
+		if s.vacate != nil {
+			defer s.vacate()
 		}
-		return conn.Close()
+		return s.Conn.Close()
 	})
 	return s
 }
@@ -74,10 +76,34 @@ func newSocket(conn net.Conn, link *Link) *socket {
 func (s *socket) Close() error { return s.close() }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if n := copy(p, s.peeked); n > 0 {
+		s.peeked = nil
+		return n, nil
+	}
 	if s.hurried && (s.link.down.limiter != nil || !hasAhead(s.Conn)) {
 		return 0, errNotReady
 	}
 	return s.link.read(s, p)
+}
+
+// peek waits for a byte, and leaves it to be read.
+func (s *socket) peek() (byte, error) {
+	first := make([]byte, 1)
+	n, err := s.Read(first)
+	s.peeked = first[:n]
+	return first[0], err
+}
+
+// readReady fills p from r, which reads s, with what needs no wait.
+func (s *socket) readReady(r io.Reader, p []byte) (filled int) {
+	s.hurried = true
+	for err := error(nil); err == nil && filled < len(p); {
+		var n int
+		n, err = r.Read(p[filled:])
+		filled += n
+	}
+	s.hurried = false
+	return filled
 }
 
 func (s *socket) Write(p []byte) (int, error) {
@@ -112,8 +138,7 @@ type secureConn struct {
 	roundTrip time.Duration
 }
 
-func secure(conn net.Conn, link *Link, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *secureConn {
-	s := newSocket(readAhead(conn), link)
+func secure(s *socket, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *secureConn {
 	t := side(s, config)
 	return &secureConn{Conn: t, tls: t, socket: s}
 }

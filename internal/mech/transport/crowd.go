@@ -1,21 +1,24 @@
 package transport
 
 import (
+	"cmp"
 	"container/list"
 	"net"
 	"net/http"
 	"net/netip"
 	"sync"
 	"time"
+
+	"baton/internal/core/identity"
 )
 
 // A connection that has been idle for less than this is not surplus: it is in a
 // handshake, or between two calls.
 const surplusAge = 5 * time.Second
 
-// A crowd is a server's connections. When they reach the limit it closes the one
-// that has gone longest without a request, so idle and abandoned connections
-// never keep a caller out. A client repeats a call that meets a closed one.
+// A crowd is a server's connections. When they reach the limit it closes an idle
+// one, of whoever has most of those, so idle and abandoned connections never keep a
+// caller out. A client repeats a call that meets a closed one.
 //
 // With a share, the last quarter of the limit is kept for the sources that have
 // less than that. Until then a source may have any number, as an office has.
@@ -34,11 +37,13 @@ type source struct {
 	prefix netip.Prefix
 	open   int
 	quiet  list.List
+	keys   map[identity.ID]int // how many of quiet each key has
 }
 
 type guest struct {
 	conn      net.Conn
 	source    *source
+	key       identity.ID // zero until the handshake has ended
 	rested    time.Time
 	all, same *list.Element // its places in the two lists; nil while a request is served
 }
@@ -62,21 +67,33 @@ func (c *crowd) note(conn net.Conn, state http.ConnState) {
 	default:
 		c.forget(g)
 	}
-	for c.idle > 0 && c.quiet.Len() > c.idle && time.Since(c.quiet.Front().Value.(*guest).rested) >= surplusAge {
-		c.closeFirst(&c.quiet)
+	for c.surplus() {
+		c.closeHeaviest(&c.quiet, surplusAge)
 	}
+}
+
+// surplus reports whether too many connections have been idle for long.
+func (c *crowd) surplus() bool {
+	if c.idle == 0 || c.quiet.Len() <= c.idle {
+		return false
+	}
+	e := c.quiet.Back()
+	for range c.quiet.Len() - c.idle - 1 {
+		e = e.Prev()
+	}
+	return time.Since(e.Value.(*guest).rested) >= surplusAge
 }
 
 func (c *crowd) admit(conn net.Conn) {
 	prefix := prefixOf(conn.RemoteAddr())
 	if c.sources[prefix] == nil {
-		c.sources[prefix] = &source{prefix: prefix}
+		c.sources[prefix] = &source{prefix: prefix, keys: map[identity.ID]int{}}
 	}
 	g := &guest{conn: conn, source: c.sources[prefix]}
 	c.open[conn] = g
 	if g.source.open++; c.share > 0 && g.source.open > c.share && len(c.open) > c.limit-c.limit/4 {
 		c.rest(g) // so it goes itself if all the source's others are at work
-		c.closeFirst(&g.source.quiet)
+		c.closeHeaviest(&g.source.quiet, 0)
 		return
 	}
 	c.makeRoom()
@@ -99,6 +116,7 @@ func prefixOf(addr net.Addr) netip.Prefix {
 func (c *crowd) rest(g *guest) {
 	c.wake(g)
 	g.all, g.same, g.rested = c.quiet.PushBack(g), g.source.quiet.PushBack(g), time.Now()
+	g.source.keys[g.key]++
 }
 
 func (c *crowd) wake(g *guest) {
@@ -106,6 +124,9 @@ func (c *crowd) wake(g *guest) {
 		c.quiet.Remove(g.all)
 		g.source.quiet.Remove(g.same)
 		g.all, g.same = nil, nil
+		if g.source.keys[g.key]--; g.source.keys[g.key] == 0 {
+			delete(g.source.keys, g.key)
+		}
 	}
 }
 
@@ -119,12 +140,41 @@ func (c *crowd) forget(g *guest) {
 
 func (c *crowd) makeRoom() {
 	if len(c.open) >= c.limit && c.quiet.Len() > 0 {
-		c.closeFirst(&c.quiet)
+		c.closeHeaviest(&c.quiet, 0)
 	}
 }
 
-func (c *crowd) closeFirst(quiet *list.List) {
-	g := quiet.Front().Value.(*guest)
-	c.forget(g)
-	_ = g.conn.Close()
+// closeHeaviest closes one of those that have been idle for age: of the source that has
+// most idle ones, and there of the key that has most. Up to the share all are equal, and
+// among equals the longest idle one goes.
+func (c *crowd) closeHeaviest(quiet *list.List, age time.Duration) {
+	weight := func(g *guest) (ofSource, ofKey int) {
+		if g.key != (identity.ID{}) {
+			ofKey = g.source.keys[g.key]
+		}
+		return max(g.source.quiet.Len(), c.share), max(ofKey, c.share)
+	}
+	worst, before := quiet.Front().Value.(*guest), time.Now().Add(-age)
+	mostOfSource, mostOfKey := weight(worst)
+	for e := quiet.Front().Next(); e != nil && !e.Value.(*guest).rested.After(before); e = e.Next() {
+		if ofSource, ofKey := weight(e.Value.(*guest)); cmp.Or(ofSource-mostOfSource, ofKey-mostOfKey) > 0 {
+			worst, mostOfSource, mostOfKey = e.Value.(*guest), ofSource, ofKey
+		}
+	}
+	c.forget(worst)
+	_ = worst.conn.Close()
 }
+
+// identify notes the key that conn has proved.
+func (c *crowd) identify(conn net.Conn, key identity.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if g := c.open[conn]; g != nil {
+		c.wake(g)
+		g.key = key
+		c.rest(g)
+	}
+}
+
+// touch notes that conn has moved bytes.
+func (c *crowd) touch(conn net.Conn) { c.note(conn, http.StateIdle) }

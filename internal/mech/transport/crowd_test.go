@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"baton/internal/core/identity"
 )
 
 type fakeConn struct {
@@ -87,4 +89,35 @@ func TestOnlyLongIdleConnectionsAreSurplus(t *testing.T) {
 			t.Fatalf("closed %v, not the longest idle ones past the limit", closed())
 		}
 	})
+}
+
+func TestLightConnectionsCloseOnlyTheirOwn(t *testing.T) {
+	for name, c := range map[string]struct {
+		limit, idle int
+		from        func(i int) string
+		key         func(i int) byte
+	}{
+		"one key at the honest one's address": {100, 0, func(int) string { return "192.0.2.1" }, func(int) byte { return 2 }},
+		"fresh keys at a few addresses":       {100, 0, func(i int) string { return fmt.Sprint("203.0.113.", max(i%3, i-200)) }, func(i int) byte { return byte(2 + i) }},
+		"more than may stay idle":             {1000, 30, func(int) string { return "192.0.2.1" }, func(int) byte { return 2 }},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			crowd := newCrowd(c.limit, 4)
+			crowd.idle = c.idle
+			connect := func(from string, key byte) *fakeConn {
+				conn := &fakeConn{from: from}
+				crowd.note(conn, http.StateNew)
+				crowd.identify(conn, identity.ID{key})
+				return conn
+			}
+			honest := connect("192.0.2.1", 1)
+			for i := range 250 {
+				connect(c.from(i), c.key(i))
+				time.Sleep(time.Second / 10)
+			}
+			if honest.closed || len(crowd.open) > 100 {
+				t.Errorf("%s: %d connections are open, and the honest one is closed: %t", name, len(crowd.open), honest.closed)
+			}
+		})
+	}
 }

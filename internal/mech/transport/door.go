@@ -18,6 +18,7 @@ type door struct {
 	server   Server
 	config   *tls.Config
 	crowd    *crowd
+	places   *semaphore.Weighted
 	callers  chan caller
 	done     <-chan struct{}
 	visitors sync.WaitGroup
@@ -28,36 +29,68 @@ type caller struct {
 	err  error
 }
 
-// admit accepts until ctx ends, and returns when all its streams have ended.
+// admit accepts until ctx ends.
 func (d *door) admit(ctx context.Context) {
-	defer d.visitors.Wait()
-	places := semaphore.NewWeighted(int64(d.server.MaxConns))
-	for ctx.Err() == nil && places.Acquire(ctx, 1) == nil {
-		raw, err := d.Listener.Accept()
-		if err != nil {
-			places.Release(1)
+	for ctx.Err() == nil && d.places.Acquire(ctx, 1) == nil {
+		if raw, err := d.Listener.Accept(); err == nil {
+			d.enter(ctx, raw)
+		} else {
+			d.places.Release(1)
 			d.pass(caller{err: err}) // net/http knows which errors to wait out
-			continue
 		}
-		conn := secure(raw, d.server.Link, tls.Server, d.config)
-		conn.socket.onClose = func() { places.Release(1) }
-		d.crowd.note(conn, http.StateNew)
-		d.visitors.Go(func() { d.greet(ctx, conn) })
 	}
 }
 
-func (d *door) greet(ctx context.Context, conn *secureConn) {
-	_ = conn.SetDeadline(time.Now().Add(headerTimeout))
-	err := conn.shakeHands(ctx)
-	_ = conn.SetDeadline(time.Time{})
-	if err == nil && conn.isStream() {
-		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-		d.server.Streams(&Stream{Peer: conn.peer(), RoundTrip: conn.roundTrip, conn: conn, crowd: d.crowd})
-	} else if err == nil && d.pass(caller{conn: conn}) {
-		return
+// admitAnswered takes the connections that this relay opens for its callers.
+func (d *door) admitAnswered(ctx context.Context) {
+	for d.places.Acquire(ctx, 1) == nil {
+		select {
+		case raw := <-d.server.Board.answered:
+			d.enter(ctx, raw)
+		case <-ctx.Done():
+			return
+		}
 	}
-	_ = conn.Close()
-	d.crowd.note(conn, http.StateClosed)
+}
+
+// enter serves a connection that has a place.
+func (d *door) enter(ctx context.Context, raw net.Conn) {
+	conn := secure(newSocket(raw, d.server.Link), tls.Server, d.config)
+	conn.socket.vacate = sync.OnceFunc(func() { d.places.Release(1) })
+	d.crowd.note(conn, http.StateNew)
+	d.visitors.Go(func() {
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		if !d.greet(ctx, conn) {
+			_ = conn.Close()
+			d.crowd.note(conn, http.StateClosed)
+		}
+	})
+}
+
+// greet reports whether it has passed conn on. Otherwise conn has been served.
+func (d *door) greet(ctx context.Context, conn *secureConn) bool {
+	_ = conn.SetDeadline(time.Now().Add(headerTimeout))
+	if first, err := conn.socket.peek(); err == nil && d.server.Board != nil && noteKind(first).valid() {
+		conn.socket.peeked = nil
+		return d.serveNote(ctx, noteKind(first), conn)
+	}
+	if conn.shakeHands(ctx) != nil {
+		return false
+	}
+	_ = conn.SetDeadline(time.Time{})
+	d.crowd.identify(conn, conn.peer())
+	if !conn.isStream() {
+		return d.pass(caller{conn: conn})
+	}
+	d.server.Streams(&Stream{Peer: conn.peer(), RoundTrip: conn.roundTrip, conn: conn, crowd: d.crowd})
+	return false
+}
+
+// disown leaves conn open, but no longer one of the server's.
+func (d *door) disown(conn *secureConn) {
+	_ = conn.SetDeadline(time.Time{})
+	d.crowd.note(conn, http.StateHijacked)
+	conn.socket.vacate()
 }
 
 func (d *door) pass(c caller) bool {

@@ -6,56 +6,66 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"baton/internal/core/network"
 )
 
-// headStart is how long a peer's first address has to accept before the second is tried beside it.
-const headStart = 250 * time.Millisecond
+const (
+	// headStart is how long a peer's address has to accept before the next is tried beside it.
+	headStart = 250 * time.Millisecond
+	// middleHeadStart is for the whole handshake, since a middle relay may accept and then stall.
+	middleHeadStart = 1250 * time.Millisecond
+)
 
-// An opener makes a whole connection to addr. It calls accepted once TCP has connected.
-type opener func(ctx context.Context, addr string, accepted func()) (net.Conn, error)
+// A way makes a whole connection. It calls accepted if no other need be tried while it goes on.
+type way struct {
+	open      func(ctx context.Context, accepted func()) (net.Conn, error)
+	headStart time.Duration
+}
 
-// race returns the first connection that opens to either of a peer's addresses. The
-// second is tried as soon as the first fails, or has not accepted in its head start.
-func race(ctx context.Context, list string, open opener) (net.Conn, error) {
-	addrs := network.Addrs(list)
-	if len(addrs) == 1 {
-		return open(ctx, list, func() {})
+// race returns the first connection that opens in any of the ways. Each is tried as
+// soon as one before it fails, or the last has used up its head start.
+func race(ctx context.Context, ways []way) (_ net.Conn, failure error) {
+	if len(ways) == 1 {
+		return ways[0].open(ctx, func() {})
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conns, errs, over := make(chan net.Conn), make(chan error, network.Families), make(chan struct{})
+	conns, errs, over := make(chan net.Conn), make(chan error, len(ways)), make(chan struct{})
 	defer close(over)
-	try := func(addr string, accepted func()) {
-		conn, err := open(ctx, addr, accepted)
-		if err != nil {
-			errs <- err
-			return
+	for running := 0; running+len(ways) > 0; {
+		var late <-chan time.Time
+		if len(ways) > 0 {
+			next, timer := ways[0], time.NewTimer(ways[0].headStart)
+			ways, late, running = ways[1:], timer.C, running+1
+			go func() {
+				conn, err := next.open(ctx, func() { timer.Stop() })
+				if err != nil {
+					errs <- err
+					return
+				}
+				select {
+				case conns <- conn:
+				case <-over:
+					_ = conn.Close() // another came first
+				}
+			}()
 		}
-		select {
-		case conns <- conn:
-		case <-over:
-			_ = conn.Close() // it came second
-		}
-	}
-	trySecond := sync.OnceFunc(func() { go try(addrs[1], func() {}) })
-	late := time.AfterFunc(headStart, trySecond)
-	defer late.Stop()
-	go try(addrs[0], func() { late.Stop() })
-	for failure := error(nil); ; trySecond() {
 		select {
 		case conn := <-conns:
 			return conn, nil
+		case <-late:
 		case err := <-errs:
-			if failure != nil {
-				return nil, fmt.Errorf("%w; %w", failure, err)
+			if running--; failure == nil {
+				failure = err
+			} else if !strings.Contains(failure.Error(), err.Error()) {
+				failure = fmt.Errorf("%w; %w", failure, err)
 			}
-			failure = err
 		}
 	}
+	return nil, failure
 }
 
 // Resolve returns the IP addresses that HOST:PORT stands for, in one order for all who ask.

@@ -37,7 +37,7 @@ func TestEveryAddressIsTriedAndNoDeadOneIsWaitedOut(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			tries, opened := make(chan string, 2), make(chan namedConn, 2)
 			began := time.Now()
-			conn, err := race(t.Context(), c.list, func(ctx context.Context, addr string, accepted func()) (net.Conn, error) {
+			open := func(ctx context.Context, addr string, accepted func()) (net.Conn, error) {
 				tries <- addr
 				step := roundTrip
 				switch addr {
@@ -57,7 +57,12 @@ func TestEveryAddressIsTriedAndNoDeadOneIsWaitedOut(t *testing.T) {
 				conn := namedConn{name: addr, closed: make(chan struct{})}
 				opened <- conn
 				return conn, nil
-			})
+			}
+			var ways []way
+			for addr := range strings.SplitSeq(c.list, ",") {
+				ways = append(ways, way{func(ctx context.Context, accepted func()) (net.Conn, error) { return open(ctx, addr, accepted) }, headStart})
+			}
+			conn, err := race(t.Context(), ways)
 			got, _ := conn.(namedConn)
 			if took := time.Since(began); got.name != c.want || took != c.took || len(tries) != c.tried {
 				t.Errorf("%s: got %q after %s and %d tries (%v)", c.list, got.name, took, len(tries), err)

@@ -7,8 +7,9 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
@@ -29,11 +30,12 @@ type Server struct {
 	Handler http.Handler
 	// Streams, if not nil, serves a caller that asks for a stream, until it is to be closed.
 	Streams  func(*Stream)
-	MaxConns int // at the limit the longest idle one is closed; with none idle, callers wait
+	MaxConns int // at the limit an idle one is closed; with none idle, callers wait
 	MaxIdle  int // if not 0, how many idle connections are kept for more than a few seconds
 	// Share, if not 0, is how many connections one address may have before the last
 	// quarter of MaxConns is closed to it.
 	Share int
+	Board *Board // for a relay
 	Log   *slog.Logger
 }
 
@@ -64,15 +66,18 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		config.NextProtos = []string{streamProtocol}
 	}
 	door := &door{Listener: listener, server: s, config: config, crowd: crowd, callers: make(chan caller), done: ctx.Done()}
-	var admitting sync.WaitGroup
-	admitting.Go(func() { door.admit(ctx) })
+	if door.places = semaphore.NewWeighted(int64(s.MaxConns)); s.Board != nil {
+		door.places = semaphore.NewWeighted(int64(s.MaxConns + 1)) // each of the two loops waits with one
+		door.visitors.Go(func() { door.admitAnswered(ctx) })
+	}
+	door.visitors.Go(func() { door.admit(ctx) })
 	err := server.Serve(door) // which closes the listener
 	if ctx.Err() != nil {
 		err = nil
 	}
 	stop()
 	_ = server.Close()
-	admitting.Wait()
+	door.visitors.Wait()
 	return err
 }
 

@@ -50,16 +50,7 @@ func (s *Stream) Read(p []byte) (int, error) { return s.conn.tls.Read(p) }
 
 // ReadReady is Read for what has already been taken from the kernel: it never
 // waits, and may return nothing. The next Read returns any error.
-func (s *Stream) ReadReady(p []byte) (filled int) {
-	s.conn.socket.hurried = true
-	for err := error(nil); err == nil && filled < len(p); {
-		var n int
-		n, err = s.conn.tls.Read(p[filled:])
-		filled += n
-	}
-	s.conn.socket.hurried = false
-	return filled
-}
+func (s *Stream) ReadReady(p []byte) int { return s.conn.socket.readReady(s.conn.tls, p) }
 
 // errNotReady ends a hurried read. TLS takes it for a timeout, and so can go on later.
 var errNotReady = os.ErrDeadlineExceeded

@@ -19,14 +19,17 @@ const (
 	maxDeclaredLots  = 1 << 24
 )
 
-func (s *Service) checkIn(ctx context.Context, from identity.ID, request wire.CheckInRequest) (wire.None, error) {
+func (s *Service) checkIn(ctx context.Context, from identity.ID, request wire.CheckInRequest) (roster.Reach, error) {
 	err := s.admit(ctx, from, request)
 	result := "ok"
 	if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
 		result = string(refusal.Code)
 	}
 	s.metrics.checkIns.WithLabelValues(result).Inc()
-	return wire.None{}, err
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	entry := s.ledger.View()[from]
+	return entry.Reach(), err
 }
 
 func (s *Service) admit(ctx context.Context, from identity.ID, request wire.CheckInRequest) error {
@@ -56,10 +59,11 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 		}
 		return err
 	}
-	if err := s.beginCheckIn(entry); err != nil {
+	middles, err := s.beginCheckIn(entry, request.Way)
+	if err != nil {
 		return err
 	}
-	reach, err := s.dialBack(ctx, entry, request.Addr, source)
+	reach, err := s.dialBack(ctx, entry, request, middles, source)
 	entry.SetReach(reach)
 	return s.endCheckIn(entry, request, source, err)
 }
@@ -69,7 +73,7 @@ func (s *Service) update(entry roster.Relay, request wire.CheckInRequest, source
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	m, old := s.members[entry.ID], s.ledger.View()[entry.ID]
-	if !s.current(entry.ID, entry.Boot, source) || m.asked != request.Addr || old.Serial != entry.Serial {
+	if !s.current(entry.ID, entry.Boot, source) || m.asked != request.Addr || m.way != request.Way || old.Serial != entry.Serial {
 		return false
 	}
 	entry.Addr, entry.OutOfReach, entry.RankKey = old.Addr, old.OutOfReach, old.RankKey
@@ -78,23 +82,38 @@ func (s *Service) update(entry roster.Relay, request wire.CheckInRequest, source
 }
 
 // beginCheckIn takes the invite's one turn to be dialled, which endCheckIn gives back.
-func (s *Service) beginCheckIn(entry roster.Relay) error {
+// It returns the addresses of the relay's middle relays.
+func (s *Service) beginCheckIn(entry roster.Relay, way wire.Way) (middles []string, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.members[entry.ID] == nil && len(s.members)+len(s.dialing) >= roster.MaxRelays {
-		return wire.Full.Refuse("the roster is full")
+		return nil, wire.Full.Refuse("the roster is full")
 	}
-	if s.dialing[entry.Serial] || len(s.dialing) >= MaxDialBacks/network.Families {
-		return wire.Busy.Refuse("dial-backs are under way")
+	if s.dialing[entry.Serial] || s.dials+dialsFor(way) > MaxDialBacks {
+		return nil, wire.Busy.Refuse("dial-backs are under way")
 	}
-	s.dialing[entry.Serial] = true
-	return nil
+	s.dialing[entry.Serial], s.dials = true, s.dials+dialsFor(way)
+	volunteers := map[string]bool{}
+	for _, id := range way.Middles {
+		if middle := s.ledger.View()[id]; middle.Reach().Main != "" && !volunteers[middle.Volunteer] && id != entry.ID {
+			middles, volunteers[middle.Volunteer] = append(middles, middle.Reach().Main), true
+		}
+	}
+	return middles, nil
+}
+
+func dialsFor(way wire.Way) int { return network.Families + way.MiddleCount() }
+
+// lacking reports whether a dial-back failed in part, which may have been one lost packet.
+func lacking(entry roster.Relay, way wire.Way) bool {
+	return entry.OutOfReach || entry.OutboundOnly() && entry.Reach().MiddleCount() < way.MiddleCount()
 }
 
 func (s *Service) endCheckIn(entry roster.Relay, request wire.CheckInRequest, source netip.Addr, dialErr error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.dialing, entry.Serial)
+	s.dials -= dialsFor(request.Way)
 	m := s.members[entry.ID]
 	if dialErr != nil {
 		if m != nil {
@@ -107,7 +126,8 @@ func (s *Service) endCheckIn(entry roster.Relay, request wire.CheckInRequest, so
 		s.members[entry.ID] = m
 		s.config.Log.Info("relay joined the view", "relay", entry.ID.Short(), "addr", entry.Addr)
 	}
-	m.asked, m.source, m.proven, m.failing = request.Addr, source, time.Now(), false
+	m.asked, m.way, m.source, m.proven, m.failing = request.Addr, request.Way, source, time.Now(), false
+	m.lacking = lacking(entry, request.Way)
 	s.list(m, entry, request)
 	return nil
 }
@@ -116,7 +136,7 @@ func (s *Service) endCheckIn(entry roster.Relay, request wire.CheckInRequest, so
 // start of it, calling from source. It needs s.mu.
 func (s *Service) current(id identity.ID, boot roster.Boot, source netip.Addr) bool {
 	m, entry, stands := s.members[id], s.ledger.View()[id], max(s.timers.Audit, leastRedial)
-	if entry.OutOfReach { // which may have been one lost packet
+	if m != nil && m.lacking {
 		stands = leastRedial
 	}
 	return m != nil && !m.failing && m.source == source && entry.Boot == boot && time.Since(m.proven) < stands

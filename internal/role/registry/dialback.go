@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"baton/internal/core/network"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	// MaxDialBacks are under way at once, and a check-in takes one for each family.
+	// MaxDialBacks are under way at once, and a check-in takes one for each family and middle relay.
 	// Further check-ins are told "busy".
 	MaxDialBacks    = 1024
 	dialBackTimeout = 8 * time.Second // four round trips of a long link, with losses
@@ -27,31 +28,34 @@ const (
 
 // dialBack returns the IP addresses and ports at which the relay proved its key.
 // The roster holds those, never a name, so a name can't later lead peers elsewhere.
-func (s *Service) dialBack(ctx context.Context, entry roster.Relay, asked string, source netip.Addr) (roster.Reach, error) {
+func (s *Service) dialBack(ctx context.Context, entry roster.Relay, request wire.CheckInRequest, middles []string, source netip.Addr) (reach roster.Reach, _ error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
-	main, other, err := s.targets(ctx, asked, source)
-	if len(main)+len(other) == 0 {
-		return roster.Reach{}, err
-	}
 	defer s.dialer.Close()
-	var reach roster.Reach
-	otherErr := make(chan error, 1)
-	go func() {
-		var err error
-		reach.Other, err = s.firstToAnswer(ctx, entry, other)
-		otherErr <- err
-	}()
-	if reach.Main, err = s.firstToAnswer(ctx, entry, main); reach.Main != "" {
-		// The relay counts already, so a family that is dead gets only the time for a lost packet.
-		patience := time.AfterFunc(time.Second+time.Since(began), cancel)
-		defer patience.Stop()
+	main, other, trouble := s.targets(ctx, request.Addr, request.Way.Mapped, source)
+	var errs [network.Families + roster.MiddleCount]error
+	var dials sync.WaitGroup
+	// Once the relay counts, a way that is dead gets only the time for a lost packet.
+	counts := sync.OnceFunc(func() { time.AfterFunc(time.Second+time.Since(began), cancel) })
+	dials.Go(func() {
+		if reach.Main, errs[0] = s.firstToAnswer(ctx, entry, main); reach.Main != "" {
+			counts()
+		}
+	})
+	dials.Go(func() { reach.Other, errs[1] = s.firstToAnswer(ctx, entry, other) })
+	for i, middle := range middles {
+		dials.Go(func() {
+			if _, errs[network.Families+i] = s.firstToAnswer(ctx, entry, []string{network.Via(middle)}); errs[network.Families+i] == nil {
+				reach.Middles[i] = middle
+				counts()
+			}
+		})
 	}
-	if err = cmp.Or(err, <-otherErr); reach == (roster.Reach{}) {
-		return reach, err
+	if dials.Wait(); reach != (roster.Reach{}) {
+		return reach, nil
 	}
-	return reach, nil
+	return reach, cmp.Or(cmp.Or(errs[:]...), trouble, errors.New("it names no address, and no middle relay that is listed"))
 }
 
 // firstToAnswer returns "" and no error if there are no targets.
@@ -75,8 +79,12 @@ func (s *Service) firstToAnswer(ctx context.Context, entry roster.Relay, targets
 }
 
 // targets returns the addresses that asked stands for and the network allows: those
-// of its own family, and the others. The error says why some were left out.
-func (s *Service) targets(ctx context.Context, asked string, source netip.Addr) (main, other []string, trouble error) {
+// of its own family, and the others. The error says why some were left out. A port
+// that is mapped comes ahead of each IPv4 address's own.
+func (s *Service) targets(ctx context.Context, asked string, mapped uint16, source netip.Addr) (main, other []string, trouble error) {
+	if asked == "" {
+		return nil, nil, nil
+	}
 	addrs := network.Addrs(asked)
 	for _, addr := range addrs[:min(len(addrs), 1+network.Families)] {
 		if port, hostless := strings.CutPrefix(addr, ":"); hostless {
@@ -84,6 +92,9 @@ func (s *Service) targets(ctx context.Context, asked string, source netip.Addr) 
 		}
 		resolved, err := transport.Resolve(ctx, addr)
 		trouble = cmp.Or(trouble, err)
+		if mapped != 0 && len(resolved) > 0 && resolved[0].Addr().Is4() {
+			resolved = slices.Insert(resolved, 0, netip.AddrPortFrom(resolved[0].Addr(), mapped))
+		}
 		for _, target := range resolved {
 			family := &other
 			if network.FamilyOf(target.Addr()) == s.config.Node.Network.Family() {

@@ -58,6 +58,7 @@ type Service struct {
 	ledger    *roster.Ledger
 	members   map[identity.ID]*member // those in the ledger's view
 	dialing   map[network.Serial]bool
+	dials     int           // that those may have under way
 	published uint64        // the version for which polls were last woken
 	news      chan struct{} // closed at the next such wake
 	snapshot  *roster.Roster
@@ -73,7 +74,9 @@ type Service struct {
 
 // A member is what the service knows of a listed relay beside its entry.
 type member struct {
-	asked   string        // the address as the relay gave it
+	asked   string // the address as the relay gave it
+	way     wire.Way
+	lacking bool          // its last dial-back failed in part
 	source  netip.Addr    // whence it checked in
 	proven  time.Time     // its last good dial-back; zero if it is only known from the disk
 	failing bool          // its last dial-back failed, so its polls are no sign of life

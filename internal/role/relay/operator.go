@@ -46,7 +46,7 @@ func (r *relay) status() Status {
 	if standing := r.standing.Load(); standing.State == allowance.Leaving {
 		status.Leaving = r.explain(*standing)
 	}
-	status.Backlog = r.keeper.Backlog().Lots
+	status.Backlog, status.Reach = r.keeper.Backlog().Lots, r.reach.Status()
 	if err := r.store.Trouble(); err != nil {
 		status.Trouble = err.Error()
 	}
@@ -63,6 +63,14 @@ func self(node *nodedir.Node) network.Peer {
 		peer.Addr = net.JoinHostPort("127.0.0.1", port)
 	}
 	return peer
+}
+
+// listenAddr keeps the port of an outbound-only relay to its operator.
+func listenAddr(node *nodedir.Node) string {
+	if node.Relay.OutboundOnly {
+		return self(node).Addr
+	}
+	return node.Listen
 }
 
 // QueryStatus asks the relay that runs from node's folder on this machine.

@@ -33,6 +33,7 @@ import (
 	"baton/internal/mech/lotstore"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/quorum"
+	"baton/internal/mech/reach"
 	"baton/internal/mech/transport"
 	"baton/internal/role/keeper"
 )
@@ -93,6 +94,7 @@ type relay struct {
 	damaged   chan struct{} // wakes it
 	records   *quorum.Client
 	follower  *follow.Follower
+	reach     *reach.Service
 	announcer *announce.Announcer
 	keeper    *keeper.Keeper
 
@@ -120,15 +122,15 @@ func (r *relay) serve(ctx context.Context) error {
 			defer r.Metrics.Unregister(collector)
 		}
 	}
-	listener, err := transport.Listen(ctx, r.node.Listen)
+	listener, err := transport.Listen(ctx, listenAddr(r.node))
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
-	server := transport.Server{Key: r.node.Key, Link: r.link, Handler: r.routes(), MaxConns: maxConns, MaxIdle: idleInbound, Share: addressConns, Streams: r.host.Accept, Log: r.log}
+	server := transport.Server{Key: r.node.Key, Link: r.link, Handler: r.routes(), MaxConns: maxConns, MaxIdle: idleInbound, Share: addressConns, Streams: r.host.Accept, Board: r.reach.Board, Log: r.log}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
-		r.host.Run, r.follower.Run, r.announcer.Run, r.keeper.Run,
+		r.host.Run, r.follower.Run, r.reach.Run, r.announcer.Run, r.keeper.Run,
 		r.followReleases, r.watchDisk, r.tidy, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms,
 	} {
 		group.Go(func() error {
@@ -172,6 +174,7 @@ func open(s *shifts) (*relay, error) {
 	r.carriedBefore = tally.Carried
 	away := node.Relay.Away(now, node.Relay.Usable(), node.Relay.Rate())
 	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Away: away, Log: r.log, Report: r.report, Notice: r.releases.notice})
+	r.reach = reach.New(node, r.client, r.follower, r.log)
 	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Attended: r.attended, Release: r.release})
 	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Released: r.releases.known.Get, Release: r.release})
 	r.startMachine()
@@ -199,6 +202,7 @@ func (r *relay) routes() http.Handler {
 	transport.Handle(mux, wire.Status, r.serveStatus)
 	transport.Handle(mux, wire.Drain, r.serveDrain)
 	r.follower.Mount(mux)
+	r.reach.Mount(mux)
 	r.keeper.Mount(mux)
 	return r.boundMessages(r.metrics.countRequests(mux))
 }

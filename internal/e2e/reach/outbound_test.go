@@ -1,0 +1,187 @@
+// Package reach tests relays that have no inbound port, on real processes.
+package reach
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/liar"
+	"baton/internal/lab/sample"
+)
+
+const patience = 2 * time.Minute
+
+func TestMain(m *testing.M) { ct.Main(m) }
+
+// A scene is a cluster with one delivery from alice, which has been handed off.
+type scene struct {
+	*cluster.Cluster
+	t        *testing.T
+	delivery string
+	manifest sample.Manifest
+	lots     int
+}
+
+func newScene(t *testing.T, relays, outboundOnly int, flags ...string) *scene {
+	t.Parallel()
+	s := &scene{t: t, Cluster: ct.Start(t, cluster.Options{
+		Relays: relays, OutboundOnly: outboundOnly, Records: 4, TimeScale: 60, Users: []string{"alice", "bob", "carol"},
+	})}
+	for _, relay := range s.with(true) {
+		s.awaitMiddles(relay, min(3, relays-outboundOnly))
+	}
+	var path string
+	path, s.manifest = ct.Package(t, 0, 3_000_000, 1)
+	s.delivery = ct.Must(s.User("alice").Send(t.Context(), path, "bob,carol", flags...))(t).Delivery
+	s.lots = ct.Must(s.User("alice").Custody(t.Context(), s.delivery))(t).Lots
+	return s
+}
+
+// with returns the live relays of one kind.
+func (s *scene) with(outboundOnly bool) []*cluster.Node {
+	return slices.DeleteFunc(cluster.Live(s.Relays()), func(n *cluster.Node) bool { return n.OutboundOnly != outboundOnly })
+}
+
+func (s *scene) add(relays int, flags ...string) []*cluster.Node {
+	return ct.Must(s.AddRelays(s.t.Context(), relays, flags...))(s.t)
+}
+
+func (s *scene) kill(nodes ...*cluster.Node) {
+	for _, node := range nodes {
+		ct.Check(s.t, node.Kill())
+	}
+}
+
+// middles returns the middle relays that the roster names for a relay.
+func (s *scene) middles(relay *cluster.Node) (middles []*cluster.Node) {
+	status, _ := cluster.Last[struct {
+		Relays []struct {
+			ID    string
+			Addrs []string
+		}
+	}](s.Operator().JSON(s.t.Context(), "network", "status", "--dir", s.Dir))
+	for _, entry := range status.Relays {
+		for _, node := range s.Relays() {
+			if entry.ID == relay.ID && slices.Contains(entry.Addrs, "via "+node.Addr) {
+				middles = append(middles, node)
+			}
+		}
+	}
+	return middles
+}
+
+// awaitMiddles waits until a relay has so many live middle relays, and none of those named.
+func (s *scene) awaitMiddles(relay *cluster.Node, want int, not ...*cluster.Node) {
+	s.t.Helper()
+	ct.Eventually(s.t, patience, func() error {
+		middles := slices.DeleteFunc(cluster.Live(s.middles(relay)), func(n *cluster.Node) bool { return slices.Contains(not, n) })
+		return ct.Want("the number of "+relay.Name+"'s middle relays", len(middles), want)
+	})
+}
+
+// held returns an error unless every lot is on the disks of least of relays.
+func (s *scene) held(relays []*cluster.Node, least int) error {
+	copies := map[int]int{}
+	for _, relay := range relays {
+		for lot := range relay.SignedLots() {
+			copies[lot]++
+		}
+	}
+	for lot := range s.lots {
+		if copies[lot] < least {
+			return fmt.Errorf("lot %d is on %d of %d relays, want %d", lot, copies[lot], len(relays), least)
+		}
+	}
+	return nil
+}
+
+func (s *scene) awaitHeld(relays []*cluster.Node, least int) {
+	s.t.Helper()
+	ct.Eventually(s.t, patience, func() error { return s.held(relays, least) })
+}
+
+func (s *scene) receive(user string) { ct.Receive(s.t, s.User(user), s.delivery, s.manifest) }
+
+// leaveOneHolder kills every holder but the outbound-only one. The reachable relays
+// that it returns have no room, so they can only be middle relays.
+func (s *scene) leaveOneHolder(middles int) (holder *cluster.Node, others []*cluster.Node) {
+	holder, first := s.with(true)[0], s.with(false)
+	ct.Check(s.t, s.held([]*cluster.Node{holder}, 1))
+	others = s.add(middles)
+	for _, node := range others {
+		ct.Check(s.t, s.Operator().Run(s.t.Context(), "relay", "set", "--dir", node.Dir, "--capacity", "1kB").Err())
+		ct.Check(s.t, node.Restart(s.t.Context()))
+	}
+	s.kill(first...)
+	return holder, others
+}
+
+func TestTheOnlyHolderLeftIsOutboundOnlyAndItsMiddleRelaysDie(t *testing.T) {
+	s := newScene(t, 3, 1)
+	holder, _ := s.leaveOneHolder(4)
+	s.receive("bob") // while it looks for other middle relays
+
+	s.awaitMiddles(holder, 3)
+	for _, middle := range s.middles(holder) {
+		ct.Check(t, middle.Pause())
+	}
+	s.receive("carol")
+
+	s.awaitHeld(s.add(2), 2) // which it calls back
+}
+
+func TestMiddleRelaysThatLie(t *testing.T) {
+	s := newScene(t, 3, 1)
+	batonlab := filepath.Join(t.TempDir(), "batonlab")
+	if out, err := exec.Command("go", "build", "-o", batonlab, "baton/cmd/batonlab").CombinedOutput(); err != nil {
+		t.Fatalf("build batonlab: %v\n%s", err, out)
+	}
+	corrupt := func(lie string, nodes ...*cluster.Node) {
+		for _, node := range nodes {
+			node.Command = liar.Command(batonlab, node.Dir, lie)
+			ct.Check(t, node.Restart(t.Context()))
+		}
+	}
+	holder, middles := s.leaveOneHolder(3)
+	corrupt("meddle", middles[:2]...) // nothing shows that to the relay, so it keeps them
+	s.awaitMiddles(holder, 3)
+	s.receive("bob")
+
+	corrupt("strand", middles...)
+	s.add(1)
+	s.awaitMiddles(holder, 1, middles...)
+	s.receive("carol")
+}
+
+func TestOutboundOnlyRelaysAreRepairedAuditedAndDrained(t *testing.T) {
+	s := newScene(t, 8, 5)
+	ct.Check(t, s.held(s.Relays(), 3))
+	custody := ct.Must(s.User("bob").Custody(t.Context(), s.delivery))(t)
+	ct.Check(t, ct.Want("the least copies", custody.MinCopies, 3))
+
+	outbound := s.with(true)
+	s.kill(outbound[0])
+	ct.Check(t, s.Operator().Run(t.Context(), "relay", "drain", "--dir", outbound[1].Dir, "--timeout", patience.String()).Err())
+	s.kill(outbound[1])
+	ct.Check(t, s.held(cluster.Live(s.Relays()), 2))
+	s.awaitHeld(cluster.Live(s.Relays()), 3)
+
+	for _, path := range outbound[2].SignedLots() {
+		ct.Check(t, os.Remove(path))
+	}
+	s.awaitHeld(cluster.Live(s.Relays()), 3)
+	s.receive("bob")
+
+	status := s.Operator().Run(t.Context(), "relay", "status", "--dir", outbound[2].Dir)
+	if !strings.Contains(status.Stdout, "outbound-only, via 127.0.0.1:") {
+		t.Errorf("relay status does not say how it is called:\n%s%s", status.Stdout, status.Stderr)
+	}
+}

@@ -1,0 +1,88 @@
+package follow
+
+import (
+	"net/netip"
+	"strings"
+
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+)
+
+// ways is what the relay tells the record nodes of how to call it, and what they make of it.
+type ways struct {
+	way    wire.Way // guarded by [Follower.mu]
+	judged signal
+	seen   chan netip.Addr
+}
+
+func newWays() ways { return ways{judged: newSignal(), seen: make(chan netip.Addr, 1)} }
+
+// SetWay has the record nodes told of way, if it is new.
+func (f *Follower) SetWay(way wire.Way) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.way != way {
+		f.way = way
+		f.checkInEverywhere()
+	}
+}
+
+func (f *Follower) checkInEverywhere() {
+	for _, l := range f.links {
+		l.due.raise()
+	}
+}
+
+// ownAddr returns the addresses at which the record nodes should try the relay.
+func (f *Follower) ownAddr() string {
+	if f.config.Node.Relay.OutboundOnly {
+		return ""
+	}
+	return network.AddrList(f.config.Node.Relay.Addr, f.located[network.IPv4], f.located[network.IPv6])
+}
+
+// hasFixedAddr reports whether only its volunteer can mend a failed dial-back.
+func (f *Follower) hasFixedAddr() bool {
+	return !f.config.Node.Relay.OutboundOnly && !strings.HasPrefix(f.config.Node.Relay.Addr, ":")
+}
+
+// A Verdict is the outcome of the record nodes' last dial-backs.
+type Verdict struct {
+	Agreed roster.Reach
+	// Shut says that an honest node could not call the relay directly.
+	Shut bool
+}
+
+// Verdict returns the latest.
+func (f *Follower) Verdict() Verdict {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var listings []roster.Reach
+	shut := 0
+	for _, l := range f.links {
+		if listings = append(listings, l.reach); l.reach.Main == "" && (l.checkInErr == nil || wire.Unreachable.Has(l.checkInErr)) {
+			shut++
+		}
+	}
+	agreed, _ := roster.AgreedReach(listings, roster.Reach{}, f.views.net.Faulty)
+	return Verdict{agreed, shut > f.views.net.Faulty}
+}
+
+// Judged returns a channel that is signalled after each check-in. It is for one reader.
+func (f *Follower) Judged() <-chan struct{} { return f.judged }
+
+// SeenAt returns a channel that gets the relay's IPv4 address as the record nodes see
+// it, whenever that changes. It is for one reader.
+func (f *Follower) SeenAt() <-chan netip.Addr { return f.seen }
+
+func (f *Follower) noteSeenAt(ip netip.Addr) {
+	select {
+	case <-f.seen:
+	default:
+	}
+	f.seen <- ip
+}
+
+// Pace returns the roster's timers.
+func (f *Follower) Pace() roster.Pace { return f.pace() }

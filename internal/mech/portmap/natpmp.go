@@ -1,0 +1,25 @@
+package portmap
+
+import (
+	"context"
+	"time"
+
+	natpmp "github.com/jackpal/go-nat-pmp"
+)
+
+// natPMP is RFC 6886.
+type natPMP struct{}
+
+func (natPMP) name() string { return "NAT-PMP" }
+
+func (natPMP) forward(_ context.Context, r route, outside uint16, lease time.Duration) (uint16, error) {
+	if lease == 0 {
+		outside = 0
+	}
+	client := natpmp.NewClientWithLocalAndTimeout(r.gateway.AsSlice(), r.inside.Addr().AsSlice(), patience)
+	result, err := client.AddPortMappingWithDuration("tcp", int(r.inside.Port()), int(outside), lease)
+	if err != nil {
+		return 0, err
+	}
+	return result.MappedExternalPort, nil
+}

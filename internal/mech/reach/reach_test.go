@@ -1,0 +1,63 @@
+package reach
+
+import (
+	"context"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+)
+
+func address(last byte) netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, last}), 32)
+}
+
+func TestAMiddleRelayRingsOnlyWhileARelayIsAttached(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, relay, twin := newMiddle(new(network.Network)), identity.ID{1}, identity.ID{2}
+		rings := func(id identity.ID) bool { return m.ring(id, wire.Ring{}, address(1)) }
+		if _, err := m.serve(t.Context(), relay, wire.AttachRequest{}); !wire.Unknown.Has(err) || rings(relay) {
+			t.Fatalf("a caller with no invite is attached: %v", err)
+		}
+		if _, err := m.serve(t.Context(), relay, wire.AttachRequest{Member: new(network.Membership)}); !wire.Forbidden.Has(err) || rings(relay) {
+			t.Fatalf("a caller with a false invite is attached: %v", err)
+		}
+		if err := m.admit(twin, network.Invite{}); err != nil || m.admit(relay, network.Invite{}) != nil || rings(twin) {
+			t.Fatalf("one invite has two places: %v", err)
+		}
+		time.AfterFunc(time.Second, func() { rings(relay) })
+		began := time.Now()
+		if got, _ := m.serve(t.Context(), relay, wire.AttachRequest{Hold: time.Hour}); len(got) != 1 || time.Since(began) != time.Second {
+			t.Fatalf("a held poll brought %d rings after %s", len(got), time.Since(began))
+		}
+		if time.Sleep(pollSlack); rings(relay) {
+			t.Fatal("a relay that has stopped polling is rung")
+		}
+		hungUp, hangUp := context.WithTimeout(t.Context(), time.Second)
+		defer hangUp()
+		if _, _ = m.serve(hungUp, relay, wire.AttachRequest{Hold: time.Hour}); rings(relay) {
+			t.Fatal("a relay that has hung up is rung")
+		}
+	})
+}
+
+func TestNoCallerAndNoVolunteerTakesAllOfAMiddleRelay(t *testing.T) {
+	m := newMiddle(new(network.Network))
+	for i := range 2 * maxAttached {
+		_ = m.admit(identity.ID{byte(i), byte(i >> 8)}, network.Invite{Serial: network.Serial{byte(i), byte(i >> 8)}, Volunteer: "greedy"})
+	}
+	relay := identity.ID{2: 1}
+	if err := m.admit(relay, network.Invite{Serial: network.Serial{2: 1}, Volunteer: "modest"}); err != nil || m.guests() > maxAttached {
+		t.Fatalf("with %d attached: %v", m.guests(), err)
+	}
+	for range 2 * maxRings {
+		m.ring(relay, wire.Ring{}, address(1))
+	}
+	if !m.ring(relay, wire.Ring{}, address(2)) || len(m.attached[relay].rings) > maxRings {
+		t.Fatalf("%d rings wait, and another caller's is refused", len(m.attached[relay].rings))
+	}
+}

@@ -1,0 +1,192 @@
+package transport
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+)
+
+// A Board is a relay's part in the connections that an outbound-only relay opens for
+// its callers: as that relay, as its middle relay, or as a caller that is called back.
+// Whoever wanted the connection is the client of TLS, whoever dialled. A board joins
+// one [Client] and one [Server], and is safe for concurrent use.
+type Board struct {
+	// Ring passes a ring to a relay that is attached here, and reports whether there is one.
+	Ring func(target identity.ID, ring wire.Ring, from netip.Prefix) bool
+
+	self      identity.ID
+	client    *Client
+	reachable atomic.Bool
+	answered  chan net.Conn
+	splices   *splices
+
+	mu      sync.Mutex
+	waiting map[token]chan *socket
+}
+
+// NewBoard has client called back where it can be. Splices through the board move
+// at most spliceRate bytes a second. Call it before any request.
+func NewBoard(self identity.ID, client *Client, spliceRate int64) *Board {
+	client.board = &Board{
+		self: self, client: client, answered: make(chan net.Conn),
+		splices: newSplices(spliceRate), waiting: map[token]chan *socket{},
+	}
+	return client.board
+}
+
+// SetReachable says whether the roster lists this relay where others can call it back.
+func (b *Board) SetReachable(reachable bool) { b.reachable.Store(reachable) }
+
+// SplicedBytes returns what this relay has passed on as a middle relay.
+func (b *Board) SplicedBytes() int64 { return b.splices.bytes.Load() }
+
+// Answer opens a connection to the caller at addr, and has the server serve it.
+func (b *Board) Answer(ctx context.Context, addr string, ring wire.Ring) error {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := b.client.tcp(ctx, addr)
+	if err != nil {
+		return err
+	}
+	if err = (note{Token: ring.Token}).write(conn, answerNote); err == nil {
+		select {
+		case b.answered <- conn:
+			return nil
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return errors.Join(err, conn.Close())
+}
+
+// await returns the connection that answers a ring, which it has sent on its way.
+func (b *Board) await(ctx context.Context, send func(wire.Ring) error) (answer *socket, err error) {
+	ring, answers := wire.Ring{Caller: b.self}, make(chan *socket, 1)
+	rand.Read(ring.Token[:])
+	b.mu.Lock()
+	b.waiting[ring.Token] = answers
+	b.mu.Unlock()
+	if err = send(ring); err == nil {
+		select {
+		case answer = <-answers:
+			return answer, nil
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	if b.claim(ring.Token) == nil { // it has just come
+		_ = (<-answers).Close()
+	}
+	return nil, err
+}
+
+// claim ends the wait for a token. Whoever answers it must send a connection.
+func (b *Board) claim(t token) chan<- *socket {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	defer delete(b.waiting, t)
+	return b.waiting[t]
+}
+
+var errNotAttached = errors.New("the relay is not attached there")
+
+// callBack asks the middle relay at addr to have target open a connection.
+func (b *Board) callBack(ctx context.Context, addr string, target identity.ID) (*socket, error) {
+	return b.await(ctx, func(ring wire.Ring) error {
+		middle, err := b.client.leaveNote(ctx, addr, ringNote, note{Target: target, Caller: ring.Caller, Token: ring.Token})
+		if err != nil {
+			return err
+		}
+		defer middle.Close()
+		defer context.AfterFunc(ctx, func() { _ = middle.Close() })()
+		if _, err = middle.Read(make([]byte, 1)); errors.Is(err, io.EOF) {
+			err = errNotAttached
+		}
+		return err
+	})
+}
+
+func (c *Client) leaveNote(ctx context.Context, addr string, kind noteKind, n note) (*socket, error) {
+	raw, err := c.tcp(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	s := newSocket(raw, c.link)
+	if err := n.write(s, kind); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// waysThrough returns the ways to a peer through its middle relays. A call-back comes
+// first, since it costs them nothing. Each dial starts with another of them, so that
+// flows spread over their links, and none that lies can take every connection.
+func (c *Client) waysThrough(middles []string, target identity.ID, open func(context.Context, *socket) (net.Conn, error)) (ways []way) {
+	add := func(plain func(context.Context, string) (*socket, error)) {
+		for _, addr := range middles {
+			ways = append(ways, way{headStart: middleHeadStart, open: func(ctx context.Context, _ func()) (conn net.Conn, err error) {
+				s, err := plain(ctx, addr)
+				if err == nil {
+					conn, err = open(ctx, s)
+				}
+				if err != nil {
+					return nil, fmt.Errorf("%s: %w", wire.Shown(network.Via(addr)), err)
+				}
+				return conn, nil
+			}})
+		}
+	}
+	if c.board != nil && c.board.reachable.Load() {
+		add(func(ctx context.Context, addr string) (*socket, error) { return c.board.callBack(ctx, addr, target) })
+	}
+	add(func(ctx context.Context, addr string) (*socket, error) {
+		return c.leaveNote(ctx, addr, spliceNote, note{Target: target})
+	})
+	return ways
+}
+
+// serveNote serves a connection that began with a note, and reports whether a dial has taken it over.
+func (d *door) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (taken bool) {
+	b, from := d.server.Board, prefixOf(conn.RemoteAddr())
+	n, err := readNote(conn.socket)
+	if err != nil {
+		return false
+	}
+	switch kind {
+	case answerNote:
+		if answers := b.claim(n.Token); answers != nil {
+			d.disown(conn)
+			answers <- conn.socket
+			return true
+		}
+	case ringNote:
+		if b.Ring(n.Target, wire.Ring{Caller: n.Caller, Token: n.Token}, from) {
+			_, _ = conn.socket.Write([]byte{1})
+		}
+	case spliceNote:
+		ringing, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		attached, err := b.await(ringing, func(ring wire.Ring) error {
+			if !b.Ring(n.Target, ring, from) {
+				return errNotAttached
+			}
+			return nil
+		})
+		if err == nil {
+			_ = conn.SetDeadline(time.Time{})
+			b.splices.join(conn.socket, attached, from, func() { d.crowd.touch(conn) })
+		}
+	}
+	return false
+}

@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+)
+
+// A station is a relay that echoes streams.
+type station struct {
+	network.Peer
+	client *Client
+	board  *Board
+}
+
+func newStation(t *testing.T, ring func(identity.ID, wire.Ring, netip.Prefix) bool) station {
+	key := identity.NewKey()
+	listener, err := Listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := station{Peer: network.Peer{ID: key.ID(), Addr: listener.Addr().String()}, client: NewLocalClient(key)}
+	s.board = NewBoard(key.ID(), s.client, 1e9)
+	s.board.Ring = ring
+	server := Server{Key: key, Link: s.client.Link(), Handler: http.NewServeMux(), MaxConns: 8, Board: s.board, Log: slog.Default()}
+	server.Streams = func(stream *Stream) { _, _ = io.Copy(stream.conn, stream) }
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
+	t.Cleanup(serving.Wait)
+	return s
+}
+
+func TestAnOutboundOnlyRelayIsSplicedOrCallsBack(t *testing.T) {
+	hidden, impostor, caller := newStation(t, nil), newStation(t, nil), newStation(t, nil)
+	var known sync.Map // the roster
+	through := func(attached station) station {
+		s := newStation(t, func(target identity.ID, ring wire.Ring, _ netip.Prefix) bool {
+			addr, _ := known.Load(ring.Caller)
+			return target == hidden.ID && attached.board.Answer(t.Context(), addr.(string), ring) == nil
+		})
+		known.Store(s.ID, s.Addr)
+		return s
+	}
+	known.Store(caller.ID, caller.Addr)
+	middle, liar := through(hidden), through(impostor)
+	sent := bytes.Repeat([]byte("piece"), 100_000)
+	echo := func(to network.Peer) (*Stream, error) {
+		stream, err := caller.client.Dial(t.Context(), to)
+		if err != nil {
+			return nil, err
+		}
+		go stream.Write(sent) //nolint:errcheck // the read fails too
+		got := make([]byte, len(sent))
+		if _, err := io.ReadFull(stream, got); err != nil || !bytes.Equal(got, sent) {
+			t.Fatalf("the echo differs: %v", err)
+		}
+		return stream, nil
+	}
+
+	caller.board.SetReachable(true)
+	for range 20 { // more than its server has places
+		stream, err := echo(network.Peer{ID: hidden.ID, Addr: network.AddrList(network.Via(liar.Addr), network.Via(middle.Addr))})
+		if err != nil || middle.board.SplicedBytes() > 0 {
+			t.Fatalf("a call-back took %d bytes of the middle relay: %v", middle.board.SplicedBytes(), err)
+		}
+		defer stream.Close()
+	}
+	caller.board.SetReachable(false)
+	if _, err := echo(network.Peer{ID: hidden.ID, Addr: network.Via(middle.Addr)}); err != nil || middle.board.SplicedBytes() < int64(len(sent)) {
+		t.Fatalf("a splice took %d bytes of the middle relay: %v", middle.board.SplicedBytes(), err)
+	}
+	if _, err := echo(network.Peer{ID: hidden.ID, Addr: network.Via(liar.Addr)}); !errors.Is(err, ErrWrongKey) {
+		t.Errorf("a middle relay passed another off as the relay: %v", err)
+	}
+	if _, err := echo(network.Peer{ID: impostor.ID, Addr: network.Via(middle.Addr)}); err == nil {
+		t.Error("a middle relay led to one that is not attached")
+	}
+}
+
+func TestCallersShareASplicesRateByAddress(t *testing.T) {
+	const rate, greedyConns = 4_000_000, 8
+	s := newSplices(rate)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var got [2]Link
+	for i := range 1 + greedyConns {
+		who := min(i, 1)
+		caller, callerEnd := net.Pipe()
+		attached, attachedEnd := net.Pipe()
+		context.AfterFunc(ctx, func() { _ = caller.Close() })
+		go s.join(newSocket(callerEnd, &got[who]), newSocket(attachedEnd, new(Link)), netip.PrefixFrom(netip.AddrFrom4([4]byte{3: byte(who)}), 32), func() {})
+		go io.Copy(io.Discard, caller)                              //nolint:errcheck // it ends with the test
+		go io.Copy(attached, bytes.NewReader(make([]byte, 4*rate))) //nolint:errcheck // likewise
+	}
+	began := time.Now()
+	for got[0].Sent()+got[1].Sent() < rate {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if modest, greedy := got[0].Sent(), got[1].Sent(); 4*modest < greedy || time.Since(began) < time.Second/2 {
+		t.Errorf("in %s, one connection got %d bytes and another caller's %d got %d", time.Since(began), modest, greedyConns, greedy)
+	}
+}
