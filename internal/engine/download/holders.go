@@ -147,6 +147,7 @@ func (m *Machine) refused(l *lot, rows delivery.RowSet, r *relay, refusal *wire.
 		h.admits, h.wrong, h.barred = true, h.wrong.Union(rows), h.barred.Union(rows)
 		m.offer(l, h)
 	default:
+		l.refusedAt = m.now
 		if r.trouble = refusal; r.refusing.IsZero() {
 			r.refusing = m.now
 		}

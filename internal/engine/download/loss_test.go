@@ -117,12 +117,14 @@ func TestTheLastGoodHolderIsWaitedFor(t *testing.T) {
 }
 
 func TestAnOverloadAloneIsNoLoss(t *testing.T) {
-	r := small(t, 3)
-	for _, m := range r.relays {
-		m.refusal = wire.Busy
-		r.After(12*time.Minute, func() { m.refusal = "" })
+	for phase := range 10 {
+		r := small(t, 3+phase)
+		for _, m := range r.relays {
+			m.refusal = wire.Busy
+			r.After(12*time.Minute+time.Duration(phase)*time.Second, func() { m.refusal = "" })
+		}
+		r.fetch(time.Hour, 1).mustSucceed(t, 13*time.Minute, 0)
 	}
-	r.fetch(time.Hour, 1).mustSucceed(t, 13*time.Minute, float64(2*r.g.Data)) // a rebuild may race it
 }
 
 func TestUnreachableHoldersAreWaitedFor(t *testing.T) {

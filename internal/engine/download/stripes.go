@@ -51,6 +51,7 @@ type lot struct {
 
 	stuck      delivery.RowSet
 	stuckAt    time.Time
+	refusedAt  time.Time       // by a holder that may yet give it
 	sought     bool            // the keepers were asked for other holders
 	blocked    delivery.RowSet // stuck, and their row can't rebuild them
 	failed     delivery.RowSet // as inputs, since the last search
