@@ -41,10 +41,14 @@ type Decoder struct {
 	partial []byte
 	data    Range // what is still to come of a Data
 	greeted bool
+	took    int
 }
 
 // Held returns the memory that d keeps for a frame that is not yet whole.
 func (d *Decoder) Held() int { return cap(d.partial) }
+
+// Took returns the length of the last frame, or 0 if that was a Data.
+func (d *Decoder) Took() int { return d.took }
 
 // InData reports whether more parts of a Data are to come.
 func (d *Decoder) InData() bool { return d.data.Length > 0 }
@@ -61,7 +65,7 @@ func (d *Decoder) Next(in *[]byte) (f Frame, data []byte, err error) {
 		if !isData {
 			return f, nil, nil
 		}
-		if d.data = head.Range; d.data.Length == 0 {
+		if d.data, d.took = head.Range, 0; d.data.Length == 0 {
 			return nil, nil, fmt.Errorf("%w: a Data of no bytes", ErrMalformed)
 		}
 	}
@@ -92,7 +96,7 @@ func (d *Decoder) frame(in *[]byte) (Frame, error) {
 		return nil, nil
 	}
 	take(in, len(whole)-len(d.partial))
-	d.partial, d.greeted = nil, true
+	d.partial, d.greeted, d.took = nil, true, len(whole)
 	f, err := k.decode(whole[headBytes:])
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %s", ErrMalformed, k.typ.Name(), wire.Shown(err.Error()))

@@ -64,6 +64,7 @@ type (
 		Conn  Conn
 		Frame frame.Frame
 		More  bool // a host may say that this part of a Data is not its last
+		Bytes int  // that a frame other than Data took in the stream
 	}
 
 	// Sent says that the socket has taken the oldest [SendData] of a connection.

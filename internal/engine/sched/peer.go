@@ -31,6 +31,8 @@ type peer struct {
 	charges []charge
 	short   bool // a piece has waited for its credit
 
+	chatter chatter
+
 	dry int // the last plan in which it had nothing more to move
 }
 
@@ -81,7 +83,7 @@ func (s *Scheduler) Send(to network.Peer, f frame.Frame) {
 		s.ping(p)
 		return
 	}
-	p.home.used = s.now
+	p.home.used, p.chatter.excess = s.now, p.chatter.excess-answerBytes
 	s.out.Add(machine.Send{Conn: p.home.conn, Frame: f})
 }
 

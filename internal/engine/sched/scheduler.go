@@ -82,6 +82,9 @@ func (s *Scheduler) Step(now time.Time, event machine.Event, out *machine.Effect
 		}
 		return e.Conn > 0
 	case machine.Got:
+		if f := s.flows[e.Conn]; f != nil && e.Bytes > 0 && s.floods(f.peer, e.Bytes) {
+			return true
+		}
 		if ping, ok := e.Frame.(frame.Ping); ok {
 			out.Add(machine.Send{Conn: e.Conn, Frame: frame.Pong(ping)})
 			return true

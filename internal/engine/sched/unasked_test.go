@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/digest"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 )
@@ -29,6 +30,27 @@ func TestARelayThatSendsWhatNobodyAskedForGetsLittleOfTheLink(t *testing.T) {
 	s := r.servers[0]
 	s.node.Start(flooder{s}, func(job machine.Job) { job.(chore).do() })
 	if over, waste := r.run(); waste > 0.05 {
+		t.Errorf("it ended %v late, and wasted %.3f", over, waste)
+	}
+}
+
+// A chatterer fills each connection with frames that move no piece.
+type chatterer struct{ *server }
+
+func (c chatterer) Step(now time.Time, event machine.Event, out *machine.Effects) {
+	c.server.Step(now, event, out)
+	if opened, ok := event.(machine.Opened); ok {
+		for range 10_000 {
+			out.Add(machine.Send{Conn: opened.Conn, Frame: frame.Hashes{Pieces: make([]digest.Hash, 256)}})
+		}
+	}
+}
+
+func TestARelayThatFloodsWithOtherFramesGetsLittleOfTheLink(t *testing.T) {
+	r := newRig(t, 1, trial{bytes: 100e6, link: link(20), relays: 8})
+	s := r.servers[0]
+	s.node.Start(chatterer{s}, func(job machine.Job) { job.(chore).do() })
+	if over, waste := r.run(); waste > 0.08 {
 		t.Errorf("it ended %v late, and wasted %.3f", over, waste)
 	}
 }

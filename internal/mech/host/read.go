@@ -24,6 +24,7 @@ type arrival struct {
 	frame frame.Frame
 	data  []byte
 	more  bool
+	bytes int
 }
 
 var turns = sync.Pool{New: func() any { return new(turn) }}
@@ -80,7 +81,7 @@ func (c *conn) decode(d *frame.Decoder, in []byte, arrivals []arrival) (err erro
 	for len(in) > 0 && err == nil {
 		var a arrival
 		a.frame, a.data, err = d.Next(&in)
-		a.more = d.InData()
+		a.more, a.bytes = d.InData(), d.Took()
 		switch f := a.frame.(type) {
 		case nil, frame.Hello:
 		case frame.Goodbye:
@@ -105,7 +106,7 @@ func (c *conn) give(arrivals []arrival, partial int) {
 	defer h.unlock()
 	for _, a := range arrivals {
 		if !c.gone {
-			h.stepWith(machine.Got{Conn: c.number, Frame: a.frame, More: a.more}, c, a.data)
+			h.stepWith(machine.Got{Conn: c.number, Frame: a.frame, More: a.more, Bytes: a.bytes}, c, a.data)
 		}
 	}
 	if !c.gone {

@@ -95,7 +95,7 @@ func (p *pipe) release(kind itemKind) {
 
 func (p *pipe) write(it item, bytes int) {
 	p.end += int64(bytes + (bytes+recordBytes-1)/recordBytes*recordExtra)
-	it.end = p.end
+	it.end, it.bytes = p.end, bytes
 	p.items.push(it)
 }
 

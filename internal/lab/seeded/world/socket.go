@@ -46,6 +46,7 @@ type item struct {
 	kind  itemKind
 	end   int64 // in the stream
 	frame frame.Frame
+	bytes int     // of that
 	data  arrival // what the reader has not yet got
 	read  func(*socket)
 }
@@ -208,7 +209,7 @@ func (s *socket) give(it item) {
 		}
 		s.opened()
 	case smallFrame:
-		s.process.step(machine.Got{Conn: s.conn, Frame: it.frame})
+		s.process.step(machine.Got{Conn: s.conn, Frame: it.frame, Bytes: it.bytes})
 	case dataFrame:
 		s.giveData(it.data)
 	case message:
