@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/base64"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -18,6 +20,7 @@ import (
 type connectProxy struct {
 	nodes    map[string]bool
 	up, down atomic.Int64
+	cutAfter atomic.Int64 // bytes from the user, if not 0
 }
 
 type countingWriter struct {
@@ -52,20 +55,46 @@ func (p *connectProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer user.Close()
 	_, _ = io.WriteString(user, "HTTP/1.1 200 OK\r\n\r\n")
 	go func() { _, _ = io.Copy(countingWriter{user, &p.down}, node) }()
-	_, _ = io.Copy(countingWriter{node, &p.up}, user)
+	_, _ = io.CopyN(countingWriter{node, &p.up}, user, cmp.Or(p.cutAfter.Load(), math.MaxInt64))
+}
+
+// startProxy returns a proxy to c's nodes, and its address.
+func startProxy(t *testing.T, c *cluster.Cluster) (*connectProxy, string) {
+	proxy := &connectProxy{nodes: map[string]bool{}}
+	for _, node := range c.Nodes() {
+		proxy.nodes[node.Addr] = true
+	}
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	return proxy, server.Listener.Addr().String()
+}
+
+func TestASendThroughShortTunnelsEndsOrTimesOut(t *testing.T) {
+	t.Parallel()
+	const size = 20e6
+	c := ct.Start(t, cluster.Options{Relays: 4})
+	proxy, addr := startProxy(t, c)
+	alice := *c.User("alice")
+	alice.Env = []string{"HTTPS_PROXY=http://ann:right%40word@" + addr, "NO_PROXY=a.invalid"}
+	path, want := ct.Package(t, 0, size, 1)
+
+	proxy.cutAfter.Store(12e3) // enough for a call, and too little for any range of a piece
+	ct.Fails(t, alice.Run(t.Context(), "send", path, "--to", "bob", "--timeout", "5s"), 75, "no progress for 5s")
+
+	proxy.cutAfter.Store(60e3)
+	proxy.up.Store(0)
+	sent := ct.Must(alice.Send(t.Context(), path, "bob", "--timeout", "60s"))(t)
+	if up := proxy.up.Load(); up > 2*size {
+		t.Errorf("the proxy carried %d bytes up", up)
+	}
+	ct.Receive(t, c.User("bob"), sent.Delivery, want)
 }
 
 func TestDeliveryThroughAProxy(t *testing.T) {
 	t.Parallel()
 	const size = 5 << 20
 	c := ct.Start(t, cluster.Options{Relays: 4})
-	proxy := &connectProxy{nodes: map[string]bool{}}
-	for _, node := range c.Nodes() {
-		proxy.nodes[node.Addr] = true
-	}
-	server := httptest.NewServer(proxy)
-	defer server.Close()
-	addr := server.Listener.Addr().String()
+	proxy, addr := startProxy(t, c)
 	behind := func(name, password, exceptions string) *cluster.User {
 		user := *c.User(name)
 		user.Env = []string{"HTTPS_PROXY=http://ann:" + password + "@" + addr, "NO_PROXY=" + exceptions}

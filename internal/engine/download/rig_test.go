@@ -122,10 +122,7 @@ func (r *rig) fetch(limit time.Duration, only ...int) ending {
 			r.wanted.Add(index)
 		}
 	}
-	r.user.Start(download.New(download.Config{
-		Geometry: r.g, Timers: network.DefaultTimers(1), Limit: r.user.Link().Limit, Listed: only != nil, Whole: only == nil,
-		IsRoot: func(lot int, hashes []digest.Hash) bool { return slices.Equal(hashes, hashesOf(r.g, lot)) },
-	}), r.do)
+	r.user.Start(r.newMachine(only == nil), r.do)
 	err := r.Run(limit, func() bool { return r.user.Finished })
 	if err != nil && !errors.Is(err, world.ErrTimeUp) {
 		r.t.Fatal(err)
@@ -135,6 +132,13 @@ func (r *rig) fetch(limit time.Duration, only ...int) ending {
 	wanted := float64(pieces * r.g.SealedBytes())
 	racing := max(tuning.WasteShare*wanted, float64(2*tuning.FirstWindow)) + float64(tuning.FirstWindow)
 	return ending{err, r.Elapsed(), float64(r.user.DataIn)/wanted - 1, racing / wanted}
+}
+
+func (r *rig) newMachine(whole bool) *download.Machine {
+	return download.New(download.Config{
+		Geometry: r.g, Timers: network.DefaultTimers(1), Limit: r.user.Link().Limit, Listed: !whole, Whole: whole,
+		IsRoot: func(lot int, hashes []digest.Hash) bool { return slices.Equal(hashes, hashesOf(r.g, lot)) },
+	})
 }
 
 func (r *rig) do(job machine.Job) {
