@@ -157,6 +157,7 @@ type (
 		Rows    delivery.RowSet // checked and written
 		Coming  delivery.RowSet // on their way from the sender, who is not told
 		Signed  bool            // whole, checked and synced
+		Alone   bool            // none of the other holders follows it, so a piece would go no further
 		Refusal *wire.Refusal   // why the relay neither holds nor fills it
 	}
 	// Vouch comes to a relay before the first [Data] of a wanted range, if the

@@ -27,8 +27,13 @@ func (m *Machine) have(name frame.Lot, why *wire.Refusal) frame.Have {
 	default:
 		have.Rows = l.fill.rows.Without(l.fill.rebuilt)
 		have.Coming = l.fill.coming.Without(have.Rows)
+		have.Alone = m.isAlone(l.fill)
 	}
 	return have
+}
+
+func (m *Machine) isAlone(f *fill) bool {
+	return f != nil && len(f.fellows) > 0 && !slices.ContainsFunc(m.followers[f.name()], func(c *conn) bool { return f.fellow(c.peer) != nil })
 }
 
 // tell sends a lot's state to its followers, each on the newest of its connections.
@@ -115,12 +120,15 @@ func (m *Machine) gotFollow(c *conn, by caller, follow frame.Follow, refusal *wi
 	}
 	for index := range follow.Lots.All() {
 		name := frame.Lot{Delivery: follow.Delivery, Index: index}
+		alone := m.isAlone(m.fill(name))
 		switch {
 		case refusal != nil && (refusal != errAbsent || !by.isRelay):
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(refusal)})
 			return // or a stranger's few bytes would draw a great many
 		case !m.follow(c, by.account, name):
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(errBusy)})
+		case alone && !m.isAlone(m.fill(name)):
+			m.tell(name, nil, true)
 		default:
 			m.send(c, m.have(name, nil))
 		}

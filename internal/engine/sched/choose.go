@@ -11,12 +11,14 @@ import (
 // A choice is a way to give a lot one more flow.
 type choice struct {
 	peer  *peer
-	flow  *flow   // nil for a new one
-	ready int     // 2 if it is open, and 1 if it is being dialled
-	rate  float64 // the peer's, shared with its other flows
+	flow  *flow         // nil for a new one
+	ready int           // 2 if it is open, and 1 if it is being dialled
+	rate  float64       // the peer's, shared with its other flows
+	entry time.Duration // for a put
 }
 
-// flowFor returns the best flow that a lot can add, or nil: the readiest, and then the fastest.
+// flowFor returns the best flow that a lot can add, or nil: for a put the best entry,
+// and otherwise the readiest, and then the fastest.
 func (s *Scheduler) flowFor(l *lot) *flow {
 	promised := l.claims * s.firstWindow()
 	if l.unasked <= promised {
@@ -26,14 +28,18 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 	worthDialling := l.flows+l.claims == 0 || s.dials > 0 && l.unasked > promised+(l.left-l.unasked)/2
 	var best choice
 	for _, o := range l.sources {
-		if s.next(o) == nil {
+		next := s.next(o)
+		if next == nil {
 			continue
 		}
 		c := s.choiceOf(o.peer)
+		if next.push != nil {
+			c.entry = s.entry(next, c)
+		}
 		if c.flow == nil && (!worthDialling || !s.mayDial(o.peer)) {
 			continue
 		}
-		if best.peer == nil || cmp.Or(c.ready-best.ready, cmp.Compare(c.rate, best.rate)) > 0 {
+		if best.peer == nil || cmp.Or(cmp.Compare(best.entry, c.entry), c.ready-best.ready, cmp.Compare(c.rate, best.rate)) > 0 {
 			best = c
 		}
 	}
@@ -42,6 +48,13 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 		return s.dial(best.peer)
 	}
 	return best.flow
+}
+
+// entry returns about how long a piece would take to get to a peer, and from there to two others.
+// Where a holder is near, a few flows fill the link, and seldom overrun its queue.
+func (s *Scheduler) entry(c *piece, way choice) time.Duration {
+	p, trips := way.peer, tuning.WindowTrips+2-way.ready
+	return time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(2*(p.owed+c.bytes), cmp.Or(p.uplink, s.linkRate()))
 }
 
 // choiceOf returns the best of p's flows that has no use in this plan. A peer that has

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/tuning"
 )
@@ -25,6 +26,18 @@ func (p *peer) affords(bytes int) bool {
 		bytes += c.bytes
 	}
 	return bytes <= p.credit
+}
+
+// Putting returns the rows of a lot that have gone to a peer, at least in part, and have not shown in a Have.
+func (s *Scheduler) Putting(name frame.Lot, id identity.ID) (rows delivery.RowSet) {
+	if p := s.peers[id]; p != nil {
+		for _, c := range p.charges {
+			if c.Lot == name {
+				rows.Add(c.Row)
+			}
+		}
+	}
+	return rows
 }
 
 func (p *peer) isNear() bool { return p.roundTrip > 0 && near(p.roundTrip) }

@@ -47,14 +47,18 @@ func (s *Scheduler) hedgeFlow(f *flow) {
 			continue
 		}
 		horizon := s.horizon(c.lot)
-		sure := s.now.Sub(a.asked) > 2*p.aim()+s.backlog()
-		if !c.mixed && s.peerIsLate(c, horizon) && s.mayWaste(c.bytes-c.unasked.length(), sure) {
+		// Nothing is lost with a want of which a silent peer has sent no byte.
+		free := !a.pushed && c.missing.length() == c.bytes && p.silence(s.now) > 2*p.aim()+s.backlog()
+		if !c.mixed && s.peerIsLate(c, horizon) && (free || s.mayRedo(a, c.bytes-c.unasked.length())) {
 			s.restart(c)
 			s.retire(f)
 		}
-		// A span costs little to repeat, so it does not wait long for work that may be less urgent.
-		soon, bytes := min(horizon, 2*tuning.Patience+s.backlog()), spared+a.length()
-		if !a.spare && end > soon && late(end, soon, s.again(c, p, bytes)) && s.mayWaste(a.length(), sure) {
+		// A want costs little to repeat, so it does not wait long for work that may be less urgent.
+		soon, bytes := horizon, spared+a.length()
+		if !a.pushed {
+			soon = min(horizon, 2*tuning.Patience+s.backlog())
+		}
+		if !a.spare && end > soon && late(end, soon, s.again(c, p, bytes)) && s.mayRedo(a, a.length()) {
 			s.spare(a)
 			s.retire(f)
 			spared, s.racing = bytes, s.racing+int64(a.length())
@@ -82,16 +86,43 @@ func (s *Scheduler) retire(f *flow) {
 	s.serve(f, nil)
 }
 
-// mayWaste reports whether more bytes may move in vain. Most of the share is saved for
-// work that is sure to be late, and half of it for the end.
-func (s *Scheduler) mayWaste(bytes int, sure bool) bool {
-	share := tuning.WasteShare
-	if sure {
-		share *= 2.5
+// mayRedo reports whether so many bytes may move again for a late span. Most of the waste
+// is saved for work that is sure to be late. A put is sure only after a standstill, since
+// a busy machine holds up a sound relay for seconds.
+func (s *Scheduler) mayRedo(a *span, bytes int) bool {
+	p, age, share := a.flow.peer, s.now.Sub(a.asked)-s.backlog(), tuning.WasteShare
+	switch {
+	case !a.pushed || age > tuning.Standstill:
+		if age > 2*p.aim() {
+			share *= 2.5
+		}
+		return s.totals.Wasted+s.racing < max(s.allowance(share)-int64(bytes), 2*tuning.FirstWindow)
+	case p.silence(s.now) > p.aim()+s.backlog():
+		return s.MayRepeat(bytes)
 	}
+	// While the link is busy, it is more likely the link's own queue that holds the span up.
+	return s.backlog() < 2*tuning.Slack && s.repeat(bytes, max(s.allowance(tuning.RepeatShare/2), 2*tuning.FirstWindow))
+}
+
+// MayRepeat charges bytes that are to be put again on a guess, if they fit the budget for that.
+// Unlike a want, a put can't be called off, so it counts in full and at once.
+// A small package may repeat as much as one piece of a large one.
+func (s *Scheduler) MayRepeat(bytes int) bool {
+	return s.repeat(bytes, max(s.allowance(tuning.RepeatShare), mostSpan))
+}
+
+func (s *Scheduler) repeat(bytes int, allowed int64) bool {
+	fits := s.repeated+int64(bytes) <= allowed
+	if fits {
+		s.repeated += int64(bytes)
+	}
+	return fits
+}
+
+// allowance returns a share of the transfer, of which half is saved for its end.
+func (s *Scheduler) allowance(share float64) int64 {
 	if s.End().Sub(s.now) > tuning.Patience+s.backlog() {
 		share /= 2
 	}
-	allowed := int64(share * float64(s.totals.Kept+s.totals.Left))
-	return s.totals.Wasted+s.racing < max(allowed-int64(bytes), 2*tuning.FirstWindow)
+	return int64(share * float64(s.totals.Kept+s.totals.Left))
 }

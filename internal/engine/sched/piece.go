@@ -217,6 +217,7 @@ func (s *Scheduler) keep(c *piece, p *peer, moved extent) int {
 	s.totals.Left, s.totals.Kept = s.totals.Left-int64(bytes), s.totals.Kept+int64(bytes)
 	if unasked := c.unasked.remove(moved); unasked > 0 {
 		l.unasked -= unasked
+		s.repeated = max(s.repeated-int64(unasked), 0)
 		l.requeue(c)
 	}
 	if bytes > 0 {

@@ -17,11 +17,13 @@ const gauges = 2
 // short, flows without bulk are pinged as gauges: a pong that met no queue adds many
 // places, and any other takes a few.
 type seating struct {
-	width   float64   // the places, with their fraction
-	busy    int       // flows that hold one
-	opened  time.Time // when work last came after none
-	gauges  []*flow
-	gaugeAt time.Time // of their next ping
+	width  float64   // the places, with their fraction
+	busy   int       // flows that hold one
+	opened time.Time // when work last came after none
+	// entryTrip is the mean round trip to the nearest holders of what is being put, or 0.
+	entryTrip time.Duration
+	gauges    []*flow
+	gaugeAt   time.Time // of their next ping
 }
 
 // places returns how many flows may be busy.
@@ -30,8 +32,13 @@ func (s *Scheduler) places() int { return int(s.width) }
 // fitPlaces keeps the places within what the link's rate makes sensible.
 func (s *Scheduler) fitPlaces() {
 	base, least, most := float64(tuning.LeastFlows), s.best/tuning.FastFlow, s.best/tuning.SlowFlow
+	far := 1.0
+	if s.entryTrip > 0 {
+		far = min(max(float64(s.entryTrip)/float64(2*tuning.Review), 0.25), 1)
+	}
+	base, least = base*(1+far)/2, least*far
 	if s.opening() {
-		opening := min(float64(s.totals.Left+s.expected)/tuning.OpeningBytes, tuning.OpeningFlows)
+		opening := far * min(float64(s.totals.Left+s.expected)/tuning.OpeningBytes, tuning.OpeningFlows)
 		if s.small() {
 			opening = float64(s.totals.Left+s.expected) / leastWindow
 		}
@@ -41,6 +48,20 @@ func (s *Scheduler) fitPlaces() {
 		base, least, most = min(base, base/2+limit/tuning.SlowFlow), min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
 	}
 	s.width = min(max(s.width, base+min(least, tuning.MostFlows/2)), base+most, float64(min(tuning.MostFlows, 1+s.config.MaxConns*3/4)))
+}
+
+// measureEntries finds how far puts have to go. The nearer, the fewer flows they need.
+func (s *Scheduler) measureEntries(wanting []*lot) {
+	var sum, lots time.Duration
+	for _, l := range wanting {
+		if len(l.sources) > 0 && l.queue[0].push != nil {
+			nearest := slices.MinFunc(l.sources, func(a, b *source) int { return cmp.Compare(a.peer.trip(), b.peer.trip()) })
+			sum, lots = sum+nearest.peer.trip(), lots+1
+		}
+	}
+	if lots > 0 {
+		s.entryTrip = sum / lots
+	}
 }
 
 // opening reports whether the link's rate is still to be found.

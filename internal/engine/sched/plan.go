@@ -22,6 +22,7 @@ type outlook struct {
 // plan starts all that can start. Between plans, each flow only refills itself.
 func (s *Scheduler) plan() {
 	wanting := s.survey()
+	s.measureEntries(wanting)
 	s.outlook = outlook{plans: s.plans + 1, starved: math.MaxInt64}
 	for _, l := range wanting {
 		for _, o := range l.sources {

@@ -42,6 +42,7 @@ type Scheduler struct {
 	totals   Totals
 	expected int64
 	racing   int64 // bytes of spare spans that may still move
+	repeated int64 // bytes that were put again on a guess
 	tunnel   tunnel
 	seating
 	outlook

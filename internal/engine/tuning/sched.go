@@ -40,6 +40,9 @@ const (
 	// WasteShare bounds the bytes that are moved twice on a prediction, as a share of the
 	// transfer. With those for work that is overdue, and handshakes, waste stays under 5%.
 	WasteShare = 0.015
+	// RepeatShare bounds the bytes that a sender puts again while no holder has failed.
+	// With parity, padding and frames it then uploads under 1.12 times a large package.
+	RepeatShare = 0.01
 	// Patience is how long an answer may take beyond its round trips and the link's
 	// backlog. It covers a packet that is lost twice. It also spaces pings.
 	Patience = 2 * time.Second

@@ -19,8 +19,8 @@ const (
 	// Rescues is how many lots may get help beyond the budgets at one time, so that
 	// a jam of all relays, which looks the same, is not fed.
 	Rescues = 8
-	// ResendShare bounds what is put again because its holder is only slow to pass it
-	// on. Several slow holders fit in it, and an overload of all adds no more.
+	// ResendShare bounds what is put again because its holder has passed nothing
+	// on. Several such holders fit in it, and an overload of all adds no more.
 	ResendShare = 0.05
 	// ReceiptLife is the age up to which a receipt shows that its holder is there.
 	ReceiptLife = 10 * time.Second

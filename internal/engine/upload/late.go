@@ -59,7 +59,7 @@ type judging struct {
 	// While no relay is heard, the sender's own link may be down. None is taken to
 	// be gone until doubtUntil, which stays ahead until some peer has answered.
 	heard, outage, doubtUntil time.Time
-	resentBytes               int64 // put again because a holder was only slow
+	resentBytes               int64 // put again because a holder passed nothing on
 }
 
 func (r *relay) uplink() float64 { return float64(placement.Uplink(&r.Relay)) }
@@ -104,7 +104,8 @@ func (m *Machine) judge() {
 	if totals := m.sched.Totals(); totals.Kept > m.mostKept || totals.Left == 0 || m.keptAt.IsZero() {
 		m.keptAt = m.now
 	}
-	if m.inDoubt() || elapsed > tuning.Standstill/2 { // or the sender slept
+	// Nobody is judged for a time in which the sender slept, or in which its roll call filled its link.
+	if m.inDoubt() || elapsed > tuning.Standstill/2 || m.certifying || m.publishing {
 		m.excuse(elapsed)
 		return
 	}
@@ -172,9 +173,11 @@ func most(values []time.Duration) time.Duration {
 // handshake with the others, the wait that is usual now, and the rows at the best uplink
 // that has them, or in a jam as slowly as others get theirs.
 func (m *Machine) fresh(l *lot) time.Duration {
-	uplink := 1.0
+	uplink := tuning.FastFlow
 	for _, h := range l.copies {
-		uplink = max(uplink, h.relay.uplink())
+		if h.present() && 2*h.has().Len() >= l.sent.Len() {
+			uplink = max(uplink, h.relay.uplink())
+		}
 	}
 	row := max(timeFor(m.g.SealedBytes(), uplink), m.usualPace-m.contact())
 	return m.contact() + m.usual + time.Duration(l.sent.Len())*row
@@ -226,20 +229,29 @@ func (m *Machine) judgeRelay(r *relay) {
 	}
 }
 
+// awaitsSender reports whether h may only be waiting for the sender's link. On a slow one a
+// piece can take longer than a standstill, and so can the reservations of all holders together.
+func (m *Machine) awaitsSender(h *holding) bool {
+	if h.state == reserved {
+		return !m.idle(h.debt.paidAt.Add(min(m.usual, tuning.Stall)))
+	}
+	return h.rows != h.lot.all && h.lot.out().Without(h.rows).Len() == 0 && !m.idle(m.keptAt)
+}
+
 // judgeLot marks l's late holders, and reports whether it needs a rescue.
 func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
 	fresh, noSpare := m.fresh(l), l.count((*holding).working) < l.wanted
-	l.slow = l.busy != delivery.RowSet{} && (l.slow || m.sched.Late(m.sched.EndOf(l.name), fresh))
+	l.slow = l.busy != delivery.RowSet{} && m.sched.Late(m.sched.EndOf(l.name), fresh)
 	for _, h := range l.copies {
 		d := &h.debt
-		if d.owed > 0 && mayRescue && m.idle(d.paidAt) && (m.idle(h.relay.gainedAt) || h.mute()) && !d.stuck {
+		if d.owed > 0 && mayRescue && !m.awaitsSender(h) && m.idle(d.paidAt) && (m.idle(h.relay.gainedAt) || h.mute()) && !d.stuck {
 			d.late, d.stuck, stuck = true, true, true
 		}
 		d.late = d.late || m.overdue(d, fresh)
 		h.wasLate = h.wasLate || d.late
 	}
 	likely, surely := m.withheld(l, fresh, noSpare)
-	if surely = surely.Union(m.hoarded(l)); surely != (delivery.RowSet{}) || m.mayResend(likely) {
+	if surely = surely.Union(m.hoarded(l)); surely != (delivery.RowSet{}) || m.mayResend(l, likely) {
 		m.mute(l, likely, surely)
 	}
 	return stuck || mayRescue && l.busy != delivery.RowSet{} && m.idle(m.keptAt)

@@ -34,7 +34,6 @@ type lot struct {
 	// lacking has the rows that the sender should put, and busy those that it is
 	// encoding or putting. buffers holds the latter.
 	lacking, busy delivery.RowSet
-	known         delivery.RowSet // those that were busy when holders were last offered rows
 	buffers       map[int]machine.Buffer
 
 	counted, best int  // rows that are out, and the most that its copies ever had
@@ -63,6 +62,8 @@ type holding struct {
 
 	rows  delivery.RowSet // by its last Have
 	taken delivery.RowSet // acknowledged, and perhaps not yet in a Have
+	given delivery.RowSet // by the sender
+	alone bool            // no other holder follows it
 	// withheld has the rows that others did not get from it, and that count for itself alone.
 	withheld delivery.RowSet
 	debt     debt
@@ -96,6 +97,9 @@ type relay struct {
 	suspected time.Time
 	hoards    bool
 	excluded  bool // from picks
+	// givenAt is when it got its first piece, and passes says that another holder has had one from it.
+	givenAt time.Time
+	passes  bool
 
 	gainedAt time.Time     // when it last came further with any lot
 	pace     time.Duration // how long its last gains took

@@ -215,7 +215,7 @@ func (m *Machine) staff(l *lot) {
 	for l.count((*holding).reliable) < l.wanted && m.addHolder(l) {
 	}
 	for len(l.copies) > l.wanted {
-		h := l.surplus()
+		h := m.surplus(l)
 		if h == nil {
 			return
 		}
@@ -224,8 +224,8 @@ func (m *Machine) staff(l *lot) {
 }
 
 // surplus returns an unsigned copy that l can do without: enough others that were
-// never late have come as far.
-func (l *lot) surplus() *holding {
+// never late have come as far, and no piece is on its way to it.
+func (m *Machine) surplus(l *lot) *holding {
 	done := l.done()
 	for _, h := range slices.Backward(l.copies) {
 		rows := h.has()
@@ -236,7 +236,7 @@ func (l *lot) surplus() *holding {
 			return other != h && other.reliable() && !other.wasLate && (!other.mute() || h.mute() || other.state >= whole) &&
 				rows.Without(other.has()) == delivery.RowSet{}
 		})
-		if h.state < whole && (done || ahead >= l.wanted || !h.present() && h.has().Len() == 0) {
+		if h.state < whole && (done || ahead >= l.wanted && (!h.working() || m.sched.Putting(l.name, h.relay.ID).Len() == 0) || !h.present() && h.has().Len() == 0) {
 			return h
 		}
 	}

@@ -163,6 +163,7 @@ func (m *Machine) moved(n sched.Moved) {
 	for _, h := range l.copies {
 		if slices.Contains(n.Peers, h.relay.ID) {
 			h.taken.Add(n.Piece.Row)
+			h.give(n.Piece.Row, m.now)
 		}
 	}
 	m.touch(l)
@@ -186,12 +187,12 @@ func (m *Machine) supply(l *lot) {
 		rows := h.takes()
 		lacking = lacking.Union(rows.Without(h.has()))
 		if choice && h.doubtful() || honest && h.relay.hoards && !h.mute() || m.wary && h.state == reserved {
-			rows = rows.Intersect(h.offered).Intersect(l.busy).Intersect(l.known) // they may be on their way
+			rows = rows.Intersect(m.sched.Putting(l.name, h.relay.ID))
 		}
 		m.offer(h, rows)
 	}
 	lacking = lacking.Without(l.out())
-	l.lacking, l.known = lacking.Intersect(l.stripe.encoded), l.busy
+	l.lacking = lacking.Intersect(l.stripe.encoded)
 	if needless := l.busy.Without(l.lacking); needless != (delivery.RowSet{}) {
 		m.sched.Drop(l.name, needless)
 		for row := range needless.All() {
@@ -209,7 +210,7 @@ func (m *Machine) supply(l *lot) {
 
 // doubtful reports whether h may be slow to pass rows on.
 func (h *holding) doubtful() bool {
-	return h.wasLate || h.relay.behind || !h.relay.suspected.IsZero() || !h.relay.downAt.IsZero()
+	return h.state == reserved || h.alone || h.wasLate || h.relay.behind || !h.relay.suspected.IsZero() || !h.relay.downAt.IsZero()
 }
 
 // takes returns the rows that h may be given. As long as some holder may pass a row on,

@@ -17,6 +17,7 @@ type Scenario struct {
 	work    func(seed uint64) workload.Workload
 	prepare func(*Network)
 	limit   time.Duration // an hour if zero
+	seeds   int           // that a test plays beyond the first
 	// goals, which may play on, returns those that the run has missed. That
 	// every transfer succeeds is a goal of every scenario, unless mayFail.
 	goals   func(*Network) error

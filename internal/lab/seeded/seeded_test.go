@@ -25,8 +25,10 @@ func TestScenariosMeetTheirGoals(t *testing.T) {
 	for _, s := range slices.Concat(faultScenarios, sendScenarios) {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
-			if result := s.Run(1, nil); result.Broken != nil || result.Missed != nil {
-				t.Errorf("batonlab seeded %s: broken: %v; missed: %v", s.Name, result.Broken, result.Missed)
+			for seed := range uint64(s.seeds + 1) {
+				if result := s.Run(seed+1, nil); result.Broken != nil || result.Missed != nil {
+					t.Errorf("batonlab seeded %s --seed %d: broken: %v; missed: %v", s.Name, seed+1, result.Broken, result.Missed)
+				}
 			}
 		})
 	}

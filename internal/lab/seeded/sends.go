@@ -37,6 +37,18 @@ func (net *Network) lying(lie Lie, first, nth int) {
 	}
 }
 
+// stutter has a relay run for only half of the time, in turns of up to a second.
+func (net *Network) stutter(r *Relay) {
+	net.After(time.Duration(net.Rand.Int64N(int64(time.Second))), func() {
+		if r.Frozen() {
+			r.Thaw()
+		} else {
+			r.Freeze()
+		}
+		net.stutter(r)
+	})
+}
+
 // lastSeconds is a send of some seconds in whose last six one holder fails.
 func lastSeconds(name string, seconds, stretch float64) Scenario {
 	return Scenario{
@@ -63,6 +75,18 @@ var sendScenarios = []Scenario{
 		Name: "send-healthy", About: "with no fault, only a straggling piece is put twice, and hardly a lot gets a spare",
 		work: aSend(200, 240e6), goals: sendEnds(26*time.Second, 1.02, 1.01),
 	},
+	{
+		Name: "send-busy-machine", About: "near relays share a machine that stops each for up to a second, which is no reason to put more than a hundredth twice",
+		work: func(seed uint64) workload.Workload {
+			return plain(seed, 8, 1, single(100e6, workload.Link{Mbit: 200}))
+		},
+		prepare: func(net *Network) {
+			for _, r := range net.Relays {
+				net.stutter(r)
+			}
+		},
+		seeds: 9, goals: sendEnds(30*time.Second, 1.0101, 1.25),
+	},
 	lastSeconds("send-tail-short", 21, 1.35),
 	lastSeconds("send-tail", 61, 1.2),
 	{
@@ -75,7 +99,7 @@ var sendScenarios = []Scenario{
 			}
 			net.lying(Swallows, 1, 20)
 		},
-		goals: sendEnds(40*time.Second, 1.1, 1.25),
+		seeds: 19, goals: sendEnds(40*time.Second, 1.1, 1.25),
 	},
 	{
 		Name: "send-one-hoarder", About: "a holder passes no row on, so its rows must be put again long before a rescue",
