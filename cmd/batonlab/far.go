@@ -44,6 +44,7 @@ func init() {
 	flags.Var(&uplink, "uplink", "each relay's rate (default 1Gbit, or with --sites a mix of 100, 250 and 600Mbit)")
 	flags.BoolVar(&c.Sites, "sites", false, "spread everybody over three sites that are 80, 160 and 250 ms apart")
 	flags.Float64Var(&c.BrokenPercent, "broken", 0, "the `PERCENT` of relays whose paths to half of the relays and users are dead or very lossy")
+	flags.IntVar(&c.Kill, "kill", 0, "kill this many relays after the handoff, and measure what repair adds to a ping on the others' links")
 	flags.IntVar(&c.Senders, "senders", 1, "who send at once")
 	flags.IntVar(&c.Recipients, "recipients", 1, "of each sender")
 	flags.BoolVar(&c.SendOnly, "send-only", false, "end after the handoffs")
@@ -61,6 +62,8 @@ func checkFar(c far.Config) error {
 		return fault.Usage.Errorf("--link and --timeout must be above 0, and --rtt and --queue can't be negative")
 	case c.LossPercent < 0 || c.LossPercent > 50 || c.BrokenPercent < 0 || c.BrokenPercent > 100:
 		return fault.Usage.Errorf("--loss must be 0 to 50, and --broken 0 to 100")
+	case c.Kill < 0 || c.Kill > 2 || c.Kill > 0 && (c.Senders > 1 || c.Relays-c.Kill < 3):
+		return fault.Usage.Errorf("--kill must be 1 or 2, with one sender, and leave three relays")
 	case c.MTU < 576 || c.MTU > 9000:
 		return fault.Usage.Errorf("--mtu must be 576 to 9000")
 	case c.Congestion != "bbr" && c.Congestion != "cubic":

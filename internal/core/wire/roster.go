@@ -22,7 +22,7 @@ var (
 	Watch = Call[WatchRequest, WatchReply]{"/v2/roster/watch", 1 << 10, 24 << 20}
 	// Source returns the IP address from which the call came.
 	Source = Call[None, string]{"/v2/roster/source", 64, 128}
-	// Clock returns the node's time, in Unix milliseconds.
+	// Clock returns a record node's or a relay's time, in Unix milliseconds.
 	Clock = Call[None, int64]{"/v2/roster/clock", 64, 64}
 	// DialBack is served by a relay. It shows that the relay can be called.
 	DialBack = Call[None, roster.Boot]{"/v2/roster/dial-back", 64, 64}

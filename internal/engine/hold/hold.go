@@ -215,6 +215,8 @@ func (m *Machine) takeRare(event machine.Event) {
 		m.changed(e)
 	case Released:
 		m.released(e.Delivery)
+	case Spare:
+		m.outlet.repair.Rate, m.sched.Repair.Rate = e.Up, e.Down
 	case Drain:
 		m.draining, m.onlyRelays = true, e.OnlyRelays
 		for _, s := range slices.Clone(m.active) {

@@ -218,6 +218,11 @@ type (
 		machine.News
 		Delivery delivery.ID
 	}
+	// Spare gives the bytes a second that repair may send and fetch. 0 is no limit.
+	Spare struct {
+		machine.News
+		Up, Down float64
+	}
 	// Drain has the relay give up the lots that it is filling, and take no more.
 	Drain struct {
 		machine.News

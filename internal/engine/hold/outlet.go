@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/share"
 	"baton/internal/core/wire"
 	"baton/internal/engine/machine"
+	"baton/internal/engine/sched"
 	"baton/internal/engine/tuning"
 )
 
@@ -39,6 +40,8 @@ type outlet struct {
 	turns   int
 	reading map[machine.Buffer]*turn
 	sending []*conn // with frames at their sockets, or lately
+
+	repair sched.Pace
 
 	paidUntil time.Time // when the uplink will have carried all turns so far
 	retryAt   time.Time // for turns that wait for that
@@ -192,6 +195,12 @@ func (m *Machine) nextLane() (next *lane) {
 		if i < 0 {
 			continue
 		}
+		if at := o.repair.Next(); k.priority.Repairs() && m.now.Before(at) {
+			if o.retryAt.IsZero() || at.Before(o.retryAt) {
+				o.retryAt = at
+			}
+			continue
+		}
 		if !paid && (o.turns >= free || k.priority.Repairs() && o.turns >= free/4 || !o.mayProbe(k.lanes[i].conn)) {
 			if o.retryAt, o.waited = o.paidUntil, m.now; o.turns >= free {
 				return nil
@@ -205,10 +214,16 @@ func (m *Machine) nextLane() (next *lane) {
 	return next
 }
 
+// Repaired returns the bytes that the relay has served to mends, and has asked for in its own.
+func (m *Machine) Repaired() (up, down int64) { return m.outlet.repair.Total, m.sched.Repair.Total }
+
 // pay charges a turn to its claim and to the uplink. Neither the link's idle time nor
 // what it has carried beyond its rate counts for longer than a turn.
 func (m *Machine) pay(k *claim, bytes int) {
 	o := &m.outlet
+	if k.priority.Repairs() {
+		o.repair.Pay(m.now, bytes)
+	}
 	group, most := k.group()
 	if o.carried += bytes; !o.paidUntil.After(m.now) {
 		o.clock = max(o.clock, k.service)

@@ -59,6 +59,9 @@ func (m *Machine) grant(l *lane) {
 		c.turnBytes /= 2
 	}
 	t.end = min(w.End(), t.start+c.turnBytes)
+	if t.isRepair {
+		t.end = w.granted + o.repair.Step(t.end-w.granted, BlockBytes/4)
+	}
 	m.load(t, held)
 	o.bytes.Add(k.account, t.isRepair, int64(t.cost))
 	o.turns, c.turns = o.turns+1, append(c.turns, t)

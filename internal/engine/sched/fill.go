@@ -46,8 +46,13 @@ func (s *Scheduler) fillFrom(f *flow, o *source) bool {
 	if !c.started && !s.start(c, f.peer) {
 		return false
 	}
-	for len(c.unasked) > 0 && s.hasRoom(f) {
-		s.ask(f, c, f.spanBytes(), false)
+	for len(c.unasked) > 0 && s.hasRoom(f) && !s.holds(c) {
+		bytes := f.spanBytes()
+		if c.paced() {
+			bytes = s.Repair.Step(min(bytes, c.unasked[0].length()), leastSpan)
+			s.Repair.Pay(s.now, bytes)
+		}
+		s.ask(f, c, bytes, false)
 	}
 	return true
 }
@@ -62,6 +67,8 @@ func (s *Scheduler) next(o *source) *piece {
 	for _, c := range l.queue {
 		switch {
 		case !rows.Has(c.Row) || c.bound != nil && c.bound != p:
+		case s.holds(c):
+			return nil
 		case c.bound == p:
 			return c
 		case !c.started && !s.mayStart(c, p), s.wouldBeLate(c, p):

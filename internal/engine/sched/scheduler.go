@@ -21,6 +21,10 @@ import (
 //     that it is bound to.
 //   - A flow that holds a place owes some bytes.
 type Scheduler struct {
+	// Repair paces the pulls that mend. Its machine may set the rate at any time.
+	Repair Pace
+	held   bool // by that
+
 	config  Config
 	now     time.Time
 	out     *machine.Effects
@@ -125,6 +129,7 @@ func (s *Scheduler) got(f *flow, got frame.Frame) bool {
 // Run must end every step. It starts what can start, and yields what has happened.
 func (s *Scheduler) Run() iter.Seq[Notice] {
 	return func(yield func(Notice) bool) {
+		s.release()
 		for {
 			for len(s.notices) > 0 {
 				notice := s.notices[0]
@@ -139,6 +144,9 @@ func (s *Scheduler) Run() iter.Seq[Notice] {
 		}
 		if len(s.peerList) > 0 {
 			s.out.Wake(s.reviewAt)
+		}
+		if s.held {
+			s.out.Wake(s.Repair.next)
 		}
 	}
 }

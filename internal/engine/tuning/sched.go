@@ -31,6 +31,9 @@ const (
 	Fade = 0.995
 	// Jitter is how much a round trip varies with no queue on its path.
 	Jitter = 4 * time.Millisecond
+	// PaceStep is how much of its rate repair may move at once. A few such steps that
+	// meet on a volunteer's link delay nobody noticeably.
+	PaceStep = 5 * time.Millisecond
 	// Memory is how much busy time a rate looks back on: a few far round trips.
 	Memory = time.Second
 )

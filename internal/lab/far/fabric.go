@@ -64,8 +64,7 @@ type packet struct {
 // plan adds a port, whose host is made by [fabric.start].
 func (f *fabric) plan(at place, mbit float64, queue time.Duration, mtu int) *port {
 	at.number = len(f.ports) + 1
-	link := newLine(mbit*1e6/8, queue)
-	p := &port{Host: hosted.NewHost(at.number, mbit), place: at, mtu: mtu, up: link, down: link, sooner: make(chan struct{}, 1)}
+	p := &port{Host: hosted.NewHost(at.number, mbit), place: at, mtu: mtu, up: newLine(mbit*1e6/8, queue), down: newLine(mbit*1e6/8, queue), sooner: make(chan struct{}, 1)}
 	if f.ports = append(f.ports, p); f.byAddr == nil {
 		f.began, f.byAddr = time.Now(), map[netip.Addr]*port{}
 	}

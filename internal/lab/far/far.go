@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/lab/hosted"
+	"baton/internal/lab/workload"
 )
 
 const (
@@ -52,6 +53,7 @@ type Config struct {
 	RelayMbit     float64 // 0 is 1,000, or at sites a mix of 100, 250 and 600
 	Sites         bool
 	BrokenPercent float64 // of the relays
+	Kill          int     // relays, after the handoff
 }
 
 type run struct {
@@ -66,6 +68,9 @@ type run struct {
 // command that fails is a [Transfer] that says so.
 func Run(ctx context.Context, config Config) (report Report, err error) {
 	r := &run{Config: config, network: &hosted.Network{Config: config.Config, TimeScale: 1}}
+	if r.Kill > 0 {
+		r.network.TimeScale = workload.TimeScale
+	}
 	f := &fabric{seed: r.Seed, trips: siteTrips, congestion: r.Congestion}
 	desk := f.plan(place{sound: true}, fastMbit, r.Queue, nodeMTU)
 	r.plan(f)
@@ -91,7 +96,10 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		return report, err
 	}
 	report.Copies = round(float64(r.stored()-before) / float64(r.Bytes) / float64(r.Senders))
-	if !r.SendOnly {
+	if r.Kill > 0 {
+		report.Repair, err = r.repair(ctx, f)
+	}
+	if !r.SendOnly && err == nil {
 		report.Receives, err = r.receiveAll(ctx)
 	}
 	return report, errors.Join(err, ctx.Err())

@@ -2,6 +2,7 @@ package far
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,11 +14,11 @@ const leastQueueBytes = 72_000
 type line struct {
 	bytesPerSecond float64
 	queue          time.Duration
-	free           time.Duration // when the last packet has left
+	free           *atomic.Int64 // when the last packet has left
 }
 
 func newLine(bytesPerSecond float64, queue time.Duration) line {
-	l := line{bytesPerSecond: bytesPerSecond}
+	l := line{bytesPerSecond: bytesPerSecond, free: new(atomic.Int64)}
 	l.queue = max(queue, l.takes(leastQueueBytes))
 	return l
 }
@@ -28,11 +29,18 @@ func (l *line) takes(bytes int) time.Duration {
 
 // pass returns when a packet that comes at a time has left, or false if it is dropped.
 func (l *line) pass(at time.Duration, bytes int) (time.Duration, bool) {
-	if l.free-at > l.queue {
+	wait := l.backlog(at)
+	if wait > l.queue {
 		return 0, false
 	}
-	l.free = max(l.free, at) + l.takes(bytes)
-	return l.free, true
+	at += wait + l.takes(bytes)
+	l.free.Store(int64(at))
+	return at, true
+}
+
+// backlog returns how long a packet that comes at a time would wait.
+func (l *line) backlog(at time.Duration) time.Duration {
+	return max(0, time.Duration(l.free.Load())-at)
 }
 
 // siteTrips are the round trips between the three sites.

@@ -35,6 +35,7 @@ type Report struct {
 	Seed     uint64     `json:"seed"`
 	Sends    []Transfer `json:"sends"`
 	Copies   float64    `json:"copies"` // on the relays' disks after the last handoff
+	Repair   *Repair    `json:"repair,omitempty"`
 	Receives []Transfer `json:"receives"`
 }
 
@@ -74,6 +75,9 @@ func (r Report) Text() string {
 	}
 	list("send", r.Sends)
 	fmt.Fprintf(&text, "%.3f copies on disk\n", r.Copies)
+	if r.Repair != nil {
+		fmt.Fprintln(&text, r.Repair)
+	}
 	list("receive", r.Receives)
 	return text.String()
 }

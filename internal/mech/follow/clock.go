@@ -6,10 +6,16 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/mech/transport"
 )
+
+// TellTime serves [wire.Clock].
+func TellTime(context.Context, identity.ID, wire.None) (int64, error) {
+	return time.Now().UnixMilli(), nil
+}
 
 // AskTime returns the time by the record nodes' clocks. It lies between those of two honest ones.
 func AskTime(ctx context.Context, net *network.Network, client *transport.Client) (time.Time, error) {

@@ -21,6 +21,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/mech/follow"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/transport"
 )
@@ -117,7 +118,7 @@ func (s *Service) Mount(mux *http.ServeMux) {
 	transport.Handle(calls, wire.Source, func(ctx context.Context, _ identity.ID, _ wire.None) (string, error) {
 		return sourceOf(ctx).String(), nil
 	})
-	transport.Handle(mux, wire.Clock, func(context.Context, identity.ID, wire.None) (int64, error) { return time.Now().UnixMilli(), nil })
+	transport.Handle(mux, wire.Clock, follow.TellTime)
 	withSource := func(w http.ResponseWriter, r *http.Request) {
 		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // of a TCP connection
 		calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, remote.Addr().Unmap())))

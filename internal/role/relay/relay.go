@@ -131,7 +131,7 @@ func (r *relay) serve(ctx context.Context) error {
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
 		r.host.Run, r.follower.Run, r.reach.Run, r.announcer.Run, r.keeper.Run,
-		r.followReleases, r.watchDisk, r.tidy, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms,
+		r.followReleases, r.watchDisk, r.tidy, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms, r.giveWay,
 	} {
 		group.Go(func() error {
 			if err := duty(ctx); ctx.Err() == nil {
@@ -201,6 +201,7 @@ func (r *relay) routes() http.Handler {
 	transport.Handle(mux, wire.Mend, r.serveMend)
 	transport.Handle(mux, wire.Status, r.serveStatus)
 	transport.Handle(mux, wire.Drain, r.serveDrain)
+	transport.Handle(mux, wire.Clock, follow.TellTime)
 	r.follower.Mount(mux)
 	r.reach.Mount(mux)
 	r.keeper.Mount(mux)

@@ -1,0 +1,65 @@
+package courtesy
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// play runs a governor for two minutes on a link with a bottomless queue, which the
+// household fills at a rate of its own. It returns repair's mean rate and the queue's p99.
+func play(declared, link, household float64) (rate float64, queue time.Duration) {
+	const steps, late = 1200, 2
+	g, queues := newGovernor(declared), make([]time.Duration, late)
+	var backlog, moved, sum float64
+	for range steps {
+		moved = g.step(busyPace, rates{repair: moved}, queues[len(queues)-late], late*busyPace)
+		backlog = max(0, backlog+(moved+household-link)*busyPace.Seconds())
+		queues, sum = append(queues, time.Duration(backlog/link*float64(time.Second))), sum+moved
+	}
+	settled := queues[steps/10:]
+	slices.Sort(settled)
+	return sum / steps, settled[len(settled)*99/100]
+}
+
+func TestRepairTakesWhatIsSpareAndKeepsTheQueueShort(t *testing.T) {
+	const link = 1e7
+	for name, c := range map[string]struct{ declared, household, least float64 }{
+		"an idle link":            {link, 0, 0.79 * link},
+		"a call beside it":        {link, 0.5 * link, 0.4 * link},
+		"a link that is far less": {3 * link, 0, 0.8 * link},
+	} {
+		if rate, queue := play(c.declared, link, c.household); rate < c.least || queue > 50*time.Millisecond {
+			t.Errorf("%s: %.2f of the link, and a queue of %s", name, rate/link, queue)
+		}
+	}
+}
+
+func TestRepairIsNeverStarved(t *testing.T) {
+	const link = 1e7
+	g := newGovernor(link)
+	rate := g.rate
+	for range 1000 {
+		rate = g.step(busyPace, rates{repair: rate}, time.Second, busyPace)
+	}
+	if busy := g.step(busyPace, rates{rate, link / 2}, time.Second, busyPace); rate < link/leastPart || rate > link/8 || busy < link/4 {
+		t.Errorf("behind a full queue it gets %.2f of the link, and %.2f if deliveries fill that", rate/link, busy/link)
+	}
+}
+
+func TestAGaugeTellsTheTwoDirectionsApartWhateverThePeersClock(t *testing.T) {
+	const ms = time.Millisecond
+	var g gauge
+	now := time.Unix(1e9, 0)
+	probe := func(up, down, offset time.Duration) reading {
+		now = now.Add(100 * ms)
+		return g.read(now, now.Add(40*ms+up+offset), now.Add(80*ms+up+down))
+	}
+	for _, offset := range []time.Duration{time.Hour, -time.Minute} {
+		probe(0, 0, offset)
+		probe(0, 0, offset)
+		if r := probe(30*ms, 5*ms, offset); r.up.Round(ms) != 30*ms || r.down.Round(ms) != 5*ms || r.roundTrip.Round(ms) != 80*ms {
+			t.Errorf("with an offset of %s: %+v", offset, r)
+		}
+	}
+}
