@@ -10,7 +10,7 @@ import (
 // household fills at a rate of its own. It returns repair's mean rate and the queue's p99.
 func play(declared, link, household float64) (rate float64, queue time.Duration) {
 	const steps, late = 1200, 2
-	g, queues := newGovernor(declared), make([]time.Duration, late)
+	g, queues := newGovernor(declared), slices.Repeat([]time.Duration{0}, late)
 	var backlog, moved, sum float64
 	for range steps {
 		moved = g.step(busyPace, rates{repair: moved}, queues[len(queues)-late], late*busyPace)

@@ -1,7 +1,6 @@
 package courtesy
 
 import (
-	"math"
 	"time"
 )
 
@@ -50,6 +49,6 @@ func (g *governor) step(elapsed time.Duration, lately rates, queue, lag time.Dur
 		g.pressed += elapsed
 	}
 	past := (g.pressed - recovery).Seconds() / recovery.Seconds()
-	g.rate = min(max(g.floor, g.summit*(1+(1-g.trough)*math.Pow(past, 3))), g.ceiling)
+	g.rate = min(max(g.floor, g.summit*(1+(1-g.trough)*past*past*past)), g.ceiling)
 	return max(g.rate, lately.other/2)
 }
