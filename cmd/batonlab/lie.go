@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"os"
 	"strconv"
 	"strings"
 
@@ -76,17 +77,17 @@ func lieSendCommand() *cobra.Command {
 
 func lieForgeCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "forge DELIVERY VICTIM", Short: "Sign for another recipient, and count the record nodes that take it", Args: cobra.ExactArgs(2),
+		Use: "forge SENDERS_PROOF VICTIM", Short: "Sign for another recipient, and count the record nodes that take it", Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			h, victims, err := cheater(args[1])
 			if err != nil {
 				return err
 			}
-			id, err := delivery.ParseID(args[0])
+			proof, err := os.ReadFile(args[0])
 			if err != nil {
 				return err
 			}
-			forgeries, err := liar.Forge(cmd.Context(), h, id, victims[0])
+			forgeries, err := liar.Forge(cmd.Context(), h, proof, victims[0])
 			if err != nil {
 				return err
 			}

@@ -2,64 +2,80 @@ package cli
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
 	"baton/internal/core/delivery"
-	"baton/internal/core/identity"
 	"baton/internal/role/account"
 	"baton/internal/role/sender"
 )
 
+// An edit changes a delivery, and returns any links that go with that.
+type edit func(context.Context, *account.Account, delivery.ID) ([]sender.Link, error)
+
+type edited struct {
+	account.Status
+	Links issuedLinks `json:"links,omitempty"`
+}
+
 // editCommand returns a command that changes a delivery and prints its record.
-func editCommand(use, short string, change func(context.Context, *account.Account, delivery.ID) error) *cobra.Command {
+func editCommand(use, short string, change edit) *cobra.Command {
 	return &cobra.Command{
 		Use: use, Short: short, Args: cobra.ExactArgs(1), ValidArgsFunction: completeDelivery,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			status, err := onDelivery(cmd, program.Patient, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (account.Status, error) {
-				if err := change(ctx, user, id); err != nil {
-					return account.Status{}, err
+			done, err := onDelivery(cmd, program.Patient, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (edited, error) {
+				links, err := change(ctx, user, id)
+				if err != nil {
+					return edited{}, err
 				}
-				return user.Status(ctx, id, "")
+				status, err := user.Status(ctx, id, "")
+				return edited{status, issued(links)}, err
 			})
 			if err != nil {
 				return err
 			}
-			return printStatus(cmd, status)
+			return output.For(cmd).Result("status", done, strings.TrimSuffix(statusText(done.Status), "\n")+done.Links.text())
 		},
 	}
 }
 
-func recipientsCommand(use, short string, change func(sender.Editor, context.Context, delivery.ID, []identity.ID) error) *cobra.Command {
+func recipientsCommand(use, short string, change func(*account.Account, context.Context, delivery.ID, account.Who) ([]sender.Link, error)) *cobra.Command {
 	var who addressees
-	cmd := editCommand(use, short, func(ctx context.Context, user *account.Account, id delivery.ID) error {
-		to, err := who.ids(user.Home)
+	cmd := editCommand(use, short, func(ctx context.Context, user *account.Account, id delivery.ID) ([]sender.Link, error) {
+		named, err := who.parse()
 		if err != nil {
-			return err
+			return nil, err
 		}
-		return change(user.Editor(), ctx, id, to)
+		return change(user, ctx, id, named)
 	})
 	who.addFlags(cmd)
 	return cmd
 }
 
 func addCommand() *cobra.Command {
-	return recipientsCommand("add DELIVERY --to WHO[,WHO]", "Name more recipients, with no new upload", sender.Editor.Add)
+	cmd := recipientsCommand("add DELIVERY --to WHO[,WHO]", "Name more recipients, with no new upload", (*account.Account).Add)
+	cmd.Long = cmd.Short + ".\n--to-link shows that name's link again, or makes a new one if you have revoked it."
+	return cmd
 }
 
 func revokeCommand() *cobra.Command {
-	cmd := recipientsCommand("revoke DELIVERY --to WHO[,WHO]", "Take recipients off a delivery", sender.Editor.Revoke)
+	cmd := recipientsCommand("revoke DELIVERY --to WHO[,WHO]", "Take recipients off a delivery", func(user *account.Account, ctx context.Context, id delivery.ID, who account.Who) ([]sender.Link, error) {
+		return nil, user.Revoke(ctx, id, who)
+	})
 	cmd.Long = cmd.Short + ". This can't take back a key that one has already collected.\n" +
-		"Once all who are left have signed, the relays keep the data only for the time of --keep."
+		"Once all who are left have signed, the relays keep the data only for the time of --keep.\n" +
+		"WHO may also be the name of a link or of a whole team."
 	return cmd
 }
 
 func cancelCommand() *cobra.Command {
-	return editCommand("cancel DELIVERY", "End a delivery, so that the relays delete it", func(ctx context.Context, user *account.Account, id delivery.ID) error {
-		return user.Editor().Cancel(ctx, id)
+	return editCommand("cancel DELIVERY", "End a delivery, so that the relays delete it", func(ctx context.Context, user *account.Account, id delivery.ID) ([]sender.Link, error) {
+		return nil, user.Editor().Cancel(ctx, id)
 	})
 }
 
@@ -74,8 +90,8 @@ func expireCommand() *cobra.Command {
 		}
 		return nil
 	}
-	cmd = editCommand("expire DELIVERY --expires D [--keep D]", "Change how long the relays hold a delivery", func(ctx context.Context, user *account.Account, id delivery.ID) error {
-		return user.Editor().SetTerms(ctx, id, given(expiresFlag, &expires), given(keepFlag, &keep))
+	cmd = editCommand("expire DELIVERY --expires D [--keep D]", "Change how long the relays hold a delivery", func(ctx context.Context, user *account.Account, id delivery.ID) ([]sender.Link, error) {
+		return nil, user.Editor().SetTerms(ctx, id, given(expiresFlag, &expires), given(keepFlag, &keep))
 	})
 	addTermsFlags(cmd, "from now", &expires, &keep)
 	cmd.MarkFlagsOneRequired(expiresFlag, keepFlag)

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"os"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/output"
@@ -13,10 +15,13 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/core/opening"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/mech/disk"
+	"baton/internal/mech/progress"
 	"baton/internal/role/account"
+	"baton/internal/role/recipient"
 )
 
 type savedProof struct {
@@ -26,10 +31,15 @@ type savedProof struct {
 
 func proofCommand() *cobra.Command {
 	var out string
-	var overwrite bool
+	var overwrite, withFiles bool
 	cmd := &cobra.Command{
-		Use:               "proof DELIVERY --out FILE",
-		Short:             "Save a delivery's record as a proof that anyone can verify",
+		Use:   "proof DELIVERY --out FILE",
+		Short: "Save a delivery's record as a proof that anyone can verify",
+		Long: `Save a delivery's record as a proof that anyone can verify. A recipient's has only its own part.
+
+With --with-files, whoever has the files can check them against it. It then shows the
+files' names and sizes to anyone. Their times and modes, the title and the note open
+only for one who has the files.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
 		PreRunE:           refuseEmpty("out"),
@@ -42,7 +52,13 @@ func proofCommand() *cobra.Command {
 				if err := checkReplaceable(out, overwrite, user.Home.Network); err != nil {
 					return account.Status{}, err
 				}
-				return account.Viewer{}.Status(read), fault.Local.Wrap(disk.WriteFile(out, read.Proof(), 0o644))
+				proof := read.Proof()
+				if withFiles {
+					if proof, err = user.WithFiles(ctx, read); err != nil {
+						return account.Status{}, err
+					}
+				}
+				return account.Viewer{}.Status(read), fault.Local.Wrap(disk.WriteFile(out, proof, 0o644))
 			})
 			if err != nil {
 				return err
@@ -53,6 +69,7 @@ func proofCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write; an earlier proof there is replaced")
 	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "replace FILE also if it is no proof")
+	cmd.Flags().BoolVar(&withFiles, "with-files", false, "add what an outsider needs to check files against the proof")
 	must(cmd.MarkFlagRequired("out"))
 	return cmd
 }
@@ -61,40 +78,78 @@ func proofCommand() *cobra.Command {
 // the record nodes can always give again.
 func checkReplaceable(path string, overwrite bool, net *network.Network) error {
 	return checkPlace(path, "proof", overwrite, func() bool {
-		_, err := readProof(path, net)
+		_, _, err := readProof(path, net)
 		return err == nil
 	})
 }
 
 func verifyCommand() *cobra.Command {
-	var networkFile string
+	var networkFile, files string
 	cmd := &cobra.Command{
 		Use:   "verify FILE --network NETWORK_FILE",
 		Short: "Check a proof offline, with no identity",
 		Long: `Check a proof offline, and print the record that it proves.
-Exit code 0 means that the proof is genuine. Its states say who signed.`,
-		Args: cobra.ExactArgs(1),
+Exit code 0 means that the proof is genuine. Its states say who signed.
+With --files it also means that PATH has exactly the files that were sent, whatever
+PATH itself is called, and whatever their times and modes are now.`,
+		Args:    cobra.ExactArgs(1),
+		PreRunE: refuseEmpty("files"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			net, err := readNetwork(networkFile)
 			if err != nil {
 				return err
 			}
-			proven, err := readProof(args[0], net)
+			proven, opened, err := readProof(args[0], net)
 			if err != nil {
 				return err
 			}
-			status := account.Viewer{}.Status(proven)
+			status := verified{Status: account.Viewer{}.Status(proven)}
+			if files != "" {
+				if status.Files, err = verifyFiles(cmd, proven, opened, files); err != nil {
+					return err
+				}
+			}
 			output.For(cmd).Notef("The proof is genuine: %d or more of the %d record nodes that %s lists for network %s signed it.",
 				net.Quorum(), len(net.Records), printable.Text(networkFile), net.ID)
 			if !status.TimesClaimed {
 				output.For(cmd).Notef("They had the handoff and each receipt on record by the time shown. Other times are their signers' own claims.")
 			}
-			return printStatus(cmd, status)
+			return output.For(cmd).Result("status", status, statusText(status.Status)+status.Files.text())
 		},
 	}
 	cmd.Flags().StringVar(&networkFile, "network", "", "the network's public file, `NETWORK_FILE`")
+	cmd.Flags().StringVar(&files, "files", "", "also check the file or folder at `PATH`, against a proof that was saved --with-files")
 	must(cmd.MarkFlagRequired("network"))
 	return cmd
+}
+
+type verified struct {
+	account.Status
+	Files *matched `json:"files,omitempty"`
+}
+
+// matched are files that give a proof's root.
+type matched struct {
+	output.Path
+	Count int    `json:"count"`
+	Title string `json:"title,omitempty"`
+}
+
+func verifyFiles(cmd *cobra.Command, proven *record.Record, opened *opening.Opening, path string) (*matched, error) {
+	return program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (*matched, error) {
+		list, err := recipient.VerifyFiles(ctx, proven, opened, path, tracker)
+		if err != nil {
+			return nil, err
+		}
+		return &matched{output.NewPath(path), list.Files(), list.Title}, nil
+	})
+}
+
+func (m *matched) text() string {
+	if m == nil {
+		return ""
+	}
+	return fmt.Sprintf("\n%s is exactly what was sent: the names and every byte of %s.\n", m.Shown(), english.Plural(m.Count, "file", ""))
 }
 
 func readNetwork(path string) (*network.Network, error) {
@@ -109,16 +164,16 @@ func readNetwork(path string) (*network.Network, error) {
 	return net, nil
 }
 
-func readProof(path string, net *network.Network) (*record.Record, error) {
+func readProof(path string, net *network.Network) (*record.Record, *opening.Opening, error) {
 	data, err := readEvidence(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	proven, err := record.VerifyProof(data, net)
+	proven, opened, err := opening.VerifyProof(data, net)
 	if err != nil {
-		return nil, fault.Integrity.Errorf("%s is no valid proof: %w", printable.Text(path), err)
+		return nil, nil, fault.Integrity.Errorf("%s is no valid proof: %w", printable.Text(path), err)
 	}
-	return proven, nil
+	return proven, opened, nil
 }
 
 func readEvidence(path string) ([]byte, error) {
@@ -127,8 +182,11 @@ func readEvidence(path string) ([]byte, error) {
 		return nil, fault.Local.Wrap(err)
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, record.MaxProofBytes+1))
-	if len(data) > record.MaxProofBytes {
+	buffered := bufio.NewReader(file)
+	start, _ := buffered.Peek(buffered.Size()) // the read below reports any failure
+	limit := opening.MaxBytes(start)
+	data, err := io.ReadAll(io.LimitReader(buffered, int64(limit)+1))
+	if len(data) > limit {
 		return nil, fault.Integrity.Errorf("%s is too large to be a proof or a network's file", printable.Text(path))
 	}
 	return data, fault.Local.Wrap(err)

@@ -32,16 +32,19 @@ func receiveCommand() *cobra.Command {
 	var overwrite bool
 	var only []string
 	cmd := &cobra.Command{
-		Use:   "receive DELIVERY --out DIR",
+		Use:   "receive DELIVERY|LINK --out DIR",
 		Short: "Download a delivery, check it, and sign for it",
 		Long: `Download a delivery into DIR, under the name that the sender's file or folder had.
 The command exits with 0 only when all is verified and your receipt is on record.
-With --only you take some files, and the record does not say complete.`,
+With --only you take some files, and the record does not say complete.
+
+A LINK needs no invite: the first home to use it becomes the recipient. Give - to
+read it from standard input, where other users of the computer can't see it.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
 		PreRunE:           refuseEmpty("out", "mhl"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			got, err := onPackage(cmd, program.Patient, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (receipt, error) {
+			got, err := onPackageOrLink(cmd, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (receipt, error) {
 				options := user.Receiving(id)
 				options.Out, options.Overwrite, options.Only = out, overwrite, only
 				var got recipient.Result

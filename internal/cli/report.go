@@ -79,7 +79,7 @@ func reportOfProof(proofFile, networkFile string) (report.Report, error) {
 	if err != nil {
 		return report.Report{}, err
 	}
-	proven, err := readProof(proofFile, net)
+	proven, _, err := readProof(proofFile, net)
 	if err != nil {
 		return report.Report{}, err
 	}

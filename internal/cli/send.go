@@ -30,6 +30,7 @@ type handoff struct {
 	SentBytes int64       `json:"sent_bytes"`
 	Copies    int         `json:"copies"`
 	Repeated  bool        `json:"repeated"` // an earlier run handed it off
+	Links     issuedLinks `json:"links,omitempty"`
 	Expires   time.Time   `json:"-"`
 }
 
@@ -43,7 +44,7 @@ func (h handoff) text() string {
 	if !h.Expires.IsZero() {
 		text += "\nexpires   " + when(h.Expires)
 	}
-	return text
+	return text + h.Links.text()
 }
 
 func sendCommand() *cobra.Command {
@@ -55,7 +56,8 @@ func sendCommand() *cobra.Command {
 		Short: "Upload a file or folder once, then go offline",
 		Long: `Encrypt a file or folder and upload it once. The command exits with 0 only when
 enough relays have signed for every part of it: you may then go offline.`,
-		Example: `  baton send "Reel 1" --to bob,carol --title "Final grade" --limit 200Mbit --expires 14d`,
+		Example: `  baton send "Reel 1" --to bob,carol --title "Final grade" --limit 200Mbit --expires 14d
+  baton send "Reel 1" --to-link "North Post" --to-any "South Sound=dana,eli"`,
 		Args:    onePath,
 		PreRunE: func(*cobra.Command, []string) error { return checkSendOptions(options) },
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -109,12 +111,17 @@ func checkSendOptions(options sender.Options) error {
 }
 
 func send(ctx context.Context, user *account.Account, options sender.Options, who addressees, dated bool) (handoff, error) {
-	var err error
-	if options.To, err = who.ids(user.Home); err != nil {
+	named, err := who.parse()
+	if err != nil {
 		return handoff{}, err
 	}
+	to, err := user.Address(ctx, named)
+	if err != nil {
+		return handoff{}, err
+	}
+	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
 	sent, err := user.SendChecked(ctx, options)
-	done := handoff{Delivery: sent.Delivery, Root: sent.Root, Bytes: sent.Bytes, SentBytes: user.Client.Link().Sent(), Copies: sent.Copies, Repeated: sent.Repeated}
+	done := handoff{Delivery: sent.Delivery, Root: sent.Root, Bytes: sent.Bytes, SentBytes: user.Client.Link().Sent(), Copies: sent.Copies, Repeated: sent.Repeated, Links: issued(sent.Links)}
 	if err == nil && dated && (sent.Repeated || options.Expires > 0) {
 		// The date is the record's. The handoff stands also if that can't be read just now.
 		if known, err := user.Records.Read(ctx, sent.Delivery); err == nil {

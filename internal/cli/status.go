@@ -75,6 +75,10 @@ var custodyWords = map[placement.Verdict]string{
 }
 
 func printStatus(cmd *cobra.Command, s account.Status) error {
+	return output.For(cmd).Result("status", s, statusText(s))
+}
+
+func statusText(s account.Status) string {
 	var text strings.Builder
 	field := func(name, value string) {
 		if value != "" {
@@ -84,6 +88,7 @@ func printStatus(cmd *cobra.Command, s account.Status) error {
 	field("delivery", s.Delivery.String())
 	field("root", s.Root)
 	field("from", strings.TrimSpace(s.From.String()+" "+printable.Text(s.FromName)))
+	field("member", printable.Text(s.FromMember))
 	field("size", units.Size(s.Bytes).String())
 	field("state", string(s.State))
 	field("custody", custodyWords[s.Custody])
@@ -98,11 +103,35 @@ func printStatus(cmd *cobra.Command, s account.Status) error {
 		field("times", "the signers' own claims: this delivery is of format 1, which the record nodes don't date")
 	}
 	if len(s.Recipients) > 0 {
-		text.WriteString("\n" + output.Table(s.Recipients, []string{"RECIPIENT", "STATE", "SINCE"}, func(r account.Recipient) []string {
-			return []string{who(r.Name, r.ID.String()), recipientState(r), when(r.Time)}
+		text.WriteString("\n" + output.Table(s.Recipients, []string{"RECIPIENT", "STATE", "SINCE", "MEMBER"}, func(r account.Recipient) []string {
+			return []string{who(r.Name, r.ID.String()), recipientState(r), when(r.Time), signer(r)}
 		}))
 	}
-	return output.For(cmd).Result("status", s, text.String())
+	if s.Partial {
+		text.WriteString("\nThis is one recipient's part of the record. It does not say whether there are others.\n")
+	}
+	return text.String()
+}
+
+// signer says who stands behind a line, by the names that the network gave.
+func signer(r account.Recipient) string {
+	switch {
+	case r.Link && !r.Used():
+		return "a link, not used"
+	case r.Link:
+		return strings.TrimSpace("a link, used by " + r.Owner.String() + " " + printable.Text(r.Member))
+	case r.Team != nil && r.State != record.Waiting && r.State != record.Revoked:
+		return who(r.Member, r.ID.String()) + ", for the team"
+	case r.Team != nil:
+		var members []string
+		for _, member := range r.Team {
+			if !member.Revoked || r.State == record.Revoked {
+				members = append(members, who(member.Member, member.ID.String()))
+			}
+		}
+		return "any of " + strings.Join(members, ", ")
+	}
+	return printable.Text(r.Member)
 }
 
 func recipientState(r account.Recipient) string {
@@ -136,7 +165,14 @@ func when(at time.Time) string {
 
 func inboxCommand() *cobra.Command {
 	return listCommand("inbox", "List the deliveries that name you", (*account.Account).Inbox, []string{"FROM", "YOU"}, func(_ *home.Home, s account.Status) []string {
-		return []string{who(s.FromName, s.From.String()), string(s.Mine)}
+		from, mine := who(s.FromName, s.From.String()), string(s.Mine)
+		if s.FromName == "" && s.FromMember != "" {
+			from += " " + printable.Text(s.FromMember)
+		}
+		if s.Partial && s.Mine == record.Waiting && s.Recipients[0].State == record.Complete {
+			mine = "your team has signed"
+		}
+		return []string{from, mine}
 	})
 }
 

@@ -10,8 +10,6 @@ import (
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
 	"baton/internal/core/delivery"
-	"baton/internal/core/fault"
-	"baton/internal/core/identity"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
@@ -29,13 +27,20 @@ func peekHome() (*home.Home, error) {
 
 // unlockHome opens the home with its key, and returns the passphrase if it has one.
 func unlockHome(cmd *cobra.Command) (h *home.Home, secret string, err error) {
-	if h, err = peekHome(); err != nil || h.Key != nil {
-		return h, "", err
+	if h, err = peekHome(); err == nil {
+		secret, err = unlock(cmd, h)
+	}
+	return h, secret, err
+}
+
+func unlock(cmd *cobra.Command, h *home.Home) (secret string, err error) {
+	if h.Key != nil {
+		return "", nil
 	}
 	if secret, err = passphrase.Ask(cmd.Context(), "your key"); err != nil {
-		return nil, "", err
+		return "", err
 	}
-	return h, secret, h.Unlock(secret)
+	return secret, h.Unlock(secret)
 }
 
 func openHome(cmd *cobra.Command) (*home.Home, error) {
@@ -99,22 +104,6 @@ func rateLimit(cmd *cobra.Command) int64 {
 		}
 	}
 	return 0
-}
-
-// addressees are what the flags --to and --to-file name.
-type addressees struct{ who, files []string }
-
-func (a *addressees) addFlags(cmd *cobra.Command) {
-	cmd.Flags().StringArrayVar(&a.who, "to", nil, "`WHO`: contacts, ids or @groups, with commas between them")
-	cmd.Flags().StringArrayVar(&a.files, "to-file", nil, "a text or CSV `FILE` that lists recipients")
-	must(cmd.RegisterFlagCompletionFunc("to", completeContacts))
-}
-
-func (a *addressees) ids(h *home.Home) ([]identity.ID, error) {
-	if len(a.who)+len(a.files) == 0 {
-		return nil, fault.Usage.Errorf("name the recipients with --to or --to-file")
-	}
-	return account.Recipients(h, a.who, a.files...)
 }
 
 // must is for errors that only a mistake in the command tree can cause.

@@ -107,15 +107,11 @@ func (e edit) apply(ctx context.Context, user *account.Account, id delivery.ID, 
 		return user.Editor().Cancel(ctx, id)
 	case "expire":
 		return e.expire(ctx, user, id)
-	case "add", "revoke":
-		to, err := account.Recipients(user.Home, e.To)
-		if err != nil {
-			return err
-		}
-		if change == "add" {
-			return user.Editor().Add(ctx, id, to)
-		}
-		return user.Editor().Revoke(ctx, id, to)
+	case "add":
+		_, err := user.Add(ctx, id, account.Who{To: e.To})
+		return err
+	case "revoke":
+		return user.Revoke(ctx, id, account.Who{To: e.To})
 	}
 	return fault.NotFound.Errorf("there is no such change")
 }

@@ -50,9 +50,9 @@ func Run(root *cobra.Command) int {
 	case !started:
 		err = usageError(cmd, err)
 	}
-	printer.Notef("%s: %s", root.Name(), strings.TrimSpace(err.Error()))
+	printer.Notef("%s: %s", root.Name(), network.Redact(strings.TrimSpace(err.Error())))
 	if hint := fault.Hint(err); hint != "" {
-		printer.Notef("%s: hint: %s", root.Name(), hint)
+		printer.Notef("%s: hint: %s", root.Name(), network.Redact(hint))
 	}
 	return int(fault.ClassOf(err))
 }

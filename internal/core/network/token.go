@@ -1,24 +1,14 @@
 package network
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/base64"
 	"errors"
 	"log/slog"
-	"strings"
-	"unicode"
 
 	"baton/internal/core/codec"
-	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/signed"
-)
-
-const (
-	tokenPrefix        = "baton-invite-"
-	tokenChecksumBytes = 4
 )
 
 // A Token is an invite as it is handed to a person: all that is needed to join.
@@ -36,13 +26,10 @@ func NewToken(n *Network, key *identity.Key, invite Invite, bearer *identity.Key
 	return Token{Network: n, Invite: signed.Sign(key, n.ID, invite), Bearer: bearer.Seed()}
 }
 
-// IsToken reports whether text is meant as a token, and so must not be shown.
-func IsToken(text string) bool { return strings.Contains(text, tokenPrefix) }
-
 // ParseToken reads and checks a token as a person may paste it, with spaces and
 // line breaks anywhere. Its errors are of class [fault.Usage] and never repeat text.
 func ParseToken(text string) (Token, error) {
-	body, err := tokenBody(text)
+	body, err := inviteForm.read(text)
 	if err != nil {
 		return Token{}, fault.Usage.Wrap(err)
 	}
@@ -55,34 +42,6 @@ func ParseToken(text string) (Token, error) {
 	}
 	token.Network = token.Network.Newest()
 	return token, nil
-}
-
-func tokenBody(text string) ([]byte, error) {
-	text = strings.Map(func(r rune) rune {
-		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) {
-			return -1
-		}
-		return r
-	}, text)
-	text, ok := strings.CutPrefix(text, tokenPrefix)
-	if !ok {
-		return nil, errors.New("that is not an invite: one starts with " + tokenPrefix)
-	}
-	format, text, _ := strings.Cut(text, ".")
-	if format != "1" && format != "2" {
-		return nil, errors.New("the invite is of a format that this program can't read")
-	}
-	raw, err := base64.RawURLEncoding.Strict().DecodeString(text)
-	body := raw[:max(len(raw)-tokenChecksumBytes, 0)]
-	if err != nil || !bytes.Equal(raw[len(body):], tokenChecksum(body)) {
-		return nil, errors.New("the invite is mistyped or cut short, since its checksum fails")
-	}
-	return body, nil
-}
-
-func tokenChecksum(body []byte) []byte {
-	sum := digest.Sum("invite checksum", body)
-	return sum[:tokenChecksumBytes]
 }
 
 func (t Token) check() error {
@@ -98,11 +57,11 @@ func (t Token) check() error {
 
 // String returns the token as one word, secret included.
 func (t Token) String() string {
-	body, format := codec.Encode(t), "2." // so that an older program says why it can't read it
+	body, format := codec.Encode(t), "2" // so that an older program says why it can't read it
 	if t.Terms().isFormat1() {
-		format = "1."
+		format = "1"
 	}
-	return tokenPrefix + format + base64.RawURLEncoding.EncodeToString(append(body, tokenChecksum(body)...))
+	return inviteForm.write(format, body)
 }
 
 // LogValue implements [slog.LogValuer].

@@ -51,9 +51,11 @@ func (p parcel) shows(state, bob string) {
 		p.t.Helper()
 		ct.Check(p.t, errors.Join(ct.Want("the state", status.State, state), ct.Want("bob's state", status.Of(p.User("bob")), bob)))
 	}
-	for _, reader := range []string{"alice", "bob", "carol"} {
+	for _, reader := range []string{"alice", "bob"} {
 		check(ct.Must(p.User(reader).Status(p.t.Context(), p.id))(p.t))
 	}
+	carols := ct.Must(p.User("carol").Status(p.t.Context(), p.id))(p.t)
+	ct.Check(p.t, errors.Join(ct.Want("the state for carol", carols.State, state), ct.Want("bob's state for carol", carols.Of(p.User("bob")), "")))
 	for _, node := range p.Records() {
 		if !p.lies(node) {
 			check(ct.Must(p.User("alice").Status(p.t.Context(), p.id, "--node", node.Addr))(p.t))

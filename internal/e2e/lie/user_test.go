@@ -93,8 +93,10 @@ func TestARecipientSignsForAnother(t *testing.T) {
 	s := newScene(t, cluster.Options{Relays: 3, Records: 5})
 	p := s.send("before the lie")
 	p.receive("by the forger", "carol")
+	proof := filepath.Join(t.TempDir(), "proof")
+	ct.Check(t, s.User("alice").Run(t.Context(), "proof", p.id, "--out", proof).Err())
 	s.corrupt("stale", s.Records()[0])
-	forgeries := ct.Must(cluster.Lines[liar.Forgery](s.cheat("carol", "forge", p.id, "bob")))(t)
+	forgeries := ct.Must(cluster.Lines[liar.Forgery](s.cheat("carol", "forge", proof, "bob")))(t)
 	ct.Check(t, ct.Want("the number of forgeries", len(forgeries), 16))
 	for _, forgery := range forgeries {
 		if forgery.Accepted > len(s.liars) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
@@ -25,17 +24,19 @@ type Forgery struct {
 
 // Forge has a recipient of a delivery that was handed off sign in the names of
 // victim, who is another recipient, of the sender and of the record nodes, and
-// ask for victim's key. It asks each record node directly.
-func Forge(ctx context.Context, h *home.Home, id delivery.ID, victim identity.ID) ([]Forgery, error) {
+// ask for victim's key. It asks each record node directly, and knows all that
+// is in the sender's proof.
+func Forge(ctx context.Context, h *home.Home, proof []byte, victim identity.ID) ([]Forgery, error) {
 	u, err := newUser(h)
 	if err != nil {
 		return nil, err
 	}
 	defer u.Close()
-	r, err := u.Records.Read(ctx, id)
+	r, err := record.VerifyProof(proof, h.Network)
 	if err != nil {
 		return nil, err
 	}
+	id := r.ID
 	named, ok := r.Recipient(victim)
 	if !ok || r.Seal == nil {
 		return nil, errors.New("the delivery must be handed off, and name the victim")

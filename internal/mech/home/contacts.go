@@ -23,6 +23,9 @@ const (
 	shortestID   = 40 // a word this long that is no id is a damaged one
 )
 
+// ErrNoContact means that a name stands for nobody.
+var ErrNoContact = errors.New("neither a contact nor an id")
+
 // Contacts are the user's own names for ids. No server can change them.
 type Contacts map[string]identity.ID
 
@@ -131,7 +134,7 @@ func looksLikeID(text string) bool {
 }
 
 func unknownContact(name string) error {
-	return fault.WithHint(fault.Usage.Errorf("%.80q is neither a contact nor an id", showable(name)),
+	return fault.WithHint(fault.Usage.Errorf("%.80q is %w", showable(name), ErrNoContact),
 		"see `baton contact list`, or add one with `baton contact add NAME ID`")
 }
 

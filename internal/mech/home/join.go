@@ -39,7 +39,9 @@ func JoinOn(ctx context.Context, d disk.Disk, dir string, token network.Token, t
 		return nil, err
 	}
 	defer unlock()
-	if joined, err := Peek(dir); err == nil {
+	if joined, err := Peek(dir); err == nil && joined.Guest() && joined.Network.ID == token.Network.ID {
+		h.Key = joined.Key
+	} else if err == nil {
 		if err := joined.checkJoinedWith(token); err != nil {
 			return joined, err
 		}
@@ -47,20 +49,33 @@ func JoinOn(ctx context.Context, d disk.Disk, dir string, token network.Token, t
 	} else if !errors.Is(err, ErrNotJoined) {
 		return nil, err
 	}
-	if h.Key, err = keepKey(d, h.path(keyFile)); err != nil {
+	if err := h.makeKey(); err != nil {
 		return nil, err
-	}
-	if err := syncUpwards(d, dir); err != nil {
-		return nil, fault.Local.Wrap(err)
 	}
 	h.Member = token.Claim(h.Key.ID())
 	if err := h.register(ctx, tracker); err != nil {
 		return nil, err
 	}
-	if err := d.WriteFile(h.path(networkFile), h.Network.Marshal(), privateFile); err != nil {
-		return nil, err
+	return h, h.settle()
+}
+
+// makeKey gives h a key that survives a power cut, unless it has one.
+func (h *Home) makeKey() (err error) {
+	if h.Key != nil {
+		return nil
 	}
-	return h, store(d, h.path(membershipFile), codec.Encode(h.Member))
+	if h.Key, err = keepKey(h.Disk, h.path(keyFile)); err != nil {
+		return err
+	}
+	return fault.Local.Wrap(syncUpwards(h.Disk, h.Dir))
+}
+
+// settle stores what makes h a home.
+func (h *Home) settle() error {
+	if err := h.Disk.WriteFile(h.path(networkFile), h.Network.Marshal(), privateFile); err != nil {
+		return err
+	}
+	return store(h.Disk, h.path(membershipFile), codec.Encode(h.Member))
 }
 
 func (h *Home) checkJoinedWith(token network.Token) error {

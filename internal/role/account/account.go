@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/mech/home"
 	"baton/internal/mech/label"
@@ -51,8 +52,11 @@ func (a *Account) Close() {
 }
 
 // Find returns the delivery that text names: its id, its root, or a unique
-// start of either.
+// start of either. A link that the user has used will do too.
 func (a *Account) Find(ctx context.Context, text string) (delivery.ID, error) {
+	if link, err := network.ParseDeliveryLink(text); err == nil {
+		text = link.Delivery.String()
+	}
 	prefix := strings.ToLower(strings.TrimSpace(text))
 	if prefix == "" {
 		return delivery.ID{}, fault.Usage.Errorf("the delivery's id is empty")
@@ -100,6 +104,7 @@ func (a *Account) Prove(ctx context.Context, id delivery.ID) (*record.Record, er
 // label in the home.
 func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Result, error) {
 	options.Home, options.Client, options.Progress = a.Home, a.Client, a.Progress
+	a.noteLinks(options.ToLinks)
 	sent, err := sender.Send(ctx, options)
 	if err == nil && sent.Repeated {
 		sent, err = a.confirmRepeat(ctx, options, sent)

@@ -30,8 +30,12 @@ func (k known) current(id delivery.ID, catalog quorum.Catalog) (Status, bool) {
 // final reports whether nobody is left who could add to the record.
 func (s Status) final() bool {
 	return s.Released && s.State == record.Delivered && !slices.ContainsFunc(s.Recipients, func(r Recipient) bool {
-		return r.State != record.Complete && (r.State != record.Revoked || r.Collected)
+		return r.mayAdd() || slices.ContainsFunc(r.Team, func(member Recipient) bool { return member.Collected && member.mayAdd() })
 	})
+}
+
+func (r Recipient) mayAdd() bool {
+	return r.State != record.Complete && (r.State != record.Revoked || r.Collected)
 }
 
 // knownFile has the number of its format in its name.
@@ -73,8 +77,10 @@ func (a *Account) keepKnown(kept known, catalog quorum.Catalog, statuses []Statu
 // renamed returns s with the names that v has now.
 func (v Viewer) renamed(s Status) Status {
 	s.FromName = v.Contacts.NameOf(s.From)
-	for i, r := range s.Recipients {
-		s.Recipients[i].Name = v.Contacts.NameOf(r.ID)
-	}
+	s.eachPerson(func(r *Recipient) {
+		if !r.Link {
+			r.Name = v.Contacts.NameOf(r.ID)
+		}
+	})
 	return s
 }

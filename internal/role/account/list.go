@@ -91,6 +91,7 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 	a.keepKnown(kept, catalog, all)
 	all = slices.Concat(all, unchanged)
 	slices.SortFunc(all, Older)
+	a.meetOwners(all...)
 	return all, err
 }
 

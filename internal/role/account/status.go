@@ -46,7 +46,8 @@ type Status struct {
 	Mine       record.RecipientState `json:"my_state,omitempty"` // if the viewer is a recipient
 }
 
-// A Recipient is one line of a [Status].
+// A Recipient is one line of a [Status]: a person, a link or a team. A team's is that
+// of its member who is furthest, and a link's is that of its owner once it has one.
 type Recipient struct {
 	ID        identity.ID           `json:"id"`
 	Name      string                `json:"name,omitempty"`
@@ -58,6 +59,10 @@ type Recipient struct {
 	Revoked   bool                  `json:"revoked,omitempty"` // also if it has signed
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no good invite left.
 	Withdrawn bool `json:"withdrawn,omitempty"`
+
+	Link  bool        `json:"link,omitempty"`
+	Owner identity.ID `json:"owner,omitzero"` // the key that has used the link
+	Team  []Recipient `json:"team,omitempty"`
 }
 
 // A Viewer is who looks at a record. The zero value is a stranger.
@@ -80,23 +85,13 @@ func (v Viewer) Status(r *record.Record) Status {
 		State: r.State, Released: len(r.Release) > 0,
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		KeepSeconds: r.Keep.Seconds(), KeptUntil: r.KeptUntil, TimesClaimed: r.Admitted.Format == statement.Format1,
-		Recipients: make([]Recipient, 0, len(r.Recipients)),
+		Recipients: v.houses(r),
 	}
 	if r.Seal != nil {
 		s.Root = r.Seal.Root.String()
 	}
-	for _, named := range r.Recipients {
-		percent := 100 * named.Step / statement.ProgressSteps
-		if named.State == record.Complete {
-			percent = 100
-		}
-		s.Recipients = append(s.Recipients, Recipient{
-			ID: named.ID, Name: v.Contacts.NameOf(named.ID), Member: named.Member, State: named.State, Percent: percent,
-			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked,
-		})
-		if named.ID == v.ID {
-			s.Mine = named.State
-		}
+	if me, named := r.Recipient(v.ID); named {
+		s.Mine = me.State
 	}
 	return s
 }

@@ -13,18 +13,17 @@ import (
 // that it waits for are withdrawn.
 func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
 	s := viewer.Status(r)
+	a.meetOwners(s)
 	var pending []identity.ID
 	for _, recipient := range r.Recipients {
-		if recipient.Pending() {
-			pending = append(pending, recipient.ID)
+		if recipient.Pending() && recipient.Signer() != (identity.ID{}) {
+			pending = append(pending, recipient.Signer())
 		}
 	}
 	if r.Sender != viewer.ID || len(pending) == 0 {
 		return s, nil
 	}
 	withdrawn, err := progress.Await(ctx, a.Progress, func() ([]identity.ID, error) { return a.Records.Withdrawn(ctx, pending) })
-	for i := range s.Recipients {
-		s.Recipients[i].Withdrawn = slices.Contains(withdrawn, s.Recipients[i].ID)
-	}
+	s.eachPerson(func(r *Recipient) { r.Withdrawn = slices.Contains(withdrawn, r.ID) })
 	return s, err
 }

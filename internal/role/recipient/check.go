@@ -23,11 +23,8 @@ const maxExtraShown = 20
 func Check(ctx context.Context, opts Options, path string) error {
 	s := newSession(ctx, opts)
 	defer s.close()
-	if err := s.load(ctx); err != nil {
+	if err := s.loadCollected(ctx); err != nil {
 		return err
-	}
-	if !s.me.Collected {
-		return fault.WithHint(fault.NotFound.Errorf("you have not collected the key of delivery %s", s.Delivery.Short()), "receive it first")
 	}
 	t, err := s.newTransfer(ctx)
 	if err != nil {
@@ -37,6 +34,14 @@ func Check(ctx context.Context, opts Options, path string) error {
 	err = t.run(ctx, c, false)
 	if c.view != nil {
 		_ = c.view.Close() // it was only read
+	}
+	return err
+}
+
+func (s *session) loadCollected(ctx context.Context) error {
+	err := s.load(ctx)
+	if err == nil && !s.me.Collected {
+		return fault.WithHint(fault.NotFound.Errorf("you have not collected the key of delivery %s", s.Delivery.Short()), "receive it first")
 	}
 	return err
 }
@@ -60,6 +65,7 @@ func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event
 	if err := c.checkBytes(ctx); err != nil {
 		return nil, err
 	}
+	c.keepSample()
 	return download.Ended{}, c.warnOfExtra(ctx, c.view)
 }
 
@@ -73,7 +79,7 @@ func suggestInner(err error, inner string) error {
 
 func (c *inspection) checkBytes(ctx context.Context) error {
 	p := c.parcel
-	marks, err := p.memo.openMarks()
+	marks, err := openMarks(p.memo)
 	if err != nil {
 		return err
 	}

@@ -72,7 +72,12 @@ func (s *session) newCensus(ctx context.Context) (*census, error) {
 	}
 	me, _ := rec.Recipient(s.Home.Key.ID())
 	s.record, s.geometry = rec, rec.Admitted.Geometry
-	s.finder.aim(rec, me.Ticket)
+	if s.Home.Key.ID() != rec.Sender {
+		if err := s.actAs(me); err != nil {
+			return nil, err
+		}
+	}
+	s.finder.aim(rec, s.me.Ticket)
 	relays, err := progress.Await(ctx, s.Progress, func() (*roster.Roster, error) {
 		relays, err := s.finder.roster.wait(ctx)
 		if err != nil {

@@ -65,7 +65,7 @@ func (f *finder) refreshRoster() {
 // aim points f at a delivery.
 func (f *finder) aim(rec *record.Record, ticket identity.Signature) {
 	s := f.session
-	f.lookup = lookup.Finder{Client: s.Client, Network: s.Home.Network, Delivery: rec.Admitted, Ticket: ticket}
+	f.lookup = lookup.Finder{Client: s.relays, Network: s.Home.Network, Delivery: rec.Admitted, Ticket: ticket}
 	read := func(ctx context.Context) (custody.RollCall, error) {
 		if rec.Certificate == nil || len(rec.Release) > 0 {
 			return custody.RollCall{}, nil

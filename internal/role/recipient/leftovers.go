@@ -7,6 +7,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 	"baton/internal/mech/home"
+	"baton/internal/mech/memo"
 )
 
 // Leftovers returns a line for the user on each hidden folder that holds partial
@@ -18,7 +19,7 @@ func Leftovers(h *home.Home, id delivery.ID) (lines []string) {
 	return lines
 }
 
-func placesOf(h *home.Home, id delivery.ID) home.Places { return h.Places(memoKind, id.String()) }
+func placesOf(h *home.Home, id delivery.ID) home.Places { return h.Places(memo.Kind, id.String()) }
 
 // nameLeftovers adds them to an error that no rerun is likely to cure.
 func (s *session) nameLeftovers(cause error) error {

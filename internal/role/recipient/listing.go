@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/listing"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
+	"baton/internal/mech/memo"
 )
 
 // Preview returns a delivery's title, note and files. It uses the listing key
@@ -48,10 +49,10 @@ func (s *session) newParcel() (p *parcel, err error) {
 	p.listingKey = start(s.tasks, func(ctx context.Context) (crypt.Key, error) {
 		return s.unwrap(ctx, s.me.ListingKey, s.record.Admitted.ListingKey)
 	})
-	if p.memo, err = openMemo(s.Home, s.Delivery); err != nil {
+	if p.memo, err = memo.Open(s.Home, s.Delivery); err != nil {
 		return nil, err
 	}
-	p.encoded = p.memo.listing()
+	p.encoded = p.memo.Listing()
 	switch p.kept = p.encoded != nil; {
 	case p.kept:
 	case s.released() && s.me.Collected:
@@ -94,5 +95,5 @@ func (p *parcel) keepListing() error {
 		return nil
 	}
 	p.kept = true
-	return p.memo.keepListing(p.encoded)
+	return p.memo.KeepListing(p.encoded)
 }

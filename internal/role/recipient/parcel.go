@@ -7,6 +7,7 @@ import (
 	"baton/internal/core/crypt"
 	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
+	"baton/internal/mech/memo"
 )
 
 // contents are a package's bytes on disk.
@@ -24,7 +25,7 @@ type parcel struct {
 	listingKey *future[crypt.Key]
 	packageKey crypt.Key // once it is collected
 	files      contents
-	memo       *memo
+	memo       *memo.Memo
 	kept       bool // the memo has the listing
 }
 

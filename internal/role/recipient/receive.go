@@ -45,7 +45,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	r := &reception{transfer: t}
-	if r.marks, err = t.parcel.memo.openMarks(); err != nil {
+	if r.marks, err = openMarks(t.parcel.memo); err != nil {
 		return Result{}, err
 	}
 	defer r.close()
@@ -150,6 +150,9 @@ func (r *reception) commit(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.localPhase(ctx, "syncing")()
+	if r.parcel.only.All() {
+		r.keepSample()
+	}
 	r.path, err = r.dest.Commit(ctx)
 	return err
 }

@@ -8,9 +8,11 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
 )
 
 // A session is one command's work on a delivery that has been handed off.
@@ -18,6 +20,8 @@ type session struct {
 	Options
 	*tasks
 	finder *finder
+	named  *identity.Key     // the key that the sender has named: the user's, or its link's
+	relays *transport.Client // proves named
 
 	// Set by load.
 	record   *record.Record
@@ -32,14 +36,18 @@ func newSession(ctx context.Context, opts Options) *session {
 	if opts.Records == nil {
 		opts.Records = quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)
 	}
-	s := &session{Options: opts, tasks: newTasks(ctx)}
+	s := &session{Options: opts, tasks: newTasks(ctx), named: opts.Home.Key, relays: opts.Client}
 	s.finder = newFinder(s)
 	opts.Progress.Name(opts.Delivery.String())
 	opts.Progress.Phase("reading the record", 0)
 	return s
 }
 
-func (s *session) close() { s.stop() }
+func (s *session) close() {
+	if s.stop(); s.relays != s.Client {
+		s.relays.Close()
+	}
+}
 
 // localPhase starts work on the user's own disk that has no measure. It counts
 // as progress until done, so that no timeout ends the sync of a huge package.
@@ -76,8 +84,11 @@ func (s *session) load(ctx context.Context) error {
 			return err
 		}
 		s.geometry = s.record.Admitted.Geometry
-		s.me, err = s.standing(s.record)
-		return err
+		me, err := s.standing(s.record)
+		if err != nil {
+			return err
+		}
+		return s.actAs(me)
 	})
 }
 
@@ -134,5 +145,5 @@ func (s *session) unwrap(ctx context.Context, attachment, commitment digest.Hash
 	if err != nil {
 		return crypt.Key{}, err
 	}
-	return crypt.Unwrap(wrapped, s.Home.Key, s.Delivery, commitment)
+	return crypt.Unwrap(wrapped, s.named, s.Delivery, commitment)
 }

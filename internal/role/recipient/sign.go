@@ -38,7 +38,7 @@ func (s *session) collect(ctx context.Context) (crypt.Key, error) {
 	if err != nil {
 		return crypt.Key{}, err
 	}
-	return crypt.Unwrap(wrapped, s.Home.Key, s.Delivery, s.record.Admitted.PackageKey)
+	return crypt.Unwrap(wrapped, s.named, s.Delivery, s.record.Admitted.PackageKey)
 }
 
 // report signs progress until ctx ends. A step is noted in the ledger before it

@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-
-	"baton/internal/core/delivery"
 )
 
 func check(t *testing.T, err error) {
@@ -50,28 +48,5 @@ func TestLedgerResumesOnlyFromItsOwnFormat(t *testing.T) {
 			t.Errorf("%s: it has %v", name, got)
 		}
 		l.close()
-	}
-}
-
-func TestADamagedListingIsNotUsed(t *testing.T) {
-	m := &memo{t.TempDir(), delivery.ID{1}}
-	check(t, m.keepListing([]byte("files")))
-	if got := m.listing(); string(got) != "files" {
-		t.Fatalf("got %q", got)
-	}
-	if other := (&memo{m.dir, delivery.ID{2}}); other.listing() != nil {
-		t.Error("another delivery's listing was used")
-	}
-	stored, err := os.ReadFile(m.listingFile())
-	check(t, err)
-	for at := range stored {
-		changed := slices.Clone(stored)
-		changed[at]++
-		for _, damaged := range [][]byte{changed, stored[:at]} {
-			check(t, os.WriteFile(m.listingFile(), damaged, 0o600))
-			if m.listing() != nil {
-				t.Errorf("damage at byte %d went unseen", at)
-			}
-		}
 	}
 }

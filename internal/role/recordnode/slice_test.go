@@ -47,7 +47,9 @@ func TestWhatOthersDoChangesNoReplyToARecipient(t *testing.T) {
 	alone := n.heard(d, n.carol)
 	for what, act := range []func(){
 		func() { check(t, n.propose(d, d.Name(n.carol))) },
-		func() { check(t, n.as(n.carol).Write(t.Context(), d.ID, d.Collect(n.carol), d.Progress(n.carol, 1, 3))) },
+		func() {
+			check(t, n.as(n.carol).Write(t.Context(), d.ID, d.Collect(n.carol), d.Progress(n.carol, 1, 3)))
+		},
 		func() { n.complete(d, n.carol) },
 		func() { check(t, n.propose(d, d.Revoke(n.carol))) },
 	} {

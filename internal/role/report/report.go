@@ -4,18 +4,19 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"crypto/sha256"
 	_ "embed" // the page's template
 	"encoding/base64"
-	"encoding/hex"
 	"fmt"
 	"html/template"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
@@ -53,6 +54,11 @@ func Read(ctx context.Context, user *account.Account, id delivery.ID) (Report, e
 // Proof returns the proof that the report rests on.
 func (r Report) Proof() []byte { return r.proof }
 
+// HasLinks reports whether some recipient was named by a link.
+func (r Report) HasLinks() bool {
+	return slices.ContainsFunc(r.Recipients, func(to account.Recipient) bool { return to.Link })
+}
+
 // Stem is the name of the report's files, without an extension.
 func (r Report) Stem() string { return "delivery-" + r.Delivery.Short() }
 
@@ -66,6 +72,7 @@ var page = template.Must(template.New("report").Funcs(template.FuncMap{
 	"text":    printable.Text,
 	"when":    when,
 	"outcome": outcome,
+	"called":  called,
 	"size": func(n int64) string {
 		return fmt.Sprintf("%s (%s bytes)", humanize.Bytes(uint64(n)), humanize.Comma(n))
 	},
@@ -73,16 +80,14 @@ var page = template.Must(template.New("report").Funcs(template.FuncMap{
 
 // HTML returns a page that loads nothing and runs no script.
 func (r Report) HTML() ([]byte, error) {
-	sum := sha256.Sum256(r.proof)
 	complete, named := r.Signed()
 	var out bytes.Buffer
 	err := page.Execute(&out, struct {
 		Report
 		Complete, Named int
-		ProofSum        string
 		ProofLink       template.URL
 	}{
-		r, complete, named, hex.EncodeToString(sum[:]),
+		r, complete, named,
 		template.URL("data:application/octet-stream;base64," + base64.StdEncoding.EncodeToString(r.proof)), //nolint:gosec // base64 can't leave the attribute
 	})
 	return out.Bytes(), err
@@ -98,6 +103,11 @@ func when(at time.Time) string {
 		return ""
 	}
 	return at.UTC().Format("2006-01-02 15:04:05 UTC")
+}
+
+// called returns the best name for a party in a sentence: the network's, the maker's, or its id.
+func called(member, name string, id identity.ID) string {
+	return printable.Text(cmp.Or(member, name, id.Short()+"…"))
 }
 
 func outcome(r account.Recipient) string {
@@ -116,6 +126,9 @@ func outcome(r account.Recipient) string {
 		text = "Revoked by the sender"
 	default:
 		text = "Not signed"
+	}
+	if r.Link && !r.Used() {
+		return text + "; the link was not used"
 	}
 	if r.Collected {
 		return text + "; has collected the key"

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/csv"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,10 +15,10 @@ import (
 func sample(text string) Report {
 	at := time.Date(2027, 1, 2, 3, 4, 5, 0, time.UTC)
 	return Report{Network: recordtest.NewWorld(5).Net, Title: text, Made: at, Status: account.Status{
-		FromName: text, State: record.InCustody, Recipients: []account.Recipient{
-			{Name: text, State: record.Complete, Time: at},
-			{State: record.Receiving, Percent: 35, Collected: true, Time: at},
-			{State: record.Revoked},
+		FromName: text, FromMember: text, State: record.InCustody, Recipients: []account.Recipient{
+			{Name: text, Member: text, State: record.Complete, Time: at},
+			{Name: text, Team: []account.Recipient{{Member: text}}, State: record.Receiving, Percent: 35, Collected: true, Time: at},
+			{Name: text, Link: true, State: record.Revoked},
 		},
 	}}
 }
@@ -27,7 +28,7 @@ func TestThePageSaysWhoSignedAndKeepsTextAsText(t *testing.T) {
 	if err != nil || !Wrote(page) || strings.Contains(string(page), "<script") {
 		t.Fatalf("%v\n%s", err, page)
 	}
-	for _, phrase := range []string{"1 of 2 recipients", `&lt;script&gt;\u202e`, "2027-01-02 03:04:05 UTC", "35% received; has collected the key", "Revoked", "on record by", "by the signer's clock"} {
+	for _, phrase := range []string{"1 of 2 recipients", `&lt;script&gt;\u202e`, "2027-01-02 03:04:05 UTC", "35% received; has collected the key", "Revoked", "the link was not used", "on record by", "by the signer's clock"} {
 		if !strings.Contains(string(page), phrase) {
 			t.Errorf("the page lacks %q", phrase)
 		}
@@ -45,7 +46,7 @@ func FuzzNoCellIsAFormula(f *testing.F) {
 		if err != nil || readErr != nil || len(rows) != 4 || !Wrote(table) {
 			t.Fatalf("%v, %v\n%s", err, readErr, table)
 		}
-		if signed := len(rows[0]) - 1; rows[1][signed] != "2027-01-02T03:04:05Z" || rows[2][signed] != "" {
+		if signed := slices.Index(rows[0], "signed_utc"); rows[1][signed] != "2027-01-02T03:04:05Z" || rows[2][signed] != "" {
 			t.Errorf("only a receipt has a time of signing:\n%s", table)
 		}
 		for _, cell := range append(rows[1], strings.FieldsFunc(string(table), func(r rune) bool { return r == ';' || r == '\n' })...) {

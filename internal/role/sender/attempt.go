@@ -77,6 +77,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	s.earlier = known
 	if err := s.checkDrives(known != nil && known.State == record.Uploading); err != nil {
 		return Result{}, err
 	}

@@ -69,11 +69,11 @@ func (r *run) admit(ctx context.Context) (machine.Event, error) {
 
 // nameRecipients puts on record the recipients that an earlier run did not.
 func (r *run) nameRecipients(ctx context.Context) error {
-	a, missing := r.admitted, unnamed(r.known, r.recipients)
-	if len(missing) == 0 {
+	a, missing := r.admitted, r.addressees().missing(r.known, false)
+	if missing.empty() {
 		return nil
 	}
-	namings, wrapped, err := name(r.Home, a, recipientsSeq, missing)
+	namings, wrapped, err := name(r.Home, a, recipientsSeq, missing.namings(r.Home, a.ID, r.known, r.users))
 	if err != nil {
 		return err
 	}

@@ -79,36 +79,42 @@ func sign[T signed.Body](e Editor, body T) signed.Message {
 	return signed.Sign(e.Home.Key, e.Home.Network.ID, body)
 }
 
-// Add names more recipients, or revoked ones again.
-func (e Editor) Add(ctx context.Context, id delivery.ID, to []identity.ID) error {
-	to, err := distinct(to)
+// Add names more recipients, or revoked ones again, and returns the links among them.
+// A link that is revoked stays so, and its name gets a new one.
+func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link, error) {
+	to, err := to.distinct()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	known, err := e.live(ctx, id)
-	if err != nil {
-		return err
+	if err == nil {
+		err = to.fits(known)
 	}
-	total := len(known.Recipients)
-	to = slices.DeleteFunc(to, func(who identity.ID) bool {
-		recipient, named := known.Recipient(who)
-		if !named {
-			total++
+	if err != nil {
+		return nil, err
+	}
+	if missing := to.missing(known, true); !missing.empty() {
+		if err := e.add(ctx, known, missing); err != nil {
+			return nil, err
 		}
-		return named && recipient.State != record.Revoked
-	})
-	if len(to) == 0 {
-		return nil
-	} else if total > statement.MaxRecipients {
-		return fault.Usage.Errorf("that would make %d recipients; the limit is %d", total, statement.MaxRecipients)
 	}
-	keys, err := publicKeys(ctx, e.records(), e.Progress, to)
+	return links(e.Home, id, known, to.Links), nil
+}
+
+func (e Editor) add(ctx context.Context, known *record.Record, missing Addressees) error {
+	id := known.ID
+	users, err := lookUp(ctx, e.records(), e.Progress, missing)
 	if err != nil {
 		return err
 	}
+	keys := missing.namings(e.Home, id, known, users)
 	namings, wrapped, err := name(e.Home, known.Admitted, known.NextSeq, keys)
 	if err != nil {
 		return err
+	}
+	var to []identity.ID
+	for _, key := range keys {
+		to = append(to, key.Card().ID())
 	}
 	if err = e.propose(ctx, id, namings, wrapped); errors.Is(err, quorum.ErrRefused) {
 		e.withdraw(ctx, known, to, wrapped)
@@ -145,12 +151,13 @@ func (e Editor) withdraw(ctx context.Context, before *record.Record, to []identi
 }
 
 // Revoke keeps recipients from collecting the key, and their receipts from releasing
-// the data. It warns of those who have the key.
+// the data. The owner of a link stands for the link. It warns of those who have the key.
 func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) error {
-	to, err := distinct(to)
+	once, err := Addressees{To: to}.distinct()
 	if err != nil {
 		return err
 	}
+	to = once.To
 	known, err := e.own(ctx, id)
 	if err != nil {
 		return err
@@ -158,10 +165,14 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 	var active []identity.ID
 	over := known.Release != nil || known.Cancelled
 	for _, who := range to {
-		if recipient, named := known.Recipient(who); !named {
+		lines := known.Lines(who)
+		if len(lines) == 0 {
 			return fault.Usage.Errorf("%s is no recipient of delivery %s", who, id.Short())
-		} else if !recipient.Revoked && (recipient.State != record.Complete || !over) {
-			active = append(active, who)
+		}
+		for _, line := range lines {
+			if !line.Revoked && (line.State != record.Complete || !over) && !slices.Contains(active, line.ID) {
+				active = append(active, line.ID)
+			}
 		}
 	}
 	if len(active) > 0 {
@@ -177,11 +188,11 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 	}
 	for _, who := range to {
 		recipient, _ := known.Recipient(who)
-		if !recipient.Revoked && slices.Contains(active, who) {
+		if !recipient.Revoked && slices.Contains(active, recipient.ID) {
 			return overtaken(id, "named "+who.String()+" again")
 		}
 		if recipient.Collected || recipient.State == record.Complete {
-			e.Progress.Warn(who.String() + " has collected the key already, and revoking can't take it back")
+			e.Progress.Warn(recipient.Signer().String() + " has collected the key already, and revoking can't take it back")
 		}
 	}
 	return nil

@@ -22,8 +22,10 @@ func resultOf(a *statement.Admitted, root digest.Hash) Result {
 
 // handOff takes the present attempt to its end. known is its record if an
 // earlier run got that far.
-func (s *send) handOff(ctx context.Context, known *record.Record) (Result, error) {
-	result, err := s.upload(ctx, known)
+func (s *send) handOff(ctx context.Context, known *record.Record) (result Result, err error) {
+	remembered := s.remember()
+	defer func() { remembered(err == nil) }()
+	result, err = s.upload(ctx, known)
 	switch {
 	case errors.Is(err, errChanged):
 		cancelCtx, cancel := context.WithTimeout(ctx, cancelTime)

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/crypt"
+	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
@@ -21,33 +23,42 @@ import (
 	"baton/internal/mech/transport"
 )
 
-// publicKeys fetches the full keys that ids stand for.
-func publicKeys(ctx context.Context, records *quorum.Client, tracker *progress.Tracker, ids []identity.ID) ([]quorum.User, error) {
-	keys := make([]quorum.User, len(ids))
+// lookUp fetches the full keys and the names of the people among to.
+func lookUp(ctx context.Context, records *quorum.Client, tracker *progress.Tracker, to Addressees) (map[identity.ID]quorum.User, error) {
+	users := map[identity.ID]quorum.User{}
+	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(transport.MaxFlows()/12, 1)) // each asks every record node
-	for i, id := range ids {
-		group.Go(func() (err error) {
-			keys[i], err = progress.Await(ctx, tracker, func() (quorum.User, error) { return records.User(ctx, id) })
+	for _, p := range to.people() {
+		group.Go(func() error {
+			user, err := progress.Await(ctx, tracker, func() (quorum.User, error) { return records.User(ctx, p.id) })
 			if fault.NotFound.Has(err) {
-				return fault.WithHint(fault.Usage.Errorf("%s has not joined this network", id), "the recipient runs `baton join` first")
+				return fault.WithHint(fault.Usage.Errorf("%s has not joined this network", p.id), "the recipient runs `baton join` first, or you send with --to-link")
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			users[p.id] = user
 			return err
 		})
 	}
-	return keys, group.Wait()
+	return users, group.Wait()
 }
 
-// unnamed returns those of recipients that known, which may be nil, has never
-// named. It may name others: `baton add` can come between two runs of a send.
-func unnamed(known *record.Record, recipients []quorum.User) []quorum.User {
-	if known == nil {
-		return recipients
+// A naming is a key to be named, and as what.
+type naming struct {
+	quorum.User
+	team, link string
+}
+
+// namings returns the keys of a. known may be nil.
+func (a Addressees) namings(h *home.Home, id delivery.ID, known *record.Record, users map[identity.ID]quorum.User) (all []naming) {
+	for _, p := range a.people() {
+		all = append(all, naming{User: users[p.id], team: p.team})
 	}
-	return slices.DeleteFunc(slices.Clone(recipients), func(public quorum.User) bool {
-		_, named := known.Recipient(public.Card().ID())
-		return named
-	})
+	for _, name := range a.Links {
+		all = append(all, naming{User: quorum.User{Public: linkKey(h, id, known, name).Public()}, link: name})
+	}
+	return all
 }
 
 // apart returns people in the lists that one statement about a may hold. In format
@@ -61,7 +72,7 @@ func apart[T any](a *statement.Admitted, people []T) iter.Seq[[]T] {
 
 // name returns the statements that name recipients, and the wrapped keys that
 // are their attachments.
-func name(h *home.Home, a *statement.Admitted, seq int, recipients []quorum.User) (namings []signed.Message, wrapped [][]byte, err error) {
+func name(h *home.Home, a *statement.Admitted, seq int, recipients []naming) (namings []signed.Message, wrapped [][]byte, err error) {
 	key := crypt.PackageKey(h.Key, a.Salt)
 	var all []statement.Recipient
 	for _, public := range recipients {
@@ -82,11 +93,12 @@ func name(h *home.Home, a *statement.Admitted, seq int, recipients []quorum.User
 	}
 	now := time.Now().UnixMilli()
 	for named := range apart(a, all) {
-		naming := statement.Recipients{Delivery: a.ID, Seq: seq, Time: now, Named: named}
+		body := statement.Recipients{Delivery: a.ID, Seq: seq, Time: now, Named: named}
 		if a.Format != statement.Format1 {
-			naming.From, naming.Member = h.Member.Name, recipients[len(namings)].Member
+			one := recipients[len(namings)]
+			body.From, body.Member, body.Team, body.Link = h.Member.Name, one.Member, one.team, one.link
 		}
-		namings = append(namings, signed.Sign(h.Key, h.Network.ID, naming))
+		namings = append(namings, signed.Sign(h.Key, h.Network.ID, body))
 	}
 	return namings, wrapped, nil
 }

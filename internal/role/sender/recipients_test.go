@@ -6,7 +6,6 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
-	"baton/internal/mech/quorum"
 )
 
 func TestAResumedSendNamesWhomTheRecordLacks(t *testing.T) {
@@ -15,11 +14,11 @@ func TestAResumedSendNamesWhomTheRecordLacks(t *testing.T) {
 		{Recipient: statement.Recipient{ID: added.ID()}, State: record.Waiting},
 		{Recipient: statement.Recipient{ID: revoked.ID()}, State: record.Revoked},
 	}}
-	to := []quorum.User{{Public: revoked.Public()}, {Public: missing.Public()}}
-	if got := unnamed(known, to); len(got) != 1 || got[0].Card().ID() != missing.ID() {
+	to := Addressees{To: []identity.ID{revoked.ID(), missing.ID()}}
+	if got := to.missing(known, false).To; len(got) != 1 || got[0] != missing.ID() {
 		t.Errorf("it names %d recipients, and should name only the missing one", len(got))
 	}
-	if got := unnamed(nil, to); len(got) != len(to) {
-		t.Errorf("a first run names %d of %d recipients", len(got), len(to))
+	if got := to.missing(nil, false).To; len(got) != len(to.To) {
+		t.Errorf("a first run names %d of %d recipients", len(got), len(to.To))
 	}
 }

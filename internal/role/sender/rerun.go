@@ -24,8 +24,15 @@ func (o *Options) workKey() string {
 	if o.firstVersion {
 		domain = "send"
 	}
-	to := slices.SortedFunc(slices.Values(o.To), identity.Compare)
-	return digest.Sum(domain, []byte(o.Path), codec.Encode(to),
+	to := codec.Encode(slices.SortedFunc(slices.Values(o.To), identity.Compare))
+	var houses []string
+	for _, p := range (Addressees{Teams: o.Teams}).people() {
+		houses = append(houses, p.team+","+p.id.String())
+	}
+	if houses = append(houses, o.ToLinks...); len(houses) > 0 {
+		to = append(to, codec.Encode(slices.Sorted(slices.Values(houses)))...)
+	}
+	return digest.Sum(domain, []byte(o.Path), to,
 		digest.Number(o.Copies), digest.Number(o.Expires), digest.Number(o.Keep)).String()[:32]
 }
 
@@ -82,11 +89,7 @@ func (s *send) checkDrives(uploading bool) error {
 // repeat returns the result of an attempt that was handed off, if it still does
 // what the command asks for, and otherwise errStartAnew.
 func (s *send) repeat(ctx context.Context, known *record.Record) (Result, error) {
-	revoked := func(id identity.ID) bool {
-		recipient, named := known.Recipient(id)
-		return !named || recipient.State == record.Revoked
-	}
-	if s.Again || known == nil || known.State != record.InCustody || slices.ContainsFunc(s.To, revoked) || s.outlasts(known) {
+	if s.Again || known == nil || known.State != record.InCustody || !s.addressees().missing(known, true).empty() || s.outlasts(known) {
 		return Result{}, errStartAnew
 	}
 	e, err := s.newEncoder()
@@ -97,7 +100,7 @@ func (s *send) repeat(ctx context.Context, known *record.Record) (Result, error)
 		return Result{}, errStartAnew
 	}
 	result := resultOf(known.Admitted, known.Certificate.Root)
-	result.Repeated = true
+	result.Repeated, result.Links = true, links(s.Home, known.ID, known, s.ToLinks)
 	return result, err
 }
 

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +25,7 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/printable"
+	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/engine/tuning"
@@ -50,6 +50,8 @@ type Options struct {
 	Exclude     []string
 	Links       source.Links
 	To          []identity.ID
+	Teams       []Team
+	ToLinks     []string // see [Addressees]
 	Copies      int
 	Expires     time.Duration // from the handoff; 0 is never
 	Keep        time.Duration // after the last recipient signs
@@ -71,6 +73,7 @@ type Result struct {
 	Bytes    int64
 	Copies   int
 	Repeated bool // an earlier run handed it off, and this one asked no holder
+	Links    []Link
 }
 
 // A send is one run of [Send].
@@ -81,6 +84,7 @@ type send struct {
 	source  *source.Source
 	listing []byte
 	attempt *attempt
+	earlier *record.Record // the attempt's, if a run before this one put it on record
 	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before.
 	saved func() error
 
@@ -89,7 +93,7 @@ type send struct {
 	caching     sync.WaitGroup
 	firstAt     time.Time
 	fetched     func() error // waits for it, and for the recipients
-	recipients  []quorum.User
+	users       map[identity.ID]quorum.User
 }
 
 // Send returns once it is safe for the sender to go offline: every lot is synced
@@ -125,6 +129,7 @@ func sendWith(ctx context.Context, opts Options) (Result, error) {
 	result, err := s.run(ctx)
 	switch {
 	case err == nil && !result.Repeated:
+		result.Links = links(s.Home, result.Delivery, s.earlier, s.ToLinks)
 		err = s.journal.finish(s.attempt)
 	case errors.Is(err, errStartAnew) || s.attempt == nil:
 		err = errors.Join(err, s.journal.remove())
@@ -132,10 +137,17 @@ func sendWith(ctx context.Context, opts Options) (Result, error) {
 	return result, err
 }
 
+func (o *Options) addressees() Addressees { return Addressees{o.To, o.Teams, o.ToLinks} }
+
 func (o *Options) normalize() (err error) {
-	if o.To, err = distinct(o.To); err != nil {
+	if o.Home.Guest() {
+		return fault.WithHint(errors.New("this home has only received by link, and can't send"), "ask the network's operator for an invite, and run `baton join`")
+	}
+	to, err := o.addressees().distinct()
+	if err != nil {
 		return err
 	}
+	o.To, o.Teams, o.ToLinks = to.To, to.Teams, to.Links
 	if o.Copies < 1 || o.Copies > statement.MaxCopies {
 		return fault.Usage.Errorf("%d copies were asked for; 1 to %d are possible", o.Copies, statement.MaxCopies)
 	}
@@ -206,7 +218,7 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 func (s *send) fetchPeers(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		s.recipients, err = publicKeys(ctx, s.records, s.Progress, s.To)
+		s.users, err = lookUp(ctx, s.records, s.Progress, s.addressees())
 		return err
 	})
 	group.Go(func() error { return s.Progress.Retry(ctx, func() error { return s.fetchFirstRoster(ctx) }) })
@@ -260,18 +272,4 @@ func (s *send) closeSource() {
 	if s.source != nil {
 		_ = s.source.Close() // it was only read
 	}
-}
-
-// distinct returns the recipients without repeats.
-func distinct(to []identity.ID) ([]identity.ID, error) {
-	seen := map[identity.ID]bool{}
-	to = slices.DeleteFunc(slices.Clone(to), func(id identity.ID) bool {
-		repeat := seen[id]
-		seen[id] = true
-		return repeat
-	})
-	if len(to) == 0 || len(to) > statement.MaxRecipients {
-		return nil, fault.Usage.Errorf("%d recipients were named; 1 to %d are possible", len(to), statement.MaxRecipients)
-	}
-	return to, nil
 }

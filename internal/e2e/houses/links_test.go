@@ -1,0 +1,127 @@
+package houses
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
+)
+
+func TestALinkIsForTheFirstHomeThatUsesIt(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob"}})
+	ctx, alice, north, thief := t.Context(), c.User("alice"), newcomer(t, c), newcomer(t, c)
+	source, want := ct.Package(t, 3, 200_000, 1)
+	send := []string{"send", source, "--to-link", "North Post", "--to-link", "Zoë's"}
+	sent := run(t, alice, send...)
+	if again := run(t, alice, send...); len(sent.Links) != 2 || sent.Links[0].Name != "North Post" || fmt.Sprint(again) != fmt.Sprint(sent) {
+		t.Fatalf("a send gave %d links, and others when it was run again", len(sent.Links))
+	}
+	id, link := sent.Delivery, sent.Links[0].Link
+
+	// The wrong person is first.
+	ct.Receive(t, thief, link, want)
+	refused := north.Run(ctx, "receive", link, "--out", t.TempDir())
+	ct.Fails(t, refused, 3, "already used by someone else")
+	ct.Fails(t, north.Run(ctx, "status", id), 3)
+	if used := run(t, alice, "status", id).of("North Post"); used.Owner != idOf(t, thief) || used.State != "complete" || !used.Link {
+		t.Errorf("the sender sees %+v", used)
+	}
+	run(t, alice, "revoke", id, "--to", "North Post")
+	ct.Fails(t, thief.Run(ctx, "receive", link, "--out", t.TempDir()), 3, "revoked")
+	reissued := run(t, alice, "add", id, "--to-link", "North Post").Links[0].Link
+	if reissued == link || run(t, alice, "add", id, "--to-link", "North Post").Links[0].Link != reissued {
+		t.Error("a revoked link is given again, or a good one is replaced")
+	}
+
+	// It comes on standard input, as a mail program has wrapped it.
+	mail := filepath.Join(t.TempDir(), "mail")
+	ct.Check(t, os.WriteFile(mail, []byte(" "+reissued[:70]+"\r\n"+reissued[70:]+"\n"), 0o600))
+	piped := *north
+	piped.Prefix = []string{"sh", "-c", `exec "$@" < "$0"`, mail}
+	got := ct.Receive(t, &piped, "-", want)
+	ct.Check(t, north.Run(ctx, "check", id, got.Path).Err())
+	lacks(t, "the first owner's status", thief.JSON(ctx, "status", id).Stdout, idOf(t, north), "Zoë")
+
+	// A member uses one under its name, and can't use a revoked one.
+	run(t, alice, "revoke", id, "--to-link", "Zoë's")
+	ct.Fails(t, c.User("bob").Run(ctx, "receive", sent.Links[1].Link, "--out", t.TempDir()), 3, "revoked")
+	ct.Receive(t, c.User("bob"), run(t, alice, "add", id, "--to-link", "Zoë's").Links[0].Link, want)
+	if done := run(t, alice, "status", id); done.State != "delivered" || done.of("Zoë's").Member != "bob" || done.of("North Post").Member != "" {
+		t.Errorf("the sender sees %+v", done)
+	}
+
+	// Next time it is a contact, and the thief is not.
+	next := run(t, alice, "send", source, "--to", "North Post")
+	ct.Receive(t, north, next.Delivery, want)
+	ct.Fails(t, north.Run(ctx, "send", source, "--to", alice.ID), 1, "can't send")
+
+	said := refused.Stderr
+	for _, args := range [][]string{{"receive", link[:200], "--out", t.TempDir()}, {"receive", link, link}, {"join", link}, {"status", link[:200]}, {"send", link, "--to", "bob"}, {"send", source, "--to", link}, {"send", source, "--to-link", link}, {link}} {
+		failed := alice.Run(ctx, args...)
+		if said += failed.Stderr; failed.Code == 0 {
+			t.Errorf("%.20s took it", args[0])
+		}
+	}
+	for _, node := range c.Nodes() {
+		said += node.LogTail(1 << 20)
+	}
+	lacks(t, "an error or a log", said, link[13:33], link[len(link)-30:], reissued[len(reissued)-30:])
+}
+
+func TestAHouseIsAContactOnceItHasSignedAndMayJoin(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice"}})
+	alice, north := c.User("alice"), newcomer(t, c)
+	source, want := ct.Package(t, 0, 1000, 1)
+	ct.Receive(t, north, run(t, alice, "send", source, "--to-link", "North Post", "--keep", "0").Links[0].Link, want)
+	second := run(t, alice, "send", source, "--to", "North Post") // with no look at the first
+	ct.Receive(t, north, second.Delivery, want)
+
+	id := idOf(t, north)
+	invite := c.Operator().Run(t.Context(), "network", "invite", "--dir", c.Dir, "--user", "North Post Ltd")
+	ct.Check(t, invite.Err())
+	ct.Check(t, north.Run(t.Context(), "join", strings.TrimSpace(invite.Stdout)).Err())
+	if back := run(t, north, "send", source, "--to", alice.ID); idOf(t, north) != id || run(t, alice, "status", back.Delivery).FromMember != "North Post Ltd" {
+		t.Error("joining changed its id, or gave it no name")
+	}
+	ct.Check(t, alice.Run(t.Context(), "contact", "remove", "North Post").Err())
+	ct.Fails(t, alice.Run(t.Context(), "send", source, "--to", "North Post"), 2, "neither a contact")
+}
+
+func TestHomesRaceForALinkWhileRecordNodesFail(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 5, Users: []string{"alice"}})
+	source, _ := ct.Package(t, 0, 1000, 1)
+	send := []string{"send", source}
+	for i := range 5 {
+		send = append(send, "--to-link", fmt.Sprint("house ", i))
+	}
+	sent := run(t, c.User("alice"), send...)
+	for i, link := range sent.Links {
+		homes, codes := []*cluster.User{newcomer(t, c), newcomer(t, c), newcomer(t, c)}, map[int][]string{}
+		var racing sync.WaitGroup
+		var mu sync.Mutex
+		for _, home := range homes {
+			racing.Go(func() {
+				done := home.Run(t.Context(), "receive", link.Link, "--out", t.TempDir(), "--timeout", patience.String())
+				mu.Lock()
+				defer mu.Unlock()
+				codes[done.Code] = append(codes[done.Code], home.Home)
+			})
+		}
+		ct.Check(t, c.Records()[i].Kill()) // with four left, any split stops everyone
+		racing.Wait()
+		ct.Check(t, c.Records()[i].Restart(t.Context()))
+		if len(codes[0]) != 1 || len(codes[3]) != 2 {
+			t.Fatalf("three homes exited with %v", codes)
+		}
+		winner := idOf(t, &cluster.User{Binary: c.Binary, Home: codes[0][0]})
+		ct.Check(t, ct.Want("the owner", run(t, c.User("alice"), "status", sent.Delivery).of(link.Name).Owner, winner))
+	}
+}

@@ -1,0 +1,73 @@
+package account
+
+import (
+	"cmp"
+	"slices"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+)
+
+// houses returns a line for each of r's people, links and teams.
+func (v Viewer) houses(r *record.Record) []Recipient {
+	houses, teams := make([]Recipient, 0, len(r.Recipients)), map[string]int{}
+	for _, named := range r.Recipients {
+		line := Recipient{
+			ID: cmp.Or(named.Owner, named.ID), Name: cmp.Or(named.Link, v.Contacts.NameOf(named.ID)), Member: named.Member,
+			Link: named.Link != "", Owner: named.Owner, State: named.State, Percent: 100 * named.Step / statement.ProgressSteps,
+			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked,
+		}
+		switch at, known := teams[named.Team]; {
+		case named.Team == "":
+			houses = append(houses, line)
+		case known:
+			houses[at].Team = append(houses[at].Team, line)
+		default:
+			teams[named.Team], houses = len(houses), append(houses, Recipient{Name: named.Team, Team: []Recipient{line}})
+		}
+	}
+	for _, at := range teams {
+		houses[at] = teamLine(houses[at].Name, houses[at].Team)
+	}
+	return houses
+}
+
+// teamLine gives a team the line of the member who is furthest: the first to sign, if any has.
+func teamLine(name string, members []Recipient) Recipient {
+	order := []record.RecipientState{record.Complete, record.Receiving, record.Failed, record.Waiting, record.Revoked}
+	rank := func(r Recipient) int {
+		if r.Revoked && r.State == record.Complete {
+			return 1
+		}
+		return 2 * slices.Index(order, r.State)
+	}
+	line := slices.MinFunc(members, func(a, b Recipient) int {
+		return cmp.Or(rank(a)-rank(b), b.Percent-a.Percent, a.Time.Compare(b.Time))
+	})
+	if line.Name, line.Team = name, members; line.State == record.Waiting {
+		line.Member = ""
+	}
+	line.Collected = slices.ContainsFunc(members, func(r Recipient) bool { return r.Collected })
+	line.Withdrawn = line.State != record.Complete && line.State != record.Revoked &&
+		!slices.ContainsFunc(members, func(r Recipient) bool { return !r.Withdrawn && !r.Revoked })
+	return line
+}
+
+// Used reports whether r is a link that has an owner.
+func (r Recipient) Used() bool { return r.Owner != identity.ID{} }
+
+// eachPerson calls change for every line that is one key's, those in teams included.
+func (s Status) eachPerson(change func(*Recipient)) {
+	for i := range s.Recipients {
+		house := &s.Recipients[i]
+		if house.Team == nil {
+			change(house)
+			continue
+		}
+		for j := range house.Team {
+			change(&house.Team[j])
+		}
+		*house = teamLine(house.Name, house.Team)
+	}
+}

@@ -1,0 +1,48 @@
+package account
+
+import (
+	"context"
+
+	"baton/internal/core/crypt"
+	"baton/internal/core/fault"
+	"baton/internal/core/opening"
+	"baton/internal/core/record"
+	"baton/internal/mech/memo"
+	"baton/internal/mech/progress"
+	"baton/internal/role/recipient"
+)
+
+// WithFiles returns the proof of r, which is from [Account.Prove], with what an outsider
+// needs for [recipient.VerifyFiles]. The user must have sent or received the whole package.
+func (a *Account) WithFiles(ctx context.Context, r *record.Record) ([]byte, error) {
+	if r.Certificate == nil {
+		return nil, fault.Other.Errorf("delivery %s was not handed off, so no files go with its proof", r.ID.Short())
+	}
+	kept, err := memo.Open(a.Home, r.ID)
+	if err != nil {
+		return nil, err
+	}
+	secrets, isSender := opening.Secrets{Listing: kept.Listing()}, r.Sender == a.Home.ID()
+	sample, sampled := kept.Sample()
+	if secrets.Listing == nil || !sampled {
+		hint := "receive it, or run `baton check` on the files, and then try again"
+		if isSender {
+			hint = "use the home that sent it, or ask a recipient for the proof"
+		}
+		return nil, fault.WithHint(fault.Local.Errorf("this home has no note of the files of delivery %s", r.ID.Short()), hint)
+	}
+	if isSender {
+		secrets.Key = crypt.PackageKey(a.Home.Key, r.Admitted.Salt)
+	} else if secrets.Key, err = recipient.PackageKey(ctx, a.Receiving(r.ID)); err != nil {
+		return nil, err
+	}
+	lotRoots, err := progress.Await(ctx, a.Progress, func() ([]byte, error) { return a.Records.Attachment(ctx, r.ID, r.Seal.LotRoots) })
+	if err != nil {
+		return nil, err
+	}
+	o, err := opening.New(r.ID, lotRoots, secrets, sample)
+	if err != nil {
+		return nil, err
+	}
+	return o.Proof(r, a.Home.Key, a.Home.Network.ID), nil
+}

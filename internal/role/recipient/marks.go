@@ -1,0 +1,35 @@
+package recipient
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+
+	"baton/internal/core/fault"
+	"baton/internal/mech/memo"
+)
+
+// markBytes is how much of each piece's nonce is kept. The nonce is a keyed hash
+// of the plaintext.
+const markBytes = 4
+
+// marks tell which pieces changed, once a lot's root has shown that some did.
+// They never pass a piece, so losing them costs only precision.
+type marks struct{ file *os.File }
+
+func openMarks(m *memo.Memo) (marks, error) {
+	file, err := os.OpenFile(filepath.Join(m.Dir, "marks.1"), os.O_RDWR|os.O_CREATE, 0o600)
+	return marks{file}, fault.Local.Wrap(err)
+}
+
+func (m marks) close() { _ = m.file.Close() }
+
+func (m marks) set(index int, sealed []byte) {
+	_, _ = m.file.WriteAt(sealed[:markBytes], int64(index)*markBytes)
+}
+
+func (m marks) match(index int, mark [markBytes]byte) bool {
+	var kept [markBytes]byte
+	_, err := m.file.ReadAt(kept[:], int64(index)*markBytes)
+	return err == nil && bytes.Equal(kept[:], mark[:])
+}

@@ -1,0 +1,191 @@
+package sender
+
+import (
+	"slices"
+
+	"golang.org/x/text/unicode/norm"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/printable"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/mech/home"
+)
+
+// Addressees are those whom a delivery is for.
+type Addressees struct {
+	To    []identity.ID
+	Teams []Team
+	Links []string // names for those who have not joined
+}
+
+// A Team is a house for which any one member signs.
+type Team struct {
+	Name    string
+	Members []identity.ID
+}
+
+// A Link is the secret with which one who has not joined receives a delivery.
+type Link struct {
+	Name string
+	network.DeliveryLink
+}
+
+// A person is someone who is named by id, alone or for a team.
+type person struct {
+	id   identity.ID
+	team string
+}
+
+func (a Addressees) people() (people []person) {
+	for _, id := range a.To {
+		people = append(people, person{id: id})
+	}
+	for _, team := range a.Teams {
+		for _, id := range team.Members {
+			people = append(people, person{id, team.Name})
+		}
+	}
+	return people
+}
+
+// distinct returns a without repeats, if a delivery can be for them.
+func (a Addressees) distinct() (d Addressees, _ error) {
+	houses := map[identity.ID]string{}
+	for _, team := range a.Teams {
+		if len(team.Members) == 0 {
+			return d, fault.Usage.Errorf("the team \"%s\" has no members", printable.Text(team.Name))
+		} else if err := home.CheckName(team.Name); err != nil {
+			return d, err
+		}
+	}
+	for _, p := range a.people() {
+		p.team = norm.NFC.String(p.team)
+		if team, seen := houses[p.id]; seen && team != p.team {
+			return d, twoHouses(p, team)
+		} else if houses[p.id] = p.team; !seen {
+			d.add(p)
+		}
+	}
+	for _, name := range a.Links {
+		if err := home.CheckName(name); err != nil {
+			return d, err
+		}
+		if name = norm.NFC.String(name); d.teamAt(name) >= 0 {
+			return d, oneName(name)
+		} else if !slices.Contains(d.Links, name) {
+			d.Links = append(d.Links, name)
+		}
+	}
+	if count := len(houses) + len(d.Links); count == 0 || count > statement.MaxRecipients {
+		return d, fault.Usage.Errorf("%d recipients were named; 1 to %d are possible", count, statement.MaxRecipients)
+	}
+	return d, nil
+}
+
+func (a Addressees) empty() bool { return len(a.To)+len(a.Teams)+len(a.Links) == 0 }
+
+func (a Addressees) teamAt(name string) int {
+	return slices.IndexFunc(a.Teams, func(team Team) bool { return team.Name == name })
+}
+
+func (a *Addressees) add(p person) {
+	switch at := a.teamAt(p.team); {
+	case p.team == "":
+		a.To = append(a.To, p.id)
+	case at < 0:
+		a.Teams = append(a.Teams, Team{p.team, []identity.ID{p.id}})
+	default:
+		a.Teams[at].Members = append(a.Teams[at].Members, p.id)
+	}
+}
+
+// twoHouses refuses one person for two, each of which would see what the other has signed.
+func twoHouses(p person, otherTeam string) error {
+	as := func(team string) string {
+		if team == "" {
+			return "alone"
+		}
+		return `for the team "` + printable.Text(team) + `"`
+	}
+	return fault.Usage.Errorf("%s is named %s and %s; in one delivery, a person signs for one house", p.id, as(otherTeam), as(p.team))
+}
+
+func oneName(name string) error {
+	return fault.Usage.Errorf("\"%s\" is the name of a team and of a link", printable.Text(name))
+}
+
+// missing returns those of a whom known, which may be nil, has never named. With
+// again set, it also returns those whom it has revoked.
+func (a Addressees) missing(known *record.Record, again bool) (m Addressees) {
+	if known == nil {
+		return a
+	}
+	stands := func(line record.Recipient) bool { return !again || line.State != record.Revoked }
+	for _, p := range a.people() {
+		if !slices.ContainsFunc(known.Lines(p.id), func(line record.Recipient) bool { return line.ID == p.id && stands(line) }) {
+			m.add(p)
+		}
+	}
+	for _, name := range a.Links {
+		if !slices.ContainsFunc(linksOf(known, name), func(line record.Recipient) bool { return !again || !line.Revoked }) {
+			m.Links = append(m.Links, name)
+		}
+	}
+	return m
+}
+
+// fits reports whether a can be added to known.
+func (a Addressees) fits(known *record.Record) error {
+	if known.Admitted.Format == statement.Format1 && len(a.Teams)+len(a.Links) > 0 {
+		return tooLate(fault.Usage.Errorf("delivery %s is of format 1, which has no teams or links", known.ID.Short()))
+	}
+	total := len(known.Recipients) + len(a.missing(known, false).people()) + len(a.missing(known, true).Links)
+	if total > statement.MaxRecipients {
+		return fault.Usage.Errorf("that would make %d recipients; the limit is %d", total, statement.MaxRecipients)
+	}
+	teams := map[identity.ID]string{}
+	for _, line := range known.Recipients {
+		if a.teamAt(line.Link) >= 0 || slices.Contains(a.Links, line.Team) {
+			return oneName(line.Link + line.Team)
+		}
+		teams[line.ID] = line.Team
+	}
+	for _, p := range a.people() {
+		if team, named := teams[p.id]; named && team != p.team {
+			return twoHouses(p, team)
+		}
+	}
+	return nil
+}
+
+// linksOf returns every link that known, which may be nil, has had under name.
+func linksOf(known *record.Record, name string) []record.Recipient {
+	if known == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(known.Recipients), func(line record.Recipient) bool { return line.Link != name })
+}
+
+// linkKey returns the key of name's link: the first that known, which may be nil, has not
+// revoked. It derives from the sender's secret, so no link is ever stored, and a command
+// that is run again gives the same.
+func linkKey(h *home.Home, id delivery.ID, known *record.Record, name string) *identity.Key {
+	for issue, lines := 0, linksOf(known, name); ; issue++ {
+		key := identity.FromSeed(identity.Seed(h.Key.Derive("link", id[:], []byte(name), digest.Number(issue))))
+		if !slices.ContainsFunc(lines, func(line record.Recipient) bool { return line.ID == key.ID() && line.Revoked }) {
+			return key
+		}
+	}
+}
+
+func links(h *home.Home, id delivery.ID, known *record.Record, names []string) (all []Link) {
+	for _, name := range names {
+		all = append(all, Link{name, network.DeliveryLink{Network: h.Network.Newest(), Delivery: id, Seed: linkKey(h, id, known, name).Seed()}})
+	}
+	return all
+}
