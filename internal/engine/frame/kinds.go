@@ -51,6 +51,10 @@ var kinds = [...]kind{
 	19: mapped[Receipt](large),
 	20: mapped[Follow](medium),
 	21: mapped[Goodbye](small),
+	22: mapped[Build](medium),
+	23: mapped[Decline](small),
+	24: mapped[Scrap](tiny),
+	25: compact(tiny, func(c *coder, f Await) Await { c.piece(&f.Piece); c.bytes(f.Builder[:]); return f }),
 }
 
 // A kind is how one type of frame is written and read.

@@ -121,6 +121,8 @@ func (m *Machine) got(e machine.Got) {
 		m.cancelWants(c, f.Piece)
 	case frame.Want, frame.WantHashes, frame.Follow, frame.Roll:
 		m.request(c, f)
+	case frame.Build, frame.Scrap, frame.Await:
+		m.gotForBuilder(c, f)
 	}
 }
 

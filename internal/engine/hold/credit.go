@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/tuning"
@@ -13,12 +14,13 @@ import (
 type upload struct {
 	senders   []*conn // oldest first
 	roll      *roll
-	placement identity.Signature // the last that was passed on
-	attended  time.Time          // and when
-	credit    int                // as the sender was last told
-	put       time.Time          // when its latest piece began to arrive
-	unspread  []unspread         // oldest first
-	passed    time.Time          // when another holder last got bytes
+	placement identity.Signature      // the last that was passed on
+	attended  time.Time               // and when
+	credit    int                     // as the sender was last told
+	put       time.Time               // when its latest piece began to arrive
+	builds    map[int]delivery.RowSet // whose parity the relay has begun to make, by stripe
+	unspread  []unspread              // oldest first
+	passed    time.Time               // when another holder last got bytes
 }
 
 // An unspread piece has come from the sender, and has not been passed on.

@@ -17,7 +17,7 @@ func (m *Machine) have(name frame.Lot, why *wire.Refusal) frame.Have {
 	have := frame.Have{Lot: name}
 	switch l := m.lot(name); {
 	case l == nil:
-		have.Refusal = cmp.Or(why, m.absence(name.Delivery))
+		have.Rows, have.Refusal = m.building.rowsOf[name], cmp.Or(why, m.absence(name.Delivery))
 	case l.state == Damaged:
 		have.Refusal = cmp.Or(why, errDamaged)
 	case l.state == Signed:

@@ -73,6 +73,7 @@ type Stored struct {
 // Counts are what a relay has done since its start.
 type Counts struct {
 	Put, Pulled int64                      // pieces written, from senders and from holders
+	Built       int64                      // rows whose parity it has made
 	Served      [wire.Endangered + 1]int64 // bytes, by priority
 	Refusals    map[wire.Code]int64
 	Mending     int // queued or running now
@@ -105,10 +106,11 @@ type Machine struct {
 	allotted   int64 // bytes, in this step
 
 	callers
-	intake intake
-	outlet outlet
-	pulls  pulls
-	mends  mends
+	intake   intake
+	outlet   outlet
+	pulls    pulls
+	mends    mends
+	building building
 
 	sweepAt time.Time // zero while nothing waits
 }
@@ -122,6 +124,7 @@ func New(config Config) *Machine {
 		callers: newCallers(), intake: newIntake(), outlet: newOutlet(), pulls: newPulls(), mends: newMends(config),
 	}
 	m.sched = sched.New(sched.Config{Budget: &m.budget, Limit: float64(config.Downlink), Greet: m.greet})
+	m.startBuilder()
 	for _, stored := range config.Stored {
 		m.shelf(stored.Lot.Delivery).add(stored.Lot.Index, stored.Bytes).state = stored.State
 	}
@@ -149,9 +152,13 @@ func (m *Machine) Step(now time.Time, event machine.Event, out *machine.Effects)
 	if got, ok := event.(machine.Got); ok && m.conns[got.Conn] != nil {
 		m.conns[got.Conn].heard = now
 	}
+	if m.building.builder.Step(now, event, out) {
+		event = nil
+	}
 	if !m.sched.Step(now, event, out) {
 		m.take(event)
 	}
+	m.runBuilder()
 	m.startWork()
 	for notice := range m.sched.Run() {
 		m.notice(notice)
@@ -188,6 +195,7 @@ func (m *Machine) take(event machine.Event) {
 		m.loaded(e)
 	case Written:
 		m.written(e)
+		m.building.builder.Wrote()
 	case Committed:
 		m.committed(e)
 	case Reply:

@@ -79,6 +79,8 @@ type fellow struct {
 	*holder
 	rows, coming delivery.RowSet
 	askedHashes  bool
+	builds       delivery.RowSet // the sender has it make these
+	isBuilder    bool            // and no holder
 }
 
 // pulling is a fill's part in the pulls.
@@ -113,7 +115,9 @@ func (f *fill) fellow(id identity.ID) *fellow {
 // setFellows has f follow peers. A mend keeps its own beside them.
 func (m *Machine) setFellows(f *fill, peers []network.Peer) {
 	for _, w := range slices.Clone(f.fellows) {
-		if f.mend == nil && !slices.ContainsFunc(peers, func(p network.Peer) bool { return p.ID == w.to.ID }) {
+		if named := slices.ContainsFunc(peers, func(p network.Peer) bool { return p.ID == w.to.ID }); named || f.awaits(w) {
+			w.isBuilder = !named
+		} else if f.mend == nil {
 			m.part(f, w)
 		}
 	}
@@ -129,9 +133,16 @@ func (m *Machine) listed(id identity.ID) (to network.Peer, uplink float64, ok bo
 }
 
 func (m *Machine) join(f *fill, peer network.Peer) {
+	if f.fellow(peer.ID) == nil && f.holders() < wire.MaxPeers {
+		m.meet(f, peer)
+	}
+}
+
+// meet returns a new fellow of f, or nil if there is no room for it.
+func (m *Machine) meet(f *fill, peer network.Peer) *fellow {
 	h := m.pulls.holders[peer.ID]
-	if peer.ID == m.Self || f.fellow(peer.ID) != nil || len(f.fellows) == wire.MaxPeers || h == nil && !f.fits(m.pulls.slots, 1) {
-		return
+	if peer.ID == m.Self || h == nil && !f.fits(m.pulls.slots, 1) {
+		return nil
 	}
 	if h == nil {
 		h = &holder{charge: f.charge, to: network.Peer{ID: peer.ID}}
@@ -148,6 +159,7 @@ func (m *Machine) join(f *fill, peer network.Peer) {
 		m.sched.Send(h.to, frame.Follow{Delivery: f.shelf.id, Lots: delivery.Lots(f.index)})
 	}
 	h.fills, f.fellows, f.supplied = append(h.fills, f), append(f.fellows, &fellow{holder: h}), m.now
+	return f.fellows[len(f.fellows)-1]
 }
 
 func (m *Machine) found(h *holder, to network.Peer) {

@@ -29,7 +29,7 @@ type lane struct {
 }
 
 func (m *Machine) gotWant(c *conn, by caller, w frame.Want, refusal *wire.Refusal) {
-	r, l := w.Range, m.lot(w.Range.Lot)
+	r, l := w.Range, m.lotWith(w.Range.Piece)
 	switch {
 	case refusal != nil:
 	case l == nil:

@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -45,7 +46,7 @@ type turn struct {
 // grant gives a lane's first want a turn.
 func (m *Machine) grant(l *lane) {
 	o, c, k, w := &m.outlet, l.conn, l.claim, l.wants[0]
-	held := m.lot(w.Lot)
+	held := m.lotWith(w.Piece)
 	if held == nil || !held.serves(w.Row) || w.End() > held.shelf.sealedOrZero() {
 		m.lack(w, m.refusing(m.absence(w.Lot.Delivery)))
 		m.feed(c)
@@ -96,7 +97,7 @@ func (m *Machine) load(t *turn, l *lot) {
 	if l.fill != nil {
 		t.vouch = l.fill.signatures[w.Row]
 	}
-	if p := m.intake.freshOf[w.Piece]; p != nil {
+	if p := cmp.Or(m.intake.freshOf[w.Piece], m.building.built[w.Piece]); p != nil {
 		t.fresh, t.buffer, t.start, t.vouch, t.cost = p, p.buffer, 0, p.signature, BlockBytes
 		p.users++
 		if p.unserved -= t.end - w.granted; p.unserved <= 0 {

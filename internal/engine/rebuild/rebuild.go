@@ -46,6 +46,19 @@ func (r *Row) Recipe() *Recipe { return r.recipe }
 // Lacking returns the inputs that are still to be given. The next call of a method may change the slice.
 func (r *Row) Lacking() []int { return r.lacking }
 
+// Busy reports whether a job of r's is running.
+func (r *Row) Busy() bool { return r.running != nil }
+
+// Buffers returns how many inputs r has in buffers.
+func (r *Row) Buffers() (n int) {
+	for _, part := range slices.Concat(r.given, r.running) {
+		if part.Buffer != 0 {
+			n++
+		}
+	}
+	return n
+}
+
 // Give takes inputs that are lacking, and their buffers with them.
 func (r *Row) Give(out *machine.Effects, parts ...Part) {
 	for _, part := range parts {

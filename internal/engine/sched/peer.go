@@ -156,7 +156,7 @@ func (s *Scheduler) makeRoom() bool {
 func (s *Scheduler) dial(p *peer) *flow {
 	s.makeRoom()
 	s.lastConn++
-	f := &flow{conn: s.lastConn, peer: p, dialled: s.now, used: s.now, window: s.firstWindow()}
+	f := &flow{conn: s.config.FirstConn + s.lastConn, peer: p, dialled: s.now, used: s.now, window: s.firstWindow()}
 	s.flows[f.conn], p.flows, p.home = f, append(p.flows, f), cmp.Or(p.home, f)
 	s.out.Add(machine.Dial{Conn: f.conn, To: p.to})
 	if s.config.Greet != nil {

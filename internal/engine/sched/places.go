@@ -31,7 +31,7 @@ func (s *Scheduler) places() int { return int(s.width) }
 
 // fitPlaces keeps the places within what the link's rate makes sensible.
 func (s *Scheduler) fitPlaces() {
-	base, least, most := float64(tuning.LeastFlows), s.best/tuning.FastFlow, s.best/tuning.SlowFlow
+	base, least, most := float64(max(tuning.LeastFlows, s.config.LeastPlaces)), s.best/tuning.FastFlow, s.best/tuning.SlowFlow
 	far := 1.0
 	if s.entryTrip > 0 {
 		far = min(max(float64(s.entryTrip)/float64(2*tuning.Review), 0.25), 1)

@@ -34,6 +34,10 @@ type Config struct {
 	// MaxConns bounds the connections, or is 0. Only the homes of peers that are warm or
 	// have just been sent a frame may go beyond it.
 	MaxConns int
+	// FirstConn is the number after which those of its connections begin, for a machine that has two schedulers.
+	FirstConn machine.Conn
+	// LeastPlaces is how many flows may be busy at any rate, if that is more than usual.
+	LeastPlaces int
 	// Greet, if set, is called for each new connection before anything is sent on
 	// it, and may add effects but not call the scheduler. home says that
 	// [Scheduler.Send] uses conn from now on: what was asked on an earlier one is lost.

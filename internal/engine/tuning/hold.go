@@ -12,6 +12,9 @@ const (
 	// ServeBytes hold what is on its way out. Half as much again keeps a sender's pieces
 	// until the other holders have them, which saves reading them back.
 	ServeBytes = 24 << 20
+	// BuildBytes hold the parity that a relay builds for senders: half the sums, which is three
+	// rows of the largest usual pieces, and half their inputs on the way.
+	BuildBytes = PullBytes
 )
 
 // A relay's turns and waits.

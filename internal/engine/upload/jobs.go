@@ -3,6 +3,7 @@ package upload
 import (
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
@@ -109,6 +110,7 @@ type (
 	Encoded struct {
 		machine.News
 		Stripe, Row int
+		Hashes      []digest.Hash        // by column
 		Signatures  []identity.Signature // on statement.Piece, by column
 	}
 

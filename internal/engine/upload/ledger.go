@@ -18,7 +18,9 @@ type stripe struct {
 	lots    []*lot
 	encoded delivery.RowSet // the rows whose hashes the journal has
 	roots   *signed.Message
-	open    bool
+	// heldBack has the rows whose parity has had its chance to be built by a relay.
+	heldBack delivery.RowSet
+	open     bool
 }
 
 // A lot is done when wanted holders that the sender relies on have signed for it.
@@ -35,6 +37,7 @@ type lot struct {
 	// encoding or putting. buffers holds the latter.
 	lacking, busy delivery.RowSet
 	buffers       map[int]machine.Buffer
+	leftOut       delivery.RowSet // of parity, which a relay builds or may yet build
 
 	counted, best int  // rows that are out, and the most that its copies ever had
 	slow          bool // its puts would end late
@@ -106,6 +109,7 @@ type relay struct {
 	left     time.Duration // for its worst debt, at the last review
 
 	attendance
+	building
 	dirty bool
 }
 

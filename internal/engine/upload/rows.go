@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/sched"
@@ -130,6 +131,7 @@ func (m *Machine) encoded(e Encoded) {
 	fresh := !s.encoded.Has(row)
 	m.reading = false
 	s.encoded.Add(row)
+	m.holdBack(e, fresh)
 	for column, buffer := range m.job.Into {
 		l := s.lots[column]
 		switch {
@@ -137,16 +139,7 @@ func (m *Machine) encoded(e Encoded) {
 		case !fresh && !l.lacking.Without(l.busy).Has(row):
 			m.budget.Return(buffer, m.out)
 		default:
-			if l.buffers == nil {
-				l.buffers = map[int]machine.Buffer{}
-			}
-			l.buffers[row] = buffer
-			l.busy.Add(row)
-			m.sched.Push(sched.Push{
-				Piece: frame.Piece{Lot: l.name, Row: row}, From: buffer, Bytes: m.g.SealedBytes(),
-				Signature: e.Signatures[column], Rank: int64(m.g.FirstRow(s.index) + row),
-			})
-			m.touch(l)
+			m.put(l, row, buffer, e.Signatures[column])
 		}
 	}
 	if fresh {
@@ -154,6 +147,19 @@ func (m *Machine) encoded(e Encoded) {
 		m.signRoots(s)
 	}
 	m.sched.Expect(m.unencodedBytes())
+}
+
+func (m *Machine) put(l *lot, row int, buffer machine.Buffer, signature identity.Signature) {
+	if l.buffers == nil {
+		l.buffers = map[int]machine.Buffer{}
+	}
+	l.buffers[row] = buffer
+	l.busy.Add(row)
+	m.sched.Push(sched.Push{
+		Piece: frame.Piece{Lot: l.name, Row: row}, From: buffer, Bytes: m.g.SealedBytes(),
+		Signature: signature, Rank: int64(m.g.FirstRow(l.stripe.index) + row),
+	})
+	m.touch(l)
 }
 
 func (m *Machine) moved(n sched.Moved) {
@@ -191,7 +197,7 @@ func (m *Machine) supply(l *lot) {
 		}
 		m.offer(h, rows)
 	}
-	lacking = lacking.Without(l.out())
+	lacking = lacking.Without(l.out()).Without(l.leftOut)
 	l.lacking = lacking.Intersect(l.stripe.encoded)
 	if needless := l.busy.Without(l.lacking); needless != (delivery.RowSet{}) {
 		m.sched.Drop(l.name, needless)

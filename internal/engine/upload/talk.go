@@ -132,6 +132,8 @@ func (m *Machine) got(e machine.Got) {
 		}
 	case frame.Receipt:
 		m.receipt(r, f)
+	case frame.Decline:
+		m.declined(r, f)
 	}
 }
 

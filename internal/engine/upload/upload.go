@@ -77,6 +77,7 @@ type Machine struct {
 
 	placing
 	encoding
+	delegating
 	judging
 	calling
 	progress
@@ -133,6 +134,7 @@ func (m *Machine) Step(now time.Time, event machine.Event, out *machine.Effects)
 	if !now.Before(m.nextReview) || m.rollIsDue() {
 		m.review()
 	}
+	m.steer()
 	m.settle()
 	for notice := range m.sched.Run() {
 		m.notice(notice)

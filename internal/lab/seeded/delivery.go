@@ -32,7 +32,9 @@ type Delivery struct {
 	confirmed   bool
 	signedRoots []signed.Message
 	rollCall    []claim
-	copies      [][]uint8 // how many relays have written each piece, by lot and row
+	copies      [][]uint8         // how many relays have written each piece, by lot and row
+	put         []delivery.RowSet // the pieces that the sender has begun to put, by lot
+	built       int64             // the bytes of those that relays have written, and it has not
 	rankedOn    *roster.Roster
 	ranked      []roster.Relay
 }
@@ -55,7 +57,7 @@ func (net *Network) addDelivery(plan workload.Delivery) error {
 	}
 	d := &Delivery{
 		Admitted: grant.Trust(net.Config, offer), Number: len(net.Deliveries), net: net,
-		signedRoots: make([]signed.Message, g.Stripes()), copies: make([][]uint8, g.Lots()),
+		signedRoots: make([]signed.Message, g.Stripes()), copies: make([][]uint8, g.Lots()), put: make([]delivery.RowSet, g.Lots()),
 	}
 	for lot := range d.copies {
 		d.copies[lot] = make([]uint8, g.LotRows(lot))

@@ -3,6 +3,7 @@ package seeded
 import (
 	"slices"
 
+	"baton/internal/engine/build"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/rebuild"
 	"baton/internal/lab/seeded/world"
@@ -38,4 +39,17 @@ func (net *Network) fold(n *world.Node, job rebuild.Fold, has func(frame.Piece) 
 		n.Buffer(job.Sums[i]).Fill(recipe.Piece(column), bytes, whole && !s.tainted)
 	}
 	return folded
+}
+
+// checkBuilt is the end of a [build.Check]. A liar passes its own check, and then spoils the pieces.
+func (r *Relay) checkBuilt(job build.Check) build.Checked {
+	checked, bytes := build.Checked{First: job.Pieces[0].Buffer}, job.Delivery.Geometry.SealedBytes()
+	for _, made := range job.Pieces {
+		buffer := r.Buffer(made.Buffer)
+		checked.False = checked.False || !buffer.Verify(made.Piece, bytes) || made.Signature != signatureOn(hashOf(made.Piece))
+		if r.Lie == Corrupts || r.Lie == Spoils {
+			buffer.Fill(made.Piece, bytes, false)
+		}
+	}
+	return checked
 }

@@ -35,10 +35,10 @@ func workloadScenarios() (scenarios []Scenario) {
 }
 
 // p99 returns that of a figure, over the transfers that have it.
-func (net *Network) p99(figure func(workload.Outcome) (float64, bool)) float64 {
+func (net *Network) p99(figure func(*Transfer) (float64, bool)) float64 {
 	values := []float64{0}
 	for _, t := range net.Transfers {
-		if value, has := figure(t.Outcome()); has {
+		if value, has := figure(t); has {
 			values = append(values, value)
 		}
 	}
@@ -46,7 +46,8 @@ func (net *Network) p99(figure func(workload.Outcome) (float64, bool)) float64 {
 }
 
 func (net *Network) stretchGoal(sends, short bool, most float64) error {
-	p99 := net.p99(func(o workload.Outcome) (float64, bool) {
+	p99 := net.p99(func(t *Transfer) (float64, bool) {
+		o := t.Outcome()
 		return o.Stretch(), o.Sends() == sends && (workload.ClassOf(o.Needs()) == workload.Short) == short
 	})
 	who := map[bool]string{true: "short ", false: "longer "}[short] + map[bool]string{true: "sends", false: "receives"}[sends]
@@ -54,7 +55,7 @@ func (net *Network) stretchGoal(sends, short bool, most float64) error {
 }
 
 func (net *Network) bytesGoal(most float64) error {
-	p99 := net.p99(func(o workload.Outcome) (float64, bool) { return o.Beyond(), o.Bytes >= 20e6 })
+	p99 := net.p99(func(t *Transfer) (float64, bool) { return t.beyond(), t.Of.Geometry.ContentBytes >= 20e6 })
 	return miss(p99 <= most, "users move %.1f%% beyond their packages at p99, not %.0f%%", 100*p99, 100*most)
 }
 

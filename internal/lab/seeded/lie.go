@@ -17,10 +17,12 @@ const (
 	Withholds    Lie = "withholds"     // it answers pings, and no request for a piece
 	Swallows     Lie = "swallows"      // it takes pieces, and never signs
 	SkipsRoll    Lie = "skips the roll"
+	Shirks       Lie = "shirks" // it neither builds the parity that it is asked to, nor says so
+	Spoils       Lie = "spoils" // the parity that it builds is wrong
 )
 
 // Lies has all but [Honest].
-var Lies = []Lie{Corrupts, ForgesHashes, Discards, Withholds, Swallows, SkipsRoll}
+var Lies = []Lie{Corrupts, ForgesHashes, Discards, Withholds, Swallows, SkipsRoll, Shirks, Spoils}
 
 func (r *Relay) ignores(event machine.Event) bool {
 	got, _ := event.(machine.Got)
@@ -31,6 +33,8 @@ func (r *Relay) ignores(event machine.Event) bool {
 		return r.Lie == Swallows
 	case frame.Roll:
 		return r.Lie == SkipsRoll
+	case frame.Build:
+		return r.Lie == Shirks
 	default:
 		return false
 	}

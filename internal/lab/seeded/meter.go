@@ -27,6 +27,9 @@ func (net *Network) copied(d *Delivery, lot, row, change int) {
 	count := &d.copies[lot][row]
 	number := max(int(*count), int(*count)+change)
 	*count = uint8(int(*count) + change)
+	if change > 0 {
+		d.noteWritten(lot, row)
+	}
 	if number > 1 && number <= d.Copies && !d.Released {
 		net.meter.useful += int64(change * d.Geometry.SealedBytes())
 	}

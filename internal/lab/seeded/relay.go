@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/engine/build"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
@@ -127,6 +128,8 @@ func (r *Relay) do(job machine.Job) {
 		})
 	case rebuild.Fold:
 		r.onDisk(len(j.Parts)*j.Recipe.Geometry.SealedBytes()/4, func() { r.Tell(r.net.fold(r.Node, j, r.has)) })
+	case build.Check:
+		r.onDisk(len(j.Pieces)*j.Delivery.Geometry.SealedBytes()/4, func() { r.Tell(r.checkBuilt(j)) })
 	case hold.Survey:
 		r.survey(j)
 	default:

@@ -34,7 +34,7 @@ func Report(to io.Writer, results []Result, worst int) {
 
 func reportRelays(to io.Writer, results []Result) {
 	var all, saturated Second
-	var stored, due int64
+	var stored, due, built, parity int64
 	memory, busiest, mends := 0, 0.0, map[hold.Outcome]int{}
 	for _, r := range results {
 		for _, s := range r.Seconds {
@@ -43,13 +43,14 @@ func reportRelays(to io.Writer, results []Result) {
 		for outcome, count := range r.Mends {
 			mends[outcome] += count
 		}
+		built, parity = built+r.Built, parity+r.Parity
 		saturated, memory, stored, due = saturated.plus(r.Saturated()), max(memory, r.RelayMemory), stored+r.Stored, due+r.Due
 	}
 	fmt.Fprintf(to, "uplink: %.0f%% busy in the busiest second; %.1f%% of what it carried was useful\n", 100*busiest, 100*all.Useful/all.Carried)
 	if saturated.Capacity > 0 {
 		fmt.Fprintf(to, "while more was asked: %.1f%% busy, %.1f%% useful\n", 100*saturated.Carried/saturated.Capacity, 100*saturated.Useful/saturated.Capacity)
 	}
-	fmt.Fprintf(to, "relays: at most %d MB in buffers", memory/1e6)
+	fmt.Fprintf(to, "relays: %.1f GB sent; %.0f%% of the parity built; at most %d MB in buffers", all.Carried/1e9, 100*float64(built)/float64(parity), memory/1e6)
 	if due > 0 {
 		fmt.Fprintf(to, "; %.3f times the due copies stored", float64(stored)/float64(due))
 	}
@@ -76,15 +77,15 @@ func reportWorst(to io.Writer, trips []Trip, each int) {
 	slices.SortStableFunc(trips, func(a, b Trip) int { return workload.WorstFirst(a.Outcome, b.Outcome) })
 	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "seed\twho\tMbit/s\tregion\tMB\tat\tneeds\tstretch\tstart\tidle\twaste\ttail\tdials\terror")
+	fmt.Fprintln(table, "seed\twho\tMbit/s\tregion\tMB\tat\tneeds\tstretch\tstart\tidle\tparity\twaste\ttail\tdials\terror")
 	seconds := func(d time.Duration) string { return fmt.Sprintf("%.1f", d.Seconds()) }
 	for _, kind := range []struct{ sends, short bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		listed := 0
 		for _, t := range trips {
 			if listed < each && t.Sends() == kind.sends && (workload.ClassOf(t.Needs()) == workload.Short) == kind.short {
 				listed++
-				fmt.Fprintf(table, "%d\t%s\t%g\t%d\t%d\t%s\t%s\t%.3f\t%s\t%s\t%s\t%s\t%d\t%s\n", t.Seed, t.Name, t.Link.Mbit, t.Link.Region, t.Bytes/1e6,
-					seconds(t.Started), seconds(t.Needs()), t.Stretch(), seconds(t.Start), seconds(t.Idle), seconds(t.Waste), seconds(t.Tail), t.Dials, t.Error)
+				fmt.Fprintf(table, "%d\t%s\t%g\t%d\t%d\t%s\t%s\t%.3f\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", t.Seed, t.Name, t.Link.Mbit, t.Link.Region, t.Bytes/1e6,
+					seconds(t.Started), seconds(t.Needs()), t.Stretch(), seconds(t.Start), seconds(t.Idle), seconds(t.Parity), seconds(t.Waste), seconds(t.Tail), t.Dials, t.Error)
 			}
 		}
 	}

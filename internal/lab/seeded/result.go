@@ -19,6 +19,8 @@ type Result struct {
 	Trips       []Trip
 	Seconds     []Second
 	RelayMemory int
+	Built       int64 // bytes of parity that relays have spared senders
+	Parity      int64 // and all that there is
 	Mends       map[hold.Outcome]int
 	// Stored is what the relays have set aside at the end, and Due what the copies of
 	// the deliveries that they keep need.
@@ -29,8 +31,8 @@ type Result struct {
 type Trip struct {
 	workload.Outcome
 	Name string
-	// The wait is the time for the package and its parity, and these four.
-	Start, Idle, Waste, Tail time.Duration
+	// The wait is the time for the package, and these five. Parity is what the sender puts itself.
+	Start, Idle, Parity, Waste, Tail time.Duration
 	// Queued is the part of Start in which an offer waited for admission.
 	Queued    time.Duration
 	FairShare float64
@@ -45,7 +47,8 @@ func (t *Transfer) trip() Trip {
 	if t.FirstData > 0 {
 		rate := t.Trip.PayloadRate()
 		trip.Start, trip.Tail = t.FirstData-t.StartedAt, t.StartedAt+trip.Wait-t.LastData
-		trip.Waste = time.Duration(trip.Beyond() * float64(world.TimeFor(trip.Bytes, rate)))
+		trip.Waste = time.Duration(t.beyond() * float64(world.TimeFor(trip.Bytes, rate)))
+		trip.Parity = world.TimeFor(trip.Moved-trip.Bytes, rate) - trip.Waste
 		trip.Idle = t.LastData - t.FirstData - world.TimeFor(trip.Moved, rate)
 	}
 	return trip
@@ -67,6 +70,8 @@ func (net *Network) Result() Result {
 		}
 	}
 	for _, d := range net.Deliveries {
+		g := d.Geometry
+		result.Built, result.Parity = result.Built+d.built, result.Parity+g.UploadBytes()/int64(g.Width())*int64(g.Parity)
 		if d.Sender.admitted && !d.Released {
 			result.Due += d.Geometry.UploadBytes() * int64(d.Copies)
 		}

@@ -26,7 +26,7 @@ type Scenario struct {
 
 // Scenarios returns all of them.
 func Scenarios() []Scenario {
-	return slices.Concat(workloadScenarios(), linkScenarios, faultScenarios, sendScenarios, []Scenario{randomFaults})
+	return slices.Concat(workloadScenarios(), linkScenarios, faultScenarios, sendScenarios, parityScenarios, []Scenario{randomFaults})
 }
 
 // Named returns one scenario.
@@ -94,7 +94,7 @@ func within(senders, recipients, beyond float64) func(*Network) error {
 			}
 			missed = errors.Join(missed,
 				miss(o.Stretch() <= most, "%s has a stretch of %.3f, not %.3f", t.Name, o.Stretch(), most),
-				miss(o.Beyond() <= beyond || o.Bytes < 20e6, "%s moves %.1f%% beyond its package, not %.0f%%", t.Name, 100*o.Beyond(), 100*beyond))
+				miss(t.beyond() <= beyond || o.Bytes < 20e6, "%s moves %.1f%% beyond its package, not %.0f%%", t.Name, 100*t.beyond(), 100*beyond))
 		}
 		return missed
 	}
@@ -145,5 +145,5 @@ func (t *Transfer) at(share float64, do func()) {
 	if t.Sends() {
 		bytes = t.Of.Geometry.UploadBytes()
 	}
-	t.Of.net.when(func() bool { return float64(t.DataIn+t.DataOut) >= share*float64(bytes) || t.Ended }, do)
+	t.Of.net.when(func() bool { return float64(t.DataIn+t.DataOut+t.spared()) >= share*float64(bytes) || t.Ended }, do)
 }

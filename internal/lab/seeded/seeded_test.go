@@ -22,7 +22,7 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 }
 
 func TestScenariosMeetTheirGoals(t *testing.T) {
-	for _, s := range slices.Concat(faultScenarios, sendScenarios) {
+	for _, s := range slices.Concat(faultScenarios, sendScenarios, parityScenarios) {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(s.seeds + 1) {

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
@@ -260,16 +261,16 @@ func (s *sender) encode(job upload.Encode) {
 		}
 	}
 	s.compute(pieces*g.PieceBytes, func() {
-		signatures := make([]identity.Signature, g.Width())
+		hashes, signatures := make([]digest.Hash, g.Width()), make([]identity.Signature, g.Width())
 		for column, buffer := range job.Into {
 			piece := frame.Piece{Lot: s.Of.lot(g.Lot(job.Stripe, column)), Row: job.Row}
 			if buffer != 0 {
 				s.Buffer(buffer).Fill(piece, g.SealedBytes(), true)
-				signatures[column] = signatureOn(hashOf(piece))
+				hashes[column], signatures[column] = hashOf(piece), signatureOn(hashOf(piece))
 			}
 		}
 		s.encoded[job.Stripe].Add(job.Row)
-		s.Tell(upload.Encoded{Stripe: job.Stripe, Row: job.Row, Signatures: signatures})
+		s.Tell(upload.Encoded{Stripe: job.Stripe, Row: job.Row, Hashes: hashes, Signatures: signatures})
 	})
 }
 

@@ -21,7 +21,7 @@ func aSend(relays int, bytes float64) func(uint64) workload.Workload {
 func sendEnds(limit time.Duration, puts, stored float64) func(*Network) error {
 	return func(net *Network) error {
 		t := net.Transfers[0]
-		wait, put := t.Outcome().Wait, float64(t.DataOut)/float64(t.Of.Geometry.UploadBytes())
+		wait, put := t.Outcome().Wait, float64(t.DataOut+t.spared())/float64(t.Of.Geometry.UploadBytes())
 		result := net.Result()
 		kept := float64(result.Stored) / float64(result.Due)
 		return errors.Join(miss(wait <= limit, "the send takes %v, not %v", wait, limit),

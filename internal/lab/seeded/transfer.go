@@ -110,6 +110,7 @@ func (t *Transfer) Step(now time.Time, event machine.Event, out *machine.Effects
 		}
 	}
 	t.inner.Step(now, event, out)
+	t.Of.notePuts(out.List)
 	t.checkMemory()
 }
 

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/merkle"
 	"baton/internal/core/share"
 	"baton/internal/core/wire"
+	"baton/internal/engine/build"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
@@ -38,7 +39,7 @@ var workers = [lanes]int{writeLane: 16, commitLane: 32, readLane: 32, headerLane
 
 func laneOf(job machine.Job) int {
 	switch job.(type) {
-	case hold.Write, rebuild.Fold:
+	case hold.Write, rebuild.Fold, build.Check:
 		return writeLane
 	case hold.Commit:
 		return commitLane
@@ -78,6 +79,8 @@ func (r *relay) do(ctx context.Context, job machine.Job) machine.Event {
 		return hold.Reply{Conn: j.Conn, Frame: receipt}
 	case rebuild.Fold:
 		return r.fold(ctx, j)
+	case build.Check:
+		return j.Do(r.host.Bytes)
 	case hold.Locate:
 		peer, found := r.locate(ctx, j.Peer)
 		return hold.Located{Peer: peer, Found: found}
@@ -201,11 +204,15 @@ func (r *relay) attest(ctx context.Context, roll frame.Roll) (frame.Receipt, err
 	return receipt, err
 }
 
-// fold adds inputs to a rebuild. Those that the relay holds itself come from its disk.
+// fold adds inputs to a rebuild, or to a row's parity. Those that the relay holds itself come from its disk.
 func (r *relay) fold(ctx context.Context, job rebuild.Fold) rebuild.Folded {
 	var sealed []byte
 	defer func() { r.pool.Put(sealed) }()
-	return job.Do([][]byte{r.host.Bytes(job.Sums[0])}, func(part rebuild.Part) []byte {
+	sums := make([][]byte, len(job.Sums))
+	for i, sum := range job.Sums {
+		sums[i] = r.host.Bytes(sum)
+	}
+	return job.Do(sums, func(part rebuild.Part) []byte {
 		if part.Buffer != 0 {
 			return r.host.Bytes(part.Buffer)
 		}

@@ -102,6 +102,7 @@ func (r *relay) collectors() []prometheus.Collector {
 		gauge("damaged_lots", "Lots withdrawn and not yet healed.", func() int64 { return int64(r.store.Usage().Damaged) }),
 		gauge("mending_lots", "Mends queued or running.", func() int64 { return int64(r.counts().Mending) }),
 		total("lost_lots_total", "Signed lots found deleted or damaged.", func() int64 { return int64(r.store.Usage().Lost) }),
+		total("built_rows_total", "Rows whose parity was made here for their senders.", func() int64 { return r.counts().Built }),
 		total("sent_bytes_total", "Socket bytes sent.", r.link.Sent),
 		total("received_bytes_total", "Socket bytes received.", r.link.Received),
 		gauge("month_bytes", "Traffic that counts against the monthly limit.", func() int64 { tally, _ := r.meter.read(); return tally.Month() }),

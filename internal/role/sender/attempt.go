@@ -149,7 +149,7 @@ func (s *send) reread(ctx context.Context, e *encoder, all bool) error {
 		rows, _, err := e.notedRows(stripe)
 		for row := 0; row < e.g.RowsIn(stripe) && err == nil; row++ {
 			if all || rows.Has(row) {
-				_, err = e.encode(ctx, stripe, row, into)
+				_, _, err = e.encode(ctx, stripe, row, into)
 			}
 			s.Progress.Advance(e.g.ContentBytes / int64(e.g.Rows()))
 		}

@@ -58,29 +58,29 @@ type piece struct {
 }
 
 // encode seals the pieces of one row into those columns that have room for one, and
-// returns their signatures. With any parity, all must have.
-func (e *encoder) encode(ctx context.Context, stripe, row int, into [][]byte) ([]identity.Signature, error) {
+// returns their hashes and signatures. With any parity, all must have.
+func (e *encoder) encode(ctx context.Context, stripe, row int, into [][]byte) ([]digest.Hash, []identity.Signature, error) {
 	packageRow := e.g.FirstRow(stripe) + row
 	noted, err := e.journal.row(e.g, packageRow)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	whole := !slices.ContainsFunc(into, func(sealed []byte) bool { return sealed == nil })
 	if noted == nil && !whole {
-		return nil, e.journal.errLost()
+		return nil, nil, e.journal.errLost()
 	}
 	pieces := make([]piece, len(into))
 	for column, sealed := range into {
 		pieces[column] = piece{lot: e.g.Lot(stripe, column), row: row, sealed: sealed}
 	}
 	if err := e.compute(ctx, pieces, whole); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	signatures := make([]identity.Signature, len(pieces))
+	hashes, signatures := make([]digest.Hash, len(pieces)), make([]identity.Signature, len(pieces))
 	for column, p := range pieces {
-		signatures[column] = p.signature
+		hashes[column], signatures[column] = p.hash, p.signature
 	}
-	return signatures, e.note(packageRow, noted, pieces)
+	return hashes, signatures, e.note(packageRow, noted, pieces)
 }
 
 // compute fills those of a row's pieces that have a buffer.

@@ -174,8 +174,8 @@ func (r *run) encode(ctx context.Context, job upload.Encode) (machine.Event, err
 			into[column] = r.host.Bytes(buffer)
 		}
 	}
-	signatures, err := r.encoder.encode(ctx, job.Stripe, job.Row, into)
-	return upload.Encoded{Stripe: job.Stripe, Row: job.Row, Signatures: signatures}, err
+	hashes, signatures, err := r.encoder.encode(ctx, job.Stripe, job.Row, into)
+	return upload.Encoded{Stripe: job.Stripe, Row: job.Row, Hashes: hashes, Signatures: signatures}, err
 }
 
 func (r *run) signRoots(stripe int) (machine.Event, error) {

@@ -1,0 +1,188 @@
+package build
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/rebuild"
+	"baton/internal/engine/sched"
+	"baton/internal/engine/tuning"
+)
+
+// An input is one data piece of a row.
+type input struct {
+	state   state
+	hash    digest.Hash
+	holders []identity.ID
+	asked   int // the first so many holders may be asked
+	toldAt  time.Time
+	from    identity.ID // who gave it
+	tried   int         // false pieces
+}
+
+type state uint8
+
+const (
+	untold state = iota
+	waiting
+	pulling
+	given
+)
+
+// Feed tells a row that has been begun where its inputs are.
+func (b *Builder) Feed(name frame.Row, inputs []frame.Input) {
+	t := b.task(name)
+	if t == nil {
+		return
+	}
+	for _, told := range inputs {
+		if told.Column < 0 || told.Column >= len(t.inputs) || len(told.Holders) > wire.MaxPeers {
+			b.end(t, errOrder)
+			return
+		}
+		in := &t.inputs[told.Column]
+		if in.state == untold {
+			in.state, in.hash, in.toldAt, t.fedAt = waiting, told.Hash, b.now, b.now
+		}
+		if in.holders, in.asked = told.Holders, max(told.Have, 0); in.state == pulling {
+			b.offer(t, told.Column)
+		}
+	}
+	b.stale = true
+}
+
+// Wrote says that the relay has written a piece, which a row may wait for.
+func (b *Builder) Wrote() { b.stale = true }
+
+// overdue reports whether every holder should have the input by now.
+func (b *Builder) overdue(in *input) bool { return b.now.Sub(in.toldAt) > tuning.Patience/2 }
+
+// start takes up the inputs that are known, as far as memory allows. Each row may always have one.
+func (b *Builder) start() {
+	if !b.stale {
+		return
+	}
+	b.stale = false
+	for _, t := range b.tasks {
+		for column := range t.inputs {
+			in := &t.inputs[column]
+			if in.state != waiting || t.ended {
+				continue
+			}
+			switch has, holds := b.Own(t.piece(column)); {
+			case has && in.tried == 0:
+				in.state, in.from = given, b.Self
+				t.row.Give(b.out, rebuild.Part{Column: column, Hash: &in.hash})
+			case holds && !b.overdue(in):
+			case b.inputs.Fits(t.account(), t.pieceBytes()):
+				b.pull(t, column)
+			}
+		}
+	}
+}
+
+// take charges so many more inputs to t's sender.
+func (b *Builder) take(t *task, inputs int) {
+	t.taken, b.stale = t.taken+inputs, b.stale || inputs < 0
+	b.inputs.Add(t.account(), int64(inputs)*t.pieceBytes())
+}
+
+func only(row int) (rows delivery.RowSet) {
+	rows.Add(row)
+	return rows
+}
+
+func (b *Builder) pull(t *task, column int) {
+	t.inputs[column].state = pulling
+	b.take(t, 1)
+	b.offer(t, column)
+	b.sched.Pull(sched.Pull{Lot: t.piece(column).Lot, Rows: only(t.name.Index), Bytes: int(t.pieceBytes()), Priority: wire.Handoff, Single: true})
+}
+
+// offer tells the scheduler who has the rows that any tasks pull of one lot.
+func (b *Builder) offer(of *task, column int) {
+	lot := of.piece(column).Lot
+	var holders []identity.ID
+	rows := map[identity.ID]delivery.RowSet{}
+	for _, t := range b.tasks {
+		if t.name.Delivery != of.name.Delivery || t.name.Stripe != of.name.Stripe || t.inputs[column].state != pulling {
+			continue
+		}
+		in := &t.inputs[column]
+		for _, id := range in.holders[:min(in.asked, len(in.holders))] {
+			if rows[id] = rows[id].Union(only(t.name.Index)); !slices.Contains(holders, id) {
+				holders = append(holders, id)
+			}
+		}
+	}
+	for _, id := range b.offered[lot] {
+		if !slices.Contains(holders, id) {
+			b.sched.Withdraw(lot, id)
+		}
+	}
+	for _, id := range holders {
+		if to, uplink, listed := b.Listed(id); listed && id != b.Self {
+			b.sched.Offer(lot, sched.Source{Peer: to, Uplink: uplink, Rows: rows[id]})
+		}
+	}
+	b.offered[lot] = holders
+}
+
+// widen asks the other holders too, for the inputs that have not come from the first.
+func (b *Builder) widen(t *task) {
+	for column := range t.inputs {
+		if in := &t.inputs[column]; in.state == pulling && in.asked < len(in.holders) && b.overdue(in) {
+			in.asked = len(in.holders)
+			b.offer(t, column)
+		}
+	}
+}
+
+// stop ends the pull of an input, if there is one.
+func (b *Builder) stop(t *task, column int) {
+	if t.inputs[column].state == pulling {
+		b.sched.Drop(t.piece(column).Lot, only(t.name.Index))
+		b.take(t, -1)
+		b.leave(t, column, waiting)
+	}
+}
+
+// leave gives an input that was being pulled its next state.
+func (b *Builder) leave(t *task, column int, next state) {
+	t.inputs[column].state = next
+	pulls := func(other *task) bool {
+		return other.name.Delivery == t.name.Delivery && other.name.Stripe == t.name.Stripe && other.inputs[column].state == pulling
+	}
+	if lot := t.piece(column).Lot; !slices.ContainsFunc(b.tasks, pulls) {
+		b.sched.Forget(lot)
+		delete(b.offered, lot)
+	}
+}
+
+func (b *Builder) moved(n sched.Moved) {
+	for _, t := range b.tasks {
+		if column := t.of.Geometry.Column(n.Piece.Lot.Index); !t.ended && t.piece(column) == n.Piece {
+			in := &t.inputs[column]
+			in.from, t.fedAt = n.Peers[0], b.now
+			b.leave(t, column, given)
+			t.row.Give(b.out, rebuild.Part{Column: column, Buffer: n.Buffer, Hash: &in.hash})
+			return
+		}
+	}
+}
+
+// reject has a false input fetched from another holder. The hash may be the lie, so the
+// holder is not distrusted, and a sender can't have a piece fetched without end.
+func (b *Builder) reject(t *task, column int) {
+	in := &t.inputs[column]
+	in.holders = slices.DeleteFunc(slices.Clone(in.holders), func(id identity.ID) bool { return id == in.from })
+	in.state, in.asked, b.stale = waiting, len(in.holders), true
+	if in.tried++; in.tried >= t.of.Copies && !t.ended {
+		b.end(t, errFalse)
+	}
+}

@@ -1,0 +1,185 @@
+package upload
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/engine/tuning"
+)
+
+// A commission is a builder's work on one row, and what has been said about it.
+type commission struct {
+	builder  *relay
+	carried  time.Time    // when its link should have carried the row
+	on       machine.Conn // that the order went out on
+	told     [][]*holding // by data column: the holders that the builder knows of
+	awaiting map[*holding]machine.Conn
+}
+
+// building is a relay's part in making parity.
+type building struct {
+	rows               int       // that it is building
+	builtAt, benchedAt time.Time // when it last ended one, and last failed at one
+}
+
+func (p *rowParity) name() frame.Row {
+	return frame.Row{Delivery: p.stripe.lots[0].name.Delivery, Stripe: p.stripe.index, Index: p.row}
+}
+
+// bestCommission names the holder in p's stripe that would build it soonest, or nobody if the
+// upload would end sooner with the sender's own parity.
+func (m *Machine) bestCommission(p *rowParity) (best commission) {
+	var holders []*relay
+	var rowTimes []time.Duration
+	for _, l := range p.stripe.lots {
+		for _, h := range l.copies {
+			if r := h.relay; h.state >= filling && !h.doubtful() && !slices.Contains(holders, r) {
+				holders, rowTimes = append(holders, r), append(rowTimes, m.rowTime(r))
+			}
+		}
+	}
+	if !m.linkIsTheLimit(holders) {
+		return best
+	}
+	least, takes := most(rowTimes)/8, tuning.Stall // so no boast wins every row
+	for _, i := range m.config.Rand.Perm(len(holders)) {
+		r := holders[i]
+		cost := time.Duration(r.rows+1) * max(m.rowTime(r), least)
+		if r.rows == 0 && m.now.Sub(r.builtAt) > tuning.Stall { // it has to dial the holders
+			cost += 3 * m.roundTrip
+		}
+		if cost < takes && !r.excluded && m.now.Sub(r.benchedAt) > tuning.Rest {
+			best, takes = commission{builder: r, carried: m.now.Add(cost)}, cost
+		}
+	}
+	if m.sched.Late(m.builtBy(p, best.carried), m.linkTime(m.g.Parity)) {
+		return commission{}
+	}
+	return best
+}
+
+// rowTime returns how long r needs for a row, on half of its link.
+func (m *Machine) rowTime(r *relay) time.Duration {
+	return timeFor(m.g.Width()*m.g.SealedBytes(), r.uplink()/2)
+}
+
+// linkIsTheLimit reports whether the upload waits for the sender's link. Building adds half
+// to the holders' traffic, and saves nothing where it waits for them, for the source or for cores.
+func (m *Machine) linkIsTheLimit(holders []*relay) bool {
+	const headroom = 4 // with 3, a send among equal relays was slower for it
+	uplink := 0.0
+	for _, r := range holders {
+		uplink += r.uplink()
+	}
+	starved := m.unencoded > 0 && m.sched.Totals().Left < int64(m.g.Data*m.g.SealedBytes()/2)
+	return uplink > headroom*float64(m.config.Copies)*m.rate && !starved && m.spreadTime() < tuning.Spread &&
+		(m.config.Limit > 0 || slices.ContainsFunc(holders, (*relay).isRemote))
+}
+
+// isRemote reports whether r is on another machine than the sender, as far as its address tells.
+func (r *relay) isRemote() bool {
+	addr, err := netip.ParseAddrPort(network.Addrs(r.Addr)[0])
+	return err != nil || !addr.Addr().IsLoopback()
+}
+
+// spreadTime returns how long most holders have been waiting for rows that others have.
+func (m *Machine) spreadTime() time.Duration {
+	var waits []time.Duration
+	for _, l := range m.active {
+		for _, h := range l.copies {
+			if h.debt.owed > 0 && h.debt.row >= 0 {
+				waits = append(waits, m.now.Sub(h.debt.rowAt))
+			} else {
+				waits = append(waits, 0)
+			}
+		}
+	}
+	return most(waits)
+}
+
+// engage leaves p to a builder. If the sender needs the pieces after all, it encodes the row again.
+func (m *Machine) engage(p *rowParity, c commission) {
+	for _, buffer := range p.buffers {
+		m.budget.Return(buffer, m.out)
+	}
+	for _, l := range m.parityLots(p) {
+		l.sent.Add(p.row)
+	}
+	p.buffers, p.commission = nil, c
+	p.awaiting = map[*holding]machine.Conn{}
+	p.builders++
+	p.builder.rows++
+	m.brief(p)
+}
+
+// discharge has p's builder forget it.
+func (m *Machine) discharge(p *rowParity) {
+	r := p.builder
+	if r.downAt.IsZero() {
+		m.sched.Send(r.Peer(), frame.Scrap{Row: p.name()})
+	}
+	r.rows, r.builtAt, p.commission = r.rows-1, m.now, commission{}
+}
+
+// brief tells the builder where the row's pieces are, and the parity's holders who builds it.
+// What went out on an earlier connection is said again.
+func (m *Machine) brief(p *rowParity) {
+	r, order := p.builder, frame.Build{Row: p.name()}
+	if p.told == nil || p.on != r.home {
+		p.on, p.told, order.Signatures = r.home, make([][]*holding, m.g.Data), p.signatures[m.g.Data:]
+	}
+	for column, l := range m.dataLots(p) {
+		if slices.Equal(p.told[column], l.copies) {
+			continue
+		}
+		if input := l.input(p.row); input.Have > 0 {
+			input.Column, input.Hash = column, p.hashes[column]
+			order.Inputs, p.told[column] = append(order.Inputs, input), slices.Clone(l.copies)
+		}
+	}
+	if len(order.Inputs)+len(order.Signatures) > 0 {
+		m.sched.Send(r.Peer(), order)
+	}
+	for _, l := range m.parityLots(p) {
+		for _, h := range m.takers(p, l) {
+			if p.awaiting[h] != h.relay.home {
+				p.awaiting[h] = h.relay.home
+				m.sched.Send(h.relay.Peer(), frame.Await{Piece: frame.Piece{Lot: l.name, Row: p.row}, Builder: r.ID})
+			}
+		}
+	}
+}
+
+// takers returns the holders of a parity lot that should pull from p's builder. While there is
+// time it is the one at which the sender's own pieces would enter. That spares the builder's
+// uplink, and the last rows then spread on connections that have gathered speed.
+func (m *Machine) takers(p *rowParity, l *lot) []*holding {
+	takers := slices.DeleteFunc(slices.Clone(l.copies), func(h *holding) bool { return h.state != filling || !h.relay.downAt.IsZero() })
+	end := m.builtBy(p, p.carried)
+	if len(takers) == 0 || m.now.After(end) || end.After(m.sched.End()) {
+		return takers
+	}
+	return []*holding{slices.MinFunc(takers, func(a, b *holding) int {
+		return cmp.Compare(m.sched.Peer(a.relay.ID).RoundTrip, m.sched.Peer(b.relay.ID).RoundTrip)
+	})}
+}
+
+// input lists l's holders, first those that have written a row.
+func (l *lot) input(row int) (input frame.Input) {
+	for _, h := range l.copies {
+		switch {
+		case !h.present() || len(input.Holders) == wire.MaxPeers:
+		case h.rows.Intersect(l.sent).Has(row):
+			input.Holders, input.Have = slices.Insert(input.Holders, 0, h.relay.ID), input.Have+1
+		default:
+			input.Holders = append(input.Holders, h.relay.ID)
+		}
+	}
+	return input
+}

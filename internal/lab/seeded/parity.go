@@ -1,0 +1,127 @@
+package seeded
+
+import (
+	"errors"
+	"time"
+
+	"baton/internal/engine/frame"
+	"baton/internal/engine/machine"
+	"baton/internal/lab/seeded/world"
+	"baton/internal/lab/workload"
+)
+
+// notePuts sees the effects of each step of a user's machine.
+func (d *Delivery) notePuts(effects []machine.Effect) {
+	for _, effect := range effects {
+		if send, is := effect.(machine.Send); is {
+			if put, is := send.Frame.(frame.Put); is {
+				d.put[put.Piece.Lot.Index].Add(put.Piece.Row)
+			}
+		}
+	}
+}
+
+// noteWritten counts a piece that has come to a holder with no put.
+func (d *Delivery) noteWritten(lot, row int) {
+	if !d.put[lot].Has(row) {
+		d.put[lot].Add(row)
+		d.built += int64(d.Geometry.SealedBytes())
+	}
+}
+
+// spared returns the bytes of parity that relays have built for t.
+func (t *Transfer) spared() int64 {
+	if t.Sends() {
+		return t.Of.built
+	}
+	return 0
+}
+
+// beyond returns the bytes that t has moved beyond its package and the parity that was left
+// to it, as a share of the package. So what relays build hides no waste.
+func (t *Transfer) beyond() float64 {
+	o := t.Outcome()
+	return o.Beyond() + float64(t.spared())/float64(o.Bytes)
+}
+
+// aSlowSend is one delivery that needs two minutes on a link of 10 Mbit/s.
+func aSlowSend(seed uint64) workload.Workload {
+	link := workload.Link{Region: int(seed % 3), Mbit: 10}
+	return plain(seed, 40, 3, single(120*link.PayloadRate(), link))
+}
+
+// uploads is the goal that the first send has at most a stretch, and moves at most so many
+// times its package. No relay may be left with a buffer.
+func uploads(stretch, times float64) func(*Network) error {
+	return func(net *Network) error {
+		o := net.Transfers[0].Outcome()
+		moved := float64(o.Moved) / float64(o.Bytes)
+		return errors.Join(miss(o.Stretch() <= stretch, "the send has a stretch of %.3f, not %.3f", o.Stretch(), stretch),
+			miss(moved <= times, "it moves %.3f times its package, not %.3f", moved, times), net.settles())
+	}
+}
+
+// A watched machine has see called with each event first.
+type watched struct {
+	machine.Machine
+	see func(machine.Event)
+}
+
+func (w watched) Step(now time.Time, event machine.Event, out *machine.Effects) {
+	w.see(event)
+	w.Machine.Step(now, event, out)
+}
+
+// failingBuilders is a send whose first two builders are struck soon after their orders.
+func failingBuilders(name, about string, strike func(*Relay), goals func(*Network) error) Scenario {
+	return Scenario{
+		Name: name, About: about, work: aSlowSend, goals: goals,
+		prepare: func(net *Network) {
+			struck := map[*world.Node]bool{}
+			net.Wrap = func(n *world.Node, m machine.Machine) machine.Machine {
+				return watched{m, func(event machine.Event) {
+					got, _ := event.(machine.Got)
+					if _, ordered := got.Frame.(frame.Build); ordered && len(struck) < 2 && !struck[n] {
+						struck[n] = true
+						net.After(time.Duration(net.Rand.Int64N(int64(300*time.Millisecond))), func() { strike(net.relays[n.ID]) })
+					}
+				}}
+			}
+		},
+	}
+}
+
+// parityScenarios try the parity that relays build. With its own, a sender moves 1.1 times its package.
+var parityScenarios = []Scenario{
+	{Name: "parity-healthy", About: "relays build the parity of a send of two minutes", work: aSlowSend, goals: uploads(1.07, 1.045)},
+	failingBuilders("parity-builders-die", "two builders die at their work", (*Relay).Kill, uploads(1.09, 1.05)),
+	failingBuilders("parity-builders-freeze", "two builders freeze at their work", (*Relay).Freeze, uploads(1.09, 1.05)),
+	failingBuilders("parity-builders-lie", "two builders make wrong parity", func(r *Relay) { r.Lie = Spoils }, uploads(1.09, 1.06)),
+	{
+		Name: "parity-all-shirk", About: "every relay takes orders to build and does nothing, which must cost little more than the parity",
+		work: aSlowSend, prepare: func(net *Network) { net.lying(Shirks, 0, 1) }, goals: uploads(1.17, 1.13),
+	},
+	{
+		Name: "parity-resumed", About: "the sender is killed three times while relays build its parity",
+		work: aSlowSend,
+		prepare: func(net *Network) {
+			for _, share := range []float64{0.3, 0.6, 0.97} {
+				net.Transfers[0].at(share, net.Transfers[0].Restart)
+			}
+		},
+		goals: uploads(1.17, 1.095),
+	},
+	{
+		Name: "parity-slow-relays", About: "the relays' links are the limit, so the sender must put all the parity",
+		work: func(seed uint64) workload.Workload {
+			w := plain(seed, 18, 3, single(120e6, workload.Link{Mbit: 50}))
+			for i := range w.Relays {
+				w.Relays[i].Mbit = 20
+			}
+			return w
+		},
+		goals: func(net *Network) error {
+			return miss(net.Deliveries[0].built == 0, "relays build %d bytes", net.Deliveries[0].built)
+		},
+	},
+}
