@@ -49,14 +49,16 @@ func Tally(g geometry.Geometry, share int, lots [][]Copy, upTo State) []Count {
 // Tallies is [Tally] for lots that change one at a time.
 type Tallies struct {
 	upTo    State
-	counts  []Count    // without Copies, which depends on the rest of the stripe
-	counted [][]string // the volunteers of the copies that are no strays
+	counts  []Count    // as if no volunteer were over its share
+	counted [][]string // the volunteers of the copies that are no strays, once each
+	// loads counts those by hash, which bounds what each volunteer has.
+	loads [256]int32
 }
 
 // NewTallies returns those of so many lots, with no copies.
 func NewTallies(lots int, upTo State) *Tallies {
 	const usual = 3
-	t, room := &Tallies{upTo, make([]Count, lots), make([][]string, lots)}, make([]string, lots*usual)
+	t, room := &Tallies{upTo: upTo, counts: make([]Count, lots), counted: make([][]string, lots)}, make([]string, lots*usual)
 	for lot := range t.counted {
 		t.counted[lot] = room[lot*usual:][:0:usual]
 	}
@@ -66,10 +68,11 @@ func NewTallies(lots int, upTo State) *Tallies {
 // Set takes all the copies of one lot.
 func (t *Tallies) Set(lot int, copies []Copy) {
 	var n Count
+	t.load(lot, -1)
 	t.counted[lot] = t.counted[lot][:0]
 	for i, c := range copies {
 		adds := c.kinds(t.upTo)
-		if c.State <= t.upTo && !c.Stray {
+		if c.State <= t.upTo && !c.Stray && !slices.Contains(t.counted[lot], c.Volunteer) {
 			t.counted[lot] = append(t.counted[lot], c.Volunteer)
 		}
 		for j := 0; j < i && adds != 0; j++ {
@@ -79,12 +82,23 @@ func (t *Tallies) Set(lot int, copies []Copy) {
 		}
 		n.Anywhere, n.Sure, n.Sources = n.Anywhere+adds.count(anywhere), n.Sure+adds.count(sure), n.Sources+adds.count(source)
 	}
+	n.Copies = len(t.counted[lot])
 	t.counts[lot] = n
+	t.load(lot, 1)
+}
+
+func (t *Tallies) load(lot int, by int32) {
+	for _, volunteer := range t.counted[lot] {
+		t.loads[uint8(nameKey(volunteer))] += by
+	}
 }
 
 // Counts returns the count of each lot.
 func (t *Tallies) Counts(g geometry.Geometry, share int) []Count {
 	counts := slices.Clone(t.counts)
+	if int(slices.Max(t.loads[:])) <= share {
+		return counts
+	}
 	for lot, copies := range Credit(g, share, t.counted) {
 		counts[lot].Copies = copies
 	}

@@ -191,7 +191,7 @@ func (s *search) among(n int, visit func(i int)) {
 
 func (s *search) consider(r *roster.Relay, cost float64) {
 	pending := s.pending[r.ID]
-	if !r.Counts() || r.Free < s.bytes+pending || s.excluded[r.ID] || slices.Contains(s.except, r.Volunteer) {
+	if !r.Counts() || r.Free < s.bytes+pending || cost > s.cost || slices.Contains(s.except, r.Volunteer) {
 		return
 	}
 	volunteer, usual := nameKey(r.Volunteer), s.normal()
@@ -214,13 +214,19 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 	if s.cfg.Rebuilds && len(s.held) == 0 {
 		cost += costSlowRebuild * max(0, rebuildPace-float64(Uplink(r))/usual.uplink)
 	}
-	if s.avoided[r.ID] {
-		cost += costAvoided
-	}
 	if room < s.bytes {
 		cost += costOverRoom
 	} else if len(s.roster.Relays()) <= few && room < Usable(r)/reservePart {
 		cost += costReserve
+	}
+	if cost > s.cost {
+		return
+	}
+	excluded, avoided := s.doubts(r.ID)
+	if excluded {
+		return
+	} else if avoided {
+		cost += costAvoided
 	}
 	if cost < s.cost {
 		s.cost, s.weight = cost, 0
@@ -276,9 +282,10 @@ func (s *search) whyNone() error {
 	}
 	full, silent := 0, 0
 	for _, r := range s.roster.Relays() {
+		excluded, _ := s.doubts(r.ID)
 		switch _, ofVolunteer := s.stripe.columnsOf(0, nameKey(r.Volunteer)); {
 		case !r.Counts() || ofVolunteer.has(s.column):
-		case s.excluded[r.ID]:
+		case excluded:
 			silent++
 		default:
 			full++

@@ -25,6 +25,8 @@ type Config struct {
 	// Holds is for repair before the handoff, which prefers the relays that hold
 	// lots of the delivery. A roll call over all relays would be slow and large.
 	Holds func(identity.ID) bool
+	// Doubt is for repair. It says whether a relay is not to be picked, or only where no other copy would count.
+	Doubt func(identity.ID) (excluded, avoided bool)
 }
 
 // A Placer chooses holders for the lots of one delivery. It is not safe for
@@ -40,7 +42,7 @@ type Placer struct {
 	last      *stripe
 	lastFirst int
 
-	excluded, avoided map[identity.ID]bool
+	excluded map[identity.ID]bool
 	// pending is what was picked for a relay and its roster entry doesn't show yet.
 	pending map[identity.ID]int64
 	// pool is the relays that an upload uses, and poolLots what each holds.
@@ -52,7 +54,7 @@ type Placer struct {
 func New(cfg Config, r *roster.Roster, rng *rand.Rand) *Placer {
 	return &Placer{
 		cfg: cfg, rng: rng, roster: r,
-		stripes: map[int]*stripe{}, excluded: map[identity.ID]bool{}, avoided: map[identity.ID]bool{},
+		stripes: map[int]*stripe{}, excluded: map[identity.ID]bool{},
 		pending: map[identity.ID]int64{}, poolLots: map[identity.ID]int{},
 	}
 }
@@ -93,23 +95,35 @@ func (p *Placer) join(id identity.ID) {
 // Exclude keeps a relay from being picked. What it holds stays noted.
 func (p *Placer) Exclude(id identity.ID) { p.excluded[id] = true }
 
-// Avoid has a relay picked only where no other copy would count.
-func (p *Placer) Avoid(id identity.ID) { p.avoided[id] = true }
-
 // Readmit undoes [Placer.Exclude].
 func (p *Placer) Readmit(id identity.ID) { delete(p.excluded, id) }
 
 // Note records that relay holds lot already. Noting it twice changes nothing.
 func (p *Placer) Note(lot int, relay roster.Relay) {
 	s, column := p.locate(lot)
-	id := idKey(&relay.ID)
-	if s.find(id, column) >= 0 {
+	holder := HolderOf(&relay)
+	if s.find(holder.relay, column) >= 0 {
 		return
 	}
-	s.add(holding{id, nameKey(relay.Volunteer), uint32(nameKey(relay.Region)), column})
+	s.Add(int(column), holder)
 	if p.cfg.Spread > 0 {
 		p.join(relay.ID)
 	}
+}
+
+// NoteStripe is [Placer.Note] for all holders of a stripe of which none is noted yet.
+func (p *Placer) NoteStripe(index int, holders *Holders) {
+	if p.stripes[index] == nil {
+		p.stripes[index] = &stripe{Holders: Holders{slices.Grow(slices.Clip(holders.held), p.cfg.Copies)}}
+	}
+}
+
+// doubts reports whether a relay is not to be picked, or only as the last choice.
+func (p *Placer) doubts(id identity.ID) (excluded, avoided bool) {
+	if p.cfg.Doubt != nil {
+		excluded, avoided = p.cfg.Doubt(id)
+	}
+	return excluded || p.excluded[id], avoided
 }
 
 // Drop records that a relay no longer holds lot.
@@ -138,7 +152,7 @@ func (p *Placer) locate(lot int) (s *stripe, column uint8) {
 		return p.last, uint8(column)
 	}
 	if s = p.stripes[g.Stripe(lot)]; s == nil {
-		s = &stripe{held: make([]holding, 0, g.Width()*p.cfg.Copies+p.cfg.Copies)}
+		s = &stripe{Holders: Holders{make([]holding, 0, g.Width()*p.cfg.Copies+p.cfg.Copies)}}
 		p.stripes[g.Stripe(lot)] = s
 	}
 	p.last, p.lastFirst = s, lot-g.Column(lot)

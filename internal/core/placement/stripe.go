@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
+	"baton/internal/core/roster"
 )
 
 // A key stands for an id or a name. The seed is secret, so nobody can make two
@@ -19,6 +20,17 @@ func nameKey(name string) key { return key(maphash.String(keySeed, name)) }
 
 func idKey(id *identity.ID) key { return key(maphash.Bytes(keySeed, id[:])) }
 
+// A Holder is what placement knows of a relay that has a copy.
+type Holder struct {
+	relay, volunteer key
+	region           uint32
+}
+
+// HolderOf returns r as a holder.
+func HolderOf(r *roster.Relay) Holder {
+	return Holder{idKey(&r.ID), nameKey(r.Volunteer), uint32(nameKey(r.Region))}
+}
+
 // A holding is one copy of a lot.
 type holding struct {
 	relay, volunteer key
@@ -26,33 +38,34 @@ type holding struct {
 	column           uint8
 }
 
-// A stripe is the copies of one. A keeper notes all of them for each lot that it
-// mends, so they are a flat list with no pointers.
-type stripe struct {
-	held []holding
-	// recalled has what an upload took back. Its signed placements still stand.
-	recalled []holding
-	// seen has a bit for each copy, by hash, and spares most searches for one.
-	seen [64]uint64
+// Holders are the copies of one stripe. Each pick reads all of them, so they are
+// a flat list with no pointers. The zero value has none.
+type Holders struct{ held []holding }
+
+// Add notes a copy.
+func (h *Holders) Add(column int, by Holder) {
+	h.held = append(h.held, holding{by.relay, by.volunteer, by.region, uint8(column)})
 }
 
-func (s *stripe) bit(relay key, column uint8) (word *uint64, mask uint64) {
-	n := (uint64(relay) + uint64(column)) % uint64(64*len(s.seen))
-	return &s.seen[n/64], 1 << (n % 64)
+// Clear forgets the copies of one lot.
+func (h *Holders) Clear(column int) {
+	for i := len(h.held) - 1; i >= 0; i-- {
+		if last := len(h.held) - 1; int(h.held[i].column) == column {
+			h.held[i], h.held = h.held[last], h.held[:last]
+		}
+	}
+}
+
+// A stripe is a placer's view of one.
+type stripe struct {
+	Holders
+	// recalled has what an upload took back. Its signed placements still stand.
+	recalled []holding
 }
 
 // find returns the place of a copy in s.held, or -1.
 func (s *stripe) find(relay key, column uint8) int {
-	if word, mask := s.bit(relay, column); *word&mask == 0 {
-		return -1
-	}
 	return slices.IndexFunc(s.held, func(h holding) bool { return h.relay == relay && h.column == column })
-}
-
-func (s *stripe) add(h holding) {
-	word, mask := s.bit(h.relay, h.column)
-	*word |= mask
-	s.held = append(s.held, h)
 }
 
 // columnsOf returns the lots that a relay holds, and those that its volunteer holds.

@@ -52,6 +52,12 @@ func (d *Duty) review(s *stripe, now time.Time) {
 		if col := &s.columns[i]; col.stale || col.short {
 			d.refresh(col, first+i, s.short[first+i], now)
 			s.view.Set(i, col.copies)
+			s.holders.Clear(i)
+			for at, c := range col.copies {
+				if c.State <= placement.Filling {
+					s.holders.Add(i, col.holders[at].holder)
+				}
+			}
 		}
 	}
 }

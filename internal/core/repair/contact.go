@@ -6,12 +6,14 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
 
 // A contact is a relay that the keeper watches: a holder, a mender or a fellow keeper.
 type contact struct {
 	relay    roster.Relay // as last listed
+	holder   placement.Holder
 	listed   bool
 	listedAt time.Time // when its entry last changed
 
@@ -72,7 +74,7 @@ func (d *Duty) contact(id identity.ID, now time.Time) *contact {
 	if !listed {
 		return nil
 	}
-	c := &contact{relay: relay, listed: true, draining: !relay.Counts(), place: -1, cursor: d.rng.IntN(delivery.MaxLots)}
+	c := &contact{relay: relay, holder: placement.HolderOf(&relay), listed: true, draining: !relay.Counts(), place: -1, cursor: d.rng.IntN(delivery.MaxLots)}
 	d.contacts[id] = c
 	_, period := d.Watched()
 	c.auditAt = now.Add(d.within(d.cfg.Policy.Audit))

@@ -33,7 +33,7 @@ type Duty struct {
 	filled  bool
 	counter *placement.Counter
 
-	keepers []roster.Relay // the best in rank that answer
+	keepers []roster.Relay // the best in rank that answer; their free space is out of date
 	self    int            // this keeper's place among them, or -1
 	rerank  bool
 
@@ -76,21 +76,13 @@ func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	if r == d.roster {
 		return
 	}
-	d.roster, d.rerank = r, true
-	var changed []*contact
-	for id, c := range d.contacts {
-		relay, listed := r.Get(id)
-		if listed != c.listed || listed && (relay.Boot != c.relay.Boot || relay.Addr != c.relay.Addr || relay.Counts() != c.relay.Counts()) {
-			changed = append(changed, c)
-			c.listed, c.listedAt, c.shunnedUntil = listed, now, time.Time{}
+	earlier := d.roster
+	if d.roster = r; earlier == nil {
+		d.rerank = true
+	} else {
+		for _, id := range r.Changes(earlier) {
+			d.relist(id, now)
 		}
-		if listed {
-			c.relay = relay
-		}
-	}
-	slices.SortFunc(changed, byID)
-	for _, c := range changed {
-		d.hurry(c)
 	}
 	share := d.counter.Share
 	for _, lot := range d.counter.SetRoster(r) {
@@ -101,6 +93,30 @@ func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	}
 	d.unpark(now)
 	d.rank(now)
+}
+
+// relist takes a relay's new entry on the roster, or that it has none.
+func (d *Duty) relist(id identity.ID, now time.Time) {
+	relay, listed := d.roster.Get(id)
+	relay.ID, d.nextCheck = id, time.Time{}
+	d.rerank = d.rerank || d.mayKeep(&relay)
+	c := d.contacts[id]
+	if c == nil {
+		return
+	}
+	if listed != c.listed || listed && (relay.Boot != c.relay.Boot || relay.Addr != c.relay.Addr || relay.Counts() != c.relay.Counts()) {
+		c.listed, c.listedAt, c.shunnedUntil = listed, now, time.Time{}
+		d.hurry(c)
+	}
+	if listed {
+		c.relay, c.holder = relay, placement.HolderOf(&relay)
+	}
+}
+
+// mayKeep reports whether news of a relay can change who the keepers are.
+func (d *Duty) mayKeep(r *roster.Relay) bool {
+	return len(d.keepers) < roster.KeeperCount || d.isKeeper(r.ID) ||
+		r.KeeperRank(d.cfg.Delivery) >= d.keepers[roster.KeeperCount-1].KeeperRank(d.cfg.Delivery)
 }
 
 // rank picks the keepers anew, passing over those that fail this one's probes.

@@ -11,7 +11,8 @@ import (
 type stripe struct {
 	index    int
 	columns  []column
-	view     *View // of the columns
+	view     *View             // of the columns
+	holders  placement.Holders // their copies that are held or filling
 	dirty    bool
 	whole    bool      // it once had all its copies
 	young    bool      // its short lots may still be filling from the sender

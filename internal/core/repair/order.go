@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
@@ -99,12 +100,8 @@ func (d *Duty) Orders(lots delivery.LotSet, now time.Time) (orders []Order) {
 		return nil
 	}
 	placer := d.placer(now)
-	var noted *stripe
 	for _, gap := range due {
-		if gap.stripe != noted {
-			noted = gap.stripe
-			d.note(placer, noted)
-		}
+		placer.NoteStripe(gap.stripe.index, &gap.stripe.holders)
 		l := gap.shortage
 		from := l.turns.from
 		for _, target := range d.targets(placer, gap.Gap, l, now) {
@@ -149,27 +146,14 @@ func (d *Duty) placer(now time.Time) *placement.Placer {
 	if !d.uploaded && (d.seen < len(d.stripes) || d.attended && now.Sub(d.seenAt) < d.cfg.Policy.Refill) {
 		cfg.Holds = d.Claims
 	}
-	placer := placement.New(cfg, d.roster, d.rng)
-	for id, c := range d.contacts {
-		if c.standing() != (standing{}) || c.strikes > 0 || c.unproved().Len() > 0 || now.Before(c.shunnedUntil) {
-			placer.Exclude(id)
-		} else if now.Before(c.avoidedUntil) {
-			placer.Avoid(id)
+	cfg.Doubt = func(id identity.ID) (excluded, avoided bool) {
+		c := d.contacts[id]
+		if c == nil {
+			return false, false
 		}
+		return c.standing() != (standing{}) || c.strikes > 0 || c.unproved().Len() > 0 || now.Before(c.shunnedUntil), now.Before(c.avoidedUntil)
 	}
-	return placer
-}
-
-// note tells placer of the holders of a stripe that has been assessed.
-func (d *Duty) note(placer *placement.Placer, s *stripe) {
-	first := d.cfg.Geometry.Lot(s.index, 0)
-	for i := range s.columns {
-		for at, c := range s.columns[i].copies {
-			if c.State == placement.Held || c.State == placement.Filling {
-				placer.Note(first+i, s.columns[i].holders[at].relay)
-			}
-		}
-	}
+	return placement.New(cfg, d.roster, d.rng)
 }
 
 // sources returns at most limit of the lot's sources. Strays come last, so that

@@ -48,7 +48,7 @@ const downFactor = 3
 func (d *Duty) Probes(limit int, now time.Time) (probes []Probe) {
 	for len(probes) < limit && len(d.queue) > 0 && !d.queue[0].probeAt.After(now) {
 		c := d.queue[0]
-		if !d.Keeping() && !d.isKeeper(c) && !c.isDown() {
+		if !d.Keeping() && !d.isKeeper(c.relay.ID) && !c.isDown() {
 			d.schedule(c, now.Add(d.period(c)))
 			continue
 		}
@@ -187,7 +187,7 @@ func (d *Duty) settle(c *contact, before standing, now time.Time) {
 		if c.isDown() {
 			d.down[c.relay.ID] = c
 		}
-		d.rerank = true
+		d.rerank, d.nextCheck = d.rerank || d.mayKeep(&c.relay), time.Time{}
 		d.rank(now)
 	}
 	switch {
@@ -207,7 +207,7 @@ func (d *Duty) period(c *contact) time.Duration {
 	switch {
 	case c.isDown():
 		return downFactor * period
-	case d.isKeeper(c):
+	case d.isKeeper(c.relay.ID):
 		return d.cfg.Policy.Probe
 	case c.mending:
 		return min(period, d.cfg.Policy.Turn)
@@ -216,8 +216,13 @@ func (d *Duty) period(c *contact) time.Duration {
 	}
 }
 
-func (d *Duty) isKeeper(c *contact) bool {
-	return slices.ContainsFunc(d.keepers, func(r roster.Relay) bool { return r.ID == c.relay.ID })
+func (d *Duty) isKeeper(id identity.ID) bool {
+	for i := range d.keepers {
+		if d.keepers[i].ID == id {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Duty) needless(c *contact, now time.Time) bool {
@@ -225,7 +230,7 @@ func (d *Duty) needless(c *contact, now time.Time) bool {
 		return !c.listed && now.Sub(c.downAt) > d.cfg.Policy.Linger
 	}
 	return c.lots.Len() == 0 && c.filling.Len() == 0 && c.dropped.Len() == 0 && c.ordering == 0 && c.strikes == 0 &&
-		!c.distrusted() && now.After(c.shunnedUntil) && now.After(c.avoidedUntil) && !d.isKeeper(c)
+		!c.distrusted() && now.After(c.shunnedUntil) && now.After(c.avoidedUntil) && !d.isKeeper(c.relay.ID)
 }
 
 func (d *Duty) forget(c *contact) {

@@ -48,6 +48,7 @@ type Roster struct {
 	// contested says that the merge left out a relay for another with its invite.
 	contested  bool
 	volunteers lazyVolunteers
+	changes    lastChanges
 }
 
 // New returns the roster of relays, which must have distinct ids. It keeps the slice.

@@ -21,8 +21,10 @@ type accounts struct {
 }
 
 func (d *job) shareOffer() share.Offer {
-	invite := d.offer().Invite
-	return share.Offer{Sender: share.Sender(identity.ID(slices.Concat(invite[:], invite[:]))), Quota: d.offer().Quota, Geometry: d.g, Copies: d.copies()}
+	o := d.offer()
+	var sender identity.ID
+	copy(sender[:], o.Invite[:])
+	return share.Offer{Sender: share.Sender(sender), Quota: o.Quota, Geometry: d.g, Copies: o.Copies}
 }
 
 // reserve has the target of f set room aside for it, or refuse it.
@@ -64,10 +66,12 @@ func (w *world) startMends(r *relay) {
 	}
 }
 
+// newSpace leaves out the signed lots of honest deliveries that are handed off. Their
+// senders have no other, and they take a tiny part of a relay's tables.
 func (w *world) newSpace(index relayIndex) *share.Space {
 	r := &w.all[index]
 	holdings := slices.Clone(r.squats)
-	for _, d := range w.jobs {
+	for _, d := range w.senders {
 		if h := d.holdings[index]; h != nil && h.lots.Len() > 0 {
 			lots := h.lots.Len()
 			holdings = append(holdings, share.Holding{Delivery: d.id, Sender: d.shareOffer().Sender, Lots: lots, Bytes: int64(lots) * d.stripes[0].lotBytes})

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/repair"
+	"baton/internal/core/roster"
 	"baton/internal/core/share"
 )
 
@@ -26,19 +27,23 @@ type request struct {
 
 // keeping is the state of a delivery's keepers.
 type keeping struct {
-	seats   []relayIndex // of all its keepers
-	keepers []*keeper    // those that do their work
-	strain  repair.Strain
+	seats    []relayIndex // of all its keepers
+	seatedOn *roster.Roster
+	keepers  []*keeper // those that do their work
+	strain   repair.Strain
 }
 
 func (w *world) clock() time.Time { return epoch.Add(w.now) }
 
 // appoint follows the roster's choice of keepers.
 func (d *job) appoint() {
-	d.seats = d.seats[:0]
-	for _, r := range d.w.roster.Keepers(d.id) {
-		d.seats = append(d.seats, indexOf(r.ID))
+	if d.seatsMayChange() {
+		d.seats = d.seats[:0]
+		for _, r := range d.w.roster.Keepers(d.id) {
+			d.seats = append(d.seats, indexOf(r.ID))
+		}
 	}
+	d.seatedOn = d.w.roster
 	d.keepers = slices.DeleteFunc(d.keepers, func(k *keeper) bool { return !slices.Contains(d.seats, k.index) })
 	for _, seat := range d.seats {
 		atWork := slices.ContainsFunc(d.keepers, func(k *keeper) bool { return k.index == seat })
@@ -46,6 +51,14 @@ func (d *job) appoint() {
 			d.keepers = append(d.keepers, d.newKeeper(seat))
 		}
 	}
+}
+
+func (d *job) seatsMayChange() bool {
+	if len(d.seats) < roster.KeeperCount {
+		return true
+	}
+	least := d.w.all[d.seats[len(d.seats)-1]].KeeperRank(d.id)
+	return slices.ContainsFunc(d.w.roster.Changes(d.seatedOn), func(id identity.ID) bool { return d.w.all[indexOf(id)].KeeperRank(d.id) >= least })
 }
 
 // newKeeper returns one to which every live holder has announced itself.

@@ -37,8 +37,9 @@ type world struct {
 	lastCrowd share.Crowd
 	crowdOn   *roster.Roster
 
-	jobs  []*job // admitted and not released
-	fills [classes][]*fill
+	jobs    []*job // admitted and not released
+	senders []*job // those of them that are being uploaded, or are hostile
+	fills   [classes][]*fill
 
 	totals totals
 	report Report
@@ -94,6 +95,7 @@ func (w *world) step() error {
 			return err
 		}
 	}
+	w.senders = slices.DeleteFunc(slices.Clone(w.jobs), func(d *job) bool { return d.held && d.user >= 0 })
 	w.besiege()
 	inParallel(w.jobs, (*job).decide)
 	w.certify()
