@@ -111,10 +111,10 @@ func (p *Placer) Note(lot int, relay roster.Relay) {
 	}
 }
 
-// NoteStripe is [Placer.Note] for all holders of a stripe of which none is noted yet.
+// NoteStripe is [Placer.Note] for all holders of a stripe of which none is noted yet. Picks are added to them.
 func (p *Placer) NoteStripe(index int, holders *Holders) {
 	if p.stripes[index] == nil {
-		p.stripes[index] = &stripe{Holders: Holders{slices.Grow(slices.Clip(holders.held), p.cfg.Copies)}}
+		p.stripes[index] = &stripe{Holders: holders}
 	}
 }
 
@@ -152,7 +152,7 @@ func (p *Placer) locate(lot int) (s *stripe, column uint8) {
 		return p.last, uint8(column)
 	}
 	if s = p.stripes[g.Stripe(lot)]; s == nil {
-		s = &stripe{Holders: Holders{make([]holding, 0, g.Width()*p.cfg.Copies+p.cfg.Copies)}}
+		s = &stripe{Holders: &Holders{make([]holding, 0, g.Width()*p.cfg.Copies+p.cfg.Copies)}}
 		p.stripes[g.Stripe(lot)] = s
 	}
 	p.last, p.lastFirst = s, lot-g.Column(lot)

@@ -58,7 +58,7 @@ func (h *Holders) Clear(column int) {
 
 // A stripe is a placer's view of one.
 type stripe struct {
-	Holders
+	*Holders
 	// recalled has what an upload took back. Its signed placements still stand.
 	recalled []holding
 }

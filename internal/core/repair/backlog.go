@@ -61,11 +61,11 @@ func (d *Duty) eachOverdue(now time.Time, visit func(lot int, l *shortage, count
 		if s.young {
 			continue
 		}
-		for lot, l := range s.short {
-			count := s.Counts[d.cfg.Geometry.Column(lot)]
+		for _, l := range s.short {
+			count := s.Counts[d.cfg.Geometry.Column(l.lot)]
 			inGrace := l.turns != nil && !l.turns.parked && now.Before(l.turns.from)
 			if !inGrace && !l.housed && (count.Sources > 0 || s.Lost == 0) {
-				visit(lot, l, count)
+				visit(l.lot, l, count)
 			}
 		}
 	}

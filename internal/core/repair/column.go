@@ -14,7 +14,7 @@ type column struct {
 	copies   []placement.Copy // that it has, counts on, or has just lost
 	holders  []*contact       // of those
 	stale    bool
-	short    bool // it has a shortage
+	short    *shortage // nil while it has its copies
 }
 
 // join notes that c has a part in lot.
@@ -22,7 +22,7 @@ func (d *Duty) join(c *contact, lot int) {
 	g := d.cfg.Geometry
 	index := g.Stripe(lot)
 	if d.stripes[index] == nil {
-		d.stripes[index] = &stripe{index: index, columns: make([]column, g.Width()), view: NewView(g), short: map[int]*shortage{}}
+		d.stripes[index] = &stripe{index: index, columns: make([]column, g.Width()), view: NewView(g)}
 	}
 	if col := &d.stripes[index].columns[g.Column(lot)]; !slices.Contains(col.contacts, c) {
 		col.contacts = append(col.contacts, c)
@@ -48,9 +48,13 @@ func (d *Duty) touch(s *stripe) {
 // review brings the view of s up to date.
 func (d *Duty) review(s *stripe, now time.Time) {
 	first := d.cfg.Geometry.Lot(s.index, 0)
+	var before [8]placement.Copy
 	for i := range s.columns {
-		if col := &s.columns[i]; col.stale || col.short {
-			d.refresh(col, first+i, s.short[first+i], now)
+		if col := &s.columns[i]; col.stale || col.short != nil {
+			was, stale := append(before[:0], col.copies...), col.stale
+			if d.refresh(col, first+i, now); !stale && slices.Equal(was, col.copies) {
+				continue
+			}
 			s.view.Set(i, col.copies)
 			s.holders.Clear(i)
 			for at, c := range col.copies {
@@ -62,7 +66,7 @@ func (d *Duty) review(s *stripe, now time.Time) {
 	}
 }
 
-func (d *Duty) refresh(col *column, lot int, l *shortage, now time.Time) {
+func (d *Duty) refresh(col *column, lot int, now time.Time) {
 	col.stale, col.copies, col.holders = false, col.copies[:0], col.holders[:0]
 	col.contacts = slices.DeleteFunc(col.contacts, func(c *contact) bool {
 		holds := c.lots.Has(lot)
@@ -71,7 +75,7 @@ func (d *Duty) refresh(col *column, lot int, l *shortage, now time.Time) {
 		}
 		state, counts := d.stateOf(c, now)
 		if !holds || c.dropped.Has(lot) { // it is only promised
-			state, counts = placement.Filling, counts && state == placement.Held && l.believes(c, now)
+			state, counts = placement.Filling, counts && state == placement.Held && col.short.believes(c, now)
 		}
 		if !counts {
 			return false

@@ -21,7 +21,7 @@ type stripe struct {
 	strays   bool      // a short lot has one, which a new roster may bring into its window
 	reviewAt time.Time // when time alone changes its gaps, or zero
 	Assessment
-	short map[int]*shortage // by lot
+	short []*shortage // those of the columns
 }
 
 // reassess brings up to date the stripes that changed, or whose time has come.
@@ -64,11 +64,10 @@ func (d *Duty) assess(s *stripe, now time.Time) {
 	d.age(s, now)
 	s.strays = false
 	for column, count := range s.Counts {
-		if count.Copies >= d.cfg.Copies && !s.columns[column].short {
+		if count.Copies >= d.cfg.Copies && s.columns[column].short == nil {
 			continue
 		}
-		s.columns[column].short = count.Copies < d.cfg.Copies
-		if l := d.noteCount(s, first+column, s.columns[column].copies, now); l != nil {
+		if l := d.noteCount(s, first+column, now); l != nil {
 			if s.strays = s.strays || count.Sources > count.Sure; s.Gone < gone { // a rebuild may work now
 				l.rebuilds, l.restUntil = 0, time.Time{}
 			}
@@ -100,18 +99,20 @@ func (d *Duty) age(s *stripe, now time.Time) {
 }
 
 // noteCount begins, continues or ends the shortage of a lot, and returns it.
-func (d *Duty) noteCount(s *stripe, lot int, copies []placement.Copy, now time.Time) *shortage {
-	count, l := s.Counts[d.cfg.Geometry.Column(lot)], s.short[lot]
+func (d *Duty) noteCount(s *stripe, lot int, now time.Time) *shortage {
+	column := d.cfg.Geometry.Column(lot)
+	col := &s.columns[column]
+	count, l := s.Counts[column], col.short
 	if count.Copies >= d.cfg.Copies {
-		for l != nil && len(l.orders) > 0 {
+		for len(l.orders) > 0 {
 			l.end(l.orders[0])
 		}
-		delete(s.short, lot)
+		col.short, s.short = nil, slices.DeleteFunc(s.short, func(other *shortage) bool { return other == l })
 		return nil
 	}
 	if l == nil {
-		l = &shortage{best: count.Copies}
-		s.short[lot] = l
+		l = &shortage{lot: lot, best: count.Copies}
+		col.short, s.short = l, append(s.short, l)
 	}
 	if count.Sources < l.sources || l.fellAt.IsZero() {
 		l.fellAt = now
@@ -124,11 +125,12 @@ func (d *Duty) noteCount(s *stripe, lot int, copies []placement.Copy, now time.T
 		l.best, l.trustUntil = count.Copies, time.Time{}
 	}
 	mendable := !s.young && (count.Sources > 0 || s.Lost == 0)
-	if l.trustUntil.IsZero() && mendable && inState(copies, placement.Filling) > len(l.orders) {
+	if l.trustUntil.IsZero() && mendable && inState(col.copies, placement.Filling) > len(l.orders) {
 		l.trustUntil = now.Add(d.cfg.Policy.Patience(d.cfg.Geometry))
 	}
-	for _, at := range l.deadlines() {
-		bringForward(&s.reviewAt, at, now)
+	bringForward(&s.reviewAt, l.trustUntil, now)
+	for _, o := range l.orders {
+		bringForward(&s.reviewAt, o.until, now)
 	}
 	return l
 }
@@ -141,8 +143,8 @@ func (d *Duty) timeGaps(s *stripe, now time.Time) {
 		s.copyFirst(d.cfg.Geometry, d.cfg.Copies)
 		s.rationUrgency(d.cfg.Geometry, d.cfg.Copies)
 	}
-	for lot, l := range s.short {
-		at := slices.IndexFunc(s.Gaps, func(gap Gap) bool { return gap.Lot == lot })
+	for _, l := range s.short {
+		at := slices.IndexFunc(s.Gaps, func(gap Gap) bool { return gap.Lot == l.lot })
 		if at < 0 {
 			l.turns, l.housed = nil, false
 			continue

@@ -68,6 +68,9 @@ func (d *Duty) doubtsLink(now time.Time) bool {
 // mostFellSilent reports whether most relays have just stopped answering without
 // the roster bearing that out.
 func (d *Duty) mostFellSilent(now time.Time) bool {
+	if 2*len(d.down) <= len(d.contacts) {
+		return false
+	}
 	sudden := 0
 	for _, c := range d.down {
 		if c.listed && now.Sub(c.downAt) < d.cfg.Policy.Young {

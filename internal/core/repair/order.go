@@ -210,7 +210,7 @@ func (d *Duty) Ordered(sent Order, accepted delivery.LotSet, impossible bool, no
 	c.ordering, c.news = max(0, c.ordering-1), c.news+1
 	for _, o := range sent.orders {
 		s := d.stripes[d.cfg.Geometry.Stripe(o.lot)]
-		l := s.short[o.lot]
+		l := s.columns[d.cfg.Geometry.Column(o.lot)].short
 		if accepted.Has(o.lot) {
 			if !o.over && l.trustUntil.IsZero() {
 				l.trustUntil = o.until

@@ -11,6 +11,7 @@ const maxRebuilds = 3
 
 // A shortage is a keeper's memory of a lot, for as long as it has too few copies.
 type shortage struct {
+	lot   int
 	turns *wait // nil while no copy is to be ordered
 
 	// Relays' word that they are fetching the lot is believed until trustUntil. The
@@ -98,13 +99,4 @@ func (d *Duty) fail(l *shortage, o *order, now time.Time) {
 	if l.rebuilds++; l.rebuilds >= max(maxRebuilds, d.cfg.Copies) {
 		l.rebuilds, l.restUntil = 0, now.Add(d.cfg.Policy.GiveUp)
 	}
-}
-
-// deadlines returns the times at which the keeper stops believing a relay.
-func (l *shortage) deadlines() []time.Time {
-	times := []time.Time{l.trustUntil}
-	for _, o := range l.orders {
-		times = append(times, o.until)
-	}
-	return times
 }

@@ -65,7 +65,7 @@ type dueGap struct {
 func (d *Duty) byNeed(routine bool, now time.Time) (gaps []dueGap) {
 	for _, s := range d.troubled {
 		for _, gap := range s.Gaps {
-			if l := s.short[gap.Lot]; (routine || gap.Endangered) && !now.Before(l.turns.from) {
+			if l := s.columns[d.cfg.Geometry.Column(gap.Lot)].short; (routine || gap.Endangered) && !now.Before(l.turns.from) {
 				gaps = append(gaps, dueGap{gap, s, l, s.need(gap, d.cfg.Geometry)})
 			}
 		}

@@ -53,7 +53,7 @@ type Scenario struct {
 	Copies     int           `json:"copies"`
 	Hold       time.Duration `json:"hold_ns"`
 	// Coarse makes every piece this many times as large. There are that many fewer
-	// lots to follow, and each takes that much longer to copy.
+	// lots to follow, each takes that much longer to copy, and routine probes are that much rarer.
 	Coarse int `json:"coarse"`
 	// Jobs, if any, are offered to an empty network once, in place of Deliveries.
 	Jobs []Job `json:"jobs,omitempty"`

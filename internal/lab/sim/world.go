@@ -54,6 +54,7 @@ func Run(ctx context.Context, s Scenario, watch func(Sample)) (*Report, error) {
 	w := &world{Scenario: s, timers: network.DefaultTimers(s.TimeScale), report: Report{Scenario: s}}
 	w.gate, w.plots = admission.NewGate(w.timers), rand.New(rand.NewPCG(s.Seed, 1))
 	w.policy = repair.NewPolicy(w.timers)
+	w.policy.Probes = max(1, w.policy.Probes/s.Coarse)
 	// A record node drops a silent relay, and keepers hear of it at their next check-in.
 	w.fleet = newFleet(&w.Scenario, w.timers.RelayDown+w.timers.CheckIn, rand.New(rand.NewPCG(s.Seed, 0)))
 	if err := errors.Join(w.populate(), w.enlistBlockers()); err != nil {
