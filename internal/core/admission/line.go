@@ -14,6 +14,9 @@ const (
 	Patience = time.Minute
 	// mostPlaces bounds one invite's part of the line. Its further offers wait behind all others.
 	mostPlaces = 64
+	// mostShares, in even shares of the limit, is the most that an invite may gather by having room held.
+	// So on a full network one user in a hundred keeps a twentieth of it from the others at worst.
+	mostShares = 5
 )
 
 // A waiter is an offer's place in the line.
@@ -71,10 +74,13 @@ func (g *Gate) head(me waiter, limit int64, now time.Time) (ahead int, held int6
 	return ahead, held
 }
 
+// MostHeld returns the most that an invite may come to have on relays through room that is held for it.
+func MostHeld(limit int64, senders int) int64 { return min(limit, limit/int64(senders)*mostShares) }
+
 // earns reports whether room may be held for w. None is held for an invite that
-// is out of credit, or has an even share already.
+// is out of credit, has an even share already, or would have too many. Its offer waits until the room is to spare.
 func (a *account) earns(w waiter, limit int64, senders int) bool {
-	return w.last.Sub(w.first) >= Patience && w.stored <= limit && a.live.stored <= limit/int64(senders) &&
+	return w.last.Sub(w.first) >= Patience && a.live.stored <= limit/int64(senders) && a.live.stored+w.stored <= MostHeld(limit, senders) &&
 		a.queued.covers(w.stored) && a.uploads.covers(a.uploads.held+w.stored)
 }
 

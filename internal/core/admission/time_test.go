@@ -108,3 +108,22 @@ func TestASlowUploadWaitsOnlyIfItsRoomIsGone(t *testing.T) {
 	want(slow, 4*day, true)
 	want(later, 4*day+time.Hour, false)
 }
+
+// Such an offer would take all that is released until it fits, and could then keep it for good.
+func TestNoRoomIsHeldForManyEvenShares(t *testing.T) {
+	gate := gateWith()
+	for n := range 60 {
+		gate.HandedOff(offer(10+n, 25e6), start)
+	}
+	want, greedy := asking(t, gate), offer(1, 400e6)
+	for minute := range 30 {
+		after := time.Duration(minute) * time.Minute
+		want(greedy, after, false)
+		gate.Drop(offer(10+minute, 1).ID, start.Add(after))
+		want(offer(100+minute, 25e6), after, true)
+	}
+	for n := range 10 {
+		gate.Drop(offer(100+n, 1).ID, start.Add(30*time.Minute))
+	}
+	want(greedy, 30*time.Minute, true)
+}

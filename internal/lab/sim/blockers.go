@@ -15,8 +15,8 @@ import (
 
 // A blocker is a hostile user.
 type blocker struct {
-	user   int  // below zero
-	filler *job // until it is admitted
+	user    int    // below zero
+	fillers []*job // until they are admitted, one after the other
 	// idle has its admitted offers that it never hands off, and next the one that
 	// it is trying, for each tactic.
 	idle    []*job
@@ -55,9 +55,19 @@ func (w *world) enlistBlockers() error {
 		if slices.ContainsFunc(idleTactics, w.tries) {
 			filler.Bytes -= filler.Bytes / 8
 		}
-		var err error
-		if b.filler, err = w.newJob(filler, user); err != nil {
-			return err
+		parts := []Job{filler}
+		if w.tries(Wedge) {
+			const storedPerByte = 4.5 // with parity, and a little for a limit that varies
+			most := admission.MostHeld(admission.Measure(w.roster, filler.Copies, 0).Limit, w.Deliveries+w.Users)
+			wedge := Job{Bytes: min(filler.Bytes-1, int64(float64(most)/storedPerByte)), Copies: filler.Copies}
+			parts = []Job{wedge, {Bytes: filler.Bytes - wedge.Bytes, Copies: filler.Copies}}
+		}
+		for _, part := range parts {
+			d, err := w.newJob(part, user)
+			if err != nil {
+				return err
+			}
+			b.fillers = append(b.fillers, d)
 		}
 	}
 	return nil
@@ -66,8 +76,9 @@ func (w *world) enlistBlockers() error {
 // block has the hostile users make their offers, before anyone else.
 func (w *world) block() {
 	for _, b := range w.blockers {
-		if d := b.filler; d != nil && w.admits(d) {
-			d.releaseAt, b.filler = math.MaxInt64/2, nil
+		if len(b.fillers) > 0 && w.admits(b.fillers[0]) {
+			d := b.fillers[0]
+			d.releaseAt, b.fillers = math.MaxInt64/2, b.fillers[1:]
 			d.preload()
 			w.claim(d, 1)
 			w.gate.HandedOff(d.offer(), w.clock())

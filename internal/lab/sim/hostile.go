@@ -35,6 +35,7 @@ const (
 	Pester  Tactic = "pester"
 	Trickle Tactic = "trickle"
 	Fill    Tactic = "fill"
+	Wedge   Tactic = "wedge"
 	Pad     Tactic = "pad"
 	Squat   Tactic = "squat"
 	Crumble Tactic = "crumble"
@@ -55,6 +56,7 @@ var Tactics = map[Tactic]string{
 	Pester:   "they keep every relay full of urgent orders that come to nothing",
 	Trickle:  "they have every relay slowly copy lots from them, at about 7 Gbit/s each",
 	Fill:     "hostile users store all that their quotas allow, for ever",
+	Wedge:    "they first store the most for which admission holds room, and then ask for the rest",
 	Squat:    "they make an offer as large as their quota, date it early, never finish it, and renew it",
 	Crumble:  "they do the same with a thousand packages of one byte",
 	Pad:      "they do the same with packages that are all listing and parity",

@@ -127,6 +127,8 @@ type Sample struct {
 	Waiting    int           `json:"waiting"` // for admission
 	Lost       int           `json:"lost"`    // so far
 	Stored     int64         `json:"stored"`
+	Promised   int64         `json:"promised"`
+	Colluding  int           `json:"colluding"` // copies that colluders hold
 	Usable     int64         `json:"usable"`
 	Uplink     int64         `json:"uplink"` // of all relays
 	Repair     float64       `json:"repair"`

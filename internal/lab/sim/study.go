@@ -27,7 +27,7 @@ func Blockade(relays, deliveries int) Scenario {
 	s := Peak(relays)
 	s.Tick, s.Coarse, s.Deliveries = 2*time.Minute, 8, deliveries
 	s.Hostility = Hostility{Colluders: relays / 100, Users: max(1, deliveries/100)}
-	s.Tactics = []Tactic{Boast, Hoard, Creep, Shirk, Stall, Withhold, SayFull, Pester, Trickle, Fill, Squat, Crumble, Pad, Reserve, Flood}
+	s.Tactics = []Tactic{Boast, Hoard, Creep, Shirk, Stall, Withhold, SayFull, Pester, Trickle, Fill, Wedge, Squat, Crumble, Pad, Reserve, Flood}
 	return s
 }
 

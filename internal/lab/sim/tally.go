@@ -118,7 +118,7 @@ func (d *job) pieces() int { return d.g.Rows() * d.g.Width() }
 func (w *world) sample() Sample {
 	span := (w.now - w.totals.sampled).Seconds()
 	s := Sample{
-		At: w.now, Relays: len(w.live), Live: len(w.jobs), Waiting: len(w.waiting), Lost: w.report.Lost,
+		At: w.now, Relays: len(w.live), Live: len(w.jobs), Waiting: len(w.waiting), Lost: w.report.Lost, Promised: w.gate.Stored(),
 		Repair: float64(w.totals.repairBytes) / span, Served: float64(w.totals.servedBytes) / span,
 	}
 	s.Backlog, s.Endangered = w.short()
@@ -134,6 +134,11 @@ func (w *world) sample() Sample {
 			w.report.Messages.BusiestKeeper = max(w.report.Messages.BusiestKeeper, messages[seat]/span)
 		}
 		s.Records += len(d.holdings)
+		for i := range relayIndex(w.Colluders) {
+			if h := d.holdings[i]; h != nil {
+				s.Colluding += h.lots.Len()
+			}
+		}
 		for i := range d.stripes {
 			s.Pieces += int64(len(d.stripes[i].copies) * d.g.RowsIn(i))
 		}
