@@ -37,7 +37,8 @@ type contact struct {
 	downAt        time.Time // zero while it answers
 	secondedAt    time.Time // when the fellows spoke for it, while that stands
 	distrustUntil time.Time // zero while it passes its audits
-	shunnedUntil  time.Time // before which it is given no order
+	shunnedUntil  time.Time // before which it is given no order that is as pressing as refused, or less
+	refused       urgency
 	avoidedUntil  time.Time // before which it is the last choice
 
 	place    int // in the queue, or -1

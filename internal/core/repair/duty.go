@@ -54,6 +54,7 @@ type Duty struct {
 	activeAt  time.Time // no turn starts before this
 	ordered   []*order  // this keeper's, under way
 	budget    Budget
+	cohort    *cohort   // the latest
 	nextCheck time.Time // before which no gap is due, unless a stripe changes
 }
 

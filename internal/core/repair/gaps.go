@@ -114,8 +114,8 @@ func (d *Duty) noteCount(s *stripe, lot int, now time.Time) *shortage {
 		l = &shortage{lot: lot, best: count.Copies}
 		col.short, s.short = l, append(s.short, l)
 	}
-	if count.Sources < l.sources || l.fellAt.IsZero() {
-		l.fellAt = now
+	if count.Sources < l.sources || l.cohort == nil {
+		d.fell(l, now)
 	}
 	l.sources = count.Sources
 	if count.Copies > l.best {

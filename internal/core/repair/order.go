@@ -45,10 +45,12 @@ func (d *Duty) due(now time.Time) (due []dueGap) {
 	if d.reassess(now); len(d.troubled) == 0 || !d.Keeping() || now.Before(d.nextCheck) || d.doubtsLink(now) {
 		return nil
 	}
-	room, budget := d.room(), d.budget
-	for _, gap := range d.byNeed(room > 0, now) {
-		if len(due) < MaxDue && d.turnHasCome(gap.shortage, gap.Gap, now) && d.allows(gap.Gap, room, &budget, now) {
-			due, room = append(due, gap), room-gap.Missing
+	room, budget := d.room(now), d.budget
+	for _, gap := range d.byNeed(room, now) {
+		if len(due) < MaxDue && room.takes(gap.urgency) && d.turnHasCome(gap.shortage, gap.Gap, now) &&
+			(gap.Endangered || budget.Take(d.cfg.Policy, d.cfg.Geometry, d.cfg.Copies, now)) {
+			due = append(due, gap)
+			*room.taken(gap.urgency) += gap.Missing
 		}
 	}
 	if len(due) == 0 {
@@ -57,18 +59,17 @@ func (d *Duty) due(now time.Time) (due []dueGap) {
 	return due
 }
 
-// room returns how many more orders may be under way. One volunteer's take up a
-// quarter at most, so one that sits on them holds up no other lots.
-func (d *Duty) room() int {
-	d.ordered = slices.DeleteFunc(d.ordered, func(o *order) bool { return o.over })
-	limit := d.cfg.Policy.InFlight(d.cfg.Geometry)
-	room, taken := limit, map[string]int{}
+// room counts one volunteer's orders for a quarter of the limit at most, so one that
+// sits on them holds up no other lots.
+func (d *Duty) room(now time.Time) room {
+	d.ordered = slices.DeleteFunc(d.ordered, func(o *order) bool { return o.over && !now.Before(o.restUntil) })
+	r, with := room{limit: d.cfg.Policy.InFlight(d.cfg.Geometry)}, make(map[string]int, len(d.ordered))
 	for _, o := range d.ordered {
-		if taken[o.target.relay.Volunteer]++; taken[o.target.relay.Volunteer] <= limit/4 {
-			room--
+		if with[o.target.relay.Volunteer]++; with[o.target.relay.Volunteer] <= r.limit/4 {
+			*r.taken(o.urgency)++
 		}
 	}
-	return room
+	return r
 }
 
 func (d *Duty) turnHasCome(l *shortage, gap Gap, now time.Time) bool {
@@ -85,13 +86,6 @@ func (d *Duty) turnHasCome(l *shortage, gap Gap, now time.Time) bool {
 	return now.Sub(from) >= d.cfg.Policy.Wait(gap, d.ahead(gap.Lot))
 }
 
-func (d *Duty) allows(gap Gap, room int, budget *Budget, now time.Time) bool {
-	if gap.Endangered {
-		return room > -d.cfg.Policy.InFlight(d.cfg.Geometry)
-	}
-	return room > 0 && budget.Take(d.cfg.Policy, d.cfg.Geometry, d.cfg.Copies, now)
-}
-
 // Orders picks new holders for those of lots that are still due, and counts the
 // copies as on their way.
 func (d *Duty) Orders(lots delivery.LotSet, now time.Time) (orders []Order) {
@@ -99,13 +93,15 @@ func (d *Duty) Orders(lots delivery.LotSet, now time.Time) (orders []Order) {
 	if len(due) == 0 {
 		return nil
 	}
-	placer := d.placer(now)
+	var picking urgency
+	placer := d.placer(&picking, now)
 	for _, gap := range due {
 		placer.NoteStripe(gap.stripe.index, &gap.stripe.holders)
 		l := gap.shortage
+		picking = gap.urgency
 		from := l.turns.from
 		for _, target := range d.targets(placer, gap.Gap, l, now) {
-			o := &order{target: d.contact(target.ID, now), lot: gap.Lot, rebuild: gap.Sources == 0, from: from}
+			o := &order{target: d.contact(target.ID, now), lot: gap.Lot, rebuild: gap.Sources == 0, urgency: gap.urgency, from: from}
 			o.until = now.Add(d.cfg.Policy.Patience(d.cfg.Geometry))
 			o.budgeted = !gap.Endangered && d.budget.Take(d.cfg.Policy, d.cfg.Geometry, d.cfg.Copies, now)
 			l.orders, d.ordered = append(l.orders, o), append(d.ordered, o)
@@ -140,8 +136,8 @@ func (d *Duty) targets(placer *placement.Placer, gap Gap, l *shortage, now time.
 	return targets
 }
 
-// placer returns one that passes over the relays that are no use as targets.
-func (d *Duty) placer(now time.Time) *placement.Placer {
+// placer returns one that passes over the relays that are no use as targets for the gap that it is picking for.
+func (d *Duty) placer(picking *urgency, now time.Time) *placement.Placer {
 	cfg := placement.Config{Geometry: d.cfg.Geometry, Copies: d.cfg.Copies, Counter: d.counter, Rebuilds: true}
 	if !d.uploaded && (d.seen < len(d.stripes) || d.attended && now.Sub(d.seenAt) < d.cfg.Policy.Refill) {
 		cfg.Holds = d.Claims
@@ -151,7 +147,7 @@ func (d *Duty) placer(now time.Time) *placement.Placer {
 		if c == nil {
 			return false, false
 		}
-		return c.standing() != (standing{}) || c.strikes > 0 || c.unproved().Len() > 0 || now.Before(c.shunnedUntil), now.Before(c.avoidedUntil)
+		return c.standing() != (standing{}) || c.strikes > 0 || c.unproved().Len() > 0 || now.Before(c.shunnedUntil) && *picking <= c.refused, now.Before(c.avoidedUntil)
 	}
 	return placement.New(cfg, d.roster, d.rng)
 }
@@ -173,7 +169,7 @@ func (col *column) sources(limit int) (peers []network.Peer) {
 // from which no copy has come in time.
 func (d *Duty) mendOrder(gap dueGap, now time.Time) wire.MendOrder {
 	g, columns := d.cfg.Geometry, gap.stripe.columns
-	mend := wire.MendOrder{LotOrder: wire.LotOrder{Lot: gap.Lot, Peers: columns[g.Column(gap.Lot)].sources(wire.MaxPeers)}, Endangered: gap.Endangered}
+	mend := wire.MendOrder{LotOrder: wire.LotOrder{Lot: gap.Lot, Peers: columns[g.Column(gap.Lot)].sources(wire.MaxPeers)}, Endangered: gap.Endangered, InWave: gap.urgency.inWave()}
 	if gap.Sure > 1 || gap.Sure == 1 && !gap.shortage.overdue(now) {
 		return mend
 	}
@@ -217,6 +213,9 @@ func (d *Duty) Ordered(sent Order, accepted delivery.LotSet, impossible bool, no
 			}
 			continue
 		}
+		if !now.Before(c.shunnedUntil) || o.urgency > c.refused {
+			c.refused = o.urgency
+		}
 		c.shunnedUntil = now.Add(d.cfg.Policy.Turn)
 		d.setFilling(c, c.filling.Without(delivery.Lots(o.lot)))
 		if o.over {
@@ -226,6 +225,9 @@ func (d *Duty) Ordered(sent Order, accepted delivery.LotSet, impossible bool, no
 			d.fail(l, o, now)
 		} else {
 			d.cancel(l, o)
+		}
+		if o.urgency.inWave() {
+			o.restUntil = c.shunnedUntil
 		}
 		l.turns, l.housed = &wait{from: o.from}, false
 		d.touch(s)

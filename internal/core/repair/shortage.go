@@ -19,8 +19,9 @@ type shortage struct {
 	trustUntil time.Time
 	best       int
 
-	sources int       // at the last count
-	fellAt  time.Time // when it last lost one
+	sources int     // at the last count
+	waved   bool    // an earlier cohort of it was a wave
+	cohort  *cohort // in which it last lost one
 
 	orders    []*order  // this keeper's, under way
 	failed    []string  // volunteers whose orders came to nothing
@@ -42,9 +43,12 @@ type order struct {
 	lot      int
 	rebuild  bool
 	budgeted bool
+	urgency  urgency
 	from     time.Time // of the lot's turns
 	until    time.Time // for which the target is believed
 	over     bool
+	// restUntil keeps the place of one that was refused in a wave, or the keeper would ask without end.
+	restUntil time.Time
 }
 
 // believes reports whether c's word that it is fetching the lot still stands.

@@ -56,25 +56,28 @@ type dueGap struct {
 	Gap
 	stripe   *stripe
 	shortage *shortage
+	urgency  urgency
 	need     [3]int // the higher, the sooner
 }
 
-// byNeed returns the endangered gaps, and with routine the others after them. Among
-// equals the newest comes first. That costs nothing, since a holder is as likely to leave
-// in any hour. And after a wide outage, the newest lack the holders that won't return.
-func (d *Duty) byNeed(routine bool, now time.Time) (gaps []dueGap) {
+// byNeed returns the gaps for which there is room: those outside a wave first, and of each kind
+// the endangered first. Among equals the newest comes first. That costs nothing, since a holder is as
+// likely to leave in any hour, and the oldest may be a wave's that the keeper did not see.
+func (d *Duty) byNeed(room room, now time.Time) (gaps []dueGap) {
 	for _, s := range d.troubled {
 		for _, gap := range s.Gaps {
-			if l := s.columns[d.cfg.Geometry.Column(gap.Lot)].short; (routine || gap.Endangered) && !now.Before(l.turns.from) {
-				gaps = append(gaps, dueGap{gap, s, l, s.need(gap, d.cfg.Geometry)})
+			l := s.columns[d.cfg.Geometry.Column(gap.Lot)].short
+			if due := (dueGap{Gap: gap, stripe: s, shortage: l, urgency: d.urgency(l, gap)}); room.takes(due.urgency) && !now.Before(l.turns.from) {
+				due.need = s.need(gap, d.cfg.Geometry)
+				gaps = append(gaps, due)
 			}
 		}
 	}
 	slices.SortFunc(gaps, func(a, b dueGap) int {
-		if order := slices.Compare(b.need[:], a.need[:]); order != 0 {
+		if order := cmp.Or(int(b.urgency-a.urgency), slices.Compare(b.need[:], a.need[:])); order != 0 {
 			return order
 		}
-		return cmp.Or(b.shortage.fellAt.Compare(a.shortage.fellAt), a.Lot-b.Lot)
+		return cmp.Or(b.shortage.cohort.began.Compare(a.shortage.cohort.began), a.Lot-b.Lot)
 	})
 	return gaps
 }

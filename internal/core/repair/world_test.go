@@ -39,7 +39,7 @@ type world struct {
 	frozen   bool          // the record nodes are down
 	copyTime time.Duration // that a mender takes
 
-	ordered, urgent, rebuilt, probes int
+	ordered, refused, urgent, rebuilt, probes int
 }
 
 type relay struct {
@@ -52,6 +52,7 @@ type relay struct {
 	drops        bool            // it takes orders and forgets them
 	dodges       bool            // it answers audits with nothing, and announces its lots again
 	cheats       bool            // it goes on claiming what it has lost
+	swamped      bool            // it takes no order of a wave
 	refuses      bool            // it takes no order
 	feigns       delivery.LotSet // lots that it says it is fetching
 	seq          uint64
@@ -246,6 +247,10 @@ func (w *world) carryOut(o Order, k *relay) (accepted delivery.LotSet) {
 	for _, mend := range o.Lots {
 		if target.refuses || !k.reaches(target) {
 			break
+		}
+		if target.swamped && mend.InWave {
+			w.refused++
+			continue
 		}
 		if len(mend.Peers) == 0 {
 			if w.rebuilt++; len(mend.Stripe) < w.g.Data {

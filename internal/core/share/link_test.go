@@ -69,3 +69,17 @@ func TestAFullLinkKeepsItsQueueShort(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaveKeepsNoOtherOrderOut(t *testing.T) {
+	o := share.NewOrders(capacity, link, time.Hour)
+	for {
+		m := mendBy("keeper")
+		if m.InWave, m.Endangered = true, true; !o.Take(m, capacity, start) {
+			break
+		}
+	}
+	other := mendBy("keeper")
+	if !o.Take(other, capacity, start) || o.Start(start) != other {
+		t.Errorf("an order waits behind %d of a wave", o.Len())
+	}
+}

@@ -38,10 +38,18 @@ type Mend struct {
 	Bytes      int64 // of the lot
 	Fetch      int64 // to download: for a rebuild, a whole stripe. The relay keeps it up to date.
 	Endangered bool  // on the orderer's word, so it gains nothing over other volunteers' orders
+	InWave     bool  // it is ahead of no mend that is not
 
 	taken   time.Time
 	due     time.Time // by when it ends, if its sources keep the link half busy
 	started time.Time
+}
+
+func (m *Mend) before(other *Mend) bool {
+	if m.InWave != other.InWave {
+		return other.InWave
+	}
+	return m.Endangered && !other.Endangered
 }
 
 // An Outcome is how a mend ended.
@@ -131,7 +139,7 @@ func (o *Orders) TimeFor(bytes int64) time.Duration {
 // A regular's queue counts for one step less, so that a few volunteers can't keep the
 // rest away. One whose orders come to nothing does not count at all.
 func (o *Orders) ahead(v *orderer, m *Mend) (bytes int64) {
-	bytes = v.queued()
+	bytes = v.queued(m)
 	most, full := bytes+m.Fetch, o.fullUntil.Sub(o.now) > fullAfter
 	for _, other := range o.turns {
 		if other == v || len(other.mends) == 0 || other.inArrears() {
@@ -139,9 +147,9 @@ func (o *Orders) ahead(v *orderer, m *Mend) (bytes int64) {
 		}
 		switch regular := other.took > v.took+regularPart; {
 		case full && !regular:
-			bytes += other.queued()
+			bytes += other.queued(m)
 		case full, !regular && o.now.Before(other.mends[0].due):
-			bytes += min(other.queued(), most)
+			bytes += min(other.queued(m), most)
 		}
 	}
 	return bytes
@@ -153,9 +161,12 @@ func (o *Orders) Pulled(bytes int64, now time.Time) {
 	o.fullUntil = now.Add(min(left, fullFor))
 }
 
-func (v *orderer) queued() (bytes int64) {
+// queued returns the bytes of v's mends that are ahead of next.
+func (v *orderer) queued(next *Mend) (bytes int64) {
 	for _, m := range v.mends {
-		bytes += m.Fetch
+		if !m.InWave || next.InWave {
+			bytes += m.Fetch
+		}
 	}
 	return bytes
 }
@@ -174,7 +185,7 @@ func (o *Orders) Start(now time.Time) *Mend {
 	v := o.turns[at]
 	var next *Mend
 	for _, m := range v.mends {
-		if m.started.IsZero() && (next == nil || m.Endangered && !next.Endangered) {
+		if m.started.IsZero() && (next == nil || m.before(next)) {
 			next = m
 		}
 	}

@@ -6,10 +6,11 @@ type Priority int
 // The priorities.
 const (
 	Handoff    Priority = iota // holders filling a new lot
+	Wave                       // a lot that fell short together with many others
 	Repair                     // a lot that is short
 	Receiving                  // a recipient
 	Endangered                 // a lot close to loss
 )
 
 // Repairs reports whether work of priority p may use what a relay keeps for repair.
-func (p Priority) Repairs() bool { return p == Repair || p == Endangered }
+func (p Priority) Repairs() bool { return p == Wave || p == Repair || p == Endangered }

@@ -70,4 +70,6 @@ type MendOrder struct {
 	LotOrder
 	Stripe     codec.List[LotOrder] `cbor:",omitempty"`
 	Endangered bool                 `cbor:",omitempty"`
+	// InWave says that many holders have gone at once. The lot gives way to those that lose one meanwhile.
+	InWave bool `cbor:",omitempty"`
 }

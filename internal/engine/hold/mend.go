@@ -101,7 +101,7 @@ func (m *Machine) queueMend(a *statement.Admitted, order wire.MendOrder, by shar
 	if len(order.Peers) == 0 && slices.Contains(m.mends.final, name) {
 		return wire.Conflict.Refuse(fmt.Sprintf("lot %d: the sender's parity does not match its signed roots", order.Lot))
 	}
-	d := &mend{Mend: share.Mend{By: by, Bytes: g.LotBytes(order.Lot), Fetch: g.LotBytes(order.Lot), Endangered: order.Endangered}, order: order}
+	d := &mend{Mend: share.Mend{By: by, Bytes: g.LotBytes(order.Lot), Fetch: g.LotBytes(order.Lot), Endangered: order.Endangered, InWave: order.InWave}, order: order}
 	if len(order.Peers) == 0 {
 		d.Fetch *= int64(g.Data)
 	}
@@ -176,10 +176,14 @@ func (m *Machine) surveyed(e Surveyed) {
 }
 
 func (d *mend) charge() charge {
-	if d.Endangered {
+	switch {
+	case d.Endangered:
 		return charge{d.By, wire.Endangered}
+	case d.InWave:
+		return charge{d.By, wire.Wave}
+	default:
+		return charge{d.By, wire.Repair}
 	}
-	return charge{d.By, wire.Repair}
 }
 
 // watchMend turns a copy into a rebuild, which reads a stripe for one lot, only while

@@ -82,6 +82,8 @@ type claim struct {
 // keys or orders can crowd others out. Each by itself weighs at most 1.
 func (k claimKey) group() (group claimKey, most float64) {
 	switch k.priority {
+	case wire.Wave:
+		return claimKey{priority: k.priority}, 1.0 / 32
 	case wire.Repair:
 		return claimKey{priority: k.priority}, 0.25
 	case wire.Endangered:

@@ -176,13 +176,15 @@ func (d *job) request(k *keeper, o repair.Order) request {
 		c := routine
 		if mend.Endangered {
 			c = urgent
+		} else if mend.InWave {
+			c = wave
 		}
 		f := d.start(&d.stripes[d.g.Stripe(mend.Lot)], d.g.Column(mend.Lot), target, c)
 		f.ordered, f.needless = true, d.needless(f)
 		if len(mend.Peers) == 0 && f.nSources == 0 {
 			f.turnToRebuild()
 		}
-		f.mend = share.Mend{By: share.Volunteer(d.w.all[k.index].Volunteer), Bytes: f.stripe.lotBytes, Fetch: f.need, Endangered: mend.Endangered}
+		f.mend = share.Mend{By: share.Volunteer(d.w.all[k.index].Volunteer), Bytes: f.stripe.lotBytes, Fetch: f.need, Endangered: mend.Endangered, InWave: mend.InWave}
 		r.fills = append(r.fills, f)
 	}
 	return r

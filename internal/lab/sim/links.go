@@ -30,6 +30,7 @@ const (
 	urgent  class = iota // endangered lots, and the sender's replacements
 	routine              // other repair
 	handoff              // the first copies
+	wave                 // the routine repair of a wave
 	classes
 )
 
@@ -116,6 +117,7 @@ func (w *world) carry() {
 	w.move(routine, 1)
 	w.move(handoff, 0)
 	w.move(routine, 0)
+	w.move(wave, 0)
 }
 
 func (w *world) move(c class, spareHalves int64) {
