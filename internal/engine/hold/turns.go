@@ -60,6 +60,9 @@ func (m *Machine) grant(l *lane) {
 		c.turnBytes /= 2
 	}
 	t.end = min(w.End(), t.start+c.turnBytes)
+	if c.turnBytes == mostTurnBytes && w.End() <= t.end+geometry.Overhead { // or a whole piece would take two reads
+		t.end = w.End()
+	}
 	if t.isRepair {
 		t.end = w.granted + o.repair.Step(t.end-w.granted, BlockBytes/4)
 	}

@@ -93,6 +93,11 @@ func (s *Scheduler) mayDial(p *peer) bool {
 		return true
 	case p.rest.wait > 0: // its last one failed
 		return false
+	case s.small() && near(2*s.leastTrip(p)): // a handshake costs more than the round trips that it saves
+		if s.heard.IsZero() {
+			s.reviewBy(s.now.Add(tuning.Jitter))
+		}
+		return false
 	case s.small() && s.heard.IsZero():
 		return len(p.flows) < tuning.LeastFlows
 	case s.isAtHand(p) && len(p.flows) >= tuning.LeastFlows*2/3:
