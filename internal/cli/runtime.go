@@ -11,18 +11,19 @@ import (
 // under the promised 512 MB for what the Go runtime does not count.
 const softMemoryBytes = 400_000_000
 
-// maxProcs threads can fill 10 Gbit/s. More spend their time looking for work.
-const maxProcs = 8
+// sendThreads can fill 10 Gbit/s, and more spend their time looking for work. A receive
+// gets more, since Go counts a thread for the first milliseconds that it waits for the disk.
+const sendThreads, receiveThreads = 8, 16
 
 // fitRuntime sets Go's memory and threads for so many transfers at once.
-func fitRuntime(transfers int64) {
+func fitRuntime(transfers int64, threads int) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(transfers * softMemoryBytes)
 	}
 	if os.Getenv("GOGC") == "" {
 		putOffCollecting()
 	}
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcs))
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), threads))
 }
 
 // putOffCollecting has the first collection wait for a heap of 32 MB, not 4. A short

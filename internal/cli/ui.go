@@ -24,7 +24,7 @@ Transfers go on when the page is closed. They stop with this command, and can be
 			if err != nil {
 				return err
 			}
-			fitRuntime(web.MaxRunning)
+			fitRuntime(web.MaxRunning, receiveThreads)
 			printer := output.For(cmd)
 			lead := "Paste this link into your browser. It works once. Keep this command running; Ctrl-C ends it."
 			return web.Run(cmd.Context(), web.Config{Home: h, Port: int(port), Link: func(url string) {

@@ -61,7 +61,11 @@ func asUser[T any](cmd *cobra.Command, patience time.Duration, work func(context
 
 // asUserOf is [asUser] for a home that is open.
 func asUserOf[T any](cmd *cobra.Command, h *home.Home, patience time.Duration, work func(context.Context, *account.Account) (T, error)) (T, error) {
-	fitRuntime(1)
+	threads := receiveThreads
+	if cmd.Name() == "send" {
+		threads = sendThreads
+	}
+	fitRuntime(1, threads)
 	return program.Track(cmd, patience, func(ctx context.Context, tracker *progress.Tracker) (T, error) {
 		limit := rateLimit(cmd)
 		user := account.New(h, transport.NewLink(limit, limit), tracker)
