@@ -28,12 +28,22 @@ func init() {
 			if c.Sites && !cmd.Flags().Changed("rtt") {
 				c.Trip = 0
 			}
+			if c.Source != "" {
+				info, err := os.Stat(c.Source)
+				if err != nil {
+					return fault.Local.Wrap(err)
+				}
+				c.Bytes = info.Size()
+			}
 			return checkFar(c)
 		},
 	}
 	isolated(cmd, &c.Config, func() error { return playFar(cmd, c) })
 	flags := cmd.Flags()
 	flags.Var((*units.Size)(&c.Bytes), "size", "of each package")
+	flags.StringVar(&c.Source, "source", "", "a `FILE` to send, in place of --size bytes of new data")
+	flags.IntVar(&c.Copies, "copies", 0, "of each lot (default: the network's)")
+	flags.IntVar(&c.Cores, "cores", 0, "hold every user to the machine's first so many, with taskset")
 	flags.Var(&link, "link", "each user's rate, each way, with IP headers")
 	flags.DurationVar(&c.Trip, "rtt", 200*time.Millisecond, "the round trip of each user's link; with --sites, none unless given")
 	flags.Float64Var(&c.LossPercent, "loss", 0, "the `PERCENT` of packets that each user's link loses, each way")

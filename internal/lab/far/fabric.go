@@ -30,6 +30,7 @@ type fabric struct {
 	seed       uint64
 	trips      [][]time.Duration // between sites
 	congestion string
+	bundling   bool // see [tunnel.OpenBundling]; not with trunks
 	began      time.Time
 
 	ports   []*port
@@ -57,6 +58,7 @@ type port struct {
 
 type packet struct {
 	data   []byte
+	extra  int // bytes that it takes of a link beyond those
 	due    time.Duration
 	passed bool // the downlink
 }
@@ -156,7 +158,11 @@ func (f *fabric) connect(ctx context.Context, p *port) (err error) {
 	if err := p.Make(ctx); err != nil {
 		return err
 	}
-	if p.device, err = tunnel.Open(p.Name); err != nil {
+	open := tunnel.Open
+	if f.bundling {
+		open = tunnel.OpenBundling
+	}
+	if p.device, err = open(p.Name); err != nil {
 		return fmt.Errorf("make a TUN device: %w", err)
 	}
 	return hosted.Script(ctx, fmt.Sprintf(`ip link set %[1]s netns %[1]s
@@ -166,26 +172,33 @@ func (f *fabric) connect(ctx context.Context, p *port) (err error) {
 
 // collect takes what a host sends, until its device is closed.
 func (f *fabric) collect(from *port) {
-	buffer := make([]byte, from.mtu)
+	buffer, prefix := make([]byte, from.mtu), 0
+	if f.bundling {
+		buffer, prefix = make([]byte, tunnel.BundleBytes), tunnel.PrefixBytes
+	}
 	for {
 		n, err := from.device.Read(buffer)
 		if errors.Is(err, os.ErrClosed) {
 			return
 		}
-		if n < ipHeaderBytes || buffer[0]>>4 != 4 {
+		if n < prefix+ipHeaderBytes || buffer[prefix]>>4 != 4 {
 			continue
 		}
-		left, ok := from.pass(&from.up, f.now(), n)
-		to := f.addressee(buffer)
+		wire := n
+		if f.bundling {
+			wire = tunnel.WireBytes(buffer[:n])
+		}
+		left, ok := from.pass(&from.up, f.now(), wire)
+		to := f.addressee(buffer[prefix:])
 		if !ok || to == nil {
 			continue
 		}
-		from.sent.Add(int64(n))
+		from.sent.Add(int64(wire))
 		delay, loss := f.path(from.place, to.place)
 		if rand.Float64() < loss {
 			continue
 		}
-		if next := (&packet{data: slices.Clone(buffer[:n]), due: left + delay}); to.Remote {
+		if next := (&packet{data: slices.Clone(buffer[:n]), extra: wire - n, due: left + delay}); to.Remote {
 			f.trunks[to.machine].carry(next, f.now)
 		} else {
 			to.expect(next)
@@ -210,7 +223,6 @@ func (f *fabric) deliver(ctx context.Context, to *port) {
 	for {
 		data, wait := to.next(f.now())
 		if data != nil {
-			to.received.Add(int64(len(data)))
 			_, _ = to.device.Write(data) // a packet may be lost
 			continue
 		}
@@ -234,9 +246,10 @@ func (p *port) next(now time.Duration) (data []byte, wait time.Duration) {
 		}
 		first, _ := heap.Pop(&p.coming).(*packet)
 		if first.passed {
+			p.received.Add(int64(len(first.data) + first.extra))
 			return first.data, 0
 		}
-		if first.due, first.passed = p.pass(&p.down, first.due, len(first.data)); first.passed {
+		if first.due, first.passed = p.pass(&p.down, first.due, len(first.data)+first.extra); first.passed {
 			heap.Push(&p.coming, first)
 		}
 	}

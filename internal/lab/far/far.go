@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -36,7 +37,9 @@ type Config struct {
 	hosted.Config
 	Seed                uint64
 	Bytes               int64
-	Senders, Recipients int // each sender has recipients of its own
+	Senders, Recipients int    // each sender has recipients of its own
+	Source              string // a file to send in place of Bytes of new data
+	Copies              int    // or 0
 	SendOnly            bool
 	Timeout             time.Duration // of one command
 
@@ -45,6 +48,7 @@ type Config struct {
 	Trip        time.Duration
 	LossPercent float64 // each way
 	MTU         int
+	Cores       int // to which each user is held, or 0
 
 	Queue      time.Duration // of every link
 	Congestion string        // of every host
@@ -72,6 +76,7 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		r.network.TimeScale = workload.TimeScale
 	}
 	f := &fabric{seed: r.Seed, trips: siteTrips, congestion: r.Congestion}
+	f.bundling = r.Mbit > fastMbit && r.LossPercent == 0 && r.BrokenPercent == 0 // a loss would take a whole bundle
 	desk := f.plan(place{sound: true}, fastMbit, r.Queue, nodeMTU)
 	r.plan(f)
 	stop, err := f.start(ctx)
@@ -125,6 +130,12 @@ func (r *run) plan(f *fabric) {
 		for user := range 1 + r.Recipients {
 			p.ports = append(p.ports, f.plan(place{site: (i + user) % sites, trip: r.Trip, loss: r.LossPercent / 100}, r.Mbit, r.Queue, r.MTU))
 		}
+		for _, user := range p.ports {
+			user.Cores = r.Cores
+		}
+		if r.Source != "" {
+			p.path, p.given = r.Source, true
+		}
 		r.parcels = append(r.parcels, p)
 	}
 }
@@ -161,8 +172,14 @@ func (r *run) sendAll(ctx context.Context) ([]Transfer, error) {
 	sends := make([]Transfer, len(r.parcels))
 	for i, p := range r.parcels {
 		group.Go(func() (err error) {
-			sends[i], err = r.time(ctx, p, 0, "send", p.path, "--to", p.recipients(), "--keep", "0", "--verbose")
-			p.delivery = sends[i].delivery
+			args := []string{"send", p.path, "--to", p.recipients(), "--keep", "0", "--verbose"}
+			if r.Copies > 0 {
+				args = append(args, "--copies", strconv.Itoa(r.Copies))
+			}
+			sends[i], err = r.time(ctx, p, 0, args...)
+			if p.delivery = sends[i].delivery; p.given {
+				return err
+			}
 			return errors.Join(err, os.Remove(p.path))
 		})
 	}
@@ -194,9 +211,10 @@ func (r *run) time(ctx context.Context, p *parcel, user int, args ...string) (Tr
 	if user == 0 {
 		wire = &at.sent
 	}
-	before := wire.Load()
+	before, usual := wire.Load(), usualRate(wire)
 	result, done, failure := within(ctx, p.people[user], r.Timeout, args...)
 	t := r.measure(at, result, max(done.SentBytes, done.ReceivedBytes), wire.Load()-before)
+	t.Usual = round(usual() * 8 / 1e6 / r.Mbit)
 	t.delivery, t.Failure = done.Delivery, failure
 	return t, r.network.KeepLog(args[0], at.Host, result.Stderr)
 }

@@ -16,6 +16,7 @@ type parcel struct {
 	ports    []*port
 	people   []*hosted.Person
 	path     string
+	given    bool            // the source is not the run's own
 	manifest sample.Manifest // on the sender's machine
 	delivery string          // "" until it is handed off
 }
@@ -30,8 +31,10 @@ func (p *parcel) prepare(ctx context.Context, network *hosted.Network, bytes int
 	if err != nil || p.ports[0].Remote {
 		return err
 	}
-	if err := sample.File(p.path, bytes, seed); err != nil {
-		return err
+	if !p.given {
+		if err := sample.File(p.path, bytes, seed); err != nil {
+			return err
+		}
 	}
 	p.manifest, err = sample.Describe(p.path)
 	return err

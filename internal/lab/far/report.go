@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"baton/internal/lab/cluster"
 )
@@ -23,6 +25,7 @@ type Transfer struct {
 	Trips      float64 `json:"round_trips"`
 	Moved      float64 `json:"moved"` // through the command's sockets
 	Wire       float64 `json:"wire"`  // over its link, with headers and what TCP sent again
+	Usual      float64 `json:"usual"` // the share of the link that its median second filled
 	CPUSeconds float64 `json:"cpu_seconds"`
 	PeakBytes  int64   `json:"peak_bytes"`
 	Failure    string  `json:"failure,omitempty"`
@@ -55,6 +58,33 @@ func (c Config) measure(at *port, result cluster.Result, socketBytes, wireBytes 
 	return t
 }
 
+// usualRate watches a count until the result is called, which returns its median gain in a second.
+func usualRate(count *atomic.Int64) func() float64 {
+	stop, median := make(chan struct{}), make(chan float64)
+	go func() {
+		var gains []float64
+		seconds := time.NewTicker(time.Second)
+		defer seconds.Stop()
+		for last, since := count.Load(), time.Now(); ; {
+			select {
+			case <-seconds.C:
+				now := count.Load()
+				gains = append(gains, float64(now-last)/time.Since(since).Seconds())
+				last, since = now, time.Now()
+			case <-stop:
+				gains = append(gains, 0) // for the part of a second
+				slices.Sort(gains)
+				median <- gains[len(gains)/2]
+				return
+			}
+		}
+	}()
+	return func() float64 {
+		close(stop)
+		return <-median
+	}
+}
+
 // Failures counts the commands that did not succeed.
 func (r Report) Failures() int {
 	return len(slices.DeleteFunc(slices.Concat(r.Sends, r.Receives), func(t Transfer) bool { return t.Failure == "" }))
@@ -65,8 +95,8 @@ func (r Report) Text() string {
 	var text strings.Builder
 	list := func(verb string, transfers []Transfer) {
 		for _, t := range transfers {
-			fmt.Fprintf(&text, "%-7s %-7s site %d %7.2f s, stretch %.3f, %.1f round trips, moved %.3f, wire %.3f, %.1f CPU s, %d MB",
-				verb, t.Host, t.Site, t.Seconds, t.Stretch, t.Trips, t.Moved, t.Wire, t.CPUSeconds, t.PeakBytes/1e6)
+			fmt.Fprintf(&text, "%-7s %-7s site %d %7.2f s, stretch %.3f, %.1f round trips, moved %.3f, wire %.3f, usually %.2f of the link, %.1f CPU s, %d MB",
+				verb, t.Host, t.Site, t.Seconds, t.Stretch, t.Trips, t.Moved, t.Wire, t.Usual, t.CPUSeconds, t.PeakBytes/1e6)
 			if t.Failure != "" {
 				text.WriteString(" FAILED: " + t.Failure)
 			}

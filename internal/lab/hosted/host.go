@@ -23,6 +23,7 @@ type Host struct {
 	Name, Addr string
 	Mbit       float64 // the rate of its link
 	DiskBytes  int64   // a relay's; 0 is 20 GB
+	Cores      int     // to which baton is held, or 0
 	Remote     bool    // another machine runs it
 
 	home bool // see [Host.MakeHome]

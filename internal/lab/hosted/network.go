@@ -65,7 +65,11 @@ type Person struct {
 // on returns a way to run baton on h, with the threads of a small machine.
 func (w *Network) on(h *Host) *cluster.User {
 	threads := fmt.Sprint("GOMAXPROCS=", 2+int(h.Mbit)/500)
-	return &cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, h.Name), Prefix: h.Enter(), Env: []string{threads}}
+	user := &cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, h.Name), Prefix: h.Enter(), Env: []string{threads}}
+	if h.Cores > 0 {
+		user.Prefix, user.Env = append(user.Prefix, "taskset", "--cpu-list", fmt.Sprint("0-", h.Cores-1)), nil
+	}
+	return user
 }
 
 // Operate runs a `baton network` command.

@@ -8,7 +8,15 @@ import (
 )
 
 // Open makes a TUN device, of which each read and write is one IP packet.
-func Open(name string) (*os.File, error) {
+func Open(name string) (*os.File, error) { return open(name, 0, 0) }
+
+// OpenBundling is [Open] for a device that works as a fast network card does: it takes
+// and gives up to 64 KB of one TCP connection at once, behind [PrefixBytes].
+func OpenBundling(name string) (*os.File, error) {
+	return open(name, unix.IFF_VNET_HDR, unix.TUN_F_CSUM|unix.TUN_F_TSO4)
+}
+
+func open(name string, flags uint16, offloads int) (*os.File, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
@@ -17,8 +25,8 @@ func Open(name string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | flags)
+	if err := errors.Join(unix.IoctlIfreq(fd, unix.TUNSETIFF, request), unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, offloads)); err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
 	return os.NewFile(uintptr(fd), name), nil

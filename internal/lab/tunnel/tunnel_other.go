@@ -9,3 +9,6 @@ import (
 
 // Open fails, as only Linux has the device.
 func Open(string) (*os.File, error) { return nil, errors.ErrUnsupported }
+
+// OpenBundling fails too.
+func OpenBundling(name string) (*os.File, error) { return Open(name) }
