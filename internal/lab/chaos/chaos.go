@@ -190,7 +190,7 @@ func (l *lab) equip(ctx context.Context) error {
 
 func (l *lab) play(ctx context.Context, random *rand.Rand) (err error) {
 	traffic := load.Traffic{
-		Seed: l.Seed, Deliveries: l.Deliveries, Over: l.Duration, Largest: l.largest,
+		Seed: l.Seed, Deliveries: l.Deliveries, Houses: (l.Deliveries + 3) / 4, Over: l.Duration, Largest: l.largest,
 		Copies: copies, Kills: 0.25, Slow: true, Overloaded: l.overloaded,
 	}
 	for _, user := range l.users {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton/internal/core/crypt"
+	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/lab/history"
 	"baton/internal/lab/load"
@@ -59,6 +60,14 @@ func (l *lab) secrets() (*secrets, error) {
 	hidden.add("plaintext", []byte(load.MarkInContents))
 	hidden.add("a file's name", []byte(load.MarkInNames))
 	hidden.add("a title", []byte(load.MarkInTitle))
+	for _, text := range l.load.Links() {
+		link, err := network.ParseDeliveryLink(text)
+		if err != nil {
+			return nil, err
+		}
+		hidden.add("a link", []byte(text[len(text)-40:]))
+		hidden.add("a link's seed", link.Seed[:])
+	}
 	proofs := l.load.Proofs()
 	for _, user := range l.users {
 		opened, err := home.Open(user.Home)

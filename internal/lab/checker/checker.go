@@ -32,6 +32,7 @@ const (
 	Verdict   Rule = "verdict"    // a party was told that copies are safe which were not
 	Revoked   Rule = "revoked"    // a recipient got a package after being revoked
 	Privacy   Rule = "privacy"    // a recipient was shown another
+	Link      Rule = "link"       // a link served two homes, or the record shows another owner
 	Proof     Rule = "proof"      // a true proof failed, or an altered one passed
 	Leak      Rule = "leak"       // a node wrote plaintext, a name or a key
 	Capacity  Rule = "capacity"   // a relay stored more than it offered
@@ -61,6 +62,7 @@ const (
 	HandedOff  = "deliveries handed off"
 	Delivered  = "deliveries handed off and received"
 	Striped    = "deliveries handed off and received, in several stripes"
+	Raced      = "links refused to a second home"
 	LiveFaults = "faults on nodes with live work"
 )
 
@@ -83,6 +85,7 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkTrees(d)
 		c.checkReads(d)
 		c.checkSlices(d)
+		c.checkLinks(d)
 		c.checkOrder(d)
 		c.checkProof(d)
 		c.checkStamps(d)
@@ -150,13 +153,15 @@ type checker struct {
 
 type job struct {
 	*history.Job
-	sends []command
+	sends  []command
+	owners map[string][]owner // by link
 }
 
 type delivery struct {
 	*job
 	id       string
 	commands []command // all that name it, in the order of their starts
+	rivals   []command // of the homes that lost a link; they are not among the others
 	reads    []read
 	kept     []*history.Kept
 	ruined   bool
@@ -176,7 +181,7 @@ func index(events []history.Event, skew time.Duration) *checker {
 		case e.Setting != nil:
 			c.overloaded, c.LeftOut, c.spare = e.Setting.Overloaded, e.Setting.LeftOut, max(c.spare, e.Setting.Spare)
 		case e.Job != nil:
-			c.jobs[e.Job.Bytes] = &job{Job: e.Job}
+			c.jobs[e.Job.Bytes] = &job{Job: e.Job, owners: map[string][]owner{}}
 		case e.Command != nil:
 			c.commands = append(c.commands, command{at, e.Command})
 		case e.Fault != nil:
@@ -185,6 +190,7 @@ func index(events []history.Event, skew time.Duration) *checker {
 			c.censuses = append(c.censuses, census{at, e.Census})
 		}
 	}
+	c.noteOwners()
 	for _, cmd := range c.commands {
 		c.file(cmd)
 	}
@@ -209,14 +215,17 @@ func (c *checker) file(cmd command) {
 			id = cmd.Results[0].Delivery
 		}
 	}
-	if d := c.delivery(id, cmd.Job); d != nil {
-		d.commands = append(d.commands, cmd)
+	if d := c.delivery(id, cmd.Job); d != nil && d.isRival(cmd.User) {
+		d.rivals = append(d.rivals, cmd)
+		return
+	} else if d != nil {
+		d.commands = append(d.commands, d.asHouse(cmd))
 	}
 	for _, line := range cmd.Results {
 		// A proof is read when it is saved, not when it is verified.
 		if line.State != "" && cmd.Verb != history.Verify {
 			if d := c.delivery(line.Delivery, cmp.Or(cmd.Job, line.Bytes)); d != nil {
-				d.reads = append(d.reads, read{cmd, line})
+				d.reads = append(d.reads, read{d.asHouse(cmd), d.byHouse(line)})
 			}
 		}
 	}

@@ -65,6 +65,8 @@ func (c *checker) allowed(cmd command, query bool) bool {
 		return query || cmd.Verb == history.Send && c.overloaded || cmd.Verb == history.Receive && d != nil && d.awaitsGone(cmd)
 	case d == nil:
 		return false
+	case cmd.Code == exitNotFound && d.tooLate(cmd):
+		return true
 	case cmd.Verb == history.Receive:
 		return d.excused(cmd.User, cmd.end) && slices.Contains([]int{exitOther, exitNotFound, exitIntegrity}, cmd.Code)
 	case cmd.Verb == history.Status && cmd.Code == exitIntegrity: // the node that was asked is caught lying
@@ -144,7 +146,7 @@ func (c *checker) checkProof(d *delivery) {
 	var proved bool
 	saved := slices.IndexFunc(d.reads, func(r read) bool { return r.Verb == history.Proof && r.User == d.From })
 	for _, run := range d.runs(history.Verify, "") {
-		same := saved >= 0 && len(run.Results) == 1 && sameRecord(run.Results[0], d.reads[saved].Result)
+		same := saved >= 0 && len(run.Results) == 1 && sameRecord(d.byHouse(run.Results[0]), d.reads[saved].Result)
 		switch {
 		case run.Forged && run.Code == 0 && !same:
 			c.broke(Proof, "%s accepted an altered proof that says something else", run)

@@ -52,6 +52,8 @@ type Job struct {
 	To     []string      `json:"to"`
 	Copies int           `json:"copies"`
 	Keep   time.Duration `json:"keep,omitempty"`
+	// Houses has, for those of To that are links or teams, the users who act for them.
+	Houses map[string][]string `json:"houses,omitempty"`
 }
 
 // The verbs of commands, as on baton's command line.
@@ -90,6 +92,8 @@ type Command struct {
 	Results []Result `json:"results,omitempty"` // the lines of its output
 	// Tree is the hash of what stood under the final name after a receive, if anything did.
 	Tree string `json:"tree,omitempty"`
+	// Key is the id of a home that was given a link, once it has one.
+	Key string `json:"key,omitempty"`
 	// Again marks a receive, into a new folder, by one who has the package already.
 	Again bool `json:"again,omitempty"`
 	// Interim marks a custody that was asked in passing, and may find copies short.
@@ -122,6 +126,12 @@ type Result struct {
 	Custody     string      `json:"custody,omitempty"` // the same, in a status or an inbox
 	Recipients  []Recipient `json:"recipients,omitempty"`
 	Holders     []Holder    `json:"holders,omitempty"`
+	Links       []Link      `json:"links,omitempty"`
+}
+
+// A Link is one that a send has made.
+type Link struct {
+	Link string `json:"link"`
 }
 
 // A Holder is a relay that answered a custody command.
@@ -132,6 +142,8 @@ type Holder struct {
 // A Recipient is one recipient's part of a record.
 type Recipient struct {
 	ID        string `json:"id"`
+	Name      string `json:"name,omitempty"`
+	Owner     string `json:"owner,omitempty"`
 	State     string `json:"state"`
 	Percent   int    `json:"percent,omitempty"`
 	Collected bool   `json:"key_collected,omitempty"`

@@ -53,7 +53,7 @@ func (l *liar) show(pick func(from identity.ID, entries []record.Entry) []record
 	edit := func(from identity.ID, reply *wire.ViewReply) {
 		view, _ := signed.Decode[record.View](reply.View) // the honest node's
 		reply.Entries, reply.Named = pick(from, reply.Entries), nil
-		view.Digest = record.Digest(reply.Entries)
+		view.Digest, view.Delivered = record.Digest(reply.Entries), view.Slice != identity.ID{} && !view.Delivered
 		reply.View = sign(l, view)
 	}
 	bend(l, wire.RecordView, func(from identity.ID, _ wire.ReadRequest, reply *wire.ViewReply) { edit(from, reply) })
@@ -81,6 +81,7 @@ func withhold(l *liar) {
 	front.Refuse(l.front, wire.RecordAttachment, unknown)
 	front.Refuse(l.front, wire.RecordAdmit, conflict)
 	front.Refuse(l.front, wire.RecordVote, conflict)
+	front.Refuse(l.front, wire.RecordLink, conflict)
 	front.Refuse(l.front, wire.RecordJoin, conflict)
 	front.Refuse(l.front, wire.RecordRelease, conflict)
 	bend(l, wire.Watch, func(_ identity.ID, _ wire.WatchRequest, reply *wire.WatchReply) {
@@ -103,6 +104,10 @@ func twoFaced(l *liar) {
 	})
 	invent(l, wire.RecordVote, func(_ identity.ID, request wire.VoteRequest) wire.Votes {
 		return votes(request.Delivery, request.Proposals...)
+	})
+	invent(l, wire.RecordLink, func(_ identity.ID, request wire.LinkRequest) wire.LinkReply {
+		claim, _ := signed.Decode[statement.LinkClaim](request.Claim) // whatever it says
+		return wire.LinkReply{Votes: votes(claim.Delivery, request.Claim)}
 	})
 	release := func(id delivery.ID) signed.Message {
 		return sign(l, statement.ReleaseVote{Delivery: id, Reason: statement.Cancelled, Seen: math.MaxInt32})

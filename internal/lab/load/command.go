@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -33,7 +34,7 @@ type call struct {
 }
 
 func (r *Run) call(user, verb string, args ...string) call {
-	return call{Command: history.Command{Verb: verb, User: user}, as: r.homes[user], args: append([]string{"--json", verb}, args...)}
+	return call{Command: history.Command{Verb: verb, User: user}, as: cmp.Or(r.homes[user], r.guests[user]), args: append([]string{"--json", verb}, args...)}
 }
 
 // about returns a call that concerns one delivery.

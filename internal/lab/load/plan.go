@@ -17,6 +17,7 @@ type Traffic struct {
 	Seed       uint64
 	Users      []string // everyone's id, in one order on all machines
 	Deliveries int
+	Houses     int           // further deliveries, each to a team and a link; their senders and teams must be local
 	Over       time.Duration // in which the sends start
 	Largest    int64         // bytes of a package, roughly
 	Copies     int
@@ -38,10 +39,11 @@ type job struct {
 	keep    time.Duration
 	expires time.Duration
 
-	from  string
-	send  turn
-	to    []string
-	turns map[string]turn // of each recipient, also one who is added later
+	from   string
+	send   turn
+	to     []string
+	guests []string        // the new homes that race for its link. Those in to are then a team
+	turns  map[string]turn // of each recipient, also one who is added later
 
 	edit, target string // a change after the handoff, and whom it concerns
 	editAfter    time.Duration
@@ -73,8 +75,12 @@ func (t Traffic) plan() []*job {
 	}
 	random := rand.New(rand.NewPCG(t.Seed, 'l'))
 	var jobs []*job
-	for i := range t.Deliveries {
-		j := t.draw(random, i)
+	for i := range t.Deliveries + t.Houses {
+		draw := t.draw
+		if i >= t.Deliveries {
+			draw = t.drawHouses
+		}
+		j := draw(random, i)
 		for slices.ContainsFunc(jobs, func(other *job) bool { return other.bytes == j.bytes }) {
 			j.bytes++
 		}

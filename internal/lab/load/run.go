@@ -46,6 +46,7 @@ type Config struct {
 type Run struct {
 	Config
 	homes       map[string]*cluster.User
+	guests      map[string]*cluster.User
 	links       map[string]*semaphore.Weighted
 	jobs        []*job
 	network     *network.Network
@@ -58,6 +59,7 @@ type Run struct {
 	deliveries map[string]*delivery
 	over       map[*job]bool // its local sender has ended
 	received   []Received
+	issued     []string // links
 	errs       []error
 }
 
@@ -94,6 +96,7 @@ func New(config Config) (*Run, error) {
 		}
 		r.homes[id], r.links[id], r.network = user, semaphore.NewWeighted(1), opened.Network
 	}
+	r.guests = r.guestHomes()
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"baton/internal/core/record"
@@ -46,6 +45,14 @@ func (r *Run) send(ctx context.Context, j *job) {
 		return
 	}
 	d := r.learn(ctx, j, done.Results[0].Delivery, j.to...)
+	for _, link := range done.Results[0].Links {
+		r.mu.Lock()
+		r.issued = append(r.issued, link.Link)
+		r.mu.Unlock()
+		for _, guest := range j.guests {
+			r.work.Go(func() { r.race(ctx, d, guest, link.Link) })
+		}
+	}
 	r.look(ctx, d, j.from)
 	if r.Script == nil && j.keep > 0 {
 		r.work.Go(func() {
@@ -70,14 +77,15 @@ func (r *Run) writeSource(j *job) error {
 	if err := j.write(r.source(j), r.Seed); err != nil {
 		return err
 	}
-	r.History.Add(history.Event{Job: &history.Job{Bytes: j.bytes, Tree: Tree(r.source(j)), From: j.from, To: j.to, Copies: r.Copies, Keep: j.keep}})
+	to, houses := j.houses()
+	r.History.Add(history.Event{Job: &history.Job{Bytes: j.bytes, Tree: Tree(r.source(j)), From: j.from, To: to, Houses: houses, Copies: r.Copies, Keep: j.keep}})
 	return nil
 }
 
 func (r *Run) sendCall(j *job, source string) call {
-	c := r.call(j.from, history.Send, source, "--to", strings.Join(j.to, ","), "--title", MarkInTitle, "--verbose",
+	c := r.call(j.from, history.Send, source, "--title", MarkInTitle, "--verbose",
 		"--copies", strconv.Itoa(r.Copies), "--keep", j.keep.String(), "--expires", j.expires.String())
-	c.Job, c.args = j.bytes, append(c.args, j.limitFlags()...)
+	c.Job, c.args = j.bytes, slices.Concat(c.args, j.toFlags(), j.limitFlags())
 	if r.Overloaded {
 		c.args = append(c.args, "--timeout", refusalPatience)
 	}

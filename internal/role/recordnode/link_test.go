@@ -1,0 +1,107 @@
+package recordnode
+
+import (
+	"testing"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/lab/recordtest"
+)
+
+func guest(name string) *recordtest.Member {
+	return &recordtest.Member{Key: recordtest.Key(name), Name: name}
+}
+
+// linked hands off a delivery for one link, which every node knows.
+func (n *testNet) linked(link *recordtest.Member) *recordtest.Delivery {
+	d := n.offer(n.alice, 1<<20, keep)
+	check(n.t, n.admit(d))
+	naming := d.NameAs(link, statement.Recipients{Link: "North"})
+	check(n.t, n.propose(d, naming, d.Seal(), d.Certify(d.RollCall(n.relays))))
+	n.writeTo(d, d.Entries(d.Offer, naming), 0, 1, 2, 3, 4)
+	return d
+}
+
+func TestASplitVoteOrADeadClaimantWedgesNoLink(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
+	link, first, second := guest("link"), guest("first"), guest("second")
+	split, halfway := n.linked(link), n.linked(link)
+	n.stop(4)
+	for i, home := range []*recordtest.Member{first, first, second, second} {
+		must(call(n, home.Key, i, wire.RecordLink, wire.LinkRequest{Claim: split.Claim(link, home, 1, false)}))(t)
+	}
+	check(t, n.as(second).Claim(ctx, split.ID, link.Key, nil))
+	wantClass(t, "the other home", n.as(first).Claim(ctx, split.ID, link.Key, nil), fault.NotFound)
+
+	// The first has all its votes, and is cut off before it writes them.
+	lock := halfway.Entries(halfway.Claim(link, first, 1, false))[0]
+	for i := range 4 {
+		must(call(n, first.Key, i, wire.RecordLink, wire.LinkRequest{Claim: halfway.Claim(link, first, 1, true), Lock: &lock}))(t)
+	}
+	n.start(4)
+	n.stop(0)
+	wantClass(t, "a home that comes after that", n.as(second).Claim(ctx, halfway.ID, link.Key, nil), fault.NotFound)
+	if owner := n.read(halfway).Recipients[0].Owner; owner != first.ID() {
+		t.Errorf("the link is %s's", owner)
+	}
+	check(t, n.as(first).Claim(ctx, halfway.ID, link.Key, nil))
+}
+
+func TestALinkGivesNothingButItsDelivery(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{timers: quickGossip}), t.Context()
+	link, owner := guest("link"), guest("owner")
+	d := n.linked(link)
+	wrapped := n.read(d).Recipients[0].ListingKey
+	roster := func(who *recordtest.Member) error {
+		return second(call(n, who.Key, 0, wire.Watch, wire.WatchRequest{}))
+	}
+	wantClass(t, "a key that is no link", n.as(owner).Claim(ctx, d.ID, n.bob.Key, nil), fault.NotFound)
+	wantClass(t, "the roster before the claim", roster(owner), fault.NotFound)
+	if _, err := call(n, link.Key, 0, wire.RecordLink, wire.LinkRequest{Claim: d.Claim(link, n.bob, 1, false)}); err == nil {
+		t.Error("a link can be claimed for someone else")
+	}
+
+	check(t, n.as(owner).Claim(ctx, d.ID, link.Key, nil))
+	eventually(t, "the owner gets the roster", func() bool { return roster(owner) == nil })
+	must(n.as(owner).Attachment(ctx, d.ID, wrapped))(t)
+	for what, err := range map[string]error{
+		"the link's own key reads":    second(n.as(link).Read(ctx, d.ID)),
+		"it gets a wrapped key":       second(n.as(link).Attachment(ctx, d.ID, wrapped)),
+		"it signs":                    n.as(link).Write(ctx, d.ID, d.Complete(link)),
+		"it gets the roster":          roster(link),
+		"the owner looks up a member": second(n.as(owner).User(ctx, n.alice.ID())),
+		"it asks who is withdrawn":    second(n.as(owner).Withdrawn(ctx, []identity.ID{n.alice.ID()})),
+		"it sends":                    n.admit(n.offer(owner, 1000, keep)),
+	} {
+		if err == nil {
+			t.Error(what)
+		}
+	}
+	check(t, n.propose(d, d.Revoke(link)))
+	eventually(t, "a revoked owner gets no roster", func() bool { return roster(owner) != nil })
+}
+
+func TestANameIsOnlyItsOwnersAndNoRelaysToAskFor(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{timers: quickGossip}), t.Context()
+	named, bearer := guest("named"), recordtest.Key("bearer")
+	token := network.NewToken(n.Net, n.Key, network.Invite{Role: network.User, Serial: network.Serial{1}, Issuer: n.Net.ID, NameHash: network.NewName("North Post", bearer).Hash()}, bearer)
+	token.Name = "North Post"
+	check(t, n.as(named).Join(ctx, token.Claim(named.ID())))
+	check(t, n.as(n.alice).Join(ctx, n.alice.Membership))
+	if must(n.as(n.relays[0]).User(ctx, named.ID()))(t).Member != nil {
+		t.Error("a relay can ask for the name of a sender whose id it sees")
+	}
+	d := n.handOff(keep, n.carol)
+	wantClass(t, "another key under that name", n.propose(d, d.NameAs(n.bob, statement.Recipients{Member: new(token.Claim(n.bob.ID()))})), fault.Integrity)
+	wantClass(t, "a sender under that name", n.propose(d, d.NameAs(n.bob, statement.Recipients{From: network.NewName("North Post", bearer)})), fault.Integrity)
+	check(t, n.propose(d, d.NameAs(named, statement.Recipients{Member: must(n.as(n.alice).User(ctx, named.ID()))(t).Member})))
+	if line, _ := n.read(d).Recipient(named.ID()); line.Member != "North Post" {
+		t.Errorf("the record names it %q", line.Member)
+	}
+}
