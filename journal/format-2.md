@@ -38,7 +38,7 @@ Revocations are split in the same way. Five nodes in one process, on a shared ma
 | Proof or view just after a handoff to 1,000 | about 0.17 MB, by count | 1.2 MB |
 | Naming 1,000, with seal and certificate | | 2 round trips, 1.2 s |
 
-Until nodes serve slices, every recipient reads every naming, at 1.2 KB where it was 0.17. A slice is the same size for any number.
+The sender reads every naming, at 1.2 KB where it was 0.17. A recipient's [slice](slices.md) is the same size for any number.
 
 Voting for each naming in turn would have parsed all open proposals again for each, half a million times for 1,000. A node votes for a request's statements together.
 
