@@ -107,7 +107,6 @@ type task struct {
 	taken      int       // inputs that are being pulled or wait to be added
 	fedAt      time.Time // when it last came further
 
-	entered  []Made       // by the sender, and not yet added
 	row      *rebuild.Row // until all inputs are in
 	checking []Made
 	ended    bool
@@ -248,9 +247,6 @@ func (b *Builder) bury(t *task) {
 	if t.checking != nil || t.row != nil && t.row.Busy() {
 		return
 	}
-	for _, made := range t.entered {
-		b.Budget.Return(made.Buffer, b.out)
-	}
 	b.take(t, -t.taken)
 	b.sums.Add(t.account(), -t.sumBytes())
 	b.tasks = slices.DeleteFunc(b.tasks, func(other *task) bool { return other == t })
@@ -262,21 +258,13 @@ func (b *Builder) folded(e rebuild.Folded) bool {
 		return false
 	}
 	t := b.tasks[i]
-	before, parts := t.row.Buffers(), t.row.Running()
+	before := t.row.Buffers()
 	sums := t.row.Folded(e, b.out)
 	b.take(t, t.row.Buffers()-before)
 	if t.ended {
 		b.bury(t)
 		return true
 	}
-	t.entered = slices.DeleteFunc(t.entered, func(made Made) bool {
-		column := t.of.Geometry.Column(made.Piece.Lot.Index)
-		added := !slices.Contains(e.False, column) && slices.ContainsFunc(parts, func(p rebuild.Part) bool { return p.Column == column })
-		if added {
-			b.results = append(b.results, Result{Row: t.name, Pieces: []Made{made}})
-		}
-		return added
-	})
 	for _, column := range e.False {
 		b.reject(t, column)
 	}
@@ -316,7 +304,7 @@ func (b *Builder) sweep() {
 	for _, t := range slices.Clone(b.tasks) {
 		switch {
 		case t.ended:
-		case b.now.Sub(t.fedAt) > 3*tuning.Stall:
+		case b.now.Sub(t.fedAt) > tuning.Stall:
 			b.end(t, errIdle)
 		default:
 			b.widen(t)

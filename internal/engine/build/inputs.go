@@ -56,24 +56,6 @@ func (b *Builder) Feed(name frame.Row, inputs []frame.Input) {
 	b.stale = true
 }
 
-// Lacks reports whether a row waits for a column.
-func (b *Builder) Lacks(name frame.Row, column int) bool {
-	t := b.task(name)
-	return t != nil && column < len(t.inputs) && t.inputs[column].state == waiting
-}
-
-// Enter takes a data piece that the sender has put. It comes back as a [Result] once it is added.
-func (b *Builder) Enter(name frame.Row, made Made) {
-	t := b.task(name)
-	if t == nil || !b.Lacks(name, t.of.Geometry.Column(made.Piece.Lot.Index)) {
-		b.Budget.Return(made.Buffer, b.out)
-		return
-	}
-	column := t.of.Geometry.Column(made.Piece.Lot.Index)
-	t.inputs[column].state, t.fedAt, t.entered = given, b.now, append(t.entered, made)
-	t.row.Give(b.out, rebuild.Part{Column: column, Buffer: made.Buffer, Hash: &t.inputs[column].hash, Kept: true})
-}
-
 // Wrote says that the relay has written a piece, which a row may wait for.
 func (b *Builder) Wrote() { b.stale = true }
 
@@ -94,9 +76,9 @@ func (b *Builder) start() {
 			}
 			switch has, holds := b.Own(t.piece(column)); {
 			case has && in.tried == 0:
-				in.state, in.from, t.fedAt = given, b.Self, b.now
+				in.state, in.from = given, b.Self
 				t.row.Give(b.out, rebuild.Part{Column: column, Hash: &in.hash})
-			case holds || len(in.holders) == 0:
+			case holds && !b.overdue(in):
 			case b.inputs.Fits(t.account(), t.pieceBytes()):
 				b.pull(t, column)
 			}

@@ -20,10 +20,9 @@ var (
 // building is the relay's part in the parity that senders leave to relays.
 type building struct {
 	builder *build.Builder
-	entering
-	built  map[frame.Piece]*fresh // of lots that it does not hold, until their rows are scrapped
-	rows   map[frame.Row][]frame.Piece
-	rowsOf map[frame.Lot]delivery.RowSet
+	built   map[frame.Piece]*fresh // of lots that it does not hold, until their rows are scrapped
+	rows    map[frame.Row][]frame.Piece
+	rowsOf  map[frame.Lot]delivery.RowSet
 }
 
 func (m *Machine) startBuilder() {
@@ -102,7 +101,6 @@ func (s *shelf) holdsIn(row frame.Row) bool {
 
 // runBuilder passes on what the builder has made or given up.
 func (m *Machine) runBuilder() {
-	m.passEntered()
 	for result := range m.building.builder.Run() {
 		s := m.shelves[result.Row.Delivery]
 		for _, made := range result.Pieces {
@@ -129,9 +127,6 @@ func (m *Machine) offerBuilt(s *shelf, row frame.Row, made build.Made) {
 	default:
 		b.built[made.Piece] = &fresh{piece: made.Piece, buffer: made.Buffer, bytes: s.pieceBytes(), signature: &made.Signature, unserved: math.MaxInt, users: 1}
 		b.rows[row], b.rowsOf[name] = append(b.rows[row], made.Piece), b.rowsOf[name].Union(only(row.Index))
-		if p := b.built[made.Piece]; s.admitted.Geometry.Column(name.Index) < s.admitted.Geometry.Data {
-			p.unserved, b.passing = p.bytes, append(b.passing, p)
-		}
 		m.tell(name, nil, false)
 	}
 }
@@ -139,16 +134,9 @@ func (m *Machine) offerBuilt(s *shelf, row frame.Row, made build.Made) {
 // dropBuilt forgets a row's parity. A piece that a turn still uses counts as fresh from now on.
 // Followers are not told, or they would give up the bytes that are on their way.
 func (m *Machine) dropBuilt(row frame.Row) {
-	m.dropPartial(row)
-	for _, piece := range m.building.rows[row] {
-		m.dropPiece(piece)
-	}
-	delete(m.building.rows, row)
-}
-
-func (m *Machine) dropPiece(piece frame.Piece) {
 	b := &m.building
-	if p := b.built[piece]; p != nil {
+	for _, piece := range b.rows[row] {
+		p := b.built[piece]
 		m.intake.freshBytes, m.budget.Limit = m.intake.freshBytes+p.bytes, m.budget.Limit+p.bytes
 		m.unuse(p)
 		delete(b.built, piece)
@@ -156,6 +144,7 @@ func (m *Machine) dropPiece(piece frame.Piece) {
 			delete(b.rowsOf, piece.Lot)
 		}
 	}
+	delete(b.rows, row)
 }
 
 // lotWith returns the lot from which a piece would be served, which for built parity is only a name.

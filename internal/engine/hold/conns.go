@@ -105,11 +105,8 @@ func (m *Machine) got(e machine.Got) {
 	switch f := e.Frame.(type) {
 	case frame.Data:
 		m.gotData(c, f.Range, e.More)
-		m.enterData(c, f.Range)
 	case frame.Put:
-		if !m.enterPut(c, f) {
-			m.gotPut(c, f)
-		}
+		m.gotPut(c, f)
 	case frame.Reserve:
 		m.gotReserve(c, f)
 	case frame.Roots:

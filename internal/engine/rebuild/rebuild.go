@@ -46,16 +46,13 @@ func (r *Row) Recipe() *Recipe { return r.recipe }
 // Lacking returns the inputs that are still to be given. The next call of a method may change the slice.
 func (r *Row) Lacking() []int { return r.lacking }
 
-// Running returns the parts of r's job.
-func (r *Row) Running() []Part { return r.running }
-
 // Busy reports whether a job of r's is running.
 func (r *Row) Busy() bool { return r.running != nil }
 
 // Buffers returns how many inputs r has in buffers.
 func (r *Row) Buffers() (n int) {
 	for _, part := range slices.Concat(r.given, r.running) {
-		if part.Buffer != 0 && !part.Kept {
+		if part.Buffer != 0 {
 			n++
 		}
 	}
@@ -110,7 +107,7 @@ func (r *Row) Close(out *machine.Effects) {
 
 func (r *Row) giveBack(parts []Part, out *machine.Effects) {
 	for _, part := range parts {
-		if part.Buffer != 0 && !part.Kept {
+		if part.Buffer != 0 {
 			r.budget.Return(part.Buffer, out)
 		}
 	}
@@ -121,7 +118,6 @@ type Part struct {
 	Column int
 	Buffer machine.Buffer // 0 if the host has the piece by other means
 	Hash   *digest.Hash   // nil if it needs no check
-	Kept   bool           // the buffer stays the giver's
 }
 
 // Fold checks parts, and adds those that pass to the sums. [Fold.Do] does that.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/core/network"
+	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
@@ -50,7 +51,7 @@ func (m *Machine) bestCommission(p *rowParity) (best commission) {
 	for _, i := range m.config.Rand.Perm(len(holders)) {
 		r := holders[i]
 		cost := time.Duration(r.rows+1) * max(m.rowTime(r), least)
-		if cost += 8 * m.sched.Peer(r.ID).RoundTrip; r.rows == 0 && m.now.Sub(r.builtAt) > tuning.Stall { // it has to dial the holders
+		if r.rows == 0 && m.now.Sub(r.builtAt) > tuning.Stall { // it has to dial the holders
 			cost += 3 * m.roundTrip
 		}
 		if cost < takes && !r.excluded && m.now.Sub(r.benchedAt) > tuning.Rest {
@@ -112,10 +113,6 @@ func (m *Machine) engage(p *rowParity, c commission) {
 	}
 	p.buffers, p.commission = nil, c
 	p.awaiting = map[*holding]machine.Conn{}
-	for _, l := range m.dataLots(p) {
-		l.entering.Add(p.row)
-	}
-	m.route(p, nil, p.builder)
 	p.builders++
 	p.builder.rows++
 	m.brief(p)
@@ -127,7 +124,6 @@ func (m *Machine) discharge(p *rowParity) {
 	if r.downAt.IsZero() {
 		m.sched.Send(r.Peer(), frame.Scrap{Row: p.name()})
 	}
-	m.route(p, r, nil)
 	r.rows, r.builtAt, p.commission = r.rows-1, m.now, commission{}
 }
 
@@ -139,14 +135,18 @@ func (m *Machine) brief(p *rowParity) {
 		p.on, p.told, order.Signatures = r.home, make([][]*holding, m.g.Data), p.signatures[m.g.Data:]
 	}
 	for column, l := range m.dataLots(p) {
-		if p.told[column] == nil {
-			order.Inputs, p.told[column] = append(order.Inputs, frame.Input{Column: column, Hash: p.hashes[column]}), slices.Clone(l.copies)
+		if slices.Equal(p.told[column], l.copies) {
+			continue
+		}
+		if input := l.input(p.row); input.Have > 0 {
+			input.Column, input.Hash = column, p.hashes[column]
+			order.Inputs, p.told[column] = append(order.Inputs, input), slices.Clone(l.copies)
 		}
 	}
 	if len(order.Inputs)+len(order.Signatures) > 0 {
 		m.sched.Send(r.Peer(), order)
 	}
-	for _, l := range p.stripe.lots {
+	for _, l := range m.parityLots(p) {
 		for _, h := range m.takers(p, l) {
 			if p.awaiting[h] != h.relay.home {
 				p.awaiting[h] = h.relay.home
@@ -162,10 +162,24 @@ func (m *Machine) brief(p *rowParity) {
 func (m *Machine) takers(p *rowParity, l *lot) []*holding {
 	takers := slices.DeleteFunc(slices.Clone(l.copies), func(h *holding) bool { return h.state != filling || !h.relay.downAt.IsZero() })
 	end := m.builtBy(p, p.carried)
-	if len(takers) == 0 || m.now.After(end) || end.After(m.sched.End()) && m.g.Column(l.name.Index) >= m.g.Data {
+	if len(takers) == 0 || m.now.After(end) || end.After(m.sched.End()) {
 		return takers
 	}
 	return []*holding{slices.MinFunc(takers, func(a, b *holding) int {
 		return cmp.Compare(m.sched.Peer(a.relay.ID).RoundTrip, m.sched.Peer(b.relay.ID).RoundTrip)
 	})}
+}
+
+// input lists l's holders, first those that have written a row.
+func (l *lot) input(row int) (input frame.Input) {
+	for _, h := range l.copies {
+		switch {
+		case !h.present() || len(input.Holders) == wire.MaxPeers:
+		case h.rows.Intersect(l.sent).Has(row):
+			input.Holders, input.Have = slices.Insert(input.Holders, 0, h.relay.ID), input.Have+1
+		default:
+			input.Holders = append(input.Holders, h.relay.ID)
+		}
+	}
+	return input
 }

@@ -37,9 +37,7 @@ type lot struct {
 	// encoding or putting. buffers holds the latter.
 	lacking, busy delivery.RowSet
 	buffers       map[int]machine.Buffer
-	entering      delivery.RowSet            // rows that only a builder is given
-	via           map[*relay]delivery.RowSet // and which one
-	leftOut       delivery.RowSet            // of parity, which a relay builds or may yet build
+	leftOut       delivery.RowSet // of parity, which a relay builds or may yet build
 
 	counted, best int  // rows that are out, and the most that its copies ever had
 	slow          bool // its puts would end late

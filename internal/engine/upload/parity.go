@@ -57,9 +57,6 @@ func (m *Machine) holdBack(e Encoded, fresh bool) {
 		l.leftOut.Add(e.Row)
 		m.touch(l)
 	}
-	for _, l := range m.dataLots(p) {
-		l.entering.Add(e.Row)
-	}
 	m.parities = append(m.parities, p)
 }
 
@@ -70,9 +67,6 @@ func (m *Machine) takeBack(p *rowParity) {
 			m.put(l, p.row, p.buffers[i], p.signatures[m.g.Data+i])
 		}
 		m.touch(l)
-	}
-	if p.builder == nil {
-		m.route(p, nil, nil)
 	}
 	p.buffers, p.own = nil, true
 	m.sched.Expect(m.unencodedBytes())
@@ -110,7 +104,7 @@ func (m *Machine) steerRows() {
 		if p.builder != nil {
 			m.watch(p)
 		} else if !p.own {
-			m.decide(p, m.linkTime(ahead-unput), ahead-unput)
+			m.decide(p)
 		}
 		return p.builder == nil && p.own
 	})
@@ -139,18 +133,14 @@ func (m *Machine) builtBy(p *rowParity, carried time.Time) time.Time {
 
 // decide gives p a builder or takes it back, unless it is too early to say. A builder gets a
 // whole row, so that its memory does not wait for a slow link. Near the end it follows the pieces.
-func (m *Machine) decide(p *rowParity, starts time.Duration, before int) {
-	ready := 0
-	for _, l := range p.stripe.lots {
-		ready += l.count(func(h *holding) bool { return !h.doubtful() })
-	}
-	answered := ready >= m.g.Width()
-	if !answered && m.now.Sub(m.began) < tuning.Spread || starts > tuning.Standstill && before > m.g.Data/4 {
+func (m *Machine) decide(p *rowParity) {
+	if p.feeding && (m.firstAck.IsZero() || m.timeLeft() > tuning.Standstill) {
 		return
 	}
 	switch c := m.bestCommission(p); {
 	case c.builder == nil:
 		m.takeBack(p)
+	case p.feeding && m.now.Sub(m.firstAck) < tuning.Memory: // the link may be faster than it seems
 	default:
 		m.engage(p, c)
 	}
@@ -164,9 +154,7 @@ func (m *Machine) watch(p *rowParity) {
 			p.builtAt = m.now
 			m.takeBack(p)
 		}
-		p.builtAt = cmp.Or(p.builtAt, m.now)
-		passed := !slices.ContainsFunc(m.dataLots(p), func(l *lot) bool { return !l.out().Has(p.row) })
-		if m.brief(p); passed && m.lotsHave(p, m.config.Copies) || m.now.Sub(p.builtAt) > tuning.Spread {
+		if m.lotsHave(p, m.config.Copies) || m.now.Sub(p.builtAt) > tuning.Spread {
 			m.discharge(p)
 		}
 		return
@@ -197,7 +185,7 @@ func (m *Machine) lotsHave(p *rowParity, holders int) bool {
 func (m *Machine) replaceBuilder(p *rowParity) {
 	p.builder.benchedAt = m.now
 	m.discharge(p)
-	if c := m.bestCommission(p); c.builder != nil && !p.own && p.builders <= tuning.Spares && m.unput(p) == m.g.Data {
+	if c := m.bestCommission(p); c.builder != nil && !p.own && p.builders <= tuning.Spares {
 		m.engage(p, c)
 	} else {
 		m.takeBack(p)

@@ -166,7 +166,6 @@ func (m *Machine) moved(n sched.Moved) {
 	l := m.lot(n.Piece.Lot.Index)
 	m.release(l, n.Piece.Row)
 	l.sent.Add(n.Piece.Row)
-	m.entered(l, n)
 	for _, h := range l.copies {
 		if slices.Contains(n.Peers, h.relay.ID) {
 			h.taken.Add(n.Piece.Row)
@@ -196,7 +195,7 @@ func (m *Machine) supply(l *lot) {
 		if choice && h.doubtful() || honest && h.relay.hoards && !h.mute() || m.wary && h.state == reserved {
 			rows = rows.Intersect(m.sched.Putting(l.name, h.relay.ID))
 		}
-		m.offer(h, rows.Without(l.entering).Union(l.via[h.relay].Intersect(h.takes())))
+		m.offer(h, rows)
 	}
 	lacking = lacking.Without(l.out()).Without(l.leftOut)
 	l.lacking = lacking.Intersect(l.stripe.encoded)
