@@ -36,17 +36,6 @@ func (s *shelf) newest() *conn {
 	return s.senders[len(s.senders)-1]
 }
 
-// hasTime reports whether the relay's link can fill all its reservations within a minute.
-func (m *Machine) hasTime() bool {
-	var owed int64
-	for _, s := range m.active {
-		for _, f := range s.filling {
-			owed += int64(f.missing().Len() * s.pieceBytes())
-		}
-	}
-	return owed <= 60*m.Uplink
-}
-
 // isBeingSent reports whether a live sender still waits for this very relay in a stripe.
 // The sender replaces the stripe's holders itself. On crowded links that outlasts the
 // keepers' patience, and their copies would take the room and the time that it needs.

@@ -110,9 +110,6 @@ func (m *Machine) makeRoom(a *statement.Admitted, index int) *wire.Refusal {
 	if refusal != nil {
 		return refusal
 	}
-	if !m.hasTime() {
-		return errBusy
-	}
 	if m.space == nil || m.now.After(m.spaceUntil) {
 		m.measureSpace(free)
 	}
