@@ -36,6 +36,7 @@ type Gate struct {
 	accounts map[network.Serial]*account
 	measured *roster.Roster
 	limits   map[shape]int64 // on that roster
+	quick    int64           // its [quickSpace]
 }
 
 // A stage says for whom an admitted offer takes room.
@@ -96,6 +97,8 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 			size(room), size(own.live.stored+need))
 	case need+held > room:
 		return fault.Later.Errorf("the network is full: its room for %s is held for an earlier offer; %d earlier offers wait", size(room), ahead)
+	case g.crowds(own, need+held, limit):
+		return fault.Later.Errorf("the network is busy: its room is on slower relays, which other uploads keep busy; %d earlier offers wait", ahead)
 	}
 	g.Enter(o, now)
 	return nil
@@ -126,7 +129,7 @@ const mostShapes = 64
 
 func (g *Gate) limitFor(o Offer, r *roster.Roster) int64 {
 	if g.measured != r || len(g.limits) >= mostShapes {
-		g.measured, g.limits = r, map[shape]int64{}
+		g.measured, g.limits, g.quick = r, map[shape]int64{}, quickSpace(r)
 	}
 	s := shape{o.Copies, o.Geometry.LotBytes(0)}
 	if _, known := g.limits[s]; !known {

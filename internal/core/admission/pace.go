@@ -1,0 +1,51 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+)
+
+// Past the quick space, the uploads under way may hold one part in this many of the limit.
+// Deliveries that wait days for their recipients are far below it.
+const uploadsPart = 4
+
+// quickSpace returns what may be promised before half of all links are behind full disks,
+// if each relay fills at the pace of its link. Where disks match links, that is all.
+func quickSpace(r *roster.Roster) int64 {
+	var sizes, links []int64
+	relays := r.Relays()
+	for i := range relays {
+		if usable := placement.Usable(&relays[i]); usable > 0 {
+			sizes, links = append(sizes, usable), append(links, placement.Uplink(&relays[i]))
+		}
+	}
+	sizes, links = believed(sizes), believed(links)
+	seconds := func(i int) float64 { return float64(sizes[i]) / float64(links[i]) }
+	order, all := make([]int, len(sizes)), int64(0)
+	for i := range order {
+		order[i], all = i, all+links[i]
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(seconds(a), seconds(b)) })
+	bytes, open := int64(0), all
+	for _, i := range order {
+		if bytes, open = bytes+sizes[i], open-links[i]; 2*open < all {
+			return percent(bytes+int64(float64(open)*seconds(i)), fillPercent)
+		}
+	}
+	return 0
+}
+
+// crowds reports whether need more would go mostly to slow relays, while other uploads keep
+// them busy. It counts for no more than those do, so that a small one holds up no large one.
+func (g *Gate) crowds(own *account, need, limit int64) bool {
+	var uploads int64
+	for _, a := range g.accounts {
+		if a == own || a.uploads.good() {
+			uploads += a.bytes[uploading]
+		}
+	}
+	return g.taken(own)+need > g.quick && uploads+min(need, uploads) > limit/uploadsPart
+}
