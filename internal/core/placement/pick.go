@@ -254,10 +254,14 @@ func (s *search) pace(r *roster.Relay, room int64) (pace, slowness float64) {
 	case s.cfg.Spread == 0:
 		return pace, 0
 	case speed >= 1:
-		return max(pace, min(speed, mostBoost*pace)), 0
+		pace = max(pace, min(speed, mostBoost*pace))
 	default:
-		return min(pace, speed), max(0, 1/speed-4)
+		pace = min(pace, speed)
 	}
+	if len(s.roster.Relays()) <= few { // all get several lots, so the one that would end this one first takes it
+		return pace, 1 / pace
+	}
+	return pace, max(0, 1/speed-4)
 }
 
 // overlapCost grows with what would fail together with r.
