@@ -288,6 +288,19 @@ func TestAStripeIsLeftToItsSenderWhileThatIsAlive(t *testing.T) {
 	}
 }
 
+func TestNoLotIsRebuiltWhileItsSenderIsAlive(t *testing.T) {
+	r := newRig(t)
+	p := r.parcel(2, 1, 2, 4096)
+	rest, n := r.relay(mbit(100), p.lots(1, 3)...), r.relay(mbit(100), p.lot(1))
+	p.reserve(n, 1)
+	r.run(time.Second)
+	n.order(p, stripeOrder(p, nil, []*relay{rest}))
+	if r.run(tuning.Stall); rest.DataOut > 0 {
+		t.Errorf("%d bytes of the stripe were read", rest.DataOut)
+	}
+	r.until("the lot is rebuilt once the sender is silent", 2*tuning.Stall, func() bool { return n.signed[p.lot(0)] })
+}
+
 func TestManySmallLotsAreCopiedSideBySideOnFewConnections(t *testing.T) {
 	const lots = 16
 	r := newRig(t)

@@ -209,6 +209,7 @@ func (m *Machine) watchMend(f *fill) {
 	case m.now.Sub(f.supplied) < patience && (!doubted || m.now.Sub(d.copied) < tuning.Starved):
 	case m.now.Sub(d.surveyed) > tuning.Starved:
 		m.survey(f)
+	case m.hearsSender(f.shelf): // which puts the lot again, and so moves a lot and not a stripe
 	default:
 		d.rebuild = m.beginRebuild(f.lot, d.stripe, d.charge())
 		d.rebuild.fill, d.Fetch = f, d.Bytes*int64(f.shelf.admitted.Geometry.Data)

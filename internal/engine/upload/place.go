@@ -219,6 +219,9 @@ func (m *Machine) staff(l *lot) {
 		if h == nil {
 			return
 		}
+		if h.working() { // it or its spare was charged, and only one of them will sign
+			m.spareBytes += m.g.LotBytes(l.name.Index)
+		}
 		m.dismiss(h)
 	}
 }
