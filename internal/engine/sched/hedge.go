@@ -94,6 +94,9 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 	switch {
 	case !a.pushed || age > tuning.Standstill:
 		if age > 2*p.aim() {
+			if !a.pushed && s.link.rate(0) < s.best/2 { // a relay spends its share while its link is full
+				return true
+			}
 			share *= 2.5
 		}
 		return s.totals.Wasted+s.racing < max(s.allowance(share)-int64(bytes), 2*tuning.FirstWindow)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/engine/tuning"
@@ -98,6 +99,7 @@ func compareClaims(a, b *lot) int {
 func (s *Scheduler) weigh() {
 	slices.SortStableFunc(s.active, compareLots)
 	var left *int
+	end := s.End().Sub(s.now)
 	for from, to := 0, 0; from < len(s.active); from = to {
 		if from == 0 || s.active[from-1].name.Delivery != s.active[from].name.Delivery {
 			left = new(int)
@@ -106,9 +108,24 @@ func (s *Scheduler) weigh() {
 			*left += s.active[to].left
 		}
 		for _, l := range s.active[from:to] {
-			l.weight, l.company = float64(l.left)/float64(*left), left
+			l.weight, l.company = s.lead(l, end)*float64(l.left)/float64(*left), left
 		}
 	}
+}
+
+// lead returns how many times its share a pulled lot needs to be asked for a window's time before the
+// end. A far lot's last ranges take so long, and near lots fill the link meanwhile.
+func (s *Scheduler) lead(l *lot, end time.Duration) float64 {
+	if end <= 0 || end > tuning.Stall || len(l.queue) == 0 || l.queue[0].push != nil {
+		return 1
+	}
+	aim := tuning.Patience
+	for _, o := range l.sources {
+		if o.peer.works(s.now) {
+			aim = min(aim, o.peer.aim())
+		}
+	}
+	return end.Seconds() / max((end-aim).Seconds(), end.Seconds()/8)
 }
 
 func compareLots(a, b *lot) int {
