@@ -39,6 +39,8 @@ Five nodes in one process. The traffic is for finding the delivery, the key, the
 | 1 | 9,135 bytes | 124,617 bytes |
 | 1,000 | 9,131 bytes | 124,247 bytes |
 
+With real processes and names, the proof was 9,899 bytes alone and 9,891 among 1,000, and `receive` of 100 KB took in 155,329 and 155,394. The sender's proof for the 1,000 was 1.3 MB.
+
 ## Where a name goes
 
 | Option | Why not |

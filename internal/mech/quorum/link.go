@@ -35,7 +35,7 @@ func (c *Client) Claim(ctx context.Context, id delivery.ID, link *identity.Key, 
 			break
 		}
 		// Two who bid in step would overtake each other for good.
-		if stopped := progress.Sleep(ctx, rand.N(min(time.Since(began), grace)<<bids+1)); stopped != nil { //nolint:gosec // no secret
+		if stopped := progress.Sleep(ctx, rand.N(min(time.Since(began), grace)<<bids+1)); stopped != nil {
 			return stopped
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"baton/internal/core/crypt"
 	"baton/internal/core/digest"
@@ -113,9 +114,9 @@ func refuseExtra(ctx context.Context, view *dest.View) error {
 	if err != nil || len(extra) == 0 {
 		return err
 	}
-	var names string
+	var names strings.Builder
 	for _, path := range extra[:min(len(extra), maxExtraShown)] {
-		names += "\n  " + printable.Text(path)
+		names.WriteString("\n  " + printable.Text(path))
 	}
-	return fault.Integrity.Errorf("every file that was sent is there unchanged, but so are %d that were not sent:%s", len(extra), names)
+	return fault.Integrity.Errorf("every file that was sent is there unchanged, but so are %d that were not sent:%s", len(extra), &names)
 }
