@@ -33,11 +33,21 @@ func (s Size) Closers(rival bool) int {
 	return s.Witnesses()
 }
 
-// CatchUp returns from how many other nodes a starting node merges: as many as
-// make up for a lost disk if it can, and at least those that make a quorum with it.
-func (s Size) CatchUp() (wanted, least int) {
-	return min(s.Witnesses(), s.Nodes-1), min(s.Witnesses(), s.Quorum()-1)
+// A Need is from how many nodes a node merges before it answers. It waits a moment
+// for Wanted, which also makes up for a lost disk, and then makes do with Least.
+type Need struct{ Wanted, Least int }
+
+// CatchUp returns what a starting node needs of its peers. The least make a quorum with it.
+func (s Size) CatchUp() Need {
+	return Need{min(s.Witnesses(), s.Nodes-1), min(s.Witnesses(), s.Quorum()-1)}
 }
+
+// Handover returns what a node of the next epoch needs of this one's, once they are
+// closed. With all that it wants, the liars' word alone binds it to nothing.
+func (s Size) Handover() Need { return Need{min(s.Witnesses()+s.Faulty, s.Nodes), s.Witnesses()} }
+
+// Latecomer returns what a node needs instead of those of its own epoch that have taken over.
+func (s Size) Latecomer() Need { return Need{2*s.Faulty + 1, s.Faulty + 1} }
 
 // MayHaveQuorum reports whether a quorum may have given a vote that pledged of the
 // asked nodes report, since liars may deny theirs. The next epoch must then honour it.
