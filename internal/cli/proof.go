@@ -109,8 +109,7 @@ PATH itself is called, and whatever their times and modes are now.`,
 					return err
 				}
 			}
-			output.For(cmd).Notef("The proof is genuine: %d or more of the %d record nodes that %s lists for network %s signed it.",
-				net.Quorum(), len(net.Records), printable.Text(networkFile), net.ID)
+			noteSigners(cmd, proven.Signers, net, networkFile)
 			if !status.TimesClaimed {
 				output.For(cmd).Notef("They had the handoff and each receipt on record by the time shown. Other times are their signers' own claims.")
 			}
@@ -150,6 +149,18 @@ func (m *matched) text() string {
 		return ""
 	}
 	return fmt.Sprintf("\n%s is exactly what was sent: the names and every byte of %s.\n", m.Shown(), english.Plural(m.Count, "file", ""))
+}
+
+// noteSigners says who signed a proof that is genuine by the network in file.
+func noteSigners(cmd *cobra.Command, signers, net *network.Network, file string) {
+	who := fmt.Sprintf("that %s lists for network %s", printable.Text(file), net.ID)
+	if signers.Epoch != net.Epoch {
+		who = fmt.Sprintf("that network %s has in epoch %d", net.ID, signers.Epoch)
+	}
+	output.For(cmd).Notef("The proof is genuine: %d or more of the %d record nodes %s signed it.", signers.Quorum(), len(signers.Records), who)
+	if signers.Epoch < net.Epoch {
+		output.For(cmd).Notef("That epoch is retired: %s is of epoch %d. A party gets a proof by the present nodes with `baton proof`.", printable.Text(file), net.Epoch)
+	}
 }
 
 func readNetwork(path string) (*network.Network, error) {

@@ -76,6 +76,13 @@ func (c *Cluster) save(dir string) error {
 	return fault.Local.Wrap(disk.WriteFile(filepath.Join(dir, clusterFile), append(data, '\n'), 0o644))
 }
 
+func lockExisting(dir, verb string) (unlock func(), err error) {
+	if _, err := Load(dir); err != nil {
+		return nil, err
+	}
+	return lock(dir, verb)
+}
+
 func lock(dir, verb string) (unlock func(), err error) {
 	if unlock, err = disk.Lock(filepath.Join(dir, ".lock"), "`baton dev "+verb+"`"); err != nil {
 		return nil, fmt.Errorf("%s: %w", dir, err)

@@ -25,7 +25,7 @@ func Command() *cobra.Command {
 	cmd.PersistentPreRunE = func(*cobra.Command, []string) error { return os.Setenv("NO_PROXY", "*") }
 	dir := cmd.PersistentFlags().String("dir", "", "the cluster's `folder`")
 	_ = cmd.MarkPersistentFlagRequired("dir")
-	cmd.AddCommand(upCommand(dir), addCommand(dir), downCommand(dir))
+	cmd.AddCommand(upCommand(dir), addCommand(dir), replaceCommand(dir), downCommand(dir))
 	return cmd
 }
 
@@ -76,6 +76,19 @@ func addCommand(dir *string) *cobra.Command {
 	cmd.Flags().IntVar(&relays, "relays", 1, "how many")
 	cmd.Flags().IntVar(&outboundOnly, "outbound-only", 0, outboundUsage)
 	return cmd
+}
+
+func replaceCommand(dir *string) *cobra.Command {
+	return &cobra.Command{
+		Use: "replace --dir DIR NODE", Short: "Replace a record node, alive or dead, by the operators' own steps", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, err := Replace(cmd.Context(), *dir, args[0])
+			if err != nil {
+				return err
+			}
+			return report(cmd, c)
+		},
+	}
 }
 
 func downCommand(dir *string) *cobra.Command {

@@ -22,11 +22,20 @@ func Down(ctx context.Context, dir string) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	killed, err := stop(ctx, func() []int { return append(lockHolders(dir), runningCommands(dir)...) })
+	if _, missing := os.Stat(filepath.Join(dir, clusterFile)); err == nil && missing != nil && killed == 0 {
+		return 0, fault.Local.Errorf("%s holds no cluster: %w", dir, missing)
+	}
+	return killed, err
+}
+
+// stop kills the processes that find returns, until it returns none.
+func stop(ctx context.Context, find func() []int) (int, error) {
 	killed := map[int]bool{}
 	for before := []int(nil); ; {
-		now := append(lockHolders(dir), runningCommands(dir)...)
+		now := find()
 		if len(now) == 0 {
-			break
+			return len(killed), nil
 		}
 		// A lock names its last holder for an instant, so a process must be seen twice.
 		for _, pid := range now {
@@ -42,13 +51,13 @@ func Down(ctx context.Context, dir string) (int, error) {
 			return len(killed), err
 		}
 	}
-	if _, err := os.Stat(filepath.Join(dir, clusterFile)); err != nil && len(killed) == 0 {
-		return 0, fault.Local.Errorf("%s holds no cluster: %w", dir, err)
-	}
-	return len(killed), nil
 }
 
+// successorMark follows a node's name in the folder of one that has replaced another.
+const successorMark = "-after-"
+
 func isNodeName(name string) bool {
+	name, _, _ = strings.Cut(name, successorMark)
 	role, number, _ := strings.Cut(name, "-")
 	return (role == string(nodedir.Relay) || role == string(nodedir.Record)) && number != "" && strings.Trim(number, "0123456789") == ""
 }
@@ -56,14 +65,19 @@ func isNodeName(name string) bool {
 func lockHolders(dir string) (pids []int) {
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
-		if !isNodeName(entry.Name()) {
-			continue
-		}
-		if holder, running := nodedir.Running(filepath.Join(dir, entry.Name())); running {
-			pids = append(pids, holder.PID)
+		if isNodeName(entry.Name()) {
+			pids = append(pids, holderOf(filepath.Join(dir, entry.Name()))...)
 		}
 	}
 	return pids
+}
+
+// holderOf returns the process that has a node's folder open, if there is one.
+func holderOf(dir string) []int {
+	if holder, running := nodedir.Running(dir); running {
+		return []int{holder.PID}
+	}
+	return nil
 }
 
 func kill(pid int) error {

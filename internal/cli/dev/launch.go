@@ -91,32 +91,34 @@ func start(node Node, exited func(error)) (*os.Process, error) {
 	return cmd.Process, nil
 }
 
+// until repeats try until it succeeds, for readyTimeout at most.
+func until(ctx context.Context, try func(context.Context) error) error {
+	deadline := time.Now().Add(readyTimeout)
+	for pause := pollEvery; ; pause += pause / 8 {
+		call, cancel := context.WithTimeout(ctx, askTimeout)
+		err := try(call)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fault.Later.Errorf("the cluster is not ready after %s: %w", readyTimeout, err)
+		}
+		if err := progress.Sleep(ctx, min(pause, time.Second)); err != nil {
+			return err
+		}
+	}
+}
+
 func awaitReady(ctx context.Context, operator *authority.Authority, nodes []Node) error {
 	client := transport.NewClient(operator.Key, new(transport.Link))
 	defer client.Close()
-	deadline := time.Now().Add(readyTimeout)
-	until := func(try func(context.Context) error) error {
-		for pause := pollEvery; ; pause += pause / 8 {
-			call, cancel := context.WithTimeout(ctx, askTimeout)
-			err := try(call)
-			cancel()
-			if err == nil {
-				return nil
-			}
-			if time.Now().After(deadline) {
-				return fault.Later.Errorf("the cluster is not ready after %s: %w", readyTimeout, err)
-			}
-			if err := progress.Sleep(ctx, min(pause, time.Second)); err != nil {
-				return err
-			}
-		}
-	}
 	boots := make([]roster.Boot, len(nodes))
 	var group errgroup.Group
 	group.SetLimit(initsAtOnce)
 	for i, node := range nodes {
 		group.Go(func() error {
-			return until(func(ctx context.Context) (err error) {
+			return until(ctx, func(ctx context.Context) (err error) {
 				if node.Role == nodedir.Record {
 					return operate.RecordReady(ctx, client, node.Peer())
 				}
@@ -128,7 +130,7 @@ func awaitReady(ctx context.Context, operator *authority.Authority, nodes []Node
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return until(func(ctx context.Context) error {
+	return until(ctx, func(ctx context.Context) error {
 		survey, err := follow.AskAll(ctx, operator.Network, client)
 		if noQuorumToJoin(operator.Network, survey, nodes) {
 			return nil

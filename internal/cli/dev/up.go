@@ -134,10 +134,7 @@ func (c *Cluster) checkStopped(dir string) error {
 // Add starts more relays like the first, and returns once the record nodes that
 // answer list them. It returns the whole cluster, with the new relays last.
 func Add(ctx context.Context, dir string, relays, outboundOnly int) (*Cluster, error) {
-	if _, err := Load(dir); err != nil {
-		return nil, err
-	}
-	unlock, err := lock(dir, "add")
+	unlock, err := lockExisting(dir, "add")
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,7 @@ const (
 )
 
 func checkRecords(n *network.Network, survey follow.Survey) finding {
+	n = n.Newest()
 	up := 0
 	var trouble error
 	for _, answer := range survey.Nodes {

@@ -56,6 +56,9 @@ no lot has two of its copies with one volunteer.`,
 			terms.Quota = cmp.Or(terms.Quota, admission.DefaultQuota)
 		}
 		operator, err := authority.Open(*dir)
+		if err == nil && operator.Pending() != nil { // the invite should carry the epoch that may have come of it
+			err = operator.Refresh(cmd.Context())
+		}
 		if err != nil {
 			return err
 		}
@@ -116,6 +119,9 @@ What it has handed off goes on, and its unfinished uploads are released.`,
 	dir := authorityFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		operator, err := authority.Open(*dir)
+		if err == nil && operator.Pending() != nil {
+			err = operator.Refresh(cmd.Context())
+		}
 		if err != nil {
 			return err
 		}

@@ -95,12 +95,19 @@ func listenFor(addr string) string {
 const storeUsage = "the `folder` for the node's data, if not in its own folder"
 
 func restoreCommand(f *folder) *cobra.Command {
-	return &cobra.Command{
-		Use: "restore --dir DIR", Short: "Declare the node's data gone, so that it starts empty", Args: cobra.NoArgs,
+	var from string
+	cmd := &cobra.Command{
+		Use: "restore --dir DIR [--from FILE]", Short: "Declare the node's data gone, so that it starts empty", Args: cobra.NoArgs,
 		Long: `Declare that the node's data is gone for good, so that it starts empty and
-catches up. DIR/identity must be in place. Nothing is deleted. If the data's
-disk is only not mounted, mount it instead. A damaged marker is written again.`,
+catches up. DIR/identity must be in place, or come --from a backup. Nothing is
+deleted. If the data's disk is only not mounted, mount it instead. A damaged
+marker is written again.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if from != "" {
+				if err := unpack(from, f.dir, nodeFiles); err != nil {
+					return err
+				}
+			}
 			node, err := f.inspect()
 			if err != nil {
 				return err
@@ -119,4 +126,6 @@ disk is only not mounted, mount it instead. A damaged marker is written again.`,
 			}{node.Key.ID(), restored}, fmt.Sprintf(text, node.StoreDir))
 		},
 	}
+	cmd.Flags().StringVar(&from, "from", "", "first put back the backup in this `file`")
+	return cmd
 }

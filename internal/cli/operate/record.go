@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/output"
+	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -18,7 +19,7 @@ import (
 
 func recordCommand() *cobra.Command {
 	cmd, f := nodeGroup(nodedir.Record, "Run a record node")
-	cmd.AddCommand(recordInitCommand(f), recordRunCommand(f), restoreCommand(f))
+	cmd.AddCommand(recordInitCommand(f), recordRunCommand(f), approveCommand(f), f.backupCommand(), restoreCommand(f))
 	return cmd
 }
 
@@ -35,7 +36,7 @@ func recordInitCommand(f *folder) *cobra.Command {
 				return err
 			}
 			card := node.Key.ID().String() + "@" + addr
-			output.For(cmd).Notef("Back up %s/identity, and give this card to whoever runs `baton network init`:", node.Dir)
+			output.For(cmd).Notef("Back up %s/identity, and give this card to the network's operator:", node.Dir)
 			return output.For(cmd).Result("record", struct {
 				ID   identity.ID `json:"id"`
 				Addr string      `json:"addr"`
@@ -52,7 +53,7 @@ func recordInitCommand(f *folder) *cobra.Command {
 
 func recordRunCommand(f *folder) *cobra.Command {
 	cmd := &cobra.Command{Use: "run --dir DIR [--network FILE]", Short: "Run a record node in the foreground", Args: cobra.NoArgs}
-	networkFile := cmd.Flags().String("network", "", "the network's public `file`; needed once")
+	networkFile := cmd.Flags().String("network", "", "the network's public `file`, or a draft that adds this node; needed once")
 	d := newDaemon(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		node, err := f.open()
@@ -64,7 +65,7 @@ func recordRunCommand(f *folder) *cobra.Command {
 			return err
 		}
 		return d.run(cmd, node, func(ctx context.Context) error {
-			return recordnode.Run(ctx, recordnode.Config{Node: node, Log: d.log, Metrics: d.metrics, Ready: d.markReady})
+			return recordnode.Run(ctx, recordnode.Config{Node: node, Version: cmd.Root().Version, Log: d.log, Metrics: d.metrics, Ready: d.markReady})
 		}, func(context.Context) error { return nil })
 	}
 	return cmd
@@ -78,16 +79,27 @@ func adoptNetwork(node *nodedir.Node, file string) error {
 		}
 		return nil
 	}
-	given, err := authority.ReadNetwork(file)
+	given, draft, err := authority.ReadDraft(file)
 	if err != nil {
 		return err
 	}
-	if node.Network != nil && node.Network.ID != given.ID {
+	self, next := node.Key.ID(), network.Epoch{}
+	if draft != nil && !given.IsRecordNode(self) { // for a present node, to be given a draft is not to approve it
+		next, _ = given.OpenDraft(*draft) // it was checked with its file
+	}
+	incoming := network.Lists(next.Records, self)
+	if node.Network != nil && (node.Network.ID != given.ID || given.Follow(node.Network.Links(epoch.First)...) != nil) {
 		return fault.Usage.Errorf("this record node belongs to the network %s, and %s is of another", node.Network.ID.Short(), file)
 	}
-	node.Network = given
+	if !incoming && !given.Ever(func(n *network.Network) bool { return n.IsRecordNode(self) }) {
+		return fault.Usage.Errorf("%s: %s is not a record node of the network %q", file, self.Short(), given.Name)
+	}
+	node.Network = given.Newest()
 	if err := node.Save(); err != nil {
 		return fmt.Errorf("%s: %w", file, err)
+	}
+	if incoming && given == node.Network {
+		return fault.Local.Wrap(node.Approve(given, *draft))
 	}
 	return nil
 }

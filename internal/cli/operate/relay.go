@@ -24,7 +24,7 @@ const defaultRelayAddr = ":7440"
 
 func relayCommand() *cobra.Command {
 	cmd, f := nodeGroup(nodedir.Relay, "Run a relay")
-	cmd.AddCommand(relayInitCommand(f), relayRunCommand(f), relayStatusCommand(f), relaySetCommand(f), relayDrainCommand(f), restoreCommand(f))
+	cmd.AddCommand(relayInitCommand(f), relayRunCommand(f), relayStatusCommand(f), relaySetCommand(f), relayDrainCommand(f), f.backupCommand(), restoreCommand(f))
 	return cmd
 }
 

@@ -10,11 +10,16 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/cli/units"
+	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
+	"baton/internal/core/printable"
+	"baton/internal/core/signed"
 	"baton/internal/core/wire"
+	"baton/internal/mech/authority"
+	"baton/internal/mech/chain"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/transport"
 )
@@ -34,6 +39,8 @@ type networkStatus struct {
 	EndangeredDeliveries int `json:"endangered_deliveries"`
 	LostDeliveries       int `json:"lost_deliveries"`
 
+	Epoch     epoch.Number   `json:"epoch"`
+	Next      []string       `json:"next"` // what operators must do
 	RecordsUp int            `json:"records_up"`
 	Quorum    int            `json:"quorum"`
 	Records   []recordStatus `json:"records"`
@@ -46,6 +53,11 @@ type recordStatus struct {
 	Up      bool        `json:"up"`
 	Relays  int         `json:"relays"` // in its own view
 	Problem string      `json:"problem,omitempty"`
+
+	// These are the node's own word, if it answers.
+	Version string        `json:"version,omitempty"`
+	Epoch   *epoch.Number `json:"epoch,omitempty"`
+	Stage   wire.Stage    `json:"stage,omitempty"`
 }
 
 type relayEntry struct {
@@ -78,13 +90,23 @@ func networkStatusCommand() *cobra.Command {
 			return err
 		}
 		survey, surveyErr := surveyNetwork(cmd.Context(), n, key)
+		if n.Newest() != n && *dir != "" { // the folder may have another key for that epoch
+			if n, key, err = findNetwork(*dir, *file); err != nil {
+				return err
+			}
+			survey, surveyErr = surveyNetwork(cmd.Context(), n, key)
+		}
 		if errors.Is(surveyErr, follow.ErrOutsider) {
 			return fault.WithHint(surveyErr, "pass --dir with the folder of the network's key or of one of its nodes, or join the network")
 		}
 		if warning := follow.ClockWarning(survey.ClockOffset); warning != "" {
 			output.For(cmd).Warn(warning)
 		}
-		status := summarize(n, survey)
+		var pending *signed.Message
+		if operator, err := authority.Open(*dir); *dir != "" && err == nil {
+			pending = operator.Pending()
+		}
+		status := summarize(callRoll(cmd.Context(), n.Newest(), key, pending), survey)
 		if err := output.For(cmd).Result("network", status, status.text(*listRelays)); err != nil {
 			return err
 		}
@@ -106,14 +128,46 @@ func RecordReady(ctx context.Context, client *transport.Client, peer network.Pee
 	return err
 }
 
-func summarize(n *network.Network, survey follow.Survey) networkStatus {
+// TakenOver returns nil once node is one of a quorum that serves in the network's newest epoch.
+func TakenOver(ctx context.Context, client *transport.Client, n *network.Network, node network.Peer) error {
+	if err := chain.Ask(ctx, client, n, node); err != nil {
+		return err
+	}
+	if n = n.Newest(); !n.IsRecordNode(node.ID) {
+		return errors.New("the change has not begun: `baton network status` says what it waits for")
+	}
+	answers := make(chan error, len(n.Records))
+	for _, peer := range n.Records {
+		go func() {
+			_, err := chain.Do(ctx, client, n, peer, wire.RecordKey, wire.KeyRequest{})
+			answers <- err
+		}()
+	}
+	var trouble error
+	for serving, asked := 0, 0; serving < n.Quorum(); asked++ {
+		if asked == len(n.Records) {
+			return trouble
+		} else if err := <-answers; err != nil {
+			trouble = err
+		} else {
+			serving++
+		}
+	}
+	return RecordReady(ctx, client, node)
+}
+
+func summarize(roll rollCall, survey follow.Survey) networkStatus {
+	n := roll.net
 	s := networkStatus{
-		ID: n.ID, Name: n.Name, Quorum: n.Quorum(), Relays: []relayEntry{},
+		ID: n.ID, Name: n.Name, Epoch: n.Epoch, Next: roll.steps(), Quorum: n.Quorum(), Relays: []relayEntry{},
 		Backlog: survey.Backlog.Lots, Endangered: survey.Backlog.Endangered, Lost: survey.Backlog.Lost,
 		EndangeredDeliveries: survey.Backlog.EndangeredDeliveries, LostDeliveries: survey.Backlog.LostDeliveries,
 	}
 	for _, answer := range survey.Nodes {
 		node := recordStatus{ID: answer.Peer.ID, Addr: answer.Peer.Addr, Up: answer.Err == nil, Relays: len(answer.View)}
+		if state, ok := roll.states[node.ID]; ok {
+			node.Version, node.Epoch, node.Stage = printable.Text(wire.Shown(state.Version)), &state.Epoch, wire.Stage(printable.Text(wire.Shown(string(state.Stage))))
+		}
 		if node.Up {
 			s.RecordsUp++
 		} else {
@@ -134,7 +188,7 @@ func summarize(n *network.Network, survey follow.Survey) networkStatus {
 
 func (s networkStatus) text(listRelays bool) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "Network   %s (%s)\n", s.Name, s.ID.Short())
+	fmt.Fprintf(&text, "Network   %s (%s), in epoch %d\n", s.Name, s.ID.Short(), s.Epoch)
 	fmt.Fprintf(&text, "Relays    %d up, of %d volunteers\n", s.RelaysUp, s.Volunteers)
 	fmt.Fprintf(&text, "Space     %s free of %s; their uplinks can keep %s repaired\n", units.Size(s.Free), units.Size(s.Capacity), units.Size(s.Usable))
 	fmt.Fprintf(&text, "Repair    %d lots short of copies, %d endangered\n", s.Backlog, s.Endangered)
@@ -145,12 +199,22 @@ func (s networkStatus) text(listRelays bool) string {
 		fmt.Fprintf(&text, "Lost      %d deliveries can't be read unless holders of their %d missing lots return\n", s.LostDeliveries, s.Lost)
 	}
 	fmt.Fprintf(&text, "Records   %d of %d nodes up; a quorum is %d\n\n", s.RecordsUp, len(s.Records), s.Quorum)
-	text.WriteString(output.Table(s.Records, []string{"RECORD NODE", "ADDRESS", "STATE"}, func(r recordStatus) []string {
-		if !r.Up {
-			return []string{r.ID.Short(), r.Addr, "down: " + strings.TrimPrefix(r.Problem, r.ID.Short()+" at "+r.Addr+": ")}
+	text.WriteString(output.Table(s.Records, []string{"RECORD NODE", "ADDRESS", "VERSION", "EPOCH", "STATE"}, func(r recordStatus) []string {
+		row := []string{r.ID.Short(), r.Addr, r.Version, "", fmt.Sprintf("up, lists %d relays", r.Relays)}
+		if r.Epoch != nil {
+			row[3] = fmt.Sprint(*r.Epoch)
 		}
-		return []string{r.ID.Short(), r.Addr, fmt.Sprintf("up, lists %d relays", r.Relays)}
+		if !r.Up {
+			row[4] = "down: " + strings.TrimPrefix(r.Problem, r.ID.Short()+" at "+r.Addr+": ")
+		}
+		return row
 	}))
+	for _, step := range s.Next {
+		text.WriteString("\nNext: " + step + ".")
+	}
+	if len(s.Next) > 0 {
+		text.WriteString("\n")
+	}
 	if listRelays && len(s.Relays) > 0 {
 		header := []string{"RELAY", "SERIAL", "ADDRESS", "VOLUNTEER", "REGION", "UPLINK", "CAPACITY", "FREE"}
 		text.WriteString("\n" + output.Table(s.Relays, header, func(r relayEntry) []string {

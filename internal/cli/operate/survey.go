@@ -10,7 +10,9 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
 	"baton/internal/mech/authority"
+	"baton/internal/mech/chain"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/home"
 	"baton/internal/mech/nodedir"
@@ -25,6 +27,7 @@ const surveyTimeout = 6 * time.Second
 func findNetwork(dir, file string) (*network.Network, *identity.Key, error) {
 	if dir != "" {
 		if node, err := nodedir.Inspect(dir); err == nil && node.Network != nil {
+			node.Network.Hold(follow.Holder(node.KeepEpoch, func() *roster.Roster { return follow.Saved(node) }))
 			return node.Network, node.Key, nil
 		}
 		if operator, err := authority.Open(dir); err == nil {
@@ -59,6 +62,15 @@ func openHome() (*home.Home, error) {
 // surveyNetwork asks every record node, as key. One that keeps the roster but has
 // not caught up on the records has that as its error.
 func surveyNetwork(ctx context.Context, n *network.Network, key *identity.Key) (follow.Survey, error) {
+	for {
+		asked := n.Newest()
+		if survey, err := surveyEpoch(ctx, asked, key); asked.Newest() == asked {
+			return survey, err
+		}
+	}
+}
+
+func surveyEpoch(ctx context.Context, n *network.Network, key *identity.Key) (follow.Survey, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	client := transport.NewClient(key, new(transport.Link))
@@ -68,7 +80,15 @@ func surveyNetwork(ctx context.Context, n *network.Network, key *identity.Key) (
 	for i, peer := range n.Records {
 		group.Go(func() { unready[i] = RecordReady(ctx, client, peer) })
 	}
+	seeking, found := context.WithCancel(ctx)
+	defer found()
+	group.Go(func() { chain.Seek(seeking, client, n) })
 	survey, err := follow.AskAll(ctx, n, client)
+	if err == nil {
+		found()
+	} else if n.Newest() != n {
+		cancel()
+	}
 	group.Wait()
 	for i := range survey.Nodes {
 		if survey.Nodes[i].Err == nil {

@@ -25,7 +25,7 @@ type place struct {
 	retired chan struct{}
 	made    sync.Once // of retired
 
-	holder Holder // set only in the first
+	holder atomic.Pointer[Holder] // set only in the first
 }
 
 // A Holder is where a program keeps its network's file.
@@ -36,13 +36,13 @@ type Holder interface {
 	Others() []Peer
 }
 
-// Hold has h keep every epoch that follows. Call it before n is shared.
-func (n *Network) Hold(h Holder) { n.First().holder = h }
+// Hold has h keep every epoch that follows.
+func (n *Network) Hold(h Holder) { n.First().holder.Store(&h) }
 
 // Others is [Holder.Others], or nil.
 func (n *Network) Others() []Peer {
-	if h := n.First().holder; h != nil {
-		return h.Others()
+	if h := n.First().holder.Load(); h != nil {
+		return (*h).Others()
 	}
 	return nil
 }
@@ -123,8 +123,8 @@ func (n *Network) add(link Link) error {
 		return known.checkSame(link)
 	}
 	next, err := n.then(link)
-	if h := n.First().holder; err == nil && h != nil {
-		err = h.Keep(next)
+	if h := n.First().holder.Load(); err == nil && h != nil {
+		err = (*h).Keep(next)
 	}
 	if err == nil {
 		n.next.Store(next)

@@ -36,6 +36,9 @@ type Epoch struct {
 // Kind implements [signed.Body].
 func (Epoch) Kind() signed.Kind { return "epoch" }
 
+// Size returns the numbers from which the epoch's rules follow.
+func (e Epoch) Size() epoch.Size { return epoch.Size{Nodes: len(e.Records), Faulty: e.Faulty} }
+
 // A Closing is a record node's last word in its epoch: it votes and acknowledges no more.
 type Closing struct {
 	Next digest.Hash `cbor:"1,keyasint"` // of the signed [Epoch]

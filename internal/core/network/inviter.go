@@ -1,9 +1,11 @@
 package network
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 )
@@ -19,6 +21,9 @@ type Inviter struct {
 	Count   int         `cbor:"6,keyasint,omitzero"` // of the members that it brings in
 	Expires int64       `cbor:"7,keyasint,omitzero"` // in Unix seconds; none of its invites outlasts it
 }
+
+// Equal reports whether two inviters agree in all.
+func (i Inviter) Equal(other Inviter) bool { return bytes.Equal(codec.Encode(i), codec.Encode(other)) }
 
 // allows checks the limits that one invite can show.
 func (i Inviter) allows(invite Invite) bool {

@@ -171,7 +171,7 @@ func (m *model) successors(w world) (next []world) {
 				back.nodes[0], heard = m.after(back.nodes[0], "catch up", peer.disk), heard+1
 			}
 		}
-		if wanted, _ := m.Net.Size().CatchUp(); heard >= wanted {
+		if heard >= m.Net.Size().CatchUp().Wanted {
 			next = append(next, back)
 		}
 	}

@@ -76,7 +76,7 @@ func (r *Refusal) Error() string { return string(r.Code) + ": " + r.Reason }
 // Class sorts a refusal for [fault.ClassOf].
 func (r *Refusal) Class() fault.Class {
 	switch r.Code {
-	case Busy, Full, Unavailable:
+	case Busy, Full, Unavailable, Moved:
 		return fault.Later
 	case Unknown, Forbidden:
 		return fault.NotFound

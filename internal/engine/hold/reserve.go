@@ -68,7 +68,9 @@ func (m *Machine) grantOf(r frame.Reserve) (*statement.Admitted, *wire.Refusal) 
 	if err == nil && a.ID != r.Delivery {
 		err = errors.New("it is for another delivery")
 	}
-	if err != nil {
+	if errors.Is(err, network.ErrUnknownEpoch) {
+		return nil, wire.Busy.Refuse("the relay has not heard of the grant's epoch yet")
+	} else if err != nil {
 		return nil, wire.Malformed.Refuse("the grant is not valid: " + err.Error())
 	}
 	return a, nil

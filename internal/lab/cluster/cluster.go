@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -118,6 +120,38 @@ func (c *Cluster) AddRelays(ctx context.Context, n int, flags ...string) ([]*Nod
 	return c.Nodes()[before:], err
 }
 
+// Replace puts a new record node in the place of one that may be dead, and returns it.
+func (c *Cluster) Replace(ctx context.Context, old *Node) (*Node, error) {
+	err := c.dev(ctx, "replace", old.Name)
+	return c.Node(old.Name), err
+}
+
+// NewRecordNode makes the folder of a record node that is not yet the network's, at a
+// free address near the others'. [Node.Restart] starts it, with the draft in file.
+func (c *Cluster) NewRecordNode(ctx context.Context, file string) (*Node, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := &Node{Name: fmt.Sprint("record-", len(c.nodes)), Role: "record", killed: true}
+	n.Dir = filepath.Join(c.Dir, n.Name)
+	n.Command = []string{c.Binary, "record", "run", "--dir", n.Dir, "--network", file}
+	first := netip.MustParseAddrPort(c.nodes[0].Addr)
+	for port := first.Port(); n.Addr == ""; port++ {
+		addr := netip.AddrPortFrom(first.Addr(), port).String()
+		if slices.ContainsFunc(c.nodes, func(known *Node) bool { return known.Addr == addr }) {
+			continue
+		}
+		if probe, err := new(net.ListenConfig).Listen(ctx, "tcp", addr); err == nil {
+			n.Addr, _ = addr, probe.Close()
+		}
+	}
+	made, err := Last[struct{ ID string }](c.Operator().JSON(ctx, "record", "init", "--dir", n.Dir, "--addr", n.Addr))
+	n.ID, c.nodes = made.ID, append(c.nodes, n)
+	return n, err
+}
+
+// Card returns what names a record node to `baton network change`.
+func (n *Node) Card() string { return n.ID + "@" + n.Addr }
+
 // dev runs a `baton dev` command, and learns of the nodes that it started.
 func (c *Cluster) dev(ctx context.Context, verb string, flags ...string) error {
 	if err := c.Operator().Run(ctx, append([]string{"dev", verb, "--dir", c.Dir}, flags...)...).Err(); err != nil {
@@ -138,11 +172,17 @@ func (c *Cluster) dev(ctx context.Context, verb string, flags ...string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, node := range described.Nodes {
-		if !slices.ContainsFunc(c.nodes, func(known *Node) bool { return known.Name == node.Name }) {
-			if node.process, err = os.FindProcess(node.FirstPID); err != nil {
-				return err
-			}
+		at := slices.IndexFunc(c.nodes, func(known *Node) bool { return known.Name == node.Name })
+		if at >= 0 && c.nodes[at].ID == node.ID {
+			continue
+		}
+		if node.process, err = os.FindProcess(node.FirstPID); err != nil {
+			return err
+		}
+		if at < 0 {
 			c.nodes = append(c.nodes, node)
+		} else {
+			c.nodes[at] = node
 		}
 	}
 	if c.NetworkFile == "" {

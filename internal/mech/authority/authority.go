@@ -26,75 +26,95 @@ import (
 const (
 	// NetworkFile is the name of the public file in the folder.
 	NetworkFile  = "network.json"
-	keyFile      = "network.key"
+	keySuffix    = ".key"
+	keyFile      = "network" + keySuffix
 	invitesDir   = "invites"
 	inviteFormat = 1
 )
 
-// An Authority signs a network's invites. It is safe for concurrent use.
+// Files match all that a backup of the folder needs, the keys first.
+var Files = []string{"network*" + keySuffix, NetworkFile, DraftFile, invitesDir + "/*.json"}
+
+// An Authority signs a network's invites and epochs. It is safe for concurrent use.
 type Authority struct {
 	Dir     string
-	Key     *identity.Key
+	Key     *identity.Key // the network's root key, or else its spare
 	Network *network.Network
+
+	keys map[identity.ID]*identity.Key
 }
 
 // Init makes a key for the network that n describes but for its id, and stores
 // both in dir. It never replaces a key.
 func Init(dir string, n *network.Network) (*Authority, error) {
-	a := &Authority{Dir: dir, Key: identity.NewKey(), Network: n}
-	n.ID = a.Key.ID()
+	key := identity.NewKey()
+	n.ID = key.ID()
 	if err := n.Validate(); err != nil {
 		return nil, err
 	}
+	if err := create(dir, key, n); err != nil {
+		return nil, err
+	}
+	return Open(dir)
+}
+
+func create(dir string, key *identity.Key, n *network.Network) error {
 	if err := disk.MkdirAll(filepath.Join(dir, invitesDir), 0o700); err != nil {
-		return nil, fault.Local.Wrap(err)
+		return fault.Local.Wrap(err)
 	}
 	unlock, err := disk.Lock(filepath.Join(dir, invitesDir, "lock"), "`baton network init`")
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", dir, err)
+		return fmt.Errorf("%s: %w", dir, err)
 	}
 	defer unlock()
 	for _, name := range []string{keyFile, NetworkFile} {
 		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
-			return nil, fault.Local.Errorf("%s already holds a network's %s", dir, name)
+			return fault.Local.Errorf("%s already holds a network's %s", dir, name)
 		}
 	}
-	if err := disk.WriteFile(filepath.Join(dir, keyFile), []byte(a.Key.Secret()+"\n"), 0o600); err != nil {
-		return nil, fault.Local.Wrap(err)
+	if err := writeKey(filepath.Join(dir, keyFile), key); err != nil {
+		return err
 	}
-	return a, fault.Local.Wrap(disk.WriteFile(filepath.Join(dir, NetworkFile), n.Marshal(), 0o644))
+	return fault.Local.Wrap(disk.WriteFile(filepath.Join(dir, NetworkFile), n.Marshal(), 0o644))
 }
 
-// Open reads what [Init] stored in dir.
-func Open(dir string) (*Authority, error) {
-	secret, err := disk.ReadFile(filepath.Join(dir, keyFile))
-	if err != nil {
-		return nil, fault.WithHint(fault.Local.Errorf("read the network's key: %w", err), "--dir is the folder that `baton network init` made")
+// Open reads the folder in dir. It keeps the epochs that its network follows from then on.
+func Open(dir string) (a *Authority, err error) {
+	a = &Authority{Dir: dir, keys: map[identity.ID]*identity.Key{}}
+	names, _ := fs.Glob(os.DirFS(dir), "network*"+keySuffix) // the pattern is sound
+	if len(names) == 0 {
+		names = []string{keyFile}
 	}
-	a := &Authority{Dir: dir}
-	if a.Key, err = identity.ParseSecret(string(secret)); err != nil {
-		return nil, fault.Local.Errorf("%s: %w", filepath.Join(dir, keyFile), err)
+	for _, name := range names {
+		secret, err := disk.ReadFile(filepath.Join(dir, name))
+		if err != nil {
+			return nil, fault.WithHint(fault.Local.Errorf("read the network's key: %w", err), "--dir is the folder that `baton network init` made")
+		}
+		key, err := identity.ParseSecret(string(secret))
+		if err != nil {
+			return nil, fault.Local.Errorf("%s: %w", filepath.Join(dir, name), err)
+		}
+		a.keys[key.ID()] = key
 	}
 	if a.Network, err = ReadNetwork(filepath.Join(dir, NetworkFile)); err != nil {
 		return nil, err
 	}
-	if a.Network.ID != a.Key.ID() {
-		return nil, fault.Local.Errorf("the key and the network file in %s are of different networks", dir)
-	}
-	return a, nil
+	a.hold()
+	return a, a.choose()
 }
 
 // ReadNetwork reads a network's public file.
 func ReadNetwork(file string) (*network.Network, error) {
-	data, err := disk.ReadFile(file)
-	if err != nil {
-		return nil, fault.Local.Errorf("read the network's file: %w", err)
+	n, _, err := ReadDraft(file)
+	return n, err
+}
+
+// CheckRoot reports an error if the folder has only the spare key.
+func (a *Authority) CheckRoot() error {
+	if a.Key.ID() != a.Network.Root() {
+		return fault.WithHint(fault.Usage.Errorf("%s holds only the network's spare key", a.Dir), "`baton network change --new-key` gives it a root key")
 	}
-	n, err := network.Parse(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file, err)
-	}
-	return n, nil
+	return nil
 }
 
 // An Issued is the operator's note of an invite. It holds no secret.
@@ -115,7 +135,7 @@ const DefaultTerm = 30 * 24 * time.Hour
 
 // Invite signs terms for the user or volunteer with name, under a new serial, and notes that.
 func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Issued, error) {
-	err := errors.Join(network.CheckLabel("name", name), network.CheckLabel("volunteer", terms.Volunteer), network.CheckLabel("region", terms.Region))
+	err := errors.Join(a.CheckRoot(), network.CheckLabel("name", name), network.CheckLabel("volunteer", terms.Volunteer), network.CheckLabel("region", terms.Region))
 	if err != nil {
 		return network.Token{}, Issued{}, err
 	}

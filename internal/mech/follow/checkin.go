@@ -9,8 +9,8 @@ import (
 
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/mech/chain"
 	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
 )
 
 const (
@@ -93,7 +93,7 @@ func (f *Follower) checkInLoop(ctx context.Context, l *link) {
 func (f *Follower) checkIn(ctx context.Context, l *link) error {
 	call, cancel := context.WithTimeout(ctx, checkInTimeout)
 	defer cancel()
-	reach, err := transport.Do(call, l.client, l.peer, wire.CheckIn, f.checkInRequest())
+	reach, err := chain.Do(call, l.client, l.net, l.peer, wire.CheckIn, f.checkInRequest())
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

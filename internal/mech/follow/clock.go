@@ -21,6 +21,7 @@ func TellTime(context.Context, identity.ID, wire.None) (int64, error) {
 func AskTime(ctx context.Context, net *network.Network, client *transport.Client) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
+	net = net.Newest()
 	type answer struct {
 		millis int64
 		err    error

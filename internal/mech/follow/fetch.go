@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/mech/chain"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/transport"
 )
@@ -68,6 +69,11 @@ func AskFirst(ctx context.Context, net *network.Network, client *transport.Clien
 	v := loadViews(net, cacheFile)
 	before := v.merged
 	survey, err := v.survey(ctx, client, true)
+	if err != nil && v.net.Newest() != v.net {
+		return AskFirst(ctx, net, client, cacheFile)
+	} else if err != nil && len(v.opinions()) <= v.net.Faulty {
+		new(chain.Seeker).Start(ctx, client, v.net)
+	}
 	return survey, func() {
 		if cacheFile != "" && v.merged != before {
 			_ = disk.WriteFile(cacheFile, v.encode(), 0o600) // a full disk only makes the next fetch longer
@@ -100,6 +106,8 @@ func (v *views) survey(ctx context.Context, client *transport.Client, hurry bool
 		var o outcome
 		select {
 		case o = <-outcomes:
+		case <-v.net.Retired():
+			return v.conclude(survey, backlogs)
 		case <-patience:
 			return v.conclude(survey, backlogs)
 		}
@@ -126,7 +134,7 @@ func (v *views) askEach(ctx context.Context, client *transport.Client) (outcomes
 	for i, s := range v.sources {
 		request := wire.WatchRequest{From: s.at}
 		go func() {
-			reply, err := transport.Do(ctx, client, s.peer, wire.Watch, request)
+			reply, err := chain.Do(ctx, client, v.net, s.peer, wire.Watch, request)
 			results <- outcome{i, reply, err}
 		}()
 	}

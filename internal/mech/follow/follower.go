@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/mech/chain"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/progress"
@@ -57,6 +58,7 @@ type Follower struct {
 	ways
 	current atomic.Pointer[roster.Roster]
 	fresh   atomic.Bool
+	seeker  chain.Seeker
 
 	remerge, resave, report, refresh, join signal
 	locate                                 [network.Families]signal
@@ -83,17 +85,20 @@ func New(config Config) *Follower {
 	}
 	f.views = loadViews(config.Node.Network, f.cacheFile())
 	f.current.Store(f.views.merged)
-	for _, s := range f.views.sources {
-		client := transport.NewClient(config.Node.Key, config.Client.Link())
-		f.links = append(f.links, &link{source: s, client: client, due: newSignal(), checkInErr: errNotYet})
-	}
+	f.link()
 	return f
 }
 
-func (f *Follower) cacheFile() string { return filepath.Join(f.config.Node.StoreDir, "roster.cbor") }
+func (f *Follower) cacheFile() string { return cacheOf(f.config.Node) }
 
-// Mount answers dial-backs on mux.
+func cacheOf(node *nodedir.Node) string { return filepath.Join(node.StoreDir, "roster.cbor") }
+
+// Saved returns the last roster that a relay saved. It may be empty.
+func Saved(node *nodedir.Node) *roster.Roster { return Cached(node.Network, cacheOf(node)) }
+
+// Mount answers dial-backs on mux, and those who seek the network's epochs.
 func (f *Follower) Mount(mux *http.ServeMux) {
+	chain.Serve(mux, f.config.Node.Network)
 	transport.Handle(mux, wire.DialBack, func(context.Context, identity.ID, wire.None) (roster.Boot, error) {
 		return f.config.Boot, nil
 	})
@@ -102,6 +107,16 @@ func (f *Follower) Mount(mux *http.ServeMux) {
 // Run checks in and follows the record nodes until ctx ends. The relay must be
 // listening by then.
 func (f *Follower) Run(ctx context.Context) error {
+	for ; ctx.Err() == nil; f.moveOn() {
+		inEpoch, cancel := chain.Until(ctx, f.views.net)
+		f.follow(inEpoch)
+		cancel()
+	}
+	return nil
+}
+
+// follow is [Follower.Run] with one epoch's record nodes.
+func (f *Follower) follow(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, l := range f.links {
 		defer l.client.Close()
@@ -116,7 +131,6 @@ func (f *Follower) Run(ctx context.Context) error {
 	}
 	f.relocate()
 	group.Wait()
-	return nil
 }
 
 // Roster returns the latest roster. While too few record nodes answer, that is

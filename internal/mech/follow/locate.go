@@ -54,7 +54,7 @@ func (f *Follower) seenAt(ctx context.Context, family network.Family) (best neti
 	defer cancel()
 	client := transport.NewClient(f.config.Node.Key, f.config.Client.Link())
 	defer client.Close()
-	n := f.config.Node.Network
+	n := f.config.Node.Network.Newest()
 	answers, votes := make(chan netip.Addr, len(n.Records)), map[netip.Addr]int{}
 	for _, node := range n.Records {
 		go func() { answers <- askSource(ctx, client, node, family) }()

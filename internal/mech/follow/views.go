@@ -154,6 +154,7 @@ func Cached(net *network.Network, cacheFile string) *roster.Roster {
 
 func loadViews(net *network.Network, file string) *views {
 	c := readCache(net, file)
+	net = net.Newest()
 	v := &views{net: net, merged: roster.New(c.Relays)}
 	for _, peer := range net.Records {
 		s := &source{peer: peer, view: v.merged.View(), at: c.Views[peer.ID].At}

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/mech/chain"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
@@ -23,6 +25,7 @@ const (
 // A link is a relay's line to one record node. [Follower.mu] guards what changes.
 type link struct {
 	*source
+	net        *network.Network
 	client     *transport.Client // its own, so that a failure can drop this node's connections alone
 	due        signal            // a check-in
 	checkInErr error
@@ -51,6 +54,9 @@ func (f *Follower) watchLoop(ctx context.Context, l *link) {
 			continue
 		}
 		l.client.Close()
+		if !f.Fresh() {
+			f.seeker.Start(ctx, f.config.Client, l.net)
+		}
 		_ = progress.Sleep(ctx, backoff(failures, f.pace()))
 		interval, failures = 0, failures+1
 	}
@@ -75,7 +81,7 @@ func (f *Follower) poll(ctx context.Context, l *link, wait bool, timeout time.Du
 	f.mu.Lock()
 	request := wire.WatchRequest{From: l.at, Wait: wait, Boot: f.config.Boot}
 	f.mu.Unlock()
-	reply, err := transport.Do(ctx, l.client, l.peer, wire.Watch, request)
+	reply, err := chain.Do(ctx, l.client, l.net, l.peer, wire.Watch, request)
 	if err != nil {
 		return reply, err
 	}

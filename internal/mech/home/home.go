@@ -15,8 +15,10 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/mech/disk"
+	"baton/internal/mech/follow"
 )
 
 // Variable is the environment variable that names the home.
@@ -91,10 +93,20 @@ func Peek(dir string) (*Home, error) {
 	if h.Network, err = parseFile(h.path(networkFile), network.Parse); err != nil {
 		return nil, err
 	}
+	h.followEpochs()
 	if h.Key, err = readKey(h.path(keyFile)); err != nil && !errors.Is(err, ErrProtected) {
 		return nil, err
 	}
 	return h, nil
+}
+
+// followEpochs has the home keep its network's file up to date.
+func (h *Home) followEpochs() {
+	h.Network.Hold(follow.Holder(
+		func(newest *network.Network) error {
+			return h.Disk.WriteFile(h.path(networkFile), newest.Marshal(), privateFile)
+		},
+		func() *roster.Roster { return follow.Cached(h.Network, h.RosterFile()) }))
 }
 
 // ID returns the user's id, also while the key is locked.

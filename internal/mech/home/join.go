@@ -72,9 +72,10 @@ func (h *Home) makeKey() (err error) {
 
 // settle stores what makes h a home.
 func (h *Home) settle() error {
-	if err := h.Disk.WriteFile(h.path(networkFile), h.Network.Marshal(), privateFile); err != nil {
+	if err := h.Disk.WriteFile(h.path(networkFile), h.Network.Newest().Marshal(), privateFile); err != nil {
 		return err
 	}
+	h.followEpochs()
 	return store(h.Disk, h.path(membershipFile), codec.Encode(h.Member))
 }
 

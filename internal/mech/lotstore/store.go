@@ -161,7 +161,7 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 		return old, nil
 	}
 	grantBytes := len(codec.Encode(a.Grant))
-	if limit := maxOfferBytes + maxVoteBytes*len(s.Network.Records); grantBytes > limit {
+	if limit := maxOfferBytes + maxVoteBytes*len(a.Grant.Votes); grantBytes > limit {
 		return nil, fault.Integrity.Errorf("the grant has %d bytes; the limit is %d", grantBytes, limit)
 	}
 	size, rows := fileBytes(a.Geometry, index, grantBytes), a.Geometry.LotRows(index)

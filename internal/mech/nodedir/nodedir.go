@@ -155,6 +155,7 @@ func load(dir string, data []byte) (*Node, error) {
 	if n.Network, err = network.Parse(data); err != nil {
 		return nil, fmt.Errorf("%s: %w", networkFile, err)
 	}
+	n.recall()
 	return n, n.validate()
 }
 

@@ -72,7 +72,7 @@ func (n *Node) Save() error {
 		return fault.Usage.Wrap(err)
 	}
 	if n.Network != nil {
-		if err := disk.WriteFile(identityPath(n.Dir, networkFile), n.Network.Marshal(), 0o644); err != nil {
+		if err := disk.WriteFile(identityPath(n.Dir, networkFile), n.Network.Newest().Marshal(), 0o644); err != nil {
 			return err
 		}
 	}
@@ -113,8 +113,6 @@ func (n *Node) validate() error {
 		return n.validateRelay()
 	case n.Role != Record:
 		return fmt.Errorf("unknown role %.32q", n.Role)
-	case n.Network != nil && !n.Network.IsRecordNode(n.Key.ID()):
-		return fmt.Errorf("%s is not a record node of the network %q", n.Key.ID().Short(), n.Network.Name)
 	}
 	return nil
 }

@@ -28,6 +28,7 @@ const (
 // wrapped keys, none once it is revoked, and the package key only after its
 // statement.Collected is on record. Otherwise the error is of class [fault.NotFound].
 func (c *Client) Attachment(ctx context.Context, id delivery.ID, hash digest.Hash) ([]byte, error) {
+	c = c.now()
 	if data, ok := c.enclosed.Get(hash); ok {
 		return data, nil
 	}
@@ -37,6 +38,7 @@ func (c *Client) Attachment(ctx context.Context, id delivery.ID, hash digest.Has
 // Collect puts a statement.Collected on record and returns the wrapped package key with
 // hash, in one round trip. A node gives the key once it has seen the statement on a quorum.
 func (c *Client) Collect(ctx context.Context, id delivery.ID, collected signed.Message, hash digest.Hash) ([]byte, error) {
+	c = c.now()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	key := make(chan outcome[[]byte], 1)

@@ -28,6 +28,7 @@ var errTaken = fault.NotFound.Errorf("the link was already used by someone else"
 // about to be. member may be nil. The error is of class [fault.NotFound] if the link
 // is another's, revoked, or of a delivery that has ended.
 func (c *Client) Claim(ctx context.Context, id delivery.ID, link *identity.Key, member *network.Membership) (err error) {
+	c = c.now()
 	b := &claimant{client: c, link: link, bid: statement.LinkClaim{Delivery: id, Round: 1, Owner: c.key.Public(), Member: member}}
 	for bids := range maxBids {
 		began, round := time.Now(), b.bid.Round

@@ -35,6 +35,7 @@ const (
 
 // List returns the deliveries that the caller sent or was named in, by id.
 func (c *Client) List(ctx context.Context) ([]delivery.ID, error) {
+	c = c.now()
 	l := c.askLists(ctx, wire.ListRequest{})
 	defer l.stop()
 	return l.gather(ctx)
@@ -51,6 +52,7 @@ type Catalog struct {
 
 // Catalog is [Client.List] with versions.
 func (c *Client) Catalog(ctx context.Context) (Catalog, error) {
+	c = c.now()
 	l := c.askLists(ctx, wire.ListRequest{Versions: true})
 	defer l.stop()
 	ids, err := l.gather(ctx)
@@ -76,6 +78,7 @@ func (c *Client) Catalog(ctx context.Context) (Catalog, error) {
 // with prefix, as [Client.Read] does and in one round trip. The error is of class
 // [fault.NotFound] for none, and [fault.Usage] for several.
 func (c *Client) Resolve(ctx context.Context, prefix string) (*record.Record, error) {
+	c = c.now()
 	prefix = strings.ToLower(strings.TrimSpace(prefix))
 	if prefix == "" || len(prefix) > 2*digest.Size || strings.Trim(prefix, "0123456789abcdef") != "" {
 		return nil, fault.Usage.Errorf("%.80q is not a delivery's id or root, nor the start of one", prefix)

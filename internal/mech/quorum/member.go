@@ -16,6 +16,7 @@ import (
 // Join spends an invite on the client's identity, and publishes its keys. It
 // returns [ErrRefused] if the invite is withdrawn, expired or spent on someone else.
 func (c *Client) Join(ctx context.Context, membership network.Membership) error {
+	c = c.now()
 	_, err := c.spend(ctx, membership)
 	return err
 }
@@ -53,6 +54,7 @@ func (c *Client) putStanding(ctx context.Context, what string, standing record.S
 // Withdraw ends a user's or a relay's invite for good. The client's key must be
 // the network's.
 func (c *Client) Withdraw(ctx context.Context, serial network.Serial) error {
+	c = c.now()
 	withdrawal := signed.Sign(c.key, c.net.ID, record.Withdrawal{Serial: serial})
 	standing := record.Standing{Serial: serial, Withdrawal: &withdrawal}
 	if err := standing.Check(c.net); err != nil {
@@ -70,6 +72,7 @@ type User struct {
 // User returns a user's keys and name, checked against its id. The error is of class
 // [fault.NotFound] if it never joined or used a link, or its invite is withdrawn.
 func (c *Client) User(ctx context.Context, id identity.ID) (User, error) {
+	c = c.now()
 	var public *identity.Public
 	var member *network.Membership
 	withdrawn := 0

@@ -20,6 +20,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/mech/cache"
+	"baton/internal/mech/chain"
 	"baton/internal/mech/transport"
 )
 
@@ -47,13 +48,21 @@ const (
 )
 
 // A Client calls the record nodes as one identity. It is safe for concurrent use.
+// Each of its methods keeps to one epoch, the newest that is known when it begins.
 type Client struct {
+	*common
 	net      *network.Network
+	calls    map[identity.ID]chan struct{} // in flight, by node
+	answered atomic.Pointer[[]int]         // the last quorum, quickest first
+	gaveUp   atomic.Int32                  // rounds that left a silent node behind since then
+}
+
+// common is what the clients of all epochs share.
+type common struct {
 	key      *identity.Key
 	client   *transport.Client
-	calls    map[identity.ID]chan struct{}   // in flight, by node
-	answered atomic.Pointer[[]int]           // the last quorum, quickest first
-	gaveUp   atomic.Int32                    // rounds that left a silent node behind since then
+	newest   atomic.Pointer[Client]
+	seeker   chain.Seeker
 	fetching atomic.Int32                    // attachments in flight
 	enclosed *cache.Map[digest.Hash, []byte] // attachments that came unasked
 	hints    *cache.Map[delivery.ID, []wire.Hint]
@@ -61,14 +70,28 @@ type Client struct {
 
 // New returns a client. client must prove key.
 func New(net *network.Network, key *identity.Key, client *transport.Client) *Client {
-	c := &Client{
-		net: net, key: key, client: client, calls: map[identity.ID]chan struct{}{},
+	shared := &common{
+		key: key, client: client,
 		enclosed: cache.New[digest.Hash, []byte](len(net.Records)), hints: cache.New[delivery.ID, []wire.Hint](1),
 	}
+	return shared.in(net)
+}
+
+func (s *common) in(net *network.Network) *Client {
+	c := &Client{common: s, net: net, calls: map[identity.ID]chan struct{}{}}
 	for _, node := range net.Records {
 		c.calls[node.ID] = make(chan struct{}, maxCalls)
 	}
 	c.answered.Store(new([]int))
+	s.newest.Store(c)
+	return c
+}
+
+// now returns the client of the newest epoch.
+func (c *Client) now() *Client {
+	if c = c.newest.Load(); c.net.Newest() != c.net {
+		return c.in(c.net.Newest())
+	}
 	return c
 }
 
@@ -77,7 +100,7 @@ func do[Request, Reply any](ctx context.Context, c *Client, node network.Peer, c
 	select {
 	case c.calls[node.ID] <- struct{}{}:
 		defer func() { <-c.calls[node.ID] }()
-		return transport.Do(ctx, c.client, node, call, request)
+		return chain.Do(ctx, c.client, c.net, node, call, request)
 	case <-ctx.Done():
 		return none, transport.Blame(node, fault.Later.Wrap(ctx.Err()))
 	}
@@ -117,6 +140,17 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 	t := tally{net: c.net, delivery: r.delivery}
 	var answered []int
 	var patience <-chan time.Time
+	silence := time.After(chain.Patience)
+	seek := func() { // an honest node that answers would know of a later epoch
+		if t.good+len(t.refusals) <= c.net.Faulty {
+			c.seeker.Start(ctx, c.client, c.net)
+		}
+	}
+	defer func() {
+		if t.good < need {
+			seek()
+		}
+	}()
 	for start := time.Now(); t.good+len(t.errs) < len(nodes) && t.verdict() == nil; {
 		select {
 		case o := <-outcomes:
@@ -134,6 +168,10 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 			if patience == nil && t.settling() {
 				patience = time.After(max(c.patience(t.hopeless()), time.Since(start)))
 			}
+		case <-silence:
+			seek()
+		case <-c.net.Retired():
+			return chain.ErrMoved
 		case <-patience:
 			c.gaveUp.Add(1)
 			return t.failure(r.what)

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
+	"baton/internal/mech/chain"
 	"baton/internal/mech/transport"
 )
 
@@ -25,17 +26,20 @@ func (c *Client) Read(ctx context.Context, id delivery.ID) (*record.Record, erro
 
 // Refresh is [Client.Read] for a caller who has checked some of the record.
 func (c *Client) Refresh(ctx context.Context, checked *record.Set) (*record.Record, error) {
+	c = c.now()
 	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true})
 }
 
 // RefreshFor is a record node's [Client.Refresh] of what user may see. The state of
 // a slice may be short of [record.Delivered].
 func (c *Client) RefreshFor(ctx context.Context, checked *record.Set, user identity.ID) (*record.Record, error) {
+	c = c.now()
 	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true, behalf: user, rough: true})
 }
 
 // Prove is [Client.Read] for a record with every statement, and a proof.
 func (c *Client) Prove(ctx context.Context, id delivery.ID) (*record.Record, error) {
+	c = c.now()
 	reading, err := c.readWhole(ctx, id, newNonce(), identity.ID{})
 	if err != nil {
 		return nil, err
@@ -50,6 +54,7 @@ func (c *Client) Prove(ctx context.Context, id delivery.ID) (*record.Record, err
 // Answer is a record node's read for reader, under the reader's nonce. It is nil
 // if there is no record, or reader may not see it.
 func (c *Client) Answer(ctx context.Context, id delivery.ID, reader identity.ID, nonce custody.Nonce) (*record.Answer, error) {
+	c = c.now()
 	reading, err := c.readWhole(ctx, id, nonce, reader)
 	if err != nil || !reading.Union().Readable(reader) {
 		return nil, err
@@ -61,8 +66,12 @@ func (c *Client) Answer(ctx context.Context, id delivery.ID, reader identity.ID,
 // ReadVia is [Client.Read] through the record node at addr, which may also be
 // given by its id. That node can't change the answer or pass off an old one.
 func (c *Client) ReadVia(ctx context.Context, addr string, id delivery.ID) (*record.Record, error) {
+	c = c.now()
 	at := slices.IndexFunc(c.net.Records, func(p network.Peer) bool { return p.Addr == addr || p.ID.String() == addr })
 	if at < 0 {
+		if chain.Seek(ctx, c.client, c.net); c.now() != c {
+			return nil, chain.ErrMoved
+		}
 		return nil, fault.Usage.Errorf("the network has no record node at %.100q", addr)
 	}
 	node, nonce := c.net.Records[at], newNonce()
@@ -77,6 +86,9 @@ func (c *Client) ReadVia(ctx context.Context, addr string, id delivery.ID) (*rec
 	}
 	if err != nil {
 		return nil, fault.Later.Wrap(err)
+	}
+	if len(answer.Chain) != int(c.net.Epoch) { // its quorum must be of the reader's epoch
+		return nil, fault.Later.Wrap(transport.Blame(node, errors.New("its answer is of another epoch")))
 	}
 	r, err := answer.Open(c.net)
 	if err == nil && (r == nil || answer.Delivery != id || answer.Nonce != nonce || !r.IsFor(c.key.ID())) {

@@ -16,6 +16,7 @@ const maxLostBids = 3
 // JoinAsRelay is [Client.Join] for a relay. It also has the record nodes fix its
 // volunteer's rank key, unless they did so for an earlier relay.
 func (c *Client) JoinAsRelay(ctx context.Context, membership network.Membership) error {
+	c = c.now()
 	standing, err := c.spend(ctx, membership)
 	if err != nil {
 		return err

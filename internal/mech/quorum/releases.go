@@ -20,6 +20,7 @@ import (
 // holds their lots passes their grants to [Client.Confirm]: a delivery that is not
 // on record is never released.
 func (c *Client) Survey(ctx context.Context, ids []delivery.ID) (released map[delivery.ID]statement.Release, unrecorded []delivery.ID, err error) {
+	c = c.now()
 	released = map[delivery.ID]statement.Release{}
 	for batch := range slices.Chunk(ids, wire.MaxReleaseIDs) {
 		strangers := make(map[delivery.ID]int, len(batch))
@@ -63,6 +64,7 @@ func (c *Client) Survey(ctx context.Context, ids []delivery.ID) (released map[de
 // Release is a record node's call to end a delivery that is due. No node votes
 // until a quorum finds it due, so one that is cut off or misled can't split the vote.
 func (c *Client) Release(ctx context.Context, id delivery.ID) error {
+	c = c.now()
 	err := gather(ctx, c, round[wire.Votes]{what: "sound out a release", delivery: id, ask: calling(c, wire.RecordRelease, wire.ReleaseRequest{Delivery: id})})
 	if err != nil {
 		return err

@@ -103,6 +103,7 @@ func (v *views) spread(ctx context.Context, reading *record.Reading) error {
 // Held returns the longest that a quorum's nodes have known of the handoff of a
 // delivery of format 1. A liar can only make it longer.
 func (c *Client) Held(ctx context.Context, id delivery.ID) (longest time.Duration, _ error) {
+	c = c.now()
 	err := gather(ctx, c, round[wire.ViewReply]{
 		what: "read the record", delivery: id, ask: calling(c, wire.RecordView, wire.ReadRequest{Delivery: id, Brief: true}),
 		take: func(_ network.Peer, reply wire.ViewReply) error {
@@ -153,6 +154,7 @@ type Batch struct {
 // Batch prepares to read ids, best in their order. Each record holds every write
 // that was done before this call. Its calls end soon after ctx does.
 func (c *Client) Batch(ctx context.Context, ids []delivery.ID) *Batch {
+	c = c.now()
 	b := &Batch{client: c, nonce: newNonce(), places: make(map[delivery.ID]int, len(ids))}
 	for i, id := range ids {
 		b.places[id] = i

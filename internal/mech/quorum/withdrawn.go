@@ -11,6 +11,7 @@ import (
 
 // Withdrawn returns those of users who have joined, and have no good invite left.
 func (c *Client) Withdrawn(ctx context.Context, users []identity.ID) ([]identity.ID, error) {
+	c = c.now()
 	said := map[identity.ID]int{}
 	err := gather(ctx, c, round[wire.Users]{
 		what: "look up the recipients", ask: calling(c, wire.RecordWithdrawn, wire.Users{IDs: users}),

@@ -24,6 +24,7 @@ import (
 // Once the offer is admitted, Admit is the sender's sign of life. It returns
 // [ErrReleased] when the delivery has ended.
 func (c *Client) Admit(ctx context.Context, offer signed.Message) (statement.Grant, error) {
+	c = c.now()
 	grant := statement.Grant{Offer: offer}
 	id := grant.ID()
 	err := gather(ctx, c, round[wire.Votes]{
@@ -62,6 +63,7 @@ func (c *Client) Write(ctx context.Context, id delivery.ID, statements ...signed
 // effect for good. It first gathers votes for those that need them and don't
 // have them among statements. Errors include [ErrRefused] and [ErrShort].
 func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) error {
+	c = c.now()
 	entries, open := record.Group(c.net, statements)
 	if len(entries)+len(open) == 0 {
 		return errors.New("nothing to record: votes must come with their statement")
@@ -115,7 +117,7 @@ func (c *Client) checkVotes(node network.Peer, reply wire.Votes, id delivery.ID,
 		return fmt.Errorf("it gave %d votes for %d statements", len(reply.Votes), len(proposals))
 	}
 	for i, m := range proposals {
-		if err := record.CheckVote(c.net, reply.Votes[i], node.ID, statement.Vote{Delivery: id, For: m.Hash()}); err != nil {
+		if err := record.CheckVote(c.net, reply.Votes[i], node.ID, statement.Vote{Delivery: id, For: m.Hash(), Epoch: c.net.Epoch}); err != nil {
 			return err
 		}
 	}
@@ -129,7 +131,7 @@ func (c *Client) store(ctx context.Context, node network.Peer, id delivery.ID, e
 	if err != nil {
 		return reply, err
 	}
-	return reply, transport.Blame(node, record.CheckVote(c.net, reply.Stored, node.ID, record.Stored{Delivery: id, Digest: record.Digest(entries)}))
+	return reply, transport.Blame(node, record.CheckVote(c.net, reply.Stored, node.ID, record.Stored{Delivery: id, Digest: record.Digest(entries), Epoch: c.net.Epoch}))
 }
 
 // A teacher gives the record to a node that lags. It reports false if a quorum

@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -40,7 +41,11 @@ func (k *Keeper) admitted(id delivery.ID, grant *statement.Grant) (*statement.Ad
 	case grant == nil || grant.ID() != id:
 		return nil, wire.Unknown.Refuse("this relay does not keep the delivery")
 	default:
-		return grant.Open(k.Node.Network)
+		a, err := grant.Open(k.Node.Network)
+		if errors.Is(err, network.ErrUnknownEpoch) {
+			return nil, wire.Busy.Refuse("the relay has not heard of the grant's epoch yet")
+		}
+		return a, err
 	}
 }
 
@@ -140,7 +145,7 @@ func (k *Keeper) takeOn(a *statement.Admitted) (d *duty) {
 
 // remind keeps deliveries of which no holder may be left to speak.
 func (k *Keeper) remind(_ context.Context, from identity.ID, request wire.RemindRequest) (reply wire.RemindReply, _ error) {
-	if !k.Node.Network.IsRecordNode(from) {
+	if !k.Node.Network.Newest().IsRecordNode(from) {
 		return reply, wire.Forbidden.Refuse("only record nodes remind keepers")
 	}
 	if max(len(request.Deliveries), len(request.Grants)) > wire.MaxReminders {

@@ -52,7 +52,7 @@ func (n *node) admit(ctx context.Context, from identity.ID, request wire.AdmitRe
 
 func (n *node) votes(id delivery.ID, statements ...signed.Message) (reply wire.Votes) {
 	for _, m := range statements {
-		reply.Votes = append(reply.Votes, signed.Sign(n.key, n.net.ID, statement.Vote{Delivery: id, For: m.Hash()}))
+		reply.Votes = append(reply.Votes, signed.Sign(n.key, n.net.ID, statement.Vote{Delivery: id, For: m.Hash(), Epoch: n.now().Epoch}))
 	}
 	return reply
 }

@@ -35,7 +35,7 @@ func (n *node) recordBytes(invite network.Serial) (int64, error) {
 // Grants can be saved up, and each leaves a trace even if it is released at once.
 // A relay may still write one, or it could never delete the lots.
 func (n *node) checkGrant(from identity.ID, own, verified *record.Set) error {
-	if own.Len() > 0 || verified.Len() == 0 || n.net.IsRecordNode(from) {
+	if own.Len() > 0 || verified.Len() == 0 || n.now().IsRecordNode(from) {
 		return nil
 	}
 	onRecord, err := n.recordBytes(inviteOf(verified.Admitted().Offer).Serial)

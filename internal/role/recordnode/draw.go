@@ -22,15 +22,15 @@ func (n *node) draw(ctx context.Context, from identity.ID, request wire.DrawRequ
 		return record.RankAnswer{}, err
 	}
 	volunteer := standing.Member.Terms().Volunteer
-	drawn, err := request.Bid.Check(n.net, volunteer)
+	drawn, err := request.Bid.Check(n.now(), volunteer)
 	if err != nil {
 		return record.RankAnswer{}, err
 	}
 	draw, err := query(n.store, func(tx *bolt.Tx) (record.Draw, error) { return drawIn(tx, volunteer) })
-	if err == nil && draw.Take(n.net.Epoch, volunteer, request.Bid, drawn) != draw {
+	if err == nil && draw.Take(n.now().Epoch, volunteer, request.Bid, drawn) != draw {
 		err = n.store.update(ctx, func(t *txn) error {
 			return t.editDraw(volunteer, func(old record.Draw) record.Draw {
-				draw = old.Take(n.net.Epoch, volunteer, request.Bid, drawn)
+				draw = old.Take(n.now().Epoch, volunteer, request.Bid, drawn)
 				return draw
 			})
 		})
@@ -38,7 +38,7 @@ func (n *node) draw(ctx context.Context, from identity.ID, request wire.DrawRequ
 	if err != nil {
 		return record.RankAnswer{}, err
 	}
-	return draw.Answer(n.net, n.key, volunteer, request.Bid), nil
+	return draw.Answer(n.now(), n.key, volunteer, request.Bid), nil
 }
 
 // drawKey is never empty, as a key of the store must not be.

@@ -18,7 +18,7 @@ var (
 )
 
 func (n *node) join(ctx context.Context, from identity.ID, member record.Member) (wire.Votes, error) {
-	welcome, err := member.Welcome(n.net)
+	welcome, err := member.Welcome(n.now())
 	if err := cmp.Or(err, member.Public.Check()); err != nil {
 		return wire.Votes{}, err
 	}
@@ -37,12 +37,17 @@ func (n *node) claim(ctx context.Context, invite network.Invite, member identity
 	if n.store.isWithdrawn(serial) {
 		return errWithdrawn
 	}
+	if rivalled, err := n.store.rivalled(serial, member); err != nil || rivalled {
+		return cmp.Or(err, error(errSpent))
+	}
 	holder, err := n.store.claimant(serial)
 	switch {
 	case err != nil || holder == member:
 		return err
 	case holder != identity.ID{} || n.registry.ClaimedByAnother(serial, member):
 		return errSpent
+	case !n.now().MayInvite(invite):
+		return wire.Conflict.Refuse("the key that signed the invite has since been replaced; ask for a new one")
 	case invite.Expired(time.Now()):
 		return wire.Conflict.Refuse("the invite expired unused at " + time.Unix(invite.Expires, 0).UTC().Format("2006-01-02 15:04 MST") + "; ask for a new one")
 	}
@@ -57,6 +62,9 @@ func (n *node) claim(ctx context.Context, invite network.Invite, member identity
 func (n *node) putStanding(ctx context.Context, _ identity.ID, standing record.Standing) (wire.None, error) {
 	if err := standing.Check(n.net); err != nil {
 		return wire.None{}, err
+	}
+	if standing.Withdrawal != nil && standing.Withdrawal.Author.ID() != n.now().Root() {
+		return wire.None{}, wire.Forbidden.Refuse("that root key has been replaced")
 	}
 	return wire.None{}, n.store.update(ctx, func(t *txn) error { return t.stand(standing) })
 }

@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/mech/chain"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
@@ -29,58 +30,33 @@ const (
 	// A starting node calls a silent peer again after this long, doubling up to a tick.
 	firstCall = 20 * time.Millisecond
 	// sumsTimeout is short, so that a lost connection holds up no start for long.
-	sumsTimeout   = 10 * time.Second
-	stillStarting = 30 * time.Second
-	warnEvery     = 5 * time.Minute
+	sumsTimeout = 10 * time.Second
+	warnEvery   = 5 * time.Minute
 )
 
 var errNoProgress = errors.New("the reply answers nothing that was asked, or more")
 
-// catchUp waits until the node has merged from enough peers that one honest one
-// among them had each write that is done. It reports false if ctx ended first.
-func (n *node) catchUp(ctx context.Context, merged <-chan struct{}) bool {
-	wanted, _ := n.net.Size().CatchUp()
-	for got := 0; got < wanted; {
-		select {
-		case <-merged:
-			got++
-		case <-time.After(stillStarting):
-			n.log.Warn("waiting for other record nodes to catch up from", "have", got, "need", wanted)
-		case <-ctx.Done():
-			return false
-		}
-	}
-	close(n.ready)
-	n.log.Info("caught up")
-	return true
-}
-
-func (n *node) isReady() bool {
-	select {
-	case <-n.ready:
-		return true
-	default:
-		return false
-	}
-}
-
-// follow merges from one peer until ctx ends, and reports the first whole merge.
-func (n *node) follow(ctx context.Context, peer network.Peer, merged chan<- struct{}) {
+// follow merges from one peer until ctx ends, and reports each merge until the node has
+// caught up. A node of the epoch before is followed only until then.
+func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged chan<- merge) {
 	gossip := max(n.net.Timers.Gossip, leastGossip)
 	warnings := rate.NewLimiter(rate.Every(warnEvery), 1)
-	for wait, first := firstCall, true; ; wait = min(2*wait, tick) {
-		err := n.mergeFrom(ctx, peer, !n.isReady())
+	for wait := firstCall; t.net.IsRecordNode(peer.ID) || !t.isReady(); wait = min(2*wait, tick) {
+		m, err := n.mergeAll(ctx, t, peer)
 		n.metrics.noteMerge(err)
-		notUpYet := wait < tick && fault.Later.Has(err)
+		notUpYet := wait < tick && fault.Later.Has(err) || wire.Forbidden.Has(err) && n.stage(t) != wire.Serving
 		if err != nil && ctx.Err() == nil && !notUpYet && warnings.Allow() {
 			n.log.Warn("can't merge from a record node", "peer", peer.ID.Short(), "addr", peer.Addr, "err", err)
 		}
-		if err == nil && first {
-			first = false
-			merged <- struct{}{}
+		if err == nil {
+			select {
+			case merged <- m:
+			case <-t.ready:
+			case <-ctx.Done():
+			}
 		}
 		next := gossip/2 + rand.N(gossip)
-		if first && !n.isReady() {
+		if !t.isReady() && (err != nil || n.mustTakeOver(t) || !t.net.IsRecordNode(n.key.ID())) {
 			next = wait
 		}
 		if progress.Sleep(ctx, next) != nil {
@@ -89,11 +65,26 @@ func (n *node) follow(ctx context.Context, peer network.Peer, merged chan<- stru
 	}
 }
 
+// mergeAll asks for the pledges first: one that is settled meanwhile is then among the items.
+func (n *node) mergeAll(ctx context.Context, t *term, peer network.Peer) (merge, error) {
+	m := merge{from: peer.ID}
+	if n.mustTakeOver(t) {
+		quick, cancel := context.WithTimeout(ctx, sumsTimeout)
+		defer cancel()
+		pledges, err := chain.Do(quick, n.client, t.net, peer, wire.MergePledges, wire.None{})
+		if err != nil {
+			return m, err
+		}
+		m.pledges = &pledges
+	}
+	return m, n.mergeFrom(ctx, t.net, peer, !t.isReady() && t.net.IsRecordNode(n.key.ID()))
+}
+
 // mergeFrom returns nil once the node has all that peer had at the call.
-func (n *node) mergeFrom(ctx context.Context, peer network.Peer, starting bool) error {
+func (n *node) mergeFrom(ctx context.Context, net *network.Network, peer network.Peer, starting bool) error {
 	quick, cancel := context.WithTimeout(ctx, sumsTimeout)
 	defer cancel()
-	reply, err := transport.Do(quick, n.client, peer, wire.MergeSums, wire.SumsRequest{Racks: n.store.rackSums(), Starting: starting})
+	reply, err := chain.Do(quick, n.client, net, peer, wire.MergeSums, wire.SumsRequest{Racks: n.store.rackSums(), Starting: starting})
 	if err != nil {
 		return err
 	}
@@ -209,12 +200,18 @@ func (n *node) checkItem(key digest.Hash, item *wire.Item, adopt bool) (func(*tx
 	if skipped > 0 || len(item.Entries) == 0 {
 		n.noteUnreadable(key)
 	}
-	if err != nil || b.Set.Merge(verified) == b.Set && len(item.Open) == 0 {
+	if err != nil || b.Set.Merge(verified) == b.Set && len(item.Open) == 0 || n.checkForged(b, verified) != nil {
 		return nil, err
 	}
 	return func(t *txn) error {
 		return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
-			return n.learn(b, verified, t.now).Adopt(item.Open, t.now), nil
+			b = n.learn(b, verified, t.now).Adopt(item.Open, t.now)
+			if len(item.Open) > 0 { // those who voted for them may be leaving
+				for _, p := range b.Open {
+					t.want(id, p.Statement)
+				}
+			}
+			return b, nil
 		})
 	}, nil
 }
@@ -229,7 +226,8 @@ func (n *node) noteUnreadable(key digest.Hash) {
 // peer lacks too stays wanted: the nodes that voted have it. Each peer is first
 // asked from a place of its own, so that an empty node fetches little twice.
 func (n *node) mergeAttachments(ctx context.Context, peer network.Peer) error {
-	place := delivery.ID{byte(slices.Index(n.net.Records, peer) * 256 / len(n.net.Records))}
+	records := n.now().Records
+	place := delivery.ID{byte(max(slices.Index(records, peer), 0) * 256 / len(records))}
 	if err := n.fetchAttachments(ctx, peer, place, delivery.ID{}); err != nil || place == (delivery.ID{}) {
 		return err
 	}

@@ -9,15 +9,19 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/mech/chain"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/quorum"
 	"baton/internal/mech/transport"
@@ -42,11 +46,17 @@ type Config struct {
 	Node    *nodedir.Node
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // may be nil
+	Version string                // of the program
 	Ready   func()                // called once the node has caught up and answers; may be nil
 }
 
 type node struct {
-	net        *network.Network
+	dir        *nodedir.Node
+	version    string
+	net        *network.Network // as it was at the start; see now
+	term       atomic.Pointer[term]
+	seeker     chain.Seeker
+	renewals   chan delivery.ID
 	key        *identity.Key
 	log        *slog.Logger
 	client     *transport.Client
@@ -58,22 +68,25 @@ type node struct {
 	merging    sync.Mutex    // held while a peer's items are verified and stored
 	unreadable *rate.Limiter // of warnings
 	metrics    *metrics
-	large      *budget       // bytes of large requests in memory
-	ready      chan struct{} // closed once caught up
+	large      *budget // bytes of large requests in memory
 }
 
 // Run serves as a record node until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) (err error) {
 	dir := config.Node
-	if dir.Network == nil || !dir.Network.IsRecordNode(dir.Key.ID()) {
-		return errors.New("this node is not among the record nodes of its network's file")
+	if dir.Network == nil {
+		return errors.New("this record node has no network")
 	}
+	dir.Network.Hold(chain.Holder{Save: dir.KeepEpoch})
 	n := &node{
 		net: dir.Network, key: dir.Key, log: config.Log, client: transport.NewClient(dir.Key, &transport.Link{}),
-		large: newBudget(largeRequestsBytes, record.MaxProofBytes), ready: make(chan struct{}),
+		large: newBudget(largeRequestsBytes, record.MaxProofBytes), dir: dir, version: config.Version, renewals: make(chan delivery.ID, wire.MaxReleaseIDs),
 		unreadable: rate.NewLimiter(rate.Every(warnEvery), 1),
 	}
 	defer n.client.Close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	n.beginTerm(ctx)
 	n.quorum = quorum.New(n.net, n.key, n.client)
 	if n.store, err = openStore(filepath.Join(dir.StoreDir, StoreFile), n.net, n.key.ID(), dir.CheckStore); err != nil {
 		return err
@@ -104,29 +117,22 @@ func (n *node) run(ctx context.Context, config Config) error {
 	mux := http.NewServeMux()
 	n.mount(mux)
 	n.registry.Mount(mux)
+	chain.Serve(mux, n.net)
 	conns := transport.MaxConns(maxConns, otherFiles)
-	server := transport.Server{Key: n.key, Link: n.client.Link(), Handler: n.limited(mux), MaxConns: conns, Share: min(addressConns, conns/16), Log: n.log}
+	server := transport.Server{Key: n.key, Link: n.client.Link(), Handler: n.inEpoch(n.limited(mux)), MaxConns: conns, Share: min(addressConns, conns/16), Log: n.log}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return n.registry.Run(ctx) })
 	group.Go(func() error { return n.store.run(ctx) })
 	group.Go(func() error { n.keepTime(ctx); return nil })
-	merged := make(chan struct{}, len(n.net.Records))
-	for _, peer := range n.net.Records {
-		if peer.ID != n.key.ID() {
-			group.Go(func() error { n.follow(ctx, peer, merged); return nil })
-		}
-	}
 	group.Go(func() error {
-		if n.catchUp(ctx, merged) {
+		defer context.AfterFunc(ctx, func() { n.term.Load().end() })()
+		n.serveTerms(ctx, func() {
 			if config.Ready != nil {
 				config.Ready()
 			}
-			n.reviewWithdrawn(ctx)
-			group.Go(func() error { n.remindKeepers(ctx); return nil })
-			n.releaseLoop(ctx)
-		}
+		})
 		return nil
 	})
 	return group.Wait()

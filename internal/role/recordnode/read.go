@@ -18,7 +18,7 @@ func (n *node) read(ctx context.Context, from identity.ID, request wire.ReadRequ
 	if err != nil {
 		return record.Answer{}, err
 	}
-	if !known && !n.net.IsRecordNode(from) { // a stranger can't set five nodes to work
+	if !known && !n.now().IsRecordNode(from) { // a stranger can't set five nodes to work
 		return record.Answer{}, errNotYours
 	}
 	answer, err := n.quorum.Answer(ctx, request.Delivery, from, request.Nonce)
@@ -101,5 +101,7 @@ func (n *node) releases(_ context.Context, _ identity.ID, request wire.ReleasesR
 	if len(request.Deliveries) > wire.MaxReleaseIDs {
 		return wire.ReleasesReply{}, wire.Malformed.Refuse(fmt.Sprintf("at most %d deliveries are asked about at once", wire.MaxReleaseIDs))
 	}
-	return n.store.releases(request.Deliveries)
+	reply, err := n.store.releases(request.Deliveries)
+	n.renewStale(&reply)
+	return reply, err
 }

@@ -111,13 +111,19 @@ func (n *node) releaseLoop(ctx context.Context) {
 
 // turn returns how many nodes come before this one in leading a release.
 func (n *node) turn(id delivery.ID) int {
-	own := slices.IndexFunc(n.net.Records, func(p network.Peer) bool { return p.ID == n.key.ID() })
-	return (own + int(id[0])) % len(n.net.Records)
+	own, nodes := n.place()
+	return (own + int(id[0])) % nodes
+}
+
+// place returns the node's among the record nodes, and how many those are.
+func (n *node) place() (own, nodes int) {
+	records := n.now().Records
+	return max(slices.IndexFunc(records, func(p network.Peer) bool { return p.ID == n.key.ID() }), 0), len(records)
 }
 
 func (n *node) release(ctx context.Context, id delivery.ID) error {
 	b, err := n.store.ballot(id)
-	if err != nil || b.Set.Record().Release != nil {
+	if b.Epoch = n.now().Epoch; err != nil || b.Set.Record().Release.Check(n.net, id) == nil {
 		return err
 	}
 	now := n.store.clock.now()
@@ -135,12 +141,12 @@ func (n *node) release(ctx context.Context, id delivery.ID) error {
 // voteRelease decides within the commit, so no vote for a promise can slip in
 // between the decision and the node's signature.
 func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.ReleaseRequest) (wire.Votes, error) {
-	id := request.Delivery
+	id, term := request.Delivery, n.term.Load()
 	b, err := n.store.ballot(id)
 	if err != nil {
 		return wire.Votes{}, err
 	}
-	if b.ReleaseVote() == nil {
+	if b.Epoch = term.net.Epoch; b.ReleaseVote() == nil {
 		if _, due := n.live.judged(b).Due(n.store.clock.now()); !due {
 			return wire.Votes{}, errNotDue
 		}
@@ -149,6 +155,9 @@ func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.Rele
 		}
 		err := n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
+				if b.Epoch = term.net.Epoch; !term.open() || !term.isReady() { // the vote would spread by merges
+					return b, errClosed
+				}
 				if b, ok := n.live.judged(b).Release(n.key, t.now); ok {
 					return b, nil
 				}
@@ -158,7 +167,7 @@ func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.Rele
 		if err == nil {
 			b, err = n.store.ballot(id)
 		}
-		if err != nil {
+		if b.Epoch = term.net.Epoch; err != nil {
 			return wire.Votes{}, err
 		}
 	}

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// startingWait lets a call ride out the catch-up of a node that just started.
-	startingWait = time.Second
 	// Only members may send a request larger than smallRequestBytes, and all such
 	// requests together take at most largeRequestsBytes, and one caller's a quarter
 	// of that. Further ones wait.
@@ -23,8 +21,6 @@ const (
 	largeRequestsBytes = 4 * record.MaxProofBytes
 	largeRequestWait   = 5 * time.Second
 )
-
-var errCatchingUp = wire.Unavailable.Refuse("the record node is catching up with the others")
 
 type handler[Request, Reply any] = func(context.Context, identity.ID, Request) (Reply, error)
 
@@ -45,6 +41,8 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordKey, whenReady(n, n.publicKey))
 	handle(n, mux, wire.RecordWithdrawn, whenReady(n, n.withdrawn))
 	handle(n, mux, wire.RecordRelease, forPeers(n, whenReady(n, n.voteRelease)))
+	handle(n, mux, wire.RecordState, n.state)
+	handle(n, mux, wire.MergePledges, forPeers(n, n.pledges))
 	handle(n, mux, wire.MergeSums, forPeers(n, n.serveSums))
 	handle(n, mux, wire.MergeIndex, forPeers(n, n.serveIndex))
 	handle(n, mux, wire.MergeItems, forPeers(n, n.serveItems))
@@ -69,28 +67,6 @@ func handle[Request, Reply any](n *node, mux *http.ServeMux, call wire.Call[Requ
 	})
 }
 
-// whenReady keeps a node that may be on an old disk from voting or answering.
-func whenReady[Request, Reply any](n *node, serve handler[Request, Reply]) handler[Request, Reply] {
-	return func(ctx context.Context, from identity.ID, request Request) (none Reply, _ error) {
-		select {
-		case <-n.ready:
-			return serve(ctx, from, request)
-		case <-time.After(startingWait):
-		case <-ctx.Done():
-		}
-		return none, errCatchingUp
-	}
-}
-
-func forPeers[Request, Reply any](n *node, serve handler[Request, Reply]) handler[Request, Reply] {
-	return func(ctx context.Context, from identity.ID, request Request) (none Reply, _ error) {
-		if !n.net.IsRecordNode(from) {
-			return none, wire.Forbidden.Refuse("the call is for record nodes only")
-		}
-		return serve(ctx, from, request)
-	}
-}
-
 // limited bounds the memory that request bodies take.
 func (n *node) limited(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -111,7 +87,7 @@ func (n *node) reserve(ctx context.Context, from identity.ID, size int64) (relea
 	if err != nil {
 		return nil, err
 	}
-	if !known && !n.net.IsRecordNode(from) {
+	if !known && !n.now().IsRecordNode(from) {
 		return nil, wire.Unknown.Refuse("only members may send large requests")
 	}
 	ctx, cancel := context.WithTimeout(ctx, largeRequestWait)

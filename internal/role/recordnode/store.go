@@ -10,6 +10,7 @@ import (
 	"maps"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -77,6 +78,8 @@ type store struct {
 	writes    chan write
 	stopped   chan struct{}
 
+	takenEpoch atomic.Int64
+
 	syncing sync.RWMutex // held for writing from a commit's start until memory agrees with it
 	broken  error        // why db is closed, after a failed commit
 
@@ -132,7 +135,7 @@ func (s *store) create() error {
 				return err
 			}
 		}
-		return s.putHead(tx, 0)
+		return cmp.Or(s.putHead(tx, 0), putTaken(tx, blank))
 	})
 }
 
@@ -151,6 +154,7 @@ func (s *store) load(tx *bolt.Tx) error {
 		return fmt.Errorf("the store belongs to node %s of network %s", h.Node.Short(), h.Network.Short())
 	}
 	s.clock = newClock(h.Clock)
+	s.takenEpoch.Store(takenIn(tx))
 	for key, sum := range scan(tx.Bucket(sumsBucket), nil, nil) {
 		s.setSum(shelfOf(key), digest.Hash(sum))
 	}
@@ -253,6 +257,9 @@ func (s *store) publish(t *txn) {
 		s.setSum(shelf, sum)
 	}
 	maps.Copy(s.withdrawn, t.withdrawn)
+	if t.taken != nil {
+		s.takenEpoch.Store(int64(*t.taken))
+	}
 }
 
 // setSum needs s.mu.

@@ -13,9 +13,11 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/epoch"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
+	"baton/internal/core/signed"
 )
 
 // marked is the value of a row whose key says it all.
@@ -31,6 +33,7 @@ type txn struct {
 	before, after map[delivery.ID]record.Ballot
 	sums          map[int]digest.Hash
 	withdrawn     map[network.Serial]bool
+	taken         *epoch.Number // if it changes
 	changes       []change
 }
 
@@ -97,7 +100,7 @@ func (t *txn) flush() error {
 		if r.Release == nil {
 			c.row = newLiveRow(t.tx, b)
 			t.put(liveBucket, id[:], codec.Encode(c.row))
-		} else if t.tx.Bucket(releasesBucket).Get(id[:]) == nil {
+		} else if t.tx.Bucket(releasesBucket).Get(id[:]) == nil || r.Release.Epoch() > epoch.First {
 			t.put(releasesBucket, id[:], codec.Encode(r.Release))
 			t.remove(liveBucket, id[:])
 		}
@@ -114,15 +117,20 @@ func (t *txn) putEntries(set, before *record.Set) {
 	for slot, e := range set.Since(before) {
 		t.put(entriesBucket, join(id[:], slot[:]), codec.Encode(e))
 		t.putGuest(e)
-		for _, hash := range record.Attachments(e.Statement) {
-			if key := join(id[:], hash[:]); t.tx.Bucket(attachmentsBucket).Get(key) == nil {
-				t.put(wantedBucket, key, marked)
-			}
-		}
+		t.want(id, e.Statement)
 	}
 	for _, party := range set.Parties() {
 		if key := join(party[:], id[:]); t.tx.Bucket(partiesBucket).Get(key) == nil {
 			t.put(partiesBucket, key, marked)
+		}
+	}
+}
+
+// want notes the attachments of m that the store lacks.
+func (t *txn) want(id delivery.ID, m signed.Message) {
+	for _, hash := range record.Attachments(m) {
+		if key := join(id[:], hash[:]); t.tx.Bucket(attachmentsBucket).Get(key) == nil {
+			t.put(wantedBucket, key, marked)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -27,7 +26,7 @@ const (
 )
 
 func (n *node) view(ctx context.Context, from identity.ID, request wire.ReadRequest) (wire.ViewReply, error) {
-	if n.net.IsRecordNode(from) {
+	if n.now().IsRecordNode(from) {
 		from = cmp.Or(request.For, from)
 	}
 	reply, _, err := n.show(ctx, from, request)
@@ -52,7 +51,7 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 	if set.Len() > 0 && set.Admitted().Format == statement.Format1 {
 		reply.Held = b.Held(n.store.clock.now())
 	}
-	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Slice: set.SliceOf(reader)}
+	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Slice: set.SliceOf(reader), Epoch: n.now().Epoch}
 	if view.Slice != (identity.ID{}) {
 		view.Checked = request.Check
 		if view.Delivered, err = n.delivered(ctx, b.Set, set, request.Check); err != nil {
@@ -107,8 +106,8 @@ func (n *node) list(ctx context.Context, from identity.ID, request wire.ListRequ
 		return reply, err
 	}
 	if record.Bytes(view.Entries) > wholeViewBytes {
-		own := slices.IndexFunc(n.net.Records, func(p network.Peer) bool { return p.ID == n.key.ID() })
-		view.Abridge(func(name wire.EntryName) bool { return name.Share(len(n.net.Records)) != own })
+		own, nodes := n.place()
+		view.Abridge(func(name wire.EntryName) bool { return name.Share(nodes) != own })
 	}
 	reply.Shown = &view
 	return reply, n.enclose(&reply, from, set.Record())

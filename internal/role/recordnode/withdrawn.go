@@ -81,7 +81,7 @@ func (n *node) reviewWithdrawn(ctx context.Context) {
 // checkCancel refuses a cancel of format 1 that is news, from a sender whose invite is
 // withdrawn. One from before the withdrawal still comes from the node's peers.
 func (n *node) checkCancel(from identity.ID, own, verified *record.Set) error {
-	if verified == own || n.net.IsRecordNode(from) || !n.store.isWithdrawn(inviteOf(verified.Admitted().Offer).Serial) {
+	if verified == own || n.now().IsRecordNode(from) || !n.store.isWithdrawn(inviteOf(verified.Admitted().Offer).Serial) {
 		return nil
 	}
 	for _, e := range verified.Since(own) {

@@ -27,7 +27,7 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	if err == nil {
 		err = cmp.Or(n.checkCancel(from, b.Set, verified), n.checkGrant(from, b.Set, verified))
 	}
-	if err == nil && b.Set.Merge(verified) != b.Set {
+	if err == nil && (b.Set.Merge(verified) != b.Set || len(request.Date) > 0 && len(b.Set.Undated(n.key.ID())) > 0) {
 		err = n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(b record.Ballot) (record.Ballot, error) { return n.learn(b, verified, t.now), nil })
 		})
@@ -38,7 +38,7 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	if err != nil {
 		return wire.WriteReply{}, err
 	}
-	stored := record.Stored{Delivery: id, Digest: record.Digest(request.Entries)}
+	stored := record.Stored{Delivery: id, Digest: record.Digest(request.Entries), Epoch: n.now().Epoch}
 	reply := wire.WriteReply{Stored: signed.Sign(n.key, n.net.ID, stored), Late: b.Late(request.Entries)}
 	if len(request.Date) > 0 {
 		reply.Stamps = b.Set.SeenBy(from).Stamps(request.Date)
@@ -64,6 +64,9 @@ func (n *node) verify(id delivery.ID, entries []record.Entry) (record.Ballot, *r
 		return b, nil, err
 	}
 	verified, err := b.Set.Add(b.Set.WithoutSecondReceipts(entries)...)
+	if err == nil {
+		err = n.checkForged(b, verified)
+	}
 	return b, verified, err
 }
 

@@ -113,7 +113,6 @@ func (f facts) Free() (int64, *wire.Refusal) { return f.free(), f.asRefusal(f.st
 func (f facts) Released(id delivery.ID) *wire.Refusal { return f.asRefusal(f.releases.refusal(id)) }
 
 func (f facts) OpenGrant(grant statement.Grant) (*statement.Admitted, error) {
-	grant.Votes = grant.Votes[:min(len(grant.Votes), len(f.net.Records))]
 	return grant.Open(f.net)
 }
 

@@ -89,13 +89,17 @@ func (rs *releases) take(held func() []delivery.ID, all bool) []delivery.ID {
 	return slices.Compact(ids)
 }
 
-// release deletes a delivery if the release is valid. Nothing else deletes a
+// release deletes a delivery if the release is of the newest epoch. Nothing else deletes a
 // sound lot that the relay signed for.
 func (r *relay) release(id delivery.ID, release statement.Release) {
 	if _, known := r.releases.known.Get(id); known || release.Check(r.net, id) != nil {
 		return
 	}
-	release = slices.Clone(release[:min(len(release), len(r.net.Records))])
+	if !r.follower.Fresh() { // the record nodes might have told of a later epoch
+		r.releases.doubt(id)
+		return
+	}
+	release = slices.Clone(release[:min(len(release), len(r.net.Newest().Records))])
 	if len(codec.Encode(release)) <= maxReleaseBytes {
 		r.releases.known.Put(id, release)
 	}

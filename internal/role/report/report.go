@@ -35,6 +35,9 @@ type Report struct {
 
 // New returns the report of a record that a quorum vouched for.
 func New(r *record.Record, net *network.Network, viewer account.Viewer, title string, now time.Time) Report {
+	if r.Signers != nil {
+		net = r.Signers
+	}
 	return Report{viewer.Status(r), net, title, now, r.Proof()}
 }
 

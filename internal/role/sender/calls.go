@@ -93,7 +93,7 @@ func (r *run) beat(ctx context.Context) error {
 
 func (r *run) greet(ctx context.Context, relays *roster.Roster) {
 	var dials sync.WaitGroup
-	for _, peer := range r.Home.Network.Records {
+	for _, peer := range r.Home.Network.Newest().Records {
 		dials.Go(func() { r.Client.Warm(ctx, peer) })
 	}
 	for _, keeper := range relays.Keepers(r.encoder.id) {

@@ -1,0 +1,176 @@
+package operate
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/core/fault"
+	"baton/internal/mech/authority"
+	"baton/internal/mech/disk"
+)
+
+// maxBackupBytes is far above the notes of a million invites.
+const maxBackupBytes = 1 << 30
+
+// nodeFiles are what a node can't get from the others.
+var nodeFiles = []string{"identity/key", "identity/*.json"}
+
+// backupCommand saves the files that match patterns, in the folder that open returns.
+func backupCommand(patterns []string, open func() (dir string, err error)) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "backup --dir DIR --out FILE", Short: "Save all that can't be replaced in one file", Args: cobra.NoArgs,
+		Long: "Save the keys and settings in a new tar.gz file, which `restore --from` reads. It is\nnot encrypted, so keep it as private as the folder.",
+	}
+	out := cmd.Flags().String("out", "", "the `file` to write")
+	require(cmd.MarkFlagRequired("out"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		dir, err := open()
+		if err != nil {
+			return err
+		}
+		if _, err := os.Lstat(*out); err == nil {
+			return fault.Local.Errorf("%s is in the way", *out)
+		}
+		archive, err := pack(os.DirFS(dir), patterns)
+		if err == nil {
+			err = disk.WriteFile(*out, archive, 0o600)
+		}
+		if err != nil {
+			return fault.Local.Wrap(err)
+		}
+		return output.For(cmd).Result("backup", output.NewPath(*out), fmt.Sprintf("Wrote %s. It holds a secret key.", output.NewPath(*out).Shown()))
+	}
+	return cmd
+}
+
+func pack(dir fs.FS, patterns []string) ([]byte, error) {
+	var archive bytes.Buffer
+	zipped := gzip.NewWriter(&archive)
+	files := tar.NewWriter(zipped)
+	for _, pattern := range patterns {
+		names, _ := fs.Glob(dir, pattern) // the patterns are the program's
+		for _, name := range names {
+			data, err := fs.ReadFile(dir, name)
+			if err == nil {
+				err = files.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(data))})
+			}
+			if err == nil {
+				_, err = files.Write(data)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	err := errors.Join(files.Close(), zipped.Close())
+	return archive.Bytes(), err
+}
+
+// unpack puts the files of a backup that match patterns in dir. It writes nothing
+// unless the backup is whole, and keeps the files that are there, which may be newer.
+func unpack(backup, dir string, patterns []string) error {
+	files, err := readBackup(backup, patterns)
+	if err != nil {
+		return fault.Local.Errorf("%s is no whole backup of this kind of folder: %w", backup, err)
+	}
+	names := slices.Sorted(maps.Keys(files))
+	for _, name := range names {
+		isKey, _ := filepath.Match(patterns[0], name)
+		if there, err := disk.ReadFile(filepath.Join(dir, name)); isKey && err == nil && !bytes.Equal(there, files[name]) {
+			return fault.Local.Errorf("%s holds another key than the backup", dir)
+		}
+	}
+	for _, name := range names {
+		path := filepath.Join(dir, name)
+		if _, err := os.Lstat(path); err == nil {
+			continue
+		}
+		if err := errors.Join(disk.MkdirAll(filepath.Dir(path), 0o700), disk.WriteFile(path, files[name], 0o600)); err != nil {
+			return fault.Local.Wrap(err)
+		}
+	}
+	return nil
+}
+
+func readBackup(backup string, patterns []string) (map[string][]byte, error) {
+	file, err := os.Open(backup)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	zipped, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	plain := io.LimitReader(zipped, maxBackupBytes)
+	files, archive := map[string][]byte{}, tar.NewReader(plain)
+	for {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if filepath.IsLocal(header.Name) && slices.ContainsFunc(patterns, func(pattern string) bool { ok, _ := filepath.Match(pattern, header.Name); return ok }) {
+			if files[header.Name], err = io.ReadAll(archive); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if _, err := io.Copy(io.Discard, plain); err != nil { // the checksum comes last
+		return nil, err
+	}
+	if len(files) == 0 {
+		return nil, errors.New("it has none of the files")
+	}
+	return files, nil
+}
+
+func (f *folder) backupCommand() *cobra.Command {
+	return backupCommand(nodeFiles, func() (string, error) {
+		_, err := f.inspect()
+		return f.dir, err
+	})
+}
+
+func networkBackupCommand() *cobra.Command {
+	var dir *string
+	cmd := backupCommand(authority.Files, func() (string, error) {
+		_, err := authority.Open(*dir)
+		return *dir, err
+	})
+	dir = authorityFlag(cmd)
+	return cmd
+}
+
+func networkRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "restore --dir DIR --from FILE", Short: "Make the network's folder again from its backup", Args: cobra.NoArgs}
+	dir, from := authorityFlag(cmd), cmd.Flags().String("from", "", "the backup's `file`")
+	require(cmd.MarkFlagRequired("from"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := unpack(*from, *dir, authority.Files); err != nil {
+			return err
+		}
+		operator, err := authority.Open(*dir)
+		if err == nil {
+			err = operator.Refresh(cmd.Context())
+		}
+		if err != nil {
+			return err
+		}
+		return output.For(cmd).Result("restore", output.NewPath(*dir), fmt.Sprintf("The network %q is restored, as of epoch %d.", operator.Network.Name, operator.Network.Epoch))
+	}
+	return cmd
+}

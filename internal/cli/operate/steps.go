@@ -1,0 +1,134 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+	"baton/internal/core/wire"
+	"baton/internal/mech/transport"
+)
+
+// formerTimeout is short, since the address of a node that has left may be silent for good.
+const formerTimeout = time.Second
+
+// A rollCall is what the record nodes of an epoch, of the one before and of its draft say of themselves.
+type rollCall struct {
+	net    *network.Network
+	states map[identity.ID]wire.NodeState // of those that answered
+	draft  *signed.Message                // the operator's, or else one that a node has approved
+	next   network.Epoch
+}
+
+func callRoll(ctx context.Context, n *network.Network, key *identity.Key, pending *signed.Message) rollCall {
+	client := transport.NewClient(key, new(transport.Link))
+	defer client.Close()
+	r := rollCall{net: n, states: map[identity.ID]wire.NodeState{}}
+	var mu sync.Mutex
+	var group sync.WaitGroup
+	ask := func(peers []network.Peer, timeout time.Duration) {
+		for _, peer := range peers {
+			group.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
+				if state, err := transport.Do(ctx, client, peer, wire.RecordState, wire.None{}); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					r.states[peer.ID] = state
+				}
+			})
+		}
+	}
+	ask(n.Records, surveyTimeout/2)
+	ask(r.former(), formerTimeout)
+	group.Wait()
+	r.consider(pending)
+	for _, peer := range n.Records {
+		r.consider(r.states[peer.ID].Draft)
+	}
+	ask(r.outside(r.next.Records), formerTimeout)
+	group.Wait()
+	return r
+}
+
+func (r *rollCall) consider(draft *signed.Message) {
+	if r.draft == nil && draft != nil {
+		if next, err := r.net.OpenDraft(*draft); err == nil {
+			r.draft, r.next = draft, next
+		}
+	}
+}
+
+// outside returns those of peers that are not the epoch's.
+func (r rollCall) outside(peers []network.Peer) []network.Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(p network.Peer) bool { return r.net.IsRecordNode(p.ID) })
+}
+
+func (r rollCall) former() []network.Peer {
+	if before := r.net.Previous(); before != nil {
+		return r.outside(before.Records)
+	}
+	return nil
+}
+
+// those names the peers whose state holds. A silent one has the zero state.
+func (r rollCall) those(peers []network.Peer, holds func(wire.NodeState) bool) (names []string) {
+	for _, peer := range peers {
+		if holds(r.states[peer.ID]) {
+			names = append(names, peer.ID.Short())
+		}
+	}
+	return names
+}
+
+func at(stage wire.Stage) func(wire.NodeState) bool {
+	return func(s wire.NodeState) bool { return s.Stage == stage }
+}
+
+// steps returns what operators must do next.
+func (r rollCall) steps() []string {
+	steps := []string{}
+	add := func(names []string, format string) {
+		if len(names) > 0 {
+			steps = append(steps, fmt.Sprintf(format, strings.Join(names, ", ")))
+		}
+	}
+	nodes := r.net.Records
+	staying := slices.DeleteFunc(slices.Clone(nodes), func(p network.Peer) bool { return r.draft != nil && !network.Lists(r.next.Records, p.ID) })
+	add(r.those(staying, at("")), "start %s; replace one that is gone for good with `baton network change --remove NODE --add CARD`")
+	if r.draft != nil {
+		approved := func(s wire.NodeState) bool { return s.Draft != nil && s.Draft.Hash() == r.draft.Hash() }
+		if lacking := r.net.Size().Closers(r.next.Rival) - len(r.those(nodes, approved)); lacking > 0 {
+			add(r.those(nodes, func(s wire.NodeState) bool { return !approved(s) }),
+				fmt.Sprintf("the draft %.16s of epoch %d needs `baton record approve` on %d more of %%s", r.draft.Hash(), r.next.Number, lacking))
+		}
+		add(r.those(r.outside(r.next.Records), at("")), "start the new node %s with `baton record run --network` and the draft's file")
+		add(r.those(r.outside(r.next.Records), at(wire.Copying)), "wait while %s copies the record from the nodes that have approved")
+	}
+	serving := r.those(nodes, func(s wire.NodeState) bool { return s.Stage == wire.Serving && s.Epoch == r.net.Epoch })
+	running := r.those(r.former(), func(s wire.NodeState) bool { return s.Stage != "" })
+	if len(serving) >= r.net.Quorum() {
+		add(running, "switch off %s, and destroy its key and the backups of that")
+	} else {
+		add(running, "keep %s running until a quorum has taken over")
+		if len(r.those(nodes, at(wire.Starting))) > 0 {
+			add(r.those(r.former(), at("")), "start the former node %s if you can: the others may still need its record")
+		}
+	}
+	versions := map[string]bool{}
+	for _, peer := range nodes {
+		if state, ok := r.states[peer.ID]; ok {
+			versions[state.Version] = true
+		}
+	}
+	if len(versions) > 1 {
+		steps = append(steps, "finish the upgrade: the record nodes run different versions")
+	}
+	return steps
+}

@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"strconv"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/epoch"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+)
+
+// The calls by which a network goes from one epoch to the next.
+var (
+	// Epochs asks for the first few epochs after one. Record nodes and relays answer anyone.
+	Epochs = Call[epoch.Number, Chain]{"/v2/epochs", 16, (MaxLinks + 1) * network.MaxLinkBytes}
+	// RecordState asks what a record node is doing. It is for members.
+	RecordState = Call[None, NodeState]{"/v2/record/state", 16, 2 * network.MaxLinkBytes}
+	// MergePledges asks what the next epoch must honour. To know that epoch is to have left the last.
+	MergePledges = Call[None, Pledges]{"/v2/merge/pledges", 16, 16 << 20}
+)
+
+// Moved refuses a call that names an earlier epoch than the record node knows.
+const Moved Code = "moved"
+
+// EpochParameter is the name under which a call's URL has its epoch.
+const EpochParameter = "epoch"
+
+// In returns the call as it is made to a record node of one epoch.
+func (c Call[Request, Reply]) In(number epoch.Number) Call[Request, Reply] {
+	c.Path += "?" + EpochParameter + "=" + strconv.Itoa(int(number))
+	return c
+}
+
+// MaxLinks is the most epochs in one [Chain].
+const MaxLinks = 8
+
+// A Chain is the last page if it is shorter than [MaxLinks].
+type Chain struct{ Links codec.List[network.Link] }
+
+// A Stage is where a record node stands in the newest epoch that it knows.
+type Stage string
+
+// The stages.
+const (
+	Copying  Stage = "copying"  // only a draft names it, and it lacks the record
+	Prepared Stage = "prepared" // only a draft names it, and it has the record
+	Starting Stage = "starting"
+	Serving  Stage = "serving"
+	Closed   Stage = "closed"
+	Retired  Stage = "retired"
+)
+
+// A NodeState is a record node's account of itself.
+type NodeState struct {
+	Version string
+	Epoch   epoch.Number
+	Stage   Stage
+	Draft   *signed.Message `cbor:",omitempty"` // that its operator has approved
+	Closing *signed.Message `cbor:",omitempty"`
+}
+
+// Pledges are the votes that a node has given or inherited, of which it knows no outcome.
+type Pledges struct {
+	Taken  epoch.Number                  // the last epoch for which it has merged all that came before
+	Ending codec.List[delivery.ID]       `cbor:",omitempty"`
+	Claims codec.List[Claim]             `cbor:",omitempty"`
+	Draws  codec.List[record.RankQuorum] `cbor:",omitempty"`
+}
+
+// A Claim is a vote to spend an invite on one identity.
+type Claim struct {
+	_      struct{} `cbor:",toarray"`
+	Serial network.Serial
+	Member identity.ID
+}

@@ -1,0 +1,22 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+
+	"baton/internal/core/identity"
+)
+
+// Identify returns the identity that answers at addr, whichever it is.
+func (c *Client) Identify(ctx context.Context, addr string) (identity.ID, error) {
+	raw, err := c.tcp(ctx, addr)
+	if err != nil {
+		return identity.ID{}, err
+	}
+	conn := tls.Client(raw, c.tls.Clone())
+	defer conn.Close()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return identity.ID{}, err
+	}
+	return provenID(conn.ConnectionState())
+}

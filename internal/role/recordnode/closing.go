@@ -1,0 +1,190 @@
+package recordnode
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+	"baton/internal/core/wire"
+	"baton/internal/mech/chain"
+	"baton/internal/mech/progress"
+)
+
+const (
+	// stateEvery is how often the nodes ask each other while a draft is approved. It is most of the pause.
+	stateEvery   = 100 * time.Millisecond
+	stateTimeout = 3 * time.Second
+)
+
+// A caucus is what the nodes of an epoch and of its draft last said of themselves.
+type caucus struct {
+	net   *network.Network
+	draft *draft
+
+	mu       sync.Mutex
+	states   map[identity.ID]wire.NodeState
+	closings map[identity.ID]signed.Message // checked, and kept if the node falls silent
+}
+
+func (c *caucus) hear(node identity.ID, state wire.NodeState, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.states[node] = state; err != nil {
+		delete(c.states, node)
+	}
+	if _, known := c.closings[node]; !known && state.Closing != nil && state.Closing.Author.ID() == node &&
+		c.net.CheckClosing(*state.Closing, c.draft.signed.Hash()) == nil {
+		c.closings[node] = *state.Closing
+	}
+}
+
+// ripe reports whether the pause would be short: enough operators have approved, and
+// the next epoch's nodes are at hand. Once an honest node has found so, all follow.
+func (c *caucus) ripe() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	approvals, present := 0, 0
+	for _, node := range c.net.Records {
+		if d := c.states[node.ID].Draft; d != nil && d.Hash() == c.draft.signed.Hash() {
+			approvals++
+		}
+	}
+	prepared := true
+	for _, node := range c.draft.Records {
+		state, up := c.states[node.ID]
+		if prepared = prepared && (c.net.IsRecordNode(node.ID) || state.Stage == wire.Prepared); up {
+			present++
+		}
+	}
+	return len(c.closings) > c.net.Faulty ||
+		prepared && approvals >= c.net.Size().Closers(c.draft.Rival) && present >= c.draft.Size().Quorum()
+}
+
+// link returns the next epoch, once enough have closed for it.
+func (c *caucus) link() (link network.Link, whole bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	link.Epoch = c.draft.signed
+	due := c.net.Size().Closers(c.draft.Rival)
+	for _, node := range c.net.Records {
+		if closing, ok := c.closings[node.ID]; ok && len(link.Closings) < due {
+			link.Closings = append(link.Closings, closing)
+		}
+	}
+	return link, len(link.Closings) == due
+}
+
+// steward takes the node from its operator's approval to the next epoch. It returns when ctx ends.
+func (n *node) steward(ctx context.Context, t *term) {
+	for ctx.Err() == nil {
+		if d := t.draft.Load(); d != nil {
+			n.convene(ctx, t, d)
+		} else if progress.Sleep(ctx, tick) == nil {
+			t.adopt(n.dir.Approved())
+		}
+	}
+}
+
+// convene returns when ctx ends, or the operator has approved another draft.
+func (n *node) convene(ctx context.Context, t *term, d *draft) {
+	n.log.Info("the operator has approved a draft", "epoch", d.Number, "draft", d.signed.Hash().String())
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	defer func() { cancel(); group.Wait() }()
+	c := &caucus{net: t.net, draft: d, states: map[identity.ID]wire.NodeState{}, closings: map[identity.ID]signed.Message{}}
+	for _, peer := range n.others(t.net.Records, d.Records) {
+		group.Go(func() { n.poll(ctx, c, peer) })
+	}
+	for read := time.Now(); ctx.Err() == nil; _ = progress.Sleep(ctx, stateEvery/2) {
+		c.hear(n.key.ID(), wire.NodeState{Draft: &d.signed, Closing: t.closed.Load()}, nil)
+		var err error
+		if link, whole := c.link(); whole {
+			err = t.net.Follow(link)
+		} else if t.closed.Load() == nil && (t.mute.Load() || c.ripe()) {
+			err = n.close(ctx, t, d)
+		}
+		if err != nil && ctx.Err() == nil && n.unreadable.Allow() {
+			n.log.Error("can't change to the next epoch", "err", err)
+		}
+		if !t.mute.Load() && time.Since(read) > tick {
+			if read = time.Now(); t.adopt(n.dir.Approved()) && t.draft.Load().signed.Hash() != d.signed.Hash() {
+				return
+			}
+		}
+	}
+}
+
+func (n *node) poll(ctx context.Context, c *caucus, peer network.Peer) {
+	for ; ctx.Err() == nil; _ = progress.Sleep(ctx, stateEvery) {
+		call, cancel := context.WithTimeout(ctx, stateTimeout)
+		state, err := chain.Do(call, n.client, c.net, peer, wire.RecordState, wire.None{})
+		cancel()
+		c.hear(peer.ID, state, err)
+	}
+}
+
+// close ends the node's votes in t for good. A node that lacks the record would then
+// count among the faulty, so it first waits for as long as a catch-up could be expected.
+func (n *node) close(ctx context.Context, t *term, d *draft) error {
+	if n.store.taken() < t.net.Epoch {
+		if time.Since(t.began) < stillStarting {
+			return nil
+		}
+		if err := n.store.update(ctx, func(x *txn) error { x.setTaken(t.net.Epoch); return nil }); err != nil {
+			return err
+		}
+	}
+	t.mute.Store(true)
+	if err := n.dir.CloseFor(t.net, d.signed); err != nil {
+		return err
+	}
+	t.closed.Store(n.closing(d.signed))
+	n.log.Info("closed for the next epoch", "epoch", d.Number)
+	return nil
+}
+
+func (n *node) closing(draft signed.Message) *signed.Message {
+	return new(signed.Sign(n.key, n.net.ID, network.Closing{Next: draft.Hash()}))
+}
+
+// others returns each node in lists once, without this one.
+func (n *node) others(lists ...[]network.Peer) (peers []network.Peer) {
+	for _, peer := range slices.Concat(lists...) {
+		if peer.ID != n.key.ID() && !network.Lists(peers, peer.ID) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// standBy is the term of a node that is not among the epoch's. One that a draft brings
+// in copies the record, so that the pause need not wait for that. Any other only tells
+// those who still call it where the network has gone.
+func (n *node) standBy(ctx context.Context, t *term) {
+	for n.stage(t) == wire.Retired {
+		chain.Seek(ctx, n.client, t.net)
+		if progress.Sleep(ctx, max(n.net.Timers.Gossip, tick)) != nil {
+			return
+		}
+		t.adopt(n.dir.Approved())
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	merged, copied := make(chan merge), map[identity.ID]bool{}
+	for _, peer := range t.net.Records {
+		group.Go(func() { n.follow(ctx, t, peer, merged) })
+	}
+	for {
+		select {
+		case m := <-merged:
+			copied[m.from] = true
+			t.copied.Store(len(copied) >= t.net.Size().Witnesses())
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,275 @@
+package recordnode
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/epoch"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
+)
+
+const (
+	// lastPeersWait is how long a node that has the least merges waits for those that it wants.
+	lastPeersWait = 3 * time.Second
+	stillStarting = 30 * time.Second
+	// blank is what a store has taken over until it first catches up.
+	blank epoch.Number = -1
+)
+
+var (
+	takenKey = []byte("taken")
+	// inheritedBucket has the claims that an earlier epoch may have granted. Its first write makes it.
+	inheritedBucket = []byte("inherited")
+)
+
+// A merge says that the node has all that another had a moment ago.
+type merge struct {
+	from    identity.ID
+	pledges *wire.Pledges // asked for before the merge, while the node has not taken over
+}
+
+// taken returns the last epoch for which the store has all that came before.
+func (s *store) taken() epoch.Number { return epoch.Number(s.takenEpoch.Load()) }
+
+func takenIn(tx *bolt.Tx) int64 {
+	taken, _ := binary.Varint(tx.Bucket(metaBucket).Get(takenKey)) // a store from before the epochs has no row
+	return taken
+}
+
+func putTaken(tx *bolt.Tx, number epoch.Number) error {
+	return tx.Bucket(metaBucket).Put(takenKey, binary.AppendVarint(nil, int64(number)))
+}
+
+func (t *txn) setTaken(number epoch.Number) {
+	t.err, t.taken = cmp.Or(t.err, putTaken(t.tx, number)), &number
+}
+
+// mustTakeOver reports whether the node has yet to merge what came before t.
+func (n *node) mustTakeOver(t *term) bool {
+	return t.net.Previous() != nil && t.net.IsRecordNode(n.key.ID()) && n.store.taken() < t.net.Epoch
+}
+
+// peers returns those from whom a member merges.
+func (n *node) peers(t *term) []network.Peer {
+	if n.mustTakeOver(t) {
+		return n.others(t.net.Records, t.net.Previous().Records)
+	}
+	return n.others(t.net.Records)
+}
+
+// catchUp waits until the node has taken over from the epoch before, and has merged from
+// enough peers that an honest one had each write that is done. It reports false if ctx ended first.
+func (n *node) catchUp(ctx context.Context, t *term, seasoned bool, merged <-chan merge) bool {
+	need, peers, pledges := t.net.Size().CatchUp(), map[identity.ID]bool{}, map[identity.ID]wire.Pledges{}
+	if seasoned {
+		need.Wanted = need.Least
+	} else if n.store.taken() == blank { // it is known to have lost its disk, if it had one
+		need.Least = need.Wanted
+	}
+	var patience <-chan time.Time
+	warnings := time.Tick(stillStarting)
+	for hasty := false; ; {
+		done, err := n.settle(ctx, t, pledges, func(need epoch.Need, have int) bool {
+			if have >= need.Least && patience == nil {
+				patience = time.After(lastPeersWait)
+			}
+			return have >= need.Wanted || hasty && have >= need.Least
+		}, need, len(peers))
+		if done {
+			close(t.ready)
+			n.log.Info("caught up", "epoch", t.net.Epoch)
+			return true
+		}
+		select {
+		case m := <-merged:
+			if t.net.IsRecordNode(m.from) {
+				peers[m.from] = true
+			}
+			if m.pledges != nil {
+				pledges[m.from] = *m.pledges
+			}
+		case <-patience:
+			hasty = true
+		case <-warnings:
+			n.log.Warn("waiting for other record nodes to catch up from", "have", len(peers), "need", need.Least, "taken_over", !n.mustTakeOver(t), "err", err)
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// settle takes over if it can, and reports whether the node has caught up as well.
+func (n *node) settle(ctx context.Context, t *term, pledges map[identity.ID]wire.Pledges, enough func(epoch.Need, int) bool, need epoch.Need, peers int) (bool, error) {
+	if n.mustTakeOver(t) {
+		own, err := n.pledges(ctx, n.key.ID(), wire.None{})
+		if err != nil {
+			return false, err
+		}
+		pledges[n.key.ID()] = own
+		before := t.net.Previous()
+		switch closers, fellows := takenBy(before, pledges), takenBy(t.net, pledges); {
+		case enough(before.Size().Handover(), len(closers)):
+			err = n.takeOver(ctx, t, closers, before.Size().MayHaveQuorum)
+		case enough(t.net.Size().Latecomer(), len(fellows)):
+			err = n.takeOver(ctx, t, fellows, t.net.Size().MayBeInherited)
+		default:
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	if !enough(need, peers) {
+		return false, nil
+	}
+	if n.store.taken() == blank {
+		_ = n.store.update(ctx, func(x *txn) error { x.setTaken(t.net.Epoch); return nil }) // with a full disk it only starts as strictly again
+	}
+	return true, nil
+}
+
+// takenBy returns the pledges of those nodes of an epoch that have all that came before it.
+func takenBy(net *network.Network, pledges map[identity.ID]wire.Pledges) (of []wire.Pledges) {
+	for _, node := range net.Records {
+		if p, ok := pledges[node.ID]; ok && p.Taken >= net.Epoch {
+			of = append(of, p)
+		}
+	}
+	return of
+}
+
+// binding returns the votes among pledges that binds holds for. Each node has one say.
+func binding[T comparable](pledges []wire.Pledges, votes func(wire.Pledges) []T, binds func(pledged, asked int) bool) map[T]bool {
+	counts, bound := map[T]int{}, map[T]bool{}
+	for _, p := range pledges {
+		counted := map[T]bool{}
+		for _, vote := range votes(p) {
+			if !counted[vote] {
+				counted[vote] = true
+				counts[vote]++
+			}
+		}
+	}
+	for vote, count := range counts {
+		if binds(count, len(pledges)) {
+			bound[vote] = true
+		}
+	}
+	return bound
+}
+
+// takeOver binds the node, in one commit, to the votes that may have had a quorum.
+func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, binds func(pledged, asked int) bool) error {
+	ending := binding(pledges, func(p wire.Pledges) []delivery.ID { return p.Ending }, binds)
+	claims := binding(pledges, func(p wire.Pledges) []wire.Claim { return p.Claims }, binds)
+	var draws []*record.RankQuorum
+	for _, p := range pledges {
+		for _, q := range p.Draws {
+			if _, err := (record.RankBid{Best: &q}).Check(t.net, q.For.Volunteer); err != nil {
+				break // the peer lies
+			}
+			draws = append(draws, &q)
+		}
+	}
+	return n.store.update(ctx, func(x *txn) (err error) {
+		for id := range scan(x.tx.Bucket(liveBucket), nil, nil) {
+			err = cmp.Or(err, x.edit(delivery.ID(id), func(b record.Ballot) (record.Ballot, error) {
+				b.Inherited = ending[delivery.ID(id)]
+				return n.learn(b, b.Set, x.now), nil
+			}))
+		}
+		for _, q := range draws {
+			err = cmp.Or(err, x.editDraw(q.For.Volunteer, func(d record.Draw) record.Draw { return d.Learn(q) }))
+		}
+		if err == nil {
+			x.inherit(slices.Collect(maps.Keys(claims)))
+			x.setTaken(t.net.Epoch)
+		}
+		return err
+	})
+}
+
+// inherit replaces the inherited claims.
+func (t *txn) inherit(claims []wire.Claim) {
+	_ = t.tx.DeleteBucket(inheritedBucket) // there may be none
+	_, err := t.tx.CreateBucket(inheritedBucket)
+	if t.err = cmp.Or(t.err, err); err != nil {
+		return
+	}
+	for _, claim := range claims {
+		t.put(inheritedBucket, join(claim.Serial[:], claim.Member[:]), marked)
+	}
+}
+
+// inheritedClaims returns those whose key starts with prefix, of invites that nobody is known to have spent.
+func inheritedClaims(tx *bolt.Tx, prefix []byte) (claims []wire.Claim) {
+	if bucket := tx.Bucket(inheritedBucket); bucket != nil {
+		for key := range scan(bucket, prefix, nil) {
+			key = join(prefix, key)
+			claim := wire.Claim{Serial: network.Serial(key), Member: identity.ID(key[len(network.Serial{}):])}
+			if holder := tx.Bucket(claimsBucket).Get(claim.Serial[:]); !spentIn(tx, claim.Serial[:], holder) {
+				claims = append(claims, claim)
+			}
+		}
+	}
+	return claims
+}
+
+func spentIn(tx *bolt.Tx, serial, holder []byte) bool {
+	return holder != nil && tx.Bucket(membersBucket).Get(join(holder, serial)) != nil
+}
+
+// rivalled reports whether an earlier epoch may have spent an invite on another than member.
+func (s *store) rivalled(serial network.Serial, member identity.ID) (bool, error) {
+	return query(s, func(tx *bolt.Tx) (bool, error) {
+		return slices.ContainsFunc(inheritedClaims(tx, serial[:]), func(c wire.Claim) bool { return c.Member != member }), nil
+	})
+}
+
+// pledges reads the store after any commit that is under way, so it misses no vote of an epoch that is over.
+func (n *node) pledges(context.Context, identity.ID, wire.None) (wire.Pledges, error) {
+	return query(n.store, func(tx *bolt.Tx) (wire.Pledges, error) {
+		p := wire.Pledges{Taken: epoch.Number(takenIn(tx)), Claims: inheritedClaims(tx, nil)}
+		for id := range scan(tx.Bucket(liveBucket), nil, nil) {
+			if b, err := n.store.ballotIn(tx, delivery.ID(id)); err != nil {
+				return p, err
+			} else if b.Ending() {
+				p.Ending = append(p.Ending, delivery.ID(id))
+			}
+		}
+		for serial, holder := range scan(tx.Bucket(claimsBucket), nil, nil) {
+			if !spentIn(tx, serial, holder) {
+				p.Claims = append(p.Claims, wire.Claim{Serial: network.Serial(serial), Member: identity.ID(holder)})
+			}
+		}
+		if draws := tx.Bucket(drawsBucket); draws != nil {
+			for _, value := range scan(draws, nil, nil) {
+				if d, err := codec.Decode[record.Draw](value); err != nil {
+					return p, err
+				} else if d.Best != nil && !d.Best.For.Final {
+					p.Draws = append(p.Draws, *d.Best)
+				}
+			}
+		}
+		return p, nil
+	})
+}
+
+// checkForged refuses a release that the nodes of an earlier epoch signed after their time.
+func (n *node) checkForged(own record.Ballot, verified *record.Set) error {
+	if own.Epoch = n.store.taken(); own.Epoch > epoch.First && verified != own.Set && own.Forges(verified) {
+		return wire.Forbidden.Refuse("the release was signed after its epoch had ended")
+	}
+	return nil
+}
