@@ -21,7 +21,7 @@ type Input struct {
 	Column  int
 	Hash    digest.Hash
 	Holders codec.List[identity.ID]
-	Have    int // the first so many of them have the piece, and the others soon will
+	Have    int // the first so many of them are asked at once, and the others if that takes long
 }
 
 // Building parity, which the sender may leave to a relay that holds some of the delivery.

@@ -54,7 +54,7 @@ func (m *Machine) bestCommission(p *rowParity) (best commission) {
 		if r.rows == 0 && m.now.Sub(r.builtAt) > tuning.Stall { // it has to dial the holders
 			cost += 3 * m.roundTrip
 		}
-		if cost < takes && !r.excluded && m.now.Sub(r.benchedAt) > tuning.Rest {
+		if cost < takes && r.Reachable() && !r.excluded && m.now.Sub(r.benchedAt) > tuning.Rest {
 			best, takes = commission{builder: r, carried: m.now.Add(cost)}, cost
 		}
 	}
@@ -138,7 +138,7 @@ func (m *Machine) brief(p *rowParity) {
 		if slices.Equal(p.told[column], l.copies) {
 			continue
 		}
-		if input := l.input(p.row); input.Have > 0 {
+		if input, written := l.input(p.row); written {
 			input.Column, input.Hash = column, p.hashes[column]
 			order.Inputs, p.told[column] = append(order.Inputs, input), slices.Clone(l.copies)
 		}
@@ -170,16 +170,18 @@ func (m *Machine) takers(p *rowParity, l *lot) []*holding {
 	})}
 }
 
-// input lists l's holders, first those that have written a row.
-func (l *lot) input(row int) (input frame.Input) {
+// input lists l's holders, first the reachable ones that have written a row, and reports whether any has.
+func (l *lot) input(row int) (input frame.Input, written bool) {
 	for _, h := range l.copies {
-		switch {
-		case !h.present() || len(input.Holders) == wire.MaxPeers:
-		case h.rows.Intersect(l.sent).Has(row):
+		if !h.present() || len(input.Holders) == wire.MaxPeers {
+			continue
+		}
+		has := h.rows.Intersect(l.sent).Has(row)
+		if written = written || has; has && h.relay.Reachable() {
 			input.Holders, input.Have = slices.Insert(input.Holders, 0, h.relay.ID), input.Have+1
-		default:
+		} else {
 			input.Holders = append(input.Holders, h.relay.ID)
 		}
 	}
-	return input
+	return input, written
 }

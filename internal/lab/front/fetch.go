@@ -43,7 +43,7 @@ func (s *splice) want(ctx context.Context, want frame.Want) error {
 		s.tasks.Go(func() {
 			defer stop()
 			s.front.hooks.meet(Pieces, s.front.hooks.pieces != nil)
-			s.exchange(ctx, s.front.hooks.forPieces(), f)
+			s.exchange(ctx, s.front.hooks.forPiece(f.of), f)
 			if ctx.Err() != nil {
 				f.lack(nil)
 			} else {

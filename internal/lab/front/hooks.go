@@ -18,6 +18,10 @@ type hooks struct {
 	swallow, boast bool
 	mangle         func([]byte) []byte
 
+	shirk       bool
+	builtPieces func(*Exchange)
+	built       sync.Map // by frame.Lot
+
 	met sync.Map // by Hook
 }
 
@@ -31,6 +35,7 @@ const (
 	Reservations Hook = "reservations"
 	Swallowing   Hook = "swallowing"
 	Boasting     Hook = "boasting"
+	Builds       Hook = "builds"
 	Mangling     Hook = "mangling"
 )
 

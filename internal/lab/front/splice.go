@@ -121,6 +121,10 @@ func (s *splice) fromCaller(ctx context.Context, f frame.Frame, data []byte) err
 		if hooks.meet(Swallowing, hooks.swallow) {
 			return nil
 		}
+	case frame.Build:
+		if hooks.meet(Builds, hooks.shirk) {
+			return nil
+		}
 	case frame.WantHashes:
 		s.tasks.Go(func() { s.exchange(ctx, hooks.forPieces(), single{s, got}) })
 		return nil
@@ -149,7 +153,7 @@ func (s *splice) fromNode(f frame.Frame, data []byte) error {
 		s.receipt(got)
 		return nil
 	case frame.Have:
-		if s.front.hooks.meet(Boasting, s.front.hooks.boast) {
+		if s.front.hooks.noteBuilt(got); s.front.hooks.meet(Boasting, s.front.hooks.boast) {
 			f = frame.Have{Lot: got.Lot, Rows: delivery.FirstRows(delivery.MaxRows), Signed: true}
 		}
 	}

@@ -34,14 +34,22 @@ func discard(l *liar) {
 
 // garble flips a bit in every piece and every audited slice.
 func garble(l *liar) {
-	l.front.OnPieceServed(func(x *front.Exchange) {
-		x.PassThrough(func(data []byte, send func([]byte) error) error { return send(flipped(data)) })
-	})
+	l.front.OnPieceServed(passFlipped)
 	l.front.BendProbeAnswers(func(_ front.Probe, answer *front.ProbeAnswer) {
 		for i := range answer.Proofs {
 			answer.Proofs[i].Slice = flipped(answer.Proofs[i].Slice)
 		}
 	})
+}
+
+// spoil flips a bit in the parity that it builds, and is an honest holder.
+func spoil(l *liar) { l.front.OnBuiltPieceServed(passFlipped) }
+
+// shirk neither builds the parity that it is asked to, nor says so.
+func shirk(l *liar) { l.front.SwallowBuilds() }
+
+func passFlipped(x *front.Exchange) {
+	x.PassThrough(func(data []byte, send func([]byte) error) error { return send(flipped(data)) })
 }
 
 func flipped(data []byte) []byte {
