@@ -39,6 +39,12 @@ The test plays 250 seeded races of two homes that ask any nodes for any votes in
 
 A home that does not own the link yet can't read the record, so it can't teach a node that lags. "No such link" is therefore believed only from a quorum.
 
+## Finding the network
+
+A link has the network's file, as an invite does. With that alone, one that was used after all five record nodes had been replaced waited for good: members
+ask the relays in their cached roster, and a new home has none. So a link also names the delivery's eight keepers. It is lost only once those and all its record nodes
+have gone; `add --to-link` then gives the same key with today's addresses.
+
 ## Teams
 
 The plan was one naming that lists a team's members. A naming for each, with the team's name, kept every rule and budget as it was, and lets `add` and `revoke` change one member.

@@ -36,7 +36,7 @@ func onPackageOrLink[T any](cmd *cobra.Command, text string, work func(context.C
 	if err != nil {
 		return none, err
 	}
-	h, err := home.PeekOrVisit(dir, link.Network)
+	h, err := home.PeekOrVisit(dir, link)
 	if err == nil {
 		_, err = unlock(cmd, h)
 	}

@@ -2,6 +2,7 @@ package network
 
 import (
 	"log/slog"
+	"slices"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
@@ -9,12 +10,16 @@ import (
 	"baton/internal/core/identity"
 )
 
+const maxLinkRelays = 16
+
 // A DeliveryLink is all that someone who has not joined needs to receive one delivery.
 // It is a secret, since whoever uses it first becomes the recipient.
 type DeliveryLink struct {
 	Network  *Network      `cbor:"1,keyasint"`
 	Delivery delivery.ID   `cbor:"2,keyasint"`
 	Seed     identity.Seed `cbor:"3,keyasint"` // of the key that the sender has named
+	// Relays can say who the record nodes are, should all of the network's have been replaced.
+	Relays codec.List[Peer] `cbor:"4,keyasint,omitempty"`
 }
 
 // IsDeliveryLink reports whether text is meant as a link.
@@ -31,6 +36,7 @@ func ParseDeliveryLink(text string) (DeliveryLink, error) {
 		return DeliveryLink{}, fault.Usage.Errorf("the link names no valid network")
 	}
 	link.Network = link.Network.Newest()
+	link.Relays = slices.DeleteFunc(link.Relays[:min(len(link.Relays), maxLinkRelays)], func(relay Peer) bool { return link.Network.CheckAddr(relay.Addr) != nil })
 	return link, nil
 }
 

@@ -125,3 +125,18 @@ func TestHomesRaceForALinkWhileRecordNodesFail(t *testing.T) {
 		ct.Check(t, ct.Want("the owner", run(t, c.User("alice"), "status", sent.Delivery).of(link.Name).Owner, winner))
 	}
 }
+
+func TestALinkOutlivesEveryRecordNodeThatItNames(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 5, Users: []string{"alice"}, TimeScale: 20})
+	source, want := ct.Package(t, 0, 1000, 1)
+	sent, early := run(t, c.User("alice"), "send", source, "--to-link", "early", "--to-link", "late"), newcomer(t, c)
+	ct.Receive(t, early, sent.Links[0].Link, want)
+	for _, old := range c.Records() {
+		ct.Must(c.Replace(t.Context(), old))(t)
+		ct.Check(t, old.Kill())
+	}
+	ct.Fails(t, newcomer(t, c).Run(t.Context(), "receive", sent.Links[0].Link, "--out", t.TempDir(), "--timeout", patience.String()), 3, "already used")
+	ct.Receive(t, newcomer(t, c), sent.Links[1].Link, want)
+	ct.Receive(t, early, run(t, c.User("alice"), "send", source, "--to", "early").Delivery, want)
+}

@@ -3,14 +3,17 @@ package home
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/gofrs/flock"
 
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/mech/disk"
+	"baton/internal/mech/follow"
 )
 
 // Guest reports whether the home has only used links, and has no invite. It can
@@ -19,7 +22,8 @@ func (h *Home) Guest() bool { return h.Member.Invite.Kind == "" }
 
 // PeekOrVisit is [Peek] for work on the network that a link names. If dir holds
 // no home, it makes a guest's.
-func PeekOrVisit(dir string, net *network.Network) (*Home, error) {
+func PeekOrVisit(dir string, link network.DeliveryLink) (*Home, error) {
+	net := link.Network
 	h, err := Peek(dir)
 	if errors.Is(err, ErrNotJoined) {
 		if err := visit(dir, net); err != nil {
@@ -36,8 +40,19 @@ func PeekOrVisit(dir string, net *network.Network) (*Home, error) {
 	if err := h.Network.Follow(net.Links(epoch.First)...); err != nil {
 		return nil, fmt.Errorf("the link's record nodes: %w", err)
 	}
-	h.Network = h.Network.Newest()
+	h.Network, h.linkRelays = h.Network.Newest(), link.Relays
 	return h, nil
+}
+
+// knownRelays returns the cached roster, and the relays of a link that it lacks.
+func (h *Home) knownRelays() *roster.Roster {
+	known := follow.Cached(h.Network, h.RosterFile())
+	for _, relay := range h.linkRelays {
+		if _, listed := known.Get(relay.ID); !listed {
+			known = roster.New(append(slices.Clone(known.Relays()), roster.Relay{ID: relay.ID, Addr: relay.Addr}))
+		}
+	}
+	return known
 }
 
 func visit(dir string, net *network.Network) error {

@@ -15,7 +15,6 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/follow"
@@ -49,6 +48,8 @@ type Home struct {
 	Network *network.Network
 	Member  network.Membership
 	Disk    disk.Disk
+
+	linkRelays []network.Peer // of the link that it was opened for
 }
 
 // DefaultDir returns $BATON_HOME, or else a folder in the user's config folder.
@@ -106,7 +107,7 @@ func (h *Home) followEpochs() {
 		func(newest *network.Network) error {
 			return h.Disk.WriteFile(h.path(networkFile), newest.Marshal(), privateFile)
 		},
-		func() *roster.Roster { return follow.Cached(h.Network, h.RosterFile()) }))
+		h.knownRelays))
 }
 
 // ID returns the user's id, also while the key is locked.

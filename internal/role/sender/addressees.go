@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
+	"baton/internal/mech/follow"
 	"baton/internal/mech/home"
 )
 
@@ -184,8 +185,16 @@ func linkKey(h *home.Home, id delivery.ID, known *record.Record, name string) *i
 }
 
 func links(h *home.Home, id delivery.ID, known *record.Record, names []string) (all []Link) {
+	if len(names) == 0 {
+		return nil
+	}
+	link := network.DeliveryLink{Network: h.Network.Newest(), Delivery: id}
+	for _, keeper := range follow.Cached(h.Network, h.RosterFile()).Keepers(id) {
+		link.Relays = append(link.Relays, keeper.Peer())
+	}
 	for _, name := range names {
-		all = append(all, Link{name, network.DeliveryLink{Network: h.Network.Newest(), Delivery: id, Seed: linkKey(h, id, known, name).Seed()}})
+		link.Seed = linkKey(h, id, known, name).Seed()
+		all = append(all, Link{name, link})
 	}
 	return all
 }

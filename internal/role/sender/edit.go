@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/mech/follow"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/quorum"
@@ -97,6 +98,9 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 		if err := e.add(ctx, known, missing); err != nil {
 			return nil, err
 		}
+	}
+	if len(to.Links) > 0 {
+		_, _ = follow.Fetch(ctx, e.Home.Network, e.Client, e.Home.RosterFile()) // else the links name the relays that were last seen
 	}
 	return links(e.Home, id, known, to.Links), nil
 }
