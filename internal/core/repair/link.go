@@ -16,7 +16,7 @@ type link struct {
 	heardAt time.Time // when another relay last answered
 	fallen  int       // relays that have gone down with no answer from any since they first failed
 
-	doubtedAt, regainedAt time.Time
+	doubtedAt, regainedAt, secondedAt time.Time
 }
 
 func (l *link) fell(c *contact) {

@@ -8,24 +8,38 @@ import (
 	"baton/internal/core/identity"
 )
 
-// Seconded takes the holders that each fellow named in answer to one lookup.
-//
-// A keeper that can't reach a quarter of its contacts, though the roster has them, is probably
-// the one that is cut off. It then counts those that most answers name, for one [Policy.Young]
-// or until the roster drops them. It never names them itself, so the word can't go round.
-func (d *Duty) Seconded(answers [][]identity.ID, now time.Time) {
-	silent := slices.DeleteFunc(slices.SortedFunc(maps.Values(d.down), byID), func(c *contact) bool { return !c.listed })
-	if len(silent) < max(leastSuspicious, len(d.contacts)/4) {
-		return
+// silent returns the contacts that are down though the roster has them, if they are a quarter
+// of all. The keeper is then probably the one that is cut off.
+func (d *Duty) silent() []*contact {
+	least := max(leastSuspicious, len(d.contacts)/4)
+	if len(d.down) < least {
+		return nil
 	}
-	for _, c := range silent {
-		naming := 0
-		for _, named := range answers {
-			if slices.Contains(named, c.relay.ID) {
-				naming++
-			}
+	silent := slices.DeleteFunc(slices.SortedFunc(maps.Values(d.down), byID), func(c *contact) bool { return !c.listed })
+	if len(silent) < least {
+		return nil
+	}
+	return silent
+}
+
+// NeedsSeconding reports whether the keeper should copy all that its fellows know before it
+// orders anything. Holders that it can't reach have never announced to it.
+func (d *Duty) NeedsSeconding(now time.Time) bool {
+	return now.Sub(d.link.secondedAt) > d.cfg.Policy.Probe && d.silent() != nil
+}
+
+// Seconded takes the holders that each fellow named in answer to a lookup of all lots. A keeper
+// that is partly cut off counts those that most answers name, for one [Policy.Young] or
+// until the roster drops them. It never names them itself, so the word can't go round.
+func (d *Duty) Seconded(answers [][]identity.ID, now time.Time) {
+	naming := map[identity.ID]int{}
+	for _, named := range answers {
+		for _, id := range slices.Compact(slices.SortedFunc(slices.Values(named), identity.Compare)) {
+			naming[id]++
 		}
-		if 2*naming > len(answers) {
+	}
+	for _, c := range d.silent() {
+		if d.link.secondedAt = now; 2*naming[c.relay.ID] > len(answers) {
 			c.secondedAt = now
 			d.touchAll(c)
 		}

@@ -224,11 +224,13 @@ func (w *world) keep(k *relay) {
 	if due.Len() == 0 {
 		return
 	}
-	var answers [][]identity.ID
+	if k.duty.NeedsSeconding(w.now) {
+		w.second(k)
+		return
+	}
 	for _, fellow := range k.duty.Fellows() {
 		if f := w.byID[fellow.ID]; !f.idle && k.reaches(f) && f.duty != nil {
 			holders, menders := f.duty.Holders(due)
-			answers = append(answers, holders)
 			for _, id := range append(holders, menders...) {
 				if p, ok := k.duty.Check(id, due, w.now); ok {
 					w.probe(k, p)
@@ -236,10 +238,20 @@ func (w *world) keep(k *relay) {
 			}
 		}
 	}
-	k.duty.Seconded(answers, w.now)
 	for _, o := range k.duty.Orders(due, w.now) {
 		k.duty.Ordered(o, w.carryOut(o, k), false, w.now)
 	}
+}
+
+func (w *world) second(k *relay) {
+	var answers [][]identity.ID
+	for _, fellow := range k.duty.Fellows() {
+		if f := w.byID[fellow.ID]; !f.idle && k.reaches(f) && f.duty != nil {
+			holders, _ := f.duty.Holders(delivery.LotSet{})
+			answers = append(answers, holders)
+		}
+	}
+	k.duty.Seconded(answers, w.now)
 }
 
 func (w *world) carryOut(o Order, k *relay) (accepted delivery.LotSet) {

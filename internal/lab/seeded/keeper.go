@@ -118,7 +118,9 @@ func (k *keeper) step() {
 				k.fill(d)
 			}
 		default:
-			if lots := d.Due(now); lots.Len() > 0 {
+			if lots := d.Due(now); lots.Len() > 0 && d.NeedsSeconding(now) {
+				k.fill(d)
+			} else if lots.Len() > 0 {
 				k.mend(d, lots)
 			}
 		}
@@ -225,15 +227,17 @@ func (k *keeper) fill(d *duty) {
 	last := k.net.Elapsed() >= d.fillBy
 	d.fillAt, d.inRound = d.fillBy, true
 	k.askFellows(d, delivery.LotSet{}, func(found []*finding) {
-		now := k.net.Now()
-		for _, f := range found {
+		now, holders := k.net.Now(), make([][]identity.ID, len(found))
+		for i, f := range found {
 			for _, c := range f.claims {
+				holders[i] = append(holders[i], c.holder.ID)
 				d.note(c, d.Relayed(c.holder.ID, c.record, now))
 			}
 			if f.uploaded {
 				d.NoteUploaded()
 			}
 		}
+		d.Seconded(holders, now)
 		if d.inRound = false; last {
 			d.MarkFilled(now)
 		}
@@ -244,10 +248,9 @@ func (k *keeper) fill(d *duty) {
 func (k *keeper) mend(d *duty, lots delivery.LotSet) {
 	d.inRound = true
 	k.askFellows(d, lots, func(found []*finding) {
-		said, holders := map[identity.ID]delivery.LotSet{}, make([][]identity.ID, len(found))
-		for i, f := range found {
+		said := map[identity.ID]delivery.LotSet{}
+		for _, f := range found {
 			for _, c := range f.claims {
-				holders[i] = append(holders[i], c.holder.ID)
 				if held := c.record.Lots.Intersect(lots); held.Len() > said[c.holder.ID].Len() {
 					said[c.holder.ID] = held
 				}
@@ -256,7 +259,6 @@ func (k *keeper) mend(d *duty, lots delivery.LotSet) {
 				said[id] = lots
 			}
 		}
-		d.Seconded(holders, k.net.Now())
 		var probes []repair.Probe
 		for _, id := range slices.SortedFunc(maps.Keys(said), identity.Compare) {
 			if p, news := d.Check(id, said[id], k.net.Now()); news {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/mech/lookup"
 )
 
@@ -22,14 +23,7 @@ func (k *Keeper) fillTime() time.Duration {
 func (k *Keeper) fill(ctx context.Context, d *duty) {
 	last := false
 	k.locked(func(now time.Time) { last, d.fillAt = !now.Before(d.fillBy), d.fillBy })
-	for _, reply := range k.askFellows(ctx, d, delivery.LotSet{}) {
-		k.relayed(d, reply.Records)
-		k.placed(d, reply.Placements...)
-		if reply.Uploaded {
-			k.locked(func(time.Time) { d.NoteUploaded() })
-		}
-	}
-	if !last {
+	if k.copyFellows(ctx, d); !last {
 		return
 	}
 	complete := false
@@ -37,6 +31,23 @@ func (k *Keeper) fill(ctx context.Context, d *duty) {
 		k.askAll(ctx, d)
 	}
 	k.locked(d.MarkFilled)
+}
+
+// copyFellows takes all that the other keepers know.
+func (k *Keeper) copyFellows(ctx context.Context, d *duty) {
+	replies := k.askFellows(ctx, d, delivery.LotSet{})
+	holders := make([][]identity.ID, len(replies))
+	for i, reply := range replies {
+		k.relayed(d, reply.Records)
+		k.placed(d, reply.Placements...)
+		if reply.Uploaded {
+			k.locked(func(time.Time) { d.NoteUploaded() })
+		}
+		for _, m := range reply.Records {
+			holders[i] = append(holders[i], m.Author.ID())
+		}
+	}
+	k.locked(func(now time.Time) { d.Seconded(holders, now) })
 }
 
 func (k *Keeper) askAll(ctx context.Context, d *duty) {

@@ -196,7 +196,9 @@ func (k *Keeper) nextRound(d *duty, now time.Time) func(context.Context) {
 		}
 		return func(ctx context.Context) { k.fill(ctx, d) }
 	}
-	if lots := d.Due(now); lots.Len() > 0 {
+	if lots := d.Due(now); lots.Len() > 0 && d.NeedsSeconding(now) {
+		return func(ctx context.Context) { k.copyFellows(ctx, d) }
+	} else if lots.Len() > 0 {
 		return func(ctx context.Context) { k.mend(ctx, d, lots) }
 	}
 	return nil

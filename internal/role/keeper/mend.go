@@ -66,7 +66,6 @@ func (k *Keeper) mend(ctx context.Context, d *duty, lots delivery.LotSet) {
 	replies := k.askFellows(ctx, d, lots)
 	var probes []repair.Probe
 	k.locked(func(now time.Time) {
-		d.Seconded(holdersIn(replies), now)
 		for id, said := range named(replies, lots) {
 			if p, ok := d.Check(id, said, now); ok {
 				probes = append(probes, p)
@@ -81,17 +80,6 @@ func (k *Keeper) mend(ctx context.Context, d *duty, lots delivery.LotSet) {
 		}
 	})
 	each(orders, func(o repair.Order) { k.order(ctx, d, o) })
-}
-
-// holdersIn returns the holders that each reply names.
-func holdersIn(replies []wire.LookupReply) [][]identity.ID {
-	holders := make([][]identity.ID, len(replies))
-	for i, reply := range replies {
-		for _, m := range reply.Records[:min(len(reply.Records), maxNamed)] {
-			holders[i] = append(holders[i], m.Author.ID())
-		}
-	}
-	return holders
 }
 
 // named returns the relays that fellows name for lots, with those that each is
