@@ -18,7 +18,7 @@ const (
 	// parity take 3.28, and the rest is for padding and the listing.
 	tenthsPerQuotaByte = 35
 	// uncharged covers the larger overhead of a few small packages.
-	uncharged = 4_000_000
+	uncharged = 6_000_000
 
 	// A relay keeps track of so many deliveries and lots, whatever their size. One
 	// invite may take a slotShare-th of them.

@@ -7,6 +7,9 @@ const (
 	largestPiece = 1 << 20
 	// Below this a piece costs more in requests and syncs than in bytes.
 	smallestPiece = 88 << 10
+	// Even so, a package of full width has this many rows, in pieces no smaller than
+	// this. It pads less, and relays build the parity of all rows but the last.
+	leanRows, leanPiece = 3, 16 << 10
 
 	fullData, fullParity = 64, 6
 
@@ -34,7 +37,7 @@ func Plan(listingBytes, contentBytes int64) (Geometry, error) {
 	if err := g.Validate(); err != nil {
 		return Geometry{}, err
 	}
-	if narrow := g.withPiece(smallestPiece); narrow.Pieces() < fullData {
+	if narrow := g.withPiece(smallestPiece); narrowParity(narrow.Pieces()) < fullParity {
 		g.Data, g.Parity = narrow.Pieces(), narrowParity(narrow.Pieces())
 		g = g.inRows(1)
 	} else {
@@ -60,13 +63,14 @@ func narrowParity(data int) int {
 }
 
 func (g Geometry) leastPadded() Geometry {
-	first := max(g.Rows(), min(leastRows, g.withPiece(3*smallestPiece).Rows()))
+	first := max(g.Rows(), min(leastRows, g.withPiece(3*smallestPiece).Rows()), min(leanRows, g.withPiece(leanPiece).Rows()-1))
 	best := g.inRows(first)
 	for ; g.Data > fullData-dataChoices; g.Data-- {
 		for rows := first; rows < first+rowChoices; rows++ {
 			c := g.inRows(rows)
 			saved := best.UploadBytes() - c.UploadBytes()
-			if smallestPiece <= c.PieceBytes && c.PieceBytes <= largestPiece && saved > 0 && (c.Data == fullData || saved > best.UploadBytes()/100) {
+			large := c.PieceBytes >= smallestPiece || rows <= leanRows+1 && c.PieceBytes >= leanPiece
+			if large && c.PieceBytes <= largestPiece && saved > 0 && (c.Data == fullData || saved > best.UploadBytes()/100) {
 				best = c
 			}
 		}

@@ -3,6 +3,7 @@ package sched
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"baton/internal/engine/tuning"
@@ -34,7 +35,7 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 		}
 		c := s.choiceOf(o.peer)
 		if next.push != nil {
-			c.entry = s.entry(next, c)
+			c.entry = s.entry(next, o.peer, c.ready)
 		}
 		if c.flow == nil && (!worthDialling || !s.mayDial(o.peer)) {
 			continue
@@ -52,9 +53,16 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 
 // entry returns about how long a piece would take to get to a peer, and from there to two others.
 // Where a holder is near, a few flows fill the link, and seldom overrun its queue.
-func (s *Scheduler) entry(c *piece, way choice) time.Duration {
-	p, trips := way.peer, tuning.WindowTrips+2-way.ready
-	return time.Duration(trips)*p.trip() + p.silence(s.now) + timeFor(2*(p.owed+c.bytes), cmp.Or(p.uplink, s.linkRate()))
+func (s *Scheduler) entry(c *piece, p *peer, ready int) time.Duration {
+	trips := time.Duration(tuning.WindowTrips + 2 - ready)
+	return trips*p.trip() + p.silence(s.now) + timeFor(2*(p.owed+c.bytes), cmp.Or(p.uplink, s.linkRate()))
+}
+
+// entersElsewhere reports whether c is a put that is better begun with another peer than p.
+func (s *Scheduler) entersElsewhere(c *piece, p *peer) bool {
+	return c.push != nil && !c.started && slices.ContainsFunc(c.lot.sources, func(o *source) bool {
+		return s.couldTake(o, c) && s.entry(c, o.peer, 0) < s.entry(c, p, 2)
+	})
 }
 
 // choiceOf returns the best of p's flows that has no use in this plan. A peer that has

@@ -14,8 +14,10 @@ func (s *Scheduler) fill(f *flow) bool {
 	for s.hasRoom(f) {
 		var best *source
 		for _, o := range f.peer.sources {
-			if l := o.lot; l.unasked > 0 && (best == nil || f.prefers(l, best.lot)) && s.next(o) != nil {
-				best = o
+			if l := o.lot; l.unasked > 0 && (best == nil || f.prefers(l, best.lot)) {
+				if c := s.next(o); c != nil && !s.entersElsewhere(c, f.peer) {
+					best = o
+				}
 			}
 		}
 		if best != nil && !s.next(best).started && s.yields(f, best.lot) {

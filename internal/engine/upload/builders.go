@@ -39,7 +39,7 @@ func (m *Machine) bestCommission(p *rowParity) (best commission) {
 	var rowTimes []time.Duration
 	for _, l := range p.stripe.lots {
 		for _, h := range l.copies {
-			if r := h.relay; h.state >= filling && !h.doubtful() && !slices.Contains(holders, r) {
+			if r := h.relay; h.state >= filling && h.doubt() == sound && !slices.Contains(holders, r) {
 				holders, rowTimes = append(holders, r), append(rowTimes, m.rowTime(r))
 			}
 		}

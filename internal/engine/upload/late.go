@@ -59,7 +59,7 @@ type judging struct {
 	// While no relay is heard, the sender's own link may be down. None is taken to
 	// be gone until doubtUntil, which stays ahead until some peer has answered.
 	heard, outage, doubtUntil time.Time
-	resentBytes               int64 // put again because a holder passed nothing on
+	resentBytes               int64 // put again because a holder did not pass it on
 }
 
 func (r *relay) uplink() float64 { return float64(placement.Uplink(&r.Relay)) }
@@ -143,7 +143,7 @@ func (m *Machine) measure() {
 			h.relay.left = max(h.relay.left, h.debt.left(m.now))
 		}
 	}
-	var lefts, paces, trips, answers []time.Duration
+	var lefts, paces, trips, answers, rows []time.Duration
 	owed := 0
 	for _, r := range m.relays {
 		if len(r.copies) > 0 && r.downAt.IsZero() {
@@ -151,7 +151,12 @@ func (m *Machine) measure() {
 			lefts, paces = append(lefts, max(r.left, r.pace)), append(paces, r.pace)
 			answers = append(answers, max(r.answerTime, r.debt.left(m.now)))
 			trips, owed = append(trips, peer.RoundTrip), owed+peer.Owed
+			rows = append(rows, timeFor(m.g.SealedBytes(), r.uplink()))
 		}
+	}
+	usualRow := most(rows)
+	for _, r := range m.relays {
+		r.thin = timeFor(m.g.SealedBytes(), r.uplink()) > usualRow
 	}
 	m.usual, m.usualPace, m.usualAnswer = most(lefts), most(paces), most(answers)
 	m.roundTrip, m.backlog = most(trips), 0
@@ -220,7 +225,7 @@ func (m *Machine) judgeRelay(r *relay) {
 			m.regroup(h.lot)
 		}
 	}
-	late := r.debt.owed > 0 && m.sched.Late(m.now.Add(r.debt.left(m.now)), m.prompt())
+	late := r.debt.owed > 0 && m.sched.Late(m.now.Add(r.debt.left(m.now)), m.prompt()/2)
 	stuck := r.debt.owed > 0 && m.idle(r.debt.paidAt)
 	if late && !r.debt.late || stuck && !r.debt.stuck {
 		r.debt.late, r.debt.stuck = true, stuck
@@ -251,7 +256,7 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
 		h.wasLate = h.wasLate || d.late
 	}
 	likely, surely := m.withheld(l, fresh, noSpare)
-	if surely = surely.Union(m.hoarded(l)); surely != (delivery.RowSet{}) || m.mayResend(l, likely) {
+	if surely = surely.Union(m.hoarded(l)); surely != (delivery.RowSet{}) || m.mayResend(l, likely, fresh) {
 		m.mute(l, likely, surely)
 	}
 	return stuck || mayRescue && l.busy != delivery.RowSet{} && m.idle(m.keptAt)

@@ -65,7 +65,6 @@ type holding struct {
 
 	rows  delivery.RowSet // by its last Have
 	taken delivery.RowSet // acknowledged, and perhaps not yet in a Have
-	given delivery.RowSet // by the sender
 	alone bool            // no other holder follows it
 	// withheld has the rows that others did not get from it, and that count for itself alone.
 	withheld delivery.RowSet
@@ -95,14 +94,12 @@ type relay struct {
 	barred  bool      // it has lied or is leaving
 	refused time.Time // when it last refused a lot, or zero if that is forgiven
 	behind  bool      // it would be late if the upload ended now
+	thin    bool      // its uplink is in the slowest third
 	// suspected is when it last likely withheld rows, or zero if that is forgiven.
 	// hoards says that it surely did, or was too slow in an audit.
 	suspected time.Time
 	hoards    bool
 	excluded  bool // from picks
-	// givenAt is when it got its first piece, and passes says that another holder has had one from it.
-	givenAt time.Time
-	passes  bool
 
 	gainedAt time.Time     // when it last came further with any lot
 	pace     time.Duration // how long its last gains took

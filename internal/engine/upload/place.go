@@ -46,11 +46,12 @@ func (m *Machine) newPlacer(relays *roster.Roster) *placement.Placer {
 	return placement.New(placement.Config{Geometry: m.g, Copies: copies, Spread: placement.HandoffSpread(m.g, copies)}, relays, m.config.Rand)
 }
 
-// foresee dials likely holders of the first stripe, which saves two round trips.
+// foresee dials likely holders of the first stripe, which saves two round trips. Each lot gets
+// one before any gets two, or the last lots would have only the slow relays that are left.
 func (m *Machine) foresee() {
 	placer := m.newPlacer(m.config.Cached)
-	for lot := range m.g.Width() {
-		for range m.config.Copies {
+	for range m.config.Copies {
+		for lot := range m.g.Width() {
 			if r, err := placer.Pick(lot); err == nil {
 				m.foreseen = append(m.foreseen, pick{lot, r.ID})
 				m.sched.Warm(r.Peer())
@@ -268,7 +269,7 @@ func (m *Machine) addHolder(l *lot) bool {
 	if m.starved != nil && m.unplaced[l] {
 		return false // until the next review
 	}
-	entry, err := m.placer.Pick(l.name.Index)
+	entry, err := m.pickFor(l)
 	if err != nil {
 		if needed {
 			m.starved, m.unplaced[l] = err, true
@@ -284,6 +285,23 @@ func (m *Machine) addHolder(l *lot) bool {
 	}
 	m.link(l, m.use(entry)).placed = true
 	return true
+}
+
+// pickFor chooses a holder, and if it can one that will catch up before the end.
+func (m *Machine) pickFor(l *lot) (roster.Relay, error) {
+	var slow []string
+	if bytes := l.sent.Len() * m.g.SealedBytes(); bytes > 0 {
+		for _, r := range m.relays {
+			if r.thin && m.contact()+2*timeFor(bytes, r.uplink()) > m.timeLeft() {
+				slow = append(slow, r.Volunteer)
+			}
+		}
+	}
+	entry, err := m.placer.Pick(l.name.Index, slow...)
+	if err != nil && len(slow) > 0 {
+		return m.placer.Pick(l.name.Index)
+	}
+	return entry, err
 }
 
 // waiting returns what keeps the upload from going on, or nil.

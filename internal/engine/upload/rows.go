@@ -157,9 +157,18 @@ func (m *Machine) put(l *lot, row int, buffer machine.Buffer, signature identity
 	l.busy.Add(row)
 	m.sched.Push(sched.Push{
 		Piece: frame.Piece{Lot: l.name, Row: row}, From: buffer, Bytes: m.g.SealedBytes(),
-		Signature: signature, Rank: int64(m.g.FirstRow(l.stripe.index) + row),
+		Signature: signature, Rank: m.rank(l, m.g.FirstRow(l.stripe.index)+row),
 	})
 	m.touch(l)
+}
+
+// rank returns the turn of a piece, from its row in the package. In the last row the lots with thin
+// holders go first, so that the very last pieces are those that spread soonest.
+func (m *Machine) rank(l *lot, row int) int64 {
+	if row == m.g.Rows()-1 {
+		row += max(m.config.Copies-l.count(func(h *holding) bool { return h.relay.thin }), 0)
+	}
+	return int64(row)
 }
 
 func (m *Machine) moved(n sched.Moved) {
@@ -169,7 +178,6 @@ func (m *Machine) moved(n sched.Moved) {
 	for _, h := range l.copies {
 		if slices.Contains(n.Peers, h.relay.ID) {
 			h.taken.Add(n.Piece.Row)
-			h.give(n.Piece.Row, m.now)
 		}
 	}
 	m.touch(l)
@@ -184,15 +192,22 @@ func (m *Machine) release(l *lot, row int) {
 // supply works out which rows the sender should put for l, and to whom.
 func (m *Machine) supply(l *lot) {
 	var lacking delivery.RowSet
-	choice := !l.slow && slices.ContainsFunc(l.copies, func(h *holding) bool { return h.present() && h.withheld.Len() == 0 && !h.doubtful() })
-	honest := slices.ContainsFunc(l.copies, func(h *holding) bool { return h.present() && h.withheld.Len() == 0 && !h.relay.hoards })
+	least := hoarding
+	for _, h := range l.copies {
+		if h.present() {
+			least = min(least, h.doubt())
+		}
+	}
+	if l.slow {
+		least = max(least, lagging)
+	}
 	if !l.done() && l.count((*holding).present) == 0 {
 		lacking = l.all
 	}
 	for _, h := range l.copies {
 		rows := h.takes()
 		lacking = lacking.Union(rows.Without(h.has()))
-		if choice && h.doubtful() || honest && h.relay.hoards && !h.mute() || m.wary && h.state == reserved {
+		if h.doubt() > least && !h.mute() || m.wary && h.state == reserved {
 			rows = rows.Intersect(m.sched.Putting(l.name, h.relay.ID))
 		}
 		m.offer(h, rows)
@@ -214,9 +229,26 @@ func (m *Machine) supply(l *lot) {
 	m.tally(l)
 }
 
-// doubtful reports whether h may be slow to pass rows on.
-func (h *holding) doubtful() bool {
-	return h.state == reserved || h.alone || h.wasLate || h.relay.behind || !h.relay.suspected.IsZero() || !h.relay.downAt.IsZero()
+// A doubt is what speaks against giving a holder rows to pass on. Those with the least get them.
+type doubt int
+
+const (
+	sound   doubt = iota
+	lagging       // perhaps only because another keeps rows from it
+	cutOff
+	hoarding
+)
+
+func (h *holding) doubt() doubt {
+	switch r := h.relay; {
+	case r.hoards || h.mute():
+		return hoarding
+	case h.state == reserved || h.alone || h.withheld.Len() > 0 || !r.downAt.IsZero():
+		return cutOff
+	case h.wasLate || r.behind || !r.suspected.IsZero():
+		return lagging
+	}
+	return sound
 }
 
 // takes returns the rows that h may be given. As long as some holder may pass a row on,

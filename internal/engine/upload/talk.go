@@ -161,7 +161,6 @@ func (m *Machine) have(h *holding, f frame.Have) {
 	if gain := rows.Without(h.rows).Len(); gain > 0 || state > h.state {
 		m.gain(h, max(gain, 1))
 	}
-	m.trace(h, rows.Without(h.rows))
 	h.taken, h.alone = h.taken.Without(rows), f.Alone
 	if h.rows, h.state = rows, state; state == whole && m.rolling {
 		m.touchRelay(r)

@@ -2,7 +2,6 @@ package upload
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -82,39 +81,18 @@ func (o *overlap) add(rows delivery.RowSet) {
 	o.once, o.twice = o.once.Union(rows), o.twice.Union(o.once.Intersect(rows))
 }
 
-// mayResend reports whether there are rows of l, and a budget to put them again. That is
-// the scheduler's budget for guesses, unless their holder has failed.
-func (m *Machine) mayResend(l *lot, rows delivery.RowSet) bool {
+// mayResend reports whether there are rows of l, and a budget to put them again. That is the
+// scheduler's budget for guesses, until two holders have waited longer than a busy machine explains.
+func (m *Machine) mayResend(l *lot, rows delivery.RowSet, fresh time.Duration) bool {
 	bytes := rows.Len() * m.g.SealedBytes()
-	failed := func(h *holding) bool { return h.has().Intersect(rows).Len() > 0 && m.passesNothing(h.relay) }
-	if slices.ContainsFunc(l.copies, failed) && float64(m.resentBytes) <= tuning.ResendShare*float64(m.g.UploadBytes()) {
+	failed := l.count(func(h *holding) bool {
+		return h.debt.owed > 0 && m.now.Sub(h.debt.rowAt) > tuning.Patience+fresh
+	}) > 1
+	if bytes > 0 && failed && float64(m.resentBytes) <= tuning.ResendShare*float64(m.g.UploadBytes()) {
 		m.resentBytes += int64(bytes)
 		return true
 	}
 	return bytes > 0 && m.sched.MayRepeat(bytes)
-}
-
-// passesNothing reports whether r has passed on no piece at all, although it has been
-// heard long after it got its first. One that a busy machine holds up is not heard.
-func (m *Machine) passesNothing(r *relay) bool {
-	return !r.passes && !r.givenAt.IsZero() && m.sched.Peer(r.ID).Heard.Sub(r.givenAt) > tuning.Patience
-}
-
-// give notes that the sender has put a row to h.
-func (h *holding) give(row int, now time.Time) {
-	if h.given.Add(row); h.relay.givenAt.IsZero() {
-		h.relay.givenAt = now
-	}
-}
-
-// trace notes from whom h has its new rows.
-func (m *Machine) trace(h *holding, rows delivery.RowSet) {
-	for row := range rows.Intersect(h.lot.busy).All() { // its Have has passed its last Ack
-		h.give(row, m.now)
-	}
-	for _, other := range h.lot.copies {
-		other.relay.passes = other.relay.passes || rows.Without(h.given).Intersect(other.given).Without(other.withheld).Len() > 0
-	}
 }
 
 // mute stops counting on holders to pass on the rows that they likely withhold, or any
