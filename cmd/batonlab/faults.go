@@ -53,6 +53,7 @@ func init() {
 	flags.IntVar(&f.parallel, "parallel", 1, "runs at a time; each keeps about two cores busy")
 	flags.IntVar(&f.Deliveries, "deliveries", 30, "in each run")
 	flags.DurationVar(&f.Duration, "for", 20*time.Second, "how long the faults of a run go on")
+	flags.BoolVar(&f.Replace, "replace", false, "replace every record node in turn meanwhile; best with --for 60s")
 	flags.DurationVar(&f.Patience, "patience", 90*time.Second, "how long after them the work may take before it counts as hung")
 	flags.StringVar(&f.Baton, "baton", "", "the `PROGRAM` to test (default: a build of this checkout whose clock can jump)")
 	flags.BoolVar(&f.Clocks, "clocks", false, "--baton is such a build, as an earlier run left in its --dir")
@@ -127,7 +128,7 @@ func (f *faultsFlags) runSeed(ctx context.Context, seed uint64, dir string) (che
 	}
 	child := exec.CommandContext(ctx, f.Lab, "faults", "--child", "--seed", strconv.FormatUint(seed, 10), "--dir", dir,
 		"--baton", f.Baton, "--clocks="+strconv.FormatBool(f.Clocks), "--deliveries", strconv.Itoa(f.Deliveries),
-		"--for", f.Duration.String(), "--patience", f.Patience.String())
+		"--replace="+strconv.FormatBool(f.Replace), "--for", f.Duration.String(), "--patience", f.Patience.String())
 	child.Env = append(os.Environ(), "GOMAXPROCS=2")
 	child.Cancel = func() error { return child.Process.Signal(os.Interrupt) }
 	chaos.Isolate(ctx, child)

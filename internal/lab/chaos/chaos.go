@@ -19,6 +19,7 @@ import (
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/history"
 	"baton/internal/lab/load"
+	"baton/internal/mech/authority"
 )
 
 const copies = 3
@@ -33,6 +34,7 @@ type Config struct {
 	Isolated   bool
 	Dir        string // gets the history and the nodes' logs
 	Deliveries int
+	Replace    bool          // every record node, in turn, during the faults
 	Duration   time.Duration // of the faults
 	Patience   time.Duration // for the work to end after them
 }
@@ -84,6 +86,7 @@ type lab struct {
 	load            *load.Run
 	budget          budget
 	questions       sync.WaitGroup
+	operator        *cluster.User // nil unless it replaces the record nodes
 	ambush          atomic.Pointer[ambush]
 
 	mu   sync.Mutex
@@ -127,7 +130,7 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 	}
 	names := []string{"ana", "bo", "cy", "di", "ed", "flo"}
 	made, err := cluster.Start(ctx, cluster.Options{
-		Binary: l.Baton, Dir: filepath.Join(l.work, "net"), Relays: l.shape.relays, Records: l.shape.records,
+		Binary: l.Baton, Dir: l.netDir(), Relays: l.shape.relays, Records: l.shape.records,
 		Users: names, Capacity: l.capacity, TimeScale: l.timeScale,
 	})
 	if err != nil {
@@ -159,6 +162,9 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 		l.budget.mostLosers = copies - 1
 	}
 	l.castLiars(random)
+	if l.budget.mostUnsound = mostUnsound; l.Replace {
+		l.check(l.addSuccessors(ctx, made))
+	}
 	for _, m := range l.machines() {
 		m.release()
 	}
@@ -213,7 +219,12 @@ func (l *lab) play(ctx context.Context, random *rand.Rand) (err error) {
 	faults.Wait()
 	l.questions.Wait()
 	each(l.machines(), func(m *machine) { m.reform(start) })
-	return l.load.Conclude(ctx)
+	if err := l.load.Conclude(ctx); err != nil || !l.Replace {
+		return err
+	}
+	l.load.VerifyAcross(ctx, filepath.Join(l.netDir(), authority.NetworkFile))
+	l.noteChains()
+	return nil
 }
 
 func (l *lab) machines() []*machine {

@@ -28,7 +28,8 @@ type machine struct {
 	lab             *lab
 	name, role, dir string
 	addr            string
-	port            int // also the node's group id, by which the firewall knows its packets
+	port            int    // also the node's group id, by which the firewall knows its packets
+	card            string // of a successor
 	command         []string
 	store           string
 	disk            *disk // nil without the rights
@@ -37,6 +38,7 @@ type machine struct {
 
 	claimed atomic.Bool // by a lane of faults
 	gone    atomic.Bool // for good
+	absent  atomic.Bool // a record node before or after its time
 	process atomic.Pointer[os.Process]
 
 	mu      sync.Mutex

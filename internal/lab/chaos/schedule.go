@@ -50,6 +50,9 @@ func (l *lab) strike(ctx context.Context, random *rand.Rand) {
 		sleep(until, l.Duration*2/3)
 		each(l.relays, (*machine).turn)
 	})
+	if l.Replace {
+		lanes.Go(func() { l.replaceAll(ctx, rand.New(rand.NewPCG(l.Seed, 'e'))) })
+	}
 	l.strikeAll(ctx, until, random)
 	lanes.Wait()
 	if random.IntN(4) == 0 {
@@ -118,6 +121,7 @@ type budget struct {
 	forgetful    *machine
 	logged       int // the length of its log at that time
 	lyingRecords int
+	mostUnsound  int
 }
 
 // mostUnsound is how many record nodes may lie or lose their disk during one vote; see docs/record.md.
@@ -133,11 +137,20 @@ func (b *budget) spend(m *machine) bool {
 		}
 		return slices.Contains(b.losers, m)
 	}
-	if m.lie != "" || b.lyingRecords >= mostUnsound || b.forgetful != nil && (b.logged < 0 || !strings.Contains(b.forgetful.log()[b.logged:], "caught up")) {
+	if m.lie != "" || m.absent.Load() || b.lyingRecords >= b.mostUnsound || b.forgetful != nil && (b.logged < 0 || !strings.Contains(b.forgetful.log()[b.logged:], "caught up")) {
 		return false
 	}
 	b.forgetful, b.logged = m, -1
 	return true
+}
+
+// retire notes that m is no record node any more.
+func (b *budget) retire(m *machine) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if m.absent.Store(true); m == b.forgetful {
+		b.forgetful = nil
+	}
 }
 
 // spent notes that m, which is down, has lost its data.

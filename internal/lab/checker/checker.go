@@ -1,5 +1,6 @@
 // Package checker judges a history by baton's promises. It knows only what the
-// documents say, and imports none of the code that it judges.
+// documents say, and of the code that it judges imports only the counting rules
+// of package epoch, which have a model of their own.
 package checker
 
 import (
@@ -34,6 +35,7 @@ const (
 	Privacy   Rule = "privacy"    // a recipient was shown another
 	Link      Rule = "link"       // a link served two homes, or the record shows another owner
 	Proof     Rule = "proof"      // a true proof failed, or an altered one passed
+	Epoch     Rule = "epoch"      // a change hung, the chain forked or lacked closers, or a past epoch signed a proof
 	Leak      Rule = "leak"       // a node wrote plaintext, a name or a key
 	Capacity  Rule = "capacity"   // a relay stored more than it offered
 	ExitCode  Rule = "exit-code"  // a command failed in a way that nothing excuses
@@ -96,6 +98,7 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkMended(d)
 	}
 	c.checkNodes()
+	c.checkEpochs()
 	return c.Report
 }
 
@@ -149,6 +152,7 @@ type checker struct {
 	commands   []command
 	faults     []fault
 	censuses   []census
+	changes    []change
 }
 
 type job struct {
@@ -186,6 +190,8 @@ func index(events []history.Event, skew time.Duration) *checker {
 			c.commands = append(c.commands, command{at, e.Command})
 		case e.Fault != nil:
 			c.faults = append(c.faults, fault{at, e.Fault})
+		case e.Change != nil:
+			c.changes = append(c.changes, change{at, e.Change})
 		case e.Census != nil:
 			c.censuses = append(c.censuses, census{at, e.Census})
 		}

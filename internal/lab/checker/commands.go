@@ -11,6 +11,7 @@ import (
 // Exit codes, from docs/scripting.md.
 const (
 	exitOther       = 1
+	exitUsage       = 2
 	exitNotFound    = 3
 	exitIntegrity   = 4
 	exitLater       = 75
@@ -63,6 +64,8 @@ func (c *checker) allowed(cmd command, query bool) bool {
 	case cmd.Code == exitLater:
 		// Only queries, which checkAnswers judges, and commands with --timeout give up.
 		return query || cmd.Verb == history.Send && c.overloaded || cmd.Verb == history.Receive && d != nil && d.awaitsGone(cmd)
+	case cmd.Code == exitUsage:
+		return c.absent(cmd)
 	case d == nil:
 		return false
 	case cmd.Code == exitNotFound && d.tooLate(cmd):

@@ -89,7 +89,7 @@ func (c *checker) stampBounds(written span, seen time.Time) span {
 
 	// A quorum had stamped it when the write ended. If the read met f+1 of those that
 	// neither lied nor forgot, later stamps don't count.
-	if len(slices.DeleteFunc(c.lostData(stamping), isRelay))+f+1 <= shared && written.end.Before(seen) {
+	if len(slices.DeleteFunc(c.lostData(stamping), isRelay))+f+1 <= shared && written.end.Before(seen) && !c.redated(written) {
 		_, most = c.offsets(written)
 		bounds.end = earlier(bounds.end, written.end.Add(most[0]))
 	}

@@ -32,6 +32,8 @@ type Event struct {
 	Exit    *Exit    `json:"exit,omitempty"`
 	Census  *Census  `json:"census,omitempty"`
 	Search  *Search  `json:"search,omitempty"`
+	Change  *Change  `json:"change,omitempty"`
+	Chain   *Chain   `json:"chain,omitempty"`
 }
 
 // A Setting describes a run.
@@ -103,6 +105,10 @@ type Command struct {
 	Expires time.Duration `json:"expires,omitempty"`
 	// Forged marks a verify of a proof that the lab has altered.
 	Forged bool `json:"forged,omitempty"`
+	// Across marks one of the verifies of each proof with the network's first file and its last.
+	Across bool `json:"across,omitempty"`
+	// Epoch is that of the nodes which signed a saved proof.
+	Epoch *int `json:"epoch,omitempty"`
 	// Stripes, Lots and Parity are from the offer in a verified proof.
 	Stripes int `json:"stripes,omitempty"`
 	Lots    int `json:"lots,omitempty"`
@@ -177,6 +183,28 @@ type Fault struct {
 	Ruins string `json:"ruins,omitempty"`
 	// Gone has the addresses of the relays that had left for good by then.
 	Gone []string `json:"gone,omitempty"`
+}
+
+// A Change replaced a record node. It lasts from the draft until a quorum serves in the new epoch.
+type Change struct {
+	Number int    `json:"number"`
+	Leaves string `json:"leaves"` // an address, as is Joins
+	Joins  string `json:"joins"`
+	Done   bool   `json:"done"`
+}
+
+// A Chain is the epochs in one party's file of the network, from the first on.
+type Chain struct {
+	Holder string  `json:"holder"`
+	Epochs []Epoch `json:"epochs"`
+}
+
+// An Epoch names its record nodes, and those of the one before that closed for it, by their ids.
+type Epoch struct {
+	Hash    string   `json:"hash"`
+	Nodes   []string `json:"nodes"`
+	Faulty  int      `json:"faulty"`
+	Closers []string `json:"closers,omitempty"`
 }
 
 // An Exit is the end of a node that nobody stopped.

@@ -34,11 +34,14 @@ func stale(l *liar) {
 // forget signs for every write, and lets its peers learn nothing from it.
 func forget(l *liar) {
 	invent(l, wire.RecordWrite, func(_ identity.ID, request wire.WriteRequest) wire.WriteReply {
-		return wire.WriteReply{Stored: sign(l, record.Stored{Delivery: request.Delivery, Digest: record.Digest(request.Entries)})}
+		return wire.WriteReply{Stored: sign(l, record.Stored{Delivery: request.Delivery, Digest: record.Digest(request.Entries), Epoch: l.epoch()})}
 	})
 	invent(l, wire.MergeSums, nothing[wire.SumsRequest, wire.SumsReply])
+	invent(l, wire.MergePledges, func(identity.ID, wire.None) wire.Pledges { return wire.Pledges{Taken: l.epoch()} })
 	invent(l, wire.RecordReleases, nothing[wire.ReleasesRequest, wire.ReleasesReply])
 }
+
+func (l *liar) epoch() statement.Epoch { return l.Network.Newest().Epoch }
 
 func nothing[Request, Reply any](identity.ID, Request) (none Reply) { return none }
 
@@ -95,7 +98,7 @@ func withhold(l *liar) {
 func twoFaced(l *liar) {
 	votes := func(id delivery.ID, proposals ...signed.Message) (reply wire.Votes) {
 		for _, m := range proposals {
-			reply.Votes = append(reply.Votes, sign(l, statement.Vote{Delivery: id, For: m.Hash()}))
+			reply.Votes = append(reply.Votes, sign(l, statement.Vote{Delivery: id, For: m.Hash(), Epoch: l.epoch()}))
 		}
 		return reply
 	}
@@ -110,7 +113,7 @@ func twoFaced(l *liar) {
 		return wire.LinkReply{Votes: votes(claim.Delivery, request.Claim)}
 	})
 	release := func(id delivery.ID) signed.Message {
-		return sign(l, statement.ReleaseVote{Delivery: id, Reason: statement.Cancelled, Seen: math.MaxInt32})
+		return sign(l, statement.ReleaseVote{Delivery: id, Reason: statement.Cancelled, Seen: math.MaxInt32, Epoch: l.epoch()})
 	}
 	invent(l, wire.RecordRelease, func(_ identity.ID, request wire.ReleaseRequest) wire.Votes {
 		return wire.Votes{Votes: []signed.Message{release(request.Delivery)}}

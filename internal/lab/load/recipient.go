@@ -112,7 +112,7 @@ func (r *Run) followUp(ctx context.Context, d *delivery, user string, done histo
 	if done.Code == unrecoverable {
 		r.askHolders(ctx, d, user)
 	} else if done.Code == 0 && user == d.job.to[0] && ctx.Err() == nil {
-		r.once(context.WithoutCancel(ctx), r.about(d, user, history.Proof, "--out", filepath.Join(r.Dir, d.id+".early.proof")))
+		r.once(context.WithoutCancel(ctx), r.prove(d, user, r.earlyProof(d)))
 	}
 }
 
@@ -140,8 +140,8 @@ func (r *Run) fetchAgain(ctx context.Context, d *delivery) {
 // look reads d's record once: mostly as one record node returns it.
 func (r *Run) look(ctx context.Context, d *delivery, user string) {
 	var node string
-	if nodes := r.network.Records; rand.IntN(5) > 0 {
-		node = nodes[rand.IntN(len(nodes))].Addr
+	if nodes := r.recordNodes(); rand.IntN(5) > 0 {
+		node = nodes[rand.IntN(len(nodes))]
 	}
 	r.lookAt(ctx, d, user, node)
 }

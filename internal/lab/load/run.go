@@ -59,6 +59,7 @@ type Run struct {
 	deliveries map[string]*delivery
 	over       map[*job]bool // its local sender has ended
 	received   []Received
+	records    []string // the record nodes' addresses
 	issued     []string // links
 	errs       []error
 }
@@ -97,6 +98,9 @@ func New(config Config) (*Run, error) {
 		r.homes[id], r.links[id], r.network = user, semaphore.NewWeighted(1), opened.Network
 	}
 	r.guests = r.guestHomes()
+	for _, node := range r.network.Records {
+		r.records = append(r.records, node.Addr)
+	}
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return nil, err
 	}

@@ -131,11 +131,11 @@ func (r *Run) amend(ctx context.Context, d *delivery, flag string, keep, expires
 func (r *Run) conclude(ctx context.Context, d *delivery) {
 	from, file := d.job.from, filepath.Join(r.Dir, d.id+".proof")
 	if r.Script == nil {
-		for _, node := range r.network.Records {
-			r.lookAt(ctx, d, from, node.Addr)
+		for _, node := range r.recordNodes() {
+			r.lookAt(ctx, d, from, node)
 		}
 	}
-	saved := r.persist(ctx, r.about(d, from, history.Proof, "--out", file))
+	saved := r.persist(ctx, r.prove(d, from, file))
 	if saved.Code != 0 {
 		return
 	}
