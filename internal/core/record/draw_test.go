@@ -154,3 +154,15 @@ func TestForgedBidsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestALockedKeyIsDrawnAgainInTheNextEpoch(t *testing.T) {
+	locked := record.RankVote{Volunteer: drawnFor, Key: roster.RankKey{1}, Round: 5}
+	d := record.Draw{}.Learn(&record.RankQuorum{For: locked})
+	if d = d.Take(1, drawnFor, record.RankBid{Round: 5}, roster.RankKey{2}); d.Voted != (record.RankVote{}) {
+		t.Fatalf("it builds on the votes of another epoch: %+v", d.Voted)
+	}
+	locked.Round, locked.Epoch = 6, 1
+	if d = d.Take(1, drawnFor, record.RankBid{Round: 6}, roster.RankKey{2}); d.Voted != locked {
+		t.Errorf("it votes %+v", d.Voted)
+	}
+}

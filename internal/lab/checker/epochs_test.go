@@ -28,7 +28,7 @@ func TestEpochsAreJudged(t *testing.T) {
 		"the leaver is asked":  {asks("old:1"), nil},
 		"the joiner is denied": {asks("new:1"), []Rule{ExitCode}},
 		"a proof of the old epoch": {func(s story) {
-			s.run("late", 50, history.Command{Verb: history.Proof, User: "ana", Epoch: new(0), Results: []history.Result{{Delivery: "another"}}})
+			s.run("late", 50, history.Command{Verb: history.Proof, User: "ana", Epoch: new(0), Code: exitLater})
 		}, []Rule{Epoch}},
 		"an old proof fails": {func(s story) {
 			s.run("across", 50, history.Command{Verb: history.Verify, User: "ana", Across: true, Code: exitIntegrity})

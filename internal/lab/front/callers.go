@@ -1,6 +1,7 @@
 package front
 
 import (
+	"path/filepath"
 	"sync"
 
 	"baton/internal/cli/dev"
@@ -57,6 +58,12 @@ func (c *Callers) find(id identity.ID) *identity.Key {
 			if n, err := nodedir.Inspect(node.Dir); err == nil {
 				return n.Key
 			}
+		}
+	}
+	successors, _ := filepath.Glob(filepath.Join(c.dir, "record-*")) // which the cluster does not list yet
+	for _, dir := range successors {
+		if n, err := nodedir.Inspect(dir); err == nil && n.Key.ID() == id {
+			return n.Key
 		}
 	}
 	if operator, err := authority.Open(c.dir); err == nil && operator.Key.ID() == id {

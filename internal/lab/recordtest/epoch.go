@@ -2,9 +2,7 @@ package recordtest
 
 import (
 	"fmt"
-	"slices"
 
-	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
 )
@@ -18,19 +16,17 @@ func (w *World) Link(draft network.Epoch) network.Link {
 	return link
 }
 
-// Replacing returns the next epoch, in which some nodes have new keys. w.Net knows it from then on.
-func (w *World) Replacing(nodes ...int) *World {
-	draft, keys := w.Net.Draft(), slices.Clone(w.Nodes)
-	for _, i := range nodes {
-		keys[i] = Key(fmt.Sprint("record ", i, " of epoch ", draft.Number))
-		draft.Records[i].ID = keys[i].ID()
+// ReplacedBy returns the next epoch, which has new nodes at addrs. w.Net knows it from then on.
+func (w *World) ReplacedBy(addrs []string) *World {
+	draft, next := w.Net.Draft(), &World{Key: w.Key}
+	draft.Records = nil
+	for i, addr := range addrs {
+		next.Nodes = append(next.Nodes, Key(fmt.Sprint("record ", i, " of epoch ", draft.Number)))
+		draft.Records = append(draft.Records, network.Peer{ID: next.Nodes[i].ID(), Addr: addr})
 	}
-	return w.then(draft, keys)
-}
-
-func (w *World) then(draft network.Epoch, keys []*identity.Key) *World {
 	if err := w.Net.Follow(w.Link(draft)); err != nil {
 		panic(err)
 	}
-	return &World{Net: w.Net.Newest(), Key: w.Key, Nodes: keys}
+	next.Net = w.Net.Newest()
+	return next
 }

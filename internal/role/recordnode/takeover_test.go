@@ -1,0 +1,163 @@
+package recordnode
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/lab/recordtest"
+	"baton/internal/mech/nodedir"
+	"baton/internal/mech/quorum"
+)
+
+// replaceAll has five new nodes take over from those that run, and then stops those.
+func (n *testNet) replaceAll() (former *recordtest.World) {
+	n.t.Helper()
+	former, old := n.World, n.nodes
+	var addrs []string
+	n.nodes = nil
+	for range old {
+		node := &testNode{front: newFront(n.t)}
+		n.nodes, addrs = append(n.nodes, node), append(addrs, node.addr)
+	}
+	n.World = former.ReplacedBy(addrs)
+	for i, node := range n.nodes {
+		node.dir = &nodedir.Node{Role: nodedir.Record, Dir: n.t.TempDir(), Key: n.Nodes[i], Network: n.Net, Listen: node.addr}
+		check(n.t, nodedir.Init(node.dir))
+	}
+	n.start(0, 1, 2, 3, 4)
+	for _, node := range old {
+		node.stop()
+	}
+	n.awaitRelays(0, 1, 2, 3, 4)
+	return former
+}
+
+// One node's vote to release may be part of a quorum only if two others can't be asked.
+func TestAVoteToReleaseBindsOnlyIfItMayHaveHadAQuorum(t *testing.T) {
+	t.Parallel()
+	for name, gone := range map[string][]int{"all hand over": nil, "two are gone": {3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startNet(t, netOptions{timers: noGossip})
+			d := n.handOff(statement.Offer{}, n.bob)
+			vote := d.Sign(n.Nodes[0], statement.ReleaseVote{Delivery: d.ID, Reason: statement.Expired})
+			must(call(n, n.Nodes[0], 0, wire.RecordWrite, wire.WriteRequest{Delivery: d.ID, Entries: afterOffer(d, vote)}))(t)
+			n.stop(gone...)
+			n.replaceAll()
+			if err := n.propose(d, d.Name(n.carol)); errors.Is(err, quorum.ErrRefused) != (gone != nil) || gone == nil && err != nil {
+				t.Errorf("adding a recipient: %v", err)
+			}
+			check(t, n.propose(d, d.Cancel()))
+			n.awaitRelease(d, record.Cancelled)
+		})
+	}
+}
+
+// afterOffer returns m with all that it rests on, for a node that may have missed the handoff.
+func afterOffer(d *recordtest.Delivery, m signed.Message) []record.Entry {
+	return append(d.Entries(d.Offer), record.Entry{Statement: m})
+}
+
+func TestSavedVotesKeepTheirPromiseInTheNextEpoch(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	d := n.handOff(statement.Offer{}, n.bob)
+	saved := []signed.Message{d.Name(n.carol)}
+	for i := range 4 {
+		eventually(t, "the node has the handoff", func() bool { r := n.own(i, d.ID); return r != nil && r.Certificate != nil })
+		request := wire.VoteRequest{Delivery: d.ID, Proposals: saved[:1], Attachments: d.Attachments}
+		saved = append(saved, must(call(n, n.alice.Key, i, wire.RecordVote, request))(t).Votes...)
+	}
+	n.replaceAll()
+	n.complete(d, n.bob)
+	n.kept(d, 0, 1, 2, 3, 4)
+	check(t, n.as(n.alice).Write(t.Context(), d.ID, saved...))
+	carol, _ := n.read(d).Recipient(n.carol.ID())
+	must(n.as(n.carol).Attachment(t.Context(), d.ID, carol.ListingKey))(t)
+}
+
+func TestAnInviteIsSpentOnceAcrossEpochs(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	dave, thief := n.User("dave", 0), recordtest.Key("thief")
+	for i := range 4 {
+		must(call(n, dave.Key, i, wire.RecordJoin, record.Member{Membership: dave.Membership, Public: dave.Public()}))(t)
+	}
+	n.replaceAll()
+	n.replaceAll()
+	if err := n.caller(thief).quorum.Join(t.Context(), dave.Token.Claim(thief.ID())); !errors.Is(err, quorum.ErrRefused) {
+		t.Errorf("a second identity: %v", err)
+	}
+	check(t, n.as(dave).Join(t.Context(), dave.Membership))
+}
+
+func TestRetiredKeysReleaseNothing(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	live, ended := n.handOff(statement.Offer{}, n.bob), n.handOff(statement.Offer{}, n.bob)
+	n.complete(ended, n.bob)
+	n.awaitRelease(ended, record.Delivered)
+	before := n.read(ended)
+	former := n.replaceAll()
+
+	var forged statement.Release
+	for _, key := range former.Nodes[:4] {
+		forged = append(forged, former.Sign(key, statement.ReleaseVote{Delivery: live.ID, Reason: statement.Expired}))
+	}
+	if err := n.as(n.bob).Write(t.Context(), live.ID, forged...); !errors.Is(err, quorum.ErrRefused) || n.read(live).Release != nil {
+		t.Errorf("a release by the former nodes: %v", err)
+	}
+	if forged.Check(former.Net, live.ID) == nil || before.Release.Check(former.Net, ended.ID) == nil {
+		t.Error("a relay would delete on a release of the former epoch")
+	}
+	n.awaitRelease(ended, record.Delivered) // anew
+	if after := n.read(ended); after.HandedOff.After(before.HandedOff) || after.Signers.Epoch != 1 {
+		t.Errorf("the handoff was at %s, and is at %s in epoch %d", before.HandedOff, after.HandedOff, after.Signers.Epoch)
+	}
+
+	later := n.handOff(statement.Offer{Epoch: 1}, n.bob)
+	n.complete(later, n.bob)
+	stamp := former.Sign(former.Nodes[0], statement.Stamp{Delivery: later.ID, For: later.Complete(n.bob).Hash(), Time: time.Now().UnixMilli()})
+	if err := n.as(n.bob).Write(t.Context(), later.ID, stamp); err == nil || !strings.Contains(err.Error(), "no say") {
+		t.Errorf("a former node's stamp on a later delivery: %v", err)
+	}
+}
+
+func TestOnlyAnApprovedDraftOpensTheRecord(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	draft, incoming := n.Net.Draft(), recordtest.Key("incoming")
+	draft.Records[4] = network.Peer{ID: incoming.ID(), Addr: "incoming.invalid:1"}
+	copies := func(i int) bool {
+		_, err := call(n, incoming, i, wire.MergeSums, wire.SumsRequest{})
+		return err == nil
+	}
+	check(t, n.nodes[0].dir.Approve(n.Net, n.Link(draft).Epoch))
+	eventually(t, "the node that approved lets it copy", func() bool { return copies(0) })
+	if copies(1) {
+		t.Error("another node lets it copy too")
+	}
+}
+
+func TestAClosingOutlastsARestartAndTheStore(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	d := n.handOff(statement.Offer{}, n.bob)
+	restore := n.snapshot(0)
+	n.stop(0)
+	check(t, n.nodes[0].dir.CloseFor(n.Net, n.Link(n.Net.Draft()).Epoch))
+	restore()
+	n.start(0)
+	state := must(call(n, n.Nodes[1], 0, wire.RecordState, wire.None{}))(t)
+	_, err := call(n, n.bob.Key, 0, wire.RecordWrite, wire.WriteRequest{Delivery: d.ID, Entries: d.Entries(d.Complete(n.bob))})
+	if state.Closing == nil || !wire.Unavailable.Has(err) {
+		t.Errorf("the node is %s, and answers a write with %v", state.Stage, err)
+	}
+}
