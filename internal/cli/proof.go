@@ -13,6 +13,7 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/core/delivery"
+	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/opening"
@@ -103,7 +104,7 @@ PATH itself is called, and whatever their times and modes are now.`,
 			if err != nil {
 				return err
 			}
-			status := verified{Status: account.Viewer{}.Status(proven)}
+			status := verified{Status: account.Viewer{}.Status(proven), Epoch: proven.Signers.Epoch, Retired: proven.Signers.Epoch < net.Epoch}
 			if files != "" {
 				if status.Files, err = verifyFiles(cmd, proven, opened, files); err != nil {
 					return err
@@ -124,7 +125,9 @@ PATH itself is called, and whatever their times and modes are now.`,
 
 type verified struct {
 	account.Status
-	Files *matched `json:"files,omitempty"`
+	Epoch   epoch.Number `json:"epoch"`             // of the nodes that signed
+	Retired bool         `json:"retired,omitempty"` // the network's file has a later one
+	Files   *matched     `json:"files,omitempty"`
 }
 
 // matched are files that give a proof's root.
