@@ -94,7 +94,7 @@ func seek(ctx context.Context, client *transport.Client, net *network.Network, r
 		})
 	}
 	others := net.Others()
-	for _, i := range rand.Perm(len(others))[:min(len(others), relays)] { //nolint:gosec // no secret
+	for _, i := range rand.Perm(len(others))[:min(len(others), relays)] {
 		group.Go(func() { _ = ask(others[i]) })
 	}
 	group.Wait()
