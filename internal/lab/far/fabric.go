@@ -220,10 +220,14 @@ func (p *port) expect(next *packet) {
 // deliver gives a host its packets when they are due.
 func (f *fabric) deliver(ctx context.Context, to *port) {
 	timer := time.NewTimer(time.Hour)
+	write := func(data []byte) { _, _ = to.device.Write(data) } // a packet may be lost
+	if f.bundling && to.Mbit > fastMbit {
+		write = f.inQueues(ctx, to.device)
+	}
 	for {
 		data, wait := to.next(f.now())
 		if data != nil {
-			_, _ = to.device.Write(data) // a packet may be lost
+			write(data)
 			continue
 		}
 		timer.Reset(wait)

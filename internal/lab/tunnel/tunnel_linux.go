@@ -31,3 +31,10 @@ func open(name string, flags uint16, offloads int) (*os.File, error) {
 	}
 	return os.NewFile(uintptr(fd), name), nil
 }
+
+// Inject writes a packet, which may be lost. Unlike Write, it waits for no other writer.
+func Inject(device *os.File, packet []byte) {
+	if raw, err := device.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _, _ = unix.Write(int(fd), packet) })
+	}
+}
