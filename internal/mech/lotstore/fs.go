@@ -104,7 +104,9 @@ func (d dir) Open(name string, mode Mode) (File, error) {
 		return nil, err
 	}
 	switch mode {
-	case Direct, Write:
+	case Write:
+		return writtenBack(f), nil
+	case Direct:
 		bypassCache(f)
 	case Uncached:
 		if err := disk.Uncache(f); err != nil {

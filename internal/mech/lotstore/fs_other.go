@@ -7,3 +7,5 @@ import "os"
 func bypassCache(*os.File) {}
 
 func allocate(f *os.File, size int64) error { return f.Truncate(size) }
+
+func writtenBack(f *os.File) File { return f }
