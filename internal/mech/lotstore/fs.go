@@ -104,9 +104,7 @@ func (d dir) Open(name string, mode Mode) (File, error) {
 		return nil, err
 	}
 	switch mode {
-	case Write:
-		return writtenBack(f), nil
-	case Direct:
+	case Direct, Write:
 		bypassCache(f)
 	case Uncached:
 		if err := disk.Uncache(f); err != nil {

@@ -18,14 +18,3 @@ func allocate(f *os.File, size int64) error {
 	}
 	return f.Truncate(size)
 }
-
-type eagerFile struct{ *os.File }
-
-// writtenBack has each write start on its way to the disk at once.
-func writtenBack(f *os.File) File { return eagerFile{f} }
-
-func (f eagerFile) WriteAt(p []byte, off int64) (int, error) {
-	n, err := f.File.WriteAt(p, off)
-	_ = unix.SyncFileRange(int(f.Fd()), off, int64(n), unix.SYNC_FILE_RANGE_WRITE) // the sync reports failures
-	return n, err
-}

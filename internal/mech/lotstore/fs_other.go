@@ -7,5 +7,3 @@ import "os"
 func bypassCache(*os.File) {}
 
 func allocate(f *os.File, size int64) error { return f.Truncate(size) }
-
-func writtenBack(f *os.File) File { return f }

@@ -43,7 +43,7 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	first := offset / BlockBytes
 	start := first * BlockBytes
 	end := min((offset+length+BlockBytes-1)/BlockBytes*BlockBytes, start+len(scratch), g.SealedBytes())
-	err = l.serve(Cached, scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
+	err = l.serve(l.readMode(end-start), scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
 	if err == nil && !bytes.HasPrefix(sums[first*crc32.Size:], appendSums(nil, scratch[:end-start])) {
 		err = fmt.Errorf("%w: row %d fails its checksum", ErrDamaged, row)
 	}
