@@ -25,8 +25,3 @@ func New(g geometry.Geometry) *Code {
 
 // Encode fills row's parity columns from its data columns.
 func (c *Code) Encode(row [][]byte) error { return c.rs.Encode(row) }
-
-// Add adds one data column to the parity, which starts as zeros.
-func (c *Code) Add(parity [][]byte, data []byte, column int) error {
-	return c.rs.EncodeIdx(data, column, parity)
-}

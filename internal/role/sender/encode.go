@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -86,9 +85,6 @@ func (e *encoder) encode(ctx context.Context, stripe, row int, into [][]byte) ([
 
 // compute fills those of a row's pieces that have a buffer.
 func (e *encoder) compute(ctx context.Context, pieces []piece, whole bool) error {
-	if whole {
-		return e.computeInOnePass(ctx, pieces)
-	}
 	err := inParallel(e.g.Data, func(column int) error {
 		if pieces[column].sealed == nil {
 			return nil
@@ -103,39 +99,6 @@ func (e *encoder) compute(ctx context.Context, pieces []piece, whole bool) error
 	}
 	return inParallel(e.g.Parity, func(i int) error {
 		e.sign(&pieces[e.g.Data+i])
-		return nil
-	})
-}
-
-// computeInOnePass adds each piece to the parity while it is in the cache.
-func (e *encoder) computeInOnePass(ctx context.Context, pieces []piece) error {
-	var ranges [6]sync.Mutex
-	size, sums := e.g.SealedBytes(), pieces[e.g.Data:]
-	step := buffer.RoundUp(size/len(ranges) + 1)
-	for _, p := range sums {
-		clear(p.sealed)
-	}
-	err := inParallel(e.g.Data, func(column int) error {
-		err := e.seal(ctx, &pieces[column])
-		for turn := 0; turn < len(ranges) && err == nil; turn++ {
-			i := (turn + column) % len(ranges)
-			if from, to := i*step, min((i+1)*step, size); from < to {
-				var parts [][]byte
-				for _, p := range sums {
-					parts = append(parts, p.sealed[from:to])
-				}
-				ranges[i].Lock()
-				err = e.code.Add(parts, pieces[column].sealed[from:to], column)
-				ranges[i].Unlock()
-			}
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return inParallel(len(sums), func(i int) error {
-		e.sign(&sums[i])
 		return nil
 	})
 }
