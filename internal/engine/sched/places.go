@@ -47,7 +47,15 @@ func (s *Scheduler) fitPlaces() {
 	if limit := s.config.Limit; limit > 0 {
 		base, least, most = min(base, base/2+limit/tuning.SlowFlow), min(least, limit/tuning.FastFlow), min(most, limit/tuning.SlowFlow)
 	}
-	s.width = min(max(s.width, base+min(least, tuning.MostFlows/2)), base+most, float64(min(tuning.MostFlows, 1+s.config.MaxConns*3/4)))
+	s.width = min(max(s.width, base+min(least, tuning.MostFlows/2)), base+most, float64(min(s.mostFlows(), 1+s.config.MaxConns*3/4)))
+}
+
+// mostFlows falls once the link carries more than all flows would if each were fast. Then
+// losses don't hold them back, but the processor soon does: TCP sends a flow's packets in
+// bursts of a millisecond, and each burst has its cost.
+func (s *Scheduler) mostFlows() int {
+	const allFast = tuning.MostFlows * tuning.FastFlow
+	return max(int(tuning.MostFlows*allFast/max(s.best, allFast)), tuning.MostFlows/5)
 }
 
 // measureEntries finds how far puts have to go. The nearer, the fewer flows they need.

@@ -23,6 +23,7 @@ type trial struct {
 	link    world.Link
 	push    bool
 	single  bool
+	lan     bool                                   // the first region is one building
 	relays  int                                    // 300 if zero
 	relayOf func(w *world.World, i int) world.Link // far and fast if nil
 	copies  int                                    // 3 if zero
@@ -53,6 +54,9 @@ func newRig(t testing.TB, seed uint64, tr trial) *rig {
 	trips := world.RoundTrips{3: {farTrip, farTrip, farTrip, farTrip}}
 	for i, row := range workload.RoundTrips {
 		trips[i] = append(slices.Clone(row), farTrip)
+	}
+	if tr.lan {
+		trips[0][0] = time.Millisecond
 	}
 	if tr.relayOf == nil {
 		tr.relayOf = far

@@ -178,6 +178,23 @@ func TestConnectionsStayWithinTheirBound(t *testing.T) {
 	})
 }
 
+func TestAVeryFastLinkIsFilledWithFewFlows(t *testing.T) {
+	region := func(*world.World, int) world.Link { return world.Link{Region: 1, Up: 1e9, Down: 1e9} }
+	bothWays(t, trial{bytes: 20e9, link: link(10_000), relays: 32, relayOf: region}, func(t *testing.T, r *rig) {
+		if over, _ := r.run(); r.node.PeakConns > 600 || over > r.ideal()/8 {
+			t.Errorf("it had %d connections, and ended %v late", r.node.PeakConns, over)
+		}
+	})
+}
+
+func TestASmallPackageTakesOneFlowToEachNearHolder(t *testing.T) {
+	lan := func(*world.World, int) world.Link { return world.Link{Up: 1e9, Down: 1e9} }
+	r := newRig(t, 1, trial{bytes: 1e6, link: link(1000), relays: 6, relayOf: lan, lan: true})
+	if r.run(); r.node.PeakConns > 6 {
+		t.Errorf("it had %d connections", r.node.PeakConns)
+	}
+}
+
 func TestASinglePullHasOneAuthor(t *testing.T) {
 	r := newRig(t, 1, trial{bytes: 300e6, link: link(200), relays: 6, single: true})
 	r.world.After(5*time.Second, func() { r.busiest().node.Freeze() })
