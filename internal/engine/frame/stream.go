@@ -50,8 +50,8 @@ func (d *Decoder) Held() int { return cap(d.partial) }
 // Took returns the length of the last frame, or 0 if that was a Data.
 func (d *Decoder) Took() int { return d.took }
 
-// Coming returns the bytes of a Data that are still to come.
-func (d *Decoder) Coming() int { return d.data.Length }
+// InData reports whether more parts of a Data are to come.
+func (d *Decoder) InData() bool { return d.data.Length > 0 }
 
 // Next takes bytes from the front of *in until it has a frame, or returns nil
 // once it has taken them all. A Data comes in parts, each with its bytes, which

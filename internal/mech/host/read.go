@@ -55,7 +55,6 @@ func (r *reader) hello() error {
 func (c *conn) read(r *reader) {
 	var err error
 	for err == nil {
-		r.stream.Expect(r.decoder.Coming())
 		if _, err = r.stream.Read(r.first[:]); err == nil {
 			t := turns.Get().(*turn)
 			t.bytes[0] = r.first[0]
@@ -82,7 +81,7 @@ func (c *conn) decode(d *frame.Decoder, in []byte, arrivals []arrival) (err erro
 	for len(in) > 0 && err == nil {
 		var a arrival
 		a.frame, a.data, err = d.Next(&in)
-		a.more, a.bytes = d.Coming() > 0, d.Took()
+		a.more, a.bytes = d.InData(), d.Took()
 		switch f := a.frame.(type) {
 		case nil, frame.Hello:
 		case frame.Goodbye:

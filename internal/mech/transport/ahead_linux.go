@@ -31,7 +31,6 @@ type aheadConn struct {
 	spare  []byte     // lent while ahead is not empty
 	ahead  []byte
 	record record
-	alarm  alarm
 }
 
 // readAhead returns conn itself unless it is a TCP socket.
@@ -55,21 +54,6 @@ func hasAhead(conn net.Conn) bool {
 	return len(c.ahead) > 0
 }
 
-// startRecords says that TLS begins on conn with peeked, whatever was read before.
-func startRecords(conn net.Conn, peeked []byte) {
-	if c, ok := conn.(*aheadConn); ok {
-		c.record = record{}
-		c.record.pass(peeked)
-	}
-}
-
-// expect tells conn that at least so many bytes follow those that TLS has given out.
-func expect(conn net.Conn, bytes int) {
-	if c, ok := conn.(*aheadConn); ok {
-		c.alarm.coming = bytes
-	}
-}
-
 func (c *aheadConn) Read(p []byte) (n int, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -87,13 +71,8 @@ func (c *aheadConn) await(p []byte) (n int, err error) {
 	var readErr error
 	err = c.raw.Read(func(fd uintptr) bool {
 		n, readErr = c.read(int(fd), p)
-		if errors.Is(readErr, unix.EAGAIN) {
-			c.alarm.set(int(fd), c.record.taken)
-			return false
-		}
-		return true
+		return !errors.Is(readErr, unix.EAGAIN)
 	})
-	c.alarm.rang()
 	if err = cmp.Or(err, os.NewSyscallError("read", readErr)); err == nil && n == 0 {
 		err = io.EOF
 	}
@@ -129,19 +108,15 @@ type record struct {
 	header [5]byte // the last two are the body's length
 	got    int     // of the header
 	left   int     // of the body
-	taken  int     // of both
 }
 
 // next returns how much is left of the header or the body.
 func (r *record) next() int { return cmp.Or(r.left, len(r.header)-r.got) }
 
 func (r *record) pass(p []byte) {
-	if r.taken += len(p); r.left > 0 {
+	if r.left > 0 {
 		r.left -= len(p)
 	} else if r.got += copy(r.header[r.got:], p); r.got == len(r.header) {
 		r.got, r.left = 0, int(binary.BigEndian.Uint16(r.header[3:]))
-	}
-	if r.left == 0 {
-		r.taken = r.got
 	}
 }

@@ -7,7 +7,3 @@ import "net"
 func readAhead(conn net.Conn) net.Conn { return conn }
 
 func hasAhead(net.Conn) bool { return false }
-
-func expect(net.Conn, int) {}
-
-func startRecords(net.Conn, []byte) {}

@@ -144,7 +144,6 @@ func secure(s *socket, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.C
 }
 
 func (c *secureConn) shakeHands(ctx context.Context) error {
-	startRecords(c.socket.Conn, c.socket.peeked)
 	began := time.Now()
 	err := c.tls.HandshakeContext(ctx)
 	c.roundTrip = time.Since(began)

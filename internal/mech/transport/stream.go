@@ -48,10 +48,6 @@ func (c *secureConn) isStream() bool {
 // Read waits for at least one byte.
 func (s *Stream) Read(p []byte) (int, error) { return s.conn.tls.Read(p) }
 
-// Expect says that the peer has begun a write of which at least so many bytes are still
-// to be read. A Read may then wait a little for more of them. Only the reader may call it.
-func (s *Stream) Expect(bytes int) { expect(s.conn.socket.Conn, bytes) }
-
 // ReadReady is Read for what has already been taken from the kernel: it never
 // waits, and may return nothing. The next Read returns any error.
 func (s *Stream) ReadReady(p []byte) int { return s.conn.socket.readReady(s.conn.tls, p) }
