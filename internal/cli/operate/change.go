@@ -24,11 +24,12 @@ type change struct {
 	faulty          int
 	newKey, instead bool
 	spareDir, known string
+	inviters        inviterChange
 }
 
 func changeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "change --dir DIR [--remove NODE] [--add CARD] [--new-key] [--new-spare DIR]", Short: "Sign a draft that changes the record nodes or the root key", Args: cobra.NoArgs,
+		Use: "change --dir DIR [--remove NODE] [--add CARD] [--new-key] [--new-spare DIR]", Short: "Sign a draft that changes the record nodes, the root key or the invite keys", Args: cobra.NoArgs,
 		Long: `Sign a draft of the network's next epoch, and write it to DIR/next.json. It takes
 effect once enough record nodes' operators have run ` + "`baton record approve`" + ` on that
 file, and the nodes that it adds are running. Members follow by themselves.`,
@@ -44,7 +45,8 @@ file, and the nodes that it adds are running. Members follow by themselves.`,
 	flags.BoolVar(&c.instead, "instead", false, "sign this in place of a draft that has not taken effect")
 	flags.StringVar(&c.known, "network", "", "on a machine that is offline: the network's current public `file`")
 	flags.Lookup("faulty").DefValue = "0" // which the help leaves out
-	cmd.MarkFlagsOneRequired("remove", "add", "faulty", "new-key", "new-spare")
+	c.inviters.addFlags(flags)
+	cmd.MarkFlagsOneRequired("add-inviter", "remove-inviter", "remove", "add", "faulty", "new-key", "new-spare")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		operator, err := authority.Open(*dir)
 		if err == nil && c.known != "" {
@@ -73,12 +75,18 @@ file, and the nodes that it adds are running. Members follow by themselves.`,
 
 func (c change) sign(operator *authority.Authority) (none signed.Message, err error) {
 	n := operator.Network
+	if operator.Delegate {
+		return none, operator.CheckRoot()
+	}
 	if operator.Pending() != nil && !c.instead {
 		return none, fault.WithHint(fault.Usage.Errorf("a draft of epoch %d is signed, and is not known to have taken effect", n.Epoch+1),
 			"`baton network status` says what it waits for; --network shows this machine that it has, and --instead replaces it")
 	}
 	draft := n.Draft()
 	if draft.Records, err = c.records(n); err != nil {
+		return none, err
+	}
+	if draft.Inviters, err = c.inviters.apply(draft.Inviters); err != nil {
 		return none, err
 	}
 	if c.faulty >= 0 {
@@ -162,13 +170,7 @@ func changesOf(n *network.Network, draft network.Epoch) (changes []string) {
 	if draft.Spare != n.Spare() {
 		changes = append(changes, "has the new spare key "+draft.Spare.String())
 	}
-	if before := n.Draft().Inviters; !slices.EqualFunc(before, draft.Inviters, network.Inviter.Equal) {
-		changes = append(changes, fmt.Sprintf("lets %d other keys invite, where %d could", len(draft.Inviters), len(before)))
-		for _, i := range draft.Inviters {
-			changes = append(changes, fmt.Sprintf("lets %q (%s) invite", i.Name, i.Key))
-		}
-	}
-	return changes
+	return append(changes, inviterChanges(n.Draft().Inviters, draft.Inviters)...)
 }
 
 func approveCommand(f *folder) *cobra.Command {

@@ -4,29 +4,27 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/output"
-	"baton/internal/cli/program"
 	"baton/internal/cli/units"
 	"baton/internal/core/admission"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/mech/authority"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
 )
 
 func inviteCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "invite --dir DIR (--user NAME [--quota SIZE] | --relay VOLUNTEER [--region REGION])",
-		Short: "Sign an invite for one user or one relay", Args: cobra.NoArgs,
-		Long: `Sign an invite for one user or one relay. Whoever has it can use it, so pass it
-on privately. Give all relays of one person or organisation the same VOLUNTEER:
-no lot has two of its copies with one volunteer.`,
+		Use:   "invite --dir DIR (--user NAME [--quota SIZE] | (--relay VOLUNTEER | --volunteers GROUP) [--region REGION]) [--count N]",
+		Short: "Sign an invite for users or relays", Args: cobra.NoArgs,
+		Long: `Sign an invite for one user or relay, or for --count. Whoever has it can use it,
+so pass it on privately. Give all relays of one person or organisation the same
+VOLUNTEER: no lot has two of its copies with one volunteer. With --volunteers you
+vouch that all who get the invite are different people.`,
 	}
 	dir := authorityFlag(cmd)
 	var terms network.Invite
@@ -36,11 +34,25 @@ no lot has two of its copies with one volunteer.`,
 	cmd.Flags().StringVar(&terms.Region, "region", "", "the relay's `region`")
 	term := units.Duration(authority.DefaultTerm)
 	cmd.Flags().Var(&term, "expires", "how long the invite may stay unused")
-	cmd.MarkFlagsOneRequired("user", "relay")
-	cmd.MarkFlagsMutuallyExclusive("user", "relay")
+	group := cmd.Flags().String("volunteers", "", "invite --count volunteers of this `group`, with one relay each")
+	count := cmd.Flags().Int("count", 1, "how many may join with it")
+	cmd.MarkFlagsOneRequired("user", "relay", "volunteers")
+	cmd.MarkFlagsMutuallyExclusive("user", "relay", "volunteers")
+	cmd.MarkFlagsMutuallyExclusive("volunteers", "quota")
 	cmd.MarkFlagsMutuallyExclusive("user", "region")
 	cmd.MarkFlagsMutuallyExclusive("relay", "quota")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		operator, err := openToInvite(cmd.Context(), *dir)
+		if err != nil {
+			return err
+		}
+		if *count < 1 || *count > network.MaxSeats {
+			return fault.Usage.Errorf("--count must be 1 to %d", network.MaxSeats)
+		}
+		terms.Volunteer, terms.Apart = cmp.Or(terms.Volunteer, *group), *group != ""
+		if *count > 1 || terms.Apart {
+			terms.Seats = *count
+		}
 		name := cmp.Or(*user, terms.Volunteer)
 		if name == "" {
 			return fault.Usage.Errorf("the user or the volunteer needs a name")
@@ -55,12 +67,8 @@ no lot has two of its copies with one volunteer.`,
 		if terms.Role == network.User {
 			terms.Quota = cmp.Or(terms.Quota, admission.DefaultQuota)
 		}
-		operator, err := authority.Open(*dir)
-		if err == nil && operator.Pending() != nil { // the invite should carry the epoch that may have come of it
-			err = operator.Refresh(cmd.Context())
-		}
-		if err != nil {
-			return err
+		if inviter, ok := operator.Network.Inviter(operator.Key.ID()); ok && terms.Role == network.User && !cmd.Flags().Changed("quota") {
+			terms.Quota = min(terms.Quota, cmp.Or(inviter.Quota, terms.Quota))
 		}
 		if term <= 0 {
 			return fault.Usage.Errorf("--expires must be above zero")
@@ -76,6 +84,15 @@ no lot has two of its copies with one volunteer.`,
 		}{token.String(), note}, token.String())
 	}
 	return cmd
+}
+
+// openToInvite opens an operator's or an inviter's folder, with any epoch that it may be waiting for.
+func openToInvite(ctx context.Context, dir string) (*authority.Authority, error) {
+	operator, err := authority.Open(dir)
+	if err == nil && (operator.Pending() != nil || operator.Delegate) {
+		err = operator.Refresh(ctx)
+	}
+	return operator, err
 }
 
 func invitesCommand() *cobra.Command {
@@ -97,51 +114,17 @@ func invitesCommand() *cobra.Command {
 			} else if n.Quota > 0 {
 				terms = units.Size(n.Quota).String()
 			}
+			if n.Closed {
+				terms = "closed"
+			} else if n.Count > 1 && !n.Withdrawn {
+				terms = strings.TrimSpace(fmt.Sprintf("%s for %d", terms, n.Count))
+			}
 			useBy := "any time"
 			if !n.Expires.IsZero() {
 				useBy = n.Expires.Format(time.DateOnly)
 			}
 			return []string{n.Serial, string(n.Role), n.Name, n.Time.Format(time.DateOnly), useBy, terms}
 		})
-	}
-	return cmd
-}
-
-func withdrawCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "withdraw --dir DIR INVITE", Short: "End a user's or a relay's invite for good", Args: cobra.ExactArgs(1),
-		Long: `End an invite for good. INVITE is its serial, the start of that, or its name.
-
-A relay drops off the roster, and its lots are repaired from other copies.
-A user can't send, change or cancel a delivery, or be named as a recipient.
-What it has handed off goes on, and its unfinished uploads are released.`,
-	}
-	dir := authorityFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		operator, err := authority.Open(*dir)
-		if err == nil && operator.Pending() != nil {
-			err = operator.Refresh(cmd.Context())
-		}
-		if err != nil {
-			return err
-		}
-		note, serial, err := operator.Find(args[0])
-		if err != nil {
-			return err
-		}
-		client := transport.NewClient(operator.Key, new(transport.Link))
-		defer client.Close()
-		_, err = program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (struct{}, error) {
-			return struct{}{}, tracker.Retry(ctx, func() error { return quorum.New(operator.Network, operator.Key, client).Withdraw(ctx, serial) })
-		})
-		if err != nil {
-			return err
-		}
-		note.Withdrawn = true
-		if err := operator.Note(note); err != nil {
-			return err
-		}
-		return output.For(cmd).Result("invite", note, fmt.Sprintf("The invite %s is withdrawn.", note.Serial))
 	}
 	return cmd
 }

@@ -18,7 +18,7 @@ import (
 
 func networkCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "network", Short: "Set up a network, invite to it, change it and look at it"}
-	cmd.AddCommand(networkInitCommand(), inviteCommand(), invitesCommand(), withdrawCommand(), networkStatusCommand(),
+	cmd.AddCommand(networkInitCommand(), inviterCommand(), inviteCommand(), invitesCommand(), withdrawCommand(), networkStatusCommand(),
 		changeCommand(), updateCommand(), networkBackupCommand(), networkRestoreCommand())
 	return cmd
 }

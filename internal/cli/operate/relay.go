@@ -51,7 +51,7 @@ func newRelayFlags(flags *pflag.FlagSet, addr string) *relayFlags {
 func relayInitCommand(f *folder) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "init INVITE --dir DIR --capacity SIZE --uplink RATE", Short: "Make a relay's folder and key", Args: cobra.ExactArgs(1),
-		Long: "Make a relay's folder and key. INVITE is the invite itself, a file that holds it,\nor - for standard input. It admits one relay.",
+		Long: "Make a relay's folder and key. INVITE is the invite itself, a file that holds it,\nor - for standard input.",
 	}
 	given := newRelayFlags(cmd.Flags(), defaultRelayAddr)
 	store := cmd.Flags().String("store", "", storeUsage)
@@ -68,7 +68,12 @@ func relayInitCommand(f *folder) *cobra.Command {
 			Role: nodedir.Relay, Dir: f.dir, StoreDir: *store, Key: identity.NewKey(), Network: token.Network,
 			Listen: cmp.Or(given.listen, listenFor(given.Addr)), Relay: given.RelaySettings,
 		}
-		node.Relay.Member = token.Claim(node.Key.ID())
+		if node.Relay.Member = token.Claim(node.Key.ID()); token.Terms().Shared() {
+			node.Relay.SharedInvite = token.String()
+		}
+		if token.Terms().Apart {
+			output.For(cmd).Warn("use this invite for one relay only: a second would pass for another volunteer's, and could hold a lot's other copy")
+		}
 		if err := nodedir.Init(node); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
 )
@@ -94,20 +95,47 @@ func TestAChainIsCheckedAgainstAnyFile(t *testing.T) {
 }
 
 func TestAnInviterKeepsToItsLimits(t *testing.T) {
-	n, inviter := sample(), network.Inviter{Key: key(12).ID(), Roles: []network.Role{network.User}, Quota: 100, Expires: 1000}
-	if err := n.Follow(link(0, edited(n, func(e *network.Epoch) { e.Inviters = []network.Inviter{inviter} }), 1, 2, 3)); err != nil {
+	inviter := network.Inviter{Key: key(12).ID(), Serial: network.Serial{1}, Name: "guild", Roles: []network.Role{network.User}, Quota: 100, Count: 10, Expires: 1000}
+	other := network.Inviter{Key: key(13).ID(), Serial: network.Serial{2}, Name: "club", Roles: []network.Role{network.Relay}, Count: 10}
+	n := sample()
+	if err := n.Follow(link(0, edited(n, func(e *network.Epoch) { e.Inviters = []network.Inviter{inviter, other} }), 1, 2, 3)); err != nil {
 		t.Fatal(err)
 	}
-	for terms, want := range map[network.Invite]bool{
-		{Role: network.User, Quota: 100, Expires: 1000}: true,
-		{Role: network.User, Quota: 101, Expires: 1000}: false,
-		{Role: network.User, Expires: 1000}:             false,
-		{Role: network.User, Quota: 100}:                false,
-		{Role: network.Relay, Expires: 1000}:            false,
+	user := network.Invite{Role: network.User, Quota: 100, Expires: 1000, Issuer: inviter.Key, Inviter: "guild", Serial: inviter.Serial, First: 7, Seats: 3}
+	relay := network.Invite{Role: network.Relay, Volunteer: "club/ana", Issuer: other.Key, Inviter: "club", Serial: other.Serial, Seats: 1}
+	admits := func(terms network.Invite, seat int, name string) bool {
+		signer := map[identity.ID]*identity.Key{inviter.Key: key(12), other.Key: key(13)}[terms.Issuer]
+		if name != "" {
+			terms.NameHash = network.NewName(name, key(9)).Hash()
+		}
+		token := network.NewToken(n.Newest(), signer, terms, key(9))
+		token.Name = name
+		_, err := token.ClaimSeat(key(20).ID(), seat).Check(n, key(20).ID(), terms.Role)
+		return err == nil
+	}
+	if !admits(user, 2, "guild/North") || !admits(relay, 0, "") || n.MayInvite(user) {
+		t.Fatal("want good invites taken, and only from their epoch on")
+	}
+	if admits(user, 3, "") || admits(user, -1, "") || admits(user, 0, "North") {
+		t.Error("a seat outside the invite, or a name outside the inviter's, is taken")
+	}
+	for name, c := range map[string]struct {
+		terms network.Invite
+		edit  func(*network.Invite)
+	}{
+		"a larger quota":      {user, func(i *network.Invite) { i.Quota++ }},
+		"no quota":            {user, func(i *network.Invite) { i.Quota = 0 }},
+		"no expiry":           {user, func(i *network.Invite) { i.Expires = 0 }},
+		"another role":        {user, func(i *network.Invite) { i.Role, i.Volunteer = network.Relay, "guild/ana" }},
+		"a seat too many":     {user, func(i *network.Invite) { i.Seats++ }},
+		"seats below zero":    {user, func(i *network.Invite) { i.First = -1 }},
+		"no seats":            {user, func(i *network.Invite) { i.Seats = 0 }},
+		"another's seats":     {user, func(i *network.Invite) { i.Serial = other.Serial }},
+		"another's name":      {user, func(i *network.Invite) { i.Inviter = "" }},
+		"another's volunteer": {relay, func(i *network.Invite) { i.Volunteer = "ana" }},
 	} {
-		terms.Issuer = inviter.Key
-		if _, err := network.ParseToken(network.NewToken(n.Newest(), key(12), terms, key(9)).String()); want != (err == nil) || n.MayInvite(terms) {
-			t.Errorf("%+v: %v", terms, err)
+		if c.edit(&c.terms); admits(c.terms, 0, "") {
+			t.Errorf("an invite with %s is taken", name)
 		}
 	}
 }

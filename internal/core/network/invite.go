@@ -35,6 +35,11 @@ type Invite struct {
 	Issuer    identity.ID `cbor:"7,keyasint,omitzero"`
 	NameHash  digest.Hash `cbor:"8,keyasint,omitzero"` // of a user's [Name]
 	Expires   int64       `cbor:"9,keyasint,omitzero"` // in Unix seconds, unless it is spent by then; 0 is never
+	// If it has Seats, it admits that many members, and they are the seats of Serial from First on.
+	First   int    `cbor:"10,keyasint,omitzero"`
+	Seats   int    `cbor:"11,keyasint,omitzero"`
+	Apart   bool   `cbor:"12,keyasint,omitzero"` // the issuer vouches that each seat is another volunteer's
+	Inviter string `cbor:"13,keyasint,omitzero"` // the issuer's name, unless it is the root key
 }
 
 type invite1 struct {
@@ -51,7 +56,7 @@ type invite1 struct {
 type invite2 Invite
 
 func (i Invite) isFormat1() bool {
-	return i.Issuer == identity.ID{} && i.NameHash == digest.Hash{} && i.Expires == 0
+	return i.Issuer == identity.ID{} && i.NameHash == digest.Hash{} && i.Expires == 0 && i.Seats == 0
 }
 
 // MarshalCBOR encodes i in its format.
@@ -96,15 +101,6 @@ func openInvite(m signed.Message, n *Network) (Invite, error) {
 // Kind implements [signed.Body].
 func (Invite) Kind() signed.Kind { return "invite" }
 
-// A Claim is signed by an invite's bearer key, and spends it on one identity.
-type Claim struct {
-	_      struct{} `cbor:",toarray"`
-	Member identity.ID
-}
-
-// Kind implements [signed.Body].
-func (Claim) Kind() signed.Kind { return "claim" }
-
 // A Membership shows that an identity was invited. Whoever sees it can't use the
 // invite for another identity.
 type Membership struct {
@@ -113,7 +109,7 @@ type Membership struct {
 	Name   Name           `cbor:"3,keyasint"` // may be left out: see [Membership.Unnamed]
 }
 
-// Check returns the invite, if it admits member to the network as role.
+// Check returns the invite as it holds for its seat, if it admits member to the network as role.
 func (m Membership) Check(n *Network, member identity.ID, role Role) (Invite, error) {
 	invite, err := openInvite(m.Invite, n)
 	if err != nil {
@@ -123,10 +119,10 @@ func (m Membership) Check(n *Network, member identity.ID, role Role) (Invite, er
 	if err != nil {
 		return Invite{}, err
 	}
-	if claim.Member != member || invite.Role != role {
+	if claim.Member != member || invite.Role != role || !invite.hasSeat(claim.Seat) {
 		return Invite{}, fault.Integrity.Errorf("the invite does not admit %s as a %s", member.Short(), role)
 	}
-	if m.Name != (Name{}) {
+	if invite = invite.seated(claim.Seat); m.Name != (Name{}) {
 		return invite, invite.CheckName(m.Name)
 	}
 	return invite, nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/fault"
@@ -11,14 +12,14 @@ import (
 )
 
 // An Inviter is a key that an epoch allows to sign invites beside the root key.
-// A zero limit is none.
+// A zero quota or expiry is none.
 type Inviter struct {
 	Key     identity.ID `cbor:"1,keyasint,omitzero"`
-	Serial  Serial      `cbor:"2,keyasint,omitzero"` // by which the root key withdraws it, like an invite
+	Serial  Serial      `cbor:"2,keyasint,omitzero"` // of its seats; the root key withdraws it like an invite
 	Name    string      `cbor:"3,keyasint,omitzero"`
 	Roles   []Role      `cbor:"4,keyasint,omitempty"`
 	Quota   int64       `cbor:"5,keyasint,omitzero"` // the most that it gives one user
-	Count   int         `cbor:"6,keyasint,omitzero"` // of the members that it brings in
+	Count   int         `cbor:"6,keyasint,omitzero"` // of its seats
 	Expires int64       `cbor:"7,keyasint,omitzero"` // in Unix seconds; none of its invites outlasts it
 }
 
@@ -28,8 +29,17 @@ func (i Inviter) Equal(other Inviter) bool { return bytes.Equal(codec.Encode(i),
 // allows checks the limits that one invite can show.
 func (i Inviter) allows(invite Invite) bool {
 	within := func(value, limit int64) bool { return limit == 0 || value > 0 && value <= limit }
-	return slices.Contains(i.Roles, invite.Role) && within(invite.Expires, i.Expires) && (invite.Role != User || within(invite.Quota, i.Quota))
+	ownSeats := invite.Serial == i.Serial && invite.Seats > 0 && invite.hasSeat(invite.Seats-1) && invite.First+invite.Seats <= i.Count
+	return ownSeats && invite.Inviter == i.Name && slices.Contains(i.Roles, invite.Role) && within(invite.Expires, i.Expires) &&
+		(invite.Role == User && within(invite.Quota, i.Quota) || invite.Role == Relay && i.gave(invite.Volunteer))
 }
+
+// Scope returns a user's or a volunteer's name as i gives it, so that it can't pass for another's.
+func (i Inviter) Scope(name string) string {
+	return i.Name + "/" + strings.TrimPrefix(name, i.Name+"/")
+}
+
+func (i Inviter) gave(name string) bool { return name == i.Scope(name) }
 
 // Inviter returns the epoch's inviter with key.
 func (n *Network) Inviter(key identity.ID) (Inviter, bool) {
@@ -63,9 +73,16 @@ func checkInviters(draft Epoch) (err error) {
 		return fault.Usage.Errorf("an epoch names at most %d keys that invite", maxInviters)
 	}
 	for at, i := range draft.Inviters {
-		twice := slices.ContainsFunc(draft.Inviters[:at], func(other Inviter) bool { return other.Key == i.Key || other.Serial == i.Serial })
-		if twice || len(i.Roles) == 0 || len(i.Roles) > 2 || min(i.Quota, int64(i.Count), i.Expires) < 0 {
-			return fault.Usage.Errorf("the inviter %s is named twice, has no role or has a limit below zero", i.Key.Short())
+		twice := slices.ContainsFunc(draft.Inviters[:at], func(other Inviter) bool {
+			return other.Key == i.Key || other.Serial == i.Serial || other.Name == i.Name
+		})
+		switch {
+		case twice || i.Name == "" || strings.Contains(i.Name, "/"):
+			return fault.Usage.Errorf("the invite key %s needs a name of its own, with no slash", i.Key.Short())
+		case len(i.Roles) == 0 || len(i.Roles) > 2 || slices.ContainsFunc(i.Roles, func(r Role) bool { return r != User && r != Relay }):
+			return fault.Usage.Errorf("the roles of an invite key are user, relay or both")
+		case i.Count < 1 || i.Count > MaxSeats || min(i.Quota, i.Expires) < 0:
+			return fault.Usage.Errorf("an invite key brings in 1 to %d members, and has no limit below zero", MaxSeats)
 		}
 		err = errors.Join(err, CheckLabel("inviter's name", i.Name))
 	}

@@ -31,7 +31,7 @@ func (n Name) Hash() digest.Hash {
 
 // CheckName reports whether the invite was signed for name.
 func (i Invite) CheckName(name Name) error {
-	if name.Hash() != i.NameHash {
+	if name.Hash() != i.NameHash || i.Inviter != "" && name != (Name{}) && !(Inviter{Name: i.Inviter}).gave(name.Text) {
 		return fault.Integrity.Errorf("the name is not the one that the invite was signed for")
 	}
 	return nil

@@ -74,6 +74,9 @@ func (t Token) Terms() Invite {
 }
 
 // Claim spends the token on member.
-func (t Token) Claim(member identity.ID) Membership {
-	return Membership{Invite: t.Invite, Claim: signed.Sign(identity.FromSeed(t.Bearer), t.Network.ID, Claim{Member: member}), Name: t.name()}
+func (t Token) Claim(member identity.ID) Membership { return t.ClaimSeat(member, 0) }
+
+// ClaimSeat spends one of its seats.
+func (t Token) ClaimSeat(member identity.ID, seat int) Membership {
+	return Membership{Invite: t.Invite, Claim: signed.Sign(identity.FromSeed(t.Bearer), t.Network.ID, Claim{member, seat}), Name: t.name()}
 }

@@ -25,6 +25,25 @@ type Withdrawal struct {
 	Serial network.Serial
 }
 
+// An Unseating is an inviter's [Withdrawal] of one of its own seats.
+type Unseating struct {
+	Index int `cbor:"1,keyasint,omitzero"`
+}
+
+// Kind implements [signed.Body].
+func (Unseating) Kind() signed.Kind { return "unseating" }
+
+// MayWithdraw reports whether a withdrawal of serial was signed by a key that may do so in net's own epoch.
+func MayWithdraw(net *network.Network, m signed.Message, serial network.Serial) bool {
+	author := m.Author.ID()
+	if author == net.Root() {
+		return CheckVote(net, m, author, Withdrawal{Serial: serial}) == nil
+	}
+	inviter, named := net.Inviter(author)
+	seat, err := signed.Open[Unseating](m, net.ID)
+	return named && err == nil && 0 <= seat.Index && seat.Index < inviter.Count && inviter.Serial.Seat(seat.Index) == serial
+}
+
 // Kind implements [signed.Body].
 func (Welcome) Kind() signed.Kind { return "welcome" }
 
@@ -43,10 +62,7 @@ type Member struct {
 func (m Member) ID() identity.ID { return m.Public.Card().ID() }
 
 // Terms returns the invite of a member that was checked.
-func (m Member) Terms() network.Invite {
-	invite, _ := signed.Decode[network.Invite](m.Membership.Invite)
-	return invite
-}
+func (m Member) Terms() network.Invite { return m.Membership.Terms() }
 
 // Welcome checks m's invite, and returns what votes of net's epoch must say.
 func (m Member) Welcome(net *network.Network) (Welcome, error) {
@@ -86,11 +102,8 @@ func (s Standing) Check(net *network.Network) error {
 	if s.Member == nil && s.Withdrawal == nil {
 		return fault.Integrity.Errorf("nothing is said about the invite")
 	}
-	if s.Withdrawal != nil {
-		author := s.Withdrawal.Author.ID()
-		if !net.Ever(func(n *network.Network) bool { return n.Root() == author }) || CheckVote(net, *s.Withdrawal, author, Withdrawal{Serial: s.Serial}) != nil {
-			return fault.Integrity.Errorf("only the network's key can withdraw an invite")
-		}
+	if s.Withdrawal != nil && !net.Ever(func(n *network.Network) bool { return MayWithdraw(n, *s.Withdrawal, s.Serial) }) {
+		return fault.Integrity.Errorf("only the network's key, or the invite key that gave it, can withdraw an invite")
 	}
 	if s.Rank != nil {
 		if s.Member == nil || s.Member.Terms().Role != network.Relay || !s.Rank.final() {

@@ -10,7 +10,6 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/network"
 	"baton/internal/core/share"
-	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
@@ -115,7 +114,7 @@ func (m *Machine) makeRoom(a *statement.Admitted, index int) *wire.Refusal {
 	if m.space == nil || m.now.After(m.spaceUntil) {
 		m.measureSpace(free)
 	}
-	invite, _ := signed.Decode[network.Invite](a.Member.Invite) // the record nodes checked it
+	invite := a.Member.Terms() // the record nodes checked it
 	offer := share.Offer{Sender: share.Sender(a.Sender), Quota: invite.Quota, Geometry: a.Geometry, Copies: a.Copies}
 	switch err := m.space.Reserve(a.ID, offer, index, m.evict); {
 	case errors.Is(err, share.ErrBusy):

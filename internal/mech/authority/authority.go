@@ -4,8 +4,6 @@
 package authority
 
 import (
-	"cmp"
-	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -28,6 +26,7 @@ const (
 	NetworkFile  = "network.json"
 	keySuffix    = ".key"
 	keyFile      = "network" + keySuffix
+	inviterFile  = "network-inviter" + keySuffix
 	invitesDir   = "invites"
 	inviteFormat = 1
 )
@@ -37,9 +36,10 @@ var Files = []string{"network*" + keySuffix, NetworkFile, DraftFile, invitesDir 
 
 // An Authority signs a network's invites and epochs. It is safe for concurrent use.
 type Authority struct {
-	Dir     string
-	Key     *identity.Key // the network's root key, or else its spare
-	Network *network.Network
+	Dir      string
+	Key      *identity.Key // the network's root key, or else its spare
+	Network  *network.Network
+	Delegate bool // the folder is an invite key's, and Key is that
 
 	keys map[identity.ID]*identity.Key
 }
@@ -52,13 +52,13 @@ func Init(dir string, n *network.Network) (*Authority, error) {
 	if err := n.Validate(); err != nil {
 		return nil, err
 	}
-	if err := create(dir, key, n); err != nil {
+	if err := create(dir, keyFile, key, n); err != nil {
 		return nil, err
 	}
 	return Open(dir)
 }
 
-func create(dir string, key *identity.Key, n *network.Network) error {
+func create(dir, file string, key *identity.Key, n *network.Network) error {
 	if err := disk.MkdirAll(filepath.Join(dir, invitesDir), 0o700); err != nil {
 		return fault.Local.Wrap(err)
 	}
@@ -67,12 +67,12 @@ func create(dir string, key *identity.Key, n *network.Network) error {
 		return fmt.Errorf("%s: %w", dir, err)
 	}
 	defer unlock()
-	for _, name := range []string{keyFile, NetworkFile} {
+	for _, name := range []string{file, NetworkFile} {
 		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
 			return fault.Local.Errorf("%s already holds a network's %s", dir, name)
 		}
 	}
-	if err := writeKey(filepath.Join(dir, keyFile), key); err != nil {
+	if err := writeKey(filepath.Join(dir, file), key); err != nil {
 		return err
 	}
 	return fault.Local.Wrap(disk.WriteFile(filepath.Join(dir, NetworkFile), n.Marshal(), 0o644))
@@ -94,7 +94,9 @@ func Open(dir string) (a *Authority, err error) {
 		if err != nil {
 			return nil, fault.Local.Errorf("%s: %w", filepath.Join(dir, name), err)
 		}
-		a.keys[key.ID()] = key
+		if a.keys[key.ID()] = key; name == inviterFile {
+			a.Key, a.Delegate = key, true
+		}
 	}
 	if a.Network, err = ReadNetwork(filepath.Join(dir, NetworkFile)); err != nil {
 		return nil, err
@@ -109,8 +111,12 @@ func ReadNetwork(file string) (*network.Network, error) {
 	return n, err
 }
 
-// CheckRoot reports an error if the folder has only the spare key.
+// CheckRoot reports an error if the folder has only the spare key, or an invite key.
 func (a *Authority) CheckRoot() error {
+	if a.Delegate {
+		return fault.WithHint(fault.Usage.Errorf("the network does not let the key in %s do that, as of epoch %d", a.Dir, a.Network.Epoch),
+			"its operator lets it invite with `baton network change --add-inviter NAME="+a.Key.ID().String()+"`")
+	}
 	if a.Key.ID() != a.Network.Root() {
 		return fault.WithHint(fault.Usage.Errorf("%s holds only the network's spare key", a.Dir), "`baton network change --new-key` gives it a root key")
 	}
@@ -128,32 +134,8 @@ type Issued struct {
 	Time      time.Time    `json:"time"`
 	Expires   time.Time    `json:"expires,omitzero"` // unless it is spent by then
 	Withdrawn bool         `json:"withdrawn"`
-}
-
-// DefaultTerm is how long an invite may stay unused, unless its terms say otherwise.
-const DefaultTerm = 30 * 24 * time.Hour
-
-// Invite signs terms for the user or volunteer with name, under a new serial, and notes that.
-func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Issued, error) {
-	err := errors.Join(a.CheckRoot(), network.CheckLabel("name", name), network.CheckLabel("volunteer", terms.Volunteer), network.CheckLabel("region", terms.Region))
-	if err != nil {
-		return network.Token{}, Issued{}, err
-	}
-	rand.Read(terms.Serial[:])
-	terms.Issuer, terms.Expires = a.Key.ID(), cmp.Or(terms.Expires, time.Now().Add(DefaultTerm).Unix())
-	bearer := identity.NewKey()
-	var admitted network.Name
-	if terms.Role == network.User && name != "" {
-		admitted = network.NewName(name, bearer)
-	}
-	terms.NameHash = admitted.Hash()
-	token := network.NewToken(a.Network, a.Key, terms, bearer)
-	token.Name = admitted.Text
-	note := Issued{
-		Format: inviteFormat, Serial: hex.EncodeToString(terms.Serial[:]), Role: terms.Role,
-		Name: name, Region: terms.Region, Quota: terms.Quota, Time: time.Now().UTC(), Expires: time.Unix(terms.Expires, 0).UTC(),
-	}
-	return token, note, a.Note(note)
+	Closed    bool         `json:"closed,omitempty"` // its free seats are withdrawn
+	Seats
 }
 
 // Note stores note, in place of any with its serial.
@@ -202,7 +184,10 @@ func (a *Authority) Find(which string) (Issued, network.Serial, error) {
 	if err != nil {
 		return Issued{}, network.Serial{}, err
 	}
-	notes = slices.DeleteFunc(notes, func(n Issued) bool {
+	if inviter, ok := a.Network.Inviter(a.Key.ID()); ok && !slices.ContainsFunc(notes, func(n Issued) bool { return len(which) >= leastPrefix && strings.HasPrefix(n.Serial, which) }) {
+		which = inviter.Scope(which)
+	}
+	notes = slices.DeleteFunc(a.withParts(notes, which), func(n Issued) bool {
 		return (which == "" || n.Name != which) && (len(which) < leastPrefix || !strings.HasPrefix(n.Serial, which))
 	})
 	found := Issued{Format: inviteFormat, Serial: which}
@@ -215,4 +200,30 @@ func (a *Authority) Find(which string) (Issued, network.Serial, error) {
 			"`baton network invites` lists their serials")
 	}
 	return found, network.Serial(serial), nil
+}
+
+// withParts adds to notes the invite key, or the one seat of a group, that which may name.
+func (a *Authority) withParts(notes []Issued, which string) []Issued {
+	if slices.ContainsFunc(notes, func(n Issued) bool { return n.Name == which }) {
+		return notes
+	}
+	for _, group := range notes {
+		for i := range group.Count {
+			if network.SeatName(group.Name, group.First+i) == which {
+				group.Name, group.Serial, group.Seats = which, group.Seat(i), Seats{group.Family, group.First + i, 1}
+				return []Issued{group}
+			}
+		}
+	}
+	for n := a.Network; !a.Delegate; n, _ = n.At(n.Epoch - 1) {
+		for _, i := range n.Draft().Inviters {
+			if serial := hex.EncodeToString(i.Serial[:]); i.Name == which {
+				return []Issued{{Format: inviteFormat, Serial: serial, Name: which, Time: time.Now().UTC(), Seats: Seats{Family: serial, Count: i.Count}}}
+			}
+		}
+		if n == n.First() {
+			break
+		}
+	}
+	return notes
 }

@@ -89,7 +89,9 @@ func (a *Authority) Refresh(ctx context.Context) error {
 
 // choose takes the newest epoch, and the best of the folder's keys that it names.
 func (a *Authority) choose() error {
-	a.Network = a.Network.Newest()
+	if a.Network = a.Network.Newest(); a.Delegate {
+		return nil
+	}
 	for _, id := range []identity.ID{a.Network.Root(), a.Network.Spare(), a.Draft().Spare} {
 		if key := a.keys[id]; key != nil {
 			a.Key = key
@@ -126,7 +128,7 @@ func (a *Authority) Sign(draft network.Epoch, spareDir string) (signed.Message, 
 	}
 	folders := []string{a.Dir}
 	if spareDir != "" {
-		if err := create(spareDir, spare, a.Network); err != nil {
+		if err := create(spareDir, keyFile, spare, a.Network); err != nil {
 			return m, err
 		}
 		folders = []string{spareDir, a.Dir}

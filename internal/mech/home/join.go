@@ -53,7 +53,7 @@ func JoinOn(ctx context.Context, d disk.Disk, dir string, token network.Token, t
 		return nil, err
 	}
 	h.Member = token.Claim(h.Key.ID())
-	if err := h.register(ctx, tracker); err != nil {
+	if err := h.register(ctx, token, tracker); err != nil {
 		return nil, err
 	}
 	return h, h.settle()
@@ -113,7 +113,7 @@ func syncUpwards(d disk.Disk, dir string) error {
 	return d.FS().SyncDir(dir)
 }
 
-func (h *Home) register(ctx context.Context, tracker *progress.Tracker) error {
+func (h *Home) register(ctx context.Context, token network.Token, tracker *progress.Tracker) error {
 	if _, err := h.Member.Check(h.Network, h.Key.ID(), network.User); err != nil {
 		return fault.WithHint(fault.Usage.Errorf("this is no invite for a user: %w", err), "a relay's invite goes to `baton relay init`")
 	}
@@ -121,7 +121,7 @@ func (h *Home) register(ctx context.Context, tracker *progress.Tracker) error {
 	defer client.Close()
 	records := quorum.New(h.Network, h.Key, client)
 	tracker.Phase("joining", 0)
-	if err := tracker.Retry(ctx, func() error { return records.Join(ctx, h.Member) }); err != nil {
+	if err := tracker.Retry(ctx, func() (err error) { h.Member, err = records.Take(ctx, token); return err }); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rosterTime)

@@ -41,6 +41,8 @@ const settingsFormat = 1
 // RelaySettings are a relay's own. Rates are in bytes a second.
 type RelaySettings struct {
 	Member network.Membership `json:"-"`
+	// SharedInvite is kept until the relay has a seat in it. Until then Member claims the first.
+	SharedInvite string `json:"-"`
 	// Addr is where peers call it. With no host, as in ":7440", it is wherever
 	// the relay's check-ins come from.
 	Addr          string `json:"addr"`
@@ -88,6 +90,7 @@ type settings struct {
 	Store  string        `json:"store"` // absolute, or from the node's folder
 	Relay  RelaySettings `json:"relay,omitzero"`
 	Member []byte        `json:"membership,omitempty"`
+	Invite string        `json:"shared_invite,omitempty"`
 }
 
 func identityPath(dir, name string) string { return filepath.Join(dir, "identity", name) }

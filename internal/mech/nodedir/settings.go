@@ -81,7 +81,7 @@ func (n *Node) Save() error {
 		s.Store = inside
 	}
 	if n.Role == Relay {
-		s.Member = codec.Encode(n.Relay.Member)
+		s.Member, s.Invite = codec.Encode(n.Relay.Member), n.Relay.SharedInvite
 	}
 	data, err := json.MarshalIndent(s, "", "  ")
 	if err != nil {
@@ -99,6 +99,7 @@ func (s settings) node(dir string) (n *Node, err error) {
 		n.StoreDir = filepath.Join(dir, n.StoreDir)
 	}
 	if n.Role == Relay {
+		n.Relay.SharedInvite = s.Invite
 		n.Relay.Member, err = codec.Decode[network.Membership](s.Member)
 	}
 	return n, err

@@ -55,7 +55,10 @@ func (c *Client) putStanding(ctx context.Context, what string, standing record.S
 // the network's.
 func (c *Client) Withdraw(ctx context.Context, serial network.Serial) error {
 	c = c.now()
-	withdrawal := signed.Sign(c.key, c.net.ID, record.Withdrawal{Serial: serial})
+	return c.withdraw(ctx, serial, signed.Sign(c.key, c.net.ID, record.Withdrawal{Serial: serial}))
+}
+
+func (c *Client) withdraw(ctx context.Context, serial network.Serial, withdrawal signed.Message) error {
 	standing := record.Standing{Serial: serial, Withdrawal: &withdrawal}
 	if err := standing.Check(c.net); err != nil {
 		return err

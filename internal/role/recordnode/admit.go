@@ -40,7 +40,7 @@ func (n *node) admit(ctx context.Context, from identity.ID, request wire.AdmitRe
 	case offer.Format == statement.Format1:
 		err = wire.Forbidden.Refuse("new offers of format 1 are no longer admitted; send again, which makes one of format 2")
 	default:
-		if err = n.claim(ctx, invite, from); err == nil {
+		if err = n.claim(ctx, offer.Member, from); err == nil {
 			err = n.consider(toAdmit(id, offer))
 		}
 	}

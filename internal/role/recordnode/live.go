@@ -15,7 +15,6 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
-	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 )
 
@@ -29,7 +28,7 @@ type liveRow struct {
 }
 
 func inviteOf(offer statement.Offer) network.Invite {
-	invite, _ := signed.Decode[network.Invite](offer.Member.Invite) // checked with the offer
+	invite := offer.Member.Terms() // checked with the offer
 	return invite
 }
 

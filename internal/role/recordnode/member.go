@@ -14,7 +14,7 @@ import (
 
 var (
 	errWithdrawn = wire.Conflict.Refuse("the network's operator has withdrawn the invite")
-	errSpent     = wire.Conflict.Refuse("the invite was already used by someone else")
+	errSpent     = wire.ErrSpent
 )
 
 func (n *node) join(ctx context.Context, from identity.ID, member record.Member) (wire.Votes, error) {
@@ -25,15 +25,15 @@ func (n *node) join(ctx context.Context, from identity.ID, member record.Member)
 	if welcome.Member != from {
 		return wire.Votes{}, wire.Forbidden.Refuse("nobody may join for another")
 	}
-	if err := n.claim(ctx, member.Terms(), from); err != nil {
+	if err := n.claim(ctx, member.Membership, from); err != nil {
 		return wire.Votes{}, err
 	}
 	return wire.Votes{Votes: []signed.Message{signed.Sign(n.key, n.net.ID, welcome)}}, nil
 }
 
 // claim returns nil once the invite is good, and durably tied to member.
-func (n *node) claim(ctx context.Context, invite network.Invite, member identity.ID) error {
-	serial := invite.Serial
+func (n *node) claim(ctx context.Context, membership network.Membership, member identity.ID) error {
+	invite, serial := membership.Signed(), membership.Terms().Serial
 	if n.store.isWithdrawn(serial) {
 		return errWithdrawn
 	}
@@ -46,6 +46,8 @@ func (n *node) claim(ctx context.Context, invite network.Invite, member identity
 		return err
 	case holder != identity.ID{} || n.registry.ClaimedByAnother(serial, member):
 		return errSpent
+	case n.store.isWithdrawn(invite.Serial):
+		return wire.Conflict.Refuse("the network's operator has withdrawn the key that signed the invite")
 	case !n.now().MayInvite(invite):
 		return wire.Conflict.Refuse("the key that signed the invite has since been replaced; ask for a new one")
 	case invite.Expired(time.Now()):
@@ -59,12 +61,33 @@ func (n *node) claim(ctx context.Context, invite network.Invite, member identity
 	})
 }
 
+// isAuthority reports whether id is the root key, or an invite key that is good.
+func (n *node) isAuthority(id identity.ID) bool {
+	inviter, named := n.now().Inviter(id)
+	return id == n.now().Root() || named && !n.store.isWithdrawn(inviter.Serial)
+}
+
+func (n *node) seats(_ context.Context, from identity.ID, request wire.SeatsRequest) (seats wire.Seats, _ error) {
+	for i := range seats {
+		serial := request.Family.Seat(request.First + i)
+		switch holder, err := n.store.claimant(serial); {
+		case err != nil:
+			return seats, err
+		case n.store.isWithdrawn(serial) || holder != from && holder != identity.ID{}:
+			seats[i] = wire.SeatTaken
+		case holder == from:
+			seats[i] = wire.SeatMine
+		}
+	}
+	return seats, nil
+}
+
 func (n *node) putStanding(ctx context.Context, _ identity.ID, standing record.Standing) (wire.None, error) {
 	if err := standing.Check(n.net); err != nil {
 		return wire.None{}, err
 	}
-	if standing.Withdrawal != nil && standing.Withdrawal.Author.ID() != n.now().Root() {
-		return wire.None{}, wire.Forbidden.Refuse("that root key has been replaced")
+	if w := standing.Withdrawal; w != nil && (!record.MayWithdraw(n.now(), *w, standing.Serial) || !n.isAuthority(w.Author.ID())) {
+		return wire.None{}, wire.Forbidden.Refuse("that key has been replaced or withdrawn")
 	}
 	return wire.None{}, n.store.update(ctx, func(t *txn) error { return t.stand(standing) })
 }

@@ -26,11 +26,7 @@ func (n *node) checkName(member *network.Membership, id identity.ID) error {
 	if member == nil {
 		return nil
 	}
-	invite, err := signed.Decode[network.Invite](member.Invite)
-	if err != nil {
-		return err
-	}
-	switch holder, err := n.store.claimant(invite.Serial); {
+	switch holder, err := n.store.claimant(member.Terms().Serial); {
 	case err != nil || holder == id:
 		return err
 	case holder == identity.ID{}:

@@ -66,7 +66,7 @@ func (n *node) Insider(id identity.ID) error {
 
 // checkInvited refuses all but the network's key, its record nodes and those with a good invite.
 func (n *node) checkInvited(id identity.ID) error {
-	if now := n.now(); id == now.Root() || id == now.Spare() || now.IsRecordNode(id) || id == n.key.ID() {
+	if now := n.now(); n.isAuthority(id) || id == now.Spare() || now.IsRecordNode(id) || id == n.key.ID() {
 		return nil
 	}
 	serials, err := query(n.store, func(tx *bolt.Tx) (serials []network.Serial, _ error) {

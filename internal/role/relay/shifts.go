@@ -54,7 +54,7 @@ func Run(ctx context.Context, config Config) error {
 	keeping.Go(func() { m.keepTime(ctx) })
 	s := &shifts{Config: config, meter: m, link: m.link(m.terms.Ceiling()), started: time.Now()}
 	s.last = Status{ID: config.Node.Key.ID(), Capacity: config.Node.Relay.Capacity}
-	for err == nil && ctx.Err() == nil {
+	for err = s.takeSeat(ctx); err == nil && ctx.Err() == nil; {
 		if _, resting := s.resting(); resting {
 			err = s.rest(ctx)
 		} else {

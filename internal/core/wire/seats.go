@@ -1,0 +1,27 @@
+package wire
+
+import "baton/internal/core/network"
+
+// SeatWindow is how many seats one call asks about.
+const SeatWindow = 256
+
+// RecordSeats returns which seats of a shared invite a node has voted on.
+var RecordSeats = Call[SeatsRequest, Seats]{"/v2/record/seats", 128, 2 * SeatWindow}
+
+// ErrSpent refuses an invite, or a seat of one.
+var ErrSpent = Conflict.Refuse("the invite was already used by someone else")
+
+// A SeatsRequest names the first of some seats.
+type SeatsRequest struct {
+	Family network.Serial
+	First  int
+}
+
+// Seats has the state of each seat.
+type Seats [SeatWindow]byte
+
+// The states of a seat that is not free.
+const (
+	SeatTaken = 1 + iota // by another, or withdrawn
+	SeatMine
+)

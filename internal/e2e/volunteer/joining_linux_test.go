@@ -1,0 +1,182 @@
+package volunteer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/clustertest"
+)
+
+// A guild is a network whose operator has let an invite key bring members in.
+type guild struct {
+	*cluster.Cluster
+	t   testing.TB
+	dir string // the invite key's
+}
+
+func newGuild(t testing.TB, limits ...string) *guild {
+	g := &guild{Cluster: ct.Start(t, cluster.Options{Relays: 3}), t: t, dir: t.TempDir()}
+	id := g.run("network", "inviter", "--dir", g.dir, g.NetworkFile)
+	ct.Fails(t, g.try("network", "invite", "--dir", g.dir, "--relay", "ana"), 2, "--add-inviter")
+	g.change(append([]string{"--add-inviter", "guild=" + id}, limits...)...)
+	return g
+}
+
+func (g *guild) try(args ...string) cluster.Result { return g.Operator().Run(g.t.Context(), args...) }
+
+func (g *guild) run(args ...string) string {
+	g.t.Helper()
+	result := g.try(args...)
+	ct.Check(g.t, result.Err())
+	return strings.TrimSpace(result.Stdout)
+}
+
+func (g *guild) invite(flags ...string) string {
+	g.t.Helper()
+	return g.run(append([]string{"network", "invite", "--dir", g.dir}, flags...)...)
+}
+
+type networkStatus struct {
+	Epoch  int
+	Relays []struct{ Volunteer string }
+}
+
+func (g *guild) status() (networkStatus, error) {
+	return cluster.Last[networkStatus](g.try("--json", "network", "status", "--dir", g.Dir, "--relays"))
+}
+
+func (g *guild) change(flags ...string) {
+	before := ct.Must(g.status())(g.t).Epoch
+	g.run(append([]string{"network", "change", "--dir", g.Dir}, flags...)...)
+	for _, node := range g.Records() {
+		g.run("record", "approve", "--dir", node.Dir, filepath.Join(g.Dir, "next.json"))
+	}
+	ct.Eventually(g.t, patience, func() error {
+		s, err := g.status()
+		return errors.Join(err, ct.Want("the epoch", s.Epoch, before+1))
+	})
+}
+
+var hosts atomic.Int32
+
+// volunteer runs the two commands, on a loopback address of its own.
+func (g *guild) volunteer(invite string) (*cluster.Process, error) {
+	n := hosts.Add(1)
+	dir, addr := filepath.Join(g.Dir, fmt.Sprint("volunteer-", n)), fmt.Sprintf("127.%d.%d.%d:7440", 1+os.Getpid()%250, n/250, 1+n%250)
+	if err := g.try("relay", "init", invite, "--dir", dir, "--capacity", "1GB", "--uplink", "100Mbit", "--addr", addr).Err(); err != nil {
+		return nil, err
+	}
+	relay := g.Operator().Start(g.t.Context(), "relay", "run", "--dir", dir)
+	g.t.Cleanup(func() { relay.Kill() })
+	return relay, nil
+}
+
+func (g *guild) volunteers(invite string, n int) {
+	var group errgroup.Group
+	group.SetLimit(16)
+	for range n {
+		group.Go(func() error { _, err := g.volunteer(invite); return err })
+	}
+	ct.Check(g.t, group.Wait())
+}
+
+// awaitVolunteers returns the distinct volunteers that the invite key has on the roster, once there are so many.
+func (g *guild) awaitVolunteers(relays, volunteers int, limit time.Duration) (names []string) {
+	g.t.Helper()
+	ct.Eventually(g.t, limit, func() error {
+		s, err := g.status()
+		names = nil
+		for _, relay := range s.Relays {
+			if strings.HasPrefix(relay.Volunteer, "guild/") {
+				names = append(names, relay.Volunteer)
+			}
+		}
+		slices.Sort(names)
+		listed := len(names)
+		names = slices.Compact(names)
+		return errors.Join(err, ct.Want("relays", listed, relays), ct.Want("volunteers", len(names), volunteers))
+	})
+	return names
+}
+
+func (g *guild) refusesVolunteer(invite, why string) {
+	g.t.Helper()
+	ct.Fails(g.t, ct.Must(g.volunteer(invite))(g.t).Wait(), 1, why)
+}
+
+func (g *guild) person() *cluster.User { return &cluster.User{Binary: g.Binary, Home: g.t.TempDir()} }
+
+func TestVolunteersShareAnInviteKeysInviteUpToItsCount(t *testing.T) {
+	t.Parallel()
+	g := newGuild(t, "--count", "12")
+	club, ana, late := g.invite("--volunteers", "club", "--count", "6"), g.invite("--relay", "ana", "--count", "3"), g.invite("--relay", "ben", "--count", "2")
+	ct.Fails(t, g.try("network", "invite", "--dir", g.dir, "--relay", "cem", "--count", "2"), 2, "1 places left")
+	ct.Fails(t, g.try("network", "invite", "--dir", g.dir, "--user", "cem"), 2, "may invite no user")
+	ct.Fails(t, g.try("network", "change", "--dir", g.dir, "--new-key"), 2, "does not let")
+
+	ct.Check(t, g.Records()[0].Kill())
+	g.volunteers(club, 5)
+	g.volunteers(ana, 2)
+	g.awaitVolunteers(7, 6, patience)
+	ct.Check(t, g.Records()[0].Restart(t.Context()))
+	g.volunteers(club, 1)
+	g.awaitVolunteers(8, 7, patience)
+	g.refusesVolunteer(club, "all 6 places")
+
+	g.run("network", "withdraw", "--dir", g.dir, "club#2")
+	g.run("network", "withdraw", "--dir", g.dir, "ana", "--unused")
+	g.refusesVolunteer(ana, "all 3 places")
+	if names := g.awaitVolunteers(7, 6, patience); slices.Contains(names, "guild/club#2") {
+		t.Errorf("the roster has %v", names)
+	}
+
+	g.run("network", "withdraw", "--dir", g.Dir, "guild", "--unused")
+	g.refusesVolunteer(late, "withdrawn the key")
+	ct.Fails(t, g.try("network", "withdraw", "--dir", g.dir, "club", "--timeout", "20s"), 1, "withdrawn")
+	g.awaitVolunteers(7, 6, patience)
+	g.run("network", "withdraw", "--dir", g.Dir, "guild")
+	g.awaitVolunteers(0, 0, patience)
+}
+
+func TestUsersOfOneInviteHaveAQuotaEachAndOutlastItsKey(t *testing.T) {
+	t.Parallel()
+	g := newGuild(t, "--roles", "user", "--quota", "1MB")
+	ct.Fails(t, g.try("network", "invite", "--dir", g.dir, "--user", "school", "--quota", "2MB"), 2, "quota of at most")
+	school := g.invite("--user", "school", "--count", "3")
+	people := []*cluster.User{g.person(), g.person()}
+	for _, person := range people {
+		ct.Check(t, person.Run(t.Context(), "join", school).Err())
+	}
+	g.change("--remove-inviter", "guild")
+	ct.Fails(t, g.person().Run(t.Context(), "join", school), 1, "has since been replaced")
+
+	bob := g.User("bob")
+	for i, person := range people {
+		path, want := ct.Package(t, 0, 600_000, uint64(i))
+		sent := ct.Must(person.Send(t.Context(), path, bob.ID, "--timeout", "2m"))(t)
+		ct.Receive(t, bob, sent.Delivery, want)
+		says(t, bob.Run(t.Context(), "status", sent.Delivery), "guild/school")
+	}
+}
+
+// BenchmarkTwoThousandJoin times how long 2,000 volunteers with one invite take to be on the roster. It needs 64 GB.
+func BenchmarkTwoThousandJoin(b *testing.B) {
+	const crowd = 2000
+	g := newGuild(b, "--count", fmt.Sprint(crowd*b.N))
+	b.ResetTimer()
+	for i := range b.N {
+		g.volunteers(g.invite("--volunteers", "crowd", "--count", fmt.Sprint(crowd)), crowd)
+		g.awaitVolunteers(crowd*(i+1), crowd*(i+1), 15*time.Minute)
+	}
+	b.StopTimer()
+}

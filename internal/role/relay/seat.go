@@ -1,0 +1,42 @@
+package relay
+
+import (
+	"context"
+	"errors"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
+)
+
+// takeSeat finds the relay a place in its invite, if that is shared and it has none yet.
+func (s *shifts) takeSeat(ctx context.Context) error {
+	node := s.Node
+	if node.Relay.SharedInvite == "" {
+		return nil
+	}
+	token, err := network.ParseToken(node.Relay.SharedInvite)
+	if err != nil {
+		return err
+	}
+	client := transport.NewClient(node.Key, s.link)
+	defer client.Close()
+	records := quorum.New(node.Network, node.Key, client)
+	for node.Relay.SharedInvite != "" {
+		member, err := records.Take(ctx, token)
+		switch {
+		case err == nil:
+			node.Relay.Member, node.Relay.SharedInvite = member, ""
+		case errors.Is(err, quorum.ErrRefused):
+			return fault.WithHint(err, "with a new invite, run `baton relay init` on another folder")
+		case progress.Sleep(ctx, idleInterval) != nil:
+			return nil
+		default:
+			s.Log.Warn("it has not joined yet", "err", err)
+		}
+	}
+	s.Log.Info("joined", "volunteer", node.Relay.Member.Terms().Volunteer)
+	return fault.Local.Wrap(node.Save())
+}
