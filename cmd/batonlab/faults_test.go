@@ -48,6 +48,14 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWhileRecordNodesAreReplaced(t *testing.T) {
+	baton := ct.Must(cluster.Build(t.Context(), t.TempDir()))(t)
+	dir := ct.Must(os.MkdirTemp("", "baton-faults-"))(t)
+	report := judged(t, buildLab(t), "faults", "--replace", "--baton", baton, "--dir", dir, "--seed", "1", "--deliveries", "6", "--for", "10s")
+	ct.Check(t, os.RemoveAll(dir))
+	ct.Check(t, ct.Want("the number of changes", report.Counts[checker.Changes], 5))
+}
+
 func TestLoadsShareNothingButBaton(t *testing.T) {
 	names := []string{"ana", "bo", "cy"}
 	c, lab, dir := ct.Start(t, cluster.Options{Relays: 4, Users: names}), buildLab(t), t.TempDir()

@@ -25,6 +25,7 @@ type liveRow struct {
 	RecordBytes int64
 	Wake        time.Duration // record.Ballot.Wake
 	Open        bool          // it has open proposals
+	Unpledged   bool          // it is known not to be record.Ballot.Ending
 }
 
 func inviteOf(offer statement.Offer) network.Invite {
@@ -40,7 +41,7 @@ func toAdmit(id delivery.ID, offer statement.Offer) admission.Offer {
 func newLiveRow(tx *bolt.Tx, b record.Ballot) *liveRow {
 	return &liveRow{
 		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: b.Set.Record().Certificate != nil,
-		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0,
+		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0, Unpledged: !b.Ending(),
 	}
 }
 

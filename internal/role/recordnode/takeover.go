@@ -68,75 +68,75 @@ func (n *node) peers(t *term) []network.Peer {
 	return n.others(t.net.Records)
 }
 
+// A start is what a node has merged so far in a term.
+type start struct {
+	need     epoch.Need // of its peers
+	peers    map[identity.ID]bool
+	pledges  map[identity.ID]wire.Pledges
+	patience <-chan time.Time // set once it has the least of something
+	hasty    bool
+}
+
+func (s *start) enough(need epoch.Need, have int) bool {
+	if have >= need.Least && s.patience == nil {
+		s.patience = time.After(lastPeersWait)
+	}
+	return have >= need.Wanted || s.hasty && have >= need.Least
+}
+
 // catchUp waits until the node has taken over from the epoch before, and has merged from
 // enough peers that an honest one had each write that is done. It reports false if ctx ended first.
 func (n *node) catchUp(ctx context.Context, t *term, seasoned bool, merged <-chan merge) bool {
-	need, peers, pledges := t.net.Size().CatchUp(), map[identity.ID]bool{}, map[identity.ID]wire.Pledges{}
+	s := &start{need: t.net.Size().CatchUp(), peers: map[identity.ID]bool{}, pledges: map[identity.ID]wire.Pledges{}}
 	if seasoned {
-		need.Wanted = need.Least
+		s.need.Wanted = s.need.Least
 	} else if n.store.taken() == blank { // it is known to have lost its disk, if it had one
-		need.Least = need.Wanted
+		s.need.Least = s.need.Wanted
 	}
-	var patience <-chan time.Time
-	warnings := time.Tick(stillStarting)
-	for hasty := false; ; {
-		done, err := n.settle(ctx, t, pledges, func(need epoch.Need, have int) bool {
-			if have >= need.Least && patience == nil {
-				patience = time.After(lastPeersWait)
-			}
-			return have >= need.Wanted || hasty && have >= need.Least
-		}, need, len(peers))
-		if done {
-			close(t.ready)
-			n.log.Info("caught up", "epoch", t.net.Epoch)
-			return true
+	for warnings := time.Tick(stillStarting); ; {
+		err := n.takeOverIfAble(ctx, t, s)
+		if !n.mustTakeOver(t) && s.enough(s.need, len(s.peers)) {
+			break
 		}
 		select {
 		case m := <-merged:
 			if t.net.IsRecordNode(m.from) {
-				peers[m.from] = true
+				s.peers[m.from] = true
 			}
 			if m.pledges != nil {
-				pledges[m.from] = *m.pledges
+				s.pledges[m.from] = *m.pledges
 			}
-		case <-patience:
-			hasty = true
+		case <-s.patience:
+			s.hasty = true
 		case <-warnings:
-			n.log.Warn("waiting for other record nodes to catch up from", "have", len(peers), "need", need.Least, "taken_over", !n.mustTakeOver(t), "err", err)
+			n.log.Warn("waiting for other record nodes to catch up from", "have", len(s.peers), "need", s.need.Least, "taken_over", !n.mustTakeOver(t), "err", err)
 		case <-ctx.Done():
 			return false
 		}
 	}
-}
-
-// settle takes over if it can, and reports whether the node has caught up as well.
-func (n *node) settle(ctx context.Context, t *term, pledges map[identity.ID]wire.Pledges, enough func(epoch.Need, int) bool, need epoch.Need, peers int) (bool, error) {
-	if n.mustTakeOver(t) {
-		own, err := n.pledges(ctx, n.key.ID(), wire.None{})
-		if err != nil {
-			return false, err
-		}
-		pledges[n.key.ID()] = own
-		before := t.net.Previous()
-		switch closers, fellows := takenBy(before, pledges), takenBy(t.net, pledges); {
-		case enough(before.Size().Handover(), len(closers)):
-			err = n.takeOver(ctx, t, closers, before.Size().MayHaveQuorum)
-		case enough(t.net.Size().Latecomer(), len(fellows)):
-			err = n.takeOver(ctx, t, fellows, t.net.Size().MayBeInherited)
-		default:
-			return false, nil
-		}
-		if err != nil {
-			return false, err
-		}
-	}
-	if !enough(need, peers) {
-		return false, nil
-	}
 	if n.store.taken() == blank {
 		_ = n.store.update(ctx, func(x *txn) error { x.setTaken(t.net.Epoch); return nil }) // with a full disk it only starts as strictly again
 	}
-	return true, nil
+	close(t.ready)
+	n.log.Info("caught up", "epoch", t.net.Epoch)
+	return true
+}
+
+func (n *node) takeOverIfAble(ctx context.Context, t *term, s *start) (err error) {
+	if !n.mustTakeOver(t) {
+		return nil
+	}
+	if s.pledges[n.key.ID()], err = n.pledges(ctx, n.key.ID(), wire.None{}); err != nil {
+		return err
+	}
+	before := t.net.Previous()
+	if closers := takenBy(before, s.pledges); s.enough(before.Size().Handover(), len(closers)) {
+		return n.takeOver(ctx, t, closers, before.Size().MayHaveQuorum)
+	}
+	if fellows := takenBy(t.net, s.pledges); s.enough(t.net.Size().Latecomer(), len(fellows)) {
+		return n.takeOver(ctx, t, fellows, t.net.Size().MayBeInherited)
+	}
+	return nil
 }
 
 // takenBy returns the pledges of those nodes of an epoch that have all that came before it.
@@ -183,10 +183,10 @@ func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, bi
 		}
 	}
 	return n.store.update(ctx, func(x *txn) (err error) {
-		for id := range scan(x.tx.Bucket(liveBucket), nil, nil) {
-			err = cmp.Or(err, x.edit(delivery.ID(id), func(b record.Ballot) (record.Ballot, error) {
-				b.Inherited = ending[delivery.ID(id)]
-				return n.learn(b, b.Set, x.now), nil
+		for _, id := range mayBeEnding(x.tx, ending) {
+			err = cmp.Or(err, x.edit(id, func(b record.Ballot) (record.Ballot, error) {
+				b.Inherited = ending[id]
+				return b, nil
 			}))
 		}
 		for _, q := range draws {
@@ -198,6 +198,17 @@ func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, bi
 		}
 		return err
 	})
+}
+
+// mayBeEnding returns the live deliveries that are among others, or may be pledged already.
+// It spares the pause the loading of all the rest.
+func mayBeEnding(tx *bolt.Tx, others map[delivery.ID]bool) (ids []delivery.ID) {
+	for id, value := range scan(tx.Bucket(liveBucket), nil, nil) {
+		if row, err := codec.Decode[liveRow](value); err != nil || !row.Unpledged || others[delivery.ID(id)] {
+			ids = append(ids, delivery.ID(id))
+		}
+	}
+	return ids
 }
 
 // inherit replaces the inherited claims.
@@ -241,11 +252,11 @@ func (s *store) rivalled(serial network.Serial, member identity.ID) (bool, error
 func (n *node) pledges(context.Context, identity.ID, wire.None) (wire.Pledges, error) {
 	return query(n.store, func(tx *bolt.Tx) (wire.Pledges, error) {
 		p := wire.Pledges{Taken: epoch.Number(takenIn(tx)), Claims: inheritedClaims(tx, nil)}
-		for id := range scan(tx.Bucket(liveBucket), nil, nil) {
-			if b, err := n.store.ballotIn(tx, delivery.ID(id)); err != nil {
+		for _, id := range mayBeEnding(tx, nil) {
+			if b, err := n.store.ballotIn(tx, id); err != nil {
 				return p, err
 			} else if b.Ending() {
-				p.Ending = append(p.Ending, delivery.ID(id))
+				p.Ending = append(p.Ending, id)
 			}
 		}
 		for serial, holder := range scan(tx.Bucket(claimsBucket), nil, nil) {
