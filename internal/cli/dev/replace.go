@@ -127,7 +127,7 @@ func (r *replacement) propose(ctx context.Context, operator *authority.Authority
 		}
 	}
 	for _, node := range r.present {
-		if _, err := nodedir.Inspect(node.Dir); err != nil {
+		if _, err := nodedir.Inspect(node.Dir); err != nil || !operator.Network.IsRecordNode(node.ID) {
 			continue
 		}
 		if err := r.run(ctx, "record", "approve", "--dir", node.Dir, filepath.Join(r.Dir, authority.DraftFile)); err != nil {
