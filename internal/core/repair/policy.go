@@ -76,6 +76,10 @@ func (p Policy) Period(holders int, fresh bool) time.Duration {
 	probes := p.Probes
 	if !fresh {
 		probes *= blindFactor
+	} else if holders > 2*probes {
+		// Each probe then takes a new connection, and the roster finds the dead sooner.
+		// So only those are sent that are audits too, even when they come an eighth early.
+		return max(p.Audit*7/6, p.Probe*time.Duration(holders)/time.Duration(probes))
 	}
 	return max(p.Probe, p.Probe*time.Duration(holders)/time.Duration(probes))
 }
