@@ -20,9 +20,10 @@ const (
 
 // A Copy is one relay's part in a lot.
 type Copy struct {
-	Volunteer string
-	State     State
-	Stray     bool // see [Counter.Stray]
+	Volunteer    string
+	State        State
+	Stray        bool // see [Counter.Stray]
+	OutboundOnly bool
 }
 
 // A Count is what one lot has. Each figure counts a volunteer once.
@@ -31,6 +32,16 @@ type Count struct {
 	Anywhere int // those, and the ones that don't count but mean to stay
 	Sure     int // sources that are no strays
 	Sources  int // to copy it from
+	// Unreached says that some copies count, and all of those are on outbound-only relays.
+	Unreached bool
+}
+
+// Missing returns how many more copies the lot needs. One of them must be reachable.
+func (n Count) Missing(copies int) int {
+	if n.Unreached {
+		return max(copies-n.Copies, 1)
+	}
+	return max(copies-n.Copies, 0)
 }
 
 // Endangered reports whether the lot lacks sure sources, and one more loss leaves none.
@@ -83,6 +94,7 @@ func (t *Tallies) Set(lot int, copies []Copy) {
 		n.Anywhere, n.Sure, n.Sources = n.Anywhere+adds.count(anywhere), n.Sure+adds.count(sure), n.Sources+adds.count(source)
 	}
 	n.Copies = len(t.counted[lot])
+	n.Unreached = len(t.counted[lot]) > 0 && !slices.ContainsFunc(copies, func(c Copy) bool { return c.State <= t.upTo && !c.Stray && !c.OutboundOnly })
 	t.counts[lot] = n
 	t.load(lot, 1)
 }
@@ -142,7 +154,7 @@ const (
 
 // Health counts the lots that are in trouble.
 type Health struct {
-	Short      int // with too few copies
+	Short      int // see [Count.Missing]
 	Endangered int // of those; see [Count.Endangered]
 	Lost       int // of those, with no source, in a stripe that has too few others to rebuild them
 }
@@ -152,7 +164,7 @@ func Judge(g geometry.Geometry, copies int, counts []Count) (h Health) {
 	for stripe := range slices.Chunk(counts, g.Width()) {
 		gone := 0
 		for _, n := range stripe {
-			if n.Copies < copies {
+			if n.Missing(copies) > 0 {
 				h.Short++
 			}
 			if n.Endangered(copies) {

@@ -98,7 +98,7 @@ func (c *Counter) count(holdings []Holding, first, lots int) []Count {
 		}
 		for lot := range h.Lots.All() {
 			if lot >= first && lot < first+lots {
-				copies[lot-first] = append(copies[lot-first], Copy{h.Relay.Volunteer, state, c.Stray(lot, &h.Relay, h.Placed)})
+				copies[lot-first] = append(copies[lot-first], Copy{h.Relay.Volunteer, state, c.Stray(lot, &h.Relay, h.Placed), h.Relay.OutboundOnly()})
 			}
 		}
 	}
@@ -108,5 +108,6 @@ func (c *Counter) count(holdings []Holding, first, lots int) []Count {
 // Lacks reports whether another copy of lot on relay is of use, if others give
 // the lot count n. A stray one is only while there are too few of any kind.
 func (c *Counter) Lacks(lot int, n Count, relay *roster.Relay) bool {
-	return n.Copies < c.Copies && (n.Anywhere < c.Copies || !c.Stray(lot, relay, delivery.LotSet{}))
+	wanted := n.Copies < c.Copies || n.Unreached && !relay.OutboundOnly()
+	return wanted && (n.Anywhere < c.Copies || !c.Stray(lot, relay, delivery.LotSet{}))
 }

@@ -52,6 +52,7 @@ const (
 type norm struct {
 	share, most  int     // for which a volunteer counts, and that it may be given
 	room, uplink float64 // medians
+	few          bool    // for an upload: no more than [few] relays are reachable
 }
 
 func (p *Placer) normal() *norm {
@@ -75,6 +76,7 @@ func (p *Placer) normal() *norm {
 		p.norm.share = Share(g, p.cfg.Copies, p.roster)
 	}
 	if p.cfg.Spread > 0 {
+		p.norm.few = fewReachable(p.roster)
 		p.norm.most = uploadShare(g, p.cfg.Copies, p.cfg.Spread, p.roster)
 	}
 	return p.norm
@@ -152,6 +154,7 @@ type search struct {
 	bytes   int64
 	regions []uint32  // of the lot's holders
 	held    []columns // what each of them holds
+	reach   float64   // their uplinks, as far as they are reachable
 
 	best         roster.Relay
 	cost, weight float64 // best's cost, and the weight of all that cost as much
@@ -164,6 +167,7 @@ func (p *Placer) newSearch(lot int, except []string) *search {
 		if h.column == s.column {
 			ofRelay, _ := s.stripe.columnsOf(h.relay, h.volunteer)
 			s.regions, s.held = append(s.regions, h.region), append(s.held, ofRelay)
+			s.reach += float64(h.reach)
 		}
 	}
 	return s
@@ -191,7 +195,8 @@ func (s *search) among(n int, visit func(i int)) {
 
 func (s *search) consider(r *roster.Relay, cost float64) {
 	pending := s.pending[r.ID]
-	if !r.Counts() || r.Free < s.bytes+pending || cost > s.cost || slices.Contains(s.except, r.Volunteer) {
+	cost += s.reachCost(r)
+	if !r.Counts() || math.IsInf(cost, 1) || r.Free < s.bytes+pending || cost > s.cost || slices.Contains(s.except, r.Volunteer) {
 		return
 	}
 	volunteer, usual := nameKey(r.Volunteer), s.normal()
@@ -201,7 +206,7 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 	}
 	room := Room(r) - pending
 	pace, slowness := s.pace(r, room)
-	if s.cfg.Spread > 0 && len(s.roster.Relays()) > few {
+	if s.cfg.Spread > 0 && !usual.few {
 		pace = min(pace, 1) // or a boast would win every pick that has no flawless relay
 	}
 	// A lot that was turned down counts as held, or that would earn an offer of the next.
@@ -238,6 +243,7 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 		} else {
 			weight = min(weight, mostRepairWeight*usual.uplink*weighedSeconds)
 		}
+		weight *= reachWeight(r)
 		if s.weight += weight; s.rng.Float64()*s.weight < weight {
 			s.best = *r
 		}
@@ -258,7 +264,7 @@ func (s *search) pace(r *roster.Relay, room int64) (pace, slowness float64) {
 	default:
 		pace = min(pace, speed)
 	}
-	if len(s.roster.Relays()) <= few { // all get several lots, so the one that would end this one first takes it
+	if usual.few { // all get several lots, so the one that would end this one first takes it
 		return pace, 1 / pace
 	}
 	return pace, max(0, 1/speed-4)

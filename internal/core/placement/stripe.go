@@ -24,11 +24,12 @@ func idKey(id *identity.ID) key { return key(maphash.Bytes(keySeed, id[:])) }
 type Holder struct {
 	relay, volunteer key
 	region           uint32
+	reach            float32 // see [reachOf]
 }
 
 // HolderOf returns r as a holder.
 func HolderOf(r *roster.Relay) Holder {
-	return Holder{idKey(&r.ID), nameKey(r.Volunteer), uint32(nameKey(r.Region))}
+	return Holder{idKey(&r.ID), nameKey(r.Volunteer), uint32(nameKey(r.Region)), reachOf(r)}
 }
 
 // A holding is one copy of a lot.
@@ -36,6 +37,7 @@ type holding struct {
 	relay, volunteer key
 	region           uint32
 	column           uint8
+	reach            float32
 }
 
 // Holders are the copies of one stripe. Each pick reads all of them, so they are
@@ -44,7 +46,7 @@ type Holders struct{ held []holding }
 
 // Add notes a copy.
 func (h *Holders) Add(column int, by Holder) {
-	h.held = append(h.held, holding{by.relay, by.volunteer, by.region, uint8(column)})
+	h.held = append(h.held, holding{by.relay, by.volunteer, by.region, uint8(column), by.reach})
 }
 
 // Clear forgets the copies of one lot.

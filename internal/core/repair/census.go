@@ -47,7 +47,7 @@ func (c Census) Judge(proved []placement.Holding, silent int) (short, sure bool)
 	counter.Share = g.Width()
 	self, listed := c.Roster.Get(c.Self)
 	n := counter.CountStripe(g.Stripe(c.Lot), proved)[g.Column(c.Lot)]
-	if n.Copies >= c.Copies || listed && !c.Placed && !counter.Lacks(c.Lot, n, &self) {
+	if n.Missing(c.Copies) == 0 || listed && !c.Placed && !counter.Lacks(c.Lot, n, &self) {
 		return false, true
 	}
 	return true, silent == 0 || n.Anywhere+silent < c.Copies

@@ -81,7 +81,7 @@ func (d *Duty) refresh(col *column, lot int, now time.Time) {
 			return false
 		}
 		if stray := c.forfeited.Has(lot) || d.counter.Stray(lot, &c.relay, c.placed); !stray || state != placement.Away {
-			col.copies = append(col.copies, placement.Copy{Volunteer: c.relay.Volunteer, State: state, Stray: stray})
+			col.copies = append(col.copies, placement.Copy{Volunteer: c.relay.Volunteer, State: state, Stray: stray, OutboundOnly: c.relay.OutboundOnly()})
 			col.holders = append(col.holders, c)
 		}
 		return false

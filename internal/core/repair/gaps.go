@@ -64,7 +64,7 @@ func (d *Duty) assess(s *stripe, now time.Time) {
 	d.age(s, now)
 	s.strays = false
 	for column, count := range s.Counts {
-		if count.Copies >= d.cfg.Copies && s.columns[column].short == nil {
+		if count.Missing(d.cfg.Copies) == 0 && s.columns[column].short == nil {
 			continue
 		}
 		if l := d.noteCount(s, first+column, now); l != nil {
@@ -103,7 +103,7 @@ func (d *Duty) noteCount(s *stripe, lot int, now time.Time) *shortage {
 	column := d.cfg.Geometry.Column(lot)
 	col := &s.columns[column]
 	count, l := s.Counts[column], col.short
-	if count.Copies >= d.cfg.Copies {
+	if count.Missing(d.cfg.Copies) == 0 {
 		for len(l.orders) > 0 {
 			l.end(l.orders[0])
 		}

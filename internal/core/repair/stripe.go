@@ -79,7 +79,7 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 		expected = v.expected.Counts(g, share)
 	}
 	for column, held := range a.Counts {
-		if held.Copies >= copies {
+		if held.Missing(copies) == 0 {
 			continue
 		}
 		want := copies
@@ -87,7 +87,7 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 			a.Gone, want = a.Gone+1, 1
 		}
 		gap := Gap{
-			Lot: g.Lot(stripe, column), Missing: want - expected[column].Copies, Sources: held.Sources, Sure: held.Sure,
+			Lot: g.Lot(stripe, column), Missing: expected[column].Missing(want), Sources: held.Sources, Sure: held.Sure,
 			Endangered: held.Endangered(copies), Leaving: v.states[column][placement.Leaving],
 		}
 		if held.Sources > 0 {

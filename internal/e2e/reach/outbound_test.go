@@ -2,6 +2,7 @@
 package reach
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,7 +31,7 @@ type scene struct {
 	lots     int
 }
 
-func newScene(t *testing.T, relays, outboundOnly int, flags ...string) *scene {
+func newScene(t *testing.T, relays, outboundOnly int) *scene {
 	t.Parallel()
 	s := &scene{t: t, Cluster: ct.Start(t, cluster.Options{
 		Relays: relays, OutboundOnly: outboundOnly, Records: 4, TimeScale: 60, Users: []string{"alice", "bob", "carol"},
@@ -40,7 +41,7 @@ func newScene(t *testing.T, relays, outboundOnly int, flags ...string) *scene {
 	}
 	var path string
 	path, s.manifest = ct.Package(t, 0, 3_000_000, 1)
-	s.delivery = ct.Must(s.User("alice").Send(t.Context(), path, "bob,carol", flags...))(t).Delivery
+	s.delivery = ct.Must(s.User("alice").Send(t.Context(), path, "bob,carol"))(t).Delivery
 	s.lots = ct.Must(s.User("alice").Custody(t.Context(), s.delivery))(t).Lots
 	return s
 }
@@ -110,23 +111,24 @@ func (s *scene) awaitHeld(relays []*cluster.Node, least int) {
 
 func (s *scene) receive(user string) { ct.Receive(s.t, s.User(user), s.delivery, s.manifest) }
 
-// leaveOneHolder kills every holder but the outbound-only one. The reachable relays
-// that it returns have no room, so they can only be middle relays.
-func (s *scene) leaveOneHolder(middles int) (holder *cluster.Node, others []*cluster.Node) {
-	holder, first := s.with(true)[0], s.with(false)
-	ct.Check(s.t, s.held([]*cluster.Node{holder}, 1))
-	others = s.add(middles)
+// leaveOnlyOutbound kills every reachable holder. The relays that it returns in their
+// place have no room, so they can only be middle relays and keepers.
+func (s *scene) leaveOnlyOutbound(middles int) []*cluster.Node {
+	ct.Check(s.t, s.held(s.with(true), 1))
+	first := s.with(false)
+	others := s.add(middles)
 	for _, node := range others {
 		ct.Check(s.t, s.Operator().Run(s.t.Context(), "relay", "set", "--dir", node.Dir, "--capacity", "1kB").Err())
 		ct.Check(s.t, node.Restart(s.t.Context()))
 	}
 	s.kill(first...)
-	return holder, others
+	return others
 }
 
 func TestTheOnlyHolderLeftIsOutboundOnlyAndItsMiddleRelaysDie(t *testing.T) {
 	s := newScene(t, 3, 1)
-	holder, _ := s.leaveOneHolder(4)
+	holder := s.with(true)[0]
+	s.leaveOnlyOutbound(4)
 	s.receive("bob") // while it looks for other middle relays
 
 	s.awaitMiddles(holder, 3)
@@ -150,7 +152,7 @@ func TestMiddleRelaysThatLie(t *testing.T) {
 			ct.Check(t, node.Restart(t.Context()))
 		}
 	}
-	holder, middles := s.leaveOneHolder(3)
+	holder, middles := s.with(true)[0], s.leaveOnlyOutbound(3)
 	corrupt("meddle", middles[:2]...) // nothing shows that to the relay, so it keeps them
 	s.awaitMiddles(holder, 3)
 	s.receive("bob")
@@ -163,7 +165,7 @@ func TestMiddleRelaysThatLie(t *testing.T) {
 
 func TestOutboundOnlyRelaysAreRepairedAuditedAndDrained(t *testing.T) {
 	s := newScene(t, 8, 5)
-	ct.Check(t, s.held(s.Relays(), 3))
+	ct.Check(t, errors.Join(s.held(s.Relays(), 3), s.held(s.with(false), 1)))
 	custody := ct.Must(s.User("bob").Custody(t.Context(), s.delivery))(t)
 	ct.Check(t, ct.Want("the least copies", custody.MinCopies, 3))
 
@@ -184,4 +186,16 @@ func TestOutboundOnlyRelaysAreRepairedAuditedAndDrained(t *testing.T) {
 	if !strings.Contains(status.Stdout, "outbound-only, via 127.0.0.1:") {
 		t.Errorf("relay status does not say how it is called:\n%s%s", status.Stdout, status.Stderr)
 	}
+}
+
+func TestALotWhoseHoldersAreAllOutboundOnlyGetsAReachableOne(t *testing.T) {
+	s := newScene(t, 3, 2)
+	s.add(1, "--outbound-only", "1")
+	s.leaveOnlyOutbound(1)
+	s.awaitHeld(s.with(true), 3)
+	ct.Eventually(t, patience, func() error {
+		custody, _ := s.User("bob").Custody(t.Context(), s.delivery)
+		return errors.Join(ct.Want("the least copies", custody.MinCopies, 3), ct.Want("the verdict", custody.Verdict, "short"))
+	})
+	s.awaitHeld(s.add(1), 1)
 }

@@ -28,6 +28,7 @@ type lot struct {
 	moved         int
 	served        time.Duration // for how long bytes of it have been under way
 	listed, stuck bool
+	strained      bool // its spliced sources are needed too
 }
 
 // A source is a peer's part in a lot.
@@ -37,6 +38,7 @@ type source struct {
 	rows, coming delivery.RowSet
 	refused      delivery.RowSet // not to be tried during the rest
 	rest         backoff
+	spliced      bool // see [Scheduler.isSpliced]
 	busy         bool // the refusal says nothing against the peer
 }
 
@@ -58,6 +60,13 @@ func (b *backoff) holds(now time.Time) bool { return now.Before(b.until) }
 
 // usable returns the rows that may be moved with the source now.
 func (o *source) usable(now time.Time) delivery.RowSet {
+	if o.inReserve() {
+		return o.alone(o.able(now), now)
+	}
+	return o.able(now)
+}
+
+func (o *source) able(now time.Time) delivery.RowSet {
 	switch {
 	case !o.peer.works(now):
 		return delivery.RowSet{}
@@ -130,7 +139,7 @@ func (s *Scheduler) Offer(name frame.Lot, offer Source) {
 		o = &source{lot: l, peer: p}
 		l.sources, p.sources = append(l.sources, o), append(p.sources, o)
 	}
-	p.uplink = cmp.Or(offer.Uplink, p.uplink)
+	p.uplink, o.spliced = cmp.Or(offer.Uplink, p.uplink), s.isSpliced(p.to)
 	had := o.rows.Union(o.coming)
 	o.rows, o.coming = offer.Rows.Without(offer.Coming), offer.Coming
 	for row := range had.Without(o.rows).Without(o.coming).All() {

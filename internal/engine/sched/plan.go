@@ -147,6 +147,7 @@ func (s *Scheduler) survey() []*lot {
 	s.wanting = s.wanting[:0]
 	for _, l := range s.active {
 		s.noteStuck(l)
+		s.judgeStrain(l)
 		for _, o := range l.sources {
 			if p := o.peer; p.down && len(p.flows) == 0 && !p.rest.holds(s.now) && s.makeRoom() {
 				s.dial(p)

@@ -23,7 +23,7 @@ func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 	var rate float64
 	for _, o := range l.sources {
 		switch p := o.peer; {
-		case !p.works(s.now):
+		case !p.works(s.now), o.inReserve():
 		case p.owed == 0:
 			return s.now
 		default:

@@ -38,6 +38,8 @@ type Config struct {
 	FirstConn machine.Conn
 	// LeastPlaces is how many flows may be busy at any rate, if that is more than usual.
 	LeastPlaces int
+	// CalledBack, if set, reports whether outbound-only peers call the machine back.
+	CalledBack func() bool
 	// Greet, if set, is called for each new connection before anything is sent on
 	// it, and may add effects but not call the scheduler. home says that
 	// [Scheduler.Send] uses conn from now on: what was asked on an earlier one is lost.

@@ -1,0 +1,43 @@
+package sched
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+)
+
+// isSpliced reports whether bytes to and from a peer would cost a middle relay's link as well.
+func (s *Scheduler) isSpliced(to network.Peer) bool {
+	return network.OutboundOnly(to.Addr) && (s.config.CalledBack == nil || !s.config.CalledBack())
+}
+
+// inReserve reports whether a source is left out while others can do its work.
+func (o *source) inReserve() bool { return o.spliced && !o.lot.strained }
+
+// alone returns those of a source's rows that it has begun, or that only spliced sources can move.
+func (o *source) alone(rows delivery.RowSet, now time.Time) delivery.RowSet {
+	var others delivery.RowSet
+	for _, other := range o.lot.sources {
+		if !other.spliced {
+			others = others.Union(other.able(now))
+		}
+	}
+	for _, c := range o.lot.queue {
+		if !c.started {
+			break
+		} else if c.bound == o.peer {
+			others.Remove(c.Row)
+		}
+	}
+	return rows.Without(others)
+}
+
+// judgeStrain calls on a lot's spliced sources if the others would end it late.
+func (s *Scheduler) judgeStrain(l *lot) {
+	l.strained = false
+	if i := slices.IndexFunc(l.sources, func(o *source) bool { return o.spliced && o.peer.works(s.now) }); i >= 0 {
+		l.strained = s.Late(s.EndOf(l.name), s.fresh(l.sources[i].peer, l.left/len(l.sources), true))
+	}
+}
