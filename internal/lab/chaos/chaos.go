@@ -131,7 +131,7 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 	names := []string{"ana", "bo", "cy", "di", "ed", "flo"}
 	made, err := cluster.Start(ctx, cluster.Options{
 		Binary: l.Baton, Dir: l.netDir(), Relays: l.shape.relays, Records: l.shape.records,
-		Users: names, Capacity: l.capacity, TimeScale: l.timeScale,
+		Users: names, Capacity: l.capacity, TimeScale: l.timeScale, OutboundOnly: l.homeRelays(),
 	})
 	if err != nil {
 		return err
@@ -162,6 +162,10 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 		l.budget.mostLosers = copies - 1
 	}
 	l.castLiars(random)
+	if reachable := len(l.relays) - l.homeRelays(); reachable < len(l.relays) {
+		l.check(l.relays[reachable-1].moveHome())
+		l.castMiddleLiar()
+	}
 	if l.budget.mostUnsound = mostUnsound; l.Replace {
 		l.check(l.addSuccessors(ctx, made))
 	}

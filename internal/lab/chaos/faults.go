@@ -41,7 +41,17 @@ var kinds = []kind{
 	{"gone for good", 1, (*machine).isRelay, true, (*blow).goneForGood},
 }
 
-func drawKind(random *rand.Rand) kind {
+// homeKinds are drawn beside the others where some relays are outbound-only.
+var homeKinds = []kind{
+	{"router forgets", 10, atHome, false, (*blow).routerForgets},
+	{"middle relays die", 5, func(m *machine) bool { return m.outboundOnly }, false, (*blow).middlesDie},
+}
+
+func (l *lab) drawKind(random *rand.Rand) kind {
+	kinds := kinds
+	if l.homeRelays() > 0 {
+		kinds = slices.Concat(kinds, homeKinds)
+	}
 	for {
 		if k := kinds[random.IntN(len(kinds))]; random.IntN(12) < k.weight {
 			return k

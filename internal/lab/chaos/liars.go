@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"baton/internal/lab/history"
@@ -17,11 +18,11 @@ func (l *lab) castLiars(random *rand.Rand) {
 		return
 	}
 	draw := func(role nodedir.Role) string {
-		lies := liar.Lies(role)
+		lies := slices.DeleteFunc(liar.Lies(role), onlyAsMiddle)
 		return lies[random.IntN(len(lies))]
 	}
 	for _, m := range l.relays[:2+random.IntN(4)] {
-		if lie := draw(nodedir.Relay); onlyAsKeeper(lie) || l.budget.spend(m) {
+		if lie := draw(nodedir.Relay); !m.outboundOnly && (onlyAsKeeper(lie) || l.budget.spend(m)) {
 			m.lie, m.honest = lie, l.Seed%3 != 0
 		}
 	}
@@ -30,6 +31,15 @@ func (l *lab) castLiars(random *rand.Rand) {
 		l.budget.lyingRecords++
 	}
 }
+
+// castMiddleLiar has one more relay lie, to the callers of the outbound-only ones.
+func (l *lab) castMiddleLiar() {
+	if i := slices.IndexFunc(l.relays, func(m *machine) bool { return m.lie == "" && !m.outboundOnly && !m.mapped }); i >= 0 {
+		l.relays[i].lie = []string{"meddle", "strand"}[l.Seed%2]
+	}
+}
+
+func onlyAsMiddle(lie string) bool { return lie == "meddle" || lie == "strand" }
 
 func onlyAsKeeper(lie string) bool { return lie == "idle" || lie == "mislead" || lie == "pad" }
 
@@ -61,6 +71,6 @@ func (m *machine) reform(start time.Time) {
 	}
 	m.restartAs(true)
 	m.lab.history.Add(history.Event{Start: start, Fault: &history.Fault{
-		Kind: "lying " + m.role + " (" + m.lie + ")", Nodes: []string{m.name}, Liar: m.addr, Live: true, Loses: !onlyAsKeeper(m.lie),
+		Kind: "lying " + m.role + " (" + m.lie + ")", Nodes: []string{m.name}, Liar: m.addr, Live: true, Loses: !onlyAsKeeper(m.lie) && !onlyAsMiddle(m.lie),
 	}})
 }

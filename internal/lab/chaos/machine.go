@@ -36,6 +36,8 @@ type machine struct {
 	clock           *Clock
 	lie             string // what it tells, if it is a liar
 
+	outboundOnly, mapped bool // it has no inbound port, or one that a router may forget
+
 	claimed atomic.Bool // by a lane of faults
 	gone    atomic.Bool // for good
 	absent  atomic.Bool // a record node before or after its time
@@ -58,7 +60,7 @@ func (l *lab) newMachine(ctx context.Context, node *cluster.Node) (*machine, err
 	}
 	m := &machine{
 		lab: l, name: node.Name, role: node.Role, dir: node.Dir, addr: node.Addr, port: int(addr.Port()),
-		command: node.Command, store: filepath.Join(node.Dir, "store"), holds: 1,
+		command: node.Command, store: filepath.Join(node.Dir, "store"), holds: 1, outboundOnly: node.OutboundOnly,
 	}
 	if m.clock, err = NewClock(filepath.Join(l.work, m.name+".clock")); err != nil {
 		return nil, err

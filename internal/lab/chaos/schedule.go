@@ -61,7 +61,7 @@ func (l *lab) strike(ctx context.Context, random *rand.Rand) {
 }
 
 func (l *lab) strikeOne(ctx context.Context, random *rand.Rand, targets []*machine) {
-	kind := drawKind(random)
+	kind := l.drawKind(random)
 	b := &blow{lab: l, random: rand.New(rand.NewPCG(random.Uint64(), 0)), length: between(random, 100*time.Millisecond, 1500*time.Millisecond)}
 	if random.IntN(10) == 0 {
 		b.length *= 4 // past the time after which a relay is repaired around
