@@ -64,6 +64,7 @@ func Play(ctx context.Context, stage Stage, w workload.Workload) (_ Played, err 
 	p.network.Desk = desk.Host
 	if err = p.setUp(ctx); err == nil {
 		err = p.run(ctx)
+		p.countHomes(ctx)
 	}
 	if err := errors.Join(err, p.network.Stop()); err != nil {
 		return Played{}, err
@@ -96,6 +97,9 @@ func (p *play) plan() (desk *port) {
 
 // setUp returns once every machine has its nodes, users and sources ready.
 func (p *play) setUp(ctx context.Context) error {
+	if err := p.moveHome(ctx); err != nil {
+		return err
+	}
 	if _, err := p.meet(ctx, "linked", ""); err != nil {
 		return err
 	}

@@ -18,18 +18,21 @@ type Played struct {
 	ClientBytes int64              `json:"client_bytes"` // the most memory of any
 	RelayBytes  int64              `json:"relay_bytes"`
 	// Busiest has, for each machine, the share of its cores that was busy in its busiest 10 s.
-	Busiest []float64 `json:"busiest"`
+	Busiest []float64      `json:"busiest"`
+	Homes   workload.Homes `json:"homes"`
 }
 
 func (p *Played) add(other Played) {
 	p.Outcomes, p.Busiest = append(p.Outcomes, other.Outcomes...), append(p.Busiest, other.Busiest...)
 	p.ClientBytes, p.RelayBytes = max(p.ClientBytes, other.ClientBytes), max(p.RelayBytes, other.RelayBytes)
+	p.Homes.Add(other.Homes)
 }
 
 // Text returns the table of stretches, and the first trips of p.Outcomes.
 func (p Played) Text(worst int) string {
 	var text strings.Builder
 	workload.WriteTable(&text, p.Outcomes)
+	p.Homes.Write(&text, p.Outcomes)
 	for _, o := range p.Outcomes[:min(worst, len(p.Outcomes))] {
 		fmt.Fprintf(&text, "delivery %d, recipient %d: %.0f Mbit/s in region %d, from %.0f s, needs %.0f s, stretch %.3f %.200s\n",
 			o.Delivery, o.Recipient, o.Link.Mbit, o.Link.Region, o.Started.Seconds(), o.Needs().Seconds(), o.Stretch(), o.Error)

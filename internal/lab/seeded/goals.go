@@ -22,6 +22,8 @@ func workloadScenarios() (scenarios []Scenario) {
 		}
 		if strings.HasSuffix(name, "-cut") {
 			s.goals = cutGoals
+		} else if strings.HasSuffix(name, "-homes") {
+			s.goals = homeGoals
 		} else if strings.HasSuffix(name, "-overload") {
 			s.goals, s.limit = overloadGoals, 5*s.limit
 		}

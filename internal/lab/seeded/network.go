@@ -66,6 +66,7 @@ func New(work workload.Workload) (*Network, error) {
 	for _, relay := range work.Relays {
 		net.addRelay(relay)
 	}
+	net.moveHome()
 	for _, plan := range work.Deliveries {
 		if err := net.addDelivery(plan); err != nil {
 			return nil, err

@@ -104,6 +104,7 @@ func (net *Network) keepRoster() {
 }
 
 func (r *Relay) checkIn() {
+	r.keepMiddles(r.net.roster)
 	r.heardAt, r.entry.Boot = r.net.Elapsed(), r.boot
 	if free := r.entry.Capacity - r.store.used; roster.SpaceMoved(r.entry.Free, free, r.entry.Capacity, len(r.net.Relays), false) {
 		r.entry.Free = free

@@ -17,7 +17,9 @@ import (
 func Report(to io.Writer, results []Result, worst int) {
 	var trips []Trip
 	var outcomes []workload.Outcome
+	var homes workload.Homes
 	for _, r := range results {
+		homes.Add(r.Homes)
 		for _, t := range r.Trips {
 			trips, outcomes = append(trips, t), append(outcomes, t.Outcome)
 		}
@@ -25,6 +27,7 @@ func Report(to io.Writer, results []Result, worst int) {
 	workload.WriteTable(to, outcomes)
 	fmt.Fprintln(to)
 	reportRelays(to, results)
+	homes.Write(to, outcomes)
 	reportUsers(to, trips)
 	if worst > 0 {
 		fmt.Fprintln(to)

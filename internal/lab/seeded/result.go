@@ -25,6 +25,7 @@ type Result struct {
 	// Stored is what the relays have set aside at the end, and Due what the copies of
 	// the deliveries that they keep need.
 	Stored, Due int64
+	Homes       workload.Homes
 }
 
 // A Trip is an outcome, and what only a model can know of it.
@@ -57,6 +58,7 @@ func (t *Transfer) trip() Trip {
 // Result returns how the run stands.
 func (net *Network) Result() Result {
 	result := Result{Seed: net.Work.Seed, Hash: net.Hash(), Steps: net.Steps, Seconds: net.meter.seconds, Mends: map[hold.Outcome]int{}}
+	result.Homes = net.homes()
 	for _, t := range net.Transfers {
 		result.Trips = append(result.Trips, t.trip())
 	}

@@ -21,6 +21,15 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	}
 }
 
+func TestRandomFaultsAmongOutboundOnlyRelaysBreakNoPromise(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(quickSeeds / 4) {
+		if result := randomHomes.Run(seed, nil); result.Broken != nil {
+			t.Errorf("batonlab seeded random-homes --seed %d: %v", seed, result.Broken)
+		}
+	}
+}
+
 func TestScenariosMeetTheirGoals(t *testing.T) {
 	for _, s := range slices.Concat(faultScenarios, sendScenarios, parityScenarios) {
 		t.Run(s.Name, func(t *testing.T) {

@@ -65,10 +65,10 @@ var sizes = []size{
 }
 
 // Names returns what [Named] takes: "full", which runs from seeds, "small" for the
-// processes of one machine, and "machines" for a hundred; each also with "-cut" and "-overload".
+// processes of one machine, and "machines" for a hundred; each also with "-cut", "-overload" and "-homes".
 func Names() (names []string) {
 	for _, s := range sizes {
-		names = append(names, s.name, s.name+"-cut", s.name+"-overload")
+		names = append(names, s.name, s.name+"-cut", s.name+"-overload", s.name+"-homes")
 	}
 	return names
 }
@@ -83,6 +83,8 @@ func Named(name string, seed uint64) (Workload, error) {
 			return s.draw(seed).WithCut(), nil
 		case s.name + "-overload":
 			return s.draw(seed).Overloaded(), nil
+		case s.name + "-homes":
+			return s.draw(seed).WithHomes(), nil
 		}
 	}
 	return Workload{}, fmt.Errorf("there is no workload %q, only %s", name, strings.Join(Names(), ", "))

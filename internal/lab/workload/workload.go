@@ -88,6 +88,8 @@ type Relay struct {
 	DiskBytes int64
 	// HalfHidden relays exchange no packets with a fixed half of the users and other relays.
 	HalfHidden bool
+	// OutboundOnly relays are behind a router that lets nothing in.
+	OutboundOnly bool
 }
 
 // A Delivery is one new file and the people who move it.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 )
 
@@ -49,15 +50,18 @@ func TestEveryClassIsThereAndThePeakIsHigh(t *testing.T) {
 
 // Figures of different builds compare only while this holds.
 func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
-	hash := sha256.New()
+	first, homes := sha256.New(), sha256.New()
 	for _, name := range Names() {
-		w := named(t, name, 1)
+		w, hash := named(t, name, 1), first
+		if strings.HasSuffix(name, "-homes") {
+			hash = homes
+		}
 		fmt.Fprintf(hash, "%v %v %v %.0f", w.Records, w.Faults, w.Keep, w.Uplink())
 		for _, d := range w.Deliveries {
 			fmt.Fprint(hash, d.Bytes/1000, d.Sender, d.Recipients)
 		}
 	}
-	if got, want := fmt.Sprintf("%x", hash.Sum(nil)[:8]), "a2f1aa880f0ded74"; got != want {
+	if got, want := fmt.Sprintf("%x %x", first.Sum(nil)[:8], homes.Sum(nil)[:8]), "a2f1aa880f0ded74 871fca65d4ff1b10"; got != want {
 		t.Errorf("the workloads hash to %s, not %s", got, want)
 	}
 }

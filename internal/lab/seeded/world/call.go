@@ -71,7 +71,7 @@ func (p *process) callSocket(to *Node) *socket {
 // if it does not arrive. It loads both links, and costs far less to model than a call.
 func (n *Node) Post(to *Node, bytes int) (time.Duration, bool) {
 	w := n.world
-	if !n.Reaches(to) {
+	if !n.Reaches(to) || to.OutboundOnly && !to.rings(n) {
 		return 0, false
 	}
 	packets := (bytes + callExtra + payloadBytes - 1) / payloadBytes

@@ -30,6 +30,7 @@ type Node struct {
 	// OnFinish, if set, is called then.
 	OnFinish func(error)
 	Counts
+	Way
 
 	world            *World
 	number           uint64
@@ -66,7 +67,7 @@ func (w *World) AddAs(id identity.ID, name string, link Link) *Node {
 func (n *Node) World() *World { return n.world }
 
 // Peer returns what others dial.
-func (n *Node) Peer() network.Peer { return network.Peer{ID: n.ID, Addr: n.Name + ":1"} }
+func (n *Node) Peer() network.Peer { return network.Peer{ID: n.ID, Addr: n.addr()} }
 
 // Link returns the node's link.
 func (n *Node) Link() Link { return n.link }
@@ -77,6 +78,7 @@ func (n *Node) SetLink(link Link) {
 	depth := cmp.Or(link.Queue, 50*time.Millisecond)
 	n.up.set(link.Up, depth)
 	n.down.set(link.Down, depth)
+	n.splices.set(link.Up/2, depth)
 }
 
 // Scale multiplies the rates of the node's link.

@@ -18,10 +18,11 @@ const (
 // A pipe is one direction of a TCP connection. It counts its stream in bytes and
 // its window in packets, as Linux does.
 type pipe struct {
-	from *socket
-	path time.Duration // one way
-	loss float64
-	dead bool
+	from   *socket
+	path   time.Duration // one way
+	middle *Node         // through which it is spliced, or nil
+	loss   float64
+	dead   bool
 
 	items  fifo[item]
 	taken  int // the first item that the socket has not taken

@@ -79,7 +79,11 @@ func (p *process) dial(to *Node) *socket {
 	p.own(client)
 	client.out.begin(client, syn, clientHello, clientFinished)
 	server.out.begin(server, synAck, serverHello)
-	client.out.release(syn)
+	if to.OutboundOnly {
+		client.ring()
+	} else {
+		client.out.release(syn)
+	}
 	n.After(dialTimeout, func() {
 		if !client.open {
 			client.fail(ErrTimeout)
@@ -125,7 +129,7 @@ func (s *socket) abort() {
 
 func (s *socket) reset(why error) {
 	n, peer := s.node, s.peer
-	if w := n.world; n.Reaches(peer.node) && !peer.out.dead {
+	if w := n.world; s.connects() && !peer.out.dead {
 		wait := n.up.backlog(w.now) + w.RoundTrip(n, peer.node)/2 + peer.node.down.backlog(w.now)
 		w.After(max(wait, s.out.lastArrival-w.now+1), func() { peer.broke(why) })
 	}

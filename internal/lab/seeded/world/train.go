@@ -39,7 +39,9 @@ func (p *pipe) launch(what hole, start int64) {
 	t.lose(n.up.carry(w.now, w.now, t.packets, t.eachBytes), true)
 	last := max(n.up.freeAt, first+t.spread)
 	t.spread = last - first
-	if !n.Reaches(to) {
+	if p.middle != nil {
+		last += t.cross()
+	} else if !n.Reaches(to) {
 		t.lose(0, true)
 	}
 	p.loseAtRandom(t, n.link.Loss+to.link.Loss)
