@@ -69,6 +69,24 @@ func (s *Set) dates() map[digest.Hash]time.Time {
 	return dates
 }
 
+// Backdates reports whether news has a stamp of a node that has retired, and would
+// show an earlier time than s does.
+func (s *Set) Backdates(news *Set) bool {
+	present := s.net.Newest()
+	if present.Epoch == epoch.First || !slices.ContainsFunc(news.items(), func(it *item) bool {
+		return it.kind() == kindStamp && !s.holds(it) && !present.IsRecordNode(it.author)
+	}) {
+		return false
+	}
+	after := news.dates()
+	for hash, at := range s.dates() {
+		if roundUp(after[hash]).Before(roundUp(at)) {
+			return true
+		}
+	}
+	return false
+}
+
 // Undated returns the statements that need more stamps, and have none that node
 // gave in the newest epoch. The zero id is no node.
 func (s *Set) Undated(node identity.ID) (undated []digest.Hash) {

@@ -98,7 +98,7 @@ func TestAnInviteIsSpentOnceAcrossEpochs(t *testing.T) {
 	check(t, n.as(dave).Join(t.Context(), dave.Membership))
 }
 
-func TestRetiredKeysReleaseNothing(t *testing.T) {
+func TestRetiredKeysReleaseAndDateNothing(t *testing.T) {
 	t.Parallel()
 	n := startNet(t, netOptions{})
 	live, ended := n.handOff(statement.Offer{}, n.bob), n.handOff(statement.Offer{}, n.bob)
@@ -120,6 +120,14 @@ func TestRetiredKeysReleaseNothing(t *testing.T) {
 	n.awaitRelease(ended, record.Delivered) // anew
 	if after := n.read(ended); after.HandedOff.After(before.HandedOff) || after.Signers.Epoch != 1 {
 		t.Errorf("the handoff was at %s, and is at %s in epoch %d", before.HandedOff, after.HandedOff, after.Signers.Epoch)
+	}
+
+	for _, key := range former.Nodes[:2] {
+		stamp := statement.Stamp{Delivery: ended.ID, For: ended.Complete(n.bob).Hash(), Time: 1}
+		_ = n.as(n.bob).Write(t.Context(), ended.ID, former.Sign(key, stamp)) // the first may change nothing
+	}
+	if bob, _ := n.read(ended).Recipient(n.bob.ID()); bob.Time.Before(before.HandedOff.Add(-time.Second)) {
+		t.Errorf("two former nodes date the receipt at %s", bob.Time)
 	}
 
 	later := n.handOff(statement.Offer{Epoch: 1}, n.bob)

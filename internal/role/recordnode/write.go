@@ -64,10 +64,12 @@ func (n *node) verify(id delivery.ID, entries []record.Entry) (record.Ballot, *r
 		return b, nil, err
 	}
 	verified, err := b.Set.Add(b.Set.WithoutSecondReceipts(entries)...)
-	if err == nil {
-		err = n.checkForged(b, verified)
+	if err != nil {
+		return b, nil, err
+	} else if b.Set.Backdates(verified) { // if it is true, a peer has it, and the next merge brings it
+		return b, nil, wire.Unavailable.Refuse("a former record node's stamp is taken only from the present ones")
 	}
-	return b, verified, err
+	return b, verified, n.checkForged(b, verified)
 }
 
 // learn returns b with the entries of verified, and the node's stamps on them.
