@@ -26,7 +26,14 @@ func onPackageOrLink[T any](cmd *cobra.Command, text string, work func(context.C
 		}
 		text = string(given)
 	} else if !network.IsDeliveryLink(text) {
-		return onPackage(cmd, program.Patient, text, work)
+		return asUser(cmd, program.Patient, func(ctx context.Context, user *account.Account) (result T, _ error) {
+			user.AskRoster(ctx)
+			err := user.FindEarly(ctx, text, func(ctx context.Context, id delivery.ID) (err error) {
+				result, err = work(ctx, user, id)
+				return err
+			})
+			return result, err
+		})
 	}
 	link, err := network.ParseDeliveryLink(text)
 	if err != nil {

@@ -35,6 +35,8 @@ type recipient struct {
 	*Transfer
 	net       *Network
 	pieces    []pieceState // by index in the plain stream
+	confirmed bool         // by a quorum; the machine begins on the first answer
+	prepare   bool         // has been asked for
 	listed    bool
 	collected bool
 	committed bool
@@ -66,10 +68,23 @@ func (r *recipient) run() {
 	}
 	roots, first := digest.Size*d.Geometry.Lots(), wholeRecordBytes+hintBytes*len(r.signers(d.Geometry.Width()))
 	if roots <= wire.MaxEnclosedBytes {
-		r.net.quorum(r.Node, recordCall{request: askBytes, reply: first + roots}, begin)
-		return
+		first, roots = first+roots, 0
 	}
-	r.net.quorum(r.Node, recordCall{request: askBytes, reply: first}, func() { r.net.nearest(r.Node, roots, begin) })
+	begun := false
+	answered := func() {
+		if !begun && roots > 0 {
+			r.net.nearest(r.Node, roots, begin)
+		} else if !begun {
+			begin()
+		}
+		begun = true
+	}
+	r.confirmed, r.prepare = false, false
+	r.net.callRecords(r.Node, recordCall{request: askBytes, reply: first}, answered, func() {
+		if r.confirmed = true; r.prepare {
+			r.do(download.Prepare{})
+		}
+	})
 }
 
 // signers returns the roll call's claims to the lots below a limit, by relays that are on the roster.
@@ -96,6 +111,9 @@ func (r *recipient) do(job machine.Job) {
 	case download.Search:
 		r.search(j.Reach)
 	case download.Prepare:
+		if r.prepare = true; !r.confirmed {
+			return
+		}
 		r.checkWritten(r.Of.Geometry.ListingPieces())
 		r.listed = true
 		r.TellAfter(2*userSync, r.plan())

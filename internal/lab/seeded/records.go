@@ -25,6 +25,11 @@ type recordCall struct {
 
 // quorum makes a call to all record nodes, again and again until a quorum answers one.
 func (net *Network) quorum(from *world.Node, call recordCall, done func()) {
+	net.callRecords(from, call, func() {}, done)
+}
+
+// callRecords is [Network.quorum], which also tells of each answer.
+func (net *Network) callRecords(from *world.Node, call recordCall, each, done func()) {
 	answers, failures := 0, 0
 	for _, node := range net.Records {
 		from.Call(node, call.request, recordTimeout, func(reply world.Reply) {
@@ -34,6 +39,7 @@ func (net *Network) quorum(from *world.Node, call recordCall, done func()) {
 			}
 			node.After(wait, func() {
 				reply(call.reply, func() {
+					each()
 					if answers++; answers == net.Config.Quorum() {
 						done()
 					}
@@ -41,7 +47,7 @@ func (net *Network) quorum(from *world.Node, call recordCall, done func()) {
 			})
 		}, func(error) {
 			if failures++; failures == len(net.Records)-net.Config.Quorum()+1 {
-				from.After(retryAfter, func() { net.quorum(from, call, done) })
+				from.After(retryAfter, func() { net.callRecords(from, call, each, done) })
 			}
 		})
 	}

@@ -78,6 +78,11 @@ func (c *Client) Catalog(ctx context.Context) (Catalog, error) {
 // with prefix, as [Client.Read] does and in one round trip. The error is of class
 // [fault.NotFound] for none, and [fault.Usage] for several.
 func (c *Client) Resolve(ctx context.Context, prefix string) (*record.Record, error) {
+	return c.ResolveShowing(ctx, prefix, nil)
+}
+
+// ResolveShowing is [Client.Resolve], which meanwhile offers seen the first answers, if it is not nil.
+func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- Glimpse) (*record.Record, error) {
 	c = c.now()
 	prefix = strings.ToLower(strings.TrimSpace(prefix))
 	if prefix == "" || len(prefix) > 2*digest.Size || strings.Trim(prefix, "0123456789abcdef") != "" {
@@ -86,6 +91,11 @@ func (c *Client) Resolve(ctx context.Context, prefix string) (*record.Record, er
 	nonce, began := newNonce(), time.Now()
 	l := c.askLists(ctx, wire.ListRequest{Prefix: prefix, Show: &nonce})
 	defer l.stop()
+	for node := range l.calls {
+		if seen != nil {
+			go l.glimpse(ctx, node, nonce, seen)
+		}
+	}
 	ids, err := l.gather(ctx)
 	switch {
 	case err != nil:

@@ -54,27 +54,35 @@ func (a *Account) Close() {
 // Find returns the delivery that text names: its id, its root, or a unique
 // start of either. A link that the user has used will do too.
 func (a *Account) Find(ctx context.Context, text string) (delivery.ID, error) {
+	found, err := a.find(ctx, text, nil)
+	if err != nil {
+		return delivery.ID{}, err
+	}
+	return found.ID, nil
+}
+
+func (a *Account) find(ctx context.Context, text string, seen chan<- quorum.Glimpse) (*record.Record, error) {
 	if link, err := network.ParseDeliveryLink(text); err == nil {
 		text = link.Delivery.String()
 	}
 	prefix := strings.ToLower(strings.TrimSpace(text))
 	if prefix == "" {
-		return delivery.ID{}, fault.Usage.Errorf("the delivery's id is empty")
+		return nil, fault.Usage.Errorf("the delivery's id is empty")
 	}
 	if len(prefix) > 2*digest.Size || strings.Trim(prefix, "0123456789abcdef") != "" {
-		return delivery.ID{}, withListHint(fault.NotFound.Errorf("no such delivery: an id or a root is at most %d hex digits", 2*digest.Size))
+		return nil, withListHint(fault.NotFound.Errorf("no such delivery: an id or a root is at most %d hex digits", 2*digest.Size))
 	}
 	a.Progress.Phase("finding the delivery", 0)
 	var began time.Time
 	found, err := progress.Await(ctx, a.Progress, func() (*record.Record, error) {
 		began = time.Now()
-		return a.Records.Resolve(ctx, prefix)
+		return a.Records.ResolveShowing(ctx, prefix, seen)
 	})
 	if err != nil {
-		return delivery.ID{}, withListHint(err)
+		return nil, withListHint(err)
 	}
 	a.ahead.keep(found, time.Since(began)/quorum.ColdCallTrips)
-	return found.ID, nil
+	return found, nil
 }
 
 func withListHint(err error) error {
@@ -129,6 +137,7 @@ func (a *Account) Editor() sender.Editor {
 func (a *Account) Receiving(id delivery.ID) recipient.Options {
 	options := recipient.Options{Home: a.Home, Client: a.Client, Progress: a.Progress, Delivery: id, Records: a.Records}
 	options.Record, options.RoundTrip = a.ahead.takeRecord(id)
+	options.Glimpse, a.ahead.glimpse = a.ahead.glimpse, nil
 	options.Roster = a.ahead.takeRoster()
 	return options
 }

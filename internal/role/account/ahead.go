@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/mech/follow"
 	"baton/internal/mech/progress"
+	"baton/internal/role/recipient"
 )
 
 // ahead is what a command has fetched while it found its delivery. Each thing is
@@ -19,6 +20,7 @@ type ahead struct {
 	roundTrip time.Duration
 	roster    func(context.Context) (follow.Survey, error)
 	stop      func()
+	glimpse   *recipient.Glimpse // only within [Account.FindEarly]
 }
 
 // AskRoster starts to fetch the roster, for the next [Account.Receiving].

@@ -88,11 +88,21 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if reach == download.Everyone || time.Since(f.askedAt) > keeperTimeout {
 		f.refreshRoster()
 	}
+	glimpse, h := f.session.Glimpse, f.session.Home
+	if reach == download.Signers && glimpse != nil {
+		if known := hinted(glimpse.Hints, follow.Cached(h.Network, h.RosterFile())); len(known.Holders) > 0 {
+			post(known)
+		}
+	}
 	relays, rosterErr := f.roster.wait(ctx)
 	if relays == nil {
 		return download.Searched{Partial: true}
 	}
-	if hints := f.session.Records.Hints(f.session.Delivery); reach == download.Signers && hints != nil {
+	hints := f.session.Records.Hints(f.session.Delivery)
+	if glimpse != nil {
+		hints = glimpse.Hints
+	}
+	if reach == download.Signers && hints != nil {
 		if post(hinted(hints, relays)); f.session.geometry.Stripes() == 1 {
 			return download.Searched{}
 		}

@@ -20,7 +20,7 @@ func Receive(ctx context.Context, opts Options) (Result, error) {
 		return Result{}, s.nameLeftovers(err)
 	}
 	result, err := s.receive(ctx)
-	if err != nil && ctx.Err() != nil {
+	if err != nil && (s.confirmed(ctx) != nil || ctx.Err() != nil) {
 		return Result{}, context.Cause(ctx)
 	} else if err != nil {
 		return Result{}, s.nameLeftovers(s.explain(ctx, err))

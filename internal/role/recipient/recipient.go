@@ -34,7 +34,14 @@ type Options struct {
 	Out       string   // the folder that gets the package
 	Overwrite bool     // replace files and links that are in the way
 	Only      []string // patterns of the wanted entries
+	Glimpse   *Glimpse // if not nil, the record and the holders to begin with
 	Entries   []int    // more wanted entries, by index in the listing; with neither, all are wanted
+}
+
+// A Glimpse is enough to fetch the listing and the first contents. All else waits until it is confirmed.
+type Glimpse struct {
+	quorum.Glimpse
+	Confirmed <-chan struct{}
 }
 
 // A Result describes what [Receive] left on disk.

@@ -37,6 +37,9 @@ func newSession(ctx context.Context, opts Options) *session {
 		opts.Records = quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)
 	}
 	s := &session{Options: opts, tasks: newTasks(ctx), named: opts.Home.Key, relays: opts.Client}
+	if opts.Glimpse != nil {
+		s.Record = opts.Glimpse.Record
+	}
 	s.finder = newFinder(s)
 	opts.Progress.Name(opts.Delivery.String())
 	opts.Progress.Phase("reading the record", 0)
@@ -75,6 +78,14 @@ func (s *session) read(ctx context.Context) (*record.Record, error) {
 		s.RoundTrip = time.Since(began) / 3
 	}
 	return rec, err
+}
+
+// confirmed waits until a quorum has borne out the session's record.
+func (s *session) confirmed(ctx context.Context) error {
+	if s.Glimpse == nil {
+		return nil
+	}
+	return progress.Until(ctx, s.Glimpse.Confirmed)
 }
 
 // load waits until the delivery is handed off to this recipient.

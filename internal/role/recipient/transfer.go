@@ -113,7 +113,10 @@ func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event
 	case download.Search:
 		event = t.finder.search(ctx, j.Reach, t.host.Post)
 	case download.Prepare:
-		if err = t.parcel.readListing(j.Proven); err == nil {
+		if err = t.confirmed(ctx); err == nil {
+			err = t.parcel.readListing(j.Proven)
+		}
+		if err == nil {
 			event, err = t.errand.step(ctx, j)
 		}
 	case download.Collect:

@@ -1,0 +1,36 @@
+package quorum
+
+import (
+	"context"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
+)
+
+// A Glimpse is one node's word on a delivery that has been handed off. Its statements
+// are checked, but later ones may be missing, and its hints may be false.
+type Glimpse struct {
+	Record *record.Record
+	Hints  []wire.Hint
+}
+
+// glimpse offers to seen what a node's list shows, unless seen is full.
+func (l *lists) glimpse(ctx context.Context, node identity.ID, nonce custody.Nonce, seen chan<- Glimpse) {
+	reply, err := l.calls[node].wait(ctx)
+	if err != nil || len(reply.ids) != 1 || reply.shown == nil || len(reply.shown.Named) > 0 || len(reply.hints) == 0 || len(seen) > 0 {
+		return
+	}
+	reading := record.NewReading(l.client.net, reply.ids[0], nonce)
+	reading.For(l.client.key.ID())
+	if reading.AddView(node, reply.shown.View, reply.shown.Entries) != nil {
+		return
+	}
+	if r := reading.Union().Record(); r != nil && r.Seal != nil && r.Certificate != nil && startsWith(r, l.prefix) {
+		select {
+		case seen <- Glimpse{r, reply.hints}:
+		default:
+		}
+	}
+}

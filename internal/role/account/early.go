@@ -1,0 +1,64 @@
+package account
+
+import (
+	"context"
+	"reflect"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/record"
+	"baton/internal/mech/quorum"
+	"baton/internal/role/recipient"
+)
+
+// FindEarly is [Account.Find] and then receive, which begins on the first record node's word.
+// A quorum is often most of a second further away. If it says otherwise, receive is
+// cancelled before it has written or signed anything, and is called again.
+func (a *Account) FindEarly(ctx context.Context, text string, receive func(context.Context, delivery.ID) error) error {
+	var found *record.Record
+	var err error
+	seen, done := make(chan quorum.Glimpse, 1), make(chan struct{})
+	go func() {
+		defer close(done)
+		found, err = a.find(ctx, text, seen)
+	}()
+	select {
+	case <-done:
+	case glimpse := <-seen:
+		early, cancel := context.WithCancel(ctx)
+		defer cancel()
+		confirmed, stands := make(chan struct{}), make(chan bool, 1)
+		go func() {
+			<-done
+			same := err == nil && a.confirms(found, glimpse)
+			if stands <- same; same {
+				close(confirmed)
+			} else {
+				cancel()
+			}
+		}()
+		a.ahead.glimpse = &recipient.Glimpse{Glimpse: glimpse, Confirmed: confirmed}
+		ended := receive(early, glimpse.Record.ID)
+		if a.ahead.glimpse = nil; <-stands {
+			a.ahead.keep(nil, 0) // it is stale by now
+			return ended
+		}
+	}
+	if err != nil {
+		return err
+	}
+	a.ahead.keep(found, 0) // the first call may have taken it
+	return receive(ctx, found.ID)
+}
+
+// confirms reports whether a glimpse had all that a receive takes from the record.
+func (a *Account) confirms(found *record.Record, glimpse quorum.Glimpse) bool {
+	type basis struct {
+		record record.Record
+		me     record.Recipient
+	}
+	of := func(r *record.Record) basis {
+		me, _ := r.Recipient(a.Home.Key.ID())
+		return basis{record.Record{ID: r.ID, State: r.State, Seal: r.Seal, Certificate: r.Certificate, Expires: r.Expires, Release: r.Release}, me}
+	}
+	return reflect.DeepEqual(of(found), of(glimpse.Record)) && reflect.DeepEqual(a.Records.Hints(found.ID), glimpse.Hints)
+}
