@@ -124,6 +124,19 @@ func (s *Scheduler) mayDial(p *peer) bool {
 	return (few || s.earns(p, (len(p.flows)+sound)/2)) && p.silence(s.now) < p.aim()
 }
 
+// DialAhead opens the flows that a small transfer will want to far peers, while it may not yet begin.
+func (s *Scheduler) DialAhead() {
+	for again := s.small(); again; {
+		again = false
+		for _, p := range s.peerList {
+			if p.warm && int64(len(s.flows)*leastWindow) < s.totals.Left+s.expected && s.mayDial(p) && s.makeRoom() {
+				s.dial(p)
+				again = true
+			}
+		}
+	}
+}
+
 // near is the round trip within a site, with a handshake's work on busy cores.
 func near(roundTrip time.Duration) bool { return roundTrip < 4*tuning.Jitter }
 

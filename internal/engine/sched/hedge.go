@@ -109,9 +109,9 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 
 // MayRepeat charges bytes that are to be put again on a guess, if they fit the budget for that.
 // Unlike a want, a put can't be called off, so it counts in full and at once.
-// A small package may repeat as much as one piece of a large one.
+// A small package may repeat a tenth of itself, up to one piece of a large one.
 func (s *Scheduler) MayRepeat(bytes int) bool {
-	return s.repeat(bytes, max(s.allowance(tuning.RepeatShare), mostSpan))
+	return s.repeat(bytes, max(s.allowance(tuning.RepeatShare), min((s.totals.Kept+s.totals.Left)/10, mostSpan), 2*tuning.FirstWindow))
 }
 
 func (s *Scheduler) repeat(bytes int, allowed int64) bool {

@@ -70,13 +70,15 @@ func (s *Scheduler) claim(l *lot) bool {
 	}
 	f.claim, f.used = s.plans, s.now
 	s.reviewSoon()
-	if f.open && s.busy < s.places() {
+	// Until a peer has answered a reservation, a put on another flow might pass that and be refused.
+	early := l.queue[0].push != nil && f.peer.credit == untold && f != f.peer.home
+	if f.open && s.busy < s.places() && !early {
 		s.fillFrom(f, l.source(f.peer.to.ID))
 	}
 	if f.lot == l {
 		return true
 	}
-	if l.claims++; f.open {
+	if l.claims++; f.open && !early {
 		s.neediest = max(s.neediest, l.weight/float64(l.flows+1))
 		if l.flows == 0 {
 			s.starved = min(s.starved, l.rank)

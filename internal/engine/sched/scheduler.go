@@ -115,7 +115,7 @@ func (s *Scheduler) got(f *flow, got frame.Frame) bool {
 	case frame.Pong:
 		s.gotPong(f)
 	case frame.Credit:
-		f.peer.credit, s.stale = max(got.Bytes, 0), s.stale || f.peer.short
+		f.peer.credit, s.stale = max(got.Bytes, 0), s.stale || f.peer.short || f.peer.credit == untold
 		return false
 	case frame.Have:
 		s.gotHave(f.peer, got)

@@ -259,6 +259,9 @@ func (m *Machine) review() {
 		m.callRoll()
 	} else if pause = longest; m.now.Sub(m.began) > tuning.Standstill {
 		m.dropForeseen()
+	} else if m.now.Sub(m.began) < tuning.Review {
+		pause = shortest // by then it shows whether they are far
+		m.sched.DialAhead()
 	}
 	m.nextReview = m.now.Add(pause)
 	m.report()
