@@ -104,7 +104,9 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 		return s.MayRepeat(bytes)
 	}
 	// While the link is busy, it is more likely the link's own queue that holds the span up.
-	return s.backlog() < 2*tuning.Slack && s.repeat(bytes, max(s.allowance(tuning.RepeatShare/2), 2*tuning.FirstWindow))
+	// A piece that is well under way is not worth starting again.
+	cheap := bytes <= a.length() || a.piece.missing.length() > a.piece.bytes*3/4
+	return cheap && s.backlog() < 2*tuning.Slack && s.repeat(bytes, max(s.allowance(tuning.RepeatShare/2), 2*tuning.FirstWindow))
 }
 
 // MayRepeat charges bytes that are to be put again on a guess, if they fit the budget for that.
