@@ -103,6 +103,4 @@ On 100 machines the senders' median came out worse than the old engines' (1.22 a
 beyond package and parity account for most of that: 4.3% against 1.6%. Two earlier builds gave 1.177 and 1.163 on `small`, on tuning seeds,
 where the last gave 1.206 on a new one. So either the tuning fitted its seeds, or the last changes cost something; that was not separated.
 
-One cause is known and not yet removed. Where a piece takes longer than `Standstill` to put, `judgeLot` takes a healthy holder for stuck.
-A trial did not call a holder stuck while it had every row that anyone had and the link was moving, and stopped latching a lot as slow.
-From seeds, sends over 5 minutes went from 1.178 to 1.161, and their extra bytes from 6.5% to 4.5%. It never ran on real processes.
+One cause: where a piece took longer than `Standstill` to put, a healthy holder was taken for stuck. [The next page](engine-tail.md) has that and the others.

@@ -404,7 +404,7 @@ These stay looser:
 | Bytes that wait for a slow disk | 48 MiB | 53 MiB | Tolerable, but nothing in the design asks for it. |
 | Waste for one piece, after all relays were busy | 0.1 pieces | 6 pieces; 16 are allowed | No: a rebuild races the piece on relays that were just overloaded. |
 | A healthy send | each piece once, no spare | 0.8% more put, 0.5% more kept | Yes: stragglers are raced. |
-| Puts among half-hidden relays | 1.1 times, in 20 seeds | only seed 1 is run; 4 of 20 miss, with up to 1.155 | No, though it now counts bytes on modelled links, not pieces. |
+| Puts among half-hidden relays | 1.1 times, in 20 seeds | 4 of 20 missed, with up to 1.155 | No. It is [mended](engine-tail.md), and runs its 20 seeds again. |
 | Holders join their pieces | exact requests | bytes within a tenth | Yes: ranges. |
 | A copy or rebuild is right | real bytes | a model's marks | Yes: the relay's tests still read real bytes. |
 | A stalled disk exhausts nothing | refused puts come again at once | after 100 ms | It passed 3 of 3 without the pause, which stays since each put now dials. |

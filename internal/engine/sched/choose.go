@@ -54,8 +54,7 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 // entry returns about how long a piece would take to get to a peer, and from there to two others.
 // Where a holder is near, a few flows fill the link, and seldom overrun its queue.
 func (s *Scheduler) entry(c *piece, p *peer, ready int) time.Duration {
-	trips := time.Duration(tuning.WindowTrips + 2 - ready)
-	return trips*p.trip() + p.silence(s.now) + timeFor(2*(p.owed+c.bytes), cmp.Or(p.uplink, s.linkRate()))
+	return time.Duration(tuning.WindowTrips+2-ready)*p.trip() + p.silence(s.now) + timeFor(2*(p.owed+c.bytes), cmp.Or(p.uplink, s.linkRate()))
 }
 
 // entersElsewhere reports whether c is a put that is better begun with another peer than p.

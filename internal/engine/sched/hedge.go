@@ -7,6 +7,9 @@ import (
 	"baton/internal/engine/tuning"
 )
 
+// sureWaste is the share of a transfer that may move twice for work that is sure to be late.
+const sureWaste = 2.5 * tuning.WasteShare
+
 // hedge has late work done again, as far as the waste allows.
 func (s *Scheduler) hedge() {
 	s.racing = 0
@@ -97,11 +100,11 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 			if !a.pushed && s.link.rate(0) < s.best/2 { // a relay spends its share while its link is full
 				return true
 			}
-			share *= 2.5
+			share = sureWaste
 		}
 		return s.totals.Wasted+s.racing < max(s.allowance(share)-int64(bytes), 2*tuning.FirstWindow)
 	case p.silence(s.now) > p.aim()+s.backlog():
-		return s.MayRepeat(bytes)
+		return s.MayRepeat(bytes, false)
 	}
 	// While the link is busy, it is more likely the link's own queue that holds the span up.
 	// A piece that is well under way is not worth starting again.
@@ -109,11 +112,16 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 	return cheap && s.backlog() < 2*tuning.Slack && s.repeat(bytes, max(s.allowance(tuning.RepeatShare/2), 2*tuning.FirstWindow))
 }
 
-// MayRepeat charges bytes that are to be put again on a guess, if they fit the budget for that.
-// Unlike a want, a put can't be called off, so it counts in full and at once.
-// A small package may repeat a tenth of itself, up to one piece of a large one.
-func (s *Scheduler) MayRepeat(bytes int) bool {
-	return s.repeat(bytes, max(s.allowance(tuning.RepeatShare), min((s.totals.Kept+s.totals.Left)/10, mostSpan), 2*tuning.FirstWindow))
+// MayRepeat charges bytes that are to be put again, if they fit the budget for guesses, or for
+// work that has failed. Unlike a want, a put can't be called off, so it counts in full and at once.
+// A small package may repeat a tenth of itself on guesses, up to one piece of a large one.
+func (s *Scheduler) MayRepeat(bytes int, failed bool) bool {
+	all := s.totals.Kept + s.totals.Left
+	allowed := max(s.allowance(tuning.RepeatShare), min(all/10, mostSpan), 2*tuning.FirstWindow)
+	if failed {
+		allowed += int64(sureWaste * float64(all+s.expected))
+	}
+	return s.repeat(bytes, allowed)
 }
 
 func (s *Scheduler) repeat(bytes int, allowed int64) bool {

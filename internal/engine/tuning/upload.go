@@ -19,9 +19,6 @@ const (
 	// Rescues is how many lots may get help beyond the budgets at one time, so that
 	// a jam of all relays, which looks the same, is not fed.
 	Rescues = 8
-	// ResendShare bounds what is put again because its holder does not pass it
-	// on. Several such holders fit in it, and an overload of all adds no more.
-	ResendShare = 0.05
 	// ReceiptLife is the age up to which a receipt shows that its holder is there.
 	ReceiptLife = 10 * time.Second
 	// SpotChecks is how many of its lots each holder must prove a slice of.

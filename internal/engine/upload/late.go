@@ -59,7 +59,6 @@ type judging struct {
 	// While no relay is heard, the sender's own link may be down. None is taken to
 	// be gone until doubtUntil, which stays ahead until some peer has answered.
 	heard, outage, doubtUntil time.Time
-	resentBytes               int64 // put again because a holder did not pass it on
 }
 
 func (r *relay) uplink() float64 { return float64(placement.Uplink(&r.Relay)) }

@@ -81,18 +81,14 @@ func (o *overlap) add(rows delivery.RowSet) {
 	o.once, o.twice = o.once.Union(rows), o.twice.Union(o.once.Intersect(rows))
 }
 
-// mayResend reports whether there are rows of l, and a budget to put them again. That is the
-// scheduler's budget for guesses, until two holders have waited longer than a busy machine explains.
+// mayResend reports whether there are rows of l, and a budget to put them again. It is
+// a guess until two holders have waited longer than a busy machine explains.
 func (m *Machine) mayResend(l *lot, rows delivery.RowSet, fresh time.Duration) bool {
 	bytes := rows.Len() * m.g.SealedBytes()
 	failed := l.count(func(h *holding) bool {
 		return h.debt.owed > 0 && m.now.Sub(h.debt.rowAt) > tuning.Patience+fresh
 	}) > 1
-	if bytes > 0 && failed && float64(m.resentBytes) <= tuning.ResendShare*float64(m.g.UploadBytes()) {
-		m.resentBytes += int64(bytes)
-		return true
-	}
-	return bytes > 0 && m.sched.MayRepeat(bytes)
+	return bytes > 0 && m.sched.MayRepeat(bytes, failed)
 }
 
 // mute stops counting on holders to pass on the rows that they likely withhold, or any

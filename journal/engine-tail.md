@@ -1,0 +1,100 @@
+# Where a sender's seconds go
+
+## The problem
+
+On real processes senders had a median stretch of 1.21 from 60 s and 1.36 at 20 s, and a p99 of up to 1.57 and 2.2. On a loaded
+machine with no fault they uploaded 1.123 times the package, where the tests allow 1.12. [The upload machine](engine-upload.md) has the design that this builds on.
+
+## Method
+
+I split each wait into the start (to the first Ack), the idle link, and the tail (last Ack to "safe"), and each send's bytes into padding,
+pieces put again, and all else. Figures are from the seeded host, on the relays and faults of `small` with no recipients and a few of its senders:
+*slow* has those of 2 to 20 Mbit/s, *fast* those of 50 to 200, and *mixed* one of each. Tuning used seeds 1 to 24. Cells are p50, p90 and the worst, for sends of 20 s.
+Rows compare only within a table, and differences under 0.01 at the median or 0.03 at p90 are noise.
+
+## Bytes that are put twice
+
+I suspected the rule for withheld rows. On two cores beside six busy loops it fired in none of 8 real sends, and 2 of them failed their test all the same.
+The scheduler's races had put 1.5 to 1.9% again: its budget was 3.75% for "overdue" work, and a relay that waits for a core is overdue.
+The scenario `send-busy-machine` stops each of 8 relays for half of the time. It showed three more ways:
+
+| Step | Seeds over 1% | Worst |
+|---|---|---|
+| Before | 17 of 20 | 6.8% |
+| A put that is raced is charged in full and at once, to a budget of 1% | 12 of 20 | 5.1% |
+| Withheld rows draw on the same budget, and a holder is not dismissed while a piece is on its way to it | 1 of 20 | 1.3% |
+| A spare gets no piece before it has answered its reservation, which a put on another flow could pass | 0 of 30 | 0.9% |
+
+The same 12 real sends then passed. The budget ends where a holder has failed: it is down, a span is 10 s old, or two holders have waited
+for one row 2 s longer than a new holder would take.
+
+A hard budget is only as good as the guesses that spend it. At first, flows that had lost a packet in the sender's own queue used it up, and a relay
+that then froze cost 10 s in place of 2. So a put to a peer that still answers is raced only once the link has room, and from half of the budget.
+
+"Failed" first meant that a relay had passed on nothing at all. A holder that only some others could reach never met that, and its lot stood still for 10 s.
+
+## Fewer guesses: enter near
+
+The old sender entered each piece at the nearest holder, and the new scheduler had lost that. It chose by declared uplink, so it needed a hundred far
+flows, which overran its queue and then looked late.
+
+| Mixed, 6 seeds | Stretch | Put again |
+|---|---|---|
+| By uplink | 1.257, 1.390, 1.479 | 0.6% |
+| By three round trips and the time to pass the piece on, with a quarter of the flows where holders are near | 1.233, 1.349, 1.435 | about 0 |
+
+In the scheduler's own rig, 500 MB at 200 Mbit/s among unequal relays went from 1.8 s over the link's time to 0.55 s.
+
+| Also tried | Result |
+|---|---|
+| Never enter at a holder that costs twice the best | A piece waited for ever for a best holder that had no flow. |
+| Wait for the best holder while it is busy | 200 Mbit/s: 1.26 against 1.20. The link idled. |
+| Stay with a lot's last entry, whose flows to the others are warm | Fast: 1.163, 1.252 against 1.148, 1.238. |
+| A flow that ends a piece takes no new one that enters better elsewhere (kept) | No faster, but healthy sends kept too many copies in 0 of 18 seeds against 3. |
+
+## Holders that others can't reach
+
+A relay now says in its `Have` that none of its fellows follows it, and gets no pieces then. `send-half-hidden` went from 8.8% put again to 1 to 2%,
+and passes on 20 seeds. The old rule for doubtful holders had hardly worked: it spared all rows that were already encoded, which in a small package is every row.
+
+Doubt also needs grades. The others were late for want of the hidden holder's rows, so all were doubtful, and the nearest got ten rows: the hidden one.
+
+## Stuck on the sender's own link
+
+At 2 Mbit/s a piece can take longer than the standstill, and at 20 kB/s so do the reservations. Holders that only waited for the sender were
+replaced, and their rows put again. That was the 5 to 9% of sends over 5 minutes. Nor is anyone judged while the roll call is handed in:
+with the changes above, one send in six at 20 kB/s never ended, as new holders' bytes held up the very call that made them look late.
+
+## The tail
+
+| Fast, 18 to 24 seeds, before relays built parity | Stretch | Tail: mean, worst |
+|---|---|---|
+| Before | 1.224, 1.296, 1.427 | 1.55, 5.1 s |
+| Late spares pass over the thinnest relays, and a silent roll call gets a spare in half the time | 1.226, 1.280, 1.424 | 1.48, 4.4 s |
+| Also: each lot gets one holder before any gets two, and lots with thin holders end first | 1.213, 1.254, 1.340 | 1.22, 3.2 s |
+
+Picking lot by lot had left the last lots three thin holders. Once relays built parity, sending thin lots first in all of the last four rows gave
+a worst of 1.35, in the last row alone 1.25, and not at all 1.41. Allowing a spare the time for slow start saved some copies, and cost 0.3 s of the mean tail.
+
+Not built: a fourth holder that may not sign. It would hide the 2 to 4 s in which a thin relay refills a lot, and have the relays upload half as much again.
+
+## Slow links
+
+At 2 Mbit/s a send of 20 s is 5 MB, and the fixed bytes are 15% of that: the roll call to 13 nodes is 345 kB, the roots 144, the grant 114 and handshakes 80.
+
+| Slow, 12 seeds: the median at | 2 Mbit/s | 5 Mbit/s | |
+|---|---|---|---|
+| Before | 1.370 | 1.267 | |
+| Smaller pieces, which pad less | 1.341 | 1.257 | |
+| Also: roots only to the holders that get pieces, and from them to the others | 1.348 | 1.251 | no: it saved 0.3% and cost a round trip |
+| Or: the receipts to three keepers, not eight | 1.320 | 1.239 | modelled only: the others would have to fetch them |
+| Smaller pieces, and relays build parity | 1.308 | 1.205 | |
+| The same with three or four rows, so that there are rows to build | 1.281 | 1.186 | **kept** |
+
+Small pieces take more disk, since each fills whole blocks. So they are only for packages of a few rows, and a quota's free part rose from 4 to 6 MB.
+
+## One megabyte
+
+Dialling a small send's flows during admission took the model from 10.7 round trips to 9.1. On real processes five of 17 pieces were then put twice:
+they passed the reservation on another connection, and were refused. **The model keeps the order in which a node's connections were written, and real
+kernels and goroutines don't.** Those flows now wait for the relay's answer, which gives 9.7. Handing a whole piece to one socket instead gave 10.3.
