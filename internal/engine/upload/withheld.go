@@ -13,13 +13,15 @@ import (
 // holder has them. It is sure if one is stuck, and for a stuck one with no spare it takes no second.
 func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, surely delivery.RowSet) {
 	var held, waiting, late overlap
-	out := l.out()
+	out, linked := l.out(), l.count(func(h *holding) bool { return h.present() && h.state > reserved && !h.alone }) > 1
 	for _, h := range l.copies {
 		if h.present() {
 			held.add(h.has())
 		}
 		lacks, d := out.Without(h.rows), &h.debt
-		if d.owed == 0 || !h.relay.downAt.IsZero() {
+		// One that has not answered yet, or that reaches none of those who reach each other, shows nothing about them.
+		apart := h.state == reserved || h.alone && linked
+		if d.owed == 0 || !h.relay.downAt.IsZero() || apart && !d.stuck {
 			continue
 		}
 		if d.stuck || m.now.Sub(d.paidAt) > fresh/2 {
