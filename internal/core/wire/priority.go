@@ -14,3 +14,16 @@ const (
 
 // Repairs reports whether work of priority p may use what a relay keeps for repair.
 func (p Priority) Repairs() bool { return p == Wave || p == Repair || p == Endangered }
+
+// Priority returns that of the order's pulls. A wave's are one step lower, except for
+// the rebuilds of a stripe that is close to loss.
+func (o MendOrder) Priority() Priority {
+	switch {
+	case o.Endangered && (!o.InWave || len(o.Peers) == 0):
+		return Endangered
+	case o.InWave && !o.Endangered:
+		return Wave
+	default:
+		return Repair
+	}
+}

@@ -175,16 +175,7 @@ func (m *Machine) surveyed(e Surveyed) {
 	m.watchMend(f)
 }
 
-func (d *mend) charge() charge {
-	switch {
-	case d.Endangered:
-		return charge{d.By, wire.Endangered}
-	case d.InWave:
-		return charge{d.By, wire.Wave}
-	default:
-		return charge{d.By, wire.Repair}
-	}
-}
+func (d *mend) charge() charge { return charge{d.By, d.order.Priority()} }
 
 // watchMend turns a copy into a rebuild, which reads a stripe for one lot, only while
 // nothing else will do. A holder that is merely busy or slow is waited for, unless the
