@@ -153,7 +153,9 @@ func (d *Duty) setRecord(c *contact, record custody.Record) {
 	c.boot, c.seq, c.lots = record.Boot, record.Seq, record.Lots
 	gained, lost := d.touchChanges(c, old, c.lots)
 	if lost {
-		c.withdraw(old.Without(c.lots))
+		missed := d.missed(c, old.Without(c.lots))
+		c.withdraw(missed)
+		lost = missed.Len() > 0
 	}
 	if lost && sameBoot { // a disk that lost one lot has probably lost more
 		c.sweep = sweepRounds * c.lots.Len()
@@ -165,6 +167,21 @@ func (d *Duty) setRecord(c *contact, record custody.Record) {
 	if c.filling.Len() > 0 {
 		d.setFilling(c, c.filling)
 	}
+}
+
+// missed returns those of the lots that c has withdrawn which were not surplus, by the last count.
+func (d *Duty) missed(c *contact, withdrawn delivery.LotSet) delivery.LotSet {
+	var lots []int
+	for lot := range withdrawn.All() {
+		spare := -1
+		if s := d.stripes[d.cfg.Geometry.Stripe(lot)]; s != nil && s.Counts != nil && !d.cfg.Unplaced {
+			spare = s.Counts[d.cfg.Geometry.Column(lot)].Copies - d.cfg.Copies
+		}
+		if spare < 0 || spare == 0 && !d.counter.Stray(lot, &c.relay, c.placed) {
+			lots = append(lots, lot)
+		}
+	}
+	return delivery.Lots(lots...)
 }
 
 // setFilling notes the lots that c is fetching, less those that it holds.

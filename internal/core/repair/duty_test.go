@@ -370,3 +370,27 @@ func BenchmarkHolderLeaves(b *testing.B) {
 		d.Due(w.now)
 	}
 }
+
+// A disk that loses one lot has all others audited, and the lot must be proved should it return.
+func TestDroppingSurplusRaisesNoDoubt(t *testing.T) {
+	w := newWorld(t, 12, stripes(1), 1).handOff()
+	r := w.relays[0]
+	lot := 0
+	for r.lots[lot] {
+		lot++
+	}
+	doubts := func(lot int) bool {
+		delete(r.lots, lot)
+		w.announce(r)
+		c := w.keepers()[0].duty.contacts[r.ID]
+		return c.sweep > 0 || c.dropped.Has(lot)
+	}
+	r.lots[lot] = true
+	w.announce(r)
+	if w.run(tick); doubts(lot) {
+		t.Error("a fourth copy is missed")
+	}
+	if !doubts(r.record().Lots.At(0)) {
+		t.Error("a third copy is not missed")
+	}
+}

@@ -20,7 +20,7 @@ type Rule string
 const (
 	Lost      Rule = "lost"       // a handed-off delivery did not reach a recipient
 	Copies    Rule = "copies"     // the disks held fewer copies than were promised
-	Dropped   Rule = "dropped"    // a relay deleted a signed lot before the release
+	Dropped   Rule = "dropped"    // a relay deleted a signed lot before the release, and not as surplus
 	Unmended  Rule = "unmended"   // copies stayed short after the faults
 	Share     Rule = "share"      // mended copies rested on a volunteer beyond its share
 	Silent    Rule = "silent"     // a query got no answer though a quorum was up

@@ -39,6 +39,14 @@ func (s story) census(name string, second int) {
 	s[name] = &history.Event{Start: at(second), End: at(second), Census: census}
 }
 
+// dropSurplus adds a fourth holder, whose copy is gone at the second census.
+func (s story) dropSurplus(capacity int64, volunteer string) {
+	disk := history.Disk{Node: "relay-3", Volunteer: volunteer, Capacity: capacity}
+	s["second census"].Census.Disks = append(s["second census"].Census.Disks, disk)
+	disk.Lots = map[string]map[int]uint32{"d": {0: 7}}
+	s["census"].Census.Disks = append(s["census"].Census.Disks, disk)
+}
+
 func goodStory() story {
 	s := story{
 		"job":    {Job: &history.Job{Bytes: 1000, Tree: "tree", From: "ana", To: []string{"bo"}, Copies: 3}},
@@ -108,6 +116,9 @@ func TestEachRuleCanFail(t *testing.T) {
 		"a copy differs":               {func(s story) { s["census"].Census.Disks[0].Lots["d"][0]++; delete(s, "second census") }, []Rule{Copies}},
 		"a copy went with its disk":    {func(s story) { lose(s, "second census", 0); s["loss"] = loss }, nil},
 		"another relay dropped it":     {func(s story) { lose(s, "second census", 1); s["loss"] = loss }, []Rule{Copies, Dropped}},
+		"a full relay dropped surplus": {func(s story) { s.dropSurplus(10, "") }, nil},
+		"a roomy one did":              {func(s story) { s.dropSurplus(1e9, "") }, []Rule{Dropped}},
+		"it counted its own volunteer": {func(s story) { s.dropSurplus(10, "relay-0") }, []Rule{Dropped}},
 		"no repair":                    {func(s story) { s["custody"].Command.Results[0].MinCopies = 2 }, []Rule{Unmended}},
 		"one volunteer has two copies": {func(s story) { s["census"].Census.Disks[1].Volunteer = "relay-0" }, []Rule{Copies}},
 		"custody never answers":        {func(s story) { s["custody"].Command.Code, s["custody"].Command.Results = 75, nil }, []Rule{Unmended}},

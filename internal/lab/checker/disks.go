@@ -11,7 +11,7 @@ import (
 
 // checkCustody is promises 1 and 5 as the disks show them: from the handoff to
 // the release every lot has its copies, less one for each relay that lost data,
-// and no other relay gives one up.
+// and no other relay gives one up, unless it is nearly full and k others have it.
 func (c *checker) checkCustody(d *delivery) {
 	if d.ruined {
 		return
@@ -50,20 +50,37 @@ func isRelay(node string) bool { return strings.HasPrefix(node, "relay") }
 
 func volunteer(disk history.Disk) string { return cmp.Or(disk.Volunteer, disk.Node) }
 
+// copies counts those that agree, of different volunteers, without some relays and one volunteer.
+// A file with no header or only zeros has no checksum.
+func (c census) copies(d *delivery, lot int, losers []string, except string) (best int) {
+	agreeing := map[uint32][]string{}
+	for _, disk := range c.Disks {
+		sum := disk.Lots[d.id][lot]
+		if sum != 0 && volunteer(disk) != except && !slices.Contains(losers, disk.Node) && !slices.Contains(agreeing[sum], volunteer(disk)) {
+			agreeing[sum] = append(agreeing[sum], volunteer(disk))
+			best = max(best, len(agreeing[sum]))
+		}
+	}
+	return best
+}
+
+// mayBeFull reports whether one copy of all that was sent would fill 85% of a relay. A census
+// can't tell how full it was in between.
+func (c *checker) mayBeFull(disk history.Disk) bool {
+	const leastBytes = 1 << 20
+	var bytes int64
+	for _, run := range c.commands {
+		if run.Verb == history.Send {
+			bytes += leastBytes + 2*run.Job
+		}
+	}
+	return bytes > disk.Capacity/100*85
+}
+
 func (c *checker) checkCopies(d *delivery, now census) {
 	losers := c.losers(began(d.sends), now.end)
 	for lot := range d.shape().lots {
-		// Copies count if they agree and their volunteers differ,
-		// and a file with no header or only zeros has no checksum.
-		var best int
-		agreeing := map[uint32][]string{}
-		for _, disk := range now.Disks {
-			if sum := disk.Lots[d.id][lot]; sum != 0 && !slices.Contains(losers, disk.Node) && !slices.Contains(agreeing[sum], volunteer(disk)) {
-				agreeing[sum] = append(agreeing[sum], volunteer(disk))
-				best = max(best, len(agreeing[sum]))
-			}
-		}
-		if best < d.Copies-len(losers) {
+		if best := now.copies(d, lot, losers, ""); best < d.Copies-len(losers) {
 			c.broke(Copies, "at %s the disks held %d copies of lot %d of %.12s, handed off at %s, apart from relays that had lost data: %v",
 				clock(now.start), best, lot, d.id, clock(d.handedOff()), losers)
 			return
@@ -79,8 +96,11 @@ func (c *checker) checkKept(d *delivery, before, now census) {
 			continue
 		}
 		for lot, sum := range was.Lots[d.id] {
-			if now.Disks[i].Lots[d.id][lot] != sum {
-				c.broke(Dropped, "%s had lot %d of %.12s at %s and not at %s, with no release", was.Node, lot, d.id,
+			has, kept := now.Disks[i].Lots[d.id][lot]
+			if !kept && c.mayBeFull(was) && now.copies(d, lot, losers, volunteer(was)) >= d.Copies-len(losers) {
+				c.Counts["surplus copies dropped"]++
+			} else if has != sum {
+				c.broke(Dropped, "%s had lot %d of %.12s at %s and not at %s, with no release, and it was no surplus", was.Node, lot, d.id,
 					clock(before.start), clock(now.start))
 				break
 			}

@@ -45,7 +45,7 @@ type Finder struct {
 // Find merges the answers of a few keepers, and asks more of them while a lot
 // has no holder. A lot may still have none in the result.
 func (f Finder) Find(ctx context.Context, r *roster.Roster) (Holders, error) {
-	return f.find(ctx, r, delivery.LotSet{})
+	return f.FindLots(ctx, r, delivery.LotSet{})
 }
 
 // FindStripe is [Finder.Find] for the lots of one stripe.
@@ -55,10 +55,11 @@ func (f Finder) FindStripe(ctx context.Context, r *roster.Roster, stripe int) (H
 	for column := range lots {
 		lots[column] = g.Lot(stripe, column)
 	}
-	return f.find(ctx, r, delivery.Lots(lots...))
+	return f.FindLots(ctx, r, delivery.Lots(lots...))
 }
 
-func (f Finder) find(ctx context.Context, r *roster.Roster, lots delivery.LotSet) (Holders, error) {
+// FindLots is [Finder.Find] for some lots. No lots means all.
+func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.LotSet) (Holders, error) {
 	start := time.Now()
 	request := wire.LookupRequest{Delivery: f.Delivery.ID, Ticket: f.Ticket, Lots: lots}
 	calls := startCalls(ctx, f, r, wire.Lookup, request, answersWanted)

@@ -30,6 +30,7 @@ type Lot struct {
 	writer File
 
 	state  state
+	aside  bool        // see [Lot.SetAside]
 	former *Lot        // the damaged copy whose place it took; kept until this one is signed for
 	fill   *fill       // while filling
 	root   digest.Hash // zero until known
@@ -147,7 +148,7 @@ func (l *Lot) count(n int) {
 func (l *Lot) become(next state) {
 	s, was := l.shelf.store, l.state
 	l.count(-1)
-	l.state = next
+	l.state, l.aside = next, false
 	l.count(1)
 	if was == filling {
 		s.rows -= l.fill.rows

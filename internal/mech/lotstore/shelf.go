@@ -97,7 +97,7 @@ func (h *Shelf) Record() (custody.Record, error) {
 	h.store.mu.Lock()
 	seq := h.seq
 	for index, lot := range h.lots {
-		if lot.state == held && lot.root != (digest.Hash{}) {
+		if lot.state == held && !lot.aside && lot.root != (digest.Hash{}) {
 			roots[index] = lot.root
 		}
 	}

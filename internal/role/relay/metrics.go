@@ -11,8 +11,8 @@ import (
 var priorityNames = [...]string{wire.Handoff: "handoff", wire.Wave: "wave", wire.Repair: "repair", wire.Receiving: "receiving", wire.Endangered: "endangered"}
 
 type metrics struct {
-	scrubbedBytes, releases prometheus.Counter
-	mends, requests         *prometheus.CounterVec
+	scrubbedBytes, trimmedBytes, releases prometheus.Counter
+	mends, requests                       *prometheus.CounterVec
 }
 
 func options(name, help string) prometheus.Opts {
@@ -28,6 +28,7 @@ func newMetrics() metrics {
 	}
 	return metrics{
 		scrubbedBytes: counter("scrubbed_bytes_total", "Bytes reread and found sound."),
+		trimmedBytes:  counter("trimmed_bytes_total", "Bytes of surplus copies deleted."),
 		releases:      counter("releases_total", "Deliveries deleted on a release."),
 		mends:         vector("mends_total", "Mends that have ended.", "outcome"),
 		requests:      vector("requests_total", "Requests served.", "route"),
@@ -93,7 +94,7 @@ func (r *relay) collectors() []prometheus.Collector {
 	}
 	m := r.metrics
 	return append(r.keeper.Collectors(),
-		machineCounts{r}, m.scrubbedBytes, m.releases, m.mends, m.requests,
+		machineCounts{r}, m.scrubbedBytes, m.trimmedBytes, m.releases, m.mends, m.requests,
 		gauge("capacity_bytes", "Space that the operator gave.", func() int64 { return r.node.Relay.Capacity }),
 		gauge("used_bytes", "Space stored and reserved.", func() int64 { return r.store.Usage().Bytes }),
 		gauge("free_bytes", "Space on offer.", r.free),

@@ -1,5 +1,5 @@
 // Package relay is a volunteer's node. It joins the machine of package hold to the lot
-// store and the network, answers audits, and deletes a signed lot only on a release.
+// store and the network, answers audits, and deletes a signed lot only on a release or as surplus.
 // docs/relay.md has the protocol and the limits.
 package relay
 
@@ -131,7 +131,7 @@ func (r *relay) serve(ctx context.Context) error {
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
 		r.host.Run, r.follower.Run, r.reach.Run, r.announcer.Run, r.keeper.Run,
-		r.followReleases, r.watchDisk, r.tidy, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms, r.giveWay,
+		r.followReleases, r.watchDisk, r.tidy, r.trim, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms, r.giveWay,
 	} {
 		group.Go(func() error {
 			if err := duty(ctx); ctx.Err() == nil {

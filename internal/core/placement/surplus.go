@@ -1,0 +1,53 @@
+package placement
+
+import (
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/roster"
+)
+
+// trimPercent of its capacity is what a relay fills before it wants the room of its surplus.
+const trimPercent = 85
+
+// Excess returns the bytes that a relay would drop if they were surplus.
+func Excess(capacity, used int64) int64 { return max(0, used-capacity/100*trimPercent) }
+
+// A Witness is a relay that holds a lot.
+type Witness struct {
+	Relay  *roster.Relay
+	Placed bool // the sender chose it for the lot
+	// StripeLots is how many lots of that stripe its volunteer has.
+	StripeLots int
+}
+
+// Surplus returns k of others whose copies make own's surplus, or nil if there are not so many.
+// They are of k other volunteers, count, are within their shares, and come before own: placed
+// copies first, and then by rank. That order is the same on every roster, so the first k are never
+// surplus, even when all ask at once. One of them is reachable. Nothing of format 1 is surplus.
+//
+// That alone is no licence to delete. The relay has them prove the lot, withdraws its copy, and
+// has them prove it again before it deletes, since a holder can lose its placement and so its place.
+func (c *Counter) Surplus(lot int, own Witness, others []Witness) (enough []Witness) {
+	if c.Unplaced || len(others) < c.Copies {
+		return nil
+	}
+	order := c.ranking.order(lot)
+	for _, reachable := range []bool{true, false} {
+		for _, w := range others {
+			before := w.Placed && !own.Placed || w.Placed == own.Placed && order.score(w.Relay.RankWord()) > order.score(own.Relay.RankWord())
+			if !before || w.Relay.Reachable() != reachable || !w.Relay.Counts() || w.StripeLots > c.Share || w.Relay.Volunteer == own.Relay.Volunteer ||
+				slices.ContainsFunc(enough, func(e Witness) bool { return e.Relay.Volunteer == w.Relay.Volunteer }) ||
+				!w.Placed && c.Stray(lot, w.Relay, delivery.LotSet{}) {
+				continue
+			}
+			if enough = append(enough, w); len(enough) == c.Copies {
+				return enough
+			}
+		}
+		if len(enough) == 0 {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package relay
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/repair"
+	"baton/internal/core/statement"
+	"baton/internal/mech/lotstore"
+	"baton/internal/mech/progress"
+)
+
+// A full relay gives up for a round once so many of its deliveries have shown no surplus.
+const mostFruitless = 16
+
+// trim drops surplus copies while the relay is nearly full; see [placement.Counter.Surplus].
+// A lot is off the record for a round before it is judged again and deleted. So of holders
+// that count on each other, the last to withdraw sees that the others have.
+func (r *relay) trim(ctx context.Context) error {
+	var aside []*lotstore.Lot
+	for progress.Sleep(ctx, repair.NewPolicy(r.net.Timers).Audit) == nil {
+		excess := placement.Excess(r.store.Capacity, r.store.Usage().Bytes)
+		for _, lot := range aside {
+			if !r.isSurplus(ctx, lot) {
+				lot.TakeBack()
+			} else if lot.DropSurplus() {
+				excess -= lot.Bytes()
+				r.metrics.trimmedBytes.Add(float64(lot.Bytes()))
+			}
+		}
+		aside = r.setAside(ctx, excess)
+	}
+	return nil
+}
+
+// setAside withdraws about so many bytes of surplus, if it finds them.
+func (r *relay) setAside(ctx context.Context, bytes int64) (aside []*lotstore.Lot) {
+	ids, fruitless := r.store.Deliveries(), 0
+	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	for ; len(ids) > 0 && bytes > 0 && fruitless < mostFruitless; ids = ids[1:] {
+		before := len(aside)
+		for _, lot := range r.crowdedLots(ctx, ids[0]) {
+			if bytes > 0 && r.isSurplus(ctx, lot) && lot.SetAside() {
+				aside, bytes = append(aside, lot), bytes-lot.Bytes()
+			}
+		}
+		if len(aside) == before {
+			fruitless++
+		}
+	}
+	return aside
+}
+
+// crowdedLots returns the relay's lots of a delivery for which the keepers know k other holders.
+func (r *relay) crowdedLots(ctx context.Context, id delivery.ID) []*lotstore.Lot {
+	shelf, a, err := r.shelf(id)
+	if err != nil || placement.TermsOf(a).Unplaced {
+		return nil
+	}
+	lots := shelf.Signed()
+	if len(lots) == 0 {
+		return nil
+	}
+	found, err := r.finder(a).FindLots(ctx, r.follower.Roster(), indexes(lots))
+	r.refused(id, err)
+	return slices.DeleteFunc(lots, func(lot *lotstore.Lot) bool { return len(r.others(found.Of(lot.Index()))) < a.Copies })
+}
+
+// isSurplus reports whether k holders that come before this relay have just proved the lot.
+func (r *relay) isSurplus(ctx context.Context, lot *lotstore.Lot) bool {
+	a, index, relays := lot.Admitted(), lot.Index(), r.follower.Roster()
+	self, listed := relays.Get(r.node.Key.ID())
+	if !listed {
+		return false
+	}
+	stripe := a.Geometry.Stripe(index)
+	found, stripeLots := r.findStripe(ctx, a, stripe), map[string]int{}
+	for column := range a.Geometry.Width() {
+		for _, holder := range r.others(found.Of(a.Geometry.Lot(stripe, column))) {
+			stripeLots[holder.Relay.Volunteer]++
+		}
+	}
+	counter := placement.NewCounter(placement.TermsOf(a), relays)
+	own := placement.Witness{Relay: &self, Placed: r.placement(a.ID).Lots.Has(index)}
+	// Only the holders know whether they were placed, and a proof costs them a read.
+	witnesses := r.others(found.Of(index))
+	for _, audit := range [][]int{nil, {index}} {
+		witnesses = counter.Surplus(index, own, r.hear(ctx, a, index, witnesses, stripeLots, audit))
+	}
+	return witnesses != nil
+}
+
+// hear returns those of some holders that say themselves that they have the lot, and pass the audit.
+func (r *relay) hear(ctx context.Context, a *statement.Admitted, lot int, holders []placement.Witness, stripeLots map[string]int, audit []int) []placement.Witness {
+	heard := make([]placement.Witness, len(holders))
+	var asking sync.WaitGroup
+	for i, holder := range holders {
+		asking.Go(func() {
+			if h := r.ask(ctx, a, holder.Relay.Peer(), askTimeout, audit...); h.Lots.Has(lot) {
+				heard[i] = placement.Witness{Relay: &h.Relay, Placed: h.Placed.Has(lot), StripeLots: stripeLots[h.Relay.Volunteer]}
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(heard, func(w placement.Witness) bool { return w.Relay == nil })
+}
+
+// others returns those of some peers that are on the roster, without this relay.
+func (r *relay) others(peers []network.Peer) (others []placement.Witness) {
+	relays := r.follower.Roster()
+	for _, peer := range peers {
+		if listed, ok := relays.Get(peer.ID); ok && peer.ID != r.node.Key.ID() {
+			others = append(others, placement.Witness{Relay: &listed})
+		}
+	}
+	return others
+}
