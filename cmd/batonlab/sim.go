@@ -54,9 +54,14 @@ func addWorldFlags(cmd *cobra.Command, s *sim.Scenario) {
 	f.Var((*units.Duration)(&s.Tick), "tick", "step of the virtual clock")
 	f.IntVar(&s.Relays, "relays", s.Relays, "relays that are up")
 	f.Float64Var(&s.Churn, "churn", s.Churn, "share of the relays that leave in an hour")
+	f.Float64Var(&s.Shape, "shape", s.Shape, "Weibull shape of a relay's stay, such as 0.5 for a heavy tail")
+	f.Float64Var(&s.Returns, "returns", s.Returns, "with --shape, the share of leavers that come back with their disks")
+	f.Var((*units.Duration)(&s.DoublesAt), "doubles-at", "time from which the churn is twice as high")
+	f.Var((*units.Duration)(&s.History), "history", "time for which the record nodes have watched the churn before the start")
 	f.Float64Var(&s.Largest, "largest", s.Largest, "share of the relays that the largest volunteer runs")
 	f.IntVar(&s.Copies, "copies", s.Copies, "copies of each lot")
 	f.IntVar(&s.Keepers, "keepers", s.Keepers, "how many of each delivery's 8 keepers do their work")
+	f.BoolVar(&s.StandIn, "stand-in", s.StandIn, "let those keepers also take the turns and budgets of the others")
 }
 
 func addLoadFlags(cmd *cobra.Command, s *sim.Scenario) {
@@ -65,6 +70,7 @@ func addLoadFlags(cmd *cobra.Command, s *sim.Scenario) {
 	f.IntVar(&s.Deliveries, "deliveries", s.Deliveries, "live deliveries")
 	f.Var((*units.Size)(&s.Smallest), "smallest", "size of the smallest package")
 	f.Var((*units.Size)(&s.Biggest), "biggest", "size of the biggest package")
+	f.BoolVar(&s.Empty, "empty", s.Empty, "offer all deliveries to a new, empty network")
 	f.IntVar(&s.Coarse, "coarse", s.Coarse, "make pieces this many times as large, for a quicker run with fewer lots")
 	f.Var((*units.Duration)(&s.Hold), "hold", "time from a handoff to its release")
 }

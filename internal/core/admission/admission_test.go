@@ -123,11 +123,11 @@ func TestOverstatedSizesAdmitNoMore(t *testing.T) {
 	for i := range list {
 		list[i].ID[1] = byte(i >> 8)
 	}
-	honest := admission.Measure(roster.New(slices.Clone(list)), 3, 0).Limit
+	honest := admission.Measure(roster.New(slices.Clone(list)), 3, 0, placement.MeanLife).Limit
 	for i := range 20 {
 		list[i].Capacity, list[i].Uplink = 1<<50, 1<<40
 	}
-	if got := admission.Measure(roster.New(list), 3, 0).Limit; got != honest {
+	if got := admission.Measure(roster.New(list), 3, 0, placement.MeanLife).Limit; got != honest {
 		t.Errorf("the limit is %d with 1%% of liars, and %d without", got, honest)
 	}
 }
@@ -135,7 +135,7 @@ func TestOverstatedSizesAdmitNoMore(t *testing.T) {
 func TestUplinkBoundsCapacity(t *testing.T) {
 	list := relays(4e12, 100e9)
 	list[0].Uplink, list[1].Uplink = 12.5e6, 12.5e6
-	if got := admission.Measure(roster.New(list), 1, 0).Usable; got != 400e9 {
+	if got := admission.Measure(roster.New(list), 1, 0, placement.MeanLife).Usable; got != 400e9 {
 		t.Errorf("usable = %d, want 300 GB by uplink and 100 GB by disk", got)
 	}
 }
@@ -173,7 +173,7 @@ func TestWhatIsAdmittedFitsAndCanBeRepaired(t *testing.T) {
 		}
 		list := relays(sizes...)
 		r := roster.New(slices.Clone(list))
-		total := admission.Measure(r, 3, 0).Usable
+		total := admission.Measure(r, 3, 0, placement.MeanLife).Usable
 
 		gate := gateWith()
 		var admitted []admission.Offer

@@ -5,6 +5,7 @@ package admission
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
@@ -12,8 +13,8 @@ import (
 
 const (
 	// fillPercent of the usable capacity may be promised. The rest is for
-	// surplus copies and for relays that leave before others join.
-	fillPercent = 85
+	// copies under way and for relays that leave before others join.
+	fillPercent = 90
 	// What is promised must also fit in this much of what is left when the
 	// largest volunteer has gone.
 	survivorPercent = 90
@@ -32,15 +33,16 @@ type Capacity struct {
 }
 
 // Measure returns r's capacity for lots of lotBytes, with copies of each, in the hour
-// of the day that has least. What relays say that they have in use plays no part.
-func Measure(r *roster.Roster, copies int, lotBytes int64) Capacity {
+// of the day that has least, if relays stay for life.
+// What relays say that they have in use plays no part.
+func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) Capacity {
 	var c Capacity
 	var volunteers []string
 	var sizes []int64
 	var aways []roster.HourSet
 	relays := r.Relays()
 	for i := range relays {
-		if usable := placement.Usable(&relays[i]); usable >= max(lotBytes, 1) {
+		if usable := placement.UsableFor(&relays[i], life); usable >= max(lotBytes, 1) {
 			c.Usable += usable
 			volunteers, sizes = append(volunteers, relays[i].Volunteer), append(sizes, usable)
 			aways = append(aways, relays[i].Away)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"baton/internal/core/admission"
+	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
 
@@ -21,7 +22,7 @@ func TestOneRelayIsBelievedForOneRelay(t *testing.T) {
 				r.Volunteer = fmt.Sprint("group", i/10)
 			}
 		}
-		return admission.Measure(roster.New(relays), 3, 1<<28).Limit
+		return admission.Measure(roster.New(relays), 3, 1<<28, placement.MeanLife).Limit
 	}
 	if honest, boasted := limit(0), limit(20); honest == 0 || boasted > honest+honest/100 {
 		t.Errorf("twenty boasts raise the limit from %d to %d", honest, boasted)
@@ -36,7 +37,7 @@ func TestRelaysWithHoursAddOnlyWhatTheLeanestHourHas(t *testing.T) {
 			r := &relays[i]
 			r.ID[0], r.Volunteer, r.Capacity, r.Uplink, r.Away = byte(i), fmt.Sprint(i), 1e12, 1e10, aways[i/10]
 		}
-		return admission.Measure(roster.New(relays), 3, 1<<28).Limit
+		return admission.Measure(roster.New(relays), 3, 1<<28, placement.MeanLife).Limit
 	}
 	if limit(0) == 0 || limit(0, days, days) != limit(0) || limit(0, days, days, nights) != limit(0, 0) {
 		t.Errorf("limits of %d, %d and %d", limit(0), limit(0, days, days), limit(0, days, days, nights))

@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -34,6 +35,7 @@ type Gate struct {
 	lease    time.Duration
 	offers   map[delivery.ID]entry
 	accounts map[network.Serial]*account
+	life     func() time.Duration
 	measured *roster.Roster
 	limits   map[shape]int64 // on that roster
 	quick    int64           // its [quickSpace]
@@ -66,7 +68,7 @@ type account struct {
 // NewGate returns the gate of an empty network.
 func NewGate(timers network.Timers) *Gate {
 	// A day at the default timers, in which a gigabit link uploads 9 TB.
-	return &Gate{lease: timers.Abandon / 3, offers: map[delivery.ID]entry{}, accounts: map[network.Serial]*account{}}
+	return &Gate{lease: timers.Abandon / 3, life: meanLife, offers: map[delivery.ID]entry{}, accounts: map[network.Serial]*account{}}
 }
 
 // Decide admits o and counts it until [Gate.Drop], or says why not. The error is
@@ -88,7 +90,7 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 			"send less at a time, or try again when more relays have joined")
 	}
 	ahead, held := g.head(own.stand(o, need, now), limit, now)
-	switch room := max(0, limit-g.taken(own)); {
+	switch room := max(0, limit-g.taken(own, limit)); {
 	case need > room:
 		return fault.Later.Errorf("the network is full: the package needs %s on relays and there is room for %s; %d earlier offers wait",
 			size(need), size(room), ahead)
@@ -121,7 +123,8 @@ func (g *Gate) Brake(o Offer, r *roster.Roster) error {
 // A shape is all of an offer that the limit depends on.
 type shape struct {
 	copies   int
-	lotBytes int64
+	lotBytes int64 // rounded up
+	life     time.Duration
 }
 
 // mostShapes bounds the limits that are remembered, since senders choose the shapes.
@@ -131,9 +134,9 @@ func (g *Gate) limitFor(o Offer, r *roster.Roster) int64 {
 	if g.measured != r || len(g.limits) >= mostShapes {
 		g.measured, g.limits, g.quick = r, map[shape]int64{}, quickSpace(r)
 	}
-	s := shape{o.Copies, o.Geometry.LotBytes(0)}
+	s := shape{o.Copies, 1 << bits.Len64(uint64(o.Geometry.LotBytes(0)-1)), g.life()}
 	if _, known := g.limits[s]; !known {
-		g.limits[s] = Measure(r, s.copies, s.lotBytes).Limit
+		g.limits[s] = Measure(r, s.copies, s.lotBytes, s.life).Limit
 	}
 	return g.limits[s]
 }
@@ -159,11 +162,15 @@ func (g *Gate) senders() (n int) {
 	return n
 }
 
-// taken returns the room that own can't have.
-func (g *Gate) taken(own *account) (bytes int64) {
+// taken returns the room that own can't have. An invite that is out of credit keeps a modest part
+// for its uploads. Most are only slow, and what they have sent must be repaired like all else.
+func (g *Gate) taken(own *account, limit int64) (bytes int64) {
+	modest := min(MostHeld(limit, max(1, g.senders())), limit/leftPart)
 	for _, a := range g.accounts {
 		if bytes += a.bytes[promised] + a.bytes[finished]; a == own || a.uploads.good() {
 			bytes += a.bytes[uploading]
+		} else {
+			bytes += min(a.bytes[uploading], max(0, modest-a.bytes[promised]-a.bytes[finished]))
 		}
 	}
 	return bytes

@@ -47,5 +47,5 @@ func (g *Gate) crowds(own *account, need, limit int64) bool {
 			uploads += a.bytes[uploading]
 		}
 	}
-	return g.taken(own)+need > g.quick && uploads+min(need, uploads) > limit/uploadsPart
+	return g.taken(own, limit)+need > g.quick && uploads+min(need, uploads) > limit/uploadsPart
 }

@@ -127,3 +127,12 @@ func TestNoRoomIsHeldForManyEvenShares(t *testing.T) {
 	}
 	want(greedy, 30*time.Minute, true)
 }
+
+func TestManySlowUploadsKeepTheirRoom(t *testing.T) {
+	gate := gateWith()
+	want := asking(t, gate)
+	for n := range 30 {
+		want(offer(10+n, 50e6), 0, true)
+	}
+	want(offer(1, 500e6), 2*day, false)
+}

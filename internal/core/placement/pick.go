@@ -221,7 +221,7 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 	}
 	if room < s.bytes {
 		cost += costOverRoom
-	} else if len(s.roster.Relays()) <= few && room < Usable(r)/reservePart {
+	} else if len(s.roster.Relays()) <= few && room < UsableFor(r, LongestLife)/reservePart {
 		cost += costReserve
 	}
 	if cost > s.cost {

@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// MeanLife is how long a relay is expected to stay. All that it holds must
-	// be copied once in that time.
+	// MeanLife is how long a relay is expected to stay, until that has been measured.
+	// All that it holds must be copied once in that time.
 	MeanLife = 20 * time.Hour
+	// LongestLife, at which 3% leave in an hour, is the most that is ever counted on.
+	LongestLife = 100 * time.Hour / 3
 	// Repair may take one part in this many of a relay's uplink.
 	repairPart = 3
 	// assumedUplink, 100 Mbit/s, stands in for an uplink that was not declared.
@@ -34,17 +36,20 @@ func Uplink(r *roster.Relay) int64 {
 
 // Usable returns the bytes that r can hold and still keep up with repair: the
 // lesser of its disk and what a third of its uplink moves in a mean life.
-func Usable(r *roster.Relay) int64 {
+func Usable(r *roster.Relay) int64 { return UsableFor(r, MeanLife) }
+
+// UsableFor is [Usable] where relays stay for life on average.
+func UsableFor(r *roster.Relay, life time.Duration) int64 {
 	if !r.Counts() {
 		return 0
 	}
-	return max(0, min(r.Capacity, Uplink(r)*int64(MeanLife/time.Second)/repairPart))
+	return max(0, min(r.Capacity, Uplink(r)*int64(life/time.Second)/repairPart))
 }
 
-// Room returns the part of r's usable capacity that is free.
+// Room returns the free part of the most that admission may count r for.
 func Room(r *roster.Relay) int64 {
 	used := r.Capacity - min(max(r.Free, 0), r.Capacity)
-	return max(0, Usable(r)-used)
+	return max(0, UsableFor(r, LongestLife)-used)
 }
 
 // HandoffSpread returns how many relays an upload should use. Each costs the user
@@ -79,7 +84,7 @@ func tooFewVolunteers(have, copies int) error {
 }
 
 // SpareBytes returns how much an upload may place beside holders that are only
-// slow. Both may sign, and nothing but a release deletes a signed lot, so spares
+// slow. Both may sign, and surplus goes only when a relay is nearly full, so spares
 // must fit in what admission leaves for repair: a twentieth of the delivery, or
 // a two-hundredth of r's room if that is more. Beyond a quarter of the delivery,
 // they would feed the overload that makes holders slow.

@@ -33,6 +33,8 @@ type Policy struct {
 	// again in each Refill. Endangered lots are exempt.
 	Burst  float64
 	Refill time.Duration
+	// Places is how many of its orders may be under way, or for a large delivery that many in 8,192 lots.
+	Places int
 }
 
 // NewPolicy derives the policy from a network's timers. Its floors leave room
@@ -51,6 +53,7 @@ func NewPolicy(t network.Timers) Policy {
 		GiveUp:    max(t.Scrub, time.Minute),
 		Linger:    max(10*t.Probe, 30*time.Second),
 		LeastRate: 512 << 10,
+		Places:    64,
 		Burst:     0.25,
 		Refill:    max(t.Announce, 10*time.Second),
 	}
@@ -90,7 +93,7 @@ func (p Policy) Spots(holders int) int { return min(max(256/max(holders, 1), 1),
 
 // InFlight returns how many of one keeper's orders may be under way at once.
 // Endangered lots may use as many again.
-func (p Policy) InFlight(g geometry.Geometry) int { return max(64, g.Lots()/128) }
+func (p Policy) InFlight(g geometry.Geometry) int { return max(p.Places, p.Places*g.Lots()/8192) }
 
 // Patience returns how long a lot waits for relays that say they are fetching it.
 func (p Policy) Patience(g geometry.Geometry) time.Duration {

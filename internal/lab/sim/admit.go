@@ -13,6 +13,7 @@ import (
 type admitting struct {
 	gate    *admission.Gate
 	waiting []*job
+	meter   admission.Churn
 	behind  bool // by the keepers' last reports
 }
 
@@ -27,6 +28,27 @@ func (w *world) admits(d *job) bool {
 		return false
 	}
 	return w.gate.Decide(d.offer(), w.roster, w.clock()) == nil
+}
+
+// watchHistory has the record node watch the relays from before the start. Unless the
+// network is new, it has done so for a quiet day at least.
+func (w *world) watchHistory() {
+	for now := -w.History; now < 0; now += weighEvery {
+		w.churn(now, weighEvery)
+		w.publish()
+		w.meter.Observe(w.roster, weighEvery)
+	}
+	for hour := 0; hour < 24 && !w.Empty && w.History == 0; hour++ {
+		w.meter.Observe(w.roster, time.Hour)
+	}
+	w.left = 0
+	w.watchChurn(0)
+}
+
+func (w *world) watchChurn(span time.Duration) {
+	w.meter.Observe(w.roster, span*time.Duration(w.TimeScale))
+	life := w.meter.Life()
+	w.gate.Heed(func() time.Duration { return life })
 }
 
 // weighEvery is how often the keepers' strain is summed up.

@@ -58,7 +58,7 @@ func (w *world) enlistBlockers() error {
 		parts := []Job{filler}
 		if w.tries(Wedge) {
 			const storedPerByte = 4.5 // with parity, and a little for a limit that varies
-			most := admission.MostHeld(admission.Measure(w.roster, filler.Copies, 0).Limit, w.Deliveries+w.Users)
+			most := admission.MostHeld(admission.Measure(w.roster, filler.Copies, 0, placement.MeanLife).Limit, w.Deliveries+w.Users)
 			wedge := Job{Bytes: min(filler.Bytes-1, int64(float64(most)/storedPerByte)), Copies: filler.Copies}
 			parts = []Job{wedge, {Bytes: filler.Bytes - wedge.Bytes, Copies: filler.Copies}}
 		}

@@ -36,6 +36,7 @@ type lotCopy struct {
 // A lotState counts a lot's copies on honest relays.
 type lotState struct {
 	live, stored int16 // stored includes those of relays that are away
+	hostile      int16 // colluders' copies, at most
 	// Since when it has had a live holder and too few, and since when only one.
 	shortAt, loneAt time.Duration
 }
@@ -77,6 +78,8 @@ func (d *job) sign(s *stripe, c lotCopy) {
 	s.copies, d.changed = append(s.copies, c), append(d.changed, c.relay)
 	if !d.w.all[c.relay].colludes {
 		d.count(s, int(c.column), 1, 1)
+	} else {
+		s.lots[c.column].hostile++
 	}
 }
 
@@ -91,7 +94,7 @@ func (d *job) follow() {
 		switch {
 		case r.alive:
 			live, stored, d.changed = 1, 0, append(d.changed, index)
-		case r.backAt > 0:
+		case r.returns:
 			stored = 0
 		default:
 			delete(d.holdings, index)

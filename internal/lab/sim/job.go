@@ -30,6 +30,7 @@ type job struct {
 	holdings       map[relayIndex]*holding
 	changed        []relayIndex // holders with something to announce
 	started, ended []*fill
+	surplus        []surplus
 
 	counting  *placement.Counter
 	countedOn *roster.Roster

@@ -173,13 +173,7 @@ func (d *job) request(k *keeper, o repair.Order) request {
 		if h := d.holdings[target]; h != nil && (h.lots.Has(mend.Lot) || h.filling.Has(mend.Lot)) {
 			continue
 		}
-		c := routine
-		if mend.Endangered {
-			c = urgent
-		} else if mend.InWave {
-			c = wave
-		}
-		f := d.start(&d.stripes[d.g.Stripe(mend.Lot)], d.g.Column(mend.Lot), target, c)
+		f := d.start(&d.stripes[d.g.Stripe(mend.Lot)], d.g.Column(mend.Lot), target, classOf[mend.Priority()])
 		f.ordered, f.needless = true, d.needless(f)
 		if len(mend.Peers) == 0 && f.nSources == 0 {
 			f.turnToRebuild()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/core/share"
+	"baton/internal/core/wire"
 )
 
 // A link is one direction of a relay's connection.
@@ -33,6 +34,8 @@ const (
 	wave                 // the routine repair of a wave
 	classes
 )
+
+var classOf = [...]class{wire.Wave: wave, wire.Repair: routine, wire.Endangered: urgent}
 
 // mostCopies bounds the sources of a fill.
 const mostCopies = 6

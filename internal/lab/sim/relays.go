@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -27,11 +28,14 @@ func indexOf(id identity.ID) relayIndex {
 
 type relay struct {
 	alive, listed, colludes bool
+	returns                 bool // it is away
 	roster.Relay
 	up, down link
 	// noticeAt is when the roster and the keepers learn that it is gone.
-	noticeAt time.Duration
-	backAt   time.Duration // when it returns, if it is away
+	noticeAt  time.Duration
+	backAt    time.Duration // when it returns
+	leaveAt   time.Duration // if stays have a shape
+	withdrawn int64         // bytes that it is about to delete
 	accounts
 }
 
@@ -51,13 +55,14 @@ type fleet struct {
 	roster *roster.Roster
 	moved  []relayIndex // those that left or returned in this tick
 
-	untilLeave float64 // the churn, in relays, before the next one leaves
-	owed       float64 // relays that join to make up for an outage
+	at         time.Duration // of the last churn
+	untilLeave float64       // the churn, in relays, before the next one leaves
+	owed       float64       // relays that join to make up for an outage
 	left       int
 }
 
 func newFleet(s *Scenario, silence time.Duration, rng *rand.Rand) *fleet {
-	f := &fleet{scenario: s, rng: rng, silence: silence, untilLeave: rng.ExpFloat64(), staying: s.Colluders}
+	f := &fleet{scenario: s, rng: rng, silence: silence, untilLeave: rng.ExpFloat64(), staying: s.Colluders, at: -s.History}
 	for range s.Relays {
 		f.join()
 	}
@@ -86,7 +91,11 @@ func (f *fleet) join() {
 
 func (f *fleet) checkIn(index relayIndex) {
 	r := &f.all[index]
-	r.alive, r.listed, r.backAt, f.live = true, true, 0, append(f.live, index)
+	r.alive, r.listed, r.returns, f.live = true, true, false, append(f.live, index)
+	if s := f.scenario; s.Shape > 0 {
+		hours := math.Pow(f.rng.ExpFloat64(), 1/s.Shape) / math.Gamma(1+1/s.Shape) / s.Churn
+		r.leaveAt = f.at + time.Duration(min(hours, 1e6)*float64(time.Hour))
+	}
 	at, found := slices.BinarySearchFunc(f.listed, r.ID, func(i relayIndex, id identity.ID) int { return identity.Compare(f.all[i].ID, id) })
 	if !found {
 		f.listed = slices.Insert(f.listed, at, index)
@@ -123,11 +132,14 @@ func (f *fleet) drawVolunteer(index relayIndex) string {
 }
 
 // churn lets one tick's relays leave, join and return.
-func (f *fleet) churn(now time.Duration) {
-	f.moved = f.moved[:0]
+func (f *fleet) churn(now, tick time.Duration) {
+	f.moved, f.at = f.moved[:0], now
+	if f.scenario.Shape > 0 {
+		f.endStays(now)
+	}
 	present := f.scenario.Relays - len(f.away)
-	expected := f.scenario.Churn * f.scenario.Tick.Hours() * float64(present)
-	for f.untilLeave -= expected; f.untilLeave <= 0; f.untilLeave += f.rng.ExpFloat64() {
+	expected := f.scenario.churnAt(now) * tick.Hours() * float64(present)
+	for f.untilLeave -= expected; f.untilLeave <= 0 && f.scenario.Shape == 0; f.untilLeave += f.rng.ExpFloat64() {
 		if len(f.live) > f.staying {
 			f.kill(f.anyLeaver(), now)
 		}
@@ -151,6 +163,28 @@ func (f *fleet) churn(now time.Duration) {
 	}
 }
 
+// endStays lets those leave whose time has come. One that returns does so after a median of two hours.
+func (f *fleet) endStays(now time.Duration) {
+	for place := len(f.live) - 1; place >= f.staying; place-- {
+		switch {
+		case f.all[f.live[place]].leaveAt > now:
+		case f.rng.Float64() < f.scenario.Returns:
+			f.sendAway(place, now, time.Duration(2*math.Exp(f.rng.NormFloat64())*float64(time.Hour)))
+		default:
+			f.kill(place, now)
+			f.join()
+		}
+	}
+}
+
+// sendAway is [fleet.kill] for a relay that returns with its disk.
+func (f *fleet) sendAway(place int, now, span time.Duration) {
+	index := f.live[place]
+	f.all[index].backAt, f.all[index].returns = now+max(span, 1), true
+	f.away, f.left = append(f.away, index), f.left-1
+	f.kill(place, now)
+}
+
 // anyLeaver returns a place in f.live.
 func (f *fleet) anyLeaver() int { return f.staying + f.rng.IntN(len(f.live)-f.staying) }
 
@@ -167,10 +201,11 @@ func (f *fleet) kill(place int, now time.Duration) {
 func (f *fleet) strike(o Outage, now time.Duration) int {
 	before := len(f.live)
 	take := func(place int) {
-		if index := f.live[place]; o.For > 0 {
-			f.all[index].backAt, f.away, f.left = now+o.For, append(f.away, index), f.left-1
+		if o.For > 0 {
+			f.sendAway(place, now, o.For)
+		} else {
+			f.kill(place, now)
 		}
-		f.kill(place, now)
 	}
 	for range min(int(o.Share*float64(before)+0.5), before-f.staying) {
 		take(f.anyLeaver())

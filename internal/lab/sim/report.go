@@ -28,6 +28,7 @@ type Report struct {
 	Rebuilds    int    `json:"rebuilds"` // of those, from parity
 	Refusals    int    `json:"refusals"` // by busy relays
 	RepairBytes int64  `json:"repair_bytes"`
+	Trimmed     int64  `json:"trimmed"`    // bytes of surplus
 	MostLost    int    `json:"most_lost"`  // lots of one stripe without an honest copy at once
 	MostOwned   int    `json:"most_owned"` // lots of one stripe for which colluders' copies alone were enough
 	Fetch       Spread `json:"fetch_seconds"`
@@ -121,16 +122,20 @@ type Messages struct {
 
 // A Sample is the network at one time. Rates are bytes a second since the last one.
 type Sample struct {
-	At         time.Duration `json:"at_ns"`
-	Relays     int           `json:"relays"`
-	Live       int           `json:"live"`    // deliveries
-	Waiting    int           `json:"waiting"` // for admission
-	Lost       int           `json:"lost"`    // so far
-	Stored     int64         `json:"stored"`
-	Promised   int64         `json:"promised"`
-	Colluding  int           `json:"colluding"` // copies that colluders hold
-	Usable     int64         `json:"usable"`
-	Uplink     int64         `json:"uplink"` // of all relays
+	At        time.Duration `json:"at_ns"`
+	Relays    int           `json:"relays"`
+	Live      int           `json:"live"`    // deliveries
+	Waiting   int           `json:"waiting"` // for admission
+	Lost      int           `json:"lost"`    // so far
+	Stored    int64         `json:"stored"`
+	Promised  int64         `json:"promised"`
+	Colluding int           `json:"colluding"` // copies that colluders hold
+	Usable    int64         `json:"usable"`
+	// Bearable is Usable at the true churn, and Spread is that without the largest volunteer.
+	Bearable   int64         `json:"bearable"`
+	Spread     int64         `json:"spread"`
+	Life       time.Duration `json:"life_ns"` // as admission takes it
+	Uplink     int64         `json:"uplink"`  // of all relays
 	Repair     float64       `json:"repair"`
 	Served     float64       `json:"served"`
 	Backlog    int           `json:"backlog"`

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/repair"
 	"baton/internal/core/roster"
 )
 
@@ -36,6 +38,14 @@ type Scenario struct {
 	// Churn is the share of the relays that leave for good in an hour. A fresh
 	// relay joins for each.
 	Churn float64 `json:"churn"`
+	// Shape, unless 0, is that of a Weibull distribution of stays with the same mean. Below 1 most are
+	// short and a few very long. Returns is then the share of leavers that come back with their disks.
+	Shape   float64 `json:"shape,omitempty"`
+	Returns float64 `json:"returns,omitempty"`
+	// From DoublesAt on, unless that is 0, twice as many leave.
+	DoublesAt time.Duration `json:"doubles_at_ns,omitempty"`
+	// History is how long the record nodes have watched the relays before the start.
+	History time.Duration `json:"history_ns,omitempty"`
 	// Largest is the share of the relays that the largest volunteer runs. With 0,
 	// every relay has its own volunteer.
 	Largest float64  `json:"largest"`
@@ -43,7 +53,10 @@ type Scenario struct {
 	// Keepers is how many of each delivery's keepers do their work. The others
 	// let their turns pass, which is worse for the delivery and cheaper to run.
 	// With 0 no repair is run and no honest copy leaves: only [Report.MostOwned] is judged.
-	Keepers   int `json:"keepers"`
+	Keepers int `json:"keepers"`
+	// StandIn gives each that works the places and the budget of those that don't, and
+	// shortens their turns as much. That is nearer to what all of them do together.
+	StandIn   bool `json:"stand_in,omitempty"`
 	Hostility `json:"hostility"`
 
 	// Deliveries are live at all times: as one is released, its like is offered.
@@ -52,6 +65,8 @@ type Scenario struct {
 	Biggest    int64         `json:"biggest"`
 	Copies     int           `json:"copies"`
 	Hold       time.Duration `json:"hold_ns"`
+	// Empty has them all offered at the start. Otherwise they start out at all ages.
+	Empty bool `json:"empty,omitempty"`
 	// Coarse makes every piece this many times as large. There are that many fewer
 	// lots to follow, each takes that much longer to copy, and routine probes are that much rarer.
 	Coarse int `json:"coarse"`
@@ -117,6 +132,8 @@ func (s Scenario) validate() error {
 		return fault.Usage.Errorf("the simulator takes 1 to %d copies, and at least as many relays", mostCopies)
 	case !(s.Churn >= 0 && s.Churn <= 100) || !(s.Largest >= 0 && s.Largest < 1):
 		return fault.Usage.Errorf("the churn must be 0 to 100 an hour, and the largest volunteer's share at least 0 and below 1")
+	case s.Shape != 0 && !(s.Shape >= 0.2 && s.DoublesAt == 0) || !(s.Returns >= 0 && s.Returns <= 1) || s.Returns > 0 && s.Shape == 0:
+		return fault.Usage.Errorf("a shape must be 0.2 or more, and its churn can't double; the share that returns must be 0 to 1, and needs a shape")
 	case len(s.Jobs) == 0 && (s.Deliveries < 1 || s.Smallest < 1 || s.Biggest < s.Smallest):
 		return fault.Usage.Errorf("there must be a delivery, and the smallest size must not exceed the biggest")
 	case s.Coarse < 1 || s.Coarse > 256:
@@ -125,6 +142,23 @@ func (s Scenario) validate() error {
 		return fault.Usage.Errorf("0 to %d keepers can be at work", roster.KeeperCount)
 	}
 	return s.Hostility.validate(s.Relays)
+}
+
+func (s Scenario) keepersPolicy(timers network.Timers) repair.Policy {
+	p := repair.NewPolicy(timers)
+	p.Probes = max(1, p.Probes/s.Coarse)
+	if s.StandIn && s.Keepers > 0 {
+		each := roster.KeeperCount / s.Keepers
+		p.Places, p.Burst, p.Turn = p.Places*each, p.Burst*float64(each), p.Turn/time.Duration(each)
+	}
+	return p
+}
+
+func (s Scenario) churnAt(now time.Duration) float64 {
+	if s.DoublesAt > 0 && now >= s.DoublesAt {
+		return 2 * s.Churn
+	}
+	return s.Churn
 }
 
 // clientLinks are the links of senders and recipients.

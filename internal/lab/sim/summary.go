@@ -17,6 +17,7 @@ func (r *Report) String() string {
 	r.lossRows(row)
 	r.handoffRows(row)
 	r.loadRows(row)
+	r.capacityRow(row)
 	_ = table.Flush() // a strings.Builder takes all
 	return strings.TrimSpace(text.String())
 }
@@ -83,6 +84,19 @@ func (r *Report) loadRows(row rowFunc) {
 	row("announcements/s", "%.0f from churn (per piece %.0f), %.0f from uploads, %.0f repeats", m.Repaired+m.NewKeeper, m.PerPiece, m.Uploaded, m.Repeated)
 	row("keepers", "%.0f probes/s in all; the busiest has %.0f messages/s", m.Probes, m.BusiestKeeper)
 	row("each record node", "%.0f check-ins/s, %.0f statements an hour", m.CheckIns, m.Statements*time.Hour.Seconds())
+}
+
+// capacityRow is of the run's second half.
+func (r *Report) capacityRow(row rowFunc) {
+	half := r.Samples[len(r.Samples)/2:]
+	var promised, bearable, spread, repair, rate float64
+	for _, s := range half {
+		promised, bearable, spread = promised+float64(s.Promised), bearable+float64(s.Bearable), spread+float64(s.Spread)
+		repair, rate = repair+s.Repair*time.Hour.Seconds(), rate+1/s.Life.Hours()/float64(len(half))
+	}
+	row("second half", "%s promised for %.2f%% an hour: %.1f%% of what the relays can bear, %.1f%% without the largest volunteer; repair moves %.2f%% of it an hour",
+		size(int64(promised)/int64(len(half))), 100*rate, 100*promised/bearable, 100*promised/spread, 100*repair/max(promised, 1))
+	row("surplus", "%s dropped", size(r.Trimmed))
 }
 
 func (s Spread) String() string {

@@ -118,13 +118,15 @@ func (d *job) pieces() int { return d.g.Rows() * d.g.Width() }
 func (w *world) sample() Sample {
 	span := (w.now - w.totals.sampled).Seconds()
 	s := Sample{
-		At: w.now, Relays: len(w.live), Live: len(w.jobs), Waiting: len(w.waiting), Lost: w.report.Lost, Promised: w.gate.Stored(),
+		At: w.now, Relays: len(w.live), Live: len(w.jobs), Waiting: len(w.waiting), Lost: w.report.Lost, Promised: w.gate.Stored(), Life: w.meter.Life(),
 		Repair: float64(w.totals.repairBytes) / span, Served: float64(w.totals.servedBytes) / span,
 	}
 	s.Backlog, s.Endangered = w.short()
 	for _, i := range w.live[w.staying:] {
 		r := &w.all[i].Relay
 		s.Stored, s.Usable, s.Uplink = s.Stored+r.Capacity-r.Free, s.Usable+placement.Usable(r), s.Uplink+r.Uplink
+		bearable := placement.UsableFor(r, time.Duration(float64(time.Hour)/max(w.churnAt(w.now), 0.001)))
+		s.Bearable, s.Spread = s.Bearable+bearable, s.Spread+bearable*int64(one(r.Volunteer != largestVolunteer))
 	}
 	messages := map[relayIndex]float64{}
 	for _, d := range w.jobs {

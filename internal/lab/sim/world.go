@@ -41,6 +41,8 @@ type world struct {
 	senders []*job // those of them that are being uploaded, or are hostile
 	fills   [classes][]*fill
 
+	trimming []relayIndex // they have withdrawn lots
+
 	totals totals
 	report Report
 }
@@ -53,10 +55,10 @@ func Run(ctx context.Context, s Scenario, watch func(Sample)) (*Report, error) {
 	}
 	w := &world{Scenario: s, timers: network.DefaultTimers(s.TimeScale), report: Report{Scenario: s}}
 	w.gate, w.plots = admission.NewGate(w.timers), rand.New(rand.NewPCG(s.Seed, 1))
-	w.policy = repair.NewPolicy(w.timers)
-	w.policy.Probes = max(1, w.policy.Probes/s.Coarse)
+	w.policy = s.keepersPolicy(w.timers)
 	// A record node drops a silent relay, and keepers hear of it at their next check-in.
 	w.fleet = newFleet(&w.Scenario, w.timers.RelayDown+w.timers.CheckIn, rand.New(rand.NewPCG(s.Seed, 0)))
+	w.watchHistory()
 	if err := errors.Join(w.populate(), w.enlistBlockers()); err != nil {
 		return nil, err
 	}
@@ -83,11 +85,12 @@ func Run(ctx context.Context, s Scenario, watch func(Sample)) (*Report, error) {
 func (w *world) every(period time.Duration) bool { return w.turn%max(1, int(period/w.Tick)) == 0 }
 
 func (w *world) step() error {
-	w.churn(w.now)
+	w.churn(w.now, w.Tick)
 	w.startOutages()
 	w.desert()
 	if w.every(weighEvery) {
 		w.weigh()
+		w.watchChurn(max(w.Tick, weighEvery.Truncate(w.Tick)))
 	}
 	w.askForRoom()
 	if w.published = w.every(2 * w.timers.CheckIn); w.published {
@@ -99,6 +102,9 @@ func (w *world) step() error {
 	w.senders = slices.DeleteFunc(slices.Clone(w.jobs), func(d *job) bool { return d.held && d.user >= 0 })
 	w.besiege()
 	inParallel(w.jobs, (*job).decide)
+	if w.every(trimEvery) {
+		w.trim()
+	}
 	w.certify()
 	w.rounds()
 	w.carry()
@@ -156,7 +162,7 @@ func (w *world) populate() error {
 		if err != nil {
 			return err
 		}
-		if !standing || !w.admits(d) {
+		if !standing || w.Empty || !w.admits(d) {
 			w.waiting = append(w.waiting, d)
 			continue
 		}

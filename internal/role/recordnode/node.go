@@ -97,6 +97,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if n.live, err = newLiveTable(n.store); err != nil {
 		return err
 	}
+	n.live.gate.Heed(n.registry.Life)
 	n.metrics = newMetrics(n)
 	n.store.committed = n.committed
 	if config.Metrics != nil {

@@ -41,6 +41,7 @@ func (s *Service) Collectors() []prometheus.Collector {
 		gauge("relays", "Relays in this node's view.", func() int64 { return int64(len(s.members)) }),
 		gauge("capacity_bytes", "Space that they offer.", sum(func(r roster.Relay) int64 { return r.Capacity })),
 		gauge("free_bytes", "Space that they report free.", sum(func(r roster.Relay) int64 { return r.Free })),
+		gauge("life_seconds", "How long admission takes a relay to stay, by the churn that this node has seen.", func() int64 { return int64(s.Life().Seconds()) }),
 		gauge("backlog_lots", "Lots that keepers report short of copies.", func() int64 { return int64(s.backlog.Lots) }),
 		gauge("endangered_lots", "Lots that keepers report close to loss.", func() int64 { return int64(s.backlog.Endangered) }),
 		gauge("lost_lots", "Lots that keepers can neither copy nor rebuild just now.", func() int64 { return int64(s.backlog.Worst().Lost) }),

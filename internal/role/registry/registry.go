@@ -11,11 +11,13 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"baton/internal/core/admission"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -54,6 +56,8 @@ type Service struct {
 	changed chan struct{}     // the ledger has news
 	claims  []savedClaim      // as format 1 left them
 	metrics metrics
+	churn   admission.Churn // churnLoop's
+	life    atomic.Int64
 
 	mu        sync.Mutex
 	ledger    *roster.Ledger
@@ -105,6 +109,7 @@ func New(config Config) *Service {
 	}
 	s.claims = saved.Claims
 	s.published, s.warmUp = s.ledger.Cursor().Version, s.pace().Down
+	s.loadChurn()
 	return s
 }
 
@@ -133,7 +138,7 @@ func sourceOf(ctx context.Context) netip.Addr { return ctx.Value(sourceKey{}).(n
 // Run drops silent relays, wakes followers and saves the view, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var group errgroup.Group
-	for _, loop := range []func(context.Context){s.sweepLoop, s.pushLoop, s.saveLoop} {
+	for _, loop := range []func(context.Context){s.sweepLoop, s.pushLoop, s.saveLoop, s.churnLoop} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	return group.Wait()

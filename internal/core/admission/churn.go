@@ -1,0 +1,134 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+)
+
+const (
+	dayHours, monthHours = 24, 30 * 24
+	// A large network is taken to be this restless until it has been watched for an hour, and gets no
+	// benefit of the doubt for a day. Else it would promise in its first minute what it can't keep.
+	// An hour says nothing of a small one.
+	unwatchedLife, largeNetwork = 3 * time.Hour, 100
+	shortestLife                = time.Hour
+	// Of a count of departures, this many standard deviations are put down to chance.
+	byChance = 2
+)
+
+// Churn measures, from one record node's rosters, how much of what the relays hold leaves with
+// them. It takes no relay's word for what it holds: one weighs as its usable capacity, and
+// less until it has stayed long enough to fill that. The zero value has seen nothing. Its
+// fields are what a node saves.
+type Churn struct {
+	Hours []Hour               // the last month's, the one that has begun last
+	Stays map[identity.ID]Stay // of the relays that count
+}
+
+// An Hour is what was seen in one, or in several together.
+type Hour struct {
+	Watched time.Duration
+	Present float64 // weight times hours
+	Left    float64 // weight
+	Squares float64 // of the weights that left
+}
+
+// A Stay is a relay's time on the roster so far.
+type Stay struct {
+	Lasted time.Duration
+	Weight float64
+}
+
+// Observe takes the roster as it is after a further span. Spans are of the node's own running
+// time, at the default timers.
+func (c *Churn) Observe(r *roster.Roster, span time.Duration) {
+	if len(c.Hours) == 0 || c.Hours[len(c.Hours)-1].Watched >= time.Hour {
+		c.Hours = append(c.Hours[max(0, len(c.Hours)-monthHours):], Hour{})
+	}
+	hour, before := &c.Hours[len(c.Hours)-1], c.Stays
+	c.Follow(r, span)
+	// Whole numbers, so that the sums don't depend on a map's order.
+	var present, left, squares, gone int64
+	for id, stay := range before {
+		weight := int64(stay.Weight)
+		present += weight
+		if _, stayed := c.Stays[id]; !stayed {
+			left, squares, gone = left+weight, squares+weight*weight, gone+1
+		}
+	}
+	if hour.Watched += span; 2*gone <= int64(len(before)) { // or else the node's own link has failed
+		*hour = hour.plus(Hour{Present: float64(present) * span.Hours(), Left: float64(left), Squares: float64(squares)}, 1)
+	}
+}
+
+// Follow is [Churn.Observe] for a span in which the node may have missed relays for reasons
+// of its own, so that nobody is held to have left.
+func (c *Churn) Follow(r *roster.Roster, span time.Duration) {
+	relays := r.Relays()
+	sizes, largest := make([]int64, len(relays)), int64(1)
+	for i := range relays {
+		sizes[i] = placement.Usable(&relays[i])
+	}
+	for _, size := range believed(sizes) {
+		largest = max(largest, size)
+	}
+	stays := make(map[identity.ID]Stay, len(relays))
+	for i, size := range sizes {
+		if size > 0 {
+			const fullWeight = 1 << 16
+			lasted := min(c.Stays[relays[i].ID].Lasted+span, placement.MeanLife)
+			stays[relays[i].ID] = Stay{lasted, fullWeight * float64(size) / float64(largest) * lasted.Hours() / placement.MeanLife.Hours()}
+		}
+	}
+	c.Stays = stays
+}
+
+func (h Hour) plus(more Hour, sign float64) Hour {
+	return Hour{h.Watched + time.Duration(sign)*more.Watched, h.Present + sign*more.Present, h.Left + sign*more.Left, h.Squares + sign*more.Squares}
+}
+
+// rate returns the share that leaves in an hour, with so many standard deviations added.
+func (h Hour) rate(deviations float64) float64 {
+	if h.Present < 1 {
+		return 0
+	}
+	return (h.Left + deviations*math.Sqrt(max(0, h.Squares))) / h.Present
+}
+
+// Life returns the time in which all that is stored must be copied once. It goes by the worst day of
+// the last month, or by the last hour if that was worse. So it falls at once and rises slowly.
+// A network that has been watched for less than a month starts from [placement.MeanLife].
+func (c *Churn) Life() time.Duration {
+	var day, lately Hour
+	worst := 0.0
+	for i, hour := range c.Hours {
+		if day = day.plus(hour, 1); i >= dayHours {
+			day = day.plus(c.Hours[i-dayHours], -1)
+		}
+		if i >= len(c.Hours)-2 {
+			lately = lately.plus(hour, 1)
+		}
+		if i >= dayHours-1 || i == len(c.Hours)-1 {
+			worst = max(worst, day.rate(-byChance))
+		}
+	}
+	life := placement.MeanLife + (placement.LongestLife-placement.MeanLife)/monthHours*time.Duration(max(0, len(c.Hours)-1))
+	if len(c.Hours) < dayHours && len(c.Stays) >= largeNetwork {
+		if worst = max(worst, day.rate(byChance)); day.Watched < time.Hour {
+			life = unwatchedLife
+		}
+	}
+	if worst = max(worst, lately.rate(-byChance)); worst*life.Hours() > 1 {
+		life = max(shortestLife, time.Duration(float64(time.Hour)/worst))
+	}
+	return life
+}
+
+// Heed has offers decided for relays that stay as long as life says; see [Churn.Life].
+func (g *Gate) Heed(life func() time.Duration) { g.life = life }
+
+func meanLife() time.Duration { return placement.MeanLife }
