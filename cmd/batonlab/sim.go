@@ -58,6 +58,7 @@ func addWorldFlags(cmd *cobra.Command, s *sim.Scenario) {
 	f.Float64Var(&s.Returns, "returns", s.Returns, "with --shape, the share of leavers that come back with their disks")
 	f.Var((*units.Duration)(&s.DoublesAt), "doubles-at", "time from which the churn is twice as high")
 	f.Var((*units.Duration)(&s.History), "history", "time for which the record nodes have watched the churn before the start")
+	f.Float64Var(&s.Limited, "limited", s.Limited, "share of the relays that have a monthly limit or hours")
 	f.Float64Var(&s.Largest, "largest", s.Largest, "share of the relays that the largest volunteer runs")
 	f.IntVar(&s.Copies, "copies", s.Copies, "copies of each lot")
 	f.IntVar(&s.Keepers, "keepers", s.Keepers, "how many of each delivery's 8 keepers do their work")

@@ -36,7 +36,7 @@ func (w *world) reserve(f *fill) bool {
 	case r.colludes:
 		f.running = true
 		return true
-	case r.Free < f.stripe.lotBytes:
+	case r.offers() < f.stripe.lotBytes:
 		return false
 	case f.ordered:
 		if !r.orders.Take(&f.mend, r.Free, w.clock()) {

@@ -26,9 +26,9 @@ type blocker struct {
 
 // besieged is what the hostile members have at one relay.
 type besieged struct {
-	squats []share.Holding
-	offers int // for which squats was last filled up
-	pests  []*pest
+	squats   []share.Holding
+	squatted int // the offers for which squats was last filled up
+	pests    []*pest
 }
 
 const (
@@ -144,8 +144,8 @@ func (w *world) besiege() {
 	}
 	w.crowd()
 	inParallel(w.live[w.staying:], func(index relayIndex) {
-		if r := &w.all[index]; w.tries(Reserve) && r.offers < len(idle) {
-			r.offers = len(idle)
+		if r := &w.all[index]; w.tries(Reserve) && r.squatted < len(idle) {
+			r.squatted = len(idle)
 			w.squat(index, idle)
 		}
 		if orders {

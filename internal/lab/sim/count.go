@@ -19,11 +19,11 @@ func (d *job) counter() *placement.Counter {
 	return d.counting
 }
 
-// census returns what the live holders of a stripe show when they are asked.
+// census returns what the holders of a stripe that stay show when they are asked.
 func (d *job) census(s *stripe) [][]placement.Copy {
 	lots, counter := make([][]placement.Copy, d.g.Width()), d.counter()
 	for _, c := range s.copies {
-		if r := &d.w.all[c.relay]; r.alive {
+		if r := &d.w.all[c.relay]; r.alive && !r.Draining {
 			stray := counter.Stray(d.g.Lot(s.index, int(c.column)), &r.Relay, d.holdings[c.relay].placed)
 			lots[c.column] = append(lots[c.column], placement.Copy{Volunteer: r.Volunteer, Stray: stray})
 		}

@@ -88,6 +88,9 @@ const (
 func (h Hostility) declare(index relayIndex, r *relay) roster.Relay {
 	entry := r.Relay
 	if !r.colludes {
+		const steps = 64 // a relay tells of its space in steps
+		withheld := (r.Free - r.offers()) / (r.Capacity/steps + 1) * (r.Capacity/steps + 1)
+		entry.Capacity, entry.Free = r.Capacity-withheld, r.offers()
 		return entry
 	}
 	if boast, full := h.tries(Boast), h.tries(SayFull); boast || full {

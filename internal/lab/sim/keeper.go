@@ -114,7 +114,7 @@ func (d *job) probe(k *keeper, p repair.Probe) {
 		k.Failed(p, repair.Silent, d.w.clock())
 		return
 	}
-	answer := repair.Answer{Record: d.record(index)}
+	answer := repair.Answer{Record: d.record(index), Draining: d.w.all[index].Draining}
 	if h := d.holdings[index]; h != nil {
 		answer.Filling = h.filling
 	}

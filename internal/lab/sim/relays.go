@@ -36,6 +36,7 @@ type relay struct {
 	backAt    time.Duration // when it returns
 	leaveAt   time.Duration // if stays have a shape
 	withdrawn int64         // bytes that it is about to delete
+	shift     *shift        // nil if it has no limits
 	accounts
 }
 
@@ -85,6 +86,9 @@ func (f *fleet) join() {
 	binary.BigEndian.PutUint32(r.ID[len(r.ID)-4:], uint32(index))
 	r.up = link{perTick: int64(float64(class.Link) * f.scenario.Tick.Seconds())}
 	r.down = r.up
+	if share := f.scenario.Limited; share > 0 && !r.colludes && f.rng.Float64() < share {
+		f.limit(&r)
+	}
 	f.all = append(f.all, r)
 	f.checkIn(index)
 }

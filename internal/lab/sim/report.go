@@ -33,6 +33,8 @@ type Report struct {
 	MostOwned   int    `json:"most_owned"` // lots of one stripe for which colluders' copies alone were enough
 	Fetch       Spread `json:"fetch_seconds"`
 
+	// MostSpent is the largest share of its monthly limit that a relay has used.
+	MostSpent float64 `json:"most_spent,omitempty"`
 	// Braked is for how long most keepers told admission that repair was behind.
 	Braked time.Duration `json:"braked_ns"`
 

@@ -97,6 +97,9 @@ func (r *Report) capacityRow(row rowFunc) {
 	row("second half", "%s promised for %.2f%% an hour: %.1f%% of what the relays can bear, %.1f%% without the largest volunteer; repair moves %.2f%% of it an hour",
 		size(int64(promised)/int64(len(half))), 100*rate, 100*promised/bearable, 100*promised/spread, 100*repair/max(promised, 1))
 	row("surplus", "%s dropped", size(r.Trimmed))
+	if r.Scenario.Limited > 0 {
+		row("monthly limits", "at most %.1f%% of one was used", 100*r.MostSpent)
+	}
 }
 
 func (s Spread) String() string {

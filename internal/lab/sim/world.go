@@ -86,6 +86,7 @@ func (w *world) every(period time.Duration) bool { return w.turn%max(1, int(peri
 
 func (w *world) step() error {
 	w.churn(w.now, w.Tick)
+	w.keepTerms()
 	w.startOutages()
 	w.desert()
 	if w.every(weighEvery) {
@@ -108,6 +109,7 @@ func (w *world) step() error {
 	w.certify()
 	w.rounds()
 	w.carry()
+	w.charge()
 	return nil
 }
 

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// restless is a new network of 150 relays with slow links, which is offered far more than it can keep.
+func restless(churn float64) Scenario {
+	s := Peak(150)
+	s.Classes = []RelayClass{{1, 20 * mbit, tb}}
+	s.Churn, s.Largest, s.Empty, s.StandIn, s.Tick, s.Duration = churn, 0, true, true, 2*time.Minute, 16*time.Hour
+	s.Deliveries, s.Smallest, s.Biggest, s.Coarse = 60, 20*gb, 40*gb, 4
+	return s
+}
+
+func TestANewNetworkPromisesWhatItsChurnAllows(t *testing.T) {
+	t.Parallel()
+	r := run(t, restless(0.2))
+	last := r.Samples[len(r.Samples)-1]
+	if r.Lost > 0 || len(r.Handoffs) == 0 || last.Promised > last.Bearable || last.Promised < last.Bearable/2 {
+		t.Errorf("the relays can bear %s:\n%s", size(last.Bearable), r)
+	}
+}
+
+func TestFullRelaysDropWhatReturningOnesMakeSurplus(t *testing.T) {
+	t.Parallel()
+	s := restless(0.05)
+	s.Classes, s.Empty, s.Shape, s.Returns = []RelayClass{{1, 100 * mbit, 25 * gb}}, false, 0.5, 0.7
+	if r := run(t, s); r.Lost > 0 || r.Trimmed == 0 || r.End.Short > r.End.Lots/10 {
+		t.Error(r)
+	}
+}
+
+func TestLimitedRelaysLoseNothingAndKeepTheirLimits(t *testing.T) {
+	t.Parallel()
+	s := restless(0.05)
+	s.Empty, s.Limited, s.Duration = false, 0.33, 26*time.Hour
+	if r := run(t, s); r.Lost > 0 || r.MostSpent == 0 || r.MostSpent > 1 {
+		t.Error(r)
+	}
+}
