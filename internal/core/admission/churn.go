@@ -16,6 +16,9 @@ const (
 	// An hour says nothing of a small one.
 	unwatchedLife, largeNetwork = 3 * time.Hour, 100
 	shortestLife                = time.Hour
+	// lag is about what passes before a departure is noticed, ordered and copied. Where stays are
+	// short, lots lose further holders in that time, and rebuilding them takes more link.
+	lag = 15 * time.Minute
 	// Of a count of departures, this many standard deviations are put down to chance.
 	byChance = 2
 )
@@ -122,8 +125,8 @@ func (c *Churn) Life() time.Duration {
 			life = unwatchedLife
 		}
 	}
-	if worst = max(worst, lately.rate(-byChance)); worst*life.Hours() > 1 {
-		life = max(shortestLife, time.Duration(float64(time.Hour)/worst))
+	if worst = max(worst, lately.rate(-byChance)); worst*(life+lag).Hours() > 1 {
+		life = max(shortestLife, time.Duration(float64(time.Hour)/worst)-lag)
 	}
 	return life
 }
