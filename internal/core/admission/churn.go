@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"baton/internal/core/identity"
@@ -103,7 +104,7 @@ func (h Hour) rate(deviations float64) float64 {
 }
 
 // Life returns the time in which all that is stored must be copied once. It goes by the worst day of
-// the last month, or by the last hour if that was worse. So it falls at once and rises slowly.
+// the last month, or by the last hours if they were worse. So it falls at once and rises slowly.
 // A network that has been watched for less than a month starts from [placement.MeanLife].
 func (c *Churn) Life() time.Duration {
 	var day, lately Hour
@@ -112,11 +113,13 @@ func (c *Churn) Life() time.Duration {
 		if day = day.plus(hour, 1); i >= dayHours {
 			day = day.plus(c.Hours[i-dayHours], -1)
 		}
-		if i >= len(c.Hours)-2 {
-			lately = lately.plus(hour, 1)
-		}
-		if i >= dayHours-1 || i == len(c.Hours)-1 {
+		if i >= dayHours-1 {
 			worst = max(worst, day.rate(-byChance))
+		}
+	}
+	for _, hour := range slices.Backward(c.Hours[max(0, len(c.Hours)-dayHours):]) {
+		if lately = lately.plus(hour, 1); lately.Watched >= min(time.Hour, day.Watched) {
+			worst = max(worst, lately.rate(-byChance))
 		}
 	}
 	life := placement.MeanLife + (placement.LongestLife-placement.MeanLife)/monthHours*time.Duration(max(0, len(c.Hours)-1))
@@ -125,7 +128,7 @@ func (c *Churn) Life() time.Duration {
 			life = unwatchedLife
 		}
 	}
-	if worst = max(worst, lately.rate(-byChance)); worst*(life+lag).Hours() > 1 {
+	if worst*(life+lag).Hours() > 1 {
 		life = max(shortestLife, time.Duration(float64(time.Hour)/worst)-lag)
 	}
 	return life
