@@ -37,6 +37,9 @@ The test plays 250 seeded races of two homes that ask any nodes for any votes in
 | A lock does not bind | 2 |
 | Open bids lapse | 0 |
 
+In 20 fault runs on real processes (`batonlab faults --seed 1 --runs 20 --deliveries 12 --for 15s`, in two halves, with no clock jumps), two homes raced for each of 59 links.
+Each time one received and the other exited with 3, and no rule was broken in those or in 3,104 reads of slices.
+
 A home that does not own the link yet can't read the record, so it can't teach a node that lags. "No such link" is therefore believed only from a quorum.
 
 ## Finding the network
