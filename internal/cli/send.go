@@ -50,22 +50,32 @@ func (h handoff) text() string {
 func sendCommand() *cobra.Command {
 	options := sender.Options{Keep: sender.DefaultKeep}
 	var who addressees
-	var verbose, followLinks, keepLinks bool
+	var verbose, followLinks, keepLinks, dry bool
+	var name string
 	cmd := &cobra.Command{
-		Use:   "send PATH --to WHO[,WHO]",
+		Use:   "send PATH... --to WHO[,WHO]",
 		Short: "Upload a file or folder once, then go offline",
 		Long: `Encrypt a file or folder and upload it once. The command exits with 0 only when
 enough relays have signed for every part of it: you may then go offline.`,
 		Example: `  baton send "Reel 1" --to bob,carol --title "Final grade" --limit 200Mbit --expires 14d
-  baton send "Reel 1" --to-link "North Post" --to-any "South Sound=dana,eli"`,
-		Args:    onePath,
+  baton send master.mov mix/ notes.pdf --name "Reel 1" --to-link "North Post" --to-any "South Sound=dana,eli"`,
+		Args:    cobra.MinimumNArgs(1),
 		PreRunE: func(*cobra.Command, []string) error { return checkSendOptions(options) },
 		RunE: func(cmd *cobra.Command, args []string) error {
 			options.Path, options.KeepByDefault = args[0], !cmd.Flags().Changed(keepFlag)
+			if cmd.Flags().Changed("name") {
+				options.Path, options.Parts = name, args
+			} else if len(args) > 1 {
+				return fault.WithHint(fault.Usage.Errorf("a delivery is one file or folder, and %d are named", len(args)),
+					"add --name NAME to send them as one folder; put quotes around a name with spaces")
+			}
 			if followLinks {
 				options.Links = source.FollowLinks
 			} else if keepLinks {
 				options.Links = source.KeepLinks
+			}
+			if dry {
+				return dryRun(cmd, options, who)
 			}
 			if verbose {
 				options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))
@@ -84,6 +94,8 @@ enough relays have signed for every part of it: you may then go offline.`,
 	addTermsFlags(cmd, "after the handoff", &options.Expires, &options.Keep)
 	flags := cmd.Flags()
 	flags.IntVar(&options.Copies, "copies", defaultCopies, "how many different volunteers hold each part")
+	flags.StringVar(&name, "name", "", "send the paths as one folder with this `NAME`")
+	flags.BoolVar(&dry, "dry-run", false, "list what would go, and send nothing")
 	flags.StringVar(&options.Title, "title", "", "a `TEXT` that recipients see before they download")
 	flags.StringVar(&options.Note, "note", "", "a longer `TEXT` for the recipients")
 	flags.BoolVar(&verbose, "verbose", false, "say which relays fall out, and why")
@@ -93,14 +105,6 @@ enough relays have signed for every part of it: you may then go offline.`,
 	flags.BoolVar(&options.Again, "again", false, "make a new delivery, though the same files are still in custody for the same people")
 	cmd.MarkFlagsMutuallyExclusive("follow-links", "keep-links")
 	return cmd
-}
-
-func onePath(cmd *cobra.Command, args []string) error {
-	if len(args) > 1 {
-		return fault.WithHint(fault.Usage.Errorf("a delivery is one file or folder, and %d are named", len(args)),
-			"send the folder that holds them, with --exclude for the rest; put quotes around a name with spaces")
-	}
-	return cobra.ExactArgs(1)(cmd, args)
 }
 
 func checkSendOptions(options sender.Options) error {

@@ -115,3 +115,11 @@ func (l *Listing) Files() int {
 	}
 	return count
 }
+
+// SameFiles reports whether two listings differ in no more than times and modes.
+func (l *Listing) SameFiles(other *Listing) bool {
+	return l.Name == other.Name && l.Title == other.Title && l.Note == other.Note && slices.EqualFunc(l.Entries, other.Entries, func(a, b Entry) bool {
+		a.ModTime, a.Mode = b.ModTime, b.Mode
+		return a == b
+	})
+}

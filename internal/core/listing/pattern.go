@@ -52,3 +52,8 @@ func IsJunk(name string) bool {
 	}
 	return false
 }
+
+var globEscapes = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)
+
+// Literal returns the text of a pattern that matches just path.
+func Literal(path string) string { return globEscapes.Replace(path) }

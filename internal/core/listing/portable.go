@@ -122,14 +122,15 @@ func IsASCII(name string) bool {
 // Leaves reports whether entry i is a link that may lead out of the package.
 func (l *Listing) Leaves(i int) bool {
 	e := l.Entries[i]
-	if e.Kind != Link {
-		return false
-	}
-	depth := 0
-	for folder := e.Parent; folder != 0; folder = l.Entries[folder].Parent {
+	return e.Kind == Link && Climbs(e.Target, l.Depth(i))
+}
+
+// Depth returns how many folders lie between the top and entry i.
+func (l *Listing) Depth(i int) (depth int) {
+	for folder := l.Entries[i].Parent; folder != 0; folder = l.Entries[folder].Parent {
 		depth++
 	}
-	return Climbs(e.Target, depth)
+	return depth
 }
 
 // Climbs reports whether a link's target may lead up by more than depth folders.

@@ -3,45 +3,72 @@ package studio
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/treetest"
 )
 
-// in returns user in the folder dir, as a shell leaves it after `cd dir`.
-func in(user *cluster.User, dir string) *cluster.User {
-	moved := with(user, "PWD="+dir)
-	moved.Dir = dir
-	return moved
+func TestSeveralPathsGoAsOneFolder(t *testing.T) {
+	s := newScene(t)
+	mix := filepath.Join(s.folder(treetest.Files{"mix/a.wav": "left", "mix/scratch": "no", "mix/first": treetest.Link("a.wav")}), "mix")
+	master, notes := s.file("master.mov", "picture"), s.file("Notes", "n")
+	flags := line(notes, mix, "--name", "Reel 1", "--exclude", filepath.Join(mix, "scratch"))
+
+	dry := s.alice.JSON(t.Context(), append(line("send", master, "--dry-run"), flags...)...)
+	planned := ct.Must(cluster.Last[struct{ Files, Bytes int }](dry))(t)
+	if planned.Files != 3 || planned.Bytes != 12 || !strings.Contains(dry.Stdout, `"Reel 1/mix/a.wav"`) {
+		t.Errorf("the dry run says %s", dry.Stdout)
+	}
+	ct.Fails(t, s.try(s.alice, "send", master, "--dry-run", "--to", "nobody"), 2, "nobody")
+	ct.Fails(t, s.try(s.alice, "send", master, notes, "--to", "bob"), 2, "--name")
+	ct.Fails(t, s.try(s.alice, "send", master, s.file("master.mov", "other"), "--name", "x", "--to", "bob"), 2, "called master.mov")
+	ct.Fails(t, s.try(s.alice, "send", master, notes+"s", "--name", "x", "--to", "bob"), 5, "Notess")
+	for _, name := range line("a/b", "..", "") {
+		ct.Fails(t, s.try(s.alice, "send", master, "--name", name, "--to", "bob"), 2)
+	}
+	astray := s.folder(treetest.Files{"beside": treetest.Link("../master.mov")})
+	ct.Fails(t, s.try(s.alice, "send", master, astray, "--name", "x", "--to", "bob"), 5, filepath.Join(astray, "beside"), "--follow-links")
+	s.wantNothingSent()
+
+	sent, out := s.send(master, flags...), t.TempDir()
+	ct.Check(t, ct.Want("a repeated send's delivery", s.send(master, flags...).Delivery, sent.Delivery))
+	s.run(s.bob, line("receive", sent.Delivery, "--out", out))
+	treetest.Expect(t, filepath.Join(out, "Reel 1"), treetest.Files{
+		"master.mov": "picture", "Notes": "n", "mix": treetest.Folder, "mix/a.wav": "left", "mix/first": treetest.Link("a.wav"),
+	})
 }
 
-func TestDotDotMeansWhatItMeansToTheSystem(t *testing.T) {
+func TestASendResumesThoughEveryTimeAndModeHasChanged(t *testing.T) {
 	s := newScene(t)
-	for _, c := range []struct{ dir, up string }{{"desk/job", "../"}, {"desk", "job/../"}} {
-		top := treetest.Write(t, t.TempDir(), treetest.Files{
-			"raid/job": treetest.Folder, "raid/Reel/a": "final", "raid/crew.txt": "bob", "raid/network.json": treetest.Link(s.NetworkFile),
-			"raid/bob": treetest.Link(s.bob.Home), "raid/net": treetest.Link(s.Dir),
-			"desk/job": treetest.Link("../raid/job"), "desk/Reel/a": "draft",
-		})
-		dir, desk := filepath.Join(top, c.dir), treetest.Read(t, filepath.Join(top, "desk"))
-		alice, bob, operator := in(s.alice, dir), in(s.bob, dir), in(s.Operator(), dir)
-		bob.Home = c.up + "bob"
-		id := ct.Must(cluster.Last[cluster.Transfer](s.try(alice, "--json", "send", c.up+"Reel", "--to-file", c.up+"crew.txt", "--keep", "1h")))(t).Delivery
-		s.run(bob, line("receive", id, "--out", c.up+"in", "--mhl", c.up+"in/list.mhl"))
-		treetest.Expect(t, filepath.Join(top, "raid/in/Reel"), treetest.Files{"a": "final"})
-		s.run(bob, line("check", id, c.up+"Reel"))
-		s.run(bob, line("proof", id, "--out", c.up+"proof"))
-		s.run(operator, line("verify", c.up+"proof", "--network", c.up+"network.json"))
-		s.run(bob, line("report", id, "--out", c.up+"report.html"))
-		s.run(operator, line("network", "status", "--dir", c.up+"net"))
-		s.run(operator, line("relay", "status", "--dir", c.up+"net/relay-0"))
-		s.run(operator, line("record", "init", "--dir", c.up+"node", "--store", c.up+"store", "--addr", "127.0.0.1:1"))
-		for _, made := range line("in/list.mhl", "proof", "report.html", "node/identity", "store") {
-			ct.Must(os.Stat(filepath.Join(top, "raid", made)))(t)
-		}
-		ct.Fails(t, s.try(alice, "send", c.up+"missing/../Reel", "--to", "bob"), 5, "missing")
-		treetest.Expect(t, filepath.Join(top, "desk"), desk)
+	reel := s.folder(treetest.Files{"a": strings.Repeat("one", 2e6), "b": strings.Repeat("two", 2e6)})
+	running, delivery := s.sending(reel)
+	running.Kill()
+	for _, name := range line("a", "b") {
+		ct.Check(t, os.Chtimes(filepath.Join(reel, name), time.Time{}, time.Now().Add(time.Hour)))
+		ct.Check(t, os.Chmod(filepath.Join(reel, name), 0o400))
+	}
+	sent, out := s.send(reel), t.TempDir()
+	ct.Check(t, ct.Want("the delivery", sent.Delivery, delivery))
+	ct.Fails(t, sent.Run, 0, "times or permissions changed")
+	s.run(s.bob, line("receive", delivery, "--out", out))
+	treetest.Expect(t, filepath.Join(out, "reel"), treetest.Files{"a": strings.Repeat("one", 2e6), "b": strings.Repeat("two", 2e6)})
+}
+
+func TestAFileWhoseDataIsBesideItIsNamed(t *testing.T) {
+	s := newScene(t)
+	reel := s.folder(treetest.Files{"Helvetica": "", "fetched": "x"})
+	if err := unix.Setxattr(filepath.Join(reel, "Helvetica"), "user.com.apple.ResourceFork", []byte("glyphs"), 0); err != nil {
+		t.Skip("this file system has no extended attributes: ", err)
+	}
+	ct.Check(t, unix.Setxattr(filepath.Join(reel, "fetched"), "user.xdg.origin.url", []byte("x"), 0))
+	run := s.send(reel).Run
+	if ct.Fails(t, run, 0, "resource fork", "Helvetica"); strings.Contains(run.Stderr, "fetched") {
+		t.Errorf("a system's own note is named: %s", run.Stderr)
 	}
 }

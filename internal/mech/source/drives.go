@@ -19,11 +19,13 @@ func (s *Source) findMountPoints() {
 			s.mounts = append(s.mounts, folder)
 		}
 	}
-	for folder := filepath.Dir(s.walker.top); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
-		note(folder)
+	for _, top := range s.walker.tops() {
+		for folder := filepath.Dir(top); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+			note(folder)
+		}
 	}
 	for i, e := range s.listing.Entries {
-		if e.Kind == listing.Folder {
+		if e.Kind == listing.Folder && (i > 0 || !s.walker.gathered()) {
 			note(s.tree.Path(i))
 		}
 	}
@@ -33,7 +35,7 @@ func (s *Source) findMountPoints() {
 // source and has no drive now, or "".
 func (s *Source) Unmounted(earlier []string) string {
 	for _, folder := range earlier {
-		bears := within(folder, s.walker.top) || within(s.walker.top, folder)
+		bears := slices.ContainsFunc(s.walker.tops(), func(top string) bool { return within(folder, top) || within(top, folder) })
 		if bears && !slices.Contains(s.mounts, folder) && !disk.IsMountPoint(folder) {
 			return folder
 		}

@@ -9,15 +9,17 @@ import (
 )
 
 // exclusions parses the patterns for the source at top. One that starts with a
-// path to the source, as a shell completes it, also stands for the rest of itself.
-func exclusions(texts []string, top string) (patterns []listing.Pattern, err error) {
+// path to the source, as a shell completes it, also stands for the rest of itself,
+// after inPackage.
+func exclusions(texts []string, top, inPackage string) (patterns []listing.Pattern, err error) {
 	for _, text := range texts {
 		pattern, err := listing.ParsePattern(text)
 		if err != nil {
 			return nil, err
 		}
 		patterns = append(patterns, pattern)
-		if inner, err := listing.ParsePattern("./" + below(top, filepath.ToSlash(text))); err == nil {
+		rest := below(top, filepath.ToSlash(text))
+		if inner, err := listing.ParsePattern(inPackage + rest); err == nil && rest != "" {
 			patterns = append(patterns, inner)
 		}
 	}

@@ -63,7 +63,8 @@ func (in spot) follow(name string) (resolved string, mode fs.FileMode, err error
 func (s *Source) refuseLinks() error {
 	var links tree.Problems
 	for i, e := range s.listing.Entries {
-		if s.listing.Leaves(i) {
+		// The parts of a gathered folder are no neighbours on the sender's disk.
+		if s.listing.Leaves(i) || e.Kind == listing.Link && s.walker.gathered() && listing.Climbs(e.Target, s.listing.Depth(i)-1) {
 			links.Add(s.tree.Path(i), "to "+printable.Text(e.Target))
 		}
 	}

@@ -1,11 +1,11 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -13,7 +13,6 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
-	"baton/internal/mech/disk"
 	"baton/internal/mech/tree"
 )
 
@@ -23,6 +22,7 @@ const foundEvery = 1024
 // Options adjust a scan. Scan calls the functions, which may be nil, from its
 // caller's goroutine.
 type Options struct {
+	Parts       []string // if any, they go as one folder, and the path is its name
 	Title, Note string
 	Exclude     []string // see [listing.Pattern]
 	Links       Links
@@ -74,13 +74,15 @@ func Scan(ctx context.Context, path string, opts Options) (*Source, error) {
 	for _, warning := range s.listing.Warnings() {
 		opts.Warn(warning)
 	}
+	if err := s.sideData.Err("these have a resource fork or extended attributes"); err != nil {
+		opts.Warn(err.Error())
+	}
 	s.layout = s.listing.Layout()
 	s.findMountPoints()
 	return s, nil
 }
 
-// locate returns a source that lists only the top. A link there is followed,
-// since the user named it.
+// locate returns a source that lists only the top.
 func locate(path string, opts Options) (*Source, error) {
 	if err := listing.CheckLabels(opts.Title, opts.Note); err != nil {
 		return nil, fault.Usage.Wrap(err)
@@ -89,36 +91,24 @@ func locate(path string, opts Options) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	info, err := os.Lstat(w.top)
-	if err != nil {
-		return nil, tree.Failure("send", path, err)
+	top := listing.Entry{Kind: listing.Folder, Mode: gatheredMode}
+	if !w.gathered() {
+		top = listing.Entry{Kind: tree.KindOf(w.parts[0].mode)}
 	}
-	kind := tree.KindOf(info.Mode())
-	if kind == 0 {
-		return nil, tree.Failure("send", path, special(info.Mode()))
-	}
-	l := &listing.Listing{Name: w.name, Title: opts.Title, Note: opts.Note, Entries: []listing.Entry{{Kind: kind}}}
+	l := &listing.Listing{Name: w.name, Title: opts.Title, Note: opts.Note, Entries: []listing.Entry{top}}
 	return &Source{listing: l, tree: tree.New(w.top, l), walker: w}, nil
 }
 
 func newWalker(path string, opts Options) (w walker, err error) {
-	if path == "" {
-		return w, fault.Usage.Errorf("the path to send is empty")
+	if len(opts.Parts) > 0 {
+		return gather(path, opts.Parts, opts)
 	}
-	w.links = opts.Links
-	if w.exclude, err = exclusions(opts.Exclude, path); err != nil {
+	if w.exclude, err = exclusions(opts.Exclude, path, "./"); err != nil {
 		return w, err
 	}
-	if w.top, err = disk.RealPath(path); err != nil {
-		return w, tree.Failure("send", path, err)
-	}
-	if w.name = filepath.Base(path); w.name == "." || w.name == ".." {
-		w.name = filepath.Base(w.top)
-	}
-	if w.name == string(filepath.Separator) {
-		return w, fault.Usage.Errorf("%s has no name to arrive under; send a folder in it", printable.Text(path))
-	}
-	return w, nil
+	top, err := findPart(path)
+	w.top, w.name, w.links, w.parts = top.path, top.name, opts.Links, []part{top}
+	return w, err
 }
 
 func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Problems) error {
@@ -131,7 +121,7 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 	err := s.walker.walk(ctx, visitor{
 		entry: func(e listing.Entry, followed string) error {
 			if len(l.Entries) == listing.MaxEntries {
-				return tree.Failure("send", s.walker.top,
+				return tree.Failure("send", cmp.Or(s.walker.top, s.walker.name),
 					fmt.Errorf("it holds more than %d files and folders; send it in parts", listing.MaxEntries))
 			}
 			if followed != "" {
@@ -167,6 +157,9 @@ func (s *Source) examine(i int) (err error) {
 		e.Target, err = s.tree.Readlink(i)
 		return err
 	case listing.Folder:
+		if i == 0 && s.walker.gathered() {
+			return nil
+		}
 		info, err = s.tree.Lstat(i)
 	case listing.File:
 		info, err = s.openAndStat(i)
@@ -190,6 +183,9 @@ func (s *Source) openAndStat(i int) (fs.FileInfo, error) {
 		return nil, err
 	}
 	defer f.Close()
+	if hasSideData(f) {
+		s.sideData.Add(s.tree.Path(i), "only the file itself travels")
+	}
 	info, err := f.Stat()
 	if err == nil && info.Mode().IsRegular() && info.Size() > 0 && !s.settle(f, markOf(info)) {
 		s.unsettled.Store(true)

@@ -18,12 +18,13 @@ import (
 
 // A Source is a file or folder as [Scan] found it. It is safe for concurrent use.
 type Source struct {
-	listing *listing.Listing
-	layout  listing.Layout
-	tree    *tree.Tree
-	walker  walker
-	marks   []mark // by entry
-	mounts  []string
+	listing  *listing.Listing
+	layout   listing.Layout
+	tree     *tree.Tree
+	walker   walker
+	marks    []mark // by entry
+	mounts   []string
+	sideData tree.Problems
 
 	volumes   volumes
 	unsettled atomic.Bool

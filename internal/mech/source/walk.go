@@ -18,7 +18,8 @@ var errSpecial = errors.New("only files, folders and links can be sent")
 // A walker finds the names below a folder, in the listing's order, without
 // examining each entry.
 type walker struct {
-	top, name string
+	top, name string // top is "" if the parts are gathered
+	parts     []part
 	exclude   []listing.Pattern
 	links     Links
 }
@@ -89,7 +90,23 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 		}
 		return nil
 	}
-	return descend(spot{folder: w.top, entryPath: w.name})
+	if !w.gathered() {
+		return descend(spot{folder: w.top, entryPath: w.name})
+	}
+	for _, p := range w.parts {
+		if w.excludes(w.name, p.name) {
+			continue
+		}
+		last++
+		err := v.entry(listing.Entry{Name: p.name, Kind: tree.KindOf(p.mode)}, p.path)
+		if err == nil && p.mode.IsDir() {
+			err = descend(spot{folder: p.path, entryPath: w.name + "/" + p.name})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w walker) excludes(folderPath, name string) bool {

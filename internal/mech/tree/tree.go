@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -48,7 +49,7 @@ type Tree struct {
 	files   *Pool[int, *os.File]
 }
 
-// New returns the tree whose entry 0 is at top. It opens nothing yet.
+// New returns the tree whose entry 0 is at top. With no top, all its children must be grafts. It opens nothing yet.
 func New(top string, l *listing.Listing) *Tree {
 	t := &Tree{listing: l, grafts: map[int]string{0: top}}
 	t.folders = NewPool(maxFolders, t.openFolder)
@@ -77,7 +78,17 @@ func (t *Tree) openFolder(i int32) (*os.Root, error) {
 }
 
 // Path returns where entry i is.
-func (t *Tree) Path(i int) string { return filepath.Join(t.grafts[0], t.listing.Inner(i)) }
+func (t *Tree) Path(i int) string {
+	if t.grafts[0] != "" || i == 0 {
+		return filepath.Join(t.grafts[0], t.listing.Inner(i))
+	}
+	top := i
+	for t.listing.Entries[top].Parent != 0 {
+		top = int(t.listing.Entries[top].Parent)
+	}
+	_, inner, _ := strings.Cut(t.listing.Inner(i), "/")
+	return filepath.Join(t.grafts[top], inner)
+}
 
 // InFolder calls use with the folder that is entry i.
 func (t *Tree) InFolder(i int32, use func(*os.Root) error) error { return t.folders.Use(i, use) }

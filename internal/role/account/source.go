@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/mech/disk"
 	"baton/internal/role/sender"
@@ -19,23 +19,25 @@ import (
 // mounted. It knows those places from earlier transfers, and from the system's table.
 func (a *Account) SendChecked(ctx context.Context, options sender.Options) (sender.Result, error) {
 	drives := a.drives()
-	noted, note := drives.AbsentDrive(options.Path)
-	path, mount, unknown := disk.Locate(options.Path) // the scan says what is wrong with a path
-	if absent := cmp.Or(noted, disk.AwaitsDrive(path)); absent != "" && !options.Again {
-		return sender.Result{}, fault.WithHint(fault.Local.Errorf("no drive is mounted at %s, where one belongs", printable.Text(absent)),
-			"mount it and run the same command again; to send what is there now, add --again")
-	}
-	if unknown == nil {
-		if err := drives.Note(mount); err != nil {
-			return sender.Result{}, err
+	var notes []string
+	for _, given := range sources(options) {
+		noted, note := drives.AbsentDrive(given)
+		path, mount, unknown := disk.Locate(given) // the scan says what is wrong with a path
+		if absent := cmp.Or(noted, disk.AwaitsDrive(path)); absent != "" && !options.Again {
+			return sender.Result{}, fault.WithHint(fault.Local.Errorf("no drive is mounted at %s, where one belongs", printable.Text(absent)),
+				"mount it and run the same command again; to send what is there now, add --again")
 		}
-		options.Exclude = slices.Concat(options.Exclude, a.homeWithin(path))
+		if notes = append(notes, note); unknown == nil {
+			if err := drives.Note(mount); err != nil {
+				return sender.Result{}, err
+			}
+		}
 	}
-	sent, err := a.Send(ctx, options)
+	sent, err := a.Send(ctx, a.withoutHome(options))
 	if err != nil {
 		return sent, err
 	}
-	if note != "" {
+	for _, note := range notes {
 		_ = os.Remove(note) // at worst --again is needed once more
 	}
 	if sent.Bytes == 0 {
@@ -44,15 +46,39 @@ func (a *Account) SendChecked(ctx context.Context, options sender.Options) (send
 	return sent, nil
 }
 
-var globEscapes = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)
-
-// homeWithin returns the pattern for the user's home, if that lies below a real path.
-func (a *Account) homeWithin(source string) []string {
-	dir, _ := disk.RealPath(a.Home.Dir)
-	inner, err := filepath.Rel(source, dir)
-	if err != nil || inner == "." || !filepath.IsLocal(inner) {
-		return nil
+// Preview returns the listing that [Account.SendChecked] would send. It calls no node.
+func (a *Account) Preview(ctx context.Context, options sender.Options) (*listing.Listing, error) {
+	options = a.withoutHome(options)
+	options.Progress = a.Progress
+	a.Progress.Phase("scanning", 0)
+	found, err := options.Scan(ctx, a.Progress.Warn)
+	if err != nil {
+		return nil, err
 	}
-	a.Progress.Warn("skipped " + printable.Text(dir) + ": baton keeps your key and its notes there")
-	return []string{"./" + globEscapes.Replace(filepath.ToSlash(inner))}
+	return found.Listing(), found.Close()
+}
+
+func sources(options sender.Options) []string {
+	if len(options.Parts) > 0 {
+		return options.Parts
+	}
+	return []string{options.Path}
+}
+
+// withoutHome leaves the user's home out, if that lies below a source.
+func (a *Account) withoutHome(options sender.Options) sender.Options {
+	dir, _ := disk.RealPath(a.Home.Dir)
+	for _, given := range sources(options) {
+		path, _ := disk.RealPath(given)
+		inner, err := filepath.Rel(path, dir)
+		if err != nil || inner == "." || !filepath.IsLocal(inner) {
+			continue
+		}
+		if full, _ := filepath.Abs(given); len(options.Parts) > 0 {
+			inner = filepath.Join(filepath.Base(full), inner)
+		}
+		a.Progress.Warn("skipped " + printable.Text(dir) + ": baton keeps your key and its notes there")
+		options.Exclude = append(slices.Clip(options.Exclude), "./"+listing.Literal(filepath.ToSlash(inner)))
+	}
+	return options
 }

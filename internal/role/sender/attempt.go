@@ -33,6 +33,10 @@ func listingHash(encoded []byte) digest.Hash { return digest.Sum("listing", enco
 
 // offer begins a new attempt, with a new key.
 func (s *send) offer() error {
+	if s.stale {
+		s.listing, s.stale = s.source.Listing().Encode(), false
+	}
+	s.journal.keepListing(s.listing)
 	g, err := s.Plan(int64(len(s.listing)), s.source.Listing().ContentBytes())
 	if err != nil {
 		return err
@@ -91,6 +95,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	if known == nil && s.attempt.terms().Format == statement.Format1 {
 		return Result{}, errStartAnew // it was not admitted, and no longer can be
 	}
+	s.adoptListing()
 	e, err := s.newEncoder()
 	if err == nil {
 		err = s.matchSource(func() error { return s.reread(ctx, e, false) })
@@ -124,7 +129,7 @@ func (s *send) editor() Editor { return Editor{Home: s.Home, Client: s.Client, P
 // matchSource returns errChanged unless the last scan gives the attempt's
 // listing and bytes. It calls compare on the bytes only if some may be new.
 func (s *send) matchSource(compare func() error) error {
-	if listingHash(s.listing) != s.attempt.Listing {
+	if !s.adoptListing() {
 		return errChanged
 	}
 	if s.source.Stamp() == s.attempt.Stamp && s.source.TimesTell() {

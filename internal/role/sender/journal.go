@@ -100,6 +100,7 @@ func (j *journal) closeFiles() {
 // finish notes that a was handed off. Its rows and relays go only after that.
 func (j *journal) finish(a *attempt) error {
 	a.HandedOff = true
+	_ = os.Remove(j.listingFile()) // a repeated send delivers new times and modes anew
 	return j.begin(a)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/digest"
@@ -32,7 +33,8 @@ func (o *Options) workKey() string {
 	if houses = append(houses, o.ToLinks...); len(houses) > 0 {
 		to = append(to, codec.Encode(slices.Sorted(slices.Values(houses)))...)
 	}
-	return digest.Sum(domain, []byte(o.Path), to,
+	what := strings.Join(append([]string{o.Path}, slices.Sorted(slices.Values(o.Parts))...), "\x00")
+	return digest.Sum(domain, []byte(what), to,
 		digest.Number(o.Copies), digest.Number(o.Expires), digest.Number(o.Keep)).String()[:32]
 }
 

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,7 @@ type Options struct {
 	Log      *slog.Logger // gets, at debug level, why relays lose lots; nil is slog.Default
 
 	Path        string
+	Parts       []string // if any, they go as one folder, and Path is its name
 	Title, Note string
 	Exclude     []string
 	Links       source.Links
@@ -83,6 +85,7 @@ type send struct {
 	journal *journal
 	source  *source.Source
 	listing []byte
+	stale   bool // the listing has the times and modes of an earlier scan
 	attempt *attempt
 	earlier *record.Record // the attempt's, if a run before this one put it on record
 	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before.
@@ -131,6 +134,9 @@ func sendWith(ctx context.Context, opts Options) (Result, error) {
 	case err == nil && !result.Repeated:
 		result.Links = links(s.Home, result.Delivery, s.earlier, s.ToLinks)
 		err = s.journal.finish(s.attempt)
+		if s.stale {
+			s.Progress.Warn("times or permissions changed during the upload; the files arrive with those that they had when it began")
+		}
 	case errors.Is(err, errStartAnew) || s.attempt == nil:
 		err = errors.Join(err, s.journal.remove())
 	}
@@ -164,8 +170,24 @@ func (o *Options) normalize() (err error) {
 	if o.Plan == nil {
 		o.Plan = geometry.Plan
 	}
-	o.Path, err = filepath.Abs(o.Path)
+	if len(o.Parts) == 0 {
+		o.Path, err = filepath.Abs(o.Path)
+	}
+	o.Parts = slices.Clone(o.Parts)
+	for i := 0; i < len(o.Parts) && err == nil; i++ {
+		if o.Parts[i] != "" { // which the scan refuses
+			o.Parts[i], err = filepath.Abs(o.Parts[i])
+		}
+	}
 	return fault.Local.Wrap(err)
+}
+
+// Scan lists what a send with these options takes.
+func (o *Options) Scan(ctx context.Context, warn func(string)) (*source.Source, error) {
+	return source.Scan(ctx, o.Path, source.Options{
+		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Links, Warn: warn,
+		Found: func(int) { o.Progress.Advance(0) },
+	})
 }
 
 // run fetches the roster and the recipients' keys beside the scan and the offer.
@@ -256,15 +278,12 @@ func (s *send) freshRoster(ctx context.Context) (*roster.Roster, error) {
 
 // scan reads the source's listing, in place of any earlier one.
 func (s *send) scan(ctx context.Context, warn func(string)) error {
-	found, err := source.Scan(ctx, s.Path, source.Options{
-		Title: s.Title, Note: s.Note, Exclude: s.Exclude, Links: s.Links, Warn: warn,
-		Found: func(int) { s.Progress.Advance(0) },
-	})
+	found, err := s.Scan(ctx, warn)
 	if err != nil {
 		return err
 	}
 	s.closeSource()
-	s.source, s.listing = found, found.Listing().Encode()
+	s.source, s.listing, s.stale = found, found.Listing().Encode(), false
 	return nil
 }
 

@@ -1,0 +1,5 @@
+package source
+
+import "os"
+
+func hasSideData(*os.File) bool { return false }
