@@ -67,3 +67,10 @@ The terms stay part of a send's identity. Otherwise a repeat with `--expires 30d
 delivery that ends tomorrow. That made the new default of `--keep` a trap, since the same words now mean
 other terms. So the first version's journals keep a name space of their own, a command looks there first
 under the old defaults, and may finish what it finds there but begins nothing.
+
+## New times, the same bytes
+
+Times and modes are in the listing, and the listing is in the first row. So a drive that came back with every time an hour off, or a
+`chmod -R`, made a new upload of 6 TB. The journal now keeps the listing while the upload lasts. If a scan differs from it only in
+times and modes, the rows that were sent are compared, and the send goes on with the old listing. The price is that those arrive as they
+first were, which the command says. Sending a corrected listing would need a second root.
