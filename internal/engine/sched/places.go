@@ -34,7 +34,7 @@ func (s *Scheduler) fitPlaces() {
 	base, least, most := float64(max(tuning.LeastFlows, s.config.LeastPlaces)), s.best/tuning.FastFlow, s.best/tuning.SlowFlow
 	far := 1.0
 	if s.entryTrip > 0 {
-		far = min(max(float64(s.entryTrip)/float64(2*tuning.Review), 0.25), 1)
+		far = min(max(float64(s.entryTrip)/float64(2*tuning.Review), 0.5), 1)
 	}
 	base, least = base*(1+far)/2, least*far
 	if s.opening() {
