@@ -125,7 +125,7 @@ func New(config Config) *Builder {
 	return &Builder{
 		Config: config, sums: share.NewPool(tuning.BuildBytes / 2), inputs: share.NewPool(tuning.BuildBytes / 2), offered: map[frame.Lot][]identity.ID{},
 		// Each input comes from another relay, and memory bounds them already.
-		sched: sched.New(sched.Config{Budget: config.Budget, Limit: config.Limit, FirstConn: firstConn, LeastPlaces: 8 * tuning.LeastFlows}),
+		sched: sched.New(sched.Config{Budget: config.Budget, Limit: config.Limit, MaxConns: tuning.MostFlows, FirstConn: firstConn, LeastPlaces: 8 * tuning.LeastFlows}),
 	}
 }
 

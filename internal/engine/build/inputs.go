@@ -62,7 +62,7 @@ func (b *Builder) Wrote() { b.stale = true }
 // overdue reports whether every holder should have the input by now.
 func (b *Builder) overdue(in *input) bool { return b.now.Sub(in.toldAt) > tuning.Patience/2 }
 
-// start takes up the inputs that are known, as far as memory allows. Each row may always have one.
+// start takes up the inputs that are known, as far as memory allows.
 func (b *Builder) start() {
 	if !b.stale {
 		return

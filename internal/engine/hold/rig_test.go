@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/engine/build"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
@@ -113,6 +114,8 @@ func (n *relay) do(job machine.Job) {
 		n.TellAfter(time.Second, hold.Located{Peer: j.Peer})
 	case rebuild.Fold:
 		n.fold(j)
+	case build.Check:
+		n.Tell(build.Checked{First: j.Pieces[0].Buffer, False: j.Pieces[0].Signature != signedParity})
 	case hold.Answer:
 		n.answer = j
 	case hold.Mended:
@@ -127,7 +130,9 @@ func (n *relay) fold(job rebuild.Fold) {
 			folded.False = append(folded.False, part.Column)
 		}
 	}
-	n.Buffer(job.Sums[0]).Fill(job.Recipe.Piece(job.Recipe.Wanted[0]), bytes, true)
+	for i, column := range job.Recipe.Wanted {
+		n.Buffer(job.Sums[i]).Fill(job.Recipe.Piece(column), bytes, true)
+	}
 	n.Tell(folded)
 }
 

@@ -2,7 +2,7 @@ package tuning
 
 import "time"
 
-// A relay's buffers. With 8 MiB for audits they make 128 MiB, whatever its load.
+// A relay's buffers. With 8 MiB for audits they make 168 MiB, whatever its load.
 const (
 	// IntakeBytes hold the pieces that senders are putting: 1 Gbit/s over a far round trip.
 	IntakeBytes = 32 << 20

@@ -19,6 +19,9 @@ const (
 	// Rescues is how many lots may get help beyond the budgets at one time, so that
 	// a jam of all relays, which looks the same, is not fed.
 	Rescues = 8
+	// Headroom is how many times a sender's copies the holders' uplinks must carry before it has
+	// them build parity. With 3, a send among equal relays was slower for it.
+	Headroom = 4.0
 	// ReceiptLife is the age up to which a receipt shows that its holder is there.
 	ReceiptLife = 10 * time.Second
 	// SpotChecks is how many of its lots each holder must prove a slice of.

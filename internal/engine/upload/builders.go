@@ -54,7 +54,9 @@ func (m *Machine) bestCommission(p *rowParity) (best commission) {
 		if r.rows == 0 && m.now.Sub(r.builtAt) > tuning.Stall { // it has to dial the holders
 			cost += 3 * m.roundTrip
 		}
-		if cost < takes && r.Reachable() && !r.excluded && m.now.Sub(r.benchedAt) > tuning.Rest {
+		// A row holds up the lots of a relay that is slower than the sender, which must have time to catch up.
+		catchesUp := r.uplink() > m.rate || 3*cost < m.timeLeft()
+		if cost < takes && catchesUp && r.Reachable() && !r.excluded && m.now.Sub(r.benchedAt) > tuning.Rest {
 			best, takes = commission{builder: r, carried: m.now.Add(cost)}, cost
 		}
 	}
@@ -72,10 +74,16 @@ func (m *Machine) rowTime(r *relay) time.Duration {
 // linkIsTheLimit reports whether the upload waits for the sender's link. Building adds half
 // to the holders' traffic, and saves nothing where it waits for them, for the source or for cores.
 func (m *Machine) linkIsTheLimit(holders []*relay) bool {
-	const headroom = 4 // with 3, a send among equal relays was slower for it
-	uplink := 0.0
+	headroom, uplink, failed, working := tuning.Headroom, 0.0, 0, 0
 	for _, r := range holders {
-		uplink += r.uplink()
+		if uplink += r.uplink(); m.now.Sub(r.benchedAt) < tuning.Standstill {
+			failed++
+		} else if r.rows > 0 || m.now.Sub(r.builtAt) < tuning.Standstill {
+			working++
+		}
+	}
+	if failed > max(working/2, 1) { // others are using those uplinks
+		headroom *= 2 * tuning.Headroom
 	}
 	starved := m.unencoded > 0 && m.sched.Totals().Left < int64(m.g.Data*m.g.SealedBytes()/2)
 	return uplink > headroom*float64(m.config.Copies)*m.rate && !starved && m.spreadTime() < tuning.Spread &&

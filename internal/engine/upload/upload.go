@@ -5,6 +5,7 @@
 // rows.go encodes and puts the rows that they lack, talk.go exchanges frames with
 // them, and roll.go gathers and records their receipts. late.go finds the holders that
 // are slow to get rows, withheld.go those slow to give them, and silence.go those that are gone.
+// parity.go decides who makes each row's parity, and builders.go chooses and briefs the relays that do.
 package upload
 
 import (

@@ -4,6 +4,7 @@ package babble
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"baton/internal/core/custody"
@@ -98,6 +99,7 @@ func oneOf[T any](b *Babbler, choices ...T) T { return choices[b.Rand.IntN(len(c
 func (b *Babbler) Frame() frame.Frame {
 	r, signature := b.span(), identity.Signature{byte(b.Rand.IntN(2))}
 	id := r.Lot.Delivery
+	row := frame.Row{Delivery: id, Stripe: oneOf(b, 0, 0, b.Geometry.Stripe(r.Lot.Index), -1), Index: oneOf(b, r.Row, r.Row, r.Row, -1)}
 	return oneOf[frame.Frame](b,
 		frame.Ping{}, frame.Pong{},
 		frame.Ticket{Delivery: id, Signature: signature},
@@ -118,7 +120,23 @@ func (b *Babbler) Frame() frame.Frame {
 		frame.Follow{Delivery: id, Lots: b.lots()},
 		frame.Have{Lot: r.Lot, Rows: b.rows(), Coming: b.rows(), Signed: b.Rand.IntN(4) == 0, Refusal: b.refusal()},
 		frame.Vouch{Piece: r.Piece, Signature: signature},
+		b.build(row), frame.Scrap{Row: row},
+		frame.Decline{Row: row, Refusal: b.refusal()},
+		frame.Await{Piece: r.Piece, Builder: b.relay()},
 	)
+}
+
+func (b *Babbler) relay() identity.ID {
+	return oneOf(b, append(slices.Clone(b.Peers), network.Peer{})...).ID
+}
+
+func (b *Babbler) build(row frame.Row) frame.Build {
+	g, signature := b.Geometry, identity.Signature{byte(b.Rand.IntN(3))}
+	order := frame.Build{Row: row, Signatures: slices.Repeat([]identity.Signature{signature}, oneOf(b, g.Parity, g.Parity, 0, 1))}
+	for column := range oneOf(b, g.Data, g.Data, 1, g.Width()) {
+		order.Inputs = append(order.Inputs, frame.Input{Column: column, Holders: []identity.ID{b.relay(), b.relay()}, Have: oneOf(b, 1, 2, 0, -1, 9)})
+	}
+	return order
 }
 
 func (b *Babbler) span() frame.Range {
