@@ -14,6 +14,7 @@ import (
 
 var (
 	errBuiltBefore = wire.Conflict.Refuse("the relay builds a row's parity only once")
+	errLimited     = wire.Unavailable.Refuse("the relay's download limit is too low to build parity")
 	errLinkFull    = wire.Busy.Refuse("the relay's uplink is full")
 )
 
@@ -71,6 +72,8 @@ func (m *Machine) gotBuild(c *conn, order frame.Build) *wire.Refusal {
 		return errDraining
 	case m.outlet.saturated(m.now):
 		return errLinkFull
+	case m.Downlink > 0 && m.Downlink < m.Uplink: // the sender has judged it by its uplink
+		return errLimited
 	case !s.holdsIn(name):
 		return errAbsent
 	case s.builds[name.Stripe].Has(name.Index):

@@ -24,7 +24,7 @@ type commission struct {
 
 // building is a relay's part in making parity.
 type building struct {
-	rows               int       // that it is building
+	rows, failures     int       // that it is building, and has failed at in a row
 	builtAt, benchedAt time.Time // when it last ended one, and last failed at one
 }
 
@@ -56,7 +56,7 @@ func (m *Machine) bestCommission(p *rowParity) (best commission) {
 		}
 		// A row holds up the lots of a relay that is slower than the sender, which must have time to catch up.
 		catchesUp := r.uplink() > m.rate || 3*cost < m.timeLeft()
-		if cost < takes && catchesUp && r.Reachable() && !r.excluded && m.now.Sub(r.benchedAt) > tuning.Rest {
+		if cost < takes && catchesUp && r.Reachable() && !r.excluded && m.now.Sub(r.benchedAt) > tuning.Rest*time.Duration(r.failures*r.failures) {
 			best, takes = commission{builder: r, carried: m.now.Add(cost)}, cost
 		}
 	}

@@ -151,7 +151,7 @@ func (m *Machine) decide(p *rowParity) {
 func (m *Machine) watch(p *rowParity) {
 	if m.lotsHave(p, 1) {
 		if !p.own {
-			p.builtAt = m.now
+			p.builtAt, p.builder.failures = m.now, 0
 			m.takeBack(p)
 		}
 		if m.lotsHave(p, m.config.Copies) || m.now.Sub(p.builtAt) > tuning.Spread {
@@ -183,6 +183,7 @@ func (m *Machine) lotsHave(p *rowParity, holders int) bool {
 
 // replaceBuilder gives p to another builder if there is time for one, or else takes it back.
 func (m *Machine) replaceBuilder(p *rowParity) {
+	p.builder.failures++
 	p.builder.benchedAt = m.now
 	m.discharge(p)
 	if c := m.bestCommission(p); c.builder != nil && !p.own && p.builders <= tuning.Spares {
