@@ -49,6 +49,15 @@ func gather(name string, paths []string, opts Options) (walker, error) {
 // gathered reports whether the top of the package exists only there.
 func (w walker) gathered() bool { return w.top == "" }
 
+func (w walker) eachPart(visit func(part) error) (err error) {
+	for _, p := range w.parts {
+		if err == nil && !w.excludes(w.name, p.name) {
+			err = visit(p)
+		}
+	}
+	return err
+}
+
 // tops returns the real paths that the user named.
 func (w walker) tops() (paths []string) {
 	for _, p := range w.parts {

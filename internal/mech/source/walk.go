@@ -50,6 +50,13 @@ func (in spot) enter(name, followed string) spot {
 func (w walker) walk(ctx context.Context, v visitor) error {
 	var last int32
 	var descend func(in spot) error
+	take := func(in spot, e listing.Entry, followed string) error {
+		last++
+		if err := v.entry(e, followed); err != nil || e.Kind != listing.Folder {
+			return err
+		}
+		return descend(in.enter(e.Name, followed))
+	}
 	visit := func(in spot, parent int32, name string, mode fs.FileMode) (err error) {
 		var followed string
 		if mode == fs.ModeSymlink && w.links == FollowLinks {
@@ -62,11 +69,7 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 		if err != nil {
 			return v.problem(filepath.Join(in.folder, name), err)
 		}
-		last++
-		if err := v.entry(listing.Entry{Name: name, Parent: parent, Kind: kind}, followed); err != nil || kind != listing.Folder {
-			return err
-		}
-		return descend(in.enter(name, followed))
+		return take(in, listing.Entry{Name: name, Parent: parent, Kind: kind}, followed)
 	}
 	descend = func(in spot) error {
 		if err := ctx.Err(); err != nil {
@@ -93,20 +96,9 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 	if !w.gathered() {
 		return descend(spot{folder: w.top, entryPath: w.name})
 	}
-	for _, p := range w.parts {
-		if w.excludes(w.name, p.name) {
-			continue
-		}
-		last++
-		err := v.entry(listing.Entry{Name: p.name, Kind: tree.KindOf(p.mode)}, p.path)
-		if err == nil && p.mode.IsDir() {
-			err = descend(spot{folder: p.path, entryPath: w.name + "/" + p.name})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return w.eachPart(func(p part) error {
+		return take(spot{entryPath: w.name}, listing.Entry{Name: p.name, Kind: tree.KindOf(p.mode)}, p.path)
+	})
 }
 
 func (w walker) excludes(folderPath, name string) bool {
