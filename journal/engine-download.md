@@ -88,8 +88,36 @@ from 60. With these changes alone it took 11.4: the listing sat in a TLS record 
 | Up to 9% of a package came both as data and as parity | A rebuild went on after its holders had recovered, and they were asked until it ended. | It yields until it has fetched something, and they yield once it has. |
 | A receive that missed a cancel waited for ever | Only relays told it of a release, and they forget at a restart. | The widest search reads the record. |
 | The key was refused now and then | A node's quorum read need not include the node itself, which alone had the statement. | It then writes the statement to a quorum. |
+| One piece cost its whole row after an overload | A search let the row's other holders be asked while the piece's own still rested. | A dear rebuild starts only on a fresh refusal. |
+
+## Where a short receive's time goes
+
+A far recipient at 200 Mbit/s fills its link within a quarter of a second, from near relays. So dialling ahead would gain little. It lost 0.9 s waiting
+for a quorum, up to 1 s at the end, where the last ranges came at the pace of far flows, 0.4 s in frames and races, and 0.3 s for the receipt.
+
+Stretch at 20 s on the relays of `small`: p50, p90 and worst of 60 receives at 20 Mbit/s, and of 24 at 200.
+
+| Rule | 20 Mbit/s | 200 Mbit/s |
+|---|---|---|
+| Before | 1.062, 1.094, 1.117 | 1.083, 1.127, 1.131 |
+| Windows shrink near the end (not kept) | 1.058, 1.095, 1.120 | 1.079, 1.110, 1.114 |
+| **Lots with no near holder end a window's time early** | 1.058, 1.083, 1.096 | 1.077, 1.119, 1.144 |
+| Both | 1.060, 1.079, 1.086 | 1.079, 1.117, 1.150 |
+| Both, and **a start on the first record node's answer** | 1.034, 1.068, 1.077 | 1.058, 1.091, 1.108 |
+
+Waiting for f+1 nodes would have gained the farthest region only 0.3 s. One node's word is safe since it starts nothing but a fetch of ciphertext, and
+the receive starts again if the quorum's record or hints differ. On real processes (`batonlab far --size 25MB --link 10Mbit --queue 250ms --sites --relays 30`, a
+busy machine) three receives in the farthest region took 1.052 to 1.066, against 1.075 to 1.095. The six in the others moved by less than the noise.
+
+On seeds 1001 and 1002 of `small`, p50 and p99 are 1.046 and 1.183 at 20 s, and 1.014 and 1.056 from 60 s. The worst now come at the peak, when
+relays that build parity have 73% of their uplink busy: 1 to 2.5 s of idle link, and up to 8% of bytes beyond the package.
+In `small-cut` (seed 1001) p99 from 60 s is 1.072.
+
+## A package of 6 TB
+
+Beside its buffers the machine has 11 MB. Through the first stripe a step takes 1.2 µs at the median, 0.3 ms at p99.9 and 12 ms at most
+(`go test -v -run HugePackageTakes ./internal/engine/download`).
 
 ## Not done
 
-Relays are dialled only when a quorum has answered. The nearest two nodes' hints would allow that up to 0.6 s sooner
-from a far region, which is 3% of a 20 s transfer. A listing that has to be rebuilt costs its row twice.
+A listing that has to be rebuilt costs its row twice.

@@ -68,11 +68,9 @@ The scheduler tells a holder that is down from one that is slow, so only the fir
 until enough have come. On the small side of a partition it so fails at no cost. With a third of the relays cut off for 40 s, recipients had a p99 of 1.035 on `third-cut-off` (seeds 1001 to 1006), and of 1.050 on `small-cut` (1001 to 1003).
 That leaves 1.33 times the due copies on the disks.
 
-## The overload that is not solved
+## Overload
 
-`small-overload` has a third of the space as well, and gives every relay the same disk. Admission fills four fifths of it at once. So a relay of 3 Mbit/s must
-take as many bytes as one of 30, which takes it six minutes, and every sender waits for those 18 relays while the other 42 are full and idle. A quarter to a third of the uplink is useful, and the least sender gets about 0.1 of
-a share that the measure takes from all uplinks together. On symmetric links, senders alone could never use more than two thirds. The remedy is in admission and placement, which count space and not time.
+`small-overload` has a third of the space as well. [The remedy](overload.md) was in admission and placement. Before that, with a third of the uplink useful:
 
 | Tried on its first 200 or 300 s | Result |
 |---|---|
