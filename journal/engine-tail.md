@@ -45,10 +45,14 @@ flows, which overran its queue and then looked late.
 
 In the scheduler's own rig, 500 MB at 200 Mbit/s among unequal relays went from 1.8 s over the link's time to 0.55 s.
 
+A quarter was too few. It was tuned with the near relays to itself, and in the whole workload senders of 200 Mbit/s idled for 5 s, one for 18.
+With seven senders starting together, a quarter gave 1.154, 1.324, half 1.139, 1.272, and three quarters 1.147, 1.264. It is half, which cost 0.01 on quiet relays.
+
 | Also tried | Result |
 |---|---|
 | Never enter at a holder that costs twice the best | A piece waited for ever for a best holder that had no flow. |
 | Wait for the best holder while it is busy | 200 Mbit/s: 1.26 against 1.20. The link idled. |
+| Cap a declared uplink at four times the measured rate | No change among seven senders. |
 | Stay with a lot's last entry, whose flows to the others are warm | Fast: 1.163, 1.252 against 1.148, 1.238. |
 | A flow that ends a piece takes no new one that enters better elsewhere (kept) | No faster, but healthy sends kept too many copies in 0 of 18 seeds against 3. |
 
@@ -98,3 +102,28 @@ Small pieces take more disk, since each fills whole blocks. So they are only for
 Dialling a small send's flows during admission took the model from 10.7 round trips to 9.1. On real processes five of 17 pieces were then put twice:
 they passed the reservation on another connection, and were refused. **The model keeps the order in which a node's connections were written, and real
 kernels and goroutines don't.** Those flows now wait for the relay's answer, which gives 9.7. Handing a whole piece to one socket instead gave 10.3.
+
+## Where it stands
+
+The whole of `small`, on the seeded host. "Now" includes parity that relays build, which is most of the gain. Seeds 1004 to 1006 were not tuned to.
+
+| | Before, seeds 1 to 3 | Now, seeds 1004 to 1006 | Goal at p99 |
+|---|---|---|---|
+| 20 to 60 s, 84 sends | 1.275, 1.376, 1.479 | 1.203, 1.294, 1.412 | 1.25 |
+| 60 s or more, 78 sends | 1.169, 1.211, 1.233 | 1.064, 1.126, 1.171 | 1.15 |
+
+Both goals are missed. From 60 s only senders at 2 Mbit/s miss; the worst of the others is 1.126. The means of the short sends, part by part:
+
+| Mbit/s | Median | Start, idle and tail, s | Padding | Parity and pieces put again | Other bytes |
+|---|---|---|---|---|---|
+| 2 | 1.297 | 1.7 | 2.3% | 3.4% | 16.7% |
+| 5 | 1.231 | 2.5 | 1.7% | 3.1% | 6.9% |
+| 20 | 1.143 | 2.8 | 0.7% | 2.6% | 2.1% |
+| 200 | 1.224 | 3.7 | 0.2% | 4.5% | 0.6% |
+
+Admission and the certificate take 1.3 to 1.5 s from a far region, whatever the link. On slow links the rest is the roll call, the roots and the grant. On fast ones it is
+thin, busy relays, whose last pieces need up to 3 s to spread.
+
+Real processes ran only on a shared machine with a load of 45 to 260. With 2% loss, 2 GB got 91% and 77% of the link with BBR (the second at the higher load), and 85% with CUBIC; the model
+gives 91 and 90. One megabyte took 9.9 to 11.3 round trips. One more real cost is not in the model: a source that was written just before the send
+is read again before the end, at about 1.4 GB a second, and no row can be encoded again meanwhile.
