@@ -111,6 +111,7 @@ busy machine) three receives in the farthest region took 1.052 to 1.066, against
 
 On seeds 1001 and 1002 of `small`, p50 and p99 are 1.046 and 1.183 at 20 s, and 1.014 and 1.056 from 60 s. The worst now come at the peak, when
 relays that build parity have 73% of their uplink busy: 1 to 2.5 s of idle link, and up to 8% of bytes beyond the package.
+In the worst one that was parity, 34 MB beside all 477 of the data: mends raced holders that were only busy, and lost. That is not yet removed.
 In `small-cut` (seed 1001) p99 from 60 s is 1.072.
 
 ## A package of 6 TB

@@ -60,6 +60,8 @@ now returns its part. With that, and no rebuild while the sender is heard, repai
 | Bytes beyond, p99 | 79% | 16% | 16% |
 | All ends after | 2,199 s | 1,623 s | 1,879 s |
 
+Seed 1001, also untuned, did worse: 44% useful, shares of 0.18 and 0.71, 23 senders under half, and 24% beyond.
+
 On real processes a sixth of the workload ran once, on a machine whose cores were all taken by other work. Relays had 127 MB at most and clients 148.
 Four of 54 sends had not ended after 12 minutes, so its times confirm nothing.
 
