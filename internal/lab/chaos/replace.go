@@ -34,6 +34,7 @@ func (l *lab) addSuccessors(ctx context.Context, made *cluster.Cluster) error {
 		}
 		m.hold()
 		m.absent.Store(true)
+		l.check(os.WriteFile(m.logFile(), nil, 0o644)) // a power cut may find it before its first start
 		m.card, l.records = node.Card(), append(l.records, m)
 	}
 	return nil
