@@ -50,6 +50,11 @@ relay that it picks, so any local rule lets a cheat put as much on all 2,000. Th
 copies in networks of up to 570 volunteers, and at 10 times for a large offer on 2,000. Before, it was 667 times.
 A small offer can do more, so an invite is also held to its quota's share over all its offers.
 
+[Trimming](surplus.md) takes such copies back. All are placed, so each lot keeps the k that rank highest, and any other holder drops its copy once
+it is over 85% full. Until then they take only room that nobody wants. The model covers holders that are all placed, and
+`TestSurplusStaysUntilItsRoomIsWanted` brings six copies of every lot down to three on real processes. No cheating sender was run against it, and one that uploads
+again gets the room again, at the cost of its own link.
+
 None of these was built:
 
 | Option | Why not |

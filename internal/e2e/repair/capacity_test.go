@@ -16,7 +16,7 @@ import (
 )
 
 // restartWith stops some relays, changes a setting of each, and starts them again.
-func restartWith(t *testing.T, c *cluster.Cluster, relays []*cluster.Node, flag, value string) {
+func restartWith(t testing.TB, c *cluster.Cluster, relays []*cluster.Node, flag, value string) {
 	for _, relay := range relays {
 		ct.Check(t, relay.Kill())
 		ct.Check(t, c.Operator().Run(t.Context(), "relay", "set", "--dir", relay.Dir, flag, value).Err())
