@@ -7,7 +7,6 @@ type Priority int
 const (
 	Handoff    Priority = iota // holders filling a new lot
 	Wave                       // a lot that fell short together with many others
-	WaveSecond                 // one of those that has one holder left
 	Repair                     // a lot that is short
 	Receiving                  // a recipient
 	Endangered                 // a lot close to loss
@@ -15,23 +14,21 @@ const (
 
 // Repairs reports whether work of priority p may use what a relay keeps for repair.
 func (p Priority) Repairs() bool {
-	return p.Yields() || p == Repair || p == Endangered
+	return p == Wave || p == Repair || p == Endangered
 }
 
-// Yields reports whether work of priority p gives way to all other repair.
-func (p Priority) Yields() bool { return p == Wave || p == WaveSecond }
-
-// Priority returns that of the order's pulls. Of a wave, only
-// the rebuilds of a stripe that is close to loss go first.
+// Priority returns that of the order's pulls.
 func (o MendOrder) Priority() Priority {
 	switch {
-	case o.Endangered && (!o.InWave || len(o.Peers) == 0):
-		return Endangered
 	case o.Endangered:
-		return WaveSecond
+		return Endangered
 	case o.InWave:
 		return Wave
 	default:
 		return Repair
 	}
 }
+
+// Yields reports whether the order leaves its place in a relay's queue to those outside a wave.
+// An endangered rebuild does not, since it would then keep them waiting for the link.
+func (o MendOrder) Yields() bool { return o.InWave && (!o.Endangered || len(o.Peers) > 0) }

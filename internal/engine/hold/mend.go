@@ -101,7 +101,7 @@ func (m *Machine) queueMend(a *statement.Admitted, order wire.MendOrder, by shar
 	if len(order.Peers) == 0 && slices.Contains(m.mends.final, name) {
 		return wire.Conflict.Refuse(fmt.Sprintf("lot %d: the sender's parity does not match its signed roots", order.Lot))
 	}
-	d := &mend{Mend: share.Mend{By: by, Bytes: g.LotBytes(order.Lot), Fetch: g.LotBytes(order.Lot), Endangered: order.Endangered, InWave: order.Priority().Yields()}, order: order}
+	d := &mend{Mend: share.Mend{By: by, Bytes: g.LotBytes(order.Lot), Fetch: g.LotBytes(order.Lot), Endangered: order.Endangered, InWave: order.Yields()}, order: order}
 	if len(order.Peers) == 0 {
 		d.Fetch *= int64(g.Data)
 	}

@@ -84,8 +84,6 @@ func (k claimKey) group() (group claimKey, most float64) {
 	switch k.priority {
 	case wire.Wave:
 		return claimKey{priority: k.priority}, 1.0 / 32
-	case wire.WaveSecond:
-		return claimKey{priority: k.priority}, 1.0 / 8
 	case wire.Repair:
 		return claimKey{priority: k.priority}, 0.25
 	case wire.Endangered:

@@ -178,7 +178,7 @@ func (d *job) request(k *keeper, o repair.Order) request {
 		if len(mend.Peers) == 0 && f.nSources == 0 {
 			f.turnToRebuild()
 		}
-		f.mend = share.Mend{By: share.Volunteer(d.w.all[k.index].Volunteer), Bytes: f.stripe.lotBytes, Fetch: f.need, Endangered: mend.Endangered, InWave: mend.Priority().Yields()}
+		f.mend = share.Mend{By: share.Volunteer(d.w.all[k.index].Volunteer), Bytes: f.stripe.lotBytes, Fetch: f.need, Endangered: mend.Endangered, InWave: mend.Yields()}
 		r.fills = append(r.fills, f)
 	}
 	return r

@@ -28,15 +28,14 @@ func (l *link) room(turn int, spareHalves int64) int64 {
 type class uint8
 
 const (
-	urgent     class = iota // endangered lots, and the sender's replacements
-	routine                 // other repair
-	handoff                 // the first copies
-	waveSecond              // the second copies of a wave
-	wave                    // the rest of it
+	urgent  class = iota // endangered lots, and the sender's replacements
+	routine              // other repair
+	handoff              // the first copies
+	wave                 // the routine repair of a wave
 	classes
 )
 
-var classOf = [...]class{wire.Wave: wave, wire.WaveSecond: waveSecond, wire.Repair: routine, wire.Endangered: urgent}
+var classOf = [...]class{wire.Wave: wave, wire.Repair: routine, wire.Endangered: urgent}
 
 // mostCopies bounds the sources of a fill.
 const mostCopies = 6
@@ -121,7 +120,6 @@ func (w *world) carry() {
 	w.move(routine, 1)
 	w.move(handoff, 0)
 	w.move(routine, 0)
-	w.move(waveSecond, 0)
 	w.move(wave, 0)
 }
 

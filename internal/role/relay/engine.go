@@ -45,7 +45,7 @@ func (r *relay) counts() (counts hold.Counts) {
 func (r *relay) noteCarried() {
 	served, total := r.counts().Served, r.carriedBefore
 	total.ToRecipients += served[wire.Receiving]
-	total.ToRelays += served[wire.Handoff] + served[wire.Wave] + served[wire.WaveSecond] + served[wire.Repair] + served[wire.Endangered]
+	total.ToRelays += served[wire.Handoff] + served[wire.Wave] + served[wire.Repair] + served[wire.Endangered]
 	r.meter.setCarried(total)
 }
 

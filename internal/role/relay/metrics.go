@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-var priorityNames = [...]string{wire.Handoff: "handoff", wire.Wave: "wave", wire.WaveSecond: "wave_second", wire.Repair: "repair", wire.Receiving: "receiving", wire.Endangered: "endangered"}
+var priorityNames = [...]string{wire.Handoff: "handoff", wire.Wave: "wave", wire.Repair: "repair", wire.Receiving: "receiving", wire.Endangered: "endangered"}
 
 type metrics struct {
 	scrubbedBytes, trimmedBytes, releases prometheus.Counter
