@@ -103,3 +103,81 @@ The other 8 are in parts of at most 0.8: `net/http`, the scheduler, files, alloc
 - A client that writes a request and reads its reply in one goroutine would save perhaps two of the nine wake-ups in a
   request. It would also miss a refusal that comes while the body is still being sent. Not built.
 - The sender hashes each byte twice, once for the nonce. Resumed sends and receives depend on that nonce.
+
+## On frames
+
+The new engine fetched 2 GiB in 1.77 s against 1.47 at 3108eda, and 1 MB in 85 ms against 58. As before, variants ran in turns from
+throwaway builds with switches, three rounds on an idle machine. Its host has other guests, so differences under a tenth are weak.
+
+### The slower fetch
+
+| Guess | Fetch of 2 GiB, s | |
+|---|---|---|
+| As found; 3108eda took 1.45, 1.53, 1.54 | 1.73, 2.47, 1.78 | |
+| The file is written out of order, so pull row by row | 1.90, 1.81, 1.82 | wrong |
+| Short cached reads set off readahead | 1.67, 1.76, 1.86 | wrong |
+| Too few pieces may wait for the disk, so allow 64 MB | 1.70, 2.27, 2.03 | wrong |
+| The relays' disk, so serve from the cache | 1.90, 1.64, 1.64 | little, which showed that the recipient was the limit |
+| Bytes are copied to their piece under the host's lock; 3108eda now took 1.48, 1.40, 1.49 | 1.59, 1.41, 1.60 | **kept** |
+| With that, 16 threads | 1.44, 1.36, 1.52 | **kept**, for 0.3 CPU-s |
+| With that, give up the thread's turn before each disk call | 1.44, 1.37, 1.59 | no better, and it needs the runtime's private calls |
+| With that, 12 threads in a relay | 1.66, 1.56, 1.51 | no, and 2 to 4 CPU-s more |
+
+The copy goes to memory that no cache has, and at first to untouched pages. Now a step only notes it, and the reader copies after
+unlocking. Whoever asks for the buffer first finishes the copies, in order, so a machine sees no difference. The threads are the price
+of the 2 ms of slack above: a writer keeps its turn that long while it waits for the disk.
+
+1 MB took 73 to 81 ms. One flow to each holder, until a handshake has taken 16 ms, made that 62 to 70. A first collection at 32 MB, not 4, made
+it 50 to 57. By reading I also found that a piece of exactly 1 MiB took a second read for its last 28 bytes.
+
+### Fewer passes
+
+All lost or gained too little.
+
+| Design | Result |
+|---|---|
+| Write and serve lots through the cache (e90852f) | fetch 1.21 to 1.27 s, but handoff 2.8 to 3.4 against 2.3 to 3.1, and 20.5 to 23.4 CPU-s in the relays against 17.9 to 21.0 |
+| The same with no early writeback | handoff 2.8 to 3.2 s, 22.9 to 23.8 CPU-s |
+| Add each piece to the parity as it is sealed (9f7d6bf) | sender 9.3 to 9.8 CPU-s against 7.1 to 8.4; it ran together with the next |
+| Frames of 1 MiB, and 1 MiB unsent in a socket | relays 21.1 to 22.7: no gain |
+| No checksum when serving; a relay already hashes and sums a byte once as it takes it | 0.2 of 3.3 CPU-s in a fetch, for which a relay would serve rot unawares |
+| Open with AES-CTR alone, since the hash has vouched for the piece | 0.2 of 4.2 CPU-s, for one check less |
+| `zeebo/blake3` 0.3.0, now with AVX-512 | 3.4 GB/s against 5.2 |
+| `klauspost/crc32` | 24.5 GB/s, as the standard library's |
+| Wake a reader only when 12 ms of a frame have come (82278af) | no gain on loopback, at 300 Mbit/s or at 10 Gbit/s |
+| Kernel TLS with `sendfile` | not built: the kernels at hand lack it, so it could be neither timed nor tested. It would also skip the checksum |
+
+I know of no well-kept Go library with a wider AES-GCM. So the goals for CPU are missed. These are shares of `perf`'s samples, on a loaded machine:
+
+| Percent | Sender | Recipient | Relay |
+|---|---|---|---|
+| AES-GCM | 21 | 28 | 16 |
+| BLAKE3 | 17 | 13 | 7 |
+| Parity, checksums, signatures | 7 | | 7 |
+| Sockets, in the kernel | 11 | 11 | 19 |
+| Files, in the kernel | 11 | 6 | 8 |
+| Copies in Go | 4 | 6 | 9 |
+| Page faults | 4 | 11 | 2 |
+| The machine's steps | 8 | 5 | 6 |
+| Waking threads, allocation and the rest | 17 | 20 | 26 |
+
+The goals need 41 to 43% less. All of the last four rows are 33 to 43%, so no tuning reaches them: it takes a cheaper cipher or fewer
+crossings of TLS. The time is that of writing past the cache, and writing through it cost what it gained.
+
+### 10 Gbit/s
+
+The rig's devices now take 64 KB at a time, as network cards do. The scheduler filled the link in the model, with 1,000 to 1,500 connections.
+On real sockets that was the trouble: TCP sends a millisecond of a flow at a time, so 260 flows make bursts of 4 KB. One run each, of 8 GiB:
+
+| Flows | Send, share of the link | CPU-s | Receive | CPU-s |
+|---|---|---|---|---|
+| 260, while the machine waited much for its host | 0.35 | 51 | 0.55 | 32 |
+| 80, with readers woken late | 0.69 | 30 | 0.76 | 20 |
+| 80 | 0.78 | 29 | 0.84 | 19 |
+
+An undisturbed run with 260, before the rig wrote on several cores, had given 0.34 and 0.43. Now the bound on flows falls as the rate rises, to 102.
+In the model a fetch of 20 GB ends 2.2 s late with 85, 1.1 s with 102 and 0.8 s with 128.
+
+What is left: the sender takes 3.3 CPU-s a GB, so 90% would need 3.6 of its four cores. Nothing waits to be sent: it encodes one row at a time, and
+only when 70 of its 240 MiB are free. The recipient uses half of its cores, but has 200 MB asked for, which is all that it may. That is twice
+what the path holds, so I take half of it to wait behind flows that are new or slow. Windows in proportion to each flow's rate were not tried.

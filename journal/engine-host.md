@@ -70,12 +70,9 @@ hands off in 2.4 to 3.0 s and fetches in 1.4 to 1.5 s. A log of every step of th
 Tried with no gain: frames of 1 MiB (fetch 2.06 s either way), two flows (2.11 against 2.06), eight flows of 2 MiB (1.73 against 1.68),
 four of 2 MiB (1.72, with 40 MB less), and three times as many pieces waiting for the recipient's disk (1.77 either way).
 
-I expected the host to be the cost, and it never was: every loss was a rule that is right at 200 ms and wrong at 0.2.
+I expected the host to be the cost, but each of these losses was a rule that is right at 200 ms and wrong at 0.2.
 
-**What is left.** The fetch of 2 GiB takes a fifth longer than it did, and I did not find why. The old fetcher went row by row, and so
-wrote the file nearly in order, where the scheduler goes lot by lot. That is a guess, and untested. The fetch of 1 MB takes 27 ms longer. A small download
-dials six flows to each holder before it knows how far they are, which saves round trips on a far link, and on loopback is 36 handshakes that nothing needed.
-In one trace about 10 ms passed between the dials and the listing. The round trip to the record nodes is known by then, and could decide it.
+The fetch of 2 GiB still took a fifth longer than it had, and that of 1 MB 27 ms longer. [The causes](cpu.md#on-frames) were in the host after all.
 
 ## Lies on a stream
 
