@@ -7,6 +7,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/network"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/tuning"
 )
@@ -84,11 +85,19 @@ func (m *Machine) nextToAsk(l *lot) (best *holding) {
 		case best == nil || h.askedAt.Before(best.askedAt):
 			best = h
 		case h.askedAt.After(best.askedAt):
-		case h.dialled && !best.dialled || h.dialled == best.dialled && h.uplink > best.uplink:
+		case h.dialled && !best.dialled || h.dialled == best.dialled && h.directUplink() > best.directUplink():
 			best = h
 		}
 	}
 	return best
+}
+
+// directUplink is 0 for a holder that must be spliced.
+func (h *holding) directUplink() float64 {
+	if network.OutboundOnly(h.peer.Addr) {
+		return 0
+	}
+	return h.uplink
 }
 
 func (m *Machine) askHolder(l *lot, h *holding) {

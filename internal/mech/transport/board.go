@@ -59,7 +59,7 @@ func (b *Board) Answer(ctx context.Context, addr string, ring wire.Ring) error {
 	if err != nil {
 		return err
 	}
-	if err = (note{Token: ring.Token}).write(conn, answerNote); err == nil {
+	if err = (note{Token: ring.Token}).write(newSocket(conn, b.client.link), answerNote); err == nil {
 		select {
 		case b.answered <- conn:
 			return nil
