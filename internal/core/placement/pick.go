@@ -50,9 +50,10 @@ const (
 
 // A norm is what is usual on a roster.
 type norm struct {
-	share, most  int     // for which a volunteer counts, and that it may be given
-	room, uplink float64 // medians
-	few          bool    // for an upload: no more than [few] relays are reachable
+	share, most    int     // for which a volunteer counts, and that it may be given
+	room, uplink   float64 // medians
+	few            bool    // for an upload: no more than [few] relays are reachable
+	outboundWeight float64
 }
 
 func (p *Placer) normal() *norm {
@@ -69,14 +70,14 @@ func (p *Placer) normal() *norm {
 		}
 	}
 	g := p.cfg.Geometry
-	p.norm = &norm{most: g.Width(), room: median(rooms), uplink: median(uplinks)}
+	p.norm = &norm{most: g.Width(), room: median(rooms), uplink: median(uplinks), outboundWeight: outboundWeight(relays)}
 	if c := p.cfg.Counter; c != nil && c.roster == p.roster {
 		p.norm.share = c.usual // a keeper makes a placer for each round
 	} else {
 		p.norm.share = Share(g, p.cfg.Copies, p.roster)
 	}
 	if p.cfg.Spread > 0 {
-		p.norm.few = fewReachable(p.roster)
+		p.norm.few = countReachable(p.roster.Relays(), few+1) <= few
 		p.norm.most = uploadShare(g, p.cfg.Copies, p.cfg.Spread, p.roster)
 	}
 	return p.norm
@@ -154,7 +155,7 @@ type search struct {
 	bytes   int64
 	regions []uint32  // of the lot's holders
 	held    []columns // what each of them holds
-	reach   float64   // their uplinks, as far as they are reachable
+	mix
 
 	best         roster.Relay
 	cost, weight float64 // best's cost, and the weight of all that cost as much
@@ -167,7 +168,7 @@ func (p *Placer) newSearch(lot int, except []string) *search {
 		if h.column == s.column {
 			ofRelay, _ := s.stripe.columnsOf(h.relay, h.volunteer)
 			s.regions, s.held = append(s.regions, h.region), append(s.held, ofRelay)
-			s.reach += float64(h.reach)
+			s.add(h.reach)
 		}
 	}
 	return s
@@ -243,7 +244,9 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 		} else {
 			weight = min(weight, mostRepairWeight*usual.uplink*weighedSeconds)
 		}
-		weight *= reachWeight(r)
+		if r.OutboundOnly() {
+			weight *= usual.outboundWeight
+		}
 		if s.weight += weight; s.rng.Float64()*s.weight < weight {
 			s.best = *r
 		}

@@ -9,11 +9,12 @@ import (
 const (
 	// costUnreached is against an outbound-only relay where a lot needs a reachable one.
 	costUnreached = 4e3
-	// costThin is against one where the lot's reachable holders have less than a
-	// median uplink. They serve its recipients, and feed its other holders.
-	costThin = 2
-	// Otherwise an outbound-only relay weighs this many reachable ones, to make up for those picks.
-	outboundWeight = 4
+	// costLone is against one that would leave a lot a single reachable holder, which then
+	// serves its recipients and feeds its other holders alone.
+	costLone = 50
+	// One lot in this many may be left so, if that holder's link is no slower than the median.
+	// With none, outbound-only relays could never hold more than a third of the copies.
+	lonePart = 3
 )
 
 // reachOf returns the uplink that r gives to those who can't be called back.
@@ -22,6 +23,18 @@ func reachOf(r *roster.Relay) float32 {
 		return 0
 	}
 	return float32(Uplink(r))
+}
+
+// A mix is how a lot's holders can be called.
+type mix struct {
+	reach        float32 // see [reachOf]
+	outboundOnly int
+}
+
+func (m *mix) add(reach float32) {
+	if m.reach += reach; reach == 0 {
+		m.outboundOnly++
+	}
 }
 
 // reachCost gives a lot a reachable holder first. A holder beyond its copies stands
@@ -34,26 +47,29 @@ func (s *search) reachCost(r *roster.Relay) float64 {
 		return math.Inf(1)
 	case s.reach == 0, beyond && s.cfg.Spread > 0:
 		return costUnreached
-	case s.reach < s.normal().uplink && len(s.held) < s.cfg.Copies-1:
-		return costThin
+	case s.outboundOnly >= max(s.cfg.Copies-2, 1) && (s.lot%lonePart != 0 || s.reach < float32(s.normal().uplink)):
+		return costLone
 	}
 	return 0
 }
 
-func reachWeight(r *roster.Relay) float64 {
-	if r.OutboundOnly() {
-		return outboundWeight
+// outboundWeight returns how many reachable relays an outbound-only one weighs, judging by a
+// sample. They can win under half of the picks, so they win twice their share of those.
+func outboundWeight(sample []roster.Relay) float64 {
+	share := 1 - float64(countReachable(sample, len(sample)))/float64(len(sample))
+	wins := min(2*share, 0.95)
+	if wins <= share {
+		return 1
 	}
-	return 1
+	return wins / (1 - wins) * (1 - share) / share
 }
 
-// fewReachable reports whether r has no more than [few] relays that are not outbound-only.
-func fewReachable(r *roster.Roster) bool {
-	reachable := 0
-	for i := 0; i < len(r.Relays()) && reachable <= few; i++ {
-		if !r.Relays()[i].OutboundOnly() {
-			reachable++
+// countReachable counts the relays that are not outbound-only, up to most.
+func countReachable(relays []roster.Relay, most int) (n int) {
+	for i := 0; i < len(relays) && n < most; i++ {
+		if !relays[i].OutboundOnly() {
+			n++
 		}
 	}
-	return reachable <= few
+	return n
 }

@@ -173,6 +173,9 @@ func (m *Machine) takers(p *rowParity, l *lot) []*holding {
 	if len(takers) == 0 || m.now.After(end) || end.After(m.sched.End()) {
 		return takers
 	}
+	if reachable := slices.DeleteFunc(slices.Clone(takers), func(h *holding) bool { return h.relay.OutboundOnly() }); len(reachable) > 0 {
+		takers = reachable
+	}
 	return []*holding{slices.MinFunc(takers, func(a, b *holding) int {
 		return cmp.Compare(m.sched.Peer(a.relay.ID).RoundTrip, m.sched.Peer(b.relay.ID).RoundTrip)
 	})}

@@ -20,11 +20,12 @@ func workloadScenarios() (scenarios []Scenario) {
 		if strings.HasPrefix(name, "full") {
 			s.limit *= 2
 		}
-		if strings.HasSuffix(name, "-cut") {
+		switch {
+		case strings.HasSuffix(name, "-cut"):
 			s.goals = cutGoals
-		} else if strings.HasSuffix(name, "-homes") {
+		case strings.HasSuffix(name, "-homes"):
 			s.goals = homeGoals
-		} else if strings.HasSuffix(name, "-overload") {
+		case strings.HasSuffix(name, "-overload"):
 			s.goals, s.limit = overloadGoals, 5*s.limit
 		}
 		s.work = func(seed uint64) workload.Workload {
