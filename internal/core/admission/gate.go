@@ -25,6 +25,7 @@ type Offer struct {
 	Quota    int64 // the invite's; 0 is no limit
 	Geometry geometry.Geometry
 	Copies   int
+	Holders  roster.Filter
 	Time     int64 // the one in the signed offer; it only orders the line
 }
 
@@ -55,6 +56,7 @@ type entry struct {
 	account *account
 	charge  charge
 	stage   stage
+	holders roster.Filter
 }
 
 type account struct {
@@ -79,7 +81,7 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 	}
 	g.reckon(now)
 	own := g.account(o.Invite)
-	if err := cmp.Or(checkLimits(o, own.live, len(r.Relays())), placement.Feasible(o.Geometry, o.Copies, r)); err != nil {
+	if err := cmp.Or(checkLimits(o, own.live, len(r.Relays())), placement.Feasible(o.Geometry, o.Copies, r), g.checkRestricted(o, r)); err != nil {
 		return err
 	}
 	need, limit := Stored(o.Geometry, o.Copies), g.limitFor(o, r)
@@ -252,7 +254,7 @@ func (g *Gate) Stored() (bytes int64) {
 
 func (g *Gate) move(o Offer, to stage, now time.Time) {
 	g.Yield(o.ID, now)
-	e := entry{g.account(o.Invite), chargeOf(o), to}
+	e := entry{g.account(o.Invite), chargeOf(o), to, o.Holders}
 	g.offers[o.ID] = e
 	g.count(e, 1, now)
 }

@@ -14,6 +14,7 @@ type Terms struct {
 	Delivery delivery.ID
 	Geometry geometry.Geometry
 	Copies   int
+	Holders  roster.Filter
 	// Unplaced is for format 1, whose senders signed no placements. No copy of
 	// such a delivery is a stray.
 	Unplaced bool
@@ -21,7 +22,7 @@ type Terms struct {
 
 // TermsOf returns a delivery's terms.
 func TermsOf(a *statement.Admitted) Terms {
-	return Terms{Delivery: a.ID, Geometry: a.Geometry, Copies: a.Copies, Unplaced: a.Format == statement.Format1}
+	return Terms{Delivery: a.ID, Geometry: a.Geometry, Copies: a.Copies, Holders: a.Holders, Unplaced: a.Format == statement.Format1}
 }
 
 // A Counter says which copies of one delivery count on one roster. It is not
@@ -45,6 +46,7 @@ func NewCounter(t Terms, r *roster.Roster) *Counter {
 // SetRoster moves on to r. It returns the lots of which a copy that
 // [Counter.Stray] has passed may now be a stray.
 func (c *Counter) SetRoster(r *roster.Roster) (fallen []int) {
+	r = r.Within(c.Holders)
 	c.roster, c.usual = r, Share(c.Geometry, c.Copies, r)
 	c.Share = c.usual
 	return c.ranking.setRoster(r)
@@ -93,7 +95,7 @@ func (c *Counter) count(holdings []Holding, first, lots int) []Count {
 	copies := make([][]Copy, lots)
 	for i := range holdings {
 		h, state := &holdings[i], Held
-		if !h.Relay.Counts() {
+		if !h.Relay.Counts() || !c.Holders.Allows(&h.Relay) {
 			state = Leaving
 		}
 		for lot := range h.Lots.All() {

@@ -127,7 +127,7 @@ func (b Ballot) checkRollCall(roll custody.RollCall, roots []digest.Hash, e Evid
 			holdings = append(holdings, placement.Holding{Relay: entry, Lots: held.Lots, Placed: placed[relay]})
 		}
 	}
-	counter := placement.NewCounter(placement.TermsOf(a), e.Roster)
+	counter := placement.NewCounter(b.Set.Record().Placement(), e.Roster)
 	counter.Share = min(max(roll.Share, 0), a.Geometry.Width())
 	for lot, count := range counter.Count(holdings) {
 		if count.Copies < a.Copies {

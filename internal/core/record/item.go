@@ -139,7 +139,7 @@ func (it *item) describe() (part []byte, ok bool) {
 		return only, b.Expires >= 0 && b.Keep >= 0
 	case statement.Amendment:
 		it.delivery, it.seq, it.expires, it.keep = b.Delivery, b.Seq, b.Expires, b.Keep
-		return only, (b.Expires == nil || *b.Expires >= 0) && (b.Keep == nil || *b.Keep >= 0)
+		return only, (b.Expires == nil || *b.Expires >= 0) && (b.Keep == nil || *b.Keep >= 0) && b.Holders.Check() == nil
 	case statement.Revoke:
 		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
 		return only, len(b.Revoked) > 0 && len(b.Revoked) <= statement.MaxRecipients

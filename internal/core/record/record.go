@@ -10,6 +10,8 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 )
 
@@ -49,6 +51,8 @@ type Record struct {
 	Seal          *statement.Seal        // nil until the upload is whole
 	Certificate   *statement.Certificate // nil until the handoff
 	Expires, Keep time.Duration
+	Holders       roster.Filter // where it may be held: the offer's, and all that Widenings add
+	Widenings     []signed.Message
 	Terms         []statement.Terms // of format 1; the last counts
 	Cancelled     bool              // also if it is delivered, which a cancel only releases early
 	Recipients    []Recipient       // in the order of their first naming
@@ -111,7 +115,7 @@ func (s *Set) fold(items []*item) *Record {
 		return nil
 	}
 	r := &Record{
-		ID: s.id, Admitted: a, Sender: a.Sender, Expires: a.Expires, Keep: a.Keep, NextSeq: 1,
+		ID: s.id, Admitted: a, Sender: a.Sender, Expires: a.Expires, Keep: a.Keep, Holders: a.Holders, NextSeq: 1,
 		index: map[identity.ID]int{},
 	}
 	for _, it := range items {
@@ -159,6 +163,10 @@ func (r *Record) foldSender(it *item) {
 		}
 	case statement.Terms:
 		r.Terms = append(r.Terms, b)
+	case statement.Amendment:
+		if !b.Holders.IsZero() {
+			r.Holders, r.Widenings = r.Holders.Widened(b.Holders), append(r.Widenings, it.Statement)
+		}
 	case statement.Cancel, statement.Cancellation:
 		r.Cancelled = true
 	}

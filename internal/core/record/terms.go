@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
 	"baton/internal/core/statement"
 )
 
@@ -70,4 +71,11 @@ func (b Ballot) expiry(actual *Record, known []*item) time.Duration {
 		return min(max(at, after(b.Fetched, actual.Patience(b.Set.net))), after(at, b.Set.lapse()))
 	}
 	return at
+}
+
+// Placement returns what the count of the delivery's copies depends on.
+func (r *Record) Placement() placement.Terms {
+	terms := placement.TermsOf(r.Admitted)
+	terms.Holders = r.Holders
+	return terms
 }

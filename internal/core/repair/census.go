@@ -36,7 +36,7 @@ func (c Census) Witnesses(named []network.Peer, stripe [][]network.Peer) (witnes
 			named = Union(slices.Clone(named), holders)
 		}
 	}
-	share := placement.Share(c.Geometry, c.Copies, c.Roster)
+	share := placement.Share(c.Geometry, c.Copies, c.Roster.Within(c.Holders))
 	return slices.DeleteFunc(slices.Clone(named), func(peer network.Peer) bool { return peer.ID == c.Self || held[volunteer(peer)] > share })
 }
 

@@ -75,7 +75,7 @@ func (d *Duty) contact(id identity.ID, now time.Time) *contact {
 	if !listed {
 		return nil
 	}
-	c := &contact{relay: relay, holder: placement.HolderOf(&relay), listed: true, draining: !relay.Counts(), place: -1, cursor: d.rng.IntN(delivery.MaxLots)}
+	c := &contact{relay: relay, holder: placement.HolderOf(&relay), listed: true, draining: !relay.Counts() || !d.cfg.Holders.Allows(&relay), place: -1, cursor: d.rng.IntN(delivery.MaxLots)}
 	d.contacts[id] = c
 	_, period := d.Watched()
 	c.auditAt = now.Add(d.within(d.cfg.Policy.Audit))

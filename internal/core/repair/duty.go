@@ -96,6 +96,20 @@ func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	d.rank(now)
 }
 
+// Widen takes the relays that may now hold the delivery.
+func (d *Duty) Widen(holders roster.Filter, now time.Time) {
+	if holders.Key() == d.cfg.Holders.Key() {
+		return
+	}
+	d.cfg.Holders, d.counter.Holders, d.nextCheck = holders, holders, time.Time{}
+	d.counter.SetRoster(d.roster)
+	for _, c := range slices.SortedFunc(maps.Values(d.contacts), byID) {
+		d.hurry(c)
+	}
+	d.touchStripes()
+	d.unpark(now)
+}
+
 // relist takes a relay's new entry on the roster, or that it has none.
 func (d *Duty) relist(id identity.ID, now time.Time) {
 	relay, listed := d.roster.Get(id)
@@ -183,6 +197,12 @@ func (d *Duty) Uploaded() bool { return d.uploaded }
 func (d *Duty) Complete(now time.Time) bool {
 	d.reassess(now)
 	return d.whole == len(d.stripes)
+}
+
+// Short reports whether some lot is known to lack copies.
+func (d *Duty) Short(now time.Time) bool {
+	d.reassess(now)
+	return len(d.troubled) > 0
 }
 
 // Holders returns the relays to name in a lookup: those that hold one of lots, and

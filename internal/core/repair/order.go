@@ -149,7 +149,7 @@ func (d *Duty) placer(picking *urgency, now time.Time) *placement.Placer {
 		}
 		return c.standing() != (standing{}) || c.strikes > 0 || c.unproved().Len() > 0 || now.Before(c.shunnedUntil) && *picking <= c.refused, now.Before(c.avoidedUntil)
 	}
-	return placement.New(cfg, d.roster, d.rng)
+	return placement.New(cfg, d.roster.Within(d.cfg.Holders), d.rng)
 }
 
 // sources returns at most limit of the lot's sources. Strays come last, so that

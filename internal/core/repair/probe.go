@@ -116,7 +116,7 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 	d.setFilling(c, a.Filling)
 	d.audited(c, p, a, now)
 	// Recipients look for holders on the roster, so one that stays off it is no copy.
-	c.draining = a.Draining || c.relay.OutOfReach || !c.listed && now.Sub(c.listedAt) > d.cfg.Policy.Linger
+	c.draining = a.Draining || c.relay.OutOfReach || !d.cfg.Holders.Allows(&c.relay) || !c.listed && now.Sub(c.listedAt) > d.cfg.Policy.Linger
 	if c.relay.ID != d.cfg.Self {
 		d.heard(now)
 	}

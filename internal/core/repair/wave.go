@@ -31,7 +31,7 @@ func (d *Duty) fell(l *shortage, now time.Time) {
 
 // isWave is false among few volunteers, where any one of them has that many lots.
 func (d *Duty) isWave(c *cohort) bool {
-	return 100*c.lots > behindPercent*d.cfg.Geometry.Lots() && len(d.roster.Volunteers().Keys) > placement.Window
+	return 100*c.lots > behindPercent*d.cfg.Geometry.Lots() && len(d.roster.Within(d.cfg.Holders).Volunteers().Keys) > placement.Window
 }
 
 // An urgency is the class of an order. A relay may refuse one and still take a higher one.

@@ -48,6 +48,7 @@ type Roster struct {
 	// contested says that the merge left out a relay for another with its invite.
 	contested  bool
 	volunteers lazyVolunteers
+	parts      parts
 	changes    lastChanges
 }
 

@@ -1,6 +1,7 @@
 package share
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -37,6 +38,7 @@ type Offer struct {
 	Quota    int64 // the invite's; 0 is no limit
 	Geometry geometry.Geometry
 	Copies   int
+	Among    *Crowd // if it allows only some relays
 }
 
 const (
@@ -62,7 +64,7 @@ func (c Crowd) evenShare(room int64, among int) float64 {
 // MostLots returns how many lots of o a relay with that much room takes from the
 // sender. Repair is not bound by it.
 func (c Crowd) MostLots(o Offer, room int64) int {
-	g := o.Geometry
+	c, g := *cmp.Or(o.Among, &c), o.Geometry
 	part := max(networkSlack*c.evenShare(room, math.MaxInt), poolSlack*c.evenShare(room, placement.HandoffSpread(g, o.Copies)))
 	return max(g.Parity, int(math.Ceil(min(1, part*float64(o.Copies))*float64(g.Lots()))))
 }
@@ -72,7 +74,7 @@ func (c Crowd) mostBytes(o Offer, room int64) float64 {
 	if o.Quota == 0 {
 		return math.Inf(1)
 	}
-	g := o.Geometry
+	c, g := *cmp.Or(o.Among, &c), o.Geometry
 	// Padding and a file's header can be most of a small package.
 	const leastBytes = 1 << 30
 	ofQuota := networkSlack * c.evenShare(room, math.MaxInt) * float64(o.Quota) * min(float64(o.Copies), mostPerQuotaByte)
@@ -82,6 +84,7 @@ func (c Crowd) mostBytes(o Offer, room int64) float64 {
 // mostUnsigned returns how much one invite may have reserved on a relay and not
 // yet sent. That costs it nothing, so it could otherwise hold every relay's room.
 func (c Crowd) mostUnsigned(o Offer) int64 {
+	c = *cmp.Or(o.Among, &c)
 	return max(poolSlack*openBytes/int64(max(1, min(c.Volunteers, openAmong))), leastUnsigned*o.Geometry.LotBytes(0))
 }
 

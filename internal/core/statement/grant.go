@@ -1,6 +1,8 @@
 package statement
 
 import (
+	"cmp"
+
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -43,7 +45,7 @@ func OpenOffer(m signed.Message, net *network.Network) (Offer, error) {
 	if offer.Copies < 1 || offer.Copies > MaxCopies || offer.Expires < 0 || offer.Keep < 0 {
 		return Offer{}, fault.Integrity.Errorf("an offer asks for 1 to %d copies and no negative time", MaxCopies)
 	}
-	return offer, offer.Geometry.Validate()
+	return offer, cmp.Or(offer.Geometry.Validate(), fault.Integrity.Wrap(offer.Holders.Check()))
 }
 
 // Open checks g. The result's grant has only the votes that count, so whoever

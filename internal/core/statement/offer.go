@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/geometry"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 )
 
@@ -33,6 +34,7 @@ type Offer struct {
 	Keep       time.Duration      `cbor:"7,keyasint,omitzero"` // after the last recipient signs
 	Time       int64              `cbor:"8,keyasint,omitzero"` // Unix milliseconds by the author's clock, here and below: shown, never trusted
 	Member     network.Membership `cbor:"9,keyasint"`
+	Holders    roster.Filter      `cbor:"10,keyasint,omitzero"`
 	Epoch      Epoch              `cbor:"12,keyasint,omitzero"` // the newest that the sender knew
 }
 

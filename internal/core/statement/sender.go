@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 )
 
@@ -63,6 +64,7 @@ type Amendment struct {
 	// Expires counts from when this is on record, or from the handoff if that is later. 0 is never.
 	Expires *time.Duration `cbor:"3,keyasint,omitzero"`
 	Keep    *time.Duration `cbor:"4,keyasint,omitzero"`
+	Holders roster.Filter  `cbor:"5,keyasint,omitzero"` // to add to the offer's
 }
 
 // A Revoke takes back the naming of recipients, in format 2 of only one, in

@@ -188,6 +188,8 @@ func (m *Machine) admit(c *conn, id delivery.ID) (by caller, refusal *wire.Refus
 			m.out.Add(Open{Delivery: id})
 		}
 		return by, s.unread, s.opening
+	case !s.admitted.Holders.IsZero() && m.isBarred(c, s):
+		return by, errRestricted, false
 	case c.peer == s.admitted.Sender:
 		return caller{account: s.sender()}, nil, false
 	}

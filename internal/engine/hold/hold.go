@@ -47,6 +47,9 @@ type Facts interface {
 	// Released returns the answer for a delivery that has ended, or nil.
 	Released(delivery.ID) *wire.Refusal
 
+	// Allows reports whether a relay may hold a delivery whose offer restricts that.
+	Allows(a *statement.Admitted, relay identity.ID) bool
+
 	OpenGrant(statement.Grant) (*statement.Admitted, error)
 	CheckTicket(a *statement.Admitted, recipient identity.ID, ticket identity.Signature) error
 	CheckHead(a *statement.Admitted, lot int, head custody.Head) error

@@ -131,6 +131,8 @@ func (m *Machine) room(a *statement.Admitted, index int) (int64, *wire.Refusal) 
 	switch bytes := m.fileBytes(a, index); {
 	case m.draining:
 		refusal = errDraining
+	case !m.allows(a, m.Self):
+		refusal = errRestricted
 	case refusal == nil && bytes > free:
 		refusal = wire.Full.Refuse(fmt.Sprintf("no space: a lot needs %d bytes and %d are free", bytes, free))
 	}

@@ -116,6 +116,9 @@ func (m *Machine) makeRoom(a *statement.Admitted, index int) *wire.Refusal {
 	}
 	invite := a.Member.Terms() // the record nodes checked it
 	offer := share.Offer{Sender: share.Sender(a.Sender), Quota: invite.Quota, Geometry: a.Geometry, Copies: a.Copies}
+	if !a.Holders.IsZero() {
+		offer.Among = new(share.CrowdOf(m.Facts.Roster().Within(a.Holders)))
+	}
 	switch err := m.space.Reserve(a.ID, offer, index, m.evict); {
 	case errors.Is(err, share.ErrBusy):
 		return errBusy

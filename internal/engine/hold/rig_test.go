@@ -306,3 +306,5 @@ func (r *rig) settles() {
 		}
 	}
 }
+
+func (*relay) Allows(*statement.Admitted, identity.ID) bool { return true }

@@ -43,7 +43,7 @@ type pick struct {
 
 func (m *Machine) newPlacer(relays *roster.Roster) *placement.Placer {
 	copies := m.config.Copies
-	return placement.New(placement.Config{Geometry: m.g, Copies: copies, Spread: placement.HandoffSpread(m.g, copies)}, relays, m.config.Rand)
+	return placement.New(placement.Config{Geometry: m.g, Copies: copies, Spread: placement.HandoffSpread(m.g, copies)}, relays.Within(m.config.Holders), m.config.Rand)
 }
 
 // foresee dials likely holders of the first stripe, which saves two round trips. Each lot gets
@@ -68,7 +68,7 @@ func (m *Machine) keepForeseen() {
 		cached, _ := m.config.Cached.Get(p.relay)
 		if 4*len(m.roster.Relays()) > 5*len(m.config.Cached.Relays()) {
 			m.placer.Prefer([]identity.ID{p.relay})
-		} else if listed && entry.Counts() && placement.Room(&entry) > placement.Room(&cached)/2 && !m.sched.Peer(p.relay).Down {
+		} else if listed && entry.Counts() && m.config.Holders.Allows(&entry) && placement.Room(&entry) > placement.Room(&cached)/2 && !m.sched.Peer(p.relay).Down {
 			m.placer.Note(p.lot, entry)
 			m.link(m.lot(p.lot), m.use(entry)).placed = true
 		}
@@ -110,7 +110,7 @@ func (m *Machine) listed(relays *roster.Roster) {
 		}
 		return
 	}
-	m.placer.SetRoster(relays)
+	m.placer.SetRoster(relays.Within(m.config.Holders))
 	m.counter.SetRoster(relays)
 	for _, r := range m.relays {
 		entry, listed := relays.Get(r.ID)
@@ -138,7 +138,7 @@ func (m *Machine) letGo(r *relay) {
 func (m *Machine) startPlacing() {
 	m.placer, m.counter = m.newPlacer(m.roster), placement.NewCounter(m.config.Terms, m.roster)
 	m.keepForeseen()
-	m.spareBytes = placement.SpareBytes(m.g, m.config.Copies, m.roster)
+	m.spareBytes = placement.SpareBytes(m.g, m.config.Copies, m.roster.Within(m.config.Holders))
 	m.reviewedAt, m.nextReview = m.now, m.now
 	if m.config.Earlier != nil {
 		m.survey(m.remembered, false)

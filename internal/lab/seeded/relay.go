@@ -274,3 +274,8 @@ func (f facts) CheckHead(a *statement.Admitted, lot int, head custody.Head) erro
 	}
 	return nil
 }
+
+func (f facts) Allows(a *statement.Admitted, id identity.ID) bool {
+	entry, listed := f.Roster().Get(id)
+	return listed && a.Holders.Allows(&entry)
+}

@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
+	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
@@ -27,6 +28,8 @@ type Status struct {
 	FromMember string `json:"from_member,omitempty"`
 	Bytes      int64  `json:"bytes"`
 	Copies     int    `json:"copies"`
+	// Holders are the only relays that may hold it, if its sender has restricted that.
+	Holders roster.Filter `json:"held_only_on,omitzero"`
 
 	State    record.State `json:"state"`
 	Released bool         `json:"released"` // the relays may delete the data
@@ -84,7 +87,7 @@ func (v Viewer) Status(r *record.Record) Status {
 		Bytes: r.Admitted.Geometry.ContentBytes, Copies: r.Admitted.Copies,
 		State: r.State, Released: len(r.Release) > 0,
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
-		KeepSeconds: r.Keep.Seconds(), KeptUntil: r.KeptUntil, TimesClaimed: r.Admitted.Format == statement.Format1,
+		Holders: r.Holders, KeepSeconds: r.Keep.Seconds(), KeptUntil: r.KeptUntil, TimesClaimed: r.Admitted.Format == statement.Format1,
 		Recipients: v.houses(r),
 	}
 	if r.Seal != nil {

@@ -54,6 +54,8 @@ type Config struct {
 	Client   *transport.Client
 	Follower Follower
 	Log      *slog.Logger
+	// Terms returns those of a delivery that restricts its holders and is short, and must not block. It is called with the lock held.
+	Terms func(*statement.Admitted) placement.Terms
 	// Released returns the release that the relay holds for a delivery.
 	Released func(delivery.ID) (statement.Release, bool)
 	// Release is told of a checked release that a peer answered with.
@@ -156,6 +158,9 @@ func (k *Keeper) step(r *roster.Roster, fresh bool, now time.Time) (jobs []func(
 			continue
 		}
 		d.SetRoster(r, fresh, now)
+		if !d.admitted.Holders.IsZero() && d.Short(now) {
+			d.Widen(k.Terms(d.admitted).Holders, now)
+		}
 		relays, _ := d.Watched()
 		k.watched += relays
 		for _, probe := range d.Probes(min(int(k.shares.probing.Room(d.account)), int(k.limiter.TokensAt(now))), now) {

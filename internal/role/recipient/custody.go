@@ -183,7 +183,7 @@ func (c *census) reportOf(holdings []placement.Holding) CustodyReport {
 		relay := h.Relay
 		report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, h.Lots.Len(), relay.Draining})
 	}
-	counts := placement.NewCounter(placement.TermsOf(c.record.Admitted), c.relays).Count(holdings)
+	counts := placement.NewCounter(c.record.Placement(), c.relays).Count(holdings)
 	for _, n := range counts {
 		report.Copies = append(report.Copies, n.Copies)
 	}

@@ -35,7 +35,7 @@ func inviteOf(offer statement.Offer) network.Invite {
 
 func toAdmit(id delivery.ID, offer statement.Offer) admission.Offer {
 	invite := inviteOf(offer)
-	return admission.Offer{ID: id, Invite: invite.Serial, Quota: invite.Quota, Geometry: offer.Geometry, Copies: offer.Copies, Time: offer.Time}
+	return admission.Offer{ID: id, Invite: invite.Serial, Quota: invite.Quota, Geometry: offer.Geometry, Copies: offer.Copies, Holders: offer.Holders, Time: offer.Time}
 }
 
 func newLiveRow(tx *bolt.Tx, b record.Ballot) *liveRow {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -172,4 +173,16 @@ func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.Rele
 		}
 	}
 	return wire.Votes{Votes: []signed.Message{*b.ReleaseVote()}}, nil
+}
+
+// widenings is for members: they say no more than the offer, which relays show each other.
+func (n *node) widenings(_ context.Context, from identity.ID, id delivery.ID) (codec.List[signed.Message], error) {
+	if err := n.checkInvited(from); err != nil {
+		return nil, err
+	}
+	b, err := n.store.ballot(id)
+	if err != nil || b.Set.Len() == 0 {
+		return nil, err
+	}
+	return b.Set.Record().Widenings, nil
 }

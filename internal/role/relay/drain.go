@@ -170,7 +170,7 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) 
 		}
 	}
 	_ = group.Wait() // nothing fails
-	counts := placement.NewCounter(placement.TermsOf(a), relays).Count(holdings)
+	counts := placement.NewCounter(r.doubtTerms(a), relays).Count(holdings)
 	for lot := range mine.All() {
 		if n := counts[lot]; n.Copies < a.Copies && (!anywhere || n.Anywhere < a.Copies) {
 			left++

@@ -106,6 +106,8 @@ func (r *relay) changed(id delivery.ID, index int) {
 // facts are the [hold.Facts] of a real relay.
 type facts struct{ *relay }
 
+func (f facts) Allows(a *statement.Admitted, id identity.ID) bool { return f.allows(a, id) }
+
 func (f facts) Roster() *roster.Roster { return f.follower.Roster() }
 
 func (f facts) Free() (int64, *wire.Refusal) { return f.free(), f.asRefusal(f.store.Trouble()) }

@@ -6,7 +6,6 @@ import (
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -50,6 +49,9 @@ func (r *relay) serveMend(ctx context.Context, from identity.ID, request wire.Me
 	if err != nil {
 		return reply, r.refusal(err)
 	}
+	if !r.allows(a, r.node.Key.ID()) {
+		r.askHolders(ctx, a)
+	}
 	for _, order := range request.Lots {
 		if stateOf(r.lot(frame.Lot{Delivery: a.ID, Index: order.Lot})) == hold.Damaged {
 			signal(r.damaged)
@@ -74,7 +76,7 @@ func (r *relay) surveyLot(ctx context.Context, job hold.Survey) hold.Surveyed {
 	a := job.Delivery
 	stripe := a.Geometry.Stripe(job.Lot)
 	holders := byColumn(a, stripe, r.findStripe(ctx, a, stripe))
-	census := repair.Census{Terms: placement.TermsOf(a), Roster: r.follower.Roster(), Lot: job.Lot, Self: r.node.Key.ID(), Placed: r.placement(a.ID).Lots.Has(job.Lot)}
+	census := repair.Census{Terms: r.terms(a), Roster: r.follower.Roster(), Lot: job.Lot, Self: r.node.Key.ID(), Placed: r.placement(a.ID).Lots.Has(job.Lot)}
 	short := r.isShort(ctx, a, census, census.Witnesses(job.Peers, holders), max(job.Patience, askTimeout))
 	return hold.Surveyed{Lot: frame.Lot{Delivery: a.ID, Index: job.Lot}, Short: short, Stripe: holders}
 }

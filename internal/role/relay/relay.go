@@ -103,6 +103,7 @@ type relay struct {
 	placed     *cache.Map[delivery.ID, time.Time]
 	placements *placements
 	releases   *releases
+	widenings  widenings
 	drain      *drain
 	metrics    metrics
 }
@@ -131,7 +132,7 @@ func (r *relay) serve(ctx context.Context) error {
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
 		r.host.Run, r.follower.Run, r.reach.Run, r.announcer.Run, r.keeper.Run,
-		r.followReleases, r.watchDisk, r.tidy, r.trim, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms, r.giveWay,
+		r.followReleases, r.watchDisk, r.tidy, r.trim, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms, r.followWidenings, r.giveWay,
 	} {
 		group.Go(func() error {
 			if err := duty(ctx); ctx.Err() == nil {
@@ -152,7 +153,7 @@ func open(s *shifts) (*relay, error) {
 		shifts: s, node: node, net: node.Network, log: config.Log, pool: buffer.NewPool(poolBytes),
 		audits:  newGate(auditBytes),
 		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxAttended), releases: newReleases(),
-		fetched: make(chan []byte, 1), damaged: make(chan struct{}, 1), drain: newDrain(), placements: newPlacements(), metrics: newMetrics(),
+		fetched: make(chan []byte, 1), damaged: make(chan struct{}, 1), drain: newDrain(), widenings: newWidenings(), placements: newPlacements(), metrics: newMetrics(),
 	}
 	rand.Read(r.boot[:])
 	r.standing.Store(new(allowance.Standing))
@@ -177,7 +178,7 @@ func open(s *shifts) (*relay, error) {
 	r.reach = reach.New(node, r.client, r.follower, r.log)
 	r.net.Hold(follow.Holder(node.KeepEpoch, r.follower.Roster))
 	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Attended: r.attended, Release: r.release})
-	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Released: r.releases.known.Get, Release: r.release})
+	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Terms: r.doubtTerms, Released: r.releases.known.Get, Release: r.release})
 	r.startMachine()
 	r.resumeDrain()
 	r.announceAll()

@@ -59,7 +59,7 @@ func (r *relay) setAside(ctx context.Context, bytes int64) (aside []*lotstore.Lo
 // crowdedLots returns the relay's lots of a delivery for which the keepers know k other holders.
 func (r *relay) crowdedLots(ctx context.Context, id delivery.ID) []*lotstore.Lot {
 	shelf, a, err := r.shelf(id)
-	if err != nil || placement.TermsOf(a).Unplaced {
+	if err != nil || placement.TermsOf(a).Unplaced || !r.allows(a, r.node.Key.ID()) { // others may know that it is allowed, and count on it
 		return nil
 	}
 	lots := shelf.Signed()
@@ -85,7 +85,7 @@ func (r *relay) isSurplus(ctx context.Context, lot *lotstore.Lot) bool {
 			stripeLots[holder.Relay.Volunteer]++
 		}
 	}
-	counter := placement.NewCounter(placement.TermsOf(a), relays)
+	counter := placement.NewCounter(r.terms(a), relays)
 	own := placement.Witness{Relay: &self, Placed: r.placement(a.ID).Lots.Has(index)}
 	// Only the holders know whether they were placed, and a proof costs them a read.
 	witnesses := r.others(found.Of(index))

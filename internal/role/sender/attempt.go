@@ -32,17 +32,20 @@ func (a *attempt) terms() statement.Offer {
 func listingHash(encoded []byte) digest.Hash { return digest.Sum("listing", encoded) }
 
 // offer begins a new attempt, with a new key.
-func (s *send) offer() error {
+func (s *send) offer(ctx context.Context) error {
 	if s.stale {
 		s.listing, s.stale = s.source.Listing().Encode(), false
 	}
 	s.journal.keepListing(s.listing)
 	g, err := s.Plan(int64(len(s.listing)), s.source.Listing().ContentBytes())
+	if err == nil {
+		err = s.checkHolders(ctx, g)
+	}
 	if err != nil {
 		return err
 	}
 	offer := statement.Offer{
-		Format: statement.Format2, Geometry: g, Copies: s.Copies, Expires: s.Expires, Keep: s.Keep,
+		Format: statement.Format2, Geometry: g, Copies: s.Copies, Holders: s.Holders, Expires: s.Expires, Keep: s.Keep,
 		Time: time.Now().UnixMilli(), Member: s.Home.Member.Unnamed(), Epoch: s.Home.Network.Newest().Epoch,
 	}
 	rand.Read(offer.Salt[:])

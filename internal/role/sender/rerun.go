@@ -33,6 +33,9 @@ func (o *Options) workKey() string {
 	if houses = append(houses, o.ToLinks...); len(houses) > 0 {
 		to = append(to, codec.Encode(slices.Sorted(slices.Values(houses)))...)
 	}
+	if !o.Holders.IsZero() {
+		to = append(to, codec.Encode(o.Holders)...)
+	}
 	what := strings.Join(append([]string{o.Path}, slices.Sorted(slices.Values(o.Parts))...), "\x00")
 	return digest.Sum(domain, []byte(what), to,
 		digest.Number(o.Copies), digest.Number(o.Expires), digest.Number(o.Keep)).String()[:32]

@@ -96,7 +96,7 @@ func (r *run) config() (upload.Config, error) {
 	e, offer := r.encoder, r.attempt.terms()
 	config := upload.Config{
 		MaxConns: 2 * transport.MaxFlows(),
-		Terms:    placement.Terms{Delivery: e.id, Geometry: e.g, Copies: offer.Copies, Unplaced: offer.Format == statement.Format1},
+		Terms:    placement.Terms{Delivery: e.id, Geometry: e.g, Copies: offer.Copies, Holders: offer.Holders, Unplaced: offer.Format == statement.Format1},
 		Cached:   follow.Cached(r.Home.Network, r.Home.RosterFile()),
 		Probe:    r.Home.Network.Timers.Probe, Limit: r.Client.Link().UpLimit(), Rand: rand.New(rand.NewChaCha8(seed)),
 		Place: func(relay identity.ID, lots delivery.LotSet) custody.Placement {

@@ -55,6 +55,7 @@ type Options struct {
 	Teams       []Team
 	ToLinks     []string // see [Addressees]
 	Copies      int
+	Holders     roster.Filter // where it may be held, for life
 	Expires     time.Duration // from the handoff; 0 is never
 	Keep        time.Duration // after the last recipient signs
 	// KeepByDefault says that the user left Keep to the program.
@@ -163,7 +164,8 @@ func (o *Options) normalize() (err error) {
 	if o.Path == "" {
 		return fault.Usage.Errorf("the path to send is empty")
 	}
-	if err := o.Links.Check(); err != nil {
+	o.Holders = o.Holders.Widened(roster.Filter{})
+	if err := cmp.Or(o.Links.Check(), o.Holders.Check()); err != nil {
 		return err
 	}
 	o.Log = cmp.Or(o.Log, slog.Default())
@@ -226,7 +228,7 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 		}
 	}
 	for !s.firstVersion {
-		if err := s.offer(); err != nil {
+		if err := s.offer(ctx); err != nil {
 			return Result{}, err
 		}
 		result, err := s.handOff(ctx, nil)

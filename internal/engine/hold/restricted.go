@@ -1,0 +1,24 @@
+package hold
+
+import (
+	"baton/internal/core/identity"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+var errRestricted = wire.Unavailable.Refuse("the sender keeps this delivery to other relays")
+
+func (m *Machine) allows(a *statement.Admitted, relay identity.ID) bool {
+	return a.Holders.IsZero() || m.Facts.Allows(a, relay)
+}
+
+// isBarred reports whether serving a caller would take a delivery's bytes to a relay that
+// its sender does not allow: the caller itself, or the middle relay of a user's connection.
+func (m *Machine) isBarred(c *conn, s *shelf) bool {
+	if c.peer != s.admitted.Sender && m.ticketFor(c, s) == nil {
+		_, listed := m.Facts.Roster().Get(c.peer)
+		return (listed || c.isRelay) && !m.Facts.Allows(s.admitted, c.peer)
+	}
+	self, _ := m.Facts.Roster().Get(m.Self)
+	return self.OutboundOnly()
+}

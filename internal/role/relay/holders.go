@@ -1,0 +1,83 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+	"baton/internal/core/statement"
+	"baton/internal/mech/cache"
+)
+
+// widenings are what the relay has learnt of the holders that senders have added.
+// Until it asks, it goes by the offer, which allows fewer.
+type widenings struct {
+	known   *cache.Map[delivery.ID, widening]
+	doubted chan *statement.Admitted
+}
+
+type widening struct {
+	roster.Filter
+	askedAt time.Time
+}
+
+func newWidenings() widenings {
+	const doubts = 64
+	return widenings{cache.New[delivery.ID, widening](maxAttended), make(chan *statement.Admitted, doubts)}
+}
+
+// terms returns a delivery's terms as the relay knows them.
+func (r *relay) terms(a *statement.Admitted) placement.Terms {
+	terms := placement.TermsOf(a)
+	if !terms.Holders.IsZero() {
+		known, _ := r.widenings.known.Get(a.ID)
+		terms.Holders = terms.Holders.Widened(known.Filter)
+	}
+	return terms
+}
+
+// doubtTerms is [relay.terms] for a delivery that they hold back. It has the record nodes asked, and does not block.
+func (r *relay) doubtTerms(a *statement.Admitted) placement.Terms {
+	if !a.Holders.IsZero() {
+		select {
+		case r.widenings.doubted <- a:
+		default:
+		}
+	}
+	return r.terms(a)
+}
+
+// allows reports whether a relay may hold a delivery.
+func (r *relay) allows(a *statement.Admitted, id identity.ID) bool {
+	if a.Holders.IsZero() {
+		return true
+	}
+	entry, listed := r.follower.Roster().Get(id)
+	return listed && (r.terms(a).Holders.Allows(&entry) || r.doubtTerms(a).Holders.Allows(&entry))
+}
+
+func (r *relay) followWidenings(ctx context.Context) error {
+	for {
+		select {
+		case a := <-r.widenings.doubted:
+			r.askHolders(ctx, a)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// askHolders asks the record nodes, at most once in a keeper's round.
+func (r *relay) askHolders(ctx context.Context, a *statement.Admitted) {
+	known, _ := r.widenings.known.Get(a.ID)
+	if time.Since(known.askedAt) < r.net.Timers.Probe {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	holders, _ := r.records.Holders(ctx, a) // what the sender has signed holds, though too few have answered
+	r.widenings.known.Put(a.ID, widening{holders.Widened(known.Filter), time.Now()})
+}

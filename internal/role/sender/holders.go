@@ -1,0 +1,42 @@
+package sender
+
+import (
+	"context"
+
+	"baton/internal/core/admission"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// checkHolders refuses, with no wait, a package that the allowed relays could not keep if they were empty.
+func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
+	if s.Holders.IsZero() {
+		return nil
+	}
+	relays, err := s.freshRoster(ctx)
+	if err == nil {
+		_, err = admission.CheckHolders(admission.Offer{Geometry: g, Copies: s.Copies, Holders: s.Holders}, relays, placement.MeanLife)
+	}
+	return err
+}
+
+// Widen allows more regions or volunteers to hold a delivery, for good.
+func (e Editor) Widen(ctx context.Context, id delivery.ID, more roster.Filter) error {
+	known, err := e.live(ctx, id)
+	if err != nil {
+		return err
+	}
+	if len(more.Regions) > 0 && len(known.Holders.Regions) == 0 || len(more.Volunteers) > 0 && len(known.Holders.Volunteers) == 0 {
+		return fault.Usage.Errorf("delivery %s is not restricted in that way: it may be held on any %s", id.Short(), known.Holders)
+	}
+	wider := known.Holders.Widened(more)
+	if err := wider.Check(); err != nil || wider.Key() == known.Holders.Key() {
+		return err
+	}
+	return e.propose(ctx, id, []signed.Message{sign(e, statement.Amendment{Delivery: id, Seq: known.NextSeq, Holders: more})}, nil)
+}
