@@ -71,6 +71,9 @@ Old releases are voted anew only when a relay asks for one. Doing it for every e
 A member that was away while all five were replaced knows no node. Retired nodes tell it while they run, but they are meant to be switched off. An epoch proves itself, so
 the member asks whoever has the old addresses, whatever its key, and the relays on its last roster.
 
+A relay that was killed just after its first start had saved a roster with nobody on it, and never found the new nodes: 3 of 12 runs of the test. It now also saves
+whenever its roster has doubled: 0 of 32.
+
 ## Seven nodes, two gone
 
 Five nodes that start can't tell two dead peers from two slow ones that hold a write which two liars hide and an old disk has lost. So a node waits 3 s

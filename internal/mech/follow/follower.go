@@ -208,12 +208,22 @@ func (f *Follower) saveLoop(ctx context.Context) {
 	const leastGap = time.Second
 	for f.resave.wait(ctx) {
 		f.mu.Lock()
-		data := f.views.encode()
+		data, saved := f.views.encode(), len(f.views.merged.Relays())
 		f.mu.Unlock()
 		if f.config.Node.CheckStore() == nil {
 			_ = disk.WriteFile(f.cacheFile(), data, 0o600)
 		}
-		_ = progress.Sleep(ctx, max(leastGap, 20*f.pace().Push))
+		f.awaitSave(ctx, max(leastGap, 20*f.pace().Push), saved)
+	}
+}
+
+// awaitSave waits for gap, or until the roster has doubled: a relay that comes back to
+// other record nodes finds them through the relays that it has saved.
+func (f *Follower) awaitSave(ctx context.Context, gap time.Duration, saved int) {
+	ctx, cancel := context.WithTimeout(ctx, gap)
+	defer cancel()
+	for changed := f.Changed(); len(f.Roster().Relays()) < max(2*saved, 1) && progress.Until(ctx, changed) == nil; {
+		changed = f.Changed()
 	}
 }
 
