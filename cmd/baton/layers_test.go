@@ -19,6 +19,9 @@ type goPackage struct {
 	Imports, Deps []string
 }
 
+// public stands for the package at the top of the module.
+const public = "."
+
 // layers lists the folders from the bottom up. A package imports only from its
 // own layer and from those below.
 var layers = [][]string{
@@ -26,11 +29,14 @@ var layers = [][]string{
 	{"internal/engine"},
 	{"internal/mech"},
 	{"internal/role"},
+	{public},
 	{"internal/cli", "internal/web", "cmd/baton"},
 	{"internal/lab", "internal/e2e", "cmd/batonlab"},
 }
 
-func within(path, folder string) bool { return strings.HasPrefix(path+"/", "baton/"+folder+"/") }
+func within(path, folder string) bool {
+	return path == "baton" && folder == public || strings.HasPrefix(path+"/", "baton/"+folder+"/")
+}
 
 func layerOf(path string) int {
 	return slices.IndexFunc(layers, func(folders []string) bool {
@@ -73,6 +79,20 @@ func TestImportsPointDown(t *testing.T) {
 			}
 			if within(path, "internal/engine") && slices.Contains([]string{"os", "net", "net/http", "syscall", "sync", "context", "crypto/rand"}, imported) {
 				t.Errorf("%s imports %s, but a machine only takes events and returns effects", path, imported)
+			}
+		}
+	}
+}
+
+func TestCommandsAndPageGoThroughThePublicPackage(t *testing.T) {
+	all := packages(t)
+	for _, path := range []string{"baton/internal/cli", "baton/internal/web"} {
+		if !slices.Contains(all[path].Imports, "baton") {
+			t.Errorf("%s does not import the public package", path)
+		}
+		for _, imported := range all[path].Imports {
+			if within(imported, "internal/role") || within(imported, "internal/mech/quorum") || within(imported, "internal/core/record") {
+				t.Errorf("%s imports %s, which is for the public package", path, imported)
 			}
 		}
 	}

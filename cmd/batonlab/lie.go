@@ -16,7 +16,6 @@ import (
 	"baton/internal/mech/home"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/progress"
-	"baton/internal/role/account"
 )
 
 func init() {
@@ -49,7 +48,7 @@ func cheater(who string) (*home.Home, []identity.ID, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	ids, err := account.Recipients(h, []string{who})
+	ids, err := h.People([]string{who})
 	return h, ids, err
 }
 

@@ -37,7 +37,7 @@ func init() {
 			if options.Path = args[0]; verbose {
 				slog.SetLogLoggerLevel(slog.LevelDebug)
 			}
-			if options.To, err = account.Recipients(h, []string{to}); err != nil {
+			if options.To, err = h.People([]string{to}); err != nil {
 				return err
 			}
 			sent, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (sender.Result, error) {

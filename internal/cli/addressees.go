@@ -6,10 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
-	"baton/internal/role/account"
-	"baton/internal/role/sender"
 )
 
 // addressees are what the flags that start with --to name.
@@ -24,44 +23,34 @@ func (a *addressees) addFlags(cmd *cobra.Command) {
 	must(cmd.RegisterFlagCompletionFunc("to", completeContacts))
 }
 
-func (a *addressees) parse() (account.Who, error) {
-	who := account.Who{To: a.who, Files: a.files, Links: a.links}
+func (a *addressees) require(*cobra.Command, []string) error {
 	if len(a.who)+len(a.files)+len(a.teams)+len(a.links) == 0 {
-		return who, fault.Usage.Errorf("name the recipients with --to, --to-file, --to-any or --to-link")
+		return fault.Usage.Errorf("name the recipients with --to, --to-file, --to-any or --to-link")
 	}
+	return nil
+}
+
+func (a *addressees) parse() baton.Who {
+	who := baton.Who{People: a.who, Lists: a.files, Links: a.links}
 	for _, text := range a.teams {
 		name, members, has := strings.Cut(text, "=")
-		team := account.WhoInTeam{Name: strings.TrimSpace(name)}
+		team := baton.Team{Name: strings.TrimSpace(name)}
 		if has {
 			team.Members = []string{members}
 		}
 		who.Teams = append(who.Teams, team)
 	}
-	return who, nil
+	return who
 }
 
-type issuedLink struct {
-	Name string `json:"name"`
-	Link string `json:"link"`
-}
-
-type issuedLinks []issuedLink
-
-func issued(links []sender.Link) (all issuedLinks) {
-	for _, link := range links {
-		all = append(all, issuedLink{link.Name, link.Secret()})
-	}
-	return all
-}
-
-func (l issuedLinks) text() string {
-	if len(l) == 0 {
+func linksText(links []baton.Link) string {
+	if len(links) == 0 {
 		return ""
 	}
 	var text strings.Builder
 	text.WriteString("\n\nPass each link on privately: whoever uses it first gets the delivery.\nThe house runs `baton receive LINK --out FOLDER`, and needs nothing else.")
-	for _, link := range l {
-		fmt.Fprintf(&text, "\n\n%s\n%s", printable.Text(link.Name), link.Link)
+	for _, link := range links {
+		fmt.Fprintf(&text, "\n\n%s\n%s", printable.Text(link.Name), link.Secret)
 	}
 	return text.String()
 }

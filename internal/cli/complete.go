@@ -7,11 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/core/printable"
 	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
-	"baton/internal/role/account"
 )
 
 // completionTimeout is how long a shell may hang on the record nodes.
@@ -46,15 +44,14 @@ func completeDelivery(cmd *cobra.Command, args []string, typed string) ([]cobra.
 	if len(args) > 0 {
 		return nil, cobra.ShellCompDirectiveDefault
 	}
-	h, err := peekHome()
-	if err != nil || h.Key == nil { // a shell can't ask for a passphrase here
+	client, err := baton.Open("")
+	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
 	}
-	user := account.New(h, &transport.Link{}, progress.New(func(string) {}))
-	defer user.Close()
+	defer client.Close()
 	ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
 	defer cancel()
-	ids, err := user.Records.List(ctx)
+	ids, err := client.IDs(ctx) // fails if it is locked: a shell can't ask for a passphrase here
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
 	}

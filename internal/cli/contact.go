@@ -5,15 +5,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
-	"baton/internal/core/identity"
 	"baton/internal/core/printable"
 	"baton/internal/mech/home"
 )
 
 type contact struct {
-	Name string      `json:"name"`
-	ID   identity.ID `json:"id"`
+	Name string   `json:"name"`
+	ID   baton.ID `json:"id"`
 }
 
 func contactCommand() *cobra.Command {
@@ -34,18 +34,24 @@ func contactCommand() *cobra.Command {
 }
 
 func addContact(cmd *cobra.Command, args []string) error {
-	name := args[0]
-	if err := home.CheckName(name); err != nil {
-		return err
-	}
-	id, err := identity.ParseID(args[1])
+	return editContact(cmd, "Added", args[0], func(client *baton.Client, name string) (baton.ID, error) { return client.AddContact(name, args[1]) })
+}
+
+func removeContact(cmd *cobra.Command, args []string) error {
+	return editContact(cmd, "Removed", args[0], (*baton.Client).RemoveContact)
+}
+
+func editContact(cmd *cobra.Command, done, name string, edit func(*baton.Client, string) (baton.ID, error)) error {
+	client, err := baton.Open("")
 	if err != nil {
 		return err
 	}
-	if err := editContacts(func(all home.Contacts) error { return all.Add(name, id) }); err != nil {
+	defer client.Close()
+	id, err := edit(client, name)
+	if err != nil {
 		return err
 	}
-	return output.For(cmd).Result("contact", contact{name, id}, "Added "+printable.Text(name)+".")
+	return output.For(cmd).Result("contact", contact{name, id}, done+" "+printable.Text(name)+".")
 }
 
 func importContacts(cmd *cobra.Command, args []string) error {
@@ -77,26 +83,6 @@ func importContacts(cmd *cobra.Command, args []string) error {
 	}
 	output.For(cmd).Notef("New contacts: %d.", len(added))
 	return printContacts(cmd, contacts)
-}
-
-func removeContact(cmd *cobra.Command, args []string) error {
-	removed := contact{Name: args[0]}
-	err := editContacts(func(all home.Contacts) error {
-		removed.ID = all[removed.Name]
-		return all.Remove(removed.Name)
-	})
-	if err != nil {
-		return err
-	}
-	return output.For(cmd).Result("contact", removed, "Removed "+printable.Text(removed.Name)+".")
-}
-
-func editContacts(edit func(home.Contacts) error) error {
-	h, err := peekHome()
-	if err != nil {
-		return err
-	}
-	return h.EditContacts(edit)
 }
 
 func listContacts(cmd *cobra.Command, _ []string) error {

@@ -4,15 +4,14 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
-	"baton/internal/core/delivery"
-	"baton/internal/core/placement"
 	"baton/internal/core/printable"
-	"baton/internal/role/account"
 )
 
 func custodyCommand() *cobra.Command {
@@ -23,8 +22,8 @@ func custodyCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			held, err := onPackage(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (account.Custody, error) {
-				return user.Custody(ctx, id)
+			held, err := asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) (baton.Custody, error) {
+				return client.Custody(ctx, args[0])
 			})
 			if err != nil {
 				return err
@@ -34,11 +33,11 @@ func custodyCommand() *cobra.Command {
 	}
 }
 
-func custodyText(held account.Custody) string {
+func custodyText(held baton.Custody) string {
 	if len(held.Holders) == 0 {
 		return fmt.Sprintf("No relay holds any of the %d lots.", held.Lots) + "\n" + verdictText(held)
 	}
-	table := output.Table(held.Holders, []string{"RELAY", "LOTS", "VOLUNTEER", "REGION"}, func(h account.Holder) []string {
+	table := output.Table(held.Holders, []string{"RELAY", "LOTS", "VOLUNTEER", "REGION"}, func(h baton.Holder) []string {
 		cells := []string{h.ID.Short(), strconv.Itoa(h.Lots), printable.Text(h.Volunteer), printable.Text(h.Region)}
 		if h.Draining {
 			cells = append(cells, "draining")
@@ -52,19 +51,7 @@ func custodyText(held account.Custody) string {
 		table, held.ShortLots, held.Lots, held.Copies, held.MinCopies, verdictText(held))
 }
 
-func verdictText(held account.Custody) string {
-	switch held.Verdict {
-	case placement.Safe:
-		return "Safe: it has every copy that the sender asked for."
-	case placement.Short:
-		return "Short: it can be received, and the relays make the missing copies where there is room."
-	case placement.Endangered:
-		return fmt.Sprintf("Endangered: it can be received now, but %d lots are down to one copy or to parity.", held.EndangeredLots)
-	case placement.Lost:
-		return fmt.Sprintf("Lost: %d lots have no holder that answers, and parity can't rebuild them. Unless holders return, it must be sent again.", held.LostLots)
-	case account.Uploading:
-		return "Uploading: the sender has not handed it off yet."
-	default:
-		return "Released: the delivery has ended, and the relays delete it."
-	}
+func verdictText(held baton.Custody) string {
+	word := string(held.Verdict)
+	return strings.ToUpper(word[:1]) + word[1:] + ": " + held.Text + "."
 }

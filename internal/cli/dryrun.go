@@ -6,13 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
-	"baton/internal/core/listing"
 	"baton/internal/core/printable"
-	"baton/internal/role/account"
-	"baton/internal/role/sender"
 )
 
 type plannedFile struct {
@@ -21,15 +19,10 @@ type plannedFile struct {
 	Bytes int64  `json:"bytes"`
 }
 
-// dryRun lists what a send would take. It checks the recipients' names, if any are given, and calls no node.
-func dryRun(cmd *cobra.Command, options sender.Options, who addressees) error {
-	l, err := asUser(cmd, program.Patient, func(ctx context.Context, user *account.Account) (*listing.Listing, error) {
-		if len(who.who)+len(who.files) > 0 {
-			if _, err := user.Address(ctx, account.Who{To: who.who, Files: who.files}); err != nil {
-				return nil, err
-			}
-		}
-		return user.Preview(ctx, options)
+// dryRun lists what a send would take.
+func dryRun(cmd *cobra.Command, options baton.SendOptions) error {
+	l, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (*baton.Listing, error) {
+		return client.DryRun(ctx, options)
 	})
 	if err != nil {
 		return err
@@ -38,11 +31,11 @@ func dryRun(cmd *cobra.Command, options sender.Options, who addressees) error {
 	for i, e := range l.Entries {
 		text := printable.Text(l.Path(i))
 		switch e.Kind {
-		case listing.File:
+		case baton.File:
 			files, text = files+1, fmt.Sprintf("%9s  %s", units.Size(e.Size), text)
-		case listing.Link:
+		case baton.Symlink:
 			text = fmt.Sprintf("%9s  %s -> %s", "", text, printable.Text(e.Target))
-		case listing.Folder:
+		case baton.Folder:
 			text = fmt.Sprintf("%9s  %s/", "", text)
 		}
 		if err := printer.Result("entry", plannedFile{printable.Text(l.Path(i)), e.Kind.String(), e.Size}, text); err != nil {

@@ -5,12 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/core/fault"
-	"baton/internal/core/identity"
 	"baton/internal/core/printable"
 	"baton/internal/mech/home"
-	"baton/internal/role/account"
 )
 
 type group struct {
@@ -32,7 +31,7 @@ func groupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ids, err := account.People(h, args[1:], files...)
+			ids, err := h.People(args[1:], files...)
 			if err != nil {
 				return err
 			} else if len(ids) == 0 {
@@ -53,7 +52,7 @@ func groupCommand() *cobra.Command {
 	return cmd
 }
 
-func adding(ids []identity.ID) func(home.Book, string) error {
+func adding(ids []baton.ID) func(home.Book, string) error {
 	return func(book home.Book, name string) error {
 		members := make([]string, len(ids))
 		for i, id := range ids {

@@ -5,11 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/operate"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
-	"baton/internal/core/identity"
-	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
 )
 
@@ -26,18 +25,16 @@ INVITE is the invite itself, a file that holds it, or - for standard input.`,
 			if err != nil {
 				return err
 			}
-			dir, err := home.DefaultDir()
-			if err != nil {
-				return err
-			}
-			h, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (*home.Home, error) {
-				return home.Join(ctx, dir, token, tracker)
+			client, err := program.Track(cmd, program.Patient, func(ctx context.Context, _ *progress.Tracker) (*baton.Client, error) {
+				return baton.Join(ctx, "", token.String())
 			})
 			if err != nil {
 				return err
 			}
-			output.For(cmd).Notef("Joined the network %q. Your key is in %s: save it with `baton key backup`. Give this id to senders:", h.Network.Name, dir)
-			return printID(cmd, h)
+			defer client.Close()
+			me := client.Identity()
+			output.For(cmd).Notef("Joined the network %q. Your key is in %s: save it with `baton key backup`. Give this id to senders:", me.NetworkName, me.Home)
+			return printID(cmd, me)
 		},
 	}
 }
@@ -48,19 +45,20 @@ func idCommand() *cobra.Command {
 		Short: "Print your id",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			h, err := peekHome()
+			client, err := baton.Open("")
 			if err != nil {
 				return err
 			}
-			return printID(cmd, h)
+			defer client.Close()
+			return printID(cmd, client.Identity())
 		},
 	}
 }
 
-func printID(cmd *cobra.Command, h *home.Home) error {
+func printID(cmd *cobra.Command, me baton.Identity) error {
 	result := struct {
-		ID      identity.ID `json:"id"`
-		Network identity.ID `json:"network"`
-	}{h.ID(), h.Network.ID}
+		ID      baton.ID `json:"id"`
+		Network baton.ID `json:"network"`
+	}{me.ID, me.Network}
 	return output.For(cmd).Result("identity", result, result.ID.String())
 }

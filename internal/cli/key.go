@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/cli/passphrase"
 	"baton/internal/core/fault"
@@ -18,8 +19,8 @@ import (
 )
 
 type keyState struct {
-	ID        identity.ID `json:"id"`
-	Protected bool        `json:"protected"`
+	ID        baton.ID `json:"id"`
+	Protected bool     `json:"protected"`
 	*output.Path
 }
 
@@ -49,7 +50,7 @@ func backupCommand() *cobra.Command {
 		PreRunE: refuseEmpty("out"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// It may be the only backup of another key, so not even a backup is replaced unasked.
-			if err := checkPlace(out, "empty file", overwrite, func() bool { return false }); err != nil {
+			if err := disk.CheckPlace(out, "empty file", overwrite, func() bool { return false }); err != nil {
 				return err
 			}
 			h, secret, err := unlockHome(cmd)
@@ -133,7 +134,7 @@ func protectCommand() *cobra.Command {
 }
 
 func unprotectKey(cmd *cobra.Command, _ []string) error {
-	h, err := openHome(cmd)
+	h, _, err := unlockHome(cmd)
 	if err != nil {
 		return err
 	}

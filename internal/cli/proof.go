@@ -1,32 +1,21 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"fmt"
-	"io"
-	"os"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
-	"baton/internal/core/delivery"
-	"baton/internal/core/epoch"
-	"baton/internal/core/fault"
-	"baton/internal/core/network"
-	"baton/internal/core/opening"
 	"baton/internal/core/printable"
-	"baton/internal/core/record"
-	"baton/internal/mech/disk"
 	"baton/internal/mech/progress"
-	"baton/internal/role/account"
-	"baton/internal/role/recipient"
 )
 
 type savedProof struct {
-	account.Status
+	baton.Status
 	output.Path
 }
 
@@ -45,25 +34,14 @@ only for one who has the files.`,
 		ValidArgsFunction: completeDelivery,
 		PreRunE:           refuseEmpty("out"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			status, err := onDelivery(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (account.Status, error) {
-				read, err := user.Prove(ctx, id)
-				if err != nil {
-					return account.Status{}, err
-				}
-				if err := checkReplaceable(out, overwrite, user.Home.Network); err != nil {
-					return account.Status{}, err
-				}
-				proof := read.Proof()
-				if withFiles {
-					if proof, err = user.WithFiles(ctx, read); err != nil {
-						return account.Status{}, err
-					}
-				}
-				return account.Viewer{}.Status(read), fault.Local.Wrap(disk.WriteFile(out, proof, 0o644))
-			})
+			proof, err := prove(cmd, args[0], withFiles)
+			if err == nil {
+				err = proof.Save(out, overwrite)
+			}
 			if err != nil {
 				return err
 			}
+			status := proof.Status
 			return output.For(cmd).Result("proof", savedProof{status, output.NewPath(out)},
 				fmt.Sprintf("Wrote %s. It shows delivery %s as %s.", printable.Text(out), status.Delivery.Short(), status.State))
 		},
@@ -75,12 +53,9 @@ only for one who has the files.`,
 	return cmd
 }
 
-// checkReplaceable allows a free name, an empty file, or another proof, which
-// the record nodes can always give again.
-func checkReplaceable(path string, overwrite bool, net *network.Network) error {
-	return checkPlace(path, "proof", overwrite, func() bool {
-		_, _, err := readProof(path, net)
-		return err == nil
+func prove(cmd *cobra.Command, delivery string, withFiles bool) (*baton.Proof, error) {
+	return asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) (*baton.Proof, error) {
+		return client.Prove(ctx, delivery, withFiles)
 	})
 }
 
@@ -96,21 +71,17 @@ PATH itself is called, and whatever their times and modes are now.`,
 		Args:    cobra.ExactArgs(1),
 		PreRunE: refuseEmpty("files"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			net, err := readNetwork(networkFile)
+			proof, err := baton.Verify(args[0], networkFile)
 			if err != nil {
 				return err
 			}
-			proven, opened, err := readProof(args[0], net)
-			if err != nil {
-				return err
-			}
-			status := verified{Status: account.Viewer{}.Status(proven), Epoch: proven.Signers.Epoch, Retired: proven.Signers.Epoch < net.Epoch}
+			status := verified{Status: proof.Status, Epoch: proof.Signers.Epoch, Retired: proof.Signers.Epoch < proof.Signers.Present}
 			if files != "" {
-				if status.Files, err = verifyFiles(cmd, proven, opened, files); err != nil {
+				if status.Files, err = verifyFiles(cmd, proof, files); err != nil {
 					return err
 				}
 			}
-			noteSigners(cmd, proven.Signers, net, networkFile)
+			noteSigners(cmd, proof.Signers, networkFile)
 			if !status.TimesClaimed {
 				output.For(cmd).Notef("They had the handoff and each receipt on record by the time shown. Other times are their signers' own claims.")
 			}
@@ -124,10 +95,10 @@ PATH itself is called, and whatever their times and modes are now.`,
 }
 
 type verified struct {
-	account.Status
-	Epoch   epoch.Number `json:"epoch"`             // of the nodes that signed
-	Retired bool         `json:"retired,omitempty"` // the network's file has a later one
-	Files   *matched     `json:"files,omitempty"`
+	baton.Status
+	Epoch   uint64   `json:"epoch"`             // of the nodes that signed
+	Retired bool     `json:"retired,omitempty"` // the network's file has a later one
+	Files   *matched `json:"files,omitempty"`
 }
 
 // matched are files that give a proof's root.
@@ -137,9 +108,9 @@ type matched struct {
 	Title string `json:"title,omitempty"`
 }
 
-func verifyFiles(cmd *cobra.Command, proven *record.Record, opened *opening.Opening, path string) (*matched, error) {
-	return program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (*matched, error) {
-		list, err := recipient.VerifyFiles(ctx, proven, opened, path, tracker)
+func verifyFiles(cmd *cobra.Command, proof *baton.Proof, path string) (*matched, error) {
+	return program.Track(cmd, program.Patient, func(ctx context.Context, _ *progress.Tracker) (*matched, error) {
+		list, err := proof.CheckFiles(ctx, path)
 		if err != nil {
 			return nil, err
 		}
@@ -155,53 +126,13 @@ func (m *matched) text() string {
 }
 
 // noteSigners says who signed a proof that is genuine by the network in file.
-func noteSigners(cmd *cobra.Command, signers, net *network.Network, file string) {
-	who := fmt.Sprintf("that %s lists for network %s", printable.Text(file), net.ID)
-	if signers.Epoch != net.Epoch {
-		who = fmt.Sprintf("that network %s has in epoch %d", net.ID, signers.Epoch)
+func noteSigners(cmd *cobra.Command, signers baton.Signers, file string) {
+	who := fmt.Sprintf("that %s lists for network %s", printable.Text(file), signers.Network)
+	if signers.Epoch != signers.Present {
+		who = fmt.Sprintf("that network %s has in epoch %d", signers.Network, signers.Epoch)
 	}
-	output.For(cmd).Notef("The proof is genuine: %d or more of the %d record nodes %s signed it.", signers.Quorum(), len(signers.Records), who)
-	if signers.Epoch < net.Epoch {
-		output.For(cmd).Notef("That epoch is retired: %s is of epoch %d. A party gets a proof by the present nodes with `baton proof`.", printable.Text(file), net.Epoch)
+	output.For(cmd).Notef("The proof is genuine: %d or more of the %d record nodes %s signed it.", signers.Quorum, signers.Nodes, who)
+	if signers.Epoch < signers.Present {
+		output.For(cmd).Notef("That epoch is retired: %s is of epoch %d. A party gets a proof by the present nodes with `baton proof`.", printable.Text(file), signers.Present)
 	}
-}
-
-func readNetwork(path string) (*network.Network, error) {
-	public, err := readEvidence(path)
-	if err != nil {
-		return nil, err
-	}
-	net, err := network.Parse(public)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", printable.Text(path), err)
-	}
-	return net, nil
-}
-
-func readProof(path string, net *network.Network) (*record.Record, *opening.Opening, error) {
-	data, err := readEvidence(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	proven, opened, err := opening.VerifyProof(data, net)
-	if err != nil {
-		return nil, nil, fault.Integrity.Errorf("%s is no valid proof: %w", printable.Text(path), err)
-	}
-	return proven, opened, nil
-}
-
-func readEvidence(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fault.Local.Wrap(err)
-	}
-	defer file.Close()
-	buffered := bufio.NewReader(file)
-	start, _ := buffered.Peek(buffered.Size()) // the read below reports any failure
-	limit := opening.MaxBytes(start)
-	data, err := io.ReadAll(io.LimitReader(buffered, int64(limit)+1))
-	if len(data) > limit {
-		return nil, fault.Integrity.Errorf("%s is too large to be a proof or a network's file", printable.Text(path))
-	}
-	return data, fault.Local.Wrap(err)
 }

@@ -1,36 +1,33 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
-	"baton/internal/core/delivery"
-	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
-	"baton/internal/role/account"
-	"baton/internal/role/recipient"
 )
 
+// A receipt has the path in the form that JSON can hold.
 type receipt struct {
-	Delivery      delivery.ID `json:"delivery"`
-	Root          digest.Hash `json:"root"`
-	Bytes         int64       `json:"bytes"`
-	ReceivedBytes int64       `json:"received_bytes"`
-	Complete      bool        `json:"complete"`
-	output.Path
+	baton.Receipt
+	Path    string `json:"path"`
+	RawPath []byte `json:"path_base64,omitempty"`
+}
+
+func addHashListFlag(cmd *cobra.Command, file *string) {
+	cmd.Flags().StringVar(file, "mhl", "", "also write an ASC MHL hash list to `FILE`, outside the delivered folder")
 }
 
 func receiveCommand() *cobra.Command {
-	var out, hashList string
-	var overwrite bool
-	var only []string
+	var options baton.ReceiveOptions
 	cmd := &cobra.Command{
 		Use:   "receive DELIVERY|LINK --out DIR",
 		Short: "Download a delivery, check it, and sign for it",
@@ -44,39 +41,36 @@ read it from standard input, where other users of the computer can't see it.`,
 		ValidArgsFunction: completeDelivery,
 		PreRunE:           refuseEmpty("out", "mhl"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			got, err := onPackageOrLink(cmd, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (receipt, error) {
-				options := user.Receiving(id)
-				options.Out, options.Overwrite, options.Only = out, overwrite, only
-				var got recipient.Result
-				top := func(name string) string { return filepath.Join(out, name) }
-				err := withHashList(ctx, user, id, hashList, only, top, func() (err error) {
-					got, err = user.Receive(ctx, options)
-					return err
-				})
-				return receipt{got.Delivery, got.Root, got.Bytes, user.Client.Link().Received(), got.Complete, output.NewPath(got.Path)}, err
+			link, err := readLink(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			got, err := asUserOrGuest(cmd, link, program.Patient, func(ctx context.Context, client *baton.Client) (baton.Receipt, error) {
+				return client.Receive(ctx, cmp.Or(link, args[0]), options)
 			})
 			if err != nil {
 				return err
 			}
-			return output.For(cmd).Result("receipt", got, got.text())
+			path := output.NewPath(got.Path)
+			return output.For(cmd).Result("receipt", receipt{got, path.Path, path.Raw}, receiptText(got))
 		},
 	}
-	cmd.Flags().StringVar(&out, "out", "", "the folder `DIR` to write into; it is made if need be")
-	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "replace files that are in the way")
-	cmd.Flags().StringArrayVar(&only, "only", nil, "take only what matches `PATTERN`, such as '*.wav'; may be repeated")
-	addHashListFlag(cmd, &hashList)
-	addLimitFlag(cmd)
+	cmd.Flags().StringVar(&options.Out, "out", "", "the folder `DIR` to write into; it is made if need be")
+	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace files that are in the way")
+	cmd.Flags().StringArrayVar(&options.Only, "only", nil, "take only what matches `PATTERN`, such as '*.wav'; may be repeated")
+	addHashListFlag(cmd, &options.HashList)
+	addLimitFlag(cmd, &options.Limit)
 	must(cmd.MarkFlagRequired("out"))
 	must(cmd.MarkFlagDirname("out"))
 	return cmd
 }
 
-func (r receipt) text() string {
+func receiptText(r baton.Receipt) string {
 	outcome := "Complete: your receipt is on record."
 	if !r.Complete {
 		outcome = "That is only a part, so the record does not say complete."
 	}
-	return fmt.Sprintf("Received and verified %s. %s\npath  %s\nroot  %s", units.Size(r.Bytes), outcome, r.Shown(), r.Root)
+	return fmt.Sprintf("Received and verified %s. %s\npath  %s\nroot  %s", units.Size(r.Bytes), outcome, printable.Text(r.Path), r.Root)
 }
 
 // refuseEmpty catches an unset shell variable given as a path.
@@ -101,16 +95,14 @@ func checkCommand() *cobra.Command {
 		PreRunE:           refuseEmpty("mhl"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			path := args[1]
-			id, err := onPackage(cmd, program.Patient, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (delivery.ID, error) {
-				return id, withHashList(ctx, user, id, hashList, nil, func(string) string { return path }, func() error {
-					return recipient.Check(ctx, user.Receiving(id), path)
-				})
+			id, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (baton.DeliveryID, error) {
+				return client.Check(ctx, args[0], path, hashList)
 			})
 			if err != nil {
 				return err
 			}
 			result := struct {
-				Delivery delivery.ID `json:"delivery"`
+				Delivery baton.DeliveryID `json:"delivery"`
 				output.Path
 			}{id, output.NewPath(path)}
 			return output.For(cmd).Result("match", result, fmt.Sprintf("%s matches delivery %s.", printable.Text(path), id.Short()))

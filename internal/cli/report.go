@@ -1,30 +1,17 @@
 package cli
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
-	"baton/internal/cli/program"
 	"baton/internal/core/fault"
-	"baton/internal/core/printable"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/label"
-	"baton/internal/role/account"
-	"baton/internal/role/report"
 )
 
 type savedReport struct {
-	account.Status
+	baton.Status
 	output.Path
 	CSV output.Path `json:"csv"`
 }
@@ -44,23 +31,23 @@ With --proof and --network in place of DELIVERY, it works offline and needs no i
 		ValidArgsFunction: completeDelivery,
 		PreRunE:           refuseEmpty("out"),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			var made report.Report
+			var proof *baton.Proof
 			switch {
 			case (len(args) == 1) == (proofFile != ""):
 				return fault.Usage.Errorf("name a delivery, or give --proof and --network, but not both")
 			case proofFile != "":
-				made, err = reportOfProof(proofFile, networkFile)
+				proof, err = baton.Verify(proofFile, networkFile)
 			default:
-				made, err = onDelivery(cmd, program.Query, args[0], report.Read)
+				proof, err = prove(cmd, args[0], false)
 			}
 			if err != nil {
 				return err
 			}
-			saved, err := saveReport(made, cmp.Or(out, made.Stem()+".html"), overwrite)
+			saved, err := saveReport(proof, out, overwrite)
 			if err != nil {
 				return err
 			}
-			complete, named := made.Signed()
+			complete, named := saved.Signed()
 			return output.For(cmd).Result("report", saved, fmt.Sprintf("Wrote %s and %s. %d of %d recipients have signed.", saved.Shown(), saved.CSV.Shown(), complete, named))
 		},
 	}
@@ -73,70 +60,16 @@ With --proof and --network in place of DELIVERY, it works offline and needs no i
 	return cmd
 }
 
-// reportOfProof uses the home's names if there is a home on that network.
-func reportOfProof(proofFile, networkFile string) (report.Report, error) {
-	net, err := readNetwork(networkFile)
+// saveReport uses the home's names, if there is one.
+func saveReport(proof *baton.Proof, out string, overwrite bool) (savedReport, error) {
+	maker, err := baton.Open("")
+	if err == nil {
+		defer maker.Close()
+	}
+	made, err := proof.Report(maker)
 	if err != nil {
-		return report.Report{}, err
-	}
-	proven, _, err := readProof(proofFile, net)
-	if err != nil {
-		return report.Report{}, err
-	}
-	h, err := peekHome()
-	if err != nil || h.Network.ID != net.ID {
-		return report.New(proven, net, account.Viewer{}, "", time.Now()), nil
-	}
-	contacts, err := h.Contacts()
-	return report.New(proven, net, account.Viewer{ID: h.ID(), Contacts: contacts}, label.Of(h, proven.ID).Heading(), time.Now()), err
-}
-
-// saveReport writes neither file if either name is taken.
-func saveReport(made report.Report, pagePath string, overwrite bool) (savedReport, error) {
-	stem := pagePath
-	switch extension := filepath.Ext(pagePath); strings.ToLower(extension) {
-	case ".html", ".htm":
-		stem = strings.TrimSuffix(pagePath, extension)
-	case ".csv", ".pdf":
-		return savedReport{}, fault.WithHint(fault.Usage.Errorf("--out names the HTML page, and can't end in %s", extension), "the CSV file goes beside it, and a browser prints the page as PDF")
-	}
-	tablePath := stem + ".csv"
-	page, pageErr := made.HTML()
-	table, tableErr := made.CSV()
-	if err := cmp.Or(pageErr, tableErr, checkReportPlace(pagePath, overwrite), checkReportPlace(tablePath, overwrite)); err != nil {
 		return savedReport{}, err
 	}
-	if err := disk.WriteFile(pagePath, page, 0o644); err != nil {
-		return savedReport{}, fault.Local.Wrap(err)
-	}
-	return savedReport{made.Status, output.NewPath(pagePath), output.NewPath(tablePath)}, fault.Local.Wrap(disk.WriteFile(tablePath, table, 0o644))
-}
-
-// checkReportPlace allows a free name, an empty file or an earlier report.
-func checkReportPlace(path string, overwrite bool) error {
-	return checkPlace(path, "report", overwrite, func() bool {
-		file, err := os.Open(path)
-		if err != nil {
-			return false
-		}
-		defer file.Close()
-		start, _ := io.ReadAll(io.LimitReader(file, 1<<10))
-		return report.Wrote(start)
-	})
-}
-
-// checkPlace allows a free name, an empty file, or an earlier file of this kind.
-func checkPlace(path, kind string, overwrite bool, isOfKind func() bool) error {
-	info, err := os.Lstat(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
-		return fault.Local.Wrap(err)
-	case !info.Mode().IsRegular():
-		return fault.Local.Errorf("%s is in the way, and is no plain file", printable.Text(path))
-	case overwrite || info.Size() == 0 || isOfKind():
-		return nil
-	}
-	return fault.WithHint(fault.Local.Errorf("%s is in the way, and is no %s", printable.Text(path), kind), "choose another name, or add --overwrite")
+	page, table, err := made.Save(out, overwrite)
+	return savedReport{made.Status, output.NewPath(page), output.NewPath(table)}, err
 }

@@ -10,18 +10,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
-	"baton/internal/core/delivery"
-	"baton/internal/core/listing"
 	"baton/internal/core/printable"
-	"baton/internal/role/account"
-	"baton/internal/role/recipient"
 )
 
 type preview struct {
-	Delivery delivery.ID `json:"delivery"`
+	Delivery baton.DeliveryID `json:"delivery"`
 	output.Path
 	Title string `json:"title"`
 	Note  string `json:"note"`
@@ -46,10 +43,10 @@ func showCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var found delivery.ID
-			list, err := onPackage(cmd, program.Query, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (*listing.Listing, error) {
-				found = id
-				return recipient.Preview(ctx, user.Receiving(id))
+			var found baton.DeliveryID
+			list, err := asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) (list *baton.Listing, err error) {
+				found, list, err = client.Files(ctx, args[0])
+				return list, err
 			})
 			if err != nil {
 				return err
@@ -61,7 +58,7 @@ func showCommand() *cobra.Command {
 
 // printListing streams the entries, since there may be a million. The summary
 // comes last, where a terminal still shows it.
-func printListing(p output.Printer, id delivery.ID, list *listing.Listing) error {
+func printListing(p output.Printer, id baton.DeliveryID, list *baton.Listing) error {
 	buffered := bufio.NewWriter(p.Out)
 	p.Out = buffered
 	for i := range list.Entries {
@@ -77,15 +74,15 @@ func printListing(p output.Printer, id delivery.ID, list *listing.Listing) error
 	return buffered.Flush()
 }
 
-func newEntry(list *listing.Listing, i int) entry {
+func newEntry(list *baton.Listing, i int) entry {
 	listed := list.Entries[i]
 	shown := entry{Path: output.NewPath(list.Path(i)), Kind: listed.Kind.String(), Bytes: listed.Size}
-	if listed.Kind == listing.Link {
+	if listed.Kind == baton.Symlink {
 		shown.Target = new(output.NewPath(listed.Target))
 		return shown
 	}
 	shown.Mode = fs.FileMode(listed.Mode).String()[1:]
-	if listed.Kind == listing.File {
+	if listed.Kind == baton.File {
 		shown.Modified = time.Unix(0, listed.ModTime).UTC()
 	}
 	return shown

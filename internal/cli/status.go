@@ -9,50 +9,39 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
-	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
-	"baton/internal/core/placement"
 	"baton/internal/core/printable"
-	"baton/internal/core/record"
-	"baton/internal/mech/home"
-	"baton/internal/mech/label"
-	"baton/internal/role/account"
 )
 
 func statusCommand() *cobra.Command {
-	var node string
 	var wait bool
-	var told hookFlags
+	var options baton.WaitOptions
 	cmd := &cobra.Command{
 		Use:               "status DELIVERY",
 		Short:             "Show a delivery's record: who has signed, and when",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
-		PreRunE:           refuseEmpty("node"),
+		PreRunE:           refuseEmpty("node", "exec", "webhook"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			hooks, err := told.hooks(cmd)
-			if err != nil {
-				return err
-			} else if len(hooks) > 0 && !wait {
-				return fault.Usage.Errorf("--exec and --webhook need --wait")
-			}
 			patience := program.Query
 			if wait {
 				patience = program.Patient
+			} else if options.Exec != "" || options.Webhook != "" {
+				return fault.Usage.Errorf("--exec and --webhook need --wait")
 			}
-			status, err := onDelivery(cmd, patience, args[0], func(ctx context.Context, user *account.Account, id delivery.ID) (account.Status, error) {
-				user.Progress.Phase("reading the record", 0)
+			status, err := asUser(cmd, patience, func(ctx context.Context, client *baton.Client) (baton.Status, error) {
 				if wait {
-					return awaitDelivered(ctx, user, id, node, hooks, fmt.Sprintf("%q", told))
+					return client.Wait(ctx, args[0], options)
 				}
-				status, err := user.FoundStatus(ctx, id, node)
-				if err != nil || node != "" {
+				status, err := client.StatusAt(ctx, args[0], options.Node)
+				if err != nil || options.Node != "" {
 					return status, err
 				}
-				return user.Judged(ctx, status), nil
+				return client.Judge(ctx, status)[0], nil
 			})
 			if err != nil {
 				return err
@@ -60,25 +49,28 @@ func statusCommand() *cobra.Command {
 			return printStatus(cmd, status)
 		},
 	}
-	cmd.Flags().StringVar(&node, "node", "", "show the record as the record node at `ADDR` returns it")
+	cmd.Flags().StringVar(&options.Node, "node", "", "show the record as the record node at `ADDR` returns it")
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every recipient has signed; fail if the delivery ends first")
-	told.add(cmd)
+	addHookFlags(cmd, &options.Hooks)
 	return cmd
 }
 
-var custodyWords = map[placement.Verdict]string{
-	placement.Safe:       "safe",
-	placement.Short:      "short of some copies, which the relays replace",
-	placement.Endangered: "ENDANGERED: parts of it are down to one copy or to parity",
-	placement.Lost:       "LOST: unless its holders return, it must be sent again",
-	account.Unknown:      "unknown: the relays could not be asked in time",
+// custodyLine shouts a verdict that needs the user.
+func custodyLine(s baton.Status) string {
+	word := string(s.Custody)
+	if word == "" {
+		return ""
+	} else if s.InDanger() {
+		word = strings.ToUpper(word)
+	}
+	return word + ": " + baton.Explain(s.Custody)
 }
 
-func printStatus(cmd *cobra.Command, s account.Status) error {
+func printStatus(cmd *cobra.Command, s baton.Status) error {
 	return output.For(cmd).Result("status", s, statusText(s))
 }
 
-func statusText(s account.Status) string {
+func statusText(s baton.Status) string {
 	var text strings.Builder
 	field := func(name, value string) {
 		if value != "" {
@@ -91,7 +83,7 @@ func statusText(s account.Status) string {
 	field("member", printable.Text(s.FromMember))
 	field("size", units.Size(s.Bytes).String())
 	field("state", string(s.State))
-	field("custody", custodyWords[s.Custody])
+	field("custody", custodyLine(s))
 	field("handed off", when(s.HandedOff))
 	if s.Released {
 		field("data", "released: the relays no longer keep it")
@@ -103,7 +95,7 @@ func statusText(s account.Status) string {
 		field("times", "the signers' own claims: this delivery is of format 1, which the record nodes don't date")
 	}
 	if len(s.Recipients) > 0 {
-		text.WriteString("\n" + output.Table(s.Recipients, []string{"RECIPIENT", "STATE", "SINCE", "MEMBER"}, func(r account.Recipient) []string {
+		text.WriteString("\n" + output.Table(s.Recipients, []string{"RECIPIENT", "STATE", "SINCE", "MEMBER"}, func(r baton.Recipient) []string {
 			return []string{who(r.Name, r.ID.String()), recipientState(r), when(r.Time), signer(r)}
 		}))
 	}
@@ -114,18 +106,18 @@ func statusText(s account.Status) string {
 }
 
 // signer says who stands behind a line, by the names that the network gave.
-func signer(r account.Recipient) string {
+func signer(r baton.Recipient) string {
 	switch {
 	case r.Link && !r.Used():
 		return "a link, not used"
 	case r.Link:
 		return strings.TrimSpace("a link, used by " + r.Owner.String() + " " + printable.Text(r.Member))
-	case r.Team != nil && r.State != record.Waiting && r.State != record.Revoked:
+	case r.Team != nil && r.State != baton.Waiting && r.State != baton.Revoked:
 		return who(r.Member, r.ID.String()) + ", for the team"
 	case r.Team != nil:
 		var members []string
 		for _, member := range r.Team {
-			if !member.Revoked || r.State == record.Revoked {
+			if !member.Revoked || r.State == baton.Revoked {
 				members = append(members, who(member.Member, member.ID.String()))
 			}
 		}
@@ -134,15 +126,15 @@ func signer(r account.Recipient) string {
 	return printable.Text(r.Member)
 }
 
-func recipientState(r account.Recipient) string {
+func recipientState(r baton.Recipient) string {
 	switch {
 	case r.Withdrawn:
 		return string(r.State) + ", but its invite is withdrawn"
-	case r.State == record.Receiving:
+	case r.State == baton.Receiving:
 		return fmt.Sprintf("%s, %d%%", r.State, r.Percent)
-	case r.State == record.Complete && r.Revoked:
+	case r.State == baton.Complete && r.Revoked:
 		return "complete, though revoked"
-	case r.State != record.Complete && r.Collected:
+	case r.State != baton.Complete && r.Collected:
 		return string(r.State) + ", has the key"
 	}
 	return string(r.State)
@@ -164,12 +156,12 @@ func when(at time.Time) string {
 }
 
 func inboxCommand() *cobra.Command {
-	return listCommand("inbox", "List the deliveries that name you", (*account.Account).Inbox, []string{"FROM", "YOU"}, func(_ *home.Home, s account.Status) []string {
+	return listCommand("inbox", "List the deliveries that name you", (*baton.Client).Inbox, []string{"FROM", "YOU"}, func(_ *baton.Client, s baton.Status) []string {
 		from, mine := who(s.FromName, s.From.String()), string(s.Mine)
 		if s.FromName == "" && s.FromMember != "" {
 			from += " " + printable.Text(s.FromMember)
 		}
-		if s.Partial && s.Mine == record.Waiting && s.Recipients[0].State == record.Complete {
+		if s.Partial && s.Mine == baton.Waiting && s.Recipients[0].State == baton.Complete {
 			mine = "your team has signed"
 		}
 		return []string{from, mine}
@@ -177,23 +169,22 @@ func inboxCommand() *cobra.Command {
 }
 
 func sentCommand() *cobra.Command {
-	return listCommand("sent", "List the deliveries that you sent", (*account.Account).Sent, []string{"SIGNED", "TITLE"}, func(h *home.Home, s account.Status) []string {
+	return listCommand("sent", "List the deliveries that you sent", (*baton.Client).Sent, []string{"SIGNED", "TITLE"}, func(client *baton.Client, s baton.Status) []string {
 		complete, named := s.Signed()
-		return []string{fmt.Sprintf("%d of %d", complete, named), printable.Text(label.Of(h, s.Delivery).Heading())}
+		return []string{fmt.Sprintf("%d of %d", complete, named), printable.Text(client.Label(s.Delivery).Heading())}
 	})
 }
 
 // listCommand returns a command that lists deliveries, with further columns.
-func listCommand(use, short string, list func(*account.Account, context.Context) ([]account.Status, error), header []string, cells func(*home.Home, account.Status) []string) *cobra.Command {
+func listCommand(use, short string, list func(*baton.Client, context.Context) ([]baton.Status, error), header []string, cells func(*baton.Client, baton.Status) []string) *cobra.Command {
 	return &cobra.Command{
 		Use: use, Short: short, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			var h *home.Home
-			all, err := asUser(cmd, program.Query, func(ctx context.Context, user *account.Account) ([]account.Status, error) {
-				h = user.Home
-				all, err := list(user, ctx)
-				user.Judge(ctx, all)
-				return all, err
+			var user *baton.Client
+			all, err := asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) ([]baton.Status, error) {
+				user = client
+				all, err := list(client, ctx)
+				return client.Judge(ctx, all...), err
 			})
 			if err != nil {
 				return err
@@ -202,8 +193,8 @@ func listCommand(use, short string, list func(*account.Account, context.Context)
 			if len(all) == 0 && !printer.JSON {
 				printer.Notef("There are no deliveries.")
 			}
-			return output.List(printer, "delivery", all, slices.Concat([]string{"DELIVERY", "SENT", "SIZE", "STATE"}, header, []string{"CUSTODY"}), func(s account.Status) []string {
-				return slices.Concat([]string{s.Delivery.Short(), when(s.Offered), units.Size(s.Bytes).String(), string(s.State)}, cells(h, s), []string{string(s.Custody)})
+			return output.List(printer, "delivery", all, slices.Concat([]string{"DELIVERY", "SENT", "SIZE", "STATE"}, header, []string{"CUSTODY"}), func(s baton.Status) []string {
+				return slices.Concat([]string{s.Delivery.Short(), when(s.Offered), units.Size(s.Bytes).String(), string(s.State)}, cells(user, s), []string{string(s.Custody)})
 			})
 		},
 	}

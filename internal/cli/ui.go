@@ -20,14 +20,15 @@ func uiCommand() *cobra.Command {
 Transfers go on when the page is closed. They stop with this command, and can be resumed.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			h, err := openHome(cmd)
+			client, err := openClient(cmd, "")
 			if err != nil {
 				return err
 			}
+			defer client.Close()
 			fitRuntime(web.MaxRunning, receiveThreads)
 			printer := output.For(cmd)
 			lead := "Paste this link into your browser. It works once. Keep this command running; Ctrl-C ends it."
-			return web.Run(cmd.Context(), web.Config{Home: h, Port: int(port), Link: func(url string) {
+			return web.Run(cmd.Context(), web.Config{Client: client, Port: int(port), Link: func(url string) {
 				printer.Notef("%s", lead)
 				lead = "A browser has signed in. For another one, use this link:"
 				_ = printer.Result("link", pageLink{url}, url) // a closed output must not end the transfers

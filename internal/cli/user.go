@@ -6,17 +6,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/passphrase"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
-	"baton/internal/core/delivery"
 	"baton/internal/mech/home"
 	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
-	"baton/internal/role/account"
 )
 
-// peekHome opens the home for work that needs no key, and so no passphrase.
+// peekHome opens the home for the commands that keep its groups, its lists and its key.
 func peekHome() (*home.Home, error) {
 	dir, err := home.DefaultDir()
 	if err != nil {
@@ -27,87 +25,54 @@ func peekHome() (*home.Home, error) {
 
 // unlockHome opens the home with its key, and returns the passphrase if it has one.
 func unlockHome(cmd *cobra.Command) (h *home.Home, secret string, err error) {
-	if h, err = peekHome(); err == nil {
-		secret, err = unlock(cmd, h)
+	if h, err = peekHome(); err == nil && h.Key == nil {
+		secret, err = unlock(cmd, h.Unlock)
 	}
 	return h, secret, err
 }
 
-func unlock(cmd *cobra.Command, h *home.Home) (secret string, err error) {
-	if h.Key != nil {
-		return "", nil
-	}
+func unlock(cmd *cobra.Command, with func(secret string) error) (secret string, err error) {
 	if secret, err = passphrase.Ask(cmd.Context(), "your key"); err != nil {
 		return "", err
 	}
-	return secret, h.Unlock(secret)
+	return secret, with(secret)
 }
 
-func openHome(cmd *cobra.Command) (*home.Home, error) {
-	h, _, err := unlockHome(cmd)
-	return h, err
+// openClient opens the user's home with its key. If link is one, a guest's will do.
+func openClient(cmd *cobra.Command, link string) (client *baton.Client, err error) {
+	if link != "" {
+		client, err = baton.Visit("", link)
+	} else {
+		client, err = baton.Open("")
+	}
+	if err == nil && client.Locked() {
+		_, err = unlock(cmd, client.Unlock)
+	}
+	return client, err
 }
 
-// asUser runs work on the user's account as [program.Track] does, within the
-// command's --limit if it has one.
-func asUser[T any](cmd *cobra.Command, patience time.Duration, work func(context.Context, *account.Account) (T, error)) (T, error) {
-	h, err := openHome(cmd)
+// asUser runs work as the user, as [program.Track] does.
+func asUser[T any](cmd *cobra.Command, patience time.Duration, work func(context.Context, *baton.Client) (T, error)) (T, error) {
+	return asUserOrGuest(cmd, "", patience, work)
+}
+
+// asUserOrGuest is [asUser] for one who may have only a link.
+func asUserOrGuest[T any](cmd *cobra.Command, link string, patience time.Duration, work func(context.Context, *baton.Client) (T, error)) (none T, _ error) {
+	client, err := openClient(cmd, link)
 	if err != nil {
-		var none T
 		return none, err
 	}
-	return asUserOf(cmd, h, patience, work)
-}
-
-// asUserOf is [asUser] for a home that is open.
-func asUserOf[T any](cmd *cobra.Command, h *home.Home, patience time.Duration, work func(context.Context, *account.Account) (T, error)) (T, error) {
+	defer client.Close()
 	threads := receiveThreads
 	if cmd.Name() == "send" {
 		threads = sendThreads
 	}
 	fitRuntime(1, threads)
-	return program.Track(cmd, patience, func(ctx context.Context, tracker *progress.Tracker) (T, error) {
-		limit := rateLimit(cmd)
-		user := account.New(h, transport.NewLink(limit, limit), tracker)
-		defer user.Close()
-		return work(ctx, user)
-	})
+	return program.Track(cmd, patience, func(ctx context.Context, _ *progress.Tracker) (T, error) { return work(ctx, client) })
 }
 
-// onDelivery is [asUser] for work on the delivery that text names.
-func onDelivery[T any](cmd *cobra.Command, patience time.Duration, text string, work func(context.Context, *account.Account, delivery.ID) (T, error)) (T, error) {
-	return asUser(cmd, patience, func(ctx context.Context, user *account.Account) (T, error) { return findFor(ctx, user, text, work) })
-}
-
-// onPackage is [onDelivery] for work that calls relays. It fetches the roster meanwhile.
-func onPackage[T any](cmd *cobra.Command, patience time.Duration, text string, work func(context.Context, *account.Account, delivery.ID) (T, error)) (T, error) {
-	return asUser(cmd, patience, func(ctx context.Context, user *account.Account) (T, error) {
-		user.AskRoster(ctx)
-		return findFor(ctx, user, text, work)
-	})
-}
-
-func findFor[T any](ctx context.Context, user *account.Account, text string, work func(context.Context, *account.Account, delivery.ID) (T, error)) (none T, _ error) {
-	id, err := user.Find(ctx, text)
-	if err != nil {
-		return none, err
-	}
-	return work(ctx, user, id)
-}
-
-const limitFlag = "limit"
-
-func addLimitFlag(cmd *cobra.Command) {
-	cmd.Flags().Var(new(units.Rate), limitFlag, "use at most this much of the link, such as 200Mbit or 25MB")
-}
-
-func rateLimit(cmd *cobra.Command) int64 {
-	if flag := cmd.Flag(limitFlag); flag != nil {
-		if rate, ok := flag.Value.(*units.Rate); ok {
-			return int64(*rate)
-		}
-	}
-	return 0
+func addLimitFlag(cmd *cobra.Command, bytesPerSecond *int64) {
+	cmd.Flags().Var((*units.Rate)(bytesPerSecond), "limit", "use at most this much of the link, such as 200Mbit or 25MB")
 }
 
 // must is for errors that only a mistake in the command tree can cause.

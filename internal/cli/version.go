@@ -1,19 +1,14 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
 )
-
-// release is set by the linker in a release build. Otherwise the version is the
-// one that the Go tool derives from the checkout.
-var release string
 
 type build struct {
 	Version  string `json:"version"`
@@ -22,11 +17,7 @@ type build struct {
 }
 
 func version() build {
-	var derived string
-	if info, ok := debug.ReadBuildInfo(); ok {
-		derived = info.Main.Version
-	}
-	return build{cmp.Or(release, derived, "(devel)"), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
+	return build{baton.Version(), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
 }
 
 func versionCommand() *cobra.Command {

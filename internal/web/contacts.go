@@ -1,23 +1,25 @@
 package web
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 
-	"baton/internal/core/identity"
-	"baton/internal/mech/home"
+	"baton"
 )
 
 type me struct {
-	ID       identity.ID   `json:"id"`
-	Network  string        `json:"network"`
-	Contacts home.Contacts `json:"contacts"`
-	Groups   home.Groups   `json:"groups"`
+	ID       baton.ID            `json:"id"`
+	Network  string              `json:"network"`
+	Contacts map[string]baton.ID `json:"contacts"`
+	Groups   map[string][]string `json:"groups"`
 }
 
 func (s *server) me(*http.Request) (me, error) {
-	book, err := s.home.Book()
-	return me{s.home.Key.ID(), s.home.Network.Name, book.Contacts, book.Groups}, err
+	contacts, contactsErr := s.client.Contacts()
+	groups, groupsErr := s.client.Groups()
+	user := s.client.Identity()
+	return me{user.ID, user.NetworkName, contacts, groups}, cmp.Or(contactsErr, groupsErr)
 }
 
 type contact struct {
@@ -26,23 +28,15 @@ type contact struct {
 }
 
 func (s *server) addContact(c contact) (me, error) {
-	name := strings.TrimSpace(c.Name)
-	if err := home.CheckName(name); err != nil {
-		return me{}, err
-	}
-	id, err := identity.ParseID(c.ID)
-	if err != nil {
-		return me{}, err
-	}
-	return s.editContacts(func(all home.Contacts) error { return all.Add(name, id) })
+	return s.afterContacts(s.client.AddContact(strings.TrimSpace(c.Name), c.ID))
 }
 
 func (s *server) removeContact(c contact) (me, error) {
-	return s.editContacts(func(all home.Contacts) error { return all.Remove(c.Name) })
+	return s.afterContacts(s.client.RemoveContact(c.Name))
 }
 
-func (s *server) editContacts(edit func(home.Contacts) error) (me, error) {
-	if err := s.home.EditContacts(edit); err != nil {
+func (s *server) afterContacts(_ baton.ID, err error) (me, error) {
+	if err != nil {
 		return me{}, err
 	}
 	return s.me(nil)

@@ -6,13 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"baton"
 	"baton/internal/cli/units"
-	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
-	"baton/internal/core/placement"
-	"baton/internal/mech/label"
-	"baton/internal/role/account"
-	"baton/internal/role/report"
 )
 
 // shownRecipients is how many of a delivery's recipients a list names.
@@ -20,22 +16,20 @@ const shownRecipients = 3
 
 // A card is a delivery as the page shows it.
 type card struct {
-	account.Status
-	label.Label
+	baton.Status
+	baton.Label
 	Signed int `json:"signed"`
 	Named  int `json:"named"`
 }
 
-func (s *server) cardOf(status account.Status) card {
+func (s *server) cardOf(status baton.Status) card {
 	signed, named := status.Signed()
-	return card{Status: status, Label: label.Of(s.home, status.Delivery), Signed: signed, Named: named}
+	return card{Status: status, Label: s.client.Label(status.Delivery), Signed: signed, Named: named}
 }
 
 // deliveries lists all that concern the user, newest first.
 func (s *server) deliveries(r *http.Request) ([]card, error) {
-	all, err := query(r.Context(), s, func(ctx context.Context, user *account.Account) ([]account.Status, error) {
-		return user.Deliveries(ctx)
-	})
+	all, err := query(r.Context(), s.client.Deliveries)
 	cards := make([]card, 0, len(all))
 	for _, status := range slices.Backward(all) {
 		c := s.cardOf(status)
@@ -45,37 +39,41 @@ func (s *server) deliveries(r *http.Request) ([]card, error) {
 	return cards, err
 }
 
-func (s *server) delivery(ctx context.Context, user *account.Account, id delivery.ID, _ *http.Request) (card, error) {
-	status, err := user.Status(ctx, id, "")
+func (s *server) delivery(ctx context.Context, id baton.DeliveryID, _ *http.Request) (card, error) {
+	status, err := s.client.Status(ctx, id.String())
 	return s.cardOf(status), err
 }
 
 type picture struct {
-	account.Custody
+	baton.Custody
 	ByLot []int `json:"by_lot"`
 }
 
-func custody(ctx context.Context, user *account.Account, id delivery.ID, _ *http.Request) (picture, error) {
-	held, err := user.Custody(ctx, id)
+func (s *server) custody(ctx context.Context, id baton.DeliveryID, _ *http.Request) (picture, error) {
+	held, err := s.client.Custody(ctx, id.String())
 	return picture{held, held.ByLot}, err
 }
 
-func verdict(ctx context.Context, user *account.Account, id delivery.ID, _ *http.Request) (placement.Verdict, error) {
-	status, err := user.Status(ctx, id, "")
+func (s *server) verdict(ctx context.Context, id baton.DeliveryID, _ *http.Request) (baton.Verdict, error) {
+	status, err := s.client.Status(ctx, id.String())
 	if err != nil {
 		return "", err
 	}
-	return user.Judged(ctx, status).Custody, nil
+	return s.client.Judge(ctx, status)[0].Custody, nil
 }
 
-func evidence(ctx context.Context, user *account.Account, id delivery.ID, r *http.Request) (download, error) {
-	made, err := report.Read(ctx, user, id)
+func (s *server) evidence(ctx context.Context, id baton.DeliveryID, r *http.Request) (download, error) {
+	proof, err := s.client.Prove(ctx, id.String(), false)
+	if err != nil {
+		return nil, err
+	}
+	made, err := proof.Report(s.client)
 	if err != nil {
 		return nil, err
 	}
 	switch r.PathValue("kind") {
 	case "proof":
-		return made.Proof(), nil
+		return proof.Bytes(), nil
 	case "html":
 		return made.HTML()
 	case "csv":
@@ -90,36 +88,30 @@ type edit struct {
 }
 
 // edit changes a delivery, and returns it as it then stands.
-func (s *server) edit(ctx context.Context, user *account.Account, id delivery.ID, r *http.Request) (card, error) {
+func (s *server) edit(ctx context.Context, id baton.DeliveryID, r *http.Request) (card, error) {
 	asked, err := body[edit](r)
 	if err != nil {
 		return card{}, err
 	}
-	if err := asked.apply(ctx, user, id, r.PathValue("change")); err != nil {
-		return card{}, err
-	}
-	return s.delivery(ctx, user, id, r)
+	status, err := asked.apply(ctx, s.client, id.String(), r.PathValue("change"))
+	return s.cardOf(status), err
 }
 
-func (e edit) apply(ctx context.Context, user *account.Account, id delivery.ID, change string) error {
+func (e edit) apply(ctx context.Context, client *baton.Client, id, change string) (baton.Status, error) {
 	switch change {
 	case "cancel":
-		return user.Editor().Cancel(ctx, id)
+		return client.Cancel(ctx, id)
 	case "expire":
-		return e.expire(ctx, user, id)
+		var left units.Duration
+		if err := left.Set(e.Expires); err != nil {
+			return baton.Status{}, fault.Usage.Wrap(err)
+		}
+		return client.SetTerms(ctx, id, baton.Terms{Expires: (*time.Duration)(&left)})
 	case "add":
-		_, err := user.Add(ctx, id, account.Who{To: e.To})
-		return err
+		status, _, err := client.Add(ctx, id, baton.Who{People: e.To})
+		return status, err
 	case "revoke":
-		return user.Revoke(ctx, id, account.Who{To: e.To})
+		return client.Revoke(ctx, id, baton.Who{People: e.To})
 	}
-	return fault.NotFound.Errorf("there is no such change")
-}
-
-func (e edit) expire(ctx context.Context, user *account.Account, id delivery.ID) error {
-	var left units.Duration
-	if err := left.Set(e.Expires); err != nil {
-		return fault.Usage.Wrap(err)
-	}
-	return user.Editor().SetTerms(ctx, id, (*time.Duration)(&left), nil)
+	return baton.Status{}, fault.NotFound.Errorf("there is no such change")
 }

@@ -7,27 +7,25 @@ import (
 	"strings"
 	"time"
 
-	"baton/internal/core/delivery"
+	"baton"
 	"baton/internal/core/fault"
-	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/mech/label"
-	"baton/internal/role/account"
-	"baton/internal/role/recipient"
+	"baton/internal/mech/progress"
 )
 
 // A shelf holds the one file list that was looked at last. It reads one at a
 // time, since each may take hundreds of megabytes.
 type shelf struct {
 	turn chan struct{}
-	id   delivery.ID
+	id   baton.DeliveryID
 	tree *tree
 }
 
 func newShelf() *shelf { return &shelf{turn: make(chan struct{}, 1)} }
 
-func (s *shelf) get(ctx context.Context, user *account.Account, id delivery.ID) (*tree, error) {
-	user.Progress.Phase("reading another file list", 0)
+func (s *shelf) get(ctx context.Context, client *baton.Client, id baton.DeliveryID) (*tree, error) {
+	progress.From(ctx).Phase("reading another file list", 0)
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
@@ -38,23 +36,18 @@ func (s *shelf) get(ctx context.Context, user *account.Account, id delivery.ID) 
 		return s.tree, nil
 	}
 	s.tree = nil
-	list, err := recipient.Preview(ctx, user.Receiving(id))
+	_, list, err := client.Files(ctx, id.String())
 	if err != nil {
 		return nil, err
-	}
-	if written := label.New(list.Name, list.Title, list.Note); label.Of(user.Home, id) != written {
-		if err := label.Keep(user.Home, id, written); err != nil {
-			return nil, err
-		}
 	}
 	s.id, s.tree = id, newTree(list)
 	return s.tree, nil
 }
 
 // label reads the title of a delivery that has none in the home yet.
-func (s *server) label(ctx context.Context, user *account.Account, id delivery.ID, _ *http.Request) (label.Label, error) {
-	_, err := s.shelf.get(ctx, user, id)
-	return label.Of(s.home, id), err
+func (s *server) label(ctx context.Context, id baton.DeliveryID, _ *http.Request) (label.Label, error) {
+	_, err := s.shelf.get(ctx, s.client, id)
+	return s.client.Label(id), err
 }
 
 // A span is an entry with all that is inside it: the entries from Index up to End.
@@ -67,16 +60,16 @@ type span struct {
 
 // A tree is a listing with its folders' sums.
 type tree struct {
-	*listing.Listing
+	*baton.Listing
 	spans []span
 }
 
-func newTree(list *listing.Listing) *tree {
+func newTree(list *baton.Listing) *tree {
 	spans := make([]span, len(list.Entries))
 	for i, e := range slices.Backward(list.Entries) {
 		own := &spans[i]
 		own.Index, own.End = i, max(own.End, i+1)
-		if e.Kind == listing.File {
+		if e.Kind == baton.File {
 			own.Files, own.Bytes = 1, e.Size
 		}
 		if parent := &spans[e.Parent]; i > 0 {
@@ -89,7 +82,7 @@ func newTree(list *listing.Listing) *tree {
 // find returns what a folder holds, folders first or, with a filter, all below
 // it whose name contains that.
 func (t *tree) find(folder int, filter string) (found []int) {
-	if t.Entries[folder].Kind != listing.Folder {
+	if t.Entries[folder].Kind != baton.Folder {
 		return []int{folder}
 	}
 	filter = strings.ToLower(filter)
@@ -97,7 +90,7 @@ func (t *tree) find(folder int, filter string) (found []int) {
 	for i := folder + 1; i < t.spans[folder].End; {
 		switch e := t.Entries[i]; {
 		case !strings.Contains(strings.ToLower(e.Name), filter):
-		case e.Kind == listing.Folder:
+		case e.Kind == baton.Folder:
 			found = append(found, i)
 		default:
 			files = append(files, i)
@@ -122,7 +115,7 @@ type fileRow struct {
 func (t *tree) row(i int, name string) fileRow {
 	e := t.Entries[i]
 	row := fileRow{span: t.spans[i], Name: printable.Text(name), Kind: e.Kind.String(), Target: printable.Text(e.Target)}
-	if e.Kind == listing.File {
+	if e.Kind == baton.File {
 		row.Modified = time.Unix(0, e.ModTime).UTC()
 	}
 	return row
@@ -137,8 +130,8 @@ type fileList struct {
 }
 
 // files lists a page of a package's folder. It does not collect the key.
-func (s *server) files(ctx context.Context, user *account.Account, id delivery.ID, r *http.Request) (fileList, error) {
-	t, err := s.shelf.get(ctx, user, id)
+func (s *server) files(ctx context.Context, id baton.DeliveryID, r *http.Request) (fileList, error) {
+	t, err := s.shelf.get(ctx, s.client, id)
 	if err != nil {
 		return fileList{}, err
 	}

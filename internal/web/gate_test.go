@@ -8,12 +8,19 @@ import (
 	"strings"
 	"testing"
 
+	"baton"
+	"baton/internal/core/network"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/home"
 )
 
-func newHome(t *testing.T) *home.Home {
-	return &home.Home{Dir: t.TempDir(), Key: recordtest.Key("alice"), Network: recordtest.NewWorld(5).Net}
+// newHome returns a client whose network does not exist.
+func newHome(t *testing.T) *baton.Client {
+	client, err := baton.Visit(t.TempDir(), network.DeliveryLink{Network: recordtest.NewWorld(5).Net}.Secret())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	return client
 }
 
 // A site is a running page. No test here makes it call the network.
@@ -23,10 +30,10 @@ type site struct {
 	links       chan string
 }
 
-func serve(t *testing.T, h *home.Home) *site {
+func serve(t *testing.T, h *baton.Client) *site {
 	s := &site{T: t, links: make(chan string, 8)}
 	ended := make(chan error)
-	go func() { ended <- Run(t.Context(), Config{Home: h, Link: func(url string) { s.links <- url }}) }()
+	go func() { ended <- Run(t.Context(), Config{Client: h, Link: func(url string) { s.links <- url }}) }()
 	t.Cleanup(func() {
 		if err := <-ended; err != nil {
 			t.Error(err)
@@ -136,7 +143,7 @@ func TestBadFormsNameTheirFault(t *testing.T) {
 func TestASecondRunNamesTheFirst(t *testing.T) {
 	h := newHome(t)
 	serve(t, h)
-	if err := Run(context.Background(), Config{Home: h}); err == nil || !strings.Contains(err.Error(), "baton ui") {
+	if err := Run(context.Background(), Config{Client: h}); err == nil || !strings.Contains(err.Error(), "baton ui") {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -7,18 +7,10 @@ import (
 	"os"
 	"time"
 
+	"baton"
 	"baton/internal/cli/units"
-	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
-	"baton/internal/core/identity"
-	"baton/internal/core/listing"
-	"baton/internal/mech/home"
 	"baton/internal/mech/label"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/source"
-	"baton/internal/mech/transport"
-	"baton/internal/role/account"
-	"baton/internal/role/sender"
 )
 
 // A job is the arguments of a send or a receive. Running it again resumes it.
@@ -32,20 +24,20 @@ type job struct {
 }
 
 type sendJob struct {
-	Title   string        `json:"title"`
-	Note    string        `json:"note"`
-	To      []identity.ID `json:"to"`
-	Copies  int           `json:"copies"`
-	Expires time.Duration `json:"expires"`
-	Keep    time.Duration `json:"keep"`
-	Links   source.Links  `json:"links,omitempty"`
-	Again   bool          `json:"again,omitempty"`
+	Title   string         `json:"title"`
+	Note    string         `json:"note"`
+	To      []baton.ID     `json:"to"`
+	Copies  int            `json:"copies"`
+	Expires time.Duration  `json:"expires"`
+	Keep    time.Duration  `json:"keep"`
+	Links   baton.Symlinks `json:"links,omitempty"`
+	Again   bool           `json:"again,omitempty"`
 }
 
 type receiveJob struct {
-	Delivery  delivery.ID `json:"delivery"`
-	Entries   []int       `json:"entries"` // none means all
-	Overwrite bool        `json:"overwrite"`
+	Delivery  baton.DeliveryID `json:"delivery"`
+	Entries   []int            `json:"entries"` // none means all
+	Overwrite bool             `json:"overwrite"`
 }
 
 // An outcome is what a finished job has done.
@@ -56,28 +48,29 @@ type outcome struct {
 	Repeated bool   `json:"repeated,omitempty"` // an earlier send handed it off
 }
 
-func (j job) run(ctx context.Context, h *home.Home, tracker *progress.Tracker) (outcome, error) {
-	user := account.New(h, transport.NewLink(j.Limit, j.Limit), tracker)
-	defer user.Close()
-	if s := j.Send; s != nil {
-		if ended, err := ending(ctx, user, j.begun); err != nil {
-			return outcome{}, err
-		} else if ended != nil {
-			return *ended, nil
-		}
-		sent, err := user.SendChecked(ctx, sender.Options{
-			Path: string(j.Path), Title: s.Title, Note: s.Note, To: s.To, Copies: s.Copies, Expires: s.Expires, Keep: s.Keep,
-			Links: s.Links, Again: s.Again,
-		})
-		if errors.Is(err, source.ErrLinksOut) {
+func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
+	if j.Send != nil {
+		sent, err := client.Send(ctx, j.sendOptions())
+		if errors.Is(err, baton.ErrSymlinks) {
 			err = fault.WithHint(err, "make a new delivery, and choose there what becomes of links out of the folder")
 		}
 		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated}, err
 	}
-	options := user.Receiving(j.Receive.Delivery)
-	options.Out, options.Entries, options.Overwrite = string(j.Path), j.Receive.Entries, j.Receive.Overwrite
-	got, err := user.Receive(ctx, options)
+	r := j.Receive
+	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{Out: string(j.Path), Entries: r.Entries, Overwrite: r.Overwrite, Limit: j.Limit})
 	return outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete}, err
+}
+
+func (j job) sendOptions() baton.SendOptions {
+	s := j.Send
+	options := baton.SendOptions{
+		Paths: []string{string(j.Path)}, Title: s.Title, Note: s.Note, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep,
+		Symlinks: s.Links, Again: s.Again, Limit: j.Limit, Resume: j.begun,
+	}
+	for _, id := range s.To {
+		options.To.People = append(options.To.People, id.String())
+	}
+	return options
 }
 
 // A form has the fields that sending and receiving share.
@@ -97,14 +90,14 @@ func (f form) job() (job, error) {
 
 type sendForm struct {
 	form
-	To      []string     `json:"to"`
-	Title   string       `json:"title"`
-	Note    string       `json:"note"`
-	Copies  int          `json:"copies"`
-	Expires string       `json:"expires"`
-	Keep    string       `json:"keep"`
-	Links   source.Links `json:"links"`
-	Again   bool         `json:"again"`
+	To      []string       `json:"to"`
+	Title   string         `json:"title"`
+	Note    string         `json:"note"`
+	Copies  int            `json:"copies"`
+	Expires string         `json:"expires"`
+	Keep    string         `json:"keep"`
+	Links   baton.Symlinks `json:"links"`
+	Again   bool           `json:"again"`
 }
 
 // send queues a send, unless the form has a fault that shows at once.
@@ -115,12 +108,15 @@ func (s *server) send(f sendForm) (transferView, error) {
 	}
 	var expires, keep units.Duration
 	_, missing := os.Stat(string(j.Path))
-	to, unknown := account.Recipients(s.home, f.To)
-	if err := cmp.Or(fault.Local.Wrap(missing), unknown, f.Links.Check(), fault.Usage.Wrap(listing.CheckLabels(f.Title, f.Note)),
-		fault.Usage.Wrap(expires.Set(f.Expires)), fault.Usage.Wrap(keep.Set(f.Keep))); err != nil {
+	to, unknown := s.client.People(f.To...)
+	if unknown == nil && len(to) == 0 {
+		unknown = fault.Usage.Errorf("no recipients are named")
+	}
+	terms := fault.Usage.Wrap(cmp.Or(expires.Set(f.Expires), keep.Set(f.Keep)))
+	j.Send = &sendJob{f.Title, f.Note, to, f.Copies, time.Duration(expires), time.Duration(keep), f.Links, f.Again}
+	if err := cmp.Or(fault.Local.Wrap(missing), unknown, j.sendOptions().Check(), terms); err != nil {
 		return transferView{}, err
 	}
-	j.Send = &sendJob{f.Title, f.Note, to, f.Copies, time.Duration(expires), time.Duration(keep), f.Links, f.Again}
 	return s.transfers.add(j, label.New(string(j.Path), f.Title, "").Heading())
 }
 
@@ -135,5 +131,5 @@ func (s *server) receive(f receiveForm) (transferView, error) {
 		return transferView{}, err
 	}
 	j.Receive = &f.receiveJob
-	return s.transfers.add(j, cmp.Or(label.Of(s.home, f.Delivery).Heading(), "Delivery "+f.Delivery.Short()))
+	return s.transfers.add(j, cmp.Or(s.client.Label(f.Delivery).Heading(), "Delivery "+f.Delivery.Short()))
 }

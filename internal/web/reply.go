@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"strconv"
 
+	"baton"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
-	"baton/internal/role/account"
 )
 
 const (
@@ -62,13 +62,13 @@ func change[In, Out any](work func(In) (Out, error)) http.Handler {
 }
 
 // about is [answer] for a query about the delivery that the path names.
-func about[T any](s *server, work func(context.Context, *account.Account, delivery.ID, *http.Request) (T, error)) http.Handler {
+func about[T any](work func(context.Context, baton.DeliveryID, *http.Request) (T, error)) http.Handler {
 	return answer(func(r *http.Request) (result T, err error) {
 		id, err := delivery.ParseID(r.PathValue("id"))
 		if err != nil {
 			return result, fault.NotFound.Errorf("no such delivery: %w", err)
 		}
-		return query(r.Context(), s, func(ctx context.Context, user *account.Account) (T, error) { return work(ctx, user, id, r) })
+		return query(r.Context(), func(ctx context.Context) (T, error) { return work(ctx, id, r) })
 	})
 }
 

@@ -16,11 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton"
 	"baton/internal/core/fault"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
-	"baton/internal/role/account"
 )
 
 //go:embed page
@@ -28,8 +25,8 @@ var pageFiles embed.FS
 
 // Config says whose page is served, and where.
 type Config struct {
-	Home *home.Home
-	Port int // 0 is any free one
+	Client *baton.Client // not locked
+	Port   int           // 0 is any free one
 	// Link gets a link that signs one browser in: first when the page is ready,
 	// and again each time that the last one was used.
 	Link func(url string)
@@ -37,8 +34,7 @@ type Config struct {
 
 // A server is one run of [Run].
 type server struct {
-	home      *home.Home
-	shared    *account.Account // its connections stay warm between queries
+	client    *baton.Client
 	gate      *gate
 	transfers *transfers
 	shelf     *shelf
@@ -47,7 +43,7 @@ type server struct {
 // Run serves the page until ctx ends. It then stops the transfers, which a later
 // run can resume. A second run in the same home fails, and names the first.
 func Run(ctx context.Context, config Config) error {
-	work, err := openTransfers(config.Home)
+	work, err := openTransfers(config.Client)
 	if err != nil {
 		return err
 	}
@@ -57,10 +53,8 @@ func Run(ctx context.Context, config Config) error {
 		return fault.WithHint(err, "choose another --port, or leave it out")
 	}
 	s := &server{
-		home: config.Home, shared: account.New(config.Home, new(transport.Link), nil),
-		gate: newGate(listener.Addr().String(), config.Link), transfers: work, shelf: newShelf(),
+		client: config.Client, gate: newGate(listener.Addr().String(), config.Link), transfers: work, shelf: newShelf(),
 	}
-	defer s.shared.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	site := &http.Server{
 		Handler: s.routes(), BaseContext: func(net.Listener) context.Context { return ctx },
@@ -85,13 +79,13 @@ func (s *server) routes() http.Handler {
 	api.Handle("POST /api/folder", change(browse))
 
 	api.Handle("GET /api/deliveries", answer(s.deliveries))
-	api.Handle("GET /api/deliveries/{id}", about(s, s.delivery))
-	api.Handle("GET /api/deliveries/{id}/label", about(s, s.label))
-	api.Handle("GET /api/deliveries/{id}/files", about(s, s.files))
-	api.Handle("GET /api/deliveries/{id}/custody", about(s, custody))
-	api.Handle("GET /api/deliveries/{id}/verdict", about(s, verdict))
-	api.Handle("GET /api/deliveries/{id}/evidence/{kind}", about(s, evidence))
-	api.Handle("POST /api/deliveries/{id}/{change}", about(s, s.edit))
+	api.Handle("GET /api/deliveries/{id}", about(s.delivery))
+	api.Handle("GET /api/deliveries/{id}/label", about(s.label))
+	api.Handle("GET /api/deliveries/{id}/files", about(s.files))
+	api.Handle("GET /api/deliveries/{id}/custody", about(s.custody))
+	api.Handle("GET /api/deliveries/{id}/verdict", about(s.verdict))
+	api.Handle("GET /api/deliveries/{id}/evidence/{kind}", about(s.evidence))
+	api.Handle("POST /api/deliveries/{id}/{change}", about(s.edit))
 
 	api.Handle("POST /api/send", change(s.send))
 	api.Handle("POST /api/receive", change(s.receive))
@@ -128,14 +122,9 @@ func serveFile(w http.ResponseWriter, r *http.Request) {
 // patience is how long a query goes on without progress.
 const patience = 11 * time.Second
 
-// query runs work as the user, and ends it once it stalls.
-func query[T any](ctx context.Context, s *server, work func(context.Context, *account.Account) (T, error)) (T, error) {
-	user := s.shared.Reporting(progress.New(func(string) {}))
-	ctx, cancel := user.Progress.Limit(ctx, patience)
-	defer cancel()
-	result, err := work(ctx, user)
-	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-		err = context.Cause(ctx)
-	}
-	return result, err
+// query runs work, and ends it once it stalls.
+func query[T any](ctx context.Context, work func(context.Context) (T, error)) (T, error) {
+	ctx, stop := baton.Observe(ctx, baton.Observer{Timeout: patience})
+	defer stop()
+	return work(ctx)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"baton"
 	"baton/internal/core/fault"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/home"
@@ -53,7 +54,7 @@ type transfer struct {
 type transfers struct {
 	file  transferFile
 	slots int
-	work  func(context.Context, job, *progress.Tracker) (outcome, error)
+	work  func(context.Context, job) (outcome, error)
 
 	saving  sync.Mutex // taken before mu
 	mu      sync.Mutex
@@ -63,15 +64,13 @@ type transfers struct {
 	changed chan struct{} // closed, and replaced, with each new version
 }
 
-func openTransfers(h *home.Home) (*transfers, error) {
-	file, list, err := openTransferFile(h)
+func openTransfers(client *baton.Client) (*transfers, error) {
+	file, list, err := openTransferFile(&home.Home{Dir: client.Identity().Home})
 	if err != nil {
 		return nil, err
 	}
 	ts := &transfers{file: file, slots: MaxRunning, list: list, version: 1, changed: make(chan struct{})}
-	ts.work = func(ctx context.Context, j job, tracker *progress.Tracker) (outcome, error) {
-		return j.run(ctx, h, tracker)
-	}
+	ts.work = func(ctx context.Context, j job) (outcome, error) { return j.run(ctx, client) }
 	if transport.MaxFlows() < fewFlows {
 		ts.slots = 1
 	}
@@ -133,7 +132,7 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 	j, tracker := t.Job, t.tracker
 	j.begun = t.Delivery
 	return func() {
-		result, err := ts.work(ctx, j, tracker)
+		result, err := ts.work(progress.With(ctx, tracker), j)
 		_ = ts.update(func() (*transfer, error) {
 			t.finish(result, err, ctx.Err() != nil)
 			ts.absorb(t)
@@ -150,7 +149,7 @@ func (t *transfer) finish(result outcome, err error, cut bool) {
 	switch {
 	case err == nil:
 		t.State, t.Outcome, t.Job = done, &result, job{}
-	case errors.Is(err, errCancelled):
+	case errors.Is(err, baton.ErrCancelled):
 		t.State, t.Job = cancelled, job{}
 	case cut:
 		t.State = stopped

@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 
 	"baton/internal/core/fault"
-	"baton/internal/mech/progress"
 )
 
 func TestTransfersTakeTurnsAndOutliveTheProgram(t *testing.T) {
@@ -36,7 +35,7 @@ func TestTransfersTakeTurnsAndOutliveTheProgram(t *testing.T) {
 			}
 		}
 		ends := []chan error{make(chan error), make(chan error), make(chan error), make(chan error), make(chan error)}
-		ts.slots, ts.work = 2, func(ctx context.Context, j job, _ *progress.Tracker) (outcome, error) {
+		ts.slots, ts.work = 2, func(ctx context.Context, j job) (outcome, error) {
 			select {
 			case err := <-ends[j.Send.Copies]:
 				return outcome{}, err

@@ -3,14 +3,14 @@
 package output
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+
+	"baton/internal/core/printable"
 )
 
 const jsonFlag = "json"
@@ -79,19 +79,9 @@ func (p Printer) Notef(format string, args ...any) {
 func (p Printer) Warn(message string) { p.Notef("baton: warning: %s", message) }
 
 func (p Printer) writeJSON(kind string, value any) error {
-	var object bytes.Buffer
-	encoder := json.NewEncoder(&object)
-	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(value); err != nil {
-		return err
+	line, err := printable.JSONLine(kind, value)
+	if err == nil {
+		_, err = p.Out.Write(line)
 	}
-	fields, isObject := strings.CutPrefix(object.String(), "{")
-	if !isObject {
-		return fmt.Errorf("a result of type %T is no JSON object", value)
-	}
-	if !strings.HasPrefix(fields, "}") {
-		fields = "," + fields
-	}
-	_, err := fmt.Fprintf(p.Out, `{"type":%q%s`, kind, escapeJSON(fields))
 	return err
 }

@@ -47,7 +47,7 @@ func Track[T any](cmd *cobra.Command, patience time.Duration, work func(context.
 	defer stop()
 	ctx, cancel := limit(cmd, tracker, patience)
 	defer cancel()
-	result, err := work(ctx, tracker)
+	result, err := work(progress.With(ctx, tracker), tracker)
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = context.Cause(ctx)
 	}

@@ -129,7 +129,7 @@ func (s *story) receivePartThenAll() {
 	s.click(title)
 	s.see("Please sign by Friday.", "453 files")
 	s.click("Check now")
-	s.see("Every lot has 3 copies")
+	s.see("It has every copy")
 	s.wantState(s.bob, "waiting")
 
 	s.click("audio")
@@ -177,7 +177,7 @@ func (s *story) follow() {
 	s.see("1 of 3 signed")
 	s.shoot("sent")
 	s.click(title)
-	s.see("Every lot has 3 copies", "europe")
+	s.see("It has every copy", "europe")
 	s.click("Add")
 	s.click("dave")
 	s.click("Add")

@@ -178,14 +178,3 @@ func (l List) write(to io.Writer, sums []uint64, now time.Time) error {
 	_, _ = out.WriteString("\n</hashlist>\n")
 	return errors.Join(err, out.Flush())
 }
-
-// Wrote reports whether file is a list that was saved with this comment.
-func Wrote(file, comment string) bool {
-	f, err := os.Open(file)
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	start, _ := io.ReadAll(io.LimitReader(f, 2<<10))
-	return strings.HasPrefix(string(start), opening) && strings.Contains(string(start), "<comment>"+comment+"</comment>")
-}

@@ -1,11 +1,10 @@
 // Package account is a user's view of the network: the deliveries that concern
-// the user, and what their records say. The command line and the web page both
-// stand on it. Its calls wait out passing trouble until their context ends.
+// the user, and what their records say. The public package
+// stands on it. Its calls wait out passing trouble until their context ends.
 package account
 
 import (
 	"context"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -30,7 +29,8 @@ type Account struct {
 	Records  *quorum.Client
 	Progress *progress.Tracker
 
-	ahead ahead
+	ahead    ahead
+	borrowed bool // its connections are another account's
 }
 
 // New returns the account of h's user. It counts its bytes on link and reports
@@ -42,13 +42,14 @@ func New(h *home.Home, link *transport.Link, tracker *progress.Tracker) *Account
 
 // Reporting returns an account that shares a's connections and reports to tracker.
 func (a *Account) Reporting(tracker *progress.Tracker) *Account {
-	return &Account{Home: a.Home, Client: a.Client, Records: a.Records, Progress: tracker}
+	return &Account{Home: a.Home, Client: a.Client, Records: a.Records, Progress: tracker, borrowed: true}
 }
 
-// Close drops the account's connections.
+// Close ends the account's work, and drops the connections that are its own.
 func (a *Account) Close() {
-	a.ahead.close()
-	a.Client.Close()
+	if a.ahead.close(); !a.borrowed {
+		a.Client.Close()
+	}
 }
 
 // Find returns the delivery that text names: its id, its root, or a unique
@@ -108,23 +109,14 @@ func (a *Account) Prove(ctx context.Context, id delivery.ID) (*record.Record, er
 	return progress.Await(ctx, a.Progress, func() (*record.Record, error) { return a.Records.Prove(ctx, id) })
 }
 
-// Send hands off the package that options describe, as this user, and keeps its
-// label in the home.
-func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Result, error) {
-	options.Home, options.Client, options.Progress = a.Home, a.Client, a.Progress
-	a.noteLinks(options.ToLinks)
-	sent, err := sender.Send(ctx, options)
-	if err == nil && sent.Repeated {
-		sent, err = a.confirmRepeat(ctx, options, sent)
+// KeepLabel notes what a delivery is called, for the user's own lists.
+func (a *Account) KeepLabel(id delivery.ID, written label.Label) {
+	if label.Of(a.Home, id) == written {
+		return
 	}
-	if err != nil {
-		return sent, err
-	}
-	path, _ := filepath.Abs(options.Path) // the send has done the same
-	if err := label.Keep(a.Home, sent.Delivery, label.New(path, options.Title, options.Note)); err != nil {
+	if err := label.Keep(a.Home, id, written); err != nil {
 		a.Progress.Warn("the title is not kept for your own lists: " + err.Error())
 	}
-	return sent, nil
 }
 
 // Editor returns what changes this user's deliveries.

@@ -13,6 +13,7 @@ import (
 type Custody struct {
 	Delivery       delivery.ID       `json:"delivery"`
 	Verdict        placement.Verdict `json:"verdict"` // or [Uploading] or [Released]
+	Text           string            `json:"text"`    // what the verdict means
 	Lots           int               `json:"lots"`
 	Copies         int               `json:"copies"` // that the sender asked for
 	MinCopies      int               `json:"min_copies"`
@@ -28,6 +29,19 @@ const (
 	Uploading placement.Verdict = "uploading"
 	Released  placement.Verdict = "released"
 )
+
+// Explain returns what a verdict means for the user, as words that can follow it after a colon.
+func Explain(v placement.Verdict) string {
+	return map[placement.Verdict]string{
+		placement.Safe:       "it has every copy that the sender asked for",
+		placement.Short:      "it can be received, and the relays make the missing copies where there is room",
+		placement.Endangered: "it can be received now, but parts of it are down to one copy or to parity",
+		placement.Lost:       "parts of it can be neither read nor rebuilt; unless their holders return, it must be sent again",
+		Unknown:              "the relays could not be asked in time",
+		Uploading:            "the sender has not handed it off yet",
+		Released:             "the delivery has ended, and the relays delete it",
+	}[v]
+}
 
 // A Holder is a relay that has signed for lots.
 type Holder struct {
@@ -57,6 +71,7 @@ func custodyOf(id delivery.ID, report recipient.CustodyReport) Custody {
 	case !report.HandedOff:
 		c.Verdict, c.EndangeredLots, c.LostLots = Uploading, 0, 0
 	}
+	c.Text = Explain(c.Verdict)
 	for _, h := range report.Holders {
 		c.Holders = append(c.Holders, Holder{h.ID, h.Lots, h.Addr, h.Volunteer, h.Region, h.Draining})
 	}

@@ -19,16 +19,16 @@ import (
 
 // Who names recipients in the user's words.
 type Who struct {
-	To    []string // as for [People]
-	Files []string
-	Teams []WhoInTeam
-	Links []string // a name for each house that has not joined
+	People []string // contacts, ids and @groups, several to an element if commas part them
+	Lists  []string // text or CSV files that list people
+	Teams  []Team
+	Links  []string // a name for each house that has not joined
 }
 
-// WhoInTeam is a team's name, and its members as for [People].
-type WhoInTeam struct {
+// A Team is a house for which any one member signs.
+type Team struct {
 	Name    string
-	Members []string
+	Members []string // as the People of [Who]
 }
 
 // Address returns whom who stands for. A name that is no contact yet may be that of
@@ -45,11 +45,11 @@ func (a *Account) Address(ctx context.Context, who Who) (sender.Addressees, erro
 }
 
 func (a *Account) address(who Who) (to sender.Addressees, err error) {
-	if to.To, err = People(a.Home, who.To, who.Files...); err != nil {
+	if to.To, err = a.Home.People(who.People, who.Lists...); err != nil {
 		return to, err
 	}
 	for _, team := range who.Teams {
-		members, err := People(a.Home, team.Members)
+		members, err := a.Home.People(team.Members)
 		if err != nil {
 			return to, err
 		}
@@ -71,7 +71,7 @@ func (a *Account) Add(ctx context.Context, id delivery.ID, who Who) ([]sender.Li
 }
 
 // Revoke is [sender.Editor.Revoke] in the user's words. The name of one of the delivery's
-// links or teams will also do in To, and a team with no members stands for all of them.
+// links or teams will also do in People, and a team with no members stands for all of them.
 func (a *Account) Revoke(ctx context.Context, id delivery.ID, who Who) error {
 	known, err := a.Read(ctx, id, "")
 	if err != nil {
@@ -99,7 +99,7 @@ func (a *Account) revoked(known *record.Record, who Who) (ids []identity.ID, _ e
 		}
 		return found
 	}
-	people, houses := slices.DeleteFunc(strings.Split(strings.Join(who.To, ","), ","), house), slices.Clone(who.Links)
+	people, houses := slices.DeleteFunc(strings.Split(strings.Join(who.People, ","), ","), house), slices.Clone(who.Links)
 	for _, team := range who.Teams {
 		if people = append(people, team.Members...); len(team.Members) == 0 {
 			houses = append(houses, team.Name)
@@ -112,6 +112,6 @@ func (a *Account) revoked(known *record.Record, who Who) (ids []identity.ID, _ e
 			return nil, fault.Usage.Errorf("delivery %s has no link or team \"%s\"", known.ID.Short(), printable.Text(name))
 		}
 	}
-	more, err := People(a.Home, people, who.Files...)
+	more, err := a.Home.People(people, who.Lists...)
 	return append(ids, more...), err
 }

@@ -5,7 +5,6 @@ package report
 import (
 	"bytes"
 	"cmp"
-	"context"
 	_ "embed" // the page's template
 	"encoding/base64"
 	"fmt"
@@ -15,12 +14,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
-	"baton/internal/mech/label"
 	"baton/internal/role/account"
 )
 
@@ -39,19 +36,6 @@ func New(r *record.Record, net *network.Network, viewer account.Viewer, title st
 		net = r.Signers
 	}
 	return Report{viewer.Status(r), net, title, now, r.Proof()}
-}
-
-// Read returns the report of a delivery as its record stands now.
-func Read(ctx context.Context, user *account.Account, id delivery.ID) (Report, error) {
-	viewer, err := user.Viewer()
-	if err != nil {
-		return Report{}, err
-	}
-	read, err := user.Prove(ctx, id)
-	if err != nil {
-		return Report{}, err
-	}
-	return New(read, user.Home.Network, viewer, label.Of(user.Home, id).Heading(), time.Now()), nil
 }
 
 // Proof returns the proof that the report rests on.
@@ -94,11 +78,6 @@ func (r Report) HTML() ([]byte, error) {
 		template.URL("data:application/octet-stream;base64," + base64.StdEncoding.EncodeToString(r.proof)), //nolint:gosec // base64 can't leave the attribute
 	})
 	return out.Bytes(), err
-}
-
-// Wrote reports whether a file that begins with start is a report's page or table.
-func Wrote(start []byte) bool {
-	return bytes.HasPrefix(start, []byte(pageStart)) || bytes.HasPrefix(start, []byte(tableStart))
 }
 
 func when(at time.Time) string {

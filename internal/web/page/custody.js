@@ -30,15 +30,9 @@ function regions(held) {
 }
 
 function verdict(held) {
-  const short = `${count(held.short_lots, "lot has", "lots have")} fewer than ${count(held.copies, "copy", "copies")}`;
-  return {
-    safe: [badge("good", "Safe"), `Every lot has ${count(held.min_copies, "copy", "copies")} or more.`],
-    short: [badge("warn", "Short"), `${short}. The relays mend this.`],
-    endangered: [badge("bad", "Endangered"), `It can be received now, but ${count(held.endangered_lots, "lot is", "lots are")} down to one copy or to parity.`],
-    lost: [badge("bad", "Lost"), `${count(held.lost_lots, "lot has", "lots have")} no holder that answers. Unless holders return, it must be sent again.`],
-    uploading: [badge("warn", "Uploading"), "The sender has not handed it off yet."],
-    released: [badge("quiet", "Released"), "The delivery has ended, and the relays delete it."],
-  }[held.verdict];
+  const sentence = (text) => text[0].toUpperCase() + text.slice(1);
+  const tone = { safe: "good", short: "warn", uploading: "warn", released: "quiet" }[held.verdict] ?? "bad";
+  return [badge(tone, sentence(held.verdict)), `${sentence(held.text)}.`];
 }
 
 const verdicts = new Map(); // by delivery: its danger, if any, and when that was asked

@@ -1,17 +1,14 @@
-package account
+package home
 
 import (
 	"strings"
 
-	"baton/internal/core/fault"
 	"baton/internal/core/identity"
-	"baton/internal/core/statement"
-	"baton/internal/mech/home"
 )
 
 // People returns the distinct ids that who and the lists in files stand for.
 // who has contacts, ids and @groups, several to an element if commas part them.
-func People(h *home.Home, who []string, files ...string) (ids []identity.ID, err error) {
+func (h *Home) People(who []string, files ...string) (ids []identity.ID, err error) {
 	book, err := h.Book()
 	if err != nil {
 		return nil, err
@@ -44,13 +41,4 @@ func People(h *home.Home, who []string, files ...string) (ids []identity.ID, err
 		}
 	}
 	return ids, nil
-}
-
-// Recipients is [People] for as many as a delivery can have.
-func Recipients(h *home.Home, who []string, files ...string) ([]identity.ID, error) {
-	ids, err := People(h, who, files...)
-	if err == nil && (len(ids) == 0 || len(ids) > statement.MaxRecipients) {
-		return nil, fault.Usage.Errorf("%d recipients are named; a delivery has 1 to %d", len(ids), statement.MaxRecipients)
-	}
-	return ids, err
 }

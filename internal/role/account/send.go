@@ -11,13 +11,14 @@ import (
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/mech/disk"
+	"baton/internal/mech/label"
 	"baton/internal/role/sender"
 )
 
-// SendChecked is [Account.Send] for a path that a person chose. It leaves out the
+// Send hands off the package that options describe, and keeps its label. It leaves out the
 // user's home, and refuses a source that lies where a drive belongs and none is
 // mounted. It knows those places from earlier transfers, and from the system's table.
-func (a *Account) SendChecked(ctx context.Context, options sender.Options) (sender.Result, error) {
+func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Result, error) {
 	drives := a.drives()
 	var notes []string
 	for _, given := range sources(options) {
@@ -33,10 +34,13 @@ func (a *Account) SendChecked(ctx context.Context, options sender.Options) (send
 			}
 		}
 	}
-	sent, err := a.Send(ctx, a.withoutHome(options))
+	a.noteLinks(options.ToLinks)
+	sent, err := a.sendUnlessHeld(ctx, a.withoutHome(options))
 	if err != nil {
 		return sent, err
 	}
+	path, _ := filepath.Abs(options.Path) // the send has done the same
+	a.KeepLabel(sent.Delivery, label.New(path, options.Title, options.Note))
 	for _, note := range notes {
 		_ = os.Remove(note) // at worst --again is needed once more
 	}
@@ -46,7 +50,7 @@ func (a *Account) SendChecked(ctx context.Context, options sender.Options) (send
 	return sent, nil
 }
 
-// Preview returns the listing that [Account.SendChecked] would send. It calls no node.
+// Preview returns the listing that [Account.Send] would send. It calls no node.
 func (a *Account) Preview(ctx context.Context, options sender.Options) (*listing.Listing, error) {
 	options = a.withoutHome(options)
 	options.Progress = a.Progress

@@ -1,0 +1,210 @@
+package baton
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/mech/home"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/transport"
+	"baton/internal/role/account"
+)
+
+// A Client acts as the user of one home. It is safe for concurrent use, also beside
+// other programs in that home. Each send or receive takes up to 240 MiB of buffers.
+type Client struct {
+	home *home.Home
+
+	mu     sync.Mutex
+	shared *account.Account // its connections stay warm between queries
+}
+
+// Open opens the home in dir. An empty dir is $BATON_HOME, or else the
+// folder baton in the user's config folder. The caller closes the client.
+func Open(dir string) (*Client, error) { return open(dir, home.Peek) }
+
+// Join is [Open] for a home that it makes by spending an invite. Repeating it changes nothing.
+func Join(ctx context.Context, dir, invite string) (*Client, error) {
+	token, err := network.ParseToken(invite)
+	if err != nil {
+		return nil, public(err)
+	}
+	return open(dir, func(dir string) (*home.Home, error) { return home.Join(ctx, dir, token, progress.From(ctx)) })
+}
+
+// Visit is [Open] for one who has a link. If dir holds no home it makes a guest's,
+// which can receive and sign, but not send. It does not use the link.
+func Visit(dir, link string) (*Client, error) {
+	parsed, err := network.ParseDeliveryLink(link)
+	if err != nil {
+		return nil, public(err)
+	}
+	return open(dir, func(dir string) (*home.Home, error) { return home.PeekOrVisit(dir, parsed) })
+}
+
+// IsLink reports whether text is meant as a link, be it a whole one or not.
+func IsLink(text string) bool { return network.IsDeliveryLink(text) }
+
+func open(dir string, read func(dir string) (*home.Home, error)) (_ *Client, err error) {
+	c := &Client{}
+	if dir == "" {
+		dir, err = home.DefaultDir()
+	}
+	if err == nil {
+		c.home, err = read(dir)
+	}
+	if err != nil {
+		return nil, public(err)
+	}
+	return c, nil
+}
+
+// Close drops the client's connections. No call may be running.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.shared != nil {
+		c.shared.Close()
+		c.shared = nil
+	}
+}
+
+// Locked reports whether the key needs [Client.Unlock]. Until then, calls that
+// use the network fail with [ErrLocked].
+func (c *Client) Locked() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.home.Key == nil
+}
+
+// Unlock opens a key that is protected by a passphrase, for this client.
+func (c *Client) Unlock(passphrase string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.home.Key != nil {
+		return nil
+	}
+	return public(c.home.Unlock(passphrase))
+}
+
+// An Identity says who a client is.
+type Identity struct {
+	ID          ID
+	Network     ID
+	NetworkName string
+	Guest       bool   // it has only used links, and can't send
+	Home        string // the folder
+}
+
+// Identity returns who c acts as.
+func (c *Client) Identity() Identity {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return Identity{c.home.ID(), c.home.Network.ID, c.home.Network.Name, c.home.Guest(), c.home.Dir}
+}
+
+// Contacts returns the user's names for ids.
+func (c *Client) Contacts() (map[string]ID, error) {
+	contacts, err := c.home.Contacts()
+	return contacts, public(err)
+}
+
+// Groups returns the members of each of the user's groups.
+func (c *Client) Groups() (map[string][]string, error) {
+	groups, err := c.home.Groups()
+	return groups, public(err)
+}
+
+// People returns the distinct ids that contacts, ids and @groups stand for.
+func (c *Client) People(who ...string) ([]ID, error) {
+	ids, err := c.home.People(who)
+	return ids, public(err)
+}
+
+// AddContact gives an id a name, unless that is in use for another, and returns the id.
+func (c *Client) AddContact(name, id string) (ID, error) {
+	if err := home.CheckName(name); err != nil {
+		return ID{}, public(err)
+	}
+	parsed, err := identity.ParseID(id)
+	if err == nil {
+		err = c.home.EditContacts(func(all home.Contacts) error { return all.Add(name, parsed) })
+	}
+	return parsed, public(err)
+}
+
+// RemoveContact forgets a name, and returns the id that it stood for.
+func (c *Client) RemoveContact(name string) (id ID, err error) {
+	err = c.home.EditContacts(func(all home.Contacts) error {
+		id = all[name]
+		return all.Remove(name)
+	})
+	return id, public(err)
+}
+
+// An opener returns an account for one call, which closes it.
+type opener func(*progress.Tracker) (*account.Account, error)
+
+var errLocked = fault.Usage.Wrap(ErrLocked)
+
+// query opens an account on the client's own connections.
+func (c *Client) query(tracker *progress.Tracker) (*account.Account, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.home.Key == nil {
+		return nil, errLocked
+	} else if c.shared == nil {
+		c.shared = account.New(c.home, new(transport.Link), nil)
+	}
+	return c.shared.Reporting(tracker), nil
+}
+
+// transfer opens an account with connections of its own, whose bytes are counted and limited.
+func (c *Client) transfer(bytesPerSecond int64) opener {
+	return func(tracker *progress.Tracker) (*account.Account, error) {
+		if c.Locked() {
+			return nil, errLocked
+		} else if bytesPerSecond < 0 {
+			return nil, fault.Usage.Errorf("the speed limit can't be negative")
+		}
+		return account.New(c.home, transport.NewLink(bytesPerSecond, bytesPerSecond), tracker), nil
+	}
+}
+
+// call runs work as the user. If ctx cuts it short, it fails with the cause.
+func call[T any](ctx context.Context, open opener, work func(*account.Account) (T, error)) (result T, _ error) {
+	user, err := open(progress.From(ctx))
+	if err != nil {
+		return result, public(err)
+	}
+	defer user.Close()
+	if result, err = work(user); ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	return result, public(err)
+}
+
+// on is [call] for a query or a change of the delivery that text names.
+func on[T any](ctx context.Context, c *Client, text string, work func(*account.Account, DeliveryID) (T, error)) (T, error) {
+	return call(ctx, c.query, func(user *account.Account) (T, error) { return find(ctx, user, text, work) })
+}
+
+// onPackage is [on] for work that calls relays. It fetches the roster meanwhile.
+func onPackage[T any](ctx context.Context, c *Client, text string, work func(*account.Account, DeliveryID) (T, error)) (T, error) {
+	return call(ctx, c.query, func(user *account.Account) (T, error) {
+		user.AskRoster(ctx)
+		return find(ctx, user, text, work)
+	})
+}
+
+func find[T any](ctx context.Context, user *account.Account, text string, work func(*account.Account, DeliveryID) (T, error)) (none T, _ error) {
+	id, err := user.Find(ctx, text)
+	if err != nil {
+		return none, err
+	}
+	return work(user, id)
+}

@@ -1,0 +1,220 @@
+package baton
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+	"baton/internal/mech/notify"
+	"baton/internal/role/account"
+	"baton/internal/role/watch"
+)
+
+// An EventKind says what has happened to a delivery.
+type EventKind = account.EventKind
+
+// What [Client.Watch] tells of.
+const (
+	EventArrived   = watch.Arrived   // from a trusted sender, and ready to fetch
+	EventUntrusted = watch.Untrusted // from anyone else, and left alone
+	EventReceived  = watch.Received  // verified, and the receipt is on record
+	EventFailed    = watch.Failed    // the first try that failed
+	EventEnded     = watch.Ended     // cancelled, expired or revoked after it arrived
+)
+
+// What [Client.Wait] tells of.
+const (
+	EventHandedOff       = account.HandedOff
+	EventCollected       = account.Collected // this and the next three are about one recipient
+	EventSigned          = account.Signed
+	EventRecipientFailed = account.RecipientFailed
+	EventRevoked         = account.Revoked
+	EventEndangered      = account.Endangered
+	EventLost            = account.Lost
+	EventDelivered       = account.Delivered
+	EventCancelled       = account.Cancelled
+	EventExpired         = account.Expired
+)
+
+// An Event is one thing that has happened to a delivery.
+type Event struct {
+	Kind     EventKind  `json:"event"`
+	ID       string     `json:"id"`   // the same whenever it is told
+	Time     time.Time  `json:"time"` // when it was noticed
+	Text     string     `json:"text"` // one line, with nothing that another user wrote
+	Delivery DeliveryID `json:"delivery"`
+	Root     string     `json:"root"`
+	From     ID         `json:"from"`
+	FromName string     `json:"from_name,omitempty"`
+	Bytes    int64      `json:"bytes"`
+
+	Recipient *Recipient `json:"recipient,omitempty"`
+	Path      string     `json:"-"` // of what was received
+	Title     string     `json:"title,omitempty"`
+	HashList  string     `json:"mhl,omitempty"`
+	Error     string     `json:"error,omitempty"`
+	Code      int        `json:"code,omitempty"` // as in [Error]
+}
+
+// An eventLine is an event in JSON, which can't hold every path as it is.
+type eventLine struct {
+	Event
+	*printable.Path
+}
+
+// JSON returns e as commands and webhooks get it: one line.
+func (e Event) JSON() ([]byte, error) {
+	line := eventLine{Event: e}
+	if e.Path != "" {
+		line.Path = new(printable.NewPath(e.Path))
+	}
+	return printable.JSONLine("event", line)
+}
+
+func newEvent(e watch.Event) Event {
+	s := e.Status
+	shown := Event{
+		Kind: e.Kind, ID: e.ID(), Time: time.Now().UTC().Truncate(time.Millisecond),
+		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Bytes: s.Bytes,
+		Recipient: e.About, Path: e.Path, Title: e.Title, HashList: e.HashList,
+	}
+	shown.Text = fmt.Sprintf("%s: delivery %s, %s from %s", e.Kind, s.Delivery.Short(), humanize.Bytes(uint64(s.Bytes)), shown.sender())
+	if e.About != nil {
+		shown.Text = fmt.Sprintf("%s: %s, delivery %s", e.Kind, shown.recipient(), s.Delivery.Short())
+	}
+	if e.Err != nil {
+		shown.Error, shown.Code = e.Err.Error(), int(fault.ClassOf(e.Err))
+	}
+	return shown
+}
+
+func (e Event) sender() string { return printable.Text(cmp.Or(e.FromName, e.From.String())) }
+
+func (e Event) recipient() string {
+	if e.Recipient == nil {
+		return ""
+	}
+	return printable.Text(cmp.Or(e.Recipient.Name, e.Recipient.ID.String()))
+}
+
+// Hooks say who is told of events. An event is on disk until each hook has had it, so a hook
+// gets its events in order and at least once, also across runs. A slow one holds up nothing else.
+type Hooks struct {
+	// Func is called again soon if it returns [ErrLater]. After any other error later events
+	// go ahead, and that one is repeated each hour and in the next run.
+	Func func(context.Context, Event) error
+	// Exec is a program and Webhook a URL, as docs/unattended.md describes them.
+	Exec, Webhook string
+	Output        io.Writer // gets the program's output
+}
+
+func (h Hooks) list() (hooks []notify.Hook, err error) {
+	if h.Func != nil {
+		hooks = append(hooks, funcHook(h.Func))
+	}
+	if h.Exec != "" {
+		hook, err := notify.Command(h.Exec, h.Output)
+		if err != nil {
+			return nil, err
+		}
+		hooks = append(hooks, hook)
+	}
+	if h.Webhook != "" {
+		hook, err := notify.Webhook(h.Webhook)
+		if err != nil {
+			return nil, err
+		}
+		hooks = append(hooks, hook)
+	}
+	return hooks, nil
+}
+
+type funcHook func(context.Context, Event) error
+
+func (funcHook) Kind() string { return "function" }
+
+func (f funcHook) Tell(ctx context.Context, m notify.Message) error {
+	var line eventLine
+	if err := json.Unmarshal(m.Body, &line); err != nil {
+		return err
+	}
+	if line.Path != nil {
+		line.Event.Path = line.Exact()
+	}
+	return f(ctx, line.Event)
+}
+
+// openOutbox opens the outbox of the work that kind and subject name.
+func openOutbox(ctx context.Context, user *account.Account, kind, subject string, hooks []notify.Hook) (*notify.Outbox, error) {
+	dir, err := user.Home.WorkDir(kind, digest.Sum("outbox", []byte(subject)).String())
+	if err != nil {
+		return nil, err
+	}
+	return notify.Open(ctx, dir, "baton "+kind, user.Progress, hooks...)
+}
+
+// post queues an event for the hooks.
+func post(outbox *notify.Outbox, e Event) error {
+	body, err := e.JSON()
+	if err != nil {
+		return err
+	}
+	m := notify.Message{ID: e.ID, Body: body}
+	for _, variable := range []string{
+		"EVENT=" + string(e.Kind), "EVENT_ID=" + e.ID, "DELIVERY=" + e.Delivery.String(), "FROM=" + e.sender(), "RECIPIENT=" + e.recipient(),
+		"PATH=" + e.Path, "TITLE=" + printable.Text(e.Title), "MHL=" + e.HashList,
+	} {
+		m.Env = append(m.Env, []byte("BATON_"+variable))
+	}
+	return outbox.Post(m)
+}
+
+// WaitOptions are those of [Client.Wait]. None is needed.
+type WaitOptions struct {
+	Hooks
+	Node string // as for [Client.StatusAt]
+}
+
+// Wait returns a delivery's record once every recipient has signed, and fails if it ends in another
+// way or a hook fails. It returns only when the hooks have been told all. Called again with the same
+// hooks, it tells only of what they have not taken. A recipient's step counts as progress.
+func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Status, error) {
+	hooks, err := o.list()
+	if err != nil {
+		return Status{}, public(err)
+	}
+	return on(ctx, c, delivery, func(user *account.Account, id DeliveryID) (Status, error) {
+		if len(hooks) == 0 {
+			return user.AwaitDelivered(ctx, id, o.Node, func(Status) error { return nil })
+		}
+		outbox, err := openOutbox(ctx, user, "status", fmt.Sprintf("%s{%q %q}", id, o.Exec, o.Webhook), hooks)
+		if err != nil {
+			return Status{}, err
+		}
+		defer outbox.Close()
+		status, err := user.AwaitDelivered(ctx, id, o.Node, func(s Status) error {
+			for _, e := range s.Events() {
+				if outbox.Posted(e.ID()) {
+					continue
+				} else if err := post(outbox, newEvent(watch.Event{Event: e})); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if ctx.Err() == nil {
+			user.Progress.Phase(tellingLast, 0)
+		}
+		return status, cmp.Or(outbox.Drain(ctx), err, outbox.Failure())
+	})
+}
+
+const tellingLast = "telling of the last events"

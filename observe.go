@@ -1,0 +1,58 @@
+package baton
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"baton/internal/mech/progress"
+)
+
+// Progress is the state of a call at one moment: its Phase, the bytes Done of its Total, any passing
+// trouble that it is Waiting out, and its Delivery once that is known. Total is 0 in a phase without measure.
+type Progress = progress.Snapshot
+
+// An Observer follows calls. Any field may be left out.
+type Observer struct {
+	// Progress gets the state when it has changed, five times a second at most, and last at the end.
+	Progress func(Progress)
+	// Warning gets what the user should know, though the work goes on. It must not block.
+	Warning func(message string)
+	// Timeout ends the context after this long without progress. The call then fails with [ErrLater].
+	Timeout time.Duration
+}
+
+const observeEvery = 200 * time.Millisecond
+
+// Observe returns a context whose calls, made one after another, report to o. No two of o's
+// functions run at once. stop ends the context, and returns when o has had its last report.
+func Observe(ctx context.Context, o Observer) (_ context.Context, stop func()) {
+	var turn sync.Mutex
+	tracker := progress.New(func(message string) {
+		turn.Lock()
+		defer turn.Unlock()
+		if o.Warning != nil {
+			o.Warning(message)
+		}
+	})
+	ctx, cancel := tracker.Limit(progress.With(ctx, tracker), o.Timeout)
+	var reporter sync.WaitGroup
+	stopped, markStopped := context.WithCancel(context.WithoutCancel(ctx))
+	reporter.Go(func() {
+		var last Progress
+		for more := o.Progress != nil; more; {
+			more = progress.Sleep(stopped, observeEvery) == nil
+			turn.Lock()
+			if now := tracker.Snapshot(); now != last {
+				last = now
+				o.Progress(now)
+			}
+			turn.Unlock()
+		}
+	})
+	return ctx, func() {
+		cancel()
+		markStopped()
+		reporter.Wait()
+	}
+}

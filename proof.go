@@ -1,0 +1,180 @@
+package baton
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/opening"
+	"baton/internal/core/printable"
+	"baton/internal/core/record"
+	"baton/internal/mech/disk"
+	"baton/internal/mech/progress"
+	"baton/internal/role/account"
+	"baton/internal/role/recipient"
+	"baton/internal/role/report"
+)
+
+// A Proof is a record that a quorum of record nodes has signed. It is genuine: its
+// status says who had signed when it was made, under the names that the network gave them.
+type Proof struct {
+	Status  Status
+	Signers Signers
+
+	data   []byte
+	record *record.Record
+	opened *opening.Opening // nil without files
+	net    *network.Network
+}
+
+// Signers are the record nodes behind a proof.
+type Signers struct {
+	Network       ID
+	Nodes, Quorum int    // at least Quorum of the Nodes signed
+	Epoch         uint64 // of those nodes
+	Present       uint64 // the network's epoch as far as is known; if it is later, they are retired
+}
+
+// Prove returns a delivery's proof, also after the data is gone. A recipient's shows only itself.
+// withFiles adds what an outsider needs for [Proof.CheckFiles], and shows the files' names
+// and sizes to anyone. That needs the home that sent or received the package.
+func (c *Client) Prove(ctx context.Context, delivery string, withFiles bool) (*Proof, error) {
+	return on(ctx, c, delivery, func(user *account.Account, id DeliveryID) (*Proof, error) {
+		proven, err := user.Prove(ctx, id)
+		if err != nil {
+			return nil, err
+		} else if !withFiles {
+			return newProof(proven.Proof(), proven, nil, c.home.Network), nil
+		}
+		data, err := user.WithFiles(ctx, proven)
+		if err != nil {
+			return nil, err
+		}
+		_, opened, err := opening.VerifyProof(data, c.home.Network)
+		return newProof(data, proven, opened, c.home.Network), err
+	})
+}
+
+func newProof(data []byte, proven *record.Record, opened *opening.Opening, net *network.Network) *Proof {
+	by := proven.Signers
+	return &Proof{account.Viewer{}.Status(proven), Signers{net.ID, len(by.Records), by.Quorum(), uint64(by.Epoch), uint64(net.Epoch)}, data, proven, opened, net}
+}
+
+// Verify reads the proof in a file, and fails with [ErrIntegrity] unless it is genuine. networkFile is
+// the network's public file, which should come from its operator rather than with the proof.
+func Verify(proofFile, networkFile string) (*Proof, error) {
+	data, err := readEvidence(networkFile)
+	if err != nil {
+		return nil, public(err)
+	}
+	net, err := network.Parse(data)
+	if err != nil {
+		return nil, public(fmt.Errorf("%s: %w", printable.Text(networkFile), err))
+	}
+	proof, err := readProof(proofFile, net)
+	return proof, public(err)
+}
+
+func readProof(path string, net *network.Network) (*Proof, error) {
+	data, err := readEvidence(path)
+	if err != nil {
+		return nil, err
+	}
+	proven, opened, err := opening.VerifyProof(data, net)
+	if err != nil {
+		return nil, fault.Integrity.Errorf("%s is no valid proof: %w", printable.Text(path), err)
+	}
+	return newProof(data, proven, opened, net), nil
+}
+
+func readEvidence(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fault.Local.Wrap(err)
+	}
+	defer file.Close()
+	buffered := bufio.NewReader(file)
+	start, _ := buffered.Peek(buffered.Size()) // the read below reports any failure
+	limit := opening.MaxBytes(start)
+	data, err := io.ReadAll(io.LimitReader(buffered, int64(limit)+1))
+	if len(data) > limit {
+		return nil, fault.Integrity.Errorf("%s is too large to be a proof or a network's file", printable.Text(path))
+	}
+	return data, fault.Local.Wrap(err)
+}
+
+// Bytes returns the proof as [Proof.Save] writes it.
+func (p *Proof) Bytes() []byte { return p.data }
+
+// Save writes the proof to a file. Without overwrite it replaces only another proof,
+// which the record nodes can always give again.
+func (p *Proof) Save(path string, overwrite bool) error {
+	if err := resolve(&path); err != nil {
+		return public(err)
+	}
+	err := disk.CheckPlace(path, "proof", overwrite, func() bool {
+		_, err := readProof(path, p.net)
+		return err == nil
+	})
+	if err == nil {
+		err = fault.Local.Wrap(disk.WriteFile(path, p.data, 0o644))
+	}
+	return public(err)
+}
+
+// CheckFiles reports whether the file or folder at path, whatever it is called now, has exactly
+// the names and bytes that were sent, and returns their listing. A difference is [ErrIntegrity].
+func (p *Proof) CheckFiles(ctx context.Context, path string) (*Listing, error) {
+	if err := resolve(&path); err != nil {
+		return nil, public(err)
+	}
+	list, err := recipient.VerifyFiles(ctx, p.record, p.opened, path, progress.From(ctx))
+	return list, public(err)
+}
+
+// A Report is a printable page that carries a proof, and a table for a spreadsheet.
+type Report struct {
+	Status Status // with the maker's names
+	made   report.Report
+}
+
+// Report returns the report of p. If maker is not nil and is on the proof's network,
+// the report has its title for the delivery, and its names for people.
+func (p *Proof) Report(maker *Client) (_ Report, err error) {
+	var viewer account.Viewer
+	var title string
+	if maker != nil && maker.home.Network.ID == p.net.ID {
+		viewer.ID, title = maker.Identity().ID, maker.Label(p.record.ID).Heading()
+		viewer.Contacts, err = maker.Contacts()
+	}
+	made := report.New(p.record, p.net, viewer, title, time.Now())
+	return Report{made.Status, made}, err
+}
+
+// HTML returns a page that loads nothing and runs no script.
+func (r Report) HTML() ([]byte, error) {
+	page, err := r.made.HTML()
+	return page, public(err)
+}
+
+// CSV returns a row for each recipient. No cell can act as a formula.
+func (r Report) CSV() ([]byte, error) {
+	table, err := r.made.CSV()
+	return table, public(err)
+}
+
+// Save writes the page to path, or to delivery-ID.html if that is empty, and the table beside it.
+// It returns both paths. Without overwrite it replaces only an earlier report.
+func (r Report) Save(path string, overwrite bool) (page, table string, err error) {
+	page = cmp.Or(path, r.made.Stem()+".html")
+	if err = resolve(&page); err == nil {
+		table, err = r.made.Save(page, overwrite)
+	}
+	return page, table, public(err)
+}

@@ -1,0 +1,155 @@
+package baton
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/mech/disk"
+	"baton/internal/mech/home"
+	"baton/internal/mech/label"
+	"baton/internal/mech/mhl"
+	"baton/internal/role/account"
+	"baton/internal/role/recipient"
+)
+
+// ReceiveOptions describe one receive. Only Out is needed.
+type ReceiveOptions struct {
+	Out       string // the folder that gets the package, under the sender's name for it
+	Overwrite bool   // replace files that are in the way
+	// Only and Entries choose a part of the package, by patterns and by indexes in its [Listing].
+	Only     []string
+	Entries  []int
+	HashList string // a file, outside the package, that gets an ASC MHL hash list
+	Limit    int64  // bytes a second; 0 is none
+}
+
+// A Receipt describes what [Client.Receive] left on disk.
+type Receipt struct {
+	Delivery      DeliveryID `json:"delivery"`
+	Root          Root       `json:"root"`
+	Bytes         int64      `json:"bytes"`          // of the chosen files
+	ReceivedBytes int64      `json:"received_bytes"` // by this call
+	Complete      bool       `json:"complete"`       // the receipt is on record; false for a part of the package
+	Path          string     `json:"path"`
+}
+
+// Receive downloads a delivery, which may be given as a link, and signs for it. It returns once every
+// byte is verified and synced under its final name and, for a whole package, the receipt is on record.
+func (c *Client) Receive(ctx context.Context, delivery string, o ReceiveOptions) (Receipt, error) {
+	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (got Receipt, err error) {
+		if o.Out == "" {
+			return got, fault.Usage.Errorf("no folder is named to receive into")
+		}
+		if err := resolve(&o.Out, &o.HashList); err != nil {
+			return got, err
+		}
+		if IsLink(delivery) {
+			if _, err := useLink(ctx, user, delivery); err != nil {
+				return got, err
+			}
+		}
+		user.AskRoster(ctx)
+		err = user.FindEarly(ctx, delivery, func(ctx context.Context, id DeliveryID) (err error) {
+			got, err = receive(ctx, user, id, o)
+			return err
+		})
+		return got, err
+	})
+}
+
+func receive(ctx context.Context, user *account.Account, id DeliveryID, o ReceiveOptions) (Receipt, error) {
+	options := user.Receiving(id)
+	options.Out, options.Overwrite, options.Only, options.Entries = o.Out, o.Overwrite, o.Only, o.Entries
+	var got recipient.Result
+	top := func(name string) string { return filepath.Join(o.Out, name) }
+	err := withHashList(ctx, user, id, o, top, func() (err error) {
+		got, err = user.Receive(ctx, options)
+		return err
+	})
+	return Receipt{got.Delivery, got.Root, got.Bytes, user.Client.Link().Received(), got.Complete, got.Path}, err
+}
+
+// UseLink makes the user the owner of a link, with no download. Its delivery is then in the inbox.
+// It fails with [ErrNotFound] if another home was first, or the sender has revoked it.
+func (c *Client) UseLink(ctx context.Context, link string) (DeliveryID, error) {
+	return call(ctx, c.query, func(user *account.Account) (DeliveryID, error) { return useLink(ctx, user, link) })
+}
+
+func useLink(ctx context.Context, user *account.Account, text string) (DeliveryID, error) {
+	link, err := network.ParseDeliveryLink(text)
+	if err == nil {
+		_, err = home.PeekOrVisit(user.Home.Dir, link) // which refuses another network's
+	}
+	if err != nil {
+		return DeliveryID{}, err
+	}
+	return user.UseLink(ctx, link)
+}
+
+// Files returns a delivery's title, note and files to a recipient. That does not count as collecting the key.
+func (c *Client) Files(ctx context.Context, delivery string) (id DeliveryID, _ *Listing, _ error) {
+	list, err := onPackage(ctx, c, delivery, func(user *account.Account, found DeliveryID) (*Listing, error) {
+		id = found
+		list, err := recipient.Preview(ctx, user.Receiving(id))
+		if err == nil {
+			user.KeepLabel(id, label.New(list.Name, list.Title, list.Note))
+		}
+		return list, err
+	})
+	return id, list, err
+}
+
+// Check reports whether the file or folder at path still has the bytes of a delivery that the user has
+// received, and then writes a hash list if that is named. It needs no relay. A difference is [ErrIntegrity].
+func (c *Client) Check(ctx context.Context, delivery, path, hashList string) (DeliveryID, error) {
+	return onPackage(ctx, c, delivery, func(user *account.Account, id DeliveryID) (DeliveryID, error) {
+		if err := resolve(&path, &hashList); err != nil {
+			return id, err
+		}
+		return id, withHashList(ctx, user, id, ReceiveOptions{HashList: hashList}, func(string) string { return path }, func() error {
+			return recipient.Check(ctx, user.Receiving(id), path)
+		})
+	})
+}
+
+// withHashList runs work, which leaves the package at top(name), and then writes
+// the hash list if o asks for one. What would stop that is found before work.
+func withHashList(ctx context.Context, user *account.Account, id DeliveryID, o ReceiveOptions, top func(name string) string, work func() error) error {
+	if o.HashList == "" {
+		return work()
+	}
+	list, err := previewHashList(ctx, user, id, o)
+	if err != nil {
+		return err
+	}
+	path := top(list.Listing.Name)
+	if err := list.CheckPlace(o.HashList, path); err != nil {
+		return err
+	}
+	if err := work(); err != nil {
+		return err
+	}
+	return list.Save(ctx, o.HashList, path, user.Progress)
+}
+
+// previewHashList returns the list of the files that o chooses.
+func previewHashList(ctx context.Context, user *account.Account, id DeliveryID, o ReceiveOptions) (list mhl.List, err error) {
+	list.Version, list.Comment = Version(), "baton delivery "+id.String()
+	if list.Listing, err = recipient.Preview(ctx, user.Receiving(id)); err == nil {
+		list.Only, err = list.Listing.Select(o.Only, o.Entries...)
+	}
+	return list, err
+}
+
+// resolve makes paths safe for package filepath, as [disk.ResolveParents] does.
+func resolve(paths ...*string) (err error) {
+	for _, path := range paths {
+		var failed error
+		*path, failed = disk.ResolveParents(*path)
+		err = cmp.Or(err, failed)
+	}
+	return err
+}

@@ -1,0 +1,151 @@
+package baton
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/statement"
+	"baton/internal/mech/disk"
+	"baton/internal/role/account"
+	"baton/internal/role/sender"
+)
+
+// What a send does unless it is told otherwise.
+const (
+	DefaultCopies = 3
+	DefaultKeep   = sender.DefaultKeep
+)
+
+// SendOptions describe one send. Only Paths and To are needed.
+type SendOptions struct {
+	Paths []string // files and folders
+	Name  string   // of the folder that Paths go in; needed for several
+	To    Who
+
+	Title, Note string   // recipients can read them before they download
+	Exclude     []string // patterns, such as "*.tmp" or "proxies/*"
+	Symlinks    Symlinks
+
+	Copies  int            // how many volunteers hold each part; 0 is [DefaultCopies]
+	Expires time.Duration  // from the handoff until the data is deleted; 0 is never
+	Keep    *time.Duration // from the last receipt until the data is deleted; nil is [DefaultKeep]
+
+	Limit int64 // bytes a second; 0 is none
+	// Again makes a new delivery, though the same files are still in custody for the same people.
+	Again bool
+	// Resume is what [Progress] called the delivery of an earlier try, if the caller has kept that.
+	// No new one is then made if it has since been finished, or cancelled: see [ErrCancelled].
+	Resume string
+	Log    *slog.Logger // gets, at debug level, which relays fall out and why
+}
+
+// Check finds the faults in o that show without a look at the contacts, the files or the network.
+func (o SendOptions) Check() error {
+	switch {
+	case len(o.Paths) == 0:
+		return public(fault.Usage.Errorf("no file or folder is named"))
+	case len(o.Paths) > 1 && o.Name == "":
+		return public(fault.WithHint(fault.Usage.Errorf("a delivery is one file or folder, and %d are named", len(o.Paths)),
+			"add --name NAME to send them as one folder; put quotes around a name with spaces"))
+	case o.Copies < 0 || o.Copies > statement.MaxCopies:
+		return public(fault.Usage.Errorf("%d copies were asked for; 1 to %d are possible", o.Copies, statement.MaxCopies))
+	}
+	return public(cmp.Or(o.Symlinks.Check(), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
+}
+
+// unaddressed returns o as the sender takes it, but for the recipients.
+func (o SendOptions) unaddressed() (options sender.Options, err error) {
+	if err := o.Check(); err != nil {
+		return options, err
+	}
+	options = sender.Options{
+		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Symlinks, Again: o.Again, Log: o.Log,
+		Copies: cmp.Or(o.Copies, DefaultCopies), Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
+	}
+	for _, path := range o.Paths {
+		if path, err = disk.ResolveParents(path); err != nil {
+			return options, err
+		}
+		options.Parts = append(options.Parts, path)
+	}
+	if o.Name == "" {
+		options.Path, options.Parts = options.Parts[0], nil
+	}
+	return options, nil
+}
+
+// A Handoff is a delivery that the relays have signed for.
+type Handoff struct {
+	Delivery  DeliveryID `json:"delivery"`
+	Root      Root       `json:"root"`
+	Bytes     int64      `json:"bytes"`      // of the files
+	SentBytes int64      `json:"sent_bytes"` // by this call
+	Copies    int        `json:"copies"`
+	Repeated  bool       `json:"repeated"` // an earlier call handed it off
+	// Links are those of the options. If Resume found the delivery finished, [Client.Add] has them.
+	Links []Link `json:"links,omitempty"`
+}
+
+// A Link lets a house that has not joined receive a delivery. Whoever uses it
+// first gets the files, so it prints and logs without its secret. JSON has that.
+type Link struct {
+	Name   string `json:"name"`
+	Secret string `json:"link"`
+}
+
+func (l Link) String() string { return "the link for " + l.Name }
+
+// LogValue implements [slog.LogValuer].
+func (l Link) LogValue() slog.Value { return slog.StringValue(l.String()) }
+
+func linksOf(issued []sender.Link) (links []Link) {
+	for _, link := range issued {
+		links = append(links, Link{link.Name, link.Secret()})
+	}
+	return links
+}
+
+// Send encrypts and uploads a package. It returns once it is safe to go offline: each part is
+// synced on enough relays, and their receipts are on record. If the source changes meanwhile, it
+// fails with [ErrLocal]. Called again while that delivery is in custody, it reports the same one.
+func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
+	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (Handoff, error) {
+		sent, err := send(ctx, user, o)
+		return Handoff{sent.Delivery, sent.Root, sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Repeated, linksOf(sent.Links)}, err
+	})
+}
+
+func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Result, error) {
+	if sent, finished, err := user.Finished(ctx, o.Resume); finished || err != nil {
+		return sent, err
+	}
+	options, err := o.unaddressed()
+	if err != nil {
+		return sender.Result{}, err
+	}
+	to, err := user.Address(ctx, o.To)
+	if err != nil {
+		return sender.Result{}, err
+	}
+	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
+	return user.Send(ctx, options)
+}
+
+// DryRun returns what [Client.Send] would take, and sends nothing. It checks the names of
+// any recipients that are given.
+func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
+	return call(ctx, c.query, func(user *account.Account) (*Listing, error) {
+		options, err := o.unaddressed()
+		if err == nil {
+			_, err = user.Address(ctx, o.To)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return user.Preview(ctx, options)
+	})
+}

@@ -1,0 +1,172 @@
+package baton
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/mech/disk"
+	"baton/internal/mech/home"
+	"baton/internal/mech/notify"
+	"baton/internal/mech/progress"
+	"baton/internal/role/account"
+	"baton/internal/role/recipient"
+	"baton/internal/role/watch"
+)
+
+// DefaultEvery is how often a watch looks for deliveries, unless it is told otherwise.
+const DefaultEvery = 10 * time.Second
+
+const (
+	shortestEvery = 100 * time.Millisecond
+	// watchPatience is how long a stalled delivery keeps the others waiting.
+	watchPatience = 2 * time.Minute
+)
+
+// WatchOptions describe a watch. Only From and Out are needed.
+type WatchOptions struct {
+	From []string // the trusted senders: contacts, ids and @groups, read again at each look
+	Out  string   // each delivery gets a folder of its own in it
+	Hooks
+
+	Every    time.Duration // between looks; 0 is [DefaultEvery]
+	Once     bool          // receive what is there now, and return
+	HashList bool          // write an ASC MHL hash list beside each delivery's folder
+	Limit    int64         // bytes a second; 0 is none
+	// Timeout ends a try that makes no progress, and with Once the wait for the hooks.
+	// If it is 0 a try has two minutes, and the hooks as long as they take. Below 0, both have.
+	Timeout time.Duration
+
+	// The rest is for a display, and may be nil. Started is called once nothing is wrong with the options.
+	Started func(out string)
+	// Seen gets each event when it is queued for the hooks. A crash may lose one.
+	Seen func(Event)
+	// Observe is called for each try, as [Observe] would be, to give it a report of its own.
+	Observe func(context.Context) (_ context.Context, stop func())
+}
+
+// Watch receives and signs for every delivery from trusted senders, one at a time, and never
+// overwrites. One that fails is tried again later. No outage ends it: it returns nil when ctx ends,
+// and the next watch on Out goes on from there. With Once it fails unless all arrived and no hook failed.
+func (c *Client) Watch(ctx context.Context, o WatchOptions) error {
+	w := &watcher{o, c, c.home.Places("watched", "folders")}
+	hooks, err := o.list()
+	if err != nil {
+		return public(err)
+	}
+	looks := progress.With(ctx, progress.New(progress.From(ctx).Warn)) // which are no progress of a download
+	_, err = call(looks, c.query, func(user *account.Account) (none struct{}, _ error) { return none, w.run(ctx, user, hooks) })
+	return err
+}
+
+// A watcher is one call of [Client.Watch].
+type watcher struct {
+	WatchOptions
+	client *Client
+	places home.Places
+}
+
+func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify.Hook) error {
+	if err := w.prepare(); err != nil {
+		return err
+	}
+	outbox, err := openOutbox(ctx, user, "watch", w.Out, hooks)
+	if err != nil {
+		return err
+	}
+	defer outbox.Close()
+	if w.Started != nil {
+		w.Started(w.Out)
+	}
+	err = watch.Run(ctx, watch.Config{
+		Account: user, Out: w.Out, Every: w.Every, Once: w.Once, Trusted: w.trusted, Fetch: w.fetch, Told: outbox.Posted,
+		Tell: func(e watch.Event) error { return w.tell(user, outbox, e) },
+	})
+	if !w.Once {
+		return err
+	}
+	user.Progress.Phase(tellingLast, 0)
+	ctx, cancel := user.Progress.Limit(ctx, w.Timeout)
+	defer cancel()
+	return cmp.Or(err, outbox.Drain(ctx), outbox.Failure())
+}
+
+// prepare finds at the start what would make every delivery fail.
+func (w *watcher) prepare() error {
+	if w.Every = cmp.Or(w.Every, DefaultEvery); w.Every < shortestEvery {
+		return fault.Usage.Errorf("a watch looks every %s at most", shortestEvery)
+	}
+	if trusted, err := w.trusted(); err != nil {
+		return err
+	} else if len(trusted) == 0 || w.Out == "" {
+		return fault.Usage.Errorf("a watch needs a sender to trust, and a folder")
+	}
+	if err := cmp.Or(resolve(&w.Out), w.places.CheckMounted(w.Out)); err != nil {
+		return err
+	}
+	err := os.MkdirAll(w.Out, 0o777)
+	if err == nil {
+		w.Out, err = disk.RealPath(w.Out)
+	}
+	if err == nil {
+		err = w.places.Note(w.Out)
+	}
+	return fault.Local.Wrap(err)
+}
+
+func (w *watcher) trusted() ([]ID, error) { return w.client.home.People(w.From) }
+
+func (w *watcher) tell(user *account.Account, outbox *notify.Outbox, e watch.Event) error {
+	if e.Kind == watch.Ended {
+		for _, line := range recipient.Leftovers(user.Home, e.Status.Delivery) {
+			user.Progress.Warn(line)
+		}
+	}
+	shown := newEvent(e)
+	err := post(outbox, shown)
+	if err == nil && w.Seen != nil {
+		w.Seen(shown)
+	}
+	return err
+}
+
+func (w *watcher) fetch(ctx context.Context, id DeliveryID, dir string) (watch.Fetched, error) {
+	if err := w.places.CheckMounted(dir); err != nil {
+		return watch.Fetched{}, err
+	}
+	if w.Observe != nil {
+		var stop func()
+		ctx, stop = w.Observe(ctx)
+		defer stop()
+	}
+	tracker := progress.From(ctx)
+	tracker.Advance(0) // the time since the last try was no stall
+	ctx, cancel := tracker.Limit(progress.With(ctx, tracker), cmp.Or(w.Timeout, watchPatience))
+	defer cancel()
+	return call(ctx, w.client.transfer(w.Limit), func(user *account.Account) (watch.Fetched, error) {
+		options := user.Receiving(id)
+		options.Out = dir
+		got, err := recipient.Receive(ctx, options)
+		if err != nil {
+			return watch.Fetched{}, err
+		}
+		list, err := previewHashList(ctx, user, id, ReceiveOptions{})
+		if err != nil {
+			return watch.Fetched{}, err
+		}
+		fetched := watch.Fetched{Path: got.Path, Title: list.Listing.Title}
+		if !w.HashList {
+			return fetched, nil
+		}
+		file := filepath.Clean(dir) + ".mhl"
+		if err := list.CheckPlace(file, got.Path); err != nil { // no later try would do better
+			user.Progress.Warn(err.Error())
+			return fetched, nil
+		}
+		fetched.HashList = file
+		return fetched, list.Save(ctx, file, got.Path, user.Progress)
+	})
+}
