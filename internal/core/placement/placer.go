@@ -133,7 +133,7 @@ func (p *Placer) Drop(lot int, id identity.ID) {
 	if at < 0 {
 		return
 	}
-	if p.cfg.Spread > 0 {
+	if p.cfg.Spread > 0 && !slices.Contains(s.recalled, s.held[at]) {
 		s.recalled = append(s.recalled, s.held[at])
 	}
 	s.held = slices.Delete(s.held, at, at+1)

@@ -44,6 +44,8 @@ type lot struct {
 	rescued       bool
 
 	dirty, active, needy bool // it is in the machine's list of that name
+
+	noSpareAt time.Time // when no relay was last found for it
 }
 
 // A state is how far a copy has come.

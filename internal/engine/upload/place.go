@@ -252,7 +252,7 @@ func (m *Machine) surplus(l *lot) *holding {
 func (m *Machine) addHolder(l *lot) bool {
 	bytes := m.g.LotBytes(l.name.Index)
 	needed := l.count((*holding).working) < l.wanted
-	if !needed && m.spareBytes < bytes {
+	if !needed && (m.spareBytes < bytes || m.now.Sub(l.noSpareAt) < tuning.ShortRest) {
 		return false
 	}
 	var worst *holding // makes room
@@ -274,6 +274,7 @@ func (m *Machine) addHolder(l *lot) bool {
 		if needed {
 			m.starved, m.unplaced[l] = err, true
 		}
+		l.noSpareAt = m.now
 		return false
 	}
 	if worst != nil {
