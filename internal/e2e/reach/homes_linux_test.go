@@ -105,7 +105,14 @@ func TestRelaysBehindHomeRouters(t *testing.T) {
 		h.startMapping()
 		homes, relays = append(homes, h), append(relays, h.Host)
 	}
-	t.Cleanup(func() { ct.Check(t, s.Stop()) })
+	t.Cleanup(func() {
+		ct.Check(t, s.Stop())
+		for _, relay := range s.Relays {
+			if t.Failed() && relay.Process != nil {
+				t.Logf("the log of %s:\n%s", relay.Host.Addr, relay.Stderr())
+			}
+		}
+	})
 	ct.Check(t, s.Start(ctx, records, relays))
 	for i, h := range homes {
 		h.relay = s.Relays[2+i]

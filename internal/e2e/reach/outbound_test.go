@@ -14,6 +14,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/front"
 	"baton/internal/lab/liar"
 	"baton/internal/lab/sample"
 )
@@ -181,11 +182,6 @@ func TestOutboundOnlyRelaysAreRepairedAuditedAndDrained(t *testing.T) {
 	}
 	s.awaitHeld(cluster.Live(s.Relays()), 3)
 	s.receive("bob")
-
-	status := s.Operator().Run(t.Context(), "relay", "status", "--dir", outbound[2].Dir)
-	if !strings.Contains(status.Stdout, "outbound-only, via 127.0.0.1:") {
-		t.Errorf("relay status does not say how it is called:\n%s%s", status.Stdout, status.Stderr)
-	}
 }
 
 func TestALotWhoseHoldersAreAllOutboundOnlyGetsAReachableOne(t *testing.T) {
@@ -198,4 +194,38 @@ func TestALotWhoseHoldersAreAllOutboundOnlyGetsAReachableOne(t *testing.T) {
 		return errors.Join(ct.Want("the least copies", custody.MinCopies, 3), ct.Want("the verdict", custody.Verdict, "short"))
 	})
 	s.awaitHeld(s.add(1), 1)
+}
+
+func TestAVolunteerMakesARelayOutboundOnlyAndReachableAgain(t *testing.T) {
+	s := newScene(t, 3, 0)
+	relay := s.Relays()[0]
+	for _, step := range []struct {
+		flag, says string
+		middles    int
+	}{{"--outbound-only", "outbound-only, via", 2}, {"--outbound-only=false", "public, at " + relay.Addr, 0}} {
+		ct.Check(t, s.Operator().Run(t.Context(), "relay", "set", "--dir", relay.Dir, step.flag).Err())
+		ct.Check(t, relay.Restart(t.Context()))
+		s.awaitMiddles(relay, step.middles)
+		ct.Eventually(t, patience, func() error {
+			status := s.Operator().Run(t.Context(), "relay", "status", "--dir", relay.Dir).Stdout
+			custody, _ := s.User("bob").Custody(t.Context(), s.delivery)
+			return errors.Join(ct.Want(status+"says "+step.says, strings.Contains(status, step.says), true), ct.Want("the verdict", custody.Verdict, "safe"))
+		})
+	}
+}
+
+// The address of an outbound-only relay changes with its middle relays, and a mapped one's with its router.
+func TestASendFollowsAHolderToItsNewAddress(t *testing.T) {
+	s := newScene(t, 3, 0)
+	relay := s.Relays()[0]
+	ct.Check(t, relay.Pause())
+	path, _ := ct.Package(t, 0, 3_000_000, 2)
+	send := s.User("alice").Start(t.Context(), "send", path, "--to", "bob", "--timeout", "45s")
+	ct.Eventually(t, patience, func() error {
+		return ct.Want("whether the send has begun", len(s.Relays()[1].Files("*.lot"))+len(s.Relays()[1].Files("*.part")) > s.lots, true)
+	})
+	relay.Addr = ct.Must(front.SpareAddr(t.Context()))(t)
+	ct.Check(t, s.Operator().Run(t.Context(), "relay", "set", "--dir", relay.Dir, "--addr", relay.Addr).Err())
+	ct.Check(t, relay.Restart(t.Context()))
+	ct.Check(t, send.Wait().Err())
 }

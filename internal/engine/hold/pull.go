@@ -412,6 +412,7 @@ func (m *Machine) dropUnvouched(f *fill) {
 
 // watchPulls notes which rows are stuck, and gives up pieces that nothing has come to vouch for.
 func (m *Machine) watchPulls(f *fill) {
+	m.followMoved(f)
 	for len(f.unvouched) > 0 && m.now.Sub(f.unvouched[0].since) > tuning.Partial {
 		u := f.unvouched[0]
 		m.dropUnvouched(f)

@@ -168,6 +168,7 @@ func (m *Machine) handle(event machine.Event) {
 	case Admitted:
 		m.admitted(e.Grant)
 	case Listed:
+		m.followMoved(e.Roster)
 		m.listed(e.Roster)
 	case Confirmed:
 		m.confirmed = true

@@ -59,6 +59,7 @@ func (h *Host) StartMapping(ctx context.Context, dir string, by Mapping) (*clust
 			return nil, err
 		}
 	}
+	_ = os.Remove(file + ".pid") // of one that was killed
 	daemon := cluster.User{Binary: "miniupnpd", Prefix: enter(h.Name)}
 	return daemon.Start(ctx, "-d", "-f", file, "-P", file+".pid"), nil
 }

@@ -123,6 +123,9 @@ func (s *Service) tell(agreed roster.Reach, mapping mapping) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if now.Kind == wire.Public && s.status.Kind == wire.Mapped && now.Addr == s.status.Addr {
+		return // the record nodes have yet to find the port shut
+	}
 	if now.Kind != "" && (now.Kind != s.status.Kind || now.Kind != wire.OutboundOnly && now.Addr != s.status.Addr) {
 		s.log.Info("others can call this relay", "reach", now.Kind, "addr", now.Addr, "detail", now.Detail)
 	}
