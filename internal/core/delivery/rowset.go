@@ -36,6 +36,14 @@ func (s RowSet) Union(other RowSet) RowSet {
 	return s
 }
 
+// OneRow returns the set of one row. It is empty for a row that no lot has, as a peer may name.
+func OneRow(row int) (s RowSet) {
+	if 0 <= row && row < MaxRows {
+		s.Add(row)
+	}
+	return s
+}
+
 // FirstRows returns the set of rows 0 to n-1.
 func FirstRows(n int) (s RowSet) {
 	for row := range n {

@@ -92,16 +92,11 @@ func (b *Builder) take(t *task, inputs int) {
 	b.inputs.Add(t.account(), int64(inputs)*t.pieceBytes())
 }
 
-func only(row int) (rows delivery.RowSet) {
-	rows.Add(row)
-	return rows
-}
-
 func (b *Builder) pull(t *task, column int) {
 	t.inputs[column].state = pulling
 	b.take(t, 1)
 	b.offer(t, column)
-	b.sched.Pull(sched.Pull{Lot: t.piece(column).Lot, Rows: only(t.name.Index), Bytes: int(t.pieceBytes()), Priority: wire.Handoff, Single: true})
+	b.sched.Pull(sched.Pull{Lot: t.piece(column).Lot, Rows: delivery.OneRow(t.name.Index), Bytes: int(t.pieceBytes()), Priority: wire.Handoff, Single: true})
 }
 
 // offer tells the scheduler who has the rows that any tasks pull of one lot.
@@ -115,7 +110,7 @@ func (b *Builder) offer(of *task, column int) {
 		}
 		in := &t.inputs[column]
 		for _, id := range in.holders[:min(in.asked, len(in.holders))] {
-			if rows[id] = rows[id].Union(only(t.name.Index)); !slices.Contains(holders, id) {
+			if rows[id] = rows[id].Union(delivery.OneRow(t.name.Index)); !slices.Contains(holders, id) {
 				holders = append(holders, id)
 			}
 		}
@@ -146,7 +141,7 @@ func (b *Builder) widen(t *task) {
 // stop ends the pull of an input, if there is one.
 func (b *Builder) stop(t *task, column int) {
 	if t.inputs[column].state == pulling {
-		b.sched.Drop(t.piece(column).Lot, only(t.name.Index))
+		b.sched.Drop(t.piece(column).Lot, delivery.OneRow(t.name.Index))
 		b.take(t, -1)
 		b.leave(t, column, waiting)
 	}

@@ -148,7 +148,7 @@ func (m *Machine) notice(notice sched.Notice) {
 		m.moved(n)
 	case sched.Refused:
 		if l := m.openLot(n.Piece.Lot); l != nil {
-			m.refused(l, only(n.Piece.Row), m.relays[n.Peer], n.Refusal)
+			m.refused(l, delivery.OneRow(n.Piece.Row), m.relays[n.Peer], n.Refusal)
 		}
 	case sched.Up:
 		m.up(m.relays[n.Peer])

@@ -3,6 +3,7 @@ package download
 import (
 	"slices"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/engine/rebuild"
 )
@@ -114,7 +115,7 @@ func (m *Machine) feed(r *mend) {
 		fresh = doubted
 	}
 	for _, l := range fresh {
-		m.pull(l, only(r.row))
+		m.pull(l, delivery.OneRow(r.row))
 	}
 	if len(fresh) == 0 && len(r.fetched) > 0 { // the rest costs no traffic, so the holders have lost the race
 		for _, column := range r.Recipe().Wanted {
@@ -176,7 +177,7 @@ func (m *Machine) folded(e rebuild.Folded) {
 	m.endMend(r)
 	for i, column := range r.Recipe().Wanted {
 		l := r.stripe.lots[column]
-		if m.discard(l, only(r.row)); !l.need.Has(r.row) || l.inHand.Has(r.row) {
+		if m.discard(l, delivery.OneRow(r.row)); !l.need.Has(r.row) || l.inHand.Has(r.row) {
 			m.budget.Return(rebuilt[i], m.out)
 			continue
 		}
@@ -194,7 +195,7 @@ func (m *Machine) endMend(r *mend) {
 	}
 	for _, column := range r.Recipe().Wanted {
 		l := r.stripe.lots[column]
-		m.pull(l, l.need.Intersect(only(r.row)))
+		m.pull(l, l.need.Intersect(delivery.OneRow(r.row)))
 	}
 	r.Close(m.out)
 	m.pulse.void += int64(len(r.fetched) * m.g.SealedBytes())

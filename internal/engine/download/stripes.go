@@ -202,14 +202,14 @@ func (m *Machine) unpull(l *lot, row int) {
 	if l.pulled.Has(row) {
 		l.pulled.Remove(row)
 		l.stuck.Remove(row)
-		m.sched.Drop(l.name, only(row))
+		m.sched.Drop(l.name, delivery.OneRow(row))
 	}
 }
 
 // drop gives up a piece, as needed and as an input. No job may have it.
 func (m *Machine) drop(l *lot, row int) {
 	m.unpull(l, row)
-	m.discard(l, only(row))
+	m.discard(l, delivery.OneRow(row))
 	if l.need.Has(row) {
 		m.satisfy(l, row)
 	}
@@ -241,9 +241,4 @@ func (m *Machine) closeStripes() {
 		}
 		return true
 	})
-}
-
-func only(row int) (rows delivery.RowSet) {
-	rows.Add(row)
-	return rows
 }

@@ -101,7 +101,7 @@ func (m *Machine) taken(e Taken) {
 		m.held.Add(m.g.Index(l.name.Index, row))
 	}
 	if t.discard && !l.probes.Has(row) { // it has been wanted since
-		m.pull(l, only(row))
+		m.pull(l, delivery.OneRow(row))
 	} else {
 		m.satisfy(l, row)
 	}
@@ -121,7 +121,7 @@ func (m *Machine) reject(a arrival) {
 	}
 	m.pulse.void += int64(a.bytes)
 	if len(a.from) == 1 && a.bytes == m.g.SealedBytes() {
-		m.blame(l, a.from[0], only(a.row))
+		m.blame(l, a.from[0], delivery.OneRow(a.row))
 	} else if !l.careful {
 		again := l.pulled
 		m.sched.Drop(l.name, again)
@@ -129,7 +129,7 @@ func (m *Machine) reject(a arrival) {
 		m.pull(l, again)
 	}
 	if l.need.Has(a.row) {
-		m.pull(l, only(a.row))
+		m.pull(l, delivery.OneRow(a.row))
 	}
 }
 

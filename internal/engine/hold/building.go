@@ -94,7 +94,7 @@ func (m *Machine) gotBuild(c *conn, order frame.Build) *wire.Refusal {
 		if s.builds == nil {
 			s.builds = map[int]delivery.RowSet{}
 		}
-		s.builds[name.Stripe] = s.builds[name.Stripe].Union(only(name.Index))
+		s.builds[name.Stripe] = s.builds[name.Stripe].Union(delivery.OneRow(name.Index))
 	}
 	b.Feed(name, order.Inputs)
 	return nil
@@ -138,7 +138,7 @@ func (m *Machine) offerBuilt(s *shelf, row frame.Row, made build.Made) {
 		m.budget.Return(made.Buffer, m.out)
 	default:
 		b.built[made.Piece] = &fresh{piece: made.Piece, buffer: made.Buffer, bytes: s.pieceBytes(), signature: &made.Signature, unserved: math.MaxInt, users: 1}
-		b.rows[row], b.rowsOf[name] = append(b.rows[row], made.Piece), b.rowsOf[name].Union(only(row.Index))
+		b.rows[row], b.rowsOf[name] = append(b.rows[row], made.Piece), b.rowsOf[name].Union(delivery.OneRow(row.Index))
 		m.tell(name, nil, false)
 	}
 }
@@ -152,7 +152,7 @@ func (m *Machine) dropBuilt(row frame.Row) {
 		m.intake.freshBytes, m.budget.Limit = m.intake.freshBytes+p.bytes, m.budget.Limit+p.bytes
 		m.unuse(p)
 		delete(b.built, piece)
-		if b.rowsOf[piece.Lot] = b.rowsOf[piece.Lot].Without(only(piece.Row)); b.rowsOf[piece.Lot].Len() == 0 {
+		if b.rowsOf[piece.Lot] = b.rowsOf[piece.Lot].Without(delivery.OneRow(piece.Row)); b.rowsOf[piece.Lot].Len() == 0 {
 			delete(b.rowsOf, piece.Lot)
 		}
 	}

@@ -195,7 +195,7 @@ func (m *Machine) discard(f *fill, a *arrival, why *wire.Refusal) {
 		m.refusePut(f.shelf.reach(a.conn), f.piece(a.row), why)
 	}
 	if !f.ended() && !f.rows.Has(a.row) {
-		m.wake(f, only(a.row), errBusy)
+		m.wake(f, delivery.OneRow(a.row), errBusy)
 		m.tell(f.name(), nil, false)
 	}
 }

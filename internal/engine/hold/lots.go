@@ -286,7 +286,7 @@ func (m *Machine) written(e Written) {
 		m.badParity(f)
 	default:
 		m.resumePut(f, w.row)
-		m.wake(f, only(w.row), errBusy)
+		m.wake(f, delivery.OneRow(w.row), errBusy)
 		m.tell(f.name(), nil, sound)
 		m.offerRows(f)
 		m.commit(f)
@@ -304,11 +304,6 @@ func (f *fill) gain(w write) {
 		}
 		f.signatures[w.row] = w.signature
 	}
-}
-
-func only(row int) (rows delivery.RowSet) {
-	rows.Add(row)
-	return rows
 }
 
 func (m *Machine) commit(f *fill) {

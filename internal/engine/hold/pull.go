@@ -370,7 +370,7 @@ func (m *Machine) stopPull(f *fill, row int) {
 	if f.asked.Has(row) {
 		f.asked.Remove(row)
 		f.stuck.Remove(row)
-		m.sched.Drop(f.name(), only(row))
+		m.sched.Drop(f.name(), delivery.OneRow(row))
 	}
 }
 

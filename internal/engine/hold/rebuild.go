@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -205,9 +206,9 @@ func (m *Machine) pullInput(r *rebuilding, column, row int) {
 	}
 	c.pulling = true
 	for _, peer := range c.peers {
-		m.sched.Offer(name, sched.Source{Peer: peer, Rows: only(row)})
+		m.sched.Offer(name, sched.Source{Peer: peer, Rows: delivery.OneRow(row)})
 	}
-	m.sched.Pull(sched.Pull{Lot: name, Rows: only(row), Bytes: r.lot.shelf.pieceBytes(), Priority: r.priority, Single: true})
+	m.sched.Pull(sched.Pull{Lot: name, Rows: delivery.OneRow(row), Bytes: r.lot.shelf.pieceBytes(), Priority: r.priority, Single: true})
 }
 
 func (m *Machine) stopInput(r *rebuilding, column int) {

@@ -242,7 +242,7 @@ func (s *Scheduler) refill(f *flow) {
 func (s *Scheduler) gotLack(f *flow, lack frame.Lack) {
 	name, p := lack.Range.Piece, f.peer
 	i := slices.IndexFunc(f.spans, func(a *span) bool { return a.name == name && a.to == lack.Range.End() && !a.pushed })
-	refused := i >= 0 && f.spans[i].piece != nil || i < 0 && lack.Refusal != nil && s.refund(p, name.Lot, only(name.Row))
+	refused := i >= 0 && f.spans[i].piece != nil || i < 0 && lack.Refusal != nil && s.refund(p, name.Lot, delivery.OneRow(name.Row))
 	if i >= 0 {
 		s.remove(f.spans[i])
 	}
@@ -255,12 +255,4 @@ func (s *Scheduler) gotLack(f *flow, lack frame.Lack) {
 		s.notify(Refused{Piece: name, Peer: p.to.ID, Refusal: refusal})
 	}
 	s.refill(f)
-}
-
-// only returns the set of one row, which may come from a peer.
-func only(row int) (rows delivery.RowSet) {
-	if 0 <= row && row < delivery.MaxRows {
-		rows.Add(row)
-	}
-	return rows
 }

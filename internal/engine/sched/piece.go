@@ -138,7 +138,7 @@ func (s *Scheduler) restart(c *piece) {
 		for _, f := range c.told {
 			s.out.Add(machine.Send{Conn: f.conn, Frame: frame.Cancel{Piece: c.Piece}})
 		}
-		s.refund(c.bound, c.Lot, only(c.Row))
+		s.refund(c.bound, c.Lot, delivery.OneRow(c.Row))
 	}
 	lost := int64(c.bytes - c.missing.length())
 	s.totals.Kept, s.totals.Wasted = s.totals.Kept-lost, s.totals.Wasted+lost
