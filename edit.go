@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/roster"
 	"baton/internal/role/account"
 )
 
@@ -42,12 +43,21 @@ func (c *Client) SetTerms(ctx context.Context, delivery string, t Terms) (Status
 	})
 }
 
+// Holders restrict where a delivery is held: on relays that are in one of Regions, and are run
+// by one of Volunteers. An empty list allows any.
+type Holders = roster.Filter
+
+// Widen adds to the lists that a delivery's [Holders] have, for good.
+func (c *Client) Widen(ctx context.Context, delivery string, more Holders) (Status, error) {
+	return c.editForGood(ctx, "widen", delivery, func(user *account.Account, id DeliveryID) error { return user.Editor().Widen(ctx, id, more) })
+}
+
 // Cancel ends a delivery, and the relays delete it. One that is delivered stays so.
 func (c *Client) Cancel(ctx context.Context, delivery string) (Status, error) {
 	return c.editForGood(ctx, "cancel", delivery, func(user *account.Account, id DeliveryID) error { return user.Editor().Cancel(ctx, id) })
 }
 
-// editForGood is [Client.edit] for a change that can delete the data.
+// editForGood is [Client.edit] for a change that can't be undone.
 func (c *Client) editForGood(ctx context.Context, verb, delivery string, change func(*account.Account, DeliveryID) error) (Status, error) {
 	if len(strings.TrimSpace(delivery)) < LeastToEnd {
 		return Status{}, public(fault.WithHint(

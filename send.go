@@ -31,6 +31,7 @@ type SendOptions struct {
 	Symlinks    Symlinks
 
 	Copies  int            // how many volunteers hold each part; 0 is [DefaultCopies]
+	Holders Holders        // the only relays that may ever hold it; zero is any
 	Expires time.Duration  // from the handoff until the data is deleted; 0 is never
 	Keep    *time.Duration // from the last receipt until the data is deleted; nil is [DefaultKeep]
 
@@ -64,7 +65,7 @@ func (o SendOptions) unaddressed() (options sender.Options, err error) {
 	}
 	options = sender.Options{
 		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Symlinks, Again: o.Again, Log: o.Log,
-		Copies: cmp.Or(o.Copies, DefaultCopies), Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
+		Copies: cmp.Or(o.Copies, DefaultCopies), Holders: o.Holders, Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
 	}
 	for _, path := range o.Paths {
 		if path, err = disk.ResolveParents(path); err != nil {

@@ -38,6 +38,7 @@ func sendCommand() *cobra.Command {
 	var options baton.SendOptions
 	keep := baton.DefaultKeep
 	var who addressees
+	var where holderFlags
 	var verbose, followLinks, keepLinks, dry bool
 	cmd := &cobra.Command{
 		Use:   "send PATH... --to WHO[,WHO]",
@@ -60,6 +61,10 @@ enough relays have signed for every part of it: you may then go offline.`,
 			} else if keepLinks {
 				options.Symlinks = baton.KeepSymlinks
 			}
+			var err error
+			if options.Holders, err = where.read(cmd); err != nil {
+				return err
+			}
 			if err := options.Check(); err != nil {
 				return err
 			} else if dry {
@@ -80,6 +85,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 		},
 	}
 	who.addFlags(cmd)
+	where.addFlags(cmd, "keep every copy, for life, on")
 	addLimitFlag(cmd, &options.Limit)
 	addTermsFlags(cmd, "after the handoff", &options.Expires, &keep)
 	flags := cmd.Flags()

@@ -84,6 +84,7 @@ func statusText(s baton.Status) string {
 	field("size", units.Size(s.Bytes).String())
 	field("state", string(s.State))
 	field("custody", custodyLine(s))
+	field("held on", holdersLine(s))
 	field("handed off", when(s.HandedOff))
 	if s.Released {
 		field("data", "released: the relays no longer keep it")
