@@ -14,7 +14,7 @@ const (
 	// MeanLife is how long a relay is expected to stay, until that has been measured.
 	// All that it holds must be copied once in that time.
 	MeanLife = 20 * time.Hour
-	// LongestLife, at which 3% leave in an hour, is the most that is ever counted on.
+	// LongestLife is the most that is ever counted on: 3% leave in an hour.
 	LongestLife = 100 * time.Hour / 3
 	// Repair may take one part in this many of a relay's uplink.
 	repairPart = 3

@@ -40,7 +40,7 @@ func (s *sender) checkSafe() {
 	}
 }
 
-// checkSigning is for a relay that signs for a lot. Only a release deletes it, and only
+// checkSigning is for a relay that signs for a lot. Only a release deletes all copies, and only
 // a delivery that is on record is ever released.
 func (r *Relay) checkSigning(d *Delivery) {
 	if !d.confirmed {

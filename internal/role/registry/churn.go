@@ -41,8 +41,9 @@ func (s *Service) loadChurn() {
 // churnLoop counts time in rounds, as [Service.sweepLoop] does. Those that a node finds gone
 // while it starts may have left at any time since it stopped.
 func (s *Service) churnLoop(ctx context.Context) {
-	scale := time.Duration(max(s.config.Node.Network.TimeScale, 1))
-	round := max(measureEvery/scale, sweepEvery)
+	scale := max(s.config.Node.Network.TimeScale, 1)
+	round := max(measureEvery/time.Duration(scale), sweepEvery)
+	span := round * time.Duration(scale)
 	s.mu.Lock()
 	starting := s.warmUp + round
 	s.mu.Unlock()
@@ -50,10 +51,10 @@ func (s *Service) churnLoop(ctx context.Context) {
 		switch alive = progress.Sleep(ctx, round) == nil; {
 		case !alive:
 		case starting > 0:
-			s.churn.Follow(s.Roster(), round*scale)
+			s.churn.Follow(s.Roster(), span)
 			starting -= round
 		default:
-			s.churn.Observe(s.Roster(), round*scale)
+			s.churn.Observe(s.Roster(), span)
 		}
 		s.life.Store(int64(s.churn.Life()))
 		if alive && rounds%measuresPerSave > 0 || s.config.Node.CheckStore() != nil {
