@@ -74,7 +74,10 @@ func TestTheRestrictionHoldsThroughRepairAndDrainsUntilItIsWidened(t *testing.T)
 	awaitCustody(t, bob, id, 3)
 	ct.Check(t, errors.Join(allowed[2].Kill(), allowed[3].Kill()))
 	awaitCustody(t, bob, id, 1)
-	says(t, alice.Run(t.Context(), "status", id), "endangered", "relays in europe", "baton widen")
+	ct.Eventually(t, patience, func() error { // it has the keepers' word, which follows within a probe
+		return ct.Want("endangered", strings.Contains(alice.Run(t.Context(), "status", id).Stdout, "endangered"), true)
+	})
+	says(t, alice.Run(t.Context(), "status", id), "relays in europe only", "baton widen")
 	for _, keeper := range outside { // keepers that start afresh keep to it too
 		ct.Check(t, keeper.Restart(t.Context()))
 	}

@@ -21,6 +21,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
 	"baton/internal/core/share"
 	"baton/internal/core/statement"
 )
@@ -34,7 +35,7 @@ var (
 )
 
 // A grant is an offer, and a vote for each record node.
-const maxOfferBytes, maxVoteBytes = 2 << 10, 256
+const maxOfferBytes, maxVoteBytes = 2<<10 + roster.MaxFilterBytes, 256
 
 // Config is what [Open] needs.
 type Config struct {
