@@ -36,7 +36,8 @@ func (c *Counter) Surplus(lot int, own Witness, others []Witness) (enough []Witn
 	for _, reachable := range []bool{true, false} {
 		for _, w := range others {
 			before := w.Placed && !own.Placed || w.Placed == own.Placed && order.score(w.Relay.RankWord()) > order.score(own.Relay.RankWord())
-			if !before || w.Relay.Reachable() != reachable || !w.Relay.Counts() || w.StripeLots > c.Share || w.Relay.Volunteer == own.Relay.Volunteer ||
+			if !before || w.Relay.Reachable() != reachable || !w.Relay.Counts() || !c.Holders.Allows(w.Relay) ||
+				w.StripeLots > c.Share || w.Relay.Volunteer == own.Relay.Volunteer ||
 				slices.ContainsFunc(enough, func(e Witness) bool { return e.Relay.Volunteer == w.Relay.Volunteer }) ||
 				!w.Placed && c.Stray(lot, w.Relay, delivery.LotSet{}) {
 				continue

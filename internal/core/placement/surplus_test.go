@@ -222,6 +222,7 @@ func TestWhoseCopyMakesNoneSurplus(t *testing.T) {
 		"draining":       func(_ *Counter, w []Witness) { w[0].Relay.Draining = true },
 		"over its share": func(c *Counter, w []Witness) { w[1].StripeLots = c.Share + 1 },
 		"a stray":        func(_ *Counter, w []Witness) { w[1].Placed = false },
+		"not allowed":    func(c *Counter, w []Witness) { c.Holders.Volunteers = []string{w[0].Relay.Volunteer} },
 		"none reachable": func(_ *Counter, w []Witness) {
 			for i := range w {
 				w[i].Relay.Addr = network.Via("middle:1")
