@@ -17,6 +17,8 @@ type link struct {
 	fallen  int       // relays that have gone down with no answer from any since they first failed
 
 	doubtedAt, regainedAt, secondedAt time.Time
+	// From partedAt to stillPartedAt it has had work while it was partly cut off, with no long break.
+	partedAt, stillPartedAt time.Time
 }
 
 func (l *link) fell(c *contact) {

@@ -22,16 +22,32 @@ func (d *Duty) silent() []*contact {
 	return silent
 }
 
+// takesWord reports whether the keeper is partly cut off, and has been for less than one
+// [Policy.Distrust]. Its fellows may lie, so from then on it goes by its own count.
+func (d *Duty) takesWord(now time.Time) bool {
+	if d.silent() == nil {
+		return false
+	}
+	if now.Sub(d.link.stillPartedAt) > d.cfg.Policy.Distrust {
+		d.link.partedAt = now
+	}
+	d.link.stillPartedAt = now
+	return now.Sub(d.link.partedAt) < d.cfg.Policy.Distrust
+}
+
 // NeedsSeconding reports whether the keeper should copy all that its fellows know before it
 // orders anything. Holders that it can't reach have never announced to it.
 func (d *Duty) NeedsSeconding(now time.Time) bool {
-	return now.Sub(d.link.secondedAt) > d.cfg.Policy.Probe && d.silent() != nil
+	return now.Sub(d.link.secondedAt) > d.cfg.Policy.Probe && d.takesWord(now)
 }
 
 // Seconded takes the holders that each fellow named in answer to a lookup of all lots. A keeper
 // that is partly cut off counts those that most answers name, for one [Policy.Young] or
 // until the roster drops them. It never names them itself, so the word can't go round.
 func (d *Duty) Seconded(answers [][]identity.ID, now time.Time) {
+	if !d.takesWord(now) {
+		return
+	}
 	naming := map[identity.ID]int{}
 	for _, named := range answers {
 		for _, id := range slices.Compact(slices.SortedFunc(slices.Values(named), identity.Compare)) {

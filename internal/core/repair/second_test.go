@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestAKeeperThatReachesHalfOfTheRelaysSoonOrdersNothing(t *testing.T) {
+func TestAKeeperThatReachesHalfOfTheRelaysOrdersNothingForAPeriod(t *testing.T) {
 	for seed := range uint64(5) {
 		w := newWorld(t, 60, stripes(1), seed).handOff()
 		keepers := w.keepers()
@@ -16,7 +16,7 @@ func TestAKeeperThatReachesHalfOfTheRelaysSoonOrdersNothing(t *testing.T) {
 		}
 		w.run(10 * time.Minute)
 		early := w.ordered
-		if w.run(2 * time.Hour); early > 10 || w.ordered > early {
+		if w.run(w.policy.Distrust - 10*time.Minute); early > 10 || w.ordered > early {
 			t.Fatalf("seed %d: %d copies were ordered at first, and %d in all", seed, early, w.ordered)
 		}
 		w.kill(w.holdersOf(0)...)
@@ -33,4 +33,16 @@ func TestOneKeepersWordKeepsNoSilentHoldersCounted(t *testing.T) {
 		r.dead = i%5 < 2 && !slices.Contains(keepers, r)
 	}
 	w.mended(time.Hour)
+}
+
+func TestAllFellowsWordKeepsSilentHoldersCountedForOnePeriod(t *testing.T) {
+	w := newWorld(t, 60, stripes(1), 1).handOff()
+	keepers := w.keepers()
+	for _, k := range keepers[1:] {
+		k.stale = true
+	}
+	for i, r := range w.relays {
+		r.dead = i%5 < 2 && !slices.Contains(keepers, r)
+	}
+	w.mended(w.policy.Distrust + 90*time.Minute) // one keeper alone needs an hour
 }
