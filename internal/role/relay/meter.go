@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ import (
 const trafficFile = "traffic.json"
 
 const (
+	// trafficBytes is the file's size, whatever the numbers in it.
+	trafficBytes = 1024
 	// Under a limit, traffic is written down before it is spent, in parts of this
 	// share of it. That is the most that a crash can cost.
 	leasesPerLimit = 500
@@ -45,6 +48,8 @@ type tally struct {
 type meter struct {
 	node  *nodedir.Node
 	terms allowance.Terms
+	// askUpTo is the month's traffic up to which it asks the time.
+	askUpTo int64
 
 	cost, leased atomic.Int64 // since the process began: what was spent, and what may be with no write
 
@@ -55,6 +60,7 @@ type meter struct {
 	told    time.Time // the record nodes' time, at
 	askedAt time.Time // this machine's
 	sure    bool      // its clock has run evenly since
+	unsaved error     // why the last write failed
 }
 
 func openMeter(node *nodedir.Node) (*meter, error) {
@@ -65,6 +71,10 @@ func openMeter(node *nodedir.Node) (*meter, error) {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && m.terms.MonthlyLimit > 0 {
 		return nil, fault.WithHint(fault.Local.Errorf("read this month's traffic from %s: %w", m.path(), err), "to count from zero, delete that file")
+	}
+	// One that starts past a lowered limit must still learn how many days went by while it was off.
+	if m.askUpTo = m.terms.MonthlyLimit; m.tally.Month() >= m.askUpTo {
+		m.askUpTo += m.tally.Month() - m.terms.Ceiling()
 	}
 	return m, nil
 }
@@ -125,11 +135,34 @@ func (m *meter) save(ahead int64) error {
 	saved := m.tally
 	saved.Spend(ahead)
 	data, _ := json.Marshal(saved) // it has only numbers and a time
-	if err := disk.WriteFile(m.path(), data, 0o600); err != nil {
-		return fmt.Errorf("write down the traffic: %w", err)
+	data = fmt.Appendf(nil, "%-*s\n", trafficBytes-1, data)
+	if err := disk.WriteFile(m.path(), data, 0o600); err != nil && overwrite(m.path(), data) != nil {
+		m.unsaved = fmt.Errorf("write down the traffic: %w", err)
+		return m.unsaved
 	}
+	m.unsaved = nil
 	m.leased.Store(m.booked + ahead)
 	return nil
+}
+
+// overwrite needs no room on the disk, which only releases from the network may free.
+func overwrite(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// trouble returns why traffic under a limit can't be written down, and so can't be spent.
+func (m *meter) trouble() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.terms.MonthlyLimit == 0 {
+		return nil
+	}
+	return m.unsaved
 }
 
 // settle writes down just what was spent.
@@ -158,6 +191,9 @@ func (m *meter) read() (tally, time.Time) {
 // judge returns the standing of the relay while it holds some bytes.
 func (m *meter) judge(held int64) (allowance.Standing, time.Time) {
 	tally, now := m.read()
+	if m.trouble() != nil && m.settle() != nil {
+		return allowance.Standing{State: allowance.Resting, ForLimit: true}, now
+	}
 	return m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate()), now
 }
 
@@ -170,7 +206,7 @@ func (m *meter) learnTime(ctx context.Context) error {
 	if known {
 		return nil
 	}
-	client := transport.NewClient(m.node.Key, m.link(m.terms.MonthlyLimit))
+	client := transport.NewClient(m.node.Key, m.link(m.askUpTo))
 	defer client.Close()
 	told, err := follow.AskTime(ctx, m.node.Network, client)
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/mech/nodedir"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/quorum"
 	"baton/internal/mech/transport"
@@ -38,5 +39,10 @@ func (s *shifts) takeSeat(ctx context.Context) error {
 		}
 	}
 	s.Log.Info("joined", "volunteer", node.Relay.Member.Terms().Volunteer)
-	return fault.Local.Wrap(node.Save())
+	stored, err := nodedir.Inspect(node.Dir) // `relay set` may have changed it meanwhile
+	if err != nil {
+		return err
+	}
+	stored.Network, stored.Relay.Member, stored.Relay.SharedInvite = node.Network, node.Relay.Member, ""
+	return fault.Local.Wrap(stored.Save())
 }

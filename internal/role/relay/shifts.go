@@ -53,12 +53,12 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	keeping.Go(func() { m.keepTime(ctx) })
 	s := &shifts{Config: config, meter: m, link: m.link(m.terms.Ceiling()), started: time.Now()}
-	s.last = Status{ID: config.Node.Key.ID(), Capacity: config.Node.Relay.Capacity}
 	for err = s.takeSeat(ctx); err == nil && ctx.Err() == nil; {
-		if _, resting := s.resting(); resting {
-			err = s.rest(ctx)
-		} else {
-			err = s.work(ctx)
+		// The first shift may end before it uses the network, and only show what the relay holds.
+		if err = s.work(ctx); err == nil && ctx.Err() == nil {
+			if _, resting := s.resting(); resting {
+				err = s.rest(ctx)
+			}
 		}
 	}
 	return err
@@ -107,6 +107,9 @@ func (r *relay) keepTerms(ctx context.Context) (err error) {
 }
 
 func (s *shifts) explain(standing allowance.Standing) string {
+	if s.meter.trouble() != nil {
+		return "it can't keep to its monthly limit until it can write to its folder"
+	}
 	why := "its hours are " + s.meter.terms.Hours.String()
 	if standing.ForLimit {
 		why = "its monthly limit is nearly used up"
@@ -162,7 +165,12 @@ func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.
 	}
 	standing, _ := s.resting()
 	status := Status{ID: s.last.ID, Capacity: s.last.Capacity, Used: s.last.Used, Deliveries: s.last.Deliveries, Lots: s.last.Lots}
-	status.Resting, status.Draining = s.explain(standing), toldToDrain(s.Node)
+	if status.Resting, status.Draining = s.explain(standing), toldToDrain(s.Node); status.Draining {
+		status.DrainLeft = status.Lots // it can't ask who else has them
+	}
+	if err := s.meter.trouble(); err != nil {
+		status.Trouble = err.Error()
+	}
 	s.addTraffic(&status)
 	return status, nil
 }

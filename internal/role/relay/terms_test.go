@@ -1,0 +1,69 @@
+package relay_test
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/core/allowance"
+	"baton/internal/mech/nodedir"
+	"baton/internal/role/relay"
+)
+
+func capped(s *nodedir.RelaySettings) { s.MonthlyLimit = allowance.LeastLimit }
+
+func (n *node) trafficFile() string { return filepath.Join(n.Dir, "traffic.json") }
+
+// restartHavingSpent starts the relay again with twice its limit spent, as after the limit was lowered.
+func (n *node) restartHavingSpent(ago time.Duration) {
+	n.stop()
+	ledger := allowance.Ledger{Time: time.Now().Add(-ago)}
+	ledger.Days[0] = 2 * n.Relay.MonthlyLimit
+	data, err := json.Marshal(ledger)
+	check(n.rig.t, errors.Join(err, os.WriteFile(n.trafficFile(), data, 0o600)))
+	n.start()
+}
+
+func (n *node) await(what string, wanted func(relay.Status) bool) {
+	n.rig.t.Helper()
+	eventually(n.rig.t, what, func() bool {
+		status, err := relay.QueryStatus(n.rig.t.Context(), n.Node)
+		return err == nil && wanted(status)
+	})
+}
+
+func isWorking(s relay.Status) bool { return s.Resting+s.Trouble+s.Unreachable == "" }
+
+func TestARelayThatStartsAtRestSaysWhatItHolds(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 60)
+	a := r.add(nil, capped)
+	r.parcel(2, 1, 2, 4096, 1).store(0, a)
+	check(t, os.WriteFile(filepath.Join(a.Dir, "draining"), nil, 0o600))
+	a.restartHavingSpent(0)
+	if s := a.status(); s.Resting == "" || s.Lots != 1 || s.Used == 0 || s.DrainLeft != 1 {
+		t.Errorf("the status is %+v", s)
+	}
+}
+
+func TestARelayPastItsLimitLearnsThatAMonthWentByWhileItWasOff(t *testing.T) {
+	t.Parallel()
+	a := newRig(t, 60).add(nil, capped)
+	a.restartHavingSpent(40 * 24 * time.Hour)
+	a.await("it works", isWorking)
+}
+
+func TestARelayThatCannotCountItsTrafficSaysSoAndReturns(t *testing.T) {
+	t.Parallel()
+	a := newRig(t, 60).add(nil, capped)
+	eventually(t, "a folder is in the file's place", func() bool {
+		return errors.Join(os.RemoveAll(a.trafficFile()), os.Mkdir(a.trafficFile(), 0o700)) == nil
+	})
+	a.await("it says why it rests", func(s relay.Status) bool { return s.Resting != "" && strings.Contains(s.Trouble, "traffic.json") })
+	check(t, os.Remove(a.trafficFile()))
+	a.await("it works", isWorking)
+}
