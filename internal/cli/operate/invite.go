@@ -74,6 +74,7 @@ vouch that all who get the invite are different people.`,
 			return fault.Usage.Errorf("--expires must be above zero")
 		}
 		terms.Expires = time.Now().Add(time.Duration(term)).Unix()
+		operator.SkipTaken(cmd.Context())
 		token, note, err := operator.Invite(terms, name)
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,20 +16,21 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
+	"baton/internal/mech/nodedir"
 )
 
 // A guild is a network whose operator has let an invite key bring members in.
 type guild struct {
 	*cluster.Cluster
-	t   testing.TB
-	dir string // the invite key's
+	t       testing.TB
+	dir, id string // the invite key's
 }
 
 func newGuild(t testing.TB, limits ...string) *guild {
 	g := &guild{Cluster: ct.Start(t, cluster.Options{Relays: 3}), t: t, dir: t.TempDir()}
-	id := g.run("network", "inviter", "--dir", g.dir, g.NetworkFile)
+	g.id = g.run("network", "inviter", "--dir", g.dir, g.NetworkFile)
 	ct.Fails(t, g.try("network", "invite", "--dir", g.dir, "--relay", "ana"), 2, "--add-inviter")
-	g.change(append([]string{"--add-inviter", "guild=" + id}, limits...)...)
+	g.change(append([]string{"--add-inviter", "guild=" + g.id}, limits...)...)
 	return g
 }
 
@@ -69,10 +71,16 @@ func (g *guild) change(flags ...string) {
 
 var hosts atomic.Int32
 
-// volunteer runs the two commands, on a loopback address of its own.
-func (g *guild) volunteer(invite string) (*cluster.Process, error) {
+// newHost returns a loopback address of its own.
+func newHost() string {
 	n := hosts.Add(1)
-	dir, addr := filepath.Join(g.Dir, fmt.Sprint("volunteer-", n)), fmt.Sprintf("127.%d.%d.%d:7440", 1+os.Getpid()%250, n/250, 1+n%250)
+	return fmt.Sprintf("127.%d.%d.%d:7440", 1+os.Getpid()%250, n/250, 1+n%250)
+}
+
+// volunteer runs the two commands.
+func (g *guild) volunteer(invite string) (*cluster.Process, error) {
+	addr := newHost()
+	dir := filepath.Join(g.Dir, "volunteer-"+strings.TrimSuffix(addr, ":7440"))
 	if err := g.try("relay", "init", invite, "--dir", dir, "--capacity", "1GB", "--uplink", "100Mbit", "--addr", addr).Err(); err != nil {
 		return nil, err
 	}
@@ -179,4 +187,60 @@ func BenchmarkTwoThousandJoin(b *testing.B) {
 		g.awaitVolunteers(crowd*(i+1), crowd*(i+1), 15*time.Minute)
 	}
 	b.StopTimer()
+}
+
+func TestWithdrawingAKeyEndsAllThatItEverBroughtIn(t *testing.T) {
+	t.Parallel()
+	g := newGuild(t, "--count", "50")
+	g.invite("--relay", "unused", "--count", "40")
+	g.volunteers(g.invite("--relay", "ana"), 1)
+	g.awaitVolunteers(1, 1, patience)
+	g.change("--add-inviter", "guild="+g.id) // with the default count
+	g.change("--remove-inviter", "guild", "--add-inviter", "guild="+g.run("network", "inviter", "--dir", t.TempDir(), g.NetworkFile))
+
+	twice := g.try("network", "withdraw", "--dir", g.Dir, "guild")
+	ct.Fails(t, twice, 2, "names 2 invites")
+	g.run("network", "withdraw", "--dir", g.Dir, regexp.MustCompile(`[0-9a-f]{32}`).FindString(twice.Stderr))
+	g.awaitVolunteers(0, 0, patience)
+}
+
+func TestNoPlaceIsGivenTwice(t *testing.T) {
+	t.Parallel()
+	g := newGuild(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	g.run("network", "backup", "--dir", g.dir, "--out", backup)
+	g.volunteers(g.invite("--relay", "ana"), 1)
+	g.awaitVolunteers(1, 1, patience)
+	g.dir = t.TempDir()
+	g.run("network", "restore", "--dir", g.dir, "--from", backup)
+	g.invite("--relay", "ben")
+	g.run("network", "withdraw", "--dir", g.dir, "ben")
+	g.volunteers(g.invite("--relay", "cem"), 1)
+	if names := g.awaitVolunteers(2, 2, patience); names[0] != "guild/ana" {
+		t.Errorf("the roster has %v", names)
+	}
+
+	for range 2 { // by the root key
+		g.volunteers(g.run("network", "invite", "--dir", g.Dir, "--volunteers", "guild/club"), 1)
+	}
+	g.awaitVolunteers(4, 4, patience)
+}
+
+func TestALimitThatIsSetWhileARelayWaitsToJoinIsKept(t *testing.T) {
+	t.Parallel()
+	g := newGuild(t)
+	dir := t.TempDir()
+	g.run("relay", "init", g.invite("--relay", "ana", "--count", "2"), "--dir", dir, "--capacity", "1GB", "--uplink", "100Mbit", "--addr", newHost())
+	for _, node := range g.Records() {
+		ct.Check(t, node.Kill())
+	}
+	relay := g.Operator().Start(t.Context(), "relay", "run", "--dir", dir)
+	defer relay.Kill()
+	ct.Eventually(t, patience, func() error { _, running := nodedir.Running(dir); return ct.Want("running", running, true) })
+	g.run("relay", "set", "--dir", dir, "--monthly-limit", "1TB")
+	for _, node := range g.Records() {
+		ct.Check(t, node.Restart(t.Context()))
+	}
+	g.awaitVolunteers(1, 1, patience)
+	says(t, g.try("relay", "set", "--dir", dir), "never passes 1.0 TB")
 }

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -41,7 +42,8 @@ type Authority struct {
 	Network  *network.Network
 	Delegate bool // the folder is an invite key's, and Key is that
 
-	keys map[identity.ID]*identity.Key
+	keys  map[identity.ID]*identity.Key
+	taken int // an invite key's seats, up to the last that the network has given
 }
 
 // Init makes a key for the network that n describes but for its id, and stores
@@ -59,12 +61,9 @@ func Init(dir string, n *network.Network) (*Authority, error) {
 }
 
 func create(dir, file string, key *identity.Key, n *network.Network) error {
-	if err := disk.MkdirAll(filepath.Join(dir, invitesDir), 0o700); err != nil {
-		return fault.Local.Wrap(err)
-	}
-	unlock, err := disk.Lock(filepath.Join(dir, invitesDir, "lock"), "`baton network init`")
+	unlock, err := lock(dir, "`baton network init`")
 	if err != nil {
-		return fmt.Errorf("%s: %w", dir, err)
+		return err
 	}
 	defer unlock()
 	for _, name := range []string{file, NetworkFile} {
@@ -76,6 +75,16 @@ func create(dir, file string, key *identity.Key, n *network.Network) error {
 		return err
 	}
 	return fault.Local.Wrap(disk.WriteFile(filepath.Join(dir, NetworkFile), n.Marshal(), 0o644))
+}
+
+func lock(dir, verb string) (unlock func(), err error) {
+	if err := disk.MkdirAll(filepath.Join(dir, invitesDir), 0o700); err != nil {
+		return nil, fault.Local.Wrap(err)
+	}
+	if unlock, err = disk.Lock(filepath.Join(dir, invitesDir, "lock"), verb); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return unlock, nil
 }
 
 // Open reads the folder in dir. It keeps the epochs that its network follows from then on.
@@ -196,34 +205,48 @@ func (a *Authority) Find(which string) (Issued, network.Serial, error) {
 	}
 	serial, err := hex.DecodeString(found.Serial)
 	if err != nil || len(serial) != len(network.Serial{}) {
-		return Issued{}, network.Serial{}, fault.WithHint(fault.Usage.Errorf("%.80q names %d invites, not one", which, len(notes)),
-			"`baton network invites` lists their serials")
+		hint := "`baton network invites` lists their serials"
+		if len(notes) > 1 {
+			hint = "give a serial; the oldest comes first:"
+			for _, note := range notes {
+				hint += " " + note.Serial
+			}
+		}
+		return Issued{}, network.Serial{}, fault.WithHint(fault.Usage.Errorf("%.80q names %d invites, not one", which, len(notes)), hint)
 	}
 	return found, network.Serial(serial), nil
 }
 
-// withParts adds to notes the invite key, or the one seat of a group, that which may name.
+// withParts adds to notes the invite keys, and the seats of groups that which may name.
 func (a *Authority) withParts(notes []Issued, which string) []Issued {
-	if slices.ContainsFunc(notes, func(n Issued) bool { return n.Name == which }) {
-		return notes
-	}
+	parts := a.inviteKeys()
 	for _, group := range notes {
 		for i := range group.Count {
 			if network.SeatName(group.Name, group.First+i) == which {
-				group.Name, group.Serial, group.Seats = which, group.Seat(i), Seats{group.Family, group.First + i, 1}
-				return []Issued{group}
+				seat := group
+				seat.Name, seat.Serial, seat.Seats = which, group.Seat(i), Seats{group.Family, group.First + i, 1}
+				parts = append(parts, seat)
 			}
 		}
 	}
-	for n := a.Network; !a.Delegate; n, _ = n.At(n.Epoch - 1) {
+	notes = slices.DeleteFunc(notes, func(n Issued) bool {
+		return slices.ContainsFunc(parts, func(part Issued) bool { return part.Serial == n.Serial && (part.Name == n.Name || n.Name == "") })
+	})
+	return append(parts, notes...)
+}
+
+// inviteKeys returns those of every epoch, oldest first. Each has its last name, and all the seats that it ever had.
+func (a *Authority) inviteKeys() (keys []Issued) {
+	for number := epoch.First; number <= a.Network.Epoch && !a.Delegate; number++ {
+		n, _ := a.Network.At(number)
 		for _, i := range n.Draft().Inviters {
-			if serial := hex.EncodeToString(i.Serial[:]); i.Name == which {
-				return []Issued{{Format: inviteFormat, Serial: serial, Name: which, Time: time.Now().UTC(), Seats: Seats{Family: serial, Count: i.Count}}}
+			serial := hex.EncodeToString(i.Serial[:])
+			at := slices.IndexFunc(keys, func(key Issued) bool { return key.Serial == serial })
+			if at < 0 {
+				at, keys = len(keys), append(keys, Issued{Format: inviteFormat, Serial: serial, Time: time.Now().UTC(), Seats: Seats{Family: serial}})
 			}
-		}
-		if n == n.First() {
-			break
+			keys[at].Name, keys[at].Count = i.Name, max(keys[at].Count, i.Count)
 		}
 	}
-	return notes
+	return keys
 }

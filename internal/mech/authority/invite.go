@@ -2,18 +2,20 @@ package authority
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/mech/disk"
+	"baton/internal/core/wire"
+	"baton/internal/mech/quorum"
+	"baton/internal/mech/transport"
 )
 
 // DefaultTerm is how long an invite may stay unused, unless its terms say otherwise.
@@ -31,13 +33,22 @@ func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Is
 	terms.Issuer = a.Key.ID()
 	rand.Read(terms.Serial[:])
 	err := a.CheckRoot()
-	if inviter, ok := a.Network.Inviter(terms.Issuer); ok {
-		var unlock func()
-		if unlock, err = disk.Lock(filepath.Join(a.Dir, invitesDir, "lock"), "`baton network invite`"); err != nil {
+	inviter, named := a.Network.Inviter(terms.Issuer)
+	if named || terms.Apart {
+		unlock, err := lock(a.Dir, "`baton network invite`")
+		if err != nil {
 			return network.Token{}, Issued{}, err
 		}
 		defer unlock()
-		name, err = a.delegate(inviter, &terms, name)
+		// A group's volunteers are numbered on, so that no two have one name.
+		if terms.First, err = a.nextSeat(func(note Issued) bool { return named || note.Name == name }); err != nil {
+			return network.Token{}, Issued{}, err
+		}
+	}
+	if named {
+		name, err = delegate(inviter, &terms, name)
+	} else if terms.First+terms.Seats > network.MaxSeats {
+		err = fault.Usage.Errorf("a group has at most %d volunteers; give another name", network.MaxSeats)
 	}
 	terms.Expires = cmp.Or(terms.Expires, time.Now().Add(DefaultTerm).Unix())
 	longest := terms.Volunteer
@@ -69,12 +80,43 @@ func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Is
 	return token, note, a.Note(note)
 }
 
-// delegate puts terms within an inviter's limits, or says which they pass. It returns name as the inviter gives it.
-func (a *Authority) delegate(inviter network.Inviter, terms *network.Invite, name string) (string, error) {
+// nextSeat returns the one after the seats of some notes.
+func (a *Authority) nextSeat(counts func(Issued) bool) (int, error) {
+	next := a.taken
 	notes, err := a.Invites()
 	for _, note := range notes {
-		terms.First = max(terms.First, note.First+note.Count)
+		if counts(note) {
+			next = max(next, note.First+note.Count)
+		}
 	}
+	return next, err
+}
+
+// SkipTaken has an invite key's next invite begin after the seats that are taken, if the
+// network can be reached. A folder from a backup has no note of the latest.
+func (a *Authority) SkipTaken(ctx context.Context) {
+	inviter, _ := a.Network.Inviter(a.Key.ID())
+	client := transport.NewClient(a.Key, new(transport.Link))
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	first, _ := a.nextSeat(func(Issued) bool { return true }) // Invite reports the error
+	for ; first < inviter.Count; first += wire.SeatWindow {
+		count := min(wire.SeatWindow, inviter.Count-first)
+		free, err := quorum.New(a.Network, a.Key, client).FreeSeats(ctx, inviter.Serial, first, count)
+		if err != nil {
+			return
+		}
+		for seat := first; seat < first+count; seat++ {
+			if !slices.Contains(free, seat) {
+				a.taken = seat + 1
+			}
+		}
+	}
+}
+
+// delegate puts terms within an inviter's limits, or says which they pass. It returns name as the inviter gives it.
+func delegate(inviter network.Inviter, terms *network.Invite, name string) (string, error) {
 	terms.Serial, terms.Seats, terms.Inviter = inviter.Serial, max(terms.Seats, 1), inviter.Name
 	if name = inviter.Scope(name); terms.Role == network.Relay {
 		terms.Volunteer = name
@@ -89,11 +131,11 @@ func (a *Authority) delegate(inviter network.Inviter, terms *network.Invite, nam
 	case terms.Expired(time.Now()):
 		why = "has expired"
 	case terms.First+terms.Seats > inviter.Count:
-		why = fmt.Sprintf("may bring in %d members, and has %d places left", inviter.Count, inviter.Count-terms.First)
+		why = fmt.Sprintf("may bring in %d members, and has %d places left", inviter.Count, max(0, inviter.Count-terms.First))
 	case inviter.Quota != 0 && terms.Quota > inviter.Quota:
 		why = fmt.Sprintf("may give a user a quota of at most %d bytes", inviter.Quota)
 	default:
-		return name, err
+		return name, nil
 	}
 	return name, fault.Usage.Errorf("the invite key %q %s", inviter.Name, why)
 }
