@@ -75,7 +75,7 @@ func TestTheRestrictionHoldsThroughRepairAndDrainsUntilItIsWidened(t *testing.T)
 	ct.Check(t, errors.Join(allowed[2].Kill(), allowed[3].Kill()))
 	awaitCustody(t, bob, id, 1)
 	ct.Eventually(t, patience, func() error { // it has the keepers' word, which follows within a probe
-		return ct.Want("endangered", strings.Contains(alice.Run(t.Context(), "status", id).Stdout, "endangered"), true)
+		return ct.Want("endangered", strings.Contains(alice.Run(t.Context(), "status", id).Stdout, "ENDANGERED"), true)
 	})
 	says(t, alice.Run(t.Context(), "status", id), "relays in europe only", "baton widen")
 	for _, keeper := range outside { // keepers that start afresh keep to it too
