@@ -3,13 +3,16 @@ package baton
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/statement"
 	"baton/internal/mech/disk"
+	"baton/internal/mech/mhl"
 	"baton/internal/role/account"
 	"baton/internal/role/sender"
 )
@@ -35,7 +38,9 @@ type SendOptions struct {
 	Expires time.Duration  // from the handoff until the data is deleted; 0 is never
 	Keep    *time.Duration // from the last receipt until the data is deleted; nil is [DefaultKeep]
 
-	Limit int64 // bytes a second; 0 is none
+	// HashList names a file, outside the package, that gets an ASC MHL hash list. That reads the source once more.
+	HashList string
+	Limit    int64 // bytes a second; 0 is none
 	// Again makes a new delivery, though the same files are still in custody for the same people.
 	Again bool
 	// Resume is what [Progress] called the delivery of an earlier try, if the caller has kept that.
@@ -133,7 +138,38 @@ func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Res
 		return sender.Result{}, err
 	}
 	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
-	return user.Send(ctx, options)
+	if o.HashList == "" {
+		return user.Send(ctx, options)
+	}
+	return sendListed(ctx, user, options, o)
+}
+
+// sendListed makes the hash list after the handoff, from a scan that is older than the
+// send's. So it is of the bytes that were sent, or the source is found to have changed.
+func sendListed(ctx context.Context, user *account.Account, options sender.Options, o SendOptions) (sender.Result, error) {
+	if err := resolve(&o.HashList); err != nil {
+		return sender.Result{}, err
+	}
+	files, err := user.Scan(ctx, options, func(string) {}) // the send warns
+	if err != nil {
+		return sender.Result{}, err
+	}
+	defer files.Close()
+	name := files.Listing().Name
+	list := mhl.List{Listing: files.Listing(), Version: Version(), Comment: "baton package " + digest.Sum("hash list", []byte(name)).String()[:16]}
+	for _, path := range account.Sources(options) {
+		if err := list.CheckPlace(o.HashList, path); err != nil {
+			return sender.Result{}, err
+		}
+	}
+	sent, err := user.Send(ctx, options)
+	if err != nil {
+		return sent, err
+	}
+	if same, err := files.Unchanged(ctx); err != nil || !same {
+		return sent, fault.Local.Errorf("delivery %s is handed off, but no hash list is written: %w", sent.Delivery.Short(), cmp.Or(err, errors.New("the source was touched meanwhile")))
+	}
+	return sent, list.SaveFrom(ctx, o.HashList, files.ReadAt, user.Progress)
 }
 
 // DryRun returns what [Client.Send] would take, and sends nothing. It checks the names of
@@ -147,6 +183,10 @@ func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
 		if err != nil {
 			return nil, err
 		}
-		return user.Preview(ctx, options)
+		files, err := user.Scan(ctx, options, user.Progress.Warn)
+		if err != nil {
+			return nil, err
+		}
+		return files.Listing(), files.Close()
 	})
 }

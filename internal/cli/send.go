@@ -24,6 +24,9 @@ type handoff struct {
 // text gives the expiry as a date, which shows at once that 6m is no six months.
 func (h handoff) text() string {
 	done := fmt.Sprintf("Handed off %s, with %d copies on relays.", units.Size(h.Bytes), h.Copies)
+	if h.Copies == 1 {
+		done = fmt.Sprintf("Handed off %s, with %s.", units.Size(h.Bytes), oneCopy)
+	}
 	if h.Repeated {
 		done = fmt.Sprintf("The same %s are already in custody for the same people; --again makes a new delivery.", units.Size(h.Bytes))
 	}
@@ -52,7 +55,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 			if options.Copies < 1 || options.Copies > statement.MaxCopies {
 				return fault.Usage.Errorf("--copies is %d, and must be 1 to %d", options.Copies, statement.MaxCopies)
 			}
-			return refuseEmpty("name")(cmd, args)
+			return refuseEmpty("name", "mhl")(cmd, args)
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			options.Paths, options.To, options.Keep = args, who.parse(), given(cmd, keepFlag, &keep)
@@ -87,6 +90,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 	who.addFlags(cmd)
 	where.addFlags(cmd, "keep every copy, for life, on")
 	addLimitFlag(cmd, &options.Limit)
+	addHashListFlag(cmd, &options.HashList)
 	addTermsFlags(cmd, "after the handoff", &options.Expires, &keep)
 	flags := cmd.Flags()
 	flags.IntVar(&options.Copies, "copies", baton.DefaultCopies, "how many different volunteers hold each part")

@@ -85,11 +85,15 @@ func statusText(s baton.Status) string {
 	field("state", string(s.State))
 	field("custody", custodyLine(s))
 	field("held on", holdersLine(s))
+	if s.Copies == 1 && !s.Released {
+		field("copies", oneCopy)
+	}
 	field("handed off", when(s.HandedOff))
 	if s.Released {
 		field("data", "released: the relays no longer keep it")
 	} else {
 		field("expires", when(s.Expires))
+		field("keep", keepText(s))
 		field("kept until", when(s.KeptUntil))
 	}
 	if s.TimesClaimed {
@@ -104,6 +108,15 @@ func statusText(s baton.Status) string {
 		text.WriteString("\nThis is one recipient's part of the record. It does not say whether there are others.\n")
 	}
 	return text.String()
+}
+
+const oneCopy = "no second copy: only parity makes up for a relay that leaves"
+
+func keepText(s baton.Status) string {
+	if s.KeepSeconds == 0 {
+		return "the data is deleted at the last receipt"
+	}
+	return fmt.Sprintf("the data is deleted %s after the last receipt", units.Duration(s.KeepSeconds*float64(time.Second)))
 }
 
 // signer says who stands behind a line, by the names that the network gave.
@@ -131,6 +144,8 @@ func recipientState(r baton.Recipient) string {
 	switch {
 	case r.Withdrawn:
 		return string(r.State) + ", but its invite is withdrawn"
+	case r.Stalled:
+		return fmt.Sprintf("%s, but stalled at %d%%", r.State, r.Percent)
 	case r.State == baton.Receiving:
 		return fmt.Sprintf("%s, %d%%", r.State, r.Percent)
 	case r.State == baton.Complete && r.Revoked:

@@ -39,7 +39,7 @@ func failed(check string, err error) finding {
 
 func doctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "doctor [--dir DIR]", Short: "Check reachability, clock, disk and congestion control", Args: cobra.NoArgs,
+		Use: "doctor [--dir DIR]", Short: "Check reachability, bulk data, clock, disk and congestion control", Args: cobra.NoArgs,
 		Long: "Check your own setup or, with --dir, a relay's or a record node's, and say what is\nwrong. It exits 1 if it finds a problem.",
 	}
 	dir := cmd.Flags().String("dir", "", "a node's `folder`")
@@ -124,5 +124,5 @@ func examineNetwork(ctx context.Context, n *network.Network, key *identity.Key) 
 	if err == nil {
 		findings = append(findings, checkClock(survey))
 	}
-	return survey, findings
+	return survey, append(findings, checkBulk(ctx, n, survey.Roster)...)
 }

@@ -3,9 +3,13 @@
 package output
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"strings"
+	"syscall"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -68,6 +72,12 @@ func Table[T any](items []T, header []string, cells func(T) []string) string {
 	}
 	_ = columns.Flush() // a Builder never fails
 	return text.String()
+}
+
+// Unread reports whether err means that the reader of standard output has left.
+func Unread(err error) bool {
+	failed, is := errors.AsType[*fs.PathError](err)
+	return is && failed.Path == os.Stdout.Name() && errors.Is(err, syscall.EPIPE)
 }
 
 // Notef tells the user something that is no result.

@@ -22,6 +22,9 @@ import (
 // Interrupted is the exit code of a command that a signal cut short.
 const Interrupted = 130
 
+// unread is the exit code of a command whose result had no reader, as if it had died of SIGPIPE.
+const unread = 141
+
 // ErrInterrupted stands for a Ctrl-C that came as no signal.
 var ErrInterrupted = errors.New("interrupted")
 
@@ -32,6 +35,8 @@ func Run(root *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
+	// Work goes on when nobody reads its output any more. Unlike an ignored signal, this is not inherited by hooks.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 
 	output.AddFlag(root)
 	root.SilenceErrors, root.SilenceUsage = true, true
@@ -47,6 +52,8 @@ func Run(root *cobra.Command) int {
 	case ctx.Err() != nil || errors.Is(err, ErrInterrupted):
 		printer.Notef("%s: interrupted", root.Name())
 		return Interrupted
+	case output.Unread(err):
+		return unread
 	case !started:
 		err = usageError(cmd, err)
 	}

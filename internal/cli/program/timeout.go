@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/cli/units"
+	"baton/internal/core/fault"
 	"baton/internal/mech/progress"
 )
 
@@ -50,6 +51,9 @@ func Track[T any](cmd *cobra.Command, patience time.Duration, work func(context.
 	result, err := work(progress.With(ctx, tracker), tracker)
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = context.Cause(ctx)
+	}
+	if fault.Later.Has(err) && fault.Hint(err) == "" {
+		err = fault.WithHint(err, "run the same command later; if this lasts, `baton doctor` checks this machine's connection")
 	}
 	return result, err
 }

@@ -62,3 +62,20 @@ func TestAHashListIsWrittenBesideWhatWasReceived(t *testing.T) {
 	odd := s.send(s.file("bell\a", "abc"))
 	ct.Fails(t, s.try(s.bob, "receive", odd.Delivery, "--out", out, "--mhl", list+"3"), 5, "can't name every file")
 }
+
+func TestBothEndsWriteTheSameHashList(t *testing.T) {
+	s, desk := newScene(t), t.TempDir()
+	want := map[string]string{"reel/a.dpx": "44bc2cf5ad770999", "notes": "ef46db3751d8e999"}
+	reel, notes := s.folder(treetest.Files{"a.dpx": "abc"}), s.file("notes", "")
+	send := line("send", reel, notes, "--name", "Final", "--to", "bob", "--mhl")
+	ct.Fails(t, s.try(s.alice, append(send, filepath.Join(reel, "in.mhl"))...), 2, "stays as it was sent")
+	ct.Fails(t, s.try(s.alice, append(send, s.file("mine", "mine"))...), 5, "in the way")
+	s.wantNothingSent()
+	for range 2 {
+		s.run(s.alice, append(send, filepath.Join(desk, "sent.mhl")))
+		wantHashes(t, filepath.Join(desk, "sent.mhl"), want)
+	}
+	id := ct.Must(s.alice.Sent(t.Context()))(t)[0].Delivery
+	s.run(s.bob, line("receive", id, "--out", filepath.Join(desk, "dl/bob"), "--mhl", filepath.Join(desk, "dl/got.mhl")))
+	wantHashes(t, filepath.Join(desk, "dl/got.mhl"), want)
+}

@@ -2,7 +2,7 @@ package dest
 
 import (
 	"context"
-	"errors"
+	"fmt"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
@@ -13,10 +13,10 @@ import (
 const overwriteHint = "receive into another folder, move these away, or replace them with --overwrite"
 
 // refuseConflicts lists everything in the way that may not be replaced. Before
-// the content is here, a file of the right size is no reason to refuse, but it
-// is named beside those that are: it may be the next one.
+// the content is here, a file of the right size is no reason to refuse, but such
+// files are counted: one may be the next.
 func (d *Dest) refuseConflicts(ctx context.Context, found findings, uncompared bool) error {
-	var problems, doubts tree.Problems
+	var problems tree.Problems
 	for i, f := range found {
 		if f == isFullFolder || f >= otherContent && !d.overwrite {
 			problems.Add(d.final.tree.Path(i), f.describe(&d.listing.Entries[i]))
@@ -26,12 +26,16 @@ func (d *Dest) refuseConflicts(ctx context.Context, found findings, uncompared b
 	if err == nil {
 		return d.refuseStrangers(ctx, found)
 	}
+	doubtful := 0
 	for i, f := range found {
 		if f == alike && d.listing.Entries[i].Size > 0 && uncompared && !d.overwrite {
-			doubts.Add(d.final.tree.Path(i), "has the right size")
+			doubtful++
 		}
 	}
-	return fault.WithHint(errors.Join(err, doubts.Err("these are in the way too if their content differs")), overwriteHint)
+	if doubtful > 0 {
+		err = fmt.Errorf("%w\nthe content of those with the right size, %d in all, is not compared yet", err, doubtful)
+	}
+	return fault.WithHint(err, overwriteHint)
 }
 
 // refuseStrangers keeps a package from adding files to a folder that is

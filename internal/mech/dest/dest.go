@@ -42,7 +42,8 @@ type Dest struct {
 	volume    volume
 	area      *area
 	final     *View
-	stage     *stage // nil when the package is under its final name
+	present   findings // under the final name, when it was opened
+	stage     *stage   // nil when the package is under its final name
 
 	resumed, committed bool
 	pins               pins
@@ -104,7 +105,7 @@ func (d *Dest) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !d.resumed && found.complete() {
+	if d.present = found; !d.resumed && found.complete() {
 		return d.uncache(ctx, d.final.tree, found)
 	}
 	if err := d.refuseConflicts(ctx, found, true); err != nil {

@@ -46,6 +46,13 @@ func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error
 	return v, v.uncache(ctx, v.tree, found)
 }
 
+// LooksWhole reports whether every entry of l is at path, with its kind, size and link target.
+func LooksWhole(ctx context.Context, path string, l *listing.Listing) bool {
+	v := (&shape{listing: l}).view(path)
+	found, err := v.survey(ctx, v.tree)
+	return err == nil && found.complete()
+}
+
 // ReadAt fills p with the contents from off on.
 func (v *View) ReadAt(p []byte, off int64) error {
 	return v.eachWantedSpan(p, off, func(i int, part []byte, fileOff int64) error {

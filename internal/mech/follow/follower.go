@@ -96,9 +96,10 @@ func cacheOf(node *nodedir.Node) string { return filepath.Join(node.StoreDir, "r
 // Saved returns the last roster that a relay saved. It may be empty.
 func Saved(node *nodedir.Node) *roster.Roster { return Cached(node.Network, cacheOf(node)) }
 
-// Mount answers dial-backs on mux, and those who seek the network's epochs.
+// Mount answers dial-backs and echoes on mux, and those who seek the network's epochs.
 func (f *Follower) Mount(mux *http.ServeMux) {
 	chain.Serve(mux, f.config.Node.Network)
+	transport.ServeEcho(mux)
 	transport.Handle(mux, wire.DialBack, func(context.Context, identity.ID, wire.None) (roster.Boot, error) {
 		return f.config.Boot, nil
 	})

@@ -97,10 +97,36 @@ func isNoXML(r rune) bool {
 
 // Save reads the package at top, and writes its list to file, whole or not at all.
 func (l List) Save(ctx context.Context, file, top string, tracker *progress.Tracker) error {
+	top, err := filepath.EvalSymlinks(top)
+	if err != nil {
+		return fault.Local.Wrap(err)
+	}
+	files := tree.New(top, l.Listing)
+	defer files.Release()
+	return l.save(ctx, file, tracker, func(i int, part []byte, off int64) error {
+		if err := files.ReadAt(i, part, off); err != nil {
+			return tree.Failure("read", files.Path(i), err)
+		}
+		return nil
+	})
+}
+
+// SaveFrom is [List.Save] for the package's contents, end to end, which read fills part with.
+func (l List) SaveFrom(ctx context.Context, file string, read func(part []byte, off int64) error, tracker *progress.Tracker) error {
+	ends := l.Listing.Layout()
+	return l.save(ctx, file, tracker, func(i int, part []byte, off int64) error {
+		return read(part, ends[i]-l.Listing.Entries[i].Size+off)
+	})
+}
+
+// A reader fills part with the bytes of entry i from off on.
+type reader func(i int, part []byte, off int64) error
+
+func (l List) save(ctx context.Context, file string, tracker *progress.Tracker, read reader) error {
 	if err := l.Check(); err != nil {
 		return err
 	}
-	sums, err := l.sums(ctx, top, tracker)
+	sums, err := l.sums(ctx, read, tracker)
 	if err != nil {
 		return err
 	}
@@ -121,13 +147,7 @@ func (l List) Save(ctx context.Context, file, top string, tracker *progress.Trac
 }
 
 // sums reads one file at a time, which a spinning disk needs.
-func (l List) sums(ctx context.Context, top string, tracker *progress.Tracker) ([]uint64, error) {
-	top, err := filepath.EvalSymlinks(top)
-	if err != nil {
-		return nil, fault.Local.Wrap(err)
-	}
-	files := tree.New(top, l.Listing)
-	defer files.Release()
+func (l List) sums(ctx context.Context, read reader, tracker *progress.Tracker) ([]uint64, error) {
 	tracker.Phase("making the hash list", l.Only.Bytes(l.Listing))
 	sums, buffer, sum := make([]uint64, len(l.Listing.Entries)), make([]byte, readBytes), xxhash.New()
 	for i, entry := range l.Listing.Entries {
@@ -136,8 +156,8 @@ func (l List) sums(ctx context.Context, top string, tracker *progress.Tracker) (
 			part := buffer[:min(readBytes, entry.Size-off)]
 			if ctx.Err() != nil {
 				return nil, context.Cause(ctx)
-			} else if err := files.ReadAt(i, part, off); err != nil {
-				return nil, tree.Failure("read", files.Path(i), err)
+			} else if err := read(i, part, off); err != nil {
+				return nil, err
 			}
 			_, _ = sum.Write(part) // it never fails
 			tracker.Advance(int64(len(part)))

@@ -14,17 +14,17 @@ import (
 )
 
 // CheckPlace reports whether l can go to file, for a package that is or
-// will be at top. It may replace only a list of the same delivery.
+// will be at top. It may replace only a list with the same comment.
 func (l List) CheckPlace(file, top string) error {
 	realFile, fileErr := realPath(file)
 	realTop, topErr := realPath(top)
 	if err := errors.Join(fileErr, topErr); err != nil {
 		return fault.Local.Wrap(err)
 	}
-	if inner, err := filepath.Rel(realTop, realFile); err == nil && filepath.IsLocal(inner) {
+	if within(realFile, realTop) {
 		return fault.WithHint(fault.Usage.Errorf("the hash list would be part of %s, which stays as it was sent", printable.Text(top)), "put it beside that")
 	}
-	if folder := filepath.Dir(realFile); folder != filepath.Dir(realTop) { // which a receive makes
+	if folder := filepath.Dir(realFile); !within(realTop, folder) { // which a receive makes
 		if _, err := os.Stat(folder); err != nil {
 			return fault.Local.Wrap(err)
 		}
@@ -33,6 +33,11 @@ func (l List) CheckPlace(file, top string) error {
 		return fault.WithHint(err, "choose another name for the hash list")
 	}
 	return l.Check()
+}
+
+func within(path, folder string) bool {
+	inner, err := filepath.Rel(folder, path)
+	return err == nil && filepath.IsLocal(inner)
 }
 
 // wrote reports whether file is a list that was saved with this comment.

@@ -104,9 +104,9 @@ func (c *Client) User(ctx context.Context, id identity.ID) (User, error) {
 	case err != nil:
 		return User{}, err
 	case withdrawn > c.net.Faulty:
-		return User{}, fault.NotFound.Errorf("the invite of %s is withdrawn", id)
+		return User{}, fault.WithHint(fault.NotFound.Errorf("the invite of %s is withdrawn", id), "the network's operator can give a new one")
 	case public == nil:
-		return User{}, fault.NotFound.Errorf("%s has not joined this network", id)
+		return User{}, fault.WithHint(fault.NotFound.Errorf("%s has not joined this network", id), "the recipient runs `baton join` first, or you send with --to-link")
 	}
 	return User{*public, member}, nil
 }

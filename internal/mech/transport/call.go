@@ -77,6 +77,11 @@ func Handle[Request, Reply any](mux *http.ServeMux, call wire.Call[Request, Repl
 	})
 }
 
+// ServeEcho answers [wire.Echo] on mux.
+func ServeEcho(mux *http.ServeMux) {
+	Handle(mux, wire.Echo, func(_ context.Context, _ identity.ID, request []byte) ([]byte, error) { return request, nil })
+}
+
 // Encoded is a reply that [Handle] sends as it is, so that many callers can share it.
 type Encoded []byte
 

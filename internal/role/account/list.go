@@ -92,6 +92,7 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 	all = slices.Concat(all, unchanged)
 	slices.SortFunc(all, Older)
 	a.meetOwners(all...)
+	a.markStalled(all...)
 	return all, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/label"
+	"baton/internal/mech/source"
 	"baton/internal/role/sender"
 )
 
@@ -21,7 +22,7 @@ import (
 func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Result, error) {
 	drives := a.drives()
 	var notes []string
-	for _, given := range sources(options) {
+	for _, given := range Sources(options) {
 		noted, note := drives.AbsentDrive(given)
 		path, mount, unknown := disk.Locate(given) // the scan says what is wrong with a path
 		if absent := cmp.Or(noted, disk.AwaitsDrive(path)); absent != "" && !options.Again {
@@ -35,7 +36,7 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 		}
 	}
 	a.noteLinks(options.ToLinks)
-	sent, err := a.sendUnlessHeld(ctx, a.withoutHome(options))
+	sent, err := a.sendUnlessHeld(ctx, a.withoutHome(options, a.Progress.Warn))
 	if err != nil {
 		return sent, err
 	}
@@ -50,19 +51,16 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 	return sent, nil
 }
 
-// Preview returns the listing that [Account.Send] would send. It calls no node.
-func (a *Account) Preview(ctx context.Context, options sender.Options) (*listing.Listing, error) {
-	options = a.withoutHome(options)
+// Scan returns the source that [Account.Send] would send, which the caller closes. It calls no node.
+func (a *Account) Scan(ctx context.Context, options sender.Options, warn func(string)) (*source.Source, error) {
+	options = a.withoutHome(options, warn)
 	options.Progress = a.Progress
 	a.Progress.Phase("scanning", 0)
-	found, err := options.Scan(ctx, a.Progress.Warn)
-	if err != nil {
-		return nil, err
-	}
-	return found.Listing(), found.Close()
+	return options.Scan(ctx, warn)
 }
 
-func sources(options sender.Options) []string {
+// Sources returns the paths that a send reads.
+func Sources(options sender.Options) []string {
 	if len(options.Parts) > 0 {
 		return options.Parts
 	}
@@ -70,9 +68,9 @@ func sources(options sender.Options) []string {
 }
 
 // withoutHome leaves the user's home out, if that lies below a source.
-func (a *Account) withoutHome(options sender.Options) sender.Options {
+func (a *Account) withoutHome(options sender.Options, warn func(string)) sender.Options {
 	dir, _ := disk.RealPath(a.Home.Dir)
-	for _, given := range sources(options) {
+	for _, given := range Sources(options) {
 		path, _ := disk.RealPath(given)
 		inner, err := filepath.Rel(path, dir)
 		if err != nil || inner == "." || !filepath.IsLocal(inner) {
@@ -81,7 +79,7 @@ func (a *Account) withoutHome(options sender.Options) sender.Options {
 		if full, _ := filepath.Abs(given); len(options.Parts) > 0 {
 			inner = filepath.Join(filepath.Base(full), inner)
 		}
-		a.Progress.Warn("skipped " + printable.Text(dir) + ": baton keeps your key and its notes there")
+		warn("skipped " + printable.Text(dir) + ": baton keeps your key and its notes there")
 		options.Exclude = append(slices.Clip(options.Exclude), "./"+listing.Literal(filepath.ToSlash(inner)))
 	}
 	return options

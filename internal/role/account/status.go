@@ -60,6 +60,8 @@ type Recipient struct {
 	Collected bool                  `json:"key_collected"`
 	Time      time.Time             `json:"time,omitzero"`     // of its latest statement
 	Revoked   bool                  `json:"revoked,omitempty"` // also if it has signed
+	// Stalled says that one who is receiving has signed no progress for long: half an hour, on most networks.
+	Stalled bool `json:"stalled,omitempty"`
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no good invite left.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 
@@ -129,6 +131,14 @@ func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Stat
 		return Status{}, withListHint(err)
 	}
 	return a.statusOf(ctx, viewer, read)
+}
+
+// markStalled sets Stalled as of now. A download that advances signs several times in a patience.
+func (a *Account) markStalled(statuses ...Status) {
+	patience := new(record.Record).Patience(a.Home.Network)
+	for _, s := range statuses {
+		s.eachPerson(func(r *Recipient) { r.Stalled = r.State == record.Receiving && time.Since(r.Time) > patience })
+	}
 }
 
 // FoundStatus is [Account.Status] for work that has done nothing since [Account.Find],

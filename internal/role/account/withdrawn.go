@@ -14,6 +14,7 @@ import (
 func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
 	s := viewer.Status(r)
 	a.meetOwners(s)
+	a.markStalled(s)
 	var pending []identity.ID
 	for _, recipient := range r.Recipients {
 		if recipient.Pending() && recipient.Signer() != (identity.ID{}) {

@@ -49,24 +49,31 @@ func (s *session) loadCollected(ctx context.Context) error {
 // An inspection is the errand of [Check].
 type inspection struct {
 	*transfer
-	readOnly
-	path string
-	view *dest.View
+	path    string
+	view    *dest.View
+	differs differences
 }
 
 func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event, err error) {
-	if _, first := job.(download.Prepare); first {
+	switch job.(type) {
+	case download.Prepare:
 		if c.view, err = dest.Inspect(ctx, c.path, c.parcel.listing); err != nil {
 			return nil, suggestInner(err, filepath.Join(c.path, c.parcel.listing.Name))
 		}
 		c.parcel.files = c.view
 		return download.Plan{Check: true}, nil
+	case download.Check:
+		return c.checkBytes(ctx)
 	}
-	if err := c.checkBytes(ctx); err != nil {
-		return nil, err
+	if wrong := c.differs.take(c.parcel); len(wrong) > 0 {
+		return nil, fault.Integrity.Wrap(c.view.Conflicts(wrong))
 	}
 	c.keepSample()
 	return download.Ended{}, c.warnOfExtra(ctx, c.view)
+}
+
+func (c *inspection) store(ctx context.Context, index int, sealed []byte) (bool, error) {
+	return false, c.differs.compare(ctx, c.parcel, index, sealed, false)
 }
 
 // suggestInner helps one who has named the folder around the package.
@@ -77,25 +84,22 @@ func suggestInner(err error, inner string) error {
 	return fault.WithHint(err, "did you mean "+printable.Text(inner)+"?")
 }
 
-func (c *inspection) checkBytes(ctx context.Context) error {
+// checkBytes plans to fetch the pieces that tell which files differ, if some do and a holder is left.
+func (c *inspection) checkBytes(ctx context.Context) (plan download.Plan, err error) {
 	p := c.parcel
 	marks, err := openMarks(p.memo)
 	if err != nil {
-		return err
+		return plan, err
 	}
 	defer marks.close()
 	m := newMeter(c.geometry, c.Progress, "checking", c.geometry.ContentBytes)
 	v := &verifier{transfer: c.transfer, marks: marks, has: p.whole, read: m.see, passed: m.pass}
-	found, err := v.run(ctx)
-	if err != nil {
-		return err
-	}
 	// Every lot is whole here, so no piece is unproven unless another is wrong.
-	if len(found.wrong) > 0 {
-		return fault.Integrity.Wrap(c.view.Conflicts(p.ranges(found.wrong)))
+	found, err := v.run(ctx)
+	if err == nil && len(found.wrong) == 0 {
+		m.finish()
 	}
-	m.finish()
-	return nil
+	return download.Plan{Fetch: c.differs.suspect(p, found)}, err
 }
 
 func (s *session) warnOfExtra(ctx context.Context, view *dest.View) error {

@@ -3,17 +3,70 @@ package recipient
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
+	"baton/internal/core/listing"
 	"baton/internal/engine/download"
 	"baton/internal/mech/disk"
 )
 
-// differences are the pieces in which a tree under the final name differs from the package.
+// maxNarrowed bounds the pieces that are fetched only to tell which of their files differ.
+// An error names fewer files than that.
+const maxNarrowed = 64
+
+// differences are where files on disk differ from the package.
 type differences struct {
 	mu     sync.Mutex
-	pieces []int
+	layout listing.Layout
+	ranges []listing.Range
+	pieces map[int]bool // that are wrong, and not yet narrowed to their files
+}
+
+// suspect notes the wrong pieces of found, and returns those that are worth fetching
+// because several files share them.
+func (d *differences) suspect(p *parcel, found findings) (shared download.Pieces) {
+	d.layout, d.pieces = p.listing.Layout(), map[int]bool{}
+	for _, index := range found.wrong {
+		d.pieces[index] = true
+		if !found.blind && shared.Len() < maxNarrowed && len(slices.Collect(d.layout.Spans(p.ranges([]int{index})[0]))) > 1 {
+			shared.Add(index)
+		}
+	}
+	return shared
+}
+
+// compare notes the files whose bytes are not those of a piece. With mending, bytes
+// that the disk has lost differ, and are no error.
+func (d *differences) compare(ctx context.Context, p *parcel, index int, sealed []byte, mending bool) error {
+	plain, off, err := p.open(ctx, index, sealed)
+	if err != nil {
+		return err
+	}
+	stored := slices.Clone(plain) // ReadAt leaves the bytes of unwanted files as they are
+	if err = p.files.ReadAt(stored, off); err != nil && (!mending || !disk.Lost(err)) {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	before := len(d.ranges)
+	for span := range d.layout.Spans(listing.Range{Off: off, Length: int64(len(plain))}) {
+		if err != nil || !bytes.Equal(stored[span.From:span.To], plain[span.From:span.To]) {
+			d.ranges = append(d.ranges, listing.Range{Off: off + span.From, Length: span.To - span.From})
+		}
+	}
+	if len(d.ranges) > before {
+		delete(d.pieces, index)
+	}
+	return nil
+}
+
+// take returns all that differs, and forgets it.
+func (d *differences) take(p *parcel) []listing.Range {
+	all := slices.Concat(d.ranges, p.ranges(slices.Sorted(maps.Keys(d.pieces))))
+	d.ranges, d.pieces = nil, nil
+	return all
 }
 
 // compare checks the tree that is there, and plans to fetch only what can't be checked otherwise.
@@ -23,30 +76,18 @@ func (r *reception) compare(ctx context.Context) (plan download.Plan, err error)
 	m := newMeter(r.geometry, r.Progress, "checking what is there", total)
 	v := &verifier{transfer: r.transfer, marks: r.marks, has: p.whole, read: m.see, passed: m.pass, mending: r.Overwrite}
 	found, err := v.run(ctx)
-	if r.differs.pieces = found.wrong; err != nil || len(found.wrong) > 0 {
+	if err != nil {
 		return plan, err
+	}
+	if shared := r.differs.suspect(p, found); len(found.wrong) > 0 {
+		if !r.Overwrite { // or else the commit finds the files
+			plan.Fetch = shared
+		}
+		return plan, nil
 	}
 	open := slices.AppendSeq(found.unproven, filter(p.wanted(), func(index int) bool { return !p.whole(index) }))
 	if len(open) > 0 && r.released() {
 		return plan, ended(r.record)
 	}
 	return download.Plan{Fetch: setOf(slices.Values(open))}, nil
-}
-
-func (r *reception) comparePiece(ctx context.Context, index int, sealed []byte) error {
-	plain, off, err := r.parcel.open(ctx, index, sealed)
-	if err != nil {
-		return err
-	}
-	stored := slices.Clone(plain) // ReadAt leaves the bytes of unwanted files as they are
-	err = r.dest.ReadAt(stored, off)
-	if err != nil && (!r.Overwrite || !disk.Lost(err)) {
-		return err
-	}
-	if r.Progress.Advance(0); err != nil || !bytes.Equal(stored, plain) {
-		r.differs.mu.Lock()
-		defer r.differs.mu.Unlock()
-		r.differs.pieces = append(r.differs.pieces, index)
-	}
-	return nil
 }

@@ -1,19 +1,22 @@
 package recipient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"baton/internal/core/record"
 	"baton/internal/engine/download"
+	"baton/internal/mech/buffer"
 )
 
 // A filling writes pieces into a destination.
 type filling struct {
 	*reception
 	ledger   *ledger
-	kept     func(index int) bool // from an earlier run
+	kept     func(index int) bool // from an earlier run, or from files under the final name
+	earlier  func(index int) bool // the former
 	meter    *meter
 	reporter *tasks
 }
@@ -25,6 +28,11 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 	if err != nil {
 		return plan, err
 	}
+	earlier := l.snapshot()
+	if err := r.adopt(ctx, l); err != nil {
+		l.close()
+		return plan, err
+	}
 	kept, phase := l.snapshot(), "receiving"
 	plan.Held = setOf(filter(p.wanted(), kept))
 	plan.Fetch = setOf(filter(p.wanted(), func(index int) bool { return !kept(index) }))
@@ -32,11 +40,31 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 		phase = "receiving, and checking what was kept"
 	}
 	_, total := p.bytes(p.wanted())
-	f := &filling{r, l, kept, newMeter(r.geometry, r.Progress, phase, total), newTasks(ctx)}
+	f := &filling{r, l, kept, earlier, newMeter(r.geometry, r.Progress, phase, total), newTasks(ctx)}
 	if r.filling = f; r.me.State != record.Complete {
 		f.reporter.spawn(func(ctx context.Context) { r.report(ctx, f.meter, l, p.only.All()) })
 	}
 	return plan, nil
+}
+
+// adopt takes the pieces that files under the final name may hold, so that they are checked and not fetched.
+func (r *reception) adopt(ctx context.Context, l *ledger) error {
+	if !r.dest.Adoptable() {
+		return nil
+	}
+	defer r.localPhase(ctx, "copying what is there")()
+	plain := buffer.New(r.geometry.PieceBytes)
+	for index := range filter(r.parcel.wanted(), func(index int) bool { return r.parcel.whole(index) && !l.has(index) }) {
+		span := r.geometry.Span(index)
+		adopted, err := r.dest.Adopt(plain[:span.Length], span.Offset)
+		if adopted && err == nil {
+			err = l.add(index)
+		}
+		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *filling) finish() {
@@ -56,8 +84,8 @@ func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
 	if err != nil {
 		return plan, err
 	}
-	if len(found.wrong) > 0 {
-		f.Progress.Warn(fmt.Sprintf("%d of the pieces kept from an earlier run are damaged, and are fetched again", len(found.wrong)))
+	if damaged, _ := f.parcel.bytes(filter(slices.Values(found.wrong), f.earlier)); damaged > 0 {
+		f.Progress.Warn(fmt.Sprintf("%d of the pieces kept from an earlier run are damaged, and are fetched again", damaged))
 	}
 	for _, index := range slices.Concat(found.wrong, found.unproven) {
 		f.meter.unsee(index)

@@ -30,16 +30,13 @@ func Preview(ctx context.Context, opts Options) (*listing.Listing, error) {
 }
 
 // A preview ends at its first step.
-type preview struct{ readOnly }
+type preview struct{}
 
 func (preview) step(context.Context, machine.Job) (machine.Event, error) {
 	return download.Ended{}, nil
 }
 
-// readOnly is part of an errand that plans to fetch no contents.
-type readOnly struct{}
-
-func (readOnly) store(context.Context, int, []byte) (bool, error) { return false, nil }
+func (preview) store(context.Context, int, []byte) (bool, error) { return false, nil }
 
 // newParcel takes the listing from the home, if an earlier command left it there. It
 // asks for the listing key, which nothing needs before the first bytes have come.

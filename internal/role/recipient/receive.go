@@ -2,8 +2,10 @@ package recipient
 
 import (
 	"context"
-	"slices"
 
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/record"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
 	"baton/internal/mech/dest"
@@ -13,7 +15,22 @@ import (
 // ctx ends. On success every wanted byte is verified against the root and synced
 // under its final name and, for a whole package, the receipt is on a quorum of
 // record nodes. After a failure or a kill, the same call goes on from there.
+//
+// A part that makes the folder whole is followed by a check of all of it, and the receipt.
 func Receive(ctx context.Context, opts Options) (Result, error) {
+	part, err := receiveChosen(ctx, opts)
+	if err != nil || !part.looksWhole {
+		return part, err
+	}
+	whole, err := receiveChosen(ctx, Options{Home: opts.Home, Client: opts.Client, Progress: opts.Progress, Delivery: opts.Delivery, Records: opts.Records, Out: opts.Out})
+	if fault.Local.Has(err) {
+		opts.Progress.Warn("every file is there now, but can't be signed for: " + err.Error())
+		return part, nil
+	}
+	return whole, err
+}
+
+func receiveChosen(ctx context.Context, opts Options) (Result, error) {
 	s := newSession(ctx, opts)
 	defer s.close()
 	if err := s.load(ctx); err != nil {
@@ -37,6 +54,7 @@ type reception struct {
 	filling *filling
 	differs differences
 	path    string
+	lookout *lookout
 }
 
 func (s *session) receive(ctx context.Context) (Result, error) {
@@ -48,6 +66,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if r.marks, err = openMarks(t.parcel.memo); err != nil {
 		return Result{}, err
 	}
+	r.lookout = newLookout(ctx, t)
 	defer r.close()
 	if err := t.run(ctx, r, len(s.Only)+len(s.Entries) == 0); err != nil {
 		return Result{}, err
@@ -56,10 +75,13 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 		r.Progress.Warn(err.Error())
 	}
 	p := r.parcel
-	return Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All()}, nil
+	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All()}
+	result.looksWhole = !result.Complete && r.me.State != record.Complete && dest.LooksWhole(ctx, r.path, p.listing)
+	return result, nil
 }
 
 func (r *reception) close() {
+	r.lookout.stop()
 	if r.filling != nil {
 		r.filling.close()
 	}
@@ -79,8 +101,8 @@ func (r *reception) step(ctx context.Context, job machine.Job) (machine.Event, e
 		}
 		return r.compare(ctx)
 	case download.Commit:
-		if len(r.differs.pieces) > 0 {
-			return r.replace(ctx)
+		if wrong := r.differs.take(r.parcel); len(wrong) > 0 {
+			return r.replace(ctx, wrong)
 		}
 		return download.Committed{}, r.commit(ctx)
 	}
@@ -94,7 +116,8 @@ func (r *reception) store(ctx context.Context, index int, sealed []byte) (bool, 
 	if r.filling != nil {
 		return r.filling.write(ctx, index, sealed)
 	}
-	return false, r.comparePiece(ctx, index, sealed)
+	r.Progress.Advance(0)
+	return false, r.differs.compare(ctx, r.parcel, index, sealed, r.Overwrite)
 }
 
 func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error) {
@@ -113,6 +136,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 		return plan, err
 	}
 	p.files = r.dest
+	r.lookout.start()
 	// A full home must not keep a package that is there from its receipt.
 	switch err := places.Note(r.dest.PartialPath()); {
 	case r.dest.Existing():
@@ -127,12 +151,10 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 }
 
 // replace deals with a tree under the final name that differs from the package.
-func (r *reception) replace(ctx context.Context) (plan download.Plan, err error) {
-	wrong := r.differs.pieces
-	slices.Sort(wrong)
-	switch r.differs.pieces = nil; {
+func (r *reception) replace(ctx context.Context, wrong []listing.Range) (plan download.Plan, err error) {
+	switch {
 	case !r.Overwrite:
-		return plan, r.dest.Conflicts(r.parcel.ranges(wrong))
+		return plan, r.dest.Conflicts(wrong)
 	case r.released():
 		return plan, ended(r.record)
 	}
@@ -145,6 +167,9 @@ func (r *reception) replace(ctx context.Context) (plan download.Plan, err error)
 func (r *reception) commit(ctx context.Context) (err error) {
 	if r.filling != nil {
 		r.filling.finish()
+	}
+	if err := r.lookout.finish(ctx); err != nil {
+		return err
 	}
 	if err := r.parcel.keepListing(); err != nil {
 		return err

@@ -51,4 +51,6 @@ type Result struct {
 	Bytes    int64 // of the wanted files
 	Path     string
 	Complete bool // the receipt is on record; false for a part of the package
+
+	looksWhole bool // a part has left every file there, and no receipt is on record
 }

@@ -43,7 +43,7 @@ func (s *session) collect(ctx context.Context) (crypt.Key, error) {
 
 // report signs progress until ctx ends. A step is noted in the ledger before it
 // leaves, so no run signs it again for being new, even if it reached too few nodes
-// to be read. A long step is signed again while it advances, which holds off an expiry.
+// to be read. A long step is signed again while it advances, which holds off an expiry and shows that it has not stalled.
 // A run for part of the package signs only for that, and no new step.
 func (s *session) report(ctx context.Context, m *meter, l *ledger, whole bool) {
 	var signedAt time.Time
@@ -55,7 +55,7 @@ func (s *session) report(ctx context.Context, m *meter, l *ledger, whole bool) {
 		step, bytes := m.step(), m.verifiedBytes()
 		if whole && step > last && (signedBytes == 0 || bytes >= signedBytes+reportBytes) && l.setStep(step) == nil {
 			last = step
-		} else if bytes == signedBytes || !whole && s.record.Expires == 0 || time.Since(signedAt) < s.record.Patience(s.Home.Network)/3 {
+		} else if bytes == signedBytes || time.Since(signedAt) < s.record.Patience(s.Home.Network)/3 {
 			continue
 		}
 		signedAt, signedBytes = time.Now(), bytes

@@ -35,6 +35,7 @@ type verifier struct {
 type findings struct {
 	wrong    []int // they differ, or share a lot with one that does
 	unproven []int // no holder gave the hashes to judge them by
+	blind    bool  // some that are wrong were judged with no holder
 }
 
 // A resealed is what is kept of a piece that was sealed again.
@@ -138,7 +139,9 @@ func (v *verifier) checkLot(ctx context.Context, lot int, rows []resealed) error
 	}
 	for _, row := range asked {
 		if index := v.geometry.Index(lot, row); rows[row].hash == hashes[row] {
-			v.passed(index)
+			if v.passed(index); !v.marks.match(index, rows[row].mark) {
+				v.marks.set(index, rows[row].mark[:])
+			}
 		} else {
 			v.wrong = append(v.wrong, index)
 		}
@@ -160,5 +163,6 @@ func (v *verifier) judgeBlind(lot int, asked []int, rows []resealed, whole bool)
 	if whole && len(changed) == 0 {
 		same, changed = nil, same
 	}
+	v.blind = v.blind || len(changed) > 0
 	v.wrong, v.unproven = append(v.wrong, changed...), append(v.unproven, same...)
 }

@@ -25,6 +25,7 @@ const (
 type handler[Request, Reply any] = func(context.Context, identity.ID, Request) (Reply, error)
 
 func (n *node) mount(mux *http.ServeMux) {
+	transport.ServeEcho(mux)
 	handle(n, mux, wire.RecordAdmit, whenReady(n, n.admit))
 	handle(n, mux, wire.RecordVote, whenReady(n, n.vote))
 	handle(n, mux, wire.RecordLink, whenReady(n, n.voteForClaim))

@@ -33,7 +33,7 @@ func lookUp(ctx context.Context, records *quorum.Client, tracker *progress.Track
 		group.Go(func() error {
 			user, err := progress.Await(ctx, tracker, func() (quorum.User, error) { return records.User(ctx, p.id) })
 			if fault.NotFound.Has(err) {
-				return fault.WithHint(fault.Usage.Errorf("%s has not joined this network", p.id), "the recipient runs `baton join` first, or you send with --to-link")
+				return fault.Usage.Wrap(err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
