@@ -2,6 +2,7 @@ package dest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"baton/internal/core/fault"
@@ -12,11 +13,13 @@ import (
 
 const overwriteHint = "receive into another folder, move these away, or replace them with --overwrite"
 
+const fewDoubts = 5
+
 // refuseConflicts lists everything in the way that may not be replaced. Before
-// the content is here, a file of the right size is no reason to refuse, but such
-// files are counted: one may be the next.
+// the content is here, a file of the right size is no reason to refuse, but a
+// few are named beside those that are: one may be the next. Many would bury those.
 func (d *Dest) refuseConflicts(ctx context.Context, found findings, uncompared bool) error {
-	var problems tree.Problems
+	var problems, doubts tree.Problems
 	for i, f := range found {
 		if f == isFullFolder || f >= otherContent && !d.overwrite {
 			problems.Add(d.final.tree.Path(i), f.describe(&d.listing.Entries[i]))
@@ -29,13 +32,14 @@ func (d *Dest) refuseConflicts(ctx context.Context, found findings, uncompared b
 	doubtful := 0
 	for i, f := range found {
 		if f == alike && d.listing.Entries[i].Size > 0 && uncompared && !d.overwrite {
+			doubts.Add(d.final.tree.Path(i), "has the right size")
 			doubtful++
 		}
 	}
-	if doubtful > 0 {
-		err = fmt.Errorf("%w\nthe content of those with the right size, %d in all, is not compared yet", err, doubtful)
+	if doubtful > fewDoubts {
+		return fault.WithHint(fmt.Errorf("%w\n%d other files have the right size, and their content is not compared yet", err, doubtful), overwriteHint)
 	}
-	return fault.WithHint(err, overwriteHint)
+	return fault.WithHint(errors.Join(err, doubts.Err("these are in the way too if their content differs")), overwriteHint)
 }
 
 // refuseStrangers keeps a package from adding files to a folder that is
