@@ -30,7 +30,8 @@ func (d *differences) suspect(p *parcel, found findings) (shared download.Pieces
 	d.layout, d.pieces = p.listing.Layout(), map[int]bool{}
 	for _, index := range found.wrong {
 		d.pieces[index] = true
-		if !found.blind && shared.Len() < maxNarrowed && len(slices.Collect(d.layout.Spans(p.ranges([]int{index})[0]))) > 1 {
+		span := p.geometry.Span(index)
+		if !found.blind && shared.Len() < maxNarrowed && len(slices.Collect(d.layout.Spans(listing.Range{Off: span.Offset, Length: int64(span.Length)}))) > 1 {
 			shared.Add(index)
 		}
 	}
