@@ -15,6 +15,7 @@ const (
 	costSameSet     = 2    // for each other lot that would have the same holders
 	costReserve     = 500  // it has only its reserve left
 	costOverRoom    = 1e3  // its disk has space, but its uplink can't keep more repaired
+	costOverMost    = 200  // nor could it in a quiet month
 	costSlowRebuild = 1e3  // for each median link that it lacks of [rebuildPace]
 	costSlack       = 1800 // it is in the second half of the lot's window, from which copies drop out
 	costAvoided     = 3e3  // it has lately let an order come to nothing
@@ -221,8 +222,10 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 		cost += costSlowRebuild * max(0, rebuildPace-float64(Uplink(r))/usual.uplink)
 	}
 	if room < s.bytes {
-		cost += costOverRoom
-	} else if len(s.roster.Relays()) <= few && room < UsableFor(r, LongestLife)/reservePart {
+		if cost += costOverRoom; RoomFor(r, LongestLife)-pending < s.bytes {
+			cost += costOverMost
+		}
+	} else if len(s.roster.Relays()) <= few && room < Usable(r)/reservePart {
 		cost += costReserve
 	}
 	if cost > s.cost {

@@ -46,10 +46,13 @@ func UsableFor(r *roster.Relay, life time.Duration) int64 {
 	return max(0, min(r.Capacity, Uplink(r)*int64(life/time.Second)/repairPart))
 }
 
-// Room returns the free part of the most that admission may count r for.
-func Room(r *roster.Relay) int64 {
+// Room returns the part of r's usable capacity that is free.
+func Room(r *roster.Relay) int64 { return RoomFor(r, MeanLife) }
+
+// RoomFor is [Room] where relays stay for life on average.
+func RoomFor(r *roster.Relay, life time.Duration) int64 {
 	used := r.Capacity - min(max(r.Free, 0), r.Capacity)
-	return max(0, UsableFor(r, LongestLife)-used)
+	return max(0, UsableFor(r, life)-used)
 }
 
 // HandoffSpread returns how many relays an upload should use. Each costs the user

@@ -23,7 +23,7 @@ func CrowdOf(r *roster.Roster) Crowd {
 	relays := r.Relays()
 	for i := range relays {
 		if relays[i].Counts() {
-			rooms[relays[i].Volunteer] += placement.Room(&relays[i])
+			rooms[relays[i].Volunteer] += placement.RoomFor(&relays[i], placement.LongestLife)
 		}
 	}
 	if len(rooms) == 0 {
