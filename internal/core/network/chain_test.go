@@ -103,17 +103,21 @@ func TestAnInviterKeepsToItsLimits(t *testing.T) {
 	}
 	user := network.Invite{Role: network.User, Quota: 100, Expires: 1000, Issuer: inviter.Key, Inviter: "guild", Serial: inviter.Serial, First: 7, Seats: 3}
 	relay := network.Invite{Role: network.Relay, Volunteer: "club/ana", Issuer: other.Key, Inviter: "club", Serial: other.Serial, Seats: 1}
+	signers := map[identity.ID]*identity.Key{inviter.Key: key(12), other.Key: key(13)}
+	parses := func(terms network.Invite) bool {
+		_, err := network.ParseToken(network.NewToken(n.Newest(), signers[terms.Issuer], terms, key(9)).String())
+		return err == nil
+	}
 	admits := func(terms network.Invite, seat int, name string) bool {
-		signer := map[identity.ID]*identity.Key{inviter.Key: key(12), other.Key: key(13)}[terms.Issuer]
 		if name != "" {
 			terms.NameHash = network.NewName(name, key(9)).Hash()
 		}
-		token := network.NewToken(n.Newest(), signer, terms, key(9))
+		token := network.NewToken(n.Newest(), signers[terms.Issuer], terms, key(9))
 		token.Name = name
 		_, err := token.ClaimSeat(key(20).ID(), seat).Check(n, key(20).ID(), terms.Role)
 		return err == nil
 	}
-	if !admits(user, 2, "guild/North") || !admits(relay, 0, "") || n.MayInvite(user) {
+	if !admits(user, 2, "guild/North") || !admits(relay, 0, "") || !parses(user) || !parses(relay) || n.MayInvite(user) {
 		t.Fatal("want good invites taken, and only from their epoch on")
 	}
 	if admits(user, 3, "") || admits(user, -1, "") || admits(user, 0, "North") {
@@ -134,7 +138,7 @@ func TestAnInviterKeepsToItsLimits(t *testing.T) {
 		"another's name":      {user, func(i *network.Invite) { i.Inviter = "" }},
 		"another's volunteer": {relay, func(i *network.Invite) { i.Volunteer = "ana" }},
 	} {
-		if c.edit(&c.terms); admits(c.terms, 0, "") {
+		if c.edit(&c.terms); admits(c.terms, 0, "") || parses(c.terms) {
 			t.Errorf("an invite with %s is taken", name)
 		}
 	}

@@ -190,6 +190,23 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 	n.writeTo(d, d.Entries(d.Complete(n.bob)), 4)
 	inbox("an inbox with news on one node", map[string]int{"list": 1, "views": 1, "write": 1}, record.Complete)
 
+	alice := account.New(&home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, &transport.Link{}, progress.New(nil))
+	defer alice.Close()
+	sent := func(what string, calls map[string]int, want record.RecipientState) {
+		t.Helper()
+		n.costs(what, calls, func() {
+			if all := must(alice.Sent(ctx))(t); len(all) != 2 || all[1].Recipients[1].State != want {
+				t.Fatalf("%s shows %+v", what, all)
+			}
+		})
+	}
+	check(t, second(alice.Sent(ctx))) // it may write back
+	check(t, n.as(n.carol).Write(ctx, d.ID, d.Progress(n.carol, 1, 1)))
+	sent("the sender's list with news", map[string]int{"list": 1, "views": 1}, record.Receiving)
+	sent("the sender's list with no news", map[string]int{"list": 1}, record.Receiving)
+	n.writeTo(d, d.Entries(d.Complete(n.carol)), 4)
+	sent("the sender's list with news on one node", map[string]int{"list": 1, "views": 1, "write": 1}, record.Complete)
+
 	query, stop := bob.Progress.Deadline(ctx, 0, time.Hour)
 	defer stop()
 	eventually(t, "a query's time is up, though records have just been read", func() bool { return query.Err() != nil })

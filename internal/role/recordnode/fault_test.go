@@ -189,11 +189,13 @@ func TestALiarCostsOnlyItsOwnSay(t *testing.T) {
 	d := n.handOff(keep, n.bob, n.carol)
 	old := n.read(d)
 	oldEntries := must(call(n, n.alice.Key, 1, wire.RecordView, wire.ReadRequest{Delivery: d.ID}))(t).Entries
-	oldAnswer := must(call(n, n.alice.Key, 1, wire.RecordRead, wire.ReadRequest{Delivery: d.ID}))(t)
+	oldAnswer := must(call(n, n.bob.Key, 1, wire.RecordRead, wire.ReadRequest{Delivery: d.ID}))(t)
 	oldSlice := must(call(n, n.bob.Key, 1, wire.RecordView, wire.ReadRequest{Delivery: d.ID}))(t).Entries
 	n.complete(d, n.bob)
 	forged := d.Complete(n.carol)
 	forged.Signature[0] ^= 1
+	cancel := d.Cancel()
+	cancel.Signature[0] ^= 1
 
 	stories := make(chan []record.Entry, 1)
 	n.impersonate(0, func(mux *http.ServeMux) {
@@ -218,7 +220,10 @@ func TestALiarCostsOnlyItsOwnSay(t *testing.T) {
 			return wire.ReleasesReply{Released: []wire.Ended{{Delivery: d.ID, Release: []signed.Message{vote, vote, vote, vote}}}}, nil
 		})
 	})
-	for name, story := range map[string][]record.Entry{"nothing": nil, "stale": oldEntries, "a stale slice": oldSlice, "forged": append(d.Entries(forged), oldEntries...)} {
+	for name, story := range map[string][]record.Entry{
+		"nothing": nil, "stale": oldEntries, "a stale slice": oldSlice,
+		"forged": append(d.Entries(forged), oldEntries...), "a forged slice": append(d.Entries(cancel), oldSlice...),
+	} {
 		stories <- story
 		for range 5 {
 			for sees, reader := range map[int]*recordtest.Member{1: n.bob, 2: n.alice} {

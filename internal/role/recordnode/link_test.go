@@ -1,14 +1,19 @@
 package recordnode
 
 import (
+	"sync"
 	"testing"
+	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
+	"baton/internal/mech/progress"
+	"baton/internal/mech/quorum"
 )
 
 func guest(name string) *recordtest.Member {
@@ -103,5 +108,63 @@ func TestANameIsOnlyItsOwnersAndNoRelaysToAskFor(t *testing.T) {
 	check(t, n.propose(d, d.NameAs(named, statement.Recipients{Member: must(n.as(n.alice).User(ctx, named.ID()))(t).Member})))
 	if line, _ := n.read(d).Recipient(named.ID()); line.Member != "North Post" {
 		t.Errorf("the record names it %q", line.Member)
+	}
+}
+
+// claimToTheEnd reports whether a home got the link.
+func claimToTheEnd(t *testing.T, home *quorum.Client, d *recordtest.Delivery, link *recordtest.Member) bool {
+	for {
+		err := home.Claim(t.Context(), d.ID, link.Key, nil)
+		if !fault.Later.Has(err) || progress.Sleep(t.Context(), 20*time.Millisecond) != nil {
+			if err != nil && !fault.NotFound.Has(err) {
+				t.Error(err)
+			}
+			return err == nil
+		}
+	}
+}
+
+func TestALinkGetsOneOwnerAcrossAChangeOfEpoch(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: noGossip})
+	link, homes := guest("link"), []*recordtest.Member{guest("first"), guest("second")}
+	split, saved := n.linked(link), n.linked(link)
+	for i := range 4 {
+		must(call(n, homes[i/2].Key, i, wire.RecordLink, wire.LinkRequest{Claim: split.Claim(link, homes[i/2], 1, false)}))(t)
+	}
+	// The first has all its votes in the old epoch, and writes them only in the new one.
+	lock, final := saved.Entries(saved.Claim(link, homes[0], 1, false))[0], record.Entry{Statement: saved.Claim(link, homes[0], 1, true)}
+	for i := range 4 {
+		reply := must(call(n, homes[0].Key, i, wire.RecordLink, wire.LinkRequest{Claim: final.Statement, Lock: &lock}))(t)
+		final.Votes = append(final.Votes, reply.Votes.Votes...)
+	}
+
+	raced := []*recordtest.Delivery{split, n.linked(link), n.linked(link), n.linked(link), n.linked(link)}
+	won := make([][2]bool, len(raced))
+	var races sync.WaitGroup
+	for i, d := range raced {
+		for h, home := range homes {
+			client := n.as(home)
+			races.Go(func() {
+				time.Sleep(time.Duration(i*i) * 5 * time.Millisecond) // the change cuts each race off at another step
+				won[i][h] = claimToTheEnd(t, client, d, link)
+			})
+		}
+	}
+	time.Sleep(25 * time.Millisecond)
+	n.replaceAll()
+	races.Wait()
+	for i, d := range raced {
+		if owner := n.read(d).Recipients[0].Owner; won[i][0] == won[i][1] || won[i] != [2]bool{owner == homes[0].ID(), owner == homes[1].ID()} {
+			t.Errorf("race %d: the homes won %v, and the owner is %s", i, won[i], owner.Short())
+		}
+	}
+
+	if claimToTheEnd(t, n.as(homes[1]), saved, link) {
+		t.Error("a second home gets a link for which the old epoch gave its final votes")
+	}
+	n.writeTo(saved, []record.Entry{final}, 0, 1, 2, 3, 4)
+	if owner := n.read(saved).Recipients[0].Owner; owner != homes[0].ID() {
+		t.Errorf("the link is %s's", owner.Short())
 	}
 }
