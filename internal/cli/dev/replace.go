@@ -3,6 +3,7 @@ package dev
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"baton/internal/mech/authority"
 	"baton/internal/mech/nodedir"
 	"baton/internal/mech/transport"
+	"baton/internal/role/recordnode"
 )
 
 // Replace puts a new record node in the place of the one with a name, id or address,
@@ -141,7 +143,22 @@ func (r *replacement) propose(ctx context.Context, operator *authority.Authority
 func (r *replacement) awaitTakeover(ctx context.Context, operator *authority.Authority) error {
 	client := transport.NewClient(operator.Key, new(transport.Link))
 	defer client.Close()
-	return until(ctx, func(ctx context.Context) error {
-		return operate.TakenOver(ctx, client, operator.Network, r.fresh.Peer())
-	})
+	for {
+		copied := r.storeBytes()
+		err := until(ctx, func(ctx context.Context) error {
+			return operate.TakenOver(ctx, client, operator.Network, r.fresh.Peer())
+		})
+		if err == nil || ctx.Err() != nil || r.storeBytes() == copied { // a long record takes a while to copy
+			return err
+		}
+	}
+}
+
+func (r *replacement) storeBytes() int64 {
+	if node, err := nodedir.Inspect(r.fresh.Dir); err == nil {
+		if info, err := os.Stat(filepath.Join(node.StoreDir, recordnode.StoreFile)); err == nil {
+			return info.Size()
+		}
+	}
+	return 0
 }

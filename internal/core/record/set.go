@@ -217,6 +217,9 @@ func OpenOffer(net *network.Network, m signed.Message) (statement.Offer, network
 
 // Merge returns the union of two sets of one delivery: s itself if other adds nothing.
 func (s *Set) Merge(other *Set) *Set {
+	if s.Len() == 0 && other.Len() > 0 && s.net == other.net && s.id == other.id {
+		return other
+	}
 	merged := s
 	for _, it := range other.slots {
 		if merged.wants(it) {
@@ -239,6 +242,16 @@ func (s *Set) Since(older *Set) map[digest.Hash]Entry {
 		}
 	}
 	return news
+}
+
+// Attachments returns the hashes of the attachments of the entries that s has and older lacks.
+func (s *Set) Attachments(older *Set) (hashes []digest.Hash) {
+	for _, it := range s.items() {
+		if !older.holds(it) {
+			hashes = append(hashes, it.attachments()...)
+		}
+	}
+	return hashes
 }
 
 // ID returns the set's delivery.

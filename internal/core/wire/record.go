@@ -34,7 +34,7 @@ var (
 	// RecordAttachment asks for an attachment.
 	RecordAttachment = Call[AttachmentRequest, Attachment]{"/v2/record/attachment", 2 << 10, record.MaxAttachmentBytes + 1<<10}
 	// RecordList asks for a page of the caller's deliveries.
-	RecordList = Call[ListRequest, ListReply]{"/v2/record/list", 1 << 10, record.MaxProofBytes}
+	RecordList = Call[ListRequest, ListReply]{"/v2/record/list", 4 << 10, record.MaxProofBytes}
 	// RecordReleases asks which of some deliveries have ended.
 	RecordReleases = Call[ReleasesRequest, ReleasesReply]{"/v2/record/releases", 64 << 10, 8 << 20}
 	// RecordJoin asks for a vote to spend an invite on the caller.
@@ -154,12 +154,14 @@ type ListRequest struct {
 	// Of a large view, the node gives its [EntryName.Share] and names the rest.
 	Show     *custody.Nonce `cbor:",omitempty"`
 	Versions bool           `cbor:",omitempty"`
+	Known    *ListSums      `cbor:",omitempty"` // of the list that the caller has
 }
 
 // A ListReply is the last page if it is shorter than [MaxListed].
 type ListReply struct {
 	Deliveries codec.List[delivery.ID]
 	Versions   codec.List[digest.Hash] `cbor:",omitempty"` // if asked for: the digest of each one's set
+	Same       Parts                   `cbor:",omitempty"` // those that are left out, as they are known
 	Shown      *ViewReply              `cbor:",omitempty"`
 	// A recipient also gets the shown delivery's lot roots if they are few, and the signers for its first stripe.
 	LotRoots []byte           `cbor:",omitempty"`

@@ -19,6 +19,8 @@ var (
 	MergeIndex = Call[IndexRequest, IndexReply]{"/v2/merge/index", 32 << 10, 1 << 20}
 	// MergeItems fetches the first of some items, as many as make a reply.
 	MergeItems = Call[ItemsRequest, ItemsReply]{"/v2/merge/items", 16 << 10, 2 * record.MaxProofBytes}
+	// MergePrints asks what another node holds of some items, to the last byte.
+	MergePrints = Call[ItemsRequest, PrintsReply]{"/v2/merge/prints", 16 << 10, 16 << 10}
 	// MergeAttachments fetches the first of some attachments, as many as make a reply.
 	MergeAttachments = Call[AttachmentsRequest, AttachmentsReply]{"/v2/merge/attachments", 64 << 10, 2 * record.MaxAttachmentBytes}
 )
@@ -32,7 +34,9 @@ const (
 	MaxIndexRows = 8192
 	MaxFetched   = 256
 	// FetchedBytes is the size at which a node adds no more to a reply.
-	FetchedBytes = 1 << 20
+	FetchedBytes = 4 << 20
+	// MaxAttachedBytes bounds the attachments that come with one item.
+	MaxAttachedBytes = 256 << 10
 )
 
 // A ReleaseRequest without Vote changes nothing.
@@ -76,7 +80,13 @@ type IndexRow struct {
 }
 
 // An ItemsRequest has at most [MaxFetched] keys.
-type ItemsRequest struct{ Keys codec.List[digest.Hash] }
+type ItemsRequest struct {
+	Keys     codec.List[digest.Hash]
+	Attached bool `cbor:",omitempty"` // the caller lacks so much that it wants attachments too
+}
+
+// A PrintsReply has a hash of each item's encoded entries, or zero for one that is not a released delivery.
+type PrintsReply struct{ Prints codec.List[digest.Hash] }
 
 // An ItemsReply answers the first keys, in order, with nil for what the node lacks.
 type ItemsReply struct{ Items codec.List[*Item] }
@@ -86,6 +96,20 @@ type Item struct {
 	Entries  codec.List[record.Entry]   `cbor:",omitempty"`
 	Open     codec.List[signed.Message] `cbor:",omitempty"`
 	Standing []byte                     `cbor:",omitempty"` // an encoded record.Standing
+	// Attachments may be some of the delivery's.
+	Attachments codec.List[[]byte] `cbor:",omitempty"`
+}
+
+// Bytes returns about the size of its encoding. It may be nil.
+func (i *Item) Bytes() int {
+	if i == nil {
+		return 0
+	}
+	size := record.Bytes(i.Entries) + len(i.Standing) + len(codec.Encode(i.Open))
+	for _, data := range i.Attachments {
+		size += len(data)
+	}
+	return size
 }
 
 // An AttachmentsRequest has at most [MaxFetched] names.

@@ -36,42 +36,9 @@ const (
 // List returns the deliveries that the caller sent or was named in, by id.
 func (c *Client) List(ctx context.Context) ([]delivery.ID, error) {
 	c = c.now()
-	l := c.askLists(ctx, wire.ListRequest{})
+	l := c.askLists(ctx, wire.ListRequest{}, Catalog{})
 	defer l.stop()
 	return l.gather(ctx)
-}
-
-// A Catalog is a list of deliveries. Those on which a quorum agrees have a version,
-// and the others zero.
-// A record that was read after one catalog is still the latest when a later catalog
-// gives the same version.
-type Catalog struct {
-	IDs      []delivery.ID
-	Versions map[delivery.ID]digest.Hash
-}
-
-// Catalog is [Client.List] with versions.
-func (c *Client) Catalog(ctx context.Context) (Catalog, error) {
-	c = c.now()
-	l := c.askLists(ctx, wire.ListRequest{Versions: true})
-	defer l.stop()
-	ids, err := l.gather(ctx)
-	if err != nil {
-		return Catalog{}, err
-	}
-	catalog := Catalog{ids, map[delivery.ID]digest.Hash{}}
-	for _, id := range ids {
-		votes := map[digest.Hash]int{}
-		for _, call := range l.calls {
-			if call.succeeded() {
-				version := call.reply.versions[id]
-				if votes[version]++; votes[version] >= c.net.Quorum() {
-					catalog.Versions[id] = version
-				}
-			}
-		}
-	}
-	return catalog, nil
 }
 
 // Resolve returns the record of the caller's one delivery whose id or root starts
@@ -89,7 +56,7 @@ func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- 
 		return nil, fault.Usage.Errorf("%.80q is not a delivery's id or root, nor the start of one", prefix)
 	}
 	nonce, began := newNonce(), time.Now()
-	l := c.askLists(ctx, wire.ListRequest{Prefix: prefix, Show: &nonce})
+	l := c.askLists(ctx, wire.ListRequest{Prefix: prefix, Show: &nonce}, Catalog{})
 	defer l.stop()
 	for node := range l.calls {
 		if seen != nil {
@@ -138,10 +105,10 @@ type lists struct {
 	stop   func()
 }
 
-func (c *Client) askLists(ctx context.Context, request wire.ListRequest) *lists {
+func (c *Client) askLists(ctx context.Context, request wire.ListRequest, last Catalog) *lists {
 	l := &lists{client: c, prefix: request.Prefix}
 	l.calls, l.stop = begin(ctx, c, func(ctx context.Context, node network.Peer) (list, error) {
-		return c.listAt(ctx, node, request)
+		return c.listAt(ctx, node, request, last)
 	})
 	return l
 }
@@ -232,9 +199,10 @@ func startsWith(r *record.Record, prefix string) bool {
 	return strings.HasPrefix(r.ID.String(), prefix) || r.Seal != nil && strings.HasPrefix(r.Seal.Root.String(), prefix)
 }
 
-func (c *Client) listAt(ctx context.Context, node network.Peer, request wire.ListRequest) (list, error) {
+func (c *Client) listAt(ctx context.Context, node network.Peer, request wire.ListRequest, last Catalog) (list, error) {
 	var ids []delivery.ID
-	versions := map[delivery.ID]digest.Hash{}
+	var same wire.Parts
+	versions := make(map[delivery.ID]digest.Hash, len(last.IDs))
 	for range maxPages {
 		page, err := do(ctx, c, node, wire.RecordList, request)
 		if err != nil {
@@ -243,13 +211,18 @@ func (c *Client) listAt(ctx context.Context, node network.Peer, request wire.Lis
 		if len(page.Deliveries) > wire.MaxListed {
 			break
 		}
-		ids = append(ids, page.Deliveries...)
+		ids, same = append(ids, page.Deliveries...), same|page.Same
 		for i := range min(len(page.Versions), len(page.Deliveries)) {
 			versions[page.Deliveries[i]] = page.Versions[i]
 		}
 		if len(page.Deliveries) < wire.MaxListed {
 			if 0 < len(page.LotRoots) && len(page.LotRoots) <= wire.MaxEnclosedBytes {
 				c.enclosed.Put(statement.AttachmentHash(page.LotRoots), page.LotRoots)
+			}
+			for id, version := range last.all {
+				if _, listed := versions[id]; same.Has(id) && !listed {
+					ids, versions[id] = append(ids, id), version
+				}
 			}
 			named := sync.OnceValue(func() map[wire.EntryName]record.Entry { return namesIn(page.Shown) })
 			slices.SortFunc(ids, delivery.Compare)

@@ -34,7 +34,7 @@ func (a *Account) Sent(ctx context.Context) ([]Status, error) {
 // Deliveries returns all that the user sent or is named in, oldest first.
 func (a *Account) Deliveries(ctx context.Context) ([]Status, error) {
 	a.Progress.Phase(readingRecords, 0)
-	catalog, err := progress.Await(ctx, a.Progress, func() (quorum.Catalog, error) { return a.Records.Catalog(ctx) })
+	catalog, err := progress.Await(ctx, a.Progress, func() (quorum.Catalog, error) { return a.Catalog(ctx) })
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func BenchmarkDelivery(b *testing.B) {
 }
 
 // BenchmarkManyDeliveries starts a node on 3,000 live and 27,000 ended
-// deliveries, with its own disk and with an empty one.
+// deliveries.
 func BenchmarkManyDeliveries(b *testing.B) {
 	const live, all, batch = 3000, 30_000, 500
 	n := startNet(b, netOptions{})
@@ -76,12 +76,6 @@ func BenchmarkManyDeliveries(b *testing.B) {
 		b.ReportMetric(milliseconds(time.Since(start)), "start-ms")
 		b.ReportMetric(float64(heapBytes()-heap)/1e6, "heap-MB")
 		b.ReportMetric(float64(must(os.Stat(n.file(0)))(b).Size())/all, "B/delivery")
-		n.stop(0)
-		check(b, os.Remove(n.file(0)))
-		start = time.Now()
-		n.launch(0)
-		<-n.nodes[0].ready
-		b.ReportMetric(time.Since(start).Seconds(), "empty-start-s")
 		n.stop(0)
 	}
 }

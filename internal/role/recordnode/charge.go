@@ -62,8 +62,7 @@ func liveBytes(tx *bolt.Tx, b record.Ballot) int64 {
 
 // end does what follows from a commit to a released delivery: it drops what nobody
 // needs any more, and charges the rest to the invite.
-func (t *txn) end(before, b record.Ballot) {
-	r := b.Set.Record()
+func (t *txn) end(before, b record.Ballot, r *record.Record) {
 	if r.Admitted.Format != statement.Format1 {
 		t.trim(r)
 	}

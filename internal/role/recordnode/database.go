@@ -17,6 +17,9 @@ import (
 
 const damagedHint = "if the file is damaged, move it away: the node then starts empty and catches up"
 
+// checkedBytes take a slow disk a few seconds to read.
+const checkedBytes = 256 << 20
+
 var errDamaged = errors.New("the file is damaged")
 
 func storeFailure(path string, err error) error {
@@ -56,8 +59,8 @@ func guard(use func() error) (err error) {
 	return use()
 }
 
-// checkDatabase finds a broken structure at the start, and not when some call
-// comes upon it.
+// checkDatabase finds a broken structure at the start. In a file of over checkedBytes,
+// that is left to the call that comes upon it.
 func checkDatabase(db *bolt.DB) error {
 	file, err := os.Open(db.Path())
 	if err != nil {
@@ -68,11 +71,14 @@ func checkDatabase(db *bolt.DB) error {
 	if err != nil {
 		return err
 	}
-	_, _ = io.Copy(io.Discard, file) // it fills the cache faster than page by page
 	return db.View(func(tx *bolt.Tx) error {
 		if info.Size() < tx.Size() {
 			return fmt.Errorf("%w: it has %d of %d bytes", errDamaged, info.Size(), tx.Size())
 		}
+		if tx.Size() > checkedBytes {
+			return nil
+		}
+		_, _ = io.Copy(io.Discard, file) // it fills the cache faster than page by page
 		// Check runs in a goroutine of its own, where a fault is fatal. So this one reads every row first.
 		err := tx.ForEach(func(_ []byte, b *bolt.Bucket) error {
 			return b.ForEach(func(key, value []byte) error {
@@ -94,11 +100,16 @@ func checkDatabase(db *bolt.DB) error {
 func (s *store) transact(change func(*bolt.Tx) error) error {
 	var id int
 	var changeErr error
-	err := s.db.Update(func(tx *bolt.Tx) error {
-		id, changeErr = tx.ID(), change(tx)
-		return changeErr
+	err := guard(func() error {
+		return s.db.Update(func(tx *bolt.Tx) error {
+			id, changeErr = tx.ID(), change(tx)
+			return changeErr
+		})
 	})
-	if err == nil || changeErr != nil {
+	if errors.Is(err, errDamaged) {
+		s.broken = storeFailure(s.db.Path(), err)
+		return s.broken
+	} else if err == nil || changeErr != nil {
 		return err
 	}
 	path := s.db.Path()

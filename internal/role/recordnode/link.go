@@ -1,7 +1,6 @@
 package recordnode
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -67,11 +66,8 @@ func (t *txn) putGuest(e record.Entry) {
 		return
 	}
 	if claim, _ := signed.Decode[statement.LinkClaim](e.Statement); claim.Final {
-		_, err := t.tx.CreateBucketIfNotExists(guestsBucket)
-		if t.err = cmp.Or(t.err, err); err == nil {
-			owner := claim.OwnerID()
-			t.put(guestsBucket, owner[:], codec.Encode(claim.Owner))
-		}
+		owner := claim.OwnerID()
+		t.put(guestsBucket, owner[:], codec.Encode(claim.Owner))
 	}
 }
 

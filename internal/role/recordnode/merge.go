@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"baton/internal/core/codec"
@@ -100,84 +98,96 @@ func (n *node) mergeFrom(ctx context.Context, net *network.Network, peer network
 		}
 	}
 	// Open proposals go first: one that closes meanwhile is then among its delivery's entries.
-	if err := n.mergeItems(ctx, peer, reply.Open, starting); err != nil {
+	if err := n.mergeItems(ctx, net, peer, reply.Open, starting); err != nil {
 		return err
 	}
-	if err := n.mergeShelves(ctx, peer, request); err != nil {
+	if err := n.mergeShelves(ctx, net, peer, request); err != nil {
 		return err
 	}
 	return n.mergeAttachments(ctx, peer)
 }
 
-func (n *node) mergeShelves(ctx context.Context, peer network.Peer, request wire.IndexRequest) error {
+func (n *node) mergeShelves(ctx context.Context, net *network.Network, peer network.Peer, request wire.IndexRequest) error {
+	var putOff []wire.IndexRow
 	for len(request.Shelves) > 0 {
 		page, err := transport.Do(ctx, n.client, peer, wire.MergeIndex, request)
-		if err != nil || len(page.Rows) == 0 {
+		if err != nil {
 			return err
+		} else if len(page.Rows) == 0 {
+			break
 		}
 		last := page.Rows[len(page.Rows)-1].Key
 		if digest.Compare(last, request.After) <= 0 {
 			return errNoProgress
 		}
-		// In another order from each peer, so that an empty node fetches little twice.
-		rand.Shuffle(len(page.Rows), func(i, j int) { page.Rows[i], page.Rows[j] = page.Rows[j], page.Rows[i] })
+		if putOff, err = n.store.differing(putOff); err != nil {
+			return err
+		} else if len(putOff) > wire.MaxIndexRows { // more than all other merges can have under way
+			return errNoProgress
+		}
 		for rows := range slices.Chunk(page.Rows, wire.MaxFetched) {
-			keys, err := n.store.differing(rows)
-			if err == nil {
-				err = n.mergeItems(ctx, peer, keys, false)
-			}
-			if err != nil {
+			if rows, err = n.store.differing(rows); err != nil {
 				return err
 			}
+			keys, others := n.fetching.take(rows)
+			err := n.mergeItems(ctx, net, peer, keys, false)
+			if n.fetching.drop(keys); err != nil {
+				return err
+			}
+			putOff = append(putOff, others...)
 		}
 		if request.After = last; len(page.Rows) < wire.MaxIndexRows {
 			break
 		}
 	}
-	return nil
+	putOff, err := n.store.differing(putOff)
+	if err != nil {
+		return err
+	}
+	keys := make([]digest.Hash, len(putOff))
+	for i, row := range putOff {
+		keys[i] = row.Key
+	}
+	return n.mergeItems(ctx, net, peer, keys, false)
 }
 
-func (n *node) mergeItems(ctx context.Context, peer network.Peer, keys []digest.Hash, adopt bool) error {
+func (n *node) mergeItems(ctx context.Context, net *network.Network, peer network.Peer, keys []digest.Hash, adopt bool) error {
 	for len(keys) > 0 {
 		asked := keys[:min(len(keys), wire.MaxFetched)]
-		reply, err := transport.Do(ctx, n.client, peer, wire.MergeItems, wire.ItemsRequest{Keys: asked})
+		reply, err := transport.Do(ctx, n.client, peer, wire.MergeItems, wire.ItemsRequest{Keys: asked, Attached: len(asked) > fewItems})
 		if err != nil {
 			return err
 		}
-		if len(reply.Items) == 0 || len(reply.Items) > len(asked) || slices.Contains(reply.Items, nil) {
+		items := reply.Items
+		if len(items) == 0 || len(items) > len(asked) || slices.Contains(items, nil) {
 			return errNoProgress
 		}
-		if err := n.storeItems(ctx, asked, reply.Items, adopt); err != nil {
-			return err
-		}
-		keys = keys[len(reply.Items):]
-	}
-	return nil
-}
-
-// storeItems verifies on all cores: signatures are most of an empty node's start.
-// It takes one reply at a time, so what several peers sent is verified once.
-func (n *node) storeItems(ctx context.Context, keys []digest.Hash, items []*wire.Item, adopt bool) error {
-	n.merging.Lock()
-	defer n.merging.Unlock()
-	writes := make([]func(*txn) error, len(items))
-	var checks errgroup.Group
-	checks.SetLimit(runtime.GOMAXPROCS(0))
-	for i, item := range items {
-		checks.Go(func() (err error) {
-			writes[i], err = n.checkItem(keys[i], item, adopt)
+		prints, writes := make([]digest.Hash, len(items)), make([]func(*txn) error, len(items))
+		_ = onAllCores(len(items), func(i int) error {
+			if slices.ContainsFunc(items[i].Entries, isReleaseVote) {
+				prints[i] = fingerprint(codec.Encode(items[i].Entries))
+			}
+			return nil
+		})
+		vouched := n.vouched(ctx, net, peer, asked[:len(items)], prints)
+		err = onAllCores(len(items), func(i int) (err error) {
+			writes[i], err = n.checkItem(asked[i], items[i], adopt, vouched[i])
 			return err
 		})
+		if err == nil {
+			err = n.store.updateAll(ctx, slices.DeleteFunc(writes, func(write func(*txn) error) bool { return write == nil }))
+		}
+		if err != nil {
+			return err
+		}
+		keys = keys[len(items):]
 	}
-	if err := checks.Wait(); err != nil {
-		return err
-	}
-	return n.store.updateAll(ctx, slices.DeleteFunc(writes, func(write func(*txn) error) bool { return write == nil }))
+	return nil
 }
 
 // checkItem verifies a peer's item, and returns the write that merges it, or nil
 // if it has no news. What only a later version can read is left out.
-func (n *node) checkItem(key digest.Hash, item *wire.Item, adopt bool) (func(*txn) error, error) {
+func (n *node) checkItem(key digest.Hash, item *wire.Item, adopt, vouched bool) (func(*txn) error, error) {
 	if item.Standing != nil {
 		standing, err := codec.Decode[record.Standing](item.Standing)
 		if err != nil {
@@ -192,23 +202,41 @@ func (n *node) checkItem(key digest.Hash, item *wire.Item, adopt bool) (func(*tx
 		item.Open = nil
 	}
 	id := delivery.ID(key)
+	var verified *record.Set
+	if vouched { // before the look at the store, which waits for any commit
+		verified, _ = record.Restore(n.net, id, item.Entries) // nil if some are unreadable
+	}
 	b, err := n.store.ballot(id)
 	if err != nil {
 		return nil, err
 	}
-	verified, skipped, err := b.Set.AddReadable(item.Entries...)
+	skipped := 0
+	if verified == nil {
+		verified, skipped, err = b.Set.AddReadable(item.Entries...)
+	} else {
+		verified = b.Set.Merge(verified)
+	}
 	if skipped > 0 || len(item.Entries) == 0 {
 		n.noteUnreadable(key)
 	}
 	if err != nil || b.Set.Merge(verified) == b.Set && len(item.Open) == 0 || n.checkForged(b, verified) != nil {
 		return nil, err
 	}
+	attachments := map[digest.Hash][]byte{}
+	for _, data := range item.Attachments {
+		attachments[statement.AttachmentHash(data)] = data
+	}
 	return func(t *txn) error {
 		return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
-			b = n.learn(b, verified, t.now).Adopt(item.Open, t.now)
-			if len(item.Open) > 0 { // those who voted for them may be leaving
-				for _, p := range b.Open {
-					t.want(id, p.Statement)
+			for _, hash := range verified.Attachments(b.Set) {
+				if data, ok := attachments[hash]; ok {
+					t.attach(id, hash, data)
+				}
+			}
+			if b = n.learn(b, verified, t.now); len(item.Open) > 0 {
+				b = b.Adopt(item.Open, t.now)
+				for _, p := range b.Open { // those who voted for them may be leaving
+					t.want(id, record.Attachments(p.Statement))
 				}
 			}
 			return b, nil

@@ -3,7 +3,6 @@ package recordnode
 import (
 	"context"
 
-	"baton/internal/core/codec"
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
 )
@@ -26,11 +25,11 @@ func (n *node) serveIndex(_ context.Context, _ identity.ID, request wire.IndexRe
 
 func (n *node) serveItems(_ context.Context, _ identity.ID, request wire.ItemsRequest) (reply wire.ItemsReply, _ error) {
 	for i, size := 0, 0; i < len(request.Keys) && size < wire.FetchedBytes; i++ {
-		item, err := n.store.item(request.Keys[i])
+		item, err := n.store.item(request.Keys[i], request.Attached)
 		if err != nil {
 			return reply, err
 		}
-		reply.Items, size = append(reply.Items, item), size+len(codec.Encode(item))
+		reply.Items, size = append(reply.Items, item), size+item.Bytes()
 	}
 	return reply, nil
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
@@ -65,7 +65,7 @@ type node struct {
 	live       *liveTable
 	registry   *registry.Service
 	relays     *recentRelays
-	merging    sync.Mutex    // held while a peer's items are verified and stored
+	fetching   fetching
 	unreadable *rate.Limiter // of warnings
 	metrics    *metrics
 	large      *budget // bytes of large requests in memory
@@ -81,7 +81,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n := &node{
 		net: dir.Network, key: dir.Key, log: config.Log, client: transport.NewClient(dir.Key, &transport.Link{}),
 		large: newBudget(largeRequestsBytes, record.MaxProofBytes), dir: dir, version: config.Version, renewals: make(chan delivery.ID, wire.MaxReleaseIDs),
-		unreadable: rate.NewLimiter(rate.Every(warnEvery), 1),
+		unreadable: rate.NewLimiter(rate.Every(warnEvery), 1), fetching: fetching{keys: map[digest.Hash]bool{}},
 	}
 	defer n.client.Close()
 	ctx, stop := context.WithCancel(ctx)

@@ -2,8 +2,8 @@ package recordnode
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
-	"strings"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -21,11 +21,24 @@ import (
 func query[T any](s *store, read func(*bolt.Tx) (T, error)) (result T, err error) {
 	s.syncing.RLock()
 	defer s.syncing.RUnlock()
-	err = s.db.View(func(tx *bolt.Tx) (err error) {
-		result, err = read(tx)
-		return err
+	err = guard(func() error {
+		return s.db.View(func(tx *bolt.Tx) (err error) {
+			result, err = read(tx)
+			return err
+		})
 	})
+	if errors.Is(err, errDamaged) {
+		s.fail(err)
+	}
 	return result, err
+}
+
+// get returns nil also if no commit has made the bucket yet.
+func get(tx *bolt.Tx, name, key []byte) []byte {
+	if bucket := tx.Bucket(name); bucket != nil {
+		return bucket.Get(key)
+	}
+	return nil
 }
 
 // ballot returns what the node has of a delivery, which may be nothing.
@@ -53,13 +66,9 @@ func (s *store) ballotIn(tx *bolt.Tx, id delivery.ID) (b record.Ballot, err erro
 			err = fmt.Errorf("the store's record of delivery %s is damaged: %s", id.Short(), err.Error())
 		}
 	}()
-	var entries []record.Entry
-	for _, value := range scan(tx.Bucket(entriesBucket), id[:], nil) {
-		e, err := codec.Decode[record.Entry](value)
-		if err != nil {
-			return b, err
-		}
-		entries = append(entries, e)
+	entries, err := entriesIn(tx, id)
+	if err != nil {
+		return b, err
 	}
 	b.Node = s.self
 	if b.Set, err = record.Restore(s.net, id, entries); err == nil && len(entries) > 0 {
@@ -81,29 +90,6 @@ func (s *store) wanted(after wire.AttachmentRequest) ([]wire.AttachmentRequest, 
 		for key := range scan(tx.Bucket(wantedBucket), nil, join(after.Delivery[:], after.Hash[:], marked)) {
 			page = append(page, wire.AttachmentRequest{Delivery: delivery.ID(key), Hash: digest.Hash(key[digest.Size:])})
 			if len(page) == wire.MaxFetched {
-				break
-			}
-		}
-		return page, nil
-	})
-}
-
-func (s *store) list(party identity.ID, request wire.ListRequest) (wire.ListReply, error) {
-	return query(s, func(tx *bolt.Tx) (page wire.ListReply, _ error) {
-		matches := func(hash []byte) bool {
-			return hash != nil && strings.HasPrefix(digest.Hash(hash).String(), request.Prefix)
-		}
-		for id, mark := range scan(tx.Bucket(partiesBucket), party[:], join(request.After[:], marked)) {
-			if request.Prefix == "" && bytes.Equal(mark, unlisted) {
-				continue
-			}
-			if matches(id) || matches(tx.Bucket(rootsBucket).Get(id)) {
-				page.Deliveries = append(page.Deliveries, delivery.ID(id))
-				if request.Versions {
-					page.Versions = append(page.Versions, versionIn(tx, id, party))
-				}
-			}
-			if len(page.Deliveries) == wire.MaxListed {
 				break
 			}
 		}
@@ -213,21 +199,21 @@ func (s *store) indexPage(request wire.IndexRequest) (wire.IndexReply, error) {
 	})
 }
 
-// differing returns the keys of those rows that the node's own index lacks.
-func (s *store) differing(rows []wire.IndexRow) ([]digest.Hash, error) {
-	return query(s, func(tx *bolt.Tx) (keys []digest.Hash, _ error) {
+// differing returns those rows that the node's own index lacks.
+func (s *store) differing(rows []wire.IndexRow) ([]wire.IndexRow, error) {
+	return query(s, func(tx *bolt.Tx) (lacking []wire.IndexRow, _ error) {
 		for _, row := range rows {
 			if !bytes.Equal(tx.Bucket(indexBucket).Get(row.Key[:]), row.Digest[:]) {
-				keys = append(keys, row.Key)
+				lacking = append(lacking, row)
 			}
 		}
-		return keys, nil
+		return lacking, nil
 	})
 }
 
 // item returns a delivery or an invite for another record node, or nil. It
 // leaves the cache to the deliveries that users ask for.
-func (s *store) item(key digest.Hash) (*wire.Item, error) {
+func (s *store) item(key digest.Hash, attached bool) (*wire.Item, error) {
 	return query(s, func(tx *bolt.Tx) (*wire.Item, error) {
 		if standing := tx.Bucket(standingsBucket).Get(key[:]); standing != nil {
 			return &wire.Item{Standing: bytes.Clone(standing)}, nil
@@ -239,6 +225,13 @@ func (s *store) item(key digest.Hash) (*wire.Item, error) {
 		item := &wire.Item{Entries: b.Set.Entries()}
 		for _, p := range b.Open {
 			item.Open = append(item.Open, p.Statement)
+		}
+		size := 0
+		for _, data := range scan(tx.Bucket(attachmentsBucket), key[:], nil) {
+			if size += len(data); !attached || size > wire.MaxAttachedBytes {
+				break
+			}
+			item.Attachments = append(item.Attachments, bytes.Clone(data))
 		}
 		return item, nil
 	})

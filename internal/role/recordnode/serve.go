@@ -49,6 +49,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.MergeSums, forPeers(n, n.serveSums))
 	handle(n, mux, wire.MergeIndex, forPeers(n, n.serveIndex))
 	handle(n, mux, wire.MergeItems, forPeers(n, n.serveItems))
+	handle(n, mux, wire.MergePrints, forPeers(n, n.servePrints))
 	handle(n, mux, wire.MergeAttachments, forPeers(n, n.serveAttachments))
 }
 

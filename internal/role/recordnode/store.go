@@ -77,11 +77,12 @@ type store struct {
 	committed func([]change) // set before run
 	writes    chan write
 	stopped   chan struct{}
+	damage    chan error // that a read has come upon
 
 	takenEpoch atomic.Int64
 
 	syncing sync.RWMutex // held for writing from a commit's start until memory agrees with it
-	broken  error        // why db is closed, after a failed commit
+	broken  error        // why db is unusable, after a failed commit
 
 	mu        sync.Mutex
 	cache     map[delivery.ID]record.Ballot
@@ -102,7 +103,7 @@ func openStore(path string, net *network.Network, self identity.ID, present func
 		return nil, storeFailure(path, err)
 	}
 	s := &store{
-		db: db, net: net, self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}),
+		db: db, net: net, self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}), damage: make(chan error, 1),
 		cache: map[delivery.ID]record.Ballot{}, withdrawn: map[network.Serial]bool{},
 	}
 	err = guard(func() error {
@@ -164,7 +165,20 @@ func (s *store) load(tx *bolt.Tx) error {
 	return nil
 }
 
-func (s *store) close() error { return s.db.Close() }
+// fail ends [store.run].
+func (s *store) fail(damage error) {
+	select {
+	case s.damage <- damage:
+	default:
+	}
+}
+
+func (s *store) close() error {
+	if errors.Is(s.broken, errDamaged) { // bbolt may have kept its lock
+		return nil
+	}
+	return s.db.Close()
+}
 
 // update runs apply in the next commit, and returns nil once that is synced.
 // apply returns its errors before it changes anything. After any other error
@@ -200,7 +214,7 @@ func (s *store) updateAll(ctx context.Context, writes []func(*txn) error) error 
 }
 
 // run commits writes until ctx ends, and then saves the clock. It ends early if
-// a failed commit has left the store unreadable.
+// the store is damaged, or a failed commit has left it unreadable.
 func (s *store) run(ctx context.Context) error {
 	defer close(s.stopped)
 	for s.broken == nil {
@@ -208,6 +222,8 @@ func (s *store) run(ctx context.Context) error {
 		case <-ctx.Done():
 			s.commit(nil)
 			return nil
+		case err := <-s.damage:
+			return storeFailure(s.db.Path(), err)
 		case first := <-s.writes:
 			batch := []write{first}
 			for len(batch) < maxBatch && len(s.writes) > 0 {
@@ -250,8 +266,10 @@ func (s *store) commit(batch []write) {
 func (s *store) publish(t *txn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, b := range t.after {
-		s.remember(b)
+	for _, c := range t.changes {
+		if _, cached := s.cache[c.id]; cached || c.row != nil { // a merge's old deliveries would push out the live ones
+			s.remember(t.after[c.id])
+		}
 	}
 	for shelf, sum := range t.sums {
 		s.setSum(shelf, sum)

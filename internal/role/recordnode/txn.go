@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"crypto/subtle"
 	"encoding/binary"
-	"maps"
-	"slices"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -17,7 +15,6 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
-	"baton/internal/core/signed"
 )
 
 // marked is the value of a row whose key says it all.
@@ -50,9 +47,19 @@ func newTxn(s *store) *txn {
 	}
 }
 
-func (t *txn) put(bucket, key, value []byte) {
-	t.err = cmp.Or(t.err, t.tx.Bucket(bucket).Put(key, value))
+// put makes the bucket if the store is older than it.
+func (t *txn) put(name, key, value []byte) {
+	bucket := t.tx.Bucket(name)
+	var err error
+	if bucket == nil {
+		bucket, err = t.tx.CreateBucket(name)
+	}
+	if err == nil {
+		err = bucket.Put(key, value)
+	}
+	t.err = cmp.Or(t.err, err)
 }
+
 func (t *txn) remove(bucket, key []byte) { t.err = cmp.Or(t.err, t.tx.Bucket(bucket).Delete(key)) }
 
 // edit replaces a delivery's ballot with what apply makes of it, unless that fails.
@@ -78,60 +85,6 @@ func (t *txn) attach(id delivery.ID, hash digest.Hash, data []byte) {
 	if !trimmed && t.tx.Bucket(attachmentsBucket).Get(key) == nil {
 		t.put(attachmentsBucket, key, data)
 		t.remove(wantedBucket, key)
-	}
-}
-
-// flush writes the edited ballots, and all that derives from them.
-func (t *txn) flush() error {
-	for _, id := range slices.SortedFunc(maps.Keys(t.after), delivery.Compare) {
-		before, b := t.before[id], t.noteWithdrawals(t.after[id])
-		t.after[id] = b
-		t.put(notesBucket, id[:], codec.Encode(b.Notes))
-		r := b.Set.Record()
-		if b.Set != before.Set {
-			t.putEntries(b.Set, before.Set)
-			t.index(digest.Hash(id), b.Set.Digest())
-			t.putVersion(b.Set, r.State)
-			if r.Seal != nil && t.tx.Bucket(rootsBucket).Get(id[:]) == nil {
-				t.put(rootsBucket, id[:], r.Seal.Root[:])
-			}
-		}
-		c := change{id: id}
-		if r.Release == nil {
-			c.row = newLiveRow(t.tx, b)
-			t.put(liveBucket, id[:], codec.Encode(c.row))
-		} else if t.tx.Bucket(releasesBucket).Get(id[:]) == nil || r.Release.Epoch() > epoch.First {
-			t.put(releasesBucket, id[:], codec.Encode(r.Release))
-			t.remove(liveBucket, id[:])
-		}
-		if r.Release != nil {
-			t.end(before, b)
-		}
-		t.changes = append(t.changes, c)
-	}
-	return cmp.Or(t.err, t.store.putHead(t.tx, t.now))
-}
-
-func (t *txn) putEntries(set, before *record.Set) {
-	id := set.ID()
-	for slot, e := range set.Since(before) {
-		t.put(entriesBucket, join(id[:], slot[:]), codec.Encode(e))
-		t.putGuest(e)
-		t.want(id, e.Statement)
-	}
-	for _, party := range set.Parties() {
-		if key := join(party[:], id[:]); t.tx.Bucket(partiesBucket).Get(key) == nil {
-			t.put(partiesBucket, key, marked)
-		}
-	}
-}
-
-// want notes the attachments of m that the store lacks.
-func (t *txn) want(id delivery.ID, m signed.Message) {
-	for _, hash := range record.Attachments(m) {
-		if key := join(id[:], hash[:]); t.tx.Bucket(attachmentsBucket).Get(key) == nil {
-			t.put(wantedBucket, key, marked)
-		}
 	}
 }
 

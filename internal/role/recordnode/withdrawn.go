@@ -27,11 +27,10 @@ func withdrawnIn(tx *bolt.Tx, user identity.ID) (withdrawn bool) {
 }
 
 // noteWithdrawals returns b, knowing whose invites are withdrawn.
-func (t *txn) noteWithdrawals(b record.Ballot) record.Ballot {
+func (t *txn) noteWithdrawals(b record.Ballot, r *record.Record) record.Ballot {
 	if first, _ := t.tx.Bucket(withdrawnBucket).Cursor().First(); first == nil {
 		return b
 	}
-	r := b.Set.Record()
 	invite := inviteOf(r.Admitted.Offer).Serial
 	b.Unwanted = t.tx.Bucket(withdrawnBucket).Get(invite[:]) != nil
 	var excused []identity.ID

@@ -145,7 +145,7 @@ func (w *watch) look(ctx context.Context) error {
 		}
 		return err
 	}
-	catalog, err := w.Account.Records.Catalog(ctx)
+	catalog, err := w.Account.Catalog(ctx)
 	if err != nil {
 		return err
 	}

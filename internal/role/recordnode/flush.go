@@ -1,0 +1,145 @@
+package recordnode
+
+import (
+	"cmp"
+	"maps"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/epoch"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+)
+
+// A commit of bulkRecords is a merge's, whose keys come in order. It fills its pages, where
+// others leave half free.
+const bulkRecords = 64
+
+// derived is what follows from a delivery's set, and needs no look at the store.
+type derived struct {
+	*record.Record
+	digest   digest.Hash
+	versions versions
+	print    digest.Hash // once it is released
+	pack     []byte      // at the release
+}
+
+func derive(set, before *record.Set) derived {
+	o := derived{Record: set.Record()}
+	if set == before {
+		return o
+	}
+	o.digest, o.versions = set.Digest(), versionsOf(set, o.State)
+	if o.Release != nil {
+		encoded := codec.Encode(set.Entries())
+		o.print = fingerprint(encoded)
+		if old := before.Record(); o.Admitted.Format != statement.Format1 && (old == nil || old.Release == nil) {
+			o.pack = pack(encoded)
+		}
+	}
+	return o
+}
+
+// onAllCores returns once do has run for each number below count.
+func onAllCores(count int, do func(i int) error) error {
+	if count == 1 {
+		return do(0)
+	}
+	var group errgroup.Group
+	cores := min(count, runtime.GOMAXPROCS(0))
+	for first := range cores {
+		group.Go(func() (err error) {
+			for i := first; i < count && err == nil; i += cores {
+				err = do(i)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// flush writes the edited ballots, and all that derives from them.
+func (t *txn) flush() error {
+	ids := slices.SortedFunc(maps.Keys(t.after), delivery.Compare)
+	all := make([]derived, len(ids))
+	_ = onAllCores(len(ids), func(i int) error {
+		all[i] = derive(t.after[ids[i]].Set, t.before[ids[i]].Set)
+		return nil
+	})
+	for i, id := range ids {
+		t.after[id] = t.noteWithdrawals(t.after[id], all[i].Record)
+		t.putBallot(t.before[id], t.after[id], all[i])
+	}
+	if len(ids) >= bulkRecords {
+		for _, name := range [][]byte{packsBucket, attachmentsBucket, releasesBucket, notesBucket, rootsBucket, versionsBucket, printsBucket, indexBucket} {
+			if bucket := t.tx.Bucket(name); bucket != nil {
+				bucket.FillPercent = 1
+			}
+		}
+	}
+	return cmp.Or(t.err, t.store.putHead(t.tx, t.now))
+}
+
+func (t *txn) putBallot(before, b record.Ballot, o derived) {
+	id := o.ID
+	t.put(notesBucket, id[:], codec.Encode(b.Notes))
+	if b.Set != before.Set {
+		t.putSet(b.Set, before.Set, o)
+	}
+	c := change{id: id}
+	if o.Release == nil {
+		c.row = newLiveRow(t.tx, b)
+		t.put(liveBucket, id[:], codec.Encode(c.row))
+	} else {
+		if t.tx.Bucket(releasesBucket).Get(id[:]) == nil || o.Release.Epoch() > epoch.First {
+			t.put(releasesBucket, id[:], codec.Encode(o.Release))
+			t.remove(liveBucket, id[:])
+		}
+		t.end(before, b, o.Record)
+	}
+	t.changes = append(t.changes, c)
+}
+
+func (t *txn) putSet(set, before *record.Set, o derived) {
+	id := set.ID()
+	for slot, e := range set.Since(before) {
+		if o.pack == nil {
+			t.put(entriesBucket, join(id[:], slot[:]), codec.Encode(e))
+		}
+		t.putGuest(e)
+	}
+	if o.pack != nil {
+		t.putPack(id, o.pack)
+	}
+	t.want(id, set.Attachments(before))
+	for _, party := range set.Parties() {
+		if key := join(party[:], id[:]); t.tx.Bucket(partiesBucket).Get(key) == nil {
+			t.put(partiesBucket, key, marked)
+		}
+	}
+	t.index(digest.Hash(id), o.digest)
+	t.putVersions(id, o.versions)
+	if o.Seal != nil && t.tx.Bucket(rootsBucket).Get(id[:]) == nil {
+		t.put(rootsBucket, id[:], o.Seal.Root[:])
+	}
+	if o.Release != nil {
+		t.put(printsBucket, id[:], o.print[:])
+		if o.Admitted.Format != statement.Format1 { // whose rows no program changes that knows no summaries
+			t.putSummaries(set)
+		}
+	}
+}
+
+// want notes those of a delivery's attachments that the store lacks.
+func (t *txn) want(id delivery.ID, hashes []digest.Hash) {
+	for _, hash := range hashes {
+		if key := join(id[:], hash[:]); t.tx.Bucket(attachmentsBucket).Get(key) == nil {
+			t.put(wantedBucket, key, marked)
+		}
+	}
+}

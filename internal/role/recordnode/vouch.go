@@ -1,0 +1,83 @@
+package recordnode
+
+import (
+	"context"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/mech/chain"
+)
+
+const (
+	// fewItems take less time to verify than to ask about.
+	fewItems = 16
+	// vouchTimeout bounds what a silent peer can cost a reply.
+	vouchTimeout = time.Second
+)
+
+// printsBucket has the fingerprint of each delivery that is released. Its first write makes it.
+var printsBucket = []byte("prints")
+
+// fingerprint names encoded entries to the last byte. A set's digest leaves out signatures and votes.
+func fingerprint(encoded []byte) digest.Hash { return digest.Sum("entries", encoded) }
+
+func isReleaseVote(e record.Entry) bool { return e.Statement.Kind == statement.ReleaseVote{}.Kind() }
+
+func (n *node) servePrints(_ context.Context, _ identity.ID, request wire.ItemsRequest) (wire.PrintsReply, error) {
+	return query(n.store, func(tx *bolt.Tx) (wire.PrintsReply, error) {
+		reply := wire.PrintsReply{Prints: make([]digest.Hash, len(request.Keys))}
+		for i, key := range request.Keys {
+			copy(reply.Prints[i][:], get(tx, printsBucket, key[:]))
+		}
+		return reply, nil
+	})
+}
+
+// vouched reports which of the items that source sent need no check of their signatures: those
+// that more nodes hold byte for byte than may lie, and never fewer than two. An honest one has then
+// verified them, or had them vouched for in turn. A zero print is none.
+func (n *node) vouched(ctx context.Context, net *network.Network, source network.Peer, keys, prints []digest.Hash) []bool {
+	sure, holders, doubted := make([]bool, len(prints)), make([]int, len(prints)), 0
+	need := max(net.Size().Witnesses(), 2)
+	if net.IsRecordNode(source.ID) {
+		need--
+	}
+	for _, sum := range prints {
+		if sum != (digest.Hash{}) {
+			doubted++
+		}
+	}
+	if doubted <= fewItems {
+		return sure
+	}
+	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
+	time.AfterFunc(vouchTimeout, cancel) // a call that is cut off loses its connection
+	replies, asked := make(chan wire.PrintsReply, len(net.Records)), 0
+	for _, peer := range n.others(net.Records) {
+		if peer.ID != source.ID {
+			asked++
+			go func() {
+				reply, _ := chain.Do(ctx, n.client, net, peer, wire.MergePrints, wire.ItemsRequest{Keys: keys})
+				replies <- reply
+			}()
+		}
+	}
+	for ; asked > 0 && doubted > fewItems; asked-- {
+		theirs := (<-replies).Prints
+		for i, sum := range theirs[:min(len(theirs), len(prints))] {
+			if sum == prints[i] && sum != (digest.Hash{}) {
+				if holders[i]++; holders[i] == need {
+					sure[i], doubted = true, doubted-1
+				}
+			}
+		}
+	}
+	return sure
+}
