@@ -69,7 +69,7 @@ var calls = [][]message{
 	both(wire.RecordAdmit), both(wire.RecordVote), both(wire.RecordWrite), both(wire.RecordView), both(wire.RecordViews), both(wire.RecordRead),
 	both(wire.RecordAttachment), both(wire.RecordList), both(wire.RecordReleases), both(wire.RecordJoin), both(wire.RecordStanding), both(wire.RecordDraw),
 	both(wire.Epochs), both(wire.RecordState), both(wire.MergePledges), both(wire.Echo), both(wire.RecordSeats), both(wire.RecordWidenings),
-	both(wire.RecordKey), both(wire.RecordWithdrawn), both(wire.RecordRelease), both(wire.MergeSums), both(wire.MergeIndex), both(wire.MergeItems), both(wire.MergeAttachments),
+	both(wire.RecordKey), both(wire.RecordWithdrawn), both(wire.RecordRelease), both(wire.MergeSums), both(wire.MergeIndex), both(wire.MergeItems), both(wire.MergePrints), both(wire.MergeAttachments),
 }
 
 // carried are decoded from a refusal, a signed body or an attachment.
