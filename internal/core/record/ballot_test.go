@@ -110,6 +110,7 @@ func TestVotesThatANodeNeverGives(t *testing.T) {
 		"a second root":                       {s.ballot(s.after(), 0), otherSeal},
 		"a second root beside an open seal":   {vote(t, s.ballot(s.Set(), 0), s.handoff[1], 0), otherSeal},
 		"a second root beside an adopted one": {s.ballot(s.Set(), 0).Adopt(s.handoff[1:2], 0), otherSeal},
+		"a second root long after a seal":     {vote(t, s.ballot(s.Set(), 0), s.handoff[1], 0).Lapse(1000 * time.Hour), otherSeal},
 		"recipient 1,001":                     {old.ballot(old.after(), 0), s.Sign(s.Sender.Key, crowd)},
 		"a revocation after the release":      {s.ballot(s.after(s.releaseVotes(4)...), 0), s.Revoke(s.bob)},
 		"a revocation after a cancellation":   {s.ballot(s.after(s.Cancel()), 0), s.Revoke(s.bob)},

@@ -117,7 +117,8 @@ func (b Ballot) Lapse(now time.Duration) Ballot {
 }
 
 func (b Ballot) lapsesAt(p Proposal) time.Duration {
-	if p.Statement.Kind == kindLinkClaim { // forgetting a bid could give its link two owners
+	// Forgetting a bid could give its link two owners, and a seal its delivery two roots. Neither holds back a release.
+	if p.Statement.Kind == kindLinkClaim || p.Statement.Kind == kindSeal {
 		return Never
 	}
 	return after(p.Since, b.Set.lapse())
