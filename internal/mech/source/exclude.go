@@ -26,6 +26,20 @@ func exclusions(texts []string, top, inPackage string) (patterns []listing.Patte
 	return patterns, nil
 }
 
+// throughParent returns the patterns that reach one of several paths, which arrives
+// as name, from the folder that holds it. They pick nothing in the other paths.
+func throughParent(texts []string, part, name string) (patterns []listing.Pattern) {
+	for _, text := range texts {
+		first, rest, _ := strings.Cut(below(filepath.Dir(part), filepath.ToSlash(text)), "/")
+		if step, err := listing.ParsePattern(first); err == nil && step.Matches(name) {
+			if inner, err := listing.ParsePattern("./" + listing.Literal(name) + "/" + rest); err == nil {
+				patterns = append(patterns, inner)
+			}
+		}
+	}
+	return patterns
+}
+
 // below returns what follows the longest start of path that leads to top, or "".
 func below(top, path string) string {
 	source, err := os.Stat(top)

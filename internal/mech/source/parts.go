@@ -36,6 +36,7 @@ func gather(name string, paths []string, opts Options) (walker, error) {
 		if slices.ContainsFunc(w.parts, func(other part) bool { return other.name == p.name }) {
 			return w, fault.WithHint(fault.Usage.Errorf("two of the paths are called %s", printable.Text(p.name)), "send the folder above one of them")
 		}
+		w.exclude = append(w.exclude, throughParent(opts.Exclude, path, p.name)...)
 		patterns, err := exclusions(opts.Exclude, path, "./"+listing.Literal(p.name)+"/")
 		if err != nil {
 			return w, err
