@@ -2,6 +2,8 @@ package sender
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"baton/internal/core/admission"
 	"baton/internal/core/delivery"
@@ -19,10 +21,21 @@ func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
 		return nil
 	}
 	relays, err := s.freshRoster(ctx)
-	if err == nil {
-		_, err = admission.CheckHolders(admission.Offer{Geometry: g, Copies: s.Copies, Holders: s.Holders}, relays, placement.MeanLife)
+	if err != nil {
+		return err
 	}
-	return err
+	if _, err := admission.CheckHolders(admission.Offer{Geometry: g, Copies: s.Copies, Holders: s.Holders}, relays, placement.MeanLife); err != nil {
+		return err
+	}
+	unknown := s.Holders.Widened(roster.Filter{}) // a copy
+	for _, relay := range relays.Relays() {
+		unknown.Regions = slices.DeleteFunc(unknown.Regions, func(name string) bool { return name == relay.Region })
+		unknown.Volunteers = slices.DeleteFunc(unknown.Volunteers, func(name string) bool { return name == relay.Volunteer })
+	}
+	if !unknown.IsZero() {
+		s.Progress.Warn(fmt.Sprintf("no relay that is up matches %q; if that is misspelt, `baton widen` adds the right name", slices.Concat(unknown.Regions, unknown.Volunteers)))
+	}
+	return nil
 }
 
 // Widen allows more regions or volunteers to hold a delivery, for good.
