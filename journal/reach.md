@@ -18,7 +18,7 @@ and the record nodes' dial-back ran on such relays unchanged, at the first try.
 | The attachment is a held poll | a stream with pings | It is an ordinary call, and its own sign of life. |
 | Middle relays are drawn, and replaced after 3 to 9 hours | keeping each while it works | Colluders who stay would collect attachments as honest relays leave, as they would copies. |
 
-None of the alternatives was built. Hole punching was not either: what is left of the stretch is not in the splices.
+None of the alternatives was built. Hole punching was not either: the senders that are left behind are the slowest, and pay for handshakes with more holders, not for splices.
 
 ## Mapping ports
 
@@ -31,7 +31,41 @@ mapping was outbound-only after 15 to 17 s, of which 8 s is a dial-back that run
 
 ## Who gets which lots, and who is asked
 
-TABLE
+The workload is `small` with as many relays again that are outbound-only, so the reachable uplink is the same. Other work on the engine landed between
+the rows. Only the third (dd913de) and the last but one (61f8c37, with a second more of patience) were committed.
+
+| Design | Sends p99: under 60 s, longer | Receives | Spliced | Stored on them |
+|---|---|---|---|---|
+| `small` itself | 1.49, 1.12 | 1.17, 1.05 | | |
+| The first holder is reachable; a spliced one is used only if no other works | 3.37, 1.54 | 5.73, 3.11 | 7.9% | 39% |
+| A lot that would end late calls on its spliced holders; call-backs count as direct; the bug below is fixed | 1.44, 1.16 | 1.18, 1.25 | 8.5% | 50% |
+| Parity enters at a reachable holder too | 1.41, 1.17 | 1.16, 1.21 | 6.6% | 50% |
+| **Two reachable holders for two lots in three; a splice comes before a rebuild** | 1.37, 1.16 | 1.14, 1.03 | 5.0% | 42% |
+| The same, and only recipients splice for lateness | 1.45, 1.14 | 1.12, 1.04 | 4.8% | 42% |
+
+The last row gains too little for a second rule. Those two seeds were lucky: six others splice 8.7%, and **the goal of 5% is missed**. On seeds 3 and 4:
+
+| Spliced, over what recipients fetch | For relays | For senders | For recipients | Frames without data | All |
+|---|---|---|---|---|---|
+| As it is | 3.9% | 1.6% | 1.6% | 0.3% | 7.4% |
+| With no relay that reaches only half of the others | 1.6% | 1.7% | 1.5% | 0.3% | 5.1% |
+| Waiting for a reachable holder that is busy or lags (not kept) | 3.7% | 1.4% | 2.0% | 0.4% | 7.4% |
+
+So a third is holders that can't reach their lot's one reachable holder. I guessed wrong that the senders' part came from busy holders. What a sender splices,
+the lot's other outbound-only holder probably splices again, so that is the part to trace next.
+
+- **A piece that a spliced holder had begun was stranded** when a reachable one turned up: the rule took the row from one, and the piece was bound to it. Mends hung
+  until they were ordered again. I saw it as a drain that took 20 s and not 2.
+- **The 1.25 was rebuilds.** I had priced a splice with its share of the lot's bytes at a busy link's rate, so a download gave up on the lot and rebuilt it first,
+  and wasted a quarter of the package. A splice is now priced at its dial.
+- **Costs could not steer the mix.** Whatever a second outbound-only holder cost, evening out a stripe gave them half. A slower pace gave them 36% among 60 relays and
+  nothing among 2,000, where it scaled the cost of a shared region. A rule by the lot's number gives 43 to 44% on 8, 60 and 2,000 equal relays.
+- **120 relays are not "few".** Placement favours fast links only on rosters of up to 64, so doubling the roster changed the regime. It now counts the reachable ones.
+- **A sender never followed a holder to a new address.** One run in twenty behind real routers hung on that. The address was updated, but nothing told the scheduler.
+
+On real processes I got no stretch worth keeping. The machine's load was 60 to 190, and `tiny` with every relay reachable gave short sends a median of 1.19
+in one run and 3.47 in another. `tiny-homes` gave 1.84, and then twice did not end in its usual time, with many middle relays replaced for failed trials. Whether
+that churn deepens an overload is open. A run of `small-homes` was starved, and stopped.
 
 ## The idle relay
 

@@ -62,10 +62,15 @@ var sizes = []size{
 		{48, everyLink[:6], [2]float64{61, 120}, 70, 1},
 		{12, everyLink[:3], [2]float64{301, 310}, 10, 10},
 	}, crowd{400e6, 50, []float64{20, 50, 50, 100}, 130}},
+	{"tiny", 20, []group{
+		{9, everyLink[:3], [2]float64{20, 22}, 50, 1},
+		{3, everyLink[:3], [2]float64{61, 63}, 5, 1},
+	}, crowd{6e6, 5, []float64{1, 2}, 40}},
 }
 
 // Names returns what [Named] takes: "full", which runs from seeds, "small" for the
-// processes of one machine, and "machines" for a hundred; each also with "-cut", "-overload" and "-homes".
+// processes of one machine, and "machines" for a hundred, and "tiny" for two cores;
+// each also with "-cut", "-overload" and "-homes".
 func Names() (names []string) {
 	for _, s := range sizes {
 		names = append(names, s.name, s.name+"-cut", s.name+"-overload", s.name+"-homes")

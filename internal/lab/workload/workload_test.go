@@ -53,7 +53,7 @@ func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
 	first, homes := sha256.New(), sha256.New()
 	for _, name := range Names() {
 		w, hash := named(t, name, 1), first
-		if strings.HasSuffix(name, "-homes") {
+		if strings.HasSuffix(name, "-homes") || strings.HasPrefix(name, "tiny") {
 			hash = homes
 		}
 		fmt.Fprintf(hash, "%v %v %v %.0f", w.Records, w.Faults, w.Keep, w.Uplink())
@@ -61,7 +61,7 @@ func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
 			fmt.Fprint(hash, d.Bytes/1000, d.Sender, d.Recipients)
 		}
 	}
-	if got, want := fmt.Sprintf("%x %x", first.Sum(nil)[:8], homes.Sum(nil)[:8]), "a2f1aa880f0ded74 871fca65d4ff1b10"; got != want {
+	if got, want := fmt.Sprintf("%x %x", first.Sum(nil)[:8], homes.Sum(nil)[:8]), "a2f1aa880f0ded74 ad20758473635a00"; got != want {
 		t.Errorf("the workloads hash to %s, not %s", got, want)
 	}
 }
