@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
+	"baton/internal/core/wire"
 	"baton/internal/mech/progress"
 	"baton/internal/mech/quorum"
 )
@@ -67,12 +68,20 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 		}
 		return current
 	})
-	all, batch := make([]Status, len(ids)), a.Records.Batch(ctx, ids)
+	all := make([]Status, len(ids))
+	var page *quorum.Batch
 	var reads errgroup.Group
 	reads.SetLimit(parallelReads)
 	for i, id := range ids {
+		if i%wire.MaxViews == 0 { // a batch holds on to every reply
+			page = a.Records.Batch(ctx, ids[i:min(i+wire.MaxViews, len(ids))])
+		}
+		batch := page
 		reads.Go(func() error {
 			err := persist(ctx, func() error {
+				if ctx.Err() != nil { // a read would still call every node
+					return fault.Later.Wrap(context.Cause(ctx))
+				}
 				found, err := batch.Read(ctx, id)
 				if err == nil {
 					all[i] = viewer.Status(found)

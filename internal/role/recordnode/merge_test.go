@@ -12,13 +12,17 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
+	"baton/internal/mech/home"
+	"baton/internal/mech/progress"
 	"baton/internal/mech/quorum"
 	"baton/internal/mech/transport"
+	"baton/internal/role/account"
 )
 
 // withPast gives every node the same finished deliveries. Bob is named in the first 20.
@@ -145,6 +149,24 @@ func TestALongListCrossesTheLinkOnlyWhereItHasChanged(t *testing.T) {
 	if all := link.Received() - before - brief; brief > all/8 {
 		t.Errorf("it took %d bytes, and the whole list %d", brief, all)
 	}
+}
+
+func TestAListingWhoseTimeIsUpAsksNoMore(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
+	n.withPast(200)
+	n.start(0, 1, 2, 3)
+	alice := account.New(&home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, &transport.Link{}, progress.New(nil))
+	defer alice.Close()
+	catalog := must(alice.Catalog(ctx))(t)
+	over, end := context.WithCancel(ctx)
+	end()
+	n.costs("a listing that is over, and a whole one", map[string]int{"list": 1, "views": 1}, func() {
+		wantClass(t, "the first", second(alice.Statuses(over, catalog)), fault.Later)
+		if all := must(alice.Sent(ctx))(t); len(all) != 200 {
+			t.Errorf("the second has %d deliveries", len(all))
+		}
+	})
 }
 
 func TestAReleaseKeepsEveryEntry(t *testing.T) {
