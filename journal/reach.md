@@ -63,9 +63,16 @@ the lot's other outbound-only holder probably splices again, so that is the part
 - **120 relays are not "few".** Placement favours fast links only on rosters of up to 64, so doubling the roster changed the regime. It now counts the reachable ones.
 - **A sender never followed a holder to a new address.** One run in twenty behind real routers hung on that. The address was updated, but nothing told the scheduler.
 
-On real processes I got no stretch worth keeping. The machine's load was 60 to 190, and `tiny` with every relay reachable gave short sends a median of 1.19
-in one run and 3.47 in another. `tiny-homes` gave 1.84, and then twice did not end in its usual time, with many middle relays replaced for failed trials. Whether
-that churn deepens an overload is open. A run of `small-homes` was starved, and stopped.
+Real processes show a gap that the seeds don't, and I have not found its cause. The machine was never quiet. These are medians of single runs of `batonlab play`:
+
+| Load | `tiny`: short sends, receives | `tiny-homes` | Spliced |
+|---|---|---|---|
+| 40 to 110 | 1.19, 1.07 | 1.42, 1.18 | 7.8% |
+| 80 to 160 | | 1.84, 1.30 | 10.4% |
+| 170, side by side | 3.47, 1.35 | 5.13, 2.31; three receives timed out | 38% |
+
+Twice as many relays cost the rig more, so part may be the machine. But the first row's run replaced 30 middle relays where one had died, and the seeded host models neither
+polls, trials and dial-backs, nor a slow dial's tries at further middle relays. Look there first. A run of `small-homes` was starved, and stopped.
 
 ## The idle relay
 
