@@ -71,7 +71,7 @@ Real processes show a gap that the seeds don't, and I have not found its cause. 
 | 80 to 160 | | 1.84, 1.30 | 10.4% |
 | 170, side by side | 3.47, 1.35 | 5.13, 2.31; three receives timed out | 38% |
 
-Twice as many relays cost the rig more, so part may be the machine. But the first row's run replaced 30 middle relays where one had died, and the seeded host models neither
+Twice as many relays cost the rig more, so part may be the machine. In the first row a middle relay was replaced only when it had stopped; a starved run replaced many for failed trials. The seeded host models neither
 polls, trials and dial-backs, nor a slow dial's tries at further middle relays. Look there first. A run of `small-homes` was starved, and stopped.
 
 ## The idle relay
