@@ -15,6 +15,8 @@ import (
 	"baton/internal/mech/tree"
 )
 
+const areaName = ".baton-%x.partial"
+
 // What a temporary area holds.
 const (
 	lockName     = "lock"
@@ -37,7 +39,7 @@ type area struct {
 }
 
 func openArea(dir string, id digest.Hash, v volume, warn *warner) (*area, error) {
-	a := &area{name: fmt.Sprintf(".baton-%x.partial", id[:8]), volume: v}
+	a := &area{name: fmt.Sprintf(areaName, id[:8]), volume: v}
 	err := makeDurable(dir, v)
 	if err == nil {
 		a.dirPath, err = filepath.Abs(dir)

@@ -13,11 +13,14 @@ import (
 // Leftovers returns a line for the user on each hidden folder that holds partial
 // data of a delivery.
 func Leftovers(h *home.Home, id delivery.ID) (lines []string) {
-	for _, folder := range placesOf(h, id).Remaining() {
+	for _, folder := range PartialPaths(h, id) {
 		lines = append(lines, "what had arrived is in the hidden folder "+printable.Text(folder)+", which can be deleted")
 	}
 	return lines
 }
+
+// PartialPaths returns those folders.
+func PartialPaths(h *home.Home, id delivery.ID) []string { return placesOf(h, id).Remaining() }
 
 func placesOf(h *home.Home, id delivery.ID) home.Places { return h.Places(memo.Kind, id.String()) }
 
