@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
+	"baton"
 	"baton/internal/cli/output"
+	"baton/internal/mech/home"
 	"baton/internal/web"
 )
 
@@ -17,18 +21,22 @@ func uiCommand() *cobra.Command {
 		Use:   "ui",
 		Short: "Send, receive and follow deliveries in your browser",
 		Long: `Serve a web page on this machine only, and print a link that signs one browser in.
-Transfers go on when the page is closed. They stop with this command, and can be resumed.`,
+Transfers go on when the page is closed. They stop with this command, and can be resumed.
+It needs no invite: if you were given a link to a delivery, paste that into the page.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := openClient(cmd, "")
+			dir, err := home.DefaultDir()
 			if err != nil {
 				return err
 			}
-			defer client.Close()
+			client, err := openClient(cmd, "")
+			if err != nil && !errors.Is(err, baton.ErrNotJoined) {
+				return err
+			}
 			fitRuntime(web.MaxRunning, receiveThreads)
 			printer := output.For(cmd)
 			lead := "Paste this link into your browser. It works once. Keep this command running; Ctrl-C ends it."
-			return web.Run(cmd.Context(), web.Config{Client: client, Port: int(port), Link: func(url string) {
+			return web.Run(cmd.Context(), web.Config{Home: dir, Client: client, Port: int(port), Link: func(url string) {
 				printer.Notef("%s", lead)
 				lead = "A browser has signed in. For another one, use this link:"
 				_ = printer.Result("link", pageLink{url}, url) // a closed output must not end the transfers

@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -25,11 +26,13 @@ func placeOf(path string) place {
 	return place{printable.Text(filepath.ToSlash(path)), []byte(path)}
 }
 
+var errNoPlace = fault.Usage.Errorf("no file or folder is chosen")
+
 // path returns p as a full path. A ~ at its start is the user's home folder.
 func (p place) path() (string, error) {
 	path := cmp.Or(string(p.Raw), p.Text)
 	if path == "" {
-		return "", fault.Usage.Errorf("no file or folder is chosen")
+		return "", errNoPlace
 	}
 	if path == "~" || strings.HasPrefix(filepath.ToSlash(path), "~/") {
 		dir, err := os.UserHomeDir()
@@ -65,22 +68,25 @@ type localEntry struct {
 	Modified time.Time `json:"modified,omitzero"`
 }
 
-// browse lists a page of a local folder, with its folders first. Hidden names
-// show only for a filter that starts with a dot.
-func browse(q folderQuery) (folder, error) {
+// browse lists a page of a local folder, or of the nearest one above a path that is none,
+// with its folders first. Hidden names show only for a filter that starts with a dot.
+func browse(_ context.Context, q folderQuery) (folder, error) {
 	dir, err := q.Place.path()
 	if err != nil {
 		return folder{}, err
+	}
+	for !describe(dir).Folder && filepath.Dir(dir) != dir {
+		dir = filepath.Dir(dir)
 	}
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return folder{}, fault.Local.Wrap(err)
 	}
-	filter := strings.ToLower(q.Filter)
+	wanted := newSearch(q.Filter)
 	var folders, files []fs.DirEntry
 	for _, e := range entries {
 		switch {
-		case e.Name()[0] == '.' && !strings.HasPrefix(filter, "."), !strings.Contains(strings.ToLower(e.Name()), filter):
+		case e.Name()[0] == '.' && !strings.HasPrefix(wanted.text, "."), !wanted.matches(e.Name()):
 		case e.IsDir():
 			folders = append(folders, e)
 		default:
@@ -92,6 +98,25 @@ func browse(q folderQuery) (folder, error) {
 		found.Rows = append(found.Rows, describe(filepath.Join(dir, e.Name())))
 	}
 	return found, nil
+}
+
+type newFolder struct {
+	Place place  `json:"place"`
+	Name  string `json:"name"`
+}
+
+func makeFolder(_ context.Context, f newFolder) (localEntry, error) {
+	dir, err := f.Place.path()
+	if err != nil {
+		return localEntry{}, err
+	}
+	name := strings.TrimSpace(f.Name)
+	if !filepath.IsLocal(name) || name != filepath.Base(name) {
+		return localEntry{}, fault.Usage.Errorf("%s can't be the name of a folder", printable.Text(f.Name))
+	}
+	path := filepath.Join(dir, name)
+	err = os.Mkdir(path, 0o777)
+	return describe(path), fault.Local.Wrap(err)
 }
 
 // describe follows a link, so that a linked drive can be entered.

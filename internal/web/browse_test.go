@@ -13,7 +13,7 @@ func TestATypedPathMeansWhatItMeansToTheSystem(t *testing.T) {
 	})
 	t.Setenv("HOME", filepath.Join(top, "desk"))
 	for _, typed := range []string{top + "/desk/job/../Reel", "~/job/../Reel"} {
-		if got, err := browse(folderQuery{Place: place{Text: typed}}); err != nil || got.Rows[0].Name != "final" {
+		if got, err := browse(t.Context(), folderQuery{Place: place{Text: typed}}); err != nil || got.Rows[0].Name != "final" {
 			t.Errorf("%s holds %+v, %v", typed, got.Rows, err)
 		}
 	}

@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"strings"
 
@@ -9,17 +10,21 @@ import (
 )
 
 type me struct {
-	ID       baton.ID            `json:"id"`
+	ID       baton.ID            `json:"id,omitzero"`
+	Guest    bool                `json:"guest"`
 	Network  string              `json:"network"`
 	Contacts map[string]baton.ID `json:"contacts"`
 	Groups   map[string][]string `json:"groups"`
 }
 
 func (s *server) me(*http.Request) (me, error) {
-	contacts, contactsErr := s.client.Contacts()
-	groups, groupsErr := s.client.Groups()
-	user := s.client.Identity()
-	return me{user.ID, user.NetworkName, contacts, groups}, cmp.Or(contactsErr, groupsErr)
+	if s.client() == nil {
+		return me{}, nil
+	}
+	contacts, contactsErr := s.client().Contacts()
+	groups, groupsErr := s.client().Groups()
+	user := s.client().Identity()
+	return me{user.ID, user.Guest, user.NetworkName, contacts, groups}, cmp.Or(contactsErr, groupsErr)
 }
 
 type contact struct {
@@ -27,12 +32,12 @@ type contact struct {
 	ID   string `json:"id"`
 }
 
-func (s *server) addContact(c contact) (me, error) {
-	return s.afterContacts(s.client.AddContact(strings.TrimSpace(c.Name), c.ID))
+func (s *server) addContact(_ context.Context, c contact) (me, error) {
+	return s.afterContacts(s.client().AddContact(strings.TrimSpace(c.Name), c.ID))
 }
 
-func (s *server) removeContact(c contact) (me, error) {
-	return s.afterContacts(s.client.RemoveContact(c.Name))
+func (s *server) removeContact(_ context.Context, c contact) (me, error) {
+	return s.afterContacts(s.client().RemoveContact(strings.TrimSpace(c.Name)))
 }
 
 func (s *server) afterContacts(_ baton.ID, err error) (me, error) {

@@ -1,18 +1,14 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
-	"time"
 
 	"baton"
-	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 )
-
-// shownRecipients is how many of a delivery's recipients a list names.
-const shownRecipients = 3
 
 // A card is a delivery as the page shows it.
 type card struct {
@@ -24,23 +20,48 @@ type card struct {
 
 func (s *server) cardOf(status baton.Status) card {
 	signed, named := status.Signed()
-	return card{Status: status, Label: s.client.Label(status.Delivery), Signed: signed, Named: named}
+	label := cmp.Or(s.client().Label(status.Delivery), s.transfers.uploadLabel(status.Delivery))
+	return card{Status: status, Label: label, Signed: signed, Named: named}
+}
+
+// A line is a card in a list, with only the names of its recipients.
+type line struct {
+	card
+	To   []string `json:"to"`   // those that are not revoked
+	Also []string `json:"also"` // other names that a search should find
+}
+
+func lineOf(c card) line {
+	l := line{card: c}
+	for _, to := range c.Recipients {
+		name := cmp.Or(to.Name, to.Member, to.ID.Short()+"…")
+		if to.State == baton.Revoked {
+			l.Also = append(l.Also, name)
+		} else {
+			l.To = append(l.To, name)
+		}
+		for _, person := range append(slices.Clone(to.Team), to) {
+			l.Also = append(l.Also, slices.DeleteFunc([]string{person.Name, person.Member}, func(other string) bool { return other == "" || other == name })...)
+		}
+	}
+	l.Recipients, l.Note = nil, ""
+	return l
 }
 
 // deliveries lists all that concern the user, newest first.
-func (s *server) deliveries(r *http.Request) ([]card, error) {
-	all, err := query(r.Context(), s.client.Deliveries)
-	cards := make([]card, 0, len(all))
+func (s *server) deliveries(r *http.Request) ([]line, error) {
+	all, err := query(r.Context(), s.client().Deliveries)
+	s.transfers.settle(all...)
+	lines := make([]line, 0, len(all))
 	for _, status := range slices.Backward(all) {
-		c := s.cardOf(status)
-		c.Recipients, c.Note = c.Recipients[:min(len(c.Recipients), shownRecipients)], ""
-		cards = append(cards, c)
+		lines = append(lines, lineOf(s.cardOf(status)))
 	}
-	return cards, err
+	return lines, err
 }
 
 func (s *server) delivery(ctx context.Context, id baton.DeliveryID, _ *http.Request) (card, error) {
-	status, err := s.client.Status(ctx, id.String())
+	status, err := s.client().Status(ctx, id.String())
+	s.transfers.settle(status)
 	return s.cardOf(status), err
 }
 
@@ -50,29 +71,29 @@ type picture struct {
 }
 
 func (s *server) custody(ctx context.Context, id baton.DeliveryID, _ *http.Request) (picture, error) {
-	held, err := s.client.Custody(ctx, id.String())
+	held, err := s.client().Custody(ctx, id.String())
 	return picture{held, held.ByLot}, err
 }
 
 func (s *server) verdict(ctx context.Context, id baton.DeliveryID, _ *http.Request) (baton.Verdict, error) {
-	status, err := s.client.Status(ctx, id.String())
+	status, err := s.client().Status(ctx, id.String())
 	if err != nil {
 		return "", err
 	}
-	return s.client.Judge(ctx, status)[0].Custody, nil
+	return s.client().Judge(ctx, status)[0].Custody, nil
 }
 
 func (s *server) evidence(ctx context.Context, id baton.DeliveryID, r *http.Request) (download, error) {
-	proof, err := s.client.Prove(ctx, id.String(), false)
+	proof, err := s.client().Prove(ctx, id.String(), r.PathValue("kind") == "files.proof")
 	if err != nil {
 		return nil, err
 	}
-	made, err := proof.Report(s.client)
+	made, err := proof.Report(s.client())
 	if err != nil {
 		return nil, err
 	}
 	switch r.PathValue("kind") {
-	case "proof":
+	case "proof", "files.proof":
 		return proof.Bytes(), nil
 	case "html":
 		return made.HTML()
@@ -82,36 +103,6 @@ func (s *server) evidence(ctx context.Context, id baton.DeliveryID, r *http.Requ
 	return nil, fault.NotFound.Errorf("there is no such evidence")
 }
 
-type edit struct {
-	To      []string `json:"to"`
-	Expires string   `json:"expires"` // from now
-}
-
-// edit changes a delivery, and returns it as it then stands.
-func (s *server) edit(ctx context.Context, id baton.DeliveryID, r *http.Request) (card, error) {
-	asked, err := body[edit](r)
-	if err != nil {
-		return card{}, err
-	}
-	status, err := asked.apply(ctx, s.client, id.String(), r.PathValue("change"))
-	return s.cardOf(status), err
-}
-
-func (e edit) apply(ctx context.Context, client *baton.Client, id, change string) (baton.Status, error) {
-	switch change {
-	case "cancel":
-		return client.Cancel(ctx, id)
-	case "expire":
-		var left units.Duration
-		if err := left.Set(e.Expires); err != nil {
-			return baton.Status{}, fault.Usage.Wrap(err)
-		}
-		return client.SetTerms(ctx, id, baton.Terms{Expires: (*time.Duration)(&left)})
-	case "add":
-		status, _, err := client.Add(ctx, id, baton.Who{People: e.To})
-		return status, err
-	case "revoke":
-		return client.Revoke(ctx, id, baton.Who{People: e.To})
-	}
-	return baton.Status{}, fault.NotFound.Errorf("there is no such change")
+func (s *server) regions(r *http.Request) (map[string]int, error) {
+	return query(r.Context(), s.client().Regions)
 }

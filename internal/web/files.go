@@ -46,62 +46,8 @@ func (s *shelf) get(ctx context.Context, client *baton.Client, id baton.Delivery
 
 // label reads the title of a delivery that has none in the home yet.
 func (s *server) label(ctx context.Context, id baton.DeliveryID, _ *http.Request) (label.Label, error) {
-	_, err := s.shelf.get(ctx, s.client, id)
-	return s.client.Label(id), err
-}
-
-// A span is an entry with all that is inside it: the entries from Index up to End.
-type span struct {
-	Index int   `json:"index"`
-	End   int   `json:"end"`
-	Files int   `json:"files"`
-	Bytes int64 `json:"bytes"`
-}
-
-// A tree is a listing with its folders' sums.
-type tree struct {
-	*baton.Listing
-	spans []span
-}
-
-func newTree(list *baton.Listing) *tree {
-	spans := make([]span, len(list.Entries))
-	for i, e := range slices.Backward(list.Entries) {
-		own := &spans[i]
-		own.Index, own.End = i, max(own.End, i+1)
-		if e.Kind == baton.File {
-			own.Files, own.Bytes = 1, e.Size
-		}
-		if parent := &spans[e.Parent]; i > 0 {
-			parent.End, parent.Files, parent.Bytes = max(parent.End, own.End), parent.Files+own.Files, parent.Bytes+own.Bytes
-		}
-	}
-	return &tree{list, spans}
-}
-
-// find returns what a folder holds, folders first or, with a filter, all below
-// it whose name contains that.
-func (t *tree) find(folder int, filter string) (found []int) {
-	if t.Entries[folder].Kind != baton.Folder {
-		return []int{folder}
-	}
-	filter = strings.ToLower(filter)
-	var files []int
-	for i := folder + 1; i < t.spans[folder].End; {
-		switch e := t.Entries[i]; {
-		case !strings.Contains(strings.ToLower(e.Name), filter):
-		case e.Kind == baton.Folder:
-			found = append(found, i)
-		default:
-			files = append(files, i)
-		}
-		if filter == "" {
-			i = t.spans[i].End
-		} else {
-			i++
-		}
-	}
-	return append(found, files...)
+	_, err := s.shelf.get(ctx, s.client(), id)
+	return s.client().Label(id), err
 }
 
 type fileRow struct {
@@ -110,6 +56,7 @@ type fileRow struct {
 	Kind     string    `json:"kind"`
 	Target   string    `json:"target,omitempty"`
 	Modified time.Time `json:"modified,omitzero"`
+	Received bool      `json:"received,omitempty"`
 }
 
 func (t *tree) row(i int, name string) fileRow {
@@ -129,30 +76,51 @@ type fileList struct {
 	All   [][4]int64 `json:"all,omitempty"` // the spans of every page, in short, if asked for
 }
 
+type fileQuery struct {
+	Folder int    `json:"folder"`
+	Filter string `json:"filter"`
+	Offset int    `json:"offset"`
+	All    bool   `json:"all"`
+}
+
 // files lists a page of a package's folder. It does not collect the key.
 func (s *server) files(ctx context.Context, id baton.DeliveryID, r *http.Request) (fileList, error) {
-	t, err := s.shelf.get(ctx, s.client, id)
+	q, err := body[fileQuery](r)
 	if err != nil {
 		return fileList{}, err
 	}
-	return t.list(number(r, "folder"), r.URL.Query().Get("filter"), number(r, "offset"), r.URL.Query().Has("all"))
+	t, err := s.shelf.get(ctx, s.client(), id)
+	if err != nil {
+		return fileList{}, err
+	}
+	list, err := t.list(q)
+	received := s.transfers.received(id)
+	for n, row := range list.Rows {
+		i := row.Index
+		for i > 0 && !received[i] {
+			i = int(t.Entries[i].Parent)
+		}
+		list.Rows[n].Received = received[i]
+	}
+	return list, err
 }
 
-func (t *tree) list(folder int, filter string, offset int, all bool) (fileList, error) {
-	if folder >= len(t.Entries) {
+func (t *tree) list(q fileQuery) (fileList, error) {
+	folder := q.Folder
+	if folder < 0 || folder >= len(t.Entries) {
 		return fileList{}, fault.NotFound.Errorf("the package has no entry %d", folder)
 	}
-	found := t.find(folder, filter)
+	found := t.find(folder, newSearch(q.Filter))
 	list := fileList{Label: label.New(t.Name, t.Title, t.Note), Rows: []fileRow{}, Total: len(found)}
 	for i := folder; i > 0; i = int(t.Entries[i].Parent) {
 		list.Trail = append(list.Trail, t.row(i, t.Base(i)))
 	}
 	list.Trail = append(list.Trail, t.row(0, t.Name))
 	slices.Reverse(list.Trail)
-	for _, i := range pageOf(found, offset) {
+	for _, i := range pageOf(found, q.Offset) {
 		list.Rows = append(list.Rows, t.row(i, strings.TrimPrefix(t.Path(i), t.Path(folder)+"/")))
 	}
-	if all {
+	if q.All {
 		for _, i := range found {
 			s := t.spans[i]
 			list.All = append(list.All, [4]int64{int64(s.Index), int64(s.End), int64(s.Files), s.Bytes})

@@ -31,8 +31,11 @@ func TestAPackageIsListedByFolderOrBySearch(t *testing.T) {
 		{0, 99, "", ""},
 		{2, 0, "", `empty{4 5 0 0} a.wav{3 4 1 10} \xff.WAV{5 6 1 100} `},
 		{0, 0, ".wav", `a.wav{1 2 1 1} reel/a.wav{3 4 1 10} reel/\xff.WAV{5 6 1 100} `},
+		{0, 0, " reel/reel/A. ", "reel/a.wav{3 4 1 10} "},
+		{2, 0, "a.w*", "a.wav{3 4 1 10} "},
+		{0, 0, "*.wa", ""},
 	} {
-		page, err := newTree(list).list(c.folder, c.filter, c.offset, false)
+		page, err := newTree(list).list(fileQuery{Folder: c.folder, Filter: c.filter, Offset: c.offset})
 		var got string
 		for _, row := range page.Rows {
 			got += fmt.Sprintf("%s%v ", row.Name, row.span)
@@ -40,6 +43,9 @@ func TestAPackageIsListedByFolderOrBySearch(t *testing.T) {
 		if err != nil || got != c.want {
 			t.Errorf("%+v: got %s, %v", c, got, err)
 		}
+	}
+	if allButOne := newTree(list).within([][2]int{{0, 3}, {4, 99}}); fmt.Sprint(allButOne) != "[1 4 5 6]" {
+		t.Errorf("all but entry 3 is %v", allButOne)
 	}
 	// The pattern reel/a.wav would match both files of that name.
 	if picked, err := list.Select(nil, 1); err != nil || picked.Bytes(list) != 1 {
@@ -57,11 +63,11 @@ func TestALocalNameThatIsNoUTF8CanBeEntered(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	top, err := browse(folderQuery{Place: place{Text: dir}})
+	top, err := browse(t.Context(), folderQuery{Place: place{Text: dir}})
 	if err != nil || top.Total != 2 {
 		t.Fatalf("got %+v, %v", top, err)
 	}
-	if inner, err := browse(folderQuery{Place: top.Rows[1].Place}); err != nil || inner.Rows[0].Name != "second" {
+	if inner, err := browse(t.Context(), folderQuery{Place: top.Rows[1].Place}); err != nil || inner.Rows[0].Name != "second" {
 		t.Fatalf("got %+v, %v", inner, err)
 	}
 }

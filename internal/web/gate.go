@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -56,7 +57,7 @@ type session struct {
 	Token string `json:"token"`
 }
 
-func (g *gate) signIn(given signIn) (session, error) {
+func (g *gate) signIn(_ context.Context, given signIn) (session, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	key := hashed(given.Key)

@@ -33,7 +33,9 @@ type site struct {
 func serve(t *testing.T, h *baton.Client) *site {
 	s := &site{T: t, links: make(chan string, 8)}
 	ended := make(chan error)
-	go func() { ended <- Run(t.Context(), Config{Client: h, Link: func(url string) { s.links <- url }}) }()
+	go func() {
+		ended <- Run(t.Context(), Config{Client: h, Link: func(url string) { s.links <- url }})
+	}()
 	t.Cleanup(func() {
 		if err := <-ended; err != nil {
 			t.Error(err)
@@ -95,7 +97,7 @@ func TestOnlyASessionDrivesThePage(t *testing.T) {
 	s.want(400, "POST /api/session", `{"key":"`+strings.Repeat("x", 2000)+`"}`)
 	s.want(401, "GET /api/me", "", "Authorization", "Bearer "+s.key)
 	bearer := s.signIn()
-	for _, line := range []string{"GET /api/me", "POST /api/folder", "POST /api/send", "POST /api/receive", "GET /api/transfers", "GET /api/deliveries"} {
+	for _, line := range []string{"GET /api/me", "POST /api/folder", "POST /api/send", "POST /api/receive", "POST /api/link", "POST /api/folder/new", "GET /api/transfers", "GET /api/deliveries"} {
 		s.want(401, line, "{}")
 		s.want(401, line, "{}", "Authorization", "Bearer ")
 	}
@@ -123,12 +125,14 @@ func TestBadFormsNameTheirFault(t *testing.T) {
 	s := serve(t, newHome(t))
 	bearer := s.signIn()
 	dir, _ := json.Marshal(placeOf(t.TempDir()))
-	here, bob := `"place":`+string(dir), `"to":["`+recordtest.Key("bob").ID().String()+`"]`
+	here, bob := `"places":[`+string(dir)+`]`, `"to":{"people":["`+recordtest.Key("bob").ID().String()+`"]}`
 	for body, phrase := range map[string]string{
-		`{}`:                             "no file or folder",
-		`{"place":{"text":"reel"}}`:      "no full path",
-		`{` + here + `,"limit":"fast"}`:  "speed limit",
-		`{` + here + `,"to":["nobody"]}`: "neither a contact nor an id",
+		`{}`:                         "no file or folder",
+		`{` + here + `,"limit":"5"}`: "needs a unit",
+		`{"places":[{"text":"baton-link-1.secret"}]}`:                            "(a secret)",
+		`{"places":[{"text":"reel"}]}`:                                           "no full path",
+		`{` + here + `,"limit":"fast"}`:                                          "speed limit",
+		`{` + here + `,"to":{"people":["nobody"]}}`:                              "neither a contact nor an id",
 		`{` + here + `,` + bob + `,"title":"` + strings.Repeat("t", 2000) + `"}`: "title",
 	} {
 		if text := s.want(400, "POST /api/send", body, bearer...); !strings.Contains(text, phrase) {

@@ -1,21 +1,15 @@
 package web
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"os"
 	"time"
 
 	"baton"
-	"baton/internal/cli/units"
-	"baton/internal/core/fault"
-	"baton/internal/mech/label"
 )
 
 // A job is the arguments of a send or a receive. Running it again resumes it.
 type job struct {
-	Path    []byte      `json:"path"` // the source, or the folder that gets the package
+	Path    []byte      `json:"path"` // the first source, or the folder that gets the package
 	Limit   int64       `json:"limit"`
 	Send    *sendJob    `json:"send,omitempty"`
 	Receive *receiveJob `json:"receive,omitempty"`
@@ -24,20 +18,29 @@ type job struct {
 }
 
 type sendJob struct {
-	Title   string         `json:"title"`
-	Note    string         `json:"note"`
-	To      []baton.ID     `json:"to"`
-	Copies  int            `json:"copies"`
-	Expires time.Duration  `json:"expires"`
-	Keep    time.Duration  `json:"keep"`
-	Links   baton.Symlinks `json:"links,omitempty"`
-	Again   bool           `json:"again,omitempty"`
+	More     [][]byte       `json:"more,omitempty"` // further sources
+	Name     string         `json:"name,omitempty"`
+	Exclude  []string       `json:"exclude,omitempty"`
+	Symlinks baton.Symlinks `json:"links,omitempty"`
+	Title    string         `json:"title"`
+	Note     string         `json:"note"`
+
+	To      []baton.ID `json:"to"`
+	Teams   []team     `json:"teams,omitempty"`
+	ToLinks []string   `json:"to_links,omitempty"` // their names: a link itself is never stored
+
+	Holders baton.Holders `json:"holders,omitzero"`
+	Copies  int           `json:"copies"`
+	Expires time.Duration `json:"expires"`
+	Keep    time.Duration `json:"keep"`
+	Again   bool          `json:"again,omitempty"`
 }
 
 type receiveJob struct {
 	Delivery  baton.DeliveryID `json:"delivery"`
 	Entries   []int            `json:"entries"` // none means all
 	Overwrite bool             `json:"overwrite"`
+	Signed    bool             `json:"signed,omitempty"` // before it began, so a receipt does not end it
 }
 
 // An outcome is what a finished job has done.
@@ -51,9 +54,6 @@ type outcome struct {
 func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
 	if j.Send != nil {
 		sent, err := client.Send(ctx, j.sendOptions())
-		if errors.Is(err, baton.ErrSymlinks) {
-			err = fault.WithHint(err, "make a new delivery, and choose there what becomes of links out of the folder")
-		}
 		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated}, err
 	}
 	r := j.Receive
@@ -61,75 +61,22 @@ func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
 	return outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete}, err
 }
 
+func (j job) paths() []string {
+	paths := []string{string(j.Path)}
+	if j.Send != nil {
+		for _, path := range j.Send.More {
+			paths = append(paths, string(path))
+		}
+	}
+	return paths
+}
+
+func (s *sendJob) houses() houses { return houses{textOf(s.To), s.Teams, s.ToLinks} }
+
 func (j job) sendOptions() baton.SendOptions {
 	s := j.Send
-	options := baton.SendOptions{
-		Paths: []string{string(j.Path)}, Title: s.Title, Note: s.Note, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep,
-		Symlinks: s.Links, Again: s.Again, Limit: j.Limit, Resume: j.begun,
+	return baton.SendOptions{
+		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Title: s.Title, Note: s.Note, To: s.houses().who(),
+		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun,
 	}
-	for _, id := range s.To {
-		options.To.People = append(options.To.People, id.String())
-	}
-	return options
-}
-
-// A form has the fields that sending and receiving share.
-type form struct {
-	Place place  `json:"place"`
-	Limit string `json:"limit"`
-}
-
-func (f form) job() (job, error) {
-	var limit units.Rate
-	if err := limit.Set(cmp.Or(f.Limit, "0")); err != nil {
-		return job{}, fault.Usage.Errorf("the speed limit: %w", err)
-	}
-	path, err := f.Place.path()
-	return job{Path: []byte(path), Limit: int64(limit)}, err
-}
-
-type sendForm struct {
-	form
-	To      []string       `json:"to"`
-	Title   string         `json:"title"`
-	Note    string         `json:"note"`
-	Copies  int            `json:"copies"`
-	Expires string         `json:"expires"`
-	Keep    string         `json:"keep"`
-	Links   baton.Symlinks `json:"links"`
-	Again   bool           `json:"again"`
-}
-
-// send queues a send, unless the form has a fault that shows at once.
-func (s *server) send(f sendForm) (transferView, error) {
-	j, err := f.job()
-	if err != nil {
-		return transferView{}, err
-	}
-	var expires, keep units.Duration
-	_, missing := os.Stat(string(j.Path))
-	to, unknown := s.client.People(f.To...)
-	if unknown == nil && len(to) == 0 {
-		unknown = fault.Usage.Errorf("no recipients are named")
-	}
-	terms := fault.Usage.Wrap(cmp.Or(expires.Set(f.Expires), keep.Set(f.Keep)))
-	j.Send = &sendJob{f.Title, f.Note, to, f.Copies, time.Duration(expires), time.Duration(keep), f.Links, f.Again}
-	if err := cmp.Or(fault.Local.Wrap(missing), unknown, j.sendOptions().Check(), terms); err != nil {
-		return transferView{}, err
-	}
-	return s.transfers.add(j, label.New(string(j.Path), f.Title, "").Heading())
-}
-
-type receiveForm struct {
-	form
-	receiveJob
-}
-
-func (s *server) receive(f receiveForm) (transferView, error) {
-	j, err := f.job()
-	if err != nil {
-		return transferView{}, err
-	}
-	j.Receive = &f.receiveJob
-	return s.transfers.add(j, cmp.Or(s.client.Label(f.Delivery).Heading(), "Delivery "+f.Delivery.Short()))
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"strconv"
 
 	"baton"
 	"baton/internal/core/delivery"
@@ -13,21 +12,13 @@ import (
 )
 
 const (
-	// maxBodyBytes has room for the index of every entry of the largest package.
+	// maxBodyBytes has room for a run at every other entry of the largest package.
 	maxBodyBytes = 24 << 20
 	// maxSignInBytes bounds what a stranger can make the server read.
 	maxSignInBytes = 1 << 10
 	// pageRows is how many files the page gets at once.
 	pageRows = 200
 )
-
-// A problem is an error as the page shows it.
-type problem struct {
-	Error string `json:"error"`
-	Hint  string `json:"hint,omitempty"`
-}
-
-func problemOf(err error) *problem { return &problem{err.Error(), fault.Hint(err)} }
 
 // A download is an answer that the page saves as a file.
 type download []byte
@@ -51,24 +42,31 @@ func answer[T any](work func(*http.Request) (T, error)) http.Handler {
 }
 
 // change is [answer] for work on a JSON body.
-func change[In, Out any](work func(In) (Out, error)) http.Handler {
+func change[In, Out any](work func(context.Context, In) (Out, error)) http.Handler {
 	return answer(func(r *http.Request) (out Out, err error) {
 		in, err := body[In](r)
 		if err != nil {
 			return out, err
 		}
-		return work(in)
+		return work(r.Context(), in)
 	})
 }
 
-// about is [answer] for a query about the delivery that the path names.
-func about[T any](work func(context.Context, baton.DeliveryID, *http.Request) (T, error)) http.Handler {
+// named is [answer] for work on the delivery that the path names.
+func named[T any](work func(context.Context, baton.DeliveryID, *http.Request) (T, error)) http.Handler {
 	return answer(func(r *http.Request) (result T, err error) {
 		id, err := delivery.ParseID(r.PathValue("id"))
 		if err != nil {
 			return result, fault.NotFound.Errorf("no such delivery: %w", err)
 		}
-		return query(r.Context(), func(ctx context.Context) (T, error) { return work(ctx, id, r) })
+		return work(r.Context(), id, r)
+	})
+}
+
+// about is [named] for a [query].
+func about[T any](work func(context.Context, baton.DeliveryID, *http.Request) (T, error)) http.Handler {
+	return named(func(ctx context.Context, id baton.DeliveryID, r *http.Request) (T, error) {
+		return query(ctx, func(ctx context.Context) (T, error) { return work(ctx, id, r) })
 	})
 }
 
@@ -76,12 +74,6 @@ func body[T any](r *http.Request) (value T, err error) {
 	decoder := json.NewDecoder(r.Body)
 	decoder.DisallowUnknownFields()
 	return value, fault.Usage.Wrap(decoder.Decode(&value))
-}
-
-// number returns a query parameter that counts something, or 0.
-func number(r *http.Request, name string) int {
-	n, _ := strconv.Atoi(r.URL.Query().Get(name))
-	return max(n, 0)
 }
 
 // pageOf returns the rows that are shown from offset on.

@@ -1,15 +1,22 @@
 package web
 
 import (
-	"reflect"
+	"encoding/json"
 	"slices"
 
 	"baton"
 	"baton/internal/core/identity"
 )
 
-// sameWork reports whether one job would go on where the other stopped.
-func sameWork(a, b job) bool { return reflect.DeepEqual(a.work(), b.work()) }
+// sameWork reports whether one job would go on where the other stopped. They
+// are compared as they are stored, where an empty list is the same as none.
+func sameWork(a, b job) bool {
+	stored := func(j job) string {
+		data, _ := json.Marshal(j.work()) // a job has nothing that JSON can't hold
+		return string(data)
+	}
+	return stored(a) == stored(b)
+}
 
 // work returns j without what may change from one run to the next.
 func (j job) work() job {
@@ -17,21 +24,18 @@ func (j job) work() job {
 	if j.Send != nil {
 		send := *j.Send
 		send.To = slices.SortedFunc(slices.Values(send.To), identity.Compare)
-		send.Links, send.Again = baton.RefuseSymlinks, false
+		send.Symlinks, send.Again = baton.RefuseSymlinks, false
 		j.Send = &send
 	}
 	if j.Receive != nil {
 		receive := *j.Receive
-		receive.Overwrite = false
+		receive.Overwrite, receive.Signed = false, false
 		j.Receive = &receive
 	}
 	return j
 }
 
-// absorb removes the idle rows of earlier tries at the send that t has ended.
-func (ts *transfers) absorb(t *transfer) {
-	ts.list = slices.DeleteFunc(ts.list, func(other *transfer) bool {
-		return other != t && t.Sending && other.Sending && t.Delivery != "" && other.Delivery == t.Delivery &&
-			other.State != running && other.State != queued
-	})
+func sameHouses(a, b job) bool {
+	only := func(s *sendJob) job { return job{Send: &sendJob{To: s.To, Teams: s.Teams, ToLinks: s.ToLinks}} }
+	return sameWork(only(a.Send), only(b.Send))
 }

@@ -25,7 +25,8 @@ var pageFiles embed.FS
 
 // Config says whose page is served, and where.
 type Config struct {
-	Client *baton.Client // not locked
+	Client *baton.Client // not locked; Run closes it
+	Home   string        // without a Client: the empty folder in which a link makes a home
 	Port   int           // 0 is any free one
 	// Link gets a link that signs one browser in: first when the page is ready,
 	// and again each time that the last one was used.
@@ -34,7 +35,7 @@ type Config struct {
 
 // A server is one run of [Run].
 type server struct {
-	client    *baton.Client
+	*seat
 	gate      *gate
 	transfers *transfers
 	shelf     *shelf
@@ -43,7 +44,12 @@ type server struct {
 // Run serves the page until ctx ends. It then stops the transfers, which a later
 // run can resume. A second run in the same home fails, and names the first.
 func Run(ctx context.Context, config Config) error {
-	work, err := openTransfers(config.Client)
+	user := &seat{dir: config.Home, user: config.Client}
+	if config.Client != nil {
+		user.dir = config.Client.Identity().Home
+	}
+	defer user.close()
+	work, err := openTransfers(user)
 	if err != nil {
 		return err
 	}
@@ -52,9 +58,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fault.WithHint(err, "choose another --port, or leave it out")
 	}
-	s := &server{
-		client: config.Client, gate: newGate(listener.Addr().String(), config.Link), transfers: work, shelf: newShelf(),
-	}
+	s := &server{seat: user, gate: newGate(listener.Addr().String(), config.Link), transfers: work, shelf: newShelf()}
 	group, ctx := errgroup.WithContext(ctx)
 	site := &http.Server{
 		Handler: s.routes(), BaseContext: func(net.Listener) context.Context { return ctx },
@@ -72,25 +76,34 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (s *server) routes() http.Handler {
+	joined := http.NewServeMux()
+	joined.Handle("POST /api/contacts/add", change(s.addContact))
+	joined.Handle("POST /api/contacts/remove", change(s.removeContact))
+	joined.Handle("GET /api/regions", answer(s.regions))
+
+	joined.Handle("GET /api/deliveries", answer(s.deliveries))
+	joined.Handle("GET /api/deliveries/{id}", about(s.delivery))
+	joined.Handle("GET /api/deliveries/{id}/label", about(s.label))
+	joined.Handle("POST /api/deliveries/{id}/files", about(s.files))
+	joined.Handle("GET /api/deliveries/{id}/custody", about(s.custody))
+	joined.Handle("GET /api/deliveries/{id}/verdict", about(s.verdict))
+	joined.Handle("GET /api/deliveries/{id}/evidence/{kind}", about(s.evidence))
+	joined.Handle("POST /api/deliveries/{id}/links", about(s.links))
+	joined.Handle("POST /api/deliveries/{id}/{change}", named(s.edit))
+
+	joined.Handle("POST /api/preview", change(s.preview))
+	joined.Handle("POST /api/send", change(s.send))
+	joined.Handle("POST /api/receive", change(s.receive))
+	joined.Handle("GET /api/transfers/{number}/form", answer(s.formOf))
+	joined.Handle("POST /api/transfers/{number}/{action}", answer(s.steer))
+
 	api := http.NewServeMux()
 	api.Handle("GET /api/me", answer(s.me))
-	api.Handle("POST /api/contacts/add", change(s.addContact))
-	api.Handle("POST /api/contacts/remove", change(s.removeContact))
 	api.Handle("POST /api/folder", change(browse))
-
-	api.Handle("GET /api/deliveries", answer(s.deliveries))
-	api.Handle("GET /api/deliveries/{id}", about(s.delivery))
-	api.Handle("GET /api/deliveries/{id}/label", about(s.label))
-	api.Handle("GET /api/deliveries/{id}/files", about(s.files))
-	api.Handle("GET /api/deliveries/{id}/custody", about(s.custody))
-	api.Handle("GET /api/deliveries/{id}/verdict", about(s.verdict))
-	api.Handle("GET /api/deliveries/{id}/evidence/{kind}", about(s.evidence))
-	api.Handle("POST /api/deliveries/{id}/{change}", about(s.edit))
-
-	api.Handle("POST /api/send", change(s.send))
-	api.Handle("POST /api/receive", change(s.receive))
+	api.Handle("POST /api/folder/new", change(makeFolder))
+	api.Handle("POST /api/link", change(s.receiveByLink))
 	api.Handle("GET /api/transfers", answer(s.watch))
-	api.Handle("POST /api/transfers/{number}/{action}", answer(s.steer))
+	api.Handle("/api/", s.taken(joined))
 
 	site := http.NewServeMux()
 	site.Handle("POST /api/session", http.MaxBytesHandler(change(s.gate.signIn), maxSignInBytes))
@@ -124,7 +137,16 @@ const patience = 11 * time.Second
 
 // query runs work, and ends it once it stalls.
 func query[T any](ctx context.Context, work func(context.Context) (T, error)) (T, error) {
-	ctx, stop := baton.Observe(ctx, baton.Observer{Timeout: patience})
+	return observed(ctx, nil, work)
+}
+
+// observed is [query] with a taker for the warnings.
+func observed[T any](ctx context.Context, warn func(string), work func(context.Context) (T, error)) (T, error) {
+	ctx, stop := baton.Observe(ctx, baton.Observer{Timeout: patience, Warning: warn})
 	defer stop()
-	return work(ctx)
+	result, err := work(ctx)
+	if ctx.Err() != nil && errors.Is(err, baton.ErrLater) {
+		err = outage{err}
+	}
+	return result, err
 }

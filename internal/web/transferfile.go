@@ -46,7 +46,7 @@ func (f transferFile) read() (list []*transfer, err error) {
 		return nil, err
 	}
 	if slices.ContainsFunc(list, func(t *transfer) bool {
-		return t == nil || !t.State.final() && (t.Job.Send == nil) == (t.Job.Receive == nil)
+		return t == nil || t.State == done && t.Outcome == nil || !t.State.final() && (t.Sending != (t.Job.Send != nil) || t.Sending == (t.Job.Receive != nil))
 	}) {
 		return nil, errors.New("a transfer is damaged")
 	}

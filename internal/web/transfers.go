@@ -3,7 +3,6 @@ package web
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/mech/disk"
 	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
 	"baton/internal/mech/transport"
 )
 
@@ -26,32 +24,10 @@ const (
 	maxWarnings = 120
 )
 
-type state string
-
-const (
-	queued  state = "queued"
-	running state = "running"
-	stopped state = "stopped"
-	failed  state = "failed"
-	done    state = "done"
-	// A send whose delivery was cancelled can't be resumed.
-	cancelled state = "cancelled"
-)
-
-func (s state) final() bool { return s == done || s == cancelled }
-
-// A transfer is a job and where it stands.
-type transfer struct {
-	transferView
-	Job job `json:"job"`
-
-	tracker *progress.Tracker  // while it runs
-	cancel  context.CancelFunc // while it runs
-}
-
 // transfers is the queue of a home's sends and receives. It outlives the page
 // in the browser and, on disk, the program.
 type transfers struct {
+	user  *seat
 	file  transferFile
 	slots int
 	work  func(context.Context, job) (outcome, error)
@@ -64,13 +40,13 @@ type transfers struct {
 	changed chan struct{} // closed, and replaced, with each new version
 }
 
-func openTransfers(client *baton.Client) (*transfers, error) {
-	file, list, err := openTransferFile(&home.Home{Dir: client.Identity().Home})
+func openTransfers(user *seat) (*transfers, error) {
+	file, list, err := openTransferFile(&home.Home{Dir: user.dir})
 	if err != nil {
 		return nil, err
 	}
-	ts := &transfers{file: file, slots: MaxRunning, list: list, version: 1, changed: make(chan struct{})}
-	ts.work = func(ctx context.Context, j job) (outcome, error) { return j.run(ctx, client) }
+	ts := &transfers{user: user, file: file, slots: MaxRunning, list: list, version: 1, changed: make(chan struct{})}
+	ts.work = func(ctx context.Context, j job) (outcome, error) { return j.run(ctx, user.client()) }
 	if transport.MaxFlows() < fewFlows {
 		ts.slots = 1
 	}
@@ -79,8 +55,14 @@ func openTransfers(client *baton.Client) (*transfers, error) {
 		if t.State == queued || t.State == running {
 			t.State = stopped
 		}
+		t.Leftover = t.State != done && ts.hasLeftover(t.Job)
 	}
 	return ts, nil
+}
+
+func (ts *transfers) hasLeftover(j job) bool {
+	client := ts.user.client()
+	return j.Receive != nil && client != nil && client.HasPartial(j.Receive.Delivery, string(j.Path))
 }
 
 // fewFlows shows a limit on open files that one transfer may use up alone.
@@ -125,16 +107,22 @@ func (ts *transfers) next() (first *transfer) {
 
 // start marks t as running, and returns its work.
 func (ts *transfers) start(ctx context.Context, t *transfer) func() {
-	ctx, t.cancel = context.WithCancel(ctx)
-	t.State, t.Problem, t.Warnings = running, nil, nil
-	t.tracker = progress.New(func(message string) { ts.warn(t, message) })
+	ctx, t.cancel = context.WithCancelCause(ctx)
+	t.State, t.Problem, t.Warnings, t.Leftover = running, nil, nil, false
 	ts.announce()
-	j, tracker := t.Job, t.tracker
+	j := t.Job
 	j.begun = t.Delivery
 	return func() {
-		result, err := ts.work(progress.With(ctx, tracker), j)
+		watched, stop := baton.Observe(ctx, baton.Observer{
+			Progress: func(now baton.Progress) { ts.advance(t, now) },
+			Warning:  func(message string) { ts.warn(t, message) },
+		})
+		result, err := ts.work(watched, j)
+		stop()
+		leftover := err != nil && ts.hasLeftover(j)
 		_ = ts.update(func() (*transfer, error) {
-			t.finish(result, err, ctx.Err() != nil)
+			t.finish(result, err, context.Cause(ctx))
+			t.Leftover = leftover
 			ts.absorb(t)
 			return t, nil
 		})
@@ -142,39 +130,42 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 	}
 }
 
-func (t *transfer) finish(result outcome, err error, cut bool) {
-	t.transferView = t.view()
-	t.cancel()
-	t.tracker, t.cancel, t.Waiting = nil, nil, ""
-	switch {
-	case err == nil:
-		t.State, t.Outcome, t.Job = done, &result, job{}
-	case errors.Is(err, baton.ErrCancelled):
-		t.State, t.Job = cancelled, job{}
-	case cut:
-		t.State = stopped
-	default:
-		t.State, t.Problem = failed, problemOf(err)
+// advance saves the list only when a send has got its delivery, which must outlast a crash.
+func (ts *transfers) advance(t *transfer, now baton.Progress) {
+	ts.mu.Lock()
+	t.Phase, t.Done, t.Total, t.Waiting = now.Phase, now.Done, now.Total, now.Waiting
+	known := now.Delivery == "" || now.Delivery == t.Delivery
+	ts.mu.Unlock()
+	if !known {
+		_ = ts.update(func() (*transfer, error) {
+			t.Delivery = now.Delivery
+			return t, nil
+		})
 	}
 }
 
-// add queues a job. It takes the row of an unfinished one that does the same work.
-func (ts *transfers) add(j job, heading string) (added transferView, err error) {
+// add queues a job under row's words. It takes the row of an unfinished one that
+// does the same work, and ends the idle one whose number it replaces.
+func (ts *transfers) add(j job, row transferView, replaces int) (added transferView, err error) {
 	err = ts.update(func() (*transfer, error) {
-		t, err := ts.entry(j, heading)
-		if err == nil {
-			t.resume()
-			added = t.view()
+		t, err := ts.entry(j, row)
+		if err != nil {
+			return nil, err
 		}
-		return t, err
+		t.resume()
+		if old, _ := ts.find(replaces); old != nil && old != t && old.State != running && old.State != queued {
+			ts.end(old, replaced)
+		}
+		added = t.view()
+		return t, nil
 	})
 	return added, err
 }
 
-func (ts *transfers) entry(j job, heading string) (*transfer, error) {
-	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return sameWork(t.Job, j) }); i >= 0 {
+func (ts *transfers) entry(j job, row transferView) (*transfer, error) {
+	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return !t.State.final() && sameWork(t.Job, j) }); i >= 0 {
 		t := ts.list[i]
-		if t.Job = j; t.Sending && t.State != running {
+		if t.change(j); t.Sending && t.State != running {
 			t.Delivery = "" // the user asks anew, whatever became of it
 		}
 		return t, nil
@@ -187,42 +178,10 @@ func (ts *transfers) entry(j job, heading string) (*transfer, error) {
 		ts.list = slices.Delete(ts.list, oldest, oldest+1)
 	}
 	ts.last++
-	t := &transfer{Job: j, transferView: transferView{Number: ts.last, Sending: j.Send != nil, Heading: heading, Place: placeOf(string(j.Path)).Text, State: queued}}
-	if j.Receive != nil {
-		t.Delivery = j.Receive.Delivery.String()
-	}
+	row.Number, row.State = ts.last, queued
+	t := &transfer{Job: j, transferView: row}
 	ts.list = append(ts.list, t)
 	return t, nil
-}
-
-func (t *transfer) resume() {
-	if t.State == stopped || t.State == failed {
-		t.State = queued
-	}
-}
-
-// steer stops, resumes or removes a transfer.
-func (ts *transfers) steer(number int, action string) error {
-	return ts.update(func() (*transfer, error) {
-		i := slices.IndexFunc(ts.list, func(t *transfer) bool { return t.Number == number })
-		if i < 0 {
-			return nil, fault.NotFound.Errorf("that transfer is no longer in the list")
-		}
-		t := ts.list[i]
-		switch {
-		case action == "stop" && t.State == running:
-			t.cancel()
-		case action == "stop" && t.State == queued:
-			t.State = stopped
-		case action == "resume":
-			t.resume()
-		case action == "remove" && t.State != running:
-			ts.list = slices.Delete(ts.list, i, i+1)
-		default:
-			return nil, fault.Usage.Errorf("a transfer that is %s does not allow that", t.State)
-		}
-		return t, nil
-	})
 }
 
 // update applies edit to one transfer, and returns when the list is synced. The

@@ -13,7 +13,7 @@ import (
 )
 
 func TestTransfersTakeTurnsAndOutliveTheProgram(t *testing.T) {
-	h := newHome(t)
+	h := &seat{dir: t.TempDir()}
 	synctest.Test(t, func(t *testing.T) {
 		must := func(err error) {
 			t.Helper()
@@ -44,7 +44,7 @@ func TestTransfersTakeTurnsAndOutliveTheProgram(t *testing.T) {
 			}
 		}
 		add := func(i int) {
-			_, err := ts.add(job{Path: []byte("/\xff"), Send: &sendJob{Copies: i}}, fmt.Sprint(i))
+			_, err := ts.add(job{Path: fmt.Append(nil, "/\xff", i), Send: &sendJob{Copies: i}}, transferView{Sending: true}, 0)
 			must(err)
 		}
 		ctx, stop := context.WithCancel(t.Context())

@@ -1,13 +1,12 @@
 package web
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
 	"time"
 
-	"baton/internal/core/fault"
+	"baton"
 )
 
 // A watch is answered when a transfer changes state, or else after one of these.
@@ -15,34 +14,6 @@ const (
 	busyWatch = 400 * time.Millisecond
 	idleWatch = 10 * time.Second
 )
-
-// A transferView is what the page shows of a transfer.
-type transferView struct {
-	Number   int    `json:"number"`
-	Sending  bool   `json:"sending"`
-	Heading  string `json:"heading"`
-	Place    string `json:"place"`
-	State    state  `json:"state"`
-	Delivery string `json:"delivery,omitempty"`
-
-	Phase   string `json:"phase"`
-	Done    int64  `json:"done"`
-	Total   int64  `json:"total"`
-	Waiting string `json:"waiting,omitempty"`
-
-	Warnings []string `json:"warnings,omitempty"`
-	Problem  *problem `json:"problem,omitempty"`
-	Outcome  *outcome `json:"outcome,omitempty"`
-}
-
-func (t *transfer) view() transferView {
-	v := t.transferView
-	if t.tracker != nil {
-		now := t.tracker.Snapshot()
-		v.Delivery, v.Phase, v.Done, v.Total, v.Waiting = cmp.Or(now.Delivery, v.Delivery), now.Phase, now.Done, now.Total, now.Waiting
-	}
-	return v
-}
 
 type board struct {
 	Version   int            `json:"version"`
@@ -62,7 +33,7 @@ func (ts *transfers) board() (board, <-chan struct{}) {
 // watch returns the transfers, after a wait if the page has seen this version.
 func (s *server) watch(r *http.Request) (board, error) {
 	b, changed := s.transfers.board()
-	if b.Version != number(r, "seen") {
+	if r.URL.Query().Get("seen") != strconv.Itoa(b.Version) {
 		return b, nil
 	}
 	wait := idleWatch
@@ -78,10 +49,39 @@ func (s *server) watch(r *http.Request) (board, error) {
 	return b, nil
 }
 
-func (s *server) steer(r *http.Request) (struct{}, error) {
-	number, err := strconv.Atoi(r.PathValue("number"))
-	if err != nil {
-		return struct{}{}, fault.Usage.Wrap(err)
+// uploadLabel returns the label of a send that has not ended, which the home does not have yet.
+func (ts *transfers) uploadLabel(id baton.DeliveryID) baton.Label {
+	for _, t := range ts.of(id) {
+		if t.Job.Send != nil {
+			return t.Job.label()
+		}
 	}
-	return struct{}{}, s.transfers.steer(number, r.PathValue("action"))
+	return baton.Label{}
+}
+
+// received returns the entries of a delivery that the listed transfers have saved, each with all that is inside it.
+func (ts *transfers) received(id baton.DeliveryID) map[int]bool {
+	entries := map[int]bool{}
+	for _, t := range ts.of(id) {
+		if t.State == done && t.Job.Receive != nil {
+			entries[0] = entries[0] || !t.Outcome.Partial
+			for _, i := range t.Job.Receive.Entries {
+				entries[i] = true
+			}
+		}
+	}
+	return entries
+}
+
+// of returns a copy of each transfer of a delivery.
+func (ts *transfers) of(id baton.DeliveryID) (found []transfer) {
+	text := id.String()
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for _, t := range ts.list {
+		if t.Delivery == text {
+			found = append(found, *t)
+		}
+	}
+	return found
 }

@@ -52,12 +52,6 @@ func (w *bench) prepareSend(source, title string) {
 	w.aliceTab.click("bob")
 }
 
-func (b *tab) paste(name, text string) {
-	control := find("input", "el.name === "+quote(name))
-	b.until(control)
-	eval[string](b, control+".value = "+quote(text))
-}
-
 // BenchmarkPageAgainstCommandLine times the same work both ways, in turns.
 func BenchmarkPageAgainstCommandLine(b *testing.B) {
 	for _, input := range []struct {
@@ -124,7 +118,7 @@ func BenchmarkSixSendsAtOnce(b *testing.B) {
 	ct.Check(b, sample.File(source, 300e6, 1))
 	for b.Loop() {
 		eval[bool](w.aliceTab, `import("/api.js").then(({ post }) => Promise.all([1, 2, 3, 4, 5, 6].map((days) =>
-			post("send", { place: { text: `+quote(source)+` }, to: ["bob"], copies: 3, expires: days + "d", keep: "0" })))).then(Boolean)`)
+			post("send", { places: [{ text: `+quote(source)+` }], to: { people: ["bob"] }, copies: 3, expires: days * 86400 })))).then(Boolean)`)
 		w.aliceTab.click("Transfers")
 		w.aliceTab.until(`document.querySelectorAll("[data-state=done]").length === 6`)
 		time.Sleep(2 * time.Second)

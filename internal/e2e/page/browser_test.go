@@ -1,6 +1,7 @@
 package page
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -15,6 +16,7 @@ import (
 	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	ct "baton/internal/lab/clustertest"
 )
@@ -104,33 +106,82 @@ func (b *tab) see(texts ...string) {
 	}
 }
 
+// lack fails if the page says any of these now.
+func (b *tab) lack(texts ...string) {
+	b.t.Helper()
+	page := b.text()
+	for _, text := range texts {
+		if strings.Contains(page, text) {
+			b.t.Fatalf("the page says %q:\n%s", text, page)
+		}
+	}
+}
+
+// seeIn waits for one element that has all of texts.
+func (b *tab) seeIn(selector string, texts ...string) {
+	b.t.Helper()
+	all, _ := json.Marshal(texts)
+	b.until(fmt.Sprintf(`[...document.querySelectorAll(%s)].some((el) => %s.every((text) => el.innerText.includes(text)))`, quote(selector), all))
+}
+
+// count waits until so many elements match.
+func (b *tab) count(selector string, n int) {
+	b.t.Helper()
+	b.until(fmt.Sprintf("document.querySelectorAll(%s).length === %d", quote(selector), n))
+}
+
+// confirm clicks a dialog's button, and waits for its work to be done.
+func (b *tab) confirm(label string) {
+	b.t.Helper()
+	eval[bool](b, `Boolean(window.asked = [...document.querySelectorAll("dialog[open]")].at(-1))`)
+	b.click(label)
+	b.until("!asked.open")
+}
+
 // find is a script for the first shown control, in the top dialog if there is one.
 func find(selector, test string) string {
 	return fmt.Sprintf(`[...([...document.querySelectorAll("dialog[open]")].at(-1) ?? document).querySelectorAll(%s)].find((el) => el.checkVisibility() && (%s))`, quote(selector), test)
 }
 
 // click clicks the button, link or tick box with this label.
-func (b *tab) click(label string) {
+func (b *tab) click(label string) (at [2]float64) {
 	b.t.Helper()
-	control := find("button, a, summary, [type=checkbox]", "[el.ariaLabel, el.dataset.name, el.textContent.trim()].includes("+quote(label)+")")
+	control := find("button, a, summary, [type=checkbox]", "!el.disabled && [el.ariaLabel, el.dataset.name, el.textContent.trim()].includes("+quote(label)+")")
 	// The layout may shift while parts of the page load, so a click that missed is made again.
 	for hit := false; !hit; hit = eval[bool](b, "window.hit") {
 		b.until(control)
-		at := eval[[2]float64](b, `{ const el = `+control+`; el.scrollIntoView({block: "nearest"}); window.hit = false;
+		at = eval[[2]float64](b, `{ const el = `+control+`; el.scrollIntoView({block: "nearest"}); window.hit = false;
 			removeEventListener("click", window.guard, true); // a miss may have made no click at all
 			addEventListener("click", window.guard = (e) => { if (!(hit = el.contains(e.target))) { e.preventDefault(); e.stopPropagation(); } }, {capture: true, once: true});
 			const r = el.getBoundingClientRect(); [r.x + r.width/2, r.y + r.height/2] }`)
 		b.do("click "+label, chromedp.MouseClickXY(at[0], at[1]))
 	}
+	return at
+}
+
+func field(name string) string {
+	return find("input, textarea, select", "[el.name, el.ariaLabel].includes("+quote(name)+")")
 }
 
 // fill types into the field with this name or label, in place of what it holds.
 func (b *tab) fill(name, text string) {
 	b.t.Helper()
-	control := find("input, textarea, select", "[el.name, el.ariaLabel].includes("+quote(name)+")")
-	b.until(control)
-	eval[bool](b, `{ const el = `+control+`; el.focus(); el.select?.(); true }`)
-	b.do("type "+name, chromedp.KeyEvent(strings.ReplaceAll(text, "\n", "\r")))
+	b.until(field(name))
+	eval[bool](b, `{ const el = `+field(name)+`; el.focus(); el.select?.(); true }`)
+	b.do("type "+name, chromedp.KeyEvent(strings.ReplaceAll(cmp.Or(text, kb.Backspace), "\n", "\r")))
+}
+
+// paste is [tab.fill] in one stroke.
+func (b *tab) paste(name, text string) {
+	b.t.Helper()
+	b.until(field(name))
+	eval[bool](b, `{ const el = `+field(name)+`; el.focus(); el.select(); document.execCommand("insertText", false, `+quote(text)+`) }`)
+}
+
+func (b *tab) value(name string) string {
+	b.t.Helper()
+	b.until(field(name))
+	return eval[string](b, field(name)+".value")
 }
 
 // download clicks, and returns the path of the file that arrives.
@@ -145,15 +196,27 @@ func (b *tab) download(label, name string) string {
 	return path
 }
 
-// shoot saves the page in light and in dark, if -shots is given.
+// shoot checks that the page fits a phone's width. With -shots it saves that, and the page in light and in dark.
 func (b *tab) shoot(name string) {
+	b.t.Helper()
+	b.do("narrow the window", chromedp.EmulateViewport(390, 860))
+	b.until(`[document.documentElement, ...document.querySelectorAll(".card, dialog")].every((el) => el.scrollWidth <= el.clientWidth)`)
+	b.until(`[...document.querySelectorAll(".transfer .body")].every((el) => el.clientWidth > 300)`)
+	b.save(name+"-phone", "light")
+	b.do("widen it again", chromedp.EmulateViewport(1280, 860))
+	b.save(name+"-dark", "dark")
+	b.save(name+"-light", "light")
+}
+
+func (b *tab) save(name, scheme string) {
 	b.t.Helper()
 	if *shots == "" {
 		return
 	}
-	for _, scheme := range []string{"dark", "light"} {
-		ct.Must(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}}}))(b.t)
-		picture := ct.Must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot()))(b.t)
-		ct.Check(b.t, os.WriteFile(filepath.Join(*shots, name+"-"+scheme+".png"), picture, 0o644))
-	}
+	ct.Must(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}}}))(b.t)
+	size := eval[[2]int64](b, `[innerWidth, document.querySelector("dialog") ? innerHeight : document.documentElement.scrollHeight]`)
+	b.do("show all of the page", chromedp.EmulateViewport(size[0], size[1]))
+	picture := ct.Must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot()))(b.t)
+	ct.Check(b.t, os.WriteFile(filepath.Join(*shots, name+".png"), picture, 0o644))
+	b.do("restore the window", chromedp.EmulateViewport(size[0], 860))
 }

@@ -27,4 +27,5 @@ func TestThePageShowsALostDeliveryUnasked(t *testing.T) {
 	b.see("Lost", "Check now")
 	b.click("Check now")
 	b.see("it must be sent again", "Checked ")
+	b.lack("can rebuild", "Safe")
 }

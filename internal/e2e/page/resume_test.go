@@ -28,7 +28,7 @@ func newUpload(t *testing.T) upload {
 
 func (u upload) begin(limit string) {
 	u.click("New delivery")
-	u.fill("File or folder to send", u.source)
+	u.paste("File or folder to send", u.source)
 	u.fill("limit", limit)
 	u.click("bob")
 	u.click("Send")
@@ -36,8 +36,8 @@ func (u upload) begin(limit string) {
 
 // stopMidway leaves an unfinished upload, and returns its delivery.
 func (u upload) stopMidway() string {
-	u.begin("500kB")
-	u.until(`document.querySelector(".transfer progress")?.value > 0`)
+	u.begin("100kB")
+	u.seeIn(".transfer:has(a)", "Uploading")
 	u.click("Stop")
 	u.see("Stopped")
 	return u.only().Delivery
@@ -50,14 +50,23 @@ func (u upload) only() cluster.Status {
 	return sent[0]
 }
 
+// resumeBlind is a click on Resume in a page that has not seen what happened meanwhile.
+func (u upload) resumeBlind(meanwhile func()) {
+	u.click("Contacts")
+	u.see("Your id")
+	meanwhile()
+	eval[bool](u.tab, `import("/api.js").then(({ post }) => post("transfers/1/resume")).then(Boolean)`)
+	u.click("Transfers")
+}
+
 func (u upload) settle() {
 	u.until(`!document.querySelector(".transfer:is([data-state=stopped], [data-state=queued], [data-state=running])")`)
 }
 
 func TestACancelledUploadStaysCancelled(t *testing.T) {
 	u := newUpload(t)
-	ct.Check(t, u.alice.Run(t.Context(), "cancel", u.stopMidway()).Err())
-	u.click("Resume")
+	begun := u.stopMidway()
+	u.resumeBlind(func() { ct.Check(t, u.alice.Run(t.Context(), "cancel", begun).Err()) })
 	u.settle()
 	ct.Check(t, ct.Want("its state", u.only().State, "cancelled"))
 	u.see("Cancelled")
@@ -77,9 +86,10 @@ func TestASendAtAnotherSpeedTakesOverItsRow(t *testing.T) {
 func TestResumeSendsNothingThatWasDeliveredMeanwhile(t *testing.T) {
 	u := newUpload(t)
 	begun := u.stopMidway()
-	ct.Must(u.alice.Send(t.Context(), u.source, "bob"))(t)
-	ct.Must(u.bob.Receive(t.Context(), begun, t.TempDir()))(t)
-	u.click("Resume")
+	u.resumeBlind(func() {
+		ct.Must(u.alice.Send(t.Context(), u.source, "bob"))(t)
+		ct.Must(u.bob.Receive(t.Context(), begun, t.TempDir()))(t)
+	})
 	u.settle()
 	u.see("It is safe to go offline")
 	ct.Check(t, ct.Want("the delivery", u.only().Delivery, begun))
@@ -88,12 +98,13 @@ func TestResumeSendsNothingThatWasDeliveredMeanwhile(t *testing.T) {
 func TestResumeDoesNotCallALostDeliverySafe(t *testing.T) {
 	u := newUpload(t)
 	begun := u.stopMidway()
-	ct.Must(u.alice.Send(t.Context(), u.source, "bob"))(t)
-	for _, relay := range u.network.Relays() {
-		ct.Check(t, relay.Kill())
-	}
-	ct.Must(u.network.AddRelays(t.Context(), 3))(t)
-	u.click("Resume")
+	u.resumeBlind(func() {
+		ct.Must(u.alice.Send(t.Context(), u.source, "bob"))(t)
+		for _, relay := range u.network.Relays() {
+			ct.Check(t, relay.Kill())
+		}
+		ct.Must(u.network.AddRelays(t.Context(), 3))(t)
+	})
 	ct.Eventually(t, time.Minute, func() error {
 		sent := ct.Must(u.alice.Sent(t.Context()))(t)
 		return ct.Want("a new delivery is begun", sent[len(sent)-1].Delivery != begun, true)

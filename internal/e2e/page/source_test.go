@@ -15,7 +15,7 @@ func TestThePageAsksAboutLinksAndSendsNothingTwice(t *testing.T) {
 	send := func(again bool) {
 		u.click("New delivery")
 		u.fill("File or folder to send", u.source)
-		u.fill("links", "Send what")
+		u.fill("symlinks", "Send what")
 		if again {
 			u.click("again")
 		}
@@ -23,7 +23,8 @@ func TestThePageAsksAboutLinksAndSendsNothingTwice(t *testing.T) {
 		u.click("Send")
 	}
 	u.begin("")
-	u.see("links lead out of the package")
+	u.seeIn(".transfer", "Links lead out of the package")
+	u.lack("--follow-links")
 	send(false)
 	u.see("Handed off")
 	send(false)

@@ -58,7 +58,7 @@ func (s *story) writeSource() {
 	for i := range 450 {
 		ct.Check(s.t, sample.File(filepath.Join(s.source, "picture", fmt.Sprintf("frame.%06d.dpx", i)), 50_000, uint64(i)))
 	}
-	for i, name := range []string{"audio/mix [v2].wav", "audio/mix 2.wav", "reel 1.edl"} {
+	for i, name := range []string{"audio/mix [v2].wav", "audio/mix 2 cafe\u0301.wav", "reel 1.edl"} {
 		ct.Check(s.t, sample.File(filepath.Join(s.source, name), 300_000, uint64(1000+i)))
 	}
 	s.want = ct.Must(sample.Describe(s.source))(s.t)
@@ -82,11 +82,12 @@ func (s *story) send() *ct.UI {
 	}
 	s.see("reel 1.edl")
 	s.shoot("browse")
-	s.click("Choose this folder")
+	s.confirm("Choose “Reel 1”")
+	s.see("453 files, 23.4 MB")
 	s.fill("title", title)
 	s.fill("note", note)
 	s.fill("expires", "In 14")
-	s.fill("limit", "3MB")
+	s.fill("limit", "100kB")
 	s.click("Send")
 	s.see("Choose at least one recipient")
 	for _, name := range []string{"bob", "@sound"} {
@@ -94,19 +95,33 @@ func (s *story) send() *ct.UI {
 	}
 	s.shoot("send")
 	s.click("Send")
-	s.until(`document.querySelector(".transfer progress")?.value > 0.1`)
+	s.seeIn(".transfer:has(a)", "Uploading", "To ", "bob", "carol", "erin", "at most 100 kB/s")
+	s.shoot("transfers")
 	s.click("Stop")
 	s.see("Stopped")
 	begun := ct.Must(s.alice.Sent(s.t.Context()))(s.t)
+	s.click("Sent")
+	s.seeIn("tr", title, "bob", "Upload stopped")
+	s.click(title)
+	s.see("Please sign by Friday.", "Upload stopped", "at the latest 14 days after the handoff")
+	s.shoot("unfinished")
+	s.click("Resume")
+	s.see("Stay online")
 
 	first.Kill()
 	s.see("baton does not answer")
+	s.seeIn(".transfer", "Stopped")
+	s.until(`!document.querySelector(".summary").innerText.includes("/s")`)
 	second := ct.StartUI(s.t, s.alice)
 	s.open(second.Link(s.t))
 	s.click("Transfers")
 	s.click("Resume")
-	s.until(`/uploading|safe to go/i.test(document.body.innerText)`)
-	s.shoot("transfers")
+	s.click("Speed")
+	ct.Check(s.t, ct.Want("the limit that it opens on", s.value("limit"), "100kB"))
+	s.fill("limit", "5\n")
+	s.see("needs a unit")
+	s.fill("limit", "")
+	s.confirm("Change")
 	s.see("It is safe to go offline")
 	sent := ct.Must(s.alice.Sent(s.t.Context()))(s.t)
 	if len(sent) != 1 || sent[0].Delivery != begun[0].Delivery || sent[0].State != "in_custody" || len(sent[0].Recipients) != 3 {
@@ -129,7 +144,7 @@ func (s *story) receivePartThenAll() {
 	s.click(title)
 	s.see("Please sign by Friday.", "453 files")
 	s.click("Check now")
-	s.see("It has every copy")
+	s.seeIn(".custody", "Safe", "Checked ")
 	s.wantState(s.bob, "waiting")
 
 	s.click("audio")
@@ -138,7 +153,21 @@ func (s *story) receivePartThenAll() {
 	s.click("Clear")
 	s.click("picture") // its tick box comes first
 	s.see("450 files chosen")
+	s.click("Open picture")
+	s.click("frame.000000.dpx")
+	s.see("449 files chosen, 22.5 MB")
+	eval[bool](s.tab, "history.back(), true")
+	s.see("reel 1.edl", "449 files chosen")
+	s.until(field("picture") + ".indeterminate")
 	s.click("Clear")
+	for _, typed := range []string{"café", "audio/MIX 2 ", "*.wav"} {
+		s.paste("Search files", "no such name")
+		s.see("Nothing here")
+		s.paste("Search files", typed)
+		s.see("audio/mix 2")
+	}
+	s.fill("Search files", "")
+	s.see("reel 1.edl")
 	eval[bool](s.tab, find("button", `el.textContent === "picture"`)+".focus(), true")
 	s.do("open a folder by keyboard", chromedp.KeyEvent("\r"))
 	s.click("Next")
@@ -157,7 +186,9 @@ func (s *story) receivePartThenAll() {
 	s.fill("place", part)
 	s.shoot("receive")
 	s.click("Receive")
-	s.see("only a part")
+	s.see("only a part", "Part saved", "Not signed yet")
+	s.seeIn("tr", "mix [v2].wav", "Saved")
+	s.lack("Received", "Receiving 0%", "files chosen")
 	got := ct.Must(sample.Describe(filepath.Join(part, "Reel 1")))(s.t)
 	for _, name := range []string{"audio/mix [v2].wav", "picture/frame.000300.dpx"} {
 		ct.Check(s.t, ct.Want(name, got[name], s.want[name]))
@@ -177,27 +208,50 @@ func (s *story) follow() {
 	s.see("1 of 3 signed")
 	s.shoot("sent")
 	s.click(title)
-	s.see("It has every copy", "europe")
+	s.seeIn(".custody", "Safe", "europe")
+	s.seeIn(".standing", "Safe", "carol", "erin", "1 day after the last recipient signs, and at the latest on")
 	s.click("Add")
-	s.click("dave")
-	s.click("Add")
+	s.paste("others", s.c.User("dave").ID+"\n"+s.bob.ID+"\n")
+	s.confirm("Add")
 	s.see("1 of 4")
 	ct.Receive(s.t, s.c.User("dave"), s.delivery, s.want)
 	s.see("2 of 4")
 	s.shoot("delivery")
 
+	s.click("Sent")
+	for _, typed := range []string{"bob", "carol", "dave", "erin"} { // the list names only three
+		s.paste("Search", "nobody")
+		s.see("Nothing matches")
+		s.paste("Search", typed)
+		s.count("tbody tr", 1)
+	}
+	s.click(title)
+
 	s.click("Revoke erin")
-	s.click("Revoke")
-	s.see("Revoked")
+	s.see("has not collected the key so far")
+	s.lack("Everyone else has signed")
+	ct.Must(s.c.User("erin").Receive(s.t.Context(), s.delivery, s.t.TempDir(), "--only", "*.edl"))(s.t)
+	s.confirm("Revoke")
+	s.see("Revoked", "erin has collected the key already")
 	s.wantState(s.c.User("erin"), "revoked")
-	s.click("Change expiry")
-	s.fill("expires", "Never")
-	s.click("Change")
-	s.until(`document.querySelector(".facts").innerText.includes("Never")`)
+
+	s.click("Change when it is deleted")
+	s.fill("keep", "D")
+	s.shoot("terms")
+	s.confirm("Change") // which leaves the deadline
+	s.seeIn(".standing", "as soon as the last recipient signs, and at the latest on")
+	s.click("Revoke carol")
+	s.see("the relays then delete the data at once")
+	s.shoot("revoke")
+	s.confirm("Close")
+	s.click("Change when it is deleted")
+	s.fill("expires", "No d")
+	s.confirm("Change")
+	s.seeIn(".standing", "as soon as the last recipient signs. There is no deadline")
 
 	ct.Check(s.t, s.c.Fullest(1)[0].Kill())
 	s.click("Check now")
-	s.see("fewer than 3 copies")
+	s.see("Short of copies")
 	s.shoot("short")
 }
 
@@ -213,7 +267,8 @@ func (s *story) saveEvidence() {
 	ct.Check(s.t, os.Remove(proof))
 	s.open("file://" + page)
 	s.see(title, "2 of 3 recipients signed")
-	s.shoot("report")
+	s.lack("SHA-256") // no two proofs have the same bytes, so it carries its own
+	s.save("report", "light")
 	ct.Check(s.t, s.c.Operator().Run(s.t.Context(), "verify", s.download(stem+".proof", stem+".proof"), "--network", s.c.NetworkFile).Err())
 	s.open(here)
 }
@@ -232,7 +287,14 @@ func (s *story) keepTextAsText() {
 	s.fill("id", s.bob.ID+"\n")
 	s.click("Remove " + markup)
 	s.until(`document.querySelector("dialog strong").textContent === ` + quote(markup))
-	s.click("Close")
+	s.confirm("Close")
+	s.fill("name", markup)
+	s.paste("id", s.c.User("carol").ID)
+	s.click("Add contact")
+	s.see("already stands for another id")
+	s.lack("contact remove")
+	s.confirm("Replace")
+	s.seeIn("tr", markup, s.c.User("carol").ID)
 	s.shoot("contacts")
 	s.click("New delivery")
 	s.fill("Search contacts", "house")
@@ -251,10 +313,6 @@ func (s *story) keepTextAsText() {
 	s.see("N"+markup, `a\u202efdp.exe`, `\xfe`, `\xff`)
 	s.until(`document.querySelectorAll("img").length === 1`) // the logo
 	s.shoot("markup")
-	s.do("narrow the window", chromedp.EmulateViewport(420, 860))
-	s.until(`document.documentElement.scrollWidth <= innerWidth`)
-	s.shoot("narrow")
-	s.do("widen it again", chromedp.EmulateViewport(1280, 860))
 }
 
 // drawManyLots draws the custody of an 8 TB delivery, which no test can send.
@@ -267,7 +325,7 @@ func (s *story) drawManyLots() {
 		by_lot[5000] = 2; by_lot[20000] = 1; by_lot[32999] = 0;
 		const holders = Array.from({ length: 2000 }, (_, i) => ({ id: "id" + i, lots: 49, volunteer: "v" + i, region: "region " + i % 7 % 5 }));
 		const began = performance.now();
-		document.querySelector(".custody").replaceChildren(...custodyPicture({ lots: 33000, copies: 3, min_copies: 0, verdict: "endangered", short_lots: 3, endangered_lots: 2, lost_lots: 0, by_lot, holders }));
+		document.querySelector(".custody").replaceChildren(...custodyPicture({ lots: 33000, copies: 3, min_copies: 0, verdict: "endangered", text: "made up", short_lots: 3, endangered_lots: 2, lost_lots: 0, by_lot, holders }));
 		document.body.offsetHeight;
 		return performance.now() - began;
 	})`)
@@ -279,6 +337,9 @@ func (s *story) drawManyLots() {
 func (s *story) cancel() {
 	s.click("Cancel delivery")
 	s.click("Cancel the delivery")
-	s.see("Cancelled")
+	s.see("Cancelled", "It was cancelled, so the relays delete it")
+	s.seeIn("tr", "carol", "Did not sign")
+	s.lack("Released")
+	s.shoot("cancelled")
 	ct.Check(s.t, ct.Want("the state", ct.Must(s.alice.Status(s.t.Context(), s.delivery))(s.t).State, "cancelled"))
 }

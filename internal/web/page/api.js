@@ -11,17 +11,17 @@ async function request(path, options) {
   try {
     response = await fetch(`/api/${path}`, { ...options, headers: { Authorization: `Bearer ${localStorage.token}` } });
   } catch (error) {
-    throw error.name === "AbortError" ? error : new Error("baton does not answer. Is `baton ui` still running?");
+    throw error.name === "AbortError" ? error : new Error("baton does not answer. Is baton ui still running?");
   }
   if (response.ok) return response;
-  const { error, hint } = await response.json();
+  const { error, ...advice } = await response.json();
   if (response.status === 401) emit("signedout");
-  throw Object.assign(new Error(error), { hint });
+  throw Object.assign(new Error(error), advice);
 }
 
 export const get = async (path, signal) => (await request(path, { signal })).json();
 
-export const post = async (path, body = {}) => (await request(path, { method: "POST", body: JSON.stringify(body) })).json();
+export const post = async (path, body = {}, signal) => (await request(path, { method: "POST", body: JSON.stringify(body), signal })).json();
 
 export async function download(path, name) {
   const href = URL.createObjectURL(await (await request(path)).blob());
@@ -29,10 +29,11 @@ export async function download(path, name) {
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
-// me has the user's id, network and contacts.
+// me has the user's id, network and contacts. It has no id until the home is made.
 export const me = {};
 
 export function setMe(now) {
+  if (JSON.stringify(now) === JSON.stringify(me)) return;
   Object.assign(me, now);
   emit("me");
 }
@@ -57,12 +58,13 @@ export const visible = () =>
   document.hidden && new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
 
 // repeat calls work now, and again after each pause, until signal aborts. Work
-// that takes long, such as reading many large records, gets longer pauses.
+// that takes long, such as reading many large records, gets longer pauses. Work
+// that resolves to false has failed, and is soon tried again.
 export async function repeat(signal, ms, work) {
   while (!signal.aborted) {
     const began = performance.now();
-    await work();
-    await pause(Math.max(ms, Math.min(60_000, 5 * (performance.now() - began))));
+    const failed = (await work()) === false;
+    await pause(failed ? 2000 : Math.max(ms, Math.min(60_000, 5 * (performance.now() - began))));
     await visible();
   }
 }

@@ -1,11 +1,13 @@
 // The frame of the page, and its routes.
 import { events, get, me, setMe, signIn } from "./api.js";
+import { board, isActive, watchTransfers } from "./board.js";
 import { contactsView } from "./contacts.js";
 import { deliveryView } from "./delivery.js";
 import { fill, h, icon } from "./dom.js";
 import { listView } from "./list.js";
+import { linkView } from "./receive.js";
 import { sendView } from "./send.js";
-import { board, transfersView, watchTransfers } from "./transfers.js";
+import { transfersView } from "./transfers.js";
 
 const main = document.getElementById("main");
 const side = document.getElementById("side");
@@ -15,6 +17,7 @@ const views = {
   inbox: (signal, id) => (id ? deliveryView(signal, id, "inbox") : listView(signal, "inbox")),
   sent: (signal, id) => (id ? deliveryView(signal, id, "sent") : listView(signal, "sent")),
   send: sendView,
+  link: linkView,
   transfers: transfersView,
   contacts: contactsView,
 };
@@ -22,7 +25,7 @@ const views = {
 let leave = new AbortController();
 
 function route() {
-  const [, name, id] = location.hash.match(/^#\/(inbox|sent|send|transfers|contacts)(?:\/([0-9a-f]{64}))?$/) ?? [, "inbox"];
+  const [, name, id] = !me.id ? [, "link"] : location.hash.match(/^#\/(inbox|sent|send|link|transfers|contacts)(?:\/([0-9a-f]{64}))?$/) ?? [, "inbox"];
   leave.abort();
   leave = new AbortController();
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
@@ -32,19 +35,22 @@ function route() {
   scrollTo(0, 0);
 }
 
+const busy = h("span.count");
+const offline = h("p.offline", { role: "alert", hidden: true }, "baton does not answer, so its transfers have stopped. Start baton ui again to resume them.");
+
+// drawSide offers only what this home can do: a guest can't send, and before its first link it has nothing.
 function drawSide() {
-  const busy = h("span.count");
-  const link = (name, label, extra) => h("a", { href: `#/${name}` }, icon(name), label, extra);
-  const offline = h("p.offline", { role: "alert", hidden: true }, "baton does not answer. Is baton ui still running?");
+  const link = (name, label, extra) => h("a", { href: `#/${name}`, "data-name": label }, icon(name), label, extra), sends = me.id && !me.guest;
   fill(side,
     h(".brand", h("img", { src: "icon.svg", alt: "" }), "baton"),
-    h("a.button.primary", { href: "#/send" }, icon("plus"), "New delivery"),
-    h("nav", { "aria-label": "Sections" }, link("inbox", "Inbox"), link("sent", "Sent"), link("transfers", "Transfers", busy), link("contacts", "Contacts")),
-    h("footer", offline, h("small", "Network"), h("bdi", me.network)));
-  events.addEventListener("transfers", () => {
-    busy.textContent = board.transfers.filter((t) => t.state === "running" || t.state === "queued").length || "";
-    offline.hidden = !board.offline;
-  });
+    sends && h("a.button.primary", { href: "#/send" }, icon("plus"), "New delivery"),
+    h("nav", { "aria-label": "Sections" }, me.id && [link("inbox", "Inbox"), link("link", "Receive by link"), sends && link("sent", "Sent"), link("transfers", "Transfers", busy), link("contacts", "Contacts")]),
+    h("footer", offline, me.id && [h("small", "Network"), h("bdi", me.network)]));
+}
+
+function drawBusy() {
+  busy.textContent = board.transfers.filter(isActive).length || "";
+  offline.hidden = !board.offline;
 }
 
 function drawSignedOut() {
@@ -67,7 +73,10 @@ try {
   await signIn();
   const session = new AbortController();
   events.addEventListener("signedout", () => { session.abort(); drawSignedOut(); });
+  let drawn = me.id;
   drawSide();
+  events.addEventListener("me", () => drawn !== (drawn = me.id) && drawSide());
+  events.addEventListener("transfers", drawBusy);
   addEventListener("hashchange", route);
   addEventListener("focus", () => get("me").then(setMe, () => {})); // the command line may have changed the contacts
   route();

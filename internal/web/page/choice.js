@@ -1,56 +1,58 @@
 // The entries of a package that are ticked. A span is an entry with all that is
-// inside it: the entries from index up to end. No step but entries() looks at
-// more than the span that it is given.
+// inside it: the entries from index up to end. No step but runs() looks at more
+// than the span that it is given.
 
-const free = 0, ticked = 1, covered = 2;
-
-export class Choice {
-  count = 0;
+export class Choice extends EventTarget {
   files = 0;
   bytes = 0;
-  #marks;
+  #on;
+  // An entry that differs from the folder around it adds its sums, or takes them away.
+  #sign;
   #files;
   #bytes;
 
   constructor(entries) {
-    this.#marks = new Uint8Array(entries);
+    super();
+    this.#on = new Uint8Array(entries);
+    this.#sign = new Int8Array(entries);
     this.#files = new Uint32Array(entries);
     this.#bytes = new Float64Array(entries);
   }
 
-  tick({ index, end, files, bytes }) {
-    if (this.#marks[index] !== free) return;
-    this.untick({ index, end });
-    this.#marks.fill(covered, index, end)[index] = ticked;
+  set({ index, end, files, bytes }, on) {
+    const around = Boolean(this.#on[index]) !== Boolean(this.#sign[index]);
+    for (let i = index; i < end; i++) this.#count(i, 0);
+    this.#on.fill(Number(on), index, end);
     this.#files[index] = files;
     this.#bytes[index] = bytes;
-    this.#add(index, 1);
+    this.#count(index, on - around);
   }
 
-  untick({ index, end }) {
-    for (let i = index; i < end; i++) {
-      if (this.#marks[i] === ticked) this.#add(i, -1);
-      this.#marks[i] = free;
-    }
+  #count(index, sign) {
+    this.files += (sign - this.#sign[index]) * this.#files[index];
+    this.bytes += (sign - this.#sign[index]) * this.#bytes[index];
+    this.#sign[index] = sign;
   }
 
-  #add(index, sign) {
-    this.count += sign;
-    this.files += sign * this.#files[index];
-    this.bytes += sign * this.#bytes[index];
+  clear() {
+    this.set({ index: 0, end: this.#on.length, files: 0, bytes: 0 }, false);
+    this.dispatchEvent(new Event("clear"));
   }
 
-  has({ index }) { return this.#marks[index] !== free; }
+  // of returns the state of a span's tick box.
+  of({ index, end }) {
+    const inside = this.#on.subarray(Math.min(index + 1, end - 1), end), some = inside.includes(1), lacking = inside.includes(0);
+    return { checked: !lacking, indeterminate: some && lacking };
+  }
 
-  // covers reports whether a folder around the span is ticked.
-  covers({ index }) { return this.#marks[index] === covered; }
-
-  // touches reports whether something inside the span is ticked.
-  touches({ index, end }) { return this.#marks.subarray(index + 1, end).includes(ticked); }
-
-  entries() {
+  // runs returns the start and the end of each run of ticked entries.
+  runs() {
     const all = [];
-    this.#marks.forEach((mark, index) => mark === ticked && all.push(index));
+    for (let from = this.#on.indexOf(1); from >= 0;) {
+      const gap = this.#on.indexOf(0, from), to = gap < 0 ? this.#on.length : gap;
+      all.push([from, to]);
+      from = this.#on.indexOf(1, to);
+    }
     return all;
   }
 }

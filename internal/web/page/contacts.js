@@ -1,6 +1,23 @@
 // The user's own id, and names for other people's.
 import { events, get, me, post, setMe } from "./api.js";
-import { ask, button, card, empty, field, form, h, paged, searchBox, table, toast } from "./dom.js";
+import { button, card, copy, empty, h, paged, searchBox, table, toast } from "./dom.js";
+import { fold } from "./format.js";
+import { ask, field, form, input } from "./forms.js";
+
+// addContact asks before it points a name at another id.
+export async function addContact(name, id) {
+  const add = async () => {
+    setMe(await post("contacts/add", { name, id }));
+    toast(`Added ${name}`);
+  };
+  await add().catch((error) => {
+    if (error.remedy !== "replace") throw error;
+    ask({
+      title: "Replace this contact?", verb: "Replace", tone: ".danger", submit: () => post("contacts/remove", { name }).then(add),
+      content: h("p", h("strong", h("bdi", name)), " already stands for another id. Replace it only if its owner has told you of a new key."),
+    });
+  });
+}
 
 const remove = (name) => ask({
   title: "Remove this contact?", verb: "Remove", tone: ".danger",
@@ -14,24 +31,22 @@ export function contactsView(signal) {
     ? empty(filter ? "Nothing matches" : "No contacts yet", "Names exist only on this computer.")
     : table(".contacts", ["Name", "Id", ""], page.map(([name, id]) => h("tr", h("td", h("bdi", name)), h("td", h("code", id)),
       h("td.end", button(".small", "Remove", () => remove(name), { "aria-label": `Remove ${name}`, "data-key": name }))))));
-  const draw = () => rows.show(Object.entries(me.contacts).filter((pair) => pair.join(" ").toLowerCase().includes(filter)));
+  const draw = () => rows.show(Object.entries(me.contacts).filter((pair) => fold(pair.join(" ")).includes(filter)));
   events.addEventListener("me", draw, { signal });
   draw();
   get("me", signal).then(setMe, () => {});
 
   const adder = form(".pad", h(".columns",
-    field("Name", h("input", { name: "name", required: true, autocomplete: "off" })),
-    field("Id", h("input", { name: "id", required: true, spellcheck: "false", autocomplete: "off" }), "Get it from its owner, by a way that you trust.")),
-  h("button.primary", "Add contact"), async (contact) => {
-    setMe(await post("contacts/add", contact));
+    field("Name", input("name", "", { required: true })),
+    field("Id", input("id", "", { required: true }), "Get it from its owner, by a way that you trust.")),
+  h("button.primary", "Add contact"), async ({ name, id }) => {
+    await addContact(name, id);
     adder.reset();
-    toast(`Added ${contact.name}`);
   });
-  const copy = () => navigator.clipboard.writeText(me.id).then(() => toast("Your id is copied"), (error) => toast(error.message));
   return [
     h("header.top", h("", h("h1", "Contacts"), h("p.dim", "Your own names for ids. No server can change them."))),
-    card("Your id", button(".small", "Copy", copy), h(".pad", h("code.own", me.id), h("small", "Give it to those who send to you. It is no secret."))),
+    card("Your id", button(".small", "Copy", () => copy(me.id, "Your id is copied")), h(".pad", h("code.own", me.id), h("small", "Give it to those who send to you. It is no secret."))),
     card("Add a contact", null, adder),
-    card("All contacts", searchBox("Search", (text) => { filter = text.toLowerCase(); draw(); }), rows.el),
+    card("All contacts", searchBox("Search", (text) => { filter = fold(text); draw(); }), rows.el),
   ];
 }

@@ -1,7 +1,10 @@
 // The picture of where a delivery is held.
-import { get } from "./api.js";
+import { get, repeat } from "./api.js";
 import { badge, button, card, empty, fill, h, latest, loading, paged, problem, table } from "./dom.js";
-import { count, isOpen, sentence, when } from "./format.js";
+import { count, sentence, when } from "./format.js";
+import { askVerdict, verdictBadge } from "./verdicts.js";
+
+const asking = "Asking the relays what they hold…";
 
 // maxStacks bounds the picture. Beyond it a stack stands for a run of lots, and
 // shows the worst of them, so that one short lot among thousands is seen.
@@ -29,48 +32,38 @@ function regions(held) {
     h("small", `${count(region.copies, "copy", "copies")} on ${count(region.relays, "relay")}`)]));
 }
 
-function verdict(held) {
-  const sentence = (text) => text[0].toUpperCase() + text.slice(1);
-  const tone = { safe: "good", short: "warn", uploading: "warn", released: "quiet" }[held.verdict] ?? "bad";
-  return [badge(tone, sentence(held.verdict)), `${sentence(held.text)}.`];
-}
-
-const verdicts = new Map(); // by delivery: its danger, if any, and when that was asked
-
-// dangerOf returns a badge if a delivery is endangered or lost. It asks at most
-// once a minute, and calls changed when the answer is news.
-export function dangerOf(d, signal, changed) {
-  if (!d.handed_off || !isOpen(d) || d.my_state === "revoked") return false;
-  const known = verdicts.get(d.delivery) ?? verdicts.set(d.delivery, { asked: -Infinity }).get(d.delivery);
-  if (performance.now() - known.asked > 60_000) {
-    known.asked = performance.now();
-    get(`deliveries/${d.delivery}/verdict`, signal).then((verdict) => {
-      const before = known.danger;
-      known.danger = ["endangered", "lost"].find((danger) => danger === verdict);
-      if (known.danger !== before) changed(); // a needless redraw could swallow a click
-    }, () => (known.asked = -Infinity));
-  }
-  return Boolean(known.danger) && badge("bad", sentence(known.danger));
-}
-
 export function custodyPicture(held) {
   const relays = paged(20, (page) => table("", ["Relay", "Volunteer", "Region", "Lots"], page.map((relay) =>
     h("tr", h("td", h("code", relay.id.slice(0, 14)), relay.draining && badge("warn", "Leaving")), h("td", h("bdi", relay.volunteer)), h("td", h("bdi", relay.region)), h("td", relay.lots.toLocaleString())))));
   relays.show(held.holders.toSorted((a, b) => b.lots - a.lots));
   return [
-    h(".pad.stack", h("p.verdict", verdict(held)), h("small", `Checked ${when(Date.now())}`), stacks(held), regions(held)),
+    h(".pad.stack", h("p.verdict", verdictBadge(held.verdict), `${sentence(held.text)}.`), h("small", `Checked ${when(Date.now())}`), stacks(held), regions(held)),
     h("details.relays", h("summary", `${count(held.lots, "lot")} on ${count(held.holders.length, "relay")}`), relays.el),
   ];
 }
 
-// A check audits every holder, so a recipient's is made only on request.
-export function custodyCard(signal, id, atOnce) {
-  const body = h(".custody");
-  const check = latest(() => {
-    fill(body, loading("Asking the relays what they hold…"));
-    return get(`deliveries/${id}/custody`, signal);
-  }, (held) => fill(body, custodyPicture(held)), (error) => fill(body, h(".pad", problem(error))));
-  if (atOnce) check();
-  else fill(body, empty("Held by volunteer relays", "Check now asks each of them to prove what it holds."));
-  return card("Custody", button(".small", "Check now", check), body);
+// A check audits every holder, so a recipient's is made only on request. The verdict alone
+// is cheap, and is followed: a picture that it no longer agrees with is made again.
+export function custodyCard(signal, id, atOnce, onverdict) {
+  const body = h(".custody", atOnce ? loading(asking) : empty("Held by volunteer relays", "Check now asks each of them to prove what it holds."));
+  let wanted = atOnce, pictured;
+  const check = latest(() => get(`deliveries/${id}/custody`, signal), (held) => {
+    fill(body, custodyPicture(held));
+    onverdict((pictured = held.verdict));
+  }, (error) => {
+    pictured = null;
+    fill(body, h(".pad", problem(error, "This page keeps trying.")));
+  });
+  repeat(signal, 10_000, async () => {
+    if (wanted && !pictured) return check();
+    const verdict = await askVerdict(id, signal).catch(() => "unknown");
+    if (pictured) return verdict === pictured || check();
+    onverdict(verdict);
+    return true;
+  });
+  return card("Copies on the relays", button(".small", "Check now", () => {
+    wanted = true;
+    fill(body, loading(asking));
+    check();
+  }), body);
 }

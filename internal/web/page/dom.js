@@ -34,6 +34,7 @@ const shapes = {
   plus: "M12 5v14M5 12h14",
   up: "M12 19V5M6 11l6-6 6 6",
   down: "M12 5v14M6 13l6 6 6-6",
+  close: "M6 6l12 12M18 6 6 18",
   back: "m15 6-6 6 6 6",
   folder: "M3 6h6l2 2h10v11H3z",
   file: "M6 3h8l4 4v14H6zM14 3v4h4",
@@ -56,25 +57,39 @@ export const button = (spec, label, onclick, attributes = {}) =>
 
 export const badge = (tone, text) => h(`span.badge.${tone}`, text);
 
-export const field = (label, control, help) => h("label.field", h("span", label), control, help && h("small", help));
-
-export const choice = (name, options, chosen) =>
-  h("select", { name }, Object.entries(options).map(([label, value]) => h("option", { value, selected: value === chosen }, label)));
-
 export const card = (title, tools, ...children) => h("section.card", h("header", h("h2", title), h(".tools", tools)), children);
 
 export const empty = (title, text) => h(".empty", h("strong", title), h("p", text));
 
 export const loading = (text) => h("p.loading", text);
 
-export const problem = (error) =>
-  h(".problem", { role: "alert" }, h("p", error.message ?? error.error), error.hint && h("p.hint", error.hint));
+export const notice = (...children) => h(".notice", children);
+
+// cause folds away words that only an operator needs.
+export const cause = (text) => h("details.cause", h("summary", "Details"), h("p", text));
+
+// problem shows an error. next says what happens after an outage.
+export function problem(error, next = "Try again in a moment.") {
+  const text = error.message ?? error.error;
+  if (error.outage) {
+    return notice(h("p", { role: "alert" }, h("strong", "The network does not answer just now. "),
+      `What was handed off stays on the relays, and receipts stay on record. ${next}`), cause(text));
+  }
+  return h(".problem", { role: "alert" }, h("p", text), error.hint && h("p.hint", error.hint));
+}
+
+export const copy = (text, said) => navigator.clipboard.writeText(text).then(() => toast(said), (error) => toast(error.message));
+
+// single ignores the second click of a double one, which would land on what the first has opened.
+export const single = (onclick) => (event) => event.detail < 2 && onclick();
 
 export const table = (spec, headings, rows) =>
   h(`table${spec}`, h("thead", h("tr", headings.map((heading) => h("th", { scope: "col" }, heading)))), h("tbody", rows));
 
 export function toast(text) {
-  const el = document.getElementById("toasts").appendChild(h(".toast", text));
+  const toasts = document.getElementById("toasts"), el = toasts.appendChild(h(".toast", text));
+  toasts.hidePopover();
+  toasts.showPopover(); // above any dialog
   setTimeout(() => el.remove(), 6000);
 }
 
@@ -133,39 +148,7 @@ export function arrowKeys(list, rowSelector) {
 export const crumbs = (trail, go) =>
   h("nav.crumbs", { "aria-label": "Folders" }, trail.map((step, i) => button(".plain", step.name, () => go(step), { "data-key": `crumb${i}` })));
 
-// form runs submit once at a time, and shows the error that it throws.
-export function form(spec, content, buttons, submit) {
-  const trouble = h("");
-  const el = h(`form${spec}`, {
-    oninput: () => fill(trouble),
-    async onsubmit(event) {
-      event.preventDefault();
-      if (el.ariaBusy) return;
-      el.ariaBusy = "true";
-      try {
-        fill(trouble);
-        await submit(Object.fromEntries(new FormData(el)));
-      } catch (error) {
-        fill(trouble, problem(error)).scrollIntoView({ block: "center" });
-      }
-      el.ariaBusy = null;
-    },
-  }, content, trouble, h(".buttons", buttons));
-  return el;
-}
-
-// ask opens a dialog, which closes once submit has succeeded.
-export function ask({ title, content, verb, tone = ".primary", spec = "", submit }) {
-  const dialog = h(`dialog${spec}`, { "aria-label": title, onclose: () => dialog.remove() });
-  dialog.append(h("h2", title), form("", content, [button("", "Close", () => dialog.close()), h(`button${tone}`, verb)], async (values) => {
-    await submit(values);
-    dialog.close();
-  }));
-  document.body.appendChild(dialog).showModal();
-  return dialog;
-}
-
-// latest wraps load so that only its newest call is drawn.
+// latest wraps load so that only its newest call is drawn. A call resolves to whether it worked.
 export function latest(load, draw, fail) {
   let calls = 0;
   return async (...args) => {
@@ -173,8 +156,10 @@ export function latest(load, draw, fail) {
     try {
       const result = await load(...args);
       if (call === calls) draw(result);
+      return true;
     } catch (error) {
       if (call === calls && error.name !== "AbortError") fail(error);
+      return false;
     }
   };
 }

@@ -1,78 +1,62 @@
 // A package's files, and the choice of which to receive.
-import { get, post } from "./api.js";
+import { post } from "./api.js";
 import { Choice } from "./choice.js";
-import { arrowKeys, ask, button, card, crumbs, empty, fill, h, icon, latest, loading, pager, problem, searchBox, table } from "./dom.js";
+import { arrowKeys, badge, button, card, crumbs, empty, fill, h, icon, latest, loading, pager, problem, searchBox, single, table } from "./dom.js";
 import { count, size, when } from "./format.js";
-import { placePicker } from "./places.js";
-import { limitField } from "./send.js";
 
 const perPage = 200;
 
-// askReceive receives these entries, or the whole package if there are none.
-export function askReceive(id, bytes, entries = []) {
-  const out = placePicker("Folder to receive into", false, JSON.parse(localStorage.out ?? '{"text":"~/Downloads"}'));
-  ask({
-    title: `Receive ${size(bytes)}`, verb: "Receive",
-    content: h(".stack",
-      h("p", entries.length > 0 ? "The sender sees that you collected the key. You sign only if you take the whole package." : "baton checks every byte, and then signs for the delivery in your name."),
-      h(".field", h("span", "Into this folder"), out.el), limitField(),
-      h("label.check", h("input", { type: "checkbox", name: "overwrite" }), "Overwrite files that are in the way")),
-    async submit({ limit, overwrite }) {
-      await post("receive", { delivery: id, place: out.chosen(), limit, overwrite: Boolean(overwrite), entries });
-      localStorage.out = JSON.stringify(out.chosen());
-      scrollTo(0, 0);
-    },
-  });
-}
+let last = {}; // the ticks in the delivery that was looked at last
 
-// filesCard calls onlabel with the package's title and note.
-export function filesCard(signal, id, mayChoose, onlabel) {
+// filesCard calls onlabel with the package's title and note, and receive, if given, with
+// a Choice. Each folder is a step in the browser's history. refresh() reads the marks again.
+export function filesCard(signal, id, receive, onlabel) {
   const boxes = new Map(), trail = h(""), tally = h(".tools"), rows = arrowKeys(h(".scroll", loading("Reading the file list…")), "tr"), foot = h("");
   const search = searchBox("Search files", (filter) => show({ ...at, filter, offset: 0 }));
-  const read = (where, more = "") => get(`deliveries/${id}/files?${new URLSearchParams(where)}${more}`, signal);
+  const read = (where) => post(`deliveries/${id}/files`, where, signal);
   let at, list, chosen;
-  const open = (row) => {
+  const enter = () => {
     search.value = "";
-    show((at = { folder: row.index, filter: "", offset: 0 })).then(() => document.activeElement !== search && trail.querySelector("button:last-child")?.focus());
+    return show((at = { folder: history.state?.folder ?? 0, filter: "", offset: 0 }));
   };
-  const choose = (span, on) => {
-    chosen[on ? "tick" : "untick"](span);
-    drawChoice();
+  const open = (row) => {
+    if (row.index !== at.folder) history.pushState({ folder: row.index }, "");
+    enter().then(() => document.activeElement !== search && trail.querySelector("button:last-child")?.focus());
   };
-  const chooseAll = latest(() => read(at, "&all"), ({ all = [] }) => {
-    for (const [index, end, files, bytes] of all) chosen.tick({ index, end, files, bytes });
+  const chooseAll = latest(() => read({ ...at, all: true }), ({ all = [] }) => {
+    for (const [index, end, files, bytes] of all) chosen.set({ index, end, files, bytes }, true);
     drawChoice();
   }, (error) => fill(foot, problem(error)));
   function row(entry) {
-    const name = [icon(entry.kind), h("bdi", entry.name), entry.target && h("span.dim", `→ ${entry.target}`)];
-    const box = h("input", { type: "checkbox", "aria-label": entry.name, onchange: () => choose(entry, box.checked) });
+    const name = [icon(entry.kind), h("bdi", entry.name), entry.target && h("span.dim", `→ ${entry.target}`), entry.received && badge("good", "Saved")];
+    const box = h("input", { type: "checkbox", "aria-label": entry.name, "data-key": `tick${entry.index}`, onchange: () => { chosen.set(entry, box.checked); drawChoice(); } });
     boxes.set(entry, box);
-    return h("tr", h("td", h(".name", mayChoose && box, entry.kind === "folder" ? button(".plain.name", name, () => open(entry), { "data-key": `open${entry.index}` }) : name)),
+    return h("tr", h("td", h(".name", receive && box, entry.kind === "folder" ? button(".plain.name", name, single(() => open(entry)), { "data-key": `open${entry.index}`, "aria-label": `Open ${entry.name}` }) : name)),
       h("td.figure.dim", entry.kind !== "link" && size(entry.bytes)), h("td.figure.dim", entry.kind === "folder" ? count(entry.files, "file") : when(entry.modified)));
   }
   function drawChoice() {
-    for (const [entry, box] of boxes) Object.assign(box, { checked: chosen.has(entry), disabled: chosen.covers(entry), indeterminate: chosen.touches(entry) });
-    fill(tally, chosen.count > 0 ? h("span", `${count(chosen.files, "file")} chosen, ${size(chosen.bytes)}`) : h("span.dim", count(list.trail.at(-1).files, "file")),
-      mayChoose && [
+    for (const [entry, box] of boxes) Object.assign(box, chosen.of(entry));
+    const any = Object.values(chosen.of(list.trail[0])).includes(true);
+    fill(tally, any && receive ? h("span", `${count(chosen.files, "file")} chosen, ${size(chosen.bytes)}`) : h("span.dim", count(list.trail.at(-1).files, "file")),
+      receive && [
         button(".small", at.filter ? "Choose all found" : "Choose all", chooseAll, { "data-key": "all" }),
-        chosen.count > 0 && [
-          button(".small", "Clear", () => choose(list.trail[0], false)),
-          button(".small.primary", "Receive chosen", () => askReceive(id, chosen.bytes, chosen.entries()))]]);
+        any && [button(".small", "Clear", () => chosen.clear()), button(".small.primary", "Receive chosen", () => receive(chosen))]]);
   }
   function draw() {
-    chosen ??= new Choice(list.trail[0].end);
+    if (last.id !== id) last = { id, chosen: new Choice(list.trail[0].end) };
+    (chosen = last.chosen).addEventListener("clear", drawChoice, { signal });
     boxes.clear();
     fill(trail, crumbs(list.trail, open));
-    fill(rows, list.total > 0 ? table(".files", ["Name", "Size", ""], list.rows.map(row)) : empty("Nothing here", at.filter ? "No name in this folder contains that." : "This folder is empty."));
+    fill(rows, list.total > 0 ? table(".files", ["Name", "Size", ""], list.rows.map(row)) : empty("Nothing here", at.filter ? "No name or path in this folder matches that." : "This folder is empty."));
     fill(foot, pager(at.offset, perPage, list.total, (offset) => show({ ...at, offset })));
     drawChoice();
   }
-  const show = latest(async (where) => [where, await read(where)], (found) => {
-    [at, list] = found;
-    onlabel(list);
+  const show = latest(async (where, scrolled = 0) => [(at = where), await read(where), scrolled], ([, found, scrolled]) => {
+    onlabel((list = found));
     draw();
-    rows.scrollTop = 0;
+    rows.scrollTop = scrolled;
   }, (error) => fill(rows, h(".pad.stack", problem(error), h("", button(".small", "Try again", () => show(at))))));
-  show((at = { folder: 0, filter: "", offset: 0 }));
-  return card("Files", search, h(".bar.pad.tight", trail, tally), rows, foot);
+  addEventListener("popstate", () => location.hash.endsWith(id) && enter(), { signal });
+  enter();
+  return { el: card("Files", search, h(".bar.pad.tight", trail, tally), rows, foot), refresh: () => show(at, rows.scrollTop) };
 }

@@ -1,5 +1,4 @@
-// Puts numbers, times and states into words.
-import { badge } from "./dom.js";
+// Puts numbers, times and names into words.
 
 export const count = (n, one, many = `${one}s`) => `${n.toLocaleString()} ${n === 1 ? one : many}`;
 
@@ -16,45 +15,32 @@ export const when = (time) => (time ? dates.format(new Date(time)) : "");
 
 export function duration(seconds) {
   if (seconds < 90) return count(Math.ceil(seconds), "second");
-  if (seconds < 90 * 60) return count(Math.round(seconds / 60), "minute");
-  if (seconds < 48 * 3600) return count(Math.round(seconds / 3600), "hour");
+  if (seconds < 3600) return count(Math.round(seconds / 60), "minute");
+  if (seconds < 48 * 3600 && seconds !== 86400) return count(Math.round(seconds / 3600), "hour");
   return count(Math.round(seconds / 86400), "day");
 }
 
 export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
-export const who = (name, id) => name || `${id.slice(0, 14)}…`;
+export const shortID = (id) => `${id.slice(0, 14)}…`;
+
+// called is the user's name for a recipient, or else the network's.
+export const called = (r) => r.name || r.member || shortID(r.id);
+
+export const senderOf = (d) => called({ name: d.from_name, member: d.from_member, id: d.from });
+
+// some names the first few of total.
+export function some(names, total = names.length, most = 3) {
+  const shown = names.slice(0, most);
+  return shown.join(", ") + (total > shown.length ? ` and ${(total - shown.length).toLocaleString()} more` : "");
+}
 
 export const heading = (d) => d.title || d.name || `Delivery ${d.delivery.slice(0, 12)}`;
 
-export const isOpen = (d) => !d.released && d.state !== "cancelled" && d.state !== "expired";
+export const order = new Intl.Collator(undefined, { numeric: true }).compare;
 
-export const canReceive = (d) => d.my_state && d.my_state !== "revoked" && d.handed_off && isOpen(d);
+// fold makes text comparable in a search.
+export const fold = (text) => text.normalize().toLowerCase().trim();
 
-const deliveryStates = {
-  uploading: ["warn", "Uploading"],
-  in_custody: ["info", "In custody"],
-  delivered: ["good", "Delivered"],
-  cancelled: ["quiet", "Cancelled"],
-  expired: ["quiet", "Expired"],
-};
-
-export const deliveryBadge = (d) => badge(...deliveryStates[d.state]);
-
-// inboxBadge says where a delivery stands for this user as its recipient.
-export function inboxBadge(d) {
-  if (d.my_state === "complete") return badge("good", "Received");
-  if (d.my_state === "revoked") return badge("quiet", "Revoked");
-  if (!canReceive(d)) return deliveryBadge(d);
-  return badge(...{ waiting: ["info", "Ready"], receiving: ["warn", "Started"], failed: ["bad", "Failed"] }[d.my_state]);
-}
-
-export const recipientBadge = (r) => badge(...{
-  waiting: ["quiet", "Waiting"],
-  receiving: ["info", `Receiving ${r.percent}%`],
-  complete: ["good", "Signed"],
-  failed: ["bad", "Failed"],
-  revoked: ["quiet", "Revoked"],
-}[r.state]);
-
-export const expiries = { "Never": "0", "In 1 day": "1d", "In 3 days": "3d", "In 7 days": "7d", "In 14 days": "14d", "In 30 days": "30d", "In 90 days": "90d" };
+// lines splits a list that was typed, or pasted from a mail or a spreadsheet.
+export const lines = (text, between = /[\n\t]/) => text.split(between).map((line) => line.trim()).filter(Boolean);

@@ -1,16 +1,19 @@
 // The inbox, and the list of what was sent.
-import { get, me, repeat } from "./api.js";
-import { dangerOf } from "./custody.js";
+import { events, get, me, repeat } from "./api.js";
+import { board, uploadOf } from "./board.js";
 import { empty, fill, h, latest, loading, paged, problem, searchBox, table } from "./dom.js";
-import { canReceive, deliveryBadge, heading, inboxBadge, size, when, who } from "./format.js";
+import { fold, heading, senderOf, size, some, when } from "./format.js";
+import { canReceive, deliveryBadge, inboxBadge } from "./states.js";
+import { strangerBadge } from "./stranger.js";
+import { dangerOf } from "./verdicts.js";
 
 const boxes = {
   inbox: {
     title: "Inbox", lead: "Deliveries that name you. Looking at one does not sign for it.",
-    none: ["Nothing has arrived", "To receive, give the sender your id. It is under Contacts."],
+    none: ["Nothing has arrived", "If you were given a link, choose Receive by link. Or give the sender your id, which is under Contacts."],
     has: (d) => d.my_state,
     headings: ["Delivery", "From", "Size", "Sent", "Status"],
-    people: (d) => who(d.from_name, d.from),
+    people: (d) => [h("bdi", senderOf(d)), " ", strangerBadge(d)],
     status: inboxBadge,
   },
   sent: {
@@ -19,26 +22,26 @@ const boxes = {
     has: (d) => d.from === me.id,
     headings: ["Delivery", "To", "Size", "Sent", "Status"],
     people(d) {
-      const names = d.recipients.filter((r) => r.state !== "revoked").map((r) => who(r.name, r.id));
-      return names.join(", ") + (d.named > names.length ? ` +${(d.named - names.length).toLocaleString()}` : "");
+      const { to, named } = d.handed_off ? d : uploadOf(d.delivery) ?? d;
+      return h("bdi", some(to ?? [], named));
     },
     status: (d) => [deliveryBadge(d), d.named > 0 && h("small", `${d.signed.toLocaleString()} of ${d.named.toLocaleString()} signed`)],
   },
 };
 
-let known; // the last list, shown while a fresh one is read
+let known, knownAt; // the last list, shown while a fresh one is read
 
 export function listView(signal, name) {
   const box = boxes[name], trouble = h(""), asked = new Set();
   let filter = "";
   const row = (d) => h("tr",
     h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))), h("small", d.title ? d.name : d.name && d.delivery.slice(0, 12))),
-    h("td", h("bdi", box.people(d))), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d)));
+    h("td", box.people(d)), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d)));
   const rows = paged(50, (page) => {
     if (page.length > 0) return table(".deliveries", box.headings, page.map(row));
     return filter ? empty("Nothing matches", "Try a title, a name or the start of an id.") : empty(...box.none);
   });
-  const matches = (d) => `${d.title} ${d.name} ${d.delivery} ${box.people(d)}`.toLowerCase().includes(filter);
+  const matches = (d) => fold([d.title, d.name, d.delivery, name === "inbox" ? senderOf(d) : [d.to, d.also]].flat(2).join(" ")).includes(filter);
   const draw = () => known && rows.show(known.filter((d) => box.has(d) && matches(d)));
 
   // A title is on the relays. Only a contact's is fetched unasked.
@@ -53,13 +56,18 @@ export function listView(signal, name) {
   fill(rows.el, loading("Reading the records…"));
   draw();
   repeat(signal, 8000, latest(() => get("deliveries", signal), (all) => {
-    known = all;
+    [known, knownAt] = [all, Date.now()];
     fill(trouble);
     draw();
     if (name === "inbox") readTitles();
-  }, (error) => fill(trouble, problem(error))));
+  }, (error) => {
+    if (!known) fill(rows.el);
+    fill(trouble, problem(error, `This page keeps trying${known ? `, and shows the list as of ${when(knownAt)}` : ""}.`));
+  }));
+  let states;
+  events.addEventListener("transfers", () => states !== (states = board.transfers.map((t) => t.state).join()) && draw(), { signal });
   return [
-    h("header.top", h("", h("h1", box.title), h("p.dim", box.lead)), searchBox("Search", (text) => { filter = text.toLowerCase(); draw(); })),
+    h("header.top", h("", h("h1", box.title), h("p.dim", box.lead)), searchBox("Search", (text) => { filter = fold(text); draw(); })),
     trouble, h("section.card", rows.el),
   ];
 }

@@ -1,32 +1,80 @@
 // The form for a new delivery.
-import { post } from "./api.js";
-import { card, choice, field, form, h, icon } from "./dom.js";
-import { expiries } from "./format.js";
-import { peoplePicker } from "./people.js";
-import { placePicker } from "./places.js";
+import { events, get, me, post, setMe } from "./api.js";
+import { button, card, empty, fill, h, icon, latest, problem } from "./dom.js";
+import { count, lines, size } from "./format.js";
+import { choice, field, form, input, limitField, textarea, tickBox } from "./forms.js";
+import { regionPicker, volunteerPicker } from "./holders.js";
+import { housePicker } from "./houses.js";
+import { sourcePicker } from "./sources.js";
+import { termFields, termsOf } from "./terms.js";
 
-export const limitField = () => field("Speed limit", h("input", { name: "limit", placeholder: "None, or such as 200Mbit", autocomplete: "off" }));
+// A draft outlasts visits to other views.
+let draft;
 
-export function sendView() {
-  const source = placePicker("File or folder to send", true), people = peoplePicker();
+// weigher counts what would go, each time that contents() has changed.
+function weigher(contents) {
+  const tally = h("span.tally", { "aria-live": "polite" }), trouble = h("");
+  let asked, scan;
+  const weigh = latest((what) => post("preview", what, scan.signal),
+    ({ files, bytes }) => fill(tally, `${count(files, "file")}, ${size(bytes)}`),
+    (error) => { asked = null; fill(tally); fill(trouble, problem(error)); });
+  function check() {
+    const what = contents();
+    if (asked === (asked = JSON.stringify(what))) return;
+    scan?.abort();
+    scan = new AbortController();
+    fill(trouble);
+    fill(tally, what.places.length > 0 && h("span.dim", "Counting files…"));
+    if (what.places.length > 0) weigh(what);
+  }
+  return { tally, trouble, check };
+}
+
+// newDraft starts from the form of an earlier transfer, which it then replaces, or from nothing.
+function newDraft(from = {}, replaces = 0) {
+  const sources = sourcePicker(from.places, from.name), houses = housePicker(from.to);
+  const regions = regionPicker("Only in these regions", "With none ticked, any region will do.", { ticked: from.holders?.regions ?? [] });
+  const volunteers = volunteerPicker("Only with these volunteers", "Every copy stays within both lists, for the life of the delivery.", from.holders?.volunteers);
+  const exclude = textarea("exclude", from.exclude?.join("\n"), { rows: 1, placeholder: "Such as *.tmp, one a line" });
+  const symlinks = choice("symlinks", { "Stop, and list them": "", "Send what they lead to": "follow", "Send only the shortcuts": "keep" }, from.symlinks ?? "");
+  const contents = () => ({ ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.value }), scale = weigher(contents);
   const content = [
-    card("What to send", null, h(".pad.stack", source.el,
-      field("Title", h("input", { name: "title", maxlength: 1024, dir: "auto", autocomplete: "off" })),
-      field("Note", h("textarea", { name: "note", rows: 2, dir: "auto" }), "Recipients see the title, the note and the file list before they download. The relays never do."),
-      field("Links that lead out of the folder", choice("links", { "Stop, and list them": "", "Send what they lead to": "follow", "Send only the links": "keep" }, "")),
-      h("label.check", h("input", { type: "checkbox", name: "again", "data-name": "again" }), "Make a new delivery, even if the relays still hold the same files for the same people"))),
-    card("Recipients", null, h(".pad", people.el)),
-    card("Terms", null, h(".pad.columns",
-      field("Expires", choice("expires", expiries, "0")),
-      field("Once all have signed", choice("keep", { "Delete from the relays": "0", "Keep for 1 day": "1d", "Keep for 7 days": "7d", "Keep for 30 days": "30d" }, "1d")),
-      field("Copies on relays", h("input", { name: "copies", type: "number", min: 1, max: 16, value: 3, required: true })),
-      limitField())),
+    card("What to send", null, h(".pad.stack", { onchange: scale.check }, sources.el, scale.trouble,
+      field("Title", input("title", from.title, { maxlength: 1024, spellcheck: null })),
+      field("Note", textarea("note", from.note, { spellcheck: null }), "Recipients see the title, the note and the file list before they download. The relays never do."),
+      h(".columns", field("Leave out", exclude), field("Shortcuts (symlinks) that lead elsewhere", symlinks)))),
+    card("Recipients", null, h(".pad", houses.el)),
+    card("Where it may be held", null, h(".pad.columns.broad", regions.el, volunteers.el)),
+    card("Terms", null, h(".pad.stack",
+      h(".columns", termFields(from.keep ?? 86400, from.expires ?? 0),
+        field("Copies on relays", input("copies", from.copies ?? 3, { type: "number", min: 1, max: 16, required: true })), limitField(from.limit_bytes)),
+      tickBox("again", "Make a new delivery, even if the relays still hold the same files for the same people", from.again))),
   ];
-  return [
-    h("header.top", h("", h("h1", "New delivery"), h("p.dim", "Encrypted here and uploaded once. You can then go offline."))),
-    form(".page", content, h("button.primary", icon("up"), "Send"), async ({ title, note, expires, keep, copies, limit, links, again }) => {
-      await post("send", { place: source.chosen(), to: people.chosen(), title, note, expires, keep, copies: Number(copies), limit, links, again: Boolean(again) });
-      location.hash = "#/transfers";
-    }),
-  ];
+  const clear = button("", "Start over", () => el.replaceWith((draft = newDraft()).el));
+  const el = form(".page", content, [scale.tally, clear, h("button.primary", icon("up"), "Send")], async (values) => {
+    await post("send", {
+      ...contents(), ...termsOf(values), to: houses.chosen(), holders: { regions: regions.chosen(), volunteers: volunteers.chosen() },
+      title: values.title, note: values.note, copies: Number(values.copies), limit: values.limit, again: Boolean(values.again), replaces,
+    });
+    draft = null;
+    location.hash = "#/transfers";
+  });
+  scale.check();
+  return { el, refresh: houses.refresh };
+}
+
+// editSend opens the form of a send that did not finish.
+export async function editSend(t) {
+  draft = newDraft({ ...(await get(`transfers/${t.number}/form`)), limit_bytes: t.limit }, t.number);
+  location.hash = "#/send";
+}
+
+export function sendView(signal) {
+  const top = h("header.top", h("", h("h1", "New delivery"), h("p.dim", "Encrypted here and uploaded once. You can then go offline.")));
+  if (me.guest) return [top, h("section.card", empty("You can receive, but not send", "To send, ask the network's operator for an invite."))];
+  draft?.refresh();
+  draft ??= newDraft();
+  events.addEventListener("me", () => draft?.refresh(), { signal });
+  get("me", signal).then(setMe, () => {}); // a house that has signed by link is now a contact
+  return [top, draft.el];
 }

@@ -1,75 +1,78 @@
-// Live progress of sends and receives.
-import { emit, events, get, pause, post, visible } from "./api.js";
-import { badge, button, empty, fill, h, icon, problem, toast } from "./dom.js";
-import { count, duration, sentence, size } from "./format.js";
+// The rows that show sends and receives.
+import { events, get, me, post, repeat } from "./api.js";
+import { board, isActive, isIdle } from "./board.js";
+import { badge, button, cause, empty, fill, h, icon, notice, problem, toast } from "./dom.js";
+import { count, duration, sentence, size, some } from "./format.js";
+import { ask, limitField } from "./forms.js";
+import { showLinks } from "./links.js";
+import { editReceive } from "./receive.js";
+import { editSend } from "./send.js";
 
-export const board = { version: 0, transfers: [], offline: false };
+const parts = (...all) => all.filter(Boolean).join(" · ");
 
-const samples = new Map(); // the last ten seconds of each running transfer
-
-function rateOf(t) {
-  const now = performance.now();
-  const recent = (samples.get(t.number) ?? []).filter((s) => s.phase === t.phase && s.done <= t.done && now - s.at < 10_000);
-  // The first step is left out: a resumed transfer jumps to where it had stopped.
-  if (t.done > 0) recent.push({ at: now, phase: t.phase, done: t.done });
-  samples.set(t.number, recent);
-  return recent.length > 2 ? (t.done - recent[0].done) / ((now - recent[0].at) / 1000) : 0;
-}
-
-export async function watchTransfers(signal) {
-  while (!signal.aborted) {
-    await visible();
-    try {
-      const before = new Map(board.transfers.map((t) => [t.number, t.state]));
-      Object.assign(board, await get(`transfers?seen=${board.version}`, signal), { offline: false });
-      for (const t of board.transfers) {
-        if (t.state === "running") t.rate = rateOf(t);
-        else samples.delete(t.number);
-        if (before.get(t.number) === "running" && t.state === "done") toast(`${t.sending ? "Handed off" : "Received"}: ${t.heading}`);
-        if (before.get(t.number) === "running" && t.state === "failed") toast(`Failed: ${t.heading}`);
-      }
-    } catch {
-      Object.assign(board, { version: 0, offline: true });
-      await pause(1000);
-    }
-    emit("transfers");
-  }
-}
+// The states of a transfer that can't go on, with a badge and the words for a receive and a send.
+const endings = {
+  cancelled: ["Cancelled", "The sender has cancelled this delivery.", "This delivery was cancelled. To send these files after all, make a new one."],
+  expired: ["Expired", "The relays no longer keep this delivery.", "The relays no longer keep this delivery."],
+  revoked: ["Revoked", "The sender has taken you off this delivery."],
+  replaced: ["Replaced", "Another download has taken its place."],
+};
 
 function summary(t) {
   const amount = t.total > 0 ? `${size(t.done)} of ${size(t.total)}` : "";
-  const parts = (...all) => all.filter(Boolean).join(" · ");
   if (t.state === "queued") return "Waiting for another transfer to finish";
   if (t.state === "running") {
     const moving = t.rate > 0 && !t.waiting;
-    return parts(sentence(t.phase || "starting"), amount, moving && `${size(t.rate)}/s`,
-      moving && t.total > t.done && `${duration((t.total - t.done) / t.rate)} left`, t.waiting && `waiting: ${t.waiting}`);
+    return parts(sentence(t.phase || "starting"), amount, moving && `${size(t.rate)}/s`, moving && t.total > t.done && `${duration((t.total - t.done) / t.rate)} left`);
   }
-  if (t.state === "cancelled") return "This delivery was cancelled. To send these files after all, make a new one.";
-  if (t.state !== "done") return parts(amount, "Resuming keeps what was done");
+  if (isIdle(t)) return t.done > 0 || t.state === "stopped" ? parts(amount, "Resuming keeps what was done") : "";
+  if (t.state !== "done") return endings[t.state][t.sending ? 2 : 1];
   if (t.outcome.repeated) return `The same ${size(t.outcome.bytes)} are already in custody for the same people. It is safe to go offline.`;
   if (t.sending) return `Handed off ${size(t.outcome.bytes)}. It is safe to go offline.`;
   return `Verified ${size(t.outcome.bytes)}. ${t.outcome.partial ? "That is only a part, so you have not signed for it." : "Your receipt is on record."}`;
 }
 
-const badges = { queued: ["quiet", "Queued"], stopped: ["warn", "Stopped"], failed: ["bad", "Failed"], done: ["good", "Done"], cancelled: ["quiet", "Cancelled"] };
+function stateBadge(t) {
+  if (t.outcome?.partial) return badge("info", "Part saved");
+  if (endings[t.state]) return badge("quiet", endings[t.state][0]);
+  return t.state !== "running" && badge(...{ queued: ["quiet", "Queued"], stopped: ["warn", "Stopped"], failed: ["bad", "Failed"], done: ["good", "Done"] }[t.state]);
+}
+
+function tools(t) {
+  const steer = (action, body) => post(`transfers/${t.number}/${action}`, body);
+  const act = (label, work, key = label, spec = ".small") => button(spec, label, async () => {
+    try { await work(); } catch (error) { toast(error.message); }
+  }, { "data-key": key, disabled: board.offline });
+  const speed = () => ask({ title: "Change the speed limit", verb: "Change", content: limitField(t.limit), submit: (values) => steer("limit", values) });
+  const discard = () => ask({
+    title: "Delete the partial download?", verb: "Delete", tone: ".danger", submit: () => steer("discard"),
+    content: h("p", "This frees the space that the unfinished download takes in ", h("bdi", t.place), ". Files that have arrived whole under their own names stay."),
+  });
+  if (isActive(t)) return [act("Speed", speed), act("Stop", () => steer("stop"), "steer")];
+  return [
+    t.state === "done" && t.links > 0 && act(t.links > 1 ? `Get the ${t.links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
+    isIdle(t) && t.problem?.remedy === "overwrite" && act("Replace them", () => steer("overwrite")),
+    isIdle(t) && act("Resume", () => steer("resume"), "steer"),
+    (isIdle(t) || (t.sending && t.terms && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
+    t.leftover && act("Delete partial data", discard),
+    act("Remove", () => steer("remove")),
+  ];
+}
 
 function build(t) {
-  const act = (label, action, key) => button(".small", label, () => post(`transfers/${t.number}/${action}`).catch((error) => toast(error.message)), { "data-key": key });
-  const active = t.state === "running" || t.state === "queued";
-  const unfinished = t.state !== "done" && t.state !== "cancelled";
-  const title = h("bdi", t.heading);
+  const title = h("bdi", t.heading), unfinished = isActive(t) || isIdle(t);
   return [
     h(".disc", icon(t.sending ? "up" : "down")),
     h(".body",
-      h(".line", h("strong", t.delivery ? h("a", { href: `#/${t.sending ? "sent" : "inbox"}/${t.delivery}`, "data-key": "link" }, title) : title),
-        badges[t.state] && badge(...badges[t.state])),
-      h("small", `${t.sending ? "From" : "To"} ${t.outcome?.path ?? t.place}`),
+      h(".line", h("strong", t.delivery ? h("a", { href: `#/${t.sending ? "sent" : "inbox"}/${t.delivery}`, "data-key": "link" }, title) : title), stateBadge(t)),
+      t.to && h("p.to", "To ", h("bdi", some(t.to, t.named, 5))),
+      h("small", parts(`${t.sending ? "From" : "Into"} ${t.outcome?.path ?? t.place}`, unfinished && (t.limit ? `at most ${size(t.limit)}/s` : "no speed limit"))),
       unfinished && h("progress", { max: 1, "aria-label": "Progress" }),
       h("p.summary"),
+      t.state === "running" && t.waiting && notice(h("p", h("strong", "Held up. "), "What is done is kept, and baton keeps trying by itself."), cause(t.waiting)),
       t.problem && problem(t.problem),
       t.warnings && h("details.warnings", h("summary", count(t.warnings.length, "warning")), h("ul", t.warnings.map((w) => h("li", w))))),
-    h(".tools", active ? act("Stop", "stop", "steer") : [unfinished && act("Resume", "resume", "steer"), act("Remove", "remove", "remove")]),
+    h(".tools", tools(t)),
   ];
 }
 
@@ -82,10 +85,11 @@ export function transferList(signal, wanted, none) {
     const shown = board.transfers.filter(wanted);
     for (const t of shown) {
       const row = rows.get(t.number) ?? rows.set(t.number, { el: h("article.transfer") }).get(t.number);
-      const shape = `${t.state} ${t.delivery} ${t.warnings?.length}`;
+      const shape = [t.state, t.delivery, t.warnings?.length, t.limit, t.leftover, Boolean(t.waiting), board.offline].join();
       if (row.shape !== shape) fill(row.el, build(t)).dataset.state = t.state;
       row.shape = shape;
       row.el.querySelector(".summary").textContent = summary(t);
+      row.el.querySelector(".cause p")?.replaceChildren(t.waiting);
       const bar = row.el.querySelector("progress");
       if (t.state === "running" && t.total === 0) bar.removeAttribute("value");
       else if (bar) bar.value = t.total > 0 ? t.done / t.total : 0;
@@ -99,7 +103,11 @@ export function transferList(signal, wanted, none) {
   return el;
 }
 
-export const transfersView = (signal) => [
-  h("header.top", h("", h("h1", "Transfers"), h("p.dim", "They go on when you close this page, for as long as baton ui runs."))),
-  transferList(signal, () => true, empty("No transfers", "What you send or receive on this page shows here.")),
-];
+export function transfersView(signal) {
+  // Reading the records makes baton close the rows whose deliveries have ended or arrived.
+  repeat(signal, 4000, () => me.id && board.transfers.some((t) => isIdle(t) && t.delivery) ? get("deliveries", signal).catch(() => false) : null);
+  return [
+    h("header.top", h("", h("h1", "Transfers"), h("p.dim", "They go on when you close this page, for as long as baton ui runs."))),
+    transferList(signal, () => true, empty("No transfers", "What you send or receive on this page shows here.")),
+  ];
+}

@@ -1,0 +1,84 @@
+package web
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"baton"
+	"baton/internal/core/fault"
+)
+
+type edit struct {
+	To      houses        `json:"to"`
+	Expires *seconds      `json:"expires"` // from now; nil leaves it
+	Keep    *seconds      `json:"keep"`
+	Holders baton.Holders `json:"holders"`
+}
+
+// An edited is a delivery after a change, with what the change could not do.
+type edited struct {
+	card
+	Warnings []string `json:"warnings"`
+}
+
+func (s *server) edit(ctx context.Context, id baton.DeliveryID, r *http.Request) (result edited, _ error) {
+	asked, err := body[edit](r)
+	if err != nil {
+		return result, err
+	}
+	warn := func(message string) { result.Warnings = append(result.Warnings, message) }
+	status, err := observed(ctx, warn, func(ctx context.Context) (baton.Status, error) {
+		return asked.apply(ctx, s.client(), id.String(), r.PathValue("change"))
+	})
+	result.card = s.cardOf(status)
+	return result, err
+}
+
+func (e edit) apply(ctx context.Context, client *baton.Client, id, change string) (baton.Status, error) {
+	switch change {
+	case "cancel":
+		return client.Cancel(ctx, id)
+	case "terms":
+		if e.Expires == nil && e.Keep == nil {
+			return client.Status(ctx, id)
+		}
+		return client.SetTerms(ctx, id, baton.Terms{Expires: e.Expires.optional(), Keep: e.Keep.optional()})
+	case "add":
+		status, _, err := client.Add(ctx, id, e.To.who())
+		return status, err
+	case "revoke":
+		return client.Revoke(ctx, id, e.To.who())
+	case "widen":
+		return client.Widen(ctx, id, e.Holders)
+	}
+	return baton.Status{}, fault.NotFound.Errorf("there is no such change")
+}
+
+func (s *seconds) optional() *time.Duration {
+	if s == nil {
+		return nil
+	}
+	return new(s.duration())
+}
+
+// links returns a delivery's good links, or those of them that the body names. It issues none.
+func (s *server) links(ctx context.Context, id baton.DeliveryID, r *http.Request) ([]baton.Link, error) {
+	asked, err := body[houses](r)
+	if err != nil {
+		return nil, err
+	}
+	status, err := s.client().Status(ctx, id.String())
+	var good baton.Who
+	for _, to := range status.Recipients {
+		if to.Link && !to.Revoked && (asked.Links == nil || slices.ContainsFunc(asked.Links, func(name string) bool { return fold(name) == fold(to.Name) })) {
+			good.Links = append(good.Links, to.Name)
+		}
+	}
+	if good.Links == nil || status.Released {
+		return []baton.Link{}, err
+	}
+	_, links, err := s.client().Add(ctx, id.String(), good)
+	return links, err
+}

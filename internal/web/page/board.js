@@ -1,0 +1,49 @@
+// Follows the sends and receives that baton runs.
+import { emit, get, pause, visible } from "./api.js";
+import { toast } from "./dom.js";
+
+export const board = { version: 0, transfers: [], offline: false };
+
+export const isActive = (t) => t.state === "running" || t.state === "queued";
+
+export const isIdle = (t) => t.state === "stopped" || t.state === "failed";
+
+export const transfersOf = (id) => board.transfers.filter((t) => t.delivery === id);
+
+export const uploadOf = (id) => transfersOf(id).find((t) => t.sending);
+
+const samples = new Map(); // the last ten seconds of each running transfer
+
+function rateOf(t) {
+  const now = performance.now();
+  const recent = (samples.get(t.number) ?? []).filter((s) => s.phase === t.phase && s.done <= t.done && now - s.at < 10_000);
+  // The first step is left out: a resumed transfer jumps to where it had stopped.
+  if (t.done > 0) recent.push({ at: now, phase: t.phase, done: t.done });
+  samples.set(t.number, recent);
+  return recent.length > 2 ? (t.done - recent[0].done) / ((now - recent[0].at) / 1000) : 0;
+}
+
+function announce(t) {
+  if (t.state === "failed") toast(`Failed: ${t.heading}`);
+  if (t.state === "done") toast(`${t.sending ? "Handed off" : t.outcome.partial ? "Saved a part of" : "Received"}: ${t.heading}`);
+}
+
+export async function watchTransfers(signal) {
+  while (!signal.aborted) {
+    await visible();
+    try {
+      const before = new Map(board.transfers.map((t) => [t.number, t.state]));
+      Object.assign(board, await get(`transfers?seen=${board.version}`, signal), { offline: false });
+      for (const t of board.transfers) {
+        if (t.state === "running") t.rate = rateOf(t);
+        else samples.delete(t.number);
+        if (before.get(t.number) === "running") announce(t);
+      }
+    } catch {
+      Object.assign(board, { version: 0, offline: true });
+      for (const t of board.transfers.filter(isActive)) t.state = "stopped"; // they end with the program
+      await pause(1000);
+    }
+    emit("transfers");
+  }
+}

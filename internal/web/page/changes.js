@@ -1,0 +1,68 @@
+// The dialogs in which a sender changes a delivery.
+import { post } from "./api.js";
+import { h, notice } from "./dom.js";
+import { called } from "./format.js";
+import { ask } from "./forms.js";
+import { holdersText, regionPicker, volunteerPicker } from "./holders.js";
+import { housePicker } from "./houses.js";
+import { showLinks } from "./links.js";
+import { isPending } from "./states.js";
+import { afterLast, deletion, termFields, termsOf } from "./terms.js";
+
+// A team with no members stands for all of them.
+const house = (r, members = []) => (r.link ? { links: [r.name] } : r.team ? { teams: [{ name: r.name, members }] } : { people: [r.id] });
+
+function revoking(d, r) {
+  const others = d.recipients.filter((other) => other !== r && !other.revoked && other.state !== "revoked"), isLast = isPending(r) && others.length > 0 && !others.some(isPending);
+  return [
+    h("p", h("strong", h("bdi", called(r))), r.key_collected || r.state === "complete" ? " has collected the key and may have the files. Revoking can't take that back." : " has not collected the key so far, and will then be refused it.",
+      r.team && " All of the team's people are revoked.", r.link && " The link stops working, and you can issue a new one."),
+    isLast && afterLast(d) && notice(h("p", afterLast(d), " To name someone else, add them or keep the data longer first.")),
+  ];
+}
+
+// changes passes show the new record, and what baton warned of.
+export function changes(id, show) {
+  const change = async (name, body) => {
+    const { warnings, ...d } = await post(`deliveries/${id}/${name}`, body);
+    show(d, warnings ?? []);
+  };
+  const add = async (to) => {
+    await change("add", { to });
+    if (to.links?.length) showLinks(id, to.links);
+  };
+  return {
+    add(d) {
+      const houses = housePicker({}, new Set(d.recipients.filter((r) => r.state !== "revoked" && !r.team).map((r) => r.id)));
+      ask({ title: "Add recipients", spec: ".wide", verb: "Add", content: houses.el, submit: () => add(houses.chosen()) });
+    },
+    revoke: (d, r) => ask({
+      title: `Revoke this ${r.link ? "link" : r.team ? "team" : "recipient"}?`, verb: "Revoke", tone: ".danger",
+      content: revoking(d, r), submit: () => change("revoke", { to: house(r) }),
+    }),
+    restore: (r) => ask({
+      title: r.link ? "Issue a new link?" : "Add again?", verb: r.link ? "Issue" : "Add", submit: () => add(house(r, r.team?.map((member) => member.id))),
+      content: h("p", h("strong", h("bdi", called(r))), r.link ? " gets a new link. The old one stays revoked." : " can then receive the delivery."),
+    }),
+    terms: (d) => ask({
+      title: "Change when it is deleted", verb: "Change", submit: (values) => change("terms", termsOf(values)),
+      content: [h("p", deletion(d)), termFields(null, null), h("small", "A new deadline counts from now. Nothing is uploaded again.")],
+    }),
+    widen({ held_only_on: now }) {
+      const regions = now.regions && regionPicker("Also these regions", "", { leaveOut: now.regions }), volunteers = now.volunteers && volunteerPicker("Also these volunteers");
+      ask({
+        title: "Allow more relays", verb: "Allow",
+        content: [h("p", "It is held only on relays ", h("bdi", holdersText(now)), ". What you allow here can't be taken back, and shows in the proof."), regions?.el, volunteers?.el],
+        submit() {
+          const holders = { regions: regions?.chosen(), volunteers: volunteers?.chosen() };
+          if (!holdersText(holders)) throw new Error("Choose what to allow.");
+          return change("widen", { holders });
+        },
+      });
+    },
+    cancel: () => ask({
+      title: "Cancel this delivery?", verb: "Cancel the delivery", tone: ".danger", submit: () => change("cancel"),
+      content: h("p", "The relays delete it, and nobody else can receive it. This can't be undone. The record stays."),
+    }),
+  };
+}

@@ -1,0 +1,49 @@
+// Picks who gets a delivery: contacts, teams and links.
+import { me } from "./api.js";
+import { button, fill, h, icon } from "./dom.js";
+import { lines, shortID, some } from "./format.js";
+import { ask, field, group, input, textarea } from "./forms.js";
+import { peoplePicker } from "./people.js";
+
+const nameOf = (who) => Object.keys(me.contacts).find((name) => me.contacts[name] === who) ?? (who.length > 40 ? shortID(who) : who);
+
+function teamPicker(initial) {
+  const teams = new Map(initial.map(({ name, members }) => [name, members])), list = h(".chosen");
+  const draw = () => fill(list, [...teams].map(([name, members]) => h(".bar",
+    h("span", h("strong", h("bdi", name)), " ", h("bdi.dim", some(members.map(nameOf), members.length, 8))),
+    button(".small.plain.dim", icon("close"), () => { teams.delete(name); draw(); }, { "aria-label": `Remove ${name}` }))));
+  function add() {
+    const members = peoplePicker();
+    ask({
+      title: "Add a team", verb: "Add the team",
+      content: [field("Name of the house", input("team", "", { required: true })), group("Its people", members.el, "Each can download it, and the first to finish signs for the house.")],
+      submit({ team }) {
+        if (teams.has(team.trim())) throw new Error("There is a team of that name already.");
+        if (members.chosen().length === 0) throw new Error("Choose at least one person.");
+        teams.set(team.trim(), members.chosen());
+        draw();
+      },
+    });
+  }
+  draw();
+  return {
+    el: group("Teams", [list, h("", button(".small", [icon("plus"), "Add a team"], add))], "Any one of a team's people signs for it."),
+    chosen: () => [...teams].map(([name, members]) => ({ name, members })),
+  };
+}
+
+// housePicker's chosen() returns { people, teams, links }.
+export function housePicker(initial = {}, leaveOut) {
+  const people = peoplePicker({ ticked: initial.people ?? [], leaveOut }), teams = teamPicker(initial.teams ?? []);
+  const links = textarea("links", initial.links?.join("\n"), { rows: 3, placeholder: "One name a line, such as North Post" });
+  return {
+    el: h(".columns.broad", group("Contacts", people.el), h(".stack",
+      field("By link", links, "For houses that have not joined. After the upload you get a link for each, to pass on."), teams.el)),
+    refresh: people.refresh,
+    chosen() {
+      const who = { people: people.chosen(), teams: teams.chosen(), links: lines(links.value) };
+      if (Object.values(who).flat().length === 0) throw new Error("Choose at least one recipient.");
+      return who;
+    },
+  };
+}

@@ -1,0 +1,56 @@
+// The houses that a delivery names, and where each stands.
+import { me } from "./api.js";
+import { button, card, empty, h, icon, paged, searchBox, table } from "./dom.js";
+import { called, fold, shortID, some, when } from "./format.js";
+import { showLinks } from "./links.js";
+import { isOpen, isPending, recipientBadge } from "./states.js";
+
+// about says who stands behind a line.
+function about(r) {
+  const admitted = r.member && r.member !== called(r) && `admitted as ${r.member}`;
+  if (r.team) {
+    const signer = r.state === "complete" && r.team.find((member) => member.id === r.id);
+    return h("small", h("bdi", `Team of ${some(r.team.filter((member) => !member.revoked || r.revoked).map(called), undefined, 6)}${signer ? `; ${called(signer)} signed` : ""}`));
+  }
+  if (r.link) return h("small", r.owner ? ["Link, used by ", h("code", { title: r.owner }, r.owner), admitted && h("bdi", `, ${admitted}`)] : "Link");
+  return (admitted || !r.name) && h("small", h("bdi", admitted || (r.member ? `Not a contact: ${shortID(r.id)}` : "Not a contact")));
+}
+
+export function recipientsCard(edit) {
+  let d, filter = "";
+  const mayEdit = () => d.from === me.id && d.handed_off && isOpen(d);
+  const isGood = (r) => !r.revoked && r.state !== "revoked";
+  function actions(r) {
+    const act = (label, onclick, name = label) => button(".small.plain", label, onclick, { "data-key": `${label} ${r.id}`, "aria-label": `${name} ${called(r)}` });
+    if (isGood(r)) return [r.link && isPending(r) && act("Show link", () => showLinks(d.delivery, [r.name]), "Show the link for"), (r.link || isPending(r)) && act("Revoke", () => edit.revoke(d, r))];
+    if (r.link) {
+      const issued = d.recipients.filter((other) => other.link && other.name === r.name);
+      return !issued.some(isGood) && issued.at(-1) === r && act("Reissue", () => edit.restore(r));
+    }
+    return r.state === "revoked" && act("Add again", () => edit.restore(r));
+  }
+  const row = (r) => h("tr",
+    h("td", h("bdi", { title: r.id }, r.id === me.id && !r.team && !r.link ? "You" : called(r)), about(r)),
+    h("td", recipientBadge(d, r), r.state !== "waiting" && h("small", when(r.time)),
+      r.state === "complete" ? r.revoked && h("small", "revoked") : r.key_collected && h("small", "has the key"), r.withdrawn && h("small", "left the network")),
+    h("td.end", h(".tools", mayEdit() && actions(r))));
+  const rows = paged(50, (page) => (page.length > 0 ? table(".recipients", ["Recipient", "Status", ""], page.map(row)) : empty("Nobody", filter ? "No recipient matches." : "Recipients are named once the upload is whole.")));
+  const words = (r) => [r, ...(r.team ?? [])].flatMap(({ name, member, id }) => [name, member, id]).join(" ");
+  const draw = () => rows.show(d.recipients.filter((r) => fold(`${words(r)} ${recipientBadge(d, r).textContent}`).includes(filter)));
+  const search = h(".pad.tight", searchBox("Search by name or status", (text) => { filter = fold(text); draw(); }));
+  const links = button(".small", [icon("link"), "Links"], () => showLinks(d.delivery), { "data-key": "links" });
+  const add = button(".small", [icon("plus"), "Add"], () => edit.add(d), { "data-key": "add" });
+  const foot = h("p.foot");
+  return {
+    el: card("Recipients", [links, add], search, rows.el, foot),
+    show(now) {
+      d = now;
+      add.hidden = !mayEdit();
+      links.hidden = !mayEdit() || !d.recipients.some((r) => r.link && isGood(r));
+      search.hidden = d.recipients.length <= 10;
+      foot.textContent = (d.partial ? "You see only your own line. " : "") +
+        (d.times_claimed ? "Times are by each signer's own clock." : "The record nodes date each receipt. Other times are by each signer's own clock.");
+      draw();
+    },
+  };
+}

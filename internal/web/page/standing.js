@@ -1,0 +1,52 @@
+// The three things that a coordinator asks of a delivery: is it safe, whom does it wait for, and when does it go.
+import { me } from "./api.js";
+import { isActive, uploadOf } from "./board.js";
+import { button, h } from "./dom.js";
+import { called, some } from "./format.js";
+import { holdersText } from "./holders.js";
+import { isHeld, isOpen, isPending } from "./states.js";
+import { deletion } from "./terms.js";
+import { verdictBadge } from "./verdicts.js";
+
+const meanings = {
+  safe: "The relays hold every copy, and can't read it. The sender can be offline.",
+  short: "It can be received. Some copies are missing, and the relays make new ones.",
+  endangered: "It can be received now, but parts would not outlast the loss of another relay.",
+  lost: "Parts of it can't be read. Unless their relays return, it must be sent again.",
+  unknown: "The relays could not be asked in time. This page keeps trying.",
+};
+
+function safety(d, verdict, upload) {
+  if (d.state === "uploading") {
+    return upload && isActive(upload) ? "Not yet. Stay online until the upload has ended." : "Not yet: the upload has not ended, and nobody can receive it before that.";
+  }
+  if (!isHeld(d)) return d.state === "delivered" ? "It has arrived, and the receipts are on record." : "It can no longer be received.";
+  if (!meanings[verdict]) return h("span.dim", "Asking the relays…");
+  const only = holdersText(d.held_only_on), cramped = only && (verdict === "short" || verdict === "endangered");
+  return [verdictBadge(verdict), " ", meanings[verdict], cramped && [" It may be held only ", h("bdi", only), ". If too few relays are left there, it stays so until the sender allows more."]];
+}
+
+function waiting(d, upload) {
+  if (d.state === "uploading") return ["The upload", upload?.to && [", and then ", h("bdi", some(upload.to, upload.named))], "."];
+  if (d.from !== me.id) {
+    if (d.my_state === "complete") return "Nothing from you: you have signed.";
+    if (!isHeld(d)) return "Nothing from you.";
+    return d.recipients.some((r) => r.team && r.state === "complete") ? "Nothing from you: your team has signed." : "You. Receiving all of it signs for it.";
+  }
+  const pending = d.recipients.filter(isPending), names = h("bdi", some(pending.map(called), undefined, 5));
+  const unused = pending.filter((r) => r.link && !r.owner).length;
+  if (pending.length === 0) return d.named > 0 ? "Nobody. All have signed." : "Nobody is named.";
+  if (!isOpen(d)) return ["Nobody any more. ", names, " did not sign."];
+  return [names, ".", unused > 0 && ` ${unused === 1 ? "One link is" : `${unused.toLocaleString()} links are`} not used yet.`];
+}
+
+// standing has the sender's buttons if it is given edit.
+export function standing(d, verdict, edit) {
+  const upload = uploadOf(d.delivery), may = edit && isHeld(d);
+  const part = (name, text, tool) => h("", h("dt", name), h("dd", h("p", text), tool));
+  const inDanger = verdict === "short" || verdict === "endangered" || verdict === "lost";
+  return h("dl.card.standing",
+    part(edit ? "Is it safe?" : "On the relays", safety(d, verdict, upload), may && d.held_only_on && button(inDanger ? ".small.primary" : ".small", "Allow more relays", () => edit.widen(d))),
+    part("Waiting for", waiting(d, upload)),
+    part("When the data goes", deletion(d, upload), may && button(".small", "Change", () => edit.terms(d), { "aria-label": "Change when it is deleted" })));
+}

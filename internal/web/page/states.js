@@ -1,0 +1,44 @@
+// Where a delivery and its recipients stand, in a word.
+import { isActive, uploadOf } from "./board.js";
+import { badge } from "./dom.js";
+
+export const isOpen = (d) => !d.released && d.state !== "cancelled" && d.state !== "expired";
+
+// isHeld reports whether the relays are meant to hold it for this user.
+export const isHeld = (d) => Boolean(d.handed_off) && isOpen(d) && d.my_state !== "revoked";
+
+export const canReceive = (d) => Boolean(d.my_state) && isHeld(d);
+
+export const isPending = (r) => r.state !== "complete" && r.state !== "revoked";
+
+// The record can't tell an upload that goes on from one that has stopped.
+function uploadBadge(d) {
+  const upload = uploadOf(d.delivery);
+  return badge("warn", !upload ? "Not handed off" : isActive(upload) ? "Uploading" : "Upload stopped");
+}
+
+export const deliveryBadge = (d) => d.state === "uploading" ? uploadBadge(d) : badge(...{
+  in_custody: ["info", "Awaiting receipts"],
+  delivered: ["good", "Delivered"],
+  cancelled: ["quiet", "Cancelled"],
+  expired: ["quiet", "Expired"],
+}[d.state]);
+
+// inboxBadge says where a delivery stands for this user as its recipient.
+export function inboxBadge(d) {
+  if (d.my_state === "complete") return badge("good", "Received");
+  if (d.my_state === "revoked") return badge("quiet", "Revoked");
+  if (!canReceive(d)) return deliveryBadge(d);
+  return badge(...{ waiting: ["info", "Ready"], receiving: ["warn", "Not signed yet"], failed: ["bad", "Failed"] }[d.my_state]);
+}
+
+export function recipientBadge(d, r) {
+  if (isPending(r) && !isOpen(d)) return badge("quiet", "Did not sign");
+  return badge(...{
+    waiting: ["quiet", r.link && !r.owner ? "Link not used" : "Waiting"],
+    receiving: r.stalled ? ["warn", r.percent > 0 ? `Stopped at ${r.percent}%` : "Opened"] : ["info", r.percent > 0 ? `Has ${r.percent}%` : "Opened"],
+    complete: ["good", "Signed"],
+    failed: ["bad", "Failed"],
+    revoked: ["quiet", "Revoked"],
+  }[r.state]);
+}

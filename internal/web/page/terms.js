@@ -1,0 +1,48 @@
+// When the relays delete a delivery: the fields that choose it, and the words that tell it.
+import { duration, when } from "./format.js";
+import { choice, field } from "./forms.js";
+
+const day = 86400;
+
+// A term of over a century is how the record says "until it is cancelled".
+const endless = (seconds) => seconds > 100 * 365 * day;
+
+// termFields offers what is not among the usual choices too. A term of null stays as it is.
+export function termFields(keep, expires) {
+  const options = (chosen, days, label) => Object.fromEntries([
+    ...(chosen === null ? [["Leave as it is", ""]] : []),
+    ...[...days.map((n) => n * day), ...(chosen === null ? [] : [chosen])].map((seconds) => [label(seconds), String(seconds)])]);
+  const select = (name, chosen, days, label) => choice(name, options(chosen, days, label), String(chosen ?? ""));
+  return [
+    field("Once all have signed", select("keep", keep, [0, 1, 7, 30], (seconds) => (seconds ? `Keep for ${duration(seconds)}` : "Delete at once"))),
+    field("Delete at the latest", select("expires", expires, [0, 1, 3, 7, 14, 30, 90], (seconds) => (seconds ? `In ${duration(seconds)}` : "No deadline")),
+      "Also if some have not signed."),
+  ];
+}
+
+export const termsOf = ({ keep, expires }) => ({ keep: keep === "" ? null : Number(keep), expires: expires === "" ? null : Number(expires) });
+
+function planned(keep, deadline) {
+  if (endless(keep)) return deadline ? `The relays delete it ${deadline}.` : "The relays keep it until the sender cancels it.";
+  const signed = keep > 0 ? `${duration(keep)} after the last recipient signs` : "as soon as the last recipient signs";
+  return `The relays delete it ${signed}${deadline ? `, and at the latest ${deadline}.` : ". There is no deadline for that."}`;
+}
+
+// deletion says when the data goes. The terms of an upload are not on record yet.
+export function deletion(d, upload) {
+  if (d.state === "cancelled") return "It was cancelled, so the relays delete it. The record stays.";
+  if (d.state === "expired") return "Its deadline has passed, so the relays delete it. The record stays.";
+  if (d.released) return "All have signed, so the relays no longer keep it. The record stays.";
+  if (d.kept_until) return `The relays delete it on ${when(d.kept_until)}.`;
+  if (d.handed_off) return planned(d.keep_seconds, d.expires && `on ${when(d.expires)}`);
+  if (upload?.terms) return planned(upload.terms.keep, upload.terms.expires && `${duration(upload.terms.expires)} after the handoff`);
+  return "That is set at the handoff. The relays drop an upload that is left unfinished.";
+}
+
+// afterLast says what the end of the last wait does to the data.
+export function afterLast(d) {
+  if (endless(d.keep_seconds)) return "";
+  const signed = d.recipients.filter((r) => r.state === "complete" && !r.revoked).map((r) => Date.parse(r.time));
+  const end = Math.min(Math.max(...signed) + 1000 * d.keep_seconds, Date.parse(d.expires) || Infinity);
+  return `Everyone else has signed, so the relays then delete the data ${d.keep_seconds > 0 && end > Date.now() ? `on ${when(end)}` : "at once"}.`;
+}

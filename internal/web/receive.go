@@ -1,0 +1,88 @@
+package web
+
+import (
+	"cmp"
+	"context"
+
+	"baton"
+	"baton/internal/core/fault"
+)
+
+// A destination has the fields of every receive.
+type destination struct {
+	form
+	Place     place `json:"place"`
+	Overwrite bool  `json:"overwrite"`
+}
+
+func (d destination) job() (job, error) {
+	limit, badLimit := parseLimit(d.Limit)
+	path, err := d.Place.path()
+	return job{Path: []byte(path), Limit: limit, Receive: &receiveJob{Overwrite: d.Overwrite}}, cmp.Or(badLimit, err)
+}
+
+type receiveForm struct {
+	destination
+	Delivery baton.DeliveryID `json:"delivery"`
+	Runs     [][2]int         `json:"runs"` // of the chosen entries; nil means all
+}
+
+// receive queues a receive. One that replaces another gets the same files.
+func (s *server) receive(ctx context.Context, f receiveForm) (transferView, error) {
+	j, err := f.job()
+	if err != nil {
+		return transferView{}, err
+	}
+	if j.Receive.Delivery = f.Delivery; f.Replaces != 0 {
+		earlier, err := s.transfers.job(f.Replaces)
+		if err != nil || earlier.Receive == nil {
+			return transferView{}, errGone
+		}
+		j.Receive.Delivery, j.Receive.Entries = earlier.Receive.Delivery, earlier.Receive.Entries
+	}
+	return query(ctx, func(ctx context.Context) (transferView, error) {
+		if f.Runs != nil {
+			t, err := s.shelf.get(ctx, s.client(), f.Delivery)
+			if err != nil {
+				return transferView{}, err
+			}
+			if j.Receive.Entries = t.within(f.Runs); len(j.Receive.Entries) == 0 {
+				return transferView{}, fault.Usage.Errorf("no file is chosen")
+			}
+		}
+		return s.queueReceive(ctx, j, f.Replaces)
+	})
+}
+
+type linkForm struct {
+	destination
+	Link string `json:"link"`
+}
+
+// receiveByLink uses the link, and queues a receive that has only the delivery's id.
+func (s *server) receiveByLink(ctx context.Context, f linkForm) (transferView, error) {
+	j, err := f.job()
+	if err != nil {
+		return transferView{}, err
+	}
+	return query(ctx, func(ctx context.Context) (transferView, error) {
+		if j.Receive.Delivery, err = s.claim(ctx, f.Link); err != nil {
+			return transferView{}, err
+		}
+		return s.queueReceive(ctx, j, 0)
+	})
+}
+
+func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transferView, error) {
+	id := j.Receive.Delivery
+	status, err := s.client().Status(ctx, id.String())
+	if err != nil {
+		return transferView{}, err
+	}
+	j.Receive.Signed = status.Mine == baton.Complete
+	if s.client().Label(id) == (baton.Label{}) {
+		_, _ = s.shelf.get(ctx, s.client(), id) // for the title: the receive itself says what is wrong
+	}
+	heading := cmp.Or(s.client().Label(id).Heading(), "Delivery "+id.Short())
+	return s.transfers.add(j, transferView{Heading: heading, Place: placeOf(string(j.Path)).Text, Delivery: id.String()}, replaces)
+}

@@ -1,0 +1,59 @@
+package web
+
+import (
+	"context"
+	"net/http"
+	"sync"
+
+	"baton"
+	"baton/internal/core/fault"
+)
+
+// A seat is the user's client. In an empty home there is none until a link is pasted.
+type seat struct {
+	dir string
+
+	mu   sync.Mutex
+	user *baton.Client
+}
+
+func (s *seat) client() *baton.Client {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.user
+}
+
+// visit makes a guest's home for the network of link, unless there is a home.
+func (s *seat) visit(link string) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.user == nil {
+		s.user, err = baton.Visit(s.dir, link)
+	}
+	return err
+}
+
+func (s *seat) close() {
+	if client := s.client(); client != nil {
+		client.Close()
+	}
+}
+
+// taken passes requests on once there is a client.
+func (s *seat) taken(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.client() == nil {
+			refuse(w, fault.Usage.Errorf("this computer knows no network yet: paste a link first"))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// claim makes the user the owner of link.
+func (s *seat) claim(ctx context.Context, link string) (baton.DeliveryID, error) {
+	if err := s.visit(link); err != nil {
+		return baton.DeliveryID{}, err
+	}
+	return s.client().UseLink(ctx, link)
+}

@@ -1,0 +1,134 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"baton"
+	"baton/internal/core/fault"
+	"baton/internal/mech/label"
+)
+
+// contents are the fields that decide which files go.
+type contents struct {
+	Places   []place        `json:"places"`
+	Name     string         `json:"name"`
+	Exclude  []string       `json:"exclude,omitempty"`
+	Symlinks baton.Symlinks `json:"symlinks"`
+}
+
+func (c contents) job() (job, error) {
+	var paths [][]byte
+	for _, p := range c.Places {
+		path, err := p.path()
+		if err != nil {
+			return job{}, err
+		}
+		if _, err := os.Stat(path); err != nil {
+			return job{}, fault.Local.Wrap(err)
+		}
+		paths = append(paths, []byte(path))
+	}
+	if len(paths) == 0 {
+		return job{}, errNoPlace
+	}
+	return job{Path: paths[0], Send: &sendJob{More: paths[1:], Name: c.Name, Exclude: c.Exclude, Symlinks: c.Symlinks}}, nil
+}
+
+type tally struct {
+	Files int   `json:"files"`
+	Bytes int64 `json:"bytes"`
+}
+
+// preview counts what would go.
+func (s *server) preview(ctx context.Context, c contents) (tally, error) {
+	if len(c.Places) > 1 {
+		c.Name = cmp.Or(c.Name, "delivery") // the user may not have got that far
+	}
+	j, err := c.job()
+	if err != nil {
+		return tally{}, err
+	}
+	list, err := s.client().DryRun(ctx, j.sendOptions())
+	if err != nil {
+		return tally{}, err
+	}
+	all := newTree(list).spans[0]
+	return tally{all.Files, all.Bytes}, nil
+}
+
+// seconds are a term as the page counts it.
+type seconds float64
+
+func (s seconds) duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+type terms struct {
+	Expires seconds `json:"expires"`
+	Keep    seconds `json:"keep"`
+}
+
+func (s *sendJob) terms() terms {
+	return terms{seconds(s.Expires.Seconds()), seconds(s.Keep.Seconds())}
+}
+
+type sendForm struct {
+	form
+	contents
+	terms
+	To      houses        `json:"to"`
+	Title   string        `json:"title"`
+	Note    string        `json:"note"`
+	Holders baton.Holders `json:"holders"`
+	Copies  int           `json:"copies"`
+	Again   bool          `json:"again"`
+}
+
+// send queues a send, unless the form has a fault that shows at once.
+func (s *server) send(_ context.Context, f sendForm) (transferView, error) {
+	j, err := f.job()
+	if err != nil {
+		return transferView{}, err
+	}
+	if j.Limit, err = parseLimit(f.Limit); err != nil {
+		return transferView{}, err
+	}
+	send := j.Send
+	send.Title, send.Note, send.Holders, send.Copies, send.Again = f.Title, f.Note, f.Holders, f.Copies, f.Again
+	send.Expires, send.Keep = f.Expires.duration(), f.Keep.duration()
+	contacts, err := s.client().Contacts()
+	if err = cmp.Or(err, f.To.fix(send, s.client()), j.sendOptions().Check()); err != nil {
+		return transferView{}, err
+	}
+	names := send.names(contacts)
+	row := transferView{
+		Sending: true, Heading: j.label().Heading(), Place: placeOf(string(j.Path)).Text,
+		To: names[:min(len(names), shownNames)], Named: len(names), Links: len(send.ToLinks),
+	}
+	if len(send.More) > 0 {
+		row.Place += fmt.Sprintf(" and %d more", len(send.More))
+	}
+	return s.transfers.add(j, row, f.Replaces)
+}
+
+// shownNames is how many recipients a transfer's row names.
+const shownNames = 5
+
+func (j job) label() baton.Label {
+	return label.New(cmp.Or(j.Send.Name, string(j.Path)), j.Send.Title, j.Send.Note)
+}
+
+// sendForm returns the form that would make j.
+func (j job) sendForm() sendForm {
+	s := j.Send
+	f := sendForm{
+		contents: contents{Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks}, terms: s.terms(),
+		To: s.houses(), Title: s.Title, Note: s.Note, Holders: s.Holders, Copies: s.Copies, Again: s.Again,
+	}
+	for _, path := range j.paths() {
+		f.Places = append(f.Places, placeOf(path))
+	}
+	return f
+}

@@ -1,0 +1,98 @@
+package web
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"baton/internal/core/fault"
+)
+
+var errGone = fault.NotFound.Errorf("that transfer is no longer in the list")
+
+func transferNumber(r *http.Request) int {
+	number, _ := strconv.Atoi(r.PathValue("number")) // none has 0
+	return number
+}
+
+func (s *server) steer(r *http.Request) (none struct{}, _ error) {
+	number, action := transferNumber(r), r.PathValue("action")
+	f, err := body[form](r)
+	if err != nil {
+		return none, err
+	}
+	switch action {
+	case "limit":
+		limit, err := parseLimit(f.Limit)
+		if err != nil {
+			return none, err
+		}
+		return none, s.transfers.setLimit(number, limit)
+	case "discard":
+		j, err := s.transfers.job(number)
+		if err == nil && j.Receive != nil {
+			err = s.client().DiscardPartial(j.Receive.Delivery, string(j.Path))
+		}
+		if err != nil {
+			return none, err
+		}
+		action = "remove"
+	}
+	return none, s.transfers.steer(number, action)
+}
+
+func (ts *transfers) find(number int) (*transfer, error) {
+	i := slices.IndexFunc(ts.list, func(t *transfer) bool { return t.Number == number })
+	if i < 0 {
+		return nil, errGone
+	}
+	return ts.list[i], nil
+}
+
+func (ts *transfers) job(number int) (job, error) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	t, err := ts.find(number)
+	if err != nil {
+		return job{}, err
+	}
+	return t.Job, nil
+}
+
+// steer stops, resumes or removes a transfer, or lets a receive overwrite.
+func (ts *transfers) steer(number int, action string) error {
+	return ts.update(func() (*transfer, error) {
+		t, err := ts.find(number)
+		switch {
+		case err != nil:
+		case action == "stop" && t.State == running:
+			t.cancel(context.Canceled)
+		case action == "stop" && t.State == queued:
+			t.State = stopped
+		case action == "resume":
+			t.resume()
+		case action == "overwrite" && t.State.idle() && t.Job.Receive != nil:
+			t.Job.Receive = new(*t.Job.Receive) // others may be reading it
+			t.Job.Receive.Overwrite = true
+			t.resume()
+		case action == "remove" && t.State != running:
+			ts.drop(func(other *transfer) bool { return other == t })
+		default:
+			err = fault.Usage.Errorf("a transfer that is %s does not allow that", t.State)
+		}
+		return t, err
+	})
+}
+
+func (ts *transfers) setLimit(number int, limit int64) error {
+	return ts.update(func() (*transfer, error) {
+		t, err := ts.find(number)
+		if err == nil {
+			j := t.Job
+			j.Limit = limit
+			t.change(j)
+		}
+		return t, err
+	})
+}
