@@ -1,8 +1,7 @@
 # The web page
 
 The page can read and write any file of its user, so the first question was who else could drive
-it. The second was how to stay quick with 172,800 files and 33,000 lots. The current figures are in
-docs/web.md. All timings here were taken at a load average of 290 to 900 on 32 cores, and are noisy.
+it. The second was how to stay quick with 172,800 files and 33,000 lots. All timings here were taken at a load average of 290 to 900 on 32 cores, and are noisy.
 
 ## Signing in
 
@@ -81,3 +80,56 @@ A sender can't read its own title back, since the listing's key is wrapped only 
 home therefore keeps a label for each delivery, and the report says that it is not part of the proof.
 The proof is inside the page, so the two can't be parted or mismatched. An apostrophe at the start of
 a cell is not enough for the CSV: where the separator is a semicolon, `a;=1` starts a new cell.
+
+## Speed
+
+These are from before format 2. Seconds, as medians, on one 32-core machine with 4 relays and `GOMAXPROCS=4`. Other work kept its load
+average near 300 or above, so compare within a row only. The page's times run from the click to the
+result on the screen, in headless Chromium with no GPU.
+
+```sh
+go test ./internal/e2e/page -run '^$' -bench . -benchtime 5x -timeout 0
+```
+
+| Input | Rounds | Send: command line | page | Receive: command line | page |
+|---|---|---|---|---|---|
+| 1 MB | 9 | 0.26 | 0.29 | 0.15 | 0.29 |
+| 1 GB | 5 | 3.9 | 4.5 | 2.3 | 2.1 |
+| 172,800 files, 173 MB | 2 | 4.9 | 5.3 | 8.2 | 7.6 |
+
+| On the page | |
+|---|---|
+| A folder of 172,800 files: open, next page, choose all, untick one | 0.7, 0.4, 0.9 and 0.01 s |
+| Drawing the custody of 33,000 made-up lots on 2,000 relays | 0.05 s |
+| Memory of `baton ui` with six sends of 300 MB started at once | 498 MB at the peak, 37 MB afterwards |
+
+## A coordinator's page
+
+A trial as a delivery desk found fifteen kinds of fault. Most had one of three causes.
+
+**The page showed the record's fields, and not what follows from them.** "Expires: Never" was true of
+the field and false of the data, which goes a day after the last receipt. A delivery now opens on three
+sentences: is it safe, whom does it wait for, and when does the data go. Only `terms.js` words the last,
+also for the Revoke dialog. My first wording there was "within a day". The term counts from the last
+receipt and not from the revocation, so the data may go at once, and the dialog works out the date.
+
+**A row knew only its own run.** It offered Resume for a delivery that had been cancelled, or received
+by another row. Each read of the records now settles the idle rows. Removing such rows would have lost
+the only way to their partial data, so one stays while it has any. A second download after a
+receipt is not ended by that receipt: its job notes that it began signed.
+
+**Hints were in the command line's words.** A typed remedy on each error would have touched about twenty
+places in nine packages, for one reader. The server instead looks for the option or command that a hint
+names, since those never change, and drops a hint that names one it does not know.
+
+Smaller choices:
+
+- "All but this one" needed the siblings of every folder above, which the browser may never have seen. The
+  browser now keeps a mark for each entry, and signed sums only where an entry differs from its folder. It sends
+  runs of indexes, and the server, which has the tree, turns them into entries.
+- The picture stayed "Safe" while relays died. An audit on a timer would have each open page call 2,000 relays. The page
+  follows the keepers' verdict, and audits only when that differs from the picture.
+- Recovery took 55 s to show because the pause after a read is five times its length, and a failed read
+  takes 11 s. A failure is now followed by 2 s.
+- A new speed limit restarts the run, which resumes. That needs nothing from the engine.
+- The form's draft is the form's own element, kept while other views show. There is no second copy of its state.
