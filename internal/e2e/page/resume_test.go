@@ -36,8 +36,8 @@ func (u upload) begin(limit string) {
 
 // stopMidway leaves an unfinished upload, and returns its delivery.
 func (u upload) stopMidway() string {
-	u.begin("100kB")
-	u.seeIn(".transfer:has(a)", "Uploading")
+	u.begin("500kB")
+	u.until(`document.querySelector(".transfer progress")?.value > 0`)
 	u.click("Stop")
 	u.see("Stopped")
 	return u.only().Delivery

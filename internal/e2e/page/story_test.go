@@ -87,7 +87,7 @@ func (s *story) send() *ct.UI {
 	s.fill("title", title)
 	s.fill("note", note)
 	s.fill("expires", "In 14")
-	s.fill("limit", "100kB")
+	s.fill("limit", "300kB")
 	s.click("Send")
 	s.see("Choose at least one recipient")
 	for _, name := range []string{"bob", "@sound"} {
@@ -95,7 +95,8 @@ func (s *story) send() *ct.UI {
 	}
 	s.shoot("send")
 	s.click("Send")
-	s.seeIn(".transfer:has(a)", "Uploading", "To ", "bob", "carol", "erin", "at most 100 kB/s")
+	s.seeIn(".transfer:has(a)", "Uploading", "To ", "bob", "carol", "erin", "at most 300 kB/s")
+	s.until(`document.querySelector(".transfer progress").value > 0`)
 	s.shoot("transfers")
 	s.click("Stop")
 	s.see("Stopped")
@@ -117,7 +118,7 @@ func (s *story) send() *ct.UI {
 	s.click("Transfers")
 	s.click("Resume")
 	s.click("Speed")
-	ct.Check(s.t, ct.Want("the limit that it opens on", s.value("limit"), "100kB"))
+	ct.Check(s.t, ct.Want("the limit that it opens on", s.value("limit"), "300kB"))
 	s.fill("limit", "5\n")
 	s.see("needs a unit")
 	s.fill("limit", "")
