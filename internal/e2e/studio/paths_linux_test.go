@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"baton"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/treetest"
@@ -48,6 +49,15 @@ func TestASendResumesThoughEveryTimeAndModeHasChanged(t *testing.T) {
 	s := newScene(t)
 	reel := s.folder(treetest.Files{"a": strings.Repeat("one", 2e6), "b": strings.Repeat("two", 2e6)})
 	running, delivery := s.sending(reel)
+	ct.Eventually(t, patience, func() error {
+		client, err := baton.Open(s.alice.Home)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		id := ct.Must(client.Sent(t.Context()))(t)[0].Delivery
+		return ct.Want("the unfinished upload's name", client.Label(id).Name, "reel")
+	})
 	running.Kill()
 	for _, name := range line("a", "b") {
 		ct.Check(t, os.Chtimes(filepath.Join(reel, name), time.Time{}, time.Now().Add(time.Hour)))

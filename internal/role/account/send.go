@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
@@ -36,12 +38,15 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 		}
 	}
 	a.noteLinks(options.ToLinks)
+	path, _ := filepath.Abs(options.Path) // the send reports a failure of the same
+	written := label.New(path, options.Title, options.Note)
+	var labelling sync.WaitGroup
+	options.Offered = func(id delivery.ID) { labelling.Go(func() { a.KeepLabel(id, written) }) }
 	sent, err := a.sendUnlessHeld(ctx, a.withoutHome(options, a.Progress.Warn))
-	if err != nil {
+	if labelling.Wait(); err != nil {
 		return sent, err
 	}
-	path, _ := filepath.Abs(options.Path) // the send has done the same
-	a.KeepLabel(sent.Delivery, label.New(path, options.Title, options.Note))
+	a.KeepLabel(sent.Delivery, written) // if an earlier run made the offer
 	for _, note := range notes {
 		_ = os.Remove(note) // at worst --again is needed once more
 	}

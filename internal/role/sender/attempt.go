@@ -56,7 +56,9 @@ func (s *send) offer(ctx context.Context) error {
 		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer),
 		Listing: listingHash(s.listing),
 	}
-	s.attempt.note(s.source)
+	if s.attempt.note(s.source); s.Offered != nil {
+		s.Offered(s.attempt.id())
+	}
 	if replaces {
 		return s.journal.begin(s.attempt)
 	}

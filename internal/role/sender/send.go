@@ -63,6 +63,9 @@ type Options struct {
 	// Again makes a new delivery, though an earlier one is still in custody.
 	Again bool
 
+	// Offered, if not nil, is told of each new delivery before its upload, and must not block.
+	Offered func(delivery.ID)
+
 	// Plan cuts the package into pieces. Nil is [geometry.Plan].
 	Plan func(listingBytes, contentBytes int64) (geometry.Geometry, error)
 
