@@ -12,6 +12,10 @@ import (
 // KeeperCount is how many keepers a delivery has, where there are that many volunteers.
 const KeeperCount = 8
 
+// FirstKeepers is how many of them a sender gives its roll call, and a lookup asks. Two that
+// lie or lag then hide nothing. The others hear from the holders and from their fellows.
+const FirstKeepers = 3
+
 // Rank returns a key's score for a delivery in rendezvous hashing. Keys and ids
 // are random, so a quick mix of the two is as good as a hash.
 func Rank(id delivery.ID, key [16]byte) uint64 {
@@ -55,4 +59,9 @@ func (r *Roster) Ranked(id delivery.ID, n int, usable func(Relay) bool) []Relay 
 		best = best[:min(len(best), n)]
 	}
 	return best
+}
+
+// FirstKeepers returns those of a delivery's keepers that get its roll call.
+func (r *Roster) FirstKeepers(id delivery.ID) []Relay {
+	return r.Ranked(id, FirstKeepers, func(Relay) bool { return true })
 }

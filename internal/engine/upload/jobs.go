@@ -49,7 +49,7 @@ type (
 	// Named ends [Name].
 	Named struct{ machine.News }
 
-	// Greet opens connections to the record nodes and the keepers. It has no event.
+	// Greet opens connections to the record nodes and the first keepers. It has no event.
 	Greet struct {
 		machine.Work
 		Roster *roster.Roster
@@ -66,7 +66,7 @@ type (
 		Short bool // nothing is on record, since the nodes count too few copies
 	}
 
-	// Publish gives a roll call to the keepers, so that repair can start at once.
+	// Publish gives a roll call to the first keepers, so that repair can start at once.
 	Publish struct {
 		machine.Work
 		Call   custody.RollCall

@@ -22,8 +22,6 @@ import (
 )
 
 const (
-	// answersWanted keepers are merged, so two that lie or lag hide nothing.
-	answersWanted = 3
 	// attemptTimeout bounds one lookup or publication.
 	attemptTimeout = 20 * time.Second
 	// The slower keepers get as long again as the lookup has taken, plus one of
@@ -62,11 +60,11 @@ func (f Finder) FindStripe(ctx context.Context, r *roster.Roster, stripe int) (H
 func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.LotSet) (Holders, error) {
 	start := time.Now()
 	request := wire.LookupRequest{Delivery: f.Delivery.ID, Ticket: f.Ticket, Lots: lots}
-	calls := startCalls(ctx, f, r, wire.Lookup, request, answersWanted)
+	calls := startCalls(ctx, f, r, wire.Lookup, request, roster.FirstKeepers)
 	defer calls.stop()
 	found, answers, covered := claims{}, 0, false
 	var holders Holders
-	for !covered || answers < answersWanted {
+	for !covered || answers < roster.FirstKeepers {
 		reply, ok := calls.next()
 		if !ok {
 			break
@@ -81,7 +79,7 @@ func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.Lo
 			continue
 		}
 		calls.launch(2)
-		if answers >= answersWanted {
+		if answers >= roster.FirstKeepers {
 			calls.endWithin(time.Since(start) + lingerShort)
 		}
 	}
@@ -103,11 +101,11 @@ func (f Finder) covered(h Holders, lots delivery.LotSet) bool {
 	return true
 }
 
-// Publish gives the receipts and placements of a clean roll call to the keepers, with the next
+// Publish gives the receipts and placements of a clean roll call to the first keepers, with the next
 // in rank standing in for those that fail. It returns nil once most have them,
-// and the others have had a moment more: one that misses them is slow to take its turns.
+// and the others have had a moment more.
 func (f Finder) Publish(ctx context.Context, r *roster.Roster, receipts []signed.Message, placements ...custody.Placement) error {
-	start, keepers := time.Now(), len(r.Keepers(f.Delivery.ID))
+	start, keepers := time.Now(), len(r.FirstKeepers(f.Delivery.ID))
 	request := wire.PublishRequest{Grant: f.Delivery.Grant, Receipts: receipts, Placements: placements}
 	calls := startCalls(ctx, f, r, wire.Publish, request, keepers)
 	defer calls.stop()
