@@ -49,10 +49,10 @@ func (s *Scheduler) hedgeFlow(f *flow) {
 		if ahead -= a.length(); c == nil || s.now.Sub(a.asked) < p.trip() {
 			continue
 		}
-		horizon := s.horizon(c.lot)
+		horizon, asked := s.horizon(c.lot), c.bytes-c.unasked.length()
 		// Nothing is lost with a want of which a silent peer has sent no byte.
 		free := !a.pushed && c.missing.length() == c.bytes && p.silence(s.now) > 2*p.aim()+s.backlog()
-		if !c.mixed && s.peerIsLate(c, horizon) && (free || s.mayRedo(a, c.bytes-c.unasked.length())) {
+		if !c.mixed && s.peerIsLate(c, horizon) && (free || s.mayRedo(a, asked) || s.crawls(c) && s.MayRepeat(asked, true)) {
 			s.restart(c)
 			s.retire(f)
 		}
@@ -79,6 +79,14 @@ func (s *Scheduler) peerIsLate(c *piece, horizon time.Duration) bool {
 	}
 	fresh := s.elsewhere(c, p, c.bytes) * time.Duration(c.attempts)
 	return late(end, horizon, fresh) && s.now.Sub(c.began) > fresh/2
+}
+
+// crawls reports whether a put has failed though it moves: it has taken longer than a busy machine
+// explains, and will go on as long.
+func (s *Scheduler) crawls(c *piece) bool {
+	p := c.bound
+	bearable := tuning.Patience + s.elsewhere(c, p, c.bytes)
+	return c.push != nil && min(s.now.Sub(c.began)-s.backlog(), timeFor(c.missing.length(), s.rate(p))) > bearable
 }
 
 // retire takes a flow's place, and gives it no work for a while.

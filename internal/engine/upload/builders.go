@@ -84,6 +84,8 @@ func (m *Machine) linkIsTheLimit(holders []*relay) bool {
 	}
 	if failed > max(working/2, 1) { // others are using those uplinks
 		headroom *= 2 * tuning.Headroom
+	} else if m.timeLeft() < tuning.Standstill { // a holder that a build holds up has no time to catch up
+		headroom *= tuning.Headroom
 	}
 	starved := m.unencoded > 0 && m.sched.Totals().Left < int64(m.g.Data*m.g.SealedBytes()/2)
 	return uplink > headroom*float64(m.config.Copies)*m.rate && !starved && m.spreadTime() < tuning.Spread &&

@@ -66,6 +66,7 @@ func (r *relay) uplink() float64 { return float64(placement.Uplink(&r.Relay)) }
 // charge works out what l's holders owe.
 func (m *Machine) charge(l *lot) {
 	out := l.out()
+	l.sight(out, m.now)
 	for _, h := range l.copies {
 		owed, row := 0, -1
 		switch {

@@ -39,6 +39,8 @@ type lot struct {
 	buffers       map[int]machine.Buffer
 	leftOut       delivery.RowSet // of parity, which a relay builds or may yet build
 
+	seen []sighting // of the rows that are out, oldest first
+
 	counted, best int  // rows that are out, and the most that its copies ever had
 	slow          bool // its puts would end late
 	rescued       bool

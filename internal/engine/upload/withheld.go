@@ -2,23 +2,56 @@ package upload
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/engine/tuning"
 )
 
+// ErrWithholds is the reason in a [Note] on a holder whose rows are put again.
+var ErrWithholds = errors.New("others get no rows from it")
+
+// A sighting says which rows were out from some time on.
+type sighting struct {
+	rows delivery.RowSet
+	at   time.Time
+}
+
+func (l *lot) sight(out delivery.RowSet, now time.Time) {
+	if n := len(l.seen); l.done() {
+		l.seen = nil
+	} else if n == 0 || l.seen[n-1].rows != out {
+		l.seen = append(l.seen, sighting{out, now})
+	}
+}
+
+// outSince returns the rows that have been out from a time until now. Nobody can have waited longer for the others.
+func (l *lot) outSince(at time.Time) delivery.RowSet {
+	rows := l.out()
+	for _, s := range slices.Backward(l.seen) {
+		if rows = rows.Intersect(s.rows); !s.at.After(at) {
+			return rows
+		}
+	}
+	return delivery.RowSet{}
+}
+
 // withheld returns the rows that their holders seem to keep from the others, since
-// two wait for them in vain. That is likely if both are late, or one is and a single
-// holder has them. It is sure if one is stuck, and for a stuck one with no spare it takes no second.
+// two wait for them in vain. If no holder has passed them on, that is likely if both are late, or one
+// is and a single holder has them, and sure if one is stuck. It is also sure if two are stuck, or one that has no spare.
 func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, surely delivery.RowSet) {
-	var held, waiting, late overlap
-	out, linked := l.out(), l.count(func(h *holding) bool { return h.present() && h.state > reserved && !h.alone }) > 1
+	var held, passed, waiting, late, stuck overlap
+	out, linked := l.outSince(m.now.Add(-min(fresh/2, tuning.Patience))), l.count(func(h *holding) bool { return h.present() && h.state > reserved && !h.alone }) > 1
 	for _, h := range l.copies {
 		if h.present() {
 			held.add(h.has())
+			passed.add(h.has().Without(h.withheld))
 		}
 		lacks, d := out.Without(h.rows), &h.debt
+		if !d.stuck { // what it has acknowledged waits for its disk
+			lacks = lacks.Without(h.taken)
+		}
 		// One that has not answered yet, or that reaches none of those who reach each other, shows nothing about them.
 		apart := h.state == reserved || h.alone && linked
 		if d.owed == 0 || !h.relay.downAt.IsZero() || apart && !d.stuck {
@@ -33,13 +66,13 @@ func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, s
 			late.add(lacks)
 		}
 		if d.stuck {
-			surely = surely.Union(lacks)
+			stuck.add(lacks)
 		}
 	}
-	if !noSpare {
-		surely = surely.Intersect(waiting.twice)
+	if surely = stuck.once; !noSpare {
+		surely = surely.Without(passed.twice).Union(stuck.twice).Intersect(waiting.twice)
 	}
-	return late.once.Without(held.twice).Union(late.twice).Intersect(waiting.twice), surely
+	return late.once.Without(held.twice).Union(late.twice).Without(passed.twice).Intersect(waiting.twice), surely
 }
 
 // suspect has r given no pieces to pass on for a while. If it surely hoards, the
@@ -104,7 +137,7 @@ func (m *Machine) mute(l *lot, likely, surely delivery.RowSet) {
 		if rows.Without(h.withheld) != (delivery.RowSet{}) {
 			h.withheld, h.taken = h.withheld.Union(rows), h.taken.Without(rows)
 			m.suspect(h.relay, h.has().Intersect(surely) != delivery.RowSet{})
-			m.out.Add(Note{Relay: h.relay.ID, Lots: 1, Why: errors.New("others get no rows from it")})
+			m.out.Add(Note{Relay: h.relay.ID, Lots: 1, Why: ErrWithholds})
 		}
 		if surely != (delivery.RowSet{}) {
 			h.debt, h.wasLate = debt{}, false
