@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/engine/frame"
 	"baton/internal/lab/seeded/world"
 	"baton/internal/lab/workload"
 )
@@ -32,9 +33,10 @@ type Delivery struct {
 	confirmed   bool
 	signedRoots []signed.Message
 	rollCall    []claim
-	copies      [][]uint8         // how many relays have written each piece, by lot and row
-	put         []delivery.RowSet // the pieces that the sender has begun to put, by lot
-	built       int64             // the bytes of those that relays have written, and it has not
+	copies      [][]uint8           // how many relays have written each piece, by lot and row
+	put         map[frame.Piece]int // the bytes that the sender has put of each
+	built       int64               // the bytes of those that relays have written, and it has not
+	suspects    []*Relay            // that the sender has taken to withhold rows, once for each time
 	rankedOn    *roster.Roster
 	ranked      []roster.Relay
 }
@@ -57,7 +59,7 @@ func (net *Network) addDelivery(plan workload.Delivery) error {
 	}
 	d := &Delivery{
 		Admitted: grant.Trust(net.Config, offer), Number: len(net.Deliveries), net: net,
-		signedRoots: make([]signed.Message, g.Stripes()), copies: make([][]uint8, g.Lots()), put: make([]delivery.RowSet, g.Lots()),
+		signedRoots: make([]signed.Message, g.Stripes()), copies: make([][]uint8, g.Lots()), put: map[frame.Piece]int{},
 	}
 	for lot := range d.copies {
 		d.copies[lot] = make([]uint8, g.LotRows(lot))
@@ -108,7 +110,7 @@ func (d *Delivery) Release() {
 // lookUp asks three keepers, and more of them for each that fails or is slow. done gets
 // what they said, and nothing if none could help.
 func (d *Delivery) lookUp(from *world.Node, r *roster.Roster, lots delivery.LotSet, done func([]claim)) {
-	const wanted, hedgeAfter, linger, timeout = 3, 700 * time.Millisecond, 50 * time.Millisecond, 20 * time.Second
+	const wanted, hedgeAfter, linger, timeout = roster.FirstKeepers, 700 * time.Millisecond, 50 * time.Millisecond, 20 * time.Second
 	waiting, start := r.Ranked(d.ID, 3*roster.KeeperCount, func(roster.Relay) bool { return true }), d.net.Elapsed()
 	var claims []claim
 	answers, pending, ended := 0, 0, false

@@ -13,19 +13,17 @@ import (
 // notePuts sees the effects of each step of a user's machine.
 func (d *Delivery) notePuts(effects []machine.Effect) {
 	for _, effect := range effects {
-		if send, is := effect.(machine.Send); is {
-			if put, is := send.Frame.(frame.Put); is {
-				d.put[put.Piece.Lot.Index].Add(put.Piece.Row)
-			}
+		if send, is := effect.(machine.SendData); is {
+			d.put[send.Range.Piece] += send.Range.Length
 		}
 	}
 }
 
-// noteWritten counts a piece that has come to a holder with no put.
+// noteWritten counts a piece that has come to a holder before the sender has put all of it.
 func (d *Delivery) noteWritten(lot, row int) {
-	if !d.put[lot].Has(row) {
-		d.put[lot].Add(row)
-		d.built += int64(d.Geometry.SealedBytes())
+	if piece, bytes := (frame.Piece{Lot: d.lot(lot), Row: row}), d.Geometry.SealedBytes(); d.put[piece] < bytes {
+		d.put[piece] = bytes
+		d.built += int64(bytes)
 	}
 }
 
@@ -37,11 +35,18 @@ func (t *Transfer) spared() int64 {
 	return 0
 }
 
+func (t *Transfer) sparedShare() float64 {
+	return float64(t.spared()) / float64(t.Of.Geometry.ContentBytes)
+}
+
 // beyond returns the bytes that t has moved beyond its package and the parity that was left
 // to it, as a share of the package. So what relays build hides no waste.
 func (t *Transfer) beyond() float64 {
 	o := t.Outcome()
-	return o.Beyond() + float64(t.spared())/float64(o.Bytes)
+	if !t.Sends() {
+		return o.Beyond()
+	}
+	return o.Beyond() - (parity - 1) + t.sparedShare()
 }
 
 // aSlowSend is one delivery that needs two minutes on a link of 10 Mbit/s.

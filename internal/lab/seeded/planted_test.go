@@ -1,6 +1,7 @@
 package seeded
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +21,7 @@ type bug struct {
 	event  func(machine.Event) machine.Event
 	effect func(*world.Node, machine.Effect) []machine.Effect
 	caught string
+	limit  time.Duration // for a run that would otherwise go on for long, or 0
 }
 
 type buggy struct {
@@ -86,7 +88,7 @@ var bugs = map[string]bug{
 		}),
 	},
 	"upload loses the results of its checks": {
-		in: "send", caught: "did not end",
+		in: "send", caught: "did not end", limit: 30 * time.Second,
 		event: func(e machine.Event) machine.Event {
 			if _, is := e.(upload.Verified); is {
 				return nil
@@ -173,8 +175,10 @@ var expected = map[machine.Buffer]digest.Hash{}
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for name, b := range bugs {
 		t.Run(name, func(t *testing.T) {
+			scenario := randomFaults
+			scenario.limit = cmp.Or(b.limit, scenario.limit)
 			for seed := range uint64(quickSeeds) {
-				result := randomFaults.Run(seed, func(net *Network) error {
+				result := scenario.Run(seed, func(net *Network) error {
 					net.Wrap = func(n *world.Node, m machine.Machine) machine.Machine {
 						if strings.HasPrefix(n.Name, b.in) {
 							return buggy{b, n, m}
@@ -184,6 +188,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 					return nil
 				})
 				if result.Broken != nil && strings.Contains(result.Broken.Error(), b.caught) {
+					if b.limit > 0 && scenario.Run(seed, nil).Broken != nil {
+						continue // it needs longer with no bug too
+					}
 					t.Logf("seed %d: %v", seed, result.Broken)
 					return
 				}

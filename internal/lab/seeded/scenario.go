@@ -84,7 +84,7 @@ func miss(met bool, format string, args ...any) error {
 }
 
 // within is the goal that no transfer has more than its role's stretch, nor moves more
-// than a share beyond its package.
+// than a share beyond its package. What relays build is added to both, so that it hides no delay.
 func within(senders, recipients, beyond float64) func(*Network) error {
 	return func(net *Network) (missed error) {
 		for _, t := range net.Transfers {
@@ -92,8 +92,9 @@ func within(senders, recipients, beyond float64) func(*Network) error {
 			if t.Sends() {
 				most = senders
 			}
+			stretch := o.Stretch() + t.sparedShare()
 			missed = errors.Join(missed,
-				miss(o.Stretch() <= most, "%s has a stretch of %.3f, not %.3f", t.Name, o.Stretch(), most),
+				miss(stretch <= most, "%s has a stretch of %.3f with all its parity, not %.3f", t.Name, stretch, most),
 				miss(t.beyond() <= beyond || o.Bytes < 20e6, "%s moves %.1f%% beyond its package, not %.0f%%", t.Name, 100*t.beyond(), 100*beyond))
 		}
 		return missed

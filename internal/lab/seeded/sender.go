@@ -103,7 +103,11 @@ func (s *sender) do(job machine.Job) {
 		if s.Kept = j.Sent; j.Advanced {
 			s.advanced()
 		}
-	case upload.Note, upload.CheckRelease:
+	case upload.Note:
+		if errors.Is(j.Why, upload.ErrWithholds) {
+			d.suspects = append(d.suspects, s.net.relays[j.Relay])
+		}
+	case upload.CheckRelease:
 	default:
 		s.Breakf("asks for %T, which has no model", job)
 	}
@@ -131,7 +135,7 @@ func (s *sender) greet(r *roster.Roster) {
 	for _, node := range s.net.Records {
 		s.Greet(node)
 	}
-	for _, keeper := range r.Keepers(s.Of.ID) {
+	for _, keeper := range r.FirstKeepers(s.Of.ID) {
 		s.Greet(s.net.Node(keeper.ID))
 	}
 }
@@ -177,11 +181,11 @@ func (s *sender) certify(call custody.RollCall) {
 	})
 }
 
-// publish ends once most keepers have the roll call, and the others have had a moment more.
+// publish ends once most of the first keepers have the roll call, and the others have had a moment more.
 func (s *sender) publish(job upload.Publish) {
 	claims, start := s.claimsIn(job.Call), s.net.Elapsed()
 	waiting := job.Roster.Ranked(s.Of.ID, 3*roster.KeeperCount, func(roster.Relay) bool { return true })
-	keepers, taken, ended := min(len(waiting), roster.KeeperCount), 0, false
+	keepers, taken, ended := min(len(waiting), roster.FirstKeepers), 0, false
 	end := func() {
 		if !ended {
 			ended = true

@@ -2,6 +2,7 @@ package seeded
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"baton/internal/engine/hold"
@@ -17,11 +18,12 @@ func aSend(relays int, bytes float64) func(uint64) workload.Workload {
 }
 
 // sendEnds is the goal that the first send takes at most so long, puts at most so many
-// times its pieces, and leaves at most so many times its copies on the relays.
+// times its pieces, and leaves at most so many times its copies on the relays. What relays build counts as put.
 func sendEnds(limit time.Duration, puts, stored float64) func(*Network) error {
 	return func(net *Network) error {
 		t := net.Transfers[0]
-		wait, put := t.Outcome().Wait, float64(t.DataOut+t.spared())/float64(t.Of.Geometry.UploadBytes())
+		wait := t.Outcome().Wait + world.TimeFor(t.spared(), t.Trip.PayloadRate())
+		put := float64(t.DataOut+t.spared()) / float64(t.Of.Geometry.UploadBytes())
 		result := net.Result()
 		kept := float64(result.Stored) / float64(result.Due)
 		return errors.Join(miss(wait <= limit, "the send takes %v, not %v", wait, limit),
@@ -69,6 +71,30 @@ func lastSeconds(name string, seconds, stretch float64) Scenario {
 	}
 }
 
+// slowedHolders is a send among thin relays, of which six get stuck.
+func slowedHolders() Scenario {
+	slowed := []int{0, 5, 10, 15, 20, 25} // of the thinnest
+	return Scenario{
+		Name: "send-slowed-holders", About: "six holders fall to a hundredth of their links, for which their fellows must not be blamed",
+		work: func(seed uint64) workload.Workload {
+			link := workload.Link{Region: int(seed % 3), Mbit: 50}
+			return slower(plain(seed, 60, 3, single(40*link.PayloadRate(), link)))
+		},
+		prepare: func(net *Network) {
+			net.Transfers[0].at(0.3, func() {
+				for _, i := range slowed {
+					net.Relays[i].Scale(0.01)
+				}
+			})
+		},
+		seeds: 5,
+		goals: func(net *Network) error {
+			sound := slices.DeleteFunc(net.Deliveries[0].suspects, func(r *Relay) bool { return slices.Contains(slowed, slices.Index(net.Relays, r)) })
+			return errors.Join(within(1.23, anyStretch, 0.05)(net), miss(len(sound) <= 1, "sound holders are suspected %d times", len(sound)))
+		},
+	}
+}
+
 // sendScenarios try the sender's rules one at a time.
 var sendScenarios = []Scenario{
 	{
@@ -89,6 +115,21 @@ var sendScenarios = []Scenario{
 	},
 	lastSeconds("send-tail-short", 21, 1.35),
 	lastSeconds("send-tail", 61, 1.2),
+	slowedHolders(),
+	{
+		Name: "send-crawling-entries", About: "nine holders crawl at about 100 kB/s, and the pieces that were on their way to them must go elsewhere",
+		work: func(seed uint64) workload.Workload {
+			return plain(seed, 60, 3, single(500e6, workload.Link{Region: int(seed % 3), Mbit: 200}))
+		},
+		prepare: func(net *Network) {
+			net.Transfers[0].at(0.6, func() {
+				for i := range 9 {
+					net.Relays[5*i+1].Scale(0.005)
+				}
+			})
+		},
+		seeds: 2, goals: within(1.7, anyStretch, 0.05),
+	},
 	{
 		Name: "send-half-hidden", About: "one relay in ten reaches only half of the others, and one in twenty never signs",
 		work: aSend(200, 20e6),

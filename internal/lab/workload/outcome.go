@@ -40,14 +40,8 @@ func (o Outcome) Stretch() float64 {
 	return float64(o.Wait) / float64(o.Needs())
 }
 
-// Beyond returns the bytes moved beyond the package and a sender's parity, as a share of the package.
-func (o Outcome) Beyond() float64 {
-	due := 1.0
-	if o.Sends() {
-		due = withParity
-	}
-	return float64(o.Moved)/float64(o.Bytes) - due
-}
+// Beyond returns the bytes moved beyond the package, as a share of it. A sender's own parity is among them.
+func (o Outcome) Beyond() float64 { return float64(o.Moved)/float64(o.Bytes) - 1 }
 
 // Quantile returns the least of the values that a share of them don't exceed, or NaN if there are none.
 func Quantile(values []float64, share float64) float64 {
@@ -100,13 +94,5 @@ func WriteTable(to io.Writer, outcomes []Outcome) {
 	}
 }
 
-// WorstFirst orders outcomes by how far they are from the best that their role allows.
-func WorstFirst(a, b Outcome) int {
-	excess := func(o Outcome) float64 {
-		if o.Sends() {
-			return o.Stretch() - withParity
-		}
-		return o.Stretch() - 1
-	}
-	return cmp.Compare(excess(b), excess(a))
-}
+// WorstFirst orders outcomes by their stretch.
+func WorstFirst(a, b Outcome) int { return cmp.Compare(b.Stretch(), a.Stretch()) }
