@@ -103,9 +103,55 @@ Dialling a small send's flows during admission took the model from 10.7 round tr
 they passed the reservation on another connection, and were refused. **The model keeps the order in which a node's connections were written, and real
 kernels and goroutines don't.** Those flows now wait for the relay's answer, which gives 9.7. Handing a whole piece to one socket instead gave 10.3.
 
+## The roll call to three keepers
+
+A lookup asks the first three keepers, so only those now get the roll call. The others have the holders' announcements, and copy a fellow if those leave a lot short.
+The slow senders of `small` alone, 18 sends of 20 s on each link: the mean fell from 1.293 to 1.270 at 2 Mbit/s, and from 1.206 to 1.186 at 5.
+
+I left the other fixed bytes. Every record node must count the roll call before it votes, and every holder must check the grant and the signed roots.
+Less of either needs other signed statements, or a round trip that fast links would pay for.
+
+## Slowed holders
+
+One send of a minute lost 18 s. A holder was stuck, a spare lacked a row that had been out for 0.1 s, and so "two waited in vain".
+The sound holders were taken for hoarders, and the last rows went to the stuck one. Three mistakes were behind this and its like:
+
+- A row counted as awaited from the holder's last gain, and not from when it came out.
+- A row that had gone from one holder to another could still count as withheld. Two crawling holders then outvoted all the others.
+- A holder waited for pieces that it had itself acknowledged. With one copy and a slow disk, that blamed it in every run.
+
+My first cure had rows age for half of a fresh attempt. Where all relays hoard, that time grows with the wait, and the send never ended. It is now 2 s at most.
+
+The worst "idle" times were no idle flows either. The link was full to the last row, and then three pieces trickled to one slowed relay for 15 s:
+each span was young, so the put had never "failed", and the budget for guesses was gone. Now a put has failed once it has taken 2 s longer than another holder would, and will again.
+
+| `send-crawling-entries`, 16 seeds | Mean | The worst three |
+|---|---|---|
+| Before | 1.664 | 1.83, 2.66, 3.26 |
+| New rows blame nobody, and a crawling put goes elsewhere | 1.480 | 1.54, 1.63, 3.74 |
+| Also: nor do rows that were passed on (**kept**) | 1.320 | 1.53, 1.54, 1.58 |
+| Also: a lot whose puts are late may enter at suspected holders | 1.314 | 1.54, 1.55, 1.58 |
+
+## Fast senders at the peak
+
+The relays and the crowd of `small`, with four sends of 20 s at 50 to 200 Mbit/s and all the faults during the crowd's download. Seeds 1 to 8, the 16 sends at 200 Mbit/s:
+
+| | Mean | p90 | Worst | Bytes |
+|---|---|---|---|---|
+| Before | 1.346 | 1.55 | 1.75 | 1.063 |
+| New rows blame nobody, and a crawling put goes elsewhere | 1.297 | 1.44 | 1.49 | 1.058 |
+| The same, with the budget for failures whenever the link has room | 1.306 | 1.48 | 1.49 | 1.063 |
+| The same, with the sender's own parity | 1.263 | 1.34 | 1.35 | 1.106 |
+| Builders need twice the headroom in sends under 30 s | 1.301 | 1.37 | 1.43 | 1.103 |
+| Four times | 1.265 | 1.34 | 1.35 | 1.106 |
+| Four times, in the last 10 s of any send (**kept**) | 1.262 | 1.33 | 1.35 | 1.079 |
+
+So backing off when builders decline had not been enough: by then the rows that matter have their builders. On seeds 9 to 16 the kept rule had a median of 1.238 against
+1.248 with own parity, but a mean of 1.289 against 1.259, from one send at 1.78. In it three holders went on pulling a row from a crawling fellow, while two others had it.
+
 ## Where it stands
 
-The whole of `small`, on the seeded host. "Now" includes parity that relays build, which is most of the gain. Seeds 1004 to 1006 were not tuned to.
+The whole of `small`, on the seeded host, before the last three sections. "Now" includes parity that relays build, which is most of the gain. Seeds 1004 to 1006 were not tuned to.
 
 | | Before, seeds 1 to 3 | Now, seeds 1004 to 1006 | Goal at p99 |
 |---|---|---|---|
