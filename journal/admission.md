@@ -110,3 +110,34 @@ decided afresh, and released at once if it does not fit.
 A wrong guess: that nothing needs the lot roots after the release. `baton check` and a repeated `receive` do, and
 four tests on real processes said so. They stay for a delivery that was in custody. Deleting the statements of ended offers
 was rejected, since peers would merge them back and relays that return need the release. They are charged instead.
+
+## Measured churn
+
+The gate took every relay to stay 20 hours. Offered the peak load at 25% an hour, it promised three times what the relays could bear, and lost 136 deliveries in 11 hours.
+
+**What to count.** Counting departures gives 5% for any kind of stay, though short stays cost little repair. Relays' reported use would be exact, and is a stranger's word.
+So a departure weighs by how long the relay had to fill. That is unbiased when leaving is memoryless, and on the heavy-tailed trace it reaches the floor of 3% with no credit for returns.
+
+| What failed | Change |
+|---|---|
+| On paper, the worst of 30 days is above the mean, and one relay of eight is a storm | two standard deviations are left out |
+| With that discount a new network at 15% admitted all 160 deliveries in its second hour | it gets no discount for a day, and assumes the worst for an hour |
+| The last two hours showed a doubled churn as 6.7 to 8.9% | every stretch of the last day is judged |
+| At hour 24 the slow uploads' leases ended, and 110% of what the relays could bear was admitted. 37 deliveries were lost | an invite keeps five even shares after its lease |
+| At 25% and 76 to 82% of that, rebuilds fed on themselves with lots 16 times too large. 37 were lost | 15 minutes are taken off the life, **and** the run was repeated with lots half as large. We did not separate the two |
+| Holders were picked by their room at 33 hours. Slow relays took more, and an outage neglected 68 lots, not 19 | picks go by 20 hours again |
+
+A first run at 25% also lost deliveries only because one keeper's hourly budget is 25%. That is why `--stand-in` exists, though `collusion.md` rejects it as an imitation. It was not compared with eight keepers.
+
+The runs of `docs/simulation.md` had 230, 160, 100, 320, 480 and 300 deliveries, and ticks of 4, 3, 2, 4, 5 and 5 minutes. The rules of before were today's code with the life fixed, a fill of 85% and no trimming.
+
+| Heavy tail, 70% return | Days | Promised | Repair an hour |
+|---|---|---|---|
+| Before | 4 | 1.38 PB | 1.46% |
+| Now | 6 | 1.91 PB, 1.38 times | 2.06% |
+| Now, with picks by the room at 33 hours | 21 | 1.98 PB | 2.28% |
+
+So the goal of 2% is missed by a little. The fuller network drops surplus that would have saved repair: 18 TB an hour in the long run.
+
+The limit went from 85% to 90% of the capacity, since surplus no longer needs the rest. A full network then holds 83 to 86% without its largest volunteer, 84.8% on average, against a goal of 85%.
+The gap to 90% is the cap on the largest volunteers, and the room that is left and held for large offers. We did not go higher: a doubled churn already takes a stripe to 5 lost lots of the 6 that it can spare.

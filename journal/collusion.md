@@ -95,11 +95,31 @@ rose to 100,000 within two days: with 1.88 PB stored, many lots found their whol
 
 ## What still wins
 
-`docs/simulation.md` has the figures: filled quotas keep 7% out, the colluders' holdings grow all week, and an outage still neglects a few lots.
-A sender can still upload more than it was admitted for (`relay-shares.md`). Not tried: telling keepers which holders serve no mender, and deleting strays that are surplus.
+An outage still neglects a few lots (`waves.md`), and a sender can upload more than it was admitted for (`relay-shares.md`).
+Not tried: telling keepers which holders serve no mender.
 
-The small test of the blockade runs on a network that is a fifth full, so it can't see the first of those. Its packages are of like sizes, since
+The small test of the blockade runs on a network that is a fifth full, so it can't see filled quotas. Its packages are of like sizes, since
 with sizes up to 2 TB one delivery at the end of the run moves the result between 93% and 110%.
+
+## Filled quotas and long attacks
+
+Three users with full quotas left honest senders 92.9%. We had taken that for a matter of quota. But the network had no room for them: it *held* room for their 55 TB,
+as for any large offer, out of what honest deliveries released.
+
+| Option | |
+|---|---|
+| Serve the smallest holder first | Max-min fair, but at the limit an honest 8 TB never gets in. Rejected on paper. |
+| Let an offer wait in proportion to its size | It only moves the loss past the week that is measured. Rejected on paper. |
+| Cap every invite at a few even shares | It refuses a 16 TB send while there is room. Rejected on paper. |
+| **Hold room only up to five even shares** | 98.0% at the old limit. Against `wedge`, which asks for just that much, 96.3% at the new one. |
+
+Five is what lets 1% of the users take 5%, and about what an honest 8 TB needs at the peak. A larger send waits for room to spare.
+
+The colluders' holdings grew all week because a run starts with no placements for them to have won. Over 24 days on 500 relays they level off within a week, as deliveries end.
+
+The week under all tactics was repeated only with lots 32 times too large. A staller is then believed for 4.4 hours, not 13 minutes, and one delivery was lost at hour 98 (at `f05d0e5`).
+With `Policy.LeastRate` four times as high, which gives the 1.1 hours of the earlier runs, and with the later pick by room, none was, but one stripe had 6 lots without an honest copy.
+The network is also fuller than before, at up to 88% and not 82%. How much of that is the coarse lots is not known: it needs the run at `--coarse 8`.
 
 ## Wrong guesses
 

@@ -23,6 +23,14 @@ rebooting relay and not the fetch.
 Two choices looked better at first: on 500 relays it had 40,000 copies short 2.6 hours after an
 outage, where weights alone had 111,000 after 2.25 hours. That comparison led to the refusal.
 
+On real processes, `BenchmarkRepairAmongSlowRelays` kills 6 of 24 relays while 6 others download at 500 kbit/s, and times about 50 copies. We ran it twice
+each way on a loaded machine, with `placement.Busy` switched off for the second row. Every time includes the grace of 2 minutes.
+
+| | Median | p90 | Last copy |
+|---|---|---|---|
+| A busy relay refuses | 155, 160 s | 220, 366 s | 520, 523 s |
+| By weight alone | 175, 184 s | 487, 500 s | 674, 777 s |
+
 The winner's weakness is a saturated network, where most relays are busy. On 250 relays at 10% churn
 there were 5.5 refusals for each copy made. A refusal is one small call, and a keeper passes over
 the relay for 3 minutes after it.

@@ -25,6 +25,10 @@ With that first view a repair cost about 80 µs of CPU, mostly in judging and no
 26 CPU-seconds for a virtual hour, and a whole week with its outages took 2 hours of CPU. I had planned on 30 µs. A
 network that can't keep up costs far more, because most orders are refused and picked again.
 
+With the real duty, six hours of the peak at `--coarse 8` took 203 s of CPU, most of it in cache misses. Each roster and each round of orders walked all of a delivery's holders, and each lost
+holder ranked all relays as keepers again. Without those walks, and with less frequent garbage collection, it takes 91 s for the same report, and 76 s with rarer probes. Real keepers gain too. Huge pages gave 4%, and were dropped.
+A copy still costs about 300 µs, so a month with lots 8 times too large is hours of CPU.
+
 ## Wrong turns
 
 - I ran the trade-offs on a quarter of the relays with a quarter of the load, to save time. That is a
