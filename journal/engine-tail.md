@@ -148,6 +148,17 @@ The relays and the crowd of `small`, with four sends of 20 s at 50 to 200 Mbit/s
 
 So backing off when builders decline had not been enough: by then the rows that matter have their builders. On seeds 9 to 16 the kept rule had a median of 1.238 against
 1.248 with own parity, but a mean of 1.289 against 1.259, from one send at 1.78. In it three holders went on pulling a row from a crawling fellow, while two others had it.
+Letting such a pull change its holder outside the budget gained nothing that 16 seeds could show: 1.260 against 1.257 here, and 1.306 against 1.320 with crawling entries. It was not kept.
+
+With all that was kept, seeds 1 to 16 give a mean of 1.257 and a worst of 1.37. Own parity gave 1.261 and 1.37, and the program before 1.324 and 1.75.
+
+| All of `small`, seeds 1 to 4: p50, p90, worst | Before | With the last three sections |
+|---|---|---|
+| About 20 s, 84 sends | 1.208, 1.312, 1.502 | 1.199, 1.290, 1.455 |
+| 60 s or more, 104 sends | 1.066, 1.100, 1.161 | 1.063, 1.105, 1.140 |
+| Parity that relays built | 80% | 72% |
+
+The three worst short sends are still at 200 Mbit/s. I have not read their traces.
 
 ## Where it stands
 
