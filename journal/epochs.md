@@ -60,7 +60,7 @@ Without a root, old keys can go on signing for their epoch. Sets must take whate
 |---|---|
 | anything on a later delivery | its offer names the sender's epoch |
 | a release | relays delete only on the newest epoch's, and nodes refuse an old one that no closer's pledge announced |
-| stamps | one that moves a time is taken only from a peer. Before that fence, a test dated a receipt in 1970 with two discarded keys |
+| stamps | one that is earlier than the time on record is taken only from a peer. Before that fence, a test dated a receipt in 1970 with two discarded keys. Refusing only a stamp that moves the time was too little: two nodes each took one that moved nothing, and merged them |
 
 A present liar gets past the last two. Counting an old entry only where f+1 nodes show it would close that, at the price of a second kind of read. It was not built.
 

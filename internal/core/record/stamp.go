@@ -69,22 +69,26 @@ func (s *Set) dates() map[digest.Hash]time.Time {
 	return dates
 }
 
-// Backdates reports whether news has a stamp of a node that has retired, and would
-// show an earlier time than s does.
+// Backdates reports whether news has a stamp of a node that has retired, and would show an
+// earlier time than s does: as it is, or once merged with another such stamp that a peer took.
 func (s *Set) Backdates(news *Set) bool {
 	present := s.net.Newest()
-	if present.Epoch == epoch.First || !slices.ContainsFunc(news.items(), func(it *item) bool {
-		return it.kind() == kindStamp && !s.holds(it) && !present.IsRecordNode(it.author)
-	}) {
+	if present.Epoch == epoch.First {
 		return false
 	}
-	after := news.dates()
-	for hash, at := range s.dates() {
-		if roundUp(after[hash]).Before(roundUp(at)) {
-			return true
-		}
+	retired := slices.DeleteFunc(slices.Clone(news.items()), func(it *item) bool {
+		return it.kind() != kindStamp || s.holds(it) || present.IsRecordNode(it.author)
+	})
+	if len(retired) == 0 {
+		return false
 	}
-	return false
+	before, after := s.dates(), news.dates()
+	return slices.ContainsFunc(retired, func(it *item) bool {
+		stamp, _ := it.body.(statement.Stamp)
+		at, dated := before[stamp.For]
+		earlier := func(than time.Time) bool { return roundUp(than).Before(roundUp(at)) }
+		return dated && (earlier(after[stamp.For]) || earlier(time.UnixMilli(it.time)))
+	})
 }
 
 // Undated returns the statements that need more stamps, and have none that node

@@ -122,9 +122,15 @@ func TestRetiredKeysReleaseAndDateNothing(t *testing.T) {
 		t.Errorf("the handoff was at %s, and is at %s in epoch %d", before.HandedOff, after.HandedOff, after.Signers.Epoch)
 	}
 
-	for _, key := range former.Nodes[:2] {
-		stamp := statement.Stamp{Delivery: ended.ID, For: ended.Complete(n.bob).Hash(), Time: 1}
-		_ = n.as(n.bob).Write(t.Context(), ended.ID, former.Sign(key, stamp)) // the first may change nothing
+	// One such stamp may change nothing. But two nodes that each took one would merge them.
+	for i, key := range former.Nodes[:2] {
+		stamp := former.Sign(key, statement.Stamp{Delivery: ended.ID, For: ended.Complete(n.bob).Hash(), Time: 1})
+		if _, err := call(n, n.bob.Key, i, wire.RecordWrite, wire.WriteRequest{Delivery: ended.ID, Entries: ended.Entries(stamp)}); !wire.Unavailable.Has(err) {
+			t.Errorf("a former node's early stamp, given to one node: %v", err)
+		}
+		if n.as(n.bob).Write(t.Context(), ended.ID, stamp) == nil {
+			t.Error("a former node's early stamp is on record")
+		}
 	}
 	if bob, _ := n.read(ended).Recipient(n.bob.ID()); bob.Time.Before(before.HandedOff.Add(-time.Second)) {
 		t.Errorf("two former nodes date the receipt at %s", bob.Time)
