@@ -60,6 +60,7 @@ type rig struct {
 	registry *registry.Service
 	ended    sync.Map // of delivery.ID to statement.Release
 	down     atomic.Bool
+	silent   atomic.Bool // it hangs up on every call
 	asked    atomic.Int64
 }
 
@@ -85,7 +86,13 @@ func newRig(t *testing.T, scale int) *rig {
 	mux := http.NewServeMux()
 	r.registry.Mount(mux)
 	transport.Handle(mux, wire.RecordReleases, r.serveReleases)
-	server := transport.Server{Key: r.RecordKey, Link: transport.NewLink(0, 0), Handler: mux, MaxConns: 1000, Log: quiet}
+	handler := http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if r.silent.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		mux.ServeHTTP(w, request)
+	})
+	server := transport.Server{Key: r.RecordKey, Link: transport.NewLink(0, 0), Handler: handler, MaxConns: 1000, Log: quiet}
 	var running sync.WaitGroup
 	running.Go(func() { _ = server.Serve(t.Context(), listener) })
 	running.Go(func() { _ = r.registry.Run(t.Context()) })

@@ -27,7 +27,8 @@ type shifts struct {
 	meter   *meter
 	link    *transport.Link
 	started time.Time
-	// left is why the last shift was given up, which holds until left.Until.
+	// left is why the last shift was given up. Having handed its lots on, the relay has less
+	// to pay for, and still stays away until left.Until.
 	left allowance.Standing
 	last Status // at the end of that shift
 }
@@ -120,7 +121,7 @@ func (s *shifts) explain(standing allowance.Standing) string {
 // resting reports whether the relay must stay off the network, and why.
 func (s *shifts) resting() (allowance.Standing, bool) {
 	standing, now := s.meter.judge(s.last.Used)
-	if standing.State != allowance.Resting && s.left.Lasts(now) {
+	if standing.State != allowance.Resting && s.left.State == allowance.Leaving && s.left.Lasts(now) {
 		return s.left, true
 	}
 	return standing, standing.State == allowance.Resting

@@ -57,6 +57,17 @@ func TestARelayPastItsLimitLearnsThatAMonthWentByWhileItWasOff(t *testing.T) {
 	a.await("it works", isWorking)
 }
 
+func TestARelayThatLearnsTheTimeLateRestsNoLonger(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 60)
+	a := r.add(nil, capped)
+	r.silent.Store(true)
+	a.restartHavingSpent(40 * 24 * time.Hour)
+	a.await("it rests", func(s relay.Status) bool { return s.Resting != "" })
+	r.silent.Store(false)
+	a.await("it works", isWorking)
+}
+
 func TestARelayThatCannotCountItsTrafficSaysSoAndReturns(t *testing.T) {
 	t.Parallel()
 	a := newRig(t, 60).add(nil, capped)
