@@ -19,7 +19,7 @@ func TestLyingHolders(t *testing.T) {
 	// An audit can't tell a relay that will serve from one that won't, so deny
 	// and babble may keep their places. They count among the k-1 that may be lost.
 	for lie, exposed := range map[string]bool{
-		"none": true, "discard": true, "garble": true, "trickle": true, "hoard": true, "boast": true, "replay": true,
+		"none": true, "discard": true, "garble": true, "trickle": true, "hoard": true, "gulp": true, "boast": true, "replay": true,
 		"deny": false, "babble": false,
 	} {
 		t.Run(lie, func(t *testing.T) {
@@ -44,8 +44,9 @@ func TestLyingHolders(t *testing.T) {
 // hooksOf has what honest programs must have met, for a lie to count as told.
 var hooksOf = map[string][]front.Hook{
 	"discard": {front.Pieces, front.Probes}, "garble": {front.Pieces, front.Probes}, "trickle": {front.Pieces, front.Probes},
-	"replay": {front.Pieces, front.Probes}, "hoard": {front.Pieces, front.Reservations}, "boast": {front.Swallowing, front.Boasting},
-	"deny": {front.Pieces}, "babble": {front.Mangling},
+	"replay": {front.Pieces, front.Probes}, "hoard": {front.Pieces, front.Reservations}, "gulp": {front.Swallowing},
+	"boast": {front.Boasting}, // the sender may bar it before it puts a piece
+	"deny":  {front.Pieces}, "babble": {front.Mangling},
 }
 
 func (s *scene) wantMet(hooks ...front.Hook) {

@@ -18,7 +18,9 @@ func (l *lab) castLiars(random *rand.Rand) {
 		return
 	}
 	draw := func(role nodedir.Role) string {
-		lies := slices.DeleteFunc(liar.Lies(role), onlyAsMiddle)
+		lies := slices.DeleteFunc(liar.Lies(role), func(lie string) bool {
+			return onlyAsMiddle(lie) || lie == "gulp" // a boaster gulps too
+		})
 		return lies[random.IntN(len(lies))]
 	}
 	for _, m := range l.relays[:2+random.IntN(4)] {

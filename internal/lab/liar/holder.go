@@ -73,11 +73,15 @@ func hoard(l *liar) {
 	l.front.HideFellowHolders()
 }
 
+// gulp acknowledges every piece that is put, and keeps none.
+func gulp(l *liar) {
+	hoard(l)
+	l.front.SwallowPieces()
+}
+
 // boast says that it has signed for a lot as soon as it is asked, and keeps no piece.
 func boast(l *liar) {
-	discard(l)
-	l.front.SwallowPieces()
-	l.front.HideFellowHolders()
+	gulp(l)
 	l.front.ReportLotsSigned()
 }
 
