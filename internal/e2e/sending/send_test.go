@@ -34,11 +34,19 @@ func socketBytes(t *testing.T, p *cluster.Process) int64 {
 func sendUntil(t *testing.T, user *cluster.User, bytes int64, args []string) *cluster.Process {
 	t.Helper()
 	p := user.Start(t.Context(), args...)
+	awaitSent(t, p, bytes)
+	return p
+}
+
+func awaitSent(t *testing.T, p *cluster.Process, bytes int64) {
+	t.Helper()
 	for socketBytes(t, p) < bytes {
 		time.Sleep(2 * time.Millisecond)
 	}
-	return p
 }
+
+// slowly leaves a test on a loaded machine some seconds in which to stop a send of 60 MB halfway.
+const slowly = "4MB"
 
 func sendArgs(path, limit string) []string {
 	return []string{"send", "--json", path, "--to", "bob", "--limit", limit, "--timeout", "2m"}
@@ -86,8 +94,9 @@ func resumeWithLittleSentTwice(t *testing.T, relays int) {
 	alice := c.User("alice")
 	path, want := ct.Package(t, 0, size, 2)
 	args := sendArgs(path, "300MB")
-	p := sendUntil(t, alice, size*6/10, args)
+	p := sendUntil(t, alice, size/100, args)
 	ct.Fails(t, alice.Run(t.Context(), args...), 1, strconv.Itoa(p.PID()))
+	awaitSent(t, p, size*6/10)
 	ct.Check(t, p.Signal(cluster.Pause))
 	first := socketBytes(t, p)
 	p.Kill()
@@ -175,8 +184,7 @@ func TestSendResumesOnlyTheSameBytes(t *testing.T) {
 	alice := c.User("alice")
 	for flips := 1; flips <= 2; flips++ { // two flips leave the file touched, but as it was
 		path, _ := ct.Package(t, 0, size, 5)
-		args := sendArgs(path, "40MB")
-		p := sendUntil(t, alice, size/2, args)
+		p := sendUntil(t, alice, 1<<20, sendArgs(path, slowly))
 		var begun string
 		ct.Eventually(t, time.Minute, func() error {
 			for _, delivery := range ct.Must(alice.Sent(t.Context()))(t) {
@@ -186,11 +194,12 @@ func TestSendResumesOnlyTheSameBytes(t *testing.T) {
 			}
 			return ct.Want("an upload is on record", begun != "", true)
 		})
+		awaitSent(t, p, size/2)
 		p.Kill()
 		for range flips {
 			flipFirstByte(t, path)
 		}
-		sent := ct.Must(cluster.Last[cluster.Transfer](alice.Run(t.Context(), args...)))(t)
+		sent := ct.Must(cluster.Last[cluster.Transfer](alice.Run(t.Context(), sendArgs(path, "40MB")...)))(t)
 		ct.Check(t, ct.Want("the delivery is the same", sent.Delivery == begun, flips == 2))
 		if flips == 1 {
 			ct.Check(t, ct.Want("the earlier delivery", ct.Must(alice.Status(t.Context(), begun))(t).State, "cancelled"))
@@ -208,12 +217,13 @@ func TestSendOutlastsSleep(t *testing.T) {
 	alice := c.User("alice")
 	path, want := ct.Package(t, 0, size, 6)
 	other, wantOther := ct.Package(t, 0, size, 6)
-	napper := sendUntil(t, alice, size/2, sendArgs(path, "20MB"))
+	napper := sendUntil(t, alice, size/2, sendArgs(path, slowly))
 	ct.Check(t, napper.Signal(cluster.Pause))
-	sleeper := sendUntil(t, alice, size/2, sendArgs(other, "20MB"))
+	nap := time.After(47 * time.Second)
+	sleeper := sendUntil(t, alice, size/2, sendArgs(other, slowly))
 	ct.Check(t, sleeper.Signal(cluster.Pause))
 
-	time.Sleep(45 * time.Second)
+	<-nap
 	ct.Check(t, napper.Signal(cluster.Resume))
 	sent := ct.Must(cluster.Last[cluster.Transfer](napper.Wait()))(t)
 	ct.Check(t, ct.Want("a new delivery was started", strings.Contains(napper.Stderr(), "starting a new"), false))
