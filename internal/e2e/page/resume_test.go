@@ -38,9 +38,18 @@ func (u upload) begin(limit string) {
 func (u upload) stopMidway() string {
 	u.begin("500kB")
 	u.until(`document.querySelector(".transfer progress")?.value > 0`)
+	awaitOnRecord(u.t, u.alice)
 	u.click("Stop")
 	u.see("Stopped")
 	return u.only().Delivery
+}
+
+// awaitOnRecord waits for the sender's first delivery, whose bytes may move before the record nodes confirm it.
+func awaitOnRecord(t testing.TB, sender *cluster.User) {
+	t.Helper()
+	ct.Eventually(t, time.Minute, func() error {
+		return ct.Want("the number of deliveries", len(ct.Must(sender.Sent(t.Context()))(t)), 1)
+	})
 }
 
 func (u upload) only() cluster.Status {
@@ -60,6 +69,7 @@ func (u upload) resumeBlind(meanwhile func()) {
 }
 
 func (u upload) settle() {
+	u.count(".transfer", 1) // a page that is not drawn yet has no busy row either
 	u.until(`!document.querySelector(".transfer:is([data-state=stopped], [data-state=queued], [data-state=running])")`)
 }
 

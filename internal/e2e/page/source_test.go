@@ -31,7 +31,7 @@ func TestThePageAsksAboutLinksAndSendsNothingTwice(t *testing.T) {
 	u.see("already in custody")
 	first := u.only().Delivery
 	send(true)
-	u.until(`document.querySelectorAll(".transfer[data-state=done]").length == 2`)
+	u.count(".transfer[data-state=done]", 3)
 	ct.Check(t, ct.Want("the number of deliveries", len(ct.Must(u.alice.Sent(t.Context()))(t)), 2))
 	got := ct.Must(u.bob.Receive(t.Context(), first, t.TempDir()))(t)
 	ct.Check(t, ct.Want("what the link led to", string(ct.Must(os.ReadFile(filepath.Join(got.Path, "clip")))(t)), "media"))

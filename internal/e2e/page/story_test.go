@@ -98,6 +98,7 @@ func (s *story) send() *ct.UI {
 	s.seeIn(".transfer:has(a)", "Uploading", "To ", "bob", "carol", "erin", "at most 300 kB/s")
 	s.until(`document.querySelector(".transfer progress").value > 0`)
 	s.shoot("transfers")
+	awaitOnRecord(s.t, s.alice)
 	s.click("Stop")
 	s.see("Stopped")
 	begun := ct.Must(s.alice.Sent(s.t.Context()))(s.t)
@@ -145,7 +146,8 @@ func (s *story) receivePartThenAll() {
 	s.click(title)
 	s.see("Please sign by Friday.", "453 files")
 	s.click("Check now")
-	s.seeIn(".custody", "Safe", "Checked ")
+	s.seeIn(".custody", "Safe", "It has every copy", "Checked ")
+	s.seeFewestCopies(3)
 	s.wantState(s.bob, "waiting")
 
 	s.click("audio")
@@ -209,7 +211,7 @@ func (s *story) follow() {
 	s.see("1 of 3 signed")
 	s.shoot("sent")
 	s.click(title)
-	s.seeIn(".custody", "Safe", "europe")
+	s.seeIn(".custody", "Safe", "It has every copy", "europe")
 	s.seeIn(".standing", "Safe", "carol", "erin", "1 day after the last recipient signs, and at the latest on")
 	s.click("Add")
 	s.paste("others", s.c.User("dave").ID+"\n"+s.bob.ID+"\n")
@@ -252,8 +254,16 @@ func (s *story) follow() {
 
 	ct.Check(s.t, s.c.Fullest(1)[0].Kill())
 	s.click("Check now")
-	s.see("Short of copies")
+	s.seeIn(".custody", "Short of copies")
+	s.seeFewestCopies(2)
 	s.shoot("short")
+}
+
+// seeFewestCopies waits for a picture in which every lot should have three copies, and the worst has so many.
+func (s *story) seeFewestCopies(fewest int) {
+	s.t.Helper()
+	s.until(fmt.Sprintf(`((lots) => lots.every((lot) => lot.children.length === 3) &&
+		Math.min(...lots.map((lot) => lot.querySelectorAll(".held").length)) === %d)([...document.querySelectorAll(".lot")])`, fewest))
 }
 
 func (s *story) saveEvidence() {
