@@ -184,3 +184,10 @@ thin, busy relays, whose last pieces need up to 3 s to spread.
 Real processes ran only on a shared machine with a load of 45 to 260. With 2% loss, 2 GB got 91% and 77% of the link with BBR (the second at the higher load), and 85% with CUBIC; the model
 gives 91 and 90. One megabyte took 9.9 to 11.3 round trips. One more real cost is not in the model: a source that was written just before the send
 is read again before the end, at about 1.4 GB a second, and no row can be encoded again meanwhile.
+
+## A busy machine is no failed holder
+
+On two cores beside other tests, one send in the suite still put 3% again, which is the budget for holders that have failed. I could not bring that about
+with three sends on two cores (87 runs, at most 1.5%) or a disk held to 80 MiB/s (45 runs), so the cause is a guess: a relay that waits 2 s for a core.
+A holder within 4 ms now has 10 s before it counts as failed. Relays that stop altogether are another matter. With 2 to 6 of 8 stopped for 3 s on
+loopback, they were down, all that only they had was put again, and a send of 300 MB moved 1.10 to 1.47 times that.

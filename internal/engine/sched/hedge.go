@@ -81,11 +81,20 @@ func (s *Scheduler) peerIsLate(c *piece, horizon time.Duration) bool {
 	return late(end, horizon, fresh) && s.now.Sub(c.began) > fresh/2
 }
 
+// Bearable returns how long a peer may hold work up before that counts as a failure. One on the
+// same machine or switch has no path that could be at fault, and most often waits for a core.
+func Bearable(roundTrip time.Duration) time.Duration {
+	if roundTrip < tuning.Jitter {
+		return tuning.Standstill
+	}
+	return tuning.Patience
+}
+
 // crawls reports whether a put has failed though it moves: it has taken longer than a busy machine
 // explains, and will go on as long.
 func (s *Scheduler) crawls(c *piece) bool {
 	p := c.bound
-	bearable := tuning.Patience + s.elsewhere(c, p, c.bytes)
+	bearable := Bearable(p.roundTrip) + s.elsewhere(c, p, c.bytes)
 	return c.push != nil && min(s.now.Sub(c.began)-s.backlog(), timeFor(c.missing.length(), s.rate(p))) > bearable
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/engine/sched"
 	"baton/internal/engine/tuning"
 )
 
@@ -121,7 +122,7 @@ func (o *overlap) add(rows delivery.RowSet) {
 func (m *Machine) mayResend(l *lot, rows delivery.RowSet, fresh time.Duration) bool {
 	bytes := rows.Len() * m.g.SealedBytes()
 	failed := l.count(func(h *holding) bool {
-		return h.debt.owed > 0 && m.now.Sub(h.debt.rowAt) > tuning.Patience+fresh
+		return h.debt.owed > 0 && m.now.Sub(h.debt.rowAt) > sched.Bearable(m.sched.Peer(h.relay.ID).RoundTrip)+fresh
 	}) > 1
 	return bytes > 0 && m.sched.MayRepeat(bytes, failed)
 }
