@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -257,11 +258,11 @@ func TestRepairRunsBeforeTheHandoff(t *testing.T) {
 	t.Parallel()
 	o := &orphan{Cluster: ct.Start(t, cluster.Options{Relays: 8, TimeScale: repairScale}), t: t, sound: map[int][sha256.Size]byte{}}
 	path, manifest := ct.Package(t, 0, 40e6, 4)
-	send := o.User("alice").Start(t.Context(), "send", path, "--to", "bob", "--json", "--limit", "5MB", "--timeout", "2m")
+	send := o.User("alice").Start(t.Context(), "send", path, "--to", "bob", "--json", "--limit", "5MB", "--timeout", "2m", "--verbose")
 	ct.Eventually(t, time.Minute, func() error {
-		return ct.Want("an upload under way", cluster.DiskBytes(o.Relays()) > 5e6, true)
+		return errors.Join(ct.Want("an upload under way", cluster.DiskBytes(o.Relays()) > 5e6, true),
+			ct.Want("the offer is confirmed", strings.Contains(send.Stderr(), "the offer is on record"), true))
 	})
-	time.Sleep(time.Second)                  // in which the record nodes confirm the offer
 	for _, record := range o.Records()[:2] { // with no quorum there is no handoff
 		ct.Check(t, record.Pause())
 	}

@@ -35,6 +35,7 @@ func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) 
 			return nil, err
 		}
 		r.host.Post(upload.Confirmed{})
+		r.Log.Debug("the offer is on record")
 		return nil, r.beat(ctx)
 	case upload.Name:
 		return upload.Named{}, r.nameRecipients(ctx)
