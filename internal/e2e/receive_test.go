@@ -383,3 +383,18 @@ func TestCustodyLeavesOutFrozenAndDeadHolders(t *testing.T) {
 	}
 	p.arrives()
 }
+
+// A holder withdraws the lot in which an audit finds damage, which is no reason to believe it of the others.
+func TestCustodyCountsNoHolderThatPassedNoAudit(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3})
+	p := sendParcel(t, c, 0, 100_000)
+	for _, relay := range c.Relays() {
+		ct.Check(t, relay.Kill()) // so that none is healed from another's memory
+		damage(t, relay)
+	}
+	restartAll(t, c.Relays())
+	if custody := ct.Must(p.bob.Custody(t.Context(), p.id))(t); len(custody.Holders) > 0 {
+		t.Errorf("every lot is damaged, and these count: %+v", custody.Holders)
+	}
+}

@@ -130,7 +130,7 @@ func (c *census) take(ctx context.Context) {
 	c.calls.Wait()
 }
 
-// ask starts a call that audits one of the lots that the relay is said to hold.
+// ask starts to audit the relay, which is said to hold those lots.
 func (c *census) ask(ctx context.Context, id identity.ID, claimed delivery.LotSet) {
 	relay, listed := c.relays.Get(id)
 	c.mu.Lock()
@@ -139,19 +139,31 @@ func (c *census) ask(ctx context.Context, id identity.ID, claimed delivery.LotSe
 		return
 	}
 	c.asked[id] = true
-	var audit []int
-	if claimed.Len() > 0 {
-		audit = append(audit, claimed.At(rand.N(claimed.Len())))
-	}
 	c.calls.Go(func() {
 		c.slots <- struct{}{}
 		defer func() { <-c.slots }()
 		ctx, cancel := context.WithTimeout(ctx, c.timeout)
 		defer cancel()
-		if answer, err := holder.Auditor(c.finder.lookup).Ask(ctx, relay.Peer(), c.nonce, audit...); err == nil {
+		if answer, err := c.audit(ctx, relay, claimed); err == nil {
 			c.note(id, answer)
 		}
 	})
+}
+
+// audit returns an answer that names the lot which was audited, or none. A holder withdraws
+// a lot in which the audit finds damage, and must then prove another.
+func (c *census) audit(ctx context.Context, relay roster.Relay, claimed delivery.LotSet) (holder.Answer, error) {
+	for {
+		var lots []int
+		if claimed.Len() > 0 {
+			lots = append(lots, claimed.At(rand.N(claimed.Len())))
+		}
+		answer, err := holder.Auditor(c.finder.lookup).Ask(ctx, relay.Peer(), c.nonce, lots...)
+		if err != nil || answer.Lots.Len() == 0 || slices.ContainsFunc(lots, answer.Lots.Has) {
+			return answer, err
+		}
+		claimed = answer.Lots
+	}
 }
 
 func (c *census) note(id identity.ID, answer holder.Answer) {

@@ -162,7 +162,9 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) 
 	for i, other := range found.All() {
 		if shared := firstShared(other.Record.Lots, mine); shared >= 0 {
 			group.Go(func() error {
-				holdings[i] = r.ask(ctx, a, other.Peer, askTimeout, shared)
+				if h := r.ask(ctx, a, other.Peer, askTimeout, shared); h.Lots.Has(shared) { // else it has proved nothing
+					holdings[i] = h
+				}
 				return nil
 			})
 		} else if listed, ok := relays.Get(other.ID); ok { // it bears only on where others' shares are needed
