@@ -43,7 +43,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	dir := ct.Must(os.MkdirTemp("", "baton-faults-"))(t)
 	report := judged(t, buildLab(t), "faults", "--baton", baton, "--dir", dir, "--seed", "1", "--runs", "2", "--deliveries", "8", "--for", "10s")
 	ct.Check(t, os.RemoveAll(dir)) // a failure leaves the history and the logs
-	if report.Counts[checker.LiveFaults] == 0 || report.Counts[checker.Striped] == 0 || report.Counts[checker.Raced] == 0 {
+	if report.Counts[checker.LiveFaults] == 0 || report.Counts[checker.Striped] == 0 || report.Counts[checker.Raced] == 0 || report.Counts[checker.Restricted] == 0 {
 		t.Errorf("the runs tried too little: %v", report.Counts)
 	}
 }

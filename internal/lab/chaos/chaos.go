@@ -201,7 +201,7 @@ func (l *lab) equip(ctx context.Context) error {
 func (l *lab) play(ctx context.Context, random *rand.Rand) (err error) {
 	traffic := load.Traffic{
 		Seed: l.Seed, Deliveries: l.Deliveries, Houses: (l.Deliveries + 3) / 4, Over: l.Duration, Largest: l.largest,
-		Copies: copies, Kills: 0.25, Slow: true, Overloaded: l.overloaded,
+		Restricted: (l.Deliveries + 7) / 8, Bait: true, Copies: copies, Kills: 0.25, Slow: true, Overloaded: l.overloaded,
 	}
 	for _, user := range l.users {
 		traffic.Users = append(traffic.Users, user.ID)
@@ -210,10 +210,12 @@ func (l *lab) play(ctx context.Context, random *rand.Rand) (err error) {
 	l.load, err = load.New(load.Config{
 		Traffic: traffic, Homes: l.users, Lab: l.Lab, Dir: filepath.Join(l.work, "sources"), Out: filepath.Join(l.work, "downloads"),
 		Start: start, Patience: l.Patience, History: l.history, KeepReceived: true, Succeeded: l.spring, Calm: calm,
+		Restriction: l.restriction(),
 	})
 	if err != nil {
 		return err
 	}
+	defer l.watchLots(ctx)()
 	var faults sync.WaitGroup
 	faults.Go(func() {
 		defer close(calm)
@@ -223,8 +225,11 @@ func (l *lab) play(ctx context.Context, random *rand.Rand) (err error) {
 	faults.Wait()
 	l.questions.Wait()
 	each(l.machines(), func(m *machine) { m.reform(start) })
-	if err := l.load.Conclude(ctx); err != nil || !l.Replace {
+	if err := l.load.Conclude(ctx); err != nil {
 		return err
+	}
+	if l.load.AskAfter(ctx, l.rot); !l.Replace {
+		return nil
 	}
 	l.load.VerifyAcross(ctx, filepath.Join(l.netDir(), authority.NetworkFile))
 	l.noteChains()

@@ -42,6 +42,7 @@ type machine struct {
 	gone    atomic.Bool // for good
 	absent  atomic.Bool // a record node before or after its time
 	process atomic.Pointer[os.Process]
+	drained atomic.Pointer[chan struct{}] // set once it is told to drain, and closed when it has
 
 	mu      sync.Mutex
 	holds   int
@@ -156,6 +157,12 @@ func (m *machine) watch(cmd *exec.Cmd, ended chan struct{}) {
 	close(ended)
 	if !byItself {
 		return
+	}
+	if cmd.ProcessState.Success() {
+		if drained := m.drained.Swap(nil); drained != nil {
+			close(*drained)
+			return
+		}
 	}
 	log := m.log()
 	log = log[strings.LastIndex(log, "--- started by the lab"):]

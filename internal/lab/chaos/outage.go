@@ -146,7 +146,7 @@ func (l *lab) ruin() {
 	}
 	start := time.Now()
 	each(l.relays, (*machine).hold)
-	each(l.relays, func(m *machine) { m.locked(func() error { return m.damage(delivery, spoilEveryPiece) }) })
+	l.spoil(delivery)
 	each(l.relays, (*machine).release)
 	fault := history.Fault{Kind: "every copy damaged", Ruins: delivery, Live: true}
 	for _, m := range l.relays {
@@ -158,4 +158,17 @@ func (l *lab) ruin() {
 		l.load.Strand(delivery)
 	}
 	l.history.Add(history.Event{Start: start, Fault: &fault})
+}
+
+// rot damages every copy of a delivery under relays that run on and notice nothing, so that only an audit can tell.
+func (l *lab) rot(delivery string) {
+	start := time.Now()
+	each(l.relays, func(m *machine) { m.setPaused(true) })
+	l.spoil(delivery)
+	each(l.relays, func(m *machine) { m.setPaused(false) })
+	l.history.Add(history.Event{Start: start, Fault: &history.Fault{Kind: "every copy rots", Ruins: delivery}})
+}
+
+func (l *lab) spoil(delivery string) {
+	each(l.relays, func(m *machine) { m.locked(func() error { return m.damage(delivery, spoilEveryPiece) }) })
 }

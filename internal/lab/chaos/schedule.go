@@ -50,6 +50,7 @@ func (l *lab) strike(ctx context.Context, random *rand.Rand) {
 		sleep(until, l.Duration*2/3)
 		each(l.relays, (*machine).turn)
 	})
+	lanes.Go(func() { l.drainOne(ctx, rand.New(rand.NewPCG(l.Seed, 'd'))) })
 	if l.Replace {
 		lanes.Go(func() { l.replaceAll(ctx, rand.New(rand.NewPCG(l.Seed, 'e'))) })
 	}

@@ -23,6 +23,7 @@ const (
 	Dropped   Rule = "dropped"    // a relay deleted a signed lot before the release, and not as surplus
 	Unmended  Rule = "unmended"   // copies stayed short after the faults
 	Share     Rule = "share"      // mended copies rested on a volunteer beyond its share
+	Strayed   Rule = "strayed"    // a relay had a lot of a delivery that was restricted to others
 	Silent    Rule = "silent"     // a query got no answer though a quorum was up
 	WrongByte Rule = "wrong-byte" // what stood under a final name was not the source
 	Stale     Rule = "stale"      // no order of the writes explains the reads of a record
@@ -64,6 +65,7 @@ const (
 	HandedOff  = "deliveries handed off"
 	Delivered  = "deliveries handed off and received"
 	Striped    = "deliveries handed off and received, in several stripes"
+	Restricted = "deliveries handed off with a restriction"
 	Raced      = "links refused to a second home"
 	LiveFaults = "faults on nodes with live work"
 )
@@ -96,6 +98,7 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkVerdicts(d)
 		c.checkCustody(d)
 		c.checkMended(d)
+		c.checkRestriction(d)
 	}
 	c.checkNodes()
 	c.checkEpochs()

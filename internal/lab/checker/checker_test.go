@@ -109,6 +109,7 @@ func (s story) result(name string) *history.Result { return &s[name].Command.Res
 
 func TestEachRuleCanFail(t *testing.T) {
 	loss := &history.Event{Start: at(5), End: at(6), Fault: &history.Fault{Nodes: []string{"relay-0"}, Loses: true}}
+	drain := &history.Event{Start: at(5), End: at(7), Fault: &history.Fault{Nodes: []string{"relay-3"}, Drained: true}}
 	lose := func(s story, census string, relay int) { delete(s[census].Census.Disks[relay].Lots, "d") }
 	wantCaught(t, map[string]plant{
 		"nothing wrong":                {func(story) {}, nil},
@@ -119,6 +120,13 @@ func TestEachRuleCanFail(t *testing.T) {
 		"a full relay dropped surplus": {func(s story) { s.dropSurplus(10, "") }, nil},
 		"a roomy one did":              {func(s story) { s.dropSurplus(1e9, "") }, []Rule{Dropped}},
 		"it counted its own volunteer": {func(s story) { s.dropSurplus(10, "relay-0") }, []Rule{Dropped}},
+		"a drained relay was wiped":    {func(s story) { s.dropSurplus(1e9, ""); s["drain"] = drain }, nil},
+		"its drain had ended early": {func(s story) {
+			s.dropSurplus(1e9, "relay-0")
+			s["drain"] = drain
+			lose(s, "census", 0)
+			lose(s, "second census", 0)
+		}, []Rule{Copies}},
 		"no repair":                    {func(s story) { s["custody"].Command.Results[0].MinCopies = 2 }, []Rule{Unmended}},
 		"one volunteer has two copies": {func(s story) { s["census"].Census.Disks[1].Volunteer = "relay-0" }, []Rule{Copies}},
 		"custody never answers":        {func(s story) { s["custody"].Command.Code, s["custody"].Command.Results = 75, nil }, []Rule{Unmended}},

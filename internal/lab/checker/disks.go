@@ -46,6 +46,13 @@ func (c *checker) lostData(s span) (nodes []string) {
 	return slices.Compact(nodes)
 }
 
+// drained reports whether a relay was wiped during s, after it had handed its lots on.
+func (c *checker) drained(relay string, s span) bool {
+	return slices.ContainsFunc(c.faults, func(f fault) bool {
+		return f.Drained && slices.Contains(f.Nodes, relay) && f.end.After(s.start) && f.start.Before(s.end)
+	})
+}
+
 func isRelay(node string) bool { return strings.HasPrefix(node, "relay") }
 
 func volunteer(disk history.Disk) string { return cmp.Or(disk.Volunteer, disk.Node) }
@@ -92,7 +99,7 @@ func (c *checker) checkKept(d *delivery, before, now census) {
 	losers := c.losers(began(d.sends), now.end)
 	for _, was := range before.Disks {
 		i := slices.IndexFunc(now.Disks, func(disk history.Disk) bool { return disk.Node == was.Node })
-		if i < 0 || slices.Contains(losers, was.Node) {
+		if i < 0 || slices.Contains(losers, was.Node) || c.drained(was.Node, span{before.start, now.end}) {
 			continue
 		}
 		for lot, sum := range was.Lots[d.id] {

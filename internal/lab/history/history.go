@@ -31,6 +31,7 @@ type Event struct {
 	Fault   *Fault   `json:"fault,omitempty"`
 	Exit    *Exit    `json:"exit,omitempty"`
 	Census  *Census  `json:"census,omitempty"`
+	Seen    *Seen    `json:"seen,omitempty"`
 	Search  *Search  `json:"search,omitempty"`
 	Change  *Change  `json:"change,omitempty"`
 	Chain   *Chain   `json:"chain,omitempty"`
@@ -56,6 +57,8 @@ type Job struct {
 	Keep   time.Duration `json:"keep,omitempty"`
 	// Houses has, for those of To that are links or teams, the users who act for them.
 	Houses map[string][]string `json:"houses,omitempty"`
+	// Allowed names the only relays that may hold it, if it is restricted.
+	Allowed []string `json:"allowed,omitempty"`
 }
 
 // The verbs of commands, as on baton's command line.
@@ -175,6 +178,8 @@ type Fault struct {
 	Live bool `json:"live,omitempty"`
 	// Loses means that the nodes lost data that they had synced.
 	Loses bool `json:"loses,omitempty"`
+	// Drained means that the relay said that others hold its lots, and was then wiped.
+	Drained bool `json:"drained,omitempty"`
 	// Clock is how far the nodes' dates are wrong, from now until their next jump.
 	Clock *time.Duration `json:"clock,omitempty"`
 	// Liar is the address of a node that lied.
@@ -230,6 +235,12 @@ type Disk struct {
 	Bytes     int64  `json:"bytes"` // of all its lots, signed or not
 	// Lots has, by delivery and lot, a checksum of the pieces of each signed lot.
 	Lots map[string]map[int]uint32 `json:"lots"`
+}
+
+// Seen says that a relay had a file of a delivery's lot, signed or not.
+type Seen struct {
+	Node     string `json:"node"`
+	Delivery string `json:"delivery"`
 }
 
 // A Search is the outcome of looking for secrets in all that a node ever wrote.

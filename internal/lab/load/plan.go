@@ -18,6 +18,8 @@ type Traffic struct {
 	Users      []string // everyone's id, in one order on all machines
 	Deliveries int
 	Houses     int           // further deliveries, each to a team and a link; their senders and teams must be local
+	Restricted int           // further deliveries, which only some relays may hold
+	Bait       bool          // one further delivery is kept, for [Run.AskAfter]
 	Over       time.Duration // in which the sends start
 	Largest    int64         // bytes of a package, roughly
 	Copies     int
@@ -38,6 +40,8 @@ type job struct {
 	limit   int64
 	keep    time.Duration
 	expires time.Duration
+
+	restricted, bait bool
 
 	from   string
 	send   turn
@@ -69,17 +73,22 @@ const (
 	briefly = 8 * time.Second
 )
 
+type drawer func(random *rand.Rand, index int) *job
+
 func (t Traffic) plan() []*job {
 	if t.Script != nil {
 		return t.scripted()
 	}
 	random := rand.New(rand.NewPCG(t.Seed, 'l'))
 	var jobs []*job
-	for i := range t.Deliveries + t.Houses {
-		draw := t.draw
-		if i >= t.Deliveries {
-			draw = t.drawHouses
-		}
+	draws := slices.Concat(
+		slices.Repeat([]drawer{t.draw}, t.Deliveries),
+		slices.Repeat([]drawer{t.drawHouses}, t.Houses),
+		slices.Repeat([]drawer{t.drawRestricted}, t.Restricted))
+	if t.Bait {
+		draws = append(draws, t.drawBait)
+	}
+	for i, draw := range draws {
 		j := draw(random, i)
 		for slices.ContainsFunc(jobs, func(other *job) bool { return other.bytes == j.bytes }) {
 			j.bytes++

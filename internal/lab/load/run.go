@@ -33,6 +33,8 @@ type Config struct {
 	Patience time.Duration
 	History  *history.Writer
 
+	// Restriction is that of the restricted deliveries.
+	Restriction Restriction
 	// KeepReceived leaves the received packages in Out.
 	KeepReceived bool
 	// Succeeded, if set, is called the moment that a command has exited with 0.

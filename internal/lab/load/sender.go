@@ -78,14 +78,16 @@ func (r *Run) writeSource(j *job) error {
 		return err
 	}
 	to, houses := j.houses()
-	r.History.Add(history.Event{Job: &history.Job{Bytes: j.bytes, Tree: Tree(r.source(j)), From: j.from, To: to, Houses: houses, Copies: r.Copies, Keep: j.keep}})
+	r.History.Add(history.Event{Job: &history.Job{
+		Bytes: j.bytes, Tree: Tree(r.source(j)), From: j.from, To: to, Houses: houses, Copies: r.Copies, Keep: j.keep, Allowed: r.restriction(j).Allowed,
+	}})
 	return nil
 }
 
 func (r *Run) sendCall(j *job, source string) call {
 	c := r.call(j.from, history.Send, source, "--title", MarkInTitle, "--verbose",
 		"--copies", strconv.Itoa(r.Copies), "--keep", j.keep.String(), "--expires", j.expires.String())
-	c.Job, c.args = j.bytes, slices.Concat(c.args, j.toFlags(), j.limitFlags())
+	c.Job, c.args = j.bytes, slices.Concat(c.args, j.toFlags(), j.limitFlags(), r.restriction(j).Flags)
 	if r.Overloaded {
 		c.args = append(c.args, "--timeout", refusalPatience)
 	}
