@@ -38,6 +38,9 @@ stores are copies and can't show it. Deliveries that were released before finger
 A benchmark with deliveries that had no stamps took 97 s for 30,000: the new node stamped each, so it differed from every peer and fetched
 each again. Real records have their stamps, and that part of the old benchmark is gone.
 
+On the full million, `record restore` took 506 s. The copy for `dev replace` took the same 891 CPU s but 926 s, over the ten minutes. Other work had raised the load
+to 580, and the store then grew by 5 MB a second, against 28 at a load near 100. It was not run again.
+
 ## The store
 
 A small delivery's 18 entries repeat a few keys and one id, and each had a row with a key of 64 bytes in a half-empty page. At the release they become one compressed
