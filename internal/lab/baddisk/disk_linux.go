@@ -139,5 +139,9 @@ func (d *Disk) PowerCut() {
 	d.t.Helper()
 	d.Fail(func([]byte) bool { return true })
 	d.Unplug()
+	// A mount namespace that was made meanwhile keeps the file system and its cache alive,
+	// until the folder that it is mounted on goes.
+	ct.Check(d.t, Run("rmdir", d.Dir))
+	ct.Check(d.t, os.Mkdir(d.Dir, 0o700))
 	d.Plug()
 }
