@@ -164,6 +164,34 @@ I know of no well-kept Go library with a wider AES-GCM. So the goals for CPU are
 The goals need 41 to 43% less. All of the last four rows are 33 to 43%, so no tuning reaches them: it takes a cheaper cipher or fewer
 crossings of TLS. The time is that of writing past the cache, and writing through it cost what it gained.
 
+### Is the handoff slower?
+
+Four sets of 2 GiB, each in turns with 3108eda, whose figures come second. The third is the one in [the manual](../docs/speed.md).
+
+| Set | Handoff, s | Fetch, s | CPU-s |
+|---|---|---|---|
+| 223042e, three pairs, always just after 3108eda | 2.85 (2.44-3.00); 2.46 (2.34-2.58) | 1.52 (1.47-1.70); 1.51 (1.46-1.59) | 36 (35-41); 35 (33-37) |
+| Five evenly spaced pairs on a slower machine | 4.12 (3.68-4.32); 4.14 (4.07-4.53) | 2.26 (2.20-2.37); 2.23 (2.07-2.49) | 54 (51-59); 54 (52-55) |
+| 6c5dbde, five evenly spaced pairs | 7% slower | level | level |
+| 9831f8a, seven rounds in changing order | 2.99 (2.54-3.55); 2.84 (2.65-3.04) | 1.57 (1.36-1.85); 1.55 (1.53-1.67) | 37 (33-42); 37 (35-38) |
+
+Beside the first set the peer took 5.91 s (5.73-6.46), 1.50 s (1.30-1.67) and 75 CPU-s, so its fetch was level with ours. In the third it was quicker.
+The floor took 2.3 s in all through the cache, and 4.4 past it. Three more pairs followed large writes, and half of those runs met a disk that had
+slowed down: at worst 7.1 and 2.9 s for baton, and 8.8 and 3.0 s at 3108eda.
+
+No set proves a slower handoff, but three lean that way, and the last two agree on 0.15 to 0.2 s. I suspected parity that relays build.
+It is not that: the sender uploaded 1.10 times the package, so it made the parity itself. The last set had two more builds:
+
+| Build | Handoff, s | Runs of 7 that stored more than three copies and parity need |
+|---|---|---|
+| 3108eda | 2.84 | 0 |
+| 9831f8a | 2.99 | 6, by 22 to 55 MB |
+| With no budget for repeats | 2.87 (2.61-3.52) | 5 |
+| With a relay's buffers for intake, pulls and serving doubled | 2.79 (2.36-3.43) | 1 |
+
+So some holder falls behind and gets a spare, and with more buffers it rarely does. That this costs the time is a guess, since the times differ by less than
+their noise. The buffers stay as they are: doubled, they would let a crowded relay pass 256 MB.
+
 ### 10 Gbit/s
 
 The rig's devices now take 64 KB at a time, as network cards do. The scheduler filled the link in the model, with 1,000 to 1,500 connections.
