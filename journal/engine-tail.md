@@ -191,3 +191,17 @@ On two cores beside other tests, one send in the suite still put 3% again, which
 with three sends on two cores (87 runs, at most 1.5%) or a disk held to 80 MiB/s (45 runs), so the cause is a guess: a relay that waits 2 s for a core.
 A holder within 4 ms now has 10 s before it counts as failed. Relays that stop altogether are another matter. With 2 to 6 of 8 stopped for 3 s on
 loopback, they were down, all that only they had was put again, and a send of 300 MB moved 1.10 to 1.47 times that.
+
+## On real processes, before and after
+
+The engine as first built (abd3446) on seed 1001, as median and worst, beside 3108eda and beside today's (9831f8a). The hundred machines had two cores for the first two,
+which were 78% and 58% busy, and four for the last.
+
+| | `small`: 3108eda | abd3446 | 9831f8a | `machines`: 3108eda | abd3446 | 9831f8a |
+|---|---|---|---|---|---|---|
+| Senders, 20 s | 1.42, 2.16 | 1.36, 2.24 | 1.29, 1.82 | 1.33, 2.86 | 1.38, 2.00 | 1.25, 1.55 |
+| Senders, 60 s or more | 1.23, 1.57 | 1.21, 1.27 | 1.11, 1.20 | 1.17, 1.92 | 1.22, 1.57 | 1.10, 1.20 |
+| Recipients, 20 s | 1.14, 1.48 | 1.10, 1.26 | 1.06, 1.20 | 1.13, 1.50 | 1.09, 1.29 | 1.07, 1.17 |
+| Recipients, 60 s or more | 1.07; 5 unfinished | 1.03, 1.06 | 1.03, 1.07 | 1.05; 8 unfinished | 1.03, 1.11 | 1.03, 1.07 |
+
+The worst short send is one of 200 Mbit/s in every run, real or modelled. Its traces are the next to read.

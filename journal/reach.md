@@ -87,3 +87,8 @@ The price is that one keeper misses a holder which only it can't reach after 11 
 A server that was short of connections closed the longest idle one, so one member's many light connections pushed out a sender's quiet one. It now closes
 one of the address, and there of the key, that has most idle ones. I first meant to weigh all open connections, which would have closed the handshakes of
 a recipient whose other connections were busy.
+
+## On real machines
+
+On one machine that was 90% busy with other work, `tiny-homes` gave medians of 1.42 and 1.18 for short sends and receives, against 1.19 and 1.07 for `tiny`.
+That was the machine: on ten quiet ones the medians of `small-homes` were within 0.03 of those of `small`, on both seeds.

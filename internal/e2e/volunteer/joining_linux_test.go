@@ -177,7 +177,7 @@ func TestUsersOfOneInviteHaveAQuotaEachAndOutlastItsKey(t *testing.T) {
 	}
 }
 
-// BenchmarkTwoThousandJoin times how long 2,000 volunteers with one invite take to be on the roster. It needs 64 GB.
+// BenchmarkTwoThousandJoin times how long 2,000 volunteers with one invite take to be on the roster. It needs about 35 GB.
 func BenchmarkTwoThousandJoin(b *testing.B) {
 	const crowd = 2000
 	g := newGuild(b, "--count", fmt.Sprint(crowd*b.N))
