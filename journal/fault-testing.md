@@ -417,3 +417,28 @@ Three late edits of the new tests were read too:
 - `TestManyFilesTakeFewRequestsAndLittleMemory` now also bounds the further ranges, at one for four files. That catches a range for each file, but is 25 times wider than the bound on requests.
 - `dismissed-holder` once forbade every spare copy, and now only the dismissed holder's. That is what it is about, and `send-healthy` bounds the others where there is no fault. It now also checks that the holder held something.
 - `third-cut-off` lost its bound of 1.15 on the send when it was scaled down. The cut comes after the send, but there was no need: its test passes with the bound, which it has again.
+
+## The fifth check
+
+The fault runs knew nothing of restrictions or drains, and a `custody` that skipped its audits passed them: it was asked only after a `receive` had made the holders
+find the damage. Each run now has restricted deliveries, a drain, and one delivery that rots under running relays. That one is an extra, since
+the checker expects little of a damaged delivery. The earlier deliveries of a seed are drawn as before.
+
+| Planted | Seed | Caught by |
+|---|---|---|
+| The filter allows every relay | 905 | `strayed`, 6 times |
+| `custody` audits nothing | 905 | `verdict` |
+| A drain ends at once | 908; not 909 | `copies`, 4 times |
+| A drain ends after its first round, whatever that finds | 908, 912 | nothing; probably the keepers mend so few bytes in the second that it lingers |
+
+**Found.** In seed 914 `baton custody` called the rotted delivery `safe`, with four copies. Each of eight holders found the damage in the audited lot and withdrew it. Its
+record then no longer named that lot, so no audit had failed, and its other lots counted. With just k copies the withdrawn lot is short, which hid this; here there was surplus.
+Relays that no keeper had named were not audited at all. `custody` now asks until a holder proves a lot that it names. A drain had the same gap, found by reading.
+
+The first test of this damaged the files under running relays, just after the handoff. Twice, at a load of about 400, a holder then proved a lot all the same. It must have been healed,
+perhaps from a piece still in a peer's memory; some 150 further runs did not repeat it. The test now restarts the relays.
+
+**The runs** are in [the docs](../docs/promises.md#the-last-check): seeds 31000 to 31023 at 795cae7, with no violation. A build that logs each built row showed 6 and 8 in two runs.
+
+**A looser test.** A keeper that reaches half of the relays was once held to no further order for two hours, and now for the one in which it takes its fellows' word. That follows from the
+rule that a claim delays work by one period. In its five seeds the keeper then orders 89 to 104 copies in all, for a stripe that lacks none, and no more after the third hour.
