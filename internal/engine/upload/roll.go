@@ -285,14 +285,14 @@ func (m *Machine) credit(copies []*holding) []placement.Count {
 }
 
 func (m *Machine) credited(copies []*holding) bool {
-	return !slices.ContainsFunc(m.credit(copies), func(n placement.Count) bool { return n.Copies < m.config.Copies })
+	return !slices.ContainsFunc(m.credit(copies), func(n placement.Count) bool { return n.Missing(m.config.Copies) > 0 })
 }
 
-// wantMore has each lot want as many more holders as it has copies that earn no credit.
+// wantMore has each lot want as many more holders as it has copies that earn no credit, and one if none is reachable.
 func (m *Machine) wantMore(copies []*holding) {
 	for index, n := range m.credit(copies) {
-		if l := m.lot(index); n.Copies < m.config.Copies {
-			l.wanted = l.count(m.counts) + m.config.Copies - n.Copies
+		if l, missing := m.lot(index), n.Missing(m.config.Copies); missing > 0 {
+			l.wanted = l.count(m.counts) + missing
 			m.touch(l)
 		}
 	}

@@ -42,3 +42,13 @@ func TestScenariosMeetTheirGoals(t *testing.T) {
 		})
 	}
 }
+
+// In these seeds all the holders of some lots that answer the roll call are outbound-only.
+func TestASendGivesEveryLotAReachableHolder(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{50837, 50881, 51868} {
+		if result := randomHomes.Run(seed, nil); result.Broken != nil {
+			t.Errorf("batonlab seeded random-homes --seed %d: %v", seed, result.Broken)
+		}
+	}
+}
