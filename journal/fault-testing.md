@@ -442,3 +442,9 @@ perhaps from a piece still in a peer's memory; some 150 further runs did not rep
 
 **A looser test.** A keeper that reaches half of the relays was once held to no further order for two hours, and now for the one in which it takes its fellows' word. That follows from the
 rule that a claim delays work by one period. In its five seeds the keeper then orders 89 to 104 copies in all, for a stripe that lacks none, and no more after the third hour.
+
+**A send that never ended.** `seeded random-homes` failed in 8 of the seeds 50000 to 51999. In the three that were traced, some lots had k attested copies, all on outbound-only relays. The modelled record nodes
+called that short, and the sender, which counted only copies, asked again for good. It now wants one more holder for such a lot, and all 2,000 pass.
+
+Seeds 31024 to 31031 then ran once with that mend, while the load rose to 730. The three with far clients (31024, 31028, 31029) broke `silent` 428 times and `hang` once, by half a second; the other five
+broke nothing. That matches [the silent queries](#the-silent-queries) of a starved forwarder, but was not measured again.
