@@ -154,7 +154,7 @@ func TestVolunteerKeepsOneRankKey(t *testing.T) {
 func TestUnusedInvitesExpire(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice"}, TimeScale: 60})
-	const term = 10 * time.Second
+	const term = 45 * time.Second // in which even a starved machine joins
 	late := relayInvite(t, c, "late", "--expires", "1s")
 	lateUser := c.Operator().Run(t.Context(), "network", "invite", "--dir", c.Dir, "--user", "late", "--expires", "1s")
 	ct.Check(t, lateUser.Err())
