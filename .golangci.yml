@@ -99,5 +99,5 @@ linters:
         linters: [gosec]
       - path: _test\.go$
         linters: [noctx, unparam]
-      - path: ^internal/mech/transport/ # it answers in CBOR, to no browser
+      - path: ^internal/connect/transport/ # it answers in CBOR, to no browser
         text: G705

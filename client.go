@@ -5,13 +5,13 @@ import (
 	"errors"
 	"sync"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
+	"baton/internal/home"
 	"baton/internal/role/account"
+	"baton/internal/system/progress"
 )
 
 // A Client acts as the user of one home. It is safe for concurrent use, also beside

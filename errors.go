@@ -5,8 +5,8 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
-	"baton/internal/mech/home"
-	"baton/internal/mech/source"
+	"baton/internal/files/source"
+	"baton/internal/home"
 	"baton/internal/role/account"
 )
 

@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
-	"baton/internal/mech/notify"
+	"baton/internal/home/notify"
 	"baton/internal/role/account"
 	"baton/internal/role/watch"
 )

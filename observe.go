@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // Progress is the state of a call at one moment: its Phase, the bytes Done of its Total, any passing

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 
-	"baton/internal/mech/dest"
+	"baton/internal/files/dest"
 	"baton/internal/role/recipient"
 )
 

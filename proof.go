@@ -14,11 +14,11 @@ import (
 	"baton/internal/core/opening"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/progress"
 	"baton/internal/role/account"
 	"baton/internal/role/recipient"
 	"baton/internal/role/report"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
 )
 
 // A Proof is a record that a quorum of record nodes has signed. It is genuine: its

@@ -7,12 +7,12 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/home"
-	"baton/internal/mech/label"
-	"baton/internal/mech/mhl"
+	"baton/internal/files/mhl"
+	"baton/internal/home"
+	"baton/internal/home/label"
 	"baton/internal/role/account"
 	"baton/internal/role/recipient"
+	"baton/internal/system/disk"
 )
 
 // ReceiveOptions describe one receive. Only Out is needed.

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"baton/internal/core/roster"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/progress"
+	"baton/internal/remote/follow"
 	"baton/internal/role/account"
+	"baton/internal/system/progress"
 )
 
 // Regions returns the regions that have relays now, and how many volunteers could hold a copy in each.

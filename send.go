@@ -11,10 +11,10 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/statement"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/mhl"
+	"baton/internal/files/mhl"
 	"baton/internal/role/account"
 	"baton/internal/role/sender"
+	"baton/internal/system/disk"
 )
 
 // What a send does unless it is told otherwise.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"baton/internal/mech/label"
+	"baton/internal/home/label"
 	"baton/internal/role/account"
 )
 

@@ -7,8 +7,8 @@ import (
 	"baton/internal/core/listing"
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
-	"baton/internal/mech/label"
-	"baton/internal/mech/source"
+	"baton/internal/files/source"
+	"baton/internal/home/label"
 	"baton/internal/role/account"
 )
 

@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/home"
-	"baton/internal/mech/notify"
-	"baton/internal/mech/progress"
+	"baton/internal/home"
+	"baton/internal/home/notify"
 	"baton/internal/role/account"
 	"baton/internal/role/recipient"
 	"baton/internal/role/watch"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
 )
 
 // DefaultEvery is how often a watch looks for deliveries, unless it is told otherwise.

@@ -27,7 +27,10 @@ const public = "."
 var layers = [][]string{
 	{"internal/core"},
 	{"internal/engine"},
-	{"internal/mech"},
+	{"internal/system"},
+	{"internal/files", "internal/storage", "internal/connect"},
+	{"internal/remote"},
+	{"internal/home"},
 	{"internal/role"},
 	{public},
 	{"internal/cli", "internal/web", "cmd/baton"},
@@ -91,7 +94,7 @@ func TestCommandsAndPageGoThroughThePublicPackage(t *testing.T) {
 			t.Errorf("%s does not import the public package", path)
 		}
 		for _, imported := range all[path].Imports {
-			if within(imported, "internal/role") || within(imported, "internal/mech/quorum") || within(imported, "internal/core/record") {
+			if within(imported, "internal/role") || within(imported, "internal/remote/quorum") || within(imported, "internal/core/record") {
 				t.Errorf("%s imports %s, which is for the public package", path, imported)
 			}
 		}
@@ -171,7 +174,7 @@ func dataPathNames(t *testing.T) map[string]bool {
 
 // wireKnowledge returns the imports and names by which file knows how data travels.
 func wireKnowledge(file *ast.File, names map[string]bool) (found []string) {
-	carriers := []string{"internal/engine", "internal/mech/host", "internal/mech/transport", "internal/mech/holder"}
+	carriers := []string{"internal/engine", "internal/connect/host", "internal/connect/transport", "internal/remote/holder"}
 	ast.Inspect(file, func(node ast.Node) bool {
 		switch node := node.(type) {
 		case *ast.ImportSpec:
@@ -195,7 +198,7 @@ func TestLiesAndStoriesReachTheWireOnlyThroughTheFront(t *testing.T) {
 	for _, file := range parseAll(t, "internal/lab/front") {
 		inFront = append(inFront, wireKnowledge(file, names)...)
 	}
-	if !slices.Contains(inFront, "wire.Mend") || !slices.Contains(inFront, "baton/internal/mech/transport") {
+	if !slices.Contains(inFront, "wire.Mend") || !slices.Contains(inFront, "baton/internal/connect/transport") {
 		t.Fatalf("in the front itself the check finds only %q", inFront)
 	}
 	for path, file := range parseAll(t, "internal/lab/liar", "internal/lab/clustertest", "internal/e2e") {

@@ -12,10 +12,10 @@ import (
 	"baton/internal/cli/program"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/home"
 	"baton/internal/lab/liar"
-	"baton/internal/mech/home"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/progress"
+	"baton/internal/storage/nodedir"
+	"baton/internal/system/progress"
 )
 
 func init() {

@@ -12,10 +12,10 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
+	"baton/internal/home"
 	"baton/internal/lab/front"
 	"baton/internal/lab/liar"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // asUser runs act with the key in $BATON_HOME.

@@ -9,13 +9,13 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
+	"baton/internal/connect/transport"
+	"baton/internal/home"
 	"baton/internal/lab/history"
 	"baton/internal/lab/load"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
 	"baton/internal/role/account"
 	"baton/internal/role/sender"
+	"baton/internal/system/progress"
 )
 
 func init() {

@@ -9,7 +9,7 @@ import (
 
 	"baton"
 	"baton/internal/core/printable"
-	"baton/internal/mech/home"
+	"baton/internal/home"
 )
 
 // completionTimeout is how long a shell may hang on the record nodes.

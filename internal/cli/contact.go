@@ -8,7 +8,7 @@ import (
 	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/core/printable"
-	"baton/internal/mech/home"
+	"baton/internal/home"
 )
 
 type contact struct {

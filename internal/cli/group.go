@@ -9,7 +9,7 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
-	"baton/internal/mech/home"
+	"baton/internal/home"
 )
 
 type group struct {

@@ -9,7 +9,7 @@ import (
 	"baton"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
-	"baton/internal/mech/textfile"
+	"baton/internal/system/textfile"
 )
 
 const regionsFlag, volunteersFlag = "regions", "volunteers"

@@ -9,7 +9,7 @@ import (
 	"baton/internal/cli/operate"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 func joinCommand() *cobra.Command {

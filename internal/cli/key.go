@@ -14,8 +14,8 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/printable"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/home"
+	"baton/internal/home"
+	"baton/internal/system/disk"
 )
 
 type keyState struct {

@@ -11,7 +11,7 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/core/printable"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 type savedProof struct {

@@ -7,7 +7,7 @@ import (
 
 	"baton"
 	"baton/internal/cli/output"
-	"baton/internal/mech/home"
+	"baton/internal/home"
 	"baton/internal/web"
 )
 

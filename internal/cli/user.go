@@ -10,8 +10,8 @@ import (
 	"baton/internal/cli/passphrase"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
+	"baton/internal/home"
+	"baton/internal/system/progress"
 )
 
 // peekHome opens the home for the commands that keep its groups, its lists and its key.

@@ -11,7 +11,7 @@ import (
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
 	"baton/internal/core/printable"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 func addHookFlags(cmd *cobra.Command, hooks *baton.Hooks) {

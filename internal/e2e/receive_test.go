@@ -17,7 +17,7 @@ import (
 	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/front"
 	"baton/internal/lab/sample"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // A parcel is a delivery that waits for bob.

@@ -14,11 +14,11 @@ import (
 	"baton/internal/core/crypt"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/front"
 	"baton/internal/lab/sample"
-	"baton/internal/mech/home"
 )
 
 func TestNodesNeverSeeSecrets(t *testing.T) {

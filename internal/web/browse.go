@@ -12,7 +12,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
-	"baton/internal/mech/disk"
+	"baton/internal/system/disk"
 )
 
 // A place is a local path. JSON can't hold every name, so one that the server

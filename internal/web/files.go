@@ -10,8 +10,8 @@ import (
 	"baton"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
-	"baton/internal/mech/label"
-	"baton/internal/mech/progress"
+	"baton/internal/home/label"
+	"baton/internal/system/progress"
 )
 
 // A shelf holds the one file list that was looked at last. It reads one at a

@@ -9,7 +9,7 @@ import (
 
 	"baton"
 	"baton/internal/core/fault"
-	"baton/internal/mech/label"
+	"baton/internal/home/label"
 )
 
 // contents are the fields that decide which files go.

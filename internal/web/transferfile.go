@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"baton/internal/core/fault"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/home"
+	"baton/internal/home"
+	"baton/internal/system/disk"
 )
 
 // A transferFile keeps the list of transfers. The number in its name is its format.

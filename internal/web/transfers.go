@@ -8,10 +8,10 @@ import (
 	"sync"
 
 	"baton"
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/home"
-	"baton/internal/mech/transport"
+	"baton/internal/home"
+	"baton/internal/system/disk"
 )
 
 const (

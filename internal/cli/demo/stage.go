@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"baton/internal/cli/output"
-	"baton/internal/mech/home"
+	"baton/internal/home"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
+	"baton/internal/system/disk"
 )
 
 const (

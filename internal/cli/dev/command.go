@@ -13,7 +13,7 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 const outboundUsage = "make the last `N` of the relays outbound-only"

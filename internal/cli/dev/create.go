@@ -8,8 +8,8 @@ import (
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/nodedir"
+	"baton/internal/role/authority"
+	"baton/internal/storage/nodedir"
 )
 
 const (

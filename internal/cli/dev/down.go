@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"baton/internal/core/fault"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/progress"
+	"baton/internal/storage/nodedir"
+	"baton/internal/system/progress"
 )
 
 // Down kills every node of the cluster in dir, however it was started and even

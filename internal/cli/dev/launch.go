@@ -14,16 +14,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/cli/operate"
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/follow"
+	"baton/internal/role/authority"
+	"baton/internal/storage/nodedir"
+	"baton/internal/system/progress"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 	"strings"
 
 	"baton/internal/cli/operate"
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
+	"baton/internal/role/authority"
 	"baton/internal/role/recordnode"
+	"baton/internal/storage/nodedir"
 )
 
 // Replace puts a new record node in the place of the one with a name, id or address,

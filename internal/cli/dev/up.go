@@ -14,11 +14,11 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/home"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/progress"
+	"baton/internal/home"
+	"baton/internal/role/authority"
+	"baton/internal/storage/nodedir"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
 )
 
 // The defaults of [Options], and the most relays of one cluster.

@@ -17,8 +17,8 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/core/fault"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/disk"
+	"baton/internal/role/authority"
+	"baton/internal/system/disk"
 )
 
 // maxBackupBytes is far above the notes of a million invites.

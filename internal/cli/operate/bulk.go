@@ -8,11 +8,11 @@ import (
 	"sync"
 
 	"baton/internal/cli/units"
+	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
 // bulkPeers of each kind are tried: few enough for a link of 200 kbit/s.

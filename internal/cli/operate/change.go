@@ -14,8 +14,8 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/nodedir"
+	"baton/internal/role/authority"
+	"baton/internal/storage/nodedir"
 )
 
 // A change is what `baton network change` is asked for.

@@ -12,15 +12,15 @@ import (
 	"time"
 
 	"baton/internal/cli/units"
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/follow"
+	"baton/internal/storage/nodedir"
+	"baton/internal/system/disk"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/cli/output"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/nodedir"
+	"baton/internal/remote/follow"
+	"baton/internal/storage/nodedir"
 )
 
 // A verdict is how one check came out.

@@ -14,7 +14,7 @@ import (
 	"baton/internal/core/admission"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
-	"baton/internal/mech/authority"
+	"baton/internal/role/authority"
 )
 
 func inviteCommand() *cobra.Command {

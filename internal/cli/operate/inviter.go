@@ -17,7 +17,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/mech/authority"
+	"baton/internal/role/authority"
 )
 
 func inviterCommand() *cobra.Command {

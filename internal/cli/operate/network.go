@@ -12,8 +12,8 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/disk"
+	"baton/internal/role/authority"
+	"baton/internal/system/disk"
 )
 
 func networkCommand() *cobra.Command {

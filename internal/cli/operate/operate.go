@@ -15,7 +15,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 const maxInviteBytes = 1 << 20

@@ -12,9 +12,9 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/nodedir"
+	"baton/internal/role/authority"
 	"baton/internal/role/recordnode"
+	"baton/internal/storage/nodedir"
 )
 
 func recordCommand() *cobra.Command {

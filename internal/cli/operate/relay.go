@@ -16,8 +16,8 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/mech/nodedir"
 	"baton/internal/role/relay"
+	"baton/internal/storage/nodedir"
 )
 
 const defaultRelayAddr = ":7440"

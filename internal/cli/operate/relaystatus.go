@@ -15,9 +15,9 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 	"baton/internal/core/wire"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/progress"
 	"baton/internal/role/relay"
+	"baton/internal/storage/nodedir"
+	"baton/internal/system/progress"
 )
 
 // whyStopped explains a failed call to a relay that does not run. Otherwise it returns err.

@@ -10,6 +10,7 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/cli/units"
+	"baton/internal/connect/transport"
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -18,10 +19,9 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/chain"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/chain"
+	"baton/internal/remote/follow"
+	"baton/internal/role/authority"
 )
 
 type networkStatus struct {

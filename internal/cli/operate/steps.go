@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
 // formerTimeout is short, since the address of a node that has left may be silent for good.

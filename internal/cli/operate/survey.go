@@ -7,16 +7,16 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/chain"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/home"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
+	"baton/internal/home"
+	"baton/internal/remote/chain"
+	"baton/internal/remote/follow"
+	"baton/internal/role/authority"
+	"baton/internal/storage/nodedir"
 )
 
 // surveyTimeout is how long a silent record node is waited for.

@@ -10,13 +10,13 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/quorum"
+	"baton/internal/role/authority"
+	"baton/internal/system/progress"
 )
 
 func withdrawCommand() *cobra.Command {

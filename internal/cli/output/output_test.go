@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const hostile = "a\r\x1b[2J\u202e\u0085\x7f\U000e0001b"

@@ -8,7 +8,7 @@ import (
 	"github.com/mattn/go-runewidth"
 
 	"baton/internal/cli/units"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const (

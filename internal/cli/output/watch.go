@@ -11,7 +11,7 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
 
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const refreshEvery = 200 * time.Millisecond

@@ -14,7 +14,7 @@ import (
 
 	"baton/internal/cli/program"
 	"baton/internal/core/fault"
-	"baton/internal/mech/textfile"
+	"baton/internal/system/textfile"
 )
 
 // Variable names the file that holds the passphrase, for unattended use.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"baton/internal/mech/disk"
+	"baton/internal/system/disk"
 )
 
 // A flag or argument is a path if the help calls its value one of these.

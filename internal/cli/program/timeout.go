@@ -10,7 +10,7 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const timeoutFlag = "timeout"

@@ -16,16 +16,16 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/front"
 	"baton/internal/lab/powercut"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
+	"baton/internal/role/authority"
 	"baton/internal/role/recipient"
 	"baton/internal/role/sender"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
 )
 
 const (

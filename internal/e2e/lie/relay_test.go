@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"baton/internal/core/delivery"
+	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/front"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/home"
+	"baton/internal/remote/follow"
 )
 
 // Two relays of five turn liars after one delivery's handoff, and before another's upload.

@@ -11,10 +11,10 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"baton/internal/core/identity"
+	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/sample"
-	"baton/internal/mech/home"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/sample"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 // storeBytes returns the size of the files in a relay's store.

@@ -17,7 +17,7 @@ import (
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/sample"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 const (

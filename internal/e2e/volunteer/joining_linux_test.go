@@ -16,7 +16,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 // A guild is a network whose operator has let an invite key bring members in.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
@@ -20,9 +21,8 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
 )
 
 // An actor is a made-up relay. It has its own key, address and connections, and

@@ -14,14 +14,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // A Call is the answer times of one kind of call, as its callers saw them.

@@ -16,11 +16,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
+	"baton/internal/system/progress"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 const (

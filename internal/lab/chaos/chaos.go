@@ -19,7 +19,7 @@ import (
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/history"
 	"baton/internal/lab/load"
-	"baton/internal/mech/authority"
+	"baton/internal/role/authority"
 )
 
 const copies = 3

@@ -8,7 +8,7 @@ import (
 
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 // homeRelays returns how many of the relays are outbound-only: a third or more, in every other run.

@@ -11,9 +11,9 @@ import (
 	"baton/internal/core/crypt"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
+	"baton/internal/home"
 	"baton/internal/lab/history"
 	"baton/internal/lab/load"
-	"baton/internal/mech/home"
 )
 
 // takeCensus needs all relays down.

@@ -7,7 +7,7 @@ import (
 
 	"baton/internal/lab/history"
 	"baton/internal/lab/liar"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 // castLiars makes some nodes lie in half of all runs: up to k-1 holders, up to

@@ -15,7 +15,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/history"
-	"baton/internal/mech/authority"
+	"baton/internal/role/authority"
 )
 
 // addSuccessors gives each record node a machine to follow it, which is held down until then.

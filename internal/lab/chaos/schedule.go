@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"baton/internal/lab/history"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // Faults on single nodes run in lanes, each one fault at a time. Any number of

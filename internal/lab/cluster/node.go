@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/front"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 // FrontEveryNode restarts each node on another port, and has handle take what

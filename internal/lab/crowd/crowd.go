@@ -14,7 +14,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/sample"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const (

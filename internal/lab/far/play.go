@@ -17,7 +17,7 @@ import (
 	"baton/internal/lab/hosted"
 	"baton/internal/lab/sample"
 	"baton/internal/lab/workload"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // A Stage is where a workload is played.

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"baton/internal/lab/workload"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // Played is how a workload went on real processes. Every finished download was right.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // A Repair is how the relays made good the loss of some, and what that did to their links.

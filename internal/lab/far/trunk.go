@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/lab/hosted"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const (

@@ -4,17 +4,17 @@ import (
 	"context"
 	"sync"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/home"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/home"
+	"baton/internal/remote/follow"
+	"baton/internal/remote/quorum"
+	"baton/internal/storage/nodedir"
 )
 
 // An Actor says whatever one member's key allows, whatever the protocol's rules.

@@ -9,7 +9,7 @@ import (
 	"net/http/httputil"
 	"strconv"
 
-	"baton/internal/mech/transport"
+	"baton/internal/connect/transport"
 )
 
 // A Call is an [Exchange] of one message and its reply.

@@ -5,11 +5,11 @@ import (
 	"sync"
 
 	"baton/internal/cli/dev"
+	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/home"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
+	"baton/internal/home"
+	"baton/internal/role/authority"
+	"baton/internal/storage/nodedir"
 )
 
 // Callers can call as any user or node of a cluster. It is safe for concurrent use.

@@ -13,8 +13,8 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
-	"baton/internal/mech/holder"
-	"baton/internal/mech/lookup"
+	"baton/internal/remote/holder"
+	"baton/internal/remote/lookup"
 )
 
 // A Reservation is a sender's request that a relay set space aside for lots. One

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"baton/internal/core/identity"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // An Exchange is one request to a node, and the answer to come.

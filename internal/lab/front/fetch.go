@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
-	"baton/internal/mech/transport"
 )
 
 // A fetch is a caller's wants of one piece, for as long as any is open. Its fields

@@ -15,10 +15,10 @@ import (
 	"net"
 	"net/http"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
 // A Front leaves to its node whatever no hook takes. Hooks are set before

@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/network"
 	"baton/internal/engine/frame"
-	"baton/internal/mech/transport"
 )
 
 // A line is a stream of frames, with calls that wait. One goroutine reads it.

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"net/http"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
-	"baton/internal/mech/transport"
 )
 
 // An Inlet is a place where a node reads a message: a call's path, or a kind of frame.

@@ -3,10 +3,10 @@ package front
 import (
 	"context"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/engine/frame"
-	"baton/internal/mech/transport"
 )
 
 // A roll is a caller's request for a receipt, which the hooks see as a [Probe].

@@ -5,10 +5,10 @@ import (
 	"net/http"
 	"sync"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/engine/frame"
-	"baton/internal/mech/transport"
 )
 
 // A splice joins a caller's stream to one of the front's own to the node.

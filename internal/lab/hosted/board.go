@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // A Board holds what the hosts' owners tell each other, such as invites and ids.

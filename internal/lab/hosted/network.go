@@ -15,7 +15,7 @@ import (
 
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const (

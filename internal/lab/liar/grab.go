@@ -8,8 +8,8 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
-	"baton/internal/mech/nodedir"
 	"baton/internal/role/relay"
+	"baton/internal/storage/nodedir"
 )
 
 // Grab gives the stopped relay in dir lots that nobody placed on it, which it

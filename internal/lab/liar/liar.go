@@ -21,9 +21,9 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/lab/front"
-	"baton/internal/mech/nodedir"
 	"baton/internal/role/recordnode"
 	"baton/internal/role/relay"
+	"baton/internal/storage/nodedir"
 )
 
 // nodeLies has what each lie mounts in front of a node.

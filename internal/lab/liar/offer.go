@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/front"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 func offerOf(a *front.Actor, g geometry.Geometry, copies int) signed.Message {

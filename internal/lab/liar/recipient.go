@@ -12,8 +12,8 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/home"
 	"baton/internal/lab/front"
-	"baton/internal/mech/home"
 )
 
 // A Forgery is one try at speaking for another, and what came of it.

@@ -18,9 +18,9 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/home"
 	"baton/internal/lab/front"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const copies = 3

@@ -11,7 +11,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/history"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/history"
-	"baton/internal/mech/home"
 )
 
 // The names of a job's houses.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"baton/internal/lab/history"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const (

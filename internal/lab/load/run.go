@@ -15,10 +15,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"baton/internal/core/network"
+	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/history"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // Config describes one machine's part of a plan.

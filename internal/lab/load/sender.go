@@ -11,7 +11,7 @@ import (
 
 	"baton/internal/core/record"
 	"baton/internal/lab/history"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // refusalPatience is how long a sender waits its turn in an overloaded network before it starts over.

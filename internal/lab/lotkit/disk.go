@@ -10,8 +10,8 @@ import (
 	"strings"
 	"sync"
 
-	"baton/internal/mech/buffer"
-	"baton/internal/mech/lotstore"
+	"baton/internal/storage/lotstore"
+	"baton/internal/system/buffer"
 )
 
 // An Op names a file system operation.

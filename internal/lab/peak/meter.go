@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/hosted"
 	"baton/internal/lab/sample"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // mostStretch is where a transfer is killed, and counts as unfinished.

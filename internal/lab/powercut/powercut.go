@@ -13,7 +13,7 @@ import (
 	"strings"
 	"sync"
 
-	"baton/internal/mech/disk"
+	"baton/internal/system/disk"
 )
 
 // ErrStopped is what every change fails with once the program is stopped.

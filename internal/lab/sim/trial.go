@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/sample"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // A Trial is a scenario small enough for real processes too: one package is

@@ -8,18 +8,18 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
-	"baton/internal/mech/home"
-	"baton/internal/mech/label"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/home"
+	"baton/internal/home/label"
+	"baton/internal/remote/quorum"
 	"baton/internal/role/recipient"
 	"baton/internal/role/sender"
+	"baton/internal/system/progress"
 )
 
 // An Account acts as one user, for one piece of work.

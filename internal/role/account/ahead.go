@@ -7,9 +7,9 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/record"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/progress"
+	"baton/internal/remote/follow"
 	"baton/internal/role/recipient"
+	"baton/internal/system/progress"
 )
 
 // ahead is what a command has fetched while it found its delivery. Each thing is

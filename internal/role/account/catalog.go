@@ -5,8 +5,8 @@ import (
 	"context"
 	"path/filepath"
 
-	"baton/internal/mech/disk"
-	"baton/internal/mech/quorum"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/disk"
 )
 
 // Catalog tries once to list the user's deliveries. The home keeps a long list, so that the

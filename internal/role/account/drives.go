@@ -3,9 +3,9 @@ package account
 import (
 	"context"
 
-	"baton/internal/mech/disk"
-	"baton/internal/mech/home"
+	"baton/internal/home"
 	"baton/internal/role/recipient"
+	"baton/internal/system/disk"
 )
 
 // drives are the mount points of all that the user has sent and received.

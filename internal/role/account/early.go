@@ -6,7 +6,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/record"
-	"baton/internal/mech/quorum"
+	"baton/internal/remote/quorum"
 	"baton/internal/role/recipient"
 )
 

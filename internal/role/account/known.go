@@ -8,8 +8,8 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/record"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/quorum"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/disk"
 )
 
 // known holds the statuses that were last read, so that a listing reads only the

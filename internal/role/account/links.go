@@ -11,9 +11,9 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/home"
-	"baton/internal/mech/memo"
+	"baton/internal/home"
+	"baton/internal/home/memo"
+	"baton/internal/system/disk"
 )
 
 // UseLink makes the user the owner of link, and returns its delivery, which is then

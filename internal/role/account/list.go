@@ -10,8 +10,8 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/wire"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
 )
 
 // parallelReads bounds the records that a listing works on at once. Each may

@@ -7,9 +7,9 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/opening"
 	"baton/internal/core/record"
-	"baton/internal/mech/memo"
-	"baton/internal/mech/progress"
+	"baton/internal/home/memo"
 	"baton/internal/role/recipient"
+	"baton/internal/system/progress"
 )
 
 // WithFiles returns the proof of r, which is from [Account.Prove], with what an outsider

@@ -12,10 +12,10 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/label"
-	"baton/internal/mech/source"
+	"baton/internal/files/source"
+	"baton/internal/home/label"
 	"baton/internal/role/sender"
+	"baton/internal/system/disk"
 )
 
 // Send hands off the package that options describe, and keeps its label. It leaves out the

@@ -12,8 +12,8 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
+	"baton/internal/home"
+	"baton/internal/system/progress"
 )
 
 // A Status is what a record says, in the form that people and scripts get.

@@ -11,9 +11,9 @@ import (
 
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/progress"
+	"baton/internal/remote/follow"
 	"baton/internal/role/recipient"
+	"baton/internal/system/progress"
 )
 
 // Unknown is the verdict on a delivery whose relays could not be asked in time.

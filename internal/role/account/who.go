@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
-	"baton/internal/mech/home"
+	"baton/internal/home"
 	"baton/internal/role/sender"
 )
 

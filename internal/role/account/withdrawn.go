@@ -6,7 +6,7 @@ import (
 
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // statusOf is [Viewer.Status], and also tells a sender which of the recipients

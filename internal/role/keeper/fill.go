@@ -6,7 +6,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
-	"baton/internal/mech/lookup"
+	"baton/internal/remote/lookup"
 )
 
 // fillTime returns how long holders take to see a new keeper on the roster and

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -25,9 +26,8 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/lookup"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/lookup"
+	"baton/internal/storage/nodedir"
 )
 
 // The limits of a relay's work as a keeper, over all deliveries. Senders share them.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -18,7 +19,6 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
 func serving[Request, Reply any](call wire.Call[Request, Reply], reply Reply, err error) http.HandlerFunc {

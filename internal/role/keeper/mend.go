@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -12,8 +13,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
-	"baton/internal/mech/holder"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/holder"
 )
 
 // maxNamed bounds the relays that one fellow's answer can have probed in a round.

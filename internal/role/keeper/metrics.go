@@ -6,7 +6,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/repair"
 	"baton/internal/core/wire"
-	"baton/internal/mech/holder"
+	"baton/internal/remote/holder"
 )
 
 type metrics struct {

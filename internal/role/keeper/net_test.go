@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -21,11 +22,10 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/announce"
-	"baton/internal/mech/lookup"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/announce"
+	"baton/internal/remote/lookup"
 	"baton/internal/role/keeper"
+	"baton/internal/storage/nodedir"
 )
 
 // A testNet is real keepers and announcers on loopback, beside holders that only

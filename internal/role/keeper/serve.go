@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -13,7 +14,6 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
 // Mount serves a keeper's calls on mux.

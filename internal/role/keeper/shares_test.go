@@ -3,9 +3,9 @@ package keeper_test
 import (
 	"testing"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
 func TestOneSendersDeliveriesLeaveAKeeperRoomForOthers(t *testing.T) {

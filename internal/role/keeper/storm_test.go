@@ -15,12 +15,12 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
 // A storm stands before every keeper. It refuses calls while it is down, and

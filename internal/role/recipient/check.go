@@ -10,7 +10,7 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
-	"baton/internal/mech/dest"
+	"baton/internal/files/dest"
 )
 
 // maxExtraShown bounds the warnings about files that the package does not have.

@@ -9,7 +9,7 @@ import (
 
 	"baton/internal/core/listing"
 	"baton/internal/engine/download"
-	"baton/internal/mech/disk"
+	"baton/internal/system/disk"
 )
 
 // maxNarrowed bounds the pieces that are fetched only to tell which of their files differ.

@@ -8,16 +8,16 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
-	"baton/internal/mech/holder"
-	"baton/internal/mech/lookup"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/holder"
+	"baton/internal/remote/lookup"
+	"baton/internal/system/progress"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"baton/internal/core/record"
 	"baton/internal/engine/download"
-	"baton/internal/mech/buffer"
+	"baton/internal/system/buffer"
 )
 
 // A filling writes pieces into a destination.

@@ -15,8 +15,8 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/lookup"
+	"baton/internal/remote/follow"
+	"baton/internal/remote/lookup"
 )
 
 // keeperTimeout is short because the roll call and the roster stand in for keepers.

@@ -6,8 +6,8 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
-	"baton/internal/mech/home"
-	"baton/internal/mech/memo"
+	"baton/internal/home"
+	"baton/internal/home/memo"
 )
 
 // Leftovers returns a line for the user on each hidden folder that holds partial

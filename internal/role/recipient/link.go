@@ -1,10 +1,10 @@
 package recipient
 
 import (
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
-	"baton/internal/mech/memo"
-	"baton/internal/mech/transport"
+	"baton/internal/home/memo"
 )
 
 // actAs makes the session me's. The sender has made a link's ticket and wrapped its keys for

@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/listing"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
-	"baton/internal/mech/memo"
+	"baton/internal/home/memo"
 )
 
 // Preview returns a delivery's title, note and files. It uses the listing key

@@ -6,7 +6,7 @@ import (
 
 	"baton/internal/core/record"
 	"baton/internal/engine/download"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // A download reads its record again after half the time that it has run, within these

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 
 	"baton/internal/core/fault"
-	"baton/internal/mech/memo"
+	"baton/internal/home/memo"
 )
 
 // markBytes is how much of each piece's nonce is kept. The nonce is a keyed hash

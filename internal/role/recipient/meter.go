@@ -6,7 +6,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
 	"baton/internal/core/statement"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // A meter counts the pieces on disk, for the display and for progress statements.

@@ -13,8 +13,8 @@ import (
 	"baton/internal/core/opening"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
-	"baton/internal/mech/dest"
-	"baton/internal/mech/progress"
+	"baton/internal/files/dest"
+	"baton/internal/system/progress"
 )
 
 // PackageKey returns the key of a delivery that this user has collected.

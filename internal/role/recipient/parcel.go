@@ -7,7 +7,7 @@ import (
 	"baton/internal/core/crypt"
 	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
-	"baton/internal/mech/memo"
+	"baton/internal/home/memo"
 )
 
 // contents are a package's bytes on disk.

@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
-	"baton/internal/mech/dest"
+	"baton/internal/files/dest"
 )
 
 // Receive writes a delivery into opts.Out, and waits out passing trouble until

@@ -7,14 +7,14 @@ import (
 	"context"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/record"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/home"
+	"baton/internal/remote/follow"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
 )
 
 // Options say who works on which delivery.

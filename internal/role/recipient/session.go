@@ -4,15 +4,15 @@ import (
 	"context"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/crypt"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
 )
 
 // A session is one command's work on a delivery that has been handed off.

@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const (

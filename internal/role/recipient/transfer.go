@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/connect/host"
+	"baton/internal/connect/transport"
 	"baton/internal/core/crypt"
 	"baton/internal/core/custody"
 	"baton/internal/core/digest"
@@ -17,10 +19,8 @@ import (
 	"baton/internal/engine/machine"
 	"baton/internal/engine/rebuild"
 	"baton/internal/engine/tuning"
-	"baton/internal/mech/buffer"
-	"baton/internal/mech/holder"
-	"baton/internal/mech/host"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/holder"
+	"baton/internal/system/buffer"
 )
 
 const auditTimeout = 10 * time.Second

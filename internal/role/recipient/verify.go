@@ -10,8 +10,8 @@ import (
 
 	"baton/internal/core/digest"
 	"baton/internal/core/merkle"
-	"baton/internal/mech/buffer"
-	"baton/internal/mech/disk"
+	"baton/internal/system/buffer"
+	"baton/internal/system/disk"
 )
 
 // verifyBytes bounds the pieces that are being read back.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"testing"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
 func TestLargeRequestsThatNeverArriveKeepNoOthersOut(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
-	"baton/internal/mech/chain"
-	"baton/internal/mech/progress"
+	"baton/internal/remote/chain"
+	"baton/internal/system/progress"
 )
 
 const (

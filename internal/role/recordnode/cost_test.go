@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
@@ -18,12 +19,11 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/home"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/quorum"
 	"baton/internal/role/account"
+	"baton/internal/system/progress"
 )
 
 // served returns how often a node has served each call about records.

@@ -12,7 +12,7 @@ import (
 	bolt "go.etcd.io/bbolt"
 
 	"baton/internal/core/fault"
-	"baton/internal/mech/disk"
+	"baton/internal/system/disk"
 )
 
 const damagedHint = "if the file is damaged, move it away: the node then starts empty and catches up"

@@ -19,11 +19,11 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/authority"
-	"baton/internal/mech/home"
-	"baton/internal/mech/nodedir"
+	"baton/internal/role/authority"
+	"baton/internal/storage/nodedir"
 )
 
 // A past makes up the finished deliveries of a running network.

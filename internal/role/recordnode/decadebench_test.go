@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"baton/internal/lab/cluster"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 var (

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -16,7 +17,6 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/transport"
 )
 
 func TestOneNodeDownOrFrozen(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -28,10 +29,9 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/follow"
+	"baton/internal/remote/quorum"
+	"baton/internal/storage/nodedir"
 )
 
 var quiet = slog.New(slog.DiscardHandler)

@@ -6,13 +6,13 @@ import (
 	"os"
 	"testing"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
 // A linkClaim is a statement that only a later version knows.

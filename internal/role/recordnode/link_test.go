@@ -12,8 +12,8 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
 )
 
 func guest(name string) *recordtest.Member {

@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/quorum"
+	"baton/internal/remote/quorum"
 )
 
 func TestRankShareIsSecretUntilTheInviteIsSpent(t *testing.T) {

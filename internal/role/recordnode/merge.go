@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -17,9 +18,8 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/chain"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/chain"
+	"baton/internal/system/progress"
 )
 
 const (

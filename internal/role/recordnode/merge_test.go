@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -17,12 +18,11 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/home"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/quorum"
 	"baton/internal/role/account"
+	"baton/internal/system/progress"
 )
 
 // withPast gives every node the same finished deliveries. Bob is named in the first 20.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
@@ -21,11 +22,10 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/chain"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/chain"
+	"baton/internal/remote/quorum"
 	"baton/internal/role/registry"
+	"baton/internal/storage/nodedir"
 )
 
 const (

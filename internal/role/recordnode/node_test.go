@@ -18,7 +18,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/quorum"
+	"baton/internal/remote/quorum"
 )
 
 var keep = statement.Offer{Keep: time.Hour}

@@ -14,7 +14,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const (

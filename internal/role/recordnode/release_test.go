@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/quorum"
+	"baton/internal/remote/quorum"
 )
 
 // With gossip an hour apart, none of these releases can come from a slow tick.

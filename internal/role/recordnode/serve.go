@@ -7,10 +7,10 @@ import (
 	"path"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
 const (

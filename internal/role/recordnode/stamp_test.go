@@ -11,10 +11,10 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/home"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
 	"baton/internal/role/sender"
+	"baton/internal/system/progress"
 )
 
 func TestTimesOutlastEveryDiskAndALiar(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
-	"baton/internal/mech/disk"
+	"baton/internal/system/disk"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/recordtest"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/quorum"
+	"baton/internal/remote/quorum"
+	"baton/internal/storage/nodedir"
 )
 
 // replaceAll has five new nodes take over from those that run, and then stops those.

@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/epoch"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
-	"baton/internal/mech/chain"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/chain"
 )
 
 // startingWait lets a call ride out the catch-up of a node that just started.

@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/chain"
+	"baton/internal/remote/chain"
 )
 
 const (

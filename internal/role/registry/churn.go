@@ -9,8 +9,8 @@ import (
 
 	"baton/internal/core/admission"
 	"baton/internal/core/codec"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/progress"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
 )
 
 const (

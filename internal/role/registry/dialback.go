@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/transport"
 )
 
 const (

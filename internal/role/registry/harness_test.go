@@ -11,14 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/follow"
 	"baton/internal/role/registry"
+	"baton/internal/storage/nodedir"
 )
 
 var quiet = slog.New(slog.DiscardHandler)

@@ -17,15 +17,15 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/admission"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/follow"
+	"baton/internal/storage/nodedir"
 )
 
 // A Config is what a [Service] needs.

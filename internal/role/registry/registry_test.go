@@ -14,14 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/follow"
 )
 
 func TestChangesReachEveryRelay(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/progress"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
 )
 
 const (

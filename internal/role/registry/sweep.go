@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"baton/internal/core/wire"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 const sweepEvery = 500 * time.Millisecond

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
+	"baton/internal/system/progress"
 )
 
 // leastShared is the number of entries from which followers share a reply.

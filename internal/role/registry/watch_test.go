@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
+	"baton/internal/storage/nodedir"
 )
 
 // While a node fills its view, each relay stops at another state of it. They

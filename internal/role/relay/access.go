@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/lotstore"
+	"baton/internal/storage/lotstore"
 )
 
 // maxTickets bounds the recipients whose tickets need no second check.

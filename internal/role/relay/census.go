@@ -9,8 +9,8 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 	"baton/internal/core/statement"
-	"baton/internal/mech/holder"
-	"baton/internal/mech/lookup"
+	"baton/internal/remote/holder"
+	"baton/internal/remote/lookup"
 )
 
 // askTimeout bounds a lookup or a round of audits. A holder that stays silent

@@ -3,9 +3,9 @@ package relay
 import (
 	"context"
 
+	"baton/internal/connect/courtesy"
+	"baton/internal/connect/transport"
 	"baton/internal/engine/hold"
-	"baton/internal/mech/courtesy"
-	"baton/internal/mech/transport"
 )
 
 // giveWay keeps repair from filling the queues of the volunteer's link.

@@ -13,8 +13,8 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/mech/buffer"
-	"baton/internal/mech/lotstore"
+	"baton/internal/storage/lotstore"
+	"baton/internal/system/buffer"
 )
 
 func (r *relay) serveCustody(ctx context.Context, from identity.ID, request wire.CustodyRequest) (wire.CustodyReply, error) {

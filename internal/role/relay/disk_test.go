@@ -9,7 +9,7 @@ import (
 
 	"baton/internal/core/wire"
 	"baton/internal/lab/lotkit"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 func TestAStoreThatIsSwappedForAnEmptyFolder(t *testing.T) {

@@ -20,10 +20,10 @@ import (
 	"baton/internal/core/repair"
 	"baton/internal/core/wire"
 	"baton/internal/engine/hold"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/lotstore"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/progress"
+	"baton/internal/storage/lotstore"
+	"baton/internal/storage/nodedir"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
 )
 
 const (

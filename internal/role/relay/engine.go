@@ -3,6 +3,7 @@ package relay
 import (
 	"math/rand/v2"
 
+	"baton/internal/connect/host"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -12,8 +13,7 @@ import (
 	"baton/internal/engine/frame"
 	"baton/internal/engine/hold"
 	"baton/internal/engine/tuning"
-	"baton/internal/mech/host"
-	"baton/internal/mech/lotstore"
+	"baton/internal/storage/lotstore"
 )
 
 // startMachine gives the relay its machine, which learns what the store holds.

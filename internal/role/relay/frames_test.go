@@ -5,11 +5,11 @@ import (
 	"context"
 	"fmt"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
-	"baton/internal/mech/transport"
 )
 
 // A line is a test's connection to a relay.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -16,9 +17,8 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/hold"
-	"baton/internal/mech/lotstore"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
+	"baton/internal/storage/lotstore"
+	"baton/internal/system/progress"
 )
 
 // heal mends the relay's damaged lots in place. Each try reads them, so those

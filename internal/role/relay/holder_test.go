@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/merkle"
@@ -13,9 +14,8 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/lab/lotkit"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
 	"baton/internal/role/relay"
+	"baton/internal/storage/nodedir"
 )
 
 func TestHoldersSwarmSignAndSignAgainAfterARestart(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
-	"baton/internal/mech/cache"
+	"baton/internal/system/cache"
 )
 
 // widenings are what the relay has learnt of the holders that senders have added.

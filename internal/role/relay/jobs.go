@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"baton/internal/connect/host"
 	"baton/internal/core/custody"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -18,8 +19,7 @@ import (
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/rebuild"
-	"baton/internal/mech/host"
-	"baton/internal/mech/lotstore"
+	"baton/internal/storage/lotstore"
 )
 
 // The lanes of the machine's jobs. A disk that stalls on writes holds up no read, and

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/wire"
 	"baton/internal/lab/lotkit"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
+	"baton/internal/storage/nodedir"
 )
 
 func TestTheUploadLimitCoversRecipientsAndRelays(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/share"
-	"baton/internal/mech/transport"
 )
 
 const (

@@ -13,14 +13,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/allowance"
 	"baton/internal/core/fault"
 	"baton/internal/core/wire"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/follow"
+	"baton/internal/storage/nodedir"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
 )
 
 // trafficFile is in the node's folder, so that a new disk brings no new allowance.

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"baton/internal/core/allowance"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 // It needs the network to hear of releases, which free the disk.

@@ -6,13 +6,13 @@ import (
 	"net"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/allowance"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
+	"baton/internal/storage/nodedir"
+	"baton/internal/system/progress"
 )
 
 const operatorTimeout = 10 * time.Second

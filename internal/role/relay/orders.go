@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/hold"
-	"baton/internal/mech/lookup"
+	"baton/internal/remote/lookup"
 )
 
 // orders are the keepers' calls that wait for the machine's answer.

@@ -15,7 +15,7 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/statement"
-	"baton/internal/mech/disk"
+	"baton/internal/system/disk"
 )
 
 // placementsFolder, in a relay's store, has a file for each delivery whose sender

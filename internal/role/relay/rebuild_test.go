@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"baton/internal/core/wire"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 // The lot's only holder comes back during a rebuild that needs 48 s.

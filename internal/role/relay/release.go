@@ -11,10 +11,10 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/engine/hold"
-	"baton/internal/mech/cache"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/lookup"
-	"baton/internal/mech/progress"
+	"baton/internal/remote/follow"
+	"baton/internal/remote/lookup"
+	"baton/internal/system/cache"
+	"baton/internal/system/progress"
 )
 
 const (

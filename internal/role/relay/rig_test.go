@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
@@ -19,12 +20,11 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/lotkit"
-	"baton/internal/mech/holder"
-	"baton/internal/mech/lotstore"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/holder"
 	"baton/internal/role/registry"
 	"baton/internal/role/relay"
+	"baton/internal/storage/lotstore"
+	"baton/internal/storage/nodedir"
 )
 
 var quiet = slog.New(slog.DiscardHandler)

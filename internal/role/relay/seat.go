@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
-	"baton/internal/mech/nodedir"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/quorum"
+	"baton/internal/storage/nodedir"
+	"baton/internal/system/progress"
 )
 
 // takeSeat finds the relay a place in its invite, if that is shared and it has none yet.

@@ -10,7 +10,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/lotkit"
-	"baton/internal/mech/nodedir"
+	"baton/internal/storage/nodedir"
 )
 
 func TestOneSendersTinyDeliveriesLeaveRoomForOthers(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/allowance"
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/transport"
+	"baton/internal/system/progress"
 )
 
 // judgeInterval is how often a relay with a limit or hours looks at them.

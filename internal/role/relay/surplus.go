@@ -11,8 +11,8 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 	"baton/internal/core/statement"
-	"baton/internal/mech/lotstore"
-	"baton/internal/mech/progress"
+	"baton/internal/storage/lotstore"
+	"baton/internal/system/progress"
 )
 
 // A full relay gives up for a round once so many of its deliveries have shown no surplus.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"baton/internal/core/allowance"
-	"baton/internal/mech/nodedir"
 	"baton/internal/role/relay"
+	"baton/internal/storage/nodedir"
 )
 
 func capped(s *nodedir.RelaySettings) { s.MonthlyLimit = allowance.LeastLimit }

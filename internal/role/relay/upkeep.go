@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"baton/internal/mech/lotstore"
-	"baton/internal/mech/progress"
+	"baton/internal/storage/lotstore"
+	"baton/internal/system/progress"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"baton/internal/core/fault"
-	"baton/internal/mech/disk"
+	"baton/internal/system/disk"
 )
 
 // Save writes the page to pagePath and the table beside it, and returns the table's path.

@@ -13,8 +13,8 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/home"
+	"baton/internal/home"
+	"baton/internal/remote/follow"
 )
 
 // Addressees are those whom a delivery is for.

@@ -15,7 +15,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // errStartAnew means that an attempt is over, and a new offer should follow it.

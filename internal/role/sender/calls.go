@@ -15,8 +15,8 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/upload"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
 )
 
 // A resumed send signs the same seal again, since a node votes for only one.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -14,11 +15,10 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/home"
+	"baton/internal/remote/follow"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
 )
 
 // An Editor changes the user's own deliveries, with no new upload. Each method

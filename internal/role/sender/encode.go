@@ -18,7 +18,7 @@ import (
 	"baton/internal/core/parity"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/mech/buffer"
+	"baton/internal/system/buffer"
 )
 
 // plains take the source's bytes. They stay in the processor's cache, and are

@@ -10,7 +10,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
-	"baton/internal/mech/quorum"
+	"baton/internal/remote/quorum"
 )
 
 // cancelTime bounds the courtesy of freeing the space of a failed send.

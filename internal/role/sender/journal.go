@@ -18,8 +18,8 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/signed"
-	"baton/internal/mech/disk"
-	"baton/internal/mech/source"
+	"baton/internal/files/source"
+	"baton/internal/system/disk"
 )
 
 // journalVersion adds the fields of an attempt that may be left out to version 1.

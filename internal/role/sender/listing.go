@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 
 	"baton/internal/core/listing"
-	"baton/internal/mech/disk"
+	"baton/internal/system/disk"
 )
 
 func (j *journal) listingFile() string { return filepath.Join(j.dir, "listing") }

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"baton/internal/core/opening"
-	"baton/internal/mech/memo"
+	"baton/internal/home/memo"
 )
 
 // remember keeps, beside the upload, what ties a later proof to the files, which the

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/crypt"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -17,10 +18,9 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/home"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
 )
 
 // lookUp fetches the full keys and the names of the people among to.

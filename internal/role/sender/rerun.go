@@ -14,7 +14,7 @@ import (
 	"baton/internal/core/merkle"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
-	"baton/internal/mech/source"
+	"baton/internal/files/source"
 )
 
 const workKind = "send"

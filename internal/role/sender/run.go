@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"baton/internal/connect/host"
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -22,11 +24,9 @@ import (
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
 	"baton/internal/engine/upload"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/host"
-	"baton/internal/mech/lookup"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/follow"
+	"baton/internal/remote/lookup"
+	"baton/internal/remote/quorum"
 )
 
 // A run does the jobs of one upload machine.

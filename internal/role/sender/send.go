@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -30,12 +31,11 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/engine/tuning"
-	"baton/internal/mech/follow"
-	"baton/internal/mech/home"
-	"baton/internal/mech/progress"
-	"baton/internal/mech/quorum"
-	"baton/internal/mech/source"
-	"baton/internal/mech/transport"
+	"baton/internal/files/source"
+	"baton/internal/home"
+	"baton/internal/remote/follow"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
 )
 
 // Options describe one send. A send with the same options resumes one that was

@@ -8,14 +8,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/upload"
-	"baton/internal/mech/holder"
-	"baton/internal/mech/lookup"
-	"baton/internal/mech/transport"
+	"baton/internal/remote/holder"
+	"baton/internal/remote/lookup"
 )
 
 // surveyTime bounds each call of a survey. A relay that misses it only costs a

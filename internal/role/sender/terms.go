@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/mech/progress"
+	"baton/internal/system/progress"
 )
 
 // DefaultKeep is the grace after the last receipt, in which a recipient can fetch

@@ -1,0 +1,110 @@
+package host
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"baton/internal/engine/machine"
+	"baton/internal/system/buffer"
+)
+
+// buffers are a machine's memory. All but find is called under the host's lock.
+type buffers struct {
+	pool *buffer.Pool
+	skip int // bytes of a page before each buffer
+
+	mu   sync.Mutex
+	lent map[machine.Buffer]*loan
+}
+
+// A loan lasts until it is returned, and no queued data lies in it.
+type loan struct {
+	bytes    []byte
+	pooled   []byte // nil if the pool had no room
+	queued   int
+	returned bool
+
+	mu     sync.Mutex // held while copying
+	coming []arriving // oldest first
+}
+
+// arriving bytes belong at to, and still lie in a reader's turn. Copying them under the
+// host's lock, to memory that no cache has, would hold all flows to the speed of one core.
+type arriving struct{ to, from []byte }
+
+// expect notes bytes for at. Their memory must last until [loan.fill] has been called.
+func (l *loan) expect(at int, from []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.coming = append(l.coming, arriving{l.bytes[at:], from})
+}
+
+// fill returns once all bytes that were expected are in their place.
+func (l *loan) fill() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, a := range l.coming {
+		copy(a.to, a.from)
+	}
+	l.coming = slices.Delete(l.coming, 0, len(l.coming))
+}
+
+func newBuffers(budget, alignedAt int) *buffers {
+	const rounding = 16 // the pool counts whole pages, and a machine does not
+	return &buffers{
+		pool: buffer.NewPool(budget + budget/rounding),
+		skip: (buffer.RoundUp(alignedAt) - alignedAt) % buffer.PageBytes,
+		lent: map[machine.Buffer]*loan{},
+	}
+}
+
+func (b *buffers) lend(name machine.Buffer, bytes int) {
+	pooled, ok := b.pool.TryGet(b.skip + bytes)
+	pages := pooled
+	if !ok {
+		pages = buffer.New(b.skip + bytes)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.lent[name] = &loan{bytes: pages[b.skip:], pooled: pooled}
+}
+
+// find returns a loan with all that was kept in it.
+func (b *buffers) find(name machine.Buffer) *loan {
+	l := b.lookUp(name)
+	l.fill()
+	return l
+}
+
+func (b *buffers) lookUp(name machine.Buffer) *loan {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l := b.lent[name]
+	if l == nil {
+		panic(fmt.Sprintf("buffer %d is not lent", name))
+	}
+	return l
+}
+
+// takeBack ends the machine's use of a buffer. It returns the bytes that stay in use.
+func (b *buffers) takeBack(name machine.Buffer) (held int) {
+	l := b.find(name)
+	b.mu.Lock()
+	delete(b.lent, name)
+	b.mu.Unlock()
+	if l.returned = true; l.queued > 0 {
+		return len(l.bytes)
+	}
+	b.pool.Put(l.pooled)
+	return 0
+}
+
+// unqueue ends one use of l by a connection. It returns the bytes that this frees.
+func (b *buffers) unqueue(l *loan) (freed int) {
+	if l.queued--; l.queued > 0 || !l.returned {
+		return 0
+	}
+	b.pool.Put(l.pooled)
+	return len(l.bytes)
+}

@@ -1,0 +1,122 @@
+package transport
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"baton/internal/system/buffer"
+)
+
+// aheadBytes is how much more a read takes from the kernel than TLS asks for.
+// Each read may cost an acknowledgement too.
+const aheadBytes = 128 << 10
+
+// spares hold what was read ahead. While all are in use, reads take no more than asked.
+var spares = buffer.NewPool(48 * aheadBytes)
+
+// An aheadConn reads ahead, but holds no buffer while it waits.
+type aheadConn struct {
+	net.Conn
+	raw syscall.RawConn
+
+	mu     sync.Mutex // held during a read
+	spare  []byte     // lent while ahead is not empty
+	ahead  []byte
+	record record
+}
+
+// readAhead returns conn itself unless it is a TCP socket.
+func readAhead(conn net.Conn) net.Conn {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			return &aheadConn{Conn: conn, raw: raw}
+		}
+	}
+	return conn
+}
+
+// hasAhead reports whether a read of conn needs no system call.
+func hasAhead(conn net.Conn) bool {
+	c, ok := conn.(*aheadConn)
+	if !ok {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.ahead) > 0
+}
+
+func (c *aheadConn) Read(p []byte) (n int, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p = p[:min(len(p), c.record.next())]; len(c.ahead) > 0 || len(p) == 0 {
+		n = copy(p, c.ahead)
+		c.keep(c.ahead[n:])
+	} else {
+		n, err = c.await(p)
+	}
+	c.record.pass(p[:n])
+	return n, err
+}
+
+func (c *aheadConn) await(p []byte) (n int, err error) {
+	var readErr error
+	err = c.raw.Read(func(fd uintptr) bool {
+		n, readErr = c.read(int(fd), p)
+		return !errors.Is(readErr, unix.EAGAIN)
+	})
+	if err = cmp.Or(err, os.NewSyscallError("read", readErr)); err == nil && n == 0 {
+		err = io.EOF
+	}
+	return n, err
+}
+
+// read does not block.
+func (c *aheadConn) read(fd int, p []byte) (int, error) {
+	c.spare, _ = spares.TryGet(aheadBytes)
+	n, err := unix.Readv(fd, [][]byte{p, c.spare})
+	c.keep(c.spare[:max(n-len(p), 0)])
+	return min(max(n, 0), len(p)), err
+}
+
+func (c *aheadConn) keep(ahead []byte) {
+	if c.ahead = ahead; len(ahead) == 0 {
+		spares.Put(c.spare)
+		c.spare, c.ahead = nil, nil
+	}
+}
+
+func (c *aheadConn) Close() error {
+	err := c.Conn.Close() // which ends a read that waits
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keep(nil)
+	return err
+}
+
+// A record is the place in a stream of TLS records. Given bytes past the end of
+// one, TLS grows its buffer from 18 to 40 KB, and keeps that while it is idle.
+type record struct {
+	header [5]byte // the last two are the body's length
+	got    int     // of the header
+	left   int     // of the body
+}
+
+// next returns how much is left of the header or the body.
+func (r *record) next() int { return cmp.Or(r.left, len(r.header)-r.got) }
+
+func (r *record) pass(p []byte) {
+	if r.left > 0 {
+		r.left -= len(p)
+	} else if r.got += copy(r.header[r.got:], p); r.got == len(r.header) {
+		r.got, r.left = 0, int(binary.BigEndian.Uint16(r.header[3:]))
+	}
+}

@@ -1,0 +1,200 @@
+package dest
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+	"baton/internal/files/tree"
+)
+
+const areaName = ".baton-%x.partial"
+
+// What a temporary area holds.
+const (
+	lockName     = "lock"
+	ownerName    = "owner" // apart from the lock, which Windows lets nobody else read
+	stateName    = "state"
+	treeName     = "tree"
+	movingFolder = "moving" // holds an entry of the tree for an instant
+	readyMark    = "ready"  // the tree passed its checks and may hold content
+	sealedMark   = "sealed" // the tree is whole and synced, and is moving to its final name
+)
+
+// An area is the locked temporary folder of one package.
+type area struct {
+	dir     *os.Root // the folder that the package arrives in; nil once closed
+	since   *os.File // dir again, open from the start so that syncAll reports every failed write
+	dirPath string
+	name    string
+	lock    *flock.Flock
+	volume  volume
+}
+
+func openArea(dir string, id digest.Hash, v volume, warn *warner) (*area, error) {
+	a := &area{name: fmt.Sprintf(areaName, id[:8]), volume: v}
+	err := makeDurable(dir, v)
+	if err == nil {
+		a.dirPath, err = filepath.Abs(dir)
+	}
+	if err == nil {
+		a.dir, err = os.OpenRoot(a.dirPath)
+	}
+	if err != nil {
+		return nil, tree.Failure("receive into", dir, err)
+	}
+	a.lock = flock.New(a.path(lockName))
+	if a.since, err = a.dir.Open("."); err != nil {
+		a.close()
+		return nil, tree.Failure("receive into", dir, err)
+	}
+	if err := a.claim(warn); err != nil {
+		a.close()
+		return nil, err
+	}
+	return a, nil
+}
+
+// makeDurable creates dir and its parents so that they outlast a power cut.
+func makeDurable(dir string, v volume) error {
+	parent := filepath.Dir(filepath.Clean(dir))
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := makeDurable(parent, v); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
+	err := v.syncFolder(tree.ByPath, parent)
+	if err != nil {
+		_ = os.Remove(dir) // or the next run would take it for durable
+	}
+	return err
+}
+
+func (a *area) claim(warn *warner) error {
+	// Nobody else gets to see or change partial data.
+	if err := a.dir.Mkdir(a.name, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return tree.Failure("receive into", a.dirPath, err)
+	}
+	if info, err := a.dir.Lstat(a.name); err != nil || !info.IsDir() {
+		return tree.Failure("keep partial data in", a.path(""), errors.New("something else has that name"))
+	}
+	switch locked, err := a.volume.tryLock(a.lock); {
+	case unsupported(err):
+		warn.once("this file system has no locks, so don't run this command twice at once", a.dirPath)
+	case err != nil:
+		return tree.Failure("lock", a.path(""), err)
+	case !locked || !a.lockIsInPlace():
+		return a.busy()
+	}
+	host, _ := os.Hostname()
+	owner := fmt.Appendf(nil, "process %d on %s", os.Getpid(), host)
+	// A full disk must not keep a finished package from its receipt.
+	_ = a.dir.WriteFile(a.inner(ownerName), owner, 0o600)
+	return nil
+}
+
+// lockIsInPlace is false if the last owner removed the area as it was being locked.
+func (a *area) lockIsInPlace() bool {
+	held, err := a.lock.Stat()
+	if err != nil {
+		return false
+	}
+	named, err := os.Stat(a.lock.Path())
+	return err == nil && os.SameFile(held, named)
+}
+
+func (a *area) busy() error {
+	owner, _ := a.dir.ReadFile(a.inner(ownerName))
+	if len(owner) == 0 {
+		owner = []byte("another process")
+	}
+	err := fault.Local.Errorf("%.300s is already receiving this delivery into %s",
+		printable.Text(string(owner)), printable.Text(a.dirPath))
+	return fault.WithHint(err, "wait for it, or stop it and run this again to resume")
+}
+
+func (a *area) inner(name string) string { return filepath.Join(a.name, name) }
+func (a *area) path(name string) string  { return filepath.Join(a.dirPath, a.name, name) }
+
+func (a *area) has(name string) bool {
+	if a.closed() {
+		return false
+	}
+	_, err := a.dir.Lstat(a.inner(name))
+	return err == nil
+}
+
+// mark sets a mark, durably.
+func (a *area) mark(name string) error {
+	if a.has(name) {
+		return nil
+	}
+	err := a.dir.WriteFile(a.inner(name), nil, 0o600)
+	if err == nil {
+		err = a.volume.syncFolder(a.dir, a.name)
+	}
+	return tree.Failure("write", a.path(name), err)
+}
+
+// clear removes these, in order.
+func (a *area) clear(names ...string) error {
+	for _, name := range names {
+		if err := a.dir.RemoveAll(a.inner(name)); err != nil {
+			return tree.Failure("remove", a.path(name), err)
+		}
+	}
+	return nil
+}
+
+// reset leaves an empty tree folder and no marks.
+func (a *area) reset() error {
+	if err := a.clear(readyMark, sealedMark, stateName, treeName, movingFolder); err != nil {
+		return err
+	}
+	return tree.Failure("create", a.path(treeName), a.dir.Mkdir(a.inner(treeName), 0o700))
+}
+
+// remove deletes the area and closes it. The marks go first, so that a kill
+// can't leave them on a tree with files missing.
+func (a *area) remove() error {
+	if a.closed() {
+		return nil
+	}
+	defer a.close()
+	if err := a.clear(readyMark, sealedMark, treeName, stateName); err != nil {
+		return err
+	}
+	if a.dir.RemoveAll(a.name) == nil {
+		return nil
+	}
+	// Windows and network shares keep a name for as long as its file is open.
+	_ = a.lock.Close()
+	return a.clear("")
+}
+
+func (a *area) close() {
+	if !a.closed() {
+		_ = a.lock.Close()
+		_ = a.since.Close()
+		_ = a.dir.Close()
+		a.dir = nil
+	}
+}
+
+func (a *area) closed() bool { return a.dir == nil }
+
+// syncDir makes the names in the folder that the package arrives in durable.
+func (a *area) syncDir() error {
+	return tree.Failure("sync", a.dirPath, a.volume.syncFolder(a.dir, "."))
+}

@@ -1,0 +1,271 @@
+// Package dest writes a package's files into a folder.
+//
+// Files grow in a temporary area inside that folder and get their final name
+// only when they are whole and synced. The process may be killed at any point:
+// the next [Open] goes on from there. docs/files.md gives the order of writes.
+// Errors that come from local files are of class [fault.Local].
+package dest
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/files/tree"
+)
+
+// A Range is a run of bytes in a package's contents.
+type Range = listing.Range
+
+// Options adjust what [Open] does.
+type Options struct {
+	Tag       string // names the delivery: only an Open with the same tag resumes
+	Overwrite bool   // replace files and links that are in the way
+	Only      listing.Selection
+	Warn      func(string) // gets printable lines, one at a time; may be nil
+}
+
+// A Dest is a package on its way into a folder. ReadAt and WriteAt are safe
+// for concurrent use; the other methods must not overlap with any call.
+type Dest struct {
+	*shape
+	overwrite bool
+	warn      *warner
+	volume    volume
+	area      *area
+	final     *View
+	present   findings // under the final name, when it was opened
+	stage     *stage   // nil when the package is under its final name
+
+	resumed, committed bool
+	pins               pins
+}
+
+// A shape is the entries that are wanted from a listing.
+type shape struct {
+	listing *listing.Listing
+	layout  listing.Layout
+	only    listing.Selection
+}
+
+var errNotWritable = errors.New("the package is already under its final name and can't be written")
+
+// Open prepares to receive l as dir/l.Name, creating dir if need be. It fails
+// at once if another process is receiving the same package there. It also
+// fails, leaving what dir holds as it was, if something is in the way, or if
+// the file system can't hold the package's names, links or bytes.
+func Open(ctx context.Context, dir string, l *listing.Listing, opts Options) (*Dest, error) {
+	return open(ctx, dir, l, opts, disk{})
+}
+
+func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v volume) (*Dest, error) {
+	if err := l.Validate(); err != nil {
+		return nil, fault.Integrity.Errorf("the package's listing is not valid: %w", err)
+	}
+	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, overwrite: opts.Overwrite, warn: &warner{to: opts.Warn}, volume: v}
+	if runtime.GOOS == "windows" {
+		// There a backslash or colon in a name would reach another file or a hidden stream.
+		if err := d.checkWindowsNames(); err != nil {
+			return nil, err
+		}
+	}
+	id := digest.Sum("temporary area", []byte(opts.Tag), digest.Join([]digest.Hash{l.Hash(), opts.Only.Hash()}))
+	var err error
+	if d.area, err = openArea(dir, id, v, d.warn); err != nil {
+		return nil, err
+	}
+	d.final = d.view(filepath.Join(d.area.dirPath, l.Name))
+	if err := d.begin(ctx); err != nil {
+		d.abandon()
+		return nil, err
+	}
+	return d, nil
+}
+
+// begin works out how far an earlier run got, and goes on from there.
+func (d *Dest) begin(ctx context.Context) error {
+	if err := d.sealIfMoved(ctx); err != nil {
+		return err
+	}
+	if d.area.has(sealedMark) {
+		if err := d.resumePublishing(ctx); err != nil {
+			return err
+		}
+	}
+	d.resumed = d.area.has(readyMark) && (d.area.has(d.stagedName(0)) || d.area.has(movingName(0)))
+	found, err := d.survey(ctx, d.final.tree)
+	if err != nil {
+		return err
+	}
+	if d.present = found; !d.resumed && found.complete() {
+		return d.uncache(ctx, d.final.tree, found)
+	}
+	if err := d.refuseConflicts(ctx, found, true); err != nil {
+		return err
+	}
+	if strings.HasPrefix(d.listing.Name, ".") {
+		d.warn.once("the sender chose a hidden name, such as programs keep their settings under", d.final.tree.Path(0))
+	}
+	return d.startStage(ctx)
+}
+
+func (d *Dest) startStage(ctx context.Context) error {
+	if !d.resumed {
+		if err := d.area.reset(); err != nil {
+			return err
+		}
+	}
+	entries, _ := d.wanted()
+	d.pins.start(d.volume, int(entries))
+	d.stage = newStage(d)
+	if err := d.stage.prepare(ctx, d.resumed); err != nil {
+		return err
+	}
+	d.stage.startFlusher()
+	return d.area.mark(readyMark)
+}
+
+// Resumed reports whether an earlier run left partial data. None of it can be
+// trusted before it is read back and checked. ReadAt gets it from the device.
+func (d *Dest) Resumed() bool { return d.resumed }
+
+// Existing reports whether everything wanted is already under the final name,
+// with the right kinds, sizes and link targets. The caller then checks the
+// bytes through ReadAt, and calls Commit if they are right, or else Conflicts
+// or Replace.
+func (d *Dest) Existing() bool { return d.stage == nil }
+
+// PartialPath names the hidden folder that holds the partial data.
+func (d *Dest) PartialPath() string { return d.area.path("") }
+
+// StatePath names a file for the caller's own notes. It lasts as long as the
+// partial data does.
+func (d *Dest) StatePath() string { return d.area.path(stateName) }
+
+// WriteAt stores p at off in the contents, dropping the bytes of files that
+// are not wanted. They are durable only after Commit. It does not keep p.
+func (d *Dest) WriteAt(p []byte, off int64) error {
+	if d.area.closed() {
+		return fs.ErrClosed
+	}
+	if d.Existing() {
+		return errNotWritable
+	}
+	return d.eachWantedSpan(p, off, d.stage.write)
+}
+
+// ReadAt fills p with the contents from off on, with zeros where nothing was
+// written yet. The parts of p that belong to unwanted files stay as they are.
+func (d *Dest) ReadAt(p []byte, off int64) error {
+	if d.area.closed() {
+		return fs.ErrClosed
+	}
+	if d.Existing() {
+		return d.final.ReadAt(p, off)
+	}
+	return d.eachWantedSpan(p, off, d.stage.read)
+}
+
+func (s *shape) eachWantedSpan(p []byte, off int64, use func(i int, part []byte, fileOff int64) error) error {
+	return tree.EachSpan(s.layout, p, off, func(i int, part []byte, fileOff int64) error {
+		if !s.only.Has(i) {
+			return nil
+		}
+		return use(i, part, fileOff)
+	})
+}
+
+// Conflicts returns the error for an existing tree whose bytes are wrong in
+// the given ranges. It names the files there, and is never nil.
+func (d *Dest) Conflicts(bad []Range) error {
+	return fault.WithHint(d.final.Conflicts(bad), overwriteHint)
+}
+
+// Replace turns an existing Dest, opened with Overwrite, into an empty and
+// writable one. Commit then replaces the files that differ.
+func (d *Dest) Replace(ctx context.Context) error {
+	if !d.Existing() || !d.overwrite || d.area.closed() {
+		return errors.New("only an existing package that may be overwritten can be replaced")
+	}
+	return d.startStage(ctx)
+}
+
+// Finish removes the temporary area of a committed package, and closes d.
+func (d *Dest) Finish() error {
+	if !d.committed {
+		return errors.New("the package was not committed")
+	}
+	return d.Discard()
+}
+
+// Discard removes the temporary area with any partial data, and closes d. It
+// never touches what is under the final name.
+func (d *Dest) Discard() error {
+	d.release()
+	return d.area.remove()
+}
+
+// Close gives up the lock and keeps any partial data. It may be called again,
+// and after Finish or Discard.
+func (d *Dest) Close() error {
+	if d.committed {
+		d.release()
+		d.area.close()
+	} else {
+		d.abandon()
+	}
+	return nil
+}
+
+// abandon leaves the temporary area behind only if it can hold content.
+func (d *Dest) abandon() {
+	d.release()
+	if !d.area.has(readyMark) && !d.area.has(sealedMark) {
+		_ = d.area.remove() // at worst an empty hidden folder stays
+	}
+	d.area.close()
+}
+
+func (d *Dest) release() {
+	d.final.tree.Release()
+	d.pins.release()
+	if d.stage != nil {
+		_ = d.stage.release() // only Commit vouches for writes, and it checks this itself
+	}
+}
+
+func (d *Dest) stagedName(i int) string { return filepath.Join(treeName, d.listing.Path(i)) }
+
+func (d *Dest) checkWindowsNames() error {
+	var problems tree.Problems
+	for i := range d.listing.Entries {
+		if rule := listing.WindowsRule(d.listing.Base(i)); rule != "" && d.only.Has(i) {
+			problems.Add(d.listing.Path(i), rule)
+		}
+	}
+	return unfit(&problems)
+}
+
+// A warner gives one warning for each kind of trouble.
+type warner struct {
+	to   func(string)
+	seen sync.Map
+	mu   sync.Mutex
+}
+
+func (w *warner) once(kind, path string) {
+	if _, again := w.seen.LoadOrStore(kind, true); again || w.to == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.to(printable.Text(path) + ": " + kind)
+}

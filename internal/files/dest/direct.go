@@ -1,0 +1,55 @@
+package dest
+
+import (
+	"errors"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"baton/internal/system/buffer"
+)
+
+const (
+	blockBytes  = buffer.PageBytes // what a direct write's address, offset and length are multiples of
+	bounceBytes = 1 << 20
+)
+
+var bounces = sync.Pool{New: func() any { return (*[bounceBytes]byte)(buffer.New(bounceBytes)) }}
+
+func address(p []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(p))) } //nolint:gosec // only its alignment is used
+
+// writeDirect writes the whole blocks in p past the page cache, and the ragged
+// ends through it.
+func (s *stage) writeDirect(i int, p []byte, off int64) error {
+	start := min(int(-off&(blockBytes-1)), len(p))
+	end := start + (len(p)-start)&^(blockBytes-1)
+	err := s.writeBlocks(i, p[start:end], off+int64(start))
+	if errors.Is(err, syscall.EINVAL) { // the device has larger blocks, or takes no direct writes
+		s.direct.Store(false)
+		return s.writeThrough(handle{entry: i}, p, off)
+	}
+	if err == nil {
+		err = s.writeThrough(handle{entry: i}, p[:start], off)
+	}
+	if err == nil {
+		err = s.writeThrough(handle{entry: i}, p[end:], off+int64(end))
+	}
+	return err
+}
+
+func (s *stage) writeBlocks(i int, p []byte, off int64) error {
+	h := handle{entry: i, direct: true}
+	if address(p)%blockBytes == 0 {
+		return s.writeThrough(h, p, off)
+	}
+	bounce, _ := bounces.Get().(*[bounceBytes]byte)
+	defer bounces.Put(bounce)
+	for len(p) > 0 {
+		n := copy(bounce[:], p)
+		if err := s.writeThrough(h, bounce[:n], off); err != nil {
+			return err
+		}
+		p, off = p[n:], off+int64(n)
+	}
+	return nil
+}

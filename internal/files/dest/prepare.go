@@ -1,0 +1,185 @@
+package dest
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/files/tree"
+)
+
+// prepare builds the tree's folders and finds out whether the file system can
+// hold the rest.
+func (s *stage) prepare(ctx context.Context, resumed bool) error {
+	var (
+		kept usage
+		err  error
+	)
+	if resumed {
+		kept, err = s.reopen(ctx)
+	} else {
+		err = s.tryNames(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.tryLinks(); err != nil {
+		return err
+	}
+	if err := s.tryLargest(); err != nil {
+		return err
+	}
+	return s.checkSpace(kept)
+}
+
+func (s *stage) makeFolder(i int) error {
+	// A folder stays open to its owner, or the package could be neither moved nor removed.
+	mode := fs.FileMode(s.listing.Entries[i].Mode) | 0o700
+	return s.at(i, func(folder *os.Root, name string) error { return s.volume.mkdir(folder, name, mode) })
+}
+
+// usage is what some files take of a file system.
+type usage struct{ bytes, files int64 }
+
+// reopen undoes what a power cut, a failed write or an unfinished commit did to
+// the tree, and returns what its files already take.
+func (s *stage) reopen(ctx context.Context) (usage, error) {
+	if err := s.area.dir.MkdirAll(s.area.inner(movingFolder), 0o700); err != nil {
+		return usage{}, tree.Failure("create", s.area.path(movingFolder), err)
+	}
+	err := s.eachFolder(ctx, func(i int) error {
+		if err := s.rewriteName(i); err != nil {
+			return s.failure("resume", i, err)
+		}
+		if err := s.makeFolder(i); !errors.Is(err, fs.ErrExist) {
+			return s.failure("create", i, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return usage{}, err
+	}
+	var bytes, files atomic.Int64
+	err = s.eachLeaf(ctx, func(i int) error {
+		if err := s.rewriteName(i); err != nil {
+			return s.failure("resume", i, err)
+		}
+		return s.failure("resume", i, s.at(i, func(folder *os.Root, name string) error {
+			info, err := folder.Lstat(name)
+			switch {
+			case errors.Is(err, fs.ErrNotExist):
+				return nil
+			case err != nil:
+				return err
+			case !info.Mode().IsRegular() || info.Size() > s.listing.Entries[i].Size:
+				return folder.RemoveAll(name)
+			}
+			bytes.Add(allocated(info))
+			files.Add(1)
+			if mode := info.Mode().Perm(); mode&0o200 == 0 {
+				if err := s.volume.chmod(folder, name, mode|0o200); err != nil {
+					return err
+				}
+			}
+			return s.reopenFile(folder, name, info.Size())
+		}))
+	})
+	return usage{bytes.Load(), files.Load()}, err
+}
+
+// most returns the wanted entry with the highest measure, if any is above zero.
+func (s *shape) most(measure func(*listing.Entry) int64) (entry int, ok bool) {
+	var best int64
+	for i := range s.listing.Entries {
+		if n := measure(&s.listing.Entries[i]); n > best && s.only.Has(i) {
+			entry, best = i, n
+		}
+	}
+	return entry, best > 0
+}
+
+// tryLinks makes and removes one link as long as the longest.
+func (s *stage) tryLinks() error {
+	longest, ok := s.most(func(e *listing.Entry) int64 { return int64(len(e.Target)) })
+	if !ok {
+		return nil
+	}
+	const probe = "link"
+	if err := s.area.clear(probe); err != nil {
+		return err
+	}
+	refusal := s.volume.symlink(s.area.dir, s.listing.Entries[longest].Target, s.area.inner(probe))
+	var problems tree.Problems
+	for i := range s.listing.Entries {
+		if s.listing.Entries[i].Kind != listing.Link || !s.only.Has(i) {
+			continue
+		}
+		if refusal != nil {
+			problems.Add(s.listing.Path(i), "links can't be made here: "+tree.Cause(refusal).Error())
+		} else if s.listing.Leaves(i) {
+			s.warn.once("this link, and maybe others, points outside the package", s.final.Path(i))
+		}
+	}
+	return errors.Join(unfit(&problems), s.area.clear(probe))
+}
+
+// tryLargest finds a limit on file sizes, which no free space would cure.
+func (s *stage) tryLargest() error {
+	i, ok := s.most(func(e *listing.Entry) int64 { return e.Size })
+	if !ok {
+		return nil
+	}
+	f, err := s.openFile(i, os.O_CREATE)
+	if err != nil {
+		return s.failure("create", i, err)
+	}
+	defer f.Close()
+	return s.failure("create", i, s.volume.trySize(f, s.listing.Entries[i].Size))
+}
+
+// checkSpace counts each file in whole blocks and at its full length, since
+// holes are written out.
+func (s *stage) checkSpace(kept usage) error {
+	free, err := s.volume.space(s.area.dirPath)
+	if err != nil || free.totalBytes == 0 {
+		s.warn.once("this file system does not say how much space is free", s.area.dirPath)
+		return nil //nolint:nilerr // a write will tell
+	}
+	block := min(max(free.blockBytes, 1), maxBlockBytes)
+	need := usage{-kept.bytes, -kept.files}
+	for i := range s.listing.Entries {
+		if e := &s.listing.Entries[i]; s.only.Has(i) && e.Kind != listing.Folder {
+			need.bytes += (e.Size + block - 1) / block * block
+			need.files++
+		}
+	}
+	where := printable.Text(s.area.dirPath)
+	switch {
+	case need.bytes > free.bytes:
+		err = fault.Local.Errorf("not enough space in %s: %s more is needed and %s is free",
+			where, humanize.Bytes(uint64(need.bytes)), humanize.Bytes(uint64(free.bytes)))
+	case free.totalFiles > 0 && need.files > free.files:
+		err = fault.Local.Errorf("not enough inodes in %s: %d more files are coming and %d fit", where, need.files, free.files)
+	default:
+		return nil
+	}
+	return fault.WithHint(err, "make room, receive into another folder, or pick some files with --only")
+}
+
+// maxBlockBytes is exFAT's usual cluster. Shares report their transfer size,
+// often a megabyte, as their block size.
+const maxBlockBytes = 128 << 10
+
+func unfit(problems *tree.Problems) error {
+	if err := problems.Err("this file system can't hold the package as it is, and names are never altered"); err != nil {
+		return fault.WithHint(err, "receive onto another file system, or pick the other files with --only")
+	}
+	return nil
+}

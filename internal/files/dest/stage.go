@@ -1,0 +1,205 @@
+package dest
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync/atomic"
+	"syscall"
+
+	"baton/internal/core/fault"
+	"baton/internal/files/tree"
+)
+
+// largeFileBytes is the size from which a file gets its space in one go and
+// is written past the page cache, or else flushed from it as it grows.
+// Smaller files reach the disk faster all together.
+const largeFileBytes = 4 << 20
+
+// openFiles is how many files a stage keeps open.
+const openFiles = 2 * tree.MaxFiles
+
+// A stage is the package's tree in the temporary area.
+type stage struct {
+	*shape
+	area    *area
+	volume  volume
+	warn    *warner
+	final   *tree.Tree // for messages, which give the path that the user asked for
+	tree    *tree.Tree
+	files   *tree.Pool[handle, *os.File]
+	pins    *pins
+	flusher flusher
+
+	// made says which files this run has seen. They are not created again, so
+	// that one that is deleted meanwhile can't come back with holes.
+	made   []atomic.Bool
+	direct atomic.Bool
+
+	creating, writing turns // by folder, and by file
+}
+
+// The kernel lets one thread at a time create in a folder, or write to a file
+// through the page cache, and the others spin. With a few of them let in, the
+// lock is never idle and the rest sleep.
+const threadsPerTurn = 3
+
+// turns holds a queue for each entry, which it shares with some others.
+type turns [64]chan struct{}
+
+func newTurns() (t turns) {
+	for i := range t {
+		t[i] = make(chan struct{}, threadsPerTurn)
+	}
+	return t
+}
+
+func (t *turns) take(entry int) (done func()) {
+	queue := t[entry%len(t)]
+	queue <- struct{}{}
+	return func() { <-queue }
+}
+
+// A handle names an open file.
+type handle struct {
+	entry  int
+	direct bool
+}
+
+func newStage(d *Dest) *stage {
+	s := &stage{
+		shape: d.shape, area: d.area, volume: d.volume, warn: d.warn, final: d.final.tree, pins: &d.pins,
+		tree:     tree.New(d.area.path(d.stagedName(0)), d.listing),
+		made:     make([]atomic.Bool, len(d.listing.Entries)),
+		creating: newTurns(), writing: newTurns(),
+	}
+	s.files = tree.NewPool(openFiles, s.open)
+	s.direct.Store(d.volume.isLocal(d.area.dirPath) && directFlag != 0)
+	return s
+}
+
+// at calls use with the folder around entry i and the entry's name there.
+func (s *stage) at(i int, use func(folder *os.Root, name string) error) error {
+	if e := &s.listing.Entries[i]; i > 0 {
+		return s.tree.InFolder(e.Parent, func(folder *os.Root) error { return use(folder, e.Name) })
+	}
+	folder, err := s.area.dir.OpenRoot(s.area.inner(treeName))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	return use(folder, s.listing.Name)
+}
+
+func (s *stage) openFile(i, flag int) (f *os.File, err error) {
+	err = s.at(i, func(folder *os.Root, name string) error {
+		f, err = s.openIn(folder, name, i, flag)
+		return err
+	})
+	return f, err
+}
+
+// openIn opens entry i for writing. A new file gets its mode as far as the
+// umask allows, but stays writable until the commit.
+func (s *stage) openIn(folder *os.Root, name string, i, flag int) (*os.File, error) {
+	e := &s.listing.Entries[i]
+	if flag&os.O_CREATE != 0 {
+		defer s.creating.take(int(e.Parent))()
+	}
+	return s.volume.openFile(folder, name, os.O_RDWR|syscall.O_NONBLOCK|flag, fs.FileMode(e.Mode)|0o600)
+}
+
+func (s *stage) open(h handle) (*os.File, error) {
+	flag, first := 0, !s.made[h.entry].Load()
+	if first {
+		flag |= os.O_CREATE
+	}
+	if h.direct {
+		flag |= directFlag
+	}
+	f, err := s.openFile(h.entry, flag)
+	if err != nil {
+		return nil, err
+	}
+	if size := s.listing.Entries[h.entry].Size; first && size >= largeFileBytes {
+		if err := s.volume.reserve(f, size); err != nil && !unsupported(err) {
+			_ = f.Close()
+			return nil, err
+		}
+	}
+	if s.isDirect(h.entry) {
+		stopReadahead(f)
+	}
+	s.pins.add(f)
+	s.made[h.entry].Store(true)
+	return f, nil
+}
+
+func (s *stage) isDirect(i int) bool {
+	return s.listing.Entries[i].Size >= largeFileBytes && s.direct.Load()
+}
+
+func (s *stage) write(i int, p []byte, off int64) error {
+	var err error
+	if s.isDirect(i) {
+		err = s.writeDirect(i, p, off)
+	} else {
+		err = s.writeThrough(handle{entry: i}, p, off)
+	}
+	return s.failure("write", i, err)
+}
+
+func (s *stage) writeThrough(h handle, p []byte, off int64) error {
+	if len(p) == 0 {
+		return nil
+	}
+	return s.files.Use(h, func(f *os.File) error {
+		if h.direct {
+			return s.volume.write(f, p, off)
+		}
+		done := s.writing.take(h.entry)
+		err := s.volume.write(f, p, off)
+		done()
+		s.flusher.cached.Add(int64(len(p)))
+		if len(p) >= blockBytes && s.listing.Entries[h.entry].Size >= largeFileBytes {
+			startWriteback(f, off, len(p))
+		}
+		return err
+	})
+}
+
+func (s *stage) read(i int, p []byte, off int64) error {
+	return s.failure("read", i, s.files.Use(handle{entry: i}, func(f *os.File) error {
+		n, err := f.ReadAt(p, off)
+		if !errors.Is(err, io.EOF) {
+			return err
+		}
+		// If zeros are the right bytes nobody will write them, so the file must hold them now.
+		clear(p[n:])
+		return s.volume.resize(f, s.listing.Entries[i].Size)
+	}))
+}
+
+// failure explains an error on entry i. It returns nil for nil.
+func (s *stage) failure(action string, i int, err error) error {
+	if err == nil {
+		return nil
+	}
+	hint := "what has arrived is kept: run the same command again once this is fixed"
+	if errors.Is(err, syscall.EFBIG) {
+		err = fmt.Errorf("its %d bytes are over the file size limit of this file system or process: %w",
+			s.listing.Entries[i].Size, tree.Cause(err))
+		hint = "receive onto a file system other than FAT32, or raise ulimit -f"
+	}
+	return fault.WithHint(tree.Failure(action, s.final.Path(i), err), hint)
+}
+
+func (s *stage) release() error {
+	if s.flusher.stop != nil {
+		s.flusher.stop()
+	}
+	defer s.tree.Release()
+	return tree.Failure("write", s.final.Path(0), s.files.Drain())
+}

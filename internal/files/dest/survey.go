@@ -1,0 +1,134 @@
+package dest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/files/tree"
+)
+
+// A finding is what has an entry's name in a tree on disk.
+type finding uint8
+
+const (
+	unwanted     finding = iota
+	absent               // nothing, or its folder isn't there
+	alike                // the same kind, size and link target
+	otherContent         // the findings from here on are conflicts
+	otherSize
+	otherTarget
+	isFile
+	isEmptyFolder
+	isLink
+	isSpecial
+	isFullFolder // never replaced
+)
+
+// findings has a finding for each entry.
+type findings []finding
+
+func (f findings) complete() bool {
+	for _, found := range f {
+		if found != unwanted && found != alike {
+			return false
+		}
+	}
+	return true
+}
+
+// reachable reports whether the folder around entry i is there, as a real folder.
+func (f findings) reachable(l *listing.Listing, i int) bool {
+	return i == 0 || f[l.Entries[i].Parent] == alike
+}
+
+func (f finding) describe(e *listing.Entry) string {
+	switch f {
+	case absent:
+		return "missing"
+	case otherContent:
+		return "has other content"
+	case otherSize:
+		return fmt.Sprintf("has another size than the package's %d bytes", e.Size)
+	case otherTarget:
+		return "is a link to something other than " + printable.Text(e.Target)
+	}
+	what := map[finding]string{
+		isFile: "a file", isEmptyFolder: "a folder", isLink: "a link", isSpecial: "a special file",
+		isFullFolder: "a folder with things in it, which is never replaced,",
+	}[f]
+	return fmt.Sprintf("is %s where the package has a %s", what, e.Kind)
+}
+
+// survey compares a tree on disk with the shape. It follows no link and reads no file.
+func (s *shape) survey(ctx context.Context, t *tree.Tree) (findings, error) {
+	defer t.Release()
+	found := make(findings, len(s.listing.Entries))
+	look := func(i int) (err error) {
+		if found[i] = absent; found.reachable(s.listing, i) {
+			if found[i], err = s.look(t, i); err != nil {
+				return tree.Failure("examine", t.Path(i), err)
+			}
+		}
+		return nil
+	}
+	if err := s.eachFolder(ctx, look); err != nil {
+		return nil, err
+	}
+	return found, s.eachLeaf(ctx, look)
+}
+
+// eachFolder visits the wanted folders, each after the one around it.
+func (s *shape) eachFolder(ctx context.Context, visit func(i int) error) error {
+	for i := range s.listing.Entries {
+		if s.listing.Entries[i].Kind != listing.Folder || !s.only.Has(i) {
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := visit(i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachLeaf visits the wanted files and links, several at a time.
+func (s *shape) eachLeaf(ctx context.Context, visit func(i int) error) error {
+	return tree.Each(ctx, len(s.listing.Entries), func(i int) error {
+		if s.listing.Entries[i].Kind == listing.Folder || !s.only.Has(i) {
+			return nil
+		}
+		return visit(i)
+	})
+}
+
+func (s *shape) look(t *tree.Tree, i int) (finding, error) {
+	info, err := t.Lstat(i)
+	if errors.Is(err, fs.ErrNotExist) {
+		return absent, nil
+	} else if err != nil {
+		return absent, err
+	}
+	e, kind := &s.listing.Entries[i], tree.KindOf(info.Mode())
+	switch {
+	case kind == listing.Folder && e.Kind != kind:
+		if inside, err := t.Names(i, 1); err != nil || len(inside) > 0 {
+			return isFullFolder, err
+		}
+		return isEmptyFolder, nil
+	case kind != e.Kind:
+		return map[listing.Kind]finding{0: isSpecial, listing.File: isFile, listing.Link: isLink}[kind], nil
+	case kind == listing.File && info.Size() != e.Size:
+		return otherSize, nil
+	case kind == listing.Link:
+		if target, err := t.Readlink(i); err != nil || target != e.Target {
+			return otherTarget, err
+		}
+	}
+	return alike, nil
+}

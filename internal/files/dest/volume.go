@@ -1,0 +1,112 @@
+package dest
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"baton/internal/files/tree"
+	system "baton/internal/system/disk"
+)
+
+// A volume is the calls in which file systems differ.
+type volume interface {
+	tryLock(lock *flock.Flock) (bool, error)
+	space(dir string) (space, error)
+	isLocal(dir string) bool // whether syncAll and direct writes are known to work
+
+	mkdir(folder *os.Root, name string, mode fs.FileMode) error
+	openFile(folder *os.Root, name string, flag int, mode fs.FileMode) (*os.File, error)
+	symlink(folder *os.Root, target, name string) error
+	chmod(folder *os.Root, name string, mode fs.FileMode) error
+	chtimes(folder *os.Root, name string, modTime time.Time) error
+	replace(dir *os.Root, from, to string) error
+	renameNew(dir *os.Root, from, to string) error // fails if to exists
+
+	trySize(f *os.File, size int64) error // fails with EFBIG if f could never be this long
+	resize(f *os.File, size int64) error
+	reserve(f *os.File, size int64) error
+	write(f *os.File, p []byte, off int64) error
+
+	// What syncFile wrote is durable after a later syncFolder.
+	syncFile(parent tree.Parent, name string) error
+	syncFolder(parent tree.Parent, name string) error
+	syncAll(f *os.File) error // f's whole file system
+	syncAllReports() bool     // whether syncAll reports the writes that failed since f was opened
+	newPinner() (pinner, error)
+	unwrittenBytes() int64 // the most that syncAll would have to write; 0 if unknown
+}
+
+// space is what a file system has free, and has in all. A total is 0 if unknown.
+type space struct {
+	usage
+	totalBytes, totalFiles, blockBytes int64
+}
+
+// disk is the volume that the operating system provides.
+type disk struct{}
+
+func (disk) tryLock(lock *flock.Flock) (bool, error) { return lock.TryLock() }
+
+func (disk) mkdir(folder *os.Root, name string, mode fs.FileMode) error {
+	return folder.Mkdir(name, mode)
+}
+
+func (disk) openFile(folder *os.Root, name string, flag int, mode fs.FileMode) (*os.File, error) {
+	return folder.OpenFile(name, flag, mode)
+}
+
+func (disk) symlink(folder *os.Root, target, name string) error { return folder.Symlink(target, name) }
+
+func (disk) chmod(folder *os.Root, name string, mode fs.FileMode) error {
+	return folder.Chmod(name, mode)
+}
+
+func (disk) chtimes(folder *os.Root, name string, modTime time.Time) error {
+	return folder.Chtimes(name, time.Time{}, modTime)
+}
+
+func (disk) replace(dir *os.Root, from, to string) error { return dir.Rename(from, to) }
+
+func (disk) resize(f *os.File, size int64) error { return f.Truncate(size) }
+
+func (disk) write(f *os.File, p []byte, off int64) error {
+	_, err := f.WriteAt(p, off)
+	return err
+}
+
+func (disk) syncFolder(parent tree.Parent, name string) error {
+	return withFile(parent, name, tree.ReadOnly, system.SyncFolder)
+}
+
+// renameIfFree is for file systems that can't refuse to replace in the rename itself.
+func renameIfFree(dir *os.Root, from, to string) error {
+	if _, err := dir.Lstat(to); err == nil {
+		return fs.ErrExist
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return dir.Rename(from, to)
+}
+
+// unsupported reports whether err says that the file system lacks a feature.
+func unsupported(err error) bool {
+	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENOLCK)
+}
+
+// withFile opens a file for the length of use.
+func withFile(parent tree.Parent, name string, flag int, use func(*os.File) error) error {
+	f, err := parent.OpenFile(name, flag, 0)
+	if err != nil {
+		return err
+	}
+	if err := use(f); err != nil {
+		_ = f.Close()
+		return err
+	}
+	return f.Close()
+}

@@ -1,0 +1,77 @@
+//go:build unix
+
+package dest
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"baton/internal/files/tree"
+)
+
+func (disk) space(dir string) (space, error) {
+	var stat unix.Statfs_t
+	err := unix.Statfs(dir, &stat)
+	block := int64(stat.Bsize) //nolint:unconvert // its type differs between systems
+	// Some shares claim more than 63 bits can hold.
+	capped := func(n uint64, unit int64) int64 { return int64(min(n, 1<<62/uint64(max(unit, 1)))) * unit }
+	return space{
+		usage:      usage{bytes: capped(stat.Bavail, block), files: capped(stat.Ffree, 1)},
+		totalBytes: capped(stat.Blocks, block), totalFiles: capped(stat.Files, 1), blockBytes: block,
+	}, err
+}
+
+func (disk) renameNew(dir *os.Root, from, to string) error {
+	fromFolder, err := dir.Open(filepath.Dir(from))
+	if err != nil {
+		return err
+	}
+	defer fromFolder.Close()
+	toFolder, err := dir.Open(filepath.Dir(to))
+	if err != nil {
+		return err
+	}
+	defer toFolder.Close()
+	err = renameExclusive(int(fromFolder.Fd()), filepath.Base(from), int(toFolder.Fd()), filepath.Base(to))
+	if unsupported(err) {
+		return renameIfFree(dir, from, to)
+	}
+	return err
+}
+
+// syncFile leaves flushing the drive's cache, which on macOS is a call of its
+// own and slow, to syncFolder.
+func (disk) syncFile(parent tree.Parent, name string) error {
+	return withFile(parent, name, tree.ReadOnly, func(f *os.File) error {
+		return uninterrupted(func() error { return unix.Fsync(int(f.Fd())) })
+	})
+}
+
+func allocated(info fs.FileInfo) int64 {
+	stat, _ := info.Sys().(*syscall.Stat_t)
+	return stat.Blocks * 512
+}
+
+func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+func (disk) trySize(f *os.File, size int64) error {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_FSIZE, &limit) == nil && uint64(size) > limit.Cur || !fits(f, size) {
+		return unix.EFBIG
+	}
+	return nil
+}
+
+// uninterrupted repeats a call that a signal cut short, as happens on FUSE.
+func uninterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}

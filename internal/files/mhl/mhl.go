@@ -1,0 +1,200 @@
+// Package mhl writes hash lists in the ASC Media Hash List format, version 2.0.
+package mhl
+
+import (
+	"bufio"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/files/tree"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
+)
+
+const (
+	opening   = xml.Header + `<hashlist version="2.0" xmlns="urn:ASC:MHL:v2.0">`
+	readBytes = 1 << 20
+)
+
+// A List is a hash list that is yet to be made.
+type List struct {
+	Listing *listing.Listing
+	Only    listing.Selection
+	Version string // baton's
+	Comment string
+}
+
+type creator struct {
+	XMLName xml.Name `xml:"creatorinfo"`
+	Date    string   `xml:"creationdate"`
+	Host    string   `xml:"hostname"`
+	Tool    tool     `xml:"tool"`
+	Comment string   `xml:"comment"`
+}
+
+type tool struct {
+	Version string `xml:"version,attr"`
+	Name    string `xml:",chardata"`
+}
+
+type process struct {
+	XMLName xml.Name `xml:"processinfo"`
+	Process string   `xml:"process"`
+	Ignore  []string `xml:"ignore>pattern"`
+}
+
+type hash struct {
+	XMLName xml.Name `xml:"hash"`
+	Path    struct {
+		Size     int64  `xml:"size,attr"`
+		Modified string `xml:"lastmodificationdate,attr"`
+		Text     string `xml:",chardata"`
+	} `xml:"path"`
+	XXH64 struct {
+		Action string `xml:"action,attr"`
+		Date   string `xml:"hashdate,attr"`
+		Hex    string `xml:",chardata"`
+	} `xml:"xxh64"`
+}
+
+func (l List) has(i int) bool { return l.Listing.Entries[i].Kind == listing.File && l.Only.Has(i) }
+
+// path returns a file's path from the package's folder, or the name of a lone file.
+func (l List) path(i int) string {
+	if i == 0 {
+		return l.Listing.Name
+	}
+	return l.Listing.Inner(i)
+}
+
+// Check names the files whose paths XML can't hold. No list is made with such a
+// file left out or renamed.
+func (l List) Check() error {
+	var problems tree.Problems
+	for i := range l.Listing.Entries {
+		if l.has(i) && (!utf8.ValidString(l.path(i)) || strings.ContainsFunc(l.path(i), isNoXML)) {
+			problems.Add(l.Listing.Path(i), "its path is not UTF-8, or has a control character")
+		}
+	}
+	return problems.Err("a hash list can't name every file")
+}
+
+func isNoXML(r rune) bool {
+	return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xFFFE || r == 0xFFFF
+}
+
+// Save reads the package at top, and writes its list to file, whole or not at all.
+func (l List) Save(ctx context.Context, file, top string, tracker *progress.Tracker) error {
+	top, err := filepath.EvalSymlinks(top)
+	if err != nil {
+		return fault.Local.Wrap(err)
+	}
+	files := tree.New(top, l.Listing)
+	defer files.Release()
+	return l.save(ctx, file, tracker, func(i int, part []byte, off int64) error {
+		if err := files.ReadAt(i, part, off); err != nil {
+			return tree.Failure("read", files.Path(i), err)
+		}
+		return nil
+	})
+}
+
+// SaveFrom is [List.Save] for the package's contents, end to end, which read fills part with.
+func (l List) SaveFrom(ctx context.Context, file string, read func(part []byte, off int64) error, tracker *progress.Tracker) error {
+	ends := l.Listing.Layout()
+	return l.save(ctx, file, tracker, func(i int, part []byte, off int64) error {
+		return read(part, ends[i]-l.Listing.Entries[i].Size+off)
+	})
+}
+
+// A reader fills part with the bytes of entry i from off on.
+type reader func(i int, part []byte, off int64) error
+
+func (l List) save(ctx context.Context, file string, tracker *progress.Tracker, read reader) error {
+	if err := l.Check(); err != nil {
+		return err
+	}
+	sums, err := l.sums(ctx, read, tracker)
+	if err != nil {
+		return err
+	}
+	// A million files make a list of 300 MB, so it is not built in memory.
+	temp, err := os.CreateTemp(filepath.Dir(file), "."+filepath.Base(file)+".*.tmp")
+	if err != nil {
+		return fault.Local.Wrap(err)
+	}
+	defer os.Remove(temp.Name())
+	_ = temp.Chmod(0o644) // a share may have no modes
+	if err = errors.Join(l.write(temp, sums, time.Now()), temp.Sync(), temp.Close()); err == nil {
+		err = disk.Rename(temp.Name(), file)
+	}
+	if err == nil {
+		err = disk.SyncDir(filepath.Dir(file))
+	}
+	return fault.Local.Wrap(err)
+}
+
+// sums reads one file at a time, which a spinning disk needs.
+func (l List) sums(ctx context.Context, read reader, tracker *progress.Tracker) ([]uint64, error) {
+	tracker.Phase("making the hash list", l.Only.Bytes(l.Listing))
+	sums, buffer, sum := make([]uint64, len(l.Listing.Entries)), make([]byte, readBytes), xxhash.New()
+	for i, entry := range l.Listing.Entries {
+		sum.Reset()
+		for off := int64(0); l.has(i) && off < entry.Size; off += readBytes {
+			part := buffer[:min(readBytes, entry.Size-off)]
+			if ctx.Err() != nil {
+				return nil, context.Cause(ctx)
+			} else if err := read(i, part, off); err != nil {
+				return nil, err
+			}
+			_, _ = sum.Write(part) // it never fails
+			tracker.Advance(int64(len(part)))
+		}
+		sums[i] = sum.Sum64()
+	}
+	return sums, nil
+}
+
+func date(at time.Time) string { return at.UTC().Format("2006-01-02T15:04:05-07:00") }
+
+func (l List) write(to io.Writer, sums []uint64, now time.Time) error {
+	out := bufio.NewWriter(to) // keeps its first error for Flush
+	_, _ = out.WriteString(opening + "\n")
+	encoder := xml.NewEncoder(struct{ io.Writer }{out}) // so that it does not flush out after each element
+	encoder.Indent("  ", "  ")
+	host, _ := os.Hostname() // the field may be empty
+	err := errors.Join(
+		encoder.Encode(creator{Date: date(now), Host: host, Tool: tool{l.Version, "baton"}, Comment: l.Comment}),
+		encoder.Encode(process{Process: "transfer", Ignore: []string{".DS_Store"}}))
+	hashes, started := xml.StartElement{Name: xml.Name{Local: "hashes"}}, false
+	for i, entry := range l.Listing.Entries {
+		if err != nil || !l.has(i) {
+			continue
+		}
+		if !started { // the schema forbids the element if it is empty
+			started, err = true, encoder.EncodeToken(hashes)
+		}
+		var h hash
+		h.Path.Size, h.Path.Modified, h.Path.Text = entry.Size, date(time.Unix(0, entry.ModTime)), l.path(i)
+		h.XXH64.Action, h.XXH64.Date, h.XXH64.Hex = "original", date(now), fmt.Sprintf("%016x", sums[i])
+		err = errors.Join(err, encoder.Encode(h))
+	}
+	if started {
+		err = errors.Join(err, encoder.EncodeToken(hashes.End()))
+	}
+	err = errors.Join(err, encoder.Close())
+	_, _ = out.WriteString("\n</hashlist>\n")
+	return errors.Join(err, out.Flush())
+}

@@ -1,0 +1,50 @@
+package source
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"baton/internal/core/listing"
+	"baton/internal/system/disk"
+)
+
+// MountPoints returns the folders in the source, and around it, on which a
+// drive was mounted during the scan.
+func (s *Source) MountPoints() []string { return s.mounts }
+
+func (s *Source) findMountPoints() {
+	note := func(folder string) {
+		if disk.IsMountPoint(folder) {
+			s.mounts = append(s.mounts, folder)
+		}
+	}
+	for _, top := range s.walker.tops() {
+		for folder := filepath.Dir(top); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+			note(folder)
+		}
+	}
+	for i, e := range s.listing.Entries {
+		if e.Kind == listing.Folder && (i > 0 || !s.walker.gathered()) {
+			note(s.tree.Path(i))
+		}
+	}
+}
+
+// Unmounted returns one of an earlier scan's mount points that bears on this
+// source and has no drive now, or "".
+func (s *Source) Unmounted(earlier []string) string {
+	for _, folder := range earlier {
+		bears := slices.ContainsFunc(s.walker.tops(), func(top string) bool { return within(folder, top) || within(top, folder) })
+		if bears && !slices.Contains(s.mounts, folder) && !disk.IsMountPoint(folder) {
+			return folder
+		}
+	}
+	return ""
+}
+
+// within reports whether path is dir or lies below it. Both are full and clean.
+func within(dir, path string) bool {
+	const slash = string(filepath.Separator)
+	return strings.HasPrefix(path+slash, strings.TrimSuffix(dir, slash)+slash)
+}

@@ -1,0 +1,92 @@
+package source
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/files/tree"
+	"baton/internal/system/disk"
+)
+
+// gatheredMode is that of a folder which exists only in the package.
+const gatheredMode = 0o755
+
+// A part is a file or folder that the user named.
+type part struct {
+	path, name string // its real path, and the name that it arrives under
+	mode       os.FileMode
+}
+
+// gather returns the walker of a folder called name that holds the paths.
+func gather(name string, paths []string, opts Options) (walker, error) {
+	w := walker{name: name, links: opts.Links}
+	if err := (&listing.Listing{Name: name, Entries: []listing.Entry{{Kind: listing.Folder}}}).Validate(); err != nil {
+		return w, fault.Usage.Errorf("%.80q can't be a folder's name: %w", name, err)
+	}
+	for _, path := range paths {
+		p, err := findPart(path)
+		if err != nil {
+			return w, err
+		}
+		if slices.ContainsFunc(w.parts, func(other part) bool { return other.name == p.name }) {
+			return w, fault.WithHint(fault.Usage.Errorf("two of the paths are called %s", printable.Text(p.name)), "send the folder above one of them")
+		}
+		w.exclude = append(w.exclude, throughParent(opts.Exclude, path, p.name)...)
+		patterns, err := exclusions(opts.Exclude, path, "./"+listing.Literal(p.name)+"/")
+		if err != nil {
+			return w, err
+		}
+		w.parts, w.exclude = append(w.parts, p), append(w.exclude, patterns...)
+	}
+	slices.SortFunc(w.parts, func(a, b part) int { return cmp.Compare(a.name, b.name) })
+	return w, nil
+}
+
+// gathered reports whether the top of the package exists only there.
+func (w walker) gathered() bool { return w.top == "" }
+
+func (w walker) eachPart(visit func(part) error) (err error) {
+	for _, p := range w.parts {
+		if err == nil && !w.excludes(w.name, p.name) {
+			err = visit(p)
+		}
+	}
+	return err
+}
+
+// tops returns the real paths that the user named.
+func (w walker) tops() (paths []string) {
+	for _, p := range w.parts {
+		paths = append(paths, p.path)
+	}
+	return paths
+}
+
+// findPart follows a link at path, since the user named it.
+func findPart(path string) (p part, err error) {
+	if path == "" {
+		return p, fault.Usage.Errorf("the path to send is empty")
+	}
+	if p.path, err = disk.RealPath(path); err != nil {
+		return p, tree.Failure("send", path, err)
+	}
+	if p.name = filepath.Base(path); p.name == "." || p.name == ".." {
+		p.name = filepath.Base(p.path)
+	}
+	if p.name == string(filepath.Separator) {
+		return p, fault.Usage.Errorf("%s has no name to arrive under; send a folder in it", printable.Text(path))
+	}
+	info, err := os.Lstat(p.path)
+	if err != nil {
+		return p, tree.Failure("send", path, err)
+	}
+	if p.mode = info.Mode().Type(); tree.KindOf(p.mode) == 0 {
+		return p, tree.Failure("send", path, special(p.mode))
+	}
+	return p, nil
+}

@@ -1,0 +1,165 @@
+// Package source reads a file or folder as a package: a listing and contents.
+// It never changes what it reads, and follows no link below the path it is given
+// unless it is told to.
+package source
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"sync/atomic"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/files/tree"
+)
+
+// A Source is a file or folder as [Scan] found it. It is safe for concurrent use.
+type Source struct {
+	listing  *listing.Listing
+	layout   listing.Layout
+	tree     *tree.Tree
+	walker   walker
+	marks    []mark // by entry
+	mounts   []string
+	sideData tree.Problems
+
+	volumes   volumes
+	unsettled atomic.Bool
+}
+
+// A mark holds what shows a change to a file whose size and time were put back.
+type mark struct {
+	changeTime int64
+	inode      uint64
+}
+
+var errChanged = errors.New("it changed after the send began")
+
+// Listing returns the package's listing, which the caller must not change.
+// Scanning an unchanged source again gives an equal one.
+func (s *Source) Listing() *listing.Listing { return s.listing }
+
+// ReadAt fills p with the contents from off on. It fails with [fault.Local]
+// if a file can't be read, is gone, or has another size or modification time
+// than it had. Subtler changes are left to [Source.Unchanged], so that the
+// caller can read again and see whether any byte differs.
+func (s *Source) ReadAt(p []byte, off int64) error {
+	return tree.EachSpan(s.layout, p, off, func(i int, part []byte, fileOff int64) error {
+		err := s.tree.ReadAt(i, part, fileOff)
+		if err == nil {
+			err = s.checkAfterRead(i)
+		}
+		if err == nil {
+			return nil
+		}
+		return fault.WithHint(tree.Failure("read", s.tree.Path(i), err),
+			"send again once the files can be read and nothing is writing to them")
+	})
+}
+
+func (s *Source) checkAfterRead(i int) error {
+	info, err := s.tree.Lstat(i)
+	if err == nil && !s.sameFile(i, info) {
+		return errChanged
+	}
+	return err
+}
+
+func (s *Source) sameFile(i int, info fs.FileInfo) bool {
+	e := &s.listing.Entries[i]
+	return info.Mode().IsRegular() && info.Size() == e.Size && modTime(info) == e.ModTime
+}
+
+// Stamp hashes each file's size, modification time, change time and inode as
+// they were during the scan.
+func (s *Source) Stamp() digest.Hash {
+	var stamp digest.Hash
+	const chunkBytes = 64 << 10
+	chunk := make([]byte, 0, chunkBytes)
+	for i, m := range s.marks {
+		e := &s.listing.Entries[i]
+		for _, n := range [...]uint64{uint64(e.Size), uint64(e.ModTime), uint64(m.changeTime), m.inode} {
+			chunk = binary.BigEndian.AppendUint64(chunk, n)
+		}
+		if len(chunk) == chunkBytes || i == len(s.marks)-1 {
+			stamp, chunk = digest.Sum("source stamp", stamp[:], chunk), chunk[:0]
+		}
+	}
+	return stamp
+}
+
+// Unchanged looks at every entry again and reports whether none was added,
+// removed or touched since the scan. What the scan skipped does not count.
+func (s *Source) Unchanged(ctx context.Context) (bool, error) {
+	s.tree.Release() // an open handle may lead to something that was since replaced
+	err := s.compareNames(ctx)
+	if err == nil {
+		err = tree.Each(ctx, len(s.listing.Entries), s.compareEntry)
+	}
+	if errors.Is(err, errChanged) || errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (s *Source) compareNames(ctx context.Context) error {
+	entries := s.listing.Entries
+	if entries[0].Kind != listing.Folder {
+		return nil
+	}
+	count := 1
+	err := s.walker.walk(ctx, visitor{
+		entry: func(e listing.Entry, followed string) error {
+			if count == len(entries) {
+				return errChanged
+			}
+			was := entries[count]
+			if e.Name != was.Name || e.Parent != was.Parent || e.Kind != was.Kind || followed != s.tree.Grafted(count) {
+				return errChanged
+			}
+			count++
+			return nil
+		},
+		problem: func(path string, err error) error {
+			if errors.Is(err, errSpecial) {
+				return errChanged
+			}
+			return tree.Failure("read", path, err)
+		},
+		junk: func(string, string) {},
+	})
+	if err == nil && count < len(entries) {
+		return errChanged
+	}
+	return err
+}
+
+func (s *Source) compareEntry(i int) error {
+	var err error
+	switch e := &s.listing.Entries[i]; e.Kind {
+	case listing.File:
+		var info fs.FileInfo
+		if info, err = s.tree.Lstat(i); err == nil && (!s.sameFile(i, info) || markOf(info) != s.marks[i]) {
+			return errChanged
+		}
+	case listing.Link:
+		var target string
+		if target, err = s.tree.Readlink(i); err == nil && target != e.Target {
+			return errChanged
+		}
+	case listing.Folder: // its time moves with the junk in it, and its names were compared
+	}
+	if err != nil {
+		return tree.Failure("check", s.tree.Path(i), err)
+	}
+	return nil
+}
+
+// Close closes the files that s keeps open.
+func (s *Source) Close() error {
+	s.tree.Release()
+	return nil
+}

@@ -1,0 +1,131 @@
+package home
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/codec"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/remote/follow"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
+)
+
+const rosterTime = 2 * time.Second
+
+// Join makes an identity in dir and spends token on it, waiting out passing
+// trouble. The key is on disk before the network hears of it, so a join that
+// was cut short resumes, and one that is repeated changes nothing.
+func Join(ctx context.Context, dir string, token network.Token, tracker *progress.Tracker) (*Home, error) {
+	return JoinOn(ctx, disk.Disk{}, dir, token, tracker)
+}
+
+// JoinOn is [Join] on a given disk.
+func JoinOn(ctx context.Context, d disk.Disk, dir string, token network.Token, tracker *progress.Tracker) (*Home, error) {
+	if err := d.FS().MkdirAll(dir, privateFolder); err != nil {
+		return nil, fault.Local.Wrap(err)
+	}
+	h := &Home{Dir: dir, Network: token.Network, Disk: d}
+	unlock, err := disk.Lock(h.path("join.lock"), "joining in "+dir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if joined, err := Peek(dir); err == nil && joined.Guest() && joined.Network.ID == token.Network.ID {
+		h.Key = joined.Key
+	} else if err == nil {
+		if err := joined.checkJoinedWith(token); err != nil {
+			return joined, err
+		}
+		return joined, fault.Local.Wrap(d.Rewrite(h.path(membershipFile), privateFile))
+	} else if !errors.Is(err, ErrNotJoined) {
+		return nil, err
+	}
+	if err := h.makeKey(); err != nil {
+		return nil, err
+	}
+	h.Member = token.Claim(h.Key.ID())
+	if err := h.register(ctx, token, tracker); err != nil {
+		return nil, err
+	}
+	return h, h.settle()
+}
+
+// makeKey gives h a key that survives a power cut, unless it has one.
+func (h *Home) makeKey() (err error) {
+	if h.Key != nil {
+		return nil
+	}
+	if h.Key, err = keepKey(h.Disk, h.path(keyFile)); err != nil {
+		return err
+	}
+	return fault.Local.Wrap(syncUpwards(h.Disk, h.Dir))
+}
+
+// settle stores what makes h a home.
+func (h *Home) settle() error {
+	if err := h.Disk.WriteFile(h.path(networkFile), h.Network.Newest().Marshal(), privateFile); err != nil {
+		return err
+	}
+	h.followEpochs()
+	return store(h.Disk, h.path(membershipFile), codec.Encode(h.Member))
+}
+
+func (h *Home) checkJoinedWith(token network.Token) error {
+	if h.Member.Invite.Hash() == token.Invite.Hash() {
+		return nil
+	}
+	return fault.WithHint(fmt.Errorf("%s has already joined the network %q as %s", h.Dir, h.Network.Name, h.ID()),
+		"the invite is unspent; to make a second identity with it, set "+Variable+" to another folder")
+}
+
+// keepKey returns the key in path, which it makes if there is none. It writes an
+// earlier run's again, since that write may have failed.
+func keepKey(d disk.Disk, path string) (*identity.Key, error) {
+	key, err := readKey(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		key = identity.NewKey()
+	} else if err != nil {
+		return nil, err
+	}
+	return key, d.WriteFile(path, []byte(key.Secret()+"\n"), privateFile)
+}
+
+// syncUpwards makes dir's names and its own path survive a power cut. Any of
+// them may be from a run that was killed before it synced them.
+func syncUpwards(d disk.Disk, dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	for above := dir; above != filepath.Dir(above); {
+		above = filepath.Dir(above)
+		_ = d.FS().SyncDir(above) // one that refuses is not one that a join has changed
+	}
+	return d.FS().SyncDir(dir)
+}
+
+func (h *Home) register(ctx context.Context, token network.Token, tracker *progress.Tracker) error {
+	if _, err := h.Member.Check(h.Network, h.Key.ID(), network.User); err != nil {
+		return fault.WithHint(fault.Usage.Errorf("this is no invite for a user: %w", err), "a relay's invite goes to `baton relay init`")
+	}
+	client := transport.NewClient(h.Key, &transport.Link{})
+	defer client.Close()
+	records := quorum.New(h.Network, h.Key, client)
+	tracker.Phase("joining", 0)
+	if err := tracker.Retry(ctx, func() (err error) { h.Member, err = records.Take(ctx, token); return err }); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rosterTime)
+	defer cancel()
+	_, _ = follow.Fetch(ctx, h.Network, client, h.RosterFile()) // it only speeds up the first transfer
+	return nil
+}

@@ -1,0 +1,250 @@
+package home
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/printable"
+	"baton/internal/system/textfile"
+)
+
+const (
+	maxListBytes  = 16 << 20
+	maxListFaults = 20 // that an error shows
+)
+
+// A Listed is one person in a list.
+type Listed struct {
+	Line int
+	Name string // what stands beside an id, or ""
+	ID   identity.ID
+}
+
+// ReadList reads people from a text or CSV file; docs/guide.md has its forms.
+// Below the header no line is passed over: it names people, or the error names
+// the line. No error repeats a secret.
+func (b Book) ReadList(path string) ([]Listed, error) {
+	if isSecret(path) {
+		return nil, fault.Usage.Errorf("that is a secret, not the name of a file: keep it private")
+	}
+	text, err := textfile.Read(path, maxListBytes)
+	if err != nil {
+		return nil, err
+	}
+	people, err := b.parseList(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", printable.Text(path), err)
+	}
+	return people, nil
+}
+
+func (b Book) parseList(text string) (people []Listed, err error) {
+	rows, err := readRows(text)
+	if err != nil {
+		return nil, err
+	}
+	header, rows := b.cutHeader(rows)
+	rows = slices.DeleteFunc(rows, func(r row) bool { return slices.Equal(r.cells, header.cells) }) // two exports, joined
+	names, owners := nameColumns(header, rows), owners{}
+	var faults []error
+	for _, r := range rows {
+		ids, name, err := b.readRow(header, names, r)
+		if err == nil {
+			err = owners.claim(r.line, name, ids)
+		}
+		if err != nil && len(faults) < maxListFaults {
+			faults = append(faults, fmt.Errorf("line %d: %w", r.line, err))
+		}
+		for _, id := range ids {
+			people = append(people, Listed{r.line, name, id})
+		}
+	}
+	if len(people)+len(faults) == 0 {
+		faults = append(faults, errors.New("it names nobody"))
+	}
+	if len(faults) > 0 {
+		return nil, fault.WithHint(fault.Usage.Wrap(errors.Join(faults...)),
+			`a line holds one person's id, a contact or a @group; start other lines with #, or put them above a header such as "name,id"`)
+	}
+	return people, nil
+}
+
+// cutHeader returns the last header above the first person, and the rows below it.
+func (b Book) cutHeader(rows []row) (header row, below []row) {
+	below = rows
+	for i, r := range rows {
+		if slices.ContainsFunc(r.cells, b.namesSomeone) {
+			break
+		} else if r.isHeader() {
+			header, below = r, rows[i+1:]
+		}
+	}
+	return header, below
+}
+
+func (b Book) namesSomeone(cell string) bool {
+	ids, _, damaged := cutIDs(cell)
+	_, unknown := b.Resolve(cell)
+	return len(ids) > 0 || damaged != nil || unknown == nil
+}
+
+func (b Book) readRow(header row, names []int, r row) (ids []identity.ID, name string, err error) {
+	var others, besideIDs []string
+	for _, cell := range r.cells {
+		found, rest, err := cutIDs(cell)
+		if err != nil {
+			return nil, "", err
+		}
+		if ids = append(ids, found...); rest != "" {
+			others = append(others, rest)
+		}
+		if len(found) > 0 {
+			besideIDs = append(besideIDs, rest)
+		}
+	}
+	_, name, _ = cutIDs(r.join(names))
+	name = cmp.Or(name, firstName(besideIDs))
+	switch hasHeader := header.cells != nil; {
+	case hasHeader && len(ids) > 1 && len(header.cells) > 1:
+		return nil, "", errors.New("it has more than one id")
+	case hasHeader && len(ids) > 0:
+		return ids, name, nil
+	case len(ids) > 0:
+		if !isName(name) && r.join(names) != "" { // lines without a header may differ in their order
+			name = firstName(others)
+		}
+		return ids, name, b.checkOnlyNames(others, ids)
+	case len(header.cells) > 1:
+		who := cmp.Or(r.cell(header.column(idHeadings...)), r.join(header.nameColumns()))
+		if who == "" {
+			return nil, "", errors.New("it has no id")
+		}
+		others = []string{who}
+	}
+	for _, who := range others {
+		found, err := b.Resolve(who)
+		if err != nil {
+			return nil, "", err
+		}
+		ids = append(ids, found...)
+	}
+	return ids, "", nil
+}
+
+// nameColumns returns where a table has its names: under the headings for them,
+// or else in the first column that has any. So a blank name stays blank, and the
+// company beside it does not take its place.
+func nameColumns(header row, rows []row) []int {
+	if headed := header.nameColumns(); len(headed) > 0 {
+		return headed
+	}
+	var found []int
+	for _, r := range rows {
+		at := slices.IndexFunc(r.cells, func(cell string) bool {
+			_, rest, _ := cutIDs(cell)
+			return isName(rest)
+		})
+		if at >= 0 && (found == nil || at < found[0]) {
+			found = []int{at}
+		}
+	}
+	return found
+}
+
+// owners maps an id to the first name that a list gives it.
+type owners map[identity.ID]Listed
+
+// claim refuses an id that has another name in the list: one of the two people
+// would get nothing.
+func (o owners) claim(line int, name string, ids []identity.ID) error {
+	for _, id := range ids {
+		switch first, named := o[id]; {
+		case name == "":
+		case !named:
+			o[id] = Listed{line, name, id}
+		case !strings.EqualFold(first.Name, name):
+			return fmt.Errorf("%.80q has the same id as %.80q on line %d", name, first.Name, first.Line)
+		}
+	}
+	return nil
+}
+
+// checkOnlyNames refuses a cell beside an id that could be its name, or one more person.
+func (b Book) checkOnlyNames(cells []string, ids []identity.ID) error {
+	for _, cell := range cells {
+		named, err := b.Resolve(cell)
+		if err == nil && slices.ContainsFunc(named, func(id identity.ID) bool { return !slices.Contains(ids, id) }) {
+			return fmt.Errorf("%q stands for someone other than the id beside it: give each person a line", cell)
+		}
+	}
+	return nil
+}
+
+func firstName(cells []string) string {
+	for _, cell := range cells {
+		if isName(cell) {
+			return cell
+		}
+	}
+	return ""
+}
+
+func isName(cell string) bool { return strings.ContainsFunc(cell, unicode.IsLetter) }
+
+// cutIDs returns the ids in a cell such as "Bob <id…>", and the text around
+// them. A word that is as long as an id must be one, unless it is a hash in hex.
+func cutIDs(cell string) (ids []identity.ID, rest string, err error) {
+	if id, err := identity.ParseID(cell); err == nil {
+		return []identity.ID{id}, "", nil
+	}
+	rest = cell
+	for _, word := range words(cell) {
+		if len(word) < shortestID || strings.Trim(word, "0123456789abcdef") == "" || strings.ContainsFunc(word, isBeyondASCII) {
+			continue
+		}
+		id, err := identity.ParseID(word)
+		if err != nil {
+			return nil, "", err
+		}
+		ids, rest = append(ids, id), strings.Trim(trim(strings.Replace(rest, word, "", 1)), ` <>()[]:=,;|-*"'`)
+	}
+	return ids, rest, nil
+}
+
+// isBeyondASCII tells the long words of scripts that use no spaces from ids.
+func isBeyondASCII(r rune) bool { return r > unicode.MaxASCII && !isInvisible(r) }
+
+// Import adds the people who have a name as contacts, and returns those that
+// are new. A name loses its commas, which part recipients.
+func (c Contacts) Import(people []Listed) (added []Listed, err error) {
+	lines := map[string]int{}
+	for _, person := range people {
+		person.Name = strings.Join(strings.Fields(strings.ReplaceAll(person.Name, ",", " ")), " ")
+		if old, known := c[person.Name]; known && old == person.ID || person.Name == "" && c.NameOf(person.ID) != "" {
+			continue
+		}
+		switch earlier := lines[person.Name]; {
+		case earlier > 0:
+			err = fault.Usage.Errorf("%q has another id on line %d", person.Name, earlier)
+		case person.Name == "":
+			err = fault.Usage.Errorf("the id has no name beside it")
+		case strings.ContainsRune(person.Name, unicode.ReplacementChar):
+			err = fault.WithHint(fault.Usage.Errorf("the name is not in UTF-8"), "save the file as CSV UTF-8")
+		case strings.ContainsFunc(person.Name, unicode.IsControl):
+			err = fault.Usage.Errorf("the name has a control character")
+		default:
+			err = c.Add(person.Name, person.ID)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", person.Line, err)
+		}
+		added, lines[person.Name] = append(added, person), person.Line
+	}
+	return added, nil
+}

@@ -1,0 +1,80 @@
+// Package memo is what a home keeps for good of a delivery that it sent or received,
+// so that files can be checked against it when no relay has it any more. The number in
+// each file's name is its format.
+package memo
+
+import (
+	"path/filepath"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/listing"
+	"baton/internal/home"
+	"baton/internal/system/disk"
+)
+
+// Kind is the home's folder for memos, also those of what it sent.
+const Kind = "received"
+
+// A Memo is of one delivery.
+type Memo struct {
+	Dir string
+	id  delivery.ID
+}
+
+// Open returns the memo of a delivery, which may hold nothing yet.
+func Open(h *home.Home, id delivery.ID) (*Memo, error) {
+	dir, err := h.WorkDir(Kind, id.String())
+	return &Memo{dir, id}, err
+}
+
+// Listing returns the encoded listing, or nil if it is missing or damaged.
+func (m *Memo) Listing() []byte { return m.read("listing", listing.MaxEncodedBytes) }
+
+// KeepListing stores the encoded listing.
+func (m *Memo) KeepListing(encoded []byte) error { return m.keep("listing", encoded) }
+
+// Sample returns what [Memo.KeepSample] stored.
+func (m *Memo) Sample() (sample digest.Hash, ok bool) {
+	return sample, copy(sample[:], m.read("sample", digest.Size)) == digest.Size
+}
+
+// KeepSample stores opening.Sample of the contents.
+func (m *Memo) KeepSample(sample digest.Hash) error { return m.keep("sample", sample[:]) }
+
+// Link returns the key of a link that the home owns, or nil.
+func (m *Memo) Link(id identity.ID) *identity.Key {
+	var seed identity.Seed
+	if copy(seed[:], m.read("link-"+id.String(), digest.Size)) < len(seed) {
+		return nil
+	}
+	return identity.FromSeed(seed)
+}
+
+// KeepLink stores a link's key.
+func (m *Memo) KeepLink(key *identity.Key) error {
+	seed := key.Seed()
+	return m.keep("link-"+key.ID().String(), seed[:])
+}
+
+func (m *Memo) read(name string, most int64) []byte {
+	stored, err := disk.ReadAtMost(m.file(name), digest.Size+most)
+	if err != nil || len(stored) < digest.Size || digest.Hash(stored) != m.sum(name, stored[digest.Size:]) {
+		return nil
+	}
+	return stored[digest.Size:]
+}
+
+func (m *Memo) keep(name string, data []byte) error {
+	sum := m.sum(name, data)
+	return fault.Local.Wrap(disk.WriteFile(m.file(name), slices.Concat(sum[:], data), 0o600))
+}
+
+func (m *Memo) file(name string) string { return filepath.Join(m.Dir, name+".1") }
+
+func (m *Memo) sum(name string, data []byte) digest.Hash {
+	return digest.Sum("kept "+name, m.id[:], data)
+}

@@ -1,0 +1,137 @@
+package notify
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/system/progress"
+)
+
+type fake struct {
+	kind string
+	tell func(Message) error
+}
+
+func (f fake) Kind() string                            { return f.kind }
+func (f fake) Tell(_ context.Context, m Message) error { return f.tell(m) }
+
+func TestEventsOutlastARestartInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, away := t.TempDir(), true
+		var steady, flaky []string
+		run := func(ids ...string) {
+			o, err := Open(t.Context(), dir, "a test", progress.New(func(string) {}),
+				fake{"steady", func(m Message) error { steady = append(steady, m.ID); return errors.New("fails for good") }},
+				fake{"flaky", func(m Message) error {
+					if away {
+						return fault.Later.Errorf("away")
+					}
+					flaky = append(flaky, m.ID)
+					return nil
+				}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer o.Close()
+			for _, id := range ids {
+				if err := o.Post(Message{ID: id}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(time.Hour)
+		}
+		run("c", "b")
+		away = false
+		run("b", "a")
+		if want := []string{"c", "b", "a"}; !slices.Equal(steady, want) || !slices.Equal(flaky, want) {
+			t.Errorf("the hooks were told %v and %v, want %v", steady, flaky, want)
+		}
+	})
+}
+
+func TestWhichAnswersOfAWebhookAreRetried(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		code, _ := strconv.Atoi(r.URL.Query().Get("code"))
+		w.Header().Set("Location", "/?code=200")
+		w.WriteHeader(code)
+	}))
+	defer server.Close()
+	tell := func(code int) error {
+		hook, err := Webhook(server.URL + "/token?code=" + strconv.Itoa(code))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err = hook.Tell(t.Context(), Message{}); err != nil && strings.Contains(err.Error(), "token") {
+			t.Errorf("the address shows in %q", err)
+		}
+		return err
+	}
+	for code, retried := range map[int]bool{204: false, 400: false, 307: true, 404: true, 429: true, 502: true} {
+		if err := tell(code); fault.Later.Has(err) != retried || (err == nil) != (code == 204) {
+			t.Errorf("%d gives %v", code, err)
+		}
+	}
+	server.Close()
+	if err := tell(200); !fault.Later.Has(err) {
+		t.Errorf("a server that is away gives %v", err)
+	}
+}
+
+func TestAFailedCommandIsRepeatedAndHoldsUpNoOtherEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var told []string
+		o, err := Open(t.Context(), t.TempDir(), "a test", progress.New(func(string) {}), fake{"command", func(m Message) error {
+			if told = append(told, m.ID); m.ID == "a" && len(told) < 4 {
+				return errMendable
+			}
+			return nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer o.Close()
+		if err := errors.Join(o.Post(Message{ID: "a"}), o.Post(Message{ID: "b"}), o.Drain(t.Context())); err != nil || o.Failure() == nil {
+			t.Fatalf("the outbox gives %v, and the failure %v", err, o.Failure())
+		}
+		time.Sleep(24 * time.Hour)
+		if synctest.Wait(); !slices.Equal(told, []string{"a", "b", "a", "a"}) {
+			t.Errorf("the command was told %v", told)
+		}
+	})
+}
+
+// So it looks after a long holiday, or when the clock was far behind at the post.
+func TestAnOldEventOutlastsAShortAbsenceOfItsHook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, tries := t.TempDir(), 0
+		event := filepath.Join(dir, format, "hook", "1")
+		if err := errors.Join(os.MkdirAll(filepath.Dir(event), 0o700), os.WriteFile(event, []byte("{}"), 0o600),
+			os.Chtimes(event, time.Time{}, time.Now().Add(-2*giveUpAfter))); err != nil {
+			t.Fatal(err)
+		}
+		o, err := Open(t.Context(), dir, "a test", progress.New(func(string) {}), fake{"hook", func(Message) error {
+			if tries++; tries < 4 {
+				return fault.Later.Errorf("still starting")
+			}
+			return nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer o.Close()
+		if err := errors.Join(o.Drain(t.Context()), o.Failure()); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package home
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+	"baton/internal/system/disk"
+)
+
+const placePrefix = "place.1."
+
+// Places are the folders that the runs of one piece of work have used, with
+// the drives that they were on.
+type Places struct{ dir string }
+
+// Places returns those that are noted in that [Home.WorkDir]. It creates nothing.
+func (h *Home) Places(kind, key string) Places { return Places{h.WorkPath(kind, key)} }
+
+// A place has its paths as bytes, since they need not be text.
+type place struct {
+	Folder []byte `cbor:"1,keyasint"`
+	Mount  []byte `cbor:"2,keyasint"`
+
+	note string // the file that says so
+}
+
+func (p Places) all() (places []place) {
+	entries, _ := os.ReadDir(p.dir)
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), placePrefix) {
+			continue
+		}
+		note := filepath.Join(p.dir, entry.Name())
+		data, _ := disk.ReadFile(note)
+		if found, err := codec.Decode[place](data); err == nil {
+			found.note = note
+			places = append(places, found)
+		}
+	}
+	return places
+}
+
+// Note adds the folder at an absolute path. It writes only what is news.
+func (p Places) Note(folder string) error {
+	_, mount, err := disk.Locate(folder)
+	if err != nil {
+		return fault.Local.Wrap(err)
+	}
+	sum, data := digest.Sum("place", []byte(folder)), codec.Encode(place{Folder: []byte(folder), Mount: []byte(mount)})
+	note := filepath.Join(p.dir, fmt.Sprintf("%s%x", placePrefix, sum[:8]))
+	if known, _ := disk.ReadFile(note); bytes.Equal(known, data) {
+		return nil
+	}
+	if err = disk.MkdirAll(p.dir, privateFolder); err == nil {
+		err = disk.WriteFile(note, data, privateFile)
+	}
+	return fault.Local.Wrap(err)
+}
+
+// Remaining returns the noted folders that are still there.
+func (p Places) Remaining() (folders []string) {
+	for _, noted := range p.all() {
+		if _, err := os.Lstat(string(noted.Folder)); err == nil {
+			folders = append(folders, string(noted.Folder))
+		}
+	}
+	return folders
+}
+
+// CheckMounted refuses a folder that lies where an earlier run had a drive, while
+// none is there. What went into it would fill the disk beneath, and vanish under
+// the drive when that comes back.
+func (p Places) CheckMounted(folder string) error {
+	drive, note := p.AbsentDrive(folder)
+	if drive == "" {
+		return nil
+	}
+	err := fault.Local.Errorf("an earlier run used a drive at %s, which is not mounted", printable.Text(drive))
+	return fault.WithHint(err, "mount it, or receive into another place; if the drive is gone for good, delete "+printable.Text(note))
+}
+
+// AbsentDrive returns a mount point at or above path that had a drive and has
+// none now, and the file that says so. Both are empty if there is none.
+func (p Places) AbsentDrive(path string) (drive, note string) {
+	resolved, mount, err := disk.Locate(path)
+	if err != nil {
+		return "", "" // whoever opens the path says what is wrong with it
+	}
+	for _, noted := range p.all() {
+		if drive := string(noted.Mount); within(resolved, drive) && !within(mount, drive) {
+			return drive, noted.note
+		}
+	}
+	return "", ""
+}
+
+func within(path, folder string) bool {
+	inside, err := filepath.Rel(folder, path)
+	return err == nil && filepath.IsLocal(inside)
+}

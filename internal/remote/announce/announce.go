@@ -1,0 +1,174 @@
+// Package announce is a holder's side of the lookup: it keeps each delivery's
+// keepers supplied with the holder's one cumulative record.
+package announce
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+const (
+	maxInFlight = 4
+	// Floors under the scaled timers.
+	leastDebounce = 50 * time.Millisecond
+	leastSilence  = 2 * time.Second
+	leastRefresh  = 30 * time.Second
+)
+
+// A Follower gives the latest roster, which may be frozen or empty.
+type Follower interface {
+	Roster() *roster.Roster
+}
+
+// A Config is what an [Announcer] needs. Its functions are called with no lock
+// held, and from several goroutines.
+type Config struct {
+	Network  *network.Network
+	Client   *transport.Client
+	Follower Follower
+	Log      *slog.Logger
+	// Record returns the relay's signed custody.Record on a delivery. False ends
+	// the announcements until the next change. A relay that lost its last lot
+	// should return an empty record.
+	Record func(delivery.ID) (statement.Grant, signed.Message, bool)
+	// Placement returns the one to show with that record.
+	Placement func(delivery.ID) custody.Placement
+	// Attended reports whether the delivery's sender is placing lots on the relay.
+	Attended func(delivery.ID) bool
+	// Release, if not nil, is told of a checked release that a keeper answered with.
+	Release func(delivery.ID, statement.Release)
+}
+
+// An Announcer sends a relay's records when they change, when a keeper is new,
+// has restarted or has stopped probing, and once in every Timers.Announce. It
+// is safe for concurrent use, and no method but Run waits.
+type Announcer struct {
+	Config
+	debounce time.Duration
+	wake     chan struct{}
+
+	mu         sync.Mutex
+	roster     *roster.Roster
+	rerank     bool // a keeper was given up, or came back
+	held       map[delivery.ID]*holding
+	keepers    map[identity.ID]*keeper
+	inFlight   int
+	debouncing bool // some change is waiting
+}
+
+// A holding is one delivery of which the relay has lots.
+type holding struct {
+	id        delivery.ID
+	version   uint64    // rises when a change has waited out the debounce
+	changedAt time.Time // of the first change since then, or zero
+	newsAt    time.Time // when version last rose
+	told      map[identity.ID]*telling
+}
+
+// A telling is what one keeper has of a holding.
+type telling struct {
+	keeper   *keeper
+	version  uint64 // 0: it needs the grant too
+	epoch    int    // the keeper's, at that time
+	refresh  time.Time
+	silence  time.Duration // without a probe, after which the keeper is in doubt
+	doubtAt  time.Time
+	notUntil time.Time // after a refusal
+}
+
+// New returns an announcer that holds nothing yet.
+func New(c Config) *Announcer {
+	return &Announcer{
+		Config:   c,
+		debounce: max(c.Network.Timers.Debounce, leastDebounce),
+		wake:     make(chan struct{}, 1),
+		held:     map[delivery.ID]*holding{},
+		keepers:  map[identity.ID]*keeper{},
+	}
+}
+
+// Changed says that the relay's record on a delivery is new. A starting relay
+// calls it for all that it holds. The latest change is sent first.
+func (a *Announcer) Changed(id delivery.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	h := a.held[id]
+	if h == nil {
+		h = &holding{id: id}
+		a.held[id] = h
+	}
+	if h.changedAt.IsZero() {
+		h.changedAt = time.Now()
+	}
+	if !a.debouncing || len(a.held) == 1 {
+		a.debouncing = true
+		a.nudge()
+	}
+}
+
+// Forget ends the announcements of a delivery.
+func (a *Announcer) Forget(id delivery.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.held, id)
+}
+
+// Probed says that a relay asked for the record on a delivery. If that relay is
+// one of its keepers, it is alive and still knows of this holder.
+func (a *Announcer) Probed(id delivery.ID, by identity.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if h := a.held[id]; h != nil && h.told[by] != nil {
+		h.told[by].doubtAt = time.Now().Add(h.told[by].silence)
+	}
+}
+
+// Run sends announcements until ctx ends.
+func (a *Announcer) Run(ctx context.Context) error {
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	for {
+		for _, b := range a.plan(a.Follower.Roster(), time.Now()) {
+			sending.Go(func() { a.send(ctx, b) })
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-a.pause():
+		case <-a.wake:
+		}
+	}
+}
+
+// pause returns when to plan again: soon while a change waits out the debounce,
+// and never while nothing is held.
+func (a *Announcer) pause() <-chan time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case len(a.held) == 0:
+		return nil
+	case a.debouncing:
+		return time.After(max(a.debounce/2, leastDebounce))
+	default:
+		return time.After(max(a.debounce, leastSilence/4))
+	}
+}
+
+func (a *Announcer) nudge() {
+	select {
+	case a.wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,132 @@
+package announce
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/remote/lookup"
+)
+
+const (
+	sendTimeout = 8 * time.Second
+	// batchBytes keeps a request short enough for a slow uplink within sendTimeout.
+	batchBytes = 256 << 10
+	grantBytes = 2 << 10
+	// missedProbes in a row put a keeper in doubt.
+	missedProbes = 3
+	// A keeper that keeps failing is tried once in 1<<maxDoublings debounces.
+	maxDoublings = 7
+)
+
+func (a *Announcer) send(ctx context.Context, b batch) {
+	request, items := a.build(b.items)
+	var reply wire.AnnounceReply
+	var err error
+	if len(items) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+		reply, err = transport.Do(ctx, a.Client, b.peer, wire.Announce, request)
+		cancel()
+	}
+	if err == nil && len(reply.Results) != len(items) {
+		err = errors.New("the keeper's reply does not fit the request")
+	}
+	if err != nil {
+		a.Log.Debug("announcement failed", "keeper", b.peer.ID.Short(), "err", err)
+	} else {
+		a.passOnReleases(items, reply.Results)
+	}
+	b.items = items
+	a.finish(b, reply, err, time.Now())
+	a.nudge()
+}
+
+// build returns a request for the first of the items, and those that it has.
+func (a *Announcer) build(due []item) (request wire.AnnounceRequest, items []item) {
+	size := 0
+	for _, it := range due {
+		if size > batchBytes {
+			break
+		}
+		grant, record, ok := a.Record(it.holding.id)
+		if !ok {
+			a.forgetUnchanged(it)
+			continue
+		}
+		announcement := wire.Announcement{Delivery: it.holding.id, Record: record, Placement: a.Placement(it.holding.id), Unattended: !a.Attended(it.holding.id)}
+		if size += len(record.Body) + announcement.Placement.Lots.Len(); it.withGrant {
+			announcement.Grant, size = &grant, size+grantBytes
+		}
+		request.Announcements, items = append(request.Announcements, announcement), append(items, it)
+	}
+	return request, items
+}
+
+func (a *Announcer) forgetUnchanged(it item) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if h := it.holding; a.held[h.id] == h && h.version == it.version && h.changedAt.IsZero() {
+		delete(a.held, h.id)
+	}
+}
+
+func (a *Announcer) passOnReleases(items []item, results []wire.AnnounceResult) {
+	for i, result := range results {
+		if result.Refusal == nil || a.Release == nil {
+			continue
+		}
+		id := items[i].holding.id
+		if release, ok := lookup.ReleaseIn(result.Refusal, a.Network, id); ok {
+			a.Release(id, release)
+			a.Forget(id)
+		}
+	}
+}
+
+func (a *Announcer) finish(b batch, reply wire.AnnounceReply, err error, now time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	k := b.keeper
+	k.busy, a.inFlight = false, a.inFlight-1
+	switch {
+	case err != nil:
+		k.failures, k.failedAt = k.failures+1, now
+		k.notUntil = now.Add(jitter(a.debounce << min(k.failures-1, maxDoublings)))
+		a.rerank = a.rerank || k.failures == failuresToGiveUp
+	case len(b.items) > 0:
+		if k.givenUp() {
+			a.rerank = true
+			a.forgive()
+		}
+		k.failures, k.notUntil = 0, time.Time{}
+		if k.answered != reply.Boot && k.answered != (roster.Boot{}) {
+			k.epoch++
+			b.epoch = k.epoch
+		}
+		k.answered = reply.Boot
+		for i, it := range b.items {
+			a.note(it, b.epoch, reply.Results[i], now)
+		}
+	}
+}
+
+func (a *Announcer) note(it item, epoch int, result wire.AnnounceResult, now time.Time) {
+	t, refresh := it.telling, max(a.Network.Timers.Announce, leastRefresh)
+	switch {
+	case result.Refusal == nil:
+		t.version, t.epoch = it.version, epoch
+		t.silence = jitter(max(missedProbes*min(result.Watch, refresh), missedProbes*a.Network.Timers.Probe, leastSilence))
+		t.refresh, t.doubtAt = now.Add(jitter(refresh)), now.Add(t.silence)
+	case result.Refusal.Code == wire.Unknown && !it.withGrant:
+		t.version, t.notUntil = 0, now.Add(a.debounce/2)
+	default:
+		t.version, t.notUntil = 0, now.Add(jitter(max(a.Network.Timers.Probe, leastSilence)))
+	}
+}
+
+// jitter returns d, or up to a quarter less.
+func jitter(d time.Duration) time.Duration { return d - rand.N(d/4+1) }

@@ -1,0 +1,155 @@
+// Package chain follows a network from epoch to epoch. Calls to record nodes name
+// their epoch, so a node that is further on says so. An epoch proves itself, so when
+// no record node answers, anyone may be asked for it.
+package chain
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/epoch"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+)
+
+const (
+	// Patience is for how long a caller hears nothing from the record nodes before it seeks.
+	Patience    = 2 * time.Second
+	seekTimeout = 10 * time.Second
+	// While the record nodes are down, seeks come ever more seldom and ask more relays.
+	firstGap, longestGap   = 250 * time.Millisecond, time.Minute
+	fewestAsked, mostAsked = 4, 32
+)
+
+// ErrMoved means that a call was for an epoch that is over. The same call now goes to the next.
+var ErrMoved = fault.Later.Errorf("the network has gone on to its next epoch")
+
+// Do calls a record node of net's epoch, and follows it if it knows a later one.
+func Do[Request, Reply any](ctx context.Context, client *transport.Client, net *network.Network, node network.Peer, call wire.Call[Request, Reply], request Request) (Reply, error) {
+	reply, err := transport.Do(ctx, client, node, call.In(net.Epoch), request)
+	if !wire.Moved.Has(err) {
+		return reply, err
+	}
+	if net.Newest() == net {
+		if err := Ask(ctx, client, net, node); err != nil {
+			return reply, fault.Later.Errorf("ask for the next epoch: %s", err.Error())
+		}
+	}
+	return reply, transport.Blame(node, ErrMoved)
+}
+
+// Ask takes up the epochs that peer knows and net does not.
+func Ask(ctx context.Context, client *transport.Client, net *network.Network, peer network.Peer) error {
+	for {
+		known := net.Newest()
+		page, err := transport.Do(ctx, client, peer, wire.Epochs, known.Epoch)
+		if err == nil {
+			err = transport.Blame(peer, known.Follow(page.Links[:min(len(page.Links), wire.MaxLinks)]...))
+		}
+		if err != nil || len(page.Links) < wire.MaxLinks || known.Newest() == known {
+			return err
+		}
+	}
+}
+
+// Serve answers [wire.Epochs] on mux.
+func Serve(mux *http.ServeMux, net *network.Network) {
+	transport.Handle(mux, wire.Epochs, func(_ context.Context, _ identity.ID, after epoch.Number) (wire.Chain, error) {
+		links := net.Newest().Links(after)
+		return wire.Chain{Links: links[:min(len(links), wire.MaxLinks)]}, nil
+	})
+}
+
+// Seek asks whoever is at the record nodes' addresses, and some relays, for later
+// epochs. It returns once it has one, or all have had their say.
+func Seek(ctx context.Context, client *transport.Client, net *network.Network) {
+	seek(ctx, client, net.Newest(), mostAsked)
+}
+
+func seek(ctx context.Context, client *transport.Client, net *network.Network, relays int) {
+	ctx, cancel := context.WithTimeout(ctx, seekTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	ask := func(peer network.Peer) error {
+		err := Ask(ctx, client, net, peer)
+		if err == nil && net.Newest() != net {
+			cancel()
+		}
+		return err
+	}
+	for _, node := range net.Records {
+		group.Go(func() {
+			if errors.Is(ask(node), transport.ErrWrongKey) { // a successor may have the address
+				if id, err := client.Identify(ctx, network.Addrs(node.Addr)[0]); err == nil {
+					_ = ask(network.Peer{ID: id, Addr: node.Addr})
+				}
+			}
+		})
+	}
+	others := net.Others()
+	for _, i := range rand.Perm(len(others))[:min(len(others), relays)] {
+		group.Go(func() { _ = ask(others[i]) })
+	}
+	group.Wait()
+}
+
+// A Seeker does [Seek] in the background, as seldom as a long outage calls for. The
+// zero value is ready, and safe for concurrent use.
+type Seeker struct {
+	mu    sync.Mutex
+	from  *network.Network
+	tries int
+	next  time.Time
+}
+
+// Start begins a search for the epoch after net, unless it is known or one has just begun.
+func (s *Seeker) Start(ctx context.Context, client *transport.Client, net *network.Network) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.from != net || time.Since(s.next) > longestGap {
+		s.from, s.tries, s.next = net, 0, time.Time{}
+	}
+	if net.Newest() != net || time.Now().Before(s.next) {
+		return
+	}
+	go seek(context.WithoutCancel(ctx), client, net, min(fewestAsked<<s.tries, mostAsked))
+	s.next = time.Now().Add(min(firstGap<<s.tries, longestGap))
+	s.tries = min(s.tries+1, 8)
+}
+
+// Until returns a context that ends with ctx, or once an epoch after net is known.
+func Until(ctx context.Context, net *network.Network) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		select {
+		case <-net.Retired():
+			cancel(ErrMoved)
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// A Holder is a [network.Holder] made of functions. Relays may be nil.
+type Holder struct {
+	Save   func(*network.Network) error
+	Relays func() []network.Peer
+}
+
+// Keep implements [network.Holder].
+func (h Holder) Keep(newest *network.Network) error { return h.Save(newest) }
+
+// Others implements [network.Holder].
+func (h Holder) Others() []network.Peer {
+	if h.Relays == nil {
+		return nil
+	}
+	return h.Relays()
+}

@@ -1,0 +1,157 @@
+package follow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/remote/chain"
+	"baton/internal/system/progress"
+)
+
+const (
+	reportEvery    = time.Second
+	leastReportGap = 100 * time.Millisecond
+	checkInTimeout = 15 * time.Second // the record node's dial-back is part of it
+)
+
+var errNotYet = errors.New("it has not checked in yet")
+
+// CheckInNow has the relay's report read at once, and sent if it has changed
+// enough to matter. It does not block.
+func (f *Follower) CheckInNow() { f.report.raise() }
+
+// reportLoop starts the check-ins: the first, and one for each real change.
+func (f *Follower) reportLoop(ctx context.Context) {
+	for first := true; ctx.Err() == nil; first = false {
+		if f.tell(f.config.Report(), first) {
+			f.checkInEverywhere()
+			_ = progress.Sleep(ctx, max(leastReportGap, f.pace().Push/2))
+		}
+		select {
+		case <-time.After(max(reportEvery, 2*f.pace().Push)):
+		case <-f.report:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// tell makes now the report that check-ins carry, if it is news.
+func (f *Follower) tell(now Report, first bool) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	told, capacity, resting := f.told, f.config.Node.Relay.Capacity-now.Withheld, now.Free == f.lastFree
+	f.lastFree = now.Free
+	if !first && !roster.SpaceMoved(told.Free, now.Free, capacity, len(f.Roster().Relays()), resting) {
+		now.Free, now.Withheld = told.Free, told.Withheld
+	}
+	if !first && now.Free == told.Free && now.Draining == told.Draining &&
+		!backlogMoved(told.Backlog, now.Backlog) {
+		return false
+	}
+	f.told = now
+	return true
+}
+
+// backlogMoved takes any change in the deliveries for news.
+func backlogMoved(told, now wire.Backlog) bool {
+	return countMoved(told.Lots, now.Lots) || countMoved(told.Endangered, now.Endangered) || countMoved(told.Lost, now.Lost) ||
+		told.EndangeredDeliveries != now.EndangeredDeliveries || told.LostDeliveries != now.LostDeliveries ||
+		told.SecondLostDeliveries != now.SecondLostDeliveries || told.Keeping != now.Keeping || told.Behind != now.Behind
+}
+
+// countMoved reports a change of more than an eighth.
+func countMoved(told, now int) bool { return 8*max(now-told, told-now) > told }
+
+// checkInLoop repeats each check-in that is due until the node takes it.
+func (f *Follower) checkInLoop(ctx context.Context, l *link) {
+	for l.due.wait(ctx) {
+		for failures := 0; ctx.Err() == nil; failures++ {
+			err := f.checkIn(ctx, l)
+			if err == nil {
+				break
+			}
+			pace := f.pace()
+			if wire.Unknown.Has(err) {
+				f.join.raise()
+			} else if refused(err) || wire.Full.Has(err) {
+				pace.Push = pace.CheckIn / 2 // a person has to mend this
+			}
+			select {
+			case <-time.After(backoff(failures, pace)):
+			case <-l.due: // there is something new to try
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (f *Follower) checkIn(ctx context.Context, l *link) error {
+	call, cancel := context.WithTimeout(ctx, checkInTimeout)
+	defer cancel()
+	reach, err := chain.Do(call, l.client, l.net, l.peer, wire.CheckIn, f.checkInRequest())
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if refused(err) && !refused(l.checkInErr) && (f.hasFixedAddr() || !wire.Unreachable.Has(err)) {
+		f.config.Log.Warn("a record node refuses this relay", "err", err)
+	}
+	if wire.Unreachable.Has(err) || err == nil && l.checkInErr != nil {
+		f.relocate()
+	}
+	if l.checkInErr = err; err == nil || refused(err) {
+		l.reach = reach
+		f.judged.raise()
+	}
+	return err
+}
+
+// refused reports whether a record node has turned the relay down, which is more than passing trouble.
+func refused(err error) bool {
+	return wire.Unreachable.Has(err) || wire.Forbidden.Has(err) || wire.Conflict.Has(err)
+}
+
+func (f *Follower) checkInRequest() wire.CheckInRequest {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	settings := f.config.Node.Relay
+	return wire.CheckInRequest{
+		Member: settings.Member, Addr: f.ownAddr(), Way: f.way, Boot: f.config.Boot,
+		Capacity: settings.Capacity - f.told.Withheld, Free: f.told.Free, Uplink: settings.DeclaredUplink(), Draining: f.told.Draining, Away: f.config.Away,
+		Backlog: f.told.Backlog, Time: time.Now().Unix(),
+	}
+}
+
+// Reachability returns nil if enough record nodes have called this relay back
+// where every recipient can, and list it. Otherwise it says why they don't.
+func (f *Follower) Reachability() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var refusal, silence error
+	accepted := 0
+	for _, l := range f.links {
+		switch {
+		case refused(l.checkInErr):
+			refusal = l.checkInErr
+		case wire.Unknown.Has(l.checkInErr):
+			silence = cmp.Or(f.joinErr, l.checkInErr)
+		case l.checkInErr != nil || l.watchErr != nil:
+			silence = cmp.Or(silence, l.watchErr, l.checkInErr)
+		default:
+			accepted++
+		}
+	}
+	if accepted <= f.views.net.Faulty {
+		return fmt.Errorf("%d of %d record nodes list this relay: %w", accepted, len(f.links), cmp.Or(refusal, silence))
+	}
+	if entry, _ := f.Roster().Get(f.config.Node.Key.ID()); entry.OutOfReach {
+		return fmt.Errorf("it answers only at %s, and its copies count only if it can be called over %s", entry.Addr, f.views.net.Family())
+	}
+	return nil
+}

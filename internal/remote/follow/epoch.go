@@ -1,0 +1,50 @@
+package follow
+
+import (
+	"slices"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/remote/chain"
+)
+
+// Holder returns a holder that saves a network's file, and seeks its epochs among relays.
+// If saving fails, the next run has to find the epoch again.
+func Holder(save func(*network.Network) error, relays func() *roster.Roster) network.Holder {
+	return chain.Holder{
+		Save: func(newest *network.Network) error { _ = save(newest); return nil },
+		Relays: func() (peers []network.Peer) {
+			for _, relay := range relays().Relays() {
+				peers = append(peers, relay.Peer())
+			}
+			return peers
+		},
+	}
+}
+
+// link gives the follower a line to each of its sources.
+func (f *Follower) link() {
+	f.links = nil
+	for _, s := range f.views.sources {
+		client := transport.NewClient(f.config.Node.Key, f.config.Client.Link())
+		f.links = append(f.links, &link{source: s, net: f.views.net, client: client, due: newSignal(), checkInErr: errNotYet})
+	}
+}
+
+// moveOn turns to the newest epoch's record nodes. No loop of the follower runs.
+func (f *Follower) moveOn() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	v, before := f.views, f.views.sources
+	v.net, v.sources = v.net.Newest(), nil
+	for _, peer := range v.net.Records {
+		s := &source{peer: peer, view: v.merged.View()}
+		if at := slices.IndexFunc(before, func(s *source) bool { return s.peer == peer }); at >= 0 {
+			s = before[at]
+		}
+		s.changed, v.sources = nil, append(v.sources, s)
+	}
+	f.link()
+	f.remerge.raise()
+}

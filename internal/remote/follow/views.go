@@ -1,0 +1,177 @@
+// Package follow keeps a copy of the roster. It holds each record node's view,
+// asks only for what changed, and merges them so that no minority of liars can
+// add, drop or move a relay.
+package follow
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/system/disk"
+)
+
+// A source is the copy of one record node's view.
+type source struct {
+	peer    network.Peer
+	view    roster.View
+	at      roster.Cursor
+	fresh   bool // the node answered its last call
+	settled bool
+	offset  time.Duration // of this machine's clock from the node's
+
+	// changed has the relays of the deltas since the last merge, or is nil if more
+	// has changed than that. counted is how that merge saw the node.
+	changed map[identity.ID]bool
+	counted standing
+}
+
+type standing struct{ fresh, settled bool }
+
+// mostChanged bounds what a node can make a follower note between two merges.
+const mostChanged = 4096
+
+// take applies the reply to a request that named from. It reports whether a
+// merge could now come out differently.
+func (s *source) take(from roster.Cursor, reply wire.WatchReply) (changed bool, err error) {
+	changed = !s.fresh || s.settled != reply.Settled
+	s.fresh, s.settled, s.offset = true, reply.Settled, time.Since(time.Unix(reply.Time, 0))
+	overtaken := s.at != from && (s.at.Epoch != reply.At.Epoch || s.at.Version >= reply.At.Version)
+	if overtaken {
+		return changed, nil
+	}
+	s.at = reply.At
+	if d := reply.Delta; d.Full || len(s.changed)+len(d.Up)+len(d.Gone)+len(d.Space) > mostChanged {
+		s.changed = nil
+	} else if s.changed != nil {
+		d.Mark(s.changed)
+	}
+	if err := s.view.Apply(reply.Delta); err != nil {
+		s.at, s.fresh, s.changed = roster.Cursor{}, false, nil
+		return true, err
+	}
+	return changed || !reply.Delta.Empty(), nil
+}
+
+// views is the state of a follower or of one fetch. It is not safe for concurrent use.
+type views struct {
+	net     *network.Network
+	sources []*source
+	merged  *roster.Roster
+}
+
+func (v *views) opinions() []roster.Opinion {
+	var fresh []roster.Opinion
+	for _, s := range v.sources {
+		if s.fresh {
+			fresh = append(fresh, roster.Opinion{View: s.view, Settled: s.settled})
+		}
+	}
+	return fresh
+}
+
+func (v *views) enough() bool { return len(v.opinions()) > 2*v.net.Faulty }
+
+// merge looks only at the relays that changed, if nothing else did.
+func (v *views) merge() {
+	changed, whole := map[identity.ID]bool{}, false
+	for _, s := range v.sources {
+		now := standing{s.fresh, s.settled}
+		whole = whole || s.changed == nil || s.counted != now
+		maps.Copy(changed, s.changed)
+		s.changed, s.counted = map[identity.ID]bool{}, now
+	}
+	if whole {
+		v.merged = roster.Merge(v.merged, v.opinions(), v.net.Faulty)
+	} else {
+		v.merged = roster.Remerge(v.merged, v.opinions(), v.net.Faulty, changed)
+	}
+}
+
+// clockOffset returns how far this machine's clock is ahead of most record nodes'.
+func (v *views) clockOffset() time.Duration {
+	var offsets []time.Duration
+	for _, s := range v.sources {
+		if s.fresh {
+			offsets = append(offsets, s.offset)
+		}
+	}
+	if len(offsets) <= 2*v.net.Faulty {
+		return 0
+	}
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2]
+}
+
+// ClockWarning describes an offset of this machine's clock from the record
+// nodes'. It is "" for one that is too small to mention.
+func ClockWarning(offset time.Duration) string {
+	if offset.Abs() <= wire.ClockTolerance {
+		return ""
+	}
+	side := "ahead of"
+	if offset < 0 {
+		side = "behind"
+	}
+	return fmt.Sprintf("this machine's clock is %s %s the record nodes'; transfers don't depend on it", offset.Abs().Round(time.Minute), side)
+}
+
+const cacheFormat = 1
+
+// A cache holds the merged roster once, and each view as its difference from that.
+type cache struct {
+	Format  int
+	Network identity.ID
+	Relays  []roster.Relay
+	Views   map[identity.ID]cachedView
+}
+
+type cachedView struct {
+	At    roster.Cursor
+	Delta roster.Delta
+}
+
+// readCache returns an empty cache for a file that is missing, damaged or foreign.
+func readCache(net *network.Network, file string) cache {
+	data, _ := disk.ReadFile(file)
+	c, err := codec.Decode[cache](data)
+	if err != nil || c.Format != cacheFormat || c.Network != net.ID {
+		return cache{}
+	}
+	return c
+}
+
+// Cached returns the last roster that was saved in cacheFile. It may be empty.
+func Cached(net *network.Network, cacheFile string) *roster.Roster {
+	return roster.New(readCache(net, cacheFile).Relays)
+}
+
+func loadViews(net *network.Network, file string) *views {
+	c := readCache(net, file)
+	net = net.Newest()
+	v := &views{net: net, merged: roster.New(c.Relays)}
+	for _, peer := range net.Records {
+		s := &source{peer: peer, view: v.merged.View(), at: c.Views[peer.ID].At}
+		if s.view.Apply(c.Views[peer.ID].Delta) != nil {
+			s.at = roster.Cursor{}
+		}
+		v.sources = append(v.sources, s)
+	}
+	return v
+}
+
+func (v *views) encode() []byte {
+	c := cache{Format: cacheFormat, Network: v.net.ID, Relays: v.merged.Relays(), Views: map[identity.ID]cachedView{}}
+	for _, s := range v.sources {
+		if s.at != (roster.Cursor{}) {
+			c.Views[s.peer.ID] = cachedView{s.at, s.view.Since(v.merged)}
+		}
+	}
+	return codec.Encode(c)
+}

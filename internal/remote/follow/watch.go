@@ -1,0 +1,165 @@
+package follow
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/remote/chain"
+	"baton/internal/system/progress"
+)
+
+const (
+	// pollSlack is how late a held poll's reply may be before the node counts as silent.
+	pollSlack = 5 * time.Second
+	// refreshTimeout bounds the wait of a caller that the roster does not list.
+	refreshTimeout  = 2 * time.Second
+	leastRefreshGap = 250 * time.Millisecond
+)
+
+// A link is a relay's line to one record node. [Follower.mu] guards what changes.
+type link struct {
+	*source
+	net        *network.Network
+	client     *transport.Client // its own, so that a failure can drop this node's connections alone
+	due        signal            // a check-in
+	checkInErr error
+	reach      roster.Reach // at which the node listed the relay at its last check-in
+	watchErr   error
+}
+
+// watchLoop holds one poll open at a record node. After a failure it asks for an
+// answer at once, on a new connection, since this machine's address may have changed.
+func (f *Follower) watchLoop(ctx context.Context, l *link) {
+	var interval time.Duration
+	for failures := 0; ctx.Err() == nil; {
+		timeout := askTimeout / 4 << min(failures, 2)
+		if interval > 0 {
+			timeout = interval + pollSlack
+		}
+		began := time.Now()
+		reply, err := f.poll(ctx, l, interval > 0, timeout)
+		if ctx.Err() != nil {
+			return
+		}
+		f.noteWatch(l, err)
+		if err == nil {
+			interval, failures = min(max(reply.Interval, time.Millisecond), roster.MaxCheckIn), 0
+			_ = progress.Sleep(ctx, f.pace().Push/8-time.Since(began)) // no record node can make this loop spin
+			continue
+		}
+		l.client.Close()
+		if !f.Fresh() {
+			f.seeker.Start(ctx, f.config.Client, l.net)
+		}
+		_ = progress.Sleep(ctx, backoff(failures, f.pace()))
+		interval, failures = 0, failures+1
+	}
+}
+
+func (f *Follower) noteWatch(l *link, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if (wire.Busy.Has(err) || wire.Forbidden.Has(err)) && l.checkInErr == nil { // only callers that the node does not list are told so
+		l.due.raise()
+	}
+	if l.watchErr = err; err != nil && l.fresh {
+		l.fresh = false
+		f.remerge.raise()
+	}
+}
+
+// poll makes one call, and acts on its reply.
+func (f *Follower) poll(ctx context.Context, l *link, wait bool, timeout time.Duration) (wire.WatchReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	f.mu.Lock()
+	request := wire.WatchRequest{From: l.at, Wait: wait, Boot: f.config.Boot}
+	f.mu.Unlock()
+	reply, err := chain.Do(ctx, l.client, l.net, l.peer, wire.Watch, request)
+	if err != nil {
+		return reply, err
+	}
+	notice, err := f.take(l, request.From, reply)
+	if err == nil && (notice.Reset || len(notice.Released) > 0) {
+		f.config.Notice(notice)
+	}
+	return reply, transport.Blame(l.peer, err)
+}
+
+func (f *Follower) take(l *link, from roster.Cursor, reply wire.WatchReply) (Notice, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	self := f.config.Node.Key.ID()
+	_, wasListed := l.view[self]
+	changed, err := l.take(from, reply)
+	_, listed := l.view[self]
+	if changed || f.clockOff != (l.offset.Abs() > wire.ClockTolerance) {
+		f.remerge.raise()
+	}
+	if reply.CheckIn && l.checkInErr == nil {
+		l.due.raise()
+		f.relocate()
+	}
+	// Hints go only to listed relays, and don't outlive a record node's crash.
+	reset := reply.Delta.Full || from.Epoch != reply.At.Epoch || listed && !wasListed
+	return Notice{Released: reply.Released, Reset: reset}, err
+}
+
+// Knows reports whether id is on the roster, or was lately. If not, it first
+// asks the record nodes, as often as the network's pace allows.
+func (f *Follower) Knows(ctx context.Context, id identity.ID) bool {
+	if _, listed := f.Roster().Get(id); listed {
+		return true
+	}
+	known, changed, refreshed := f.knows(id)
+	if known {
+		return true
+	}
+	f.refresh.raise()
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	for over := false; !known && !over; known, changed, _ = f.knows(id) {
+		select {
+		case <-changed:
+		case <-refreshed:
+			over = true
+		case <-ctx.Done():
+			over = true
+		}
+	}
+	return known
+}
+
+func (f *Follower) knows(id identity.ID) (known bool, changed, refreshed <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	listings := 0
+	for _, l := range f.links {
+		if _, listed := l.view[id]; listed && l.fresh {
+			listings++
+		}
+	}
+	return listings > f.views.net.Faulty || f.lately(f.left[id]), f.changed, f.refreshed
+}
+
+func (f *Follower) refreshLoop(ctx context.Context) {
+	for f.refresh.wait(ctx) {
+		f.mu.Lock()
+		done := f.refreshed
+		f.refreshed = make(chan struct{})
+		f.mu.Unlock()
+		var group sync.WaitGroup
+		for _, l := range f.links {
+			group.Go(func() { _, _ = f.poll(ctx, l, false, refreshTimeout) }) // watchLoop judges the node
+		}
+		group.Wait()
+		close(done)
+		_ = progress.Sleep(ctx, max(leastRefreshGap, f.pace().Push))
+	}
+}

@@ -1,0 +1,88 @@
+// Package holder audits what a relay says that it holds.
+package holder
+
+import (
+	"context"
+	"crypto/rand"
+	mathrand "math/rand/v2"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// An Auditor asks relays what they hold of one delivery.
+type Auditor struct {
+	Client   *transport.Client
+	Network  *network.Network
+	Delivery *statement.Admitted
+	Ticket   identity.Signature // a recipient's; zero for the sender or a relay
+}
+
+// An Answer is a relay's own word, fresh and checked.
+type Answer struct {
+	custody.Record
+	Signed    signed.Message
+	Placement custody.Placement
+	Draining  bool
+	Filling   delivery.LotSet
+	// Failed has the audited lots that the relay signed for and could not prove.
+	Failed []int
+}
+
+// Holding returns what the answer shows of relay, to be counted.
+func (a Answer) Holding(relay roster.Relay) placement.Holding {
+	relay.Draining = relay.Draining || a.Draining
+	return placement.Holding{Relay: relay, Lots: a.Lots, Placed: a.Placement.Lots}
+}
+
+// NewNonce returns a nonce that no relay can have signed before.
+func NewNonce() (nonce custody.Nonce) {
+	rand.Read(nonce[:])
+	return nonce
+}
+
+// Ask gets peer's record under nonce, and audits a random spot in each of at
+// most [wire.MaxSpots] lots. An answer that is forged or replayed gives an
+// error of class [fault.Integrity].
+func (a Auditor) Ask(ctx context.Context, peer network.Peer, nonce custody.Nonce, audit ...int) (Answer, error) {
+	g := a.Delivery.Geometry
+	request := wire.CustodyRequest{Delivery: a.Delivery.ID, Ticket: a.Ticket, Nonce: nonce}
+	for _, lot := range audit {
+		request.Spots = append(request.Spots, custody.RandomSpot(g, lot, mathrand.New(unguessable{})))
+	}
+	reply, err := transport.Do(ctx, a.Client, peer, wire.Custody, request)
+	if err != nil {
+		return Answer{}, err
+	}
+	record, err := custody.Open(reply.Record, a.Network.ID, a.Delivery.ID, g.Lots())
+	if err == nil && (reply.Record.Author.ID() != peer.ID || record.Nonce != nonce || !reply.Filling.Below(g.Lots())) {
+		err = fault.Integrity.Errorf("its custody record is not a fresh one of its own")
+	}
+	if err == nil {
+		err = reply.Placement.Check(a.Network.ID, a.Delivery, peer.ID)
+	}
+	if err != nil {
+		return Answer{}, transport.Blame(peer, err)
+	}
+	answer := Answer{Record: record, Signed: reply.Record, Placement: reply.Placement, Draining: reply.Draining, Filling: reply.Filling}
+	for i, spot := range request.Spots {
+		if record.Lots.Has(spot.Lot) && (i >= len(reply.Proofs) || reply.Proofs[i].Check(a.Delivery, spot) != nil) {
+			answer.Failed = append(answer.Failed, spot.Lot)
+		}
+	}
+	return answer, nil
+}
+
+// unguessable draws from the runtime's ChaCha8 generator, which the system seeds.
+type unguessable struct{}
+
+func (unguessable) Uint64() uint64 { return mathrand.Uint64() }

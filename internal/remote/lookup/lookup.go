@@ -1,0 +1,142 @@
+// Package lookup finds the holders of a delivery's lots, through its keepers
+// or without them.
+package lookup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/codec"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+const (
+	// attemptTimeout bounds one lookup or publication.
+	attemptTimeout = 20 * time.Second
+	// The slower keepers get as long again as the lookup has taken, plus one of
+	// these: little if every lot has a holder by then, more if not.
+	lingerCovered = 50 * time.Millisecond
+	lingerShort   = 2 * time.Second
+)
+
+// A Finder looks up one delivery. Each of its calls makes one attempt. An error
+// for which [wire.Released] holds comes with a release that was checked; any
+// other is of class [fault.Later].
+type Finder struct {
+	Client   *transport.Client
+	Network  *network.Network
+	Delivery *statement.Admitted
+	Ticket   identity.Signature // a recipient's; zero for the sender or a relay
+}
+
+// Find merges the answers of a few keepers, and asks more of them while a lot
+// has no holder. A lot may still have none in the result.
+func (f Finder) Find(ctx context.Context, r *roster.Roster) (Holders, error) {
+	return f.FindLots(ctx, r, delivery.LotSet{})
+}
+
+// FindStripe is [Finder.Find] for the lots of one stripe.
+func (f Finder) FindStripe(ctx context.Context, r *roster.Roster, stripe int) (Holders, error) {
+	g := f.Delivery.Geometry
+	lots := make([]int, g.Width())
+	for column := range lots {
+		lots[column] = g.Lot(stripe, column)
+	}
+	return f.FindLots(ctx, r, delivery.Lots(lots...))
+}
+
+// FindLots is [Finder.Find] for some lots. No lots means all.
+func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.LotSet) (Holders, error) {
+	start := time.Now()
+	request := wire.LookupRequest{Delivery: f.Delivery.ID, Ticket: f.Ticket, Lots: lots}
+	calls := startCalls(ctx, f, r, wire.Lookup, request, roster.FirstKeepers)
+	defer calls.stop()
+	found, answers, covered := claims{}, 0, false
+	var holders Holders
+	for !covered || answers < roster.FirstKeepers {
+		reply, ok := calls.next()
+		if !ok {
+			break
+		}
+		for _, m := range reply.Records[:min(len(reply.Records), len(r.Relays()))] {
+			f.take(found, r, m, "")
+		}
+		answers++
+		holders = found.holders()
+		if covered = f.covered(holders, lots); covered {
+			calls.endWithin(time.Since(start) + lingerCovered)
+			continue
+		}
+		calls.launch(2)
+		if answers >= roster.FirstKeepers {
+			calls.endWithin(time.Since(start) + lingerShort)
+		}
+	}
+	if calls.released != nil || len(found) == 0 {
+		return Holders{}, calls.failure("no keeper knows a holder")
+	}
+	return holders, nil
+}
+
+func (f Finder) covered(h Holders, lots delivery.LotSet) bool {
+	if lots.Len() > 0 {
+		return !slices.ContainsFunc(slices.Collect(lots.All()), func(lot int) bool { return !h.covers(lot) })
+	}
+	for lot := range f.Delivery.Geometry.Lots() {
+		if !h.covers(lot) {
+			return false
+		}
+	}
+	return true
+}
+
+// Publish gives the receipts and placements of a clean roll call to the first keepers, with the next
+// in rank standing in for those that fail. It returns nil once most have them,
+// and the others have had a moment more.
+func (f Finder) Publish(ctx context.Context, r *roster.Roster, receipts []signed.Message, placements ...custody.Placement) error {
+	start, keepers := time.Now(), len(r.FirstKeepers(f.Delivery.ID))
+	request := wire.PublishRequest{Grant: f.Delivery.Grant, Receipts: receipts, Placements: placements}
+	calls := startCalls(ctx, f, r, wire.Publish, request, keepers)
+	defer calls.stop()
+	calls.allowFor(keepers * len(codec.Encode(request)))
+	for range keepers/2 + 1 {
+		if _, ok := calls.next(); !ok {
+			return calls.failure("too few keepers took the list of holders")
+		}
+	}
+	calls.endWithin(min(time.Since(start), hedgeAfter/4) + lingerCovered)
+	for answered := true; answered; {
+		_, answered = calls.next()
+	}
+	return nil
+}
+
+// ReleaseIn returns the release that err carries, if it is a valid one for the
+// delivery.
+func ReleaseIn(err error, net *network.Network, id delivery.ID) (statement.Release, bool) {
+	refusal, ok := errors.AsType[*wire.Refusal](err)
+	if !ok || refusal.Code != wire.Released || refusal.Release.Check(net, id) != nil {
+		return nil, false
+	}
+	return refusal.Release, true
+}
+
+// passing reports trouble whose cause is only quoted, since a peer's refusal
+// must not decide what the caller does.
+func passing(what string, cause error) error {
+	if cause == nil {
+		return fault.Later.Errorf("%s", what)
+	}
+	return fault.Later.Errorf("%s: %s", what, cause.Error())
+}

@@ -1,0 +1,142 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/system/progress"
+)
+
+// maxBids ends a call to [Client.Claim] whose bids keep being overtaken.
+const maxBids = 6
+
+var errTaken = fault.NotFound.Errorf("the link was already used by someone else")
+
+// Claim makes the client's identity the owner of a link, unless another is or was
+// about to be. member may be nil. The error is of class [fault.NotFound] if the link
+// is another's, revoked, or of a delivery that has ended.
+func (c *Client) Claim(ctx context.Context, id delivery.ID, link *identity.Key, member *network.Membership) (err error) {
+	c = c.now()
+	b := &claimant{client: c, link: link, bid: statement.LinkClaim{Delivery: id, Round: 1, Owner: c.key.Public(), Member: member}}
+	for bids := range maxBids {
+		began, round := time.Now(), b.bid.Round
+		if err = b.try(ctx); err == nil || !fault.Later.Has(err) || b.bid.Round == round {
+			break
+		}
+		// Two who bid in step would overtake each other for good.
+		if stopped := progress.Sleep(ctx, rand.N(min(time.Since(began), grace)<<bids+1)); stopped != nil {
+			return stopped
+		}
+	}
+	switch {
+	case errors.Is(err, ErrRefused):
+		_, reason, _ := strings.Cut(err.Error(), record.ErrConflict.Error()+": ")
+		reason, _, _ = strings.Cut(reason, ";")
+		return fault.NotFound.Errorf("the link can't be used: %s", reason)
+	case err == nil && b.bid.OwnerID() != c.key.ID():
+		return errTaken
+	}
+	return err
+}
+
+// A claimant bids for its own client, until it sees that another's bid has had a
+// quorum. It then finishes that one's claim, which may have been final already.
+type claimant struct {
+	client    *Client
+	link      *identity.Key
+	bid       statement.LinkClaim
+	lock      *record.Entry
+	lockRound int
+}
+
+func (b *claimant) try(ctx context.Context) error {
+	claim := b.bid
+	lock, err := b.vote(ctx, claim)
+	if err != nil {
+		return err
+	}
+	if claim.Round > b.lockRound {
+		b.lock, b.lockRound, b.bid.Owner, b.bid.Member = &lock, claim.Round, claim.Owner, claim.Member
+	}
+	claim.Final = true
+	final, err := b.vote(ctx, claim)
+	if err != nil {
+		return err
+	}
+	return gather(ctx, b.client, round[wire.WriteReply]{
+		what: "claim the link",
+		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
+			reply, err := b.client.store(ctx, node, claim.Delivery, []record.Entry{final})
+			return reply, lagging(err)
+		},
+	})
+}
+
+// lagging keeps the word of a few nodes that they know no such link from being final.
+// One who does not own it yet can't read the record, and so can't teach them.
+func lagging(err error) error {
+	if wire.Unknown.Has(err) {
+		return fault.Later.Errorf("%s", err.Error())
+	}
+	return err
+}
+
+func (b *claimant) vote(ctx context.Context, claim statement.LinkClaim) (record.Entry, error) {
+	c := b.client
+	decided := record.Entry{Statement: signed.Sign(b.link, c.net.ID, claim)}
+	ask := calling(c, wire.RecordLink, wire.LinkRequest{Claim: decided.Statement, Lock: b.lock})
+	var unknown atomic.Int32
+	err := gather(ctx, c, round[wire.LinkReply]{
+		what: "claim the link",
+		ask: func(ctx context.Context, node network.Peer) (wire.LinkReply, error) {
+			reply, err := ask(ctx, node)
+			if wire.Unknown.Has(err) {
+				unknown.Add(1)
+			}
+			return reply, lagging(err)
+		},
+		take: func(node network.Peer, reply wire.LinkReply) error {
+			if len(reply.Votes.Votes) == 0 {
+				b.learn(reply.Contest)
+				return wire.Busy.Refuse("another home is claiming the link")
+			}
+			err := c.checkVotes(node, reply.Votes, claim.Delivery, []signed.Message{decided.Statement})
+			if err == nil {
+				decided.Votes = append(decided.Votes, reply.Votes.Votes[0])
+			}
+			return err
+		},
+	})
+	if int(unknown.Load()) >= c.net.Quorum() {
+		return decided, fault.NotFound.Errorf("the network knows no such link")
+	}
+	return decided, err
+}
+
+// learn takes what the link's key has signed, so no node can invent a round.
+func (b *claimant) learn(contest record.Contest) {
+	net, link := b.client.net, b.link.ID()
+	if contest.Bid != nil {
+		if bid, err := signed.OpenFrom[statement.LinkClaim](*contest.Bid, net.ID, link); err == nil {
+			b.bid.Round = max(b.bid.Round, bid.Round+1)
+		}
+	}
+	if contest.Lock != nil {
+		if lock, err := record.NewSet(net, b.bid.Delivery).CheckLock(*contest.Lock, link); err == nil && lock.Round > b.lockRound {
+			b.lock, b.lockRound = contest.Lock, lock.Round
+			b.bid.Owner, b.bid.Member, b.bid.Round = lock.Owner, lock.Member, max(b.bid.Round, lock.Round+1)
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/system/progress"
+)
+
+// ColdCallTrips are the round trips of a first call: two handshakes and the call.
+const ColdCallTrips = 3
+
+const (
+	// maxPages bounds one user's list at a million deliveries.
+	maxPages = 256
+	// maxDoubted bounds the reads that one node's word can cause.
+	maxDoubted = 8
+	// mostHeadStart bounds the wait for the last lists before such reads.
+	mostHeadStart = 50 * time.Millisecond
+)
+
+// List returns the deliveries that the caller sent or was named in, by id.
+func (c *Client) List(ctx context.Context) ([]delivery.ID, error) {
+	c = c.now()
+	l := c.askLists(ctx, wire.ListRequest{}, Catalog{})
+	defer l.stop()
+	return l.gather(ctx)
+}
+
+// Resolve returns the record of the caller's one delivery whose id or root starts
+// with prefix, as [Client.Read] does and in one round trip. The error is of class
+// [fault.NotFound] for none, and [fault.Usage] for several.
+func (c *Client) Resolve(ctx context.Context, prefix string) (*record.Record, error) {
+	return c.ResolveShowing(ctx, prefix, nil)
+}
+
+// ResolveShowing is [Client.Resolve], which meanwhile offers seen the first answers, if it is not nil.
+func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- Glimpse) (*record.Record, error) {
+	c = c.now()
+	prefix = strings.ToLower(strings.TrimSpace(prefix))
+	if prefix == "" || len(prefix) > 2*digest.Size || strings.Trim(prefix, "0123456789abcdef") != "" {
+		return nil, fault.Usage.Errorf("%.80q is not a delivery's id or root, nor the start of one", prefix)
+	}
+	nonce, began := newNonce(), time.Now()
+	l := c.askLists(ctx, wire.ListRequest{Prefix: prefix, Show: &nonce}, Catalog{})
+	defer l.stop()
+	for node := range l.calls {
+		if seen != nil {
+			go l.glimpse(ctx, node, nonce, seen)
+		}
+	}
+	ids, err := l.gather(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(ids) == 0:
+		return nil, fault.NotFound.Errorf("there is no delivery %s, or it is not yours", prefix)
+	case len(ids) > 1:
+		err := fault.Usage.Errorf("%s starts %d deliveries, such as %s and %s", prefix, len(ids), ids[0], ids[1])
+		return nil, fault.WithHint(err, "give more of the id")
+	}
+	l.keepHints(ids[0])
+	shown := shares{l, wire.ReadRequest{Delivery: ids[0], Nonce: nonce, Brief: true}, time.Now().Add(time.Since(began) / ColdCallTrips)}
+	return c.readBrief(ctx, question{
+		checked: record.NewSet(c.net, ids[0]), nonce: nonce, brief: true,
+		early: func(ctx context.Context, node network.Peer) *wire.ViewReply {
+			if reply, err := l.calls[node.ID].wait(ctx); err == nil && slices.Equal(reply.ids, ids) && reply.shown != nil {
+				if view, err := shown.view(ctx, node, *reply.shown); err == nil {
+					return &view
+				}
+			}
+			return nil
+		},
+	})
+}
+
+// A list is one node's.
+type list struct {
+	ids      []delivery.ID // sorted, and none twice
+	versions map[delivery.ID]digest.Hash
+	shown    *wire.ViewReply
+	named    func() map[wire.EntryName]record.Entry // the entries of shown
+	hints    []wire.Hint
+}
+
+// lists are the calls that ask every node for its list.
+type lists struct {
+	client *Client
+	prefix string
+	calls  map[identity.ID]*pending[list]
+	stop   func()
+}
+
+func (c *Client) askLists(ctx context.Context, request wire.ListRequest, last Catalog) *lists {
+	l := &lists{client: c, prefix: request.Prefix}
+	l.calls, l.stop = begin(ctx, c, func(ctx context.Context, node network.Peer) (list, error) {
+		return c.listAt(ctx, node, request, last)
+	})
+	return l
+}
+
+// gather settles the ids that a quorum leaves in doubt by reading their records, or
+// by the other nodes' lists if those come first.
+func (l *lists) gather(ctx context.Context) ([]delivery.ID, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began := time.Now()
+	wait := func(ctx context.Context, node network.Peer) (list, error) {
+		return l.calls[node.ID].wait(ctx)
+	}
+	if err := gather(ctx, l.client, round[list]{what: "list deliveries", ask: wait}); err != nil {
+		return nil, err
+	}
+	found, doubted := l.count()
+	if len(doubted) == 0 {
+		return found, nil
+	}
+	settled := make(chan outcome[[]delivery.ID], len(l.calls)+1)
+	for _, call := range l.calls {
+		go func() {
+			_, _ = call.wait(ctx)
+			if found, doubted := l.count(); len(doubted) == 0 {
+				settled <- outcome[[]delivery.ID]{reply: found}
+			}
+		}()
+	}
+	go func() {
+		// The last list is usually a moment behind, and the reads would occupy the connections.
+		if err := progress.Sleep(ctx, min(time.Since(began)/16, mostHeadStart)); err != nil {
+			settled <- outcome[[]delivery.ID]{err: fault.Later.Wrap(err)}
+			return
+		}
+		all, err := l.confirm(ctx, found, doubted)
+		settled <- outcome[[]delivery.ID]{reply: all, err: err}
+	}()
+	o := <-settled
+	return o.reply, o.err
+}
+
+// count judges the lists that have come, which are a quorum or more. It believes
+// an id that more nodes list than may lie. Of m lists, at least m-q+1 have a
+// delivery that is on record; ids in between are doubted, and returned by list.
+func (l *lists) count() (found []delivery.ID, doubted [][]delivery.ID) {
+	var given [][]delivery.ID
+	listers := map[delivery.ID]int{}
+	for _, call := range l.calls {
+		if call.succeeded() {
+			given = append(given, call.reply.ids)
+			for _, id := range call.reply.ids {
+				listers[id]++
+			}
+		}
+	}
+	faulty, least := l.client.net.Faulty, len(given)-l.client.net.Quorum()+1
+	for _, ids := range given {
+		if ids = slices.DeleteFunc(slices.Clone(ids), func(id delivery.ID) bool { return listers[id] > faulty || listers[id] < least }); len(ids) > 0 {
+			doubted = append(doubted, ids)
+		}
+	}
+	maps.DeleteFunc(listers, func(_ delivery.ID, n int) bool { return n <= faulty })
+	return slices.SortedFunc(maps.Keys(listers), delivery.Compare), doubted
+}
+
+// confirm returns found with those of doubted that are on record.
+func (l *lists) confirm(ctx context.Context, found []delivery.ID, doubted [][]delivery.ID) ([]delivery.ID, error) {
+	for _, ids := range doubted {
+		batch := l.client.Batch(ctx, ids)
+		for i, misses := 0, 0; i < len(ids) && misses < maxDoubted; i++ {
+			r, err := batch.Read(ctx, ids[i])
+			if err != nil && !fault.NotFound.Has(err) {
+				return nil, err
+			}
+			if err == nil && startsWith(r, l.prefix) {
+				found = append(found, ids[i])
+			} else {
+				misses++
+			}
+		}
+	}
+	slices.SortFunc(found, delivery.Compare)
+	return slices.Compact(found), nil
+}
+
+func startsWith(r *record.Record, prefix string) bool {
+	return strings.HasPrefix(r.ID.String(), prefix) || r.Seal != nil && strings.HasPrefix(r.Seal.Root.String(), prefix)
+}
+
+func (c *Client) listAt(ctx context.Context, node network.Peer, request wire.ListRequest, last Catalog) (list, error) {
+	var ids []delivery.ID
+	var same wire.Parts
+	versions := make(map[delivery.ID]digest.Hash, len(last.IDs))
+	for range maxPages {
+		page, err := do(ctx, c, node, wire.RecordList, request)
+		if err != nil {
+			return list{}, err
+		}
+		if len(page.Deliveries) > wire.MaxListed {
+			break
+		}
+		ids, same = append(ids, page.Deliveries...), same|page.Same
+		for i := range min(len(page.Versions), len(page.Deliveries)) {
+			versions[page.Deliveries[i]] = page.Versions[i]
+		}
+		if len(page.Deliveries) < wire.MaxListed {
+			if 0 < len(page.LotRoots) && len(page.LotRoots) <= wire.MaxEnclosedBytes {
+				c.enclosed.Put(statement.AttachmentHash(page.LotRoots), page.LotRoots)
+			}
+			for id, version := range last.all {
+				if _, listed := versions[id]; same.Has(id) && !listed {
+					ids, versions[id] = append(ids, id), version
+				}
+			}
+			named := sync.OnceValue(func() map[wire.EntryName]record.Entry { return namesIn(page.Shown) })
+			slices.SortFunc(ids, delivery.Compare)
+			return list{slices.Compact(ids), versions, page.Shown, named, page.Hints}, nil
+		}
+		request.After = ids[len(ids)-1]
+	}
+	return list{}, transport.Blame(node, errors.New("its list has no end"))
+}

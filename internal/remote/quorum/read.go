@@ -1,0 +1,171 @@
+package quorum
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
+	"baton/internal/remote/chain"
+)
+
+// Read returns a delivery's record. It holds every write that was done before
+// the call, and no later read returns an older one. The error is of class
+// [fault.NotFound] if a quorum knows no such delivery of the caller's.
+func (c *Client) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
+	return c.Refresh(ctx, record.NewSet(c.net, id))
+}
+
+// Refresh is [Client.Read] for a caller who has checked some of the record.
+func (c *Client) Refresh(ctx context.Context, checked *record.Set) (*record.Record, error) {
+	c = c.now()
+	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true})
+}
+
+// RefreshFor is a record node's [Client.Refresh] of what user may see. The state of
+// a slice may be short of [record.Delivered].
+func (c *Client) RefreshFor(ctx context.Context, checked *record.Set, user identity.ID) (*record.Record, error) {
+	c = c.now()
+	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true, behalf: user, rough: true})
+}
+
+// Prove is [Client.Read] for a record with every statement, and a proof.
+func (c *Client) Prove(ctx context.Context, id delivery.ID) (*record.Record, error) {
+	c = c.now()
+	reading, err := c.readWhole(ctx, id, newNonce(), identity.ID{})
+	if err != nil {
+		return nil, err
+	}
+	if !reading.Union().Readable(c.key.ID()) {
+		return nil, notFound(id)
+	}
+	_, r := reading.Answer()
+	return r, nil
+}
+
+// Answer is a record node's read for reader, under the reader's nonce. It is nil
+// if there is no record, or reader may not see it.
+func (c *Client) Answer(ctx context.Context, id delivery.ID, reader identity.ID, nonce custody.Nonce) (*record.Answer, error) {
+	c = c.now()
+	reading, err := c.readWhole(ctx, id, nonce, reader)
+	if err != nil || !reading.Union().Readable(reader) {
+		return nil, err
+	}
+	answer, _ := reading.Answer()
+	return answer, nil
+}
+
+// ReadVia is [Client.Read] through the record node at addr, which may also be
+// given by its id. That node can't change the answer or pass off an old one.
+func (c *Client) ReadVia(ctx context.Context, addr string, id delivery.ID) (*record.Record, error) {
+	c = c.now()
+	at := slices.IndexFunc(c.net.Records, func(p network.Peer) bool { return p.Addr == addr || p.ID.String() == addr })
+	if at < 0 {
+		if chain.Seek(ctx, c.client, c.net); c.now() != c {
+			return nil, chain.ErrMoved
+		}
+		return nil, fault.Usage.Errorf("the network has no record node at %.100q", addr)
+	}
+	node, nonce := c.net.Records[at], newNonce()
+	via, cancel := context.WithTimeout(ctx, roundTimeout+grace)
+	defer cancel()
+	answer, err := do(via, c, node, wire.RecordRead, wire.ReadRequest{Delivery: id, Nonce: nonce})
+	if wire.Unknown.Has(err) {
+		if _, err := c.Read(ctx, id); err != nil { // only a quorum can say that there is none
+			return nil, err
+		}
+		return nil, fault.Later.Wrap(transport.Blame(node, errors.New("it denies a record that a quorum has")))
+	}
+	if err != nil {
+		return nil, fault.Later.Wrap(err)
+	}
+	if len(answer.Chain) != int(c.net.Epoch) { // its quorum must be of the reader's epoch
+		return nil, fault.Later.Wrap(transport.Blame(node, errors.New("its answer is of another epoch")))
+	}
+	r, err := answer.Open(c.net)
+	if err == nil && (r == nil || answer.Delivery != id || answer.Nonce != nonce || !r.IsFor(c.key.ID())) {
+		return nil, transport.Blame(node, fault.Integrity.Errorf("it gave the answer to another question"))
+	}
+	return r, transport.Blame(node, err)
+}
+
+func newNonce() (nonce custody.Nonce) {
+	rand.Read(nonce[:])
+	return nonce
+}
+
+func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, error) {
+	v := c.askViews(ctx, q)
+	defer v.stop()
+	reading, err := v.gather(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !reading.Union().Readable(v.reader()) {
+		return nil, notFound(q.checked.ID())
+	}
+	if len(c.whole(reading)) < c.net.Quorum() || !reading.Union().Dated() {
+		if err := v.spread(ctx, reading); err != nil {
+			return nil, err
+		}
+	}
+	return reading.Record(), nil
+}
+
+// readWhole gathers a quorum of views, and a quorum's signatures for their union.
+func (c *Client) readWhole(ctx context.Context, id delivery.ID, nonce custody.Nonce, behalf identity.ID) (*record.Reading, error) {
+	v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: nonce, behalf: behalf})
+	defer v.stop()
+	reading, err := v.gather(ctx)
+	if err != nil || !reading.Union().Readable(v.reader()) {
+		return reading, err
+	}
+	if !reading.Union().Dated() {
+		if err := v.spread(ctx, reading); err != nil {
+			return reading, err
+		}
+	}
+	return reading, c.writeBack(ctx, reading)
+}
+
+// whole returns the nodes whose views held all that was read.
+func (c *Client) whole(reading *record.Reading) map[identity.ID]bool {
+	whole := map[identity.ID]bool{}
+	for _, node := range c.net.Records {
+		if reading.Whole(node.ID) {
+			whole[node.ID] = true
+		}
+	}
+	return whole
+}
+
+func (c *Client) writeBack(ctx context.Context, reading *record.Reading) error {
+	whole := c.whole(reading)
+	if len(whole) >= c.net.Quorum() {
+		return nil
+	}
+	id, entries := reading.Union().ID(), reading.Union().Entries()
+	return gather(ctx, c, round[wire.WriteReply]{
+		what: "write back the record", delivery: id,
+		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
+			if whole[node.ID] {
+				return wire.WriteReply{}, nil
+			}
+			return c.store(ctx, node, id, entries)
+		},
+		take: func(node network.Peer, reply wire.WriteReply) error {
+			if !whole[node.ID] {
+				reading.AddStored(reply.Stored)
+			}
+			return nil
+		},
+	})
+}

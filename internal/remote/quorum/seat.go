@@ -1,0 +1,92 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/wire"
+	"baton/internal/remote/chain"
+)
+
+// Take spends a token on the client's identity. Of a shared invite it finds a free
+// seat, or the one that it took before. Errors are those of [Client.Join].
+func (c *Client) Take(ctx context.Context, token network.Token) (network.Membership, error) {
+	c = c.now()
+	id, invite := c.key.ID(), token.Terms()
+	if !invite.Shared() {
+		return token.Claim(id), c.Join(ctx, token.Claim(id))
+	}
+	windows := (invite.Seats + wire.SeatWindow - 1) / wire.SeatWindow
+	for i := range windows {
+		from := (i + int(id[0])) % windows * wire.SeatWindow
+		free, err := c.FreeSeats(ctx, invite.Serial, invite.First+from, min(wire.SeatWindow, invite.Seats-from))
+		if err != nil {
+			return network.Membership{}, err
+		}
+		for _, index := range free {
+			member := token.ClaimSeat(id, index-invite.First)
+			if !c.usherAllows(ctx, member, index) {
+				continue
+			}
+			if err := c.Join(ctx, member); !isSpent(err) {
+				return member, err
+			}
+		}
+	}
+	return network.Membership{}, fmt.Errorf("%w: all %d places of the invite are taken or withdrawn; ask for a new one", ErrRefused, invite.Seats)
+}
+
+func isSpent(err error) bool {
+	return (errors.Is(err, ErrRefused) || wire.Conflict.Has(err)) && strings.Contains(err.Error(), wire.ErrSpent.Reason)
+}
+
+// usherAllows asks one node for a seat before the others. So two who want the same
+// one don't split the vote, which would spoil it for both.
+func (c *Client) usherAllows(ctx context.Context, member network.Membership, index int) bool {
+	ctx, cancel := context.WithTimeout(ctx, chain.Patience)
+	defer cancel()
+	_, err := do(ctx, c, c.net.Records[index%len(c.net.Records)], wire.RecordJoin, record.Member{Membership: member, Public: c.key.Public()})
+	return !isSpent(err)
+}
+
+// FreeSeats returns which of up to [wire.SeatWindow] seats no honest node is known to
+// have given to another. The client's own come first, then the likeliest, in random order.
+func (c *Client) FreeSeats(ctx context.Context, family network.Serial, first, count int) ([]int, error) {
+	c = c.now()
+	taken, mine := make([]int, count), make([]int, count)
+	err := gather(ctx, c, round[wire.Seats]{
+		what: "find a place in the invite", ask: calling(c, wire.RecordSeats, wire.SeatsRequest{Family: family, First: first}),
+		take: func(_ network.Peer, seats wire.Seats) error {
+			for i := range count {
+				switch seats[i] {
+				case wire.SeatTaken:
+					taken[i]++
+				case wire.SeatMine:
+					mine[i]++
+				}
+			}
+			return nil
+		},
+	})
+	free := slices.DeleteFunc(rand.Perm(count), func(i int) bool { return taken[i] > c.net.Faulty })
+	slices.SortStableFunc(free, func(a, b int) int { return taken[a] - mine[a] - taken[b] + mine[b] })
+	for i := range free {
+		free[i] += first
+	}
+	return free, err
+}
+
+// WithdrawSeat is [Client.Withdraw] for one seat. The client's key may also be the inviter's whose seat it is.
+func (c *Client) WithdrawSeat(ctx context.Context, family network.Serial, index int) error {
+	if c = c.now(); c.key.ID() == c.net.Root() {
+		return c.Withdraw(ctx, family.Seat(index))
+	}
+	return c.withdraw(ctx, family.Seat(index), signed.Sign(c.key, c.net.ID, record.Unseating{Index: index}))
+}

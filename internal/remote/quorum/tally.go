@@ -1,0 +1,146 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/printable"
+	"baton/internal/core/wire"
+)
+
+// A tally turns the nodes' refusals into one error. It believes a refusal only
+// from more nodes than may lie or be left out of a quorum.
+type tally struct {
+	net      *network.Network
+	delivery delivery.ID
+	good     int
+	heard    []identity.ID
+	errs     []error
+	refusals []*wire.Refusal // those that are more than passing trouble
+	released bool            // a refusal proved it
+}
+
+func (t *tally) count(node network.Peer, err error) {
+	if t.heard = append(t.heard, node.ID); err == nil {
+		t.good++
+		return
+	}
+	t.errs = append(t.errs, err)
+	refusal, ok := errors.AsType[*wire.Refusal](err)
+	if !ok || refusal.Code == wire.Unavailable {
+		return
+	}
+	t.refusals = append(t.refusals, refusal)
+	t.released = t.released || refusal.Code == wire.Released && refusal.Release.Check(t.net, t.delivery) == nil
+}
+
+func (t *tally) spare() int { return len(t.net.Records) - t.net.Quorum() }
+
+// settling reports whether the nodes that are still silent are worth only a short wait.
+func (t *tally) settling() bool {
+	return t.hopeless() || t.good+len(t.refusals) >= t.net.Quorum()
+}
+
+func (t *tally) hopeless() bool { return len(t.errs) > t.spare() }
+
+// verdict returns the error on which enough nodes agree, or nil.
+func (t *tally) verdict() error {
+	if t.released {
+		return ErrReleased
+	}
+	votes := map[wire.Code]int{}
+	for _, refusal := range t.refusals {
+		if votes[refusal.Code]++; votes[refusal.Code] > max(t.spare(), t.net.Faulty) {
+			return t.explain(t.joined(refusal))
+		}
+	}
+	return nil
+}
+
+// joined returns refusal with each reason that was given for its code, so that a
+// liar's never stands alone.
+func (t *tally) joined(refusal *wire.Refusal) *wire.Refusal {
+	var reasons []string
+	for _, other := range t.refusals {
+		if other.Code == refusal.Code && !slices.Contains(reasons, other.Reason) {
+			reasons = append(reasons, other.Reason)
+		}
+	}
+	all := *refusal
+	all.Reason = strings.Join(reasons, "; another record node says: ")
+	return &all
+}
+
+// shortfall says what became of each node that did not agree.
+func (t *tally) shortfall(what string) string {
+	var causes []string
+	for _, node := range t.net.Records {
+		if !slices.Contains(t.heard, node.ID) {
+			causes = append(causes, transport.Blame(node, errors.New("no answer yet")).Error())
+		}
+	}
+	for _, err := range t.errs {
+		causes = append(causes, err.Error())
+	}
+	const mostShown = 3
+	return fmt.Sprintf("%s: no quorum: %d of the %d record nodes needed agreed (%s)",
+		what, t.good, t.net.Quorum(), strings.Join(causes[:min(len(causes), mostShown)], "; "))
+}
+
+func (t *tally) explain(refusal *wire.Refusal) error {
+	switch refusal.Code {
+	case wire.Conflict:
+		return fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
+	case wire.Released: // by an earlier epoch
+		return ErrReleased
+	case wire.Short:
+		return fault.Later.Errorf("%w: %s", ErrShort, refusal.Reason)
+	case wire.Full, wire.Busy:
+		return hinted(fault.Later.Wrap(reason{refusal}), refusal)
+	case wire.TooLarge:
+		return hinted(fault.Local.Wrap(reason{refusal}), refusal)
+	case wire.Unknown:
+		return notFound(t.delivery)
+	case wire.Malformed:
+		return fault.Integrity.Errorf("the record nodes reject it: %s", refusal.Reason)
+	default:
+		return fault.Other.Errorf("%w: %s", ErrRefused, refusal.Reason)
+	}
+}
+
+// failure returns why there was no quorum.
+func (t *tally) failure(what string) error {
+	if err := t.verdict(); err != nil {
+		return err
+	}
+	for _, refusal := range t.refusals {
+		if refusal.Code == wire.Full || refusal.Code == wire.Short {
+			return t.explain(refusal.Code.Refuse(t.shortfall(what))) // passing trouble either way
+		}
+	}
+	for _, err := range t.errs {
+		if errors.Is(err, transport.ErrProxyRefused) {
+			return err
+		}
+	}
+	// The causes are shown, not wrapped: one node's word must not class the error.
+	return fault.Later.Errorf("%s", t.shortfall(what))
+}
+
+func hinted(err error, refusal *wire.Refusal) error {
+	const maxHintBytes = 256
+	return fault.WithHint(err, printable.Text(refusal.Hint[:min(len(refusal.Hint), maxHintBytes)]))
+}
+
+// A reason shows a refusal without its code.
+type reason struct{ refusal *wire.Refusal }
+
+func (r reason) Error() string { return r.refusal.Reason }
+func (r reason) Unwrap() error { return r.refusal }

@@ -1,0 +1,174 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// Admit asks the record nodes to admit offer, in one round trip. An error of
+// class fault.Later says why they won't yet; asking again keeps the offer's
+// turn. The caller must pass the grant to [Client.Confirm].
+//
+// Once the offer is admitted, Admit is the sender's sign of life. It returns
+// [ErrReleased] when the delivery has ended.
+func (c *Client) Admit(ctx context.Context, offer signed.Message) (statement.Grant, error) {
+	c = c.now()
+	grant := statement.Grant{Offer: offer}
+	id := grant.ID()
+	err := gather(ctx, c, round[wire.Votes]{
+		what: "offer the delivery", delivery: id,
+		ask: calling(c, wire.RecordAdmit, wire.AdmitRequest{Offer: offer}),
+		take: func(node network.Peer, reply wire.Votes) error {
+			if err := c.checkVotes(node, reply, id, []signed.Message{offer}); err != nil {
+				return err
+			}
+			grant.Votes = append(grant.Votes, reply.Votes[0])
+			return nil
+		},
+	})
+	if err == nil {
+		return grant, nil
+	}
+	if wire.Full.Has(err) { // a minority may hold space that another offer could use
+		_ = gather(ctx, c, round[wire.Votes]{ask: calling(c, wire.RecordAdmit, wire.AdmitRequest{Offer: offer, Yield: true})})
+	}
+	return statement.Grant{}, err
+}
+
+// Confirm puts a grant on record. Until then the delivery's space is held only
+// for a moment, and nothing would ever release its lots: so the sender confirms
+// before it lets a relay sign for one.
+func (c *Client) Confirm(ctx context.Context, grant statement.Grant) error {
+	return c.Write(ctx, grant.ID(), append([]signed.Message{grant.Offer}, grant.Votes...)...)
+}
+
+// Write is [Client.Propose] for statements without attachments.
+func (c *Client) Write(ctx context.Context, id delivery.ID, statements ...signed.Message) error {
+	return c.Propose(ctx, id, statements, nil)
+}
+
+// Propose puts statements on record, and returns nil only once they are in
+// effect for good. It first gathers votes for those that need them and don't
+// have them among statements. Errors include [ErrRefused] and [ErrShort].
+func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) error {
+	c = c.now()
+	entries, open := record.Group(c.net, statements)
+	if len(entries)+len(open) == 0 {
+		return errors.New("nothing to record: votes must come with their statement")
+	}
+	teach := c.teacher(ctx, id)
+	if len(open) > 0 {
+		decided, err := c.vote(ctx, wire.VoteRequest{Delivery: id, Entries: entries, Proposals: open, Attachments: attachments}, teach)
+		if err != nil {
+			return err
+		}
+		entries = append(entries, decided...)
+	}
+	return gather(ctx, c, round[wire.WriteReply]{
+		what: "write the record", delivery: id,
+		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
+			reply, err := taught(ctx, teach, node, func() (wire.WriteReply, error) { return c.store(ctx, node, id, entries) })
+			if err == nil && reply.Late {
+				err = wire.Conflict.Refuse("the delivery is ending")
+			}
+			return reply, err
+		},
+	})
+}
+
+func (c *Client) vote(ctx context.Context, request wire.VoteRequest, teach teacher) ([]record.Entry, error) {
+	decided := make([]record.Entry, len(request.Proposals))
+	size := 0
+	for _, attachment := range request.Attachments {
+		size += len(attachment)
+	}
+	ask := calling(c, wire.RecordVote, request)
+	return decided, gather(ctx, c, round[wire.Votes]{
+		what: "gather votes", delivery: request.Delivery, bytes: size,
+		ask: func(ctx context.Context, node network.Peer) (wire.Votes, error) {
+			return taught(ctx, teach, node, func() (wire.Votes, error) { return ask(ctx, node) })
+		},
+		take: func(node network.Peer, reply wire.Votes) error {
+			if err := c.checkVotes(node, reply, request.Delivery, request.Proposals); err != nil {
+				return err
+			}
+			for i, m := range request.Proposals {
+				decided[i] = record.Entry{Statement: m, Votes: append(decided[i].Votes, reply.Votes[i])}
+			}
+			return nil
+		},
+	})
+}
+
+func (c *Client) checkVotes(node network.Peer, reply wire.Votes, id delivery.ID, proposals []signed.Message) error {
+	if len(reply.Votes) != len(proposals) {
+		return fmt.Errorf("it gave %d votes for %d statements", len(reply.Votes), len(proposals))
+	}
+	for i, m := range proposals {
+		if err := record.CheckVote(c.net, reply.Votes[i], node.ID, statement.Vote{Delivery: id, For: m.Hash(), Epoch: c.net.Epoch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// store writes entries to one node, and checks its signature for them. The reply
+// has its stamps on the statements in date.
+func (c *Client) store(ctx context.Context, node network.Peer, id delivery.ID, entries []record.Entry, date ...digest.Hash) (wire.WriteReply, error) {
+	reply, err := do(ctx, c, node, wire.RecordWrite, wire.WriteRequest{Delivery: id, Entries: entries, Date: date})
+	if err != nil {
+		return reply, err
+	}
+	return reply, transport.Blame(node, record.CheckVote(c.net, reply.Stored, node.ID, record.Stored{Delivery: id, Digest: record.Digest(entries), Epoch: c.net.Epoch}))
+}
+
+// A teacher gives the record to a node that lags. It reports false if a quorum
+// shows no record.
+type teacher func(context.Context, network.Peer) (bool, error)
+
+// teacher reads the record at most once, and only if it is needed.
+func (c *Client) teacher(ctx context.Context, id delivery.ID) teacher {
+	read := sync.OnceValues(func() ([]record.Entry, error) {
+		v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: newNonce(), brief: true})
+		defer v.stop()
+		reading, err := v.take(ctx, v.checked, nil)
+		return reading.Union().Entries(), err
+	})
+	return func(ctx context.Context, node network.Peer) (bool, error) {
+		known, err := read()
+		if len(known) == 0 {
+			return false, err
+		}
+		_, err = c.store(ctx, node, id, known)
+		return true, err
+	}
+}
+
+// taught repeats a call once node has been given the record that it lacked. If that
+// fails, its ignorance is passing trouble, and no word that there is no record.
+func taught[T any](ctx context.Context, teach teacher, node network.Peer, call func() (T, error)) (T, error) {
+	reply, err := call()
+	if !wire.Unknown.Has(err) {
+		return reply, err
+	}
+	exists, trouble := teach(ctx, node)
+	switch {
+	case trouble != nil:
+		return reply, fault.Later.Errorf("%s lacks the record: %s", node.ID.Short(), trouble.Error())
+	case exists:
+		return call()
+	}
+	return reply, err
+}

@@ -1,0 +1,128 @@
+package reach
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/share"
+	"baton/internal/core/wire"
+	"baton/internal/system/progress"
+)
+
+const (
+	// trialTimeout is for a call to itself: four round trips of a long link, with losses.
+	trialTimeout = 8 * time.Second
+	// maxAnswers are being dialled at once for one middle relay.
+	maxAnswers = 128
+	// leastPollGap keeps a middle relay from making the polls spin.
+	leastPollGap = 2 * time.Millisecond
+)
+
+// An attachment is an outbound-only relay's line to one middle relay.
+type attachment struct {
+	*Service
+	middle roster.Relay
+	began  time.Time
+	retire time.Time // when another should take its place
+	stop   context.CancelFunc
+	proven atomic.Bool // a call has come through it
+	over   atomic.Bool
+
+	mu      sync.Mutex
+	answers *share.Pool // by the callers' volunteers
+}
+
+// run keeps the attachment until it fails, and returns why.
+func (a *attachment) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	client := transport.NewClient(a.node.Key, a.link)
+	defer client.Close()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel(nil)
+	startTrials := sync.OnceFunc(func() { tasks.Go(func() { cancel(a.keepTrying(ctx)) }) })
+	for attached := false; ; {
+		request := wire.AttachRequest{Member: &a.node.Relay.Member}
+		if attached {
+			request = wire.AttachRequest{Hold: a.follower.Pace().CheckIn}
+		}
+		poll, done := context.WithTimeout(ctx, request.Hold+pollSlack)
+		rings, err := transport.Do(poll, client, a.middle.Peer(), wire.Attach, request)
+		done()
+		if err != nil && !attached || ctx.Err() != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		if attached = err == nil; !attached { // it gets one more chance: this machine's address may have changed
+			client.Close()
+		}
+		startTrials()
+		for _, ring := range rings {
+			if caller := a.account(ring); a.charge(caller, 1) {
+				tasks.Go(func() { a.answer(ctx, ring); a.charge(caller, -1) })
+			}
+		}
+		_ = progress.Sleep(ctx, leastPollGap)
+	}
+}
+
+// keepTrying has the relay call itself through the middle relay now and then, since
+// one that lies may answer every poll. It returns once that has failed.
+func (a *attachment) keepTrying(ctx context.Context) error {
+	self := network.Peer{ID: a.node.Key.ID(), Addr: network.Via(a.middle.Reach().Main)}
+	client := transport.NewClient(a.node.Key, a.link)
+	for failed := false; ; {
+		trial, done := context.WithTimeout(ctx, trialTimeout)
+		_, err := transport.Do(trial, client, self, wire.DialBack, wire.None{})
+		done()
+		client.Close()
+		if err != nil && (failed || !a.proven.Load()) {
+			return fmt.Errorf("no call comes through it: %w", err)
+		}
+		if failed = err != nil; !failed && !a.proven.Swap(true) {
+			signal(a.news)
+		}
+		pause := max(a.node.Network.Timers.Grace, pollSlack)
+		if failed {
+			pause = time.Second
+		}
+		if err := progress.Sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+// account returns who pays for a ring. Callers that are not on the roster share one.
+func (a *attachment) account(ring wire.Ring) share.Account {
+	caller, _ := a.follower.Roster().Get(ring.Caller)
+	return share.Volunteer(caller.Volunteer)
+}
+
+func (a *attachment) charge(caller share.Account, cost int64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if cost > 0 && !a.answers.Fits(caller, cost) {
+		return false
+	}
+	a.answers.Add(caller, cost)
+	return true
+}
+
+// answer calls only the middle relay and relays on the roster, at the addresses
+// that the record nodes have checked.
+func (a *attachment) answer(ctx context.Context, ring wire.Ring) {
+	caller := a.middle
+	if ring.Caller != caller.ID {
+		a.follower.Knows(ctx, ring.Caller)
+		caller, _ = a.follower.Roster().Get(ring.Caller)
+	}
+	if addr := caller.Reach().Main; addr != "" {
+		_ = a.Board.Answer(ctx, addr, ring) // the caller tries another way
+	}
+}

@@ -1,0 +1,142 @@
+// Package reach makes a relay callable: at its own address, at a port that it maps on
+// its router, or through middle relays. It also is a middle relay for others.
+// docs/reach.md has the protocol.
+package reach
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/remote/follow"
+	"baton/internal/storage/nodedir"
+)
+
+// splicePart says that splices take at most one part in this many of a middle relay's uplink.
+const splicePart = 2
+
+// A Service finds out what its relay can do, and changes over when things change.
+type Service struct {
+	// Board is for the relay's server.
+	Board *transport.Board
+
+	node     *nodedir.Node
+	self     roster.Relay // as far as the settings tell
+	link     *transport.Link
+	follower *follow.Follower
+	log      *slog.Logger
+	middle   *middle
+	router   *router
+	news     chan struct{}
+	tasks    sync.WaitGroup
+	middles
+
+	mu     sync.Mutex
+	status wire.ReachStatus
+}
+
+// New has client called back by outbound-only relays. Call it before any request.
+func New(node *nodedir.Node, client *transport.Client, follower *follow.Follower, log *slog.Logger) *Service {
+	s := &Service{
+		Board: transport.NewBoard(node.Key.ID(), client, max(node.Relay.DeclaredUplink()/splicePart, 1)),
+		node:  node, link: client.Link(), follower: follower, log: log,
+		middle: newMiddle(node.Network), news: make(chan struct{}, 1),
+		middles: middles{resting: map[identity.ID]time.Time{}, rng: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))},
+	}
+	invite, _ := node.Relay.Member.Check(node.Network, node.Key.ID(), network.Relay) // the folder would not have opened
+	s.self = roster.Relay{ID: node.Key.ID(), Region: invite.Region, Uplink: node.Relay.DeclaredUplink()}
+	s.router, s.Board.Ring = newRouter(s), s.middle.ring
+	return s
+}
+
+// Mount serves outbound-only relays on mux.
+func (s *Service) Mount(mux *http.ServeMux) { transport.Handle(mux, wire.Attach, s.middle.serve) }
+
+// findsOut reports whether the relay's settings leave it to find its own way.
+func (s *Service) findsOut() bool {
+	return !s.node.Relay.OutboundOnly && strings.HasPrefix(s.node.Relay.Addr, ":")
+}
+
+// Run keeps the relay callable until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.tasks.Wait()
+	if s.findsOut() {
+		s.tasks.Go(func() { s.router.run(ctx) })
+	}
+	for outbound := s.node.Relay.OutboundOnly; ctx.Err() == nil; {
+		changed := s.follower.Changed()
+		verdict, mapping := s.follower.Verdict(), s.router.state()
+		if verdict.Agreed.Main != "" {
+			outbound = s.node.Relay.OutboundOnly
+		} else if verdict.Shut && s.findsOut() && !outbound {
+			outbound = true
+			s.router.doubt()
+		}
+		way, review := wire.Way{Mapped: mapping.Port, Attempt: mapping.attempt}, (<-chan time.Time)(nil)
+		if outbound {
+			way.Middles, review = s.keepMiddles(ctx, verdict.Agreed), time.After(s.follower.Pace().CheckIn)
+		} else {
+			for _, a := range slices.Clone(s.attachments) {
+				s.detach(a)
+			}
+		}
+		s.follower.SetWay(way)
+		s.Board.SetReachable(verdict.Agreed.Main != "")
+		s.tell(verdict.Agreed, mapping)
+		select {
+		case <-changed:
+		case <-s.follower.Judged():
+		case <-s.news:
+		case <-review:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// tell notes how the relay is called, and logs each change of kind.
+func (s *Service) tell(agreed roster.Reach, mapping mapping) {
+	var entry roster.Relay
+	entry.SetReach(agreed)
+	now := wire.ReachStatus{Addr: entry.Addr}
+	switch {
+	case mapping.Port != 0 && strings.HasSuffix(agreed.Main, fmt.Sprint(":", mapping.Port)):
+		now.Kind, now.Detail = wire.Mapped, "the router forwards a port, by "+mapping.Protocol
+	case agreed.Main != "":
+		now.Kind = wire.Public
+	case !entry.OutboundOnly():
+	case s.node.Relay.OutboundOnly:
+		now.Kind, now.Detail = wire.OutboundOnly, "as set with --outbound-only"
+	default:
+		now.Kind, now.Detail = wire.OutboundOnly, "no call comes in; "+mapping.hindrance()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now.Kind == wire.Public && s.status.Kind == wire.Mapped && now.Addr == s.status.Addr {
+		return // the record nodes have yet to find the port shut
+	}
+	if now.Kind != "" && (now.Kind != s.status.Kind || now.Kind != wire.OutboundOnly && now.Addr != s.status.Addr) {
+		s.log.Info("others can call this relay", "reach", now.Kind, "addr", now.Addr, "detail", now.Detail)
+	}
+	s.status = now
+}
+
+// Status says how the relay is called, and what it does for outbound-only ones.
+func (s *Service) Status() wire.ReachStatus {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := s.status
+	status.Attached, status.SplicedBytes = s.middle.guests(), s.Board.SplicedBytes()
+	return status
+}

@@ -1,0 +1,158 @@
+package authority
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/remote/quorum"
+)
+
+// DefaultTerm is how long an invite may stay unused, unless its terms say otherwise.
+const DefaultTerm = 30 * 24 * time.Hour
+
+// InitInviter makes, in dir, a key that an epoch of n can allow to invite.
+func InitInviter(dir string, n *network.Network) (identity.ID, error) {
+	key := identity.NewKey()
+	return key.ID(), create(dir, inviterFile, key, n)
+}
+
+// Invite signs terms for the user or volunteer with name, and notes that. It gives them a
+// new serial, or an inviter's next seats. An inviter's limits are the defaults.
+func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Issued, error) {
+	terms.Issuer = a.Key.ID()
+	rand.Read(terms.Serial[:])
+	err := a.CheckRoot()
+	inviter, named := a.Network.Inviter(terms.Issuer)
+	if named || terms.Apart {
+		unlock, err := lock(a.Dir, "`baton network invite`")
+		if err != nil {
+			return network.Token{}, Issued{}, err
+		}
+		defer unlock()
+		// A group's volunteers are numbered on, so that no two have one name.
+		if terms.First, err = a.nextSeat(func(note Issued) bool { return named || note.Name == name }); err != nil {
+			return network.Token{}, Issued{}, err
+		}
+	}
+	if named {
+		name, err = delegate(inviter, &terms, name)
+	} else if terms.First+terms.Seats > network.MaxSeats {
+		err = fault.Usage.Errorf("a group has at most %d volunteers; give another name", network.MaxSeats)
+	}
+	terms.Expires = cmp.Or(terms.Expires, time.Now().Add(DefaultTerm).Unix())
+	longest := terms.Volunteer
+	if terms.Apart {
+		longest = network.SeatName(longest, terms.First+terms.Seats-1)
+	}
+	err = errors.Join(err, network.CheckLabel("name", name), network.CheckLabel("volunteer", longest), network.CheckLabel("region", terms.Region))
+	if err != nil {
+		return network.Token{}, Issued{}, err
+	}
+	bearer := identity.NewKey()
+	var admitted network.Name
+	if terms.Role == network.User && name != "" {
+		admitted = network.NewName(name, bearer)
+	}
+	terms.NameHash = admitted.Hash()
+	token := network.NewToken(a.Network, a.Key, terms, bearer)
+	token.Name = admitted.Text
+	note := Issued{
+		Format: inviteFormat, Serial: hex.EncodeToString(terms.Serial[:]), Role: terms.Role,
+		Name: name, Region: terms.Region, Quota: terms.Quota, Time: time.Now().UTC(), Expires: time.Unix(terms.Expires, 0).UTC(),
+	}
+	if terms.Seats > 0 {
+		note.Seats = Seats{Family: note.Serial, First: terms.First, Count: terms.Seats}
+		if note.Serial = note.Seat(0); terms.Shared() { // no member has that of the whole
+			note.Serial = fmt.Sprintf("%x", terms.Serial.Seat(-1-terms.First))
+		}
+	}
+	return token, note, a.Note(note)
+}
+
+// nextSeat returns the one after the seats of some notes.
+func (a *Authority) nextSeat(counts func(Issued) bool) (int, error) {
+	next := a.taken
+	notes, err := a.Invites()
+	for _, note := range notes {
+		if counts(note) {
+			next = max(next, note.First+note.Count)
+		}
+	}
+	return next, err
+}
+
+// SkipTaken has an invite key's next invite begin after the seats that are taken, if the
+// network can be reached. A folder from a backup has no note of the latest.
+func (a *Authority) SkipTaken(ctx context.Context) {
+	inviter, _ := a.Network.Inviter(a.Key.ID())
+	client := transport.NewClient(a.Key, new(transport.Link))
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	first, _ := a.nextSeat(func(Issued) bool { return true }) // Invite reports the error
+	for ; first < inviter.Count; first += wire.SeatWindow {
+		count := min(wire.SeatWindow, inviter.Count-first)
+		free, err := quorum.New(a.Network, a.Key, client).FreeSeats(ctx, inviter.Serial, first, count)
+		if err != nil {
+			return
+		}
+		for seat := first; seat < first+count; seat++ {
+			if !slices.Contains(free, seat) {
+				a.taken = seat + 1
+			}
+		}
+	}
+}
+
+// delegate puts terms within an inviter's limits, or says which they pass. It returns name as the inviter gives it.
+func delegate(inviter network.Inviter, terms *network.Invite, name string) (string, error) {
+	terms.Serial, terms.Seats, terms.Inviter = inviter.Serial, max(terms.Seats, 1), inviter.Name
+	if name = inviter.Scope(name); terms.Role == network.Relay {
+		terms.Volunteer = name
+	}
+	if inviter.Expires != 0 {
+		terms.Expires = min(cmp.Or(terms.Expires, time.Now().Add(DefaultTerm).Unix()), inviter.Expires)
+	}
+	var why string
+	switch {
+	case !slices.Contains(inviter.Roles, terms.Role):
+		why = fmt.Sprintf("may invite no %s", terms.Role)
+	case terms.Expired(time.Now()):
+		why = "has expired"
+	case terms.First+terms.Seats > inviter.Count:
+		why = fmt.Sprintf("may bring in %d members, and has %d places left", inviter.Count, max(0, inviter.Count-terms.First))
+	case inviter.Quota != 0 && terms.Quota > inviter.Quota:
+		why = fmt.Sprintf("may give a user a quota of at most %d bytes", inviter.Quota)
+	default:
+		return name, nil
+	}
+	return name, fault.Usage.Errorf("the invite key %q %s", inviter.Name, why)
+}
+
+// Seats are the places of a shared invite, or of an inviter.
+type Seats struct {
+	Family string `json:"family,omitempty"`
+	First  int    `json:"first,omitempty"`
+	Count  int    `json:"count,omitempty"`
+}
+
+// Shared returns the serial that the seats share.
+func (s Seats) Shared() (serial network.Serial) {
+	decoded, _ := hex.DecodeString(s.Family) // as this program wrote it
+	copy(serial[:], decoded)
+	return serial
+}
+
+// Seat returns the serial of one, counted from the first.
+func (s Seats) Seat(i int) string { return fmt.Sprintf("%x", s.Shared().Seat(s.First+i)) }

@@ -1,0 +1,53 @@
+package lotstore
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"baton/internal/system/buffer"
+)
+
+// adoptAll takes over the files of an earlier start, the oldest first.
+func (s *Store) adoptAll(files []string) {
+	var names []fileName
+	for _, text := range files {
+		if name, ok := parseName(text); ok {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b fileName) int { return cmp.Compare(a.serial, b.serial) })
+	for _, name := range names {
+		s.adopt(name, name.kind != partialFile || s.wasCommitted(name))
+	}
+}
+
+func (s *Store) adopt(name fileName, whole bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.serial = name.serial
+	s.usage.Bytes += name.bytes
+	if !whole {
+		s.litter = append(s.litter, name)
+		return
+	}
+	lot := &Lot{shelf: s.shelfFor(name.delivery), name: name, kind: name.kind}
+	if name.kind == signedFile {
+		lot.shelve(held)
+	} else {
+		lot.shelve(damaged)
+	}
+}
+
+// wasCommitted reports whether a partial file has a header, which is written last.
+// It may then have been signed for, and have lost its rename to a failing disk.
+func (s *Store) wasCommitted(name fileName) bool {
+	f, err := s.FS.Open(name.String(), Direct)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	page := buffer.New(buffer.PageBytes)
+	_, _ = f.ReadAt(page, 0)
+	return bytes.HasPrefix(page, []byte(magic))
+}

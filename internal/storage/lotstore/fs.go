@@ -1,0 +1,124 @@
+package lotstore
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"baton/internal/system/disk"
+)
+
+// FS is the one folder that holds a store's files. Nothing in it need survive a
+// power cut until it is synced: contents by [File.Sync], names by SyncAfter.
+type FS interface {
+	// Present fails while the disk is not mounted. Then no file counts as lost.
+	Present() error
+	List() ([]string, error)
+	// Create makes a file of size bytes, and claims its space where it can.
+	Create(name string, size int64) error
+	Open(name string, mode Mode) (File, error)
+	Size(name string) (int64, error)
+	Rename(from, to string) error
+	Remove(name string) error
+	// SyncAfter makes a change to the names, and then all of them durable.
+	SyncAfter(change func() error) error
+	// Free returns the bytes that the disk has left.
+	Free() (int64, error)
+}
+
+// A Mode is what a file is opened for.
+type Mode int
+
+// The modes.
+const (
+	Cached   Mode = iota // read through the system's cache
+	Direct               // read from the disk itself
+	Write                // write past the cache
+	Uncached             // have later reads come from the disk, also where Direct can't
+)
+
+// A File is read and written only in whole pages, at aligned offsets and addresses.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Truncate(size int64) error
+	Sync() error
+}
+
+// Dir returns the [FS] of the folder at path, which it makes when the first file
+// is created, and only while present reports no error.
+func Dir(path string, present func() error) FS { return dir{path, present} }
+
+type dir struct {
+	path    string
+	present func() error
+}
+
+func (d dir) at(name string) string { return filepath.Join(d.path, name) }
+
+func (d dir) Present() error                      { return d.present() }
+func (d dir) Rename(from, to string) error        { return disk.Rename(d.at(from), d.at(to)) }
+func (d dir) Remove(name string) error            { return os.Remove(d.at(name)) }
+func (d dir) SyncAfter(change func() error) error { return disk.SyncAfter(d.path, change) }
+func (d dir) Free() (int64, error)                { return disk.Free(filepath.Dir(d.path)) }
+
+func (d dir) List() ([]string, error) {
+	f, err := os.Open(d.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, d.present()
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return f.Readdirnames(0)
+}
+
+func (d dir) Create(name string, size int64) error {
+	if err := d.make(); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(d.at(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(allocate(f, size), f.Close())
+}
+
+func (d dir) make() error {
+	if err := d.present(); err != nil {
+		return err
+	}
+	return disk.MkdirAll(d.path, 0o700)
+}
+
+func (d dir) Open(name string, mode Mode) (File, error) {
+	flag := os.O_RDONLY
+	if mode == Write {
+		flag = os.O_WRONLY
+	}
+	f, err := os.OpenFile(d.at(name), flag, 0)
+	if err != nil {
+		return nil, err
+	}
+	switch mode {
+	case Direct, Write:
+		bypassCache(f)
+	case Uncached:
+		if err := disk.Uncache(f); err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+	case Cached:
+	}
+	return f, nil
+}
+
+func (d dir) Size(name string) (int64, error) {
+	info, err := os.Stat(d.at(name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

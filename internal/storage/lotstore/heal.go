@@ -1,0 +1,134 @@
+package lotstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/merkle"
+	"baton/internal/core/signed"
+	"baton/internal/system/buffer"
+)
+
+// withdraw takes a lot out of the relay's record. A damaged one keeps its file,
+// under a name that a later start won't sign for.
+func (l *Lot) withdraw(next state, cause error) {
+	s := l.shelf.store
+	s.mu.Lock()
+	was := l.state
+	if was == held {
+		s.usage.Lost++
+		s.Log.Warn("withdrew a lot", "delivery", l.shelf.ID.Short(), "lot", l.Index(), "err", cause)
+	}
+	switch {
+	case was == filling, was != gone && next == gone:
+		l.drop()
+	case was == held:
+		l.become(damaged)
+	}
+	s.mu.Unlock()
+	if was == gone || was == next {
+		return
+	}
+	if was == held && next == damaged {
+		_ = l.rename(damagedFile) // under its old name, the next scrub finds it again
+	}
+	s.Changed(l.shelf.ID, l.Index())
+}
+
+// A Source has what a damaged lot may lack. Nothing from it is trusted.
+type Source struct {
+	// Piece puts a row of the lot into the buffer that was given to [Lot.Heal].
+	Piece func(row int) error
+	// Roots returns the sender's roots of the lot's stripe. It may use that buffer.
+	Roots func() (signed.Message, error)
+}
+
+// Heal mends the length, rows and header of a damaged lot in place, and then signs
+// for it again. sealed is a page-aligned buffer of the piece's length. The shelf
+// must know its delivery.
+func (l *Lot) Heal(sealed []byte, from Source) error {
+	if err := l.uncache(); err != nil { // an earlier try may have failed to write
+		return l.blame(err)
+	}
+	h, err := l.header()
+	if errors.Is(err, ErrDamaged) && !errors.Is(err, errForeign) {
+		h, err = l.rebuildHeader(sealed, from)
+	}
+	if err != nil {
+		return err
+	}
+	if err := l.change(func(f File) error { return f.Truncate(l.name.bytes) }); err != nil {
+		return err
+	}
+	healed := &header{Grant: l.Admitted().Grant, Lot: h.Lot, Head: h.Head}
+	for row := range h.Head.Pieces {
+		if err := l.healRow(h, row, sealed, from); err != nil {
+			return err
+		}
+		healed.Sums = appendSums(healed.Sums, sealed)
+	}
+	if err := l.healHeader(healed); err != nil {
+		return err
+	}
+	if err := l.rename(signedFile); err != nil {
+		return err
+	}
+	s := l.shelf.store
+	s.mu.Lock()
+	if l.state == damaged {
+		l.become(held)
+		s.remember(l, healed)
+	}
+	s.mu.Unlock()
+	s.Changed(l.shelf.ID, l.Index())
+	return nil
+}
+
+// healRow leaves the row's true bytes on the disk, and in sealed.
+func (l *Lot) healRow(h *header, row int, sealed []byte, from Source) error {
+	if l.checkRow(h, row, sealed) == nil {
+		return nil
+	}
+	if err := from.Piece(row); err != nil {
+		return err
+	}
+	if merkle.Piece(sealed) != h.Head.Pieces[row] {
+		return fault.Integrity.Errorf("the replacement for row %d of lot %d misses its hash", row, l.Index())
+	}
+	pages := sealed[:buffer.RoundUp(len(sealed))]
+	clear(pages[len(sealed):])
+	if err := l.overwrite(pages, l.slot(l.Admitted().Geometry, row)); err != nil {
+		return err
+	}
+	return l.checkRow(h, row, sealed)
+}
+
+// healHeader leaves a sound header as it is.
+func (l *Lot) healHeader(h *header) error {
+	if stored, err := l.readHeader(); err == nil && l.adoptHeader(stored) == nil && bytes.Equal(stored.Sums, h.Sums) {
+		return nil
+	}
+	pages := h.pages()
+	if room := l.slot(l.Admitted().Geometry, 0); int64(len(pages)) > room {
+		return fmt.Errorf("the header of lot %d needs %d bytes, and its file has %d", l.Index(), len(pages), room)
+	}
+	return l.overwrite(pages, 0)
+}
+
+func (l *Lot) overwrite(pages []byte, offset int64) error {
+	return l.change(func(f File) error { return write(f, pages, offset, false) })
+}
+
+// change edits the file of a lot that is not filling, and syncs it.
+func (l *Lot) change(edit func(File) error) error {
+	return l.withFile(Write, func(f File) error {
+		if err := edit(f); err != nil {
+			return err
+		}
+		return f.Sync()
+	})
+}
+
+func (l *Lot) uncache() error { return l.withFile(Uncached, func(File) error { return nil }) }

@@ -1,0 +1,283 @@
+package lotstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/digest"
+	"baton/internal/core/merkle"
+	"baton/internal/system/buffer"
+	"baton/internal/system/disk"
+)
+
+// maxHeaders bounds the headers kept in memory, at about 30 KB for a full lot.
+const maxHeaders = 384
+
+// ShortReadBytes is the shortest read that is worth a request to the disk of its own.
+const ShortReadBytes = 4 * BlockBytes
+
+// Head returns the checked hashes of a lot that is or was signed for.
+func (l *Lot) Head() (custody.Head, error) {
+	h, err := l.header()
+	if err != nil {
+		return custody.Head{}, err
+	}
+	return h.Head, nil
+}
+
+// Read returns checked bytes of a row from offset on: at least one and at most
+// length, as many as fit. They lie in scratch, a page-aligned buffer of whole
+// blocks or as long as the piece. The range must be within the piece. Bytes that
+// fail their checksum give [ErrDamaged], and withdraw the lot.
+func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
+	sums, err := l.sums(row)
+	if err != nil {
+		return nil, err
+	}
+	g := l.Admitted().Geometry
+	first := offset / BlockBytes
+	start := first * BlockBytes
+	end := min((offset+length+BlockBytes-1)/BlockBytes*BlockBytes, start+len(scratch), g.SealedBytes())
+	err = l.serve(l.readMode(end-start), scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
+	if err == nil && !bytes.HasPrefix(sums[first*crc32.Size:], appendSums(nil, scratch[:end-start])) {
+		err = fmt.Errorf("%w: row %d fails its checksum", ErrDamaged, row)
+	}
+	if err != nil {
+		return nil, l.blame(err)
+	}
+	return scratch[offset-start : min(offset+length, end)-start], nil
+}
+
+// readMode notes a read of n bytes, and says how to make it. Most lots are read
+// once, and a cache only costs. It pays for short reads, which it joins, and for
+// a lot that many want. A lot that is being written is never cached, as reading
+// ahead could keep a row's old bytes.
+func (l *Lot) readMode(n int) Mode {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	l.served += int64(n)
+	if l.state == held && (n < ShortReadBytes || l.served > l.name.bytes*3/2) {
+		return Cached
+	}
+	return Direct
+}
+
+func (l *Lot) sums(row int) ([]byte, error) {
+	s := l.shelf.store
+	s.mu.Lock()
+	if f := l.fill; f != nil {
+		defer s.mu.Unlock()
+		if !f.have.Has(row) {
+			return nil, ErrAbsent
+		}
+		return f.pieces[row].sums, nil
+	}
+	s.mu.Unlock()
+	h, err := l.header()
+	if err != nil {
+		return nil, err
+	}
+	n := len(h.Sums) / len(h.Head.Pieces)
+	return h.Sums[row*n:][:n], nil
+}
+
+func (l *Lot) readAt(pages []byte, offset int64) error {
+	return l.withFile(Direct, func(f File) error {
+		_, err := f.ReadAt(pages, offset)
+		return err
+	})
+}
+
+func (l *Lot) withFile(mode Mode, use func(File) error) error {
+	l.file.RLock()
+	defer l.file.RUnlock()
+	if l.kind == "" {
+		return ErrAbsent
+	}
+	f, err := l.shelf.store.FS.Open(l.path(), mode)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(f), f.Close())
+}
+
+// header returns the checked header of a lot that is signed or damaged.
+func (l *Lot) header() (*header, error) {
+	s := l.shelf.store
+	s.mu.Lock()
+	h, state := s.headers[l], l.state
+	s.mu.Unlock()
+	if state != held && state != damaged {
+		return nil, ErrAbsent
+	}
+	if h != nil {
+		return h, nil
+	}
+	return l.loadHeader()
+}
+
+// loadHeader reads the header from the disk. A damaged one withdraws the lot, and
+// is still returned if it can be made out.
+func (l *Lot) loadHeader() (*header, error) {
+	h, err := l.readHeader()
+	if err == nil {
+		err = l.adoptHeader(h)
+	}
+	if err = l.blame(err); err == nil {
+		return h, nil
+	} else if errors.Is(err, ErrDamaged) {
+		if h := l.salvageHeader(); h != nil {
+			return h, nil
+		}
+	}
+	return nil, err
+}
+
+func (l *Lot) readHeader() (*header, error) {
+	pages := buffer.New(buffer.PageBytes)
+	if err := l.readAt(pages, 0); err != nil {
+		return nil, err
+	}
+	length, err := headerLength(pages)
+	if err == nil && length > len(pages) {
+		pages = buffer.New(buffer.RoundUp(length))
+		err = l.readAt(pages, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return decodeHeader(pages)
+}
+
+// adoptHeader checks that h is this lot's, as its sender signed it.
+func (l *Lot) adoptHeader(h *header) (err error) {
+	s, a := l.shelf.store, l.shelf.known()
+	if a == nil {
+		if a, err = h.Grant.Open(s.Network); err != nil {
+			return fmt.Errorf("%w: %w", errForeign, err)
+		}
+	}
+	g := a.Geometry
+	if a.ID != l.shelf.ID || h.Lot != l.Index() || !g.HasPiece(h.Lot, 0) ||
+		len(h.Sums) != g.LotRows(h.Lot)*sumBytes(g) || l.slot(g, 0) < buffer.PageBytes {
+		return fmt.Errorf("%w: the file is not the lot that its name says", ErrDamaged)
+	}
+	roots, err := h.Head.Check(a, h.Lot)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errForeign, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.shelf.admitted == nil {
+		l.shelf.admitted = a
+	}
+	if l.root == (digest.Hash{}) {
+		l.root = roots.Roots[g.Column(h.Lot)]
+		s.version++
+		l.shelf.seq = s.version
+	}
+	s.remember(l, h)
+	return nil
+}
+
+// remember keeps a header in memory, in place of a random one. The lock is held.
+func (s *Store) remember(l *Lot, h *header) {
+	for other := range s.headers {
+		if len(s.headers) < maxHeaders {
+			break
+		}
+		delete(s.headers, other)
+	}
+	if l.state != gone {
+		s.headers[l] = h
+	}
+}
+
+func (l *Lot) readRow(row int, sealed []byte) error {
+	return l.readAt(sealed[:buffer.RoundUp(len(sealed))], l.slot(l.Admitted().Geometry, row))
+}
+
+// checkRow reads a whole row from the disk, and checks it by the sender's hash.
+// sealed is a page-aligned buffer of the piece's length.
+func (l *Lot) checkRow(h *header, row int, sealed []byte) error {
+	if err := l.readRow(row, sealed); err != nil {
+		return err
+	}
+	if merkle.Piece(sealed) != h.Head.Pieces[row] {
+		return fmt.Errorf("%w: row %d misses its hash", ErrDamaged, row)
+	}
+	return nil
+}
+
+// Verify reads a row of a signed lot from the disk into sealed, a page-aligned
+// buffer of the piece's length, and returns the head that it matches. Row 0 also
+// rereads the header. Damage withdraws the lot.
+func (l *Lot) Verify(row int, sealed []byte) (custody.Head, error) {
+	if !l.IsSigned() {
+		return custody.Head{}, ErrAbsent
+	}
+	load := l.header
+	if row == 0 {
+		load = l.loadHeader
+	}
+	h, err := load()
+	if err != nil {
+		return custody.Head{}, err
+	}
+	return h.Head, l.blame(l.checkRow(h, row, sealed))
+}
+
+// look withdraws a signed lot whose file is gone or has the wrong size, and
+// learns the root of one that was not read since the start.
+func (l *Lot) look() {
+	s := l.shelf.store
+	l.file.RLock()
+	size, err := s.FS.Size(l.path())
+	l.file.RUnlock()
+	if err == nil && size != l.name.bytes {
+		err = fmt.Errorf("%w: the file has %d of %d bytes", ErrDamaged, size, l.name.bytes)
+	}
+	s.mu.Lock()
+	unread := l.root == digest.Hash{}
+	s.mu.Unlock()
+	if l.blame(err) == nil && unread {
+		_, _ = l.loadHeader() // a lot that can't be read stays out of the record
+	}
+}
+
+// blame withdraws the lot if err is the file's fault. A
+// missing mount, or a process short of descriptors, is not.
+func (l *Lot) blame(err error) error {
+	if err == nil {
+		return nil
+	}
+	s := l.shelf.store
+	if missing := s.FS.Present(); missing != nil {
+		return missing
+	}
+	next := damaged
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && l.missing():
+		next = gone
+	case disk.Lost(err), errors.Is(err, errForeign), errors.Is(err, ErrDamaged), errors.Is(err, io.EOF):
+	default:
+		return err
+	}
+	l.withdraw(next, err)
+	if errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+func (l *Lot) missing() bool {
+	l.file.RLock()
+	defer l.file.RUnlock()
+	_, err := l.shelf.store.FS.Size(l.path())
+	return errors.Is(err, fs.ErrNotExist) && l.shelf.store.FS.Present() == nil
+}

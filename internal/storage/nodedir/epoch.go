@@ -1,0 +1,82 @@
+package nodedir
+
+import (
+	"errors"
+	"path/filepath"
+
+	"baton/internal/core/epoch"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+	"baton/internal/system/disk"
+)
+
+// Each of these is a network's file with a draft.
+const (
+	approvedFile = "approved.json"
+	closedFile   = "closed.json"
+)
+
+// places returns where the node keeps what it must never forget of an epoch: either
+// its identity or its store may come back from a backup.
+func (n *Node) places(name string) []string {
+	return []string{identityPath(n.Dir, name), filepath.Join(n.StoreDir, name)}
+}
+
+// keep succeeds if one place has data, so that a node with a full disk still follows its network.
+func (n *Node) keep(name string, data []byte) error {
+	places := n.places(name)
+	inIdentity, inStore := disk.WriteFile(places[0], data, 0o644), n.CheckStore()
+	if inStore == nil {
+		inStore = disk.WriteFile(places[1], data, 0o644)
+	}
+	if inIdentity == nil || inStore == nil {
+		return nil
+	}
+	return errors.Join(inIdentity, inStore)
+}
+
+// KeepEpoch stores the network's file of a later epoch.
+func (n *Node) KeepEpoch(newest *network.Network) error { return n.keep(networkFile, newest.Marshal()) }
+
+// read takes up the epochs in a file, and returns its draft if that is for the next.
+func (n *Node) read(path string) *signed.Message {
+	data, err := disk.ReadFile(path)
+	if err != nil {
+		return nil
+	}
+	given, draft, err := network.ParseWithDraft(data)
+	if err != nil || n.Network.Follow(given.Links(epoch.First)...) != nil || given.Hash() != n.Network.Newest().Hash() {
+		return nil
+	}
+	return draft
+}
+
+// recall takes up the epochs that only the store has.
+func (n *Node) recall() {
+	n.read(n.places(networkFile)[1])
+	n.Network = n.Network.Newest()
+}
+
+// Approve notes that a record node's operator wants draft to follow the epoch after.
+// The node may be running.
+func (n *Node) Approve(after *network.Network, draft signed.Message) error {
+	return disk.WriteFile(identityPath(n.Dir, approvedFile), after.MarshalWithDraft(&draft), 0o644)
+}
+
+// Approved returns the approved draft of the next epoch, or nil.
+func (n *Node) Approved() *signed.Message { return n.read(identityPath(n.Dir, approvedFile)) }
+
+// CloseFor notes for good that a record node has left the epoch after, for draft.
+func (n *Node) CloseFor(after *network.Network, draft signed.Message) error {
+	return n.keep(closedFile, after.MarshalWithDraft(&draft))
+}
+
+// ClosedFor returns the draft of the next epoch for which the node has closed, or nil.
+func (n *Node) ClosedFor() *signed.Message {
+	for _, path := range n.places(closedFile) {
+		if draft := n.read(path); draft != nil {
+			return draft
+		}
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+// Package nodedir is the folder of a relay or a record node. Its key and
+// settings are in identity/, which is all that needs a backup. Everything else
+// is in the store, whose marker tells a missing disk from an empty one.
+package nodedir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"baton/internal/core/allowance"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+	"baton/internal/system/disk"
+)
+
+// A Role is what a node does. It is also the name of its command.
+type Role string
+
+// The roles.
+const (
+	Relay  Role = "relay"
+	Record Role = "record"
+)
+
+// The files in identity/.
+const (
+	keyFile      = "key"
+	settingsFile = "node.json"
+	networkFile  = "network.json"
+	lockFile     = "lock"
+)
+
+const settingsFormat = 1
+
+// RelaySettings are a relay's own. Rates are in bytes a second.
+type RelaySettings struct {
+	Member network.Membership `json:"-"`
+	// SharedInvite is kept until the relay has a seat in it. Until then Member claims the first.
+	SharedInvite string `json:"-"`
+	// Addr is where peers call it. With no host, as in ":7440", it is wherever
+	// the relay's check-ins come from.
+	Addr          string `json:"addr"`
+	OutboundOnly  bool   `json:"outbound_only,omitempty"` // it takes no inbound connection, whatever Addr says
+	Capacity      int64  `json:"capacity"`
+	Uplink        int64  `json:"uplink"`
+	UploadLimit   int64  `json:"upload_limit"`   // 0 is none
+	DownloadLimit int64  `json:"download_limit"` // 0 is none
+	allowance.Terms
+}
+
+// DeclaredUplink returns the rate that the network may count on, day and night.
+func (r RelaySettings) DeclaredUplink() int64 { return r.Sustained(r.Rate()) }
+
+// Usable returns how much of the capacity the network will use.
+func (r RelaySettings) Usable() int64 {
+	return placement.Usable(&roster.Relay{Capacity: r.Capacity, Uplink: r.DeclaredUplink()})
+}
+
+// Rate returns how fast the relay can send while it works.
+func (r RelaySettings) Rate() int64 {
+	if r.UploadLimit > 0 {
+		return min(r.Uplink, r.UploadLimit)
+	}
+	return r.Uplink
+}
+
+// A Node is the content of a node's folder.
+type Node struct {
+	Role     Role
+	Dir      string // absolute
+	StoreDir string
+	Key      *identity.Key
+	Network  *network.Network // nil for a record node that has not been given one
+	Listen   string
+	Relay    RelaySettings
+
+	unlock func()
+}
+
+type settings struct {
+	Format int           `json:"format"`
+	Role   Role          `json:"role"`
+	Listen string        `json:"listen"`
+	Store  string        `json:"store"` // absolute, or from the node's folder
+	Relay  RelaySettings `json:"relay,omitzero"`
+	Member []byte        `json:"membership,omitempty"`
+	Invite string        `json:"shared_invite,omitempty"`
+}
+
+func identityPath(dir, name string) string { return filepath.Join(dir, "identity", name) }
+
+// Open reads the node in dir and locks it against a second process. If the
+// store's marker is missing, it fails with [ErrNoStore] and creates nothing.
+func Open(dir string) (*Node, error) {
+	n, err := Inspect(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.CheckStore(); err != nil {
+		return nil, err
+	}
+	if err := n.lock("run"); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// Inspect reads the node in dir, which may be running. It takes no lock and
+// does not look at the store.
+func Inspect(dir string) (*Node, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	data, err := disk.ReadFile(identityPath(dir, settingsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fault.WithHint(fault.Local.Errorf("%s holds no node: %w", dir, err),
+			"make one with `baton relay init` or `baton record init`, or put the backup of identity/ there")
+	}
+	var n *Node
+	if err == nil {
+		n, err = load(dir, data)
+	}
+	if err != nil {
+		return nil, fault.Local.Errorf("read the node in %s: %w", dir, err)
+	}
+	return n, nil
+}
+
+func load(dir string, data []byte) (*Node, error) {
+	var s settings
+	if err := json.Unmarshal(data, &s); err != nil {
+		return nil, fmt.Errorf("%s: %w", settingsFile, err)
+	}
+	n, err := s.node(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", settingsFile, err)
+	}
+	secret, err := disk.ReadFile(identityPath(dir, keyFile))
+	if err != nil {
+		return nil, err
+	}
+	if n.Key, err = identity.ParseSecret(string(secret)); err != nil {
+		return nil, fmt.Errorf("%s: %w", keyFile, err)
+	}
+	data, err = disk.ReadFile(identityPath(dir, networkFile))
+	if errors.Is(err, fs.ErrNotExist) && n.Role == Record {
+		return n, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if n.Network, err = network.Parse(data); err != nil {
+		return nil, fmt.Errorf("%s: %w", networkFile, err)
+	}
+	n.recall()
+	return n, n.validate()
+}
+
+func (n *Node) lock(verb string) (err error) {
+	n.unlock, err = disk.Lock(identityPath(n.Dir, lockFile), fmt.Sprintf("`baton %s %s`", n.Role, verb))
+	if err != nil {
+		return fmt.Errorf("%s: %w", n.Dir, err)
+	}
+	return nil
+}
+
+// Running returns the process that has the node in dir open, if there is one.
+func Running(dir string) (holder disk.Holder, running bool) {
+	return disk.HolderOf(identityPath(dir, lockFile))
+}
+
+// Close gives up the lock, if n holds it.
+func (n *Node) Close() {
+	if n.unlock != nil {
+		n.unlock()
+	}
+}

@@ -1,0 +1,78 @@
+package nodedir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/system/disk"
+)
+
+// MarkerFile is the name of the marker in a store.
+const MarkerFile = "baton-store"
+
+// ErrNoStore means that the store's marker is not there.
+var ErrNoStore = errors.New("the store is missing")
+
+var errDamagedMarker = errors.New("the store's marker is damaged")
+
+const markerForm = "baton store, format %d, of %s\n"
+
+func (n *Node) markerPath() string { return filepath.Join(n.StoreDir, MarkerFile) }
+
+func (n *Node) marker() string { return fmt.Sprintf(markerForm, 1, n.Key.ID()) }
+
+func (n *Node) mark() error {
+	if err := disk.MkdirAll(n.StoreDir, 0o700); err != nil {
+		return err
+	}
+	return disk.WriteFile(n.markerPath(), []byte(n.marker()), 0o600)
+}
+
+// CheckStore reports an error unless n.StoreDir is, right now, this node's store.
+func (n *Node) CheckStore() error {
+	found, err := disk.ReadFile(n.markerPath())
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return fault.WithHint(fault.Local.Errorf("%w: %s has no marker, so its disk may not be mounted", ErrNoStore, n.StoreDir),
+			fmt.Sprintf("mount the disk; if its data is gone for good, run `baton %s restore --dir %s`", n.Role, n.Dir))
+	case err != nil:
+		return fault.Local.Errorf("read the store's marker: %w", err)
+	case string(found) == n.marker():
+	case isMarker(string(found)):
+		return fault.WithHint(fault.Local.Errorf("%s is not this node's store: its marker says %.120q", n.StoreDir, found),
+			"mount the right disk, or move this folder aside and restore the node")
+	default:
+		return fault.WithHint(fault.Local.Errorf("%w: %s", errDamagedMarker, n.markerPath()),
+			fmt.Sprintf("check the disk; `baton %s restore --dir %s` then writes the marker again, and keeps all that is stored", n.Role, n.Dir))
+	}
+	return nil
+}
+
+// isMarker reports whether text is the sound marker of some store.
+func isMarker(text string) bool {
+	var format int
+	var owner string
+	if _, err := fmt.Sscanf(text, markerForm, &format, &owner); err != nil {
+		return false
+	}
+	_, err := identity.ParseID(owner)
+	return err == nil
+}
+
+// Restore marks the store of n, which [Inspect] returned, anew if its marker is
+// missing or damaged. The node then starts with whatever is there. Restore deletes
+// nothing, and reports false if the store is in place.
+func (n *Node) Restore() (restored bool, err error) {
+	if err := n.lock("restore"); err != nil {
+		return false, err
+	}
+	defer n.Close()
+	if err := n.CheckStore(); !errors.Is(err, ErrNoStore) && !errors.Is(err, errDamagedMarker) {
+		return false, err
+	}
+	return true, fault.Local.Wrap(n.mark())
+}

@@ -1,0 +1,66 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"baton/internal/system/buffer"
+)
+
+const compareBytes = 1 << 20
+
+var errOnlyCached = errors.New("a write to it never reached the disk, and another program keeps it in the cache; close that program or mount the disk again")
+
+func uncache(f *os.File, size int64) error {
+	_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	if err := unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+		return err
+	}
+	// That leaves the pages that some program has mapped.
+	return eachWindow(f, size, func(window []byte, off int64) error {
+		cached := make([]byte, (len(window)+os.Getpagesize()-1)/os.Getpagesize())
+		//nolint:gosec // the call has no wrapper
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&window[0])), uintptr(len(window)), uintptr(unsafe.Pointer(&cached[0])))
+		if errno != 0 {
+			return errno
+		}
+		for pages := range slices.Chunk(cached, compareBytes/os.Getpagesize()) {
+			if slices.ContainsFunc(pages, func(state byte) bool { return state&1 != 0 }) {
+				if err := compareWithDevice(f, off, len(pages)*os.Getpagesize()); err != nil {
+					return err
+				}
+			}
+			off += compareBytes
+		}
+		return nil
+	})
+}
+
+// compareWithDevice passes a file system without direct reads, which has no other way to tell.
+func compareWithDevice(f *os.File, off int64, length int) error {
+	direct, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", f.Fd()), os.O_RDONLY|unix.O_DIRECT, 0)
+	if err != nil {
+		return nil //nolint:nilerr // see above
+	}
+	defer direct.Close()
+	cached, stored := make([]byte, length), buffer.New(length)
+	n, err := f.ReadAt(cached, off)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	switch _, err := unix.Pread(int(direct.Fd()), stored, off); {
+	case unsupported(err):
+		return nil
+	case Lost(err), err == nil && !bytes.Equal(cached[:n], stored[:n]):
+		return errOnlyCached
+	default:
+		return err
+	}
+}

@@ -1,0 +1,45 @@
+package disk_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"baton/internal/system/disk"
+)
+
+func TestWriteFileReplacesWholeOrNotAtAll(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "a", "b")
+	file, folder := filepath.Join(dir, "file"), filepath.Join(dir, "folder")
+	if err := errors.Join(disk.MkdirAll(folder, 0o700), disk.WriteFile(file, []byte("older"), 0o600), disk.WriteFile(file, []byte("new"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if disk.WriteFile(folder, nil, 0o600) == nil {
+		t.Error("a file replaced a folder")
+	}
+	data, _ := os.ReadFile(file)
+	if entries, _ := os.ReadDir(dir); string(data) != "new" || len(entries) != 2 {
+		t.Errorf("the file holds %q, beside %v", data, entries)
+	}
+}
+
+func TestLockNamesItsHolder(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "lock")
+	for _, what := range []string{"the first and longer work", "the second"} {
+		if _, held := disk.HolderOf(path); held {
+			t.Fatal("a free lock is held")
+		}
+		unlock, err := disk.Lock(path, what)
+		if err != nil {
+			t.Fatal(err)
+		}
+		want := disk.Holder{PID: os.Getpid(), What: what}
+		_, err = disk.Lock(path, "a rival")
+		locked, ok := errors.AsType[*disk.LockedError](err)
+		if holder, _ := disk.HolderOf(path); !ok || locked.Holder != want || holder != want {
+			t.Fatalf("got %v and %v, want %v", err, holder, want)
+		}
+		unlock()
+	}
+}
