@@ -27,6 +27,7 @@ type seededOptions struct {
 	trace             []string
 	twice             bool
 	outcomes, profile string
+	progress          time.Duration
 }
 
 func seededCommand() *cobra.Command {
@@ -54,6 +55,7 @@ func seededCommand() *cobra.Command {
 	f.StringSliceVar(&o.trace, "trace", nil, "print every step of these `nodes`, such as send12, receive12.0, relay3 or all")
 	f.BoolVar(&o.twice, "twice", false, "run each seed twice, and fail if the runs differ")
 	f.StringVar(&o.outcomes, "outcomes", "", "write each transfer's outcome to this `file`, as a line of JSON")
+	f.DurationVar(&o.progress, "progress", 0, "say how far each run is, each time that so much of its own time has passed")
 	f.StringVar(&o.profile, "profile", "", "write a CPU profile to this `file`")
 	return cmd
 }
@@ -128,6 +130,9 @@ func (o seededOptions) play(cmd *cobra.Command, scenario seeded.Scenario, trace 
 			seed, result := o.seed+uint64(i), &results[i]
 			*result = scenario.Run(seed, func(net *seeded.Network) error {
 				net.StopWith(cmd.Context())
+				if o.progress > 0 {
+					net.ShowProgress(cmd.ErrOrStderr(), o.progress)
+				}
 				return net.Follow(trace, o.trace...)
 			})
 			if o.twice && result.Broken == nil && scenario.Run(seed, nil).Hash != result.Hash {

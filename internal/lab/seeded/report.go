@@ -113,3 +113,31 @@ func ReportFailures(to io.Writer, results []Result) (failed int) {
 	fmt.Fprintf(to, "%d of %d runs broke a promise and %d missed a goal; %d steps, with the hash %016x\n\n", broken, len(results), missed, steps, hash)
 	return broken + missed
 }
+
+// ShowProgress writes how far the run is, each time that so much of its own time has passed,
+// and the worst of the transfers that have ended meanwhile.
+func (net *Network) ShowProgress(to io.Writer, every time.Duration) {
+	began := time.Now()
+	var show func()
+	show = func() {
+		var ended []Trip
+		running := 0
+		for _, t := range net.Transfers {
+			if t.Started && !t.Ended {
+				running++
+			} else if t.Ended && t.EndedAt > net.Elapsed()-every {
+				ended = append(ended, t.trip())
+			}
+		}
+		var text strings.Builder // so that runs side by side don't mix their lines
+		fmt.Fprintf(&text, "seed %d at %.0f s: %d transfers run and %d of %d have ended; relays have sent %.0f GB; %d million steps in %.0f s\n",
+			net.Work.Seed, net.Elapsed().Seconds(), running, len(net.Transfers)-net.unfinished, len(net.Transfers),
+			float64(net.meter.carried)/1e9, net.Steps/1e6, time.Since(began).Seconds())
+		if len(ended) > 0 {
+			reportWorst(&text, ended, 1)
+		}
+		fmt.Fprintln(to, text.String())
+		net.After(every, show)
+	}
+	net.After(every, show)
+}
