@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/lab/hugepages"
 	"baton/internal/lab/seeded"
 )
 
@@ -83,6 +84,7 @@ func (o seededOptions) run(cmd *cobra.Command, out *bufio.Writer, names []string
 		}
 		defer pprof.StopCPUProfile()
 	}
+	hugepages.Use()
 	debug.SetGCPercent(300) // a run makes much garbage, and keeps little
 	var lines []byte
 	failed := 0
