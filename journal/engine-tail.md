@@ -187,9 +187,22 @@ is read again before the end, at about 1.4 GB a second, and no row can be encode
 
 ## A busy machine is no failed holder
 
-On two cores beside other tests, one send in the suite still put 3% again, which is the budget for holders that have failed. I could not bring that about
-with three sends on two cores (87 runs, at most 1.5%) or a disk held to 80 MiB/s (45 runs), so the cause is a guess: a relay that waits 2 s for a core.
-A holder within 4 ms now has 10 s before it counts as failed. Relays that stop altogether are another matter. With 2 to 6 of 8 stopped for 3 s on
+On a busy machine one send in some hundreds still put 3% again. That is the size of the budget for holders that have failed, so I guessed at a relay that
+waits 2 s for a core, and gave a holder within 4 ms ten seconds. The guess was wrong: the next such send took 1.25 s in all.
+
+Busy loops never brought it about (32 runs, at most 1.112 times the package). Stopping every process at random for up to 0.6 s did, the sender included.
+I then logged the caller of every restarted put. Most came from no budget at all. A doubted holder keeps only the puts that are under way, and a put
+stopped counting as that when its Have came. The Have and the Ack travel on different connections, so after a pause the Have can be read first. The put
+was then taken from a holder that had the piece, and given to another.
+
+| 100 MB to 8 relays, with such stops | Runs | The worst three |
+|---|---|---|
+| Before | 40 | 1.137, 1.143, 1.173 |
+| A put lasts until both its Ack and its Have | 72 | 1.117, 1.117, 1.118 |
+
+That left 0.002 to the promised 1.12, so the budget for guesses went from 1% to 0.75%. The seeded host had missed the bug because it kept the order of a node's connections.
+
+Relays that stop altogether are another matter. With 2 to 6 of 8 stopped for 3 s on
 loopback, they were down, all that only they had was put again, and a send of 300 MB moved 1.10 to 1.47 times that.
 
 ## On real processes, before and after

@@ -28,12 +28,22 @@ func (p *peer) affords(bytes int) bool {
 	return bytes <= p.credit
 }
 
-// Putting returns the rows of a lot that have gone to a peer, at least in part, and have not shown in a Have.
+// Putting returns the rows of a lot that have gone to a peer, at least in part, and still lack their
+// Ack or their Have. The two may come on different connections, and so in either order.
 func (s *Scheduler) Putting(name frame.Lot, id identity.ID) (rows delivery.RowSet) {
-	if p := s.peers[id]; p != nil {
-		for _, c := range p.charges {
-			if c.Lot == name {
-				rows.Add(c.Row)
+	p := s.peers[id]
+	if p == nil {
+		return rows
+	}
+	for _, c := range p.charges {
+		if c.Lot == name {
+			rows.Add(c.Row)
+		}
+	}
+	if l := s.lots[name]; l != nil {
+		for row, c := range l.pieces {
+			if c.bound == p {
+				rows.Add(row)
 			}
 		}
 	}

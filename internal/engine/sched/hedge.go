@@ -132,10 +132,10 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 
 // MayRepeat charges bytes that are to be put again, if they fit the budget for guesses, or for
 // work that has failed. Unlike a want, a put can't be called off, so it counts in full and at once.
-// A small package may repeat a tenth of itself on guesses, up to one piece of a large one.
+// A small package may repeat a tenth of itself on guesses, up to most of a piece of a large one.
 func (s *Scheduler) MayRepeat(bytes int, failed bool) bool {
 	all := s.totals.Kept + s.totals.Left
-	allowed := max(s.allowance(tuning.RepeatShare), min(all/10, mostSpan), 2*tuning.FirstWindow)
+	allowed := max(s.allowance(tuning.RepeatShare), min(all/10, mostSpan*3/4), 2*tuning.FirstWindow)
 	if failed {
 		allowed += int64(sureWaste * float64(all+s.expected))
 	}

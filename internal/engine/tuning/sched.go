@@ -45,7 +45,7 @@ const (
 	WasteShare = 0.015
 	// RepeatShare bounds the bytes that a sender puts again while no holder has failed.
 	// With parity, padding and frames it then uploads under 1.12 times a large package.
-	RepeatShare = 0.01
+	RepeatShare = 0.0075
 	// Patience is how long an answer may take beyond its round trips and the link's
 	// backlog. It covers a packet that is lost twice. It also spaces pings.
 	Patience = 2 * time.Second
