@@ -12,8 +12,8 @@ import (
 )
 
 func needLinux(t *testing.T) {
-	if runtime.GOOS != "linux" || testing.Short() {
-		t.Skip("it runs real processes, and reads their costs from /proc")
+	if runtime.GOOS != "linux" {
+		t.Skip("it reads the costs of processes from /proc")
 	}
 }
 

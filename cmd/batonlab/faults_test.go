@@ -15,14 +15,6 @@ import (
 	ct "baton/internal/lab/clustertest"
 )
 
-func buildLab(t *testing.T) string {
-	lab := filepath.Join(t.TempDir(), "batonlab")
-	if out, err := exec.Command("go", "build", "-o", lab, ".").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return lab
-}
-
 // judged runs a command that ends with the checker's report, and wants no violation.
 func judged(t *testing.T, lab string, args ...string) (report checker.Report) {
 	var stderr strings.Builder
@@ -39,9 +31,9 @@ func judged(t *testing.T, lab string, args ...string) (report checker.Report) {
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	// A build whose clock can jump compiles the standard library again, which takes too long here.
-	baton := ct.Must(cluster.Build(t.Context(), t.TempDir()))(t)
+	baton := ct.Binary(t)
 	dir := ct.Must(os.MkdirTemp("", "baton-faults-"))(t)
-	report := judged(t, buildLab(t), "faults", "--baton", baton, "--dir", dir, "--seed", "1", "--runs", "2", "--deliveries", "8", "--for", "10s")
+	report := judged(t, ct.Lab(t), "faults", "--baton", baton, "--dir", dir, "--seed", "1", "--runs", "2", "--deliveries", "8", "--for", "10s")
 	ct.Check(t, os.RemoveAll(dir)) // a failure leaves the history and the logs
 	if report.Counts[checker.LiveFaults] == 0 || report.Counts[checker.Striped] == 0 || report.Counts[checker.Raced] == 0 || report.Counts[checker.Restricted] == 0 {
 		t.Errorf("the runs tried too little: %v", report.Counts)
@@ -49,16 +41,16 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestPromisesHoldWhileRecordNodesAreReplaced(t *testing.T) {
-	baton := ct.Must(cluster.Build(t.Context(), t.TempDir()))(t)
+	baton := ct.Binary(t)
 	dir := ct.Must(os.MkdirTemp("", "baton-faults-"))(t)
-	report := judged(t, buildLab(t), "faults", "--replace", "--baton", baton, "--dir", dir, "--seed", "1", "--deliveries", "6", "--for", "10s")
+	report := judged(t, ct.Lab(t), "faults", "--replace", "--baton", baton, "--dir", dir, "--seed", "1", "--deliveries", "6", "--for", "10s")
 	ct.Check(t, os.RemoveAll(dir))
 	ct.Check(t, ct.Want("the number of changes", report.Counts[checker.Changes], 5))
 }
 
 func TestLoadsShareNothingButBaton(t *testing.T) {
 	names := []string{"ana", "bo", "cy"}
-	c, lab, dir := ct.Start(t, cluster.Options{Relays: 4, Users: names}), buildLab(t), t.TempDir()
+	c, lab, dir := ct.Start(t, cluster.Options{Relays: 4, Users: names}), ct.Lab(t), t.TempDir()
 	var ids []string
 	for _, name := range names {
 		ids = append(ids, c.User(name).ID)

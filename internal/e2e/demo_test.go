@@ -13,6 +13,7 @@ import (
 )
 
 func TestDemoPassesAnywhereAndLeavesNothing(t *testing.T) {
+	ct.Quick(t)
 	t.Parallel()
 	user, checkClean := demoUser(t)
 	proxy := httptest.NewServer(new(connectProxy)) // it refuses everyone

@@ -196,6 +196,7 @@ func (p *parcel) killedAt(meddle *atomic.Pointer[meddler], request int32, takesE
 }
 
 func TestReceiveOutlastsDamageToAllButOneCopy(t *testing.T) {
+	ct.Quick(t)
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{})
 	p := sendParcel(t, c, 10, 50_000_000)
@@ -206,6 +207,7 @@ func TestReceiveOutlastsDamageToAllButOneCopy(t *testing.T) {
 }
 
 func TestReceiveFailsWhenEveryCopyIsDamaged(t *testing.T) {
+	ct.Quick(t)
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{})
 	p := sendParcel(t, c, 10, 50_000_000)

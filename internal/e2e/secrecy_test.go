@@ -22,6 +22,7 @@ import (
 )
 
 func TestNodesNeverSeeSecrets(t *testing.T) {
+	ct.Quick(t)
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 4})
 	alice, bob := c.User("alice"), c.User("bob")

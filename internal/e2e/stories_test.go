@@ -37,6 +37,7 @@ const storyPatience = 2 * time.Minute
 //	crash NODE...                kill nodes
 //	stored <|> SIZE              wait until the relays' disks hold less or more
 func TestStories(t *testing.T) {
+	ct.Quick(t)
 	t.Parallel()
 	testscript.Run(t, testscript.Params{Dir: "testdata/stories", Setup: setUpStory, Cmds: storyCommands()})
 }

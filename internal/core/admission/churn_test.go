@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
+	"baton/internal/lab/long"
 )
 
 // A watch is a record node's measure of some equal relays.
@@ -53,6 +54,7 @@ func within(t *testing.T, when string, got, least, most float64) {
 }
 
 func TestAdmissionFallsAtOnceAndRisesSlowly(t *testing.T) {
+	long.Only(t)
 	w := newWatch(500)
 	w.pass(step, 0)
 	within(t, "at the start", w.pass(0, 0), 0.25, 1)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"baton/internal/core/epoch"
+	"baton/internal/lab/long"
 )
 
 var large = flag.Bool("large", false, "also explore the changes that take minutes")
@@ -56,6 +57,9 @@ func TestNoChangeOfEpochBreaksAPromise(t *testing.T) {
 	}
 	for name, c := range changes {
 		t.Run(name, func(t *testing.T) {
+			if name != "all replaced" {
+				long.Only(t)
+			}
 			found := explore(c, productRules(), never)
 			t.Logf("%+v", found)
 			if found.promisedLater == 0 || found.releasedLater == 0 {
@@ -103,6 +107,7 @@ func TestModelCatchesPlantedMistakes(t *testing.T) {
 // A node that loses its disk during a change counts among the f. Beside a liar it can hide
 // a vote to release, and a write too if the next epoch makes do with the least.
 func TestModelFindsTheLimit(t *testing.T) {
+	long.Only(t)
 	if explore(replaceAll.with(oldDisk), productRules(), func(f findings) bool { return f.forgotten > 0 }).forgotten == 0 {
 		t.Error("no write is lost in haste")
 	}

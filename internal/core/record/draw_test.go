@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
+	"baton/internal/lab/long"
 )
 
 const drawnFor = "ana"
@@ -69,6 +70,7 @@ func (r *racer) step(t *testing.T, d *drawers, random *rand.Rand, liarsAnswer bo
 // Three relays of one volunteer bid at once. Bids are lost and late, f nodes vote
 // for anything, and the first relay hides or forgets what it has learned.
 func TestRacingRelaysGetOneRankKey(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for seed := range uint64(30) {
 		random, d := rand.New(rand.NewPCG(seed, 0)), newDrawers(5+2*int(seed%2))

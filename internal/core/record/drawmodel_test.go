@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
+	"baton/internal/lab/long"
 )
 
 // A drawModel is the four honest nodes of five. The fifth signs everything, so three of their votes make a quorum.
@@ -40,6 +41,7 @@ func everyVote(keys []roster.RankKey, rounds uint32) (votes []record.RankVote, q
 
 // Relays may send any bid to any node at any time, with any quorum that has formed.
 func TestNoOrderOfBidsFixesTwoRankKeys(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const rounds = 2
 	keys := []roster.RankKey{{1}, {2}}

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 )
 
@@ -54,6 +55,7 @@ func (r *linkRace) step(random *rand.Rand, now time.Duration) {
 }
 
 func TestALinkNeverGetsTwoOwners(t *testing.T) {
+	long.Only(t)
 	s := newScene(5, statement.Offer{})
 	r := &linkRace{scene: s, link: s.User("link", 0), locks: map[int]*record.Set{}}
 	naming := s.NameAs(r.link, statement.Recipients{Link: "North"})

@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/lab/long"
 )
 
 // The model runs every order of events in a race between a release that is due
@@ -209,7 +210,7 @@ func explore(r race, liars int, lapses bool) (o outcome) {
 
 func TestNoPromiseIsReleased(t *testing.T) {
 	t.Parallel()
-	for _, nodes := range []int{5, 7} {
+	for _, nodes := range long.Or([]int{5, 7}, []int{5}) {
 		for name, r := range races(nodes) {
 			for _, lapses := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%d nodes/%s/lapses=%v", nodes, name, lapses), func(t *testing.T) {

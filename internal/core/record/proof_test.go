@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 )
 
@@ -73,7 +74,7 @@ func TestEveryChangedByteSpoilsAProof(t *testing.T) {
 	s := newScene(5, statement.Offer{})
 	_, r := s.answer(t)
 	proof := r.Proof()
-	for at := range proof {
+	for at := 0; at < len(proof); at += long.Or(1, 37) {
 		changed := slices.Clone(proof)
 		changed[at] ^= 1 << (at % 8)
 		for _, bad := range [][]byte{changed, proof[:at]} {

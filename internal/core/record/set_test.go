@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 )
 
@@ -172,7 +173,7 @@ func mergeInAnyOrder(t *testing.T, format statement.Format, timed int64) {
 
 func TestABriefAddsUpToTheSameRecord(t *testing.T) {
 	s, rng := newScene(5, statement.Offer{}), rand.New(rand.NewPCG(3, 4))
-	for range 20 {
+	for range long.Or(20, 1) {
 		set := s.after()
 		for range 30 {
 			seq, time := 1+rng.IntN(50), rng.Int64N(50)

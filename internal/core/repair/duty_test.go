@@ -8,9 +8,11 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
+	"baton/internal/lab/long"
 )
 
 func TestEachGapIsOrderedOnce(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(5) {
 		for _, copyTime := range []time.Duration{20 * time.Second, 4 * time.Minute} { // the second outlasts a turn
 			w := newWorld(t, 8, stripes(2), seed).handOff()

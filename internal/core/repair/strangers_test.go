@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 )
 
 func (w *world) allLots() delivery.LotSet {
@@ -104,6 +105,7 @@ func TestAnnouncingAndWithdrawingInTurnStopsCounting(t *testing.T) {
 }
 
 func TestOrdersThatAreNeverFinishedUseUpNothing(t *testing.T) {
+	long.Only(t)
 	w := newWorld(t, 8, stripes(30), 3).handOff()
 	liars := w.joinLiars(2)
 	for _, r := range liars {
@@ -121,6 +123,7 @@ func TestOrdersThatAreNeverFinishedUseUpNothing(t *testing.T) {
 }
 
 func TestFallingSilentTogetherDelaysRepairOnce(t *testing.T) {
+	long.Only(t)
 	w := newWorld(t, 6, stripes(1), 4).handOff()
 	liars := w.joinLiars(12)
 	for i, r := range liars {

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"baton/internal/core/roster"
+	"baton/internal/lab/long"
 )
 
 func TestALoneLeaverGoesAheadOfAWave(t *testing.T) {
+	long.Only(t)
 	w := newWorld(t, 60, stripes(8), 1).handOff()
 	for _, r := range w.relays {
 		r.swamped = true

@@ -7,11 +7,12 @@ import (
 
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
+	"baton/internal/lab/long"
 )
 
 func TestRemergeAgreesWithMerge(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
-	for round := range 200 {
+	for round := range long.Or(200, 20) {
 		opinions := make([]roster.Opinion, 3+round%3)
 		for i := range opinions {
 			opinions[i] = roster.Opinion{View: roster.View{}, Settled: random.IntN(4) > 0}

@@ -3,12 +3,10 @@ package lie
 
 import (
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -27,24 +25,6 @@ const (
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }
-
-var building struct {
-	sync.Once
-	out []byte
-	err error
-}
-
-// batonlab returns the program, built once beside baton.
-func batonlab(t *testing.T) string {
-	path := filepath.Join(filepath.Dir(ct.Binary(t)), "batonlab")
-	building.Do(func() {
-		building.out, building.err = exec.Command("go", "build", "-o", path, "baton/cmd/batonlab").CombinedOutput()
-	})
-	if building.err != nil {
-		t.Fatalf("build batonlab: %v\n%s", building.err, building.out)
-	}
-	return path
-}
 
 // A scene is a cluster in which some nodes lie.
 type scene struct {
@@ -65,7 +45,7 @@ func (s *scene) corrupt(lie string, nodes ...*cluster.Node) {
 		return
 	}
 	for _, node := range nodes {
-		node.Command = liar.Command(batonlab(s.t), node.Dir, lie)
+		node.Command = liar.Command(ct.Lab(s.t), node.Dir, lie)
 		ct.Check(s.t, node.Restart(s.t.Context()))
 		s.liars = append(s.liars, node)
 	}
@@ -74,7 +54,7 @@ func (s *scene) corrupt(lie string, nodes ...*cluster.Node) {
 // cheat runs batonlab with a user's home.
 func (s *scene) cheat(user string, args ...string) cluster.Result {
 	cheater := *s.User(user)
-	cheater.Binary = batonlab(s.t)
+	cheater.Binary = ct.Lab(s.t)
 	return cheater.JSON(s.t.Context(), append([]string{"lie"}, args...)...)
 }
 

@@ -54,6 +54,7 @@ func TestHostileFileLists(t *testing.T) {
 }
 
 func TestAnotherKeyForOneRecipient(t *testing.T) {
+	ct.Quick(t)
 	p := newScene(t, cluster.Options{Relays: 3, Records: 4}).swindle("key")
 	p.receive("with the true key", "bob")
 	p.refuses("carol", t.TempDir())
@@ -90,6 +91,7 @@ func TestParityOfAnotherPackage(t *testing.T) {
 
 // One record node sides with the forger.
 func TestARecipientSignsForAnother(t *testing.T) {
+	ct.Quick(t)
 	s := newScene(t, cluster.Options{Relays: 3, Records: 5})
 	p := s.send("before the lie")
 	p.receive("by the forger", "carol")

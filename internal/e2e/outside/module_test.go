@@ -10,6 +10,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/long"
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }
@@ -30,6 +31,7 @@ func run(t *testing.T, dir string, env []string, program string, args ...string)
 }
 
 func TestAnotherModuleRunsTheExamples(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	root, module, desk := checkout(t), t.TempDir(), t.TempDir()
 	for _, file := range []string{"go.mod", "go.sum", "example_test.go", "internal/e2e/outside/testdata/pipeline_test.go"} {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -143,13 +141,9 @@ func TestTheOnlyHolderLeftIsOutboundOnlyAndItsMiddleRelaysDie(t *testing.T) {
 
 func TestMiddleRelaysThatLie(t *testing.T) {
 	s := newScene(t, 3, 1)
-	batonlab := filepath.Join(t.TempDir(), "batonlab")
-	if out, err := exec.Command("go", "build", "-o", batonlab, "baton/cmd/batonlab").CombinedOutput(); err != nil {
-		t.Fatalf("build batonlab: %v\n%s", err, out)
-	}
 	corrupt := func(lie string, nodes ...*cluster.Node) {
 		for _, node := range nodes {
-			node.Command = liar.Command(batonlab, node.Dir, lie)
+			node.Command = liar.Command(ct.Lab(t), node.Dir, lie)
 			ct.Check(t, node.Restart(t.Context()))
 		}
 	}

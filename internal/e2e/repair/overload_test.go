@@ -54,6 +54,7 @@ func allFree(t *testing.T, c *cluster.Cluster) error {
 }
 
 func TestOverloadRefusesOffersAndKeepsPromises(t *testing.T) {
+	ct.Quick(t)
 	t.Parallel()
 	const (
 		relays, capacity = 8, 60_000_000

@@ -41,6 +41,7 @@ func awaitEmptyRelays(t *testing.T, c *cluster.Cluster) {
 }
 
 func TestInterruptedSendResumes(t *testing.T) {
+	ct.Quick(t)
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 4})
 	source, want := ct.Package(t, 5, 60_000_000, 6)

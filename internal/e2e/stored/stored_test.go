@@ -32,6 +32,7 @@ type index struct {
 func TestMain(m *testing.M) { ct.Main(m) }
 
 func TestReleasedDataOpens(t *testing.T) {
+	ct.Quick(t)
 	if *add != "" {
 		store(t, filepath.Join("testdata", *add+".zip"))
 	}

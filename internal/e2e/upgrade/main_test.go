@@ -20,9 +20,7 @@ func TestMain(m *testing.M) { ct.Main(m) }
 // buildRelease builds baton as it was at commit.
 func buildRelease(t *testing.T, commit string) string {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("it builds and starts real processes, and -short is set")
-	}
+	ct.Binary(t) // it skips a long test in the quick run
 	run := func(dir string, line ...string) string {
 		t.Helper()
 		cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)

@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/engine/machine"
 	"baton/internal/lab/babble"
+	"baton/internal/lab/long"
 )
 
 // A babbling relay answers as any other, and says more.
@@ -24,6 +25,7 @@ func (b *babbling) Step(now time.Time, event machine.Event, out *machine.Effects
 
 // Each lot has three holders, so one is always sound.
 func TestTwoRelaysThatSayAnythingSpoilNoDownload(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))

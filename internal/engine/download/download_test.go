@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/download"
 	"baton/internal/engine/tuning"
+	"baton/internal/lab/long"
 	"baton/internal/lab/seeded/world"
 )
 
@@ -252,6 +253,7 @@ func TestAFullOwnLinkCausesNoWaste(t *testing.T) {
 
 // A link that takes seconds for a piece keeps what it gets, and shows progress all the while.
 func TestSlowLinksKeepWhatTheyGet(t *testing.T) {
+	long.Only(t)
 	links := map[string]world.Link{
 		"1 Mbit/s":       {Up: mbit, Down: mbit, Queue: 250 * time.Millisecond},
 		"2 Mbit/s":       {Up: 2 * mbit, Down: 2 * mbit, Queue: 250 * time.Millisecond},
@@ -284,12 +286,14 @@ func TestOneNearHolderDoesNotHoldBackTheFarOnes(t *testing.T) {
 }
 
 func TestStripesFollowEachOtherWithNoGap(t *testing.T) {
+	long.Only(t)
 	r := newRig(t, shape(4<<20, 16, 2, 100, 4), 60, 100*time.Millisecond)
 	r.setLink(1000*mbit, 0)
 	r.fetch(time.Hour).butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(1000*mbit)/1.05), 0)
 }
 
 func TestAFewFilesOfAHugePackageNeedLittleMemory(t *testing.T) {
+	long.Only(t)
 	r := newRig(t, planned(t, 6e12), 2000, near)
 	r.setLink(1000*mbit, 0)
 	var only []int

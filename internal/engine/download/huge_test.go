@@ -9,6 +9,7 @@ import (
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
+	"baton/internal/lab/long"
 )
 
 // A stopwatch times a machine's steps.
@@ -32,6 +33,7 @@ func heapBytes() int64 {
 
 // It fetches the first of 350 stripes, and goes on into the second. With -v it shows how long steps take.
 func TestAHugePackageTakesLittleMemory(t *testing.T) {
+	long.Only(t)
 	r := newRig(t, planned(t, 6e12), 2000, near)
 	r.setLink(4000*mbit, 0)
 	r.wanted = download.Between(r.g.ListingPieces(), r.g.Pieces())

@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/download"
 	"baton/internal/engine/tuning"
+	"baton/internal/lab/long"
 	"baton/internal/lab/seeded/world"
 )
 
@@ -60,6 +61,7 @@ func TestTheListingIsRebuiltFromItsRow(t *testing.T) {
 }
 
 func TestARebuiltPieceCostsOnePiece(t *testing.T) {
+	long.Only(t)
 	r := newRig(t, planned(t, 2e9), 100, near)
 	r.setLink(1000*mbit, 0)
 	for column := range r.g.Parity {

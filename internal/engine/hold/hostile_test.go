@@ -14,13 +14,14 @@ import (
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
 	"baton/internal/lab/babble"
+	"baton/internal/lab/long"
 )
 
 var seeds = flag.Int("seeds", 25, "how many runs of arbitrary frames to make")
 
 // A sender, a recipient, a stranger and a fellow holder say anything, while lots are filled, served and mended.
 func TestArbitraryFramesLeaveARelayServingAndItsMemoryFree(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for seed := range uint64(long.Or(*seeds, 3)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
 			p := r.parcel(2, 2, 3, 64<<10<<random.IntN(3))

@@ -13,6 +13,7 @@ import (
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
+	"baton/internal/lab/long"
 	"baton/internal/lab/seeded/world"
 )
 
@@ -235,7 +236,7 @@ func randomFrame(rng *rand.Rand, p *parcel, holders []*relay) frame.Frame {
 }
 
 func TestNoOrderOfFramesAndNewsBreaksARelayOrLeavesAnythingLent(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range long.Or[uint64](60, 5) {
 		r, rng := newRig(t), rand.New(rand.NewPCG(seed, 0))
 		p := r.parcel(3, 1, 3, 96<<10)
 		holders := []*relay{r.relay(mbit(20), p.lots(1, 3)...), r.relay(mbit(20), p.lots(2, 4)...), r.relay(mbit(20))}

@@ -10,6 +10,7 @@ import (
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/sched"
+	"baton/internal/lab/long"
 	"baton/internal/lab/seeded/world"
 )
 
@@ -52,6 +53,7 @@ func (r *rig) busiest() (most *server) {
 }
 
 func TestLinksAreFilledWithLittleWaste(t *testing.T) {
+	long.Only(t)
 	deep := func(l *world.Link) { l.Queue, l.Cubic = time.Second, true }
 	for name, c := range map[string]struct {
 		trial
@@ -122,6 +124,7 @@ func TestTunnelsThatCarryNothingShowNoProgressAndAreDialledSeldom(t *testing.T) 
 }
 
 func TestSaturatedRelaysAreNotTakenForDown(t *testing.T) {
+	long.Only(t)
 	thin := func(_ *world.World, i int) world.Link { return world.Link{Region: i % 3, Up: 10e6, Down: 10e6} }
 	bothWays(t, trial{bytes: 20e6, link: link(100), relays: 12, relayOf: thin}, func(t *testing.T, r *rig) {
 		users := []*user{r.user}
@@ -179,6 +182,7 @@ func TestConnectionsStayWithinTheirBound(t *testing.T) {
 }
 
 func TestAVeryFastLinkIsFilledWithFewFlows(t *testing.T) {
+	long.Only(t)
 	region := func(*world.World, int) world.Link { return world.Link{Region: 1, Up: 1e9, Down: 1e9} }
 	bothWays(t, trial{bytes: 20e9, link: link(10_000), relays: 32, relayOf: region}, func(t *testing.T, r *rig) {
 		if over, _ := r.run(); r.node.PeakConns > 600 || over > r.ideal()/8 {
@@ -282,7 +286,7 @@ func TestInvariantsHoldAndRunsReplayWhateverHappens(t *testing.T) {
 		}
 		return r.world.Hash()
 	}
-	for seed := range uint64(30) {
+	for seed := range long.Or[uint64](30, 3) {
 		if first := play(seed); first != play(seed) {
 			t.Errorf("seed %d does not replay", seed)
 		}

@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"testing"
 
+	"baton/internal/lab/long"
 	"baton/internal/lab/treetest"
 )
 
@@ -65,6 +66,7 @@ func atEveryStep(t *testing.T, stop func(t *testing.T, p *parcel, out string, ov
 }
 
 func TestADiskThatFailsAtEveryStep(t *testing.T) {
+	long.Only(t)
 	atEveryStep(t, func(t *testing.T, p *parcel, out string, overwrite bool, step int) (failed string) {
 		t.Helper()
 		var calls atomic.Int64
@@ -88,6 +90,7 @@ func TestADiskThatFailsAtEveryStep(t *testing.T) {
 const childArgs = "DEST_TEST_CHILD"
 
 func TestAKillAtEveryStep(t *testing.T) {
+	long.Only(t)
 	if args := strings.Split(os.Getenv(childArgs), "\n"); len(args) == 4 {
 		receiveUntilKilled(t, args)
 		return
@@ -124,6 +127,7 @@ func receiveUntilKilled(t *testing.T, args []string) {
 
 // The second run moves what the first has left, and is stopped at each step of that.
 func TestARerunThatFailsAtEveryStepLosesNothing(t *testing.T) {
+	long.Only(t)
 	p := pack(t, sample)
 	for _, first := range []string{"syncFile a", "syncFolder ."} {
 		for step, stopped := int64(1), true; stopped; step++ {

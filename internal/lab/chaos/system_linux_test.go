@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"baton/internal/lab/long"
 )
 
 func must(t *testing.T, errs ...error) {
@@ -52,6 +54,7 @@ func TestAPowerCutDropsOnlyWhatWasNotSynced(t *testing.T) {
 }
 
 func TestLinksTellThePartiesApart(t *testing.T) {
+	long.Only(t)
 	if !InIsolation(t) {
 		return
 	}

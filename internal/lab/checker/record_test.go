@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	"baton/internal/lab/long"
 )
 
 // randomTimeline returns reads of a true record, of which some are given a wrong time.
@@ -36,6 +38,7 @@ func randomTimeline(random *rand.Rand, reads, width, wrong int) (t timeline) {
 }
 
 func TestTheEssenceOfATimelineHasItsVerdict(t *testing.T) {
+	long.Only(t)
 	verdicts := map[bool]int{}
 	for seed := range uint64(3000) {
 		whole := randomTimeline(rand.New(rand.NewPCG(seed, 0)), 25, 12, int(seed%3))

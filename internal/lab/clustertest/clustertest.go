@@ -8,6 +8,8 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
+	"path"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -19,6 +21,7 @@ import (
 
 	_ "baton/internal/cli" // so that a change to baton outdates cached test results
 	"baton/internal/lab/cluster"
+	"baton/internal/lab/long"
 	"baton/internal/lab/sample"
 )
 
@@ -41,9 +44,22 @@ var (
 		if binary := os.Getenv("BATON_TEST_BINARY"); binary != "" {
 			return filepath.Abs(binary)
 		}
-		return cluster.Build(context.Background(), buildDir)
+		return link("baton")
 	})
+	buildLab = sync.OnceValues(func() (string, error) { return link("batonlab") })
+
+	quick sync.Map // the names of the tests that called [Quick]
 )
+
+// link puts one of the module's programs in buildDir. Unlike `go build`, `go run`
+// keeps what it links in the build cache, so only the first package waits for that.
+func link(program string) (string, error) {
+	file := filepath.Join(buildDir, program)
+	if out, err := exec.CommandContext(context.Background(), "go", "run", "-exec", "cp", "baton/cmd/"+program, file).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build %s: %w\n%s", program, err, out)
+	}
+	return file, nil
+}
 
 // Main is the body of TestMain in a package that uses this one.
 func Main(m *testing.M) {
@@ -60,22 +76,43 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Binary returns the baton program: $BATON_TEST_BINARY, or else a fresh build.
-func Binary(t testing.TB) string {
+// Quick puts a test and its subtests in the quick run. Any other test that starts
+// real processes is only in the [long] one.
+func Quick(t testing.TB) { quick.Store(t.Name(), true) }
+
+func skipUnlessDue(t testing.TB) {
 	t.Helper()
 	if buildDir == "" {
 		t.Fatal("TestMain must call clustertest.Main")
 	}
+	_, isQuick := t.(*testing.B)
+	for name := t.Name(); name != "." && !isQuick; name = path.Dir(name) {
+		_, isQuick = quick.Load(name)
+	}
+	if !isQuick {
+		long.Only(t)
+	}
+}
+
+// Binary returns the baton program: $BATON_TEST_BINARY, or else a fresh build.
+func Binary(t testing.TB) string {
+	t.Helper()
+	skipUnlessDue(t)
 	return Must(build())(t)
+}
+
+// Lab returns a fresh build of batonlab.
+func Lab(t testing.TB) string {
+	t.Helper()
+	skipUnlessDue(t)
+	return Must(buildLab())(t)
 }
 
 // Reserve waits until the machine has room for that many nodes, and holds it
 // until the test ends. A test calls it at most once, itself or through [Start].
 func Reserve(t testing.TB, nodes int) {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("it starts real processes, and -short is set")
-	}
+	skipUnlessDue(t)
 	weight := min(int64(nodes), budget)
 	Check(t, room.Acquire(t.Context(), weight))
 	t.Cleanup(func() { room.Release(weight) })
@@ -83,8 +120,8 @@ func Reserve(t testing.TB, nodes int) {
 
 // Start returns a cluster that lasts until the test ends. It fills in Dir, and
 // Binary if that is empty. The test fails if a node panics, and a failed test
-// shows the ends of the nodes' logs. With $BATON_TEST_KEEP set, it also keeps the
-// cluster's files.
+// shows the nodes' last warnings. With $BATON_TEST_KEEP set, it also keeps the
+// cluster's files, and so the whole logs.
 func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Helper()
 	options.Binary = cmp.Or(options.Binary, Binary(t))
@@ -107,23 +144,6 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 		reportLogs(t, c)
 	})
 	return c
-}
-
-func reportLogs(t testing.TB, c *cluster.Cluster) {
-	t.Helper()
-	for _, node := range c.Nodes() {
-		log := "\n" + node.LogTail(16<<20)
-		for _, sign := range []string{"\npanic: ", "\nfatal error: ", "http: panic serving", "WARNING: DATA RACE"} {
-			if at := strings.Index(log, sign); at >= 0 {
-				t.Errorf("%s broke:%.4000s", node.Name, log[at:])
-			}
-		}
-	}
-	if t.Failed() {
-		for _, node := range c.Nodes() {
-			t.Logf("the log of %s ends:\n%s", node.Name, node.LogTail(600))
-		}
-	}
 }
 
 // Check ends the test if err is not nil.

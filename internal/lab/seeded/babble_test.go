@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/engine/machine"
 	"baton/internal/lab/babble"
+	"baton/internal/lab/long"
 	"baton/internal/lab/workload"
 )
 
@@ -29,7 +30,7 @@ func (b *babbling) Step(now time.Time, event machine.Event, out *machine.Effects
 
 func TestTwoRelaysThatSayAnythingSpoilNoDelivery(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*babbleSeeds) {
+	for seed := range uint64(long.Or(*babbleSeeds, 2)) {
 		said := 0
 		s := Scenario{
 			work: func(seed uint64) workload.Workload {

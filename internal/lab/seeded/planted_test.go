@@ -12,6 +12,7 @@ import (
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/upload"
+	"baton/internal/lab/long"
 	"baton/internal/lab/seeded/world"
 )
 
@@ -173,6 +174,7 @@ var bugs = map[string]bug{
 var expected = map[machine.Buffer]digest.Hash{}
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	long.Only(t)
 	for name, b := range bugs {
 		t.Run(name, func(t *testing.T) {
 			scenario := randomFaults

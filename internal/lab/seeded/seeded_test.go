@@ -3,6 +3,8 @@ package seeded
 import (
 	"slices"
 	"testing"
+
+	"baton/internal/lab/long"
 )
 
 // quickSeeds is the share of the random runs that every test run makes.
@@ -10,7 +12,7 @@ const quickSeeds = 100
 
 func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(quickSeeds) {
+	for seed := range long.Or[uint64](quickSeeds, 8) {
 		result := randomFaults.Run(seed, nil)
 		if result.Broken != nil {
 			t.Errorf("batonlab seeded random --seed %d: %v", seed, result.Broken)
@@ -23,7 +25,7 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 
 func TestRandomFaultsAmongOutboundOnlyRelaysBreakNoPromise(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(quickSeeds / 4) {
+	for seed := range long.Or[uint64](quickSeeds/4, 2) {
 		if result := randomHomes.Run(seed, nil); result.Broken != nil {
 			t.Errorf("batonlab seeded random-homes --seed %d: %v", seed, result.Broken)
 		}
@@ -31,6 +33,7 @@ func TestRandomFaultsAmongOutboundOnlyRelaysBreakNoPromise(t *testing.T) {
 }
 
 func TestScenariosMeetTheirGoals(t *testing.T) {
+	long.Only(t)
 	for _, s := range slices.Concat(faultScenarios, sendScenarios, parityScenarios) {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
@@ -45,6 +48,7 @@ func TestScenariosMeetTheirGoals(t *testing.T) {
 
 // In these seeds all the holders of some lots that answer the roll call are outbound-only.
 func TestASendGivesEveryLotAReachableHolder(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, seed := range []uint64{50837, 50881, 51868} {
 		if result := randomHomes.Run(seed, nil); result.Broken != nil {

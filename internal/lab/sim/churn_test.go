@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"baton/internal/lab/long"
 )
 
 // restless is a new network of 150 relays with slow links, which is offered far more than it can keep.
@@ -15,6 +17,7 @@ func restless(churn float64) Scenario {
 }
 
 func TestANewNetworkPromisesWhatItsChurnAllows(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	r := run(t, restless(0.2))
 	last := r.Samples[len(r.Samples)-1]
@@ -24,6 +27,7 @@ func TestANewNetworkPromisesWhatItsChurnAllows(t *testing.T) {
 }
 
 func TestFullRelaysDropWhatReturningOnesMakeSurplus(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	s := restless(0.05)
 	s.Classes, s.Empty, s.Shape, s.Returns = []RelayClass{{1, 100 * mbit, 25 * gb}}, false, 0.5, 0.7
@@ -33,6 +37,7 @@ func TestFullRelaysDropWhatReturningOnesMakeSurplus(t *testing.T) {
 }
 
 func TestLimitedRelaysLoseNothingAndKeepTheirLimits(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	s := restless(0.05)
 	s.Empty, s.Limited, s.Duration = false, 0.33, 26*time.Hour

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/core/roster"
+	"baton/internal/lab/long"
 )
 
 // smallCollusion has twice the share of colluders that the design allows for, and
@@ -20,6 +21,7 @@ func smallCollusion(seed uint64, tactics ...Tactic) Scenario {
 }
 
 func TestColludersDestroyNothing(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	everyKeeper := smallCollusion(4)
 	everyKeeper.Keepers = roster.KeeperCount
@@ -37,6 +39,7 @@ func TestColludersDestroyNothing(t *testing.T) {
 
 // The scenario must be able to fail.
 func TestEnoughColludersDestroyADelivery(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	s := smallCollusion(1)
 	s.Colluders = s.Relays / 3
@@ -47,6 +50,7 @@ func TestEnoughColludersDestroyADelivery(t *testing.T) {
 }
 
 func TestBlockersKeepNobodyOut(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	s := Blockade(400, 60)
 	s.Tick, s.Coarse = 5*time.Minute, 32
@@ -60,6 +64,7 @@ func TestBlockersKeepNobodyOut(t *testing.T) {
 }
 
 func TestLotsWithALiveHolderOutlastAnAbsence(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, share := range []float64{0.3, 0.5} {
 		s := Absence(400, share)
@@ -72,6 +77,7 @@ func TestLotsWithALiveHolderOutlastAnAbsence(t *testing.T) {
 
 // A small package has a small pool, in which a few relays that boast weigh most.
 func TestBoastersOwnNoSmallDelivery(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for seed := range uint64(10) {
 		s := Collusion(2000, 2*gb)

@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
+	"baton/internal/lab/long"
 )
 
 // small is a busy network that runs in about a second.
@@ -31,6 +32,7 @@ func run(t *testing.T, s Scenario) *Report {
 }
 
 func TestSmallNetworkLosesNothingAndRepeats(t *testing.T) {
+	long.Only(t)
 	r := run(t, small())
 	if r.Lost > 0 || len(r.Handoffs) < 4 || r.RecipientStretch.Count < 40 || len(r.Outages) != 2 || r.Outages[0].Recovery == 0 {
 		t.Errorf("report:\n%s", r)
@@ -46,6 +48,7 @@ func TestSmallNetworkLosesNothingAndRepeats(t *testing.T) {
 }
 
 func TestRepairReplacesWhatChurnTakes(t *testing.T) {
+	long.Only(t)
 	s := small()
 	s.Duration, s.Hold, s.Outages, s.Deliveries, s.Churn = 20*time.Hour, 1000*day, nil, 3, 0.1
 	r := run(t, s)

@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 )
 
 func serving[Request, Reply any](call wire.Call[Request, Reply], reply Reply, err error) http.HandlerFunc {
@@ -129,6 +130,7 @@ func TestAFellowThatKnowsNothingDoesNotEndTheSearch(t *testing.T) {
 }
 
 func TestHoldersFindRestartedAndDeadKeepersWithAFrozenRoster(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := newTestNet(t, 20)
 	a := n.admit()
@@ -215,6 +217,7 @@ func TestKeepersRefuseStrangers(t *testing.T) {
 // A relay that starts with 2,500 deliveries batches them, has few requests in
 // flight, and sends a new delivery ahead of those that still wait.
 func TestABacklogIsBatchedAndYieldsToNews(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const backlog = 2500
 	n := newTestNet(t, 9)

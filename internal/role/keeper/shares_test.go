@@ -6,9 +6,11 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 )
 
 func TestOneSendersDeliveriesLeaveAKeeperRoomForOthers(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := newScaledNet(t, 4, 1) // no duty expires meanwhile
 	k := n.ranked(n.admit())[0]

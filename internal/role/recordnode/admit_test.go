@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 )
 
@@ -27,6 +28,7 @@ func room(d *recordtest.Delivery) int {
 }
 
 func TestSimultaneousOffersFillTheNetwork(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{relayBytes: smallRelay}), t.Context()
 	offers := make([]*recordtest.Delivery, 24)
@@ -71,6 +73,7 @@ func TestSimultaneousOffersFillTheNetwork(t *testing.T) {
 }
 
 func TestAnUnconfirmedOfferLapses(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{relayBytes: smallRelay, timers: func(timers *network.Timers) { timers.OfferHold = time.Millisecond }})
 	first, next := n.offer(n.alice, 6*smallPackage, keep), n.offer(n.alice, 6*smallPackage, keep)

@@ -9,9 +9,11 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 )
 
 func TestLargeRequestsThatNeverArriveKeepNoOthersOut(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{})
 	d := n.handOff(keep, n.bob)

@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 )
 
@@ -61,6 +62,7 @@ func TestAnEndedDeliveryLeavesLittle(t *testing.T) {
 }
 
 func TestAnInviteHasOnlySoMuchOnRecord(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: quickGossip})
 	live := n.handOff(keep, n.bob)
@@ -90,6 +92,7 @@ func TestAnInviteHasOnlySoMuchOnRecord(t *testing.T) {
 }
 
 func TestAWithdrawnRecipientPinsNothing(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: func(timers *network.Timers) { timers.Abandon = 3 * time.Second }}), t.Context()
 	for _, user := range []*recordtest.Member{n.bob, n.carol} {
@@ -108,6 +111,7 @@ func TestAWithdrawnRecipientPinsNothing(t *testing.T) {
 }
 
 func TestASavedGrantBuysNoHandoff(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: func(timers *network.Timers) { timers.OfferHold = time.Millisecond }})
 	dave := n.User("dave", 10<<20)

@@ -20,6 +20,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/home"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 	"baton/internal/remote/quorum"
 	"baton/internal/role/account"
@@ -121,6 +122,7 @@ func TestALiarCostsNoFurtherRound(t *testing.T) {
 }
 
 func TestARefusingLiarDoesNotCutOffASlowNode(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: noGossip})
 	n.impersonate(0, func(mux *http.ServeMux) {
@@ -213,6 +215,7 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 }
 
 func TestALargeRecordCrossesTheLinkAboutOnce(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	to := []*recordtest.Member{n.bob}

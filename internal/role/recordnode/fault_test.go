@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 )
 
@@ -166,6 +167,7 @@ func TestANodeThatCannotBeTaughtDeniesNothing(t *testing.T) {
 }
 
 func TestGossipSpreadsEverything(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: quickGossip})
 	var planted []*recordtest.Delivery
@@ -184,6 +186,7 @@ func TestGossipSpreadsEverything(t *testing.T) {
 }
 
 func TestALiarCostsOnlyItsOwnSay(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	d := n.handOff(keep, n.bob, n.carol)

@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
@@ -125,6 +126,7 @@ func claimToTheEnd(t *testing.T, home *quorum.Client, d *recordtest.Delivery, li
 }
 
 func TestALinkGetsOneOwnerAcrossAChangeOfEpoch(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: noGossip})
 	link, homes := guest("link"), []*recordtest.Member{guest("first"), guest("second")}

@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/home"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 	"baton/internal/remote/quorum"
 	"baton/internal/role/account"
@@ -37,6 +38,7 @@ func (n *testNet) withPast(deliveries int) *past {
 }
 
 func TestAnEmptyNodeGetsFinishedDeliveriesWhole(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	p := n.withPast(300)
@@ -126,6 +128,7 @@ func TestOnePeersWordSparesNoSignature(t *testing.T) {
 }
 
 func TestALongListCrossesTheLinkOnlyWhereItHasChanged(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	p := n.withPast(600)
@@ -152,6 +155,7 @@ func TestALongListCrossesTheLinkOnlyWhereItHasChanged(t *testing.T) {
 }
 
 func TestAListingWhoseTimeIsUpAsksNoMore(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	n.withPast(200)

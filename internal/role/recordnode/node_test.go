@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 	"baton/internal/remote/quorum"
 )
@@ -159,6 +160,7 @@ func TestCertificateNeedsEveryCopy(t *testing.T) {
 
 // The largest delivery of the targets, with every statement that its recipients make.
 func TestRecordOfEightTerabytes(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{}), t.Context()
 	var recipients []*recordtest.Member

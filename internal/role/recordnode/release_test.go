@@ -12,11 +12,13 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/remote/quorum"
 )
 
 // With gossip an hour apart, none of these releases can come from a slow tick.
 func TestReasonsToRelease(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: noGossip})
 	cancelled, expiring := n.handOff(keep, n.bob), n.handOff(statement.Offer{Expires: time.Second}, n.bob)
@@ -44,6 +46,7 @@ func TestReasonsToRelease(t *testing.T) {
 }
 
 func TestASilentSenderIsAbandoned(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: func(timers *network.Timers) { timers.Abandon = 2 * time.Second }})
 	silent, busy := n.offer(n.alice, 1, keep), n.offer(n.alice, 1, keep)
@@ -60,6 +63,7 @@ func TestASilentSenderIsAbandoned(t *testing.T) {
 
 // No start lasts as long as the term, so the delivery expires only if the starts add up.
 func TestExpiryAddsUpOverRestarts(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: noGossip})
 	d := n.handOff(statement.Offer{Expires: 3 * time.Second}, n.bob)
@@ -105,6 +109,7 @@ func TestANodeOnAnOldDiskHonoursAVoteThatItForgot(t *testing.T) {
 }
 
 func TestAnAddedRecipientRacesTheRelease(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: quickGossip})
 	for round := range 20 {

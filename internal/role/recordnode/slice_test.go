@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 	"baton/internal/remote/quorum"
 )
@@ -69,6 +70,7 @@ func TestWhatOthersDoChangesNoReplyToARecipient(t *testing.T) {
 
 // The nodes are not asked to merge, and each misses another receipt.
 func TestARecipientSeesTheStateOfTheWhole(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: noGossip})
 	d := n.handOff(statement.Offer{Keep: time.Hour}, n.bob)
@@ -103,6 +105,7 @@ func TestARecipientSeesTheStateOfTheWhole(t *testing.T) {
 }
 
 func TestASliceIsAsSmallAmongAThousand(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: noGossip})
 	cost := func(others int) (proof, traffic int64) {

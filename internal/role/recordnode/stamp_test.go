@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/home"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 	"baton/internal/role/sender"
 	"baton/internal/system/progress"
@@ -60,6 +61,7 @@ func TestAReceiptOfFormat1KeepsItsTime(t *testing.T) {
 }
 
 func TestTermsOfFormat1(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{}), t.Context()
 	editor := sender.Editor{Home: &home.Home{Key: n.alice.Key, Network: n.Net}, Client: n.transport(n.alice.Key), Progress: progress.New(nil)}
@@ -91,6 +93,7 @@ func TestTermsOfFormat1(t *testing.T) {
 }
 
 func TestAsManyRecipientsAsADeliveryMayHave(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{})
 	var recipients []*recordtest.Member

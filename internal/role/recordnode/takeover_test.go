@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/lab/recordtest"
 	"baton/internal/remote/quorum"
 	"baton/internal/storage/nodedir"
@@ -41,6 +42,7 @@ func (n *testNet) replaceAll() (former *recordtest.World) {
 
 // One node's vote to release may be part of a quorum only if two others can't be asked.
 func TestAVoteToReleaseBindsOnlyIfItMayHaveHadAQuorum(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, gone := range map[string][]int{"all hand over": nil, "two are gone": {3, 4}} {
 		t.Run(name, func(t *testing.T) {
@@ -66,6 +68,7 @@ func afterOffer(d *recordtest.Delivery, m signed.Message) []record.Entry {
 }
 
 func TestSavedVotesKeepTheirPromiseInTheNextEpoch(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: quickGossip})
 	d := n.handOff(statement.Offer{}, n.bob)
@@ -84,6 +87,7 @@ func TestSavedVotesKeepTheirPromiseInTheNextEpoch(t *testing.T) {
 }
 
 func TestAnInviteIsSpentOnceAcrossEpochs(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{})
 	dave, thief := n.User("dave", 0), recordtest.Key("thief")
@@ -99,6 +103,7 @@ func TestAnInviteIsSpentOnceAcrossEpochs(t *testing.T) {
 }
 
 func TestRetiredKeysReleaseAndDateNothing(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{})
 	live, ended := n.handOff(statement.Offer{}, n.bob), n.handOff(statement.Offer{}, n.bob)

@@ -21,6 +21,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/remote/follow"
 )
 
@@ -51,6 +52,7 @@ func TestChangesReachEveryRelay(t *testing.T) {
 }
 
 func TestRefusedRelaysSayWhy(t *testing.T) {
+	long.Only(t)
 	w := newWorld(t)
 	good := w.relays(2)
 	elsewhere := func(n byte, addr string) *relayNode {
@@ -120,6 +122,7 @@ func TestRelayFollowsItsNewAddress(t *testing.T) {
 }
 
 func TestRestartsNeverEmptyTheRoster(t *testing.T) {
+	long.Only(t)
 	w := newWorld(t)
 	relays := w.relays(4)
 	watcher, user := relays[0], w.client(identity.NewKey())
@@ -162,6 +165,7 @@ func TestRestartsNeverEmptyTheRoster(t *testing.T) {
 }
 
 func TestRecordNodeSuspectsItselfWhenMostFallSilent(t *testing.T) {
+	long.Only(t)
 	w := newWorld(t)
 	relays, user := w.relays(4), w.client(identity.NewKey())
 	ask := func() wire.WatchReply {

@@ -15,17 +15,16 @@ import (
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/lab/lotkit"
 	"baton/internal/storage/nodedir"
 )
 
 func TestTheUploadLimitCoversRecipientsAndRelays(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const limit, downloaders = 1 << 20, 8
-	seconds := 30
-	if testing.Short() {
-		seconds = 11
-	}
+	const seconds = 30
 	r := newRig(t, 1)
 	a, b := r.add(nil, func(s *nodedir.RelaySettings) { s.UploadLimit = limit }), r.add(nil)
 	p := r.parcel(1, 1, 128, 256<<10, 2)
@@ -76,6 +75,7 @@ func TestTheUploadLimitCoversRecipientsAndRelays(t *testing.T) {
 }
 
 func TestMessagesThatNeverArriveKeepNoOthersOut(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	r := newRig(t, 1)
 	a, p := r.add(nil), r.parcel(1, 1, 1, 4096, 1)
@@ -117,6 +117,7 @@ func descriptors() int {
 
 // It counts the whole process, so it does not run beside other tests.
 func TestAStalledDiskAndAbandonedConnectionsExhaustNothing(t *testing.T) {
+	long.Only(t)
 	const uploaders, mostBytes = 50, 128 << 20
 	r, disk := newRig(t, 1), lotkit.NewDisk()
 	a := r.add(disk)

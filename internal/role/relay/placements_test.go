@@ -9,9 +9,11 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/engine/frame"
+	"baton/internal/lab/long"
 )
 
 func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	r := newRig(t, 60)
 	a, other := r.add(nil), r.add(nil)

@@ -9,11 +9,13 @@ import (
 	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/lab/lotkit"
 	"baton/internal/storage/nodedir"
 )
 
 func TestOneSendersTinyDeliveriesLeaveRoomForOthers(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const uploaders = 8
 	r := newRig(t, 1)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/core/allowance"
+	"baton/internal/lab/long"
 	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
 )
@@ -58,6 +59,7 @@ func TestARelayPastItsLimitLearnsThatAMonthWentByWhileItWasOff(t *testing.T) {
 }
 
 func TestARelayThatLearnsTheTimeLateRestsNoLonger(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	r := newRig(t, 60)
 	a := r.add(nil, capped)
