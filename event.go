@@ -111,7 +111,7 @@ type Hooks struct {
 	// Func is called again soon if it returns [ErrLater]. After any other error later events
 	// go ahead, and that one is repeated each hour and in the next run.
 	Func func(context.Context, Event) error
-	// Exec is a program and Webhook a URL, as docs/unattended.md describes them.
+	// Exec is a program and Webhook a URL, as docs/scripting.md describes them.
 	Exec, Webhook string
 	Output        io.Writer // gets the program's output
 }

@@ -1,7 +1,7 @@
 # Admission
 
 The problem: fill most of the network, and still be able to finish and repair all that was
-admitted. `docs/placement.md` has the rules.
+admitted. [Custody](../docs/custody.md#admission) has the rules.
 
 ## How much to promise
 
@@ -129,7 +129,7 @@ So a departure weighs by how long the relay had to fill. That is unbiased when l
 
 A first run at 25% also lost deliveries only because one keeper's hourly budget is 25%. That is why `--stand-in` exists, though `collusion.md` rejects it as an imitation. It was not compared with eight keepers.
 
-The runs of `docs/simulation.md` had 230, 160, 100, 320, 480 and 300 deliveries, and ticks of 4, 3, 2, 4, 5 and 5 minutes. The rules of before were today's code with the life fixed, a fill of 85% and no trimming.
+[The runs](simulator.md#other-churn) had 230, 160, 100, 320, 480 and 300 deliveries, and ticks of 4, 3, 2, 4, 5 and 5 minutes. The rules of before were today's code with the life fixed, a fill of 85% and no trimming.
 
 | Heavy tail, 70% return | Days | Promised | Repair an hour |
 |---|---|---|---|
@@ -141,3 +141,124 @@ So the goal of 2% is missed by a little. The fuller network drops surplus that w
 
 The limit went from 85% to 90% of the capacity, since surplus no longer needs the rest. A full network then holds 83 to 86% without its largest volunteer, 84.8% on average, against a goal of 85%.
 The gap to 90% is the cap on the largest volunteers, and the room that is left and held for large offers. We did not go higher: a doubled churn already takes a stripe to 5 lost lots of the 6 that it can spare.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### A relay's life
+
+All that a relay holds is copied once in a relay's mean **life**. Its **usable capacity** is the lesser of its disk and
+what a third of its declared uplink moves in that time: for 20 hours, 300 GB at 100 Mbit/s, which is assumed if none is declared.
+Status shows it for 20 hours. A relay's **room**, by which holders are picked, is the free part of that.
+
+Each record node measures the life for admission, from its own roster, and keeps its figures in `churn.cbor`. `baton_roster_life_seconds` shows the result.
+
+| | |
+|---|---|
+| A departure weighs | the relay's usable capacity, and in its first 20 hours only that part. Reported use plays no part |
+| The life is | that of the worst day in 30, or of the last hours if they were worse, less 15 minutes; 1 to 33 hours |
+| Not counted | two standard deviations of each count, and a moment at which most relays vanish from this node's view |
+| A node without history | starts from 20 hours at most, which rises over a month. With 100 relays or more it assumes 3 hours in its first hour |
+
+### The checks and charges
+
+Each record node checks an offer in this order, and a quorum must agree.
+
+| Check | The sender is told | Exit code |
+|---|---|---|
+| The invite has room on record | `the records of your deliveries take` | 75 |
+| Repair is not behind | `the network is busy with repair` | 75 |
+| The package fits the sender's whole quota | `can never fit your quota` | 5, at once |
+| It fits beside the sender's other live deliveries | `over quota` | 75 |
+| The invite has at most 1,024 live deliveries, an eighth of a relay's slots | `you have 1024 live deliveries` | 75 |
+| Its small lots take at most an eighth of all relays' slots, and 2^20 | `small lots` | 75 |
+| There are k volunteers | `only 2 of 3 volunteers are up` | 75 |
+| It fits the empty network | `the network is too small` | 75 |
+| It fits beside all that is admitted, what it must leave to others, and the room held for an earlier offer | `the network is full` | 75 |
+| The relays with room have the time | `its room is on slower relays` | 75 |
+
+A sender waits out all but a package that can never fit its quota, and exits 75 only when its `--timeout` passes.
+
+A delivery is charged what it takes on relays: every copy of its listing, contents, padding and parity,
+8 KiB for each copy of a lot and 64 KiB for itself. Lots beyond one for each 128 MiB of that are small lots.
+
+A quota counts the bytes of the invite's live packages. If they take more than 3.5 times as much on relays,
+beyond the first 6 MB, it counts that space divided by 3.5. So a default send counts as its size, and one
+with `--copies 8` as 2.5 times its size. Many small packages count as more than their sum.
+
+The network promises at most 90% of the usable capacity that would be left
+without its largest volunteer. That **limit** is 79% of 8 equal relays. Four kinds of space are left out:
+relays too small for one lot, a volunteer's space beyond one copy of everything, the largest
+k - 1 volunteers' space beyond twice the next one's, and the space of the largest 2% of the relays, and then of the volunteers, beyond the
+next one's. What is taken is the sum of the admitted offers. What relays report as used
+plays no part. A relay's own reservation is the hard limit.
+
+Fast relays fill first. Once what is admitted would put half of all uplink behind full disks, an offer waits while it and the
+uploads under way would hold over a quarter of the limit. It counts there for no more than they do, so a lone upload never waits.
+
+A keeper finds repair **behind** when over 15% of the bytes that it keeps are in lots that are overdue for one of their first
+three copies. New offers wait while most volunteers who keep a delivery say so, and more than half of the limit is handed off.
+Uploads that have begun go on.
+
+| An invite that would hold | Must leave free |
+|---|---|
+| anything | as much as it holds, up to a twentieth of the limit |
+| several deliveries | all that it holds beyond an even share among the invites that have or want room |
+
+### Leases and the line
+
+Record nodes can't tell a slow upload from an offer that is never uploaded. So an invite's uploads hold
+their room against other invites for a **lease**: a third of `abandon`, which is a day. The lease goes by the
+invite, in bytes times hours. Cancelling and offering again renews nothing, a handoff pays for its own size,
+and a debt is forgotten after 30 leases.
+
+After the lease an upload goes on. Its room beyond five even shares, or a twentieth of the limit, may be given to others. If it was, the handoff waits
+with `the upload took so long that its room went to others`, ahead of all new offers.
+
+A sender gives a slow holder's lots a spare holder, and both may sign. Such spares are limited to a
+twentieth of the delivery or a two-hundredth of the network's room, whichever is more, so that they
+leave room for repair. One that is given up unsigned no longer counts. Beyond 32 MiB they never pass a quarter of the delivery, or they would feed an overload.
+
+Refused offers stand in line by the time in the signed offer, so every record node has the same
+order. A time more than a minute from the offer's arrival counts as a minute from it. An offer keeps its
+place while it is repeated once a minute, and an invite has 64 places.
+
+Once the first has waited for a minute, room is held for it, so small offers can't starve a large one.
+Later offers that fit beside that room go ahead. That room has a lease of its own. None is held for an invite
+that has used up either lease, has more than an even share, or would have more than five.
+
+### On a record node
+
+`join` gathers q votes to spend an invite on one identity, and stores them with its public keys. A node
+votes for one identity for each invite. Two identities that race for one invite can spoil it for both.
+A shared invite has seats, each like an invite. A joiner asks which are free, and asks one node for a seat before the others, so a race spoils none.
+A node gives no first vote for an invite that has expired by its own clock, or whose key may no longer invite. A relay then also gets its rank key.
+A withdrawal, signed by the present root key or the invite key that gave it, ends a user's or a relay's invite.
+
+| A withdrawn | Effect |
+|---|---|
+| sender | It gets no votes. What it has handed off goes on, and the rest is released. |
+| recipient | It gets no key, and the sender's `status` says so. A delivery that waits only for such recipients expires, but not before `--keep` has passed, nor within `abandon` of the withdrawal: the sender may want to add someone. |
+
+A node that votes for an offer holds its space in memory for `offer_hold` (3 s at least). The sender
+then writes the votes back, which makes the delivery live. If it got too few votes, it tells the nodes
+to free the space at once; the offer leaves no trace on record. A relay that holds lots of a delivery
+that is not on record writes the grant itself, so that the lots are released in the end.
+
+A node that gets a grant with no hold for it decides afresh. If the offer no longer
+fits, the node stores it, counts no room for it and finds its release due. So saved votes are worth nothing.
+Each node keeps to the limits by itself and an offer needs only q of them, so a burst can overshoot a limit
+by up to n/q: a quarter, with five nodes. Relays' own reservations are the hard limit.
+
+An invite may have 1 GiB on each record node, and makes no new offer above three quarters of that.
+
+| Of a delivery that is | The invite is charged |
+|---|---|
+| live | its statements, open proposals and attachments, and 8 KiB for each party's receipts |
+| released | what stays of it, for good; one that was in custody gets a byte free for each 10,000 of its package |
+
+Recipients' statements are never refused, also after the release. A sender whose recipients are its own keys can so reach several times its limit.
+
+At the release of a delivery of format 2, the nodes delete its roll calls. If it never reached custody, they
+delete all its attachments. In either format, such an offer then leaves its recipients' inboxes, and is still found by its id.

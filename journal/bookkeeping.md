@@ -1,6 +1,6 @@
 # Bookkeeping at scale: what broke at 500, 2,000 and 18,000 relays
 
-The current figures are in `docs/bookkeeping.md`. Unless said, those here are from single runs on a 32-core
+[The last figures](#the-figures-in-full) are at the end. Unless said, those before are from single runs on a 32-core
 machine at a load of 200 to 900, where one process got half a core to two. CPU seconds mean more than times.
 
 ## How to play 20,000 relays on one machine
@@ -82,3 +82,120 @@ That was 31% of an idle keeper's CPU among 2,000 relays. Merging only the change
 
 In one run of `crowd`, at a load over 1,000, a `baton send` died of a signal. The kernel had killed nothing for
 memory. Process ids were wrapping within minutes and other fault tests were killing by id, but that is a guess.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+What many relays and deliveries cost a relay, a keeper and a record node. All nodes ran on one 32-core
+machine over loopback, with their files in memory, so no figure includes a disk's sync or a link's delay.
+Each is from one run, on a Xeon that ran other work unless said. "Load" is the machine's load average.
+
+### 500 real relays
+
+```sh
+go run ./cmd/batonlab crowd --dir /dev/shm
+```
+
+It starts 500 relays on the real timers, hands off 40 deliveries of 20 MB at once, and kills the 25
+fullest relays. It fails unless every recipient then gets its package, equal by SHA-256, and every lot
+gets its three copies back.
+
+| Phase | Seconds | Load | Relay's CPU, mean and most | Record node's CPU |
+|---|---|---|---|---|
+| Idle and empty | 60 | 39 | 0.09% and 0.18% of a core | 1.6% |
+| 40 sends at once | 30 | 354 | 5.1% and 8.4% | 11% |
+| The next two minutes | 120 | 63 | 0.50% and 1.0% | 2.0% |
+| Idle, holding and keeping | 60 | 27 | 0.43% and 1.1% | 1.8% |
+| 40 receives at once, after the kill | 2.1 | 27 | 1.7% and 7.1% | 36% |
+| Until every lot is seen mended | 240 | 16 to 330 | 0.55% and 1.2% | 2.1% |
+
+No relay passed 82 MB, and no record node 133 MB. Most of the time to mend is the timers' waiting.
+
+The goal for an idle relay is 0.5% of a core. The table is from when keepers sent three times as many probes. Now, with the 40
+deliveries sent one by one, the mean is 0.11% and the busiest relay takes 0.17%, over a minute at a load of 230.
+
+The 40 sends saturate the machine, and the relays ended with 11,437 lot files where 8,400 are due.
+
+### Thousands of played relays
+
+```sh
+go run ./cmd/batonlab books --dir /dev/shm --rest 30s
+go run ./cmd/batonlab books --dir /dev/shm --rest 30s --relays 18000 --deliveries 3000
+```
+
+Five record nodes and four keepers are real processes. The lab plays the other relays and the users.
+
+| Played | What it does |
+|---|---|
+| A relay | Has its own key, address and connections. Checks in, answers dial-backs and probes, holds a poll at each record node, and announces to the real keepers. |
+| Churn | Each minute 10% of the relays report their space, 1% restart and 0.5% leave. |
+| The largest delivery | 8 TB on 400 holders, to 40 recipients who report progress 19 times each |
+| The others | 100 MB to 20 GB on 210 holders or more, to 1 to 40 recipients |
+| Users | 16 at a time, calling back to back, so the times are those of busy nodes |
+
+Forty deliveries are rigged so that each real keeper keeps ten. The mean in such a network is 1.2.
+
+These ran on a 32-core EPYC with no other work, at a load of 12 to 45 from the lab itself. The larger run was
+stopped before its completions.
+
+| One record node, or one keeper | 2,000 relays, 300 deliveries | 18,000 and 3,000 |
+|---|---|---|
+| All handoffs: time, and the node's CPU | 3.9 s, 12 s | 103 s, 319 s |
+| All recipients' calls: the same | 2.9 s, 8.9 s | 24 s, 79 s |
+| The node with churn alone | 9.9% of a core | 87% |
+| Its peak memory, with its mapped store | 278 MB | 1.9 GB |
+| Its disk | 51 MB | 353 MB |
+| From an empty disk until it answers on records | 0.7 s | 5.6 s |
+| Then until it lists the relays again (on the Xeon at load 243, with 4 deliveries) | | 28 s |
+| A keeper of ten deliveries with churn alone | 0.85%, 54 MB | 0.69%, 131 MB |
+| Roster news to one relay | 1.0 kB/s | 8.9 kB/s |
+
+The times are the caller's, with the quorum and its checks.
+
+| Call: median and p99, in ms | 2,000 and 300 | 18,000 and 3,000 |
+|---|---|---|
+| Check-in, with churn alone | 1.3, 107 | 1.0, 56 |
+| Roster news, to a client | 0.8, 60 | 1.0, 394 |
+| Admit | 5.5, 22 | 88, 247 |
+| Confirm | 6.0, 27 | 31, 160 |
+| Name recipients | 12, 35 | 105, 350 |
+| Seal and certify | 62, 95 | 216, 645 |
+| the same for 8 TB, once | 121 | 303 |
+| Status | 5.3, 19 | 6.0, 24 |
+| the same for 8 TB | 50, 98 | 58, 204 |
+| Fetch the key | 8.1, 29 | 9.9, 36 |
+| the same for 8 TB | 56, 114 | 58, 170 |
+| Progress | 3.3, 14 | 4.4, 17 |
+| Complete | 3.0, 9.5 | |
+| From the last completion to the release | 67, 178 | |
+| Keeper: announce, on a new connection | 2.1, 10 | 2.9, 13 |
+| Keeper: publish | 2.9, 13 | 3.3, 8.0 |
+| Keeper: lookup | 3.7, 12 | 4.8, 24 |
+
+### Twenty relays with 2,500 deliveries each
+
+```sh
+BATON_TEST_LARGE=1 go test ./internal/role/keeper -run ManyRelays -v
+```
+
+Twenty real announcers and keepers start at once in one process, on the real timers. No record node
+answers, and for 30 s no keeper does. Then one relay gets a new delivery. At load 170 to 350:
+
+| | Measured | Limit |
+|---|---|---|
+| The new delivery is at its 8 keepers after | 1.9 s | 5 s |
+| All 400,000 announcements are, from the start | 42 s | 120 s |
+| Requests in flight from one relay | 4 | 4 |
+| Requests served | 3,517 | 8,000 |
+
+The test takes 320 CPU seconds, and fails on a machine that can give it only two cores.
+
+### Limits
+
+- With 20,000 open files a process, a record node takes 18,720 connections, so 20,000 relays could not
+  be run. A played relay has one connection to each record node. A real one has up to three, of which
+  the node closes the idle ones when it runs short.
+- A record node on an empty disk sends each relay its whole view: 125 bytes times the square of the
+  number of relays, or 50 GB at 20,000. It encodes that only a few times, but it has to send it all.
+- Played relays hold no data. So `books` has no audits and no repair, and their roster starts full.

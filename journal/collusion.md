@@ -1,7 +1,7 @@
 # Showing the rules against strangers at scale
 
 The problem: the rules against hostile members were argued, and tested on a dozen processes. Whether 1% of 2,000 volunteers can wear a
-delivery down in a week, or block everyone, shows only at that size. `docs/simulation.md` has the current figures and describes the tactics.
+delivery down in a week, or block everyone, shows only at that size. [The last section](#the-figures-in-full) has the final figures and describes the tactics.
 
 ## What to run
 
@@ -53,7 +53,7 @@ can be. The rule was changed all the same: it should not depend on how a sender 
 
 All blocking tactics together lost deliveries from hour 83, and a wide outage at the peak load neglected 1,785 lots.
 
-![Copies short under the attack, before](../docs/plots/sim-backlog.svg)
+![Copies short under the attack, before](plots/sim-backlog.svg)
 
 We suspected four causes, and took them out one at a time under the old rules:
 
@@ -142,3 +142,48 @@ The attacked week came within one lot of a loss at `--coarse 32`, just after adm
 The seeds differ by more than the limits do, so it stays at 90%. A margin of two lots is thin, and two seeds are few.
 
 The single delivery was never lost in seeds 101 to 200 at 490b4fd either: the worst stripe had 3 in 74 seeds, 4 in 25 and 5 in one.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+### Colluders against one delivery
+
+`sim collusion` uploads 6 TB at 1 Gbit/s to an empty network and holds it for a week. Twenty of the 2,000 volunteers never leave, and:
+
+| Tactic | They |
+|---|---|
+| `boast` | declare 1 PB and 100 Gbit/s, to win the sender's placements |
+| `shirk` | turn placed lots down to be offered more, and later fetch all that the sender ever signed |
+| `creep` | fetch every lot for which they rank near the window |
+| `hoard` | fetch eight lots of each stripe, unasked |
+| `stall` | take orders and do nothing, name each other as menders at every lookup, claim every lot that is due, and feign progress |
+| `withhold` | pass audits, and serve no mender |
+
+They may drop everything at any moment, so the delivery counts as lost as soon as seven lots of a stripe have no honest copy.
+
+In seeds 201 to 300, at `36ab009`, it was **never lost**. The most lots of a stripe with no honest copy were 2 in one seed, 3 in 77, 4 in 21 and 5 in one.
+Repair then moves about 240 TB in the week, and 172 TB with `--colluders 0`.
+
+### Strangers against everyone
+
+`sim blockade` runs the peak load twice: alone, and with those colluders and 3 hostile users beside the 300.
+
+| Tactic | |
+|---|---|
+| `say-full` | half of the colluders declare a huge disk that is full |
+| `pester`, `trickle` | colluders keep urgent orders at every relay, which come to nothing or are fed slowly |
+| `fill`, `wedge` | the users store what their quotas allow, for ever, beginning with the most for which room is held |
+| `squat`, `crumble`, `pad` | they make and renew early offers that are large, tiny or all listing, and never finish them |
+| `reserve`, `flood` | they reserve lots of those on every relay, and upload such lots at 10 Gbit/s each |
+
+| A week of the peak load | Honest bytes admitted | Deliveries lost | Most lots of a stripe with no honest copy |
+|---|---|---|---|
+| Alone, seeds 1 and 2 (`36ab009`) | 481 TB | 0 | 2, 1 |
+| All tactics, on those | **100%, 97.9%** | **0** | 5, 3 |
+| `--colluders 0 --tactics fill,wedge,squat --coarse 32 --tick 5m` | **96.3%** | 0 | |
+
+The first two rows take 95 minutes of CPU a seed. With all tactics at `--coarse 32`, where stallers are believed four times as long, a delivery was [lost](collusion.md#filled-quotas-and-long-attacks).
+Users who fill their quotas while the network still has room keep all of it: 9% of the limit.
+
+What colluders hold stops growing once every delivery has been sent anew. On 500 relays, five of them had 1,440 copies at the start, and 1,860 to 2,060 from day 4 to day 23.

@@ -91,3 +91,67 @@ Two wrong guesses showed as surplus in the model:
 - A lot that needs a proof was no copy at all. A relay that came back empty and was given its old lots again then looked like a gap: 219 copies for 210. It now counts as filling.
 - A copy that arrived in the same moment as another holder died left the count unchanged, so the old period ran on and expired under the next mender: 424 for 420. A keeper now judges
   what it has heard before it takes a holder for gone.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### Placements, the ranking and shares
+
+Any other copy is a **stray**. It is read and copied from, but it neither counts nor makes a lot less endangered.
+Keepers, menders, drains, senders, record nodes and `baton custody` all count with `placement.Counter`.
+
+A placement has all the lots that the sender has placed on one relay. The sender signs a new one when they change, which is about
+once a stripe, and gives it to the relay with the reservation. The relay keeps the one that covers most of its lots, in
+`placements/` in its store, and shows it with each record. The roll call carries them too. A relay that loses its placement
+loses no data: keepers make new copies in the windows.
+
+Each lot ranks the volunteers by a mix of the delivery's id, the lot and their rank keys. The order of two volunteers
+never changes, and more relays give a volunteer no more places. Volunteers whose relays all drain or are out of reach are left out.
+With 16 volunteers or fewer, every copy is in its window.
+
+| One keeper's work for 6 TB, all copies made by repair | 2,000 volunteers | 20,000 |
+|---|---|---|
+| The first count | 93 ms | 0.8 s |
+| One volunteer is replaced | 0.11 ms | 0.17 ms |
+| Picking a holder | 11 µs | 26 µs |
+
+The command is `go test ./internal/core/placement -bench Ranking`, on one core of a busy Xeon server.
+
+A volunteer counts once for a lot, and for at most its **share** of a stripe's lots. The share is 2.5
+times an even one among the volunteers with room, and at least the stripe's parity.
+
+| Volunteers with room | Share of 64+6 lots in 3 copies |
+|---|---|
+| up to 7 | 70 |
+| 8 | 66 |
+| 32 | 17 |
+| 88 or more | 6 |
+
+So in a large network, three colluding volunteers take
+at most 6 lots of a stripe with them, which parity rebuilds. A volunteer over its share is credited
+for the lots that need it most, found by matching. The count does not depend on the order of the
+holders, and a further holder never spoils a stripe that had enough.
+
+Keepers and `baton custody` take the share from their roster. The roll call states the share that
+the sender used, which is raised where needed to cover the holders that it had to choose, and record
+nodes count with that. For placed copies they agree with the sender whatever their own rosters show. A sender that
+states a large share weakens only its own delivery, and only until the keepers count it.
+
+When a small network grows, the share falls, and keepers add copies on the new volunteers. The old
+copies become surplus.
+
+### What a claim gains
+
+A relay's word may start work. It may delay work by one fixed period, which no later word renews.
+
+| The claim | What it gains | What ends it |
+|---|---|---|
+| "I am fetching the lot", also when a fellow names the relay | the lot waits 5 minutes plus its time at 512 KiB/s, from the first such word by anyone | only a count above the best since the lot fell short begins a new period; a stray's word delays no copy that would count |
+| It accepts an order | the same period | the volunteer is not asked again for that lot, and the relay is the last choice for an hour; the lot's other keepers then order it in their turns |
+| It refuses an order | it is passed over for a turn | another relay is asked at once |
+| "The lot can't be rebuilt" | one of three tries, each by another volunteer | |
+| "The sender is at work" | 5 minutes from a stripe's first signed lot, and from when enough are signed to rebuild it | the stripe's own clock |
+| It announces and withdraws in turn | one proof | the lot is a stray from the second withdrawal on |
+| It falls silent together with others | 5 minutes, and 1 when they answer again | each is granted once an hour |
+| It is a lot's only source, and gives it slowly | one period | the next mender rebuilds after half of one |

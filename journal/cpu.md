@@ -91,7 +91,7 @@ to be why it never met the slow state.
 
 When the disk stalls, the sender takes some holders for laggards and replaces them: slow runs stored 3.34 and 3.50 times the package, not 3.30.
 
-1 MB still takes about 30 ms longer than at `baseline`. It took 60 ms longer before. I did not find the cause.
+1 MB still takes about 30 ms longer than at 1233a49. It took 60 ms longer before. I did not find the cause.
 
 ## What is left
 
@@ -166,7 +166,7 @@ crossings of TLS. The time is that of writing past the cache, and writing throug
 
 ### Is the handoff slower?
 
-Four sets of 2 GiB, each in turns with 3108eda, whose figures come second. The third is the one in [the manual](../docs/speed.md).
+Four sets of 2 GiB, each in turns with 3108eda, whose figures come second. The third is the one in [the full figures](#the-figures-in-full).
 
 | Set | Handoff, s | Fetch, s | CPU-s |
 |---|---|---|---|
@@ -209,3 +209,64 @@ In the model a fetch of 20 GB ends 2.2 s late with 85, 1.1 s with 102 and 0.8 s 
 What is left: the sender takes 3.3 CPU-s a GB, so 90% would need 3.6 of its four cores. Nothing waits to be sent: it encodes one row at a time, and
 only when 70 of its 240 MiB are free. The recipient uses half of its cores, but has 200 MB asked for, which is all that it may. That is twice
 what the path holds, so I take half of it to wait behind flows that are new or slow. Windows in proportion to each flow's rate were not tried.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+An otherwise idle 32-core AMD EPYC virtual machine with one disk, whose memory was touched first. Figures are medians and ranges.
+For the first two tables, commits 6c5dbde and 3108eda ran five times in turns, a minute apart. The peer ran after each, and the floor three times at the end.
+The other tables are of commit 223042e, three runs each.
+
+The peer is rclone's crypt over SeaweedFS, with three synced copies on six servers. It uses no TLS, signs
+nothing and stores no parity. The floor only writes and syncs 3.28 copies and then one.
+
+| 2 GiB | Handoff, s | Fetch, s | Both, s | CPU, s |
+|---|---|---|---|---|
+| baton | 2.77 (2.54-3.03) | 1.50 (1.48-1.63) | 4.3 (4.0-4.6) | 36 (33-38) |
+| baton at 3108eda | 2.59 (2.39-2.77) | 1.53 (1.37-1.59) | 4.1 (3.8-4.4) | 36 (32-38) |
+| The peer | 5.92 (5.71-6.08) | 1.28 (1.19-1.74) | 7.3 (6.9-7.6) | 75 (71-77) |
+| The floor, through the cache | 2.26 (2.24-2.27) | 0.55 (0.54-0.56) | 2.8 (2.8-2.8) | |
+| The floor, past the cache as baton writes | 3.51 (2.62-4.00) | 0.90 (0.80-0.97) | 4.5 (3.4-4.9) | |
+
+Fetch and CPU are level with 3108eda. The handoff is [probably 5 to 7% slower](cpu.md#is-the-handoff-slower), though the ranges overlap.
+
+| Goal | baton | At 3108eda | |
+|---|---|---|---|
+| Half the peer's time, or within 15% of the floor | 0.59, and 1.5 times the quicker floor | 0.57 | missed |
+| A fetch quicker than the peer's | 1.18 | 1.20 | missed |
+| A third of the peer's CPU | 0.48 | 0.48 | missed |
+| 2.0 CPU-s a GB in the sender | 3.6 (3.2-3.7) | 3.4 | missed |
+| 1.2 in the recipient | 2.0 (2.0-2.2) | 2.1 | missed |
+| 1.0 for each GB that a relay stores or serves | 1.7 (1.5-1.8) | 1.7 | missed |
+| 512 MB in a client, 256 MB in a relay | at most 344 sending, 249 receiving, 147 in a relay | 366, 165, 188 | met |
+
+| Way | Send 1 MB, ms | Receive it | Send 2 GiB, s | Receive it |
+|---|---|---|---|---|
+| Commands | 82 (70-82) | 57 (55-61) | as above | |
+| Commands at 3108eda | 107 (104-114) | 59 (54-62) | | |
+| The page, from its request | 84 (84-88) | 53 (53-55) | 3.0 (2.6-3.0) | 1.7 (1.4-1.7) |
+| `watch --once`, which also finds the delivery | | 97 (93-108) | | 1.7 (1.6-1.7) |
+
+The goal is 10% over one file of the same bytes, or over `cp -r`. Sending and receiving each meet the second at the median.
+
+| 2 GiB in | Send, s | Receive, s | `cp -r`, s | With its sync |
+|---|---|---|---|---|
+| 170,000 files | 4.2 (3.5-4.6) | 8.1 (7.9-9.9) | 9.5 (7.9-10.2) | 11.9 (9.7-12.4) |
+| A million files | 15.2 (14.3-15.6) | 20.8 (19.1-21.7) | 41 and 50 | 50 and 55 |
+| A million at 3108eda, one run | 14.5 | 19.1 | | |
+
+```sh
+truncate -s 12G source
+taskset -c 4-31 bin/batonlab far --source source --link 10Gbit --rtt 80ms --relays 32 --copies 1 --cores 4 --dir TMPFS_WITH_HUGE_PAGES
+```
+
+The runs last 15 to 23 s, since a minute's bytes don't fit in memory. The kernel's work on arriving packets runs on other cores.
+
+| | Share of the link in the median second | Peak MB |
+|---|---|---|
+| Send | 0.58 (0.54-0.77) | 400 |
+| Receive | 0.72 (0.70-0.84) | 389 |
+| Either at 3108eda, one run of 4 GiB | 0.54 | 385 |
+
+The goal of 0.9 is missed. Only the best run had its cores to itself; in the others the virtual machine waited for its host.

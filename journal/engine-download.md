@@ -122,3 +122,77 @@ Beside its buffers the machine has 11 MB. Through the first stripe a step takes 
 ## Not done
 
 A listing that has to be rebuilt costs its row twice.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### The steps
+
+| Step | What happens | A kill leaves |
+|---|---|---|
+| Record | It is read from a quorum in the call that finds the delivery, which also brings the lot roots and the first holders. The roster comes beside it. Pieces are asked for on the first node's answer, but the destination waits for the quorum; if that says otherwise, the receive starts again. A delivery that is still uploading is waited for. | nothing |
+| Listing | Its pieces are fetched, checked and validated. `baton show` stops here, and collects nothing. A receive of the whole package asks for its first thirty-second beside the listing: at least 2 MiB, and at most 32. | the listing, in the home |
+| Destination | Names, space and conflicts are checked before any more is asked for or anything is signed: see files. | a hidden temporary folder |
+| Key | `collected` goes on record, and the package key is checked against its commitment. Ciphertext flows meanwhile. `status` now shows `receiving`. | the same |
+| Contents | Each piece is checked against its lot's root, decrypted and written in place. Progress is signed in the background: each twentieth or 4 MiB, whichever is more, and a long step again, which holds off an expiry. | partial data and its ledger |
+| Commit | What is left is synced, and the package gets its final name. | the package, which a rerun checks |
+| Receipt | `complete` goes to a quorum, and the temporary folder is removed. | a finished delivery |
+
+The first content arrives after six round trips: three to the nearest record node and three to a relay. The receipt takes
+one after the last byte.
+
+`--only` fetches the pieces that hold the chosen files. It holds off an expiry too, but signs no new step. If every file is there afterwards,
+the whole folder is checked and signed for.
+
+Relays know nothing of a revocation, so a download reads its record again: after 5 s, then less often down to once a minute, and
+before the commit. That stops this program. It can't stop one that was changed, or that reaches no record node: whoever has collected
+the key can fetch, decrypt and sign until the release. Only `cancel` takes the data away.
+
+### Finding holders
+
+| Who is asked | When |
+|---|---|
+| Nobody: the signers of the certificate's roll call who are still on the roster | at the start |
+| The keepers | when a needed lot has fewer than two holders or none that works, and every 5 minutes |
+| Every relay on the roster, every address in the roll call, and the record, in case the delivery has ended | while a piece can be neither fetched nor rebuilt, after pauses that double from 0.25 to 10 s |
+
+### Fetching
+
+The scheduler chooses holders, flows and ranges, and asks again for what is late. It is given
+whole stripes, at least 4 GiB ahead. The zeros that pad the last piece of the listing and of the contents are not fetched.
+
+| | Rule |
+|---|---|
+| Checking | A lot's piece hashes come from one of its holders, and must give the lot's root. |
+| Wrong bytes | The relay is asked only as a last resort from then on, and gets an audit of that piece so that it finds its own damage. It is asked for that piece again at most every 5 minutes. |
+| Wrong bytes from several relays | Nobody is blamed. Each piece of that lot then comes from one relay. |
+| `--timeout` | Bytes that arrive count as progress, also before a piece is whole, unless they are under 16 KiB in 10 s. |
+| Memory | 40 MiB of pieces from near holders and up to 224 from far ones, which a kill loses. Also 32 MiB for rebuilding, as much for reading back, the hashes of 16 stripes, and the listing. No piece starts while 16 MiB wait for the disk. |
+
+A piece is rebuilt from parity as soon as every holder of its lot has failed, or all together would end after the
+rest of the package. They are still asked until the parity has come. The rest of the row is read back from disk and sealed again, so a
+rebuilt piece costs one piece of traffic. Where the rest is not on disk, as for the listing or with `--only`, it costs
+the whole row. That waits until the keepers know no other holder, or the holders have been late for 10 s.
+
+A rebuilt piece is checked against its lot's piece hashes. If no holder of the lot is left to give
+those, the whole lot is rebuilt and checked against its root. Such pieces are decrypted into the
+temporary folder before that check, and nothing is committed until it passes. So false parity can't
+give two recipients different files.
+
+### Resuming and checking
+
+Sealing is repeatable, so files on disk can be turned back into the sender's pieces. A lot that is
+all there is checked against its root alone, and any other against piece hashes from a holder.
+
+- A resumed run fetches what its ledger lacks while it checks what was kept,
+  from the device, and then fetches what failed. Under `--only`, pieces that are shared with unwanted files are fetched again.
+- Files of the right size under the final name are copied into the temporary folder, and checked like what was kept.
+- Where a wrong piece holds several files, it is fetched to name the one that differs. With no holder left, all of them are named.
+- A rerun on a finished delivery, and `baton check`, need no relay. They work after the release,
+  from the home that received the package.
+
+`baton custody` asks every relay that the keepers or the roll call name for a fresh record and one
+random slice. If copies are short then, it asks the rest of the roster. A relay gets 2 s and six round
+trips. One that fails its audit or is not on the roster counts for nothing. Copies are credited by
+the rules of placement.

@@ -89,3 +89,68 @@ That leaves 1.33 times the due copies on the disks.
 
 Two slices of 16 KiB, each with the stripe's roots and the lot's hashes, made 8 MB for 210 holders. The sender has the hashes, so it now gets a chunk of 1 KiB and its path: 1.7 KB.
 It could ask for 32 bytes that it noted while encoding, but a resumed send has not encoded them.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### What a relay answers
+
+Pieces move in frames. The rest are calls on the same port.
+
+| Frames | Who may | Does |
+|---|---|---|
+| `Reserve`, `Roots`, `Forget` | the sender | reserves lots and names their other holders; gives a stripe's roots; gives up unsigned lots |
+| `Put`, `Data` | the sender | stores a piece that it signed. The piece may come in any ranges and over any of its connections. |
+| `Roll` | the sender | returns a signed receipt as soon as none of the named lots is filling, with a proof of 1 KiB for each spot |
+| `Want`, `WantHashes`, `Cancel` | the sender, a recipient with a ticket, a relay on the roster | returns a range of a piece, or a lot's hashes |
+| `Follow` | the same | sends a lot's state now, and at each change |
+
+| Call | Who may | Does |
+|---|---|---|
+| `Custody` | as `Want` | returns a freshly signed record, and proofs of up to 8 slices of 16 KiB |
+| `Mend` | a relay on the roster | asks the relay to become a holder of lots that are short |
+| `Status`, `Drain` | the relay's own key | for the operator |
+
+`Reserve` and `Mend` carry the grant, so the relay needs no record node to accept a lot. Anyone may learn
+that a relay has nothing of a delivery. A relay calls a peer at its address on the roster, not at one that
+a request names. Only a private network makes an exception, for a relay that has just left the roster.
+
+### Between holders
+
+The sender puts each piece to one of its lot's holders, and the others pull it. Holders follow each other, and a piece shows
+as coming once it begins to arrive. So their wants are waiting when it is written, and it leaves from the buffer that it came in.
+Pulls use the same scheduler as a recipient, which moves on from a holder that is slow, frozen or gone.
+
+Each account's oldest lot is pulled first. A piece comes from one holder, and is checked against the sender's signature or the
+lot's hashes. A holder that gives a false piece or false hashes is ignored for a minute.
+
+### A full uplink
+
+**Turns.** Wants are served in turns of one read, from 64 KiB for a slow reader to 1 MiB for a fast one. While the uplink has room,
+every connection gets all that it takes. When turns reach the declared uplink, the relay tries for a second whether the link carries
+more. If not, it keeps to that rate, tries again every 10 s on two connections, and shares it by weight:
+
+| Who | Weight |
+|---|---|
+| A recipient, on any number of connections | 1, and at most 32 for all of one invite's |
+| A volunteer's relays that fill new lots | 1 |
+| All mends of endangered lots | 1 together |
+| All other mends | a quarter together, or a 32nd if they are a wave's |
+
+A relay whose link is slower than it declared can't tell, and then TCP shares it by connection.
+
+**Credit.** A sender may put only as much as its credit, which is its share of the intake. While the uplink is full, the credit is 0 if one of
+its pieces has waited 3 s to be passed on. It is then also 0 for an upload that has not begun, if two others are behind in that way.
+
+### Mending
+
+1. The relay reserves the lot and answers. It refuses as busy past the ordering volunteer's share, and for a stripe
+   in which a live sender still waits for it: the sender replaces that stripe's holders itself.
+2. It looks the holders up and audits them. If k of their copies count, it drops
+   the order. If its own would be a stray, any k are enough.
+3. It pulls the lot, and waits for a holder that is only busy. It rebuilds the lot from its stripe if no working holder has offered it for
+   4 s, or if one that the keeper doubts is too slow. It never does while it hears the sender. A rebuild moves no piece until enough lots have answered, and adds one
+   checked input at a time to one buffer. It repeats step 2 four times in each `probe`. It ends when the lot is no longer short, or a holder gives a row.
+4. A rebuilt lot that misses its signed root shows that the sender's parity is wrong. Further orders to
+   rebuild it get `conflict`.

@@ -81,3 +81,19 @@ drip that one, count requests. To keep them as they are, the front makes request
 of one piece overtake each other, which no relay does, so all open wants of a piece are one request. A test that counts requests
 failed three times before the count meant what it used to: a piece is one, however many flows and holders carry its ranges, and a connection is none. A lie that silently stopped working would leave
 its test green, so the front logs each hook that a stream meets, and the test looks for that.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+- On Linux, sockets ask for BBR, and take at most 128 KiB that they have not yet sent.
+- A rate limit covers all of a program's socket bytes. Writes of up to 2 KiB count against it but don't
+  wait, so a full link doesn't look like a dead peer. A connection gets at most 8 KiB ahead in this way.
+
+- Each end starts with a `Hello`, which names its oldest and newest version. Neither waits for the other's, and each keeps
+  to its oldest until that comes. With no version in common the error says which end must be upgraded. This is version 2.
+- Bytes that are no frame, or a lot, row or range that no delivery can have, get a `Goodbye` with the reason, and end the stream.
+- Unfinished frames and unread answers may take 48 MiB in all. Past that, the connection that holds most is closed.
+- A relay that is short of connections closes an idle one. A stream is idle once it has
+  carried no `Data` and no `Have` for 5 to 10 s.
+- A program whose computer has slept closes the streams that it dialled.

@@ -123,3 +123,19 @@ was sent twice. What they lost came after that, in replacing holders.
 
 **A lossy send can't reach 87% of its link.** Parity leaves 91.4%. Packets that are lost beyond the link cross it twice, which leaves
 89.6%. Of 2 GB, 87% then allows 2.7 s for admission, the opening, the tail and the certificate. It reaches 84 to 85%.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+| | Rule |
+|---|---|
+| Ranges | A fetched piece may come from several holders. A sent one goes to one holder, over one connection or several. Bytes that have arrived are kept when a connection ends. |
+| Window | A connection is asked for what it moves in three round trips and a little. TCP does the congestion control. |
+| Connections | A transfer opens with a number that suits its size. More are used while pings meet no queue on the link, and fewer while they do. They stay within the limit on open files. |
+| Order | More urgent lots go first. Lots of equal urgency get connections in proportion to what they have left, so that they end together; far ones that are pulled end a little earlier. |
+| Lateness | A range is asked for again if its predicted end passes the transfer's by more than a fresh attempt takes. The first copy to arrive counts. Bytes moved twice stay within a small share of the transfer. |
+| Floods | A peer is down for a while if it sends pieces that nobody asked for, or if its other frames take over a sixteenth of the link beyond its answers and 1 MiB. |
+| Signs of life | A quiet peer is pinged, then dialled. It is down if neither is answered, which takes about 4 s on a fast link and longer behind a full queue. A busy relay answers, so it is waited for. |
+| Stalls | A peer that answers pings but gives almost nothing for 30 s is rested. |
+| Proxies | If connections keep being cut after about the same number of bytes, each is ended before that. |

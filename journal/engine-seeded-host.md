@@ -114,3 +114,22 @@ after 11 minutes, at 285 of its 1,150 seconds and 3.7 GB.
 | Probes and announcements as delays on the links, with no TCP | not measured | kept: the full workload has 13,000 a second |
 | Huge pages, and a third as many collections | 15% | only the second is kept |
 | Each connection in one block of memory, and reading ahead for all events of the next half millisecond | 6% | taken back |
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+The workloads are in `internal/lab/workload`, and `batonlab play` plays the same on real processes. For each of the worst transfers the report
+says where the seconds went: before the first piece (`start`), with the link not full (`idle`), in bytes beyond the package (`waste`), and after the last piece (`tail`).
+
+A run ends at the first step that breaks one of these:
+
+| Of | Check |
+|---|---|
+| A sender | It is told to go only with a certificate on record and, for each lot, k receipts of the last 10 s from relays that have synced it. |
+| A recipient | It commits only the sender's bytes, writes no piece twice, decrypts nothing before it has collected, and signs before it is told "complete". |
+| A relay | It signs only for what is whole, synced and on record, and never drops that. |
+| All | Buffers are used only while lent, sent only as what they hold, and stay within 200 MB in a relay and 400 MB in a user's program. |
+| The end | Every transfer succeeds. In the random runs every lot also has its copies again, and relays have given their buffers back. |
+
+`go test ./internal/lab/seeded` runs 100 random seeds and the fault scenarios, and shows that 16 bugs planted in the machines are caught.

@@ -218,3 +218,31 @@ which were 78% and 58% busy, and four for the last.
 | Recipients, 60 s or more | 1.07; 5 unfinished | 1.03, 1.06 | 1.03, 1.07 | 1.05; 8 unfinished | 1.03, 1.11 | 1.03, 1.07 |
 
 The worst short send is one of 200 Mbit/s in every run, real or modelled. Its traces are the next to read.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+These are of commit 9831f8a. Each cell is the median and the 99th percentile; real runs are one each.
+
+| | `machines`, 1001 | `small`, 1001 | `small`, 1002 | The same at 3108eda | `small` from seeds 1001 to 1006 |
+|---|---|---|---|---|---|
+| Senders, 20 s | 1.25, 1.55 | 1.29, 1.82 | 1.27, 1.60 | 1.60, 2.10 | 1.21, 1.59 |
+| Senders, 60 s or more | 1.10, 1.20 | 1.11, 1.20 | 1.11, 1.32 | 1.26, 1.56 | 1.07, 1.17 |
+| Senders, 5 minutes | 1.04, 1.06 | 1.05, 1.07 | 1.04, 1.28 | 1.15, 1.22 | 1.04, 1.07 |
+| Recipients, 20 s | 1.07, 1.17 | 1.06, 1.20 | 1.07, 1.15 | 1.14, 1.42 | 1.04, 1.15 |
+| Recipients, 60 s or more | 1.03, 1.07 | 1.03, 1.07 | 1.03, 1.07 | 1.06; 6 unfinished | 1.01, 1.05 |
+| Recipients, 5 minutes | 1.02, 1.04 | 1.02, 1.03 | 1.02, 1.03 | 1.27; 3 unfinished | 1.01, 1.02 |
+| Bytes beyond the package, senders of 60 s or more | 3.2%, 8.4% | 3.4%, 9.2% | 3.8%, 9.4% | 12%, 21% | 2.5%, 6.9% |
+| The same, such recipients | 1.5%, 4.1% | 1.4%, 3.7% | 1.6%, 4.7% | 2.4%, 121% | 0.8%, 2.6% |
+| Most memory of a client and a relay, MB | 418, 252 | 416, 241 | 385, 222 | 369, 204 | |
+| Cores busy in a machine's busiest 10 s: median, most | 46%, 78% | 68%, 91% | 67%, 91% | 67%, 92% | |
+
+In `small-cut` a third of the relays are cut off for 40 s at the peak.
+
+| | Real, seed 1001 | At 3108eda | From seeds 1001 and 1002 | Goal at p99 |
+|---|---|---|---|---|
+| Recipients, 60 s or more | 1.03, 1.39 | 1.11; 5 unfinished | 1.02, 1.08 | 1.15, for those who can reach a copy |
+| Senders, 60 s or more | 1.16, 1.98 | 2.09, 3.76 | 1.12, 1.69 | |
+
+The real rig counts every recipient, also one whose lots had no holder in reach.

@@ -104,3 +104,29 @@ beyond package and parity account for most of that: 4.3% against 1.6%. Two earli
 where the last gave 1.206 on a new one. So either the tuning fitted its seeds, or the last changes cost something; that was not separated.
 
 One cause: where a piece took longer than `Standstill` to put, a healthy holder was taken for stuck. [The next page](engine-tail.md) has that and the others.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+A copy is reserved, filling, signed or attested. Its holder **owes** an answer to the reservation, the rows that
+other holders have, its signature and its receipt. From how it has paid so far, the sender predicts when it
+will be done. It is **late** if a new holder would be done sooner, and the send would otherwise wait for it.
+What a new holder needs follows from what is usual just now, so a jam of all relays makes nobody late.
+
+| A holder that | Then |
+|---|---|
+| would be late if the send ended now, or that no other holder reaches | gets no new lots or pieces |
+| is late | gets a spare beside it, within a budget. Those that sign first stay, and the others forget the lot. |
+| has a row that it passed to nobody, and for which two others wait in vain | gets no pieces for 30 s, and the sender puts that row again. After 2 s of waiting this may take up to a twentieth of the package. |
+| gains nothing for 10 s, however usual that is | gets the same help beyond the budgets, 8 lots at a time. Others are told not to wait for a holder that keeps rows this long. If no holder of a lot passes rows on, the sender serves each. |
+| takes far longer than others to prove its spots | does not count, and gets spares. While no other relay can take its place, it is given twice as long each time. |
+| answers no ping | loses its lots to other relays, which copy them from the remaining holders. While the end is far, it gets 10 s to restart. |
+| gives no credit | is overloaded, and gets no piece until it does |
+| refuses a lot | gets none for 30 s, or 1 s if no other relay has room. From then on, pieces wait for the answer to a reservation. |
+| signs for what it can't show | is not used again in this send |
+
+Until a holder has failed in one of these ways, at most a hundredth of the package (later 0.75%) is put twice (of a small one, up to 1 MiB).
+
+`--timeout` counts the time in which no byte is kept and no copy comes further. `--verbose` shows which relays
+fall out, and why.

@@ -107,3 +107,29 @@ by my estimate that is seconds at peak, so the table of live deliveries now says
 The runs with five came before the fence on stamps. Seed 43 also hit a fault of the lab's own, a missing log, so its history was checked afterwards with `batonlab check`. A query must be answered within its 11 s unless more than f nodes
 are struck, and a change excuses nothing. Changes took longer where a second node was down beside a dead one: 23 s from the draft in the worst run that I looked at. The
 liars in these runs hide pledges, and invent none. No build that was broken on purpose went through them.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+| Outgoing nodes | Closers | For a draft that replaces another | Closed states that a node merges | Or, coming late, those of its own epoch |
+|---|---|---|---|---|
+| 5 | 3 | 4 | 4, or 3 after 3 s | 3, or 2 |
+| 7 | 5 | 5 | 7, or 5 after 3 s | 5, or 3 |
+
+1. The root key or its spare signs a **draft**. A node whose operator approves it lets the draft's new nodes copy the record.
+2. Once enough have approved, the new nodes have their copy and a quorum of the draft's nodes is up, each approver **closes**. It stops voting
+   and acknowledging, notes that in both its identity and its store, and signs the draft's hash. Those signatures make the epoch. Whoever learns of it is closed too.
+3. Each node of the new epoch **takes over** before it answers. It merges closed states, with their open proposals, attachments and draws of rank keys.
+4. It also asks for their **pledges**: votes to release, and claims to invites. One binds it if it would have a quorum with all the nodes that were not asked, and f liars.
+   A delivery that is so bound takes no more promises, and such an invite no other identity.
+
+Votes and stamps of different epochs never combine. A statement's time is the earliest that any one epoch gives. An offer names the
+sender's epoch, and earlier ones have no say on it. Nodes refuse a release of an earlier epoch unless they were bound to it,
+and take a retired node's stamp that is earlier than the time on record only in a merge.
+
+A relay deletes only on a release of the newest epoch that it knows, and only while 2f+1 of that epoch's nodes answer it. When it asks for an older release, the
+nodes vote for that anew. New nodes start their timers anew, so a release can be late by up to its term.
+
+Every call names its epoch, and a node that is further on has the caller fetch the chain. A member that hears from at most f nodes asks whoever
+is at their addresses now, and the relays on its last roster. The chain adds about 1.5 KB an epoch to an invite or a link, and 1.1 KB to a proof. It ends at 1,000.

@@ -18,7 +18,7 @@ waited behind a lost packet, finished together, and asked for more together.
 
 Every figure below is one run on a VM with a load average of 35 to 320, so 0.3 s means nothing. They count
 from the first request for content to the last piece, for which 21.0 s is the floor. The measured
-figures of the final build are in [docs/receiving.md](../docs/receiving.md).
+figures of the final build are in [the last section](#long-and-slow-links-before-frames).
 
 ## Finding the shape before the controller
 
@@ -96,7 +96,7 @@ bin/batonlab far --baton bin/baton --link 200Mbit --rtt 200ms --loss 2 --mtu 150
 ```
 
 One user is 200 ms from 12 relays and the record nodes, and its link loses 2% of the packets each way.
-[`batonlab far`](../docs/scale.md#the-same-on-one-machine) makes the link, and checks every download. Figures are the median and
+[`batonlab far`](../docs/development.md#the-lab) makes the link, and checks every download. Figures are the median and
 range of three runs at commit 3358580, or six for 500 MB. The share is the time that the package alone needs on the full link,
 over the command's whole time. A send carries a tenth more in parity, so it can't pass 91%.
 

@@ -438,7 +438,7 @@ Relays that no keeper had named were not audited at all. `custody` now asks unti
 The first test of this damaged the files under running relays, just after the handoff. Twice, at a load of about 400, a holder then proved a lot all the same. It must have been healed,
 perhaps from a piece still in a peer's memory; some 150 further runs did not repeat it. The test now restarts the relays.
 
-**The runs** are in [the docs](../docs/promises.md#the-last-check): seeds 31000 to 31023 at 795cae7, with no violation. A build that logs each built row showed 6 and 8 in two runs.
+**The runs** are [below](#the-figures-in-full): seeds 31000 to 31023 at 795cae7, with no violation. A build that logs each built row showed 6 and 8 in two runs.
 
 **A looser test.** A keeper that reaches half of the relays was once held to no further order for two hours, and now for the one in which it takes its fellows' word. That follows from the
 rule that a claim delays work by one period. In its five seeds the keeper then orders 89 to 104 copies in all, for a stripe that lacks none, and no more after the third hour.
@@ -448,3 +448,131 @@ called that short, and the sender, which counted only copies, asked again for go
 
 Seeds 31024 to 31031 then ran once with that mend, while the load rose to 730. The three with far clients (31024, 31028, 31029) broke `silent` 428 times and `hang` once, by half a second; the other five
 broke nothing. That matches [the silent queries](#the-silent-queries) of a starved forwarder, but was not measured again.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+Commit 795cae7 was checked by a model that wrote none of the product but the one fix that its trial runs called for. Each seed was new, and ran once. **No promise was broken in these runs.**
+
+| | |
+|---|---|
+| Commands | `faults --seed 31000 --runs 16 --parallel 4`; the same from 31016, with `--runs 8 --replace --for 60s` |
+| Hardware | 32 cores, Linux, beside other work at a load of 24 to 72 |
+| Runs; with outbound-only relays | 24; 12 |
+| Faults on nodes with live work | 2,837 |
+| Power cuts on all relays, on all record nodes, on the whole network | 43, 24, 24 |
+| Lying nodes; changes of epoch | 36; 42 |
+| Drains that ended; surplus copies dropped | 19; 5 |
+| Deliveries handed off; restricted ones | 1,002; 90 |
+| Of those, received (the rest were cancelled, revoked or damaged on purpose) | 967 |
+| Links used | 188 |
+| Commands killed or interrupted | 790 |
+| Reads of records checked for order; of those, slices | 19,619; 11,244 |
+| Queries that had to be answered | 10,815 |
+| Deliveries counted on disks after a power cut, once for each cut | 634 |
+| Stripes checked for fair shares | 46 |
+| Times checked; compared between proofs | 39,117; 1,902 |
+| Edits; second fetches in the grace; releases after a grace | 568; 170; 189 |
+| `safe` verdicts of `baton custody` checked on the disks | 502 |
+| Searched for secrets | 7.8 GB |
+| Receives of a ruined delivery that reported it; rotted deliveries not called safe | 5; 24 |
+| Violations | 0 |
+
+At the same commit, `batonlab seeded random --seed 40000 --seeds 10000` broke no promise either. `random-homes` failed in 8 of 2,000 seeds from 50000, where a send never ended.
+That is mended, and those seeds pass. Of eight fault runs after the mend, at a load of up to 730, the three with far clients had queries that gave up (`silent`), and one `custody` that answered after 15.5 s (`hang`). No other rule was broken.
+
+Commit 5921ceb, which has the mend, was checked by a model that wrote none of it: `faults --seed 31024 --runs 18 --parallel 5`, once, at a load of 30 to 76. **No promise was broken**
+in 774 deliveries, 1,297 faults on live work and 9,080 queries that had to be answered. Seven runs had far clients. The first eight seeds are those above, and the other ten were new.
+
+What those runs do not show:
+
+- Runs last minutes, with packages of at most 12 MB. No expiry or abandonment comes due, no new relay joins, and no member is withdrawn.
+- No relay has a monthly limit or hours. Nobody uses an invite key, `widen` or a proof with files, and the root key never changes.
+- Relays build only a few rows of parity in a run, and drop surplus only in the runs with too little space.
+- `strayed` sees files, not traffic. A drain that ends a second early passes, since repair is that quick here.
+- Only `safe` is checked on the disks. While holders are away, a verdict may be `lost` for a delivery that is not.
+- All deliveries are of format 2. `internal/e2e/upgrade` tests those of format 1, without these faults.
+- Shares are checked after repair, not at the handoff, and among at most 12 volunteers, where they are wide.
+  With so few, every copy is in its window, so only tests show that strays don't count.
+- Clients never lose power. Secrets are sought on disks and in logs, not in traffic. Tests cover both.
+- It ran on one machine. The last check on many was of the earlier transfer code.
+- No run lasts long enough to catch a `status` or `inbox` that stays `safe` for over two minutes.
+- If every copy is damaged and a lying holder stays silent, `receive` waits for it. `--timeout` bounds that wait.
+- `custody` can pass 15 s while slow holders keep answering, and any query can on a starved machine. At loads of 250 and more, runs with far clients have had queries that gave up unanswered.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### The checker
+
+`internal/lab/checker` reads a history and nothing else, and of the code that it judges imports only the epochs' counting rules.
+A history is JSON lines, defined in `internal/lab/history`: each command with its times, exit code and
+output; a hash of each source and of what stood under the final name after each receive; the faults; and
+what the disks held.
+
+| Rule | Is broken when |
+|---|---|
+| `lost` | a recipient of a handed-off delivery never gets it, and no cancel or revoke succeeded |
+| `copies` | after a power cut, the disks of fewer than k volunteers agree on a lot; a relay that lost data or lied since the send began is left out, and lowers k by one |
+| `dropped` | a signed lot is on a disk at one power cut and not at the next, before a release could be due, unless the relay drained, or may have been nearly full and k others have it |
+| `strayed` | a relay has a file, signed or not, of a delivery that is restricted to others; the lab looks every 25 ms |
+| `unmended` | the last answer of `baton custody`, asked for 90 s after the transfers, finds a kept delivery short, or none came |
+| `share` | `baton custody` finds a kept delivery whole, and the disks give a lot its k copies only by counting a volunteer beyond its share |
+| `silent` | a query says "try later", though no more record nodes than a quorum can spare had a fault while it ran; for `--node`, none but another that lies |
+| `wrong-byte` | the final name holds anything but the source: after any run of `receive`, or after a power cut on the recipient's disk |
+| `stale` | the reads of one recipient's record, or of a delivery's state, through any record nodes, are not linearizable (porcupine); a release counts as a write that can't begin before its reason |
+| `record` | an answer has another root, sender or size, an unnamed recipient, a failure without cause, an end with a recipient still open, or a state after `delivered` that no `add` explains |
+| `stamp` | the time of a handoff or receipt is outside its command's run, give or take a second and the errors of all but the f worst clocks (once record nodes have lied or lost data, it may be as late as the read); a proof lacks it, or shows a later one than an earlier proof |
+| `grace` | a release is seen before `--keep` can have passed, or though every recipient was revoked before then; a second fetch within `--keep` fails |
+| `edit` | a read does not show an `add`, `revoke`, `cancel` or `expire` that had exited with 0; after the release, the revoke of a recipient who has signed need not show |
+| `verdict` | `baton custody` says `safe` of a delivery whose copies are all damaged, or for which the disks at the next power cut lack copies that no later loss explains; it says `released` too early, or `uploading` too late. `status` and `inbox` may be two minutes behind |
+| `privacy` | a recipient's read shows another. All other rules take its read for one of its own part, and a link or a team for one recipient |
+| `link` | two homes get the package by one link, a read shows another owner, or the home that lost reads the record |
+| `revoked` | a receive that began after the revocation succeeds |
+| `epoch` | a change does not end; two parties have different chains; an epoch lacks its closers, or signs a proof after its end |
+| `proof` | a saved proof fails, also with the first or the last epoch's file, or one with a changed bit passes and says something else |
+| `leak` | a node's raw disk image, files or log hold a package's text, name or title, or a key of a user, a link or a delivery: raw, in hex or in base64 |
+| `capacity` | a relay's lot files add up to more than it offered |
+| `exit-code` | a command fails with a code that its situation does not explain |
+| `hang` | a query takes over 15 s, or a transfer runs for 90 s from its start or the faults' end, whichever is later |
+| `crash` | a node ends by itself, except with a plain error on a full disk |
+
+### A fault run
+
+Each seed draws a cluster of 8 to 12 relays and 5 or 7 record nodes, and 30 deliveries among 6 users.
+Eight more go to a team of two and to a link, for which two new homes race, and four are restricted by `--regions` or `--volunteers`.
+Two of the 30 have most of the bytes and go to everyone, and five are cut into several stripes. A quarter
+of the transfers are killed and run again. Some deliveries are cancelled, or gain or lose a recipient.
+Some are kept for 8 s. Others are kept for hours, have both terms changed by two commands at once, and are fetched again at the end.
+One run in ten has too little space. In two of five the clients are 60 ms from the nodes, under CUBIC or BBR, so
+that they pace, split and race their pieces. For 20 s, up to five faults at a time strike the nodes with the most work:
+
+| Fault | How | Bound |
+|---|---|---|
+| kill, pause | signals | |
+| partition, one-way or two-way; split; loss; slow link | nftables and a traffic class, in the run's own network namespace | |
+| a record node left behind | it is cut off until a recipient completes, and asked before its peers can reach it | |
+| power loss | the node's own ext4 image is shut down with no flush | |
+| slow disk, full disk | the image is frozen or filled | |
+| clock jump, on nodes and clients | a build of package `time` that adds an offset | up to 400 days; 15 minutes on all but f record nodes |
+| a router forgets; middle relays die or lie | in half of the runs, where a third of the relays are outbound-only; nftables plays the router | |
+| old or empty disk, damaged files, gone for good | | k-1 relays in a run, and none in every fourth; one record node at a time |
+| lying holders, keepers and record nodes | `batonlab lie`, in half of the runs | within those k-1, and f |
+| power cut on all relays, all record nodes, or both | the moment that a `send` or a `receive` exits with 0; one record node starts first, on an old disk, and is asked at once | three in a run, the first before any other fault |
+| a relay drains | if that ends, its disk is wiped, and all relays lose power at once | one in a run; it excuses no missing copy |
+| every copy of one delivery damaged | | past the promises: `receive` must fail cleanly |
+
+After the faults, every record node is asked for every delivery. Then every copy of one further delivery rots under running relays, and `baton custody` must notice. With `--replace`, the operators' commands replace every record node in turn
+during the faults, a third of them dead. A lost disk then counts among the f.
+
+If every copy is damaged and a relay is also gone for good, `receive` can't tell that from a pause and may wait.
+Only there it runs with `--timeout`. It may then exit with 75, if it names that relay and leaves no file.
+
+Links and disks need root on Linux. Without it those faults are left out, and the report says so. A seed
+fixes the draws but not the processes' timing, so a rare failure may take several runs to repeat. A run that
+fails keeps its history and the nodes' logs. `TestPromisesHoldUnderFaults` is two short runs, with no clock jumps.
+
+Such histories say nothing of disks or nodes, so `copies`, `dropped`, `share`, `silent`, `leak`, `capacity` and `crash` are
+checked only if you add a history with the faults, censuses, searches and exits. `stamp` takes every record node's clock to be within `--skew`.

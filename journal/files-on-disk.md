@@ -103,3 +103,65 @@ receive and mounted the copies: the trees were identical, with `syncfs` and with
 
 Mending one bad file with `--overwrite` fetches the whole package, because the listing has no hash for
 each file; `--only` with that file avoids it. Holes are written out. The macOS and Windows code has never run.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+These are seconds for the disk work alone, in pieces of 1 MiB with 16 in flight, on a 32-core virtual
+machine with ext4 (no journal) that other jobs were using. All files are in one folder. Scans and
+reads are from the page cache. Writing and reading ran as separate processes; memory is the peak of
+each, with Go's default garbage collection.
+
+| Package | Open | Write | Commit | Memory | Scan | Read | Memory |
+|---|---|---|---|---|---|---|---|
+| One file of 4 GiB (7 runs) | 0.0 | 3.5 to 5.1 | 0.0 | 20 MiB | | | |
+| 172,800 files of 8,000 bytes | 0.3 | 5.4 | 3.4 | 67 MiB | 1.2 | 1.0 | 77 MiB |
+| 250,000 files of 1 KiB, 200-byte paths | 0.6 | 7.9 | 4.2 | 172 MiB | 2.9 | 2.1 | 245 MiB |
+| 1,000,000 files of 100 bytes | 1.4 | 40 | 9.2 | 237 MiB | 9.7 | 8.7 | 409 MiB |
+
+The 4 GiB file takes about 1.5 s of CPU. Plain `O_DIRECT` writes of as many bytes took 1.5 to 8.6 s
+between those runs. Small files are bound by the kernel, which creates one file at a time in a
+folder. The same steps run, in one process, with:
+
+```sh
+go test ./internal/files/dest -run '^$' -bench 'RoundTrip/small' -benchtime 1x
+```
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+| Cause | How it is found |
+|---|---|
+| Another receive of the same package into the same folder | a lock that ends with its process; the error names the process |
+| Names that clash, are refused or would be altered | they are created in the temporary area and read back |
+| No symbolic links | one is made |
+| A limit on file size, as on FAT32 or under `ulimit -f` | tried on the largest file |
+| Too little space, or too few inodes | counted in whole blocks, less what an earlier run kept |
+| Something in the way | see below |
+| A drive that any earlier transfer used is not mounted | the home notes the mount point; a folder beneath it is refused while nothing is mounted there |
+
+Partial data is in `.baton-<hash>.partial` in the destination, private to the user. The hash covers
+the delivery, the listing and the selection. The folder can be deleted while no receive runs. A receive
+that ends with exit code 3 or 4 names it.
+
+| Step | A run that starts after a kill here |
+|---|---|
+| 1. Lock, make the folders, try the names, check the space | starts again |
+| 2. Write the mark `ready`, then the contents in any order | keeps the data, which the recipient checks again |
+| 3. Set times and modes, check lengths, make the links, sync | keeps the data |
+| 4. Compare with what is under the final name; if something is there, write the mark `sealed` | takes back what was moved, and does step 5 first |
+| 5. Rename without replacing, sync, remove the marks | renames again unless the marks are gone, and checks the package in place |
+| 6. After the receipt is on record, remove the area | the same |
+
+A free name takes one rename, so the package appears whole or not at all. A merge renames each
+missing or differing entry. Entries are created through `os.Root`. Where a rename can't be told not
+to replace (Windows, some shares), the name is checked just before it.
+
+On Linux with ext4, XFS, Btrfs, F2FS, overlayfs or tmpfs, files of 4 MiB or more are written with
+`O_DIRECT`, and a package of more than 256 entries is synced with one `syncfs`, unless other programs have more than
+64 KiB for each entry waiting to be written. Otherwise each file and folder is synced. Linux may forget a closed file's failed write,
+so each such file is pinned by an inotify watch until then. Above 4,096 entries, or without watches, `syncfs` is always used.
+While a folder arrives, its file system is also synced each second, unless other programs have much to write, so that little is left for the commit.
+A source keeps at most about 48 files and folders open, a destination about 64.

@@ -38,3 +38,18 @@ seconds: the relay had looked for witnesses before it had a roster, and then sle
 Repair of 200 MB took 25.5, 31.3 and 32.5 s, against 26.1 and 26.3. Single pings still meet up to 75 ms with BBR and 216 ms with CUBIC, when several flows
 let go of their backlog together. A relay that declares three times its true uplink has a median of 4 ms but a p95 of 207 in a repair of 30 s:
 each start overshoots until the probes have seen it. A competing flow is tested only on a model of the link.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+**Giving way.** While it repairs, a relay asks three others the time, ten times a second. A delay of over 15 ms that all the answers share is a queue on its own link,
+and it slows its repair in that direction. Repair keeps a 16th of the declared uplink, and a third of what the relay moves.
+Deliveries don't give way: `--upload-limit` bounds them.
+
+| Added to a ping, in ms | Median | p99 | Most | Before: median, p99 |
+|---|---|---|---|---|
+| BBR, two runs | 3, 4 | 29, 28 | 75, 59 | 106, 581 |
+| CUBIC | 3 | 52 | 216 | 143, 822 |
+
+The command is `batonlab far --sites --relays 7 --uplink 20Mbit --link 50Mbit --queue 1s --size 200MB --kill 2 --send-only`.

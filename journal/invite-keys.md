@@ -30,7 +30,7 @@ Two who pick one seat can split its vote, and neither gets it. With 2,000 pickin
 A relay takes its seat in `run`, not in `init`. `init` would either spend a seat and then fail on a bad flag, or leave a folder that
 has none. Its key is then already on disk, so after a crash it finds the seat that it took.
 
-A crowd of 2,000 on an invite with exactly 2,000 seats [all joined](../docs/roster.md#figures) in each of three runs, so no seat was spoilt. Two runs at 2eadbca
+A crowd of 2,000 on an invite with exactly 2,000 seats [all joined](roster.md#the-figures-in-full) in each of three runs, so no seat was spoilt. Two runs at 2eadbca
 took 26 and 27 s. All were on loopback with every record node up; far links, and a race for seats while a node is down, were not timed.
 
 ## Who vouches

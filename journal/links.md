@@ -58,3 +58,19 @@ A revoked member's receipt counts for the state, and not for the release, for th
 ## Contacts
 
 A link's owner becomes a contact only with its receipt, and only once. A thief would so become "North Post", until the true house reports exit 3: revoking the link removes the contact.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+Those who are named with the same team are one recipient: any one's receipt stands for all. A revoked member's releases nothing.
+
+A link is a key that the sender names, and for which it wraps the keys. That key signs only claims. The home in the final claim is
+the link's **owner**: it reads and signs as itself, and shows the link's key to relays. Claims go in rounds, so a split vote wedges nothing:
+
+1. A node votes for one bid in a round, and for none of a lower round afterwards. It remembers that as an open proposal that never lapses.
+2. A bid with q votes is an entry. A node that holds one votes for no other owner, unless it is shown a higher one.
+3. It votes for the final claim of that bid, unless it has voted in a higher round.
+
+A home that meets another's bid with q votes finishes that claim, and exits with 3. An owner that has no invite is a **guest**. Members can look up its keys and name it.
+It gets the roster while a live delivery names it, and nothing else that is for members.

@@ -65,3 +65,49 @@ no separate queue for new deliveries.
 
 A first announcement also waits for half the debounce. The sender's own publication fills the keepers,
 so sending at once would only put 8 TLS handshakes for each holder beside a small handoff.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### Announcing
+
+A relay signs one cumulative record for each delivery: its boot id, a sequence number and the set of
+its lots. It sends that record, with its placement, to a keeper:
+
+- 1 to 2 s after it changes, and at most once in 2 s;
+- when the keeper is new, or the roster or a reply shows that it has restarted;
+- when the keeper has missed about three of the probes that it promised, which is how a dead or
+  restarted keeper is found without the roster;
+- hourly.
+
+Records are batched by keeper, up to 128 a request, the latest change first. A relay has at most 4
+requests in flight, and retries with jitter and a growing pause. A new delivery does not wait out that
+pause. After two failures in a row the relay also announces to the next in rank. If a keeper answers
+again while most are given up, the relay's own link was probably at fault, and it returns to them all.
+
+Only a record from a relay's current start counts. The keeper learns the boot id from the relay
+itself, in an announcement or in the answer to a probe with a fresh nonce. A record passed on by the
+sender or another keeper is taken only if its boot id is the roster's.
+
+### Filling up and looking up
+
+A keeper that is new to a delivery answers no lookup and orders nothing until one of these holds:
+
+| It has filled up when | Typical case |
+|---|---|
+| the sender publishes its roll call | the handoff, for the first three keepers |
+| it knows k holders of every lot | a new keeper copies a fellow's records, or holders announce |
+| holders have had 36 s to announce | an upload under way, or lots that are short |
+| it has asked every relay, after those 36 s | the roster is frozen and the fellows leave a lot short |
+
+It drops a delivery on a release signed by a quorum of record nodes, or when neither a holder nor a record node
+has spoken of it for 10 minutes and four rounds of probes. Every 2.5 minutes each record node reminds the first two keepers of each
+delivery that is in custody, so one with no holder left is still reported.
+
+A lookup asks 3 keepers and merges their records, keeping the newest of each relay. It asks further
+keepers, down to rank 24, for each that fails, after 0.7 s of silence, and while some lot has no
+holder. Once every lot has one, slower keepers get only as long again as the lookup has taken.
+Records are signed by their holders and addresses come from the roster, so a keeper can withhold a
+holder but not invent one. If no keeper helps, the certificate's roll call and then every relay on
+the roster are the fallbacks. Only the sender, its recipients and relays may look up.

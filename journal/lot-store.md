@@ -75,7 +75,7 @@ each write, but a writeback error can be forgotten once nobody has the file open
 
 ## Direct again
 
-A day later 4 GiB took 13.6 to 18.3 s to hand off, against 5.3 to 13.5 for the direct `baseline`, and the buffered writes
+A day later 4 GiB took 13.6 to 18.3 s to hand off, against 5.3 to 13.5 for the direct 1233a49, and the buffered writes
 were the suspect. One build with switches, on a fresh 32-core machine, three rounds in this order:
 
 | 4 GiB | Handoff, s | Fetch, s | Relays' CPU, s |
@@ -86,7 +86,7 @@ were the suspect. One build with switches, on a fresh 32-core machine, three rou
 | Only writing the same bytes: buffered; direct | 5.0, 5.9; 10.1, 9.9 | 10.1, 8.4; 2.5, 7.1 | |
 
 The suspicion was half right. On memory that the machine had never touched, the cache more than doubled the relays' CPU and tripled
-the handoff. After that both ways took 14 s, because the disk has a quick and a slow state, and `baseline`'s one good run
+the handoff. After that both ways took 14 s, because the disk has a quick and a slow state, and 1233a49's one good run
 had met the quick one.
 
 What had made direct fetches slow was the size of the reads. So d03110e writes directly again and reads a piece in one request, while
@@ -115,3 +115,44 @@ out of the record, still served where sound, and healed in place.
 The first version deleted any file whose signed head failed to verify. Rereading it showed that a mistake in a
 later program's verification would then wipe every relay. A header that passes its checksum and still can't be
 vouched for is now withdrawn and kept.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+| State | Begins when | Ends when |
+|---|---|---|
+| Filling | `Reserve` or `Mend` sets aside its whole file size | it is signed for; the sender forgets it; a write fails; its pieces miss the signed root; the relay restarts; it gives way to another sender's; or no new piece of the delivery comes for `reserve` (at least 45 s, and 8 times that for a lot that has rows and a live sender) |
+| Signed | its pieces match the signed root, and file and folder are synced | a release, or damage |
+| Damaged | a read, an audit or a scrub finds a bad piece, header or file size | it is healed; a release; or a copy that the sender places here anew is signed for |
+
+Only signed lots are in the relay's record. Each start has a new boot id, and the relay signs again for
+the files that it finds.
+
+**Releases.** Apart from surplus, only a checked release deletes a lot that was signed for. The relay asks the record nodes at its
+start, on their hints, soon after it meets a new delivery, and once in each `audit`. It also takes a
+release from any peer's refusal. It then answers every request for that delivery with the release, until
+2,048 newer ones have come or it restarts. After that the delivery is unknown to it.
+
+**Damage.** Every byte served has passed a checksum, every audit and scrub reads the disk itself and checks
+the sender's hash, and a probe looks for each of the delivery's files (at most once a second). A scrub covers all lots
+once in each `scrub`, at no more than 64 MiB/s. A damaged lot keeps its file and serves its sound rows while the
+relay heals it in place. It tries at once, and then at intervals that grow from `probe` to `audit`.
+
+| Damage | Healed with |
+|---|---|
+| Bad rows, or a file that is cut short | those rows, from a holder or from the stripe |
+| A file that has grown | nothing else: it is cut back |
+| One flipped bit in the header | nothing else: the checksum tells which |
+| A lost header | the rows' own hashes, checked against the signed roots that any holder in the stripe has. If no other lot here has the grant, a keeper gives it (`Grant`, for relays on the roster). Until then the rows can't be served. |
+
+**A failing disk.** The relay tries a write every 10 s, and every second after a failure. While the disk is
+full, read-only or has stalled for 20 s, it offers no space, says why in its status, and serves what it
+holds. While the store's marker is missing it creates nothing, signs nothing and counts nothing as lost.
+
+`.part` is filling, `.lot` is signed for, and `.bad` is withdrawn. A start removes a `.part` unless it has its header:
+that one may have lost its rename to a failing disk, and is checked like a damaged lot. Of two files for
+one lot, the higher serial counts, and the other stays until that is signed for. Other names are left alone.
+
+On Linux a relay writes past the system's cache, and uses it only for short reads and for lots that several
+recipients want. It keeps up to 128 lots' files open for reading, until the disk's next probe.

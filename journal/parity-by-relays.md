@@ -54,7 +54,7 @@ another change, fewer flows to near holders: 89%. It is still so under `--limit`
 
 ## What is missed
 
-[Stretch](../docs/stretch.md#parity-from-relays) has the figures. Sends of five minutes miss 1.03, and on 2 Mbit/s also 1.02 in bytes. The same
+[Performance](../docs/performance.md#stretch-at-peak-load) has the figures. Sends of five minutes miss 1.03, and on 2 Mbit/s also 1.02 in bytes. The same
 senders alone among the relays of `small`, mean seconds of eight seeds, where 1.03 allows 9.1:
 
 | Link | Stretch | Start | Idle link | Own parity | Other bytes | After the last byte |
@@ -82,3 +82,16 @@ Seconds on real processes on loopback, as the range of two or three runs, and fr
 | 12 relays limited to 50 Mbit/s, where nothing is built | 48.2 to 48.9 | 48.2 to 48.8 |
 | `busy-relays` | 4.41, 4.65 | 4.37, 5.26 |
 | `full-uplinks` | 1.01, 1.23 | 1.02, 1.18 |
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+| The sender puts a row's parity itself | When |
+|---|---|
+| that ends sooner | a builder would finish after the last byte by more than the parity takes, or the package has one row |
+| the relays are the limit | their uplinks add up to less than 4k times its own, most wait over 3 s for rows, or many decline |
+| its link is not | the source is slower, or all holders are on its own machine and it has no `--limit` |
+| builders fail | three have declined, gone down or been 10 s overdue. Once the link is idle, it races any that is overdue. |
+
+A relay builds a row once, beside a lot of its stripe. It declines while its uplink is over half full, or its download limit is under its uplink.

@@ -4,7 +4,7 @@
 
 The goal is a p99 stretch of 1.15 for senders and 1.05 for recipients, at peak. Until now every timing
 was of one transfer. So I built `batonlab peak` and committed it (1ba0566) before changing the product.
-[docs/stretch.md](../docs/stretch.md) has the workload and the final figures. Every figure here is one
+[The last section](#the-figures-of-the-engines-before-frames) has the workload and the final figures. Every figure here is one
 run of seed 1 on an otherwise idle 32-core VM, so differences of 0.02 mean nothing. The final figures
 use other seeds.
 
@@ -97,7 +97,7 @@ They were built and measured later: see [cached copies](cached-copies.md).
 
 ## The second round
 
-Recipients had a p99 of 1.11. They now have 1.04 to 1.05, and [docs/stretch.md](../docs/stretch.md) has the runs. The sender, placement
+Recipients had a p99 of 1.11. They now have 1.04 to 1.05, and [the last section](#the-figures-of-the-engines-before-frames) has the runs. The sender, placement
 and the transport all changed on the same day, so I can't give each change its own gain.
 
 | Commit | Seeds | Recipients p50 | p99 | Waited for the host |
@@ -134,7 +134,7 @@ What follows stood in the manual until the engines that it measures were replace
 
 ### At peak
 
-The tag `baseline` and commit b2bd0d3 ran in turns, on seeds that were not used for tuning the peak. Every run
+The baseline, 1233a49, and commit b2bd0d3 ran in turns, on seeds that were not used for tuning the peak. Every run
 admitted and delivered all bytes. With 23 senders and 62 recipients, p99 is the worst one.
 
 | Seed | Build | Senders p50 / p99 | Within 1.15 | Recipients p50 / p99 | Within 1.05 | Cores busy at the peak | CPU-s |

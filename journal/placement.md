@@ -2,7 +2,7 @@
 
 The problem: put k copies of each lot where few failures take them together, without slowing the
 sender, filling the network unevenly, or choosing holders that the count of copies then rejects.
-`docs/placement.md` has the rules as they stand. This is how they came about.
+[Custody](../docs/custody.md#placement) has the rules as they stand. This is how they came about.
 
 ## The fair share
 
@@ -58,3 +58,52 @@ A keeper notes all 210 copies of a stripe to place one. With two hash maps for e
 and counting took a quarter of the simulator's time. A stripe is now a flat list of 64-bit keys, and
 the count uses a small table of buckets before it builds any map. A sender's pick went from 5.4 to
 7.7 µs in single runs on a loaded machine; that is under a second for 8 TB.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+A relay can take a lot if it is neither draining nor out of reach, has the space, and its volunteer has no copy of the
+lot. A sender gives no volunteer more of a stripe than 3 times an even share of the upload's pool, or the stripe's parity if that
+is more. These rules never bend. If no relay passes, the error says how many are full or busy, or that
+there are too few volunteers. The number of copies is never lowered.
+
+Among those that pass, the one that costs least wins. The unit is one more lot of the same stripe.
+
+| Against a relay | Cost | Why |
+|---|---|---|
+| Each lot of the stripe that it holds | 1 | one loss should touch few lots of a stripe |
+| Each holder of the lot in its region | 1.5 | regions fail together |
+| Each other lot that it shares with a holder of this one | 0.6 | two losses should not endanger many lots |
+| Each other lot that would have the same holders | 2 | k losses should not take many lots |
+| In an upload: an uplink n times slower than the median | n - 4; among 64 relays or fewer, the lot itself as one that it holds | it would hold up the sender |
+| In repair before the handoff: it holds nothing of the delivery | 4 | the roll call should stay small |
+| Among 64 relays or fewer: under a fifth of its capacity is left | 500 | repair needs room on many volunteers |
+| It has disk space but no room | 1,000, or 1,200 if it would have none at a life of 33 hours | its uplink could not keep more repaired |
+| In repair: its volunteer is 9th to 16th for the lot | 1,800 | newcomers would soon push it out of the window, and the copy would be made twice |
+| For a rebuild: each median link that it lacks of two | 1,000 | it reads 64 lots |
+| It has let an order come to nothing in the last hour | 3,000 | it may do so again |
+| Its volunteer has its share of the stripe | 10,000 | keepers would not count the copy |
+
+The first four are divided by the relay's pace: its room against the median relay's, and in an
+upload no more than its uplink against the median, if that is lower. So a relay that is half as
+roomy or half as fast takes half as many lots. In an upload a faster link raises the pace too, up to
+four times what the room gives, so that nearly every lot has a fast holder.
+That holds on a roster of up to 64 relays. On a larger one, no relay's pace in an upload is above the median's,
+and none weighs more than two median ones, since room and links are only declared. A lot that a relay has turned
+down costs as one that it holds.
+
+Equal costs are settled by lot. A relay's weight is its room, up to what its uplink moves in 5,000
+seconds; in repair that link is four median ones at most. Repair compares the relays of the lot's window.
+On a roster of more than 64 relays any other pick compares 16 to 64 random ones, and searches them
+all only if none of those would count as a copy. A sender's pick takes 3.5 µs on 20,000 relays
+(`go test ./internal/core/placement -bench Pick`, one core of a busy Xeon server).
+
+Picks know nothing of live load. Instead a relay refuses routine repair while it has more queued
+than its link moves in 2 minutes, or 8 minutes for an endangered lot, and the keeper picks another.
+
+A roll call must find every holder alive at once, and the handoff waits for the slowest. So an upload keeps
+to a pool: 105 relays for a package of one stripe, 13 more for each further stripe up to 262, and with more
+copies 384 at most. That leaves a small package as safe as one of 6 TB. Relays that leave are replaced.
+A pick leaves the pool only if the
+best relay in it costs 4 or more. After the handoff, repair spreads the delivery over the network.

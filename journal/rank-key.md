@@ -65,3 +65,19 @@ library takes 36; [that was undone](fresh-look-record.md).
   each other's volunteers' names: that would share a key, and could stall its draw.
 - What lasts is the final votes in the invite's standing, not the shares, so new record nodes take keys over with the
   standings. A closing node must also hand on its open draws. A volunteer that leaves its draw open gets new shares in each epoch.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+At a volunteer's first join the record nodes draw its **rank key**, which places it in the rankings of
+keepers and holders. All its relays get the same key, for good.
+
+1. Once the invite is spent, each node gives its share: the value of a verifiable random function
+   (RFC 9381) of the volunteer's name, under the node's key. Nobody can foresee it, and the node can't vary it.
+2. The relay bids with a quorum's shares. The key is the hash of the lowest f+1, so one of them is an honest node's.
+3. The nodes vote for it, and then vote again on a quorum of those votes. If two relays of one volunteer
+   split a round, the next round settles it. The final votes are stored with the invite.
+
+By its choice of a quorum, a volunteer can pick among 3 keys with five record nodes, and 10 with seven.
+Lying nodes add none. Any further try costs its inviter a spent invite under another name.

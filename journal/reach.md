@@ -1,7 +1,7 @@
 # Reach: carrying deliveries on relays with no inbound port
 
-Half of the volunteers have no inbound port, and until now such a relay was "unreachable" and got nothing. The present design and
-figures are in `docs/reach.md`. Figures here are from `batonlab seeded small-homes --seeds 2` unless said. Two seeds are 108 sends and
+Half of the volunteers have no inbound port, and until now such a relay was "unreachable" and got nothing. The present design is in
+[the manual](../docs/custody.md#relays-without-an-open-port). Figures here are from `batonlab seeded small-homes --seeds 2` unless said. Two seeds are 108 sends and
 186 receives, so a p99 is the worst or second worst transfer, and differences under 0.05 are noise.
 
 ## One dialler, below the machines and the calls
@@ -92,3 +92,61 @@ a recipient whose other connections were busy.
 
 On one machine that was 90% busy with other work, `tiny-homes` gave medians of 1.42 and 1.18 for short sends and receives, against 1.19 and 1.07 for `tiny`.
 That was the machine: on ten quiet ones the medians of `small-homes` were within 0.03 of those of `small`, on both seeds.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+`small-homes` is the workload `small` with as many relays again, all outbound-only. From
+`batonlab seeded small small-homes --seed 1001 --seeds 6`, at commit 61f8c37:
+
+| | `small` | `small-homes` | Goal |
+|---|---|---|---|
+| Senders' p99 stretch: under 60 s, longer | 1.545, 1.166 | 1.550, 1.191 | within 0.03 |
+| Recipients' | 1.130, 1.037 | 1.116, 1.053 | within 0.03 |
+| Stored on outbound-only relays | | 42% | 40% |
+| Spliced for anyone, over what recipients fetch | | 8.7%; 5.3 to 12.4% by seed | under 5%: **missed** |
+
+`batonlab play` puts those relays behind real address translation. On ten machines, one run each, as the worst of `small` and of `small-homes`:
+
+| Seed | Senders: 20 s, 60 s or more | Recipients | Stored | Spliced |
+|---|---|---|---|---|
+| 1002, at 9831f8a | 1.60 and 1.38, 1.32 and 1.20 | 1.15 and 1.13, 1.07 and 1.06 | 40% | 7.4% |
+| 1001, at c7b8a48 and 6f10629 | 1.92 and 2.44, 1.29 and 1.30 | 1.19 and 1.30, 1.06 and 1.10 | 41% | 16% |
+
+The medians are within 0.03 in both. The worst transfers differ by more than that in either direction.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+A relay asks its default gateway by PCP, NAT-PMP and UPnP, but only if the record nodes see it at an IPv4 address that is not its
+machine's, and it does not listen on loopback. The lease is 10 minutes. It is renewed every 30 s, since a router that restarts
+tells nobody, and given back when the relay stops. A router that maps nothing is asked less and less often, and at least every 10 minutes.
+
+Such a relay holds one poll open at each of three reachable relays of different volunteers, mostly of its own region. The record
+nodes call it through each, and list those that work as its addresses: `via 192.0.2.1:7440`.
+
+| Caller | Gets | How |
+|---|---|---|
+| A reachable relay | a call-back | A middle relay passes on the caller's id and a token. The relay dials that id's address on the roster. |
+| Anyone else, or a relay whose call-back fails | a splice | The middle relay has itself called back, and joins the two connections. |
+
+Either way the caller then shakes hands with the relay itself, so a middle relay sees only TLS. No request holds an address: a
+middle relay can reach only relays that are attached to it, and those dial only relays on the roster. A dial tries the middle relays
+in a random order, the next as soon as one fails or has taken 1.25 s.
+
+A relay replaces a middle relay that misses two polls, which takes 25 s at most, or that leaves the roster or drains. It also replaces one
+through which neither the record nodes nor its own call, every two minutes, get through. All are replaced after 3 to 9 hours, so that
+colluders can't gather by outstaying the others.
+
+| At a middle relay | Limit | Shared by |
+|---|---|---|
+| Spliced bytes | half its uplink, and its volunteer's limits | the callers' addresses, in turns |
+| Splices | its connections | the callers' addresses |
+| Attached relays | 256, and one for an invite | their volunteers |
+| Callers waiting for one relay | 128 | their addresses |
+
+- Keepers are reachable, and so is a lot's first holder, to which the sender puts its pieces.
+- A lot with no reachable holder is short, and gets one. Two lots in three get two.
+- Readers ask an outbound-only holder only for what no reachable one gives in time.

@@ -115,3 +115,164 @@ number until the node is three quarters full. After that, only addresses with fe
   cut it to a fifth, but costs a round trip whenever that node is behind or lies.
 - bbolt writes to a real file, so the power-cut test builds crashed disks from images before and after each
   commit. It assumes bbolt's order of writes and syncs, and does not observe it.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+Five nodes in one process over loopback, on a 32-core Xeon that was running other work (load average
+over 80), so the times are upper bounds.
+
+| What | Figure | Command, in `internal/role/recordnode` |
+|---|---|---|
+| Proof of 8 TB to 40 recipients, with all their progress | 277 KB | `go test -v -run EightTerabytes` |
+| The same with attachments, for a roll call of six relays | 1.5 MB | the same |
+| One recipient's proof; its traffic to find, collect, sign and prove: alone, or among 1,000 | 9.1 KB; 124 KB | `go test -v -run AmongAThousand` |
+| One node's brief view of the 8 TB | 106 KB | the same |
+| Admit and confirm; certify; read; complete (medians) | 9; 19; 4; 6 ms | `go test -run - -bench 'Delivery$' -benchtime 40x` |
+| From the last completion until a relay can fetch the release (median) | 21 ms | the same |
+| Start on 3,000 live and 27,000 ended deliveries, with catch-up | 27 ms | `go test -run - -bench Many -benchtime 1x` |
+| Heap after that start | 1.6 MB | the same |
+
+A sender's `status` takes one round trip more while it waits for recipients, to learn which are withdrawn.
+A recipient of 40 small live deliveries, 200 ms from the record nodes. These are three runs each, on the
+network of `batonlab far --size 1MB`, with the commands run by a script that stood in for `--baton`.
+
+| Command | All nodes up | One node frozen |
+|---|---|---|
+| `status` | 0.64 s | 0.64 to 0.65 s |
+| `inbox` with no news | 0.63 to 0.64 s | 0.64 s |
+| `inbox` that reads all 40 | 1.66 to 1.67 s | 1.65 to 1.68 s |
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### What a set keeps
+
+| Record nodes n | May lie, f | Quorum q | Peers that a starting node merges from | Nodes that two quorums share |
+|---|---|---|---|---|
+| 5 | 1 | 4 | 3 | 3 |
+| 7 | 2 | 5 | 5, or 4 after 3 s | 3 |
+
+| Statement | Author | In effect | Kept |
+|---|---|---|---|
+| offer | sender | with q votes | one; its hash is the delivery's id |
+| recipients | sender | with q votes | 2,000 namings, of 1,000 different recipients; each is a statement of its own |
+| seal | sender | with q votes | 64, all of one root |
+| certificate | sender | with q votes | 64; the lowest number counts |
+| amendment | sender | with q votes | 256; for each term, the highest number that names it counts |
+| revoke | sender | with q votes | 4,000, of one recipient each |
+| cancellation | sender | with q votes | 64 |
+| link claim | a link's key | with q votes | the highest bid, and the final claim |
+| collected | a named recipient | at once | one |
+| complete, the receipt | a named recipient | at once | one: it names delivery and root, and no time |
+| progress | a named recipient | at once | one for each twentieth, the highest number |
+| failed | a named recipient | at once | one, the highest number |
+| release | record node | q of them release | one for each node |
+| stamp | record node | see times | one for each node and statement, the earliest |
+
+A set holds only statements in effect, each with exactly q votes if it needs them. The sender's are
+bounded because a node stops voting at the limit. For the others, a better statement replaces a
+worse one, so no author can grow a record or make it unreadable.
+
+Only a naming that gets its votes before the release reopens a delivery that is `delivered`. A cancel then
+just ends the grace. After a cancel or a release the nodes vote only for a cancellation, and if q-f of the release's votes say
+"delivered", whoever is named afterwards counts as revoked. A recipient who has the package may still sign, and
+that alone can turn `cancelled` or `expired` into `delivered`.
+
+Commands with one key may give their statements the same number. Each changes only what it names, so all take effect.
+If two name the same term or recipient, one counts as the later. A command reads the record after its write, and fails if
+it has been overtaken.
+
+### Writes and reads
+
+A client goes on as soon as it has q answers, and gives the other nodes 2 s more in the background.
+If a node lacks what a statement rests on, the client reads the record and passes it on.
+
+When some nodes refuse and the rest of a quorum is silent, the client tries again after 2 s. That wait
+doubles with each try, up to the round's 12 s, so a liar's refusal can't keep cutting off a slow node.
+The error names the silent nodes first, and then the refusals.
+
+| Before it votes for | A node checks |
+|---|---|
+| an offer | the invite, the quota and the network's room |
+| recipients | each ticket, and that both wrapped keys came |
+| a seal | that the lot roots give the root, and that it knows no seal with another root |
+| a certificate | each receipt's signature, nonce and lot roots, and k credited copies of every lot |
+
+Copies are credited by the volunteers on the node's own roster. A relay that left it within
+`relay_down` (30 s at least) still counts, and one whose invite is withdrawn does not.
+
+Only a proof needs every statement, and signatures for the write-back. Other reads are **brief**: nodes
+leave out spare stamps, and the progress that a recipient's later progress has outdated. Such reads write no stamps back. A node is sent only what it lacks,
+and one that turns out to lack nothing counts as soon as its reply comes.
+
+Finding a delivery by the start of its id is one call: a node with one match encloses its view. Of a view over
+12 KiB each node gives one share and names the other entries, so the record crosses the reader's link once. If a
+share is late by a round trip, the other nodes are asked for it. A recipient also gets the lot roots, up to 16 KiB,
+and the signers for the first stripe. It uses those if f+1 nodes name the same.
+
+A listing (`inbox`, `sent`, `watch`) gets each node's digest of every set. The home keeps each status with the
+digest that q nodes gave before it was read, and it stands while q nodes give that digest. The
+other records come in one call to each node for every 256. A listing gives up after 11 s, and keeps what
+it has read for the next. Of a list of 128 or more, the home sends sums of 64 parts, and gets only the parts that differ.
+
+The sender and record nodes see a whole record, and a recipient its slice. All others get a signed empty
+set, as for a delivery that does not exist, and q empty sets mean "not found". An empty set beside a
+full one may come from a node that does not know the reader yet, so the reader passes the record on
+and asks again.
+
+With `status --node`, that node does these steps under the reader's nonce, and the reader checks all
+the signatures.
+
+A node hands a recipient a wrapped key only after a quorum read of its own shows that the recipient is
+not revoked and, for the package key, that its `collected` is on a quorum. It refuses a recipient whose
+invite is withdrawn, and after a cancel, one who is not complete.
+
+A client asks f+1 nodes for an attachment at once, those of its last quorum first.
+
+### Round trips
+
+| Step | Round trips | Why no fewer |
+|---|---|---|
+| Connecting | 2 | TCP and TLS, to all nodes at once; the roster and recipients' keys come beside the first call |
+| Admitting an offer | 1 | its confirmation runs beside the upload |
+| Seal and certificate | 2 | votes that are not written back are no part of any read |
+| Finding and reading a delivery | 1 | 3 for a large record while a node is silent |
+| A listing | 1, or 2 with news | |
+| The listing key | 1, and 1 among the nodes | a revocation may have missed the node that is asked |
+| The package key | 1, and 1 among the nodes | the request carries `collected`, which the node must see on a quorum |
+| `complete` | 1 | |
+| A proof, within `gossip` of a handoff or receipt | 2 | q nodes must sign for the same stamps; 3 if the statement had reached fewer than 2f+1 nodes |
+
+With q healthy nodes, one that is dead, frozen or lying adds none. There are two exceptions, of one round trip
+each: a liar can make a proof need a write-back, and can cause reads that occupy the client's connections.
+
+### Merges, calls and the store
+
+Every delivery and invite has a digest in an index. The index is cut into 4,096 shelves in 64 racks, each
+with a sum that every commit keeps up to date. Every `gossip`, a node sends each peer its 64 rack sums
+(2 KB), and follows the differences down to the items. It fetches other items from each peer at once,
+and then the attachments that did not come with them. It checks every signature, unless f+1 nodes, and two at least, hold a released
+delivery byte for byte as it came. It leaves out what only a later
+version can read, and what rests on that, and warns. For those statements it is like a node that has missed a write.
+
+At every start a node finishes such a merge with enough peers, and adopts their open proposals, before it
+votes or answers. Nodes serve merges while they start, so a whole network can start at once, in any order.
+Seven nodes start with two gone, but an old disk then counts among the f. A node that has never caught up on its store needs all five peers,
+so a new network answers once four of five nodes run, or six of seven.
+
+Only members and record nodes may send more than 64 KiB, and such requests share 128 MiB, of which one
+caller gets 32. At most 1,024
+writes wait for the disk; more are refused. A client has at most 32 calls in flight to one node, and gives a
+round 12 s, plus time for the attachments that it sends. A read fetches the record from every node,
+and for the sender that is up to 3.2 KB a recipient, and a proof 7.6 KB. So its proof for 1,000 recipients needs a link of several MB a second.
+
+`record.db` in the node's store is a bbolt file. One goroutine commits all the writes that arrived during
+the last commit, with no added delay. Readers see only what is synced. At a start, and after a commit that fails, the
+node drops the file from the system's cache and opens what the device holds; if it can't, it exits. A start also
+checks the structure of a file of up to 256 MiB, and a node that comes upon damage later exits. Then move the file away: the node starts empty and catches up.
+
+A start reads only `meta`, `live`, `withdrawn` and `sums`. Records are loaded on demand into a cache of
+60,000 statements. No statement is ever deleted: `status` and `proof` work after a release.

@@ -31,3 +31,12 @@ The share is now of the allowed relays.
 A widening only adds, and the sender's signature is all that it needs. So a relay that has not heard is merely stricter, with one exception.
 Surplus lets a copy that does not count be dropped whatever its rank. A holder in an added region that has just restarted would take its own copy
 for such a one, while another holder counts on it and drops too. So a relay drops nothing that it does not know itself to be allowed.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+- Admission also asks whether those relays have room. Every other delivery counts with the part of its own relays that they share.
+- A relay takes no lot that it may not hold, and gives no piece to one that may not. A holder that becomes outbound-only counts no more, and serves only relays.
+- Keepers may be anywhere. They see who holds what, and the 16 KiB slices of ciphertext that they audit.
+- `widen` puts an amendment on record. Relays ask for it when a lot is short, or the filter makes them refuse.

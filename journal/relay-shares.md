@@ -1,7 +1,7 @@
 # Sharing a relay among strangers
 
 The problem: every limit of a relay was global, so whoever reached it first shut out the rest.
-`docs/relay.md` has today's rules. Each of these was seen on real relays before the change.
+[The last section](#the-rules-in-detail) has the rules. Each of these was seen on real relays before the change.
 
 | One member | Before | After |
 |---|---|---|
@@ -94,3 +94,78 @@ Replies are not metered, so slow readers of large lookups are bounded only by th
 
 Rebuilds take turns by the row. Twenty volunteers and a sender together can still slow an honest rebuild on a relay
 to a row in each round of theirs; its keeper then orders it elsewhere.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### Accounts
+
+Keys cost nothing, so what a relay has is charged to accounts.
+
+| Account | Pays for |
+|---|---|
+| a sender's invite | the lots, space, pieces in, pulls and parity of all its offers, their recipients' turns and audits, and the work of keeping them |
+| a volunteer | its relays' orders and the pulls that follow, their turns, audits, follows and messages |
+| an address (for IPv6, a /64) | connections, and large messages from others than relays |
+
+Most limits follow one rule. Three quarters go to whoever comes first. The last quarter is for accounts that hold
+one item, or under a 32nd of that quarter. Before that, an eighth of the deliveries, lots, slots, rows, turns, pulls
+and peers is set aside for repair, and a twentieth of the space.
+
+### Reservations
+
+| A sender's lot is refused when | As |
+|---|---|
+| the relay has its share of the offer: 3 even shares of all volunteers, or 2 of an upload's spread if that is more, and at least a stripe's parity | `full` |
+| the invite has 1 GiB more than 3 even shares of what its quota pays for, and than this offer's share | `full` |
+| the invite is past the rule above for deliveries, or for lots under a 32,768th of the capacity | `full` |
+| the invite has its share of what is reserved and unsigned: 2 TiB divided by the volunteers, or by 100 if there are more, and at least 8 lots | `busy` |
+| no slot or row is free, and no other invite has more of them | `busy` |
+
+A relay with more room than the median volunteer takes that many times more. When slots or rows run out, the invite
+that has most loses an unsigned lot, and its sender places that again.
+
+### Orders and their budgets
+
+| What | Limit | Charged to |
+|---|---|---|
+| Lots stored by mends | a quarter of the capacity (at least 2 GiB) at once, and as much again each hour | the relay; volunteers share it by the rule above, as they do the queue and the free space |
+| Mends that store nothing | 1 GiB, and as much again each hour; past half of it, one order at a time | the orderer alone: the bytes read, or what the link could have moved meanwhile up to the lot's size, and at least 4 MiB |
+| The wait for the link | 2 minutes, or 8 for an endangered lot | the orderer's own queue, and others' as below |
+
+| Another volunteer's queue counts | while mends use over three quarters of the link | otherwise |
+|---|---|---|
+| Usually | in full, a rebuild as 64 lots | for no more than the orderer's own, until it is overdue |
+| If its mends lately took an eighth of an hour longer than the orderer's | for no more than the orderer's own | not at all |
+| If it is past half of its waste | not at all | not at all |
+
+Volunteers take turns to start mends. "Endangered" is the orderer's word, so it only moves a lot ahead of that volunteer's others.
+A wave's orders, other than endangered rebuilds, count only against each other.
+
+### Every limit
+
+| What | Limit | Past it |
+|---|---|---|
+| Lot files, partial and reserved ones included | the capacity, less 0.5% (at most 16 MiB) for other files | `full` |
+| Lots; deliveries | 131,072; 8,192 | `full` |
+| Lots filling; their rows | 4,096; 131,072 | `busy` |
+| Pieces from senders | 32 MiB; a part waits 30 s for the rest, or 10 s once its connection has closed | `busy` |
+| Pulls | 40 MiB, and 10 MiB for one lot; 10 MiB more for a rebuild | they wait |
+| Parity that is being built; its inputs | 20 MiB each | `busy`; they wait |
+| Turns; pieces kept for other holders | 24 MiB; 16 MiB, for 3 s | they wait; it is read again |
+| Wants and other open requests | 65,536; 4,096 for one key, and 1,024 on a connection | `busy` |
+| Lots that others follow | 131,072; 512 followers of one lot, 32 of them of one account | `busy` |
+| Audits | 8 MiB | queue |
+| Messages over 16 KiB, counted as they arrive | 12 MiB for relays on the roster, 12 MiB for all others; 16 KiB in 5 s | queue; cut off |
+| Each queue | 256 requests, 1 s | `busy` |
+| Mends | 512; 16 running, and one for each further volunteer; one rebuild at a time, and volunteers take turns by the row | `busy` |
+| Holders followed | 512 | left out |
+| Connections | 1,024 inbound, of which 320 idle for over 5 s; the last quarter is for addresses with at most 16; 256 idle outbound | an idle one is closed, of the address and key that have most |
+| A reader's pace | 128 KiB in 30 s, more on a full uplink | it is cut off |
+
+A queue serves the account that holds least, and every fourth turn whoever has waited longest.
+The upload and download limits cover every socket.
+
+`baton relay run` uses at most 4 threads for Go code. The garbage collector's limit is 176 MiB, or 16 MiB over what is in use.
+Its metrics start with `baton_relay_`.

@@ -73,3 +73,32 @@ record beside a release. The sender itself is told that it failed.
   downtime delays `--expires`.
 - **Everyone revoked is not "delivered".** Otherwise revoking a mistyped recipient before adding the right one
   would delete a 13-hour upload at once.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+| Reason | Due on a node |
+|---|---|
+| cancelled | at once |
+| delivered | `--keep` after it learned of the last completion, naming or revocation; never if only revoked recipients have signed |
+| expired | `--expires` after it learned of the certificate, or of that term if that was later; also during the grace |
+| abandoned | before the handoff, `abandon` after the sender's last sign of life; at once if the sender is withdrawn, or its late grant does not fit |
+
+A download that is under way holds off an expiry until it has shown no progress for three times `heartbeat`, or for the term
+itself if that is shorter (10 s at least). No recipient can stretch that past `abandon` (a minute at least). A recipient
+signs its step again, three times in that time, while it verifies more bytes.
+
+A node times these on a clock that counts only how long it has run, over all its starts. It never reads
+the date. Time that a node is down or frozen does not count, and a node on an empty disk starts its
+timers anew, so a release can be late but not early. The clock is saved with every commit, every `gossip`
+and at a clean stop.
+
+When a release falls due, the nodes take turns to lead it, 150 ms apart. The leader asks whether it is due
+on q nodes, only then asks for their votes, and writes those back. Relays hear of it through the roster,
+and fetch and check the votes.
+
+If the vote splits, the data stays and the sender's command fails. Its revoke or cancel then frees the
+other nodes. An open proposal also lapses after `abandon` (a minute at least), so that a sender who was
+killed halfway can't pin the data for good; rule 3 covers a sender who comes back after that. Its votes stay good,
+so it still counts against the limits. A seal never lapses, or a second root could follow it.

@@ -158,3 +158,124 @@ and not yet called the roll. That is memory too, but losing it gives the right a
 older relay's announcement means what it did. A lying holder can still cause the old wait, once, after all keepers restart.
 
 In `TestRepairAfterEveryRelayRestartsWithoutRecordNodes` the old wait is 75 s, and the lot was whole after 9.7 s.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+Real processes on loopback, on a 32-core machine whose load average was about 45 from other work.
+
+`go test ./internal/e2e/repair -run TestRepair -v -count 2` gave these times until every lot had 3 files on
+live relays again. It uses `--time-scale 60` and packages of 40 to 100 MB, so 2 s of each time is the
+grace, and the timers set most of the rest.
+
+| Fault | Relays | Mended in | On disk at the end, times the package |
+|---|---|---|---|
+| all first holders killed, two at a time, as others join | 8 | 3.6 to 5.6 s a round | 3.37 |
+| the fullest quarter killed | 32 | 4.7 to 5.7 s | |
+| then every holder of one lot, which is rebuilt | 24 | 5.7 to 6.2 s | 3.37 |
+| a running relay's lots deleted | 8 | 0.6 s | |
+| then half of another's overwritten, found by audits | 8 | 2.0 to 5.1 s | 3.56 to 3.60 |
+| no record nodes; all keepers killed, two at a time | 16 | 3.7 to 6.2 s a round | 3.40 |
+| all record nodes and all keepers killed at once | 32 | 3.7 to 5.2 s | 3.40 |
+| two holders killed before the handoff, the sender frozen | 8 | 3.1 to 3.6 s | |
+| a holder frozen, and woken afterwards | 8 | 7.2 to 10.2 s | 3.82 |
+| a relay back on an old disk, then one on an empty disk | 4 | 3.6 s | 3.40 |
+| no record nodes; every relay restarted, and a lot left with one copy (`--time-scale 4`, 2 MB) | 8 | 9.9 to 10.0 s, of which 9 s is filling up | |
+| a relay drained | 8 | 0.5 s | 3.40 |
+
+Three copies of these packages with parity and headers take 3.37 or 3.40 times their size, so only
+the frozen holder and the overwritten lots left a surplus.
+
+`go test ./internal/core/repair -v -bench .` runs the decisions in virtual time:
+
+| | |
+|---|---|
+| Probes by one keeper of a delivery on 2,000 holders | 0.70 a second |
+| Judging one stripe | 4 µs |
+| A holder of a 32,900-lot delivery goes and returns | 0.7 ms |
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### Probes
+
+A copy counts while the keeper's own probes and audits of its holder succeed, under the
+rules of counting. The roster is a hint: a holder that leaves
+it, restarts, moves or begins to drain is probed at once.
+
+| The holder | Counts as a copy | Is used as a source |
+|---|---|---|
+| answers | yes | yes |
+| misses two probes in a row, or one while off the roster, or is "busy" six times | no | no |
+| is draining or out of reach, or has answered for 10 minutes from off the roster | no | yes |
+| withdraws a lot that is no surplus | not for that lot, and each of its others is audited twice | for the others |
+| claims a lot again that it withdrew | once it has proved that lot | likewise |
+| withdraws that lot a second time | never again for that lot | once it has proved it |
+| claims a lot and can't prove it | for nothing, until an hour after its last such failure | no |
+
+A keeper probes each holder once a minute, but sends at most 32 routine probes a minute for one
+delivery, and past 64 holders only those that are audits. On 2,000 holders a round takes an hour, and the roster finds the dead. While the record
+nodes are down the limit is eight times as high. A relay sends at most 200 probes a second over all
+the deliveries that it keeps. Senders take turns at those, and have shares of its 8,192
+deliveries, 128 probes in flight and 16 rounds of orders.
+
+Every 10 minutes, or in each round if that is longer, a probe is also an audit: a random 16 KiB slice
+of up to 8 lots, taken in rotation, each proved against the sender's signed root. The holder reads
+the whole piece for it. So audits find a lost lot quickly, but damage to one piece only by chance.
+Finding that is the job of the holder's own scrub.
+
+### Orders
+
+1. **Wait.** A lot that is one copy short, because a holder has just gone, waits 2 minutes for a
+   reboot. An endangered lot does not wait.
+2. **Take turns.** Each lot has its own order of keepers, by hash. The first acts at once, and each
+   next one 3 minutes later.
+3. **Ask the fellows.** The keeper asks the others who holds or is fetching the lot, and probes any
+   relay that is news to it. It believes only what that relay says.
+4. **Order.** It picks a relay in the lot's window, and names the sources. Endangered lots go
+   first, by the danger to their stripe. Of the rest, those with fewest holders do, and among equals the newest. For a lot with no source it names the rest of the stripe, and one relay rebuilds
+   the lot from parity; the other copies are made from that one.
+
+A lot that has a source is copied even while its stripe has too few lots to rebuild the others, since their holders may return.
+A rebuild moves 64 lots. So on a network of more than 16 volunteers it waits while more than 6 other lots of its stripe need a copy, unless more than 3 are gone.
+On such a network, only a lot's second copy is ordered as endangered, and a rebuild only if 5 or more lots of its stripe are gone.
+
+There, too, a loss that leaves over 15% of a delivery's lots short within 2 minutes is a **wave**. Its repair may fill the links for hours, and its holders often return.
+So the lots that lose a holder meanwhile go first, at keepers and relays. A wave's orders have their own limit, and a refused one keeps its place there for a turn.
+
+If no relay in the window takes a lot, the keeper keeps k copies of it anywhere, and tries the window again every 5 minutes. Such a
+lot is not in the backlog. A drain waits for k copies that count, and after an hour for k anywhere.
+
+The new holder checks for itself that the lot is short.
+
+During an upload, a stripe that has never had all its copies is left to the sender for 5 minutes
+from when enough of it is signed for.
+
+A keeper believes in an upload only on a holder's word. Each announcement says whether the sender has
+placed lots on that relay in the last 5 minutes, and has not called the roll since. A relay that has
+just started says no. So when every keeper has lost its memory, nothing is left to a sender who is gone.
+
+| Case | What it does |
+|---|---|
+| no other relay has answered since a holder on the roster began to fail | probes its fellows first |
+| most relays fail within 5 minutes and the roster does not bear that out | suspects its own link for 5 minutes |
+| a quarter of the relays that it watches fail, though the roster has them | counts those that most of its fellows name, and asks again after 5 minutes; after an hour of that it goes by its own count |
+| a relay answers after most have failed with no answer between | probes them all again, and orders nothing for a minute |
+| three rebuilds of a lot came to nothing (k, if that is more) | gives it up for a day, or until another lost lot of the stripe returns; each keeper counts for itself |
+| it has ordered a quarter of the delivery's copies in an hour, not counting orders that made none | orders only endangered lots |
+| 64 of its orders are under way (1 for each 128 lots, if more); one volunteer's count for a quarter of that at most | orders only endangered lots, up to as many again |
+
+### Reports
+
+| Word | A lot | A delivery |
+|---|---|---|
+| safe | has k copies that count | all its lots are |
+| short | has fewer, or no reachable one | has such a lot |
+| endangered | has one source or none that is no stray, and fewer than k | has such a lot |
+| lost | has no source, in a stripe with more such lots than parity | has such a lot: it can't be read unless holders return |
+
+A keeper reports only the short lots for which it comes
+first, and a delivery's first keeper reports the rest, so the gauges can be summed over relays. Record nodes serve the sums as `baton_roster_*`.
+The second keeper repeats a loss to the record nodes, which show the greater of the two sums.

@@ -74,3 +74,117 @@ A relay whose inbound port was black-holed said why after 9 s.
   it is free, so any live node protects its stopped neighbours without a file that outlives a crash.
 - `dev down` ignores the process ids in `cluster.json`: tests restart nodes by hand, and ids are
   reused. It kills whoever holds a node's lock or runs its command.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+All nodes on one 32-core Xeon that other work kept at a load of 55 to 180, from
+`baton dev up --relays N`. CPU is from `/proc` over 30 idle seconds, and bytes from
+`baton relay status` on four relays. One run each. `dev up` does not include the relays' joins, which about double it.
+
+| Relays, time scale | `dev up` | Idle relay, mean and most | Its traffic | Its memory | Record node |
+|---|---|---|---|---|---|
+| 8, 1 | 0.3 s | 0.14% and 0.18% of a core | 103 B/s | 24 MB | 0.4%, 26 MB |
+| 500, 1 | 5.5 s | 0.10% and 0.17% | 104 B/s | 26 MB | 1.4%, 114 MB |
+| 500, 60 | 8.4 s | 0.18% and 0.26% | 371 B/s | 27 MB | 8.7%, 104 MB |
+
+2,000 volunteers with one invite are all on the roster after 27 s (26 to 35), against a goal of ten minutes. That is three runs of
+`go test -run '^$' -bench TwoThousandJoin -benchtime 1x ./internal/e2e/volunteer` at commit 36ab009, on an idle 32-core EPYC. It starts
+real relays, 16 at a time, over loopback, and needs about 35 GB.
+
+From `go test -v -bench Merge ./internal/core/roster`, on the Xeon: a view of 20,000 relays
+is 2.5 MB, a whole merge of five takes 79 ms, and filling a relay takes 24 reports.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### Views
+
+| Call | From, to | Does |
+|---|---|---|
+| `/v2/roster/check-in` | relay, each record node | Shows the invite and describes the relay. Sent at its start, on a real change, and when the node asks. |
+| `/v2/roster/source` | anyone, a record node | Returns the caller's own IP address. |
+| `/v2/roster/dial-back` | record node, relay | On a new connection, the address must prove the relay's key and return its boot id. |
+| `/v2/roster/watch` | members, each record node | Returns what changed after a cursor. A relay holds one open to each node, and that is its sign of life. |
+
+A view is read only from its node, over TLS with that node's key pinned, so it carries no signature
+of its own. It is shown to users and relays that have joined and are not withdrawn, to record nodes and
+to the root key and its spare. Only listed relays get release hints.
+
+- The relay must have joined, and its invite must not be withdrawn.
+- It must pass the dial-back at one of its addresses, or through a middle relay. That is repeated on a new boot id, address or source
+  address, and every 10 minutes. While it fails, the relay's polls don't count as signs of life.
+- A silent relay is dropped. Silence is counted in the node's own sweeps, so its pauses and its clock
+  don't count against relays.
+
+A relay is listed at one IPv4 and one IPv6 address, as far as they work. Its copies count only if it or a middle relay answers
+over IPv4, or over IPv6 on a network that is IPv6-only. Otherwise it is
+**out of reach**: it serves what it holds, takes no lots, and is dialled back every minute.
+
+- A relay whose `--addr` has no host calls the record nodes over each family, and learns from them where
+  it calls from. It names both addresses to all of them.
+- A node resolves names, and lists the IP addresses that answered. A public network refuses private, loopback
+  and carrier-NAT addresses, whatever name leads to them. No network allows link-local ones.
+- A caller tries the network's family first. It tries the other at once if that fails, and beside it if
+  it has not accepted within 250 ms.
+
+### The merge
+
+With f record nodes that may lie, a merge needs 2f+1 **fresh** views: their nodes answered the last call.
+
+| Case | Result |
+|---|---|
+| f+1 views agree on a relay's entry and on one of its addresses | It is up, at each address that f+1 of them give, with the median of their free space. The largest group wins, and a tie changes nothing. |
+| At most f list it, and 2f+1 views are settled | It is dropped. |
+| Anything else | It stays as it was. |
+| Two relays show one invite, which takes more than f faulty nodes | The one with more views is up. |
+| Too few fresh views | The last roster stands. A relay keeps it in `store/roster.cbor`. |
+
+A view is **unsettled** for one silence period after its node starts, or turns a relay away while it catches up: what it lists counts, but not
+what it leaves out. A node also starts from the view that it saved. So neither one restart nor a
+restart of the whole network empties anyone's roster.
+
+A record node that finds more than half of its relays silent at once suspects its own link. Its view
+turns unsettled, and it waits two more minutes before it drops them.
+
+A client returns as soon as 2f+1 views are settled or agree, and waits 300 ms at most for more.
+
+### Pace and limits
+
+The timers grow with the number of relays, n, so a record node's work is bounded at any time scale.
+
+| | Rule | 8 relays | 500 | 20,000 |
+|---|---|---|---|---|
+| News goes out at most every | 2 ms × n, from 20 ms to 15 s | 20 ms | 1 s | 15 s |
+| A poll is held for | `check_in`; at least 0.5 s and 8 ms × n; at most 15 s | 15 s | 15 s | 15 s |
+| the same at `--time-scale 60` | | 0.5 s | 4 s | 15 s |
+| A relay is dropped after | `relay_down`; at least two polls and 3 s | 60 s | 60 s | 60 s |
+| the same at `--time-scale 60` | | 4 s | 11 s | 33 s |
+
+A follower merges at the pace of the news, so a change takes up to twice the first row. A relay that
+is called by one it doesn't know asks the record nodes at once. It has at most three calls open to a
+record node, and retries with jitter.
+
+Free space is reported in steps of a sixteenth of the capacity, finer as the relay fills. When it
+stops moving, a network of under 256 relays hears a finer figure, and any network hears that a relay
+is empty. A relay whose disk has less room than its capacity declares the smaller capacity.
+
+A node remembers its last 16,384 to 32,768 changes, also across a restart. A follower that is
+further behind, or that saw changes which a crash lost, gets the whole view. Followers that are
+512 entries or more behind share a few replies, which are at most an eighth of the first row old. A
+follower merges only the relays that changed, unless a node's view was replaced, or became or ceased
+to be fresh or settled.
+
+- A network holds at most 65,536 relays. Bookkeeping has the figures for thousands.
+- A record node needs an open file for each relay, and 1,280 for itself. At its limit it closes the
+  longest idle connection. The last quarter of that limit is kept for addresses, or IPv6 /64 networks,
+  that have at most 64 connections. A larger user's new connection then replaces its own longest idle one, or is refused.
+- A new relay or client downloads every record node's whole view once, and every relay downloads
+  that of a node which lost its disk.
+- A record node must be able to call relays over the network's family. One that can't counts among the f.
+- A relay that calls the record nodes over one family may take 10 minutes to notice a new address of the other.
+- A relay set to a fixed IP address needs `baton relay set` and a restart to move.
+- Capacity, uplink and backlog are the relay's own word. Admission heeds only what most volunteers say of repair,
+  and caps the largest sizes.

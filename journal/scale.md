@@ -1,6 +1,6 @@
 # What broke on 10, 100 and 1,000 machines
 
-There were two rounds. [docs/scale.md](../docs/scale.md) has the figures of the second. Every run was on a
+There were two rounds. [The last section](#the-figures-in-full) has the figures of the second. Every run was on a
 later commit than the one before, so no comparison here changes only one thing.
 
 | Stretch, median and p99 | Senders, first round | second | Recipients, first round | second |
@@ -160,3 +160,110 @@ best time so far (3358580), and the same send takes 111 s. I had meant the 2 GB 
 Two things there are not explained. One send of 500 MB in twelve began with 12 flows rather than about 80, and took 40 s. My guess is that
 loss on its first calls looked like the queue of a slow link. And 2 GB with BBR took 100 to 104 s at b2bd0d3, but 109 to 112 s
 at 3358580. Those ran three at a time on a busier machine, and I did not separate that from the change.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+At all three sizes every send was handed off, every recipient got the right bytes, and the history checker
+found no violation. **No size meets the p99 goals for stretch,** 1.15 for senders and 1.05 for recipients.
+On 1,000 machines p99 is 1.73 and 1.24. The 20 GB delivery there is within both goals; shorter ones lose a few seconds each.
+
+![Stretch, throughput and control load at the three sizes](plots/scale.svg)
+
+### The runs
+
+Each size ran once, on virtual machines in three sites that are 80, 160 and 250 ms apart, with BBR and
+packets of up to 9,000 bytes. All three ran before the sender's changes for slow and lossy links, b2bd0d3 and 3358580.
+
+| Machines | 10 | 100 | 1,000 |
+|---|---|---|---|
+| Commit | 46096f3 | d9f59c3 | 46096f3 |
+| Relays × Mbit/s | 5 × 1,000, 1 × 300 | 9 × 400, 20 × 1,000, 14 × 2,000 | 180 × 100, 420 × 250 |
+| Their uplinks together, Gbit/s | 5.3 | 52 | 123 |
+| Users × Mbit/s | 3 × 100 | 10 × 100, 40 × 600, 1 × 1,000 | 130 × 25, 152 × 100, 108 × 200, 4 × 1,000 |
+| Deliveries | 3 of 260 to 400 MB | 20 GB to 40 recipients, and 20 of 260 to 450 MB | 20 GB to 3 recipients, and 299 of 100 MB to 2 GB to 1 to 40; all 300 live at once |
+| Faults | 1 relay destroyed | 3 relays cut off from half of the others for 380 s; the 20 GB sender destroyed after its handoff; 4 relays destroyed and replaced; 4 lose power; a site cut off for 80 s | 18 relays destroyed under 140 sends; 18 more and a record node destroyed at the peak of the receives |
+
+On 1,000 machines the sends start over 160 s, and the receives follow from 215 s on, so few of them overlap.
+
+### Results
+
+Stretch is a command's whole run time over the time that the package needs at the link's cap, which
+is always 20 s or more. With under 100 transfers, p99 is the worst. Simulated figures are in brackets.
+
+| Machines | 10 | 100 | 1,000 |
+|---|---|---|---|
+| Admitted and handed off | all 3, 0.96 GB | all 21, 26.8 GB | all 300, 197 GB |
+| Received whole | all 4, 1.2 GB | all 64, 808 GB | all 1,176, 708 GB |
+| Checker's violations | 0 | 0 | 0 |
+| Senders, median | 1.22 (1.10) | 1.24 (1.10) | 1.25 (1.10) |
+| Senders, p99 | **1.24** (1.11) | **4.10** (1.11) | **1.73** (1.25); the worst 2.18 |
+| Recipients, median | 1.07 (1.00) | 1.04 (1.00) | 1.09 (1.00) |
+| Recipients, p99 | **1.20** (1.00) | **1.17** (1.01) | **1.24** (1.01); the worst 1.35 |
+| Plain TCP, p99 up and down | 1.02, 1.02 | 1.04, 1.02 | 1.04, 1.03 |
+| 20 GB: sender | | 1.13 | 1.14 |
+| 20 GB: recipients | | 1.02, and up to 1.12 in the site that was cut off | 1.02 to 1.03 |
+| Packages to recipients at most, Gbit/s | 0.27 (0.30) | 23.8 (24.6) | 36.4 (38.8) |
+| Uplinks busy, on average and at most | 5%, 11% | 25%, 50% | 20%, 32% |
+
+| Control traffic and load | 10 | 100 | 1,000 |
+|---|---|---|---|
+| Requests a relay other than for pieces, a second | 5.5 | 7.8 | 16 |
+| Have-list polls among them | 4.4 | 5.5 | 11 |
+| Keeper messages a relay, a second | 0.8 | 1.8 | 4.3 |
+| Announcements a relay, in all | 52 (680) | 530 (1,700) | 890 (1,300) |
+| Requests an idle record node, a second | 1.0 (0.4) | 3.3 (2.9) | 40 (40) |
+| Requests a record node, a second, on average and at most | 3.9, 7.4 | 61, 150 | 560, 1,000 |
+| Roster polls among them, on average | 1.2 | 49 | 360 |
+| Record node's CPU, cores, on average and at most | 0.005, 0.012 | 0.02, 0.05 | 0.34, 0.88 |
+| Largest record node's memory | 30 MB | 54 MB | 269 MB |
+| Relay's CPU, cores, on average | 0.05 | 0.11 | 0.07 |
+| Largest relay's memory | 119 MB | 213 MB | 233 MB |
+
+Keeper messages are announcements, lookups, probes, audits and orders. The work differs between the sizes,
+so the rows don't show growth with the number of relays alone; bookkeeping does.
+
+### Where the time goes
+
+| | |
+|---|---|
+| Parity | These senders uploaded it all, so none got below 1.10. |
+| A typical send | On 1,000 machines it loses 6 s more: about 1 s at the start, 1 s under way, 3 s from its last byte until every lot is signed for, and 0.4 s in the roll call. One of the 300 was within 1.15. |
+| The worst sends | Dead or unreachable holders are found and replaced, up to three rounds in a row. Sends that ended before the 18 relays died have a p99 of 1.48, and those under way 1.95. 25 roll calls took over 5 s, and the longest 33 s. |
+| A cut-off site | The two worst sends on 100 machines began there, and waited for it to come back. The other 19 are at 1.13 to 1.32. |
+| A typical receive | It loses 3.6 s on 1,000 machines. Those that need under 30 s have a p99 of 1.28, and those that need over 60 s 1.14. |
+
+### Method
+
+The networks were set up with the operators' commands, at the default timers. Each user
+had a machine, and ran its part of one list of deliveries:
+
+```text
+batonlab load --script deliveries.json --users users.txt --cued --logs logs --history history.jsonl HOME
+batonlab check --skew 100ms */history.jsonl
+```
+
+The script is a list of `{"bytes": N, "from": SLOT, "to": [SLOT]}`. A slot is `{"user": 0, "seconds": 12}`:
+a user's place in `users.txt`, and when its transfer starts. With `--cued` the load writes its sources, prints
+`ready`, and reads the common start in Unix seconds. A user's receives take turns, and none waits for more than
+two minutes. A command that still runs at the deadline is ended, and counts as hung.
+
+Times come from the histories, and the rest from every node's `/metrics`, read every 5 or 10 s. "At most" is the
+busiest 30 s, or 10 s on 10 machines. Throughput spreads each receive's bytes evenly over its time. The load's
+own `inbox` and `status` calls are part of the record nodes' work. The histories note no faults and nothing of the
+disks, so some of the checker's rules don't apply.
+
+The simulator got the same relays, sizes and links through `sim.Scenario.Jobs`, and lost the same share
+of relays at once. It starts all sends together, and has no round trips, no half-reachable relays and no cut-off site,
+so its median stretch is a floor. Its throughput is the script's receives at that stretch. Of a record node's
+requests it models only the relays' signs of life.
+
+### The machines' limits
+
+| | |
+|---|---|
+| Plain TCP | Just before each run, all users at once moved 20 s of data over 24 flows to random relays, half of them up and half down. So the links' rates don't explain the figures above. |
+| Processors | Traffic goes through tunnels that use the machines' cores. On 1,000 machines every relay and all but four users had one core. At the peak of the sends the median 250 Mbit/s relay was 74% busy, 16% of it baton. The 200 Mbit/s users' cores were full in their busiest 10 s. How much stretch that adds is unknown. |
+| Broken links | On 1,000 machines, 13 relays had tunnels that were missing, full or silent at the end of the sends. Of 14,200 plain connections that were tried to live relays during the run, 0.8% failed or got no answer in 10 s. |
+| Variation | Speeds vary between runs, and processors by up to a factor of 2 between machines. |

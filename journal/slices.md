@@ -50,3 +50,16 @@ With real processes and names, the proof was 9,899 bytes alone and 9,891 among 1
 
 The first version checked only the membership's signatures. But whoever has an invite can sign a membership for any key, so a sender could have given a recipient its own name.
 Nodes now vote for a name only if they have the invite as spent on that key.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+A recipient reads, writes back and proves only the statements about the whole delivery, itself, its team and its links. Its digests
+in listings, and the stamps that it may ask for, cover no more. A node checks the signature of all that it writes before looking it up, so a forgery tells it nothing.
+
+A slice can't show whether others have signed, so each view says whether the node's whole set is `delivered`. The reader believes that from
+n-q+f+1 nodes. If some but fewer say so, it asks again: each node then reads from a quorum first, and f+1 decide.
+
+A naming carries the names that the network gave the sender and the recipient. Invites, and so offers, have only a salted hash.
+A node votes for a name only if that invite was spent on that key.

@@ -94,3 +94,20 @@ A lot with a bad header or length was deleted, as "others have it". That is a cl
 
 A lot that has lost its header and also a row that nobody can supply stays on disk and serves nothing: the root can't vouch
 for a part.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+| What was left | Counts once |
+|---|---|
+| Partial data, and files under the final name, also for `baton check` | dropped from the cache, read from the device and checked; partial data that can't be read is fetched again |
+| Names in the partial data, and a final name whose sync was not seen to succeed | renamed again and synced |
+| The key and membership of a join, and a send's attempt | written again |
+| A send's piece hashes, a record node's store, a lot that is being healed | dropped from the cache and read from the device |
+
+| System | A file is durable after | A name after | Dropped from the cache by |
+|---|---|---|---|
+| Linux | `fsync`, or from 5.8 `syncfs`; an older `syncfs` reports no error, so `fsync` follows it | `fsync` of the folder | `POSIX_FADV_DONTNEED`; pages that another program has mapped are compared with a direct read |
+| macOS | `fsync`, and a later `F_FULLFSYNC` | `F_FULLFSYNC` of the folder | `msync` with `MS_INVALIDATE` |
+| Windows | `FlushFileBuffers` | `FlushFileBuffers` on the folder; small files and lots are also moved with `MOVEFILE_WRITE_THROUGH` | opening it with `FILE_FLAG_NO_BUFFERING` |

@@ -98,3 +98,60 @@ Fault runs showed `status` giving up after 17 to 22.6 s, where 15 s is promised.
 the last progress, and each new phase was progress. A query now has 13 s in all, and goes on only while
 items of a list arrive within 3 s of each other. A very large file list on a slow link may so need
 `--timeout`.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+These are single runs on loopback, on a 32-core virtual machine with ext4 at a load average of 300 to
+500 from other jobs, so the times are upper bounds. `BATON_TEST_LARGE=1` gives the sizes of the second
+and third rows; without it those tests use 40,000 files and 70 MiB.
+
+| Input | Send | Receive |
+|---|---|---|
+| 172,800 frames of 4,000 bytes; `baton dev up --relays 4` | 9.5 s, 300 MiB | 15 s, 166 MiB; `--mhl` adds 3.4 s |
+| 250,000 files of 1 KiB (row 11) | 40 s, 384 MiB, 920 requests | 40 s, 364 MiB, 906 requests |
+| 1 GiB in 2,000 files, 100 holders, 256 open files | 12 s | 5.3 s |
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### Awkward inputs and their tests
+
+Each row is a kind of fault that users of other transfer tools have met. Its test drives `baton`
+through the command line, on real processes. Tests are in `internal/e2e/studio` unless a folder of
+`internal/e2e` is named (`.` is that folder itself).
+
+| Row | Input | Test |
+|---|---|---|
+| 1 | an accented name, composed and decomposed | `TestNamesKeepTheirBytes` |
+| 2 | names and link targets that are not UTF-8 | `TestNamesKeepTheirBytes` |
+| 3 | names that differ only in case | `TestNamesThatADriveCannotHoldAreRefusedUpFront` |
+| 4 | names that Windows or FAT refuses | the same |
+| 5 | control characters in names, titles and contacts; a file called `-rf` | `TestNoNameActsOnTheTerminal` |
+| 6 | empty files and folders, also alone | `TestEmptyThingsArriveAndAreSignedFor` |
+| 7 | dangling, looping and escaping links; a FIFO | `TestLinksAreNeverFollowedNorFIFOsOpened` |
+| 8 | a sparse file | `TestASparseFileArrivesWhole` |
+| 9 | a source that changes during a send, or between two runs | `sending`: `TestSendNeverMixesVersionsOfTheSource`, `TestSendResumesOnlyTheSameBytes` |
+| 10 | unreadable files; a read error halfway through a file | `.`: `TestUnreadableSourceFailsBeforeAnyUpload`; `TestASendResumesAfterAReadError` |
+| 11 | very many files with long paths, and 100 ms added to each request | `TestManyFilesTakeFewRequestsAndLittleMemory` |
+| 12 | a kill at either end | `sending`: `TestSendResumesWithLittleSentTwice`; `.`: `TestReceiveResumesWithLittleFetchedTwice` |
+| 13 | a sender that sleeps | `sending`: `TestSendOutlastsSleep` |
+| 14 | a last piece on slow and lying holders | `.`: `TestReceiveGetsOrNamesTheLastPiece` |
+| 15 | a limit on file size | `TestAFileSizeLimitIsNamed` |
+| 16 | a share without modes, links, locks or exact times | `TestAShareWithFewFeaturesGetsTheContent` |
+| 17 | files and a link in the way | `TestOnlyOverwriteReplacesWhatIsInTheWay` |
+| 18 | a proxy, and a wrong password for it | `.`: `TestDeliveryThroughAProxy` |
+| 19 | a clock 14 hours off in each role; a relay's a year ahead | `TestAClockThatIsOffStopsNothing` |
+| 20 | an id saved in six ways, a typo, a secret key | `TestAnIDIsReadHoweverItWasSaved` |
+| 21 | a `.DS_Store` that keeps changing, and an `ascmhl` folder | `TestTheFindersNotesAreNeitherSentNorChecked` |
+| | 256 open files, on 100 relays | `TestFewOpenFilesAreEnoughOnALargeNetwork` |
+
+Rows 3, 4, 16 and the read error use a FUSE file system that acts like FAT, and are skipped where
+none can be mounted. No test uses a real FAT or exFAT volume. Row 19 builds `baton` against a package
+`time` with a movable clock.
+
+The hash lists' tests check their paths and hashes. The schema is not in this repository. To validate
+a list, get `xsd/ASCMHL.xsd` from the ascmitc/mhl project and run
+`xmllint --noout --schema ASCMHL.xsd FILE`.

@@ -1,7 +1,7 @@
 # Dropping surplus copies
 
 The problem: only a release deleted a lot. One region's pause of 40 minutes brought the disks from 3.4 to 4.6 times the packages, and repeated pauses to 6.5.
-Yet a returning holder's copy saves the next repair, so dropping it at once would waste link. `docs/placement.md` has the rule.
+Yet a returning holder's copy saves the next repair, so dropping it at once would waste link. [Custody](../docs/custody.md#surplus-copies) has the rule.
 
 It deletes signed data, so the model came first (`core/placement/surplus_test.go`). It has one lot and up to four holders, all full. Each may at any step
 hear one other prove the lot, judge with the real function on any roster, crash, or be given the lot again. One may lose its placement in a crash. All
@@ -35,3 +35,18 @@ Withdrawal lives in memory alone. Storing it would save a round after a restart,
 
 Not solved: a relay that is bound by its uplink never fills its disk, so its surplus stays and counts against its room. Those who come before a holder may be colluders, but only
 where they would count anyway.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+Copies beyond k arise when a holder returns, when a sender's spare and its slow holder both sign, and when newcomers push a holder out of its window.
+They save later repair, so they stay until a relay is over 85% full. It then looks for its own, every 10 minutes:
+
+1. It has k other volunteers prove the lot under its own nonce. Their copies must count, be within their shares, and come before its own:
+   placed copies first, then by rank. One must be reachable.
+2. It withdraws the lot from its record, and goes on serving it.
+3. Ten minutes later it repeats step 1, and deletes the lot or claims it again. After a restart it claims it again.
+
+The order is the same on every roster, so the first k stay even when all trim at once. `TestTrimmingLeavesKCopies` checks every
+interleaving of four holders. Deliveries of format 1 are never trimmed.

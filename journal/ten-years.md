@@ -1,7 +1,7 @@
 # A record of ten years
 
 The goal: on a million finished deliveries, `inbox`, `status` and a receipt take at most twice their time on an empty record, and a new node
-catches up in ten minutes, within 1 GB. The present figures and their method are in [docs/record.md](../docs/record.md#ten-years).
+catches up in ten minutes, within 1 GB. The final figures and their method are [at the end](#the-figures-in-full).
 All are single runs on a shared 32-core machine, so CPU seconds say more than times.
 
 ## What grew
@@ -65,3 +65,28 @@ encoding of a status. Only showing less by default would close the gap, and scri
 
 A new home must verify all 20,000 once, about 4 ms each. Without `--timeout` that takes several runs, each of which keeps what it has read. Leaving out the nodes' own
 signatures where a quorum shows the same bytes would save less than half, by my estimate, and was not built.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+`go test ./internal/role/recordnode -run - -bench TenYears -timeout 0 -deliveries 1000000` starts two networks of real processes on loopback, and gives one a
+million finished deliveries among 2,000 users. Each has one recipient and no progress reports. It needs 24 GB in a temporary folder with reflinks.
+This is one run, with 8 of 32 shared cores for each process. Commands are medians of 11, at a load of 120 to 190.
+
+| User's own deliveries | `status` | `receive` of a small file, with its receipt | `inbox`, with news |
+|---|---|---|---|
+| 20; on the empty record | 52; 43 ms | 126; 111 ms | 74; 55 ms |
+| 20,000; on the empty record | 32; 34 ms | 79; 65 ms | 955; 38 ms |
+
+| A record node | Time | CPU | Peak resident memory |
+|---|---|---|---|
+| starts on its store of 11.6 GB | 2.8 s | up to 2.4 s | 35 MB |
+| idles, receiving 1.3 KB a second | | 0.25% of a core | 36 MB |
+| catches up after `record restore`, at a load of 44 to 130 | 506 s | 894 s | 765 MB, of which 166 MB is heap |
+| serves a quarter of that | | 177 s | 3.0 GB, of which 270 MB is heap and the rest the mapped store |
+| copies it for `dev replace`, at a load of 70 to 580 | 926 s | 891 s | 744 MB, of which 114 MB is heap |
+
+The copy comes before the pause: the longest `status` during that whole change took 5.2 s.
+
+The first `inbox` of a new home verifies every record, about 4 ms of CPU each. With thousands it needs `--timeout`, or several runs.

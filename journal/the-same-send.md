@@ -74,3 +74,28 @@ Times and modes are in the listing, and the listing is in the first row. So a dr
 `chmod -R`, made a new upload of 6 TB. The journal now keeps the listing while the upload lasts. If a scan differs from it only in
 times and modes, the rows that were sent are compared, and the send goes on with the old listing. The price is that those arrive as they
 first were, which the command says. Sending a corrected listing would need a second root.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+At the handoff the hashes are deleted, and a note of about 1 kB stays. The same send then uploads nothing
+and reports the earlier delivery if:
+
+- that is still `in_custody`, none of these recipients is revoked, and neither term was shortened;
+- the listing, with its title and note, is the same, and so are the bytes. They are read, and compared
+  with the root, only if a file was touched;
+- a relay answers for every lot just now.
+
+Otherwise, or with `--again`, it makes a new delivery and leaves the earlier one as it is. An absent drive
+stops it as above, unless `--again` is given. A send with `--again` that is cut short resumes like any other.
+
+Each read is followed by a look at the file: if it is gone or has another size or modification time,
+the send fails. A changed change time or inode, or an added file, shows when the sender
+checks the source again.
+
+A write through a memory map moves a file's times only if its page was clean. So the scan notes the
+times, waits out the clock's tick of a file that has just changed, and syncs the file, unless Linux
+shows that no program has it open for writing. Pages of tmpfs are never clean: such a source is read
+a second time and compared. On Windows the creation time stands in for change time and inode, so a
+write that leaves size and time as they were is not noticed there.

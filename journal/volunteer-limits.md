@@ -44,3 +44,25 @@ run ends. The next has a new boot id, so it counts again only after a fresh reco
 
 A relay stops at its limit or its hour even if it is some lot's last holder. The volunteer is in control, the lot stays on the disk, and it costs only time.
 Recipients could eat the reserve during the drain, so a relay that leaves for its limit serves only relays.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+A relay works in shifts, each with a new boot id. It drains before a shift ends, and then rests: it keeps its lots and
+answers only its operator. `internal/core/allowance` has the rules.
+
+| | `--monthly-limit` | `--hours` |
+|---|---|---|
+| It declares as its uplink | no more than the limit over 31 days | its hours' share of it |
+| It takes no lots | while the last two days cost more than their share | |
+| It drains | when what is left would only just hand everything on; it then serves only relays | ten minutes, and the time to send all that it holds, before the end |
+| It rests, drained or not | at 99% of the limit, until old days lapse; and while its folder is read-only | outside them |
+
+Admission counts the hour of the day in which most space is away. Traffic counts with about 8% for the packets' headers, and is
+written to `traffic.json` in the node's folder before it is spent. The time comes from the record nodes, so the machine's clock changes nothing. A resting relay still asks it once a day, even past a limit that was lowered.
+
+**Draining.** A draining relay takes no lots and counts as no copy, so keepers mend its lots elsewhere. It
+exits after one round in which k other volunteers sign for each of them, each passing an audit. Damaged lots
+count too, as their sound rows may be the last. It deletes nothing. The file `draining` in the node's folder
+makes every later start drain as well, until `relay drain --cancel` removes it.

@@ -35,3 +35,28 @@ With half away, 29 lots are neglected, against 30 before. Of the 11 in the last 
 | The order was taken, and waited for a link. The simulator serves the oldest first, and a coarse rebuild fills one for an hour | 3 |
 
 The first kind can't be told from the wave, whose third copies take eight hours: the fast relays' disks fill, and the rest goes through slow links.
+
+## The figures in full
+
+These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
+
+`sim absence --away 0.3` takes relays away for ten hours, with their disks, while churn goes on among the rest. A lot is neglected
+if it loses its last copy after it has been short, with a live holder, for an hour. Parity may still rebuild it.
+
+| Load | Away | Deliveries lost | Neglected lots | Most lots of a stripe without a copy |
+|---|---|---|---|---|
+| 6 TB alone, at `e72e4d9`: `--deliveries 1 --biggest 6TB --hold 1000d --keepers 8` | 30%, 50% | 0 | **0** | 0 |
+| The same with one keeper | 30%, 50% | 0 | **0** | 1, 0 |
+| The peak: `--coarse 16 --tick 2m --keepers 2` | 30% | 0 | **19** of 140,000 | 2 |
+| | 50% | 0 | **29** | 2 |
+
+**The goal of no neglected lot is missed at the peak load.** Of those lots, 2 and 18 had been down to one holder for an hour ([journal](waves.md)).
+
+The relays that remain can't give every lot three copies within the hour. By arithmetic, with every link full and no churn:
+
+| | 30% away | 50% away |
+|---|---|---|
+| Their usable capacity, for 1.5 PB | 1.47 PB | 1.05 PB |
+| Their uplinks, in an hour | 268 TB | 191 TB |
+| A second copy of each lot that has one | 95 TB, 21 min | 188 TB, 59 min |
+| Three copies of each lot that has any | 410 TB, 1.5 h | 560 TB, 2.9 h |

@@ -133,3 +133,47 @@ Smaller choices:
   takes 11 s. A failure is now followed by 2 s.
 - A new speed limit restarts the run, which resumes. That needs nothing from the engine.
 - The form's draft is the form's own element, kept while other views show. There is no second copy of its state.
+
+## The rules in detail
+
+As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
+
+### What the page shows
+
+| View | Lets you |
+|---|---|
+| New delivery | send one or several paths to contacts, teams and links, kept to regions or volunteers. It counts the files first, and keeps a draft while you look elsewhere |
+| Receive by link | paste a link, and receive and sign. It needs no invite, and is all that an empty home shows |
+| Inbox | read the title, note and files before the key is collected, and receive all or the ticked ones. A sender who is no contact is marked, and their title is not fetched unasked |
+| Sent | see whether it is safe, whom it waits for and when the data goes; copy, revoke and reissue links; add, revoke, cancel, change the terms, allow more relays; save the report and the proof, also with files |
+| Transfers | stop, resume, edit, change the speed limit, delete partial data |
+| Contacts | copy your id, and name others |
+
+File search matches part of a name, part of a path if it has a `/`, or a pattern with `*` and `?`.
+Titles are kept in the home, so a delivery sent from another home shows its id.
+The page works by keyboard and at a phone's width. It needs a browser of mid-2024 or later, and is tested in Chromium only.
+
+Each stack is a lot and each block a copy; a hollow block is a missing one. Above 240 lots, a stack
+shows the worst of a run of lots. A check audits every holder, as `baton custody` does. It runs when the sender
+opens the delivery, for a recipient on request, and again when the keepers' verdict, asked every ten
+seconds, differs from it. Lists ask for that verdict once a minute.
+
+Resume never makes a second delivery of one that was cancelled or finished elsewhere, unless it is lost.
+Remove only takes a row off the list: an unfinished upload stays under Sent until you cancel it, and
+partial data stays in its folder. Files are marked as saved for as long as their row is listed.
+
+### The guards
+
+| Against | Guard |
+|---|---|
+| Other machines | It listens on 127.0.0.1 only |
+| Other local users | Every call needs a session, which only the 128-bit key in the printed link buys. baton starts no browser, so it puts the key in no command line |
+| A link that leaks | A key works once. A second use ends the session that the first bought |
+| Servers on other loopback ports | There is no cookie. The key is in the link's fragment, and the session is in the storage of this port's origin |
+| Other sites, DNS rebinding | `Host` must be the listening address. `Origin` and `Sec-Fetch-Site`, if sent, must be the page's own. It can't be framed |
+| A delivery's link in a history or a log | It travels only in the bodies of requests and answers, and is not stored. A sender's is derived again each time that it is shown |
+| Markup in a name, title or note | The page only ever makes text nodes. Its content security policy allows no inline script and, through Trusted Types, no string as HTML. File names show control and direction characters as escapes |
+
+Paste the link rather than click it. A terminal passes a clicked link on a command line, where
+another user who is watching could spend it first, and would be signed in until your browser
+presents it. Sessions end with the command. Whoever has one can read and write files as you.

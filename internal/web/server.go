@@ -1,5 +1,5 @@
 // Package web serves baton's page to one user's browser, on loopback. The page
-// is in page/, and calls the JSON API that server.routes lists. docs/web.md
+// is in page/, and calls the JSON API that server.routes lists. journal/web-page.md
 // says how other sites and other local users are kept out.
 package web
 

@@ -1,6 +1,6 @@
 // Package hold is a relay's one machine for all deliveries. It reserves lots, fills
 // them from their sender and their other holders, serves them, and mends what keepers
-// find short. docs/relay.md has the rules and the limits.
+// find short. docs/data-path.md has the rules.
 package hold
 
 import (

@@ -2,7 +2,7 @@
 //
 // Files grow in a temporary area inside that folder and get their final name
 // only when they are whole and synced. The process may be killed at any point:
-// the next [Open] goes on from there. docs/files.md gives the order of writes.
+// the next [Open] goes on from there. journal/files-on-disk.md gives the order of writes.
 // Errors that come from local files are of class [fault.Local].
 package dest
 

@@ -3,7 +3,7 @@
 // The decisions are the daemons' own: placement, admission, each keeper's duty
 // and a relay's accounts. The package supplies the world around them: relays
 // that come and go, links with limits, senders, recipients and hostile members.
-// docs/simulation.md says what it leaves out.
+// journal/simulator.md says what it leaves out.
 package sim
 
 import (

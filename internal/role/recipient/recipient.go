@@ -1,6 +1,5 @@
 // Package recipient fetches a delivery, checks it, writes it and signs for it.
-// docs/receiving.md gives the order of the steps, and what a kill between any
-// two of them leaves.
+// docs/data-path.md gives the order of the steps. It may be killed between any two.
 package recipient
 
 import (

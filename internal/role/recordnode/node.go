@@ -1,5 +1,6 @@
 // Package recordnode is the daemon that keeps the records, admits offers and
-// members, and votes. docs/record.md describes its protocol and its store.
+// members, and votes. docs/record.md describes its protocol, and
+// docs/formats.md its store.
 package recordnode
 
 import (

@@ -34,7 +34,7 @@ const (
 	cachedEntries = 60_000
 )
 
-// The buckets. docs/record.md lists their keys and values.
+// The buckets. docs/formats.md lists their keys and values.
 var (
 	metaBucket        = []byte("meta")
 	entriesBucket     = []byte("entries")

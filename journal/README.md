@@ -1,0 +1,107 @@
+# The journal
+
+Each page records one design decision: the problem, the options with their numbers, and what went wrong.
+A page tells how things stood when it was written, so it may name code that has since moved. The [manual](../README.md#documentation) describes the present.
+Many pages end with their subject's rules in detail, which the manual only outlines.
+
+## Formats and files
+
+- [geometry](geometry.md): pieces of 1 MiB, in lots of up to 256.
+- [stripe-width](stripe-width.md): stripes of 64+6 lots, not 128+8.
+- [format-2](format-2.md): how signed bodies gain fields without changing old bytes.
+- [files-on-disk](files-on-disk.md): turning a folder into one stream and back, safe against a kill.
+- [storage-errors](storage-errors.md): trusting nothing that a run with a failed write left behind.
+- [the-same-send](the-same-send.md): when a second run continues the first.
+- [lot-store](lot-store.md): one self-describing file for each lot, and no index.
+
+## The transfer engine
+
+- [engine-host](engine-host.md): frames, and the host that gives a pure machine its sockets and clock.
+- [engine-scheduler](engine-scheduler.md): one scheduler and one rule for lateness, for all three roles.
+- [engine-upload](engine-upload.md): the sender as a state machine.
+- [engine-hold](engine-hold.md): the relay as a state machine that slows down rather than refuse.
+- [engine-download](engine-download.md): the recipient as a state machine.
+- [engine-tail](engine-tail.md): where the slowest senders' seconds go.
+- [parity-by-relays](parity-by-relays.md): relays build the parity, and the sender only signs it.
+- [overload](overload.md): what happens at three times the load that relays can carry.
+- [cached-copies](cached-copies.md): no extra copies for a crowd of recipients.
+- [transport](transport.md): mutual TLS with the id in the certificate.
+- [cpu](cpu.md): what a byte costs in CPU, and what was cut.
+
+## The engines of version 1
+
+These are gone, but their lessons shaped the present one.
+
+- [roll-call](roll-call.md): one loop for sending, resuming and mending, ended by a roll call.
+- [lagging-holders](lagging-holders.md): what a sender does about a holder that falls behind.
+- [sender-flows](sender-flows.md): how many pieces a sender keeps in flight.
+- [swarm](swarm.md): pushing or pulling between holders.
+- [fetching](fetching.md): when a recipient asks a second holder.
+- [far-links](far-links.md): filling a long, lossy link.
+- [peak](peak.md): the first measurements of stretch under load.
+
+## Placement, admission and repair
+
+- [placement](placement.md): choosing holders by cost, and a fair share for each volunteer.
+- [placement-by-load](placement-by-load.md): picking by weight, not by live load.
+- [handoff-spread](handoff-spread.md): a small package lies on fewer relays.
+- [regions](regions.md): a restriction is a smaller roster.
+- [admission](admission.md): how much the network promises, from measured churn.
+- [lookup](lookup.md): finding holders through eight keepers.
+- [repair](repair.md): keepers take turns, so that each gap is mended once.
+- [lazy-repair](lazy-repair.md): mending at the first missing copy, not the second.
+- [waves](waves.md): the order of repair after a wide outage.
+- [surplus](surplus.md): when a relay may delete an extra copy.
+
+## Hostile members
+
+- [counting](counting.md): which copies count, and what repair believes.
+- [rank-key](rank-key.md): a place in the rankings that nobody chooses.
+- [relay-shares](relay-shares.md): charging a relay's resources to invites and volunteers.
+- [collusion](collusion.md): those rules against 1% of 2,000 volunteers.
+
+## Volunteers
+
+- [roster](roster.md): each record node keeps its own list of relays, and readers merge them.
+- [reach](reach.md): relays with no open port.
+- [volunteer-limits](volunteer-limits.md): a monthly limit and hours.
+- [giving-way](giving-way.md): repair slows down when a home link queues.
+- [invite-keys](invite-keys.md): inviting many with the root key offline.
+
+## The record
+
+- [record](record.md): a leaderless set of statements that no author can flood.
+- [release-votes](release-votes.md): why a release never deletes promised data.
+- [stamps](stamps.md): record nodes date receipts and time the terms.
+- [slices](slices.md): a recipient sees only its own part.
+- [links](links.md): one owner for a link, and teams.
+- [proofs-with-files](proofs-with-files.md): tying a proof to files without giving the key away.
+- [epochs](epochs.md): replacing record nodes and the root key.
+- [ten-years](ten-years.md): a million finished deliveries on record.
+
+## What users see
+
+- [studio-workflow](studio-workflow.md): lists, unattended receiving, hooks, hash lists and key backups.
+- [web-page](web-page.md): who can drive the page, and keeping it quick.
+- [public-package](public-package.md): one Go package under the commands and the page.
+
+## Testing and measuring
+
+- [baseline](baseline.md): the figures of the first working build, commit 1233a49.
+- [end-to-end-tests](end-to-end-tests.md): testing through the command line alone.
+- [upgrade-test](upgrade-test.md): the upgrade test runs the old program.
+- [fault-testing](fault-testing.md): a history checker under overlapping faults, and what each check found.
+- [lying-nodes](lying-nodes.md): lies are played by a front before an honest node.
+- [simulator](simulator.md): weeks of churn on the daemons' own rules.
+- [engine-seeded-host](engine-seeded-host.md): replaying the transfer machines over modelled TCP.
+- [bookkeeping](bookkeeping.md): what broke at 500, 2,000 and 18,000 relays.
+- [scale](scale.md): what broke on 10, 100 and 1,000 machines.
+
+## Reviews
+
+Each lists what a second reading found, and what it left.
+
+- [fresh-look-engine](fresh-look-engine.md): the transfer engine.
+- [fresh-look-files](fresh-look-files.md): the commands, the page and the user's files.
+- [fresh-look-record](fresh-look-record.md): the record and admission.
+- [fresh-look-volunteers](fresh-look-volunteers.md): surplus, limits, invite keys and restrictions.
