@@ -18,6 +18,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -53,7 +54,7 @@ func (b Bytes) since(before Bytes, d time.Duration) rates {
 type watch struct {
 	Config
 	busy     atomic.Bool
-	woken    [witnesses]chan struct{}
+	woken    [witnesses]wait.Signal
 	readings [witnesses]atomic.Pointer[reading]
 }
 
@@ -63,7 +64,7 @@ func Run(ctx context.Context, config Config) {
 	var probing sync.WaitGroup
 	defer probing.Wait()
 	for seat := range witnesses {
-		w.woken[seat] = make(chan struct{}, 1)
+		w.woken[seat] = wait.NewSignal()
 		probing.Go(func() { w.fill(ctx, seat) })
 	}
 	w.steer(ctx)
@@ -183,9 +184,6 @@ func (w *watch) steer(ctx context.Context) {
 
 func (w *watch) wake() {
 	for _, woken := range w.woken {
-		select {
-		case woken <- struct{}{}:
-		default:
-		}
+		woken.Raise()
 	}
 }

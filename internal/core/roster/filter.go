@@ -28,15 +28,21 @@ func (f Filter) Allows(r *Relay) bool {
 	return f.IsZero() || has(f.Regions, r.Region) && has(f.Volunteers, r.Volunteer) && !r.OutboundOnly()
 }
 
+// Sorted returns a copy of f with each name once, in order.
+func (f Filter) Sorted() Filter {
+	sort := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+	return Filter{sort(f.Regions), sort(f.Volunteers)}
+}
+
 // Widened returns f with more names, in order. A list that allows any stays so.
 func (f Filter) Widened(more Filter) Filter {
 	join := func(names, more []string) []string {
 		if len(names) == 0 {
 			return nil
 		}
-		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, more))))
+		return slices.Concat(names, more)
 	}
-	return Filter{join(f.Regions, more.Regions), join(f.Volunteers, more.Volunteers)}
+	return Filter{join(f.Regions, more.Regions), join(f.Volunteers, more.Volunteers)}.Sorted()
 }
 
 // Check refuses names that no invite can have, and too many.

@@ -9,7 +9,7 @@ const SeatWindow = 256
 var RecordSeats = Call[SeatsRequest, Seats]{"/v2/record/seats", 128, 2 * SeatWindow}
 
 // ErrSpent refuses an invite, or a seat of one.
-var ErrSpent = Conflict.Refuse("the invite was already used by someone else")
+var ErrSpent = &Refusal{Code: Conflict, Reason: "the invite was already used by someone else", Spent: true}
 
 // A SeatsRequest names the first of some seats.
 type SeatsRequest struct {

@@ -43,6 +43,7 @@ type Refusal struct {
 	Hint       string            `cbor:",omitempty"` // the user's next step; not made printable
 	RetryAfter time.Duration     `cbor:",omitempty"`
 	Release    statement.Release `cbor:",omitempty"`
+	Spent      bool              `cbor:",omitempty"` // of a conflict: the invite or seat is someone else's
 }
 
 // FormerPrefix starts the paths that programs of the first version call.

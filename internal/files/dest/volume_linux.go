@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -56,16 +56,13 @@ func syncfsReports(release string) bool {
 	return major > 5 || major == 5 && minor >= 8
 }
 
-func (disk) unwrittenBytes() (bytes int64) {
-	info, _ := os.ReadFile("/proc/meminfo")
-	for line := range strings.Lines(string(info)) {
-		var name string
-		var kibibytes int64
-		if _, err := fmt.Sscan(line, &name, &kibibytes); err == nil && (name == "Dirty:" || name == "Writeback:") {
-			bytes += kibibytes << 10
-		}
+func (disk) unwrittenBytes() int64 {
+	system, _ := procfs.NewDefaultFS()
+	memory, err := system.Meminfo()
+	if err != nil || memory.DirtyBytes == nil || memory.WritebackBytes == nil {
+		return 0
 	}
-	return bytes
+	return int64(*memory.DirtyBytes + *memory.WritebackBytes)
 }
 
 // watches pin files: Linux keeps an inode for as long as inotify watches it.

@@ -20,6 +20,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -67,7 +68,7 @@ type Outbox struct {
 type queue struct {
 	Hook
 	dir    string
-	wake   chan struct{}
+	wake   wait.Signal
 	failed map[string]bool // the messages that wait for their repeat; under the outbox's mu
 }
 
@@ -82,7 +83,7 @@ func Open(ctx context.Context, dir, what string, tracker *progress.Tracker, hook
 	o := &Outbox{dir: filepath.Join(dir, format), tracker: tracker}
 	err = disk.MkdirAll(o.postedPath(""), 0o700)
 	for _, hook := range hooks {
-		q := &queue{hook, filepath.Join(o.dir, hook.Kind()), make(chan struct{}, 1), map[string]bool{}}
+		q := &queue{hook, filepath.Join(o.dir, hook.Kind()), wait.NewSignal(), map[string]bool{}}
 		o.queues, err = append(o.queues, q), errors.Join(err, disk.MkdirAll(q.dir, 0o700))
 		for _, name := range q.pending() {
 			number, _ := strconv.ParseInt(name, 10, 64)
@@ -133,10 +134,7 @@ func (o *Outbox) Post(m Message) error {
 	}
 	err = disk.WriteFile(o.postedPath(m.ID), nil, 0o600)
 	for _, q := range o.queues {
-		select {
-		case q.wake <- struct{}{}:
-		default:
-		}
+		q.wake.Raise()
 	}
 	return fault.Local.Wrap(err)
 }

@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -56,7 +57,7 @@ type Config struct {
 type Announcer struct {
 	Config
 	debounce time.Duration
-	wake     chan struct{}
+	wake     wait.Signal
 
 	mu         sync.Mutex
 	roster     *roster.Roster
@@ -92,7 +93,7 @@ func New(c Config) *Announcer {
 	return &Announcer{
 		Config:   c,
 		debounce: max(c.Network.Timers.Debounce, leastDebounce),
-		wake:     make(chan struct{}, 1),
+		wake:     wait.NewSignal(),
 		held:     map[delivery.ID]*holding{},
 		keepers:  map[identity.ID]*keeper{},
 	}
@@ -113,7 +114,7 @@ func (a *Announcer) Changed(id delivery.ID) {
 	}
 	if !a.debouncing || len(a.held) == 1 {
 		a.debouncing = true
-		a.nudge()
+		a.wake.Raise()
 	}
 }
 
@@ -163,12 +164,5 @@ func (a *Announcer) pause() <-chan time.Time {
 		return time.After(max(a.debounce/2, leastDebounce))
 	default:
 		return time.After(max(a.debounce, leastSilence/4))
-	}
-}
-
-func (a *Announcer) nudge() {
-	select {
-	case a.wake <- struct{}{}:
-	default:
 	}
 }

@@ -42,7 +42,7 @@ func (a *Announcer) send(ctx context.Context, b batch) {
 	}
 	b.items = items
 	a.finish(b, reply, err, time.Now())
-	a.nudge()
+	a.wake.Raise()
 }
 
 // build returns a request for the first of the items, and those that it has.

@@ -23,7 +23,7 @@ var errNotYet = errors.New("it has not checked in yet")
 
 // CheckInNow has the relay's report read at once, and sent if it has changed
 // enough to matter. It does not block.
-func (f *Follower) CheckInNow() { f.report.raise() }
+func (f *Follower) CheckInNow() { f.report.Raise() }
 
 // reportLoop starts the check-ins: the first, and one for each real change.
 func (f *Follower) reportLoop(ctx context.Context) {
@@ -69,7 +69,7 @@ func countMoved(told, now int) bool { return 8*max(now-told, told-now) > told }
 
 // checkInLoop repeats each check-in that is due until the node takes it.
 func (f *Follower) checkInLoop(ctx context.Context, l *link) {
-	for l.due.wait(ctx) {
+	for l.due.Await(ctx) {
 		for failures := 0; ctx.Err() == nil; failures++ {
 			err := f.checkIn(ctx, l)
 			if err == nil {
@@ -77,7 +77,7 @@ func (f *Follower) checkInLoop(ctx context.Context, l *link) {
 			}
 			pace := f.pace()
 			if wire.Unknown.Has(err) {
-				f.join.raise()
+				f.join.Raise()
 			} else if refused(err) || wire.Full.Has(err) {
 				pace.Push = pace.CheckIn / 2 // a person has to mend this
 			}
@@ -107,7 +107,7 @@ func (f *Follower) checkIn(ctx context.Context, l *link) error {
 	}
 	if l.checkInErr = err; err == nil || refused(err) {
 		l.reach = reach
-		f.judged.raise()
+		f.judged.Raise()
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/remote/chain"
+	"baton/internal/system/wait"
 )
 
 // Holder returns a holder that saves a network's file, and seeks its epochs among relays.
@@ -28,7 +29,7 @@ func (f *Follower) link() {
 	f.links = nil
 	for _, s := range f.views.sources {
 		client := transport.NewClient(f.config.Node.Key, f.config.Client.Link())
-		f.links = append(f.links, &link{source: s, net: f.views.net, client: client, due: newSignal(), checkInErr: errNotYet})
+		f.links = append(f.links, &link{source: s, net: f.views.net, client: client, due: wait.NewSignal(), checkInErr: errNotYet})
 	}
 }
 
@@ -46,5 +47,5 @@ func (f *Follower) moveOn() {
 		s.changed, v.sources = nil, append(v.sources, s)
 	}
 	f.link()
-	f.remerge.raise()
+	f.remerge.Raise()
 }

@@ -21,6 +21,7 @@ import (
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A Config is what a [Follower] needs.
@@ -60,8 +61,8 @@ type Follower struct {
 	fresh   atomic.Bool
 	seeker  chain.Seeker
 
-	remerge, resave, report, refresh, join signal
-	locate                                 [network.Families]signal
+	remerge, resave, report, refresh, join wait.Signal
+	locate                                 [network.Families]wait.Signal
 
 	mu        sync.Mutex
 	views     *views
@@ -79,8 +80,8 @@ type Follower struct {
 func New(config Config) *Follower {
 	f := &Follower{
 		config: config, ways: newWays(), left: map[identity.ID]time.Time{},
-		remerge: newSignal(), resave: newSignal(), report: newSignal(), refresh: newSignal(), join: newSignal(),
-		locate:  [network.Families]signal{newSignal(), newSignal()},
+		remerge: wait.NewSignal(), resave: wait.NewSignal(), report: wait.NewSignal(), refresh: wait.NewSignal(), join: wait.NewSignal(),
+		locate:  [network.Families]wait.Signal{wait.NewSignal(), wait.NewSignal()},
 		changed: make(chan struct{}), refreshed: make(chan struct{}),
 	}
 	f.views = loadViews(config.Node.Network, f.cacheFile())
@@ -156,7 +157,7 @@ func (f *Follower) pace() roster.Pace {
 
 // mergeLoop lets the news of several record nodes share one merge.
 func (f *Follower) mergeLoop(ctx context.Context) {
-	for f.remerge.wait(ctx) {
+	for f.remerge.Await(ctx) {
 		f.merge()
 		_ = progress.Sleep(ctx, f.pace().Push)
 	}
@@ -178,7 +179,7 @@ func (f *Follower) merge() {
 	f.current.Store(f.views.merged)
 	close(f.changed)
 	f.changed = make(chan struct{})
-	f.resave.raise()
+	f.resave.Raise()
 }
 
 func (f *Follower) noteLeavers(before *roster.Roster) {
@@ -207,7 +208,7 @@ func (f *Follower) warnOfClock() {
 // its own disk's trouble.
 func (f *Follower) saveLoop(ctx context.Context) {
 	const leastGap = time.Second
-	for f.resave.wait(ctx) {
+	for f.resave.Await(ctx) {
 		f.mu.Lock()
 		data, saved := f.views.encode(), len(f.views.merged.Relays())
 		f.mu.Unlock()
@@ -226,27 +227,6 @@ func (f *Follower) awaitSave(ctx context.Context, gap time.Duration, saved int) 
 	for changed := f.Changed(); len(f.Roster().Relays()) < max(2*saved, 1) && progress.Until(ctx, changed) == nil; {
 		changed = f.Changed()
 	}
-}
-
-// A signal wakes one goroutine, once for any number of raises.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait reports false once ctx has ended.
-func (s signal) wait(ctx context.Context) bool {
-	select {
-	case <-s:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // backoff returns the pause after some failures in a row: random, so that relays

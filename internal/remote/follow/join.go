@@ -14,7 +14,7 @@ import (
 func (f *Follower) joinLoop(ctx context.Context) {
 	node := f.config.Node
 	records := quorum.New(node.Network, node.Key, f.config.Client)
-	for f.join.wait(ctx) {
+	for f.join.Await(ctx) {
 		for failures := 0; ctx.Err() == nil && f.unknown(); failures++ {
 			err := records.JoinAsRelay(ctx, node.Relay.Member)
 			if f.noteJoin(err); err == nil {

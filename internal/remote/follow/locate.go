@@ -20,7 +20,7 @@ const locateTimeout = 8 * time.Second
 // host. A record node sees only the family by which a check-in happens to come.
 func (f *Follower) locateLoop(ctx context.Context, family network.Family) {
 	port, hostless := strings.CutPrefix(f.config.Node.Relay.Addr, ":")
-	for hostless && !f.config.Node.Relay.OutboundOnly && f.locate[family].wait(ctx) {
+	for hostless && !f.config.Node.Relay.OutboundOnly && f.locate[family].Await(ctx) {
 		if ip := f.seenAt(ctx, family); ip.IsValid() {
 			if f.setLocated(family, net.JoinHostPort(ip.String(), port)) && family == network.IPv4 {
 				f.noteSeenAt(ip)
@@ -33,7 +33,7 @@ func (f *Follower) locateLoop(ctx context.Context, family network.Family) {
 // relocate has the relay's addresses looked up again. It does not block.
 func (f *Follower) relocate() {
 	for _, s := range f.locate {
-		s.raise()
+		s.Raise()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/remote/chain"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -27,7 +28,7 @@ type link struct {
 	*source
 	net        *network.Network
 	client     *transport.Client // its own, so that a failure can drop this node's connections alone
-	due        signal            // a check-in
+	due        wait.Signal       // a check-in
 	checkInErr error
 	reach      roster.Reach // at which the node listed the relay at its last check-in
 	watchErr   error
@@ -66,11 +67,11 @@ func (f *Follower) noteWatch(l *link, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if (wire.Busy.Has(err) || wire.Forbidden.Has(err)) && l.checkInErr == nil { // only callers that the node does not list are told so
-		l.due.raise()
+		l.due.Raise()
 	}
 	if l.watchErr = err; err != nil && l.fresh {
 		l.fresh = false
-		f.remerge.raise()
+		f.remerge.Raise()
 	}
 }
 
@@ -100,10 +101,10 @@ func (f *Follower) take(l *link, from roster.Cursor, reply wire.WatchReply) (Not
 	changed, err := l.take(from, reply)
 	_, listed := l.view[self]
 	if changed || f.clockOff != (l.offset.Abs() > wire.ClockTolerance) {
-		f.remerge.raise()
+		f.remerge.Raise()
 	}
 	if reply.CheckIn && l.checkInErr == nil {
-		l.due.raise()
+		l.due.Raise()
 		f.relocate()
 	}
 	// Hints go only to listed relays, and don't outlive a record node's crash.
@@ -121,7 +122,7 @@ func (f *Follower) Knows(ctx context.Context, id identity.ID) bool {
 	if known {
 		return true
 	}
-	f.refresh.raise()
+	f.refresh.Raise()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	for over := false; !known && !over; known, changed, _ = f.knows(id) {
@@ -149,7 +150,7 @@ func (f *Follower) knows(id identity.ID) (known bool, changed, refreshed <-chan 
 }
 
 func (f *Follower) refreshLoop(ctx context.Context) {
-	for f.refresh.wait(ctx) {
+	for f.refresh.Await(ctx) {
 		f.mu.Lock()
 		done := f.refreshed
 		f.refreshed = make(chan struct{})

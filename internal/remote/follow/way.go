@@ -7,16 +7,17 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/system/wait"
 )
 
 // ways is what the relay tells the record nodes of how to call it, and what they make of it.
 type ways struct {
 	way    wire.Way // guarded by [Follower.mu]
-	judged signal
+	judged wait.Signal
 	seen   chan netip.Addr
 }
 
-func newWays() ways { return ways{judged: newSignal(), seen: make(chan netip.Addr, 1)} }
+func newWays() ways { return ways{judged: wait.NewSignal(), seen: make(chan netip.Addr, 1)} }
 
 // SetWay has the record nodes told of way, if it is new.
 func (f *Follower) SetWay(way wire.Way) {
@@ -30,7 +31,7 @@ func (f *Follower) SetWay(way wire.Way) {
 
 func (f *Follower) checkInEverywhere() {
 	for _, l := range f.links {
-		l.due.raise()
+		l.due.Raise()
 	}
 }
 

@@ -217,7 +217,7 @@ func (c *Client) listAt(ctx context.Context, node network.Peer, request wire.Lis
 		}
 		if len(page.Deliveries) < wire.MaxListed {
 			if 0 < len(page.LotRoots) && len(page.LotRoots) <= wire.MaxEnclosedBytes {
-				c.enclosed.Put(statement.AttachmentHash(page.LotRoots), page.LotRoots)
+				c.enclosed.Add(statement.AttachmentHash(page.LotRoots), page.LotRoots)
 			}
 			for id, version := range last.all {
 				if _, listed := versions[id]; same.Has(id) && !listed {

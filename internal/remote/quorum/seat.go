@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"baton/internal/core/network"
 	"baton/internal/core/record"
@@ -35,7 +34,7 @@ func (c *Client) Take(ctx context.Context, token network.Token) (network.Members
 			if !c.usherAllows(ctx, member, index) {
 				continue
 			}
-			if err := c.Join(ctx, member); !isSpent(err) {
+			if err := c.Join(ctx, member); !errors.Is(err, errSpent) {
 				return member, err
 			}
 		}
@@ -43,9 +42,8 @@ func (c *Client) Take(ctx context.Context, token network.Token) (network.Members
 	return network.Membership{}, fmt.Errorf("%w: all %d places of the invite are taken or withdrawn; ask for a new one", ErrRefused, invite.Seats)
 }
 
-func isSpent(err error) bool {
-	return (errors.Is(err, ErrRefused) || wire.Conflict.Has(err)) && strings.Contains(err.Error(), wire.ErrSpent.Reason)
-}
+// errSpent is [ErrRefused] for a seat that is someone else's.
+var errSpent = fmt.Errorf("%w", ErrRefused)
 
 // usherAllows asks one node for a seat before the others. So two who want the same
 // one don't split the vote, which would spoil it for both.
@@ -53,7 +51,8 @@ func (c *Client) usherAllows(ctx context.Context, member network.Membership, ind
 	ctx, cancel := context.WithTimeout(ctx, chain.Patience)
 	defer cancel()
 	_, err := do(ctx, c, c.net.Records[index%len(c.net.Records)], wire.RecordJoin, record.Member{Membership: member, Public: c.key.Public()})
-	return !isSpent(err)
+	refusal, refused := errors.AsType[*wire.Refusal](err)
+	return !refused || !refusal.Spent
 }
 
 // FreeSeats returns which of up to [wire.SeatWindow] seats no honest node is known to

@@ -86,7 +86,7 @@ func (l *lists) keepHints(id delivery.ID) {
 		if call.succeeded() && len(call.reply.hints) > 0 {
 			hints := string(codec.Encode(call.reply.hints))
 			if givers[hints]++; givers[hints] > l.client.net.Faulty {
-				l.client.hints.Put(id, call.reply.hints)
+				l.client.hints.Add(id, call.reply.hints)
 			}
 		}
 	}

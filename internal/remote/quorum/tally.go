@@ -68,12 +68,12 @@ func (t *tally) verdict() error {
 // liar's never stands alone.
 func (t *tally) joined(refusal *wire.Refusal) *wire.Refusal {
 	var reasons []string
+	all := *refusal
 	for _, other := range t.refusals {
 		if other.Code == refusal.Code && !slices.Contains(reasons, other.Reason) {
-			reasons = append(reasons, other.Reason)
+			reasons, all.Spent = append(reasons, other.Reason), all.Spent || other.Spent
 		}
 	}
-	all := *refusal
 	all.Reason = strings.Join(reasons, "; another record node says: ")
 	return &all
 }
@@ -97,6 +97,9 @@ func (t *tally) shortfall(what string) string {
 func (t *tally) explain(refusal *wire.Refusal) error {
 	switch refusal.Code {
 	case wire.Conflict:
+		if refusal.Spent {
+			return fmt.Errorf("%w: %s", errSpent, refusal.Reason)
+		}
 		return fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
 	case wire.Released: // by an earlier epoch
 		return ErrReleased

@@ -86,7 +86,7 @@ func (a *attachment) keepTrying(ctx context.Context) error {
 			return fmt.Errorf("no call comes through it: %w", err)
 		}
 		if failed = err != nil; !failed && !a.proven.Swap(true) {
-			signal(a.news)
+			a.news.Raise()
 		}
 		pause := max(a.node.Network.Timers.Grace, pollSlack)
 		if failed {

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/share"
 	"baton/internal/core/wire"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -36,8 +37,8 @@ type middle struct {
 // A guest is an attached relay.
 type guest struct {
 	invite  network.Invite
-	until   time.Time     // when it is gone, unless it polls again
-	rung    chan struct{} // of its latest poll
+	until   time.Time   // when it is gone, unless it polls again
+	rung    wait.Signal // of its latest poll
 	rings   []wire.Ring
 	callers *share.Pool // of those
 }
@@ -56,7 +57,7 @@ func (m *middle) serve(ctx context.Context, from identity.ID, request wire.Attac
 			return nil, err
 		}
 	}
-	hold, rung := min(request.Hold, roster.MaxCheckIn), make(chan struct{}, 1)
+	hold, rung := min(request.Hold, roster.MaxCheckIn), wait.NewSignal()
 	g := m.poll(from, hold, rung)
 	if g == nil {
 		return nil, wire.Unknown.Refuse("the caller is not attached here")
@@ -101,16 +102,16 @@ func (m *middle) admit(id identity.ID, invite network.Invite) error {
 func (g *guest) present() bool { return g != nil && time.Now().Before(g.until) }
 
 // poll has rung signalled at the next ring for id, and returns nil if id is not attached.
-func (m *middle) poll(id identity.ID, hold time.Duration, rung chan struct{}) *guest {
+func (m *middle) poll(id identity.ID, hold time.Duration, rung wait.Signal) *guest {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	g := m.attached[id]
 	if g == nil {
 		return nil
 	}
-	signal(g.rung)
+	g.rung.Raise()
 	if g.rung, g.until = rung, time.Now().Add(hold+pollSlack); len(g.rings) > 0 {
-		signal(rung)
+		rung.Raise()
 	}
 	return g
 }
@@ -125,7 +126,7 @@ func (m *middle) ring(target identity.ID, ring wire.Ring, from netip.Prefix) boo
 	}
 	g.callers.Add(caller, 1)
 	g.rings = append(g.rings, ring)
-	signal(g.rung)
+	g.rung.Raise()
 	return true
 }
 
@@ -138,12 +139,4 @@ func (m *middle) guests() (n int) {
 		}
 	}
 	return n
-}
-
-// signal leaves one wake-up in c, which is nil or has room for one.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

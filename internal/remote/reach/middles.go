@@ -105,7 +105,7 @@ func (s *Service) attach(ctx context.Context, middle roster.Relay) *attachment {
 			s.log.Info("lost a middle relay", "relay", middle.ID.Short(), "err", err)
 		}
 		a.over.Store(true)
-		signal(s.news)
+		s.news.Raise()
 	})
 	return a
 }

@@ -21,6 +21,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
 	"baton/internal/storage/nodedir"
+	"baton/internal/system/wait"
 )
 
 // splicePart says that splices take at most one part in this many of a middle relay's uplink.
@@ -38,7 +39,7 @@ type Service struct {
 	log      *slog.Logger
 	middle   *middle
 	router   *router
-	news     chan struct{}
+	news     wait.Signal
 	tasks    sync.WaitGroup
 	middles
 
@@ -51,7 +52,7 @@ func New(node *nodedir.Node, client *transport.Client, follower *follow.Follower
 	s := &Service{
 		Board: transport.NewBoard(node.Key.ID(), client, max(node.Relay.DeclaredUplink()/splicePart, 1)),
 		node:  node, link: client.Link(), follower: follower, log: log,
-		middle: newMiddle(node.Network), news: make(chan struct{}, 1),
+		middle: newMiddle(node.Network), news: wait.NewSignal(),
 		middles: middles{resting: map[identity.ID]time.Time{}, rng: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))},
 	}
 	invite, _ := node.Relay.Member.Check(node.Network, node.Key.ID(), network.Relay) // the folder would not have opened

@@ -11,12 +11,13 @@ import (
 	"baton/internal/connect/portmap"
 	"baton/internal/core/digest"
 	"baton/internal/core/network"
+	"baton/internal/system/wait"
 )
 
 // A router keeps a port mapped, while the relay is behind address translation.
 type router struct {
 	*Service
-	doubted chan struct{}
+	doubted wait.Signal
 
 	mu      sync.Mutex
 	mapping mapping
@@ -38,7 +39,7 @@ func (m mapping) hindrance() string {
 	return m.err.Error()
 }
 
-func newRouter(s *Service) *router { return &router{Service: s, doubted: make(chan struct{}, 1)} }
+func newRouter(s *Service) *router { return &router{Service: s, doubted: wait.NewSignal()} }
 
 func (r *router) state() mapping {
 	r.mu.Lock()
@@ -47,7 +48,7 @@ func (r *router) state() mapping {
 }
 
 // doubt says that calls have stopped coming in, so that the router may have forgotten the port.
-func (r *router) doubt() { signal(r.doubted) }
+func (r *router) doubt() { r.doubted.Raise() }
 
 // run renews far more often than the lease needs: a router that restarts tells nobody.
 func (r *router) run(ctx context.Context) {
@@ -90,5 +91,5 @@ func (r *router) note(m portmap.Mapping, err error, doubted bool) {
 	if r.mapping.Mapping, r.mapping.err = m, err; doubted && err == nil {
 		r.mapping.attempt++
 	}
-	signal(r.news)
+	r.news.Raise()
 }

@@ -28,6 +28,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/remote/lookup"
 	"baton/internal/storage/nodedir"
+	"baton/internal/system/wait"
 )
 
 // The limits of a relay's work as a keeper, over all deliveries. Senders share them.
@@ -67,7 +68,7 @@ type Keeper struct {
 	Config
 	policy  repair.Policy
 	metrics metrics
-	wake    chan struct{}
+	wake    wait.Signal
 
 	mu      sync.Mutex
 	duties  map[delivery.ID]*duty
@@ -95,7 +96,7 @@ func New(c Config) *Keeper {
 		Config:  c,
 		policy:  repair.NewPolicy(c.Node.Network.Timers),
 		metrics: newMetrics(),
-		wake:    make(chan struct{}, 1),
+		wake:    wait.NewSignal(),
 		duties:  map[delivery.ID]*duty{},
 		shares:  newShares(),
 		limiter: rate.NewLimiter(probesPerSecond, 3*probesPerSecond),
@@ -140,13 +141,6 @@ func (k *Keeper) pause() <-chan time.Time {
 	return time.After(k.policy.Retry / 2)
 }
 
-func (k *Keeper) nudge() {
-	select {
-	case k.wake <- struct{}{}:
-	default:
-	}
-}
-
 // step returns the work that is due.
 func (k *Keeper) step(r *roster.Roster, fresh bool, now time.Time) (jobs []func(context.Context)) {
 	k.mu.Lock()
@@ -170,7 +164,7 @@ func (k *Keeper) step(r *roster.Roster, fresh bool, now time.Time) (jobs []func(
 				k.probe(ctx, d, probe)
 				k.locked(func(time.Time) {
 					if k.shares.probing.Add(d.account, -1); k.shares.probing.Used() == maxProbing/2 { // more may be waiting
-						k.nudge()
+						k.wake.Raise()
 					}
 				})
 			})
@@ -184,7 +178,7 @@ func (k *Keeper) step(r *roster.Roster, fresh bool, now time.Time) (jobs []func(
 					d.inRound = false
 					k.shares.rounds.Add(d.account, -1)
 				})
-				k.nudge()
+				k.wake.Raise()
 			})
 		}
 	}
@@ -242,7 +236,7 @@ func (k *Keeper) duty(a *statement.Admitted, r *roster.Roster, fresh bool, now t
 			return nil
 		}
 		if len(k.duties) == 1 {
-			k.nudge()
+			k.wake.Raise()
 		}
 	}
 	d.SetRoster(r, fresh, now)

@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
+	"baton/internal/system/wait"
 )
 
 // A liveRow is all of an unreleased delivery that stays in memory.
@@ -49,7 +50,7 @@ func newLiveRow(tx *bolt.Tx, b record.Ballot) *liveRow {
 // released, and the offers that the node has just voted for.
 type liveTable struct {
 	clock *clock
-	news  chan struct{} // a release may be due sooner than was thought
+	news  wait.Signal // a release may be due sooner than was thought
 
 	mu      sync.Mutex
 	rows    map[delivery.ID]*liveRow
@@ -62,7 +63,7 @@ type liveTable struct {
 
 func newLiveTable(s *store) (*liveTable, error) {
 	l := &liveTable{
-		clock: s.clock, news: make(chan struct{}, 1), rows: map[delivery.ID]*liveRow{}, holds: map[delivery.ID]time.Duration{},
+		clock: s.clock, news: wait.NewSignal(), rows: map[delivery.ID]*liveRow{}, holds: map[delivery.ID]time.Duration{},
 		records: map[network.Serial]int64{}, gate: admission.NewGate(s.net.Timers), timers: map[delivery.ID]*timer{},
 	}
 	return query(s, func(tx *bolt.Tx) (*liveTable, error) {

@@ -48,10 +48,7 @@ func (l *liveTable) schedule(id delivery.ID, at time.Duration) {
 func (l *liveTable) wakeBy(at time.Duration) {
 	if at < l.next {
 		l.next = at
-		select {
-		case l.news <- struct{}{}:
-		default:
-		}
+		l.news.Raise()
 	}
 }
 

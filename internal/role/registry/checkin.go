@@ -146,5 +146,5 @@ func (s *Service) list(m *member, entry roster.Relay, request wire.CheckInReques
 	m.silence, m.offset = 0, time.Since(time.Unix(request.Time, 0))
 	s.setBacklog(m, request.Backlog.Each(func(n int) int { return min(max(n, 0), maxDeclaredLots) }))
 	s.ledger.Put(entry)
-	s.announce()
+	s.changed.Raise()
 }

@@ -26,6 +26,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
 	"baton/internal/storage/nodedir"
+	"baton/internal/system/wait"
 )
 
 // A Config is what a [Service] needs.
@@ -53,7 +54,7 @@ type Service struct {
 	timers  network.Timers
 	dialer  *transport.Client // apart from config.Client, so that each dial-back is a new connection
 	users   *rate.Limiter     // on the entries of whole views sent to callers that are no relays
-	changed chan struct{}     // the ledger has news
+	changed wait.Signal       // the ledger has news
 	claims  []savedClaim      // as format 1 left them
 	metrics metrics
 	churn   admission.Churn // churnLoop's
@@ -96,7 +97,7 @@ func New(config Config) *Service {
 		config: config, timers: config.Node.Network.Timers,
 		dialer:  transport.NewClient(config.Node.Key, config.Client.Link()),
 		users:   rate.NewLimiter(4*roster.MaxRelays, 16*roster.MaxRelays),
-		changed: make(chan struct{}, 1), news: make(chan struct{}),
+		changed: wait.NewSignal(), news: make(chan struct{}),
 		members: map[identity.ID]*member{}, dialing: map[network.Serial]bool{},
 		metrics: newMetrics(),
 	}
@@ -178,18 +179,11 @@ func (s *Service) NoteRelease(id delivery.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ledger.Release(id)
-	s.announce()
+	s.changed.Raise()
 }
 
 // pace needs s.mu, as do the other small methods below.
 func (s *Service) pace() roster.Pace { return roster.PaceFor(s.timers, len(s.members)) }
-
-func (s *Service) announce() {
-	select {
-	case s.changed <- struct{}{}:
-	default:
-	}
-}
 
 func (s *Service) setBacklog(m *member, backlog wire.Backlog) {
 	s.backlog = s.backlog.Plus(backlog, 1).Plus(m.backlog, -1)
@@ -200,7 +194,7 @@ func (s *Service) drop(id identity.ID, why string) {
 	s.setBacklog(s.members[id], wire.Backlog{})
 	delete(s.members, id)
 	s.ledger.Drop(id)
-	s.announce()
+	s.changed.Raise()
 	s.metrics.dropped.Inc()
 	s.config.Log.Info("relay left the view", "relay", id.Short(), "why", why)
 }

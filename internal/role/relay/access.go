@@ -59,7 +59,7 @@ func (r *relay) mayRead(ctx context.Context, a *statement.Admitted, from identit
 		if a.CheckTicket(from, *ticket) != nil {
 			return false, wire.Forbidden.Refuse("the ticket is not the sender's for this caller")
 		}
-		r.tickets.Put(key, struct{}{})
+		r.tickets.Add(key, struct{}{})
 		return false, nil
 	}
 	if !r.follower.Knows(ctx, from) {

@@ -99,7 +99,7 @@ func (r *relay) changed(id delivery.ID, index int) {
 	r.telling.Unlock()
 	r.announcer.Changed(id)
 	if state == hold.Damaged {
-		signal(r.damaged)
+		r.damaged.Raise()
 	}
 }
 

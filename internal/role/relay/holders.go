@@ -32,9 +32,8 @@ func newWidenings() widenings {
 // terms returns a delivery's terms as the relay knows them.
 func (r *relay) terms(a *statement.Admitted) placement.Terms {
 	terms := placement.TermsOf(a)
-	if !terms.Holders.IsZero() {
-		known, _ := r.widenings.known.Get(a.ID)
-		terms.Holders = terms.Holders.Widened(known.Filter)
+	if known, asked := r.widenings.known.Get(a.ID); asked {
+		terms.Holders = known.Filter
 	}
 	return terms
 }
@@ -79,5 +78,5 @@ func (r *relay) askHolders(ctx context.Context, a *statement.Admitted) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	holders, _ := r.records.Holders(ctx, a) // what the sender has signed holds, though too few have answered
-	r.widenings.known.Put(a.ID, widening{holders.Widened(known.Filter), time.Now()})
+	r.widenings.known.Add(a.ID, widening{holders.Widened(known.Filter), time.Now()})
 }

@@ -106,7 +106,7 @@ func (r *relay) doAtOnce(job machine.Job) machine.Event {
 			lot.Abandon()
 		}
 	case hold.Place:
-		r.placed.Put(j.Delivery, time.Now())
+		r.placed.Add(j.Delivery, time.Now())
 		r.placements.offer(j.Delivery, j.Placement)
 	case hold.Mended:
 		r.metrics.mends.WithLabelValues(string(j.Outcome)).Inc()
@@ -191,7 +191,7 @@ func (r *relay) attest(ctx context.Context, roll frame.Roll) (frame.Receipt, err
 	if err != nil {
 		return receipt, err
 	}
-	r.placed.Put(a.ID, time.Time{})
+	r.placed.Add(a.ID, time.Time{})
 	err = r.audit(ctx, share.Sender(a.Sender), shelf, a, roll.Spots, func(i int, _ custody.Head, sealed []byte) (err error) {
 		receipt.Proofs[i], _, err = merkle.ProveChunk(sealed, roll.Spots[i].Slice)
 		return err

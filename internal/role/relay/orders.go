@@ -54,7 +54,7 @@ func (r *relay) serveMend(ctx context.Context, from identity.ID, request wire.Me
 	}
 	for _, order := range request.Lots {
 		if stateOf(r.lot(frame.Lot{Delivery: a.ID, Index: order.Lot})) == hold.Damaged {
-			signal(r.damaged)
+			r.damaged.Raise()
 		}
 	}
 	number, answered := r.orders.open()

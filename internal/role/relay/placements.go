@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/statement"
 	"baton/internal/system/disk"
+	"baton/internal/system/wait"
 )
 
 // placementsFolder, in a relay's store, has a file for each delivery whose sender
@@ -24,7 +25,7 @@ const placementsFolder = "placements"
 
 // placements is the relay's signed placement for each delivery.
 type placements struct {
-	changed chan struct{}
+	changed wait.Signal
 
 	mu      sync.Mutex
 	offered map[delivery.ID]custody.Placement // not checked yet
@@ -33,7 +34,7 @@ type placements struct {
 }
 
 func newPlacements() *placements {
-	return &placements{changed: make(chan struct{}, 1), offered: map[delivery.ID]custody.Placement{}, kept: map[delivery.ID]custody.Placement{}, unsaved: map[delivery.ID]bool{}}
+	return &placements{changed: wait.NewSignal(), offered: map[delivery.ID]custody.Placement{}, kept: map[delivery.ID]custody.Placement{}, unsaved: map[delivery.ID]bool{}}
 }
 
 func (r *relay) placementFile(id delivery.ID) string {
@@ -46,7 +47,7 @@ func (ps *placements) offer(id delivery.ID, p custody.Placement) {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
 		ps.offered[id], ps.unsaved[id] = p, true
-		signal(ps.changed)
+		ps.changed.Raise()
 	}
 }
 
@@ -109,7 +110,7 @@ func (r *relay) keepPlacement(id delivery.ID, p custody.Placement) error {
 	r.placements.mu.Lock()
 	defer r.placements.mu.Unlock()
 	r.placements.kept[id], r.placements.unsaved[id] = p, true
-	signal(r.placements.changed)
+	r.placements.changed.Raise()
 	return nil
 }
 

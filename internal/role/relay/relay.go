@@ -36,6 +36,7 @@ import (
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/buffer"
 	"baton/internal/system/cache"
+	"baton/internal/system/wait"
 )
 
 // MaxProcs is how many threads should run Go code in a process that runs one relay.
@@ -90,8 +91,8 @@ type relay struct {
 	host      *host.Host
 	telling   sync.Mutex // keeps the news of the store in order
 	orders    orders
-	fetched   chan []byte   // for the healer
-	damaged   chan struct{} // wakes it
+	fetched   chan []byte // for the healer
+	damaged   wait.Signal // wakes it
 	records   *quorum.Client
 	follower  *follow.Follower
 	reach     *reach.Service
@@ -153,7 +154,7 @@ func open(s *shifts) (*relay, error) {
 		shifts: s, node: node, net: node.Network, log: config.Log, pool: buffer.NewPool(poolBytes),
 		audits:  newGate(auditBytes),
 		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxAttended), releases: newReleases(),
-		fetched: make(chan []byte, 1), damaged: make(chan struct{}, 1), drain: newDrain(), widenings: newWidenings(), placements: newPlacements(), metrics: newMetrics(),
+		fetched: make(chan []byte, 1), damaged: wait.NewSignal(), drain: newDrain(), widenings: newWidenings(), placements: newPlacements(), metrics: newMetrics(),
 	}
 	rand.Read(r.boot[:])
 	r.standing.Store(new(allowance.Standing))
@@ -218,12 +219,4 @@ func (r *relay) report() follow.Report {
 	report.Withheld = max(0, r.node.Relay.Capacity-r.store.Usage().Bytes-report.Free)
 	report.Backlog = r.keeper.Backlog()
 	return report
-}
-
-// signal leaves one wake-up in c, which has room for one.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"baton/internal/remote/lookup"
 	"baton/internal/system/cache"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 // releases is what the relay knows and suspects of deliveries that have ended.
 type releases struct {
 	known *cache.Map[delivery.ID, statement.Release]
-	kick  chan struct{}
+	kick  wait.Signal
 
 	mu     sync.Mutex
 	hinted map[delivery.ID]bool
@@ -40,7 +41,7 @@ type releases struct {
 
 func newReleases() *releases {
 	return &releases{
-		known: cache.New[delivery.ID, statement.Release](maxReleases), kick: make(chan struct{}, 1),
+		known: cache.New[delivery.ID, statement.Release](maxReleases), kick: wait.NewSignal(),
 		hinted: map[delivery.ID]bool{}, all: true,
 	}
 }
@@ -58,7 +59,7 @@ func (rs *releases) notice(n follow.Notice) {
 	rs.mu.Lock()
 	rs.all = rs.all || n.Reset
 	rs.mu.Unlock()
-	signal(rs.kick)
+	rs.kick.Raise()
 }
 
 // doubt has the next round ask about some deliveries.
@@ -101,7 +102,7 @@ func (r *relay) release(id delivery.ID, release statement.Release) {
 	}
 	release = slices.Clone(release[:min(len(release), len(r.net.Newest().Records))])
 	if len(codec.Encode(release)) <= maxReleaseBytes {
-		r.releases.known.Put(id, release)
+		r.releases.known.Add(id, release)
 	}
 	r.store.Release(id)
 	r.host.Post(hold.Released{Delivery: id})

@@ -27,7 +27,7 @@ func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
 	if _, err := admission.CheckHolders(admission.Offer{Geometry: g, Copies: s.Copies, Holders: s.Holders}, relays, placement.MeanLife); err != nil {
 		return err
 	}
-	unknown := s.Holders.Widened(roster.Filter{}) // a copy
+	unknown := s.Holders.Sorted()
 	for _, relay := range relays.Relays() {
 		unknown.Regions = slices.DeleteFunc(unknown.Regions, func(name string) bool { return name == relay.Region })
 		unknown.Volunteers = slices.DeleteFunc(unknown.Volunteers, func(name string) bool { return name == relay.Volunteer })

@@ -167,7 +167,7 @@ func (o *Options) normalize() (err error) {
 	if o.Path == "" {
 		return fault.Usage.Errorf("the path to send is empty")
 	}
-	o.Holders = o.Holders.Widened(roster.Filter{})
+	o.Holders = o.Holders.Sorted()
 	if err := cmp.Or(o.Links.Check(), o.Holders.Check()); err != nil {
 		return err
 	}

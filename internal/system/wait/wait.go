@@ -1,0 +1,20 @@
+// Package wait has the pauses that end early when a context does.
+package wait
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for d. If ctx ends first, it returns the cause.
+func Sleep(ctx context.Context, d time.Duration) error { return Until(ctx, time.After(d)) }
+
+// Until waits for a receive on c. If ctx ends first, it returns the cause.
+func Until[T any](ctx context.Context, c <-chan T) error {
+	select {
+	case <-c:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
