@@ -14,17 +14,17 @@ import (
 	"baton/internal/system/progress"
 )
 
-// A shelf holds the one file list that was looked at last. It reads one at a
+// A listCache holds the one file list that was looked at last. It reads one at a
 // time, since each may take hundreds of megabytes.
-type shelf struct {
+type listCache struct {
 	turn chan struct{}
 	id   baton.DeliveryID
 	tree *tree
 }
 
-func newShelf() *shelf { return &shelf{turn: make(chan struct{}, 1)} }
+func newListCache() *listCache { return &listCache{turn: make(chan struct{}, 1)} }
 
-func (s *shelf) get(ctx context.Context, client *baton.Client, id baton.DeliveryID) (*tree, error) {
+func (s *listCache) get(ctx context.Context, client *baton.Client, id baton.DeliveryID) (*tree, error) {
 	progress.From(ctx).Phase("reading another file list", 0)
 	select {
 	case s.turn <- struct{}{}:
@@ -46,7 +46,7 @@ func (s *shelf) get(ctx context.Context, client *baton.Client, id baton.Delivery
 
 // label reads the title of a delivery that has none in the home yet.
 func (s *server) label(ctx context.Context, id baton.DeliveryID, _ *http.Request) (label.Label, error) {
-	_, err := s.shelf.get(ctx, s.client(), id)
+	_, err := s.lists.get(ctx, s.client(), id)
 	return s.client().Label(id), err
 }
 
@@ -89,7 +89,7 @@ func (s *server) files(ctx context.Context, id baton.DeliveryID, r *http.Request
 	if err != nil {
 		return fileList{}, err
 	}
-	t, err := s.shelf.get(ctx, s.client(), id)
+	t, err := s.lists.get(ctx, s.client(), id)
 	if err != nil {
 		return fileList{}, err
 	}

@@ -42,7 +42,7 @@ func (s *server) receive(ctx context.Context, f receiveForm) (transferView, erro
 	}
 	return query(ctx, func(ctx context.Context) (transferView, error) {
 		if f.Runs != nil {
-			t, err := s.shelf.get(ctx, s.client(), f.Delivery)
+			t, err := s.lists.get(ctx, s.client(), f.Delivery)
 			if err != nil {
 				return transferView{}, err
 			}
@@ -81,7 +81,7 @@ func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transfe
 	}
 	j.Receive.Signed = status.Mine == baton.Complete
 	if s.client().Label(id) == (baton.Label{}) {
-		_, _ = s.shelf.get(ctx, s.client(), id) // for the title: the receive itself says what is wrong
+		_, _ = s.lists.get(ctx, s.client(), id) // for the title: the receive itself says what is wrong
 	}
 	heading := cmp.Or(s.client().Label(id).Heading(), "Delivery "+id.Short())
 	return s.transfers.add(j, transferView{Heading: heading, Place: placeOf(string(j.Path)).Text, Delivery: id.String()}, replaces)

@@ -38,7 +38,7 @@ type server struct {
 	*seat
 	gate      *gate
 	transfers *transfers
-	shelf     *shelf
+	lists     *listCache
 }
 
 // Run serves the page until ctx ends. It then stops the transfers, which a later
@@ -58,7 +58,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fault.WithHint(err, "choose another --port, or leave it out")
 	}
-	s := &server{seat: user, gate: newGate(listener.Addr().String(), config.Link), transfers: work, shelf: newShelf()}
+	s := &server{seat: user, gate: newGate(listener.Addr().String(), config.Link), transfers: work, lists: newListCache()}
 	group, ctx := errgroup.WithContext(ctx)
 	site := &http.Server{
 		Handler: s.routes(), BaseContext: func(net.Listener) context.Context { return ctx },

@@ -185,7 +185,7 @@ func (d *door) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (
 		})
 		if err == nil {
 			_ = conn.SetDeadline(time.Time{})
-			b.splices.join(conn.socket, attached, from, func() { d.crowd.touch(conn) })
+			b.splices.join(conn.socket, attached, from, func() { d.accepted.touch(conn) })
 		}
 	}
 	return false

@@ -17,7 +17,7 @@ type door struct {
 	net.Listener
 	server   Server
 	config   *tls.Config
-	crowd    *crowd
+	accepted *accepted
 	places   *semaphore.Weighted
 	callers  chan caller
 	done     <-chan struct{}
@@ -57,12 +57,12 @@ func (d *door) admitAnswered(ctx context.Context) {
 func (d *door) enter(ctx context.Context, raw net.Conn) {
 	conn := secure(newSocket(raw, d.server.Link), tls.Server, d.config)
 	conn.socket.vacate = sync.OnceFunc(func() { d.places.Release(1) })
-	d.crowd.note(conn, http.StateNew)
+	d.accepted.note(conn, http.StateNew)
 	d.visitors.Go(func() {
 		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 		if !d.greet(ctx, conn) {
 			_ = conn.Close()
-			d.crowd.note(conn, http.StateClosed)
+			d.accepted.note(conn, http.StateClosed)
 		}
 	})
 }
@@ -78,18 +78,18 @@ func (d *door) greet(ctx context.Context, conn *secureConn) bool {
 		return false
 	}
 	_ = conn.SetDeadline(time.Time{})
-	d.crowd.identify(conn, conn.peer())
+	d.accepted.identify(conn, conn.peer())
 	if !conn.isStream() {
 		return d.pass(caller{conn: conn})
 	}
-	d.server.Streams(&Stream{Peer: conn.peer(), RoundTrip: conn.roundTrip, conn: conn, crowd: d.crowd})
+	d.server.Streams(&Stream{Peer: conn.peer(), RoundTrip: conn.roundTrip, conn: conn, accepted: d.accepted})
 	return false
 }
 
 // disown leaves conn open, but no longer one of the server's.
 func (d *door) disown(conn *secureConn) {
 	_ = conn.SetDeadline(time.Time{})
-	d.crowd.note(conn, http.StateHijacked)
+	d.accepted.note(conn, http.StateHijacked)
 	conn.socket.vacate()
 }
 

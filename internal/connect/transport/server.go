@@ -43,15 +43,15 @@ type Server struct {
 func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	crowd := newCrowd(s.MaxConns, s.Share)
-	crowd.idle = s.MaxIdle
+	accepted := newAccepted(s.MaxConns, s.Share)
+	accepted.idle = s.MaxIdle
 	server := &http.Server{
 		Handler:           sameVersion(s.Handler),
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout + headerTimeout, // so that the client closes first
 		MaxHeaderBytes:    8 << 10,
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
-		ConnState:         crowd.note,
+		ConnState:         accepted.note,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
@@ -65,7 +65,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	if s.Streams != nil {
 		config.NextProtos = []string{streamProtocol}
 	}
-	door := &door{Listener: listener, server: s, config: config, crowd: crowd, callers: make(chan caller), done: ctx.Done()}
+	door := &door{Listener: listener, server: s, config: config, accepted: accepted, callers: make(chan caller), done: ctx.Done()}
 	if door.places = semaphore.NewWeighted(int64(s.MaxConns)); s.Board != nil {
 		door.places = semaphore.NewWeighted(int64(s.MaxConns + 1)) // each of the two loops waits with one
 		door.visitors.Go(func() { door.admitAnswered(ctx) })

@@ -24,8 +24,8 @@ type Stream struct {
 	Peer      identity.ID
 	RoundTrip time.Duration // as the handshake showed it
 
-	conn  *secureConn
-	crowd *crowd // nil if it was dialled
+	conn     *secureConn
+	accepted *accepted // nil if it was dialled
 }
 
 // Dial opens a stream to peer. ctx bounds only the dial.
@@ -67,11 +67,11 @@ func (s *Stream) RemoteAddr() net.Addr { return s.conn.RemoteAddr() }
 // SetBusy says whether an accepted stream is at work. One that is not, as at
 // first, is closed when its [Server] needs room.
 func (s *Stream) SetBusy(busy bool) {
-	if state := http.StateIdle; s.crowd != nil {
+	if state := http.StateIdle; s.accepted != nil {
 		if busy {
 			state = http.StateActive
 		}
-		s.crowd.note(s.conn, state)
+		s.accepted.note(s.conn, state)
 	}
 }
 

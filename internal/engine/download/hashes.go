@@ -158,10 +158,10 @@ func (m *Machine) answer(l *lot) {
 	}
 }
 
-// sawBlind notes the hash of a piece that was rebuilt while no holder gave its lot's.
+// sawUnproven notes the hash of a piece that was rebuilt while no holder gave its lot's.
 // Unless all of them are checked against the root, a sender with false parity could
 // give two recipients different files.
-func (m *Machine) sawBlind(l *lot, row int, hash digest.Hash) {
+func (m *Machine) sawUnproven(l *lot, row int, hash digest.Hash) {
 	if l.unsure == nil {
 		l.unsure = make([]digest.Hash, m.g.LotRows(l.name.Index))
 	}
@@ -177,8 +177,8 @@ func (m *Machine) sawBlind(l *lot, row int, hash digest.Hash) {
 	}
 }
 
-// probeBlind needs the other rows of each blind lot for their hashes, if its holders still give none.
-func (m *Machine) probeBlind(s *stripe) {
+// proveByRebuilding needs the other rows of each unproven lot for their hashes, if its holders still give none.
+func (m *Machine) proveByRebuilding(s *stripe) {
 	for _, l := range s.lots {
 		if l.unsure != nil && !l.hashless && l.urgent.IsZero() {
 			for _, h := range l.holders {

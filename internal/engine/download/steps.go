@@ -44,12 +44,12 @@ func (m *Machine) nextStep() {
 				return
 			}
 		}
-		if proven := !m.anyBlind(); proven || m.config.Whole {
+		if proven := !m.anyUnproven(); proven || m.config.Whole {
 			m.step = preparing
 			m.out.Add(Prepare{Proven: proven})
 		}
 	case filling:
-		if m.keyed && !m.checking && m.needed+m.unasked == 0 && !m.anyBlind() {
+		if m.keyed && !m.checking && m.needed+m.unasked == 0 && !m.anyUnproven() {
 			m.step = committing
 			m.out.Add(Commit{})
 		}
@@ -57,7 +57,7 @@ func (m *Machine) nextStep() {
 	}
 }
 
-func (m *Machine) anyBlind() bool { return slices.ContainsFunc(m.stripes, (*stripe).blind) }
+func (m *Machine) anyUnproven() bool { return slices.ContainsFunc(m.stripes, (*stripe).unproven) }
 
 func (m *Machine) plan(p Plan) {
 	if m.step == preparing {

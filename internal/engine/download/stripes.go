@@ -59,7 +59,7 @@ type lot struct {
 	lastResort bool            // holders that have sent wrong bytes are asked too
 }
 
-func (s *stripe) blind() bool {
+func (s *stripe) unproven() bool {
 	return slices.ContainsFunc(s.lots, func(l *lot) bool { return l.unsure != nil })
 }
 
@@ -224,16 +224,16 @@ func (m *Machine) satisfy(l *lot, row int) {
 	m.stirred = m.stirred || l.stripe.needed == 0 || m.step == listing
 }
 
-// closeStripes forgets those that are done with, once their blind lots are proven.
+// closeStripes forgets those that are done with, once their unproven lots are proven.
 func (m *Machine) closeStripes() {
 	if m.step < filling && m.config.Whole {
 		return // their contents are about to be needed
 	}
 	m.stripes = slices.DeleteFunc(m.stripes, func(s *stripe) bool {
 		if s.needed == 0 {
-			m.probeBlind(s)
+			m.proveByRebuilding(s)
 		}
-		if m.step < filling || s.needed > 0 || s.blind() || slices.ContainsFunc(s.lots, func(l *lot) bool { return l.asks > 0 }) {
+		if m.step < filling || s.needed > 0 || s.unproven() || slices.ContainsFunc(s.lots, func(l *lot) bool { return l.asks > 0 }) {
 			return false
 		}
 		for _, l := range s.lots {

@@ -106,7 +106,7 @@ func (m *Machine) taken(e Taken) {
 		m.satisfy(l, row)
 	}
 	if l.hashes == nil {
-		m.sawBlind(l, row, e.Hash)
+		m.sawUnproven(l, row, e.Hash)
 	}
 	m.tend(l.stripe, row)
 }

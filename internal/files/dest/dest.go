@@ -101,7 +101,7 @@ func (d *Dest) begin(ctx context.Context) error {
 		}
 	}
 	d.resumed = d.area.has(readyMark) && (d.area.has(d.stagedName(0)) || d.area.has(movingName(0)))
-	found, err := d.survey(ctx, d.final.tree)
+	found, err := d.examine(ctx, d.final.tree)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ const compareBytes = 256 << 10
 func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	defer staged.Release()
 	defer d.final.tree.Release()
-	found, err := d.survey(ctx, d.final.tree)
+	found, err := d.examine(ctx, d.final.tree)
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error
 		return nil, tree.Failure("examine", path, err)
 	}
 	v := (&shape{listing: l, layout: l.Layout()}).view(top)
-	found, err := v.survey(ctx, v.tree)
+	found, err := v.examine(ctx, v.tree)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error
 // LooksWhole reports whether every entry of l is at path, with its kind, size and link target.
 func LooksWhole(ctx context.Context, path string, l *listing.Listing) bool {
 	v := (&shape{listing: l}).view(path)
-	found, err := v.survey(ctx, v.tree)
+	found, err := v.examine(ctx, v.tree)
 	return err == nil && found.complete()
 }
 

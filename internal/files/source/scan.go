@@ -49,8 +49,8 @@ func Scan(ctx context.Context, path string, opts Options) (*Source, error) {
 	if err := s.findNames(ctx, opts, &problems); err != nil {
 		return nil, err
 	}
-	s.marks = make([]mark, len(s.listing.Entries))
-	err = tree.Each(ctx, len(s.marks), func(i int) error {
+	s.fingerprints = make([]fingerprint, len(s.listing.Entries))
+	err = tree.Each(ctx, len(s.fingerprints), func(i int) error {
 		if err := s.examine(i); err != nil {
 			problems.AddError(s.tree.Path(i), err)
 		}
@@ -172,7 +172,7 @@ func (s *Source) examine(i int) (err error) {
 	}
 	e.Mode = uint16(info.Mode().Perm())
 	if e.Kind == listing.File {
-		e.Size, e.ModTime, s.marks[i] = info.Size(), modTime(info), markOf(info)
+		e.Size, e.ModTime, s.fingerprints[i] = info.Size(), modTime(info), fingerprintOf(info)
 	}
 	return nil
 }
@@ -187,7 +187,7 @@ func (s *Source) openAndStat(i int) (fs.FileInfo, error) {
 		s.sideData.Add(s.tree.Path(i), "only the file itself travels")
 	}
 	info, err := f.Stat()
-	if err == nil && info.Mode().IsRegular() && info.Size() > 0 && !s.settle(f, markOf(info)) {
+	if err == nil && info.Mode().IsRegular() && info.Size() > 0 && !s.settle(f, fingerprintOf(info)) {
 		s.unsettled.Store(true)
 	}
 	return info, err

@@ -10,7 +10,7 @@ import (
 // the same tick of the file system's clock as the last, and one through a memory
 // map to a page that is dirty already. So m is noted first, the tick is waited
 // out, and then mapped pages are made clean.
-func (s *Source) settle(file *os.File, m mark) bool {
+func (s *Source) settle(file *os.File, m fingerprint) bool {
 	tick := 20 * time.Millisecond // the kernel's, and exFAT's
 	if m.changeTime%int64(time.Second) == 0 {
 		tick = 2 * time.Second // FAT's

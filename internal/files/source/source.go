@@ -18,20 +18,20 @@ import (
 
 // A Source is a file or folder as [Scan] found it. It is safe for concurrent use.
 type Source struct {
-	listing  *listing.Listing
-	layout   listing.Layout
-	tree     *tree.Tree
-	walker   walker
-	marks    []mark // by entry
-	mounts   []string
-	sideData tree.Problems
+	listing      *listing.Listing
+	layout       listing.Layout
+	tree         *tree.Tree
+	walker       walker
+	fingerprints []fingerprint // by entry
+	mounts       []string
+	sideData     tree.Problems
 
 	volumes   volumes
 	unsettled atomic.Bool
 }
 
-// A mark holds what shows a change to a file whose size and time were put back.
-type mark struct {
+// A fingerprint holds what shows a change to a file whose size and time were put back.
+type fingerprint struct {
 	changeTime int64
 	inode      uint64
 }
@@ -79,12 +79,12 @@ func (s *Source) Stamp() digest.Hash {
 	var stamp digest.Hash
 	const chunkBytes = 64 << 10
 	chunk := make([]byte, 0, chunkBytes)
-	for i, m := range s.marks {
+	for i, m := range s.fingerprints {
 		e := &s.listing.Entries[i]
 		for _, n := range [...]uint64{uint64(e.Size), uint64(e.ModTime), uint64(m.changeTime), m.inode} {
 			chunk = binary.BigEndian.AppendUint64(chunk, n)
 		}
-		if len(chunk) == chunkBytes || i == len(s.marks)-1 {
+		if len(chunk) == chunkBytes || i == len(s.fingerprints)-1 {
 			stamp, chunk = digest.Sum("source stamp", stamp[:], chunk), chunk[:0]
 		}
 	}
@@ -142,7 +142,7 @@ func (s *Source) compareEntry(i int) error {
 	switch e := &s.listing.Entries[i]; e.Kind {
 	case listing.File:
 		var info fs.FileInfo
-		if info, err = s.tree.Lstat(i); err == nil && (!s.sameFile(i, info) || markOf(info) != s.marks[i]) {
+		if info, err = s.tree.Lstat(i); err == nil && (!s.sameFile(i, info) || fingerprintOf(info) != s.fingerprints[i]) {
 			return errChanged
 		}
 	case listing.Link:

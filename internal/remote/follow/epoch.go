@@ -29,7 +29,7 @@ func (f *Follower) link() {
 	f.links = nil
 	for _, s := range f.views.sources {
 		client := transport.NewClient(f.config.Node.Key, f.config.Client.Link())
-		f.links = append(f.links, &link{source: s, net: f.views.net, client: client, due: wait.NewSignal(), checkInErr: errNotYet})
+		f.links = append(f.links, &link{nodeView: s, net: f.views.net, client: client, due: wait.NewSignal(), checkInErr: errNotYet})
 	}
 }
 
@@ -40,8 +40,8 @@ func (f *Follower) moveOn() {
 	v, before := f.views, f.views.sources
 	v.net, v.sources = v.net.Newest(), nil
 	for _, peer := range v.net.Records {
-		s := &source{peer: peer, view: v.merged.View()}
-		if at := slices.IndexFunc(before, func(s *source) bool { return s.peer == peer }); at >= 0 {
+		s := &nodeView{peer: peer, view: v.merged.View()}
+		if at := slices.IndexFunc(before, func(s *nodeView) bool { return s.peer == peer }); at >= 0 {
 			s = before[at]
 		}
 		s.changed, v.sources = nil, append(v.sources, s)

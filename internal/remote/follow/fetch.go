@@ -141,7 +141,7 @@ func (v *views) askEach(ctx context.Context, client *transport.Client) (outcomes
 	return results, func() { time.AfterFunc(time.Second, cancel) }
 }
 
-func (s *source) answer(o outcome, took time.Duration) Answer {
+func (s *nodeView) answer(o outcome, took time.Duration) Answer {
 	if o.err == nil {
 		_, err := s.take(s.at, o.reply)
 		o.err = transport.Blame(s.peer, err)

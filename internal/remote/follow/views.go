@@ -17,8 +17,8 @@ import (
 	"baton/internal/system/disk"
 )
 
-// A source is the copy of one record node's view.
-type source struct {
+// A nodeView is the copy of one record node's view.
+type nodeView struct {
 	peer    network.Peer
 	view    roster.View
 	at      roster.Cursor
@@ -39,7 +39,7 @@ const mostChanged = 4096
 
 // take applies the reply to a request that named from. It reports whether a
 // merge could now come out differently.
-func (s *source) take(from roster.Cursor, reply wire.WatchReply) (changed bool, err error) {
+func (s *nodeView) take(from roster.Cursor, reply wire.WatchReply) (changed bool, err error) {
 	changed = !s.fresh || s.settled != reply.Settled
 	s.fresh, s.settled, s.offset = true, reply.Settled, time.Since(time.Unix(reply.Time, 0))
 	overtaken := s.at != from && (s.at.Epoch != reply.At.Epoch || s.at.Version >= reply.At.Version)
@@ -62,7 +62,7 @@ func (s *source) take(from roster.Cursor, reply wire.WatchReply) (changed bool, 
 // views is the state of a follower or of one fetch. It is not safe for concurrent use.
 type views struct {
 	net     *network.Network
-	sources []*source
+	sources []*nodeView
 	merged  *roster.Roster
 }
 
@@ -157,7 +157,7 @@ func loadViews(net *network.Network, file string) *views {
 	net = net.Newest()
 	v := &views{net: net, merged: roster.New(c.Relays)}
 	for _, peer := range net.Records {
-		s := &source{peer: peer, view: v.merged.View(), at: c.Views[peer.ID].At}
+		s := &nodeView{peer: peer, view: v.merged.View(), at: c.Views[peer.ID].At}
 		if s.view.Apply(c.Views[peer.ID].Delta) != nil {
 			s.at = roster.Cursor{}
 		}

@@ -25,7 +25,7 @@ const (
 
 // A link is a relay's line to one record node. [Follower.mu] guards what changes.
 type link struct {
-	*source
+	*nodeView
 	net        *network.Network
 	client     *transport.Client // its own, so that a failure can drop this node's connections alone
 	due        wait.Signal       // a check-in

@@ -30,12 +30,12 @@ type middle struct {
 	net *network.Network
 
 	mu         sync.Mutex
-	attached   map[identity.ID]*guest
+	attached   map[identity.ID]*attachedRelay
 	volunteers *share.Pool // of the places
 }
 
-// A guest is an attached relay.
-type guest struct {
+// An attachedRelay keeps a poll open here.
+type attachedRelay struct {
 	invite  network.Invite
 	until   time.Time   // when it is gone, unless it polls again
 	rung    wait.Signal // of its latest poll
@@ -44,7 +44,7 @@ type guest struct {
 }
 
 func newMiddle(net *network.Network) *middle {
-	return &middle{net: net, attached: map[identity.ID]*guest{}, volunteers: share.NewPool(maxAttached)}
+	return &middle{net: net, attached: map[identity.ID]*attachedRelay{}, volunteers: share.NewPool(maxAttached)}
 }
 
 func (m *middle) serve(ctx context.Context, from identity.ID, request wire.AttachRequest) (codec.List[wire.Ring], error) {
@@ -95,14 +95,14 @@ func (m *middle) admit(id identity.ID, invite network.Invite) error {
 		return wire.Full.Refuse("too many relays are attached here")
 	}
 	m.volunteers.Add(account, 1)
-	m.attached[id] = &guest{invite: invite, until: time.Now().Add(pollSlack), callers: share.NewPool(maxRings)}
+	m.attached[id] = &attachedRelay{invite: invite, until: time.Now().Add(pollSlack), callers: share.NewPool(maxRings)}
 	return nil
 }
 
-func (g *guest) present() bool { return g != nil && time.Now().Before(g.until) }
+func (g *attachedRelay) present() bool { return g != nil && time.Now().Before(g.until) }
 
 // poll has rung signalled at the next ring for id, and returns nil if id is not attached.
-func (m *middle) poll(id identity.ID, hold time.Duration, rung wait.Signal) *guest {
+func (m *middle) poll(id identity.ID, hold time.Duration, rung wait.Signal) *attachedRelay {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	g := m.attached[id]
@@ -130,7 +130,7 @@ func (m *middle) ring(target identity.ID, ring wire.Ring, from netip.Prefix) boo
 	return true
 }
 
-func (m *middle) guests() (n int) {
+func (m *middle) countAttached() (n int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, g := range m.attached {

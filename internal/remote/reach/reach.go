@@ -138,6 +138,6 @@ func (s *Service) Status() wire.ReachStatus {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := s.status
-	status.Attached, status.SplicedBytes = s.middle.guests(), s.Board.SplicedBytes()
+	status.Attached, status.SplicedBytes = s.middle.countAttached(), s.Board.SplicedBytes()
 	return status
 }

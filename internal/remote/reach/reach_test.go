@@ -51,8 +51,8 @@ func TestNoCallerAndNoVolunteerTakesAllOfAMiddleRelay(t *testing.T) {
 		_ = m.admit(identity.ID{byte(i), byte(i >> 8)}, network.Invite{Serial: network.Serial{byte(i), byte(i >> 8)}, Volunteer: "greedy"})
 	}
 	relay := identity.ID{2: 1}
-	if err := m.admit(relay, network.Invite{Serial: network.Serial{2: 1}, Volunteer: "modest"}); err != nil || m.guests() > maxAttached {
-		t.Fatalf("with %d attached: %v", m.guests(), err)
+	if err := m.admit(relay, network.Invite{Serial: network.Serial{2: 1}, Volunteer: "modest"}); err != nil || m.countAttached() > maxAttached {
+		t.Fatalf("with %d attached: %v", m.countAttached(), err)
 	}
 	for range 2 * maxRings {
 		m.ring(relay, wire.Ring{}, address(1))

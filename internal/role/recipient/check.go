@@ -57,15 +57,15 @@ type inspection struct {
 func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event, err error) {
 	switch job.(type) {
 	case download.Prepare:
-		if c.view, err = dest.Inspect(ctx, c.path, c.parcel.listing); err != nil {
-			return nil, suggestInner(err, filepath.Join(c.path, c.parcel.listing.Name))
+		if c.view, err = dest.Inspect(ctx, c.path, c.pkg.listing); err != nil {
+			return nil, suggestInner(err, filepath.Join(c.path, c.pkg.listing.Name))
 		}
-		c.parcel.files = c.view
+		c.pkg.files = c.view
 		return download.Plan{Check: true}, nil
 	case download.Check:
 		return c.checkBytes(ctx)
 	}
-	if wrong := c.differs.take(c.parcel); len(wrong) > 0 {
+	if wrong := c.differs.take(c.pkg); len(wrong) > 0 {
 		return nil, fault.Integrity.Wrap(c.view.Conflicts(wrong))
 	}
 	c.keepSample()
@@ -73,7 +73,7 @@ func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event
 }
 
 func (c *inspection) store(ctx context.Context, index int, sealed []byte) (bool, error) {
-	return false, c.differs.compare(ctx, c.parcel, index, sealed, false)
+	return false, c.differs.compare(ctx, c.pkg, index, sealed, false)
 }
 
 // suggestInner helps one who has named the folder around the package.
@@ -86,7 +86,7 @@ func suggestInner(err error, inner string) error {
 
 // checkBytes plans to fetch the pieces that tell which files differ, if some do and a holder is left.
 func (c *inspection) checkBytes(ctx context.Context) (plan download.Plan, err error) {
-	p := c.parcel
+	p := c.pkg
 	marks, err := openMarks(p.memo)
 	if err != nil {
 		return plan, err

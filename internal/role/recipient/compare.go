@@ -26,7 +26,7 @@ type differences struct {
 
 // suspect notes the wrong pieces of found, and returns those that are worth fetching
 // because several files share them.
-func (d *differences) suspect(p *parcel, found findings) (shared download.Pieces) {
+func (d *differences) suspect(p *knownPackage, found findings) (shared download.Pieces) {
 	d.layout, d.pieces = p.listing.Layout(), map[int]bool{}
 	for _, index := range found.wrong {
 		d.pieces[index] = true
@@ -40,7 +40,7 @@ func (d *differences) suspect(p *parcel, found findings) (shared download.Pieces
 
 // compare notes the files whose bytes are not those of a piece. With mending, bytes
 // that the disk has lost differ, and are no error.
-func (d *differences) compare(ctx context.Context, p *parcel, index int, sealed []byte, mending bool) error {
+func (d *differences) compare(ctx context.Context, p *knownPackage, index int, sealed []byte, mending bool) error {
 	plain, off, err := p.open(ctx, index, sealed)
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (d *differences) compare(ctx context.Context, p *parcel, index int, sealed 
 }
 
 // take returns all that differs, and forgets it.
-func (d *differences) take(p *parcel) []listing.Range {
+func (d *differences) take(p *knownPackage) []listing.Range {
 	all := slices.Concat(d.ranges, p.ranges(slices.Sorted(maps.Keys(d.pieces))))
 	d.ranges, d.pieces = nil, nil
 	return all
@@ -72,7 +72,7 @@ func (d *differences) take(p *parcel) []listing.Range {
 
 // compare checks the tree that is there, and plans to fetch only what can't be checked otherwise.
 func (r *reception) compare(ctx context.Context) (plan download.Plan, err error) {
-	p := r.parcel
+	p := r.pkg
 	_, total := p.bytes(p.wanted())
 	m := newMeter(r.geometry, r.Progress, "checking what is there", total)
 	v := &verifier{transfer: r.transfer, marks: r.marks, has: p.whole, read: m.see, passed: m.pass, mending: r.Overwrite}

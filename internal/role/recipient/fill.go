@@ -23,7 +23,7 @@ type filling struct {
 
 // fill plans to fetch what is missing while it checks what was kept.
 func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
-	p := r.parcel
+	p := r.pkg
 	l, err := openLedger(r.dest.StatePath(), r.geometry.Pieces(), r.dest.Resumed())
 	if err != nil {
 		return plan, err
@@ -54,7 +54,7 @@ func (r *reception) adopt(ctx context.Context, l *ledger) error {
 	}
 	defer r.localPhase(ctx, "copying what is there")()
 	plain := buffer.New(r.geometry.PieceBytes)
-	for index := range filter(r.parcel.wanted(), func(index int) bool { return r.parcel.whole(index) && !l.has(index) }) {
+	for index := range filter(r.pkg.wanted(), func(index int) bool { return r.pkg.whole(index) && !l.has(index) }) {
 		span := r.geometry.Span(index)
 		adopted, err := r.dest.Adopt(plain[:span.Length], span.Offset)
 		if adopted && err == nil {
@@ -84,7 +84,7 @@ func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
 	if err != nil {
 		return plan, err
 	}
-	if damaged, _ := f.parcel.bytes(filter(slices.Values(found.wrong), f.earlier)); damaged > 0 {
+	if damaged, _ := f.pkg.bytes(filter(slices.Values(found.wrong), f.earlier)); damaged > 0 {
 		f.Progress.Warn(fmt.Sprintf("%d of the pieces kept from an earlier run are damaged, and are fetched again", damaged))
 	}
 	for _, index := range slices.Concat(found.wrong, found.unproven) {
@@ -98,7 +98,7 @@ func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
 }
 
 func (f *filling) write(ctx context.Context, index int, sealed []byte) (held bool, err error) {
-	plain, off, err := f.parcel.open(ctx, index, sealed)
+	plain, off, err := f.pkg.open(ctx, index, sealed)
 	if err != nil {
 		return false, err
 	}
@@ -108,7 +108,7 @@ func (f *filling) write(ctx context.Context, index int, sealed []byte) (held boo
 	f.marks.set(index, sealed)
 	f.meter.see(index)
 	f.meter.pass(index)
-	if !f.parcel.whole(index) {
+	if !f.pkg.whole(index) {
 		return false, nil // it can't be checked from disk, so a later run fetches it again
 	}
 	return true, f.ledger.add(index)

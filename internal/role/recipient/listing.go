@@ -26,7 +26,7 @@ func Preview(ctx context.Context, opts Options) (*listing.Listing, error) {
 	if err := t.run(ctx, preview{}, false); err != nil {
 		return nil, err
 	}
-	return t.parcel.listing, nil
+	return t.pkg.listing, nil
 }
 
 // A preview ends at its first step.
@@ -38,11 +38,11 @@ func (preview) step(context.Context, machine.Job) (machine.Event, error) {
 
 func (preview) store(context.Context, int, []byte) (bool, error) { return false, nil }
 
-// newParcel takes the listing from the home, if an earlier command left it there. It
+// newPackage takes the listing from the home, if an earlier command left it there. It
 // asks for the listing key, which nothing needs before the first bytes have come.
-func (s *session) newParcel() (p *parcel, err error) {
+func (s *session) newPackage() (p *knownPackage, err error) {
 	g := s.geometry
-	p = &parcel{geometry: g}
+	p = &knownPackage{geometry: g}
 	p.listingKey = start(s.tasks, func(ctx context.Context) (crypt.Key, error) {
 		return s.unwrap(ctx, s.me.ListingKey, s.record.Admitted.ListingKey)
 	})
@@ -65,7 +65,7 @@ func (s *session) newParcel() (p *parcel, err error) {
 	return p, nil
 }
 
-func (p *parcel) storeListing(ctx context.Context, index int, sealed []byte) error {
+func (p *knownPackage) storeListing(ctx context.Context, index int, sealed []byte) error {
 	plain, off, err := p.open(ctx, index, sealed)
 	if err == nil {
 		copy(p.encoded[off:], plain)
@@ -74,7 +74,7 @@ func (p *parcel) storeListing(ctx context.Context, index int, sealed []byte) err
 }
 
 // readListing decodes the listing, and keeps it if it is proven against the root.
-func (p *parcel) readListing(proven bool) (err error) {
+func (p *knownPackage) readListing(proven bool) (err error) {
 	if p.listing, err = listing.Decode(p.encoded); err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (p *parcel) readListing(proven bool) (err error) {
 	return p.keepListing()
 }
 
-func (p *parcel) keepListing() error {
+func (p *knownPackage) keepListing() error {
 	if p.kept {
 		return nil
 	}

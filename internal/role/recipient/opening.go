@@ -30,10 +30,10 @@ func PackageKey(ctx context.Context, opts Options) (crypt.Key, error) {
 // keepSample reads the sample that locks this user's openings, and stores it beside the
 // caller's further work. Only a later `proof --with-files` needs it.
 func (t *transfer) keepSample() {
-	sample, err := opening.Sample(t.Delivery, t.parcel.files, t.geometry.ContentBytes)
+	sample, err := opening.Sample(t.Delivery, t.pkg.files, t.geometry.ContentBytes)
 	t.spawn(func(context.Context) {
-		if kept, _ := t.parcel.memo.Sample(); err == nil && kept != sample {
-			_ = t.parcel.memo.KeepSample(sample) // a full home must not keep a package from its receipt
+		if kept, _ := t.pkg.memo.Sample(); err == nil && kept != sample {
+			_ = t.pkg.memo.KeepSample(sample) // a full home must not keep a package from its receipt
 		}
 	})
 }
@@ -46,7 +46,7 @@ func VerifyFiles(ctx context.Context, r *record.Record, o *opening.Opening, path
 		return nil, fault.WithHint(fault.Usage.Errorf("the proof says nothing of files"), "ask for one that was saved with `baton proof --with-files`")
 	}
 	g := r.Admitted.Geometry
-	p := &parcel{geometry: g, encoded: o.Outline}
+	p := &knownPackage{geometry: g, encoded: o.Outline}
 	if err := p.readListing(false); err != nil {
 		return nil, fault.Integrity.Wrap(err)
 	}
@@ -71,7 +71,7 @@ func VerifyFiles(ctx context.Context, r *record.Record, o *opening.Opening, path
 	if s.lotRoots, err = record.OpenLotRoots(r.Admitted, r.Seal.Root, o.LotRoots); err != nil {
 		return nil, err
 	}
-	if err := (&transfer{session: s, parcel: p}).checkRoots(ctx, view); err != nil {
+	if err := (&transfer{session: s, pkg: p}).checkRoots(ctx, view); err != nil {
 		return nil, err
 	}
 	if err := refuseExtra(ctx, view); err != nil {
@@ -100,7 +100,7 @@ func (t *transfer) checkRoots(ctx context.Context, view *dest.View) error {
 				}
 			}
 			if !t.isRoot(g.Lot(stripe, column), hashes) {
-				return fault.Integrity.Wrap(view.Conflicts(t.parcel.ranges(suspects)))
+				return fault.Integrity.Wrap(view.Conflicts(t.pkg.ranges(suspects)))
 			}
 		}
 	}

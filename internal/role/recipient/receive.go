@@ -63,7 +63,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	r := &reception{transfer: t}
-	if r.marks, err = openMarks(t.parcel.memo); err != nil {
+	if r.marks, err = openMarks(t.pkg.memo); err != nil {
 		return Result{}, err
 	}
 	r.lookout = newLookout(ctx, t)
@@ -74,7 +74,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if err := r.dest.Finish(); err != nil {
 		r.Progress.Warn(err.Error())
 	}
-	p := r.parcel
+	p := r.pkg
 	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All()}
 	result.looksWhole = !result.Complete && r.me.State != record.Complete && dest.LooksWhole(ctx, r.path, p.listing)
 	return result, nil
@@ -101,12 +101,12 @@ func (r *reception) step(ctx context.Context, job machine.Job) (machine.Event, e
 		}
 		return r.compare(ctx)
 	case download.Commit:
-		if wrong := r.differs.take(r.parcel); len(wrong) > 0 {
+		if wrong := r.differs.take(r.pkg); len(wrong) > 0 {
 			return r.replace(ctx, wrong)
 		}
 		return download.Committed{}, r.commit(ctx)
 	}
-	if !r.parcel.only.All() {
+	if !r.pkg.only.All() {
 		return download.Ended{}, nil
 	}
 	return download.Ended{}, r.complete(ctx)
@@ -117,11 +117,11 @@ func (r *reception) store(ctx context.Context, index int, sealed []byte) (bool, 
 		return r.filling.write(ctx, index, sealed)
 	}
 	r.Progress.Advance(0)
-	return false, r.differs.compare(ctx, r.parcel, index, sealed, r.Overwrite)
+	return false, r.differs.compare(ctx, r.pkg, index, sealed, r.Overwrite)
 }
 
 func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error) {
-	p := r.parcel
+	p := r.pkg
 	if p.only, err = p.listing.Select(r.Only, r.Entries...); err != nil {
 		return plan, err
 	}
@@ -171,11 +171,11 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	if err := r.lookout.finish(ctx); err != nil {
 		return err
 	}
-	if err := r.parcel.keepListing(); err != nil {
+	if err := r.pkg.keepListing(); err != nil {
 		return err
 	}
 	defer r.localPhase(ctx, "syncing")()
-	if r.parcel.only.All() {
+	if r.pkg.only.All() {
 		r.keepSample()
 	}
 	r.path, err = r.dest.Commit(ctx)

@@ -40,7 +40,7 @@ type errand interface {
 	// step does a [download.Prepare], [download.Check], [download.Commit] or [download.Sign].
 	step(ctx context.Context, job machine.Job) (machine.Event, error)
 	// store takes a checked piece of the contents, which it may overwrite. It reports
-	// whether the piece can be read back from the parcel's files.
+	// whether the piece can be read back from the package's files.
 	store(ctx context.Context, index int, sealed []byte) (held bool, err error)
 }
 
@@ -48,7 +48,7 @@ type errand interface {
 type transfer struct {
 	*session
 	errand  errand
-	parcel  *parcel
+	pkg     *knownPackage
 	host    *host.Host
 	answers sync.Map // by lot, a channel for the hashes that were asked for
 	scratch sync.Pool
@@ -57,27 +57,27 @@ type transfer struct {
 // newTransfer gets the lot roots and the kept listing, and starts on all else that comes from the record.
 func (s *session) newTransfer(ctx context.Context) (*transfer, error) {
 	s.finder.aim(s.record, s.me.Ticket)
-	p, err := s.newParcel()
+	p, err := s.newPackage()
 	if err != nil {
 		return nil, err
 	}
 	if s.lotRoots, err = s.readLotRoots(ctx); err != nil {
 		return nil, err
 	}
-	t := &transfer{session: s, parcel: p}
+	t := &transfer{session: s, pkg: p}
 	t.scratch.New = func() any { return new(buffer.New(s.geometry.SealedBytes())) }
 	return t, nil
 }
 
 // run returns when the errand has ended. With whole, it expects to need all the contents.
 func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
-	if !t.parcel.kept {
+	if !t.pkg.kept {
 		t.Progress.Phase("reading the file list", 0)
 	}
 	m := download.New(download.Config{
 		MaxConns: 2 * transport.MaxFlows(),
 		Delivery: t.Delivery, Geometry: t.geometry, Ticket: t.me.Ticket, Timers: t.Home.Network.Timers,
-		Limit: t.Client.Link().DownLimit(), IsRoot: t.isRoot, Listed: t.parcel.kept, Whole: whole,
+		Limit: t.Client.Link().DownLimit(), IsRoot: t.isRoot, Listed: t.pkg.kept, Whole: whole,
 	})
 	t.errand = e
 	t.host = host.New(host.Config{
@@ -114,13 +114,13 @@ func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event
 		event = t.finder.search(ctx, j.Reach, t.host.Post)
 	case download.Prepare:
 		if err = t.confirmed(ctx); err == nil {
-			err = t.parcel.readListing(j.Proven)
+			err = t.pkg.readListing(j.Proven)
 		}
 		if err == nil {
 			event, err = t.errand.step(ctx, j)
 		}
 	case download.Collect:
-		t.parcel.packageKey, err = t.collect(ctx)
+		t.pkg.packageKey, err = t.collect(ctx)
 		event = download.Collected{}
 	case download.Answer:
 		if asker, ok := t.answers.LoadAndDelete(j.Lot); ok {
@@ -144,7 +144,7 @@ func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event
 }
 
 func (t *transfer) take(ctx context.Context, job download.Take) (taken download.Taken, err error) {
-	p, sealed := t.parcel, t.host.Bytes(job.Buffer)[:job.Bytes]
+	p, sealed := t.pkg, t.host.Bytes(job.Buffer)[:job.Bytes]
 	if job.Bytes < t.geometry.SealedBytes() {
 		if sealed, err = p.pad(ctx, job.Index, sealed); err != nil {
 			return taken, err
@@ -175,7 +175,7 @@ func (t *transfer) fold(ctx context.Context, job rebuild.Fold) rebuild.Folded {
 			return bytes(part.Buffer)
 		}
 		piece := job.Recipe.Piece(part.Column)
-		if ctx.Err() != nil || t.parcel.seal(ctx, t.geometry.Index(piece.Lot.Index, piece.Row), *scratch) != nil {
+		if ctx.Err() != nil || t.pkg.seal(ctx, t.geometry.Index(piece.Lot.Index, piece.Row), *scratch) != nil {
 			return nil // the machine fetches it
 		}
 		return *scratch

@@ -56,12 +56,12 @@ func (v *verifier) run(ctx context.Context) (findings, error) {
 	return v.findings, nil
 }
 
-func (v *verifier) wants(index int) bool { return !v.parcel.implied(index) && v.has(index) }
+func (v *verifier) wants(index int) bool { return !v.pkg.implied(index) && v.has(index) }
 
 func (v *verifier) checkStripe(ctx context.Context, stripe int) error {
 	g := v.geometry
 	from, to := g.FirstRow(stripe)*g.Data, g.FirstRow(stripe+1)*g.Data
-	if count, _ := v.parcel.bytes(filter(between(from, to), v.wants)); count == 0 {
+	if count, _ := v.pkg.bytes(filter(between(from, to), v.wants)); count == 0 {
 		return nil
 	}
 	pieces, err := v.reseal(ctx, from, to)
@@ -85,7 +85,7 @@ func (v *verifier) checkStripe(ctx context.Context, stripe int) error {
 func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error) {
 	pieces, next := make([]resealed, to-from), make(chan int, to-from)
 	for index := range between(from, to) {
-		if v.parcel.implied(index) || v.has(index) {
+		if v.pkg.implied(index) || v.has(index) {
 			next <- index
 		}
 	}
@@ -98,7 +98,7 @@ func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error)
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				}
-				switch err := v.parcel.seal(ctx, index, sealed); {
+				switch err := v.pkg.seal(ctx, index, sealed); {
 				case err == nil:
 					pieces[index-from] = resealed{merkle.Piece(sealed), [markBytes]byte(sealed), true}
 				case v.mending && disk.Lost(err):

@@ -26,7 +26,7 @@ type widening struct {
 
 func newWidenings() widenings {
 	const doubts = 64
-	return widenings{cache.New[delivery.ID, widening](maxAttended), make(chan *statement.Admitted, doubts)}
+	return widenings{cache.New[delivery.ID, widening](maxUploads), make(chan *statement.Admitted, doubts)}
 }
 
 // terms returns a delivery's terms as the relay knows them.

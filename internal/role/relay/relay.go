@@ -153,7 +153,7 @@ func open(s *shifts) (*relay, error) {
 	r := &relay{
 		shifts: s, node: node, net: node.Network, log: config.Log, pool: buffer.NewPool(poolBytes),
 		audits:  newGate(auditBytes),
-		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxAttended), releases: newReleases(),
+		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxUploads), releases: newReleases(),
 		fetched: make(chan []byte, 1), damaged: wait.NewSignal(), drain: newDrain(), widenings: newWidenings(), placements: newPlacements(), metrics: newMetrics(),
 	}
 	rand.Read(r.boot[:])
@@ -178,7 +178,7 @@ func open(s *shifts) (*relay, error) {
 	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Away: away, Log: r.log, Report: r.report, Notice: r.releases.notice})
 	r.reach = reach.New(node, r.client, r.follower, r.log)
 	r.net.Hold(follow.Holder(node.KeepEpoch, r.follower.Roster))
-	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Attended: r.attended, Release: r.release})
+	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Attended: r.isBeingUploaded, Release: r.release})
 	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Terms: r.doubtTerms, Released: r.releases.known.Get, Release: r.release})
 	r.startMachine()
 	r.resumeDrain()

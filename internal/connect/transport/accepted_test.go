@@ -29,7 +29,7 @@ func TestOneAddressCannotFillAServer(t *testing.T) {
 		"IPv4": func(int) string { return "192.0.2.1" },
 		"IPv6": func(i int) string { return fmt.Sprintf("2001:db8::%x", i) },
 	} {
-		c := newCrowd(100, 4)
+		c := newAccepted(100, 4)
 		connect := func(from string, state http.ConnState) *fakeConn {
 			conn := &fakeConn{from: from}
 			c.note(conn, http.StateNew)
@@ -58,15 +58,15 @@ func TestOneAddressCannotFillAServer(t *testing.T) {
 		for conn := range c.open {
 			c.note(conn, http.StateClosed)
 		}
-		if len(c.sources)+c.quiet.Len() > 0 {
-			t.Fatalf("%s: with no connection, %d sources are remembered", name, len(c.sources))
+		if len(c.origins)+c.quiet.Len() > 0 {
+			t.Fatalf("%s: with no connection, %d sources are remembered", name, len(c.origins))
 		}
 	}
 }
 
 func TestOnlyLongIdleConnectionsAreSurplus(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, conns := newCrowd(100, 0), make([]*fakeConn, 10)
+		c, conns := newAccepted(100, 0), make([]*fakeConn, 10)
 		c.idle = 3
 		closed := func() (indexes []int) {
 			for i, conn := range conns {
@@ -102,12 +102,12 @@ func TestLightConnectionsCloseOnlyTheirOwn(t *testing.T) {
 		"more than may stay idle":             {1000, 30, func(int) string { return "192.0.2.1" }, func(int) byte { return 2 }},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			crowd := newCrowd(c.limit, 4)
-			crowd.idle = c.idle
+			accepted := newAccepted(c.limit, 4)
+			accepted.idle = c.idle
 			connect := func(from string, key byte) *fakeConn {
 				conn := &fakeConn{from: from}
-				crowd.note(conn, http.StateNew)
-				crowd.identify(conn, identity.ID{key})
+				accepted.note(conn, http.StateNew)
+				accepted.identify(conn, identity.ID{key})
 				return conn
 			}
 			honest := connect("192.0.2.1", 1)
@@ -115,8 +115,8 @@ func TestLightConnectionsCloseOnlyTheirOwn(t *testing.T) {
 				connect(c.from(i), c.key(i))
 				time.Sleep(time.Second / 10)
 			}
-			if honest.closed || len(crowd.open) > 100 {
-				t.Errorf("%s: %d connections are open, and the honest one is closed: %t", name, len(crowd.open), honest.closed)
+			if honest.closed || len(accepted.open) > 100 {
+				t.Errorf("%s: %d connections are open, and the honest one is closed: %t", name, len(accepted.open), honest.closed)
 			}
 		})
 	}

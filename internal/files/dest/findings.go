@@ -63,8 +63,8 @@ func (f finding) describe(e *listing.Entry) string {
 	return fmt.Sprintf("is %s where the package has a %s", what, e.Kind)
 }
 
-// survey compares a tree on disk with the shape. It follows no link and reads no file.
-func (s *shape) survey(ctx context.Context, t *tree.Tree) (findings, error) {
+// examine compares a tree on disk with the shape. It follows no link and reads no file.
+func (s *shape) examine(ctx context.Context, t *tree.Tree) (findings, error) {
 	defer t.Release()
 	found := make(findings, len(s.listing.Entries))
 	look := func(i int) (err error) {

@@ -7,13 +7,13 @@ import (
 	"baton/internal/core/repair"
 )
 
-// maxAttended bounds the uploads that the relay remembers. To forget one costs
+// maxUploads bounds the uploads that the relay remembers. To forget one costs
 // at most a surplus copy.
-const maxAttended = 4096
+const maxUploads = 4096
 
-// attended reports whether a delivery's sender has lately placed lots here, and
+// isBeingUploaded reports whether a delivery's sender has lately placed lots here, and
 // has not called the roll since. After a restart that is so only once it is back.
-func (r *relay) attended(id delivery.ID) bool {
+func (r *relay) isBeingUploaded(id delivery.ID) bool {
 	at, _ := r.placed.Get(id)
 	return time.Since(at) < repair.NewPolicy(r.net.Timers).Young
 }

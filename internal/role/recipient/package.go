@@ -15,9 +15,9 @@ type contents interface {
 	ReadAt(p []byte, off int64) error
 }
 
-// A parcel is a package, as far as it is known. It turns pieces into plaintext
+// A knownPackage is a package, as far as it is known. It turns pieces into plaintext
 // and, since sealing is repeatable, plaintext back into the sender's pieces.
-type parcel struct {
+type knownPackage struct {
 	geometry   geometry.Geometry
 	encoded    []byte // the listing
 	listing    *listing.Listing
@@ -30,7 +30,7 @@ type parcel struct {
 }
 
 // wanted yields the pieces that hold bytes of the wanted files.
-func (p *parcel) wanted() iter.Seq[int] {
+func (p *knownPackage) wanted() iter.Seq[int] {
 	return filter(between(p.geometry.ListingPieces(), p.geometry.Pieces()), func(index int) bool {
 		span := p.geometry.Span(index)
 		return p.only.Wants(span.Offset, int64(span.Length))
@@ -38,18 +38,18 @@ func (p *parcel) wanted() iter.Seq[int] {
 }
 
 // whole reports whether all of a piece goes to disk, so that it can be read back.
-func (p *parcel) whole(index int) bool {
+func (p *knownPackage) whole(index int) bool {
 	span := p.geometry.Span(index)
 	return p.only.Covers(span.Offset, int64(span.Length))
 }
 
 // implied reports whether a piece needs no file: it is of the listing, or pads.
-func (p *parcel) implied(index int) bool {
+func (p *knownPackage) implied(index int) bool {
 	span := p.geometry.Span(index)
 	return span.Listing || span.Length == 0
 }
 
-func (p *parcel) key(ctx context.Context, span geometry.Span) (crypt.Key, error) {
+func (p *knownPackage) key(ctx context.Context, span geometry.Span) (crypt.Key, error) {
 	if span.Listing {
 		return p.listingKey.wait(ctx)
 	}
@@ -57,7 +57,7 @@ func (p *parcel) key(ctx context.Context, span geometry.Span) (crypt.Key, error)
 }
 
 // pad returns the whole piece that begins with lead, if the rest of its plaintext is zeros.
-func (p *parcel) pad(ctx context.Context, index int, lead []byte) ([]byte, error) {
+func (p *knownPackage) pad(ctx context.Context, index int, lead []byte) ([]byte, error) {
 	span, sealed := p.geometry.Span(index), make([]byte, p.geometry.SealedBytes())
 	key, err := p.key(ctx, span)
 	if err == nil {
@@ -68,7 +68,7 @@ func (p *parcel) pad(ctx context.Context, index int, lead []byte) ([]byte, error
 }
 
 // open decrypts a piece in place, and returns its bytes and their place.
-func (p *parcel) open(ctx context.Context, index int, sealed []byte) (plain []byte, off int64, err error) {
+func (p *knownPackage) open(ctx context.Context, index int, sealed []byte) (plain []byte, off int64, err error) {
 	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
 	key, err := p.key(ctx, span)
 	if err != nil {
@@ -78,7 +78,7 @@ func (p *parcel) open(ctx context.Context, index int, sealed []byte) (plain []by
 }
 
 // seal makes the data piece at index from the listing or the files.
-func (p *parcel) seal(ctx context.Context, index int, sealed []byte) error {
+func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte) error {
 	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
 	clear(plain[span.Length:])
 	key, err := p.key(ctx, span)
@@ -95,7 +95,7 @@ func (p *parcel) seal(ctx context.Context, index int, sealed []byte) error {
 }
 
 // ranges returns where pieces lie in the contents.
-func (p *parcel) ranges(pieces []int) []listing.Range {
+func (p *knownPackage) ranges(pieces []int) []listing.Range {
 	var ranges []listing.Range
 	for i, index := range pieces {
 		span := p.geometry.Span(index)
@@ -108,7 +108,7 @@ func (p *parcel) ranges(pieces []int) []listing.Range {
 }
 
 // bytes returns how much of the contents pieces hold.
-func (p *parcel) bytes(pieces iter.Seq[int]) (count int, bytes int64) {
+func (p *knownPackage) bytes(pieces iter.Seq[int]) (count int, bytes int64) {
 	for index := range pieces {
 		count, bytes = count+1, bytes+int64(p.geometry.Span(index).Length)
 	}

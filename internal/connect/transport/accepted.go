@@ -16,43 +16,43 @@ import (
 // handshake, or between two calls.
 const surplusAge = 5 * time.Second
 
-// A crowd is a server's connections. When they reach the limit it closes an idle
+// accepted holds a server's connections. When they reach the limit it closes an idle
 // one, of whoever has most of those, so idle and abandoned connections never keep a
 // caller out. A client repeats a call that meets a closed one.
 //
-// With a share, the last quarter of the limit is kept for the sources that have
-// less than that. Until then a source may have any number, as an office has.
-type crowd struct {
+// With a share, the last quarter of the limit is kept for the origins that have
+// less than that. Until then an origin may have any number, as an office has.
+type accepted struct {
 	limit, share int
 	idle         int // if not 0, more idle connections than this are surplus
 
 	mu      sync.Mutex
-	open    map[net.Conn]*guest
-	quiet   list.List // of *guest, longest first
-	sources map[netip.Prefix]*source
+	open    map[net.Conn]*inbound
+	quiet   list.List // of *inbound, longest first
+	origins map[netip.Prefix]*origin
 }
 
-// A source is an IPv4 address, or an IPv6 network.
-type source struct {
+// An origin is an IPv4 address, or an IPv6 network.
+type origin struct {
 	prefix netip.Prefix
 	open   int
 	quiet  list.List
 	keys   map[identity.ID]int // how many of quiet each key has
 }
 
-type guest struct {
+type inbound struct {
 	conn      net.Conn
-	source    *source
+	origin    *origin
 	key       identity.ID // zero until the handshake has ended
 	rested    time.Time
 	all, same *list.Element // its places in the two lists; nil while a request is served
 }
 
-func newCrowd(limit, share int) *crowd {
-	return &crowd{limit: limit, share: share, open: map[net.Conn]*guest{}, sources: map[netip.Prefix]*source{}}
+func newAccepted(limit, share int) *accepted {
+	return &accepted{limit: limit, share: share, open: map[net.Conn]*inbound{}, origins: map[netip.Prefix]*origin{}}
 }
 
-func (c *crowd) note(conn net.Conn, state http.ConnState) {
+func (c *accepted) note(conn net.Conn, state http.ConnState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch g := c.open[conn]; {
@@ -73,7 +73,7 @@ func (c *crowd) note(conn net.Conn, state http.ConnState) {
 }
 
 // surplus reports whether too many connections have been idle for long.
-func (c *crowd) surplus() bool {
+func (c *accepted) surplus() bool {
 	if c.idle == 0 || c.quiet.Len() <= c.idle {
 		return false
 	}
@@ -81,19 +81,19 @@ func (c *crowd) surplus() bool {
 	for range c.quiet.Len() - c.idle - 1 {
 		e = e.Prev()
 	}
-	return time.Since(e.Value.(*guest).rested) >= surplusAge
+	return time.Since(e.Value.(*inbound).rested) >= surplusAge
 }
 
-func (c *crowd) admit(conn net.Conn) {
+func (c *accepted) admit(conn net.Conn) {
 	prefix := prefixOf(conn.RemoteAddr())
-	if c.sources[prefix] == nil {
-		c.sources[prefix] = &source{prefix: prefix, keys: map[identity.ID]int{}}
+	if c.origins[prefix] == nil {
+		c.origins[prefix] = &origin{prefix: prefix, keys: map[identity.ID]int{}}
 	}
-	g := &guest{conn: conn, source: c.sources[prefix]}
+	g := &inbound{conn: conn, origin: c.origins[prefix]}
 	c.open[conn] = g
-	if g.source.open++; c.share > 0 && g.source.open > c.share && len(c.open) > c.limit-c.limit/4 {
+	if g.origin.open++; c.share > 0 && g.origin.open > c.share && len(c.open) > c.limit-c.limit/4 {
 		c.rest(g) // so it goes itself if all the source's others are at work
-		c.closeHeaviest(&g.source.quiet, 0)
+		c.closeHeaviest(&g.origin.quiet, 0)
 		return
 	}
 	c.makeRoom()
@@ -113,32 +113,32 @@ func prefixOf(addr net.Addr) netip.Prefix {
 	return prefix
 }
 
-func (c *crowd) rest(g *guest) {
+func (c *accepted) rest(g *inbound) {
 	c.wake(g)
-	g.all, g.same, g.rested = c.quiet.PushBack(g), g.source.quiet.PushBack(g), time.Now()
-	g.source.keys[g.key]++
+	g.all, g.same, g.rested = c.quiet.PushBack(g), g.origin.quiet.PushBack(g), time.Now()
+	g.origin.keys[g.key]++
 }
 
-func (c *crowd) wake(g *guest) {
+func (c *accepted) wake(g *inbound) {
 	if g.all != nil {
 		c.quiet.Remove(g.all)
-		g.source.quiet.Remove(g.same)
+		g.origin.quiet.Remove(g.same)
 		g.all, g.same = nil, nil
-		if g.source.keys[g.key]--; g.source.keys[g.key] == 0 {
-			delete(g.source.keys, g.key)
+		if g.origin.keys[g.key]--; g.origin.keys[g.key] == 0 {
+			delete(g.origin.keys, g.key)
 		}
 	}
 }
 
-func (c *crowd) forget(g *guest) {
+func (c *accepted) forget(g *inbound) {
 	c.wake(g)
 	delete(c.open, g.conn)
-	if g.source.open--; g.source.open == 0 {
-		delete(c.sources, g.source.prefix)
+	if g.origin.open--; g.origin.open == 0 {
+		delete(c.origins, g.origin.prefix)
 	}
 }
 
-func (c *crowd) makeRoom() {
+func (c *accepted) makeRoom() {
 	if len(c.open) >= c.limit && c.quiet.Len() > 0 {
 		c.closeHeaviest(&c.quiet, 0)
 	}
@@ -147,18 +147,18 @@ func (c *crowd) makeRoom() {
 // closeHeaviest closes one of those that have been idle for age: of the source that has
 // most idle ones, and there of the key that has most. Up to the share all are equal, and
 // among equals the longest idle one goes.
-func (c *crowd) closeHeaviest(quiet *list.List, age time.Duration) {
-	weight := func(g *guest) (ofSource, ofKey int) {
+func (c *accepted) closeHeaviest(quiet *list.List, age time.Duration) {
+	weight := func(g *inbound) (ofOrigin, ofKey int) {
 		if g.key != (identity.ID{}) {
-			ofKey = g.source.keys[g.key]
+			ofKey = g.origin.keys[g.key]
 		}
-		return max(g.source.quiet.Len(), c.share), max(ofKey, c.share)
+		return max(g.origin.quiet.Len(), c.share), max(ofKey, c.share)
 	}
-	worst, before := quiet.Front().Value.(*guest), time.Now().Add(-age)
-	mostOfSource, mostOfKey := weight(worst)
-	for e := quiet.Front().Next(); e != nil && !e.Value.(*guest).rested.After(before); e = e.Next() {
-		if ofSource, ofKey := weight(e.Value.(*guest)); cmp.Or(ofSource-mostOfSource, ofKey-mostOfKey) > 0 {
-			worst, mostOfSource, mostOfKey = e.Value.(*guest), ofSource, ofKey
+	worst, before := quiet.Front().Value.(*inbound), time.Now().Add(-age)
+	mostOfOrigin, mostOfKey := weight(worst)
+	for e := quiet.Front().Next(); e != nil && !e.Value.(*inbound).rested.After(before); e = e.Next() {
+		if ofOrigin, ofKey := weight(e.Value.(*inbound)); cmp.Or(ofOrigin-mostOfOrigin, ofKey-mostOfKey) > 0 {
+			worst, mostOfOrigin, mostOfKey = e.Value.(*inbound), ofOrigin, ofKey
 		}
 	}
 	c.forget(worst)
@@ -166,7 +166,7 @@ func (c *crowd) closeHeaviest(quiet *list.List, age time.Duration) {
 }
 
 // identify notes the key that conn has proved.
-func (c *crowd) identify(conn net.Conn, key identity.ID) {
+func (c *accepted) identify(conn net.Conn, key identity.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if g := c.open[conn]; g != nil {
@@ -177,4 +177,4 @@ func (c *crowd) identify(conn net.Conn, key identity.ID) {
 }
 
 // touch notes that conn has moved bytes.
-func (c *crowd) touch(conn net.Conn) { c.note(conn, http.StateIdle) }
+func (c *accepted) touch(conn net.Conn) { c.note(conn, http.StateIdle) }

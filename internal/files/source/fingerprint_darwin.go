@@ -1,0 +1,11 @@
+package source
+
+import (
+	"io/fs"
+	"syscall"
+)
+
+func fingerprintOf(info fs.FileInfo) fingerprint {
+	stat, _ := info.Sys().(*syscall.Stat_t)
+	return fingerprint{stat.Ctimespec.Nano(), stat.Ino}
+}
