@@ -195,15 +195,15 @@ func wireKnowledge(file *ast.File, names map[string]bool) (found []string) {
 func TestLiesAndStoriesReachTheWireOnlyThroughTheFront(t *testing.T) {
 	names := dataPathNames(t)
 	var inFront []string
-	for _, file := range parseAll(t, "internal/lab/front") {
+	for _, file := range parseAll(t, "internal/lab/lies/front") {
 		inFront = append(inFront, wireKnowledge(file, names)...)
 	}
 	if !slices.Contains(inFront, "wire.Mend") || !slices.Contains(inFront, "baton/internal/connect/transport") {
 		t.Fatalf("in the front itself the check finds only %q", inFront)
 	}
-	for path, file := range parseAll(t, "internal/lab/liar", "internal/lab/clustertest", "internal/e2e") {
+	for path, file := range parseAll(t, "internal/lab/lies/liar", "internal/lab/kit/clustertest", "internal/e2e") {
 		if found := wireKnowledge(file, names); found != nil {
-			t.Errorf("%s uses %q, which is for internal/lab/front", path, found)
+			t.Errorf("%s uses %q, which is for internal/lab/lies/front", path, found)
 		}
 	}
 }

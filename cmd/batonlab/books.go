@@ -12,7 +12,7 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 	"baton/internal/core/roster"
-	"baton/internal/lab/books"
+	"baton/internal/lab/rig/books"
 )
 
 func init() {

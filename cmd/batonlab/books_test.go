@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/lab/books"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
 	"baton/internal/lab/crowd"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/rig/books"
 )
 
 func needLinux(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/core/fault"
-	"baton/internal/lab/checker"
-	"baton/internal/lab/history"
+	"baton/internal/lab/rig/checker"
+	"baton/internal/lab/rig/history"
 )
 
 func init() {

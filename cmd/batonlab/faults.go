@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/cli/output"
-	"baton/internal/lab/chaos"
-	"baton/internal/lab/checker"
-	"baton/internal/lab/history"
+	"baton/internal/lab/rig/chaos"
+	"baton/internal/lab/rig/checker"
+	"baton/internal/lab/rig/history"
 )
 
 type faultsFlags struct {

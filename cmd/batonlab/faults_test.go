@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/lab/checker"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/rig/checker"
 )
 
 // judged runs a command that ends with the checker's report, and wants no violation.

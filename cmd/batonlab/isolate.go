@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/lab/chaos"
 	"baton/internal/lab/cluster"
-	"baton/internal/lab/hosted"
+	"baton/internal/lab/rig/chaos"
+	"baton/internal/lab/rig/hosted"
 )
 
 // isolated makes cmd run play in namespaces of its own, with a program to time and

@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/home"
-	"baton/internal/lab/liar"
+	"baton/internal/lab/lies/liar"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/progress"
 )

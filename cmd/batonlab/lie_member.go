@@ -13,8 +13,8 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
 	"baton/internal/home"
-	"baton/internal/lab/front"
-	"baton/internal/lab/liar"
+	"baton/internal/lab/lies/front"
+	"baton/internal/lab/lies/liar"
 	"baton/internal/system/progress"
 )
 

@@ -13,8 +13,8 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 	"baton/internal/lab/cluster"
-	"baton/internal/lab/history"
-	"baton/internal/lab/load"
+	"baton/internal/lab/rig/history"
+	"baton/internal/lab/rig/load"
 )
 
 type loadFlags struct {

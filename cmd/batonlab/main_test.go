@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"baton/internal/lab/clustertest"
+	"baton/internal/lab/kit/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -7,8 +7,8 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/core/fault"
-	"baton/internal/lab/hosted"
 	"baton/internal/lab/peak"
+	"baton/internal/lab/rig/hosted"
 )
 
 type peakFlags struct {

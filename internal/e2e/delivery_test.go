@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/lab/bench"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 func TestFolderArrivesAfterSenderAndTwoRelaysAreGone(t *testing.T) {

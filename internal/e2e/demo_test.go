@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 func TestDemoPassesAnywhereAndLeavesNothing(t *testing.T) {

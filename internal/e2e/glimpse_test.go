@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 // Bob begins on the word of the only record node that is up, and is revoked before he hears a quorum.

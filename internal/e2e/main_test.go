@@ -5,7 +5,7 @@ package e2e
 import (
 	"testing"
 
-	"baton/internal/lab/clustertest"
+	"baton/internal/lab/kit/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

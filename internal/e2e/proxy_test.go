@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 // connectProxy tunnels to the nodes of one cluster, and counts the bytes.

@@ -14,8 +14,8 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/front"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
 	"baton/internal/lab/sample"
 	"baton/internal/system/progress"
 )

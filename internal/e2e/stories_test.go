@@ -15,7 +15,7 @@ import (
 
 	"baton/internal/cli/units"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/sample"
 )
 

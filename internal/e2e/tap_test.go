@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/front"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
 )
 
 // A tap records all that a cluster's nodes hear and answer, as it is inside TLS.

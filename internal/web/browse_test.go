@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"baton/internal/lab/treetest"
+	"baton/internal/lab/kit/treetest"
 )
 
 func TestATypedPathMeansWhatItMeansToTheSystem(t *testing.T) {

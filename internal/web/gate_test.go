@@ -10,7 +10,7 @@ import (
 
 	"baton"
 	"baton/internal/core/network"
-	"baton/internal/lab/recordtest"
+	"baton/internal/lab/kit/recordtest"
 )
 
 // newHome returns a client whose network does not exist.

@@ -7,7 +7,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/merkle"
-	"baton/internal/lab/lotkit"
+	"baton/internal/lab/kit/lotkit"
 )
 
 func FuzzProof(f *testing.F) {

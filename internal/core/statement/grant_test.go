@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/lab/lotkit"
+	"baton/internal/lab/kit/lotkit"
 )
 
 // Keepers put the grant into their orders, and relays into their lots' files.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 func TestAHugeFileInPlaceOfASmallOneIsRefusedUnread(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 // startReceiving returns a slow receive once it has a hidden folder for its partial data.

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"baton/internal/lab/baddisk"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/kit/baddisk"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 // moveStore restarts a node with its store on d.

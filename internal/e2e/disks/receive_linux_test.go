@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"baton/internal/lab/baddisk"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	"baton/internal/lab/kit/baddisk"
+	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/sample"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 var relays = flag.Int("relays", 8, "in BenchmarkPause")

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 func TestALinkIsForTheFirstHomeThatUsesIt(t *testing.T) {

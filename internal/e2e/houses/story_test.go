@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/treetest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
 )
 
 // The guide's first story.

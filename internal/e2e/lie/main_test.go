@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/liar"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/liar"
 	"baton/internal/lab/sample"
 )
 

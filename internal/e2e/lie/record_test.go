@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 // f record nodes turn liars after one delivery's handoff, and before another's offer.

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/liar"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/liar"
 )
 
 const exitIntegrity = 4

@@ -12,7 +12,7 @@ import (
 
 	"baton/internal/cli/dev"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 func TestDevDownStopsItsOwnNodesOnlyAndUpResumes(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 	"baton/internal/cli"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 // A site is a folder in which an operator types commands.

@@ -10,9 +10,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
 	"baton/internal/lab/sample"
-	"baton/internal/lab/treetest"
 )
 
 // A desk is a studio's sender, with houses that have joined and that have not.

@@ -5,7 +5,7 @@ package page
 import (
 	"testing"
 
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/treetest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
 )
 
 // mishaps are those of a recipient who does not know its sender.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 // An upload is one browser that sends one folder to bob, on its own cluster.

@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/home"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/sample"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"baton/internal/core/geometry"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/front"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
 	"baton/internal/lab/sample"
 )
 

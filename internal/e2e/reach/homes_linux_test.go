@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"baton/internal/core/wire"
-	"baton/internal/lab/chaos"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/hosted"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/rig/chaos"
+	"baton/internal/lab/rig/hosted"
 )
 
 // A street is hosts on one switch, in this test's own namespace, which leads nowhere else.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 func copiesOn(relays []*cluster.Node) map[int]int {

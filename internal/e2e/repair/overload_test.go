@@ -10,7 +10,7 @@ import (
 
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/sample"
 	"baton/internal/storage/nodedir"
 )

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 func TestEveryPartyIsToldWhenADeliveryIsEndangeredOrLost(t *testing.T) {

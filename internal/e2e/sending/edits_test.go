@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 func TestEditsAtOnceAreAllInEffect(t *testing.T) {

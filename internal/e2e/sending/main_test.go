@@ -4,7 +4,7 @@ package sending
 import (
 	"testing"
 
-	"baton/internal/lab/clustertest"
+	"baton/internal/lab/kit/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 // startSlowSend returns a send that has put some bytes on the relays, and its delivery.

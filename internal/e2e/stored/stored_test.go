@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 var add = flag.String("add", "", "write testdata/`NAME`.zip with this build; never change or remove one of a release")

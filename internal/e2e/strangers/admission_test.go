@@ -11,9 +11,9 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/statement"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/front"
-	"baton/internal/lab/liar"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
+	"baton/internal/lab/lies/liar"
 )
 
 // fillWithOffers makes idle offers of falling size until none is admitted.

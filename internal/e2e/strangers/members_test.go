@@ -13,8 +13,8 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/front"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
 )
 
 func relayInvite(t *testing.T, c *cluster.Cluster, volunteer string, flags ...string) string {

@@ -9,8 +9,8 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/liar"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/liar"
 	"baton/internal/lab/sample"
 )
 

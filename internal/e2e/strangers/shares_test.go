@@ -11,9 +11,9 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/front"
-	"baton/internal/lab/liar"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
+	"baton/internal/lab/lies/liar"
 )
 
 // unsignedLots returns the lots that the running relays have reserved.

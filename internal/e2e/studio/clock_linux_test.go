@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/lab/chaos"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/rig/chaos"
 )
 
 func TestAClockThatIsOffStopsNothing(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
 	"baton/internal/lab/sample"
-	"baton/internal/lab/treetest"
 )
 
 func TestNamesThatADriveCannotHoldAreRefusedUpFront(t *testing.T) {

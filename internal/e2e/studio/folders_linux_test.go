@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
 	"baton/internal/lab/sample"
-	"baton/internal/lab/treetest"
 )
 
 // deliver ends the test unless path arrives identical, and is itself unchanged.

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/treetest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
 )
 
 func wantHashes(t *testing.T, file string, want map[string]string) {

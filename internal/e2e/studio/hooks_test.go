@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 // hook returns a script that fails on one kind of event until it is mended, and

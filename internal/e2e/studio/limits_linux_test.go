@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/front"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
 )
 
 // frames writes a folder of random files whose paths have 200 bytes.

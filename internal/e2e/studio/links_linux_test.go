@@ -4,8 +4,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/treetest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
 )
 
 func TestLinksOutOfThePackageNeedAChoice(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"baton"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/treetest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
 )
 
 func TestSeveralPathsGoAsOneFolder(t *testing.T) {

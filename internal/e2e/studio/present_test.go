@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	ct "baton/internal/lab/clustertest"
-	"baton/internal/lab/treetest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
 )
 
 func randomFiles(count, bytes int) treetest.Files {

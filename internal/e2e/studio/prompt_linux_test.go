@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 // atTerminal runs bob's command on a terminal, and types an answer at each prompt.

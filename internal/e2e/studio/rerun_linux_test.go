@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
 	"baton/internal/lab/sample"
-	"baton/internal/lab/treetest"
 )
 
 // sending starts a slow send of path, and returns once a relay has begun on it.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/lab/chaos"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/rig/chaos"
 	"baton/internal/role/account"
 )
 

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"baton/internal/lab/chaos"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/rig/chaos"
 )
 
 func TestATransferOutlivesTheReaderOfItsProgress(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 )
 
 // format1 is the last commit that wrote format 1.

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/storage/nodedir"
 )
 

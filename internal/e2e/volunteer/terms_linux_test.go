@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"baton/internal/core/wire"
-	"baton/internal/lab/chaos"
 	"baton/internal/lab/cluster"
-	ct "baton/internal/lab/clustertest"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/rig/chaos"
 	"baton/internal/lab/sample"
 )
 

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
-	"baton/internal/lab/treetest"
+	"baton/internal/lab/kit/treetest"
 )
 
 func TestPackagesArriveIdentical(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/lab/treetest"
+	"baton/internal/lab/kit/treetest"
 )
 
 // fat treats names as FAT does: it ignores case, drops dots and spaces at the

@@ -19,7 +19,7 @@ import (
 	"baton/internal/core/listing"
 	"baton/internal/files/source"
 	"baton/internal/files/tree"
-	"baton/internal/lab/treetest"
+	"baton/internal/lab/kit/treetest"
 	"baton/internal/system/buffer"
 )
 

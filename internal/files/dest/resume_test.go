@@ -17,8 +17,8 @@ import (
 	"syscall"
 	"testing"
 
+	"baton/internal/lab/kit/treetest"
 	"baton/internal/lab/long"
-	"baton/internal/lab/treetest"
 )
 
 var sample = files{

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"baton/internal/files/source"
-	"baton/internal/lab/treetest"
+	"baton/internal/lab/kit/treetest"
 )
 
 var follow = source.Options{Links: source.FollowLinks}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/lab/treetest"
+	"baton/internal/lab/kit/treetest"
 )
 
 // A writer that never rests makes its page dirty again right after each sync.

@@ -15,7 +15,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/files/source"
 	"baton/internal/files/tree"
-	"baton/internal/lab/treetest"
+	"baton/internal/lab/kit/treetest"
 )
 
 var must = treetest.Must

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"baton/internal/core/delivery"
-	"baton/internal/lab/treetest"
+	"baton/internal/lab/kit/treetest"
 )
 
 func TestADamagedListingIsNotUsed(t *testing.T) {

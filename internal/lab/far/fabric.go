@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton/internal/lab/hosted"
+	"baton/internal/lab/rig/hosted"
 	"baton/internal/lab/tunnel"
 )
 

@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/lab/hosted"
+	"baton/internal/lab/rig/hosted"
 	"baton/internal/lab/workload"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"baton/internal/lab/hosted"
+	"baton/internal/lab/rig/hosted"
 )
 
 // moveHome puts this machine's outbound-only relays behind routers that map no port.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	"baton/internal/lab/hosted"
+	"baton/internal/lab/rig/hosted"
 	"baton/internal/lab/sample"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"baton/internal/lab/hosted"
+	"baton/internal/lab/rig/hosted"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/lab/cluster"
-	"baton/internal/lab/hosted"
+	"baton/internal/lab/rig/hosted"
 	"baton/internal/lab/sample"
 	"baton/internal/system/progress"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"baton/internal/lab/hosted"
+	"baton/internal/lab/rig/hosted"
 )
 
 const (

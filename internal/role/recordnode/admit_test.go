@@ -13,8 +13,8 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/recordtest"
 	"baton/internal/lab/long"
-	"baton/internal/lab/recordtest"
 )
 
 const (

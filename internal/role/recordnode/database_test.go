@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"baton/internal/core/statement"
-	"baton/internal/lab/recordtest"
+	"baton/internal/lab/kit/recordtest"
 )
 
 // A start does not check all of a large file.

@@ -21,7 +21,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/home"
 	"baton/internal/lab/cluster"
-	"baton/internal/lab/recordtest"
+	"baton/internal/lab/kit/recordtest"
 	"baton/internal/role/authority"
 	"baton/internal/storage/nodedir"
 )

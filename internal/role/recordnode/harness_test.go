@@ -28,7 +28,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/lab/recordtest"
+	"baton/internal/lab/kit/recordtest"
 	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/storage/nodedir"

@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
-	"baton/internal/lab/recordtest"
+	"baton/internal/lab/kit/recordtest"
 	"baton/internal/remote/quorum"
 )
 

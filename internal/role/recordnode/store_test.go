@@ -20,7 +20,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/lab/recordtest"
+	"baton/internal/lab/kit/recordtest"
 )
 
 func present() error { return nil }

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"baton/internal/core/wire"
-	"baton/internal/lab/lotkit"
+	"baton/internal/lab/kit/lotkit"
 	"baton/internal/storage/nodedir"
 )
 

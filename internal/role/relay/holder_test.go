@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
-	"baton/internal/lab/lotkit"
+	"baton/internal/lab/kit/lotkit"
 	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
 )

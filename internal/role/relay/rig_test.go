@@ -19,7 +19,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/lab/lotkit"
+	"baton/internal/lab/kit/lotkit"
 	"baton/internal/remote/holder"
 	"baton/internal/role/registry"
 	"baton/internal/role/relay"

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"baton/internal/core/record"
-	"baton/internal/lab/recordtest"
+	"baton/internal/lab/kit/recordtest"
 	"baton/internal/role/account"
 )
 

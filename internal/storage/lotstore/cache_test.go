@@ -3,7 +3,7 @@ package lotstore_test
 import (
 	"testing"
 
-	"baton/internal/lab/lotkit"
+	"baton/internal/lab/kit/lotkit"
 	"baton/internal/storage/lotstore"
 	"baton/internal/system/buffer"
 )

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"baton/internal/core/delivery"
-	"baton/internal/lab/lotkit"
+	"baton/internal/lab/kit/lotkit"
 	"baton/internal/storage/lotstore"
 )
 

@@ -10,7 +10,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/lab/lotkit"
+	"baton/internal/lab/kit/lotkit"
 )
 
 var update = flag.Bool("update", false, "write the golden lot file")

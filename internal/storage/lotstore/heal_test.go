@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"baton/internal/core/signed"
-	"baton/internal/lab/lotkit"
+	"baton/internal/lab/kit/lotkit"
 	"baton/internal/storage/lotstore"
 	"baton/internal/system/buffer"
 )

@@ -10,7 +10,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
-	"baton/internal/lab/lotkit"
+	"baton/internal/lab/kit/lotkit"
 	"baton/internal/storage/lotstore"
 	"baton/internal/system/buffer"
 )

@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
-	"baton/internal/lab/lotkit"
+	"baton/internal/lab/kit/lotkit"
 	"baton/internal/storage/lotstore"
 	"baton/internal/system/buffer"
 )

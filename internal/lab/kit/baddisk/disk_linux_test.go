@@ -1,0 +1,30 @@
+package baddisk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	ct "baton/internal/lab/kit/clustertest"
+)
+
+// Tests that run beside this one make mount namespaces, each with a copy of every mount.
+func TestAPowerCutReachesADiskThatAnotherNamespaceHasMounted(t *testing.T) {
+	d := New(t, NoJournal)
+	bystander := exec.CommandContext(t.Context(), "sleep", "600")
+	bystander.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	ct.Check(t, bystander.Start())
+	t.Cleanup(func() { _ = bystander.Wait() })
+
+	file := filepath.Join(d.Dir, "unsynced")
+	d.Fail(Holding("unsynced"))
+	ct.Check(t, Run("touch", file))
+	d.PowerCut()
+	if _, err := os.Stat(file); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a file that never reached the device: %v", err)
+	}
+}

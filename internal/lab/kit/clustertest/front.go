@@ -1,0 +1,32 @@
+package clustertest
+
+import (
+	"sync"
+	"testing"
+
+	"baton/internal/lab/cluster"
+	"baton/internal/lab/lies/front"
+	"baton/internal/storage/nodedir"
+)
+
+// FrontEveryNode restarts each node on another port, and has handle take what
+// comes to its old one.
+func FrontEveryNode(t *testing.T, c *cluster.Cluster, handle func(node *cluster.Node, x *front.Exchange)) {
+	callers := front.NewCallers(c.Dir)
+	t.Cleanup(callers.Close)
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	for _, node := range c.Nodes() {
+		Check(t, node.Kill())
+		settings := Must(nodedir.Inspect(node.Dir))(t)
+		f := Must(front.Listen(t.Context(), callers, settings.Key, node.Addr))(t)
+		settings.Listen = f.Node.Addr
+		Check(t, settings.Save())
+		f.OnAny(func(x *front.Exchange) { handle(node, x) })
+		servers.Go(func() { _ = f.Serve(t.Context()) })
+		public := node.Addr
+		node.Addr = settings.Listen // Restart waits for this port to open
+		Check(t, node.Restart(t.Context()))
+		node.Addr = public
+	}
+}

@@ -1,0 +1,68 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/lab/rig/history"
+)
+
+func TestDataStaysForTheGrace(t *testing.T) {
+	releasedAfter := func(keep time.Duration) func(story) {
+		return func(s story) {
+			s["job"].Job.Keep = keep
+			s.result("proof").Released, s.result("verify").Released = true, true
+		}
+	}
+	fetchAgain := func(code int, tree string) func(story) {
+		return func(s story) {
+			s["job"].Job.Keep = time.Hour
+			s.run("again", 80, history.Command{Verb: history.Receive, User: "bo", Again: true, Code: code, Tree: tree, Results: []history.Result{{Delivery: "d"}}})
+		}
+	}
+	revokedWith := func(keep time.Duration) func(story) {
+		return func(s story) {
+			releasedAfter(keep)(s)
+			s.run("revoke", 41, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: record("in_custody", "receiving")})
+			for _, name := range []string{"late", "proof", "verify"} {
+				s.result(name).Recipients[0].Revoked = true
+			}
+		}
+	}
+	wantCaught(t, map[string]plant{
+		"released after it": {releasedAfter(20 * time.Second), nil},
+		"released in it":    {releasedAfter(30 * time.Second), []Rule{Grace, Stale}},
+		"fetched again":     {fetchAgain(0, "tree"), nil},
+		"gone when asked":   {fetchAgain(4, ""), []Rule{ExitCode, Grace}},
+		"released by a revoked recipient's receipt": {revokedWith(10 * time.Second), []Rule{Grace}},
+		"revoked when the release was due":          {revokedWith(0), nil},
+	})
+}
+
+func TestEditsAreInEffect(t *testing.T) {
+	expire := func(set history.Command, shown func(*history.Result)) func(story) {
+		return func(s story) {
+			set.Verb, set.User, set.Results = history.Expire, "ana", record("delivered", "complete")
+			s.run("expire", 52, set)
+			shown(s.result("proof"))
+		}
+	}
+	keep, expires := history.Command{Keep: time.Hour}, history.Command{Expires: time.Hour}
+	wantCaught(t, map[string]plant{
+		"the new grace":  {expire(keep, func(r *history.Result) { r.KeepSeconds = 3600 }), nil},
+		"the old grace":  {expire(keep, func(r *history.Result) { r.KeepSeconds = 60 }), []Rule{Edit}},
+		"the new expiry": {expire(expires, func(r *history.Result) { r.Expires = date(3655) }), nil},
+		"the old expiry": {expire(expires, func(r *history.Result) { r.Expires = date(3603) }), []Rule{Edit}},
+		"no expiry":      {expire(expires, func(*history.Result) {}), []Rule{Edit}},
+		"a revoke that a receipt hides": {func(s story) {
+			s.run("revoke", 41, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: record("in_custody", "receiving")})
+		}, []Rule{Edit}},
+		"a revoke after the release": {func(s story) {
+			s.run("revoke", 52, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: record("delivered", "complete")})
+			s.result("revoke").Released, s.result("proof").Released, s.result("verify").Released = true, true, true
+		}, nil},
+		"an add that is not there": {func(s story) {
+			s.run("add", 52, history.Command{Verb: history.Add, User: "ana", Target: "cy", Results: record("delivered", "complete")})
+		}, []Rule{Edit, Lost, Stale}},
+	})
+}
