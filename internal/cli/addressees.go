@@ -19,7 +19,7 @@ func (a *addressees) addFlags(cmd *cobra.Command) {
 	flags.StringArrayVar(&a.who, "to", nil, "`WHO`: contacts, ids or @groups, with commas between them")
 	flags.StringArrayVar(&a.files, "to-file", nil, "a text or CSV `FILE` that lists recipients")
 	flags.StringArrayVar(&a.teams, "to-any", nil, "a team, as `NAME=WHO`, of whom any one signs for it; may be repeated")
-	flags.StringArrayVar(&a.links, "to-link", nil, "the `NAME` of a house that has not joined, and gets a link; may be repeated")
+	flags.StringArrayVar(&a.links, "to-link", nil, "the `NAME` of a recipient who has not joined, and gets a link; may be repeated")
 	must(cmd.RegisterFlagCompletionFunc("to", completeContacts))
 }
 
@@ -48,7 +48,7 @@ func linksText(links []baton.Link) string {
 		return ""
 	}
 	var text strings.Builder
-	text.WriteString("\n\nPass each link on privately: whoever uses it first gets the delivery.\nThe house runs `baton receive LINK --out FOLDER`, and needs nothing else.")
+	text.WriteString("\n\nPass each link on privately: whoever uses it first gets the delivery.\nThe recipient runs `baton receive LINK --out FOLDER`, and needs nothing else.")
 	for _, link := range links {
 		fmt.Fprintf(&text, "\n\n%s\n%s", printable.Text(link.Name), link.Secret)
 	}

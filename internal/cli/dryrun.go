@@ -45,5 +45,5 @@ func dryRun(cmd *cobra.Command, options baton.SendOptions) error {
 	return printer.Result("dry_run", struct {
 		Files int   `json:"files"`
 		Bytes int64 `json:"bytes"`
-	}{files, l.ContentBytes()}, fmt.Sprintf("%d files of %s in all would go. Nothing was sent.", files, units.Size(l.ContentBytes())))
+	}{files, l.ContentBytes()}, fmt.Sprintf("%s of %s in all would go. Nothing was sent.", units.Count(files, "file"), units.Size(l.ContentBytes())))
 }

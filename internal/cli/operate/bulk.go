@@ -34,7 +34,7 @@ func checkBulk(ctx context.Context, n *network.Network, relays *roster.Roster) [
 		return nil // the other checks say why
 	}
 	large := echoing(ctx, small, wire.EchoBytes)
-	f := finding{Check: "bulk data", Result: passed, Detail: fmt.Sprintf("%d of %d nodes that return a byte also return %s", len(large), len(small), units.Size(wire.EchoBytes))}
+	f := finding{Check: "bulk data", Result: passed, Detail: fmt.Sprintf("large packets get through to %d of %d nodes tried, in an echo of %s", len(large), len(small), units.Size(wire.EchoBytes))}
 	if len(large) < len(small) {
 		f.Result, f.Hint = warned, "large packets seem to be dropped on the way, as by a VPN or a DSL router: "+
 			"lower this machine's MTU to 1280, or have the router clamp the MSS"

@@ -24,7 +24,7 @@ func networkCommand() *cobra.Command {
 }
 
 func authorityFlag(cmd *cobra.Command) *string {
-	dir := cmd.Flags().String("dir", "", "the `folder` of the network's key and public file")
+	dir := cmd.Flags().String("dir", "", "the `folder` of the root key or an invite key, with the network's public file")
 	require(cmd.MarkFlagRequired("dir"))
 	return dir
 }

@@ -90,8 +90,8 @@ func relayText(s relay.Status) string {
 	if s.Trouble != "" {
 		line("Disk", "%s", s.Trouble)
 	}
-	line("Lots", "%d signed for, of %d deliveries; %d filling, %d mending, %d damaged, %d lost", s.Lots, s.Deliveries, s.Filling, s.Mending, s.Damaged, s.Lost)
-	line("Keeper", "of %d deliveries, with %d lots short of copies", s.Kept, s.Backlog)
+	line("Lots", "%d signed for, of %s; %d filling, %d mending, %d damaged, %d lost", s.Lots, units.Count(s.Deliveries, "delivery"), s.Filling, s.Mending, s.Damaged, s.Lost)
+	line("Keeper", "of %s, with %s short of copies", units.Count(s.Kept, "delivery"), units.Count(s.Backlog, "lot"))
 	line("Traffic", "%s sent, %s received since its start", units.Size(s.SentBytes), units.Size(s.ReceivedBytes))
 	if s.MonthlyLimit > 0 {
 		line("Month", "%s of %s in the last 31 days", units.Size(s.MonthBytes), units.Size(s.MonthlyLimit))

@@ -189,18 +189,18 @@ func summarize(roll rollCall, survey follow.Survey) networkStatus {
 func (s networkStatus) text(listRelays bool) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Network   %s (%s), in epoch %d\n", s.Name, s.ID.Short(), s.Epoch)
-	fmt.Fprintf(&text, "Relays    %d up, of %d volunteers\n", s.RelaysUp, s.Volunteers)
+	fmt.Fprintf(&text, "Relays    %d up, of %s\n", s.RelaysUp, units.Count(s.Volunteers, "volunteer"))
 	fmt.Fprintf(&text, "Space     %s free of %s; their uplinks can keep %s repaired\n", units.Size(s.Free), units.Size(s.Capacity), units.Size(s.Usable))
-	fmt.Fprintf(&text, "Repair    %d lots short of copies, %d endangered\n", s.Backlog, s.Endangered)
+	fmt.Fprintf(&text, "Repair    %s short of copies, %d endangered\n", units.Count(s.Backlog, "lot"), s.Endangered)
 	if s.EndangeredDeliveries > 0 {
-		fmt.Fprintf(&text, "At risk   %d deliveries have a lot with one copy or none\n", s.EndangeredDeliveries)
+		fmt.Fprintf(&text, "At risk   %s, with a lot that has one copy or none\n", units.Count(s.EndangeredDeliveries, "delivery"))
 	}
 	if s.LostDeliveries > 0 {
-		fmt.Fprintf(&text, "Lost      %d deliveries can't be read unless holders of their %d missing lots return\n", s.LostDeliveries, s.Lost)
+		fmt.Fprintf(&text, "Lost      %s can't be read unless the holders of %s return\n", units.Count(s.LostDeliveries, "delivery"), units.Count(s.Lost, "missing lot"))
 	}
 	fmt.Fprintf(&text, "Records   %d of %d nodes up; a quorum is %d\n\n", s.RecordsUp, len(s.Records), s.Quorum)
 	text.WriteString(output.Table(s.Records, []string{"RECORD NODE", "ADDRESS", "VERSION", "EPOCH", "STATE"}, func(r recordStatus) []string {
-		row := []string{r.ID.Short(), r.Addr, r.Version, "", fmt.Sprintf("up, lists %d relays", r.Relays)}
+		row := []string{r.ID.Short(), r.Addr, r.Version, "", "up, lists " + units.Count(r.Relays, "relay")}
 		if r.Epoch != nil {
 			row[3] = fmt.Sprint(*r.Epoch)
 		}

@@ -232,7 +232,7 @@ func (r *run) checkReleased(err error) error {
 }
 
 var phaseNames = [...]string{
-	upload.Admitting: "waiting for admission", upload.Uploading: "uploading", upload.CallingTheRoll: "calling the roll",
+	upload.Admitting: "asking the network for room", upload.Uploading: "uploading", upload.CallingTheRoll: "collecting the relays' receipts",
 }
 
 func (r *run) showPhase(phase upload.Phase) {
