@@ -17,17 +17,20 @@ const MaxLots = 1 << 17
 type LotSet struct{ sorted []int32 }
 
 // Lots returns the set of the given lots.
-func Lots(lots ...int) LotSet { return CollectLots(slices.Values(lots)) }
-
-// CollectLots returns the set of the lots in seq.
-func CollectLots(seq iter.Seq[int]) LotSet {
-	var sorted []int32
-	for lot := range seq {
-		sorted = append(sorted, int32(lot))
+func Lots(lots ...int) LotSet {
+	if len(lots) == 0 {
+		return LotSet{}
+	}
+	sorted := make([]int32, len(lots))
+	for i, lot := range lots {
+		sorted[i] = int32(lot)
 	}
 	slices.Sort(sorted)
 	return LotSet{slices.Compact(sorted)}
 }
+
+// CollectLots returns the set of the lots in seq.
+func CollectLots(seq iter.Seq[int]) LotSet { return Lots(slices.Collect(seq)...) }
 
 // Len returns the number of lots in s.
 func (s LotSet) Len() int { return len(s.sorted) }

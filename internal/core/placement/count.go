@@ -64,6 +64,7 @@ type Tallies struct {
 	counted [][]string // the volunteers of the copies that are no strays, once each
 	// loads counts those by hash, which bounds what each volunteer has.
 	loads [256]int32
+	top   int32 // no load is higher
 }
 
 // NewTallies returns those of so many lots, with no copies.
@@ -79,12 +80,11 @@ func NewTallies(lots int, upTo State) *Tallies {
 // Set takes all the copies of one lot.
 func (t *Tallies) Set(lot int, copies []Copy) {
 	var n Count
-	t.load(lot, -1)
-	t.counted[lot] = t.counted[lot][:0]
+	counted := make([]string, 0, 8)
 	for i, c := range copies {
 		adds := c.kinds(t.upTo)
-		if c.State <= t.upTo && !c.Stray && !slices.Contains(t.counted[lot], c.Volunteer) {
-			t.counted[lot] = append(t.counted[lot], c.Volunteer)
+		if c.State <= t.upTo && !c.Stray && !slices.Contains(counted, c.Volunteer) {
+			counted = append(counted, c.Volunteer)
 		}
 		for j := 0; j < i && adds != 0; j++ {
 			if copies[j].Volunteer == c.Volunteer {
@@ -93,24 +93,33 @@ func (t *Tallies) Set(lot int, copies []Copy) {
 		}
 		n.Anywhere, n.Sure, n.Sources = n.Anywhere+adds.count(anywhere), n.Sure+adds.count(sure), n.Sources+adds.count(source)
 	}
-	n.Copies = len(t.counted[lot])
-	n.Unreached = len(t.counted[lot]) > 0 && !slices.ContainsFunc(copies, func(c Copy) bool { return c.State <= t.upTo && !c.Stray && !c.OutboundOnly })
-	t.counts[lot] = n
-	t.load(lot, 1)
+	n.Copies = len(counted)
+	n.Unreached = len(counted) > 0 && !slices.ContainsFunc(copies, func(c Copy) bool { return c.State <= t.upTo && !c.Stray && !c.OutboundOnly })
+	t.load(t.counted[lot], counted, -1)
+	t.load(counted, t.counted[lot], 1)
+	t.counts[lot], t.counted[lot] = n, append(t.counted[lot][:0], counted...)
 }
 
-func (t *Tallies) load(lot int, by int32) {
-	for _, volunteer := range t.counted[lot] {
-		t.loads[uint8(nameKey(volunteer))] += by
+// load changes the loads of the volunteers that are not among except.
+func (t *Tallies) load(volunteers, except []string, by int32) {
+	for _, volunteer := range volunteers {
+		if !slices.Contains(except, volunteer) {
+			load := &t.loads[uint8(nameKey(volunteer))]
+			*load += by
+			t.top = max(t.top, *load)
+		}
 	}
 }
 
-// Counts returns the count of each lot.
+// Counts returns the count of each lot. They hold until the next [Tallies.Set].
 func (t *Tallies) Counts(g geometry.Geometry, share int) []Count {
-	counts := slices.Clone(t.counts)
-	if int(slices.Max(t.loads[:])) <= share {
-		return counts
+	if int(t.top) > share {
+		t.top = slices.Max(t.loads[:])
 	}
+	if int(t.top) <= share {
+		return t.counts
+	}
+	counts := slices.Clone(t.counts)
 	for lot, copies := range Credit(g, share, t.counted) {
 		counts[lot].Copies = copies
 	}

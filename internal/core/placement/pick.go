@@ -105,7 +105,9 @@ func (p *Placer) Pick(lot int, except ...string) (roster.Relay, error) {
 	for relay, place := range p.cfg.Counter.Candidates(lot) {
 		var cost float64
 		if place >= preferred && len(p.cfg.Counter.ranking.keys) > Window {
-			cost += costSlack
+			if cost += costSlack; cost > s.cost {
+				break
+			}
 		}
 		if p.cfg.Holds != nil && !p.cfg.Holds(relay.ID) {
 			cost += poolCost
@@ -165,12 +167,12 @@ type search struct {
 func (p *Placer) newSearch(lot int, except []string) *search {
 	s := &search{Placer: p, lot: lot, except: except, bytes: p.cfg.Geometry.LotBytes(lot), cost: math.Inf(1)}
 	s.stripe, s.column = p.locate(lot)
-	for _, h := range s.stripe.held {
-		if h.column == s.column {
-			ofRelay, _ := s.stripe.columnsOf(h.relay, h.volunteer)
-			s.regions, s.held = append(s.regions, h.region), append(s.held, ofRelay)
-			s.add(h.reach)
-		}
+	s.regions, s.held = make([]uint32, 0, p.cfg.Copies), make([]columns, 0, p.cfg.Copies)
+	for at := range places(s.stripe.columns, s.column) {
+		h := &s.stripe.held[at]
+		ofRelay, _ := s.stripe.columnsOf(h.relay, h.volunteer)
+		s.regions, s.held = append(s.regions, h.region), append(s.held, ofRelay)
+		s.add(h.reach)
 	}
 	return s
 }

@@ -136,7 +136,7 @@ func (p *Placer) Drop(lot int, id identity.ID) {
 	if p.cfg.Spread > 0 && !slices.Contains(s.recalled, s.held[at]) {
 		s.recalled = append(s.recalled, s.held[at])
 	}
-	s.held = slices.Delete(s.held, at, at+1)
+	s.remove(at)
 	if p.pending[id] -= p.cfg.Geometry.LotBytes(lot); p.pending[id] <= 0 {
 		delete(p.pending, id)
 	}
@@ -152,7 +152,7 @@ func (p *Placer) locate(lot int) (s *stripe, column uint8) {
 		return p.last, uint8(column)
 	}
 	if s = p.stripes[g.Stripe(lot)]; s == nil {
-		s = &stripe{Holders: &Holders{make([]holding, 0, g.Width()*p.cfg.Copies+p.cfg.Copies)}}
+		s = &stripe{Holders: &Holders{held: make([]holding, 0, g.Width()*p.cfg.Copies+p.cfg.Copies)}}
 		p.stripes[g.Stripe(lot)] = s
 	}
 	p.last, p.lastFirst = s, lot-g.Column(lot)

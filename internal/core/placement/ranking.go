@@ -2,7 +2,7 @@ package placement
 
 import (
 	"encoding/binary"
-	"slices"
+	"math"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/roster"
@@ -119,19 +119,40 @@ func (k *ranking) within(lot int, key uint64) bool {
 
 // best returns the places in k.keys of those inside a lot's window, the best first.
 func (k *ranking) best(o order) []int {
-	best, bar := make([]int, 0, Window+1), uint64(0)
-	for i, key := range k.keys {
-		score := o.score(key)
-		if score < bar {
-			continue
-		}
-		at := len(best)
-		for at > 0 && o.score(k.keys[best[at-1]]) < score {
-			at--
-		}
-		if best = slices.Insert(best, at, i); len(best) >= Window {
-			best, bar = best[:Window], o.score(k.keys[best[Window-1]])
+	// Scores are spread evenly, so about two windows of them pass this bar.
+	if n := uint64(len(k.keys)); n > 2*Window {
+		if best := o.bestFrom(math.MaxUint64/n*(n-2*Window), k.keys); len(best) == Window {
+			return best
 		}
 	}
-	return best
+	return o.bestFrom(0, k.keys)
+}
+
+// bestFrom is [ranking.best] among the keys that score at least bar.
+func (o order) bestFrom(bar uint64, keys []uint64) []int {
+	var scores [Window + 1]uint64
+	best, n := make([]int, Window+1), 0
+	for i := o.next(bar, keys, 0); i < len(keys); i = o.next(bar, keys, i+1) {
+		score, at := o.score(keys[i]), n
+		for ; at > 0 && scores[at-1] < score; at-- {
+			best[at], scores[at] = best[at-1], scores[at-1]
+		}
+		if best[at], scores[at], n = i, score, min(n+1, Window); n == Window {
+			bar = scores[Window-1]
+		}
+	}
+	return best[:n]
+}
+
+// next returns the first place, from at on, whose key scores at least bar, or len(keys).
+// A keeper spends more time in this loop than in any other.
+func (o order) next(bar uint64, keys []uint64, at int) int {
+	rest := keys[at:]
+	for len(rest) >= 4 && o.score(rest[0]) < bar && o.score(rest[1]) < bar && o.score(rest[2]) < bar && o.score(rest[3]) < bar {
+		rest = rest[4:]
+	}
+	for len(rest) > 0 && o.score(rest[0]) < bar {
+		rest = rest[1:]
+	}
+	return len(keys) - len(rest)
 }

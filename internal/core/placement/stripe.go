@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"bytes"
 	"hash/maphash"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -40,22 +42,47 @@ type holding struct {
 	reach            float32
 }
 
-// Holders are the copies of one stripe. Each pick reads all of them, so they are
-// a flat list with no pointers. The zero value has none.
-type Holders struct{ held []holding }
+// Holders are the copies of one stripe. The zero value has none.
+type Holders struct {
+	held []holding
+	// A pick looks for many volunteers among them. These have a byte for each copy, which
+	// is quick to search: its column, and the low byte of its volunteer.
+	columns, tags []uint8
+}
+
+// places yields where list has b.
+func places(list []uint8, b uint8) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for at := 0; ; at++ {
+			skipped := bytes.IndexByte(list[at:], b)
+			if at += skipped; skipped < 0 || !yield(at) {
+				return
+			}
+		}
+	}
+}
 
 // Add notes a copy.
 func (h *Holders) Add(column int, by Holder) {
 	h.held = append(h.held, holding{by.relay, by.volunteer, by.region, uint8(column), by.reach})
+	h.columns, h.tags = append(h.columns, uint8(column)), append(h.tags, uint8(by.volunteer))
 }
 
 // Clear forgets the copies of one lot.
 func (h *Holders) Clear(column int) {
-	for i := len(h.held) - 1; i >= 0; i-- {
-		if last := len(h.held) - 1; int(h.held[i].column) == column {
-			h.held[i], h.held = h.held[last], h.held[:last]
-		}
+	found := make([]int, 0, 8)
+	for at := range places(h.columns, uint8(column)) {
+		found = append(found, at)
 	}
+	for _, at := range slices.Backward(found) {
+		last := len(h.held) - 1
+		h.held[at], h.columns[at], h.tags[at] = h.held[last], h.columns[last], h.tags[last]
+		h.remove(last)
+	}
+}
+
+func (h *Holders) remove(at int) {
+	h.held, h.columns, h.tags = slices.Delete(h.held, at, at+1), slices.Delete(h.columns, at, at+1), slices.Delete(h.tags, at, at+1)
 }
 
 // A stripe is a placer's view of one.
@@ -67,13 +94,18 @@ type stripe struct {
 
 // find returns the place of a copy in s.held, or -1.
 func (s *stripe) find(relay key, column uint8) int {
-	return slices.IndexFunc(s.held, func(h holding) bool { return h.relay == relay && h.column == column })
+	for at := range places(s.columns, column) {
+		if s.held[at].relay == relay {
+			return at
+		}
+	}
+	return -1
 }
 
 // columnsOf returns the lots that a relay holds, and those that its volunteer holds.
 func (s *stripe) columnsOf(relay, volunteer key) (ofRelay, ofVolunteer columns) {
-	for i := range s.held {
-		if h := &s.held[i]; h.volunteer == volunteer {
+	for at := range places(s.tags, uint8(volunteer)) {
+		if h := &s.held[at]; h.volunteer == volunteer {
 			if ofVolunteer.add(h.column); h.relay == relay {
 				ofRelay.add(h.column)
 			}

@@ -10,11 +10,17 @@ import (
 // A column is the keeper's view of one lot. It is worked out again only after
 // news of that lot, or while the lot is short.
 type column struct {
-	contacts []*contact       // those with a part in it, and some that had one
-	copies   []placement.Copy // that it has, counts on, or has just lost
-	holders  []*contact       // of those
-	stale    bool
-	short    *shortage // nil while it has its copies
+	parts []part    // of the contacts that have one in it, and of some that had one
+	short *shortage // nil while it has its copies
+}
+
+// A part is how one contact stood to a lot at the last review.
+type part struct {
+	contact *contact
+	holder  placement.Holder
+	copy    placement.Copy
+	counts  bool // the lot has that copy, counts on it, or has just lost it
+	settled bool // only news of the contact or of the lot's window can change it
 }
 
 // join notes that c has a part in lot.
@@ -24,18 +30,25 @@ func (d *Duty) join(c *contact, lot int) {
 	if d.stripes[index] == nil {
 		d.stripes[index] = &stripe{index: index, columns: make([]column, g.Width()), view: NewView(g)}
 	}
-	if col := &d.stripes[index].columns[g.Column(lot)]; !slices.Contains(col.contacts, c) {
-		col.contacts = append(col.contacts, c)
+	if col := &d.stripes[index].columns[g.Column(lot)]; !slices.ContainsFunc(col.parts, func(p part) bool { return p.contact == c }) {
+		col.parts = append(col.parts, part{contact: c})
 	}
-	d.touchLot(lot)
+	d.touchLot(lot, c)
 }
 
-// touchLot notes that a copy of lot may have changed.
-func (d *Duty) touchLot(lot int) {
-	if s := d.stripes[d.cfg.Geometry.Stripe(lot)]; s != nil {
-		s.columns[d.cfg.Geometry.Column(lot)].stale = true
-		d.touch(s)
+// touchLot notes that c's copy of lot may have changed, or with nil that any may have.
+func (d *Duty) touchLot(lot int, c *contact) {
+	s, column := d.stripes[d.cfg.Geometry.Stripe(lot)], d.cfg.Geometry.Column(lot)
+	if s == nil {
+		return
 	}
+	for i := range s.columns[column].parts {
+		if p := &s.columns[column].parts[i]; c == nil || p.contact == c {
+			p.settled = false
+		}
+	}
+	s.stale[column] = true
+	d.touch(s)
 }
 
 // touch has s judged again.
@@ -47,45 +60,75 @@ func (d *Duty) touch(s *stripe) {
 
 // review brings the view of s up to date.
 func (d *Duty) review(s *stripe, now time.Time) {
-	first := d.cfg.Geometry.Lot(s.index, 0)
-	var before [8]placement.Copy
+	first, due := d.cfg.Geometry.Lot(s.index, 0), s.stale
+	for _, l := range s.short {
+		due[l.lot-first] = true
+	}
 	for i := range s.columns {
-		if col := &s.columns[i]; col.stale || col.short != nil {
-			was, stale := append(before[:0], col.copies...), col.stale
-			if d.refresh(col, first+i, now); !stale && slices.Equal(was, col.copies) {
-				continue
-			}
-			s.view.Set(i, col.copies)
-			s.holders.Clear(i)
-			for at, c := range col.copies {
-				if c.State <= placement.Filling {
-					s.holders.Add(i, col.holders[at].holder)
-				}
-			}
+		if !due[i] {
+			continue
+		}
+		changed := d.refresh(&s.columns[i], first+i, now)
+		if changed {
+			s.view.Set(i, s.columns[i].appendCopies(make([]placement.Copy, 0, 8)))
+		}
+		if changed || s.stale[i] { // a pick may have added a holder that came to nothing
+			s.listHolders(i)
+		}
+	}
+	clear(s.stale[:])
+}
+
+func (col *column) appendCopies(copies []placement.Copy) []placement.Copy {
+	for i := range col.parts {
+		if p := &col.parts[i]; p.counts {
+			copies = append(copies, p.copy)
+		}
+	}
+	return copies
+}
+
+func (s *stripe) listHolders(column int) {
+	s.holders.Clear(column)
+	for i := range s.columns[column].parts {
+		if p := &s.columns[column].parts[i]; p.counts && p.copy.State <= placement.Filling {
+			s.holders.Add(column, p.holder)
 		}
 	}
 }
 
-func (d *Duty) refresh(col *column, lot int, now time.Time) {
-	col.stale, col.copies, col.holders = false, col.copies[:0], col.holders[:0]
-	col.contacts = slices.DeleteFunc(col.contacts, func(c *contact) bool {
-		holds := c.lots.Has(lot)
-		if !holds && !c.filling.Has(lot) {
-			return true
+// refresh judges the parts that are not settled, and reports whether the lot's copies have changed.
+func (d *Duty) refresh(col *column, lot int, now time.Time) (changed bool) {
+	for i := 0; i < len(col.parts); i++ {
+		p, was := &col.parts[i], col.parts[i]
+		if p.settled {
+			continue
 		}
-		state, counts := d.stateOf(c, now)
-		if !holds || c.dropped.Has(lot) { // it is only promised
-			state, counts = placement.Filling, counts && state == placement.Held && col.short.believes(c, now)
+		if !p.contact.lots.Has(lot) && !p.contact.filling.Has(lot) {
+			col.parts, i, changed = slices.Delete(col.parts, i, i+1), i-1, changed || was.counts
+			continue
 		}
-		if !counts {
-			return false
-		}
-		if stray := c.forfeited.Has(lot) || d.counter.Stray(lot, &c.relay, c.placed); !stray || state != placement.Away {
-			col.copies = append(col.copies, placement.Copy{Volunteer: c.relay.Volunteer, State: state, Stray: stray, OutboundOnly: c.relay.OutboundOnly()})
-			col.holders = append(col.holders, c)
-		}
-		return false
-	})
+		*p = d.partOf(p.contact, lot, col.short, now)
+		changed = changed || p.copy != was.copy || p.counts != was.counts
+	}
+	return changed
+}
+
+// partOf judges a contact that holds lot or is fetching it.
+func (d *Duty) partOf(c *contact, lot int, l *shortage, now time.Time) part {
+	state, counts := d.stateOf(c, now)
+	promised := !c.lots.Has(lot) || c.dropped.Has(lot)
+	if promised {
+		state, counts = placement.Filling, counts && state == placement.Held && l.believes(c, now)
+	}
+	if !counts {
+		return part{contact: c, settled: !promised}
+	}
+	stray := c.forfeited.Has(lot) || d.counter.Stray(lot, &c.relay, c.placed)
+	return part{
+		contact: c, holder: c.holder, copy: placement.Copy{Volunteer: c.relay.Volunteer, State: state, Stray: stray, OutboundOnly: c.relay.OutboundOnly()},
+		counts: !stray || state != placement.Away, settled: !promised && !stray && state != placement.Away,
+	}
 }
 
 // stateOf returns how c stands to the lots that it has signed for, or false if
@@ -101,4 +144,14 @@ func (d *Duty) stateOf(c *contact, now time.Time) (placement.State, bool) {
 	default:
 		return placement.Held, true
 	}
+}
+
+// promised returns how many copies are believed to be on their way.
+func (col *column) promised() (n int) {
+	for _, p := range col.parts {
+		if p.counts && p.copy.State == placement.Filling {
+			n++
+		}
+	}
+	return n
 }

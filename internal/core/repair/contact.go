@@ -203,7 +203,7 @@ func (d *Duty) touchChanges(c *contact, before, after delivery.LotSet) (gained, 
 	}
 	for lot := range before.Without(after).All() {
 		lost = true
-		d.touchLot(lot)
+		d.touchLot(lot, c)
 	}
 	return gained, lost
 }
@@ -212,7 +212,7 @@ func (d *Duty) touchChanges(c *contact, before, after delivery.LotSet) (gained, 
 func (d *Duty) touchAll(c *contact) {
 	for _, lots := range []delivery.LotSet{c.lots, c.filling} {
 		for lot := range lots.All() {
-			d.touchLot(lot)
+			d.touchLot(lot, c)
 		}
 	}
 }

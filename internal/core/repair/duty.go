@@ -87,7 +87,7 @@ func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	}
 	share := d.counter.Share
 	for _, lot := range d.counter.SetRoster(r) {
-		d.touchLot(lot)
+		d.touchLot(lot, nil)
 	}
 	if share != d.counter.Share {
 		d.touchStripes()
@@ -102,7 +102,9 @@ func (d *Duty) Widen(holders roster.Filter, now time.Time) {
 		return
 	}
 	d.cfg.Holders, d.counter.Holders, d.nextCheck = holders, holders, time.Time{}
-	d.counter.SetRoster(d.roster)
+	for _, lot := range d.counter.SetRoster(d.roster) {
+		d.touchLot(lot, nil)
+	}
 	for _, c := range slices.SortedFunc(maps.Values(d.contacts), byID) {
 		d.hurry(c)
 	}
@@ -124,7 +126,11 @@ func (d *Duty) relist(id identity.ID, now time.Time) {
 		d.hurry(c)
 	}
 	if listed {
-		c.relay, c.holder = relay, placement.HolderOf(&relay)
+		holder := placement.HolderOf(&relay)
+		if holder != c.holder || relay.RankKey != c.relay.RankKey {
+			d.touchAll(c)
+		}
+		c.relay, c.holder = relay, holder
 	}
 }
 

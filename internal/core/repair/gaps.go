@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/geometry"
 	"baton/internal/core/placement"
 )
 
@@ -11,8 +12,9 @@ import (
 type stripe struct {
 	index    int
 	columns  []column
-	view     *View             // of the columns
-	holders  placement.Holders // their copies that are held or filling
+	stale    [geometry.MaxWidth]bool // the columns that there is news of
+	view     *View                   // of the columns
+	holders  placement.Holders       // their copies that are held or filling
 	dirty    bool
 	whole    bool      // it once had all its copies
 	young    bool      // its short lots may still be filling from the sender
@@ -125,7 +127,7 @@ func (d *Duty) noteCount(s *stripe, lot int, now time.Time) *shortage {
 		l.best, l.trustUntil = count.Copies, time.Time{}
 	}
 	mendable := !s.young && (count.Sources > 0 || s.Lost == 0)
-	if l.trustUntil.IsZero() && mendable && inState(col.copies, placement.Filling) > len(l.orders) {
+	if l.trustUntil.IsZero() && mendable && col.promised() > len(l.orders) {
 		l.trustUntil = now.Add(d.cfg.Policy.Patience(d.cfg.Geometry))
 	}
 	bringForward(&s.reviewAt, l.trustUntil, now)

@@ -63,11 +63,14 @@ func (d *Duty) due(now time.Time) (due []dueGap) {
 // sits on them holds up no other lots.
 func (d *Duty) room(now time.Time) room {
 	d.ordered = slices.DeleteFunc(d.ordered, func(o *order) bool { return o.over && !now.Before(o.restUntil) })
-	r, with := room{limit: d.cfg.Policy.InFlight(d.cfg.Geometry)}, make(map[string]int, len(d.ordered))
+	r, with := room{limit: d.cfg.Policy.InFlight(d.cfg.Geometry)}, map[string]int{}
 	for _, o := range d.ordered {
-		if with[o.target.relay.Volunteer]++; with[o.target.relay.Volunteer] <= r.limit/4 {
-			*r.taken(o.urgency)++
+		if len(d.ordered) > r.limit/4 {
+			if with[o.target.relay.Volunteer]++; with[o.target.relay.Volunteer] > r.limit/4 {
+				continue
+			}
 		}
+		*r.taken(o.urgency)++
 	}
 	return r
 }
@@ -156,9 +159,9 @@ func (d *Duty) placer(picking *urgency, now time.Time) *placement.Placer {
 // they can't crowd the others out of an order.
 func (col *column) sources(limit int) (peers []network.Peer) {
 	for _, stray := range []bool{false, true} {
-		for at, c := range col.copies {
-			if c.Stray == stray && (c.State == placement.Held || c.State == placement.Leaving) && len(peers) < limit {
-				peers = append(peers, col.holders[at].relay.Peer())
+		for _, p := range col.parts {
+			if c := p.copy; p.counts && c.Stray == stray && (c.State == placement.Held || c.State == placement.Leaving) && len(peers) < limit {
+				peers = append(peers, p.contact.relay.Peer())
 			}
 		}
 	}

@@ -47,7 +47,7 @@ const downFactor = 3
 // Probes returns at most limit of the probes that are due, the most urgent first.
 func (d *Duty) Probes(limit int, now time.Time) (probes []Probe) {
 	for len(probes) < limit && len(d.queue) > 0 && !d.queue[0].probeAt.After(now) {
-		c := d.queue[0]
+		c := d.queue[0].contact
 		if !d.Keeping() && !d.isKeeper(c.relay.ID) && !c.isDown() {
 			d.schedule(c, now.Add(d.period(c)))
 			continue
@@ -256,6 +256,7 @@ func (d *Duty) schedule(c *contact, at time.Time) {
 	if c.probeAt = at; c.place < 0 {
 		heap.Push(&d.queue, c)
 	} else {
+		d.queue[c.place].probeAt = at
 		heap.Fix(&d.queue, c.place)
 	}
 }

@@ -46,6 +46,7 @@ func (a Assessment) Danger() int { return a.Gone*(geometry.MaxWidth+1) + a.Endan
 type View struct {
 	held, expected *placement.Tallies
 	states         []states
+	gaps           []Gap // room for those of its assessments
 }
 
 // states says in which states a lot has a copy.
@@ -53,7 +54,7 @@ type states [placement.Away + 1]bool
 
 // NewView returns that of a stripe with no copies.
 func NewView(g geometry.Geometry) *View {
-	return &View{placement.NewTallies(g.Width(), placement.Held), placement.NewTallies(g.Width(), placement.Filling), make([]states, g.Width())}
+	return &View{placement.NewTallies(g.Width(), placement.Held), placement.NewTallies(g.Width(), placement.Filling), make([]states, g.Width()), nil}
 }
 
 // Set takes all the copies of one lot.
@@ -68,13 +69,14 @@ func (v *View) Set(column int, copies []placement.Copy) {
 
 // Assess judges a stripe. share is the roster's [placement.Share]. A lot that has
 // a source is copied even if too few are left to rebuild the others, since their
-// holders may return.
+// holders may return. The result holds until v is next set or assessed.
 func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessment) {
 	a.Counts = v.held.Counts(g, share)
 	if a.Health = placement.Judge(g, copies, a.Counts); a.Short == 0 {
 		return a
 	}
 	expected := a.Counts
+	a.Gaps = v.gaps[:0]
 	if slices.ContainsFunc(v.states, func(has states) bool { return has[placement.Filling] }) {
 		expected = v.expected.Counts(g, share)
 	}
@@ -100,16 +102,8 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 		}
 	}
 	slices.SortStableFunc(a.Gaps, func(x, y Gap) int { return cmp.Compare(x.Sure, y.Sure) })
+	v.gaps = a.Gaps
 	return a
-}
-
-func inState(lot []placement.Copy, state placement.State) (n int) {
-	for _, c := range lot {
-		if c.State == state {
-			n++
-		}
-	}
-	return n
 }
 
 // Turn returns how many of a delivery's keepers come before self for a lot.

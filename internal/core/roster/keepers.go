@@ -40,12 +40,12 @@ func (r *Roster) Keepers(id delivery.ID) []Relay {
 // Ranked returns the n usable relays of different volunteers that rank highest
 // for a delivery, best first. All of them are reachable.
 func (r *Roster) Ranked(id delivery.ID, n int, usable func(Relay) bool) []Relay {
-	best := make([]Relay, 0, n+1)
+	best, bar := make([]Relay, 0, n+1), uint64(0)
 	worse := func(a Relay, rank uint64) int { return cmp.Compare(rank, a.KeeperRank(id)) }
 	for i := range r.relays {
 		relay := &r.relays[i]
 		rank := relay.KeeperRank(id)
-		if len(best) == n && worse(best[n-1], rank) <= 0 || !relay.Reachable() || !usable(*relay) {
+		if len(best) == n && rank <= bar || !relay.Reachable() || !usable(*relay) {
 			continue
 		}
 		at, _ := slices.BinarySearchFunc(best, rank, worse)
@@ -57,6 +57,7 @@ func (r *Roster) Ranked(id delivery.ID, n int, usable func(Relay) bool) []Relay 
 		}
 		best = slices.Insert(best, at, *relay)
 		best = best[:min(len(best), n)]
+		bar = best[len(best)-1].KeeperRank(id)
 	}
 	return best
 }
