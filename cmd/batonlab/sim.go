@@ -81,7 +81,7 @@ func runSim(cmd *cobra.Command, s sim.Scenario, out string) error {
 	report, err := sim.Run(cmd.Context(), s, func(at sim.Sample) {
 		if time.Since(told) > 10*time.Second {
 			told = time.Now()
-			p.Notef("%s of %s: %d deliveries live, %d lost, %d copies short", at.At, s.Duration, at.Live, at.Lost, at.Backlog)
+			p.Notef("%s of %s: %s", at.At, s.Duration, at)
 		}
 	})
 	if report == nil {

@@ -21,14 +21,20 @@ func (d *job) counter() *placement.Counter {
 
 // census returns what the holders of a stripe that stay show when they are asked.
 func (d *job) census(s *stripe) [][]placement.Copy {
-	lots, counter := make([][]placement.Copy, d.g.Width()), d.counter()
+	lots := make([][]placement.Copy, d.g.Width())
 	for _, c := range s.copies {
-		if r := &d.w.all[c.relay]; r.alive && !r.Draining {
-			stray := counter.Stray(d.g.Lot(s.index, int(c.column)), &r.Relay, d.holdings[c.relay].placed)
-			lots[c.column] = append(lots[c.column], placement.Copy{Volunteer: r.Volunteer, Stray: stray})
-		}
+		lots[c.column] = d.appendShown(lots[c.column], s, c)
 	}
 	return lots
+}
+
+func (d *job) appendShown(shown []placement.Copy, s *stripe, c lotCopy) []placement.Copy {
+	r := &d.w.all[c.relay]
+	if !r.alive || r.Draining {
+		return shown
+	}
+	stray := d.counter().Stray(d.g.Lot(s.index, int(c.column)), &r.Relay, d.holdings[c.relay].placed)
+	return append(shown, placement.Copy{Volunteer: r.Volunteer, Stray: stray})
 }
 
 // needless is the mender's own check that the lot lacks its copy.
@@ -40,9 +46,16 @@ func (d *job) needless(f *fill) bool {
 	if holders < d.copies() {
 		return false
 	}
-	counter := d.counter()
-	count := placement.Tally(d.g, counter.Share, d.census(f.stripe), placement.Held)[f.column]
-	return !counter.Lacks(f.lot(), count, &d.w.all[f.target].Relay)
+	counter, target := d.counter(), &d.w.all[f.target].Relay
+	// Shares can only lower the count, so the rest of the stripe matters only to a lot that seems whole.
+	var own []placement.Copy
+	for _, c := range f.stripe.copies {
+		if int(c.column) == f.column {
+			own = d.appendShown(own, f.stripe, c)
+		}
+	}
+	return !counter.Lacks(f.lot(), placement.Tally(d.g, d.g.Width(), [][]placement.Copy{own}, placement.Held)[0], target) &&
+		!counter.Lacks(f.lot(), placement.Tally(d.g, counter.Share, d.census(f.stripe), placement.Held)[f.column], target)
 }
 
 // uncounted returns the live copies that are strays, and the lots that have too

@@ -174,7 +174,7 @@ func (d *job) request(k *keeper, o repair.Order) request {
 			continue
 		}
 		f := d.start(&d.stripes[d.g.Stripe(mend.Lot)], d.g.Column(mend.Lot), target, classOf[mend.Priority()])
-		f.ordered, f.needless = true, d.needless(f)
+		f.ordered, f.needless, f.cause = true, d.needless(f), d.causeOf(f.stripe, f.column)
 		if len(mend.Peers) == 0 && f.nSources == 0 {
 			f.turnToRebuild()
 		}

@@ -48,6 +48,7 @@ type fill struct {
 	first    bool // it began before the sender was done with its stripe
 	column   int
 	class    class
+	cause    cause // if it is ordered
 	target   relayIndex
 	sources  [mostCopies]relayIndex
 	nSources int // 0 in a rebuild
@@ -160,7 +161,7 @@ func (w *world) advance(f *fill, target *relay, spareHalves int64) {
 	}
 	f.moved, target.down.left = f.moved+got, target.down.left-got
 	if f.ordered {
-		w.totals.repairBytes += got
+		w.totals.noteRepair(f, got)
 		target.orders.Pulled(got, w.clock())
 	}
 }

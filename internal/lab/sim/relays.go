@@ -163,7 +163,8 @@ func (f *fleet) churn(now, tick time.Duration) {
 		return back
 	})
 	for ; len(f.dying) > 0 && f.all[f.dying[0]].noticeAt <= now; f.dying = f.dying[1:] {
-		f.all[f.dying[0]].listed = f.all[f.dying[0]].alive
+		r := &f.all[f.dying[0]]
+		r.listed, r.space, r.spaceTurn = r.alive, nil, 0 // or a month's leavers would fill the memory
 	}
 }
 

@@ -126,24 +126,27 @@ type Messages struct {
 type Sample struct {
 	At        time.Duration `json:"at_ns"`
 	Relays    int           `json:"relays"`
-	Live      int           `json:"live"`    // deliveries
-	Waiting   int           `json:"waiting"` // for admission
-	Lost      int           `json:"lost"`    // so far
+	Live      int           `json:"live"`      // deliveries
+	Waiting   int           `json:"waiting"`   // for admission
+	Lost      int           `json:"lost"`      // so far
+	MostLost  int           `json:"most_lost"` // so far; see [Report.MostLost]
 	Stored    int64         `json:"stored"`
+	Limit     int64         `json:"limit"` // of what admission promises
 	Promised  int64         `json:"promised"`
 	Colluding int           `json:"colluding"` // copies that colluders hold
 	Usable    int64         `json:"usable"`
 	// Bearable is Usable at the true churn, and Spread is that without the largest volunteer.
-	Bearable   int64         `json:"bearable"`
-	Spread     int64         `json:"spread"`
-	Life       time.Duration `json:"life_ns"` // as admission takes it
-	Uplink     int64         `json:"uplink"`  // of all relays
-	Repair     float64       `json:"repair"`
-	Served     float64       `json:"served"`
-	Backlog    int           `json:"backlog"`
-	Endangered int           `json:"endangered"`
-	Records    int           `json:"records"`       // provider records
-	Pieces     int64         `json:"piece_records"` // what one for each piece would make
+	Bearable   int64           `json:"bearable"`
+	Spread     int64           `json:"spread"`
+	Life       time.Duration   `json:"life_ns"` // as admission takes it
+	Uplink     int64           `json:"uplink"`  // of all relays
+	Repair     float64         `json:"repair"`
+	RepairFor  [causes]float64 `json:"repair_for"` // holders that left, that are away, that don't count; rebuilds
+	Served     float64         `json:"served"`
+	Backlog    int             `json:"backlog"`
+	Endangered int             `json:"endangered"`
+	Records    int             `json:"records"`       // provider records
+	Pieces     int64           `json:"piece_records"` // what one for each piece would make
 }
 
 func (r *Report) noteEnd(d *job) {

@@ -89,17 +89,32 @@ func (r *Report) loadRows(row rowFunc) {
 // capacityRow is of the run's second half.
 func (r *Report) capacityRow(row rowFunc) {
 	half := r.Samples[len(r.Samples)/2:]
-	var promised, bearable, spread, repair, rate float64
+	var promised, bearable, spread, limit, repair, rate float64
+	var repairFor [causes]float64
 	for _, s := range half {
 		promised, bearable, spread = promised+float64(s.Promised), bearable+float64(s.Bearable), spread+float64(s.Spread)
 		repair, rate = repair+s.Repair*time.Hour.Seconds(), rate+1/s.Life.Hours()/float64(len(half))
+		limit += float64(s.Limit)
+		for why, part := range s.RepairFor {
+			repairFor[why] += part * time.Hour.Seconds()
+		}
 	}
+	hourly := func(why cause) float64 { return 100 * repairFor[why] / max(promised, 1) }
 	row("second half", "%s promised for %.2f%% an hour: %.1f%% of what the relays can bear, %.1f%% without the largest volunteer; repair moves %.2f%% of it an hour",
 		size(int64(promised)/int64(len(half))), 100*rate, 100*promised/bearable, 100*promised/spread, 100*repair/max(promised, 1))
+	row("of that repair", "%.2f for holders that left, %.2f for those away, %.2f for copies that don't count, %.2f in rebuilds",
+		hourly(holderLeft), hourly(holderAway), hourly(uncounted), hourly(lotGone))
+	row("admission's limit", "%.1f%% of what they can bear without the largest volunteer", 100*limit/spread)
 	row("surplus", "%s dropped", size(r.Trimmed))
 	if r.Scenario.Limited > 0 {
 		row("monthly limits", "at most %.1f%% of one was used", 100*r.MostSpent)
 	}
+}
+
+// String returns a line of a run's progress.
+func (s Sample) String() string {
+	return fmt.Sprintf("%d deliveries live, %d lost, worst stripe %d; %s promised, %.1f%% of what the relays can bear; repair moves %.2f%% an hour, %d copies short",
+		s.Live, s.Lost, s.MostLost, size(s.Promised), 100*float64(s.Promised)/float64(max(s.Bearable, 1)), 100*s.Repair*time.Hour.Seconds()/float64(max(s.Promised, 1)), s.Backlog)
 }
 
 func (s Spread) String() string {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/admission"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
@@ -27,12 +28,13 @@ type tally struct {
 
 // totals is what the report needs beside its own fields.
 type totals struct {
-	repairBytes, servedBytes int64 // since the last sample
-	sampled                  time.Duration
-	backlogs                 []int
-	recipientStretch         []float64
-	fetching                 histogram
-	messages                 Messages // as counts
+	repairBytes      [causes]int64 // since the last sample
+	servedBytes      int64         // likewise
+	sampled          time.Duration
+	backlogs         []int
+	recipientStretch []float64
+	fetching         histogram
+	messages         Messages // as counts
 }
 
 // usualBacklog returns the mean of the last few samples.
@@ -119,8 +121,13 @@ func (w *world) sample() Sample {
 	span := (w.now - w.totals.sampled).Seconds()
 	s := Sample{
 		At: w.now, Relays: len(w.live), Live: len(w.jobs), Waiting: len(w.waiting), Lost: w.report.Lost, Promised: w.gate.Stored(), Life: w.meter.Life(),
-		Repair: float64(w.totals.repairBytes) / span, Served: float64(w.totals.servedBytes) / span,
+		Served: float64(w.totals.servedBytes) / span, Limit: admission.Measure(w.roster, w.Copies, 0, w.meter.Life()).Limit,
 	}
+	var repaired int64
+	for why, bytes := range w.totals.repairBytes {
+		s.RepairFor[why], repaired = float64(bytes)/span, repaired+bytes
+	}
+	s.Repair = float64(repaired) / span
 	s.Backlog, s.Endangered = w.short()
 	for _, i := range w.live[w.staying:] {
 		r := &w.all[i].Relay
@@ -145,8 +152,9 @@ func (w *world) sample() Sample {
 			s.Pieces += int64(len(d.stripes[i].copies) * d.g.RowsIn(i))
 		}
 	}
-	w.report.RepairBytes += w.totals.repairBytes
-	w.totals.repairBytes, w.totals.servedBytes, w.totals.sampled = 0, 0, w.now
+	s.MostLost = w.report.MostLost
+	w.report.RepairBytes += repaired
+	w.totals.repairBytes, w.totals.servedBytes, w.totals.sampled = [causes]int64{}, 0, w.now
 	w.totals.backlogs, w.report.Samples = append(w.totals.backlogs, s.Backlog), append(w.report.Samples, s)
 	return s
 }
