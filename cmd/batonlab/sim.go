@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/cli/units"
+	"baton/internal/lab/hugepages"
 	"baton/internal/lab/sim"
 )
 
@@ -23,8 +24,11 @@ func simCommand() *cobra.Command {
 		Long: "Sim runs the daemons' placement, admission and repair rules on simulated relays and links.\n" +
 			"The defaults are the peak load for seven days, which takes hours of CPU. GOMAXPROCS limits\n" +
 			"the cores that it uses, and has no effect on the result.",
-		Args:             cobra.NoArgs,
-		PersistentPreRun: func(*cobra.Command, []string) { debug.SetGCPercent(300) },
+		Args: cobra.NoArgs,
+		PersistentPreRun: func(*cobra.Command, []string) {
+			hugepages.Use()
+			debug.SetGCPercent(300)
+		},
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for i := range s.Classes {
 				s.Classes[i].Link = int64(float64(s.Classes[i].Link) * linkScale)
