@@ -147,7 +147,7 @@ func (g *Gate) limitFor(o Offer, r *roster.Roster) int64 {
 // more. With several deliveries, that is also all it would have beyond an even share.
 func toLeave(own *account, need, limit int64, senders int) int64 {
 	all := own.live.stored + need
-	leave := min(all, limit/leftPart, limit/int64(senders))
+	leave := min(all, limit/leftPart)
 	if own.live.deliveries > 0 {
 		leave = max(leave, all-limit/int64(senders))
 	}
