@@ -4,6 +4,7 @@ package admission
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -12,12 +13,8 @@ import (
 )
 
 const (
-	// fillPercent of the usable capacity may be promised. The rest is for
-	// copies under way and for relays that leave before others join.
-	fillPercent = 90
-	// What is promised must also fit in this much of what is left when the
-	// largest volunteer has gone.
-	survivorPercent = 90
+	// This much of the usable capacity may be promised on any network, and never more; see [fillable].
+	fillPercent, mostFillPercent = 90, 95
 	// A repair needs room on a volunteer that lacks the lot, so the largest few
 	// volunteers count for at most this many times the next one.
 	outsize = 2
@@ -59,11 +56,19 @@ func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) C
 		return c
 	}
 	sizes = believed(slices.Sorted(maps.Values(byVolunteer)))
-	c.Limit = percent(fit(sizes, copies), fillPercent)
-	if len(sizes) > copies {
-		c.Limit = min(c.Limit, percent(fit(sizes[:len(sizes)-1], copies), survivorPercent))
+	space := fit(sizes, copies)
+	if len(sizes) > copies { // what is promised must still fit when the largest volunteer has gone
+		space = min(space, fit(sizes[:len(sizes)-1], copies))
 	}
+	c.Limit = fillable(space, len(sizes))
 	return c
+}
+
+// fillable returns the part of some volunteers' space that may be promised. A twentieth is for copies
+// under way. As much again is for volunteers who leave before others join, or among more than
+// 400, where that evens out, one standard deviation of their number.
+func fillable(space int64, volunteers int) int64 {
+	return max(percent(space, fillPercent), percent(space, mostFillPercent)-space/int64(math.Sqrt(float64(volunteers))))
 }
 
 // leanestHour returns the hour in which most space is away.

@@ -43,3 +43,17 @@ func TestRelaysWithHoursAddOnlyWhatTheLeanestHourHas(t *testing.T) {
 		t.Errorf("limits of %d, %d and %d", limit(0), limit(0, days, days), limit(0, days, days, nights))
 	}
 }
+
+func TestManyVolunteersMayBeFilledFurther(t *testing.T) {
+	for volunteers, want := range map[int]int64{50: 90, 400: 90, 1000: 91, 2500: 93, 20000: 94} {
+		relays := make([]roster.Relay, volunteers+1)
+		for i := range relays {
+			r := &relays[i]
+			r.ID[0], r.ID[1], r.Volunteer, r.Capacity, r.Uplink = byte(i>>8), byte(i), fmt.Sprint(i), 3e12, 1e10
+		}
+		limit := admission.Measure(roster.New(relays), 3, 1<<28, placement.MeanLife).Limit
+		if got := 100 * limit / 3e12 / int64(volunteers); got != want {
+			t.Errorf("%d%% of the space of %d volunteers may be promised, want %d%%", got, volunteers, want)
+		}
+	}
+}

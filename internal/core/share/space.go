@@ -18,7 +18,7 @@ const (
 )
 
 // repairSpacePart is the part of a relay's capacity that only repair may take.
-// Admission leaves three times as much over the whole network.
+// Admission leaves more than that over the whole network.
 const repairSpacePart = 20
 
 // The reasons to refuse.
