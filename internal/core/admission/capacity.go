@@ -46,7 +46,7 @@ func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) C
 		}
 	}
 	byVolunteer := map[string]int64{}
-	hour := leanestHour(believed(sizes), aways)
+	hour := leanestHour(sizes, aways)
 	for i, size := range sizes {
 		if !aways[i].Has(hour) {
 			byVolunteer[volunteers[i]] += size
@@ -55,12 +55,11 @@ func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) C
 	if len(byVolunteer) < copies {
 		return c
 	}
-	sizes = believed(slices.Sorted(maps.Values(byVolunteer)))
-	space := fit(sizes, copies)
+	sizes = slices.Sorted(maps.Values(byVolunteer))
+	c.Limit = percent(fit(sizes, copies), 85)
 	if len(sizes) > copies { // what is promised must still fit when the largest volunteer has gone
-		space = min(space, fit(sizes[:len(sizes)-1], copies))
+		c.Limit = min(c.Limit, percent(fit(sizes[:len(sizes)-1], copies), 90))
 	}
-	c.Limit = fillable(space, len(sizes))
 	return c
 }
 
