@@ -46,7 +46,7 @@ func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) C
 		}
 	}
 	byVolunteer := map[string]int64{}
-	hour := leanestHour(sizes, aways)
+	hour := leanestHour(believed(sizes), aways)
 	for i, size := range sizes {
 		if !aways[i].Has(hour) {
 			byVolunteer[volunteers[i]] += size
@@ -55,11 +55,12 @@ func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) C
 	if len(byVolunteer) < copies {
 		return c
 	}
-	sizes = slices.Sorted(maps.Values(byVolunteer))
-	c.Limit = percent(fit(sizes, copies), 85)
+	sizes = believed(slices.Sorted(maps.Values(byVolunteer)))
+	space := fit(sizes, copies)
 	if len(sizes) > copies { // what is promised must still fit when the largest volunteer has gone
-		c.Limit = min(c.Limit, percent(fit(sizes[:len(sizes)-1], copies), 90))
+		space = min(space, fit(sizes[:len(sizes)-1], copies))
 	}
+	c.Limit = fillable(space, len(sizes))
 	return c
 }
 

@@ -135,6 +135,6 @@ func (c *Churn) Life() time.Duration {
 }
 
 // Heed has offers decided for relays that stay as long as life says; see [Churn.Life].
-func (g *Gate) Heed(life func() time.Duration) {}
+func (g *Gate) Heed(life func() time.Duration) { g.life = life }
 
 func meanLife() time.Duration { return placement.MeanLife }

@@ -39,7 +39,6 @@ type Gate struct {
 	life     func() time.Duration
 	measured *roster.Roster
 	limits   map[shape]int64 // on that roster
-	used     int64
 	quick    int64           // its [quickSpace]
 }
 
@@ -93,7 +92,7 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 			"send less at a time, or try again when more relays have joined")
 	}
 	ahead, held := g.head(own.stand(o, need, now), limit, now)
-	switch room := max(0, limit-max(g.Stored(), g.used)); {
+	switch room := max(0, limit-g.taken(own, limit)); {
 	case need > room:
 		return fault.Later.Errorf("the network is full: the package needs %s on relays and there is room for %s; %d earlier offers wait",
 			size(need), size(room), ahead)
@@ -102,7 +101,7 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 			size(room), size(own.live.stored+need))
 	case need+held > room:
 		return fault.Later.Errorf("the network is full: its room for %s is held for an earlier offer; %d earlier offers wait", size(room), ahead)
-	case false:
+	case g.crowds(own, need+held, limit):
 		return fault.Later.Errorf("the network is busy: its room is on slower relays, which other uploads keep busy; %d earlier offers wait", ahead)
 	}
 	g.Enter(o, now)
@@ -136,10 +135,6 @@ const mostShapes = 64
 func (g *Gate) limitFor(o Offer, r *roster.Roster) int64 {
 	if g.measured != r || len(g.limits) >= mostShapes {
 		g.measured, g.limits, g.quick = r, map[shape]int64{}, quickSpace(r)
-		g.used = 0
-		for _, relay := range r.Relays() {
-			g.used += placement.Usable(&relay) - placement.Room(&relay)
-		}
 	}
 	s := shape{o.Copies, 1 << bits.Len64(uint64(o.Geometry.LotBytes(0)-1)), g.life()}
 	if _, known := g.limits[s]; !known {
@@ -152,7 +147,7 @@ func (g *Gate) limitFor(o Offer, r *roster.Roster) int64 {
 // more. With several deliveries, that is also all it would have beyond an even share.
 func toLeave(own *account, need, limit int64, senders int) int64 {
 	all := own.live.stored + need
-	leave := int64(0)
+	leave := min(all, limit/leftPart)
 	if own.live.deliveries > 0 {
 		leave = max(leave, all-limit/int64(senders))
 	}
@@ -192,7 +187,7 @@ func (g *Gate) Finish(o Offer, r *roster.Roster, now time.Time) error {
 	}
 	g.reckon(now)
 	e := g.offers[o.ID]
-	if e.stage == promised || e.stage == uploading {
+	if e.stage == promised || e.stage == uploading && e.account.uploads.good() {
 		return nil
 	}
 	g.move(o, finished, now)

@@ -24,7 +24,7 @@ func (d *job) offer() admission.Offer {
 }
 
 func (w *world) admits(d *job) bool {
-	if w.behind {
+	if w.behind && w.gate.Brake(d.offer(), w.roster) != nil {
 		return false
 	}
 	return w.gate.Decide(d.offer(), w.roster, w.clock()) == nil
@@ -76,16 +76,7 @@ func (w *world) weigh() {
 			}
 		}
 	}
-	var lots, short, endangered int
-	for _, d := range w.jobs {
-		lots += d.g.Lots()
-		for _, s := range d.stripes {
-			for _, l := range s.lots {
-				short, endangered = short+one(s.kept && int(l.live) < d.copies()), endangered+one(s.kept && l.live <= 1)
-			}
-		}
-	}
-	if w.behind = short > max(100, lots*15/100) || endangered > max(100, lots*2/100); w.behind {
+	if w.behind = 2*len(behind) > len(keeping); w.behind {
 		w.report.Braked += max(w.Tick, weighEvery.Truncate(w.Tick))
 	}
 }

@@ -103,7 +103,7 @@ func (w *world) step() error {
 	w.senders = slices.DeleteFunc(slices.Clone(w.jobs), func(d *job) bool { return d.held && d.user >= 0 })
 	w.besiege()
 	inParallel(w.jobs, (*job).decide)
-	if false {
+	if w.every(trimEvery) {
 		w.trim()
 	}
 	w.certify()
