@@ -133,7 +133,7 @@ As they stood at commit 324d351. The manual has the outline, and the code has th
 |---|---|---|
 | Record | It is read from a quorum in the call that finds the delivery, which also brings the lot roots and the first holders. The roster comes beside it. Pieces are asked for on the first node's answer, but the destination waits for the quorum; if that says otherwise, the receive starts again. A delivery that is still uploading is waited for. | nothing |
 | Listing | Its pieces are fetched, checked and validated. `baton show` stops here, and collects nothing. A receive of the whole package asks for its first thirty-second beside the listing: at least 2 MiB, and at most 32. | the listing, in the home |
-| Destination | Names, space and conflicts are checked before any more is asked for or anything is signed: see files. | a hidden temporary folder |
+| Destination | Names, space and conflicts are checked before any more is asked for or anything is signed. | a hidden temporary folder |
 | Key | `collected` goes on record, and the package key is checked against its commitment. Ciphertext flows meanwhile. `status` now shows `receiving`. | the same |
 | Contents | Each piece is checked against its lot's root, decrypted and written in place. Progress is signed in the background: each twentieth or 4 MiB, whichever is more, and a long step again, which holds off an expiry. | partial data and its ledger |
 | Commit | What is left is synced, and the package gets its final name. | the package, which a rerun checks |

@@ -177,7 +177,7 @@ further behind, or that saw changes which a crash lost, gets the whole view. Fol
 follower merges only the relays that changed, unless a node's view was replaced, or became or ceased
 to be fresh or settled.
 
-- A network holds at most 65,536 relays. Bookkeeping has the figures for thousands.
+- A network holds at most 65,536 relays. [Bookkeeping](bookkeeping.md) has the figures for thousands.
 - A record node needs an open file for each relay, and 1,280 for itself. At its limit it closes the
   longest idle connection. The last quarter of that limit is kept for addresses, or IPv6 /64 networks,
   that have at most 64 connections. A larger user's new connection then replaces its own longest idle one, or is refused.

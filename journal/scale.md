@@ -222,7 +222,7 @@ is always 20 s or more. With under 100 transfers, p99 is the worst. Simulated fi
 | Largest relay's memory | 119 MB | 213 MB | 233 MB |
 
 Keeper messages are announcements, lookups, probes, audits and orders. The work differs between the sizes,
-so the rows don't show growth with the number of relays alone; bookkeeping does.
+so the rows don't show growth with the number of relays alone; [bookkeeping](bookkeeping.md) does.
 
 ### Where the time goes
 
