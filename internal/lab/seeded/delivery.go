@@ -28,17 +28,17 @@ type Delivery struct {
 	// HandedOff says that a certificate is on record, and Released that relays may delete all.
 	HandedOff, Released bool
 
-	net         *Network
-	cancelled   bool
-	confirmed   bool
-	signedRoots []signed.Message
-	rollCall    []claim
-	copies      [][]uint8           // how many relays have written each piece, by lot and row
-	put         map[frame.Piece]int // the bytes that the sender has put of each
-	built       int64               // the bytes of those that relays have written, and it has not
-	suspects    []*Relay            // that the sender has taken to withhold rows, once for each time
-	rankedOn    *roster.Roster
-	ranked      []roster.Relay
+	net       *Network
+	cancelled bool
+	confirmed bool
+	roots     []signed.Message // by stripe
+	rollCall  []claim
+	copies    [][]uint8           // how many relays have written each piece, by lot and row
+	put       map[frame.Piece]int // the bytes that the sender has put of each
+	built     int64               // the bytes of those that relays have written, and it has not
+	suspects  []*Relay            // that the sender has taken to withhold rows, once for each time
+	rankedOn  *roster.Roster
+	ranked    []roster.Relay
 }
 
 func (net *Network) addDelivery(plan workload.Delivery) error {
@@ -59,7 +59,10 @@ func (net *Network) addDelivery(plan workload.Delivery) error {
 	}
 	d := &Delivery{
 		Admitted: grant.Trust(net.Config, offer), Number: len(net.Deliveries), net: net,
-		signedRoots: make([]signed.Message, g.Stripes()), copies: make([][]uint8, g.Lots()), put: map[frame.Piece]int{},
+		copies: make([][]uint8, g.Lots()), put: map[frame.Piece]int{},
+	}
+	for stripe := range g.Stripes() {
+		d.roots = append(d.roots, d.signRoots(stripe))
 	}
 	for lot := range d.copies {
 		d.copies[lot] = make([]uint8, g.LotRows(lot))

@@ -15,15 +15,18 @@ type sum struct {
 	tainted bool
 }
 
+// sums has those of one node.
+type sums map[*rebuild.Recipe]*sum
+
 // fold is the end of a [rebuild.Fold]. The sums are sound only once each input has gone
 // in, sound and once. has says which pieces the node has with no buffer.
-func (net *Network) fold(n *world.Node, job rebuild.Fold, has func(frame.Piece) bool) rebuild.Folded {
+func (all sums) fold(n *world.Node, job rebuild.Fold, has func(frame.Piece) bool) rebuild.Folded {
 	recipe, folded := job.Recipe, rebuild.Folded{Row: job.Row}
 	bytes := recipe.Geometry.SealedBytes()
 	if job.First {
-		net.sums[recipe] = &sum{}
+		all[recipe] = &sum{}
 	}
-	s := net.sums[recipe]
+	s := all[recipe]
 	for _, part := range job.Parts {
 		piece := recipe.Piece(part.Column)
 		sound := part.Buffer == 0 && has(piece) || part.Buffer != 0 && n.Buffer(part.Buffer).Verify(piece, bytes)

@@ -19,12 +19,13 @@ func workloadScenarios() (scenarios []Scenario) {
 		s := Scenario{Name: name, About: "the workload of that name", goals: peakGoals, limit: 15 * time.Minute}
 		if strings.HasPrefix(name, "full") {
 			s.limit *= 2
+			s.prepare = func(net *Network) { net.Divide() }
 		}
 		switch {
 		case strings.HasSuffix(name, "-cut"):
 			s.goals = cutGoals
 		case strings.HasSuffix(name, "-homes"):
-			s.goals = homeGoals
+			s.goals, s.prepare = homeGoals, nil // a splice joins three nodes
 		case strings.HasSuffix(name, "-overload"):
 			s.goals, s.limit = overloadGoals, 5*s.limit
 		}

@@ -52,20 +52,17 @@ func (d *Delivery) areHashes(lot int, hashes []digest.Hash) bool {
 	return slices.Equal(hashes, d.hashes(lot))
 }
 
-// roots returns the sender's signed roots of a stripe.
-func (d *Delivery) roots(stripe int) signed.Message {
-	if d.signedRoots[stripe].Body == nil {
-		body := statement.StripeRoots{Delivery: d.ID, Stripe: stripe, Roots: make([]digest.Hash, d.Geometry.Width())}
-		for column := range body.Roots {
-			body.Roots[column] = hashOf(frame.Piece{Lot: d.lot(d.Geometry.Lot(stripe, column)), Row: -1})
-		}
-		d.signedRoots[stripe] = signed.Attach(d.Grant.Offer.Author, body, signatureOn(body.Roots[0]))
+// signRoots returns the sender's signed roots of a stripe.
+func (d *Delivery) signRoots(stripe int) signed.Message {
+	body := statement.StripeRoots{Delivery: d.ID, Stripe: stripe, Roots: make([]digest.Hash, d.Geometry.Width())}
+	for column := range body.Roots {
+		body.Roots[column] = hashOf(frame.Piece{Lot: d.lot(d.Geometry.Lot(stripe, column)), Row: -1})
 	}
-	return d.signedRoots[stripe]
+	return signed.Attach(d.Grant.Offer.Author, body, signatureOn(body.Roots[0]))
 }
 
 func (d *Delivery) areRoots(lot int, m signed.Message) bool {
-	return m.Signature == d.roots(d.Geometry.Stripe(lot)).Signature
+	return m.Signature == d.roots[d.Geometry.Stripe(lot)].Signature
 }
 
 func ticketOf(recipient identity.ID) identity.Signature { return signatureOn(digest.Hash(recipient)) }

@@ -18,7 +18,6 @@ import (
 	"baton/internal/core/repair"
 	"baton/internal/core/roster"
 	"baton/internal/engine/machine"
-	"baton/internal/engine/rebuild"
 	"baton/internal/lab/seeded/world"
 	"baton/internal/lab/workload"
 )
@@ -46,7 +45,6 @@ type Network struct {
 	unfinished int
 	stopped    func() error
 	meter      meter
-	sums       map[*rebuild.Recipe]*sum
 }
 
 // New returns the network of a workload, with its faults planned.
@@ -54,7 +52,7 @@ func New(work workload.Workload) (*Network, error) {
 	net := &Network{
 		World: world.New(work.Seed, workload.RoundTrips), Work: work,
 		Config: &network.Network{Faulty: network.DefaultFaulty(len(work.Records)), Private: true},
-		relays: map[identity.ID]*Relay{}, deliveries: map[delivery.ID]*Delivery{}, sums: map[*rebuild.Recipe]*sum{},
+		relays: map[identity.ID]*Relay{}, deliveries: map[delivery.ID]*Delivery{},
 	}
 	net.SetTimeScale(workload.TimeScale)
 	for i, link := range work.Records {

@@ -35,8 +35,9 @@ type recipient struct {
 	*Transfer
 	net       *Network
 	pieces    []pieceState // by index in the plain stream
-	confirmed bool         // by a quorum; the machine begins on the first answer
-	prepare   bool         // has been asked for
+	sums      sums
+	confirmed bool // by a quorum; the machine begins on the first answer
+	prepare   bool // has been asked for
 	listed    bool
 	collected bool
 	committed bool
@@ -44,7 +45,7 @@ type recipient struct {
 }
 
 func newRecipient(t *Transfer) *recipient {
-	return &recipient{Transfer: t, net: t.Of.net, pieces: make([]pieceState, t.Of.Geometry.Pieces())}
+	return &recipient{Transfer: t, net: t.Of.net, sums: sums{}, pieces: make([]pieceState, t.Of.Geometry.Pieces())}
 }
 
 // run reads the record, and then starts the machine.
@@ -107,7 +108,7 @@ func (r *recipient) do(job machine.Job) {
 			r.advanced()
 		}
 	case rebuild.Fold:
-		r.compute(len(j.Parts)*r.Of.Geometry.SealedBytes(), func() { r.Tell(r.net.fold(r.Node, j, r.readsBack)) })
+		r.compute(len(j.Parts)*r.Of.Geometry.SealedBytes(), func() { r.Tell(r.sums.fold(r.Node, j, r.readsBack)) })
 	case download.Search:
 		r.search(j.Reach)
 	case download.Prepare:
@@ -189,7 +190,8 @@ func (r *recipient) write(job download.Take, sound bool) {
 	r.checkNew(job.Index)
 	if r.pieces[job.Index] == absent {
 		bytes := int64(r.Of.Geometry.Span(job.Index).Length)
-		r.Kept, r.net.meter.useful = r.Kept+bytes, r.net.meter.useful+bytes
+		r.Kept += bytes
+		r.Jointly(func() { r.net.meter.useful += bytes })
 	}
 	switch {
 	case !sound:

@@ -41,6 +41,7 @@ type Relay struct {
 	heardAt  time.Duration
 	releases int // how many of the network's it has heard of
 	store    store
+	sums     sums
 
 	// These last for one run of its program.
 	boot    roster.Boot
@@ -55,7 +56,7 @@ func (net *Network) addRelay(plan workload.Relay) {
 	card, name := net.newCard(), fmt.Sprint("relay", len(net.Relays))
 	r := &Relay{
 		Node: net.AddAs(card.ID(), name, modelLink(plan.Link)), DiskRate: diskRate, Mends: map[hold.Outcome]int{},
-		net: net, card: card, roster: roster.New(nil), store: store{lots: map[frame.Lot]*lot{}, byID: map[delivery.ID]*holding{}},
+		net: net, sums: sums{}, card: card, roster: roster.New(nil), store: store{lots: map[frame.Lot]*lot{}, byID: map[delivery.ID]*holding{}},
 	}
 	r.HalfHidden = plan.HalfHidden
 	r.entry = roster.Relay{
@@ -127,7 +128,7 @@ func (r *Relay) do(job machine.Job) {
 			r.Tell(hold.Located{Peer: network.Peer{ID: j.Peer.ID, Addr: entry.Addr}, Found: found})
 		})
 	case rebuild.Fold:
-		r.onDisk(len(j.Parts)*j.Recipe.Geometry.SealedBytes()/4, func() { r.Tell(r.net.fold(r.Node, j, r.has)) })
+		r.onDisk(len(j.Parts)*j.Recipe.Geometry.SealedBytes()/4, func() { r.Tell(r.sums.fold(r.Node, j, r.has)) })
 	case build.Check:
 		r.onDisk(len(j.Pieces)*j.Delivery.Geometry.SealedBytes()/4, func() { r.Tell(r.checkBuilt(j)) })
 	case hold.Survey:

@@ -92,7 +92,7 @@ func (s *sender) do(job machine.Job) {
 		if s.encoded[j.Stripe].Len() < d.Geometry.RowsIn(j.Stripe) {
 			s.Breakf("signs the roots of stripe %d before all its rows are encoded", j.Stripe)
 		}
-		s.TellAfter(userSync, upload.Rooted{Stripe: j.Stripe, Signed: d.roots(j.Stripe)})
+		s.TellAfter(userSync, upload.Rooted{Stripe: j.Stripe, Signed: d.roots[j.Stripe]})
 	case upload.CheckSource:
 		s.TellAfter(time.Millisecond, upload.SourceChecked{})
 	case upload.Verify:

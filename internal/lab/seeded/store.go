@@ -96,7 +96,7 @@ func (r *Relay) setState(l *lot, state hold.State) {
 		h.lots = slices.DeleteFunc(h.lots, func(other *lot) bool { return other == l })
 		r.store.used -= h.of.Geometry.LotBytes(l.index)
 		for row := range l.rows.All() {
-			r.net.copied(h.of, l.index, row, -1)
+			r.Jointly(func() { r.net.copied(h.of, l.index, row, -1) })
 		}
 	}
 	if was == hold.Signed || state == hold.Signed {
@@ -146,7 +146,7 @@ func (r *Relay) Rot(d *Delivery, index, row int) {
 }
 
 func (r *Relay) onDisk(bytes int, done func()) {
-	r.After(r.store.disk.Book(r.World(), diskSeek+world.TimeFor(bytes, r.DiskRate)), done)
+	r.AfterAlone(r.store.disk.Book(r.Node, diskSeek+world.TimeFor(bytes, r.DiskRate)), done)
 }
 
 // doOnDisk does a job of the store, and reports whether it was one.
@@ -164,7 +164,7 @@ func (r *Relay) doOnDisk(job machine.Job) bool {
 		r.write(j)
 	case hold.Commit:
 		l := r.store.lots[j.Lot]
-		r.onDisk(0, func() { r.After(diskSync, func() { r.Tell(r.commit(j, l)) }) })
+		r.onDisk(0, func() { r.AfterAlone(diskSync, func() { r.Tell(r.commit(j, l)) }) })
 	case hold.Read:
 		r.onDisk(j.Range.Length, func() { r.Tell(hold.Loaded{Buffer: j.Buffer, Refusal: r.read(j)}) })
 	case hold.ReadHashes:
@@ -211,7 +211,7 @@ func (r *Relay) write(job hold.Write) {
 			written.Refusal = errDisk
 		default:
 			if !l.rows.Has(row) {
-				r.net.copied(d, l.index, row, 1)
+				r.Jointly(func() { r.net.copied(d, l.index, row, 1) })
 			}
 			l.rows.Add(row)
 			if l.wrong.Remove(row); !sound {
@@ -294,7 +294,7 @@ func (r *Relay) readHashes(want frame.WantHashes) frame.Hashes {
 		answer.Pieces[0][0]++
 	}
 	if want.Roots {
-		roots := d.roots(d.Geometry.Stripe(l.index))
+		roots := d.roots[d.Geometry.Stripe(l.index)]
 		answer.Roots = &roots
 	}
 	return answer

@@ -141,7 +141,7 @@ func (t *Transfer) end(err error) {
 
 // compute runs done when the user's cores have worked through some bytes.
 func (t *Transfer) compute(bytes int, done func()) {
-	t.After(t.cores.Book(t.World(), world.TimeFor(bytes, userRate)), done)
+	t.AfterAlone(t.cores.Book(t.Node, world.TimeFor(bytes, userRate)), done)
 }
 
 func (net *Network) newRand() *rand.Rand { return rand.New(rand.NewPCG(net.Rand.Uint64(), 0)) }

@@ -1,6 +1,9 @@
 package world
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 type happening interface{ happen() }
 
@@ -19,19 +22,22 @@ func (e entry) before(other entry) bool {
 }
 
 const (
-	slotShift = 19 // half a millisecond
-	slots     = 2048
+	slotShift = 22 // 4 ms
+	slots     = 256
 )
 
 // An agenda gives entries by time, and in the order of adding among equals. Nearly
 // all are due within a second, and wait unsorted in the slot of their time.
 type agenda struct {
-	added   uint64
-	slot    time.Duration // the number of the slot that is in current
-	current entryHeap
-	wheel   [slots][]entry
-	inWheel int
-	far     entryHeap
+	added    uint64
+	slot     time.Duration // the number of the slot that is in sorted and current
+	sorted   []entry       // those that were in it when its time came
+	given    int           // of those
+	foreseen int
+	current  entryHeap // those that were added since
+	wheel    [slots][]entry
+	inWheel  int
+	far      entryHeap
 }
 
 func (a *agenda) add(at time.Duration, what happening) {
@@ -50,28 +56,49 @@ func (a *agenda) add(at time.Duration, what happening) {
 
 // next removes the first entry, if it is due by end.
 func (a *agenda) next(end time.Duration) (entry, bool) {
-	for len(a.current) == 0 {
-		if a.slot > end>>slotShift || a.inWheel+len(a.far) == 0 {
+	for a.given == len(a.sorted) && len(a.current) == 0 {
+		if a.slot >= end>>slotShift || a.inWheel+len(a.far) == 0 {
 			return entry{}, false
 		}
-		a.slot++
-		if a.inWheel == 0 {
-			a.slot = min(a.far[0].at, end+1<<slotShift) >> slotShift
-		}
-		waiting := &a.wheel[a.slot%slots]
-		for _, e := range *waiting {
-			a.current.push(e)
-		}
-		a.inWheel -= len(*waiting)
-		*waiting = (*waiting)[:0]
-		for len(a.far) > 0 && a.far[0].at>>slotShift <= a.slot {
-			a.current.push(a.far.pop())
-		}
+		a.turn(end)
 	}
-	if a.current[0].at > end {
+	if len(a.current) > 0 && (a.given == len(a.sorted) || a.current[0].before(a.sorted[a.given])) {
+		if a.current[0].at > end {
+			return entry{}, false
+		}
+		return a.current.pop(), true
+	}
+	e := a.sorted[a.given]
+	if e.at > end {
 		return entry{}, false
 	}
-	return a.current.pop(), true
+	if a.given == a.foreseen {
+		a.foreseen = min(a.given+aheadEntries, len(a.sorted))
+		foresee(a.sorted[a.given:a.foreseen])
+	}
+	a.given++
+	return e, true
+}
+
+// turn goes on to the next slot that may have entries, but not beyond that of end.
+func (a *agenda) turn(end time.Duration) {
+	if a.slot++; a.inWheel == 0 {
+		a.slot = min(a.far[0].at, end) >> slotShift
+	}
+	waiting := &a.wheel[a.slot%slots]
+	a.inWheel -= len(*waiting)
+	clear(a.sorted)
+	a.sorted, *waiting = *waiting, a.sorted[:0]
+	for len(a.far) > 0 && a.far[0].at>>slotShift <= a.slot {
+		a.sorted = append(a.sorted, a.far.pop())
+	}
+	slices.SortFunc(a.sorted, func(e, other entry) int {
+		if e.before(other) {
+			return -1
+		}
+		return 1
+	})
+	a.given, a.foreseen = 0, 0
 }
 
 // An entryHeap does without container/heap, which would allocate for each entry.

@@ -160,7 +160,7 @@ func (b *bbr) advance(p *pipe, t *train, roundTrip time.Duration, lost int) {
 
 func (b *bbr) cruise(p *pipe, now time.Duration) {
 	b.phase, b.cycleAt = cruising, now
-	b.cycle = (2 + p.from.node.world.chance.IntN(len(cruiseGains)-1)) % len(cruiseGains)
+	b.cycle = (2 + p.lane.chance.IntN(len(cruiseGains)-1)) % len(cruiseGains)
 }
 
 func (b *bbr) setWindow(p *pipe, acked, lost int) {

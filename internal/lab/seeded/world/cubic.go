@@ -24,7 +24,7 @@ func (*cubic) pace() float64 { return 0 }
 
 func (c *cubic) resume(p *pipe, idle time.Duration) {
 	if c.since > 0 {
-		c.since = min(c.since+idle, p.from.node.world.now)
+		c.since = min(c.since+idle, p.lane.now)
 	}
 	if timeout := p.retransmitAfter(); idle > timeout && p.window > 10 {
 		c.threshold = max(c.threshold, p.window*3/4)

@@ -56,9 +56,9 @@ func (l *line) carry(since, now time.Duration, packets, eachBytes int) int {
 type Worker struct{ freeAt time.Duration }
 
 // Book adds work, and returns how long it is from now until that is done.
-func (k *Worker) Book(w *World, work time.Duration) time.Duration {
-	k.freeAt = max(k.freeAt, w.now) + work
-	return k.freeAt - w.now
+func (k *Worker) Book(n *Node, work time.Duration) time.Duration {
+	k.freeAt = max(k.freeAt, n.lane.now) + work
+	return k.freeAt - n.lane.now
 }
 
 // A limiter is one direction of a program's limit.
@@ -67,7 +67,7 @@ type limiter struct{ Worker }
 // turn returns how long some bytes wait. A socket with little to move goes ahead, as in package transport.
 func (l *limiter) turn(n *Node, bytes, pending int64) time.Duration {
 	const expressBytes = 2048
-	if wait := l.Book(n.world, TimeFor(bytes, n.link.Limit)); pending > expressBytes {
+	if wait := l.Book(n, TimeFor(bytes, n.link.Limit)); pending > expressBytes {
 		return wait
 	}
 	return 0

@@ -33,6 +33,7 @@ type Node struct {
 	Way
 
 	world            *World
+	lane             *lane
 	number           uint64
 	link             Link
 	up, down         line
@@ -57,7 +58,7 @@ func (w *World) Add(name string, link Link) *Node {
 
 // AddAs is [World.Add] for a node that has an id.
 func (w *World) AddAs(id identity.ID, name string, link Link) *Node {
-	n := &Node{Name: name, ID: id, world: w, number: uint64(len(w.nodes))}
+	n := &Node{Name: name, ID: id, world: w, lane: &w.lane, number: uint64(len(w.nodes))}
 	n.SetLink(link)
 	w.nodes, w.byID[id] = append(w.nodes, n), n
 	return n
@@ -132,17 +133,30 @@ func (n *Node) Tell(event machine.Event) { n.TellAfter(0, event) }
 
 // TellAfter gives the machine an event once some time has passed.
 func (n *Node) TellAfter(wait time.Duration, event machine.Event) {
-	p := n.process
-	n.After(wait, func() { p.step(event) })
+	n.await(n.lane, wait, &task{process: n.process, event: event})
 }
 
 // After calls do once some time has passed. It waits while the process is frozen,
 // and is forgotten if the process ends.
 func (n *Node) After(wait time.Duration, do func()) {
-	if p := n.process; p != nil {
-		n.world.After(wait, func() { p.run(do) })
+	n.await(&n.world.lane, wait, &task{process: n.process, do: do})
+}
+
+// AfterAlone is [Node.After] for work that changes nothing but the node's own.
+func (n *Node) AfterAlone(wait time.Duration, do func()) {
+	n.await(n.lane, wait, &task{process: n.process, do: do})
+}
+
+func (n *Node) await(in *lane, wait time.Duration, t *task) {
+	if t.process != nil {
+		n.lane.post(in, n.lane.now+max(wait, 0), t)
 	}
 }
+
+// Jointly calls do at once, or in a divided world as soon as no node runs. A machine's step,
+// the start of its job and the work of [Node.AfterAlone] need it to change what is not the node's
+// own, to read what other nodes change, or to call the world's methods that change it.
+func (n *Node) Jointly(do func()) { n.lane.pass(&n.world.lane, call(do)) }
 
 // Kill ends the process. Its computer resets its connections and refuses new ones.
 func (n *Node) Kill() { n.end((*socket).abort) }

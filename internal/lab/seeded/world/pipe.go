@@ -1,6 +1,9 @@
 package world
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 const (
 	// A train is kept short beside the links' queues.
@@ -17,12 +20,18 @@ const (
 
 // A pipe is one direction of a TCP connection. It counts its stream in bytes and
 // its window in packets, as Linux does.
+//
+// It is the sender's, but for arrived and read. The receiver takes items and spans off their
+// queues, and only those that were added before their packets left.
 type pipe struct {
-	from   *socket
-	path   time.Duration // one way
-	middle *Node         // through which it is spliced, or nil
-	loss   float64
-	dead   bool
+	from     *socket
+	node, to *Node
+	lane     *lane
+	shared   sync.Mutex    // for items and spans
+	path     time.Duration // one way
+	middle   *Node         // through which it is spliced, or nil
+	loss     float64
+	dead     bool
 
 	items  fifo[item]
 	taken  int // the first item that the socket has not taken
@@ -30,6 +39,9 @@ type pipe struct {
 	// Places in the stream, in falling order.
 	end, gate, next, arrived, read int64
 	written                        bool
+	// stalled says that the receiver has bytes which it has not read, from stalledAt on.
+	stalled   bool
+	stalledAt int64
 
 	spans    fifo[span]   // sent, and not yet arrived in order
 	holes    []hole       // lost, which the sender does not yet know
@@ -78,7 +90,7 @@ type congestion interface {
 
 func (p *pipe) begin(from *socket, handshake ...itemKind) {
 	a, b := from.node, from.peer.node
-	*p = pipe{from: from, path: a.world.RoundTrip(a, b) / 2, wakeAt: never, window: 10, taken: len(handshake)}
+	*p = pipe{from: from, node: a, to: b, lane: a.lane, path: a.world.RoundTrip(a, b) / 2, wakeAt: never, window: 10, taken: len(handshake)}
 	if p.control = new(bbr); a.link.Cubic {
 		p.control = &cubic{threshold: mostWindow}
 	}
@@ -97,7 +109,9 @@ func (p *pipe) release(kind itemKind) {
 func (p *pipe) write(it item, bytes int) {
 	p.end += int64(bytes + (bytes+recordBytes-1)/recordBytes*recordExtra)
 	it.end, it.bytes = p.end, bytes
+	p.shared.Lock()
 	p.items.push(it)
+	p.shared.Unlock()
 }
 
 // finish drops what the socket has not taken, and ends the stream.
@@ -117,21 +131,23 @@ func (p *pipe) take() {
 	if s.node.link.Limit > 0 {
 		room = 0
 	}
+	p.shared.Lock()
 	for ; s.open && p.taken < p.items.tail && p.items.at(p.taken).end <= p.next+room; p.taken++ {
 		if it := p.items.at(p.taken); it.kind == dataFrame {
-			s.node.DataOut += int64(it.data.Length)
+			s.node.DataOut += int64(it.length)
 			p.untold++
 		}
 	}
+	p.shared.Unlock()
 	if p.untold > 0 && !s.telling && !s.closed {
 		s.telling = true
-		s.node.world.agenda.add(s.node.world.now, s)
+		p.lane.agenda.add(p.lane.now, s)
 	}
 }
 
 // happen is the pipe's one timer.
 func (p *pipe) happen() {
-	if p.wakeAt == p.from.node.world.now {
+	if p.wakeAt == p.lane.now {
 		p.wakeAt = never
 		p.pump()
 	}
@@ -139,7 +155,7 @@ func (p *pipe) happen() {
 
 // pump takes the acks that are back, and sends what may be sent.
 func (p *pipe) pump() {
-	now := p.from.node.world.now
+	now := p.lane.now
 	for !p.acks.empty() && (*p.acks.first()).ackAt <= now {
 		p.acked(p.acks.pop())
 	}
@@ -158,17 +174,17 @@ func (p *pipe) pump() {
 // sendable returns the new bytes that the handshake and the receiver allow.
 func (p *pipe) sendable() int64 {
 	upTo := min(p.end, p.gate)
-	if p.read < p.arrived {
-		upTo = min(upTo, p.read+receiveBytes+int64(p.window)*payloadBytes)
+	if p.stalled {
+		upTo = min(upTo, p.stalledAt+receiveBytes+int64(p.window)*payloadBytes)
 	}
 	return upTo - p.next
 }
 
 // arm sets the timer. Acks wake only a pipe that waits for them.
 func (p *pipe) arm() {
-	w, at := p.from.node.world, never
+	l, at := p.lane, never
 	waiting := p.sendable() > 0 || !p.resend.empty()
-	if waiting && p.paceAt > w.now {
+	if waiting && p.paceAt > l.now {
 		at = p.paceAt
 	} else if (waiting || len(p.holes) > 0) && !p.acks.empty() {
 		at = (*p.acks.first()).ackAt
@@ -176,14 +192,14 @@ func (p *pipe) arm() {
 	if len(p.holes) > 0 {
 		at = min(at, p.timeoutAt())
 	}
-	if at = max(at, w.now); at < p.wakeAt {
+	if at = max(at, l.now); at < p.wakeAt {
 		p.wakeAt = at
-		w.agenda.add(at, p)
+		l.agenda.add(at, p)
 	}
 }
 
 func (p *pipe) trainPackets() int {
-	a, b := p.from.node, p.from.peer.node
+	a, b := p.node, p.to
 	most := float64(mostTrainTime) / packetBytes / max(a.up.perByte, b.down.perByte)
 	if pace := p.control.pace(); pace > 0 {
 		most = min(most, pace*max(p.path/4, mostTrainTime).Seconds())
@@ -195,7 +211,7 @@ func (p *pipe) trainPackets() int {
 }
 
 func (p *pipe) sendTrain() bool {
-	n := p.from.node
+	n := p.node
 	bytes := p.sendable()
 	wanted := int(min((bytes+payloadBytes-1)/payloadBytes, mostTrainPackets))
 	if !p.resend.empty() {
@@ -209,8 +225,8 @@ func (p *pipe) sendTrain() bool {
 		return false
 	}
 	if p.inFlight == 0 {
-		p.control.resume(p, n.world.now-p.lastSent)
-		p.firstSentAt, p.deliveredAt = n.world.now, n.world.now
+		p.control.resume(p, p.lane.now-p.lastSent)
+		p.firstSentAt, p.deliveredAt = p.lane.now, p.lane.now
 	}
 	wanted = min(wanted, p.trainPackets())
 	packets := min(wanted, int(p.window)-p.inFlight)
@@ -234,12 +250,14 @@ func (p *pipe) sendTrain() bool {
 		wait := n.limitUp.turn(n, p.next+bytes-max(p.permitted, p.next), p.end-p.next)
 		p.permitted = p.next + bytes
 		if p.starve(); wait > 0 {
-			p.paceAt = n.world.now + wait
+			p.paceAt = p.lane.now + wait
 			return false
 		}
 	}
 	n.StreamOut += bytes
+	p.shared.Lock()
 	p.spans.push(span{sound: p.next, end: p.next + bytes, missing: packets})
+	p.shared.Unlock()
 	p.launch(hole{span: p.spans.tail - 1, packets: packets, eachBytes: int(bytes)/packets + headerBytes}, p.next)
 	p.next += bytes
 	p.paused = p.sendable() <= 0

@@ -28,6 +28,7 @@ type process struct {
 	postponed []func()
 
 	conns    map[machine.Conn]*socket // those that the machine may use
+	reading  *socket                  // the last of those that had news, on which it is likely to write
 	accepted machine.Conn
 	sockets  map[int]*socket // all that are open, by number
 	numbered int
@@ -55,10 +56,35 @@ func (p *process) run(do func()) {
 	}
 }
 
+// jointly is [Node.Jointly] for what the process does.
+func (p *process) jointly(do func()) { p.node.Jointly(func() { p.run(do) }) }
+
+// A task is an event for a process's machine, or something else for it to do.
+type task struct {
+	process *process
+	event   machine.Event
+	do      func()
+}
+
+func (t *task) happen() {
+	switch p := t.process; {
+	case t.do != nil:
+		p.run(t.do)
+	case p.frozen:
+		p.run(func() { p.step(t.event) })
+	case p.alive():
+		p.step(t.event)
+	}
+}
+
 // happen is the process's timer.
 func (p *process) happen() {
-	if p.wakeAt == p.node.world.now {
+	switch {
+	case p.wakeAt != p.node.lane.now:
+	case p.frozen:
 		p.run(p.tick)
+	case p.alive():
+		p.tick()
 	}
 }
 
@@ -68,12 +94,12 @@ func (p *process) tick() {
 }
 
 func (p *process) step(event machine.Event) {
-	n, w := p.node, p.node.world
-	w.Steps++
-	now := w.Now()
+	n, l := p.node, p.node.lane
+	l.Steps++
+	now := Epoch.Add(l.now)
 	p.machine.Step(now, event, &p.out)
-	w.mix(uint64(w.now) ^ n.number<<48 ^ uint64(len(p.out.List))<<40)
-	if n.Traced && w.Trace != nil {
+	l.mix(uint64(l.now) ^ n.number<<48 ^ uint64(len(p.out.List))<<40)
+	if n.Traced && n.world.Trace != nil {
 		p.trace(event)
 	}
 	for _, effect := range p.out.List {
@@ -94,7 +120,7 @@ func (p *process) step(event machine.Event) {
 }
 
 func (p *process) wake(wait time.Duration, after machine.Event) {
-	w := p.node.world
+	l := p.node.lane
 	if wait > 0 {
 		p.spins = 0
 	} else if _, tick := after.(machine.Tick); tick {
@@ -102,9 +128,9 @@ func (p *process) wake(wait time.Duration, after machine.Event) {
 			p.node.Breakf("keeps asking for a Tick that is already due")
 		}
 	}
-	if at := w.now + min(max(wait, 0), never/2) + timerLag; at < p.wakeAt {
+	if at := l.now + min(max(wait, 0), never/2) + timerLag; at < p.wakeAt {
 		p.wakeAt = at
-		w.agenda.add(at, p)
+		l.agenda.add(at, p)
 	}
 }
 
@@ -140,10 +166,10 @@ func (p *process) carryOut(effect machine.Effect) {
 			s.close()
 		}
 	case machine.Finish:
-		n.Finished, n.Err, n.FinishedAt = true, e.Err, n.world.now
+		n.Finished, n.Err, n.FinishedAt = true, e.Err, n.lane.now
 		n.end((*socket).close)
 		if n.OnFinish != nil {
-			n.OnFinish(e.Err)
+			n.Jointly(func() { n.OnFinish(e.Err) })
 		}
 	case machine.Job:
 		p.do(e)
@@ -151,11 +177,13 @@ func (p *process) carryOut(effect machine.Effect) {
 }
 
 func (p *process) write(conn machine.Conn, it item, bytes int) {
-	s := p.conns[conn]
-	if s == nil {
-		return
+	s := p.reading
+	if s == nil || s.conn != conn || conn == 0 || s.closed {
+		if s = p.conns[conn]; s == nil {
+			return
+		}
 	}
-	p.node.world.mix(uint64(conn)<<32 ^ uint64(bytes))
+	p.node.lane.mix(uint64(conn)<<32 ^ uint64(bytes))
 	s.out.write(it, bytes)
 	if !s.out.written {
 		s.out.written, p.written = true, append(p.written, &s.out)
@@ -169,7 +197,7 @@ func (p *process) sendData(e machine.SendData) {
 		return
 	}
 	data := frame.Data{Range: e.Range}
-	p.write(e.Conn, item{kind: dataFrame, data: arrival{e.Range, state == Sound}}, frame.Size(data)+e.Range.Length)
+	p.write(e.Conn, item{kind: dataFrame, data: arrival{e.Range, state == Sound}, length: e.Range.Length}, frame.Size(data)+e.Range.Length)
 }
 
 func (p *process) keep(e machine.Keep) {

@@ -7,8 +7,8 @@ import (
 
 // acked takes the ack of a train.
 func (p *pipe) acked(t *train) {
-	w := p.from.node.world
-	roundTrip := max(t.ackAt-t.sentAt, 2*p.path) + time.Duration(w.chance.Uint32()>>15) // real ones differ a little
+	l := p.lane
+	roundTrip := max(t.ackAt-t.sentAt, 2*p.path) + time.Duration(l.chance.Uint32()>>15) // real ones differ a little
 	if p.smoothed == 0 {
 		p.smoothed, p.spread = roundTrip, roundTrip/2
 	}
@@ -29,7 +29,7 @@ func (p *pipe) acked(t *train) {
 		p.control.lost(p, t.packets, false)
 	}
 	p.window = min(p.window, mostWindow)
-	w.spare = append(w.spare, t)
+	l.spare = append(l.spare, t)
 }
 
 // markLost queues the holes that an ack of a train shows, and counts their packets.
@@ -83,7 +83,7 @@ func (p *pipe) timedOut() {
 	}
 	if p.timeouts = max(p.timeouts, 1) + 1; p.timeouts > mostTimeouts {
 		p.dead = true
-		p.from.node.world.After(0, func() { p.from.broke(ErrTimeout) })
+		p.lane.post(&p.node.world.lane, p.lane.now, call(func() { p.from.broke(ErrTimeout) }))
 		return
 	}
 	p.markLost(math.MaxInt64)

@@ -43,17 +43,19 @@ const (
 var handshakeBytes = [...]int64{syn: 8, synAck: 8, clientHello: 290, serverHello: 800, clientFinished: 560}
 
 type item struct {
-	kind  itemKind
-	end   int64 // in the stream
-	frame frame.Frame
-	bytes int     // of that
-	data  arrival // what the reader has not yet got
-	read  func(*socket)
+	kind   itemKind
+	end    int64 // in the stream
+	frame  frame.Frame
+	bytes  int     // of that
+	data   arrival // what the reader has not yet got
+	length int     // of all its data
+	read   func(*socket)
 }
 
 // A socket is one end of a connection.
 type socket struct {
 	node    *Node
+	lane    *lane
 	process *process // nil until a SYN finds one
 	number  int
 	conn    machine.Conn // zero on a connection for calls
@@ -72,9 +74,12 @@ func (p *process) dial(to *Node) *socket {
 	n := p.node
 	n.Dials++
 	if to == nil {
-		to = &Node{world: n.world, dark: true, link: n.link, up: n.up, down: n.down}
+		to = &Node{world: n.world, lane: n.lane, dark: true, link: n.link, up: n.up, down: n.down}
 	}
-	client, server := &socket{node: n, dialled: true, began: n.world.now}, &socket{node: to}
+	if n.world.lanes != nil && !n.world.divisible(n, to) {
+		n.Breakf("dials %s over a link that a divided world does not model", to.Name)
+	}
+	client, server := &socket{node: n, lane: n.lane, dialled: true, began: n.lane.now}, &socket{node: to, lane: to.lane}
 	client.peer, server.peer = server, client
 	p.own(client)
 	client.out.begin(client, syn, clientHello, clientFinished)
@@ -84,7 +89,7 @@ func (p *process) dial(to *Node) *socket {
 	} else {
 		client.out.release(syn)
 	}
-	n.After(dialTimeout, func() {
+	n.AfterAlone(dialTimeout, func() {
 		if !client.open {
 			client.fail(ErrTimeout)
 		}
@@ -116,7 +121,7 @@ func (s *socket) close() {
 	if !s.open {
 		s.abort()
 	} else if s.disown() {
-		s.out.finish()
+		s.node.Jointly(s.out.finish)
 	}
 }
 
@@ -129,10 +134,12 @@ func (s *socket) abort() {
 
 func (s *socket) reset(why error) {
 	n, peer := s.node, s.peer
-	if w := n.world; s.connects() && !peer.out.dead {
-		wait := n.up.backlog(w.now) + w.RoundTrip(n, peer.node)/2 + peer.node.down.backlog(w.now)
-		w.After(max(wait, s.out.lastArrival-w.now+1), func() { peer.broke(why) })
-	}
+	n.Jointly(func() {
+		if w := n.world; s.connects() && !peer.out.dead {
+			wait := n.up.backlog(w.now) + w.RoundTrip(n, peer.node)/2 + peer.node.down.backlog(w.now)
+			w.After(max(wait, s.out.lastArrival-w.now+1), func() { peer.broke(why) })
+		}
+	})
 }
 
 // broke is the kernel's news that the connection is gone.
@@ -149,8 +156,8 @@ func (s *socket) fail(why error) {
 		return
 	}
 	s.abort()
-	if s.failed != nil {
-		s.failed(why)
+	if failed := s.failed; failed != nil {
+		s.process.jointly(func() { failed(why) })
 	} else if s.conn != 0 {
 		s.process.step(machine.Closed{Conn: s.conn, Err: why})
 	}
@@ -166,7 +173,7 @@ func (s *socket) accepts() bool {
 		s.reset(ErrRefused)
 		return false
 	case s.process == nil:
-		s.calls, s.began = s.peer.calls, s.node.world.now
+		s.calls, s.began = s.peer.calls, s.lane.now
 		p.own(s)
 	}
 	return true
@@ -179,20 +186,35 @@ func (s *socket) readUpTo(upTo int64) {
 		return
 	}
 	s.node.StreamIn += upTo - in.read
-	in.read = upTo
-	for !in.items.empty() && !s.closed {
-		it := in.items.first()
-		if it.end > upTo {
-			if whole := (it.data.Length - int(it.end-upTo)) / recordBytes * recordBytes; it.kind == dataFrame && whole > 0 {
-				part := it.data
-				part.Length = whole
-				it.data.Offset, it.data.Length = part.End(), it.data.Length-whole
-				s.giveData(part)
-			}
+	in.read, s.process.reading = upTo, s
+	for !s.closed {
+		it, ok := in.nextRead()
+		if !ok {
 			return
 		}
-		s.give(in.items.pop())
+		s.give(it)
 	}
+}
+
+// nextRead takes the first item if it has been read, or else its whole records of data.
+func (p *pipe) nextRead() (item, bool) {
+	p.shared.Lock()
+	defer p.shared.Unlock()
+	if p.items.empty() {
+		return item{}, false
+	}
+	it := p.items.first()
+	if it.end <= p.read {
+		return p.items.pop(), true
+	}
+	whole := (it.data.Length - int(it.end-p.read)) / recordBytes * recordBytes
+	if it.kind != dataFrame || whole <= 0 {
+		return item{}, false
+	}
+	part := item{kind: dataFrame, data: it.data}
+	part.data.Length = whole
+	it.data.Offset, it.data.Length = part.data.End(), it.data.Length-whole
+	return part, true
 }
 
 func (s *socket) give(it item) {
@@ -217,7 +239,12 @@ func (s *socket) give(it item) {
 	case dataFrame:
 		s.giveData(it.data)
 	case message:
-		it.read(s)
+		read := it.read
+		s.process.jointly(func() {
+			if !s.closed {
+				read(s)
+			}
+		})
 	case fin:
 		s.fail(io.EOF)
 	}
@@ -232,7 +259,7 @@ func (s *socket) giveData(data arrival) {
 func (s *socket) opened() {
 	s.open, s.out.gate = true, 1<<62
 	if s.conn != 0 {
-		s.process.step(machine.Opened{Conn: s.conn, Peer: s.peer.node.ID, RoundTrip: (s.node.world.now - s.began) / 2})
+		s.process.step(machine.Opened{Conn: s.conn, Peer: s.peer.node.ID, RoundTrip: (s.lane.now - s.began) / 2})
 	}
 	s.out.pump()
 }
@@ -243,6 +270,7 @@ func (s *socket) happen() {
 		s.process.run(s.happen)
 		return
 	}
+	s.process.reading = s
 	for ; s.out.untold > 0 && !s.closed; s.out.untold-- {
 		s.process.step(machine.Sent{Conn: s.conn})
 	}

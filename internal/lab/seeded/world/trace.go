@@ -19,13 +19,17 @@ import (
 // Logf adds a line to the trace, if the node is traced.
 func (n *Node) Logf(format string, args ...any) {
 	if w := n.world; n.Traced && w.Trace != nil {
-		fmt.Fprintf(w.Trace, "%11.6f %s %s\n", w.now.Seconds(), n.Name, fmt.Sprintf(format, args...))
+		to := w.Trace
+		if w.apart {
+			to = &n.lane.trace
+		}
+		fmt.Fprintf(to, "%11.6f %s %s\n", n.lane.now.Seconds(), n.Name, fmt.Sprintf(format, args...))
 	}
 }
 
 // Breakf ends the run with an error of this node's.
 func (n *Node) Breakf(format string, args ...any) {
-	n.world.Breakf("%s %w", n.Name, fmt.Errorf(format, args...))
+	n.lane.breakf("%s %w", n.Name, fmt.Errorf(format, args...))
 }
 
 func (p *process) trace(event machine.Event) {

@@ -8,6 +8,8 @@ import (
 // A train is packets of one pipe that travel as one, and then their ack.
 type train struct {
 	pipe                     *pipe
+	from                     *lane
+	to                       *socket
 	number                   int64
 	span, packets, eachBytes int // packets counts those that are still under way
 	sound                    int64
@@ -20,23 +22,23 @@ type train struct {
 
 // launch sends some packets of a span. start is where they begin, on their first sending.
 func (p *pipe) launch(what hole, start int64) {
-	n, to, w := p.from.node, p.from.peer.node, p.from.node.world
+	n, to, l := p.node, p.to, p.lane
 	p.trains++
 	p.inFlight += what.packets
-	t := w.newTrain()
-	*t = train{pipe: p, number: p.trains, span: what.span, packets: what.packets, eachBytes: what.eachBytes, mark: p.sampler}
+	t := l.newTrain()
+	*t = train{pipe: p, from: l, to: p.from.peer, number: p.trains, span: what.span, packets: what.packets, eachBytes: what.eachBytes, mark: p.sampler}
 	if start > 0 {
 		t.sound = start + int64(what.packets*(what.eachBytes-headerBytes))
 	}
 	if pace := p.control.pace(); pace > 0 {
 		each := float64(what.eachBytes) / packetBytes / pace * 1e9
-		p.paceAt = w.now + time.Duration(each*float64(what.packets))
+		p.paceAt = l.now + time.Duration(each*float64(what.packets))
 		t.spread = time.Duration(each * float64(max(what.packets-2, 0)))
 	}
-	t.sentAt, p.lastSent = w.now+t.spread/2, w.now
+	t.sentAt, p.lastSent = l.now+t.spread/2, l.now
 
-	first := max(n.up.freeAt, w.now)
-	t.lose(n.up.carry(w.now, w.now, t.packets, t.eachBytes), true)
+	first := max(n.up.freeAt, l.now)
+	t.lose(n.up.carry(l.now, l.now, t.packets, t.eachBytes), true)
 	last := max(n.up.freeAt, first+t.spread)
 	t.spread = last - first
 	if p.middle != nil {
@@ -46,20 +48,20 @@ func (p *pipe) launch(what hole, start int64) {
 	}
 	p.loseAtRandom(t, n.link.Loss+to.link.Loss)
 	if t.packets == 0 {
-		w.spare = append(w.spare, t)
+		l.spare = append(l.spare, t)
 		return
 	}
 	p.lastArrival = max(p.lastArrival, last+p.path)
-	w.agenda.add(p.lastArrival, t)
+	l.post(to.lane, p.lastArrival, t)
 }
 
-func (w *World) newTrain() *train {
-	last := len(w.spare) - 1
+func (l *lane) newTrain() *train {
+	last := len(l.spare) - 1
 	if last < 0 {
 		return new(train)
 	}
-	t := w.spare[last]
-	w.spare = w.spare[:last]
+	t := l.spare[last]
+	l.spare = l.spare[:last]
 	return t
 }
 
@@ -67,7 +69,7 @@ func (p *pipe) loseAtRandom(t *train, loss float64) {
 	if loss == 0 {
 		return
 	}
-	gap := func() int { return int(p.from.node.world.chance.ExpFloat64() / -math.Log1p(-min(loss, 0.999999))) }
+	gap := func() int { return int(p.lane.chance.ExpFloat64() / -math.Log1p(-min(loss, 0.999999))) }
 	if loss != p.loss {
 		p.loss, p.toLoss = loss, gap()
 	}
@@ -84,63 +86,89 @@ func (p *pipe) loseAtRandom(t *train, loss float64) {
 
 // lose drops all but some packets. Only a later train can show that the tail is lost.
 func (t *train) lose(kept int, tail bool) {
-	if kept == t.packets {
-		return
+	if kept < t.packets {
+		t.pipe.holes = append(t.pipe.holes, t.cut(kept, tail))
 	}
+}
+
+func (t *train) cut(kept int, tail bool) hole {
 	lost := hole{span: t.span, packets: t.packets - kept, eachBytes: t.eachBytes, train: t.number}
 	if tail {
 		lost.train++
 	}
-	t.pipe.holes = append(t.pipe.holes, lost)
 	t.packets, t.sound = kept, t.sound-int64(lost.packets*(t.eachBytes-headerBytes))
+	return lost
 }
 
 // happen is the train's arrival at the receiver's link, and then at the receiver.
 func (t *train) happen() {
-	p, to := t.pipe, t.pipe.from.peer
-	n, w := to.node, to.node.world
+	p, to := t.pipe, t.to
+	n, l := to.node, to.lane
 	if !t.queued {
 		t.queued = true
-		t.lose(n.down.carry(w.now-t.spread, w.now, t.packets, t.eachBytes), true)
-		if t.packets > 0 && n.down.freeAt > w.now {
-			w.agenda.add(n.down.freeAt, t)
-			p.arm()
+		t.loseThere(n.down.carry(l.now-t.spread, l.now, t.packets, t.eachBytes))
+		if t.packets > 0 && n.down.freeAt > l.now {
+			l.agenda.add(n.down.freeAt, t)
 			return
 		}
 	}
 	if t.packets == 0 || n.dark || !to.accepts() {
-		t.lose(0, true)
-		w.spare = append(w.spare, t)
-		p.arm()
+		t.loseThere(0)
+		l.spare = append(l.spare, t)
 		return
 	}
-	back := n.up.backlog(w.now) + p.path + p.from.node.down.backlog(w.now)
-	n.up.carry(w.now, w.now, (t.packets+1)/2, headerBytes)
 	// One ack stands for those of all the packets, so it comes when the middle one would.
-	p.lastAckDue = max(p.lastAckDue, w.now+back-min(t.spread/2, p.path))
-	t.ackAt = p.lastAckDue
-	p.acks.push(t)
-	p.arm()
+	t.ackAt = l.now + n.up.backlog(l.now) + p.path - min(t.spread/2, p.path)
+	n.up.carry(l.now, l.now, (t.packets+1)/2, headerBytes)
+	l.pass(t.from, (*ack)(t))
 
+	before := p.arrived
+	p.arrive(t)
+	if t.ackUpTo = p.arrived; p.arrived > before {
+		p.deliver(to, before)
+	}
+}
+
+// loseThere is [train.lose] at the receiver's end.
+func (t *train) loseThere(kept int) {
+	if kept < t.packets {
+		p, lost := t.pipe, t.cut(kept, true)
+		t.to.lane.pass(t.from, call(func() {
+			p.holes = append(p.holes, lost)
+			p.arm()
+		}))
+	}
+}
+
+// An ack is a train that has arrived. It happens at the sender, which takes it when it is due.
+type ack train
+
+func (a *ack) happen() {
+	p := a.pipe
+	p.lastAckDue = max(p.lastAckDue, a.ackAt+p.node.down.backlog(p.lane.now))
+	a.ackAt = p.lastAckDue
+	p.acks.push((*train)(a))
+	p.arm()
+}
+
+// arrive finds how far the stream has come with a train's packets.
+func (p *pipe) arrive(t *train) {
+	p.shared.Lock()
+	defer p.shared.Unlock()
 	s := p.spans.at(t.span)
 	s.missing, s.sound = s.missing-t.packets, max(s.sound, t.sound)
-	before := p.arrived
 	for !p.spans.empty() && p.spans.first().missing == 0 {
 		p.arrived = p.spans.pop().end
 	}
 	if !p.spans.empty() {
 		p.arrived = p.spans.first().sound
 	}
-	if t.ackUpTo = p.arrived; p.arrived > before {
-		p.deliver(before)
-	}
 }
 
 // deliver passes on the bytes that have arrived since before.
-func (p *pipe) deliver(before int64) {
-	to, upTo := p.from.peer, p.arrived
-	n := to.node
-	if cut := max(n.link.CutAfter, p.from.node.link.CutAfter); cut > 0 && upTo+to.out.arrived > cut {
+func (p *pipe) deliver(to *socket, before int64) {
+	n, upTo := to.node, p.arrived
+	if cut := max(n.link.CutAfter, p.node.link.CutAfter); cut > 0 && upTo+to.out.arrived > cut {
 		to.readUpTo(max(before, cut-to.out.arrived))
 		to.reset(ErrReset)
 		to.broke(ErrReset)
@@ -159,8 +187,12 @@ func (p *pipe) deliver(before int64) {
 	if n.link.Limit > 0 {
 		wait = n.limitIn.turn(n, upTo-before, p.end-p.read)
 	}
+	n.Jointly(p.noteStall)
 	n.After(wait, func() {
 		to.readUpTo(upTo)
+		p.noteStall()
 		p.pump()
 	})
 }
+
+func (p *pipe) noteStall() { p.stalled, p.stalledAt = p.read < p.arrived, p.read }

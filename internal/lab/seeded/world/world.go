@@ -12,7 +12,6 @@ package world
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"time"
@@ -51,28 +50,20 @@ type World struct {
 	Rand *rand.Rand
 	// Trace, if set, gets a line for each event and effect of the nodes that are [Node.Traced].
 	Trace io.Writer
-	// Steps counts the events that machines have taken.
-	Steps int64
+	lane
 
-	now    time.Duration
-	agenda agenda
-	trips  RoundTrips
-	nodes  []*Node
-	byID   map[identity.ID]*Node
-	chance *rand.Rand
-	hash   uint64
-	broken error
-	spare  []*train
+	trips RoundTrips
+	nodes []*Node
+	byID  map[identity.ID]*Node
+	lanes []*lane // if it is divided
+	apart bool    // they are running
 }
 
 // New returns an empty world.
 func New(seed uint64, trips RoundTrips) *World {
-	return &World{
-		Rand:   rand.New(rand.NewPCG(seed, 1)),
-		chance: rand.New(rand.NewPCG(seed, 2)),
-		trips:  trips,
-		byID:   map[identity.ID]*Node{},
-	}
+	w := &World{Rand: rand.New(rand.NewPCG(seed, 1)), trips: trips, byID: map[identity.ID]*Node{}}
+	w.lane = lane{world: w, chance: rand.New(rand.NewPCG(seed, 2))}
+	return w
 }
 
 // Elapsed returns the time since [Epoch].
@@ -93,35 +84,30 @@ func (w *World) RoundTrip(a, b *Node) time.Duration {
 func (w *World) After(wait time.Duration, do func()) { w.agenda.add(w.now+max(wait, 0), call(do)) }
 
 // Breakf ends the run with an error, unless it has one.
-func (w *World) Breakf(format string, args ...any) {
-	if w.broken == nil {
-		w.broken = fmt.Errorf("at %.6fs: %w", w.now.Seconds(), fmt.Errorf(format, args...))
-	}
-}
+func (w *World) Breakf(format string, args ...any) { w.breakf(format, args...) }
 
 // Run lets time pass until done is true. It returns [ErrTimeUp] if that takes longer
 // than limit, or the first broken rule. With a nil done it runs for limit.
 func (w *World) Run(limit time.Duration, done func() bool) error {
 	end := w.now + limit
 	for w.broken == nil && (done == nil || !done()) {
-		next, due := w.agenda.next(end)
-		if !due {
+		switch {
+		case w.lanes == nil && w.advance(end), w.lanes != nil && w.advance(w.now):
+		case w.lanes != nil && w.now < end:
+			w.runApart(min(w.now.Truncate(grain)+grain, end))
+		case done == nil:
 			w.now = end
-			if done == nil {
-				return nil
-			}
+			return nil
+		default:
+			w.now = end
 			return ErrTimeUp
 		}
-		w.now = next.at
-		next.what.happen()
 	}
 	return w.broken
 }
 
 // Hash sums up every step so far. Two runs that differ have different hashes.
 func (w *World) Hash() uint64 { return w.hash }
-
-func (w *World) mix(v uint64) { w.hash = (w.hash<<5 ^ w.hash>>59 ^ v) * 0x9e3779b97f4a7c15 }
 
 // Nodes returns all nodes, in the order of adding.
 func (w *World) Nodes() []*Node { return w.nodes }
