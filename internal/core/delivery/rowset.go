@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"encoding/binary"
 	"iter"
 	"math/bits"
 )
@@ -10,6 +11,12 @@ const MaxRows = 256
 
 // A RowSet is a have-list: the rows of one lot that somebody has.
 type RowSet [MaxRows / 8]byte
+
+const rowWords = MaxRows / 64
+
+func (s *RowSet) word(i int) uint64 { return binary.LittleEndian.Uint64(s[8*i:]) }
+
+func (s *RowSet) setWord(i int, w uint64) { binary.LittleEndian.PutUint64(s[8*i:], w) }
 
 // Add puts row in s.
 func (s *RowSet) Add(row int) { s[row/8] |= 1 << (row % 8) }
@@ -22,16 +29,16 @@ func (s RowSet) Has(row int) bool { return s[row/8]&(1<<(row%8)) != 0 }
 
 // Len returns the number of rows in s.
 func (s RowSet) Len() (n int) {
-	for _, b := range s {
-		n += bits.OnesCount8(b)
+	for i := range rowWords {
+		n += bits.OnesCount64(s.word(i))
 	}
 	return n
 }
 
 // Union returns the rows that are in s or in other.
 func (s RowSet) Union(other RowSet) RowSet {
-	for i := range s {
-		s[i] |= other[i]
+	for i := range rowWords {
+		s.setWord(i, s.word(i)|other.word(i))
 	}
 	return s
 }
@@ -54,16 +61,16 @@ func FirstRows(n int) (s RowSet) {
 
 // Intersect returns the rows that are in both s and other.
 func (s RowSet) Intersect(other RowSet) RowSet {
-	for i := range s {
-		s[i] &= other[i]
+	for i := range rowWords {
+		s.setWord(i, s.word(i)&other.word(i))
 	}
 	return s
 }
 
 // Without returns the rows of s that are not in other.
 func (s RowSet) Without(other RowSet) RowSet {
-	for i := range s {
-		s[i] &^= other[i]
+	for i := range rowWords {
+		s.setWord(i, s.word(i)&^other.word(i))
 	}
 	return s
 }
@@ -71,9 +78,9 @@ func (s RowSet) Without(other RowSet) RowSet {
 // All yields the rows of s in order.
 func (s RowSet) All() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for i, b := range s {
-			for ; b != 0; b &= b - 1 {
-				if !yield(8*i + bits.TrailingZeros8(b)) {
+		for i := range rowWords {
+			for w := s.word(i); w != 0; w &= w - 1 {
+				if !yield(64*i + bits.TrailingZeros64(w)) {
 					return
 				}
 			}

@@ -59,6 +59,9 @@ func fits(size, used, held, cost int64) bool {
 
 // Add charges cost to a, whether or not it fits. A negative cost gives back.
 func (p *Pool) Add(a Account, cost int64) {
+	if cost == 0 {
+		return
+	}
 	p.used += cost
 	if p.held[a] += cost; p.held[a] == 0 {
 		delete(p.held, a)

@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
+	"baton/internal/core/roster"
 	"baton/internal/core/share"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -68,7 +69,8 @@ type fill struct {
 	hashes             []digest.Hash
 	committing         bool
 
-	waiting []*want // for coming rows
+	waiting  []*want        // for coming rows
+	listedOn *roster.Roster // the last on which its fellows were looked up
 	taking
 	pulling
 	mend *mend

@@ -103,7 +103,7 @@ func (s *Scheduler) watchPeers() {
 			s.watchFlow(f, backlog)
 		}
 		if p.warm {
-			s.Warm(p.to)
+			s.giveHome(p)
 		}
 		if len(p.flows) > 0 {
 			s.watchPeer(p, backlog, between)
@@ -125,8 +125,8 @@ func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
 		if p.owed > 0 {
 			between = p.aim() + backlog
 		}
-		matters := p.warm || slices.ContainsFunc(p.flows, func(f *flow) bool { return len(f.spans) > 0 || f.used.After(p.heard) })
-		if matters && !p.down && s.now.Sub(p.heard) > between {
+		matters := func(f *flow) bool { return len(f.spans) > 0 || f.used.After(p.heard) }
+		if !p.down && s.now.Sub(p.heard) > between && (p.warm || slices.ContainsFunc(p.flows, matters)) {
 			s.ping(p)
 		}
 		return

@@ -140,6 +140,7 @@ func (s *Scheduler) Offer(name frame.Lot, offer Source) {
 		l.sources, p.sources = append(l.sources, o), append(p.sources, o)
 	}
 	p.uplink, o.spliced = cmp.Or(offer.Uplink, p.uplink), s.isSpliced(p.to)
+	s.splices = s.splices || o.spliced
 	had := o.rows.Union(o.coming)
 	o.rows, o.coming = offer.Rows.Without(offer.Coming), offer.Coming
 	for row := range had.Without(o.rows).Without(o.coming).All() {

@@ -32,8 +32,6 @@ type peer struct {
 	short   bool // a piece has waited for its credit
 
 	chatter chatter
-
-	dry int // the last plan in which it had nothing more to move
 }
 
 func (p *peer) works(now time.Time) bool { return !p.down && !now.Before(p.shunned) }
@@ -92,6 +90,10 @@ func (s *Scheduler) Send(to network.Peer, f frame.Frame) {
 func (s *Scheduler) Warm(to network.Peer) {
 	p := s.peer(to)
 	p.warm = true
+	s.giveHome(p)
+}
+
+func (s *Scheduler) giveHome(p *peer) {
 	if p.home == nil && !p.rest.holds(s.now) {
 		s.dial(p)
 	}
@@ -158,6 +160,7 @@ func (s *Scheduler) dial(p *peer) *flow {
 	s.lastConn++
 	f := &flow{conn: s.config.FirstConn + s.lastConn, peer: p, dialled: s.now, used: s.now, window: s.firstWindow()}
 	s.flows[f.conn], p.flows, p.home = f, append(p.flows, f), cmp.Or(p.home, f)
+	s.dialling = append(s.dialling, f)
 	s.out.Add(machine.Dial{Conn: f.conn, To: p.to})
 	if s.config.Greet != nil {
 		s.config.Greet(f.conn, p.to.ID, f == p.home)
@@ -167,10 +170,17 @@ func (s *Scheduler) dial(p *peer) *flow {
 }
 
 func (s *Scheduler) open(f *flow, roundTrip time.Duration) {
+	s.endDial(f)
 	f.open, f.used, s.stale = true, s.now, true
 	f.peer.measure(roundTrip)
 	s.answered(s.now.Add(-roundTrip))
 	s.hear(f.peer)
+}
+
+func (s *Scheduler) endDial(f *flow) {
+	if i := slices.Index(s.dialling, f); i >= 0 {
+		s.dialling = slices.Delete(s.dialling, i, i+1)
+	}
 }
 
 // measure takes a round trip. No path is so long as to need more patience than a queue does.
@@ -186,6 +196,7 @@ func (s *Scheduler) close(f *flow) {
 	}
 	s.serve(f, nil)
 	p := f.peer
+	s.endDial(f)
 	delete(s.flows, f.conn)
 	if p.flows = slices.DeleteFunc(p.flows, func(other *flow) bool { return other == f }); p.home == f {
 		p.home = nil
@@ -210,7 +221,7 @@ func (s *Scheduler) lose(f *flow, err error) {
 		p.asked = time.Time{}
 	}
 	if p.warm {
-		s.Warm(p.to)
+		s.giveHome(p)
 	}
 }
 

@@ -32,21 +32,33 @@ func (s *Scheduler) plan() {
 	}
 	s.fitPlaces()
 	s.shed()
-	s.share(wanting)
-	for f := range s.allFlows() {
-		if p := f.peer; f.lot != nil && p.dry != s.plans && !s.fill(f) {
-			p.dry = s.plans
-		}
+	if len(wanting) > 0 {
+		s.share(wanting)
+		s.fillBusy()
 	}
 	s.stale = false
+}
+
+// fillBusy tops up the flows that hold a place, until their peer has nothing more.
+func (s *Scheduler) fillBusy() {
+	for _, p := range s.peerList {
+		if p.owed == 0 {
+			continue
+		}
+		for _, f := range p.flows {
+			if f.lot != nil && !s.fill(f) {
+				break
+			}
+		}
+	}
 }
 
 // share gives the free places to lots, in turns, and keeps flows ready for those that come next.
 func (s *Scheduler) share(wanting []*lot) {
 	claims := s.places() - s.busy + min(s.places()/2, tuning.LeastFlows)
 	s.dials = claims
-	for f := range s.allFlows() {
-		if !f.open && !f.peer.down && !s.overdue(f.peer) {
+	for _, f := range s.dialling {
+		if !f.peer.down && !s.overdue(f.peer) {
 			s.dials--
 		}
 	}

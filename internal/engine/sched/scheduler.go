@@ -36,6 +36,7 @@ type Scheduler struct {
 	peers    map[identity.ID]*peer
 	peerList []*peer
 	flows    map[machine.Conn]*flow
+	dialling []*flow // those that are not yet open
 	lastConn machine.Conn
 	// nearBytes counts the pieces that are being put to near peers.
 	nearBytes int
@@ -47,6 +48,7 @@ type Scheduler struct {
 	expected int64
 	racing   int64 // bytes of spare spans that may still move
 	repeated int64 // bytes that were put again on a guess
+	splices  bool  // some source has been a spliced one
 	tunnel   tunnel
 	seating
 	outlook

@@ -38,7 +38,9 @@ func (o *source) alone(rows delivery.RowSet, now time.Time) delivery.RowSet {
 // judgeStrain calls on a lot's spliced sources if the others would end it late.
 // It is half as patient as a download is before it rebuilds the lot, which costs more.
 func (s *Scheduler) judgeStrain(l *lot) {
-	l.strained = false
+	if l.strained = false; !s.splices {
+		return
+	}
 	if i := slices.IndexFunc(l.sources, func(o *source) bool { return o.spliced && o.peer.works(s.now) }); i >= 0 {
 		l.strained = s.Late(s.EndOf(l.name), s.fresh(l.sources[i].peer, 0, true)+tuning.Patience/2)
 	}

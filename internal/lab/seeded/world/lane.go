@@ -23,13 +23,14 @@ type lane struct {
 	// Steps counts the events that machines have taken.
 	Steps int64
 
-	world  *World
-	now    time.Duration
-	agenda agenda
-	chance *rand.Rand
-	hash   uint64
-	broken error
-	spare  []*train
+	world   *World
+	now     time.Duration
+	agenda  agenda
+	chance  *rand.Rand
+	hash    uint64
+	broken  error
+	spare   []*train
+	scratch []byte
 
 	// While lanes run apart:
 	inbox, outbox []letter

@@ -146,7 +146,7 @@ func (p *process) carryOut(effect machine.Effect) {
 			n.Breakf("gives Send the frame %v", e.Frame)
 			return
 		}
-		p.write(e.Conn, item{kind: smallFrame, frame: e.Frame}, frame.Size(e.Frame))
+		p.write(e.Conn, item{kind: smallFrame, frame: e.Frame}, p.node.lane.size(e.Frame))
 	case machine.Lend:
 		p.lend(e)
 	case machine.Return:
@@ -190,6 +190,12 @@ func (p *process) write(conn machine.Conn, it item, bytes int) {
 	}
 }
 
+// size returns the bytes that a frame takes in a stream.
+func (l *lane) size(f frame.Frame) int {
+	l.scratch = frame.Append(l.scratch[:0], f)
+	return len(l.scratch)
+}
+
 func (p *process) sendData(e machine.SendData) {
 	state := p.node.Buffer(e.From).Holds(e.At, e.Range)
 	if state == Other || e.Range.Length <= 0 {
@@ -197,7 +203,7 @@ func (p *process) sendData(e machine.SendData) {
 		return
 	}
 	data := frame.Data{Range: e.Range}
-	p.write(e.Conn, item{kind: dataFrame, data: arrival{e.Range, state == Sound}, length: e.Range.Length}, frame.Size(data)+e.Range.Length)
+	p.write(e.Conn, item{kind: dataFrame, data: arrival{e.Range, state == Sound}, length: e.Range.Length}, p.node.lane.size(data)+e.Range.Length)
 }
 
 func (p *process) keep(e machine.Keep) {
