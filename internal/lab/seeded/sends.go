@@ -39,15 +39,15 @@ func (net *Network) lying(lie Lie, first, nth int) {
 	}
 }
 
-// stutter has a relay run for only half of the time, in turns of up to a second.
-func (net *Network) stutter(r *Relay) {
+// stutter has a node run for only half of the time, in turns of up to a second.
+func (net *Network) stutter(n *world.Node) {
 	net.After(time.Duration(net.Rand.Int64N(int64(time.Second))), func() {
-		if r.Frozen() {
-			r.Thaw()
+		if n.Frozen() {
+			n.Thaw()
 		} else {
-			r.Freeze()
+			n.Freeze()
 		}
-		net.stutter(r)
+		net.stutter(n)
 	})
 }
 
@@ -108,10 +108,18 @@ var sendScenarios = []Scenario{
 		},
 		prepare: func(net *Network) {
 			for _, r := range net.Relays {
-				net.stutter(r)
+				net.stutter(r.Node)
 			}
 		},
 		seeds: 9, goals: sendEnds(30*time.Second, 1.0101, 1.25),
+	},
+	{
+		Name: "send-busy-sender", About: "the sender is stopped for up to a second at a time, and then reads its connections in any order",
+		work: func(seed uint64) workload.Workload {
+			return plain(seed, 8, 1, single(100e6, workload.Link{Mbit: 200}))
+		},
+		prepare: func(net *Network) { net.stutter(net.Transfers[0].Node) },
+		seeds:   9, goals: sendEnds(30*time.Second, 1.0101, 1.25),
 	},
 	lastSeconds("send-tail-short", 21, 1.35),
 	lastSeconds("send-tail", 61, 1.2),

@@ -192,9 +192,6 @@ func (n *Node) Thaw() {
 	if p := n.process; n.Frozen() {
 		n.Logf("thaws")
 		p.frozen = false
-		for _, do := range p.postponed {
-			n.After(0, do)
-		}
-		p.postponed = nil
+		p.catchUp()
 	}
 }

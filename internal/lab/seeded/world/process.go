@@ -1,7 +1,9 @@
 package world
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"baton/internal/engine/frame"
@@ -25,7 +27,7 @@ type process struct {
 	wakeAt    time.Duration
 	spins     int
 	frozen    bool
-	postponed []func()
+	postponed []*task
 
 	conns    map[machine.Conn]*socket // those that the machine may use
 	reading  *socket                  // the last of those that had news, on which it is likely to write
@@ -46,15 +48,7 @@ type arrival struct {
 
 func (p *process) alive() bool { return p.node.process == p }
 
-func (p *process) run(do func()) {
-	switch {
-	case !p.alive():
-	case p.frozen:
-		p.postponed = append(p.postponed, do)
-	default:
-		do()
-	}
-}
+func (p *process) run(do func()) { (&task{process: p, do: do}).happen() }
 
 // jointly is [Node.Jointly] for what the process does.
 func (p *process) jointly(do func()) { p.node.Jointly(func() { p.run(do) }) }
@@ -64,17 +58,34 @@ type task struct {
 	process *process
 	event   machine.Event
 	do      func()
+	reads   *socket // if it takes news from one
 }
 
 func (t *task) happen() {
 	switch p := t.process; {
-	case t.do != nil:
-		p.run(t.do)
+	case !p.alive():
 	case p.frozen:
-		p.run(func() { p.step(t.event) })
-	case p.alive():
+		waiting := *t
+		p.postponed = append(p.postponed, &waiting)
+	case t.do != nil:
+		t.do()
+	default:
 		p.step(t.event)
 	}
+}
+
+// catchUp does what has waited for a frozen process. Nothing tells it which of its
+// connections had news first, so it reads them in any order.
+func (p *process) catchUp() {
+	n, turns := p.node, map[*socket]uint64{}
+	for _, t := range p.postponed {
+		turns[t.reads] = n.lane.chance.Uint64()
+	}
+	slices.SortStableFunc(p.postponed, func(a, b *task) int { return cmp.Compare(turns[a.reads], turns[b.reads]) })
+	for _, t := range p.postponed {
+		n.await(&n.world.lane, 0, t)
+	}
+	p.postponed = nil
 }
 
 // happen is the process's timer.

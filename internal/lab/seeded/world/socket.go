@@ -146,7 +146,7 @@ func (s *socket) reset(why error) {
 func (s *socket) broke(why error) {
 	s.out.dead = true
 	if s.process != nil {
-		s.process.run(func() { s.fail(why) })
+		(&task{process: s.process, reads: s, do: func() { s.fail(why) }}).happen()
 	}
 }
 

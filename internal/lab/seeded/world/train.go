@@ -188,11 +188,11 @@ func (p *pipe) deliver(to *socket, before int64) {
 		wait = n.limitIn.turn(n, upTo-before, p.end-p.read)
 	}
 	n.Jointly(p.noteStall)
-	n.After(wait, func() {
+	n.await(&n.world.lane, wait, &task{process: n.process, reads: to, do: func() {
 		to.readUpTo(upTo)
 		p.noteStall()
 		p.pump()
-	})
+	}})
 }
 
 func (p *pipe) noteStall() { p.stalled, p.stalledAt = p.read < p.arrived, p.read }
