@@ -2,10 +2,12 @@ package world
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +56,7 @@ func (w *World) Divide() {
 	for range lanes {
 		w.lanes = append(w.lanes, &lane{world: w, chance: rand.New(rand.NewPCG(w.chance.Uint64(), 0))})
 	}
+	w.crew.queue = slices.Clone(w.lanes)
 	for i, n := range w.nodes {
 		n.lane = w.lanes[i%lanes]
 	}
@@ -83,21 +86,49 @@ func (l *lane) pass(to *lane, what happening) {
 	}
 }
 
+// A crew runs the lanes. Its members never sleep, since waking one can take as long as a grain's work.
+type crew struct {
+	queue         []*lane // the busiest first
+	end           time.Duration
+	waiting, left atomic.Int32 // lanes that nobody has begun, and that have not ended
+}
+
+// hire puts the other cores to work, until the function that it returns is called.
+func (c *crew) hire() (dismiss func()) {
+	var over atomic.Bool
+	var members sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), lanes/4) - 1 {
+		members.Go(func() {
+			for !over.Load() {
+				c.work()
+			}
+		})
+	}
+	return func() {
+		over.Store(true)
+		members.Wait()
+	}
+}
+
+// work runs a lane, if one waits.
+func (c *crew) work() {
+	if waiting := c.waiting.Load(); waiting == 0 {
+		runtime.Gosched()
+	} else if c.waiting.CompareAndSwap(waiting, waiting-1) {
+		c.queue[lanes-waiting].runTo(c.end)
+		c.left.Add(-1)
+	}
+}
+
 // runApart brings all lanes to a time, and then hands out their letters.
 func (w *World) runApart(end time.Duration) {
-	var next atomic.Int32
-	work := func() {
-		for i := next.Add(1); i <= lanes; i = next.Add(1) {
-			w.lanes[i-1].runTo(end)
-		}
+	c := &w.crew
+	w.apart, c.end = true, end
+	c.left.Store(lanes)
+	for c.waiting.Store(lanes); c.left.Load() > 0; {
+		c.work()
 	}
-	var workers sync.WaitGroup
-	w.apart = true
-	for range min(runtime.GOMAXPROCS(0), lanes) - 1 {
-		workers.Go(work)
-	}
-	work()
-	workers.Wait()
+	slices.SortFunc(c.queue, func(a, b *lane) int { return cmp.Compare(b.Steps, a.Steps) })
 	w.apart, w.now = false, end
 	for _, l := range w.lanes {
 		for _, sent := range l.outbox {

@@ -56,7 +56,8 @@ type World struct {
 	nodes []*Node
 	byID  map[identity.ID]*Node
 	lanes []*lane // if it is divided
-	apart bool    // they are running
+	crew  crew
+	apart bool // they are running
 }
 
 // New returns an empty world.
@@ -90,6 +91,9 @@ func (w *World) Breakf(format string, args ...any) { w.breakf(format, args...) }
 // than limit, or the first broken rule. With a nil done it runs for limit.
 func (w *World) Run(limit time.Duration, done func() bool) error {
 	end := w.now + limit
+	if w.lanes != nil {
+		defer w.crew.hire()()
+	}
 	for w.broken == nil && (done == nil || !done()) {
 		switch {
 		case w.lanes == nil && w.advance(end), w.lanes != nil && w.advance(w.now):
