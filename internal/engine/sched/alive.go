@@ -98,10 +98,10 @@ func (s *Scheduler) watchPeers() {
 			s.awaited++
 		}
 	}
+	if s.now.Sub(s.flowsSeen) >= tuning.Patience/2 {
+		s.watchFlows(backlog)
+	}
 	s.peerList = slices.DeleteFunc(s.peerList, func(p *peer) bool {
-		for _, f := range slices.Backward(p.flows) {
-			s.watchFlow(f, backlog)
-		}
 		if p.warm {
 			s.giveHome(p)
 		}
@@ -139,6 +139,16 @@ func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
 		s.fail(p, ErrSilent)
 	case waited > patience && !slices.ContainsFunc(p.flows, func(f *flow) bool { return !f.open }) && !p.rest.holds(s.now):
 		s.dial(p)
+	}
+}
+
+// watchFlows need not be part of each review, since all that it looks for takes half a minute.
+func (s *Scheduler) watchFlows(backlog time.Duration) {
+	s.flowsSeen = s.now
+	for _, p := range s.peerList {
+		for _, f := range slices.Backward(p.flows) {
+			s.watchFlow(f, backlog)
+		}
 	}
 }
 

@@ -41,6 +41,7 @@ type Scheduler struct {
 	// nearBytes counts the pieces that are being put to near peers.
 	nearBytes int
 	reviewAt  time.Time
+	flowsSeen time.Time // when all were last looked at
 
 	link     meter
 	best     float64 // the link's best recent rate
