@@ -1,23 +1,19 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/output"
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
-	"baton/internal/lab/bench"
-	"baton/internal/lab/cluster"
+	"baton/internal/lab/rig"
 )
 
 func init() {
-	config := bench.Config{Bytes: 1e9}
+	config, stage := rig.Bench{Bytes: 1e9}, rig.Stage{}
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Time one checked delivery on a fresh cluster",
@@ -30,7 +26,14 @@ func init() {
 			if !cmd.Flags().Changed("seed") {
 				config.Seed = uint64(rand.Uint32())
 			}
-			return runBench(cmd, config)
+			stage.Say = func(step string) { output.For(cmd).Notef("%s", step) }
+			return inScratch(cmd.Context(), &stage.Dir, &stage.Baton, func() error {
+				report, err := config.Run(cmd.Context(), stage)
+				if err != nil {
+					return err
+				}
+				return printBoth(cmd, "bench", report, benchText(report))
+			})
 		},
 	}
 	flags := cmd.Flags()
@@ -42,41 +45,14 @@ func init() {
 	flags.Var((*units.Rate)(&config.Limit), "limit", "each client's rate")
 	flags.IntVar(&config.Kill, "kill", 0, "how many of the fullest relays die between handoff and fetch")
 	flags.Uint64Var(&config.Seed, "seed", 0, "of the data (default random)")
-	flags.StringVar(&config.Binary, "baton", "", "the `PROGRAM` to time (default: a build of this checkout)")
-	flags.StringVar(&config.Dir, "dir", "", "the `DIR` in which to make the temporary folder")
+	flags.StringVar(&stage.Baton, "baton", "", "the `PROGRAM` to time (default: a build of this checkout)")
+	flags.StringVar(&stage.Dir, "dir", "", "the `DIR` in which to make the temporary folder")
 	root.AddCommand(cmd)
 }
 
-func runBench(cmd *cobra.Command, config bench.Config) (err error) {
-	if config.Dir, err = os.MkdirTemp(config.Dir, "baton-bench-"); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(config.Dir)) }()
-	if config.Binary == "" {
-		config.Binary, err = cluster.Build(cmd.Context(), config.Dir)
-	} else {
-		config.Binary, err = filepath.Abs(config.Binary)
-	}
-	if err != nil {
-		return err
-	}
-	printer := output.For(cmd)
-	report, err := bench.Run(cmd.Context(), config, func(step string) { printer.Notef("%s", step) })
-	if err != nil {
-		return err
-	}
-	if !printer.JSON {
-		if err := printer.Result("bench", report, benchText(report)); err != nil {
-			return err
-		}
-	}
-	printer.JSON = true
-	return printer.Result("bench", report, "")
-}
-
-func benchText(r bench.Report) string {
+func benchText(r rig.BenchReport) string {
 	times := func(bytes int64) float64 { return float64(bytes) / float64(r.Bytes) }
-	cost := func(who string, c bench.Cost) string {
+	cost := func(who string, c rig.Cost) string {
 		return fmt.Sprintf("%-13s %.2f CPU s, peak memory %s\n", who, c.CPUSeconds, units.Size(c.PeakBytes))
 	}
 	return fmt.Sprintf("handoff       %.3f s, sent %.4f times the package, stored %.3f times\n", r.HandoffSeconds, times(r.SentBytes), times(r.StoredBytes/int64(r.Deliveries))) +

@@ -58,7 +58,7 @@ func init() {
 
 func booksText(p books.Phase) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s\n    a played relay polled %.1f times for %.0f bytes; keepers probed %d times\n", p.Phase, p.Polls, p.PolledBytes, p.Probes)
+	fmt.Fprintf(&text, "%s\n    a played relay polled %.1f times for %.0f bytes; keepers probed %d times\n", p.Costs, p.Polls, p.PolledBytes, p.Probes)
 	for _, c := range p.Calls {
 		fmt.Fprintf(&text, "    %-28s %7d calls, median %8.1f ms, p99 %8.1f ms, %d retries\n", c.Name, c.Count, c.MedianMS, c.P99MS, c.Retries)
 	}

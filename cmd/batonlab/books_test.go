@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/lab/cluster"
-	"baton/internal/lab/crowd"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/rig/books"
 )
@@ -29,16 +27,5 @@ func TestBooksOfASmallNetwork(t *testing.T) {
 	}))
 	for name, want := range map[string]int{"admit": 3, "release": 3, "keeper: lookup, largest": 40, "progress, largest": 40 * 19} {
 		ct.Check(t, ct.Want(name, calls[name], want))
-	}
-}
-
-func TestASmallCrowdOutlivesItsFullest(t *testing.T) {
-	needLinux(t)
-	ct.Reserve(t, 11)
-	config := crowd.Config{Binary: ct.Binary(t), Dir: t.TempDir(), Relays: 6, Deliveries: 2, Bytes: 1e6, Kill: 1, TimeScale: 60, Rest: time.Second / 10}
-	report, err := crowd.Run(t.Context(), config, func(p cluster.Phase) { t.Log(p) })
-	ct.Check(t, err)
-	if last := report.Phases[len(report.Phases)-1]; last.Relays.PeakBytes == 0 || last.Relays.DiskBytes < config.Bytes/2 {
-		t.Errorf("the relays' costs are not measured: %+v", last)
 	}
 }

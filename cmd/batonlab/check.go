@@ -20,7 +20,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "check HISTORY...",
 		Short: "Judge the histories of one run by baton's promises",
-		Long:  "Check merges the histories that `batonlab load` or `faults` wrote in one run. It exits with 4 if a promise was broken.",
+		Long:  "Check merges the histories that `batonlab play`, `load` or `faults` wrote in one run. It exits with 4 if a promise was broken.",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			events, err := history.Read(paths...)

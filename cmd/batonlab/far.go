@@ -1,20 +1,19 @@
 package main
 
 import (
-	"fmt"
+	"errors"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/cli/output"
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
-	"baton/internal/lab/far"
+	"baton/internal/lab/rig"
 )
 
 func init() {
-	c := far.Config{Bytes: 500e6}
+	c, stage := rig.Far{Bytes: 500e6}, rig.Stage{}
 	link, uplink := units.Rate(200e6/8), units.Rate(0)
 	cmd := &cobra.Command{
 		Use:   "far",
@@ -38,7 +37,14 @@ func init() {
 			return checkFar(c)
 		},
 	}
-	isolated(cmd, &c.Config, func() error { return playFar(cmd, c) })
+	isolated(cmd, &stage.Config, func() error {
+		played, err := rig.Play(cmd.Context(), stage, c.Plan())
+		if err != nil {
+			return err
+		}
+		report := c.Report(played)
+		return errors.Join(printBoth(cmd, "far", report, report.Text()), played.Err())
+	})
 	flags := cmd.Flags()
 	flags.Var((*units.Size)(&c.Bytes), "size", "of each package")
 	flags.StringVar(&c.Source, "source", "", "a `FILE` to send, in place of --size bytes of new data")
@@ -54,17 +60,17 @@ func init() {
 	flags.Var(&uplink, "uplink", "each relay's rate (default 1Gbit, or with --sites a mix of 100, 250 and 600Mbit)")
 	flags.BoolVar(&c.Sites, "sites", false, "spread everybody over three sites that are 80, 160 and 250 ms apart")
 	flags.Float64Var(&c.BrokenPercent, "broken", 0, "the `PERCENT` of relays whose paths to half of the relays and users are dead or very lossy")
-	flags.IntVar(&c.Kill, "kill", 0, "kill this many relays after the handoff, and measure what repair adds to a ping on the others' links")
+	flags.IntVar(&c.Kill, "kill", 0, "kill this many of the fullest relays after the handoff, and measure what repair adds to a ping on the others' links")
 	flags.IntVar(&c.Senders, "senders", 1, "who send at once")
 	flags.IntVar(&c.Recipients, "recipients", 1, "of each sender")
 	flags.BoolVar(&c.SendOnly, "send-only", false, "end after the handoffs")
 	flags.DurationVar(&c.Timeout, "timeout", 5*time.Minute, "after which a command is ended, with its stacks in its log")
 	flags.Uint64Var(&c.Seed, "seed", 1, "of the data and the broken paths")
-	flags.StringVar(&c.Logs, "keep", "", "a `DIR` for every process's log, and the list of relays")
+	flags.StringVar(&stage.Logs, "keep", "", "a `DIR` for every process's log, and the history")
 	root.AddCommand(cmd)
 }
 
-func checkFar(c far.Config) error {
+func checkFar(c rig.Far) error {
 	switch {
 	case c.Bytes < 1 || c.Senders < 1 || c.Recipients < 1 || c.Relays < 3:
 		return fault.Usage.Errorf("a run needs a byte, a sender, a recipient and three relays at least")
@@ -80,27 +86,4 @@ func checkFar(c far.Config) error {
 		return fault.Usage.Errorf("--congestion must be bbr or cubic")
 	}
 	return nil
-}
-
-func playFar(cmd *cobra.Command, c far.Config) error {
-	if c.Logs != "" {
-		if err := os.MkdirAll(c.Logs, 0o755); err != nil {
-			return err
-		}
-	}
-	report, err := far.Run(cmd.Context(), c)
-	if err != nil {
-		return err
-	}
-	printer := output.For(cmd)
-	if !printer.JSON {
-		if err := printer.Result("far", report, report.Text()); err != nil {
-			return err
-		}
-	}
-	printer.JSON = true
-	if err := printer.Result("far", report, ""); err != nil || report.Failures() == 0 {
-		return err
-	}
-	return fmt.Errorf("%d transfers failed", report.Failures())
 }

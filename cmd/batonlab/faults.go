@@ -18,6 +18,7 @@ import (
 	"baton/internal/lab/rig/chaos"
 	"baton/internal/lab/rig/checker"
 	"baton/internal/lab/rig/history"
+	"baton/internal/lab/rig/hosted"
 )
 
 type faultsFlags struct {
@@ -41,7 +42,7 @@ func init() {
 				return err
 			}
 			if f.child {
-				f.Isolated = chaos.IsIsolated()
+				f.Isolated = hosted.IsIsolated()
 				return chaos.Run(cmd.Context(), f.Config)
 			}
 			return runFaults(cmd, f)
@@ -131,10 +132,10 @@ func (f *faultsFlags) runSeed(ctx context.Context, seed uint64, dir string) (che
 		"--replace="+strconv.FormatBool(f.Replace), "--for", f.Duration.String(), "--patience", f.Patience.String())
 	child.Env = append(os.Environ(), "GOMAXPROCS=2")
 	child.Cancel = func() error { return child.Process.Signal(os.Interrupt) }
-	chaos.Isolate(ctx, child)
+	hosted.Isolate(ctx, child)
 	if out, err := child.CombinedOutput(); err != nil {
 		return checker.Report{}, fmt.Errorf("%w: %s", err, out)
 	}
-	events, err := history.Read(filepath.Join(dir, chaos.HistoryFile))
+	events, err := history.Read(filepath.Join(dir, history.File))
 	return checker.Check(events, 0), err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
@@ -8,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/cli/output"
 	"baton/internal/lab/cluster"
-	"baton/internal/lab/rig/chaos"
 	"baton/internal/lab/rig/hosted"
 )
 
@@ -23,8 +24,8 @@ func isolated(cmd *cobra.Command, config *hosted.Config, play func() error) {
 	_ = flags.MarkHidden("child") // it exists
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !*child {
-			return runAgain(cmd, *config)
-		} else if !chaos.IsIsolated() && !cmd.Flags().Changed(machinesFlag) {
+			return inScratch(cmd.Context(), &config.Dir, &config.Baton, func() error { return runAgain(cmd, *config) })
+		} else if !hosted.IsIsolated() && !cmd.Flags().Changed(machinesFlag) {
 			return errNoNamespace
 		}
 		return play()
@@ -35,31 +36,49 @@ const machinesFlag = "machines"
 
 var errNoNamespace = errors.New("can't make a network namespace: this needs root on Linux, and the ip command")
 
-func runAgain(cmd *cobra.Command, config hosted.Config) (err error) {
-	lab, err := os.Executable()
+// inScratch points dir at a new folder in it, and binary at a build if it is
+// empty. It removes the folder after run.
+func inScratch(ctx context.Context, dir, binary *string, run func() error) (err error) {
+	if *dir, err = os.MkdirTemp(*dir, "batonlab-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(*dir)) }()
+	if *binary == "" {
+		*binary, err = cluster.Build(ctx, *dir)
+	} else {
+		*binary, err = filepath.Abs(*binary)
+	}
 	if err != nil {
 		return err
 	}
-	if config.Dir, err = os.MkdirTemp(config.Dir, "baton-"+cmd.Name()+"-"); err != nil {
-		return err
+	return run()
+}
+
+// printBoth prints text unless JSON is wanted, and JSON last in any case.
+func printBoth(cmd *cobra.Command, kind string, value any, text string) error {
+	printer := output.For(cmd)
+	if !printer.JSON {
+		if err := printer.Result(kind, value, text); err != nil {
+			return err
+		}
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(config.Dir)) }()
-	if config.Baton == "" {
-		config.Baton, err = cluster.Build(cmd.Context(), config.Dir)
-	} else {
-		config.Baton, err = filepath.Abs(config.Baton)
-	}
+	printer.JSON = true
+	return printer.Result(kind, value, "")
+}
+
+func runAgain(cmd *cobra.Command, config hosted.Config) error {
+	lab, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	child := exec.CommandContext(cmd.Context(), lab, append(os.Args[1:], "--child", "--dir", config.Dir, "--baton", config.Baton)...)
 	child.Stdout, child.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
 	child.Cancel = func() error { return child.Process.Signal(os.Interrupt) }
-	if !chaos.Isolate(cmd.Context(), child) {
+	if !hosted.Isolate(cmd.Context(), child) {
 		return errNoNamespace
 	}
 	if cmd.Flags().Changed(machinesFlag) {
-		chaos.ShareNetwork(child) // to reach the other machines; its hosts still have no way out
+		hosted.ShareNetwork(child) // to reach the other machines
 	}
 	return child.Run()
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/units"
-	"baton/internal/core/fault"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/rig/load"
@@ -20,9 +18,7 @@ import (
 type loadFlags struct {
 	load.Config
 	baton, usersFile, historyFile string
-	scriptFile                    string
 	start                         int64
-	cued                          bool
 }
 
 func init() {
@@ -42,11 +38,9 @@ func init() {
 	flags := cmd.Flags()
 	flags.StringVar(&f.usersFile, "users", "", "a `FILE` with the ids of the users of all machines")
 	flags.StringVar(&f.historyFile, "history", "", "the `FILE` to write")
-	flags.StringVar(&f.scriptFile, "script", "", "a JSON `FILE` of deliveries to run in place of a drawn plan")
 	flags.StringVar(&f.baton, "baton", "baton", "the `PROGRAM` to run")
 	flags.StringVar(&f.Dir, "dir", "", "the `DIR` in which to make the temporary folder")
 	flags.Int64Var(&f.start, "start", 0, "when the plan starts, in Unix `SECONDS` (default now)")
-	flags.BoolVar(&f.cued, "cued", false, "write the script's sources, print \"ready\", and then read --start from standard input")
 	flags.StringVar(&f.Logs, "logs", "", "an existing `DIR` for the log of every send and receive")
 	flags.Uint64Var(&f.Seed, "seed", f.Seed, "of the plan")
 	flags.IntVar(&f.Deliveries, "deliveries", f.Deliveries, "on all machines together")
@@ -67,11 +61,6 @@ func runLoad(cmd *cobra.Command, f loadFlags, homes []string) (err error) {
 		return err
 	}
 	f.Users, f.Start = strings.Fields(string(users)), time.Now()
-	if f.scriptFile != "" {
-		if f.Script, err = load.ReadScript(f.scriptFile, len(f.Users)); err != nil {
-			return err
-		}
-	}
 	if f.start != 0 {
 		f.Start = time.Unix(f.start, 0)
 	}
@@ -94,16 +83,6 @@ func runLoad(cmd *cobra.Command, f loadFlags, homes []string) (err error) {
 	run, err := load.New(f.Config)
 	if err != nil {
 		return err
-	}
-	if err := run.Prepare(); err != nil {
-		return err
-	}
-	if f.cued {
-		fmt.Fprintln(cmd.OutOrStdout(), "ready")
-		if _, err := fmt.Fscan(cmd.InOrStdin(), &f.start); err != nil {
-			return fault.Usage.Errorf("read the start, in Unix seconds, from standard input: %w", err)
-		}
-		run.Start = time.Unix(f.start, 0)
 	}
 	run.Play(cmd.Context())
 	return run.Conclude(cmd.Context())

@@ -10,9 +10,9 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
-	"baton/internal/lab/bench"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/rig"
 )
 
 func TestFolderArrivesAfterSenderAndTwoRelaysAreGone(t *testing.T) {
@@ -53,12 +53,14 @@ func TestFolderArrivesAfterSenderAndTwoRelaysAreGone(t *testing.T) {
 // the upload is promised.
 func TestUploadAndMemoryStayWithinBounds(t *testing.T) {
 	t.Parallel()
-	config := bench.Config{Binary: ct.Binary(t), Dir: t.TempDir(), Bytes: 100_000_000, Files: 1, Relays: 8, Deliveries: 1, Recipients: 1, Seed: 2}
+	config := rig.Bench{Bytes: 100_000_000, Files: 1, Relays: 8, Deliveries: 1, Recipients: 1, Seed: 2}
 	if os.Getenv("BATON_TEST_LARGE") != "" {
 		config.Bytes = 5_000_000_000 // it needs 22 GB of disk
 	}
 	ct.Reserve(t, 13)
-	report := ct.Must(bench.Run(t.Context(), config, func(step string) { t.Log(step) }))(t)
+	stage := rig.Stage{Say: func(step string) { t.Log(step) }}
+	stage.Baton, stage.Dir = ct.Binary(t), t.TempDir()
+	report := ct.Must(config.Run(t.Context(), stage))(t)
 	t.Logf("%+v", report)
 	if ratio := float64(report.SentBytes) / float64(config.Bytes); ratio < 1 || ratio > 1.12 {
 		t.Errorf("the sender uploaded %.4f times the package", ratio)

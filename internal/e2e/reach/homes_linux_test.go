@@ -12,7 +12,6 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/rig/chaos"
 	"baton/internal/lab/rig/hosted"
 )
 
@@ -57,7 +56,7 @@ func (h *home) await(what string, kind wire.ReachKind) {
 	for err := h.is(kind); err != nil; err = h.is(kind) {
 		if time.Sleep(200 * time.Millisecond); time.Since(began) > patience {
 			router := h.daemon.Stderr()
-			h.t.Errorf("%s, %s: %v\n%s\n%s", h.by, what, err, h.relay.Stderr(), router[max(len(router)-2000, 0):])
+			h.t.Errorf("%s, %s: %v\n%s\n%s", h.by, what, err, h.relay.LogTail(1<<20), router[max(len(router)-2000, 0):])
 			return
 		}
 	}
@@ -69,7 +68,7 @@ func (h *home) is(kind wire.ReachKind) error {
 	if err != nil || reach.Kind != kind || kind == wire.Mapped && (!strings.HasPrefix(reach.Addr, h.Addr+":") || !strings.HasSuffix(reach.Detail, string(h.by))) {
 		return fmt.Errorf("it says %+v (%v), and should be %s at %s", reach, err, kind, h.Addr) //nolint:errorlint // it may be nil
 	}
-	if !strings.Contains(h.relay.Stderr(), "reach="+string(kind)) {
+	if !strings.Contains(h.relay.LogTail(1<<20), "reach="+string(kind)) {
 		return fmt.Errorf("its log does not say that it is %s", kind)
 	}
 	if kind != wire.Mapped {
@@ -90,7 +89,7 @@ func TestRelaysBehindHomeRouters(t *testing.T) {
 	}
 	t.Parallel()
 	ct.Reserve(t, 10)
-	if !chaos.InIsolation(t, "BATON_TEST_BINARY="+ct.Binary(t)) {
+	if !hosted.InIsolation(t, "BATON_TEST_BINARY="+ct.Binary(t)) {
 		return
 	}
 	ctx := t.Context()
@@ -108,8 +107,8 @@ func TestRelaysBehindHomeRouters(t *testing.T) {
 	t.Cleanup(func() {
 		ct.Check(t, s.Stop())
 		for _, relay := range s.Relays {
-			if t.Failed() && relay.Process != nil {
-				t.Logf("the log of %s:\n%s", relay.Host.Addr, relay.Stderr())
+			if t.Failed() {
+				t.Logf("the log of %s:\n%s", relay.Host.Addr, relay.LogTail(1<<20))
 			}
 		}
 	})
@@ -144,7 +143,7 @@ func TestRelaysBehindHomeRouters(t *testing.T) {
 	sender, recipient := ct.Must(s.Join(ctx, s.host()))(t), ct.Must(s.Join(ctx, s.host()))(t)
 	path, manifest := ct.Package(t, 0, 3_000_000, 1)
 	sent := ct.Must(sender.Send(ctx, path, recipient.ID, "--copies", "5", "--timeout", patience.String()))(t)
-	ct.Receive(t, recipient.User, sent.Delivery, manifest)
+	ct.Receive(t, recipient, sent.Delivery, manifest)
 
 	everyHome("once it maps again", wire.Mapped, func(h *home) error { h.startMapping(); return nil })
 }

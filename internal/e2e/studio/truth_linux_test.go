@@ -10,7 +10,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/rig/chaos"
+	"baton/internal/lab/rig/hosted"
 )
 
 func TestATransferOutlivesTheReaderOfItsProgress(t *testing.T) {
@@ -96,7 +96,7 @@ func TestDoctorFindsAPathThatDropsLargePackets(t *testing.T) {
 	ct.Reserve(t, 7)
 	if _, err := exec.LookPath("nft"); err != nil {
 		t.Skip(err)
-	} else if !chaos.InIsolation(t, "BATON_TEST_BINARY="+ct.Binary(t)) {
+	} else if !hosted.InIsolation(t, "BATON_TEST_BINARY="+ct.Binary(t)) {
 		return
 	}
 	shell := func(script string) {

@@ -1,6 +1,12 @@
 package cluster
 
-import "context"
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"baton/internal/system/progress"
+)
 
 // A Transfer is the result of `baton send` or `baton receive`.
 type Transfer struct {
@@ -85,3 +91,18 @@ func (u *User) Inbox(ctx context.Context) ([]Status, error) {
 
 // Sent runs `baton sent`.
 func (u *User) Sent(ctx context.Context) ([]Status, error) { return Lines[Status](u.JSON(ctx, "sent")) }
+
+// AwaitEpoch reports whether a quorum of the network in dir came to serve in an epoch before ctx ended.
+func (u *User) AwaitEpoch(ctx context.Context, dir string, number int) bool {
+	for ; ctx.Err() == nil; _ = progress.Sleep(ctx, 200*time.Millisecond) {
+		var status struct {
+			Epoch, Quorum int
+			Up            int `json:"records_up"`
+		}
+		shown := u.JSON(ctx, "network", "status", "--dir", dir)
+		if json.Unmarshal([]byte(shown.Stdout), &status) == nil && status.Epoch == number && status.Up >= status.Quorum {
+			return true
+		}
+	}
+	return false
+}

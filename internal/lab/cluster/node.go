@@ -101,6 +101,14 @@ func (n *Node) Restart(ctx context.Context) error {
 	if err := n.Kill(); err != nil {
 		return err
 	}
+	if err := n.Start(); err != nil {
+		return err
+	}
+	return n.awaitListening(ctx)
+}
+
+// Start runs the command of a node that does not run, and waits for nothing.
+func (n *Node) Start() error {
 	log, err := os.OpenFile(n.LogFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -113,9 +121,9 @@ func (n *Node) Restart(ctx context.Context) error {
 	}
 	go cmd.Wait() //nolint:errcheck // it only reaps the process
 	n.mu.Lock()
+	defer n.mu.Unlock()
 	n.process, n.killed = cmd.Process, false
-	n.mu.Unlock()
-	return n.awaitListening(ctx)
+	return nil
 }
 
 func (n *Node) awaitListening(ctx context.Context) error {
@@ -174,8 +182,11 @@ func DiskBytes(nodes []*Node) int64 {
 }
 
 // Fullest returns the n live relays with the most bytes on disk, fullest first.
-func (c *Cluster) Fullest(n int) []*Node {
-	relays := Live(c.Relays())
+func (c *Cluster) Fullest(n int) []*Node { return Fullest(c.Relays(), n) }
+
+// Fullest is [Cluster.Fullest] among some relays.
+func Fullest(relays []*Node, n int) []*Node {
+	relays = Live(relays)
 	held := map[*Node]int64{}
 	for _, relay := range relays {
 		held[relay] = relay.DiskBytes()
@@ -186,8 +197,11 @@ func (c *Cluster) Fullest(n int) []*Node {
 
 // Crashed returns the nodes that have ended, though nobody killed them.
 func (c *Cluster) Crashed() []*Node {
-	return slices.DeleteFunc(c.Nodes(), func(n *Node) bool {
-		exists, killed := n.exists()
-		return killed || exists
-	})
+	return slices.DeleteFunc(c.Nodes(), func(n *Node) bool { return !n.Crashed() })
+}
+
+// Crashed reports whether the node has ended, though nobody killed it.
+func (n *Node) Crashed() bool {
+	exists, killed := n.exists()
+	return !killed && !exists
 }

@@ -66,13 +66,16 @@ var Bands = []Band{
 	{"60 s or more", func(o Outcome) bool { return ClassOf(o.Needs()) != Short }},
 }
 
-// WriteTable prints the stretch of each band, and the bytes beyond packages of 20 MB or more.
-func WriteTable(to io.Writer, outcomes []Outcome) {
+// WriteTable prints the stretch of these bands or else of all, and the bytes beyond packages of 20 MB or more.
+func WriteTable(to io.Writer, outcomes []Outcome, bands ...Band) {
+	if bands == nil {
+		bands = Bands
+	}
 	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	defer table.Flush()
 	fmt.Fprintln(table, "who\tneeds\tcount\tfailed\tstretch p50\tp90\tp99\tworst\tbytes beyond p50\tp99")
 	for _, who := range []string{"senders", "recipients"} {
-		for _, band := range Bands {
+		for _, band := range bands {
 			var stretches, beyond []float64
 			failed := 0
 			for _, o := range outcomes {
@@ -96,3 +99,22 @@ func WriteTable(to io.Writer, outcomes []Outcome) {
 
 // WorstFirst orders outcomes by their stretch.
 func WorstFirst(a, b Outcome) int { return cmp.Compare(b.Stretch(), a.Stretch()) }
+
+// MostLive returns how many deliveries at most had begun and not reached their last recipient at one time.
+func MostLive(outcomes []Outcome) (most int) {
+	ends := map[int]time.Duration{}
+	sends := slices.DeleteFunc(slices.Clone(outcomes), func(o Outcome) bool {
+		ends[o.Delivery] = max(ends[o.Delivery], o.Started+o.Wait)
+		return !o.Sends()
+	})
+	for _, last := range sends {
+		live := 0
+		for _, o := range sends {
+			if o.Started <= last.Started && last.Started < ends[o.Delivery] {
+				live++
+			}
+		}
+		most = max(most, live)
+	}
+	return most
+}

@@ -70,10 +70,14 @@ var sizes = []size{
 
 // Names returns what [Named] takes: "full", which runs from seeds, "small" for the
 // processes of one machine, and "machines" for a hundred, and "tiny" for two cores;
-// each also with "-cut", "-overload" and "-homes".
+// each also with "-cut", "-overload" and "-homes". "fleet-1000" is for that many machines
+// of one core, and has copies for 100, 10 and 1.
 func Names() (names []string) {
 	for _, s := range sizes {
 		names = append(names, s.name, s.name+"-cut", s.name+"-overload", s.name+"-homes")
+	}
+	for _, f := range fleets {
+		names = append(names, f.name())
 	}
 	return names
 }
@@ -90,6 +94,11 @@ func Named(name string, seed uint64) (Workload, error) {
 			return s.draw(seed).Overloaded(), nil
 		case s.name + "-homes":
 			return s.draw(seed).WithHomes(), nil
+		}
+	}
+	for _, f := range fleets {
+		if name == f.name() {
+			return f.draw(seed), nil
 		}
 	}
 	return Workload{}, fmt.Errorf("there is no workload %q, only %s", name, strings.Join(Names(), ", "))
@@ -109,7 +118,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * 1e9).Round(time
 func (s size) draw(seed uint64) Workload {
 	rng := random(seed, 0)
 	w := Workload{Name: s.name, Seed: seed, Keep: 24 * time.Hour}
-	for i := range 5 {
+	for i := range RecordNodes {
 		w.Records = append(w.Records, Link{Region: i % len(RoundTrips), Mbit: 1000, Queue: 50 * time.Millisecond})
 	}
 	for i := range s.relays {

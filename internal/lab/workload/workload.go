@@ -22,6 +22,7 @@ var RoundTrips = [][]time.Duration{
 const (
 	PacketBytes = 1500
 	Copies      = 3
+	RecordNodes = 5
 	// TimeScale divides the network's timers, so that repair competes within the run.
 	TimeScale = 10
 	// LeastNeed is the least time that a transfer is said to need.
@@ -112,9 +113,16 @@ type Trip struct {
 type Fault struct {
 	At   time.Duration
 	Kind FaultKind
-	Node int           // among the relays, or among the record nodes for RecordDies
-	For  time.Duration // only CutOff ends
+	Node int // among the relays, or among the record nodes for RecordDies
+	// For is how long CutOff lasts. With RecordDies it is after how long the operators replace the node, if they do.
+	For time.Duration
 }
+
+// ForGood outlasts every run.
+const ForGood = 1000 * time.Hour
+
+// Destroys reports whether the node's machine is gone: its process ends, and no packet tells of that.
+func (f Fault) Destroys() bool { return f.For == ForGood || f.Kind == RecordDies && f.For > 0 }
 
 // A FaultKind is what happens to a node.
 type FaultKind string
@@ -134,6 +142,22 @@ func (w Workload) Uplink() (mbit float64) {
 		mbit += r.Mbit
 	}
 	return mbit
+}
+
+// ReachableUplink is [Workload.Uplink] without the outbound-only relays.
+func (w Workload) ReachableUplink() float64 {
+	w.Relays = slices.DeleteFunc(slices.Clone(w.Relays), func(r Relay) bool { return r.OutboundOnly })
+	return w.Uplink()
+}
+
+// Replaced returns the fault after which a record node is replaced. There is one at most.
+func (w Workload) Replaced() (_ Fault, planned bool) {
+	for _, f := range w.Faults {
+		if f.Kind == RecordDies && f.Destroys() {
+			return f, true
+		}
+	}
+	return Fault{}, false
 }
 
 // StoredBytes returns what all deliveries take on the relays, but for padding.

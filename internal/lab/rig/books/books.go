@@ -49,7 +49,7 @@ type Config struct {
 
 // A Phase is what one step cost the real nodes, and how they answered.
 type Phase struct {
-	cluster.Phase
+	Costs
 	Calls []Call `json:"calls"`
 	// Of one played relay, on average.
 	Polls       float64 `json:"polls"`
@@ -84,19 +84,18 @@ func Run(ctx context.Context, config Config, done func(Phase)) (err error) {
 		r.nodes = append(r.nodes, &cluster.Node{})
 	}
 	defer func() { cancel(); err = errors.Join(err, r.stop()) }()
-	_, err = cluster.Measure(ctx, r.nodes, func(p cluster.Phase) {
+	return measure(ctx, r.nodes, func(p Costs) {
 		each := float64(t.Count)
 		done(Phase{p, r.watch.take(), float64(t.polls.Swap(0)) / each, float64(t.polledBytes.Swap(0)) / each, t.probes.Swap(0)})
 	},
-		cluster.Step{Name: "enrol", Do: r.enrol},
-		cluster.Step{Name: "hand off", Do: r.handOffAll},
-		cluster.Step{Name: "collect", Do: r.collectAll},
-		cluster.Step{Name: "rest", Do: r.rest},
-		cluster.Step{Name: "catch up", Do: r.catchUp},
-		cluster.Step{Name: "relist", Do: func(ctx context.Context) error { return r.awaitRoster(ctx, 0) }},
-		cluster.Step{Name: "complete", Do: func(ctx context.Context) error { return r.eachParcel(ctx, r.complete) }},
+		step{Name: "enrol", Do: r.enrol},
+		step{Name: "hand off", Do: r.handOffAll},
+		step{Name: "collect", Do: r.collectAll},
+		step{Name: "rest", Do: r.rest},
+		step{Name: "catch up", Do: r.catchUp},
+		step{Name: "relist", Do: func(ctx context.Context) error { return r.awaitRoster(ctx, 0) }},
+		step{Name: "complete", Do: func(ctx context.Context) error { return r.eachParcel(ctx, r.complete) }},
 	)
-	return err
 }
 
 func (r *run) stop() error {

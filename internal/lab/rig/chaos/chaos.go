@@ -30,7 +30,7 @@ type Config struct {
 	Baton, Lab string // the two programs
 	Clocks     bool   // Baton is a build of [BuildWithClock]
 	// Isolated says that this process has network and mount namespaces of its
-	// own, as [Isolate] gives it. Without them no link or disk is touched.
+	// own, as hosted.Isolate gives it. Without them no link or disk is touched.
 	Isolated   bool
 	Dir        string // gets the history and the nodes' logs
 	Deliveries int
@@ -38,9 +38,6 @@ type Config struct {
 	Duration   time.Duration // of the faults
 	Patience   time.Duration // for the work to end after them
 }
-
-// HistoryFile is the history's name in [Config.Dir].
-const HistoryFile = "history.jsonl"
 
 // farSeeds has the congestion control of the runs whose clients are far away, by their seed modulo 5.
 var farSeeds = map[uint64]string{3: "cubic", 4: "bbr"}
@@ -100,7 +97,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := os.MkdirAll(l.work, 0o755); err != nil {
 		return err
 	}
-	if l.history, err = history.Create(filepath.Join(config.Dir, HistoryFile)); err != nil {
+	if l.history, err = history.Create(filepath.Join(config.Dir, history.File)); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, l.close()) }()

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/lab/tunnel"
+	tunnels "baton/internal/lab/rig/links"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 // moveClientsAway delays every packet of the clients' connections, except on a slow
 // link. They are routed into a device, and written back to it when they are due.
 func (*links) moveClientsAway(ctx context.Context, congestion string) (stop func() error, err error) {
-	device, err := tunnel.Open("far")
+	device, err := tunnels.OpenTunnel("far")
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/home"
+	"baton/internal/lab/rig/client"
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/rig/load"
 )
@@ -35,7 +36,7 @@ func (l *lab) inspect() error {
 		l.check(errors.Join(l.downloads.cut(), l.downloads.remount()))
 	}
 	for _, got := range l.load.Received() {
-		l.history.Add(history.Event{Kept: &history.Kept{User: got.User, Delivery: got.Delivery, Tree: load.Tree(got.Path)}})
+		l.history.Add(history.Event{Kept: &history.Kept{User: got.User, Delivery: got.Delivery, Tree: client.Tree(got.Path)}})
 	}
 	each(l.machines(), (*machine).cutPower)
 	l.takeCensus()

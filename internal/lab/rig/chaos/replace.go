@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -99,18 +98,7 @@ var errStuck = errors.New("a change did not end")
 func (l *lab) awaitEpoch(ctx context.Context, number epoch.Number) bool {
 	ctx, cancel := context.WithTimeout(ctx, l.Duration+l.Patience)
 	defer cancel()
-	for ; ctx.Err() == nil; sleep(ctx, 200*time.Millisecond) {
-		var status struct {
-			Epoch  epoch.Number
-			Quorum int
-			Up     int `json:"records_up"`
-		}
-		shown := l.operator.JSON(ctx, "network", "status", "--dir", l.netDir())
-		if json.Unmarshal([]byte(shown.Stdout), &status) == nil && status.Epoch == number && status.Up >= status.Quorum {
-			return true
-		}
-	}
-	return false
+	return l.operator.AwaitEpoch(ctx, l.netDir(), int(number))
 }
 
 // noteChains puts in the history the epochs that each party's file has.

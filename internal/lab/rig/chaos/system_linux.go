@@ -5,42 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// Isolate makes cmd start in network and mount namespaces of its own, and
-// reports whether this process has the rights for that.
-func Isolate(ctx context.Context, cmd *exec.Cmd) bool {
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-	isolated := &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Setsid: true, Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
-	trial := exec.CommandContext(ctx, "ip", "link", "set", "lo", "up")
-	trial.SysProcAttr = isolated
-	if trial.Run() != nil {
-		return false
-	}
-	cmd.SysProcAttr = isolated
-	return true
-}
-
-// ShareNetwork leaves a command that was isolated in this process's network namespace.
-func ShareNetwork(cmd *exec.Cmd) { cmd.SysProcAttr.Unshareflags &^= syscall.CLONE_NEWNET }
-
-// IsIsolated reports whether this process has other network and mount namespaces than its parent.
-func IsIsolated() bool {
-	for _, kind := range []string{"net", "mnt"} {
-		own, ownErr := os.Readlink("/proc/self/ns/" + kind)
-		parents, parentsErr := os.Readlink(fmt.Sprintf("/proc/%d/ns/%s", os.Getppid(), kind))
-		if ownErr != nil || parentsErr != nil || own == parents {
-			return false
-		}
-	}
-	return true
-}
 
 func nodeAttributes(ownGroup bool, group int) *syscall.SysProcAttr {
 	attributes := &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}

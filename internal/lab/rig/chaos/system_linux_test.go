@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"baton/internal/lab/long"
+	"baton/internal/lab/rig/hosted"
 )
 
 func must(t *testing.T, errs ...error) {
@@ -26,7 +27,7 @@ func must(t *testing.T, errs ...error) {
 }
 
 func TestAPowerCutDropsOnlyWhatWasNotSynced(t *testing.T) {
-	if !InIsolation(t) {
+	if !hosted.InIsolation(t) {
 		return
 	}
 	d, err := newDisk(t.Context(), filepath.Join(t.TempDir(), "disk"), 16<<20)
@@ -55,7 +56,7 @@ func TestAPowerCutDropsOnlyWhatWasNotSynced(t *testing.T) {
 
 func TestLinksTellThePartiesApart(t *testing.T) {
 	long.Only(t)
-	if !InIsolation(t) {
+	if !hosted.InIsolation(t) {
 		return
 	}
 	ctx := t.Context()

@@ -5,19 +5,9 @@ package chaos
 import (
 	"context"
 	"errors"
-	"os/exec"
 	"syscall"
 	"time"
 )
-
-// Isolate reports that this system has no namespaces.
-func Isolate(context.Context, *exec.Cmd) bool { return false }
-
-// ShareNetwork does nothing, as nothing was isolated.
-func ShareNetwork(*exec.Cmd) {}
-
-// IsIsolated is false, as this system has no namespaces.
-func IsIsolated() bool { return false }
 
 func nodeAttributes(bool, int) *syscall.SysProcAttr { return nil }
 func toolAttributes() *syscall.SysProcAttr          { return nil }

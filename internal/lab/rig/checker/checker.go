@@ -148,6 +148,7 @@ type checker struct {
 	Report
 	events     []history.Event
 	overloaded bool
+	unwatched  bool
 	spare      int
 	skew       time.Duration
 	jobs       map[int64]*job
@@ -187,8 +188,9 @@ func index(events []history.Event, skew time.Duration) *checker {
 		switch {
 		case e.Setting != nil:
 			c.overloaded, c.LeftOut, c.spare = e.Setting.Overloaded, e.Setting.LeftOut, max(c.spare, e.Setting.Spare)
+			c.unwatched = e.Setting.Unwatched
 		case e.Job != nil:
-			c.jobs[e.Job.Bytes] = &job{Job: e.Job, owners: map[string][]owner{}}
+			c.jobs[cmp.Or(e.Job.Number, e.Job.Bytes)] = &job{Job: e.Job, owners: map[string][]owner{}}
 		case e.Command != nil:
 			c.commands = append(c.commands, command{at, e.Command})
 		case e.Fault != nil:

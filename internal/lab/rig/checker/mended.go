@@ -10,7 +10,7 @@ import (
 // The load asks until it has, or its patience is over.
 func (c *checker) checkMended(d *delivery) {
 	asked := slices.DeleteFunc(d.runs(history.Custody, ""), func(run command) bool { return run.Interim })
-	due := d.outlasts() && !c.overloaded
+	due := d.outlasts() && !c.overloaded && !c.unwatched
 	if d.ruined || len(asked) == 0 && !due {
 		return
 	}

@@ -14,6 +14,9 @@ import (
 	"time"
 )
 
+// File is the name of a history in a run's folder.
+const File = "history.jsonl"
+
 // Version is the format of the events.
 const Version = 1
 
@@ -43,12 +46,15 @@ type Setting struct {
 	// Overloaded means that more is sent than fits, so a send may give up.
 	Overloaded bool     `json:"overloaded,omitempty"`
 	LeftOut    []string `json:"left_out,omitempty"` // faults that this machine can't make
+	// Unwatched means that the run ends without waiting for repair.
+	Unwatched bool `json:"unwatched,omitempty"`
 	// Spare is how many record nodes a quorum can do without.
 	Spare int `json:"spare,omitempty"`
 }
 
-// A Job is a package that a user is about to send. Its size tells it from all others.
+// A Job is a package that a user is about to send. Its size tells it from all others, unless it has a Number for that.
 type Job struct {
+	Number int64         `json:"number,omitempty"`
 	Bytes  int64         `json:"bytes"`
 	Tree   string        `json:"tree"` // the hash of its names, modes, times and contents
 	From   string        `json:"from"`
@@ -87,7 +93,7 @@ const (
 type Command struct {
 	Verb     string `json:"verb"`
 	User     string `json:"user"`
-	Job      int64  `json:"job,omitempty"` // the job's size
+	Job      int64  `json:"job,omitempty"` // the job's number, or else its size
 	Delivery string `json:"delivery,omitempty"`
 	Target   string `json:"target,omitempty"` // the recipient added or revoked, or the record node asked
 	Signal   string `json:"signal,omitempty"`

@@ -34,7 +34,7 @@ const homeRules = `table inet filter {
 // MakeHome turns h's namespace into a home router, with the host's programs on a private
 // network behind it. h's link must be a device of its name. route is options for their route.
 func (h *Host) MakeHome(ctx context.Context, route string) error {
-	h.home = true
+	h.home, h.OutboundOnly = true, true
 	return Script(ctx, fmt.Sprintf(`ip netns add %[1]s-home; ip -n %[1]s-home link set lo up
 		ip -n %[1]s link add lan type veth peer name eth0 netns %[1]s-home
 		ip -n %[1]s address add 192.168.1.1/24 dev lan; ip -n %[1]s link set lan up

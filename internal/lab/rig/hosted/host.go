@@ -6,6 +6,7 @@ package hosted
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -15,16 +16,20 @@ import (
 
 const (
 	namespaceDir = "/run/netns"
+	nodePort     = 7440
 	setUpsAtOnce = 16
 )
 
 // A Host is a network namespace.
 type Host struct {
-	Name, Addr string
-	Mbit       float64 // the rate of its link
-	DiskBytes  int64   // a relay's; 0 is 20 GB
-	Cores      int     // to which baton is held, or 0
-	Remote     bool    // another machine runs it
+	Name, Addr   string
+	Public       netip.AddrPort // where its node is called
+	Mbit         float64        // the rate of its link
+	DiskBytes    int64          // a relay's; 0 is 20 GB
+	Cores        int            // to which baton is held, or 0
+	Machine      int            // that runs it
+	Remote       bool           // that is another one
+	OutboundOnly bool           // nothing gets in but by a mapped port
 
 	home bool // see [Host.MakeHome]
 }
@@ -37,8 +42,12 @@ func Prepare(ctx context.Context) error {
 // NewHost names the nth host, counting from 1. Its address is in the range that
 // RFC 2544 sets aside for benchmarks.
 func NewHost(n int, mbit float64) *Host {
-	return &Host{Name: fmt.Sprint("host", n), Addr: fmt.Sprintf("198.18.%d.%d", 1+n/200, 1+n%200), Mbit: mbit}
+	addr := netip.AddrFrom4([4]byte{198, 18, byte(1 + n/200), byte(1 + n%200)})
+	return &Host{Name: fmt.Sprint("host", n), Addr: addr.String(), Public: netip.AddrPortFrom(addr, nodePort), Mbit: mbit}
 }
+
+// Spare returns a second port at which h can be called.
+func (h *Host) Spare() netip.AddrPort { return netip.AddrPortFrom(h.Public.Addr(), h.Public.Port()+1) }
 
 // Make makes h's namespace, with no link yet.
 func (h *Host) Make(ctx context.Context) error {
@@ -46,11 +55,13 @@ func (h *Host) Make(ctx context.Context) error {
 }
 
 // Enter returns the words that run a command on h.
-func (h *Host) Enter() []string {
+func (h *Host) Enter() []string { return enter(h.namespace()) }
+
+func (h *Host) namespace() string {
 	if h.home {
-		return enter(h.Name + "-home")
+		return h.Name + "-home"
 	}
-	return enter(h.Name)
+	return h.Name
 }
 
 func enter(namespace string) []string {

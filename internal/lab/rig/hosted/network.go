@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/wire"
@@ -19,176 +21,247 @@ import (
 )
 
 const (
-	port         = ":7440"
 	relayDisk    = 20e9
 	readyTimeout = 2 * time.Minute
 	readyEvery   = 250 * time.Millisecond
 )
 
-// Regions are given to relays in turn.
-var Regions = []string{"americas", "europe", "asia"}
+// regions are given to relays in turn.
+var regions = []string{"americas", "europe", "asia"}
 
 // Config says what runs, and where its files go.
 type Config struct {
 	Baton string // the program
 	Dir   string // an empty folder for all data
-	Logs  string // a folder for every process's log, if they are wanted
 }
 
 // A Network is record nodes and relays. Its caller stops it, even if it failed to start.
 type Network struct {
 	Config
 	TimeScale int
-	Desk      *Host // where the operator's commands run; nil is this process's own namespace
+	Desk      *Host // where the operator's commands run, on the first machine; nil is this process's own namespace
 	Board     Board // every machine makes the same calls, and each does the part of its own hosts
 
 	Records, Relays []*Node
+	dev             *cluster.Cluster
 	inviting        sync.Mutex
 }
 
-// A Node is a record node or a relay.
+// A Node is a record node or a relay. Only that of a local host has a process.
 type Node struct {
-	*cluster.Process
-	Host *Host
-	Dir  string
-}
-
-// DiskBytes adds up the sizes of the node's files.
-func (n *Node) DiskBytes() int64 { return (&cluster.Node{Dir: n.Dir}).DiskBytes() }
-
-// A Person is a user on a host of their own.
-type Person struct {
-	*cluster.User
+	*cluster.Node
 	Host *Host
 }
 
 // on returns a way to run baton on h, with the threads of a small machine.
 func (w *Network) on(h *Host) *cluster.User {
-	threads := fmt.Sprint("GOMAXPROCS=", 2+int(h.Mbit)/500)
-	user := &cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, h.Name), Prefix: h.Enter(), Env: []string{threads}}
+	limit := []string{"env", fmt.Sprint("GOMAXPROCS=", min(2+int(h.Mbit)/500, runtime.NumCPU()))}
 	if h.Cores > 0 {
-		user.Prefix, user.Env = append(user.Prefix, "taskset", "--cpu-list", fmt.Sprint("0-", h.Cores-1)), nil
+		limit = []string{"taskset", "--cpu-list", fmt.Sprint("0-", h.Cores-1)}
 	}
-	return user
+	return &cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, h.Name), Prefix: append(h.Enter(), limit...)}
 }
 
-// Operate runs a `baton network` command.
-func (w *Network) Operate(ctx context.Context, args ...string) cluster.Result {
-	operator := cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, "no-home")}
+func (w *Network) operator() *cluster.User {
+	operator := &cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, "no-home")}
 	if w.Desk != nil {
 		operator.Prefix = w.Desk.Enter()
 	}
-	return operator.Run(ctx, append([]string{"network", "--dir", w.networkDir()}, args...)...)
+	return operator
+}
+
+// operate runs a `baton network` command.
+func (w *Network) operate(ctx context.Context, args ...string) cluster.Result {
+	return w.operator().Run(ctx, append([]string{"network", "--dir", w.networkDir()}, args...)...)
 }
 
 func (w *Network) networkDir() string { return filepath.Join(w.Dir, "network") }
 
-func (w *Network) operates() bool { return w.Desk == nil || !w.Desk.Remote }
-
-// share returns what the machine that is at it has made, on every machine.
-func (w *Network) share(ctx context.Context, key string, atIt bool, produce func() (string, error)) (string, error) {
-	if atIt {
-		text, err := produce()
-		if err != nil {
-			return "", err
-		}
-		w.Board.Post(key, text)
+// File returns this machine's copy of the network's first public file.
+func (w *Network) File() string {
+	if w.dev != nil {
+		return w.dev.NetworkFile
 	}
-	return w.Board.Read(ctx, key)
+	return filepath.Join(w.Dir, "network.json")
+}
+
+// share has one machine produce a text, and returns it on any.
+func (w *Network) share(ctx context.Context, machine int, name string, produce func() (string, error)) (string, error) {
+	if machine != w.Board.Self {
+		return w.Board.Read(ctx, machine, name)
+	}
+	text, err := produce()
+	if err != nil {
+		return "", err
+	}
+	return text, w.Board.Post(ctx, name, text)
+}
+
+// shareFile runs an operator's command, and copies a file that it has written to path, on every machine.
+func (w *Network) shareFile(ctx context.Context, written, path string, args ...string) error {
+	text, err := w.share(ctx, 0, filepath.Base(path), func() (string, error) {
+		failure := w.operate(ctx, args...).Err()
+		text, err := os.ReadFile(filepath.Join(w.networkDir(), written))
+		return string(text), cmp.Or(failure, err)
+	})
+	return cmp.Or(err, os.WriteFile(path, []byte(text), 0o644))
 }
 
 func said(result cluster.Result) (string, error) {
 	return strings.TrimSpace(result.Stdout), result.Err()
 }
 
+// invite returns h's invite on h's machine.
 func (w *Network) invite(ctx context.Context, h *Host, args ...string) (string, error) {
-	return w.share(ctx, "the invite of "+h.Name, w.operates(), func() (string, error) {
+	if h.Remote && w.Board.Self > 0 {
+		return "", nil
+	}
+	return w.share(ctx, 0, "the invite of "+h.Name, func() (string, error) {
 		w.inviting.Lock()
 		defer w.inviting.Unlock()
-		return said(w.Operate(ctx, append([]string{"invite"}, args...)...))
+		return said(w.operate(ctx, append([]string{"invite"}, args...)...))
 	})
 }
 
-func (w *Network) nodes(hosts []*Host) (nodes []*Node) {
-	for _, h := range hosts {
-		nodes = append(nodes, &Node{Host: h, Dir: filepath.Join(w.Dir, h.Name)})
+func (w *Network) nodes(role string, before int, hosts ...*Host) (nodes []*Node) {
+	for i, h := range hosts {
+		n := &cluster.Node{Name: fmt.Sprint(role, "-", before+i), Role: role, Dir: filepath.Join(w.Dir, h.Name), Addr: h.Public.String()}
+		nodes = append(nodes, &Node{n, h})
 	}
 	return nodes
 }
 
-// Start returns when every relay is on the roster. The nodes run until ctx ends.
+func (w *Network) run(n *Node, flags ...string) error {
+	n.Command = slices.Concat(w.on(n.Host).Prefix, []string{w.Baton, n.Role, "run", "--dir", n.Dir}, flags)
+	return n.Start()
+}
+
+// Start returns when every relay is on the roster, but those of lost machines.
 func (w *Network) Start(ctx context.Context, records, relays []*Host) error {
-	w.Records, w.Relays = w.nodes(records), w.nodes(relays)
+	w.Records, w.Relays = w.nodes("record", 0, records...), w.nodes("relay", 0, relays...)
 	if err := w.startRecords(ctx); err != nil {
 		return err
 	}
-	if err := Each(len(relays), func(i int) error { return w.startRelay(ctx, i) }); err != nil {
+	var started atomic.Int32
+	err := Each(len(relays), func(i int) error {
+		err := w.startRelay(ctx, i)
+		if err == nil && !relays[i].Remote {
+			started.Add(1)
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	_, err := w.share(ctx, "the roster", w.operates(), func() (string, error) { return "", w.awaitRelays(ctx) })
+	counts, _, err := w.Board.Gather(ctx, "relays started", strings.Repeat("r", int(started.Load())))
+	if err != nil {
+		return err
+	}
+	_, err = w.share(ctx, 0, "the roster", func() (string, error) { return "", w.awaitRelays(ctx, len(strings.Join(counts, ""))) })
 	return err
 }
 
-func (w *Network) awaitRelays(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
-	defer cancel()
-	for {
-		status, err := cluster.Last[struct {
-			Up int `json:"relays_up"`
-		}](w.Operate(ctx, "status", "--json"))
-		if status.Up == len(w.Relays) {
-			return nil
-		}
-		if progress.Sleep(ctx, readyEvery) != nil {
-			return errors.Join(fmt.Errorf("only %d of %d relays came up", status.Up, len(w.Relays)), err)
-		}
+// StartOnLoopback is [Network.Start] by `baton dev up`, which needs no root. The hosts only lend their names.
+func (w *Network) StartOnLoopback(ctx context.Context, records, relays, users []*Host) (err error) {
+	options := cluster.Options{
+		Binary: w.Baton, Dir: w.networkDir(), Records: len(records), Relays: len(relays), Capacity: relays[0].DiskBytes, TimeScale: w.TimeScale,
 	}
-}
-
-func (w *Network) startRecords(ctx context.Context) error {
-	args := []string{"init", "--private", "--time-scale", strconv.Itoa(w.TimeScale)}
-	for _, n := range w.Records {
-		card, err := w.share(ctx, "the card of "+n.Host.Name, !n.Host.Remote, func() (string, error) {
-			return said(w.on(n.Host).Run(ctx, "record", "init", "--dir", n.Dir, "--addr", n.Host.Addr+port))
-		})
-		if err != nil {
-			return err
-		}
-		args = append(args, card)
+	for _, h := range users {
+		options.Users = append(options.Users, h.Name)
 	}
-	public, err := w.share(ctx, "the network's file", w.operates(), func() (string, error) {
-		initErr := w.Operate(ctx, args...).Err()
-		public, err := os.ReadFile(filepath.Join(w.networkDir(), "network.json"))
-		return string(public), cmp.Or(initErr, err)
-	})
-	file := filepath.Join(w.Dir, "network.json")
-	if err := cmp.Or(err, os.WriteFile(file, []byte(public), 0o644)); err != nil {
+	if w.dev, err = cluster.Start(ctx, options); err != nil {
 		return err
 	}
-	for _, n := range w.Records {
-		if !n.Host.Remote {
-			n.Process = w.on(n.Host).Start(ctx, "record", "run", "--dir", n.Dir, "--network", file)
-		}
+	for i, n := range w.dev.Records() {
+		w.Records = append(w.Records, &Node{n, records[i]})
+	}
+	for i, n := range w.dev.Relays() {
+		w.Relays = append(w.Relays, &Node{n, relays[i]})
 	}
 	return nil
 }
 
+// awaitRelays does without a hundredth of them after a while, since of many machines some have bad links.
+func (w *Network) awaitRelays(ctx context.Context, due int) error {
+	for began := time.Now(); ; {
+		status, err := cluster.Last[struct {
+			Up int `json:"relays_up"`
+		}](w.operate(ctx, "status", "--json"))
+		if status.Up >= due || time.Since(began) > readyTimeout/4 && status.Up >= due-due/100 {
+			return nil
+		}
+		if time.Since(began) > readyTimeout || progress.Sleep(ctx, readyEvery) != nil {
+			return errors.Join(fmt.Errorf("only %d of %d relays came up", status.Up, due), err)
+		}
+	}
+}
+
+func (w *Network) card(ctx context.Context, n *Node) (string, error) {
+	return w.share(ctx, n.Host.Machine, "the card of "+n.Name, func() (string, error) {
+		return said(w.on(n.Host).Run(ctx, "record", "init", "--dir", n.Dir, "--addr", n.Addr))
+	})
+}
+
+func (w *Network) startRecords(ctx context.Context) (err error) {
+	args := []string{"init", "--private", "--time-scale", strconv.Itoa(w.TimeScale)}
+	for _, n := range w.Records {
+		if !n.Host.Remote || w.Board.Self == 0 {
+			card, err := w.card(ctx, n)
+			if args = append(args, card); err != nil {
+				return err
+			}
+		}
+	}
+	err = w.shareFile(ctx, "network.json", w.File(), args...)
+	for _, n := range w.Records {
+		if err == nil && !n.Host.Remote {
+			err = w.run(n, "--network", w.File())
+		}
+	}
+	return err
+}
+
+// startRelay tells an outbound-only relay nothing. It finds that out for itself.
 func (w *Network) startRelay(ctx context.Context, i int) error {
 	n := w.Relays[i]
-	token, err := w.invite(ctx, n.Host, "--relay", "volunteer-"+strconv.Itoa(i), "--region", Regions[i%len(Regions)])
+	token, err := w.invite(ctx, n.Host, "--relay", "volunteer-"+strconv.Itoa(i), "--region", regions[i%len(regions)])
 	if err != nil || n.Host.Remote {
 		return err
 	}
-	volunteer := w.on(n.Host)
 	args := []string{"relay", "init", token, "--dir", n.Dir, "--capacity", fmt.Sprint(cmp.Or(n.Host.DiskBytes, relayDisk), "B"), "--uplink", fmt.Sprintf("%.0fMbit", n.Host.Mbit)}
-	if !n.Host.home {
-		args = append(args, "--addr", n.Host.Addr+port)
+	if !n.Host.OutboundOnly {
+		args = append(args, "--addr", n.Addr)
 	}
-	if err := volunteer.Run(ctx, args...).Err(); err != nil {
+	if err := w.on(n.Host).Run(ctx, args...).Err(); err != nil {
 		return err
 	}
-	n.Process = volunteer.Start(ctx, "relay", "run", "--dir", n.Dir)
-	return nil
+	return w.run(n)
+}
+
+// Replace puts a new record node on h in the place of a dead one, by the operators' steps. On
+// the first machine it returns when a quorum serves in the new epoch. All machines must have added h.
+func (w *Network) Replace(ctx context.Context, dead *Node, h *Host) error {
+	fresh, draft := w.nodes("record", len(w.Records), h)[0], filepath.Join(w.Dir, "draft.json")
+	others := slices.DeleteFunc(slices.Clone(w.Records), func(n *Node) bool { return n == dead || n.Host.Remote })
+	if w.Records = append(w.Records, fresh); len(others) == 0 && h.Remote && w.Board.Self > 0 {
+		return nil
+	}
+	card, err := w.card(ctx, fresh)
+	if err == nil {
+		err = w.shareFile(ctx, "next.json", draft, "change", "--remove", dead.Addr, "--add", card)
+	}
+	if err == nil && !h.Remote {
+		err = w.run(fresh, "--network", draft)
+	}
+	for _, n := range others {
+		if err == nil {
+			err = w.on(n.Host).Run(ctx, "record", "approve", "--dir", n.Dir, draft).Err()
+		}
+	}
+	if err == nil && w.Board.Self == 0 && !w.operator().AwaitEpoch(ctx, w.networkDir(), 1) {
+		return ctx.Err()
+	}
+	return err
 }
 
 // Reach asks a relay how it is called.
@@ -197,39 +270,44 @@ func (w *Network) Reach(ctx context.Context, n *Node) (wire.ReachStatus, error) 
 	return status.Reach, err
 }
 
-// Join makes a user on h.
-func (w *Network) Join(ctx context.Context, h *Host) (*Person, error) {
-	token, err := w.invite(ctx, h, "--user", h.Name)
-	if err != nil {
-		return nil, err
-	}
-	user := w.on(h)
-	user.ID, err = w.share(ctx, "the id of "+h.Name, !h.Remote, func() (string, error) {
+// Join makes a user on h, if that is local. Other machines learn its id from [Network.IDOf].
+func (w *Network) Join(ctx context.Context, h *Host) (user *cluster.User, err error) {
+	if w.dev != nil {
+		user = w.dev.User(h.Name)
+	} else {
+		token, err := w.invite(ctx, h, "--user", h.Name)
+		if err != nil || h.Remote {
+			return nil, err
+		}
+		user = w.on(h)
 		joined, err := cluster.Last[struct{ ID string }](user.JSON(ctx, "join", token))
-		return joined.ID, err
-	})
-	return &Person{user, h}, err
+		if user.ID = joined.ID; err != nil {
+			return nil, err
+		}
+	}
+	return user, w.Board.Post(ctx, "the id of "+h.Name, user.ID)
+}
+
+// IDOf waits for the user on h to have joined.
+func (w *Network) IDOf(ctx context.Context, h *Host) (string, error) {
+	return w.Board.Read(ctx, h.Machine, "the id of "+h.Name)
+}
+
+// Local returns this machine's nodes that were started.
+func (w *Network) Local() []*Node {
+	return slices.DeleteFunc(slices.Concat(w.Records, w.Relays), func(n *Node) bool { return n.PID() == 0 })
 }
 
 // Stop ends every node, and reports those that had ended by themselves.
 func (w *Network) Stop() (err error) {
-	for _, n := range slices.Concat(w.Records, w.Relays) {
-		if n.Process == nil {
-			continue
+	for _, n := range w.Local() {
+		if n.Crashed() {
+			err = errors.Join(err, fmt.Errorf("%s ended by itself:\n%s", n.Name, n.LogTail(4000)))
 		}
-		result := n.Kill()
-		if result.Code >= 0 {
-			err = errors.Join(err, &cluster.ExitError{Result: result})
-		}
-		err = errors.Join(err, w.KeepLog(result.Args[0], n.Host, result.Stderr))
+		err = errors.Join(err, n.Kill())
+	}
+	if w.dev != nil {
+		err = errors.Join(err, w.dev.Stop())
 	}
 	return err
-}
-
-// KeepLog saves a process's log, if logs are wanted.
-func (w *Network) KeepLog(role string, h *Host, text string) error {
-	if w.Logs == "" {
-		return nil
-	}
-	return os.WriteFile(filepath.Join(w.Logs, fmt.Sprintf("%s-%s-%.0f.log", role, h.Name, h.Mbit)), []byte(text), 0o644)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"baton/internal/core/record"
+	"baton/internal/lab/rig/client"
 	"baton/internal/lab/rig/history"
 )
 
@@ -25,9 +26,9 @@ func (r *Run) Replace(oldAddr, newAddr string) {
 }
 
 // prove returns the call that saves a proof in file, and notes who signed that.
-func (r *Run) prove(d *delivery, user, file string) call {
+func (r *Run) prove(d *delivery, user, file string) client.Call {
 	c := r.about(d, user, history.Proof, "--out", file)
-	c.then = func(done *history.Command) {
+	c.Then = func(done *history.Command) {
 		if proof, err := os.ReadFile(file); done.Code == 0 && err == nil {
 			if proved, err := record.VerifyProof(proof, r.network); err == nil {
 				done.Epoch = new(int(proved.Signers.Epoch))
@@ -53,7 +54,7 @@ func (r *Run) VerifyAcross(ctx context.Context, last string) {
 					if _, err := os.Stat(proof); err == nil {
 						c := r.call(d.job.to[0], history.Verify, proof, "--network", file)
 						c.Across = true
-						r.once(ctx, c)
+						r.clients.Once(ctx, c)
 					}
 				}
 			}

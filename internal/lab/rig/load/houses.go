@@ -67,11 +67,11 @@ func (r *Run) guestHomes() map[string]*cluster.User {
 func (r *Run) race(ctx context.Context, d *delivery, guest, link string) {
 	out := filepath.Join(r.Out, d.id[:16]+"-"+guest)
 	c, _ := r.receiveCall(d, guest, out, d.job.limitFlags()...)
-	c.args[2] = link
-	noteTree := c.then
-	c.then = func(done *history.Command) {
+	c.Args[2] = link
+	noteTree := c.Then
+	c.Then = func(done *history.Command) {
 		noteTree(done)
-		if h, err := home.Peek(c.as.Home); err == nil {
+		if h, err := home.Peek(c.As.Home); err == nil {
 			done.Key = h.ID().String()
 		}
 	}

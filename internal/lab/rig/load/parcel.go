@@ -1,10 +1,6 @@
 package load
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -61,20 +57,6 @@ func mark(path string) error {
 		_, err = file.WriteAt([]byte(MarkInContents), at)
 	}
 	return err
-}
-
-// Tree returns a hash of the names, modes, times and contents at path. It is ""
-// if nothing is there, and the error's text if it can't be read.
-func Tree(path string) string {
-	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		return ""
-	}
-	manifest, err := sample.Describe(path)
-	hash := sha256.New()
-	if err := errors.Join(err, json.NewEncoder(hash).Encode(manifest)); err != nil {
-		return err.Error()
-	}
-	return hex.EncodeToString(hash.Sum(nil)[:16])
 }
 
 // SmallStripes is a plan for the sender that cuts a package into about four

@@ -28,8 +28,6 @@ type Traffic struct {
 	Slow bool
 	// Overloaded lets a send give up once the network has refused it for a while.
 	Overloaded bool
-	// Script, if any, is the plan, and nothing is drawn.
-	Script []Scripted
 }
 
 // A job is one planned delivery. Its size is unique, so that a line of an inbox names it.
@@ -76,9 +74,6 @@ const (
 type drawer func(random *rand.Rand, index int) *job
 
 func (t Traffic) plan() []*job {
-	if t.Script != nil {
-		return t.scripted()
-	}
 	random := rand.New(rand.NewPCG(t.Seed, 'l'))
 	var jobs []*job
 	draws := slices.Concat(

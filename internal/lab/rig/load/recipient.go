@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/lab/rig/client"
 	"baton/internal/lab/rig/history"
 	"baton/internal/system/progress"
 )
@@ -43,11 +44,7 @@ func (r *Run) awaited(user string) (awaited, due bool) {
 	}
 	for _, j := range r.jobs {
 		if slices.Contains(j.to, user) && !heard[j] && !r.over[j] {
-			expected := j.send.at
-			if r.Script != nil {
-				expected = j.turns[user].at - inboxEvery
-			}
-			awaited, due = true, due || time.Since(r.Start) > expected
+			awaited, due = true, due || time.Since(r.Start) > j.send.at
 		}
 	}
 	return awaited, due
@@ -66,7 +63,6 @@ func (r *Run) readInbox(ctx context.Context, user string) {
 func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 	turn := d.job.turns[user]
 	r.await(ctx, turn.at)
-	defer r.takeLink(ctx, user)()
 	out := filepath.Join(r.Out, d.id[:16]+"-"+user[:10])
 	c, final := r.receiveCall(d, user, out, d.job.limitFlags()...)
 
@@ -78,17 +74,15 @@ func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 			r.look(ctx, d, user)
 		}
 	})
-	c.stop = d.stranded
+	c.Stop = d.stranded
 	done := r.insist(ctx, c, turn.kills, time.Time{})
-	if done.Code != 0 && closed(c.stop) {
-		c.stop, c.args = nil, append(c.args, "--timeout", (r.Patience*3/4).String())
+	if done.Code != 0 && c.Stopped() {
+		c.Stop, c.Args = nil, append(c.Args, "--timeout", (r.Patience*3/4).String())
 		done = r.insist(ctx, c, nil, r.Start)
 	}
 	stop()
 	r.look(ctx, d, user)
-	if r.Script == nil {
-		defer r.followUp(ctx, d, user, done)
-	}
+	defer r.followUp(ctx, d, user, done)
 
 	if !r.KeepReceived {
 		r.fail(os.RemoveAll(out))
@@ -99,10 +93,10 @@ func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 	}
 }
 
-func (r *Run) receiveCall(d *delivery, user, out string, flags ...string) (c call, final string) {
+func (r *Run) receiveCall(d *delivery, user, out string, flags ...string) (c client.Call, final string) {
 	final = filepath.Join(out, d.job.name())
 	c = r.about(d, user, history.Receive, append([]string{"--out", out}, flags...)...)
-	c.then = func(done *history.Command) { done.Tree = Tree(final) }
+	c.Then = func(done *history.Command) { done.Tree = client.Tree(final) }
 	return c, final
 }
 
@@ -112,7 +106,7 @@ func (r *Run) followUp(ctx context.Context, d *delivery, user string, done histo
 	if done.Code == unrecoverable {
 		r.askHolders(ctx, d, user)
 	} else if done.Code == 0 && user == d.job.to[0] && ctx.Err() == nil {
-		r.once(context.WithoutCancel(ctx), r.prove(d, user, r.earlyProof(d)))
+		r.clients.Once(context.WithoutCancel(ctx), r.prove(d, user, r.earlyProof(d)))
 	}
 }
 
@@ -120,14 +114,14 @@ func (r *Run) followUp(ctx context.Context, d *delivery, user string, done histo
 func (r *Run) askHolders(ctx context.Context, d *delivery, user string) {
 	c := r.about(d, user, history.Custody)
 	if c.Interim = true; ctx.Err() == nil {
-		r.once(context.WithoutCancel(ctx), c)
+		r.clients.Once(context.WithoutCancel(ctx), c)
 	}
 }
 
 // fetchAgain uses the grace: when all have signed, d's last recipient gets it once more.
 func (r *Run) fetchAgain(ctx context.Context, d *delivery) {
 	user := d.job.to[len(d.job.to)-1]
-	if r.Script != nil || !d.job.outlasts() || r.homes[user] == nil || user == d.job.target {
+	if !d.job.outlasts() || r.homes[user] == nil || user == d.job.target {
 		return
 	}
 	out := filepath.Join(r.Out, d.id[:16]+"-again")
@@ -149,10 +143,10 @@ func (r *Run) look(ctx context.Context, d *delivery, user string) {
 func (r *Run) lookAt(ctx context.Context, d *delivery, user, node string) {
 	c := r.about(d, user, history.Status)
 	if c.Target = node; node != "" {
-		c.args = append(c.args, "--node", node)
+		c.Args = append(c.Args, "--node", node)
 	}
 	if ctx.Err() == nil {
-		r.once(context.WithoutCancel(ctx), c) // a query gives up by itself
+		r.clients.Once(context.WithoutCancel(ctx), c) // a query gives up by itself
 	}
 }
 

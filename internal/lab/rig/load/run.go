@@ -9,14 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"baton/internal/core/network"
 	"baton/internal/home"
 	"baton/internal/lab/cluster"
+	"baton/internal/lab/rig/client"
 	"baton/internal/lab/rig/history"
 	"baton/internal/system/progress"
 )
@@ -49,12 +47,11 @@ type Run struct {
 	Config
 	homes       map[string]*cluster.User
 	guests      map[string]*cluster.User
-	links       map[string]*semaphore.Weighted
 	jobs        []*job
 	network     *network.Network
 	networkFile string
 
-	running atomic.Int64
+	clients client.Recorder
 	work    sync.WaitGroup
 
 	mu         sync.Mutex
@@ -85,7 +82,7 @@ func New(config Config) (*Run, error) {
 		return nil, errors.New("a load needs two users, and the home of one")
 	}
 	r := &Run{
-		Config: config, homes: map[string]*cluster.User{}, links: map[string]*semaphore.Weighted{}, jobs: config.plan(),
+		Config: config, homes: map[string]*cluster.User{}, jobs: config.plan(),
 		networkFile: filepath.Join(config.Dir, "network.json"), deliveries: map[string]*delivery{}, over: map[*job]bool{},
 	}
 	for _, user := range config.Homes {
@@ -97,8 +94,9 @@ func New(config Config) (*Run, error) {
 		if !slices.Contains(config.Users, id) {
 			return nil, fmt.Errorf("%s, of the home %s, is not among the plan's users", id, user.Home)
 		}
-		r.homes[id], r.links[id], r.network = user, semaphore.NewWeighted(1), opened.Network
+		r.homes[id], r.network = user, opened.Network
 	}
+	r.clients.History, r.clients.Ended = config.History, r.ended
 	r.guests = r.guestHomes()
 	for _, node := range r.network.Records {
 		r.records = append(r.records, node.Addr)
@@ -164,7 +162,7 @@ func (r *Run) patiently(ctx context.Context) (context.Context, context.CancelFun
 }
 
 // Busy reports whether a client is running.
-func (r *Run) Busy() bool { return r.running.Load() > 0 }
+func (r *Run) Busy() bool { return r.clients.Busy() }
 
 // Received returns the packages that recipients were told are complete.
 func (r *Run) Received() []Received {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/core/record"
+	"baton/internal/lab/rig/client"
 	"baton/internal/lab/rig/history"
 	"baton/internal/system/progress"
 )
@@ -28,11 +29,9 @@ func (r *Run) send(ctx context.Context, j *job) {
 		r.over[j] = true
 	}()
 	r.await(ctx, j.send.at)
-	if r.Script == nil {
-		if err := r.writeSource(j); err != nil {
-			r.fail(err)
-			return
-		}
+	if err := r.writeSource(j); err != nil {
+		r.fail(err)
+		return
 	}
 	var giveUp time.Time
 	if r.Overloaded {
@@ -54,7 +53,7 @@ func (r *Run) send(ctx context.Context, j *job) {
 		}
 	}
 	r.look(ctx, d, j.from)
-	if r.Script == nil && j.keep > 0 {
+	if j.keep > 0 {
 		r.work.Go(func() {
 			for range interimAsks {
 				r.askHolders(ctx, d, j.from)
@@ -79,22 +78,22 @@ func (r *Run) writeSource(j *job) error {
 	}
 	to, houses := j.houses()
 	r.History.Add(history.Event{Job: &history.Job{
-		Bytes: j.bytes, Tree: Tree(r.source(j)), From: j.from, To: to, Houses: houses, Copies: r.Copies, Keep: j.keep, Allowed: r.restriction(j).Allowed,
+		Bytes: j.bytes, Tree: client.Tree(r.source(j)), From: j.from, To: to, Houses: houses, Copies: r.Copies, Keep: j.keep, Allowed: r.restriction(j).Allowed,
 	}})
 	return nil
 }
 
-func (r *Run) sendCall(j *job, source string) call {
+func (r *Run) sendCall(j *job, source string) client.Call {
 	c := r.call(j.from, history.Send, source, "--title", MarkInTitle, "--verbose",
 		"--copies", strconv.Itoa(r.Copies), "--keep", j.keep.String(), "--expires", j.expires.String())
-	c.Job, c.args = j.bytes, slices.Concat(c.args, j.toFlags(), j.limitFlags(), r.restriction(j).Flags)
+	c.Job, c.Args = j.bytes, slices.Concat(c.Args, j.toFlags(), j.limitFlags(), r.restriction(j).Flags)
 	if r.Overloaded {
-		c.args = append(c.args, "--timeout", refusalPatience)
+		c.Args = append(c.Args, "--timeout", refusalPatience)
 	}
 	if j.striped {
-		lab := *c.as
+		lab := *c.As
 		lab.Binary = r.Lab
-		c.as = &lab
+		c.As = &lab
 	}
 	return c
 }
@@ -110,7 +109,7 @@ func (r *Run) edit(ctx context.Context, d *delivery) {
 	j := d.job
 	c := r.about(d, j.from, j.edit)
 	if c.Target = j.target; j.target != "" {
-		c.args = append(c.args, "--to", j.target)
+		c.Args = append(c.Args, "--to", j.target)
 	}
 	if r.persist(ctx, c).Code == 0 && j.edit == history.Add {
 		r.learn(ctx, j, d.id, j.target)
@@ -132,10 +131,8 @@ func (r *Run) amend(ctx context.Context, d *delivery, flag string, keep, expires
 // for one that is kept to have all its copies again.
 func (r *Run) conclude(ctx context.Context, d *delivery) {
 	from, file := d.job.from, filepath.Join(r.Dir, d.id+".proof")
-	if r.Script == nil {
-		for _, node := range r.recordNodes() {
-			r.lookAt(ctx, d, from, node)
-		}
+	for _, node := range r.recordNodes() {
+		r.lookAt(ctx, d, from, node)
 	}
 	saved := r.persist(ctx, r.prove(d, from, file))
 	if saved.Code != 0 {
@@ -155,7 +152,9 @@ func (r *Run) conclude(ctx context.Context, d *delivery) {
 		r.verify(ctx, d, file, true)
 	}
 	if d.job.outlasts() && !r.Overloaded {
-		r.awaitCopies(ctx, d)
+		ctx, cancel := r.patiently(ctx)
+		defer cancel()
+		r.clients.AwaitCopies(ctx, r.about(d, from, history.Custody), r.Copies)
 	}
 }
 
@@ -166,16 +165,5 @@ func (r *Run) verify(ctx context.Context, d *delivery, file string, forged bool)
 		g := proved.Admitted.Geometry
 		c.Stripes, c.Lots, c.Parity = g.Stripes(), g.Lots(), g.Parity
 	}
-	r.once(ctx, c)
-}
-
-func (r *Run) awaitCopies(ctx context.Context, d *delivery) {
-	ctx, cancel := r.patiently(ctx)
-	defer cancel()
-	for {
-		asked := r.persist(ctx, r.about(d, d.job.from, history.Custody))
-		if len(asked.Results) == 0 || asked.Results[0].MinCopies >= r.Copies || progress.Sleep(ctx, time.Second) != nil {
-			return
-		}
-	}
+	r.clients.Once(ctx, c)
 }

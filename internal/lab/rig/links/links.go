@@ -1,0 +1,141 @@
+// Package links puts each host behind a link of its own, with a rate and a queue.
+//
+// Between the links, packets pass through this process, which adds the paths' delay and
+// loss, and hands them to other machines' processes. That costs more than baton does. So a
+// run on many small machines uses their own network, whose delays are set outside, and
+// leaves the rates to the kernel.
+package links
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/lab/rig/hosted"
+)
+
+// A Net is the links of all hosts of a run. Every machine adds the same ones.
+type Net struct {
+	Seed       uint64            // of the broken paths
+	RoundTrips [][]time.Duration // between regions
+	Congestion string
+	Bundling   bool     // see [openBundling]; only on one machine
+	Machines   []string // each one's HOST:PORT; none means one
+	Self       int
+	// Own has the hosts use the machines' own network. See [Net.RegionOf].
+	Own bool
+
+	began   time.Time
+	ports   []*Port  // after [Net.Start], only this machine's
+	trunks  []*trunk // by machine
+	byAddr  map[netip.Addr]*Port
+	workers sync.WaitGroup
+}
+
+// A Port is a host with its link.
+type Port struct {
+	*hosted.Host
+	Place
+	net      *Net
+	mtu      int
+	up, down line
+
+	// The rest is for packets that pass through this process.
+	device         *os.File
+	sent, received atomic.Int64
+	slowed, cutOff atomic.Bool
+
+	mu     sync.Mutex
+	coming packets
+	sooner chan struct{}
+}
+
+// Add plans a port. The first is on the first machine.
+func (n *Net) Add(at Place, mbit float64, queue time.Duration, mtu int) *Port {
+	at.number = len(n.ports) + 1
+	p := &Port{
+		Host: hosted.NewHost(at.number, mbit), Place: at, net: n, mtu: mtu,
+		up: newLine(mbit*1e6/8, queue), down: newLine(mbit*1e6/8, queue), sooner: make(chan struct{}, 1),
+	}
+	if n.ports = append(n.ports, p); n.byAddr == nil {
+		n.began, n.byAddr = time.Now(), map[netip.Addr]*Port{}
+	}
+	n.byAddr[netip.MustParseAddr(p.Addr)] = p
+	return p
+}
+
+// RegionOf returns where a machine must be on its own network: the first third of the
+// machines in the first of three regions, and so on.
+func (n *Net) RegionOf(machine int) int { return machine * len(n.RoundTrips) / len(n.Machines) }
+
+// Deal gives each port to the machine with the least to carry, the fastest first.
+func (n *Net) Deal() {
+	slices.SortStableFunc(n.ports[1:], func(a, b *Port) int { return cmp.Compare(b.Mbit, a.Mbit) })
+	load := make([]float64, max(len(n.Machines), 1))
+	for _, p := range n.ports {
+		suits := func(machine int) bool { return !n.Own || n.RegionOf(machine) == p.Region }
+		for machine := range load {
+			if suits(machine) && (!suits(p.Machine) || load[machine] < load[p.Machine]) {
+				p.Machine = machine
+			}
+		}
+		p.Remote = p.Machine != n.Self
+		load[p.Machine] += p.Mbit
+	}
+}
+
+// Start follows [Net.Deal]. It makes this machine's hosts, and links them until stop is called.
+func (n *Net) Start(ctx context.Context) (stop func() error, err error) {
+	carry := n.tunnel
+	if n.Own {
+		if err := n.publish(ctx); err != nil {
+			return nil, err
+		}
+		carry = n.wire
+	}
+	n.ports = slices.DeleteFunc(n.ports, func(p *Port) bool { return p.Remote })
+	if err := hosted.Prepare(ctx); err != nil {
+		return nil, err
+	}
+	if err := hosted.Each(len(n.ports), func(i int) error { return n.ports[i].Make(ctx) }); err != nil {
+		return nil, err
+	}
+	return carry(ctx)
+}
+
+// Moved returns the bytes that have crossed p's link, with IP headers.
+func (p *Port) Moved() (sent, received int64) {
+	if p.net.Own {
+		return p.counted()
+	}
+	return p.sent.Load(), p.received.Load()
+}
+
+// Backlog returns what the queues of p's link would add to a ping now. It is 0 on the machines' own network.
+func (p *Port) Backlog() time.Duration {
+	return p.up.backlog(p.net.now()) + p.down.backlog(p.net.now())
+}
+
+// Slow leaves p a tenth of its rate.
+func (p *Port) Slow(ctx context.Context) error {
+	if p.slowed.Store(true); p.net.Own {
+		return hosted.Script(ctx, p.shaping(0.1))
+	}
+	return nil
+}
+
+// Cut has p's link lose all packets without a word, or no longer.
+func (p *Port) Cut(ctx context.Context, cut bool) error {
+	if p.cutOff.Store(cut); p.net.Own {
+		return hosted.Script(ctx, p.forwarding(!cut))
+	}
+	return nil
+}
+
+var errNoPaths = errors.New("the machines' own network has no broken paths, and no loss or delay of a single link")

@@ -1,0 +1,172 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"baton/internal/lab/cluster"
+	"baton/internal/lab/rig/hosted"
+	"baton/internal/lab/rig/links"
+	"baton/internal/lab/workload"
+)
+
+// meterEvery is the time that a reading of a machine covers.
+const meterEvery = 10 * time.Second
+
+// A Machine is what one carried, and how busy its cores were in each 10 s.
+type Machine struct {
+	Number int       `json:"number"`
+	Hosts  string    `json:"hosts"`
+	Busy   []float64 `json:"busy"`
+}
+
+// Busiest returns the share of its cores that was busy in its busiest 10 s.
+func (m Machine) Busiest() float64 { return slices.Max(append([]float64{0}, m.Busy...)) }
+
+// A Cost is what processes used: the CPU time of all, and the memory of the largest.
+type Cost struct {
+	CPUSeconds float64 `json:"cpu_seconds"`
+	PeakBytes  int64   `json:"peak_bytes"`
+}
+
+func costOf(usage cluster.Usage) Cost { return Cost{usage.CPU.Seconds(), usage.PeakBytes} }
+
+func (c *Cost) add(other Cost) {
+	*c = Cost{c.CPUSeconds + other.CPUSeconds, max(c.PeakBytes, other.PeakBytes)}
+}
+
+func round(x float64) float64 { return math.Round(x*1000) / 1000 }
+
+// chargeNodes adds what the live ones have used so far, or with a sign of -1 leaves that CPU time out.
+func (r *run) chargeNodes(sign float64, nodes ...*hosted.Node) {
+	for _, n := range nodes {
+		if !n.Alive() {
+			continue
+		}
+		usage, err := n.Usage()
+		if !errors.Is(err, errors.ErrUnsupported) {
+			r.check(err)
+		}
+		r.note(func(p *Played) {
+			map[string]*Cost{"relay": &p.Relays, "record": &p.Records}[n.Role].add(Cost{sign * usage.CPU.Seconds(), usage.PeakBytes})
+		})
+	}
+}
+
+func (r *run) kindOf(p *links.Port) string {
+	switch {
+	case p.Host == r.network.Desk:
+		return "the operator"
+	case p.Sound:
+		return "a record node"
+	case p.OutboundOnly:
+		return fmt.Sprintf("an outbound-only relay of %.0f Mbit/s", p.Mbit)
+	case slices.Contains(r.relays, p):
+		return fmt.Sprintf("a relay of %.0f Mbit/s", p.Mbit)
+	}
+	return fmt.Sprintf("a user of %.0f Mbit/s", p.Mbit)
+}
+
+// hostsOn names the kinds of a machine's hosts.
+func (r *run) hostsOn(machine int) string {
+	var names []string
+	for _, p := range r.ports {
+		if p.Machine == machine {
+			names = append(names, r.kindOf(p))
+		}
+	}
+	if len(names) > 3 {
+		return fmt.Sprint(len(names), " hosts")
+	}
+	return strings.Join(names, " and ")
+}
+
+// meter reads this machine's cores and its reachable relays' uplinks, until ctx ends. It needs Linux.
+func (r *run) meter(ctx context.Context) {
+	machine := Machine{Number: r.Self, Hosts: r.hostsOn(r.Self)}
+	var uplink []float64
+	var last [3]float64
+	for at := time.Duration(0); r.await(ctx, at) == nil; at += meterEvery {
+		system, err := procfs.NewDefaultFS()
+		if err != nil {
+			break
+		}
+		stat, err := system.Stat()
+		r.check(err)
+		cpu, sent := stat.CPUTotal, int64(0)
+		for _, p := range r.relays {
+			if !p.Remote && !p.OutboundOnly {
+				up, _ := p.Moved()
+				sent += up
+			}
+		}
+		now := [3]float64{cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal, cpu.Idle + cpu.Iowait, float64(sent)}
+		if busy, idle := now[0]-last[0], now[1]-last[1]; at > 0 {
+			machine.Busy = append(machine.Busy, round(busy/max(busy+idle, 0.01)))
+			uplink = append(uplink, (now[2]-last[2])*8/1e6/meterEvery.Seconds()/r.ReachableUplink())
+		}
+		last = now
+	}
+	if r.Loopback {
+		uplink = nil
+	}
+	r.note(func(p *Played) { p.Machines, p.Uplink = []Machine{machine}, uplink })
+}
+
+// watchLink follows t's link until the result is called. That returns the bytes that have
+// crossed it in the package's direction, and those of the median second.
+func watchLink(t *traveller) func() (bytes, usual int64) {
+	count := func() int64 {
+		sent, received := t.port.Moved()
+		if t.sends() {
+			return sent
+		}
+		return received
+	}
+	first, stop, median := count(), make(chan struct{}), make(chan float64)
+	go func() {
+		gains := []float64{0} // for the last part of a second
+		seconds := time.NewTicker(time.Second)
+		defer seconds.Stop()
+		for last, since := first, time.Now(); ; {
+			select {
+			case <-seconds.C:
+				now := count()
+				gains = append(gains, float64(now-last)/time.Since(since).Seconds())
+				last, since = now, time.Now()
+			case <-stop:
+				slices.Sort(gains)
+				median <- gains[len(gains)/2]
+				return
+			}
+		}
+	}()
+	return func() (int64, int64) {
+		close(stop)
+		return count() - first, int64(<-median)
+	}
+}
+
+// countHomes notes what this machine's relays store, and what those that still answer have spliced.
+func (r *run) countHomes(ctx context.Context) {
+	if !slices.ContainsFunc(r.Relays, func(relay workload.Relay) bool { return relay.OutboundOnly }) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	_ = hosted.Each(len(r.relays), func(i int) error {
+		if relay := r.network.Relays[i]; !relay.Host.Remote {
+			reach, _ := r.network.Reach(ctx, relay)
+			stored := relay.DiskBytes()
+			r.note(func(p *Played) { p.Homes.Note(relay.Host.OutboundOnly, stored, reach.SplicedBytes) })
+		}
+		return nil
+	})
+}

@@ -1,0 +1,113 @@
+// Package rig plays a workload on real processes, on one machine or a thousand, and with any
+// build of baton. Package hosted starts the network, links shapes what joins its hosts, client runs
+// the users' commands into a history, and checker judges that.
+//
+// Beside it, chaos and load draw faults and commands of every kind for the same judge, and books
+// plays the messages of more relays than there are processes for.
+package rig
+
+import (
+	"time"
+
+	"baton/internal/lab/rig/hosted"
+	"baton/internal/lab/rig/links"
+	"baton/internal/lab/workload"
+)
+
+// A Stage is where a plan is played.
+type Stage struct {
+	hosted.Config
+	Logs string            // a folder for every process's log, the history and the result, if they are wanted
+	Say  func(step string) // if set, is told how far the run is
+
+	// Loopback has no links, and needs no root. Any other run needs network and mount namespaces of its own.
+	Loopback bool
+	// Machines has the address of each machine that shares the hosts, and Self is this one's
+	// place among them. Each makes the same call. None means one machine.
+	Machines   []string
+	Self       int
+	OwnNetwork bool // see [links.Net]
+}
+
+// A Plan is a workload, and what only real processes need to know of it.
+type Plan struct {
+	workload.Workload
+	TimeScale  int
+	RoundTrips [][]time.Duration // between regions
+	Congestion string            // of every host
+	NodeMTU    int
+	Users      Users
+	Broken     map[int]bool // the relays half of whose paths are dead or very lossy
+
+	Files            int    // in each package; more than 1 make it a folder
+	Source           string // a file to send in place of new data
+	Copies           int
+	Flags, SendFlags []string      // of every transfer, and of sends alone
+	Timeout          time.Duration // from the start, after which every transfer that still runs has failed
+
+	// InStages has the receives begin together after the last handoff, with a timeout of their own.
+	// The next three need it, and it needs a single machine.
+	InStages    bool
+	Kill        int  // so many of the fullest relays die between the stages
+	WatchRepair bool // and the receives wait for their lots to be mended
+	SendOnly    bool
+
+	PlainTCP bool // is timed on some users' links first
+	Mend     bool // the run goes on until what is kept has all its copies again
+}
+
+// Users is what all users' hosts have beside a workload's link.
+type Users struct {
+	Trip  time.Duration // that the link adds to a round trip
+	Loss  float64       // the share of packets, each way
+	MTU   int
+	Cores int // to which each is held, or 0
+}
+
+// PlanOf returns the plan that plays w as the seeded host does.
+func PlanOf(w workload.Workload) Plan {
+	return Plan{
+		Workload: w, TimeScale: workload.TimeScale, RoundTrips: workload.RoundTrips, Congestion: "bbr", NodeMTU: workload.PacketBytes,
+		Users: Users{MTU: workload.PacketBytes}, Copies: workload.Copies, SendFlags: []string{"--verbose"}, Timeout: 15 * time.Minute,
+	}
+}
+
+// cast gives every node and user a host, and every host a machine.
+func (r *run) cast() {
+	r.links = &links.Net{Seed: r.Seed, RoundTrips: r.RoundTrips, Congestion: r.Congestion, Machines: r.Machines, Self: r.Self, Own: r.OwnNetwork}
+	add := func(link workload.Link, at links.Place, mtu int) *links.Port {
+		at.Region = link.Region
+		r.ports = append(r.ports, r.links.Add(at, link.Mbit, link.Queue, mtu))
+		return r.ports[len(r.ports)-1]
+	}
+	r.network.Desk = add(r.Records[0], links.Place{Sound: true}, r.NodeMTU).Host
+	for _, link := range r.Records {
+		r.records = append(r.records, add(link, links.Place{Sound: true}, r.NodeMTU))
+	}
+	for i, relay := range r.Relays {
+		at := add(relay.Link, links.Place{Hidden: relay.HalfHidden, Broken: r.Broken[i]}, r.NodeMTU)
+		at.DiskBytes, at.OutboundOnly, r.relays = relay.DiskBytes, relay.OutboundOnly, append(r.relays, at)
+	}
+	var fastest float64
+	for i, d := range r.Deliveries {
+		p := r.newParcel(i)
+		for user, trip := range append([]workload.Trip{d.Sender}, d.Recipients...) {
+			at := add(trip.Link, links.Place{Trip: r.Users.Trip, Loss: r.Users.Loss}, r.Users.MTU)
+			at.Cores, fastest = r.Users.Cores, max(fastest, trip.Mbit)
+			r.users = append(r.users, &traveller{Trip: trip, parcel: p, recipient: user - 1, port: at})
+		}
+		p.users = r.users[len(r.users)-1-len(d.Recipients):]
+	}
+	if fault, planned := r.Replaced(); planned {
+		r.successor = add(r.Records[fault.Node], links.Place{Sound: true}, r.NodeMTU)
+	}
+	r.links.Bundling = fastest > links.FastMbit && len(r.Machines) == 0 && r.Users.Loss == 0 && len(r.Broken) == 0 // a loss would take a whole bundle
+	r.links.Deal()
+}
+
+func hostsOf(ports []*links.Port) (hosts []*hosted.Host) {
+	for _, p := range ports {
+		hosts = append(hosts, p.Host)
+	}
+	return hosts
+}

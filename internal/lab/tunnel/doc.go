@@ -1,2 +1,0 @@
-// Package tunnel lets a lab program carry IP packets itself.
-package tunnel
