@@ -3,6 +3,8 @@ package seeded
 import (
 	"runtime"
 	"testing"
+
+	"baton/internal/lab/long"
 )
 
 func TestADividedWorldGivesOneRunOnAnyNumberOfCores(t *testing.T) {
@@ -18,7 +20,7 @@ func TestADividedWorldGivesOneRunOnAnyNumberOfCores(t *testing.T) {
 		}
 		return result.Hash
 	}
-	for seed := range uint64(3) {
+	for seed := range uint64(long.Or(4, 1)) {
 		if one, two := run(seed, 1), run(seed, 2); one != two {
 			t.Errorf("seed %d has the hash %x on one core, and %x on two", seed, one, two)
 		}
