@@ -46,4 +46,8 @@ func finalPeak(state *os.ProcessState) int64 {
 	return 0
 }
 
-func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
+// dieWithParent also starts a session, as `baton dev up` does for each node. Linux may share the
+// cores out by session, and all the commands of the caller's would then get the time of one node.
+func dieWithParent() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
+}

@@ -101,6 +101,13 @@ func Binary(t testing.TB) string {
 	return Must(build())(t)
 }
 
+// BuildDir returns a folder for further programs, which lasts until all tests have ended.
+func BuildDir(t testing.TB) string {
+	t.Helper()
+	skipUnlessDue(t)
+	return buildDir
+}
+
 // Lab returns a fresh build of batonlab.
 func Lab(t testing.TB) string {
 	t.Helper()
@@ -138,10 +145,13 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	defer cancel()
 	c := Must(cluster.Start(ctx, options))(t)
 	t.Cleanup(func() {
+		if t.Failed() {
+			showWarnings(t, c) // before the stop causes more
+		}
 		if err := c.Stop(); err != nil {
 			t.Error(err)
 		}
-		reportLogs(t, c)
+		reportPanics(t, c)
 	})
 	return c
 }

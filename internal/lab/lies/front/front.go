@@ -49,13 +49,24 @@ func Listen(ctx context.Context, callers *Callers, key *identity.Key, addr strin
 	return &Front{Node: network.Peer{ID: key.ID(), Addr: hidden}, key: key, callers: callers, listener: listener, mux: http.NewServeMux()}, nil
 }
 
-// SpareAddr returns a loopback address that is free at this moment.
+// SpareAddr returns a free loopback address. A closed connection lingers on it, so for the next
+// minute the system gives the port only to a listener that names it.
 func SpareAddr(ctx context.Context) (string, error) {
 	listener, err := transport.Listen(ctx, "127.0.0.1:0")
 	if err != nil {
 		return "", err
 	}
-	return listener.Addr().String(), listener.Close()
+	defer listener.Close()
+	caller, err := new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+	if err != nil {
+		return "", err
+	}
+	defer caller.Close()
+	called, err := listener.Accept()
+	if err != nil {
+		return "", err
+	}
+	return listener.Addr().String(), called.Close() // the end that closes first lingers
 }
 
 // Serve answers until ctx ends.
