@@ -22,23 +22,25 @@ import (
 const callTimeout = time.Minute
 
 // Do makes one call. Its errors are those of [Client.Send], and name the peer.
-func Do[Request, Reply any](ctx context.Context, c *Client, peer network.Peer, call wire.Call[Request, Reply], request Request) (Reply, error) {
+func Do[Request, Reply any](ctx context.Context, c *Client, peer network.Peer, call wire.Call[Request, Reply], request Request) (none Reply, _ error) {
 	if _, bounded := ctx.Deadline(); !bounded {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 	}
-	var none Reply
 	req, err := NewRequest(ctx, http.MethodPost, peer, call.Path, bytes.NewReader(codec.Encode(request)))
 	if err != nil {
 		return none, err
 	}
-	resp, err := c.Send(req) //nolint:bodyclose // readMessage closes it
-	if err != nil {
-		return none, Blame(peer, err)
-	}
-	reply, err := readMessage[Reply](resp, call.MaxReplyBytes)
-	return reply, Blame(peer, fault.Later.Wrap(err))
+	reply, err := within(ctx, c, func(ctx context.Context) (Reply, error) {
+		resp, err := c.Send(req.WithContext(ctx)) //nolint:bodyclose // readMessage closes it
+		if err != nil {
+			return none, err
+		}
+		reply, err := readMessage[Reply](resp, call.MaxReplyBytes)
+		return reply, fault.Later.Wrap(err)
+	})
+	return reply, Blame(peer, err)
 }
 
 // Blame names peer in err. It returns nil for nil.

@@ -18,7 +18,7 @@ import (
 const askTimeout = 3 * time.Second
 
 func (r *relay) finder(a *statement.Admitted) lookup.Finder {
-	return lookup.Finder{Client: r.client, Network: r.net, Delivery: a}
+	return lookup.Finder{Client: r.peers, Network: r.net, Delivery: a}
 }
 
 // findStripe returns the holders that the keepers know of, or none.
@@ -39,7 +39,7 @@ func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Pee
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	auditor := holder.Auditor{Client: r.client, Network: r.net, Delivery: a}
+	auditor := holder.Auditor{Client: r.peers, Network: r.net, Delivery: a}
 	answer, err := auditor.Ask(ctx, listed.Peer(), holder.NewNonce(), audit...)
 	r.refused(a.ID, err)
 	if err != nil || len(answer.Failed) > 0 {

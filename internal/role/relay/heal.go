@@ -64,7 +64,7 @@ func (r *relay) healShelf(ctx context.Context, id delivery.ID) {
 func (r *relay) askForGrant(ctx context.Context, id delivery.ID) *statement.Admitted {
 	for _, keeper := range r.follower.Roster().Keepers(id) {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
-		reply, err := transport.Do(ctx, r.client, keeper.Peer(), wire.Grant, wire.GrantRequest{Delivery: id})
+		reply, err := transport.Do(ctx, r.peers, keeper.Peer(), wire.Grant, wire.GrantRequest{Delivery: id})
 		cancel()
 		if r.refused(id, err); err != nil || reply.Grant.ID() != id {
 			continue
@@ -130,7 +130,7 @@ func (r *relay) askForRoots(ctx context.Context, a *statement.Admitted, stripe i
 			ctx, cancel := context.WithTimeout(ctx, askTimeout)
 			var reply wire.CustodyReply
 			if peer, ok := r.locate(ctx, peer); ok { // one that fails gives no proof
-				reply, _ = transport.Do(ctx, r.client, peer, wire.Custody, wire.CustodyRequest{Delivery: a.ID, Spots: []custody.Spot{spot}})
+				reply, _ = transport.Do(ctx, r.peers, peer, wire.Custody, wire.CustodyRequest{Delivery: a.ID, Spots: []custody.Spot{spot}})
 			}
 			if cancel(); len(reply.Proofs) > 0 && reply.Proofs[0].Check(a, spot) == nil {
 				return reply.Proofs[0].Head.Roots, nil

@@ -1,6 +1,6 @@
 // Package relay is a volunteer's node. It joins the machine of package hold to the lot
 // store and the network, answers audits, and deletes a signed lot only on a release or as surplus.
-// docs/relay.md has the protocol and the limits.
+// docs/data-path.md has the rules.
 package relay
 
 import (
@@ -85,6 +85,7 @@ type relay struct {
 	carriedBefore wire.Carried // in earlier shifts
 
 	client    *transport.Client
+	peers     *transport.Client // for calls to other relays
 	pool      *buffer.Pool // for the pieces that it reads for itself
 	store     *lotstore.Store
 	machine   *hold.Machine
@@ -112,6 +113,7 @@ type relay struct {
 // serve works until ctx ends, and then returns nil.
 func (r *relay) serve(ctx context.Context) error {
 	defer r.client.Close()
+	defer r.peers.Close()
 	defer r.store.Close()
 	if err := r.judge(); err != nil {
 		return err
@@ -160,6 +162,7 @@ func open(s *shifts) (*relay, error) {
 	r.standing.Store(new(allowance.Standing))
 	r.client = transport.NewClient(node.Key, r.link)
 	r.client.KeepIdle(idleOutbound)
+	r.peers = r.client.Sparing()
 	r.records = quorum.New(r.net, node.Key, r.client)
 	if config.FS == nil {
 		config.FS = lotstore.Dir(filepath.Join(node.StoreDir, LotsFolder), node.CheckStore)
@@ -178,8 +181,8 @@ func open(s *shifts) (*relay, error) {
 	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Away: away, Log: r.log, Report: r.report, Notice: r.releases.notice})
 	r.reach = reach.New(node, r.client, r.follower, r.log)
 	r.net.Hold(follow.Holder(node.KeepEpoch, r.follower.Roster))
-	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.client, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Attended: r.isBeingUploaded, Release: r.release})
-	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.client, Follower: r.follower, Log: r.log, Terms: r.doubtTerms, Released: r.releases.known.Get, Release: r.release})
+	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.peers, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Attended: r.isBeingUploaded, Release: r.release})
+	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.peers, Follower: r.follower, Log: r.log, Terms: r.doubtTerms, Released: r.releases.known.Get, Release: r.release})
 	r.startMachine()
 	r.resumeDrain()
 	r.announceAll()
