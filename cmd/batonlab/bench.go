@@ -44,6 +44,7 @@ func init() {
 	flags.IntVar(&config.Recipients, "recipients", 1, "who fetch at the same time")
 	flags.Var((*units.Rate)(&config.Limit), "limit", "each client's rate")
 	flags.IntVar(&config.Kill, "kill", 0, "how many of the fullest relays die between handoff and fetch")
+	flags.DurationVar(&config.Rest, "rest", 0, "after the handoff, wait twice this long, and then measure the idle relays for this long")
 	flags.Uint64Var(&config.Seed, "seed", 0, "of the data (default random)")
 	flags.StringVar(&stage.Baton, "baton", "", "the `PROGRAM` to time (default: a build of this checkout)")
 	flags.StringVar(&stage.Dir, "dir", "", "the `DIR` in which to make the temporary folder")
@@ -55,7 +56,11 @@ func benchText(r rig.BenchReport) string {
 	cost := func(who string, c rig.Cost) string {
 		return fmt.Sprintf("%-13s %.2f CPU s, peak memory %s\n", who, c.CPUSeconds, units.Size(c.PeakBytes))
 	}
+	var idle string
+	if r.Idle != nil {
+		idle = fmt.Sprintf("idle relay    %.2f%% of a core, and at most %.2f%%\n", 100*r.Idle.Mean, 100*r.Idle.Most)
+	}
 	return fmt.Sprintf("handoff       %.3f s, sent %.4f times the package, stored %.3f times\n", r.HandoffSeconds, times(r.SentBytes), times(r.StoredBytes/int64(r.Deliveries))) +
 		fmt.Sprintf("fetch         %.3f s, received %.4f times the package\n", r.FetchSeconds, times(r.ReceivedBytes)) +
-		cost("sender", r.Sender) + cost("recipient", r.Recipient) + cost("all relays", r.RelayCost) + cost("record nodes", r.RecordsCost)
+		cost("sender", r.Sender) + cost("recipient", r.Recipient) + cost("all relays", r.RelayCost) + cost("record nodes", r.RecordsCost) + idle
 }

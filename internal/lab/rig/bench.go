@@ -13,14 +13,15 @@ import (
 
 // A Bench is like deliveries at once over loopback, each with users of its own.
 type Bench struct {
-	Bytes      int64  `json:"bytes"`
-	Files      int    `json:"files"` // 1 sends a file, and more a folder
-	Relays     int    `json:"relays"`
-	Deliveries int    `json:"deliveries"`
-	Recipients int    `json:"recipients"` // they fetch at the same time
-	Limit      int64  `json:"limit"`      // each client's, in bytes a second; 0 is none
-	Kill       int    `json:"killed"`     // of the fullest relays, between handoff and fetch
-	Seed       uint64 `json:"seed"`
+	Bytes      int64         `json:"bytes"`
+	Files      int           `json:"files"` // 1 sends a file, and more a folder
+	Relays     int           `json:"relays"`
+	Deliveries int           `json:"deliveries"`
+	Recipients int           `json:"recipients"` // they fetch at the same time
+	Limit      int64         `json:"limit"`      // each client's, in bytes a second; 0 is none
+	Kill       int           `json:"killed"`     // of the fullest relays, between handoff and fetch
+	Seed       uint64        `json:"seed"`
+	Rest       time.Duration `json:"-"` // see [Plan]
 }
 
 // A BenchReport has the figures of one run. Those of senders and recipients are of the worst one.
@@ -32,10 +33,11 @@ type BenchReport struct {
 	ReceivedBytes  int64   `json:"received_bytes"`
 	StoredBytes    int64   `json:"stored_bytes"` // on all relays, at the handoff
 
-	Sender      Cost `json:"sender"`
-	Recipient   Cost `json:"recipient"`
-	RelayCost   Cost `json:"relay"`
-	RecordsCost Cost `json:"record_node"`
+	Sender      Cost  `json:"sender"`
+	Recipient   Cost  `json:"recipient"`
+	RelayCost   Cost  `json:"relay"`
+	RecordsCost Cost  `json:"record_node"`
+	Idle        *Idle `json:"idle_relay,omitempty"`
 }
 
 // Plan returns b as a workload.
@@ -48,7 +50,7 @@ func (b Bench) Plan() Plan {
 		Relays:     slices.Repeat([]workload.Relay{{Link: link, DiskBytes: 4*b.Bytes*int64(b.Deliveries) + 10e9}}, b.Relays),
 		Deliveries: slices.Repeat([]workload.Delivery{{Bytes: b.Bytes, Sender: trip, Recipients: slices.Repeat([]workload.Trip{trip}, b.Recipients)}}, b.Deliveries),
 	})
-	p.TimeScale, p.Files, p.InStages, p.Kill = 1, b.Files, true, b.Kill
+	p.TimeScale, p.Files, p.InStages, p.Kill, p.Rest = 1, b.Files, true, b.Kill, b.Rest
 	// It is baton's own timeout that turns a hang into a failure, whatever the size.
 	p.Timeout, p.SendFlags, p.Flags = 1000*time.Hour, nil, []string{"--timeout", "2m", "--limit", strconv.FormatInt(b.Limit, 10)}
 	return p
@@ -62,7 +64,7 @@ func (b Bench) Run(ctx context.Context, stage Stage) (BenchReport, error) {
 	if err != nil {
 		return BenchReport{}, err
 	}
-	r := BenchReport{Bench: b, StoredBytes: played.StoredBytes, RelayCost: played.Relays, RecordsCost: played.Records}
+	r := BenchReport{Bench: b, StoredBytes: played.StoredBytes, RelayCost: played.Relays, RecordsCost: played.Records, Idle: played.Idle}
 	for _, t := range played.Trips {
 		seconds, bytes, cost := &r.FetchSeconds, &r.ReceivedBytes, &r.Recipient
 		if t.Sends() {

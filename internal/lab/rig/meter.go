@@ -15,6 +15,7 @@ import (
 	"baton/internal/lab/rig/hosted"
 	"baton/internal/lab/rig/links"
 	"baton/internal/lab/workload"
+	"baton/internal/system/progress"
 )
 
 // meterEvery is the time that a reading of a machine covers.
@@ -58,6 +59,32 @@ func (r *run) chargeNodes(sign float64, nodes ...*hosted.Node) {
 			map[string]*Cost{"relay": &p.Relays, "record": &p.Records}[n.Role].add(Cost{sign * usage.CPU.Seconds(), usage.PeakBytes})
 		})
 	}
+}
+
+// Idle is the share of a core that relays take while they only hold and keep deliveries.
+type Idle struct {
+	Mean float64 `json:"mean"`
+	Most float64 `json:"most"`
+}
+
+// watchIdle first lets the uploads' connections close.
+func (r *run) watchIdle(ctx context.Context) {
+	shares, idle := make([]float64, len(r.relays)), new(Idle)
+	for _, step := range []struct {
+		wait time.Duration
+		sign float64
+	}{{2 * r.Rest, -1}, {r.Rest, 1}} {
+		_ = progress.Sleep(ctx, step.wait)
+		for i, n := range r.network.Relays {
+			usage, err := n.Usage()
+			r.check(err)
+			shares[i] += step.sign * usage.CPU.Seconds() / r.Rest.Seconds()
+		}
+	}
+	for _, share := range shares {
+		*idle = Idle{idle.Mean + share/float64(len(shares)), max(idle.Most, share)}
+	}
+	r.note(func(p *Played) { p.Idle = idle })
 }
 
 func (r *run) kindOf(p *links.Port) string {

@@ -46,10 +46,11 @@ type Plan struct {
 	Timeout          time.Duration // from the start, after which every transfer that still runs has failed
 
 	// InStages has the receives begin together after the last handoff, with a timeout of their own.
-	// The next three need it, and it needs a single machine.
+	// The next four need it, and it needs a single machine.
 	InStages    bool
-	Kill        int  // so many of the fullest relays die between the stages
-	WatchRepair bool // and the receives wait for their lots to be mended
+	Rest        time.Duration // for which idle relays are watched between the stages, after twice as long
+	Kill        int           // so many of the fullest relays die between the stages
+	WatchRepair bool          // and the receives wait for their lots to be mended
 	SendOnly    bool
 
 	PlainTCP bool // is timed on some users' links first

@@ -45,6 +45,7 @@ type Played struct {
 	Homes       workload.Homes `json:"homes"`
 	Replaced    time.Duration  `json:"replaced,omitempty"`     // what a record node's replacement took
 	StoredBytes int64          `json:"stored_bytes,omitempty"` // between the stages
+	Idle        *Idle          `json:"idle,omitempty"`
 	Repair      *Repair        `json:"repair,omitempty"`
 
 	bulk `json:"-"`
@@ -78,6 +79,7 @@ func (p *Played) add(other Played) {
 	p.Machines, p.Events, p.LogEnds = append(p.Machines, other.Machines...), append(p.Events, other.Events...), append(p.LogEnds, other.LogEnds...)
 	p.Relays.add(other.Relays)
 	p.Records.add(other.Records)
+	p.Idle = cmp.Or(p.Idle, other.Idle)
 	p.Homes.Add(other.Homes)
 	p.Replaced, p.StoredBytes, p.Repair = p.Replaced+other.Replaced, p.StoredBytes+other.StoredBytes, cmp.Or(p.Repair, other.Repair)
 	for i, share := range other.Uplink {

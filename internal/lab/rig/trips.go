@@ -116,6 +116,10 @@ func (r *run) travelInStages(ctx context.Context) {
 	before := cluster.DiskBytes(processes(r.network.Relays))
 	r.travelAll(ctx, slices.DeleteFunc(r.local(), func(t *traveller) bool { return !t.sends() }))
 	r.note(func(p *Played) { p.StoredBytes = cluster.DiskBytes(processes(r.network.Relays)) - before })
+	if r.Rest > 0 {
+		r.say("resting")
+		r.watchIdle(ctx)
+	}
 	if r.WatchRepair {
 		r.check(r.watchRepair(ctx))
 	} else {
