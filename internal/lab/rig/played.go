@@ -118,12 +118,13 @@ func (p *Played) keep(dir string) error {
 // Err tells of broken promises, and of the rig's own trouble.
 func (p *Played) Err() error {
 	const shown = 10
-	var lines []string
+	lines := slices.Clone(p.Trouble[:min(shown, len(p.Trouble))])
 	for _, v := range p.Verdict.Violations[:min(shown, len(p.Verdict.Violations))] {
-		lines = append(lines, fmt.Sprintf("BROKEN %s: %.3000s", v.Rule, v.Text))
+		text, _, _ := strings.Cut(v.Text, "SIGQUIT") // the history has the stacks
+		lines = append(lines, fmt.Sprintf("BROKEN %s: %.3000s", v.Rule, text))
 	}
-	text := strings.Join(append(lines, p.Trouble[:min(shown, len(p.Trouble))]...), "\n")
-	if len(lines) > 0 {
+	text := strings.Join(lines, "\n")
+	if len(p.Verdict.Violations) > 0 {
 		return fault.Integrity.Errorf("promises were broken, %d times:\n%s", len(p.Verdict.Violations), text)
 	} else if text != "" {
 		return errors.New(text)
