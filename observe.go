@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // Progress is the state of a call at one moment: its Phase, the bytes Done of its Total, any passing
@@ -41,7 +42,7 @@ func Observe(ctx context.Context, o Observer) (_ context.Context, stop func()) {
 	reporter.Go(func() {
 		var last Progress
 		for more := o.Progress != nil; more; {
-			more = progress.Sleep(stopped, observeEvery) == nil
+			more = wait.Sleep(stopped, observeEvery) == nil
 			turn.Lock()
 			if now := tracker.Snapshot(); now != last {
 				last = now

@@ -15,7 +15,7 @@ import (
 	"baton/internal/home"
 	"baton/internal/lab/lies/front"
 	"baton/internal/lab/lies/liar"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // asUser runs act with the key in $BATON_HOME.
@@ -47,7 +47,7 @@ func inRounds(cmd *cobra.Command, lots string) func(round func(context.Context) 
 			if err != nil || done == *rounds {
 				return err
 			}
-			if err := progress.Sleep(cmd.Context(), time.Second); err != nil {
+			if err := wait.Sleep(cmd.Context(), time.Second); err != nil {
 				return err
 			}
 		}

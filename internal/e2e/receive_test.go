@@ -17,7 +17,7 @@ import (
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/lies/front"
 	"baton/internal/lab/sample"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A parcel is a delivery that waits for bob.
@@ -178,7 +178,7 @@ func (p *parcel) killedAt(meddle *atomic.Pointer[meddler], request int32, takesE
 		if n == request {
 			close(reached)
 		}
-		_ = progress.Sleep(x.Context(), time.Second)
+		_ = wait.Sleep(x.Context(), time.Second)
 		x.HangUp()
 	})
 	meddle.Store(&hold)

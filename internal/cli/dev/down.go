@@ -9,7 +9,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/storage/nodedir"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // Down kills every node of the cluster in dir, however it was started and even
@@ -47,7 +47,7 @@ func stop(ctx context.Context, find func() []int) (int, error) {
 			}
 		}
 		before = now
-		if err := progress.Sleep(ctx, 2*pollEvery); err != nil {
+		if err := wait.Sleep(ctx, 2*pollEvery); err != nil {
 			return len(killed), err
 		}
 	}

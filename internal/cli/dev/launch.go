@@ -23,7 +23,7 @@ import (
 	"baton/internal/remote/follow"
 	"baton/internal/role/authority"
 	"baton/internal/storage/nodedir"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -104,7 +104,7 @@ func until(ctx context.Context, try func(context.Context) error) error {
 		if time.Now().After(deadline) {
 			return fault.Later.Errorf("the cluster is not ready after %s: %w", readyTimeout, err)
 		}
-		if err := progress.Sleep(ctx, min(pause, time.Second)); err != nil {
+		if err := wait.Sleep(ctx, min(pause, time.Second)); err != nil {
 			return err
 		}
 	}

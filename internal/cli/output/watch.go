@@ -12,6 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const refreshEvery = 200 * time.Millisecond
@@ -27,7 +28,7 @@ func (p Printer) Watch() (tracker *progress.Tracker, stop func()) {
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		var log progressLog
-		for progress.Sleep(ctx, refreshEvery) == nil {
+		for wait.Sleep(ctx, refreshEvery) == nil {
 			for _, line := range log.lines(tracker.Snapshot(), time.Now()) {
 				p.Notef("%s", line)
 			}

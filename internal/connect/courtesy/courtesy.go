@@ -17,7 +17,6 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/system/progress"
 	"baton/internal/system/wait"
 )
 
@@ -72,9 +71,9 @@ func Run(ctx context.Context, config Config) {
 
 // fill keeps a witness in a seat. It looks less often while there is none to be had.
 func (w *watch) fill(ctx context.Context, seat int) {
-	for wait := idleStep; progress.Sleep(ctx, wait) == nil; wait = min(2*wait, idleProbe) {
+	for pause := idleStep; wait.Sleep(ctx, pause) == nil; pause = min(2*pause, idleProbe) {
 		if peer, ok := w.witness(seat); ok && w.probe(ctx, seat, peer) || w.busy.Load() {
-			wait = idleStep / 2
+			pause = idleStep / 2
 		}
 	}
 }
@@ -114,12 +113,12 @@ func (w *watch) probe(ctx context.Context, seat int, peer network.Peer) (answere
 }
 
 func (w *watch) pause(ctx context.Context, seat int) {
-	wait := idleProbe
+	pause := idleProbe
 	if w.busy.Load() {
-		wait = busyPace
+		pause = busyPace
 	}
 	select {
-	case <-time.After(wait):
+	case <-time.After(pause):
 	case <-w.woken[seat]:
 	case <-ctx.Done():
 	}
@@ -157,7 +156,7 @@ func (w *watch) steer(ctx context.Context) {
 	up, down := newGovernor(float64(w.Declared)), newGovernor(float64(w.Declared))
 	counts := slices.Repeat([]count{w.count()}, rateSteps)
 	var allowed [2]float64
-	for pace := idleStep; progress.Sleep(ctx, pace) == nil; {
+	for pace := idleStep; wait.Sleep(ctx, pace) == nil; {
 		first, last, now := counts[0], counts[rateSteps-1], w.count()
 		if counts = append(counts[1:], now); !w.busy.Load() {
 			first = last

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -53,7 +53,7 @@ func (c command) Tell(ctx context.Context, m Message) error {
 	} else if err != nil {
 		// Ctrl-C and service managers signal the command too, and it may end first.
 		// If ctx follows, the event stays for the next run.
-		_ = progress.Sleep(ctx, signalLag)
+		_ = wait.Sleep(ctx, signalLag)
 		if !errors.Is(err, exec.ErrWaitDelay) { // it succeeded, and left a child running
 			return fmt.Errorf("%w; %w", err, errMendable)
 		}

@@ -142,7 +142,7 @@ func (o *Outbox) Post(m Message) error {
 // Drain returns once every hook has taken each message, or failed on it.
 func (o *Outbox) Drain(ctx context.Context) error {
 	for slices.ContainsFunc(o.queues, func(q *queue) bool { return len(o.due(q)) > 0 }) {
-		if err := progress.Sleep(ctx, 20*time.Millisecond); err != nil {
+		if err := wait.Sleep(ctx, 20*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -236,7 +236,7 @@ func (o *Outbox) tell(ctx context.Context, hook Hook, path string) error {
 		if o.tracker.Wait(trouble); pause == firstPause && ctx.Err() == nil {
 			o.tracker.Warn(trouble)
 		}
-		if err := progress.Sleep(ctx, pause); err != nil {
+		if err := wait.Sleep(ctx, pause); err != nil {
 			return err
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A Transfer is the result of `baton send` or `baton receive`.
@@ -94,7 +94,7 @@ func (u *User) Sent(ctx context.Context) ([]Status, error) { return Lines[Status
 
 // AwaitEpoch reports whether a quorum of the network in dir came to serve in an epoch before ctx ended.
 func (u *User) AwaitEpoch(ctx context.Context, dir string, number int) bool {
-	for ; ctx.Err() == nil; _ = progress.Sleep(ctx, 200*time.Millisecond) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, 200*time.Millisecond) {
 		var status struct {
 			Epoch, Quorum int
 			Up            int `json:"records_up"`

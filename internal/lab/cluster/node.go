@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -131,7 +131,7 @@ func (n *Node) awaitListening(ctx context.Context) error {
 		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Addr); err == nil {
 			return conn.Close()
 		}
-		if err := progress.Sleep(ctx, pollEvery); err != nil {
+		if err := wait.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 	"baton/internal/lab/rig/links"
 	"baton/internal/lab/workload"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // Plain TCP shows what the links and the machines allow. Some users move 20 s of bytes at once,
@@ -47,7 +47,7 @@ func (r *run) timePlainTCP(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_ = progress.Sleep(ctx, time.Until(start))
+	_ = wait.Sleep(ctx, time.Until(start))
 	var users sync.WaitGroup
 	seen := map[bool]int{}
 	for _, t := range r.users {

@@ -17,7 +17,7 @@ import (
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/rig/hosted"
 	"baton/internal/lab/rig/links"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A run is one machine's part of a plan under way. Every machine knows all hosts.
@@ -96,7 +96,7 @@ func (r *run) meet(ctx context.Context, name string) (time.Time, error) {
 }
 
 func (r *run) await(ctx context.Context, at time.Duration) error {
-	return progress.Sleep(ctx, time.Until(r.began.Add(at)))
+	return wait.Sleep(ctx, time.Until(r.began.Add(at)))
 }
 
 func (r *run) play(ctx context.Context) (err error) {

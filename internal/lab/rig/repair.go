@@ -11,7 +11,7 @@ import (
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/rig/links"
 	"baton/internal/lab/workload"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A Repair is how the relays made good the loss of some, and what that did to their links.
@@ -52,7 +52,7 @@ func (r *run) watchRepair(ctx context.Context) error {
 	}
 	for moved() > begunBytes && ctx.Err() == nil { // spare holders of the upload may still be filling
 		mark()
-		_ = progress.Sleep(ctx, time.Second)
+		_ = wait.Sleep(ctx, time.Second)
 	}
 	r.killFullest()
 	live = slices.DeleteFunc(slices.Clone(live), func(p *links.Port) bool { return !r.network.Relays[slices.Index(r.relays, p)].Alive() })
@@ -69,7 +69,7 @@ func (r *run) watchRepair(ctx context.Context) error {
 	var began time.Time
 	var pings []float64
 	for tick := 0; tick%25 != 0 || short(); tick++ {
-		if progress.Sleep(ctx, every) != nil {
+		if wait.Sleep(ctx, every) != nil {
 			return errors.New("repair did not end in time")
 		}
 		if moved() < begunBytes*int64(len(live)) {

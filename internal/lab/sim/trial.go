@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/sample"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A Trial is a scenario small enough for real processes too: one package is
@@ -100,7 +100,7 @@ func (t Trial) limitRelays(ctx context.Context, c *cluster.Cluster) error {
 			return err
 		}
 	}
-	return progress.Sleep(ctx, 3*time.Second)
+	return wait.Sleep(ctx, 3*time.Second)
 }
 
 func (t Trial) killAndWait(ctx context.Context, c *cluster.Cluster, delivery string) (took time.Duration, moved int64, err error) {
@@ -116,7 +116,7 @@ func (t Trial) killAndWait(ctx context.Context, c *cluster.Cluster, delivery str
 		if err == nil && custody.MinCopies >= trialCopies {
 			return time.Since(start), cluster.DiskBytes(left) - before, nil
 		}
-		if err := progress.Sleep(ctx, 250*time.Millisecond); err != nil {
+		if err := wait.Sleep(ctx, 250*time.Millisecond); err != nil {
 			return 0, 0, err
 		}
 	}

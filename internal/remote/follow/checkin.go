@@ -10,7 +10,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/remote/chain"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -30,7 +30,7 @@ func (f *Follower) reportLoop(ctx context.Context) {
 	for first := true; ctx.Err() == nil; first = false {
 		if f.tell(f.config.Report(), first) {
 			f.checkInEverywhere()
-			_ = progress.Sleep(ctx, max(leastReportGap, f.pace().Push/2))
+			_ = wait.Sleep(ctx, max(leastReportGap, f.pace().Push/2))
 		}
 		select {
 		case <-time.After(max(reportEvery, 2*f.pace().Push)):

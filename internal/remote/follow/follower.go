@@ -20,7 +20,6 @@ import (
 	"baton/internal/remote/chain"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
-	"baton/internal/system/progress"
 	"baton/internal/system/wait"
 )
 
@@ -159,7 +158,7 @@ func (f *Follower) pace() roster.Pace {
 func (f *Follower) mergeLoop(ctx context.Context) {
 	for f.remerge.Await(ctx) {
 		f.merge()
-		_ = progress.Sleep(ctx, f.pace().Push)
+		_ = wait.Sleep(ctx, f.pace().Push)
 	}
 }
 
@@ -224,7 +223,7 @@ func (f *Follower) saveLoop(ctx context.Context) {
 func (f *Follower) awaitSave(ctx context.Context, gap time.Duration, saved int) {
 	ctx, cancel := context.WithTimeout(ctx, gap)
 	defer cancel()
-	for changed := f.Changed(); len(f.Roster().Relays()) < max(2*saved, 1) && progress.Until(ctx, changed) == nil; {
+	for changed := f.Changed(); len(f.Roster().Relays()) < max(2*saved, 1) && wait.Until(ctx, changed) == nil; {
 		changed = f.Changed()
 	}
 }

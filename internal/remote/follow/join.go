@@ -6,7 +6,7 @@ import (
 
 	"baton/internal/core/wire"
 	"baton/internal/remote/quorum"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // joinLoop spends the relay's invite whenever an honest record node says that it
@@ -24,7 +24,7 @@ func (f *Follower) joinLoop(ctx context.Context) {
 			if errors.Is(err, quorum.ErrRefused) {
 				pace.Push = pace.CheckIn / 2 // a person has to mend this
 			}
-			_ = progress.Sleep(ctx, backoff(failures, pace))
+			_ = wait.Sleep(ctx, backoff(failures, pace))
 		}
 	}
 }

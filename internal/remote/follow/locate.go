@@ -11,7 +11,7 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const locateTimeout = 8 * time.Second
@@ -26,7 +26,7 @@ func (f *Follower) locateLoop(ctx context.Context, family network.Family) {
 				f.noteSeenAt(ip)
 			}
 		}
-		_ = progress.Sleep(ctx, f.pace().Down)
+		_ = wait.Sleep(ctx, f.pace().Down)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/remote/chain"
-	"baton/internal/system/progress"
 	"baton/internal/system/wait"
 )
 
@@ -51,14 +50,14 @@ func (f *Follower) watchLoop(ctx context.Context, l *link) {
 		f.noteWatch(l, err)
 		if err == nil {
 			interval, failures = min(max(reply.Interval, time.Millisecond), roster.MaxCheckIn), 0
-			_ = progress.Sleep(ctx, f.pace().Push/8-time.Since(began)) // no record node can make this loop spin
+			_ = wait.Sleep(ctx, f.pace().Push/8-time.Since(began)) // no record node can make this loop spin
 			continue
 		}
 		l.client.Close()
 		if !f.Fresh() {
 			f.seeker.Start(ctx, f.config.Client, l.net)
 		}
-		_ = progress.Sleep(ctx, backoff(failures, f.pace()))
+		_ = wait.Sleep(ctx, backoff(failures, f.pace()))
 		interval, failures = 0, failures+1
 	}
 }
@@ -161,6 +160,6 @@ func (f *Follower) refreshLoop(ctx context.Context) {
 		}
 		group.Wait()
 		close(done)
-		_ = progress.Sleep(ctx, max(leastRefreshGap, f.pace().Push))
+		_ = wait.Sleep(ctx, max(leastRefreshGap, f.pace().Push))
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // maxBids ends a call to [Client.Claim] whose bids keep being overtaken.
@@ -36,7 +36,7 @@ func (c *Client) Claim(ctx context.Context, id delivery.ID, link *identity.Key, 
 			break
 		}
 		// Two who bid in step would overtake each other for good.
-		if stopped := progress.Sleep(ctx, rand.N(min(time.Since(began), grace)<<bids+1)); stopped != nil {
+		if stopped := wait.Sleep(ctx, rand.N(min(time.Since(began), grace)<<bids+1)); stopped != nil {
 			return stopped
 		}
 	}

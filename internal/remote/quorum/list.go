@@ -18,7 +18,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // ColdCallTrips are the round trips of a first call: two handshakes and the call.
@@ -119,10 +119,10 @@ func (l *lists) gather(ctx context.Context) ([]delivery.ID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began := time.Now()
-	wait := func(ctx context.Context, node network.Peer) (list, error) {
+	listed := func(ctx context.Context, node network.Peer) (list, error) {
 		return l.calls[node.ID].wait(ctx)
 	}
-	if err := gather(ctx, l.client, round[list]{what: "list deliveries", ask: wait}); err != nil {
+	if err := gather(ctx, l.client, round[list]{what: "list deliveries", ask: listed}); err != nil {
 		return nil, err
 	}
 	found, doubted := l.count()
@@ -140,7 +140,7 @@ func (l *lists) gather(ctx context.Context) ([]delivery.ID, error) {
 	}
 	go func() {
 		// The last list is usually a moment behind, and the reads would occupy the connections.
-		if err := progress.Sleep(ctx, min(time.Since(began)/16, mostHeadStart)); err != nil {
+		if err := wait.Sleep(ctx, min(time.Since(began)/16, mostHeadStart)); err != nil {
 			settled <- outcome[[]delivery.ID]{err: fault.Later.Wrap(err)}
 			return
 		}

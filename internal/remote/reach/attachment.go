@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/share"
 	"baton/internal/core/wire"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -68,7 +68,7 @@ func (a *attachment) run(ctx context.Context) error {
 				tasks.Go(func() { a.answer(ctx, ring); a.charge(caller, -1) })
 			}
 		}
-		_ = progress.Sleep(ctx, leastPollGap)
+		_ = wait.Sleep(ctx, leastPollGap)
 	}
 }
 
@@ -92,7 +92,7 @@ func (a *attachment) keepTrying(ctx context.Context) error {
 		if failed {
 			pause = time.Second
 		}
-		if err := progress.Sleep(ctx, pause); err != nil {
+		if err := wait.Sleep(ctx, pause); err != nil {
 			return err
 		}
 	}

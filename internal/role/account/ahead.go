@@ -9,7 +9,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/remote/follow"
 	"baton/internal/role/recipient"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // ahead is what a command has fetched while it found its delivery. Each thing is
@@ -38,7 +38,7 @@ func (a *Account) AskRoster(ctx context.Context) {
 	defer a.ahead.mu.Unlock()
 	a.ahead.stop = func() { cancel(); <-done }
 	a.ahead.roster = func(ctx context.Context) (follow.Survey, error) {
-		if stopped := progress.Until(ctx, done); stopped != nil {
+		if stopped := wait.Until(ctx, done); stopped != nil {
 			return follow.Survey{}, stopped
 		}
 		if err != nil { // the record nodes have answered since

@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/home"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A Status is what a record says, in the form that people and scripts get.
@@ -187,7 +187,7 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 			seen = now
 			a.Progress.Phase(fmt.Sprintf("waiting for receipts: %d of %d", complete, named), 0)
 		}
-		if err := progress.Sleep(ctx, pause); err != nil {
+		if err := wait.Sleep(ctx, pause); err != nil {
 			return s, err
 		}
 	}

@@ -6,7 +6,7 @@ import (
 
 	"baton/internal/core/record"
 	"baton/internal/engine/download"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A download reads its record again after half the time that it has run, within these
@@ -28,7 +28,7 @@ func newLookout(ctx context.Context, t *transfer) *lookout {
 func (l *lookout) start() {
 	began := time.Now()
 	l.spawn(func(ctx context.Context) {
-		for progress.Sleep(ctx, min(max(time.Since(began)/2, firstLook), longestLook)) == nil {
+		for wait.Sleep(ctx, min(max(time.Since(began)/2, firstLook), longestLook)) == nil {
 			if err := l.look(ctx); err != nil {
 				l.transfer.host.Post(download.Ended{Err: err})
 				return

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A session is one command's work on a delivery that has been handed off.
@@ -58,7 +59,7 @@ func (s *session) localPhase(ctx context.Context, name string) (done func()) {
 	s.Progress.Phase(name, 0)
 	pulse := newTasks(ctx)
 	pulse.spawn(func(ctx context.Context) {
-		for progress.Sleep(ctx, reportEvery) == nil {
+		for wait.Sleep(ctx, reportEvery) == nil {
 			s.Progress.Advance(0)
 		}
 	})
@@ -85,7 +86,7 @@ func (s *session) confirmed(ctx context.Context) error {
 	if s.Glimpse == nil {
 		return nil
 	}
-	return progress.Until(ctx, s.Glimpse.Confirmed)
+	return wait.Until(ctx, s.Glimpse.Confirmed)
 }
 
 // load waits until the delivery is handed off to this recipient.

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -51,7 +52,7 @@ func (s *session) report(ctx context.Context, m *meter, l *ledger, whole bool) {
 	if s.record.Expires == 0 {
 		signedAt = time.Now()
 	}
-	for last := max(s.me.Step, l.step()); progress.Sleep(ctx, reportEvery) == nil; {
+	for last := max(s.me.Step, l.step()); wait.Sleep(ctx, reportEvery) == nil; {
 		step, bytes := m.step(), m.verifiedBytes()
 		if whole && step > last && (signedBytes == 0 || bytes >= signedBytes+reportBytes) && l.setStep(step) == nil {
 			last = step

@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -46,7 +46,7 @@ func (n *node) keepTime(ctx context.Context) {
 	var saving sync.WaitGroup
 	defer saving.Wait()
 	saving.Go(func() {
-		for progress.Sleep(ctx, max(n.net.Timers.Gossip, tick)) == nil {
+		for wait.Sleep(ctx, max(n.net.Timers.Gossip, tick)) == nil {
 			if !n.live.timed() {
 				continue
 			}
@@ -55,7 +55,7 @@ func (n *node) keepTime(ctx context.Context) {
 			}
 		}
 	})
-	for progress.Sleep(ctx, tick) == nil {
+	for wait.Sleep(ctx, tick) == nil {
 		n.relays.refresh()
 	}
 }

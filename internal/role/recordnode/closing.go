@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/remote/chain"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -83,7 +83,7 @@ func (n *node) steward(ctx context.Context, t *term) {
 	for ctx.Err() == nil {
 		if d := t.draft.Load(); d != nil {
 			n.convene(ctx, t, d)
-		} else if progress.Sleep(ctx, tick) == nil {
+		} else if wait.Sleep(ctx, tick) == nil {
 			t.adopt(n.dir.Approved())
 		}
 	}
@@ -99,7 +99,7 @@ func (n *node) convene(ctx context.Context, t *term, d *draft) {
 	for _, peer := range n.others(t.net.Records, d.Records) {
 		group.Go(func() { n.poll(ctx, c, peer) })
 	}
-	for read := time.Now(); ctx.Err() == nil; _ = progress.Sleep(ctx, stateEvery/2) {
+	for read := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, stateEvery/2) {
 		c.hear(n.key.ID(), wire.NodeState{Draft: &d.signed, Closing: t.closed.Load()}, nil)
 		var err error
 		if link, whole := c.link(); whole {
@@ -119,7 +119,7 @@ func (n *node) convene(ctx context.Context, t *term, d *draft) {
 }
 
 func (n *node) poll(ctx context.Context, c *caucus, peer network.Peer) {
-	for ; ctx.Err() == nil; _ = progress.Sleep(ctx, stateEvery) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, stateEvery) {
 		call, cancel := context.WithTimeout(ctx, stateTimeout)
 		state, err := chain.Do(call, n.client, c.net, peer, wire.RecordState, wire.None{})
 		cancel()
@@ -167,7 +167,7 @@ func (n *node) others(lists ...[]network.Peer) (peers []network.Peer) {
 func (n *node) standBy(ctx context.Context, t *term) {
 	for n.stage(t) == wire.Retired {
 		chain.Seek(ctx, n.client, t.net)
-		if progress.Sleep(ctx, max(n.net.Timers.Gossip, tick)) != nil {
+		if wait.Sleep(ctx, max(n.net.Timers.Gossip, tick)) != nil {
 			return
 		}
 		t.adopt(n.dir.Approved())

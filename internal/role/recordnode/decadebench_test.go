@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"baton/internal/lab/cluster"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 var (
@@ -52,7 +52,7 @@ func BenchmarkTenYears(b *testing.B) {
 			awaitCatchUp(b, node)
 		}
 	})
-	step(b, c, "idle", func() { check(b, progress.Sleep(ctx, 20*time.Second)) })
+	step(b, c, "idle", func() { check(b, wait.Sleep(ctx, 20*time.Second)) })
 	for _, user := range []string{"bob", "carol"} {
 		step(b, c, user+"'s first inbox", func() {
 			for run := (cluster.Result{Code: -1}); run.Code != 0; {
@@ -81,7 +81,7 @@ func BenchmarkTenYears(b *testing.B) {
 		var user sync.WaitGroup
 		var longest time.Duration
 		user.Go(func() {
-			for progress.Sleep(changing, 100*time.Millisecond) == nil {
+			for wait.Sleep(changing, 100*time.Millisecond) == nil {
 				run := c.User("bob").Run(ctx, "status", known)
 				if longest = max(longest, run.Wall); run.Code != 0 {
 					b.Error(run.Err())
@@ -106,7 +106,7 @@ func awaitCatchUp(b *testing.B, node *cluster.Node) {
 		if !node.Alive() {
 			b.Fatal(node.LogTail(1 << 12))
 		}
-		check(b, progress.Sleep(b.Context(), 20*time.Millisecond))
+		check(b, wait.Sleep(b.Context(), 20*time.Millisecond))
 	}
 }
 
@@ -155,7 +155,7 @@ func step(b *testing.B, c *cluster.Cluster, name string, do func()) {
 	defer done()
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
-		for progress.Sleep(ctx, 200*time.Millisecond) == nil {
+		for wait.Sleep(ctx, 200*time.Millisecond) == nil {
 			sample()
 		}
 	})

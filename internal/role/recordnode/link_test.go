@@ -14,7 +14,7 @@ import (
 	"baton/internal/lab/kit/recordtest"
 	"baton/internal/lab/long"
 	"baton/internal/remote/quorum"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 func guest(name string) *recordtest.Member {
@@ -116,7 +116,7 @@ func TestANameIsOnlyItsOwnersAndNoRelaysToAskFor(t *testing.T) {
 func claimToTheEnd(t *testing.T, home *quorum.Client, d *recordtest.Delivery, link *recordtest.Member) bool {
 	for {
 		err := home.Claim(t.Context(), d.ID, link.Key, nil)
-		if !fault.Later.Has(err) || progress.Sleep(t.Context(), 20*time.Millisecond) != nil {
+		if !fault.Later.Has(err) || wait.Sleep(t.Context(), 20*time.Millisecond) != nil {
 			if err != nil && !fault.NotFound.Has(err) {
 				t.Error(err)
 			}

@@ -19,7 +19,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/remote/chain"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -39,10 +39,10 @@ var errNoProgress = errors.New("the reply answers nothing that was asked, or mor
 func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged chan<- merge) {
 	gossip := max(n.net.Timers.Gossip, leastGossip)
 	warnings := rate.NewLimiter(rate.Every(warnEvery), 1)
-	for wait := firstCall; t.net.IsRecordNode(peer.ID) || !t.isReady(); wait = min(2*wait, tick) {
+	for pause := firstCall; t.net.IsRecordNode(peer.ID) || !t.isReady(); pause = min(2*pause, tick) {
 		m, err := n.mergeAll(ctx, t, peer)
 		n.metrics.noteMerge(err)
-		notUpYet := wait < tick && fault.Later.Has(err) || wire.Forbidden.Has(err) && n.stage(t) != wire.Serving
+		notUpYet := pause < tick && fault.Later.Has(err) || wire.Forbidden.Has(err) && n.stage(t) != wire.Serving
 		if err != nil && ctx.Err() == nil && !notUpYet && warnings.Allow() {
 			n.log.Warn("can't merge from a record node", "peer", peer.ID.Short(), "addr", peer.Addr, "err", err)
 		}
@@ -55,9 +55,9 @@ func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged ch
 		}
 		next := gossip/2 + rand.N(gossip)
 		if !t.isReady() && (err != nil || n.mustTakeOver(t) || !t.net.IsRecordNode(n.key.ID())) {
-			next = wait
+			next = pause
 		}
-		if progress.Sleep(ctx, next) != nil {
+		if wait.Sleep(ctx, next) != nil {
 			return
 		}
 	}

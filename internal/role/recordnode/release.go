@@ -14,7 +14,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -54,7 +54,7 @@ func (l *liveTable) wakeBy(at time.Duration) {
 
 // due returns the deliveries to look at, and how long it is until the next.
 // Each must be passed to again.
-func (l *liveTable) due() (ids []delivery.ID, wait time.Duration) {
+func (l *liveTable) due() (ids []delivery.ID, pause time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.clock.now()
@@ -84,13 +84,13 @@ func (n *node) releaseLoop(ctx context.Context) {
 	group.SetLimit(maxReleasing)
 	defer func() { _ = group.Wait() }()
 	for {
-		ids, wait := n.live.due()
+		ids, pause := n.live.due()
 		since := time.Now()
 		slices.SortFunc(ids, func(a, b delivery.ID) int { return n.turn(a) - n.turn(b) })
 		for _, id := range ids {
 			group.Go(func() error {
 				defer n.live.again(id, max(n.net.Timers.Gossip, tick))
-				if progress.Sleep(ctx, time.Duration(n.turn(id))*releaseTurn-time.Since(since)) == nil {
+				if wait.Sleep(ctx, time.Duration(n.turn(id))*releaseTurn-time.Since(since)) == nil {
 					if err := n.release(ctx, id); err != nil {
 						n.log.Debug("no release yet", "delivery", id.Short(), "err", err)
 					}
@@ -100,7 +100,7 @@ func (n *node) releaseLoop(ctx context.Context) {
 		}
 		select {
 		case <-n.live.news:
-		case <-time.After(wait - time.Since(since)):
+		case <-time.After(pause - time.Since(since)):
 		case <-ctx.Done():
 			return
 		}

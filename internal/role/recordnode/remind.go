@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/repair"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 // Keepers learn of deliveries from holders, so one with no holder left would
 // otherwise be reported by nobody. A keeper remembers for four times as long.
 func (n *node) remindKeepers(ctx context.Context) {
-	for progress.Sleep(ctx, repair.NewPolicy(n.net.Timers).Linger/4) == nil {
+	for wait.Sleep(ctx, repair.NewPolicy(n.net.Timers).Linger/4) == nil {
 		relays, kept := n.registry.Roster(), map[network.Peer][]delivery.ID{}
 		for _, id := range n.live.handedOff() {
 			for _, first := range relays.Ranked(id, repair.Reporters, func(roster.Relay) bool { return true }) {

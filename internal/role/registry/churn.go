@@ -10,7 +10,7 @@ import (
 	"baton/internal/core/admission"
 	"baton/internal/core/codec"
 	"baton/internal/system/disk"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -48,7 +48,7 @@ func (s *Service) churnLoop(ctx context.Context) {
 	starting := s.warmUp + round
 	s.mu.Unlock()
 	for rounds, alive := 1, true; alive; rounds++ {
-		switch alive = progress.Sleep(ctx, round) == nil; {
+		switch alive = wait.Sleep(ctx, round) == nil; {
 		case !alive:
 		case starting > 0:
 			s.churn.Follow(s.Roster(), span)

@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/system/disk"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -68,10 +68,10 @@ func (s *Service) load() savedView {
 func (s *Service) saveLoop(ctx context.Context) {
 	var onDisk roster.Cursor
 	failing := false
-	for wait, alive := leastSave, true; alive; {
-		alive = progress.Sleep(ctx, wait) == nil
+	for pause, alive := leastSave, true; alive; {
+		alive = wait.Sleep(ctx, pause) == nil
 		var saved *savedView
-		if saved, wait = s.unsaved(onDisk); saved == nil {
+		if saved, pause = s.unsaved(onDisk); saved == nil {
 			continue
 		}
 		err := s.config.Node.CheckStore()
@@ -87,12 +87,12 @@ func (s *Service) saveLoop(ctx context.Context) {
 	}
 }
 
-func (s *Service) unsaved(onDisk roster.Cursor) (saved *savedView, wait time.Duration) {
+func (s *Service) unsaved(onDisk roster.Cursor) (saved *savedView, pause time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	wait = max(leastSave, 4*s.pace().Push)
+	pause = max(leastSave, 4*s.pace().Push)
 	if s.ledger.Cursor() == onDisk {
-		return nil, wait
+		return nil, pause
 	}
-	return &savedView{Format: viewFormat, Ledger: s.ledger.Save(), Claims: s.claims}, wait
+	return &savedView{Format: viewFormat, Ledger: s.ledger.Save(), Claims: s.claims}, pause
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"baton/internal/core/wire"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const sweepEvery = 500 * time.Millisecond
@@ -14,7 +14,7 @@ const sweepEvery = 500 * time.Millisecond
 // sweepLoop counts time in sweeps and not by a clock. So a node that was paused
 // or starved does not blame the relays for it, and a clock's jump means nothing.
 func (s *Service) sweepLoop(ctx context.Context) {
-	for progress.Sleep(ctx, sweepEvery) == nil {
+	for wait.Sleep(ctx, sweepEvery) == nil {
 		s.sweep()
 	}
 }

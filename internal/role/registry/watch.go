@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // leastShared is the number of entries from which followers share a reply.
@@ -120,7 +120,7 @@ func (s *Service) pushLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if progress.Sleep(ctx, s.push().Push) != nil {
+		if wait.Sleep(ctx, s.push().Push) != nil {
 			return
 		}
 	}

@@ -23,7 +23,7 @@ import (
 	"baton/internal/storage/lotstore"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -123,7 +123,7 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 	}
 	r.log.Info("draining")
 	began := time.Now()
-	for interval := leastDrainInterval; progress.Sleep(ctx, interval) == nil; interval = min(interval*9/8, mostDrainInterval) {
+	for interval := leastDrainInterval; wait.Sleep(ctx, interval) == nil; interval = min(interval*9/8, mostDrainInterval) {
 		left := 0
 		for _, id := range r.store.Deliveries() {
 			left += r.stillNeeded(ctx, id, time.Since(began) > repair.NewPolicy(r.net.Timers).Refill)
@@ -131,7 +131,7 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		r.drain.left.Store(int64(left))
 		if left == 0 {
 			r.drain.finished.Store(true)
-			_ = progress.Sleep(ctx, drainLinger)
+			_ = wait.Sleep(ctx, drainLinger)
 			return ErrDrained
 		}
 	}

@@ -18,13 +18,13 @@ import (
 	"baton/internal/engine/frame"
 	"baton/internal/engine/hold"
 	"baton/internal/storage/lotstore"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // heal mends the relay's damaged lots in place. Each try reads them, so those
 // that can't be mended are tried ever more rarely.
 func (r *relay) heal(ctx context.Context) error {
-	for pause := r.net.Timers.Probe; progress.Sleep(ctx, leastSweep) == nil; {
+	for pause := r.net.Timers.Probe; wait.Sleep(ctx, leastSweep) == nil; {
 		var again <-chan time.Time
 		if r.store.Usage().Damaged > 0 {
 			again = time.After(pause)

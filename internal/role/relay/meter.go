@@ -20,7 +20,7 @@ import (
 	"baton/internal/remote/follow"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // trafficFile is in the node's folder, so that a new disk brings no new allowance.
@@ -222,13 +222,13 @@ func (m *meter) keepTime(ctx context.Context) {
 	const settleEvery = 10 * time.Minute
 	least := max(m.node.Network.Timers.CheckIn, idleInterval)
 	settled := time.Now()
-	for wait := least; progress.Sleep(ctx, wait) == nil; {
+	for pause := least; wait.Sleep(ctx, pause) == nil; {
 		err := m.learnTime(ctx)
 		if time.Since(settled) > settleEvery {
 			err, settled = cmp.Or(m.settle(), err), time.Now()
 		}
-		if wait = min(2*wait, settleEvery); err == nil {
-			wait = least
+		if pause = min(2*pause, settleEvery); err == nil {
+			pause = least
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/storage/nodedir"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const operatorTimeout = 10 * time.Second
@@ -92,7 +92,7 @@ func Drain(ctx context.Context, node *nodedir.Node, see func(Status)) error {
 		if status.Drained {
 			return nil
 		}
-		if progress.Sleep(ctx, leastDrainInterval) != nil {
+		if wait.Sleep(ctx, leastDrainInterval) != nil {
 			return ctx.Err()
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"baton/internal/remote/follow"
 	"baton/internal/remote/lookup"
 	"baton/internal/system/cache"
-	"baton/internal/system/progress"
 	"baton/internal/system/wait"
 )
 
@@ -133,7 +132,7 @@ func (r *relay) followReleases(ctx context.Context) error {
 		if ids := r.releases.take(held, sweep); len(ids) > 0 {
 			r.askReleases(ctx, ids)
 		}
-		_ = progress.Sleep(ctx, leastAskInterval)
+		_ = wait.Sleep(ctx, leastAskInterval)
 		select {
 		case <-ctx.Done():
 			return nil

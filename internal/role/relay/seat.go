@@ -9,7 +9,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/remote/quorum"
 	"baton/internal/storage/nodedir"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // takeSeat finds the relay a place in its invite, if that is shared and it has none yet.
@@ -32,7 +32,7 @@ func (s *shifts) takeSeat(ctx context.Context) error {
 			node.Relay.Member, node.Relay.SharedInvite = member, ""
 		case errors.Is(err, quorum.ErrRefused):
 			return fault.WithHint(err, "with a new invite, run `baton relay init` on another folder")
-		case progress.Sleep(ctx, idleInterval) != nil:
+		case wait.Sleep(ctx, idleInterval) != nil:
 			return nil
 		default:
 			s.Log.Warn("it has not joined yet", "err", err)

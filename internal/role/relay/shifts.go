@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/allowance"
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // judgeInterval is how often a relay with a limit or hours looks at them.
@@ -101,7 +101,7 @@ func (r *relay) judge() error {
 }
 
 func (r *relay) keepTerms(ctx context.Context) (err error) {
-	for r.meter.terms != (allowance.Terms{}) && err == nil && progress.Sleep(ctx, judgeInterval) == nil {
+	for r.meter.terms != (allowance.Terms{}) && err == nil && wait.Sleep(ctx, judgeInterval) == nil {
 		err = r.judge()
 	}
 	return err
@@ -144,7 +144,7 @@ func (s *shifts) rest(ctx context.Context) error {
 	defer cancel()
 	watching.Go(func() {
 		defer cancel()
-		for resting := true; resting && progress.Sleep(ctx, judgeInterval) == nil; {
+		for resting := true; resting && wait.Sleep(ctx, judgeInterval) == nil; {
 			_, resting = s.resting()
 		}
 	})

@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/repair"
 	"baton/internal/core/statement"
 	"baton/internal/storage/lotstore"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A full relay gives up for a round once so many of its deliveries have shown no surplus.
@@ -23,7 +23,7 @@ const mostFruitless = 16
 // that count on each other, the last to withdraw sees that the others have.
 func (r *relay) trim(ctx context.Context) error {
 	var aside []*lotstore.Lot
-	for progress.Sleep(ctx, repair.NewPolicy(r.net.Timers).Audit) == nil {
+	for wait.Sleep(ctx, repair.NewPolicy(r.net.Timers).Audit) == nil {
 		excess := placement.Excess(r.store.Capacity, r.store.Usage().Bytes)
 		for _, lot := range aside {
 			if !r.isSurplus(ctx, lot) {

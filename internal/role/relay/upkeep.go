@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"baton/internal/storage/lotstore"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -34,7 +34,7 @@ func (r *relay) watchDisk(ctx context.Context) error {
 			r.announceAll()
 		}
 		before = trouble
-		if progress.Sleep(ctx, min(interval, max(r.net.Timers.CheckIn, idleInterval))) != nil {
+		if wait.Sleep(ctx, min(interval, max(r.net.Timers.CheckIn, idleInterval))) != nil {
 			return nil
 		}
 	}
@@ -43,7 +43,7 @@ func (r *relay) watchDisk(ctx context.Context) error {
 // tidy forgets the deliveries of which every lot was lost, once their keepers have had time to hear of it.
 func (r *relay) tidy(ctx context.Context) error {
 	patience := max(r.net.Timers.Reserve, time.Minute)
-	for progress.Sleep(ctx, patience/8) == nil {
+	for wait.Sleep(ctx, patience/8) == nil {
 		r.noteCarried()
 		for _, id := range r.store.Tidy(time.Now().Add(-patience)) {
 			r.announcer.Forget(id)
@@ -55,7 +55,7 @@ func (r *relay) tidy(ctx context.Context) error {
 // scrub rereads every signed lot once in Timers.Scrub, at an even pace. The
 // order is random, so a relay that restarts often still covers all.
 func (r *relay) scrub(ctx context.Context) error {
-	for progress.Sleep(ctx, max(r.net.Timers.Probe, idleInterval)) == nil {
+	for wait.Sleep(ctx, max(r.net.Timers.Probe, idleInterval)) == nil {
 		var lots []*lotstore.Lot
 		var total int64
 		for _, id := range r.store.Deliveries() {
@@ -68,7 +68,7 @@ func (r *relay) scrub(ctx context.Context) error {
 		rand.Shuffle(len(lots), func(i, j int) { lots[i], lots[j] = lots[j], lots[i] })
 		secondsPerByte := max(r.net.Timers.Scrub.Seconds()/float64(total+1), 1.0/fastestScrub)
 		for _, lot := range lots {
-			if progress.Sleep(ctx, time.Duration(secondsPerByte*float64(lot.Bytes())*float64(time.Second))) != nil {
+			if wait.Sleep(ctx, time.Duration(secondsPerByte*float64(lot.Bytes())*float64(time.Second))) != nil {
 				return nil
 			}
 			r.scrubLot(ctx, lot)

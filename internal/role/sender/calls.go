@@ -17,6 +17,7 @@ import (
 	"baton/internal/engine/upload"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A resumed send signs the same seal again, since a node votes for only one.
@@ -84,7 +85,7 @@ func (r *run) nameRecipients(ctx context.Context) error {
 
 // beat tells the record nodes that the upload is not abandoned, until ctx ends.
 func (r *run) beat(ctx context.Context) error {
-	for progress.Sleep(ctx, max(r.Home.Network.Timers.Heartbeat, time.Second)) == nil {
+	for wait.Sleep(ctx, max(r.Home.Network.Timers.Heartbeat, time.Second)) == nil {
 		if _, err := r.records.Admit(ctx, r.admitted.Grant.Offer); errors.Is(err, quorum.ErrReleased) {
 			return err
 		}

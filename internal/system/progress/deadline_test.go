@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/system/wait"
 )
 
 func TestOnlySteadyAdvancesOutlastADeadline(t *testing.T) {
@@ -18,7 +19,7 @@ func TestOnlySteadyAdvancesOutlastADeadline(t *testing.T) {
 			tracker, began := New(nil), time.Now()
 			ctx, cancel := tracker.Deadline(t.Context(), 13*time.Second, 3*time.Second)
 			defer cancel()
-			for i := 0; i < 10 && Sleep(ctx, 2*time.Second) == nil; i++ {
+			for i := 0; i < 10 && wait.Sleep(ctx, 2*time.Second) == nil; i++ {
 				step(tracker)
 			}
 			<-ctx.Done()

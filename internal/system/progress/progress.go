@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/system/wait"
 )
 
 // A Snapshot is the state of the work at one moment.
@@ -109,7 +110,7 @@ func (t *Tracker) awaitStall(ctx context.Context, why string, timeLeft func() ti
 		} else if left <= 0 {
 			return fault.Later.Errorf("%s while %s", why, state.Phase)
 		}
-		if err := Sleep(ctx, left); err != nil {
+		if err := wait.Sleep(ctx, left); err != nil {
 			return err
 		}
 	}
@@ -129,7 +130,7 @@ func (t *Tracker) Retry(ctx context.Context, try func() error) error {
 			return err
 		}
 		t.Wait(err.Error())
-		if err := Sleep(ctx, pause/2+rand.N(pause)); err != nil {
+		if err := wait.Sleep(ctx, pause/2+rand.N(pause)); err != nil {
 			return err
 		}
 	}
@@ -142,24 +143,4 @@ func Await[T any](ctx context.Context, t *Tracker, try func() (T, error)) (resul
 		return err
 	})
 	return result, err
-}
-
-// Sleep waits for d. If ctx ends first, it returns the cause.
-func Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-// Until waits for a receive on signal. If ctx ends first, it returns the cause.
-func Until(ctx context.Context, signal <-chan struct{}) error {
-	select {
-	case <-signal:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"baton/internal/core/identity"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // An Exchange is one request to a node, and the answer to come.
@@ -62,7 +62,7 @@ func (x *Exchange) PassThrough(filter Filter) { x.request.pass(x.Context(), filt
 func (x *Exchange) Drip(bytes int, interval time.Duration) {
 	x.PassThrough(func(data []byte, send func([]byte) error) error {
 		for drop := range slices.Chunk(data, bytes) {
-			if err := errors.Join(send(drop), progress.Sleep(x.Context(), interval)); err != nil {
+			if err := errors.Join(send(drop), wait.Sleep(x.Context(), interval)); err != nil {
 				return err
 			}
 		}

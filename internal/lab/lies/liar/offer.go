@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/lies/front"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 func offerOf(a *front.Actor, g geometry.Geometry, copies int) signed.Message {
@@ -50,7 +50,7 @@ func OfferMany(ctx context.Context, a *front.Actor, g geometry.Geometry, offers 
 			return ids, err
 		}
 	}
-	if err := progress.Sleep(ctx, bank); err != nil {
+	if err := wait.Sleep(ctx, bank); err != nil {
 		return ids, err
 	}
 	for _, grant := range banked {

@@ -22,7 +22,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/recordtest"
 	"baton/internal/remote/quorum"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // An actor is a made-up relay. It has its own key, address and connections, and
@@ -122,15 +122,15 @@ func (a *actor) checkIn(ctx context.Context, node network.Peer, name string) (st
 // it checks in between two polls, so that one connection is enough.
 func (a *actor) follow(ctx context.Context, node network.Peer, at roster.Cursor) {
 	pace := roster.PaceFor(a.troupe.Net.Timers, a.troupe.Relays)
-	_ = progress.Sleep(ctx, mathrand.N(pace.Push)) // real relays did not start in step
-	for told, wait := a.now(), true; ctx.Err() == nil; {
+	_ = wait.Sleep(ctx, mathrand.N(pace.Push)) // real relays did not start in step
+	for told, waits := a.now(), true; ctx.Err() == nil; {
 		began := time.Now()
-		reply, err := a.poll(ctx, node, wire.WatchRequest{From: at, Wait: wait, Boot: told.boot})
+		reply, err := a.poll(ctx, node, wire.WatchRequest{From: at, Wait: waits, Boot: told.boot})
 		if wire.Busy.Has(err) {
 			told, _ = a.checkIn(ctx, node, "check-in with dial-back") // the next poll asks again
 		}
-		if wait = err == nil; !wait {
-			_ = progress.Sleep(ctx, pace.Push+mathrand.N(pace.Push))
+		if waits = err == nil; !waits {
+			_ = wait.Sleep(ctx, pace.Push+mathrand.N(pace.Push))
 			continue
 		}
 		at = reply.At
@@ -142,7 +142,7 @@ func (a *actor) follow(ctx context.Context, node network.Peer, at roster.Cursor)
 		} else if now != told {
 			told, _ = a.checkIn(ctx, node, "check-in")
 		}
-		_ = progress.Sleep(ctx, pace.Push/8-time.Since(began))
+		_ = wait.Sleep(ctx, pace.Push/8-time.Since(began))
 	}
 }
 

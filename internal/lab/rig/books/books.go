@@ -21,7 +21,7 @@ import (
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/kit/recordtest"
 	"baton/internal/remote/quorum"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -197,7 +197,7 @@ func until(ctx context.Context, pause time.Duration, try func() (bool, error)) e
 		if done, err := try(); done || err != nil {
 			return err
 		}
-		if err := progress.Sleep(ctx, pause); err != nil {
+		if err := wait.Sleep(ctx, pause); err != nil {
 			return err
 		}
 	}

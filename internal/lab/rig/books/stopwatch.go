@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A Call is the answer times of one kind of call, as its callers saw them.
@@ -37,7 +37,7 @@ func (s *stopwatch) time(ctx context.Context, name string, call func() error) er
 	const pause = 250 * time.Millisecond
 	start, retries := time.Now(), 0
 	for err := call(); err != nil; err = call() {
-		if retries++; !fault.Later.Has(err) || progress.Sleep(ctx, pause*time.Duration(min(retries, 16))) != nil {
+		if retries++; !fault.Later.Has(err) || wait.Sleep(ctx, pause*time.Duration(min(retries, 16))) != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}

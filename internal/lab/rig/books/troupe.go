@@ -20,7 +20,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -147,7 +147,7 @@ func (t *troupe) play(ctx context.Context) error {
 // whose number is a multiple of stride.
 func (t *troupe) churn(ctx context.Context, oneIn, stride int, do func(*actor)) {
 	t.running.Go(func() {
-		for progress.Sleep(ctx, time.Minute*time.Duration(oneIn)/time.Duration(t.Count)) == nil {
+		for wait.Sleep(ctx, time.Minute*time.Duration(oneIn)/time.Duration(t.Count)) == nil {
 			do(t.actors[rand.N(t.Count)/stride*stride])
 		}
 	})

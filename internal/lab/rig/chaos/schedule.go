@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"baton/internal/lab/rig/history"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // Faults on single nodes run in lanes, each one fault at a time. Any number of
@@ -41,7 +41,7 @@ func (l *lab) strike(ctx context.Context, random *rand.Rand) {
 			targets, gap = l.machines(), 1500*time.Millisecond
 		}
 		lanes.Go(func() {
-			for progress.Sleep(until, between(random, 0, 2*gap)) == nil {
+			for wait.Sleep(until, between(random, 0, 2*gap)) == nil {
 				l.strikeOne(until, random, targets)
 			}
 		})
@@ -167,4 +167,4 @@ func between(random *rand.Rand, least, most time.Duration) time.Duration {
 	return least + time.Duration(random.Int64N(int64(most-least)))
 }
 
-func sleep(ctx context.Context, d time.Duration) { _ = progress.Sleep(ctx, d) } // a fault ends early with the schedule
+func sleep(ctx context.Context, d time.Duration) { _ = wait.Sleep(ctx, d) } // a fault ends early with the schedule

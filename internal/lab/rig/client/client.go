@@ -16,7 +16,7 @@ import (
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/sample"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -120,7 +120,7 @@ func (r *Recorder) Insist(ctx context.Context, c Call, kills []time.Duration, gi
 		}
 		done, _ := r.Once(ctx, c)
 		refused := done.Code == tryLater && (giveUp.IsZero() || time.Now().Before(giveUp))
-		if done.Code == 0 || done.Signal == "" && !refused || c.Stopped() || progress.Sleep(ctx, retryPause) != nil {
+		if done.Code == 0 || done.Signal == "" && !refused || c.Stopped() || wait.Sleep(ctx, retryPause) != nil {
 			return done
 		}
 	}
@@ -140,7 +140,7 @@ func (c Call) Stopped() bool {
 func (r *Recorder) AwaitCopies(ctx context.Context, custody Call, copies int) {
 	for {
 		asked := r.Insist(ctx, custody, nil, time.Time{})
-		if len(asked.Results) == 0 || asked.Results[0].MinCopies >= copies || progress.Sleep(ctx, time.Second) != nil {
+		if len(asked.Results) == 0 || asked.Results[0].MinCopies >= copies || wait.Sleep(ctx, time.Second) != nil {
 			return
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // ErrLost means that a machine has left the run, or has fallen silent. The others go on without it.
@@ -81,7 +81,7 @@ func (b *Board) attend(ctx context.Context) (leave func(error)) {
 	b.client = &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{Timeout: b.silence / 9}).DialContext}}
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
-		for ; ctx.Err() == nil; _ = progress.Sleep(ctx, b.silence/6) {
+		for ; ctx.Err() == nil; _ = wait.Sleep(ctx, b.silence/6) {
 			_ = b.Post(ctx, alive, "") // the next call of the run's own tells
 		}
 	}()
@@ -141,7 +141,7 @@ func (b *Board) call(ctx context.Context, method string, t title, text string) (
 		case failing.IsZero(), time.Since(began) > b.silence: // a wait may have gone well for long
 			failing = time.Now()
 		}
-		if time.Since(failing) > b.silence || progress.Sleep(ctx, b.silence/90) != nil {
+		if time.Since(failing) > b.silence || wait.Sleep(ctx, b.silence/90) != nil {
 			return "", fmt.Errorf("call the first machine about %s: %w", t.name, err)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -190,7 +190,7 @@ func (w *Network) awaitRelays(ctx context.Context, due int) error {
 		if status.Up >= due || time.Since(began) > readyTimeout/4 && status.Up >= due-due/100 {
 			return nil
 		}
-		if time.Since(began) > readyTimeout || progress.Sleep(ctx, readyEvery) != nil {
+		if time.Since(began) > readyTimeout || wait.Sleep(ctx, readyEvery) != nil {
 			return errors.Join(fmt.Errorf("only %d of %d relays came up", status.Up, due), err)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // A packet waits at most this long, and half of its delay, for others to share its write.
@@ -98,7 +98,7 @@ func (n *Net) addTrunk(machine int, conn net.Conn) {
 func dialUntilUp(ctx context.Context, addr string) (net.Conn, error) {
 	for {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-		if err == nil || progress.Sleep(ctx, time.Second) != nil {
+		if err == nil || wait.Sleep(ctx, time.Second) != nil {
 			return conn, err
 		}
 	}

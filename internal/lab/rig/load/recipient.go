@@ -11,7 +11,7 @@ import (
 
 	"baton/internal/lab/rig/client"
 	"baton/internal/lab/rig/history"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 func (r *Run) watchInbox(ctx context.Context, user string) {
 	watching, cancel := r.patiently(ctx)
 	defer cancel()
-	for r.await(ctx, 0); progress.Sleep(watching, inboxEvery/2+rand.N(inboxEvery)) == nil; {
+	for r.await(ctx, 0); wait.Sleep(watching, inboxEvery/2+rand.N(inboxEvery)) == nil; {
 		awaited, due := r.awaited(user)
 		if !awaited {
 			return
@@ -70,7 +70,7 @@ func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 	defer readers.Wait()
 	watching, stop := context.WithCancel(ctx)
 	readers.Go(func() {
-		for pause := firstLook; progress.Sleep(watching, pause/2+rand.N(pause)) == nil; pause *= 10 {
+		for pause := firstLook; wait.Sleep(watching, pause/2+rand.N(pause)) == nil; pause *= 10 {
 			r.look(ctx, d, user)
 		}
 	})

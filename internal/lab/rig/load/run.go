@@ -16,7 +16,7 @@ import (
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/rig/client"
 	"baton/internal/lab/rig/history"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // Config describes one machine's part of a plan.
@@ -141,7 +141,7 @@ func (r *Run) Conclude(ctx context.Context) error {
 
 // await returns at a time of the plan. The plan's end is no sooner than the faults'.
 func (r *Run) await(ctx context.Context, at time.Duration) {
-	_ = progress.Sleep(ctx, time.Until(r.Start.Add(at)))
+	_ = wait.Sleep(ctx, time.Until(r.Start.Add(at)))
 	if at >= r.Over && r.Calm != nil {
 		select {
 		case <-r.Calm:
@@ -156,7 +156,7 @@ func (r *Run) patiently(ctx context.Context) (context.Context, context.CancelFun
 	go func() {
 		defer cancel()
 		r.await(ctx, r.Over)
-		_ = progress.Sleep(ctx, r.Patience)
+		_ = wait.Sleep(ctx, r.Patience)
 	}()
 	return ctx, cancel
 }

@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/lab/rig/client"
 	"baton/internal/lab/rig/history"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // refusalPatience is how long a sender waits its turn in an overloaded network before it starts over.
@@ -57,7 +57,7 @@ func (r *Run) send(ctx context.Context, j *job) {
 		r.work.Go(func() {
 			for range interimAsks {
 				r.askHolders(ctx, d, j.from)
-				_ = progress.Sleep(ctx, r.Over/10)
+				_ = wait.Sleep(ctx, r.Over/10)
 			}
 		})
 	}
@@ -65,7 +65,7 @@ func (r *Run) send(ctx context.Context, j *job) {
 		r.work.Go(func() { r.amend(ctx, d, "--keep", forever+time.Hour, 0) })
 		r.work.Go(func() { r.amend(ctx, d, "--expires", 0, 2*forever) })
 	}
-	if j.edit != "" && progress.Sleep(ctx, j.editAfter) == nil {
+	if j.edit != "" && wait.Sleep(ctx, j.editAfter) == nil {
 		r.edit(ctx, d)
 	}
 }
@@ -121,7 +121,7 @@ func (r *Run) edit(ctx context.Context, d *delivery) {
 func (r *Run) amend(ctx context.Context, d *delivery, flag string, keep, expires time.Duration) {
 	c := r.about(d, d.job.from, history.Expire, flag, (keep + expires).String())
 	c.Keep, c.Expires = keep, expires
-	if progress.Sleep(ctx, d.job.editAfter) == nil {
+	if wait.Sleep(ctx, d.job.editAfter) == nil {
 		r.persist(ctx, c)
 		r.look(ctx, d, d.job.from)
 	}
