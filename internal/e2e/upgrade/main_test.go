@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	ct "baton/internal/lab/kit/clustertest"
@@ -17,10 +18,18 @@ const format1 = "3108eda"
 
 func TestMain(m *testing.M) { ct.Main(m) }
 
-// buildRelease builds baton as it was at commit.
+var building sync.Mutex
+
+// buildRelease builds baton as it was at commit, once for all tests.
 func buildRelease(t *testing.T, commit string) string {
 	t.Helper()
-	ct.Binary(t) // it skips a long test in the quick run
+	dir := filepath.Join(ct.BuildDir(t), commit)
+	program := filepath.Join(dir, "baton")
+	building.Lock()
+	defer building.Unlock()
+	if _, err := os.Stat(program); err == nil {
+		return program
+	}
 	run := func(dir string, line ...string) string {
 		t.Helper()
 		cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
@@ -37,9 +46,9 @@ func buildRelease(t *testing.T, commit string) string {
 		}
 		t.Skipf("it needs git, and a clone that has commit %s", commit)
 	}
-	dir := t.TempDir()
+	ct.Check(t, os.MkdirAll(dir, 0o755))
 	run(run("", "git", "rev-parse", "--show-toplevel"), "git", "archive", "--output", filepath.Join(dir, "source.tar"), commit)
 	run(dir, "tar", "-xf", "source.tar")
-	run(dir, "go", "build", "-buildvcs=false", "-o", "baton", "./cmd/baton")
-	return filepath.Join(dir, "baton")
+	run(dir, "go", "build", "-buildvcs=false", "-ldflags=-w", "-o", program, "./cmd/baton")
+	return program
 }

@@ -81,13 +81,17 @@ func (l *legacy) sameLots(before, after map[string]lotFile) {
 	}
 }
 
-func (l *legacy) oldProgramsAreTold(old string, late []*cluster.Node) {
-	ct.Check(l.t, late[0].Restart(l.t.Context())) // one that starts only now is told, too
+func (l *legacy) awaitBeingTold(late []*cluster.Node) {
 	for _, relay := range late {
 		ct.Eventually(l.t, patience, func() error {
 			return ct.Want(relay.Name+" is told to upgrade", strings.Contains(relay.LogTail(1<<20), "upgrade yours"), true)
 		})
 	}
+}
+
+func (l *legacy) oldProgramsAreTold(old string, late []*cluster.Node) {
+	ct.Check(l.t, late[0].Restart(l.t.Context())) // one that starts only now is told, too
+	l.awaitBeingTold(late)
 	stale := *l.bob
 	stale.Binary = old
 	ct.Fails(l.t, stale.Run(l.t.Context(), append(l.receiveArgs, "--timeout", "5s")...), 75, "upgrade yours")
