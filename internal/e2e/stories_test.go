@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -37,7 +39,6 @@ const storyPatience = 2 * time.Minute
 //	crash NODE...                kill nodes
 //	stored <|> SIZE              wait until the relays' disks hold less or more
 func TestStories(t *testing.T) {
-	ct.Quick(t)
 	t.Parallel()
 	testscript.Run(t, testscript.Params{Dir: "testdata/stories", Setup: setUpStory, Cmds: storyCommands()})
 }
@@ -52,6 +53,9 @@ type storyKey struct{}
 
 func setUpStory(env *testscript.Env) error {
 	t := env.T().(testing.TB)
+	if slices.Contains([]string{"first_delivery", "add_and_revoke", "cancel", "bad_receive"}, path.Base(t.Name())) {
+		ct.Quick(t)
+	}
 	c := ct.Start(t, cluster.Options{Relays: 4, Users: []string{"alice", "bob", "carol"}, TimeScale: 60})
 	env.Values[storyKey{}] = story{Cluster: c, t: t}
 	env.Setenv("NETWORK", c.NetworkFile)

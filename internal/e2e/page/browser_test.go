@@ -19,6 +19,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/long"
 )
 
 var shots = flag.String("shots", "", "save screenshots in this folder")
@@ -36,6 +37,7 @@ type tab struct {
 
 func openBrowser(t testing.TB) *tab {
 	t.Helper()
+	long.Only(t)
 	program, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("this test needs a browser, and there is no chromium on PATH")

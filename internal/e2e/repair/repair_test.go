@@ -293,7 +293,6 @@ func TestRepairHandsOnTheLotsOfADrainingRelay(t *testing.T) {
 }
 
 func TestRepairOfRelaysBackOnAnOldOrEmptyDisk(t *testing.T) {
-	ct.Quick(t)
 	t.Parallel()
 	o := newOrphan(t, 6, 60e6)
 	old, emptied := o.Relays()[0], o.Relays()[1]

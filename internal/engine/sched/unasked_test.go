@@ -7,6 +7,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
+	"baton/internal/lab/long"
 )
 
 // A flooder answers a want with bytes that nobody asked for, without end.
@@ -47,6 +48,7 @@ func (c chatterer) Step(now time.Time, event machine.Event, out *machine.Effects
 }
 
 func TestARelayThatFloodsWithOtherFramesGetsLittleOfTheLink(t *testing.T) {
+	long.Only(t)
 	r := newRig(t, 1, trial{bytes: 100e6, link: link(20), relays: 8})
 	s := r.servers[0]
 	s.node.Start(chatterer{s}, func(job machine.Job) { job.(chore).do() })

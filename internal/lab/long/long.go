@@ -11,10 +11,10 @@ import (
 // Wanted reports whether this is the long run.
 func Wanted() bool { return tagged || flag.Lookup("test.run").Value.String() != "" }
 
-// Only skips the test in the quick run.
+// Only skips a test in the quick run, and never a benchmark.
 func Only(t testing.TB) {
 	t.Helper()
-	if !Wanted() {
+	if _, isBenchmark := t.(*testing.B); !isBenchmark && !Wanted() {
 		t.Skip("it is in the long run: -tags long")
 	}
 }

@@ -103,6 +103,7 @@ func TestQuotaGoesByInviteAndSurvivesARestart(t *testing.T) {
 }
 
 func TestOffersWaitWhileMostKeepersAreBehind(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{relayBytes: smallRelay})
 	behind := func(relays int) {

@@ -57,6 +57,7 @@ func (n *testNet) costs(what string, want map[string]int, work func()) {
 }
 
 func TestFindingAndListingTakeFewCalls(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	n.freeze(0) // so that every quorum has node 1

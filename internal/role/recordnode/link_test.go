@@ -32,6 +32,7 @@ func (n *testNet) linked(link *recordtest.Member) *recordtest.Delivery {
 }
 
 func TestASplitVoteOrADeadClaimantWedgesNoLink(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	link, first, second := guest("link"), guest("first"), guest("second")

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/recordtest"
+	"baton/internal/lab/long"
 	"baton/internal/remote/quorum"
 )
 
@@ -48,6 +49,7 @@ func TestExpiredInviteMakesNoOfferWithoutAJoin(t *testing.T) {
 
 // Format 1 kept a relay's claim on its invite only beside the view.
 func TestInviteSpentUnderFormat1StaysItsRelays(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{}), t.Context()
 	old, twin := n.Relay(len(n.relays)), &recordtest.Member{Key: recordtest.Key("twin")}

@@ -84,6 +84,7 @@ func TestAnEmptyNodeGetsFinishedDeliveriesWhole(t *testing.T) {
 
 // A set's digest is the same with a spoiled signature, so only the fingerprints tell.
 func TestOnePeersWordSparesNoSignature(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: noGossip})
 	p := n.withPast(100)

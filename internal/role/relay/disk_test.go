@@ -9,10 +9,12 @@ import (
 
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/lotkit"
+	"baton/internal/lab/long"
 	"baton/internal/storage/nodedir"
 )
 
 func TestAStoreThatIsSwappedForAnEmptyFolder(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	r := newRig(t, 3600)
 	r.Network.Timers.Scrub = 1

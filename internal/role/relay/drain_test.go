@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/role/relay"
 )
 
@@ -27,6 +28,7 @@ func drainFor(t *testing.T, n *node) (last relay.Status) {
 }
 
 func TestADrainWaitsForADamagedLot(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	r := newRig(t, 60)
 	a := r.add(nil)

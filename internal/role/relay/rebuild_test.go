@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 	"baton/internal/storage/nodedir"
 )
 
 // The lot's only holder comes back during a rebuild that needs 48 s.
 func TestARebuildStopsWhenAHolderReturns(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const data, rows, pieceBytes = 4, 24, 256 << 10
 	for name, story := range map[string]struct {

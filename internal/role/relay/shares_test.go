@@ -50,6 +50,7 @@ func TestOneSendersTinyDeliveriesLeaveRoomForOthers(t *testing.T) {
 
 // A sender can name any number of keys as recipients.
 func TestOneSendersRecipientsLeaveStreamsForOthers(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	r := newRig(t, 1)
 	a := r.add(nil, func(s *nodedir.RelaySettings) { s.UploadLimit = 6 << 20 })

@@ -15,6 +15,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/long"
 )
 
 const (
@@ -54,6 +55,7 @@ type Disk struct {
 // New returns an empty, sound disk, or skips the test if it can't have one.
 func New(t testing.TB, kind Kind) *Disk {
 	t.Helper()
+	long.Only(t)
 	if _, err := exec.LookPath(kind.format[0]); err != nil || os.Geteuid() != 0 {
 		t.Skip("it needs root and", kind.format[0])
 	}

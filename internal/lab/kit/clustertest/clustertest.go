@@ -85,13 +85,12 @@ func skipUnlessDue(t testing.TB) {
 	if buildDir == "" {
 		t.Fatal("TestMain must call clustertest.Main")
 	}
-	_, isQuick := t.(*testing.B)
-	for name := t.Name(); name != "." && !isQuick; name = path.Dir(name) {
-		_, isQuick = quick.Load(name)
+	for name := t.Name(); name != "."; name = path.Dir(name) {
+		if _, is := quick.Load(name); is {
+			return
+		}
 	}
-	if !isQuick {
-		long.Only(t)
-	}
+	long.Only(t)
 }
 
 // Binary returns the baton program: $BATON_TEST_BINARY, or else a fresh build.
