@@ -135,6 +135,8 @@ func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
 		s.reviewSoon()
 	}
 	switch waited, patience := s.waited(p), tuning.Patience/2+2*p.trip()+backlog; {
+	case slices.ContainsFunc(p.flows, func(f *flow) bool { return !f.open && s.now.Sub(f.dialled) < min(backlog, tuning.Patience)+2*p.trip() }):
+		// A backlog that has just shrunk has cut the patience, and left this dial no time.
 	case waited > 2*patience+backlog:
 		s.fail(p, ErrSilent)
 	case waited > patience && !slices.ContainsFunc(p.flows, func(f *flow) bool { return !f.open }) && !p.rest.holds(s.now):

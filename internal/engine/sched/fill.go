@@ -49,7 +49,7 @@ func (s *Scheduler) fillFrom(f *flow, o *source) bool {
 		return false
 	}
 	for len(c.unasked) > 0 && s.hasRoom(f) && !s.holds(c) {
-		bytes := f.spanBytes()
+		bytes := max(f.spanBytes(), s.thrifty(f))
 		if c.paced() {
 			bytes = s.Repair.Step(min(bytes, c.unasked[0].length()), leastSpan)
 			s.Repair.Pay(s.now, bytes)

@@ -62,6 +62,16 @@ func (f *flow) spanBytes() int {
 	return min(max(f.window/2/leastSpan, 1)*leastSpan, mostSpan)
 }
 
+// thrifty returns a span that f moves in a small part of the time that is left, if the link is so
+// slow that all its flows have the least. Frames, records and half-empty packets add a hundredth to that.
+func (s *Scheduler) thrifty(f *flow) int {
+	bytes := int(min(f.rate(0)*s.End().Sub(s.now).Seconds()/32, float64(f.moved), 8*leastSpan))
+	if s.best > tuning.LeastFlows*tuning.FastFlow || !s.tunnel.allows(s.now, f, bytes) {
+		return 0
+	}
+	return bytes / leastSpan * leastSpan
+}
+
 // mostSpan is a whole piece of the usual size, which a relay reads from its disk at once.
 const mostSpan = 1 << 20
 

@@ -56,12 +56,7 @@ func (s *Scheduler) hedgeFlow(f *flow) {
 			s.restart(c)
 			s.retire(f)
 		}
-		// A want costs little to repeat, so it does not wait long for work that may be less urgent.
-		soon, bytes := horizon, spared+a.length()
-		if !a.pushed {
-			soon = min(horizon, 2*tuning.Patience+s.backlog())
-		}
-		if !a.spare && end > soon && late(end, soon, s.again(c, p, bytes)) && s.mayRedo(a, a.length()) {
+		if bytes := spared + a.length(); !a.spare && end > horizon && late(end, horizon, s.again(c, p, bytes)) && s.mayRedo(a, a.length()) {
 			s.spare(a)
 			s.retire(f)
 			spared, s.racing = bytes, s.racing+int64(a.length())
@@ -119,6 +114,8 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 				return true
 			}
 			share = sureWaste
+		} else if s.full() {
+			return false
 		}
 		return s.totals.Wasted+s.racing < max(s.allowance(share)-int64(bytes), 2*tuning.FirstWindow)
 	case p.silence(s.now) > p.aim()+s.backlog():
@@ -128,6 +125,11 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 	// A piece that is well under way is not worth starting again.
 	cheap := bytes <= a.length() || a.piece.missing.length() > a.piece.bytes*3/4
 	return cheap && s.backlog() < 2*tuning.Slack && s.repeat(bytes, max(s.allowance(tuning.RepeatShare/2), 2*tuning.FirstWindow))
+}
+
+// full reports whether the link is at work and has more of it waiting. A race would then only hold that up.
+func (s *Scheduler) full() bool {
+	return s.backlog() >= 2*tuning.Slack && s.link.silence(s.now) < 2*tuning.Slack && s.link.rate(0) > s.linkRate()/2
 }
 
 // MayRepeat charges bytes that are to be put again, if they fit the budget for guesses, or for

@@ -83,7 +83,7 @@ func (s *Scheduler) claim(l *lot) bool {
 	f.claim, f.used = s.plans, s.now
 	s.reviewSoon()
 	// Until a peer has answered a reservation, a put on another flow might pass that and be refused.
-	early := l.queue[0].push != nil && f.peer.credit == untold && f != f.peer.home
+	early := l.queue[0].push != nil && f.peer.credit == untold && f.peer.home != nil && f != f.peer.home
 	if f.open && s.busy < s.places() && !early {
 		s.fillFrom(f, l.source(f.peer.to.ID))
 	}
