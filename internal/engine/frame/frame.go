@@ -96,7 +96,8 @@ type (
 		Lots      codec.List[wire.LotOrder]
 		Placement custody.Placement // all that is placed on the relay, Lots included
 	}
-	// Roots gives a stripe's signed lot roots, to the lots that are reserved by then.
+	// Roots gives a stripe's signed lot roots, to the lots that are reserved by then. A holder
+	// that is still far from whole passes them on to the others, which spares the sender's link.
 	Roots struct {
 		Delivery delivery.ID
 		Stripe   int
@@ -157,6 +158,7 @@ type (
 		Rows    delivery.RowSet // checked and written
 		Coming  delivery.RowSet // on their way from the sender, who is not told
 		Signed  bool            // whole, checked and synced
+		Rooted  bool            // it has the stripe's [Roots]
 		Alone   bool            // none of the other holders follows it, so a piece would go no further
 		Refusal *wire.Refusal   // why the relay neither holds nor fills it
 	}

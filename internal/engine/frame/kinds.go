@@ -36,6 +36,7 @@ var kinds = [...]kind{
 		c.bytes(f.Rows[:])
 		c.bytes(f.Coming[:])
 		c.flag(&f.Signed)
+		c.flag(&f.Rooted)
 		c.flag(&f.Alone)
 		c.refusal(&f.Refusal)
 		return f

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/share"
+	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
@@ -67,6 +68,7 @@ type conn struct {
 	follows map[frame.Lot]share.Account
 	sends   []*shelf // the deliveries that it has reserved or called the roll for
 	acked   int64
+	passed  *signed.Message // the roots that it was last given
 	serving
 }
 

@@ -27,7 +27,7 @@ func (m *Machine) have(name frame.Lot, why *wire.Refusal) frame.Have {
 	default:
 		have.Rows = l.fill.rows.Without(l.fill.rebuilt)
 		have.Coming = l.fill.coming.Without(have.Rows)
-		have.Alone = m.isAlone(l.fill)
+		have.Rooted, have.Alone = l.fill.roots != nil, m.isAlone(l.fill)
 	}
 	return have
 }
@@ -127,11 +127,13 @@ func (m *Machine) gotFollow(c *conn, by caller, follow frame.Follow, refusal *wi
 			return // or a stranger's few bytes would draw a great many
 		case !m.follow(c, by.account, name):
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(errBusy)})
+			continue
 		case alone && !m.isAlone(m.fill(name)):
 			m.tell(name, nil, true)
 		default:
 			m.send(c, m.have(name, nil))
 		}
+		m.passRoots(m.fill(name), c)
 	}
 }
 

@@ -52,6 +52,7 @@ type Facts interface {
 
 	OpenGrant(statement.Grant) (*statement.Admitted, error)
 	CheckTicket(a *statement.Admitted, recipient identity.ID, ticket identity.Signature) error
+	CheckRoots(a *statement.Admitted, roots frame.Roots) error
 	CheckHead(a *statement.Admitted, lot int, head custody.Head) error
 }
 

@@ -207,6 +207,8 @@ func (m *Machine) gotFromHolder(e machine.Got) {
 		if f := m.fill(got.Lot); f != nil && f.fellow(peer) != nil {
 			m.gotHave(f, f.fellow(peer), got)
 		}
+	case frame.Roots:
+		m.gotPassedRoots(peer, got)
 	case frame.Hashes:
 		m.checkRelease(got.Lot.Delivery, got.Refusal)
 		m.gotHashes(peer, got)

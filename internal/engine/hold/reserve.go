@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
-	"baton/internal/core/digest"
 	"baton/internal/core/network"
 	"baton/internal/core/share"
 	"baton/internal/core/statement"
@@ -178,19 +177,6 @@ func (m *Machine) sendersShelf(c *conn, id delivery.ID) *shelf {
 		return s
 	}
 	return nil
-}
-
-func (m *Machine) gotRoots(c *conn, roots frame.Roots) {
-	// They are kept unchecked until a lot is whole, so they must be no larger than true ones.
-	const spareBytes = 256
-	if s := m.sendersShelf(c, roots.Delivery); s != nil && len(roots.Signed.Body) <= 2*digest.Size*s.admitted.Geometry.Width()+spareBytes {
-		for _, f := range s.filling {
-			if f.roots == nil && s.admitted.Geometry.Stripe(f.index) == roots.Stripe {
-				f.roots = &roots.Signed
-				m.commit(f)
-			}
-		}
-	}
 }
 
 func (m *Machine) gotForget(c *conn, forget frame.Forget) {

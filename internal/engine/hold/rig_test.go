@@ -140,6 +140,13 @@ func (n *relay) Roster() *roster.Roster           { return n.rig.roster }
 func (*relay) Free() (int64, *wire.Refusal)       { return 1 << 40, nil }
 func (*relay) Released(delivery.ID) *wire.Refusal { return nil }
 
+func (*relay) CheckRoots(_ *statement.Admitted, roots frame.Roots) error {
+	if roots.Signed.Signature != (identity.Signature{}) {
+		return errors.New("forged")
+	}
+	return nil
+}
+
 func (*relay) CheckHead(a *statement.Admitted, lot int, head custody.Head) error {
 	if len(head.Pieces) != a.Geometry.LotRows(lot) {
 		return errors.New("forged")

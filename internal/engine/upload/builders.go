@@ -120,6 +120,7 @@ func (m *Machine) engage(p *rowParity, c commission) {
 	}
 	for _, l := range m.parityLots(p) {
 		l.sent.Add(p.row)
+		m.touch(l)
 	}
 	p.buffers, p.commission = nil, c
 	p.awaiting = map[*holding]machine.Conn{}

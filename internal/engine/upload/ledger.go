@@ -76,7 +76,7 @@ type holding struct {
 	wasLate  bool
 
 	offered         delivery.RowSet // what the scheduler may give it
-	ordered, rooted bool            // it was told the present holders, and the roots
+	ordered, rooted bool            // it was told the present holders; it has or was sent the roots
 	orderedAt       time.Time
 }
 

@@ -72,19 +72,26 @@ func (m *Machine) update(r *relay, send func(frame.Frame)) {
 		}
 		m.reserve(r, unordered, grant, send)
 	}
-	var last *stripe
-	for _, h := range r.unsigned() {
-		if s := h.lot.stripe; s.roots != nil && m.confirmed && !h.rooted {
-			if h.rooted = true; s != last {
-				send(frame.Roots{Delivery: id, Stripe: s.index, Signed: *s.roots})
+	copies := r.unsigned()
+	for _, h := range copies {
+		if s := h.lot.stripe; m.owesRoots(h) {
+			send(frame.Roots{Delivery: id, Stripe: s.index, Signed: *s.roots})
+			for _, other := range copies {
+				other.rooted = other.rooted || other.lot.stripe == s
 			}
-			last = s
 		}
 	}
 	if m.ask(r); r.roll != nil && !r.rollSent {
 		r.rollSent = true
 		send(*r.roll)
 	}
+}
+
+// owesRoots reports whether h is to be given its stripe's roots. The holders of the first lot
+// get them at once, and pass them on. Any other gets them if it lacks them at its last row.
+func (m *Machine) owesRoots(h *holding) bool {
+	l := h.lot
+	return !h.rooted && h.state < whole && l.stripe.roots != nil && m.confirmed && (l == l.stripe.lots[0] || l.all.Without(l.sent).Len() <= 1)
 }
 
 func (m *Machine) reserve(r *relay, copies []*holding, grant bool, send func(frame.Frame)) {
@@ -161,7 +168,7 @@ func (m *Machine) have(h *holding, f frame.Have) {
 	if gain := rows.Without(h.rows).Len(); gain > 0 || state > h.state {
 		m.gain(h, max(gain, 1))
 	}
-	h.taken, h.alone = h.taken.Without(rows), f.Alone
+	h.taken, h.alone, h.rooted = h.taken.Without(rows), f.Alone, h.rooted || f.Rooted
 	if h.rows, h.state = rows, state; state == whole && m.rolling {
 		m.touchRelay(r)
 	}

@@ -242,6 +242,11 @@ func (m *Machine) tend(l *lot) {
 	l.dirty = false
 	m.supply(l)
 	m.charge(l)
+	for _, h := range l.copies {
+		if m.owesRoots(h) {
+			m.touchRelay(h.relay)
+		}
+	}
 	if !l.active && !l.done() {
 		l.active, m.active = true, append(m.active, l)
 	}

@@ -269,6 +269,13 @@ func (facts) CheckTicket(_ *statement.Admitted, recipient identity.ID, ticket id
 	return nil
 }
 
+func (f facts) CheckRoots(a *statement.Admitted, roots frame.Roots) error {
+	if !f.net.deliveries[a.ID].areRoots(a.Geometry.Lot(roots.Stripe, 0), roots.Signed) {
+		return errForged
+	}
+	return nil
+}
+
 func (f facts) CheckHead(a *statement.Admitted, lot int, head custody.Head) error {
 	if d := f.net.deliveries[a.ID]; !d.areRoots(lot, head.Roots) || !d.areHashes(lot, head.Pieces) {
 		return errForged

@@ -6,6 +6,7 @@ import (
 	"baton/internal/connect/host"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
@@ -120,6 +121,14 @@ func (f facts) OpenGrant(grant statement.Grant) (*statement.Admitted, error) {
 
 func (facts) CheckTicket(a *statement.Admitted, recipient identity.ID, ticket identity.Signature) error {
 	return a.CheckTicket(recipient, ticket)
+}
+
+func (facts) CheckRoots(a *statement.Admitted, roots frame.Roots) error {
+	opened, err := a.OpenRoots(roots.Signed)
+	if err == nil && opened.Stripe != roots.Stripe {
+		return fault.Integrity.Errorf("the roots are of stripe %d, not %d", opened.Stripe, roots.Stripe)
+	}
+	return err
 }
 
 func (facts) CheckHead(a *statement.Admitted, lot int, head custody.Head) error {
