@@ -24,8 +24,8 @@ const (
 	leastRows = 9
 
 	// Plan tries this many row counts and numbers of data lots, and takes what is least
-	// to upload. Fewer data lots are safer, and are taken if they save a hundredth.
-	rowChoices, dataChoices = 8, 4
+	// to upload. Fewer data lots are safer. They add parity, so only a small package gains by them.
+	rowChoices, dataChoices = 8, 10
 )
 
 // Plan returns the geometry for a package.
@@ -68,9 +68,8 @@ func (g Geometry) leastPadded() Geometry {
 	for ; g.Data > fullData-dataChoices; g.Data-- {
 		for rows := first; rows < first+rowChoices; rows++ {
 			c := g.inRows(rows)
-			saved := best.UploadBytes() - c.UploadBytes()
 			large := c.PieceBytes >= smallestPiece || rows <= leanRows+1 && c.PieceBytes >= leanPiece
-			if large && c.PieceBytes <= largestPiece && saved > 0 && (c.Data == fullData || saved > best.UploadBytes()/100) {
+			if large && c.PieceBytes <= largestPiece && c.UploadBytes() < best.UploadBytes() {
 				best = c
 			}
 		}
