@@ -127,6 +127,11 @@ func (r *Reading) Blind() bool {
 	return r.union.Len() > 0 && slices.ContainsFunc(r.views, func(v heldView) bool { return len(v.held) == 0 })
 }
 
+// Heard reports whether r has taken node's view.
+func (r *Reading) Heard(node identity.ID) bool {
+	return slices.ContainsFunc(r.views, func(v heldView) bool { return v.view.Author.ID() == node })
+}
+
 // Whole reports whether node's view already held all that was read.
 func (r *Reading) Whole(node identity.ID) bool {
 	return slices.ContainsFunc(r.views, func(v heldView) bool {

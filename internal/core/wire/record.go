@@ -21,6 +21,8 @@ var (
 	RecordAdmit = Call[AdmitRequest, Votes]{"/v2/record/admit", 8 << 10, 4 << 10}
 	// RecordVote asks for votes on the sender's later statements.
 	RecordVote = Call[VoteRequest, Votes]{"/v2/record/vote", record.MaxProofBytes, 256 << 10}
+	// RecordGather asks one node to get a quorum's votes, so that large attachments cross the sender's link once.
+	RecordGather = Call[VoteRequest, Gathered]{"/v2/record/gather", record.MaxProofBytes, 2 << 20}
 	// RecordLink asks for a vote on a claim to a link.
 	RecordLink = Call[LinkRequest, LinkReply]{"/v2/record/link", 32 << 10, 32 << 10}
 	// RecordWrite stores entries.
@@ -77,6 +79,9 @@ type VoteRequest struct {
 	Proposals   codec.List[signed.Message]
 	Attachments codec.List[[]byte] `cbor:",omitempty"`
 }
+
+// Gathered has the votes of several nodes.
+type Gathered struct{ Nodes codec.List[Votes] }
 
 // A LinkRequest has a statement.LinkClaim.
 type LinkRequest struct {

@@ -53,11 +53,16 @@ func (net *Network) callRecords(from *world.Node, call recordCall, each, done fu
 	}
 }
 
-// nearest reads some bytes from the nearest record node that answers.
-func (net *Network) nearest(from *world.Node, bytes int, done func()) {
-	nodes := slices.SortedStableFunc(slices.Values(net.Records), func(a, b *world.Node) int {
+// byDistance returns the record nodes, the nearest first.
+func (net *Network) byDistance(from *world.Node) []*world.Node {
+	return slices.SortedStableFunc(slices.Values(net.Records), func(a, b *world.Node) int {
 		return cmp.Compare(net.RoundTrip(from, a), net.RoundTrip(from, b))
 	})
+}
+
+// nearest reads some bytes from the nearest record node that answers.
+func (net *Network) nearest(from *world.Node, bytes int, done func()) {
+	nodes := net.byDistance(from)
 	var try func(int)
 	try = func(i int) {
 		from.Call(nodes[i%len(nodes)], askBytes, recordTimeout, func(reply world.Reply) { reply(bytes, done) }, func(error) { try(i + 1) })

@@ -19,10 +19,12 @@ import (
 )
 
 const (
-	voteBytes    = 260
-	namingBytes  = 2800 // for one recipient, with its wrapped keys
-	askAgain     = 2 * time.Second
-	callsTimeout = 20 * time.Second
+	voteBytes   = 260
+	namingBytes = 2800 // for one recipient, with its wrapped keys
+	// firstWindowBytes is the largest request for votes that goes to each record node, and not through the nearest.
+	firstWindowBytes = 14 << 10
+	askAgain         = 2 * time.Second
+	callsTimeout     = 20 * time.Second
 )
 
 // A sender models the jobs of an upload. It outlasts the user's process, as the journal does.
@@ -126,9 +128,16 @@ func (s *sender) offer() {
 
 // propose is a vote and a write.
 func (s *sender) propose(bytes int, done func()) {
-	s.net.quorum(s.Node, recordCall{bytes, 2 * voteBytes, true}, func() {
-		s.net.quorum(s.Node, recordCall{2 * s.net.Config.Quorum() * voteBytes, askBytes, true}, done)
-	})
+	vote, votes := recordCall{bytes, 2 * voteBytes, true}, 2*s.net.Config.Quorum()*voteBytes
+	write := func() { s.net.quorum(s.Node, recordCall{votes + 2*voteBytes, askBytes, true}, done) }
+	if bytes <= firstWindowBytes {
+		s.net.quorum(s.Node, vote, write)
+		return
+	}
+	node := s.net.byDistance(s.Node)[0]
+	s.Call(node, bytes, recordTimeout, func(reply world.Reply) {
+		node.After(recordCommit, func() { s.net.quorum(node, vote, func() { reply(votes, write) }) })
+	}, func(error) { s.net.quorum(s.Node, vote, write) })
 }
 
 func (s *sender) greet(r *roster.Roster) {

@@ -76,7 +76,7 @@ func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- 
 	l.keepHints(ids[0])
 	shown := shares{l, wire.ReadRequest{Delivery: ids[0], Nonce: nonce, Brief: true}, time.Now().Add(time.Since(began) / ColdCallTrips)}
 	return c.readBrief(ctx, question{
-		checked: record.NewSet(c.net, ids[0]), nonce: nonce, brief: true,
+		checked: record.NewSet(c.net, ids[0]), nonce: nonce, brief: true, remember: true,
 		early: func(ctx context.Context, node network.Peer) *wire.ViewReply {
 			if reply, err := l.calls[node.ID].wait(ctx); err == nil && slices.Equal(reply.ids, ids) && reply.shown != nil {
 				if view, err := shown.view(ctx, node, *reply.shown); err == nil {
@@ -93,7 +93,7 @@ type list struct {
 	ids      []delivery.ID // sorted, and none twice
 	versions map[delivery.ID]digest.Hash
 	shown    *wire.ViewReply
-	named    func() map[wire.EntryName]record.Entry // the entries of shown
+	named    func() named // the entries of shown
 	hints    []wire.Hint
 }
 
@@ -224,9 +224,9 @@ func (c *Client) listAt(ctx context.Context, node network.Peer, request wire.Lis
 					ids, versions[id] = append(ids, id), version
 				}
 			}
-			named := sync.OnceValue(func() map[wire.EntryName]record.Entry { return namesIn(page.Shown) })
+			names := sync.OnceValue(func() named { return namesIn(page.Shown) })
 			slices.SortFunc(ids, delivery.Compare)
-			return list{slices.Compact(ids), versions, page.Shown, named, page.Hints}, nil
+			return list{slices.Compact(ids), versions, page.Shown, names, page.Hints}, nil
 		}
 		request.After = ids[len(ids)-1]
 	}

@@ -54,6 +54,7 @@ type Client struct {
 	net      *network.Network
 	calls    map[identity.ID]chan struct{} // in flight, by node
 	answered atomic.Pointer[[]int]         // the last quorum, quickest first
+	took     atomic.Int64                  // how long that round did
 	gaveUp   atomic.Int32                  // rounds that left a silent node behind since then
 }
 
@@ -66,6 +67,7 @@ type common struct {
 	fetching atomic.Int32                    // attachments in flight
 	enclosed *cache.Map[digest.Hash, []byte] // attachments that came unasked
 	hints    *cache.Map[delivery.ID, []wire.Hint]
+	shown    *cache.Map[delivery.ID, named]
 }
 
 // New returns a client. client must prove key.
@@ -73,6 +75,7 @@ func New(net *network.Network, key *identity.Key, client *transport.Client) *Cli
 	shared := &common{
 		key: key, client: client,
 		enclosed: cache.New[digest.Hash, []byte](len(net.Records)), hints: cache.New[delivery.ID, []wire.Hint](1),
+		shown: cache.New[delivery.ID, named](1),
 	}
 	return shared.in(net)
 }
@@ -162,6 +165,7 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 			}
 			if t.good == need {
 				c.answered.Store(&answered)
+				c.took.Store(int64(time.Since(start)))
 				c.gaveUp.Store(0)
 				return nil
 			}

@@ -24,6 +24,14 @@ func (c *Client) Read(ctx context.Context, id delivery.ID) (*record.Record, erro
 	return c.Refresh(ctx, record.NewSet(c.net, id))
 }
 
+// ReadAgain is [Client.Read] for one who watches a record. What it or [Client.Resolve] was
+// last shown does not cross the link again.
+func (c *Client) ReadAgain(ctx context.Context, id delivery.ID) (*record.Record, error) {
+	c = c.now()
+	have, _ := c.shown.Get(id)
+	return c.readBrief(ctx, question{checked: record.NewSet(c.net, id), nonce: newNonce(), brief: true, have: have, remember: true})
+}
+
 // Refresh is [Client.Read] for a caller who has checked some of the record.
 func (c *Client) Refresh(ctx context.Context, checked *record.Set) (*record.Record, error) {
 	c = c.now()
@@ -116,6 +124,9 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 		if err := v.spread(ctx, reading); err != nil {
 			return nil, err
 		}
+	}
+	if q.remember {
+		c.shown.Add(q.checked.ID(), v.shown(reading))
 	}
 	return reading.Record(), nil
 }

@@ -37,16 +37,21 @@ func (s shares) view(ctx context.Context, node network.Peer, view wire.ViewReply
 	if whole, ok := unabridged(view, given); ok {
 		return whole, nil
 	}
-	s.request.Have = slices.Collect(maps.Keys(given))[:min(len(given), wire.MaxNamed)]
-	view, err := do(ctx, s.client, node, wire.RecordView, s.request)
+	return s.client.view(ctx, node, s.request, given)
+}
+
+// view asks a node for its view, of which it need not give the entries that the reader has.
+func (c *Client) view(ctx context.Context, node network.Peer, request wire.ReadRequest, given named) (wire.ViewReply, error) {
+	request.Have = slices.Collect(maps.Keys(given))[:min(len(given), wire.MaxNamed)]
+	view, err := do(ctx, c, node, wire.RecordView, request)
 	if whole, ok := unabridged(view, given); ok || err != nil {
 		return whole, err
 	}
 	return view, transport.Blame(node, errors.New("it names statements that it does not give"))
 }
 
-func (s shares) given() map[wire.EntryName]record.Entry {
-	given := map[wire.EntryName]record.Entry{}
+func (s shares) given() named {
+	given := named{}
 	for _, call := range s.calls {
 		if call.succeeded() {
 			maps.Copy(given, call.reply.named())
@@ -55,18 +60,23 @@ func (s shares) given() map[wire.EntryName]record.Entry {
 	return given
 }
 
-func namesIn(view *wire.ViewReply) map[wire.EntryName]record.Entry {
-	named := map[wire.EntryName]record.Entry{}
-	if view != nil {
-		for _, e := range view.Entries {
-			named[wire.NameOf(e)] = e
+// named holds entries that a reader has, by their names.
+type named map[wire.EntryName]record.Entry
+
+func namesIn(views ...*wire.ViewReply) named {
+	all := named{}
+	for _, view := range views {
+		if view != nil {
+			for _, e := range view.Entries {
+				all[wire.NameOf(e)] = e
+			}
 		}
 	}
-	return named
+	return all
 }
 
 // unabridged takes each name once, so that a short lie can't stand for a huge view.
-func unabridged(view wire.ViewReply, given map[wire.EntryName]record.Entry) (wire.ViewReply, bool) {
+func unabridged(view wire.ViewReply, given named) (wire.ViewReply, bool) {
 	entries, taken := slices.Clone(view.Entries), map[wire.EntryName]bool{}
 	for _, name := range view.Named {
 		e, ok := given[name]

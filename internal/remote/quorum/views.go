@@ -26,6 +26,9 @@ type question struct {
 	// rough spares a slice the work of being sure that its delivery is not delivered.
 	rough bool
 	check bool // see [wire.ReadRequest]
+	// have has entries that views need only name, and remember keeps those shown for [Client.ReadAgain].
+	have     named
+	remember bool
 	// early, if not nil, returns the view that a node gave in another call, or nil.
 	early func(context.Context, network.Peer) *wire.ViewReply
 }
@@ -52,7 +55,18 @@ func (c *Client) askViews(ctx context.Context, q question) *views {
 }
 
 func (v *views) ask(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
-	return do(ctx, v.client, node, wire.RecordView, wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief, Check: v.check, For: v.behalf})
+	return v.client.view(ctx, node, wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief, Check: v.check, For: v.behalf}, v.have)
+}
+
+// shown returns the entries of the views that reading has taken.
+func (v *views) shown(reading *record.Reading) named {
+	var replies []*wire.ViewReply
+	for node, call := range v.calls {
+		if call.succeeded() && reading.Heard(node) {
+			replies = append(replies, &call.reply)
+		}
+	}
+	return namesIn(replies...)
 }
 
 func (v *views) reader() identity.ID { return cmp.Or(v.behalf, v.client.key.ID()) }

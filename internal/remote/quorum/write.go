@@ -3,7 +3,6 @@ package quorum
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 
 	"baton/internal/connect/transport"
@@ -86,42 +85,6 @@ func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signe
 			return reply, err
 		},
 	})
-}
-
-func (c *Client) vote(ctx context.Context, request wire.VoteRequest, teach teacher) ([]record.Entry, error) {
-	decided := make([]record.Entry, len(request.Proposals))
-	size := 0
-	for _, attachment := range request.Attachments {
-		size += len(attachment)
-	}
-	ask := calling(c, wire.RecordVote, request)
-	return decided, gather(ctx, c, round[wire.Votes]{
-		what: "gather votes", delivery: request.Delivery, bytes: size,
-		ask: func(ctx context.Context, node network.Peer) (wire.Votes, error) {
-			return taught(ctx, teach, node, func() (wire.Votes, error) { return ask(ctx, node) })
-		},
-		take: func(node network.Peer, reply wire.Votes) error {
-			if err := c.checkVotes(node, reply, request.Delivery, request.Proposals); err != nil {
-				return err
-			}
-			for i, m := range request.Proposals {
-				decided[i] = record.Entry{Statement: m, Votes: append(decided[i].Votes, reply.Votes[i])}
-			}
-			return nil
-		},
-	})
-}
-
-func (c *Client) checkVotes(node network.Peer, reply wire.Votes, id delivery.ID, proposals []signed.Message) error {
-	if len(reply.Votes) != len(proposals) {
-		return fmt.Errorf("it gave %d votes for %d statements", len(reply.Votes), len(proposals))
-	}
-	for i, m := range proposals {
-		if err := record.CheckVote(c.net, reply.Votes[i], node.ID, statement.Vote{Delivery: id, For: m.Hash(), Epoch: c.net.Epoch}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // store writes entries to one node, and checks its signature for them. The reply

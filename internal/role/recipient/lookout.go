@@ -10,7 +10,7 @@ import (
 )
 
 // A download reads its record again after half the time that it has run, within these
-// bounds. So a quick one pays nothing, and a long one a read a minute.
+// bounds, and just before its end. So a quick one pays nothing, and a long one a read a minute.
 const firstLook, longestLook = 5 * time.Second, time.Minute
 
 // A lookout ends a download whose recipient has been revoked. Relays know nothing
@@ -26,13 +26,22 @@ func newLookout(ctx context.Context, t *transfer) *lookout {
 }
 
 func (l *lookout) start() {
-	began := time.Now()
 	l.spawn(func(ctx context.Context) {
-		for wait.Sleep(ctx, min(max(time.Since(began)/2, firstLook), longestLook)) == nil {
+		began := time.Now()
+		tried, before := began, l.transfer.Progress.Snapshot()
+		for wait.Sleep(ctx, firstLook/5) == nil {
+			now, pause := l.transfer.Progress.Snapshot(), min(max(tried.Sub(began)/2, firstLook), longestLook)
+			if now.Total > 0 && now.Total-now.Done < 2*(now.Done-before.Done) { // so the end need not wait for a look
+				pause = firstLook / 2
+			}
+			if before = now; time.Since(tried) < pause {
+				continue
+			}
 			if err := l.look(ctx); err != nil {
 				l.transfer.host.Post(download.Ended{Err: err})
 				return
 			}
+			tried = time.Now()
 		}
 	})
 }
@@ -49,7 +58,7 @@ func (l *lookout) finish(ctx context.Context) error {
 func (l *lookout) look(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, firstLook)
 	defer cancel()
-	rec, err := l.transfer.Records.Read(ctx, l.transfer.Delivery)
+	rec, err := l.transfer.Records.ReadAgain(ctx, l.transfer.Delivery)
 	if err != nil {
 		return nil //nolint:nilerr // the next look may tell
 	}

@@ -28,6 +28,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	transport.ServeEcho(mux)
 	handle(n, mux, wire.RecordAdmit, whenReady(n, n.admit))
 	handle(n, mux, wire.RecordVote, whenReady(n, n.vote))
+	handle(n, mux, wire.RecordGather, whenReady(n, n.gather))
 	handle(n, mux, wire.RecordLink, whenReady(n, n.voteForClaim))
 	handle(n, mux, wire.RecordWrite, whenReady(n, n.write))
 	handle(n, mux, wire.RecordView, whenReady(n, n.view))

@@ -77,6 +77,23 @@ func (n *node) learn(b record.Ballot, verified *record.Set, now time.Duration) r
 	return b.Merge(b.Set.Merge(verified).Stamp(n.key, time.Now()), now)
 }
 
+// gather votes first, so that only a sound request of the sender's sets the other nodes to work.
+func (n *node) gather(ctx context.Context, from identity.ID, request wire.VoteRequest) (wire.Gathered, error) {
+	if n.now().IsRecordNode(from) {
+		return wire.Gathered{}, errNotYours
+	}
+	if _, err := n.vote(ctx, from, request); err != nil {
+		return wire.Gathered{}, err
+	}
+	gathered, err := n.quorum.Gather(ctx, request)
+	if err != nil {
+		return gathered, wire.Unavailable.Refuse(err.Error())
+	}
+	return gathered, nil
+}
+
+// vote takes the sender's request, also from a node that passes it on. That node can
+// do no more than the network can: give late what the sender has signed and sent.
 func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequest) (wire.Votes, error) {
 	if len(request.Proposals) > wire.MaxProposals {
 		return wire.Votes{}, wire.Malformed.Refuse(fmt.Sprintf("at most %d statements are put to the vote at once", wire.MaxProposals))
@@ -89,7 +106,7 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 	if err != nil {
 		return wire.Votes{}, err
 	}
-	if a := verified.Admitted(); a == nil || a.Sender != from {
+	if a := verified.Admitted(); a == nil || a.Sender != from && !n.now().IsRecordNode(from) {
 		return wire.Votes{}, errNotYours
 	}
 	cast := func(b record.Ballot, now time.Duration) (_ record.Ballot, err error) {
