@@ -150,8 +150,8 @@ func (m *Machine) decide(p *rowParity) {
 // the holders' word counts in this, so a builder can't put it off.
 func (m *Machine) watch(p *rowParity) {
 	if m.lotsHave(p, 1) {
-		if !p.own {
-			p.builtAt, p.builder.failures = m.now, 0
+		if p.builtAt = cmp.Or(p.builtAt, m.now); !p.own {
+			p.builder.failures = 0
 			m.takeBack(p)
 		}
 		if m.lotsHave(p, m.config.Copies) || m.now.Sub(p.builtAt) > tuning.Spread {
