@@ -15,7 +15,7 @@ import (
 	"baton/internal/lab/rig/hosted"
 	"baton/internal/lab/rig/links"
 	"baton/internal/lab/workload"
-	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // meterEvery is the time that a reading of a machine covers.
@@ -74,7 +74,7 @@ func (r *run) watchIdle(ctx context.Context) {
 		wait time.Duration
 		sign float64
 	}{{2 * r.Rest, -1}, {r.Rest, 1}} {
-		_ = progress.Sleep(ctx, step.wait)
+		_ = wait.Sleep(ctx, step.wait)
 		for i, n := range r.network.Relays {
 			usage, err := n.Usage()
 			r.check(err)
