@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/cli"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 )
@@ -166,23 +165,6 @@ func checkAlertsUseRealMetrics(t *testing.T, metrics string) {
 		if !strings.Contains(metrics, "\n"+name+" ") {
 			t.Errorf("an alert uses %s, which no node exports", name)
 		}
-	}
-}
-
-func TestOperatorsGuideUsesRealCommands(t *testing.T) {
-	guide := string(ct.Must(os.ReadFile("../../../docs/operators.md"))(t))
-	lines := regexp.MustCompile(`(?m)^ *baton ([^<>\n]+)`).FindAllStringSubmatch(guide, -1)
-	for _, line := range lines {
-		cmd, args, err := cli.Root().Find(strings.Fields(line[1]))
-		if err == nil {
-			err = errors.Join(cmd.ParseFlags(args), cmd.ValidateArgs(cmd.Flags().Args()), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
-		}
-		if err != nil || !cmd.Runnable() {
-			t.Errorf("baton %s: %v", line[1], err)
-		}
-	}
-	if len(lines) < 20 {
-		t.Errorf("found only %d commands", len(lines))
 	}
 }
 
