@@ -51,6 +51,18 @@ With real processes and names, the proof was 9,899 bytes alone and 9,891 among 1
 The first version checked only the membership's signatures. But whoever has an invite can sign a membership for any key, so a sender could have given a recipient its own name.
 Nodes now vote for a name only if they have the invite as spent on that key.
 
+## A version that comes back
+
+A listing keeps each status under the version that the record had before it was read, which is safe as long as versions never repeat. A slice's does:
+it hides the others, so it is the same before a recipient is added and after that one has signed. A fault run caught an `inbox` that had read
+in between, and then said `in_custody` for good after `status` had said `delivered`.
+
+| Option | Why not |
+|---|---|
+| Count the reopenings in the version | It would tell a recipient of others whom it never saw waiting |
+| Keep nothing for a recipient that is done, until the release | `watch` would read each such record again on every round |
+| **The version's first byte says "delivered", and a status is kept only if it agrees** | Chosen. The rest of a slice only grows, so the two together fix the status |
+
 ## The rules in detail
 
 As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.

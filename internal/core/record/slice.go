@@ -110,11 +110,12 @@ func (s *Set) SliceVersions(delivered bool) (common digest.Hash, own map[identit
 	if s.admitted == nil || s.admitted.Format == statement.Format1 {
 		return common, nil
 	}
-	sum := func(items []*item, more ...digest.Hash) digest.Hash {
-		for _, it := range items {
-			more = append(more, it.hash)
+	sum := func(items []*item) digest.Hash {
+		hashes := make([]digest.Hash, len(items))
+		for i, it := range items {
+			hashes[i] = it.hash
 		}
-		return digestOf(more)
+		return digestOf(hashes)
 	}
 	parts, own := s.parts(), map[identity.ID]digest.Hash{}
 	for reader := range s.named {
@@ -122,10 +123,29 @@ func (s *Set) SliceVersions(delivered bool) (common digest.Hash, own map[identit
 			own[reader] = sum(parts.of(reader))
 		}
 	}
-	if delivered {
-		return sum(parts.common, digest.Sum("delivered")), own
+	if common = sum(parts.common); delivered {
+		common[0] = deliveredMark
+	} else {
+		common[0] = 0
 	}
-	return sum(parts.common), own
+	return common, own
+}
+
+// deliveredMark is the first byte of a slice's version while the delivery is delivered.
+const deliveredMark = 1
+
+// SliceVersion joins the two parts from [Set.SliceVersions].
+func SliceVersion(common, own digest.Hash) digest.Hash {
+	version := digest.Sum("slice version", common[:], own[:])
+	version[0] = common[0]
+	return version
+}
+
+// HoldsAt reports whether r, which was read after a record had this version, is the latest
+// whenever the record has that version again. A slice's version can come back, since
+// its reader does not see the others who are added and sign.
+func (r *Record) HoldsAt(version digest.Hash) bool {
+	return r.Slice == identity.ID{} || (version[0] == deliveredMark) == (r.State == Delivered)
 }
 
 // Done reports whether a slice's own part is over, so that only others can keep

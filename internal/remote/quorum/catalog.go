@@ -15,7 +15,7 @@ const LongCatalog = 2 * wire.ListParts
 // A Catalog is a list of deliveries. Those on which a quorum agrees have a version,
 // and the others zero.
 // A record that was read after one catalog is still the latest when a later catalog
-// gives the same version.
+// gives the same version, if [record.Record.HoldsAt] says so.
 type Catalog struct {
 	IDs      []delivery.ID
 	Versions map[delivery.ID]digest.Hash

@@ -18,7 +18,15 @@ type known map[delivery.ID]knownStatus
 
 type knownStatus struct {
 	Status  Status
-	Version digest.Hash // by the catalog from before the read
+	Version digest.Hash // by the catalog from before the read, or zero if the status may differ at that version
+}
+
+// knowing returns what may be kept of s, which shows a record that was read after catalog.
+func knowing(s Status, found *record.Record, catalog quorum.Catalog) knownStatus {
+	if version := catalog.Versions[s.Delivery]; found.HoldsAt(version) {
+		return knownStatus{s, version}
+	}
+	return knownStatus{Status: s}
 }
 
 // current returns the status of id, if it is still the latest.
@@ -56,12 +64,13 @@ func (a *Account) readKnown() known {
 
 // keepKnown adds statuses, which were read after catalog, to kept. It stores it if
 // that spares the next listing a read.
-func (a *Account) keepKnown(kept known, catalog quorum.Catalog, statuses []Status) {
+func (a *Account) keepKnown(kept known, catalog quorum.Catalog, statuses []knownStatus) {
 	changed := false
-	for _, s := range statuses {
-		if _, had := kept.current(s.Delivery, catalog); !had {
-			kept[s.Delivery] = knownStatus{s, catalog.Versions[s.Delivery]}
-			_, has := kept.current(s.Delivery, catalog)
+	for _, k := range statuses {
+		id := k.Status.Delivery
+		if _, had := kept.current(id, catalog); !had {
+			kept[id] = k
+			_, has := kept.current(id, catalog)
 			changed = changed || has
 		}
 	}

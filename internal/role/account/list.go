@@ -59,16 +59,16 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 	if err != nil {
 		return nil, err
 	}
-	var unchanged []Status
+	var all []Status
 	kept := a.readKnown()
 	ids := slices.DeleteFunc(slices.Clone(catalog.IDs), func(id delivery.ID) bool {
 		s, current := kept.current(id, catalog)
 		if current {
-			unchanged = append(unchanged, viewer.renamed(s))
+			all = append(all, viewer.renamed(s))
 		}
 		return current
 	})
-	all := make([]Status, len(ids))
+	read := make([]knownStatus, len(ids))
 	var page *quorum.Batch
 	var reads errgroup.Group
 	reads.SetLimit(parallelReads)
@@ -84,7 +84,7 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 				}
 				found, err := batch.Read(ctx, id)
 				if err == nil {
-					all[i] = viewer.Status(found)
+					read[i] = knowing(viewer.Status(found), found, catalog)
 					a.Progress.Phase(readingRecords, 0) // progress for --timeout, but no more time for a plain query
 				}
 				return err
@@ -96,9 +96,11 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 		})
 	}
 	err = reads.Wait()
-	all = slices.DeleteFunc(all, func(s Status) bool { return s.State == "" })
-	a.keepKnown(kept, catalog, all)
-	all = slices.Concat(all, unchanged)
+	read = slices.DeleteFunc(read, func(k knownStatus) bool { return k.Status.State == "" })
+	a.keepKnown(kept, catalog, read)
+	for _, k := range read {
+		all = append(all, k.Status)
+	}
 	slices.SortFunc(all, Older)
 	a.meetOwners(all...)
 	a.markStalled(all...)

@@ -34,6 +34,27 @@ func (n *testNet) heard(d *recordtest.Delivery, other *recordtest.Member) (told 
 	return told
 }
 
+// A listing takes versions first, and reads the records afterwards.
+func TestAStateReadAcrossAChangeIsNotKeptUnderTheVersionBeforeIt(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	d := n.handOff(statement.Offer{Keep: time.Hour}, n.bob)
+	n.complete(d, n.bob)
+	look := func(state record.State) (version digest.Hash, r *record.Record) {
+		eventually(t, "bob sees "+string(state), func() bool {
+			version, r = must(n.as(n.bob).Catalog(t.Context()))(t).Versions[d.ID], must(n.as(n.bob).Read(t.Context(), d.ID))(t)
+			return version != digest.Hash{} && r.State == state && r.HoldsAt(version)
+		})
+		return version, r
+	}
+	deliveredVersion, delivered := look(record.Delivered)
+	check(t, n.propose(d, d.Name(n.carol)))
+	reopenedVersion, reopened := look(record.InCustody)
+	if reopened.HoldsAt(deliveredVersion) || delivered.HoldsAt(reopenedVersion) {
+		t.Error("a state would be kept under the version of the other, which comes back when carol signs or another is added")
+	}
+}
+
 func TestWhatOthersDoChangesNoReplyToARecipient(t *testing.T) {
 	t.Parallel()
 	n := startNet(t, netOptions{timers: quickGossip})

@@ -41,7 +41,10 @@ func (t *txn) putVersions(id delivery.ID, v versions) {
 // versionIn returns [record.Set.Version] of what reader may see of a delivery.
 func versionIn(tx *bolt.Tx, id []byte, reader identity.ID) (version digest.Hash) {
 	if own := get(tx, versionsBucket, join(id, reader[:])); own != nil {
-		return digest.Sum("slice version", get(tx, versionsBucket, join(id, make([]byte, len(reader)))), own)
+		var common, mine digest.Hash
+		copy(common[:], get(tx, versionsBucket, join(id, make([]byte, len(reader)))))
+		copy(mine[:], own)
+		return record.SliceVersion(common, mine)
 	}
 	if copy(version[:], get(tx, versionsBucket, id)) == 0 {
 		copy(version[:], tx.Bucket(indexBucket).Get(id))
