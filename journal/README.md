@@ -96,6 +96,7 @@ These are gone, but their lessons shaped the present one.
 - [engine-seeded-host](engine-seeded-host.md): replaying the transfer machines over modelled TCP.
 - [bookkeeping](bookkeeping.md): what broke at 500, 2,000 and 18,000 relays.
 - [scale](scale.md): what broke on 10, 100 and 1,000 machines.
+- [rig](rig.md): one rig for real processes, from one machine to 1,000.
 
 ## Reviews
 
