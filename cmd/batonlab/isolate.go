@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/output"
+	"baton/internal/core/fault"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/rig/hosted"
 )
@@ -80,5 +81,9 @@ func runAgain(cmd *cobra.Command, config hosted.Config) error {
 	if cmd.Flags().Changed(machinesFlag) {
 		hosted.ShareNetwork(child) // to reach the other machines
 	}
-	return child.Run()
+	const exitBroken = 4
+	if err = child.Run(); child.ProcessState.ExitCode() == exitBroken {
+		return fault.Integrity.Wrap(err)
+	}
+	return err
 }
