@@ -39,6 +39,9 @@ const (
 	// Among few relays, one part in this many of each fills last. A repair
 	// needs room on a volunteer that lacks the lot, not all of it in one place.
 	reservePart = 5
+	// An upload leaves only this part of a relay that is faster than the median. The slower
+	// ones then have the more room, and it would wait for them.
+	fastReservePart = 16
 	// A relay weighs as much as its room, up to what its link moves in this many
 	// seconds. By room alone, repair would swamp the links of the newest relays.
 	weighedSeconds = 5000
@@ -227,7 +230,7 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 		if cost += costOverRoom; RoomFor(r, LongestLife)-pending < s.bytes {
 			cost += costOverMost
 		}
-	} else if len(s.roster.Relays()) <= few && room < Usable(r)/reservePart {
+	} else if len(s.roster.Relays()) <= few && room < s.reserve(r) {
 		cost += costReserve
 	}
 	if cost > s.cost {
@@ -256,6 +259,14 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 			s.best = *r
 		}
 	}
+}
+
+// reserve returns the room under which one of few relays is the last choice.
+func (s *search) reserve(r *roster.Relay) int64 {
+	if s.cfg.Spread > 0 && float64(Uplink(r)) > s.normal().uplink {
+		return min(Usable(r)/fastReservePart+s.bytes, Usable(r)/reservePart)
+	}
+	return Usable(r) / reservePart
 }
 
 // pace returns how many lots of a stripe r should take for each that the median

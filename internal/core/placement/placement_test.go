@@ -216,6 +216,30 @@ func TestUploadSparesSlowRelay(t *testing.T) {
 	}
 }
 
+func TestOnlyAnUploadTakesOfAFastRelaysReserve(t *testing.T) {
+	r := network(20, func(i int, r *roster.Relay) {
+		if r.Capacity, r.Free = 10e9, 6e9; i < 5 {
+			r.Uplink, r.Free = 10*r.Uplink, 1.8e9
+		}
+	})
+	onFast := func(holders [][]roster.Relay) (lots int) {
+		for _, holder := range slices.Concat(holders...) {
+			if holder.Free < 2e9 {
+				lots++
+			}
+		}
+		return lots
+	}
+	g, holders := mustPlace(t, 500e6, r)
+	if lots := onFast(holders); lots < g.Lots()/2 {
+		t.Errorf("an upload gave the fast relays %d copies of its %d lots", lots, g.Lots())
+	}
+	holders, err := placeAll(placement.New(placement.Config{Geometry: g, Copies: 3}, r, seeded(1)), g, 3)
+	if lots := onFast(holders); lots > 0 || err != nil {
+		t.Errorf("repair gave them %d: %v", lots, err)
+	}
+}
+
 func TestRepairWeighsRoom(t *testing.T) {
 	r := network(2000, func(i int, r *roster.Relay) { r.Free, r.Uplink = r.Free/int64(1+3*(i%2)), 10*r.Uplink })
 	g, roomy, rng := plan(t, 1e6), 0, seeded(3)

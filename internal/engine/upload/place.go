@@ -143,8 +143,20 @@ func (m *Machine) startPlacing() {
 	if m.config.Earlier != nil {
 		m.survey(m.remembered, false)
 	}
+	m.deal(m.active)
 	for _, l := range m.active {
 		m.touch(l)
+	}
+}
+
+// deal gives new lots their holders in rounds, as [Machine.foresee] does.
+func (m *Machine) deal(lots []*lot) {
+	for copies := 1; copies < m.config.Copies && m.placer != nil && m.config.Earlier == nil; copies++ {
+		for _, l := range lots {
+			if len(l.copies) < copies {
+				m.addHolder(l)
+			}
+		}
 	}
 }
 

@@ -40,6 +40,7 @@ func (m *Machine) openStripe() bool {
 	s := m.stripes[m.opened]
 	s.open = true
 	m.opened++
+	m.deal(s.lots)
 	for _, l := range s.lots {
 		m.touch(l)
 		for _, h := range l.copies {
