@@ -19,6 +19,10 @@ const (
 	mostShares = 5
 )
 
+// Pause returns how long a sender rests before it repeats an offer that has been refused for so
+// long. That adds an eighth to its wait at most, and a long wait costs a small package few bytes.
+func Pause(waited time.Duration) time.Duration { return min(waited/8, Patience/3) }
+
 // A waiter is an offer's place in the line.
 type waiter struct {
 	id          delivery.ID

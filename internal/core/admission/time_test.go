@@ -40,6 +40,21 @@ func TestSmallOffersDoNotStarveALargeOne(t *testing.T) {
 	}
 }
 
+func TestASenderThatPausesAsksSeldomAndKeepsItsPlace(t *testing.T) {
+	large, small, old := offer(1, 1.5e9), offer(2, 500e6), offer(3, 900e6)
+	want, offers := asking(t, gateWith(old)), 0
+	for waited := time.Duration(0); waited < 15*time.Minute; offers++ {
+		want(large, waited, false)
+		earned := waited >= admission.Patience
+		if waited += 2*time.Second + admission.Pause(waited); earned {
+			want(small, waited, false)
+		}
+	}
+	if offers > 60 {
+		t.Errorf("it made %d offers in a quarter of an hour", offers)
+	}
+}
+
 func TestBackdatingJumpsNoLine(t *testing.T) {
 	early, backdated, old := offer(1, 1.5e9), offer(2, 1.5e9), offer(3, 900e6)
 	backdated.Time = 0

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/admission"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -118,7 +119,8 @@ func (s *sender) do(job machine.Job) {
 func (s *sender) offer() {
 	s.net.quorum(s.Node, recordCall{grantBytes / 2, voteBytes, true}, func() {
 		if !s.net.gate.Admitted(s.Of.ID) && s.net.gate.Decide(s.Of.offer(), s.net.roster, s.net.Now()) != nil {
-			s.After(askAgain, s.offer)
+			pause := askAgain + admission.Pause(s.net.Elapsed()-s.StartedAt)
+			s.net.quorum(s.Node, recordCall{request: grantBytes / 2, reply: askBytes}, func() { s.After(pause, s.offer) }) // it yields
 			return
 		}
 		s.admit()

@@ -7,12 +7,14 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/core/admission"
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/digest"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/core/wire"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/upload"
 	"baton/internal/remote/quorum"
@@ -56,7 +58,17 @@ func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) 
 
 // admit waits until the network has room for the offer, and the recipients are known.
 func (r *run) admit(ctx context.Context) (machine.Event, error) {
-	grant, err := progress.Await(ctx, r.Progress, func() (statement.Grant, error) { return r.records.Admit(ctx, r.attempt.Offer) })
+	began, pause := time.Now(), time.Duration(0)
+	grant, err := progress.Await(ctx, r.Progress, func() (statement.Grant, error) {
+		if err := wait.Sleep(ctx, pause); err != nil {
+			return statement.Grant{}, err
+		}
+		grant, err := r.records.Admit(ctx, r.attempt.Offer)
+		if pause = 0; wire.Full.Has(err) {
+			pause = admission.Pause(time.Since(began))
+		}
+		return grant, err
+	})
 	if err == nil {
 		err = cmp.Or(r.awaitSaved(), r.fetched())
 	}
