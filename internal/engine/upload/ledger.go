@@ -105,9 +105,10 @@ type relay struct {
 	hoards    bool
 	excluded  bool // from picks
 
-	gainedAt time.Time     // when it last came further with any lot
-	pace     time.Duration // how long its last gains took
-	left     time.Duration // for its worst debt, at the last review
+	relievedAt time.Time
+	gainedAt   time.Time     // when it last came further with any lot
+	pace       time.Duration // how long its last gains took
+	left       time.Duration // for its worst debt, at the last review
 
 	attendance
 	building
