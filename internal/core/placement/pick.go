@@ -142,21 +142,6 @@ func (p *Placer) PickAnywhere(lot int, except ...string) (roster.Relay, error) {
 	return s.take(), nil
 }
 
-// PickAmong is [Placer.PickAnywhere] for a copy that can do without: it takes only a relay
-// that passes test, has room, and would count.
-func (p *Placer) PickAmong(lot int, test func(*roster.Relay) bool) (_ roster.Relay, found bool) {
-	s, relays := p.newSearch(lot, nil), p.roster.Relays()
-	s.among(len(relays), func(i int) {
-		if test(&relays[i]) {
-			s.consider(&relays[i], 0)
-		}
-	})
-	if s.cost >= costOverRoom {
-		return roster.Relay{}, false
-	}
-	return s.take(), true
-}
-
 func (s *search) take() roster.Relay {
 	s.Note(s.lot, s.best)
 	s.pending[s.best.ID] += s.bytes

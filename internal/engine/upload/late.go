@@ -113,7 +113,6 @@ func (m *Machine) judge() {
 	for _, r := range m.relays {
 		m.judgeRelay(r)
 	}
-	m.relieve()
 	rescues := tuning.Rescues
 	for _, l := range m.active {
 		if l.rescued = l.rescued && l.troubled(); l.rescued {

@@ -105,10 +105,9 @@ type relay struct {
 	hoards    bool
 	excluded  bool // from picks
 
-	relievedAt time.Time
-	gainedAt   time.Time     // when it last came further with any lot
-	pace       time.Duration // how long its last gains took
-	left       time.Duration // for its worst debt, at the last review
+	gainedAt time.Time     // when it last came further with any lot
+	pace     time.Duration // how long its last gains took
+	left     time.Duration // for its worst debt, at the last review
 
 	attendance
 	building

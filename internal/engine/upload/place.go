@@ -26,7 +26,6 @@ type placing struct {
 	remembered []identity.ID
 	// wary says that a lot was refused, so that pieces wait for the answer to a reservation.
 	wary      bool
-	crowded   bool
 	surveying bool
 	// spareBytes is what is left of [placement.SpareBytes].
 	spareBytes int64
@@ -379,8 +378,6 @@ func (m *Machine) reviewRelays() {
 	rest := tuning.Rest
 	if m.shortage != nil || m.uncredited {
 		rest = tuning.ShortRest
-	} else if m.crowded {
-		rest = tuning.Spread
 	}
 	if m.now.Sub(m.rosterAt) >= rest {
 		m.fetchRoster()
