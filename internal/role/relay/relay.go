@@ -86,7 +86,7 @@ type relay struct {
 
 	client    *transport.Client
 	peers     *transport.Client // for calls to other relays
-	pool      *buffer.Pool // for the pieces that it reads for itself
+	pool      *buffer.Pool      // for the pieces that it reads for itself
 	store     *lotstore.Store
 	machine   *hold.Machine
 	host      *host.Host
