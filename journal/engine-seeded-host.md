@@ -80,6 +80,9 @@ A wrapper between a machine and its host rewrites events and effects, so `baton`
 Fifteen are caught by the first seed. One of those was at first caught for the wrong reason: the wrapper looked into a buffer before
 the same step's `Keep` had filled it. Planted properly, "checks no hash" needs a lying relay, and takes 28 seeds.
 
+A real bug got past the host, since a thawed process read its connections in the order in which their news had come: a put was repeated when
+its Have was read before its Ack. It now reads them in any order, and with that bug put back `send-busy-sender` fails on 6 seeds of 20.
+
 My own wrong alarms were more than the machines' faults at first: a frozen relay keeps its buffers, a real store fills a damaged lot anew beside
 the old one, and a listing of several pieces is not there when its first piece is.
 
@@ -114,6 +117,39 @@ after 11 minutes, at 285 of its 1,150 seconds and 3.7 GB.
 | Probes and announcements as delays on the links, with no TCP | not measured | kept: the full workload has 13,000 a second |
 | Huge pages, and a third as many collections | 15% | only the second is kept |
 | Each connection in one block of memory, and reading ahead for all events of the next half millisecond | 6% | taken back |
+
+A later run of the full workload was stopped after 80 minutes, and it was not known whether it was stuck. It was only slow: `--progress`
+showed it advancing evenly, at 17 to 25 µs a step. I expected one scan to stand out in the profile. None did: no function had over 9%, and
+each one's time lay in its first touch of an object. On that VM, with its other cores busy, a miss of the cache took 390 ns, or 230 ns
+with huge pages, but 12 ns if many were under way at once. So a step is about fifty misses.
+
+Each figure is one pair of runs side by side, over the first 25 to 50 s of a workload. The VM's load moves such figures by a tenth.
+
+| Tried | Gain | |
+|---|---|---|
+| Huge pages for the heap | 10% | kept |
+| Reading ahead again, now with the processor's own instruction, 24 events at a time and four pointers deep | the network's part fell from about 35% of the time to 20% | kept |
+| Less work in the machines: a plan no longer visits every flow twice and every source for splices, a sweep looks fellows up only on a new roster, and row sets work by words | 16%, with the same hash | kept |
+| All three, on `small` and one core | 30.5 s to 24 s, beside huge pages alone | |
+| A divided world on three cores, whose workers sleep between grains | 1.6 times: it waited for each worker to wake, even with no lane left | replaced |
+| The same with workers that spin, and the busiest lane first | **2.8 times**, for the first 220 s of `full` (595 s to 215 s) | kept |
+
+One core is therefore only about 1.4 times as fast as before, where I aimed at several times. Two thirds of the time is now in the machines,
+spread over maps and small objects that a real program has in its cache. Reading ahead there would put the lab's needs into the product.
+
+### A divided world
+
+No packet takes less than 5 ms, so nodes can run apart for 4 ms. They are dealt to 64 lanes, each with its own agenda and chances, and
+lanes exchange letters in a fixed order. So the run does not depend on the number of cores.
+
+The question was what to do with all that is not a packet: keepers, record nodes, the gate, faults and the checks, which read any node's state.
+Making each a message would have meant writing the models again. Running them first in each grain, at their true times, would have let a probe
+book a link 4 ms ahead of the packets. They run between grains instead, up to 4 ms late, and take about 3% of the time. A call to the record
+should thus take some 6 ms longer.
+
+In the first 220 s of `full` with seed 1, 69 transfers ended both ways. Divided, the median send took 0.2% less and the median receive the same;
+single ones differed by up to 6%. Only the full workloads are divided: in `small` a grain has too little work, and one core is 15% slower for it.
+Splices, limits and proxies that cut are not modelled in a divided world, so `full-homes` has one core.
 
 ## The rules in detail
 
