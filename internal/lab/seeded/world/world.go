@@ -82,7 +82,12 @@ func (w *World) RoundTrip(a, b *Node) time.Duration {
 }
 
 // After calls do once some time has passed, whatever happens to the nodes.
-func (w *World) After(wait time.Duration, do func()) { w.agenda.add(w.now+max(wait, 0), call(do)) }
+func (w *World) After(wait time.Duration, do func()) {
+	if w.apart {
+		panic("a node of a divided world uses the world's agenda outside Node.Jointly")
+	}
+	w.agenda.add(w.now+max(wait, 0), call(do))
+}
 
 // Breakf ends the run with an error, unless it has one.
 func (w *World) Breakf(format string, args ...any) { w.breakf(format, args...) }
