@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
@@ -26,9 +27,17 @@ func (c *Client) Admit(ctx context.Context, offer signed.Message) (statement.Gra
 	c = c.now()
 	grant := statement.Grant{Offer: offer}
 	id := grant.ID()
+	answers := map[identity.ID]chan error{}
+	for _, node := range c.net.Records {
+		answers[node.ID] = make(chan error, 1)
+	}
 	err := gather(ctx, c, round[wire.Votes]{
 		what: "offer the delivery", delivery: id,
-		ask: calling(c, wire.RecordAdmit, wire.AdmitRequest{Offer: offer}),
+		ask: func(ctx context.Context, node network.Peer) (wire.Votes, error) {
+			reply, err := do(ctx, c, node, wire.RecordAdmit, wire.AdmitRequest{Offer: offer})
+			answers[node.ID] <- err
+			return reply, err
+		},
 		take: func(node network.Peer, reply wire.Votes) error {
 			if err := c.checkVotes(node, reply, id, []signed.Message{offer}); err != nil {
 				return err
@@ -41,7 +50,12 @@ func (c *Client) Admit(ctx context.Context, offer signed.Message) (statement.Gra
 		return grant, nil
 	}
 	if wire.Full.Has(err) { // a minority may hold space that another offer could use
-		_ = gather(ctx, c, round[wire.Votes]{ask: calling(c, wire.RecordAdmit, wire.AdmitRequest{Offer: offer, Yield: true})})
+		_ = gather(ctx, c, round[wire.Votes]{ask: func(ctx context.Context, node network.Peer) (wire.Votes, error) {
+			if wire.Full.Has(<-answers[node.ID]) { // a yield that overtook the offer would free nothing
+				return wire.Votes{}, nil
+			}
+			return do(ctx, c, node, wire.RecordAdmit, wire.AdmitRequest{Offer: offer, Yield: true})
+		}})
 	}
 	return statement.Grant{}, err
 }

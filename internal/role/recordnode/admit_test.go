@@ -1,15 +1,19 @@
 package recordnode
 
 import (
+	"context"
 	"math/rand/v2"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/admission"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
@@ -130,4 +134,33 @@ func TestOffersWaitWhileMostKeepersAreBehind(t *testing.T) {
 	check(t, n.propose(begun, begun.Handoff(n.relays, n.carol)...))
 	behind(len(n.relays) / 2)
 	check(t, n.admit(waiting))
+}
+
+// Two refusals end the round while the other nodes are still deciding.
+func TestARefusedOfferLeavesNoRoomHeldOnSlowerNodes(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	var decided atomic.Int32
+	holds := make([]atomic.Bool, len(n.nodes))
+	for i := range n.nodes {
+		n.impersonate(i, func(mux *http.ServeMux) {
+			transport.Handle(mux, wire.RecordAdmit, func(_ context.Context, _ identity.ID, request wire.AdmitRequest) (wire.Votes, error) {
+				switch {
+				case request.Yield:
+					holds[i].Store(false)
+				case i < 2:
+					return wire.Votes{}, wire.Full.Refuse("the network is full")
+				default:
+					time.Sleep(200 * time.Millisecond)
+					holds[i].Store(true)
+					decided.Add(1)
+				}
+				return wire.Votes{}, nil
+			})
+		})
+	}
+	wantClass(t, "the offer", n.admit(n.offer(n.alice, smallPackage, keep)), fault.Later)
+	eventually(t, "no node holds room", func() bool {
+		return decided.Load() > 0 && !holds[2].Load() && !holds[3].Load() && !holds[4].Load()
+	})
 }
