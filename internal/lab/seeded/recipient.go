@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	wholeRecordBytes = 7000
+	// wholeRecordBytes is the record, and what has changed on the roster.
+	wholeRecordBytes = 10_500
 	// hintBytes names a holder of the first stripe in each node's first answer.
 	hintBytes = 12
 )
