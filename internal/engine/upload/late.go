@@ -256,7 +256,7 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
 		h.wasLate = h.wasLate || d.late
 	}
 	likely, surely := m.withheld(l, fresh, noSpare)
-	if surely = surely.Union(m.hoarded(l)); surely != (delivery.RowSet{}) || m.mayResend(l, likely, fresh) {
+	if surely = surely.Union(m.hoarded(l)); surely != (delivery.RowSet{}) || m.mayResend(l, likely) {
 		m.mute(l, likely, surely)
 	}
 	return stuck || mayRescue && l.busy != delivery.RowSet{} && m.idle(m.keptAt)

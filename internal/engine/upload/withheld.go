@@ -40,7 +40,8 @@ func (l *lot) outSince(at time.Time) delivery.RowSet {
 
 // withheld returns the rows that their holders seem to keep from the others, since
 // two wait for them in vain. If no holder has passed them on, that is likely if both are late, or one
-// is and a single holder has them, and sure if one is stuck. It is also sure if two are stuck, or one that has no spare.
+// is and a single holder has them, and sure if one is stuck. If some have, it is likely only once three
+// wait, since two may be crawling. It is also sure if two are stuck, or one that has no spare.
 func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, surely delivery.RowSet) {
 	var held, passed, waiting, late, stuck overlap
 	out, linked := l.outSince(m.now.Add(-min(fresh/2, tuning.Patience))), l.count(func(h *holding) bool { return h.present() && h.state > reserved && !h.alone }) > 1
@@ -73,7 +74,7 @@ func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, s
 	if surely = stuck.once; !noSpare {
 		surely = surely.Without(passed.twice).Union(stuck.twice).Intersect(waiting.twice)
 	}
-	return late.once.Without(held.twice).Union(late.twice).Without(passed.twice).Intersect(waiting.twice), surely
+	return late.once.Without(held.twice).Union(late.twice).Without(passed.twice.Without(waiting.thrice)).Intersect(waiting.twice), surely
 }
 
 // suspect has r given no pieces to pass on for a while. If it surely hoards, the
@@ -110,19 +111,19 @@ func (m *Machine) hoarded(l *lot) (rows delivery.RowSet) {
 	return rows
 }
 
-// An overlap has the rows that are in one or more of some sets, and in two or more.
-type overlap struct{ once, twice delivery.RowSet }
+// An overlap has the rows that are in at least one, two and three of some sets.
+type overlap struct{ once, twice, thrice delivery.RowSet }
 
 func (o *overlap) add(rows delivery.RowSet) {
-	o.once, o.twice = o.once.Union(rows), o.twice.Union(o.once.Intersect(rows))
+	o.once, o.twice, o.thrice = o.once.Union(rows), o.twice.Union(o.once.Intersect(rows)), o.thrice.Union(o.twice.Intersect(rows))
 }
 
 // mayResend reports whether there are rows of l, and a budget to put them again. It is
 // a guess until two holders have waited longer than a busy machine explains.
-func (m *Machine) mayResend(l *lot, rows delivery.RowSet, fresh time.Duration) bool {
+func (m *Machine) mayResend(l *lot, rows delivery.RowSet) bool {
 	bytes := rows.Len() * m.g.SealedBytes()
 	failed := l.count(func(h *holding) bool {
-		return h.debt.owed > 0 && m.now.Sub(h.debt.rowAt) > sched.Bearable(m.sched.Peer(h.relay.ID).RoundTrip)+fresh
+		return h.debt.owed > 0 && m.now.Sub(h.debt.rowAt) > sched.Bearable(m.sched.Peer(h.relay.ID).RoundTrip)+m.contact()
 	}) > 1
 	return bytes > 0 && m.sched.MayRepeat(bytes, failed)
 }

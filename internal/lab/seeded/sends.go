@@ -151,6 +151,17 @@ var sendScenarios = []Scenario{
 		seeds: 19, goals: sendEnds(40*time.Second, 1.1, 1.25),
 	},
 	{
+		Name: "send-hidden-pairs", About: "one relay in six reaches only half of the others, so that some rows get to two holders and to no third",
+		work: aSend(60, 100e6),
+		prepare: func(net *Network) {
+			net.Transfers[0].SeenByAll = true
+			for i := 0; i < len(net.Relays); i += 6 {
+				net.Relays[i+i/6%3].HalfHidden = true
+			}
+		},
+		seeds: 8, goals: sendEnds(18*time.Second, 1.1, 1.25),
+	},
+	{
 		Name: "send-one-hoarder", About: "a holder passes no row on, so its rows must be put again long before a rescue",
 		work: aSend(30, 20e6), prepare: func(net *Network) { net.lying(Withholds, 0, 30) },
 		goals: sendEnds(7500*time.Millisecond, 1.1, 1.25),
