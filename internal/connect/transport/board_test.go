@@ -91,7 +91,7 @@ func TestAnOutboundOnlyRelayIsSplicedOrCallsBack(t *testing.T) {
 
 func TestCallersShareASplicesRateByAddress(t *testing.T) {
 	const rate, greedyConns = 4_000_000, 8
-	s := newSplices(rate)
+	s, began := newSplices(rate), time.Now()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var got [2]Link
@@ -104,7 +104,6 @@ func TestCallersShareASplicesRateByAddress(t *testing.T) {
 		go io.Copy(io.Discard, caller)                              //nolint:errcheck // it ends with the test
 		go io.Copy(attached, bytes.NewReader(make([]byte, 4*rate))) //nolint:errcheck // likewise
 	}
-	began := time.Now()
 	for got[0].Sent()+got[1].Sent() < rate {
 		time.Sleep(10 * time.Millisecond)
 	}

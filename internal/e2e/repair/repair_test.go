@@ -17,6 +17,7 @@ import (
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/sample"
+	"baton/internal/remote/follow"
 	"baton/internal/storage/nodedir"
 )
 
@@ -191,7 +192,11 @@ func TestRepairAfterAllKeepersVanishAtOnce(t *testing.T) {
 func TestRepairAfterEveryRelayRestartsWithoutRecordNodes(t *testing.T) {
 	t.Parallel()
 	o := newOrphanIn(t, cluster.Options{Relays: 8, TimeScale: 4}, 2e6)
-	time.Sleep(2 * time.Second) // in which the relays save the whole roster
+	for _, relay := range o.Relays() {
+		ct.Eventually(t, time.Minute, func() error {
+			return ct.Want("the relays that "+relay.Name+" has saved", len(follow.Saved(ct.Must(nodedir.Inspect(relay.Dir))(t)).Relays()), 8)
+		})
+	}
 	holders := o.holdersOf(0)
 	o.kill(o.Nodes()...)
 	for _, relay := range holders[1:] {
