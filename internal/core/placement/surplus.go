@@ -13,6 +13,24 @@ const trimPercent = 85
 // Excess returns the bytes that a relay would drop if they were surplus.
 func Excess(capacity, used int64) int64 { return max(0, used-capacity/100*trimPercent) }
 
+// SpaceIsWanted reports whether a region's relays should drop their [Excess] of surplus. They need not while
+// most volunteers have space for new copies, there and in the whole network. What a relay frees is soon
+// filled again, so trimming then would only move copies, and lose those that save the next repair.
+func SpaceIsWanted(r *roster.Roster, region string) bool {
+	return !roomy(r) || !roomy(r.Within(roster.Filter{Regions: []string{region}}))
+}
+
+// roomy is false among few volunteers, where a lot may need any one of them.
+func roomy(r *roster.Roster) bool {
+	volunteers, withSpace := r.Volunteers().Relays, 0
+	for _, relays := range volunteers {
+		if slices.ContainsFunc(relays, func(r *roster.Relay) bool { return r.Free > r.Capacity/100*(100-trimPercent) }) {
+			withSpace++
+		}
+	}
+	return withSpace > max(few, len(volunteers)/2)
+}
+
 // A Witness is a relay that holds a lot.
 type Witness struct {
 	Relay  *roster.Relay

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,10 +25,19 @@ func (w *world) trim() {
 		r.Free, r.withdrawn = r.Free+r.withdrawn, 0
 	}
 	w.trimming = w.trimming[:0]
+	cramped := map[string]bool{}
+	for region := range regions {
+		if name := fmt.Sprint(region); placement.SpaceIsWanted(w.roster, name) {
+			cramped[name] = true
+		}
+	}
+	if len(cramped) == 0 {
+		return
+	}
 	inParallel(w.jobs, (*job).findSurplus)
 	for _, d := range w.jobs {
 		for _, c := range d.surplus {
-			if r := &w.all[c.relay]; r.isFull() {
+			if r := &w.all[c.relay]; r.isFull() && cramped[r.Region] {
 				r.withdrawn, w.trimming = r.withdrawn+c.stripe.lotBytes, append(w.trimming, c.relay)
 				w.report.Trimmed += c.stripe.lotBytes
 				d.withdraw(c)

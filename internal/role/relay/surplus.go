@@ -25,6 +25,9 @@ func (r *relay) trim(ctx context.Context) error {
 	var aside []*lotstore.Lot
 	for wait.Sleep(ctx, repair.NewPolicy(r.net.Timers).Audit) == nil {
 		excess := placement.Excess(r.store.Capacity, r.store.Usage().Bytes)
+		if excess > 0 && !r.spaceIsWanted() {
+			excess = 0
+		}
 		for _, lot := range aside {
 			if !r.isSurplus(ctx, lot) {
 				lot.TakeBack()
@@ -36,6 +39,12 @@ func (r *relay) trim(ctx context.Context) error {
 		aside = r.setAside(ctx, excess)
 	}
 	return nil
+}
+
+func (r *relay) spaceIsWanted() bool {
+	roster := r.follower.Roster()
+	self, _ := roster.Get(r.node.Key.ID())
+	return placement.SpaceIsWanted(roster, self.Region)
 }
 
 // setAside withdraws about so many bytes of surplus, if it finds them.
