@@ -12,6 +12,7 @@ import (
 
 	"baton/internal/core/admission"
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 	"baton/internal/core/roster"
 	"baton/internal/core/share"
@@ -41,7 +42,8 @@ type world struct {
 	senders []*job // those of them that are being uploaded, or are hostile
 	fills   [classes][]*fill
 
-	trimming []relayIndex // they have withdrawn lots
+	trimming  []relayIndex // they have withdrawn lots
+	trimMarks [regions]placement.TrimMark
 
 	totals totals
 	report Report

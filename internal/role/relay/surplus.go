@@ -24,10 +24,7 @@ const mostFruitless = 16
 func (r *relay) trim(ctx context.Context) error {
 	var aside []*lotstore.Lot
 	for wait.Sleep(ctx, repair.NewPolicy(r.net.Timers).Audit) == nil {
-		excess := placement.Excess(r.store.Capacity, r.store.Usage().Bytes)
-		if excess > 0 && !r.spaceIsWanted() {
-			excess = 0
-		}
+		excess := r.trimMark().Excess(r.store.Capacity, r.store.Usage().Bytes)
 		for _, lot := range aside {
 			if !r.isSurplus(ctx, lot) {
 				lot.TakeBack()
@@ -41,10 +38,10 @@ func (r *relay) trim(ctx context.Context) error {
 	return nil
 }
 
-func (r *relay) spaceIsWanted() bool {
+func (r *relay) trimMark() placement.TrimMark {
 	roster := r.follower.Roster()
 	self, _ := roster.Get(r.node.Key.ID())
-	return placement.SpaceIsWanted(roster, self.Region)
+	return placement.TrimMarkOf(roster, self.Region)
 }
 
 // setAside withdraws about so many bytes of surplus, if it finds them.
