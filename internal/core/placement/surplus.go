@@ -7,31 +7,24 @@ import (
 	"baton/internal/core/roster"
 )
 
-// A TrimMark is the percentage of its capacity that a relay fills before it wants the room of its surplus.
-type TrimMark int64
-
-const (
-	earlyTrim TrimMark = 85
-	lateTrim  TrimMark = 98
-)
-
-// TrimMarkOf returns that of a region's relays. It is late while most volunteers have space, there and
-// in the whole network: new copies can go elsewhere, and surplus saves the next repair.
-func TrimMarkOf(r *roster.Roster, region string) TrimMark {
-	if roomy(r) && roomy(r.Within(roster.Filter{Regions: []string{region}})) {
-		return lateTrim
-	}
-	return earlyTrim
-}
+// trimPercent of its capacity is what a relay fills before it wants the room of its surplus.
+const trimPercent = 85
 
 // Excess returns the bytes that a relay would drop if they were surplus.
-func (m TrimMark) Excess(capacity, used int64) int64 { return max(0, used-capacity/100*int64(m)) }
+func Excess(capacity, used int64) int64 { return max(0, used-capacity/100*trimPercent) }
+
+// SpaceIsWanted reports whether a region's relays should drop their [Excess] of surplus. They need not while
+// most volunteers have space for new copies, there and in the whole network. What a relay frees is soon
+// filled again, so trimming then would only move copies, and lose those that save the next repair.
+func SpaceIsWanted(r *roster.Roster, region string) bool {
+	return !roomy(r) || !roomy(r.Within(roster.Filter{Regions: []string{region}}))
+}
 
 // roomy is false among few volunteers, where a lot may need any one of them.
 func roomy(r *roster.Roster) bool {
 	volunteers, withSpace := r.Volunteers().Relays, 0
 	for _, relays := range volunteers {
-		if slices.ContainsFunc(relays, func(r *roster.Relay) bool { return earlyTrim.Excess(r.Capacity, r.Capacity-r.Free) == 0 }) {
+		if slices.ContainsFunc(relays, func(r *roster.Relay) bool { return r.Free > r.Capacity/100*(100-trimPercent) }) {
 			withSpace++
 		}
 	}

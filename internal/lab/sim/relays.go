@@ -28,8 +28,7 @@ func indexOf(id identity.ID) relayIndex {
 
 type relay struct {
 	alive, listed, colludes bool
-	returns                 bool  // it is away
-	region                  uint8 // the number that is its name
+	returns                 bool // it is away
 	roster.Relay
 	up, down link
 	// noticeAt is when the roster and the keepers learn that it is gone.
@@ -74,9 +73,8 @@ func newFleet(s *Scenario, silence time.Duration, rng *rand.Rand) *fleet {
 
 func (f *fleet) join() {
 	index, class := relayIndex(len(f.all)), f.drawClass()
-	volunteer, region := f.drawVolunteer(index), f.rng.IntN(regions)
-	r := relay{region: uint8(region), accounts: newAccounts(class, f.scenario.TimeScale), Relay: roster.Relay{
-		Volunteer: volunteer, Region: fmt.Sprint(region),
+	r := relay{accounts: newAccounts(class, f.scenario.TimeScale), Relay: roster.Relay{
+		Volunteer: f.drawVolunteer(index), Region: fmt.Sprint(f.rng.IntN(regions)),
 		Capacity: class.Disk, Free: class.Disk, Uplink: class.Link,
 	}}
 	if r.colludes = int(index) < f.scenario.Colluders; r.colludes {

@@ -25,13 +25,19 @@ func (w *world) trim() {
 		r.Free, r.withdrawn = r.Free+r.withdrawn, 0
 	}
 	w.trimming = w.trimming[:0]
+	cramped := map[string]bool{}
 	for region := range regions {
-		w.trimMarks[region] = placement.TrimMarkOf(w.roster, fmt.Sprint(region))
+		if name := fmt.Sprint(region); placement.SpaceIsWanted(w.roster, name) {
+			cramped[name] = true
+		}
+	}
+	if len(cramped) == 0 {
+		return
 	}
 	inParallel(w.jobs, (*job).findSurplus)
 	for _, d := range w.jobs {
 		for _, c := range d.surplus {
-			if r := &w.all[c.relay]; w.isFull(r) {
+			if r := &w.all[c.relay]; r.isFull() && cramped[r.Region] {
 				r.withdrawn, w.trimming = r.withdrawn+c.stripe.lotBytes, append(w.trimming, c.relay)
 				w.report.Trimmed += c.stripe.lotBytes
 				d.withdraw(c)
@@ -40,8 +46,8 @@ func (w *world) trim() {
 	}
 }
 
-func (w *world) isFull(r *relay) bool {
-	return r.alive && !r.colludes && w.trimMarks[r.region].Excess(r.Capacity, r.Capacity-r.Free-r.withdrawn) > 0
+func (r *relay) isFull() bool {
+	return r.alive && !r.colludes && placement.Excess(r.Capacity, r.Capacity-r.Free-r.withdrawn) > 0
 }
 
 // findSurplus has all holders judge at the same instant.
@@ -50,7 +56,7 @@ func (d *job) findSurplus() {
 	for i := 0; i < len(d.stripes) && d.held; i++ {
 		s := &d.stripes[i]
 		for _, c := range s.copies {
-			if int(s.lots[c.column].live)+int(s.lots[c.column].hostile) > d.copies() && d.w.isFull(&d.w.all[c.relay]) && d.isSurplus(s, c) {
+			if int(s.lots[c.column].live)+int(s.lots[c.column].hostile) > d.copies() && d.w.all[c.relay].isFull() && d.isSurplus(s, c) {
 				d.surplus = append(d.surplus, surplus{s, c})
 			}
 		}

@@ -12,7 +12,6 @@ import (
 
 	"baton/internal/core/admission"
 	"baton/internal/core/network"
-	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 	"baton/internal/core/roster"
 	"baton/internal/core/share"
@@ -42,8 +41,7 @@ type world struct {
 	senders []*job // those of them that are being uploaded, or are hostile
 	fills   [classes][]*fill
 
-	trimming  []relayIndex // they have withdrawn lots
-	trimMarks [regions]placement.TrimMark
+	trimming []relayIndex // they have withdrawn lots
 
 	totals totals
 	report Report

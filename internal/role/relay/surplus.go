@@ -24,7 +24,10 @@ const mostFruitless = 16
 func (r *relay) trim(ctx context.Context) error {
 	var aside []*lotstore.Lot
 	for wait.Sleep(ctx, repair.NewPolicy(r.net.Timers).Audit) == nil {
-		excess := r.trimMark().Excess(r.store.Capacity, r.store.Usage().Bytes)
+		excess := placement.Excess(r.store.Capacity, r.store.Usage().Bytes)
+		if excess > 0 && !r.spaceIsWanted() {
+			excess = 0
+		}
 		for _, lot := range aside {
 			if !r.isSurplus(ctx, lot) {
 				lot.TakeBack()
@@ -38,10 +41,10 @@ func (r *relay) trim(ctx context.Context) error {
 	return nil
 }
 
-func (r *relay) trimMark() placement.TrimMark {
+func (r *relay) spaceIsWanted() bool {
 	roster := r.follower.Roster()
 	self, _ := roster.Get(r.node.Key.ID())
-	return placement.TrimMarkOf(roster, self.Region)
+	return placement.SpaceIsWanted(roster, self.Region)
 }
 
 // setAside withdraws about so many bytes of surplus, if it finds them.
