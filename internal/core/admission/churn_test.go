@@ -59,7 +59,7 @@ func TestAdmissionFallsAtOnceAndRisesSlowly(t *testing.T) {
 	w.pass(step, 0)
 	within(t, "at the start", w.pass(0, 0), 0.25, 1)
 	within(t, "after a quiet day", w.pass(day+step, 0.01), 0.048, 0.05)
-	within(t, "after a quiet month", w.pass(30*day, 0.01), 0.03, 0.03)
+	within(t, "after a quiet month", w.pass(30*day, 0.01), 1.0/31, 1.0/31)
 	within(t, "two hours into a storm", w.pass(2*time.Hour, 0.2), 0.12, 0.22)
 	within(t, "after a day of it", w.pass(day, 0.2), 0.17, 0.22)
 	saved, err := codec.Decode[admission.Churn](codec.Encode(w.Churn))
@@ -68,7 +68,7 @@ func TestAdmissionFallsAtOnceAndRisesSlowly(t *testing.T) {
 	}
 	w.Churn = saved
 	within(t, "four weeks and a restart later", w.pass(28*day, 0.01), 0.17, 0.22)
-	within(t, "when it is a month ago", w.pass(3*day, 0.01), 0.03, 0.03)
+	within(t, "when it is a month ago", w.pass(3*day, 0.01), 1.0/31, 1.0/31)
 }
 
 func TestWhatLowersNoAdmission(t *testing.T) {

@@ -331,3 +331,29 @@ func BenchmarkPick(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*g.Lots()*3), "ns/pick")
 }
+
+func TestSurplusYieldsOnlyWhereSpaceIsScarce(t *testing.T) {
+	for name, c := range map[string]struct {
+		relays int
+		full   func(i int) bool
+		wanted bool
+	}{
+		"few volunteers":       {100, func(int) bool { return false }, true},
+		"a third are full":     {600, func(i int) bool { return i%3 == 0 }, false},
+		"most are full":        {600, func(i int) bool { return i%3 != 0 }, true},
+		"its region is full":   {600, func(i int) bool { return i%2 == 0 && i > 200 }, true},
+		"the other is fuller":  {600, func(i int) bool { return i%2 == 1 && i > 200 }, false},
+		"all others and a few": {600, func(i int) bool { return i%2 == 1 || i < 10 }, true},
+	} {
+		r := network(c.relays, func(i int, r *roster.Relay) {
+			if r.Region = fmt.Sprint(i % 2); c.full(i) {
+				r.Free = r.Capacity / 10
+			} else if i < 20 { // a boast is one voice
+				r.Capacity, r.Free = 1<<60, 1<<60
+			}
+		})
+		if got := placement.SpaceIsWanted(r, "0"); got != c.wanted {
+			t.Errorf("%s: space is wanted: %t", name, got)
+		}
+	}
+}

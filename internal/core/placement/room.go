@@ -14,8 +14,9 @@ const (
 	// MeanLife is how long a relay is expected to stay, until that has been measured.
 	// All that it holds must be copied once in that time.
 	MeanLife = 20 * time.Hour
-	// LongestLife is the most that is ever counted on: 3% leave in an hour.
-	LongestLife = 100 * time.Hour / 3
+	// LongestLife is the most that is ever counted on. A fuller network has no space for surplus
+	// or on its steady relays, so each further byte needs more repair than the last.
+	LongestLife = 31 * time.Hour
 	// Repair may take one part in this many of a relay's uplink.
 	repairPart = 3
 	// assumedUplink, 100 Mbit/s, stands in for an uplink that was not declared.
