@@ -59,7 +59,7 @@ func Run(ctx context.Context, s Scenario, watch func(Sample)) (*Report, error) {
 	// A record node drops a silent relay, and keepers hear of it at their next check-in.
 	w.fleet = newFleet(&w.Scenario, w.timers.RelayDown+w.timers.CheckIn, rand.New(rand.NewPCG(s.Seed, 0)))
 	w.watchHistory()
-	if err := errors.Join(w.populate(), w.enlistBlockers()); err != nil {
+	if err := errors.Join(w.populate(ctx), w.enlistBlockers()); err != nil {
 		return nil, err
 	}
 	for w.turn = 1; w.now < s.Duration; w.turn++ {
@@ -154,7 +154,7 @@ const preloadBatch = 10
 
 // populate makes the jobs. Those of a standing load start out handed off, at
 // all ages, as far as admission lets them in.
-func (w *world) populate() error {
+func (w *world) populate(ctx context.Context) error {
 	jobs, standing := w.Jobs, len(w.Jobs) == 0
 	if standing {
 		jobs = w.workload(w.rng)
@@ -176,6 +176,9 @@ func (w *world) populate() error {
 		w.gate.HandedOff(d.offer(), w.clock())
 	}
 	for batch := range slices.Chunk(w.jobs, min(preloadBatch, 1+len(jobs)/30)) {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
 		inParallel(batch, (*job).preload)
 		for _, d := range batch {
 			w.claim(d, 1)
