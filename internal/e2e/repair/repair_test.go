@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/lab/cluster"
@@ -271,7 +272,7 @@ func TestRepairRunsBeforeTheHandoff(t *testing.T) {
 	for _, record := range o.Records()[:2] { // with no quorum there is no handoff
 		ct.Check(t, record.Pause())
 	}
-	for lot := range 70 {
+	for lot := range ct.Must(geometry.Plan(100, 40e6))(t).Lots() {
 		o.sound[lot] = [sha256.Size]byte{}
 	}
 	ct.Eventually(t, time.Minute, func() error { return o.short(false) })
