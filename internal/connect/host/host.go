@@ -209,7 +209,14 @@ func (h *Host) finish(result error) {
 	for _, c := range h.conns {
 		c.leave()
 	}
+	h.dismissWorkers()
 	h.stop()
+}
+
+func (h *Host) dismissWorkers() {
+	for i := range h.lanes {
+		h.lanes[i].dismiss()
+	}
 }
 
 // shed closes the connections that hold most, until the rest fit.
@@ -246,11 +253,13 @@ func (h *Host) makeRounds(ctx context.Context) {
 	}
 }
 
-// round lets idle connections be closed for room. After a sleep it closes those
+// round ends idle workers, and lets idle connections be closed for room.
+// After a sleep it closes those
 // that were dialled: their peers have forgotten them, or the address has changed.
 func (h *Host) round(slept bool) {
 	h.lock()
 	defer h.unlock()
+	h.dismissWorkers()
 	for _, c := range slices.Collect(maps.Values(h.conns)) {
 		if slept && c.number > 0 {
 			c.fail(ErrSlept)

@@ -16,7 +16,10 @@ const AtOnce = -1
 type lane struct {
 	queue   []machine.Job
 	workers int
-	free    int // of those, how many will look at the queue before they end
+	free    int // of those, how many will look at the queue before they rest
+	// resting are the others that have no job, the latest last. A new goroutine
+	// for each job would grow a new stack, and have none of it in the cache.
+	resting []chan struct{}
 }
 
 func (h *Host) enqueue(job machine.Job) {
@@ -31,18 +34,42 @@ func (h *Host) enqueue(job machine.Job) {
 		return
 	}
 	l := &h.lanes[number]
-	if l.queue = append(l.queue, job); len(l.queue) > l.free && l.workers < h.config.Workers[number] {
+	switch l.queue = append(l.queue, job); {
+	case len(l.queue) <= l.free:
+	case len(l.resting) > 0:
+		last := len(l.resting) - 1
+		l.resting[last] <- struct{}{}
+		l.resting, l.free = l.resting[:last], l.free+1
+	case l.workers < h.config.Workers[number]:
 		l.workers++
 		l.free++
 		h.spawn(func(ctx context.Context) { h.work(ctx, l) })
 	}
 }
 
-// work does a lane's jobs until none waits. A job that follows from the last one
+// dismiss ends the workers that rest.
+func (l *lane) dismiss() {
+	for _, wake := range l.resting {
+		close(wake)
+	}
+	l.workers, l.resting = l.workers-len(l.resting), nil
+}
+
+// work does a lane's jobs until it is dismissed. A job that follows from the last one
 // so runs on the same core, and wakes no other.
 func (h *Host) work(ctx context.Context, l *lane) {
+	wake := make(chan struct{}, 1)
 	h.lock()
-	for len(l.queue) > 0 && h.phase == running {
+	for h.phase == running {
+		if len(l.queue) == 0 {
+			l.resting, l.free = append(l.resting, wake), l.free-1
+			h.unlock()
+			if _, wanted := <-wake; !wanted {
+				return
+			}
+			h.lock()
+			continue
+		}
 		job := l.queue[0]
 		l.queue[0], l.queue = nil, l.queue[1:]
 		l.free--
@@ -53,8 +80,6 @@ func (h *Host) work(ctx context.Context, l *lane) {
 			h.step(event)
 		}
 	}
-	l.workers--
-	l.free--
 	h.unlock()
 }
 

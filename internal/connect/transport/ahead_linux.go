@@ -16,11 +16,11 @@ import (
 )
 
 // aheadBytes is how much more a read takes from the kernel than TLS asks for.
-// Each read may cost an acknowledgement too.
-const aheadBytes = 128 << 10
+// Each read may cost an acknowledgement too, so it has room for a peer's whole batch.
+const aheadBytes = batchBytes + 2*buffer.PageBytes
 
 // spares hold what was read ahead. While all are in use, reads take no more than asked.
-var spares = buffer.NewPool(48 * aheadBytes)
+var spares = buffer.NewPool(24 * aheadBytes)
 
 // An aheadConn reads ahead, but holds no buffer while it waits.
 type aheadConn struct {
@@ -57,13 +57,16 @@ func hasAhead(conn net.Conn) bool {
 func (c *aheadConn) Read(p []byte) (n int, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p = p[:min(len(p), c.record.next())]; len(c.ahead) > 0 || len(p) == 0 {
-		n = copy(p, c.ahead)
-		c.keep(c.ahead[n:])
-	} else {
-		n, err = c.await(p)
+	if len(c.ahead) == 0 && len(p) > 0 {
+		n, err = c.await(p[:min(len(p), c.record.next())])
+		c.record.pass(p[:n])
 	}
-	c.record.pass(p[:n])
+	for len(c.ahead) > 0 && n < len(p) && (n == 0 || c.record.left > 0) {
+		more := copy(p[n:min(len(p), n+c.record.next())], c.ahead)
+		c.record.pass(c.ahead[:more])
+		c.keep(c.ahead[more:])
+		n += more
+	}
 	return n, err
 }
 

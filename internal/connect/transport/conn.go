@@ -23,7 +23,7 @@ const (
 	slowBatchBytes = 64 << 10
 	headBytes      = 2 << 10 // a batch may be this much over, so that headers cause no write of their own
 
-	quickRate   = 25e6           // bytes a second
+	quickRate   = 8e6            // bytes a second
 	sampleBytes = 3 * batchBytes // well over what a socket takes at once
 )
 

@@ -10,8 +10,8 @@ const (
 	// dozen of the largest frame, and a fifth of a relay's memory.
 	HeldBytes = 48 << 20
 	// TurnBytes is the most that one read gives a machine. It fits a core's cache
-	// beside the ciphertext, and makes eight steps for a piece, not 64.
-	TurnBytes = 160 << 10
+	// beside the ciphertext, and holds a fast flow's whole frame: four steps for a piece, not 64.
+	TurnBytes = 272 << 10
 	// Round is how often a host looks for connections that have moved no piece, which
 	// may then be closed to make room, and for signs that the computer has slept.
 	// A busy flow on a slow link moves something in far less.
