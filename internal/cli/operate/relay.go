@@ -154,7 +154,7 @@ func relayRunCommand(f *folder) *cobra.Command {
 		}
 		defer node.Close()
 		limitMemory(relay.SoftMemoryBytes)
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), relay.MaxProcs))
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), relay.Threads(node.Relay.Rate())))
 		return d.run(cmd, node, func(ctx context.Context) error {
 			err := relay.Run(ctx, relay.Config{Node: node, Log: d.log, Metrics: d.metrics, Ready: d.markReady})
 			if errors.Is(err, relay.ErrDrained) {

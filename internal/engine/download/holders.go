@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/sched"
@@ -97,6 +99,13 @@ func (m *Machine) offerAll(l *lot) {
 		}
 		return ousted
 	})
+	var ids []identity.ID
+	for _, r := range known {
+		ids = append(ids, r.peer.ID)
+	}
+	if len(ids) > 0 {
+		l.warm = placement.Warm(l.name.Delivery, l.name.Index, ids)
+	}
 	for _, r := range known {
 		h := l.holding(r)
 		if h == nil {
@@ -111,7 +120,11 @@ func (m *Machine) offer(l *lot, h *holding) {
 	if rows := m.offers(l, h); rows.Len() == 0 || h.shunned && !l.lastResort {
 		m.sched.Withdraw(l.name, h.peer.ID)
 	} else {
-		m.sched.Offer(l.name, sched.Source{Peer: h.peer, Uplink: h.uplink, Rows: rows})
+		source := sched.Source{Peer: h.peer, Uplink: h.uplink, Rows: rows}
+		if h.peer.ID == l.warm {
+			source.Warm = rows
+		}
+		m.sched.Offer(l.name, source)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/sched"
@@ -31,6 +32,7 @@ type lot struct {
 	stripe  *stripe
 	column  int
 	holders []*holding
+	warm    identity.ID // see [placement.Warm]
 
 	need    delivery.RowSet // to be taken
 	pulled  delivery.RowSet // the scheduler has them: needed, or inputs of a mend

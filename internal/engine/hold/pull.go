@@ -78,6 +78,7 @@ type holder struct {
 type fellow struct {
 	*holder
 	rows, coming delivery.RowSet
+	entered      delivery.RowSet // that were ever coming, which it keeps in memory for a moment
 	askedHashes  bool
 	builds       delivery.RowSet // the sender has it make these
 	isBuilder    bool            // and no holder
@@ -217,13 +218,14 @@ func (m *Machine) gotFromHolder(e machine.Got) {
 
 func (m *Machine) gotHave(f *fill, w *fellow, have frame.Have) {
 	w.rows, w.coming = have.Rows.Intersect(f.all), have.Coming.Intersect(f.all)
+	w.entered = w.entered.Union(w.coming)
 	if have.Signed {
 		w.rows = f.all
 		if f.roots == nil || f.missing().Len() > 0 {
 			m.askHashes(f, w)
 		}
 	}
-	m.sched.Offer(f.name(), sched.Source{Peer: w.to, Uplink: w.uplink, Rows: w.rows, Coming: w.coming})
+	m.sched.Offer(f.name(), sched.Source{Peer: w.to, Uplink: w.uplink, Rows: w.rows, Coming: w.coming, Warm: w.entered})
 	m.offerRows(f)
 }
 

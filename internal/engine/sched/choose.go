@@ -12,8 +12,9 @@ import (
 // A choice is a way to give a lot one more flow.
 type choice struct {
 	peer  *peer
-	flow  *flow         // nil for a new one
-	ready int           // 2 if it is open, and 1 if it is being dialled
+	flow  *flow // nil for a new one
+	ready int   // 2 if it is open, and 1 if it is being dialled
+	cold  int
 	rate  float64       // the peer's, shared with its other flows
 	entry time.Duration // for a put
 }
@@ -34,13 +35,13 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 			continue
 		}
 		c := s.choiceOf(o.peer)
-		if next.push != nil {
+		if c.cold = o.cold(); next.push != nil {
 			c.entry = s.entry(next, o.peer, c.ready)
 		}
 		if c.flow == nil && (!worthDialling || !s.mayDial(o.peer)) {
 			continue
 		}
-		if best.peer == nil || cmp.Or(cmp.Compare(best.entry, c.entry), c.ready-best.ready, cmp.Compare(c.rate, best.rate)) > 0 {
+		if best.peer == nil || cmp.Or(cmp.Compare(best.entry, c.entry), c.ready-best.ready, best.cold-c.cold, cmp.Compare(c.rate, best.rate)) > 0 {
 			best = c
 		}
 	}

@@ -14,7 +14,7 @@ func (s *Scheduler) fill(f *flow) bool {
 	for s.hasRoom(f) {
 		var best *source
 		for _, o := range f.peer.sources {
-			if l := o.lot; l.unasked > 0 && (best == nil || f.prefers(l, best.lot)) {
+			if l := o.lot; l.unasked > 0 && (best == nil || f.prefers(o, best)) {
 				if c := s.next(o); c != nil && !s.entersElsewhere(c, f.peer) {
 					best = o
 				}
@@ -32,14 +32,15 @@ func (s *Scheduler) fill(f *flow) bool {
 	return true
 }
 
-func (f *flow) prefers(a, b *lot) bool {
+func (f *flow) prefers(one, other *source) bool {
+	a, b := one.lot, other.lot
 	others := func(l *lot) int {
 		if l == f.lot {
 			return l.flows - 1
 		}
 		return l.flows
 	}
-	return cmp.Or(b.begun()-a.begun(), cmp.Compare(a.rank, b.rank), others(a)-others(b), b.unasked-a.unasked) < 0
+	return cmp.Or(b.begun()-a.begun(), cmp.Compare(a.rank, b.rank), one.cold()-other.cold(), others(a)-others(b), b.unasked-a.unasked) < 0
 }
 
 // fillFrom asks for as much of a source's next piece as f has room for, and reports whether it could.

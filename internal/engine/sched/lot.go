@@ -38,6 +38,7 @@ type source struct {
 	rows, coming delivery.RowSet
 	refused      delivery.RowSet // not to be tried during the rest
 	rest         backoff
+	warm         delivery.RowSet
 	spliced      bool // see [Scheduler.isSpliced]
 	busy         bool // the refusal says nothing against the peer
 }
@@ -57,6 +58,15 @@ func (b *backoff) fail(now time.Time, least time.Duration) {
 }
 
 func (b *backoff) holds(now time.Time) bool { return now.Before(b.until) }
+
+// cold returns 0 if the source has the lot's next row in memory, and is so near that
+// its disk would be the limit. Otherwise it returns 1.
+func (o *source) cold() int {
+	if o.warm.Has(o.lot.queue[0].Row) && o.peer.isNear() {
+		return 0
+	}
+	return 1
+}
 
 // usable returns the rows that may be moved with the source now.
 func (o *source) usable(now time.Time) delivery.RowSet {
@@ -142,7 +152,7 @@ func (s *Scheduler) Offer(name frame.Lot, offer Source) {
 	p.uplink, o.spliced = cmp.Or(offer.Uplink, p.uplink), s.isSpliced(p.to)
 	s.splices = s.splices || o.spliced
 	had := o.rows.Union(o.coming)
-	o.rows, o.coming = offer.Rows.Without(offer.Coming), offer.Coming
+	o.rows, o.coming, o.warm = offer.Rows.Without(offer.Coming), offer.Coming, offer.Warm
 	for row := range had.Without(o.rows).Without(o.coming).All() {
 		if c := l.pieces[row]; c != nil {
 			s.takeFrom(c, p)

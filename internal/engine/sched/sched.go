@@ -52,6 +52,7 @@ type Source struct {
 	Uplink float64         // declared, in bytes a second, or 0; a guess until it is measured
 	Rows   delivery.RowSet // for a pull, those that it has; for a push, those that it may be given
 	Coming delivery.RowSet // may be asked for, but are not owed until some source has them
+	Warm   delivery.RowSet // it may have them in memory
 }
 
 // A Pull asks for rows of a lot.

@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/files/tree"
+	system "baton/internal/system/disk"
 )
 
 // largeFileBytes is the size from which a file gets its space in one go and
@@ -164,7 +165,7 @@ func (s *stage) writeThrough(h handle, p []byte, off int64) error {
 		done()
 		s.flusher.cached.Add(int64(len(p)))
 		if len(p) >= blockBytes && s.listing.Entries[h.entry].Size >= largeFileBytes {
-			startWriteback(f, off, len(p))
+			system.StartWriteback(f, off, len(p))
 		}
 		return err
 	})

@@ -86,12 +86,6 @@ func (w watches) Close() error { return unix.Close(int(w)) }
 // stopReadahead keeps reads from caching blocks that direct writes are about to fill.
 func stopReadahead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 
-// startWriteback sends written bytes on their way to the disk, so that little
-// is left for the final sync. That sync reports any failure.
-func startWriteback(f *os.File, off int64, length int) {
-	_ = unix.SyncFileRange(int(f.Fd()), off, int64(length), unix.SYNC_FILE_RANGE_WRITE)
-}
-
 func renameExclusive(fromFolder int, from string, toFolder int, to string) error {
 	return unix.Renameat2(fromFolder, from, toFolder, to, unix.RENAME_NOREPLACE)
 }

@@ -12,8 +12,7 @@ const (
 	maxFATFileBytes = 1<<32 - 1
 )
 
-func startWriteback(*os.File, int64, int) {}
-func stopReadahead(*os.File)              {}
+func stopReadahead(*os.File) {}
 
 func (disk) isLocal(string) bool           { return false }
 func (disk) reserve(*os.File, int64) error { return errors.ErrUnsupported }

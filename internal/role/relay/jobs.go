@@ -35,7 +35,7 @@ const (
 	lanes
 )
 
-var workers = [lanes]int{writeLane: 16, commitLane: 32, readLane: 32, headerLane: 8, auditLane: 8, surveyLane: 32, locateLane: 64}
+var workers = [lanes]int{writeLane: 48, commitLane: 32, readLane: 32, headerLane: 8, auditLane: 8, surveyLane: 32, locateLane: 64}
 
 func laneOf(job machine.Job) int {
 	switch job.(type) {
@@ -145,6 +145,9 @@ func (r *relay) write(job hold.Write) hold.Written {
 	written, lot, row := hold.Written{Buffer: job.Buffer}, r.lot(job.Piece.Lot), job.Piece.Row
 	err := lotstore.ErrAbsent
 	if lot != nil {
+		if job.Warm {
+			lot.KeepWarm()
+		}
 		err = lot.Write(row, r.host.Bytes(job.Buffer), func(hash digest.Hash) error {
 			switch {
 			case job.Hash != nil && hash != *job.Hash:

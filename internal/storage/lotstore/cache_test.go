@@ -68,3 +68,25 @@ func TestTheCacheServesOnlyShortOrRepeatedReadsOfSignedLots(t *testing.T) {
 		t.Error("a lot's third reader went to the disk")
 	}
 }
+
+func TestOnlyALotThatBeganWarmIsReadThroughTheCache(t *testing.T) {
+	w, disk := lotkit.NewWorld(12, 1), &modeDisk{Disk: lotkit.NewDisk()}
+	d := w.NewDelivery(lotkit.Shape(1, 1, 2, 2*lotstore.ShortReadBytes), 1)
+	s, whole := open(t, w, disk, 1<<30), d.Geometry.SealedBytes()
+	for index, want := range []lotstore.Mode{lotstore.Cached, lotstore.Direct} {
+		lot, err := s.Reserve(d.Admitted, index)
+		check(t, err)
+		if want == lotstore.Cached {
+			lot.KeepWarm()
+		}
+		check(t, put(t, d, lot, 0))
+		lot.KeepWarm()
+		for _, when := range []string{"filling", "signed"} {
+			_, err = lot.Read(0, 0, whole, buffer.New(whole))
+			if check(t, err); disk.last != want {
+				t.Errorf("lot %d, %s, was read in mode %d", index, when, disk.last)
+			}
+			check(t, upload(t, s, d, index))
+		}
+	}
+}

@@ -86,10 +86,16 @@ func (l *Lot) create(f *fill) error {
 		return nil
 	}
 	name := l.named(partialFile).String()
-	if err := s.FS.Create(name, l.name.bytes); err != nil {
+	// The header is written last. Claimed, it would be one more extent until then, and with
+	// two rows under way ext4 would take a block for the list of them, and then free it.
+	if err := s.FS.Create(name, l.slot(l.Admitted().Geometry, 0), l.name.bytes); err != nil {
 		return err
 	}
-	writer, err := s.FS.Open(name, Write)
+	mode := Write
+	if l.warm {
+		mode = WriteWarm
+	}
+	writer, err := s.FS.Open(name, mode)
 	if err != nil {
 		return err
 	}

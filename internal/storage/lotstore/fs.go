@@ -16,8 +16,8 @@ type FS interface {
 	// Present fails while the disk is not mounted. Then no file counts as lost.
 	Present() error
 	List() ([]string, error)
-	// Create makes a file of size bytes, and claims its space where it can.
-	Create(name string, size int64) error
+	// Create makes a file of size bytes, and claims its space from the offset from on, where it can.
+	Create(name string, from, size int64) error
 	Open(name string, mode Mode) (File, error)
 	Size(name string) (int64, error)
 	Rename(from, to string) error
@@ -33,10 +33,11 @@ type Mode int
 
 // The modes.
 const (
-	Cached   Mode = iota // read through the system's cache
-	Direct               // read from the disk itself
-	Write                // write past the cache
-	Uncached             // have later reads come from the disk, also where Direct can't
+	Cached    Mode = iota // read through the system's cache
+	Direct                // read from the disk itself
+	Write                 // write past the cache
+	WriteWarm             // write through the cache
+	Uncached              // have later reads come from the disk, also where Direct can't
 )
 
 // A File is read and written only in whole pages, at aligned offsets and addresses.
@@ -76,7 +77,7 @@ func (d dir) List() ([]string, error) {
 	return f.Readdirnames(0)
 }
 
-func (d dir) Create(name string, size int64) error {
+func (d dir) Create(name string, from, size int64) error {
 	if err := d.make(); err != nil {
 		return err
 	}
@@ -84,7 +85,7 @@ func (d dir) Create(name string, size int64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(allocate(f, size), f.Close())
+	return errors.Join(allocate(f, from, size), f.Close())
 }
 
 func (d dir) make() error {
@@ -96,7 +97,7 @@ func (d dir) make() error {
 
 func (d dir) Open(name string, mode Mode) (File, error) {
 	flag := os.O_RDONLY
-	if mode == Write {
+	if mode == Write || mode == WriteWarm {
 		flag = os.O_WRONLY
 	}
 	f, err := os.OpenFile(d.at(name), flag, 0)
@@ -106,6 +107,9 @@ func (d dir) Open(name string, mode Mode) (File, error) {
 	switch mode {
 	case Direct, Write:
 		bypassCache(f)
+		return disk.Async{File: f}, nil
+	case WriteWarm:
+		return warmFile{disk.Async{File: f}}, nil
 	case Uncached:
 		if err := disk.Uncache(f); err != nil {
 			return nil, errors.Join(err, f.Close())

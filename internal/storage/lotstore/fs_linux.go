@@ -12,8 +12,8 @@ func bypassCache(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O
 
 // allocate claims the file's blocks, so that it lies in one run and a full disk
 // shows at once.
-func allocate(f *os.File, size int64) error {
-	if err := unix.Fallocate(int(f.Fd()), 0, 0, size); errors.Is(err, unix.ENOSPC) {
+func allocate(f *os.File, from, size int64) error {
+	if err := unix.Fallocate(int(f.Fd()), 0, from, size-from); errors.Is(err, unix.ENOSPC) {
 		return err
 	}
 	return f.Truncate(size)

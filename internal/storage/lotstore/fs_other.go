@@ -6,4 +6,4 @@ import "os"
 
 func bypassCache(*os.File) {}
 
-func allocate(f *os.File, size int64) error { return f.Truncate(size) }
+func allocate(f *os.File, _, size int64) error { return f.Truncate(size) }

@@ -82,7 +82,7 @@ func (s *Store) tryWrite() error {
 	if err := s.FS.Present(); err != nil {
 		return err
 	}
-	if err := s.FS.Create(probeFile, buffer.PageBytes); err != nil {
+	if err := s.FS.Create(probeFile, 0, buffer.PageBytes); err != nil {
 		return err
 	}
 	return errors.Join(s.writeAt(probeFile, buffer.New(buffer.PageBytes), 0, false), s.FS.Remove(probeFile))

@@ -31,6 +31,7 @@ type Lot struct {
 
 	state  state
 	aside  bool        // see [Lot.SetAside]
+	warm   bool        // see [Lot.KeepWarm]; set only under the file lock too
 	former *Lot        // the damaged copy whose place it took; kept until this one is signed for
 	fill   *fill       // while filling
 	root   digest.Hash // zero until known
@@ -115,7 +116,7 @@ func (l *Lot) closeWriter() error {
 // rename gives the file another ending, durably.
 func (l *Lot) rename(kind fileKind) error {
 	fs := l.shelf.store.FS
-	return fs.SyncAfter(func() error {
+	return l.shelf.store.renames.syncAfter(fs, func() error {
 		l.file.Lock()
 		defer l.file.Unlock()
 		if l.kind == "" {

@@ -55,13 +55,13 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 
 // readMode notes a read of n bytes, and says how to make it. Most lots are read
 // once, and a cache only costs. It pays for short reads, which it joins, and for
-// a lot that many want. A lot that is being written is never cached, as reading
-// ahead could keep a row's old bytes.
+// a lot that many want. A lot that is being written past the cache is never
+// read through it, as reading ahead could keep a row's old bytes.
 func (l *Lot) readMode(n int) Mode {
 	l.shelf.store.mu.Lock()
 	defer l.shelf.store.mu.Unlock()
 	l.served += int64(n)
-	if l.state == held && (n < ShortReadBytes || l.served > l.name.bytes*3/2) {
+	if l.warm && l.state == filling || l.state == held && (l.warm || n < ShortReadBytes || l.served > l.name.bytes*3/2) {
 		return Cached
 	}
 	return Direct

@@ -51,6 +51,7 @@ type Config struct {
 type Store struct {
 	Config
 	workers sync.WaitGroup
+	renames renames
 
 	mu      sync.Mutex // guards the store, its shelves and their lots; never held over I/O
 	closed  bool

@@ -64,3 +64,9 @@ func compareWithDevice(f *os.File, off int64, length int) error {
 		return err
 	}
 }
+
+// StartWriteback sends written bytes on their way to the disk, so that little
+// is left for the final sync. That sync reports any failure.
+func StartWriteback(f *os.File, off int64, length int) {
+	_ = unix.SyncFileRange(int(f.Fd()), off, int64(length), unix.SYNC_FILE_RANGE_WRITE)
+}

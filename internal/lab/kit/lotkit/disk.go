@@ -174,7 +174,7 @@ func (d *Disk) List() (names []string, err error) {
 }
 
 // Create implements [lotstore.FS].
-func (d *Disk) Create(name string, size int64) error {
+func (d *Disk) Create(name string, _, size int64) error {
 	return d.do(Create, name, func(*inode) {
 		d.names[name] = &inode{data: make([]byte, size)}
 		d.peak = max(d.peak, d.bytes())

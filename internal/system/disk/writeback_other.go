@@ -1,0 +1,8 @@
+//go:build !linux
+
+package disk
+
+import "os"
+
+// StartWriteback does something only on Linux.
+func StartWriteback(*os.File, int64, int) {}
