@@ -9,7 +9,7 @@ import (
 
 // softMemoryBytes is where the collector starts to work harder. It leaves room
 // under the promised 512 MB for what the Go runtime does not count.
-const softMemoryBytes = 400_000_000
+const softMemoryBytes = 440_000_000
 
 // sendThreads can fill 10 Gbit/s, and more spend their time looking for work. A receive
 // gets more, since Go counts a thread for the first milliseconds that it waits for the disk.

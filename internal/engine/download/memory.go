@@ -8,9 +8,9 @@ import (
 
 const (
 	// rebuildBytes is the part of the memory that pulls leave to the sums of rebuilds.
-	rebuildBytes = tuning.DownloadBytes / 8
+	rebuildBytes = 32 << 20
 	// unwrittenBytes may wait for a disk that is slower than the link.
-	unwrittenBytes = tuning.DownloadBytes / 16
+	unwrittenBytes = rebuildBytes / 2
 )
 
 // fitMemory opens no more pieces than the way to the holders needs, since a kill loses them.
@@ -29,9 +29,9 @@ func (m *Machine) fitMemory() {
 	if m.config.Limit == 0 {
 		near *= 3
 	}
-	m.memory = tuning.DownloadBytes
+	m.memory = tuning.BesideListing(m.g.ListingBytes)
 	if count > 0 {
-		m.memory = min(m.memory, rebuildBytes+near+int((sum/count).Seconds()*tuning.FastestLink))
+		m.memory = min(m.memory, rebuildBytes+near+int(2*(sum/count).Seconds()*tuning.FastestLink))
 	}
 }
 

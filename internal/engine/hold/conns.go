@@ -68,6 +68,7 @@ type conn struct {
 	follows map[frame.Lot]share.Account
 	sends   []*shelf // the deliveries that it has reserved or called the roll for
 	acked   int64
+	ackedAt time.Time
 	passed  *signed.Message // the roots that it was last given
 	serving
 }

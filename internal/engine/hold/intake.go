@@ -127,8 +127,9 @@ func (m *Machine) expect(c *conn, f *fill, put frame.Put) *wire.Refusal {
 }
 
 func (m *Machine) gotData(c *conn, r frame.Range, more bool) {
-	// So large a part shows a fast flow, whose frame will end soon. Each Ack wakes both ends.
-	if c.acked += int64(r.Length); !more || r.Length < frameBytes {
+	// Each Ack wakes both ends, and a far flow's frame comes in a part for each millisecond.
+	if c.acked += int64(r.Length); !more || m.now.Sub(c.ackedAt) >= tuning.Review/4 {
+		c.ackedAt = m.now
 		m.send(c, frame.Ack{Bytes: c.acked})
 	}
 	f := m.fill(r.Lot)

@@ -55,7 +55,7 @@ func (s *Scheduler) fitPlaces() {
 // bursts of a millisecond, and each burst has its cost.
 func (s *Scheduler) mostFlows() int {
 	const allFast = tuning.MostFlows * tuning.FastFlow
-	return max(int(tuning.MostFlows*allFast/max(s.best, allFast)), tuning.MostFlows/5)
+	return max(int(tuning.MostFlows*allFast/max(s.best, allFast)), tuning.MostFlows/8)
 }
 
 // measureEntries finds how far puts have to go. The nearer, the fewer flows they need.

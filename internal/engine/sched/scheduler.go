@@ -140,7 +140,8 @@ func (s *Scheduler) Run() iter.Seq[Notice] {
 					return
 				}
 			}
-			if !s.stale && (s.needRoom == 0 || s.room() < s.needRoom) {
+			// Busy flows take freed memory by themselves, so a plan for each piece of it would be wasted.
+			if !s.stale && (s.needRoom == 0 || s.room() < max(s.needRoom, s.link.owed/8)) {
 				break
 			}
 			s.plan()

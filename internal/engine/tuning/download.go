@@ -5,12 +5,11 @@ import "time"
 // The recipient's machine.
 const (
 	// DownloadBytes bounds the pieces in a recipient's memory. It covers three round trips of
-	// 250 ms at 2 Gbit/s, and leaves room within 512 MB for a listing and the collector.
-	// An eighth is kept for rebuilding, and no piece starts while a sixteenth waits for the disk.
-	DownloadBytes = 256 << 20
+	// 80 ms at 10 Gbit/s, and leaves room within 512 MB for the collector.
+	DownloadBytes = 352 << 20
 
 	// NearBytes of pieces may be open beside what the FastestLink, in bytes a second, carries
-	// in a round trip. They keep a disk and all cores busy, and a kill loses little.
+	// in two round trips. They keep a disk and all cores busy, and a kill loses little.
 	NearBytes   = 40 << 20
 	FastestLink = 1.25e9
 
@@ -37,3 +36,9 @@ const (
 	// Refresh is the time between lookups in a download of many hours, to keep up with repair.
 	Refresh = 5 * time.Minute
 )
+
+// BesideListing returns what a listing, which takes some times its length once it is
+// decoded, leaves of DownloadBytes to a user's pieces.
+func BesideListing(listingBytes int64) int {
+	return int(max(DownloadBytes-4*listingBytes, UploadMemory))
+}

@@ -4,8 +4,8 @@ import "time"
 
 // The sender's.
 const (
-	// UploadMemory bounds a sender's pieces: a row that is being encoded, and enough
-	// in flight for 5 Gbit/s over 250 ms. The whole program then stays under 512 MB.
+	// UploadMemory bounds a sender's pieces: a row that is being encoded, and two that are
+	// being put. What a far and fast link holds comes on top, up to a recipient's bound.
 	UploadMemory = 240 << 20
 	// RowsAhead is the most rows that are encoded and not yet sent. With fewer, one
 	// slow holder would leave the link idle; more would only reserve lots early.

@@ -55,7 +55,8 @@ func (m *Machine) bestCommission(p *rowParity) (best commission) {
 			cost += 3 * m.roundTrip
 		}
 		// A row holds up the lots of a relay that is slower than the sender, which must have time to catch up.
-		catchesUp := r.uplink() > m.rate || 3*cost < m.timeLeft()
+		// With one copy it holds up the sender too, since no other holder can take their pieces meanwhile.
+		catchesUp := r.uplink() > m.rate || m.config.Copies > 1 && 3*cost < m.timeLeft()
 		if cost < takes && catchesUp && r.Reachable() && !r.excluded && m.now.Sub(r.benchedAt) > tuning.Rest*time.Duration(r.failures*r.failures) {
 			best, takes = commission{builder: r, carried: m.now.Add(cost)}, cost
 		}

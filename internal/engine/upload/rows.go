@@ -9,6 +9,7 @@ import (
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/sched"
+	"baton/internal/engine/tuning"
 )
 
 // encoding is the state of the reading of the source. First sending, resuming and
@@ -98,6 +99,14 @@ func (m *Machine) nextRow() (s *stripe, row int, found bool) {
 	return s, row, found
 }
 
+// fitMemory adds what is on the way to the holders, where memory is what bounds the rows ahead.
+func (m *Machine) fitMemory() {
+	if m.budget.Limit >= tuning.UploadMemory && 2*m.g.Width()*m.g.SealedBytes() < tuning.UploadMemory {
+		onTheWay := int(m.sched.Totals().Rate * m.roundTrip.Seconds())
+		m.budget.Limit = min(tuning.UploadMemory+onTheWay, tuning.BesideListing(m.g.ListingBytes))
+	}
+}
+
 // encodeNext reads the source, as far as memory allows.
 func (m *Machine) encodeNext() {
 	size := m.g.SealedBytes()
@@ -109,7 +118,7 @@ func (m *Machine) encodeNext() {
 		m.out.Add(CheckSource{})
 		return
 	}
-	if m.budget.Room() < m.g.Width()*size {
+	if m.fitMemory(); m.budget.Room() < m.g.Width()*size {
 		return
 	}
 	s, row, found := m.nextRow()

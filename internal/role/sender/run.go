@@ -73,7 +73,7 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	}
 	const callsAtOnce = 16 // more than the machine has kinds of
 	r.host = host.New(host.Config{
-		Machine: upload.New(config), Client: s.Client, BufferBytes: tuning.UploadMemory,
+		Machine: upload.New(config), Client: s.Client, BufferBytes: tuning.BesideListing(e.g.ListingBytes),
 		Do: r.do, Lane: lane, Workers: []int{calls: callsAtOnce, work: runtime.GOMAXPROCS(0) + 2, notes: 1},
 	})
 	r.showPhase(upload.Admitting)
