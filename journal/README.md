@@ -89,6 +89,7 @@ These are gone, but their lessons shaped the present one.
 
 - [baseline](baseline.md): the figures of the first working build, commit 1233a49.
 - [end-to-end-tests](end-to-end-tests.md): testing through the command line alone.
+- [quick-and-long-tests](quick-and-long-tests.md): which tests run when, and why they failed on a busy machine.
 - [upgrade-test](upgrade-test.md): the upgrade test runs the old program.
 - [fault-testing](fault-testing.md): a history checker under overlapping faults, and what each check found.
 - [lying-nodes](lying-nodes.md): lies are played by a front before an honest node.

@@ -1,0 +1,41 @@
+# A quick run and a long one, on a machine that is not swamped
+
+## The problem
+
+`go test ./...` took 26 minutes on two cores. On 32 it took four, at a load of 200 to 700, because `go test` starts one
+package for each core and each package started up to 80 nodes. Tests then failed now and then, and the last hundred lines of
+the output were the nodes' INFO logs.
+
+## The split
+
+| Option | Why not |
+|---|---|
+| `-short` | the plain command would be the slow one |
+| a build tag on each long test's file | those files would not compile or be linted in the usual run, and quick and long tests share files |
+| **a tagged constant behind `internal/lab/long`** | chosen |
+
+A test on real processes is long unless it says otherwise, so a new one can't slow the quick run unasked. A test that is picked
+with `-run` runs in full: otherwise it would print `ok` without having run. The long run has every test with its old seeds and sizes.
+
+The quick run keeps, on real processes: the demo, four stories, damaged copies, the search for secrets, a forged receipt and a
+wrong key, overload, a resumed send, the stored network and the upgrade, which includes repair. Linking the test programs alone takes 85 s of
+CPU. Each package also linked `baton`, at 4 s; `go run -exec cp` takes that from the build cache in 0.4 s.
+
+`scripts/test-long` first runs the packages that only compute, all at once, and then the others, one for each eight cores.
+A lock on nodes that holds across packages was not built: a package that waits for it spends its own time limit.
+
+## Why tests failed on a busy machine
+
+The guess was deadlines that are too short. The causes that were found are others, and no limit was changed.
+
+| Cause | How it showed | Mend |
+|---|---|---|
+| Linux shares the cores out by session (autogroup). Each node of `dev up` has one, but all clients and restarted nodes shared their test's | on two busy cores, restarted relays were silent for seconds while the other nodes ran | the harness starts a session for each command |
+| A refused offer's yield overtook the offer at the slower record nodes, which then held room for nobody | the overload test handed off 3 or 4 sends where 5 fit, in 4 of 12 runs | a fault of the product: the yield now follows each node's answer; 0 of 12 |
+| A free port was picked and closed before its node listened | with 200 such ports, 49 of 2,000 other listeners got one | a closed connection lingers on the port; 0 of 2,000 |
+| A test read the clock after the transfer that it timed had begun | 1 of 15 runs on starved cores | it reads it first |
+
+The test programs themselves still share a session, since one of their own would put them out of reach of Ctrl-C.
+
+The tests of the parity that relays build still need a sender whose `--limit` is what slows it. On a starved machine it rightly
+uploads the parity itself, and `TestLyingBuilders` failed so once, before commands had sessions.
