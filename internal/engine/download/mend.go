@@ -2,10 +2,12 @@ package download
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/engine/rebuild"
+	"baton/internal/engine/tuning"
 )
 
 // A mend rebuilds the stuck pieces of a row. They stay pulled until its parity has come. The
@@ -17,6 +19,7 @@ type mend struct {
 	row     int
 	fetched map[int]arrival // the inputs that holders gave, by column
 	unread  []int           // the columns that failed to be read back
+	stuckAt time.Time       // when one of its pieces last was
 }
 
 // startMend reports false if it has no room.
@@ -46,7 +49,7 @@ func (m *Machine) startMend(s *stripe, row int, unread []int) bool {
 	if r == nil {
 		return false
 	}
-	s.mends[row] = &mend{Row: r, stripe: s, row: row, fetched: map[int]arrival{}, unread: unread}
+	s.mends[row] = &mend{Row: r, stripe: s, row: row, fetched: map[int]arrival{}, unread: unread, stuckAt: m.now}
 	m.mends[r] = s.mends[row]
 	m.sums += len(wanted)
 	m.feed(s.mends[row])
@@ -58,6 +61,9 @@ func (m *Machine) tend(s *stripe, row int) {
 	r := s.mends[row]
 	if r == nil {
 		return
+	}
+	if slices.ContainsFunc(r.Recipe().Wanted, func(column int) bool { return s.lots[column].stuck.Has(row) }) {
+		r.stuckAt = m.now
 	}
 	if !slices.ContainsFunc(r.Recipe().Wanted, func(column int) bool { return m.isOfUse(r, s.lots[column]) }) {
 		m.endMend(r)
@@ -85,9 +91,10 @@ func (m *Machine) tend(s *stripe, row int) {
 }
 
 // isOfUse reports whether a mend should go on for the sake of l. Until it has fetched
-// something, it yields to a holder that has recovered.
+// something, it yields to a holder that has recovered for a while. A crowded one serves in bursts,
+// and the parity that is on its way would be thrown away at each.
 func (m *Machine) isOfUse(r *mend, l *lot) bool {
-	return l.need.Has(r.row) && (len(r.fetched) > 0 || l.stuck.Has(r.row) || l.hashes == nil || !m.works(l, r.row))
+	return l.need.Has(r.row) && (len(r.fetched) > 0 || m.now.Sub(r.stuckAt) < tuning.Patience || l.hashes == nil || !m.works(l, r.row))
 }
 
 // feed gives a mend the inputs that are on the disk, and pulls those that won't be.

@@ -54,6 +54,22 @@ func TestParityOvertakesALotWhoseHoldersAreAllSlow(t *testing.T) {
 	}
 }
 
+func TestAHolderThatServesInBurstsDoesNotRestartTheParity(t *testing.T) {
+	r := newRig(t, planned(t, 33e6), 60, 250*time.Millisecond)
+	r.setLink(20*mbit, 0)
+	crowded := r.addRelay()
+	crowded.SetLink(world.Link{Region: 1, Up: 0.5 * mbit, Down: mbit})
+	r.holders[7], r.holders[9] = []*relay{crowded}, []*relay{crowded}
+	var pause func()
+	pause = func() {
+		crowded.Freeze()
+		r.After(800*time.Millisecond, crowded.Thaw)
+		r.After(time.Second, pause)
+	}
+	pause()
+	r.fetch(time.Hour).mustSucceed(t, 18*time.Second, 0.025)
+}
+
 func TestTheListingIsRebuiltFromItsRow(t *testing.T) {
 	r := small(t, 8)
 	r.holders[0] = nil
