@@ -61,6 +61,11 @@ func New(work workload.Workload) (*Network, error) {
 		node.Start(nil, nil)
 		net.Records, net.Config.Records = append(net.Records, node), append(net.Config.Records, node.Peer())
 	}
+	for _, node := range net.Records { // their merges keep these connections open
+		for _, peer := range net.Records {
+			net.After(0, func() { node.Greet(peer) })
+		}
+	}
 	for _, relay := range work.Relays {
 		net.addRelay(relay)
 	}
