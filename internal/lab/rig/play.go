@@ -152,6 +152,11 @@ func (r *run) transfer(ctx context.Context) error {
 	var background, work sync.WaitGroup
 	background.Go(func() { r.strike(aside) })
 	background.Go(func() { r.meter(aside) })
+	background.Go(func() {
+		if cut, ok := r.cut(); ok && r.await(aside, cut.At) == nil {
+			r.noteInReach(cut)
+		}
+	})
 	work.Go(func() { r.replace(ctx) })
 	if r.InStages {
 		r.travelInStages(ctx)

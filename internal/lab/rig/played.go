@@ -29,6 +29,9 @@ type Trip struct {
 	Machine int    `json:"machine"`
 	Wire    int64  `json:"wire"`  // bytes over its link, with headers and what TCP sent again
 	Usual   int64  `json:"usual"` // of those, in its median second
+	// ID is its delivery's, and Stranded says that too few copies of that were in reach during a cut.
+	ID       string `json:"id"`
+	Stranded bool   `json:"stranded,omitempty"`
 }
 
 // Played is how a plan went.
@@ -51,10 +54,11 @@ type Played struct {
 	bulk `json:"-"`
 }
 
-// bulk is what goes into files of its own.
+// bulk is what stays out of the result.
 type bulk struct {
 	Events  []history.Event
 	LogEnds []string
+	InReach []Copy // during a cut
 }
 
 // A part is what one machine posts.
@@ -77,6 +81,7 @@ func (b bulk) trimmed(users int) bulk {
 func (p *Played) add(other Played) {
 	p.Trips, p.Plain, p.Trouble = append(p.Trips, other.Trips...), append(p.Plain, other.Plain...), append(p.Trouble, other.Trouble...)
 	p.Machines, p.Events, p.LogEnds = append(p.Machines, other.Machines...), append(p.Events, other.Events...), append(p.LogEnds, other.LogEnds...)
+	p.InReach = append(p.InReach, other.InReach...)
 	p.Relays.add(other.Relays)
 	p.Records.add(other.Records)
 	p.Idle = cmp.Or(p.Idle, other.Idle)
@@ -92,6 +97,9 @@ func (p *Played) add(other Played) {
 
 func (p *Played) judge(r *run) {
 	slices.SortFunc(p.Trips, func(a, b Trip) int { return cmp.Or(a.Delivery-b.Delivery, a.Recipient-b.Recipient) })
+	if cut, ok := r.cut(); ok {
+		p.markStranded(cut)
+	}
 	p.Verdict = checker.Check(p.Events, Skew*time.Duration(min(len(r.Machines)/2, 1)))
 	p.Verdict.Violations = slices.DeleteFunc(p.Verdict.Violations, func(v checker.Violation) bool { return r.SendOnly && v.Rule == checker.Lost })
 }
@@ -141,6 +149,7 @@ func (p *Played) Text(worst int) string {
 		outcomes, clientBytes = append(outcomes, t.Outcome), max(clientBytes, t.PeakBytes)
 	}
 	workload.WriteTable(&text, outcomes)
+	p.writeInReach(&text)
 	p.Homes.Write(&text, outcomes)
 	slices.SortStableFunc(outcomes, workload.WorstFirst)
 	for _, o := range outcomes[:min(worst, len(outcomes))] {

@@ -207,6 +207,7 @@ func (r *run) time(ctx context.Context, t *traveller, c client.Call, then func(*
 		trip.Error = err.Error()
 	}
 	t.delivery, trip.Wait, trip.Moved, trip.Cost = done.Delivery, result.Wall, max(done.SentBytes, done.ReceivedBytes), costOf(result.Usage)
+	trip.ID = done.Delivery
 	r.note(func(p *Played) { p.Trips = append(p.Trips, trip) })
 	r.keepLog(fmt.Sprint(c.Verb, "-", t.number), t.port.Host, result.Stderr)
 }
