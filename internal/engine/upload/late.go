@@ -255,19 +255,6 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (stuck bool) {
 		d.late = d.late || m.overdue(d, fresh)
 		h.wasLate = h.wasLate || d.late
 	}
-	if m.timeLeft() < tuning.Slack && l.busy == (delivery.RowSet{}) && l.lacking == (delivery.RowSet{}) {
-		for _, h := range l.copies {
-			rows := l.outSince(m.now.Add(-m.contact())).Without(h.has())
-			if h.state == filling && h.present() && h.doubt() <= lagging && rows.Len() > 0 && rows.Len() <= 2 && m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), true) {
-				for _, other := range l.copies {
-					if other != h {
-						other.withheld = other.withheld.Union(rows.Intersect(other.has()))
-					}
-				}
-				break
-			}
-		}
-	}
 	likely, surely := m.withheld(l, fresh, noSpare)
 	if surely = surely.Union(m.hoarded(l)); surely != (delivery.RowSet{}) || m.mayResend(l, likely) {
 		m.mute(l, likely, surely)
