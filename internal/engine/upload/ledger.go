@@ -44,7 +44,6 @@ type lot struct {
 	counted, best int  // rows that are out, and the most that its copies ever had
 	slow          bool // its puts would end late
 	rescued       bool
-	doubled       bool // it was given a holder more than it needs
 
 	dirty, active, needy bool // it is in the machine's list of that name
 

@@ -227,10 +227,6 @@ func (m *Machine) use(entry roster.Relay) *relay {
 func (m *Machine) staff(l *lot) {
 	for l.count((*holding).reliable) < l.wanted && m.addHolder(l) {
 	}
-	if m.endsLast(l) && !l.doubled && !l.done() {
-		l.doubled = true
-		m.addHolder(l)
-	}
 	for len(l.copies) > l.wanted {
 		h := m.surplus(l)
 		if h == nil {
@@ -241,11 +237,6 @@ func (m *Machine) staff(l *lot) {
 		}
 		m.dismiss(h)
 	}
-}
-
-// endsLast reports whether l's last rows go after all others. It gets one holder more, and the first that sign decide.
-func (m *Machine) endsLast(l *lot) bool {
-	return l.stripe.index == len(m.stripes)-1 && m.g.Column(l.name.Index) < m.g.Data/3 && m.g.Rows() > 1
 }
 
 // surplus returns an unsigned copy that l can do without: enough others that were
@@ -261,7 +252,7 @@ func (m *Machine) surplus(l *lot) *holding {
 			return other != h && other.reliable() && !other.wasLate && (!other.mute() || h.mute() || other.state >= whole) &&
 				rows.Without(other.has()) == delivery.RowSet{}
 		})
-		if h.state < whole && (done || ahead >= l.wanted && (!l.doubled || ahead > l.wanted) && (!h.working() || m.sched.Putting(l.name, h.relay.ID).Len() == 0) || !h.present() && h.has().Len() == 0) {
+		if h.state < whole && (done || ahead >= l.wanted && (!h.working() || m.sched.Putting(l.name, h.relay.ID).Len() == 0) || !h.present() && h.has().Len() == 0) {
 			return h
 		}
 	}

@@ -175,9 +175,6 @@ func (m *Machine) put(l *lot, row int, buffer machine.Buffer, signature identity
 // rank returns the turn of a piece, from its row in the package. In the last row the lots with thin
 // holders go first, so that the very last pieces are those that spread soonest.
 func (m *Machine) rank(l *lot, row int) int64 {
-	if m.endsLast(l) && row >= m.g.Rows()-2 {
-		return int64(row + 2*m.config.Copies)
-	}
 	if row == m.g.Rows()-1 {
 		row += max(m.config.Copies-l.count(func(h *holding) bool { return h.relay.thin }), 0)
 	}
