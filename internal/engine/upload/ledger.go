@@ -99,6 +99,8 @@ type relay struct {
 	refused time.Time // when it last refused a lot, or zero if that is forgiven
 	behind  bool      // it would be late if the upload ended now
 	thin    bool      // its uplink is in the slowest third
+	// took says that it has acknowledged a piece, and showed that a Have has had one.
+	took, showed bool
 	// suspected is when it last likely withheld rows, or zero if that is forgiven.
 	// hoards says that it surely did, or was too slow in an audit.
 	suspected time.Time

@@ -188,6 +188,7 @@ func (m *Machine) moved(n sched.Moved) {
 	for _, h := range l.copies {
 		if slices.Contains(n.Peers, h.relay.ID) {
 			h.taken.Add(n.Piece.Row)
+			h.relay.took = true
 		}
 	}
 	m.touch(l)

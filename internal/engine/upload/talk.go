@@ -168,6 +168,7 @@ func (m *Machine) have(h *holding, f frame.Have) {
 	if gain := rows.Without(h.rows).Len(); gain > 0 || state > h.state {
 		m.gain(h, max(gain, 1))
 	}
+	r.showed = r.showed || rows.Len() > 0
 	h.taken, h.alone, h.rooted = h.taken.Without(rows), f.Alone, h.rooted || f.Rooted
 	if h.rows, h.state = rows, state; state == whole && m.rolling {
 		m.touchRelay(r)

@@ -54,6 +54,9 @@ func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, s
 		if !d.stuck { // what it has acknowledged waits for its disk
 			lacks = lacks.Without(h.taken)
 		}
+		if h.relay.took && !h.relay.showed { // it would lack them whatever the others did
+			lacks = lacks.Intersect(h.taken)
+		}
 		// One that has not answered yet, or that reaches none of those who reach each other, shows nothing about them.
 		apart := h.state == reserved || h.alone && linked
 		if d.owed == 0 || !h.relay.downAt.IsZero() || apart && !d.stuck {

@@ -167,6 +167,14 @@ var sendScenarios = []Scenario{
 		goals: sendEnds(7500*time.Millisecond, 1.1, 1.25),
 	},
 	{
+		Name: "send-two-gulpers", About: "two of a few relays acknowledge pieces and keep none, and must not vouch for each other",
+		work: func(seed uint64) workload.Workload {
+			return plain(seed, 6+int(seed%3)*2, 1, single(2e6, workload.Link{Mbit: 200}))
+		},
+		prepare: func(net *Network) { net.Relays[0].Lie, net.Relays[1].Lie = Gulps, Gulps },
+		seeds:   11, goals: sendEnds(25*time.Second, 2, 2),
+	},
+	{
 		Name: "send-all-hoarders", About: "no relay gives another a row, so the sender must make every copy",
 		work: aSend(200, 20e6), prepare: func(net *Network) { net.lying(Withholds, 0, 1) },
 		limit: 3 * time.Minute, goals: sendEnds(3*time.Minute, 4, 1.7),
