@@ -51,6 +51,16 @@ wait for it ends. Of 1,000 some will be, and a second try costs as much as the f
 9 minutes of all the reachable relays' uplink. Fifteen minutes hold 5 GB. The large delivery has 3 GB, which ends with the five-minute transfers, after 11 minutes.
 Each class has 100 sends. At 300 s all 300 deliveries are live, with about 150 sends and 90 receives under way, which ask for 60% of the reachable relays' uplink.
 
+**The seeded host expects every stretch goal to be missed.** Seed 1 at cb58982 took 45 minutes of a busy core. No promise was broken and no transfer failed.
+
+| p99 | 20 s | 1 to 5 minutes | Over 5 minutes |
+|---|---|---|---|
+| Senders | 2.90 | 1.30 | 1.16 |
+| Recipients | 1.78 | 1.70 | 1.20 |
+
+The worst short sends are at 100 Mbit/s, faster than any relay, and two of the three lose most of their time after the last byte. The worst receives idle during the peak.
+I did not change the workload after seeing this.
+
 ## Rehearsals
 
 All are single runs on four cores of a machine that was busy with other work, with namespaces for machines. Those on their own network had no delays.
