@@ -11,8 +11,8 @@ import (
 func TestOnlyRecipientsWithTooFewLotsInReachAreStranded(t *testing.T) {
 	const bytes = 100e6
 	g, _ := geometry.Plan(80, bytes)
-	trip := func(recipient int, from, to time.Duration) Trip {
-		return Trip{ID: "a", Outcome: workload.Outcome{Recipient: recipient, Bytes: bytes, Started: from * time.Second, Wait: (to - from) * time.Second}}
+	trip := func(recipient, from, to int) Trip {
+		return Trip{ID: "a", Outcome: workload.Outcome{Recipient: recipient, Bytes: bytes, Started: time.Duration(from) * time.Second, Wait: time.Duration(to-from) * time.Second}}
 	}
 	for _, lots := range []int{g.Data - 1, g.Data} {
 		p := Played{Trips: []Trip{trip(workload.Sender, 0, 10), trip(0, 20, 110), trip(1, 20, 90), trip(2, 150, 200)}}
