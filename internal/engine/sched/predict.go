@@ -33,7 +33,7 @@ func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 	if rate == 0 {
 		return s.now
 	}
-	if s.short() {
+	if s.short() || s.full() {
 		if s.opening() || l.served <= min(s.End().Sub(s.now)/8, tuning.Stall/2) {
 			return s.now
 		}
