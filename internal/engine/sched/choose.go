@@ -121,7 +121,11 @@ func (s *Scheduler) mayDial(p *peer) bool {
 		return len(p.flows) < tuning.LeastFlows || s.earns(p, len(p.flows)/2)
 	}
 	few := len(p.flows) < tuning.LeastFlows && sound < tuning.LeastFlows/2 && p.roundTrip > tuning.Jitter
-	return (few || s.earns(p, (len(p.flows)+sound)/2)) && p.silence(s.now) < p.aim()
+	flows := (len(p.flows) + sound) / 2
+	if s.entryTrip > 0 && !p.isNear() && !s.short() && !s.small() && s.End().Sub(s.now) < tuning.Patience {
+		flows /= 8 // the last puts have one peer each, and the link has no better use
+	}
+	return (few || s.earns(p, flows)) && p.silence(s.now) < p.aim()
 }
 
 // DialAhead opens the flows that a small transfer will want to far peers, while it may not yet begin.
