@@ -222,7 +222,7 @@ leave room for repair. One that is given up unsigned no longer counts. Beyond 32
 
 Refused offers stand in line by the time in the signed offer, so every record node has the same
 order. A time more than a minute from the offer's arrival counts as a minute from it. An offer keeps its
-place while it is repeated once a minute, and an invite has 64 places.
+place while it is repeated once a minute, and an invite has 64 places. Between tries a sender pauses for an eighth of its wait, and 20 s at most.
 
 Once the first has waited for a minute, room is held for it, so small offers can't starve a large one.
 Later offers that fit beside that room go ahead. That room has a lease of its own. None is held for an invite

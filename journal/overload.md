@@ -49,36 +49,126 @@ now returns its part. With that, and no rebuild while the sender is heard, repai
 | Two flows at least for a relay's pulls, not six; and credit for only a second of its link | 0.35, 0.44; 0.30, 0.49 |
 | No credit while a relay is 2 s behind with its pulls | 0.29, 0.54; no gain on the whole workload |
 
+## Queued or stuck?
+
+On real processes 17 of 54 sends had not ended after 25 minutes, and from seeds the whole workload needs up to 32. To see a run to its end on four cores
+I shrank it in a private build of `batonlab play`, to the first 20 relays and one relay fault. Users' links were a third, and packages a ninth.
+On seed 1 all ended after 618 s, and from the seed after 524. So those sends were most likely queued.
+
+But with all links a third of that again, so that the slowest relays had 1 Mbit/s, the network collapsed, and from seeds it did not. A dump showed 88 handshakes under way in one relay,
+all for keepers' calls. HTTP/1.1 cancels a call by closing its connection, and calls side by side each dial one. So late answers brought handshakes, which made more answers late.
+The seeded host models those calls on connections that stay open. Now a relay's calls to another take turns on two connections, which outlast a call that is given up (commit 30a9124).
+
+| Both at once, on four full cores, after 7 minutes | Before | After |
+|---|---|---|
+| Sends that had ended | 4 | 20; all 54 ended after 1,168 s |
+| Connections that a relay had dialled | 8,800 | 1,500 |
+| Packets that were resent | 45% | 21% |
+
+HTTP/2 would do the same with one connection, but changes what every server counts as idle. I did not try it.
+
+**One jam is left.** With 60 relays of 1 to 10 Mbit/s, on cores that were 95% busy, 3 sends ended in 6 minutes, and most others stood in their roll calls. Relays fell off the roster 76 times, and every mend failed.
+I stopped the run. I believe that audits fill the slowest keepers' links: the workload's timers run ten times as fast, so one delivery's audits bring a keeper 0.5 Mbit/s, and one that fails is soon repeated.
+At the default timers that is a link of 100 kbit/s. Keepers are chosen without regard to their links.
+
+## Extra bytes
+
+| Cause | Size | Now |
+|---|---|---|
+| A sender in line repeated its offer every 2 s | about 7% of a package of 24 MB, after 12 minutes | It pauses for an eighth of its wait, and 20 s at most |
+| A recipient gave up a rebuild whenever the late holder seemed well, and began again 0.5 s later | parity fetched three times over, 23% of a package | The holder must seem well for 2 s. In a test with a holder that serves in bursts, 15.5 s in place of 24.6 |
+| In a jam a sender takes sound holders for hoarders, and puts their rows again | over 50% of one package, in 2 of about 80 runs; I traced one | Not mended |
+
+I first blamed repeated pieces, which were 3 points of a sender's 15. Such a sender also never trusts those holders again: one fed its last two lots through a crawling spare for 135 s.
+Trusting them after 30 s cut that send from 315 s to 128, but made 4 of 10 sends among relays that hoarded for 25 s slower, and I left it out. A spare beyond the budget for the last 8 lots changed nothing there.
+
+## Designs for the uplink and the shares
+
+Means over seeds 1 to 6 on a third, or over seeds 1 and 2 where a row says *two*. "Fast" is the mean share of senders of 50 Mbit/s or more. One run's least share varies by 0.05,
+and its useful part by 5 points. An *oracle* was given the sender's true link, to see whether measuring it could pay.
+
+| Design | Useful while more is asked | Least share | Fast | All ends after |
+|---|---|---|---|---|
+| As it was | 42% | 0.17 | 0.40 | 639 s |
+| **Lots are dealt in rounds, and an upload leaves only a sixteenth of a fast relay** | 45% | 0.18 | 0.45 | 617 s |
+| The same, and a lot moves off a holder that is 10 s behind by its declared link (commit 5ef01c8) | 47% | 0.22 | 0.44 | 596 s |
+| In place of moves: lots follow links alone, and no relay builds parity | 46% | 0.21 | 0.43 | 618 s |
+| All of those | 49% | 0.23 | 0.46 | 606 s |
+| Oracle: slow senders leave the fast relays to others (two) | 42% | 0.19 | | 682 s |
+| Oracle: admit while uploads ask under 30% of the downlinks (two) | 56% | 0.10 | | 633 s |
+| Both oracles (two) | 45% | 0.17 | | 690 s |
+
+The third and fourth rows also had the spare for the last lots. Their gains are within the noise, and cost code.
+
+- **Knowing its rate does not help a sender.** I was sure that it would. But the slow relays' downlinks are the scarcest thing there is, and with the slow senders on them 50 transfers had under half a share, not 18.
+- **Admission by rate flatters the measure.** It leaves fewer seconds in which more is asked, and the crowd's fill most of those. While offers waited, 31% was useful with it and without.
+  On the whole workload, used only to let more in, it gave 44%, a least share of 0.05 and 0.10, and no earlier end.
+- **Moves by measured delay thrash.** A holder is as often late for its source's sake as for its own. The whole workload made 9,000 moves for 11,000 copies, and ended after 1,900 and 2,400 s.
+- **Dealing matters after a wait.** A sender drops its early picks after 10 s in line, and then placed lot by lot. With the fast relays three quarters full, 34% of its lots had no holder above 6 Mbit/s. Now 9% have none.
+- Without builders 75% of what is carried is useful, not 71%. But uplinks are seldom what binds, and each sender would upload 9% more.
+
 ## Where it stands
 
-| `small-overload` | Seed 2, before | after | Seed 1002, untuned, with relays that build parity |
-|---|---|---|---|
-| Busy and useful, while more is asked | 50%, 29% | 67%, 51% | 58%, 44% |
-| Useful, of all that was carried | 54% | 77% | 72% |
-| Least and median share | 0.04, 0.87 | 0.20, 0.92 | 0.18, 0.87 |
-| Senders and recipients under half a share | 39 and 0 | 16 and 0 | 17 and 0 |
-| Bytes beyond, p99 | 79% | 16% | 16% |
-| All ends after | 2,199 s | 1,623 s | 1,879 s |
+`batonlab seeded small-overload`, on untuned seeds, before these changes (commit 64a50e6) and after (94ae13c):
 
-Seed 1001, also untuned, did worse: 44% useful, shares of 0.18 and 0.71, 23 senders under half, and 24% beyond.
+| Seed | 1001 | 1002 | 1003 | 1004 | Goal |
+|---|---|---|---|---|---|
+| Useful while more is asked | 37%, 48% | 45%, 50% | 40%, 43% | 48%, 56% | 90%: missed |
+| Useful while more is asked or an offer waits | 35%, 40% | 37%, 41% | 29%, 30% | 35%, 36% | |
+| Least share | 0.16, 0.22 | 0.16, 0.17 | 0.17, 0.26 | 0.12, 0.25 | 0.5: missed |
+| Of 147 transfers, under half a share | 46, 40 | 22, 22 | 11, 9 | 14, 14 | |
+| Bytes beyond, p99 | 18.5%, 12.5% | 19.9%, 12.7% | 10.9%, 7.0% | 13.2%, 9.1% | 15%: met |
+| All ends after, in seconds | 1,914, 1,692 | 1,833, 1,786 | 1,485, 1,410 | 1,607, 1,582 | |
 
-On real processes a sixth of the workload ran once, on a machine whose cores were all taken by other work. Relays had 127 MB at most and clients 148.
-Four of 54 sends had not ended after 12 minutes, so its times confirm nothing.
+Other changes to the engine lie between those commits. Seeds 1001 and 1002 were run once in between, and 17.8% on the second led me to the recipients' rebuilds, which I then traced on seed 2.
+
+On real processes, with the 20 relays above, one run each. Shares are worked out from the senders' logs. All 147 transfers ended, and every download was right.
+
+| | Seed 1001 (commit 61f98fb) | From the seed | Seed 1002 (94ae13c) | From the seed |
+|---|---|---|---|---|
+| All ends after | 851 s | 609 s | 770 s | 623 s |
+| Useful, over the whole run | 26% | 36% | 28% | 35% |
+| Least and median share | 0.07, 0.58 | 0.20, 0.83 | 0.11, 0.65 | 0.21, 0.81 |
+| Bytes beyond, the worst from 20 MB | 11.5% | 8.0% | 8.3% | 8.8% |
+| Most memory of a relay and a client, MB | 95, 141 | | 86, 134 | |
+
+The runs had about three of their four cores busy, on a machine that other work filled. So the model is too kind by a quarter or more, and I have not split that gap. No real run of the full size has been seen to its end.
+
+## The bound
+
+Over a whole run, what must be carried is fixed. So the least time for the run bounds the useful part, even if every user filled its link and no byte were wasted.
+
+| The least time, in seconds | 1001 | 1002 | 1003 | 1004 |
+|---|---|---|---|---|
+| By the uplinks | 649 | 632 | 383 | 519 |
+| By the downlinks | 588 | 575 | 349 | 472 |
+| By the space that may be admitted: each delivery's bytes times its sender's and its slowest recipient's need | 590 | 603 | 621 | 604 |
+| By both, for each class of relay, if all deliveries are spread alike | 830 | 831 | 668 | 753 |
+| So the useful part is at most | 78% | 76% | 57% | 69% |
+| Reached, over the whole run | 38% | 35% | 27% | 33% |
+
+In the fourth row a class takes at most the lesser of what its downlinks carry and what 95% of its disks hold, and the four parts must add up to all. I once wrote that space alone bounds it to two thirds, which
+holds on seed 1003 only. To beat the fourth row, placement would have to know how long a delivery will stay, which is up to its recipients.
+
+The two goals also pull apart. That bound keeps the slow relays' downlinks full throughout, with over 40% of every delivery. Half a share for a sender of 200 Mbit/s is 300 Mbit/s into the relays, of their 410 to 730 in all.
 
 ## The rest of the gap
 
-| Part | Size | How I know |
-|---|---|---|
-| Senders fill downlinks, not uplinks: three bytes in for two out | at most 67% busy while senders alone ask | arithmetic; the share that the measure calls fair leaves downlinks out |
-| The fast relays can't take their part: their disks are full, and a volunteer counts for 9 lots of a stripe | their downlinks are 10 to 45% busy while the 6 Mbit/s ones are at 75 to 100% | counts by class, on a third |
-| Lots are whole: three of them on 6 Mbit/s bound a sender to 0.68 of 200 Mbit/s | 32 s of a lone sender's 47 | one trace |
-| Its end, with a crawling relay to replace | 15 s of those 47 | the same |
-| Carried, but not useful: headers of the other way, resent packets, audits, spares, repair of the faults | 14 to 16 points | not split further; a quarter of the audits changed nothing measurable |
-| While recipients fill the uplinks | 91 to 94% busy, 76 to 84% useful | windows of 20 s |
+Points of the uplink while more is asked, on seeds 1001 and 1002:
 
-Over a whole run space binds, not time. Slow users hold the disks for about 6,100 GB·s, so 8 GB need 760 s where the uplinks need 500. No
-order of admission can then keep more than two thirds of the uplink busy. It would take a sender that knows its own rate before it places,
-so that slow ones leave the fast relays' disks to others.
+| Part | Points | Why |
+|---|---|---|
+| Useful | 48, 50 | |
+| Idle on the 6 fastest relays | 19, 16 | Their disks are 78% full, and a volunteer counts for 9 lots of a stripe. Their downlinks are 27% busy |
+| Idle on the other 54 | 16, 17 | Senders put three bytes in for two out, so uploads wait for the slow downlinks, which are 70 to 80% busy on average |
+| Pieces for builders, spares, repair and races | 7, 6 | |
+| Packets that the receiver's link dropped | 7, 7 | Many flows meet in a queue of 50 ms |
+| Audits and other calls | 3, 4 | The timers run ten times as fast |
+| Acks for the other way | 1, 1 | |
+
+While offers wait, those who were admitted ask for only 42 to 73% of the uplink, since slow users hold the fast disks.
+A lone sender of 200 Mbit/s on the idle network can have 0.68 of its share at most, because lots are whole. It gets about 0.48, and the rest goes to its end.
+Below that, a fast sender is admitted when the fast disks are full, and waits for relays of 3 and 6 Mbit/s that others use too.
 
 ## Needless mends
 
