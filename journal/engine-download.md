@@ -85,7 +85,7 @@ from 60. With these changes alone it took 11.4: the listing sat in a TLS record 
 | 44 pieces fetched for one after an overload | A holder that had refused the hashes was not asked again before the whole lot was rebuilt. | It is asked first. |
 | 10 of 1,500 runs with random faults stalled for 5 minutes or more | An input that had been late was kept for want of another, came wrong, and was never asked for again. None of the written scenarios found it. | It is. A stall of any cause also starts the searches. |
 | 89 MB travelled twice after a kill (real, loopback, load 150) | All 224 MiB could be open, however near the holders. | 40 MiB, and what 10 Gbit/s carries in their mean round trip. |
-| Up to 9% of a package came both as data and as parity | A rebuild went on after its holders had recovered, and they were asked until it ended. | It yields until it has fetched something, and they yield once it has. |
+| Up to 9% of a package came both as data and as parity | A rebuild went on after its holders had recovered, and they were asked until it ended. | It yields until it has fetched something, and they yield once it has. It yields only to a holder that has [seemed well for 2 s](overload.md#extra-bytes). |
 | A receive that missed a cancel waited for ever | Only relays told it of a release, and they forget at a restart. | The widest search reads the record. |
 | The key was refused now and then | A node's quorum read need not include the node itself, which alone had the statement. | It then writes the statement to a quorum. |
 | One piece cost its whole row after an overload | A search let the row's other holders be asked while the piece's own still rested. | A dear rebuild starts only on a fresh refusal. |
