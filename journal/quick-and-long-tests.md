@@ -17,9 +17,12 @@ the output were the nodes' INFO logs.
 A test on real processes is long unless it says otherwise, so a new one can't slow the quick run unasked. A test that is picked
 with `-run` runs in full: otherwise it would print `ok` without having run. The long run has every test with its old seeds and sizes.
 
-The quick run keeps, on real processes: the demo, four stories, damaged copies, the search for secrets, a forged receipt and a
+The quick run keeps, on real processes: the demo, three stories, damaged copies, the search for secrets, a forged receipt and a
 wrong key, overload, a resumed send, the stored network and the upgrade, which includes repair. Linking the test programs alone takes 85 s of
 CPU. Each package also linked `baton`, at 4 s; `go run -exec cp` takes that from the build cache in 0.4 s.
+
+At commit 49ca186, `taskset -c 30,31 go test ./...` took 206 s with no cached results, and 362 s with an empty build cache too: one run each, on a
+32-core machine that other work held at a load of 80. A few more tests have left the quick run since.
 
 `scripts/test-long` first runs the packages that only compute, all at once, and then the others, one for each eight cores.
 A lock on nodes that holds across packages was not built: a package that waits for it spends its own time limit.
@@ -37,5 +40,5 @@ The guess was deadlines that are too short. The causes that were found are other
 
 The test programs themselves still share a session, since one of their own would put them out of reach of Ctrl-C.
 
-The tests of the parity that relays build still need a sender whose `--limit` is what slows it. On a starved machine it rightly
-uploads the parity itself, and `TestLyingBuilders` failed so once, before commands had sessions.
+The tests of the parity that relays build still need a sender whose `--limit` is what slows it. On a starved machine it may
+upload the parity itself. That is the likely cause of one failure of `TestLyingBuilders`, before commands had sessions.

@@ -53,7 +53,7 @@ type storyKey struct{}
 
 func setUpStory(env *testscript.Env) error {
 	t := env.T().(testing.TB)
-	if slices.Contains([]string{"first_delivery", "add_and_revoke", "cancel", "bad_receive"}, path.Base(t.Name())) {
+	if slices.Contains([]string{"first_delivery", "cancel", "bad_receive"}, path.Base(t.Name())) {
 		ct.Quick(t)
 	}
 	c := ct.Start(t, cluster.Options{Relays: 4, Users: []string{"alice", "bob", "carol"}, TimeScale: 60})

@@ -87,6 +87,7 @@ func TestAnUnconfirmedOfferLapses(t *testing.T) {
 }
 
 func TestQuotaGoesByInviteAndSurvivesARestart(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{})
 	dave := n.User("dave", 10<<20)

@@ -35,6 +35,7 @@ func (n *testNet) attachmentsOf(d *recordtest.Delivery, i int) (count int) {
 }
 
 func TestAnEndedDeliveryLeavesLittle(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: quickGossip}), t.Context()
 	cancelled, delivered := n.offer(n.alice, 1<<30, keep), n.handOff(statement.Offer{}, n.bob)
@@ -126,6 +127,7 @@ func TestASavedGrantBuysNoHandoff(t *testing.T) {
 
 // A recipient may replace its own statements at will, by longer ones and shorter ones.
 func TestARecipientCannotRunUpTheSendersCharge(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: quickGossip})
 	d, seq := n.handOff(statement.Offer{}, n.bob), 0

@@ -96,6 +96,7 @@ func TestFindingAndListingTakeFewCalls(t *testing.T) {
 
 // The liar answers at once and never stores, and the last honest node comes late.
 func TestALiarCostsNoFurtherRound(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	d := n.plant(keep, 0, 1, 2, 3, 4)
@@ -169,6 +170,7 @@ func TestAnAttachmentIsAskedOfMoreNodesThanMayLie(t *testing.T) {
 }
 
 func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	n.freeze(0)

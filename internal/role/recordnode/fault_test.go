@@ -143,6 +143,7 @@ func TestWhatOneReadSawEveryLaterReadSees(t *testing.T) {
 }
 
 func TestClientsTeachANodeThatMissedTheDelivery(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	read, written, voted := n.plant(keep, 0, 1, 2, 3), n.plant(keep, 0, 1, 2, 3), n.plant(keep, 0, 1, 2, 3)

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/long"
 )
 
 // A linkClaim is a statement that only a later version knows.
@@ -21,6 +22,7 @@ type linkClaim struct{ Owner identity.ID }
 func (linkClaim) Kind() signed.Kind { return "link claim" }
 
 func TestANodeCatchesUpFromLaterVersions(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: noGossip})
 	d, future := n.offer(n.alice, 1, keep), n.offer(n.alice, 1, statement.Offer{Format: 3})

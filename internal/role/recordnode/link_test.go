@@ -94,6 +94,7 @@ func TestALinkGivesNothingButItsDelivery(t *testing.T) {
 }
 
 func TestANameIsOnlyItsOwnersAndNoRelaysToAskFor(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: quickGossip}), t.Context()
 	named, bearer := guest("named"), recordtest.Key("bearer")

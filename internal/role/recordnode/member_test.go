@@ -17,6 +17,7 @@ import (
 )
 
 func TestRankShareIsSecretUntilTheInviteIsSpent(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{}), t.Context()
 	relay := n.Relay(len(n.relays))
@@ -39,6 +40,7 @@ func TestRankShareIsSecretUntilTheInviteIsSpent(t *testing.T) {
 }
 
 func TestExpiredInviteMakesNoOfferWithoutAJoin(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{})
 	late := &recordtest.Member{Key: recordtest.Key("late")}

@@ -175,6 +175,7 @@ func TestAListingWhoseTimeIsUpAsksNoMore(t *testing.T) {
 }
 
 func TestAReleaseKeepsEveryEntry(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: noGossip})
 	d := n.handOff(statement.Offer{}, n.bob)

@@ -19,6 +19,7 @@ import (
 )
 
 func TestTimesOutlastEveryDiskAndALiar(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: noGossip})
 	d := n.handOff(keep, n.bob)

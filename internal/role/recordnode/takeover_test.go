@@ -150,6 +150,7 @@ func TestRetiredKeysReleaseAndDateNothing(t *testing.T) {
 }
 
 func TestOnlyAnApprovedDraftOpensTheRecord(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{})
 	draft, incoming := n.Net.Draft(), recordtest.Key("incoming")
