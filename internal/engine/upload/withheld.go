@@ -41,9 +41,9 @@ func (l *lot) outSince(at time.Time) delivery.RowSet {
 // withheld returns the rows that their holders seem to keep from the others, since
 // two wait for them in vain. If no holder has passed them on, that is likely if both are late, or one
 // is and a single holder has them, and sure if one is stuck. If some have, it is likely only once three
-// wait, since two may be crawling. It is also sure if two are stuck, or one that has no spare.
+// have waited long, since two may be crawling. It is also sure if two are stuck, or one that has no spare.
 func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, surely delivery.RowSet) {
-	var held, passed, waiting, late, stuck overlap
+	var held, passed, waiting, failed, late, stuck overlap
 	out, linked := l.outSince(m.now.Add(-min(fresh/2, tuning.Patience))), l.count(func(h *holding) bool { return h.present() && h.state > reserved && !h.alone }) > 1
 	for _, h := range l.copies {
 		if h.present() {
@@ -67,6 +67,9 @@ func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, s
 		} else if m.now.Sub(d.rowAt) > fresh {
 			waiting.add(lacks.Intersect(delivery.FirstRows(d.row + 1)))
 		}
+		if m.waitedLong(h) {
+			failed.add(lacks)
+		}
 		if d.late {
 			late.add(lacks)
 		}
@@ -77,7 +80,7 @@ func (m *Machine) withheld(l *lot, fresh time.Duration, noSpare bool) (likely, s
 	if surely = stuck.once; !noSpare {
 		surely = surely.Without(passed.twice).Union(stuck.twice).Intersect(waiting.twice)
 	}
-	return late.once.Without(held.twice).Union(late.twice).Without(passed.twice.Without(waiting.thrice)).Intersect(waiting.twice), surely
+	return late.once.Without(held.twice).Union(late.twice).Without(passed.twice.Without(failed.thrice)).Intersect(waiting.twice), surely
 }
 
 // suspect has r given no pieces to pass on for a while. If it surely hoards, the
@@ -122,13 +125,15 @@ func (o *overlap) add(rows delivery.RowSet) {
 }
 
 // mayResend reports whether there are rows of l, and a budget to put them again. It is
-// a guess until two holders have waited longer than a busy machine explains.
+// a guess until two holders have waited long.
 func (m *Machine) mayResend(l *lot, rows delivery.RowSet) bool {
 	bytes := rows.Len() * m.g.SealedBytes()
-	failed := l.count(func(h *holding) bool {
-		return h.debt.owed > 0 && m.now.Sub(h.debt.rowAt) > sched.Bearable(m.sched.Peer(h.relay.ID).RoundTrip)+m.contact()
-	}) > 1
-	return bytes > 0 && m.sched.MayRepeat(bytes, failed)
+	return bytes > 0 && m.sched.MayRepeat(bytes, l.count(m.waitedLong) > 1)
+}
+
+// waitedLong reports whether h has waited for one row longer than a busy machine explains.
+func (m *Machine) waitedLong(h *holding) bool {
+	return h.debt.owed > 0 && m.now.Sub(h.debt.rowAt) > sched.Bearable(m.sched.Peer(h.relay.ID).RoundTrip)+m.contact()
 }
 
 // mute stops counting on holders to pass on the rows that they likely withhold, or any
