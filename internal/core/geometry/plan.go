@@ -24,7 +24,7 @@ const (
 	leastRows = 9
 
 	// Plan tries this many row counts and numbers of data lots, and takes what is least
-	// to upload. Fewer data lots are safer. They add parity, so only a small package gains by them.
+	// to upload. Fewer data lots are safer. They add parity, so only a package of one stripe gains by them.
 	rowChoices, dataChoices = 8, 10
 )
 
@@ -69,7 +69,7 @@ func (g Geometry) leastPadded() Geometry {
 		for rows := first; rows < first+rowChoices; rows++ {
 			c := g.inRows(rows)
 			large := c.PieceBytes >= smallestPiece || rows <= leanRows+1 && c.PieceBytes >= leanPiece
-			if large && c.PieceBytes <= largestPiece && c.UploadBytes() < best.UploadBytes() {
+			if large && c.PieceBytes <= largestPiece && c.UploadBytes() < best.UploadBytes() && (c.Data == fullData || rows <= leastStripeRows) {
 				best = c
 			}
 		}
