@@ -210,6 +210,108 @@ What is left: the sender takes 3.3 CPU-s a GB, so 90% would need 3.6 of its four
 only when 70 of its 240 MiB are free. The recipient uses half of its cores, but has 200 MB asked for, which is all that it may. That is twice
 what the path holds, so I take half of it to wait behind flows that are new or slow. Windows in proportion to each flow's rate were not tried.
 
+## The disk and the lock
+
+The handoff of 2 GiB took 7% longer than at 3108eda, and the fetch 1.18 times the peer's. This time each run also printed the disk's
+counters, and they said more than the profile. Variants ran in turns from throwaway builds, on a machine whose disk and cores change by a
+quarter within minutes. So only figures of one row or sentence compare. [The result](../docs/performance.md#with-no-limit-on-the-link) is of 120ec3d.
+
+### The handoff is the disk's
+
+The disk was busy for all but 0.1 to 0.2 s of nearly every handoff, with 50 to 160 requests waiting. So only less work for it helps. Beside
+3108eda it had 1,200 more writes, twice the flushes and discards, and up to 250 MB more of reads and writes.
+
+| Design | Result | |
+|---|---|---|
+| Give up the thread's turn before each disk call | 2.71 to 2.83 s against 2.72 to 2.91, and a third more wake-ups | no |
+| 8 threads in a relay | 2.53 to 3.04 s | no |
+| 48 MB of fresh pieces, not 16 | 3.00 to 3.44 s: the sender ran ahead, and 2 GB were read back | no |
+| 120 MB under way to near relays; buffers outside Go's heap | nothing beyond the noise | no |
+| Lots that end together share a sync of their folder | about 1,000 fewer writes | kept |
+| Claim no space for a lot's header | 500 discards, not 1,200; claiming none at all gave 740 | kept |
+| 48 writes at once, not 16 | 25 MB written for spares that were dropped again, not 95 | kept |
+| Holders pull a row from the one that it entered at | about 150 MB read back, not 220 | kept |
+
+The discards were ext4's: an inode holds four extents, and a lot with an unwritten header and two rows under way has five. The spares
+came since a relay with more to write got no more of the shared disk than the others, and so fell behind. None of these shows in the time
+by itself. Together they made a handoff that was 0.2 s behind 3108eda level with it.
+
+### One warm copy
+
+The fetch read 2 GiB and wrote 2 GiB on a disk that moves 3.2 GB/s. Caching all three copies gave only 1.23 to 1.32 s, with the disk idle for
+a third of that. **The recipient's scheduler planned again for each buffer that was freed**, and on a loaded machine its steps held the host's lock for
+1.1 s. That is why the cache had seemed to gain so little above. Now it waits until an eighth of what is under way has room.
+
+| Copies written through the cache | Fetch, s | Relays' CPU-s |
+|---|---|---|
+| None | 1.34 to 1.39 | 21.7 to 23.0 |
+| One, which recipients ask first | 0.98 to 1.12 | 22.5 to 23.8 |
+| 3108eda | 1.49 to 1.56 | 23.2 to 23.9 |
+
+These allowed 32 MB to wait for the recipient's disk. A kill then loses too much, so it is 16 again, for about 0.1 s. Caching all three cost the handoff 0.2 to 0.3 s.
+Holders and recipients find the warm holder from the lot's number and the holders' ids, with no message; 87% of the bytes came from memory. It
+helps only a recipient who is near and comes soon. So it stops at 1 GiB of a delivery in each relay, and far recipients choose as before.
+Having the sender prefer that holder too saved no reads. On a virtual machine whose memory is untouched the cache is dear, and that was not timed again.
+
+### Waiting without threads
+
+A relay needed four threads since each disk call kept one for 2 to 4 ms. With `io_submit`, completions come through Go's poller and keep none.
+
+| | Relays' CPU-s | Thousands of wake-ups | Handoff, s |
+|---|---|---|---|
+| 3108eda | 26.3 to 29.4 | 112 to 135 | 3.03 to 3.64 |
+| Blocking calls, 4 threads | 28.6 to 30.2 | 113 to 125 | 3.14 to 3.63 |
+| `io_submit`, 4 threads | 28.3 to 30.2 | 125 to 135 | 3.21 to 3.57 |
+| **`io_submit`, 2 threads** | 25.3 to 26.0 | 87 to 91 | 3.12 to 3.48 |
+| `io_submit`, 1 thread | 22.8 to 23.9 | 58 to 61 | 3.61 to 3.88 |
+
+The last two rows also had fewer threads in the users. I had expected the calls themselves to save. They saved nothing, but allow fewer threads, which do.
+The price: a relay that declares under 2 Gbit/s uses two cores at most, so a few of them on one fast machine may take a package more slowly than before. Recipients gained no
+time by it, and keep their threads.
+
+### 10 Gbit/s again
+
+**The earlier figures for sending were spoilt by the rig.** Their source lay on tmpfs, whose files may change with no sign, so the sender sealed all of it a second time
+to compare. One run each, of 8 GiB unless stated:
+
+| | Send, share of the link | CPU-s | Receive |
+|---|---|---|---|
+| Source on tmpfs | 0.55 | 44 | 0.85 |
+| On a disk | 0.74 | 34 | 0.82 |
+| With 42 flows, not 102 | 0.85 | 30 | 0.78 |
+| With 102 flows, and 350 MB of buffers, not 250 | 0.79 | 33 | 0.96 |
+| An ack every 25 ms, not for each read; whole batches from 8 MB/s a flow; the recipient's 350 MB | 0.83 | 31 | 0.99 |
+| With 64 flows, and 350 MB in the sender | 0.90 | 28 | 0.97 |
+| The sender's memory follows rate and round trip; 12 GiB | 0.76, 0.80 | 38, 37 | 0.28, 0.95 |
+| With one copy, no slower relay builds parity; 12 GiB | 0.89 to 0.91 | 46 to 47 | 0.94 to 0.97 |
+
+Each flow holds a piece that has partly come, so memory for one round trip is too little. A builder's link is full, and with one copy the sender has no other holder for its
+lots. I take the 0.28 to be tmpfs on untouched memory; the last row had all memory touched first. In that row the source's holes were also not read beforehand, which may be the added CPU.
+The sender uses 3.4 of its four cores. Over a whole send of 60 GiB, with its start and its roll call, its bytes fill 0.87 of the link.
+
+### What stays missed
+
+Handoff and fetch take 4.0 s against a goal of 3.6. Of the handoff's 2.9 s, 2.2 are the floor through the cache, about 0.15 pass before and after the disk's work, and the rest is this
+disk taking direct writes to 630 files more slowly; the direct floor takes 3.2. Of the fetch's 1.15 s, 0.63 are the floor, about 0.2 its start and end, and 0.3 a queue of 10 requests where the floor has 32.
+
+CPU-seconds a GB. The first row is from benchmarks on one core: AES-GCM 4.3 GB/s with either size of key, BLAKE3 6.2 from the cache and 4.8 from memory. The others are `perf`'s
+samples on four crowded cores, before this section's changes, which cut mainly the last two parts.
+
+| | Sender | Recipient | Relay |
+|---|---|---|---|
+| Ciphers, hashes, checksums and parity, alone on a core | 0.9 | 0.7 | 0.4 |
+| The same as sampled, with signatures | 1.42 | 1.08 | 0.66 |
+| Sockets and files, in the kernel | 0.61 | 0.43 | 0.50 |
+| Page faults and interrupts | 0.48 | 0.54 | 0.22 |
+| Copies in Go | 0.19 | 0.16 | 0.16 |
+| Waking, scheduling, stacks and collecting | 0.15 | 0.29 | 0.30 |
+| Machines, host and TLS's records | 0.33 | 0.52 | 0.30 |
+| Today, on an idle machine | 3.2 | 2.0 | 1.5 |
+| Goal | 2.0 | 1.2 | 1.0 |
+
+As sampled, the ciphers and the kernel alone reach each goal. Go 1.27 has no wider AES-GCM either. A record layer of our own would save copies that run at 68 GB/s, which is
+0.03 s a GB. Checksumming before hashing, to warm the cache, gave 3.6 GB/s against 3.9. `curve25519-voi` verifies a signature in 39 µs against 49, and no quicker with a prepared key.
+
 ## The figures in full
 
 These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.

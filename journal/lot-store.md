@@ -95,7 +95,7 @@ recipients make, and a lot that was read more than one and a half times. A lot t
 beside a direct write might keep a row's old zeros, and the checksum would then condemn a good lot. That is reasoning; I did not see it happen.
 
 The price: a recipient who comes seconds after the handoff no longer finds 2 GiB in the relays' memory, and takes 1.3 s instead of 0.8.
-Keeping one of the three copies cached would win that back, but only in a benchmark.
+[One of the three copies is now kept cached](cpu.md#one-warm-copy), which wins most of that back.
 
 ## Checking what is served
 
