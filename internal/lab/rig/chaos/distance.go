@@ -37,6 +37,9 @@ func (*links) moveClientsAway(ctx context.Context, congestion string) (stop func
 	if err := errors.Join(run(ctx, routes, "sh", "-e"), run(ctx, marking, "nft", "-f", "-")); err != nil {
 		return nil, errors.Join(err, device.Close())
 	}
+	// Where Linux shares the cores out by session, this one would get as much as one client, and on
+	// a busy machine all their packets would be seconds late. Elsewhere the file is missing.
+	_ = os.WriteFile("/proc/self/autogroup", []byte("-20"), 0)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
