@@ -32,7 +32,7 @@ func Do[Request, Reply any](ctx context.Context, c *Client, peer network.Peer, c
 	if err != nil {
 		return none, err
 	}
-	reply, err := within(ctx, c, func(ctx context.Context) (Reply, error) {
+	reply, err := within(ctx, c, func(ctx context.Context) (none Reply, _ error) { // it may outlive Do and its results
 		resp, err := c.Send(req.WithContext(ctx)) //nolint:bodyclose // readMessage closes it
 		if err != nil {
 			return none, err
