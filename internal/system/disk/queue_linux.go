@@ -92,21 +92,27 @@ func (q *queue) collect(uintptr) (done bool) {
 // number. It reports false, and has done nothing, if the kernel did not take it.
 func submit(f *os.File, op uint16, p []byte, offset int64) (result int64, taken bool) {
 	q := theQueue()
-	if q == nil {
+	raw, err := f.SyscallConn()
+	if q == nil || err != nil {
 		return 0, false
 	}
 	slot := <-q.free
 	defer func() { q.free <- slot }()
 	var pins runtime.Pinner
 	defer pins.Unpin()
-	defer runtime.KeepAlive(f)
-	r := &request{slot: uint64(slot), op: op, file: uint32(f.Fd()), size: uint64(len(p)), offset: offset, flags: flagSignal, signal: uint32(q.signal)}
+	r := &request{slot: uint64(slot), op: op, size: uint64(len(p)), offset: offset, flags: flagSignal, signal: uint32(q.signal)}
 	pins.Pin(r)
 	if len(p) > 0 {
 		pins.Pin(&p[0])
 		r.address = uint64(uintptr(unsafe.Pointer(&p[0]))) //nolint:gosec // it is pinned
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&r))); errno != 0 { //nolint:gosec // the call has no wrapper
+	// Within Control the file can't be closed, so its number can't be another file's.
+	err = raw.Control(func(fd uintptr) {
+		r.file = uint32(fd)
+		_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&r))) //nolint:gosec // the call has no wrapper
+		taken = errno == 0
+	})
+	if err != nil || !taken {
 		return 0, false
 	}
 	return <-q.results[slot], true
