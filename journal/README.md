@@ -22,6 +22,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [engine-hold](engine-hold.md): the relay as a state machine that slows down rather than refuse.
 - [engine-download](engine-download.md): the recipient as a state machine.
 - [engine-tail](engine-tail.md): where the slowest senders' seconds go.
+- [real-costs](real-costs.md): what real processes pay beyond the model, and what slow and fast senders still lose.
 - [parity-by-relays](parity-by-relays.md): relays build the parity, and the sender only signs it.
 - [overload](overload.md): what happens at three times the load that relays can carry.
 - [cached-copies](cached-copies.md): no extra copies for a crowd of recipients.

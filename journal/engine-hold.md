@@ -100,7 +100,7 @@ Pieces move in frames. The rest are calls on the same port.
 
 | Frames | Who may | Does |
 |---|---|---|
-| `Reserve`, `Roots`, `Forget` | the sender | reserves lots and names their other holders; gives a stripe's roots; gives up unsigned lots |
+| `Reserve`, `Roots`, `Forget` | the sender | reserves lots and names their other holders; gives a stripe's roots, which holders also pass on; gives up unsigned lots |
 | `Put`, `Data` | the sender | stores a piece that it signed. The piece may come in any ranges and over any of its connections. |
 | `Roll` | the sender | returns a signed receipt as soon as none of the named lots is filling, with a proof of 1 KiB for each spot |
 | `Want`, `WantHashes`, `Cancel` | the sender, a recipient with a ticket, a relay on the roster | returns a range of a piece, or a lot's hashes |

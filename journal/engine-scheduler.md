@@ -134,7 +134,7 @@ As they stood at commit 324d351. The manual has the outline, and the code has th
 | Window | A connection is asked for what it moves in three round trips and a little. TCP does the congestion control. |
 | Connections | A transfer opens with a number that suits its size. More are used while pings meet no queue on the link, and fewer while they do. They stay within the limit on open files. |
 | Order | More urgent lots go first. Lots of equal urgency get connections in proportion to what they have left, so that they end together; far ones that are pulled end a little earlier. |
-| Lateness | A range is asked for again if its predicted end passes the transfer's by more than a fresh attempt takes. The first copy to arrive counts. Bytes moved twice stay within a small share of the transfer. |
+| Lateness | A range is asked for again if its predicted end passes the transfer's by more than a fresh attempt takes. The first copy to arrive counts. While the link is full, no want is raced on a guess. Bytes moved twice stay within a small share of the transfer. |
 | Floods | A peer is down for a while if it sends pieces that nobody asked for, or if its other frames take over a sixteenth of the link beyond its answers and 1 MiB. |
 | Signs of life | A quiet peer is pinged, then dialled. It is down if neither is answered, which takes about 4 s on a fast link and longer behind a full queue. A busy relay answers, so it is waited for. |
 | Stalls | A peer that answers pings but gives almost nothing for 30 s is rested. |

@@ -217,7 +217,7 @@ which were 78% and 58% busy, and four for the last.
 | Recipients, 20 s | 1.14, 1.48 | 1.10, 1.26 | 1.06, 1.20 | 1.13, 1.50 | 1.09, 1.29 | 1.07, 1.17 |
 | Recipients, 60 s or more | 1.07; 5 unfinished | 1.03, 1.06 | 1.03, 1.07 | 1.05; 8 unfinished | 1.03, 1.11 | 1.03, 1.07 |
 
-The worst short send is one of 200 Mbit/s in every run, real or modelled. Its traces are the next to read.
+The worst short send is one of 200 Mbit/s in every run, real or modelled. [What real processes pay](real-costs.md) goes on from there.
 
 ## The figures in full
 
