@@ -15,7 +15,7 @@ type upload struct {
 	senders   []*conn // oldest first
 	roll      *roll
 	placement identity.Signature      // the last that was passed on
-	attended  time.Time               // and when
+	placedAt  time.Time               // and when
 	credit    int                     // as the sender was last told
 	put       time.Time               // when its latest piece began to arrive
 	builds    map[int]delivery.RowSet // whose parity the relay has begun to make, by stripe

@@ -48,8 +48,8 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 
 // place passes a placement on, unless it has just done so.
 func (m *Machine) place(s *shelf, r frame.Reserve) {
-	if r.Placement.Signature != s.placement || m.now.Sub(s.attended) > sweepInterval {
-		s.placement, s.attended = r.Placement.Signature, m.now
+	if r.Placement.Signature != s.placement || m.now.Sub(s.placedAt) > sweepInterval {
+		s.placement, s.placedAt = r.Placement.Signature, m.now
 		m.out.Add(Place{Delivery: s.id, Placement: r.Placement})
 	}
 }

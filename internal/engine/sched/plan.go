@@ -22,7 +22,7 @@ type outlook struct {
 
 // plan starts all that can start. Between plans, each flow only refills itself.
 func (s *Scheduler) plan() {
-	wanting := s.survey()
+	wanting := s.wantingLots()
 	s.measureEntries(wanting)
 	s.outlook = outlook{plans: s.plans + 1, starved: math.MaxInt64}
 	for _, l := range wanting {
@@ -149,8 +149,8 @@ func compareLots(a, b *lot) int {
 	return cmp.Compare(a.rank, b.rank)
 }
 
-// survey puts the active lots in order, and returns those that have unasked bytes.
-func (s *Scheduler) survey() []*lot {
+// wantingLots puts the active lots in order, and returns those that have unasked bytes.
+func (s *Scheduler) wantingLots() []*lot {
 	s.active = slices.DeleteFunc(s.active, func(l *lot) bool {
 		if l.listed = len(l.pieces) > 0; !l.listed {
 			l.stuck = false

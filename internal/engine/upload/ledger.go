@@ -111,7 +111,7 @@ type relay struct {
 	pace     time.Duration // how long its last gains took
 	left     time.Duration // for its worst debt, at the last review
 
-	attendance
+	rollEntry
 	building
 	dirty bool
 }

@@ -22,7 +22,7 @@ type placing struct {
 	// placer is nil until the offer is admitted and the roster is fresh.
 	placer     *placement.Placer
 	counter    *placement.Counter
-	foreseen   []pick // dialled during admission
+	earlyPicks []pick // dialled during admission
 	remembered []identity.ID
 	// wary says that a lot was refused, so that pieces wait for the answer to a reservation.
 	wary      bool
@@ -46,24 +46,24 @@ func (m *Machine) newPlacer(relays *roster.Roster) *placement.Placer {
 	return placement.New(placement.Config{Geometry: m.g, Copies: copies, Spread: placement.HandoffSpread(m.g, copies)}, relays.Within(m.config.Holders), m.config.Rand)
 }
 
-// foresee dials likely holders of the first stripe, which saves two round trips. Each lot gets
+// pickEarly dials likely holders of the first stripe, which saves two round trips. Each lot gets
 // one before any gets two, or the last lots would have only the slow relays that are left.
-func (m *Machine) foresee() {
+func (m *Machine) pickEarly() {
 	placer := m.newPlacer(m.config.Cached)
 	for range m.config.Copies {
 		for lot := range m.g.Width() {
 			if r, err := placer.Pick(lot); err == nil {
-				m.foreseen = append(m.foreseen, pick{lot, r.ID})
+				m.earlyPicks = append(m.earlyPicks, pick{lot, r.ID})
 				m.sched.Warm(r.Peer())
 			}
 		}
 	}
 }
 
-// keepForeseen places the first stripe as foreseen, as far as the fresh roster agrees.
+// keepEarlyPicks places the first stripe as it was picked, as far as the fresh roster agrees.
 // If that has grown much, the picks would crowd the old relays, and are only preferred.
-func (m *Machine) keepForeseen() {
-	for _, p := range m.foreseen {
+func (m *Machine) keepEarlyPicks() {
+	for _, p := range m.earlyPicks {
 		entry, listed := m.roster.Get(p.relay)
 		cached, _ := m.config.Cached.Get(p.relay)
 		if 4*len(m.roster.Relays()) > 5*len(m.config.Cached.Relays()) {
@@ -75,13 +75,13 @@ func (m *Machine) keepForeseen() {
 	}
 }
 
-func (m *Machine) dropForeseen() {
-	for _, p := range m.foreseen {
+func (m *Machine) dropEarlyPicks() {
+	for _, p := range m.earlyPicks {
 		if m.byID[p.relay] == nil {
 			m.sched.Cool(p.relay)
 		}
 	}
-	m.foreseen = nil
+	m.earlyPicks = nil
 }
 
 func (m *Machine) fetchRoster() {
@@ -137,7 +137,7 @@ func (m *Machine) letGo(r *relay) {
 
 func (m *Machine) startPlacing() {
 	m.placer, m.counter = m.newPlacer(m.roster), placement.NewCounter(m.config.Terms, m.roster)
-	m.keepForeseen()
+	m.keepEarlyPicks()
 	m.spareBytes = placement.SpareBytes(m.g, m.config.Copies, m.roster.Within(m.config.Holders))
 	m.reviewedAt, m.nextReview = m.now, m.now
 	if m.config.Earlier != nil {
@@ -149,7 +149,7 @@ func (m *Machine) startPlacing() {
 	}
 }
 
-// deal gives new lots their holders in rounds, as [Machine.foresee] does.
+// deal gives new lots their holders in rounds, as [Machine.pickEarly] does.
 func (m *Machine) deal(lots []*lot) {
 	for copies := 1; copies < m.config.Copies && m.placer != nil && m.config.Earlier == nil; copies++ {
 		for _, l := range lots {
@@ -393,6 +393,6 @@ func (m *Machine) reviewRelays() {
 		m.reconsider(r)
 	}
 	if len(m.relays) > 0 {
-		m.dropForeseen()
+		m.dropEarlyPicks()
 	}
 }

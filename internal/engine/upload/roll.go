@@ -28,8 +28,8 @@ type calling struct {
 	published             []*holding // the copies in the last roll call that went to the keepers
 }
 
-// An attendance is a relay's part in the roll call.
-type attendance struct {
+// A rollEntry is a relay's part in the roll call.
+type rollEntry struct {
 	roll     *frame.Roll // asked, and not yet answered
 	rollSent bool
 	checking *answer // with a [Verify] job

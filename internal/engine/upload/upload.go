@@ -74,7 +74,7 @@ type Machine struct {
 	relays  []*relay // in the order of their first use
 	byID    map[identity.ID]*relay
 	untold  []*relay
-	homes   map[identity.ID]machine.Conn // also of relays that were only foreseen
+	homes   map[identity.ID]machine.Conn // also of relays that were only picked early
 
 	placing
 	encoding
@@ -154,7 +154,7 @@ func (m *Machine) begin() {
 	if earlier := m.config.Earlier; earlier != nil {
 		m.remembered, m.certified = slices.Clone(earlier.Relays), earlier.Certified
 	} else if m.config.Cached != nil {
-		m.foresee()
+		m.pickEarly()
 	}
 	m.sched.Expect(m.unencodedBytes())
 }
@@ -265,7 +265,7 @@ func (m *Machine) review() {
 		m.reviewRelays()
 		m.callRoll()
 	} else if pause = longest; m.now.Sub(m.began) > tuning.Standstill {
-		m.dropForeseen()
+		m.dropEarlyPicks()
 	} else if m.now.Sub(m.began) < tuning.Review {
 		pause = shortest // by then it shows whether they are far
 		m.sched.DialAhead()
