@@ -47,7 +47,7 @@ On a full link a range is slow because it shares the link, and its race only too
 so they are for links under 10 Mbit/s. The same mistake made the worst long receive, 1.22: with a full link and a few free places, data and parity lots
 were "late" in turn, and half of the link went on rebuilds that were thrown away. That receive now takes 1.07.
 
-A look names the entries that the recipient has, and costs about 3 kB. The last comes two seconds before the end.
+A look names the entries that the recipient has, and costs about 2 kB. The last comes two seconds before the end.
 
 ## Slow senders
 
