@@ -151,6 +151,24 @@ In the first 220 s of `full` with seed 1, 69 transfers ended both ways. Divided,
 single ones differed by up to 6%. Only the full workloads are divided: in `small` a grain has too little work, and one core is 15% slower for it.
 Splices, limits and proxies that cut are not modelled in a divided world, so `full-homes` has one core.
 
+## The full size
+
+Two seeds have run to their end; [the figures](../docs/performance.md#the-full-size-modelled) are in the manual. Each is 270 million steps and 2.2 TB from the relays. One took 30 minutes on three cores and
+21 GB, the other 20 minutes on eight that were shared. Nothing was stuck. The size showed what `small` can't:
+
+| Seen | Cause, as far as it was found |
+|---|---|
+| Sends at 2 Mbit/s had 1.33 to 1.38 for 20 s, and up to 1.16 for a minute (seed 1). | With 200 relays a send has about 105 holders. Each cost 2.6 kB of roots at the end, 1.9 kB of grant at the start and a handshake: 0.7 MB, or 2.8 s. Holders now pass the roots on, and the worst of seed 1001 were under 1.30. |
+| Sends of 20 s at 200 to 1,000 Mbit/s have 1.3 to 1.8 while the relays are busy, and about 1.2 before. **This is the short sends' p99, and is not mended.** | I guessed at the faults, but four such sends among all of them had 1.12 to 1.25. With no fault and a fifth of the relays' links they had up to 1.6. In that trace the link is full to the end, and the sender then spends 9 s replacing holders that lag, with others that are as busy. The report calls that `idle`, since one late put moves the last piece. |
+| Senders at 1 Gbit/s for minutes have 1.08 to 1.13. | They put 40 to 90% of their parity themselves. |
+| In seed 1002, two short sends waited 7 s after their last piece. | Not found. A trace takes another run. |
+| Keepers ordered 16,000 to 37,000 mends that were needless, beside 5,000 that copied. | Not found. |
+
+Beyond the parity that was left to them, users' extra bytes stayed under 5% at p99 in both runs.
+
+With the faster host, 10,000 new random seeds broke no promise at commit 6d6ebe5, and 10,000 more at e0a7281. A seed takes about a quarter of a second of CPU.
+400 of `random` and 400 of `random-homes` were run twice there, and all replayed.
+
 ## The rules in detail
 
 As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.

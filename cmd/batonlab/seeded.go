@@ -37,8 +37,8 @@ func seededCommand() *cobra.Command {
 		Use:   "seeded [SCENARIO...]",
 		Short: "Run the transfer machines on modelled links, from seeds",
 		Long: "Seeded plays scenarios on the real upload, hold and download machines and the keepers' duties, and\n" +
-			"checks the promises on every step. With no scenario it lists them. Each seed takes one core, and\n" +
-			"GOMAXPROCS limits how many run at once. It fails if a promise is broken or a goal is missed.",
+			"checks the promises on every step. With no scenario it lists them. Each seed takes one core, but\n" +
+			"the full workloads share them all; GOMAXPROCS limits that. It fails if a promise is broken or a goal is missed.",
 		Example: "  batonlab seeded small --seeds 8\n  batonlab seeded small --seed 5 --trace send12 > trace.txt",
 		RunE: func(cmd *cobra.Command, names []string) error {
 			out := bufio.NewWriter(cmd.OutOrStdout())
