@@ -48,6 +48,7 @@ These are gone, but their lessons shaped the present one.
 - [handoff-spread](handoff-spread.md): a small package lies on fewer relays.
 - [regions](regions.md): a restriction is a smaller roster.
 - [admission](admission.md): how much the network promises, from measured churn.
+- [months](months.md): admission over whole months, how full to go, and when to keep surplus.
 - [lookup](lookup.md): finding holders through eight keepers.
 - [repair](repair.md): keepers take turns, so that each gap is mended once.
 - [lazy-repair](lazy-repair.md): mending at the first missing copy, not the second.

@@ -129,7 +129,7 @@ So a departure weighs by how long the relay had to fill. That is unbiased when l
 
 A first run at 25% also lost deliveries only because one keeper's hourly budget is 25%. That is why `--stand-in` exists, though `collusion.md` rejects it as an imitation. It was not compared with eight keepers.
 
-[The runs](simulator.md#other-churn) had 230, 160, 100, 320, 480 and 300 deliveries, and ticks of 4, 3, 2, 4, 5 and 5 minutes. The rules of before were today's code with the life fixed, a fill of 85% and no trimming.
+The first runs lasted 4 to 10 days, and had 230, 160, 100, 320, 480 and 300 deliveries, and ticks of 4, 3, 2, 4, 5 and 5 minutes. The rules of before were today's code with the life fixed, a fill of 85% and no trimming.
 
 | Heavy tail, 70% return | Days | Promised | Repair an hour |
 |---|---|---|---|
@@ -137,10 +137,12 @@ A first run at 25% also lost deliveries only because one keeper's hourly budget 
 | Now | 6 | 1.91 PB, 1.38 times | 2.06% |
 | Now, with picks by the room at 33 hours | 21 | 1.98 PB | 2.28% |
 
-So the goal of 2% is missed by a little. The fuller network drops surplus that would have saved repair: 18 TB an hour in the long run.
+So the goal of 2% was missed by a little. The fuller network drops surplus that would have saved repair: 18 TB an hour in the long run.
 
 The limit went from 85% to 90% of the capacity, since surplus no longer needs the rest. A full network then holds 83 to 86% without its largest volunteer, 84.8% on average, against a goal of 85%.
 The gap to 90% is the cap on the largest volunteers, and the room that is left and held for large offers. We did not go higher: a doubled churn already takes a stripe to 5 lost lots of the 6 that it can spare.
+
+[Whole months](months.md) came later, and with them the designs that meet both goals.
 
 ## The rules in detail
 
@@ -157,7 +159,7 @@ Each record node measures the life for admission, from its own roster, and keeps
 | | |
 |---|---|
 | A departure weighs | the relay's usable capacity, and in its first 20 hours only that part. Reported use plays no part |
-| The life is | that of the worst day in 30, or of the last hours if they were worse, less 15 minutes; 1 to 33 hours |
+| The life is | that of the worst day in 30, or of the last hours if they were worse, less 15 minutes; 1 to 31 hours |
 | Not counted | two standard deviations of each count, and a moment at which most relays vanish from this node's view |
 | A node without history | starts from 20 hours at most, which rises over a month. With 100 relays or more it assumes 3 hours in its first hour |
 
@@ -187,7 +189,7 @@ A quota counts the bytes of the invite's live packages. If they take more than 3
 beyond the first 6 MB, it counts that space divided by 3.5. So a default send counts as its size, and one
 with `--copies 8` as 2.5 times its size. Many small packages count as more than their sum.
 
-The network promises at most 90% of the usable capacity that would be left
+The network promises at most 90% (beyond 400 volunteers, 95% less one over the root of their number) of the usable capacity that would be left
 without its largest volunteer. That **limit** is 79% of 8 equal relays. Four kinds of space are left out:
 relays too small for one lot, a volunteer's space beyond one copy of everything, the largest
 k - 1 volunteers' space beyond twice the next one's, and the space of the largest 2% of the relays, and then of the volunteers, beyond the

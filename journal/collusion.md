@@ -140,6 +140,7 @@ stripe had no copy, and 10,462 were rebuilt, against 4 and 12,420 before repair 
 The attacked week came within one lot of a loss at `--coarse 32`, just after admission's limit had gone from 85% to 90%. At `--coarse 8` and 90%, the worst stripe had
 5 and 3 lots with no honest copy in two seeds, and nothing was lost. At 85% the first seed had 4, and 8 deliveries of the peak load waited on average with no attack at all.
 The seeds differ by more than the limits do, so it stays at 90%. A margin of two lots is thin, and two seeds are few.
+The limit has since risen to 92% at this size ([why](months.md#how-full)). Seed 1 was then repeated for its first 70 hours only: nothing was lost, and the worst stripe had 3.
 
 The single delivery was never lost in seeds 101 to 200 at 490b4fd either: the worst stripe had 3 in 74 seeds, 4 in 25 and 5 in one.
 

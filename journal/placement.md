@@ -79,7 +79,7 @@ Among those that pass, the one that costs least wins. The unit is one more lot o
 | In an upload: an uplink n times slower than the median | n - 4; among 64 relays or fewer, the lot itself as one that it holds | it would hold up the sender |
 | In repair before the handoff: it holds nothing of the delivery | 4 | the roll call should stay small |
 | Among 64 relays or fewer: under a fifth of its capacity is left; in an upload, a sixteenth of one that is faster than the median | 500 | repair needs room on many volunteers |
-| It has disk space but no room | 1,000, or 1,200 if it would have none at a life of 33 hours | its uplink could not keep more repaired |
+| It has disk space but no room | 1,000, or 1,200 if it would have none at a life of 31 hours | its uplink could not keep more repaired |
 | In repair: its volunteer is 9th to 16th for the lot | 1,800 | newcomers would soon push it out of the window, and the copy would be made twice |
 | For a rebuild: each median link that it lacks of two | 1,000 | it reads 64 lots |
 | It has let an order come to nothing in the last hour | 3,000 | it may do so again |

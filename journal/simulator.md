@@ -29,6 +29,11 @@ With the real duty, six hours of the peak at `--coarse 8` took 203 s of CPU, mos
 holder ranked all relays as keepers again. Without those walks, and with less frequent garbage collection, it takes 91 s for the same report, and 76 s with rarer probes. Real keepers gain too. Huge pages gave 4%, and were dropped.
 A copy still costs about 300 µs, so a month with lots 8 times too large is hours of CPU.
 
+On a quieter EPYC server the same code took about 160 µs a copy. A keeper now judges only the holders of which there is news, and a pick searches one byte for each copy of the stripe (3158459).
+Four runs, one with hostile members, gave the same reports byte for byte. With huge pages too, six hours at 10% churn take 20 to 21 s of CPU, not 26 to 28.
+We had hoped for twice the speed. The profile is flat: no function has over 4% of it, and it looks like waiting for memory. The heaviest month, 34 million copies, takes 74 minutes on one core; 10% and 15% take 52 and 46.
+Deciding runs on all cores. Not done: `Gate.Decide` walks all accounts, which is 40% of a run while 300 offers wait.
+
 ## Wrong turns
 
 - I ran the trade-offs on a quarter of the relays with a quarter of the load, to save time. That is a
@@ -86,7 +91,7 @@ Run for a whole week, the peak load loses nothing, and no stripe has more than 2
 ### Other churn
 
 More is offered than admission takes, with `--stand-in --outages=false`. The relays can **bear** their usable capacity at the true churn. Figures are means of a run's second half.
-No run is a whole month, for lack of CPU. The [journal](admission.md#measured-churn) has the flags, and the rules of before.
+These are the first runs; [whole months](months.md) came later. The [journal](admission.md#measured-churn) has the flags, and the rules of before.
 
 | Churn an hour | Days | `--coarse` | Lost | Worst stripe | Promised | Of what they can bear | Repair an hour |
 |---|---|---|---|---|---|---|---|

@@ -41,7 +41,7 @@ where they would count anyway.
 As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
 
 Copies beyond k arise when a holder returns, when a sender's spare and its slow holder both sign, and when newcomers push a holder out of its window.
-They save later repair, so they stay until a relay is over 85% full. It then looks for its own, every 10 minutes:
+They save later repair, so they stay until a relay is over 85% full. Unless [most volunteers of a large network have space](months.md#repair-where-leavers-return), it then looks for its own, every 10 minutes:
 
 1. It has k other volunteers prove the lot under its own nonce. Their copies must count, be within their shares, and come before its own:
    placed copies first, then by rank. One must be reachable.
