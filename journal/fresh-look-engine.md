@@ -20,7 +20,7 @@ crashes, hangs and leaks, and a fault that merely costs too much needs a test th
 
 ## Arbitrary frames
 
-`lab/babble` makes frames whose fields mostly repeat what was just said, with one of them changed.
+`lab/lies/babble` makes frames whose fields mostly repeat what was just said, with one of them changed.
 Wholly random fields would seldom pass the first lookup. It is used in three tests:
 
 - a relay that fills, serves and mends hears it from a sender, a recipient, a stranger and a fellow holder (120 seeds);

@@ -42,7 +42,14 @@ Most of that is the coarse lots: at 16 times the size a rebuild moves 256 GB. At
 | `--coarse 16 --tick 4m`, stopped after 23 hours | 0 | 6 |
 | `--coarse 4 --tick 1m` | 0 | 1 |
 
-That is one seed. We did not measure how much of the margin the higher fill costs.
+That is one seed. The higher fill does cost some of that margin. The first row again on seeds 1002 to 1004, with the final rules, each stopped after 20 to 23 hours:
+
+| Limit | Lost | Worst stripe | Lots that lost their last copy |
+|---|---|---|---|
+| 90% | 0 | 3, 4, 5 | 790, 1,136, 1,990 |
+| 92% (kept) | 0 | 6, 5, 5 | 1,252, 1,723, 2,273 |
+
+It was kept because nothing was lost, and lots nearer their true size leave a far wider margin. A loss with true lots would be the reason to go back.
 
 ## How full
 

@@ -12,7 +12,7 @@ the output were the nodes' INFO logs.
 |---|---|
 | `-short` | the plain command would be the slow one |
 | a build tag on each long test's file | those files would not compile or be linted in the usual run, and quick and long tests share files |
-| **a tagged constant behind `internal/lab/long`** | chosen |
+| **a tagged constant behind `internal/lab/kit/long`** | chosen |
 
 A test on real processes is long unless it says otherwise, so a new one can't slow the quick run unasked. A test that is picked
 with `-run` runs in full: otherwise it would print `ok` without having run. The long run has every test with its old seeds and sizes.

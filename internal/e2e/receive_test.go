@@ -15,8 +15,8 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/lies/front"
-	"baton/internal/lab/sample"
 	"baton/internal/system/wait"
 )
 

@@ -17,8 +17,8 @@ import (
 	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/lies/front"
-	"baton/internal/lab/sample"
 )
 
 func TestNodesNeverSeeSecrets(t *testing.T) {

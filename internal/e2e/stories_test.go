@@ -18,7 +18,7 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/sample"
+	"baton/internal/lab/kit/sample"
 )
 
 // storyPatience bounds each command and each wait of a story.

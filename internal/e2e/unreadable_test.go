@@ -13,7 +13,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/sample"
+	"baton/internal/lab/kit/sample"
 )
 
 func TestUnreadableSourceFailsBeforeAnyUpload(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 // A watch is a record node's measure of some equal relays.

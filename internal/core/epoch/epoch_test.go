@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"baton/internal/core/epoch"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 var large = flag.Bool("large", false, "also explore the changes that take minutes")

@@ -10,7 +10,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 const drawnFor = "ana"

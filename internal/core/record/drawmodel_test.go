@@ -7,7 +7,7 @@ import (
 
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 // A drawModel is the four honest nodes of five. The fifth signs everything, so three of their votes make a quorum.

@@ -8,8 +8,8 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/recordtest"
-	"baton/internal/lab/long"
 )
 
 // A linkRace is two homes that have one link, and ask any nodes for any votes, in any order.

@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 // The model runs every order of events in a race between a release that is due

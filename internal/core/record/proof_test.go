@@ -14,8 +14,8 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/recordtest"
-	"baton/internal/lab/long"
 )
 
 var update = flag.Bool("update", false, "rewrite the golden vectors")

@@ -13,8 +13,8 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/recordtest"
-	"baton/internal/lab/long"
 )
 
 // A scene is a delivery of alice's to bob, with its statements up to the handoff.

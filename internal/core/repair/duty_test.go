@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 func TestEachGapIsOrderedOnce(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 func (w *world) allLots() delivery.LotSet {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"baton/internal/core/roster"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 func TestALoneLeaverGoesAheadOfAWave(t *testing.T) {

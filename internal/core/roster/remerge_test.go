@@ -7,7 +7,7 @@ import (
 
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 func TestRemergeAgreesWithMerge(t *testing.T) {

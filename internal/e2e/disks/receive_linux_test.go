@@ -13,7 +13,7 @@ import (
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/kit/baddisk"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/sample"
+	"baton/internal/lab/kit/sample"
 )
 
 // frameText fills the files of a reel, so that a disk can tell their blocks.

@@ -9,8 +9,8 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/kit/treetest"
-	"baton/internal/lab/sample"
 )
 
 func TestAnOutsiderTiesAProofToFiles(t *testing.T) {

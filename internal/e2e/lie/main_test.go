@@ -12,8 +12,8 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/lies/liar"
-	"baton/internal/lab/sample"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }

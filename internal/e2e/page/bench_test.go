@@ -11,7 +11,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/sample"
+	"baton/internal/lab/kit/sample"
 )
 
 // A bench has the sender's and the recipient's page open.

@@ -19,7 +19,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 var shots = flag.String("shots", "", "save screenshots in this folder")

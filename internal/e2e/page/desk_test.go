@@ -11,8 +11,8 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/kit/treetest"
-	"baton/internal/lab/sample"
 )
 
 // A desk is a studio's sender, with houses that have joined and that have not.

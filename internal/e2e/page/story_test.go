@@ -14,7 +14,7 @@ import (
 	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/sample"
+	"baton/internal/lab/kit/sample"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/lies/front"
-	"baton/internal/lab/sample"
 )
 
 const packageBytes = 36_000_000

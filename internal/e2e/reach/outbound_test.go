@@ -12,9 +12,9 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/lies/front"
 	"baton/internal/lab/lies/liar"
-	"baton/internal/lab/sample"
 )
 
 const patience = 2 * time.Minute

@@ -17,7 +17,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/sample"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/remote/follow"
 	"baton/internal/storage/nodedir"
 )

@@ -10,8 +10,8 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/lies/liar"
-	"baton/internal/lab/sample"
 )
 
 // sentToBob returns a delivery of alice's that has no grace.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/kit/treetest"
-	"baton/internal/lab/sample"
 )
 
 func TestNamesThatADriveCannotHoldAreRefusedUpFront(t *testing.T) {

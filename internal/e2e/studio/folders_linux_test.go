@@ -11,8 +11,8 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/kit/treetest"
-	"baton/internal/lab/sample"
 )
 
 // deliver ends the test unless path arrives identical, and is itself unchanged.

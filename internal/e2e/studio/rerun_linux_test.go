@@ -12,8 +12,8 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/kit/treetest"
-	"baton/internal/lab/sample"
 )
 
 // sending starts a slow send of path, and returns once a relay has begun on it.

@@ -12,8 +12,8 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/rig/chaos"
-	"baton/internal/lab/sample"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"baton/internal/engine/machine"
-	"baton/internal/lab/babble"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
+	"baton/internal/lab/lies/babble"
 )
 
 // A babbling relay answers as any other, and says more.

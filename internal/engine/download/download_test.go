@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/download"
 	"baton/internal/engine/tuning"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/seeded/world"
 )
 

@@ -9,7 +9,7 @@ import (
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 // A stopwatch times a machine's steps.

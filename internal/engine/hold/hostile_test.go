@@ -13,8 +13,8 @@ import (
 	"baton/internal/engine/frame"
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
-	"baton/internal/lab/babble"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
+	"baton/internal/lab/lies/babble"
 )
 
 var seeds = flag.Int("seeds", 25, "how many runs of arbitrary frames to make")

@@ -21,7 +21,7 @@ import (
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/rebuild"
-	"baton/internal/lab/babble"
+	"baton/internal/lab/lies/babble"
 	"baton/internal/lab/seeded/world"
 )
 

@@ -13,7 +13,7 @@ import (
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/seeded/world"
 )
 

@@ -10,7 +10,7 @@ import (
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/sched"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/seeded/world"
 )
 

@@ -7,7 +7,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 // A flooder answers a want with bytes that nobody asked for, without end.

@@ -17,8 +17,8 @@ import (
 	"syscall"
 	"testing"
 
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/treetest"
-	"baton/internal/lab/long"
 )
 
 var sample = files{

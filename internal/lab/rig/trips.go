@@ -15,11 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/lab/cluster"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/rig/client"
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/rig/hosted"
 	"baton/internal/lab/rig/links"
-	"baton/internal/lab/sample"
 	"baton/internal/lab/workload"
 )
 

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"testing"
 
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 func TestADividedWorldGivesOneRunOnAnyNumberOfCores(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/upload"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/seeded/world"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 // quickSeeds is the share of the random runs that every test run makes.

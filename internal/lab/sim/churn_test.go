@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 // restless is a new network of 150 relays with slow links, which is offered far more than it can keep.

@@ -11,7 +11,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 // small is a busy network that runs in about a second.

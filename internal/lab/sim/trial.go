@@ -11,7 +11,7 @@ import (
 
 	"baton/internal/core/roster"
 	"baton/internal/lab/cluster"
-	"baton/internal/lab/sample"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/system/wait"
 )
 

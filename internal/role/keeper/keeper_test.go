@@ -19,7 +19,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 func serving[Request, Reply any](call wire.Call[Request, Reply], reply Reply, err error) http.HandlerFunc {

@@ -6,7 +6,7 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 func TestOneSendersDeliveriesLeaveAKeeperRoomForOthers(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 func TestLargeRequestsThatNeverArriveKeepNoOthersOut(t *testing.T) {

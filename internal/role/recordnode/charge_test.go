@@ -19,8 +19,8 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/recordtest"
-	"baton/internal/lab/long"
 )
 
 // attachmentsOf returns how many of d's attachments a node has.

@@ -16,8 +16,8 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/recordtest"
-	"baton/internal/lab/long"
 )
 
 func TestOneNodeDownOrFrozen(t *testing.T) {

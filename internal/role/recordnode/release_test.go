@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 	"baton/internal/remote/quorum"
 )
 

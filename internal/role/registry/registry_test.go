@@ -21,7 +21,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 	"baton/internal/remote/follow"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/lotkit"
-	"baton/internal/lab/long"
 	"baton/internal/storage/nodedir"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"baton/internal/core/wire"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 	"baton/internal/role/relay"
 )
 

@@ -15,8 +15,8 @@ import (
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/lotkit"
-	"baton/internal/lab/long"
 	"baton/internal/storage/nodedir"
 )
 

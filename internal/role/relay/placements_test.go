@@ -9,7 +9,7 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/engine/frame"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"baton/internal/core/wire"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 	"baton/internal/storage/nodedir"
 )
 

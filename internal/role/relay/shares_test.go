@@ -9,8 +9,8 @@ import (
 	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/lotkit"
-	"baton/internal/lab/long"
 	"baton/internal/storage/nodedir"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"baton/internal/core/allowance"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
 )

@@ -15,7 +15,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 const (

@@ -21,8 +21,8 @@ import (
 
 	_ "baton/internal/cli" // so that a change to baton outdates cached test results
 	"baton/internal/lab/cluster"
-	"baton/internal/lab/long"
-	"baton/internal/lab/sample"
+	"baton/internal/lab/kit/long"
+	"baton/internal/lab/kit/sample"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/rig/hosted"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"baton/internal/lab/long"
+	"baton/internal/lab/kit/long"
 )
 
 // randomTimeline returns reads of a true record, of which some are given a wrong time.

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/rig/history"
-	"baton/internal/lab/sample"
 	"baton/internal/system/wait"
 )
 

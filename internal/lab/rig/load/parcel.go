@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"baton/internal/core/geometry"
-	"baton/internal/lab/sample"
+	"baton/internal/lab/kit/sample"
 )
 
 // Every package carries these marks, which no node may ever store.
