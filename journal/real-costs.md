@@ -32,7 +32,7 @@ tenths of its recent best. With packets held for 25 ms on average, four real run
 
 That was the machine's other load, which happened to fall between the runs. Run again, both gave 1.2, as did the model with the same pauses. Side by side
 on the same starved cores they gave 2.4 and 2.7, and with pauses of 60 ms 1.49 and 1.53. Neither the rule nor the model's pauses were kept.
-**A real sender's stretch is the model's while its cores and the rig's have room, and says little once they don't.** Compare real builds side by side, never in turn.
+**In these small runs a real sender's stretch was near the model's while the cores had room, and far from it once they had none.** Compare real builds side by side, never in turn.
 
 ## Recipients
 
@@ -100,3 +100,23 @@ Mean seconds in the model. The goals allow 5 s at 20 s, 9 s at 60 s, and 9 s at 
 | 2 Mbit/s, 5 minutes, before votes were gathered | 1.5 | -1.2 | 1.4 | 4.1 | 2.8 | 2.1 | 10.7 |
 
 So short sends meet their goal on average, and have no room for a tail. At 200 Mbit/s 1.3 s is the sender's own parity, which these relays are too thin to build.
+
+## On real processes
+
+No machines could be had, so commit 2956e65 played all of `small` once on 24 cores of one, with seed 1001. [Performance](../docs/performance.md) has the table.
+For the first five minutes the cores were 50 to 81% busy, over the 70% that a fair run allows. **Every goal for stretch is still missed, and this run shows no gain for senders' tails.**
+
+| Median, worst | Ten machines, 9831f8a | One machine, 2956e65 | Predicted |
+|---|---|---|---|
+| Senders, 20 s | 1.29, 1.82 | 1.26, 2.07 | 1.24, 1.32 |
+| Senders, 60 s or more | 1.11, 1.20 | 1.12, 1.34 | 1.07, 1.11 |
+| Senders, 5 minutes | 1.05, 1.07 | 1.04, 1.05 | 1.04, 1.05 |
+| Recipients, 20 s | 1.06, 1.20 | 1.07, 1.18 | 1.05, 1.21 |
+| Recipients, 60 s or more | 1.03, 1.07 | 1.02, 1.05 | 1.01, 1.07 |
+| Recipients' extra bytes from 60 s | 1.4%, 3.7% | 0.8%, 1.6% | |
+
+The model is within 0.05 for recipients and for sends of five minutes, and not for the others. The five worst sends all ran while the cores were busiest, which is also
+when the relays are. I have not read their logs, so busy cores are the likely cause and not a proven one.
+
+The rig now also reports a cut without the recipients who had too few lots in reach. Ten receives of a minute at 2 to 10 Mbit/s, with a third of the relays
+cut off in their middle, had a worst of 1.07 and none such. All of `small-cut` has not run again.
