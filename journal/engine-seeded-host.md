@@ -169,6 +169,8 @@ Beyond the parity that was left to them, users' extra bytes stayed under 5% at p
 With the faster host, 10,000 new random seeds broke no promise at commit 6d6ebe5, and 10,000 more at e0a7281. A seed takes about a quarter of a second of CPU.
 400 of `random` and 400 of `random-homes` were run twice there, and all replayed.
 
+The two untuned runs in the manual are of commits c05ccfa (seed 1001) and 7638128 (seed 1002).
+
 ## The rules in detail
 
 As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.
