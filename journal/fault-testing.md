@@ -449,6 +449,57 @@ called that short, and the sender, which counted only copies, asked again for go
 Seeds 31024 to 31031 then ran once with that mend, while the load rose to 730. The three with far clients (31024, 31028, 31029) broke `silent` 428 times and `hang` once, by half a second; the other five
 broke nothing. That matches [the silent queries](#the-silent-queries) of a starved forwarder, but was not measured again.
 
+## The sixth check
+
+Since the fifth, holders pass on roots, one record node gathers large votes, relays write asynchronously, and the lab got one rig. A model that wrote none of that checked commit 8ea66a1,
+on 32 cores at a load of up to 49. Each seed was new, and ran once.
+
+| Command after `batonlab faults` | Failed |
+|---|---|
+| `--seed 42000 --runs 30 --parallel 4` | 42007, 42019, 42027 |
+| `--seed 42030 --runs 8 --parallel 4 --replace --for 60s` | none |
+| `--seed 42038 --runs 15 --parallel 5` | 42050 |
+
+| | |
+|---|---|
+| Runs with liars; outbound-only relays; far clients; seven record nodes; too little space | 43; 26; 20; 11; 9 |
+| Deliveries handed off; of those, received | 2,180; 2,121 |
+| Power cuts on all relays, on all record nodes, on the whole network | 93, 53, 53 |
+| Changes of epoch; drains that ended | 46; 40 |
+| Reads of records; commands killed or interrupted | 43,358; 1,856 |
+
+None of these three is fixed:
+
+1. **A restricted send takes passing trouble for a wrong list** (`exit-code`, 9 times in 42007, 42027 and 42050). It refuses with no wait what the allowed relays could not keep if they were empty.
+   But a relay with a full disk announces only the capacity that it uses, so five relays of 100 MB "can keep 6.1 MB". In 42007 two of the five had a full disk just then, and in 42027 two had one within the last 2 s.
+   In 42050 one had, and the rest of that shortfall was not traced. The refusal is as old as the restrictions. It could stay for names that match no relay, and become a wait otherwise.
+2. **Five owners of links never got their package** (42027: `lost` 5, `hang` 5, and `exit-code` 10 for the homes that lost those races). A liar's front calls the real relay with its caller's key, and lacks the keys of
+   the homes that come by link. So it calls as a stranger, and the relay refuses the ticket. That makes every liar withhold from those homes, also one that should count as a sound holder. The run had five lying relays, and only they refused.
+   Both team members got each of the five packages within 2 s. The front should find those homes' keys.
+3. **`safe` after every copy was damaged** (42019, `verdict`). The damage came after the certificate, but 18 s before the send ended. The sender dropped holders that had lost their lots, and went on.
+   `custody` said `lost` in between, and `safe` only after the send's exit 0. That the new copies were sound rests on its audits, since nobody fetched again. The lab should ruin only deliveries whose send has ended.
+
+### The starved forwarder, measured
+
+Earlier that day, trial runs had four shared cores. Two at once (41000 to 41002) broke `silent` 59 times. One at a time, 41020 broke it 7 times, while the median `status` took 7.4 s;
+41010 to 41012, 41021, 41022 and 41025 passed, as did seed 7, which had caught a stale `inbox`. In 41003 and 41013, with far clients, almost no query was answered and transfers hung, so both were stopped.
+
+Seed 41013 did the same at c3c3f8f, before these changes. The lab's forwarder, which should add 30 ms, was up to 2.7 s late, since Linux gave its session the share of one client.
+It now raises its session's priority. It was then at most 0.19 s late, and no transfer hung, though 28 queries still gave up on those four cores. The 20 far runs above broke `silent` nowhere.
+
+### Did a test get looser?
+
+The changes to existing tests, the checker, the fault runs and the simulators' goals since c3c3f8f were read. Nothing had to be restored.
+
+| Change | Judgement |
+|---|---|
+| `TestASmallCrowdOutlivesItsFullest` wants 6 MB on all six relays, not 0.5 MB on the fullest, and gives repair 2 minutes, not 15 | Stricter, and the checker now judges it too. It passed six times in 6 to 33 s, on two cores that it shared with fault runs. |
+| `unmended` is skipped for rig runs without `--mend` | Fault runs never skip it, and that test sets `Mend`. |
+| Three tests went with `peak` | The workloads' own tests cover a high peak, and a failure as the worst stretch. The split of idle time went with its code. |
+| The quick and the long run | The long one has every earlier seed and size. |
+| The scenarios of `seeded` and `sim` | No goal or limit changed, and three scenarios are new. |
+| After a quiet month, admission assumes a churn of 1/31 an hour, not 3% | More cautious. |
+
 ## The figures in full
 
 These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
