@@ -11,8 +11,8 @@ import (
 	"baton/internal/core/roster"
 )
 
-// CheckHolders returns what the relays that an offer allows can keep, or why that is too little for it alone.
-func CheckHolders(o Offer, r *roster.Roster, life time.Duration) (limit int64, err error) {
+// checkHolders returns what the relays that an offer allows can keep, or why that is too little for it alone.
+func checkHolders(o Offer, r *roster.Roster, life time.Duration) (limit int64, err error) {
 	allowed := r.Within(o.Holders)
 	if have := len(allowed.Volunteers().Keys); have < o.Copies {
 		regions := map[string]bool{}
@@ -32,13 +32,25 @@ func CheckHolders(o Offer, r *roster.Roster, life time.Duration) (limit int64, e
 	return limit, nil
 }
 
+// CheckWorthWaiting returns why the relays that an offer allows could not keep it even when empty.
+// One whose disk is full of other files lists less than its volunteer gave, so it may yet have room.
+func CheckWorthWaiting(o Offer, r *roster.Roster, life time.Duration) error {
+	allowed := r.Within(o.Holders)
+	full := func(relay roster.Relay) bool { return relay.Free < o.Geometry.LotBytes(0) }
+	if len(allowed.Volunteers().Keys) >= o.Copies && slices.ContainsFunc(allowed.Relays(), full) {
+		return nil
+	}
+	_, err := checkHolders(o, r, life)
+	return err
+}
+
 // checkRestricted reports whether the relays that o allows have room for it. Each other
 // delivery takes of them what it would if it were spread evenly over its own relays.
 func (g *Gate) checkRestricted(o Offer, r *roster.Roster) error {
 	if o.Holders.IsZero() {
 		return nil
 	}
-	room, err := CheckHolders(o, r, g.life())
+	room, err := checkHolders(o, r, g.life())
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
 	if err != nil {
 		return err
 	}
-	if _, err := admission.CheckHolders(admission.Offer{Geometry: g, Copies: s.Copies, Holders: s.Holders}, relays, placement.MeanLife); err != nil {
+	if err := admission.CheckWorthWaiting(admission.Offer{Geometry: g, Copies: s.Copies, Holders: s.Holders}, relays, placement.MeanLife); err != nil {
 		return err
 	}
 	unknown := s.Holders.Sorted()
