@@ -468,7 +468,7 @@ on 32 cores at a load of up to 49. Each seed was new, and ran once.
 | Changes of epoch; drains that ended | 46; 40 |
 | Reads of records; commands killed or interrupted | 43,358; 1,856 |
 
-None of these three is fixed:
+None of these three was fixed at that commit:
 
 1. **A restricted send takes passing trouble for a wrong list** (`exit-code`, 9 times in 42007, 42027 and 42050). It refuses with no wait what the allowed relays could not keep if they were empty.
    But a relay with a full disk announces only the capacity that it uses, so five relays of 100 MB "can keep 6.1 MB". In 42007 two of the five had a full disk just then, and in 42027 two had one within the last 2 s.
@@ -499,6 +499,37 @@ The changes to existing tests, the checker, the fault runs and the simulators' g
 | The quick and the long run | The long one has every earlier seed and size. |
 | The scenarios of `seeded` and `sim` | No goal or limit changed, and three scenarios are new. |
 | After a quiet month, admission assumes a churn of 1/31 an hour, not 3% | More cautious. |
+
+## The seventh check
+
+Commit 0527c83 lets a restricted send wait for full disks. A model that wrote none of the product checked it on 32 cores, three runs at a time beside CI, at a load of 22 to 87.
+Each seed ran once, as `batonlab faults --seed N --keep`. The first three are those that had failed on that send, and the others were new.
+
+| Seeds | Further flags | Failed |
+|---|---|---|
+| 42007, 42027, 42050 | | 42007, 42027 |
+| 43000 to 43008, 43100 to 43106 | | 43102 |
+| 43200 to 43205 | `--replace --for 60s` | none |
+
+The 25 runs handed off 1,027 deliveries, 93 of them restricted, and had 30 changes of epoch. No restricted send was refused at once for lack of room.
+Only one send shows the new wait: in 42050 a record node refused it as `full`, and it went on to exit 0.
+
+Neither of these is fixed:
+
+1. **A send never stops wanting an extra copy** (42007, `hang` 2). It was restricted to five relays, of which two lied as holders. Its roll call of three holders was clean, but the record nodes, which lost power at about that moment, found it short.
+   From then on it said "no relay can take copy 4 of a lot", until it was stopped after 100 s. `wantMore` in `internal/engine/upload/roll.go` raises a lot's `wanted`, and `handOff` does not count the credit again until that many holders have signed.
+   So a copy that earns no credit for a moment needs a further sound volunteer for good. This is read from the log and the code. It was not reproduced alone, and why the copy lacked credit was not traced. Commit 0527c83 does not touch that code.
+2. **Ten owners of links never got their package** (42027: `lost` 3, `hang` 3, `exit-code` 6; 43102: 7, 7 and 14). This is the lab's fault from the sixth check: the liars' fronts lack those homes' keys. Both runs had five lying relays.
+   Nine owners had their tickets refused by fronts. For the tenth, two liars denied having the lot, and the third holder could not be reached through its middle relays, which were fronts too. That the missing key also explains this is likely, but was not shown.
+
+The checker's fault of seed 42019 is not fixed either, and did not show.
+
+Two commits were read for a weakened check, and neither has one:
+
+| Commit | Judgement |
+|---|---|
+| 0527c83 | The record nodes admit by the same rule, and no test or rule of the checker changed. If any allowed relay has less than a lot free, even because it is full of lots, a package that can never fit now waits until `--timeout`. A disk that is only nearly full can still cause the refusal at once, as can too few allowed volunteers on the roster. |
+| b45b1b5 | No rule, limit, fault or workload changed. The forwarder's priority removes seconds of delay that no run meant to add, so runs on a starved machine are milder than they were. |
 
 ## The figures in full
 
