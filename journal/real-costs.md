@@ -118,5 +118,9 @@ For the first five minutes the cores were 50 to 81% busy, over the 70% that a fa
 The model is within 0.05 for recipients and for sends of five minutes, and not for the others. The five worst sends all ran while the cores were busiest, which is also
 when the relays are. I have not read their logs, so busy cores are the likely cause and not a proven one.
 
+Commit 0527c83 then played the same seed on all 32 cores, which were at most 67% busy. Recipients met their three goals (worst 1.13, 1.03 and 1.015), and senders had 1.88, 1.18 and 1.09.
+So busy cores don't explain the worst short send. It is delivery 21, at 200 Mbit/s from second 120, and the next worst had 1.39. Its log is the next to read.
+On seeds 1001 to 1006 the model's p99 is 1.40, 1.16 and 1.05 for senders, and 1.13, 1.03 and 1.01 for recipients.
+
 The rig now also reports a cut without the recipients who had too few lots in reach. Ten receives of a minute at 2 to 10 Mbit/s, with a third of the relays
 cut off in their middle, had a worst of 1.07 and none such. All of `small-cut` has not run again.
