@@ -11,6 +11,7 @@ import (
 	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
+	"baton/internal/cli/units"
 	"baton/internal/core/printable"
 )
 
@@ -34,8 +35,14 @@ func custodyCommand() *cobra.Command {
 }
 
 func custodyText(held baton.Custody) string {
-	if len(held.Holders) == 0 {
-		return fmt.Sprintf("No relay holds any of the %d lots.", held.Lots) + "\n" + verdictText(held)
+	return strings.TrimSpace(holdersText(held) + "\n" + verdictText(held))
+}
+
+func holdersText(held baton.Custody) string {
+	if len(held.Holders) == 0 && held.Verdict == baton.Unknown {
+		return ""
+	} else if len(held.Holders) == 0 {
+		return fmt.Sprintf("No relay holds any of the %d lots.", held.Lots)
 	}
 	table := output.Table(held.Holders, []string{"RELAY", "LOTS", "VOLUNTEER", "REGION"}, func(h baton.Holder) []string {
 		cells := []string{h.ID.Short(), strconv.Itoa(h.Lots), printable.Text(h.Volunteer), printable.Text(h.Region)}
@@ -44,14 +51,19 @@ func custodyText(held baton.Custody) string {
 		}
 		return cells
 	})
-	if held.ShortLots == 0 {
-		return fmt.Sprintf("%s\nEach of the %d lots has at least %d copies.\n%s", table, held.Lots, held.MinCopies, verdictText(held))
+	if held.Verdict == baton.Unknown {
+		return table
+	} else if held.ShortLots == 0 {
+		return fmt.Sprintf("%s\nEach of the %d lots has at least %d copies.", table, held.Lots, held.MinCopies)
 	}
-	return fmt.Sprintf("%s\n%d of the %d lots have fewer than %d copies; the fewest is %d.\n%s",
-		table, held.ShortLots, held.Lots, held.Copies, held.MinCopies, verdictText(held))
+	return fmt.Sprintf("%s\n%d of the %d lots have fewer than %d copies; the fewest is %d.", table, held.ShortLots, held.Lots, held.Copies, held.MinCopies)
 }
 
 func verdictText(held baton.Custody) string {
 	word := string(held.Verdict)
-	return strings.ToUpper(word[:1]) + word[1:] + ": " + held.Text + "."
+	text := strings.ToUpper(word[:1]) + word[1:] + ": " + held.Text + "."
+	if held.SilentHolders > 0 {
+		return fmt.Sprintf("No answer came from %s that the network lists as up.\n%s", units.Count(held.SilentHolders, "holder"), text)
+	}
+	return text
 }

@@ -20,6 +20,7 @@ type Custody struct {
 	ShortLots      int               `json:"short_lots"`      // with fewer than Copies
 	EndangeredLots int               `json:"endangered_lots"` // of those, with one sure source or none
 	LostLots       int               `json:"lost_lots"`       // of those, that can be neither copied nor rebuilt just now
+	SilentHolders  int               `json:"silent_holders"`  // that the network lists as up, and that gave no answer
 	Holders        []Holder          `json:"holders"`
 	ByLot          []int             `json:"-"` // each lot's copies
 }
@@ -37,7 +38,7 @@ func Explain(v placement.Verdict) string {
 		placement.Short:      "it can be received, and the relays make the missing copies where there is room",
 		placement.Endangered: "it can be received now, but parts of it are down to one copy or to parity",
 		placement.Lost:       "parts of it can be neither read nor rebuilt; unless their holders return, it must be sent again",
-		Unknown:              "the relays could not be asked in time",
+		Unknown:              "the relays that may hold it gave this machine no answer in time",
 		Uploading:            "the sender has not handed it off yet",
 		Released:             "the delivery has ended, and the relays delete it",
 	}[v]
@@ -64,12 +65,15 @@ func (a *Account) Custody(ctx context.Context, id delivery.ID) (Custody, error) 
 
 func custodyOf(id delivery.ID, report recipient.CustodyReport) Custody {
 	c := Custody{Delivery: id, Lots: report.Lots, Copies: report.Wanted, MinCopies: report.MinCopies, Holders: []Holder{}, ByLot: report.Copies}
+	c.SilentHolders = report.Silent
 	c.ShortLots, c.EndangeredLots, c.LostLots = report.Health.Short, report.Health.Endangered, report.Health.Lost
-	switch c.Verdict = report.Health.Verdict(); {
+	switch c.Verdict = report.Verdict; {
 	case report.Released:
 		c.Verdict, c.EndangeredLots, c.LostLots = Released, 0, 0
 	case !report.HandedOff:
 		c.Verdict, c.EndangeredLots, c.LostLots = Uploading, 0, 0
+	case c.Verdict == Unknown:
+		c.EndangeredLots = 0
 	}
 	c.Text = Explain(c.Verdict)
 	for _, h := range report.Holders {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/remote/follow"
@@ -16,8 +17,8 @@ import (
 	"baton/internal/system/progress"
 )
 
-// Unknown is the verdict on a delivery whose relays could not be asked in time.
-const Unknown placement.Verdict = "unknown"
+// Unknown is the verdict on a delivery whose relays could not be asked, or not in time.
+const Unknown = custody.Unknown
 
 const (
 	// judgeTime lets silent keepers and holders time out, and keeps a query within its 15 s.

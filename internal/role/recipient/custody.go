@@ -12,9 +12,11 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
+	"baton/internal/core/wire"
 	"baton/internal/remote/holder"
 	"baton/internal/remote/lookup"
 	"baton/internal/system/progress"
@@ -35,7 +37,9 @@ type CustodyReport struct {
 	Copies    []int    // by lot, as the placement rules credit them
 	Holders   []Holder // by id
 	Health    placement.Health
-	Released  bool // it has ended, so nobody was asked
+	Verdict   placement.Verdict // by [custody.Judge]
+	Silent    int               // relays on the roster that are said to hold lots, and gave no answer
+	Released  bool              // it has ended, so nobody was asked
 	HandedOff bool
 }
 
@@ -49,7 +53,7 @@ type Holder struct {
 
 // Custody asks a delivery's holders what they hold, and spot-checks each. It is
 // for the sender and the recipients. Short copies are no error, and a holder
-// that does not answer promptly counts for nothing.
+// that does not answer promptly counts as no copy, and as no loss.
 func Custody(ctx context.Context, opts Options) (CustodyReport, error) {
 	s := newSession(ctx, opts)
 	defer s.close()
@@ -91,6 +95,7 @@ func (s *session) newCensus(ctx context.Context) (*census, error) {
 	return &census{
 		session: s, relays: relays, nonce: holder.NewNonce(), timeout: answerTime + 6*s.RoundTrip,
 		slots: make(chan struct{}, transport.MaxFlows()), asked: map[identity.ID]bool{}, answers: map[identity.ID]holder.Answer{},
+		named: map[identity.ID]lookup.Holder{}, heard: map[identity.ID]bool{},
 	}, nil
 }
 
@@ -105,60 +110,79 @@ type census struct {
 
 	mu      sync.Mutex
 	asked   map[identity.ID]bool
-	answers map[identity.ID]holder.Answer
+	named   map[identity.ID]lookup.Holder // by the roll call or the keepers, with the lots of both
+	heard   map[identity.ID]bool          // those that have said what they hold
+	answers map[identity.ID]holder.Answer // of those that hold something
 }
 
 // take asks those that the roll call and the keepers name and, if copies are
-// short then, the rest of the roster.
+// short then, the rest of the roster. Named holders that the roster lacks are
+// asked last: they count as no copy, but while one answers, its lots are not lost.
 func (c *census) take(ctx context.Context) {
 	named := func(holders lookup.Holders, _ error) { // the rest of the roster makes up for an error
 		for _, h := range holders.All() {
-			c.ask(ctx, h.ID, h.Record.Lots)
+			c.name(h)
+			if relay, listed := c.relays.Get(h.ID); listed {
+				c.ask(ctx, relay.Peer(), h.Record.Lots)
+			}
 		}
 	}
 	c.calls.Go(func() { named(c.finder.askKeepers(ctx, c.relays, c.timeout)) })
 	named(c.finder.signers(ctx, c.relays))
 	c.calls.Wait()
-	if report := c.report(); report.MinCopies >= report.Wanted {
+	report := c.report()
+	if report.MinCopies >= report.Wanted {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, sweepTime)
 	defer cancel()
 	for _, relay := range c.relays.Relays() {
-		c.ask(ctx, relay.ID, delivery.LotSet{})
+		c.ask(ctx, relay.Peer(), delivery.LotSet{})
+	}
+	if report.Verdict == placement.Lost || report.Verdict == custody.Unknown {
+		for _, h := range c.named {
+			c.ask(ctx, h.Peer, h.Record.Lots)
+		}
 	}
 	c.calls.Wait()
 }
 
-// ask starts to audit the relay, which is said to hold those lots.
-func (c *census) ask(ctx context.Context, id identity.ID, claimed delivery.LotSet) {
-	relay, listed := c.relays.Get(id)
+func (c *census) name(h lookup.Holder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !listed || c.asked[id] {
+	h.Record.Lots = h.Record.Lots.Union(c.named[h.ID].Record.Lots)
+	c.named[h.ID] = h
+}
+
+// ask starts to audit the relay, which is said to hold those lots.
+func (c *census) ask(ctx context.Context, relay network.Peer, claimed delivery.LotSet) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.asked[relay.ID] {
 		return
 	}
-	c.asked[id] = true
+	c.asked[relay.ID] = true
 	c.calls.Go(func() {
 		c.slots <- struct{}{}
 		defer func() { <-c.slots }()
 		ctx, cancel := context.WithTimeout(ctx, c.timeout)
 		defer cancel()
-		if answer, err := c.audit(ctx, relay, claimed); err == nil {
-			c.note(id, answer)
+		// Any other error may pass, and so does not say that the relay holds nothing.
+		if answer, err := c.audit(ctx, relay, claimed); err == nil || wire.Unknown.Has(err) {
+			c.note(relay.ID, answer)
 		}
 	})
 }
 
 // audit returns an answer that names the lot which was audited, or none. A holder withdraws
 // a lot in which the audit finds damage, and must then prove another.
-func (c *census) audit(ctx context.Context, relay roster.Relay, claimed delivery.LotSet) (holder.Answer, error) {
+func (c *census) audit(ctx context.Context, relay network.Peer, claimed delivery.LotSet) (holder.Answer, error) {
 	for {
 		var lots []int
 		if claimed.Len() > 0 {
 			lots = append(lots, claimed.At(rand.N(claimed.Len())))
 		}
-		answer, err := holder.Auditor(c.finder.lookup).Ask(ctx, relay.Peer(), c.nonce, lots...)
+		answer, err := holder.Auditor(c.finder.lookup).Ask(ctx, relay, c.nonce, lots...)
 		if err != nil || answer.Lots.Len() == 0 || slices.ContainsFunc(lots, answer.Lots.Has) {
 			return answer, err
 		}
@@ -170,6 +194,7 @@ func (c *census) note(id identity.ID, answer holder.Answer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.Progress.Advance(0)
+	c.heard[id] = true
 	if len(answer.Failed) > 0 {
 		c.Progress.Warn(fmt.Sprintf("relay %s signs for data that it can't show, and is not counted", id.Short()))
 	} else if answer.Lots.Len() > 0 {
@@ -179,26 +204,36 @@ func (c *census) note(id identity.ID, answer holder.Answer) {
 
 // report judges the answers so far.
 func (c *census) report() CustodyReport {
-	var holdings []placement.Holding
+	evidence, silent := custody.Evidence{Unsure: map[identity.ID]delivery.LotSet{}}, 0
 	for _, relay := range c.relays.Relays() {
 		if answer, holds := c.answers[relay.ID]; holds {
-			holdings = append(holdings, answer.Holding(relay))
+			evidence.Shown = append(evidence.Shown, answer.Holding(relay))
+		} else if !c.heard[relay.ID] {
+			said := c.named[relay.ID].Record.Lots
+			evidence.Unsure[relay.ID], silent = said, silent+min(said.Len(), 1)
 		}
 	}
-	return c.reportOf(holdings)
+	for id, answer := range c.answers {
+		if _, listed := c.relays.Get(id); !listed {
+			evidence.Unsure[id] = answer.Lots
+		}
+	}
+	report := c.reportOf(evidence)
+	report.Silent = silent
+	return report
 }
 
-func (c *census) reportOf(holdings []placement.Holding) CustodyReport {
+func (c *census) reportOf(evidence custody.Evidence) CustodyReport {
 	g, wanted := c.geometry, c.record.Admitted.Copies
 	report := CustodyReport{Lots: g.Lots(), Wanted: wanted, Released: c.released(), HandedOff: c.record.Certificate != nil}
-	for _, h := range holdings {
+	for _, h := range evidence.Shown {
 		relay := h.Relay
 		report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, h.Lots.Len(), relay.Draining})
 	}
-	counts := placement.NewCounter(c.record.Placement(), c.relays).Count(holdings)
-	for _, n := range counts {
+	finding := custody.Judge(placement.NewCounter(c.record.Placement(), c.relays), evidence)
+	for _, n := range finding.Counts {
 		report.Copies = append(report.Copies, n.Copies)
 	}
-	report.MinCopies, report.Health = slices.Min(report.Copies), placement.Judge(g, wanted, counts)
+	report.MinCopies, report.Health, report.Verdict = slices.Min(report.Copies), finding.Health, finding.Verdict
 	return report
 }

@@ -3,6 +3,7 @@ package recipient
 import (
 	"context"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/placement"
 )
 
@@ -16,7 +17,7 @@ func Verdict(ctx context.Context, opts Options) (CustodyReport, error) {
 	if err != nil {
 		return CustodyReport{}, err
 	}
-	if report := c.reportOf(c.byKeepers(ctx)); report.Released || report.Health.Endangered+report.Health.Lost == 0 {
+	if report := c.reportOf(custody.Evidence{Shown: c.byKeepers(ctx)}); report.Released || report.Health.Endangered+report.Health.Lost == 0 {
 		return report, nil
 	}
 	c.take(ctx)

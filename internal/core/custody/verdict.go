@@ -1,0 +1,79 @@
+package custody
+
+import (
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/placement"
+)
+
+// Unknown is the verdict on a delivery that may be lost, or only out of the asker's reach.
+const Unknown placement.Verdict = "unknown"
+
+// Evidence is what one asker has learned of a delivery's holders.
+//
+// A copy counts only if its holder shows it. It is gone only on someone else's word: its
+// holder answers without it, or the record nodes have dropped that holder from the roster.
+// Silence is neither, since the fault may be the asker's own.
+type Evidence struct {
+	Shown []placement.Holding
+	// Unsure has the relays that may hold lots and have shown none, with any lots that they
+	// are said to hold. Each relay on a fresh roster that gave no answer belongs here.
+	Unsure map[identity.ID]delivery.LotSet
+}
+
+// A Finding is what [Evidence] adds up to.
+type Finding struct {
+	Verdict placement.Verdict
+	Counts  []placement.Count // by lot, of what was shown
+	Health  placement.Health  // Lost has only the lots that are known to be so
+}
+
+// Judge is the one rule for "safe", "lost" and all between. A relay that is unsure may hold
+// what it is said to, and any lot that repair could have given it.
+func Judge(c *placement.Counter, e Evidence) Finding {
+	counts := c.Count(e.Shown)
+	shown := placement.Judge(c.Geometry, c.Copies, counts)
+	possible := shown
+	if shown.Lost > 0 && len(e.Unsure) > 0 {
+		possible = placement.Judge(c.Geometry, c.Copies, e.withUnsure(c, counts))
+	}
+	finding := Finding{Verdict(shown, possible), counts, shown}
+	finding.Health.Lost = possible.Lost
+	return finding
+}
+
+// Verdict is that of [Judge], for a caller that keeps its own counts. shown is the health by
+// the copies that were shown, and possible is that if every silent holder has its copies too.
+func Verdict(shown, possible placement.Health) placement.Verdict {
+	if shown.Lost > 0 && possible.Lost == 0 {
+		return Unknown
+	}
+	return shown.Verdict()
+}
+
+// withUnsure returns counts, with a source for each lot that an unsure relay may hold.
+func (e Evidence) withUnsure(c *placement.Counter, counts []placement.Count) []placement.Count {
+	counts = slices.Clone(counts)
+	for _, lots := range e.Unsure {
+		for lot := range lots.All() {
+			counts[lot].Sources++
+		}
+	}
+	for lot := range counts {
+		if counts[lot].Sources == 0 && e.unsureCandidate(c, lot) {
+			counts[lot].Sources++
+		}
+	}
+	return counts
+}
+
+func (e Evidence) unsureCandidate(c *placement.Counter, lot int) bool {
+	for relay := range c.Candidates(lot) {
+		if _, unsure := e.Unsure[relay.ID]; unsure {
+			return true
+		}
+	}
+	return false
+}

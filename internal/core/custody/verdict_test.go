@@ -1,0 +1,56 @@
+package custody_test
+
+import (
+	"fmt"
+	"testing"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+)
+
+func TestOnlyEvidenceMakesADeliveryLost(t *testing.T) {
+	g, err := geometry.Plan(1<<10, 1<<30)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var lots []int
+	for lot := range g.Lots() {
+		lots = append(lots, lot)
+	}
+	all := delivery.Lots(lots...)
+	for _, c := range []struct {
+		name                  string
+		relays, shown, unsure int
+		said                  delivery.LotSet // to be held by each that is unsure
+		want                  placement.Verdict
+	}{
+		{name: "all show their copies", relays: 3, shown: 3, want: placement.Safe},
+		{name: "a silent holder is no copy", relays: 3, shown: 2, unsure: 1, said: all, want: placement.Short},
+		{name: "all are silent", relays: 3, unsure: 3, said: all, want: custody.Unknown},
+		{name: "all answer that they hold nothing", relays: 3, want: placement.Lost},
+		{name: "all have left the roster", want: placement.Lost},
+		{name: "repair may have moved it to a silent relay", relays: 6, unsure: 1, want: custody.Unknown},
+		{name: "its holder is silent in a large network", relays: 2000, unsure: 1, said: all, want: custody.Unknown},
+		{name: "a few others are silent in a large network", relays: 2000, unsure: 5, want: placement.Lost},
+	} {
+		relays, evidence := make([]roster.Relay, c.relays), custody.Evidence{Unsure: map[identity.ID]delivery.LotSet{}}
+		for i := range relays {
+			id := identity.ID{byte(i), byte(i >> 8), 1}
+			relays[i] = roster.Relay{ID: id, Volunteer: fmt.Sprint(i), Addr: "relay:1"}
+			copy(relays[i].RankKey[:], id[:])
+			if i < c.shown {
+				evidence.Shown = append(evidence.Shown, placement.Holding{Relay: relays[i], Lots: all, Placed: all})
+			} else if i < c.shown+c.unsure {
+				evidence.Unsure[id] = c.said
+			}
+		}
+		found := custody.Judge(placement.NewCounter(placement.Terms{Geometry: g, Copies: 3}, roster.New(relays)), evidence)
+		if found.Verdict != c.want || (found.Health.Lost > 0) != (c.want == placement.Lost) {
+			t.Errorf("%s: %s with %d lost lots, want %s", c.name, found.Verdict, found.Health.Lost, c.want)
+		}
+	}
+}

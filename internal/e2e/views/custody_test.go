@@ -1,0 +1,63 @@
+package views
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+)
+
+// behindFirewall returns user on a machine that can reach only those nodes.
+func behindFirewall(t *testing.T, user *cluster.User, open []*cluster.Node) *cluster.User {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !slices.ContainsFunc(open, func(n *cluster.Node) bool { return n.Addr == r.Host }) {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		node, err := new(net.Dialer).DialContext(t.Context(), "tcp", r.Host)
+		if err != nil {
+			w.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		defer node.Close()
+		caller, buffered, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			return
+		}
+		defer caller.Close()
+		_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
+		go func() {
+			_, _ = io.Copy(node, buffered)
+			node.Close()
+		}()
+		_, _ = io.Copy(caller, node)
+	}))
+	t.Cleanup(proxy.Close)
+	walled := *user
+	walled.Env = []string{"HTTPS_PROXY=" + proxy.URL, "NO_PROXY=", "no_proxy="}
+	return &walled
+}
+
+func TestRelaysThatOnlyTheAskerCannotReachAreNoLoss(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 4})
+	id := run(t, c.User("alice"), "send", file(t, "reel", "take one"), "--to", "bob").Delivery
+	for name, list := range map[string]string{"alice": "sent", "bob": "inbox"} {
+		user := behindFirewall(t, c.User(name), c.Records())
+		held := run(t, user, "custody", id)
+		ct.Check(t, errors.Join(
+			ct.Want("the verdict of custody", held.Verdict, "unknown"),
+			ct.Want("the lost lots", held.LostLots, 0),
+			ct.Want("the verdict of status", run(t, user, "status", id).Custody, "unknown"),
+			ct.Want("the verdict of "+list, run(t, user, list).Custody, "unknown"),
+			ct.Want("a claim that no relay holds it", strings.Contains(user.Run(t.Context(), "custody", id).Stdout, "No relay holds"), false),
+			ct.Want("the verdict with no firewall", run(t, c.User(name), "custody", id).Verdict, "safe")))
+	}
+}
