@@ -92,7 +92,7 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 			if !certified {
 				b.Handoff, b.Settled = now, now
 			}
-		case kindRecipients, kindRevoke:
+		case kindRecipients, kindRevoke, kindSeal:
 			b.Settled = now
 		case kindAmendment:
 			if it.expires != nil {
@@ -102,8 +102,8 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 			if recipient, _ := record().Recipient(it.author); recipient.State == Receiving {
 				b.Fetched = now
 			}
-		case kindComplete:
-			if _, again := old.slots[it.slot]; !again {
+		case kindComplete, kindLinkClaim: // a claim makes its owner's earlier receipt count for one more
+			if _, again := old.slots[it.slot]; !again && !it.isBid() {
 				b.Settled = now
 			}
 		}

@@ -42,6 +42,12 @@ func (b Ballot) Contest(link identity.ID) (c Contest) {
 	return c
 }
 
+// isBid reports whether it is a claim to a link that is not final.
+func (it *item) isBid() bool {
+	claim, ok := it.body.(statement.LinkClaim)
+	return ok && !claim.Final
+}
+
 func (s *Set) lockOf(link identity.ID) *item { return s.slots[slotOf(kindLinkClaim, link, nil)] }
 
 func (s *Set) owned(link identity.ID) bool {

@@ -29,7 +29,7 @@ type Set struct {
 	named     map[identity.ID]bool // who may sign as a recipient
 	links     map[identity.ID]bool // the keys of links
 	roots     map[digest.Hash]bool // of its seals
-	stampable map[digest.Hash]bool // its statements that take stamps
+	stampable map[digest.Hash]bool // its statements that take stamps, and the slots of its final claims
 	items     func() []*item       // in the order of compareItems
 }
 
@@ -140,7 +140,7 @@ func (s *Set) put(it *item) {
 		}
 	case statement.LinkClaim:
 		if b.Final {
-			s.named[it.owner] = true
+			s.named[it.owner], s.stampable[it.slot] = true, true
 		}
 	}
 }

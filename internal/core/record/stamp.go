@@ -131,16 +131,45 @@ func (s *Set) Stamps(statements []digest.Hash) (entries []Entry) {
 // Version is [Set.Digest] without the stamps, on which nodes differ until they merge.
 func (s *Set) Version() digest.Hash { return Digest(slices.DeleteFunc(s.Entries(), IsStamp)) }
 
+// Learn returns s with news, and with key's stamps on what needs them.
+func (s *Set) Learn(news *Set, key *identity.Key, now time.Time) *Set {
+	merged := s.Merge(news)
+	return merged.stamp(merged.lateClaims(s), key, now).Stamp(key, now)
+}
+
+// lateClaims returns the slots of the final claims that s has and older lacks, whose
+// owners had signed their receipts by then. Only such a claim needs a date of its own.
+// It is stamped by its slot, since a claim of a higher round may take its place.
+func (s *Set) lateClaims(older *Set) (slots []digest.Hash) {
+	if s == older || len(s.links) == 0 {
+		return nil
+	}
+	for slot, it := range s.slots {
+		if it.kind() == kindLinkClaim && !it.isBid() && older.slots[slot] == nil && older.receiptOf(it.owner) != nil {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+func (s *Set) receiptOf(signer identity.ID) *item {
+	return s.slots[slotOf(kindComplete, signer, digest.Number(0))]
+}
+
 // Stamp returns s with key's stamp on all that is [Set.Undated]. A node that
 // learns of a statement with enough stamps adds none, so neither its lateness nor
 // its clock can move the time.
 func (s *Set) Stamp(key *identity.Key, now time.Time) *Set {
+	return s.stamp(s.Undated(key.ID()), key, now)
+}
+
+func (s *Set) stamp(statements []digest.Hash, key *identity.Key, now time.Time) *Set {
 	net := s.net.Newest()
-	if !net.IsRecordNode(key.ID()) || s.admitted == nil || net.Epoch < s.admitted.Epoch {
+	if len(statements) == 0 || !net.IsRecordNode(key.ID()) || net.Epoch < s.admitted.Epoch {
 		return s
 	}
 	var stamps []signed.Message
-	for _, hash := range s.Undated(key.ID()) {
+	for _, hash := range statements {
 		stamp := statement.Stamp{Delivery: s.id, For: hash, Time: min(max(now.UnixMilli(), 1), lastStamp), Epoch: net.Epoch}
 		stamps = append(stamps, signed.Sign(key, net.ID, stamp))
 	}
@@ -166,7 +195,7 @@ func (s *Set) date(r *Record, items []*item) {
 		}
 		return
 	}
-	dates := s.dates()
+	dates, stamps := s.dates(), s.stamps()
 	var handedOff, amended, lastSigned time.Time
 	for _, it := range items {
 		at, dated := dates[it.hash]
@@ -176,8 +205,13 @@ func (s *Set) date(r *Record, items []*item) {
 			amended = at
 		case it.kind() == kindComplete:
 			for _, line := range r.signers[it.author] {
-				if r.Recipients[line].Time = roundUp(at); !r.Recipients[line].Revoked && at.After(lastSigned) {
-					lastSigned = at
+				recipient, signedAt := &r.Recipients[line], at
+				if claimed := s.claimDate(*recipient, stamps); claimed.After(at) {
+					signedAt = claimed
+				}
+				recipient.Time = roundUp(signedAt)
+				if !recipient.Revoked && signedAt.After(lastSigned) {
+					lastSigned = signedAt
 				}
 			}
 		case r.Certificate != nil && (handedOff.IsZero() || at.Before(handedOff)): // no later certificate moves it
@@ -196,6 +230,21 @@ func (s *Set) date(r *Record, items []*item) {
 			r.KeptUntil = r.ExpiresAt
 		}
 	}
+}
+
+// claimDate returns when a link got its owner, or zero unless an honest node had that
+// owner's receipt before. Nobody can ask for such stamps later, so f+1 of them must do.
+func (s *Set) claimDate(link Recipient, stamps map[stamped][]*item) time.Time {
+	if link.Link == "" {
+		return time.Time{}
+	}
+	slot := slotOf(kindLinkClaim, link.ID, link.Owner[:])
+	for in := s.admitted.Epoch; in <= s.net.Newest().Epoch; in++ {
+		if on, faulty := stamps[stamped{slot, in}], s.size(in).Faulty; len(on) > faulty {
+			return time.UnixMilli(on[faulty].time).UTC()
+		}
+	}
+	return time.Time{}
 }
 
 func roundUp(at time.Time) time.Time { return at.Add(resolution - 1).Truncate(resolution) }

@@ -74,7 +74,7 @@ func (n *node) verify(id delivery.ID, entries []record.Entry) (record.Ballot, *r
 
 // learn returns b with the entries of verified, and the node's stamps on them.
 func (n *node) learn(b record.Ballot, verified *record.Set, now time.Duration) record.Ballot {
-	return b.Merge(b.Set.Merge(verified).Stamp(n.key, time.Now()), now)
+	return b.Merge(b.Set.Learn(verified, n.key, time.Now()), now)
 }
 
 // gather votes first, so that only a sound request of the sender's sets the other nodes to work.
