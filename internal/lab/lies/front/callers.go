@@ -27,6 +27,9 @@ func NewCallers(dir string) *Callers {
 	return &Callers{dir: dir, clients: map[identity.ID]*transport.Client{}, stranger: NewClient(identity.NewKey())}
 }
 
+// HomesDir returns where a home must be for the fronts of the cluster in dir to pass its calls on.
+func HomesDir(dir string) string { return filepath.Join(dir, "users") }
+
 // as returns a client that proves id, or a stranger's if the cluster lacks that key.
 func (c *Callers) as(id identity.ID) *transport.Client {
 	c.mu.Lock()
@@ -46,18 +49,17 @@ func (c *Callers) find(id identity.ID) *identity.Key {
 	if err != nil {
 		return nil
 	}
-	for _, user := range cluster.Users {
-		if user.ID == id {
-			if h, err := home.Open(user.Home); err == nil {
-				return h.Key
-			}
-		}
-	}
 	for _, node := range cluster.Nodes {
 		if node.ID == id {
 			if n, err := nodedir.Inspect(node.Dir); err == nil {
 				return n.Key
 			}
+		}
+	}
+	homes, _ := filepath.Glob(filepath.Join(HomesDir(c.dir), "*")) // the cluster does not list those that a link has made
+	for _, dir := range homes {
+		if h, err := home.Open(dir); err == nil && h.ID() == id {
+			return h.Key
 		}
 	}
 	successors, _ := filepath.Glob(filepath.Join(c.dir, "record-*")) // which the cluster does not list yet

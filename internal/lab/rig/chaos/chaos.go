@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
+	"baton/internal/lab/lies/front"
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/rig/load"
 	"baton/internal/role/authority"
@@ -207,7 +208,7 @@ func (l *lab) play(ctx context.Context, random *rand.Rand) (err error) {
 	l.load, err = load.New(load.Config{
 		Traffic: traffic, Homes: l.users, Lab: l.Lab, Dir: filepath.Join(l.work, "sources"), Out: filepath.Join(l.work, "downloads"),
 		Start: start, Patience: l.Patience, History: l.history, KeepReceived: true, Succeeded: l.spring, Calm: calm,
-		Restriction: l.restriction(),
+		Restriction: l.restriction(), Guests: front.HomesDir(l.netDir()),
 	})
 	if err != nil {
 		return err

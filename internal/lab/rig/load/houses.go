@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -56,7 +57,7 @@ func (r *Run) guestHomes() map[string]*cluster.User {
 	for _, j := range r.jobs {
 		for _, name := range j.guests {
 			guest := *r.Homes[0]
-			guest.ID, guest.Home = "", filepath.Join(r.Dir, name)
+			guest.ID, guest.Home = "", filepath.Join(cmp.Or(r.Guests, r.Dir), name)
 			guests[name] = &guest
 		}
 	}

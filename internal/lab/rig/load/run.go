@@ -25,6 +25,7 @@ type Config struct {
 	Homes    []*cluster.User // the users who run here
 	Lab      string          // the batonlab program, which sends in small stripes
 	Dir, Out string          // for the sources, and for what is received
+	Guests   string          // for the homes that links make; Dir if empty
 	Logs     string          // a folder for all that each transfer logs, if that is wanted
 	Start    time.Time
 	// Patience is how long a transfer may take, from its start or the plan's end if that is later.
@@ -183,11 +184,13 @@ func (r *Run) Proofs() map[string][][]byte {
 	return proofs
 }
 
-// Unfetched returns a delivery that has been handed off, and that some
-// recipient will ask for only when the faults are over; or "".
+// Unfetched returns a delivery that some recipient will ask for only when the faults are
+// over, or "". Its send has ended: one that still runs would replace whatever is damaged.
 func (r *Run) Unfetched() string {
-	for _, d := range r.known() {
-		if d.job.edit == "" && !d.job.outlasts() && slices.ContainsFunc(d.job.to, func(user string) bool { return d.job.turns[user].at >= r.Over }) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, d := range r.deliveries {
+		if r.over[d.job] && d.job.edit == "" && !d.job.outlasts() && slices.ContainsFunc(d.job.to, func(user string) bool { return d.job.turns[user].at >= r.Over }) {
 			return d.id
 		}
 	}

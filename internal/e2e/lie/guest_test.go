@@ -1,0 +1,21 @@
+package lie
+
+import (
+	"path/filepath"
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
+	"baton/internal/lab/rig/history"
+)
+
+// The fault runs count a relay that lies only as a keeper among the sound holders, for every reader.
+func TestALyingKeeperServesTheOwnerOfALink(t *testing.T) {
+	s := newScene(t, cluster.Options{Relays: copies})
+	path, manifest := ct.Package(t, 0, 1000, 1)
+	sent := ct.Must(cluster.Last[history.Result](s.User("alice").JSON(t.Context(), "send", path, "--to-link", "North")))(t)
+	s.corrupt("idle", s.Relays()...)
+	guest := &cluster.User{Binary: s.Binary, Home: filepath.Join(front.HomesDir(s.Dir), "guest")}
+	ct.Receive(t, guest, sent.Links[0].Link, manifest, "--timeout", "30s")
+}
