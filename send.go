@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"time"
 
 	"baton/internal/core/digest"
@@ -12,6 +13,8 @@ import (
 	"baton/internal/core/listing"
 	"baton/internal/core/statement"
 	"baton/internal/files/mhl"
+	"baton/internal/files/source"
+	"baton/internal/files/tree"
 	"baton/internal/role/account"
 	"baton/internal/role/sender"
 	"baton/internal/system/disk"
@@ -62,6 +65,9 @@ func (o SendOptions) Check() error {
 	}
 	return public(cmp.Or(o.Symlinks.Check(), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
 }
+
+// place names the files, for a message.
+func (o SendOptions) place() string { return strings.Join(o.Paths, ", ") }
 
 // unaddressed returns o as the sender takes it, but for the recipients.
 func (o SendOptions) unaddressed() (options sender.Options, err error) {
@@ -120,7 +126,7 @@ func linksOf(issued []sender.Link) (links []Link) {
 // fails with [ErrLocal]. Called again while that delivery is in custody, it reports the same one.
 func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
 	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (Handoff, error) {
-		sent, err := send(ctx, user, o)
+		sent, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Result, error) { return send(ctx, user, o) })
 		return Handoff{sent.Delivery, sent.Root, sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Repeated, linksOf(sent.Links)}, err
 	})
 }
@@ -133,7 +139,7 @@ func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Res
 	if err != nil {
 		return sender.Result{}, err
 	}
-	to, err := user.Address(ctx, o.To)
+	to, err := user.Address(o.To)
 	if err != nil {
 		return sender.Result{}, err
 	}
@@ -178,12 +184,12 @@ func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
 	return call(ctx, c.query, func(user *account.Account) (*Listing, error) {
 		options, err := o.unaddressed()
 		if err == nil {
-			_, err = user.Address(ctx, o.To)
+			_, err = user.Address(o.To)
 		}
 		if err != nil {
 			return nil, err
 		}
-		files, err := user.Scan(ctx, options, user.Progress.Warn)
+		files, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (*source.Source, error) { return user.Scan(ctx, options, user.Progress.Warn) })
 		if err != nil {
 			return nil, err
 		}

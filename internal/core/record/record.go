@@ -86,6 +86,7 @@ type Recipient struct {
 	Step      int  // twentieths verified
 	Collected bool // it has signed for the package key
 	Revoked   bool // also if it is complete
+	RevokedAt int  // Seq of the first revocation that holds, or 0
 	// Time is of the statement that gave it its state: by the stamps for a receipt of
 	// format 2, and otherwise by the author's clock.
 	Time       time.Time
@@ -207,6 +208,7 @@ func (r *Record) foldLast(it *item) {
 		for _, id := range b.Revoked {
 			if at, named := r.index[id]; named && r.Recipients[at].namedAt <= b.Seq {
 				r.Recipients[at].revoke(Claimed(b.Time))
+				r.Recipients[at].RevokedAt = cmp.Or(r.Recipients[at].RevokedAt, b.Seq)
 			}
 		}
 	}

@@ -56,7 +56,7 @@ func TestALinkIsForTheFirstHomeThatUsesIt(t *testing.T) {
 		t.Errorf("the sender sees %+v", done)
 	}
 
-	// Next time it is a contact, and the thief is not.
+	ct.Check(t, alice.Run(ctx, "contact", "add", "North Post", run(t, alice, "status", id).of("North Post").Owner).Err())
 	next := run(t, alice, "send", source, "--to", "North Post")
 	ct.Receive(t, north, next.Delivery, want)
 	ct.Fails(t, north.Run(ctx, "send", source, "--to", alice.ID), 1, "can't send")
@@ -74,13 +74,18 @@ func TestALinkIsForTheFirstHomeThatUsesIt(t *testing.T) {
 	lacks(t, "an error or a log", said, link[13:33], link[len(link)-30:], reissued[len(reissued)-30:])
 }
 
-func TestAHouseIsAContactOnceItHasSignedAndMayJoin(t *testing.T) {
+func TestAHouseIsAContactOnlyWhenTheSenderSaysSoAndMayJoin(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice"}})
 	alice, north := c.User("alice"), newcomer(t, c)
 	source, want := ct.Package(t, 0, 1000, 1)
-	ct.Receive(t, north, run(t, alice, "send", source, "--to-link", "North Post", "--keep", "0").Links[0].Link, want)
-	second := run(t, alice, "send", source, "--to", "North Post") // with no look at the first
+	first := run(t, alice, "send", source, "--to-link", "North Post", "--keep", "0")
+	ct.Receive(t, north, first.Links[0].Link, want)
+	owner := run(t, alice, "status", first.Delivery).of("North Post").Owner
+	run(t, alice, "sent")
+	ct.Fails(t, alice.Run(t.Context(), "send", source, "--to", "North Post"), 2, "neither a contact")
+	ct.Check(t, alice.Run(t.Context(), "contact", "add", "North Post", owner).Err())
+	second := run(t, alice, "send", source, "--to", "North Post")
 	ct.Receive(t, north, second.Delivery, want)
 
 	id := idOf(t, north)
@@ -90,8 +95,6 @@ func TestAHouseIsAContactOnceItHasSignedAndMayJoin(t *testing.T) {
 	if back := run(t, north, "send", source, "--to", alice.ID); idOf(t, north) != id || run(t, alice, "status", back.Delivery).FromMember != "North Post Ltd" {
 		t.Error("joining changed its id, or gave it no name")
 	}
-	ct.Check(t, alice.Run(t.Context(), "contact", "remove", "North Post").Err())
-	ct.Fails(t, alice.Run(t.Context(), "send", source, "--to", "North Post"), 2, "neither a contact")
 }
 
 func TestHomesRaceForALinkWhileRecordNodesFail(t *testing.T) {
@@ -138,5 +141,5 @@ func TestALinkOutlivesEveryRecordNodeThatItNames(t *testing.T) {
 	}
 	ct.Fails(t, newcomer(t, c).Run(t.Context(), "receive", sent.Links[0].Link, "--out", t.TempDir(), "--timeout", patience.String()), 3, "already used")
 	ct.Receive(t, newcomer(t, c), sent.Links[1].Link, want)
-	ct.Receive(t, early, run(t, c.User("alice"), "send", source, "--to", "early").Delivery, want)
+	ct.Receive(t, early, run(t, c.User("alice"), "send", source, "--to", idOf(t, early)).Delivery, want)
 }

@@ -188,8 +188,11 @@ func (d *desk) follow(guest string) {
 
 	proof := d.download("Proof with files", "delivery-"+d.delivery[:12]+".files.proof")
 	ct.Check(d.t, d.c.Operator().Run(d.t.Context(), "verify", proof, "--network", d.c.NetworkFile, "--files", d.received).Err())
+	d.click("Make a contact of North Post")
+	d.seeIn("dialog", guest)
+	d.confirm("Add contact")
 	d.click("New delivery")
-	d.click("North Post") // now a contact
+	d.click("North Post")
 }
 
 // widen has a send refused for its volunteers, edits it, and then starves its one region.

@@ -187,10 +187,16 @@ func (s *Source) openAndStat(i int) (fs.FileInfo, error) {
 		s.sideData.Add(s.tree.Path(i), "only the file itself travels")
 	}
 	info, err := f.Stat()
-	if err == nil && info.Mode().IsRegular() && info.Size() > 0 && !s.settle(f, fingerprintOf(info)) {
+	if err != nil || !info.Mode().IsRegular() {
+		return info, err
+	}
+	if info.Size() == 0 { // nothing will read it later
+		return info, tree.CheckEnd(f, 0)
+	}
+	if !s.settle(f, fingerprintOf(info)) {
 		s.unsettled.Store(true)
 	}
-	return info, err
+	return info, nil
 }
 
 // modTime is in nanoseconds since 1970. Times before 1678 and after 2262 stop at those years.

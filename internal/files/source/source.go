@@ -43,14 +43,17 @@ var errChanged = errors.New("it changed after the send began")
 func (s *Source) Listing() *listing.Listing { return s.listing }
 
 // ReadAt fills p with the contents from off on. It fails with [fault.Local]
-// if a file can't be read, is gone, or has another size or modification time
-// than it had. Subtler changes are left to [Source.Unchanged], so that the
+// if a file can't be read, is gone, goes on past its size, or has another size or
+// modification time than it had. Subtler changes are left to [Source.Unchanged], so that the
 // caller can read again and see whether any byte differs.
 func (s *Source) ReadAt(p []byte, off int64) error {
 	return tree.EachSpan(s.layout, p, off, func(i int, part []byte, fileOff int64) error {
 		err := s.tree.ReadAt(i, part, fileOff)
 		if err == nil {
 			err = s.checkAfterRead(i)
+		}
+		if err == nil && fileOff+int64(len(part)) == s.listing.Entries[i].Size {
+			err = s.tree.CheckEnd(i)
 		}
 		if err == nil {
 			return nil

@@ -5,6 +5,7 @@ package tree
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -169,6 +170,23 @@ func (t *Tree) ReadAt(i int, p []byte, off int64) error {
 		return ErrShort
 	}
 	return err
+}
+
+// CheckEnd fails if f goes on past size, as documents on some cloud drives do.
+func CheckEnd(f *os.File, size int64) error {
+	switch _, err := f.ReadAt(make([]byte, 1), size); {
+	case err == nil:
+		return fmt.Errorf("it holds more than its size of %d bytes; if nothing is writing to it, send a copy", size)
+	case errors.Is(err, io.EOF):
+		return nil
+	default:
+		return err
+	}
+}
+
+// CheckEnd is [CheckEnd] for the file that is entry i, and its size in the listing.
+func (t *Tree) CheckEnd(i int) error {
+	return t.files.Use(i, func(f *os.File) error { return CheckEnd(f, t.listing.Entries[i].Size) })
 }
 
 // Release closes what the tree keeps open. It is opened again when needed.

@@ -102,7 +102,6 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 		all = append(all, k.Status)
 	}
 	slices.SortFunc(all, Older)
-	a.meetOwners(all...)
 	a.markStalled(all...)
 	return all, err
 }

@@ -37,7 +37,6 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 			}
 		}
 	}
-	a.noteLinks(options.ToLinks)
 	path, _ := filepath.Abs(options.Path) // the send reports a failure of the same
 	written := label.New(path, options.Title, options.Note)
 	var labelling sync.WaitGroup

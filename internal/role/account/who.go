@@ -2,7 +2,6 @@ package account
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
@@ -31,20 +30,8 @@ type Team struct {
 	Members []string // as the People of [Who]
 }
 
-// Address returns whom who stands for. A name that is no contact yet may be that of
-// a link which has since been signed for, so it then looks at what the user has sent.
-func (a *Account) Address(ctx context.Context, who Who) (sender.Addressees, error) {
-	to, err := a.address(who)
-	if errors.Is(err, home.ErrNoContact) && a.hasSentLinks() {
-		if _, err := a.Deliveries(ctx); err != nil {
-			return to, err
-		}
-		return a.address(who)
-	}
-	return to, err
-}
-
-func (a *Account) address(who Who) (to sender.Addressees, err error) {
+// Address returns whom who stands for.
+func (a *Account) Address(who Who) (to sender.Addressees, err error) {
 	if to.To, err = a.Home.People(who.People, who.Lists...); err != nil {
 		return to, err
 	}
@@ -62,56 +49,87 @@ func (a *Account) address(who Who) (to sender.Addressees, err error) {
 // Add names more recipients, or revoked ones again, and returns who's links. One whose link
 // is revoked gets a new one, and one whose link is good gets that again.
 func (a *Account) Add(ctx context.Context, id delivery.ID, who Who) ([]sender.Link, error) {
-	to, err := a.Address(ctx, who)
+	to, err := a.Address(who)
 	if err != nil {
 		return nil, err
 	}
-	a.noteLinks(to.Links)
 	return a.Editor().Add(ctx, id, to)
 }
 
-// Revoke is [sender.Editor.Revoke] in the user's words. The name of one of the delivery's
-// links or teams will also do in People, and a team with no members stands for all of them.
+// Revoke is [sender.Editor.Revoke] in the user's words. A name in People or Lists takes all that it means
+// in the delivery: a contact, a link and a team. A team with no members stands for all of them.
 func (a *Account) Revoke(ctx context.Context, id delivery.ID, who Who) error {
 	known, err := a.Read(ctx, id, "")
 	if err != nil {
 		return err
 	}
-	ids, err := a.revoked(known, who)
+	contacts, err := a.Home.Contacts()
+	if err != nil {
+		return err
+	}
+	ids, err := a.revoked(known, contacts, who)
 	if err == nil {
 		err = a.Editor().Revoke(ctx, id, ids)
 	}
+	if err != nil {
+		return err
+	}
 	for _, line := range known.Recipients {
-		if err == nil && line.Link != "" && (slices.Contains(ids, line.ID) || slices.Contains(ids, line.Owner)) {
-			err = a.forgetOwner(line)
+		if contact, has := contacts[line.Link]; has && contact == line.Owner && slices.Contains(ids, line.ID) {
+			a.Progress.Warn("your contact " + printable.Text(line.Link) + " is the key that used that link; if that was the wrong person, run `baton contact remove`")
 		}
 	}
-	return err
+	return nil
 }
 
-func (a *Account) revoked(known *record.Record, who Who) (ids []identity.ID, _ error) {
-	house := func(name string) (found bool) {
-		name = norm.NFC.String(strings.TrimSpace(name))
-		for _, line := range known.Recipients {
-			if name != "" && (line.Link == name || line.Team == name) {
-				ids, found = append(ids, line.ID), true
-			}
+func (a *Account) revoked(known *record.Record, contacts home.Contacts, who Who) (ids []identity.ID, _ error) {
+	var words, exact []string // contacts and groups; those who are meant only as keys
+	for word := range strings.SplitSeq(strings.Join(who.People, ","), ",") {
+		word = norm.NFC.String(strings.TrimSpace(word))
+		house := houseKeys(known, word)
+		contact, isContact := contacts[word]
+		if _, err := identity.ParseID(word); err == nil {
+			exact = append(exact, word)
+		} else if len(house) == 0 || isContact && len(known.Lines(contact)) > 0 {
+			words = append(words, word)
 		}
-		return found
+		ids = append(ids, house...)
 	}
-	people, houses := slices.DeleteFunc(strings.Split(strings.Join(who.People, ","), ","), house), slices.Clone(who.Links)
+	houses := slices.Clone(who.Links)
 	for _, team := range who.Teams {
-		if people = append(people, team.Members...); len(team.Members) == 0 {
+		if exact = append(exact, team.Members...); len(team.Members) == 0 {
 			houses = append(houses, team.Name)
 		}
 	}
 	for _, name := range houses {
 		if err := home.CheckName(name); err != nil {
 			return nil, err
-		} else if !house(name) {
+		}
+		house := houseKeys(known, norm.NFC.String(name))
+		if len(house) == 0 {
 			return nil, fault.Usage.Errorf("delivery %s has no link or team \"%s\"", known.ID.Short(), printable.Text(name))
 		}
+		ids = append(ids, house...)
 	}
-	more, err := a.Home.People(people, who.Lists...)
-	return append(ids, more...), err
+	named, err := a.Home.People(words, who.Lists...)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range contacts.Names() { // also those in a group or a list
+		if slices.Contains(named, contacts[name]) {
+			ids = append(ids, houseKeys(known, name)...)
+		}
+	}
+	keys, err := a.Home.People(exact)
+	return slices.Concat(ids, named, keys), err
+}
+
+// houseKeys returns the keys that known names as the link or the team called name.
+func houseKeys(known *record.Record, name string) (ids []identity.ID) {
+	for _, line := range known.Recipients {
+		if name != "" && (line.Link == name || line.Team == name) {
+			ids = append(ids, line.ID)
+		}
+	}
+	return ids
 }

@@ -13,7 +13,6 @@ import (
 // that it waits for are withdrawn.
 func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
 	s := viewer.Status(r)
-	a.meetOwners(s)
 	a.markStalled(s)
 	var pending []identity.ID
 	for _, recipient := range r.Recipients {

@@ -140,6 +140,28 @@ func (a Addressees) missing(known *record.Record, again bool) (m Addressees) {
 	return m
 }
 
+// withoutOutcasts takes out of a's teams the members who were revoked alone, and returns them too.
+// They stay in a team that names none of their fellows, since it is then they who are meant.
+func (a Addressees) withoutOutcasts(known *record.Record) (rest Addressees, out []person) {
+	rest = Addressees{To: a.To, Links: a.Links}
+	for _, team := range a.Teams {
+		lines := slices.DeleteFunc(slices.Clone(known.Recipients), func(line record.Recipient) bool { return line.Team != team.Name })
+		outcast, withFellows := map[identity.ID]bool{}, false
+		for _, line := range lines {
+			outcast[line.ID] = line.Revoked && slices.ContainsFunc(lines, func(other record.Recipient) bool { return !other.Revoked || other.RevokedAt > line.RevokedAt })
+			withFellows = withFellows || !outcast[line.ID] && slices.Contains(team.Members, line.ID)
+		}
+		for _, id := range team.Members {
+			if outcast[id] && withFellows {
+				out = append(out, person{id, team.Name})
+			} else {
+				rest.add(person{id, team.Name})
+			}
+		}
+	}
+	return rest, out
+}
+
 // fits reports whether a can be added to known.
 func (a Addressees) fits(known *record.Record) error {
 	if known.Admitted.Format == statement.Format1 && len(a.Teams)+len(a.Links) > 0 {

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -81,7 +82,8 @@ func sign[T signed.Body](e Editor, body T) signed.Message {
 }
 
 // Add names more recipients, or revoked ones again, and returns the links among them.
-// A link that is revoked stays so, and its name gets a new one.
+// A link that is revoked stays so, and its name gets a new one. A team comes back
+// without the members who were revoked alone.
 func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link, error) {
 	to, err := to.distinct()
 	if err != nil {
@@ -93,6 +95,10 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	}
 	if err != nil {
 		return nil, err
+	}
+	to, out := to.withoutOutcasts(known)
+	for _, p := range out {
+		e.Progress.Warn(fmt.Sprintf("%s was revoked alone, and stays out of the team \"%s\"; to undo that, add the team with only that member", p.id, printable.Text(p.team)))
 	}
 	if missing := to.missing(known, true); !missing.empty() {
 		if err := e.add(ctx, known, missing); err != nil {
@@ -167,20 +173,19 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 		return err
 	}
 	var active []identity.ID
-	over := known.Release != nil || known.Cancelled
 	for _, who := range to {
 		lines := known.Lines(who)
 		if len(lines) == 0 {
 			return fault.Usage.Errorf("%s is no recipient of delivery %s", who, id.Short())
 		}
 		for _, line := range lines {
-			if !line.Revoked && (line.State != record.Complete || !over) && !slices.Contains(active, line.ID) {
+			if !line.Revoked && !slices.Contains(active, line.ID) {
 				active = append(active, line.ID)
 			}
 		}
 	}
 	if len(active) > 0 {
-		if over {
+		if checkLive(known) != nil {
 			return fmt.Errorf("delivery %s is %s: nobody can fetch it any more, and its record is final", id.Short(), known.State)
 		}
 		if err := e.revoke(ctx, known, known.NextSeq, active); err != nil {

@@ -4,6 +4,7 @@ import { button, card, empty, h, icon, paged, searchBox, table } from "./dom.js"
 import { called, fold, shortID, some, when } from "./format.js";
 import { showLinks } from "./links.js";
 import { isOpen, isPending, recipientBadge } from "./states.js";
+import { befriend } from "./stranger.js";
 
 // about says who stands behind a line.
 function about(r) {
@@ -29,11 +30,13 @@ export function recipientsCard(edit) {
     }
     return r.state === "revoked" && act("Add again", () => edit.restore(r));
   }
+  const keepOwner = (r) => d.from === me.id && r.owner && !r.team && isGood(r) && !Object.values(me.contacts).includes(r.owner) &&
+    button(".small.plain", "Make a contact", () => befriend("this house", r.owner, r.name), { "data-key": `contact ${r.id}`, "aria-label": `Make a contact of ${called(r)}` });
   const row = (r) => h("tr",
     h("td", h("bdi", { title: r.id }, r.id === me.id && !r.team && !r.link ? "You" : called(r)), about(r)),
     h("td", recipientBadge(d, r), r.state !== "waiting" && h("small", when(r.time)),
       r.state === "complete" ? r.revoked && h("small", "revoked") : r.key_collected && h("small", "has the key"), r.withdrawn && h("small", "left the network")),
-    h("td.end", h(".tools", mayEdit() && actions(r))));
+    h("td.end", h(".tools", keepOwner(r), mayEdit() && actions(r))));
   const rows = paged(50, (page) => (page.length > 0 ? table(".recipients", ["Recipient", "Status", ""], page.map(row)) : empty("Nobody", filter ? "No recipient matches." : "Recipients are named once the upload is whole.")));
   const words = (r) => [r, ...(r.team ?? [])].flatMap(({ name, member, id }) => [name, member, id]).join(" ");
   const draw = () => rows.show(d.recipients.filter((r) => fold(`${words(r)} ${recipientBadge(d, r).textContent}`).includes(filter)));

@@ -75,6 +75,6 @@ export function sendView(signal) {
   draft?.refresh();
   draft ??= newDraft();
   events.addEventListener("me", () => draft?.refresh(), { signal });
-  get("me", signal).then(setMe, () => {}); // a house that has signed by link is now a contact
+  get("me", signal).then(setMe, () => {}); // a command may have changed the contacts
   return [top, draft.el];
 }
