@@ -1,13 +1,16 @@
 package front
 
 import (
+	"os"
 	"path/filepath"
 	"sync"
 
 	"baton/internal/cli/dev"
 	"baton/internal/connect/transport"
+	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/home"
+	"baton/internal/home/memo"
 	"baton/internal/role/authority"
 	"baton/internal/storage/nodedir"
 )
@@ -58,8 +61,8 @@ func (c *Callers) find(id identity.ID) *identity.Key {
 	}
 	homes, _ := filepath.Glob(filepath.Join(HomesDir(c.dir), "*")) // the cluster does not list those that a link has made
 	for _, dir := range homes {
-		if h, err := home.Open(dir); err == nil && h.ID() == id {
-			return h.Key
+		if key := keyIn(dir, id); key != nil {
+			return key
 		}
 	}
 	successors, _ := filepath.Glob(filepath.Join(c.dir, "record-*")) // which the cluster does not list yet
@@ -70,6 +73,28 @@ func (c *Callers) find(id identity.ID) *identity.Key {
 	}
 	if operator, err := authority.Open(c.dir); err == nil && operator.Key.ID() == id {
 		return operator.Key
+	}
+	return nil
+}
+
+// keyIn returns the key of the home in dir, or that of a link which it owns, if that is id.
+// A link's owner calls relays with the link's key.
+func keyIn(dir string, id identity.ID) *identity.Key {
+	h, err := home.Open(dir)
+	if err != nil {
+		return nil
+	} else if h.ID() == id {
+		return h.Key
+	}
+	entries, _ := os.ReadDir(h.WorkPath(memo.Kind, "")) // a home that has received nothing has none
+	for _, entry := range entries {
+		named, err := delivery.ParseID(entry.Name())
+		if err != nil {
+			continue
+		}
+		if kept, err := memo.Open(h, named); err == nil && kept.Link(id) != nil {
+			return kept.Link(id)
+		}
 	}
 	return nil
 }
