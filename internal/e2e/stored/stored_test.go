@@ -44,22 +44,39 @@ func TestReleasedDataOpens(t *testing.T) {
 			alice := c.User("alice")
 			proof := c.Operator().JSON(t.Context(), "verify", filepath.Join(c.Dir, "delivered.proof"), "--network", c.NetworkFile)
 			ct.Check(t, ct.Want("the proof", ct.Must(cluster.Last[cluster.Status](proof))(t).State, "delivered"))
-			ct.Eventually(t, time.Minute, func() error {
-				custody, err := alice.Custody(t.Context(), stored.Waiting)
-				if err != nil {
-					return err
-				}
-				return ct.Want("copies", custody.MinCopies, 3)
-			})
+			awaitCopies(t, alice, stored.Waiting)
 			ct.Check(t, ct.Want("the ended delivery", ct.Must(alice.Status(t.Context(), stored.Delivered))(t).State, "delivered"))
 			ct.Check(t, alice.Run(t.Context(), "add", stored.Waiting, "--to", "carol").Err())
 			for _, name := range []string{"bob", "carol"} {
-				got := ct.Must(c.User(name).Receive(t.Context(), stored.Waiting, t.TempDir(), "--timeout", "2m"))(t)
-				for file, want := range files {
-					ct.Check(t, ct.Want(file, string(ct.Must(os.ReadFile(filepath.Join(got.Path, file)))(t)), want))
-				}
+				receivesReel(t, c.User(name), stored.Waiting)
 			}
 		})
+	}
+}
+
+func awaitCopies(t *testing.T, sender *cluster.User, delivery string) {
+	t.Helper()
+	ct.Eventually(t, time.Minute, func() error {
+		custody, err := sender.Custody(t.Context(), delivery)
+		if err != nil {
+			return err
+		}
+		return ct.Want("copies", custody.MinCopies, 3)
+	})
+}
+
+func writeReel(t *testing.T, dir string) {
+	t.Helper()
+	for file, content := range files {
+		write(t, filepath.Join(dir, file), []byte(content))
+	}
+}
+
+func receivesReel(t *testing.T, user *cluster.User, deliveryOrLink string) {
+	t.Helper()
+	got := ct.Must(user.Receive(t.Context(), deliveryOrLink, t.TempDir(), "--timeout", "2m"))(t)
+	for file, want := range files {
+		ct.Check(t, ct.Want(file, string(ct.Must(os.ReadFile(filepath.Join(got.Path, file)))(t)), want))
 	}
 }
 
@@ -71,43 +88,22 @@ func restore(t *testing.T, archive string) (*cluster.Cluster, index) {
 	defer stored.Close()
 	var idx index
 	ct.Check(t, json.Unmarshal(ct.Must(fs.ReadFile(stored, "index.json"))(t), &idx))
-	c := ct.Start(t, shape)
+	c := startEmptied(t)
+	unpack(t, stored, c.Dir)
 	var moves []string
 	for _, node := range c.Nodes() {
-		ct.Check(t, node.Kill())
-		ct.Check(t, os.RemoveAll(node.Dir))
 		moves = append(moves, idx.Addrs[node.Name], node.Addr)
 	}
-	ct.Check(t, os.RemoveAll(filepath.Join(c.Dir, "users")))
-	for _, file := range stored.File {
-		if file.FileInfo().IsDir() {
-			continue
-		}
-		data := ct.Must(fs.ReadFile(stored, file.Name))(t)
-		if base := filepath.Base(file.Name); base == "network.json" || base == "node.json" {
-			data = []byte(strings.NewReplacer(moves...).Replace(string(data)))
-		}
-		write(t, filepath.Join(c.Dir, file.Name), data)
-	}
-	for _, node := range c.Nodes() {
-		ct.Check(t, node.Restart(t.Context()))
-	}
+	moveAddrs(t, c.Dir, moves)
+	restartAll(t, c)
 	return c, idx
-}
-
-func write(t *testing.T, path string, data []byte) {
-	t.Helper()
-	ct.Check(t, os.MkdirAll(filepath.Dir(path), 0o700))
-	ct.Check(t, os.WriteFile(path, data, 0o600))
 }
 
 // store makes a network with one ended delivery and one that waits, and saves it.
 func store(t *testing.T, archive string) {
 	t.Helper()
 	c, source := ct.Start(t, shape), filepath.Join(t.TempDir(), "reel")
-	for file, content := range files {
-		write(t, filepath.Join(source, file), []byte(content))
-	}
+	writeReel(t, source)
 	alice, idx := c.User("alice"), index{Addrs: map[string]string{}}
 	idx.Delivered = ct.Must(alice.Send(t.Context(), source, "bob"))(t).Delivery
 	ct.Must(c.User("bob").Receive(t.Context(), idx.Delivered, t.TempDir()))(t)
@@ -117,17 +113,6 @@ func store(t *testing.T, archive string) {
 		ct.Check(t, node.Kill())
 		idx.Addrs[node.Name] = node.Addr
 	}
-	kept := t.TempDir()
-	write(t, filepath.Join(kept, "index.json"), ct.Must(json.Marshal(idx))(t))
-	ct.Check(t, fs.WalkDir(os.DirFS(c.Dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && name != "cluster.json" && !strings.HasSuffix(name, ".log") && !strings.HasSuffix(name, ".holder") {
-			write(t, filepath.Join(kept, name), ct.Must(os.ReadFile(filepath.Join(c.Dir, name)))(t))
-		}
-		return err
-	}))
-	out := ct.Must(os.Create(archive))(t)
-	writer := zip.NewWriter(out)
-	ct.Check(t, writer.AddFS(os.DirFS(kept)))
-	ct.Check(t, writer.Close())
-	ct.Check(t, out.Close())
+	write(t, filepath.Join(c.Dir, "index.json"), ct.Must(json.Marshal(idx))(t))
+	pack(t, c.Dir, archive)
 }

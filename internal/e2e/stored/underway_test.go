@@ -1,0 +1,206 @@
+package stored
+
+import (
+	"archive/zip"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
+)
+
+var addUnderWay = flag.String("add-under-way", "", "write testdata/under-way/`NAME`.zip with this build; never change or remove one of a release")
+
+// An epoch and a link name addresses under a signature, and a half-done transfer names its
+// path. So these networks always run at the same ports, below those of `baton dev`, and in the same folder.
+const (
+	guardPort = 9600
+	desk      = "/tmp/baton-stored-desk"
+	patience  = 2 * time.Minute
+)
+
+// A workIndex is stored beside a network with work under way.
+type workIndex struct {
+	Proved                 string // delivered in the first epoch; its proof has the files
+	Houses                 string // to a team of bob and carol, to a link that North has used, and to one that is unused
+	UnusedLink             string
+	HalfSent, HalfReceived string // from alice to bob
+}
+
+var (
+	reel, halfSent = filepath.Join(desk, "reel"), filepath.Join(desk, "half-sent")
+	halfReceived   = filepath.Join(desk, "half-received")
+	ingest         = filepath.Join(desk, "ingest")
+)
+
+const halfDoneBytes = 600_000
+
+func TestReleasedWorkGoesOn(t *testing.T) {
+	ct.Quick(t)
+	if *addUnderWay != "" {
+		t.Run("store", func(t *testing.T) { storeWork(t, filepath.Join("testdata", "under-way", *addUnderWay+".zip")) })
+	}
+	archives := ct.Must(filepath.Glob("testdata/under-way/*.zip"))(t)
+	ct.Check(t, ct.Want("there is stored data", len(archives) > 0, true))
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			c, stored := restoreWork(t, archive)
+			alice, bob := c.User("alice"), c.User("bob")
+			for _, id := range []string{stored.Houses, stored.HalfReceived} {
+				awaitCopies(t, alice, id)
+			}
+			awaitSecondEpoch(t, c)
+			provesWithFiles(t, c, filepath.Join(c.Dir, "files.proof"))
+			fresh := filepath.Join(t.TempDir(), "proof")
+			ct.Check(t, alice.Run(t.Context(), "proof", stored.Proved, "--with-files", "--out", fresh).Err())
+			provesWithFiles(t, c, fresh)
+
+			receivesReel(t, c.User("carol"), stored.Houses)
+			receivesReel(t, stranger(c, "north"), stored.Houses)
+			receivesReel(t, stranger(c, "south"), stored.UnusedLink)
+			ct.Check(t, ct.Want("the houses' delivery", ct.Must(alice.Status(t.Context(), stored.Houses))(t).State, "delivered"))
+
+			sent := ct.Must(alice.Send(t.Context(), halfSent, "bob", "--timeout", patience.String()))(t)
+			ct.Check(t, ct.Want("the resumed send", sent.Delivery, stored.HalfSent))
+			sameFile(t, ct.Must(bob.Receive(t.Context(), sent.Delivery, t.TempDir(), "--timeout", patience.String()))(t).Path, halfSent)
+
+			got := ct.Must(bob.Receive(t.Context(), stored.HalfReceived, ingest, "--timeout", patience.String()))(t)
+			sameFile(t, got.Path, halfReceived)
+			ct.Check(t, ct.Want(fmt.Sprintf("%d bytes fetched of %d are fewer than all", got.ReceivedBytes, got.Bytes), got.ReceivedBytes < got.Bytes, true))
+		})
+	}
+}
+
+func provesWithFiles(t *testing.T, c *cluster.Cluster, proof string) {
+	t.Helper()
+	verified := c.Operator().JSON(t.Context(), "verify", proof, "--network", c.NetworkFile, "--files", reel)
+	ct.Check(t, ct.Want("what is proved", ct.Must(cluster.Last[cluster.Status](verified))(t).State, "delivered"))
+}
+
+func sameFile(t *testing.T, got, want string) {
+	t.Helper()
+	ct.Check(t, ct.Want(got+" is what was sent", slices.Equal(ct.Must(os.ReadFile(got))(t), ct.Must(os.ReadFile(want))(t)), true))
+}
+
+func stranger(c *cluster.Cluster, name string) *cluster.User {
+	return &cluster.User{Binary: c.Binary, Home: filepath.Join(c.Dir, "users", name)}
+}
+
+// takeDesk waits until no other run has the fixed ports and folder, and writes the senders' files there.
+func takeDesk(t *testing.T) {
+	t.Helper()
+	ct.Eventually(t, 5*patience, func() error {
+		guard, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", guardPort))
+		if err == nil {
+			t.Cleanup(func() { ct.Check(t, errors.Join(os.RemoveAll(desk), guard.Close())) })
+		}
+		return err
+	})
+	ct.Check(t, os.RemoveAll(desk))
+	writeReel(t, reel)
+	ct.Check(t, sample.File(halfSent, halfDoneBytes, 1))
+	ct.Check(t, sample.File(halfReceived, halfDoneBytes, 2))
+}
+
+// fixAddrs gives stopped nodes their fixed ports, and returns the moves.
+func fixAddrs(c *cluster.Cluster) (moves []string) {
+	for i, node := range c.Nodes() {
+		fixed := fmt.Sprint("127.0.0.1:", guardPort+1+i)
+		moves, node.Addr = append(moves, node.Addr, fixed), fixed
+	}
+	return moves
+}
+
+func restoreWork(t *testing.T, archive string) (*cluster.Cluster, workIndex) {
+	t.Helper()
+	takeDesk(t)
+	stored := ct.Must(zip.OpenReader(archive))(t)
+	defer stored.Close()
+	var idx workIndex
+	ct.Check(t, json.Unmarshal(ct.Must(fs.ReadFile(stored, "index.json"))(t), &idx))
+	c := startEmptied(t)
+	fixAddrs(c)
+	unpack(t, stored, c.Dir)
+	unpack(t, ct.Must(fs.Sub(stored, "ingest"))(t), ingest)
+	restartAll(t, c)
+	return c, idx
+}
+
+func storeWork(t *testing.T, archive string) {
+	t.Helper()
+	takeDesk(t)
+	c := ct.Start(t, shape)
+	for _, node := range c.Nodes() {
+		ct.Check(t, node.Kill())
+	}
+	moveAddrs(t, c.Dir, fixAddrs(c))
+	restartAll(t, c)
+
+	alice, bob := c.User("alice"), c.User("bob")
+	idx := workIndex{Proved: ct.Must(alice.Send(t.Context(), reel, "bob", "--title", "Reel 1"))(t).Delivery}
+	receivesReel(t, bob, idx.Proved)
+	ct.Check(t, alice.Run(t.Context(), "proof", idx.Proved, "--with-files", "--out", filepath.Join(c.Dir, "files.proof")).Err())
+	replaceRootKey(t, c)
+
+	houses := ct.Must(cluster.Last[struct {
+		Delivery string
+		Links    []struct{ Name, Link string }
+	}](alice.JSON(t.Context(), "send", reel, "--to-any", "Post=bob,carol", "--to-link", "North", "--to-link", "South")))(t)
+	idx.Houses, idx.UnusedLink = houses.Delivery, houses.Links[1].Link
+	receivesReel(t, stranger(c, "north"), houses.Links[0].Link)
+
+	idx.HalfReceived = ct.Must(alice.Send(t.Context(), halfReceived, "bob"))(t).Delivery
+	receiving := bob.Start(t.Context(), "receive", idx.HalfReceived, "--out", ingest, "--limit", "40kB")
+	ct.Eventually(t, patience, func() error {
+		return ct.Want("bob has half", regexp.MustCompile(`receiving [4-7]\d%`).MatchString(receiving.Stderr()), true)
+	})
+	ct.Fails(t, receiving.Kill(), -1)
+
+	sending := alice.Start(t.Context(), "send", halfSent, "--to", "bob", "--limit", "40kB")
+	ct.Eventually(t, patience, func() error {
+		for _, listed := range ct.Must(alice.Sent(t.Context()))(t) {
+			if listed.State == "uploading" {
+				idx.HalfSent = listed.Delivery
+				return ct.Want("a relay has signed for some lots", len(c.Relays()[0].Files(idx.HalfSent+"-*.lot")) > 2, true)
+			}
+		}
+		return errors.New("no upload is on record")
+	})
+	ct.Fails(t, sending.Kill(), -1)
+
+	for _, node := range c.Nodes() {
+		ct.Check(t, node.Kill())
+	}
+	unpack(t, os.DirFS(ingest), filepath.Join(c.Dir, "ingest"))
+	write(t, filepath.Join(c.Dir, "index.json"), ct.Must(json.Marshal(idx))(t))
+	pack(t, c.Dir, archive)
+}
+
+// replaceRootKey begins the network's second epoch.
+func replaceRootKey(t *testing.T, c *cluster.Cluster) {
+	t.Helper()
+	ct.Check(t, c.Operator().Run(t.Context(), "network", "change", "--dir", c.Dir, "--new-key").Err())
+	for _, node := range c.Records()[:3] {
+		ct.Check(t, c.Operator().Run(t.Context(), "record", "approve", "--dir", node.Dir, filepath.Join(c.Dir, "next.json")).Err())
+	}
+	awaitSecondEpoch(t, c)
+}
+
+func awaitSecondEpoch(t *testing.T, c *cluster.Cluster) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	ct.Check(t, ct.Want("the second epoch serves", c.Operator().AwaitEpoch(ctx, c.Dir, 1), true))
+}
