@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 func init() {
 	stage, plan, worst := rig.Stage{}, rig.PlanOf(workload.Workload{}), 0
+	timeScale, timeout := 0, time.Duration(0)
 	cmd := &cobra.Command{
 		Use:   "play WORKLOAD",
 		Short: "Play a workload on real processes, on one machine or many",
@@ -27,7 +29,7 @@ func init() {
 			"the first two, 160 between the last two, 250 between the first and the last, and 10 within each.\n\n" +
 			"WORKLOAD is one of " + strings.Join(workload.Names(), ", ") + ".",
 		Args: cobra.ExactArgs(1),
-		PreRunE: func(_ *cobra.Command, args []string) (err error) {
+		PreRunE: func(_ *cobra.Command, args []string) error {
 			switch {
 			case stage.Self < 0 || stage.Self >= max(len(stage.Machines), 1):
 				return fault.Usage.Errorf("--self must be a place in --machines, from 0")
@@ -35,13 +37,16 @@ func init() {
 				return fault.Usage.Errorf("--own-network needs --machines")
 			case plan.NodeMTU < workload.PacketBytes || plan.NodeMTU > workload.PacketBytes && !stage.OwnNetwork:
 				return fault.Usage.Errorf("--mtu must be %d, or more with --own-network", workload.PacketBytes)
-			case plan.TimeScale < 1 || worst < 0:
-				return fault.Usage.Errorf("--time-scale must be 1 or more, and --worst can't be negative")
+			case timeScale < 0 || timeout < 0 || worst < 0:
+				return fault.Usage.Errorf("--time-scale, --timeout and --worst can't be negative")
 			}
 			plan.Users.MTU = plan.NodeMTU
-			if plan.Workload, err = workload.Named(args[0], plan.Seed); err != nil {
+			work, err := workload.Named(args[0], plan.Seed)
+			if err != nil {
 				return fault.Usage.Wrap(err)
 			}
+			work.TimeScale, work.Timeout = cmp.Or(timeScale, work.TimeScale), cmp.Or(timeout, work.Timeout)
+			plan.Workload = rig.PlanOf(work).Workload
 			return nil
 		},
 	}
@@ -58,8 +63,8 @@ func init() {
 	flags.Uint64Var(&plan.Seed, "seed", 1, "of the workload and its data")
 	flags.IntVar(&worst, "worst", 10, "how many trips, and how many busy machines, to list")
 	flags.StringVar(&plan.Congestion, "congestion", plan.Congestion, "bbr or cubic, on every host, whatever a socket asks for")
-	flags.DurationVar(&plan.Timeout, "timeout", plan.Timeout, "after which every trip that still runs has failed")
-	flags.IntVar(&plan.TimeScale, "time-scale", plan.TimeScale, "divides the network's timers")
+	flags.DurationVar(&timeout, "timeout", 0, "after which every trip that still runs has failed (default: the workload's)")
+	flags.IntVar(&timeScale, "time-scale", 0, "divides the network's timers (default: the workload's)")
 	flags.BoolVar(&plan.PlainTCP, "plain-tcp", false, "first time plain TCP on the links of a third of the users")
 	flags.BoolVar(&plan.Mend, "mend", false, "at the end, give every lot two minutes to have all its copies again")
 	flags.StringSliceVar(&stage.Machines, machinesFlag, nil, "each machine's `HOST:PORT`, on a network that only you can reach")

@@ -47,9 +47,9 @@ type Far struct {
 func (f Far) Plan() Plan {
 	const nodeMTU = 9000 // which spares the machine
 	p := Plan{
-		Workload: workload.Workload{Seed: f.Seed}, TimeScale: 1, RoundTrips: farTrips, Congestion: f.Congestion, NodeMTU: nodeMTU,
+		Workload: workload.Workload{Seed: f.Seed, TimeScale: 1, Timeout: f.Timeout}, RoundTrips: farTrips, Congestion: f.Congestion, NodeMTU: nodeMTU,
 		Users: f.Users, Broken: map[int]bool{}, Source: f.Source, Copies: cmp.Or(f.Copies, workload.Copies), SendFlags: []string{"--verbose"},
-		Timeout: f.Timeout, InStages: true, Kill: f.Kill, WatchRepair: f.Kill > 0, SendOnly: f.SendOnly,
+		InStages: true, Kill: f.Kill, WatchRepair: f.Kill > 0, SendOnly: f.SendOnly,
 	}
 	if p.Users.Loss = f.LossPercent / 100; f.Kill > 0 {
 		p.TimeScale = workload.TimeScale

@@ -35,6 +35,14 @@ func (r *run) hit(ctx context.Context, fault workload.Fault, at *links.Port, n *
 		return n.Pause()
 	case fault.Kind == workload.Slows:
 		return at.Slow(ctx)
+	case fault.Kind == workload.Throttled:
+		time.AfterFunc(fault.For, func() { r.check(at.Throttle(ctx, false)) })
+		return at.Throttle(ctx, true)
+	case fault.Kind == workload.Reboots:
+		r.rebooting.Go(func() {
+			time.Sleep(fault.For)
+			r.check(n.Start())
+		})
 	case fault.Kind == workload.CutOff:
 		time.AfterFunc(fault.For, func() { r.check(at.Cut(ctx, false)) })
 		return at.Cut(ctx, true)

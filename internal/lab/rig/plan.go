@@ -7,6 +7,7 @@
 package rig
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/lab/rig/hosted"
@@ -32,7 +33,6 @@ type Stage struct {
 // A Plan is a workload, and what only real processes need to know of it.
 type Plan struct {
 	workload.Workload
-	TimeScale  int
 	RoundTrips [][]time.Duration // between regions
 	Congestion string            // of every host
 	NodeMTU    int
@@ -42,8 +42,7 @@ type Plan struct {
 	Files            int    // in each package; more than 1 make it a folder
 	Source           string // a file to send in place of new data
 	Copies           int
-	Flags, SendFlags []string      // of every transfer, and of sends alone
-	Timeout          time.Duration // from the start, after which every transfer that still runs has failed
+	Flags, SendFlags []string // of every transfer, and of sends alone
 
 	// InStages has the receives begin together after the last handoff, with a timeout of their own.
 	// The next four need it, and it needs a single machine.
@@ -67,9 +66,10 @@ type Users struct {
 
 // PlanOf returns the plan that plays w as the seeded host does.
 func PlanOf(w workload.Workload) Plan {
+	w.TimeScale, w.Timeout = w.Scale(), cmp.Or(w.Timeout, 15*time.Minute)
 	return Plan{
-		Workload: w, TimeScale: workload.TimeScale, RoundTrips: workload.RoundTrips, Congestion: "bbr", NodeMTU: workload.PacketBytes,
-		Users: Users{MTU: workload.PacketBytes}, Copies: workload.Copies, SendFlags: []string{"--verbose"}, Timeout: 15 * time.Minute,
+		Workload: w, RoundTrips: workload.RoundTrips, Congestion: "bbr", NodeMTU: workload.PacketBytes,
+		Users: Users{MTU: workload.PacketBytes}, Copies: workload.Copies, SendFlags: []string{"--verbose"},
 	}
 }
 
@@ -87,6 +87,7 @@ func (r *run) cast() {
 	}
 	for i, relay := range r.Relays {
 		at := add(relay.Link, links.Place{Hidden: relay.HalfHidden, Broken: r.Broken[i]}, r.NodeMTU)
+		at.SetRates(r.Directions(relay.Mbit, false))
 		at.DiskBytes, at.OutboundOnly, r.relays = relay.DiskBytes, relay.OutboundOnly, append(r.relays, at)
 	}
 	var fastest float64
@@ -94,6 +95,7 @@ func (r *run) cast() {
 		p := r.newParcel(i)
 		for user, trip := range append([]workload.Trip{d.Sender}, d.Recipients...) {
 			at := add(trip.Link, links.Place{Trip: r.Users.Trip, Loss: r.Users.Loss}, r.Users.MTU)
+			at.SetRates(r.Directions(trip.Mbit, user > 0))
 			at.Cores, fastest = r.Users.Cores, max(fastest, trip.Mbit)
 			r.users = append(r.users, &traveller{Trip: trip, parcel: p, recipient: user - 1, port: at})
 		}

@@ -34,6 +34,8 @@ type run struct {
 	successor       *links.Port // of a record node
 	users           []*traveller
 
+	rebooting sync.WaitGroup
+
 	mu     sync.Mutex
 	played Played
 	struck []history.Event
@@ -168,6 +170,7 @@ func (r *run) transfer(ctx context.Context) error {
 	_, err := r.meet(ctx, "done")
 	stop()
 	background.Wait()
+	r.rebooting.Wait()
 	r.chargeNodes(1, r.network.Local()...)
 	return err
 }

@@ -57,13 +57,14 @@ type Band struct {
 	Has  func(Outcome) bool
 }
 
-// Bands has each class, and the two bands for which there are goals.
+// Bands has each class, and the bands for which there are goals.
 var Bands = []Band{
 	{"about 20 s", func(o Outcome) bool { return o.Needs() < 25*time.Second }},
 	{Short.String(), func(o Outcome) bool { return ClassOf(o.Needs()) == Short }},
 	{Medium.String(), func(o Outcome) bool { return ClassOf(o.Needs()) == Medium }},
 	{Long.String(), func(o Outcome) bool { return ClassOf(o.Needs()) == Long }},
 	{"60 s or more", func(o Outcome) bool { return ClassOf(o.Needs()) != Short }},
+	{"30 min or more", func(o Outcome) bool { return o.Needs() >= MainJob }},
 }
 
 // WriteTable prints the stretch of these bands or else of all, and the bytes beyond packages of 20 MB or more.

@@ -71,7 +71,8 @@ var sizes = []size{
 // Names returns what [Named] takes: "full", which runs from seeds, "small" for the
 // processes of one machine, and "machines" for a hundred, and "tiny" for two cores;
 // each also with "-cut", "-overload" and "-homes". "fleet-1000" is for that many machines
-// of one core, and has copies for 100, 10 and 1.
+// of one core, and has copies for 100, 10 and 1. "long" is the main job, with true timers, and
+// "jam" is many sends among slow relays.
 func Names() (names []string) {
 	for _, s := range sizes {
 		names = append(names, s.name, s.name+"-cut", s.name+"-overload", s.name+"-homes")
@@ -79,7 +80,10 @@ func Names() (names []string) {
 	for _, f := range fleets {
 		names = append(names, f.name())
 	}
-	return names
+	for _, l := range lastings {
+		names = append(names, l.name)
+	}
+	return append(names, jamNames...)
 }
 
 // Named returns a workload.
@@ -100,6 +104,14 @@ func Named(name string, seed uint64) (Workload, error) {
 		if name == f.name() {
 			return f.draw(seed), nil
 		}
+	}
+	for _, l := range lastings {
+		if name == l.name {
+			return l.draw(seed), nil
+		}
+	}
+	if slices.Contains(jamNames, name) {
+		return jam(name, seed), nil
 	}
 	return Workload{}, fmt.Errorf("there is no workload %q, only %s", name, strings.Join(Names(), ", "))
 }

@@ -23,7 +23,7 @@ const (
 	PacketBytes = 1500
 	Copies      = 3
 	RecordNodes = 5
-	// TimeScale divides the network's timers, so that repair competes within the run.
+	// TimeScale divides the network's timers unless a workload has its own, so that repair competes within a short run.
 	TimeScale = 10
 	// LeastNeed is the least time that a transfer is said to need.
 	LeastNeed = 20 * time.Second
@@ -32,7 +32,8 @@ const (
 	withParity   = 70.0 / 64
 )
 
-// A Link is the same in both directions. It loses only what does not fit its queue.
+// A Link has its rate in the direction that packages take: down for a recipient, and up for all
+// others. [Workload.Directions] gives the other. It loses only what does not fit its queue.
 type Link struct {
 	Region int
 	Mbit   float64 // a second, with IP and TCP headers
@@ -81,6 +82,22 @@ type Workload struct {
 	Deliveries []Delivery
 	Faults     []Fault       // in order of time
 	Keep       time.Duration // of a delivery, after its last receipt
+
+	TimeScale  int           // see [Workload.Scale]
+	DownOverUp float64       // of the relays' and users' links; zero is 1
+	Timeout    time.Duration // from the start, after which every transfer that still runs has failed; zero is 15 minutes
+}
+
+// Scale returns by what the network's timers are divided.
+func (w Workload) Scale() int { return cmp.Or(w.TimeScale, TimeScale) }
+
+// Directions returns both rates of a relay's or a user's link.
+func (w Workload) Directions(rate float64, receives bool) (up, down float64) {
+	ratio := cmp.Or(w.DownOverUp, 1)
+	if receives {
+		return rate / ratio, rate
+	}
+	return rate, rate * ratio
 }
 
 // A Relay is of a volunteer of its own, and declares its true uplink.
@@ -114,7 +131,7 @@ type Fault struct {
 	At   time.Duration
 	Kind FaultKind
 	Node int // among the relays, or among the record nodes for RecordDies
-	// For is how long CutOff lasts. With RecordDies it is after how long the operators replace the node, if they do.
+	// For is how long CutOff, Reboots and Throttled last. With RecordDies it is after how long the operators replace the node, if they do.
 	For time.Duration
 }
 
@@ -133,8 +150,13 @@ const (
 	Freezes    FaultKind = "freezes"
 	Slows      FaultKind = "slows" // to a tenth of its link
 	CutOff     FaultKind = "cut off"
+	Reboots    FaultKind = "reboots"
+	Throttled  FaultKind = "throttled" // to [ThrottledShare] of its uplink
 	RecordDies FaultKind = "record node dies"
 )
+
+// ThrottledShare is what a throttled relay keeps of its uplink.
+const ThrottledShare = 1.0 / 3
 
 // Uplink returns the relays' uplink in Mbit/s.
 func (w Workload) Uplink() (mbit float64) {

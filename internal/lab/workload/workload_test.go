@@ -50,20 +50,24 @@ func TestEveryClassIsThereAndThePeakIsHigh(t *testing.T) {
 
 // Figures of different builds compare only while this holds.
 func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
-	first, homes, fleet := sha256.New(), sha256.New(), sha256.New()
+	first, homes, fleet, lasting := sha256.New(), sha256.New(), sha256.New(), sha256.New()
 	for _, name := range Names() {
 		w, hash := named(t, name, 1), first
-		if strings.HasSuffix(name, "-homes") || strings.HasPrefix(name, "tiny") {
+		switch {
+		case strings.HasSuffix(name, "-homes") || strings.HasPrefix(name, "tiny"):
 			hash = homes
-		} else if strings.HasPrefix(name, "fleet") {
+		case strings.HasPrefix(name, "fleet"):
 			hash = fleet
+		case w.TimeScale != 0:
+			hash = lasting
+			fmt.Fprint(hash, w.TimeScale, w.DownOverUp)
 		}
 		fmt.Fprintf(hash, "%v %v %v %.0f", w.Records, w.Faults, w.Keep, w.Uplink())
 		for _, d := range w.Deliveries {
 			fmt.Fprint(hash, d.Bytes/1000, d.Sender, d.Recipients)
 		}
 	}
-	if got, want := fmt.Sprintf("%x %x %x", first.Sum(nil)[:8], homes.Sum(nil)[:8], fleet.Sum(nil)[:8]), "a2f1aa880f0ded74 ad20758473635a00 31719d487007a0a5"; got != want {
+	if got, want := fmt.Sprintf("%x %x %x %x", first.Sum(nil)[:8], homes.Sum(nil)[:8], fleet.Sum(nil)[:8], lasting.Sum(nil)[:8]), "a2f1aa880f0ded74 ad20758473635a00 31719d487007a0a5 2fbf5b38e521563f"; got != want {
 		t.Errorf("the workloads hash to %s, not %s", got, want)
 	}
 }

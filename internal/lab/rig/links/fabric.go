@@ -40,10 +40,8 @@ func (n *Net) addressee(packet []byte) *Port {
 func (p *Port) pass(l *line, at time.Duration, bytes int) (time.Duration, bool) {
 	if p.cutOff.Load() {
 		return 0, false
-	} else if p.slowed.Load() {
-		bytes *= 10
 	}
-	return l.pass(at, bytes)
+	return l.pass(at, int(float64(bytes)/p.share(l)))
 }
 
 // tunnel carries the hosts' packets until stop is called.

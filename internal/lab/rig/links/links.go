@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"baton/internal/lab/rig/hosted"
+	"baton/internal/lab/workload"
 )
 
 // A Net is the links of all hosts of a run. Every machine adds the same ones.
@@ -44,12 +45,14 @@ type Port struct {
 	Place
 	net      *Net
 	mtu      int
+	queue    time.Duration
 	up, down line
 
 	// The rest is for packets that pass through this process.
 	device         *os.File
 	sent, received atomic.Int64
 	slowed, cutOff atomic.Bool
+	throttled      atomic.Bool
 
 	mu     sync.Mutex
 	coming packets
@@ -60,14 +63,19 @@ type Port struct {
 func (n *Net) Add(at Place, mbit float64, queue time.Duration, mtu int) *Port {
 	at.number = len(n.ports) + 1
 	p := &Port{
-		Host: hosted.NewHost(at.number, mbit), Place: at, net: n, mtu: mtu,
-		up: newLine(mbit*1e6/8, queue), down: newLine(mbit*1e6/8, queue), sooner: make(chan struct{}, 1),
+		Host: hosted.NewHost(at.number, mbit), Place: at, net: n, mtu: mtu, queue: queue, sooner: make(chan struct{}, 1),
 	}
+	p.SetRates(mbit, mbit)
 	if n.ports = append(n.ports, p); n.byAddr == nil {
 		n.began, n.byAddr = time.Now(), map[netip.Addr]*Port{}
 	}
 	n.byAddr[netip.MustParseAddr(p.Addr)] = p
 	return p
+}
+
+// SetRates gives the two directions of p's link rates of their own, in Mbit/s. It comes before [Net.Start].
+func (p *Port) SetRates(up, down float64) {
+	p.up, p.down = newLine(up*1e6/8, p.queue), newLine(down*1e6/8, p.queue)
 }
 
 // RegionOf returns where a machine must be on its own network: the first third of the
@@ -125,9 +133,28 @@ func (p *Port) Backlog() time.Duration {
 // Slow leaves p a tenth of its rate.
 func (p *Port) Slow(ctx context.Context) error {
 	if p.slowed.Store(true); p.net.Own {
-		return hosted.Script(ctx, p.shaping(0.1))
+		return hosted.Script(ctx, p.shaping())
 	}
 	return nil
+}
+
+// Throttle leaves p a third of its uplink, or gives it all back.
+func (p *Port) Throttle(ctx context.Context, throttled bool) error {
+	if p.throttled.Store(throttled); p.net.Own {
+		return hosted.Script(ctx, p.shaping())
+	}
+	return nil
+}
+
+// share returns what faults leave of one of p's lines.
+func (p *Port) share(l *line) float64 {
+	switch {
+	case p.slowed.Load():
+		return 0.1
+	case p.throttled.Load() && l == &p.up:
+		return workload.ThrottledShare
+	}
+	return 1
 }
 
 // Cut has p's link lose all packets without a word, or no longer.

@@ -105,20 +105,23 @@ func (p *Port) wire(ctx context.Context) error {
 		ip -n %[1]s-line route add %[2]s dev lan; ip -n %[1]s-line route add default dev wan
 		ip -n %[1]s link set %[1]s arp off up; ip -n %[1]s address add %[2]s/32 dev %[1]s
 		ip -n %[1]s route add default dev %[1]s congctl lock %[4]s
-		%[5]s; %[6]s`, p.Name, p.Addr, end, p.net.Congestion, p.shaping(1), p.forwarding(true))
+		%[5]s; %[6]s`, p.Name, p.Addr, end, p.net.Congestion, p.shaping(), p.forwarding(true))
 	if !p.OutboundOnly {
 		script += fmt.Sprintf("\nnft add rule ip batonlab calls ip daddr %s tcp dport %d-%d dnat to %s", p.Public.Addr(), p.Public.Port(), p.Spare().Port(), p.Addr)
 	}
 	return hosted.Script(ctx, script)
 }
 
-// shaping gives the link a share of the payload that it carries in a workload's packets, whatever its own are.
-func (p *Port) shaping(share float64) string {
+// shaping gives each line the payload that it carries in a workload's packets, whatever its own are.
+func (p *Port) shaping() string {
 	const ethernetBytes, tcpIPBytes, burst = 14, 52, 2 * time.Millisecond
 	frame := float64(p.packetBytes() + ethernetBytes)
-	rate := share * workload.Link{Mbit: p.Mbit}.PayloadRate() * frame / float64(p.packetBytes()-tcpIPBytes)
-	return fmt.Sprintf("for end in wan lan; do tc -n %s-line qdisc replace dev $end root tbf rate %.0f burst %.0f limit %.0f; done",
-		p.Name, 8*rate, max(2*frame, rate*burst.Seconds()), rate*p.up.queue.Seconds())
+	shape := func(end string, l *line) string {
+		rate := p.share(l) * workload.Link{Mbit: l.bytesPerSecond * 8 / 1e6}.PayloadRate() * frame / float64(p.packetBytes()-tcpIPBytes)
+		return fmt.Sprintf("tc -n %s-line qdisc replace dev %s root tbf rate %.0f burst %.0f limit %.0f",
+			p.Name, end, 8*rate, max(2*frame, rate*burst.Seconds()), rate*l.queue.Seconds())
+	}
+	return shape("wan", &p.up) + "; " + shape("lan", &p.down)
 }
 
 func (p *Port) forwarding(on bool) string {

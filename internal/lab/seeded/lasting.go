@@ -1,0 +1,57 @@
+package seeded
+
+import (
+	"errors"
+
+	"baton/internal/lab/seeded/world"
+	"baton/internal/lab/workload"
+)
+
+// suitWorkload gives the network its workload's timers, unequal directions and passing faults.
+func (net *Network) suitWorkload() {
+	net.SetTimeScale(net.Work.Scale())
+	shape := func(n *world.Node, receives bool) {
+		link := n.Link()
+		link.Up, link.Down = net.Work.Directions(link.Up, receives)
+		n.SetLink(link)
+	}
+	for _, r := range net.Relays {
+		shape(r.Node, false)
+	}
+	for _, t := range net.Transfers {
+		shape(t.Node, !t.Sends())
+	}
+	for _, f := range net.Work.Faults {
+		net.After(f.At, func() { net.strikeForAWhile(f) })
+	}
+}
+
+func (net *Network) strikeForAWhile(f workload.Fault) {
+	switch f.Kind {
+	case workload.Reboots:
+		r := net.Relays[f.Node]
+		r.Kill()
+		net.After(f.For, r.Restart)
+	case workload.Throttled:
+		r := net.Relays[f.Node]
+		whole, third := r.Link(), r.Link()
+		third.Up *= workload.ThrottledShare
+		r.SetLink(third)
+		net.After(f.For, func() { r.SetLink(whole) })
+	}
+}
+
+// longGoals are those of the main job, for the transfers that need half an hour.
+func longGoals(net *Network) error {
+	p99 := func(sends bool, figure func(workload.Outcome) float64) float64 {
+		return net.p99(func(t *Transfer) (float64, bool) {
+			o := t.Outcome()
+			return figure(o), o.Sends() == sends && o.Needs() >= workload.MainJob
+		})
+	}
+	senders, recipients := p99(true, workload.Outcome.Stretch), p99(false, workload.Outcome.Stretch)
+	beyond := p99(true, workload.Outcome.Beyond)
+	return errors.Join(miss(senders <= 1.015, "sends have a p99 of %.3f, not 1.015", senders),
+		miss(recipients <= 1.01, "receives have a p99 of %.3f, not 1.01", recipients),
+		miss(beyond <= 0.01, "senders move %.1f%% beyond their packages at p99, not 1%%", 100*beyond))
+}
