@@ -42,6 +42,8 @@ type Client struct {
 	tcp  func(ctx context.Context, addr string) (net.Conn, error)
 	// board is nil but for a relay.
 	board *Board
+	// givenUp is nil but for a sparing client.
+	givenUp *givenUp
 }
 
 // NewClient returns a client that proves key and uses link.
@@ -72,8 +74,13 @@ func (c *Client) KeepIdle(most int) { c.pool.MaxIdleConns = min(c.pool.MaxIdleCo
 // Link returns the link that c uses.
 func (c *Client) Link() *Link { return c.link }
 
-// Close drops the connections that are not in use.
-func (c *Client) Close() { c.pool.CloseIdleConnections() }
+// Close drops the connections that no caller waits on.
+func (c *Client) Close() {
+	if c.givenUp != nil {
+		c.givenUp.end()
+	}
+	c.pool.CloseIdleConnections()
+}
 
 // Warm makes a connection to peer unless one is idle, so that a later call need
 // not wait for the handshake. Calls side by side make one each.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -39,20 +40,28 @@ type Server struct {
 	Log   *slog.Logger
 }
 
-// Serve answers on listener until ctx ends, and then closes every connection.
+// Serve answers on listener until ctx ends, and then closes every connection. It returns once no handler runs.
 func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	accepted := newAccepted(s.MaxConns, s.Share)
 	accepted.idle = s.MaxIdle
+	var served sync.WaitGroup // the connections that net/http has
 	server := &http.Server{
 		Handler:           sameVersion(s.Handler),
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout + headerTimeout, // so that the client closes first
 		MaxHeaderBytes:    8 << 10,
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
-		ConnState:         accepted.note,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			accepted.note(conn, state)
+			if state == http.StateNew {
+				served.Add(1)
+			} else if state == http.StateClosed || state == http.StateHijacked {
+				served.Done()
+			}
+		},
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
@@ -78,6 +87,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	stop()
 	_ = server.Close()
 	door.visitors.Wait()
+	served.Wait()
 	return err
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,13 +21,32 @@ func (c *Client) Sparing() *Client {
 	sparing := *c
 	sparing.pool = c.pool.Clone()
 	sparing.pool.MaxConnsPerHost = sparingConns
+	sparing.givenUp = &givenUp{closed: make(chan struct{})}
 	return &sparing
+}
+
+// givenUp is the exchanges that go on without their callers, until their client is closed.
+type givenUp struct {
+	closed chan struct{}
+	once   sync.Once
+}
+
+func (g *givenUp) end() { g.once.Do(func() { close(g.closed) }) }
+
+// outwait stops an exchange that takes as long as a new connection might.
+func (g *givenUp) outwait(done <-chan error, stop context.CancelFunc) {
+	defer stop()
+	select {
+	case <-done:
+	case <-g.closed:
+	case <-time.After(dialTimeout):
+	}
 }
 
 // within returns when exchange does, or when ctx ends. A sparing client's exchange that has a connection
 // by then goes on for as long as a new one might take, since HTTP/1.1 cancels only by closing.
 func within[Reply any](ctx context.Context, c *Client, exchange func(context.Context) (Reply, error)) (none Reply, _ error) {
-	if c.pool.MaxConnsPerHost == 0 || ctx.Err() != nil {
+	if c.givenUp == nil || ctx.Err() != nil {
 		return exchange(ctx)
 	}
 	var connected atomic.Bool
@@ -46,7 +66,7 @@ func within[Reply any](ctx context.Context, c *Client, exchange func(context.Con
 	case <-ctx.Done():
 	}
 	if connected.Load() {
-		time.AfterFunc(dialTimeout, stop)
+		go c.givenUp.outwait(done, stop)
 	} else {
 		stop()
 	}

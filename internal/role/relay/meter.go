@@ -61,6 +61,7 @@ type meter struct {
 	askedAt time.Time // this machine's
 	sure    bool      // its clock has run evenly since
 	unsaved error     // why the last write failed
+	closed  bool      // the file is the next start's
 }
 
 func openMeter(node *nodedir.Node) (*meter, error) {
@@ -102,7 +103,7 @@ func (m *meter) lease(total, cost, ceiling int64) (err error) {
 		return nil
 	}
 	m.update()
-	if month := m.tally.Month(); month-cost >= ceiling {
+	if month := m.tally.Month(); m.closed || month-cost >= ceiling {
 		err = errSpent
 	} else {
 		err = m.save(max(0, min(m.terms.MonthlyLimit/leasesPerLimit, m.terms.Ceiling()-month)))
@@ -172,6 +173,14 @@ func (m *meter) settle() error {
 	m.leased.Store(0)
 	m.update()
 	return m.save(0)
+}
+
+// close settles for the last time. Nothing is spent under a limit, or written, after it.
+func (m *meter) close() error {
+	m.mu.Lock()
+	m.closed = true
+	m.mu.Unlock()
+	return m.settle()
 }
 
 func (m *meter) setCarried(total wire.Carried) {

@@ -170,7 +170,9 @@ func (n *node) start() {
 	ready, ended, stopped := make(chan struct{}), make(chan error, 1), make(chan struct{})
 	go func() {
 		defer close(stopped)
-		ended <- relay.Run(ctx, relay.Config{Node: n.Node, Log: quiet, FS: n.fs, Ready: sync.OnceFunc(func() { close(ready) })})
+		checkEnded(t, traced(ctx, func(ctx context.Context) {
+			ended <- relay.Run(ctx, relay.Config{Node: n.Node, Log: quiet, FS: n.fs, Ready: sync.OnceFunc(func() { close(ready) })})
+		}))
 	}()
 	n.ended, n.stop = ended, func() { cancel(); <-stopped }
 	t.Cleanup(n.stop)

@@ -41,7 +41,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer func() {
-		if err := m.settle(); err != nil {
+		if err := m.close(); err != nil {
 			config.Log.Warn("the last of the traffic is not counted", "err", err)
 		}
 	}()
