@@ -63,8 +63,8 @@ func (s *shelf) isSender(c *conn) bool { return s.admitted != nil && s.admitted.
 // and mender, and an account that has a sixteenth of it gets no more.
 const maxFollowers = 16 * wire.MaxPeers
 
-// follow has c told of each change to a lot, and reports whether there was room.
-func (m *Machine) follow(c *conn, account share.Account, name frame.Lot) bool {
+// mayFollow reports whether there is room for [Machine.follow].
+func (m *Machine) mayFollow(c *conn, account share.Account, name frame.Lot) bool {
 	if _, follows := c.follows[name]; follows {
 		return true
 	}
@@ -74,15 +74,19 @@ func (m *Machine) follow(c *conn, account share.Account, name frame.Lot) bool {
 			ofAccount++
 		}
 	}
-	if !m.follows.Fits(account, 1) || len(followers) >= maxFollowers || ofAccount >= wire.MaxPeers {
-		return false
+	return m.follows.Fits(account, 1) && len(followers) < maxFollowers && ofAccount < wire.MaxPeers
+}
+
+// follow has c told of each change to a lot.
+func (m *Machine) follow(c *conn, account share.Account, name frame.Lot) {
+	if _, follows := c.follows[name]; follows {
+		return
 	}
 	if c.follows == nil {
 		c.follows = map[frame.Lot]share.Account{}
 	}
-	c.follows[name], m.followers[name] = account, append(followers, c)
+	c.follows[name], m.followers[name] = account, append(m.followers[name], c)
 	m.follows.Add(account, 1)
-	return true
 }
 
 func (m *Machine) unfollow(c *conn, name frame.Lot) {
@@ -125,12 +129,14 @@ func (m *Machine) gotFollow(c *conn, by caller, follow frame.Follow, refusal *wi
 		case refusal != nil && (refusal != errAbsent || !by.isRelay):
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(refusal)})
 			return // or a stranger's few bytes would draw a great many
-		case !m.follow(c, by.account, name):
+		case !m.mayFollow(c, by.account, name):
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(errBusy)})
 			continue
-		case alone && !m.isAlone(m.fill(name)):
+		}
+		m.follow(c, by.account, name)
+		if alone && !m.isAlone(m.fill(name)) {
 			m.tell(name, nil, true)
-		default:
+		} else {
 			m.send(c, m.have(name, nil))
 		}
 		m.passRoots(m.fill(name), c)

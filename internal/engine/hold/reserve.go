@@ -30,7 +30,11 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 	}
 	for _, order := range r.Lots {
 		name := frame.Lot{Delivery: a.ID, Index: order.Lot}
-		if refusal := m.reserve(a, order); refusal != nil {
+		refusal := errBusy // its sender would hear no more of the lot
+		if m.mayFollow(c, share.Sender(a.Sender), name) {
+			refusal = m.reserve(a, order)
+		}
+		if refusal != nil {
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(refusal)})
 			continue
 		}

@@ -4,6 +4,7 @@ package announce
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -27,6 +28,9 @@ const (
 	leastRefresh  = 30 * time.Second
 )
 
+// ErrNothingHeld says that a relay knows that it has nothing to announce of a delivery.
+var ErrNothingHeld = errors.New("nothing of the delivery is held")
+
 // A Follower gives the latest roster, which may be frozen or empty.
 type Follower interface {
 	Roster() *roster.Roster
@@ -39,10 +43,10 @@ type Config struct {
 	Client   *transport.Client
 	Follower Follower
 	Log      *slog.Logger
-	// Record returns the relay's signed custody.Record on a delivery. False ends
-	// the announcements until the next change. A relay that lost its last lot
-	// should return an empty record.
-	Record func(delivery.ID) (statement.Grant, signed.Message, bool)
+	// Record returns the relay's signed custody.Record on a delivery. [ErrNothingHeld] ends
+	// the announcements until the next change, and after any other error it is asked again.
+	// A relay that lost its last lot should return an empty record.
+	Record func(delivery.ID) (statement.Grant, signed.Message, error)
 	// Placement returns the one to show with that record.
 	Placement func(delivery.ID) custody.Placement
 	// Attended reports whether the delivery's sender is placing lots on the relay.

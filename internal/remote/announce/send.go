@@ -52,9 +52,13 @@ func (a *Announcer) build(due []item) (request wire.AnnounceRequest, items []ite
 		if size > batchBytes {
 			break
 		}
-		grant, record, ok := a.Record(it.holding.id)
-		if !ok {
+		grant, record, err := a.Record(it.holding.id)
+		if errors.Is(err, ErrNothingHeld) {
 			a.forgetUnchanged(it)
+			continue
+		} else if err != nil {
+			a.Log.Debug("could not make an announcement; will try again", "delivery", it.holding.id.Short(), "err", err)
+			a.postpone(it)
 			continue
 		}
 		announcement := wire.Announcement{Delivery: it.holding.id, Record: record, Placement: a.Placement(it.holding.id), Unattended: !a.Attended(it.holding.id)}
@@ -72,6 +76,16 @@ func (a *Announcer) forgetUnchanged(it item) {
 	if h := it.holding; a.held[h.id] == h && h.version == it.version && h.changedAt.IsZero() {
 		delete(a.held, h.id)
 	}
+}
+
+func (a *Announcer) postpone(it item) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	it.telling.notUntil = time.Now().Add(a.retryPause())
+}
+
+func (a *Announcer) retryPause() time.Duration {
+	return jitter(max(a.Network.Timers.Probe, leastSilence))
 }
 
 func (a *Announcer) passOnReleases(items []item, results []wire.AnnounceResult) {
@@ -124,7 +138,7 @@ func (a *Announcer) note(it item, epoch int, result wire.AnnounceResult, now tim
 	case result.Refusal.Code == wire.Unknown && !it.withGrant:
 		t.version, t.notUntil = 0, now.Add(a.debounce/2)
 	default:
-		t.version, t.notUntil = 0, now.Add(jitter(max(a.Network.Timers.Probe, leastSilence)))
+		t.version, t.notUntil = 0, now.Add(a.retryPause())
 	}
 }
 

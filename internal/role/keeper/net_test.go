@@ -111,7 +111,13 @@ func (n *testNet) start(r *node) {
 	r.announcer = announce.New(announce.Config{
 		Network: n.net, Client: client, Follower: n, Log: log, Release: r.release, Attended: func(delivery.ID) bool { return true },
 		Placement: func(delivery.ID) custody.Placement { return custody.Placement{} },
-		Record:    func(id delivery.ID) (statement.Grant, signed.Message, bool) { return record(id, custody.Nonce{}) },
+		Record: func(id delivery.ID) (statement.Grant, signed.Message, error) {
+			grant, message, held := record(id, custody.Nonce{})
+			if !held {
+				return grant, message, announce.ErrNothingHeld
+			}
+			return grant, message, nil
+		},
 	})
 	mux, keepers := http.NewServeMux(), http.NewServeMux()
 	r.keeper.Mount(keepers)

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/remote/announce"
 	"baton/internal/storage/lotstore"
 	"baton/internal/system/buffer"
 )
@@ -117,11 +118,17 @@ func (r *relay) audit(ctx context.Context, from share.Account, shelf *lotstore.S
 }
 
 // announcement returns the relay's record on a delivery, for its keepers.
-func (r *relay) announcement(id delivery.ID) (statement.Grant, signed.Message, bool) {
+func (r *relay) announcement(id delivery.ID) (statement.Grant, signed.Message, error) {
 	shelf, a, err := r.shelf(id)
-	if err != nil {
-		return statement.Grant{}, signed.Message{}, false
+	var record custody.Record
+	if err == nil {
+		record, err = shelf.Record()
 	}
-	record, err := shelf.Record()
-	return a.Grant, r.sign(record, custody.Nonce{}), err == nil && record.Seq > 0
+	switch {
+	case errors.Is(err, lotstore.ErrAbsent), wire.Released.Has(err), err == nil && record.Seq == 0:
+		return statement.Grant{}, signed.Message{}, announce.ErrNothingHeld
+	case err != nil:
+		return statement.Grant{}, signed.Message{}, err
+	}
+	return a.Grant, r.sign(record, custody.Nonce{}), nil
 }

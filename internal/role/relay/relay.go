@@ -189,7 +189,9 @@ func open(s *shifts) (*relay, error) {
 	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.peers, Follower: r.follower, Log: r.log, Terms: r.doubtTerms, Released: r.releases.known.Get, Release: r.release})
 	r.startMachine()
 	r.resumeDrain()
-	r.announceAll()
+	for _, id := range r.store.Deliveries() {
+		r.announcer.Changed(id)
+	}
 	return r, nil
 }
 
@@ -197,12 +199,6 @@ func open(s *shifts) (*relay, error) {
 func lotCapacity(capacity int64) int64 {
 	const otherFilesBytes = 16 << 20 // the roster of 20,000 relays, twice while it is replaced
 	return capacity - min(capacity/200, otherFilesBytes)
-}
-
-func (r *relay) announceAll() {
-	for _, id := range r.store.Deliveries() {
-		r.announcer.Changed(id)
-	}
 }
 
 func (r *relay) routes() http.Handler {

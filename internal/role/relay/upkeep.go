@@ -11,6 +11,8 @@ import (
 
 const (
 	probeInterval, troubleProbeInterval = 10 * time.Second, time.Second
+	// The probes of a disk in trouble may be as large as a lot, and get one part in this many of its time.
+	probesShare = 10
 	// However fast the timers, a relay with nothing to do wakes no more often.
 	idleInterval = 4 * time.Second
 	// A scrub takes longer than its timer rather than read faster than this.
@@ -22,19 +24,19 @@ const (
 func (r *relay) watchDisk(ctx context.Context) error {
 	var before error
 	for {
+		began := time.Now()
 		r.store.Probe()
-		trouble, interval := r.store.Trouble(), probeInterval
+		trouble, interval := r.store.Trouble(), min(probeInterval, max(r.net.Timers.CheckIn, idleInterval))
 		if trouble != nil {
-			interval = troubleProbeInterval
+			interval = max(troubleProbeInterval, min(probesShare*time.Since(began), time.Minute))
 		}
 		if before == nil && trouble != nil {
 			r.log.Error("the store takes no lots", "err", trouble)
 		} else if before != nil && trouble == nil {
 			r.log.Info("the store takes lots again")
-			r.announceAll()
 		}
 		before = trouble
-		if wait.Sleep(ctx, min(interval, max(r.net.Timers.CheckIn, idleInterval))) != nil {
+		if wait.Sleep(ctx, interval) != nil {
 			return nil
 		}
 	}
@@ -71,23 +73,28 @@ func (r *relay) scrub(ctx context.Context) error {
 			if wait.Sleep(ctx, time.Duration(secondsPerByte*float64(lot.Bytes())*float64(time.Second))) != nil {
 				return nil
 			}
-			r.scrubLot(ctx, lot)
+			for r.scrubLot(ctx, lot) != nil && lot.IsSigned() { // else the store has withdrawn it
+				if wait.Sleep(ctx, idleInterval) != nil {
+					return nil
+				}
+			}
 		}
 	}
 	return nil
 }
 
-func (r *relay) scrubLot(ctx context.Context, lot *lotstore.Lot) {
+func (r *relay) scrubLot(ctx context.Context, lot *lotstore.Lot) error {
 	g := lot.Admitted().Geometry
 	sealed, err := r.pool.Get(ctx, g.SealedBytes())
 	if err != nil {
-		return
+		return err
 	}
 	defer r.pool.Put(sealed)
 	for row := 0; row < g.LotRows(lot.Index()) && ctx.Err() == nil; row++ {
 		if _, err := lot.Verify(row, sealed); err != nil {
-			return // the store has withdrawn it, if the fault is its file's
+			return err
 		}
 		r.metrics.scrubbedBytes.Add(float64(len(sealed)))
 	}
+	return nil
 }

@@ -3,6 +3,8 @@ package lotstore
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"io"
 	"slices"
 
 	"baton/internal/system/buffer"
@@ -39,15 +41,15 @@ func (s *Store) adopt(name fileName, whole bool) {
 	}
 }
 
-// wasCommitted reports whether a partial file has a header, which is written last.
+// wasCommitted reports whether a partial file has a header, which is written last, or can't be read.
 // It may then have been signed for, and have lost its rename to a failing disk.
 func (s *Store) wasCommitted(name fileName) bool {
 	f, err := s.FS.Open(name.String(), Direct)
 	if err != nil {
-		return false
+		return true
 	}
 	defer f.Close()
 	page := buffer.New(buffer.PageBytes)
-	_, _ = f.ReadAt(page, 0)
-	return bytes.HasPrefix(page, []byte(magic))
+	_, err = f.ReadAt(page, 0)
+	return err != nil && !errors.Is(err, io.EOF) || bytes.HasPrefix(page, []byte(magic))
 }

@@ -115,7 +115,7 @@ func (l *Lot) fail(err error) {
 	s := l.shelf.store
 	s.Log.Warn("could not write a lot", "delivery", l.shelf.ID.Short(), "lot", l.Index(), "err", err)
 	if !errors.Is(err, fs.ErrNotExist) {
-		s.health.trouble = err
+		s.noteFailure(l, err)
 	}
 	l.drop()
 }

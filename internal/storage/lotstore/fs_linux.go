@@ -13,8 +13,9 @@ func bypassCache(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O
 // allocate claims the file's blocks, so that it lies in one run and a full disk
 // shows at once.
 func allocate(f *os.File, from, size int64) error {
-	if err := unix.Fallocate(int(f.Fd()), 0, from, size-from); errors.Is(err, unix.ENOSPC) {
-		return err
+	err := unix.Fallocate(int(f.Fd()), 0, from, size-from)
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EINTR) {
+		return &os.PathError{Op: "allocate", Path: f.Name(), Err: err}
 	}
 	return f.Truncate(size)
 }

@@ -1,6 +1,8 @@
 package lotstore
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,25 +11,35 @@ import (
 
 	"baton/internal/core/share"
 	"baton/internal/system/buffer"
+	"baton/internal/system/disk"
 )
 
 const (
 	probeFile = "probe"
-	// A disk that takes longer than this over one page gets no new lots meanwhile.
+	// A disk that takes longer than this over one write of a probe gets no new lots meanwhile.
 	stallTime = 20 * time.Second
+	// A probe writes this much at a time.
+	probeStepBytes = 1 << 20
+	// A probe tries the point where the disk was full once that is this near. It is room for two of the largest lots.
+	nearFullBytes = 600 << 20
 )
 
 type health struct {
 	trouble  error     // why the last write failed
-	probing  time.Time // when the running probe began
+	probing  time.Time // when the running probe's latest write began
 	diskFree int64     // when last measured
 	claimed  int64     // reserved, and not yet taken from diskFree
+
+	// A disk may take a page and refuse a lot, and a quota does not show in its free space.
+	// So a failure stands until a probe has done what failed.
+	failedBytes int64 // the size of the largest lot that has failed since
+	fullAt      int64 // the bytes of files with which the disk was full, or 0
 }
 
 func (h *health) err() error {
 	switch {
-	case errors.Is(h.trouble, syscall.ENOSPC):
-		return fmt.Errorf("%w: the disk is full", ErrFull)
+	case disk.Full(h.trouble):
+		return fmt.Errorf("%w: the disk is full: %w", ErrFull, cause(h.trouble))
 	case errors.Is(h.trouble, syscall.EROFS):
 		return fmt.Errorf("the disk is read-only: %w", h.trouble)
 	case h.trouble == nil && !h.probing.IsZero() && time.Since(h.probing) > stallTime:
@@ -35,6 +47,28 @@ func (h *health) err() error {
 	}
 	return h.trouble
 }
+
+// cause leaves out the path, since peers are told why a disk is full.
+func cause(err error) error {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno
+}
+
+// noteFailure starts [Store.Trouble] for a lot that could not be written. The lock is held.
+func (s *Store) noteFailure(l *Lot, err error) {
+	h := &s.health
+	h.trouble = err
+	if disk.Passing(err) {
+		return
+	}
+	h.failedBytes = max(h.failedBytes, l.name.bytes)
+	if disk.Full(err) {
+		h.fullAt = s.fileBytes() + l.name.bytes
+	}
+}
+
+// fileBytes returns the size of the files that exist. The lock is held.
+func (s *Store) fileBytes() int64 { return s.usage.Bytes - s.health.claimed }
 
 // Trouble returns why the store takes no new lots, or nil if it does.
 func (s *Store) Trouble() error {
@@ -54,10 +88,15 @@ func (s *Store) Free() int64 {
 }
 
 func (s *Store) free() int64 {
+	h := &s.health
 	if s.usage.Signed+s.usage.Filling+s.usage.Damaged >= share.MaxLots {
 		return 0
 	}
-	return max(0, min(s.Capacity-s.usage.Bytes, s.health.diskFree-s.health.claimed))
+	free := min(s.Capacity-s.usage.Bytes, h.diskFree-h.claimed)
+	if h.fullAt > 0 {
+		free = min(free, h.fullAt-s.usage.Bytes-nearFullBytes/2)
+	}
+	return max(0, free)
 }
 
 // Probe tries a write, which starts or ends [Store.Trouble], and removes files
@@ -71,38 +110,77 @@ func (s *Store) Probe() {
 	for _, name := range litter {
 		s.remove(name)
 	}
-	err := s.tryWrite()
-	s.measureDisk()
+	err := s.measureDisk()
+	s.mu.Lock()
+	before := s.health
+	bytes, passesFull := s.probeBytes()
+	s.mu.Unlock()
+	err = cmp.Or(s.tryWrite(bytes), err)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.health.trouble, s.health.probing = err, time.Time{}
+	h := &s.health
+	h.probing = time.Time{}
+	switch {
+	case err != nil:
+		h.trouble = err
+	case h.failedBytes == before.failedBytes && h.fullAt == before.fullAt: // else a lot has failed meanwhile
+		h.trouble, h.failedBytes = nil, 0
+		if passesFull {
+			h.fullAt = 0
+		}
+	}
 }
 
-func (s *Store) tryWrite() error {
+// probeBytes returns how much the next probe must write, and whether that would show
+// that the disk is no longer full where it was. The lock is held.
+func (s *Store) probeBytes() (bytes int64, passesFull bool) {
+	h := &s.health
+	bytes = h.failedBytes
+	if gap := h.fullAt - s.fileBytes(); h.fullAt > 0 && gap <= nearFullBytes {
+		bytes, passesFull = max(bytes, gap), true
+	}
+	room := min(s.Capacity-s.usage.Bytes, h.diskFree-h.claimed) // more is not offered anyway
+	return max(min(bytes, room)/buffer.PageBytes, 1) * buffer.PageBytes, passesFull
+}
+
+func (s *Store) tryWrite(bytes int64) error {
 	if err := s.FS.Present(); err != nil {
 		return err
 	}
-	if err := s.FS.Create(probeFile, 0, buffer.PageBytes); err != nil {
-		return err
+	err := s.FS.Create(probeFile, 0, bytes)
+	if err == nil {
+		err = s.fillProbe(bytes)
 	}
-	return errors.Join(s.writeAt(probeFile, buffer.New(buffer.PageBytes), 0, false), s.FS.Remove(probeFile))
+	removed := s.FS.Remove(probeFile)
+	return cmp.Or(err, removed)
 }
 
-func (s *Store) writeAt(name string, data []byte, offset int64, sync bool) error {
-	f, err := s.FS.Open(name, Write)
+// fillProbe writes bytes that no file system can compress, since not all can claim space ahead.
+func (s *Store) fillProbe(bytes int64) error {
+	f, err := s.FS.Open(probeFile, Write)
 	if err != nil {
 		return err
 	}
-	return errors.Join(write(f, data, offset, sync), f.Close())
+	pages := buffer.New(int(min(bytes, probeStepBytes)))
+	rand.Read(pages)
+	for at := int64(0); at < bytes && err == nil; at += probeStepBytes {
+		s.mu.Lock()
+		s.health.probing = time.Now()
+		s.mu.Unlock()
+		err = write(f, pages[:min(bytes-at, probeStepBytes)], at, at+probeStepBytes >= bytes)
+	}
+	return errors.Join(err, f.Close())
 }
 
-func (s *Store) measureDisk() {
+func (s *Store) measureDisk() error {
 	free, err := s.FS.Free()
+	if err != nil {
+		return fmt.Errorf("measure the disk's free space: %w", err)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil {
-		s.health.diskFree = free
-	}
+	s.health.diskFree = free
+	return nil
 }
 
 // remove deletes a file and gives its space back, or keeps it for the next probe.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 
 	"baton/internal/core/custody"
@@ -233,8 +232,8 @@ func (l *Lot) Verify(row int, sealed []byte) (custody.Head, error) {
 }
 
 // look withdraws a signed lot whose file is gone or has the wrong size, and
-// learns the root of one that was not read since the start.
-func (l *Lot) look() {
+// learns the root of one that was not read since the start. It fails if it can't tell.
+func (l *Lot) look() error {
 	s := l.shelf.store
 	l.file.RLock()
 	size, err := s.FS.Size(l.path())
@@ -245,13 +244,17 @@ func (l *Lot) look() {
 	s.mu.Lock()
 	unread := l.root == digest.Hash{}
 	s.mu.Unlock()
-	if l.blame(err) == nil && unread {
-		_, _ = l.loadHeader() // a lot that can't be read stays out of the record
+	if err = l.blame(err); err == nil && unread {
+		_, err = l.loadHeader()
 	}
+	if !l.IsSigned() {
+		return nil
+	}
+	return err
 }
 
-// blame withdraws the lot if err is the file's fault. A
-// missing mount, or a process short of descriptors, is not.
+// blame withdraws the lot, unless err is known not to be the file's fault:
+// a missing mount, or a process short of descriptors or memory.
 func (l *Lot) blame(err error) error {
 	if err == nil {
 		return nil
@@ -264,8 +267,7 @@ func (l *Lot) blame(err error) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && l.missing():
 		next = gone
-	case disk.Lost(err), errors.Is(err, errForeign), errors.Is(err, ErrDamaged), errors.Is(err, io.EOF):
-	default:
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrAbsent), disk.Passing(err): // the first was mounted again meanwhile
 		return err
 	}
 	l.withdraw(next, err)

@@ -89,7 +89,7 @@ func (h *Shelf) all(states ...state) []*Lot {
 
 // Record returns what the relay can sign for now, without Boot and Nonce. It
 // first looks for the lots' files, and withdraws those that are gone or cut
-// short. It fails while the disk is not mounted.
+// short. It fails while it can't tell, as when the disk is not mounted.
 func (h *Shelf) Record() (custody.Record, error) {
 	if err := h.takeCensus(); err != nil {
 		return custody.Record{}, err
@@ -113,7 +113,9 @@ func (h *Shelf) takeCensus() error {
 	defer h.census.Unlock()
 	if time.Since(h.censused) > censusInterval {
 		for _, lot := range h.Signed() {
-			lot.look()
+			if err := lot.look(); err != nil {
+				return err
+			}
 		}
 		h.censused = time.Now()
 	}

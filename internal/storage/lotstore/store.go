@@ -9,6 +9,7 @@
 package lotstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -92,7 +93,7 @@ func Open(config Config) (*Store, error) {
 			s.health.trouble = err
 		}
 	}
-	s.measureDisk()
+	s.health.trouble = cmp.Or(s.health.trouble, s.measureDisk())
 	return s, nil
 }
 

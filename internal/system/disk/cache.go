@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"syscall"
 )
 
 // Uncache makes what is read of f from now on be what its device holds. After a
@@ -24,11 +23,6 @@ func Uncache(f *os.File) error {
 	}
 	return nil
 }
-
-// Lost reports whether err, from a read, says that the device does not have those
-// bytes. That is a bad sector, and on ext4 also a block whose write has failed.
-// Writing them again can mend both.
-func Lost(err error) bool { return errors.Is(err, syscall.EIO) }
 
 // UncachePath is [Uncache] for the file at path, if there is one.
 func UncachePath(path string) error {

@@ -3,6 +3,7 @@ package baddisk
 import (
 	"context"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -19,6 +20,17 @@ type device struct {
 	mu       sync.Mutex
 	fails    func(written []byte) bool
 	failures int
+	bad      []badSector
+}
+
+// A badSector fails every read that covers it, until it is written again.
+type badSector struct {
+	at  int64
+	err syscall.Errno
+}
+
+func (b badSector) within(off int64, length int) bool {
+	return off <= b.at && b.at < off+int64(length)
 }
 
 func (d *device) set(fails func([]byte) bool) {
@@ -37,6 +49,14 @@ func (d *device) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.E
 }
 
 func (d *device) Read(_ context.Context, _ fs.FileHandle, p []byte, off int64) (fuse.ReadResult, syscall.Errno) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, sector := range d.bad {
+		if sector.within(off, len(p)) {
+			d.failures++
+			return nil, sector.err
+		}
+	}
 	n, err := d.image.ReadAt(p, off)
 	return fuse.ReadResultData(p[:n]), fs.ToErrno(err)
 }
@@ -48,6 +68,7 @@ func (d *device) Write(_ context.Context, _ fs.FileHandle, p []byte, off int64) 
 		d.failures++
 		return 0, syscall.EIO
 	}
+	d.bad = slices.DeleteFunc(d.bad, func(sector badSector) bool { return sector.within(off, len(p)) })
 	n, err := d.image.WriteAt(p, off)
 	return uint32(n), fs.ToErrno(err)
 }

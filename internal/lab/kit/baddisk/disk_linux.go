@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -106,7 +107,25 @@ func Holding(text string) func([]byte) bool {
 	return func(written []byte) bool { return bytes.Contains(written, []byte(text)) }
 }
 
-// Failures returns how many writes have failed since [Disk.Fail].
+// ReadErrors are what Linux gives a direct read for a general failure, a medium error, a failed
+// integrity check, a failed target and a timeout. Reads through its cache get only the first.
+var ReadErrors = []syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EREMOTEIO, syscall.ETIMEDOUT}
+
+// SpoilSector makes the first sector that has text in it fail its reads, until it is written again.
+func (d *Disk) SpoilSector(text []byte, err syscall.Errno) {
+	d.t.Helper()
+	// Otherwise the loop device turns every error into EIO.
+	ct.Check(d.t, Run("sh", "-c", `losetup --direct-io=on "$(findmnt -no SOURCE "$0")"`, d.Dir))
+	at := bytes.Index(ct.Must(os.ReadFile(d.device.image.Name()))(d.t), text)
+	if at < 0 {
+		d.t.Fatal("no sector has the text")
+	}
+	d.device.mu.Lock()
+	defer d.device.mu.Unlock()
+	d.device.bad = append(d.device.bad, badSector{int64(at), err})
+}
+
+// Failures returns how many writes and reads have failed since [Disk.Fail].
 func (d *Disk) Failures() int {
 	d.device.mu.Lock()
 	defer d.device.mu.Unlock()
