@@ -28,12 +28,14 @@ type Options struct {
 	Users           []string
 	Capacity        int64 // of each relay, in bytes
 	TimeScale       int
+	Confine         []string // a command that wraps each node, unless the caller gives it another
 }
 
 // A Cluster is a running network. It is safe for concurrent use.
 type Cluster struct {
 	Binary, Dir string
 	NetworkFile string
+	confine     []string
 
 	mu    sync.Mutex
 	nodes []*Node
@@ -63,7 +65,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Binary: options.Binary, Dir: dir, users: map[string]*User{}}
+	c := &Cluster{Binary: options.Binary, Dir: dir, confine: options.Confine, users: map[string]*User{}}
 	if err := c.startGuard(); err != nil {
 		return nil, err
 	}
@@ -131,7 +133,7 @@ func (c *Cluster) Replace(ctx context.Context, old *Node) (*Node, error) {
 func (c *Cluster) NewRecordNode(ctx context.Context, file string) (*Node, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n := &Node{Name: fmt.Sprint("record-", len(c.nodes)), Role: "record", killed: true}
+	n := &Node{Name: fmt.Sprint("record-", len(c.nodes)), Role: "record", confine: c.confine, killed: true}
 	n.Dir = filepath.Join(c.Dir, n.Name)
 	n.Command = []string{c.Binary, "record", "run", "--dir", n.Dir, "--network", file}
 	first := netip.MustParseAddrPort(c.nodes[0].Addr)
@@ -154,7 +156,9 @@ func (n *Node) Card() string { return n.ID + "@" + n.Addr }
 
 // dev runs a `baton dev` command, and learns of the nodes that it started.
 func (c *Cluster) dev(ctx context.Context, verb string, flags ...string) error {
-	if err := c.Operator().Run(ctx, append([]string{"dev", verb, "--dir", c.Dir}, flags...)...).Err(); err != nil {
+	operator := c.Operator()
+	operator.Prefix = c.confine
+	if err := operator.Run(ctx, append([]string{"dev", verb, "--dir", c.Dir}, flags...)...).Err(); err != nil {
 		return err
 	}
 	data, err := os.ReadFile(filepath.Join(c.Dir, "cluster.json"))
@@ -176,6 +180,7 @@ func (c *Cluster) dev(ctx context.Context, verb string, flags ...string) error {
 		if at >= 0 && c.nodes[at].ID == node.ID {
 			continue
 		}
+		node.confine = c.confine
 		if node.process, err = os.FindProcess(node.FirstPID); err != nil {
 			return err
 		}

@@ -31,6 +31,7 @@ type Node struct {
 	Command        []string // may be changed before [Node.Restart]
 	FirstPID       int      `json:"pid"`
 	OutboundOnly   bool     `json:"outbound_only"`
+	confine        []string // see [Options]
 
 	mu sync.Mutex
 	// process is a handle on the latest start. A bare pid may pass to a stranger
@@ -114,7 +115,11 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(n.Command[0], n.Command[1:]...) //nolint:noctx // the node outlives the call
+	line := n.Command
+	if len(line) > 1 && line[1] == n.Role { // it is baton itself
+		line = slices.Concat(n.confine, line)
+	}
+	cmd := exec.Command(line[0], line[1:]...) //nolint:noctx // the node outlives the call
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dieWithParent()
 	if err := cmd.Start(); err != nil {
 		return err

@@ -23,6 +23,7 @@ import (
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/sample"
+	"baton/internal/lab/kit/unitfilter"
 )
 
 const (
@@ -47,6 +48,7 @@ var (
 		return link("baton")
 	})
 	buildLab = sync.OnceValues(func() (string, error) { return link("batonlab") })
+	confine  = sync.OnceValues(func() ([]string, error) { return unitfilter.Prefix(buildDir) })
 
 	quick sync.Map // the names of the tests that called [Quick]
 )
@@ -124,13 +126,27 @@ func Reserve(t testing.TB, nodes int) {
 	t.Cleanup(func() { room.Release(weight) })
 }
 
-// Start returns a cluster that lasts until the test ends. It fills in Dir, and
-// Binary if that is empty. The test fails if a node panics, and a failed test
+// NeedUnitFilter skips a test where [Start] can't filter the nodes' system calls, or fails it if CI is "true".
+func NeedUnitFilter(t testing.TB) {
+	t.Helper()
+	skipUnlessDue(t)
+	if _, err := confine(); err != nil && os.Getenv("CI") == "true" {
+		t.Fatal(err)
+	} else if err != nil {
+		t.Skip(err)
+	}
+}
+
+// Start returns a cluster that lasts until the test ends. It fills in Dir, and Binary if
+// that is empty. Where it can, it runs the nodes under the packaged units' filter. The test fails if a node panics, and a failed test
 // shows the nodes' last warnings. With $BATON_TEST_KEEP set, it also keeps the
 // cluster's files, and so the whole logs.
 func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Helper()
 	options.Binary = cmp.Or(options.Binary, Binary(t))
+	if prefix, err := confine(); err == nil {
+		options.Confine = prefix
+	}
 	Reserve(t, cmp.Or(options.Relays, 8)+cmp.Or(options.Records, 5))
 	options.Dir = Must(os.MkdirTemp("", "baton-cluster-"))(t)
 	t.Cleanup(func() {
