@@ -56,10 +56,12 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			accepted.note(conn, state)
-			if state == http.StateNew {
+			switch state {
+			case http.StateNew:
 				served.Add(1)
-			} else if state == http.StateClosed || state == http.StateHijacked {
+			case http.StateClosed, http.StateHijacked:
 				served.Done()
+			case http.StateActive, http.StateIdle:
 			}
 		},
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {

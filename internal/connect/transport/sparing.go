@@ -34,7 +34,7 @@ type givenUp struct {
 func (g *givenUp) end() { g.once.Do(func() { close(g.closed) }) }
 
 // outwait stops an exchange that takes as long as a new connection might.
-func (g *givenUp) outwait(done <-chan error, stop context.CancelFunc) {
+func (g *givenUp) outwait(done <-chan struct{}, stop context.CancelFunc) {
 	defer stop()
 	select {
 	case <-done:
@@ -66,7 +66,7 @@ func within[Reply any](ctx context.Context, c *Client, exchange func(context.Con
 	case <-ctx.Done():
 	}
 	if connected.Load() {
-		go c.givenUp.outwait(done, stop)
+		go c.givenUp.outwait(call.Done(), stop)
 	} else {
 		stop()
 	}

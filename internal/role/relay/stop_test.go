@@ -62,7 +62,7 @@ func TestARelayLeavesNoCallBehindWhenItStops(t *testing.T) {
 func (n *node) hang() <-chan struct{} {
 	t, called := n.rig.t, make(chan struct{})
 	report := sync.OnceFunc(func() { close(called) })
-	listener, err := transport.Listen(t.Context(), n.Peer.Addr)
+	listener, err := transport.Listen(t.Context(), n.Addr)
 	check(t, err)
 	server := transport.Server{Key: n.Key, Link: new(transport.Link), MaxConns: 100, Log: quiet}
 	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
