@@ -27,6 +27,18 @@ type shift struct {
 	upgraded    chan struct{} // is closed when the users upgrade
 	running     atomic.Int64
 	rounds      atomic.Int64 // small deliveries that have been sent and received
+
+	mu   sync.Mutex
+	slow []*cluster.Process // of the old program, with a --limit
+}
+
+// signalSlowOnes holds or releases the long transfers, so that they can't end while the test waits for something else.
+func (s *shift) signalSlowOnes(signal os.Signal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, run := range s.slow {
+		ct.Check(s.t, run.Signal(signal))
+	}
 }
 
 // persist runs a command of the old program. If that still waits when the users upgrade, it runs the same one with the new.
@@ -37,6 +49,11 @@ func (s *shift) persist(user cluster.User, args ...string) (cluster.Transfer, er
 	default:
 		user.Binary = s.old
 		run := user.Start(s.t.Context(), args...)
+		if slices.Contains(args, "--limit") {
+			s.mu.Lock()
+			s.slow = append(s.slow, run)
+			s.mu.Unlock()
+		}
 		select {
 		case <-run.Done():
 			return cluster.Last[cluster.Transfer](run.Wait())
@@ -135,6 +152,7 @@ func TestUpgradeOfABusyNetwork(t *testing.T) {
 		uploading.id = newest.Delivery
 		return errors.Join(ct.Want("the newest send", newest.State, "uploading"), ct.Want("the receive", l.status(fetched.id).Of(l.bob), "receiving"))
 	})
+	s.signalSlowOnes(cluster.Pause)
 	ct.Check(t, leaver.Kill())
 	copies := func() int { return len(l.lotFiles(repaired, "lot", cluster.Live(c.Relays()))) }
 	left, lost := copies(), len(l.lotFiles(repaired, "lot", []*cluster.Node{leaver}))
@@ -150,6 +168,7 @@ func TestUpgradeOfABusyNetwork(t *testing.T) {
 	}
 	step("1: the record nodes")
 	l.Install(s.latest)
+	s.signalSlowOnes(cluster.Resume)
 	l.terminate(c.Records()...)
 	ct.Check(t, l.Upgrade(t.Context(), c.Records()...))
 

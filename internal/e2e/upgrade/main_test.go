@@ -13,8 +13,11 @@ import (
 	ct "baton/internal/lab/kit/clustertest"
 )
 
-// format1 is the last commit that wrote format 1.
-const format1 = "3108eda"
+// The commits that released each format.
+const (
+	format1 = "3108eda"
+	format2 = "2609d00"
+)
 
 func TestMain(m *testing.M) { ct.Main(m) }
 
