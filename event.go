@@ -37,11 +37,18 @@ const (
 	EventSigned          = account.Signed
 	EventRecipientFailed = account.RecipientFailed
 	EventRevoked         = account.Revoked
-	EventEndangered      = account.Endangered
-	EventLost            = account.Lost
 	EventDelivered       = account.Delivered
 	EventCancelled       = account.Cancelled
 	EventExpired         = account.Expired
+)
+
+// What [Client.Wait] tells of each time that the verdict on the delivery changes.
+const (
+	EventSafe       = EventKind(Safe) // again
+	EventShort      = EventKind(Short)
+	EventEndangered = EventKind(Endangered)
+	EventLost       = EventKind(Lost)
+	EventUnknown    = EventKind(Unknown)
 )
 
 // An Event is one thing that has happened to a delivery.
@@ -55,6 +62,7 @@ type Event struct {
 	From     ID         `json:"from"`
 	FromName string     `json:"from_name,omitempty"`
 	Bytes    int64      `json:"bytes"`
+	Custody  Verdict    `json:"custody,omitempty"` // as last found, for [Client.Wait]
 
 	Recipient *Recipient `json:"recipient,omitempty"`
 	Path      string     `json:"-"` // of what was received
@@ -83,12 +91,15 @@ func newEvent(e watch.Event) Event {
 	s := e.Status
 	shown := Event{
 		Kind: e.Kind, ID: e.ID(), Time: time.Now().UTC().Truncate(time.Millisecond),
-		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Bytes: s.Bytes,
+		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Bytes: s.Bytes, Custody: s.Custody,
 		Recipient: e.About, Path: e.Path, Title: e.Title, HashList: e.HashList,
 	}
 	shown.Text = fmt.Sprintf("%s: delivery %s, %s from %s", e.Kind, s.Delivery.Short(), humanize.Bytes(uint64(s.Bytes)), shown.sender())
 	if e.About != nil {
 		shown.Text = fmt.Sprintf("%s: %s, delivery %s", e.Kind, shown.recipient(), s.Delivery.Short())
+	}
+	if e.About != nil && e.About.Team != nil && e.Kind != EventRevoked {
+		shown.Text += ", by " + e.About.ID.String()
 	}
 	if e.Err != nil {
 		shown.Error, shown.Code = e.Err.Error(), int(fault.ClassOf(e.Err))
@@ -201,7 +212,7 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 		}
 		defer outbox.Close()
 		status, err := user.AwaitDelivered(ctx, id, o.Node, func(s Status) error {
-			for _, e := range s.Events() {
+			for _, e := range s.Events(outbox.Posted) {
 				if outbox.Posted(e.ID()) {
 					continue
 				} else if err := post(outbox, newEvent(watch.Event{Event: e})); err != nil {

@@ -72,6 +72,8 @@ const (
 	Delivered = record.Delivered
 	Cancelled = record.Cancelled
 	Expired   = record.Expired
+	// RevokedReader is only ever a [Status.Standing], for a reader who is revoked.
+	RevokedReader = account.RevokedReader
 )
 
 // A RecipientState is where a recipient stands.

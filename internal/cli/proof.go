@@ -43,7 +43,7 @@ only for one who has the files.`,
 			}
 			status := proof.Status
 			return output.For(cmd).Result("proof", savedProof{status, output.NewPath(out)},
-				fmt.Sprintf("Wrote %s. It shows delivery %s as %s.", printable.Text(out), status.Delivery.Short(), status.State))
+				fmt.Sprintf("Wrote %s. It shows delivery %s as %s.", printable.Text(out), status.Delivery.Short(), status.Standing))
 		},
 	}
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write; an earlier proof there is replaced")

@@ -82,7 +82,7 @@ func statusText(s baton.Status) string {
 	field("from", strings.TrimSpace(s.From.String()+" "+printable.Text(s.FromName)))
 	field("member", printable.Text(s.FromMember))
 	field("size", units.Size(s.Bytes).String())
-	field("state", string(s.State))
+	field("state", string(s.Standing))
 	field("custody", custodyLine(s))
 	field("held on", holdersLine(s))
 	if s.Copies == 1 && !s.Released {
@@ -126,18 +126,31 @@ func signer(r baton.Recipient) string {
 		return "a link, not used"
 	case r.Link:
 		return strings.TrimSpace("a link, used by " + r.Owner.String() + " " + printable.Text(r.Member))
-	case r.Team != nil && r.State != baton.Waiting && r.State != baton.Revoked:
-		return who(r.Member, r.ID.String()) + ", for the team"
 	case r.Team != nil:
-		var members []string
-		for _, member := range r.Team {
-			if !member.Revoked || r.State == baton.Revoked {
-				members = append(members, who(member.Member, member.ID.String()))
-			}
-		}
-		return "any of " + strings.Join(members, ", ")
+		return teamText(r)
 	}
 	return printable.Text(r.Member)
+}
+
+// teamText names who stands for a team, and every other member who may have the files.
+func teamText(team baton.Recipient) string {
+	name := func(member baton.Recipient) string { return who(member.Member, member.ID.String()) }
+	text, lead := name(team)+", for the team", team.ID
+	if team.Standing == baton.Waiting || team.Standing == baton.Revoked {
+		var members []string
+		for _, member := range team.Team {
+			if member.Standing == team.Standing {
+				members = append(members, name(member))
+			}
+		}
+		text, lead = "any of "+strings.Join(members, ", "), baton.ID{}
+	}
+	for _, member := range team.Takers() {
+		if member.ID != lead {
+			text += fmt.Sprintf("; %s is %s", name(member), recipientState(member))
+		}
+	}
+	return text
 }
 
 func recipientState(r baton.Recipient) string {
@@ -148,8 +161,8 @@ func recipientState(r baton.Recipient) string {
 		return fmt.Sprintf("%s, but stalled at %d%%", r.State, r.Percent)
 	case r.State == baton.Receiving:
 		return fmt.Sprintf("%s, %d%%", r.State, r.Percent)
-	case r.State == baton.Complete && r.Revoked:
-		return "complete, though revoked"
+	case r.SignedThoughRevoked():
+		return "revoked, has the files"
 	case r.State != baton.Complete && r.Collected:
 		return string(r.State) + ", has the key"
 	}
@@ -173,11 +186,11 @@ func when(at time.Time) string {
 
 func inboxCommand() *cobra.Command {
 	return listCommand("inbox", "List the deliveries that name you", (*baton.Client).Inbox, []string{"FROM", "YOU"}, func(_ *baton.Client, s baton.Status) []string {
-		from, mine := who(s.FromName, s.From.String()), string(s.Mine)
+		from, mine := who(s.FromName, s.From.String()), string(s.MyStanding)
 		if s.FromName == "" && s.FromMember != "" {
 			from += " " + printable.Text(s.FromMember)
 		}
-		if s.Partial && s.Mine == baton.Waiting && s.Recipients[0].State == baton.Complete {
+		if s.Partial && s.MyStanding == baton.Waiting && s.Recipients[0].Standing == baton.Complete {
 			mine = "your team has signed"
 		}
 		return []string{from, mine}
@@ -210,7 +223,7 @@ func listCommand(use, short string, list func(*baton.Client, context.Context) ([
 				printer.Notef("There are no deliveries.")
 			}
 			return output.List(printer, "delivery", all, slices.Concat([]string{"DELIVERY", "SENT", "SIZE", "STATE"}, header, []string{"CUSTODY"}), func(s baton.Status) []string {
-				return slices.Concat([]string{s.Delivery.Short(), when(s.Offered), units.Size(s.Bytes).String(), string(s.State)}, cells(user, s), []string{string(s.Custody)})
+				return slices.Concat([]string{s.Delivery.Short(), when(s.Sent()), units.Size(s.Bytes).String(), string(s.Standing)}, cells(user, s), []string{string(s.Custody)})
 			})
 		},
 	}

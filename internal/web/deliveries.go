@@ -35,7 +35,7 @@ func lineOf(c card) line {
 	l := line{card: c}
 	for _, to := range c.Recipients {
 		name := cmp.Or(to.Name, to.Member, to.ID.Short()+"…")
-		if to.State == baton.Revoked {
+		if to.Standing == baton.Revoked {
 			l.Also = append(l.Also, name)
 		} else {
 			l.To = append(l.To, name)

@@ -61,3 +61,34 @@ func TestRelaysThatOnlyTheAskerCannotReachAreNoLoss(t *testing.T) {
 			ct.Want("the verdict with no firewall", run(t, c.User(name), "custody", id).Verdict, "safe")))
 	}
 }
+
+func TestAHookIsToldOfEachChangeOfTheVerdict(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 4, TimeScale: 60})
+	alice, ctx := c.User("alice"), t.Context()
+	id := run(t, alice, "send", file(t, "reel", "take one"), "--to", "bob").Delivery
+	script, told := hook(t)
+	wait := func() *cluster.Process { return alice.Start(ctx, "status", id, "--wait", "--exec", script) }
+	waiting := wait()
+	defer func() { waiting.Kill() }()
+	awaitLast := func(want string) {
+		t.Helper()
+		ct.Eventually(t, patience, func() error { return ct.Want("the end of "+told(), strings.HasSuffix(told(), want), true) })
+	}
+	eachRelay := func(do func(*cluster.Node) error) {
+		for _, relay := range c.Relays() {
+			ct.Check(t, do(relay))
+		}
+	}
+	awaitLast("handed_off")
+	eachRelay((*cluster.Node).Kill)
+	awaitLast("lost")
+
+	// The next run knows what the last one has told.
+	waiting.Kill()
+	eachRelay(func(relay *cluster.Node) error { return relay.Restart(ctx) })
+	waiting = wait()
+	awaitLast("safe")
+	eachRelay((*cluster.Node).Kill)
+	awaitLast("lost")
+}

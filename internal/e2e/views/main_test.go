@@ -4,11 +4,15 @@ package views
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 )
+
+const patience = 2 * time.Minute
 
 func TestMain(m *testing.M) { ct.Main(m) }
 
@@ -29,4 +33,14 @@ func file(t *testing.T, name, text string) string {
 	path := filepath.Join(t.TempDir(), name)
 	ct.Check(t, os.WriteFile(path, []byte(text), 0o700))
 	return path
+}
+
+// hook returns a script, and the events that it has been told of.
+func hook(t *testing.T) (script string, told func() string) {
+	t.Helper()
+	script = file(t, "hook.sh", "#!/bin/sh\n"+`echo "$BATON_EVENT" >> "$0.log"`)
+	return script, func() string {
+		log, _ := os.ReadFile(script + ".log")
+		return strings.Join(strings.Fields(string(log)), " ")
+	}
 }

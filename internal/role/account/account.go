@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/home"
 	"baton/internal/home/label"
+	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/role/recipient"
 	"baton/internal/role/sender"
@@ -29,6 +30,7 @@ type Account struct {
 	Records  *quorum.Client
 	Progress *progress.Tracker
 
+	clock    *follow.Clock
 	ahead    ahead
 	borrowed bool // its connections are another account's
 }
@@ -37,12 +39,12 @@ type Account struct {
 // to tracker. The caller closes it.
 func New(h *home.Home, link *transport.Link, tracker *progress.Tracker) *Account {
 	client := transport.NewClient(h.Key, link)
-	return &Account{Home: h, Client: client, Records: quorum.New(h.Network, h.Key, client), Progress: tracker}
+	return &Account{Home: h, Client: client, Records: quorum.New(h.Network, h.Key, client), Progress: tracker, clock: &follow.Clock{Network: h.Network, Client: client}}
 }
 
 // Reporting returns an account that shares a's connections and reports to tracker.
 func (a *Account) Reporting(tracker *progress.Tracker) *Account {
-	return &Account{Home: a.Home, Client: a.Client, Records: a.Records, Progress: tracker, borrowed: true}
+	return &Account{Home: a.Home, Client: a.Client, Records: a.Records, Progress: tracker, clock: a.clock, borrowed: true}
 }
 
 // Close ends the account's work, and drops the connections that are its own.

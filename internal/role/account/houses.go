@@ -15,7 +15,7 @@ func (v Viewer) houses(r *record.Record) []Recipient {
 	for _, named := range r.Recipients {
 		line := Recipient{
 			ID: cmp.Or(named.Owner, named.ID), Name: cmp.Or(named.Link, v.Contacts.NameOf(named.ID)), Member: named.Member,
-			Link: named.Link != "", Owner: named.Owner, State: named.State, Percent: 100 * named.Step / statement.ProgressSteps,
+			Link: named.Link != "", Owner: named.Owner, State: named.State, Standing: standingOf(named), Percent: 100 * named.Step / statement.ProgressSteps,
 			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked,
 		}
 		switch at, known := teams[named.Team]; {
@@ -34,14 +34,10 @@ func (v Viewer) houses(r *record.Record) []Recipient {
 }
 
 // teamLine gives a team the line of the member who is furthest: the first to sign, if any has.
+// One who is revoked stands for it only if all are.
 func teamLine(name string, members []Recipient) Recipient {
 	order := []record.RecipientState{record.Complete, record.Receiving, record.Failed, record.Waiting, record.Revoked}
-	rank := func(r Recipient) int {
-		if r.Revoked && r.State == record.Complete {
-			return 1
-		}
-		return 2 * slices.Index(order, r.State)
-	}
+	rank := func(r Recipient) int { return slices.Index(order, r.Standing) }
 	line := slices.MinFunc(members, func(a, b Recipient) int {
 		return cmp.Or(rank(a)-rank(b), b.Percent-a.Percent, a.Time.Compare(b.Time))
 	})
@@ -49,7 +45,7 @@ func teamLine(name string, members []Recipient) Recipient {
 		line.Member = ""
 	}
 	line.Collected = slices.ContainsFunc(members, func(r Recipient) bool { return r.Collected })
-	line.Withdrawn = line.State != record.Complete && line.State != record.Revoked &&
+	line.Withdrawn = line.Standing != record.Complete && line.Standing != record.Revoked &&
 		!slices.ContainsFunc(members, func(r Recipient) bool { return !r.Withdrawn && !r.Revoked })
 	return line
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -102,11 +103,17 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 		all = append(all, k.Status)
 	}
 	slices.SortFunc(all, Older)
-	a.markStalled(all...)
+	a.markStalled(ctx, all...)
 	return all, err
 }
 
-// Older orders deliveries by when they were offered.
+// Sent returns when s was handed off, by the record nodes. Until then it has only its sender's
+// date, which is rounded up as theirs are.
+func (s Status) Sent() time.Time {
+	return cmp.Or(s.HandedOff, s.Offered.Add(time.Second-1).Truncate(time.Second))
+}
+
+// Older orders deliveries by [Status.Sent]. The senders' clocks decide only within one second.
 func Older(a, b Status) int {
-	return cmp.Or(a.Offered.Compare(b.Offered), delivery.Compare(a.Delivery, b.Delivery))
+	return cmp.Or(a.Sent().Compare(b.Sent()), a.Offered.Compare(b.Offered), delivery.Compare(a.Delivery, b.Delivery))
 }

@@ -2,8 +2,7 @@ package account
 
 import (
 	"context"
-	"fmt"
-	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -13,7 +12,6 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/home"
-	"baton/internal/system/wait"
 )
 
 // A Status is what a record says, in the form that people and scripts get.
@@ -31,10 +29,12 @@ type Status struct {
 	// Holders are the only relays that may hold it, if its sender has restricted that.
 	Holders roster.Filter `json:"held_only_on,omitzero"`
 
-	State    record.State `json:"state"`
+	State    record.State `json:"state"`    // by all that is signed
 	Released bool         `json:"released"` // the relays may delete the data
 	// Custody says how well the relays hold it. Only [Account.Judge] sets it.
 	Custody placement.Verdict `json:"custody,omitempty"`
+	// Standing is State without the receipts of revoked recipients. It is the one to show and act on.
+	Standing record.State `json:"standing"`
 
 	Offered      time.Time `json:"offered"`
 	HandedOff    time.Time `json:"handed_off,omitzero"`
@@ -47,6 +47,7 @@ type Status struct {
 	Partial    bool                  `json:"partial,omitempty"`
 	Recipients []Recipient           `json:"recipients"`
 	Mine       record.RecipientState `json:"my_state,omitempty"` // if the viewer is a recipient
+	MyStanding record.RecipientState `json:"my_standing,omitempty"`
 }
 
 // A Recipient is one line of a [Status]: a person, a link or a team. A team's is that
@@ -60,6 +61,8 @@ type Recipient struct {
 	Collected bool                  `json:"key_collected"`
 	Time      time.Time             `json:"time,omitzero"`     // of its latest statement
 	Revoked   bool                  `json:"revoked,omitempty"` // also if it has signed
+	// Standing is State, but revoked also if it has signed. It is the one to show and act on.
+	Standing record.RecipientState `json:"standing"`
 	// Stalled says that one who is receiving has signed no progress for long: half an hour, on most networks.
 	Stalled bool `json:"stalled,omitempty"`
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no good invite left.
@@ -96,28 +99,10 @@ func (v Viewer) Status(r *record.Record) Status {
 		s.Root = r.Seal.Root.String()
 	}
 	if me, named := r.Recipient(v.ID); named {
-		s.Mine = me.State
+		s.Mine, s.MyStanding = me.State, standingOf(me)
 	}
+	s.Standing = s.standing(r)
 	return s
-}
-
-// Signed counts the recipients that are complete, and all that are not revoked.
-func (s Status) Signed() (complete, named int) {
-	for _, recipient := range s.Recipients {
-		if recipient.State == record.Complete {
-			complete++
-		}
-		if recipient.State != record.Revoked {
-			named++
-		}
-	}
-	return complete, named
-}
-
-// Arrived reports whether it is delivered by more than the word of those whom the
-// sender has revoked, who may never have had the key.
-func (s Status) Arrived() bool {
-	return s.State == record.Delivered && slices.ContainsFunc(s.Recipients, func(r Recipient) bool { return r.State == record.Complete && !r.Revoked })
 }
 
 // Status is [Account.Read] as the user sees it.
@@ -133,11 +118,13 @@ func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Stat
 	return a.statusOf(ctx, viewer, read)
 }
 
-// markStalled sets Stalled as of now. A download that advances signs several times in a patience.
-func (a *Account) markStalled(statuses ...Status) {
+// markStalled sets Stalled as of now. A download that advances signs several times in a patience,
+// and dates that by the record nodes' time.
+func (a *Account) markStalled(ctx context.Context, statuses ...Status) {
 	patience := new(record.Record).Patience(a.Home.Network)
+	now := sync.OnceValue(func() time.Time { return a.clock.Now(ctx) })
 	for _, s := range statuses {
-		s.eachPerson(func(r *Recipient) { r.Stalled = r.State == record.Receiving && time.Since(r.Time) > patience })
+		s.eachPerson(func(r *Recipient) { r.Stalled = r.State == record.Receiving && now().Sub(r.Time) > patience })
 	}
 }
 
@@ -153,42 +140,4 @@ func (a *Account) FoundStatus(ctx context.Context, id delivery.ID, node string) 
 		return Status{}, err
 	}
 	return a.statusOf(ctx, viewer, found)
-}
-
-// AwaitDelivered returns the status once every recipient has signed. It fails
-// if the delivery ends in another way. A recipient's step counts as progress.
-// see gets each status that it reads, and once more if it is judged to be in danger.
-func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, see func(Status) error) (Status, error) {
-	const first, longest = 100 * time.Millisecond, 5 * time.Second
-	var seen string
-	var danger lookout
-	for pause := first; ; pause = min(pause*5/4, longest) {
-		s, err := a.Status(ctx, id, node)
-		if err == nil {
-			err = see(s)
-		}
-		if err != nil || s.Arrived() {
-			return s, err
-		}
-		a.Progress.Wait("")
-		complete, named := s.Signed()
-		if s.State == record.Cancelled || s.State == record.Expired {
-			return s, fmt.Errorf("delivery %s is %s, and %d of %d recipients had signed", id.Short(), s.State, complete, named)
-		}
-		if s.State == record.Delivered && s.Released {
-			return s, fmt.Errorf("delivery %s has ended, and only revoked recipients had signed", id.Short())
-		}
-		if judged := danger.see(ctx, a, s); judged.InDanger() {
-			if err := see(judged); err != nil {
-				return s, err
-			}
-		}
-		if now := fmt.Sprint(s.State, s.Recipients); now != seen {
-			seen = now
-			a.Progress.Phase(fmt.Sprintf("waiting for receipts: %d of %d", complete, named), 0)
-		}
-		if err := wait.Sleep(ctx, pause); err != nil {
-			return s, err
-		}
-	}
 }

@@ -2,7 +2,6 @@ package account
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -29,7 +28,7 @@ const (
 
 // held reports whether the relays are meant to hold it for the viewer.
 func (s Status) held() bool {
-	return !s.Released && s.Mine != record.Revoked && (s.State == record.InCustody || s.State == record.Delivered)
+	return !s.Released && s.MyStanding != record.Revoked && (s.State == record.InCustody || s.State == record.Delivered)
 }
 
 // Judge sets Custody in those of statuses that the relays are meant to hold. The
@@ -70,22 +69,4 @@ func (a *Account) Judged(ctx context.Context, s Status) Status {
 // InDanger reports whether s was judged to be endangered or lost.
 func (s Status) InDanger() bool {
 	return s.Custody == placement.Endangered || s.Custody == placement.Lost
-}
-
-// A lookout warns one who waits for receipts of a delivery that may never arrive.
-type lookout struct {
-	last placement.Verdict
-	next time.Time
-}
-
-// see judges s once in each of the keepers' rounds, since they learn nothing sooner.
-func (l *lookout) see(ctx context.Context, a *Account, s Status) Status {
-	if time.Now().Before(l.next) {
-		return s
-	}
-	if s = a.Judged(ctx, s); s.InDanger() && s.Custody != l.last {
-		a.Progress.Warn(fmt.Sprintf("delivery %s is %s; `baton custody` has the details", s.Delivery.Short(), s.Custody))
-	}
-	l.last, l.next = s.Custody, time.Now().Add(a.Home.Network.Timers.Probe)
-	return s
 }

@@ -13,7 +13,7 @@ import (
 // that it waits for are withdrawn.
 func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
 	s := viewer.Status(r)
-	a.markStalled(s)
+	a.markStalled(ctx, s)
 	var pending []identity.ID
 	for _, recipient := range r.Recipients {
 		if recipient.Pending() && recipient.Signer() != (identity.ID{}) {

@@ -55,6 +55,7 @@ func (f *finder) refreshRoster() {
 		if err != nil {
 			return follow.Cached(h.Network, h.RosterFile()), err
 		}
+		f.session.clock.Set(survey.ClockOffset)
 		if warning := follow.ClockWarning(survey.ClockOffset); warning != "" {
 			f.warnOfClock.Do(func() { f.session.Progress.Warn(warning) })
 		}

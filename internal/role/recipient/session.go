@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
 	"baton/internal/system/wait"
@@ -23,6 +24,7 @@ type session struct {
 	finder *finder
 	named  *identity.Key     // the key that the sender has named: the user's, or its link's
 	relays *transport.Client // proves named
+	clock  *follow.Clock     // dates its statements
 
 	// Set by load.
 	record   *record.Record
@@ -38,6 +40,7 @@ func newSession(ctx context.Context, opts Options) *session {
 		opts.Records = quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)
 	}
 	s := &session{Options: opts, tasks: newTasks(ctx), named: opts.Home.Key, relays: opts.Client}
+	s.clock = &follow.Clock{Network: opts.Home.Network, Client: opts.Client}
 	if opts.Glimpse != nil {
 		s.Record = opts.Glimpse.Record
 	}

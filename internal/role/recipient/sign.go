@@ -34,7 +34,7 @@ func (s *session) collect(ctx context.Context) (crypt.Key, error) {
 	if s.me.Collected {
 		return s.unwrap(ctx, s.me.PackageKey, s.record.Admitted.PackageKey)
 	}
-	collected := sign(s, statement.Collected{Delivery: s.Delivery, Time: time.Now().UnixMilli()})
+	collected := sign(s, statement.Collected{Delivery: s.Delivery, Time: s.clock.Now(ctx).UnixMilli()})
 	wrapped, err := progress.Await(ctx, s.Progress, func() ([]byte, error) { return s.Records.Collect(ctx, s.Delivery, collected, s.me.PackageKey) })
 	if err != nil {
 		return crypt.Key{}, err
@@ -61,7 +61,7 @@ func (s *session) report(ctx context.Context, m *meter, l *ledger, whole bool) {
 		}
 		signedAt, signedBytes = time.Now(), bytes
 		body := statement.Progress{
-			Delivery: s.Delivery, Seq: s.nextSeq(), Time: time.Now().UnixMilli(), Step: last,
+			Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).UnixMilli(), Step: last,
 			Verified: merkle.Subset(s.Delivery, m.lots(), func(lot int) digest.Hash { return s.lotRoots[lot] }),
 		}
 		_ = s.Records.Write(ctx, s.Delivery, sign(s, body)) // the next step or the completion says more
@@ -81,7 +81,7 @@ func (s *session) complete(ctx context.Context) error {
 	s.Progress.Phase("signing the receipt", 0)
 	receipt := statement.Complete{Delivery: s.Delivery, Root: s.record.Seal.Root}
 	if s.record.Admitted.Format == statement.Format1 {
-		receipt.Time = time.Now().UnixMilli()
+		receipt.Time = s.clock.Now(ctx).UnixMilli()
 	}
 	m := sign(s, receipt)
 	return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, m) })
@@ -105,7 +105,7 @@ func (s *session) explain(ctx context.Context, cause error) error {
 	before, _ := s.record.Recipient(s.Home.Key.ID())
 	onRecord := before.State == record.Failed && before.NextSeq == s.me.NextSeq // progress since would outdate it
 	if fault.Integrity.Has(cause) && s.me.State != record.Complete && !onRecord {
-		failed := statement.Failed{Delivery: s.Delivery, Seq: s.nextSeq(), Time: time.Now().UnixMilli()}
+		failed := statement.Failed{Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).UnixMilli()}
 		if err := s.Records.Write(ctx, s.Delivery, sign(s, failed)); err != nil {
 			s.Progress.Warn("the failure is not on record: " + err.Error())
 		}

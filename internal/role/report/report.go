@@ -94,11 +94,11 @@ func called(member, name string, id identity.ID) string {
 
 func outcome(r account.Recipient) string {
 	var text string
-	switch r.State {
+	if r.SignedThoughRevoked() {
+		return "Revoked by the sender. This key took the package and signed, which does not count"
+	}
+	switch r.Standing {
 	case record.Complete:
-		if r.Revoked {
-			return "Signed for the whole package, though revoked by the sender"
-		}
 		return "Signed for the whole package"
 	case record.Receiving:
 		text = fmt.Sprintf("Not signed: %d%% received", r.Percent)

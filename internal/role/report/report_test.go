@@ -15,10 +15,10 @@ import (
 func sample(text string) Report {
 	at := time.Date(2027, 1, 2, 3, 4, 5, 0, time.UTC)
 	return Report{Network: recordtest.NewWorld(5).Net, Title: text, Made: at, Status: account.Status{
-		FromName: text, FromMember: text, State: record.InCustody, Recipients: []account.Recipient{
-			{Name: text, Member: text, State: record.Complete, Time: at},
-			{Name: text, Team: []account.Recipient{{Member: text}}, State: record.Receiving, Percent: 35, Collected: true, Time: at},
-			{Name: text, Link: true, State: record.Revoked},
+		FromName: text, FromMember: text, State: record.InCustody, Standing: record.InCustody, Recipients: []account.Recipient{
+			{Name: text, Member: text, State: record.Complete, Standing: record.Complete, Time: at},
+			{Name: text, Team: []account.Recipient{{Member: text}}, State: record.Receiving, Standing: record.Receiving, Percent: 35, Collected: true, Time: at},
+			{Name: text, Link: true, State: record.Revoked, Standing: record.Revoked},
 		},
 	}}
 }

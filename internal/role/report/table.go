@@ -19,19 +19,17 @@ const tableStart = "\ufeffdelivery,title,root,bytes,sender_id,sender_name,handed
 // laterColumns are those that a table of the first version lacks.
 const laterColumns = ",sender_member,recipient_member,recipient_kind\r\n"
 
-// CSV returns a row for each recipient. No cell can act as a formula.
+// CSV returns a row for each recipient. After a team's come those of its other members
+// who may have the files. No cell can act as a formula.
 func (r Report) CSV() ([]byte, error) {
-	rows := make([][]string, len(r.Recipients))
-	for i, to := range r.Recipients {
-		var signed time.Time
-		if to.State == record.Complete {
-			signed = to.Time
-		}
-		rows[i] = []string{
-			r.Delivery.String(), cell(r.Title), r.Root, strconv.FormatInt(r.Bytes, 10),
-			r.From.String(), cell(r.FromName), stamp(r.HandedOff), string(r.State),
-			to.ID.String(), cell(to.Name), string(to.State), strconv.Itoa(to.Percent), strconv.FormatBool(to.Collected), stamp(signed),
-			cell(r.FromMember), cell(to.Member), kind(to),
+	var rows [][]string
+	for _, house := range r.Recipients {
+		rows = append(rows, r.row(house, kind(house)))
+		for _, member := range house.Takers() {
+			if member.ID != house.ID {
+				member.Name = house.Name
+				rows = append(rows, r.row(member, "team_member"))
+			}
 		}
 	}
 	var out strings.Builder
@@ -39,6 +37,19 @@ func (r Report) CSV() ([]byte, error) {
 	table.UseCRLF = true
 	err := table.WriteAll(rows)
 	return []byte(tableStart + laterColumns + out.String()), err
+}
+
+func (r Report) row(to account.Recipient, kind string) []string {
+	var signed time.Time
+	if to.Standing == record.Complete {
+		signed = to.Time
+	}
+	return []string{
+		r.Delivery.String(), cell(r.Title), r.Root, strconv.FormatInt(r.Bytes, 10),
+		r.From.String(), cell(r.FromName), stamp(r.HandedOff), string(r.Standing),
+		to.ID.String(), cell(to.Name), string(to.Standing), strconv.Itoa(to.Percent), strconv.FormatBool(to.Collected), stamp(signed),
+		cell(r.FromMember), cell(to.Member), kind,
+	}
 }
 
 func kind(r account.Recipient) string {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -213,9 +214,17 @@ func (w *watch) due() (due []*entry) {
 }
 
 // folder gives each delivery a place of its own, so that no sender chooses a
-// name in Out, and two packages of one name never meet.
+// name in Out, and two packages of one name never meet. One that is begun stays,
+// though a late stamp may move the date of the handoff.
 func (w *watch) folder(s account.Status) string {
-	return filepath.Join(w.Out, s.Offered.Format(time.DateOnly)+"_"+s.Delivery.Short())
+	suffix := "_" + s.Delivery.Short()
+	entries, _ := os.ReadDir(w.Out) // the fetch says what is wrong with it
+	for _, entry := range entries {
+		if date, same := strings.CutSuffix(entry.Name(), suffix); same && len(date) == len(time.DateOnly) {
+			return filepath.Join(w.Out, entry.Name())
+		}
+	}
+	return filepath.Join(w.Out, s.Sent().Format(time.DateOnly)+suffix)
 }
 
 func (w *watch) fetch(ctx context.Context, e *entry, s account.Status) outcome {

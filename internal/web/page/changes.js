@@ -6,16 +6,16 @@ import { ask } from "./forms.js";
 import { holdersText, regionPicker, volunteerPicker } from "./holders.js";
 import { housePicker } from "./houses.js";
 import { showLinks } from "./links.js";
-import { isPending } from "./states.js";
+import { isPending, mayHaveFiles } from "./states.js";
 import { afterLast, deletion, termFields, termsOf } from "./terms.js";
 
 // A team with no members stands for all of them.
 const house = (r, members = []) => (r.link ? { links: [r.name] } : r.team ? { teams: [{ name: r.name, members }] } : { people: [r.id] });
 
 function revoking(d, r) {
-  const others = d.recipients.filter((other) => other !== r && !other.revoked && other.state !== "revoked"), isLast = isPending(r) && others.length > 0 && !others.some(isPending);
+  const others = d.recipients.filter((other) => other !== r && other.standing !== "revoked"), isLast = isPending(r) && others.length > 0 && !others.some(isPending);
   return [
-    h("p", h("strong", h("bdi", called(r))), r.key_collected || r.state === "complete" ? " has collected the key and may have the files. Revoking can't take that back." : " has not collected the key so far, and will then be refused it.",
+    h("p", h("strong", h("bdi", called(r))), mayHaveFiles(r) ? " has collected the key and may have the files. Revoking can't take that back." : " has not collected the key so far, and will then be refused it.",
       r.team && " All of the team's people are revoked.", r.link && " The link stops working, and you can issue a new one."),
     isLast && afterLast(d) && notice(h("p", afterLast(d), " To name someone else, add them or keep the data longer first.")),
   ];
@@ -33,7 +33,7 @@ export function changes(id, show) {
   };
   return {
     add(d) {
-      const houses = housePicker({}, new Set(d.recipients.filter((r) => r.state !== "revoked" && !r.team).map((r) => r.id)));
+      const houses = housePicker({}, new Set(d.recipients.filter((r) => r.standing !== "revoked" && !r.team).map((r) => r.id)));
       ask({ title: "Add recipients", spec: ".wide", verb: "Add", content: houses.el, submit: () => add(houses.chosen()) });
     },
     revoke: (d, r) => ask({

@@ -42,9 +42,9 @@ export function deliveryView(signal, id, box) {
     const d = shown, mine = d.from === me.id, busy = transfersOf(id).some((t) => !t.sending && isActive(t));
     document.title = `${heading(d)} · baton`;
     fill(top,
-      h("header.top", h(".title", h("h1", h("bdi", heading(d))), box === "inbox" && d.my_state ? inboxBadge(d) : deliveryBadge(d), isHeld(d) && dangerBadge(verdict)),
+      h("header.top", h(".title", h("h1", h("bdi", heading(d))), box === "inbox" && d.my_standing ? inboxBadge(d) : deliveryBadge(d), isHeld(d) && dangerBadge(verdict)),
         h(".tools", mine && isOpen(d) && button("", "Cancel delivery", edit.cancel),
-          canReceive(d) && button(d.my_state === "complete" ? "" : ".primary", [icon("down"), busy ? "Receiving…" : d.my_state === "complete" ? "Receive again" : "Receive all"],
+          canReceive(d) && button(d.my_standing === "complete" ? "" : ".primary", [icon("down"), busy ? "Receiving…" : d.my_standing === "complete" ? "Receive again" : "Receive all"],
             () => askReceive(d), { "data-key": "receive", disabled: busy }))),
       strangerNotice(d, true), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note), facts(d));
     fill(state, standing(d, verdict, mine && edit));

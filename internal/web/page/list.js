@@ -11,7 +11,7 @@ const boxes = {
   inbox: {
     title: "Inbox", lead: "Deliveries that name you. Looking at one does not sign for it.",
     none: ["Nothing has arrived", "If you were given a link, choose Receive by link. Or give the sender your id, which is under Contacts."],
-    has: (d) => d.my_state,
+    has: (d) => d.my_standing,
     headings: ["Delivery", "From", "Size", "Sent", "Status"],
     people: (d) => [h("bdi", senderOf(d)), " ", strangerBadge(d)],
     status: inboxBadge,
@@ -36,7 +36,7 @@ export function listView(signal, name) {
   let filter = "";
   const row = (d) => h("tr",
     h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))), h("small", d.title ? d.name : d.name && d.delivery.slice(0, 12))),
-    h("td", box.people(d)), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d)));
+    h("td", box.people(d)), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.handed_off ?? d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d)));
   const rows = paged(50, (page) => {
     if (page.length > 0) return table(".deliveries", box.headings, page.map(row));
     return filter ? empty("Nothing matches", "Try a title, a name or the start of an id.") : empty(...box.none);

@@ -17,25 +17,25 @@ const meanings = {
 };
 
 function safety(d, verdict, upload) {
-  if (d.state === "uploading") {
+  if (d.standing === "uploading") {
     return upload && isActive(upload) ? "Not yet. Stay online until the upload has ended." : "Not yet: the upload has not ended, and nobody can receive it before that.";
   }
-  if (!isHeld(d)) return d.state === "delivered" ? "It has arrived, and the receipts are on record." : "It can no longer be received.";
+  if (!isHeld(d)) return d.standing === "delivered" ? "It has arrived, and the receipts are on record." : "It can no longer be received.";
   if (!meanings[verdict]) return h("span.dim", "Asking the relays…");
   const only = holdersText(d.held_only_on), cramped = only && (verdict === "short" || verdict === "endangered");
   return [verdictBadge(verdict), " ", meanings[verdict], cramped && [" It may be held only ", h("bdi", only), ". If too few relays are left there, it stays so until the sender allows more."]];
 }
 
 function waiting(d, upload) {
-  if (d.state === "uploading") return ["The upload", upload?.to && [", and then ", h("bdi", some(upload.to, upload.named))], "."];
+  if (d.standing === "uploading") return ["The upload", upload?.to && [", and then ", h("bdi", some(upload.to, upload.named))], "."];
   if (d.from !== me.id) {
-    if (d.my_state === "complete") return "Nothing from you: you have signed.";
+    if (d.my_standing === "complete") return "Nothing from you: you have signed.";
     if (!isHeld(d)) return "Nothing from you.";
-    return d.recipients.some((r) => r.team && r.state === "complete") ? "Nothing from you: your team has signed." : "You. Receiving all of it signs for it.";
+    return d.recipients.some((r) => r.team && r.standing === "complete") ? "Nothing from you: your team has signed." : "You. Receiving all of it signs for it.";
   }
   const pending = d.recipients.filter(isPending), names = h("bdi", some(pending.map(called), undefined, 5));
   const unused = pending.filter((r) => r.link && !r.owner).length;
-  if (pending.length === 0) return d.named > 0 ? "Nobody. All have signed." : "Nobody is named.";
+  if (pending.length === 0) return d.named > 0 ? "Nobody. All have signed." : d.recipients.length > 0 ? "Nobody: all are revoked." : "Nobody is named.";
   if (!isOpen(d)) return ["Nobody any more. ", names, " did not sign."];
   return [names, ".", unused > 0 && ` ${unused === 1 ? "One link is" : `${unused.toLocaleString()} links are`} not used yet.`];
 }

@@ -2,14 +2,17 @@
 import { isActive, uploadOf } from "./board.js";
 import { badge } from "./dom.js";
 
-export const isOpen = (d) => !d.released && d.state !== "cancelled" && d.state !== "expired";
+export const isOpen = (d) => !d.released && d.standing !== "cancelled" && d.standing !== "expired";
 
 // isHeld reports whether the relays are meant to hold it for this user.
-export const isHeld = (d) => Boolean(d.handed_off) && isOpen(d) && d.my_state !== "revoked";
+export const isHeld = (d) => Boolean(d.handed_off) && isOpen(d) && d.my_standing !== "revoked";
 
-export const canReceive = (d) => Boolean(d.my_state) && isHeld(d);
+export const canReceive = (d) => Boolean(d.my_standing) && isHeld(d);
 
-export const isPending = (r) => r.state !== "complete" && r.state !== "revoked";
+export const isPending = (r) => r.standing !== "complete" && r.standing !== "revoked";
+
+// mayHaveFiles reports whether a person has collected the key or signed, even if revoked since.
+export const mayHaveFiles = (r) => r.key_collected || r.state === "complete";
 
 // The record can't tell an upload that goes on from one that has stopped.
 function uploadBadge(d) {
@@ -17,19 +20,20 @@ function uploadBadge(d) {
   return badge("warn", !upload ? "Not handed off" : isActive(upload) ? "Uploading" : "Upload stopped");
 }
 
-export const deliveryBadge = (d) => d.state === "uploading" ? uploadBadge(d) : badge(...{
+export const deliveryBadge = (d) => d.standing === "uploading" ? uploadBadge(d) : badge(...{
   in_custody: ["info", "Awaiting receipts"],
   delivered: ["good", "Delivered"],
   cancelled: ["quiet", "Cancelled"],
   expired: ["quiet", "Expired"],
-}[d.state]);
+  revoked: ["quiet", "Revoked"],
+}[d.standing]);
 
 // inboxBadge says where a delivery stands for this user as its recipient.
 export function inboxBadge(d) {
-  if (d.my_state === "complete") return badge("good", "Received");
-  if (d.my_state === "revoked") return badge("quiet", "Revoked");
+  if (d.my_standing === "complete") return badge("good", "Received");
+  if (d.my_standing === "revoked") return badge("quiet", "Revoked");
   if (!canReceive(d)) return deliveryBadge(d);
-  return badge(...{ waiting: ["info", "Ready"], receiving: ["warn", "Not signed yet"], failed: ["bad", "Failed"] }[d.my_state]);
+  return badge(...{ waiting: ["info", "Ready"], receiving: ["warn", "Not signed yet"], failed: ["bad", "Failed"] }[d.my_standing]);
 }
 
 export function recipientBadge(d, r) {
@@ -40,5 +44,5 @@ export function recipientBadge(d, r) {
     complete: ["good", "Signed"],
     failed: ["bad", "Failed"],
     revoked: ["quiet", "Revoked"],
-  }[r.state]);
+  }[r.standing]);
 }

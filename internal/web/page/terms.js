@@ -30,8 +30,8 @@ function planned(keep, deadline) {
 
 // deletion says when the data goes. The terms of an upload are not on record yet.
 export function deletion(d, upload) {
-  if (d.state === "cancelled") return "It was cancelled, so the relays delete it. The record stays.";
-  if (d.state === "expired") return "Its deadline has passed, so the relays delete it. The record stays.";
+  if (d.standing === "cancelled") return "It was cancelled, so the relays delete it. The record stays.";
+  if (d.standing === "expired") return "Its deadline has passed, so the relays delete it. The record stays.";
   if (d.released) return "All have signed, so the relays no longer keep it. The record stays.";
   if (d.kept_until) return `The relays delete it on ${when(d.kept_until)}.`;
   if (d.handed_off) return planned(d.keep_seconds, d.expires && `on ${when(d.expires)}`);
@@ -42,7 +42,7 @@ export function deletion(d, upload) {
 // afterLast says what the end of the last wait does to the data.
 export function afterLast(d) {
   if (endless(d.keep_seconds)) return "";
-  const signed = d.recipients.filter((r) => r.state === "complete" && !r.revoked).map((r) => Date.parse(r.time));
+  const signed = d.recipients.filter((r) => r.standing === "complete").map((r) => Date.parse(r.time));
   const end = Math.min(Math.max(...signed) + 1000 * d.keep_seconds, Date.parse(d.expires) || Infinity);
   return `Everyone else has signed, so the relays then delete the data ${d.keep_seconds > 0 && end > Date.now() ? `on ${when(end)}` : "at once"}.`;
 }

@@ -1,0 +1,55 @@
+package follow
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/network"
+)
+
+// clockLife is how long a reading of the record nodes' time is used. This machine's
+// clock may be set meanwhile, or sleep.
+const clockLife = time.Minute
+
+// A Clock tells the record nodes' time, so that what one user dates and another judges
+// depends on neither's clock. It is safe for concurrent use.
+type Clock struct {
+	Network *network.Network
+	Client  *transport.Client
+
+	mu     sync.Mutex
+	offset time.Duration // of this machine from the nodes
+	readAt time.Time
+}
+
+// Set takes a fresh [Survey.ClockOffset].
+func (c *Clock) Set(offset time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.offset, c.readAt = offset, time.Now()
+}
+
+// Guess returns the time by the last reading, or with none by this machine. It asks nobody.
+func (c *Clock) Guess() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Now().Add(-c.offset).Round(0)
+}
+
+// Now asks the record nodes unless the last reading is fresh. If they don't answer, it guesses.
+func (c *Clock) Now(ctx context.Context) time.Time {
+	if !c.fresh() {
+		if now, err := AskTime(ctx, c.Network, c.Client); err == nil {
+			c.Set(time.Since(now))
+		}
+	}
+	return c.Guess()
+}
+
+func (c *Clock) fresh() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.readAt) < clockLife && time.Since(c.readAt.Round(0)).Abs() < clockLife
+}

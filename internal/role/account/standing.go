@@ -1,0 +1,65 @@
+package account
+
+import (
+	"slices"
+
+	"baton/internal/core/record"
+)
+
+// The record's states say what is signed, and a receipt stays on record when its signer is
+// revoked. That signer may be a stranger with a misdirected link. So every count, list, report
+// and event goes by the standings below, for which such a receipt is nobody's.
+
+// RevokedReader is the standing of a delivery that the record calls delivered, for a reader who
+// is revoked. Its part of the record does not show whether the right people have signed.
+const RevokedReader record.State = "revoked"
+
+// standingOf is the one rule for how a recipient stands.
+func standingOf(r record.Recipient) record.RecipientState {
+	if r.Revoked {
+		return record.Revoked
+	}
+	return r.State
+}
+
+// standing is the one rule for how a delivery stands. s has the recipients of r.
+func (s Status) standing(r *record.Record) record.State {
+	complete, named := s.Signed()
+	switch {
+	case r.State != record.Delivered || complete > 0 && complete == named:
+		return r.State
+	case s.Partial && named == 0:
+		return RevokedReader
+	case r.Cancelled:
+		return record.Cancelled
+	case s.Released:
+		return record.Expired
+	}
+	return record.InCustody
+}
+
+// Signed counts the recipients that have signed, and all that must. Revoked ones are in neither.
+func (s Status) Signed() (complete, named int) {
+	for _, recipient := range s.Recipients {
+		if recipient.Standing == record.Complete {
+			complete++
+		}
+		if recipient.Standing != record.Revoked {
+			named++
+		}
+	}
+	return complete, named
+}
+
+// Arrived reports whether every recipient who is not revoked has signed, and there is one.
+func (s Status) Arrived() bool { return s.Standing == record.Delivered }
+
+// Takers returns the members of a team who have collected the key or signed, and so may have the files.
+func (r Recipient) Takers() []Recipient {
+	return slices.DeleteFunc(slices.Clone(r.Team), func(member Recipient) bool { return !member.Collected && member.State != record.Complete })
+}
+
+// SignedThoughRevoked reports whether the record has a receipt of r's that counts for nothing.
+func (r Recipient) SignedThoughRevoked() bool {
+	return r.State == record.Complete && r.Standing == record.Revoked
+}
