@@ -21,6 +21,8 @@ type Evidence struct {
 	// Unsure has the relays that may hold lots and have shown none, with any lots that they
 	// are said to hold. Each relay on a fresh roster that gave no answer belongs here.
 	Unsure map[identity.ID]delivery.LotSet
+	// Unsettled says that the roster may lack relays that are up, as just after the record nodes restart.
+	Unsettled bool
 }
 
 // A Finding is what [Evidence] adds up to.
@@ -36,7 +38,9 @@ func Judge(c *placement.Counter, e Evidence) Finding {
 	counts := c.Count(e.Shown)
 	shown := placement.Judge(c.Geometry, c.Copies, counts)
 	possible := shown
-	if shown.Lost > 0 && len(e.Unsure) > 0 {
+	if e.Unsettled {
+		possible.Lost = 0
+	} else if shown.Lost > 0 && len(e.Unsure) > 0 {
 		possible = placement.Judge(c.Geometry, c.Copies, e.withUnsure(c, counts))
 	}
 	finding := Finding{Verdict(shown, possible), counts, shown}

@@ -26,6 +26,7 @@ func TestOnlyEvidenceMakesADeliveryLost(t *testing.T) {
 		name                  string
 		relays, shown, unsure int
 		said                  delivery.LotSet // to be held by each that is unsure
+		unsettled             bool
 		want                  placement.Verdict
 	}{
 		{name: "all show their copies", relays: 3, shown: 3, want: placement.Safe},
@@ -33,11 +34,12 @@ func TestOnlyEvidenceMakesADeliveryLost(t *testing.T) {
 		{name: "all are silent", relays: 3, unsure: 3, said: all, want: custody.Unknown},
 		{name: "all answer that they hold nothing", relays: 3, want: placement.Lost},
 		{name: "all have left the roster", want: placement.Lost},
+		{name: "the record nodes have yet to hear from them", unsettled: true, want: custody.Unknown},
 		{name: "repair may have moved it to a silent relay", relays: 6, unsure: 1, want: custody.Unknown},
 		{name: "its holder is silent in a large network", relays: 2000, unsure: 1, said: all, want: custody.Unknown},
 		{name: "a few others are silent in a large network", relays: 2000, unsure: 5, want: placement.Lost},
 	} {
-		relays, evidence := make([]roster.Relay, c.relays), custody.Evidence{Unsure: map[identity.ID]delivery.LotSet{}}
+		relays, evidence := make([]roster.Relay, c.relays), custody.Evidence{Unsure: map[identity.ID]delivery.LotSet{}, Unsettled: c.unsettled}
 		for i := range relays {
 			id := identity.ID{byte(i), byte(i >> 8), 1}
 			relays[i] = roster.Relay{ID: id, Volunteer: fmt.Sprint(i), Addr: "relay:1"}

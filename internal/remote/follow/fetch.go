@@ -31,6 +31,7 @@ var errNoAnswer = errors.New("no answer in time")
 // A Survey is what the record nodes say of the roster at one moment.
 type Survey struct {
 	Roster      *roster.Roster
+	Settled     bool          // a relay that Roster lacks has left; if not, the nodes may only have yet to hear from it
 	Nodes       []Answer      // in the order of the network's file
 	Backlog     wire.Backlog  // the median of the answers
 	ClockOffset time.Duration // of this machine from most record nodes; see [ClockWarning]
@@ -196,6 +197,7 @@ func (v *views) conclude(survey Survey, backlogs []wire.Backlog) (Survey, error)
 		return survey, class.Errorf("%d of the %d record nodes answered, and the roster needs %d: %w",
 			len(v.opinions()), len(v.sources), 2*v.net.Faulty+1, cause)
 	}
+	survey.Settled = roster.SettledCount(v.opinions()) > 2*v.net.Faulty
 	survey.Backlog = wire.MedianBacklog(backlogs)
 	return survey, nil
 }

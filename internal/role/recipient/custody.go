@@ -204,7 +204,7 @@ func (c *census) note(id identity.ID, answer holder.Answer) {
 
 // report judges the answers so far.
 func (c *census) report() CustodyReport {
-	evidence, silent := custody.Evidence{Unsure: map[identity.ID]delivery.LotSet{}}, 0
+	evidence, silent := custody.Evidence{Unsure: map[identity.ID]delivery.LotSet{}, Unsettled: !c.finder.settled.Load()}, 0
 	for _, relay := range c.relays.Relays() {
 		if answer, holds := c.answers[relay.ID]; holds {
 			evidence.Shown = append(evidence.Shown, answer.Holding(relay))

@@ -3,6 +3,7 @@ package recipient
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/codec"
@@ -33,6 +34,7 @@ type finder struct {
 	rollCall func() *future[custody.RollCall] // starts to fetch it
 
 	warnOfClock sync.Once
+	settled     atomic.Bool // see [follow.Survey.Settled]
 }
 
 func newFinder(s *session) *finder {
@@ -55,6 +57,7 @@ func (f *finder) refreshRoster() {
 		if err != nil {
 			return follow.Cached(h.Network, h.RosterFile()), err
 		}
+		f.settled.Store(survey.Settled)
 		f.session.clock.Set(survey.ClockOffset)
 		if warning := follow.ClockWarning(survey.ClockOffset); warning != "" {
 			f.warnOfClock.Do(func() { f.session.Progress.Warn(warning) })
