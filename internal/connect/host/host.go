@@ -53,6 +53,7 @@ type Host struct {
 
 	mu       sync.Mutex
 	phase    phase
+	clock    *clock
 	spawn    func(func(context.Context)) // starts a task, whose context ends with the run
 	do       func(machine.Job) machine.Event
 	stop     context.CancelFunc
@@ -78,7 +79,7 @@ const (
 func New(config Config) *Host {
 	return &Host{
 		config: config, buffers: newBuffers(config.BufferBytes, config.AlignedAt), started: make(chan struct{}),
-		lanes: make([]lane, len(config.Workers)), conns: map[machine.Conn]*conn{},
+		lanes: make([]lane, len(config.Workers)), conns: map[machine.Conn]*conn{}, clock: newClock(),
 	}
 }
 
@@ -145,7 +146,7 @@ func (h *Host) stepWith(event machine.Event, from *conn, data []byte) {
 	if h.phase != running {
 		return
 	}
-	now := time.Now()
+	now := h.clock.now()
 	h.config.Machine.Step(now, event, &h.out)
 	if at := h.out.WakeAt; !at.IsZero() && (h.wakeAt.IsZero() || at.Before(h.wakeAt)) {
 		h.wakeAt = at
@@ -240,16 +241,19 @@ func (h *Host) shed() {
 func (h *Host) makeRounds(ctx context.Context) {
 	rounds := time.NewTicker(tuning.Round)
 	defer rounds.Stop()
-	for last := time.Now(); ; {
+	for before := time.Duration(0); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-rounds.C:
 		}
-		// Timers stand still while a computer sleeps, and only the date moves on.
-		now := time.Now()
-		h.round(now.Round(0).Sub(last.Round(0))-now.Sub(last) > tuning.Round)
-		last = now
+		var slept time.Duration
+		h.Inspect(func() {
+			h.clock.now()
+			slept = h.clock.slept
+		})
+		h.round(slept-before > tuning.Round)
+		before = slept
 	}
 }
 

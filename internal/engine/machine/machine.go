@@ -15,7 +15,9 @@ import (
 	"baton/internal/engine/frame"
 )
 
-// A Machine is called by one host, for one event at a time. now never runs back.
+// A Machine is called by one host, for one event at a time. now never runs back, and counts
+// the time that the computer slept. An event may have waited for any time before its step, as
+// when the process was paused. So evidence is only as young as the question that it answers.
 type Machine interface {
 	Step(now time.Time, event Event, out *Effects)
 }

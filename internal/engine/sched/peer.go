@@ -99,6 +99,13 @@ func (s *Scheduler) giveHome(p *peer) {
 	}
 }
 
+// Redial closes a peer's home connection. One that is warm gets a new one.
+func (s *Scheduler) Redial(id identity.ID) {
+	if p := s.peers[id]; p != nil && p.home != nil {
+		s.close(p.home)
+	}
+}
+
 // Cool undoes [Scheduler.Warm].
 func (s *Scheduler) Cool(id identity.ID) {
 	if p := s.peers[id]; p != nil {

@@ -16,6 +16,9 @@ const (
 	// may then be closed to make room, and for signs that the computer has slept.
 	// A busy flow on a slow link moves something in far less.
 	Round = 5 * time.Second
+	// LeastSleep is how far the date must pass the steady clock for the computer to have slept.
+	// The two drift apart by far less in a round.
+	LeastSleep = 100 * time.Millisecond
 	// Farewell is how long the last small frames of a closed connection may wait
 	// for its socket. A socket that is not full takes them at once.
 	Farewell = 250 * time.Millisecond

@@ -225,6 +225,14 @@ func (m *Machine) judgeRelay(r *relay) {
 			m.regroup(h.lot)
 		}
 	}
+	// It may have lost a frame, and on a new connection all is said again.
+	// It may also be slow, so each new one gets twice as long.
+	if !r.downAt.IsZero() || !slices.ContainsFunc(r.copies, func(h *holding) bool { return !h.working() }) {
+		r.redials, r.workedAt = 0, m.now
+	} else if m.now.Sub(r.workedAt) > tuning.Standstill<<r.redials {
+		r.redials++
+		m.sched.Redial(r.ID)
+	}
 	late := r.debt.owed > 0 && m.sched.Late(m.now.Add(r.debt.left(m.now)), m.prompt()/2)
 	stuck := r.debt.owed > 0 && m.idle(r.debt.paidAt)
 	if late && !r.debt.late || stuck && !r.debt.stuck {

@@ -28,7 +28,7 @@ type lot struct {
 	name   frame.Lot
 	stripe *stripe
 	all    delivery.RowSet
-	wanted int // the delivery's copies, and one more for each that earns no credit
+	wanted int // see [Machine.recount]
 	copies []*holding
 
 	// sent has the rows that have ever left the sender. No claim to another counts.
@@ -95,7 +95,9 @@ type relay struct {
 
 	downAt  time.Time // when the scheduler found it down, or zero
 	gone    bool      // and the sender's own link is not to blame
-	barred  bool      // it has lied or is leaving
+	barred  bool      // for its last lie
+	lies    int
+	liedAt  time.Time
 	refused time.Time // when it last refused a lot, or zero if that is forgiven
 	behind  bool      // it would be late if the upload ended now
 	thin    bool      // its uplink is in the slowest third
@@ -106,6 +108,9 @@ type relay struct {
 	suspected time.Time
 	hoards    bool
 	excluded  bool // from picks
+
+	workedAt time.Time // when none of its copies was last stuck
+	redials  int       // since then
 
 	gainedAt time.Time     // when it last came further with any lot
 	pace     time.Duration // how long its last gains took

@@ -17,8 +17,8 @@ import (
 // placing is the state of the choice of holders.
 type placing struct {
 	roster   *roster.Roster
-	rosterAt time.Time
-	fetching bool
+	rosterAt time.Time // when it was asked for
+	fetchAt  time.Time // of the one that is on its way, or zero
 	// placer is nil until the offer is admitted and the roster is fresh.
 	placer     *placement.Placer
 	counter    *placement.Counter
@@ -85,8 +85,8 @@ func (m *Machine) dropEarlyPicks() {
 }
 
 func (m *Machine) fetchRoster() {
-	if !m.fetching {
-		m.fetching = true
+	if m.fetchAt.IsZero() {
+		m.fetchAt = m.now
 		m.out.Add(FetchRoster{})
 	}
 }
@@ -103,7 +103,7 @@ func (m *Machine) admitted(grant statement.Grant) {
 }
 
 func (m *Machine) listed(relays *roster.Roster) {
-	m.roster, m.rosterAt, m.fetching = relays, m.now, false
+	m.roster, m.rosterAt, m.fetchAt = relays, m.fetchAt, time.Time{}
 	if m.placer == nil {
 		if m.grant != nil {
 			m.startPlacing()
@@ -123,6 +123,7 @@ func (m *Machine) listed(relays *roster.Roster) {
 		}
 	}
 	m.uncredited = false
+	m.recount(m.stripes)
 }
 
 // letGo stops dialling a relay that has left. One that was filling lots is tried for
@@ -210,7 +211,7 @@ func (m *Machine) use(entry roster.Relay) *relay {
 	if r := m.byID[entry.ID]; r != nil {
 		return r
 	}
-	r := &relay{Relay: entry, home: m.homes[entry.ID], gainedAt: m.now}
+	r := &relay{Relay: entry, home: m.homes[entry.ID], gainedAt: m.now, workedAt: m.now}
 	m.byID[r.ID], m.relays = r, append(m.relays, r)
 	if !slices.Contains(m.remembered, r.ID) {
 		m.out.Add(Remember{Number: len(m.remembered), Relay: r.ID})
@@ -342,9 +343,10 @@ func (m *Machine) blame(r *relay, lots int, why error) {
 	m.reconsider(r)
 }
 
-// bar ends the upload's use of r.
+// bar ends the upload's use of r for as long as others can take its place.
 func (m *Machine) bar(r *relay, why error) {
-	r.barred = true
+	r.barred, r.lies, r.liedAt = true, r.lies+1, m.now
+	r.audited, r.last = false, nil
 	m.dismissAll(r, why)
 }
 
@@ -385,6 +387,10 @@ func (m *Machine) reviewRelays() {
 	for _, r := range m.relays {
 		if !r.refused.IsZero() && m.now.Sub(r.refused) >= rest {
 			r.refused = time.Time{}
+		}
+		// What looked like a lie may have been a passing fault. Each one makes the next chance rarer.
+		if r.barred && m.shortage != nil && m.now.Sub(r.liedAt) >= tuning.Rest*time.Duration(r.lies) {
+			r.barred = false
 		}
 		if !r.suspected.IsZero() && m.now.Sub(r.suspected) >= tuning.Rest {
 			r.suspected = time.Time{}

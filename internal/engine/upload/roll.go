@@ -32,8 +32,9 @@ type calling struct {
 type rollEntry struct {
 	roll     *frame.Roll // asked, and not yet answered
 	rollSent bool
-	checking *answer // with a [Verify] job
-	last     *answer // that was sound
+	askedAt  time.Time // when it last went out
+	checking *answer   // with a [Verify] job
+	last     *answer   // that was sound
 	audited  bool
 	debt     debt
 	// answerTime is how long its last reservation or roll call took to answer.
@@ -45,11 +46,10 @@ type answer struct {
 	roll   frame.Roll
 	signed delivery.LotSet // what the relay had said it had signed for
 	record signed.Message
-	at     time.Time
+	at     time.Time // when it was asked for, since it may have waited to be read
 }
 
-// age counts a time in which the sender slept, and none by which its clock was set back.
-func (m *Machine) age(a *answer) time.Duration { return max(m.now.Sub(a.at), m.now.Round(0).Sub(a.at)) }
+func (m *Machine) age(a *answer) time.Duration { return m.now.Sub(a.at) }
 
 // rollIsDue reports whether the roll call should begin: receipts will still be young at the end.
 func (m *Machine) rollIsDue() bool {
@@ -97,8 +97,12 @@ func (m *Machine) ask(r *relay) {
 }
 
 func (m *Machine) spots(r *relay) (spots []custody.Spot) {
-	for _, i := range m.config.Rand.Perm(len(r.copies))[:min(len(r.copies), tuning.SpotChecks)] {
-		lot, rng := r.copies[i].lot.name.Index, m.config.Rand
+	rng, checks := m.config.Rand, min(len(r.copies), tuning.SpotChecks)
+	if r.lies > 0 {
+		checks = wire.MaxSpots
+	}
+	for order, i := rng.Perm(len(r.copies)), 0; i < checks; i++ {
+		lot := r.copies[order[i%len(order)]].lot.name.Index
 		spots = append(spots, custody.Spot{Lot: lot, Row: rng.IntN(m.g.LotRows(lot)), Slice: rng.IntN(merkle.Chunks(m.g.SealedBytes()))})
 	}
 	return spots
@@ -138,14 +142,14 @@ func (m *Machine) receipt(r *relay, f frame.Receipt) {
 	case f.Refusal != nil:
 		m.dismissAll(r, m.refusal(f.Refusal))
 	case f.Draining:
-		m.bar(r, errors.New("it is leaving"))
+		m.dismissAll(r, errors.New("it is leaving"))
 	case m.tooSlow(r, roll):
 		if r.needed() {
 			r.tardy++
 		}
 		m.touchRelay(r)
 	default:
-		r.checking = &answer{roll: roll, signed: r.lots(func(h *holding) bool { return h.state >= whole }).Intersect(roll.Lots), record: f.Record, at: m.now}
+		r.checking = &answer{roll: roll, signed: r.lots(func(h *holding) bool { return h.state >= whole }).Intersect(roll.Lots), record: f.Record, at: r.askedAt}
 		m.out.Add(Verify{Relay: r.ID, Roll: roll, Receipt: f})
 	}
 }
@@ -254,7 +258,7 @@ func (m *Machine) handOff() {
 		}
 	}
 	if copies = slices.DeleteFunc(copies, func(h *holding) bool { return !m.counts(h) }); !m.credited(copies) {
-		m.wantMore(copies)
+		m.recount(m.stripes)
 		return
 	}
 	if !m.certified {
@@ -286,17 +290,6 @@ func (m *Machine) credit(copies []*holding) []placement.Count {
 
 func (m *Machine) credited(copies []*holding) bool {
 	return !slices.ContainsFunc(m.credit(copies), func(n placement.Count) bool { return n.Missing(m.config.Copies) > 0 })
-}
-
-// wantMore has each lot want as many more holders as it has copies that earn no credit, and one if none is reachable.
-func (m *Machine) wantMore(copies []*holding) {
-	for index, n := range m.credit(copies) {
-		if l, missing := m.lot(index), n.Missing(m.config.Copies); missing > 0 {
-			l.wanted = l.count(m.counts) + missing
-			m.touch(l)
-		}
-	}
-	m.nextReview = m.now
 }
 
 func (m *Machine) recorded(short bool) {

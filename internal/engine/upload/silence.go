@@ -63,7 +63,7 @@ func (m *Machine) inDoubt() bool {
 	}
 	if !undecided {
 		m.doubtUntil = time.Time{}
-	} else if !m.outage.IsZero() && !m.rosterAt.After(m.outage) {
+	} else if !m.outage.IsZero() && m.rosterAt.Before(m.outage) {
 		m.doubtUntil = m.now.Add(tuning.Standstill)
 		m.fetchRoster()
 	}
@@ -81,7 +81,7 @@ func (m *Machine) pingHolders() {
 
 // linkWorked reports whether some peer has answered since then.
 func (m *Machine) linkWorked(since time.Time) bool {
-	return m.heard.After(since) || !m.outage.IsZero() && m.rosterAt.After(m.outage)
+	return m.heard.After(since) || !m.outage.IsZero() && !m.rosterAt.Before(m.outage)
 }
 
 func (m *Machine) excuse(by time.Duration) {

@@ -82,7 +82,7 @@ func (m *Machine) update(r *relay, send func(frame.Frame)) {
 		}
 	}
 	if m.ask(r); r.roll != nil && !r.rollSent {
-		r.rollSent = true
+		r.rollSent, r.askedAt = true, m.now
 		send(*r.roll)
 	}
 }

@@ -257,6 +257,7 @@ func (m *Machine) review() {
 	const perTimeLeft, shortest, longest = 20, 50 * time.Millisecond, time.Second
 	pause := min(max(m.timeLeft()/perTimeLeft, shortest), longest)
 	if m.placer != nil {
+		m.recount(m.activeStripes())
 		m.active = slices.DeleteFunc(m.active, func(l *lot) bool {
 			l.active = !l.done()
 			return !l.active

@@ -86,6 +86,7 @@ var randomHomes = Scenario{
 // strikeMiddles has all middle relays of one relay lie for a while, or their links fail.
 func (net *Network) strikeMiddles() {
 	lie := net.Rand.IntN(2) == 0
+	net.healsIn(stormLasts)
 	for _, middle := range net.Relays[len(net.Relays)-1].Middles {
 		if middle.Strands = lie; !lie {
 			middle.Side = 2

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
@@ -66,3 +67,13 @@ func (d *Delivery) areRoots(lot int, m signed.Message) bool {
 }
 
 func ticketOf(recipient identity.ID) identity.Signature { return signatureOn(digest.Hash(recipient)) }
+
+// signatureAt is that on a receipt. It tells the run, and no machine, when the receipt was true.
+func signatureAt(at time.Duration) (signature identity.Signature) {
+	binary.BigEndian.PutUint64(signature[:], uint64(at))
+	return signature
+}
+
+func signedAt(m signed.Message) time.Duration {
+	return time.Duration(binary.BigEndian.Uint64(m.Signature[:]))
+}

@@ -43,6 +43,7 @@ type Network struct {
 	relays     map[identity.ID]*Relay
 	deliveries map[delivery.ID]*Delivery
 	unfinished int
+	healedAt   time.Duration // when the last passing fault ends
 	stopped    func() error
 	meter      meter
 }
@@ -105,8 +106,7 @@ func (net *Network) strike(f workload.Fault) {
 	case workload.Slows:
 		r.Scale(0.1)
 	case workload.CutOff:
-		r.Side = 1
-		net.After(f.For, func() { r.Side = 0 })
+		net.passing(f.For, func() { r.Side = 1 }, func() { r.Side = 0 })
 	}
 }
 

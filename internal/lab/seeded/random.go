@@ -65,6 +65,7 @@ func randomWork(seed uint64) workload.Workload {
 // has holders, and all others pass. So every transfer must succeed.
 func (net *Network) storm() {
 	rng := net.Rand
+	net.forbidGrudges()
 	net.eachUser(func(l *world.Link) { l.Loss, l.Cubic = pick(rng, 0, 0, 0.005, 0.03), rng.IntN(3) == 0 })
 	soon := func() time.Duration { return time.Duration(rng.Int64N(int64(stormLasts))) }
 	// Most faults wait for a transfer to come some way, often nearly to its end.
@@ -77,10 +78,7 @@ func (net *Network) storm() {
 	}
 	passing := func(begin, end func()) {
 		lasts := pick(rng, soon(), soon()/20)
-		sometime(func() {
-			begin()
-			net.After(lasts, end)
-		})
+		sometime(func() { net.passing(lasts, begin, end) })
 	}
 	order, lost := rng.Perm(len(net.Relays)), rng.IntN(workload.Copies)
 	for _, i := range order[:lost] {

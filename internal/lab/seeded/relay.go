@@ -77,12 +77,19 @@ func (r *Relay) Restart() {
 		Uplink: r.entry.Uplink, Downlink: r.entry.Uplink, Stored: r.recover(), Facts: facts{r},
 	}))
 	r.Start(r, r.do)
+	r.entry.Draining = false
 	r.After(time.Duration(r.net.Rand.Int64N(int64(r.net.policy.Retry))), r.keeper.step)
 	for _, h := range r.store.holdings {
 		h.announcing = false
 		r.announceSoon(h)
 		r.heal(h)
 	}
+}
+
+// Drain has the relay take no more lots and count for none, until it is restarted.
+func (r *Relay) Drain() {
+	r.entry.Draining = true
+	r.Tell(hold.Drain{})
 }
 
 // Step passes an event to the relay's machine, unless the relay lies by ignoring it.
@@ -158,7 +165,7 @@ func (r *Relay) probed(of *Delivery, audit []int) (claim, repair.Answer) {
 func (r *Relay) attest(job hold.Attest) {
 	d := r.net.deliveries[job.Roll.Delivery]
 	r.onDisk(len(job.Roll.Spots)*d.Geometry.SealedBytes(), func() {
-		receipt := frame.Receipt{Delivery: d.ID}
+		receipt := frame.Receipt{Delivery: d.ID, Draining: r.entry.Draining}
 		for _, spot := range job.Roll.Spots {
 			proof := falseProof
 			if r.proves(d.lot(spot.Lot), spot.Row) {
@@ -168,7 +175,7 @@ func (r *Relay) attest(job hold.Attest) {
 		}
 		c, _ := r.probed(d, nil)
 		c.record.Delivery, c.record.Nonce = d.ID, job.Roll.Nonce
-		receipt.Record = signed.Attach(r.card, c.record, identity.Signature{})
+		receipt.Record = signed.Attach(r.card, c.record, signatureAt(r.net.Elapsed()))
 		r.Tell(hold.Reply{Conn: job.Conn, Frame: receipt})
 	})
 }

@@ -40,7 +40,7 @@ type sender struct {
 // A receipt is a true answer to a roll call.
 type receipt struct {
 	lots delivery.LotSet
-	at   time.Duration // when it came
+	at   time.Duration // when it was signed
 }
 
 func newSender(t *Transfer) *sender {
@@ -301,7 +301,7 @@ func (s *sender) verify(job upload.Verify) {
 		}
 	}
 	if err == nil {
-		s.receipts[s.net.relays[job.Relay]] = receipt{record.Lots, s.net.Elapsed()}
+		s.receipts[s.net.relays[job.Relay]] = receipt{record.Lots, signedAt(job.Receipt.Record)}
 	}
 	s.compute(200<<10, func() { s.Tell(upload.Verified{Relay: job.Relay, Lots: record.Lots, Err: err}) })
 }

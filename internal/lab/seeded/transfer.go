@@ -39,6 +39,7 @@ type Transfer struct {
 	Kept int64
 
 	admitted   bool
+	stoodStill bool    // see [Network.forbidGrudges]
 	fairBytes  float64 // what its max-min fair share of the relays' uplink would have moved
 	cores      world.Worker
 	run        func()
@@ -124,6 +125,9 @@ func (t *Transfer) admit() {
 func (t *Transfer) end(err error) {
 	net := t.Of.net
 	t.Ended, t.EndedAt, t.Err = true, net.Elapsed(), err
+	if err == nil {
+		t.checkNoGrudge()
+	}
 	switch {
 	case !t.Sends():
 		t.Of.received()
