@@ -207,7 +207,7 @@ func (m *Machine) overdue(d *debt, fresh time.Duration) bool {
 
 // idle reports whether nothing has happened since then for longer than can be borne.
 func (m *Machine) idle(since time.Time) bool {
-	return m.now.Sub(since) > tuning.Standstill+4*(m.roundTrip+m.usualPace)
+	return m.now.Sub(since) > tuning.Standstill+min(4*(m.roundTrip+m.usualPace), tuning.Stall)
 }
 
 func (m *Machine) judgeRelay(r *relay) {
@@ -230,7 +230,7 @@ func (m *Machine) judgeRelay(r *relay) {
 	if !r.downAt.IsZero() || !slices.ContainsFunc(r.copies, func(h *holding) bool { return !h.working() }) {
 		r.redials, r.workedAt = 0, m.now
 	} else if m.now.Sub(r.workedAt) > tuning.Standstill<<r.redials {
-		r.redials++
+		r.redials, r.took = r.redials+1, false
 		m.sched.Redial(r.ID)
 	}
 	late := r.debt.owed > 0 && m.sched.Late(m.now.Add(r.debt.left(m.now)), m.prompt()/2)
