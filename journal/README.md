@@ -19,6 +19,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [engine-host](engine-host.md): frames, and the host that gives a pure machine its sockets and clock.
 - [engine-scheduler](engine-scheduler.md): one scheduler and one rule for lateness, for all three roles.
 - [engine-upload](engine-upload.md): the sender as a state machine.
+- [old-evidence-and-grudges](old-evidence-and-grudges.md): an answer is as old as its question, and no judgement outlives its cause.
 - [engine-hold](engine-hold.md): the relay as a state machine that slows down rather than refuse.
 - [engine-download](engine-download.md): the recipient as a state machine.
 - [engine-tail](engine-tail.md): where the slowest senders' seconds go.
