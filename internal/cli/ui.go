@@ -34,7 +34,7 @@ It needs no invite: if you were given a link to a delivery, paste that into the 
 				return err
 			}
 			fitRuntime(web.MaxRunning, receiveThreads)
-			printer := output.For(cmd)
+			printer := output.Unattended(cmd)
 			lead := "Paste this link into your browser. It works once. Keep this command running; Ctrl-C ends it."
 			return web.Run(cmd.Context(), web.Config{Home: dir, Client: client, Port: int(port), Link: func(url string) {
 				printer.Notef("%s", lead)

@@ -56,7 +56,7 @@ func watch(cmd *cobra.Command, options baton.WatchOptions) error {
 	}
 	defer client.Close()
 	fitRuntime(1, receiveThreads)
-	printer := output.For(cmd)
+	printer := output.Unattended(cmd)
 	// To the package 0 means the default, and to these flags it does not.
 	options.Every = max(options.Every, 1)
 	if options.Timeout = program.Patience(cmd, 0); options.Timeout == 0 && cmd.Flags().Changed("timeout") {

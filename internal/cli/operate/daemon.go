@@ -38,6 +38,8 @@ type daemon struct {
 
 func newDaemon(cmd *cobra.Command) *daemon {
 	d := new(daemon)
+	// Metrics let Prometheus watch the node. They are off by default, since their port has no
+	// password: turn them on behind a firewall. See journal/operating.md.
 	cmd.Flags().StringVar(&d.metricsAddr, "metrics", "", "serve /metrics and /healthz over plain HTTP at this `address`")
 	cmd.Flags().BoolVarP(&d.verbose, "verbose", "v", false, "log more")
 	return d
@@ -48,6 +50,7 @@ func (d *daemon) markReady() { d.ready.Store(true) }
 // run calls serve until cmd is told to stop. health says what is wrong with a
 // node that has started and has its store.
 func (d *daemon) run(cmd *cobra.Command, node *nodedir.Node, serve, health func(context.Context) error) error {
+	output.NeverBlock(cmd, func(lines int64) { d.log.Warn("the log was not read, and lines were dropped", "lines", lines) })
 	d.log, d.metrics = d.logger(cmd), prometheus.NewRegistry()
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
@@ -74,8 +77,8 @@ func (d *daemon) logger(cmd *cobra.Command) *slog.Logger {
 	if d.verbose {
 		options.Level = slog.LevelDebug
 	}
-	if printer := output.For(cmd); printer.JSON {
-		return slog.New(slog.NewJSONHandler(printer.Err, options))
+	if output.For(cmd).JSON {
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
 	}
 	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
 }

@@ -20,7 +20,7 @@ const refreshEvery = 200 * time.Millisecond
 // Watch returns a tracker that is shown on standard error until stop is
 // called: as a bar on a terminal, and as sparse plain lines elsewhere.
 func (p Printer) Watch() (tracker *progress.Tracker, stop func()) {
-	if file, ok := p.Err.(*os.File); ok && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {
+	if p.onTerminal() {
 		return p.watchWithBar()
 	}
 	tracker = progress.New(p.Warn)
@@ -38,6 +38,11 @@ func (p Printer) Watch() (tracker *progress.Tracker, stop func()) {
 		cancel()
 		watcher.Wait()
 	}
+}
+
+func (p Printer) onTerminal() bool {
+	file, ok := p.Err.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb"
 }
 
 func (p Printer) watchWithBar() (*progress.Tracker, func()) {

@@ -39,6 +39,7 @@ func Run(root *cobra.Command) int {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 
 	output.AddFlag(root)
+	defer output.Flush(root)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.InitDefaultCompletionCmd()
 	var started bool
