@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -74,6 +75,9 @@ func relayInitCommand(f *folder) *cobra.Command {
 		if token.Terms().Apart {
 			output.For(cmd).Warn("use this invite for one relay only: a second would pass for another volunteer's, and could hold a lot's other copy")
 		}
+		if err := pinZone(&node.Relay.Terms); err != nil {
+			return err
+		}
 		if err := nodedir.Init(node); err != nil {
 			return err
 		}
@@ -109,6 +113,9 @@ func relaySetCommand(f *folder) *cobra.Command {
 		}
 		if cmd.Flags().Changed("hours") {
 			node.Relay.Hours = given.Hours
+			if err := pinZone(&node.Relay.Terms); err != nil {
+				return err
+			}
 		}
 		if err := node.Save(); err != nil {
 			return err
@@ -153,6 +160,13 @@ func relayRunCommand(f *folder) *cobra.Command {
 			return err
 		}
 		defer node.Close()
+		zone, err := zoneOf(node.Relay.Terms)
+		if err != nil {
+			return err
+		}
+		if zone != time.Local {
+			time.Local = zone // for its hours, and so for its log
+		}
 		limitMemory(relay.SoftMemoryBytes)
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), relay.Threads(node.Relay.Rate())))
 		return d.run(cmd, node, func(ctx context.Context) error {

@@ -80,6 +80,9 @@ func relayText(s relay.Status) string {
 	default:
 		line("Roster", "listed")
 	}
+	if s.Hours != "" {
+		line("Hours", "%s", s.Hours)
+	}
 	if reach := s.Reach; reach.Kind != "" {
 		line("Reach", "%s", reachText(reach))
 	}

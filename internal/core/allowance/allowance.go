@@ -22,8 +22,9 @@ const (
 
 // Terms are what a volunteer gives beside disk space. The zero value has no limit.
 type Terms struct {
-	MonthlyLimit int64 `json:"monthly_limit,omitzero"` // sent and received together
-	Hours        Hours `json:"hours,omitzero"`
+	MonthlyLimit int64  `json:"monthly_limit,omitzero"` // sent and received together
+	Hours        Hours  `json:"hours,omitzero"`
+	Zone         string `json:"zone,omitzero"` // what TZ said when Hours were given
 }
 
 // Sustained returns how much of an uplink the network may count on, day and night.

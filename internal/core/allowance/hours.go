@@ -77,3 +77,11 @@ func (h Hours) next(now time.Time) (opens, closes time.Time) {
 	}
 	return opens, closes
 }
+
+// In describes h in the time zone of now. It is "" for all day.
+func (h Hours) In(now time.Time) string {
+	if h.AllDay() {
+		return ""
+	}
+	return fmt.Sprintf("%s, time zone %s (%s)", h, now.Location(), now.Format("UTC-07:00"))
+}

@@ -31,6 +31,7 @@ type RelayStatus struct {
 	Trouble     string `json:"trouble,omitempty"`     // why its disk takes no lots
 	Unreachable string `json:"unreachable,omitempty"` // why it is not on the roster
 
+	Hours   string `json:"hours,omitempty"`   // in which it works, with their time zone
 	Resting string `json:"resting,omitempty"` // why it is off the network, and until when
 	Leaving string `json:"leaving,omitempty"` // the same, while it still hands its lots on
 

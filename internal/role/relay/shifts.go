@@ -177,7 +177,8 @@ func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.
 }
 
 func (s *shifts) addTraffic(status *Status) {
-	tally, _ := s.meter.read()
+	tally, now := s.meter.read()
+	status.Hours = s.meter.terms.Hours.In(now.Local())
 	status.SentBytes, status.ReceivedBytes, status.UptimeSeconds = s.link.Sent(), s.link.Received(), int64(time.Since(s.started).Seconds())
 	status.MonthBytes, status.MonthlyLimit, status.Carried = tally.Month(), s.meter.terms.MonthlyLimit, tally.Carried
 }

@@ -1,0 +1,56 @@
+package operate
+
+import (
+	"cmp"
+	"os"
+	"strings"
+	"time"
+	_ "time/tzdata" // small machines and containers have no zone files
+
+	"baton/internal/core/allowance"
+	"baton/internal/core/fault"
+)
+
+const systemZoneFile = "/etc/localtime"
+
+// pinZone notes in terms the zone that TZ names as their hours are given, since a service
+// seldom has its volunteer's environment.
+func pinZone(terms *allowance.Terms) error {
+	if terms.Zone = ""; !terms.Hours.AllDay() {
+		terms.Zone = os.Getenv("TZ")
+	}
+	_, err := zoneOf(*terms)
+	return err
+}
+
+// zoneOf returns the zone of a relay's hours: that of TZ, or else the one that was noted with
+// them, or else the machine's. Package time would take UTC for any that it can't load.
+func zoneOf(terms allowance.Terms) (zone *time.Location, err error) {
+	if terms.Hours.AllDay() {
+		return time.Local, nil
+	}
+	name := strings.TrimPrefix(cmp.Or(os.Getenv("TZ"), terms.Zone), ":")
+	if target, err := os.Readlink(systemZoneFile); name == "" && err == nil {
+		name = systemZoneFile
+		if _, named, ok := strings.Cut(target, "zoneinfo/"); ok {
+			name = named
+		}
+	}
+	if zone, err = loadZone(name); err != nil {
+		return nil, fault.WithHint(fault.Usage.Errorf("the relay's hours need a time zone, and %.80q is none that baton knows: %w", name, err),
+			"set TZ to a name such as Asia/Tokyo")
+	}
+	return zone, nil
+}
+
+// loadZone reads a name or a path, as TZ may be. "" is the machine's zone.
+func loadZone(name string) (*time.Location, error) {
+	if !strings.HasPrefix(name, "/") {
+		return time.LoadLocation(cmp.Or(name, "Local"))
+	}
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	return time.LoadLocationFromTZData(name, data)
+}
