@@ -17,25 +17,35 @@ import (
 	"baton/internal/core/wire"
 )
 
-// callTimeout bounds a call whose caller set no deadline, and a peer's time to
-// send or take a message.
+// callTimeout is the patience of a call whose caller set no deadline, and with a peer
+// that sends or takes a message. The time for the message's bytes is added.
 const callTimeout = time.Minute
 
 // Do makes one call. Its errors are those of [Client.Send], and name the peer.
 func Do[Request, Reply any](ctx context.Context, c *Client, peer network.Peer, call wire.Call[Request, Reply], request Request) (none Reply, _ error) {
-	if _, bounded := ctx.Deadline(); !bounded {
+	if _, bounded := ctx.Deadline(); !bounded && vigilOf(ctx) == nil {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, callTimeout)
+		ctx, cancel = WhileMoving(ctx, callTimeout)
 		defer cancel()
 	}
-	req, err := NewRequest(ctx, http.MethodPost, peer, call.Path, bytes.NewReader(codec.Encode(request)))
+	body, vigil := codec.Encode(request), vigilOf(ctx)
+	req, err := NewRequest(ctx, http.MethodPost, peer, call.Path, bytes.NewReader(body))
 	if err != nil {
 		return none, err
+	}
+	if vigil != nil {
+		defer vigil.begin(len(body))()
+		if len(body) > slowBatchBytes { // a small one would no longer leave in one packet with its headers
+			req.Body = watchedBody{req.Body, vigil}
+		}
 	}
 	reply, err := within(ctx, c, func(ctx context.Context) (none Reply, _ error) { // it may outlive Do and its results
 		resp, err := c.Send(req.WithContext(ctx)) //nolint:bodyclose // readMessage closes it
 		if err != nil {
 			return none, err
+		}
+		if vigil != nil {
+			resp.Body = watchedBody{resp.Body, vigil}
 		}
 		reply, err := readMessage[Reply](resp, call.MaxReplyBytes)
 		return reply, fault.Later.Wrap(err)
@@ -56,7 +66,7 @@ func Blame(peer network.Peer, err error) error {
 func Handle[Request, Reply any](mux *http.ServeMux, call wire.Call[Request, Reply], serve func(ctx context.Context, from identity.ID, request Request) (Reply, error)) {
 	mux.HandleFunc(http.MethodPost+" "+call.Path, func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)
-		_ = control.SetReadDeadline(time.Now().Add(callTimeout))
+		_ = control.SetReadDeadline(deadlineFor(min(r.ContentLength, call.MaxRequestBytes)))
 		request, err := decodeBody[Request](r.Body, r.ContentLength, call.MaxRequestBytes)
 		if err != nil {
 			if !wire.Busy.Has(err) { // a server may meter the body
@@ -110,8 +120,13 @@ func Refuse(w http.ResponseWriter, err error) {
 	writeMessage(w, status, codec.Encode(refusal), batchBytes)
 }
 
+// deadlineFor returns by when a peer must have sent or taken a message.
+func deadlineFor(bytes int64) time.Time {
+	return time.Now().Add(callTimeout + timeFor(bytes, slowestShare))
+}
+
 func writeMessage(w http.ResponseWriter, status int, body []byte, stepBytes int) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(callTimeout))
+	_ = http.NewResponseController(w).SetWriteDeadline(deadlineFor(int64(len(body))))
 	w.Header().Set("Content-Type", "application/cbor")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(status)

@@ -117,6 +117,8 @@ type ReadRequest struct {
 	Brief    bool `cbor:",omitempty"` // of a view: [record.Set.Brief] will do
 	// Have names the entries that a view need only name.
 	Have codec.List[EntryName] `cbor:",omitempty"`
+	// Share has the node give only its [EntryName.Share] of the others, if the view is large.
+	Share bool `cbor:",omitempty"`
 	// Check has the node ask a quorum for the state that goes with a slice.
 	Check bool `cbor:",omitempty"`
 	// For is the user whose view a record node asks for.

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// attachmentTimeout is for the largest attachment on the slowest link.
-	attachmentTimeout = 2 * time.Minute
+	// attachmentTimeout leaves a node the time to read from a quorum first.
+	attachmentTimeout = 3 * roundTimeout
 	// firstHedge is the wait before more nodes are asked than may lie. It doubles for
 	// each further one, so that a slow link is not filled with copies.
 	firstHedge = 500 * time.Millisecond
@@ -57,7 +57,7 @@ func (c *Client) Collect(ctx context.Context, id delivery.ID, collected signed.M
 
 func (c *Client) attachment(ctx context.Context, request wire.AttachmentRequest) ([]byte, error) {
 	id, hash := request.Delivery, request.Hash
-	calls, cancel := context.WithTimeout(context.WithoutCancel(ctx), attachmentTimeout)
+	calls, cancel := transport.WhileMoving(context.WithoutCancel(ctx), attachmentTimeout)
 	defer func() { time.AfterFunc(grace, cancel) }() // a call that is cut short loses its connection
 	nodes := c.preferred(int(c.fetching.Add(1) - 1))
 	defer c.fetching.Add(-1)

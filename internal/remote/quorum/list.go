@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -74,14 +73,11 @@ func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- 
 		return nil, fault.WithHint(err, "give more of the id")
 	}
 	l.keepHints(ids[0])
-	shown := shares{l, wire.ReadRequest{Delivery: ids[0], Nonce: nonce, Brief: true}, time.Now().Add(time.Since(began) / ColdCallTrips)}
 	return c.readBrief(ctx, question{
-		checked: record.NewSet(c.net, ids[0]), nonce: nonce, brief: true, remember: true,
+		checked: record.NewSet(c.net, ids[0]), nonce: nonce, brief: true, remember: true, began: began,
 		early: func(ctx context.Context, node network.Peer) *wire.ViewReply {
-			if reply, err := l.calls[node.ID].wait(ctx); err == nil && slices.Equal(reply.ids, ids) && reply.shown != nil {
-				if view, err := shown.view(ctx, node, *reply.shown); err == nil {
-					return &view
-				}
+			if reply, err := l.calls[node.ID].wait(ctx); err == nil && slices.Equal(reply.ids, ids) {
+				return reply.shown
 			}
 			return nil
 		},
@@ -93,7 +89,6 @@ type list struct {
 	ids      []delivery.ID // sorted, and none twice
 	versions map[delivery.ID]digest.Hash
 	shown    *wire.ViewReply
-	named    func() named // the entries of shown
 	hints    []wire.Hint
 }
 
@@ -224,9 +219,8 @@ func (c *Client) listAt(ctx context.Context, node network.Peer, request wire.Lis
 					ids, versions[id] = append(ids, id), version
 				}
 			}
-			names := sync.OnceValue(func() named { return namesIn(page.Shown) })
 			slices.SortFunc(ids, delivery.Compare)
-			return list{slices.Compact(ids), versions, page.Shown, names, page.Hints}, nil
+			return list{slices.Compact(ids), versions, page.Shown, page.Hints}, nil
 		}
 		request.After = ids[len(ids)-1]
 	}

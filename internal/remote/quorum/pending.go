@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -19,7 +20,7 @@ type pending[T any] struct {
 // begin starts one call for each node, which ctx's end does not cut short. Calls
 // that are under way get a moment after stop, which keeps their connections.
 func begin[T any](ctx context.Context, c *Client, ask func(context.Context, network.Peer) (T, error)) (calls map[identity.ID]*pending[T], stop func()) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), roundTimeout)
+	ctx, cancel := transport.WhileMoving(context.WithoutCancel(ctx), roundTimeout)
 	calls = make(map[identity.ID]*pending[T], len(c.net.Records))
 	for _, node := range c.net.Records {
 		p := &pending[T]{done: make(chan struct{})}
@@ -37,7 +38,7 @@ func (p *pending[T]) wait(ctx context.Context) (none T, _ error) {
 	case <-p.done:
 		return p.reply, p.err
 	case <-ctx.Done():
-		return none, fault.Later.Wrap(ctx.Err())
+		return none, fault.Later.Wrap(context.Cause(ctx))
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package quorum is the client of the record nodes. Each call asks all of them,
 // believes only a quorum, and never waits for a dead or frozen minority.
 //
-// A call makes one attempt under its own deadline. An error of class
+// A call makes one attempt, which lasts while its bytes move. An error of class
 // [fault.Later] means that the same call may succeed later, and that a write
 // may have landed.
 package quorum
@@ -30,16 +30,21 @@ var (
 	ErrRefused = errors.New("the record nodes refused")
 	// ErrReleased means that the delivery has ended. It implies [ErrRefused].
 	ErrReleased = fmt.Errorf("%w: the delivery has ended", ErrRefused)
+	// ErrSplit means that some record nodes will never vote for a statement, and the others
+	// make a quorum only with nodes that don't answer. It is of class [fault.Later].
+	ErrSplit = errors.New("the record nodes are split")
+	// ErrUnsettled is [ErrSplit] for a statement that had its votes, and is stored by some
+	// nodes. It may be in effect, and the delivery may be released all the same.
+	ErrUnsettled = fmt.Errorf("%w", ErrSplit)
 	// ErrShort means that a certificate's roll call credits too few copies by the
 	// record nodes' rosters. It is of class [fault.Later]: hold another roll call.
 	ErrShort = errors.New("the roll call is short")
 )
 
 const (
-	// roundTimeout is for a handshake and a call over a long, lossy link.
+	// roundTimeout is for a handshake and a call over a long, lossy link. The time
+	// for the call's bytes is added; see [transport.WhileMoving].
 	roundTimeout = 12 * time.Second
-	// slowestLink, in bytes a second, sets the extra time for a large request.
-	slowestLink = 64 << 10
 	// grace is how long the last nodes get once the others have had their say.
 	grace = 2 * time.Second
 	// maxCalls bounds the calls in flight to one node. Rounds don't wait for a slow
@@ -105,7 +110,7 @@ func do[Request, Reply any](ctx context.Context, c *Client, node network.Peer, c
 		defer func() { <-c.calls[node.ID] }()
 		return chain.Do(ctx, c.client, c.net, node, call, request)
 	case <-ctx.Done():
-		return none, transport.Blame(node, fault.Later.Wrap(ctx.Err()))
+		return none, transport.Blame(node, fault.Later.Wrap(context.Cause(ctx)))
 	}
 }
 
@@ -113,7 +118,6 @@ func do[Request, Reply any](ctx context.Context, c *Client, node network.Peer, c
 type round[T any] struct {
 	what     string // for errors: "read the record"
 	delivery delivery.ID
-	bytes    int // sent to each node, if it may be much
 	// ask runs once for each node, all at once. It may outlive the round by grace.
 	ask func(context.Context, network.Peer) (T, error)
 	// take sees one reply at a time, and never more than a quorum of good ones. A
@@ -131,7 +135,7 @@ type outcome[T any] struct {
 func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 	nodes, need := c.net.Records, c.net.Quorum()
 	// The slower nodes still get what the quorum got, which spares later reads a write-back.
-	calls, cancel := context.WithTimeout(context.WithoutCancel(ctx), roundTimeout+time.Duration(r.bytes*len(nodes)/slowestLink)*time.Second)
+	calls, cancel := transport.WhileMoving(context.WithoutCancel(ctx), roundTimeout)
 	defer func() { time.AfterFunc(grace, cancel) }()
 	outcomes := make(chan outcome[T], len(nodes))
 	for i, node := range nodes {

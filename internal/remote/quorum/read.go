@@ -20,16 +20,17 @@ import (
 // Read returns a delivery's record. It holds every write that was done before
 // the call, and no later read returns an older one. The error is of class
 // [fault.NotFound] if a quorum knows no such delivery of the caller's.
+//
+// What it or [Client.Resolve] was last shown does not cross the link again.
 func (c *Client) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
-	return c.Refresh(ctx, record.NewSet(c.net, id))
-}
-
-// ReadAgain is [Client.Read] for one who watches a record. What it or [Client.Resolve] was
-// last shown does not cross the link again.
-func (c *Client) ReadAgain(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	c = c.now()
 	have, _ := c.shown.Get(id)
 	return c.readBrief(ctx, question{checked: record.NewSet(c.net, id), nonce: newNonce(), brief: true, have: have, remember: true})
+}
+
+// ReadAgain is [Client.Read].
+func (c *Client) ReadAgain(ctx context.Context, id delivery.ID) (*record.Record, error) {
+	return c.Read(ctx, id)
 }
 
 // Refresh is [Client.Read] for a caller who has checked some of the record.
@@ -83,7 +84,7 @@ func (c *Client) ReadVia(ctx context.Context, addr string, id delivery.ID) (*rec
 		return nil, fault.Usage.Errorf("the network has no record node at %.100q", addr)
 	}
 	node, nonce := c.net.Records[at], newNonce()
-	via, cancel := context.WithTimeout(ctx, roundTimeout+grace)
+	via, cancel := transport.WhileMoving(ctx, roundTimeout+grace)
 	defer cancel()
 	answer, err := do(via, c, node, wire.RecordRead, wire.ReadRequest{Delivery: id, Nonce: nonce})
 	if wire.Unknown.Has(err) {
@@ -120,7 +121,12 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 	if !reading.Union().Readable(v.reader()) {
 		return nil, notFound(q.checked.ID())
 	}
-	if len(c.whole(reading)) < c.net.Quorum() || !reading.Union().Dated() {
+	if !reading.Union().Dated() {
+		if err := v.spread(ctx, reading); err != nil {
+			return nil, err
+		}
+	}
+	if len(c.whole(reading)) < c.net.Quorum() { // also for the stamps that have just come
 		if err := v.spread(ctx, reading); err != nil {
 			return nil, err
 		}
@@ -133,7 +139,8 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 
 // readWhole gathers a quorum of views, and a quorum's signatures for their union.
 func (c *Client) readWhole(ctx context.Context, id delivery.ID, nonce custody.Nonce, behalf identity.ID) (*record.Reading, error) {
-	v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: nonce, behalf: behalf})
+	have, _ := c.shown.Get(id)
+	v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: nonce, behalf: behalf, have: have})
 	defer v.stop()
 	reading, err := v.gather(ctx)
 	if err != nil || !reading.Union().Readable(v.reader()) {

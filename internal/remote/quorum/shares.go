@@ -5,44 +5,64 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
 )
 
-// shares puts together the views that came with the lists. Of a large record each node
+// shares puts together the nodes' first replies to one question. Of a large record each node
 // gives one share and names the rest, so that the record crosses the reader's link once.
 type shares struct {
-	*lists
-	request wire.ReadRequest
-	until   time.Time // the last lists are worth waiting for as long as asking again would take
+	first map[identity.ID]*pending[wire.ViewReply]
+	// given returns what the reader has, once the last shares have had their time.
+	given func() named
+}
+
+// collectShares waits for the nodes beyond a quorum as long as asking again would take.
+func collectShares(net *network.Network, first map[identity.ID]*pending[wire.ViewReply], have named, began time.Time) shares {
+	return shares{first, sync.OnceValue(func() named {
+		ended := make(chan struct{}, len(first))
+		for _, call := range first {
+			go func() { <-call.done; ended <- struct{}{} }()
+		}
+		for range net.Quorum() {
+			<-ended
+		}
+		waiting, cancel := context.WithTimeout(context.Background(), time.Since(began)/ColdCallTrips)
+		defer cancel()
+		given := named{}
+		maps.Copy(given, have)
+		for _, call := range first {
+			if _, _ = call.wait(waiting); call.succeeded() {
+				maps.Copy(given, namesIn(&call.reply))
+			}
+		}
+		return given
+	})}
 }
 
 // view returns a node's view with all its entries. It asks the node for those that no other gave.
-func (s shares) view(ctx context.Context, node network.Peer, view wire.ViewReply) (wire.ViewReply, error) {
-	if len(view.Named) == 0 {
-		return view, nil
+func (s shares) view(ctx context.Context, v *views, node network.Peer) (wire.ViewReply, error) {
+	view, err := s.first[node.ID].wait(ctx)
+	if whole, ok := unabridged(view, v.have); ok || err != nil {
+		return whole, err
 	}
-	waiting, cancel := context.WithDeadline(ctx, s.until)
-	defer cancel()
-	for _, call := range s.calls {
-		_, _ = call.wait(waiting) // a node that fails gives no share
-	}
-	given := s.given()
-	if whole, ok := unabridged(view, given); ok {
+	if whole, ok := unabridged(view, s.given()); ok {
 		return whole, nil
 	}
-	return s.client.view(ctx, node, s.request, given)
+	return v.client.view(ctx, node, v.request(), s.given())
 }
 
 // view asks a node for its view, of which it need not give the entries that the reader has.
 func (c *Client) view(ctx context.Context, node network.Peer, request wire.ReadRequest, given named) (wire.ViewReply, error) {
-	request.Have = slices.Collect(maps.Keys(given))[:min(len(given), wire.MaxNamed)]
+	request.Have = given.largest()
 	view, err := do(ctx, c, node, wire.RecordView, request)
 	if whole, ok := unabridged(view, given); ok || err != nil {
 		return whole, err
@@ -50,18 +70,14 @@ func (c *Client) view(ctx context.Context, node network.Peer, request wire.ReadR
 	return view, transport.Blame(node, errors.New("it names statements that it does not give"))
 }
 
-func (s shares) given() named {
-	given := named{}
-	for _, call := range s.calls {
-		if call.succeeded() {
-			maps.Copy(given, call.reply.named())
-		}
-	}
-	return given
-}
-
 // named holds entries that a reader has, by their names.
 type named map[wire.EntryName]record.Entry
+
+// largest returns as many names as a request may have, those of entries with votes first.
+func (n named) largest() []wire.EntryName {
+	names := slices.SortedFunc(maps.Keys(n), func(a, b wire.EntryName) int { return len(n[b].Votes) - len(n[a].Votes) })
+	return names[:min(len(names), wire.MaxNamed)]
+}
 
 func namesIn(views ...*wire.ViewReply) named {
 	all := named{}

@@ -44,8 +44,20 @@ func (t *tally) count(node network.Peer, err error) {
 func (t *tally) spare() int { return len(t.net.Records) - t.net.Quorum() }
 
 // settling reports whether the nodes that are still silent are worth only a short wait.
+// Those that could decide a split vote get their whole time, since the caller may give up.
 func (t *tally) settling() bool {
-	return t.hopeless() || t.good+len(t.refusals) >= t.net.Quorum()
+	return t.hopeless() || t.good+len(t.refusals) >= t.net.Quorum() && !t.split()
+}
+
+// split reports whether a quorum has answered, and only nodes that can never agree keep it from being one.
+func (t *tally) split() bool {
+	against := 0
+	for _, refusal := range t.refusals {
+		if refusal.Code == wire.Conflict || refusal.Code == wire.Released {
+			against++
+		}
+	}
+	return t.good < t.net.Quorum() && t.good+against >= t.net.Quorum()
 }
 
 func (t *tally) hopeless() bool { return len(t.errs) > t.spare() }
@@ -132,6 +144,9 @@ func (t *tally) failure(what string) error {
 		if errors.Is(err, transport.ErrProxyRefused) {
 			return err
 		}
+	}
+	if t.split() {
+		return fault.Later.Errorf("%w: %s", ErrSplit, t.shortfall(what))
 	}
 	// The causes are shown, not wrapped: one node's word must not class the error.
 	return fault.Later.Errorf("%s", t.shortfall(what))

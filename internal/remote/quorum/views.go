@@ -26,11 +26,12 @@ type question struct {
 	// rough spares a slice the work of being sure that its delivery is not delivered.
 	rough bool
 	check bool // see [wire.ReadRequest]
-	// have has entries that views need only name, and remember keeps those shown for [Client.ReadAgain].
+	// have has entries that views need only name, and remember keeps those shown for the next read.
 	have     named
 	remember bool
 	// early, if not nil, returns the view that a node gave in another call, or nil.
 	early func(context.Context, network.Peer) *wire.ViewReply
+	began time.Time // of that call
 }
 
 // views are the calls that put one question to every node.
@@ -43,19 +44,26 @@ type views struct {
 
 func (c *Client) askViews(ctx context.Context, q question) *views {
 	v := &views{question: q, client: c}
-	v.calls, v.stop = begin(ctx, c, func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
+	request := v.request()
+	request.Have, request.Share = q.have.largest(), !c.net.IsRecordNode(c.key.ID()) // whose link is fast
+	first, stopFirst := begin(ctx, c, func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
 		if q.early != nil {
 			if reply := q.early(ctx, node); reply != nil {
 				return *reply, nil
 			}
 		}
-		return v.ask(ctx, node)
+		return do(ctx, c, node, wire.RecordView, request)
 	})
+	shares := collectShares(c.net, first, q.have, cmp.Or(q.began, time.Now()))
+	calls, stop := begin(ctx, c, func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
+		return shares.view(ctx, v, node)
+	})
+	v.calls, v.stop = calls, func() { stopFirst(); stop() }
 	return v
 }
 
-func (v *views) ask(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
-	return v.client.view(ctx, node, wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief, Check: v.check, For: v.behalf}, v.have)
+func (v *views) request() wire.ReadRequest {
+	return wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief, Check: v.check, For: v.behalf}
 }
 
 // shown returns the entries of the views that reading has taken.
@@ -79,7 +87,7 @@ func (v *views) gather(ctx context.Context) (*record.Reading, error) {
 		return reading, err
 	}
 	q := v.question
-	q.checked, q.check, q.early = reading.Union(), true, nil
+	q.checked, q.check, q.early, q.began = reading.Union(), true, nil, time.Time{}
 	again := v.client.askViews(ctx, q)
 	defer again.stop()
 	return again.gatherOnce(ctx)
@@ -93,19 +101,18 @@ func (v *views) gatherOnce(ctx context.Context) (*record.Reading, error) {
 	return reading, err
 }
 
-// spread gives each node the statements that it lacks, until a quorum has them all,
+// spread gives each node the statements and stamps that it lacks, until a quorum has them all,
 // and takes the stamps on those that too few had stored. It needs no signature for
 // them, so a node that turns out to lack none counts at once, however late its
 // view: one stale or lying node among a healthy quorum costs no round trip.
 func (v *views) spread(ctx context.Context, reading *record.Reading) error {
 	id, undated := reading.Union().ID(), reading.Union().Undated(identity.ID{})
-	entries, _ := reading.Union().Brief()
-	entries = slices.DeleteFunc(entries, record.IsStamp) // they decide nothing, and the nodes merge them soon
+	union := reading.Union()
 	return gather(ctx, v.client, round[wire.WriteReply]{
 		what: "write back the record", delivery: id,
 		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
 			shown, _ := v.calls[node.ID].wait(ctx) // a node that showed nothing is given all
-			if lacking := record.Lacking(shown.Entries, entries); len(lacking)+len(undated) > 0 {
+			if lacking := union.Owed(node.ID, shown.Entries); len(lacking)+len(undated) > 0 {
 				return v.client.store(ctx, node, id, lacking, undated...)
 			}
 			return wire.WriteReply{}, nil
@@ -145,7 +152,7 @@ func (v *views) take(ctx context.Context, checked *record.Set, known []record.En
 			if _, err := c.store(ctx, node, id, known); err != nil {
 				return reply, err
 			}
-			return v.ask(ctx, node)
+			return c.view(ctx, node, v.request(), v.have)
 		},
 		take: func(node network.Peer, reply wire.ViewReply) error {
 			if known != nil && len(reply.Entries) == 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
@@ -55,7 +56,7 @@ func (c *Client) voteThroughNearest(ctx context.Context, request wire.VoteReques
 	if bytes <= firstWindowBytes || took == 0 {
 		return gathered, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, ColdCallTrips*took+time.Duration(bytes)*time.Second/slowestLink)
+	ctx, cancel := transport.WhileMoving(ctx, ColdCallTrips*took)
 	defer cancel()
 	gathered, err := do(ctx, c, c.preferred(0)[0], wire.RecordGather, request)
 	return gathered, err == nil && c.isQuorum(gathered, request)
@@ -76,7 +77,7 @@ func (c *Client) isQuorum(gathered wire.Gathered, request wire.VoteRequest) bool
 func (c *Client) voteAtEach(ctx context.Context, request wire.VoteRequest, teach teacher) (gathered wire.Gathered, err error) {
 	ask := calling(c, wire.RecordVote, request)
 	err = gather(ctx, c, round[wire.Votes]{
-		what: "gather votes", delivery: request.Delivery, bytes: attachedBytes(request),
+		what: "gather votes", delivery: request.Delivery,
 		ask: func(ctx context.Context, node network.Peer) (wire.Votes, error) {
 			return taught(ctx, teach, node, func() (wire.Votes, error) { return ask(ctx, node) })
 		},

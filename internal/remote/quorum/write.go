@@ -74,7 +74,7 @@ func (c *Client) Write(ctx context.Context, id delivery.ID, statements ...signed
 
 // Propose puts statements on record, and returns nil only once they are in
 // effect for good. It first gathers votes for those that need them and don't
-// have them among statements. Errors include [ErrRefused] and [ErrShort].
+// have them among statements. Errors include [ErrRefused], [ErrSplit] and [ErrShort].
 func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) error {
 	c = c.now()
 	entries, open := record.Group(c.net, statements)
@@ -89,7 +89,7 @@ func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signe
 		}
 		entries = append(entries, decided...)
 	}
-	return gather(ctx, c, round[wire.WriteReply]{
+	err := gather(ctx, c, round[wire.WriteReply]{
 		what: "write the record", delivery: id,
 		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
 			reply, err := taught(ctx, teach, node, func() (wire.WriteReply, error) { return c.store(ctx, node, id, entries) })
@@ -99,7 +99,16 @@ func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signe
 			return reply, err
 		},
 	})
+	if errors.Is(err, ErrSplit) {
+		return fault.Later.Wrap(unsettled{err})
+	}
+	return err
 }
+
+// unsettled is an [ErrSplit] that is also [ErrUnsettled].
+type unsettled struct{ error }
+
+func (unsettled) Unwrap() error { return ErrUnsettled }
 
 // store writes entries to one node, and checks its signature for them. The reply
 // has its stamps on the statements in date.

@@ -123,7 +123,7 @@ func (a *Account) KeepLabel(id delivery.ID, written label.Label) {
 
 // Editor returns what changes this user's deliveries.
 func (a *Account) Editor() sender.Editor {
-	return sender.Editor{Home: a.Home, Client: a.Client, Progress: a.Progress}
+	return sender.Editor{Home: a.Home, Client: a.Client, Records: a.Records, Progress: a.Progress}
 }
 
 // Receiving returns the options with which package recipient works on a

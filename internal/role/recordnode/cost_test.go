@@ -56,6 +56,17 @@ func (n *testNet) costs(what string, want map[string]int, work func()) {
 	}
 }
 
+// shareStamps does with one write to each node what their next merge would. Until then, a
+// read costs a write if the nodes' stamps happen to fall in different seconds.
+func (n *testNet) shareStamps(d *recordtest.Delivery, nodes ...int) {
+	n.t.Helper()
+	var entries []record.Entry
+	for _, i := range nodes {
+		entries = append(entries, must(call(n, d.Sender.Key, i, wire.RecordView, wire.ReadRequest{Delivery: d.ID}))(n.t).Entries...)
+	}
+	n.writeTo(d, entries, nodes...)
+}
+
 func TestFindingAndListingTakeFewCalls(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
@@ -64,6 +75,7 @@ func TestFindingAndListingTakeFewCalls(t *testing.T) {
 	var d *recordtest.Delivery
 	for range 20 {
 		d = n.handOff(keep, n.bob)
+		n.shareStamps(d, 1, 2, 3, 4)
 	}
 	bob := n.as(n.bob)
 	n.costs("finding a delivery and its holders", map[string]int{"list": 1}, func() {
@@ -102,6 +114,7 @@ func TestALiarCostsNoFurtherRound(t *testing.T) {
 	d := n.plant(keep, 0, 1, 2, 3, 4)
 	stale := must(call(n, n.alice.Key, 1, wire.RecordView, wire.ReadRequest{Delivery: d.ID}))(t).Entries
 	n.writeTo(d, d.Entries(d.Complete(n.bob)), 0, 1, 2, 3, 4)
+	n.shareStamps(d, 0, 1, 2, 3, 4)
 	var story atomic.Pointer[[]record.Entry]
 	n.impersonate(0, func(mux *http.ServeMux) {
 		transport.Handle(mux, wire.RecordView, func(_ context.Context, _ identity.ID, r wire.ReadRequest) (wire.ViewReply, error) {
@@ -118,8 +131,8 @@ func TestALiarCostsNoFurtherRound(t *testing.T) {
 			}
 		})
 	}
-	if writes := n.served(4)["write"]; writes != 2 {
-		t.Fatalf("the late node, which had the whole record, got %d more writes", writes-2)
+	if writes := n.served(4)["write"]; writes != 3 {
+		t.Fatalf("the late node, which had the whole record, got %d more writes", writes-3)
 	}
 }
 
@@ -174,8 +187,9 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 	n.freeze(0)
-	n.handOff(keep, n.bob)
+	n.shareStamps(n.handOff(keep, n.bob), 1, 2, 3, 4)
 	d := n.handOff(keep, n.bob, n.carol)
+	n.shareStamps(d, 1, 2, 3, 4)
 	bob := account.New(&home.Home{Dir: t.TempDir(), Key: n.bob.Key, Network: n.Net}, &transport.Link{}, progress.New(nil))
 	defer bob.Close()
 	inbox := func(what string, calls map[string]int, want record.RecipientState) {
@@ -193,7 +207,7 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 	check(t, n.as(n.bob).Write(ctx, d.ID, d.Collect(n.bob)))
 	inbox("an inbox with news", map[string]int{"list": 1, "views": 1}, record.Receiving)
 	n.writeTo(d, d.Entries(d.Complete(n.bob)), 4)
-	inbox("an inbox with news on one node", map[string]int{"list": 1, "views": 1, "write": 1}, record.Complete)
+	inbox("an inbox with news on one node", map[string]int{"list": 1, "views": 1, "write": 2}, record.Complete) // the receipt, and then its stamps
 
 	alice := account.New(&home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, &transport.Link{}, progress.New(nil))
 	defer alice.Close()
@@ -210,7 +224,7 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 	sent("the sender's list with news", map[string]int{"list": 1, "views": 1}, record.Receiving)
 	sent("the sender's list with no news", map[string]int{"list": 1}, record.Receiving)
 	n.writeTo(d, d.Entries(d.Complete(n.carol)), 4)
-	sent("the sender's list with news on one node", map[string]int{"list": 1, "views": 1, "write": 1}, record.Complete)
+	sent("the sender's list with news on one node", map[string]int{"list": 1, "views": 1, "write": 2}, record.Complete)
 
 	query, stop := bob.Progress.Deadline(ctx, 0, time.Hour)
 	defer stop()

@@ -92,7 +92,7 @@ func TestARecordThatIsReadAgainDoesNotCrossTheLinkAgain(t *testing.T) {
 	read := func() (record.Recipient, int64) {
 		link := n.transport(n.bob.Key).Link()
 		before := link.Received()
-		me, _ := must(n.as(n.bob).ReadAgain(ctx, d.ID))(t).Recipient(n.bob.ID())
+		me, _ := must(n.as(n.bob).Read(ctx, d.ID))(t).Recipient(n.bob.ID())
 		return me, link.Received() - before
 	}
 	_, first := read()

@@ -65,7 +65,7 @@ func TestTermsOfFormat1(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{}), t.Context()
-	editor := sender.Editor{Home: &home.Home{Key: n.alice.Key, Network: n.Net}, Client: n.transport(n.alice.Key), Progress: progress.New(nil)}
+	editor := sender.Editor{Home: &home.Home{Key: n.alice.Key, Network: n.Net}, Client: n.transport(n.alice.Key), Records: n.as(n.alice), Progress: progress.New(nil)}
 	for range 10 {
 		d := n.plant(statement.Offer{Format: statement.Format1, Expires: time.Hour}, 0, 1, 2, 3, 4)
 		var group sync.WaitGroup

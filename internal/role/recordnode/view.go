@@ -20,7 +20,7 @@ import (
 const (
 	// viewsBytes ends a reply of several views. The caller asks for the rest one by one.
 	viewsBytes = 2 << 20
-	// A view of up to wholeViewBytes is shown whole with a list. All nodes' copies then take
+	// A view of up to wholeViewBytes is never cut into shares. All nodes' copies then take
 	// a quarter of a second of a slow link, and no silent node costs a round trip.
 	wholeViewBytes = 12 << 10
 )
@@ -37,7 +37,18 @@ func (n *node) view(ctx context.Context, from identity.ID, request wire.ReadRequ
 		}
 		reply.Abridge(func(name wire.EntryName) bool { return have[name] })
 	}
+	if request.Share {
+		n.keepShare(&reply)
+	}
 	return reply, err
+}
+
+// keepShare leaves the node's own share of a large view, and names the rest.
+func (n *node) keepShare(view *wire.ViewReply) {
+	if record.Bytes(view.Entries) > wholeViewBytes {
+		own, nodes := n.place()
+		view.Abridge(func(name wire.EntryName) bool { return name.Share(nodes) != own })
+	}
 }
 
 // show gives a stranger what it gives for a delivery that does not exist, and a
@@ -105,10 +116,7 @@ func (n *node) list(ctx context.Context, from identity.ID, request wire.ListRequ
 	if err != nil {
 		return reply, err
 	}
-	if record.Bytes(view.Entries) > wholeViewBytes {
-		own, nodes := n.place()
-		view.Abridge(func(name wire.EntryName) bool { return name.Share(nodes) != own })
-	}
+	n.keepShare(&view)
 	reply.Shown = &view
 	return reply, n.enclose(&reply, from, set.Record())
 }

@@ -129,7 +129,9 @@ func (s *send) read(ctx context.Context) (*record.Record, error) {
 	return known, err
 }
 
-func (s *send) editor() Editor { return Editor{Home: s.Home, Client: s.Client, Progress: s.Progress} }
+func (s *send) editor() Editor {
+	return Editor{Home: s.Home, Client: s.Client, Records: s.records, Progress: s.Progress}
+}
 
 // matchSource returns errChanged unless the last scan gives the attempt's
 // listing and bytes. It calls compare on the bytes only if some may be new.

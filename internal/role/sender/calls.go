@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/upload"
+	"baton/internal/home/memo"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
 	"baton/internal/system/wait"
@@ -87,12 +88,16 @@ func (r *run) nameRecipients(ctx context.Context) error {
 	if missing.empty() {
 		return nil
 	}
-	namings, wrapped, err := name(r.Home, a, recipientsSeq, missing.namings(r.Home, a.ID, r.known, r.users))
+	namings, wrapped, err := nameOnce(r.Home, a, recipientsSeq, missing.namings(r.Home, a.ID, r.known, r.users))
 	if err != nil {
 		return err
 	}
 	statements := append(append(namings, a.Grant.Offer), a.Grant.Votes...) // it need not wait for the confirmation
-	return r.Progress.Retry(ctx, func() error { return r.records.Propose(ctx, a.ID, statements, wrapped) })
+	if err := r.Progress.Retry(ctx, func() error { return r.records.Propose(ctx, a.ID, statements, wrapped) }); err != nil {
+		return err
+	}
+	memo.ForgetProposal(r.Home, a.ID)
+	return nil
 }
 
 // beat tells the record nodes that the upload is not abandoned, until ctx ends.

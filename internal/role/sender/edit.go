@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/home"
+	"baton/internal/home/memo"
 	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
@@ -28,14 +29,13 @@ import (
 type Editor struct {
 	Home     *home.Home
 	Client   *transport.Client
+	Records  *quorum.Client
 	Progress *progress.Tracker
 }
 
-func (e Editor) records() *quorum.Client { return quorum.New(e.Home.Network, e.Home.Key, e.Client) }
-
 // own returns the record of a delivery that the user sent.
 func (e Editor) own(ctx context.Context, id delivery.ID) (*record.Record, error) {
-	known, err := progress.Await(ctx, e.Progress, func() (*record.Record, error) { return e.records().Read(ctx, id) })
+	known, err := progress.Await(ctx, e.Progress, func() (*record.Record, error) { return e.Records.Read(ctx, id) })
 	if err == nil && known.Sender != e.Home.Key.ID() {
 		return nil, fault.NotFound.Errorf("delivery %s is not yours to change: only its sender can", id.Short())
 	}
@@ -68,11 +68,27 @@ func overtaken(id delivery.ID, how string) error {
 func tooLate(err error) error { return fault.WithHint(err, "send the package again") }
 
 // propose makes statements take effect. The record nodes refuse once they have
-// voted to release the data.
+// voted to release the data. It does not wait out a split vote, which lasts as long as a node is down.
 func (e Editor) propose(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) error {
-	err := e.Progress.Retry(ctx, func() error { return e.records().Propose(ctx, id, statements, attachments) })
-	if errors.Is(err, quorum.ErrRefused) {
+	var split error
+	err := e.Progress.Retry(ctx, func() error {
+		err := e.Records.Propose(ctx, id, statements, attachments)
+		if errors.Is(err, quorum.ErrSplit) {
+			split, err = err, nil
+		}
+		return err
+	})
+	const once = " once `baton network status` shows every record node up"
+	switch {
+	case errors.Is(split, quorum.ErrUnsettled):
+		return fault.WithHint(fmt.Errorf("the change to delivery %s may yet take effect, but its data may be deleted all the same: %w", id.Short(), split),
+			"see `baton status`"+once+", and send the package again if it is released")
+	case split != nil:
+		return fault.WithHint(fmt.Errorf("delivery %s is not changed, and won't be unless you try again: %w", id.Short(), split), "run the same command again"+once)
+	case errors.Is(err, quorum.ErrRefused):
 		return tooLate(fmt.Errorf("delivery %s can't be changed: %w", id.Short(), err))
+	case err == nil:
+		memo.ForgetProposal(e.Home, id)
 	}
 	return err
 }
@@ -113,12 +129,12 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 
 func (e Editor) add(ctx context.Context, known *record.Record, missing Addressees) error {
 	id := known.ID
-	users, err := lookUp(ctx, e.records(), e.Progress, missing)
+	users, err := lookUp(ctx, e.Records, e.Progress, missing)
 	if err != nil {
 		return err
 	}
 	keys := missing.namings(e.Home, id, known, users)
-	namings, wrapped, err := name(e.Home, known.Admitted, known.NextSeq, keys)
+	namings, wrapped, err := nameOnce(e.Home, known.Admitted, known.NextSeq, keys)
 	if err != nil {
 		return err
 	}
@@ -208,11 +224,17 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 }
 
 func (e Editor) revoke(ctx context.Context, known *record.Record, seq int, to []identity.ID) error {
-	var revocations []signed.Message
-	for revoked := range apart(known.Admitted, to) {
-		revocations = append(revocations, sign(e, statement.Revoke{Delivery: known.ID, Seq: seq, Time: time.Now().UnixMilli(), Revoked: revoked}))
+	parties := make([]string, len(to))
+	for i, who := range to {
+		parties[i] = who.String()
 	}
-	return e.propose(ctx, known.ID, revocations, nil)
+	revocations, _ := signOnce(e.Home, known.ID, request(statement.Revoke{}.Kind(), seq, parties), func() (p proposal, _ error) {
+		for revoked := range apart(known.Admitted, to) {
+			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: known.ID, Seq: seq, Time: time.Now().UnixMilli(), Revoked: revoked}))
+		}
+		return p, nil
+	})
+	return e.propose(ctx, known.ID, revocations.Statements, nil)
 }
 
 // Cancel ends a delivery, and the relays delete it. One that is delivered stays so.

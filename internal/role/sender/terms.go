@@ -49,7 +49,7 @@ func hasTerms(known *record.Record, expires, keep *time.Duration) bool {
 // goes on until they have its own change and those that were made beside it.
 func (e Editor) replaceTerms(ctx context.Context, known *record.Record, expires, keep *time.Duration) error {
 	if expires != nil && *expires > 0 && known.Certificate != nil { // the record counts from the handoff
-		held, err := progress.Await(ctx, e.Progress, func() (time.Duration, error) { return e.records().Held(ctx, known.ID) })
+		held, err := progress.Await(ctx, e.Progress, func() (time.Duration, error) { return e.Records.Held(ctx, known.ID) })
 		if err != nil {
 			return err
 		}

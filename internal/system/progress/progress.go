@@ -27,8 +27,10 @@ type Tracker struct {
 
 	mu       sync.Mutex
 	state    Snapshot
-	moved    time.Time // the last Phase or Advance
-	advanced time.Time // the last Advance
+	moved    time.Time     // the last Phase or Advance
+	advanced time.Time     // the last Advance
+	excused  time.Duration // in all
+	lastly   time.Time     // the last Excuse
 }
 
 // New returns a tracker that passes warnings to warn.
@@ -67,6 +69,18 @@ func (t *Tracker) Advance(bytes int64) {
 	t.advanced = t.moved
 }
 
+// Excuse keeps up to so much of the time that has just passed from counting against a
+// limit, since a message was on its way. That is no progress: work that moves the
+// same message again and again still ends.
+func (t *Tracker) Excuse(most time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	spent := min(most, now.Sub(t.lastly), now.Sub(t.moved))
+	t.moved, t.advanced = t.moved.Add(spent), t.advanced.Add(spent)
+	t.excused, t.lastly = t.excused+spent, now
+}
+
 // Wait says what holds the work up, until the next progress.
 func (t *Tracker) Wait(reason string) {
 	t.mu.Lock()
@@ -89,7 +103,7 @@ func (t *Tracker) Limit(ctx context.Context, timeout time.Duration) (context.Con
 func (t *Tracker) Deadline(ctx context.Context, total, gap time.Duration) (context.Context, context.CancelFunc) {
 	began := time.Now()
 	return t.endWhen(ctx, fmt.Sprint("no answer in ", total), func() time.Duration {
-		return max(total-time.Since(began), time.Until(t.advanced.Add(gap)))
+		return max(total+t.excused-time.Since(began), time.Until(t.advanced.Add(gap)))
 	})
 }
 

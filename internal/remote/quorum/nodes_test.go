@@ -1,0 +1,126 @@
+package quorum_test
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/lab/kit/recordtest"
+	"baton/internal/remote/quorum"
+)
+
+// A node keeps one delivery's record in memory, and never merges with its peers.
+type node struct {
+	mu     sync.Mutex
+	set    *record.Set
+	clock  time.Time
+	down   bool
+	ending bool // it votes for nothing
+	late   bool // it stores, and says that this came after its vote to release
+}
+
+type nodes struct {
+	*recordtest.Delivery
+	all    []*node
+	link   *transport.Link
+	client *quorum.Client // the sender's
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// start returns five nodes that know nothing of a delivery but its offer.
+func start(t *testing.T) *nodes {
+	t.Parallel()
+	w := recordtest.NewWorld(5)
+	n := &nodes{Delivery: w.Offer(w.User("alice", 0), 1, statement.Offer{}), link: new(transport.Link)}
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	for i, key := range w.Nodes {
+		listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
+		check(t, err)
+		w.Net.Records[i].Addr, n.all = listener.Addr().String(), append(n.all, &node{set: n.Set()})
+		server := transport.Server{Key: key, Link: new(transport.Link), Handler: n.routes(i), MaxConns: 100, Log: slog.New(slog.DiscardHandler)}
+		servers.Go(func() { _ = server.Serve(t.Context(), listener) })
+	}
+	n.connect(t)
+	return n
+}
+
+// connect gives the sender a client that remembers nothing.
+func (n *nodes) connect(t *testing.T) {
+	client := transport.NewClient(n.Sender.Key, n.link)
+	t.Cleanup(client.Close)
+	n.client = quorum.New(n.Net, n.Sender.Key, client)
+}
+
+func (n *nodes) change(i int, apply func(*node)) {
+	n.all[i].mu.Lock()
+	defer n.all[i].mu.Unlock()
+	apply(n.all[i])
+}
+
+func serve[Request, Reply any](mux *http.ServeMux, n *node, call wire.Call[Request, Reply], answer func(Request) (Reply, error)) {
+	transport.Handle(mux, call, func(_ context.Context, _ identity.ID, request Request) (none Reply, _ error) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.down {
+			return none, wire.Unavailable.Refuse("down")
+		}
+		return answer(request)
+	})
+}
+
+func (n *nodes) routes(i int) http.Handler {
+	mux, own, key := http.NewServeMux(), n.all[i], n.Nodes[i]
+	serve(mux, own, wire.RecordView, func(r wire.ReadRequest) (reply wire.ViewReply, _ error) {
+		view, have := record.View{Delivery: n.ID, Nonce: r.Nonce}, map[wire.EntryName]bool{}
+		reply.Entries, view.Digest = own.set.Brief()
+		reply.View = n.Sign(key, view)
+		for _, name := range r.Have {
+			have[name] = true
+		}
+		reply.Abridge(func(name wire.EntryName) bool { return have[name] || r.Share && name.Share(len(n.Nodes)) != i })
+		return reply, nil
+	})
+	serve(mux, own, wire.RecordWrite, func(r wire.WriteRequest) (wire.WriteReply, error) {
+		set, err := own.set.Add(r.Entries...)
+		if err != nil {
+			return wire.WriteReply{}, err
+		}
+		own.set = set.Stamp(key, own.clock)
+		stored := n.Sign(key, record.Stored{Delivery: n.ID, Digest: record.Digest(r.Entries)})
+		return wire.WriteReply{Stored: stored, Late: own.late, Stamps: own.set.Stamps(r.Date)}, nil
+	})
+	serve(mux, own, wire.RecordVote, func(r wire.VoteRequest) (reply wire.Votes, _ error) {
+		if own.ending {
+			return reply, wire.Conflict.Refuse("the delivery is ending")
+		}
+		for _, m := range r.Proposals {
+			reply.Votes = append(reply.Votes, n.Sign(key, statement.Vote{Delivery: n.ID, For: m.Hash()}))
+		}
+		return reply, nil
+	})
+	return mux
+}
+
+// give has every node store statements, and stamp none.
+func (n *nodes) give(statements ...signed.Message) {
+	set := n.Set(statements...)
+	for i := range n.all {
+		n.change(i, func(own *node) { own.set = set })
+	}
+}

@@ -1,0 +1,91 @@
+package quorum_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/fault"
+	"baton/internal/lab/kit/recordtest"
+	"baton/internal/remote/quorum"
+)
+
+// Each node has stamped the receipt at a time of its own, or has yet to. Each read leaves out another node.
+func TestNoLaterReadShowsALaterTime(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			n, rng, noon := start(t), rand.New(rand.NewPCG(seed, 0)), time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+			bob := n.User("bob", 0)
+			n.give(append(n.Handoff(n.Relays(3), bob), n.Complete(bob))...)
+			for i := range n.all {
+				n.change(i, func(own *node) {
+					if own.clock = noon.Add(time.Duration(rng.IntN(16)) * 250 * time.Millisecond); rng.IntN(3) > 0 {
+						own.set = own.set.Stamp(n.Nodes[i], own.clock)
+					}
+				})
+			}
+			signed, handedOff := noon.Add(time.Hour), noon.Add(time.Hour)
+			for _, away := range rng.Perm(len(n.all)) {
+				n.change(away, func(own *node) { own.down = true })
+				r, err := n.client.Read(t.Context(), n.ID)
+				check(t, err)
+				if at := r.Recipients[0].Time; at.IsZero() || at.After(signed) || r.HandedOff.After(handedOff) {
+					t.Fatalf("the receipt moved from %s to %s, and the handoff from %s to %s", signed, at, handedOff, r.HandedOff)
+				}
+				signed, handedOff = r.Recipients[0].Time, r.HandedOff
+				n.change(away, func(own *node) { own.down = false })
+			}
+		})
+	}
+}
+
+func TestALargeRecordCrossesTheLinkAboutOnce(t *testing.T) {
+	n := start(t)
+	var people []*recordtest.Member
+	for i := range 200 {
+		people = append(people, n.User(fmt.Sprint("house ", i), 0))
+	}
+	n.give(n.NameAll(people...)...)
+	size := float64(len(codec.Encode(n.all[0].set.Entries())))
+	read := func(what string, most float64) {
+		t.Helper()
+		before := n.link.Received()
+		r, err := n.client.Read(t.Context(), n.ID)
+		check(t, err)
+		if times := float64(n.link.Received()-before) / size; len(r.Recipients) != len(people) || times > most {
+			t.Errorf("%s shows %d recipients, and took %.2f times the record's bytes", what, len(r.Recipients), times)
+		}
+	}
+	n.change(0, func(own *node) { own.down = true }) // so each of the others is asked for its share too
+	read("the first read", 2.2)
+	read("the second read", 0.2)
+}
+
+func TestASplitVoteIsToldFromARefusalAndFromAnOutage(t *testing.T) {
+	down, ending, late := func(n *node) { n.down = true }, func(n *node) { n.ending = true }, func(n *node) { n.late = true }
+	for name, c := range map[string]struct {
+		faults                           []func(*node)
+		later, refused, split, unsettled bool
+	}{
+		"one against":           {faults: []func(*node){ending}},
+		"two against":           {faults: []func(*node){ending, ending}, refused: true},
+		"two down":              {faults: []func(*node){down, down}, later: true},
+		"one against, one down": {faults: []func(*node){ending, down}, later: true, split: true},
+		"one late, one down":    {faults: []func(*node){late, down}, later: true, split: true, unsettled: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			for i, apply := range c.faults {
+				n.change(i, apply)
+			}
+			err := n.client.Write(t.Context(), n.ID, n.Name(n.User("bob", 0)))
+			if (err != nil) != (c.later || c.refused) || fault.Later.Has(err) != c.later || errors.Is(err, quorum.ErrRefused) != c.refused ||
+				errors.Is(err, quorum.ErrSplit) != c.split || errors.Is(err, quorum.ErrUnsettled) != c.unsettled {
+				t.Fatalf("got %v, want %+v", err, c)
+			}
+		})
+	}
+}

@@ -1,0 +1,66 @@
+package recordnode
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/home"
+	"baton/internal/lab/kit/long"
+	"baton/internal/role/sender"
+	"baton/internal/system/progress"
+)
+
+// Three nodes vote at each try, so all that is tried counts against their limit of recipients.
+func TestASplitEditEndsAndItsRerunsUseUpNothing(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	n := startNet(t, netOptions{timers: noGossip})
+	d := n.handOff(keep, n.bob)
+	n.stop(1)
+	n.impersonate(0, func(mux *http.ServeMux) {
+		transport.Handle(mux, wire.RecordVote, func(context.Context, identity.ID, wire.VoteRequest) (wire.Votes, error) {
+			return wire.Votes{}, wire.Conflict.Refuse("the delivery is ending")
+		})
+		transport.Handle(mux, wire.RecordView, func(ctx context.Context, _ identity.ID, r wire.ReadRequest) (wire.ViewReply, error) {
+			r.Have, r.Share = nil, false
+			reply, err := transport.Do(ctx, n.transport(n.alice.Key), n.Net.Records[2], wire.RecordView, r)
+			reply.View = n.Sign(n.Nodes[0], record.View{Delivery: d.ID, Nonce: r.Nonce, Digest: record.Digest(reply.Entries)})
+			return reply, err
+		})
+		transport.Handle(mux, wire.RecordWrite, func(_ context.Context, _ identity.ID, r wire.WriteRequest) (wire.WriteReply, error) {
+			return wire.WriteReply{Stored: n.Sign(n.Nodes[0], record.Stored{Delivery: d.ID, Digest: record.Digest(r.Entries)})}, nil
+		})
+	})
+	var many sender.Addressees
+	for i := range statement.MaxRecipients * 3 / 4 {
+		many.Links = append(many.Links, fmt.Sprint("house ", i))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	editor := sender.Editor{
+		Home:   &home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net},
+		Client: n.transport(n.alice.Key), Records: n.as(n.alice), Progress: progress.New(nil),
+	}
+	for try := range 3 {
+		if _, err := editor.Add(ctx, d.ID, many); !fault.Later.Has(err) || !strings.Contains(err.Error(), "is not changed") {
+			t.Fatalf("try %d: %v", try, err)
+		}
+	}
+	if named := len(must(n.as(n.alice).Read(ctx, d.ID))(t).Recipients); named != 1 {
+		t.Fatalf("the delivery that is not changed has %d recipients", named)
+	}
+	n.start(1)
+	if links := must(editor.Add(ctx, d.ID, many))(t); len(links) != len(many.Links) {
+		t.Fatalf("%d links", len(links))
+	}
+}
