@@ -3,10 +3,8 @@ package operate
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -129,11 +127,7 @@ func checkStore(ctx context.Context, node *nodedir.Node, running bool) finding {
 // checkDisk writes and syncs a small file in dir, which should have need bytes free.
 func checkDisk(dir string, need int64) finding {
 	began := time.Now()
-	probe, err := os.CreateTemp(dir, ".doctor-*")
-	if err == nil {
-		_, err = probe.Write(make([]byte, probeBytes))
-		err = errors.Join(err, probe.Sync(), probe.Close(), os.Remove(probe.Name()))
-	}
+	err := disk.Probe(dir, probeBytes)
 	took := time.Since(began)
 	free, freeErr := disk.Free(dir)
 	if err := cmp.Or(err, freeErr); err != nil {

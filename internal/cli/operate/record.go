@@ -66,7 +66,7 @@ func recordRunCommand(f *folder) *cobra.Command {
 		}
 		return d.run(cmd, node, func(ctx context.Context) error {
 			return recordnode.Run(ctx, recordnode.Config{Node: node, Version: cmd.Root().Version, Log: d.log, Metrics: d.metrics, Ready: d.markReady})
-		}, func(context.Context) error { return nil })
+		}, func(ctx context.Context) error { return recordHealth(ctx, node) })
 	}
 	return cmd
 }

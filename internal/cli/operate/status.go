@@ -38,6 +38,7 @@ type networkStatus struct {
 
 	EndangeredDeliveries int `json:"endangered_deliveries"`
 	LostDeliveries       int `json:"lost_deliveries"`
+	UnknownDeliveries    int `json:"unknown_deliveries"`
 
 	Epoch     epoch.Number   `json:"epoch"`
 	Next      []string       `json:"next"` // what operators must do
@@ -78,7 +79,7 @@ type relayEntry struct {
 func networkStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "status [--dir DIR | --network FILE]", Short: "Show the relays, their space, the repair backlog and the record nodes", Args: cobra.NoArgs,
-		Long: "Show the state of a network: by default the one that you have joined. It exits 75\nif too few record nodes answer.",
+		Long: "Show the state of a network: by default the one that you have joined. It exits 75\nif too few record nodes work, or no relay is left for the deliveries in custody.",
 	}
 	dir := cmd.Flags().String("dir", "", "the `folder` of the network, or of one of its nodes")
 	file := cmd.Flags().String("network", "", "the public `file` of the network that you have joined")
@@ -112,6 +113,9 @@ func networkStatusCommand() *cobra.Command {
 		}
 		if surveyErr == nil && status.RecordsUp < status.Quorum {
 			return fault.Later.Errorf("%d record nodes are up, and a quorum is %d", status.RecordsUp, status.Quorum)
+		}
+		if surveyErr == nil && status.RelaysUp == 0 && status.UnknownDeliveries > 0 {
+			return fault.Later.Errorf("no relay is up, so %s in custody can't be read", units.Count(status.UnknownDeliveries, "delivery"))
 		}
 		return surveyErr
 	}
@@ -161,7 +165,7 @@ func summarize(roll rollCall, survey follow.Survey) networkStatus {
 	s := networkStatus{
 		ID: n.ID, Name: n.Name, Epoch: n.Epoch, Next: roll.steps(), Quorum: n.Quorum(), Relays: []relayEntry{},
 		Backlog: survey.Backlog.Lots, Endangered: survey.Backlog.Endangered, Lost: survey.Backlog.Lost,
-		EndangeredDeliveries: survey.Backlog.EndangeredDeliveries, LostDeliveries: survey.Backlog.LostDeliveries,
+		EndangeredDeliveries: survey.Backlog.EndangeredDeliveries, LostDeliveries: survey.Backlog.LostDeliveries, UnknownDeliveries: survey.Unknown,
 	}
 	for _, answer := range survey.Nodes {
 		node := recordStatus{ID: answer.Peer.ID, Addr: answer.Peer.Addr, Up: answer.Err == nil, Relays: len(answer.View)}
@@ -197,6 +201,9 @@ func (s networkStatus) text(listRelays bool) string {
 	}
 	if s.LostDeliveries > 0 {
 		fmt.Fprintf(&text, "Lost      %s can't be read unless the holders of %s return\n", units.Count(s.LostDeliveries, "delivery"), units.Count(s.Lost, "missing lot"))
+	}
+	if s.UnknownDeliveries > 0 {
+		fmt.Fprintf(&text, "Unknown   %s may be lost: no keeper can tell\n", units.Count(s.UnknownDeliveries, "delivery"))
 	}
 	fmt.Fprintf(&text, "Records   %d of %d nodes up; a quorum is %d\n\n", s.RecordsUp, len(s.Records), s.Quorum)
 	text.WriteString(output.Table(s.Records, []string{"RECORD NODE", "ADDRESS", "VERSION", "EPOCH", "STATE"}, func(r recordStatus) []string {

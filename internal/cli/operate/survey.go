@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -11,7 +12,9 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/printable"
 	"baton/internal/core/roster"
+	"baton/internal/core/wire"
 	"baton/internal/home"
 	"baton/internal/remote/chain"
 	"baton/internal/remote/follow"
@@ -59,8 +62,41 @@ func openHome() (*home.Home, error) {
 	return home.Peek(dir)
 }
 
-// surveyNetwork asks every record node, as key. One that keeps the roster but has
-// not caught up on the records has that as its error.
+// serves returns nil if a record node says that it can vote and write.
+func serves(ctx context.Context, client *transport.Client, peer network.Peer) error {
+	state, err := transport.Do(ctx, client, peer, wire.RecordState, wire.None{})
+	switch {
+	case err != nil:
+		return err
+	case state.Trouble != "":
+		return transport.Blame(peer, errors.New(printable.Text(wire.Shown(state.Trouble))))
+	case state.Stage == wire.Serving:
+		return nil
+	}
+	return transport.Blame(peer, errors.New(stageText(state.Stage)))
+}
+
+func stageText(stage wire.Stage) string {
+	return cmp.Or(map[wire.Stage]string{
+		wire.Copying:  "it is being added, and copies the record",
+		wire.Prepared: "it is being added, and waits for the change to be approved",
+		wire.Starting: "the record node is catching up with the others",
+		wire.Closed:   "the record nodes are changing to their next epoch",
+		wire.Retired:  "it has been removed from the network",
+	}[stage], "it does not serve")
+}
+
+// recordHealth asks the record node that runs from node's folder on this machine.
+func recordHealth(ctx context.Context, node *nodedir.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	client := transport.NewLocalClient(node.Key)
+	defer client.Close()
+	return serves(ctx, client, node.Local())
+}
+
+// surveyNetwork asks every record node, as key. One that keeps the roster but can't
+// vote or write has that as its error.
 func surveyNetwork(ctx context.Context, n *network.Network, key *identity.Key) (follow.Survey, error) {
 	for {
 		asked := n.Newest()
@@ -78,7 +114,7 @@ func surveyEpoch(ctx context.Context, n *network.Network, key *identity.Key) (fo
 	var group sync.WaitGroup
 	unready := make([]error, len(n.Records))
 	for i, peer := range n.Records {
-		group.Go(func() { unready[i] = RecordReady(ctx, client, peer) })
+		group.Go(func() { unready[i] = cmp.Or(RecordReady(ctx, client, peer), serves(ctx, client, peer)) })
 	}
 	seeking, found := context.WithCancel(ctx)
 	defer found()

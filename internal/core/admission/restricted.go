@@ -33,14 +33,13 @@ func checkHolders(o Offer, r *roster.Roster, life time.Duration) (limit int64, e
 }
 
 // CheckWorthWaiting returns why the relays that an offer allows could not keep it even when empty.
-// One whose disk is full of other files lists less than its volunteer gave, so it may yet have room.
+// It goes by what their volunteers gave, since a disk that is full of other files may yet have room.
 func CheckWorthWaiting(o Offer, r *roster.Roster, life time.Duration) error {
-	allowed := r.Within(o.Holders)
-	full := func(relay roster.Relay) bool { return relay.Free < o.Geometry.LotBytes(0) }
-	if len(allowed.Volunteers().Keys) >= o.Copies && slices.ContainsFunc(allowed.Relays(), full) {
-		return nil
+	given := slices.Clone(r.Relays())
+	for i := range given {
+		given[i].Capacity += given[i].Withheld
 	}
-	_, err := checkHolders(o, r, life)
+	_, err := checkHolders(o, roster.New(given), life)
 	return err
 }
 

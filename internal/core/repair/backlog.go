@@ -3,6 +3,7 @@ package repair
 import (
 	"time"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/placement"
 	"baton/internal/core/wire"
 )
@@ -43,7 +44,7 @@ func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 		return b
 	}
 	whole.Lost = d.lost()
-	switch verdict := whole.Verdict(); {
+	switch verdict := d.verdict(whole); {
 	case verdict == placement.Lost && d.self == 0:
 		b.Lost, b.LostDeliveries = whole.Lost, 1
 	case verdict == placement.Lost:
@@ -52,6 +53,27 @@ func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 		b.EndangeredDeliveries = 1
 	}
 	return b
+}
+
+// Reports says whether [Duty.Backlog] would show the delivery as lost if it were.
+func (d *Duty) Reports(now time.Time) bool {
+	d.reassess(now)
+	return d.filled && d.Keeping() && d.self < Reporters && d.verdict(placement.Health{Lost: d.lost()}) != custody.Unknown
+}
+
+// verdict takes silence for no evidence of a loss. A relay that does not answer may hold
+// anything, unless a fresh roster has dropped it.
+func (d *Duty) verdict(shown placement.Health) placement.Verdict {
+	possible := shown
+	for _, c := range d.down {
+		if c.listed {
+			possible.Lost = 0
+		}
+	}
+	if !d.fresh {
+		possible.Lost = 0
+	}
+	return custody.Verdict(shown, possible)
 }
 
 // eachOverdue visits the short lots that repair is behind with. It leaves out those that

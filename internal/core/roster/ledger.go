@@ -40,11 +40,14 @@ type SavedLedger struct {
 	At      Cursor
 	Relays  []Relay
 	Changes []change
+
+	Withheld Withheld `cbor:",omitempty"` // of Relays
 }
 
 // NewLedger goes on from saved, which may be zero, under a new epoch. Followers
 // that had seen no more than was saved still get deltas.
 func NewLedger(epoch Epoch, saved SavedLedger) *Ledger {
+	saved.Withheld.Fill(saved.Relays)
 	return &Ledger{
 		view: New(saved.Relays).View(), changes: saved.Changes,
 		at: Cursor{Epoch: epoch, Version: saved.At.Version}, parent: saved.At,
@@ -53,7 +56,8 @@ func NewLedger(epoch Epoch, saved SavedLedger) *Ledger {
 
 // Save returns a copy of l.
 func (l *Ledger) Save() SavedLedger {
-	return SavedLedger{At: l.at, Relays: l.view.list(), Changes: slices.Clone(l.changes)}
+	relays := l.view.list()
+	return SavedLedger{At: l.at, Relays: relays, Withheld: WithheldOf(relays), Changes: slices.Clone(l.changes)}
 }
 
 // View returns the current view, which the caller must not change.
@@ -125,7 +129,8 @@ func (l *Ledger) Rewind(from Cursor) Cursor {
 // With a full delta, hints were lost.
 func (l *Ledger) Since(from Cursor) (d Delta, hints []delivery.ID) {
 	if !l.Covers(from) {
-		return Delta{Full: true, Up: l.view.list()}, nil
+		relays := l.view.list()
+		return Delta{Full: true, Up: relays, Withheld: WithheldOf(relays)}, nil
 	}
 	whole := map[identity.ID]bool{}
 	for _, c := range l.changes[uint64(len(l.changes))-(l.at.Version-from.Version):] {
@@ -145,5 +150,6 @@ func (l *Ledger) Since(from Cursor) (d Delta, hints []delivery.ID) {
 			d.Space = append(d.Space, Space{ID: id, Free: relay.Free})
 		}
 	}
+	d.Withheld = WithheldOf(d.Up)
 	return d, hints
 }

@@ -31,6 +31,9 @@ type Relay struct {
 	OutOfReach bool
 	// Away has the hours in which its volunteer does not let it work.
 	Away HourSet
+	// Withheld is what its volunteer gave beyond Capacity, and its disk or its monthly limit
+	// has no room for just now. It travels in a [Withheld].
+	Withheld int64 `cbor:"-"`
 }
 
 // Counts reports whether r's copies count. A relay whose copies don't still

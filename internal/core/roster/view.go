@@ -31,6 +31,8 @@ type Delta struct {
 	Up    codec.List[Relay]       `cbor:",omitempty"`
 	Gone  codec.List[identity.ID] `cbor:",omitempty"`
 	Space codec.List[Space]       `cbor:",omitempty"` // relays of which only Free changed
+
+	Withheld Withheld `cbor:",omitempty"` // of Up
 }
 
 // A Space is a relay's new free space.
@@ -67,6 +69,7 @@ func (v View) Apply(d Delta) error {
 	for _, id := range d.Gone {
 		delete(v, id)
 	}
+	d.Withheld.Fill(d.Up)
 	for _, relay := range d.Up {
 		v[relay.ID] = relay
 		if len(v) > MaxRelays || len(relay.Volunteer)+len(relay.Region)+len(relay.Addr) > maxEntryText {
@@ -116,6 +119,7 @@ func (v View) Since(base *Roster) Delta {
 			d.Gone = append(d.Gone, old.ID)
 		}
 	}
+	d.Withheld = WithheldOf(d.Up)
 	return d
 }
 

@@ -60,6 +60,7 @@ type NodeState struct {
 	Stage   Stage
 	Draft   *signed.Message `cbor:",omitempty"` // that its operator has approved
 	Closing *signed.Message `cbor:",omitempty"`
+	Trouble string          `cbor:",omitempty"` // why it could store no vote or statement
 }
 
 // Pledges are the votes that a node has given or inherited, of which it knows no outcome.

@@ -26,7 +26,15 @@ var (
 	Clock = Call[None, int64]{"/v2/roster/clock", 64, 64}
 	// DialBack is served by a relay. It shows that the relay can be called.
 	DialBack = Call[None, roster.Boot]{"/v2/roster/dial-back", 64, 64}
+	// Twin is served by a relay, to its own key. Two processes that run from copies of one folder meet by it.
+	Twin = Call[Process, Process]{"/v2/roster/twin", 64, 64}
 )
+
+// A Process is one start of a relay.
+type Process struct {
+	Boot    roster.Boot
+	Started int64 // by its own clock, in Unix milliseconds
+}
 
 // Unreachable refuses a check-in whose address failed the dial-back.
 const Unreachable Code = "unreachable"
@@ -45,6 +53,7 @@ type CheckInRequest struct {
 	Boot     roster.Boot
 	Capacity int64
 	Free     int64
+	Withheld int64 `cbor:",omitempty"` // see [roster.Relay]
 	Uplink   int64
 	Draining bool           `cbor:",omitempty"`
 	Away     roster.HourSet `cbor:",omitempty"`
@@ -68,6 +77,7 @@ type WatchReply struct {
 	CheckIn  bool                    `cbor:",omitempty"` // the calling relay must check in again
 	Interval time.Duration           // the longest that the next reply is held
 	Backlog  Backlog                 // of all relays in the view
+	Unknown  int                     `cbor:",omitempty"` // deliveries in custody on which no keeper reports
 	Time     int64                   // the node's clock, in Unix seconds; only ever warned about
 }
 

@@ -123,7 +123,8 @@ func (f *Follower) checkInRequest() wire.CheckInRequest {
 	settings := f.config.Node.Relay
 	return wire.CheckInRequest{
 		Member: settings.Member, Addr: f.ownAddr(), Way: f.way, Boot: f.config.Boot,
-		Capacity: settings.Capacity - f.told.Withheld, Free: f.told.Free, Uplink: settings.DeclaredUplink(), Draining: f.told.Draining, Away: f.config.Away,
+		Capacity: settings.Capacity - f.told.Withheld, Free: f.told.Free, Withheld: f.told.Withheld,
+		Uplink: settings.DeclaredUplink(), Draining: f.told.Draining, Away: f.config.Away,
 		Backlog: f.told.Backlog, Time: time.Now().Unix(),
 	}
 }

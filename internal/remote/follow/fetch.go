@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// askTimeout bounds a call that may bring a whole view over a slow link.
+	// askTimeout is the patience with a call for a view, whose bytes take their own time.
 	askTimeout = time.Minute
 	// linger is how long a fetch waits for more views once it has enough that
 	// leave a doubt.
@@ -34,6 +34,7 @@ type Survey struct {
 	Settled     bool          // a relay that Roster lacks has left; if not, the nodes may only have yet to hear from it
 	Nodes       []Answer      // in the order of the network's file
 	Backlog     wire.Backlog  // the median of the answers
+	Unknown     int           // likewise, of the deliveries on which no keeper reports
 	ClockOffset time.Duration // of this machine from most record nodes; see [ClockWarning]
 }
 
@@ -43,6 +44,8 @@ type Answer struct {
 	Err         error // if not nil, the rest is zero
 	View        roster.View
 	Settled     bool
+	Backlog     wire.Backlog
+	Unknown     int
 	RoundTrip   time.Duration // with the handshake, if there was one
 	ClockOffset time.Duration // of this machine from the node
 }
@@ -101,20 +104,17 @@ func (v *views) survey(ctx context.Context, client *transport.Client, hurry bool
 	for i, s := range v.sources {
 		survey.Nodes[i] = Answer{Peer: s.peer, Err: transport.Blame(s.peer, errNoAnswer)}
 	}
-	var backlogs []wire.Backlog
 	var patience <-chan time.Time
 	for waiting, failed := len(v.sources), 0; waiting > 0; waiting-- {
 		var o outcome
 		select {
 		case o = <-outcomes:
 		case <-v.net.Retired():
-			return v.conclude(survey, backlogs)
+			return v.conclude(survey)
 		case <-patience:
-			return v.conclude(survey, backlogs)
+			return v.conclude(survey)
 		}
-		if survey.Nodes[o.index] = v.sources[o.index].answer(o, time.Since(began)); o.err == nil {
-			backlogs = append(backlogs, o.reply.Backlog)
-		} else {
+		if survey.Nodes[o.index] = v.sources[o.index].answer(o, time.Since(began)); o.err != nil {
 			failed++
 		}
 		if hurry && (v.decided() || len(v.sources)-failed <= 2*v.net.Faulty) {
@@ -124,13 +124,13 @@ func (v *views) survey(ctx context.Context, client *transport.Client, hurry bool
 			patience = time.After(linger)
 		}
 	}
-	return v.conclude(survey, backlogs)
+	return v.conclude(survey)
 }
 
 // askEach calls every record node. After stop, calls that are under way get a
 // moment to end, which keeps their connections for the caller's next call.
 func (v *views) askEach(ctx context.Context, client *transport.Client) (outcomes <-chan outcome, stop func()) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := transport.WhileMoving(ctx, askTimeout)
 	results := make(chan outcome, len(v.sources))
 	for i, s := range v.sources {
 		request := wire.WatchRequest{From: s.at}
@@ -150,7 +150,7 @@ func (s *nodeView) answer(o outcome, took time.Duration) Answer {
 	if o.err != nil {
 		return Answer{Peer: s.peer, Err: o.err}
 	}
-	return Answer{Peer: s.peer, View: s.view, Settled: s.settled, RoundTrip: took, ClockOffset: s.offset}
+	return Answer{Peer: s.peer, View: s.view, Settled: s.settled, Backlog: o.reply.Backlog, Unknown: o.reply.Unknown, RoundTrip: took, ClockOffset: s.offset}
 }
 
 // decided reports whether more views would add little: enough are settled, or
@@ -178,7 +178,7 @@ func (v *views) turnedAway(survey Survey) error {
 	return fault.Other.Errorf("%w: %s", ErrOutsider, refusal.Reason)
 }
 
-func (v *views) conclude(survey Survey, backlogs []wire.Backlog) (Survey, error) {
+func (v *views) conclude(survey Survey) (Survey, error) {
 	v.merge()
 	survey.Roster, survey.ClockOffset = v.merged, v.clockOffset()
 	if !v.enough() {
@@ -198,6 +198,14 @@ func (v *views) conclude(survey Survey, backlogs []wire.Backlog) (Survey, error)
 			len(v.opinions()), len(v.sources), 2*v.net.Faulty+1, cause)
 	}
 	survey.Settled = roster.SettledCount(v.opinions()) > 2*v.net.Faulty
-	survey.Backlog = wire.MedianBacklog(backlogs)
+	var backlogs []wire.Backlog
+	var unknown []int
+	for _, answer := range survey.Nodes {
+		if answer.Err == nil {
+			backlogs, unknown = append(backlogs, answer.Backlog), append(unknown, answer.Unknown)
+		}
+	}
+	slices.Sort(unknown)
+	survey.Backlog, survey.Unknown = wire.MedianBacklog(backlogs), unknown[len(unknown)/2]
 	return survey, nil
 }

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -38,7 +40,7 @@ type Config struct {
 type Report struct {
 	Free int64
 	// Withheld is the part of the capacity that is neither used nor free, since
-	// the disk lacks it. It is not declared, or the network would take it for used.
+	// the disk lacks it. It is declared apart, or the network would take it for used.
 	Withheld int64
 	Draining bool
 	Backlog  wire.Backlog // as a keeper
@@ -59,6 +61,8 @@ type Follower struct {
 	current atomic.Pointer[roster.Roster]
 	fresh   atomic.Bool
 	seeker  chain.Seeker
+	started time.Time
+	twin    chan error // why the relay must stop
 
 	remerge, resave, report, refresh, join wait.Signal
 	locate                                 [network.Families]wait.Signal
@@ -78,7 +82,7 @@ type Follower struct {
 // New returns a follower that starts from the roster in the node's store.
 func New(config Config) *Follower {
 	f := &Follower{
-		config: config, ways: newWays(), left: map[identity.ID]time.Time{},
+		config: config, ways: newWays(), started: time.Now(), twin: make(chan error, 1), left: map[identity.ID]time.Time{},
 		remerge: wait.NewSignal(), resave: wait.NewSignal(), report: wait.NewSignal(), refresh: wait.NewSignal(), join: wait.NewSignal(),
 		locate:  [network.Families]wait.Signal{wait.NewSignal(), wait.NewSignal()},
 		changed: make(chan struct{}), refreshed: make(chan struct{}),
@@ -100,20 +104,30 @@ func Saved(node *nodedir.Node) *roster.Roster { return Cached(node.Network, cach
 func (f *Follower) Mount(mux *http.ServeMux) {
 	chain.Serve(mux, f.config.Node.Network)
 	transport.ServeEcho(mux)
+	transport.Handle(mux, wire.Twin, f.serveTwin)
 	transport.Handle(mux, wire.DialBack, func(context.Context, identity.ID, wire.None) (roster.Boot, error) {
 		return f.config.Boot, nil
 	})
 }
 
-// Run checks in and follows the record nodes until ctx ends. The relay must be
-// listening by then.
+// Run checks in and follows the record nodes until ctx ends, or with [ErrTwin]. The
+// relay must be listening by then.
 func (f *Follower) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		select {
+		case err := <-f.twin:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	})
 	for ; ctx.Err() == nil; f.moveOn() {
 		inEpoch, cancel := chain.Until(ctx, f.views.net)
 		f.follow(inEpoch)
 		cancel()
 	}
-	return nil
+	return group.Wait()
 }
 
 // follow is [Follower.Run] with one epoch's record nodes.
@@ -124,7 +138,7 @@ func (f *Follower) follow(ctx context.Context) {
 		group.Go(func() { f.watchLoop(ctx, l) })
 		group.Go(func() { f.checkInLoop(ctx, l) })
 	}
-	for _, loop := range []func(context.Context){f.mergeLoop, f.saveLoop, f.reportLoop, f.refreshLoop, f.joinLoop} {
+	for _, loop := range []func(context.Context){f.mergeLoop, f.saveLoop, f.reportLoop, f.refreshLoop, f.joinLoop, f.twinLoop} {
 		group.Go(func() { loop(ctx) })
 	}
 	for family := range network.Family(network.Families) {

@@ -126,10 +126,11 @@ const cacheFormat = 1
 
 // A cache holds the merged roster once, and each view as its difference from that.
 type cache struct {
-	Format  int
-	Network identity.ID
-	Relays  []roster.Relay
-	Views   map[identity.ID]cachedView
+	Format   int
+	Network  identity.ID
+	Relays   []roster.Relay
+	Withheld roster.Withheld `cbor:",omitempty"`
+	Views    map[identity.ID]cachedView
 }
 
 type cachedView struct {
@@ -144,6 +145,7 @@ func readCache(net *network.Network, file string) cache {
 	if err != nil || c.Format != cacheFormat || c.Network != net.ID {
 		return cache{}
 	}
+	c.Withheld.Fill(c.Relays)
 	return c
 }
 
@@ -167,7 +169,7 @@ func loadViews(net *network.Network, file string) *views {
 }
 
 func (v *views) encode() []byte {
-	c := cache{Format: cacheFormat, Network: v.net.ID, Relays: v.merged.Relays(), Views: map[identity.ID]cachedView{}}
+	c := cache{Format: cacheFormat, Network: v.net.ID, Relays: v.merged.Relays(), Withheld: roster.WithheldOf(v.merged.Relays()), Views: map[identity.ID]cachedView{}}
 	for _, s := range v.sources {
 		if s.at != (roster.Cursor{}) {
 			c.Views[s.peer.ID] = cachedView{s.at, s.view.Since(v.merged)}

@@ -76,7 +76,7 @@ func (f *Follower) noteWatch(l *link, err error) {
 
 // poll makes one call, and acts on its reply.
 func (f *Follower) poll(ctx context.Context, l *link, wait bool, timeout time.Duration) (wire.WatchReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := transport.WhileMoving(ctx, timeout)
 	defer cancel()
 	f.mu.Lock()
 	request := wire.WatchRequest{From: l.at, Wait: wait, Boot: f.config.Boot}

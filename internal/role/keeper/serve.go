@@ -155,10 +155,8 @@ func (k *Keeper) remind(_ context.Context, from identity.ID, request wire.Remind
 		a, err := k.admitted(id, grant)
 		if wire.Unknown.Has(err) {
 			reply.Unknown = append(reply.Unknown, id)
-		} else if err == nil {
-			if d := k.takeOn(a); d != nil {
-				k.locked(func(time.Time) { d.NoteUploaded() })
-			}
+		} else if err == nil && !k.reportsOn(a) {
+			reply.Unsure = append(reply.Unsure, id)
 		}
 	}
 	for _, id := range request.Deliveries {
@@ -168,6 +166,17 @@ func (k *Keeper) remind(_ context.Context, from identity.ID, request wire.Remind
 		keep(grant.ID(), &grant)
 	}
 	return reply, nil
+}
+
+// reportsOn takes on a delivery that is handed off, and reports whether [Keeper.Backlog] speaks for it.
+func (k *Keeper) reportsOn(a *statement.Admitted) (reports bool) {
+	if d := k.takeOn(a); d != nil {
+		k.locked(func(now time.Time) {
+			d.NoteUploaded()
+			reports = d.Reports(now)
+		})
+	}
+	return reports
 }
 
 // relayed takes the true ones of records that did not come from their authors.

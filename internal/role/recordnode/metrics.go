@@ -34,8 +34,9 @@ func newMetrics(n *node) *metrics {
 		gauge("live_deliveries", "Deliveries that are admitted and not released.", func(f figures) float64 { return float64(f.deliveries) }),
 		gauge("promised_bytes", "Space that live deliveries take on relays.", func(f figures) float64 { return float64(f.stored) }),
 		gauge("waiting_offers", "Offers that wait for room.", func(f figures) float64 { return float64(f.waiting) }),
-		gauge("ready", "1 once the node has caught up and answers.", func(figures) float64 {
-			if n.isReady() {
+		gauge("quorum", "Record nodes that make a quorum.", func(figures) float64 { return float64(n.now().Quorum()) }),
+		gauge("ready", "1 while the node has caught up, and can vote and write.", func(figures) float64 {
+			if n.stage(n.term.Load()) == wire.Serving && n.trouble() == nil {
 				return 1
 			}
 			return 0

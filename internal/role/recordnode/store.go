@@ -80,6 +80,7 @@ type store struct {
 	damage    chan error // that a read has come upon
 
 	takenEpoch atomic.Int64
+	health     health
 
 	syncing sync.RWMutex // held for writing from a commit's start until memory agrees with it
 	broken  error        // why db is unusable, after a failed commit
@@ -237,6 +238,7 @@ func (s *store) run(ctx context.Context) error {
 
 func (s *store) commit(batch []write) {
 	t, results := newTxn(s), make([]error, len(batch))
+	ended := s.health.commit()
 	s.syncing.Lock()
 	err := s.present()
 	if err == nil {
@@ -252,7 +254,7 @@ func (s *store) commit(batch []write) {
 		s.publish(t)
 	}
 	s.syncing.Unlock()
-	if err == nil {
+	if ended(err); err == nil {
 		s.committed(t.changes)
 	}
 	for i, w := range batch {

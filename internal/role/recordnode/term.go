@@ -114,6 +114,7 @@ func (n *node) serveAsMember(ctx context.Context, t *term, seasoned bool, ready 
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { n.steward(ctx, t) })
+	group.Go(func() { n.recheckStore(ctx) })
 	merged := make(chan merge)
 	for _, peer := range n.peers(t) {
 		group.Go(func() { n.follow(ctx, t, peer, merged) })
@@ -151,6 +152,9 @@ func (n *node) state(_ context.Context, from identity.ID, _ wire.None) (wire.Nod
 		return wire.NodeState{}, err
 	}
 	state := wire.NodeState{Version: n.version, Epoch: t.net.Epoch, Stage: n.stage(t), Closing: t.closed.Load()}
+	if err := n.trouble(); err != nil {
+		state.Trouble = err.Error()
+	}
 	if d := t.draft.Load(); d != nil {
 		state.Draft = &d.signed
 	}

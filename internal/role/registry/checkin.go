@@ -46,7 +46,7 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 	capacity := min(max(request.Capacity, 0), maxDeclaredBytes)
 	entry := roster.Relay{
 		ID: from, Serial: invite.Serial, Volunteer: invite.Volunteer, Region: invite.Region, Boot: request.Boot,
-		Capacity: capacity, Free: min(max(request.Free, 0), capacity),
+		Capacity: capacity, Free: min(max(request.Free, 0), capacity), Withheld: min(max(request.Withheld, 0), maxDeclaredBytes),
 		Uplink: min(max(request.Uplink, 0), maxDeclaredBytes), Draining: request.Draining, Away: request.Away,
 	}
 	source := sourceOf(ctx)
@@ -63,8 +63,11 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 	if err != nil {
 		return err
 	}
+	began := time.Now()
 	reach, err := s.dialBack(ctx, entry, request, middles, source)
-	entry.SetReach(reach)
+	if entry.SetReach(reach); err == nil {
+		err = s.checkAlone(ctx, entry, time.Second+time.Since(began))
+	}
 	return s.endCheckIn(entry, request, source, err)
 }
 
@@ -115,8 +118,10 @@ func (s *Service) endCheckIn(entry roster.Relay, request wire.CheckInRequest, so
 	delete(s.dialing, entry.Serial)
 	s.dials -= dialsFor(request.Way)
 	m := s.members[entry.ID]
-	if dialErr != nil {
-		if m != nil {
+	if wire.Conflict.Has(dialErr) {
+		return dialErr
+	} else if dialErr != nil {
+		if m != nil && s.ledger.View()[entry.ID].Boot == entry.Boot { // the failure says nothing of another start
 			m.failing = true
 		}
 		return wire.Unreachable.Refuse(dialErr.Error())

@@ -109,3 +109,21 @@ func (s *Service) targets(ctx context.Context, asked string, mapped uint16, sour
 	}
 	return main, other, trouble
 }
+
+// checkAlone refuses a new start of a relay while the listed one still answers at another
+// address, so that the roster does not flip between two copies of one folder.
+func (s *Service) checkAlone(ctx context.Context, entry roster.Relay, patience time.Duration) error {
+	s.mu.Lock()
+	old, listed := s.ledger.View()[entry.ID]
+	s.mu.Unlock()
+	if !listed || old.Boot == entry.Boot || old.Addr == entry.Addr {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	defer s.dialer.Close()
+	if boot, err := transport.Do(ctx, s.dialer, old.Peer(), wire.DialBack, wire.None{}); err == nil && boot == old.Boot {
+		return wire.Conflict.Refuse("another process with this relay's key answers at " + old.Addr)
+	}
+	return nil
+}

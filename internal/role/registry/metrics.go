@@ -39,6 +39,7 @@ func (s *Service) Collectors() []prometheus.Collector {
 	return []prometheus.Collector{
 		s.metrics.checkIns, s.metrics.polls, s.metrics.dropped,
 		gauge("relays", "Relays in this node's view.", func() int64 { return int64(len(s.members)) }),
+		gauge("volunteers", "Volunteers with a relay whose copies count.", func() int64 { return int64(len(s.ledger.View().Roster().Volunteers().Keys)) }),
 		gauge("capacity_bytes", "Space that they offer.", sum(func(r roster.Relay) int64 { return r.Capacity })),
 		gauge("free_bytes", "Space that they report free.", sum(func(r roster.Relay) int64 { return r.Free })),
 		gauge("life_seconds", "How long admission takes a relay to stay, by the churn that this node has seen.", func() int64 { return int64(s.Life().Seconds()) }),
@@ -46,6 +47,7 @@ func (s *Service) Collectors() []prometheus.Collector {
 		gauge("endangered_lots", "Lots that keepers report close to loss.", func() int64 { return int64(s.backlog.Endangered) }),
 		gauge("lost_lots", "Lots that keepers can neither copy nor rebuild just now.", func() int64 { return int64(s.backlog.Worst().Lost) }),
 		gauge("endangered_deliveries", "Deliveries with an endangered lot and no lost one.", func() int64 { return int64(s.backlog.EndangeredDeliveries) }),
+		gauge("unknown_deliveries", "Deliveries in custody on which no keeper reports.", s.unreported.Load),
 		gauge("lost_deliveries", "Deliveries with a lost lot.", func() int64 { return int64(s.backlog.Worst().LostDeliveries) }),
 	}
 }

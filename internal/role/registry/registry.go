@@ -50,15 +50,16 @@ type Members interface {
 
 // A Service keeps one record node's view. It is safe for concurrent use.
 type Service struct {
-	config  Config
-	timers  network.Timers
-	dialer  *transport.Client // apart from config.Client, so that each dial-back is a new connection
-	users   *rate.Limiter     // on the entries of whole views sent to callers that are no relays
-	changed wait.Signal       // the ledger has news
-	claims  []savedClaim      // as format 1 left them
-	metrics metrics
-	churn   admission.Churn // churnLoop's
-	life    atomic.Int64
+	config     Config
+	timers     network.Timers
+	dialer     *transport.Client // apart from config.Client, so that each dial-back is a new connection
+	users      *rate.Limiter     // on the entries of whole views sent to callers that are no relays
+	changed    wait.Signal       // the ledger has news
+	claims     []savedClaim      // as format 1 left them
+	metrics    metrics
+	churn      admission.Churn // churnLoop's
+	life       atomic.Int64
+	unreported atomic.Int64
 
 	mu        sync.Mutex
 	ledger    *roster.Ledger
@@ -181,6 +182,9 @@ func (s *Service) NoteRelease(id delivery.ID) {
 	s.ledger.Release(id)
 	s.changed.Raise()
 }
+
+// SetUnreported says on how many deliveries in custody no keeper reports. The backlog is silent on those.
+func (s *Service) SetUnreported(deliveries int) { s.unreported.Store(int64(deliveries)) }
 
 // pace needs s.mu, as do the other small methods below.
 func (s *Service) pace() roster.Pace { return roster.PaceFor(s.timers, len(s.members)) }

@@ -87,7 +87,7 @@ func (s *Service) answer(from identity.ID, request wire.WatchRequest, source net
 func (s *Service) compose(readers readership) edition {
 	reply := wire.WatchReply{
 		At: s.ledger.Cursor(), Settled: s.warmUp <= 0 && !s.suspicion, CheckIn: readers.checkIn,
-		Interval: s.pace().CheckIn, Backlog: s.backlog.Worst(), Time: time.Now().Unix(),
+		Interval: s.pace().CheckIn, Backlog: s.backlog.Worst(), Unknown: int(s.unreported.Load()), Time: time.Now().Unix(),
 	}
 	reply.Delta, reply.Released = s.ledger.Since(readers.from)
 	if !readers.relay {

@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"fmt"
-	"net"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -57,13 +56,7 @@ func (r *relay) status() Status {
 }
 
 // self returns how a relay is called from its own machine.
-func self(node *nodedir.Node) network.Peer {
-	peer := network.Peer{ID: node.Key.ID(), Addr: node.Listen}
-	if host, port, err := net.SplitHostPort(node.Listen); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
-		peer.Addr = net.JoinHostPort("127.0.0.1", port)
-	}
-	return peer
-}
+func self(node *nodedir.Node) network.Peer { return node.Local() }
 
 // listenAddr keeps the port of an outbound-only relay to its operator.
 func listenAddr(node *nodedir.Node) string {

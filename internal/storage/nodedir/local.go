@@ -1,0 +1,16 @@
+package nodedir
+
+import (
+	"net"
+
+	"baton/internal/core/network"
+)
+
+// Local returns how the node is called from its own machine.
+func (n *Node) Local() network.Peer {
+	peer := network.Peer{ID: n.Key.ID(), Addr: n.Listen}
+	if host, port, err := net.SplitHostPort(n.Listen); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		peer.Addr = net.JoinHostPort("127.0.0.1", port)
+	}
+	return peer
+}
