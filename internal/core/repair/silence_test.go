@@ -9,7 +9,7 @@ func TestAKeeperThatHearsNobodyReportsNoLoss(t *testing.T) {
 	w := newWorld(t, 12, stripes(2), 8).handOff()
 	w.run(time.Minute)
 	first := w.keepers()[0]
-	if !first.duty.Reports(w.now) {
+	if !first.duty.Ready(w.now) || !first.duty.Reports(w.now) {
 		t.Fatal("the first keeper does not report on a sound delivery")
 	}
 	first.cutOff = true
