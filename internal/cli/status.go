@@ -81,6 +81,9 @@ func statusText(s baton.Status) string {
 	field("root", s.Root)
 	field("from", strings.TrimSpace(s.From.String()+" "+printable.Text(s.FromName)))
 	field("member", printable.Text(s.FromMember))
+	if s.FromWithdrawn {
+		field("warning", "its invite is withdrawn: ask the sender whether its key was stolen before you trust these files")
+	}
 	field("size", units.Size(s.Bytes).String())
 	field("state", string(s.Standing))
 	field("custody", custodyLine(s))

@@ -60,8 +60,20 @@ func TestAWithdrawalFreesWhatWasNotHandedOff(t *testing.T) {
 	c := ct.Start(t, cluster.Options{Relays: 4, Capacity: 50e6})
 	eve := invited(t, c, "eve")
 	fillWithOffers(t, eve)
+	offers := ct.Must(eve.Sent(t.Context()))(t)
+	ct.Check(t, ct.Want("whether there are offers", len(offers) > 0, true))
 	ct.Check(t, c.Operator().Run(t.Context(), "network", "withdraw", "--dir", c.Dir, "eve").Err())
-	awaitUploading(t, eve, 0)
+	node := ct.Must(front.AsRecordNode(c.Records()[0].Dir))(t) // eve is shown nothing now
+	defer node.Close()
+	for _, offer := range offers {
+		ct.Eventually(t, time.Minute, func() error {
+			r, err := node.Records.Read(t.Context(), ct.Must(delivery.ParseID(offer.Delivery))(t))
+			if err != nil {
+				return err
+			}
+			return ct.Want("whether it is released", r.Release != nil, true)
+		})
+	}
 	aliceSends(t, c, 20e6)
 }
 

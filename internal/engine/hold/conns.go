@@ -34,6 +34,16 @@ var (
 	errNotSender = wire.Forbidden.Refuse("only a delivery's sender places its lots and calls its roll")
 )
 
+// ErrBarred is the answer to a key for which [Config.Bars] is true.
+var ErrBarred = wire.Forbidden.Refuse("the sender has revoked this key, or the network has withdrawn it")
+
+func (m *Machine) barring(c *conn, id delivery.ID) *wire.Refusal {
+	if m.Bars != nil && m.Bars(id, c.peer) {
+		return ErrBarred
+	}
+	return nil
+}
+
 // callers is the state of the connections that others have dialled.
 type callers struct {
 	conns     map[machine.Conn]*conn
@@ -194,10 +204,10 @@ func (m *Machine) admit(c *conn, id delivery.ID) (by caller, refusal *wire.Refus
 	case !s.admitted.Holders.IsZero() && m.isBarred(c, s):
 		return by, errRestricted, false
 	case c.peer == s.admitted.Sender:
-		return caller{account: s.sender()}, nil, false
+		return caller{account: s.sender()}, m.barring(c, id), false
 	}
 	if t := m.ticketFor(c, s); t != nil && t.valid {
-		return caller{account: s.sender()}, nil, false
+		return caller{account: s.sender()}, m.barring(c, id), false
 	} else if t != nil {
 		return by, errTicket, false
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	Facts    Facts
 	// FileBytes returns what a lot takes of the disk. If nil, that is its pieces alone.
 	FileBytes func(a *statement.Admitted, lot int) int64
+	// Bars reports whether the record has revoked or withdrawn a sender or a ticket's holder. If nil, none is.
+	Bars func(id delivery.ID, key identity.ID) bool
 }
 
 // Facts answers from memory, and changes nothing.

@@ -47,8 +47,14 @@ type turn struct {
 func (m *Machine) grant(l *lane) {
 	o, c, k, w := &m.outlet, l.conn, l.claim, l.wants[0]
 	held := m.lotWith(w.Piece)
+	var refusal *wire.Refusal
 	if held == nil || !held.serves(w.Row) || w.End() > held.shelf.sealedOrZero() {
-		m.lack(w, m.refusing(m.absence(w.Lot.Delivery)))
+		refusal = m.absence(w.Lot.Delivery)
+	} else if k.recipient != (identity.ID{}) { // it may have asked for hours' worth before it was barred
+		refusal = m.barring(c, w.Lot.Delivery)
+	}
+	if refusal != nil {
+		m.lack(w, m.refusing(refusal))
 		m.feed(c)
 		return
 	}

@@ -115,6 +115,8 @@ func (t *tally) explain(refusal *wire.Refusal) error {
 		return fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
 	case wire.Released: // by an earlier epoch
 		return ErrReleased
+	case wire.Withdrawn:
+		return ErrWithdrawn
 	case wire.Short:
 		return fault.Later.Errorf("%w: %s", ErrShort, refusal.Reason)
 	case wire.Full, wire.Busy:

@@ -2,12 +2,17 @@ package quorum
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 )
+
+// ErrWithdrawn means that the client's own key has no good invite left. It implies [ErrRefused].
+var ErrWithdrawn = fault.WithHint(fmt.Errorf("%w: the network's operator has withdrawn your invite", ErrRefused), "ask the operator for a new one")
 
 // Withdrawn returns those of users who have joined, and have no good invite left.
 func (c *Client) Withdrawn(ctx context.Context, users []identity.ID) ([]identity.ID, error) {

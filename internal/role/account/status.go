@@ -24,8 +24,10 @@ type Status struct {
 	FromName string      `json:"from_name,omitempty"`
 	// FromMember is the name under which the network admitted the sender.
 	FromMember string `json:"from_member,omitempty"`
-	Bytes      int64  `json:"bytes"`
-	Copies     int    `json:"copies"`
+	// FromWithdrawn tells a recipient who has joined, in the status of one live delivery, that the sender has no good invite left.
+	FromWithdrawn bool  `json:"from_withdrawn,omitempty"`
+	Bytes         int64 `json:"bytes"`
+	Copies        int   `json:"copies"`
 	// Holders are the only relays that may hold it, if its sender has restricted that.
 	Holders roster.Filter `json:"held_only_on,omitzero"`
 

@@ -10,20 +10,25 @@ import (
 )
 
 // statusOf is [Viewer.Status], and also tells a sender which of the recipients
-// that it waits for are withdrawn.
+// that it waits for are withdrawn, and a recipient whether the sender is.
 func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
 	s := viewer.Status(r)
 	a.markStalled(ctx, s)
-	var pending []identity.ID
-	for _, recipient := range r.Recipients {
-		if recipient.Pending() && recipient.Signer() != (identity.ID{}) {
-			pending = append(pending, recipient.Signer())
+	var others []identity.ID
+	if r.Sender == viewer.ID {
+		for _, recipient := range r.Recipients {
+			if recipient.Pending() && recipient.Signer() != (identity.ID{}) {
+				others = append(others, recipient.Signer())
+			}
 		}
+	} else if r.Release == nil && !a.Home.Guest() {
+		others = append(others, r.Sender)
 	}
-	if r.Sender != viewer.ID || len(pending) == 0 {
+	if len(others) == 0 {
 		return s, nil
 	}
-	withdrawn, err := progress.Await(ctx, a.Progress, func() ([]identity.ID, error) { return a.Records.Withdrawn(ctx, pending) })
+	withdrawn, err := progress.Await(ctx, a.Progress, func() ([]identity.ID, error) { return a.Records.Withdrawn(ctx, others) })
+	s.FromWithdrawn = slices.Contains(withdrawn, r.Sender)
 	s.eachPerson(func(r *Recipient) { r.Withdrawn = slices.Contains(withdrawn, r.ID) })
 	return s, err
 }

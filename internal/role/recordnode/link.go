@@ -45,6 +45,9 @@ func (n *node) voteForClaim(ctx context.Context, from identity.ID, request wire.
 		_, err = cast(b, 0) // a trial, so that no refusal waits for the disk
 	}
 	if err == nil {
+		err = n.checkClaim(b.Set.Record(), link, claim.OwnerID())
+	}
+	if err == nil {
 		if err = n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(old record.Ballot) (record.Ballot, error) { return cast(old, t.now) })
 		}); err == nil {

@@ -27,6 +27,7 @@ type liveRow struct {
 	Wake        time.Duration // record.Ballot.Wake
 	Open        bool          // it has open proposals
 	Unpledged   bool          // it is known not to be record.Ballot.Ending
+	Readers     *record.Readers
 }
 
 func inviteOf(offer statement.Offer) network.Invite {
@@ -40,8 +41,9 @@ func toAdmit(id delivery.ID, offer statement.Offer) admission.Offer {
 }
 
 func newLiveRow(tx *bolt.Tx, b record.Ballot) *liveRow {
+	r := b.Set.Record()
 	return &liveRow{
-		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: b.Set.Record().Certificate != nil,
+		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: r.Certificate != nil, Readers: new(r.Readers(withdrawals(tx))),
 		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0, Unpledged: !b.Ending(),
 	}
 }
@@ -69,7 +71,7 @@ func newLiveTable(s *store) (*liveTable, error) {
 	return query(s, func(tx *bolt.Tx) (*liveTable, error) {
 		for id, value := range scan(tx.Bucket(liveBucket), nil, nil) {
 			row, err := codec.Decode[*liveRow](value)
-			if err != nil { // an earlier version's row, which says less
+			if err != nil || row.Readers == nil { // an earlier version's row, which says less
 				b, err := s.ballotIn(tx, delivery.ID(id))
 				if err != nil || b.Set.Len() == 0 {
 					return nil, cmp.Or(err, fmt.Errorf("the store lacks the record of live delivery %x", id))

@@ -148,10 +148,13 @@ func (n *node) committed(changes []change) {
 		relays = n.registry.Roster()
 	}
 	for _, c := range changes {
+		before := n.live.readers(c.id)
 		if ended := n.live.apply(c, relays); ended {
 			n.registry.NoteRelease(c.id)
 			n.metrics.releases.Inc()
 			n.log.Info("delivery released", "delivery", c.id.Short())
+		} else if !before.Equal(n.live.readers(c.id)) {
+			n.registry.NoteRelease(c.id) // relays then ask about both
 		}
 	}
 }

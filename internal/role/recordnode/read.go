@@ -80,13 +80,6 @@ func (n *node) collect(ctx context.Context, from identity.ID, request wire.Attac
 // copy won't do: the signature for the key must be on a quorum, and a revocation
 // may be on a quorum without this node.
 func (n *node) recordForKey(ctx context.Context, recipient identity.ID, own *record.Set) (*record.Record, error) {
-	member, err := n.store.member(recipient)
-	if err != nil {
-		return nil, err
-	}
-	if member.Withdrawn {
-		return nil, wire.Forbidden.Refuse(errWithdrawn.Reason)
-	}
 	r, err := n.quorum.RefreshFor(ctx, own, recipient)
 	if fault.NotFound.Has(err) {
 		return nil, errNotYours

@@ -26,6 +26,60 @@ func withdrawnIn(tx *bolt.Tx, user identity.ID) (withdrawn bool) {
 	return withdrawn
 }
 
+// withdrawals is [withdrawnIn] for many users. It looks none up while no invite is withdrawn.
+func withdrawals(tx *bolt.Tx) func(identity.ID) bool {
+	first, _ := tx.Bucket(withdrawnBucket).Cursor().First()
+	return func(user identity.ID) bool { return first != nil && withdrawnIn(tx, user) }
+}
+
+var errKeyWithdrawn = wire.Withdrawn.Refuse(errWithdrawn.Reason)
+
+// refuseWithdrawn returns refusal if one of users has no good invite left.
+func (n *node) refuseWithdrawn(refusal error, users ...identity.ID) error {
+	anyone, err := query(n.store, func(tx *bolt.Tx) (bool, error) { return slices.ContainsFunc(users, withdrawals(tx)), nil })
+	if anyone {
+		return refusal
+	}
+	return err
+}
+
+// unlessWithdrawn gives a withdrawn key nothing: it may be a thief's.
+func unlessWithdrawn[Request, Reply any](n *node, serve handler[Request, Reply]) handler[Request, Reply] {
+	return whenReady(n, func(ctx context.Context, from identity.ID, request Request) (none Reply, _ error) {
+		if err := n.refuseWithdrawn(errKeyWithdrawn, from); err != nil {
+			return none, err
+		}
+		return serve(ctx, from, request)
+	})
+}
+
+// checkAuthors refuses what a withdrawn key sends under another, such as a receipt. What it had signed
+// before still comes from the node's peers, and from the parties that read it and write it back.
+func (n *node) checkAuthors(from identity.ID, own, verified *record.Set) error {
+	if verified == own || verified.Readable(from) {
+		return nil
+	}
+	var authors []identity.ID
+	for _, e := range verified.Since(own) {
+		if len(e.Votes) == 0 {
+			authors = append(authors, e.Statement.Author.ID())
+		}
+	}
+	return n.refuseWithdrawn(errKeyWithdrawn, authors...)
+}
+
+var errVoidLink = fmt.Errorf("%w: the network's operator has withdrawn its sender's invite", record.ErrConflict)
+
+// checkClaim refuses a withdrawn owner, and a link that had no owner when its sender was withdrawn.
+func (n *node) checkClaim(r *record.Record, link, owner identity.ID) error {
+	if line, _ := r.Recipient(link); line.Owner == (identity.ID{}) {
+		if err := n.refuseWithdrawn(errVoidLink, r.Sender); err != nil {
+			return err
+		}
+	}
+	return n.refuseWithdrawn(errKeyWithdrawn, owner)
+}
+
 // noteWithdrawals returns b, knowing whose invites are withdrawn.
 func (t *txn) noteWithdrawals(b record.Ballot, r *record.Record) record.Ballot {
 	if first, _ := t.tx.Bucket(withdrawnBucket).Cursor().First(); first == nil {
@@ -34,8 +88,9 @@ func (t *txn) noteWithdrawals(b record.Ballot, r *record.Record) record.Ballot {
 	invite := inviteOf(r.Admitted.Offer).Serial
 	b.Unwanted = t.tx.Bucket(withdrawnBucket).Get(invite[:]) != nil
 	var excused []identity.ID
+	withdrawn := withdrawals(t.tx)
 	for _, recipient := range r.Recipients {
-		if recipient.Pending() && withdrawnIn(t.tx, recipient.Signer()) {
+		if recipient.Pending() && r.Void(recipient, withdrawn) {
 			excused = append(excused, recipient.ID)
 		}
 	}
@@ -93,7 +148,7 @@ func (n *node) checkCancel(from identity.ID, own, verified *record.Set) error {
 
 // withdrawn says which of some users have no good invite left.
 func (n *node) withdrawn(_ context.Context, from identity.ID, request wire.Users) (wire.Users, error) {
-	if known, err := n.store.knows(from); !known { // a withdrawn sender may still ask
+	if known, err := n.store.knows(from); !known {
 		return wire.Users{}, cmp.Or(err, error(errOutsider))
 	}
 	if guest, err := n.store.guest(from); guest != nil || err != nil {

@@ -25,7 +25,7 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	}
 	b, verified, err := n.verify(id, request.Entries)
 	if err == nil {
-		err = cmp.Or(n.checkCancel(from, b.Set, verified), n.checkGrant(from, b.Set, verified))
+		err = cmp.Or(n.checkCancel(from, b.Set, verified), n.checkAuthors(from, b.Set, verified), n.checkGrant(from, b.Set, verified))
 	}
 	if err == nil && (b.Set.Merge(verified) != b.Set || len(request.Date) > 0 && len(b.Set.Undated(n.key.ID())) > 0) {
 		err = n.store.update(ctx, func(t *txn) error {

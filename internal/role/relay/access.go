@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/engine/hold"
 	"baton/internal/storage/lotstore"
 )
 
@@ -52,20 +53,22 @@ func (r *relay) admitted(grant statement.Grant) (*statement.Admitted, error) {
 // roster. isRelay says that the caller is admitted only as the last.
 func (r *relay) mayRead(ctx context.Context, a *statement.Admitted, from identity.ID, ticket *identity.Signature) (isRelay bool, err error) {
 	key := ticketKey{a.ID, from}
-	if _, checked := r.tickets.Get(key); checked || from == a.Sender {
-		return false, nil
-	}
-	if ticket != nil && *ticket != (identity.Signature{}) {
+	switch _, checked := r.tickets.Get(key); {
+	case checked, from == a.Sender:
+	case ticket != nil && *ticket != (identity.Signature{}):
 		if a.CheckTicket(from, *ticket) != nil {
 			return false, wire.Forbidden.Refuse("the ticket is not the sender's for this caller")
 		}
 		r.tickets.Add(key, struct{}{})
-		return false, nil
-	}
-	if !r.follower.Knows(ctx, from) {
+	case r.follower.Knows(ctx, from):
+		return true, nil
+	default:
 		return false, wire.Forbidden.Refuse("only the sender, its recipients and relays on the roster may ask")
 	}
-	return true, nil
+	if r.bars(a.ID, from) {
+		return false, hold.ErrBarred
+	}
+	return false, nil
 }
 
 // volunteer returns the account of a relay. Those that are not on the roster just now share one.

@@ -21,7 +21,7 @@ import (
 func (r *relay) startMachine() {
 	settings := r.node.Relay
 	config := hold.Config{
-		Self: r.node.Key.ID(), Seed: rand.Uint64(), Network: r.net, Facts: facts{r}, FileBytes: lotstore.FileBytes,
+		Self: r.node.Key.ID(), Seed: rand.Uint64(), Network: r.net, Facts: facts{r}, FileBytes: lotstore.FileBytes, Bars: r.bars,
 		Capacity: r.store.Capacity, Uplink: settings.Rate(), Downlink: settings.DownloadLimit,
 	}
 	for _, id := range r.store.Deliveries() {

@@ -109,6 +109,7 @@ type relay struct {
 	placed     *cache.Map[delivery.ID, time.Time]
 	placements *placements
 	releases   *releases
+	barred     barred
 	widenings  widenings
 	drain      *drain
 	metrics    metrics
@@ -163,6 +164,7 @@ func open(s *shifts) (*relay, error) {
 		fetched: make(chan []byte, 1), damaged: wait.NewSignal(), drain: newDrain(), widenings: newWidenings(), placements: newPlacements(), metrics: newMetrics(),
 	}
 	rand.Read(r.boot[:])
+	r.barred.of = map[delivery.ID]barring{}
 	r.standing.Store(new(allowance.Standing))
 	r.client = transport.NewClient(node.Key, r.link)
 	r.client.KeepIdle(idleOutbound)

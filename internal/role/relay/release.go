@@ -131,6 +131,7 @@ func (r *relay) followReleases(ctx context.Context) error {
 		}
 		if ids := r.releases.take(held, sweep); len(ids) > 0 {
 			r.askReleases(ctx, ids)
+			r.askReaders(ctx, ids)
 		}
 		_ = wait.Sleep(ctx, leastAskInterval)
 		select {

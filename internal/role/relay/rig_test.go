@@ -15,6 +15,7 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -86,6 +87,9 @@ func newRig(t *testing.T, scale int) *rig {
 	mux := http.NewServeMux()
 	r.registry.Mount(mux)
 	transport.Handle(mux, wire.RecordReleases, r.serveReleases)
+	transport.Handle(mux, wire.RecordReaders, func(_ context.Context, _ identity.ID, request wire.ReadersRequest) (wire.ReadersReply, error) {
+		return wire.ReadersReply{Readers: make([]record.Readers, len(request.Deliveries))}, nil
+	})
 	handler := http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if r.silent.Load() {
 			panic(http.ErrAbortHandler)

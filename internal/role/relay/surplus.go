@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
@@ -82,7 +83,7 @@ func (r *relay) crowdedLots(ctx context.Context, id delivery.ID) []*lotstore.Lot
 
 // isSurplus reports whether k holders that come before this relay have just proved the lot.
 func (r *relay) isSurplus(ctx context.Context, lot *lotstore.Lot) bool {
-	a, index, relays := lot.Admitted(), lot.Index(), r.follower.Roster()
+	a, index, relays, asked := lot.Admitted(), lot.Index(), r.follower.Roster(), time.Now()
 	self, listed := relays.Get(r.node.Key.ID())
 	if !listed {
 		return false
@@ -101,7 +102,8 @@ func (r *relay) isSurplus(ctx context.Context, lot *lotstore.Lot) bool {
 	for _, audit := range [][]int{nil, {index}} {
 		witnesses = counter.Surplus(index, own, r.hear(ctx, a, index, witnesses, stripeLots, audit))
 	}
-	return witnesses != nil
+	// The three rounds end sooner, unless the relay was paused. Only the wall clock counts a sleep.
+	return witnesses != nil && max(time.Since(asked), time.Since(asked.Round(0))) < 4*askTimeout
 }
 
 // hear returns those of some holders that say themselves that they have the lot, and pass the audit.

@@ -1,0 +1,22 @@
+package wire
+
+import (
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/record"
+)
+
+// RecordReaders asks whom a relay must not serve some deliveries. Only relays on the roster are answered.
+var RecordReaders = Call[ReadersRequest, ReadersReply]{"/v2/record/readers", 8 << 10, 8 << 20}
+
+// MaxReadersIDs keeps the largest [ReadersReply] within its limit.
+const MaxReadersIDs = 128
+
+// Withdrawn is a record node's answer to a user who has no good invite left.
+const Withdrawn Code = "withdrawn"
+
+// A ReadersRequest names at most [MaxReadersIDs] deliveries.
+type ReadersRequest struct{ Deliveries codec.List[delivery.ID] }
+
+// A ReadersReply has one answer for each delivery, in order.
+type ReadersReply struct{ Readers codec.List[record.Readers] }

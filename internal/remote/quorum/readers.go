@@ -1,0 +1,39 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
+)
+
+// Readers returns whom a relay must not serve each of ids. Those that it has learnt are returned also with an error.
+func (c *Client) Readers(ctx context.Context, ids []delivery.ID) (map[delivery.ID]record.Readers, error) {
+	c, readers := c.now(), map[delivery.ID]record.Readers{}
+	for batch := range slices.Chunk(ids, wire.MaxReadersIDs) {
+		answers := make([][]record.Readers, len(batch))
+		err := gather(ctx, c, round[wire.ReadersReply]{
+			what: "ask who may read", ask: calling(c, wire.RecordReaders, wire.ReadersRequest{Deliveries: batch}),
+			take: func(_ network.Peer, reply wire.ReadersReply) error {
+				if len(reply.Readers) != len(batch) || slices.ContainsFunc(reply.Readers, func(rs record.Readers) bool { return len(rs.Marks) > record.MaxMarks }) {
+					return errors.New("its reply does not fit the request")
+				}
+				for i, answer := range reply.Readers {
+					answers[i] = append(answers[i], answer)
+				}
+				return nil
+			},
+		})
+		if err != nil {
+			return readers, err
+		}
+		for i, id := range batch {
+			readers[id] = record.AgreedReaders(answers[i], c.net.Faulty)
+		}
+	}
+	return readers, nil
+}
