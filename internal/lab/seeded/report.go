@@ -29,6 +29,7 @@ func Report(to io.Writer, results []Result, worst int) {
 	reportRelays(to, results)
 	homes.Write(to, outcomes)
 	reportUsers(to, trips)
+	reportDrops(to, trips)
 	if worst > 0 {
 		fmt.Fprintln(to)
 		reportWorst(to, trips, worst)
@@ -75,20 +76,31 @@ func reportUsers(to io.Writer, trips []Trip) {
 		memory/1e6, conns, workload.Quantile(shares, 0), workload.Quantile(shares, 0.01), workload.Quantile(shares, 0.5))
 }
 
+func reportDrops(to io.Writer, trips []Trip) {
+	var sends, copies, puts float64
+	for _, t := range trips {
+		if t.Sends() {
+			sends, copies, puts = sends+1, copies+float64(t.Copies), puts+float64(t.Puts)
+		}
+	}
+	fmt.Fprintf(to, "a send drops a relay that has no fault %.1f times on average: %.1f copies moved and %.1f puts called off\n", (copies+puts)/sends, copies/sends, puts/sends)
+}
+
 // reportWorst lists the worst senders and recipients among the short and the longer transfers.
 func reportWorst(to io.Writer, trips []Trip, each int) {
 	slices.SortStableFunc(trips, func(a, b Trip) int { return workload.WorstFirst(a.Outcome, b.Outcome) })
 	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "seed\twho\tMbit/s\tregion\tMB\tat\tneeds\tstretch\tstart\tidle\tparity\twaste\ttail\tdials\terror")
+	fmt.Fprintln(table, "seed\twho\tMbit/s\tregion\tMB\tat\tneeds\tstretch\tstart\tidle\t(packets)\tparity\twaste\ttail\tdials\tdrops\terror")
 	seconds := func(d time.Duration) string { return fmt.Sprintf("%.1f", d.Seconds()) }
 	for _, kind := range []struct{ sends, short bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		listed := 0
 		for _, t := range trips {
 			if listed < each && t.Sends() == kind.sends && (workload.ClassOf(t.Needs()) == workload.Short) == kind.short {
 				listed++
-				fmt.Fprintf(table, "%d\t%s\t%g\t%d\t%d\t%s\t%s\t%.3f\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", t.Seed, t.Name, t.Link.Mbit, t.Link.Region, t.Bytes/1e6,
-					seconds(t.Started), seconds(t.Needs()), t.Stretch(), seconds(t.Start), seconds(t.Idle), seconds(t.Parity), seconds(t.Waste), seconds(t.Tail), t.Dials, t.Error)
+				fmt.Fprintf(table, "%d\t%s\t%g\t%d\t%d\t%s\t%s\t%.3f\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n", t.Seed, t.Name, t.Link.Mbit, t.Link.Region, t.Bytes/1e6,
+					seconds(t.Started), seconds(t.Needs()), t.Stretch(), seconds(t.Start), seconds(t.Idle), seconds(t.Packets),
+					seconds(t.Parity), seconds(t.Waste), seconds(t.Tail), t.Dials, t.Copies+t.Puts, t.Error)
 			}
 		}
 	}

@@ -37,11 +37,14 @@ type Trip struct {
 	// Queued is the part of Start in which an offer waited for admission.
 	Queued    time.Duration
 	FairShare float64
+	Drops
+	// Packets is the part of Idle in which a sender's link carried headers beyond those of full packets, bare acks and resent bytes.
+	Packets time.Duration
 	world.Counts
 }
 
 func (t *Transfer) trip() Trip {
-	trip := Trip{Outcome: t.Outcome(), Name: t.Name, FairShare: t.FairShare(), Counts: t.Counts}
+	trip := Trip{Outcome: t.Outcome(), Name: t.Name, FairShare: t.FairShare(), Counts: t.Counts, Drops: t.dealings.Drops}
 	if trip.Queued = trip.Wait; t.admitted {
 		trip.Queued = t.AdmittedAt - t.StartedAt
 	}
@@ -51,6 +54,9 @@ func (t *Transfer) trip() Trip {
 		trip.Waste = time.Duration(t.beyond() * float64(world.TimeFor(trip.Bytes, rate)))
 		trip.Parity = world.TimeFor(trip.Moved-trip.Bytes, rate) - trip.Waste
 		trip.Idle = t.LastData - t.FirstData - world.TimeFor(trip.Moved, rate)
+		if up, _ := t.Carried(); t.Sends() {
+			trip.Packets = world.TimeFor(int64(world.PayloadRate(8*float64(up)))-trip.Moved, rate)
+		}
 	}
 	return trip
 }

@@ -45,6 +45,7 @@ type Transfer struct {
 	run        func()
 	advancedAt time.Duration
 	inner      machine.Machine
+	dealings   dealings
 }
 
 func (d *Delivery) addTransfer(id identity.ID, name string, recipient int, trip workload.Trip) *Transfer {
@@ -111,7 +112,10 @@ func (t *Transfer) Step(now time.Time, event machine.Event, out *machine.Effects
 		}
 	}
 	t.inner.Step(now, event, out)
-	t.Of.notePuts(out.List)
+	if t.Sends() {
+		t.Of.notePuts(out.List)
+		t.noteDrops(out.List)
+	}
 	t.checkMemory()
 }
 
