@@ -7,7 +7,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/files/source"
 	"baton/internal/home"
-	"baton/internal/role/account"
+	"baton/internal/role/sender"
 )
 
 // The classes of errors. An error is of one at most.
@@ -33,7 +33,7 @@ var (
 	// ErrSymlinks means that symbolic links lead out of the package; see [SendOptions].
 	ErrSymlinks = source.ErrLinksOut
 	// ErrCancelled means that the delivery which a send was to resume has been cancelled.
-	ErrCancelled = account.ErrCancelled
+	ErrCancelled = sender.ErrCancelled
 )
 
 // An Error is what any call fails with. It never repeats a link or an invite.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
@@ -49,7 +50,10 @@ type SendOptions struct {
 	// Resume is what [Progress] called the delivery of an earlier try, if the caller has kept that.
 	// No new one is then made if it has since been finished, or cancelled: see [ErrCancelled].
 	Resume string
-	Log    *slog.Logger // gets, at debug level, which relays fall out and why
+	// Edits is the delivery of an earlier try with other recipients or paths. This call goes on with its upload
+	// if it can, and adds and revokes recipients to match. If not, it cancels that upload.
+	Edits string
+	Log   *slog.Logger // gets, at debug level, which relays fall out and why
 }
 
 // Check finds the faults in o that show without a look at the contacts, the files or the network.
@@ -78,6 +82,9 @@ func (o SendOptions) unaddressed() (options sender.Options, err error) {
 		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Symlinks, Again: o.Again, Log: o.Log,
 		Copies: cmp.Or(o.Copies, DefaultCopies), Holders: o.Holders, Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
 	}
+	if err := cmp.Or(parseOptional(o.Resume, &options.Resume), parseOptional(o.Edits, &options.Edits)); err != nil {
+		return options, err
+	}
 	for _, path := range o.Paths {
 		if path, err = disk.ResolveParents(path); err != nil {
 			return options, err
@@ -90,15 +97,26 @@ func (o SendOptions) unaddressed() (options sender.Options, err error) {
 	return options, nil
 }
 
+func parseOptional(text string, id *DeliveryID) (err error) {
+	if text != "" {
+		*id, err = delivery.ParseID(text)
+	}
+	return fault.Usage.Wrap(err)
+}
+
 // A Handoff is a delivery that the relays have signed for.
 type Handoff struct {
 	Delivery  DeliveryID `json:"delivery"`
 	Root      Root       `json:"root"`
 	Bytes     int64      `json:"bytes"`      // of the files
 	SentBytes int64      `json:"sent_bytes"` // by this call
-	Copies    int        `json:"copies"`
-	Repeated  bool       `json:"repeated"` // an earlier call handed it off
-	// Links are those of the options. If Resume found the delivery finished, [Client.Add] has them.
+	Copies    int        `json:"copies"`     // that the part with fewest has now; once the data is deleted, that it had at the handoff
+	// Safe says that every part has all its copies now. It is false only if the delivery is Delivered, or
+	// if an earlier call was told so, and the relays have since lost no more than they repair by themselves.
+	Safe      bool `json:"safe"`
+	Delivered bool `json:"delivered"` // every recipient has signed already
+	Repeated  bool `json:"repeated"`  // an earlier call handed it off
+	// Links are those of the options that are not revoked.
 	Links []Link `json:"links,omitempty"`
 }
 
@@ -123,18 +141,16 @@ func linksOf(issued []sender.Link) (links []Link) {
 
 // Send encrypts and uploads a package. It returns once it is safe to go offline: each part is
 // synced on enough relays, and their receipts are on record. If the source changes meanwhile, it
-// fails with [ErrLocal]. Called again while that delivery is in custody, it reports the same one.
+// fails with [ErrLocal]. Called again while that delivery is in custody, it reports the same one,
+// after uploading any part that is endangered.
 func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
 	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (Handoff, error) {
 		sent, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Result, error) { return send(ctx, user, o) })
-		return Handoff{sent.Delivery, sent.Root, sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Repeated, linksOf(sent.Links)}, err
+		return Handoff{sent.Delivery, sent.Root, sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, linksOf(sent.Links)}, err
 	})
 }
 
 func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Result, error) {
-	if sent, finished, err := user.Finished(ctx, o.Resume); finished || err != nil {
-		return sent, err
-	}
 	options, err := o.unaddressed()
 	if err != nil {
 		return sender.Result{}, err
@@ -168,14 +184,13 @@ func sendListed(ctx context.Context, user *account.Account, options sender.Optio
 			return sender.Result{}, err
 		}
 	}
-	sent, err := user.Send(ctx, options)
-	if err != nil {
-		return sent, err
+	options.Afterwards = func(ctx context.Context, sent sender.Result) error {
+		if same, err := files.Unchanged(ctx); err != nil || !same {
+			return fault.Local.Errorf("delivery %s is handed off, but no hash list is written: %w", sent.Delivery.Short(), cmp.Or(err, errors.New("the source was touched meanwhile")))
+		}
+		return list.SaveFrom(ctx, o.HashList, files.ReadAt, user.Progress)
 	}
-	if same, err := files.Unchanged(ctx); err != nil || !same {
-		return sent, fault.Local.Errorf("delivery %s is handed off, but no hash list is written: %w", sent.Delivery.Short(), cmp.Or(err, errors.New("the source was touched meanwhile")))
-	}
-	return sent, list.SaveFrom(ctx, o.HashList, files.ReadAt, user.Progress)
+	return user.Send(ctx, options)
 }
 
 // DryRun returns what [Client.Send] would take, and sends nothing. It checks the names of

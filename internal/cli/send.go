@@ -23,18 +23,29 @@ type handoff struct {
 
 // text gives the expiry as a date, which shows at once that 6m is no six months.
 func (h handoff) text() string {
-	done := fmt.Sprintf("Handed off %s, with %d copies on relays.", units.Size(h.Bytes), h.Copies)
-	if h.Copies == 1 {
-		done = fmt.Sprintf("Handed off %s, with %s.", units.Size(h.Bytes), oneCopy)
-	}
-	if h.Repeated {
-		done = fmt.Sprintf("The same %s are already in custody for the same people; --again makes a new delivery.", units.Size(h.Bytes))
-	}
-	text := fmt.Sprintf("%s It is safe to go offline.\ndelivery  %s\nroot      %s", done, h.Delivery, h.Root)
+	text := fmt.Sprintf("%s\ndelivery  %s\nroot      %s", h.headline(), h.Delivery, h.Root)
 	if !h.Expires.IsZero() {
 		text += "\nexpires   " + when(h.Expires)
 	}
 	return text + linksText(h.Links)
+}
+
+func (h handoff) headline() string {
+	size, copies := units.Size(h.Bytes), fmt.Sprintf("%d copies on relays", h.Copies)
+	if h.Copies == 1 {
+		copies = oneCopy
+	}
+	done := fmt.Sprintf("Handed off %s, with %s.", size, copies)
+	if h.Repeated {
+		done = fmt.Sprintf("The same %s are already in custody, with %s; --again makes a new delivery.", size, copies)
+	}
+	switch {
+	case h.Safe:
+		return done + " It is safe to go offline."
+	case h.Delivered:
+		return fmt.Sprintf("Handed off %s, and every recipient has signed for it.", size)
+	}
+	return done + " Some parts have lost a copy since the handoff, which the relays make again where there is room."
 }
 
 func sendCommand() *cobra.Command {

@@ -34,6 +34,7 @@ type sendJob struct {
 	Expires time.Duration `json:"expires"`
 	Keep    time.Duration `json:"keep"`
 	Again   bool          `json:"again,omitempty"`
+	Edits   string        `json:"edits,omitempty"` // the delivery of the row that was edited into this one
 }
 
 type receiveJob struct {
@@ -45,16 +46,19 @@ type receiveJob struct {
 
 // An outcome is what a finished job has done.
 type outcome struct {
-	Bytes    int64  `json:"bytes"`
-	Path     string `json:"path,omitempty"` // of what was received
-	Partial  bool   `json:"partial,omitempty"`
-	Repeated bool   `json:"repeated,omitempty"` // an earlier send handed it off
+	Bytes     int64  `json:"bytes"`
+	Path      string `json:"path,omitempty"` // of what was received
+	Partial   bool   `json:"partial,omitempty"`
+	Repeated  bool   `json:"repeated,omitempty"` // an earlier send handed it off
+	Safe      bool   `json:"safe,omitempty"`     // see [baton.Handoff], as for the next two
+	Delivered bool   `json:"delivered,omitempty"`
+	Copies    int    `json:"copies,omitempty"`
 }
 
 func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
 	if j.Send != nil {
 		sent, err := client.Send(ctx, j.sendOptions())
-		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated}, err
+		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated, Safe: sent.Safe, Delivered: sent.Delivered, Copies: sent.Copies}, err
 	}
 	r := j.Receive
 	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{Out: string(j.Path), Entries: r.Entries, Overwrite: r.Overwrite, Limit: j.Limit})
@@ -77,6 +81,6 @@ func (j job) sendOptions() baton.SendOptions {
 	s := j.Send
 	return baton.SendOptions{
 		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Title: s.Title, Note: s.Note, To: s.houses().who(),
-		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun,
+		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Edits: s.Edits,
 	}
 }

@@ -24,7 +24,7 @@ func (j job) work() job {
 	if j.Send != nil {
 		send := *j.Send
 		send.To = slices.SortedFunc(slices.Values(send.To), identity.Compare)
-		send.Symlinks, send.Again = baton.RefuseSymlinks, false
+		send.Symlinks, send.Again, send.Edits = baton.RefuseSymlinks, false, ""
 		j.Send = &send
 	}
 	if j.Receive != nil {

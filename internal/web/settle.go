@@ -70,7 +70,7 @@ func (t *transfer) ending(s *baton.Status) state {
 		return replaced
 	case s.State == baton.Cancelled:
 		return cancelled
-	case t.Sending && !s.HandedOff.IsZero():
+	case t.Sending && (s.Arrived() || s.Custody == baton.Safe): // with less, its resume has copies to make
 		return replaced
 	case s.State == baton.Expired || s.Released:
 		return expired

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"runtime/debug"
@@ -148,12 +149,16 @@ func (ts *transfers) advance(t *transfer, now baton.Progress) {
 // does the same work, and ends the idle one whose number it replaces.
 func (ts *transfers) add(j job, row transferView, replaces int) (added transferView, err error) {
 	err = ts.update(func() (*transfer, error) {
+		old, _ := ts.find(replaces)
+		if old != nil && old.State.idle() && old.Sending && row.Sending {
+			j.Send.Edits = cmp.Or(old.Delivery, old.Job.Send.Edits)
+		}
 		t, err := ts.entry(j, row)
 		if err != nil {
 			return nil, err
 		}
 		t.resume()
-		if old, _ := ts.find(replaces); old != nil && old != t && old.State != running && old.State != queued {
+		if old != nil && old != t && old.State != running && old.State != queued {
 			ts.end(old, replaced)
 		}
 		added = t.view()

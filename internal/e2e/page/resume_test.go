@@ -1,6 +1,7 @@
 package page
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ type upload struct {
 func newUpload(t *testing.T) upload {
 	t.Parallel()
 	u := upload{tab: openBrowser(t)}
-	c := ct.Start(t, cluster.Options{Relays: 3})
+	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol"}})
 	u.network, u.alice, u.bob = c, c.User("alice"), c.User("bob")
 	u.source, _ = ct.Package(t, 3, 20e6, 1)
 	u.open(ct.StartUI(t, u.alice).Link(t))
@@ -112,11 +113,16 @@ func TestResumeDoesNotCallALostDeliverySafe(t *testing.T) {
 		ct.Must(u.alice.Send(t.Context(), u.source, "bob"))(t)
 		for _, relay := range u.network.Relays() {
 			ct.Check(t, relay.Kill())
+			for _, lot := range relay.Files(begun + "-*") {
+				ct.Check(t, os.Remove(lot))
+			}
+			ct.Check(t, relay.Restart(t.Context()))
 		}
-		ct.Must(u.network.AddRelays(t.Context(), 3))(t)
 	})
-	ct.Eventually(t, time.Minute, func() error {
-		sent := ct.Must(u.alice.Sent(t.Context()))(t)
-		return ct.Want("a new delivery is begun", sent[len(sent)-1].Delivery != begun, true)
-	})
+	u.click("Speed")
+	u.fill("limit", "")
+	u.confirm("Change")
+	u.see("It is safe to go offline")
+	ct.Check(t, ct.Want("its copies", ct.Must(u.alice.Custody(t.Context(), u.only().Delivery))(t).MinCopies, 3))
+	ct.Must(u.bob.Receive(t.Context(), begun, t.TempDir()))(t)
 }

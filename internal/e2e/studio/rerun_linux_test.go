@@ -2,6 +2,7 @@ package studio
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -63,18 +64,19 @@ func TestARepeatedSendReportsTheEarlierDelivery(t *testing.T) {
 	after("--again", false, "--again")
 	after("the run after --again", true)
 	s.run(s.alice, line("revoke", last.Delivery, "--to", "bob"))
-	after("a revocation", false)
+	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob", "--keep", "1h"), 1, "you have revoked bob")
+	after("a revocation, and --again", false, "--again")
 	s.run(s.alice, line("cancel", last.Delivery))
 	after("a cancellation", false)
 	for _, relay := range s.Relays() {
 		ct.Check(t, relay.Kill())
 	}
 	ct.Must(s.AddRelays(t.Context(), 3))(t)
-	after("the loss of every holder", false)
+	after("the loss of every holder", true)
 	s.run(s.bob, line("receive", last.Delivery, "--out", t.TempDir()))
 	after("the last receipt", false)
-	after("another title", false, "--title", "v2")
-	after("another term", false, "--title", "v2", "--expires", "9d")
+	after("another title", true, "--title", "v2")
+	after("another term", true, "--title", "v2", "--expires", "9d")
 }
 
 func TestASendWithAgainResumes(t *testing.T) {
@@ -193,16 +195,22 @@ func TestAnAbsentDriveIsNoSourceForAnotherSend(t *testing.T) {
 	s.run(s.alice, line("send", at, "--to", "bob")) // the drive is forgotten
 }
 
-func TestARepeatedSendDoesNotSettleForAShorterTerm(t *testing.T) {
+func TestARepeatedSendLeavesAnEditedTermAndSaysSo(t *testing.T) {
 	s := newScene(t)
-	reel := s.file("reel", "take one")
-	for _, c := range []struct {
-		flag, term string
-		same       bool
-	}{{"--expires", "60d", true}, {"--expires", "0", true}, {"--keep", "2h", true}, {"--expires", "1h", false}, {"--keep", "0", false}} {
+	for _, term := range [][]string{{"--expires", "60d"}, {"--expires", "0"}, {"--keep", "2h"}, {"--expires", "1h"}, {"--keep", "0"}} {
+		reel := s.file("reel", "take one")
 		earlier := s.send(reel, "--expires", "30d").Delivery
-		s.run(s.alice, line("expire", earlier, c.flag, c.term))
-		ct.Check(t, ct.Want("the same delivery after "+c.flag+" "+c.term, s.send(reel, "--expires", "30d").Delivery == earlier, c.same))
+		s.run(s.alice, append(line("expire", earlier), term...))
+		terms := func() (terms struct {
+			Expires string
+			Keep    float64 `json:"keep_seconds"`
+		}) {
+			ct.Check(t, json.Unmarshal([]byte(s.alice.JSON(t.Context(), "status", earlier).Stdout), &terms))
+			return terms
+		}
+		edited := terms()
+		s.run(s.alice, line("send", reel, "--to", "bob", "--keep", "1h", "--expires", "30d"), earlier, "keeps the terms that you have given it")
+		ct.Check(t, ct.Want("the terms", terms(), edited))
 	}
 }
 

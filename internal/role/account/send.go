@@ -41,11 +41,14 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 	written := label.New(path, options.Title, options.Note)
 	var labelling sync.WaitGroup
 	options.Offered = func(id delivery.ID) { labelling.Go(func() { a.KeepLabel(id, written) }) }
-	sent, err := a.sendUnlessHeld(ctx, a.withoutHome(options, a.Progress.Warn))
+	options.Home, options.Client, options.Progress = a.Home, a.Client, a.Progress
+	sent, err := sender.Send(ctx, a.withoutHome(options, a.Progress.Warn))
 	if labelling.Wait(); err != nil {
 		return sent, err
 	}
-	a.KeepLabel(sent.Delivery, written) // if an earlier run made the offer
+	if !sent.Retitled {
+		a.KeepLabel(sent.Delivery, written) // if an earlier run made the offer
+	}
 	for _, note := range notes {
 		_ = os.Remove(note) // at worst --again is needed once more
 	}

@@ -140,6 +140,34 @@ func (a Addressees) missing(known *record.Record, again bool) (m Addressees) {
 	return m
 }
 
+// without returns those of a who are not among others, in the same team.
+func (a Addressees) without(others Addressees) (rest Addressees) {
+	people := others.people()
+	for _, p := range a.people() {
+		if !slices.Contains(people, p) {
+			rest.add(p)
+		}
+	}
+	rest.Links = slices.DeleteFunc(slices.Clone(a.Links), func(name string) bool { return slices.Contains(others.Links, name) })
+	return rest
+}
+
+// revokedIn returns those of a whom known, which may be nil, has revoked.
+func (a Addressees) revokedIn(known *record.Record) Addressees {
+	return a.missing(known, true).without(a.missing(known, false))
+}
+
+// keysIn returns the keys under which known names a.
+func (a Addressees) keysIn(known *record.Record) (ids []identity.ID) {
+	people := a.people()
+	for _, line := range known.Recipients {
+		if slices.Contains(a.Links, line.Link) || slices.Contains(people, person{line.ID, line.Team}) {
+			ids = append(ids, line.ID)
+		}
+	}
+	return ids
+}
+
 // withoutOutcasts takes out of a's teams the members who were revoked alone, and returns them too.
 // They stay in a team that names none of their fellows, since it is then they who are meant.
 func (a Addressees) withoutOutcasts(known *record.Record) (rest Addressees, out []person) {

@@ -1,10 +1,8 @@
 package sender
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"time"
 
 	"baton/internal/core/crypt"
@@ -18,9 +16,6 @@ import (
 	"baton/internal/system/progress"
 )
 
-// errStartAnew means that an attempt is over, and a new offer should follow it.
-var errStartAnew = errors.New("the earlier attempt can't go on")
-
 func (a *attempt) id() delivery.ID { return delivery.ID(a.Offer.Hash()) }
 
 // terms returns the attempt's offer, which this user signed.
@@ -33,10 +28,10 @@ func listingHash(encoded []byte) digest.Hash { return digest.Sum("listing", enco
 
 // offer begins a new attempt, with a new key.
 func (s *send) offer(ctx context.Context) error {
-	if s.stale {
-		s.listing, s.stale = s.source.Listing().Encode(), false
+	if s.touched || s.retitled {
+		s.useSource(s.source)
 	}
-	s.journal.keepListing(s.listing)
+	s.earlier = nil
 	g, err := s.Plan(int64(len(s.listing)), s.source.Listing().ContentBytes())
 	if err == nil {
 		err = s.checkHolders(ctx, g)
@@ -54,7 +49,7 @@ func (s *send) offer(ctx context.Context) error {
 	replaces := s.journal.id != delivery.ID{}
 	s.attempt = &attempt{
 		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer),
-		Listing: listingHash(s.listing),
+		Listing: listingHash(s.listing), Request: s.request(),
 	}
 	if s.attempt.note(s.source); s.Offered != nil {
 		s.Offered(s.attempt.id())
@@ -79,50 +74,13 @@ func (s *send) newEncoder() (*encoder, error) {
 	}, nil
 }
 
-// resume goes on with the attempt of an earlier run, if the source still gives
-// the same bytes and the delivery is still live.
-func (s *send) resume(ctx context.Context) (Result, error) {
-	known, err := s.read(ctx)
-	if err != nil {
-		return Result{}, err
-	}
-	s.earlier = known
-	if err := s.checkDrives(known != nil && known.State == record.Uploading); err != nil {
-		return Result{}, err
-	}
-	if s.attempt.HandedOff {
-		return s.repeat(ctx, known)
-	}
-	if known != nil && (known.State == record.Cancelled || known.State == record.Expired) {
-		s.Progress.Warn("the earlier attempt " + known.ID.Short() + " has ended (" + string(known.State) + "); starting a new delivery")
-		return Result{}, errStartAnew
-	}
-	if known == nil && s.attempt.terms().Format == statement.Format1 {
-		return Result{}, errStartAnew // it was not admitted, and no longer can be
-	}
-	s.adoptListing()
-	e, err := s.newEncoder()
-	if err == nil {
-		err = s.matchSource(func() error { return s.reread(ctx, e, false) })
-	}
-	if errors.Is(err, errChanged) {
-		s.Progress.Warn("the source has changed since the earlier attempt " + s.attempt.id().Short() + "; starting a new delivery")
-		if known == nil || known.Certificate != nil {
-			return Result{}, errStartAnew
-		}
-		return Result{}, cmp.Or(s.editor().Cancel(ctx, known.ID), errStartAnew)
-	} else if err != nil {
-		return Result{}, err
-	}
-	if known != nil && known.State == record.Delivered {
-		return resultOf(known.Admitted, known.Certificate.Root), nil
-	}
-	return s.handOff(ctx, known)
-}
-
 // read returns the attempt's record, or nil if its offer never got onto it.
 func (s *send) read(ctx context.Context) (*record.Record, error) {
-	known, err := progress.Await(ctx, s.Progress, func() (*record.Record, error) { return s.records.Read(ctx, s.attempt.id()) })
+	return s.readOf(ctx, s.attempt.id())
+}
+
+func (s *send) readOf(ctx context.Context, id delivery.ID) (*record.Record, error) {
+	known, err := progress.Await(ctx, s.Progress, func() (*record.Record, error) { return s.records.Read(ctx, id) })
 	if fault.NotFound.Has(err) {
 		return nil, nil //nolint:nilnil // no record is no error
 	}
@@ -133,12 +91,9 @@ func (s *send) editor() Editor {
 	return Editor{Home: s.Home, Client: s.Client, Records: s.records, Progress: s.Progress}
 }
 
-// matchSource returns errChanged unless the last scan gives the attempt's
-// listing and bytes. It calls compare on the bytes only if some may be new.
-func (s *send) matchSource(compare func() error) error {
-	if !s.adoptListing() {
-		return errChanged
-	}
+// matchBytes returns errChanged unless the last scan, which has the attempt's files, also gives
+// its bytes. It calls compare only if some may be new.
+func (s *send) matchBytes(compare func() error) error {
 	if s.source.Stamp() == s.attempt.Stamp && s.source.TimesTell() {
 		return nil
 	}
@@ -149,9 +104,8 @@ func (s *send) matchSource(compare func() error) error {
 	return s.journal.save(s.attempt)
 }
 
-// reread encodes again the rows that the journal has, which must match it, and
-// with all set the others too.
-func (s *send) reread(ctx context.Context, e *encoder, all bool) error {
+// reread encodes either the rows that the journal has noted, which must match it, or the others.
+func (s *send) reread(ctx context.Context, e *encoder, noted bool) error {
 	s.Progress.Phase("comparing the source with what was sent", e.g.ContentBytes)
 	into := make([][]byte, e.g.Width())
 	for column := range into {
@@ -160,7 +114,7 @@ func (s *send) reread(ctx context.Context, e *encoder, all bool) error {
 	for stripe := range e.g.Stripes() {
 		rows, _, err := e.notedRows(stripe)
 		for row := 0; row < e.g.RowsIn(stripe) && err == nil; row++ {
-			if all || rows.Has(row) {
+			if rows.Has(row) == noted {
 				_, _, err = e.encode(ctx, stripe, row, into)
 			}
 			s.Progress.Advance(e.g.ContentBytes / int64(e.g.Rows()))
@@ -176,7 +130,7 @@ func (s *send) reread(ctx context.Context, e *encoder, all bool) error {
 // of the source.
 func (s *send) checkSource(ctx context.Context, e *encoder) error {
 	const rereads = 2
-	compare := func() error { return s.reread(ctx, e, false) }
+	compare := func() error { return s.reread(ctx, e, true) }
 	for read := 0; ; read++ {
 		switch same, err := s.source.Unchanged(ctx); {
 		case err != nil:
@@ -194,8 +148,10 @@ func (s *send) checkSource(ctx context.Context, e *encoder) error {
 		if err := s.checkDrives(true); err != nil {
 			return err
 		}
-		e.contents = s.source
-		if err := s.matchSource(compare); err != nil {
+		if e.contents = s.source; !s.adoptListing() {
+			return errChanged
+		}
+		if err := s.matchBytes(compare); err != nil {
 			return err
 		}
 	}

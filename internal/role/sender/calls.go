@@ -32,12 +32,16 @@ func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) 
 	case upload.Admit:
 		return r.admit(ctx)
 	case upload.FetchRoster:
+		if r.widened(ctx) {
+			return nil, errWidened
+		}
 		relays, err := r.freshRoster(ctx)
 		return upload.Listed{Roster: relays}, err
 	case upload.Confirm:
 		if err := r.Progress.Retry(ctx, func() error { return r.records.Confirm(ctx, r.admitted.Grant) }); err != nil {
 			return nil, err
 		}
+		r.confirmed.Store(true)
 		r.host.Post(upload.Confirmed{})
 		r.Log.Debug("the offer is on record")
 		return nil, r.beat(ctx)

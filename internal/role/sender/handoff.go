@@ -25,18 +25,34 @@ func resultOf(a *statement.Admitted, root digest.Hash) Result {
 func (s *send) handOff(ctx context.Context, known *record.Record) (result Result, err error) {
 	remembered := s.remember()
 	defer func() { remembered(err == nil) }()
-	result, err = s.upload(ctx, known)
+	for result, err = s.upload(ctx, known); errors.Is(err, errWidened); result, err = s.upload(ctx, known) {
+		if known, err = s.editor().own(ctx, s.attempt.id()); err != nil {
+			return Result{}, err
+		}
+	}
 	switch {
 	case errors.Is(err, errChanged):
-		cancelCtx, cancel := context.WithTimeout(ctx, cancelTime)
-		defer cancel()
-		if s.editor().Cancel(cancelCtx, s.attempt.id()) == nil {
-			s.attempt = nil
-		}
+		s.withdraw(ctx)
 	case errors.Is(err, quorum.ErrReleased), errors.Is(err, quorum.ErrRefused):
 		return s.explainEnd(ctx, err)
 	}
 	return result, err
+}
+
+// withdraw cancels an attempt whose source has changed, unless it is handed off.
+func (s *send) withdraw(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, cancelTime)
+	defer cancel()
+	if known, _ := s.read(ctx); known != nil && known.Certificate == nil && s.editor().Cancel(ctx, known.ID) == nil {
+		s.forget(known)
+	}
+}
+
+// forget drops an attempt that has ended, unless a rerun must learn from it who was revoked.
+func (s *send) forget(known *record.Record) {
+	if s.revoked(known).empty() {
+		s.attempt = nil
+	}
 }
 
 // explainEnd finds out why the network wants no more of the attempt.
@@ -47,22 +63,22 @@ func (s *send) explainEnd(ctx context.Context, cause error) (Result, error) {
 	}
 	switch known.State {
 	case record.Delivered: // the recipients were quicker than the last answer
-		return resultOf(known.Admitted, known.Certificate.Root), nil
+		result, _, err := s.count(ctx, known)
+		return result, err
 	case record.Cancelled:
-		s.attempt = nil
+		s.forget(known)
 		return Result{}, fmt.Errorf("delivery %s was cancelled", known.ID.Short())
 	case record.Expired:
 		if known.Certificate != nil {
-			s.attempt = nil
+			s.forget(known)
 			return Result{}, fmt.Errorf("delivery %s has expired", known.ID.Short())
 		}
-		s.Progress.Warn("the network dropped delivery " + known.ID.Short() + " after the sender's long silence; starting a new one")
-		return Result{}, errStartAnew
+		return Result{}, s.startAnew(ctx, known, "was dropped after the sender's long silence")
 	default: // a split vote, which only a withdrawal frees
 		if err := s.editor().Cancel(ctx, known.ID); err != nil {
 			return Result{}, errors.Join(cause, err)
 		}
-		s.attempt = nil
+		s.forget(known)
 		return Result{}, fault.WithHint(fault.Later.Errorf("delivery %s is withdrawn: %w", known.ID.Short(), cause), "run the same command again")
 	}
 }

@@ -2,6 +2,7 @@ package sender
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -36,6 +37,27 @@ func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
 		s.Progress.Warn(fmt.Sprintf("no relay that is up matches %q; if that is misspelt, `baton widen` adds the right name", slices.Concat(unknown.Regions, unknown.Volunteers)))
 	}
 	return nil
+}
+
+// errWidened ends a run of the upload's machine, so that the next can use more relays.
+var errWidened = errors.New("more relays may hold the delivery now")
+
+// holders returns the relays that the run may use.
+func (r *run) holders() roster.Filter {
+	if r.known != nil {
+		return r.known.Holders
+	}
+	return r.attempt.terms().Holders
+}
+
+// widened reports whether the user has allowed more relays since the run began.
+func (r *run) widened(ctx context.Context) bool {
+	holders := r.holders()
+	if holders.IsZero() || !r.confirmed.Load() {
+		return false
+	}
+	now, err := r.records.Holders(ctx, r.admitted)
+	return err == nil && holders.Widened(now).Key() != holders.Key() // or the next roster asks again
 }
 
 // Widen allows more regions or volunteers to hold a delivery, for good.

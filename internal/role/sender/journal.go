@@ -34,7 +34,8 @@ type attempt struct {
 	Stamp   digest.Hash // of the source, when the journal's hashes were last known to match it
 
 	Mounts    [][]byte `cbor:",omitempty"` // the source's mount points, which need not be UTF-8
-	HandedOff bool     `cbor:",omitempty"`
+	HandedOff bool     `cbor:",omitempty"` // a run has said that it is safe to go offline
+	Request   *request `cbor:",omitempty"`
 }
 
 func (a *attempt) mountPoints() (folders []string) {
@@ -65,7 +66,7 @@ type journal struct {
 }
 
 func openJournal(d disk.Disk, dir, what string) (*journal, error) {
-	unlock, err := disk.Lock(filepath.Join(dir, "lock"), what)
+	unlock, err := disk.Lock(lockFile(dir), what)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +101,7 @@ func (j *journal) closeFiles() {
 // finish notes that a was handed off. Its rows and relays go only after that.
 func (j *journal) finish(a *attempt) error {
 	a.HandedOff = true
-	_ = os.Remove(j.listingFile()) // a repeated send delivers new times and modes anew
+	_ = os.Remove(filepath.Join(j.dir, "listing")) // which an earlier version kept
 	return j.begin(a)
 }
 
@@ -108,7 +109,7 @@ func (j *journal) finish(a *attempt) error {
 // first: without its hashes it would pass for one that has sent nothing.
 func (j *journal) remove() error {
 	j.closeFiles()
-	if err := j.disk.FS().Remove(j.attemptFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := j.disk.FS().Remove(attemptFile(j.dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fault.Local.Wrap(err)
 	}
 	if j.disk.FS().SyncDir(j.dir) == nil {
@@ -117,11 +118,13 @@ func (j *journal) remove() error {
 	return nil
 }
 
-func (j *journal) attemptFile() string { return filepath.Join(j.dir, "attempt") }
+func lockFile(dir string) string { return filepath.Join(dir, "lock") }
 
-// load returns the attempt of an earlier run, or nil.
-func (j *journal) load() (*attempt, error) {
-	data, err := disk.ReadFile(j.attemptFile())
+func attemptFile(dir string) string { return filepath.Join(dir, "attempt") }
+
+// readAttempt returns the attempt in a journal's folder, or nil.
+func readAttempt(dir string) (*attempt, error) {
+	data, err := disk.ReadFile(attemptFile(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil //nolint:nilnil // no attempt is no error
 	} else if err != nil {
@@ -132,10 +135,19 @@ func (j *journal) load() (*attempt, error) {
 		err = fmt.Errorf("format %d, where this program reads up to format %d", a.Version, journalVersion)
 	}
 	if err != nil {
-		return nil, fault.WithHint(fault.Local.Errorf("%s: %w", j.attemptFile(), err), "delete that file to start the send anew")
+		return nil, fault.WithHint(fault.Local.Errorf("%s: %w", attemptFile(dir), err), "delete that file to start the send anew")
+	}
+	return &a, nil
+}
+
+// load returns the attempt of an earlier run, or nil.
+func (j *journal) load() (*attempt, error) {
+	a, err := readAttempt(j.dir)
+	if a == nil {
+		return nil, err
 	}
 	j.id = a.id()
-	return &a, fault.Local.Wrap(j.disk.Rewrite(j.attemptFile(), 0o600))
+	return a, fault.Local.Wrap(j.disk.Rewrite(attemptFile(j.dir), 0o600))
 }
 
 // begin saves a in place of any earlier attempt, whose rows then count no more.
@@ -164,7 +176,7 @@ func (j *journal) forgetRows() error {
 }
 
 func (j *journal) save(a *attempt) error {
-	return fault.Local.Wrap(j.disk.WriteFile(j.attemptFile(), codec.Encode(a), 0o600))
+	return fault.Local.Wrap(j.disk.WriteFile(attemptFile(j.dir), codec.Encode(a), 0o600))
 }
 
 func rowEntryBytes(g geometry.Geometry) int { return (1 + g.Width()) * digest.Size }

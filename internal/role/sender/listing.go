@@ -1,33 +1,34 @@
 package sender
 
 import (
-	"os"
-	"path/filepath"
+	"slices"
 
 	"baton/internal/core/listing"
-	"baton/internal/system/disk"
+	"baton/internal/home/memo"
 )
 
-func (j *journal) listingFile() string { return filepath.Join(j.dir, "listing") }
-
-// keepListing stores an attempt's listing for as long as it uploads. It is not synced:
-// the attempt has its hash, and without it a touched source is only sent anew.
-func (j *journal) keepListing(encoded []byte) { _ = os.WriteFile(j.listingFile(), encoded, 0o600) }
-
-// adoptListing reports whether the last scan differs from the attempt's in no more than
-// times and modes. The send then goes on with the attempt's listing.
+// adoptListing reports whether the last scan has the attempt's files. It may have another title
+// and note, and before the handoff other times and modes. The send then goes on with the
+// attempt's listing, which relays already hold.
 func (s *send) adoptListing() bool {
 	if listingHash(s.listing) == s.attempt.Listing {
 		return true
 	}
-	kept, err := disk.ReadAtMost(s.journal.listingFile(), listing.MaxEncodedBytes)
-	if err != nil || listingHash(kept) != s.attempt.Listing {
+	kept, err := memo.Open(s.Home, s.attempt.id())
+	if err != nil {
 		return false
 	}
-	then, err := listing.Decode(kept)
-	if err != nil || !then.SameFiles(s.source.Listing()) {
+	encoded := kept.Listing()
+	then, err := listing.Decode(encoded)
+	if err != nil || listingHash(encoded) != s.attempt.Listing {
 		return false
 	}
-	s.listing, s.stale = kept, true
+	now := *s.source.Listing()
+	retitled := now.Title != then.Title || now.Note != then.Note
+	touched := !slices.Equal(now.Entries, then.Entries)
+	if now.Title, now.Note = then.Title, then.Note; !then.SameFiles(&now) || touched && s.attempt.HandedOff {
+		return false
+	}
+	s.listing, s.touched, s.retitled = encoded, touched, retitled
 	return true
 }

@@ -9,22 +9,22 @@ import (
 )
 
 // remember keeps, beside the upload, what ties a later proof to the files, which the
-// sender may delete at the handoff. The caller says how the upload has ended.
+// sender may delete at the handoff. A rerun finds the listing there too. The caller says how the upload has ended.
 func (s *send) remember() (ended func(handedOff bool)) {
 	id, size, encoded, first := s.attempt.id(), s.attempt.terms().Geometry.ContentBytes, s.listing, s.source
 	keep := func(contents opening.Contents) error {
-		sample, err := opening.Sample(id, contents, size)
-		if err != nil {
-			return err
-		}
 		m, err := memo.Open(s.Home, id)
 		if err == nil {
 			err = m.KeepListing(encoded)
 		}
-		if err == nil {
-			err = m.KeepSample(sample)
+		if err != nil {
+			return err
 		}
-		return err
+		sample, err := opening.Sample(id, contents, size)
+		if err != nil {
+			return err
+		}
+		return m.KeepSample(sample)
 	}
 	var keeping sync.WaitGroup
 	var err error

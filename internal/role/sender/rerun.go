@@ -3,137 +3,130 @@ package sender
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
+	"fmt"
 
-	"baton/internal/core/codec"
-	"baton/internal/core/digest"
 	"baton/internal/core/fault"
-	"baton/internal/core/identity"
-	"baton/internal/core/listing"
-	"baton/internal/core/merkle"
-	"baton/internal/core/printable"
 	"baton/internal/core/record"
-	"baton/internal/files/source"
+	"baton/internal/core/statement"
 )
 
-const workKind = "send"
+// errStartAnew means that an attempt is over, and a new offer should follow it.
+var errStartAnew = errors.New("the earlier attempt can't go on")
 
-// workKey is the same for two commands that ask for the same delivery.
-func (o *Options) workKey() string {
-	domain := "send 2"
-	if o.firstVersion {
-		domain = "send"
-	}
-	to := codec.Encode(slices.SortedFunc(slices.Values(o.To), identity.Compare))
-	var houses []string
-	for _, p := range (Addressees{Teams: o.Teams}).people() {
-		houses = append(houses, p.team+","+p.id.String())
-	}
-	if houses = append(houses, o.ToLinks...); len(houses) > 0 {
-		to = append(to, codec.Encode(slices.Sorted(slices.Values(houses)))...)
-	}
-	if !o.Holders.IsZero() {
-		to = append(to, codec.Encode(o.Holders)...)
-	}
-	what := strings.Join(append([]string{o.Path}, slices.Sorted(slices.Values(o.Parts))...), "\x00")
-	return digest.Sum(domain, []byte(what), to,
-		digest.Number(o.Copies), digest.Number(o.Expires), digest.Number(o.Keep)).String()[:32]
-}
+const otherBytes = "has other files: the source has changed"
 
-// asFirstVersion returns what the same command meant to the first version of
-// baton, which may have begun it.
-func (o *Options) asFirstVersion() Options {
-	then := *o
-	then.firstVersion = true
-	if o.KeepByDefault {
-		then.Keep = 0
+// resume goes on with the attempt of an earlier run, if the source still gives
+// the same bytes and the delivery is still live.
+func (s *send) resume(ctx context.Context) (Result, error) {
+	known, err := s.read(ctx)
+	if err != nil {
+		return Result{}, err
 	}
-	if o.Links == source.RefuseLinks {
-		then.Links = source.KeepLinks
+	s.earlier = known
+	if err := s.checkDrives(known != nil && known.State == record.Uploading); err != nil {
+		return Result{}, err
 	}
-	return then
-}
-
-// absentDrive returns an error if the last scan differs from the attempt's as it
-// would with a drive missing.
-func (s *send) absentDrive() error {
-	if listingHash(s.listing) == s.attempt.Listing {
-		return nil
-	}
-	earlier := s.attempt.id().Short()
-	if folder := s.source.Unmounted(s.attempt.mountPoints()); folder != "" {
-		return fault.Local.Errorf("no drive is mounted at %s, as one was for delivery %s", printable.Text(folder), earlier)
-	}
-	if isBareFolder(s.source.Listing()) && s.attempt.terms().Geometry.ContentBytes > 0 {
-		return fault.Local.Errorf("%s holds no data, and did for delivery %s: its drive may not be mounted", printable.Text(s.Path), earlier)
-	}
-	return nil
-}
-
-// isBareFolder reports whether a source looks like a mount point with no drive.
-func isBareFolder(l *listing.Listing) bool {
-	isLink := func(e listing.Entry) bool { return e.Kind == listing.Link }
-	return l.Entries[0].Kind == listing.Folder && l.ContentBytes() == 0 && !slices.ContainsFunc(l.Entries, isLink)
-}
-
-// checkDrives keeps a rerun from taking an absent drive for a new source. Again
-// overrules it only once no upload is at stake.
-func (s *send) checkDrives(uploading bool) error {
-	const mount = "mount it and run the same command again; to send what is there now, "
-	switch err := s.absentDrive(); {
-	case err == nil || s.Again && !uploading:
-		return nil
-	case uploading:
-		return fault.WithHint(err, mount+"run `baton cancel "+s.attempt.id().Short()+"` and add --again")
-	default:
-		return fault.WithHint(err, mount+"add --again")
-	}
-}
-
-// repeat returns the result of an attempt that was handed off, if it still does
-// what the command asks for, and otherwise errStartAnew.
-func (s *send) repeat(ctx context.Context, known *record.Record) (Result, error) {
-	if s.Again || known == nil || known.State != record.InCustody || !s.addressees().missing(known, true).empty() || s.outlasts(known) {
-		return Result{}, errStartAnew
+	sameFiles := s.adoptListing()
+	if err := s.checkAttempt(ctx, known, sameFiles); err != nil {
+		return Result{}, err
 	}
 	e, err := s.newEncoder()
 	if err == nil {
-		err = s.matchSource(func() error { return s.matchRoot(ctx, e, known.Certificate.Root) })
+		err = s.matchBytes(func() error { return s.compare(ctx, e, known) })
 	}
 	if errors.Is(err, errChanged) {
-		return Result{}, errStartAnew
+		return Result{}, s.startAnew(ctx, known, otherBytes)
+	} else if err != nil {
+		return Result{}, err
 	}
-	result := resultOf(known.Admitted, known.Certificate.Root)
-	result.Repeated, result.Links = true, links(s.Home, known.ID, known, s.ToLinks)
-	return result, err
+	if known != nil && checkLive(known) == nil {
+		if known, err = s.follow(ctx, known); err != nil {
+			return Result{}, err
+		}
+	}
+	switch {
+	case s.attempt.HandedOff:
+		return s.repeat(ctx, e, known)
+	case known != nil && arrived(known):
+		result, _, err := s.count(ctx, known)
+		return result, err
+	}
+	return s.handOff(ctx, known)
 }
 
-// outlasts reports whether the command asks for a longer term than known has come to have.
-func (o *Options) outlasts(known *record.Record) bool {
-	sooner := !known.ExpiresAt.IsZero() && (o.Expires == 0 || known.Expires != o.Expires && known.ExpiresAt.Sub(known.HandedOff) < o.Expires)
-	return sooner || known.Keep < o.Keep
+// checkAttempt returns nil if the command can go on with the attempt, as far as that shows without its bytes.
+func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles bool) error {
+	a := s.attempt
+	switch {
+	case a.HandedOff && s.Again:
+		return errStartAnew
+	case known == nil: // no relay has signed for anything, and format 1 is no longer admitted
+		if a.HandedOff || a.terms().Format == statement.Format1 || !sameFiles || s.retitled || s.tookOver || !s.offersTheSame() {
+			return errStartAnew
+		}
+		return nil
+	case a.HandedOff && arrived(known) && !s.tookOver:
+		return s.startAnew(ctx, known, "")
+	case checkLive(known) != nil && (s.tookOver || !arrived(known)):
+		return s.startAnew(ctx, known, "has ended ("+string(known.State)+")")
+	case !sameFiles:
+		return s.startAnew(ctx, known, otherBytes)
+	case s.retitled && s.Again:
+		return s.startAnew(ctx, known, "has another title or note")
+	case a.HandedOff && s.addressees().without(s.revoked(known)).empty():
+		return s.checkRevoked(known)
+	}
+	why, err := s.unfit(ctx, known)
+	if why != "" {
+		return s.startAnew(ctx, known, why)
+	}
+	return err
 }
 
-// matchRoot returns errChanged unless the source gives root. It sends nothing.
-func (s *send) matchRoot(ctx context.Context, e *encoder, root digest.Hash) (err error) {
+// compare returns errChanged unless the source gives the attempt's bytes.
+func (s *send) compare(ctx context.Context, e *encoder, known *record.Record) error {
+	if !s.attempt.HandedOff {
+		return s.reread(ctx, e, true)
+	}
 	if err := s.journal.forgetRows(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.journal.forgetRows()) }()
-	if err := s.reread(ctx, e, true); err != nil {
+	return s.matchRoot(ctx, e, known.Certificate.Root)
+}
+
+// startAnew returns errStartAnew if a new delivery may take the place of known, which may be nil,
+// and cancels that if it is not handed off. why says what is wrong with it, unless that is plain.
+func (s *send) startAnew(ctx context.Context, known *record.Record, why string) error {
+	if known == nil {
+		return errStartAnew
+	}
+	if err := s.checkRevoked(known); err != nil {
 		return err
 	}
-	var lots []digest.Hash
-	for stripe := range e.g.Stripes() {
-		roots, err := e.roots(stripe)
-		if err != nil {
+	if why == "" {
+		return errStartAnew
+	}
+	next := "starting a new one"
+	if known.State == record.Uploading {
+		next = "cancelling it, and " + next
+	} else if checkLive(known) == nil {
+		next += ", and leaving that until you run `baton cancel " + known.ID.Short() + "`"
+	}
+	s.Progress.Warn(fmt.Sprintf("the earlier delivery %s %s; %s", known.ID.Short(), why, next))
+	if known.State == record.Uploading {
+		if err := s.editor().Cancel(ctx, known.ID); err != nil {
 			return err
 		}
-		lots = append(lots, roots.Roots...)
 	}
-	if merkle.Root(e.id, lots) != root {
-		return errChanged
+	return errStartAnew
+}
+
+// checkRevoked keeps a rerun from giving a new delivery to those whom the user has revoked in known.
+func (s *send) checkRevoked(known *record.Record) error {
+	revoked := s.revoked(known)
+	if s.Again || revoked.empty() {
+		return nil
 	}
-	return nil
+	return fault.WithHint(fmt.Errorf("you have revoked %s in delivery %s, which this command made before", s.describe(revoked), known.ID.Short()),
+		"leave them out, or add --again to send to them after all")
 }

@@ -41,6 +41,7 @@ type run struct {
 	mu       sync.Mutex
 	lotRoots []digest.Hash
 
+	confirmed    atomic.Bool  // the offer is on record
 	certificates atomic.Int64 // that this run has signed
 	comparing    atomic.Bool  // the source check has the user's attention
 	shown        upload.Report
@@ -80,7 +81,9 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	if err := r.host.Run(ctx); err != nil {
 		return Result{}, err
 	}
-	return resultOf(r.admitted, r.root()), nil
+	result := resultOf(r.admitted, r.root())
+	result.Safe = true // the machine ends only on a fresh roll call
+	return result, nil
 }
 
 func (s *send) awaitSaved() error {
@@ -96,7 +99,7 @@ func (r *run) config() (upload.Config, error) {
 	e, offer := r.encoder, r.attempt.terms()
 	config := upload.Config{
 		MaxConns: 2 * transport.MaxFlows(),
-		Terms:    placement.Terms{Delivery: e.id, Geometry: e.g, Copies: offer.Copies, Holders: offer.Holders, Unplaced: offer.Format == statement.Format1},
+		Terms:    placement.Terms{Delivery: e.id, Geometry: e.g, Copies: offer.Copies, Holders: r.holders(), Unplaced: offer.Format == statement.Format1},
 		Cached:   follow.Cached(r.Home.Network, r.Home.RosterFile()),
 		Probe:    r.Home.Network.Timers.Probe, Limit: r.Client.Link().UpLimit(), Rand: rand.New(rand.NewChaCha8(seed)),
 		Place: func(relay identity.ID, lots delivery.LotSet) custody.Placement {
@@ -225,7 +228,7 @@ func (r *run) verify(job upload.Verify) (machine.Event, error) {
 
 // checkReleased returns [quorum.ErrReleased] if err proves that the delivery has ended.
 func (r *run) checkReleased(err error) error {
-	if _, released := lookup.ReleaseIn(err, r.Home.Network, r.encoder.id); released {
+	if _, released := lookup.ReleaseIn(err, r.Home.Network, r.attempt.id()); released {
 		return quorum.ErrReleased
 	}
 	return nil

@@ -2,8 +2,8 @@
 // afterwards.
 //
 // The decisions are those of [upload.Machine]. run.go does its jobs on this computer,
-// and calls.go and survey.go those on the network. attempt.go and rerun.go decide
-// what a command that is run again goes on with.
+// and calls.go and survey.go those on the network. rerun.go decides what a command
+// that is run again goes on with, request.go edits that to suit it, and repeat.go counts its copies.
 package sender
 
 import (
@@ -38,8 +38,8 @@ import (
 	"baton/internal/system/progress"
 )
 
-// Options describe one send. A send with the same options resumes one that was
-// cut short, and reports one that is still in custody.
+// Options describe one send. A send of the same paths to the same people resumes
+// one that was cut short, and reports one that is still in custody.
 type Options struct {
 	Home     *home.Home
 	Client   *transport.Client
@@ -62,24 +62,34 @@ type Options struct {
 	KeepByDefault bool
 	// Again makes a new delivery, though an earlier one is still in custody.
 	Again bool
+	// Resume, if set, is the delivery of an earlier try. No new one is made if that is finished or cancelled.
+	Resume delivery.ID
+	// Edits, if set, is the delivery of an earlier try with other options, whose upload this one takes over.
+	Edits delivery.ID
 
+	// Afterwards, if not nil, is work that follows the handoff. It may take hours, so the copies are then counted again.
+	Afterwards func(context.Context, Result) error
 	// Offered, if not nil, is told of each new delivery before its upload, and must not block.
 	Offered func(delivery.ID)
 
 	// Plan cuts the package into pieces. Nil is [geometry.Plan].
 	Plan func(listingBytes, contentBytes int64) (geometry.Geometry, error)
 
-	firstVersion bool // it may finish an attempt, and begins none
+	earlierKind string // of an earlier version's journal, whose attempt it may finish; it begins none
+	tookOver    bool   // the journal was another command's
 }
 
 // A Result names a delivery that was handed off.
 type Result struct {
-	Delivery delivery.ID
-	Root     digest.Hash
-	Bytes    int64
-	Copies   int
-	Repeated bool // an earlier run handed it off, and this one asked no holder
-	Links    []Link
+	Delivery  delivery.ID
+	Root      digest.Hash
+	Bytes     int64
+	Copies    int  // that the lot with fewest has now; once the data is released, that it had at the handoff
+	Safe      bool // every lot has all its copies now
+	Delivered bool // every recipient has signed
+	Repeated  bool // an earlier run handed it off
+	Retitled  bool // it keeps an earlier title or note
+	Links     []Link
 }
 
 // A send is one run of [Send].
@@ -89,9 +99,10 @@ type send struct {
 	journal *journal
 	source  *source.Source
 	listing []byte
-	stale   bool // the listing has the times and modes of an earlier scan
-	attempt *attempt
-	earlier *record.Record // the attempt's, if a run before this one put it on record
+	// The listing may have the times and modes of an earlier scan, or its title and note.
+	touched, retitled bool
+	attempt           *attempt
+	earlier           *record.Record // the attempt's, if a run before this one put it on record
 	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before.
 	saved func() error
 
@@ -105,15 +116,22 @@ type send struct {
 
 // Send returns once it is safe for the sender to go offline: every lot is synced
 // on Copies relays that signed for it, and a quorum of record nodes has their
-// receipts. It waits out passing trouble until ctx ends.
+// receipts. It waits out passing trouble until ctx ends. Its result is not Safe only if the
+// delivery has arrived, or was safe once and lacks no more than repair is there for.
 func Send(ctx context.Context, opts Options) (Result, error) {
 	if err := opts.normalize(); err != nil {
 		return Result{}, err
 	}
-	then := opts.asFirstVersion()
-	if _, err := os.Stat(opts.Home.WorkPath(workKind, then.workKey())); err == nil {
-		if result, err := sendWith(ctx, then); !errors.Is(err, errStartAnew) {
-			return result, err
+	for _, then := range opts.asEarlierVersions() {
+		if _, err := os.Stat(opts.Home.WorkPath(workKind, then.workKey())); err == nil {
+			if result, err := sendWith(ctx, then); !errors.Is(err, errStartAnew) {
+				return result, err
+			}
+		}
+	}
+	if opts.Edits != (delivery.ID{}) {
+		if err := opts.takeOver(); err != nil {
+			return Result{}, err
 		}
 	}
 	return sendWith(ctx, opts)
@@ -134,17 +152,25 @@ func sendWith(ctx context.Context, opts Options) (Result, error) {
 		return Result{}, err
 	}
 	result, err := s.run(ctx)
+	if err == nil {
+		result.Links, result.Retitled = links(s.Home, result.Delivery, s.earlier, s.namedLinks()), s.retitled
+	}
 	switch {
-	case err == nil && !result.Repeated:
-		result.Links = links(s.Home, result.Delivery, s.earlier, s.ToLinks)
-		err = s.journal.finish(s.attempt)
-		if s.stale {
-			s.Progress.Warn("times or permissions changed during the upload; the files arrive with those that they had when it began")
-		}
 	case errors.Is(err, errStartAnew) || s.attempt == nil:
 		err = errors.Join(err, s.journal.remove())
+	case err == nil && result.Delivery == s.attempt.id():
+		err = s.journal.finish(s.attempt)
+		if s.touched {
+			s.Progress.Warn("times or permissions changed during the upload; the files arrive with those that they had when it began")
+		}
 	}
 	return result, err
+}
+
+// namedLinks returns the names of the command's links that are not revoked.
+func (s *send) namedLinks() []string {
+	to := Addressees{Links: s.ToLinks}
+	return to.without(to.revokedIn(s.earlier)).Links
 }
 
 func (o *Options) addressees() Addressees { return Addressees{o.To, o.Teams, o.ToLinks} }
@@ -208,7 +234,7 @@ func (s *send) run(ctx context.Context) (result Result, err error) {
 	})
 	s.fetched = fetching.Wait
 	resumed := s.attempt != nil
-	if result, err = s.attempts(ctx); err != nil && ctx.Err() != nil {
+	if result, err = s.conclude(ctx); err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	cancel(nil)
@@ -219,7 +245,27 @@ func (s *send) run(ctx context.Context) (result Result, err error) {
 	return result, err
 }
 
+// conclude returns a result that is true when it returns.
+func (s *send) conclude(ctx context.Context) (Result, error) {
+	result, err := s.attempts(ctx)
+	if err != nil || s.Afterwards == nil {
+		return result, err
+	}
+	if err := s.Afterwards(ctx, result); err != nil {
+		return result, err
+	}
+	s.Resume = result.Delivery
+	recounted, err := s.attempts(ctx)
+	recounted.Repeated = result.Repeated
+	return recounted, err
+}
+
 func (s *send) attempts(ctx context.Context) (Result, error) {
+	if s.Resume != (delivery.ID{}) {
+		if result, finished, err := s.finishedElsewhere(ctx); finished || err != nil {
+			return result, err
+		}
+	}
 	s.Progress.Phase("scanning", 0)
 	if err := s.scan(ctx, s.Progress.Warn); err != nil {
 		return Result{}, err
@@ -230,7 +276,7 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 			return result, err
 		}
 	}
-	for !s.firstVersion {
+	for s.earlierKind == "" {
 		if err := s.offer(ctx); err != nil {
 			return Result{}, err
 		}
@@ -288,8 +334,12 @@ func (s *send) scan(ctx context.Context, warn func(string)) error {
 		return err
 	}
 	s.closeSource()
-	s.source, s.listing, s.stale = found, found.Listing().Encode(), false
+	s.useSource(found)
 	return nil
+}
+
+func (s *send) useSource(found *source.Source) {
+	s.source, s.listing, s.touched, s.retitled = found, found.Listing().Encode(), false, false
 }
 
 func (s *send) closeSource() {

@@ -18,6 +18,13 @@ const endings = {
   replaced: ["Replaced", "Another download has taken its place."],
 };
 
+function handoffText({ bytes, repeated, safe, delivered, copies }) {
+  const done = repeated ? `The same ${size(bytes)} are already in custody.` : `Handed off ${size(bytes)}.`;
+  if (safe) return `${done} It is safe to go offline.`;
+  if (delivered) return `${done} Every recipient has signed for it.`;
+  return copies ? `${done} Some parts are down to ${copies} copies, and the relays make the missing ones where there is room.` : done;
+}
+
 function summary(t) {
   const amount = t.total > 0 ? `${size(t.done)} of ${size(t.total)}` : "";
   if (t.state === "queued") return "Waiting for another transfer to finish";
@@ -27,8 +34,7 @@ function summary(t) {
   }
   if (isIdle(t)) return t.done > 0 || t.state === "stopped" ? parts(amount, "Resuming keeps what was done") : "";
   if (t.state !== "done") return endings[t.state][t.sending ? 2 : 1];
-  if (t.outcome.repeated) return `The same ${size(t.outcome.bytes)} are already in custody for the same people. It is safe to go offline.`;
-  if (t.sending) return `Handed off ${size(t.outcome.bytes)}. It is safe to go offline.`;
+  if (t.sending) return handoffText(t.outcome);
   return `Verified ${size(t.outcome.bytes)}. ${t.outcome.partial ? "That is only a part, so you have not signed for it." : "Your receipt is on record."}`;
 }
 
