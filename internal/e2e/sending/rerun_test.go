@@ -180,11 +180,12 @@ func TestASendThatLacksRelaysGoesOnOnceItMay(t *testing.T) {
 	c := ct.Start(t, cluster.Options{Relays: 9, Records: 4})
 	rerun, fewer, running := newResend(t, c), newResend(t, c), newResend(t, c)
 	stopped, tooMany := rerun.interrupted("--regions", "asia"), fewer.interrupted("--regions", "asia")
-	process, id := running.begin("--regions", "asia", "--limit", "1MB")
-	ct.Check(t, process.Signal(cluster.Pause))
+	process, id := running.begin("--regions", "asia", "--limit", "500kB")
 	ct.Check(t, c.Relays()[2].Kill()) // one of the three in Asia
-	ct.Check(t, process.Signal(cluster.Resume))
 
+	ct.Eventually(t, rerunPatience, func() error {
+		return ct.Want("it waits for a relay", strings.Contains(process.Stderr(), "no relay can take"), true)
+	})
 	running.edit("widen", id, "--regions", "europe")
 	rerun.edit("widen", stopped, "--regions", "europe")
 	sent, _ := rerun.send("--regions", "asia")

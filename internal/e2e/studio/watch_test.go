@@ -133,7 +133,7 @@ func TestAWatchOutlastsKillsOutagesAndFailures(t *testing.T) {
 	args := line("watch", "--from", "alice", "--out", out, "--every", "200ms", "--webhook", hook.URL+"/secret-token")
 	large, wantLarge := ct.Package(t, 0, 3<<20, 1)
 	small, wantSmall := ct.Package(t, 4, 10_000, 2)
-	tooLarge, dropped, fine := s.send(large), s.send(large, "--title", "another"), s.send(small)
+	tooLarge, dropped, fine := s.send(large), s.send(large, "--again"), s.send(small)
 
 	// The two oldest deliveries fail, the webhook is down, and then the watch is killed.
 	hook.down.Store(true)

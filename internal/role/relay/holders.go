@@ -16,8 +16,17 @@ import (
 // Until it asks, it goes by the offer, which allows fewer.
 type widenings struct {
 	known   *cache.Map[delivery.ID, widening]
-	doubted chan *statement.Admitted
+	doubted chan doubt
 }
+
+// A doubt has the record nodes asked, unless their last answer is younger than maxAge.
+type doubt struct {
+	*statement.Admitted
+	maxAge time.Duration
+}
+
+// refusalAge is the maxAge for a refusal, since a sender who has just allowed more relays waits for them.
+const refusalAge = 2 * time.Second
 
 type widening struct {
 	roster.Filter
@@ -26,7 +35,7 @@ type widening struct {
 
 func newWidenings() widenings {
 	const doubts = 64
-	return widenings{cache.New[delivery.ID, widening](maxUploads), make(chan *statement.Admitted, doubts)}
+	return widenings{cache.New[delivery.ID, widening](maxUploads), make(chan doubt, doubts)}
 }
 
 // terms returns a delivery's terms as the relay knows them.
@@ -40,13 +49,17 @@ func (r *relay) terms(a *statement.Admitted) placement.Terms {
 
 // doubtTerms is [relay.terms] for a delivery that they hold back. It has the record nodes asked, and does not block.
 func (r *relay) doubtTerms(a *statement.Admitted) placement.Terms {
-	if !a.Holders.IsZero() {
+	return r.doubt(doubt{a, r.net.Timers.Probe})
+}
+
+func (r *relay) doubt(d doubt) placement.Terms {
+	if !d.Holders.IsZero() {
 		select {
-		case r.widenings.doubted <- a:
+		case r.widenings.doubted <- d:
 		default:
 		}
 	}
-	return r.terms(a)
+	return r.terms(d.Admitted)
 }
 
 // allows reports whether a relay may hold a delivery.
@@ -55,24 +68,23 @@ func (r *relay) allows(a *statement.Admitted, id identity.ID) bool {
 		return true
 	}
 	entry, listed := r.follower.Roster().Get(id)
-	return listed && (r.terms(a).Holders.Allows(&entry) || r.doubtTerms(a).Holders.Allows(&entry))
+	return listed && (r.terms(a).Holders.Allows(&entry) || r.doubt(doubt{a, min(refusalAge, r.net.Timers.Probe)}).Holders.Allows(&entry))
 }
 
 func (r *relay) followWidenings(ctx context.Context) error {
 	for {
 		select {
-		case a := <-r.widenings.doubted:
-			r.askHolders(ctx, a)
+		case d := <-r.widenings.doubted:
+			r.askHolders(ctx, d.Admitted, d.maxAge)
 		case <-ctx.Done():
 			return nil
 		}
 	}
 }
 
-// askHolders asks the record nodes, at most once in a keeper's round.
-func (r *relay) askHolders(ctx context.Context, a *statement.Admitted) {
+func (r *relay) askHolders(ctx context.Context, a *statement.Admitted, maxAge time.Duration) {
 	known, _ := r.widenings.known.Get(a.ID)
-	if time.Since(known.askedAt) < r.net.Timers.Probe {
+	if time.Since(known.askedAt) < maxAge {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)

@@ -50,7 +50,7 @@ func (r *relay) serveMend(ctx context.Context, from identity.ID, request wire.Me
 		return reply, r.refusal(err)
 	}
 	if !r.allows(a, r.node.Key.ID()) {
-		r.askHolders(ctx, a)
+		r.askHolders(ctx, a, r.net.Timers.Probe)
 	}
 	for _, order := range request.Lots {
 		if stateOf(r.lot(frame.Lot{Delivery: a.ID, Index: order.Lot})) == hold.Damaged {

@@ -228,7 +228,7 @@ func (e Editor) revoke(ctx context.Context, known *record.Record, seq int, to []
 	for i, who := range to {
 		parties[i] = who.String()
 	}
-	revocations, _ := signOnce(e.Home, known.ID, request(statement.Revoke{}.Kind(), seq, parties), func() (p proposal, _ error) {
+	revocations, _ := signOnce(e.Home, known.ID, proposalName(statement.Revoke{}.Kind(), seq, parties), func() (p proposal, _ error) {
 		for revoked := range apart(known.Admitted, to) {
 			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: known.ID, Seq: seq, Time: time.Now().UnixMilli(), Revoked: revoked}))
 		}

@@ -35,8 +35,8 @@ func signOnce(h *home.Home, id delivery.ID, asked digest.Hash, sign func() (prop
 	return p, err
 }
 
-// request names a change of some kind to each of parties, in any order.
-func request(kind signed.Kind, seq int, parties []string) digest.Hash {
+// proposalName names a change of some kind to each of parties, in any order.
+func proposalName(kind signed.Kind, seq int, parties []string) digest.Hash {
 	return digest.Sum("request", []byte(kind), digest.Number(seq), codec.Encode(slices.Sorted(slices.Values(parties))))
 }
 
@@ -46,7 +46,7 @@ func nameOnce(h *home.Home, a *statement.Admitted, seq int, recipients []naming)
 	for i, r := range recipients {
 		parties[i] = strings.Join([]string{r.Card().ID().String(), r.team, r.link}, "\n")
 	}
-	p, err := signOnce(h, a.ID, request(statement.Recipients{}.Kind(), seq, parties), func() (p proposal, err error) {
+	p, err := signOnce(h, a.ID, proposalName(statement.Recipients{}.Kind(), seq, parties), func() (p proposal, err error) {
 		p.Statements, p.Attachments, err = name(h, a, seq, recipients)
 		return p, err
 	})

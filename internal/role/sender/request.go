@@ -50,7 +50,7 @@ func (s *send) unfit(ctx context.Context, known *record.Record) (string, error) 
 		return "was begun by an earlier version, and can't be edited", nil
 	case s.Copies > copies:
 		return fmt.Sprintf("has %d copies for life", copies), nil
-	case otherHolders && !(covers(s.Holders.Regions, known.Holders.Regions) && covers(s.Holders.Volunteers, known.Holders.Volunteers)):
+	case otherHolders && (!covers(s.Holders.Regions, known.Holders.Regions) || !covers(s.Holders.Volunteers, known.Holders.Volunteers)):
 		return fmt.Sprintf("may be held on any %s, and that can't be narrowed", known.Holders), nil
 	case known.Certificate != nil || s.Copies == copies && (!otherHolders || known.Holders.Widened(s.Holders).Key() == s.Holders.Key()):
 		return "", nil

@@ -127,6 +127,10 @@ func (s *send) checkRevoked(known *record.Record) error {
 	if s.Again || revoked.empty() {
 		return nil
 	}
-	return fault.WithHint(fmt.Errorf("you have revoked %s in delivery %s, which this command made before", s.describe(revoked), known.ID.Short()),
-		"leave them out, or add --again to send to them after all")
+	err := fmt.Errorf("you have revoked %s in delivery %s, which this command made before", s.describe(revoked), known.ID.Short())
+	if s.attempt.HandedOff && s.source.Listing().ContentBytes() != known.Admitted.Geometry.ContentBytes {
+		s.Progress.Warn(err.Error() + "; this is another package, and they get it")
+		return nil
+	}
+	return fault.WithHint(err, "leave them out, or add --again to send to them after all")
 }
