@@ -138,11 +138,11 @@ func (b Book) readRow(header row, names []int, r row) (ids []identity.ID, name s
 }
 
 // nameColumns returns where a table has its names: under the headings for them,
-// or else in the first column that has any. So a blank name stays blank, and the
+// or with no header in the first column that has any. So a blank name stays blank, and the
 // company beside it does not take its place.
 func nameColumns(header row, rows []row) []int {
-	if headed := header.nameColumns(); len(headed) > 0 {
-		return headed
+	if header.cells != nil {
+		return header.nameColumns()
 	}
 	var found []int
 	for _, r := range rows {
@@ -233,7 +233,8 @@ func (c Contacts) Import(people []Listed) (added []Listed, err error) {
 		case earlier > 0:
 			err = fault.Usage.Errorf("%q has another id on line %d", person.Name, earlier)
 		case person.Name == "":
-			err = fault.Usage.Errorf("the id has no name beside it")
+			err = fault.WithHint(fault.Usage.Errorf("the id has no name beside it: the list has no Name column, or that is blank here"),
+				`give each id a name; under a header, the names' column must be headed "Name"`)
 		case strings.ContainsRune(person.Name, unicode.ReplacementChar):
 			err = fault.WithHint(fault.Usage.Errorf("the name is not in UTF-8"), "save the file as CSV UTF-8")
 		case strings.ContainsFunc(person.Name, unicode.IsControl):

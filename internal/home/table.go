@@ -87,7 +87,8 @@ func words(cell string) []string {
 // The headings that make a row the header, in lower case and without spaces.
 var (
 	idHeadings   = []string{"batonid", "baton", "recipientid", "publickey", "identity", "id", "ids", "key", "userid", "contactid"}
-	nameHeadings = []string{"name", "names", "fullname", "displayname", "contactname", "recipientname", "contact", "contacts", "recipient", "recipients", "who", "to", "person", "user", "username"}
+	nameHeadings = []string{"name", "names", "fullname", "displayname", "contactname", "recipientname", "contact", "contacts", "recipient", "recipients", "who", "to", "person", "user", "username",
+		"nom", "nombre", "nome", "naam", "namn", "navn", "nimi", "名前", "氏名", "姓名", "이름", "имя"}
 )
 
 // column returns the index of the cell with the first of headings that r has, or -1.
