@@ -27,7 +27,15 @@ const (
 	EventUntrusted = watch.Untrusted // from anyone else, and left alone
 	EventReceived  = watch.Received  // verified, and the receipt is on record
 	EventFailed    = watch.Failed    // the first try that failed
-	EventEnded     = watch.Ended     // cancelled, expired or revoked after it arrived
+	EventEnded     = watch.Ended     // it can't be received any more; Error says why
+	EventBlocked   = watch.Blocked   // the watch itself can't work; this and the next name no delivery
+	EventUnblocked = watch.Unblocked
+)
+
+// What [Client.Watch] tells the other hooks of, when one has trouble with an event.
+const (
+	EventHookLate   EventKind = "hook_late"   // it has kept later events waiting for a minute
+	EventHookFailed EventKind = "hook_failed" // it failed, or has run for an hour
 )
 
 // What [Client.Wait] tells of.
@@ -57,9 +65,9 @@ type Event struct {
 	ID       string     `json:"id"`   // the same whenever it is told
 	Time     time.Time  `json:"time"` // when it was noticed
 	Text     string     `json:"text"` // one line, with nothing that another user wrote
-	Delivery DeliveryID `json:"delivery"`
+	Delivery DeliveryID `json:"delivery,omitzero"`
 	Root     string     `json:"root"`
-	From     ID         `json:"from"`
+	From     ID         `json:"from,omitzero"`
 	FromName string     `json:"from_name,omitempty"`
 	Bytes    int64      `json:"bytes"`
 	Custody  Verdict    `json:"custody,omitempty"` // as last found, for [Client.Wait]
@@ -90,7 +98,7 @@ func (e Event) JSON() ([]byte, error) {
 func newEvent(e watch.Event) Event {
 	s := e.Status
 	shown := Event{
-		Kind: e.Kind, ID: e.ID(), Time: time.Now().UTC().Truncate(time.Millisecond),
+		Kind: e.Kind, ID: e.ID(), Time: noticed(),
 		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Bytes: s.Bytes, Custody: s.Custody,
 		Recipient: e.About, Path: e.Path, Title: e.Title, HashList: e.HashList,
 	}
@@ -100,6 +108,9 @@ func newEvent(e watch.Event) Event {
 	}
 	if e.About != nil && e.About.Team != nil && e.Kind != EventRevoked {
 		shown.Text += ", by " + e.About.ID.String()
+	}
+	if s.Delivery == (DeliveryID{}) {
+		shown.Text = fmt.Sprintf("%s: the watch", e.Kind)
 	}
 	if e.Err != nil {
 		shown.Error, shown.Code = e.Err.Error(), int(fault.ClassOf(e.Err))
@@ -120,7 +131,7 @@ func (e Event) recipient() string {
 // gets its events in order and at least once, also across runs. A slow one holds up nothing else.
 type Hooks struct {
 	// Func is called again soon if it returns [ErrLater]. After any other error later events
-	// go ahead, and that one is repeated each hour and in the next run.
+	// go ahead, and that one is repeated each hour and in the next run. Calls overlap only if one takes over an hour.
 	Func func(context.Context, Event) error
 	// Exec is a program and Webhook a URL, as docs/scripting.md describes them.
 	Exec, Webhook string
@@ -153,34 +164,44 @@ type funcHook func(context.Context, Event) error
 func (funcHook) Kind() string { return "function" }
 
 func (f funcHook) Tell(ctx context.Context, m notify.Message) error {
-	var line eventLine
-	if err := json.Unmarshal(m.Body, &line); err != nil {
+	e, err := eventIn(m)
+	if err != nil {
 		return err
 	}
+	if err = f(ctx, e); err != nil && !fault.Later.Has(err) {
+		return notify.Mendable(err)
+	}
+	return err
+}
+
+func eventIn(m notify.Message) (Event, error) {
+	var line eventLine
+	err := json.Unmarshal(m.Body, &line)
 	if line.Path != nil {
 		line.Event.Path = line.Exact()
 	}
-	return f(ctx, line.Event)
+	return line.Event, err
 }
 
-// openOutbox opens the outbox of the work that kind and subject name.
-func openOutbox(ctx context.Context, user *account.Account, kind, subject string, hooks []notify.Hook) (*notify.Outbox, error) {
-	dir, err := user.Home.WorkDir(kind, digest.Sum("outbox", []byte(subject)).String())
-	if err != nil {
-		return nil, err
-	}
-	return notify.Open(ctx, dir, "baton "+kind, user.Progress, hooks...)
+func noticed() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
+
+// outboxDir returns the folder for the events of the work that kind and subject name.
+func outboxDir(user *account.Account, kind, subject string) (string, error) {
+	return user.Home.WorkDir(kind, digest.Sum("outbox", []byte(subject)).String())
 }
 
-// post queues an event for the hooks.
-func post(outbox *notify.Outbox, e Event) error {
+// post queues an event for the hooks, but for the kind of hook that it is about.
+func post(outbox *notify.Outbox, e Event, aboutHook string) error {
 	body, err := e.JSON()
 	if err != nil {
 		return err
 	}
-	m := notify.Message{ID: e.ID, Body: body}
+	m, delivery, from := notify.Message{ID: e.ID, Body: body, About: aboutHook}, "", ""
+	if e.Delivery != (DeliveryID{}) {
+		delivery, from = e.Delivery.String(), e.sender()
+	}
 	for _, variable := range []string{
-		"EVENT=" + string(e.Kind), "EVENT_ID=" + e.ID, "DELIVERY=" + e.Delivery.String(), "FROM=" + e.sender(), "RECIPIENT=" + e.recipient(),
+		"EVENT=" + string(e.Kind), "EVENT_ID=" + e.ID, "DELIVERY=" + delivery, "FROM=" + from, "RECIPIENT=" + e.recipient(),
 		"PATH=" + e.Path, "TITLE=" + printable.Text(e.Title), "MHL=" + e.HashList,
 	} {
 		m.Env = append(m.Env, []byte("BATON_"+variable))
@@ -206,7 +227,11 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 		if len(hooks) == 0 {
 			return user.AwaitDelivered(ctx, id, o.Node, func(Status) error { return nil })
 		}
-		outbox, err := openOutbox(ctx, user, "status", fmt.Sprintf("%s{%q %q}", id, o.Exec, o.Webhook), hooks)
+		dir, err := outboxDir(user, "status", fmt.Sprintf("%s{%q %q}", id, o.Exec, o.Webhook))
+		if err != nil {
+			return Status{}, err
+		}
+		outbox, err := notify.Open(ctx, dir, "baton status", user.Progress, nil, hooks...)
 		if err != nil {
 			return Status{}, err
 		}
@@ -215,7 +240,7 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 			for _, e := range s.Events(outbox.Posted) {
 				if outbox.Posted(e.ID()) {
 					continue
-				} else if err := post(outbox, newEvent(watch.Event{Event: e})); err != nil {
+				} else if err := post(outbox, newEvent(watch.Event{Event: e}), ""); err != nil {
 					return err
 				}
 			}

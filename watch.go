@@ -3,8 +3,10 @@ package baton
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"baton/internal/core/fault"
@@ -52,7 +54,7 @@ type WatchOptions struct {
 // overwrites. One that fails is tried again later. No outage ends it: it returns nil when ctx ends,
 // and the next watch on Out goes on from there. With Once it fails unless all arrived and no hook failed.
 func (c *Client) Watch(ctx context.Context, o WatchOptions) error {
-	w := &watcher{o, c, c.home.Places("watched", "folders")}
+	w := &watcher{WatchOptions: o, client: c, places: c.home.Places("watched", "folders")}
 	hooks, err := o.list()
 	if err != nil {
 		return public(err)
@@ -67,22 +69,38 @@ type watcher struct {
 	WatchOptions
 	client *Client
 	places home.Places
+	seeing sync.Mutex
 }
 
 func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify.Hook) error {
 	if err := w.prepare(); err != nil {
 		return err
 	}
-	outbox, err := openOutbox(ctx, user, "watch", w.Out, hooks)
+	dir, err := outboxDir(user, "watch", w.Out)
+	if err != nil {
+		return err
+	}
+	setback := func(outbox *notify.Outbox, s notify.Setback) {
+		if err := w.tellSetback(outbox, s); err != nil {
+			user.Progress.Warn(err.Error())
+		}
+	}
+	outbox, err := notify.Open(ctx, dir, "baton watch", user.Progress, setback, hooks...)
 	if err != nil {
 		return err
 	}
 	defer outbox.Close()
+	lock := &watch.Lock{Dir: w.Out, Warn: user.Progress.Warn}
+	defer lock.Release()
+	if err := lock.Hold(); err != nil {
+		return err
+	}
 	if w.Started != nil {
 		w.Started(w.Out)
 	}
 	err = watch.Run(ctx, watch.Config{
 		Account: user, Out: w.Out, Every: w.Every, Once: w.Once, Trusted: w.trusted, Fetch: w.fetch, Told: outbox.Posted,
+		Lock: lock, PastFile: filepath.Join(dir, "past.1"),
 		Tell: func(e watch.Event) error { return w.tell(user, outbox, e) },
 	})
 	if !w.Once {
@@ -126,11 +144,36 @@ func (w *watcher) tell(user *account.Account, outbox *notify.Outbox, e watch.Eve
 		}
 	}
 	shown := newEvent(e)
-	err := post(outbox, shown)
-	if err == nil && w.Seen != nil {
-		w.Seen(shown)
+	err := post(outbox, shown, "")
+	if err == nil {
+		w.see(shown)
 	}
 	return err
+}
+
+// tellSetback tells of one hook's trouble with an event. Trouble with that in turn is only warned of.
+func (w *watcher) tellSetback(outbox *notify.Outbox, s notify.Setback) error {
+	e, err := eventIn(s.Message)
+	if e.Kind = EventHookLate; s.Failed {
+		e.Kind = EventHookFailed
+	}
+	e.ID, e.Time = fmt.Sprintf("%s.%s.%s", e.ID, e.Kind, s.Hook), noticed()
+	if err != nil || s.Message.About != "" || outbox.Posted(e.ID) {
+		return err
+	}
+	e.Text, e.Error, e.Code = fmt.Sprintf("%s: the %s, on %s", e.Kind, s.Hook, e.Text), s.Err.Error(), int(fault.Other)
+	if err = post(outbox, e, s.Hook); err == nil {
+		w.see(e)
+	}
+	return err
+}
+
+func (w *watcher) see(e Event) {
+	w.seeing.Lock()
+	defer w.seeing.Unlock()
+	if w.Seen != nil {
+		w.Seen(e)
+	}
 }
 
 func (w *watcher) fetch(ctx context.Context, id DeliveryID, dir string) (watch.Fetched, error) {

@@ -84,7 +84,7 @@ func printEvent(printer output.Printer, e baton.Event) error {
 		return err
 	}
 	line := when(e.Time) + "  " + e.Text
-	if detail := cmp.Or(printable.Text(e.Path), e.Error); detail != "" {
+	if detail := cmp.Or(e.Error, printable.Text(e.Path)); detail != "" {
 		line += ": " + detail
 	}
 	return printer.Result("event", nil, line)

@@ -55,7 +55,7 @@ func (c command) Tell(ctx context.Context, m Message) error {
 		// If ctx follows, the event stays for the next run.
 		_ = wait.Sleep(ctx, signalLag)
 		if !errors.Is(err, exec.ErrWaitDelay) { // it succeeded, and left a child running
-			return fmt.Errorf("%w; %w", err, errMendable)
+			return Mendable(err)
 		}
 	}
 	return nil

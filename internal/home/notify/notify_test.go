@@ -31,7 +31,7 @@ func TestEventsOutlastARestartInOrder(t *testing.T) {
 		dir, away := t.TempDir(), true
 		var steady, flaky []string
 		run := func(ids ...string) {
-			o, err := Open(t.Context(), dir, "a test", progress.New(func(string) {}),
+			o, err := Open(t.Context(), dir, "a test", progress.New(func(string) {}), nil,
 				fake{"steady", func(m Message) error { steady = append(steady, m.ID); return errors.New("fails for good") }},
 				fake{"flaky", func(m Message) error {
 					if away {
@@ -91,7 +91,7 @@ func TestWhichAnswersOfAWebhookAreRetried(t *testing.T) {
 func TestAFailedCommandIsRepeatedAndHoldsUpNoOtherEvent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var told []string
-		o, err := Open(t.Context(), t.TempDir(), "a test", progress.New(func(string) {}), fake{"command", func(m Message) error {
+		o, err := Open(t.Context(), t.TempDir(), "a test", progress.New(func(string) {}), nil, fake{"command", func(m Message) error {
 			if told = append(told, m.ID); m.ID == "a" && len(told) < 4 {
 				return errMendable
 			}
@@ -120,7 +120,7 @@ func TestAnOldEventOutlastsAShortAbsenceOfItsHook(t *testing.T) {
 			os.Chtimes(event, time.Time{}, time.Now().Add(-2*giveUpAfter))); err != nil {
 			t.Fatal(err)
 		}
-		o, err := Open(t.Context(), dir, "a test", progress.New(func(string) {}), fake{"hook", func(Message) error {
+		o, err := Open(t.Context(), dir, "a test", progress.New(func(string) {}), nil, fake{"hook", func(Message) error {
 			if tries++; tries < 4 {
 				return fault.Later.Errorf("still starting")
 			}

@@ -30,6 +30,9 @@ const (
 	firstPause, longestPause = 500 * time.Millisecond, time.Minute
 	// repeatAfter is the pause before a command gets an event on which it failed.
 	repeatAfter = time.Hour
+	// lateAfter is how long a message may keep others waiting before that is reported, and
+	// passAfter how long one call of a hook may do so at all.
+	lateAfter, passAfter = time.Minute, time.Hour
 	// giveUpAfter bounds the queue of a hook that never comes back.
 	giveUpAfter = 7 * 24 * time.Hour
 )
@@ -38,18 +41,23 @@ const (
 // for the next run, or a later hour of this one, and holds up no other.
 var errMendable = errors.New("it is tried again later")
 
+// Mendable returns a hook's failure as one after which its message is repeated.
+func Mendable(err error) error { return fmt.Errorf("%w; %w", err, errMendable) }
+
 // A Message is one event.
 type Message struct {
 	ID   string   // the same in every run; a plain file name
 	Body []byte   // JSON
 	Env  [][]byte // NAME=value, for a command
+	// About is the kind of hook whose [Setback] this tells of, if it does. That hook does not get it.
+	About string `json:",omitempty"`
 }
 
-// A Hook is told of messages, one at a time.
+// A Hook is told of messages, one at a time unless a call takes over an hour.
 type Hook interface {
 	// Kind names the hook's queue, and the hook in warnings.
 	Kind() string
-	// Tell is called again after an error of class [fault.Later].
+	// Tell is called again after an error of class [fault.Later], and later after one that is [Mendable].
 	Tell(ctx context.Context, m Message) error
 }
 
@@ -59,6 +67,7 @@ type Outbox struct {
 	tracker *progress.Tracker
 	queues  []*queue
 	stop    func()
+	setback func(*Outbox, Setback)
 
 	mu      sync.Mutex
 	last    int64 // the highest number of a queued message
@@ -67,23 +76,24 @@ type Outbox struct {
 
 type queue struct {
 	Hook
-	dir    string
-	wake   wait.Signal
-	failed map[string]bool // the messages that wait for their repeat; under the outbox's mu
+	dir     string
+	wake    wait.Signal
+	failed  map[string]bool // the messages that wait for their repeat; under the outbox's mu
+	running map[string]bool // those that it is being told of; likewise
 }
 
 // Open takes the outbox in dir for the work named by what, and starts telling
 // hooks of what it holds. A hook that fails or hangs holds up no other. Their
-// trouble goes to tracker. The caller closes the outbox.
-func Open(ctx context.Context, dir, what string, tracker *progress.Tracker, hooks ...Hook) (*Outbox, error) {
+// trouble goes to tracker, and to setback unless that is nil. The caller closes the outbox.
+func Open(ctx context.Context, dir, what string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
 	unlock, err := disk.Lock(filepath.Join(dir, "lock"), what)
 	if err != nil {
 		return nil, err
 	}
-	o := &Outbox{dir: filepath.Join(dir, format), tracker: tracker}
+	o := &Outbox{dir: filepath.Join(dir, format), tracker: tracker, setback: setback}
 	err = disk.MkdirAll(o.postedPath(""), 0o700)
 	for _, hook := range hooks {
-		q := &queue{hook, filepath.Join(o.dir, hook.Kind()), wait.NewSignal(), map[string]bool{}}
+		q := &queue{hook, filepath.Join(o.dir, hook.Kind()), wait.NewSignal(), map[string]bool{}, map[string]bool{}}
 		o.queues, err = append(o.queues, q), errors.Join(err, disk.MkdirAll(q.dir, 0o700))
 		for _, name := range q.pending() {
 			number, _ := strconv.ParseInt(name, 10, 64)
@@ -94,6 +104,7 @@ func Open(ctx context.Context, dir, what string, tracker *progress.Tracker, hook
 		unlock()
 		return nil, fault.Local.Wrap(err)
 	}
+	o.warnOfStranded()
 	ctx, cancel := context.WithCancel(ctx)
 	var tellers sync.WaitGroup
 	for _, q := range o.queues {
@@ -128,6 +139,9 @@ func (o *Outbox) Post(m Message) error {
 	}
 	o.last++
 	for _, q := range o.queues {
+		if q.Kind() == m.About {
+			continue
+		}
 		if err := disk.WriteFile(filepath.Join(q.dir, fmt.Sprintf("%019d", o.last)), data, 0o600); err != nil {
 			return fault.Local.Wrap(err)
 		}
@@ -141,7 +155,7 @@ func (o *Outbox) Post(m Message) error {
 
 // Drain returns once every hook has taken each message, or failed on it.
 func (o *Outbox) Drain(ctx context.Context) error {
-	for slices.ContainsFunc(o.queues, func(q *queue) bool { return len(o.due(q)) > 0 }) {
+	for o.busy() {
 		if err := wait.Sleep(ctx, 20*time.Millisecond); err != nil {
 			return err
 		}
@@ -159,22 +173,44 @@ func (o *Outbox) Failure() error {
 	return fault.Other.Errorf("not every event was taken: %w", o.failure)
 }
 
-// conclude takes a message off those that are due, and reports its failure.
-func (o *Outbox) conclude(q *queue, name string, failure error) error {
+func (o *Outbox) begin(q *queue, name string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.failure = cmp.Or(o.failure, failure)
-	if errors.Is(failure, errMendable) {
-		q.failed[name] = true
-		return failure
-	}
-	return errors.Join(failure, os.Remove(filepath.Join(q.dir, name)))
+	q.running[name] = true
 }
 
+// conclude takes a message off those that are due. It reports a failure first, so that
+// [Outbox.Drain] also waits for what is posted about it.
+func (o *Outbox) conclude(q *queue, t *telling, failure error) {
+	if failure != nil {
+		o.report(Setback{q.Kind(), t.Message, true, failure})
+	}
+	o.tracker.Advance(0)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(q.running, t.name)
+	if o.failure = cmp.Or(o.failure, failure); errors.Is(failure, errMendable) {
+		q.failed[t.name] = true
+	} else if err := os.Remove(filepath.Join(q.dir, t.name)); err != nil {
+		q.failed[t.name] = true
+		o.tracker.Warn(err.Error())
+	}
+}
+
+// due returns the messages that the hook is to be told of next.
 func (o *Outbox) due(q *queue) []string {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return slices.DeleteFunc(q.pending(), func(name string) bool { return q.failed[name] })
+	return slices.DeleteFunc(q.pending(), func(name string) bool { return q.failed[name] || q.running[name] })
+}
+
+// busy reports whether some hook has a message that it has neither taken nor failed on.
+func (o *Outbox) busy() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.ContainsFunc(o.queues, func(q *queue) bool {
+		return slices.ContainsFunc(q.pending(), func(name string) bool { return !q.failed[name] })
+	})
 }
 
 // pending returns the names of the queued messages, oldest first.
@@ -188,56 +224,16 @@ func (q *queue) pending() (names []string) {
 	return names
 }
 
-func (o *Outbox) serve(ctx context.Context, q *queue) {
-	repeats := time.NewTicker(repeatAfter)
-	defer repeats.Stop()
-	for {
-		for _, name := range o.due(q) {
-			err := o.tell(ctx, q, filepath.Join(q.dir, name))
-			if err != nil && ctx.Err() != nil {
-				return
-			}
-			if err = o.conclude(q, name, err); err != nil {
-				o.tracker.Warn(err.Error())
-			}
-			o.tracker.Advance(0)
+// warnOfStranded tells of messages that wait for a kind of hook which this run lacks.
+func (o *Outbox) warnOfStranded() {
+	entries, _ := os.ReadDir(o.dir) // Open has just made it
+	for _, entry := range entries {
+		left := queue{dir: filepath.Join(o.dir, entry.Name())}
+		if left.dir == o.postedPath("") || slices.ContainsFunc(o.queues, func(q *queue) bool { return q.dir == left.dir }) {
+			continue
 		}
-		select {
-		case <-q.wake:
-		case <-repeats.C:
-			o.mu.Lock()
-			clear(q.failed)
-			o.mu.Unlock()
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (o *Outbox) tell(ctx context.Context, hook Hook, path string) error {
-	var m Message
-	data, readErr := disk.ReadFile(path)
-	info, statErr := os.Stat(path)
-	if err := errors.Join(readErr, statErr, json.Unmarshal(data, &m)); err != nil {
-		return fmt.Errorf("an event for the %s is lost: %w", hook.Kind(), err)
-	}
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		err := hook.Tell(ctx, m)
-		away, old := fault.Later.Has(err), time.Since(info.ModTime()) > giveUpAfter
-		switch {
-		case err == nil:
-			return nil
-		case old && (!away || pause == longestPause): // after a holiday, the hook may only be starting
-			return fmt.Errorf("the %s has not taken the event %s in a week, so it is dropped", hook.Kind(), m.ID)
-		case !away:
-			return fmt.Errorf("the %s failed on the event %s: %w", hook.Kind(), m.ID, err)
-		}
-		trouble := fmt.Sprintf("the %s is tried again: %s", hook.Kind(), err)
-		if o.tracker.Wait(trouble); pause == firstPause && ctx.Err() == nil {
-			o.tracker.Warn(trouble)
-		}
-		if err := wait.Sleep(ctx, pause); err != nil {
-			return err
+		if waiting := len(left.pending()); waiting > 0 {
+			o.tracker.Warn(fmt.Sprintf("this run has no %s, and %d of the earlier events wait for one", entry.Name(), waiting))
 		}
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
-	"baton/internal/core/record"
 	"baton/internal/role/account"
 )
 
@@ -25,7 +24,10 @@ const (
 	Untrusted account.EventKind = "untrusted" // from anyone else, and left alone
 	Received  account.EventKind = "received"
 	Failed    account.EventKind = "failed" // and tried again later
-	Ended     account.EventKind = "ended"  // cancelled, expired or revoked after it arrived
+	Ended     account.EventKind = "ended"  // it can't be received any more
+
+	Blocked   account.EventKind = "blocked" // the watch can't look for deliveries
+	Unblocked account.EventKind = "unblocked"
 )
 
 // longestPause bounds the time between tries of a delivery that keeps failing.
@@ -46,10 +48,12 @@ type Event struct {
 // Config says what to watch for.
 type Config struct {
 	// Account reads the records. Its tracker gets the warnings.
-	Account *account.Account
-	Out     string
-	Every   time.Duration // between looks at the record nodes
-	Once    bool          // try what is there now, and return
+	Account  *account.Account
+	Out      string
+	Lock     *Lock         // on Out
+	PastFile string        // keeps what had ended before the first look
+	Every    time.Duration // between looks at the record nodes
+	Once     bool          // try what is there now, and return
 
 	// Trusted is asked at each look, so that a change to a group takes effect.
 	Trusted func() ([]identity.ID, error)
@@ -68,6 +72,7 @@ type entry struct {
 	settled  bool // nothing more can become of it
 	failures int
 	notUntil time.Time
+	missed   error // why it has ended, if this run told of that
 }
 
 type outcome struct {
@@ -80,13 +85,19 @@ type watch struct {
 	Config
 	entries  map[delivery.ID]*entry
 	fetching *entry
-	trouble  string // that was last warned of
+	past     past
+	trouble  trouble
+	spells   int // of trouble, whose end has been told
 }
 
 // Run watches until ctx ends, and then returns nil. No outage and no delivery
 // ends it. With Once it returns the failures of all deliveries.
 func Run(ctx context.Context, config Config) error {
 	w := &watch{Config: config, entries: map[delivery.ID]*entry{}}
+	var err error
+	if w.past, err = readPast(w.PastFile); err != nil {
+		return err
+	}
 	if w.Once {
 		return w.once(ctx)
 	}
@@ -100,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 			}
 			return nil
 		case <-looks.C:
-			w.warn(ctx, w.look(ctx))
+			w.note(ctx, w.look(ctx))
 			looks.Reset(w.Every)
 		case done := <-outcomes:
 			w.fetching = nil
@@ -124,77 +135,12 @@ func (w *watch) once(ctx context.Context) error {
 			failures = append(failures, fmt.Errorf("delivery %s: %w", e.status.Delivery.Short(), done.err))
 		}
 	}
+	for _, e := range w.entries {
+		if e.missed != nil {
+			failures = append(failures, fmt.Errorf("delivery %s: %w", e.status.Delivery.Short(), e.missed))
+		}
+	}
 	return errors.Join(failures...)
-}
-
-// warn tells of trouble when it starts, not at each look.
-func (w *watch) warn(ctx context.Context, err error) {
-	if err == nil {
-		w.trouble = ""
-	} else if class := fmt.Sprint(fault.ClassOf(err)); class != w.trouble && ctx.Err() == nil {
-		w.trouble = class
-		w.Account.Progress.Warn("the watch goes on, but: " + err.Error())
-	}
-}
-
-// look reads the records that may have changed, and tells of what is new.
-func (w *watch) look(ctx context.Context) error {
-	trusted, err := w.Trusted()
-	if err != nil {
-		for _, e := range w.entries {
-			e.wanted = false
-		}
-		return err
-	}
-	catalog, err := w.Account.Catalog(ctx)
-	if err != nil {
-		return err
-	}
-	catalog.IDs = slices.DeleteFunc(catalog.IDs, func(id delivery.ID) bool {
-		e := w.entries[id]
-		if e != nil && !slices.Contains(trusted, e.status.From) {
-			e.wanted = false
-			return e.settled || e.status.Mine == "" || e.status.State != record.Uploading
-		}
-		return e != nil && e.settled
-	})
-	statuses, err := w.Account.Statuses(ctx, catalog)
-	for _, s := range statuses {
-		if w.entries[s.Delivery] == nil {
-			w.entries[s.Delivery] = &entry{}
-		}
-		if e := w.entries[s.Delivery]; e != w.fetching {
-			e.status = s
-			err = errors.Join(err, w.judge(e, slices.Contains(trusted, s.From)))
-		}
-	}
-	return err
-}
-
-// judge decides whether a delivery is to be fetched.
-func (w *watch) judge(e *entry, trusted bool) error {
-	s := e.status
-	over := s.Released || s.State == record.Cancelled || s.State == record.Expired
-	e.wanted, e.settled = false, over
-	switch {
-	case w.told(e, Received):
-		e.settled = true
-	case s.Mine == record.Complete:
-		// Either it was received by hand, or a kill came between the receipt and the event.
-		_, err := os.Lstat(w.folder(s))
-		e.wanted = trusted && err == nil && w.told(e, Arrived)
-		e.settled = !e.wanted
-	case (over || s.Mine == record.Revoked) && w.told(e, Arrived):
-		return w.tell(e, Event{}, Ended)
-	case over || s.Mine == record.Revoked || s.Mine == "" || s.State == record.Uploading:
-	case !trusted:
-		return w.tell(e, Event{}, Untrusted)
-	default:
-		err := w.tell(e, Event{}, Arrived)
-		e.wanted = err == nil
-		return err
-	}
-	return nil
 }
 
 // due returns what can be fetched now: first what has failed least, then the oldest.
@@ -228,8 +174,8 @@ func (w *watch) folder(s account.Status) string {
 }
 
 func (w *watch) fetch(ctx context.Context, e *entry, s account.Status) outcome {
-	if _, err := os.Stat(w.Out); err != nil { // making it again could fill the disk under a lost mount
-		return outcome{entry: e, err: fault.Local.Wrap(err)}
+	if err := w.Lock.Hold(); err != nil { // Out is not made again, which could fill the disk under a lost mount
+		return outcome{entry: e, err: err}
 	}
 	got, err := w.Fetch(ctx, s.Delivery, w.folder(s))
 	return outcome{e, got, err}
@@ -237,7 +183,7 @@ func (w *watch) fetch(ctx context.Context, e *entry, s account.Status) outcome {
 
 func (w *watch) conclude(ctx context.Context, done outcome) {
 	if done.err == nil {
-		if done.err = w.tell(done.entry, Event{Fetched: done.Fetched}, Received); done.err == nil {
+		if done.err = w.tell(done.status, Event{Fetched: done.Fetched}, Received); done.err == nil {
 			done.wanted, done.settled = false, true
 			return
 		}
@@ -248,22 +194,17 @@ func (w *watch) conclude(ctx context.Context, done outcome) {
 	done.failures++
 	pause := min(min(w.Every, longestPause)<<min(done.failures, 20), longestPause)
 	done.notUntil = time.Now().Add(pause)
-	if w.told(done.entry, Failed) && !w.Once {
+	if w.told(done.status, Failed) && !w.Once {
 		w.Account.Progress.Warn(fmt.Sprintf("delivery %s is tried again in %s: %s", done.status.Delivery.Short(), pause, done.err))
 	}
-	if !fault.NotFound.Has(done.err) { // for that, the next look tells of the end
-		w.warn(ctx, w.tell(done.entry, Event{Err: done.err}, Failed))
+	var err error
+	switch refused := fault.NotFound.Has(done.err); {
+	case refused && over(done.status):
+		err = w.end(done.entry)
+	case !refused || done.failures > 1: // after the first refusal, the next look may tell of an end
+		err = w.tell(done.status, Event{Err: done.err}, Failed)
 	}
-}
-
-func (w *watch) told(e *entry, kind account.EventKind) bool {
-	return w.Told(account.Event{Kind: kind, Status: e.status}.ID())
-}
-
-func (w *watch) tell(e *entry, event Event, kind account.EventKind) error {
-	if w.told(e, kind) {
-		return nil
+	if err != nil {
+		w.note(ctx, err)
 	}
-	event.Event = account.Event{Kind: kind, Status: e.status}
-	return w.Tell(event)
 }

@@ -1,0 +1,116 @@
+package views
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"baton"
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+)
+
+// twin returns user's key in a second home.
+func twin(t *testing.T, user *cluster.User) *cluster.User {
+	other := &cluster.User{Binary: user.Binary, Home: filepath.Join(t.TempDir(), "home")}
+	ct.Check(t, os.CopyFS(other.Home, os.DirFS(user.Home)))
+	return other
+}
+
+// kinds returns the events that a watch has printed.
+func kinds(t *testing.T, watched cluster.Result) string {
+	watched.Code = 0
+	var all []string
+	for _, e := range ct.Must(cluster.Lines[struct{ Event string }](watched))(t) {
+		all = append(all, e.Event)
+	}
+	return strings.Join(all, " ")
+}
+
+func TestAWatchAccountsForEveryDelivery(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 4, TimeScale: 60, Users: []string{"alice", "bob"}})
+	alice := c.User("alice")
+	send := func(t *testing.T, flags ...string) string {
+		return run(t, alice, append([]string{"send", file(t, "reel", t.Name()), "--to", "bob"}, flags...)...).Delivery
+	}
+	// inService returns a watch that has looked once, and has nothing to say of what had ended by then.
+	inService := func(t *testing.T) (once func(flags ...string) cluster.Result) {
+		args := []string{"watch", "--from", "alice", "--out", t.TempDir(), "--once"}
+		once = func(flags ...string) cluster.Result {
+			return c.User("bob").JSON(t.Context(), append(args, flags...)...)
+		}
+		first := once()
+		ct.Check(t, errors.Join(first.Err(), ct.Want("the events of the past", first.Stdout, "")))
+		return once
+	}
+	awaitRelease := func(t *testing.T, id string) {
+		ct.Eventually(t, patience, func() error { return ct.Want("released", ct.Must(alice.Status(t.Context(), id))(t).Released, true) })
+	}
+
+	t.Run("that expired while it was down", func(t *testing.T) {
+		once := inService(t)
+		awaitRelease(t, send(t, "--expires", "1s"))
+		missed := once()
+		ct.Fails(t, missed, 3, "expired")
+		ct.Check(t, errors.Join(ct.Want("the events", kinds(t, missed), "ended"), once().Err()))
+	})
+	t.Run("that its key has received elsewhere", func(t *testing.T) {
+		once, laptop := inService(t), twin(t, c.User("bob"))
+		run(t, laptop, "receive", send(t), "--out", t.TempDir())
+		ct.Check(t, ct.Want("the events", kinds(t, once()), "arrived received"))
+		id := send(t, "--keep", "0")
+		run(t, laptop, "receive", id, "--out", t.TempDir())
+		awaitRelease(t, id)
+		ct.Fails(t, once(), 3, "elsewhere")
+	})
+	t.Run("from which it is revoked and named again", func(t *testing.T) {
+		once, id := inService(t), send(t)
+		run(t, alice, "revoke", id, "--to", "bob")
+		ct.Fails(t, once(), 3, "revoked")
+		run(t, alice, "add", id, "--to", "bob")
+		ct.Check(t, ct.Want("the events", kinds(t, once()), "arrived received"))
+	})
+	t.Run("on which a command fails", func(t *testing.T) {
+		once := inService(t)
+		send(t)
+		script := file(t, "hook.sh", "#!/bin/sh\n"+`[ "$BATON_EVENT" != received ]`)
+		ct.Check(t, ct.Want("the events", kinds(t, once("--exec", script)), "arrived received hook_failed"))
+	})
+	t.Run("on which a function fails", func(t *testing.T) {
+		client, out := ct.Must(baton.Open(c.User("bob").Home))(t), t.TempDir()
+		defer client.Close()
+		watch := func(answer error) (told string, _ error) {
+			err := client.Watch(t.Context(), baton.WatchOptions{From: []string{"alice"}, Out: out, Once: true, Hooks: baton.Hooks{
+				Func: func(_ context.Context, e baton.Event) error {
+					if e.Kind != baton.EventReceived {
+						return nil
+					}
+					told = e.Delivery.String()
+					return answer
+				},
+			}})
+			return told, err
+		}
+		id := send(t)
+		_, err := watch(errors.New("the database is down"))
+		ct.Check(t, errors.Join(ct.Want("a failure", err != nil, true), ct.Want("what the next run tells of", ct.Must(watch(nil))(t), id)))
+	})
+	t.Run("and tells what keeps it from working", func(t *testing.T) {
+		bob, out := c.User("bob"), t.TempDir()
+		standby := twin(t, bob)
+		script, told := hook(t)
+		watching := bob.Start(t.Context(), "watch", "--from", "alice", "--out", out, "--every", "100ms", "--exec", script)
+		defer watching.Kill()
+		ct.Eventually(t, patience, func() error { return has("the watch", watching.Stderr(), "Watching") })
+		ct.Fails(t, standby.Run(t.Context(), "watch", "--from", "alice", "--out", out, "--once"), 1, "watched already")
+
+		run(t, bob, "contact", "remove", "alice")
+		ct.Eventually(t, patience, func() error { return ct.Want("the events", told(), "blocked") })
+		run(t, bob, "contact", "add", "alice", alice.ID)
+		ct.Eventually(t, patience, func() error { return ct.Want("the events", told(), "blocked unblocked") })
+	})
+}

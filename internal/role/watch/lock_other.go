@@ -1,0 +1,5 @@
+//go:build !linux
+
+package watch
+
+func locksFolders(string) bool { return false }
