@@ -177,6 +177,15 @@ func (e *encoder) notedRows(stripe int) (rows delivery.RowSet, columns [][]diges
 	return rows, columns, nil
 }
 
+// encodedRows returns the rows whose hashes the journal has, by stripe.
+func (e *encoder) encodedRows() (encoded []delivery.RowSet, err error) {
+	encoded = make([]delivery.RowSet, e.g.Stripes())
+	for stripe := 0; stripe < len(encoded) && err == nil; stripe++ {
+		encoded[stripe], _, err = e.notedRows(stripe)
+	}
+	return encoded, err
+}
+
 // roots returns the lot roots of a stripe whose rows were all encoded. It syncs
 // their hashes first, so that no later run can sign other roots.
 func (e *encoder) roots(stripe int) (statement.StripeRoots, error) {

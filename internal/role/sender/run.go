@@ -111,10 +111,8 @@ func (r *run) config() (upload.Config, error) {
 	}
 	used, err := r.journal.usedRelays()
 	config.Earlier = &upload.Earlier{Relays: used, Certified: r.known.Certificate != nil}
-	for stripe := 0; stripe < e.g.Stripes() && err == nil; stripe++ {
-		var rows delivery.RowSet
-		rows, _, err = e.notedRows(stripe)
-		config.Earlier.Encoded = append(config.Earlier.Encoded, rows)
+	if err == nil {
+		config.Earlier.Encoded, err = e.encodedRows()
 	}
 	return config, err
 }
