@@ -70,7 +70,7 @@ func TestAWatchAccountsForEveryDelivery(t *testing.T) {
 	t.Run("from which it is revoked and named again", func(t *testing.T) {
 		once, id := inService(t), send(t)
 		run(t, alice, "revoke", id, "--to", "bob")
-		ct.Fails(t, once(), 3, "revoked")
+		ct.Check(t, ct.Want("the events", kinds(t, once()), "ended"))
 		run(t, alice, "add", id, "--to", "bob")
 		ct.Check(t, ct.Want("the events", kinds(t, once()), "arrived received"))
 	})

@@ -109,7 +109,9 @@ func (w *watch) end(e *entry) error {
 		if err := w.tell(s, event, Ended); err != nil {
 			return err
 		}
-		e.missed = event.Err
+		if s.MyStanding != record.Revoked && s.Standing != record.Cancelled { // what the sender has taken back is not missed
+			e.missed = event.Err
+		}
 	}
 	e.settled = over(s)
 	return nil

@@ -72,7 +72,7 @@ type entry struct {
 	settled  bool // nothing more can become of it
 	failures int
 	notUntil time.Time
-	missed   error // why it has ended, if this run told of that
+	missed   error // why it can no longer be had, if this run told of that
 }
 
 type outcome struct {
