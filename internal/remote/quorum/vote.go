@@ -56,7 +56,7 @@ func (c *Client) voteThroughNearest(ctx context.Context, request wire.VoteReques
 	if bytes <= firstWindowBytes || took == 0 {
 		return gathered, false
 	}
-	ctx, cancel := transport.WhileMoving(ctx, ColdCallTrips*took)
+	ctx, cancel := transport.WhileMoving(ctx, max(ColdCallTrips*took, grace)) // the last round may have needed no call
 	defer cancel()
 	gathered, err := do(ctx, c, c.preferred(0)[0], wire.RecordGather, request)
 	return gathered, err == nil && c.isQuorum(gathered, request)
