@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
@@ -34,8 +35,11 @@ func (s Status) held() bool {
 // Judge sets Custody in those of statuses that the relays are meant to hold. The
 // record can't say that, since it does not change when holders leave.
 func (a *Account) Judge(ctx context.Context, statuses []Status) {
-	ctx, cancel := context.WithTimeout(ctx, judgeTime)
+	tracker := progress.From(ctx)
+	ctx, cancel := tracker.Deadline(progress.With(ctx, tracker), judgeTime, 0)
 	defer cancel()
+	ctx, stop := transport.WhileMoving(ctx, judgeTime) // so that the time for the answers' bytes does not count
+	defer stop()
 	quiet := a.Reporting(progress.New(func(string) {}))
 	roster := sync.OnceValues(func() (follow.Survey, error) {
 		return follow.Ask(ctx, a.Home.Network, a.Client, a.Home.RosterFile())

@@ -101,9 +101,11 @@ func (t *Tracker) Limit(ctx context.Context, timeout time.Duration) (context.Con
 // however many phases there were. It lasts longer only while each Advance comes
 // within gap of the one before.
 func (t *Tracker) Deadline(ctx context.Context, total, gap time.Duration) (context.Context, context.CancelFunc) {
-	began := time.Now()
+	t.mu.Lock()
+	began, before := time.Now(), t.excused
+	t.mu.Unlock()
 	return t.endWhen(ctx, fmt.Sprint("no answer in ", total), func() time.Duration {
-		return max(total+t.excused-time.Since(began), time.Until(t.advanced.Add(gap)))
+		return max(total+t.excused-before-time.Since(began), time.Until(t.advanced.Add(gap)))
 	})
 }
 
