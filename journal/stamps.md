@@ -75,3 +75,13 @@ for a revocation, and undo `delivered` with them later.
 
 At the default timers that is one write in ten minutes for each download: 20 a second, were all 12,000 recipients of a peak fetching at once.
 Progress is only a claim, so the whole overtime ends after `abandon`.
+
+## A read that wrote back all but the stamps
+
+Reads left stamps out of their write-back, "since they decide nothing". But they are shown. With two nodes stamping a receipt 1.3 s before the
+other three, a `status` showed the early time, and a proof from another quorum the late one, until the nodes' next merge.
+
+Writing back every stamp cost each read a round trip and a sync in the ten seconds after a handoff, which is when short receives begin: three tests of
+call counts caught it. Showing a time that needs no write-back does not work, since a later read can't know what an earlier one showed.
+So a node gets stamps only if its own is missing, or falls in a later second than the one shown. Any later quorum has f+1 honest nodes of this one, each with
+a stamp that early. Stamps of former record nodes stay out: nodes refuse those from users, and one liar could have blocked every read.

@@ -1,6 +1,6 @@
 # Example Prometheus alerts. The baton_roster and baton_record metrics come from
-# record nodes, and the baton_relay metrics from relays. The rules expect a scrape
-# job named baton-record, and five record nodes.
+# record nodes, and the baton_relay metrics from relays. The rules expect scrape
+# jobs named baton-record and baton-relay.
 groups:
   - name: baton-network
     rules:
@@ -10,6 +10,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} deliveries can't be read. Bring back the relays that have left, with their disks."
+      - alert: BatonDeliveriesUnknown
+        expr: quantile(0.5, baton_roster_unknown_deliveries) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "No keeper reports on {{ $value }} deliveries, so they may be lost. See whether the relays are up and answer."
       - alert: BatonLotsEndangered
         expr: quantile(0.5, baton_roster_endangered_lots) > 0
         for: 10m
@@ -30,6 +36,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: More than a fifth of the relays left within 15 minutes.
+      - alert: BatonTooFewVolunteers
+        expr: quantile(0.5, baton_roster_volunteers) < 4
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} volunteers have a relay up. A send needs three, and repair a fourth."
+      - alert: BatonShortOfSpace
+        expr: quantile(0.5, baton_record_promised_bytes) > 0.85 * quantile(0.5, baton_roster_limit_bytes)
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: The network has promised nearly all that it can keep repaired. Add relays or uplink.
       - alert: BatonOffersWait
         expr: quantile(0.5, baton_record_waiting_offers) > 0
         for: 1h
@@ -41,15 +59,21 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The record node {{ $labels.instance }} does not answer."
+          summary: "The record node {{ $labels.instance }} does not answer, or can't write. Its /healthz says why."
       - alert: BatonNoQuorum
-        expr: (sum(baton_record_ready) or vector(0)) < 4
+        expr: (sum(baton_record_ready) or vector(0)) < (max(baton_record_quorum) or vector(1))
         for: 1m
         labels: {severity: page}
         annotations:
           summary: Too few record nodes answer, so nobody can send or sign. Repair goes on.
   - name: baton-relay
     rules:
+      - alert: BatonRelayDown
+        expr: up{job="baton-relay"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The relay {{ $labels.instance }} does not run."
       - alert: BatonRelayUnreachable
         expr: baton_relay_reachable == 0
         for: 5m

@@ -3,6 +3,7 @@ package registry
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"baton/internal/core/admission"
 	"baton/internal/core/roster"
 )
 
@@ -41,6 +42,9 @@ func (s *Service) Collectors() []prometheus.Collector {
 		gauge("relays", "Relays in this node's view.", func() int64 { return int64(len(s.members)) }),
 		gauge("volunteers", "Volunteers with a relay whose copies count.", func() int64 { return int64(len(s.ledger.View().Roster().Volunteers().Keys)) }),
 		gauge("capacity_bytes", "Space that they offer.", sum(func(r roster.Relay) int64 { return r.Capacity })),
+		gauge("limit_bytes", "Space that admission may promise, at three copies.", func() int64 {
+			return admission.Measure(s.ledger.View().Roster(), 3, 0, s.Life()).Limit
+		}),
 		gauge("free_bytes", "Space that they report free.", sum(func(r roster.Relay) int64 { return r.Free })),
 		gauge("life_seconds", "How long admission takes a relay to stay, by the churn that this node has seen.", func() int64 { return int64(s.Life().Seconds()) }),
 		gauge("backlog_lots", "Lots that keepers report short of copies.", func() int64 { return int64(s.backlog.Lots) }),

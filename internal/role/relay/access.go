@@ -89,7 +89,7 @@ func (r *relay) reader(a *statement.Admitted, from identity.ID, isRelay bool) sh
 // another's word for the address of a relay that has just left it.
 func (r *relay) locate(ctx context.Context, peer network.Peer) (network.Peer, bool) {
 	if peer.ID == r.node.Key.ID() {
-		return self(r.node), true
+		return r.node.Local(), true
 	}
 	if !r.follower.Knows(ctx, peer.ID) {
 		return peer, false

@@ -8,7 +8,6 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/allowance"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/wait"
@@ -55,13 +54,10 @@ func (r *relay) status() Status {
 	return status
 }
 
-// self returns how a relay is called from its own machine.
-func self(node *nodedir.Node) network.Peer { return node.Local() }
-
 // listenAddr keeps the port of an outbound-only relay to its operator.
 func listenAddr(node *nodedir.Node) string {
 	if node.Relay.OutboundOnly {
-		return self(node).Addr
+		return node.Local().Addr
 	}
 	return node.Listen
 }
@@ -96,7 +92,7 @@ func operate(ctx context.Context, node *nodedir.Node, call wire.Call[wire.None, 
 	defer cancel()
 	client := transport.NewLocalClient(node.Key)
 	defer client.Close()
-	status, err := transport.Do(ctx, client, self(node), call, wire.None{})
+	status, err := transport.Do(ctx, client, node.Local(), call, wire.None{})
 	if err != nil {
 		return Status{}, fmt.Errorf("ask the relay: %w", err)
 	}

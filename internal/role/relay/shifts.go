@@ -131,7 +131,7 @@ func (s *shifts) resting() (allowance.Standing, bool) {
 func (s *shifts) rest(ctx context.Context) error {
 	standing, _ := s.resting()
 	s.Log.Info("resting", "why", s.explain(standing))
-	listener, err := transport.Listen(ctx, self(s.Node).Addr)
+	listener, err := transport.Listen(ctx, s.Node.Local().Addr)
 	if err != nil {
 		return fmt.Errorf("listen for the operator: %w", err)
 	}
