@@ -108,22 +108,3 @@ type Membership struct {
 	Claim  signed.Message `cbor:"2,keyasint"`
 	Name   Name           `cbor:"3,keyasint"` // may be left out: see [Membership.Unnamed]
 }
-
-// Check returns the invite as it holds for its seat, if it admits member to the network as role.
-func (m Membership) Check(n *Network, member identity.ID, role Role) (Invite, error) {
-	invite, err := openInvite(m.Invite, n)
-	if err != nil {
-		return Invite{}, err
-	}
-	claim, err := signed.OpenFrom[Claim](m.Claim, n.ID, invite.Bearer)
-	if err != nil {
-		return Invite{}, err
-	}
-	if claim.Member != member || invite.Role != role || !invite.hasSeat(claim.Seat) {
-		return Invite{}, fault.Integrity.Errorf("the invite does not admit %s as a %s", member.Short(), role)
-	}
-	if invite = invite.seated(claim.Seat); m.Name != (Name{}) {
-		return invite, invite.CheckName(m.Name)
-	}
-	return invite, nil
-}

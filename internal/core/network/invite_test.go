@@ -21,7 +21,8 @@ func TestInviteOfFormat2(t *testing.T) {
 	if err != nil || !strings.HasPrefix(text, "baton-invite-2.") {
 		t.Fatalf("%.20s: %v", text, err)
 	}
-	invite, err := token.Claim(key(20).ID()).Check(sample(), key(20).ID(), network.User)
+	issued, err := token.Claim(key(20).ID()).Check(sample(), key(20).ID(), network.User)
+	invite := confirmed(issued)
 	if err != nil || invite != terms {
 		t.Errorf("the claim gives %+v, %v", invite, err)
 	}
@@ -45,4 +46,9 @@ func TestInviteOfFormat2(t *testing.T) {
 			t.Errorf("key %d can invite in the name of another issuer than the network", signer)
 		}
 	}
+}
+
+func confirmed(issued network.Issued) network.Invite {
+	good, _ := issued.Confirm(func(network.Issued) error { return nil })
+	return good.Invite
 }

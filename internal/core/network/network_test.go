@@ -88,7 +88,7 @@ func TestTokenVector(t *testing.T) {
 		t.Fatal(err)
 	}
 	member := token.Claim(key(20).ID())
-	if invite, err := member.Check(sample(), key(20).ID(), network.Relay); err != nil || invite != token.Terms() {
+	if invite, err := member.Check(sample(), key(20).ID(), network.Relay); err != nil || confirmed(invite) != token.Terms() {
 		t.Errorf("the claim gives %+v, %v", invite, err)
 	}
 	if _, err := member.Check(sample(), key(21).ID(), network.Relay); err == nil {

@@ -76,7 +76,7 @@ func (m Membership) Signed() Invite {
 	return invite
 }
 
-// Terms returns what [Membership.Check] does, for a membership that was checked.
+// Terms returns what the invite says for its seat, which is no word on whether it is valid.
 func (m Membership) Terms() Invite {
 	claim, _ := signed.Decode[Claim](m.Claim)
 	return m.Signed().seated(claim.Seat)

@@ -30,6 +30,13 @@ var budgets = map[signed.Kind]int{
 	kindCancellation: 64,
 }
 
+// The most bytes in the body of a statement that a node votes for. Invite keys choose the
+// names and invites in these, and honest ones stay a quarter below.
+const (
+	maxNamingBytes = 1536 // for each recipient
+	maxClaimBytes  = 2816
+)
+
 // A Ballot is all that one record node knows of a delivery: the shared set, and
 // its own notes. Methods that change it return a copy.
 //
@@ -165,10 +172,10 @@ func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
 			continue
 		}
 		it, err := b.proposed(m)
-		if err != nil || checkBudget(it, known, 0) != nil {
-			break // the peer or the sender is breaking the rules
+		if err != nil {
+			break // the peer is breaking the rules
 		}
-		if !slices.ContainsFunc(known, func(k *item) bool { return k.hash == it.hash }) {
+		if checkBudget(it, known, 0) == nil && !slices.ContainsFunc(known, func(k *item) bool { return k.hash == it.hash }) {
 			b.Open, known = append(slices.Clip(b.Open), Proposal{Statement: m, Since: now}), append(known, it)
 		}
 	}
@@ -238,14 +245,23 @@ func (it *item) cost() int {
 	}
 }
 
+// A line is a key as it is named. One that is both a person and a link can bring two signers.
+type line struct {
+	key  identity.ID
+	link bool
+}
+
 // checkBudget takes each lapsed naming for another recipient.
 func checkBudget(it *item, known []*item, lapsed int) error {
-	spent, named := lapsed, map[identity.ID]bool{}
+	if it.kind() == kindRecipients && len(it.Statement.Body) > maxNamingBytes*it.cost() {
+		return fmt.Errorf("%w: the names and the invite in a naming are too long", ErrConflict)
+	}
+	spent, named := lapsed, map[line]bool{}
 	count := func(k *item) {
 		spent += k.cost()
 		if b, ok := k.body.(statement.Recipients); ok {
 			for _, r := range b.Named {
-				named[r.ID] = true
+				named[line{r.ID, b.Link != ""}] = true
 			}
 		}
 	}

@@ -44,12 +44,7 @@ func (it *item) outranks(other *item) bool {
 
 // compareItems puts each statement after those that it rests on, and the
 // statements of one author in the order of their numbers.
-func compareItems(a, b *item) int {
-	if c := cmp.Or(cmp.Compare(stage(a.kind()), stage(b.kind())), cmp.Compare(a.seq, b.seq), cmp.Compare(a.time, b.time)); c != 0 {
-		return c
-	}
-	return digest.Compare(a.hash, b.hash)
-}
+func compareItems(a, b *item) int { return a.place().compare(b.place()) }
 
 func stage(kind signed.Kind) int {
 	switch {

@@ -77,6 +77,8 @@ func (b Ballot) VoteForClaim(m signed.Message, caller identity.ID, now time.Dura
 	}
 	r := b.Set.Record()
 	switch link := r.Recipients[r.index[it.author]]; {
+	case len(m.Body) > maxClaimBytes:
+		return b, fmt.Errorf("%w: the name and the invite in the claim are too long", ErrConflict)
 	case link.Revoked:
 		return b, fmt.Errorf("%w: the sender has revoked the link", ErrConflict)
 	case link.Owner == it.owner:

@@ -1,11 +1,7 @@
 package record
 
 import (
-	"cmp"
-
 	"baton/internal/core/codec"
-	"baton/internal/core/digest"
-	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
@@ -72,80 +68,4 @@ func (m Member) Welcome(net *network.Network) (Welcome, error) {
 	}
 	invite, err := m.Membership.Check(net, m.ID(), role)
 	return Welcome{Serial: invite.Serial, Member: m.ID(), Epoch: net.Epoch}, err
-}
-
-// A Standing is all that record nodes share about one invite.
-type Standing struct {
-	Serial     network.Serial  `cbor:"1,keyasint,omitzero"`
-	Member     *Member         `cbor:"2,keyasint,omitzero"` // nil until someone has joined with it
-	Withdrawal *signed.Message `cbor:"3,keyasint,omitzero"` // nil while it is good
-	Rank       *RankQuorum     `cbor:"4,keyasint,omitzero"` // fixes the rank key of a relay's volunteer
-}
-
-type standing1 struct {
-	_          struct{} `cbor:",toarray"`
-	Serial     network.Serial
-	Member     *Member
-	Withdrawal *signed.Message
-}
-
-// UnmarshalCBOR decodes a standing of either format.
-func (s *Standing) UnmarshalCBOR(data []byte) error {
-	type standing2 Standing
-	return codec.DecodeEither(data, (*standing2)(s), func(old standing1) standing2 {
-		return standing2{Serial: old.Serial, Member: old.Member, Withdrawal: old.Withdrawal}
-	})
-}
-
-// Check verifies s.
-func (s Standing) Check(net *network.Network) error {
-	if s.Member == nil && s.Withdrawal == nil {
-		return fault.Integrity.Errorf("nothing is said about the invite")
-	}
-	if s.Withdrawal != nil && !net.Ever(func(n *network.Network) bool { return MayWithdraw(n, *s.Withdrawal, s.Serial) }) {
-		return fault.Integrity.Errorf("only the network's key, or the invite key that gave it, can withdraw an invite")
-	}
-	if s.Rank != nil {
-		if s.Member == nil || s.Member.Terms().Role != network.Relay || !s.Rank.final() {
-			return fault.Integrity.Errorf("a rank key needs a relay, and final votes")
-		}
-		if err := s.Rank.check(net, s.Member.Terms().Volunteer); err != nil {
-			return err
-		}
-	}
-	if s.Member == nil {
-		return nil
-	}
-	welcome, err := s.Member.Welcome(net)
-	if err == nil && welcome.Serial != s.Serial {
-		return fault.Integrity.Errorf("the member came by another invite")
-	}
-	if len(s.Member.Votes) > 0 {
-		first, _ := signed.Decode[Welcome](s.Member.Votes[0]) // it is checked with the others
-		welcome.Epoch = first.Epoch
-	}
-	return cmp.Or(err, checkVotes(net, welcome.Epoch, s.Member.Votes, welcome))
-}
-
-// Merge returns all that two checked standings of one invite say.
-func (s Standing) Merge(other Standing) Standing {
-	return Standing{
-		Serial: other.Serial, Member: cmp.Or(s.Member, other.Member),
-		Withdrawal: cmp.Or(s.Withdrawal, other.Withdrawal), Rank: cmp.Or(s.Rank, other.Rank),
-	}
-}
-
-// Digest is equal for two standings of one invite if neither adds to the other.
-func (s Standing) Digest() digest.Hash {
-	var has [2]byte
-	if s.Member != nil {
-		has[0] = 1
-	}
-	if s.Rank != nil {
-		has[0] = 2
-	}
-	if s.Withdrawal != nil {
-		has[1] = 1
-	}
-	return digest.Sum("standing", s.Serial[:], has[:])
 }

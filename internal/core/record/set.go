@@ -16,8 +16,9 @@ import (
 	"baton/internal/core/statement"
 )
 
-// MaxEntries bounds one list of entries from a peer. No set reaches it: see budgets.
-const MaxEntries = 1 << 16
+// MaxEntries bounds one list of entries from a peer. No more fit in a proof, since
+// each has an author and a signature.
+const MaxEntries = MaxProofBytes / 128
 
 // A Set is the verified entries of one delivery. It never changes, so it is
 // safe for concurrent use. Sets merge in any order to the same result.
@@ -206,10 +207,10 @@ func (s *Set) checkEffect(it *item) error {
 }
 
 // OpenOffer verifies an offer, and returns it with the invite of its sender.
-func OpenOffer(net *network.Network, m signed.Message) (statement.Offer, network.Invite, error) {
+func OpenOffer(net *network.Network, m signed.Message) (statement.Offer, network.Issued, error) {
 	offer, err := statement.OpenOffer(m, net)
 	if err != nil {
-		return offer, network.Invite{}, fault.Integrity.Wrap(err)
+		return offer, network.Issued{}, fault.Integrity.Wrap(err)
 	}
 	invite, err := offer.Member.Check(net, m.Author.ID(), network.User)
 	return offer, invite, err

@@ -69,6 +69,7 @@ type Pledges struct {
 	Ending codec.List[delivery.ID]       `cbor:",omitempty"`
 	Claims codec.List[Claim]             `cbor:",omitempty"`
 	Draws  codec.List[record.RankQuorum] `cbor:",omitempty"`
+	Next   []byte                        `cbor:",omitempty"` // where they go on, unless this is the last page
 }
 
 // A Claim is a vote to spend an invite on one identity.

@@ -35,6 +35,9 @@ const (
 	MaxFetched   = 256
 	// FetchedBytes is the size at which a node adds no more to a reply.
 	FetchedBytes = 4 << 20
+	// PageBytes is the size at which a node adds no more entries to an item. Only a
+	// sender that uses up its budgets makes a record of several pages.
+	PageBytes = record.MaxProofBytes / 2
 	// MaxAttachedBytes bounds the attachments that come with one item.
 	MaxAttachedBytes = 256 << 10
 )
@@ -83,6 +86,8 @@ type IndexRow struct {
 type ItemsRequest struct {
 	Keys     codec.List[digest.Hash]
 	Attached bool `cbor:",omitempty"` // the caller lacks so much that it wants attachments too
+	// From is an [Item.Next], in a request for that one item.
+	From record.Place `cbor:",omitzero"`
 }
 
 // A PrintsReply has a hash of each item's encoded entries, or zero for one that is not a released delivery.
@@ -98,6 +103,8 @@ type Item struct {
 	Standing []byte                     `cbor:",omitempty"` // an encoded record.Standing
 	// Attachments may be some of the delivery's.
 	Attachments codec.List[[]byte] `cbor:",omitempty"`
+	// Next is where a delivery's entries go on, if this is not their last page. Only that has Open.
+	Next *record.Place `cbor:",omitempty"`
 }
 
 // Bytes returns about the size of its encoding. It may be nil.

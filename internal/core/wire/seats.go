@@ -8,6 +8,9 @@ const SeatWindow = 256
 // RecordSeats returns which seats of a shared invite a node has voted on.
 var RecordSeats = Call[SeatsRequest, Seats]{"/v2/record/seats", 128, 2 * SeatWindow}
 
+// RecordRelayInvite asks, for a member, whether an invite is good and was spent on that relay.
+var RecordRelayInvite = Call[network.Issued, None]{"/v2/record/relay-invite", 256, 1 << 10}
+
 // ErrSpent refuses an invite, or a seat of one.
 var ErrSpent = &Refusal{Code: Conflict, Reason: "the invite was already used by someone else", Spent: true}
 

@@ -216,7 +216,7 @@ func (o *orphan) keepers() (keepers []*cluster.Node) {
 	var relays []roster.Relay
 	for _, relay := range o.Relays() {
 		node := ct.Must(nodedir.Inspect(relay.Dir))(o.t)
-		invite := ct.Must(node.Relay.Member.Check(node.Network, node.Key.ID(), network.Relay))(o.t)
+		invite := node.Relay.Member.Terms()
 		relays = append(relays, roster.Relay{ID: node.Key.ID(), Serial: invite.Serial, Volunteer: invite.Volunteer})
 	}
 	for _, keeper := range roster.New(relays).Keepers(ct.Must(delivery.ParseID(o.sent.Delivery))(o.t)) {

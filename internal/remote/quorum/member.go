@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -60,7 +61,7 @@ func (c *Client) Withdraw(ctx context.Context, serial network.Serial) error {
 
 func (c *Client) withdraw(ctx context.Context, serial network.Serial, withdrawal signed.Message) error {
 	standing := record.Standing{Serial: serial, Withdrawal: &withdrawal}
-	if err := standing.Check(c.net); err != nil {
+	if _, err := standing.Check(c.net); err != nil {
 		return err
 	}
 	return c.putStanding(ctx, "withdraw the invite", standing)
@@ -78,7 +79,7 @@ func (c *Client) User(ctx context.Context, id identity.ID) (User, error) {
 	c = c.now()
 	var public *identity.Public
 	var member *network.Membership
-	withdrawn := 0
+	withdrawn, named := 0, map[digest.Hash]int{}
 	err := gather(ctx, c, round[wire.KeyReply]{
 		what: "look up " + id.Short(), ask: calling(c, wire.RecordKey, wire.KeyRequest{Member: id}),
 		take: func(_ network.Peer, reply wire.KeyReply) error {
@@ -94,7 +95,11 @@ func (c *Client) User(ctx context.Context, id identity.ID) (User, error) {
 					if _, err := reply.Member.Check(c.net, id, network.User); err != nil {
 						return err
 					}
-					member = reply.Member
+					// A former key can sign another name for a liar to show, so most nodes' word counts.
+					invite := reply.Member.Invite.Hash()
+					if named[invite]++; member == nil || named[invite] > named[member.Invite.Hash()] {
+						member = reply.Member
+					}
 				}
 			}
 			return nil

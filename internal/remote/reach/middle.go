@@ -25,9 +25,13 @@ const (
 	pollSlack = 5 * time.Second
 )
 
+var errNotValidNow = wire.Forbidden.Refuse("the invite was not spent on the caller, or has been withdrawn")
+
 // A middle is a relay's service to the outbound-only relays that are attached to it.
 type middle struct {
-	net *network.Network
+	net     *network.Network
+	roster  func() *roster.Roster
+	confirm func(context.Context, network.Issued) error // asks the record nodes
 
 	mu         sync.Mutex
 	attached   map[identity.ID]*attachedRelay
@@ -36,26 +40,71 @@ type middle struct {
 
 // An attachedRelay keeps a poll open here.
 type attachedRelay struct {
-	invite  network.Invite
+	invite  network.Issued
+	account share.Account
+	proven  time.Time   // when its invite was last known to be good
 	until   time.Time   // when it is gone, unless it polls again
 	rung    wait.Signal // of its latest poll
 	rings   []wire.Ring
 	callers *share.Pool // of those
 }
 
-func newMiddle(net *network.Network) *middle {
-	return &middle{net: net, attached: map[identity.ID]*attachedRelay{}, volunteers: share.NewPool(maxAttached)}
+func newMiddle(net *network.Network, relays func() *roster.Roster, confirm func(context.Context, network.Issued) error) *middle {
+	return &middle{net: net, roster: relays, confirm: confirm, attached: map[identity.ID]*attachedRelay{}, volunteers: share.NewPool(maxAttached)}
+}
+
+// validNow asks the record nodes only if the roster does not say whose the invite is.
+func (m *middle) validNow(ctx context.Context, invite network.Issued) (network.Good, error) {
+	good, err := invite.Confirm(func(network.Issued) error {
+		if relay, listed := m.roster().Get(invite.Member); listed && relay.Serial == invite.Serial {
+			return nil
+		}
+		return m.confirm(ctx, invite)
+	})
+	if relay, listed := m.roster().Get(invite.Member); listed { // which does not show the invite itself
+		good.Volunteer = relay.Volunteer
+	}
+	return good, err
+}
+
+// attach gives the caller a place, if its invite is valid now.
+func (m *middle) attach(ctx context.Context, from identity.ID, member network.Membership) error {
+	invite, err := member.Check(m.net, from, network.Relay)
+	if err != nil {
+		return wire.Forbidden.Refuse(err.Error())
+	}
+	good, err := m.validNow(ctx, invite)
+	if err != nil {
+		return err
+	}
+	return m.admit(invite, good)
+}
+
+// review takes its place from a relay whose invite has been withdrawn. While the record
+// nodes are silent it stays.
+func (m *middle) review(ctx context.Context, id identity.ID) {
+	m.mu.Lock()
+	g := m.attached[id]
+	due := g != nil && time.Since(g.proven) > max(m.net.Timers.Audit, pollSlack)
+	if due {
+		g.proven = time.Now()
+	}
+	m.mu.Unlock()
+	if !due {
+		return
+	}
+	if _, err := m.validNow(ctx, g.invite); wire.Forbidden.Has(err) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.detach(id)
+	}
 }
 
 func (m *middle) serve(ctx context.Context, from identity.ID, request wire.AttachRequest) (codec.List[wire.Ring], error) {
-	if request.Member != nil {
-		invite, err := request.Member.Check(m.net, from, network.Relay)
-		if err != nil {
-			return nil, wire.Forbidden.Refuse(err.Error())
-		}
-		if err := m.admit(from, invite); err != nil {
-			return nil, err
-		}
+	if request.Member == nil {
+		m.review(ctx, from)
+	} else if err := m.attach(ctx, from, *request.Member); err != nil {
+		return nil, err
 	}
 	hold, rung := min(request.Hold, roster.MaxCheckIn), wait.NewSignal()
 	g := m.poll(from, hold, rung)
@@ -80,23 +129,31 @@ func (m *middle) serve(ctx context.Context, from identity.ID, request wire.Attac
 	return slices.Clip(rings), nil
 }
 
-// admit gives an invite one place.
-func (m *middle) admit(id identity.ID, invite network.Invite) error {
+// admit takes no other relay's place: an invite that is valid now is of one relay.
+func (m *middle) admit(invite network.Issued, good network.Good) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for other, g := range m.attached {
-		if other == id || g.invite.Serial == invite.Serial || !g.present() {
-			delete(m.attached, other)
-			m.volunteers.Add(share.Volunteer(g.invite.Volunteer), -1)
+		if other == invite.Member || !g.present() {
+			m.detach(other)
 		}
 	}
-	account := share.Volunteer(invite.Volunteer)
+	account := share.Volunteer(good.Volunteer)
 	if !m.volunteers.Fits(account, 1) {
 		return wire.Full.Refuse("too many relays are attached here")
 	}
 	m.volunteers.Add(account, 1)
-	m.attached[id] = &attachedRelay{invite: invite, until: time.Now().Add(pollSlack), callers: share.NewPool(maxRings)}
+	now := time.Now()
+	m.attached[invite.Member] = &attachedRelay{invite: invite, account: account, proven: now, until: now.Add(pollSlack), callers: share.NewPool(maxRings)}
 	return nil
+}
+
+// detach needs m.mu.
+func (m *middle) detach(id identity.ID) {
+	if g := m.attached[id]; g != nil {
+		delete(m.attached, id)
+		m.volunteers.Add(g.account, -1)
+	}
 }
 
 func (g *attachedRelay) present() bool { return g != nil && time.Now().Before(g.until) }

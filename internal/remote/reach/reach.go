@@ -16,7 +16,6 @@ import (
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
@@ -52,11 +51,10 @@ func New(node *nodedir.Node, client *transport.Client, follower *follow.Follower
 	s := &Service{
 		Board: transport.NewBoard(node.Key.ID(), client, max(node.Relay.DeclaredUplink()/splicePart, 1)),
 		node:  node, link: client.Link(), follower: follower, log: log,
-		middle: newMiddle(node.Network), news: wait.NewSignal(),
+		middle: newMiddle(node.Network, follower.Roster, newConfirmer(node.Network, client).confirm), news: wait.NewSignal(),
 		middles: middles{resting: map[identity.ID]time.Time{}, rng: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))},
 	}
-	invite, _ := node.Relay.Member.Check(node.Network, node.Key.ID(), network.Relay) // the folder would not have opened
-	s.self = roster.Relay{ID: node.Key.ID(), Region: invite.Region, Uplink: node.Relay.DeclaredUplink()}
+	s.self = roster.Relay{ID: node.Key.ID(), Region: node.Relay.Member.Terms().Region, Uplink: node.Relay.DeclaredUplink()}
 	s.router, s.Board.Ring = newRouter(s), s.middle.ring
 	return s
 }

@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 )
 
@@ -16,9 +17,34 @@ func address(last byte) netip.Prefix {
 	return netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, last}), 32)
 }
 
+func trustingMiddle() *middle {
+	nobody := func() *roster.Roster { return roster.New(nil) }
+	return newMiddle(new(network.Network), nobody, func(context.Context, network.Issued) error { return nil })
+}
+
+func admit(m *middle, id identity.ID, volunteer string) error {
+	return m.admit(network.Issued{Member: id}, network.Good{Invite: network.Invite{Volunteer: volunteer}})
+}
+
+func TestAWithdrawnRelayLosesItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, relay := trustingMiddle(), identity.ID{1}
+		if err := admit(m, relay, ""); err != nil {
+			t.Fatal(err)
+		}
+		for _, answer := range []error{nil, wire.Unavailable.Refuse("silence"), errNotValidNow} {
+			m.confirm = func(context.Context, network.Issued) error { return answer }
+			time.Sleep(2 * pollSlack)
+			if _, err := m.serve(t.Context(), relay, wire.AttachRequest{}); (err != nil) != wire.Forbidden.Has(answer) {
+				t.Errorf("the record nodes say %v, and the poll ends with %v", answer, err)
+			}
+		}
+	})
+}
+
 func TestAMiddleRelayRingsOnlyWhileARelayIsAttached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, relay, twin := newMiddle(new(network.Network)), identity.ID{1}, identity.ID{2}
+		m, relay := trustingMiddle(), identity.ID{1}
 		rings := func(id identity.ID) bool { return m.ring(id, wire.Ring{}, address(1)) }
 		if _, err := m.serve(t.Context(), relay, wire.AttachRequest{}); !wire.Unknown.Has(err) || rings(relay) {
 			t.Fatalf("a caller with no invite is attached: %v", err)
@@ -26,8 +52,8 @@ func TestAMiddleRelayRingsOnlyWhileARelayIsAttached(t *testing.T) {
 		if _, err := m.serve(t.Context(), relay, wire.AttachRequest{Member: new(network.Membership)}); !wire.Forbidden.Has(err) || rings(relay) {
 			t.Fatalf("a caller with a false invite is attached: %v", err)
 		}
-		if err := m.admit(twin, network.Invite{}); err != nil || m.admit(relay, network.Invite{}) != nil || rings(twin) {
-			t.Fatalf("one invite has two places: %v", err)
+		if err := admit(m, relay, ""); err != nil {
+			t.Fatal(err)
 		}
 		time.AfterFunc(time.Second, func() { rings(relay) })
 		began := time.Now()
@@ -46,12 +72,12 @@ func TestAMiddleRelayRingsOnlyWhileARelayIsAttached(t *testing.T) {
 }
 
 func TestNoCallerAndNoVolunteerTakesAllOfAMiddleRelay(t *testing.T) {
-	m := newMiddle(new(network.Network))
+	m := trustingMiddle()
 	for i := range 2 * maxAttached {
-		_ = m.admit(identity.ID{byte(i), byte(i >> 8)}, network.Invite{Serial: network.Serial{byte(i), byte(i >> 8)}, Volunteer: "greedy"})
+		_ = admit(m, identity.ID{byte(i), byte(i >> 8)}, "greedy")
 	}
 	relay := identity.ID{2: 1}
-	if err := m.admit(relay, network.Invite{Serial: network.Serial{2: 1}, Volunteer: "modest"}); err != nil || m.countAttached() > maxAttached {
+	if err := admit(m, relay, "modest"); err != nil || m.countAttached() > maxAttached {
 		t.Fatalf("with %d attached: %v", m.countAttached(), err)
 	}
 	for range 2 * maxRings {

@@ -57,7 +57,7 @@ func (n *node) votes(id delivery.ID, statements ...signed.Message) (reply wire.V
 	return reply
 }
 
-func (n *node) heartbeat(ctx context.Context, r *record.Record, invite network.Invite) error {
+func (n *node) heartbeat(ctx context.Context, r *record.Record, invite network.Issued) error {
 	switch {
 	case r.Release != nil:
 		return released(r)

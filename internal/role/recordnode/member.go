@@ -42,8 +42,10 @@ func (n *node) claim(ctx context.Context, membership network.Membership, member 
 	}
 	holder, err := n.store.claimant(serial)
 	switch {
-	case err != nil || holder == member:
+	case err != nil:
 		return err
+	case holder == member:
+		return n.checkTerms(membership)
 	case holder != identity.ID{} || n.registry.ClaimedByAnother(serial, member):
 		return errSpent
 	case n.store.isWithdrawn(invite.Serial):
@@ -59,12 +61,6 @@ func (n *node) claim(ctx context.Context, membership network.Membership, member 
 		}
 		return nil
 	})
-}
-
-// isAuthority reports whether id is the root key, or an invite key that is good.
-func (n *node) isAuthority(id identity.ID) bool {
-	inviter, named := n.now().Inviter(id)
-	return id == n.now().Root() || named && !n.store.isWithdrawn(inviter.Serial)
 }
 
 func (n *node) seats(_ context.Context, from identity.ID, request wire.SeatsRequest) (seats wire.Seats, _ error) {
@@ -83,13 +79,15 @@ func (n *node) seats(_ context.Context, from identity.ID, request wire.SeatsRequ
 }
 
 func (n *node) putStanding(ctx context.Context, _ identity.ID, standing record.Standing) (wire.None, error) {
-	if err := standing.Check(n.net); err != nil {
+	report, err := standing.Check(n.net)
+	if err != nil {
 		return wire.None{}, err
 	}
-	if w := standing.Withdrawal; w != nil && (!record.MayWithdraw(n.now(), *w, standing.Serial) || !n.isAuthority(w.Author.ID())) {
+	news := report.Now(n.keyring())
+	if news.Withdrawal != standing.Withdrawal {
 		return wire.None{}, wire.Forbidden.Refuse("that key has been replaced or withdrawn")
 	}
-	return wire.None{}, n.store.update(ctx, func(t *txn) error { return t.stand(standing) })
+	return wire.None{}, n.store.update(ctx, func(t *txn) error { return t.stand(news) })
 }
 
 func (n *node) publicKey(_ context.Context, from identity.ID, request wire.KeyRequest) (wire.KeyReply, error) {

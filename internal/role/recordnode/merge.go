@@ -10,12 +10,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"baton/internal/connect/transport"
-	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
-	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/remote/chain"
@@ -149,105 +147,6 @@ func (n *node) mergeShelves(ctx context.Context, net *network.Network, peer netw
 		keys[i] = row.Key
 	}
 	return n.mergeItems(ctx, net, peer, keys, false)
-}
-
-func (n *node) mergeItems(ctx context.Context, net *network.Network, peer network.Peer, keys []digest.Hash, adopt bool) error {
-	for len(keys) > 0 {
-		asked := keys[:min(len(keys), wire.MaxFetched)]
-		reply, err := transport.Do(ctx, n.client, peer, wire.MergeItems, wire.ItemsRequest{Keys: asked, Attached: len(asked) > fewItems})
-		if err != nil {
-			return err
-		}
-		items := reply.Items
-		if len(items) == 0 || len(items) > len(asked) || slices.Contains(items, nil) {
-			return errNoProgress
-		}
-		prints, writes := make([]digest.Hash, len(items)), make([]func(*txn) error, len(items))
-		_ = onAllCores(len(items), func(i int) error {
-			if slices.ContainsFunc(items[i].Entries, isReleaseVote) {
-				prints[i] = fingerprint(codec.Encode(items[i].Entries))
-			}
-			return nil
-		})
-		vouched := n.vouched(ctx, net, peer, asked[:len(items)], prints)
-		err = onAllCores(len(items), func(i int) (err error) {
-			writes[i], err = n.checkItem(asked[i], items[i], adopt, vouched[i])
-			return err
-		})
-		if err == nil {
-			err = n.store.updateAll(ctx, slices.DeleteFunc(writes, func(write func(*txn) error) bool { return write == nil }))
-		}
-		if err != nil {
-			return err
-		}
-		keys = keys[len(items):]
-	}
-	return nil
-}
-
-// checkItem verifies a peer's item, and returns the write that merges it, or nil
-// if it has no news. What only a later version can read is left out.
-func (n *node) checkItem(key digest.Hash, item *wire.Item, adopt, vouched bool) (func(*txn) error, error) {
-	if item.Standing != nil {
-		standing, err := codec.Decode[record.Standing](item.Standing)
-		if err != nil {
-			n.noteUnreadable(key)
-			return nil, nil
-		} else if standingKey(standing.Serial) != key {
-			return nil, errNoProgress
-		}
-		return func(t *txn) error { return t.stand(standing) }, standing.Check(n.net)
-	}
-	if !adopt {
-		item.Open = nil
-	}
-	id := delivery.ID(key)
-	var verified *record.Set
-	if vouched { // before the look at the store, which waits for any commit
-		verified, _ = record.Restore(n.net, id, item.Entries) // nil if some are unreadable
-	}
-	b, err := n.store.ballot(id)
-	if err != nil {
-		return nil, err
-	}
-	skipped := 0
-	if verified == nil {
-		verified, skipped, err = b.Set.AddReadable(item.Entries...)
-	} else {
-		verified = b.Set.Merge(verified)
-	}
-	if skipped > 0 || len(item.Entries) == 0 {
-		n.noteUnreadable(key)
-	}
-	if err != nil || b.Set.Merge(verified) == b.Set && len(item.Open) == 0 || n.checkForged(b, verified) != nil {
-		return nil, err
-	}
-	attachments := map[digest.Hash][]byte{}
-	for _, data := range item.Attachments {
-		attachments[statement.AttachmentHash(data)] = data
-	}
-	return func(t *txn) error {
-		return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
-			for _, hash := range verified.Attachments(b.Set) {
-				if data, ok := attachments[hash]; ok {
-					t.attach(id, hash, data)
-				}
-			}
-			if b = n.learn(b, verified, t.now); len(item.Open) > 0 {
-				b = b.Adopt(item.Open, t.now)
-				for _, p := range b.Open { // those who voted for them may be leaving
-					t.want(id, record.Attachments(p.Statement))
-				}
-			}
-			return b, nil
-		})
-	}, nil
-}
-
-func (n *node) noteUnreadable(key digest.Hash) {
-	if n.unreadable.Allow() {
-		n.log.Warn("a record node has statements that this version can't read; upgrade this node", "item", delivery.ID(key).Short())
-	}
 }
 
 // mergeAttachments asks peer for each attachment that the node lacks. One that

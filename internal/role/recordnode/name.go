@@ -27,8 +27,10 @@ func (n *node) checkName(member *network.Membership, id identity.ID) error {
 		return nil
 	}
 	switch holder, err := n.store.claimant(member.Terms().Serial); {
-	case err != nil || holder == id:
+	case err != nil:
 		return err
+	case holder == id:
+		return n.checkTerms(*member)
 	case holder == identity.ID{}:
 		return wire.Unavailable.Refuse("the record node has not heard that " + id.Short() + " has joined")
 	}

@@ -117,7 +117,7 @@ func (s *store) releases(ids []delivery.ID) (wire.ReleasesReply, error) {
 func standingIn(tx *bolt.Tx, serial network.Serial) (record.Standing, error) {
 	key := standingKey(serial)
 	if value := tx.Bucket(standingsBucket).Get(key[:]); value != nil {
-		return codec.Decode[record.Standing](value)
+		return record.DecodeStanding(value)
 	}
 	return record.Standing{Serial: serial}, nil
 }
@@ -213,7 +213,7 @@ func (s *store) differing(rows []wire.IndexRow) ([]wire.IndexRow, error) {
 
 // item returns a delivery or an invite for another record node, or nil. It
 // leaves the cache to the deliveries that users ask for.
-func (s *store) item(key digest.Hash, attached bool) (*wire.Item, error) {
+func (s *store) item(key digest.Hash, from record.Place, attached bool) (*wire.Item, error) {
 	return query(s, func(tx *bolt.Tx) (*wire.Item, error) {
 		if standing := tx.Bucket(standingsBucket).Get(key[:]); standing != nil {
 			return &wire.Item{Standing: bytes.Clone(standing)}, nil
@@ -222,7 +222,10 @@ func (s *store) item(key digest.Hash, attached bool) (*wire.Item, error) {
 		if err != nil || b.Set.Len() == 0 {
 			return nil, err
 		}
-		item := &wire.Item{Entries: b.Set.Entries()}
+		item := new(wire.Item)
+		if item.Entries, item.Next = b.Set.Page(from, wire.PageBytes); item.Next != nil {
+			return item, nil
+		}
 		for _, p := range b.Open {
 			item.Open = append(item.Open, p.Statement)
 		}

@@ -41,6 +41,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordJoin, whenReady(n, n.join))
 	handle(n, mux, wire.RecordSeats, whenReady(n, n.seats))
 	handle(n, mux, wire.RecordWidenings, whenReady(n, n.widenings))
+	handle(n, mux, wire.RecordRelayInvite, whenReady(n, n.relayInvite))
 	handle(n, mux, wire.RecordDraw, whenReady(n, n.draw))
 	handle(n, mux, wire.RecordStanding, whenReady(n, n.putStanding))
 	handle(n, mux, wire.RecordKey, whenReady(n, n.publicKey))

@@ -1,6 +1,8 @@
 package recordnode
 
 import (
+	"context"
+
 	bolt "go.etcd.io/bbolt"
 
 	"baton/internal/core/identity"
@@ -14,6 +16,7 @@ var (
 	errOutsider   = wire.Forbidden.Refuse("that is for the network's members only")
 	errNotJoined  = wire.Unknown.Refuse("the relay has not joined yet")
 	errRelaySpent = wire.Conflict.Refuse("this invite admits one relay, and another has used it")
+	errRelayTerms = wire.Conflict.Refuse("another invite for the same place is on record; ask for a new one")
 )
 
 // lacking returns refusal, unless the node may only be on an old disk.
@@ -26,7 +29,7 @@ func (n *node) lacking(refusal error) error {
 
 // joinedRelay returns the standing of a relay's invite, if it is good and a quorum has spent it on id.
 func (n *node) joinedRelay(serial network.Serial, id identity.ID) (record.Standing, error) {
-	standing, err := query(n.store, func(tx *bolt.Tx) (record.Standing, error) { return standingIn(tx, serial) })
+	standing, err := n.store.standing(serial)
 	switch {
 	case err != nil:
 		return standing, err
@@ -38,6 +41,24 @@ func (n *node) joinedRelay(serial network.Serial, id identity.ID) (record.Standi
 		return standing, errRelaySpent
 	}
 	return standing, nil
+}
+
+// confirmRelay is joinedRelay for the very invite that the relay shows.
+func (n *node) confirmRelay(invite network.Issued) (record.Standing, error) {
+	standing, err := n.joinedRelay(invite.Serial, invite.Member)
+	if err == nil && standing.Member.Membership.Invite.Hash() != invite.Hash {
+		return standing, errRelayTerms
+	}
+	return standing, err
+}
+
+// relayInvite answers a middle relay, to which a relay comes that is not on the roster.
+func (n *node) relayInvite(_ context.Context, from identity.ID, invite network.Issued) (wire.None, error) {
+	if err := n.checkInvited(from); err != nil {
+		return wire.None{}, err
+	}
+	_, err := n.confirmRelay(invite)
+	return wire.None{}, err
 }
 
 // RankKey implements [registry.Members].
@@ -66,7 +87,7 @@ func (n *node) Insider(id identity.ID) error {
 
 // checkInvited refuses all but the network's key, its record nodes and those with a good invite.
 func (n *node) checkInvited(id identity.ID) error {
-	if now := n.now(); n.isAuthority(id) || id == now.Spare() || now.IsRecordNode(id) || id == n.key.ID() {
+	if now := n.now(); n.keyring().has(id) || id == now.Spare() || now.IsRecordNode(id) || id == n.key.ID() {
 		return nil
 	}
 	serials, err := query(n.store, func(tx *bolt.Tx) (serials []network.Serial, _ error) {

@@ -79,8 +79,9 @@ type store struct {
 	stopped   chan struct{}
 	damage    chan error // that a read has come upon
 
-	takenEpoch atomic.Int64
-	health     health
+	takenEpoch  atomic.Int64
+	health      health
+	unconfirmed unconfirmed // in memory only
 
 	syncing sync.RWMutex // held for writing from a commit's start until memory agrees with it
 	broken  error        // why db is unusable, after a failed commit
@@ -277,6 +278,7 @@ func (s *store) publish(t *txn) {
 		s.setSum(shelf, sum)
 	}
 	maps.Copy(s.withdrawn, t.withdrawn)
+	s.unconfirmed.forget(t.withdrawn)
 	if t.taken != nil {
 		s.takenEpoch.Store(int64(*t.taken))
 	}

@@ -95,7 +95,9 @@ func TestPowerCutInEveryCommit(t *testing.T) {
 	withdrawal := w.Sign(w.Key, record.Withdrawal{Serial: bob.Serial})
 	writes := []func(*txn) error{
 		func(t *txn) error { t.claim(bob.Serial, bob.ID()); return nil },
-		func(t *txn) error { return t.stand(record.Standing{Serial: bob.Serial, Withdrawal: &withdrawal}) },
+		func(t *txn) error {
+			return t.stand(record.News{Standing: record.Standing{Serial: bob.Serial, Withdrawal: &withdrawal}})
+		},
 		merging(d.Set()),
 		func(t *txn) error {
 			for _, data := range d.Attachments {

@@ -114,6 +114,13 @@ func (n *node) catchUp(ctx context.Context, t *term, seasoned bool, merged <-cha
 			return false
 		}
 	}
+	err := n.takeUnconfirmed(ctx, t.net)
+	if seasoned && t.net.Previous() != nil { // those keys were good a moment ago
+		err = cmp.Or(err, n.takeUnconfirmed(ctx, t.net.Previous()))
+	}
+	if err != nil && ctx.Err() == nil {
+		n.log.Error("can't write to the store", "err", err)
+	}
 	if n.store.taken() == blank {
 		_ = n.store.update(ctx, func(x *txn) error { x.setTaken(t.net.Epoch); return nil }) // with a full disk it only starts as strictly again
 	}

@@ -114,14 +114,18 @@ func shelfStart(shelf int) []byte {
 
 func standingKey(serial network.Serial) digest.Hash { return digest.Sum("invite", serial[:]) }
 
-// stand merges a checked standing.
-func (t *txn) stand(news record.Standing) error {
+// stand merges news of an invite.
+func (t *txn) stand(news record.News) error {
 	key := standingKey(news.Serial)
 	old, err := standingIn(t.tx, news.Serial)
 	if err != nil {
 		return err
 	}
-	s := old.Merge(news)
+	s := old.With(news)
+	if old.Member != nil && old.Member.ID() != s.Member.ID() { // only if too many nodes lied
+		former := old.Member.ID()
+		t.remove(membersBucket, join(former[:], s.Serial[:]))
+	}
 	t.put(standingsBucket, key[:], codec.Encode(s))
 	t.index(key, s.Digest())
 	if s.Member != nil {

@@ -33,7 +33,8 @@ func (s *Service) checkIn(ctx context.Context, from identity.ID, request wire.Ch
 }
 
 func (s *Service) admit(ctx context.Context, from identity.ID, request wire.CheckInRequest) error {
-	invite, err := request.Member.Check(s.config.Node.Network, from, network.Relay)
+	_, err := request.Member.Check(s.config.Node.Network, from, network.Relay)
+	invite := request.Member.Terms()
 	if err == nil {
 		err = errors.Join(network.CheckLabel("volunteer", invite.Volunteer), network.CheckLabel("region", invite.Region))
 	}

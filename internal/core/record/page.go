@@ -1,0 +1,42 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+
+	"baton/internal/core/digest"
+)
+
+// A Place is where an entry stands among a set's [Set.Entries], whatever others come or go.
+type Place struct {
+	_     struct{} `cbor:",toarray"`
+	Stage int
+	Seq   int
+	Time  int64
+	Hash  digest.Hash
+}
+
+func (it *item) place() Place {
+	return Place{Stage: stage(it.kind()), Seq: it.seq, Time: it.time, Hash: it.hash}
+}
+
+func (p Place) compare(other Place) int {
+	if c := cmp.Or(cmp.Compare(p.Stage, other.Stage), cmp.Compare(p.Seq, other.Seq), cmp.Compare(p.Time, other.Time)); c != 0 {
+		return c
+	}
+	return digest.Compare(p.Hash, other.Hash)
+}
+
+// Page returns the entries from a place on, until they pass size bytes, and the place
+// of the next one or nil. The zero place is before all others.
+func (s *Set) Page(from Place, size int) (entries []Entry, next *Place) {
+	items := s.items()
+	first, _ := slices.BinarySearchFunc(items, from, func(it *item, p Place) int { return it.place().compare(p) })
+	for _, it := range items[first:] {
+		if size < 0 {
+			return entries, new(it.place())
+		}
+		entries, size = append(entries, it.Entry), size-Bytes([]Entry{it.Entry})
+	}
+	return entries, nil
+}

@@ -1,0 +1,182 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+)
+
+// maxInviteBytes bounds the invite and the name in a standing. No call ever carried more.
+const maxInviteBytes = 32 << 10
+
+// A Standing is all that record nodes share about one invite.
+type Standing struct {
+	Serial     network.Serial  `cbor:"1,keyasint,omitzero"`
+	Member     *Member         `cbor:"2,keyasint,omitzero"` // nil until someone has joined with it
+	Withdrawal *signed.Message `cbor:"3,keyasint,omitzero"` // nil while it is good
+	Rank       *RankQuorum     `cbor:"4,keyasint,omitzero"` // fixes the rank key of a relay's volunteer
+}
+
+type standing1 struct {
+	_          struct{} `cbor:",toarray"`
+	Serial     network.Serial
+	Member     *Member
+	Withdrawal *signed.Message
+}
+
+// UnmarshalCBOR decodes a standing of either format.
+func (s *Standing) UnmarshalCBOR(data []byte) error {
+	type standing2 Standing
+	return codec.DecodeEither(data, (*standing2)(s), func(old standing1) standing2 {
+		return standing2{Serial: old.Serial, Member: old.Member, Withdrawal: old.Withdrawal}
+	})
+}
+
+// DecodeStanding reads a standing as a record node stores it. An earlier version could
+// pair a member with another volunteer's rank key, which is left out.
+func DecodeStanding(data []byte) (Standing, error) {
+	s, err := codec.Decode[Standing](data)
+	if s.Rank != nil && s.Member != nil && s.Rank.For.Volunteer != s.Member.Terms().Volunteer {
+		s.Rank = nil
+	}
+	return s, err
+}
+
+// A Report is a standing that was valid once: each key in it could sign that in some
+// epoch. A key that has been replaced or withdrawn can still make new ones.
+type Report struct{ standing Standing }
+
+// Check verifies the signatures in s.
+func (s Standing) Check(net *network.Network) (Report, error) {
+	if s.Member == nil && s.Withdrawal == nil {
+		return Report{}, fault.Integrity.Errorf("nothing is said about the invite")
+	}
+	if s.Withdrawal != nil && !net.Ever(func(n *network.Network) bool { return MayWithdraw(n, *s.Withdrawal, s.Serial) }) {
+		return Report{}, fault.Integrity.Errorf("only the network's key, or the invite key that gave it, can withdraw an invite")
+	}
+	if err := cmp.Or(s.checkRank(net), s.checkMember(net)); err != nil {
+		return Report{}, err
+	}
+	return Report{s}, nil
+}
+
+func (s Standing) checkRank(net *network.Network) error {
+	if s.Rank == nil {
+		return nil
+	}
+	if s.Member == nil || s.Member.Terms().Role != network.Relay || !s.Rank.final() {
+		return fault.Integrity.Errorf("a rank key needs a relay, and final votes")
+	}
+	return s.Rank.check(net, s.Member.Terms().Volunteer)
+}
+
+func (s Standing) checkMember(net *network.Network) error {
+	if s.Member == nil {
+		return nil
+	}
+	if m := s.Member.Membership; len(m.Invite.Body)+len(m.Name.Text) > maxInviteBytes {
+		return fault.Integrity.Errorf("the invite and its name are over %d bytes", maxInviteBytes)
+	}
+	welcome, err := s.Member.Welcome(net)
+	if err == nil && welcome.Serial != s.Serial {
+		return fault.Integrity.Errorf("the member came by another invite")
+	}
+	if len(s.Member.Votes) > 0 {
+		first, _ := signed.Decode[Welcome](s.Member.Votes[0]) // it is checked with the others
+		welcome.Epoch = first.Epoch
+	}
+	return cmp.Or(err, checkVotes(net, welcome.Epoch, s.Member.Votes, welcome))
+}
+
+// An Authority says what the keys that sign invites may do now.
+type Authority interface {
+	MayInvite(network.Invite) bool
+	MayWithdraw(withdrawal signed.Message, serial network.Serial) bool
+}
+
+// News is as much of a [Report] as is valid now.
+type News struct {
+	Standing
+	// mayReplace says that the member's invite is by a key that may still give it.
+	mayReplace bool
+}
+
+// Now returns r without a withdrawal that its key may no longer sign. The member
+// stays, since a quorum has voted for it.
+func (r Report) Now(a Authority) News {
+	news := News{Standing: r.standing}
+	if news.Withdrawal != nil && !a.MayWithdraw(*news.Withdrawal, news.Serial) {
+		news.Withdrawal = nil
+	}
+	news.mayReplace = news.Member != nil && a.MayInvite(news.Member.Membership.Signed())
+	return news
+}
+
+// Withdrawal returns r's withdrawal alone, if it has one.
+func (r Report) Withdrawal() (Report, bool) {
+	return Report{Standing{Serial: r.standing.Serial, Withdrawal: r.standing.Withdrawal}}, r.standing.Withdrawal != nil
+}
+
+// With returns s and news merged. The votes for a member don't cover its invite's terms,
+// so a former key could sign others for it. Those replace nothing while the invite is good.
+func (s Standing) With(news News) Standing {
+	rival := s.Member != nil && news.Member != nil && s.Member.terms() != news.Member.terms()
+	if rival && !news.mayReplace && s.Withdrawal == nil && news.Withdrawal == nil {
+		return s
+	}
+	return s.Merge(news.Standing)
+}
+
+// Merge returns all that two valid standings of one invite say, in whatever order they
+// come. Of two invites for one seat, that with the lower hash counts, with its own rank key.
+func (s Standing) Merge(other Standing) Standing {
+	merged := Standing{Serial: other.Serial, Withdrawal: cmp.Or(s.Withdrawal, other.Withdrawal)}
+	if s.Member == nil || other.Member != nil && bytes.Compare(other.Member.order(), s.Member.order()) < 0 {
+		s, other = other, s
+	}
+	merged.Member, merged.Rank = s.Member, s.Rank
+	if other.Member != nil && other.Member.terms() == s.Member.terms() {
+		merged.Rank = cmp.Or(s.Rank, other.Rank)
+	}
+	return merged
+}
+
+// terms names m's identity and invite.
+func (m Member) terms() digest.Hash {
+	invite, id := m.Membership.Invite.Hash(), m.ID()
+	return digest.Sum("member's terms", invite[:], id[:])
+}
+
+// order ranks the members of one seat. Anyone can strip a name, so one that has it comes first.
+func (m Member) order() []byte {
+	terms := m.terms()
+	if m.Membership.Name == (network.Name{}) {
+		return append(terms[:], 1)
+	}
+	return append(terms[:], 0)
+}
+
+// Digest is equal for two standings of one invite if neither adds to the other. Only an
+// invite key is expected to sign a seat twice, so the root key's members keep the digests
+// that every store has.
+func (s Standing) Digest() digest.Hash {
+	var has [2]byte
+	if s.Member != nil {
+		has[0] = 1
+	}
+	if s.Rank != nil {
+		has[0] = 2
+	}
+	if s.Withdrawal != nil {
+		has[1] = 1
+	}
+	if s.Member != nil && s.Member.Membership.Signed().Inviter != "" {
+		return digest.Sum("standing", s.Serial[:], has[:], s.Member.order())
+	}
+	return digest.Sum("standing", s.Serial[:], has[:])
+}

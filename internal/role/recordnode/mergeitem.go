@@ -1,0 +1,188 @@
+package recordnode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// errBadItem means that a peer lies or is damaged. It then counts among the faulty, which
+// may leave out what they like. So the merge goes on without the item.
+var errBadItem = errors.New("the item is invalid")
+
+// bad blames the peer for err, unless it only knows a later epoch.
+func bad(err error) error {
+	if errors.Is(err, network.ErrUnknownEpoch) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errBadItem, err)
+}
+
+func (n *node) mergeItems(ctx context.Context, net *network.Network, peer network.Peer, keys []digest.Hash, adopt bool) error {
+	for len(keys) > 0 {
+		asked := keys[:min(len(keys), wire.MaxFetched)]
+		reply, err := transport.Do(ctx, n.client, peer, wire.MergeItems, wire.ItemsRequest{Keys: asked, Attached: len(asked) > fewItems})
+		if err != nil {
+			return err
+		}
+		items := reply.Items
+		if len(items) == 0 || len(items) > len(asked) {
+			return errNoProgress
+		}
+		if err := n.storeItems(ctx, net, peer, asked[:len(items)], items, adopt); err != nil {
+			return err
+		}
+		keys = keys[len(items):]
+	}
+	return nil
+}
+
+// storeItems merges one reply, and then the rest of any item of which it has only a page.
+func (n *node) storeItems(ctx context.Context, net *network.Network, peer network.Peer, keys []digest.Hash, items []*wire.Item, adopt bool) error {
+	prints, writes := make([]digest.Hash, len(items)), make([]func(*txn) error, len(items))
+	_ = onAllCores(len(items), func(i int) error {
+		if items[i] != nil && slices.ContainsFunc(items[i].Entries, isReleaseVote) {
+			prints[i] = fingerprint(codec.Encode(items[i].Entries))
+		}
+		return nil
+	})
+	vouched := n.vouched(ctx, net, peer, keys, prints)
+	failed := onAllCores(len(items), func(i int) (err error) {
+		writes[i], err = n.checkItem(peer, keys[i], items[i], adopt, vouched[i])
+		if errors.Is(err, errBadItem) {
+			n.noteBad(peer, keys[i], err)
+			items[i], err = nil, nil
+		}
+		return err
+	})
+	writes = slices.DeleteFunc(writes, func(write func(*txn) error) bool { return write == nil })
+	if err := errors.Join(failed, n.store.updateAll(ctx, writes)); err != nil {
+		return err
+	}
+	for i, item := range items {
+		if item != nil {
+			if err := n.mergePages(ctx, peer, keys[i], item.Next, adopt); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// mergePages fetches a delivery's entries from a place on, which may be nil for none. A page can
+// rest on what the peer has learned since the last one, so after a bad one the merge starts anew.
+func (n *node) mergePages(ctx context.Context, peer network.Peer, key digest.Hash, from *record.Place, adopt bool) error {
+	for from != nil {
+		reply, err := transport.Do(ctx, n.client, peer, wire.MergeItems, wire.ItemsRequest{Keys: []digest.Hash{key}, From: *from})
+		if err != nil {
+			return err
+		} else if len(reply.Items) != 1 {
+			return errNoProgress
+		}
+		write, err := n.checkItem(peer, key, reply.Items[0], adopt, false)
+		if err == nil && write != nil {
+			err = n.store.update(ctx, write)
+		}
+		if err != nil {
+			return err
+		}
+		from = reply.Items[0].Next
+	}
+	return nil
+}
+
+// checkItem verifies a peer's item, and returns the write that merges it, or nil
+// if it has no news. What only a later version can read is left out.
+func (n *node) checkItem(peer network.Peer, key digest.Hash, item *wire.Item, adopt, vouched bool) (func(*txn) error, error) {
+	switch {
+	case item == nil:
+		return nil, bad(errors.New("the peer lists it and lacks it"))
+	case item.Standing != nil:
+		return n.checkStanding(peer, key, item.Standing)
+	case !adopt:
+		item.Open = nil
+	}
+	return n.checkDelivery(delivery.ID(key), item, vouched)
+}
+
+func (n *node) checkStanding(peer network.Peer, key digest.Hash, encoded []byte) (func(*txn) error, error) {
+	standing, err := record.DecodeStanding(encoded)
+	if err != nil {
+		n.noteUnreadable(key)
+		return nil, nil
+	} else if standingKey(standing.Serial) != key {
+		return nil, bad(errNoProgress)
+	}
+	report, err := standing.Check(n.net)
+	if err != nil {
+		return nil, bad(err)
+	}
+	return n.weigh(peer.ID, report)
+}
+
+func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool) (func(*txn) error, error) {
+	var verified *record.Set
+	if vouched { // before the look at the store, which waits for any commit
+		verified, _ = record.Restore(n.net, id, item.Entries) // nil if some are unreadable
+	}
+	b, err := n.store.ballot(id)
+	if err != nil {
+		return nil, err
+	}
+	skipped := 0
+	if verified == nil {
+		verified, skipped, err = b.Set.AddReadable(item.Entries...)
+	} else {
+		verified = b.Set.Merge(verified)
+	}
+	if skipped > 0 || len(item.Entries) == 0 {
+		n.noteUnreadable(digest.Hash(id))
+	}
+	if err != nil {
+		return nil, bad(err)
+	} else if b.Set.Merge(verified) == b.Set && len(item.Open) == 0 || n.checkForged(b, verified) != nil {
+		return nil, nil
+	}
+	attachments := map[digest.Hash][]byte{}
+	for _, data := range item.Attachments {
+		attachments[statement.AttachmentHash(data)] = data
+	}
+	return func(t *txn) error {
+		return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
+			for _, hash := range verified.Attachments(b.Set) {
+				if data, ok := attachments[hash]; ok {
+					t.attach(id, hash, data)
+				}
+			}
+			if b = n.learn(b, verified, t.now); len(item.Open) > 0 {
+				b = b.Adopt(item.Open, t.now)
+				for _, p := range b.Open { // those who voted for them may be leaving
+					t.want(id, record.Attachments(p.Statement))
+				}
+			}
+			return b, nil
+		})
+	}, nil
+}
+
+func (n *node) noteUnreadable(key digest.Hash) {
+	if n.unreadable.Allow() {
+		n.log.Warn("a record node has statements that this version can't read; upgrade this node", "item", delivery.ID(key).Short())
+	}
+}
+
+func (n *node) noteBad(peer network.Peer, key digest.Hash, err error) {
+	if n.unreadable.Allow() {
+		n.log.Warn("a record node is damaged or lies; tell its operator", "peer", peer.ID.Short(), "addr", peer.Addr, "item", delivery.ID(key).Short(), "err", err)
+	}
+}
