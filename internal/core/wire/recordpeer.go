@@ -19,6 +19,8 @@ var (
 	MergeIndex = Call[IndexRequest, IndexReply]{"/v2/merge/index", 32 << 10, 1 << 20}
 	// MergeItems fetches the first of some items, as many as make a reply.
 	MergeItems = Call[ItemsRequest, ItemsReply]{"/v2/merge/items", 16 << 10, 2 * record.MaxProofBytes}
+	// MergeMorePledges asks for the page at a [Pledges.Next].
+	MergeMorePledges = Call[[]byte, Pledges]{"/v2/merge/more-pledges", 128, 16 << 20}
 	// MergePrints asks what another node holds of some items, to the last byte.
 	MergePrints = Call[ItemsRequest, PrintsReply]{"/v2/merge/prints", 16 << 10, 16 << 10}
 	// MergeAttachments fetches the first of some attachments, as many as make a reply.

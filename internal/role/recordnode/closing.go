@@ -130,6 +130,9 @@ func (n *node) poll(ctx context.Context, c *caucus, peer network.Peer) {
 // close ends the node's votes in t for good. A node that lacks the record would then
 // count among the faulty, so it first waits for as long as a catch-up could be expected.
 func (n *node) close(ctx context.Context, t *term, d *draft) error {
+	if n.store.surveyed() < indexed { // it could not yet hand over its pledges
+		return nil
+	}
 	if n.store.taken() < t.net.Epoch {
 		if time.Since(t.began) < stillStarting {
 			return nil

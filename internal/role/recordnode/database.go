@@ -60,7 +60,7 @@ func guard(use func() error) (err error) {
 }
 
 // checkDatabase finds a broken structure at the start. In a file of over checkedBytes,
-// that is left to the call that comes upon it.
+// that is left to the scrub, or to a call that comes upon it first.
 func checkDatabase(db *bolt.DB) error {
 	file, err := os.Open(db.Path())
 	if err != nil {

@@ -119,7 +119,9 @@ func (p *past) write(t testing.TB, deliveries int) {
 		check(t, exec.CommandContext(t.Context(), "cp", "--reflink=auto", p.files[0], file).Run())
 		db := must(bolt.Open(file, 0o600, nil))(t)
 		check(t, db.Update(func(tx *bolt.Tx) error {
-			return (&store{net: p.Net, self: p.Nodes[i+1].ID()}).putHead(tx, s.clock.now())
+			t := newTxn(&store{net: p.Net, self: p.Nodes[i+1].ID(), clock: s.clock})
+			t.tx, t.surveyed = tx, verified
+			return t.flush()
 		}))
 		check(t, db.Close())
 	}

@@ -1,7 +1,6 @@
 package recordnode
 
 import (
-	"cmp"
 	"context"
 
 	bolt "go.etcd.io/bbolt"
@@ -45,12 +44,15 @@ func (n *node) draw(ctx context.Context, from identity.ID, request wire.DrawRequ
 func drawKey(volunteer string) []byte { return codec.Encode(volunteer) }
 
 func drawIn(tx *bolt.Tx, volunteer string) (record.Draw, error) {
-	if bucket := tx.Bucket(drawsBucket); bucket != nil {
-		if value := bucket.Get(drawKey(volunteer)); value != nil {
-			return codec.Decode[record.Draw](value)
-		}
+	value := get(tx, drawsBucket, drawKey(volunteer))
+	if value == nil {
+		return record.Draw{}, nil
 	}
-	return record.Draw{}, nil
+	draw, err := codec.Decode[record.Draw](value)
+	if err != nil {
+		return draw, damaged("a draw", err)
+	}
+	return draw, nil
 }
 
 func (t *txn) editDraw(volunteer string, apply func(record.Draw) record.Draw) error {
@@ -58,9 +60,8 @@ func (t *txn) editDraw(volunteer string, apply func(record.Draw) record.Draw) er
 	if err != nil {
 		return err
 	}
-	_, err = t.tx.CreateBucketIfNotExists(drawsBucket)
-	if t.err = cmp.Or(t.err, err); err == nil {
-		t.put(drawsBucket, drawKey(volunteer), codec.Encode(apply(draw)))
-	}
+	draw = apply(draw)
+	t.put(drawsBucket, drawKey(volunteer), codec.Encode(draw))
+	t.listDraw(volunteer, draw)
 	return nil
 }

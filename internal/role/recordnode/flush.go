@@ -82,7 +82,8 @@ func (t *txn) flush() error {
 			}
 		}
 	}
-	return cmp.Or(t.err, t.store.putHead(t.tx, t.now))
+	t.putHead()
+	return cmp.Or(t.err, t.putChecks())
 }
 
 func (t *txn) putBallot(before, b record.Ballot, o derived) {
@@ -107,7 +108,9 @@ func (t *txn) putBallot(before, b record.Ballot, o derived) {
 
 func (t *txn) putSet(set, before *record.Set, o derived) {
 	id := set.ID()
-	for slot, e := range set.Since(before) {
+	news := set.Since(before)
+	for _, slot := range slices.SortedFunc(maps.Keys(news), digest.Compare) { // in any other order bbolt's inserts take quadratic time
+		e := news[slot]
 		if o.pack == nil {
 			t.put(entriesBucket, join(id[:], slot[:]), codec.Encode(e))
 		}

@@ -38,6 +38,7 @@ func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged ch
 	gossip := max(n.net.Timers.Gossip, leastGossip)
 	warnings := rate.NewLimiter(rate.Every(warnEvery), 1)
 	for pause := firstCall; t.net.IsRecordNode(peer.ID) || !t.isReady(); pause = min(2*pause, tick) {
+		skipped := n.badItems.Load()
 		m, err := n.mergeAll(ctx, t, peer)
 		n.metrics.noteMerge(err)
 		notUpYet := pause < tick && fault.Later.Has(err) || wire.Forbidden.Has(err) && n.stage(t) != wire.Serving
@@ -52,7 +53,7 @@ func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged ch
 			}
 		}
 		next := gossip/2 + rand.N(gossip)
-		if !t.isReady() && (err != nil || n.mustTakeOver(t) || !t.net.IsRecordNode(n.key.ID())) {
+		if !t.isReady() && (err != nil || n.badItems.Load() > skipped || n.mustTakeOver(t) || !t.net.IsRecordNode(n.key.ID())) {
 			next = pause
 		}
 		if wait.Sleep(ctx, next) != nil {
@@ -65,9 +66,7 @@ func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged ch
 func (n *node) mergeAll(ctx context.Context, t *term, peer network.Peer) (merge, error) {
 	m := merge{from: peer.ID}
 	if n.mustTakeOver(t) {
-		quick, cancel := context.WithTimeout(ctx, sumsTimeout)
-		defer cancel()
-		pledges, err := chain.Do(quick, n.client, t.net, peer, wire.MergePledges, wire.None{})
+		pledges, err := n.pledgesOf(ctx, t.net, peer)
 		if err != nil {
 			return m, err
 		}
@@ -78,7 +77,7 @@ func (n *node) mergeAll(ctx context.Context, t *term, peer network.Peer) (merge,
 
 // mergeFrom returns nil once the node has all that peer had at the call.
 func (n *node) mergeFrom(ctx context.Context, net *network.Network, peer network.Peer, starting bool) error {
-	quick, cancel := context.WithTimeout(ctx, sumsTimeout)
+	quick, cancel := transport.WhileMoving(ctx, sumsTimeout)
 	defer cancel()
 	reply, err := chain.Do(quick, n.client, net, peer, wire.MergeSums, wire.SumsRequest{Racks: n.store.rackSums(), Starting: starting})
 	if err != nil {

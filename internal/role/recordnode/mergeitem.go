@@ -182,6 +182,7 @@ func (n *node) noteUnreadable(key digest.Hash) {
 }
 
 func (n *node) noteBad(peer network.Peer, key digest.Hash, err error) {
+	n.badItems.Add(1)
 	if n.unreadable.Allow() {
 		n.log.Warn("a record node is damaged or lies; tell its operator", "peer", peer.ID.Short(), "addr", peer.Addr, "item", delivery.ID(key).Short(), "err", err)
 	}

@@ -68,6 +68,7 @@ type node struct {
 	relays     *recentRelays
 	fetching   fetching
 	unreadable *rate.Limiter // of warnings
+	badItems   atomic.Int64  // that peers have shown
 	metrics    *metrics
 	large      *budget // bytes of large requests in memory
 }
@@ -128,6 +129,7 @@ func (n *node) run(ctx context.Context, config Config) error {
 	group.Go(func() error { return n.registry.Run(ctx) })
 	group.Go(func() error { return n.store.run(ctx) })
 	group.Go(func() error { n.keepTime(ctx); return nil })
+	group.Go(func() error { n.keepSound(ctx); return nil })
 	group.Go(func() error {
 		defer context.AfterFunc(ctx, func() { n.term.Load().end() })()
 		n.serveTerms(ctx, func() {

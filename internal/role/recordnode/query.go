@@ -3,7 +3,6 @@ package recordnode
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -62,8 +61,8 @@ func (s *store) ballotIn(tx *bolt.Tx, id delivery.ID) (b record.Ballot, err erro
 		return b, nil
 	}
 	defer func() {
-		if err != nil { // the text only: the fault is this node's, whatever its class
-			err = fmt.Errorf("the store's record of delivery %s is damaged: %s", id.Short(), err.Error())
+		if err != nil {
+			err = damaged("delivery "+id.Short(), err)
 		}
 	}()
 	entries, err := entriesIn(tx, id)
@@ -71,16 +70,26 @@ func (s *store) ballotIn(tx *bolt.Tx, id delivery.ID) (b record.Ballot, err erro
 		return b, err
 	}
 	b.Node = s.self
-	if b.Set, err = record.Restore(s.net, id, entries); err == nil && len(entries) > 0 {
-		b.Notes, err = codec.Decode[record.Notes](tx.Bucket(notesBucket).Get(id[:]))
+	if b.Set, err = record.Restore(s.net, id, entries); err != nil {
+		return b, err
 	}
+	indexed := tx.Bucket(indexBucket).Get(id[:])
+	if len(entries) == 0 && (indexed == nil || tx.Bucket(standingsBucket).Get(id[:]) != nil) { // a caller may name a standing's key
+		return b, nil
+	}
+	if sum := b.Set.Digest(); !bytes.Equal(sum[:], indexed) {
+		return b, errors.New("its statements don't give their digest")
+	}
+	b.Notes, err = codec.Decode[record.Notes](tx.Bucket(notesBucket).Get(id[:]))
 	return b, err
 }
 
 // attachment returns nil if the node lacks it.
 func (s *store) attachment(id delivery.ID, hash digest.Hash) ([]byte, error) {
 	return query(s, func(tx *bolt.Tx) ([]byte, error) {
-		return bytes.Clone(tx.Bucket(attachmentsBucket).Get(join(id[:], hash[:]))), nil
+		key := join(id[:], hash[:])
+		data := tx.Bucket(attachmentsBucket).Get(key)
+		return bytes.Clone(data), checkAttachment(key, data)
 	})
 }
 
@@ -116,10 +125,15 @@ func (s *store) releases(ids []delivery.ID) (wire.ReleasesReply, error) {
 
 func standingIn(tx *bolt.Tx, serial network.Serial) (record.Standing, error) {
 	key := standingKey(serial)
-	if value := tx.Bucket(standingsBucket).Get(key[:]); value != nil {
-		return record.DecodeStanding(value)
+	value := tx.Bucket(standingsBucket).Get(key[:])
+	if value == nil {
+		return record.Standing{Serial: serial}, nil
 	}
-	return record.Standing{Serial: serial}, nil
+	standing, err := record.DecodeStanding(value)
+	if err != nil {
+		return standing, damaged("a standing", err)
+	}
+	return standing, nil
 }
 
 // member returns a user's keys if any of its invites is good.

@@ -49,6 +49,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordRelease, forPeers(n, whenReady(n, n.voteRelease)))
 	handle(n, mux, wire.RecordState, n.state)
 	handle(n, mux, wire.MergePledges, forPeers(n, n.pledges))
+	handle(n, mux, wire.MergeMorePledges, forPeers(n, n.morePledges))
 	handle(n, mux, wire.MergeSums, forPeers(n, n.serveSums))
 	handle(n, mux, wire.MergeIndex, forPeers(n, n.serveIndex))
 	handle(n, mux, wire.MergeItems, forPeers(n, n.serveItems))

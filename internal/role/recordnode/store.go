@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,6 +65,10 @@ type head struct {
 	Format        int
 	Network, Node identity.ID
 	Clock         time.Duration
+	// Commit is the number of the commit that wrote it. If that was not the last one,
+	// another program has written since, and Survey no longer holds.
+	Commit int    `cbor:",omitempty"`
+	Survey survey `cbor:",omitempty"`
 }
 
 // A store is a record node's durable state. Readers see only what is synced.
@@ -81,6 +86,7 @@ type store struct {
 
 	takenEpoch  atomic.Int64
 	health      health
+	survey      atomic.Int32
 	unconfirmed unconfirmed // in memory only
 
 	syncing sync.RWMutex // held for writing from a commit's start until memory agrees with it
@@ -105,7 +111,7 @@ func openStore(path string, net *network.Network, self identity.ID, present func
 		return nil, storeFailure(path, err)
 	}
 	s := &store{
-		db: db, net: net, self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}), damage: make(chan error, 1),
+		db: db, net: net, clock: newClock(0), self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}), damage: make(chan error, 1),
 		cache: map[delivery.ID]record.Ballot{}, withdrawn: map[network.Serial]bool{},
 	}
 	err = guard(func() error {
@@ -138,15 +144,24 @@ func (s *store) create() error {
 				return err
 			}
 		}
-		return cmp.Or(s.putHead(tx, 0), putTaken(tx, blank))
+		t := newTxn(s)
+		t.tx, t.now, t.surveyed = tx, 0, verified
+		t.setTaken(blank)
+		return t.flush()
 	})
 }
 
-func (s *store) putHead(tx *bolt.Tx, now time.Duration) error {
-	return tx.Bucket(metaBucket).Put(headKey, codec.Encode(head{storeFormat, s.net.ID, s.self, now}))
+func (t *txn) putHead() {
+	s := t.store
+	t.put(metaBucket, headKey, codec.Encode(head{storeFormat, s.net.ID, s.self, t.now, t.tx.ID(), t.surveyed}))
 }
 
 func (s *store) load(tx *bolt.Tx) error {
+	for _, name := range buckets {
+		if tx.Bucket(name) == nil {
+			return fmt.Errorf("%w: it lacks %q", errDamaged, name)
+		}
+	}
 	h, err := codec.Decode[head](tx.Bucket(metaBucket).Get(headKey))
 	switch {
 	case err != nil:
@@ -155,6 +170,14 @@ func (s *store) load(tx *bolt.Tx) error {
 		return fmt.Errorf("the store is of format %d; this program reads format %d", h.Format, storeFormat)
 	case h.Network != s.net.ID || h.Node != s.self:
 		return fmt.Errorf("the store belongs to node %s of network %s", h.Node.Short(), h.Network.Short())
+	}
+	if h.Commit == tx.ID() {
+		s.survey.Store(int32(h.Survey))
+	}
+	for first := 0; first < groups && s.surveyed() >= summed && tx.Size() <= checkedBytes; first++ {
+		if err := checkRows(tx, byte(first)); err != nil {
+			return err
+		}
 	}
 	s.clock = newClock(h.Clock)
 	s.takenEpoch.Store(takenIn(tx))
@@ -202,17 +225,20 @@ func (s *store) update(ctx context.Context, apply func(*txn) error) error {
 	}
 }
 
-// updateAll is update for several writes, of which there may be none.
+// updateAll is update for several writes, of which there may be none. They may take several commits.
 func (s *store) updateAll(ctx context.Context, writes []func(*txn) error) error {
-	if len(writes) == 0 {
-		return nil
-	}
-	return s.update(ctx, func(t *txn) (err error) {
-		for _, apply := range writes {
-			err = cmp.Or(err, apply(t))
+	for batch := range slices.Chunk(writes, 2*maxBatch) {
+		err := s.update(ctx, func(t *txn) (err error) {
+			for _, apply := range batch {
+				err = cmp.Or(err, apply(t))
+			}
+			return err
+		})
+		if err != nil {
+			return err
 		}
-		return err
-	})
+	}
+	return nil
 }
 
 // run commits writes until ctx ends, and then saves the clock. It ends early if
@@ -261,6 +287,8 @@ func (s *store) commit(batch []write) {
 	for i, w := range batch {
 		if err != nil {
 			results[i] = fmt.Errorf("the record node can't write: %s", err.Error())
+		} else if errors.Is(results[i], errDamaged) {
+			s.fail(results[i])
 		}
 		w.done <- results[i]
 	}
@@ -279,6 +307,7 @@ func (s *store) publish(t *txn) {
 	}
 	maps.Copy(s.withdrawn, t.withdrawn)
 	s.unconfirmed.forget(t.withdrawn)
+	s.survey.Store(int32(t.surveyed))
 	if t.taken != nil {
 		s.takenEpoch.Store(int64(*t.taken))
 	}
@@ -324,9 +353,12 @@ func (s *store) isWithdrawn(serial network.Serial) bool {
 }
 
 // scan yields the rows whose keys start with prefix, from prefix+from on, with
-// the prefix cut off. They are valid only during the transaction.
+// the prefix cut off. They are valid only during the transaction. A nil bucket has none.
 func scan(b *bolt.Bucket, prefix, from []byte) func(yield func(key, value []byte) bool) {
 	return func(yield func(key, value []byte) bool) {
+		if b == nil {
+			return
+		}
 		c := b.Cursor()
 		for key, value := c.Seek(join(prefix, from)); key != nil && bytes.HasPrefix(key, prefix); key, value = c.Next() {
 			if !yield(key[len(prefix):], value) {

@@ -1,6 +1,7 @@
 package recordnode
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -47,12 +48,9 @@ func takenIn(tx *bolt.Tx) int64 {
 	return taken
 }
 
-func putTaken(tx *bolt.Tx, number epoch.Number) error {
-	return tx.Bucket(metaBucket).Put(takenKey, binary.AppendVarint(nil, int64(number)))
-}
-
 func (t *txn) setTaken(number epoch.Number) {
-	t.err, t.taken = cmp.Or(t.err, putTaken(t.tx, number)), &number
+	t.put(metaBucket, takenKey, binary.AppendVarint(nil, int64(number)))
+	t.taken = &number
 }
 
 // mustTakeOver reports whether the node has yet to merge what came before t.
@@ -133,7 +131,7 @@ func (n *node) takeOverIfAble(ctx context.Context, t *term, s *start) (err error
 	if !n.mustTakeOver(t) {
 		return nil
 	}
-	if s.pledges[n.key.ID()], err = n.pledges(ctx, n.key.ID(), wire.None{}); err != nil {
+	if s.pledges[n.key.ID()], err = n.pledgesOf(ctx, t.net, network.Peer{ID: n.key.ID()}); err != nil {
 		return err
 	}
 	before := t.net.Previous()
@@ -176,18 +174,23 @@ func binding[T comparable](pledges []wire.Pledges, votes func(wire.Pledges) []T,
 	return bound
 }
 
-// takeOver binds the node, in one commit, to the votes that may have had a quorum.
+// takeOver binds the node to the votes that may have had a quorum.
 func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, binds func(pledged, asked int) bool) error {
 	ending := binding(pledges, func(p wire.Pledges) []delivery.ID { return p.Ending }, binds)
 	claims := binding(pledges, func(p wire.Pledges) []wire.Claim { return p.Claims }, binds)
-	var draws []*record.RankQuorum
+	var draws []func(*txn) error
 	for _, p := range pledges {
 		for _, q := range p.Draws {
 			if _, err := (record.RankBid{Best: &q}).Check(t.net, q.For.Volunteer); err != nil {
 				break // the peer lies
 			}
-			draws = append(draws, &q)
+			draws = append(draws, func(x *txn) error {
+				return x.editDraw(q.For.Volunteer, func(d record.Draw) record.Draw { return d.Learn(&q) })
+			})
 		}
+	}
+	if err := n.store.updateAll(ctx, draws); err != nil {
+		return err
 	}
 	return n.store.update(ctx, func(x *txn) (err error) {
 		for _, id := range mayBeEnding(x.tx, ending) {
@@ -195,9 +198,6 @@ func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, bi
 				b.Inherited = ending[id]
 				return b, nil
 			}))
-		}
-		for _, q := range draws {
-			err = cmp.Or(err, x.editDraw(q.For.Volunteer, func(d record.Draw) record.Draw { return d.Learn(q) }))
 		}
 		if err == nil {
 			x.inherit(slices.Collect(maps.Keys(claims)))
@@ -220,28 +220,19 @@ func mayBeEnding(tx *bolt.Tx, others map[delivery.ID]bool) (ids []delivery.ID) {
 
 // inherit replaces the inherited claims.
 func (t *txn) inherit(claims []wire.Claim) {
-	_ = t.tx.DeleteBucket(inheritedBucket) // there may be none
-	_, err := t.tx.CreateBucket(inheritedBucket)
-	if t.err = cmp.Or(t.err, err); err != nil {
-		return
+	var old [][]byte
+	for key := range scan(t.tx.Bucket(inheritedBucket), nil, nil) {
+		old = append(old, bytes.Clone(key))
 	}
+	for _, key := range slices.Backward(old) {
+		t.remove(inheritedBucket, key)
+	}
+	slices.SortFunc(claims, func(a, b wire.Claim) int { // in any other order bbolt's inserts take quadratic time
+		return cmp.Or(bytes.Compare(a.Serial[:], b.Serial[:]), identity.Compare(a.Member, b.Member))
+	})
 	for _, claim := range claims {
 		t.put(inheritedBucket, join(claim.Serial[:], claim.Member[:]), marked)
 	}
-}
-
-// inheritedClaims returns those whose key starts with prefix, of invites that nobody is known to have spent.
-func inheritedClaims(tx *bolt.Tx, prefix []byte) (claims []wire.Claim) {
-	if bucket := tx.Bucket(inheritedBucket); bucket != nil {
-		for key := range scan(bucket, prefix, nil) {
-			key = join(prefix, key)
-			claim := wire.Claim{Serial: network.Serial(key), Member: identity.ID(key[len(network.Serial{}):])}
-			if holder := tx.Bucket(claimsBucket).Get(claim.Serial[:]); !spentIn(tx, claim.Serial[:], holder) {
-				claims = append(claims, claim)
-			}
-		}
-	}
-	return claims
 }
 
 func spentIn(tx *bolt.Tx, serial, holder []byte) bool {
@@ -251,36 +242,15 @@ func spentIn(tx *bolt.Tx, serial, holder []byte) bool {
 // rivalled reports whether an earlier epoch may have spent an invite on another than member.
 func (s *store) rivalled(serial network.Serial, member identity.ID) (bool, error) {
 	return query(s, func(tx *bolt.Tx) (bool, error) {
-		return slices.ContainsFunc(inheritedClaims(tx, serial[:]), func(c wire.Claim) bool { return c.Member != member }), nil
-	})
-}
-
-// pledges reads the store after any commit that is under way, so it misses no vote of an epoch that is over.
-func (n *node) pledges(context.Context, identity.ID, wire.None) (wire.Pledges, error) {
-	return query(n.store, func(tx *bolt.Tx) (wire.Pledges, error) {
-		p := wire.Pledges{Taken: epoch.Number(takenIn(tx)), Claims: inheritedClaims(tx, nil)}
-		for _, id := range mayBeEnding(tx, nil) {
-			if b, err := n.store.ballotIn(tx, id); err != nil {
-				return p, err
-			} else if b.Ending() {
-				p.Ending = append(p.Ending, id)
+		if spentIn(tx, serial[:], tx.Bucket(claimsBucket).Get(serial[:])) {
+			return false, nil
+		}
+		for rival := range scan(tx.Bucket(inheritedBucket), serial[:], nil) {
+			if identity.ID(rival) != member {
+				return true, nil
 			}
 		}
-		for serial, holder := range scan(tx.Bucket(claimsBucket), nil, nil) {
-			if !spentIn(tx, serial, holder) {
-				p.Claims = append(p.Claims, wire.Claim{Serial: network.Serial(serial), Member: identity.ID(holder)})
-			}
-		}
-		if draws := tx.Bucket(drawsBucket); draws != nil {
-			for _, value := range scan(draws, nil, nil) {
-				if d, err := codec.Decode[record.Draw](value); err != nil {
-					return p, err
-				} else if d.Best != nil && !d.Best.For.Final {
-					p.Draws = append(p.Draws, *d.Best)
-				}
-			}
-		}
-		return p, nil
+		return false, nil
 	})
 }
 

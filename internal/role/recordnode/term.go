@@ -123,7 +123,6 @@ func (n *node) serveAsMember(ctx context.Context, t *term, seasoned bool, ready 
 		return
 	}
 	ready()
-	n.reviewWithdrawn(ctx)
 	group.Go(func() { n.remindKeepers(ctx) })
 	group.Go(func() { n.renewLoop(ctx) })
 	n.releaseLoop(ctx)

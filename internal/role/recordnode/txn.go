@@ -31,6 +31,8 @@ type txn struct {
 	sums          map[int]digest.Hash
 	withdrawn     map[network.Serial]bool
 	taken         *epoch.Number // if it changes
+	surveyed      survey
+	checks        tally
 	changes       []change
 }
 
@@ -43,7 +45,7 @@ type change struct {
 func newTxn(s *store) *txn {
 	return &txn{
 		store: s, now: s.clock.now(), before: map[delivery.ID]record.Ballot{}, after: map[delivery.ID]record.Ballot{},
-		sums: map[int]digest.Hash{}, withdrawn: map[network.Serial]bool{},
+		sums: map[int]digest.Hash{}, withdrawn: map[network.Serial]bool{}, surveyed: s.surveyed(), checks: tally{},
 	}
 }
 
@@ -55,12 +57,19 @@ func (t *txn) put(name, key, value []byte) {
 		bucket, err = t.tx.CreateBucket(name)
 	}
 	if err == nil {
+		t.checks.flip(name, key, bucket.Get(key))
+		t.checks.flip(name, key, value)
 		err = bucket.Put(key, value)
 	}
 	t.err = cmp.Or(t.err, err)
 }
 
-func (t *txn) remove(bucket, key []byte) { t.err = cmp.Or(t.err, t.tx.Bucket(bucket).Delete(key)) }
+func (t *txn) remove(name, key []byte) {
+	if old := get(t.tx, name, key); old != nil {
+		t.checks.flip(name, key, old)
+		t.err = cmp.Or(t.err, t.tx.Bucket(name).Delete(key))
+	}
+}
 
 // edit replaces a delivery's ballot with what apply makes of it, unless that fails.
 func (t *txn) edit(id delivery.ID, apply func(record.Ballot) (record.Ballot, error)) error {
@@ -132,6 +141,7 @@ func (t *txn) stand(news record.News) error {
 		member := s.Member.ID()
 		t.put(claimsBucket, s.Serial[:], member[:]) // a quorum overrules the node's own vote
 		t.put(membersBucket, join(member[:], s.Serial[:]), marked)
+		t.listClaim(s.Serial[:])
 	}
 	if s.Withdrawal != nil {
 		t.put(withdrawnBucket, s.Serial[:], marked)
@@ -151,5 +161,6 @@ func (t *txn) claim(serial network.Serial, member identity.ID) identity.ID {
 		return identity.ID(holder)
 	}
 	t.put(claimsBucket, serial[:], member[:])
+	t.listClaim(serial[:])
 	return member
 }

@@ -115,7 +115,7 @@ func (t *txn) review(invite []byte) error {
 }
 
 // reviewWithdrawn applies the withdrawals that an earlier version only stored.
-func (n *node) reviewWithdrawn(ctx context.Context) {
+func (n *node) reviewWithdrawn(ctx context.Context) error {
 	var reviews []func(*txn) error
 	_, err := query(n.store, func(tx *bolt.Tx) (none struct{}, _ error) {
 		for key := range scan(tx.Bucket(withdrawnBucket), nil, nil) {
@@ -124,12 +124,10 @@ func (n *node) reviewWithdrawn(ctx context.Context) {
 		}
 		return none, nil
 	})
-	if err == nil {
-		err = n.store.updateAll(ctx, reviews)
+	if err != nil {
+		return err
 	}
-	if err != nil && ctx.Err() == nil {
-		n.log.Error("can't review the deliveries of withdrawn users", "err", err)
-	}
+	return n.store.updateAll(ctx, reviews)
 }
 
 // checkCancel refuses a cancel of format 1 that is news, from a sender whose invite is

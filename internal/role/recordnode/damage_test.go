@@ -1,0 +1,103 @@
+package recordnode
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+)
+
+// stopsForDamage starts a node on image, and expects it to end by itself.
+func (n *testNet) stopsForDamage(what string, image []byte) {
+	n.t.Helper()
+	check(n.t, os.WriteFile(n.file(0), image, 0o600))
+	dir := *n.nodes[0].dir
+	dir.Listen = "127.0.0.1:0"
+	ctx, cancel := context.WithTimeout(n.t.Context(), 20*time.Second)
+	defer cancel()
+	if err := Run(ctx, Config{Node: &dir, Log: quiet}); !errors.Is(err, errDamaged) {
+		n.t.Fatalf("with a bit flipped in %s the node ends with %v", what, err)
+	}
+}
+
+// flipped returns image with a bit of old changed, wherever that stands.
+func flipped(image, old []byte, at int) []byte {
+	changed := bytes.Clone(old)
+	changed[at] ^= 1
+	return bytes.ReplaceAll(image, old, changed)
+}
+
+func TestAFlippedBitInAnyBucketStopsTheNode(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	n.joinEverywhere(n.bob)
+	live, ended := n.handOff(keep, n.bob), n.handOff(statement.Offer{}, n.bob)
+	n.complete(ended, n.bob)
+	n.awaitRelease(ended, record.Delivered)
+	eventually(t, "the node has both", func() bool {
+		a, b := n.own(0, live.ID), n.own(0, ended.ID)
+		return a != nil && a.Certificate != nil && b != nil && b.Release != nil
+	})
+	n.stop(0, 1, 2, 3, 4)
+	sound, rows := must(os.ReadFile(n.file(0)))(t), map[string][]byte{}
+	db := must(bolt.Open(n.file(0), 0o600, nil))(t)
+	check(t, db.View(func(tx *bolt.Tx) error {
+		return tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
+			if key, value := bucket.Cursor().Last(); key != nil {
+				rows[string(name)] = join(key, value)
+			}
+			return nil
+		})
+	}))
+	check(t, db.Update(func(*bolt.Tx) error { return nil })) // as an earlier version's commit, which keeps no checksums
+	check(t, db.Close())
+	earlier := must(os.ReadFile(n.file(0)))(t)
+	if len(rows) < 15 {
+		t.Fatalf("only %d buckets have rows", len(rows))
+	}
+	for name, row := range rows {
+		n.stopsForDamage("a value of "+name, flipped(sound, row, len(row)-1))
+		n.stopsForDamage("a key of "+name, flipped(sound, row, 1))
+	}
+	n.stopsForDamage("an earlier version's statement", flipped(earlier, []byte("kcertificate"), 11))
+	n.stopsForDamage("an earlier version's signature", flipped(earlier, live.Offer.Signature[:], 0))
+	n.stopsForDamage("an earlier version's attachment", flipped(earlier, rows["attachments"], len(rows["attachments"])-1))
+
+	check(t, os.WriteFile(n.file(0), earlier, 0o600))
+	n.start(0, 1, 2, 3)
+	n.complete(live, n.bob)
+}
+
+func TestDamageWhileTheNodeRunsStopsIt(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: func(timers *network.Timers) { timers.Gossip, timers.Scrub = leastGossip, time.Second }})
+	d := n.handOff(keep, n.bob)
+	eventually(t, "the node has the handoff", func() bool { r := n.own(0, d.ID); return r != nil && r.Certificate != nil })
+	n.stop(0)
+	dir, ended := *n.nodes[0].dir, make(chan error, 1)
+	dir.Listen = "127.0.0.1:0"
+	ready := make(chan struct{})
+	background(t, func(ctx context.Context) {
+		ended <- Run(ctx, Config{Node: &dir, Log: quiet, Ready: func() { close(ready) }})
+	})
+	<-ready
+	file := must(os.OpenFile(n.file(0), os.O_RDWR, 0))(t)
+	defer file.Close()
+	eventually(t, "the node has stopped", func() bool {
+		if at := bytes.Index(must(os.ReadFile(n.file(0)))(t), d.Offer.Signature[:]); at >= 0 { // some may be on free pages
+			must(file.WriteAt([]byte{^d.Offer.Signature[0]}, int64(at)))(t)
+		}
+		return len(ended) > 0
+	})
+	if err := <-ended; !errors.Is(err, errDamaged) {
+		t.Errorf("it ends with %v", err)
+	}
+}

@@ -1,0 +1,174 @@
+package recordnode
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/system/wait"
+)
+
+// A survey is how far a node has come with a store that was last written by another
+// program, such as an earlier version.
+type survey int32
+
+const (
+	foreign  survey = iota
+	indexed         // the open claims and draws are listed
+	summed          // the checksums are right
+	verified        // and are not of rows that were damaged before
+)
+
+const (
+	// groups is how many first bytes a key can have.
+	groups = 256
+	// longestRead is for how long a pass through a bucket keeps one view of the store, and so its pages from reuse.
+	longestRead = 100 * time.Millisecond
+)
+
+func (s *store) surveyed() survey { return survey(s.survey.Load()) }
+
+// keepSound surveys the store if need be, and then scrubs it until ctx ends. Damage stops the node.
+func (n *node) keepSound(ctx context.Context) {
+	s := n.store
+	steps := [verified]func(context.Context) error{
+		foreign: func(ctx context.Context) error { return cmp.Or(n.reviewWithdrawn(ctx), s.indexPledges(ctx)) },
+		indexed: s.sumRows,
+		summed:  s.verifyRows,
+	}
+	for ctx.Err() == nil && s.surveyed() < verified {
+		done := s.surveyed()
+		err := steps[done](ctx)
+		if err == nil {
+			err = s.update(ctx, func(t *txn) error { t.surveyed = done + 1; return nil })
+		}
+		if err != nil && ctx.Err() == nil {
+			n.log.Error("can't survey the store", "err", err)
+			_ = wait.Sleep(ctx, max(n.net.Timers.Gossip, tick))
+		}
+	}
+	// The first pass is quick, so that a restart does not hide for long what the last run found.
+	for pause := time.Duration(0); ctx.Err() == nil; pause = n.net.Timers.Scrub / groups {
+		for first := 0; first < groups && ctx.Err() == nil; first++ {
+			began := time.Now()
+			_ = s.inspect(func(tx *bolt.Tx) error { return checkRows(tx, byte(first)) })
+			_ = wait.Sleep(ctx, max(pause, 3*time.Since(began)))
+		}
+	}
+}
+
+// inspect is [query] for a long read, which holds up no commit.
+func (s *store) inspect(read func(*bolt.Tx) error) error {
+	s.syncing.RLock()
+	tx, err := s.db.Begin(false)
+	s.syncing.RUnlock()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback() }() // it only ends the read
+	if err = guard(func() error { return read(tx) }); errors.Is(err, errDamaged) {
+		s.fail(err)
+	}
+	return err
+}
+
+// eachRow visits at least the rows that are in a bucket from the call to its return.
+func (s *store) eachRow(ctx context.Context, name []byte, visit func(tx *bolt.Tx, key, value []byte) error) (err error) {
+	for from := []byte{}; from != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
+		err = s.inspect(func(tx *bolt.Tx) error {
+			start, began := from, time.Now()
+			from = nil
+			for key, value := range scan(tx.Bucket(name), nil, start) {
+				if err := visit(tx, key, value); err != nil {
+					return err
+				} else if time.Since(began) > longestRead {
+					from = append(bytes.Clone(key), 0)
+					break
+				}
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// sumRows makes the checksums fit the rows.
+func (s *store) sumRows(ctx context.Context) error {
+	off := tally{}
+	for first := range groups {
+		err := s.inspect(func(tx *bolt.Tx) error { maps.Copy(off, mismatches(tx, byte(first))); return nil })
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return s.update(ctx, func(t *txn) error {
+		for key, by := range off {
+			t.checks[key] ^= by
+		}
+		return nil
+	})
+}
+
+// verifyRows checks all that proves itself: signatures, and attachments' hashes.
+func (s *store) verifyRows(ctx context.Context) error {
+	err := s.eachRow(ctx, indexBucket, func(tx *bolt.Tx, key, _ []byte) error {
+		messages, err := s.signedIn(tx, key)
+		for _, m := range messages {
+			if err := m.Verify(s.net.ID); err != nil {
+				return damaged("item "+delivery.ID(key).Short(), err)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.eachRow(ctx, attachmentsBucket, func(_ *bolt.Tx, key, data []byte) error { return checkAttachment(key, data) })
+}
+
+// signedIn returns the signed messages of a delivery or a standing.
+func (s *store) signedIn(tx *bolt.Tx, key []byte) (messages []signed.Message, _ error) {
+	value := tx.Bucket(standingsBucket).Get(key)
+	if value == nil {
+		b, err := s.ballotIn(tx, delivery.ID(key))
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range b.Set.Entries() {
+			messages = append(append(messages, e.Statement), e.Votes...)
+		}
+		return messages, nil
+	}
+	standing, err := record.DecodeStanding(value)
+	if err != nil {
+		return nil, damaged("a standing", err)
+	}
+	if m := standing.Member; m != nil {
+		messages = append([]signed.Message{m.Membership.Invite, m.Membership.Claim}, m.Votes...)
+	}
+	if standing.Withdrawal != nil {
+		messages = append(messages, *standing.Withdrawal)
+	}
+	if standing.Rank != nil {
+		messages = append(messages, standing.Rank.Votes...)
+	}
+	return messages, nil
+}
+
+// checkAttachment takes nil for one that the node lacks.
+func checkAttachment(key, data []byte) error {
+	if hash := statement.AttachmentHash(data); data != nil && !bytes.Equal(key[digest.Size:], hash[:]) {
+		return damaged("delivery "+delivery.ID(key).Short(), errors.New("an attachment does not have its hash"))
+	}
+	return nil
+}
