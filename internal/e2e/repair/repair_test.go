@@ -13,7 +13,6 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
-	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
