@@ -7,7 +7,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,6 +35,7 @@ func init() {
 		Use:   "faults",
 		Short: "Run clusters under load and seeded faults, and check the promises",
 		Long: "Faults starts a cluster of real processes for each seed, and strikes it while many clients work.\n" +
+			"Beside it, a small quiet cluster plays scenes, in which one fault comes at the worst moment.\n" +
 			"As root on Linux, each run has its own network and disks, which it also cuts, slows and fills;\n" +
 			"that needs ip, tc, nft, mkfs.ext4 and fsfreeze. Elsewhere those faults are left out.\n" +
 			"It exits with 4 if a promise was broken, and keeps that run's history and logs.",
@@ -51,8 +54,9 @@ func init() {
 	flags := cmd.Flags()
 	flags.Uint64Var(&f.Seed, "seed", 1, "of the first run")
 	flags.IntVar(&f.runs, "runs", 1, "with consecutive seeds")
-	flags.IntVar(&f.parallel, "parallel", 1, "runs at a time; each keeps about two cores busy")
-	flags.IntVar(&f.Deliveries, "deliveries", 30, "in each run")
+	flags.IntVar(&f.parallel, "parallel", 1, "runs at a time; each keeps about five cores busy")
+	flags.IntVar(&f.Deliveries, "deliveries", 30, "in each run; 0 plays only the scenes")
+	flags.StringSliceVar(&f.Scenes, "scenes", nil, "those to play in place of the seed's: none, or some of "+strings.Join(chaos.SceneNames(), ", "))
 	flags.DurationVar(&f.Duration, "for", 20*time.Second, "how long the faults of a run go on")
 	flags.BoolVar(&f.Replace, "replace", false, "replace every record node in turn meanwhile; best with --for 60s")
 	flags.DurationVar(&f.Patience, "patience", 90*time.Second, "how long after them the work may take before it counts as hung")
@@ -87,9 +91,8 @@ func runFaults(cmd *cobra.Command, f faultsFlags) (err error) {
 			printViolations(cmd, fmt.Sprintf("seed %d: ", seed), report)
 			printer.Notef("seed %d: %d violations, %d delivered, %d faults on live work, in %s", seed, len(report.Violations),
 				report.Counts[checker.Delivered], report.Counts[checker.LiveFaults], time.Since(start).Round(time.Second))
-			total.Counts.Add(report.Counts)
+			total = checker.Merge(total, report)
 			total.Counts["runs"]++
-			total.Violations, total.LeftOut = append(total.Violations, report.Violations...), report.LeftOut
 			if len(report.Violations) > 0 || f.keep {
 				printer.Notef("seed %d: kept in %s", seed, dir)
 				return nil
@@ -122,14 +125,42 @@ func (f *faultsFlags) prepare(ctx context.Context) (err error) {
 	return err
 }
 
-// runSeed plays a seed in a process of its own, since namespaces belong to processes.
+// runSeed plays a seed's schedule, and beside that its scenes.
 func (f *faultsFlags) runSeed(ctx context.Context, seed uint64, dir string) (checker.Report, error) {
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return checker.Report{}, err
 	}
-	child := exec.CommandContext(ctx, f.Lab, "faults", "--child", "--seed", strconv.FormatUint(seed, 10), "--dir", dir,
-		"--baton", f.Baton, "--clocks="+strconv.FormatBool(f.Clocks), "--deliveries", strconv.Itoa(f.Deliveries),
-		"--replace="+strconv.FormatBool(f.Replace), "--for", f.Duration.String(), "--patience", f.Patience.String())
+	scenes := f.Scenes
+	if scenes == nil {
+		scenes = chaos.ScenesOf(seed)
+	}
+	var scheduled, staged checker.Report
+	var group errgroup.Group
+	if f.Deliveries > 0 {
+		group.Go(func() (err error) {
+			scheduled, err = f.runChild(ctx, seed, dir, "--deliveries", strconv.Itoa(f.Deliveries),
+				"--replace="+strconv.FormatBool(f.Replace), "--for", f.Duration.String(), "--patience", f.Patience.String())
+			return err
+		})
+	}
+	if !slices.Equal(scenes, []string{"none"}) {
+		group.Go(func() (err error) {
+			staged, err = f.runChild(ctx, seed, filepath.Join(dir, "scenes"), "--scenes", strings.Join(scenes, ","), "--patience", (f.Patience / 3).String())
+			for i := range staged.Violations {
+				staged.Violations[i].Text = "in the scenes, " + staged.Violations[i].Text
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return checker.Merge(staged, scheduled), err
+}
+
+// runChild plays in a process of its own, since namespaces belong to processes.
+func (f *faultsFlags) runChild(ctx context.Context, seed uint64, dir string, flags ...string) (checker.Report, error) {
+	child := exec.CommandContext(ctx, f.Lab, append([]string{
+		"faults", "--child", "--seed", strconv.FormatUint(seed, 10), "--dir", dir, "--baton", f.Baton, "--clocks=" + strconv.FormatBool(f.Clocks),
+	}, flags...)...)
 	child.Env = append(os.Environ(), "GOMAXPROCS=2")
 	child.Cancel = func() error { return child.Process.Signal(os.Interrupt) }
 	hosted.Isolate(ctx, child)

@@ -84,6 +84,7 @@ func runLoad(cmd *cobra.Command, f loadFlags, homes []string) (err error) {
 	if err != nil {
 		return err
 	}
+	defer run.Close()
 	run.Play(cmd.Context())
 	return run.Conclude(cmd.Context())
 }

@@ -23,7 +23,11 @@ import (
 	"baton/internal/role/authority"
 )
 
-const copies = 3
+const (
+	copies = 3
+	// largeBytes make enough rows for relays to build the parity of most.
+	largeBytes = 16e6
+)
 
 // Config describes one run.
 type Config struct {
@@ -35,9 +39,11 @@ type Config struct {
 	Isolated   bool
 	Dir        string // gets the history and the nodes' logs
 	Deliveries int
-	Replace    bool          // every record node, in turn, during the faults
-	Duration   time.Duration // of the faults
-	Patience   time.Duration // for the work to end after them
+	// Scenes, if any are named, are played on a small quiet network, in place of the schedule and its traffic.
+	Scenes   []string
+	Replace  bool          // every record node, in turn, during the faults
+	Duration time.Duration // of the faults
+	Patience time.Duration // for the work to end after them
 }
 
 // farSeeds has the congestion control of the runs whose clients are far away, by their seed modulo 5.
@@ -81,7 +87,8 @@ type lab struct {
 	links           *links // nil without the rights
 	downloads       *disk  // the recipients' disk; nil without the rights
 	clientClock     *Clock
-	load            *load.Run
+	load            *load.Run // the latest of loads
+	loads           []*load.Run
 	budget          budget
 	questions       sync.WaitGroup
 	operator        *cluster.User // nil unless it replaces the record nodes
@@ -95,6 +102,9 @@ type lab struct {
 func Run(ctx context.Context, config Config) (err error) {
 	random := rand.New(rand.NewPCG(config.Seed, 's'))
 	l := &lab{Config: config, shape: drawShape(random), work: filepath.Join(config.Dir, "work")}
+	if l.staged() {
+		l.shape = stageShape
+	}
 	if err := os.MkdirAll(l.work, 0o755); err != nil {
 		return err
 	}
@@ -105,7 +115,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := l.build(ctx, random); err != nil {
 		return err
 	}
-	l.history.Add(history.Event{Setting: &history.Setting{Seed: l.Seed, Overloaded: l.overloaded, LeftOut: l.leftOut, Spare: l.faulty}})
+	l.noteSetting()
+	if l.staged() {
+		return l.playScenes(ctx)
+	}
 	if congestion, far := farSeeds[l.Seed%5]; far && l.links != nil {
 		stop, err := l.links.moveClientsAway(ctx, congestion)
 		if err != nil {
@@ -118,6 +131,16 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	return l.inspect()
+}
+
+func (l *lab) noteSetting() {
+	setting := history.Setting{Seed: l.Seed, Overloaded: l.overloaded, LeftOut: l.leftOut, Spare: l.faulty, Relays: len(l.relays)}
+	for _, m := range l.relays {
+		if m.outboundOnly || m.mapped {
+			setting.Indirect = append(setting.Indirect, m.name)
+		}
+	}
+	l.history.Add(history.Event{Setting: &setting})
 }
 
 // build makes a cluster with `baton dev up`, and then starts each node again on
@@ -159,7 +182,9 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 	if l.Seed%4 != 0 { // in the other runs every copy must be there
 		l.budget.mostLosers = copies - 1
 	}
-	l.castLiars(random)
+	if !l.staged() {
+		l.castLiars(random)
+	}
 	if reachable := len(l.relays) - l.homeRelays(); reachable < len(l.relays) {
 		l.check(l.relays[reachable-1].moveHome())
 		l.castMiddleLiar()
@@ -196,23 +221,19 @@ func (l *lab) equip(ctx context.Context) error {
 	return nil
 }
 
-func (l *lab) play(ctx context.Context, random *rand.Rand) (err error) {
+func (l *lab) play(ctx context.Context, random *rand.Rand) error {
 	traffic := load.Traffic{
 		Seed: l.Seed, Deliveries: l.Deliveries, Houses: (l.Deliveries + 3) / 4, Over: l.Duration, Largest: l.largest,
 		Restricted: (l.Deliveries + 7) / 8, Bait: true, Copies: copies, Kills: 0.25, Slow: true, Overloaded: l.overloaded,
 	}
-	for _, user := range l.users {
-		traffic.Users = append(traffic.Users, user.ID)
+	if !l.overloaded {
+		traffic.Large = largeBytes
 	}
 	start, calm := time.Now(), make(chan struct{})
-	l.load, err = load.New(load.Config{
-		Traffic: traffic, Homes: l.users, Lab: l.Lab, Dir: filepath.Join(l.work, "sources"), Out: filepath.Join(l.work, "downloads"),
-		Start: start, Patience: l.Patience, History: l.history, KeepReceived: true, Succeeded: l.spring, Calm: calm,
-		Restriction: l.restriction(), Guests: front.HomesDir(l.netDir()),
-	})
-	if err != nil {
+	if err := l.newLoad(traffic, l.restriction(), calm); err != nil {
 		return err
 	}
+	defer l.load.Close()
 	defer l.watchLots(ctx)()
 	var faults sync.WaitGroup
 	faults.Go(func() {
@@ -232,6 +253,30 @@ func (l *lab) play(ctx context.Context, random *rand.Rand) (err error) {
 	l.load.VerifyAcross(ctx, filepath.Join(l.netDir(), authority.NetworkFile))
 	l.noteChains()
 	return nil
+}
+
+// newLoad prepares traffic that starts now.
+func (l *lab) newLoad(traffic load.Traffic, restriction load.Restriction, calm <-chan struct{}) (err error) {
+	for _, user := range l.users {
+		traffic.Users = append(traffic.Users, user.ID)
+	}
+	traffic.Varied = true
+	sources, err := os.MkdirTemp(l.work, "sources-")
+	if err != nil {
+		return err
+	}
+	l.load, err = load.New(load.Config{
+		Traffic: traffic, Homes: l.users, Lab: l.Lab, Dir: sources, Out: filepath.Join(l.work, "downloads"), Guests: front.HomesDir(l.netDir()),
+		Start: time.Now(), Patience: l.Patience, History: l.history, KeepReceived: true, Succeeded: l.succeeded, Calm: calm, Restriction: restriction,
+	})
+	l.loads = append(l.loads, l.load)
+	return err
+}
+
+func (l *lab) succeeded(verb string) {
+	if l.spring(verb); verb == history.Send { // before a recipient can have its lots deleted
+		each(l.relays, func(m *machine) { m.locked(m.noteLots) })
+	}
 }
 
 func (l *lab) machines() []*machine {

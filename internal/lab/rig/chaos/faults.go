@@ -87,7 +87,7 @@ func (b *blow) outward() flow {
 	case 0:
 		others = others[:len(others)/2]
 	case 1:
-		others = []int{clients}
+		others, b.OnlyUsers = []int{clients}, true
 	}
 	b.Detail = fmt.Sprintf("%d and %v", b.target.port, others)
 	return flow{[]int{b.target.port}, others}

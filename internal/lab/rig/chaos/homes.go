@@ -13,7 +13,7 @@ import (
 
 // homeRelays returns how many of the relays are outbound-only: a third or more, in every other run.
 func (l *lab) homeRelays() int {
-	if l.Seed/2%2 == 0 {
+	if l.Seed/2%2 == 0 || l.staged() {
 		return 0
 	}
 	return l.shape.relays/3 + int(l.Seed/4%2)

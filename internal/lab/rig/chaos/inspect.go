@@ -35,13 +35,21 @@ func (l *lab) inspect() error {
 	if l.downloads != nil {
 		l.check(errors.Join(l.downloads.cut(), l.downloads.remount()))
 	}
-	for _, got := range l.load.Received() {
-		l.history.Add(history.Event{Kept: &history.Kept{User: got.User, Delivery: got.Delivery, Tree: client.Tree(got.Path)}})
+	var links []string
+	proofs := map[string][][]byte{}
+	for _, run := range l.loads {
+		for _, got := range run.Received() {
+			l.history.Add(history.Event{Kept: &history.Kept{User: got.User, Delivery: got.Delivery, Tree: client.Tree(got.Path)}})
+		}
+		links = append(links, run.Links()...)
+		for home, saved := range run.Proofs() {
+			proofs[home] = append(proofs[home], saved...)
+		}
 	}
 	each(l.machines(), (*machine).cutPower)
 	l.takeCensus()
 
-	hidden, err := l.secrets()
+	hidden, err := l.secrets(links, proofs)
 	if err != nil {
 		return err
 	}
@@ -56,12 +64,12 @@ func (l *lab) inspect() error {
 }
 
 // secrets returns the marks of the packages, every user's keys and every delivery's.
-func (l *lab) secrets() (*secrets, error) {
+func (l *lab) secrets(links []string, proofs map[string][][]byte) (*secrets, error) {
 	hidden := newSecrets()
 	hidden.add("plaintext", []byte(load.MarkInContents))
 	hidden.add("a file's name", []byte(load.MarkInNames))
 	hidden.add("a title", []byte(load.MarkInTitle))
-	for _, text := range l.load.Links() {
+	for _, text := range links {
 		link, err := network.ParseDeliveryLink(text)
 		if err != nil {
 			return nil, err
@@ -69,7 +77,6 @@ func (l *lab) secrets() (*secrets, error) {
 		hidden.add("a link", []byte(text[len(text)-40:]))
 		hidden.add("a link's seed", link.Seed[:])
 	}
-	proofs := l.load.Proofs()
 	for _, user := range l.users {
 		opened, err := home.Open(user.Home)
 		if err != nil {

@@ -50,6 +50,7 @@ type machine struct {
 	honest  bool          // though it is a liar
 	ended   chan struct{} // closed when the process has
 	full    bool
+	lots    shelf
 	wasFull atomic.Bool // since the process started
 }
 
@@ -62,6 +63,7 @@ func (l *lab) newMachine(ctx context.Context, node *cluster.Node) (*machine, err
 	m := &machine{
 		lab: l, name: node.Name, role: node.Role, dir: node.Dir, addr: node.Addr, port: int(addr.Port()),
 		command: node.Command, store: filepath.Join(node.Dir, "store"), holds: 1, outboundOnly: node.OutboundOnly,
+		lots: shelf{time.Now(), map[string][]int{}},
 	}
 	if m.clock, err = NewClock(filepath.Join(l.work, m.name+".clock")); err != nil {
 		return nil, err
@@ -102,7 +104,7 @@ func (m *machine) holdBetween(before, after func() error) {
 		_ = process.Kill() // it may have ended by itself
 		<-m.ended
 	}
-	m.lab.check(after())
+	m.lab.check(errors.Join(after(), m.noteLots()))
 }
 
 // cutPower is hold, with the loss of all that the node has not synced.
@@ -119,7 +121,7 @@ func (m *machine) release() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.holds--
-	m.lab.check(m.start())
+	m.lab.check(errors.Join(m.noteLots(), m.start()))
 }
 
 // start runs the node if it should run and does not. The caller holds mu.

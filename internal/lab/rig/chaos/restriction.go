@@ -1,13 +1,11 @@
 package chaos
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/rig/load"
@@ -16,52 +14,45 @@ import (
 // leastAllowed leaves a restricted delivery k holders when k-1 have gone for good.
 const leastAllowed = 2*copies - 1
 
-// watchEvery is shorter than it takes to fill a lot and give it up.
-const watchEvery = 25 * time.Millisecond
-
 // restriction shuts out one of the regions over which `baton dev up` deals the relays.
 // If that leaves too few that are reachable, it names the first volunteers.
-func (l *lab) restriction() (r load.Restriction) {
-	for i, m := range l.relays {
-		if i%3 != 2 && !m.outboundOnly {
-			r.Allowed = append(r.Allowed, m.name)
-		}
-	}
-	if r.Flags = []string{"--regions", "americas,europe"}; len(r.Allowed) >= leastAllowed {
+func (l *lab) restriction() load.Restriction {
+	if r := l.twoRegions(); len(r.Allowed) >= leastAllowed {
 		return r
 	}
-	file := filepath.Join(l.work, "volunteers")
-	r = load.Restriction{Flags: []string{"--volunteers", file}}
-	var names strings.Builder
-	for i, m := range l.relays[:leastAllowed] {
-		r.Allowed = append(r.Allowed, m.name)
-		fmt.Fprintf(&names, "volunteer-%d\n", i)
-	}
-	l.check(os.WriteFile(file, []byte(names.String()), 0o644))
+	r := l.volunteers(0, leastAllowed)
+	r.Wider = new(l.volunteers(leastAllowed, leastAllowed+2))
 	return r
 }
 
-// watchLots notes which relays have files of which deliveries, until it is stopped.
-func (l *lab) watchLots(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var watchers sync.WaitGroup
-	for _, m := range l.relays {
-		watchers.Go(func() {
-			for seen := map[string]bool{}; ctx.Err() == nil; sleep(ctx, watchEvery) {
-				m.locked(func() error { // an open folder would keep the disk from being unmounted
-					for _, file := range m.lotFiles() {
-						if !seen[file.delivery] {
-							seen[file.delivery] = true
-							l.history.Add(history.Event{Seen: &history.Seen{Node: m.name, Delivery: file.delivery}})
-						}
-					}
-					return nil
-				})
-			}
-		})
+// regions are in the order in which relays get them.
+var regions = []string{"americas", "europe", "asia"}
+
+func (l *lab) twoRegions() load.Restriction {
+	r := l.inRegions(regions[:2])
+	r.Wider = new(l.inRegions(regions[2:]))
+	return r
+}
+
+func (l *lab) inRegions(names []string) load.Restriction {
+	r := load.Restriction{Flags: []string{"--regions", strings.Join(names, ",")}, Holders: history.Holders{Regions: names}}
+	for i, m := range l.relays {
+		if slices.Contains(names, regions[i%len(regions)]) && !m.outboundOnly {
+			r.Allowed = append(r.Allowed, m.name)
+		}
 	}
-	return func() {
-		cancel()
-		watchers.Wait()
+	return r
+}
+
+func (l *lab) volunteers(from, to int) load.Restriction {
+	file := filepath.Join(l.work, fmt.Sprint("volunteers-", from))
+	r := load.Restriction{Flags: []string{"--volunteers", file}}
+	for i := from; i < to; i++ {
+		r.Holders.Volunteers = append(r.Holders.Volunteers, fmt.Sprint("volunteer-", i))
+		if !l.relays[i].outboundOnly {
+			r.Allowed = append(r.Allowed, l.relays[i].name)
+		}
 	}
+	l.check(os.WriteFile(file, []byte(strings.Join(r.Holders.Volunteers, "\n")), 0o644))
+	return r
 }

@@ -51,6 +51,7 @@ func (l *lab) strike(ctx context.Context, random *rand.Rand) {
 		each(l.relays, (*machine).turn)
 	})
 	lanes.Go(func() { l.drainOne(ctx, rand.New(rand.NewPCG(l.Seed, 'd'))) })
+	lanes.Go(func() { l.leaveOne(ctx, until, rand.New(rand.NewPCG(l.Seed, 'h'))) })
 	if l.Replace {
 		lanes.Go(func() { l.replaceAll(ctx, rand.New(rand.NewPCG(l.Seed, 'e'))) })
 	}

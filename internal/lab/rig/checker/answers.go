@@ -13,7 +13,7 @@ func (c *checker) checkAnswers() {
 		return
 	}
 	for _, cmd := range c.commands {
-		if !cmd.isQuery() || c.hindered(cmd) || c.absent(cmd) {
+		if !cmd.mayGiveUp() || c.hindered(cmd) || c.absent(cmd) {
 			continue
 		}
 		if c.Counts["queries that had to be answered"]++; cmd.Code == exitLater {

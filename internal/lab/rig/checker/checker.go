@@ -31,7 +31,13 @@ const (
 	Stamp     Rule = "stamp"      // a time on record was missing, outside the true moments, or later than before
 	Grace     Rule = "grace"      // the data did not stay for the time to keep
 	Edit      Rule = "edit"       // an edit that exited with 0 was not in effect
-	Verdict   Rule = "verdict"    // a party was told that copies are safe which were not
+	Verdict   Rule = "verdict"    // a verdict was better or worse than the disks allow
+	Handoff   Rule = "handoff"    // a send claimed copies that the disks lacked
+	Repeat    Rule = "repeat"     // a repeated send made a second delivery beside a sound one
+	Standing  Rule = "standing"   // a status, a CSV or the page's count was wrong about who has signed
+	Event     Rule = "event"      // a hook was told what was not so
+	Untold    Rule = "untold"     // a hook or a verdict never told what was so
+	Grudge    Rule = "grudge"     // after the faults a command went on waiting, and a rerun finished
 	Revoked   Rule = "revoked"    // a recipient got a package after being revoked
 	Privacy   Rule = "privacy"    // a recipient was shown another
 	Link      Rule = "link"       // a link served two homes, or the record shows another owner
@@ -66,6 +72,7 @@ const (
 	Delivered  = "deliveries handed off and received"
 	Striped    = "deliveries handed off and received, in several stripes"
 	Restricted = "deliveries handed off with a restriction"
+	Built      = "sends that left most of the parity to relays"
 	Raced      = "links refused to a second home"
 	LiveFaults = "faults on nodes with live work"
 )
@@ -75,6 +82,18 @@ func (c Counts) Add(other Counts) {
 	for name, n := range other {
 		c[name] += n
 	}
+}
+
+// Merge sums up the reports on separate histories.
+func Merge(reports ...Report) Report {
+	sum := Report{Counts: Counts{}}
+	for _, r := range reports {
+		sum.Counts.Add(r.Counts)
+		sum.Violations, sum.LeftOut = append(sum.Violations, r.Violations...), append(sum.LeftOut, r.LeftOut...)
+	}
+	slices.Sort(sum.LeftOut)
+	sum.LeftOut = slices.Compact(sum.LeftOut)
+	return sum
 }
 
 // Check judges the events of one run. skew bounds how far apart the clocks of
@@ -96,6 +115,9 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkGrace(d)
 		c.checkEdits(d)
 		c.checkVerdicts(d)
+		c.checkHandoffs(d)
+		c.checkStandings(d)
+		c.checkEvents(d)
 		c.checkCustody(d)
 		c.checkMended(d)
 		c.checkRestriction(d)
@@ -124,7 +146,11 @@ type command struct {
 }
 
 func (c command) String() string {
-	return fmt.Sprintf("%s by %.10s of %.12s (job %d) from %s for %s", c.Verb, c.User, c.Delivery, c.Job,
+	verb := c.Verb
+	if c.Way != history.ByCommand {
+		verb += " (" + c.Way + ")"
+	}
+	return fmt.Sprintf("%s by %.10s of %.12s (job %d) from %s for %s", verb, c.User, c.Delivery, c.Job,
 		clock(c.start), c.end.Sub(c.start).Round(time.Millisecond))
 }
 
@@ -150,6 +176,9 @@ type checker struct {
 	overloaded bool
 	unwatched  bool
 	spare      int
+	relays     int
+	indirect   []string
+	looked     bool // at the relays' disks, throughout
 	skew       time.Duration
 	jobs       map[int64]*job
 	deliveries map[string]*delivery
@@ -172,6 +201,8 @@ type delivery struct {
 	rivals   []command // of the homes that lost a link; they are not among the others
 	reads    []read
 	kept     []*history.Kept
+	holdings map[string][]holding // by relay, in order
+	told     []told
 	ruined   bool
 	gone     []string // the addresses of relays that had left for good when it was ruined
 }
@@ -188,7 +219,7 @@ func index(events []history.Event, skew time.Duration) *checker {
 		switch {
 		case e.Setting != nil:
 			c.overloaded, c.LeftOut, c.spare = e.Setting.Overloaded, e.Setting.LeftOut, max(c.spare, e.Setting.Spare)
-			c.unwatched = e.Setting.Unwatched
+			c.unwatched, c.relays, c.indirect = e.Setting.Unwatched, e.Setting.Relays, e.Setting.Indirect
 		case e.Job != nil:
 			c.jobs[cmp.Or(e.Job.Number, e.Job.Bytes)] = &job{Job: e.Job, owners: map[string][]owner{}}
 		case e.Command != nil:
@@ -206,15 +237,32 @@ func index(events []history.Event, skew time.Duration) *checker {
 		c.file(cmd)
 	}
 	for _, e := range events {
-		if e.Kept != nil && c.deliveries[e.Kept.Delivery] != nil {
-			d := c.deliveries[e.Kept.Delivery]
-			d.kept = append(d.kept, e.Kept)
-		} else if e.Fault != nil && c.deliveries[e.Fault.Ruins] != nil {
-			d := c.deliveries[e.Fault.Ruins]
-			d.ruined, d.gone = true, e.Fault.Gone
-		}
+		c.attach(e)
 	}
 	return c
+}
+
+// attach gives a delivery what the lab has seen of it, or done to it.
+func (c *checker) attach(e history.Event) {
+	at := span{e.Start, e.End}
+	switch {
+	case e.Kept != nil && c.deliveries[e.Kept.Delivery] != nil:
+		d := c.deliveries[e.Kept.Delivery]
+		d.kept = append(d.kept, e.Kept)
+	case e.Fault != nil && c.deliveries[e.Fault.Ruins] != nil:
+		d := c.deliveries[e.Fault.Ruins]
+		d.ruined, d.gone = true, e.Fault.Gone
+	case e.Told != nil && c.deliveries[e.Told.Delivery] != nil:
+		d := c.deliveries[e.Told.Delivery]
+		d.told = append(d.told, told{e.End, e.Told})
+	case e.Holding != nil:
+		c.looked = true
+		if d := c.deliveries[e.Holding.Delivery]; d != nil {
+			d.holdings[e.Holding.Node] = append(d.holdings[e.Holding.Node], holding{at, e.Holding.Lots})
+		}
+	case e.Untold != nil:
+		c.broke(Untold, "from %s to %s the lab waited in vain for %s of %.12s", clock(e.Start), clock(e.End), e.Untold.What, e.Untold.Delivery)
+	}
 }
 
 // file puts cmd, and the records that it printed, with their deliveries.
@@ -246,7 +294,7 @@ func (c *checker) file(cmd command) {
 // inbox may list those of earlier runs.
 func (c *checker) delivery(id string, size int64) *delivery {
 	if c.deliveries[id] == nil && id != "" && c.jobs[size] != nil {
-		c.deliveries[id] = &delivery{job: c.jobs[size], id: id}
+		c.deliveries[id] = &delivery{job: c.jobs[size], id: id, holdings: map[string][]holding{}}
 	}
 	return c.deliveries[id]
 }
@@ -288,6 +336,13 @@ func effective(runs []command) time.Time {
 
 func earlier(a, b time.Time) time.Time {
 	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
 		return b
 	}
 	return a

@@ -135,7 +135,7 @@ func TestEachRuleCanFail(t *testing.T) {
 		"wrong bytes":                  {func(s story) { s["receive"].Command.Tree = "other" }, []Rule{WrongByte}},
 		"half a package is named":      {func(s story) { s["killed"].Command.Tree = "half" }, []Rule{WrongByte}},
 		"the package is not synced":    {func(s story) { s["kept"].Kept.Tree = "" }, []Rule{WrongByte}},
-		"stale after complete":         {func(s story) { s["late"].Command.Results = record("in_custody", "receiving") }, []Rule{Stale}},
+		"stale after complete":         {func(s story) { s["late"].Command.Results = record("in_custody", "receiving") }, []Rule{Stale, Standing}},
 		"a cancel in the grace": {func(s story) {
 			s.run("cancel", 56, history.Command{Verb: history.Cancel, User: "ana", Results: record("delivered", "complete")})
 		}, nil},
@@ -147,7 +147,7 @@ func TestEachRuleCanFail(t *testing.T) {
 			s.run("add", 90, history.Command{Verb: history.Add, User: "ana", Target: "bo", Code: 1})
 		}, []Rule{Record}},
 		"progress goes back":       {func(s story) { s["during"].Command.Results[0].Recipients[0].Percent = 5 }, []Rule{Stale}},
-		"complete with no package": {func(s story) { s["halfway"].Command.Results = record("delivered", "complete") }, []Rule{Record, Stale, Stamp}},
+		"complete with no package": {func(s story) { s["halfway"].Command.Results = record("delivered", "complete") }, []Rule{Record, Stale, Stamp, Standing}},
 		"released early":           {func(s story) { s["early"].Command.Results[0].Released = true }, []Rule{Record, Stale}},
 		"another root":             {func(s story) { s["late"].Command.Results[0].Root = "other" }, []Rule{Record}},
 		"missing from the inbox":   {func(s story) { s.run("inbox", 10, history.Command{Verb: history.Inbox, User: "bo"}) }, []Rule{Stale}},
@@ -158,8 +158,11 @@ func TestEachRuleCanFail(t *testing.T) {
 		"a key on a disk":   {func(s story) { s["search"].Search.Found = []string{"a key"} }, []Rule{Leak}},
 		"a crash by itself": {func(s story) { s["killed"].Command.Signal = "" }, []Rule{ExitCode}},
 		"a slow query":      {func(s story) { s["late"].End = at(70) }, []Rule{Hang}},
-		"a node panics":     {func(s story) { s["exit"] = &history.Event{Exit: &history.Exit{Code: 2, DiskFull: true}} }, []Rule{Crash}},
-		"never received":    {story.loseDelivery, []Rule{ExitCode, Lost}},
+		"a wait that a rerun ends": {func(s story) {
+			s["killed"].Start, s["killed"].Command.Signal, s["receive"].Command.Rerun = at(7), history.Overdue, true
+		}, []Rule{Grudge, Hang}},
+		"a node panics":  {func(s story) { s["exit"] = &history.Event{Exit: &history.Exit{Code: 2, DiskFull: true}} }, []Rule{Crash}},
+		"never received": {story.loseDelivery, []Rule{ExitCode, Lost}},
 		"lost after a cancel that failed": {func(s story) {
 			s.loseDelivery()
 			s.run("cancel", 35, history.Command{Verb: history.Cancel, User: "ana", Code: 1})
@@ -180,14 +183,14 @@ func TestEachRuleCanFail(t *testing.T) {
 			s.run("revoke", 12, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: record("delivered", "revoked")})
 			delete(s, "halfway")
 			delete(s, "during")
-		}, []Rule{Edit, Revoked}},
+		}, []Rule{Edit, Revoked, Standing}},
 	})
 }
 
 func TestSkewExcusesOnlyWhatClocksCanExplain(t *testing.T) {
 	s := goodStory()
 	s["late"].Command.Results = record("in_custody", "receiving") // 5 s after the receive ended
-	if got := s.broken(4 * time.Second); !slices.Equal(got, []Rule{Stale}) {
+	if got := s.broken(4 * time.Second); !slices.Equal(got, []Rule{Stale, Standing}) {
 		t.Errorf("within 4 s: broke %v", got)
 	}
 	if got := s.broken(6 * time.Second); got != nil {

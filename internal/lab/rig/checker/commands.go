@@ -23,7 +23,22 @@ const (
 const queryLimit = 15 * time.Second
 
 func (c command) isQuery() bool {
-	return slices.Contains([]string{history.Status, history.Inbox, history.Custody, history.Proof}, c.Verb)
+	return slices.Contains([]string{history.Status, history.Inbox, history.Custody, history.Proof, history.Report, history.Verdict}, c.Verb)
+}
+
+// limit returns how long a query may take. The page and a program read the record first, and
+// then give the relays their own time.
+func (c command) limit() time.Duration {
+	if c.Way == history.ByCommand {
+		return queryLimit
+	}
+	return 2 * queryLimit
+}
+
+// mayGiveUp reports whether c stops by itself while the record nodes don't answer.
+// The page reads a delivery's record before it takes on the receive.
+func (c command) mayGiveUp() bool {
+	return c.isQuery() || c.Verb == history.Receive && c.Way == history.ByPage
 }
 
 func (c *checker) checkCommands() {
@@ -32,13 +47,17 @@ func (c *checker) checkCommands() {
 		if cmd.Signal != "" && cmd.Code != 0 {
 			c.Counts["commands cut short"]++
 		}
-		query := cmd.isQuery()
-		switch {
-		case (query || cmd.Signal == history.Overdue) && cmd.end.Sub(cmd.start) > queryLimit:
+		if cmd.Way != history.ByCommand {
+			c.Counts["commands by "+cmd.Way+": "+cmd.Verb]++
+		}
+		switch took := cmd.end.Sub(cmd.start); {
+		case cmd.Rerun && cmd.Code == 0:
+			c.broke(Grudge, "%s finished what its last run had waited for in vain", cmd)
+		case cmd.isQuery() && took > cmd.limit(), cmd.Signal == history.Overdue && took > queryLimit:
 			c.broke(Hang, "%s: %.600s", cmd, cmd.Stderr)
 		case cmd.Code == 0 && len(cmd.Results) == 0 && cmd.Verb != history.Inbox:
 			c.broke(ExitCode, "%s exited with 0 and gave no result", cmd)
-		case !c.allowed(cmd, query):
+		case !c.allowed(cmd):
 			c.broke(ExitCode, "%s exited with %d: %s", cmd, cmd.Code, strings.TrimSpace(cmd.Stderr))
 		}
 	}
@@ -52,7 +71,7 @@ func (c *checker) checkCommands() {
 	}
 }
 
-func (c *checker) allowed(cmd command, query bool) bool {
+func (c *checker) allowed(cmd command) bool {
 	d := c.deliveries[cmd.Delivery]
 	switch {
 	case cmd.Code == 0, cmd.Signal == history.Overdue, cmd.Verb == history.Verify: // checkProof judges the last
@@ -63,7 +82,7 @@ func (c *checker) allowed(cmd command, query bool) bool {
 		return cmd.Signal == history.Interrupted
 	case cmd.Code == exitLater:
 		// Only queries, which checkAnswers judges, and commands with --timeout give up.
-		return query || cmd.Verb == history.Send && c.overloaded || cmd.Verb == history.Receive && d != nil && d.awaitsGone(cmd)
+		return cmd.mayGiveUp() || cmd.Verb == history.Send && c.overloaded || cmd.Verb == history.Receive && d != nil && d.awaitsGone(cmd)
 	case cmd.Code == exitUsage:
 		return c.absent(cmd)
 	case d == nil:
@@ -76,6 +95,10 @@ func (c *checker) allowed(cmd command, query bool) bool {
 		return slices.ContainsFunc(c.faults, func(f fault) bool { return f.Liar != "" && f.Liar == cmd.Target && cmd.start.Before(f.end) })
 	case cmd.Verb == history.Status:
 		return cmd.Code == exitNotFound && began(d.runs(history.Revoke, cmd.User)).Before(cmd.end)
+	case cmd.Verb == history.Wait:
+		return cmd.Code == exitOther && began(d.runs(history.Cancel, "")).Before(cmd.end)
+	case cmd.Verb == history.Widen:
+		return cmd.Code == exitOther && d.releasable().Before(cmd.end)
 	case cmd.Verb == history.Add, cmd.Verb == history.Revoke, cmd.Verb == history.Cancel:
 		return cmd.Code == exitOther && d.releasableWithout(cmd.Target).Before(cmd.end)
 	}

@@ -38,8 +38,7 @@ func (c *checker) checkShares(d *delivery, holders []history.Holder, now census)
 	if cut.parity == 0 || len(volunteers) == 0 {
 		return
 	}
-	width := cut.lots / cut.stripes
-	share := max(cut.parity, (width*d.Copies*5/2+len(volunteers)-1)/len(volunteers))
+	width, share := cut.width(), cut.share(d.Copies, len(volunteers))
 	for first := 0; first < cut.lots; first += width {
 		if share < width {
 			c.Counts["stripes checked for fair shares"]++
@@ -60,6 +59,12 @@ func (c *checker) checkShares(d *delivery, holders []history.Holder, now census)
 			}
 		}
 	}
+}
+
+func (s shape) width() int { return s.lots / s.stripes }
+
+func (s shape) share(copies, volunteers int) int {
+	return max(s.parity, (s.width()*copies*5/2+volunteers-1)/volunteers)
 }
 
 // A deal says for which lots of a stripe each volunteer counts.

@@ -131,11 +131,7 @@ func (t timeline) String() string {
 // as one copy that only grows.
 func (c *checker) checkOrder(d *delivery) {
 	timelines := map[string]timeline{"the delivery": d.timeline()}
-	recipients := slices.Clone(d.To)
-	for _, add := range d.runs(history.Add, "") {
-		recipients = append(recipients, add.Target)
-	}
-	for _, who := range recipients {
+	for _, who := range d.everyone() {
 		timelines[who] = c.timelineOf(d, who)
 	}
 	for whose, t := range timelines {

@@ -22,8 +22,7 @@ func (c *checker) checkSlices(d *delivery) {
 		}
 		for _, who := range d.promised() {
 			named := slices.Contains(d.To, who) || succeeded(d.runs(history.Add, who)).Before(r.start)
-			done := earlier(began(d.finishing(who)), began(d.runs(history.Revoke, who)))
-			if r.State == "delivered" && named && done.After(r.end) && !d.sees(r, who) {
+			if r.State == "delivered" && named && d.done(who).After(r.end) && !d.sees(r, who) {
 				c.broke(Record, "%s shows it delivered, and %.10s has yet to sign", r.command, who)
 			}
 		}

@@ -35,13 +35,11 @@ func (c *checker) checkGrace(d *delivery) {
 	}
 }
 
-func isReleased(r history.Result) bool { return r.Released }
-
 // checkEdits wants an edit that exited with 0 in every read that began after it.
 // No run changes a term or a recipient twice.
 func (c *checker) checkEdits(d *delivery) {
 	for _, edit := range d.commands {
-		if edit.Code != 0 || !slices.Contains([]string{history.Add, history.Revoke, history.Cancel, history.Expire}, edit.Verb) {
+		if edit.Code != 0 || !slices.Contains([]string{history.Add, history.Revoke, history.Cancel, history.Expire, history.Widen}, edit.Verb) {
 			continue
 		}
 		c.Counts["edits checked"]++
@@ -58,13 +56,18 @@ func (c *checker) shows(r read, edit command) bool {
 	case edit.Verb == history.Add:
 		return line.ID != "" && line.State != "revoked" && !line.Revoked
 	case edit.Verb == history.Revoke:
-		// After the release the record is final, and there is nothing left to keep from one who has signed.
-		return line.State == "revoked" || line.Revoked || line.State == "complete" && slices.ContainsFunc(edit.Results, isReleased)
+		return line.State == "revoked" || line.Revoked
 	case edit.Verb == history.Cancel:
 		return r.State == "cancelled" || r.State == "delivered"
+	case edit.Verb == history.Widen:
+		return includes(r.HeldOnlyOn.Regions, edit.Widens.Regions) && includes(r.HeldOnlyOn.Volunteers, edit.Widens.Volunteers)
 	case edit.Keep != 0:
 		return r.KeepSeconds == edit.Keep.Seconds()
 	}
 	expires, err := time.Parse(time.RFC3339, r.Expires)
 	return err == nil && c.stampBounds(edit.span, r.end).holds(expires.Add(-edit.Expires))
+}
+
+func includes(all, some []string) bool {
+	return !slices.ContainsFunc(some, func(name string) bool { return !slices.Contains(all, name) })
 }

@@ -56,11 +56,14 @@ func TestEditsAreInEffect(t *testing.T) {
 		"no expiry":      {expire(expires, func(*history.Result) {}), []Rule{Edit}},
 		"a revoke that a receipt hides": {func(s story) {
 			s.run("revoke", 41, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: record("in_custody", "receiving")})
-		}, []Rule{Edit}},
+		}, []Rule{Edit, Standing}},
 		"a revoke after the release": {func(s story) {
 			s.run("revoke", 52, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: record("delivered", "complete")})
 			s.result("revoke").Released, s.result("proof").Released, s.result("verify").Released = true, true, true
-		}, nil},
+		}, []Rule{Edit, Standing}},
+		"a widen that is not there": {func(s story) {
+			s.run("widen", 52, history.Command{Verb: history.Widen, User: "ana", Widens: history.Holders{Regions: []string{"asia"}}, Results: record("delivered", "complete")})
+		}, []Rule{Edit}},
 		"an add that is not there": {func(s story) {
 			s.run("add", 52, history.Command{Verb: history.Add, User: "ana", Target: "cy", Results: record("delivered", "complete")})
 		}, []Rule{Edit, Lost, Stale}},

@@ -31,6 +31,8 @@ type Call struct {
 	history.Command
 	As   *cluster.User
 	Args []string
+	// Drive, if set, does the work in place of a process. It stops the work when its context ends.
+	Drive func(context.Context) cluster.Result
 	// Stop, if it is closed, interrupts the command for good.
 	Stop <-chan struct{}
 	// Then adds to the command what can be seen only once it has ended.
@@ -61,8 +63,10 @@ func (r *Recorder) Once(ctx context.Context, c Call) (history.Command, cluster.R
 	r.running.Add(1)
 	defer r.running.Add(-1)
 	start := time.Now()
-	process := c.As.Start(context.WithoutCancel(ctx), c.Args...)
-	c.Signal = cutShort(ctx, process, c.cut, c.Stop)
+	process := c.start(context.WithoutCancel(ctx))
+	if c.Signal = cutShort(ctx, process, c.cut, c.Stop); c.Signal == history.Killed && c.Drive != nil {
+		c.Signal = history.Interrupted
+	}
 	result := process.Wait()
 	end := time.Now()
 
@@ -83,7 +87,7 @@ func (r *Recorder) Once(ctx context.Context, c Call) (history.Command, cluster.R
 }
 
 // cutShort waits for process to end or to be due for a signal, and names the signal.
-func cutShort(ctx context.Context, process *cluster.Process, after time.Duration, stop <-chan struct{}) string {
+func cutShort(ctx context.Context, process running, after time.Duration, stop <-chan struct{}) string {
 	var due <-chan time.Time
 	if after > 0 {
 		due = time.After(after)
@@ -95,7 +99,7 @@ func cutShort(ctx context.Context, process *cluster.Process, after time.Duration
 			return name
 		case <-ctx.Done():
 			if process.Signal(syscall.SIGQUIT) != nil {
-				process.Kill()
+				_ = process.Signal(os.Kill) // it may have ended just now
 			}
 			return history.Overdue
 		case <-stop:

@@ -35,6 +35,9 @@ type Event struct {
 	Exit    *Exit    `json:"exit,omitempty"`
 	Census  *Census  `json:"census,omitempty"`
 	Seen    *Seen    `json:"seen,omitempty"`
+	Holding *Holding `json:"holding,omitempty"`
+	Told    *Told    `json:"told,omitempty"`
+	Untold  *Untold  `json:"untold,omitempty"`
 	Search  *Search  `json:"search,omitempty"`
 	Change  *Change  `json:"change,omitempty"`
 	Chain   *Chain   `json:"chain,omitempty"`
@@ -50,6 +53,9 @@ type Setting struct {
 	Unwatched bool `json:"unwatched,omitempty"`
 	// Spare is how many record nodes a quorum can do without.
 	Spare int `json:"spare,omitempty"`
+	// Relays is how many there are, and Indirect names those that may be reached only through others.
+	Relays   int      `json:"relays,omitempty"`
+	Indirect []string `json:"indirect,omitempty"`
 }
 
 // A Job is a package that a user is about to send. Its size tells it from all others, unless it has a Number for that.
@@ -80,6 +86,18 @@ const (
 	Custody = "custody"
 	Proof   = "proof"
 	Verify  = "verify"
+	Widen   = "widen"
+	Report  = "report"
+	Wait    = "wait"    // status --wait, with a webhook
+	Verdict = "verdict" // the page's question to the keepers
+)
+
+// The ways in which a user does something.
+const (
+	ByCommand = ""
+	ByPage    = "page"    // the API of `baton ui`
+	ByPackage = "package" // the Go package
+	ByWatch   = "watch"   // a receive by `baton watch --once`
 )
 
 // How the lab cut a command short.
@@ -92,6 +110,7 @@ const (
 // A Command is one run of a client.
 type Command struct {
 	Verb     string `json:"verb"`
+	Way      string `json:"way,omitempty"`
 	User     string `json:"user"`
 	Job      int64  `json:"job,omitempty"` // the job's number, or else its size
 	Delivery string `json:"delivery,omitempty"`
@@ -112,6 +131,13 @@ type Command struct {
 	// Keep and Expires are the terms that an expire sets; 0 leaves one as it is.
 	Keep    time.Duration `json:"keep,omitempty"`
 	Expires time.Duration `json:"expires,omitempty"`
+	// Rerun marks a new start of a command that was overdue.
+	Rerun bool `json:"rerun,omitempty"`
+	// Widens is what a widen adds, and Allows names the relays that this lets in.
+	Widens Holders  `json:"widens,omitzero"`
+	Allows []string `json:"allows,omitempty"`
+	// Table has the rows of a report's CSV.
+	Table []Recipient `json:"table,omitempty"`
 	// Forged marks a verify of a proof that the lab has altered.
 	Forged bool `json:"forged,omitempty"`
 	// Across marks one of the verifies of each proof with the network's first file and its last.
@@ -142,6 +168,21 @@ type Result struct {
 	Recipients  []Recipient `json:"recipients,omitempty"`
 	Holders     []Holder    `json:"holders,omitempty"`
 	Links       []Link      `json:"links,omitempty"`
+	HeldOnlyOn  Holders     `json:"held_only_on,omitzero"`
+
+	// Safe is whether a send said that it is safe to go offline. If that is missing, it did.
+	Safe      *bool `json:"safe,omitempty"`
+	Delivered bool  `json:"delivered,omitempty"`
+	SentBytes int64 `json:"sent_bytes,omitempty"`
+	// Signed and Named are the page's count, as in "2 of 3 have signed".
+	Signed *int `json:"signed,omitempty"`
+	Named  *int `json:"named,omitempty"`
+}
+
+// Holders are the lists that restrict a delivery.
+type Holders struct {
+	Regions    []string `json:"regions,omitempty"`
+	Volunteers []string `json:"volunteers,omitempty"`
 }
 
 // A Link is one that a send has made.
@@ -160,6 +201,7 @@ type Recipient struct {
 	Name      string `json:"name,omitempty"`
 	Owner     string `json:"owner,omitempty"`
 	State     string `json:"state"`
+	Standing  string `json:"standing,omitempty"`
 	Percent   int    `json:"percent,omitempty"`
 	Collected bool   `json:"key_collected,omitempty"`
 	Revoked   bool   `json:"revoked,omitempty"`
@@ -180,6 +222,8 @@ type Fault struct {
 	Detail string   `json:"detail,omitempty"`
 	// Splits means that it cut the links between other nodes too.
 	Splits bool `json:"splits,omitempty"`
+	// OnlyUsers means that it cut no link but those to the users.
+	OnlyUsers bool `json:"only_users,omitempty"`
 	// Live means that a node held lots, or was a record node while clients ran.
 	Live bool `json:"live,omitempty"`
 	// Loses means that the nodes lost data that they had synced.
@@ -247,6 +291,31 @@ type Disk struct {
 type Seen struct {
 	Node     string `json:"node"`
 	Delivery string `json:"delivery"`
+}
+
+// A Holding says which lots of a delivery a relay's disk has signed for, now that this has changed.
+// It changed between the event's start and its end.
+type Holding struct {
+	Node     string `json:"node"`
+	Delivery string `json:"delivery"`
+	Lots     []int  `json:"lots"`
+}
+
+// Told is an event as it reached a webhook.
+type Told struct {
+	Kind      string    `json:"event"`
+	ID        string    `json:"id"`
+	Delivery  string    `json:"delivery"`
+	Recipient Recipient `json:"recipient,omitzero"`
+	Path      string    `json:"path,omitempty"`
+	// Tree is the hash of what stood at Path just then.
+	Tree string `json:"tree,omitempty"`
+}
+
+// Untold says that the lab waited in vain, from the event's start to its end, to hear what had become true.
+type Untold struct {
+	Delivery string `json:"delivery"`
+	What     string `json:"what"`
 }
 
 // A Search is the outcome of looking for secrets in all that a node ever wrote.

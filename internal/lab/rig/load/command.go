@@ -13,7 +13,10 @@ import (
 	"baton/internal/lab/rig/history"
 )
 
-const unrecoverable = 4
+const (
+	unrecoverable = 4
+	rerunPatience = 20 * time.Second
+)
 
 func (r *Run) call(user, verb string, args ...string) client.Call {
 	return client.New(cmp.Or(r.homes[user], r.guests[user]), user, verb, args...)
@@ -36,11 +39,20 @@ func (r *Run) ended(c history.Command, result cluster.Result) {
 	}
 }
 
-// insist is [client.Recorder.Insist] within the run's patience.
+// insist is [client.Recorder.Insist] within the run's patience. A command that outlasts
+// that is started afresh, to see whether it had anything to wait for.
 func (r *Run) insist(ctx context.Context, c client.Call, kills []time.Duration, giveUp time.Time) history.Command {
-	ctx, cancel := r.patiently(ctx)
+	patient, cancel := r.patiently(ctx)
 	defer cancel()
-	return r.clients.Insist(ctx, c, kills, giveUp)
+	done := r.clients.Insist(patient, c, kills, giveUp)
+	if done.Signal != history.Overdue || done.Code == 0 || ctx.Err() != nil {
+		return done
+	}
+	brief, cancel := context.WithTimeout(ctx, rerunPatience)
+	defer cancel()
+	c.Rerun = true
+	done, _ = r.clients.Once(brief, c)
+	return done
 }
 
 func (r *Run) persist(ctx context.Context, c client.Call) history.Command {

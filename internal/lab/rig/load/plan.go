@@ -24,6 +24,10 @@ type Traffic struct {
 	Largest    int64         // bytes of a package, roughly
 	Copies     int
 	Kills      float64 // the share of transfers that are killed and run again
+	// Varied has some users work through the page or the Go package, repeat a send, widen, or wait with a hook.
+	Varied bool
+	// Large, if not 0, is the size of one further package, whose send lasts long enough for relays to build its parity.
+	Large int64
 	// Slow gives large transfers a rate limit, so that faults meet them under way.
 	Slow bool
 	// Overloaded lets a send give up once the network has refused it for a while.
@@ -40,6 +44,7 @@ type job struct {
 	expires time.Duration
 
 	restricted, bait bool
+	variety
 
 	from   string
 	send   turn
@@ -59,6 +64,7 @@ func (j *job) outlasts() bool { return j.keep > briefly && j.edit != history.Can
 type turn struct {
 	at    time.Duration   // not before this long after the start
 	kills []time.Duration // how long each run lasts that is cut short
+	way   string
 }
 
 const (
@@ -94,7 +100,7 @@ func (t Traffic) plan() []*job {
 		j.amended = j.outlasts()
 		jobs = append(jobs, j)
 	}
-	return jobs
+	return t.vary(jobs)
 }
 
 // draw makes every fifteenth job large, with every other user as a recipient.

@@ -74,10 +74,11 @@ func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 			r.look(ctx, d, user)
 		}
 	})
-	c.Stop = d.stranded
-	done := r.insist(ctx, c, turn.kills, time.Time{})
-	if done.Code != 0 && c.Stopped() {
-		c.Stop, c.Args = nil, append(c.Args, "--timeout", (r.Patience*3/4).String())
+	first := r.receiveBy(turn.way, d, c, out)
+	first.Stop = d.stranded
+	done := r.insist(ctx, first, turn.kills, time.Time{})
+	if done.Code != 0 && first.Stopped() {
+		c.Args = append(c.Args, "--timeout", (r.Patience * 3 / 4).String())
 		done = r.insist(ctx, c, nil, r.Start)
 	}
 	stop()
@@ -86,7 +87,7 @@ func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 
 	if !r.KeepReceived {
 		r.fail(os.RemoveAll(out))
-	} else if done.Code == 0 {
+	} else if done.Code == 0 && turn.way != history.ByWatch { // which has a folder of its own choice
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.received = append(r.received, Received{user, d.id, final})
@@ -112,10 +113,11 @@ func (r *Run) followUp(ctx context.Context, d *delivery, user string, done histo
 
 // askHolders gets a verdict on d's copies, whatever faults are under way.
 func (r *Run) askHolders(ctx context.Context, d *delivery, user string) {
-	c := r.about(d, user, history.Custody)
-	if c.Interim = true; ctx.Err() == nil {
-		r.clients.Once(context.WithoutCancel(ctx), c)
+	way := history.ByCommand
+	if r.Varied && r.homes[user] != nil {
+		way = anyWay()
 	}
+	r.ask(ctx, d, user, history.Custody, way)
 }
 
 // fetchAgain uses the grace: when all have signed, d's last recipient gets it once more.
@@ -136,6 +138,9 @@ func (r *Run) look(ctx context.Context, d *delivery, user string) {
 	var node string
 	if nodes := r.recordNodes(); rand.IntN(5) > 0 {
 		node = nodes[rand.IntN(len(nodes))]
+	} else if r.Varied && r.homes[user] != nil {
+		r.ask(ctx, d, user, history.Status, anyWay())
+		return
 	}
 	r.lookAt(ctx, d, user, node)
 }

@@ -53,6 +53,8 @@ type Run struct {
 	networkFile string
 
 	clients client.Recorder
+	pages   client.Pages
+	hooks   *hooks
 	work    sync.WaitGroup
 
 	mu         sync.Mutex
@@ -77,7 +79,7 @@ type delivery struct {
 // Received is a package that a recipient was told is complete.
 type Received struct{ User, Delivery, Path string }
 
-// New prepares a run.
+// New prepares a run, which the caller closes.
 func New(config Config) (*Run, error) {
 	if len(config.Users) < 2 || len(config.Homes) == 0 {
 		return nil, errors.New("a load needs two users, and the home of one")
@@ -105,7 +107,17 @@ func New(config Config) (*Run, error) {
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	return r, os.WriteFile(r.networkFile, r.network.Marshal(), 0o644)
+	if err := os.WriteFile(r.networkFile, r.network.Marshal(), 0o644); err != nil {
+		return nil, err
+	}
+	r.pages.Dir, r.hooks = config.Dir, newHooks(config.History)
+	return r, nil
+}
+
+// Close stops the users' pages and the webhook.
+func (r *Run) Close() {
+	r.pages.Close()
+	r.hooks.server.Close()
 }
 
 // Play runs the local users' transfers and changes to their end.
@@ -190,7 +202,7 @@ func (r *Run) Unfetched() string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, d := range r.deliveries {
-		if r.over[d.job] && d.job.edit == "" && !d.job.outlasts() && slices.ContainsFunc(d.job.to, func(user string) bool { return d.job.turns[user].at >= r.Over }) {
+		if r.over[d.job] && d.job.edit == "" && !d.job.followed && !d.job.outlasts() && slices.ContainsFunc(d.job.to, func(user string) bool { return d.job.turns[user].at >= r.Over }) {
 			return d.id
 		}
 	}

@@ -37,9 +37,10 @@ func (r *Run) send(ctx context.Context, j *job) {
 	if r.Overloaded {
 		giveUp = r.Start.Add(r.Over)
 	}
-	source := r.source(j)
-	done := r.insist(ctx, r.sendCall(j, source), j.send.kills, giveUp)
-	r.fail(os.RemoveAll(source))
+	done := r.insist(ctx, r.sendCall(j), j.send.kills, giveUp)
+	if !j.repeated {
+		r.fail(os.RemoveAll(r.source(j)))
+	}
 	if len(done.Results) == 0 {
 		return
 	}
@@ -65,6 +66,7 @@ func (r *Run) send(ctx context.Context, j *job) {
 		r.work.Go(func() { r.amend(ctx, d, "--keep", forever+time.Hour, 0) })
 		r.work.Go(func() { r.amend(ctx, d, "--expires", 0, 2*forever) })
 	}
+	r.startVariety(ctx, d)
 	if j.edit != "" && wait.Sleep(ctx, j.editAfter) == nil {
 		r.edit(ctx, d)
 	}
@@ -83,8 +85,9 @@ func (r *Run) writeSource(j *job) error {
 	return nil
 }
 
-func (r *Run) sendCall(j *job, source string) client.Call {
-	c := r.call(j.from, history.Send, source, "--title", MarkInTitle, "--verbose",
+// sendCall returns a send of j. Each run of it goes on where the last one stopped.
+func (r *Run) sendCall(j *job) client.Call {
+	c := r.call(j.from, history.Send, r.source(j), "--title", MarkInTitle, "--verbose",
 		"--copies", strconv.Itoa(r.Copies), "--keep", j.keep.String(), "--expires", j.expires.String())
 	c.Job, c.Args = j.bytes, slices.Concat(c.Args, j.toFlags(), j.limitFlags(), r.restriction(j).Flags)
 	if r.Overloaded {
@@ -95,7 +98,7 @@ func (r *Run) sendCall(j *job, source string) client.Call {
 		lab.Binary = r.Lab
 		c.As = &lab
 	}
-	return c
+	return r.sendBy(j.send.way, j, c)
 }
 
 func (j *job) limitFlags() []string {
@@ -133,6 +136,9 @@ func (r *Run) conclude(ctx context.Context, d *delivery) {
 	from, file := d.job.from, filepath.Join(r.Dir, d.id+".proof")
 	for _, node := range r.recordNodes() {
 		r.lookAt(ctx, d, from, node)
+	}
+	if r.Varied && (d.job.edit != "" || d.job.guests != nil) {
+		r.view(ctx, d, anyWay())
 	}
 	saved := r.persist(ctx, r.prove(d, from, file))
 	if saved.Code != 0 {
