@@ -48,7 +48,9 @@ func init() {
 			if err != nil {
 				return err
 			}
-			result := history.Result{Delivery: sent.Delivery.String(), Root: sent.Root.String(), Bytes: sent.Bytes, Copies: sent.Copies}
+			result := history.Result{
+				Delivery: sent.Delivery.String(), Root: sent.Root.String(), Bytes: sent.Bytes, Copies: sent.Copies, Safe: &sent.Safe, Delivered: sent.Delivered,
+			}
 			return output.For(cmd).Result("handoff", result, result.Delivery)
 		},
 	}
