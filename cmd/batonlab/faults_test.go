@@ -33,7 +33,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	// A build whose clock can jump compiles the standard library again, which takes too long here.
 	baton := ct.Binary(t)
 	dir := ct.Must(os.MkdirTemp("", "baton-faults-"))(t)
-	report := judged(t, ct.Lab(t), "faults", "--baton", baton, "--dir", dir, "--seed", "1", "--runs", "2", "--deliveries", "8", "--for", "10s")
+	report := judged(t, ct.Lab(t), "faults", "--baton", baton, "--dir", dir, "--seed", "1", "--runs", "2", "--deliveries", "8", "--for", "10s", "--scenes", "none")
 	ct.Check(t, os.RemoveAll(dir)) // a failure leaves the history and the logs
 	if report.Counts[checker.LiveFaults] == 0 || report.Counts[checker.Striped] == 0 || report.Counts[checker.Raced] == 0 || report.Counts[checker.Restricted] == 0 {
 		t.Errorf("the runs tried too little: %v", report.Counts)
@@ -43,9 +43,18 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 func TestPromisesHoldWhileRecordNodesAreReplaced(t *testing.T) {
 	baton := ct.Binary(t)
 	dir := ct.Must(os.MkdirTemp("", "baton-faults-"))(t)
-	report := judged(t, ct.Lab(t), "faults", "--replace", "--baton", baton, "--dir", dir, "--seed", "1", "--deliveries", "6", "--for", "10s")
+	report := judged(t, ct.Lab(t), "faults", "--replace", "--baton", baton, "--dir", dir, "--seed", "1", "--deliveries", "6", "--for", "10s", "--scenes", "none")
 	ct.Check(t, os.RemoveAll(dir))
 	ct.Check(t, ct.Want("the number of changes", report.Counts[checker.Changes], 5))
+}
+
+// The scenes that take longest are left to the fault runs.
+func TestVerdictsHoldInScenes(t *testing.T) {
+	baton := ct.Binary(t)
+	dir := ct.Must(os.MkdirTemp("", "baton-faults-"))(t)
+	report := judged(t, ct.Lab(t), "faults", "--baton", baton, "--dir", dir, "--seed", "1", "--deliveries", "0", "--scenes", "wrong-signer,repeat,loss")
+	ct.Check(t, os.RemoveAll(dir))
+	ct.Check(t, ct.Want("the number of handoffs", report.Counts[checker.HandedOff], 3))
 }
 
 func TestLoadsShareNothingButBaton(t *testing.T) {
