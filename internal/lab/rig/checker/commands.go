@@ -87,7 +87,7 @@ func (c *checker) allowed(cmd command) bool {
 		return c.absent(cmd)
 	case d == nil:
 		return false
-	case cmd.Code == exitNotFound && d.tooLate(cmd):
+	case (cmd.Code == exitNotFound || cmd.Code == exitOther && cmd.Way == history.ByPage) && d.tooLate(cmd): // a failed row has no code
 		return true
 	case cmd.Verb == history.Receive:
 		return d.excused(cmd.User, cmd.end) && slices.Contains([]int{exitOther, exitNotFound, exitIntegrity}, cmd.Code)

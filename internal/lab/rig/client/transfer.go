@@ -75,7 +75,10 @@ func (p *page) await(ctx context.Context, number int) cluster.Result {
 			active, seen = now, version
 			continue
 		case now.State == "done":
-			now.Outcome.Delivery = now.Delivery
+			// A page that counts the copies says "safe" only if its outcome does.
+			if now.Outcome.Delivery = now.Delivery; now.Outcome.Copies > 0 && now.Outcome.Safe == nil {
+				now.Outcome.Safe = new(false)
+			}
 			line, _ := json.Marshal(now.Outcome) // it came as JSON
 			result.Code, result.Stdout = 0, string(line)
 		default:
