@@ -106,6 +106,14 @@ func restartAll(t *testing.T, nodes []*cluster.Node) {
 }
 
 func TestReceiveResumesWithLittleFetchedTwice(t *testing.T) {
+	resumeWithLittleFetchedTwice(t, "--limit", "200MB")
+}
+
+func TestReceiveWithNoLimitResumesWithLittleFetchedTwice(t *testing.T) {
+	resumeWithLittleFetchedTwice(t)
+}
+
+func resumeWithLittleFetchedTwice(t *testing.T, flags ...string) {
 	t.Parallel()
 	const size = 1 << 30
 	c := ct.Start(t, cluster.Options{})
@@ -119,7 +127,7 @@ func TestReceiveResumesWithLittleFetchedTwice(t *testing.T) {
 		})
 	})
 	meddle.Store(&count)
-	first := p.start("--limit", "200MB")
+	first := p.start(flags...)
 	for served.Load() < size*6/10 {
 		select {
 		case <-first.Done():

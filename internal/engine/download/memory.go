@@ -23,20 +23,16 @@ func (m *Machine) fitMemory() {
 			}
 		}
 	}
-	// Under a limit all that is asked for waits in the sockets. With none most of it
-	// waits at the relays, whose disks need the queue, and is not lost.
-	near := tuning.NearBytes
-	if m.config.Limit == 0 {
-		near *= 3
-	}
-	m.memory = tuning.BesideListing(m.g.ListingBytes)
+	var underWay float64
 	if count > 0 {
-		m.memory = min(m.memory, rebuildBytes+near+int(2*(sum/count).Seconds()*tuning.FastestLink))
+		underWay = tuning.OpenTrips * (sum / count).Seconds() * m.sched.Totals().Rate
 	}
+	m.memory = rebuildBytes + max(tuning.OpenPieces*max(m.g.PieceBytes, 1<<20), int(underWay))
 }
 
 func (m *Machine) limitMemory() {
-	if m.budget.Limit = m.memory; len(m.taking)*m.g.PieceBytes > unwrittenBytes {
+	m.budget.Limit = min(m.memory+m.sums*m.g.SealedBytes(), tuning.BesideListing(m.g.ListingBytes)) // sums take nothing from the pulls
+	if len(m.taking)*m.g.PieceBytes > unwrittenBytes {
 		m.budget.Limit = 0
 	}
 }

@@ -8,10 +8,14 @@ const (
 	// 80 ms at 10 Gbit/s, and leaves room within 512 MB for the collector.
 	DownloadBytes = 352 << 20
 
-	// NearBytes of pieces may be open beside what the FastestLink, in bytes a second, carries
-	// in two round trips. They keep a disk and all cores busy, and a kill loses little.
-	NearBytes   = 40 << 20
-	FastestLink = 1.25e9
+	// OpenPieces of the usual size may be under way, so that a kill loses less than 64 MiB. A long, fast
+	// path needs more: what the link is seen to carry in OpenTrips round trips. That is twice
+	// the flows' windows, since an open piece is half asked for on average.
+	OpenPieces = 58
+	OpenTrips  = 2 * WindowTrips
+
+	// NearBytes of pieces may be on their way to near peers. They keep a disk and all cores busy.
+	NearBytes = 40 << 20
 
 	// EarlyBytes bounds the contents that are asked for beside the listing. They fill a fast link's
 	// first two round trips. A sixteenth of it is all of a small package, and between the two it is
