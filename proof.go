@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/opening"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
+	"baton/internal/files/tree"
 	"baton/internal/role/account"
 	"baton/internal/role/recipient"
 	"baton/internal/role/report"
@@ -131,10 +132,13 @@ func (p *Proof) Save(path string, overwrite bool) error {
 // CheckFiles reports whether the file or folder at path, whatever it is called now, has exactly
 // the names and bytes that were sent, and returns their listing. A difference is [ErrIntegrity].
 func (p *Proof) CheckFiles(ctx context.Context, path string) (*Listing, error) {
-	if err := resolve(&path); err != nil {
-		return nil, public(err)
-	}
-	list, err := recipient.VerifyFiles(ctx, p.record, p.opened, path, progress.From(ctx))
+	tracker := progress.From(ctx)
+	list, err := tree.Abandonable(ctx, tracker, path, func() (*Listing, error) {
+		if err := resolve(&path); err != nil {
+			return nil, err
+		}
+		return recipient.VerifyFiles(ctx, p.record, p.opened, path, tracker)
+	})
 	return list, public(err)
 }
 

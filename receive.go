@@ -3,13 +3,17 @@ package baton
 import (
 	"cmp"
 	"context"
+	"errors"
 	"path/filepath"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/files/dest"
 	"baton/internal/files/mhl"
+	"baton/internal/files/tree"
 	"baton/internal/home"
 	"baton/internal/home/label"
+	"baton/internal/remote/quorum"
 	"baton/internal/role/account"
 	"baton/internal/role/recipient"
 	"baton/internal/system/disk"
@@ -18,13 +22,20 @@ import (
 // ReceiveOptions describe one receive. Only Out is needed.
 type ReceiveOptions struct {
 	Out       string // the folder that gets the package, under the sender's name for it
-	Overwrite bool   // replace files that are in the way
+	Overwrite bool   // replace whatever files are in the way
+	// Replace is Overwrite for only the Entries of an [InTheWay], which the user has been shown.
+	Replace []int
+	// AddBeside lets the package join a folder that holds other files, and replaces nothing. Overwrite and Replace imply it.
+	AddBeside bool
 	// Only and Entries choose a part of the package, by patterns and by indexes in its [Listing].
 	Only     []string
 	Entries  []int
 	HashList string // a file, outside the package, that gets an ASC MHL hash list
 	Limit    int64  // bytes a second; 0 is none
 }
+
+// InTheWay is the cause of an [ErrLocal] for what is already under the package's name.
+type InTheWay = dest.InTheWay
 
 // A Receipt describes what [Client.Receive] left on disk.
 type Receipt struct {
@@ -34,6 +45,7 @@ type Receipt struct {
 	ReceivedBytes int64      `json:"received_bytes"` // by this call
 	Complete      bool       `json:"complete"`       // the receipt is on record; false for a part of the package
 	Path          string     `json:"path"`
+	Extra         []string   `json:"extra,omitempty"` // what is in Path, and not in the package
 }
 
 // Receive downloads a delivery, which may be given as a link, and signs for it. It returns once every
@@ -43,33 +55,42 @@ func (c *Client) Receive(ctx context.Context, delivery string, o ReceiveOptions)
 		if o.Out == "" {
 			return got, fault.Usage.Errorf("no folder is named to receive into")
 		}
-		if err := resolve(&o.Out, &o.HashList); err != nil {
-			return got, err
+		got, err = tree.Abandonable(ctx, user.Progress, o.Out, func() (Receipt, error) { return findAndReceive(ctx, user, delivery, o) })
+		if errors.Is(err, quorum.ErrWithdrawn) { // no delivery is this key's any more
+			err = fault.NotFound.Wrap(err)
 		}
-		if IsLink(delivery) {
-			if _, err := useLink(ctx, user, delivery); err != nil {
-				return got, err
-			}
-		}
-		user.AskRoster(ctx)
-		err = user.FindEarly(ctx, delivery, func(ctx context.Context, id DeliveryID) (err error) {
-			got, err = receive(ctx, user, id, o)
-			return err
-		})
 		return got, err
 	})
 }
 
+func findAndReceive(ctx context.Context, user *account.Account, delivery string, o ReceiveOptions) (got Receipt, err error) {
+	if err := resolve(&o.Out, &o.HashList); err != nil {
+		return got, err
+	}
+	if IsLink(delivery) {
+		if _, err := useLink(ctx, user, delivery); err != nil {
+			return got, err
+		}
+	}
+	user.AskRoster(ctx)
+	err = user.FindEarly(ctx, delivery, func(ctx context.Context, id DeliveryID) (err error) {
+		got, err = receive(ctx, user, id, o)
+		return err
+	})
+	return got, err
+}
+
 func receive(ctx context.Context, user *account.Account, id DeliveryID, o ReceiveOptions) (Receipt, error) {
 	options := user.Receiving(id)
-	options.Out, options.Overwrite, options.Only, options.Entries = o.Out, o.Overwrite, o.Only, o.Entries
+	options.Out, options.Only, options.Entries = o.Out, o.Only, o.Entries
+	options.Consent = dest.Consent{Overwrite: o.Overwrite, Replace: o.Replace, AddBeside: o.AddBeside}
 	var got recipient.Result
 	top := func(name string) string { return filepath.Join(o.Out, name) }
 	err := withHashList(ctx, user, id, o, top, func() (err error) {
 		got, err = user.Receive(ctx, options)
 		return err
 	})
-	return Receipt{got.Delivery, got.Root, got.Bytes, user.Client.Link().Received(), got.Complete, got.Path}, err
+	return Receipt{got.Delivery, got.Root, got.Bytes, user.Client.Link().Received(), got.Complete, got.Path, got.Extra}, err
 }
 
 // UseLink makes the user the owner of a link, with no download. Its delivery is then in the inbox.
@@ -103,14 +124,16 @@ func (c *Client) Files(ctx context.Context, delivery string) (id DeliveryID, _ *
 }
 
 // Check reports whether the file or folder at path still has the bytes of a delivery that the user has
-// received, and then writes a hash list if that is named. It needs no relay. A difference is [ErrIntegrity].
+// received, and then writes a hash list if that is named. It needs no relay. A difference, or a file that was not sent, is [ErrIntegrity].
 func (c *Client) Check(ctx context.Context, delivery, path, hashList string) (DeliveryID, error) {
 	return onPackage(ctx, c, delivery, func(user *account.Account, id DeliveryID) (DeliveryID, error) {
-		if err := resolve(&path, &hashList); err != nil {
-			return id, err
-		}
-		return id, withHashList(ctx, user, id, ReceiveOptions{HashList: hashList}, func(string) string { return path }, func() error {
-			return recipient.Check(ctx, user.Receiving(id), path)
+		return tree.Abandonable(ctx, user.Progress, path, func() (DeliveryID, error) {
+			if err := resolve(&path, &hashList); err != nil {
+				return id, err
+			}
+			return id, withHashList(ctx, user, id, ReceiveOptions{HashList: hashList}, func(string) string { return path }, func() error {
+				return recipient.Check(ctx, user.Receiving(id), path)
+			})
 		})
 	})
 }

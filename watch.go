@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/files/tree"
 	"baton/internal/home"
 	"baton/internal/home/notify"
 	"baton/internal/role/account"
@@ -192,7 +193,7 @@ func (w *watcher) fetch(ctx context.Context, id DeliveryID, dir string) (watch.F
 	return call(ctx, w.client.transfer(w.Limit), func(user *account.Account) (watch.Fetched, error) {
 		options := user.Receiving(id)
 		options.Out = dir
-		got, err := recipient.Receive(ctx, options)
+		got, err := tree.Abandonable(ctx, tracker, dir, func() (recipient.Result, error) { return recipient.Receive(ctx, options) })
 		if err != nil {
 			return watch.Fetched{}, err
 		}

@@ -11,6 +11,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [format-2](format-2.md): how signed bodies gain fields without changing old bytes.
 - [files-on-disk](files-on-disk.md): turning a folder into one stream and back, safe against a kill.
 - [storage-errors](storage-errors.md): trusting nothing that a run with a failed write left behind.
+- [other-programs](other-programs.md): signing only for the package, among taggers, containers and earlier versions.
 - [the-same-send](the-same-send.md): when a second run continues the first.
 - [lot-store](lot-store.md): one self-describing file for each lot, and no index.
 
@@ -22,6 +23,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [old-evidence-and-grudges](old-evidence-and-grudges.md): an answer is as old as its question, and no judgement outlives its cause.
 - [engine-hold](engine-hold.md): the relay as a state machine that slows down rather than refuse.
 - [engine-download](engine-download.md): the recipient as a state machine.
+- [receive-window](receive-window.md): how many pieces a recipient has under way, and when it calls one lost.
 - [engine-tail](engine-tail.md): where the slowest senders' seconds go.
 - [real-costs](real-costs.md): what real processes pay beyond the model, and what slow and fast senders still lose.
 - [parity-by-relays](parity-by-relays.md): relays build the parity, and the sender only signs it.

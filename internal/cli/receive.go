@@ -57,6 +57,7 @@ read it from standard input, where other users of the computer can't see it.`,
 	}
 	cmd.Flags().StringVar(&options.Out, "out", "", "the folder `DIR` to write into; it is made if need be")
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace files that are in the way")
+	cmd.Flags().BoolVar(&options.AddBeside, "add-beside", false, "add the package to a folder of its name that holds other files, and replace nothing")
 	cmd.Flags().StringArrayVar(&options.Only, "only", nil, "take only what matches `PATTERN`, such as '*.wav'; may be repeated")
 	addHashListFlag(cmd, &options.HashList)
 	addLimitFlag(cmd, &options.Limit)

@@ -29,7 +29,8 @@ func TestNamesThatADriveCannotHoldAreRefusedUpFront(t *testing.T) {
 		ct.Fails(t, sent.Run, 0, c.warned...)
 		ct.Fails(t, s.try(s.bob, "receive", sent.Delivery, "--out", drive.dir), 5, c.refused...)
 		treetest.Expect(t, drive.backing, treetest.Files{})
-		s.wantState(sent.Delivery, s.bob, "waiting") // so no key was collected, and no content fetched
+		s.wantState(sent.Delivery, s.bob, "failed")
+		ct.Fails(t, s.try(s.bob, "check", sent.Delivery, reel), 3, "not collected the key") // so no content was opened
 		ct.Receive(t, s.bob, sent.Delivery, ct.Must(sample.Describe(reel))(t))
 	}
 }

@@ -104,7 +104,8 @@ func TestAFileSizeLimitIsNamed(t *testing.T) {
 	run := s.try(under(s.bob, "-f 10240"), "receive", sent.Delivery, "--out", out)
 	ct.Fails(t, run, 5, "master", "limit")
 	treetest.Expect(t, out, treetest.Files{})
-	s.wantState(sent.Delivery, s.bob, "waiting")
+	s.wantState(sent.Delivery, s.bob, "failed")
+	ct.Fails(t, s.try(s.bob, "check", sent.Delivery, out), 3, "not collected the key")
 }
 
 func TestOnlyOverwriteReplacesWhatIsInTheWay(t *testing.T) {

@@ -28,6 +28,9 @@ const (
 	sealedMark   = "sealed" // the tree is whole and synced, and is moving to its final name
 )
 
+// ErrBusy means that another process has the partial data.
+var ErrBusy = errors.New("already receiving this delivery")
+
 // An area is the locked temporary folder of one package.
 type area struct {
 	dir     *os.Root // the folder that the package arrives in; nil once closed
@@ -119,8 +122,8 @@ func (a *area) busy() error {
 	if len(owner) == 0 {
 		owner = []byte("another process")
 	}
-	err := fault.Local.Errorf("%.300s is already receiving this delivery into %s",
-		printable.Text(string(owner)), printable.Text(a.dirPath))
+	err := fault.Local.Errorf("%.300s is %w into %s",
+		printable.Text(string(owner)), ErrBusy, printable.Text(a.dirPath))
 	return fault.WithHint(err, "wait for it, or stop it and run this again to resume")
 }
 

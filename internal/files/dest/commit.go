@@ -3,7 +3,6 @@ package dest
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"time"
@@ -29,7 +28,7 @@ const (
 // Commit gives the package its final name, and returns that path. The caller
 // must have written and verified every wanted byte. Once Commit returns nil
 // the package survives a power cut. A folder that is already there keeps what
-// the package does not have, and the files that are equal.
+// the package does not have, and the files that are equal. After a [Changed] it may be called again.
 func (d *Dest) Commit(ctx context.Context) (path string, err error) {
 	switch {
 	case d.area.closed():
@@ -60,6 +59,13 @@ func (d *Dest) commitStage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := d.stage.removeStrays(ctx); err != nil {
+		return err
+	}
+	if err := d.stage.refuseChanged(ctx); err != nil {
+		return err
+	}
+	d.present = plan
 	if plan[0] != absent { // or else it is one rename, which leaves nothing to resume
 		if err := d.area.mark(sealedMark); err != nil {
 			return err
@@ -68,6 +74,7 @@ func (d *Dest) commitStage(ctx context.Context) error {
 	if err := d.publish(ctx, plan); err != nil {
 		return err
 	}
+	d.stage.closes.close()
 	d.stage = nil
 	return nil
 }
@@ -77,13 +84,16 @@ func (d *Dest) syncExisting(ctx context.Context) error {
 	if err := d.sync(ctx, d.final.tree, false); err != nil {
 		return err
 	}
-	return d.area.syncDir()
+	if err := d.area.syncDir(); err != nil {
+		return err
+	}
+	return d.refuseChanged(ctx)
 }
 
 func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {
 	defer t.Release()
 	if d.wantsSyncAll() {
-		if err := d.volume.syncAll(d.area.since); err != nil || d.volume.syncAllReports() {
+		if err := d.volume.syncAll(d.area.since); err != nil || d.volume.syncAllReports(d.area.dirPath) {
 			return tree.Failure("sync", d.final.tree.Path(0), err)
 		}
 	}
@@ -149,30 +159,36 @@ func (s *stage) complete(ctx context.Context) error {
 	return nil
 }
 
+// finishFile leaves a file that another program has changed to [stage.refuseChanged].
 func (s *stage) finishFile(i int, folder *os.Root, name string) error {
-	e := &s.listing.Entries[i]
+	e, known := &s.listing.Entries[i], &s.guard.prints[i]
 	mode, modTime := fs.FileMode(e.Mode), time.Unix(0, e.ModTime)
-	if e.Size == 0 {
+	stat := func() (fs.FileInfo, error) { return folder.Lstat(name) }
+	if e.Size == 0 && *known == (fingerprint{}) {
 		f, err := s.openIn(folder, name, i, os.O_CREATE)
 		if err != nil {
 			return err
 		}
 		_ = f.Close() // nothing was written
+	} else if *known == disturbed || *known != fingerprintNow(stat) {
+		*known = disturbed
+		return nil
 	}
 	timeErr := s.volume.chtimes(folder, name, modTime)
-	info, err := folder.Lstat(name)
+	info, err := stat()
 	if err != nil {
 		return err
 	}
-	if !info.Mode().IsRegular() || info.Size() != e.Size {
-		return fmt.Errorf("it holds %d bytes of %d", info.Size(), e.Size)
-	}
+	*known = fingerprintOf(info)
 	if timeErr != nil || info.ModTime().Sub(modTime).Abs() > timeSlack {
 		s.warn.once(lostTimes, s.area.dirPath)
 	}
 	has := info.Mode().Perm()
 	if mode&0o200 == 0 && s.volume.chmod(folder, name, has&^0o222) != nil || (has^mode)&0o100 != 0 {
 		s.warn.once(lostModes, s.area.dirPath)
+	}
+	if mode&0o200 == 0 {
+		*known = fingerprintNow(stat)
 	}
 	return nil
 }

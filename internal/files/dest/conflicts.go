@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
@@ -15,45 +18,118 @@ const overwriteHint = "receive into another folder, move these away, or replace 
 
 const fewDoubts = 5
 
-// refuseConflicts lists everything in the way that may not be replaced. Before
-// the content is here, a file of the right size is no reason to refuse, but a
-// few are named beside those that are: one may be the next. Many would bury those.
+// Consent says what may become of what is under the package's name.
+type Consent struct {
+	Overwrite bool  // any file or link that is in the way may be replaced
+	Replace   []int // these entries may, by their index in the listing
+	AddBeside bool  // the package may join a folder that has other files; the two above imply it
+}
+
+func (c Consent) sorted() Consent {
+	c.Replace = slices.Sorted(slices.Values(c.Replace))
+	return c
+}
+
+// ReplacesAny reports whether anything may be replaced.
+func (c Consent) ReplacesAny() bool { return c.Overwrite || len(c.Replace) > 0 }
+
+func (c Consent) replaces(i int) bool {
+	_, named := slices.BinarySearch(c.Replace, i)
+	return c.Overwrite || named
+}
+
+// InTheWay is the error for what is under the package's name, and lacks a [Consent].
+type InTheWay struct {
+	error
+	Entries []int // that the text names or counts as in the way, and that can be replaced
+	Extra   int   // files and folders that are not in the package, and would stay; 0 if they were not counted
+	Blocked bool  // a folder with things in it is where a file belongs, which no consent cures
+}
+
+func (e *InTheWay) Unwrap() error { return e.error }
+
+// Conflicts returns the error for an existing tree with wrong bytes. It is never nil.
+func (d *Dest) Conflicts(wrong []Difference) error {
+	entries, err := d.final.describe(wrong)
+	return &InTheWay{error: fault.WithHint(err, overwriteHint), Entries: entries}
+}
+
+// refuseConflicts lists everything in the way that may not be replaced.
 func (d *Dest) refuseConflicts(ctx context.Context, found findings, uncompared bool) error {
-	var problems, doubts tree.Problems
+	var problems tree.Problems
+	refusal := &InTheWay{}
 	for i, f := range found {
-		if f == isFullFolder || f >= otherContent && !d.overwrite {
-			problems.Add(d.final.tree.Path(i), f.describe(&d.listing.Entries[i]))
+		switch {
+		case f == isFullFolder:
+			refusal.Blocked = true
+		case f >= otherContent && !d.consent.replaces(i):
+			refusal.Entries = append(refusal.Entries, i)
+		default:
+			continue
 		}
+		problems.Add(d.final.tree.Path(i), f.describe(&d.listing.Entries[i]))
 	}
-	err := problems.Err("these are in the way, and nothing was changed")
-	if err == nil {
-		return d.refuseStrangers(ctx, found)
+	conflicts := problems.Err("these are in the way, and nothing was changed")
+	extra, err := d.strangers(ctx, found)
+	if err != nil {
+		return err
 	}
+	if refusal.Extra = len(extra); conflicts == nil && len(extra) == 0 {
+		return nil
+	}
+	refusal.error = d.explain(conflicts, extra, refusal.Blocked)
+	if conflicts != nil && uncompared {
+		refusal.error = errors.Join(refusal.error, d.doubts(found))
+	}
+	return refusal
+}
+
+func (d *Dest) explain(conflicts error, extra []string, blocked bool) error {
+	if conflicts == nil {
+		err := fault.Local.Errorf("%s is in the way: it holds files that are not in the package, such as %s",
+			printable.Text(d.final.tree.Path(0)), printable.Text(extra[0]))
+		return fault.WithHint(err, "receive into another folder, or add the package to this one with --add-beside")
+	}
+	if len(extra) > 0 {
+		conflicts = fmt.Errorf("%w\nthe folder also holds %s not in the package, such as %s",
+			conflicts, english.Plural(len(extra), "file that is", "files that are"), printable.Text(extra[0]))
+	}
+	if blocked {
+		return fault.WithHint(conflicts, "receive into another folder, or move these away")
+	}
+	return fault.WithHint(conflicts, overwriteHint)
+}
+
+// doubts names the files of the right size. Before the content is here they are no reason
+// to refuse, but one may be the next. Many would bury those that are, and so are only counted.
+func (d *Dest) doubts(found findings) error {
+	var doubts tree.Problems
 	doubtful := 0
 	for i, f := range found {
-		if f == alike && d.listing.Entries[i].Size > 0 && uncompared && !d.overwrite {
+		if f == alike && d.listing.Entries[i].Size > 0 && !d.consent.replaces(i) {
 			doubts.Add(d.final.tree.Path(i), "has the right size")
 			doubtful++
 		}
 	}
 	if doubtful > fewDoubts {
-		return fault.WithHint(fmt.Errorf("%w\n%d other files have the right size, and their content is not compared yet", err, doubtful), overwriteHint)
+		return fmt.Errorf("%d other files have the right size, and their content is not compared yet", doubtful)
 	}
-	return fault.WithHint(errors.Join(err, doubts.Err("these are in the way too if their content differs")), overwriteHint)
+	return doubts.Err("these are in the way too if their content differs")
 }
 
-// refuseStrangers keeps a package from adding files to a folder that is
-// something else by the same name. The sender picks that name, and it could
-// be ".ssh", or last week's "reel1".
-func (d *Dest) refuseStrangers(ctx context.Context, found findings) error {
-	if d.overwrite || found[0] != alike || d.listing.Entries[0].Kind != listing.Folder || found.complete() {
-		return nil
+// strangers returns the files that keep a package from joining a folder, since that may be something
+// else by the same name. The sender picks that name, and it could be ".ssh", or last week's "reel1".
+func (d *Dest) strangers(ctx context.Context, found findings) ([]string, error) {
+	if d.consent.AddBeside || d.consent.ReplacesAny() || found[0] != alike || d.listing.Entries[0].Kind != listing.Folder || found.complete() {
+		return nil, nil
 	}
-	extra, err := d.final.extra(ctx, func(folder int) bool { return found[folder] == alike })
-	if err != nil || len(extra) == 0 {
-		return err
+	return d.final.extra(ctx, func(folder int) bool { return found[folder] == alike }, listing.Selection{})
+}
+
+// Extra returns the paths under the committed package's name that it does not have, as [View.Extra] does.
+func (d *Dest) Extra(ctx context.Context) ([]string, error) {
+	if d.present[0] == absent { // it was staged whole
+		return nil, nil
 	}
-	err = fault.Local.Errorf("%s is in the way: it holds files that are not in the package, such as %s",
-		printable.Text(d.final.tree.Path(0)), printable.Text(extra[0]))
-	return fault.WithHint(err, "receive into another folder, or add the package to this one with --overwrite")
+	return d.final.Extra(ctx)
 }

@@ -27,23 +27,24 @@ type Range = listing.Range
 
 // Options adjust what [Open] does.
 type Options struct {
-	Tag       string // names the delivery: only an Open with the same tag resumes
-	Overwrite bool   // replace files and links that are in the way
-	Only      listing.Selection
-	Warn      func(string) // gets printable lines, one at a time; may be nil
+	Tag     string // names the delivery: only an Open with the same tag resumes
+	Consent Consent
+	Only    listing.Selection
+	Warn    func(string) // gets printable lines, one at a time; may be nil
 }
 
 // A Dest is a package on its way into a folder. ReadAt and WriteAt are safe
 // for concurrent use; the other methods must not overlap with any call.
 type Dest struct {
 	*shape
-	overwrite bool
-	warn      *warner
-	volume    volume
-	area      *area
-	final     *View
-	present   findings // under the final name, when it was opened
-	stage     *stage   // nil when the package is under its final name
+	consent Consent
+	warn    *warner
+	volume  volume
+	area    *area
+	final   *View
+	present findings      // under the final name, when it was opened
+	prints  []fingerprint // of those files
+	stage   *stage        // nil when the package is under its final name
 
 	resumed, committed bool
 	pins               pins
@@ -70,7 +71,7 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 	if err := l.Validate(); err != nil {
 		return nil, fault.Integrity.Errorf("the package's listing is not valid: %w", err)
 	}
-	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, overwrite: opts.Overwrite, warn: &warner{to: opts.Warn}, volume: v}
+	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), warn: &warner{to: opts.Warn}, volume: v}
 	if runtime.GOOS == "windows" {
 		// There a backslash or colon in a name would reach another file or a hidden stream.
 		if err := d.checkWindowsNames(); err != nil {
@@ -101,7 +102,8 @@ func (d *Dest) begin(ctx context.Context) error {
 		}
 	}
 	d.resumed = d.area.has(readyMark) && (d.area.has(d.stagedName(0)) || d.area.has(movingName(0)))
-	found, err := d.examine(ctx, d.final.tree)
+	d.prints = make([]fingerprint, len(d.listing.Entries))
+	found, err := d.examine(ctx, d.final.tree, d.prints)
 	if err != nil {
 		return err
 	}
@@ -125,7 +127,7 @@ func (d *Dest) startStage(ctx context.Context) error {
 	}
 	entries, _ := d.wanted()
 	d.pins.start(d.volume, int(entries))
-	d.stage = newStage(d)
+	d.stage, d.prints = newStage(d), nil
 	if err := d.stage.prepare(ctx, d.resumed); err != nil {
 		return err
 	}
@@ -183,16 +185,10 @@ func (s *shape) eachWantedSpan(p []byte, off int64, use func(i int, part []byte,
 	})
 }
 
-// Conflicts returns the error for an existing tree whose bytes are wrong in
-// the given ranges. It names the files there, and is never nil.
-func (d *Dest) Conflicts(bad []Range) error {
-	return fault.WithHint(d.final.Conflicts(bad), overwriteHint)
-}
-
-// Replace turns an existing Dest, opened with Overwrite, into an empty and
+// Replace turns an existing Dest, whose consent replaces files, into an empty and
 // writable one. Commit then replaces the files that differ.
 func (d *Dest) Replace(ctx context.Context) error {
-	if !d.Existing() || !d.overwrite || d.area.closed() {
+	if !d.Existing() || !d.consent.ReplacesAny() || d.area.closed() {
 		return errors.New("only an existing package that may be overwritten can be replaced")
 	}
 	return d.startStage(ctx)
@@ -239,6 +235,8 @@ func (d *Dest) release() {
 	d.pins.release()
 	if d.stage != nil {
 		_ = d.stage.release() // only Commit vouches for writes, and it checks this itself
+		d.stage.closes.close()
+		d.stage.closes = noWatch{}
 	}
 }
 

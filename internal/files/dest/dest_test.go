@@ -201,7 +201,7 @@ func TestThingsInTheWay(t *testing.T) {
 	refused(t, err, "film/reel: is a link where the package has a folder", "film/other")
 	expect(t, out, before)
 
-	p.mustReceive(t, out, Options{Overwrite: true}, disk{})
+	p.mustReceive(t, out, Options{Consent: Consent{Overwrite: true}}, disk{})
 	maps.Copy(before, p.files)
 	expect(t, out, before)
 	if now, err := os.Stat(filepath.Join(out, "film/same")); err != nil || !os.SameFile(same, now) {
@@ -231,12 +231,12 @@ func TestOnlyOverwriteChangesWhatIsThere(t *testing.T) {
 		if !maps.Equal(before, after) {
 			t.Errorf("%s: %q became %q", want, before, after)
 		}
-		p.mustReceive(t, out, Options{Overwrite: true}, disk{})
+		p.mustReceive(t, out, Options{Consent: Consent{Overwrite: true}}, disk{})
 		maps.Copy(before, p.files)
 		expect(t, out, before)
 	}
 	out := treetest.Write(t, t.TempDir(), files{"film/a/precious": "x"})
-	_, err := Open(t.Context(), out, p.listing, Options{Overwrite: true})
+	_, err := Open(t.Context(), out, p.listing, Options{Consent: Consent{Overwrite: true}})
 	refused(t, err, "never replaced")
 }
 
@@ -254,7 +254,7 @@ func TestANameTakenAtTheLastMomentIsNotReplaced(t *testing.T) {
 	if got := treetest.Read(t, out)["film"]; got != "theirs" {
 		t.Errorf("the file holds %q", got)
 	}
-	if n := p.mustReceive(t, out, Options{Overwrite: true}, disk{}); n > 0 {
+	if n := p.mustReceive(t, out, Options{Consent: Consent{Overwrite: true}}, disk{}); n > 0 {
 		t.Errorf("wrote %d pieces again", n)
 	}
 	expect(t, out, p.files)
@@ -301,7 +301,7 @@ func TestInspect(t *testing.T) {
 	if extra, err := v.Extra(t.Context()); string(got) != "112233" || !slices.Equal(extra, []string{filepath.Join(top, "r/notes")}) {
 		t.Errorf("read %q, with extra files %q, %v", got, extra, err)
 	}
-	refused(t, v.Conflicts([]Range{{Off: 0, Length: 1}, {Off: 3, Length: 2}}), "1: has other", "2: it or a file", "3: it or a file")
+	refused(t, v.Conflicts([]Difference{{{Off: 0, Length: 1}}, {{Off: 3, Length: 2}}}), "1: has other", "2: may differ", "3: may differ")
 	refused(t, v.Conflicts(nil), "differs")
 	must(t, os.Remove(filepath.Join(top, "2")))
 	must(t, os.RemoveAll(filepath.Join(top, "r")))

@@ -58,7 +58,7 @@ func (s *stage) rewriteName(i int) error {
 // takeBack undoes the moves of a run that never saw them synced, so that they
 // are made again. The area is sealed.
 func (d *Dest) takeBack(ctx context.Context) error {
-	found, err := d.examine(ctx, d.final.tree)
+	found, err := d.examine(ctx, d.final.tree, nil)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (d *Dest) sealIfMoved(ctx context.Context) error {
 	if !d.area.has(readyMark) || !d.area.has(treeName) || d.area.has(d.stagedName(0)) || d.area.has(movingName(0)) {
 		return nil
 	}
-	found, err := d.examine(ctx, d.final.tree)
+	found, err := d.examine(ctx, d.final.tree, nil)
 	if err != nil || !found.complete() {
 		return err
 	}

@@ -64,14 +64,21 @@ func (f finding) describe(e *listing.Entry) string {
 }
 
 // examine compares a tree on disk with the shape. It follows no link and reads no file.
-func (s *shape) examine(ctx context.Context, t *tree.Tree) (findings, error) {
+// prints, unless it is nil, gets the files' fingerprints.
+func (s *shape) examine(ctx context.Context, t *tree.Tree, prints []fingerprint) (findings, error) {
 	defer t.Release()
 	found := make(findings, len(s.listing.Entries))
-	look := func(i int) (err error) {
-		if found[i] = absent; found.reachable(s.listing, i) {
-			if found[i], err = s.look(t, i); err != nil {
-				return tree.Failure("examine", t.Path(i), err)
-			}
+	look := func(i int) error {
+		if found[i] = absent; !found.reachable(s.listing, i) {
+			return nil
+		}
+		f, now, err := s.look(t, i)
+		if err != nil {
+			return tree.Failure("examine", t.Path(i), err)
+		}
+		found[i] = f
+		if prints != nil && s.listing.Entries[i].Kind == listing.File {
+			prints[i] = now
 		}
 		return nil
 	}
@@ -107,13 +114,18 @@ func (s *shape) eachLeaf(ctx context.Context, visit func(i int) error) error {
 	})
 }
 
-func (s *shape) look(t *tree.Tree, i int) (finding, error) {
+func (s *shape) look(t *tree.Tree, i int) (finding, fingerprint, error) {
 	info, err := t.Lstat(i)
 	if errors.Is(err, fs.ErrNotExist) {
-		return absent, nil
+		return absent, fingerprint{}, nil
 	} else if err != nil {
-		return absent, err
+		return absent, fingerprint{}, err
 	}
+	found, err := s.judge(t, i, info)
+	return found, fingerprintOf(info), err
+}
+
+func (s *shape) judge(t *tree.Tree, i int, info fs.FileInfo) (finding, error) {
 	e, kind := &s.listing.Entries[i], tree.KindOf(info.Mode())
 	switch {
 	case kind == listing.Folder && e.Kind != kind:

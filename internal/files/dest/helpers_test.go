@@ -93,8 +93,8 @@ func (p *parcel) receive(ctx context.Context, dir string, opts Options, v volume
 	defer d.Close()
 	bad, err := p.missing(d)
 	if err == nil && d.Existing() && len(bad) > 0 {
-		if !opts.Overwrite {
-			return 0, d.Conflicts(bad)
+		if !opts.Consent.ReplacesAny() {
+			return 0, d.Conflicts(each(bad))
 		}
 		if err = d.Replace(ctx); err == nil {
 			bad, err = p.missing(d)
@@ -199,7 +199,7 @@ func (s spy) syncFolder(in tree.Parent, name string) error {
 // syncAll is not passed on, so that tests don't wait for other programs' writes.
 func (s spy) syncAll(*os.File) error { return s.before("syncAll", "") }
 
-func (s spy) syncAllReports() bool { return syncfsReports(cmp.Or(s.kernel, "5.8.0")) }
+func (s spy) syncAllReports(string) bool { return syncfsReports(cmp.Or(s.kernel, "5.8.0")) }
 
 func (s spy) newPinner() (p pinner, err error) {
 	err = s.around("pins", "", func() error { p, err = s.disk.newPinner(); return err })
@@ -213,4 +213,12 @@ func (spy) isLocal(string) bool { return true }
 // failing fails the given calls.
 func failing(errs map[string]error) spy {
 	return spy{before: func(call, _ string) error { return errs[call] }}
+}
+
+// each makes a difference of each range.
+func each(bad []Range) (wrong []Difference) {
+	for _, r := range bad {
+		wrong = append(wrong, Difference{r})
+	}
+	return wrong
 }

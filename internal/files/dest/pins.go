@@ -17,7 +17,7 @@ type pinner interface {
 
 // pins guard the files that are closed before their sync. Linux may forget a
 // closed file, and its failed write with it. Only a sync of the whole file system
-// still reports that.
+// still reports that. Where that is not known to, a file with no pin is synced as it is closed.
 type pins struct {
 	pinner pinner // nil if none are needed or possible
 	missed atomic.Bool

@@ -71,27 +71,38 @@ func (s *stage) reopen(ctx context.Context) (usage, error) {
 		if err := s.rewriteName(i); err != nil {
 			return s.failure("resume", i, err)
 		}
-		return s.failure("resume", i, s.at(i, func(folder *os.Root, name string) error {
-			info, err := folder.Lstat(name)
-			switch {
-			case errors.Is(err, fs.ErrNotExist):
-				return nil
-			case err != nil:
-				return err
-			case !info.Mode().IsRegular() || info.Size() > s.listing.Entries[i].Size:
-				return folder.RemoveAll(name)
-			}
-			bytes.Add(allocated(info))
-			files.Add(1)
-			if mode := info.Mode().Perm(); mode&0o200 == 0 {
-				if err := s.volume.chmod(folder, name, mode|0o200); err != nil {
-					return err
-				}
-			}
-			return s.reopenFile(folder, name, info.Size())
-		}))
+		kept, err := s.reopenLeaf(i)
+		bytes.Add(kept.bytes)
+		files.Add(kept.files)
+		return err
 	})
 	return usage{bytes.Load(), files.Load()}, err
+}
+
+// reopenLeaf removes what has entry i's name, unless it is a file that can be checked and written on.
+func (s *stage) reopenLeaf(i int) (kept usage, err error) {
+	s.made[i].Store(false)
+	s.guard.prints[i] = fingerprint{}
+	err = s.at(i, func(folder *os.Root, name string) error {
+		info, err := folder.Lstat(name)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return nil
+		case err != nil:
+			return err
+		case !info.Mode().IsRegular() || info.Size() > s.listing.Entries[i].Size:
+			return folder.RemoveAll(name)
+		}
+		kept = usage{allocated(info), 1}
+		if mode := info.Mode().Perm(); mode&0o200 == 0 {
+			if err := s.volume.chmod(folder, name, mode|0o200); err != nil {
+				return err
+			}
+		}
+		stat := func() (fs.FileInfo, error) { return folder.Lstat(name) }
+		return s.guard.around(i, stat, func() error { return s.reopenFile(folder, name, info.Size()) })
+	})
+	return kept, s.failure("resume", i, err)
 }
 
 // most returns the wanted entry with the highest measure, if any is above zero.

@@ -21,7 +21,7 @@ const compareBytes = 256 << 10
 func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	defer staged.Release()
 	defer d.final.tree.Release()
-	found, err := d.examine(ctx, d.final.tree)
+	found, err := d.examine(ctx, d.final.tree, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func (d *Dest) equalContent(ctx context.Context, staged *tree.Tree, i int) (bool
 		}
 		n := min(size-off, compareBytes)
 		err := d.final.tree.ReadAt(i, theirs[:n], off)
-		if d.overwrite && system.Lost(err) {
+		if d.consent.replaces(i) && system.Lost(err) {
 			return false, nil
 		}
 		if err = cmp.Or(err, staged.ReadAt(i, ours[:n], off)); err != nil {

@@ -54,7 +54,7 @@ func atEveryStep(t *testing.T, stop func(t *testing.T, p *parcel, out string, ov
 						t.Fatalf("step %d (%s) left %q in %s", step, call, got, name)
 					}
 				}
-				written := p.mustReceive(t, out, Options{Overwrite: overwrite}, disk{})
+				written := p.mustReceive(t, out, Options{Consent: Consent{Overwrite: overwrite}}, disk{})
 				if written > 0 && slices.Contains([]string{"chtimes", "chmod", "syncFile", "rename", ""}, call) {
 					t.Errorf("step %d (%s) lost %d pieces", step, call, written)
 				}
@@ -70,7 +70,7 @@ func TestADiskThatFailsAtEveryStep(t *testing.T) {
 	atEveryStep(t, func(t *testing.T, p *parcel, out string, overwrite bool, step int) (failed string) {
 		t.Helper()
 		var calls atomic.Int64
-		_, err := p.receive(t.Context(), out, Options{Overwrite: overwrite}, spy{before: func(call, _ string) error {
+		_, err := p.receive(t.Context(), out, Options{Consent: Consent{Overwrite: overwrite}}, spy{before: func(call, _ string) error {
 			n := calls.Add(1)
 			if n == int64(step) {
 				failed = call
@@ -114,7 +114,7 @@ func receiveUntilKilled(t *testing.T, args []string) {
 	left, err := strconv.Atoi(args[3])
 	must(t, err)
 	var mu sync.Mutex
-	packDir(t, args[0]).mustReceive(t, args[1], Options{Overwrite: args[2] == "true"}, spy{before: func(call, _ string) error {
+	packDir(t, args[0]).mustReceive(t, args[1], Options{Consent: Consent{Overwrite: args[2] == "true"}}, spy{before: func(call, _ string) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if left--; left == 0 {

@@ -30,9 +30,13 @@ type stage struct {
 	warn    *warner
 	final   *tree.Tree // for messages, which give the path that the user asked for
 	tree    *tree.Tree
-	files   *tree.Pool[handle, *os.File]
+	files   *tree.Pool[int, *stagedFile]
 	pins    *pins
 	flusher flusher
+	guard   guard
+	closes  closeWatch
+
+	syncAllReports bool
 
 	// made says which files this run has seen. They are not created again, so
 	// that one that is deleted meanwhile can't come back with holes.
@@ -63,18 +67,14 @@ func (t *turns) take(entry int) (done func()) {
 	return func() { <-queue }
 }
 
-// A handle names an open file.
-type handle struct {
-	entry  int
-	direct bool
-}
-
 func newStage(d *Dest) *stage {
 	s := &stage{
 		shape: d.shape, area: d.area, volume: d.volume, warn: d.warn, final: d.final.tree, pins: &d.pins,
 		tree:     tree.New(d.area.path(d.stagedName(0)), d.listing),
 		made:     make([]atomic.Bool, len(d.listing.Entries)),
 		creating: newTurns(), writing: newTurns(),
+		guard: guard{prints: make([]fingerprint, len(d.listing.Entries))}, closes: newCloseWatch(),
+		syncAllReports: d.volume.syncAllReports(d.area.dirPath),
 	}
 	s.files = tree.NewPool(openFiles, s.open)
 	s.direct.Store(d.volume.isLocal(d.area.dirPath) && directFlag != 0)
@@ -112,74 +112,44 @@ func (s *stage) openIn(folder *os.Root, name string, i, flag int) (*os.File, err
 	return s.volume.openFile(folder, name, os.O_RDWR|syscall.O_NONBLOCK|flag, fs.FileMode(e.Mode)|0o600)
 }
 
-func (s *stage) open(h handle) (*os.File, error) {
-	flag, first := 0, !s.made[h.entry].Load()
-	if first {
-		flag |= os.O_CREATE
-	}
-	if h.direct {
-		flag |= directFlag
-	}
-	f, err := s.openFile(h.entry, flag)
-	if err != nil {
-		return nil, err
-	}
-	if size := s.listing.Entries[h.entry].Size; first && size >= largeFileBytes {
-		if err := s.volume.reserve(f, size); err != nil && !unsupported(err) {
-			_ = f.Close()
-			return nil, err
-		}
-	}
-	if s.isDirect(h.entry) {
-		stopReadahead(f)
-	}
-	s.pins.add(f)
-	s.made[h.entry].Store(true)
-	return f, nil
-}
-
 func (s *stage) isDirect(i int) bool {
 	return s.listing.Entries[i].Size >= largeFileBytes && s.direct.Load()
 }
 
 func (s *stage) write(i int, p []byte, off int64) error {
-	var err error
-	if s.isDirect(i) {
-		err = s.writeDirect(i, p, off)
-	} else {
-		err = s.writeThrough(handle{entry: i}, p, off)
-	}
-	return s.failure("write", i, err)
+	return s.failure("write", i, s.files.Use(i, func(f *stagedFile) error {
+		return f.change(func() error {
+			if s.isDirect(i) {
+				return s.writeDirect(f, p, off)
+			}
+			return s.writeCached(f, p, off)
+		})
+	}))
 }
 
-func (s *stage) writeThrough(h handle, p []byte, off int64) error {
+func (s *stage) writeCached(f *stagedFile, p []byte, off int64) error {
 	if len(p) == 0 {
 		return nil
 	}
-	return s.files.Use(h, func(f *os.File) error {
-		if h.direct {
-			return s.volume.write(f, p, off)
-		}
-		done := s.writing.take(h.entry)
-		err := s.volume.write(f, p, off)
-		done()
-		s.flusher.cached.Add(int64(len(p)))
-		if len(p) >= blockBytes && s.listing.Entries[h.entry].Size >= largeFileBytes {
-			system.StartWriteback(f, off, len(p))
-		}
-		return err
-	})
+	done := s.writing.take(f.entry)
+	err := s.volume.write(f.File, p, off)
+	done()
+	s.flusher.cached.Add(int64(len(p)))
+	if len(p) >= blockBytes && s.listing.Entries[f.entry].Size >= largeFileBytes {
+		system.StartWriteback(f.File, off, len(p))
+	}
+	return err
 }
 
 func (s *stage) read(i int, p []byte, off int64) error {
-	return s.failure("read", i, s.files.Use(handle{entry: i}, func(f *os.File) error {
+	return s.failure("read", i, s.files.Use(i, func(f *stagedFile) error {
 		n, err := f.ReadAt(p, off)
 		if !errors.Is(err, io.EOF) {
 			return err
 		}
 		// If zeros are the right bytes nobody will write them, so the file must hold them now.
 		clear(p[n:])
-		return s.volume.resize(f, s.listing.Entries[i].Size)
+		return f.change(func() error { return s.volume.resize(f.File, s.listing.Entries[i].Size) })
 	}))
 }
 

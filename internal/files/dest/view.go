@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
@@ -30,7 +32,7 @@ func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error
 		return nil, tree.Failure("examine", path, err)
 	}
 	v := (&shape{listing: l, layout: l.Layout()}).view(top)
-	found, err := v.examine(ctx, v.tree)
+	found, err := v.examine(ctx, v.tree, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -46,11 +48,15 @@ func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error
 	return v, v.uncache(ctx, v.tree, found)
 }
 
-// LooksWhole reports whether every entry of l is at path, with its kind, size and link target.
-func LooksWhole(ctx context.Context, path string, l *listing.Listing) bool {
+// Present reports for each entry of l whether it is at path, with its kind, size and link target.
+func Present(ctx context.Context, path string, l *listing.Listing) ([]bool, error) {
 	v := (&shape{listing: l}).view(path)
-	found, err := v.examine(ctx, v.tree)
-	return err == nil && found.complete()
+	found, err := v.examine(ctx, v.tree, nil)
+	present := make([]bool, len(found))
+	for i, f := range found {
+		present[i] = f == alike
+	}
+	return present, err
 }
 
 // ReadAt fills p with the contents from off on.
@@ -63,57 +69,50 @@ func (v *View) ReadAt(p []byte, off int64) error {
 	})
 }
 
-// Conflicts returns an error, never nil, that names the files in the ranges
-// whose bytes are wrong. Of the files that share a range, one at least differs.
-func (v *View) Conflicts(bad []Range) error {
-	certain := make(map[int]bool)
-	for _, r := range bad {
-		spans := slices.Collect(v.layout.Spans(r))
-		for _, s := range spans {
-			if v.only.Has(s.Entry) {
-				certain[s.Entry] = certain[s.Entry] || len(spans) == 1
-			}
-		}
-	}
-	var problems tree.Problems
-	for i, sure := range certain {
-		if sure {
-			problems.Add(v.tree.Path(i), "has other content")
-		} else {
-			problems.Add(v.tree.Path(i), "it or a file that is checked with it has other content")
-		}
-	}
-	heading := printable.Text(v.tree.Path(0)) + " differs from what was sent"
-	if err := problems.Err(heading); err != nil {
-		return err
-	}
-	return fault.Local.Errorf("%s", heading)
-}
-
 // Extra returns the paths in the tree that the package does not have, leaving
 // out junk such as .DS_Store and whatever lies inside an extra folder.
 func (v *View) Extra(ctx context.Context) ([]string, error) {
-	return v.extra(ctx, func(int) bool { return true })
+	return v.extra(ctx, func(int) bool { return true }, listing.Selection{})
 }
 
-func (v *View) extra(ctx context.Context, lookIn func(folder int) bool) (extra []string, err error) {
+// extra returns what is in some of the folders and is not among the expected entries.
+func (v *View) extra(ctx context.Context, lookIn func(folder int) bool, expected listing.Selection) (extra []string, err error) {
 	defer v.tree.Release()
 	children := v.children()
-	byName := func(child int32, name string) int { return strings.Compare(v.listing.Entries[child].Name, name) }
 	err = v.eachFolder(ctx, func(i int) error {
 		if !lookIn(i) {
 			return nil
 		}
 		names, err := v.tree.Names(i, 0)
-		for _, name := range names {
-			if _, listed := slices.BinarySearchFunc(children[int32(i)], name, byName); !listed && !listing.IsJunk(name) {
-				extra = append(extra, filepath.Join(v.tree.Path(i), name))
-			}
+		listed := slices.DeleteFunc(children[int32(i)], func(child int32) bool { return !expected.Has(int(child)) })
+		for _, name := range v.unlisted(names, listed) {
+			extra = append(extra, filepath.Join(v.tree.Path(i), name))
 		}
 		return tree.Failure("read", v.tree.Path(i), err)
 	})
 	slices.Sort(extra)
 	return extra, err
+}
+
+// unlisted returns the names that are neither junk nor those of some entries, which are in order.
+func (v *View) unlisted(names []string, entries []int32) []string {
+	byName := func(entry int32, name string) int { return strings.Compare(v.listing.Entries[entry].Name, name) }
+	met := make([]bool, len(entries))
+	names = slices.DeleteFunc(names, func(name string) bool {
+		at, listed := slices.BinarySearchFunc(entries, name, byName)
+		if listed {
+			met[at] = true
+		}
+		return listed || listing.IsJunk(name)
+	})
+	// HFS+ stores accents decomposed, and finds the file under either form.
+	decomposed := map[string]bool{}
+	for at, entry := range entries {
+		if !met[at] {
+			decomposed[norm.NFD.String(v.listing.Entries[entry].Name)] = true
+		}
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return decomposed[name] })
 }
 
 // children returns the entries in each folder, in the order of their names.

@@ -34,9 +34,10 @@ type volume interface {
 
 	// What syncFile wrote is durable after a later syncFolder.
 	syncFile(parent tree.Parent, name string) error
+	syncOpen(f *os.File) error // as syncFile
 	syncFolder(parent tree.Parent, name string) error
-	syncAll(f *os.File) error // f's whole file system
-	syncAllReports() bool     // whether syncAll reports the writes that failed since f was opened
+	syncAll(f *os.File) error       // f's whole file system
+	syncAllReports(dir string) bool // whether syncAll is known to report the writes that failed since f was opened
 	newPinner() (pinner, error)
 	unwrittenBytes() int64 // the most that syncAll would have to write; 0 if unknown
 }
@@ -82,6 +83,9 @@ func (disk) write(f *os.File, p []byte, off int64) error {
 func (disk) syncFolder(parent tree.Parent, name string) error {
 	return withFile(parent, name, tree.ReadOnly, system.SyncFolder)
 }
+
+// Ping returns once the file system of dir has answered a question that no cache can.
+func Ping(dir string) { _, _ = disk{}.space(dir) } // an error is an answer too
 
 // renameIfFree is for file systems that can't refuse to replace in the rename itself.
 func renameIfFree(dir *os.Root, from, to string) error {

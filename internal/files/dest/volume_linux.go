@@ -12,18 +12,29 @@ import (
 
 const directFlag = unix.O_DIRECT
 
-// isLocal leaves out FUSE and shares, where syncfs may not reach the server.
-func (disk) isLocal(dir string) bool {
+// fileSystemOf returns the magic number of dir's file system, or 0.
+func fileSystemOf(dir string) uint32 {
 	var stat unix.Statfs_t
 	if unix.Statfs(dir, &stat) != nil {
-		return false
+		return 0
 	}
-	switch uint32(stat.Type) {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC,
-		unix.OVERLAYFS_SUPER_MAGIC, unix.TMPFS_MAGIC:
+	return uint32(stat.Type)
+}
+
+// ownsItsWrites lists the file systems that are known to tell syncfs of their failed writes.
+// It leaves out overlayfs, which syncs the file system below it and drops the errors.
+func ownsItsWrites(kind uint32) bool {
+	switch kind {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC:
 		return true
 	}
 	return false
+}
+
+// isLocal leaves out FUSE and shares, where syncfs may not reach the server.
+func (disk) isLocal(dir string) bool {
+	kind := fileSystemOf(dir)
+	return ownsItsWrites(kind) || kind == unix.OVERLAYFS_SUPER_MAGIC
 }
 
 // fits seeks, which Linux refuses past the file system's limit. Truncating
@@ -44,9 +55,9 @@ func (disk) reserve(f *os.File, size int64) error {
 
 func (disk) syncAll(f *os.File) error { return unix.Syncfs(int(f.Fd())) }
 
-func (disk) syncAllReports() bool {
+func (disk) syncAllReports(dir string) bool {
 	var name unix.Utsname
-	return unix.Uname(&name) == nil && syncfsReports(unix.ByteSliceToString(name.Release[:]))
+	return ownsItsWrites(fileSystemOf(dir)) && unix.Uname(&name) == nil && syncfsReports(unix.ByteSliceToString(name.Release[:]))
 }
 
 // syncfsReports is false for a kernel before 5.8, whose syncfs always succeeds.
@@ -77,7 +88,7 @@ func (disk) newPinner() (pinner, error) {
 }
 
 func (w watches) pin(f *os.File) error {
-	_, err := unix.InotifyAddWatch(int(w), fmt.Sprint("/proc/self/fd/", f.Fd()), unix.IN_DELETE_SELF)
+	_, err := addWatch(int(w), f, unix.IN_DELETE_SELF)
 	return err
 }
 

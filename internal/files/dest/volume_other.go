@@ -14,10 +14,12 @@ const (
 
 func stopReadahead(*os.File) {}
 
+func newCloseWatch() closeWatch { return noWatch{} }
+
 func (disk) isLocal(string) bool           { return false }
 func (disk) reserve(*os.File, int64) error { return errors.ErrUnsupported }
 func (disk) syncAll(*os.File) error        { return errors.ErrUnsupported }
-func (disk) syncAllReports() bool          { return false }
+func (disk) syncAllReports(string) bool    { return false }
 func (disk) unwrittenBytes() int64         { return 0 }
 
 func (disk) newPinner() (pinner, error) { return nil, errors.ErrUnsupported }

@@ -46,10 +46,12 @@ func (disk) renameNew(dir *os.Root, from, to string) error {
 
 // syncFile leaves flushing the drive's cache, which on macOS is a call of its
 // own and slow, to syncFolder.
-func (disk) syncFile(parent tree.Parent, name string) error {
-	return withFile(parent, name, tree.ReadOnly, func(f *os.File) error {
-		return uninterrupted(func() error { return unix.Fsync(int(f.Fd())) })
-	})
+func (v disk) syncFile(parent tree.Parent, name string) error {
+	return withFile(parent, name, tree.ReadOnly, v.syncOpen)
+}
+
+func (disk) syncOpen(f *os.File) error {
+	return uninterrupted(func() error { return unix.Fsync(int(f.Fd())) })
 }
 
 func allocated(info fs.FileInfo) int64 {

@@ -40,6 +40,14 @@ func (disk) syncFile(parent tree.Parent, name string) error {
 	return withFile(parent, name, os.O_WRONLY, (*os.File).Sync)
 }
 
+func (disk) syncOpen(f *os.File) error { return f.Sync() }
+
+// changeTime is the creation time, which shows a replaced file. Package os reports no other.
+func changeTime(info fs.FileInfo) int64 {
+	data, _ := info.Sys().(*syscall.Win32FileAttributeData)
+	return data.CreationTime.Nanoseconds()
+}
+
 func allocated(info fs.FileInfo) int64 { return info.Size() }
 
 func isFull(err error) bool {

@@ -2,7 +2,6 @@ package recipient
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 
@@ -13,13 +12,10 @@ import (
 	"baton/internal/files/dest"
 )
 
-// maxExtraShown bounds the warnings about files that the package does not have.
-const maxExtraShown = 20
-
 // Check reports whether the file or folder at path holds exactly the bytes of a
 // delivery that this user has collected. It needs no relay, so it works after the
 // release. A difference is an error of class [fault.Integrity] that names the
-// files. Files that the package does not have draw a warning.
+// files. So is a file that the package does not have.
 func Check(ctx context.Context, opts Options, path string) error {
 	s := newSession(ctx, opts)
 	defer s.close()
@@ -69,7 +65,7 @@ func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event
 		return nil, fault.Integrity.Wrap(c.view.Conflicts(wrong))
 	}
 	c.keepSample()
-	return download.Ended{}, c.warnOfExtra(ctx, c.view)
+	return download.Ended{}, refuseExtra(ctx, c.view)
 }
 
 func (c *inspection) store(ctx context.Context, index int, sealed []byte) (bool, error) {
@@ -96,19 +92,8 @@ func (c *inspection) checkBytes(ctx context.Context) (plan download.Plan, err er
 	v := &verifier{transfer: c.transfer, marks: marks, has: p.whole, read: m.see, passed: m.pass}
 	// Every lot is whole here, so no piece is unproven unless another is wrong.
 	found, err := v.run(ctx)
-	if err == nil && len(found.wrong) == 0 {
+	if err == nil && !found.differ() {
 		m.finish()
 	}
 	return download.Plan{Fetch: c.differs.suspect(p, found)}, err
-}
-
-func (s *session) warnOfExtra(ctx context.Context, view *dest.View) error {
-	extra, err := view.Extra(ctx)
-	for _, path := range extra[:min(len(extra), maxExtraShown)] {
-		s.Progress.Warn(printable.Text(path) + ": not part of the delivery")
-	}
-	if more := len(extra) - maxExtraShown; more > 0 {
-		s.Progress.Warn(fmt.Sprintf("%d more are not part of the delivery", more))
-	}
-	return err
 }

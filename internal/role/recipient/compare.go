@@ -3,12 +3,12 @@ package recipient
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
 	"baton/internal/core/listing"
 	"baton/internal/engine/download"
+	"baton/internal/files/dest"
 	"baton/internal/system/disk"
 )
 
@@ -20,7 +20,7 @@ const maxNarrowed = 64
 type differences struct {
 	mu     sync.Mutex
 	layout listing.Layout
-	ranges []listing.Range
+	wrong  []dest.Difference
 	pieces map[int]bool // that are wrong, and not yet narrowed to their files
 }
 
@@ -28,6 +28,9 @@ type differences struct {
 // because several files share them.
 func (d *differences) suspect(p *knownPackage, found findings) (shared download.Pieces) {
 	d.layout, d.pieces = p.listing.Layout(), map[int]bool{}
+	for _, group := range found.mixed {
+		d.wrong = append(d.wrong, p.ranges(group))
+	}
 	for _, index := range found.wrong {
 		d.pieces[index] = true
 		span := p.geometry.Span(index)
@@ -51,22 +54,29 @@ func (d *differences) compare(ctx context.Context, p *knownPackage, index int, s
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	before := len(d.ranges)
+	before := len(d.wrong)
+	if err != nil { // any of its files may be the one that is lost
+		d.pieces[index] = true
+		return nil
+	}
 	for span := range d.layout.Spans(listing.Range{Off: off, Length: int64(len(plain))}) {
-		if err != nil || !bytes.Equal(stored[span.From:span.To], plain[span.From:span.To]) {
-			d.ranges = append(d.ranges, listing.Range{Off: off + span.From, Length: span.To - span.From})
+		if !bytes.Equal(stored[span.From:span.To], plain[span.From:span.To]) {
+			d.wrong = append(d.wrong, dest.Difference{{Off: off + span.From, Length: span.To - span.From}})
 		}
 	}
-	if len(d.ranges) > before {
+	if len(d.wrong) > before {
 		delete(d.pieces, index)
 	}
 	return nil
 }
 
 // take returns all that differs, and forgets it.
-func (d *differences) take(p *knownPackage) []listing.Range {
-	all := slices.Concat(d.ranges, p.ranges(slices.Sorted(maps.Keys(d.pieces))))
-	d.ranges, d.pieces = nil, nil
+func (d *differences) take(p *knownPackage) []dest.Difference {
+	all := d.wrong
+	for index := range d.pieces {
+		all = append(all, p.ranges([]int{index}))
+	}
+	d.wrong, d.pieces = nil, nil
 	return all
 }
 
@@ -75,13 +85,13 @@ func (r *reception) compare(ctx context.Context) (plan download.Plan, err error)
 	p := r.pkg
 	_, total := p.bytes(p.wanted())
 	m := newMeter(r.geometry, r.Progress, "checking what is there", total)
-	v := &verifier{transfer: r.transfer, marks: r.marks, has: p.whole, read: m.see, passed: m.pass, mending: r.Overwrite}
+	v := &verifier{transfer: r.transfer, marks: r.marks, has: p.whole, read: m.see, passed: m.pass, mending: r.Consent.ReplacesAny()}
 	found, err := v.run(ctx)
 	if err != nil {
 		return plan, err
 	}
-	if shared := r.differs.suspect(p, found); len(found.wrong) > 0 {
-		if !r.Overwrite { // or else the commit finds the files
+	if shared := r.differs.suspect(p, found); found.differ() {
+		if !r.Consent.ReplacesAny() { // or else the commit finds the files
 			plan.Fetch = shared
 		}
 		return plan, nil

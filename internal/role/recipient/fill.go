@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"baton/internal/core/listing"
 	"baton/internal/core/record"
 	"baton/internal/engine/download"
 	"baton/internal/system/buffer"
@@ -40,9 +41,10 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 		phase = "receiving, and checking what was kept"
 	}
 	_, total := p.bytes(p.wanted())
-	f := &filling{r, l, kept, earlier, newMeter(r.geometry, r.Progress, phase, total), newTasks(ctx)}
+	meter := newMeter(r.geometry, r.Progress, phase, total)
+	f := &filling{r, l, kept, earlier, meter, newTasks(ctx)}
 	if r.filling = f; r.me.State != record.Complete {
-		f.reporter.spawn(func(ctx context.Context) { r.report(ctx, f.meter, l, p.only.All()) })
+		f.reporter.spawn(func(ctx context.Context) { r.report(ctx, meter, l) })
 	}
 	return plan, nil
 }
@@ -77,6 +79,23 @@ func (f *filling) close() {
 	f.ledger.close()
 }
 
+// distrust plans to check some ranges again, which another program has changed.
+func (f *filling) distrust(ranges []listing.Range) (plan download.Plan) {
+	g, changed := f.geometry, download.Pieces{}
+	for _, r := range ranges {
+		for index := f.pieceAt(r.Off); r.Length > 0 && index <= f.pieceAt(r.Off+r.Length-1); index++ {
+			changed.Add(index)
+		}
+	}
+	f.kept = func(index int) bool { return changed.Has(index) && f.pkg.whole(index) }
+	f.earlier = func(int) bool { return false }
+	_, total := f.pkg.bytes(filter(f.pkg.wanted(), changed.Has))
+	f.meter = newMeter(g, f.Progress, "checking the files that changed", total)
+	plan.Fetch = setOf(filter(f.pkg.wanted(), func(index int) bool { return changed.Has(index) && !f.kept(index) }))
+	plan.Check = true
+	return plan
+}
+
 // recheck plans to fetch the kept pieces that do not pass.
 func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
 	v := &verifier{transfer: f.transfer, marks: f.marks, has: f.kept, read: f.meter.see, passed: f.meter.pass, mending: true}
@@ -87,7 +106,7 @@ func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
 	if damaged, _ := f.pkg.bytes(filter(slices.Values(found.wrong), f.earlier)); damaged > 0 {
 		f.Progress.Warn(fmt.Sprintf("%d of the pieces kept from an earlier run are damaged, and are fetched again", damaged))
 	}
-	for _, index := range slices.Concat(found.wrong, found.unproven) {
+	for _, index := range slices.Concat(found.wrong, found.unproven, slices.Concat(found.mixed...)) {
 		f.meter.unsee(index)
 		plan.Fetch.Add(index)
 		if err := f.ledger.remove(index); err != nil {

@@ -52,6 +52,8 @@ func (s *session) newPackage() (p *knownPackage, err error) {
 	p.encoded = p.memo.Listing()
 	switch p.kept = p.encoded != nil; {
 	case p.kept:
+	case s.me.Revoked:
+		return nil, revoked(s.record)
 	case s.released() && s.me.Collected:
 		return nil, fault.WithHint(fault.NotFound.Errorf("the relays have deleted delivery %s, and this home lacks its file list", s.Delivery.Short()),
 			"use the home that received it, or restore a backup that was made since")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"baton/internal/core/record"
 	"baton/internal/engine/download"
 	"baton/internal/system/wait"
 )
@@ -13,8 +12,8 @@ import (
 // bounds, and just before its end. So a quick one pays nothing, and a long one a read a minute.
 const firstLook, longestLook = 5 * time.Second, time.Minute
 
-// A lookout ends a download whose recipient has been revoked. Relays know nothing
-// of that, and go on serving whoever has a ticket.
+// A lookout ends a download whose recipient has been revoked or withdrawn. Relays learn
+// of that later, and their refusals prove nothing.
 type lookout struct {
 	*tasks
 	transfer *transfer
@@ -58,13 +57,9 @@ func (l *lookout) finish(ctx context.Context) error {
 func (l *lookout) look(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, firstLook)
 	defer cancel()
-	rec, err := l.transfer.Records.ReadAgain(ctx, l.transfer.Delivery)
-	if err != nil {
-		return nil //nolint:nilerr // the next look may tell
-	}
-	if me, _ := rec.Recipient(l.transfer.Home.Key.ID()); me.State == record.Revoked {
-		_, err = l.transfer.standing(rec)
-		return err
+	rec, err := l.transfer.Records.Read(ctx, l.transfer.Delivery)
+	if barred := l.transfer.barred(rec, err); barred != nil || err != nil {
+		return barred
 	}
 	l.looked = time.Now()
 	return nil

@@ -1,7 +1,6 @@
 package recipient
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 
@@ -28,8 +27,12 @@ func (m marks) set(index int, sealed []byte) {
 	_, _ = m.file.WriteAt(sealed[:markBytes], int64(index)*markBytes)
 }
 
-func (m marks) match(index int, mark [markBytes]byte) bool {
-	var kept [markBytes]byte
-	_, err := m.file.ReadAt(kept[:], int64(index)*markBytes)
-	return err == nil && bytes.Equal(kept[:], mark[:])
+// get returns zeros for a piece that has no mark.
+func (m marks) get(index int) (mark [markBytes]byte) {
+	_, _ = m.file.ReadAt(mark[:], int64(index)*markBytes)
+	return mark
 }
+
+func (m marks) has(index int) bool { return m.get(index) != [markBytes]byte{} }
+
+func (m marks) match(index int, mark [markBytes]byte) bool { return m.get(index) == mark }

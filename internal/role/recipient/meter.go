@@ -5,7 +5,6 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
-	"baton/internal/core/statement"
 	"baton/internal/system/progress"
 )
 
@@ -58,13 +57,6 @@ func (m *meter) verifiedBytes() int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.verified
-}
-
-// step returns the twentieths that are verified. The last is left to the completion.
-func (m *meter) step() int {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return min(int(m.verified*statement.ProgressSteps/max(m.total, 1)), statement.ProgressSteps-1)
 }
 
 // lots returns those whose every piece is verified.

@@ -2,9 +2,9 @@ package recipient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
-	"strings"
 
 	"baton/internal/core/crypt"
 	"baton/internal/core/digest"
@@ -61,9 +61,17 @@ func VerifyFiles(ctx context.Context, r *record.Record, o *opening.Opening, path
 		return nil, err
 	}
 	secrets, err := o.Unlock(r, sample)
+	if errors.Is(err, opening.ErrLocked) {
+		err = fault.WithHint(fmt.Errorf("%w, and this proof can't tell which", err), "a recipient's `baton check` names them")
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is not what was sent: %w", printable.Text(path), err)
 	}
+	sent, err := listing.Decode(secrets.Listing)
+	if err != nil {
+		return nil, err
+	}
+	*p.listing = *sent // the same entries with their times, which hint at the files that differ
 	s := &session{Options: Options{Delivery: r.ID, Progress: tracker}, tasks: newTasks(ctx), geometry: g}
 	defer s.stop()
 	p.files, p.encoded, p.packageKey = view, secrets.Listing, secrets.Key
@@ -77,7 +85,7 @@ func VerifyFiles(ctx context.Context, r *record.Record, o *opening.Opening, path
 	if err := refuseExtra(ctx, view); err != nil {
 		return nil, err
 	}
-	return listing.Decode(secrets.Listing)
+	return sent, nil
 }
 
 // checkRoots seals every data lot again, those of the listing too. Parity says nothing of the files.
@@ -85,6 +93,7 @@ func (t *transfer) checkRoots(ctx context.Context, view *dest.View) error {
 	g := t.geometry
 	m := newMeter(g, t.Progress, "checking the files", g.ContentBytes)
 	v := &verifier{transfer: t, has: func(int) bool { return true }, read: m.see}
+	var wrong []dest.Difference
 	for stripe := range g.Stripes() {
 		from := g.FirstRow(stripe) * g.Data
 		pieces, err := v.reseal(ctx, from, g.FirstRow(stripe+1)*g.Data)
@@ -100,23 +109,13 @@ func (t *transfer) checkRoots(ctx context.Context, view *dest.View) error {
 				}
 			}
 			if !t.isRoot(g.Lot(stripe, column), hashes) {
-				return fault.Integrity.Wrap(view.Conflicts(t.pkg.ranges(suspects)))
+				wrong = append(wrong, t.pkg.ranges(suspects))
 			}
 		}
 	}
+	if len(wrong) > 0 {
+		return fault.Integrity.Wrap(view.Conflicts(wrong))
+	}
 	m.finish()
 	return nil
-}
-
-// refuseExtra keeps a proof from seeming to vouch for a file that was put beside the others.
-func refuseExtra(ctx context.Context, view *dest.View) error {
-	extra, err := view.Extra(ctx)
-	if err != nil || len(extra) == 0 {
-		return err
-	}
-	var names strings.Builder
-	for _, path := range extra[:min(len(extra), maxExtraShown)] {
-		names.WriteString("\n  " + printable.Text(path))
-	}
-	return fault.Integrity.Errorf("every file that was sent is there unchanged, but so are %d that were not sent:%s", len(extra), &names)
 }

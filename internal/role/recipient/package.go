@@ -97,12 +97,9 @@ func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte) error
 // ranges returns where pieces lie in the contents.
 func (p *knownPackage) ranges(pieces []int) []listing.Range {
 	var ranges []listing.Range
-	for i, index := range pieces {
+	for _, index := range pieces {
 		span := p.geometry.Span(index)
-		if i == 0 || pieces[i-1] != index-1 {
-			ranges = append(ranges, listing.Range{Off: span.Offset})
-		}
-		ranges[len(ranges)-1].Length += int64(span.Length)
+		ranges = append(ranges, listing.Range{Off: span.Offset, Length: int64(span.Length)})
 	}
 	return ranges
 }

@@ -2,14 +2,17 @@ package recipient
 
 import (
 	"context"
+	"errors"
 
 	"baton/internal/core/fault"
-	"baton/internal/core/listing"
 	"baton/internal/core/record"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
 	"baton/internal/files/dest"
 )
+
+// maxRechecks bounds the race with a program that keeps changing the files.
+const maxRechecks = 2
 
 // Receive writes a delivery into opts.Out, and waits out passing trouble until
 // ctx ends. On success every wanted byte is verified against the root and synced
@@ -49,15 +52,19 @@ func receiveChosen(ctx context.Context, opts Options) (Result, error) {
 // compares what is there already, and may then fill it after all.
 type reception struct {
 	*transfer
-	dest    *dest.Dest
-	marks   marks
-	filling *filling
-	differs differences
-	path    string
-	lookout *lookout
+	dest     *dest.Dest
+	marks    marks
+	filling  *filling
+	differs  differences
+	path     string
+	lookout  *lookout
+	rechecks int // of files that other programs have changed
 }
 
 func (s *session) receive(ctx context.Context) (Result, error) {
+	if s.me.Revoked {
+		return Result{}, revoked(s.record)
+	}
 	t, err := s.newTransfer(ctx)
 	if err != nil {
 		return Result{}, err
@@ -71,12 +78,15 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if err := t.run(ctx, r, len(s.Only)+len(s.Entries) == 0); err != nil {
 		return Result{}, err
 	}
+	extra := r.nameExtra(ctx)
 	if err := r.dest.Finish(); err != nil {
 		r.Progress.Warn(err.Error())
 	}
 	p := r.pkg
-	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All()}
-	result.looksWhole = !result.Complete && r.me.State != record.Complete && dest.LooksWhole(ctx, r.path, p.listing)
+	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra}
+	if !result.Complete && r.me.State != record.Complete {
+		result.looksWhole = r.reportPart(ctx)
+	}
 	return result, nil
 }
 
@@ -104,7 +114,11 @@ func (r *reception) step(ctx context.Context, job machine.Job) (machine.Event, e
 		if wrong := r.differs.take(r.pkg); len(wrong) > 0 {
 			return r.replace(ctx, wrong)
 		}
-		return download.Committed{}, r.commit(ctx)
+		err := r.commit(ctx)
+		if changed, ok := errors.AsType[*dest.Changed](err); ok && r.rechecks < maxRechecks {
+			return r.checkAgain(changed), nil
+		}
+		return download.Committed{}, err
 	}
 	if !r.pkg.only.All() {
 		return download.Ended{}, nil
@@ -117,7 +131,7 @@ func (r *reception) store(ctx context.Context, index int, sealed []byte) (bool, 
 		return r.filling.write(ctx, index, sealed)
 	}
 	r.Progress.Advance(0)
-	return false, r.differs.compare(ctx, r.pkg, index, sealed, r.Overwrite)
+	return false, r.differs.compare(ctx, r.pkg, index, sealed, r.Consent.ReplacesAny())
 }
 
 func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error) {
@@ -129,7 +143,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	if err := places.CheckMounted(r.Out); err != nil {
 		return plan, err
 	}
-	options := dest.Options{Tag: r.Delivery.String(), Overwrite: r.Overwrite, Only: p.only, Warn: r.Progress.Warn}
+	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Only: p.only, Warn: r.Progress.Warn}
 	done := r.localPhase(ctx, "preparing the destination")
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
 	if done(); err != nil {
@@ -151,9 +165,9 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 }
 
 // replace deals with a tree under the final name that differs from the package.
-func (r *reception) replace(ctx context.Context, wrong []listing.Range) (plan download.Plan, err error) {
+func (r *reception) replace(ctx context.Context, wrong []dest.Difference) (plan download.Plan, err error) {
 	switch {
-	case !r.Overwrite:
+	case !r.Consent.ReplacesAny():
 		return plan, r.dest.Conflicts(wrong)
 	case r.released():
 		return plan, ended(r.record)
@@ -162,6 +176,16 @@ func (r *reception) replace(ctx context.Context, wrong []listing.Range) (plan do
 		return plan, err
 	}
 	return r.fill(ctx)
+}
+
+// checkAgain plans to verify what another program has changed, and to mend it.
+func (r *reception) checkAgain(changed *dest.Changed) download.Plan {
+	r.rechecks++
+	r.Progress.Warn(changed.Error() + "\nthey are checked again")
+	if r.filling == nil {
+		return download.Plan{Check: true}
+	}
+	return r.filling.distrust(changed.Ranges)
 }
 
 func (r *reception) commit(ctx context.Context) (err error) {

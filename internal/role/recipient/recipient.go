@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/record"
+	"baton/internal/files/dest"
 	"baton/internal/home"
 	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
@@ -30,11 +31,11 @@ type Options struct {
 	Roster    func(context.Context) (follow.Survey, error) // waits for a fetch that is under way
 
 	// The rest is for [Receive].
-	Out       string   // the folder that gets the package
-	Overwrite bool     // replace files and links that are in the way
-	Only      []string // patterns of the wanted entries
-	Glimpse   *Glimpse // if not nil, the record and the holders to begin with
-	Entries   []int    // more wanted entries, by index in the listing; with neither, all are wanted
+	Out     string       // the folder that gets the package
+	Consent dest.Consent // to what is in the way
+	Only    []string     // patterns of the wanted entries
+	Glimpse *Glimpse     // if not nil, the record and the holders to begin with
+	Entries []int        // more wanted entries, by index in the listing; with neither, all are wanted
 }
 
 // A Glimpse is enough to fetch the listing and the first contents. All else waits until it is confirmed.
@@ -49,7 +50,8 @@ type Result struct {
 	Root     digest.Hash
 	Bytes    int64 // of the wanted files
 	Path     string
-	Complete bool // the receipt is on record; false for a part of the package
+	Complete bool     // the receipt is on record; false for a part of the package
+	Extra    []string // what is in Path, and not in the package
 
 	looksWhole bool // a part has left every file there, and no receipt is on record
 }

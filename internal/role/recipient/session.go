@@ -2,6 +2,7 @@ package recipient
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -11,6 +12,7 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/files/dest"
 	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
@@ -56,13 +58,14 @@ func (s *session) close() {
 	}
 }
 
-// localPhase starts work on the user's own disk that has no measure. It counts
-// as progress until done, so that no timeout ends the sync of a huge package.
+// localPhase starts work on the user's own disk that has no measure. It counts as progress
+// for as long as that disk answers, so that no timeout ends the sync of a huge package.
 func (s *session) localPhase(ctx context.Context, name string) (done func()) {
 	s.Progress.Phase(name, 0)
 	pulse := newTasks(ctx)
 	pulse.spawn(func(ctx context.Context) {
 		for wait.Sleep(ctx, reportEvery) == nil {
+			dest.Ping(s.Out)
 			s.Progress.Advance(0)
 		}
 	})
@@ -117,7 +120,7 @@ func (s *session) standing(rec *record.Record) (record.Recipient, error) {
 	case rec.State == record.Cancelled || rec.State == record.Expired:
 		return me, ended(rec)
 	case named && me.State == record.Revoked:
-		return me, fault.NotFound.Errorf("the sender has revoked your access to delivery %s", rec.ID.Short())
+		return me, revoked(rec)
 	case !named && rec.Sender == s.Home.Key.ID():
 		return me, fault.NotFound.Errorf("you sent delivery %s, and are not one of its recipients", rec.ID.Short())
 	case !named:
@@ -126,6 +129,24 @@ func (s *session) standing(rec *record.Record) (record.Recipient, error) {
 		return me, fault.Later.Errorf("the sender is still uploading")
 	}
 	return me, nil
+}
+
+// barred takes the result of reading the record, and returns why this user may fetch nothing
+// more, or nil. That holds also for one who has signed. Record nodes that are away bar nobody.
+func (s *session) barred(rec *record.Record, err error) error {
+	if errors.Is(err, quorum.ErrWithdrawn) {
+		return fault.NotFound.Wrap(err)
+	} else if err != nil {
+		return nil //nolint:nilerr // see above
+	}
+	if me, _ := rec.Recipient(s.Home.Key.ID()); me.Revoked {
+		return revoked(rec)
+	}
+	return nil
+}
+
+func revoked(rec *record.Record) error {
+	return fault.NotFound.Errorf("the sender has revoked your access to delivery %s", rec.ID.Short())
 }
 
 // ended says why a delivery can't be fetched any more.
@@ -139,6 +160,11 @@ func ended(rec *record.Record) error {
 	default:
 	}
 	return fault.WithHint(fault.NotFound.Errorf("delivery %s %s", rec.ID.Short(), why), "ask the sender to send it again")
+}
+
+// pieceAt returns the piece that holds a byte of the contents.
+func (s *session) pieceAt(off int64) int {
+	return s.geometry.ListingPieces() + int(off/int64(s.geometry.PieceBytes))
 }
 
 func (s *session) released() bool { return len(s.record.Release) > 0 }

@@ -3,15 +3,18 @@ package recipient
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"baton/internal/core/crypt"
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/merkle"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/files/dest"
 	"baton/internal/system/progress"
 	"baton/internal/system/wait"
 )
@@ -45,27 +48,59 @@ func (s *session) collect(ctx context.Context) (crypt.Key, error) {
 // report signs progress until ctx ends. A step is noted in the ledger before it
 // leaves, so no run signs it again for being new, even if it reached too few nodes
 // to be read. A long step is signed again while it advances, which holds off an expiry and shows that it has not stalled.
-// A run for part of the package signs only for that, and no new step.
-func (s *session) report(ctx context.Context, m *meter, l *ledger, whole bool) {
+func (r *reception) report(ctx context.Context, m *meter, l *ledger) {
 	var signedAt time.Time
 	var signedBytes int64
-	if s.record.Expires == 0 {
+	if r.record.Expires == 0 && r.me.State != record.Failed { // a failure on record is outdated at once
 		signedAt = time.Now()
 	}
-	for last := max(s.me.Step, l.step()); wait.Sleep(ctx, reportEvery) == nil; {
-		step, bytes := m.step(), m.verifiedBytes()
-		if whole && step > last && (signedBytes == 0 || bytes >= signedBytes+reportBytes) && l.setStep(step) == nil {
+	chosenBytes := r.pkg.only.Bytes(r.pkg.listing)
+	for last := max(r.me.Step, l.step()); wait.Sleep(ctx, reportEvery) == nil; {
+		bytes := m.verifiedBytes()
+		step := r.stepOf(min(bytes, chosenBytes))
+		if step > last && (signedBytes == 0 || bytes >= signedBytes+reportBytes) && l.setStep(step) == nil {
 			last = step
-		} else if bytes == signedBytes || time.Since(signedAt) < s.record.Patience(s.Home.Network)/3 {
+		} else if bytes == signedBytes || time.Since(signedAt) < r.record.Patience(r.Home.Network)/3 {
 			continue
 		}
 		signedAt, signedBytes = time.Now(), bytes
-		body := statement.Progress{
-			Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).UnixMilli(), Step: last,
-			Verified: merkle.Subset(s.Delivery, m.lots(), func(lot int) digest.Hash { return s.lotRoots[lot] }),
-		}
-		_ = s.Records.Write(ctx, s.Delivery, sign(s, body)) // the next step or the completion says more
+		_ = r.signProgress(ctx, last, m.lots()) // the next step or the completion says more
 	}
+}
+
+// stepOf returns so many bytes in twentieths of the package. The last is left to the completion.
+func (s *session) stepOf(bytes int64) int {
+	return min(int(bytes*statement.ProgressSteps/max(s.geometry.ContentBytes, 1)), statement.ProgressSteps-1)
+}
+
+func (s *session) signProgress(ctx context.Context, step int, verified delivery.LotSet) error {
+	body := statement.Progress{
+		Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).UnixMilli(), Step: step,
+		Verified: merkle.Subset(s.Delivery, verified, func(lot int) digest.Hash { return s.lotRoots[lot] }),
+	}
+	return s.Records.Write(ctx, s.Delivery, sign(s, body))
+}
+
+// reportPart signs for the share of the package that this part and earlier ones have left
+// in the folder. It reports whether every entry seems to be there.
+func (r *reception) reportPart(ctx context.Context) (looksWhole bool) {
+	p := r.pkg
+	present, err := dest.Present(ctx, r.path, p.listing)
+	var bytes, off int64
+	for i, entry := range p.listing.Entries {
+		if p.only.Has(i) || err == nil && present[i] && r.marks.has(r.pieceAt(off)) {
+			bytes += entry.Size
+		}
+		off += entry.Size
+	}
+	if step := r.stepOf(bytes); step > r.me.Step || r.me.State == record.Failed {
+		ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
+		defer cancel()
+		if err := r.signProgress(ctx, step, delivery.LotSet{}); err != nil {
+			r.Progress.Warn("how much you have received is not on record: " + err.Error())
+		}
+	}
+	return err == nil && !slices.Contains(present, false)
 }
 
 func (s *session) nextSeq() int {
@@ -87,28 +122,41 @@ func (s *session) complete(ctx context.Context) error {
 	return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, m) })
 }
 
-// explain returns the error that a failed run should end with. Data that has
-// vanished may have been cancelled meanwhile; if not, the failure goes on record.
+// explain returns the error that a failed run should end with. Data that has vanished may
+// have been cancelled meanwhile. A failure that no waiting cures goes on record.
 func (s *session) explain(ctx context.Context, cause error) error {
-	if !fault.Integrity.Has(cause) && !fault.NotFound.Has(cause) {
+	failed := fault.Integrity.Has(cause) || fault.Local.Has(cause) && !errors.Is(cause, dest.ErrBusy)
+	if !failed && !fault.NotFound.Has(cause) {
 		return cause
 	}
 	ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
 	defer cancel()
-	if rec, err := s.Records.Read(ctx, s.Delivery); err == nil {
-		if _, err := s.standing(rec); err != nil {
+	if !fault.Local.Has(cause) {
+		if err := s.whyEnded(ctx, cause); err != nil {
 			return err
-		} else if errors.Is(cause, errReleased) {
-			return ended(rec)
 		}
 	}
 	before, _ := s.record.Recipient(s.Home.Key.ID())
 	onRecord := before.State == record.Failed && before.NextSeq == s.me.NextSeq // progress since would outdate it
-	if fault.Integrity.Has(cause) && s.me.State != record.Complete && !onRecord {
-		failed := statement.Failed{Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).UnixMilli()}
-		if err := s.Records.Write(ctx, s.Delivery, sign(s, failed)); err != nil {
+	if failed && s.me.State != record.Complete && !onRecord {
+		body := statement.Failed{Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).UnixMilli()}
+		if err := s.Records.Write(ctx, s.Delivery, sign(s, body)); err != nil {
 			s.Progress.Warn("the failure is not on record: " + err.Error())
 		}
 	}
 	return cause
+}
+
+// whyEnded returns what the record says against a download now, or nil.
+func (s *session) whyEnded(ctx context.Context, cause error) error {
+	rec, err := s.Records.Read(ctx, s.Delivery)
+	if barred := s.barred(rec, err); err != nil || barred != nil {
+		return barred
+	}
+	if _, err := s.standing(rec); err != nil {
+		return err
+	} else if errors.Is(cause, errReleased) {
+		return ended(rec)
+	}
+	return nil
 }

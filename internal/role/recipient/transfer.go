@@ -6,6 +6,7 @@ import (
 	"iter"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/connect/host"
@@ -52,6 +53,7 @@ type transfer struct {
 	host    *host.Host
 	answers sync.Map // by lot, a channel for the hashes that were asked for
 	scratch sync.Pool
+	storing atomic.Int32 // pieces that the errand has in hand
 }
 
 // newTransfer gets the lot roots and the kept listing, and starts on all else that comes from the record.
@@ -129,10 +131,10 @@ func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event
 	case download.Audit:
 		t.spawn(func(ctx context.Context) { t.audit(ctx, j) })
 	case download.Report:
-		if j.Waiting == "" {
-			t.Progress.Advance(0)
-		} else {
+		if j.Waiting != "" {
 			t.Progress.Wait(j.Waiting)
+		} else if t.storing.Load() == 0 { // or else progress is the disk's to make
+			t.Progress.Advance(0)
 		}
 	default:
 		event, err = t.errand.step(ctx, job)
@@ -157,7 +159,9 @@ func (t *transfer) take(ctx context.Context, job download.Take) (taken download.
 		taken.Held, err = true, p.storeListing(ctx, job.Index, sealed)
 		t.Progress.Advance(0)
 	default:
+		t.storing.Add(1)
 		taken.Held, err = t.errand.store(ctx, job.Index, sealed)
+		t.storing.Add(-1)
 	}
 	return taken, err
 }

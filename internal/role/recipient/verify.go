@@ -33,10 +33,13 @@ type verifier struct {
 
 // findings are the pieces that did not pass, in rising order.
 type findings struct {
-	wrong    []int // they differ, or share a lot with one that does
-	unproven []int // no holder gave the hashes to judge them by
-	blind    bool  // some that are wrong were judged with no holder
+	wrong    []int   // they differ
+	mixed    [][]int // at least one of each group differs
+	unproven []int   // no holder gave the hashes to judge them by
+	blind    bool    // some that are wrong were judged with no holder
 }
+
+func (f findings) differ() bool { return len(f.wrong)+len(f.mixed) > 0 }
 
 // A resealed is what is kept of a piece that was sealed again.
 type resealed struct {
@@ -152,17 +155,19 @@ func (v *verifier) checkLot(ctx context.Context, lot int, rows []resealed) error
 // judgeBlind sorts the pieces of a lot whose piece hashes can't be had. If it is
 // whole, it has missed its root, and the marks may tell where.
 func (v *verifier) judgeBlind(lot int, asked []int, rows []resealed, whole bool) {
-	var same, changed []int
+	var rest, changed []int
 	for _, row := range asked {
-		if index := v.geometry.Index(lot, row); whole && !v.marks.match(index, rows[row].mark) {
+		index := v.geometry.Index(lot, row)
+		if whole && v.marks.has(index) && !v.marks.match(index, rows[row].mark) {
 			changed = append(changed, index)
 		} else {
-			same = append(same, index)
+			rest = append(rest, index)
 		}
 	}
-	if whole && len(changed) == 0 {
-		same, changed = nil, same
+	if whole && len(changed) == 0 && len(rest) > 0 {
+		v.mixed = append(v.mixed, rest)
+		return
 	}
 	v.blind = v.blind || len(changed) > 0
-	v.wrong, v.unproven = append(v.wrong, changed...), append(v.unproven, same...)
+	v.wrong, v.unproven = append(v.wrong, changed...), append(v.unproven, rest...)
 }

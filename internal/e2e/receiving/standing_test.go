@@ -1,0 +1,59 @@
+package receiving
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
+)
+
+func TestTheSenderSeesWhatTheRecipientLastKnew(t *testing.T) {
+	s := newScene(t)
+	s.play("parts add up", func(s scene) {
+		files, out := treetest.Files{"notes.txt": "x"}, s.TempDir()
+		for i := range 10 {
+			files[fmt.Sprint(i, ".dpx")] = strings.Repeat("f", 100_000)
+		}
+		id := s.send(s.reel(files))
+		ct.Check(s, s.receive(id, out, "--only", "[0-4].dpx").Err())
+		s.wantSeen(id, "receiving", 45)
+		ct.Check(s, s.receive(id, out, "--only", "[5-9].dpx").Err())
+		s.wantSeen(id, "receiving", 95)
+	})
+	for name, old := range map[string]string{"before the key": "shorter", "after the key": "the old cut"} {
+		s.play("a failure "+name, func(s scene) {
+			id, out := s.send(s.reel(treetest.Files{"v.mov": "the new cut", "notes.txt": "x", "w.wav": "y"})), filepath.Dir(s.reel(treetest.Files{"v.mov": old}))
+			ct.Fails(s, s.receive(id, out), 5, "v.mov")
+			ct.Check(s, ct.Want("bob's state", ct.Must(s.alice.Status(s.Context(), id))(s).Of(s.bob), "failed"))
+			ct.Check(s, s.receive(id, out, "--only", "notes.txt").Err())
+			ct.Check(s, ct.Want("bob's state", ct.Must(s.alice.Status(s.Context(), id))(s).Of(s.bob), "receiving"))
+		})
+	}
+}
+
+func TestOneWhoIsRevokedAfterSigningFetchesNothingMore(t *testing.T) {
+	s := newScene(t)
+	source, _ := ct.Package(t, 0, 6_000_000, 1)
+	id, out := s.send(source), t.TempDir()
+	ct.Check(t, s.receive(id, t.TempDir()).Err())
+	second := s.start(s.bob, "receive", id, "--out", out, "--limit", "50kB")
+	ct.Eventually(t, patience, func() error { return ct.Want("it has begun", len(ct.Must(os.ReadDir(out))(t)), 1) })
+	ct.Check(t, s.start(s.alice, "revoke", id, "--to", "bob").Wait().Err())
+	ct.Fails(t, second.Wait(), 3, "revoked")
+	ct.Fails(t, s.receive(id, t.TempDir()), 3, "revoked")
+}
+
+func TestOneWhoIsWithdrawnStopsReceiving(t *testing.T) {
+	s := newScene(t)
+	source, _ := ct.Package(t, 0, 6_000_000, 1)
+	id := s.send(source)
+	running := s.start(s.bob, "receive", id, "--out", t.TempDir(), "--limit", "100kB")
+	s.awaitReceiving(id)
+	ct.Check(t, s.start(s.Operator(), "network", "withdraw", "--dir", s.Dir, "bob").Wait().Err())
+	ct.Fails(t, running.Wait(), 3, "withdrawn")
+	ct.Fails(t, s.receive(id, t.TempDir()), 3, "withdrawn")
+}

@@ -1,0 +1,92 @@
+package dest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+	"baton/internal/files/tree"
+)
+
+// A Difference is ranges of the contents that were checked as one, and of which at least one byte is wrong.
+type Difference []Range
+
+// Conflicts returns an error, never nil, that names the files with wrong bytes, or says how far they can be told.
+func (v *View) Conflicts(wrong []Difference) error {
+	_, err := v.describe(wrong)
+	return err
+}
+
+// describe returns the files that differ or may, and the error that names or counts them.
+func (v *View) describe(wrong []Difference) (entries []int, _ error) {
+	certain := v.suspects(wrong)
+	entries = slices.Sorted(maps.Keys(certain))
+	var sure tree.Problems
+	var unsure []int
+	for _, i := range entries {
+		if certain[i] {
+			sure.Add(v.tree.Path(i), "has other content")
+		} else {
+			unsure = append(unsure, i)
+		}
+	}
+	heading := printable.Text(v.tree.Path(0)) + " differs from what was sent"
+	err := sure.Err(heading)
+	if err == nil {
+		err = fault.Local.Errorf("%s", heading)
+	}
+	return entries, errors.Join(err, v.describeUnsure(unsure))
+}
+
+// suspects returns the files in the differences, and for each whether it is the only one in some.
+func (v *View) suspects(wrong []Difference) (certain map[int]bool) {
+	certain = map[int]bool{}
+	for _, difference := range wrong {
+		files := map[int]bool{}
+		for _, r := range difference {
+			for span := range v.layout.Spans(r) {
+				if v.only.Has(span.Entry) {
+					files[span.Entry] = true
+				}
+			}
+		}
+		for i := range files {
+			certain[i] = certain[i] || len(files) == 1
+		}
+	}
+	return certain
+}
+
+// describeUnsure names the files that have another time than was sent, if that singles some out.
+func (v *View) describeUnsure(unsure []int) error {
+	defer v.tree.Release()
+	var all, modified tree.Problems
+	count := 0
+	for _, i := range unsure {
+		all.Add(v.tree.Path(i), "may differ")
+		info, err := v.tree.Lstat(i)
+		if err == nil && !sameTime(info.ModTime(), time.Unix(0, v.listing.Entries[i].ModTime)) {
+			modified.Add(v.tree.Path(i), "may differ, and has another modification time than was sent")
+			count++
+		}
+	}
+	heading := fmt.Sprintf("hashes that fail cover %s in groups, so it can't be told which of those differ", english.Plural(len(unsure), "file", ""))
+	if 0 < count && count < len(unsure) {
+		return modified.Err(heading + "; the likeliest are")
+	}
+	return all.Err(heading)
+}
+
+// sameTime allows for a file system that keeps only whole seconds, or FAT's two.
+func sameTime(stored, sent time.Time) bool {
+	if stored.Nanosecond()%int(10*time.Millisecond) == 0 {
+		return stored.Sub(sent).Abs() <= timeSlack
+	}
+	return stored.Sub(sent).Abs() < time.Millisecond
+}
