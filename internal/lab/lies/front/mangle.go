@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// One in this many of the node's frames is changed. With more, few streams
+	// The node's first frame is changed, and then one in this many. With more, few streams
 	// would live to carry a piece.
 	mangleOdds = 8
 	// mangledCopies of each of a caller's frames go to the node.
@@ -32,7 +32,8 @@ func (s *splice) mangled(f frame.Frame) frame.Frame {
 }
 
 func (s *splice) bent(f frame.Frame) frame.Frame {
-	if s.front.hooks.meet(Mangling, s.front.hooks.mangle != nil && rand.IntN(mangleOdds) == 0) {
+	hooks := &s.front.hooks
+	if _, told := hooks.met.Load(Mangling); hooks.meet(Mangling, hooks.mangle != nil && (!told || rand.IntN(mangleOdds) == 0)) {
 		return s.mangled(f)
 	}
 	return f
