@@ -30,6 +30,9 @@ func (m *Machine) greet(conn machine.Conn, id identity.ID, home bool) {
 		h.state, h.ordered, h.rooted = reserved, false, false
 	}
 	m.update(r, func(f frame.Frame) { m.out.Add(machine.Send{Conn: conn, Frame: f}) })
+	if len(r.copies) == 0 {
+		m.touchRelay(r) // it may need no connection after this one
+	}
 }
 
 // unsigned returns r's copies in open stripes that it has not signed for.
@@ -46,13 +49,15 @@ func (r *relay) unsigned() (copies []*holding) {
 // One that is down is dialled until it is back, to be told what it may forget.
 func (m *Machine) tell(r *relay) {
 	needed := len(r.copies) > 0 || !r.downAt.IsZero()
-	if needed {
+	if needed || r.owedForget {
 		m.sched.Warm(r.Peer())
 	}
-	if r.home != 0 && r.downAt.IsZero() {
+	// A new connection is told all as it begins. A roll that went out twice on one would
+	// leave an answer over, to be taken for that of a later question.
+	if _, connected := m.sched.PeerOf(r.home); connected && r.downAt.IsZero() {
 		m.update(r, func(f frame.Frame) { m.sched.Send(r.Peer(), f) })
 	}
-	if !needed {
+	if !needed && !r.owedForget {
 		m.sched.Cool(r.ID)
 	}
 }
