@@ -92,9 +92,12 @@ func statusText(s baton.Status) string {
 		field("copies", oneCopy)
 	}
 	field("handed off", when(s.HandedOff))
-	if s.Released {
+	switch {
+	case s.Released:
 		field("data", "released: the relays no longer keep it")
-	} else {
+	case s.Cancelled:
+		field("data", "cancelled: the relays delete it")
+	default:
 		field("expires", when(s.Expires))
 		field("keep", keepText(s))
 		field("kept until", when(s.KeptUntil))

@@ -80,7 +80,9 @@ func (s *server) verdict(ctx context.Context, id baton.DeliveryID, _ *http.Reque
 	if err != nil {
 		return "", err
 	}
-	return s.client().Judge(ctx, status)[0].Custody, nil
+	status = s.client().Judge(ctx, status)[0]
+	s.transfers.settle(status)
+	return status.Custody, nil
 }
 
 func (s *server) evidence(ctx context.Context, id baton.DeliveryID, r *http.Request) (download, error) {

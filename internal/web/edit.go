@@ -32,6 +32,7 @@ func (s *server) edit(ctx context.Context, id baton.DeliveryID, r *http.Request)
 	status, err := observed(ctx, warn, func(ctx context.Context) (baton.Status, error) {
 		return asked.apply(ctx, s.client(), id.String(), r.PathValue("change"))
 	})
+	s.transfers.settle(status)
 	result.card = s.cardOf(status)
 	return result, err
 }

@@ -94,13 +94,9 @@ func (s *server) files(ctx context.Context, id baton.DeliveryID, r *http.Request
 		return fileList{}, err
 	}
 	list, err := t.list(q)
-	received := s.transfers.received(id)
+	savings := s.transfers.savings(id)
 	for n, row := range list.Rows {
-		i := row.Index
-		for i > 0 && !received[i] {
-			i = int(t.Entries[i].Parent)
-		}
-		list.Rows[n].Received = received[i]
+		list.Rows[n].Received = t.saved(ctx, row.Index, savings)
 	}
 	return list, err
 }

@@ -22,11 +22,14 @@ func (ts *transfers) end(t *transfer, how state) {
 	}
 }
 
-// absorb ends the idle rows of earlier tries at what t has done.
+// absorb ends the idle rows of earlier tries at what t has done, and tells those of parts that the whole is signed for.
 func (ts *transfers) absorb(t *transfer) {
 	for _, other := range slices.Clone(ts.list) {
 		if t.State.final() && other.State.idle() && t.covers(other) {
 			ts.end(other, replaced)
+		}
+		if t.State == done && other.State == done && t.Job.Receive != nil && !t.Outcome.Partial && t.Delivery == other.Delivery {
+			other.Since.Signed = true
 		}
 	}
 }
@@ -44,7 +47,7 @@ func (t *transfer) covers(other *transfer) bool {
 	return t.State == done && slices.Equal(mine.paths(), theirs.paths()) && sameHouses(mine, theirs)
 }
 
-// settle ends the idle rows that these records leave nothing to do for.
+// settle brings the rows that are at rest up to date with these records, and with the disk.
 func (ts *transfers) settle(statuses ...baton.Status) {
 	byID := map[string]*baton.Status{}
 	for i, s := range statuses {
@@ -53,14 +56,43 @@ func (ts *transfers) settle(statuses ...baton.Status) {
 	var last *transfer
 	ts.mu.Lock()
 	for _, t := range slices.Clone(ts.list) {
-		if s := byID[t.Delivery]; s != nil && t.State.idle() && t.ending(s) != "" {
-			ts.end(t, t.ending(s))
+		if s := byID[t.Delivery]; s != nil && ts.follow(t, s) {
 			last = t
 		}
 	}
 	ts.mu.Unlock()
+	ts.findLeftovers()
 	if last != nil {
 		_ = ts.update(func() (*transfer, error) { return last, nil })
+	}
+}
+
+// follow reports whether s has changed t.
+func (ts *transfers) follow(t *transfer, s *baton.Status) (changed bool) {
+	before, ending := t.Since, t.ending(s)
+	switch {
+	case t.State == done:
+		t.Since.take(s)
+		return t.Since != before
+	case t.State.idle() && ending != "", t.State == revoked && ending != revoked && ending != "":
+		ts.end(t, ending)
+		return true
+	case t.State == revoked && ending == "": // the sender has named the user again
+		t.State = stopped
+		return true
+	}
+	return false
+}
+
+func (n *since) take(s *baton.Status) {
+	n.Signed = n.Signed || s.Mine == baton.Complete // s may have been read just before the receipt
+	if n.Standing = s.Standing; s.Standing == baton.InCustody {
+		n.Standing = ""
+	}
+	if s.InDanger() {
+		n.Danger = s.Custody
+	} else if s.Custody != "" && s.Custody != baton.Unknown {
+		n.Danger = ""
 	}
 }
 
@@ -68,13 +100,13 @@ func (t *transfer) ending(s *baton.Status) state {
 	switch {
 	case !t.Sending && s.Mine == baton.Complete && !t.Job.Receive.Signed:
 		return replaced
-	case s.State == baton.Cancelled:
+	case s.Standing == baton.Cancelled || s.Cancelled && !t.Sending:
 		return cancelled
 	case t.Sending && (s.Arrived() || s.Custody == baton.Safe): // with less, its resume has copies to make
 		return replaced
 	case s.State == baton.Expired || s.Released:
 		return expired
-	case !t.Sending && s.Mine == baton.Revoked:
+	case !t.Sending && s.MyStanding == baton.Revoked:
 		return revoked
 	}
 	return ""

@@ -30,14 +30,7 @@ func (s *server) steer(r *http.Request) (none struct{}, _ error) {
 		}
 		return none, s.transfers.setLimit(number, limit)
 	case "discard":
-		j, err := s.transfers.job(number)
-		if err == nil && j.Receive != nil {
-			err = s.client().DiscardPartial(j.Receive.Delivery, string(j.Path))
-		}
-		if err != nil {
-			return none, err
-		}
-		action = "remove"
+		return none, s.transfers.discard(number)
 	}
 	return none, s.transfers.steer(number, action)
 }

@@ -22,9 +22,11 @@ const (
 	replaced  state = "replaced"
 )
 
+func (s state) active() bool { return s == queued || s == running }
+
 func (s state) idle() bool { return s == stopped || s == failed }
 
-func (s state) final() bool { return s != queued && s != running && !s.idle() }
+func (s state) final() bool { return !s.active() && !s.idle() }
 
 // A transferView is what the page shows of a transfer.
 type transferView struct {
@@ -50,6 +52,14 @@ type transferView struct {
 	Problem  *problem `json:"problem,omitempty"`
 	Outcome  *outcome `json:"outcome,omitempty"`
 	Leftover bool     `json:"leftover,omitempty"` // it has left partial data
+	Since    since    `json:"since,omitzero"`
+}
+
+// since is what has become of the delivery of a transfer that is done.
+type since struct {
+	Standing baton.State   `json:"standing,omitempty"` // once it is delivered, cancelled or expired
+	Signed   bool          `json:"signed,omitempty"`   // by the user, as its recipient
+	Danger   baton.Verdict `json:"danger,omitempty"`   // while it is endangered or lost
 }
 
 // A transfer is a job and where it stands.

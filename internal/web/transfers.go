@@ -53,17 +53,12 @@ func openTransfers(user *seat) (*transfers, error) {
 	}
 	for _, t := range list {
 		ts.last = max(ts.last, t.Number)
-		if t.State == queued || t.State == running {
+		if t.State.active() {
 			t.State = stopped
 		}
-		t.Leftover = t.State != done && ts.hasLeftover(t.Job)
 	}
+	ts.findLeftovers()
 	return ts, nil
-}
-
-func (ts *transfers) hasLeftover(j job) bool {
-	client := ts.user.client()
-	return j.Receive != nil && client != nil && client.HasPartial(j.Receive.Delivery, string(j.Path))
 }
 
 // fewFlows shows a limit on open files that one transfer may use up alone.
@@ -110,6 +105,7 @@ func (ts *transfers) next() (first *transfer) {
 func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 	ctx, t.cancel = context.WithCancelCause(ctx)
 	t.State, t.Problem, t.Warnings, t.Leftover = running, nil, nil, false
+	ts.takeOver(t)
 	ts.announce()
 	j := t.Job
 	j.begun = t.Delivery
@@ -123,7 +119,7 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 		leftover := err != nil && ts.hasLeftover(j)
 		_ = ts.update(func() (*transfer, error) {
 			t.finish(result, err, context.Cause(ctx))
-			t.Leftover = leftover
+			t.Leftover = leftover && ts.mayOwnData(t)
 			ts.absorb(t)
 			return t, nil
 		})
@@ -158,7 +154,8 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 			return nil, err
 		}
 		t.resume()
-		if old != nil && old != t && old.State != running && old.State != queued {
+		ts.takeOver(t)
+		if old != nil && old != t && !old.State.active() {
 			ts.end(old, replaced)
 		}
 		added = t.view()

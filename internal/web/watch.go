@@ -59,20 +59,6 @@ func (ts *transfers) uploadLabel(id baton.DeliveryID) baton.Label {
 	return baton.Label{}
 }
 
-// received returns the entries of a delivery that the listed transfers have saved, each with all that is inside it.
-func (ts *transfers) received(id baton.DeliveryID) map[int]bool {
-	entries := map[int]bool{}
-	for _, t := range ts.of(id) {
-		if t.State == done && t.Job.Receive != nil {
-			entries[0] = entries[0] || !t.Outcome.Partial
-			for _, i := range t.Job.Receive.Entries {
-				entries[i] = true
-			}
-		}
-	}
-	return entries
-}
-
 // of returns a copy of each transfer of a delivery.
 func (ts *transfers) of(id baton.DeliveryID) (found []transfer) {
 	text := id.String()

@@ -49,7 +49,7 @@ func (r Recipient) mayAdd() bool {
 // knownFile has the number of its format in its name.
 func (a *Account) knownFile() (string, error) {
 	dir, err := a.Home.WorkDir("finished", a.Home.Key.ID().String())
-	return filepath.Join(dir, "statuses.5"), err
+	return filepath.Join(dir, "statuses.6"), err
 }
 
 func (a *Account) readKnown() known {

@@ -54,5 +54,5 @@ func closed(s account.Status) bool {
 }
 
 func over(s account.Status) bool {
-	return s.Released || s.State == record.Cancelled || s.State == record.Expired
+	return s.Released || s.Cancelled || s.State == record.Expired
 }

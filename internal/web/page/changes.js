@@ -1,13 +1,13 @@
 // The dialogs in which a sender changes a delivery.
-import { post } from "./api.js";
-import { h, notice } from "./dom.js";
+import { get, post } from "./api.js";
+import { h, notice, toast } from "./dom.js";
 import { called } from "./format.js";
 import { ask } from "./forms.js";
 import { holdersText, regionPicker, volunteerPicker } from "./holders.js";
 import { housePicker } from "./houses.js";
 import { showLinks } from "./links.js";
 import { isPending, mayHaveFiles } from "./states.js";
-import { afterLast, deletion, termFields, termsOf } from "./terms.js";
+import { afterLast, deletion, shortening, termFields, termsOf } from "./terms.js";
 
 // A team with no members stands for all of them.
 const house = (r, members = []) => (r.link ? { links: [r.name] } : r.team ? { teams: [{ name: r.name, members }] } : { people: [r.id] });
@@ -45,7 +45,12 @@ export function changes(id, show) {
       content: h("p", h("strong", h("bdi", called(r))), r.link ? " gets a new link. The old one stays revoked." : " can then receive the delivery."),
     }),
     terms: (d) => ask({
-      title: "Change when it is deleted", verb: "Change", submit: (values) => change("terms", termsOf(values)),
+      title: "Change when it is deleted", verb: "Change",
+      async submit(values) {
+        const terms = termsOf(values), loss = shortening(await get(`deliveries/${id}`), terms.keep); // the last may have just signed
+        if (!loss) return change("terms", terms);
+        ask({ title: "Delete the data sooner?", verb: "Delete it", tone: ".danger", content: h("p", loss, " That can't be undone."), submit: () => change("terms", terms) });
+      },
       content: [h("p", deletion(d)), termFields(null, null), h("small", "A new deadline counts from now. Nothing is uploaded again.")],
     }),
     widen({ held_only_on: now }) {
@@ -61,7 +66,7 @@ export function changes(id, show) {
       });
     },
     cancel: () => ask({
-      title: "Cancel this delivery?", verb: "Cancel the delivery", tone: ".danger", submit: () => change("cancel"),
+      title: "Cancel this delivery?", verb: "Cancel the delivery", tone: ".danger", submit: () => change("cancel").then(() => toast("Cancelled. The relays delete the data.")),
       content: h("p", "The relays delete it, and nobody else can receive it. This can't be undone. The record stays."),
     }),
   };

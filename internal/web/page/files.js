@@ -57,6 +57,9 @@ export function filesCard(signal, id, receive, onlabel) {
     rows.scrollTop = scrolled;
   }, (error) => fill(rows, h(".pad.stack", problem(error), h("", button(".small", "Try again", () => show(at))))));
   addEventListener("popstate", () => location.hash.endsWith(id) && enter(), { signal });
+  // The user may have deleted saved files meanwhile. A needless redraw could swallow a click.
+  const refresh = () => show(at, rows.scrollTop), marks = (found) => found.rows.map((entry) => entry.received).join();
+  addEventListener("focus", () => list && read(at).then((found) => marks(found) !== marks(list) && refresh(), () => {}), { signal });
   enter();
-  return { el: card("Files", search, h(".bar.pad.tight", trail, tally), rows, foot), refresh: () => show(at, rows.scrollTop) };
+  return { el: card("Files", search, h(".bar.pad.tight", trail, tally), rows, foot), refresh };
 }

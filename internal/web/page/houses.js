@@ -3,7 +3,7 @@ import { me } from "./api.js";
 import { button, fill, h, icon } from "./dom.js";
 import { lines, shortID, some } from "./format.js";
 import { ask, field, group, input, textarea } from "./forms.js";
-import { peoplePicker } from "./people.js";
+import { nameKeeper, peoplePicker } from "./people.js";
 
 const nameOf = (who) => Object.keys(me.contacts).find((name) => me.contacts[name] === who) ?? (who.length > 40 ? shortID(who) : who);
 
@@ -25,8 +25,14 @@ function teamPicker(initial) {
       },
     });
   }
+  const names = nameKeeper();
   draw();
   return {
+    refresh() {
+      names.follow([]); // it learns of new contacts, also while there is no team
+      for (const [name, members] of teams) teams.set(name, names.follow(members));
+      draw();
+    },
     el: group("Teams", [list, h("", button(".small", [icon("plus"), "Add a team"], add))], "Any one of a team's people signs for it."),
     chosen: () => [...teams].map(([name, members]) => ({ name, members })),
   };
@@ -39,7 +45,10 @@ export function housePicker(initial = {}, leaveOut) {
   return {
     el: h(".columns.broad", group("Contacts", people.el), h(".stack",
       field("By link", links, "For houses that have not joined. After the upload you get a link for each, to pass on."), teams.el)),
-    refresh: people.refresh,
+    refresh() {
+      people.refresh();
+      teams.refresh();
+    },
     chosen() {
       const who = { people: people.chosen(), teams: teams.chosen(), links: lines(links.value) };
       if (Object.values(who).flat().length === 0) throw new Error("Choose at least one recipient.");

@@ -30,7 +30,7 @@ function planned(keep, deadline) {
 
 // deletion says when the data goes. The terms of an upload are not on record yet.
 export function deletion(d, upload) {
-  if (d.standing === "cancelled") return "It was cancelled, so the relays delete it. The record stays.";
+  if (d.cancelled) return "It was cancelled, so the relays delete it. The record stays.";
   if (d.standing === "expired") return "Its deadline has passed, so the relays delete it. The record stays.";
   if (d.released) return "All have signed, so the relays no longer keep it. The record stays.";
   if (d.kept_until) return `The relays delete it on ${when(d.kept_until)}.`;
@@ -39,10 +39,19 @@ export function deletion(d, upload) {
   return "That is set at the handoff. The relays drop an upload that is left unfinished.";
 }
 
+// afterKeep says when the data of a delivery for which all have signed goes, if it is kept that many seconds.
+function afterKeep(d, keep) {
+  const signed = d.recipients.filter((r) => r.standing === "complete").map((r) => Date.parse(r.time));
+  const end = Math.min(Math.max(...signed) + 1000 * keep, Date.parse(d.expires) || Infinity);
+  return keep > 0 && end > Date.now() ? `on ${when(end)}` : "at once";
+}
+
+// shortening says what a shorter keep does to a delivery for which all have signed, or else nothing.
+export const shortening = (d, keep) => d.standing === "delivered" && keep !== null && keep < d.keep_seconds &&
+  `All have signed, so the relays delete the data ${afterKeep(d, keep)}. Nobody can then fetch it again, and you can add nobody.`;
+
 // afterLast says what the end of the last wait does to the data.
 export function afterLast(d) {
   if (endless(d.keep_seconds)) return "";
-  const signed = d.recipients.filter((r) => r.standing === "complete").map((r) => Date.parse(r.time));
-  const end = Math.min(Math.max(...signed) + 1000 * d.keep_seconds, Date.parse(d.expires) || Infinity);
-  return `Everyone else has signed, so the relays then delete the data ${d.keep_seconds > 0 && end > Date.now() ? `on ${when(end)}` : "at once"}.`;
+  return `Everyone else has signed, so the relays then delete the data ${afterKeep(d, d.keep_seconds)}.`;
 }

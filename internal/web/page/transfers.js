@@ -1,12 +1,13 @@
 // The rows that show sends and receives.
 import { events, get, me, post, repeat } from "./api.js";
-import { board, isActive, isIdle } from "./board.js";
+import { board, isActive, isIdle, uploadOf } from "./board.js";
 import { badge, button, cause, empty, fill, h, icon, notice, problem, toast } from "./dom.js";
 import { count, duration, sentence, size, some } from "./format.js";
 import { ask, limitField } from "./forms.js";
 import { showLinks } from "./links.js";
 import { editReceive } from "./receive.js";
 import { editSend } from "./send.js";
+import { dangerBadge, dangerOf } from "./verdicts.js";
 
 const parts = (...all) => all.filter(Boolean).join(" · ");
 
@@ -18,10 +19,22 @@ const endings = {
   replaced: ["Replaced", "Another download has taken its place."],
 };
 
-function handoffText({ bytes, repeated, safe, delivered, copies }) {
+// What may become of a delivery after its handoff.
+const sequels = {
+  delivered: "Every recipient has signed for it.",
+  cancelled: "It has since been cancelled.",
+  expired: "It has since expired.",
+  endangered: "Parts of it have since come close to being lost.",
+  lost: "Parts of it have since been lost. Unless their relays return, send it again.",
+};
+
+const sequelOf = (t) => t.sending && (t.since?.standing ?? t.since?.danger);
+
+function handoffText({ bytes, repeated, safe, delivered, copies }, sequel) {
+  if (sequels[sequel]) return `Handed off ${size(bytes)}. ${sequels[sequel]}`;
   const done = repeated ? `The same ${size(bytes)} are already in custody.` : `Handed off ${size(bytes)}.`;
   if (safe) return `${done} It is safe to go offline.`;
-  if (delivered) return `${done} Every recipient has signed for it.`;
+  if (delivered) return `${done} ${sequels.delivered}`;
   return copies ? `${done} Some parts are down to ${copies} copies, and the relays make the missing ones where there is room.` : done;
 }
 
@@ -34,13 +47,16 @@ function summary(t) {
   }
   if (isIdle(t)) return t.done > 0 || t.state === "stopped" ? parts(amount, "Resuming keeps what was done") : "";
   if (t.state !== "done") return endings[t.state][t.sending ? 2 : 1];
-  if (t.sending) return handoffText(t.outcome);
-  return `Verified ${size(t.outcome.bytes)}. ${t.outcome.partial ? "That is only a part, so you have not signed for it." : "Your receipt is on record."}`;
+  if (t.sending) return handoffText(t.outcome, sequelOf(t));
+  if (!t.outcome.partial) return `Verified ${size(t.outcome.bytes)}. Your receipt is on record.`;
+  return `Verified ${size(t.outcome.bytes)}. ${t.since?.signed ? "That was a part. You have since signed for the whole." : "That is only a part, so you have not signed for it."}`;
 }
 
 function stateBadge(t) {
   if (t.outcome?.partial) return badge("info", "Part saved");
-  if (endings[t.state]) return badge("quiet", endings[t.state][0]);
+  const ending = endings[t.state] ?? endings[sequelOf(t)];
+  if (ending) return badge("quiet", ending[0]);
+  if (dangerBadge(sequelOf(t))) return dangerBadge(sequelOf(t));
   return t.state !== "running" && badge(...{ queued: ["quiet", "Queued"], stopped: ["warn", "Stopped"], failed: ["bad", "Failed"], done: ["good", "Done"] }[t.state]);
 }
 
@@ -54,14 +70,18 @@ function tools(t) {
     title: "Delete the partial download?", verb: "Delete", tone: ".danger", submit: () => steer("discard"),
     content: h("p", "This frees the space that the unfinished download takes in ", h("bdi", t.place), ". Files that have arrived whole under their own names stay."),
   });
+  const abandon = () => ask({
+    title: "Remove it, and leave its partial data?", verb: "Remove", submit: () => steer("remove"),
+    content: h("p", "What has arrived stays in a hidden folder in ", h("bdi", t.place), ". Receiving into that folder again goes on from there."),
+  });
   if (isActive(t)) return [act("Speed", speed), act("Stop", () => steer("stop"), "steer")];
   return [
-    t.state === "done" && t.links > 0 && act(t.links > 1 ? `Get the ${t.links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
+    t.state === "done" && t.links > 0 && !endings[sequelOf(t)] && act(t.links > 1 ? `Get the ${t.links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
     isIdle(t) && t.problem?.remedy === "overwrite" && act("Replace them", () => steer("overwrite")),
     isIdle(t) && act("Resume", () => steer("resume"), "steer"),
     (isIdle(t) || (t.sending && t.terms && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
     t.leftover && act("Delete partial data", discard),
-    act("Remove", () => steer("remove")),
+    act("Remove", t.leftover ? abandon : () => steer("remove")),
   ];
 }
 
@@ -91,7 +111,7 @@ export function transferList(signal, wanted, none) {
     const shown = board.transfers.filter(wanted);
     for (const t of shown) {
       const row = rows.get(t.number) ?? rows.set(t.number, { el: h("article.transfer") }).get(t.number);
-      const shape = [t.state, t.delivery, t.warnings?.length, t.limit, t.leftover, Boolean(t.waiting), board.offline].join();
+      const shape = [t.state, t.delivery, t.warnings?.length, t.limit, t.leftover, sequelOf(t), Boolean(t.waiting), board.offline].join();
       if (row.shape !== shape) fill(row.el, build(t)).dataset.state = t.state;
       row.shape = shape;
       row.el.querySelector(".summary").textContent = summary(t);
@@ -110,8 +130,10 @@ export function transferList(signal, wanted, none) {
 }
 
 export function transfersView(signal) {
-  // Reading the records makes baton close the rows whose deliveries have ended or arrived.
-  repeat(signal, 4000, () => me.id && board.transfers.some((t) => isIdle(t) && t.delivery) ? get("deliveries", signal).catch(() => false) : null);
+  // Reading the records and the verdicts makes baton bring the rows up to date.
+  const judge = (all) => all.filter((d) => d.standing === "in_custody" && uploadOf(d.delivery)).forEach((d) => dangerOf(d, signal, () => {}));
+  const follow = () => (me.id && board.transfers.some((t) => !isActive(t) && t.delivery) ? get("deliveries", signal).then(judge, () => false) : null);
+  repeat(signal, 4000, follow);
   return [
     h("header.top", h("", h("h1", "Transfers"), h("p.dim", "They go on when you close this page, for as long as baton ui runs."))),
     transferList(signal, () => true, empty("No transfers", "What you send or receive on this page shows here.")),

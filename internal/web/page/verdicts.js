@@ -21,7 +21,7 @@ export const askVerdict = (id, signal) => get(`deliveries/${id}/verdict`, signal
 const verdicts = new Map(); // by delivery: its verdict, and when that was asked
 
 // dangerOf returns a badge if a delivery is endangered or lost. It asks at most
-// once a minute, and calls changed when the answer is news.
+// once a minute unless it got no verdict, and calls changed when the answer is news.
 export function dangerOf(d, signal, changed) {
   if (!isHeld(d)) return false;
   const known = verdicts.get(d.delivery) ?? verdicts.set(d.delivery, { asked: -Infinity }).get(d.delivery);
@@ -30,6 +30,7 @@ export function dangerOf(d, signal, changed) {
     askVerdict(d.delivery, signal).then((verdict) => {
       const before = known.verdict;
       known.verdict = verdict;
+      if (verdict === "unknown") known.asked = -Infinity;
       if (verdict !== before && (dangerBadge(verdict) || dangerBadge(before))) changed(); // a needless redraw could swallow a click
     }, () => (known.asked = -Infinity));
   }
