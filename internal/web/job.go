@@ -38,10 +38,13 @@ type sendJob struct {
 }
 
 type receiveJob struct {
-	Delivery  baton.DeliveryID `json:"delivery"`
-	Entries   []int            `json:"entries"` // none means all
-	Overwrite bool             `json:"overwrite"`
-	Signed    bool             `json:"signed,omitempty"` // before it began, so a receipt does not end it
+	Delivery baton.DeliveryID `json:"delivery"`
+	Entries  []int            `json:"entries"`          // none means all
+	Signed   bool             `json:"signed,omitempty"` // before it began, so a receipt does not end it
+
+	// What the user has allowed, on being shown what is in the way. After a restart the page asks again.
+	replace   []int
+	addBeside bool
 }
 
 // An outcome is what a finished job has done.
@@ -61,7 +64,7 @@ func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
 		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated, Safe: sent.Safe, Delivered: sent.Delivered, Copies: sent.Copies}, err
 	}
 	r := j.Receive
-	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{Out: string(j.Path), Entries: r.Entries, Overwrite: r.Overwrite, Limit: j.Limit})
+	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{Out: string(j.Path), Entries: r.Entries, Replace: r.replace, AddBeside: r.addBeside, Limit: j.Limit})
 	return outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete}, err
 }
 

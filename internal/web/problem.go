@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"baton"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 )
@@ -14,7 +15,12 @@ type problem struct {
 	Hint   string `json:"hint,omitempty"`
 	Remedy string `json:"remedy,omitempty"` // the button that the page offers
 	Outage bool   `json:"outage,omitempty"`
+
+	inTheWay []int // the entries that Error names or counts
 }
+
+// The remedies for what is in the way of a receive.
+const overwrite, addBeside = "overwrite", "beside"
 
 // An outage is a query that got no answer in time.
 type outage struct{ error }
@@ -24,7 +30,6 @@ func (o outage) Unwrap() error { return o.error }
 // A hint names the option or the command that helps. These are the page's words
 // for each; the first that a hint names is used.
 var advice = []struct{ names, hint, remedy string }{
-	{"--overwrite", "Replace them, move them away and resume, or choose another folder under Edit.", "overwrite"},
 	{"`baton contact remove", "", "replace"},
 	{"`baton contact", "Check the spelling, add the contact under Contacts, or send to that house by link.", ""},
 	{"--to-link", "Send to that house by link instead.", ""},
@@ -45,11 +50,28 @@ var rerun = strings.NewReplacer("run the same command again", "resume", "run the
 
 func problemOf(err error) *problem {
 	p := &problem{Error: network.Redact(err.Error()), Hint: network.Redact(rerun.Replace(fault.Hint(err))), Outage: errors.As(err, new(outage))}
+	if blocking, is := errors.AsType[*baton.InTheWay](err); is {
+		return p.about(blocking)
+	}
 	for _, known := range advice {
 		if strings.Contains(p.Hint, known.names) {
 			p.Hint, p.Remedy = known.hint, known.remedy
 			break
 		}
+	}
+	return p
+}
+
+// about gives p the remedy for what is in the way, if there is one.
+func (p *problem) about(blocking *baton.InTheWay) *problem {
+	const otherwise = "move them away and resume, or choose another folder under Edit."
+	switch {
+	case blocking.Blocked:
+		p.Hint = "A folder with things in it is never replaced, so " + otherwise
+	case len(blocking.Entries) > 0:
+		p.Hint, p.Remedy, p.inTheWay = "Replace them, "+otherwise+" Nothing else is replaced.", overwrite, blocking.Entries
+	default:
+		p.Hint, p.Remedy = "Add the package beside those files, which stay as they are, or choose another folder under Edit.", addBeside
 	}
 	return p
 }

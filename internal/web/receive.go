@@ -11,14 +11,13 @@ import (
 // A destination has the fields of every receive.
 type destination struct {
 	form
-	Place     place `json:"place"`
-	Overwrite bool  `json:"overwrite"`
+	Place place `json:"place"`
 }
 
 func (d destination) job() (job, error) {
 	limit, badLimit := parseLimit(d.Limit)
 	path, err := d.Place.path()
-	return job{Path: []byte(path), Limit: limit, Receive: &receiveJob{Overwrite: d.Overwrite}}, cmp.Or(badLimit, err)
+	return job{Path: []byte(path), Limit: limit, Receive: &receiveJob{}}, cmp.Or(badLimit, err)
 }
 
 type receiveForm struct {

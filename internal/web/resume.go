@@ -29,7 +29,7 @@ func (j job) work() job {
 	}
 	if j.Receive != nil {
 		receive := *j.Receive
-		receive.Overwrite, receive.Signed = false, false
+		receive.Signed = false
 		j.Receive = &receive
 	}
 	return j

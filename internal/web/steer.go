@@ -53,7 +53,7 @@ func (ts *transfers) job(number int) (job, error) {
 	return t.Job, nil
 }
 
-// steer stops, resumes or removes a transfer, or lets a receive overwrite.
+// steer stops, resumes or removes a transfer, or lets a receive past what its failure has named.
 func (ts *transfers) steer(number int, action string) error {
 	return ts.update(func() (*transfer, error) {
 		t, err := ts.find(number)
@@ -65,9 +65,10 @@ func (ts *transfers) steer(number int, action string) error {
 			t.State = stopped
 		case action == "resume":
 			t.resume()
-		case action == "overwrite" && t.State.idle() && t.Job.Receive != nil:
-			t.Job.Receive = new(*t.Job.Receive) // others may be reading it
-			t.Job.Receive.Overwrite = true
+		case (action == overwrite || action == addBeside) && t.State.idle() && t.Job.Receive != nil && t.Problem != nil && t.Problem.Remedy == action:
+			r := *t.Job.Receive // others may be reading it
+			r.replace, r.addBeside = slices.Concat(r.replace, t.Problem.inTheWay), true
+			t.Job.Receive = &r
 			t.resume()
 		case action == "remove" && t.State != running:
 			ts.drop(func(other *transfer) bool { return other == t })

@@ -51,6 +51,21 @@ func TestARecipientsRowsFollowTheRecordAndTheDisk(t *testing.T) {
 			m.lack("Delete partial data", "The sender has taken you off")
 			m.count(".transfer", 1)
 		},
+		"an edit and a file of the user's own": func(m mishaps) {
+			m.send(m.folder(treetest.Files{"reel/cut.edl": "take one", "reel/new.txt": "new"}), "Reel 3")
+			mine := treetest.Files{"reel/cut.edl": "take two", "reel/mine.txt": "mine"}
+			out := treetest.Write(m.t, m.t.TempDir(), mine)
+			m.click("Reel 3")
+			m.receive("Receive all", out, "")
+			m.seeIn(".transfer", "Failed", "mine.txt")
+			m.lack("Replace them")
+			m.click("Add beside")
+			m.seeIn(".transfer", "Failed", "cut.edl", "Replace them")
+			ct.Check(m.t, ct.Want("the edit", string(ct.Must(os.ReadFile(filepath.Join(out, "reel", "cut.edl")))(m.t)), "take two"))
+			m.click("Replace them")
+			m.see("Your receipt is on record")
+			treetest.Expect(m.t, filepath.Join(out, "reel"), treetest.Files{"cut.edl": "take one", "new.txt": "new", "mine.txt": "mine"})
+		},
 		"a part, the whole, and a file deleted": func(m mishaps) {
 			out := m.t.TempDir()
 			m.send(m.folder(treetest.Files{"reel/a.txt": "a", "reel/b.txt": "b"}), "Reel 2")

@@ -2,7 +2,7 @@
 import { get, me, post, setMe } from "./api.js";
 import { card, h, icon } from "./dom.js";
 import { size } from "./format.js";
-import { ask, field, form, group, input, limitField, tickBox } from "./forms.js";
+import { ask, field, form, group, input, limitField } from "./forms.js";
 import { placePicker } from "./places.js";
 import { strangerNotice } from "./stranger.js";
 
@@ -12,9 +12,9 @@ const signs = "baton checks every byte, and then signs for the delivery in your 
 function destination({ place = JSON.parse(localStorage.out ?? '{"text":"~/Downloads"}'), limit } = {}) {
   const out = placePicker("Folder to receive into", place);
   return {
-    el: [group("Into this folder", out.el), limitField(limit), tickBox("overwrite", "Replace files that are in the way")],
+    el: [group("Into this folder", out.el), limitField(limit)],
     async post(path, values, more) {
-      const started = await post(path, { place: out.chosen(), limit: values.limit, overwrite: Boolean(values.overwrite), ...more });
+      const started = await post(path, { place: out.chosen(), limit: values.limit, ...more });
       localStorage.out = JSON.stringify(out.chosen());
       return started;
     },

@@ -78,6 +78,7 @@ function tools(t) {
   return [
     t.state === "done" && t.links > 0 && !endings[sequelOf(t)] && act(t.links > 1 ? `Get the ${t.links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
     isIdle(t) && t.problem?.remedy === "overwrite" && act("Replace them", () => steer("overwrite")),
+    isIdle(t) && t.problem?.remedy === "beside" && act("Add beside", () => steer("beside")),
     isIdle(t) && act("Resume", () => steer("resume"), "steer"),
     (isIdle(t) || (t.sending && t.terms && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
     t.leftover && act("Delete partial data", discard),
@@ -111,7 +112,7 @@ export function transferList(signal, wanted, none) {
     const shown = board.transfers.filter(wanted);
     for (const t of shown) {
       const row = rows.get(t.number) ?? rows.set(t.number, { el: h("article.transfer") }).get(t.number);
-      const shape = [t.state, t.delivery, t.warnings?.length, t.limit, t.leftover, sequelOf(t), Boolean(t.waiting), board.offline].join();
+      const shape = [t.state, t.delivery, t.warnings?.length, t.limit, t.leftover, sequelOf(t), t.problem?.error, Boolean(t.waiting), board.offline].join();
       if (row.shape !== shape) fill(row.el, build(t)).dataset.state = t.state;
       row.shape = shape;
       row.el.querySelector(".summary").textContent = summary(t);
