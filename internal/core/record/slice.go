@@ -90,7 +90,7 @@ func (s *Set) parts() parts {
 func (p parts) of(reader identity.ID) []*item {
 	items := slices.Clone(p.about[reader])
 	for _, link := range p.links[reader] {
-		items = append(items, p.about[link]...)
+		items = append(items, p.ofLink(link)...)
 	}
 	for _, team := range p.belongs[reader] {
 		for _, member := range p.teams[team] {
@@ -102,6 +102,17 @@ func (p parts) of(reader identity.ID) []*item {
 		}
 	}
 	return items
+}
+
+// ofLink leaves out what a link's key does as the owner of other links, which the slice lacks.
+func (p parts) ofLink(link identity.ID) []*item {
+	person := slices.ContainsFunc(p.about[link], func(it *item) bool {
+		naming, ok := it.body.(statement.Recipients)
+		return ok && naming.Link == ""
+	})
+	return slices.DeleteFunc(slices.Clone(p.about[link]), func(it *item) bool {
+		return it.kind() == kindLinkClaim || !person && !isProposed(it.kind())
+	})
 }
 
 // SliceVersions returns [Set.Version] in parts, of which none changes with what its
