@@ -22,6 +22,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/remote/chain"
 	"baton/internal/system/cache"
+	"baton/internal/system/progress"
 )
 
 var (
@@ -72,7 +73,7 @@ type common struct {
 	fetching atomic.Int32                    // attachments in flight
 	enclosed *cache.Map[digest.Hash, []byte] // attachments that came unasked
 	hints    *cache.Map[delivery.ID, []wire.Hint]
-	shown    *cache.Map[delivery.ID, named]
+	shown    *cache.Map[delivery.ID, lastRead]
 }
 
 // New returns a client. client must prove key.
@@ -80,7 +81,7 @@ func New(net *network.Network, key *identity.Key, client *transport.Client) *Cli
 	shared := &common{
 		key: key, client: client,
 		enclosed: cache.New[digest.Hash, []byte](len(net.Records)), hints: cache.New[delivery.ID, []wire.Hint](1),
-		shown: cache.New[delivery.ID, named](1),
+		shown: cache.New[delivery.ID, lastRead](1),
 	}
 	return shared.in(net)
 }
@@ -162,7 +163,7 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 		select {
 		case o := <-outcomes:
 			if o.err == nil && r.take != nil {
-				o.err = transport.Blame(nodes[o.node], r.take(nodes[o.node], o.reply))
+				o.err = transport.Blame(nodes[o.node], excused(ctx, func() error { return r.take(nodes[o.node], o.reply) }))
 			}
 			if t.count(nodes[o.node], o.err); o.err == nil {
 				answered = append(answered, o.node)
@@ -188,6 +189,13 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 		}
 	}
 	return t.failure(r.what)
+}
+
+// excused checks a reply. That takes seconds for a large record, which count against no limit of the command's.
+func excused(ctx context.Context, check func() error) error {
+	began := time.Now()
+	defer func() { progress.From(ctx).Excuse(time.Since(began)) }()
+	return check()
 }
 
 // patience returns how long the silent nodes get once others have refused. While

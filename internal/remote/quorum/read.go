@@ -24,8 +24,21 @@ import (
 // What it or [Client.Resolve] was last shown does not cross the link again.
 func (c *Client) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	c = c.now()
-	have, _ := c.shown.Get(id)
-	return c.readBrief(ctx, question{checked: record.NewSet(c.net, id), nonce: newNonce(), brief: true, have: have, remember: true})
+	last := c.lastRead(id)
+	return c.readBrief(ctx, question{checked: last.checked, nonce: newNonce(), brief: true, have: last.have, remember: true})
+}
+
+// A lastRead spares the next read of a delivery the bytes and the signatures that it has seen.
+type lastRead struct {
+	have    named
+	checked *record.Set
+}
+
+func (c *Client) lastRead(id delivery.ID) lastRead {
+	if last, ok := c.shown.Get(id); ok {
+		return last
+	}
+	return lastRead{checked: record.NewSet(c.net, id)}
 }
 
 // ReadAgain is [Client.Read].
@@ -49,7 +62,7 @@ func (c *Client) RefreshFor(ctx context.Context, checked *record.Set, user ident
 // Prove is [Client.Read] for a record with every statement, and a proof.
 func (c *Client) Prove(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	c = c.now()
-	reading, err := c.readWhole(ctx, id, newNonce(), identity.ID{})
+	reading, err := c.readWhole(ctx, c.lastRead(id), newNonce(), identity.ID{})
 	if err != nil {
 		return nil, err
 	}
@@ -62,9 +75,9 @@ func (c *Client) Prove(ctx context.Context, id delivery.ID) (*record.Record, err
 
 // Answer is a record node's read for reader, under the reader's nonce. It is nil
 // if there is no record, or reader may not see it.
-func (c *Client) Answer(ctx context.Context, id delivery.ID, reader identity.ID, nonce custody.Nonce) (*record.Answer, error) {
+func (c *Client) Answer(ctx context.Context, checked *record.Set, reader identity.ID, nonce custody.Nonce) (*record.Answer, error) {
 	c = c.now()
-	reading, err := c.readWhole(ctx, id, nonce, reader)
+	reading, err := c.readWhole(ctx, lastRead{checked: checked}, nonce, reader)
 	if err != nil || !reading.Union().Readable(reader) {
 		return nil, err
 	}
@@ -99,7 +112,8 @@ func (c *Client) ReadVia(ctx context.Context, addr string, id delivery.ID) (*rec
 	if len(answer.Chain) != int(c.net.Epoch) { // its quorum must be of the reader's epoch
 		return nil, fault.Later.Wrap(transport.Blame(node, errors.New("its answer is of another epoch")))
 	}
-	r, err := answer.Open(c.net)
+	var r *record.Record
+	err = excused(ctx, func() (err error) { r, err = answer.Open(c.net); return err })
 	if err == nil && (r == nil || answer.Delivery != id || answer.Nonce != nonce || !r.IsFor(c.key.ID())) {
 		return nil, transport.Blame(node, fault.Integrity.Errorf("it gave the answer to another question"))
 	}
@@ -132,15 +146,14 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 		}
 	}
 	if q.remember {
-		c.shown.Add(q.checked.ID(), v.shown(reading))
+		c.shown.Add(q.checked.ID(), lastRead{v.shown(reading), reading.Union()})
 	}
 	return reading.Record(), nil
 }
 
 // readWhole gathers a quorum of views, and a quorum's signatures for their union.
-func (c *Client) readWhole(ctx context.Context, id delivery.ID, nonce custody.Nonce, behalf identity.ID) (*record.Reading, error) {
-	have, _ := c.shown.Get(id)
-	v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: nonce, behalf: behalf, have: have})
+func (c *Client) readWhole(ctx context.Context, last lastRead, nonce custody.Nonce, behalf identity.ID) (*record.Reading, error) {
+	v := c.askViews(ctx, question{checked: last.checked, nonce: nonce, behalf: behalf, have: last.have})
 	defer v.stop()
 	reading, err := v.gather(ctx)
 	if err != nil || !reading.Union().Readable(v.reader()) {

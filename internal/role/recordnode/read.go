@@ -21,7 +21,11 @@ func (n *node) read(ctx context.Context, from identity.ID, request wire.ReadRequ
 	if !known && !n.now().IsRecordNode(from) { // a stranger can't set five nodes to work
 		return record.Answer{}, errNotYours
 	}
-	answer, err := n.quorum.Answer(ctx, request.Delivery, from, request.Nonce)
+	b, err := n.store.ballot(request.Delivery)
+	if err != nil {
+		return record.Answer{}, err
+	}
+	answer, err := n.quorum.Answer(ctx, b.Set, from, request.Nonce)
 	if err != nil {
 		return record.Answer{}, wire.Unavailable.Refuse(err.Error())
 	}
