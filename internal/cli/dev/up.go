@@ -112,6 +112,9 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 		c, err = create(options, ports)
 	} else if err == nil {
 		err = c.checkStopped(options.Dir)
+		for _, node := range c.Nodes { // the program that made it may be older, or gone
+			node.Command[0] = options.Binary
+		}
 	}
 	if err != nil {
 		return nil, err

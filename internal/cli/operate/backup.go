@@ -16,8 +16,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/output"
+	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 	"baton/internal/role/authority"
+	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
 )
 
@@ -40,12 +42,12 @@ func backupCommand(patterns []string, open func() (dir string, err error)) *cobr
 		if err != nil {
 			return err
 		}
-		if _, err := os.Lstat(*out); err == nil {
+		if nodedir.AsCaller(func() error { _, err := os.Lstat(*out); return err }) == nil {
 			return fault.Local.Errorf("%s is in the way", *out)
 		}
 		archive, err := pack(os.DirFS(dir), patterns)
 		if err == nil {
-			err = disk.WriteFile(*out, archive, 0o600)
+			err = nodedir.AsCaller(func() error { return disk.WriteFile(*out, archive, 0o600) })
 		}
 		if err != nil {
 			return fault.Local.Wrap(err)
@@ -81,7 +83,8 @@ func pack(dir fs.FS, patterns []string) ([]byte, error) {
 // unpack puts the files of a backup that match patterns in dir. It writes nothing
 // unless the backup is whole, and keeps the files that are there, which may be newer.
 func unpack(backup, dir string, patterns []string) error {
-	files, err := readBackup(backup, patterns)
+	var files map[string][]byte
+	err := nodedir.AsCaller(func() (err error) { files, err = readBackup(backup, patterns); return err })
 	if err != nil {
 		return fault.Local.Errorf("%s is no whole backup of this kind of folder: %w", backup, err)
 	}
@@ -170,7 +173,14 @@ func networkRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return output.For(cmd).Result("restore", output.NewPath(*dir), fmt.Sprintf("The network %q is restored, as of epoch %d.", operator.Network.Name, operator.Network.Epoch))
+		text := fmt.Sprintf("The network %q is restored, as of epoch %d.", operator.Network.Name, operator.Network.Epoch)
+		if notes, err := operator.RecoverNotes(cmd.Context()); err != nil {
+			output.For(cmd).Warn("members who were invited after the backup can't be listed or withdrawn by name, until this command is run again with the network in reach: " + err.Error())
+		} else {
+			text += fmt.Sprintf("\nThe record nodes gave back %s since the backup.", units.Count(notes, "change"))
+		}
+		output.For(cmd).Warn("invites that were signed after the backup and are still unused can't be listed; they work until they lapse")
+		return output.For(cmd).Result("restore", output.NewPath(*dir), text)
 	}
 	return cmd
 }

@@ -3,10 +3,12 @@ package operate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"baton/internal/cli/units"
@@ -43,9 +45,29 @@ func checkRecords(n *network.Network, survey follow.Survey) finding {
 		f.Result, f.Detail = warned, f.Detail+"; "+trouble.Error()
 	}
 	if up < n.Quorum() {
-		f.Result, f.Hint = problem, cmp.Or(fault.Hint(trouble), "if they are up, a firewall may block outbound connections; HTTPS_PROXY names a proxy")
+		f.Result, f.Hint = problem, cmp.Or(fault.Hint(trouble), absenceHint(trouble, up))
 	}
 	return f
+}
+
+// absenceHint goes by how a call to a record node failed, while up others answer.
+func absenceHint(trouble error, up int) string {
+	const moved = "the network may have moved to other record nodes: get its present file from the operator, and run `baton network update FILE`"
+	switch {
+	case errors.Is(trouble, transport.ErrWrongKey):
+		return moved
+	case up > 0:
+		return "this machine reaches some of them, so tell the network's operator; " + moved
+	case notListening(trouble):
+		return "nothing listens there, so they are down, or " + moved
+	}
+	return "if they are up, a firewall may block outbound connections, and HTTPS_PROXY names a proxy; or " + moved
+}
+
+// notListening reports whether a machine answered that its port is closed.
+func notListening(err error) bool {
+	const onWindows = syscall.Errno(10061)
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, onWindows)
 }
 
 func checkClock(survey follow.Survey) finding {
@@ -88,7 +110,11 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 	const check = "reachability"
 	hint := fmt.Sprintf("let TCP connections in to %s: forward the port in the router, and open it in the firewall", node.Listen)
 	if node.Role == nodedir.Record {
-		self := survey.Nodes[slices.IndexFunc(survey.Nodes, func(a follow.Answer) bool { return a.Peer.ID == node.Key.ID() })]
+		at := slices.IndexFunc(survey.Nodes, func(a follow.Answer) bool { return a.Peer.ID == node.Key.ID() })
+		if err := recordHealth(ctx, node); err != nil || at < 0 { // which is no fault of the way to it
+			return finding{"service", problem, cmp.Or(err, errors.New(stageText(wire.Retired))).Error(), "`baton network status` says what to do next"}
+		}
+		self := survey.Nodes[at]
 		if self.Err != nil {
 			return finding{check, problem, self.Err.Error(), hint}
 		}

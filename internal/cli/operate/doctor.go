@@ -93,7 +93,7 @@ func examineHome(ctx context.Context) []finding {
 }
 
 func examineNode(ctx context.Context, dir string) []finding {
-	node, err := nodedir.Inspect(dir)
+	node, err := inspectAsOwner(dir)
 	if err != nil {
 		return []finding{failed("identity", err)}
 	}
@@ -107,18 +107,35 @@ func examineNode(ctx context.Context, dir string) []finding {
 	if node.Network == nil {
 		return append(findings, finding{"record nodes", problem, "this node has no network yet", "run it with --network FILE"}, checkStore(ctx, node, false))
 	}
+	followEpochs(node)
 	survey, network := examineNetwork(ctx, node.Network, node.Key)
+	if network[0].Hint == outsiderHint && running {
+		network[0] = explainOutsider(ctx, node, network[0])
+	}
 	if findings = append(findings, network...); running {
 		findings = append(findings, checkReachability(ctx, node, survey))
 	}
 	return append(findings, checkStore(ctx, node, running))
 }
 
+const outsiderHint = "a new relay joins when it first runs; otherwise ask the network's operator"
+
+// explainOutsider replaces f for a running node that has a reason to be no member just now.
+func explainOutsider(ctx context.Context, node *nodedir.Node, f finding) finding {
+	if node.Role == nodedir.Record {
+		return finding{f.Check, passed, "they answer, and this node is not one of them", ""}
+	}
+	if status, err := queryRelay(ctx, node); err == nil && status.Resting != "" {
+		return finding{f.Check, warned, f.Detail, "a new relay joins once its hours begin"}
+	}
+	return f
+}
+
 // examineNetwork checks the record nodes first, and then the clock if it can.
 func examineNetwork(ctx context.Context, n *network.Network, key *identity.Key) (follow.Survey, []finding) {
 	survey, err := surveyNetwork(ctx, n, key)
 	if errors.Is(err, follow.ErrOutsider) {
-		return survey, []finding{{"record nodes", problem, err.Error(), "a new relay joins when it first runs; otherwise ask the network's operator"}}
+		return survey, []finding{{"record nodes", problem, err.Error(), outsiderHint}}
 	}
 	findings := []finding{checkRecords(n, survey)}
 	if err == nil {

@@ -65,9 +65,20 @@ func require(err error) {
 	}
 }
 
+// inspectAsOwner is [nodedir.Inspect] for a command that may write to the node's folder.
+func inspectAsOwner(dir string) (*nodedir.Node, error) {
+	if _, err := nodedir.Inspect(dir); err != nil {
+		return nil, err
+	}
+	if err := nodedir.ActAsOwner(dir); err != nil {
+		return nil, err
+	}
+	return nodedir.Inspect(dir)
+}
+
 // inspect reads the node without locking it.
 func (f *folder) inspect() (*nodedir.Node, error) {
-	node, err := nodedir.Inspect(f.dir)
+	node, err := inspectAsOwner(f.dir)
 	if err == nil && node.Role != f.role {
 		return nil, fault.WithHint(fault.Usage.Errorf("%s is the folder of a %s node", node.Dir, node.Role), "use `baton "+string(node.Role)+"`")
 	}
@@ -94,6 +105,12 @@ func listenFor(addr string) string {
 
 const storeUsage = "the `folder` for the node's data, if not in its own folder"
 
+// sinceBackup says what a node's backup lacks, and the network can't give back.
+var sinceBackup = map[nodedir.Role]string{
+	nodedir.Relay:  "the backup has the settings of its day. If the whole folder was lost, so are a drain and this month's count of traffic",
+	nodedir.Record: "a draft that this node approved after the backup must be approved again",
+}
+
 func restoreCommand(f *folder) *cobra.Command {
 	var from string
 	cmd := &cobra.Command{
@@ -104,9 +121,13 @@ deleted. If the data's disk is only not mounted, mount it instead. A damaged
 marker is written again.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if from != "" {
+				if err := nodedir.ActAsOwner(f.dir); err != nil {
+					return err
+				}
 				if err := unpack(from, f.dir, nodeFiles); err != nil {
 					return err
 				}
+				output.For(cmd).Warn(sinceBackup[f.role])
 			}
 			node, err := f.inspect()
 			if err != nil {

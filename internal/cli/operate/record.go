@@ -19,7 +19,7 @@ import (
 
 func recordCommand() *cobra.Command {
 	cmd, f := nodeGroup(nodedir.Record, "Run a record node")
-	cmd.AddCommand(recordInitCommand(f), recordRunCommand(f), approveCommand(f), f.backupCommand(), restoreCommand(f))
+	cmd.AddCommand(recordInitCommand(f), recordRunCommand(f), recordSetCommand(f), approveCommand(f), f.backupCommand(), restoreCommand(f))
 	return cmd
 }
 

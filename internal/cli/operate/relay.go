@@ -85,6 +85,11 @@ func relayInitCommand(f *folder) *cobra.Command {
 		if err := pinZone(&node.Relay.Terms); err != nil {
 			return err
 		}
+		if given.OutboundOnly && node.Listen == defaultRelayAddr {
+			if node.Listen, err = operatorPort(cmd.Context()); err != nil {
+				return err
+			}
+		}
 		if err := nodedir.Init(node); err != nil {
 			return err
 		}
@@ -96,6 +101,7 @@ func relayInitCommand(f *folder) *cobra.Command {
 func relaySetCommand(f *folder) *cobra.Command {
 	cmd := &cobra.Command{Use: "set --dir DIR", Short: "Change a relay's settings, from its next start on", Args: cobra.NoArgs}
 	given := newRelayFlags(cmd.Flags(), "")
+	store := cmd.Flags().String("store", "", movedStoreUsage)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		node, err := f.inspect()
 		if err != nil {
@@ -116,7 +122,14 @@ func relaySetCommand(f *folder) *cobra.Command {
 		set("download-limit", &node.Relay.DownloadLimit, given.DownloadLimit)
 		set("monthly-limit", &node.Relay.MonthlyLimit, given.MonthlyLimit)
 		if cmd.Flags().Changed("outbound-only") {
-			node.Relay.OutboundOnly = given.OutboundOnly
+			if err := setOutboundOnly(cmd.Context(), node, given.OutboundOnly, given.listen != ""); err != nil {
+				return err
+			}
+		}
+		if *store != "" {
+			if err := nameStore(node, *store); err != nil {
+				return err
+			}
 		}
 		if cmd.Flags().Changed("hours") {
 			node.Relay.Hours = given.Hours
@@ -132,15 +145,34 @@ func relaySetCommand(f *folder) *cobra.Command {
 	return cmd
 }
 
+// setOutboundOnly also moves the relay off the default port or back to its own, unless it was just given one.
+func setOutboundOnly(ctx context.Context, node *nodedir.Node, on, givenPort bool) (err error) {
+	was := node.Relay.OutboundOnly
+	node.Relay.OutboundOnly = on
+	switch _, running := nodedir.Running(node.Dir); {
+	case givenPort:
+	case on && !running && node.Listen == defaultRelayAddr: // one that runs has that port, and its commands need it
+		node.Listen, err = operatorPort(ctx)
+	case was && !on && node.Listen == node.Local().Addr:
+		node.Listen = listenFor(node.Relay.Addr)
+	}
+	return err
+}
+
+// spaceText gives the one figure for how much a relay holds, with its reason.
+func spaceText(r nodedir.RelaySettings) string {
+	if r.Usable() >= r.Capacity {
+		return units.Size(r.Capacity).String()
+	}
+	bound := "uplink"
+	if r.Terms != (allowance.Terms{}) {
+		bound += ", limit and hours"
+	}
+	return fmt.Sprintf("%s (as much of its capacity as its %s can keep repaired)", units.Size(r.Usable()), bound)
+}
+
 func reportSettings(cmd *cobra.Command, node *nodedir.Node, next string) error {
 	r := node.Relay
-	if r.Usable() < r.Capacity {
-		bound := "this uplink"
-		if r.Terms != (allowance.Terms{}) {
-			bound += ", limit and hours"
-		}
-		output.For(cmd).Warn(fmt.Sprintf("the network will use only %s of the capacity, since %s can't keep more repaired", units.Size(r.Usable()), bound))
-	}
 	cost, costText := allowance.MonthlyCost(r.Usable()), "--monthly-limit sets a cap"
 	if r.MonthlyLimit > 0 {
 		cost, costText = min(cost, r.MonthlyLimit), fmt.Sprintf("it never passes %s", units.Size(r.MonthlyLimit))
@@ -154,8 +186,9 @@ func reportSettings(cmd *cobra.Command, node *nodedir.Node, next string) error {
 		ID          identity.ID `json:"id"`
 		Listen      string      `json:"listen"`
 		MonthlyCost int64       `json:"monthly_cost"`
+		Usable      int64       `json:"usable"`
 		nodedir.RelaySettings
-	}{node.Key.ID(), node.Listen, cost, r}, fmt.Sprintf("Relay %s offers %s %s.\n%s\n%s", node.Key.ID().Short(), units.Size(r.Capacity), place, costText, next))
+	}{node.Key.ID(), node.Listen, cost, r.Usable(), r}, fmt.Sprintf("Relay %s offers %s %s.\n%s\n%s", node.Key.ID().Short(), spaceText(r), place, costText, next))
 }
 
 func relayRunCommand(f *folder) *cobra.Command {

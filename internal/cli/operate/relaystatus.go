@@ -58,13 +58,14 @@ func relayStatusCommand(f *folder) *cobra.Command {
 			}
 			return output.For(cmd).Result("relay", struct {
 				relay.Status
-				Reachable bool `json:"reachable"`
-			}{status, status.Unreachable == "" && status.Resting == ""}, relayText(status))
+				Reachable bool  `json:"reachable"`
+				Usable    int64 `json:"usable"`
+			}{status, status.Unreachable == "" && status.Resting == "", node.Relay.Usable()}, relayText(status, node.Relay))
 		},
 	}
 }
 
-func relayText(s relay.Status) string {
+func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 	var text strings.Builder
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(&text, "%-9s %s\n", label, fmt.Sprintf(format, args...))
@@ -89,7 +90,8 @@ func relayText(s relay.Status) string {
 	if s.Reach.Attached > 0 || s.Reach.SplicedBytes > 0 {
 		line("Middle", "for %d outbound-only relays; %s spliced since its start", s.Reach.Attached, units.Size(s.Reach.SplicedBytes))
 	}
-	line("Space", "%s used of %s; it offers %s", units.Size(s.Used), units.Size(s.Capacity), units.Size(s.Free))
+	settings.Capacity = s.Capacity // which may have been set anew since its start
+	line("Space", "%s used of %s%s", units.Size(s.Used), spaceText(settings), roomText(s, settings))
 	if s.Trouble != "" {
 		line("Disk", "%s", s.Trouble)
 	}
@@ -106,6 +108,18 @@ func relayText(s relay.Status) string {
 		line("Drain", "%d lots still lack other holders", s.DrainLeft)
 	}
 	return text.String()
+}
+
+// roomText says how much more a working relay takes, if that is clearly less than its space leaves.
+func roomText(s relay.Status, settings nodedir.RelaySettings) string {
+	if s.Resting != "" || s.Free >= settings.Usable()-settings.Usable()/100-s.Used {
+		return ""
+	}
+	bound := "its disk"
+	if s.MonthlyLimit > 0 {
+		bound += " or its monthly limit"
+	}
+	return fmt.Sprintf("; %s leaves room for only %s just now", bound, units.Size(s.Free))
 }
 
 func reachText(reach wire.ReachStatus) string {

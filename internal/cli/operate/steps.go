@@ -22,6 +22,7 @@ const formerTimeout = time.Second
 type rollCall struct {
 	net    *network.Network
 	states map[identity.ID]wire.NodeState // of those that answered
+	failed map[identity.ID]error          // the others
 	draft  *signed.Message                // the operator's, or else one that a node has approved
 	next   network.Epoch
 }
@@ -29,7 +30,7 @@ type rollCall struct {
 func callRoll(ctx context.Context, n *network.Network, key *identity.Key, pending *signed.Message) rollCall {
 	client := transport.NewClient(key, new(transport.Link))
 	defer client.Close()
-	r := rollCall{net: n, states: map[identity.ID]wire.NodeState{}}
+	r := rollCall{net: n, states: map[identity.ID]wire.NodeState{}, failed: map[identity.ID]error{}}
 	var mu sync.Mutex
 	var group sync.WaitGroup
 	ask := func(peers []network.Peer, timeout time.Duration) {
@@ -37,10 +38,13 @@ func callRoll(ctx context.Context, n *network.Network, key *identity.Key, pendin
 			group.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, timeout)
 				defer cancel()
-				if state, err := transport.Do(ctx, client, peer, wire.RecordState, wire.None{}); err == nil {
-					mu.Lock()
-					defer mu.Unlock()
+				state, err := transport.Do(ctx, client, peer, wire.RecordState, wire.None{})
+				mu.Lock()
+				defer mu.Unlock()
+				if err == nil {
 					r.states[peer.ID] = state
+				} else {
+					r.failed[peer.ID] = err
 				}
 			})
 		}
@@ -87,6 +91,19 @@ func (r rollCall) those(peers []network.Peer, holds func(wire.NodeState) bool) (
 	return names
 }
 
+// silent sorts the peers that gave no state by the cause. One that refused the asker runs, and is in neither.
+func (r rollCall) silent(peers []network.Peer) (stopped, unreached []string) {
+	for _, peer := range peers {
+		switch err := r.failed[peer.ID]; {
+		case notListening(err):
+			stopped = append(stopped, peer.ID.Short())
+		case err != nil && !wire.Forbidden.Has(err):
+			unreached = append(unreached, peer.ID.Short()+" at "+peer.Addr)
+		}
+	}
+	return stopped, unreached
+}
+
 func at(stage wire.Stage) func(wire.NodeState) bool {
 	return func(s wire.NodeState) bool { return s.Stage == stage }
 }
@@ -101,14 +118,20 @@ func (r rollCall) steps() []string {
 	}
 	nodes := r.net.Records
 	staying := slices.DeleteFunc(slices.Clone(nodes), func(p network.Peer) bool { return r.draft != nil && !network.Lists(r.next.Records, p.ID) })
-	add(r.those(staying, at("")), "start %s; replace one that is gone for good with `baton network change --remove NODE --add CARD`")
+	const replace = "; replace one that is gone for good with `baton network change --remove NODE --add CARD`"
+	const unanswered = "find out why %s does not answer: its machine may be off, or a firewall may drop calls to that port"
+	stopped, unreached := r.silent(staying)
+	add(stopped, "start %s"+replace)
+	add(unreached, unanswered+replace)
 	if r.draft != nil {
 		approved := func(s wire.NodeState) bool { return s.Draft != nil && s.Draft.Hash() == r.draft.Hash() }
 		if lacking := r.net.Size().Closers(r.next.Rival) - len(r.those(nodes, approved)); lacking > 0 {
 			add(r.those(nodes, func(s wire.NodeState) bool { return !approved(s) }),
 				fmt.Sprintf("the draft %.16s of epoch %d needs `baton record approve` on %d more of %%s", r.draft.Hash(), r.next.Number, lacking))
 		}
-		add(r.those(r.outside(r.next.Records), at("")), "start the new node %s with `baton record run --network` and the draft's file")
+		stopped, unreached = r.silent(r.outside(r.next.Records))
+		add(stopped, "start the new node %s with `baton record run --network` and the draft's file; if it runs, a firewall turns calls to its port away")
+		add(unreached, unanswered)
 		add(r.those(r.outside(r.next.Records), at(wire.Copying)), "wait while %s copies the record from the nodes that have approved")
 	}
 	serving := r.those(nodes, func(s wire.NodeState) bool { return s.Stage == wire.Serving && s.Epoch == r.net.Epoch })

@@ -29,8 +29,8 @@ const surveyTimeout = 6 * time.Second
 // the user has joined, and the key with which to ask about it.
 func findNetwork(dir, file string) (*network.Network, *identity.Key, error) {
 	if dir != "" {
-		if node, err := nodedir.Inspect(dir); err == nil && node.Network != nil {
-			node.Network.Hold(follow.Holder(node.KeepEpoch, func() *roster.Roster { return follow.Saved(node) }))
+		if node, err := inspectAsOwner(dir); err == nil && node.Network != nil {
+			followEpochs(node)
 			return node.Network, node.Key, nil
 		}
 		if operator, err := authority.Open(dir); err == nil {
@@ -52,6 +52,11 @@ func findNetwork(dir, file string) (*network.Network, *identity.Key, error) {
 		return nil, nil, err
 	}
 	return h.Network, h.Key, nil
+}
+
+// followEpochs has node keep later epochs, and ask its relays for them.
+func followEpochs(node *nodedir.Node) {
+	node.Network.Hold(follow.Holder(node.KeepEpoch, func() *roster.Roster { return follow.Saved(node) }))
 }
 
 func openHome() (*home.Home, error) {

@@ -33,6 +33,10 @@ const (
 // ErrWrongKey means that another identity answered at a peer's address.
 var ErrWrongKey = errors.New("another key answers at this address")
 
+// ErrOlder is the refusal of a peer that does not know a call.
+var ErrOlder = fault.WithHint(wire.Unavailable.Refuse("it runs an older baton, and its operator must upgrade it"),
+	"ask the network's operator to upgrade the nodes, or use their version of baton until then")
+
 // A Client calls peers as one identity. It keeps connections for reuse, and is
 // safe for concurrent use.
 type Client struct {
@@ -188,7 +192,9 @@ func (c *Client) Send(req *http.Request) (*http.Response, error) {
 		return nil, fault.Later.Errorf("HTTP status %d: %w", resp.StatusCode, err)
 	}
 	refusal, err := codec.Decode[wire.Refusal](body)
-	if err != nil { // TLS shows that the peer sent it so, which is an answer and no outage
+	if err != nil && resp.StatusCode == http.StatusNotFound {
+		return nil, ErrOlder
+	} else if err != nil { // TLS shows that the peer sent it so, which is an answer and no outage
 		refusal = *wire.Unavailable.Refuse(fmt.Sprintf("HTTP status %d: %v", resp.StatusCode, err))
 	}
 	return nil, refusal.Printable()

@@ -40,6 +40,8 @@ func TestDevDownStopsItsOwnNodesOnlyAndUpResumes(t *testing.T) {
 	ct.Check(t, stranger.Wait())
 	ct.Check(t, ct.Want("the second report", op.must("dev down"+dir), "Stopped 0 nodes."))
 
+	gone := bytes.ReplaceAll(ct.Must(os.ReadFile(file))(t), []byte(c.Binary), []byte("/an/earlier/baton"))
+	ct.Check(t, os.WriteFile(file, gone, 0o600))
 	op.must("dev up" + dir)
 	for i, node := range ct.Must(dev.Load(c.Dir))(t).Nodes {
 		ct.Check(t, ct.Want("the address", node.Addr, c.Nodes()[i].Addr))

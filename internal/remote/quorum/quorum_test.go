@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,5 +88,12 @@ func TestASplitVoteIsToldFromARefusalAndFromAnOutage(t *testing.T) {
 				t.Fatalf("got %v, want %+v", err, c)
 			}
 		})
+	}
+}
+
+func TestNodesThatKnowNoSuchCallAreToldToUpgrade(t *testing.T) {
+	_, err := start(t).client.List(t.Context())
+	if !fault.Later.Has(err) || !strings.Contains(err.Error(), "older baton") || !strings.Contains(fault.Hint(err), "upgrade the nodes") {
+		t.Fatalf("%v; hint: %s", err, fault.Hint(err))
 	}
 }

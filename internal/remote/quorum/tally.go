@@ -147,6 +147,9 @@ func (t *tally) failure(what string) error {
 			return err
 		}
 	}
+	if older := slices.DeleteFunc(slices.Clone(t.errs), func(err error) bool { return !errors.Is(err, transport.ErrOlder) }); len(older) > t.spare() {
+		return fault.Later.Errorf("%s: %w", what, older[0])
+	}
 	if t.split() {
 		return fault.Later.Errorf("%w: %s", ErrSplit, t.shortfall(what))
 	}

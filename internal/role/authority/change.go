@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
 	"baton/internal/remote/chain"
+	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
 )
 
@@ -25,7 +26,8 @@ const (
 
 // ReadDraft reads a network's public file, and the draft in it, which may be nil.
 func ReadDraft(file string) (*network.Network, *signed.Message, error) {
-	data, err := disk.ReadFile(file)
+	var data []byte
+	err := nodedir.AsCaller(func() (err error) { data, err = disk.ReadFile(file); return err })
 	if err != nil {
 		return nil, nil, fault.Local.Errorf("read the network's file: %w", err)
 	}

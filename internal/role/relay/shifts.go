@@ -145,6 +145,10 @@ func (s *shifts) rest(ctx context.Context) error {
 	watching.Go(func() {
 		defer cancel()
 		for resting := true; resting && wait.Sleep(ctx, judgeInterval) == nil; {
+			if s.drainedAtRest() {
+				_ = wait.Sleep(ctx, drainLinger)
+				return
+			}
 			_, resting = s.resting()
 		}
 	})
@@ -157,7 +161,15 @@ func (s *shifts) rest(ctx context.Context) error {
 		return s.serveRestingStatus(ctx, from, none)
 	})
 	server := transport.Server{Key: s.Node.Key, Link: new(transport.Link), Handler: mux, Streams: func(*transport.Stream) {}, MaxConns: addressConns, Log: s.Log}
-	return server.Serve(ctx, localListener{listener})
+	if err := server.Serve(ctx, localListener{listener}); err != nil || !s.drainedAtRest() {
+		return err
+	}
+	return ErrDrained
+}
+
+// drainedAtRest reports whether a resting relay is told to drain, and has nothing to hand on.
+func (s *shifts) drainedAtRest() bool {
+	return s.last.Lots+s.last.Damaged+s.last.Filling == 0 && s.last.Trouble == "" && toldToDrain(s.Node)
 }
 
 func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.None) (Status, error) {
@@ -167,7 +179,7 @@ func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.
 	standing, _ := s.resting()
 	status := Status{ID: s.last.ID, Capacity: s.last.Capacity, Used: s.last.Used, Deliveries: s.last.Deliveries, Lots: s.last.Lots}
 	if status.Resting, status.Draining = s.explain(standing), toldToDrain(s.Node); status.Draining {
-		status.DrainLeft = status.Lots // it can't ask who else has them
+		status.DrainLeft, status.Drained = status.Lots, s.drainedAtRest() // it can't ask who else has them
 	}
 	if err := s.meter.trouble(); err != nil {
 		status.Trouble = err.Error()

@@ -1,0 +1,62 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/core/fault"
+	"baton/internal/storage/nodedir"
+)
+
+const movedStoreUsage = "the `folder` to which you have moved the node's data"
+
+// nameStore makes dir the node's store. It must be that already, so a slip hides no data.
+func nameStore(node *nodedir.Node, dir string) (err error) {
+	if node.StoreDir, err = filepath.Abs(dir); err != nil {
+		return err
+	}
+	if err := node.CheckStore(); err != nil {
+		return fault.WithHint(err, "stop the node and move its whole store there first, with the file "+nodedir.MarkerFile)
+	}
+	return nil
+}
+
+func recordSetCommand(f *folder) *cobra.Command {
+	cmd := &cobra.Command{Use: "set --dir DIR --store FOLDER", Short: "Name the folder to which a record node's data was moved", Args: cobra.NoArgs}
+	store := cmd.Flags().String("store", "", movedStoreUsage)
+	require(cmd.MarkFlagRequired("store"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		node, err := f.inspect()
+		if err != nil {
+			return err
+		}
+		if err := nameStore(node, *store); err != nil {
+			return err
+		}
+		if err := node.Save(); err != nil {
+			return err
+		}
+		return output.For(cmd).Result("store", output.NewPath(node.StoreDir), "That holds from its next start.")
+	}
+	return cmd
+}
+
+// operatorPort returns where an outbound-only relay listens for its own commands. The port is
+// free now, and below those that the system gives to outgoing connections.
+func operatorPort(ctx context.Context) (addr string, err error) {
+	const first, count, tries = 10_000, 22_000, 100
+	for range tries {
+		var listener net.Listener
+		addr = fmt.Sprint("127.0.0.1:", first+rand.N(count))
+		if listener, err = new(net.ListenConfig).Listen(ctx, "tcp", addr); err == nil {
+			return addr, listener.Close()
+		}
+	}
+	return "", fmt.Errorf("find a free port: %w", err)
+}

@@ -1,0 +1,26 @@
+package wire
+
+import (
+	"baton/internal/core/codec"
+	"baton/internal/core/network"
+)
+
+// RecordMembers lists a part of the members for whose invites the caller answers. It is for
+// the root key and the invite keys.
+var RecordMembers = Call[MemberPart, codec.List[Joined]]{"/v2/record/members", 16, 16 << 20}
+
+// A MemberPart is one of 256 even parts of all members.
+type MemberPart uint8
+
+// Joined is what an issuer notes of a member's invite.
+type Joined struct {
+	Serial    network.Serial `cbor:"1,keyasint"`
+	Role      network.Role   `cbor:"2,keyasint"`
+	Name      string         `cbor:"3,keyasint,omitzero"`
+	Region    string         `cbor:"4,keyasint,omitzero"`
+	Quota     int64          `cbor:"5,keyasint,omitzero"`
+	Withdrawn bool           `cbor:"6,keyasint,omitzero"`
+	// If the invite has seats, Serial is that of Family's seat number Seat.
+	Family network.Serial `cbor:"7,keyasint,omitzero"`
+	Seat   int            `cbor:"8,keyasint,omitzero"`
+}
