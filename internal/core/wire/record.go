@@ -129,6 +129,7 @@ type ReadRequest struct {
 type ViewsRequest struct {
 	Deliveries codec.List[delivery.ID]
 	Nonce      custody.Nonce
+	Share      bool `cbor:",omitempty"` // see [ReadRequest]
 }
 
 // A ViewsReply has views of the first of the deliveries, in order.

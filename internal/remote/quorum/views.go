@@ -182,7 +182,7 @@ func (c *Client) Batch(ctx context.Context, ids []delivery.ID) *Batch {
 	}
 	for page := range slices.Chunk(ids, wire.MaxViews) {
 		b.pages = append(b.pages, sync.OnceValue(func() map[identity.ID]*pending[wire.ViewsReply] {
-			calls, stop := begin(ctx, c, calling(c, wire.RecordViews, wire.ViewsRequest{Deliveries: page, Nonce: b.nonce}))
+			calls, stop := begin(ctx, c, calling(c, wire.RecordViews, wire.ViewsRequest{Deliveries: page, Nonce: b.nonce, Share: true}))
 			context.AfterFunc(ctx, stop)
 			return calls
 		}))

@@ -102,6 +102,9 @@ func (n *node) views(ctx context.Context, from identity.ID, request wire.ViewsRe
 		if err != nil {
 			return reply, err
 		}
+		if request.Share {
+			n.keepShare(&view)
+		}
 		reply.Views, size = append(reply.Views, view), size+record.Bytes(view.Entries)
 	}
 	return reply, nil
