@@ -1,0 +1,11 @@
+// Package limits searches for commands that don't end, or cost too much, at the stated
+// limits, on a slow link or on an old network. docs/development.md has its command.
+package limits
+
+import (
+	"testing"
+
+	"baton/internal/lab/kit/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }

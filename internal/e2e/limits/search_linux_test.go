@@ -1,0 +1,183 @@
+package limits
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"baton/internal/core/statement"
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/farlink"
+)
+
+var (
+	full    = flag.Bool("full", false, "search at the stated limits, and judge times too")
+	only    = flag.String("stories", "", "play only the stories that match this `pattern`")
+	years   = flag.Float64("years", 10, "the old network's age with -full, at 876,000 joins and 100,000 deliveries a year")
+	epochs  = flag.Int("epochs", 40, "the old network's epochs with -full")
+	entries = flag.Int("entries", 2_000_000, "the largest package's entries with -full")
+)
+
+// A scale is how far the search goes.
+type scale struct {
+	sizes map[measure]int
+	link  farlink.Shape
+	age   age
+}
+
+// The slice has a sixth of the recipients and under a third of the rate. So its largest
+// messages still outlast any deadline that is meant for a small one.
+func chooseScale() scale {
+	if !*full {
+		return scale{
+			map[measure]int{recipients: 156, packageEntries: 4000, liveDeliveries: 8},
+			farlink.Shape{Rate: 75_000, RoundTrip: 250 * time.Millisecond}, age{joins: 1500, deliveries: 40, epochs: 1},
+		}
+	}
+	return scale{
+		map[measure]int{recipients: statement.MaxRecipients, packageEntries: *entries, liveDeliveries: 1024},
+		farlink.Shape{Rate: 250_000, RoundTrip: 250 * time.Millisecond}, age{int(876_000 * *years), int(100_000 * *years), *epochs},
+	}
+}
+
+// Each story is played small on a young and an old network. Then it is played at a quarter of
+// its limit, at its limit, and at its limit behind the slow link: on the old network, or in
+// the slice on the one that is free first. No story has a figure of its own, since each play
+// is judged by another.
+func TestLimitsAndAge(t *testing.T) {
+	s := chooseScale()
+	ct.Reserve(t, 2*nodes)
+	chosen := slices.DeleteFunc(slices.Clone(stories), func(s story) bool { return !regexp.MustCompile(*only).MatchString(s.name) })
+	young, old := startNetwork(t), startNetwork(t)
+	var before, after map[string]cost
+	together(t, map[string]func(*testing.T){
+		"young": func(t *testing.T) {
+			young.grow(t, age{}, s.sizes[recipients])
+			if before = young.playSmall(t, chosen); !*full {
+				young.playAllLarge(t, chosen, s)
+			}
+		},
+		"old": func(t *testing.T) {
+			old.grow(t, s.age, s.sizes[recipients])
+			if after = old.playSmall(t, chosen); *full {
+				old.playAllLarge(t, chosen, s)
+			}
+		},
+	})
+	for _, command := range slices.Sorted(maps.Keys(after)) {
+		t.Logf("%-32s young: %s; old: %s", command, before[command], after[command])
+		judgeAge(t, command, before[command], after[command], s.age)
+	}
+}
+
+func (n *network) playAllLarge(t *testing.T, stories []story, s scale) {
+	plays := map[string]func(*testing.T){}
+	for _, story := range stories {
+		if size := s.sizes[story.measure] / story.sliceDivisor(); size > 0 {
+			plays[story.name] = func(t *testing.T) { n.playLarge(t, story, size, s.link) }
+		}
+	}
+	together(t, plays)
+}
+
+// together runs subtests side by side, however few cores there are: they mostly wait for a link.
+func together(t *testing.T, tests map[string]func(*testing.T)) {
+	var group sync.WaitGroup
+	for name, test := range tests {
+		group.Go(func() { t.Run(name, test) })
+	}
+	group.Wait()
+}
+
+func (n *network) playSmall(t *testing.T, stories []story) map[string]cost {
+	costs := map[string]cost{}
+	for _, story := range stories {
+		for command, c := range n.play(t, story, smallest, farlink.Shape{}, true) {
+			costs[story.name+": "+command] = c
+		}
+	}
+	return costs
+}
+
+func (n *network) playLarge(t *testing.T, story story, size int, link farlink.Shape) {
+	var quarter, whole, far map[string]cost
+	together(t, map[string]func(*testing.T){
+		"near": func(t *testing.T) {
+			quarter, whole = n.play(t, story, size/4, farlink.Shape{}, false), n.play(t, story, size, farlink.Shape{}, false)
+		},
+		"far": func(t *testing.T) { far = n.play(t, story, size, link, false) },
+	})
+	for _, command := range slices.Sorted(maps.Keys(whole)) {
+		t.Logf("%s: %-16s at %d: %s; at %d: %s; far: %s", story.name, command, size/4, quarter[command], size, whole[command], far[command])
+		judgeSize(t, command, quarter[command], whole[command])
+		judgeLink(t, command, whole[command], far[command], link)
+	}
+}
+
+// A cost is what one command took.
+type cost struct {
+	bytes, turns int64
+	stored       int64 // the most of its store that a record node touched, if that was measured
+	cluster.Usage
+	wall time.Duration
+	safe int // verdicts in its answer
+}
+
+func (c cost) String() string {
+	text := fmt.Sprintf("%d kB, %d turns, %.1f s, %.1f CPU s", c.bytes/1000, c.turns, c.wall.Seconds(), c.CPU.Seconds())
+	if c.stored > 0 {
+		text += fmt.Sprintf(", %d kB of a store", c.stored/1000)
+	}
+	return text
+}
+
+// What differs between two plays by chance: which nodes answer first, what is asked of a
+// second one meanwhile, how many connections that opens, and the nodes' own upkeep.
+const (
+	chanceBytes  = 400_000
+	chanceTurns  = 150
+	chanceStored = 600_000
+)
+
+// within reports whether got is at most so many times base, and a margin.
+func within(got, base int64, times float64, margin int64) bool {
+	return got <= int64(times*float64(base))+margin
+}
+
+// judgeAge allows a store's deeper trees, and the chain of epochs from each node.
+func judgeAge(t *testing.T, command string, young, old cost, a age) {
+	const epochBytes = 5 * 4000
+	if !within(old.bytes, young.bytes, 1.5, chanceBytes+int64(a.epochs)*epochBytes) || !within(old.turns, young.turns, 1.5, chanceTurns) ||
+		!within(old.stored, young.stored, 2, chanceStored) {
+		t.Errorf("the cost of %q follows the network's age: %s, against %s", command, old, young)
+	}
+}
+
+func judgeSize(t *testing.T, command string, quarter, whole cost) {
+	const growth = 4 * 2.5 // a node that is late can double a read, and the square would be 16
+	slower := *full && !within(int64(whole.CPU), int64(quarter.CPU), growth, int64(2*time.Second))
+	if slower || !within(whole.bytes, quarter.bytes, growth, chanceBytes) || !within(whole.turns, quarter.turns, growth, chanceTurns) {
+		t.Errorf("the cost of %q grows faster than its size: %s, against %s for a quarter", command, whole, quarter)
+	}
+}
+
+// judgeLink takes more bytes for a sign that a deadline cut a message off.
+func judgeLink(t *testing.T, command string, near, far cost, link farlink.Shape) {
+	if !within(far.bytes, near.bytes, 2, chanceBytes) {
+		t.Errorf("%q moves more on a slow link: %s, against %s", command, far, near)
+	}
+	if far.safe < near.safe {
+		t.Errorf("%q finds %d deliveries safe on a slow link, against %d", command, far.safe, near.safe)
+	}
+	const roundTrips = 40
+	need := time.Duration(far.bytes) * time.Second / time.Duration(link.Rate)
+	if *full && !within(int64(far.wall), int64(need+near.wall), 1.5, int64(roundTrips*link.RoundTrip)) {
+		t.Errorf("%q takes longer than its bytes: %s, which need %s", command, far, need)
+	}
+}

@@ -1,0 +1,133 @@
+// Package farlink puts a command behind a slow, long link, and counts what crosses it.
+// The link is a proxy on loopback, so it needs no root and no namespace.
+package farlink
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"baton/internal/system/wait"
+)
+
+const (
+	packetBytes = 4096
+	// queueBytes is what the kernel may hold of one connection before the link.
+	queueBytes = 32 << 10
+)
+
+// A Shape is a link's rate each way, in bytes a second, and its round trip. The zero value is no limit.
+type Shape struct {
+	Rate      int64
+	RoundTrip time.Duration
+}
+
+// A Link is shared by all the connections through it.
+type Link struct {
+	// Bytes counts both ways. Turns counts how often a caller spoke after a node had.
+	Bytes, Turns atomic.Int64
+
+	shape    Shape
+	allowed  func(addr string) bool
+	up, down *rate.Limiter
+	server   *httptest.Server
+}
+
+// Open returns a link to the addresses that are allowed.
+func Open(shape Shape, allowed func(addr string) bool) *Link {
+	limit := rate.Inf
+	if shape.Rate > 0 {
+		limit = rate.Limit(shape.Rate)
+	}
+	l := &Link{shape: shape, allowed: allowed, up: rate.NewLimiter(limit, packetBytes), down: rate.NewLimiter(limit, packetBytes)}
+	l.server = httptest.NewServer(http.HandlerFunc(l.tunnel))
+	return l
+}
+
+// Env has the variables that send a command through l.
+func (l *Link) Env() []string {
+	return []string{"HTTPS_PROXY=" + l.server.URL, "NO_PROXY=", "no_proxy="}
+}
+
+// Close takes no more connections. Each one ends with its caller.
+func (l *Link) Close() { l.server.Close() }
+
+func (l *Link) tunnel(w http.ResponseWriter, r *http.Request) {
+	if r.Method != http.MethodConnect || !l.allowed(r.Host) {
+		w.WriteHeader(http.StatusForbidden)
+		return
+	}
+	_ = wait.Sleep(r.Context(), l.shape.RoundTrip) // TCP's handshake
+	node, err := new(net.Dialer).DialContext(r.Context(), "tcp", r.Host)
+	if err != nil {
+		w.WriteHeader(http.StatusBadGateway)
+		return
+	}
+	defer node.Close()
+	caller, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	defer caller.Close()
+	_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
+	ctx, hangUp := context.WithCancel(context.WithoutCancel(r.Context()))
+	defer hangUp()
+	var answered atomic.Bool
+	go func() {
+		defer hangUp()
+		l.carry(ctx, node, caller, l.up, func() {
+			if answered.Swap(false) {
+				l.Turns.Add(1)
+			}
+		})
+	}()
+	go func() {
+		defer hangUp()
+		l.carry(ctx, caller, node, l.down, func() { answered.Store(true) })
+	}()
+	<-ctx.Done()
+}
+
+type packet struct {
+	data []byte
+	due  time.Time
+}
+
+// carry returns once all that from has sent is delivered, or either end has failed.
+func (l *Link) carry(ctx context.Context, to, from net.Conn, pace *rate.Limiter, sent func()) {
+	if l.shape.Rate > 0 {
+		_ = from.(*net.TCPConn).SetReadBuffer(queueBytes)
+	}
+	flying := make(chan packet, 256)
+	go func() {
+		defer close(flying)
+		for {
+			data := make([]byte, packetBytes)
+			n, err := from.Read(data)
+			if err != nil || pace.WaitN(ctx, n) != nil {
+				return
+			}
+			sent()
+			l.Bytes.Add(int64(n))
+			select {
+			case flying <- packet{data[:n], time.Now().Add(l.shape.RoundTrip / 2)}:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	for p := range flying {
+		if wait.Sleep(ctx, time.Until(p.due)) != nil {
+			return
+		}
+		if _, err := to.Write(p.data); err != nil {
+			return
+		}
+	}
+}
