@@ -92,11 +92,12 @@ func (f *Front) OnAny(handle func(*Exchange)) {
 	f.on("/", handle)
 }
 
-// OnCall has handle take every call but the record nodes' check of a relay's
-// address, if no other hook takes it.
+// OnCall has handle take every call that no other hook takes, but for two checks without which
+// a relay does not run: the record nodes' of its address, and its own for a copy of itself.
 func (f *Front) OnCall(handle func(Call)) {
 	f.mux.HandleFunc(http.MethodPost+" /", func(w http.ResponseWriter, r *http.Request) { handle(f.call(w, r)) })
 	f.on(http.MethodPost+" "+wire.DialBack.Path, (*Exchange).Pass)
+	f.on(http.MethodPost+" "+wire.Twin.Path, (*Exchange).Pass)
 }
 
 func (f *Front) on(pattern string, handle func(*Exchange)) {

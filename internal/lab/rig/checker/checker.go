@@ -72,7 +72,6 @@ const (
 	Delivered  = "deliveries handed off and received"
 	Striped    = "deliveries handed off and received, in several stripes"
 	Restricted = "deliveries handed off with a restriction"
-	Built      = "sends that left most of the parity to relays"
 	Raced      = "links refused to a second home"
 	LiveFaults = "faults on nodes with live work"
 )

@@ -28,19 +28,11 @@ func (c *checker) checkHandoffs(d *delivery) {
 		}
 		if repeated {
 			c.Counts["sends repeated after their handoff"]++
-		} else if len(d.sends) == 1 && sent.SentBytes > sent.Bytes && d.leftParity(sent) {
-			c.Counts[Built]++
 		}
 		if why := c.overstates(d, send, repeated); why != "" {
 			c.broke(Handoff, "%s says of %.12s %s", send, d.id, why)
 		}
 	}
-}
-
-// leftParity reports whether a send moved less than the package and half of its parity.
-func (d *delivery) leftParity(sent history.Result) bool {
-	cut := d.shape()
-	return sent.SentBytes-sent.Bytes < sent.Bytes*int64(cut.parity)/int64(cut.width()-cut.parity)/2
 }
 
 // awaited reports whether one of d's first recipients can't have signed by then.

@@ -37,7 +37,11 @@ func (d *delivery) everyone() []string {
 }
 
 // checkStandings wants each of the sender's views to show who has signed as the history has it.
+// One wrong rule shows in many views, so only the first few are reported.
 func (c *checker) checkStandings(d *delivery) {
+	const reported = 3
+	most := len(c.Violations) + reported
+	defer func() { c.Violations = c.Violations[:min(most, len(c.Violations))] }()
 	for _, r := range d.reads {
 		if r.User == d.From {
 			c.checkRows(d, r.command, "", r.Recipients)

@@ -173,7 +173,6 @@ type Result struct {
 	// Safe is whether a send said that it is safe to go offline. If that is missing, it did.
 	Safe      *bool `json:"safe,omitempty"`
 	Delivered bool  `json:"delivered,omitempty"`
-	SentBytes int64 `json:"sent_bytes,omitempty"`
 	// Signed and Named are the page's count, as in "2 of 3 have signed".
 	Signed *int `json:"signed,omitempty"`
 	Named  *int `json:"named,omitempty"`
