@@ -13,6 +13,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [storage-errors](storage-errors.md): trusting nothing that a run with a failed write left behind.
 - [other-programs](other-programs.md): signing only for the package, among taggers, containers and earlier versions.
 - [the-same-send](the-same-send.md): when a second run continues the first.
+- [reruns-and-edits](reruns-and-edits.md): why a rerun keeps its upload, undoes no edit, and counts before it says "safe".
 - [lot-store](lot-store.md): one self-describing file for each lot, and no index.
 
 ## The transfer engine
