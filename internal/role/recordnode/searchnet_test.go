@@ -34,7 +34,7 @@ type stage struct {
 	spoiled atomic.Pointer[digest.Hash] // an item that the nodes show damaged
 }
 
-func newStage(t *testing.T) *stage {
+func newStage(t testing.TB) *stage {
 	s := &stage{World: recordtest.NewWorld(5), guild: recordtest.Key("guild")}
 	for i, key := range s.Nodes {
 		s.Net.Records[i].Addr = serve(t, key, s.mergeCalls(&s.serving[i]))
@@ -79,7 +79,13 @@ func passTo[Request, Reply any](at *atomic.Pointer[node], method func(*node, con
 	}
 }
 
-func need(t *rapid.T, what string, err error) {
+// A tester is a story's or a benchmark's.
+type tester interface {
+	rapid.TB
+	Cleanup(func())
+}
+
+func need(t tester, what string, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatalf("%s: %.300s", what, err.Error())
@@ -87,7 +93,7 @@ func need(t *rapid.T, what string, err error) {
 }
 
 // start returns a node with an empty store, which has caught up and lasts as long as the story.
-func (s *stage) start(t *rapid.T, i int) *node {
+func (s *stage) start(t tester, i int) *node {
 	ctx, stop := context.WithCancel(context.Background())
 	dir := s.dirs[i]
 	n := &node{
