@@ -57,3 +57,31 @@ func TestOneWhoIsWithdrawnStopsReceiving(t *testing.T) {
 	ct.Fails(t, running.Wait(), 3, "withdrawn")
 	ct.Fails(t, s.receive(id, t.TempDir()), 3, "withdrawn")
 }
+
+func TestHoldersThatAreOnlyPausedAreNoLoss(t *testing.T) {
+	s := newScene(t)
+	source, want := ct.Package(t, 0, 300_000, 1)
+	id, first := s.send(source), s.Relays()
+	later := ct.Must(s.AddRelays(t.Context(), 3))(t)
+	for _, relay := range first {
+		ct.Check(t, relay.Kill())
+		ct.Eventually(t, patience, func() error {
+			return ct.Want("copies", ct.Must(s.alice.Custody(t.Context(), id))(t).MinCopies, 3)
+		})
+	}
+	for i, relay := range first {
+		ct.Check(t, later[i].Pause())
+		ct.Check(t, os.RemoveAll(filepath.Join(relay.Dir, "store")))
+		ct.Check(t, s.start(s.Operator(), "relay", "restore", "--dir", relay.Dir).Wait().Err())
+	}
+	for _, relay := range first {
+		ct.Check(t, relay.Restart(t.Context()))
+	}
+	out := t.TempDir()
+	ct.Fails(t, s.receive(id, out, "--timeout", "30s"), 75, "silent or away")
+	s.wantSeen(id, "waiting", 0)
+	for _, relay := range later {
+		ct.Check(t, relay.Resume())
+	}
+	ct.Receive(t, s.bob, id, want)
+}

@@ -25,6 +25,7 @@ type relay struct {
 	down     bool
 	trouble  error     // why it is down, or its last refusal
 	refusing time.Time // since when it has answered, and only with refusals
+	refused  time.Time // when it last refused; time in which this machine slept is no evidence
 	shunned  bool      // it has sent wrong bytes
 	audited  time.Time
 	pinged   time.Time
@@ -160,7 +161,7 @@ func (m *Machine) refused(l *lot, rows delivery.RowSet, r *relay, refusal *wire.
 		h.admits, h.wrong, h.barred = true, h.wrong.Union(rows), h.barred.Union(rows)
 		m.offer(l, h)
 	default:
-		l.refusedAt = m.now
+		l.refusedAt, r.refused = m.now, m.now
 		if r.trouble = refusal; r.refusing.IsZero() {
 			r.refusing = m.now
 		}

@@ -97,6 +97,7 @@ type (
 	Searched struct {
 		machine.News
 		Partial  bool  // the roster or the roll call could not be had
+		Unheard  bool  // some relay is silent or away, and repair may have given it lots
 		Released error // proves that the relays have deleted the delivery
 	}
 

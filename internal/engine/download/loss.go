@@ -29,18 +29,26 @@ const (
 // no good copy. So when all other copies are bad, a holder that keeps answering and gives
 // no piece at all gets as long as the network takes to replace one, and at least long
 // enough to outlast its rests. A holder that is silent, slow or out of reach is always waited for.
+// So is any relay that was not heard, if a copy is missing: it may have moved there.
 func (m *Machine) outlook(l *lot, row int) outlook {
 	open := slices.DeleteFunc(slices.Clone(l.holders), func(h *holding) bool { return h.gone || h.wrong.Has(row) })
 	patience := max(m.config.Timers.Grace+m.config.Timers.Turn, tuning.LongWait*3/2)
 	switch {
 	case l.inHand.Has(row) || !l.need.Has(row) && m.isLocal(l, row):
 		return hopeful
+	case m.search.unheard && l.mayHaveMoved(row):
+		return hopeful
 	case len(open) == 0:
 		return hopeless
-	case len(open) == 1 && len(l.holders) > leastRefuters && !open[0].refusing.IsZero() && m.now.Sub(open[0].refusing) >= patience:
+	case len(open) == 1 && len(l.holders) > leastRefuters && !open[0].refusing.IsZero() && open[0].refused.Sub(open[0].refusing) >= patience:
 		return evaded
 	}
 	return hopeful
+}
+
+// mayHaveMoved reports whether a piece has no known holder, or one that is simply without it.
+func (l *lot) mayHaveMoved(row int) bool {
+	return len(l.holders) == 0 || slices.ContainsFunc(l.holders, func(h *holding) bool { return h.gone && !h.wrong.Has(row) })
 }
 
 // judge ends the download if whole searches agree on a loss, and else says what it waits for.
@@ -121,6 +129,9 @@ func (m *Machine) loss(l *lot, row int) error {
 // whyWait names a blocked piece and, if only its row can still give it, one that is out of reach there.
 func (m *Machine) whyWait(l *lot, row int) string {
 	why := fmt.Sprintf("no holder gives %s right now: %s", m.name(l, row), l.account(row))
+	if m.search.unheard && l.mayHaveMoved(row) {
+		why += "; a relay that is silent or away may have it"
+	}
 	away := slices.IndexFunc(l.stripe.lots, func(other *lot) bool {
 		return m.supplyOf(other, row, nil) == unusable && m.outlook(other, row) != hopeless
 	})

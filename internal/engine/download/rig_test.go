@@ -49,6 +49,7 @@ type rig struct {
 	holders [][]*relay // by lot
 
 	falseParity bool
+	unheard     bool
 	writeTime   time.Duration
 	refuse      error           // the destination's
 	kept        download.Pieces // by an earlier run
@@ -151,7 +152,7 @@ func (r *rig) do(job machine.Job) {
 	case download.Search:
 		r.searches[j.Reach]++
 		tell(r.find(j.Reach))
-		tell(download.Searched{})
+		tell(download.Searched{Unheard: r.unheard})
 	case download.Audit:
 		r.relays[slices.IndexFunc(r.relays, func(m *relay) bool { return m.ID == j.Peer.ID })].audits++
 		if j.First {

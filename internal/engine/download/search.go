@@ -22,6 +22,7 @@ type search struct {
 	notBefore    time.Time
 	forgivenAt   time.Time
 
+	unheard bool // as the last search of everyone said
 	blocked bool // some piece can be neither fetched nor rebuilt
 	inVain  int  // searches that have ended since
 	lost    int  // and those of everyone that showed a loss
@@ -67,6 +68,9 @@ func (m *Machine) searched(e Searched) {
 	}
 	if s.reach == Signers {
 		return
+	}
+	if s.reach == Everyone {
+		s.unheard = e.Unheard
 	}
 	s.keepersAt = m.now
 	s.notBefore = m.now.Add(min(tuning.SearchPause<<min(s.inVain, 8), tuning.LongWait))

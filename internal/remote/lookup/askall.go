@@ -3,11 +3,13 @@ package lookup
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/roster"
+	"baton/internal/core/wire"
 	"baton/internal/remote/holder"
 )
 
@@ -19,6 +21,13 @@ const (
 // AskAll asks every relay on the roster what it holds. It is the last resort,
 // since it costs a call for each. If ctx ends it returns what it has by then.
 func (f Finder) AskAll(ctx context.Context, r *roster.Roster) (Holders, error) {
+	holders, _, err := f.Canvass(ctx, r)
+	return holders, err
+}
+
+// Canvass is [Finder.AskAll] that also reports whether every relay said what it holds.
+func (f Finder) Canvass(ctx context.Context, r *roster.Roster) (_ Holders, allAnswered bool, _ error) {
+	var answers atomic.Int64
 	auditor, nonce := holder.Auditor(f), holder.NewNonce()
 	var mu sync.Mutex
 	found := claims{}
@@ -35,6 +44,9 @@ func (f Finder) AskAll(ctx context.Context, r *roster.Roster) (Holders, error) {
 			if _, released := ReleaseIn(err, f.Network, f.Delivery.ID); released {
 				return err
 			}
+			if err == nil || wire.Unknown.Has(err) {
+				answers.Add(1)
+			}
 			if err == nil && answer.Lots.Len() > 0 {
 				mu.Lock()
 				defer mu.Unlock()
@@ -44,10 +56,11 @@ func (f Finder) AskAll(ctx context.Context, r *roster.Roster) (Holders, error) {
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return Holders{}, err
+		return Holders{}, false, err
 	}
+	allAnswered = int(answers.Load()) == len(r.Relays())
 	if len(found) == 0 {
-		return Holders{}, passing("no relay that answers holds any of the delivery", nil)
+		return Holders{}, allAnswered, passing("no relay that answers holds any of the delivery", nil)
 	}
-	return found.holders(), nil
+	return found.holders(), allAnswered, nil
 }

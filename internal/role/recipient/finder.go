@@ -124,10 +124,14 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if reach != download.Signers {
 		ask(&keepersErr, func() (lookup.Holders, error) { return f.askKeepers(ctx, relays, keeperTimeout) })
 	}
-	var released bool
+	var released, allAnswered, noneAway bool
 	if reach == download.Everyone {
 		asking.Go(func() { released = f.releasedOnRecord(ctx) })
-		ask(&allErr, func() (lookup.Holders, error) { return f.lookup.AskAll(ctx, relays) })
+		asking.Go(func() { noneAway = follow.NoneAwaySince(ctx, h.Network, f.session.Client, f.session.record.HandedOff) })
+		ask(&allErr, func() (holders lookup.Holders, err error) {
+			holders, allAnswered, err = f.lookup.Canvass(ctx, relays)
+			return holders, err
+		})
 	}
 	if reach != download.Keepers {
 		ask(&rollCallErr, func() (lookup.Holders, error) { return f.signers(ctx, relays) })
@@ -136,7 +140,7 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if released || wire.Released.Has(keepersErr) || wire.Released.Has(allErr) {
 		return download.Searched{Released: errReleased}
 	}
-	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil}
+	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil, Unheard: !allAnswered || !noneAway}
 }
 
 // releasedOnRecord asks the record nodes, since relays forget a release when they restart.

@@ -61,19 +61,20 @@ type Service struct {
 	life       atomic.Int64
 	unreported atomic.Int64
 
-	mu        sync.Mutex
-	ledger    *roster.Ledger
-	members   map[identity.ID]*member // those in the ledger's view
-	dialing   map[network.Serial]bool
-	dials     int           // that those may have under way
-	published uint64        // the version for which polls were last woken
-	news      chan struct{} // closed at the next such wake
-	snapshot  *roster.Roster
-	snapshotV uint64
-	backlog   wire.Backlog
-	warmUp    time.Duration // left until every live relay has had time to check in
-	suspicion bool          // most relays are silent at once
-	clockOff  bool
+	mu         sync.Mutex
+	ledger     *roster.Ledger
+	departures departures
+	members    map[identity.ID]*member // those in the ledger's view
+	dialing    map[network.Serial]bool
+	dials      int           // that those may have under way
+	published  uint64        // the version for which polls were last woken
+	news       chan struct{} // closed at the next such wake
+	snapshot   *roster.Roster
+	snapshotV  uint64
+	backlog    wire.Backlog
+	warmUp     time.Duration // left until every live relay has had time to check in
+	suspicion  bool          // most relays are silent at once
+	clockOff   bool
 
 	editions   map[readership]edition // large replies, made since editionsAt
 	editionsAt time.Time
@@ -100,7 +101,7 @@ func New(config Config) *Service {
 		users:   rate.NewLimiter(4*roster.MaxRelays, 16*roster.MaxRelays),
 		changed: wait.NewSignal(), news: make(chan struct{}),
 		members: map[identity.ID]*member{}, dialing: map[network.Serial]bool{},
-		metrics: newMetrics(),
+		metrics: newMetrics(), departures: departures{since: time.Now()},
 	}
 	saved := s.load()
 	var epoch roster.Epoch
@@ -126,6 +127,7 @@ func (s *Service) Mount(mux *http.ServeMux) {
 		return sourceOf(ctx).String(), nil
 	})
 	transport.Handle(mux, wire.Clock, follow.TellTime)
+	transport.Handle(mux, wire.Attendance, s.attendance)
 	withSource := func(w http.ResponseWriter, r *http.Request) {
 		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // of a TCP connection
 		calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, remote.Addr().Unmap())))
@@ -198,6 +200,7 @@ func (s *Service) drop(id identity.ID, why string) {
 	s.setBacklog(s.members[id], wire.Backlog{})
 	delete(s.members, id)
 	s.ledger.Drop(id)
+	s.departures.add(id)
 	s.changed.Raise()
 	s.metrics.dropped.Inc()
 	s.config.Log.Info("relay left the view", "relay", id.Short(), "why", why)
