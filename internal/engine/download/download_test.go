@@ -23,7 +23,7 @@ const near = 20 * time.Millisecond
 
 func small(t *testing.T, relays int) *rig { return newRig(t, shape(64<<10, 8, 2, 12, 6), relays, near) }
 
-func planned(t *testing.T, bytes int64) geometry.Geometry {
+func planned(t testing.TB, bytes int64) geometry.Geometry {
 	t.Helper()
 	g, err := geometry.Plan(100, bytes)
 	if err != nil {

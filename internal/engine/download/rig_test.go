@@ -42,7 +42,7 @@ func hashOf(piece frame.Piece) digest.Hash {
 // A rig is a recipient whose jobs take no time, and relays that do as a test says.
 type rig struct {
 	*world.World
-	t       *testing.T
+	t       testing.TB
 	g       geometry.Geometry
 	user    *world.Node
 	relays  []*relay
@@ -57,6 +57,7 @@ type rig struct {
 
 	wanted   download.Pieces
 	got      map[int]bool // whether each piece that was written is right
+	written  []int        // in order
 	steps    []string
 	warnings int
 	waiting  string
@@ -66,7 +67,11 @@ type rig struct {
 }
 
 func newRig(t *testing.T, g geometry.Geometry, relays int, roundTrip time.Duration) *rig {
-	r := &rig{World: world.New(1, world.Regions(roundTrip)), t: t, g: g, got: map[int]bool{}}
+	return newRigIn(t, world.New(1, world.Regions(roundTrip)), g, relays)
+}
+
+func newRigIn(t testing.TB, w *world.World, g geometry.Geometry, relays int) *rig {
+	r := &rig{World: w, t: t, g: g, got: map[int]bool{}}
 	r.user = r.Add("user", world.Link{Up: 100 * mbit, Down: 100 * mbit})
 	r.Trace, r.user.Traced = os.Stdout, *trace
 	for range relays {
@@ -84,7 +89,7 @@ func newRig(t *testing.T, g geometry.Geometry, relays int, roundTrip time.Durati
 
 func (r *rig) addRelay() *relay {
 	node := r.Add(fmt.Sprint("relay-", len(r.relays)), world.Link{Region: 1, Up: 100 * mbit, Down: 100 * mbit})
-	r.relays = append(r.relays, &relay{Node: node, g: r.g})
+	r.relays = append(r.relays, &relay{Node: node, g: r.g, served: map[frame.Piece]bool{}})
 	r.relays[len(r.relays)-1].start()
 	return r.relays[len(r.relays)-1]
 }
@@ -211,6 +216,7 @@ func (r *rig) take(job download.Take) download.Taken {
 		r.t.Errorf("piece %d is written twice, or before the key has come", job.Index)
 	}
 	r.got[job.Index], taken.Held = right, true
+	r.written = append(r.written, job.Index)
 	return taken
 }
 
@@ -264,6 +270,7 @@ type relay struct {
 	hashes      func(lot int) []digest.Hash // nil from it is no answer
 	hiddenBelow download.Reach
 	audits      int
+	served      map[frame.Piece]bool
 
 	budget   machine.Budget
 	crawling []crawl
@@ -338,6 +345,7 @@ func (m *relay) answer(conn machine.Conn, got frame.Frame, out *machine.Effects)
 }
 
 func (m *relay) send(conn machine.Conn, r frame.Range, out *machine.Effects) {
+	m.served[r.Piece] = true
 	buffer, _ := m.budget.Lend(r.Length, out)
 	out.Add(fill{buffer: buffer, Range: r})
 	out.Add(machine.SendData{Conn: conn, Range: r, From: buffer})

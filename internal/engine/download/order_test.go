@@ -1,0 +1,119 @@
+package download_test
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/engine/frame"
+	"baton/internal/lab/seeded/world"
+)
+
+// A haul is a download from relays in three regions.
+type haul struct {
+	name    string
+	bytes   int64
+	link    world.Link
+	trips   [3]time.Duration
+	relays  int
+	uplinks []float64 // Mbit/s, by turns
+	change  func(*rig)
+}
+
+func linkOf(mbits float64) world.Link { return world.Link{Up: mbits * mbit, Down: mbits * mbit} }
+
+func lossy(cubic bool) world.Link {
+	return world.Link{Up: 200 * mbit, Down: 200 * mbit, Loss: 0.02, Cubic: cubic}
+}
+
+func allAt(ms time.Duration) [3]time.Duration {
+	return [3]time.Duration{ms * time.Millisecond, ms * time.Millisecond, ms * time.Millisecond}
+}
+
+var (
+	continents = [3]time.Duration{30 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond}
+	volunteers = []float64{20, 20, 50, 50, 100, 300, 1000}
+)
+
+var hauls = []haul{
+	{"few-fast", 1 << 30, linkOf(1000), continents, 12, []float64{10000}, nil},
+	{"few-fast-long", 20e9, linkOf(1000), continents, 12, []float64{10000}, nil},
+	{"volunteers-1000", 20e9, linkOf(1000), continents, 200, volunteers, nil},
+	{"volunteers-100", 4e9, linkOf(100), continents, 200, volunteers, nil},
+	{"volunteers-20", 200e6, linkOf(20), continents, 200, volunteers, nil},
+	{"slow-holders", 8e9, linkOf(1000), continents, 200, []float64{3, 5, 10, 10, 20}, nil},
+	{"slow-disk", 8e9, linkOf(1000), continents, 200, volunteers, func(r *rig) { r.writeTime = 250 * time.Millisecond }},
+	{"lossy-cubic", 2e9, lossy(true), allAt(200), 60, []float64{300}, nil},
+	{"lossy-bbr", 2e9, lossy(false), allAt(200), 60, []float64{300}, nil},
+	{"10G-80ms", 30e9, linkOf(10000), allAt(80), 64, []float64{10000}, nil},
+	{"10G-250ms", 30e9, linkOf(10000), allAt(250), 64, []float64{10000}, nil},
+}
+
+func (h haul) run(tb testing.TB, seed uint64) (*rig, ending) {
+	r := newRigIn(tb, world.New(seed, world.Regions(h.trips[:]...)), planned(tb, h.bytes), h.relays)
+	r.user.SetLink(h.link)
+	for i, m := range r.relays {
+		link := linkOf(h.uplinks[i%len(h.uplinks)])
+		link.Region, link.Cubic = 1+i%3, h.link.Cubic
+		m.SetLink(link)
+	}
+	if h.change != nil {
+		h.change(r)
+	}
+	end := r.fetch(10 * time.Hour)
+	if end.err != nil {
+		tb.Fatal(end.err)
+	}
+	return r, end
+}
+
+// waitingMiB returns how much a disk that takes only whole runs of 16 pieces has to wait for, on average and at most.
+func (r *rig) waitingMiB() (mean, most float64) {
+	const run = 16
+	runs, waiting := map[int]int{}, 0
+	for _, index := range r.written {
+		waiting++
+		if runs[index/run]++; runs[index/run] == min(run, r.g.Pieces()-index/run*run) {
+			waiting -= runs[index/run]
+		}
+		size := float64(waiting*r.g.PieceBytes) / (1 << 20)
+		mean, most = mean+size/float64(len(r.written)), max(most, size)
+	}
+	return mean, most
+}
+
+// reads returns how many times over the relays read the package, if each reads so many rows of a lot at once.
+func (r *rig) reads(rows int) (times float64) {
+	for _, m := range r.relays {
+		read := map[frame.Piece]bool{}
+		for piece := range m.served {
+			read[frame.Piece{Lot: piece.Lot, Row: piece.Row / rows}] = true
+		}
+		times += float64(len(read)*rows) / float64(r.g.Pieces())
+	}
+	return times
+}
+
+// BenchmarkHaul gives, in modelled time, what the order of a download costs the link, the user's
+// disk and the relays' disks. Each iteration is another seed.
+func BenchmarkHaul(b *testing.B) {
+	for _, h := range hauls {
+		b.Run(h.name, func(b *testing.B) {
+			sums := map[string]float64{}
+			for seed := uint64(1); b.Loop(); seed++ {
+				r, end := h.run(b, seed)
+				mean, most := r.waitingMiB()
+				for unit, value := range map[string]float64{
+					"stretch":     end.took.Seconds() / world.TimeFor(h.bytes, world.PayloadRate(h.link.Down)).Seconds(),
+					"MiB-waiting": mean, "most-waiting": most, "MiB-memory": float64(r.user.PeakMemory) / (1 << 20),
+					"piece-reads": r.reads(1), "band-reads": r.reads(4), "dials": float64(r.user.Dials),
+				} {
+					sums[unit] += value
+				}
+			}
+			b.ReportMetric(0, "ns/op")
+			for unit, sum := range sums {
+				b.ReportMetric(sum/float64(b.N), unit)
+			}
+		})
+	}
+}
