@@ -44,7 +44,7 @@ type Machine struct {
 	config Config
 	g      geometry.Geometry
 	budget machine.Budget
-	memory int // its limit, while the disk keeps up
+	window window
 	sched  *sched.Scheduler
 	now    time.Time
 	out    *machine.Effects

@@ -13,25 +13,42 @@ const (
 	unwrittenBytes = rebuildBytes / 2
 )
 
-// fitMemory opens no more pieces than the way to the holders needs, since a kill loses them.
+// A window is the memory for pieces that are under way.
+type window struct {
+	bytes int
+	kept  int64 // all that had arrived, at the last fit
+	at    time.Time
+}
+
+// fitMemory opens no more pieces than the holders and the way to them need, since a kill loses them.
 func (m *Machine) fitMemory() {
-	var sum, count time.Duration
+	var trips, heard time.Duration
+	holders := map[*relay]bool{}
 	for l := range m.openLots() {
 		for _, h := range l.holders {
-			if peer := m.sched.Peer(h.peer.ID); !peer.Heard.IsZero() {
-				sum, count = sum+peer.RoundTrip, count+1
+			if peer := m.sched.Peer(h.peer.ID); !holders[h.relay] && !peer.Heard.IsZero() {
+				trips, heard = trips+peer.RoundTrip, heard+1
 			}
+			holders[h.relay] = true
 		}
 	}
-	var underWay float64
-	if count > 0 {
-		underWay = tuning.OpenTrips * (sum / count).Seconds() * m.sched.Totals().Rate
+	totals, w := m.sched.Totals(), &m.window
+	pieces := min(max(len(holders), tuning.LeastOpenPieces), tuning.MostOpenPieces)
+	w.bytes = pieces * max(m.g.PieceBytes, 1<<20)
+	if heard > 0 {
+		// The average lags at the start. Later, a window that followed each burst would shrink after it, and idle the link.
+		rate := totals.Rate
+		if latest := float64(totals.Kept-w.kept) / m.now.Sub(w.at).Seconds(); latest > 1.5*rate {
+			rate = latest
+		}
+		w.bytes = max(w.bytes, int(tuning.OpenTrips*(trips/heard).Seconds()*rate))
 	}
-	m.memory = rebuildBytes + max(tuning.OpenPieces*max(m.g.PieceBytes, 1<<20), int(underWay))
+	w.kept, w.at = totals.Kept, m.now
 }
 
 func (m *Machine) limitMemory() {
-	m.budget.Limit = min(m.memory+m.sums*m.g.SealedBytes(), tuning.BesideListing(m.g.ListingBytes)) // sums take nothing from the pulls
+	sums := m.sums * m.g.SealedBytes() // they take nothing from the pulls
+	m.budget.Limit = min(rebuildBytes+m.window.bytes+sums, tuning.BesideListing(m.g.ListingBytes))
 	if len(m.taking)*m.g.PieceBytes > unwrittenBytes {
 		m.budget.Limit = 0
 	}

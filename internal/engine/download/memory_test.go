@@ -40,3 +40,11 @@ func TestAKillAtAnyMomentLosesLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestManySlowHoldersEachGetAPiece(t *testing.T) {
+	h := haul{"", 1e9, linkOf(1000), continents, 200, []float64{5, 10, 20}, nil}
+	r, end := h.run(t, 1)
+	if t.Logf("it took %s and %d bytes", end.took, r.user.PeakMemory); end.took > 20*time.Second || r.user.PeakMemory > 200e6 {
+		t.Error("that is over 20 s or 200 MB")
+	}
+}

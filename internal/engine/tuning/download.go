@@ -8,11 +8,12 @@ const (
 	// 80 ms at 10 Gbit/s, and leaves room within 512 MB for the collector.
 	DownloadBytes = 352 << 20
 
-	// OpenPieces of the usual size may be under way, so that a kill loses less than 64 MiB. A long, fast
-	// path needs more: what the link is seen to carry in OpenTrips round trips. That is twice
-	// the flows' windows, since an open piece is half asked for on average.
-	OpenPieces = 58
-	OpenTrips  = 2 * WindowTrips
+	// A piece for each holder may be under way, since slow ones fill a link only together. The least
+	// keeps what a kill loses under 64 MiB, and the most keeps a recipient within 256 MB.
+	LeastOpenPieces, MostOpenPieces = 58, 160
+	// A long, fast path needs more: what the link is seen to carry in OpenTrips round trips. That
+	// is twice the flows' windows, since an open piece is half asked for on average.
+	OpenTrips = 2 * WindowTrips
 
 	// NearBytes of pieces may be on their way to near peers. They keep a disk and all cores busy.
 	NearBytes = 40 << 20
