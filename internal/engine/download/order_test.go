@@ -25,8 +25,9 @@ func lossy(cubic bool) world.Link {
 	return world.Link{Up: 200 * mbit, Down: 200 * mbit, Loss: 0.02, Cubic: cubic}
 }
 
-func allAt(ms time.Duration) [3]time.Duration {
-	return [3]time.Duration{ms * time.Millisecond, ms * time.Millisecond, ms * time.Millisecond}
+func allAt(ms int) [3]time.Duration {
+	trip := time.Duration(ms) * time.Millisecond
+	return [3]time.Duration{trip, trip, trip}
 }
 
 var (

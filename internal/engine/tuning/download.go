@@ -10,7 +10,8 @@ const (
 
 	// A piece for each holder may be under way, since slow ones fill a link only together. The least
 	// keeps what a kill loses under 64 MiB, and the most keeps a recipient within 256 MB.
-	LeastOpenPieces, MostOpenPieces = 58, 160
+	LeastOpenPieces = 58
+	MostOpenPieces  = 160
 	// A long, fast path needs more: what the link is seen to carry in OpenTrips round trips. That
 	// is twice the flows' windows, since an open piece is half asked for on average.
 	OpenTrips = 2 * WindowTrips
