@@ -247,6 +247,9 @@ func (r *Record) state(delivered bool) State {
 	}
 }
 
+// Arrived reports whether it is delivered, and no revoked recipient's receipt is needed for that.
+func (r *Record) Arrived() bool { return r.State == Delivered && r.releasable() }
+
 // releasable reports whether it is delivered by more than the word of those whom
 // the sender has revoked.
 func (r *Record) releasable() bool {

@@ -57,7 +57,7 @@ func (l *lookout) judge(ctx context.Context, a *Account, s Status) Status {
 	}
 	if timers, before := a.Home.Network.Timers, l.told; !time.Now().Before(l.next) {
 		verdict := a.Judged(ctx, s).Custody
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || verdict == Released || verdict == Uploading { // the record tells of those
 			return s
 		}
 		l.note(verdict, time.Now(), timers)

@@ -24,9 +24,9 @@ func standingOf(r record.Recipient) record.RecipientState {
 
 // standing is the one rule for how a delivery stands. s has the recipients of r.
 func (s Status) standing(r *record.Record) record.State {
-	complete, named := s.Signed()
+	_, named := s.Signed()
 	switch {
-	case r.State != record.Delivered || complete > 0 && complete == named:
+	case r.State != record.Delivered || r.Arrived():
 		return r.State
 	case s.Partial && named == 0:
 		return RevokedReader
