@@ -12,6 +12,9 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [files-on-disk](files-on-disk.md): turning a folder into one stream and back, safe against a kill.
 - [storage-errors](storage-errors.md): trusting nothing that a run with a failed write left behind.
 - [other-programs](other-programs.md): signing only for the package, among taggers, containers and earlier versions.
+- [one-verdict](one-verdict.md): one function each for "lost" and for how a recipient stands, and every place that shows them.
+- [unattended](unattended.md): a watch that accounts for every delivery, and hooks that hang.
+- [page-rows](page-rows.md): rows that follow the record and the disk, and consent to named files only.
 - [the-same-send](the-same-send.md): when a second run continues the first.
 - [reruns-and-edits](reruns-and-edits.md): why a rerun keeps its upload, undoes no edit, and counts before it says "safe".
 - [lot-store](lot-store.md): one self-describing file for each lot, and no index.
