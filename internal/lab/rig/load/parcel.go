@@ -60,10 +60,10 @@ func mark(path string) error {
 }
 
 // SmallStripes is a plan for the sender that cuts a package into about four
-// narrow stripes, as if it were thousands of times larger.
+// narrow stripes, as if it were thousands of times larger. One of some megabytes gets many rows.
 func SmallStripes(listingBytes, contentBytes int64) (geometry.Geometry, error) {
-	const data, rows, stripes = 4, 3, 4
-	pages := min(max(1, contentBytes/(data*rows*stripes*geometry.Align)), 256)
+	const data, rows, stripes, mostPages = 4, 3, 4, 16
+	pages := min(max(1, contentBytes/(data*rows*stripes*geometry.Align)), mostPages)
 	g := geometry.Geometry{
 		ListingBytes: listingBytes, ContentBytes: contentBytes,
 		PieceBytes: int(pages) * geometry.Align, Data: data, Parity: 1, StripeRows: rows,

@@ -29,6 +29,7 @@ func (t Traffic) vary(jobs []*job) []*job {
 		j := t.draw(random, 0)
 		j.bytes, j.limit, j.send.at = t.Large, t.Large/int64(largeTransfer.Seconds()), t.Over/10
 		j.to, j.edit, j.target, j.keep = j.to[:1], "", "", 0
+		j.striped = true // in the usual shape it has three rows, and amid faults the sender makes their parity itself
 		jobs = append(jobs, j)
 	}
 	if !t.Varied {
