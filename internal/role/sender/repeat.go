@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"baton/internal/core/custody"
@@ -69,7 +68,7 @@ func (s *send) repeat(ctx context.Context, e *encoder, known *record.Record) (Re
 // Beside the upload's own roll call, it is the only way to [Result.Safe].
 func (s *send) count(ctx context.Context, known *record.Record) (result Result, held recipient.CustodyReport, err error) {
 	result = resultOf(known.Admitted, known.Certificate.Root)
-	result.Delivered = arrived(known)
+	result.Delivered = known.Arrived()
 	s.Progress.Name(known.ID.String())
 	if result.Delivered && checkLive(known) != nil {
 		return result, held, nil
@@ -92,7 +91,7 @@ func (s *send) count(ctx context.Context, known *record.Record) (result Result, 
 		return nil
 	})
 	if err == nil && held.Released { // since known was read
-		if known, err = s.editor().own(ctx, known.ID); err == nil && !arrived(known) {
+		if known, err = s.editor().own(ctx, known.ID); err == nil && !known.Arrived() {
 			err = checkLive(known)
 		}
 		result.Delivered = err == nil
@@ -107,12 +106,6 @@ const longestCount = 110 * time.Second
 
 // since counts a time in which this computer slept, and none by which its clock was set back.
 func since(then time.Time) time.Duration { return max(time.Since(then), time.Now().Round(0).Sub(then)) }
-
-// arrived reports whether known is delivered by more than the word of those whom the user has revoked.
-func arrived(known *record.Record) bool {
-	signed := func(line record.Recipient) bool { return line.State == record.Complete && !line.Revoked }
-	return known.State == record.Delivered && slices.ContainsFunc(known.Recipients, signed)
-}
 
 // matchRoot returns errChanged unless the source gives root. It sends nothing, and
 // leaves the hashes of all rows in the journal.

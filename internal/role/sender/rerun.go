@@ -47,7 +47,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	switch {
 	case s.attempt.HandedOff:
 		return s.repeat(ctx, e, known)
-	case known != nil && arrived(known):
+	case known != nil && known.Arrived():
 		result, _, err := s.count(ctx, known)
 		return result, err
 	}
@@ -65,9 +65,9 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles
 			return errStartAnew
 		}
 		return nil
-	case a.HandedOff && arrived(known) && !s.tookOver:
+	case a.HandedOff && known.Arrived() && !s.tookOver:
 		return s.startAnew(ctx, known, "")
-	case checkLive(known) != nil && (s.tookOver || !arrived(known)):
+	case checkLive(known) != nil && (s.tookOver || !known.Arrived()):
 		return s.startAnew(ctx, known, "has ended ("+string(known.State)+")")
 	case !sameFiles:
 		return s.startAnew(ctx, known, otherBytes)
