@@ -54,7 +54,7 @@ func ScenesOf(seed uint64) (names []string) {
 	return names
 }
 
-// wrongSigner revokes a person or a link that has signed, while another house has yet to.
+// wrongSigner revokes a person or a link that has signed, while another house has yet to. The send is then repeated.
 func (s *stage) wrongSigner(ctx context.Context) {
 	s.calm()
 	if s.order.Houses = s.random.IntN(2) == 0; s.order.Houses {
@@ -72,6 +72,8 @@ func (s *stage) wrongSigner(ctx context.Context) {
 		s.Receive(ctx, recipient)
 		s.Revoke(ctx, recipient)
 	}
+	s.Repeat(ctx)
+	<-s.Sent()
 	s.Follow(ctx)
 	s.AskAll(ctx)
 }
