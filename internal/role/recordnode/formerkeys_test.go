@@ -172,3 +172,17 @@ func TestAMiddleRelayTakesOnlyInvitesThatAreValidNow(t *testing.T) {
 		t.Errorf("the member has lost its place: %v", err)
 	}
 }
+
+func TestARelayIsListedOnlyOnTheTermsOnWhichItJoined(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	n.changeEpoch(func(e *network.Epoch) { e.Root = recordtest.Key("new root").ID() })
+	n.awaitRelays(0)
+	relay := n.relays[0]
+	terms := network.Invite{Role: network.Relay, Serial: relay.Serial, Volunteer: "another", Region: "elsewhere"}
+	request := wire.CheckInRequest{Member: network.NewToken(n.Net, n.Key, terms, recordtest.Key("thief")).Claim(relay.ID()), Boot: roster.Boot{2}}
+	request.Addr = serve(t, relay.Key, http.NewServeMux())
+	if _, err := call(n, relay.Key, 0, wire.CheckIn, request); !wire.Conflict.Has(err) {
+		t.Errorf("a check-in on terms that the former root key has signed since: %v", err)
+	}
+}

@@ -61,16 +61,20 @@ func (n *node) relayInvite(_ context.Context, from identity.ID, invite network.I
 	return wire.None{}, err
 }
 
-// RankKey implements [registry.Members].
-func (n *node) RankKey(serial network.Serial, relay identity.ID) (roster.RankKey, error) {
-	standing, err := n.joinedRelay(serial, relay)
-	switch {
-	case err != nil:
-		return roster.RankKey{}, err
-	case standing.Rank == nil:
-		return roster.RankKey{}, n.lacking(errNotJoined)
-	}
-	return standing.Rank.For.Key, nil
+// Confirm implements [registry.Members].
+func (n *node) Confirm(invite network.Issued) (good network.Good, key roster.RankKey, err error) {
+	good, err = invite.Confirm(func(network.Issued) error {
+		standing, err := n.confirmRelay(invite)
+		switch {
+		case err != nil:
+			return err
+		case standing.Rank == nil:
+			return n.lacking(errNotJoined)
+		}
+		key = standing.Rank.For.Key
+		return nil
+	})
+	return good, key, err
 }
 
 // Withdrawn implements [registry.Members].

@@ -33,11 +33,7 @@ func (s *Service) checkIn(ctx context.Context, from identity.ID, request wire.Ch
 }
 
 func (s *Service) admit(ctx context.Context, from identity.ID, request wire.CheckInRequest) error {
-	_, err := request.Member.Check(s.config.Node.Network, from, network.Relay)
-	invite := request.Member.Terms()
-	if err == nil {
-		err = errors.Join(network.CheckLabel("volunteer", invite.Volunteer), network.CheckLabel("region", invite.Region))
-	}
+	invite, err := request.Member.Check(s.config.Node.Network, from, network.Relay)
 	if err != nil {
 		return wire.Forbidden.Refuse(err.Error())
 	}
@@ -46,7 +42,7 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 	}
 	capacity := min(max(request.Capacity, 0), maxDeclaredBytes)
 	entry := roster.Relay{
-		ID: from, Serial: invite.Serial, Volunteer: invite.Volunteer, Region: invite.Region, Boot: request.Boot,
+		ID: from, Serial: invite.Serial, Boot: request.Boot,
 		Capacity: capacity, Free: min(max(request.Free, 0), capacity), Withheld: min(max(request.Withheld, 0), maxDeclaredBytes),
 		Uplink: min(max(request.Uplink, 0), maxDeclaredBytes), Draining: request.Draining, Away: request.Away,
 	}
@@ -54,12 +50,17 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 	if s.update(entry, request, source) {
 		return nil
 	}
-	if entry.RankKey, err = s.config.Members.RankKey(invite.Serial, from); err != nil {
+	good, rankKey, err := s.config.Members.Confirm(invite)
+	if err != nil {
 		if wire.Unavailable.Has(err) {
 			s.unsettle()
 		}
 		return err
 	}
+	if err := errors.Join(network.CheckLabel("volunteer", good.Volunteer), network.CheckLabel("region", good.Region)); err != nil {
+		return wire.Forbidden.Refuse(err.Error())
+	}
+	entry.Volunteer, entry.Region, entry.RankKey = good.Volunteer, good.Region, rankKey
 	middles, err := s.beginCheckIn(entry, request.Way)
 	if err != nil {
 		return err
@@ -80,7 +81,8 @@ func (s *Service) update(entry roster.Relay, request wire.CheckInRequest, source
 	if !s.current(entry.ID, entry.Boot, source) || m.asked != request.Addr || m.way != request.Way || old.Serial != entry.Serial {
 		return false
 	}
-	entry.Addr, entry.OutOfReach, entry.RankKey = old.Addr, old.OutOfReach, old.RankKey
+	entry.Addr, entry.OutOfReach = old.Addr, old.OutOfReach
+	entry.Volunteer, entry.Region, entry.RankKey = old.Volunteer, old.Region, old.RankKey
 	s.list(m, entry, request)
 	return true
 }

@@ -157,11 +157,14 @@ func (w *world) Withdrawn(serial network.Serial) bool {
 	return withdrawn
 }
 
-func (w *world) RankKey(serial network.Serial, relay identity.ID) (roster.RankKey, error) {
-	if first, _ := w.spent.LoadOrStore(serial, relay); first != relay {
-		return roster.RankKey{}, wire.Conflict.Refuse("this invite admits one relay")
-	}
-	return roster.RankKey(serial), nil
+func (w *world) Confirm(invite network.Issued) (network.Good, roster.RankKey, error) {
+	good, err := invite.Confirm(func(network.Issued) error {
+		if first, _ := w.spent.LoadOrStore(invite.Serial, invite.Member); first != invite.Member {
+			return wire.Conflict.Refuse("this invite admits one relay")
+		}
+		return nil
+	})
+	return good, roster.RankKey(invite.Serial), err
 }
 
 func (*world) Insider(identity.ID) error { return nil }

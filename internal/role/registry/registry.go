@@ -40,8 +40,8 @@ type Config struct {
 // Members is what the record says of invites. Its errors are refusals for the
 // caller, and its methods must not call the service.
 type Members interface {
-	// RankKey returns the rank key of a relay that has joined with the invite.
-	RankKey(invite network.Serial, relay identity.ID) (roster.RankKey, error)
+	// Confirm returns the terms and the rank key of a relay that has joined with that very invite.
+	Confirm(invite network.Issued) (network.Good, roster.RankKey, error)
 	// Withdrawn is asked about every relay each second.
 	Withdrawn(invite network.Serial) bool
 	// Insider returns nil for a member, a record node and the network's key.

@@ -71,8 +71,9 @@ type everyone struct{}
 func (everyone) Withdrawn(network.Serial) bool { return false }
 func (everyone) Insider(identity.ID) error     { return nil }
 
-func (everyone) RankKey(serial network.Serial, _ identity.ID) (roster.RankKey, error) {
-	return roster.RankKey(serial), nil
+func (everyone) Confirm(invite network.Issued) (network.Good, roster.RankKey, error) {
+	good, err := invite.Confirm(func(network.Issued) error { return nil })
+	return good, roster.RankKey(invite.Serial), err
 }
 
 func newRig(t *testing.T, scale int) *rig {
