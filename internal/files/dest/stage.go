@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/files/tree"
 	system "baton/internal/system/disk"
 )
@@ -73,12 +74,20 @@ func newStage(d *Dest) *stage {
 		tree:     tree.New(d.area.path(d.stagedName(0)), d.listing),
 		made:     make([]atomic.Bool, len(d.listing.Entries)),
 		creating: newTurns(), writing: newTurns(),
-		guard: guard{prints: make([]fingerprint, len(d.listing.Entries))}, closes: newCloseWatch(),
+		guard: guard{prints: make([]fingerprint, len(d.listing.Entries))}, closes: noWatch{},
 		syncAllReports: d.volume.syncAllReports(d.area.dirPath),
+	}
+	if s.hasLargeFiles() {
+		s.closes = newCloseWatch()
 	}
 	s.files = tree.NewPool(openFiles, s.open)
 	s.direct.Store(d.volume.isLocal(d.area.dirPath) && directFlag != 0)
 	return s
+}
+
+func (s *shape) hasLargeFiles() bool {
+	_, has := s.most(func(e *listing.Entry) int64 { return e.Size / largeFileBytes })
+	return has
 }
 
 // at calls use with the folder around entry i and the entry's name there.
