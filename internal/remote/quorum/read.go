@@ -41,11 +41,6 @@ func (c *Client) lastRead(id delivery.ID) lastRead {
 	return lastRead{checked: record.NewSet(c.net, id)}
 }
 
-// ReadAgain is [Client.Read].
-func (c *Client) ReadAgain(ctx context.Context, id delivery.ID) (*record.Record, error) {
-	return c.Read(ctx, id)
-}
-
 // Refresh is [Client.Read] for a caller who has checked some of the record.
 func (c *Client) Refresh(ctx context.Context, checked *record.Set) (*record.Record, error) {
 	c = c.now()
