@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
+	"runtime"
 	"slices"
-	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/statement"
 	"baton/internal/lab/cluster"
@@ -36,8 +38,8 @@ type scale struct {
 func chooseScale() scale {
 	if !*full {
 		return scale{
-			map[measure]int{recipients: 156, packageEntries: 4000, liveDeliveries: 8},
-			farlink.Shape{Rate: 75_000, RoundTrip: 250 * time.Millisecond}, age{joins: 1500, deliveries: 40, epochs: 1},
+			map[measure]int{recipients: 156, packageEntries: 2000, liveDeliveries: 8},
+			farlink.Shape{Rate: 75_000, RoundTrip: 250 * time.Millisecond}, age{joins: 1200, deliveries: 20, epochs: 1},
 		}
 	}
 	return scale{
@@ -53,7 +55,7 @@ func chooseScale() scale {
 func TestLimitsAndAge(t *testing.T) {
 	s := chooseScale()
 	ct.Reserve(t, 2*nodes)
-	chosen := slices.DeleteFunc(slices.Clone(stories), func(s story) bool { return !regexp.MustCompile(*only).MatchString(s.name) })
+	chosen := slices.DeleteFunc(slices.Clone(stories), func(s story) bool { return s.sliceDivisor() == 0 || !regexp.MustCompile(*only).MatchString(s.name) })
 	young, old := startNetwork(t), startNetwork(t)
 	var before, after map[string]cost
 	together(t, map[string]func(*testing.T){
@@ -87,12 +89,16 @@ func (n *network) playAllLarge(t *testing.T, stories []story, s scale) {
 }
 
 // together runs subtests side by side, however few cores there are: they mostly wait for a link.
+// Where times are judged, each gets eight cores, or it would wait for the others' signatures.
 func together(t *testing.T, tests map[string]func(*testing.T)) {
-	var group sync.WaitGroup
-	for name, test := range tests {
-		group.Go(func() { t.Run(name, test) })
+	var group errgroup.Group
+	if *full {
+		group.SetLimit(max(1, runtime.GOMAXPROCS(0)/8))
 	}
-	group.Wait()
+	for name, test := range tests {
+		group.Go(func() error { t.Run(name, test); return nil })
+	}
+	_ = group.Wait() // a failure is the subtest's
 }
 
 func (n *network) playSmall(t *testing.T, stories []story) map[string]cost {

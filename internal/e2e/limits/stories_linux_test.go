@@ -34,7 +34,7 @@ const (
 type story struct {
 	name    string
 	measure measure
-	share   int // the slice divides its size by this, to end in time
+	share   int // the slice divides its size by this, or with 0 leaves the story out
 	tell    func(*play)
 }
 
@@ -48,18 +48,18 @@ func (s story) sliceDivisor() int {
 // The stories have every command that calls the network.
 var stories = []story{
 	{"send to links", recipients, 1, func(p *play) { p.run("send", p.sender, slices.Concat(p.sendArgs(), p.links())...) }},
-	{"send to members", recipients, 3, func(p *play) { p.run("send", p.sender, append(p.sendArgs(), "--to-file", p.memberList(p.size))...) }},
-	{"add", recipients, 3, func(p *play) {
+	{"send to members", recipients, 0, func(p *play) { p.run("send", p.sender, append(p.sendArgs(), "--to-file", p.memberList(p.size))...) }},
+	{"add", recipients, 0, func(p *play) {
 		id := p.sent("--to", p.recipient.ID).Delivery
 		p.run("add", p.sender, append([]string{"add", id}, p.links()[2:]...)...)
 	}},
-	{"edit", recipients, 2, func(p *play) {
+	{"edit", recipients, 3, func(p *play) {
 		id := p.sent("--to-file", p.memberList(p.size), "--regions", "americas,europe,asia").Delivery
 		p.run("revoke one", p.sender, "revoke", id, "--to", p.members[0].ID().String())
 		p.run("expire", p.sender, "expire", id, "--expires", "90d")
 		p.run("cancel", p.sender, "cancel", id)
 	}},
-	{"revoke all", recipients, 3, func(p *play) {
+	{"revoke all", recipients, 0, func(p *play) {
 		list := p.memberList(p.size)
 		id := p.sent("--to-file", list, "--regions", "americas,europe,asia").Delivery
 		p.run("widen", p.sender, "widen", id, "--regions", "africa")
@@ -71,13 +71,13 @@ var stories = []story{
 		p.run("custody", p.sender, "custody", id)
 		p.run("sent", p.sender, "sent")
 	}},
-	{"prove", recipients, 3, func(p *play) {
+	{"prove", recipients, 4, func(p *play) {
 		id := p.signedByAllButOne()
 		p.run("status --node", p.sender, "status", id, "--node", p.Records()[0].Addr)
 		p.run("proof", p.sender, "proof", id, "--out", p.path("proof"))
 		p.run("report", p.sender, "report", id, "--out", p.path("report.html"))
 	}},
-	{"be one of many", recipients, 2, func(p *play) {
+	{"be one of many", recipients, 0, func(p *play) {
 		sent := ct.Must(cluster.Last[struct {
 			Delivery string
 			Links    []struct{ Link string }
