@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"time"
 
@@ -41,6 +42,8 @@ func makeCall(cmd *cobra.Command, client *baton.Client, call load.PackageCall) e
 	printer := output.For(cmd)
 	begun, _ := os.ReadFile(call.Memory) // a first run has none
 	call.Send.Resume = string(begun)
+	slog.SetLogLoggerLevel(slog.LevelDebug)
+	call.Send.Log = slog.Default()
 	var last baton.Progress
 	observer := baton.Observer{Warning: func(message string) { printer.Notef("warning: %s", message) }, Progress: func(now baton.Progress) {
 		if now.Phase != last.Phase || now.Waiting != last.Waiting {

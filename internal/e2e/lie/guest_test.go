@@ -19,3 +19,11 @@ func TestALyingKeeperServesTheOwnerOfALink(t *testing.T) {
 	guest := &cluster.User{Binary: s.Binary, Home: filepath.Join(front.HomesDir(s.Dir), "guest")}
 	ct.Receive(t, guest, sent.Links[0].Link, manifest, "--timeout", "30s")
 }
+
+// They count on it as a middle relay too, which only the lies strand and meddle spoil.
+func TestALyingKeeperPassesCallsOnAsAMiddleRelay(t *testing.T) {
+	const reachable = copies - 1
+	s := newScene(t, cluster.Options{Relays: copies, OutboundOnly: copies - reachable})
+	s.corrupt("idle", s.Relays()[:reachable]...)
+	s.send("through liars")
+}

@@ -46,7 +46,7 @@ func Listen(ctx context.Context, callers *Callers, key *identity.Key, addr strin
 		_ = listener.Close() // nobody has called yet
 		return nil, err
 	}
-	return &Front{Node: network.Peer{ID: key.ID(), Addr: hidden}, key: key, callers: callers, listener: listener, mux: http.NewServeMux()}, nil
+	return &Front{Node: network.Peer{ID: key.ID(), Addr: hidden}, key: key, callers: callers, listener: listener, mux: http.NewServeMux(), middle: passAll}, nil
 }
 
 // SpareAddr returns a free loopback address. A closed connection lingers on it, so for the next
@@ -80,10 +80,7 @@ func (f *Front) Serve(ctx context.Context) error {
 	})
 	server := transport.Server{Key: f.key, Link: &transport.Link{}, Handler: handler, MaxConns: 4096, Log: slog.Default()}
 	server.Streams = func(stream *transport.Stream) { f.join(ctx, stream) }
-	if f.middle != nil {
-		return server.Serve(ctx, f.sort(ctx))
-	}
-	return server.Serve(ctx, f.listener)
+	return server.Serve(ctx, f.sort(ctx))
 }
 
 // OnAny has handle take every request that no other hook takes.

@@ -8,9 +8,10 @@ import (
 	"sync"
 )
 
-// OnMiddle has pass carry what the node sends as a middle relay, where it would be
-// io.Copy. Without it, the front lets nothing through that is not for the node itself.
+// OnMiddle has pass carry what the node sends as a middle relay, in place of a plain copy.
 func (f *Front) OnMiddle(pass func(to io.Writer, from io.Reader)) { f.middle = pass }
+
+func passAll(to io.Writer, from io.Reader) { _, _ = io.Copy(to, from) } // either end may hang up
 
 // A sorter gives its server the connections that begin with TLS, and the others to the node.
 type sorter struct {
