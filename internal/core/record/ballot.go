@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"baton/internal/core/digest"
@@ -83,11 +82,7 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 	}
 	certified := old.certified()
 	voted := old.releaseOf(b.Node) != nil
-	record := sync.OnceValue(b.Set.Record)
-	for _, it := range b.Set.items() {
-		if old.holds(it) {
-			continue
-		}
+	for _, it := range b.Set.since(old) {
 		if voted && it.promises() {
 			b.Overdue = append(slices.Clip(b.Overdue), it.hash)
 		}
@@ -106,11 +101,11 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 				b.Amended = now
 			}
 		case kindProgress:
-			if recipient, _ := record().Recipient(it.author); recipient.State == Receiving {
+			if b.Set.receiving(it.author) {
 				b.Fetched = now
 			}
 		case kindComplete, kindLinkClaim: // a claim makes its owner's earlier receipt count for one more
-			if _, again := old.slots[it.slot]; !again && !it.isBid() {
+			if old.rival(it) == nil && !it.isBid() {
 				b.Settled = now
 			}
 		}
@@ -132,7 +127,7 @@ func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
 
 // VoteAll is [Ballot.Vote] for each of proposals in turn.
 func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, error) {
-	r, known := b.Set.Record(), b.known()
+	r, known := b.Set.head(), b.known()
 	voted := b.Ending()
 	var open []Proposal
 	opened := map[digest.Hash]bool{}
@@ -193,10 +188,17 @@ func (b Ballot) proposed(m signed.Message) (*item, error) {
 	return it, b.Set.checkStatement(it)
 }
 
-// known returns the statements in effect and the open ones.
+// known returns the outline's statements, and then the open ones.
 func (b Ballot) known() []*item {
-	items := slices.Clone(b.Set.items())
+	return append(slices.SortedFunc(b.Set.outline.all(), compareItems), b.proposals()...)
+}
+
+// proposals returns the sender's statements that are open.
+func (b Ballot) proposals() (items []*item) {
 	for _, p := range b.Open {
+		if p.Statement.Kind == kindLinkClaim {
+			continue
+		}
 		if it, err := parse(Entry{Statement: p.Statement}); err == nil {
 			items = append(items, it)
 		}

@@ -21,16 +21,18 @@ func (s *Set) Brief() ([]Entry, digest.Hash) {
 			furthest[it.author] = it
 		}
 	}
-	spare := map[*item]bool{}
-	for on, stamps := range s.stamps() {
-		for _, it := range stamps[min(len(stamps), s.size(on.epoch).Stamps()):] {
-			spare[it] = true
+	dating := map[*item]bool{}
+	for _, it := range s.items() {
+		if name, ok := it.stampedAs(); ok {
+			for _, stamp := range s.earliestStamps(name) {
+				dating[stamp] = true
+			}
 		}
 	}
 	var entries []Entry
 	var hashes []digest.Hash
 	for _, it := range s.items() {
-		if it.kind() != kindProgress && !spare[it] || it == latest[it.author] || it == furthest[it.author] {
+		if it.kind() != kindProgress && it.kind() != kindStamp || dating[it] || it == latest[it.author] || it == furthest[it.author] {
 			entries, hashes = append(entries, it.Entry), append(hashes, it.hash)
 		}
 	}

@@ -39,9 +39,9 @@ type ending struct {
 }
 
 // ending counts each epoch's votes apart.
-func (s *Set) ending(items []*item) (end ending) {
+func (s *Set) ending() (end ending) {
 	votes := map[statement.Epoch][]*item{}
-	for _, it := range items {
+	for _, it := range s.frame().common {
 		if it.kind() == kindRelease {
 			votes[it.epoch] = append(votes[it.epoch], it)
 		}
@@ -74,6 +74,6 @@ func (b Ballot) Forges(news *Set) bool {
 	if b.Epoch == epoch.First || b.Inherited {
 		return false
 	}
-	release := news.ending(news.items()).release
-	return release != nil && release.Epoch() < b.Epoch && b.Set.ending(b.Set.items()).release == nil
+	release := news.ending().release
+	return release != nil && release.Epoch() < b.Epoch && b.Set.ending().release == nil
 }

@@ -71,6 +71,6 @@ func (s *Set) WithoutSecondReceipts(entries []Entry) []Entry {
 			return false
 		}
 		it, err := parse(e)
-		return err == nil && s.slots[it.slot] != nil && s.checkStatement(it) == nil
+		return err == nil && s.rival(it) != nil && s.checkStatement(it) == nil
 	})
 }

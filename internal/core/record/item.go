@@ -22,6 +22,7 @@ type item struct {
 	author   identity.ID
 	body     signed.Body
 	delivery delivery.ID
+	stage    int
 	seq      int
 	time     int64
 	epoch    statement.Epoch // of a release vote or a stamp
@@ -92,7 +93,7 @@ func parse(e Entry) (*item, error) {
 	if err != nil {
 		return nil, err
 	}
-	it := &item{Entry: e, hash: e.Statement.Hash(), author: e.Statement.Author.ID(), body: body, seq: 1}
+	it := &item{Entry: e, hash: e.Statement.Hash(), author: e.Statement.Author.ID(), body: body, stage: stage(e.Statement.Kind), seq: 1}
 	part, ok := it.describe()
 	if !ok || it.seq < 1 || it.seq > MaxSeq {
 		return nil, fault.Integrity.Errorf("a %s statement lies outside the format's limits", it.kind())

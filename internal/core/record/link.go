@@ -48,13 +48,11 @@ func (it *item) isBid() bool {
 	return ok && !claim.Final
 }
 
-func (s *Set) lockOf(link identity.ID) *item { return s.slots[slotOf(kindLinkClaim, link, nil)] }
-
-func (s *Set) owned(link identity.ID) bool {
-	return slices.ContainsFunc(s.items(), func(it *item) bool {
-		return it.kind() == kindLinkClaim && it.author == link && it.body.(statement.LinkClaim).Final
-	})
+func (s *Set) lockOf(link identity.ID) *item {
+	return s.own.get(groupOf(link), slotOf(kindLinkClaim, link, nil))
 }
+
+func (s *Set) owned(link identity.ID) bool { return len(s.frame().owners[link]) > 0 }
 
 // bidsFor returns the open bids for link. They are all of one round.
 func (b Ballot) bidsFor(link identity.ID) (bids []*item) {
@@ -75,8 +73,8 @@ func (b Ballot) VoteForClaim(m signed.Message, caller identity.ID, now time.Dura
 	if err != nil {
 		return b, err
 	}
-	r := b.Set.Record()
-	switch link := r.Recipients[r.index[it.author]]; {
+	r := b.Set.head()
+	switch link := b.Set.line(r.index[it.author]); {
 	case len(m.Body) > maxClaimBytes:
 		return b, fmt.Errorf("%w: the name and the invite in the claim are too long", ErrConflict)
 	case link.Revoked:
@@ -135,7 +133,7 @@ func (b Ballot) withBid(bid *item, now time.Duration) Ballot {
 // closes reports whether s leaves no reason to remember p.
 func (s *Set) closes(p Proposal) bool {
 	if p.Statement.Kind != kindLinkClaim {
-		return s.slots[p.Statement.Hash()] != nil
+		return s.outline.get(p.Statement.Hash(), p.Statement.Hash()) != nil
 	}
 	bid, err := parse(Entry{Statement: p.Statement})
 	if err != nil {

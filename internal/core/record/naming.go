@@ -91,17 +91,3 @@ func (r *Record) foldOwners(items []*item) {
 		r.signers[recipient.Signer()] = append(r.signers[recipient.Signer()], at)
 	}
 }
-
-// foldTeams lets each receipt stand for its signer's whole team. One from a revoked
-// member does so too, or a revocation could undo a delivery, but it releases nothing.
-func (r *Record) foldTeams() {
-	signed, trusted := map[string]bool{}, map[string]bool{}
-	for _, member := range r.Recipients {
-		if member.Team != "" && member.State == Complete {
-			signed[member.Team], trusted[member.Team] = true, trusted[member.Team] || !member.Revoked
-		}
-	}
-	for i, member := range r.Recipients {
-		r.Recipients[i].TeamSigned, r.Recipients[i].served = signed[member.Team], member.State == Complete || trusted[member.Team]
-	}
-}

@@ -15,10 +15,10 @@ import (
 // A node needs no stamps on a statement that it has itself stamped by the second that s
 // shows. Any later quorum has f+1 honest nodes of this one, and so f+1 stamps that early.
 func (s *Set) Owed(node identity.ID, shown []Entry) []Entry {
-	dates, timely := s.dates(), map[stamped]bool{}
+	timely := map[stamped]bool{}
 	for _, e := range shown {
 		if stamp, ok := stampIn(e); ok && e.Statement.Author.ID() == node {
-			own, date := time.UnixMilli(stamp.Time), dates[stamp.For]
+			own, date := time.UnixMilli(stamp.Time), s.dateOf(stamp.For)
 			timely[stamped{stamp.For, stamp.Epoch}] = !own.After(date) || own.Before(roundUp(date))
 		}
 	}

@@ -17,7 +17,7 @@ type Place struct {
 }
 
 func (it *item) place() Place {
-	return Place{Stage: stage(it.kind()), Seq: it.seq, Time: it.time, Hash: it.hash}
+	return Place{Stage: it.stage, Seq: it.seq, Time: it.time, Hash: it.hash}
 }
 
 func (p Place) compare(other Place) int {
@@ -28,9 +28,10 @@ func (p Place) compare(other Place) int {
 }
 
 // Page returns the entries from a place on, until they pass size bytes, and the place
-// of the next one or nil. The zero place is before all others.
-func (s *Set) Page(from Place, size int) (entries []Entry, next *Place) {
-	items := s.items()
+// of the next one or nil. The zero place is before all others. If have are a peer's
+// [Set.PartSums], it leaves out the parts that are the same.
+func (s *Set) Page(have []digest.Hash, from Place, size int) (entries []Entry, next *Place) {
+	items := s.unlike(have)
 	first, _ := slices.BinarySearchFunc(items, from, func(it *item, p Place) int { return it.place().compare(p) })
 	for _, it := range items[first:] {
 		if size < 0 {
@@ -39,4 +40,22 @@ func (s *Set) Page(from Place, size int) (entries []Entry, next *Place) {
 		entries, size = append(entries, it.Entry), size-Bytes([]Entry{it.Entry})
 	}
 	return entries, nil
+}
+
+func (s *Set) unlike(have []digest.Hash) (items []*item) {
+	if len(have) != Parts {
+		return s.items()
+	}
+	for part, sum := range have {
+		if sum == s.partSum(part) {
+			continue
+		}
+		for _, t := range s.tables() {
+			for _, r := range t.leaf(part).all() {
+				items = append(items, r.item)
+			}
+		}
+	}
+	slices.SortFunc(items, compareItems)
+	return items
 }

@@ -71,7 +71,8 @@ type Record struct {
 	shared   []digest.Hash // the attachments that are for every party
 	answer   *Answer
 	signers  map[identity.ID][]int // for which recipients each key signs
-	timedOut bool                  // see [ending]
+	census   census
+	timedOut bool // see [ending]
 }
 
 // A Recipient is one recipient's part of a [Record].
@@ -107,15 +108,23 @@ func (r *Record) Proof() []byte {
 }
 
 // Record returns what s adds up to, or nil if s is empty.
-func (s *Set) Record() *Record { return s.fold(s.items()) }
-
-// fold needs items in the order of compareItems.
-func (s *Set) fold(items []*item) *Record {
-	a := s.admitted
-	if a == nil {
+func (s *Set) Record() *Record {
+	if s.admitted == nil {
 		return nil
 	}
-	r := &Record{
+	f := s.frame()
+	r := f.blank
+	r.Recipients = f.lines(&s.own)
+	r.census.add(r.Recipients, 1)
+	r.settle(s.ending())
+	s.date(&r)
+	return &r
+}
+
+// foldOutline needs items in the order of compareItems.
+func (s *Set) foldOutline(items []*item) Record {
+	a := s.admitted
+	r := Record{
 		ID: s.id, Admitted: a, Sender: a.Sender, Expires: a.Expires, Keep: a.Keep, Holders: a.Holders, NextSeq: 1,
 		index: map[identity.ID]int{},
 	}
@@ -126,16 +135,9 @@ func (s *Set) fold(items []*item) *Record {
 	}
 	r.foldOwners(items)
 	for _, it := range items {
-		for _, at := range r.signers[it.author] {
-			r.Recipients[at].fold(it)
-		}
-	}
-	for _, it := range items {
 		r.foldLast(it)
 	}
-	r.foldTeams()
-	r.settle(s.ending(items))
-	s.date(r, items)
+	r.Widenings, r.Terms = slices.Clip(r.Widenings), slices.Clip(r.Terms) // records share them
 	return r
 }
 
@@ -192,7 +194,7 @@ func (r *Recipient) fold(it *item) {
 		return
 	}
 	r.Statements++
-	if state != "" && r.State != Complete {
+	if state == Complete || state != "" && r.State != Complete && r.State != Revoked {
 		r.State, r.Time = state, Claimed(it.time)
 	}
 }
@@ -228,6 +230,8 @@ func (r *Record) settle(end ending) {
 				r.Recipients[i].revoke(recipient.Time)
 			}
 		}
+		c := &r.census
+		c.pending, c.unrevoked, c.unserved = 0, c.unrevoked-c.pending, c.unserved-c.pending
 	}
 	r.State = r.state(r.Certificate != nil && r.allSigned())
 }
@@ -252,19 +256,8 @@ func (r *Record) Arrived() bool { return r.State == Delivered && r.releasable() 
 
 // releasable reports whether it is delivered by more than the word of those whom
 // the sender has revoked.
-func (r *Record) releasable() bool {
-	return slices.ContainsFunc(r.Recipients, func(recipient Recipient) bool { return !recipient.Revoked }) &&
-		!slices.ContainsFunc(r.Recipients, func(recipient Recipient) bool { return !recipient.Revoked && !recipient.served })
-}
+func (r *Record) releasable() bool { return r.census.unrevoked > 0 && r.census.unserved == 0 }
 
 // allSigned is false while everyone is revoked: nobody has the package, and the
 // sender may be about to name someone else.
-func (r *Record) allSigned() (anyone bool) {
-	for _, recipient := range r.Recipients {
-		if recipient.Pending() {
-			return false
-		}
-		anyone = anyone || recipient.State == Complete
-	}
-	return anyone
-}
+func (r *Record) allSigned() bool { return r.census.pending == 0 && r.census.complete > 0 }

@@ -25,7 +25,7 @@ func (s *Set) lapse() time.Duration { return max(s.net.Timers.Abandon, leastLaps
 
 // ReleaseVote returns the node's own vote to release in b.Epoch, or nil.
 func (b Ballot) ReleaseVote() *signed.Message {
-	for _, it := range b.Set.slots {
+	for _, it := range b.Set.frame().common {
 		if it.kind() == kindRelease && it.author == b.Node && it.epoch == b.Epoch {
 			return &it.Statement
 		}
@@ -35,7 +35,7 @@ func (b Ballot) ReleaseVote() *signed.Message {
 
 // releaseOf returns the first vote to release that node gave, or nil.
 func (s *Set) releaseOf(node identity.ID) (first *item) {
-	for _, it := range s.slots {
+	for _, it := range s.frame().common {
 		if it.kind() == kindRelease && it.author == node && (first == nil || it.epoch < first.epoch) {
 			first = it
 		}
@@ -85,7 +85,7 @@ func (b Ballot) Release(key *identity.Key, now time.Duration) (_ Ballot, voted b
 	if !due {
 		return b, false
 	}
-	return b.Lapse(now).Merge(b.Set.own(signed.Sign(key, b.Set.net.ID, vote)), now), true
+	return b.Lapse(now).Merge(b.Set.signedHere(signed.Sign(key, b.Set.net.ID, vote)), now), true
 }
 
 // Wake returns the earliest time at which [Ballot.Due] may hold with no
@@ -125,7 +125,7 @@ func (b Ballot) lapsesAt(p Proposal) time.Duration {
 }
 
 func (b Ballot) deadline() (time.Duration, statement.Reason) {
-	actual := b.Set.Record()
+	actual := b.Set.head()
 	if actual == nil {
 		return Never, ""
 	}
@@ -136,7 +136,8 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 		return 0, actual.reason(statement.Cancelled)
 	}
 	// An open revocation is left out: only what promises more holds back a release.
-	known := slices.DeleteFunc(b.known(), func(it *item) bool { return it.kind() == kindRevoke && !b.Set.holds(it) })
+	open := slices.DeleteFunc(b.proposals(), func(it *item) bool { return it.kind() == kindRevoke })
+	known := slices.Concat(b.Set.frame().common, open)
 	if actual.Certificate == nil {
 		if slices.ContainsFunc(known, func(it *item) bool { return it.kind() == kindCertificate }) {
 			return Never, ""
@@ -147,8 +148,12 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 		return after(b.Heard, b.Set.net.Timers.Abandon), statement.Abandoned
 	}
 	slices.SortFunc(known, compareItems)
-	keep, hoped := b.longestKeep(actual, known), b.Set.fold(known)
-	expiry := min(b.expiry(actual, known), b.excusedExpiry(actual, known, keep))
+	hope := b.Set.draft()
+	for _, it := range open {
+		hope.put(it)
+	}
+	keep, hoped := b.longestKeep(actual, known), hope.head()
+	expiry := min(b.expiry(actual, known), b.excusedExpiry(hope, keep))
 	if at := after(b.Settled, keep); at <= expiry && actual.releasable() && hoped.releasable() {
 		return at, statement.Delivered
 	}

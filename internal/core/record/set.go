@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -23,34 +24,70 @@ const MaxEntries = MaxProofBytes / 128
 // A Set is the verified entries of one delivery. It never changes, so it is
 // safe for concurrent use. Sets merge in any order to the same result.
 type Set struct {
-	net       *network.Network
-	id        delivery.ID
-	admitted  *statement.Admitted // nil while the set is empty
-	slots     map[digest.Hash]*item
-	named     map[identity.ID]bool // who may sign as a recipient
-	links     map[identity.ID]bool // the keys of links
-	roots     map[digest.Hash]bool // of its seals
-	stampable map[digest.Hash]bool // its statements that take stamps, and the slots of its final claims
-	items     func() []*item       // in the order of compareItems
+	net      *network.Network
+	id       delivery.ID
+	admitted *statement.Admitted // nil while the set is empty
+	maker    maker
+	bytes    int
+
+	outline  *outline
+	own      table // recipients' statements and links' bids, by their authors
+	stamps   table // by what they date
+	receipts table // those of own again, by their hashes
+
+	items func() []*item // in the order of compareItems
+	tally atomic.Pointer[tally]
 }
 
 // NewSet returns the empty set of a delivery.
 func NewSet(net *network.Network, id delivery.ID) *Set {
-	empty := Set{
-		net: net, id: id, slots: map[digest.Hash]*item{}, named: map[identity.ID]bool{}, links: map[identity.ID]bool{},
-		roots: map[digest.Hash]bool{}, stampable: map[digest.Hash]bool{},
-	}
+	empty := Set{net: net, id: id, outline: &outline{}}
 	return empty.draft()
 }
 
-// draft returns a copy that its maker may change until it calls items.
+// draft returns a copy that its maker may add to, until it asks what the copy adds up to.
 func (s *Set) draft() *Set {
 	d := &Set{
-		net: s.net, id: s.id, admitted: s.admitted, slots: maps.Clone(s.slots), named: maps.Clone(s.named), links: maps.Clone(s.links),
-		roots: maps.Clone(s.roots), stampable: maps.Clone(s.stampable),
+		net: s.net, id: s.id, admitted: s.admitted, maker: new(byte), bytes: s.bytes,
+		outline: s.outline, own: s.own, stamps: s.stamps, receipts: s.receipts,
 	}
-	d.items = sync.OnceValue(func() []*item { return slices.SortedFunc(maps.Values(d.slots), compareItems) })
+	d.items = sync.OnceValue(func() []*item { return d.since(&Set{outline: &outline{}}) })
+	d.tally.Store(s.tally.Load())
 	return d
+}
+
+func (s *Set) tables() []*table { return []*table{&s.outline.table, &s.own, &s.stamps} }
+
+// since returns the items that s has and older lacks, in the order of compareItems.
+func (s *Set) since(older *Set) (items []*item) {
+	old := older.tables()
+	for i, t := range s.tables() {
+		items = slices.AppendSeq(items, t.since(old[i]))
+	}
+	slices.SortFunc(items, compareItems)
+	return items
+}
+
+func groupOf(author identity.ID) digest.Hash { return digest.Hash(author) }
+
+// home returns the table in which it belongs, and its group there.
+func (s *Set) home(it *item) (*table, digest.Hash) {
+	switch b := it.body.(type) {
+	case statement.Stamp:
+		return &s.stamps, b.For
+	case statement.Collected, statement.Progress, statement.Failed, statement.Complete:
+		return &s.own, groupOf(it.author)
+	}
+	if it.isBid() {
+		return &s.own, groupOf(it.author)
+	}
+	return &s.outline.table, it.slot
+}
+
+// rival returns what s has in its slot, or nil.
+func (s *Set) rival(it *item) *item {
+	t, group := s.home(it)
+	return t.get(group, it.slot)
 }
 
 // Restore rebuilds a set from its own [Set.Entries], and checks no signature.
@@ -89,7 +126,7 @@ func (s *Set) add(entries []Entry, known func(*item) bool, trusted *Set) (*Set, 
 			continue
 		}
 		if trusted.holds(it) {
-			it.Entry, it.vouched = trusted.slots[it.slot].Entry, true
+			it.Entry, it.vouched = trusted.rival(it).Entry, true
 		}
 		fresh = append(fresh, it)
 	}
@@ -109,40 +146,33 @@ func (s *Set) add(entries []Entry, known func(*item) bool, trusted *Set) (*Set, 
 }
 
 func (s *Set) holds(it *item) bool {
-	held, ok := s.slots[it.slot]
-	return ok && held.hash == it.hash
+	held := s.rival(it)
+	return held != nil && held.hash == it.hash
 }
 
 func (s *Set) wants(it *item) bool {
-	held, ok := s.slots[it.slot]
-	return !ok || it.outranks(held)
+	held := s.rival(it)
+	return held == nil || it.outranks(held)
 }
 
 func (s *Set) put(it *item) {
-	if !s.wants(it) {
+	if held := s.rival(it); held != nil && !it.outranks(held) {
 		return
+	} else if held != nil {
+		s.bytes -= Bytes([]Entry{held.Entry})
 	}
-	s.slots[it.slot] = it
-	if it.takesStamps() {
-		s.stampable[it.hash] = true
+	s.bytes += Bytes([]Entry{it.Entry})
+	if t, group := s.home(it); t == &s.outline.table {
+		s.outline = s.outline.draft(s.maker)
+		s.outline.add(it)
+	} else {
+		t.put(s.maker, group, it)
 	}
 	switch b := it.body.(type) {
 	case statement.Offer:
 		s.admitted = statement.Grant{Offer: it.Statement, Votes: []signed.Message(it.Votes)}.Trust(s.net, b)
-	case statement.Seal:
-		s.roots[b.Root] = true
-	case statement.Recipients:
-		for _, r := range b.Named {
-			if b.Link != "" {
-				s.links[r.ID] = true
-			} else {
-				s.named[r.ID] = true
-			}
-		}
-	case statement.LinkClaim:
-		if b.Final {
-			s.named[it.owner], s.stampable[it.slot] = true, true
-		}
+	case statement.Complete:
+		s.receipts.put(s.maker, it.hash, it)
 	}
 }
 
@@ -174,15 +204,15 @@ func (s *Set) checkStatement(it *item) error {
 		} else if !voters.IsRecordNode(it.author) {
 			return fault.Integrity.Errorf("only a record node may sign a %s statement", it.kind())
 		}
-	case it.kind() == kindLinkClaim && s.links[it.author]:
-	case it.kind() == kindLinkClaim || !s.named[it.author]:
+	case it.kind() == kindLinkClaim && s.outline.links[it.author]:
+	case it.kind() == kindLinkClaim || !s.outline.named[it.author]:
 		return fmt.Errorf("%w: %s as a recipient", ErrContext, it.author.Short())
 	}
-	if stamp, ok := it.body.(statement.Stamp); ok && !s.stampable[stamp.For] {
+	if stamp, ok := it.body.(statement.Stamp); ok && !s.outline.stampable[stamp.For] && s.receipts.group(stamp.For) == nil {
 		return fmt.Errorf("%w: what a stamp dates", ErrContext)
 	}
-	if complete, ok := it.body.(statement.Complete); ok && !s.roots[complete.Root] {
-		if len(s.roots) == 0 {
+	if complete, ok := it.body.(statement.Complete); ok && !s.outline.roots[complete.Root] {
+		if len(s.outline.roots) == 0 {
 			return fmt.Errorf("%w: the seal", ErrContext)
 		}
 		return fault.Integrity.Errorf("a completion names another root than the sealed one")
@@ -222,7 +252,7 @@ func (s *Set) Merge(other *Set) *Set {
 		return other
 	}
 	merged := s
-	for _, it := range other.slots {
+	for _, it := range other.since(s) {
 		if merged.wants(it) {
 			if merged == s {
 				merged = s.draft()
@@ -237,20 +267,16 @@ func (s *Set) Merge(other *Set) *Set {
 // entry replaces any earlier one of its slot.
 func (s *Set) Since(older *Set) map[digest.Hash]Entry {
 	news := map[digest.Hash]Entry{}
-	for slot, it := range s.slots {
-		if !older.holds(it) {
-			news[slot] = it.Entry
-		}
+	for _, it := range s.since(older) {
+		news[it.slot] = it.Entry
 	}
 	return news
 }
 
 // Attachments returns the hashes of the attachments of the entries that s has and older lacks.
 func (s *Set) Attachments(older *Set) (hashes []digest.Hash) {
-	for _, it := range s.items() {
-		if !older.holds(it) {
-			hashes = append(hashes, it.attachments()...)
-		}
+	for it := range s.outline.since(&older.outline.table) {
+		hashes = append(hashes, it.attachments()...)
 	}
 	return hashes
 }
@@ -262,24 +288,18 @@ func (s *Set) ID() delivery.ID { return s.id }
 func (s *Set) Admitted() *statement.Admitted { return s.admitted }
 
 // Len returns the number of entries.
-func (s *Set) Len() int { return len(s.slots) }
+func (s *Set) Len() int { return s.outline.size + s.own.size + s.stamps.size }
+
+// Bytes is [Bytes] of the set's entries.
+func (s *Set) Bytes() int { return s.bytes }
 
 // Entries returns the entries, each after those that it rests on.
 func (s *Set) Entries() []Entry {
-	entries := make([]Entry, 0, len(s.slots))
+	entries := make([]Entry, 0, s.Len())
 	for _, it := range s.items() {
 		entries = append(entries, it.Entry)
 	}
 	return entries
-}
-
-// Digest is [Digest] of the set's entries.
-func (s *Set) Digest() digest.Hash {
-	hashes := make([]digest.Hash, 0, len(s.slots))
-	for _, it := range s.slots {
-		hashes = append(hashes, it.hash)
-	}
-	return digestOf(hashes)
 }
 
 // Digest names a list of entries, whatever their order.
@@ -303,10 +323,10 @@ func (s *Set) Parties() []identity.ID {
 	if s.admitted == nil {
 		return nil
 	}
-	return append(slices.SortedFunc(maps.Keys(s.named), identity.Compare), s.admitted.Sender)
+	return append(slices.SortedFunc(maps.Keys(s.outline.named), identity.Compare), s.admitted.Sender)
 }
 
 // Readable reports whether there is a record, and reader may see it.
 func (s *Set) Readable(reader identity.ID) bool {
-	return s.admitted != nil && (reader == s.admitted.Sender || s.named[reader] || s.net.Newest().IsRecordNode(reader))
+	return s.admitted != nil && (reader == s.admitted.Sender || s.outline.named[reader] || s.net.Newest().IsRecordNode(reader))
 }

@@ -34,49 +34,44 @@ func (s *Set) SeenBy(reader identity.ID) *Set {
 	} else if s.SliceOf(reader) == (identity.ID{}) {
 		return s
 	}
-	parts, slice := s.parts(), NewSet(s.net, s.id)
-	for _, it := range append(parts.common, parts.of(reader)...) {
+	slice := NewSet(s.net, s.id)
+	for _, it := range slices.Concat(s.frame().common, s.sliceOf(reader)) {
 		slice.put(it)
-	}
-	for _, it := range s.items() {
-		if stamp, ok := it.body.(statement.Stamp); ok && slice.stampable[stamp.For] {
-			slice.put(it)
+		if dated, ok := it.stampedAs(); ok {
+			for _, stamp := range s.stamps.group(dated) {
+				slice.put(stamp)
+			}
 		}
 	}
 	return slice
 }
 
-// parts are a set's statements by whom they concern, without stamps and bids.
+// parts are an outline's statements by whom they concern.
 type parts struct {
 	common  []*item
 	about   map[identity.ID][]*item // by the key that is named
-	teams   map[string][]identity.ID
+	members map[string][]identity.ID
 	belongs map[identity.ID][]string
 	links   map[identity.ID][]identity.ID // by owner
+	owners  map[identity.ID][]identity.ID // by link
 }
 
-func (s *Set) parts() parts {
+func partsOf(items []*item) parts {
 	p := parts{
-		about: map[identity.ID][]*item{}, teams: map[string][]identity.ID{},
-		belongs: map[identity.ID][]string{}, links: map[identity.ID][]identity.ID{},
+		about: map[identity.ID][]*item{}, members: map[string][]identity.ID{}, belongs: map[identity.ID][]string{},
+		links: map[identity.ID][]identity.ID{}, owners: map[identity.ID][]identity.ID{},
 	}
-	for _, it := range s.items() {
-		subject := it.author
+	for _, it := range items {
+		var subject identity.ID
 		switch b := it.body.(type) {
-		case statement.Stamp:
-			continue
 		case statement.Recipients:
 			if subject = b.Named[0].ID; b.Team != "" && !slices.Contains(p.belongs[subject], b.Team) {
-				p.teams[b.Team], p.belongs[subject] = append(p.teams[b.Team], subject), append(p.belongs[subject], b.Team)
+				p.members[b.Team], p.belongs[subject] = append(p.members[b.Team], subject), append(p.belongs[subject], b.Team)
 			}
 		case statement.Revoke:
 			subject = b.Revoked[0]
 		case statement.LinkClaim:
-			if !b.Final {
-				continue
-			}
-			subject, p.links[it.owner] = it.owner, append(p.links[it.owner], it.author)
-		case statement.Collected, statement.Progress, statement.Failed, statement.Complete:
+			subject, p.links[it.owner], p.owners[it.author] = it.owner, append(p.links[it.owner], it.author), append(p.owners[it.author], it.owner)
 		default:
 			p.common = append(p.common, it)
 			continue
@@ -86,38 +81,61 @@ func (s *Set) parts() parts {
 	return p
 }
 
-// of returns the statements of reader's slice that are not common. Some may come twice.
-func (p parts) of(reader identity.ID) []*item {
-	items := slices.Clone(p.about[reader])
+// sliceOf returns the statements of reader's slice that are not common, without stamps. Some may come twice.
+func (s *Set) sliceOf(reader identity.ID) []*item {
+	p := s.frame()
+	items := slices.Concat(p.about[reader], s.signedBy(reader))
+	// others takes the namings that fit, but not what key is as the owner of links.
+	others := func(key identity.ID, fits func(statement.Recipients) bool) {
+		person := false
+		for _, it := range p.about[key] {
+			naming, isNaming := it.body.(statement.Recipients)
+			if it.kind() == kindRevoke || isNaming && fits(naming) {
+				items, person = append(items, it), person || isNaming && naming.Link == ""
+			}
+		}
+		if person {
+			items = append(items, s.signedBy(key)...)
+		}
+	}
 	for _, link := range p.links[reader] {
-		items = append(items, p.ofLink(link)...)
+		others(link, func(statement.Recipients) bool { return true })
 	}
 	for _, team := range p.belongs[reader] {
-		for _, member := range p.teams[team] {
-			for _, it := range p.about[member] { // but not what the member is to other houses
-				if naming, ok := it.body.(statement.Recipients); it.kind() != kindLinkClaim && (!ok || naming.Team == team) {
-					items = append(items, it)
-				}
-			}
+		for _, member := range p.members[team] {
+			others(member, func(naming statement.Recipients) bool { return naming.Team == team })
 		}
 	}
 	return items
 }
 
-// ofLink leaves out what a link's key does as the owner of other links, which the slice lacks.
-func (p parts) ofLink(link identity.ID) []*item {
-	person := slices.ContainsFunc(p.about[link], func(it *item) bool {
-		naming, ok := it.body.(statement.Recipients)
-		return ok && naming.Link == ""
-	})
-	return slices.DeleteFunc(slices.Clone(p.about[link]), func(it *item) bool {
-		return it.kind() == kindLinkClaim || !person && !isProposed(it.kind())
-	})
+func (s *Set) signedBy(key identity.ID) []*item {
+	return slices.DeleteFunc(s.own.group(groupOf(key)), (*item).isBid)
 }
 
-// SliceVersions returns [Set.Version] in parts, of which none changes with what its
-// reader may not see: one for all recipients, which has the state, and one for each.
-func (s *Set) SliceVersions(delivered bool) (common digest.Hash, own map[identity.ID]digest.Hash) {
+// readersOf returns those whose slices may differ from an older set's.
+func (s *Set) readersOf(older *Set) map[identity.ID]bool {
+	if !s.SameOutline(older) {
+		return s.outline.named
+	}
+	p, readers := s.frame(), map[identity.ID]bool{}
+	for it := range s.own.since(&older.own) {
+		sharing := append([]identity.ID{it.author}, p.owners[it.author]...)
+		for _, team := range p.belongs[it.author] {
+			sharing = append(sharing, p.members[team]...)
+		}
+		for _, reader := range sharing {
+			if s.outline.named[reader] {
+				readers[reader] = true
+			}
+		}
+	}
+	return readers
+}
+
+// SliceVersions returns [Set.Version] in parts, of which none changes with what its reader may not see: one
+// for all recipients, which has the state, and one for each whose slice may differ from an older set's.
+func (s *Set) SliceVersions(older *Set, delivered bool) (common digest.Hash, own map[identity.ID]digest.Hash) {
 	if s.admitted == nil || s.admitted.Format == statement.Format1 {
 		return common, nil
 	}
@@ -128,13 +146,13 @@ func (s *Set) SliceVersions(delivered bool) (common digest.Hash, own map[identit
 		}
 		return digestOf(hashes)
 	}
-	parts, own := s.parts(), map[identity.ID]digest.Hash{}
-	for reader := range s.named {
+	own = map[identity.ID]digest.Hash{}
+	for reader := range s.readersOf(older) {
 		if reader != s.admitted.Sender {
-			own[reader] = sum(parts.of(reader))
+			own[reader] = sum(s.sliceOf(reader))
 		}
 	}
-	if common = sum(parts.common); delivered {
+	if common = sum(s.frame().common); delivered {
 		common[0] = deliveredMark
 	} else {
 		common[0] = 0

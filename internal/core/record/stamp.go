@@ -24,6 +24,15 @@ func (it *item) takesStamps() bool {
 	return it.kind() == kindCertificate || it.kind() == kindComplete || it.kind() == kindAmendment && it.expires != nil
 }
 
+// stampedAs returns the name by which a stamp on it goes, if it can have any. That of a
+// final claim is its slot, since a claim of a higher round may take its place.
+func (it *item) stampedAs() (name digest.Hash, ok bool) {
+	if it.kind() == kindLinkClaim {
+		return it.slot, !it.isBid()
+	}
+	return it.hash, it.takesStamps()
+}
+
 // IsStamp reports whether e only dates another entry.
 func IsStamp(e Entry) bool { return e.Statement.Kind == kindStamp }
 
@@ -41,32 +50,38 @@ func (on stamped) part() []byte {
 	return append(on.statement[:], digest.Number(int(on.epoch))...)
 }
 
-// stamps returns each epoch's stamps on each statement, earliest first.
-func (s *Set) stamps() map[stamped][]*item {
-	all := map[stamped][]*item{}
-	for _, it := range s.items() {
-		if stamp, ok := it.body.(statement.Stamp); ok {
-			on := stamped{stamp.For, stamp.Epoch}
-			all[on] = append(all[on], it)
-		}
+// stampsOn returns each epoch's stamps on a statement, earliest first.
+func (s *Set) stampsOn(statement digest.Hash) map[epoch.Number][]*item {
+	byEpoch := map[epoch.Number][]*item{}
+	for _, it := range s.stamps.group(statement) {
+		byEpoch[it.epoch] = append(byEpoch[it.epoch], it)
 	}
-	return all
+	return byEpoch
 }
 
-// dates returns when each statement with enough stamps was on record, by the epoch that had it first.
-func (s *Set) dates() map[digest.Hash]time.Time {
-	dates := map[digest.Hash]time.Time{}
-	for on, stamps := range s.stamps() {
+// dateOf returns when a statement was on record, by the epoch that had it first. It is zero with too few stamps.
+func (s *Set) dateOf(statement digest.Hash) (date time.Time) {
+	for in, stamps := range s.stampsOn(statement) {
 		times := make([]int64, len(stamps))
 		for i, it := range stamps {
 			times[i] = it.time
 		}
-		at, dated := s.size(on.epoch).Date(times)
-		if other, known := dates[on.statement]; dated && (!known || at < other.UnixMilli()) {
-			dates[on.statement] = time.UnixMilli(at).UTC()
+		if at, dated := s.size(in).Date(times); dated && (date.IsZero() || at < date.UnixMilli()) {
+			date = time.UnixMilli(at).UTC()
 		}
 	}
-	return dates
+	return date
+}
+
+// earliestStamps returns each epoch's earliest stamps on a statement, as many as date it.
+func (s *Set) earliestStamps(statement digest.Hash) (stamps []*item) {
+	given := map[epoch.Number]int{}
+	for _, it := range s.stamps.group(statement) {
+		if given[it.epoch]++; given[it.epoch] <= s.size(it.epoch).Stamps() {
+			stamps = append(stamps, it)
+		}
+	}
+	return stamps
 }
 
 // Backdates reports whether news has a stamp of a node that has retired, and would show an
@@ -76,35 +91,49 @@ func (s *Set) Backdates(news *Set) bool {
 	if present.Epoch == epoch.First {
 		return false
 	}
-	retired := slices.DeleteFunc(slices.Clone(news.items()), func(it *item) bool {
-		return it.kind() != kindStamp || s.holds(it) || present.IsRecordNode(it.author)
-	})
-	if len(retired) == 0 {
-		return false
-	}
-	before, after := s.dates(), news.dates()
-	return slices.ContainsFunc(retired, func(it *item) bool {
+	for it := range news.stamps.since(&s.stamps) {
+		if present.IsRecordNode(it.author) {
+			continue
+		}
 		stamp, _ := it.body.(statement.Stamp)
-		at, dated := before[stamp.For]
+		at := s.dateOf(stamp.For)
 		earlier := func(than time.Time) bool { return roundUp(than).Before(roundUp(at)) }
-		return dated && (earlier(after[stamp.For]) || earlier(time.UnixMilli(it.time)))
-	})
+		if !at.IsZero() && (earlier(news.dateOf(stamp.For)) || earlier(time.UnixMilli(it.time))) {
+			return true
+		}
+	}
+	return false
 }
 
 // Undated returns the statements that need more stamps, and have none that node
 // gave in the newest epoch. The zero id is no node.
-func (s *Set) Undated(node identity.ID) (undated []digest.Hash) {
+func (s *Set) Undated(node identity.ID) []digest.Hash {
+	return s.UndatedAmong(stampedIn(slices.Concat(s.frame().common, slices.SortedFunc(s.receipts.all(), compareItems))), node)
+}
+
+// UndatedAmong is [Set.Undated] for some statements, which s may lack.
+func (s *Set) UndatedAmong(statements []digest.Hash, node identity.ID) (undated []digest.Hash) {
 	if s.admitted == nil || s.admitted.Format == statement.Format1 {
 		return nil
 	}
-	all, dates, now := s.stamps(), s.dates(), s.net.Newest().Epoch
-	for _, it := range s.items() {
-		if _, dated := dates[it.hash]; s.stampable[it.hash] && !dated &&
-			!slices.ContainsFunc(all[stamped{it.hash, now}], func(stamp *item) bool { return stamp.author == node }) {
-			undated = append(undated, it.hash)
+	now, seen := s.net.Newest().Epoch, map[digest.Hash]bool{}
+	for _, hash := range statements {
+		it := s.outline.get(hash, hash)
+		takes := it != nil && it.takesStamps() || s.receipts.group(hash) != nil
+		if takes && !seen[hash] && s.dateOf(hash).IsZero() && s.stamps.get(hash, slotOf(kindStamp, node, stamped{hash, now}.part())) == nil {
+			undated, seen[hash] = append(undated, hash), true
 		}
 	}
 	return undated
+}
+
+func stampedIn(items []*item) (hashes []digest.Hash) {
+	for _, it := range items {
+		if it.takesStamps() {
+			hashes = append(hashes, it.hash)
+		}
+	}
+	return hashes
 }
 
 // Dated reports whether every statement that takes stamps has enough.
@@ -112,48 +141,29 @@ func (s *Set) Dated() bool { return len(s.Undated(identity.ID{})) == 0 }
 
 // Stamps returns each epoch's earliest stamps on statements, as many as date each.
 func (s *Set) Stamps(statements []digest.Hash) (entries []Entry) {
-	wanted := map[digest.Hash]bool{}
-	for _, hash := range statements {
-		wanted[hash] = true
-	}
-	given := map[stamped]int{}
-	for _, it := range s.items() {
-		if stamp, ok := it.body.(statement.Stamp); ok && wanted[stamp.For] {
-			on := stamped{stamp.For, stamp.Epoch}
-			if given[on]++; given[on] <= s.size(on.epoch).Stamps() {
-				entries = append(entries, it.Entry)
-			}
+	for _, hash := range slices.Compact(slices.SortedFunc(slices.Values(statements), digest.Compare)) {
+		for _, it := range s.earliestStamps(hash) {
+			entries = append(entries, it.Entry)
 		}
 	}
 	return entries
 }
 
-// Version is [Set.Digest] without the stamps, on which nodes differ until they merge.
-func (s *Set) Version() digest.Hash { return Digest(slices.DeleteFunc(s.Entries(), IsStamp)) }
-
-// Learn returns s with news, and with key's stamps on what needs them.
-func (s *Set) Learn(news *Set, key *identity.Key, now time.Time) *Set {
+// Learn returns s with news, and with key's stamps on those of them and of asked that need any.
+func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.Time) *Set {
 	merged := s.Merge(news)
-	return merged.stamp(merged.lateClaims(s), key, now).Stamp(key, now)
-}
-
-// lateClaims returns the slots of the final claims that s has and older lacks, whose
-// owners had signed their receipts by then. Only such a claim needs a date of its own.
-// It is stamped by its slot, since a claim of a higher round may take its place.
-func (s *Set) lateClaims(older *Set) (slots []digest.Hash) {
-	if s == older || len(s.links) == 0 {
-		return nil
-	}
-	for slot, it := range s.slots {
-		if it.kind() == kindLinkClaim && !it.isBid() && older.slots[slot] == nil && older.receiptOf(it.owner) != nil {
-			slots = append(slots, slot)
+	fresh := merged.since(s)
+	due := merged.UndatedAmong(append(stampedIn(fresh), asked...), key.ID())
+	for _, it := range fresh { // a claim needs a date of its own only if its owner had signed by then
+		if it.kind() == kindLinkClaim && !it.isBid() && s.rival(it) == nil && s.receiptOf(it.owner) != nil {
+			due = append(due, it.slot)
 		}
 	}
-	return slots
+	return merged.stamp(due, key, now)
 }
 
 func (s *Set) receiptOf(signer identity.ID) *item {
-	return s.slots[slotOf(kindComplete, signer, digest.Number(0))]
+	return s.own.get(groupOf(signer), slotOf(kindComplete, signer, digest.Number(0)))
 }
 
 // Stamp returns s with key's stamp on all that is [Set.Undated]. A node that
@@ -173,11 +183,11 @@ func (s *Set) stamp(statements []digest.Hash, key *identity.Key, now time.Time) 
 		stamp := statement.Stamp{Delivery: s.id, For: hash, Time: min(max(now.UnixMilli(), 1), lastStamp), Epoch: net.Epoch}
 		stamps = append(stamps, signed.Sign(key, net.ID, stamp))
 	}
-	return s.Merge(s.own(stamps...))
+	return s.Merge(s.signedHere(stamps...))
 }
 
-// own returns a set to merge, of statements that the node itself has just signed.
-func (s *Set) own(statements ...signed.Message) *Set {
+// signedHere returns a set to merge, of statements that the node itself has just signed.
+func (s *Set) signedHere(statements ...signed.Message) *Set {
 	entries, _ := Group(s.net, statements)
 	own, err := Restore(s.net, s.id, entries)
 	if err != nil {
@@ -187,7 +197,7 @@ func (s *Set) own(statements ...signed.Message) *Set {
 }
 
 // date gives r its times: by the stamps, or in format 1 by the authors' claims.
-func (s *Set) date(r *Record, items []*item) {
+func (s *Set) date(r *Record) {
 	if s.admitted.Format == statement.Format1 {
 		if r.Certificate != nil {
 			r.HandedOff = Claimed(r.Certificate.Time)
@@ -195,27 +205,30 @@ func (s *Set) date(r *Record, items []*item) {
 		}
 		return
 	}
-	dates, stamps := s.dates(), s.stamps()
 	var handedOff, amended, lastSigned time.Time
-	for _, it := range items {
-		at, dated := dates[it.hash]
-		switch {
-		case !dated:
+	for _, it := range s.frame().common {
+		switch at := s.dateOf(it.hash); {
+		case at.IsZero():
 		case it.kind() == kindAmendment:
 			amended = at
-		case it.kind() == kindComplete:
-			for _, line := range r.signers[it.author] {
-				recipient, signedAt := &r.Recipients[line], at
-				if claimed := s.claimDate(*recipient, stamps); claimed.After(at) {
-					signedAt = claimed
-				}
-				recipient.Time = roundUp(signedAt)
-				if !recipient.Revoked && signedAt.After(lastSigned) {
-					lastSigned = signedAt
-				}
-			}
 		case r.Certificate != nil && (handedOff.IsZero() || at.Before(handedOff)): // no later certificate moves it
 			handedOff = at
+		}
+	}
+	for receipt := range s.receipts.all() {
+		at := s.dateOf(receipt.hash)
+		if at.IsZero() {
+			continue
+		}
+		for _, line := range r.signers[receipt.author] {
+			recipient, signedAt := &r.Recipients[line], at
+			if claimed := s.claimDate(recipient); claimed.After(at) {
+				signedAt = claimed
+			}
+			recipient.Time = roundUp(signedAt)
+			if !recipient.Revoked && signedAt.After(lastSigned) {
+				lastSigned = signedAt
+			}
 		}
 	}
 	if handedOff.IsZero() {
@@ -234,13 +247,13 @@ func (s *Set) date(r *Record, items []*item) {
 
 // claimDate returns when a link got its owner, or zero unless an honest node had that
 // owner's receipt before. Nobody can ask for such stamps later, so f+1 of them must do.
-func (s *Set) claimDate(link Recipient, stamps map[stamped][]*item) time.Time {
+func (s *Set) claimDate(link *Recipient) time.Time {
 	if link.Link == "" {
 		return time.Time{}
 	}
-	slot := slotOf(kindLinkClaim, link.ID, link.Owner[:])
+	stamps := s.stampsOn(slotOf(kindLinkClaim, link.ID, link.Owner[:]))
 	for in := s.admitted.Epoch; in <= s.net.Newest().Epoch; in++ {
-		if on, faulty := stamps[stamped{slot, in}], s.size(in).Faulty; len(on) > faulty {
+		if on, faulty := stamps[in], s.size(in).Faulty; len(on) > faulty {
 			return time.UnixMilli(on[faulty].time).UTC()
 		}
 	}

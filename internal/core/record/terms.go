@@ -32,7 +32,7 @@ func (b Ballot) Held(now time.Duration) time.Duration {
 }
 
 func (s *Set) certified() bool {
-	return slices.ContainsFunc(s.items(), func(it *item) bool { return it.kind() == kindCertificate })
+	return slices.ContainsFunc(s.frame().common, func(it *item) bool { return it.kind() == kindCertificate })
 }
 
 // contenders returns the values that open proposals would give to a term, were
@@ -67,7 +67,7 @@ func (b Ballot) expiry(actual *Record, known []*item) time.Duration {
 		start = max(b.Handoff+resolution, b.Amended)
 	}
 	at := after(start, slices.Max(terms))
-	if b.Fetched > 0 && slices.ContainsFunc(actual.Recipients, func(r Recipient) bool { return r.State == Receiving }) {
+	if b.Fetched > 0 && actual.census.receiving > 0 {
 		return min(max(at, after(b.Fetched, actual.Patience(b.Set.net))), after(at, b.Set.lapse()))
 	}
 	return at

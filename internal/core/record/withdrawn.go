@@ -22,20 +22,22 @@ func (b Ballot) Excuse(withdrawn []identity.ID, now time.Duration) Ballot {
 // excusedExpiry returns when the delivery ends because all whom it waits for are
 // withdrawn, or [Never]. The sender first has as long as a silent one to name
 // others, since a withdrawal often stands for a lost key.
-func (b Ballot) excusedExpiry(actual *Record, known []*item, keep time.Duration) time.Duration {
-	if len(b.Excused) == 0 || !b.waitsOnlyForExcused(actual) || !b.waitsOnlyForExcused(b.Set.fold(known)) {
+func (b Ballot) excusedExpiry(hoped *Set, keep time.Duration) time.Duration {
+	if len(b.Excused) == 0 || !b.waitsOnlyForExcused(b.Set) || !b.waitsOnlyForExcused(hoped) {
 		return Never
 	}
 	return max(after(b.Settled, keep), after(max(b.ExcusedAt, b.Handoff), b.Set.net.Timers.Abandon))
 }
 
-func (b Ballot) waitsOnlyForExcused(r *Record) (anyone bool) {
-	for _, recipient := range r.Recipients {
-		if recipient.Pending() {
-			if anyone = slices.Contains(b.Excused, recipient.ID); !anyone {
-				return false
-			}
-		}
-	}
-	return anyone
+func (b Ballot) waitsOnlyForExcused(s *Set) bool {
+	pending := s.head().census.pending
+	return pending > 0 && pending == len(s.Pending(b.Excused))
+}
+
+// Pending returns those of some named keys whose lines are [Recipient.Pending].
+func (s *Set) Pending(named []identity.ID) []identity.ID {
+	return slices.DeleteFunc(slices.Clone(named), func(id identity.ID) bool {
+		at, known := s.frame().blank.index[id]
+		return !known || !s.line(at).Pending()
+	})
 }

@@ -90,6 +90,8 @@ type ItemsRequest struct {
 	Attached bool `cbor:",omitempty"` // the caller lacks so much that it wants attachments too
 	// From is an [Item.Next], in a request for that one item.
 	From record.Place `cbor:",omitzero"`
+	// Have are the caller's [record.Set.PartSums], in a request for one item.
+	Have codec.List[digest.Hash] `cbor:",omitempty"`
 }
 
 // A PrintsReply has a hash of each item's encoded entries, or zero for one that is not a released delivery.

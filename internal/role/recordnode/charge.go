@@ -47,7 +47,7 @@ func (n *node) checkGrant(from identity.ID, own, verified *record.Set) error {
 
 // storedBytes returns the size of a set and of the attachments that the store has for it.
 func storedBytes(tx *bolt.Tx, set *record.Set) int64 {
-	id, size := set.ID(), record.Bytes(set.Entries())
+	id, size := set.ID(), set.Bytes()
 	for _, data := range scan(tx.Bucket(attachmentsBucket), id[:], nil) {
 		size += len(data)
 	}
@@ -76,8 +76,8 @@ func (t *txn) end(before, b record.Ballot, r *record.Record) {
 	size := storedBytes(t.tx, b.Set) + int64(len(codec.Encode(b.Notes)))
 	kept := func(size int64) int64 { return admission.Kept(size, r.Admitted.Geometry, r.Certificate != nil) }
 	charge := kept(size)
-	if old := before.Set.Record(); old != nil && old.Release != nil {
-		charge -= kept(size - int64(record.Bytes(b.Set.Entries())-record.Bytes(before.Set.Entries())))
+	if before.Set.Summary().Release != nil {
+		charge -= kept(size - int64(b.Set.Bytes()-before.Set.Bytes()))
 	}
 	if invite := inviteOf(r.Admitted.Offer).Serial; charge != 0 {
 		t.put(metaBucket, keptKey(invite), binary.AppendVarint(nil, keptIn(t.tx, invite)+charge))

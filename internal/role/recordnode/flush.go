@@ -5,6 +5,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,7 +23,8 @@ const bulkRecords = 64
 
 // derived is what follows from a delivery's set, and needs no look at the store.
 type derived struct {
-	*record.Record
+	record.Summary
+	record   func() *record.Record // which costs as much as it has recipients
 	digest   digest.Hash
 	versions versions
 	print    digest.Hash // once it is released
@@ -30,15 +32,16 @@ type derived struct {
 }
 
 func derive(set, before *record.Set) derived {
-	o := derived{Record: set.Record()}
+	o := derived{Summary: set.Summary(), record: sync.OnceValue(set.Record)}
 	if set == before {
 		return o
 	}
-	o.digest, o.versions = set.Digest(), versionsOf(set, o.State)
+	o.digest, o.versions = set.Sum(), versionsOf(set, before, o.State)
 	if o.Release != nil {
 		encoded := codec.Encode(set.Entries())
 		o.print = fingerprint(encoded)
-		if old := before.Record(); o.Admitted.Format != statement.Format1 && (old == nil || old.Release == nil) {
+		o.record()
+		if set.Admitted().Format != statement.Format1 && before.Summary().Release == nil {
 			o.pack = pack(encoded)
 		}
 	}
@@ -65,6 +68,11 @@ func onAllCores(count int, do func(i int) error) error {
 
 // flush writes the edited ballots, and all that derives from them.
 func (t *txn) flush() error {
+	for id := range t.recount {
+		if get(t.tx, liveBucket, id[:]) != nil {
+			t.err = cmp.Or(t.err, t.edit(id, func(b record.Ballot) (record.Ballot, error) { return b, nil }))
+		}
+	}
 	ids := slices.SortedFunc(maps.Keys(t.after), delivery.Compare)
 	all := make([]derived, len(ids))
 	_ = onAllCores(len(ids), func(i int) error {
@@ -72,8 +80,7 @@ func (t *txn) flush() error {
 		return nil
 	})
 	for i, id := range ids {
-		t.after[id] = t.noteWithdrawals(t.after[id], all[i].Record)
-		t.putBallot(t.before[id], t.after[id], all[i])
+		t.putBallot(id, all[i])
 	}
 	if len(ids) >= bulkRecords {
 		for _, name := range [][]byte{packsBucket, attachmentsBucket, releasesBucket, notesBucket, rootsBucket, versionsBucket, printsBucket, indexBucket} {
@@ -86,22 +93,43 @@ func (t *txn) flush() error {
 	return cmp.Or(t.err, t.putChecks())
 }
 
-func (t *txn) putBallot(before, b record.Ballot, o derived) {
-	id := o.ID
+// lastRow returns a delivery's live row, if only its recipients' own statements and the notes can have changed since.
+func (t *txn) lastRow(id delivery.ID) *liveRow {
+	if t.recount[id] || !t.after[id].Set.SameOutline(t.before[id].Set) {
+		return nil
+	}
+	if row, err := codec.Decode[*liveRow](get(t.tx, liveBucket, id[:])); err == nil && row.Readers != nil {
+		return row
+	}
+	return nil
+}
+
+func (t *txn) putBallot(id delivery.ID, o derived) {
+	before, b, last := t.before[id], t.after[id], t.lastRow(id)
+	if last != nil {
+		b.Excused = b.Set.Pending(b.Excused)
+	} else {
+		b = t.noteWithdrawals(b, o.record())
+	}
+	t.after[id] = b
 	t.put(notesBucket, id[:], codec.Encode(b.Notes))
 	if b.Set != before.Set {
 		t.putSet(b.Set, before.Set, o)
 	}
 	c := change{id: id}
 	if o.Release == nil {
-		c.row = newLiveRow(t.tx, b)
+		if last != nil {
+			c.row = last.next(before, b)
+		} else {
+			c.row = newLiveRow(t.tx, b, o.record())
+		}
 		t.put(liveBucket, id[:], codec.Encode(c.row))
 	} else {
 		if t.tx.Bucket(releasesBucket).Get(id[:]) == nil || o.Release.Epoch() > epoch.First {
 			t.put(releasesBucket, id[:], codec.Encode(o.Release))
 			t.remove(liveBucket, id[:])
 		}
-		t.end(before, b, o.Record)
+		t.end(before, b, o.record())
 	}
 	t.changes = append(t.changes, c)
 }
@@ -120,9 +148,11 @@ func (t *txn) putSet(set, before *record.Set, o derived) {
 		t.putPack(id, o.pack)
 	}
 	t.want(id, set.Attachments(before))
-	for _, party := range set.Parties() {
-		if key := join(party[:], id[:]); t.tx.Bucket(partiesBucket).Get(key) == nil {
-			t.put(partiesBucket, key, marked)
+	if !set.SameOutline(before) {
+		for _, party := range set.Parties() {
+			if key := join(party[:], id[:]); t.tx.Bucket(partiesBucket).Get(key) == nil {
+				t.put(partiesBucket, key, marked)
+			}
 		}
 	}
 	t.index(digest.Hash(id), o.digest)
@@ -132,7 +162,7 @@ func (t *txn) putSet(set, before *record.Set, o derived) {
 	}
 	if o.Release != nil {
 		t.put(printsBucket, id[:], o.print[:])
-		if o.Admitted.Format != statement.Format1 { // whose rows no program changes that knows no summaries
+		if set.Admitted().Format != statement.Format1 { // whose rows no program changes that knows no summaries
 			t.putSummaries(set)
 		}
 	}

@@ -40,12 +40,18 @@ func toAdmit(id delivery.ID, offer statement.Offer) admission.Offer {
 	return admission.Offer{ID: id, Invite: invite.Serial, Quota: invite.Quota, Geometry: offer.Geometry, Copies: offer.Copies, Holders: offer.Holders, Time: offer.Time}
 }
 
-func newLiveRow(tx *bolt.Tx, b record.Ballot) *liveRow {
-	r := b.Set.Record()
+func newLiveRow(tx *bolt.Tx, b record.Ballot, r *record.Record) *liveRow {
 	return &liveRow{
 		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: r.Certificate != nil, Readers: new(r.Readers(withdrawals(tx))),
 		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0, Unpledged: !b.Ending(),
 	}
+}
+
+// next returns the row of b, which has the outline and the attachments of before.
+func (row liveRow) next(before, b record.Ballot) *liveRow {
+	row.RecordBytes += int64(b.Set.Bytes() - before.Set.Bytes() + len(codec.Encode(b.Notes)) - len(codec.Encode(before.Notes)))
+	row.Wake, row.Open, row.Unpledged = b.Wake(), len(b.Open) > 0, !b.Ending()
+	return &row
 }
 
 // A liveTable is the deliveries that take space: those on record and not
@@ -76,7 +82,7 @@ func newLiveTable(s *store) (*liveTable, error) {
 				if err != nil || b.Set.Len() == 0 {
 					return nil, cmp.Or(err, fmt.Errorf("the store lacks the record of live delivery %x", id))
 				}
-				row = newLiveRow(tx, b)
+				row = newLiveRow(tx, b, b.Set.Record())
 			}
 			l.apply(change{delivery.ID(id), row}, nil)
 		}

@@ -29,6 +29,10 @@ func bad(err error) error {
 }
 
 func (n *node) mergeItems(ctx context.Context, net *network.Network, peer network.Peer, keys []digest.Hash, adopt bool) error {
+	keys, err := n.mergeLarge(ctx, peer, keys, adopt)
+	if err != nil {
+		return err
+	}
 	for len(keys) > 0 {
 		asked := keys[:min(len(keys), wire.MaxFetched)]
 		reply, err := transport.Do(ctx, n.client, peer, wire.MergeItems, wire.ItemsRequest{Keys: asked, Attached: len(asked) > fewItems})
@@ -45,6 +49,26 @@ func (n *node) mergeItems(ctx context.Context, net *network.Network, peer networ
 		keys = keys[len(items):]
 	}
 	return nil
+}
+
+// mergeLarge fetches only the parts that differ of the large live deliveries among keys, and returns the other keys.
+func (n *node) mergeLarge(ctx context.Context, peer network.Peer, keys []digest.Hash, adopt bool) (others []digest.Hash, _ error) {
+	for _, key := range keys {
+		request := wire.ItemsRequest{Keys: []digest.Hash{key}}
+		if id := delivery.ID(key); n.live.has(id) {
+			b, err := n.store.ballot(id)
+			if err != nil {
+				return nil, err
+			}
+			request.Have = b.Set.PartSums()
+		}
+		if request.Have == nil {
+			others = append(others, key)
+		} else if err := n.mergePages(ctx, peer, request, adopt); err != nil {
+			return nil, err
+		}
+	}
+	return others, nil
 }
 
 // storeItems merges one reply, and then the rest of any item of which it has only a page.
@@ -70,8 +94,8 @@ func (n *node) storeItems(ctx context.Context, net *network.Network, peer networ
 		return err
 	}
 	for i, item := range items {
-		if item != nil {
-			if err := n.mergePages(ctx, peer, keys[i], item.Next, adopt); err != nil {
+		if item != nil && item.Next != nil {
+			if err := n.mergePages(ctx, peer, wire.ItemsRequest{Keys: keys[i : i+1], From: *item.Next}, adopt); err != nil {
 				return err
 			}
 		}
@@ -79,26 +103,28 @@ func (n *node) storeItems(ctx context.Context, net *network.Network, peer networ
 	return nil
 }
 
-// mergePages fetches a delivery's entries from a place on, which may be nil for none. A page can
-// rest on what the peer has learned since the last one, so after a bad one the merge starts anew.
-func (n *node) mergePages(ctx context.Context, peer network.Peer, key digest.Hash, from *record.Place, adopt bool) error {
-	for from != nil {
-		reply, err := transport.Do(ctx, n.client, peer, wire.MergeItems, wire.ItemsRequest{Keys: []digest.Hash{key}, From: *from})
+// mergePages fetches one delivery to its end. A later page can rest on what the peer has learned
+// since the first, so after a bad one the merge starts anew.
+func (n *node) mergePages(ctx context.Context, peer network.Peer, request wire.ItemsRequest, adopt bool) error {
+	for {
+		reply, err := transport.Do(ctx, n.client, peer, wire.MergeItems, request)
 		if err != nil {
 			return err
 		} else if len(reply.Items) != 1 {
 			return errNoProgress
 		}
-		write, err := n.checkItem(peer, key, reply.Items[0], adopt, false)
-		if err == nil && write != nil {
+		write, err := n.checkItem(peer, request.Keys[0], reply.Items[0], adopt, false)
+		if errors.Is(err, errBadItem) && request.From == (record.Place{}) {
+			n.noteBad(peer, request.Keys[0], err)
+			return nil
+		} else if err == nil && write != nil {
 			err = n.store.update(ctx, write)
 		}
-		if err != nil {
+		if err != nil || reply.Items[0].Next == nil {
 			return err
 		}
-		from = reply.Items[0].Next
+		request.From = *reply.Items[0].Next
 	}
-	return nil
 }
 
 // checkItem verifies a peer's item, and returns the write that merges it, or nil
@@ -145,7 +171,7 @@ func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool) (fun
 	} else {
 		verified = b.Set.Merge(verified)
 	}
-	if skipped > 0 || len(item.Entries) == 0 {
+	if skipped > 0 || verified != nil && verified.Len() == 0 {
 		n.noteUnreadable(digest.Hash(id))
 	}
 	if err != nil {

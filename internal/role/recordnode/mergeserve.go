@@ -25,7 +25,7 @@ func (n *node) serveIndex(_ context.Context, _ identity.ID, request wire.IndexRe
 
 func (n *node) serveItems(_ context.Context, _ identity.ID, request wire.ItemsRequest) (reply wire.ItemsReply, _ error) {
 	for i, size := 0, 0; i < len(request.Keys) && size < wire.FetchedBytes; i++ {
-		item, err := n.store.item(request.Keys[i], request.From, request.Attached)
+		item, err := n.store.item(request.Keys[i], request)
 		if err != nil {
 			return reply, err
 		}

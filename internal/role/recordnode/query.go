@@ -77,7 +77,8 @@ func (s *store) ballotIn(tx *bolt.Tx, id delivery.ID) (b record.Ballot, err erro
 	if len(entries) == 0 && (indexed == nil || tx.Bucket(standingsBucket).Get(id[:]) != nil) { // a caller may name a standing's key
 		return b, nil
 	}
-	if sum := b.Set.Digest(); !bytes.Equal(sum[:], indexed) {
+	names := func(sum digest.Hash) bool { return bytes.Equal(sum[:], indexed) }
+	if !names(b.Set.Sum()) && !names(b.Set.Digest()) { // an earlier version knew only the second
 		return b, errors.New("its statements don't give their digest")
 	}
 	b.Notes, err = codec.Decode[record.Notes](tx.Bucket(notesBucket).Get(id[:]))
@@ -227,7 +228,7 @@ func (s *store) differing(rows []wire.IndexRow) ([]wire.IndexRow, error) {
 
 // item returns a delivery or an invite for another record node, or nil. It
 // leaves the cache to the deliveries that users ask for.
-func (s *store) item(key digest.Hash, from record.Place, attached bool) (*wire.Item, error) {
+func (s *store) item(key digest.Hash, request wire.ItemsRequest) (*wire.Item, error) {
 	return query(s, func(tx *bolt.Tx) (*wire.Item, error) {
 		if standing := tx.Bucket(standingsBucket).Get(key[:]); standing != nil {
 			return &wire.Item{Standing: bytes.Clone(standing)}, nil
@@ -237,7 +238,7 @@ func (s *store) item(key digest.Hash, from record.Place, attached bool) (*wire.I
 			return nil, err
 		}
 		item := new(wire.Item)
-		if item.Entries, item.Next = b.Set.Page(from, wire.PageBytes); item.Next != nil {
+		if item.Entries, item.Next = b.Set.Page(request.Have, request.From, wire.PageBytes); item.Next != nil {
 			return item, nil
 		}
 		for _, p := range b.Open {
@@ -245,7 +246,7 @@ func (s *store) item(key digest.Hash, from record.Place, attached bool) (*wire.I
 		}
 		size := 0
 		for _, data := range scan(tx.Bucket(attachmentsBucket), key[:], nil) {
-			if size += len(data); !attached || size > wire.MaxAttachedBytes {
+			if size += len(data); !request.Attached || size > wire.MaxAttachedBytes {
 				break
 			}
 			item.Attachments = append(item.Attachments, bytes.Clone(data))

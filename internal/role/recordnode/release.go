@@ -121,7 +121,7 @@ func (n *node) place() (own, nodes int) {
 
 func (n *node) release(ctx context.Context, id delivery.ID) error {
 	b, err := n.store.ballot(id)
-	if b.Epoch = n.now().Epoch; err != nil || b.Set.Record().Release.Check(n.net, id) == nil {
+	if b.Epoch = n.now().Epoch; err != nil || b.Set.Summary().Release.Check(n.net, id) == nil {
 		return err
 	}
 	now := n.store.clock.now()

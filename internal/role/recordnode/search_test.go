@@ -1,7 +1,9 @@
 package recordnode
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -9,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	bolt "go.etcd.io/bbolt"
 	"pgregory.net/rapid"
 
 	"baton/internal/core/codec"
@@ -164,6 +167,9 @@ func (s *story) same(what string, got, want map[digest.Hash]fact) {
 
 func (s *story) judge() {
 	const onlooker = 5
+	for _, n := range s.nodes {
+		s.checkDerived(n)
+	}
 	order := rapid.Permutation([]int{0, 1, 2, 3, 4}).Draw(s.t, "order of merges")
 	if !s.large { // where every node was told everything
 		for i, n := range s.nodes {
@@ -185,6 +191,7 @@ func (s *story) judge() {
 	for _, n := range s.nodes[1:] {
 		s.same("nodes that have nothing more to merge differ", s.facts(n), merged)
 	}
+	s.checkDerived(s.nodes[0])
 	s.checkViews(s.nodes[0])
 
 	empty := s.start(s.t, onlooker)
@@ -227,6 +234,28 @@ func (s *story) converge(order []int) {
 		}
 	}
 	s.t.Fatal("the nodes' sums never agree")
+}
+
+// checkDerived compares the rows that a node keeps up step by step with those that its record gives afresh.
+func (s *story) checkDerived(n *node) {
+	b := s.ballot(n)
+	fresh, err := record.Restore(s.Net, s.d.ID, b.Set.Entries())
+	need(s.t, "restore the record", err)
+	b.Set = fresh
+	r := fresh.Record()
+	want := versionsOf(fresh, record.NewSet(s.Net, s.d.ID), r.State)
+	_, err = query(n.store, func(tx *bolt.Tx) (none struct{}, _ error) {
+		if live := get(tx, liveBucket, s.d.ID[:]); r.Release == nil && !bytes.Equal(live, codec.Encode(newLiveRow(tx, b, r))) {
+			return none, errors.New("the live row")
+		}
+		for reader, version := range want.slices {
+			if !bytes.Equal(get(tx, versionsBucket, join(s.d.ID[:], reader[:])), version[:]) {
+				return none, errors.New("a slice's version")
+			}
+		}
+		return none, nil
+	})
+	need(s.t, "a row is out of date", err)
 }
 
 // checkViews has parties read the record, through the wire's limits.

@@ -28,6 +28,7 @@ type txn struct {
 	err   error // the first failed put, which fails the whole commit
 
 	before, after map[delivery.ID]record.Ballot
+	recount       map[delivery.ID]bool // those whose attachments or parties' standings change
 	sums          map[int]digest.Hash
 	withdrawn     map[network.Serial]bool
 	taken         *epoch.Number // if it changes
@@ -45,7 +46,7 @@ type change struct {
 func newTxn(s *store) *txn {
 	return &txn{
 		store: s, now: s.clock.now(), before: map[delivery.ID]record.Ballot{}, after: map[delivery.ID]record.Ballot{},
-		sums: map[int]digest.Hash{}, withdrawn: map[network.Serial]bool{}, surveyed: s.surveyed(), checks: tally{},
+		recount: map[delivery.ID]bool{}, sums: map[int]digest.Hash{}, withdrawn: map[network.Serial]bool{}, surveyed: s.surveyed(), checks: tally{},
 	}
 }
 
@@ -94,6 +95,7 @@ func (t *txn) attach(id delivery.ID, hash digest.Hash, data []byte) {
 	if !trimmed && t.tx.Bucket(attachmentsBucket).Get(key) == nil {
 		t.put(attachmentsBucket, key, data)
 		t.remove(wantedBucket, key)
+		t.recount[id] = true
 	}
 }
 
@@ -152,7 +154,8 @@ func (t *txn) stand(news record.News) error {
 			return err
 		}
 	}
-	return t.review(s.Serial[:])
+	t.review(s.Serial[:])
+	return nil
 }
 
 // claim ties an invite to member unless it is tied already, and returns to whom it is.

@@ -21,8 +21,8 @@ type versions struct {
 	slices map[identity.ID]digest.Hash
 }
 
-func versionsOf(set *record.Set, state record.State) versions {
-	common, rows := set.SliceVersions(state == record.Delivered)
+func versionsOf(set, before *record.Set, state record.State) versions {
+	common, rows := set.SliceVersions(before, state == record.Delivered)
 	if len(rows) > 0 {
 		rows[identity.ID{}] = common
 	}

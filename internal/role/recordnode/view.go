@@ -81,7 +81,7 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 // delivered says whether the whole record is, by the node's own copy or by a quorum's.
 func (n *node) delivered(ctx context.Context, whole, slice *record.Set, check bool) (bool, error) {
 	if !check {
-		return slice.Record().Done() && whole.Record().State == record.Delivered, nil
+		return slice.Record().Done() && whole.Summary().State == record.Delivered, nil
 	}
 	r, err := n.quorum.Refresh(ctx, whole)
 	if err != nil { // its text may be about other recipients

@@ -98,20 +98,16 @@ func (t *txn) noteWithdrawals(b record.Ballot, r *record.Record) record.Ballot {
 }
 
 // review has the commit look again at the live deliveries of an invite's user.
-func (t *txn) review(invite []byte) error {
+func (t *txn) review(invite []byte) {
 	user := t.tx.Bucket(claimsBucket).Get(invite)
 	if user == nil {
-		return nil
+		return
 	}
 	for id := range scan(t.tx.Bucket(partiesBucket), user, nil) {
-		if t.tx.Bucket(liveBucket).Get(id) == nil {
-			continue
-		}
-		if err := t.edit(delivery.ID(id), func(b record.Ballot) (record.Ballot, error) { return b, nil }); err != nil {
-			return err
+		if t.tx.Bucket(liveBucket).Get(id) != nil {
+			t.recount[delivery.ID(id)] = true
 		}
 	}
-	return nil
 }
 
 // reviewWithdrawn applies the withdrawals that an earlier version only stored.
@@ -120,7 +116,7 @@ func (n *node) reviewWithdrawn(ctx context.Context) error {
 	_, err := query(n.store, func(tx *bolt.Tx) (none struct{}, _ error) {
 		for key := range scan(tx.Bucket(withdrawnBucket), nil, nil) {
 			invite := network.Serial(key)
-			reviews = append(reviews, func(t *txn) error { return t.review(invite[:]) })
+			reviews = append(reviews, func(t *txn) error { t.review(invite[:]); return nil })
 		}
 		return none, nil
 	})

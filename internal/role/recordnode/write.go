@@ -27,9 +27,11 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	if err == nil {
 		err = cmp.Or(n.checkCancel(from, b.Set, verified), n.checkAuthors(from, b.Set, verified), n.checkGrant(from, b.Set, verified))
 	}
-	if err == nil && (b.Set.Merge(verified) != b.Set || len(request.Date) > 0 && len(b.Set.Undated(n.key.ID())) > 0) {
+	if err == nil && (b.Set.Merge(verified) != b.Set || len(b.Set.UndatedAmong(request.Date, n.key.ID())) > 0) {
 		err = n.store.update(ctx, func(t *txn) error {
-			return t.edit(id, func(b record.Ballot) (record.Ballot, error) { return n.learn(b, verified, t.now), nil })
+			return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
+				return n.learn(b, verified, t.now, request.Date...), nil
+			})
 		})
 		if err == nil {
 			b, err = n.store.ballot(id)
@@ -72,9 +74,9 @@ func (n *node) verify(id delivery.ID, entries []record.Entry) (record.Ballot, *r
 	return b, verified, n.checkForged(b, verified)
 }
 
-// learn returns b with the entries of verified, and the node's stamps on them.
-func (n *node) learn(b record.Ballot, verified *record.Set, now time.Duration) record.Ballot {
-	return b.Merge(b.Set.Learn(verified, n.key, time.Now()), now)
+// learn returns b with the entries of verified, and the node's stamps on them and on those that are asked.
+func (n *node) learn(b record.Ballot, verified *record.Set, now time.Duration, asked ...digest.Hash) record.Ballot {
+	return b.Merge(b.Set.Learn(verified, asked, n.key, time.Now()), now)
 }
 
 // gather votes first, so that only a sound request of the sender's sets the other nodes to work.

@@ -1,0 +1,89 @@
+package record
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/statement"
+)
+
+// An outline is the part of a set that says what the delivery is and who may sign: the sender's
+// statements, the final claims and the votes to release. Recipients' statements and stamps, which
+// are most of a large record, leave it as it is. So sets share it, and all that follows from it.
+type outline struct {
+	maker     maker
+	table                          // each item is a group
+	named     map[identity.ID]bool // who may sign as a recipient
+	links     map[identity.ID]bool // the keys of links
+	roots     map[digest.Hash]bool // of its seals
+	stampable map[digest.Hash]bool // its statements that take stamps, and the slots of its final claims
+
+	folding sync.Once
+	folded  *frame
+}
+
+// A frame is what an outline adds up to.
+type frame struct {
+	parts
+	blank Record           // before any recipient has signed anything
+	teams map[string][]int // the lines of each
+}
+
+func (o *outline) draft(by maker) *outline {
+	if o.maker == by {
+		return o
+	}
+	return &outline{maker: by, table: o.table, named: cloned(o.named), links: cloned(o.links), roots: cloned(o.roots), stampable: cloned(o.stampable)}
+}
+
+func cloned[K comparable](set map[K]bool) map[K]bool {
+	if set == nil {
+		return map[K]bool{}
+	}
+	return maps.Clone(set)
+}
+
+func (o *outline) add(it *item) {
+	o.put(o.maker, it.slot, it)
+	if it.takesStamps() {
+		o.stampable[it.hash] = true
+	}
+	switch b := it.body.(type) {
+	case statement.Seal:
+		o.roots[b.Root] = true
+	case statement.Recipients:
+		for _, r := range b.Named {
+			if b.Link != "" {
+				o.links[r.ID] = true
+			} else {
+				o.named[r.ID] = true
+			}
+		}
+	case statement.LinkClaim:
+		o.named[it.owner], o.stampable[it.slot] = true, true
+	}
+}
+
+func (s *Set) frame() *frame {
+	o := s.outline
+	o.folding.Do(func() {
+		items := slices.SortedFunc(o.all(), compareItems)
+		o.folded = &frame{parts: partsOf(items), teams: map[string][]int{}}
+		if s.admitted != nil {
+			o.folded.blank = s.foldOutline(items)
+		}
+		for at, line := range o.folded.blank.Recipients {
+			if line.Team != "" {
+				o.folded.teams[line.Team] = append(o.folded.teams[line.Team], at)
+			}
+		}
+	})
+	return o.folded
+}
+
+// SameOutline reports whether s differs from an older set that it was made of in
+// nothing but recipients' own statements, bids and stamps.
+func (s *Set) SameOutline(older *Set) bool { return s.outline == older.outline }

@@ -1,0 +1,69 @@
+package record
+
+import "baton/internal/core/digest"
+
+// fewStatements take less time to hash or send whole than by parts.
+const fewStatements = 256
+
+// large reports whether s is compared part by part. That changes with no stamp, and an
+// ended delivery keeps the digests that every store has.
+func (s *Set) large() bool {
+	return s.outline.size+s.own.size > fewStatements && s.ending().release == nil
+}
+
+func sumOf(tables ...*table) digest.Hash {
+	sums := make([]byte, 0, len(tables)*Parts*digest.Size)
+	for _, t := range tables {
+		for part := range Parts {
+			sum := t.leaf(part).digest()
+			sums = append(sums, sum[:]...)
+		}
+	}
+	return digest.Sum("parts", sums)
+}
+
+// Sum names the set among record nodes. It is [Set.Digest], unless that would take long.
+func (s *Set) Sum() digest.Hash {
+	if s.large() {
+		return sumOf(&s.outline.table, &s.own, &s.stamps)
+	}
+	return s.Digest()
+}
+
+// Version is [Set.Sum] without the stamps, on which nodes differ until they merge.
+func (s *Set) Version() digest.Hash {
+	if s.large() {
+		return sumOf(&s.outline.table, &s.own)
+	}
+	return digestIn(&s.outline.table, &s.own)
+}
+
+// Digest is [Digest] of the set's entries.
+func (s *Set) Digest() digest.Hash { return digestIn(s.tables()...) }
+
+func digestIn(tables ...*table) digest.Hash {
+	var hashes []digest.Hash
+	for _, t := range tables {
+		for it := range t.all() {
+			hashes = append(hashes, it.hash)
+		}
+	}
+	return digestOf(hashes)
+}
+
+// PartSums returns a digest for each of [Parts], or nil for a set that is cheaper to fetch whole.
+func (s *Set) PartSums() []digest.Hash {
+	if !s.large() {
+		return nil
+	}
+	sums := make([]digest.Hash, Parts)
+	for part := range sums {
+		sums[part] = s.partSum(part)
+	}
+	return sums
+}
+
+func (s *Set) partSum(part int) digest.Hash {
+	outline, own, stamps := s.outline.leaf(part).digest(), s.own.leaf(part).digest(), s.stamps.leaf(part).digest()
+	return digest.Sum("part", outline[:], own[:], stamps[:])
+}

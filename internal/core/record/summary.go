@@ -1,0 +1,143 @@
+package record
+
+import (
+	"slices"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/statement"
+)
+
+// A Summary is as much of a [Record] as costs the same for any number of recipients.
+type Summary struct {
+	State       State
+	Seal        *statement.Seal
+	Certificate *statement.Certificate
+	Release     statement.Release
+}
+
+// Summary is zero for an empty set.
+func (s *Set) Summary() Summary {
+	if r := s.head(); r != nil {
+		return Summary{r.State, r.Seal, r.Certificate, r.Release}
+	}
+	return Summary{}
+}
+
+// A census counts the lines of a record.
+type census struct {
+	pending, receiving, complete int
+	unrevoked, unserved          int // the second are among the first
+}
+
+// add counts lines, or with a step of -1 takes them out.
+func (c *census) add(lines []Recipient, step int) {
+	count := func(n *int, holds bool) {
+		if holds {
+			*n += step
+		}
+	}
+	for i := range lines {
+		line := &lines[i]
+		count(&c.pending, line.Pending())
+		count(&c.receiving, line.State == Receiving)
+		count(&c.complete, line.State == Complete)
+		count(&c.unrevoked, !line.Revoked)
+		count(&c.unserved, !line.Revoked && !line.served)
+	}
+}
+
+// A tally is the census of one set, from which those of the sets that are made of it follow.
+type tally struct {
+	census
+	outline *outline
+	own     table
+}
+
+// count looks only at the houses whose members have signed something since the last tally.
+func (s *Set) count() census {
+	f, last := s.frame(), s.tally.Load()
+	if last == nil || last.outline != s.outline {
+		last = &tally{outline: s.outline, own: s.own}
+		last.add(f.lines(&s.own), 1)
+		s.tally.Store(last)
+	}
+	if last.own == s.own {
+		return last.census
+	}
+	now, counted := &tally{last.census, s.outline, s.own}, map[int]bool{}
+	for it := range s.own.since(&last.own) {
+		for _, at := range f.blank.signers[it.author] {
+			if places := f.houseOf(at); !counted[places[0]] {
+				counted[places[0]] = true
+				now.add(f.house(places, &last.own), -1)
+				now.add(f.house(places, &s.own), 1)
+			}
+		}
+	}
+	s.tally.Store(now)
+	return now.census
+}
+
+// head returns the record without its recipients and its times, or nil if s is empty.
+func (s *Set) head() *Record {
+	if s.admitted == nil {
+		return nil
+	}
+	r := s.frame().blank
+	r.Recipients, r.census = nil, s.count()
+	r.settle(s.ending())
+	return &r
+}
+
+// houseOf returns the places of the lines that sign for each other: a team's, or only at.
+func (f *frame) houseOf(at int) []int {
+	if team := f.blank.Recipients[at].Team; team != "" {
+		return f.teams[team]
+	}
+	return []int{at}
+}
+
+// house returns those lines with what their signers have in own. A receipt stands for its signer's whole
+// team. One from a revoked member does so too, or a revocation could undo a delivery, but it releases nothing.
+func (f *frame) house(places []int, own *table) []Recipient {
+	lines, signed, trusted := make([]Recipient, len(places)), false, false
+	for i, at := range places {
+		line := &lines[i]
+		*line = f.blank.Recipients[at]
+		for _, it := range own.group(groupOf(line.Signer())) {
+			line.fold(it)
+		}
+		if line.Team != "" && line.State == Complete {
+			signed, trusted = true, trusted || !line.Revoked
+		}
+	}
+	for i := range lines {
+		lines[i].TeamSigned, lines[i].served = signed, trusted || lines[i].State == Complete
+	}
+	return lines
+}
+
+// lines returns every house's.
+func (f *frame) lines(own *table) []Recipient {
+	lines := slices.Clone(f.blank.Recipients)
+	for at := range lines {
+		if places := f.houseOf(at); places[0] == at {
+			for i, line := range f.house(places, own) {
+				lines[places[i]] = line
+			}
+		}
+	}
+	return lines
+}
+
+// line returns one of [Record.Recipients], as it stands before any release.
+func (s *Set) line(at int) Recipient {
+	f := s.frame()
+	places := f.houseOf(at)
+	return f.house(places, &s.own)[slices.Index(places, at)]
+}
+
+// receiving reports whether signer is downloading for a line that is not revoked.
+func (s *Set) receiving(signer identity.ID) bool {
+	return slices.ContainsFunc(s.frame().blank.signers[signer], func(at int) bool { return s.line(at).State == Receiving })
+}
