@@ -17,25 +17,6 @@ import (
 // ErrConflict means that a node will never vote for a statement.
 var ErrConflict = errors.New("the record node can't vote for it")
 
-// budgets bounds what a node votes for in one delivery, and so the size of its
-// record. Recipients and Revoke count by the ids that they list.
-var budgets = map[signed.Kind]int{
-	kindRecipients:   2 * statement.MaxRecipients,
-	kindRevoke:       4 * statement.MaxRecipients,
-	kindSeal:         64,
-	kindCertificate:  64,
-	kindTerms:        256,
-	kindAmendment:    256,
-	kindCancellation: 64,
-}
-
-// The most bytes in the body of a statement that a node votes for. Invite keys choose the
-// names and invites in these, and honest ones stay a quarter below.
-const (
-	maxNamingBytes = 1536 // for each recipient
-	maxClaimBytes  = 2816
-)
-
 // A Ballot is all that one record node knows of a delivery: the shared set, and
 // its own notes. Methods that change it return a copy.
 //
@@ -128,7 +109,7 @@ func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
 // VoteAll is [Ballot.Vote] for each of proposals in turn.
 func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, error) {
 	r, known := b.Set.head(), b.known()
-	voted := b.Ending()
+	voted, spent := b.Ending(), spendingOf(known)
 	var open []Proposal
 	opened := map[digest.Hash]bool{}
 	for _, m := range proposals {
@@ -142,9 +123,10 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		if ending := r.Release != nil || r.Cancelled || voted && it.kind() != kindRevoke; ending && it.kind() != kindCancellation {
 			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
 		}
-		if err := cmp.Or(checkRoot(it, known), checkBudget(it, known, b.Lapsed[it.kind()])); err != nil {
+		if err := cmp.Or(checkRoot(it, known), spent.check(it, b.Lapsed[it.kind()])); err != nil {
 			return b, err
 		}
+		spent.add(it)
 		open, known, opened[it.hash] = append(open, Proposal{Statement: m, Since: now}), append(known, it), true
 	}
 	if len(open) > 0 {
@@ -157,7 +139,8 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 // Adopt returns b with those of a peer's open proposals that the sender signed.
 // A starting node adopts them all, in case it voted for one and forgot.
 func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
-	known := b.known()
+	spent := spendingOf(b.known())
+	b.Open = slices.Clone(b.Open)
 	for _, m := range proposals {
 		if _, err := parse(Entry{Statement: m}); err != nil {
 			continue // of a later version, for which this one never voted
@@ -170,8 +153,9 @@ func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
 		if err != nil {
 			break // the peer is breaking the rules
 		}
-		if checkBudget(it, known, 0) == nil && !slices.ContainsFunc(known, func(k *item) bool { return k.hash == it.hash }) {
-			b.Open, known = append(slices.Clip(b.Open), Proposal{Statement: m, Since: now}), append(known, it)
+		if !spent.counted[it.hash] && spent.check(it, 0) == nil {
+			spent.add(it)
+			b.Open = append(b.Open, Proposal{Statement: m, Since: now})
 		}
 	}
 	return b
@@ -231,55 +215,6 @@ func checkRoot(it *item, known []*item) error {
 	}
 	if it.kind() == kindCertificate && !sealed {
 		return fmt.Errorf("%w: the seal", ErrContext)
-	}
-	return nil
-}
-
-// cost returns how much of its kind's budget it takes.
-func (it *item) cost() int {
-	switch b := it.body.(type) {
-	case statement.Recipients:
-		return len(b.Named)
-	case statement.Revoke:
-		return len(b.Revoked)
-	default:
-		return 1
-	}
-}
-
-// A line is a key as it is named. One that is both a person and a link can bring two signers.
-type line struct {
-	key  identity.ID
-	link bool
-}
-
-// checkBudget takes each lapsed naming for another recipient.
-func checkBudget(it *item, known []*item, lapsed int) error {
-	if it.kind() == kindRecipients && len(it.Statement.Body) > maxNamingBytes*it.cost() {
-		return fmt.Errorf("%w: the names and the invite in a naming are too long", ErrConflict)
-	}
-	spent, named := lapsed, map[line]bool{}
-	count := func(k *item) {
-		spent += k.cost()
-		if b, ok := k.body.(statement.Recipients); ok {
-			for _, r := range b.Named {
-				named[line{r.ID, b.Link != ""}] = true
-			}
-		}
-	}
-	count(it)
-	counted := map[digest.Hash]bool{it.hash: true}
-	for _, k := range known {
-		if k.kind() == it.kind() && !counted[k.hash] {
-			counted[k.hash] = true
-			count(k)
-		}
-	}
-	if it.kind() == kindRecipients && len(named)+lapsed > statement.MaxRecipients {
-		return fmt.Errorf("%w: a delivery has at most %d recipients", ErrConflict, statement.MaxRecipients)
-	}
-	if spent > budgets[it.kind()] {
-		return fmt.Errorf("%w: the delivery has used up its %d %s entries", ErrConflict, budgets[it.kind()], it.kind())
 	}
 	return nil
 }

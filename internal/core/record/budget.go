@@ -1,0 +1,102 @@
+package record
+
+import (
+	"fmt"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// budgets bounds what a node votes for in one delivery, and so the size of its
+// record. Recipients and Revoke count by the ids that they list.
+var budgets = map[signed.Kind]int{
+	kindRecipients:   2 * statement.MaxRecipients,
+	kindRevoke:       4 * statement.MaxRecipients,
+	kindSeal:         64,
+	kindCertificate:  64,
+	kindTerms:        256,
+	kindAmendment:    256,
+	kindCancellation: 64,
+}
+
+// The most bytes in the body of a statement that a node votes for. Invite keys choose the
+// names and invites in these, and honest ones stay a quarter below.
+const (
+	maxNamingBytes = 1536 // for each recipient
+	maxClaimBytes  = 2816
+)
+
+// cost returns how much of its kind's budget it takes.
+func (it *item) cost() int {
+	switch b := it.body.(type) {
+	case statement.Recipients:
+		return len(b.Named)
+	case statement.Revoke:
+		return len(b.Revoked)
+	default:
+		return 1
+	}
+}
+
+// A line is a key as it is named. One that is both a person and a link can bring two signers.
+type line struct {
+	key  identity.ID
+	link bool
+}
+
+func (it *item) lines() (lines []line) {
+	if b, ok := it.body.(statement.Recipients); ok {
+		for _, r := range b.Named {
+			lines = append(lines, line{r.ID, b.Link != ""})
+		}
+	}
+	return lines
+}
+
+// A spending is what some statements take of the budgets.
+type spending struct {
+	counted map[digest.Hash]bool
+	spent   map[signed.Kind]int
+	named   map[line]bool
+}
+
+func spendingOf(items []*item) spending {
+	s := spending{map[digest.Hash]bool{}, map[signed.Kind]int{}, map[line]bool{}}
+	for _, it := range items {
+		s.add(it)
+	}
+	return s
+}
+
+func (s spending) add(it *item) {
+	if !s.counted[it.hash] {
+		s.counted[it.hash], s.spent[it.kind()] = true, s.spent[it.kind()]+it.cost()
+		for _, l := range it.lines() {
+			s.named[l] = true
+		}
+	}
+}
+
+// check reports whether it fits too. It takes each lapsed naming for another recipient.
+func (s spending) check(it *item, lapsed int) error {
+	spent, fresh := s.spent[it.kind()]+lapsed, map[line]bool{}
+	if !s.counted[it.hash] {
+		spent += it.cost()
+	}
+	for _, l := range it.lines() {
+		if !s.named[l] {
+			fresh[l] = true
+		}
+	}
+	switch naming := it.kind() == kindRecipients; {
+	case naming && len(it.Statement.Body) > maxNamingBytes*it.cost():
+		return fmt.Errorf("%w: the names and the invite in a naming are too long", ErrConflict)
+	case naming && len(s.named)+len(fresh)+lapsed > statement.MaxRecipients:
+		return fmt.Errorf("%w: a delivery has at most %d recipients", ErrConflict, statement.MaxRecipients)
+	case spent > budgets[it.kind()]:
+		return fmt.Errorf("%w: the delivery has used up its %d %s entries", ErrConflict, budgets[it.kind()], it.kind())
+	}
+	return nil
+}
