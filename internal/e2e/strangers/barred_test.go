@@ -14,7 +14,6 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
-	"baton/internal/engine/frame"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/lies/front"
@@ -42,8 +41,7 @@ func shelve(t *testing.T, c *cluster.Cluster, id string) shelved {
 func (s shelved) serve(a *front.Actor, served bool) error {
 	ctx, ticket := s.t.Context(), s.alice.Sign(statement.Ticket{Delivery: s.ID, Recipient: a.Key.ID()}).Signature
 	for _, relay := range s.relays {
-		_, audit := front.Ask(ctx, a, relay, wire.Custody, wire.CustodyRequest{Delivery: s.ID, Ticket: ticket})
-		for _, err := range []error{audit, a.Take(ctx, relay, frame.Piece{Lot: frame.Lot{Delivery: s.ID}}, ticket)} {
+		for _, err := range []error{a.ProbeWithTicket(ctx, relay, s.ID, ticket), a.Take(ctx, relay, s.ID, ticket)} {
 			if served && err != nil || !served && !wire.Forbidden.Has(err) {
 				return fmt.Errorf("%s is to be served: %t, but the answer is: %s", a.Key.ID().Short(), served, fmt.Sprint(err))
 			}
@@ -61,23 +59,21 @@ func (s shelved) withdraw(name string) {
 	ct.Check(s.t, s.c.Operator().Run(s.t.Context(), "network", "withdraw", "--dir", s.c.Dir, name).Err())
 }
 
-// getsNothing fails if the record nodes show a the record, its list or an attachment.
+// getsNothing fails if a can read the record, or if any record node goes on giving it its list or an
+// attachment. A withdrawal is done once a quorum has it, so one node may hear of it only at the next merge.
 func (s shelved) getsNothing(a *front.Actor) {
 	s.t.Helper()
 	ctx := s.t.Context()
-	_, read := a.Records.Read(ctx, s.ID)
-	_, attachment := a.Records.Attachment(ctx, s.ID, s.Seal.LotRoots)
-	for what, err := range map[string]error{"the record": read, "an attachment": attachment} {
-		if !strings.Contains(fmt.Sprint(err), "withdrawn") {
-			s.t.Errorf("asking for %s gives: %v", what, err)
-		}
+	if _, err := a.Records.Read(ctx, s.ID); !strings.Contains(fmt.Sprint(err), "withdrawn") {
+		s.t.Errorf("asking for the record gives: %v", err)
 	}
-	ct.Eventually(s.t, time.Minute, func() error {
-		if list, err := front.Ask(ctx, a, a.Network.Records[0], wire.RecordList, wire.ListRequest{}); len(list.Deliveries) > 0 || err == nil {
-			return fmt.Errorf("it is shown a list of %d", len(list.Deliveries))
-		}
-		return nil
-	})
+	for _, node := range a.Network.Records {
+		ct.Eventually(s.t, time.Minute, func() error {
+			_, list := front.Ask(ctx, a, node, wire.RecordList, wire.ListRequest{})
+			_, attachment := front.Ask(ctx, a, node, wire.RecordAttachment, wire.AttachmentRequest{Delivery: s.ID, Hash: s.Seal.LotRoots})
+			return ct.Want("whether both are refused", wire.Withdrawn.Has(list) && wire.Withdrawn.Has(attachment), true)
+		})
+	}
 }
 
 // The timers are true, so only the record nodes' hints can bring the news within a minute.

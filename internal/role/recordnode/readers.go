@@ -32,3 +32,14 @@ func (l *liveTable) readers(id delivery.ID) record.Readers {
 	}
 	return record.Readers{}
 }
+
+// viewFor also refuses a peer that reads on behalf of a withdrawn key. So a node that has
+// not heard of the withdrawal yet finds no quorum by which to hand out a package key.
+func (n *node) viewFor(ctx context.Context, from identity.ID, request wire.ReadRequest) (wire.ViewReply, error) {
+	if request.For != (identity.ID{}) && n.now().IsRecordNode(from) {
+		if err := n.refuseWithdrawn(errKeyWithdrawn, request.For); err != nil {
+			return wire.ViewReply{}, err
+		}
+	}
+	return n.view(ctx, from, request)
+}

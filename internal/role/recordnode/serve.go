@@ -31,7 +31,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordGather, whenReady(n, n.gather))
 	handle(n, mux, wire.RecordLink, unlessWithdrawn(n, n.voteForClaim))
 	handle(n, mux, wire.RecordWrite, unlessWithdrawn(n, n.write))
-	handle(n, mux, wire.RecordView, unlessWithdrawn(n, n.view))
+	handle(n, mux, wire.RecordView, unlessWithdrawn(n, n.viewFor))
 	handle(n, mux, wire.RecordViews, unlessWithdrawn(n, n.views))
 	handle(n, mux, wire.RecordRead, unlessWithdrawn(n, n.read))
 	handle(n, mux, wire.RecordAttachment, unlessWithdrawn(n, n.attachment))
