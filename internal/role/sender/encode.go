@@ -18,12 +18,13 @@ import (
 	"baton/internal/core/parity"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/files/tree"
 	"baton/internal/system/buffer"
 )
 
 // plains take the source's bytes. They stay in the processor's cache, and are
 // aligned as the file's pages are, without which some processors copy slowly.
-var plains = buffer.NewPool(12 << 20)
+var plains = buffer.NewPool(readDepth << 20)
 
 // errChanged means that the source no longer gives the bytes that were sent.
 var errChanged = fault.WithHint(
@@ -47,6 +48,7 @@ type encoder struct {
 	network  identity.ID
 	journal  *journal
 	code     *parity.Code
+	reader   reader
 }
 
 // A piece is one that is being sealed.
@@ -85,12 +87,13 @@ func (e *encoder) encode(ctx context.Context, stripe, row int, into [][]byte) ([
 
 // compute fills those of a row's pieces that have a buffer.
 func (e *encoder) compute(ctx context.Context, pieces []piece, whole bool) error {
-	err := inParallel(e.g.Data, func(column int) error {
-		if pieces[column].sealed == nil {
-			return nil
-		}
-		return e.seal(ctx, &pieces[column])
-	})
+	var err error
+	if whole {
+		err = e.reader.row(e.g.Data, func(column int, hasRead func()) error { return e.seal(ctx, &pieces[column], hasRead) })
+	} else { // these lie apart, and say nothing of the source's pace
+		wanted := slices.DeleteFunc(slices.Clone(pieces), func(p piece) bool { return p.sealed == nil })
+		err = tree.Each(ctx, len(wanted), func(i int) error { return e.seal(ctx, &pieces[e.g.Column(wanted[i].lot)], func() {}) })
+	}
 	if err != nil || !whole {
 		return err
 	}
@@ -103,7 +106,7 @@ func (e *encoder) compute(ctx context.Context, pieces []piece, whole bool) error
 	})
 }
 
-func (e *encoder) seal(ctx context.Context, p *piece) error {
+func (e *encoder) seal(ctx context.Context, p *piece, hasRead func()) error {
 	index := e.g.Index(p.lot, p.row)
 	span, key := e.g.Span(index), e.key
 	plain, err := plains.Get(ctx, e.g.PieceBytes)
@@ -119,6 +122,7 @@ func (e *encoder) seal(ctx context.Context, p *piece) error {
 			return err
 		}
 	}
+	hasRead()
 	clear(plain[span.Length:])
 	key.Seal(p.sealed, plain, index)
 	e.sign(p)
