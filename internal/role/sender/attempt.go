@@ -31,7 +31,7 @@ func (s *send) offer(ctx context.Context) error {
 	if s.touched || s.retitled {
 		s.useSource(s.source)
 	}
-	s.earlier = nil
+	s.earlier, s.unsure = nil, false
 	g, err := s.Plan(int64(len(s.listing)), s.source.Listing().ContentBytes())
 	if err == nil {
 		err = s.checkHolders(ctx, g)
@@ -91,10 +91,13 @@ func (s *send) editor() Editor {
 	return Editor{Home: s.Home, Client: s.Client, Records: s.records, Progress: s.Progress}
 }
 
+// untouched reports whether the last scan is known to give the attempt's bytes.
+func (s *send) untouched() bool { return s.source.Stamp() == s.attempt.Stamp && s.source.TimesTell() }
+
 // matchBytes returns errChanged unless the last scan, which has the attempt's files, also gives
 // its bytes. It calls compare only if some may be new.
 func (s *send) matchBytes(compare func() error) error {
-	if s.source.Stamp() == s.attempt.Stamp && s.source.TimesTell() {
+	if s.untouched() {
 		return nil
 	}
 	if err := compare(); err != nil {
@@ -104,33 +107,11 @@ func (s *send) matchBytes(compare func() error) error {
 	return s.journal.save(s.attempt)
 }
 
-// reread encodes either the rows that the journal has noted, which must match it, or the others.
-func (s *send) reread(ctx context.Context, e *encoder, noted bool) error {
-	s.Progress.Phase("comparing the source with what was sent", e.g.ContentBytes)
-	into := make([][]byte, e.g.Width())
-	for column := range into {
-		into[column] = make([]byte, e.g.SealedBytes())
-	}
-	for stripe := range e.g.Stripes() {
-		rows, _, err := e.notedRows(stripe)
-		for row := 0; row < e.g.RowsIn(stripe) && err == nil; row++ {
-			if rows.Has(row) == noted {
-				_, _, err = e.encode(ctx, stripe, row, into)
-			}
-			s.Progress.Advance(e.g.ContentBytes / int64(e.g.Rows()))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // checkSource makes sure, before the seal, that all pieces come from one state
 // of the source.
 func (s *send) checkSource(ctx context.Context, e *encoder) error {
 	const rereads = 2
-	compare := func() error { return s.reread(ctx, e, true) }
+	compare := func() error { return s.compareAll(ctx, e) }
 	for read := 0; ; read++ {
 		switch same, err := s.source.Unchanged(ctx); {
 		case err != nil:

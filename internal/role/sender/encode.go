@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -24,7 +25,7 @@ import (
 
 // plains take the source's bytes. They stay in the processor's cache, and are
 // aligned as the file's pages are, without which some processors copy slowly.
-var plains = buffer.NewPool(readDepth << 20)
+var plains = buffer.NewPool((readDepth + 1) << 20)
 
 // errChanged means that the source no longer gives the bytes that were sent.
 var errChanged = fault.WithHint(
@@ -107,13 +108,21 @@ func (e *encoder) compute(ctx context.Context, pieces []piece, whole bool) error
 }
 
 func (e *encoder) seal(ctx context.Context, p *piece, hasRead func()) error {
-	index := e.g.Index(p.lot, p.row)
-	span, key := e.g.Span(index), e.key
 	plain, err := plains.Get(ctx, e.g.PieceBytes)
 	if err != nil {
 		return err
 	}
 	defer plains.Put(plain)
+	if err := e.sealInto(p.sealed, plain, e.g.Index(p.lot, p.row), hasRead); err != nil {
+		return err
+	}
+	e.sign(p)
+	return nil
+}
+
+// sealInto reads the piece at index into plain, and seals it.
+func (e *encoder) sealInto(sealed, plain []byte, index int, hasRead func()) error {
+	span, key := e.g.Span(index), e.key
 	if span.Listing {
 		copy(plain, e.listing[span.Offset:])
 		key = key.Listing()
@@ -124,10 +133,40 @@ func (e *encoder) seal(ctx context.Context, p *piece, hasRead func()) error {
 	}
 	hasRead()
 	clear(plain[span.Length:])
-	key.Seal(p.sealed, plain, index)
-	e.sign(p)
+	key.Seal(sealed, plain, index)
 	return nil
 }
+
+// compare returns errChanged unless some rows of a stripe give the hashes that the journal has. Parity
+// follows from the rest, so it needs neither that nor a row of memory. advance gets the bytes of each row.
+func (e *encoder) compare(ctx context.Context, stripe int, rows delivery.RowSet, advance func(bytes int64)) error {
+	for row := range rows.All() {
+		noted, err := e.journal.row(e.g, e.g.FirstRow(stripe)+row)
+		if err != nil || noted == nil {
+			return cmp.Or(err, e.journal.errLost())
+		}
+		err = e.reader.row(e.g.Data, func(column int, hasRead func()) error {
+			sealed, err := plains.Get(ctx, e.g.SealedBytes())
+			if err != nil {
+				return err
+			}
+			defer plains.Put(sealed)
+			err = e.sealInto(sealed, crypt.Plain(sealed), e.g.Index(e.g.Lot(stripe, column), row), hasRead)
+			if err == nil && merkle.Piece(sealed) != noted[column] {
+				return errChanged
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		advance(e.rowBytes())
+	}
+	return nil
+}
+
+// rowBytes returns a row's share of the contents.
+func (e *encoder) rowBytes() int64 { return e.g.ContentBytes / int64(e.g.Rows()) }
 
 func (e *encoder) sign(p *piece) {
 	p.hash = merkle.Piece(p.sealed)

@@ -31,6 +31,11 @@ func (s *send) handOff(ctx context.Context, known *record.Record) (result Result
 		}
 	}
 	switch {
+	case errors.Is(err, errChanged) && s.unsure:
+		if known, err = s.read(ctx); err != nil {
+			return Result{}, err
+		}
+		return Result{}, s.startAnew(ctx, known, otherBytes)
 	case errors.Is(err, errChanged):
 		s.withdraw(ctx)
 	case errors.Is(err, quorum.ErrReleased), errors.Is(err, quorum.ErrRefused):

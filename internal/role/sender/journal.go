@@ -33,9 +33,10 @@ type attempt struct {
 	Listing digest.Hash // of the encoded listing
 	Stamp   digest.Hash // of the source, when the journal's hashes were last known to match it
 
-	Mounts    [][]byte `cbor:",omitempty"` // the source's mount points, which need not be UTF-8
-	HandedOff bool     `cbor:",omitempty"` // a run has said that it is safe to go offline
-	Request   *request `cbor:",omitempty"`
+	Mounts    [][]byte  `cbor:",omitempty"` // the source's mount points, which need not be UTF-8
+	HandedOff bool      `cbor:",omitempty"` // a run has said that it is safe to go offline
+	Bookmark  *bookmark `cbor:",omitempty"` // in place of Stamp, while they are compared with a touched source
+	Request   *request  `cbor:",omitempty"`
 }
 
 func (a *attempt) mountPoints() (folders []string) {
@@ -47,7 +48,7 @@ func (a *attempt) mountPoints() (folders []string) {
 
 // note keeps the state of a source that is known to give the attempt's bytes.
 func (a *attempt) note(s *source.Source) {
-	a.Stamp, a.Mounts = s.Stamp(), nil
+	a.Stamp, a.Bookmark, a.Mounts = s.Stamp(), nil, nil
 	for _, folder := range s.MountPoints() {
 		a.Mounts = append(a.Mounts, []byte(folder))
 	}

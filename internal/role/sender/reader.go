@@ -46,7 +46,7 @@ func (r *reader) row(n int, do func(i int, hasRead func()) error) error {
 		}
 	}
 	turns <- struct{}{}
-	due := func(pieces int64) time.Duration { return r.lead + time.Duration(pieces)*r.pace - time.Since(began) }
+	due := func(pieces int64) time.Duration { return max(r.lead+time.Duration(pieces)*r.pace-time.Since(began), 1) }
 	late := time.AfterFunc(due(1), widen)
 	defer late.Stop()
 	if r.singly <= 0 {
@@ -65,7 +65,9 @@ func (r *reader) row(n int, do func(i int, hasRead func()) error) error {
 				}
 				hasRead := sync.OnceFunc(func() {
 					took.Store(int64(time.Since(began)))
-					late.Reset(due(read.Add(1) + 1))
+					if !widened.Load() {
+						late.Reset(due(read.Add(1) + 1))
+					}
 					turns <- struct{}{}
 				})
 				err := do(i, hasRead)

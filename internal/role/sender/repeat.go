@@ -110,7 +110,7 @@ func since(then time.Time) time.Duration { return max(time.Since(then), time.Now
 // matchRoot returns errChanged unless the source gives root. It sends nothing, and
 // leaves the hashes of all rows in the journal.
 func (s *send) matchRoot(ctx context.Context, e *encoder, root digest.Hash) error {
-	if err := s.reread(ctx, e, false); err != nil {
+	if err := s.encodeRest(ctx, e); err != nil {
 		return err
 	}
 	var lots []digest.Hash

@@ -31,7 +31,9 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	e, err := s.newEncoder()
-	if err == nil {
+	if err == nil && known != nil && known.State == record.Uploading {
+		s.unsure = !s.untouched()
+	} else if err == nil {
 		err = s.matchBytes(func() error { return s.compare(ctx, e, known) })
 	}
 	if errors.Is(err, errChanged) {
@@ -86,7 +88,7 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles
 // compare returns errChanged unless the source gives the attempt's bytes.
 func (s *send) compare(ctx context.Context, e *encoder, known *record.Record) error {
 	if !s.attempt.HandedOff {
-		return s.reread(ctx, e, true)
+		return s.compareAll(ctx, e)
 	}
 	if err := s.journal.forgetRows(); err != nil {
 		return err

@@ -32,9 +32,10 @@ import (
 // A run does the jobs of one upload machine.
 type run struct {
 	*send
-	host    *host.Host
-	encoder *encoder
-	known   *record.Record // what an earlier run put on record, or nil
+	host     *host.Host
+	encoder  *encoder
+	readBack *readBack      // or nil
+	known    *record.Record // what an earlier run put on record, or nil
 	// admitted is set by the Admit job, before any job that needs it.
 	admitted *statement.Admitted
 
@@ -57,6 +58,7 @@ var (
 const (
 	calls = iota
 	work
+	roots // a resumed send has hundreds to sign, and its first row must not wait for them
 	notes // in order
 )
 
@@ -75,8 +77,14 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	const callsAtOnce = 16 // more than the machine has kinds of
 	r.host = host.New(host.Config{
 		Machine: upload.New(config), Client: s.Client, BufferBytes: tuning.BesideListing(e.g.ListingBytes),
-		Do: r.do, Lane: lane, Workers: []int{calls: callsAtOnce, work: runtime.GOMAXPROCS(0) + 2, notes: 1},
+		Do: r.do, Lane: lane, Workers: []int{calls: callsAtOnce, work: runtime.GOMAXPROCS(0) + 2, roots: 2, notes: 1},
 	})
+	if s.unsure {
+		if r.readBack, err = r.beginReadBack(ctx, config.Earlier.Encoded); err != nil {
+			return Result{}, err
+		}
+		defer r.readBack.close()
+	}
 	r.showPhase(upload.Admitting)
 	if err := r.host.Run(ctx); err != nil {
 		return Result{}, err
@@ -123,7 +131,9 @@ func lane(job machine.Job) int {
 		return host.AtOnce
 	case upload.Remember, upload.Note:
 		return notes
-	case upload.Encode, upload.SignRoots, upload.CheckSource, upload.Verify, upload.CheckRelease:
+	case upload.SignRoots:
+		return roots
+	case upload.Encode, upload.CheckSource, upload.Verify, upload.CheckRelease:
 		return work
 	default:
 		return calls
@@ -151,6 +161,9 @@ func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, e
 		}
 		r.comparing.Store(true)
 		defer r.comparing.Store(false)
+		if err := r.awaitReadBack(ctx); err != nil {
+			return nil, err
+		}
 		return upload.SourceChecked{}, r.checkSource(ctx, r.encoder)
 	case upload.Verify:
 		return r.verify(j)

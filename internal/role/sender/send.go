@@ -101,6 +101,7 @@ type send struct {
 	listing []byte
 	// The listing may have the times and modes of an earlier scan, or its title and note.
 	touched, retitled bool
+	unsure            bool // the source was touched between two runs, and is still to be read back
 	attempt           *attempt
 	earlier           *record.Record // the attempt's, if a run before this one put it on record
 	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before.

@@ -1,0 +1,77 @@
+package sender
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"baton/internal/lab/kit/treetest"
+)
+
+// A device reads a piece, in the test's own time.
+type device func()
+
+// spinning takes 6 ms for a piece, and as much again if another read waits beside it.
+func spinning() device {
+	head, waiting := make(chan struct{}, 1), new(atomic.Int64)
+	return func() {
+		waiting.Add(1)
+		head <- struct{}{}
+		time.Sleep(time.Duration(min(waiting.Load(), 2)) * 6 * time.Millisecond)
+		waiting.Add(-1)
+		<-head
+	}
+}
+
+func share(trip time.Duration) device { return func() { time.Sleep(trip) } }
+
+func TestAReaderFindsTheQuickerWayAlsoWhenThatChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rows, pieces = 1000, 64
+		var r reader
+		for _, c := range []struct {
+			name  string
+			read  device
+			least time.Duration // for a piece
+		}{
+			{"a disk", spinning(), 6 * time.Millisecond},
+			{"small files on a share", share(400 * time.Millisecond), 400 * time.Millisecond / readDepth},
+			{"large files on it", share(160 * time.Millisecond), 160 * time.Millisecond / readDepth},
+			{"the disk again", spinning(), 6 * time.Millisecond},
+		} {
+			began := time.Now()
+			for range rows {
+				var mu sync.Mutex
+				seen := map[int]bool{}
+				treetest.Must(t, r.row(pieces, func(i int, hasRead func()) error {
+					c.read()
+					hasRead()
+					time.Sleep(time.Millisecond)
+					mu.Lock()
+					defer mu.Unlock()
+					seen[i] = true
+					return nil
+				}))
+				if len(seen) != pieces {
+					t.Fatalf("%s: %d pieces were read", c.name, len(seen))
+				}
+			}
+			if share := float64(rows*pieces*c.least) / float64(time.Since(began)); share < 0.95 {
+				t.Errorf("%s is read at %.2f of its rate", c.name, share)
+			}
+		}
+	})
+}
+
+func TestAReaderStopsAtAnError(t *testing.T) {
+	var r reader
+	broken := errors.New("broken")
+	for range 3 { // both ways of reading
+		if err := r.row(64, func(int, func()) error { return broken }); !errors.Is(err, broken) {
+			t.Fatal(err)
+		}
+	}
+}
