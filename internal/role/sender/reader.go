@@ -13,11 +13,11 @@ import (
 const (
 	// readDepth is how many reads may be under way at once, however many cores there are.
 	readDepth = tree.MaxFiles
-	// leastLead lets a single read seek twice. mostLead bounds how long it may go on once it is the slower way.
-	leastLead, mostLead = 30 * time.Millisecond, time.Second
-	// A way of reading is kept for leastRun rows before the other is tried. Each time that single
-	// reads win again they are kept for four times as many, up to mostRun.
-	leastRun, mostRun = 8, 128
+	// leastLead lets single reads seek a few times. mostLead bounds how long they go on once they are the slower way.
+	leastLead, mostLead = 60 * time.Millisecond, time.Second
+	// The quicker way is kept for some rows before the other is tried, and four times as long after each win.
+	// Single reads start with more, since a row of many costs a disk most of a second, and a try costs a share only leastLead.
+	firstSingly, longestRun = 16, 128
 )
 
 // A reader decides how many pieces of a row are read at once. A spinning disk is quickest with one at a
@@ -27,8 +27,9 @@ type reader struct {
 	mu   sync.Mutex    // held for a row, so that two don't make a disk seek between them
 	pace time.Duration // for a piece, with many reads at once
 	lead time.Duration // of single reads over that pace
-	// So many of the next rows have single reads. Below 0, it counts those that have many, after the next.
-	singly, run int
+	// singly is how many of the next rows have single reads. Below 0, it counts rows with many, before one that is timed.
+	singly             int
+	singlyRun, manyRun int // the rows that each way gets when it next wins
 }
 
 // row calls do for the n pieces of a row, in order and side by side. do calls
@@ -90,11 +91,11 @@ func (r *reader) learn(took time.Duration, pieces int, widened bool) {
 	case r.singly < 0:
 		r.singly++
 	case r.singly == 0:
-		r.run = min(max(4*r.run, leastRun), mostRun)
-		r.singly, r.pace, r.lead = r.run, took/time.Duration(pieces), leastLead
+		r.singly, r.pace, r.lead = max(r.singlyRun, firstSingly), took/time.Duration(pieces), leastLead
+		r.singlyRun = min(4*r.singly, longestRun)
 	case widened:
-		r.singly, r.run = -leastRun, 0
+		r.singly, r.singlyRun, r.manyRun = -r.manyRun, 0, min(max(4*r.manyRun, 4), longestRun)
 	default:
-		r.singly, r.lead = r.singly-1, min(r.lead+time.Duration(pieces)*r.pace-took, mostLead)
+		r.singly, r.manyRun, r.lead = r.singly-1, 0, min(r.lead+time.Duration(pieces)*r.pace-took, mostLead)
 	}
 }
