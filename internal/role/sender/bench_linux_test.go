@@ -46,7 +46,7 @@ func BenchmarkEncode(b *testing.B) {
 	e := encoderOf(b, path, b.TempDir())
 	var rows [3][][]byte
 	for i := range len(rows) * e.g.Width() {
-		sealed := buffer.New(e.g.SealedBytes())
+		sealed := buffer.New(buffer.PageBytes + e.g.SealedBytes() - geometry.NonceBytes)[buffer.PageBytes-geometry.NonceBytes:]
 		clear(sealed)
 		rows[i%len(rows)] = append(rows[i%len(rows)], sealed)
 	}

@@ -23,9 +23,8 @@ import (
 	"baton/internal/system/buffer"
 )
 
-// plains take the source's bytes. They stay in the processor's cache, and are
-// aligned as the file's pages are, without which some processors copy slowly.
-var plains = buffer.NewPool((readDepth + 1) << 20)
+// compared holds the pieces that are read back.
+var compared = buffer.NewPool((readDepth + 1) << 20)
 
 // errChanged means that the source no longer gives the bytes that were sent.
 var errChanged = fault.WithHint(
@@ -108,21 +107,19 @@ func (e *encoder) compute(ctx context.Context, pieces []piece, whole bool) error
 }
 
 func (e *encoder) seal(ctx context.Context, p *piece, hasRead func()) error {
-	plain, err := plains.Get(ctx, e.g.PieceBytes)
-	if err != nil {
+	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	defer plains.Put(plain)
-	if err := e.sealInto(p.sealed, plain, e.g.Index(p.lot, p.row), hasRead); err != nil {
+	if err := e.sealInto(p.sealed, e.g.Index(p.lot, p.row), hasRead); err != nil {
 		return err
 	}
 	e.sign(p)
 	return nil
 }
 
-// sealInto reads the piece at index into plain, and seals it.
-func (e *encoder) sealInto(sealed, plain []byte, index int, hasRead func()) error {
-	span, key := e.g.Span(index), e.key
+// sealInto reads the piece at index and seals it in place.
+func (e *encoder) sealInto(sealed []byte, index int, hasRead func()) error {
+	span, key, plain := e.g.Span(index), e.key, crypt.Plain(sealed)
 	if span.Listing {
 		copy(plain, e.listing[span.Offset:])
 		key = key.Listing()
@@ -146,12 +143,12 @@ func (e *encoder) compare(ctx context.Context, stripe int, rows delivery.RowSet,
 			return cmp.Or(err, e.journal.errLost())
 		}
 		err = e.reader.row(e.g.Data, func(column int, hasRead func()) error {
-			sealed, err := plains.Get(ctx, e.g.SealedBytes())
+			sealed, err := compared.Get(ctx, e.g.SealedBytes())
 			if err != nil {
 				return err
 			}
-			defer plains.Put(sealed)
-			err = e.sealInto(sealed, crypt.Plain(sealed), e.g.Index(e.g.Lot(stripe, column), row), hasRead)
+			defer compared.Put(sealed)
+			err = e.sealInto(sealed, e.g.Index(e.g.Lot(stripe, column), row), hasRead)
 			if err == nil && merkle.Piece(sealed) != noted[column] {
 				return errChanged
 			}

@@ -12,6 +12,7 @@ import (
 
 	"baton/internal/connect/host"
 	"baton/internal/connect/transport"
+	"baton/internal/core/crypt"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -77,7 +78,8 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	const callsAtOnce = 16 // more than the machine has kinds of
 	r.host = host.New(host.Config{
 		Machine: upload.New(config), Client: s.Client, BufferBytes: tuning.BesideListing(e.g.ListingBytes),
-		Do: r.do, Lane: lane, Workers: []int{calls: callsAtOnce, work: runtime.GOMAXPROCS(0) + 2, roots: 2, notes: 1},
+		AlignedAt: crypt.NonceBytes, // as the file's pages are, without which some processors copy slowly
+		Do:        r.do, Lane: lane, Workers: []int{calls: callsAtOnce, work: runtime.GOMAXPROCS(0) + 2, roots: 2, notes: 1},
 	})
 	if s.unsure {
 		if r.readBack, err = r.beginReadBack(ctx, config.Earlier.Encoded); err != nil {
