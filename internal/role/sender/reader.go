@@ -13,10 +13,11 @@ import (
 const (
 	// readDepth is how many reads may be under way at once, however many cores there are.
 	readDepth = tree.MaxFiles
-	// leastLead lets single reads seek a few times. mostLead bounds how long they go on once they are the slower way.
-	leastLead, mostLead = 60 * time.Millisecond, time.Second
+	// firstLead lets single reads seek a few times, unless that is much of a row's time.
+	// mostLead bounds how long they go on once they are the slower way.
+	firstLead, mostLead = 60 * time.Millisecond, time.Second
 	// The quicker way is kept for some rows before the other is tried, and four times as long after each win.
-	// Single reads start with more, since a row of many costs a disk most of a second, and a try costs a share only leastLead.
+	// Single reads start with more, since a row of many costs a disk most of a second, and a try costs a share only firstLead.
 	firstSingly, longestRun = 16, 128
 )
 
@@ -91,11 +92,14 @@ func (r *reader) learn(took time.Duration, pieces int, widened bool) {
 	case r.singly < 0:
 		r.singly++
 	case r.singly == 0:
-		r.singly, r.pace, r.lead = max(r.singlyRun, firstSingly), took/time.Duration(pieces), leastLead
+		r.singly, r.pace, r.lead = max(r.singlyRun, firstSingly), took/time.Duration(pieces), min(firstLead, took/8)
 		r.singlyRun = min(4*r.singly, longestRun)
 	case widened:
 		r.singly, r.singlyRun, r.manyRun = -r.manyRun, 0, min(max(4*r.manyRun, 4), longestRun)
 	default:
-		r.singly, r.manyRun, r.lead = r.singly-1, 0, min(r.lead+time.Duration(pieces)*r.pace-took, mostLead)
+		gain := time.Duration(pieces)*r.pace - took
+		if r.singly, r.lead = r.singly-1, min(r.lead+gain, mostLead); gain > 0 {
+			r.manyRun = 0
+		}
 	}
 }
