@@ -23,8 +23,8 @@ func resultOf(a *statement.Admitted, root digest.Hash) Result {
 // handOff takes the present attempt to its end. known is its record if an
 // earlier run got that far.
 func (s *send) handOff(ctx context.Context, known *record.Record) (result Result, err error) {
-	remembered := s.remember()
-	defer func() { remembered(err == nil) }()
+	s.memo = s.beginMemo()
+	defer func() { s.memo.end(err == nil) }()
 	for result, err = s.upload(ctx, known); errors.Is(err, errWidened); result, err = s.upload(ctx, known) {
 		if known, err = s.editor().own(ctx, s.attempt.id()); err != nil {
 			return Result{}, err

@@ -2,45 +2,56 @@ package sender
 
 import (
 	"os"
-	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/delivery"
 	"baton/internal/core/opening"
 	"baton/internal/home/memo"
 )
 
-// remember keeps, beside the upload, what ties a later proof to the files, which the
-// sender may delete at the handoff. A rerun finds the listing there too. The caller says how the upload has ended.
-func (s *send) remember() (ended func(handedOff bool)) {
-	id, size, encoded, first := s.attempt.id(), s.attempt.terms().Geometry.ContentBytes, s.listing, s.source
-	keep := func(contents opening.Contents) error {
-		m, err := memo.Open(s.Home, id)
-		if err == nil {
-			err = m.KeepListing(encoded)
-		}
-		if err != nil {
-			return err
-		}
-		sample, err := opening.Sample(id, contents, size)
+// A memoWriter keeps, beside the upload, what ties a later proof to the files, which the
+// sender may delete at the handoff. A rerun finds the listing there too.
+type memoWriter struct {
+	send    *send
+	id      delivery.ID
+	writing errgroup.Group
+}
+
+// beginMemo starts to keep the attempt's listing.
+func (s *send) beginMemo() *memoWriter {
+	w, encoded := &memoWriter{send: s, id: s.attempt.id()}, s.listing
+	w.write(func(m *memo.Memo) error { return m.KeepListing(encoded) })
+	return w
+}
+
+// keepSample is for when all rows are read. Sooner, its seeks would slow a spinning disk.
+func (w *memoWriter) keepSample(contents opening.Contents, size int64) {
+	w.write(func(m *memo.Memo) error {
+		sample, err := opening.Sample(w.id, contents, size)
 		if err != nil {
 			return err
 		}
 		return m.KeepSample(sample)
-	}
-	var keeping sync.WaitGroup
-	var err error
-	keeping.Go(func() { err = keep(first) })
-	return func(handedOff bool) {
-		if keeping.Wait(); !handedOff {
-			if s.attempt == nil {
-				_ = os.RemoveAll(s.Home.WorkPath(memo.Kind, id.String())) // what stays means nothing
-			}
-			return
-		}
-		if first != s.source { // the files were touched, and scanned again
-			err = keep(s.source)
-		}
+	})
+}
+
+func (w *memoWriter) write(keep func(*memo.Memo) error) {
+	w.writing.Go(func() error {
+		m, err := memo.Open(w.send.Home, w.id)
 		if err != nil {
-			s.Progress.Warn("this home won't be able to save a proof with the files: " + err.Error())
+			return err
 		}
+		return keep(m)
+	})
+}
+
+// end waits for the memo, and deletes that of an attempt which has failed for good.
+func (w *memoWriter) end(handedOff bool) {
+	s := w.send
+	if err := w.writing.Wait(); handedOff && err != nil {
+		s.Progress.Warn("this home won't be able to save a proof with the files: " + err.Error())
+	} else if !handedOff && s.attempt == nil {
+		_ = os.RemoveAll(s.Home.WorkPath(memo.Kind, w.id.String())) // what stays means nothing
 	}
 }

@@ -166,7 +166,11 @@ func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, e
 		if err := r.awaitReadBack(ctx); err != nil {
 			return nil, err
 		}
-		return upload.SourceChecked{}, r.checkSource(ctx, r.encoder)
+		if err := r.checkSource(ctx, r.encoder); err != nil {
+			return nil, err
+		}
+		r.memo.keepSample(r.source, r.encoder.g.ContentBytes)
+		return upload.SourceChecked{}, nil
 	case upload.Verify:
 		return r.verify(j)
 	case upload.CheckRelease:

@@ -96,6 +96,7 @@ type Result struct {
 type send struct {
 	Options
 	records *quorum.Client
+	memo    *memoWriter // during an upload
 	journal *journal
 	source  *source.Source
 	listing []byte
