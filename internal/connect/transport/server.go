@@ -21,7 +21,9 @@ const headerTimeout = 15 * time.Second
 
 // Listen opens addr for [Serve].
 func Listen(ctx context.Context, addr string) (net.Listener, error) {
-	return (&net.ListenConfig{Control: tune}).Listen(ctx, "tcp", addr)
+	config := net.ListenConfig{Control: tune}
+	config.SetMultipathTCP(false) // its accepted sockets would not inherit what tune sets
+	return config.Listen(ctx, "tcp", addr)
 }
 
 // A Server answers peers as one identity.
