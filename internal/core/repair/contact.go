@@ -46,8 +46,9 @@ type contact struct {
 	probedAt time.Time
 	urgent   bool // news came while a probe was under way
 	auditAt  time.Time
-	cursor   int // the next of its lots to audit
-	sweep    int // audits still owed since it lost a lot
+	proofDue time.Time // if it has left an audit unanswered: from when a plain answer is no longer enough
+	cursor   int       // the next of its lots to audit
+	sweep    int       // audits still owed since it lost a lot
 }
 
 func byID(a, b *contact) int { return identity.Compare(a.relay.ID, b.relay.ID) }
@@ -78,6 +79,7 @@ func (d *Duty) contact(id identity.ID, now time.Time) *contact {
 	c := &contact{relay: relay, holder: placement.HolderOf(&relay), listed: true, draining: !relay.Counts() || !d.cfg.Holders.Allows(&relay), place: -1, cursor: d.rng.IntN(delivery.MaxLots)}
 	d.contacts[id] = c
 	_, period := d.Watched()
+	period = max(period, d.affordable(c, 0))
 	c.auditAt = now.Add(d.within(d.cfg.Policy.Audit))
 	d.schedule(c, now.Add(period-d.within(d.cfg.Policy.Probe))) // at the end of the round
 	return c

@@ -31,6 +31,7 @@ type Duty struct {
 	roster  *roster.Roster
 	fresh   bool
 	filled  bool
+	duties  int // see [Duty.SetDuties]
 	counter *placement.Counter
 
 	keepers []roster.Relay // the best in rank that answer; their free space is out of date
@@ -73,7 +74,10 @@ func NewDuty(cfg Config, r *roster.Roster, fresh bool, rng *rand.Rand, now time.
 // roster moves the lots' windows, but takes no holder for gone: one that has
 // left it, restarted or begun to drain is probed at once.
 func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
-	d.fresh = fresh
+	blinded := d.fresh && !fresh
+	if d.fresh = fresh; blinded {
+		d.watchCloser(now)
+	}
 	if r == d.roster {
 		return
 	}
@@ -94,6 +98,15 @@ func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	}
 	d.unpark(now)
 	d.rank(now)
+}
+
+// watchCloser brings the probes forward, since the roster no longer tells of the dead.
+func (d *Duty) watchCloser(now time.Time) {
+	for _, c := range slices.SortedFunc(maps.Values(d.contacts), byID) {
+		if at := now.Add(d.within(d.period(c))); c.place >= 0 && at.Before(c.probeAt) {
+			d.schedule(c, at)
+		}
+	}
 }
 
 // Widen takes the relays that may now hold the delivery.
@@ -237,8 +250,8 @@ func (d *Duty) Holders(lots delivery.LotSet) (holders, menders []identity.ID) {
 	return holders, menders
 }
 
-// Watched returns how many relays this keeper probes, and the time between two
-// probes of each.
+// Watched returns how many relays this keeper probes, and the least time between two
+// routine probes of each.
 func (d *Duty) Watched() (relays int, period time.Duration) {
 	return len(d.contacts), d.cfg.Policy.Period(len(d.contacts), d.fresh)
 }

@@ -198,6 +198,19 @@ func (d *Duty) addOrder(orders []Order, o *order, mend wire.MendOrder) []Order {
 	return orders
 }
 
+// Unanswered takes an order whose call timed out. It may be under way, and ordering it elsewhere would
+// add to the load that made the target slow. So it counts as taken, until a probe shows otherwise.
+func (d *Duty) Unanswered(sent Order, now time.Time) {
+	var lots []int
+	for _, o := range sent.orders {
+		lots = append(lots, o.lot)
+	}
+	d.Ordered(sent, delivery.Lots(lots...), false, now)
+	if c := d.contacts[sent.Target.ID]; c != nil {
+		d.hurry(c)
+	}
+}
+
 // Ordered takes the answer to an order: the lots that the target accepted, and
 // whether it said that the others can't be rebuilt. Those are due again at once,
 // from another relay.

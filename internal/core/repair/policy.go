@@ -10,7 +10,11 @@ import (
 
 // A Policy holds the times and limits of one keeper's work on one delivery.
 type Policy struct {
-	Probe  time.Duration // between probes of a holder, while there are few
+	Probe time.Duration // between probes of a holder, while there are few and each holds much
+	Call  time.Duration // that a call may take: a handshake and a few round trips with loss
+	Day   time.Duration // in which the plain probes of a holder cost it no more than it holds
+	// Proof is for how long a holder that answers plain probes may leave its audits unanswered.
+	Proof  time.Duration
 	Probes int           // most routine probes in one Probe interval
 	Retry  time.Duration // least time between two probes of a holder
 	Audit  time.Duration // between audits of a holder
@@ -43,6 +47,9 @@ func NewPolicy(t network.Timers) Policy {
 	probe := max(t.Probe, time.Second)
 	return Policy{
 		Probe:     probe,
+		Call:      min(max(probe/4, 4*time.Second), 15*time.Second),
+		Day:       t.Scrub,
+		Proof:     max(t.Grace+t.Turn, 20*time.Second),
 		Probes:    32,
 		Retry:     max(t.Probe/12, 200*time.Millisecond),
 		Audit:     max(t.Audit, 2*time.Second),
@@ -87,7 +94,7 @@ func (p Policy) Period(holders int, fresh bool) time.Duration {
 	return max(p.Probe, p.Probe*time.Duration(holders)/time.Duration(probes))
 }
 
-// Spots returns how many lots a routine audit tries, so that a round over all
+// Spots returns how many lots a routine audit tries at most, so that a round over all
 // holders reads a few hundred pieces, or one from each.
 func (p Policy) Spots(holders int) int { return min(max(256/max(holders, 1), 1), wire.MaxSpots) }
 

@@ -18,7 +18,9 @@ import (
 type Probe struct {
 	Peer  network.Peer
 	Audit []int
-	news  int
+	// Timeout is how long the answer may take.
+	Timeout time.Duration
+	news    int
 }
 
 // An Answer is a probed relay's checked reply. The zero value holds nothing.
@@ -78,12 +80,18 @@ func (d *Duty) probe(c *contact, now time.Time) Probe {
 	}
 	c.probedAt = now
 	spots := 0
-	if c.sweep > 0 {
-		spots = wire.MaxSpots
-	} else if !now.Before(c.auditAt) {
-		spots = d.cfg.Policy.Spots(len(d.contacts))
+	p := Probe{Peer: c.relay.Peer(), Timeout: d.cfg.Policy.Call, news: c.news}
+	if c.listed && (c.strikes > 0 || !c.proofDue.IsZero()) { // the record nodes hear from it, so it may only be slow
+		p.Timeout *= 2
 	}
-	p := Probe{Peer: c.relay.Peer(), news: c.news}
+	switch {
+	case c.strikes > 0 && c.listed && (c.proofDue.IsZero() || now.Before(c.proofDue)) && !c.isDown():
+		return p // the smallest answer shows soonest that it is there
+	case c.sweep > 0:
+		spots = wire.MaxSpots
+	case !now.Before(c.auditAt):
+		spots = d.spots(c)
+	}
 	if unproved := c.unproved(); unproved.Len() > 0 {
 		p.Audit = slices.Collect(unproved.All())[:min(unproved.Len(), wire.MaxSpots)]
 		return p
@@ -141,7 +149,7 @@ func (d *Duty) noteDropped(c *contact, p Probe, a Answer) {
 // withdraws the lot instead is honest, and is only audited more.
 func (d *Duty) audited(c *contact, p Probe, a Answer, now time.Time) {
 	if len(p.Audit) > 0 {
-		c.auditAt, c.sweep = now.Add(d.cfg.Policy.Audit), max(0, c.sweep-len(p.Audit))
+		c.auditAt, c.sweep = now.Add(d.auditPeriod(c)), max(0, c.sweep-len(p.Audit))
 	}
 	switch {
 	case len(a.Failed) > 0:
@@ -151,6 +159,9 @@ func (d *Duty) audited(c *contact, p Probe, a Answer, now time.Time) {
 	}
 	if c.lots.Len() == 0 {
 		c.sweep = 0
+	}
+	if len(p.Audit) > 0 || c.lots.Len() == 0 {
+		c.proofDue = time.Time{}
 	}
 }
 
@@ -164,6 +175,9 @@ func (d *Duty) Failed(p Probe, f Failure, now time.Time) {
 	before := c.standing()
 	if !c.listed || now.Sub(c.secondedAt) > d.cfg.Policy.Young {
 		c.secondedAt = time.Time{}
+	}
+	if len(p.Audit) > 0 && c.proofDue.IsZero() {
+		c.proofDue, c.auditAt = now.Add(d.cfg.Policy.Proof), now
 	}
 	if c.strikes == 0 {
 		c.struckAt = now
@@ -199,20 +213,6 @@ func (d *Duty) settle(c *contact, before standing, now time.Time) {
 	default:
 		period := d.period(c)
 		d.schedule(c, now.Add(period-d.within(period/8)))
-	}
-}
-
-func (d *Duty) period(c *contact) time.Duration {
-	_, period := d.Watched()
-	switch {
-	case c.isDown():
-		return downFactor * period
-	case d.isKeeper(c.relay.ID):
-		return d.cfg.Policy.Probe
-	case c.mending:
-		return min(period, d.cfg.Policy.Turn)
-	default:
-		return period
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
+	"baton/internal/core/merkle"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
@@ -39,7 +40,9 @@ type world struct {
 	frozen   bool          // the record nodes are down
 	copyTime time.Duration // that a mender takes
 
-	ordered, refused, urgent, rebuilt, probes int
+	ordered, refused, urgent, rebuilt, probes, checkBytes int
+	duties                                                int                     // that each keeper has
+	auditedAt                                             map[[2]*relay]time.Time // by keeper and holder
 }
 
 type relay struct {
@@ -53,6 +56,8 @@ type relay struct {
 	dodges       bool            // it answers audits with nothing, and announces its lots again
 	cheats       bool            // it goes on claiming what it has lost
 	swamped      bool            // it takes no order of a wave
+	sluggish     bool            // its audits take too long
+	deaf         bool            // it takes orders, but its answers come too late
 	refuses      bool            // it takes no order
 	feigns       delivery.LotSet // lots that it says it is fetching
 	seq          uint64
@@ -70,6 +75,7 @@ func newWorld(t testing.TB, relays int, g geometry.Geometry, seed uint64) *world
 	w := &world{
 		t: t, rng: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(1e9, 0), g: g,
 		policy: NewPolicy(network.DefaultTimers(1)), byID: map[identity.ID]*relay{}, copyTime: 20 * time.Second,
+		auditedAt: map[[2]*relay]time.Time{},
 	}
 	w.random(w.id[:])
 	w.add(relays)
@@ -216,6 +222,7 @@ func (r *relay) reaches(other *relay) bool {
 
 // keep does what a keeper's driver does.
 func (w *world) keep(k *relay) {
+	k.duty.SetDuties(w.duties)
 	k.duty.SetRoster(w.roster, !w.frozen && !k.cutOff, w.now)
 	for _, p := range k.duty.Probes(100, w.now) {
 		w.probe(k, p)
@@ -239,7 +246,11 @@ func (w *world) keep(k *relay) {
 		}
 	}
 	for _, o := range k.duty.Orders(due, w.now) {
-		k.duty.Ordered(o, w.carryOut(o, k), false, w.now)
+		if accepted := w.carryOut(o, k); w.byID[o.Target.ID].deaf {
+			k.duty.Unanswered(o, w.now)
+		} else {
+			k.duty.Ordered(o, accepted, false, w.now)
+		}
 	}
 }
 
@@ -280,7 +291,11 @@ func (w *world) carryOut(o Order, k *relay) (accepted delivery.LotSet) {
 func (w *world) probe(k *relay, p Probe) {
 	w.probes++
 	r := w.byID[p.Peer.ID]
-	if !k.reaches(r) {
+	w.checkBytes += probeBytes + len(p.Audit)*merkle.SliceBytes
+	if len(p.Audit) > 0 {
+		w.auditedAt[[2]*relay{k, r}] = w.now
+	}
+	if !k.reaches(r) || r.sluggish && len(p.Audit) > 0 {
 		k.duty.Failed(p, Silent, w.now)
 		return
 	}

@@ -1,6 +1,7 @@
 package seeded
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ import (
 // As in role/keeper, which this file stands for. The decisions are the real ones.
 const (
 	probesPerSecond = 200
-	keeperTimeout   = 4 * time.Second
+	keeperTimeout   = 4 * time.Second // of the calls whose time is not the policy's
 )
 
 // The usual sizes of what keepers and holders say.
@@ -55,11 +56,15 @@ type claim struct {
 // exchange is a short call between relays. serve runs on the other one, and says how many
 // bytes it answers with. done gets false if no answer came in time.
 func (r *Relay) exchange(to *Relay, bytes int, serve func() int, done func(answered bool)) {
+	r.exchangeWithin(keeperTimeout, to, bytes, serve, done)
+}
+
+func (r *Relay) exchangeWithin(timeout time.Duration, to *Relay, bytes int, serve func() int, done func(answered bool)) {
 	net, boot, start := r.net, r.boot, r.net.Elapsed()
 	fail := func(wait time.Duration) { r.After(start+wait-net.Elapsed(), func() { done(false) }) }
 	there, arrives := r.Post(to.Node, bytes)
 	if !arrives {
-		fail(keeperTimeout)
+		fail(timeout)
 		return
 	}
 	net.After(there, func() {
@@ -68,12 +73,12 @@ func (r *Relay) exchange(to *Relay, bytes int, serve func() int, done func(answe
 		case !to.Running():
 			fail(2 * there)
 		case to.Frozen():
-			fail(keeperTimeout)
+			fail(timeout)
 		default:
-			if back, arrives := to.Post(r.Node, serve()); arrives && there+back < keeperTimeout {
+			if back, arrives := to.Post(r.Node, serve()); arrives && there+back < timeout {
 				r.After(back, func() { done(true) })
 			} else {
-				fail(keeperTimeout)
+				fail(timeout)
 			}
 		}
 	})
@@ -90,6 +95,7 @@ func (k *keeper) duty(of *Delivery) *duty {
 			fillAt: k.net.Elapsed() + k.net.policy.Retry, fillBy: k.net.Elapsed() + max(2*timers.CheckIn+3*timers.Debounce, 2*time.Second),
 		}
 		k.byID[of.ID], k.duties = d, append(k.duties, d)
+		d.SetDuties(len(k.duties))
 	}
 	d.SetRoster(k.roster, k.fresh, now)
 	return d
@@ -106,6 +112,7 @@ func (k *keeper) step() {
 	k.first++
 	for i := range k.duties {
 		d := k.duties[(k.first+i)%len(k.duties)]
+		d.SetDuties(len(k.duties))
 		d.SetRoster(k.roster, k.fresh, now)
 		for _, p := range d.Probes(probes, now) {
 			probes--
@@ -143,7 +150,7 @@ func (k *keeper) probe(d *duty, p repair.Probe, done func()) {
 	holder := k.net.relays[p.Peer.ID]
 	var answer repair.Answer
 	var c claim
-	k.exchange(holder, askBytes, func() int {
+	k.exchangeWithin(p.Timeout, holder, askBytes, func() int {
 		c, answer = holder.probed(d.of, p.Audit)
 		return recordBytes + len(p.Audit)*proofBytes
 	}, func(answered bool) {
@@ -209,13 +216,13 @@ func (k *keeper) askFellows(d *duty, lots delivery.LotSet, done func([]*finding)
 	all(fellows, end, func(fellow roster.Relay, done func()) {
 		other := k.net.relays[fellow.ID]
 		var f *finding
-		k.exchange(other, askBytes, func() int {
+		k.exchangeWithin(k.net.policy.Call, other, askBytes, func() int {
 			f = other.keeper.lookup(d.of, lots)
 			return f.bytes()
 		}, func(answered bool) {
 			if answered && f != nil {
 				if found = append(found, f); len(found) == (len(fellows)+1)/2 {
-					k.After(k.net.Elapsed()-start+keeperTimeout/4, end)
+					k.After(k.net.Elapsed()-start+k.net.policy.Call/4, end)
 				}
 			}
 			done()
@@ -277,11 +284,18 @@ func (k *keeper) order(d *duty, o repair.Order, done func()) {
 		d.Ordered(o, accepted, impossible, k.net.Now())
 		done()
 	}
-	k.Call(target.Node, grantBytes+len(o.Lots)*askBytes, keeperTimeout, func(reply world.Reply) {
+	k.Call(target.Node, grantBytes+len(o.Lots)*askBytes, k.net.policy.Call, func(reply world.Reply) {
 		target.ordered(k.Relay, d.of, o.Lots, func(accepted delivery.LotSet, refusal *wire.Refusal) {
 			reply(askBytes, func() { ordered(accepted, refusal != nil && refusal.Code == wire.Conflict) })
 		})
-	}, func(error) { ordered(delivery.LotSet{}, false) })
+	}, func(err error) {
+		if !errors.Is(err, world.ErrTimeout) {
+			ordered(delivery.LotSet{}, false)
+			return
+		}
+		d.Unanswered(o, k.net.Now())
+		done()
+	})
 }
 
 // all starts work on each item, and calls done when all of it has ended.

@@ -151,6 +151,7 @@ func (k *Keeper) step(r *roster.Roster, fresh bool, now time.Time) (jobs []func(
 			k.remove(d)
 			continue
 		}
+		d.SetDuties(len(k.duties))
 		d.SetRoster(r, fresh, now)
 		if !d.admitted.Holders.IsZero() && d.Short(now) {
 			d.Widen(k.Terms(d.admitted).Holders, now)
@@ -206,10 +207,10 @@ func (k *Keeper) nextRound(d *duty, now time.Time) func(context.Context) {
 // expired reports whether no holder or record node has turned to this relay for the
 // delivery, nor a holder answered it, for so long that it has ended or has other keepers.
 func (k *Keeper) expired(d *duty, now time.Time) bool {
-	return now.Sub(d.neededAt) > k.policy.Linger+4*k.watch(d)
+	return now.Sub(d.neededAt) > k.policy.Linger+max(4*k.watch(d), 2*k.Node.Network.Timers.Announce)
 }
 
-// watch returns the time within which each holder of d is probed.
+// watch returns the time within which each holder of d is probed, if its link affords that.
 func (k *Keeper) watch(d *duty) time.Duration {
 	_, period := d.Watched()
 	return max(period, time.Duration(k.watched)*time.Second/probesPerSecond)
@@ -235,6 +236,7 @@ func (k *Keeper) duty(a *statement.Admitted, r *roster.Roster, fresh bool, now t
 		if !k.add(d) {
 			return nil
 		}
+		d.SetDuties(len(k.duties))
 		if len(k.duties) == 1 {
 			k.wake.Raise()
 		}

@@ -19,14 +19,9 @@ import (
 // maxNamed bounds the relays that one fellow's answer can have probed in a round.
 const maxNamed = 3 * repair.MaxDue
 
-// callTimeout leaves room for a handshake and a few round trips with loss.
-func (k *Keeper) callTimeout() time.Duration {
-	return min(max(k.policy.Probe/4, 4*time.Second), 15*time.Second)
-}
-
 // probe makes one probe, and tells the duty how it went.
 func (k *Keeper) probe(ctx context.Context, d *duty, p repair.Probe) {
-	call, cancel := context.WithTimeout(ctx, k.callTimeout())
+	call, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
 	auditor := holder.Auditor{Client: k.Client, Network: k.Node.Network, Delivery: d.admitted}
 	answer, err := auditor.Ask(call, p.Peer, holder.NewNonce(), p.Audit...)
@@ -103,7 +98,7 @@ func named(replies []wire.LookupReply, lots delivery.LotSet) map[identity.ID]del
 }
 
 func (k *Keeper) order(ctx context.Context, d *duty, o repair.Order) {
-	ctx, cancel := context.WithTimeout(ctx, k.callTimeout())
+	ctx, cancel := context.WithTimeout(ctx, k.policy.Call)
 	defer cancel()
 	reply, err := transport.Do(ctx, k.Client, o.Target, wire.Mend, wire.MendRequest{Grant: d.admitted.Grant, Lots: o.Lots})
 	if err == nil && reply.Refusal != nil {
@@ -114,7 +109,13 @@ func (k *Keeper) order(ctx context.Context, d *duty, o repair.Order) {
 	}
 	taken := k.metrics.ordered(o, reply.Accepted)
 	k.Log.Info("ordered repair", "delivery", d.admitted.ID.Short(), "relay", o.Target.ID.Short(), "lots", len(o.Lots), "taken", taken, "err", err)
-	k.locked(func(now time.Time) { d.Ordered(o, reply.Accepted, wire.Conflict.Has(err), now) })
+	k.locked(func(now time.Time) {
+		if err != nil && ctx.Err() != nil {
+			d.Unanswered(o, now)
+		} else {
+			d.Ordered(o, reply.Accepted, wire.Conflict.Has(err), now)
+		}
+	})
 }
 
 // askFellows returns the answers of the other keepers. Once half have answered,
@@ -122,10 +123,10 @@ func (k *Keeper) order(ctx context.Context, d *duty, o repair.Order) {
 func (k *Keeper) askFellows(ctx context.Context, d *duty, lots delivery.LotSet) (replies []wire.LookupReply) {
 	var fellows []roster.Relay
 	k.locked(func(time.Time) { fellows = d.Fellows() })
-	ctx, cancel := context.WithTimeout(ctx, k.callTimeout())
+	ctx, cancel := context.WithTimeout(ctx, k.policy.Call)
 	defer cancel()
 	var mu sync.Mutex
-	start, late := time.Now(), time.AfterFunc(k.callTimeout(), cancel)
+	start, late := time.Now(), time.AfterFunc(k.policy.Call, cancel)
 	defer late.Stop()
 	each(fellows, func(fellow roster.Relay) {
 		reply, err := transport.Do(ctx, k.Client, fellow.Peer(), wire.Lookup, wire.LookupRequest{Delivery: d.admitted.ID, Lots: lots, Placements: lots.Len() == 0})
@@ -135,7 +136,7 @@ func (k *Keeper) askFellows(ctx context.Context, d *duty, lots delivery.LotSet) 
 		mu.Lock()
 		defer mu.Unlock()
 		if replies = append(replies, reply); len(replies) == (len(fellows)+1)/2 {
-			late.Reset(time.Since(start) + k.callTimeout()/4)
+			late.Reset(time.Since(start) + k.policy.Call/4)
 		}
 	})
 	return replies

@@ -1,0 +1,68 @@
+package repair
+
+import (
+	"time"
+
+	"baton/internal/core/merkle"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+)
+
+const (
+	// checkShare is the most of a holder's uplink that all keepers' routine audits take together, and likewise their probes.
+	checkShare = 0.02
+	// longestPeriod has one keeper audit a holder each hour, however slow a link the holder declares
+	// and however many deliveries there are. It is not scaled with the timers, since links are not.
+	longestPeriod = 30 * time.Minute
+	// probeBytes is what an answer takes without its proofs, with its share of a handshake.
+	probeBytes = 3 << 10
+	// bytesPerSpot of a holder's lots earn one spot in each audit.
+	bytesPerSpot = 1 << 20
+)
+
+// SetDuties says how many deliveries the relay keeps in all. They share its budget for probes.
+func (d *Duty) SetDuties(duties int) { d.duties = duties }
+
+// held returns about how many bytes of the delivery c holds.
+func (d *Duty) held(c *contact) int64 { return int64(c.lots.Len()) * d.cfg.Geometry.LotBytes(0) }
+
+// spots returns how many of c's lots a routine audit tries: one, and more as far as c's bytes earn them and its link affords them.
+func (d *Duty) spots(c *contact) int {
+	spots := min(1+int(d.held(c)/bytesPerSpot), d.cfg.Policy.Spots(len(d.contacts)), c.lots.Len())
+	for spots > 1 && d.affordable(c, spots) > d.cfg.Policy.Audit {
+		spots--
+	}
+	return spots
+}
+
+// affordable returns the period at which probes with so many spots stay within this duty's part of c's
+// uplink. Every relay may be a keeper of as many deliveries as this one, and c may hold all of them.
+func (d *Duty) affordable(c *contact, spots int) time.Duration {
+	bytes := probeBytes + spots*min(d.cfg.Geometry.SealedBytes(), merkle.SliceBytes)
+	askers := len(d.roster.Relays()) * max(d.duties, 1)
+	seconds := float64(bytes*askers) / (checkShare * float64(placement.Uplink(&c.relay)))
+	return time.Duration(min(seconds, longestPeriod.Seconds()) * float64(time.Second))
+}
+
+// auditPeriod returns the least time between two routine audits of c. A probe may come an eighth early.
+func (d *Duty) auditPeriod(c *contact) time.Duration {
+	return max(d.cfg.Policy.Audit, d.affordable(c, d.spots(c))) * 7 / 8
+}
+
+// period returns the time between routine probes of c.
+func (d *Duty) period(c *contact) time.Duration {
+	_, period := d.Watched()
+	switch {
+	case c.isDown():
+		return downFactor * d.cfg.Policy.Period(len(d.contacts), false)
+	case c.mending || !c.proofDue.IsZero():
+		return min(period, d.cfg.Policy.Turn)
+	case d.fresh:
+		// Probes find a dead holder a little sooner than the roster does. For a few bytes, the audits are enough.
+		bySize := d.cfg.Policy.Day.Seconds() * roster.KeeperCount * probeBytes / float64(max(d.held(c), 1))
+		audits := d.auditPeriod(c) * 8 / 7
+		return max(period, d.affordable(c, 0), time.Duration(min(bySize, audits.Seconds())*float64(time.Second)))
+	default:
+		return max(period, d.affordable(c, 0))
+	}
+}
