@@ -55,6 +55,7 @@ func (r *reader) hello() error {
 func (c *conn) read(r *reader) {
 	var err error
 	for err == nil {
+		r.stream.Expect(r.decoder.Due())
 		if _, err = r.stream.Read(r.first[:]); err == nil {
 			t := turns.Get().(*turn)
 			t.bytes[0] = r.first[0]

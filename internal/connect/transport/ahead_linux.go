@@ -31,6 +31,28 @@ type aheadConn struct {
 	spare  []byte     // lent while ahead is not empty
 	ahead  []byte
 	record record
+	due    int // see [Stream.Expect]
+	mark   int // how many bytes the kernel gathers before it wakes a reader, beyond the first
+}
+
+// mostMark bounds what a flow that stalls can leave unseen in the kernel.
+const mostMark = 64 << 10
+
+func expect(conn net.Conn, bytes int) {
+	if c, ok := conn.(*aheadConn); ok {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.due = bytes
+	}
+}
+
+// wakeLate has the reader sleep until the bytes that are sure to come are there: the rest of
+// the record, of which TLS can open no part, or of what is due. A refusal only costs wake-ups.
+func (c *aheadConn) wakeLate(fd int) {
+	mark := min(max(c.record.left, c.due-c.record.passed(), 1), mostMark) - 1
+	if mark != c.mark && unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, mark+1) == nil {
+		c.mark = mark
+	}
 }
 
 // readAhead returns conn itself unless it is a TCP socket.
@@ -74,7 +96,11 @@ func (c *aheadConn) await(p []byte) (n int, err error) {
 	var readErr error
 	err = c.raw.Read(func(fd uintptr) bool {
 		n, readErr = c.read(int(fd), p)
-		return !errors.Is(readErr, unix.EAGAIN)
+		if !errors.Is(readErr, unix.EAGAIN) {
+			return true
+		}
+		c.wakeLate(int(fd))
+		return false
 	})
 	if err = cmp.Or(err, os.NewSyscallError("read", readErr)); err == nil && n == 0 {
 		err = io.EOF
@@ -115,6 +141,14 @@ type record struct {
 
 // next returns how much is left of the header or the body.
 func (r *record) next() int { return cmp.Or(r.left, len(r.header)-r.got) }
+
+// passed returns how much of the body has been read.
+func (r *record) passed() int {
+	if r.left == 0 {
+		return 0
+	}
+	return int(binary.BigEndian.Uint16(r.header[3:])) - r.left
+}
 
 func (r *record) pass(p []byte) {
 	if r.left > 0 {

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 )
@@ -75,5 +77,37 @@ func TestOnlyUnreadBytesHoldABuffer(t *testing.T) {
 	}
 	if err := reader.Close(); err != nil || reader.spare != nil {
 		t.Errorf("closing gave %v, and left %d bytes held", err, len(reader.spare))
+	}
+}
+
+// Whatever the reader was told is due, a wait ends when that has come, and the next waits for no more than comes.
+func TestWakingLateLosesNoWakeUp(t *testing.T) {
+	reader, writer := aheadPair(t)
+	sizes := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var sent []byte
+		due := 0
+		for range 1 + sizes.IntN(6) {
+			body := 1 + sizes.IntN(recordBytes)>>sizes.IntN(12)
+			sent = append(append(sent, 23, 3, 3, byte(body>>8), byte(body)), make([]byte, body)...)
+			due += body
+		}
+		go func() {
+			for packet := range slices.Chunk(sent, 1448) {
+				_, _ = writer.Write(packet)
+				runtime.Gosched()
+			}
+		}()
+		_ = reader.SetReadDeadline(time.Now().Add(time.Minute))
+		for due > 0 {
+			expect(reader, due*sizes.IntN(2))
+			header := make([]byte, 5)
+			_, err := io.ReadFull(reader, header)
+			body := make([]byte, int(header[3])<<8|int(header[4]))
+			if _, bodyErr := io.ReadFull(reader, body); err != nil || bodyErr != nil {
+				t.Fatal(err, bodyErr)
+			}
+			due -= len(body)
+		}
 	}
 }

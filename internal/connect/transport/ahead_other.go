@@ -7,3 +7,5 @@ import "net"
 func readAhead(conn net.Conn) net.Conn { return conn }
 
 func hasAhead(net.Conn) bool { return false }
+
+func expect(net.Conn, int) {}

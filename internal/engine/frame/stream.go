@@ -50,6 +50,9 @@ func (d *Decoder) Held() int { return cap(d.partial) }
 // Took returns the length of the last frame, or 0 if that was a Data.
 func (d *Decoder) Took() int { return d.took }
 
+// Due returns how many bytes of a Data are still to come.
+func (d *Decoder) Due() int { return d.data.Length }
+
 // InData reports whether more parts of a Data are to come.
 func (d *Decoder) InData() bool { return d.data.Length > 0 }
 
