@@ -19,6 +19,8 @@ type Config struct {
 	// room; see [HandoffSpread]. An upload also avoids slow relays. Repair uses
 	// 0, which is any number of relays, slow ones too.
 	Spread int
+	// Crowd says that an upload has so many recipients that no lot is left to a single reachable holder.
+	Crowd bool
 	// Counter is for repair, which picks among its candidates. It must be on the
 	// placer's roster.
 	Counter *Counter

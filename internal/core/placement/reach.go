@@ -47,7 +47,7 @@ func (s *search) reachCost(r *roster.Relay) float64 {
 		return math.Inf(1)
 	case s.reach == 0, beyond && s.cfg.Spread > 0:
 		return costUnreached
-	case s.outboundOnly >= max(s.cfg.Copies-2, 1) && (s.lot%lonePart != 0 || s.reach < float32(s.normal().uplink)):
+	case s.outboundOnly >= max(s.cfg.Copies-2, 1) && (s.cfg.Crowd || s.lot%lonePart != 0 || s.reach < float32(s.normal().uplink)):
 		return costLone
 	}
 	return 0

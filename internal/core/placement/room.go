@@ -66,6 +66,18 @@ func HandoffSpread(g geometry.Geometry, copies int) int {
 	return min(max(g.Width()*sixteenths/16, min(g.Width(), fullWidth/2))*copies, mostSpread)
 }
 
+// ForUpload returns the [Config] of a send to so many recipients. They may all fetch at once, so a
+// package for a crowd lies on more relays than its handoff needs, and on more that they can call.
+func ForUpload(g geometry.Geometry, copies, recipients int) Config {
+	const (
+		relaysEach   = 8         // for each recipient, whose link is taken to be a few relays' spare uplink
+		bytesOnRelay = 256 << 20 // that a further relay must serve to be worth the sender's handshake
+	)
+	spread := HandoffSpread(g, copies)
+	wanted := min(int64(recipients)*relaysEach, int64(recipients)*g.ContentBytes/bytesOnRelay, mostSpread)
+	return Config{Geometry: g, Copies: copies, Spread: max(spread, int(wanted)), Crowd: wanted > int64(spread)}
+}
+
 // Feasible reports whether r has enough volunteers for the copies. If not, the
 // error is of class [fault.Later]. Space is for admission to judge.
 func Feasible(_ geometry.Geometry, copies int, r *roster.Roster) error {
