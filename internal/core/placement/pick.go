@@ -56,6 +56,7 @@ const (
 type norm struct {
 	share, most    int     // for which a volunteer counts, and that it may be given
 	room, uplink   float64 // medians
+	brisk          float64 // for an upload: the least uplink of a lot's first holder, or 0
 	few            bool    // for an upload: no more than [few] relays are reachable
 	outboundWeight float64
 }
@@ -82,6 +83,9 @@ func (p *Placer) normal() *norm {
 	}
 	if p.cfg.Spread > 0 {
 		p.norm.few = countReachable(p.roster.Relays(), few+1) <= few
+		if !p.norm.few { // among few, [search.pace] gives the fast ones more of every kind
+			p.norm.brisk = briskUplink(uplinks)
+		}
 		p.norm.most = uploadShare(g, p.cfg.Copies, p.cfg.Spread, p.roster)
 	}
 	return p.norm

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 
 	"baton/internal/core/roster"
 )
@@ -12,6 +13,9 @@ const (
 	// costLone is against one that would leave a lot a single reachable holder, which then
 	// serves its recipients and feeds its other holders alone.
 	costLone = 50
+	// costSlowEntry is against a slow relay as a lot's first holder in an upload. That one takes the
+	// sender's pieces and passes each on two or three times, and the others need only take them in.
+	costSlowEntry = 30
 	// One lot in this many may be left so, if that holder's link is no slower than the median.
 	// With none, outbound-only relays could never hold more than a third of the copies.
 	lonePart = 3
@@ -41,6 +45,8 @@ func (m *mix) add(reach float32) {
 // in for one that is late or can't be called, so that is reachable too.
 func (s *search) reachCost(r *roster.Relay) float64 {
 	switch beyond := len(s.held) >= s.cfg.Copies; {
+	case !r.OutboundOnly() && s.reach == 0 && float64(Uplink(r)) < s.normal().brisk:
+		return costSlowEntry
 	case !r.OutboundOnly():
 		return 0
 	case beyond && s.reach == 0:
@@ -51,6 +57,17 @@ func (s *search) reachCost(r *roster.Relay) float64 {
 		return costLone
 	}
 	return 0
+}
+
+// briskUplink returns half of the mean of some uplinks. The top eighth count as the one below them,
+// so a few boasts can't raise it, and can only join the eighth or more that pass it.
+func briskUplink(uplinks []int64) float64 {
+	sorted := slices.Sorted(slices.Values(uplinks))
+	var sum float64
+	for _, uplink := range sorted {
+		sum += float64(min(uplink, sorted[len(sorted)*7/8]))
+	}
+	return sum / float64(max(len(sorted), 1)) / 2
 }
 
 // outboundWeight returns how many reachable relays an outbound-only one weighs, judging by a
