@@ -6,14 +6,12 @@ import (
 	"baton/internal/core/network"
 )
 
-func TestHoldersAreProbedOnlyToBeAuditedWhileTheRosterIsFresh(t *testing.T) {
+func TestManyHoldersAreProbedOnlyToBeAuditedWhileTheRosterIsFresh(t *testing.T) {
 	p := NewPolicy(network.DefaultTimers(1))
-	for _, holders := range []int{3, 105} {
-		if period := p.Period(holders, true); period != p.Audit {
-			t.Errorf("a probe follows the last after %s, and an audit is due after %s", period, p.Audit)
-		}
-		if blind := p.Period(holders, false); blind != p.Probe {
-			t.Errorf("a round takes %s with no roster", blind)
-		}
+	if soonest := p.Period(105, true) * 7 / 8; soonest < p.Audit || soonest > p.Audit*11/10 {
+		t.Errorf("a probe may follow the last after %s, and an audit is due after %s", soonest, p.Audit)
+	}
+	if few, blind := p.Period(32, true), p.Period(105, false); few != p.Probe || blind != p.Probe {
+		t.Errorf("a round takes %s among few holders, and %s with no roster", few, blind)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 )
 
 // The record's states say what is signed, and a receipt stays on record when its signer is
@@ -30,12 +32,20 @@ func (s Status) standing(r *record.Record) record.State {
 		return r.State
 	case s.Partial && named == 0:
 		return RevokedReader
-	case r.Cancelled:
+	case s.Cancelled:
 		return record.Cancelled
 	case s.Released:
 		return record.Expired
 	}
 	return record.InCustody
+}
+
+// endsByCancel reports whether a cancel is why r's data goes. One that comes after the release changes nothing.
+func endsByCancel(r *record.Record) bool {
+	return r.Cancelled && (len(r.Release) == 0 || slices.ContainsFunc(r.Release, func(m signed.Message) bool {
+		vote, _ := signed.Decode[statement.ReleaseVote](m) // the record has checked it
+		return vote.Reason == statement.Cancelled
+	}))
 }
 
 // Signed counts the recipients that have signed, and all that must. Revoked ones are in neither.

@@ -37,7 +37,7 @@ type Status struct {
 	Custody placement.Verdict `json:"custody,omitempty"`
 	// Standing is State without the receipts of revoked recipients. It is the one to show and act on.
 	Standing record.State `json:"standing"`
-	// Cancelled says that the sender has cancelled it. If it was delivered it stays so, and only the data goes.
+	// Cancelled says that the sender has cancelled it before any release. If it was delivered it stays so, and only the data goes.
 	Cancelled bool `json:"cancelled,omitempty"`
 
 	Offered      time.Time `json:"offered"`
@@ -94,7 +94,7 @@ func (v Viewer) Status(r *record.Record) Status {
 	s := Status{
 		Delivery: r.ID, From: r.Sender, FromName: v.Contacts.NameOf(r.Sender), FromMember: r.SenderName, Partial: r.Slice != identity.ID{},
 		Bytes: r.Admitted.Geometry.ContentBytes, Copies: r.Admitted.Copies,
-		State: r.State, Released: len(r.Release) > 0, Cancelled: r.Cancelled,
+		State: r.State, Released: len(r.Release) > 0, Cancelled: endsByCancel(r),
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, KeepSeconds: r.Keep.Seconds(), KeptUntil: r.KeptUntil, TimesClaimed: r.Admitted.Format == statement.Format1,
 		Recipients: v.houses(r),
