@@ -139,7 +139,10 @@ func (d *job) count(s *stripe, column int, live, stored int16) {
 // copies, since they may drop them at any moment.
 func (d *job) judge(s *stripe) {
 	d.tally.mostLost = max(d.tally.mostLost, s.bare)
-	d.lost = d.lost || s.bare > d.g.Parity
+	if !d.lost && s.bare > d.g.Parity {
+		d.lost = true
+		d.countSeats() // no later count will come
+	}
 }
 
 // short returns the live honest copies that are missing, and those of them that
