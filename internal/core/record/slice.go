@@ -81,6 +81,18 @@ func partsOf(items []*item) parts {
 	return p
 }
 
+// onlyTeam returns the team of one who is nothing else to the delivery, or "". All such members have one slice.
+func (p *parts) onlyTeam(key identity.ID) string {
+	otherwise := slices.ContainsFunc(p.about[key], func(it *item) bool {
+		naming, ok := it.body.(statement.Recipients)
+		return ok && naming.Team == ""
+	})
+	if otherwise || len(p.belongs[key]) != 1 || len(p.links[key]) > 0 {
+		return ""
+	}
+	return p.belongs[key][0]
+}
+
 // sliceOf returns the statements of reader's slice that are not common, without stamps. Some may come twice.
 func (s *Set) sliceOf(reader identity.ID) []*item {
 	p := s.frame()
@@ -146,12 +158,16 @@ func (s *Set) SliceVersions(older *Set, delivered bool) (common digest.Hash, own
 		}
 		return digestOf(hashes)
 	}
-	own = map[identity.ID]digest.Hash{}
+	own, teams := map[identity.ID]digest.Hash{}, map[string]digest.Hash{}
 	for reader := range s.readersOf(older) {
-		if reader != s.admitted.Sender {
-			own[reader] = sum(s.sliceOf(reader))
+		team := s.frame().onlyTeam(reader)
+		version, known := teams[team]
+		if !known || team == "" {
+			version = sum(s.sliceOf(reader))
 		}
+		teams[team], own[reader] = version, version
 	}
+	delete(own, s.admitted.Sender)
 	if common = sum(s.frame().common); delivered {
 		common[0] = deliveredMark
 	} else {
