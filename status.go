@@ -42,7 +42,7 @@ func (c *Client) IDs(ctx context.Context) ([]DeliveryID, error) {
 }
 
 // Judge returns statuses with Custody set in those that the relays are meant to hold. It asks
-// their keepers, who may be a minute or two behind, for 9 s at most. What is left is [Unknown].
+// their keepers, who may be a minute or two behind, for 9 s and the time that their answers take. What is left is [Unknown].
 func (c *Client) Judge(ctx context.Context, statuses ...Status) []Status {
 	statuses = slices.Clone(statuses)
 	_, _ = call(ctx, c.query, func(user *account.Account) (none struct{}, _ error) { // a client that is locked has no statuses

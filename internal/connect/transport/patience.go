@@ -76,9 +76,10 @@ func (v *vigil) begin(bytes int) (end func()) {
 	}
 }
 
-func (v *vigil) moved(bytes int) {
+// moved notes bytes of a call that began then.
+func (v *vigil) moved(began time.Time, bytes int) {
 	v.change(func(now time.Time) { v.extend(now, bytes) })
-	v.tracker.Excuse(timeFor(int64(bytes), slowestLink))
+	v.tracker.Excuse(began, timeFor(int64(bytes), slowestLink))
 }
 
 // extend needs v.mu. Patience can't be saved up, so a stall after many bytes is noticed as soon as any.
@@ -101,10 +102,11 @@ func (v *vigil) change(apply func(now time.Time)) {
 type watchedBody struct {
 	io.ReadCloser
 	vigil *vigil
+	began time.Time
 }
 
 func (b watchedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.vigil.moved(n)
+	b.vigil.moved(b.began, n)
 	return n, err
 }

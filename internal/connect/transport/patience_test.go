@@ -28,7 +28,7 @@ func TestACallLastsWhileItsBytesMove(t *testing.T) {
 				time.Sleep(time.Minute) // with no call, which does not count
 				v, began := vigilOf(ctx), time.Now()
 				defer v.begin(c.request)()
-				for v.moved(c.first); ctx.Err() == nil && time.Since(began) < hour; v.moved(c.perSecond) {
+				for v.moved(began, c.first); ctx.Err() == nil && time.Since(began) < hour; v.moved(began, c.perSecond) {
 					time.Sleep(time.Second)
 					synctest.Wait()
 				}
@@ -47,19 +47,21 @@ func TestMovingBytesPostponeACommandsLimitButNotForEver(t *testing.T) {
 		defer stop()
 		ctx, cancel := WhileMoving(command, 12*time.Second)
 		defer cancel()
-		v := vigilOf(ctx)
-		for range 600 {
-			time.Sleep(time.Second / 10)
-			v.moved(25_000)
+		v, began := vigilOf(ctx), time.Now()
+		for range 30 { // calls that share a link get their TLS records at about the same time
+			time.Sleep(2 * time.Second)
+			for range 30 {
+				v.moved(began, recordBytes)
+			}
 		}
 		if command.Err() != nil {
 			t.Fatalf("a minute at 2 Mbit/s ended with: %v", context.Cause(command))
 		}
 		for range 20 { // tries that fail after a large, quick answer
 			time.Sleep(time.Second)
-			v.moved(4000)
+			began = time.Now()
 			time.Sleep(10 * time.Millisecond)
-			v.moved(3_000_000)
+			v.moved(began, 3_000_000)
 		}
 		if command.Err() == nil {
 			t.Fatal("tries that come to nothing kept the command alive")

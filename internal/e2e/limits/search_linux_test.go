@@ -23,6 +23,7 @@ var (
 	only    = flag.String("stories", "", "play only the stories that match this `pattern`")
 	years   = flag.Float64("years", 10, "the old network's age with -full, at 876,000 joins and 100,000 deliveries a year")
 	epochs  = flag.Int("epochs", 40, "the old network's epochs with -full")
+	live    = flag.Int("live", 1024, "a sender's live deliveries with -full")
 	entries = flag.Int("entries", 2_000_000, "the largest package's entries with -full")
 )
 
@@ -43,7 +44,7 @@ func chooseScale() scale {
 		}
 	}
 	return scale{
-		map[measure]int{recipients: statement.MaxRecipients, packageEntries: *entries, liveDeliveries: 1024},
+		map[measure]int{recipients: statement.MaxRecipients, packageEntries: *entries, liveDeliveries: *live},
 		farlink.Shape{Rate: 250_000, RoundTrip: 250 * time.Millisecond}, age{int(876_000 * *years), int(100_000 * *years), *epochs},
 	}
 }

@@ -194,7 +194,7 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 // excused checks a reply. That takes seconds for a large record, which count against no limit of the command's.
 func excused(ctx context.Context, check func() error) error {
 	began := time.Now()
-	defer func() { progress.From(ctx).Excuse(time.Since(began)) }()
+	defer func() { progress.From(ctx).Excuse(began, time.Since(began)) }()
 	return check()
 }
 

@@ -30,7 +30,7 @@ type Tracker struct {
 	moved    time.Time     // the last Phase or Advance
 	advanced time.Time     // the last Advance
 	excused  time.Duration // in all
-	lastly   time.Time     // the last Excuse
+	covered  time.Time     // up to when
 }
 
 // New returns a tracker that passes warnings to warn.
@@ -69,16 +69,18 @@ func (t *Tracker) Advance(bytes int64) {
 	t.advanced = t.moved
 }
 
-// Excuse keeps up to so much of the time that has just passed from counting against a
-// limit, since a message was on its way. That is no progress: work that moves the
-// same message again and again still ends.
-func (t *Tracker) Excuse(most time.Duration) {
+// Excuse keeps up to so much of the time since a message set out from counting against a
+// limit. No moment is excused twice, and it is no progress: work that moves the same message
+// again and again still ends.
+func (t *Tracker) Excuse(since time.Time, most time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := time.Now()
-	spent := min(most, now.Sub(t.lastly), now.Sub(t.moved))
-	t.moved, t.advanced = t.moved.Add(spent), t.advanced.Add(spent)
-	t.excused, t.lastly = t.excused+spent, now
+	if since.After(t.covered) {
+		t.covered = since
+	}
+	spent := min(most, time.Since(t.covered))
+	t.covered, t.excused = t.covered.Add(spent), t.excused+spent
+	t.moved, t.advanced = t.moved.Add(min(spent, time.Since(t.moved))), t.advanced.Add(min(spent, time.Since(t.advanced)))
 }
 
 // Wait says what holds the work up, until the next progress.
