@@ -178,7 +178,7 @@ func TestBadTermsAreRefusedAndGoodOnesSayWhatTheyCost(t *testing.T) {
 	ct.Fails(t, set("--monthly-limit", "500"), 2, "at least 100 MB")
 	says(t, set("--capacity", "300GB", "--uplink", "100Mbit"), "about 30 TB of traffic a month")
 	capped := set("--monthly-limit", "1TB")
-	ct.Fails(t, capped, 0, "only 9.0 GB of the capacity")
+	says(t, capped, "offers 9.0 GB (as much of its capacity as its uplink, limit and hours can keep repaired)")
 	says(t, capped, "never passes 1.0 TB")
 }
 

@@ -28,12 +28,14 @@ type shares struct {
 // collectShares waits for the nodes beyond a quorum as long as asking again would take.
 func collectShares(net *network.Network, first map[identity.ID]*pending[wire.ViewReply], have named, began time.Time) shares {
 	return shares{first, sync.OnceValue(func() named {
-		ended := make(chan struct{}, len(first))
+		ended := make(chan error, len(first))
 		for _, call := range first {
-			go func() { <-call.done; ended <- struct{}{} }()
+			go func() { <-call.done; ended <- call.err }()
 		}
-		for range net.Quorum() {
-			<-ended
+		for left, good := len(first), 0; left > 0 && good < net.Quorum(); left-- {
+			if <-ended == nil {
+				good++
+			}
 		}
 		waiting, cancel := context.WithTimeout(context.Background(), time.Since(began)/ColdCallTrips)
 		defer cancel()
