@@ -126,14 +126,14 @@ func (a Addressees) missing(known *record.Record, again bool) (m Addressees) {
 	if known == nil {
 		return a
 	}
-	stands := func(line record.Recipient) bool { return !again || line.State != record.Revoked }
+	stands := func(line record.Recipient) bool { return !again || !line.Revoked }
 	for _, p := range a.people() {
 		if !slices.ContainsFunc(known.Lines(p.id), func(line record.Recipient) bool { return line.ID == p.id && stands(line) }) {
 			m.add(p)
 		}
 	}
 	for _, name := range a.Links {
-		if !slices.ContainsFunc(linksOf(known, name), func(line record.Recipient) bool { return !again || !line.Revoked }) {
+		if !slices.ContainsFunc(linksOf(known, name), stands) {
 			m.Links = append(m.Links, name)
 		}
 	}
@@ -169,18 +169,17 @@ func (a Addressees) keysIn(known *record.Record) (ids []identity.ID) {
 }
 
 // withoutOutcasts takes out of a's teams the members who were revoked alone, and returns them too.
-// They stay in a team that names none of their fellows, since it is then they who are meant.
+// One who is given as a team's only member stays, since it is then that one who is meant.
 func (a Addressees) withoutOutcasts(known *record.Record) (rest Addressees, out []person) {
 	rest = Addressees{To: a.To, Links: a.Links}
 	for _, team := range a.Teams {
 		lines := slices.DeleteFunc(slices.Clone(known.Recipients), func(line record.Recipient) bool { return line.Team != team.Name })
-		outcast, withFellows := map[identity.ID]bool{}, false
+		outcast := map[identity.ID]bool{}
 		for _, line := range lines {
 			outcast[line.ID] = line.Revoked && slices.ContainsFunc(lines, func(other record.Recipient) bool { return !other.Revoked || other.RevokedAt > line.RevokedAt })
-			withFellows = withFellows || !outcast[line.ID] && slices.Contains(team.Members, line.ID)
 		}
 		for _, id := range team.Members {
-			if outcast[id] && withFellows {
+			if outcast[id] && len(team.Members) > 1 {
 				out = append(out, person{id, team.Name})
 			} else {
 				rest.add(person{id, team.Name})

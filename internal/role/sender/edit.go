@@ -152,7 +152,7 @@ func (e Editor) add(ctx context.Context, known *record.Record, missing Addressee
 		return err
 	}
 	for _, who := range to {
-		if recipient, _ := known.Recipient(who); recipient.State == record.Revoked {
+		if recipient, _ := known.Recipient(who); recipient.Revoked {
 			return overtaken(id, "revoked "+who.String())
 		}
 	}

@@ -1,0 +1,38 @@
+package houses
+
+import (
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+)
+
+func TestWhoComesBackAfterARevocation(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol", "dana"}})
+	ctx, alice, bob, carol := t.Context(), c.User("alice"), c.User("bob"), c.User("carol")
+
+	t.Run("one who has signed is added again", func(t *testing.T) {
+		source, want := ct.Package(t, 0, 1000, 1)
+		id := run(t, alice, "send", source, "--to", "bob").Delivery
+		ct.Receive(t, bob, id, want)
+		run(t, alice, "revoke", id, "--to", "bob")
+		run(t, alice, "add", id, "--to", "bob")
+		ct.Receive(t, bob, id, want)
+	})
+	t.Run("one who has signed gets nothing from a rerun", func(t *testing.T) {
+		source, want := ct.Package(t, 0, 1000, 2)
+		id := run(t, alice, "send", source, "--to", "bob,carol").Delivery
+		ct.Receive(t, bob, id, want)
+		run(t, alice, "revoke", id, "--to", "bob")
+		ct.Receive(t, carol, id, want)
+		ct.Fails(t, alice.Run(ctx, "send", source, "--to", "bob,carol"), 1, "you have revoked bob")
+	})
+	t.Run("one who was revoked alone is not slipped in beside a new member", func(t *testing.T) {
+		source, _ := ct.Package(t, 0, 1000, 3)
+		id := run(t, alice, "send", source, "--to-any", "South=bob,carol").Delivery
+		run(t, alice, "revoke", id, "--to", "bob")
+		run(t, alice, "add", id, "--to-any", "South=bob,dana")
+		ct.Fails(t, bob.Run(ctx, "receive", id, "--out", t.TempDir()), 3, "revoked")
+	})
+}
