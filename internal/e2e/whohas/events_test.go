@@ -1,0 +1,106 @@
+package whohas
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// events returns what a hook must have heard by now.
+func (d *delivery) events() []string {
+	events := []string{"handed_off"}
+	for _, line := range d.lines() {
+		for _, s := range line {
+			about := fmt.Sprint(" ", s.house, " ", s.holder)
+			if d.hasKey(s.holder) {
+				events = append(events, "collected"+about)
+			}
+			if kind := map[string]string{"complete": "signed", "failed": "recipient_failed"}[d.standing(s)]; kind != "" {
+				events = append(events, kind+about)
+			}
+		}
+		if !anyGood(line) {
+			events = append(events, "revoked "+revokedName(line[0].house, line[0].holder))
+		}
+	}
+	if d.state() != "in_custody" {
+		events = append(events, d.state())
+	}
+	return events
+}
+
+func revokedName(h house, who string) string {
+	if h.kind == "person" {
+		return who
+	}
+	return h.String()
+}
+
+func (p *play) noteEvents() {
+	for _, event := range p.newest().events() {
+		p.couldSay[p.newest().id+event] = true
+	}
+}
+
+// heard returns the events that the hook has had of the newest delivery, but those of its custody.
+func (p *play) heard() (events []string) {
+	log, _ := os.ReadFile(filepath.Join(p.dir, "hook.log")) // there is none before the first
+	for line := range strings.Lines(string(log)) {
+		var e struct {
+			Event, Delivery string
+			Recipient       *recipient
+		}
+		switch {
+		case json.Unmarshal([]byte(line), &e) != nil || e.Delivery != p.newest().id: // a stop can cut a line short
+		case slices.Contains([]string{"safe", "short", "endangered", "unknown"}, e.Event):
+		case e.Recipient == nil:
+			events = append(events, e.Event)
+		case e.Event == "revoked":
+			events = append(events, "revoked "+revokedName(houseOf(*e.Recipient), p.personWith(e.Recipient.ID)))
+		default:
+			events = append(events, fmt.Sprint(e.Event, " ", houseOf(*e.Recipient), " ", p.personWith(e.Recipient.ID)))
+		}
+	}
+	return events
+}
+
+// viewEvents runs `status --wait` until it has told all that is so. It must end with the delivery, and not before.
+func (p *play) viewEvents() string {
+	d := p.newest()
+	untold := func() []string {
+		heard := p.heard()
+		return slices.DeleteFunc(d.events(), func(event string) bool { return slices.Contains(heard, event) })
+	}
+	code, ends := map[string]int{"delivered": exitDone, "cancelled": exitFailed, "expired": exitFailed}[d.state()]
+	if p.eventsWrong || !ends && len(untold()) == 0 {
+		return ""
+	}
+	waiter := p.users[sender].Start(p.ctx, "status", d.id, "--wait", "--exec", filepath.Join(p.dir, "hook"))
+	ended := false
+	for began := time.Now(); !ended && (ends || len(untold()) > 0) && time.Since(began) < patience; {
+		select {
+		case <-waiter.Done():
+			ended = true
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+	_ = waiter.Signal(os.Interrupt) // it may have ended
+	ran := waiter.Wait()
+	p.eventsWrong = true
+	for _, event := range p.heard() {
+		if !p.couldSay[d.id+event] {
+			return "untrue: " + event
+		}
+	}
+	if missing := untold(); len(missing) > 0 {
+		return fmt.Sprintf("untold: %q\n%s", missing, ran.Stderr)
+	} else if ended != ends || ended && ran.Code != code {
+		return fmt.Sprintf("the wait: it exits %d for a delivery that is %s\n%s", ran.Code, d.state(), ran.Stderr)
+	}
+	p.eventsWrong = false
+	return ""
+}
