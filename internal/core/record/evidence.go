@@ -153,7 +153,7 @@ func (r *Record) MayFetch(reader identity.ID, hash digest.Hash) error {
 		return nil
 	case !named || recipient.Signer() != reader:
 		return errors.New("you are not a recipient")
-	case recipient.State == Revoked:
+	case recipient.Revoked: // also if it is complete, since anyone who is named can sign a receipt
 		return errors.New("the sender has revoked you")
 	case r.Shared(hash):
 		return nil

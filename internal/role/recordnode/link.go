@@ -98,7 +98,7 @@ func (s *store) awaitsGuest(id identity.ID) bool {
 				continue
 			}
 			if b, err := s.ballotIn(tx, delivery.ID(key)); err == nil {
-				if me, _ := b.Set.SeenBy(id).Record().Recipient(id); me.State != record.Revoked {
+				if me, _ := b.Set.SeenBy(id).Record().Recipient(id); !me.Revoked {
 					return true, nil
 				}
 			}
