@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"baton/internal/core/record"
-	"baton/internal/core/signed"
-	"baton/internal/core/statement"
 )
 
 // The record's states say what is signed, and a receipt stays on record when its signer is
@@ -41,11 +39,9 @@ func (s Status) standing(r *record.Record) record.State {
 }
 
 // endsByCancel reports whether a cancel is why r's data goes. One that comes after the release changes nothing.
+// The votes to release a delivered one all give that as their reason, so they don't show which came first.
 func endsByCancel(r *record.Record) bool {
-	return r.Cancelled && (len(r.Release) == 0 || slices.ContainsFunc(r.Release, func(m signed.Message) bool {
-		vote, _ := signed.Decode[statement.ReleaseVote](m) // the record has checked it
-		return vote.Reason == statement.Cancelled
-	}))
+	return r.Cancelled && r.State != record.Expired && (len(r.Release) == 0 || !r.Arrived())
 }
 
 // Signed counts the recipients that have signed, and all that must. Revoked ones are in neither.
