@@ -40,6 +40,10 @@ type Gate struct {
 	measured *roster.Roster
 	limits   map[shape]int64 // on that roster
 	quick    int64           // its [quickSpace]
+	uplink   float64         // its [totalUplink]
+	demands  map[delivery.ID]demand
+	servedAt time.Time   // up to when the debts are paid off
+	turns    []time.Time // of the last admissions from the line, since it formed
 }
 
 // A stage says for whom an admitted offer takes room.
@@ -65,16 +69,19 @@ type account struct {
 	uploads credit // for the room of its uploads
 	queued  credit // for the room that is held while it is first in line
 	line    map[delivery.ID]waiter
+	demand  float64 // of its deliveries
+	debt    float64 // the part of that for which the uplink has not had time yet
 }
 
 // NewGate returns the gate of an empty network.
 func NewGate(timers network.Timers) *Gate {
 	// A day at the default timers, in which a gigabit link uploads 9 TB.
-	return &Gate{lease: timers.Abandon / 3, life: meanLife, offers: map[delivery.ID]entry{}, accounts: map[network.Serial]*account{}}
+	return &Gate{lease: timers.Abandon / 3, life: meanLife, offers: map[delivery.ID]entry{}, accounts: map[network.Serial]*account{}, demands: map[delivery.ID]demand{}}
 }
 
 // Decide admits o and counts it until [Gate.Drop], or says why not. The error is
 // of class [fault.Later], unless the package exceeds the sender's whole quota.
+// It is a [Turn] if the offer stands in line.
 func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 	if _, admitted := g.offers[o.ID]; admitted {
 		return nil
@@ -91,20 +98,40 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 				o.Copies, size(need), size(most)),
 			"send less at a time, or try again when more relays have joined")
 	}
-	ahead, held := g.head(own.stand(o, need, now), limit, now)
+	if g.Waiting() == 0 {
+		g.turns = nil
+	}
+	g.serve(now)
+	me := own.stand(o, need, now)
+	ahead, held := g.head(me, limit, now)
+	if err := g.checkRoom(own, need, held, limit); err != nil {
+		return g.turn(err, ahead, 0, now)
+	}
+	if excess := g.excess(own, me); excess > 0 {
+		const longest = 30 * 24 * time.Hour
+		wait := time.Duration(min(excess/g.spare(), longest.Seconds()) * float64(time.Second))
+		return g.turn(fault.Later.Errorf("the network is busy: its uplink is promised to the recipients of earlier deliveries"), ahead, wait, now)
+	}
+	if me.last.After(me.first) {
+		g.noteTurn(now)
+	}
+	g.Enter(o, now)
+	return nil
+}
+
+// checkRoom reports whether own may take need, beside what is held for an earlier offer.
+func (g *Gate) checkRoom(own *account, need, held, limit int64) error {
 	switch room := max(0, limit-g.taken(own, limit)); {
 	case need > room:
-		return fault.Later.Errorf("the network is full: the package needs %s on relays and there is room for %s; %d earlier offers wait",
-			size(need), size(room), ahead)
+		return fault.Later.Errorf("the network is full: the package needs %s on relays and there is room for %s", size(need), size(room))
 	case need+toLeave(own, need, limit, g.senders()) > room:
 		return fault.Later.Errorf("the network is full: its last %s are kept for other users, since you would have %s on relays",
 			size(room), size(own.live.stored+need))
 	case need+held > room:
-		return fault.Later.Errorf("the network is full: its room for %s is held for an earlier offer; %d earlier offers wait", size(room), ahead)
+		return fault.Later.Errorf("the network is full: its room for %s is held for an earlier offer", size(room))
 	case g.crowds(own, need+held, limit):
-		return fault.Later.Errorf("the network is busy: its room is on slower relays, which other uploads keep busy; %d earlier offers wait", ahead)
+		return fault.Later.Errorf("the network is busy: its room is on slower relays, which other uploads keep busy")
 	}
-	g.Enter(o, now)
 	return nil
 }
 
@@ -134,7 +161,7 @@ const mostShapes = 64
 
 func (g *Gate) limitFor(o Offer, r *roster.Roster) int64 {
 	if g.measured != r || len(g.limits) >= mostShapes {
-		g.measured, g.limits, g.quick = r, map[shape]int64{}, quickSpace(r)
+		g.measured, g.limits, g.quick, g.uplink = r, map[shape]int64{}, quickSpace(r), totalUplink(r)
 	}
 	s := shape{o.Copies, 1 << bits.Len64(uint64(o.Geometry.LotBytes(0)-1)), g.life()}
 	if _, known := g.limits[s]; !known {
@@ -226,6 +253,7 @@ func (g *Gate) HandedOff(o Offer, now time.Time) {
 func (g *Gate) Drop(id delivery.ID, now time.Time) {
 	if e, admitted := g.offers[id]; admitted {
 		delete(e.account.line, id)
+		g.Expect(id, 0, now)
 		g.Yield(id, now)
 	}
 }

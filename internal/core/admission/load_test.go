@@ -68,7 +68,7 @@ func (l load) run(seed uint64) float64 {
 				continue
 			}
 			gate.HandedOff(j.Offer, now)
-			expect(gate, j.ID, map[bool]int{false: l.recipients, true: 1000}[j.ghost], now)
+			gate.Expect(j.ID, map[bool]int{false: l.recipients, true: 1000}[j.ghost], now)
 			if j.since = now; !j.ghost && now.Sub(start) >= span/2 {
 				work += float64(j.Geometry.ContentBytes) * (3.3 + 1.34*float64(l.recipients) + 3.28*l.hold.Hours()/placement.MeanLife.Hours())
 			}
@@ -80,7 +80,7 @@ func (l load) run(seed uint64) float64 {
 				if left <= 0 {
 					gate.Drop(j.ID, now)
 				} else if !j.ghost {
-					expect(gate, j.ID, int(math.Ceil(left*float64(l.recipients))), now)
+					gate.Expect(j.ID, int(math.Ceil(left*float64(l.recipients))), now)
 				}
 				return left <= 0
 			})
@@ -103,6 +103,3 @@ func BenchmarkAdmittedLoad(b *testing.B) {
 		})
 	}
 }
-
-// expect tells the gate of pending recipients, of which it takes no notice yet.
-func expect(*admission.Gate, delivery.ID, int, time.Time) {}

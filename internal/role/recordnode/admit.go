@@ -2,6 +2,7 @@ package recordnode
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -130,6 +131,9 @@ func refusalOf(err error) error {
 	refusal := &wire.Refusal{Code: wire.Full, Reason: err.Error(), Hint: fault.Hint(err)}
 	if fault.Local.Has(err) {
 		refusal.Code = wire.TooLarge
+	}
+	if turn, inLine := errors.AsType[admission.Turn](err); inLine {
+		refusal.Place, refusal.Wait = turn.Place, turn.Wait
 	}
 	return refusal
 }

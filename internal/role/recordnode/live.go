@@ -28,6 +28,7 @@ type liveRow struct {
 	Open        bool          // it has open proposals
 	Unpledged   bool          // it is known not to be record.Ballot.Ending
 	Readers     *record.Readers
+	Pending     int // recipients who have yet to fetch it
 }
 
 func inviteOf(offer statement.Offer) network.Invite {
@@ -43,7 +44,7 @@ func toAdmit(id delivery.ID, offer statement.Offer) admission.Offer {
 func newLiveRow(tx *bolt.Tx, b record.Ballot, r *record.Record) *liveRow {
 	return &liveRow{
 		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: r.Certificate != nil, Readers: new(r.Readers(withdrawals(tx))),
-		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0, Unpledged: !b.Ending(),
+		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0, Unpledged: !b.Ending(), Pending: pending(r),
 	}
 }
 
@@ -52,6 +53,17 @@ func (row liveRow) next(before, b record.Ballot) *liveRow {
 	row.RecordBytes += int64(b.Set.Bytes() - before.Set.Bytes() + len(codec.Encode(b.Notes)) - len(codec.Encode(before.Notes)))
 	row.Wake, row.Open, row.Unpledged = b.Wake(), len(b.Open) > 0, !b.Ending()
 	return &row
+}
+
+// pending counts a team once, since one member fetches for it.
+func pending(r *record.Record) (recipients int) {
+	teams := map[string]bool{}
+	for _, recipient := range r.Recipients {
+		if recipient.Pending() && !teams[recipient.Team] && !r.Cancelled {
+			recipients, teams[recipient.Team] = recipients+1, recipient.Team != ""
+		}
+	}
+	return recipients
 }
 
 // A liveTable is the deliveries that take space: those on record and not
@@ -118,6 +130,11 @@ func (l *liveTable) apply(c change, relays *roster.Roster) (ended bool) {
 	case !was:
 		l.lapseHolds()
 		_ = l.gate.Decide(c.row.Offer, relays, now) // the gate remembers
+	}
+	if relays == nil {
+		l.gate.Expected(c.id, c.row.Pending)
+	} else {
+		l.gate.Expect(c.id, c.row.Pending, now)
 	}
 	if !l.gate.Admitted(c.id) {
 		l.schedule(c.id, 0)

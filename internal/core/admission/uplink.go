@@ -1,0 +1,120 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+)
+
+// The uplink is a rate, and nobody knows when a recipient will come. So naming one adds to its
+// sender's debt, and all debts are paid off in even shares at the rate that repair leaves. New
+// offers wait while too much is owed. journal/admission.md has the designs that lost.
+const (
+	// A recipient takes this much of a package: some is spliced, and some lost at its own queue.
+	recipientPercent = 134
+	// busyPercent of the uplink may be promised. The rest is for probes, and for uneven hours.
+	busyPercent = 85
+	// mostOwed is how much of the whole uplink's time may be owed.
+	mostOwed = 8 * time.Hour
+	// A package under one part in this many of that never waits for the uplink: with as many
+	// recipients as it can have, it is still a thousandth.
+	triflePart = 1_000_000
+)
+
+// A demand is what one delivery's handoff and pending recipients take of the uplink.
+type demand struct {
+	account *account
+	bytes   float64
+}
+
+// Expect says how many of an admitted delivery's recipients have yet to fetch it. Any more than
+// before are charged to its sender. They are never refused: it is the next offer that waits.
+func (g *Gate) Expect(id delivery.ID, recipients int, now time.Time) {
+	g.serve(now)
+	if a, more := g.setDemand(id, recipients); a != nil {
+		a.debt = min(a.debt+max(more, 0), a.demand)
+	}
+}
+
+// Expected is [Gate.Expect] for recipients who were named before a restart, and are not charged again.
+func (g *Gate) Expected(id delivery.ID, recipients int) { g.setDemand(id, recipients) }
+
+func (g *Gate) setDemand(id delivery.ID, recipients int) (_ *account, more float64) {
+	before, now := g.demands[id], demand{}
+	delete(g.demands, id)
+	if e, admitted := g.offers[id]; admitted && recipients > 0 {
+		now = demand{e.account, float64(e.charge.stored) + float64(e.charge.content)*float64(recipients)*recipientPercent/100}
+		g.demands[id] = now
+	}
+	a := cmp.Or(now.account, before.account)
+	if a != nil {
+		a.demand = max(0, a.demand+now.bytes-before.bytes)
+	}
+	return a, now.bytes - before.bytes
+}
+
+// totalUplink is in bytes a second.
+func totalUplink(r *roster.Roster) (sum float64) {
+	var links []int64
+	for _, relay := range r.Relays() {
+		if placement.Usable(&relay) > 0 {
+			links = append(links, placement.Uplink(&relay))
+		}
+	}
+	for _, link := range believed(links) {
+		sum += float64(link)
+	}
+	return sum
+}
+
+// spare returns the bytes a second that repair leaves.
+func (g *Gate) spare() float64 {
+	return max(0, g.uplink*busyPercent/100-float64(g.Stored())/g.life().Seconds())
+}
+
+// serve pays off the debts up to now. What a small debt does not need goes to the others.
+func (g *Gate) serve(now time.Time) {
+	if now.Sub(g.servedAt) < time.Second { // a flood of receipts need not each visit every account
+		return
+	}
+	var debtors []*account
+	for _, a := range g.accounts {
+		if a.debt > 0 {
+			debtors = append(debtors, a)
+		}
+	}
+	slices.SortFunc(debtors, func(a, b *account) int { return cmp.Compare(a.debt, b.debt) })
+	bytes := g.spare() * now.Sub(g.servedAt).Seconds()
+	for i, a := range debtors {
+		paid := min(a.debt, bytes/float64(len(debtors)-i))
+		a.debt, bytes = a.debt-paid, bytes-paid
+	}
+	g.servedAt = now
+}
+
+// excess returns the debt that must be paid off before an offer's turn. Another invite's debt
+// counts only up to its share, so invented recipients hold up nobody but their sender.
+func (g *Gate) excess(own *account, me waiter) float64 {
+	most := g.uplink * mostOwed.Seconds()
+	if float64(me.stored) < most/triflePart {
+		return 0
+	}
+	owed := own.debt
+	for _, a := range g.accounts {
+		if a == own {
+			continue
+		}
+		theirs := a.debt
+		for id, w := range a.line { // so the earlier offer finds the debt low enough first
+			if !g.Admitted(id) && w.before(me) {
+				theirs += float64(w.stored)
+			}
+		}
+		owed += min(theirs, most/leftPart)
+	}
+	return owed - most
+}
