@@ -69,8 +69,8 @@ type account struct {
 	uploads credit // for the room of its uploads
 	queued  credit // for the room that is held while it is first in line
 	line    map[delivery.ID]waiter
-	demand  float64 // of its deliveries
-	debt    float64 // the part of that for which the uplink has not had time yet
+	// Of the uplink that its live and its ended deliveries take, debt is what there has been no time for yet.
+	demand, ended, debt float64
 }
 
 // NewGate returns the gate of an empty network.
@@ -306,7 +306,7 @@ func (g *Gate) reckon(now time.Time) {
 	for invite, a := range g.accounts {
 		a.uploads.hold(a.uploads.held, now, g.lease)
 		maps.DeleteFunc(a.line, func(_ delivery.ID, w waiter) bool { return now.Sub(w.last) > Patience })
-		if a.live.deliveries == 0 && len(a.line) == 0 && a.uploads.debt+a.queued.debt == 0 {
+		if a.live.deliveries == 0 && len(a.line) == 0 && a.uploads.debt+a.queued.debt == 0 && a.debt == 0 {
 			delete(g.accounts, invite)
 		}
 	}

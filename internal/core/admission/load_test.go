@@ -19,7 +19,7 @@ import (
 // A load is senders who always have another package, each under an invite of its own.
 type load struct {
 	relays, recipients int
-	hold               time.Duration // over which the recipients sign, evenly
+	hold               time.Duration // by the end of which the recipients have signed
 	days               int
 	// ghosts are invites that name 1,000 recipients who never come, whenever they may.
 	ghosts int
@@ -76,13 +76,11 @@ func (l load) run(seed uint64) float64 {
 		}
 		if now.Sub(start)%time.Hour == 0 {
 			live = slices.DeleteFunc(live, func(j job) bool {
-				left := 1 - now.Sub(j.since).Hours()/l.hold.Hours()
-				if left <= 0 {
-					gate.Drop(j.ID, now)
-				} else if !j.ghost {
-					gate.Expect(j.ID, int(math.Ceil(left*float64(l.recipients))), now)
+				over := now.Sub(j.since) >= l.hold
+				if over {
+					gate.End(j.ID, map[bool]int{false: l.recipients}[j.ghost], now)
 				}
-				return left <= 0
+				return over
 			})
 		}
 	}

@@ -25,23 +25,32 @@ const (
 	triflePart = 1_000_000
 )
 
-// A demand is what one delivery's handoff and pending recipients take of the uplink.
+// A demand is what one delivery's handoff and recipients take of the uplink.
 type demand struct {
 	account *account
 	bytes   float64
 }
 
-// Expect says how many of an admitted delivery's recipients have yet to fetch it. Any more than
-// before are charged to its sender. They are never refused: it is the next offer that waits.
+// Expect says how many recipients an admitted delivery has. Any more than before are charged to
+// its sender. They are never refused: it is the next offer that waits.
 func (g *Gate) Expect(id delivery.ID, recipients int, now time.Time) {
 	g.serve(now)
 	if a, more := g.setDemand(id, recipients); a != nil {
-		a.debt = min(a.debt+max(more, 0), a.demand)
+		a.debt = min(a.debt+max(more, 0), a.demand+a.ended)
 	}
 }
 
 // Expected is [Gate.Expect] for recipients who were named before a restart, and are not charged again.
 func (g *Gate) Expected(id delivery.ID, recipients int) { g.setDemand(id, recipients) }
+
+// End is [Gate.Drop] for a delivery that so many recipients have fetched. What they took stays owed.
+func (g *Gate) End(id delivery.ID, served int, now time.Time) {
+	g.Expect(id, served, now)
+	if d, known := g.demands[id]; known {
+		d.account.ended = min(d.account.ended+d.bytes, d.account.debt)
+	}
+	g.Drop(id, now)
+}
 
 func (g *Gate) setDemand(id delivery.ID, recipients int) (_ *account, more float64) {
 	before, now := g.demands[id], demand{}
@@ -91,7 +100,7 @@ func (g *Gate) serve(now time.Time) {
 	bytes := g.spare() * now.Sub(g.servedAt).Seconds()
 	for i, a := range debtors {
 		paid := min(a.debt, bytes/float64(len(debtors)-i))
-		a.debt, bytes = a.debt-paid, bytes-paid
+		a.debt, a.ended, bytes = a.debt-paid, max(0, a.ended-paid), bytes-paid
 	}
 	g.servedAt = now
 }

@@ -130,6 +130,7 @@ func (t *txn) putBallot(id delivery.ID, o derived) {
 			t.remove(liveBucket, id[:])
 		}
 		t.end(before, b, o.record())
+		c.served = served(o.record())
 	}
 	t.changes = append(t.changes, c)
 }

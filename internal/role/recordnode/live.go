@@ -28,7 +28,7 @@ type liveRow struct {
 	Open        bool          // it has open proposals
 	Unpledged   bool          // it is known not to be record.Ballot.Ending
 	Readers     *record.Readers
-	Pending     int // recipients who have yet to fetch it
+	Expected    int // recipients
 }
 
 func inviteOf(offer statement.Offer) network.Invite {
@@ -44,7 +44,7 @@ func toAdmit(id delivery.ID, offer statement.Offer) admission.Offer {
 func newLiveRow(tx *bolt.Tx, b record.Ballot, r *record.Record) *liveRow {
 	return &liveRow{
 		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: r.Certificate != nil, Readers: new(r.Readers(withdrawals(tx))),
-		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0, Unpledged: !b.Ending(), Pending: pending(r),
+		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0, Unpledged: !b.Ending(), Expected: expected(r),
 	}
 }
 
@@ -55,12 +55,22 @@ func (row liveRow) next(before, b record.Ballot) *liveRow {
 	return &row
 }
 
-// pending counts a team once, since one member fetches for it.
-func pending(r *record.Record) (recipients int) {
+// expected counts the recipients who may fetch a delivery, and a team once.
+func expected(r *record.Record) (recipients int) {
 	teams := map[string]bool{}
 	for _, recipient := range r.Recipients {
-		if recipient.Pending() && !teams[recipient.Team] && !r.Cancelled {
+		if !recipient.Revoked && !teams[recipient.Team] {
 			recipients, teams[recipient.Team] = recipients+1, recipient.Team != ""
+		}
+	}
+	return recipients
+}
+
+// served counts those who have taken the key, and so most likely the data.
+func served(r *record.Record) (recipients int) {
+	for _, recipient := range r.Recipients {
+		if recipient.Collected || recipient.State == record.Complete {
+			recipients++
 		}
 	}
 	return recipients
@@ -96,7 +106,7 @@ func newLiveTable(s *store) (*liveTable, error) {
 				}
 				row = newLiveRow(tx, b, b.Set.Record())
 			}
-			l.apply(change{delivery.ID(id), row}, nil)
+			l.apply(change{id: delivery.ID(id), row: row}, nil)
 		}
 		return l, nil
 	})
@@ -116,7 +126,7 @@ func (l *liveTable) apply(c change, relays *roster.Roster) (ended bool) {
 		delete(l.rows, c.id)
 	}
 	if c.row == nil {
-		l.gate.Drop(c.id, now)
+		l.gate.End(c.id, c.served, now)
 		delete(l.timers, c.id)
 		return was
 	}
@@ -132,9 +142,9 @@ func (l *liveTable) apply(c change, relays *roster.Roster) (ended bool) {
 		_ = l.gate.Decide(c.row.Offer, relays, now) // the gate remembers
 	}
 	if relays == nil {
-		l.gate.Expected(c.id, c.row.Pending)
+		l.gate.Expected(c.id, c.row.Expected)
 	} else {
-		l.gate.Expect(c.id, c.row.Pending, now)
+		l.gate.Expect(c.id, c.row.Expected, now)
 	}
 	if !l.gate.Admitted(c.id) {
 		l.schedule(c.id, 0)

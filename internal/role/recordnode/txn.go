@@ -39,8 +39,9 @@ type txn struct {
 
 // A change is what a commit did to a delivery.
 type change struct {
-	id  delivery.ID
-	row *liveRow // nil once it is released
+	id     delivery.ID
+	row    *liveRow // nil once it is released
+	served int      // its recipients by then
 }
 
 func newTxn(s *store) *txn {
