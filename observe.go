@@ -11,6 +11,7 @@ import (
 
 // Progress is the state of a call at one moment: its Phase, the bytes Done of its Total, any passing
 // trouble that it is Waiting out, and its Delivery once that is known. Total is 0 in a phase without measure.
+// A send that waits for admission has its Turn: its Place in line, and a guess at the Wait, which may be 0.
 type Progress = progress.Snapshot
 
 // An Observer follows calls. Any field may be left out.

@@ -144,6 +144,40 @@ The gap to 90% is the cap on the largest volunteers, and the room that is left a
 
 [Whole months](months.md) came later, and with them the designs that meet both goals.
 
+## Counting recipients
+
+Admission bounded only what relays store. With 40 recipients and a day's hold a delivery takes 61 packages of uplink, of which repair is 4, so a full
+network had promised four times its uplink. `BenchmarkAdmittedLoad` offers the gate all that it will take for 28 days: 2,000 relays, 50 GB to 8 TB, each
+delivery under its own invite. It gives the uplink that the second half's deliveries need, over what there is. It is a model of the gate alone, and moves no bytes.
+
+| Recipients, days of hold | Space only | Debt ends at the receipt | Debt outlasts it |
+|---|---|---|---|
+| 40, 1 | 4.21 | 1.05 | **0.85** |
+| 40, 1, beside five invites that invent 1,000 | 2.13 | 0.85 | 0.72 |
+| 40, 3 | 1.82 | 0.85 | 0.85 |
+| 40, 7 | 0.90 | 0.87 | 0.87 |
+| 200, 1 | 19.0 | 2.09 | 0.87 |
+| 5, 1 | 0.96 | 0.97 | 0.84 |
+| 5, 7: the peak | 0.40 | 0.40 | 0.40 |
+| 1, 1 | 0.59 | 0.59 | 0.59 |
+
+Each is one run, of seed 100; the test uses another seed and 100 relays. The only figure that is chosen to fit the goal is the 85%.
+
+| Design | Why not |
+|---|---|
+| Put the number of recipients in the offer | It changes the signed format, and `add` would pass it by. |
+| Bound what pending recipients have yet to fetch | On paper: a recipient who comes on the sixth day holds a week's uplink, and prompt ones let in more than can be served. |
+| Refuse namings | A send would fail halfway, and an urgent `add` would wait. The sender's next offer waits instead. |
+| Forgive a debt at the receipt | Built first; the middle column. I took a receipt for proof that the uplink had had the time. But a large debt counts only up to its share, so many are admitted, and were forgiven before they were paid. |
+
+The five inventors cost the others 15%: they are five of the thirty or so debtors, and each gets an even share. Twenty together could stop all large offers,
+as twenty can fill the space. A cancelled delivery's debt goes at once, so a slip costs its sender nothing.
+
+The figure counts the uplink of outbound-only relays, which recipients reach only through others. Until they are served directly, 0.85 of all is more than the reachable half carries.
+
+**The guess at the wait** is the line's pace over its last eight admissions, up to now, times the place. For a debt it is at least the excess over the spare rate.
+Before two have been admitted there is no guess for space: a hold ends when recipients sign, which nobody can foresee.
+
 ## The rules in detail
 
 As they stood at commit 324d351. The manual has the outline, and the code has the present numbers.

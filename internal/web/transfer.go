@@ -43,10 +43,12 @@ type transferView struct {
 	Links int      `json:"links,omitempty"` // how many of them
 	Terms *terms   `json:"terms,omitempty"`
 
-	Phase   string `json:"phase"`
-	Done    int64  `json:"done"`
-	Total   int64  `json:"total"`
-	Waiting string `json:"waiting,omitempty"`
+	Phase       string  `json:"phase"`
+	Done        int64   `json:"done"`
+	Total       int64   `json:"total"`
+	Waiting     string  `json:"waiting,omitempty"`
+	InLine      int     `json:"in_line,omitempty"` // its place, while it waits for admission
+	WaitSeconds float64 `json:"wait_seconds,omitempty"`
 
 	Warnings []string `json:"warnings,omitempty"`
 	Problem  *problem `json:"problem,omitempty"`

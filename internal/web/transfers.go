@@ -131,6 +131,7 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 func (ts *transfers) advance(t *transfer, now baton.Progress) {
 	ts.mu.Lock()
 	t.Phase, t.Done, t.Total, t.Waiting = now.Phase, now.Done, now.Total, now.Waiting
+	t.InLine, t.WaitSeconds = now.Turn.Place, now.Turn.Wait.Seconds()
 	known := now.Delivery == "" || now.Delivery == t.Delivery
 	ts.mu.Unlock()
 	if !known {

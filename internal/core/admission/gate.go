@@ -81,7 +81,7 @@ func NewGate(timers network.Timers) *Gate {
 
 // Decide admits o and counts it until [Gate.Drop], or says why not. The error is
 // of class [fault.Later], unless the package exceeds the sender's whole quota.
-// It is a [Turn] if the offer stands in line.
+// It has a [fault.Turn] if the offer stands in line.
 func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 	if _, admitted := g.offers[o.ID]; admitted {
 		return nil

@@ -2,16 +2,9 @@ package admission
 
 import (
 	"time"
+
+	"baton/internal/core/fault"
 )
-
-// A Turn refuses an offer that stands in line.
-type Turn struct {
-	error
-	Place int           // 1 is the first
-	Wait  time.Duration // a guess, or 0 if there is nothing to go by
-}
-
-func (t Turn) Unwrap() error { return t.error }
 
 // paceSamples is how many admissions the line's pace is taken from.
 const paceSamples = 8
@@ -23,10 +16,10 @@ func (g *Gate) noteTurn(now time.Time) {
 
 // turn goes by how fast the line has moved up to now, so the guess grows while it stands
 // still. least is what the offer is known to wait.
-func (g *Gate) turn(why error, ahead int, least time.Duration, now time.Time) Turn {
-	t := Turn{why, ahead + 1, least}
+func (g *Gate) turn(why error, ahead int, least time.Duration, now time.Time) error {
+	t := fault.Turn{Place: ahead + 1, Wait: least}
 	if len(g.turns) > 1 {
 		t.Wait = max(least, now.Sub(g.turns[0])/time.Duration(len(g.turns))*time.Duration(t.Place))
 	}
-	return t
+	return fault.WithTurn(why, t)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton/internal/core/admission"
+	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 )
@@ -29,9 +30,10 @@ func TestInventedRecipientsHoldUpOnlyTheirSender(t *testing.T) {
 	}
 	gate.Expect(first.ID, 1, start)
 	gate.Expect(first.ID, 1000, start) // added later
-	turn, waits := errors.AsType[admission.Turn](gate.Decide(second, r, start))
-	if !waits || turn.Place != 1 || !strings.Contains(turn.Error(), "uplink") {
-		t.Fatalf("her next offer gets %+v", turn)
+	refusal := gate.Decide(second, r, start)
+	turn := fault.TurnOf(refusal)
+	if turn.Place != 1 || !strings.Contains(refusal.Error(), "uplink") {
+		t.Fatalf("her next offer gets %v, %+v", refusal, turn)
 	}
 	if err := errors.Join(gate.Decide(offer(3, 1e9), r, start), gate.Decide(eves(4, 1e6), r, start)); err != nil {
 		t.Fatalf("another's offer, or a small one of hers: %v", err)
@@ -60,7 +62,7 @@ func TestAnOfferInLineIsToldItsPlaceAndAboutHowLong(t *testing.T) {
 	for n := range 12 {
 		line = append(line, offer(n+1, bytes))
 	}
-	last, told := line[len(line)-1], map[time.Time]admission.Turn{}
+	last, told := line[len(line)-1], map[time.Time]fault.Turn{}
 	now := start
 	for ; len(line) > 0; now = now.Add(gap / 20) {
 		if now.Sub(start)%gap == 0 && len(live) > 0 {
@@ -69,7 +71,8 @@ func TestAnOfferInLineIsToldItsPlaceAndAboutHowLong(t *testing.T) {
 		}
 		place := 0
 		line = slices.DeleteFunc(line, func(o admission.Offer) bool {
-			turn, waits := errors.AsType[admission.Turn](gate.Decide(o, r, now))
+			refusal := gate.Decide(o, r, now)
+			turn, waits := fault.TurnOf(refusal), refusal != nil
 			if !waits {
 				live = append(live, o)
 			} else if place++; turn.Place != place {

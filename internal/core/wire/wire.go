@@ -44,8 +44,7 @@ type Refusal struct {
 	RetryAfter time.Duration     `cbor:",omitempty"`
 	Release    statement.Release `cbor:",omitempty"`
 	Spent      bool              `cbor:",omitempty"` // of a conflict: the invite or seat is someone else's
-	Place      int               `cbor:",omitempty"` // of an offer in line, from 1
-	Wait       time.Duration     `cbor:",omitempty"` // a guess at how long that offer has yet to wait
+	Turn       fault.Turn        `cbor:",omitzero"`  // of an offer that stands in line
 }
 
 // FormerPrefix starts the paths that programs of the first version call.

@@ -1,14 +1,10 @@
 package quorum
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
@@ -124,7 +120,7 @@ func (t *tally) explain(refusal *wire.Refusal) error {
 	case wire.Short:
 		return fault.Later.Errorf("%w: %s", ErrShort, refusal.Reason)
 	case wire.Full, wire.Busy:
-		return hinted(fault.Later.Errorf("%w%s", reason{refusal}, t.turn()), refusal)
+		return hinted(withTurn(fault.Later.Wrap(reason{refusal}), t.refusals), refusal)
 	case wire.TooLarge:
 		return hinted(fault.Local.Wrap(reason{refusal}), refusal)
 	case wire.Unknown:
@@ -134,24 +130,6 @@ func (t *tally) explain(refusal *wire.Refusal) error {
 	default:
 		return fault.Other.Errorf("%w: %s", ErrRefused, refusal.Reason)
 	}
-}
-
-// turn says where an offer stands in line, by the median of the nodes that tell.
-func (t *tally) turn() string {
-	inLine := slices.DeleteFunc(slices.Clone(t.refusals), func(r *wire.Refusal) bool { return r.Place <= 0 })
-	if len(inLine) == 0 {
-		return ""
-	}
-	slices.SortFunc(inLine, func(a, b *wire.Refusal) int {
-		return cmp.Or(cmp.Compare(a.Place, b.Place), cmp.Compare(a.Wait, b.Wait))
-	})
-	median := inLine[(len(inLine)-1)/2]
-	text := fmt.Sprintf("; you are number %d in line", median.Place)
-	if median.Wait <= 0 {
-		return text + ", which has not moved enough to tell how long that takes"
-	}
-	var start time.Time
-	return text + ", with about " + humanize.RelTime(start, start.Add(max(median.Wait, time.Minute)), "to go", "")
 }
 
 // failure returns why there was no quorum.

@@ -2,7 +2,6 @@ package recordnode
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -128,12 +127,9 @@ func refusalOf(err error) error {
 	if err == nil {
 		return nil
 	}
-	refusal := &wire.Refusal{Code: wire.Full, Reason: err.Error(), Hint: fault.Hint(err)}
+	refusal := &wire.Refusal{Code: wire.Full, Reason: err.Error(), Hint: fault.Hint(err), Turn: fault.TurnOf(err)}
 	if fault.Local.Has(err) {
 		refusal.Code = wire.TooLarge
-	}
-	if turn, inLine := errors.AsType[admission.Turn](err); inLine {
-		refusal.Place, refusal.Wait = turn.Place, turn.Wait
 	}
 	return refusal
 }

@@ -17,8 +17,9 @@ import (
 type Snapshot struct {
 	Delivery    string // its id, once known
 	Phase       string
-	Done, Total int64  // bytes; Total is 0 in a phase that has no measure
-	Waiting     string // the passing trouble that holds the work up, or ""
+	Done, Total int64      // bytes; Total is 0 in a phase that has no measure
+	Waiting     string     // the passing trouble that holds the work up, or ""
+	Turn        fault.Turn // if that is a line
 }
 
 // A Tracker is safe for concurrent use.
@@ -65,7 +66,7 @@ func (t *Tracker) Advance(bytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.state.Done += bytes
-	t.state.Waiting, t.moved = "", time.Now()
+	t.state.Waiting, t.state.Turn, t.moved = "", fault.Turn{}, time.Now()
 	t.advanced = t.moved
 }
 
@@ -84,10 +85,12 @@ func (t *Tracker) Excuse(since time.Time, most time.Duration) {
 }
 
 // Wait says what holds the work up, until the next progress.
-func (t *Tracker) Wait(reason string) {
+func (t *Tracker) Wait(reason string) { t.waitInLine(reason, fault.Turn{}) }
+
+func (t *Tracker) waitInLine(reason string, turn fault.Turn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.state.Waiting = reason
+	t.state.Waiting, t.state.Turn = reason, turn
 }
 
 // Limit returns a context that ends after timeout without progress. Its cause
@@ -147,7 +150,7 @@ func (t *Tracker) Retry(ctx context.Context, try func() error) error {
 		if !fault.Later.Has(err) {
 			return err
 		}
-		t.Wait(err.Error())
+		t.waitInLine(err.Error(), fault.TurnOf(err))
 		if err := wait.Sleep(ctx, pause/2+rand.N(pause)); err != nil {
 			return err
 		}

@@ -41,6 +41,7 @@ function handoffText({ bytes, repeated, safe, delivered, copies }, sequel) {
 function summary(t) {
   const amount = t.total > 0 ? `${size(t.done)} of ${size(t.total)}` : "";
   if (t.state === "queued") return "Waiting for another transfer to finish";
+  if (t.state === "running" && t.waiting && t.in_line) return parts(`Number ${t.in_line} in line`, t.wait_seconds > 0 && `about ${duration(t.wait_seconds)} to go`);
   if (t.state === "running") {
     const moving = t.rate > 0 && !t.waiting;
     return parts(sentence(t.phase || "starting"), amount, moving && `${size(t.rate)}/s`, moving && t.total > t.done && `${duration((t.total - t.done) / t.rate)} left`);
