@@ -10,6 +10,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [stripe-width](stripe-width.md): stripes of 64+6 lots, not 128+8.
 - [format-2](format-2.md): how signed bodies gain fields without changing old bytes.
 - [files-on-disk](files-on-disk.md): turning a folder into one stream and back, safe against a kill.
+- [unknown-errors](unknown-errors.md): listing the harmless errors, and distrusting the rest.
 - [storage-errors](storage-errors.md): trusting nothing that a run with a failed write left behind.
 - [other-programs](other-programs.md): signing only for the package, among taggers, containers and earlier versions.
 - [one-verdict](one-verdict.md): one function each for "lost" and for how a recipient stands, and every place that shows them.
@@ -84,6 +85,7 @@ These are gone, but their lessons shaped the present one.
 - [release-votes](release-votes.md): why a release never deletes promised data.
 - [stamps](stamps.md): record nodes date receipts and time the terms.
 - [slices](slices.md): a recipient sees only its own part.
+- [barred-keys](barred-keys.md): how nodes refuse revoked and withdrawn keys.
 - [links](links.md): one owner for a link, and teams.
 - [proofs-with-files](proofs-with-files.md): tying a proof to files without giving the key away.
 - [epochs](epochs.md): replacing record nodes and the root key.
