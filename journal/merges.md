@@ -46,5 +46,6 @@ On commit 2609d00, from new seeds, with each finding's check switched off to rea
 | a damaged item stops the others | 2 stories |
 | a recipient's slice is invalid, which was new | 1 story |
 | no empty node takes a standing with another invite's rank key | 8 stories |
+| a record of 67,544 entries is too large to merge | 1 of 11 stories at the limits, which take minutes each |
 
 The new one: if a link's key itself claims another link, that claim came into the first owner's slice without the naming that it rests on. That owner could then read nothing. A slice now leaves out what its links' keys do as owners.
