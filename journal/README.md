@@ -92,6 +92,7 @@ These are gone, but their lessons shaped the present one.
 - [valid-now](valid-now.md): what a former key can no longer do, and the types that say so.
 - [merges](merges.md): no record or standing stops a merge, and the search for those that could.
 - [record-store-damage](record-store-damage.md): checksums for every row, and a change of epoch that ignores age.
+- [receipt-cost](receipt-cost.md): a receipt costs the same among a thousand recipients.
 - [ten-years](ten-years.md): a million finished deliveries on record.
 - [limits-and-age](limits-and-age.md): deadlines that follow bytes, and the search for those that don't.
 

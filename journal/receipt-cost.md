@@ -25,7 +25,14 @@ Leaves have digests. A large live record is named among nodes by those, and a me
 
 `go test ./internal/role/recordnode -run - -bench 'Receipt$' -benchtime 1x` gives medians of 40 receipts, with no sync.
 
-FIGURES
+| Among | Write | View | Merge | Bytes merged |
+|---|---|---|---|---|
+| 100, before | 8.9 ms | 0.56 ms | 28 ms | 319 kB |
+| 1,000, before | 166 ms | 11 ms | 353 ms | 3,005 kB |
+| 100, after | 0.66 ms | 0.07 ms | 2.6 ms | 6.6 kB |
+| 1,000, after | 1.0 ms | 0.10 ms | 6.0 ms | 30 kB |
+
+Those are single runs on a busy machine.
 
 Write and view gain from the shared tables, and the merge's bytes from the leaves' digests alone. They were built together, since the digests need the tables. A merge still grows with a 256th of the record.
 
