@@ -5,7 +5,7 @@
 Each part had tests by its author, one fault at a time. Nothing showed that the promises hold when faults
 overlap, and an author's test shares the author's blind spots. So the history format and the checker were written
 from the design and the docs, by someone who wrote none of the parts. [docs/promises.md](../docs/promises.md)
-describes them and has the last check.
+says what they promise and cover today, and this file has every check. [The widened runs](#the-widened-runs) are the latest.
 
 ## Choices
 
@@ -531,6 +531,29 @@ Two commits were read for a weakened check, and neither has one:
 | 0527c83 | The record nodes admit by the same rule, and no test or rule of the checker changed. If any allowed relay has less than a lot free, even because it is full of lots, a package that can never fit now waits until `--timeout`. A disk that is only nearly full can still cause the refusal at once, as can too few allowed volunteers on the roster. |
 | b45b1b5 | No rule, limit, fault or workload changed. The forwarder's priority removes seconds of delay that no run meant to add, so runs on a starved machine are milder than they were. |
 
+### As the manual of that release told it
+
+A model that wrote none of the product ran `batonlab faults` at commit 0527c83, on one machine of 32 cores. The 25 runs had 1,027 deliveries, 2,615 faults on nodes with live work, and 11,152 queries that had to be answered.
+**22 runs passed and 3 failed.** One cause is in baton and one is in the lab, and neither is fixed. None of the failures shows baton breaking one of the five promises.
+
+| Rules broken | Runs | Cause |
+|---|---|---|
+| `hang` | 1 | **Baton.** A send that has once asked for an extra copy of a lot never stops wanting it. This one was restricted to five relays, of which two lied about their copies, so it waited for a fourth holder until it was stopped after 100 s. It never said "safe to go offline". |
+| `lost`, `hang`, `exit-code` | 2 | The lab. Its lying relays can't pass on a call from a link's owner, and in ten deliveries that owner found no holder but through them. |
+
+The checker also has a known fault that did not show in these runs: it takes a delivery for ruined even if its sender is still running, and uploads it again.
+
+The check did not show everything:
+
+- Runs last minutes, with packages of up to 12 MB and at most 12 volunteers. The last check on many machines was of version 1's transfer code.
+- Only separate tests cover expiry, withdrawals, new relays, monthly limits and hours, invite keys, a new root key, `widen`, proofs with files, `watch` and hooks, format 1, the ranking of holders, secrets in traffic, and clients that lose power.
+- Relays build little parity in these runs, and rarely drop surplus copies. The rules for admission and surplus among hundreds of volunteers never apply.
+- No rule judges how much a resumed command moves twice, or that a refusal for overload was needed.
+- Only the verdict `safe` is checked against the disks. While holders are away, a delivery may be called `lost` that is not.
+- `custody` can pass 15 s while slow holders keep answering. With four cores or fewer for a run, queries have given up although a quorum was running.
+
+At commit e0a7281, `batonlab seeded random --seed 120000 --seeds 10000` broke no promise of the transfers, and the tests catch all 16 bugs that they plant in the [modelled](../docs/development.md#two-simulators) machines.
+
 ## The figures in full
 
 These were the figures at commit 324d351. [Performance](../docs/performance.md) has the current ones.
@@ -658,3 +681,48 @@ fails keeps its history and the nodes' logs. `TestPromisesHoldUnderFaults` is tw
 
 Such histories say nothing of disks or nodes, so `copies`, `dropped`, `share`, `silent`, `leak`, `capacity` and `crash` are
 checked only if you add a history with the faults, censuses, searches and exits. `stamp` takes every record node's clock to be within `--skew`.
+
+## The widened runs
+
+Release 2609d00 passed nearly all fault runs, and could still say "safe" with one copy, "lost" of a sound delivery, and "1 of 1 have signed" of a stranger.
+The runs drove only the command line, and judged only the verdict `safe`, against the disks at the next power cut. A model that wrote none of the fixes widened them.
+
+### The lab's own two faults
+
+- **Links' owners and liars** (seeds 42027 and 43102). The seventh check blamed the owners' home keys, and that was wrong: with only those the new test still failed. An owner calls relays with the
+  *link's* key, which its home keeps beside the delivery. Fronts now find both.
+  Seed 43102 then failed again, for the second cause that the seventh check had left open. A front passed no middle relay's traffic unless its lie was about that, so five lying keepers cut off every outbound-only holder.
+  All fronts now pass it on. Each cause has a test in `internal/e2e/lie`.
+- **A ruin during a send** (42019). The lab now ruins only a delivery whose send has ended. Teaching the checker about a send that heals a ruin was the other way; it would have needed to know which copies were sound.
+
+### Choices
+
+| Need | Chosen | Not chosen, and why |
+|---|---|---|
+| What the disks held when a verdict was given | The watcher that already listed each relay's lots every 25 ms now notes each change, with the times of the two looks between which it fell. A hopeful verdict is held against all that any disk may have had meanwhile, and a gloomy one against what relays with no fault had throughout. | Censuses at power cuts: three or four a run, and never at the moment of the answer. |
+| Faults at the worst moment | Eight scenes on a second, quiet network of four relays, beside the run. A seed plays four or five. | Only widening the schedule. Each relay is struck every few seconds there, so in two runs not one gloomy verdict could be judged. Scenes after the schedule would have doubled a run's length. |
+| The page and the Go package | A half of the existing transfers take those ways, by draws from a stream of their own. The lab calls the page's API as the page does, and `batonlab call` is a user's Go program. | Further deliveries: more cost, and other draws for the named seeds. A browser: seconds of a core for each step. |
+| "Nothing waits that a rerun would finish" | An overdue command is run again for 20 s, and `grudge` is broken if that ends it. The patience is 90 s in the schedule, where liars go on lying, and 30 s in the scenes. | Rerunning every command that still waits soon after the faults: it can't be told from one that was about to end. |
+| Parity built by relays | One package of 16 MB, cut into 61 rows, sent over 12 s. With a print in the builder, relays built 30 to 41 of its rows in each of three runs. | The same package in the usual shape has three rows, and relays built none of them in two runs. The sender's byte count can't show it, as faults double that. |
+
+With the same two seeds and the same `baton`, on a busy machine, two runs took 87 s and 458 s of CPU before, and 102 s and 597 s after.
+
+### Can it fail?
+
+Each fault was put back into commit 0127a94 by a patch of one to three lines, and the scenes of seeds 52000 to 52005 were played.
+
+| Put back | Patch | Caught by | In seeds |
+|---|---|---|---|
+| A resumed or repeated send says "safe" unless the delivery is lost | `sender.count` | `handoff` | 52001 to 52005 |
+| A revoked signer counts | `account.standingOf` | `standing`, `event` | all six |
+| Silence is a loss | `custody.Verdict` | `verdict` | 52000, 52002, 52004: all that play `cut-off` |
+| A send never stops wanting an extra copy | `upload.recount` | `grudge`, `hang` | 52004, of the three that play `leave` |
+
+The scene `leave` alone caught the last in 7 of seeds 52010 to 52019. The other three drew a relay whose hours are over, which is gone at once and never a copy that does not count.
+Release 2609d00 itself broke `handoff`, `standing`, `event`, `verdict`, `repeat`, `untold`, `grudge` and `hang` in seeds 2 and 3.
+
+### Mistakes in the new rules and drivers
+
+- The page leaves out `safe` when it is false, and the lab took a missing field for an older program's "safe" (50003).
+- A failed row of the page has no exit code, so a team's second member, who came after the release, broke `exit-code` (50003, 50007).
+- A babbling relay changed the answer to its own check for a copy of itself, under its own key, and stopped itself (50007).
