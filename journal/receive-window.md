@@ -33,7 +33,8 @@ so the receive exited 4 and signed `failed`.
 | Never take "I don't have it" for a loss | A small network that has truly lost the data would never say so |
 | Ask the record nodes whether any relay has left since the handoff and not returned | Chosen, on the word of f+1 |
 
-A record node forgets its departures when it restarts, and then answers that it can't vouch for earlier times. On a network with churn someone is always away, so there a receive exits 4 only
+At first a record node forgot its departures when it restarted, and vouched for no earlier time. One fault run in eight then had a ruined delivery whose receive waited for ever,
+so they are now saved with the view. On a network with churn someone is always away, so there a receive exits 4 only
 when it has seen every copy to be bad. `status` gives the verdict on the rest.
 
 "Keeps refusing for five minutes" also counted time in which the recipient slept. It now counts up to the last refusal.

@@ -85,3 +85,24 @@ func TestHoldersThatAreOnlyPausedAreNoLoss(t *testing.T) {
 	}
 	ct.Receive(t, s.bob, id, want)
 }
+
+func TestALossIsToldThoughTheRecordNodesHaveRestarted(t *testing.T) {
+	s := newScene(t)
+	source, _ := ct.Package(t, 0, 300_000, 1)
+	id := s.send(source)
+	for _, relay := range s.Relays() {
+		ct.Check(t, relay.Kill())
+		for _, lot := range relay.SignedLots() {
+			ct.Check(t, os.Remove(lot))
+		}
+		ct.Check(t, relay.Restart(t.Context()))
+	}
+	node := s.Records()[0]
+	ct.Eventually(t, patience, func() error {
+		_, err := os.Stat(filepath.Join(node.Dir, "store", "roster.cbor"))
+		return err
+	})
+	ct.Check(t, node.Kill())
+	ct.Check(t, node.Restart(t.Context()))
+	ct.Fails(t, s.receive(id, t.TempDir()), 4, "can't be recovered")
+}

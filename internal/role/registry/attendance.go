@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/core/identity"
+	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 )
 
@@ -14,19 +15,26 @@ const maxDepartures = 1024
 
 // departures are the relays that have left the view. Repair may have given lots to any of them,
 // so while one is away a recipient who finds no holder can't know that the lots are lost.
+// They are saved with the view, in which one that left during a stop is still listed, and then leaves.
 type departures struct {
-	since  time.Time // before which any may be forgotten
-	latest []departure
+	Since  int64 // before which any may be forgotten; all times are Unix milliseconds
+	Latest []departure
 }
 
 type departure struct {
-	relay identity.ID
-	at    time.Time
+	_     struct{} `cbor:",toarray"`
+	Relay identity.ID
+	At    int64
 }
 
-func (d *departures) add(relay identity.ID) {
-	if d.latest = append(d.latest, departure{relay, time.Now()}); len(d.latest) > maxDepartures {
-		d.since, d.latest = d.latest[0].at, d.latest[1:]
+// add leaves out a relay that was handing its lots on, since none of its copies counted.
+func (d *departures) add(relay roster.Relay) {
+	if relay.Draining {
+		return
+	}
+	d.Latest = append(d.Latest, departure{Relay: relay.ID, At: time.Now().UnixMilli()})
+	if len(d.Latest) > maxDepartures {
+		d.Since, d.Latest = d.Latest[0].At, d.Latest[1:]
 	}
 }
 
@@ -37,10 +45,10 @@ func (s *Service) attendance(_ context.Context, from identity.ID, _ wire.None) (
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, left := range slices.Backward(s.departures.latest) {
-		if s.members[left.relay] == nil {
-			return left.at.UnixMilli(), nil
+	for _, left := range slices.Backward(s.departures.Latest) {
+		if s.members[left.Relay] == nil {
+			return left.At, nil
 		}
 	}
-	return s.departures.since.UnixMilli(), nil
+	return s.departures.Since, nil
 }

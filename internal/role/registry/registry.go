@@ -5,6 +5,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -101,7 +102,7 @@ func New(config Config) *Service {
 		users:   rate.NewLimiter(4*roster.MaxRelays, 16*roster.MaxRelays),
 		changed: wait.NewSignal(), news: make(chan struct{}),
 		members: map[identity.ID]*member{}, dialing: map[network.Serial]bool{},
-		metrics: newMetrics(), departures: departures{since: time.Now()},
+		metrics: newMetrics(),
 	}
 	saved := s.load()
 	var epoch roster.Epoch
@@ -110,7 +111,8 @@ func New(config Config) *Service {
 	for id := range s.ledger.View() {
 		s.members[id] = &member{}
 	}
-	s.claims = saved.Claims
+	s.claims, s.departures = saved.Claims, saved.Departures
+	s.departures.Since = cmp.Or(s.departures.Since, time.Now().UnixMilli())
 	s.published, s.warmUp = s.ledger.Cursor().Version, s.pace().Down
 	s.loadChurn()
 	return s
@@ -199,8 +201,8 @@ func (s *Service) setBacklog(m *member, backlog wire.Backlog) {
 func (s *Service) drop(id identity.ID, why string) {
 	s.setBacklog(s.members[id], wire.Backlog{})
 	delete(s.members, id)
+	s.departures.add(s.ledger.View()[id])
 	s.ledger.Drop(id)
-	s.departures.add(id)
 	s.changed.Raise()
 	s.metrics.dropped.Inc()
 	s.config.Log.Info("relay left the view", "relay", id.Short(), "why", why)

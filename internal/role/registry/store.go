@@ -27,6 +27,8 @@ type savedView struct {
 	Format int
 	Ledger roster.SavedLedger
 	Claims []savedClaim
+
+	Departures departures `cbor:",omitzero"`
 }
 
 // A savedClaim ties an invite to the relay that spent it under format 1, when
@@ -94,5 +96,5 @@ func (s *Service) unsaved(onDisk roster.Cursor) (saved *savedView, pause time.Du
 	if s.ledger.Cursor() == onDisk {
 		return nil, pause
 	}
-	return &savedView{Format: viewFormat, Ledger: s.ledger.Save(), Claims: s.claims}, pause
+	return &savedView{Format: viewFormat, Ledger: s.ledger.Save(), Claims: s.claims, Departures: s.departures}, pause
 }
