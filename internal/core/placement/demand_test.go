@@ -59,3 +59,31 @@ func TestAPackageForACrowdLiesOnMoreRelays(t *testing.T) {
 		t.Errorf("for 1, 5 and 40 recipients it lies on %d, %d and %d relays", one, few, crowd)
 	}
 }
+
+// Each lot's first holder is a fast one, so its others are not, and a boast wins no more than twice an even share.
+func TestFastFirstHoldersGiveABoastNoMoreLots(t *testing.T) {
+	boasted, all := 0, 0
+	for seed := range uint64(12) {
+		rng := seeded(seed)
+		r := network(2000, func(i int, r *roster.Relay) {
+			if r.Uplink = 2e6; i%100 == 0 {
+				r.Uplink = 10e9
+			} else if rng.IntN(5) == 0 {
+				r.Uplink = 20e6
+			}
+		})
+		g := plan(t, 200e9)
+		holders, err := placeAll(uploader(g, 3, r, seed), g, 3)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, relay := range slices.Concat(holders...) {
+			if all++; relay.Uplink > 20e6 {
+				boasted++
+			}
+		}
+	}
+	if boasted*100 > 2*all {
+		t.Errorf("one relay in a hundred boasts, and they have %d of %d copies", boasted, all)
+	}
+}

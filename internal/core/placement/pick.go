@@ -57,6 +57,7 @@ type norm struct {
 	share, most    int     // for which a volunteer counts, and that it may be given
 	room, uplink   float64 // medians
 	brisk          float64 // for an upload: the least uplink of a lot's first holder, or 0
+	laterWeight    float64 // of such a relay, for a lot's other copies
 	few            bool    // for an upload: no more than [few] relays are reachable
 	outboundWeight float64
 }
@@ -75,7 +76,7 @@ func (p *Placer) normal() *norm {
 		}
 	}
 	g := p.cfg.Geometry
-	p.norm = &norm{most: g.Width(), room: median(rooms), uplink: median(uplinks), outboundWeight: outboundWeight(relays)}
+	p.norm = &norm{most: g.Width(), room: median(rooms), uplink: median(uplinks), outboundWeight: outboundWeight(relays), laterWeight: 1}
 	if c := p.cfg.Counter; c != nil && c.roster == p.roster {
 		p.norm.share = c.usual // a keeper makes a placer for each round
 	} else {
@@ -85,6 +86,7 @@ func (p *Placer) normal() *norm {
 		p.norm.few = countReachable(p.roster.Relays(), few+1) <= few
 		if !p.norm.few { // among few, [search.pace] gives the fast ones more of every kind
 			p.norm.brisk = briskUplink(uplinks)
+			p.norm.laterWeight = p.norm.weighLater(uplinks, p.cfg.Copies)
 		}
 		p.norm.most = uploadShare(g, p.cfg.Copies, p.cfg.Spread, p.roster)
 	}
@@ -253,6 +255,9 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 		weight := float64(min(max(room, s.bytes), Uplink(r)*weighedSeconds))
 		if s.cfg.Spread > 0 {
 			weight = min(weight, mostWeight*max(min(usual.room, usual.uplink*weighedSeconds), float64(s.bytes)))
+			if s.reach > 0 && float64(Uplink(r)) >= usual.brisk {
+				weight *= usual.laterWeight
+			}
 		} else {
 			weight = min(weight, mostRepairWeight*usual.uplink*weighedSeconds)
 		}

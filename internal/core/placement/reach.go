@@ -70,6 +70,20 @@ func briskUplink(uplinks []int64) float64 {
 	return sum / float64(max(len(sorted), 1)) / 2
 }
 
+// weighLater returns what keeps the brisk relays' share of all copies as it would be if they did not get
+// every first one. A boast would otherwise win more lots, and what the sender places counts for life.
+func (n *norm) weighLater(uplinks []int64, copies int) float64 {
+	const least = 0.01
+	var brisk, all float64
+	for _, uplink := range uplinks {
+		weight := min(float64(uplink), mostWeight*n.uplink)
+		if all += weight; float64(uplink) >= n.brisk {
+			brisk += weight
+		}
+	}
+	return max(1-all/max(brisk*float64(copies), 1), least)
+}
+
 // outboundWeight returns how many reachable relays an outbound-only one weighs, judging by a
 // sample. They can win under half of the picks, so they win twice their share of those.
 func outboundWeight(sample []roster.Relay) float64 {
