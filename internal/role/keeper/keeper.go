@@ -55,8 +55,8 @@ type Config struct {
 	Client   *transport.Client
 	Follower Follower
 	Log      *slog.Logger
-	// Terms returns those of a delivery that restricts its holders and is short, and must not block. It is called with the lock held.
-	Terms func(*statement.Admitted) placement.Terms
+	// Terms returns those of a delivery that restricts its holders, and must not block. It is called with the lock held.
+	Terms func(a *statement.Admitted, short bool) placement.Terms
 	// Released returns the release that the relay holds for a delivery.
 	Released func(delivery.ID) (statement.Release, bool)
 	// Release is told of a checked release that a peer answered with.
@@ -153,8 +153,8 @@ func (k *Keeper) step(r *roster.Roster, fresh bool, now time.Time) (jobs []func(
 		}
 		d.SetDuties(len(k.duties))
 		d.SetRoster(r, fresh, now)
-		if !d.admitted.Holders.IsZero() && d.Short(now) {
-			d.Widen(k.Terms(d.admitted).Holders, now)
+		if !d.admitted.Holders.IsZero() {
+			d.Widen(k.Terms(d.admitted, d.Short(now)).Holders, now)
 		}
 		relays, _ := d.Watched()
 		k.watched += relays

@@ -52,8 +52,17 @@ func (r *relay) doubtTerms(a *statement.Admitted) placement.Terms {
 	return r.doubt(doubt{a, r.net.Timers.Probe})
 }
 
+// keptTerms is [relay.doubtTerms] for a keeper. It asks now and then even if nothing is short by the
+// terms that it knows, since among more volunteers each counts for fewer lots.
+func (r *relay) keptTerms(a *statement.Admitted, short bool) placement.Terms {
+	if short {
+		return r.doubtTerms(a)
+	}
+	return r.doubt(doubt{a, r.net.Timers.Audit})
+}
+
 func (r *relay) doubt(d doubt) placement.Terms {
-	if !d.Holders.IsZero() {
+	if known, _ := r.widenings.known.Get(d.ID); !d.Holders.IsZero() && time.Since(known.askedAt) >= d.maxAge {
 		select {
 		case r.widenings.doubted <- d:
 		default:

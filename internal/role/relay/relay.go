@@ -188,7 +188,7 @@ func open(s *shifts) (*relay, error) {
 	r.reach = reach.New(node, r.client, r.follower, r.log)
 	r.net.Hold(follow.Holder(node.KeepEpoch, r.follower.Roster))
 	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.peers, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Attended: r.isBeingUploaded, Release: r.release})
-	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.peers, Follower: r.follower, Log: r.log, Terms: r.doubtTerms, Released: r.releases.known.Get, Release: r.release})
+	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.peers, Follower: r.follower, Log: r.log, Terms: r.keptTerms, Released: r.releases.known.Get, Release: r.release})
 	r.startMachine()
 	r.resumeDrain()
 	for _, id := range r.store.Deliveries() {
