@@ -150,7 +150,7 @@ Admission bounded only what relays store. With 40 recipients and a day's hold a 
 network had promised four times its uplink. `BenchmarkAdmittedLoad` offers the gate all that it will take for 28 days: 2,000 relays, 50 GB to 8 TB, each
 delivery under its own invite. It gives the uplink that the second half's deliveries need, over what there is. It is a model of the gate alone, and moves no bytes.
 
-| Recipients, days of hold | Space only | Debt ends at the receipt | Debt outlasts it |
+| Recipients, days of hold | Space only, 701d18b | Debt ends at the receipt, 6b1a920 | Debt outlasts it, 19ac7fa |
 |---|---|---|---|
 | 40, 1 | 4.21 | 1.05 | **0.85** |
 | 40, 1, beside five invites that invent 1,000 | 2.13 | 0.85 | 0.72 |

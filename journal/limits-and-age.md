@@ -25,6 +25,7 @@ Each change alone, for a delivery to 1,000 links at 2 Mbit/s, in one run each on
 | Every read takes a share from each node, and a command keeps what it was shown | 9 s | 11 s | 8 s |
 
 The last row has two changes. By bytes, in the client's own test with a node down, a first read fell from 4.0 times the record to under 2.2 by the shares, and a second from 4.0 to under 0.2 by the keeping.
+The wait for the last shares first began after any four replies, a failure among them, so a share that was a moment late was fetched from all: 2.4 times in one run on an idle machine.
 Wrapping a key can't be made repeatable with the standard library, so a rerun reads its namings from the home.
 
 ## The search

@@ -48,6 +48,17 @@ every relay one release behind. The figure travels in a list beside the entries.
 Go takes UTC for any `TZ` that it can't load, and says nothing. The zone database is now built in (about 400 kB). Rules such as `JST-9` are refused:
 the standard library reads them only as the footer of a zone file, and can't say whether one was valid. The zone is saved with the hours, since a service has no `TZ`.
 
+## Root on a service's folder
+
+`sudo baton relay set` replaced a file with one of root's, and the service could no longer read it. Handing new files to the owner of their folder would
+also hand over a backup with the key. Changing the owner of the store afterwards is worse: the service's user writes the settings, and could point them at `/etc`.
+So the command takes the owner's user id before it writes, and is root again only for files that its caller has named. `init` is left alone, since a container's root often makes a node in a user's folder.
+
+## A network from a backup
+
+The record nodes know every member's invite, so `network restore` asks for them in 256 parts, and believes f+1 nodes. The signed invites would prove themselves, but
+are ten times as long. Unused invites exist only in their holders' hands, so the restore says that it can't know them.
+
 ## Switches that are off by default
 
 | Switch | Gains | Off because |
