@@ -74,7 +74,7 @@ func (r *Relay) Restart() {
 	r.keeper, r.orders = &keeper{Relay: r, byID: map[delivery.ID]*duty{}}, nil
 	r.machine = r.net.wrapped(r.Node, hold.New(hold.Config{
 		Self: r.ID, Seed: r.net.Rand.Uint64(), Network: r.net.Config, Capacity: r.entry.Capacity,
-		Uplink: r.entry.Uplink, Downlink: r.entry.Uplink, Stored: r.recover(), Facts: facts{r},
+		Uplink: r.entry.Uplink, Stored: r.recover(), Facts: facts{r},
 	}))
 	r.Start(r, r.do)
 	r.entry.Draining = false
