@@ -3,7 +3,6 @@ package hold
 import (
 	"math"
 	"slices"
-	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
@@ -16,7 +15,6 @@ import (
 var (
 	errBuiltBefore = wire.Conflict.Refuse("the relay builds a row's parity only once")
 	errLimited     = wire.Unavailable.Refuse("the relay's download limit is too low to build parity")
-	errLinkFull    = wire.Busy.Refuse("the relay's uplink is over half full")
 )
 
 // building is the relay's part in the parity that senders leave to relays.
@@ -25,8 +23,6 @@ type building struct {
 	built   map[frame.Piece]*fresh // of lots that it does not hold, until their rows are scrapped
 	rows    map[frame.Row][]frame.Piece
 	rowsOf  map[frame.Lot]delivery.RowSet
-	// loadedUntil is when half of the uplink would have carried all turns. A burst fills any link for a moment.
-	loadedUntil time.Time
 }
 
 func (m *Machine) startBuilder() {
@@ -40,12 +36,6 @@ func (m *Machine) startBuilder() {
 			return holds && l.serves(p.Row), holds
 		},
 	})
-}
-
-// noteLoad counts the bytes of a turn.
-func (m *Machine) noteLoad(bytes int) {
-	ahead := max(m.building.loadedUntil.Sub(m.now), 0) + time.Duration(2*float64(bytes)/float64(m.Uplink)*float64(time.Second))
-	m.building.loadedUntil = m.now.Add(min(ahead, 2*tuning.Patience))
 }
 
 // gotForBuilder takes the frames of a sender who has placed lots here.
@@ -79,8 +69,6 @@ func (m *Machine) gotBuild(c *conn, order frame.Build) *wire.Refusal {
 		return nil
 	case m.draining:
 		return errDraining
-	case m.building.loadedUntil.Sub(m.now) > tuning.Patience:
-		return errLinkFull
 	case m.Downlink > 0 && m.Downlink < m.Uplink: // the sender has judged it by its uplink
 		return errLimited
 	case !s.holdsIn(name):

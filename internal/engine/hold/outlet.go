@@ -226,7 +226,6 @@ func (m *Machine) pay(k *claim, bytes int) {
 	if k.priority.Repairs() {
 		o.repair.Pay(m.now, bytes)
 	}
-	m.noteLoad(bytes)
 	group, most := k.group()
 	if o.carried += bytes; !o.paidUntil.After(m.now) {
 		o.clock = max(o.clock, k.service)
