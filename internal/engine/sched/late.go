@@ -6,7 +6,7 @@ import (
 )
 
 // never is later than any prediction.
-const never = 24 * time.Hour
+const never = 8 * 365 * 24 * time.Hour
 
 // late is the one rule: work is late if its end passes that of the transfer
 // by more than a fresh attempt takes.

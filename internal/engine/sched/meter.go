@@ -55,7 +55,8 @@ func (m *meter) pace(now time.Time) float64 {
 	return (m.bytes + leastSpan) / max(m.seconds+m.silence(now).Seconds(), tuning.Review.Seconds())
 }
 
-// timeFor returns how long bytes take at a rate, or an hour if that is less.
+// timeFor returns how long bytes take at a rate. It looks further ahead than the largest package
+// takes on the slowest link, and not so far that sums of its results overflow.
 func timeFor[N int | int64](bytes N, rate float64) time.Duration {
-	return time.Duration(min(float64(bytes)/max(rate, 1), time.Hour.Seconds()) * float64(time.Second))
+	return time.Duration(min(float64(bytes)/max(rate, 1), (never/4).Seconds()) * float64(time.Second))
 }

@@ -117,6 +117,23 @@ var parityScenarios = []Scenario{
 		goals: uploads(1.17, 1.095),
 	},
 	{
+		Name: "parity-of-terabytes", About: "the first minute of a send that needs two days, in which relays build as in any other",
+		work: func(seed uint64) workload.Workload {
+			w := plain(seed, 60, 3, single(2e12, workload.Link{Mbit: 100}))
+			for i := range w.Relays {
+				w.Relays[i].DiskBytes = 1e12
+			}
+			return w
+		},
+		prepare: func(net *Network) { net.SetTimeScale(1) },
+		limit:   time.Minute, mayFail: true,
+		goals: func(net *Network) error {
+			t := net.Transfers[0]
+			built := float64(t.spared()) / float64(t.DataOut)
+			return miss(built > (parity-1)/2, "relays build %.3f of what is put", built)
+		},
+	},
+	{
 		Name: "parity-slow-relays", About: "the relays' links are the limit, so the sender must put all the parity",
 		work: func(seed uint64) workload.Workload {
 			w := plain(seed, 18, 3, single(120e6, workload.Link{Mbit: 50}))
