@@ -42,6 +42,8 @@ type Config struct {
 	Limit  float64 // the download limit, or 0
 	// Listed returns a relay's address and uplink, if it is on the roster.
 	Listed func(identity.ID) (network.Peer, float64, bool)
+	// CalledBack reports whether outbound-only holders call the relay back.
+	CalledBack func() bool
 	// Own reports whether the relay's disk has a piece, and whether it has or fills the piece's lot.
 	Own func(frame.Piece) (has, holds bool)
 }
@@ -125,7 +127,10 @@ func New(config Config) *Builder {
 	return &Builder{
 		Config: config, sums: share.NewPool(tuning.BuildBytes / 2), inputs: share.NewPool(tuning.BuildBytes / 2), offered: map[frame.Lot][]identity.ID{},
 		// Each input comes from another relay, and memory bounds them already.
-		sched: sched.New(sched.Config{Budget: config.Budget, Limit: config.Limit, MaxConns: tuning.MostFlows, FirstConn: firstConn, LeastPlaces: 8 * tuning.LeastFlows}),
+		sched: sched.New(sched.Config{
+			Budget: config.Budget, Limit: config.Limit, CalledBack: config.CalledBack,
+			MaxConns: tuning.MostFlows, FirstConn: firstConn, LeastPlaces: 8 * tuning.LeastFlows,
+		}),
 	}
 }
 

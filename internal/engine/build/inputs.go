@@ -19,8 +19,8 @@ type input struct {
 	state   state
 	hash    digest.Hash
 	holders []identity.ID
-	asked   int // the first so many holders may be asked
-	toldAt  time.Time
+	asked   int         // the first so many holders may be asked
+	since   time.Time   // it was told of, or its pull began
 	from    identity.ID // who gave it
 	tried   int         // false pieces
 }
@@ -47,7 +47,7 @@ func (b *Builder) Feed(name frame.Row, inputs []frame.Input) {
 		}
 		in := &t.inputs[told.Column]
 		if in.state == untold {
-			in.state, in.hash, in.toldAt, t.fedAt = waiting, told.Hash, b.now, b.now
+			in.state, in.hash, in.since, t.fedAt = waiting, told.Hash, b.now, b.now
 		}
 		if in.holders, in.asked = told.Holders, max(told.Have, 0); in.state == pulling {
 			b.offer(t, told.Column)
@@ -60,7 +60,7 @@ func (b *Builder) Feed(name frame.Row, inputs []frame.Input) {
 func (b *Builder) Wrote() { b.stale = true }
 
 // overdue reports whether every holder should have the input by now.
-func (b *Builder) overdue(in *input) bool { return b.now.Sub(in.toldAt) > tuning.Patience/2 }
+func (b *Builder) overdue(in *input) bool { return b.now.Sub(in.since) > tuning.Patience/2 }
 
 // start takes up the inputs that are known, as far as memory allows.
 func (b *Builder) start() {
@@ -93,7 +93,10 @@ func (b *Builder) take(t *task, inputs int) {
 }
 
 func (b *Builder) pull(t *task, column int) {
-	t.inputs[column].state = pulling
+	in := &t.inputs[column]
+	if in.state = pulling; in.asked > 0 { // those that it asks first get their chance
+		in.since = b.now
+	}
 	b.take(t, 1)
 	b.offer(t, column)
 	b.sched.Pull(sched.Pull{Lot: t.piece(column).Lot, Rows: delivery.OneRow(t.name.Index), Bytes: int(t.pieceBytes()), Priority: wire.Handoff, Single: true})

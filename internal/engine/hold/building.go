@@ -29,7 +29,7 @@ func (m *Machine) startBuilder() {
 	m.budget.Limit += tuning.BuildBytes
 	m.building = building{built: map[frame.Piece]*fresh{}, rows: map[frame.Row][]frame.Piece{}, rowsOf: map[frame.Lot]delivery.RowSet{}}
 	m.building.builder = build.New(build.Config{
-		Self: m.Self, Budget: &m.budget, Limit: float64(m.Downlink), Listed: m.listed,
+		Self: m.Self, Budget: &m.budget, Limit: float64(m.Downlink), Listed: m.listed, CalledBack: m.isReachable,
 		Own: func(p frame.Piece) (has, holds bool) {
 			l := m.lot(p.Lot)
 			holds = l != nil && l.state != Damaged

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
@@ -150,7 +151,7 @@ func (m *Machine) brief(p *rowParity) {
 		if slices.Equal(p.told[column], l.copies) {
 			continue
 		}
-		if input, written := l.input(p.row); written {
+		if input, written := m.input(l, p.row); written {
 			input.Column, input.Hash = column, p.hashes[column]
 			order.Inputs, p.told[column] = append(order.Inputs, input), slices.Clone(l.copies)
 		}
@@ -185,18 +186,25 @@ func (m *Machine) takers(p *rowParity, l *lot) []*holding {
 	})}
 }
 
-// input lists l's holders, first the reachable ones that have written a row, and reports whether any has.
-func (l *lot) input(row int) (input frame.Input, written bool) {
+// input lists l's holders, and reports whether any has written a row. Those that have are to be
+// asked first. While there is time, that is only the outbound-only ones among them, whose
+// uplinks no user can reach.
+func (m *Machine) input(l *lot, row int) (input frame.Input, written bool) {
+	var idle, others, lacking []identity.ID
 	for _, h := range l.copies {
-		if !h.present() || len(input.Holders) == wire.MaxPeers {
-			continue
-		}
-		has := h.rows.Intersect(l.sent).Has(row)
-		if written = written || has; has && h.relay.Reachable() {
-			input.Holders, input.Have = slices.Insert(input.Holders, 0, h.relay.ID), input.Have+1
-		} else {
-			input.Holders = append(input.Holders, h.relay.ID)
+		switch {
+		case !h.present():
+		case !h.rows.Intersect(l.sent).Has(row):
+			lacking = append(lacking, h.relay.ID)
+		case h.relay.OutboundOnly() && h.doubt() == sound && m.timeLeft() > tuning.Standstill:
+			idle = append(idle, h.relay.ID)
+		case h.relay.Reachable():
+			others = append(others, h.relay.ID)
+		default:
+			written, lacking = true, append(lacking, h.relay.ID)
 		}
 	}
-	return input, written
+	holders := slices.Concat(idle, others, lacking)
+	input.Holders, input.Have = holders[:min(len(holders), wire.MaxPeers)], cmp.Or(len(idle), len(others))
+	return input, written || input.Have > 0
 }
