@@ -92,6 +92,8 @@ func (s *Scheduler) watchPeers() {
 	if rate > 0 {
 		between = min(max(between, timeFor(len(s.peerList)*pingBytes, tuning.PingShare*rate)), tuning.Stall)
 	}
+	// The loss of a peer that owes nothing is no news that a long transfer needs soon.
+	between = max(between, min(s.End().Sub(s.now)/tuning.PingsLeft, tuning.Stall))
 	s.awaited = 0
 	for _, p := range s.peerList {
 		if !p.asked.IsZero() && !p.down {

@@ -54,6 +54,8 @@ const (
 	Stall = 30 * time.Second
 	// PingShare bounds the share of a busy link that pings take.
 	PingShare = 0.005
+	// PingsLeft is how many times a peer that owes nothing would be pinged in the time that is left.
+	PingsLeft = 20
 	// Review is how often predictions are renewed: about half of a far round trip.
 	Review = 100 * time.Millisecond
 )
