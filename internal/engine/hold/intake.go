@@ -127,8 +127,8 @@ func (m *Machine) expect(c *conn, f *fill, put frame.Put) *wire.Refusal {
 }
 
 func (m *Machine) gotData(c *conn, r frame.Range, more bool) {
-	// Each Ack wakes both ends, and a far flow's frame comes in a part for each millisecond.
-	if c.acked += int64(r.Length); !more || m.now.Sub(c.ackedAt) >= tuning.Review/4 {
+	// Each Ack wakes both ends and draws a packet from the sender. A window holds two frames or more.
+	if c.acked += int64(r.Length); !more || m.now.Sub(c.ackedAt) >= tuning.Patience/4 {
 		c.ackedAt = m.now
 		m.send(c, frame.Ack{Bytes: c.acked})
 	}

@@ -72,6 +72,17 @@ func (s *Scheduler) thrifty(f *flow) int {
 	return bytes / leastSpan * leastSpan
 }
 
+// roomyWindow returns what a flow of puts may owe while much time is left. Each span costs a frame,
+// a half-empty packet and an Ack, which come to a hundredth of the shortest.
+func (s *Scheduler) roomyWindow(f *flow) int {
+	const most = 16 * leastSpan
+	bytes := int(min(f.rate(0)*min(s.End().Sub(s.now)/32, tuning.Patience).Seconds(), float64(f.moved), most))
+	if !s.tunnel.allows(s.now, f, bytes) {
+		return 0
+	}
+	return bytes
+}
+
 // mostSpan is a whole piece of the usual size, which a relay reads from its disk at once.
 const mostSpan = 1 << 20
 
@@ -189,7 +200,9 @@ func (s *Scheduler) advance(a *span, bytes int) {
 	f.moved, f.used, f.peer.rest = f.moved+int64(bytes), s.now, backoff{}
 	s.tunnel.furthest = max(s.tunnel.furthest, f.moved)
 	s.answered(a.asked)
-	f.resize(s.now.Sub(a.asked), f.moved-a.before, bytes)
+	if f.resize(s.now.Sub(a.asked), f.moved-a.before, bytes); a.pushed {
+		f.window = max(f.window, s.roomyWindow(f))
+	}
 	if a.from += bytes; a.length() == 0 {
 		s.remove(a)
 	}
