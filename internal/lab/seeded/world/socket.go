@@ -43,6 +43,7 @@ const (
 var handshakeBytes = [...]int64{syn: 8, synAck: 8, clientHello: 290, serverHello: 800, clientFinished: 560}
 
 type item struct {
+	more   bool // it is a part of a frame of data, and not the last
 	kind   itemKind
 	end    int64 // in the stream
 	frame  frame.Frame
@@ -211,7 +212,7 @@ func (p *pipe) nextRead() (item, bool) {
 	if it.kind != dataFrame || whole <= 0 {
 		return item{}, false
 	}
-	part := item{kind: dataFrame, data: it.data}
+	part := item{kind: dataFrame, data: it.data, more: true}
 	part.data.Length = whole
 	it.data.Offset, it.data.Length = part.data.End(), it.data.Length-whole
 	return part, true
@@ -237,7 +238,7 @@ func (s *socket) give(it item) {
 	case smallFrame:
 		s.process.step(machine.Got{Conn: s.conn, Frame: it.frame, Bytes: it.bytes})
 	case dataFrame:
-		s.giveData(it.data)
+		s.giveData(it.data, it.more)
 	case message:
 		read := it.read
 		s.process.jointly(func() {
@@ -250,10 +251,10 @@ func (s *socket) give(it item) {
 	}
 }
 
-func (s *socket) giveData(data arrival) {
+func (s *socket) giveData(data arrival, more bool) {
 	s.node.DataIn += int64(data.Length)
 	s.process.got = data
-	s.process.step(machine.Got{Conn: s.conn, Frame: frame.Data{Range: data.Range}})
+	s.process.step(machine.Got{Conn: s.conn, Frame: frame.Data{Range: data.Range}, More: more})
 }
 
 func (s *socket) opened() {
