@@ -90,7 +90,9 @@ func (s *Scheduler) mayStart(c *piece, p *peer) bool {
 		return false
 	case c.push != nil:
 		p.short = !p.affords(c.bytes)
-		return !p.short && (!p.isNear() || s.nearBytes < tuning.NearBytes)
+		// A peer keeps a part of a piece only for a while, so no more are begun than the link will end.
+		fits := float64(s.putting) < max(tuning.OpeningPuts, s.linkRate()*tuning.Stall.Seconds()/2)
+		return !p.short && fits && (!p.isNear() || s.nearBytes < tuning.NearBytes)
 	case s.room() < c.bytes:
 		s.starved, s.needRoom = c.rank, min(cmp.Or(s.needRoom, c.bytes), c.bytes)
 		return false
@@ -107,6 +109,7 @@ func (s *Scheduler) start(c *piece, p *peer) bool {
 	} else {
 		p.charges = append(p.charges, charge{c.Piece, c.bytes})
 		s.countNear(c, p.isNear())
+		s.putting += c.bytes
 	}
 	if c.started = true; !c.mixed {
 		c.bound, c.began, c.attempts = p, s.now, min(c.attempts+1, 10)

@@ -116,7 +116,9 @@ func (s *Scheduler) Drop(name frame.Lot, rows delivery.RowSet) {
 // end takes c off the books.
 func (s *Scheduler) end(c *piece) {
 	s.countNear(c, false)
-	s.cancel(c, nil)
+	if s.cancel(c, nil); c.started && c.push != nil {
+		s.putting -= c.bytes
+	}
 	l, missing := c.lot, c.missing.length()
 	l.left, l.unasked = l.left-missing, l.unasked-c.unasked.length()
 	s.totals.Left -= int64(missing)
@@ -139,6 +141,7 @@ func (s *Scheduler) restart(c *piece) {
 			s.out.Add(machine.Send{Conn: f.conn, Frame: frame.Cancel{Piece: c.Piece}})
 		}
 		s.refund(c.bound, c.Lot, delivery.OneRow(c.Row))
+		s.putting -= c.bytes
 	}
 	lost := int64(c.bytes - c.missing.length())
 	s.totals.Kept, s.totals.Wasted = s.totals.Kept-lost, s.totals.Wasted+lost

@@ -40,6 +40,7 @@ type Scheduler struct {
 	lastConn machine.Conn
 	// nearBytes counts the pieces that are being put to near peers.
 	nearBytes int
+	putting   int // bytes of the pieces that are being put
 	reviewAt  time.Time
 	flowsSeen time.Time // when all were last looked at
 
