@@ -417,10 +417,10 @@ func (m *Machine) dropUnvouched(f *fill) {
 // watchPulls notes which rows are stuck, and gives up pieces that nothing has come to vouch for.
 func (m *Machine) watchPulls(f *fill) {
 	m.followMoved(f)
-	for len(f.unvouched) > 0 && m.now.Sub(f.unvouched[0].since) > tuning.Partial {
+	for len(f.unvouched) > 0 && m.now.Sub(f.unvouched[0].since) > tuning.Stall {
 		u := f.unvouched[0]
 		m.dropUnvouched(f)
-		m.distrust(u.from)
+		m.sched.Distrust(u.from, m.now.Add(tuning.Partial)) // its hashes may only be behind a full uplink
 		m.resumePut(f, u.row)
 	}
 	if f.asked != (delivery.RowSet{}) {
