@@ -10,12 +10,26 @@ const (
 	// RowsAhead is the most rows that are encoded and not yet sent. With fewer, one
 	// slow holder would leave the link idle; more would only reserve lots early.
 	RowsAhead = 4
+	// SenderConns leaves 512 connections in all with those to record nodes and keepers. Home routers and
+	// proxies hold that many, and it is more than a pool of holders and its flows need.
+	SenderConns = 496
 	// Spares is how many holders a lot may have beyond its copies. Two late ones
 	// show that the fault is with those who should give them the rows.
 	Spares = 2
 	// Standstill is how long a holder may gain nothing, however usual that is. It
 	// makes a send end where relays lie or can't reach each other.
 	Standstill = 10 * time.Second
+	// Waits is how many of the holders' last waits tell what is usual: about two rows' worth.
+	Waits = 256
+	// QuietWait is the usual wait up to which relays have no queues to speak of. QueueTail is how
+	// many times the rest a sound holder may wait, since a few queues are far longer than most.
+	QuietWait = time.Second
+	QueueTail = 6
+	// LongestQueue bounds what a jam adds to the sender's patience, so that slow holders can't raise it for ever.
+	LongestQueue = time.Minute
+	// Reboot is how long a holder that the roster still lists may be down before its signed lots
+	// are copied again. Keepers wait a minute longer.
+	Reboot = 2 * time.Minute
 	// Rescues is how many lots may get help beyond the budgets at one time, so that
 	// a jam of all relays, which looks the same, is not fed.
 	Rescues = 8

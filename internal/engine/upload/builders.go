@@ -89,8 +89,9 @@ func (m *Machine) linkIsTheLimit(holders []*relay) bool {
 	} else if m.timeLeft() < tuning.Standstill { // a holder that a build holds up has no time to catch up
 		headroom *= tuning.Headroom
 	}
+	keepUp := max(m.usual, m.pending) < min(max(m.timeLeft()/10, tuning.Spread), tuning.Stall/2)
 	starved := m.unencoded > 0 && m.sched.Totals().Left < int64(m.g.Data*m.g.SealedBytes()/2)
-	return uplink > headroom*float64(m.config.Copies)*m.rate && !starved && m.spreadTime() < tuning.Spread &&
+	return uplink > headroom*float64(m.config.Copies)*m.rate && !starved && keepUp &&
 		(m.config.Limit > 0 || slices.ContainsFunc(holders, (*relay).isRemote))
 }
 
@@ -98,21 +99,6 @@ func (m *Machine) linkIsTheLimit(holders []*relay) bool {
 func (r *relay) isRemote() bool {
 	addr, err := netip.ParseAddrPort(network.Addrs(r.Addr)[0])
 	return err != nil || !addr.Addr().IsLoopback()
-}
-
-// spreadTime returns how long most holders have been waiting for rows that others have.
-func (m *Machine) spreadTime() time.Duration {
-	var waits []time.Duration
-	for _, l := range m.active {
-		for _, h := range l.copies {
-			if h.debt.owed > 0 && h.debt.row >= 0 {
-				waits = append(waits, m.now.Sub(h.debt.rowAt))
-			} else {
-				waits = append(waits, 0)
-			}
-		}
-	}
-	return most(waits)
 }
 
 // engage leaves p to a builder. If the sender needs the pieces after all, it encodes the row again.
@@ -128,6 +114,7 @@ func (m *Machine) engage(p *rowParity, c commission) {
 	p.awaiting = map[*holding]machine.Conn{}
 	p.builders++
 	p.builder.rows++
+	m.touchRelay(p.builder)
 	m.brief(p)
 }
 

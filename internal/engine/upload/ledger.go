@@ -39,8 +39,6 @@ type lot struct {
 	buffers       map[int]machine.Buffer
 	leftOut       delivery.RowSet // of parity, which a relay builds or may yet build
 
-	seen []sighting // of the rows that are out, oldest first
-
 	counted, best int  // rows that are out, and the most that its copies ever had
 	slow          bool // its puts would end late
 	rescued       bool
@@ -65,26 +63,28 @@ type holding struct {
 	lot    *lot
 	relay  *relay
 	state  state
+	gone   bool // its relay has been down too long, and the sender's own link is not to blame
 	placed bool // by the sender, not by keepers
 
-	rows  delivery.RowSet // by its last Have
-	taken delivery.RowSet // acknowledged, and perhaps not yet in a Have
-	alone bool            // no other holder follows it
-	// withheld has the rows that others did not get from it, and that count for itself alone.
-	withheld delivery.RowSet
-	debt     debt
-	wasLate  bool
+	rows    delivery.RowSet // by its last Have
+	given   delivery.RowSet // all that it has ever acknowledged
+	taken   delivery.RowSet // acknowledged, and perhaps not yet in a Have
+	alone   bool            // no other holder follows it
+	fed     delivery.RowSet // the sender puts these to it, though others have them
+	debt    debt
+	wasLate bool
 
 	offered         delivery.RowSet // what the scheduler may give it
 	ordered, rooted bool            // it was told the present holders; it has or was sent the roots
-	orderedAt       time.Time
 }
 
 // A relay is one that the upload has given lots.
 type relay struct {
 	roster.Relay
-	copies []*holding // in the order of their lots
-	home   machine.Conn
+	copies   []*holding // in the order of their lots
+	home     machine.Conn
+	warm     bool // see [Machine.needs]
+	unlisted bool // by the last roster
 	// granted says that the grant went out on home.
 	granted bool
 	// forget has the lots that it was told to give up. They are told again on each
@@ -94,27 +94,20 @@ type relay struct {
 	placement  custody.Placement
 
 	downAt  time.Time // when the scheduler found it down, or zero
-	gone    bool      // and the sender's own link is not to blame
 	barred  bool      // for its last lie
 	lies    int
 	liedAt  time.Time
 	refused time.Time // when it last refused a lot, or zero if that is forgiven
 	behind  bool      // it would be late if the upload ended now
 	thin    bool      // its uplink is in the slowest third
-	// took says that it has acknowledged a piece, and showed that a Have has had one.
-	took, showed bool
-	// suspected is when it last likely withheld rows, or zero if that is forgiven.
-	// hoards says that it surely did, or was too slow in an audit.
+	// suspected is when others last got no rows from it, or zero if that is forgiven.
 	suspected time.Time
-	hoards    bool
 	excluded  bool // from picks
 
 	workedAt time.Time // when none of its copies was last stuck
 	redials  int       // since then
 
-	gainedAt time.Time     // when it last came further with any lot
-	pace     time.Duration // how long its last gains took
-	left     time.Duration // for its worst debt, at the last review
+	left time.Duration // for its worst debt, at the last review
 
 	rollEntry
 	building
@@ -124,11 +117,20 @@ type relay struct {
 // has returns the rows that h is taken to have.
 func (h *holding) has() delivery.RowSet { return h.rows.Union(h.taken).Intersect(h.lot.sent) }
 
-// mute reports whether h is taken to pass nothing on.
-func (h *holding) mute() bool { return h.withheld == h.lot.all }
+// spared reports whether another holder is to take h's place.
+func (h *holding) spared() bool {
+	return !h.reliable() && h.lot.count((*holding).reliable) >= h.lot.wanted
+}
 
-// present reports whether h's relay is there.
-func (h *holding) present() bool { return !h.relay.gone }
+// hungry returns the rows that h is still to be fed. One that has a spare can do without.
+func (h *holding) hungry() delivery.RowSet {
+	if h.fed == (delivery.RowSet{}) || !h.present() || h.spared() {
+		return delivery.RowSet{}
+	}
+	return h.fed.Without(h.has())
+}
+
+func (h *holding) present() bool { return !h.gone }
 
 // reliable reports whether h needs no spare.
 func (h *holding) reliable() bool {
@@ -157,7 +159,17 @@ func (l *lot) done() bool { return l.count((*holding).settled) >= l.wanted }
 func (l *lot) out() (rows delivery.RowSet) {
 	for _, h := range l.copies {
 		if h.present() {
-			rows = rows.Union(h.has().Without(h.withheld))
+			rows = rows.Union(h.has())
+		}
+	}
+	return rows
+}
+
+// passed returns the rows that have got from one holder to another.
+func (l *lot) passed() (rows delivery.RowSet) {
+	for _, h := range l.copies {
+		if h.present() {
+			rows = rows.Union(h.rows.Without(h.given).Without(l.busy))
 		}
 	}
 	return rows

@@ -114,10 +114,14 @@ func (m *Machine) listed(relays *roster.Roster) {
 	m.counter.SetRoster(relays)
 	for _, r := range m.relays {
 		entry, listed := relays.Get(r.ID)
+		if r.unlisted == listed {
+			r.unlisted = !listed
+			m.touchRelay(r)
+		}
 		switch {
 		case listed:
 			r.Relay = entry
-		case r.gone || m.uncredited:
+		case !r.downAt.IsZero() || m.uncredited:
 			m.dismissAll(r, errors.New("it has left the roster"))
 			m.letGo(r)
 		}
@@ -131,7 +135,7 @@ func (m *Machine) listed(relays *roster.Roster) {
 func (m *Machine) letGo(r *relay) {
 	const rests = 10
 	if r.forget.Len() == 0 || m.now.Sub(r.downAt) > rests*tuning.Rest {
-		r.downAt, r.gone = time.Time{}, false
+		r.downAt = time.Time{}
 		m.touchRelay(r)
 	}
 }
@@ -211,7 +215,7 @@ func (m *Machine) use(entry roster.Relay) *relay {
 	if r := m.byID[entry.ID]; r != nil {
 		return r
 	}
-	r := &relay{Relay: entry, home: m.homes[entry.ID], gainedAt: m.now, workedAt: m.now}
+	r := &relay{Relay: entry, home: m.homes[entry.ID], workedAt: m.now}
 	m.byID[r.ID], m.relays = r, append(m.relays, r)
 	if !slices.Contains(m.remembered, r.ID) {
 		m.out.Add(Remember{Number: len(m.remembered), Relay: r.ID})
@@ -250,8 +254,7 @@ func (m *Machine) surplus(l *lot) *holding {
 			rows = rows.Union(l.out()) // or nothing would show that the fault is not its own
 		}
 		ahead := l.count(func(other *holding) bool {
-			return other != h && other.reliable() && !other.wasLate && (!other.mute() || h.mute() || other.state >= whole) &&
-				rows.Without(other.has()) == delivery.RowSet{}
+			return other != h && other.reliable() && !other.wasLate && rows.Without(other.has()) == delivery.RowSet{}
 		})
 		if h.state < whole && (done || ahead >= l.wanted && (!h.working() || m.sched.Putting(l.name, h.relay.ID).Len() == 0) || !h.present() && h.has().Len() == 0) {
 			return h
@@ -362,7 +365,7 @@ func (m *Machine) dismissAll(r *relay, why error) {
 
 // reconsider tells the placer whether r may get lots.
 func (m *Machine) reconsider(r *relay) {
-	exclude := r.barred || !r.downAt.IsZero() || !r.refused.IsZero() || (r.behind || r.hoards) && m.shortage == nil
+	exclude := r.barred || !r.downAt.IsZero() || !r.refused.IsZero() || r.behind && m.shortage == nil
 	if exclude == r.excluded {
 		return
 	}
@@ -394,7 +397,6 @@ func (m *Machine) reviewRelays() {
 		}
 		if !r.suspected.IsZero() && m.now.Sub(r.suspected) >= tuning.Rest {
 			r.suspected = time.Time{}
-			m.setHoards(r, false)
 		}
 		m.reconsider(r)
 	}

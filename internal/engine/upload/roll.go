@@ -37,9 +37,7 @@ type rollEntry struct {
 	last     *answer   // that was sound
 	audited  bool
 	debt     debt
-	// answerTime is how long its last reservation or roll call took to answer.
-	answerTime time.Duration
-	tardy      int // audits that it answered too late to count
+	tardy    int // audits that it answered too late to count
 }
 
 type answer struct {
@@ -63,7 +61,7 @@ func (m *Machine) callRoll() {
 		m.out.Add(Greet{Roster: m.roster})
 	}
 	for _, r := range m.relays {
-		if m.wantsReceipt(r) || r.roll != nil && !r.rollSent {
+		if m.wantsReceipt(r) || r.roll != nil && !r.rollSent || r.warm && !m.needs(r) {
 			m.touchRelay(r)
 		}
 		m.chargeReceipt(r)
@@ -119,7 +117,7 @@ func (m *Machine) chargeReceipt(r *relay) {
 	if owed == 0 && r.debt.late {
 		m.touchLotsOf(r)
 	}
-	r.debt.set(owed, 0, m.now)
+	r.debt.set(owed, owesAnswer, delivery.RowSet{}, m.now)
 	if r.last != nil && m.age(r.last) > tuning.ReceiptLife {
 		for _, h := range r.copies {
 			h.state = min(h.state, whole)
@@ -161,11 +159,11 @@ func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 	if r.debt.owed == 0 {
 		return false
 	}
-	r.answerTime, r.debt.paidAt = m.now.Sub(r.debt.paidAt), m.now
-	slow := len(roll.Spots) > 0 && r.answerTime > m.prompt()<<(r.tardy+1)
-	if slow {
-		r.debt.late = true
-		m.suspect(r, true)
+	took := r.debt.age(m.now)
+	slow := len(roll.Spots) > 0 && took > 2*(m.limit()+m.usualAnswer)<<r.tardy
+	m.answers.add(took)
+	if r.debt.since = m.now; slow {
+		r.debt.late, r.suspected = true, m.now
 		m.touchLotsOf(r)
 	}
 	return slow
@@ -216,7 +214,7 @@ func (m *Machine) verified(e Verified) {
 			m.touch(h.lot)
 		}
 	}
-	r.debt, r.gainedAt = debt{}, m.now
+	r.debt = debt{}
 }
 
 // counts reports whether h may stand in a roll call just now.

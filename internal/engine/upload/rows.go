@@ -188,7 +188,7 @@ func (m *Machine) moved(n sched.Moved) {
 	for _, h := range l.copies {
 		if slices.Contains(n.Peers, h.relay.ID) {
 			h.taken.Add(n.Piece.Row)
-			h.relay.took = true
+			h.given.Add(n.Piece.Row)
 		}
 	}
 	m.touch(l)
@@ -202,28 +202,29 @@ func (m *Machine) release(l *lot, row int) {
 
 // supply works out which rows the sender should put for l, and to whom.
 func (m *Machine) supply(l *lot) {
-	var lacking delivery.RowSet
-	least := hoarding
+	var lacking, hunger delivery.RowSet
+	least := withholding
 	for _, h := range l.copies {
-		if h.present() {
+		if hunger = hunger.Union(h.hungry()); h.present() {
 			least = min(least, h.doubt())
 		}
 	}
 	if l.slow {
 		least = max(least, lagging)
 	}
-	if !l.done() && l.count((*holding).present) == 0 {
-		lacking = l.all
-	}
 	for _, h := range l.copies {
-		rows := h.takes()
-		lacking = lacking.Union(rows.Without(h.has()))
-		if h.doubt() > least && !h.mute() || m.wary && h.state == reserved {
+		rows := l.all.Without(hunger)
+		if h.doubt() > least || m.wary && h.state == reserved {
 			rows = rows.Intersect(m.sched.Putting(l.name, h.relay.ID))
+		}
+		if rows = rows.Union(h.hungry()); !h.present() || l.done() {
+			rows = delivery.RowSet{}
 		}
 		m.offer(h, rows)
 	}
-	lacking = lacking.Without(l.out()).Without(l.leftOut)
+	if !l.done() {
+		lacking = l.all.Without(l.out()).Union(hunger).Without(l.leftOut)
+	}
 	l.lacking = lacking.Intersect(l.stripe.encoded)
 	if needless := l.busy.Without(l.lacking); needless != (delivery.RowSet{}) {
 		m.sched.Drop(l.name, needless)
@@ -247,48 +248,19 @@ const (
 	sound   doubt = iota
 	lagging       // perhaps only because another keeps rows from it
 	cutOff
-	hoarding
+	withholding
 )
 
 func (h *holding) doubt() doubt {
 	switch r := h.relay; {
-	case r.hoards || h.mute():
-		return hoarding
-	case h.state == reserved || h.alone || h.withheld.Len() > 0 || !r.downAt.IsZero():
+	case !r.suspected.IsZero():
+		return withholding
+	case h.state == reserved || h.alone || !r.downAt.IsZero():
 		return cutOff
-	case h.wasLate || r.behind || !r.suspected.IsZero():
+	case h.wasLate || r.behind:
 		return lagging
 	}
 	return sound
-}
-
-// takes returns the rows that h may be given. As long as some holder may pass a row on,
-// it goes to one such. Otherwise the holders that lack least are served one by one.
-func (h *holding) takes() delivery.RowSet {
-	l := h.lot
-	if !h.present() || l.done() {
-		return delivery.RowSet{}
-	}
-	rows := l.all.Without(h.withheld.Intersect(h.has()))
-	if !h.mute() {
-		return rows
-	}
-	ahead, earlier := 0, true
-	for _, other := range l.copies {
-		switch lead := other.has().Len() - h.has().Len(); {
-		case other == h:
-			earlier = false
-		case !other.present():
-		case !other.mute():
-			rows = rows.Intersect(other.withheld).Intersect(other.has())
-		case other.working() && (lead > 0 || lead == 0 && earlier):
-			ahead++
-		}
-	}
-	if ahead >= l.wanted {
-		return delivery.RowSet{}
-	}
-	return rows
 }
 
 func (m *Machine) offer(h *holding, rows delivery.RowSet) {

@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"baton/internal/core/identity"
@@ -25,16 +26,33 @@ func (m *Machine) up(id identity.ID) {
 	if r == nil || r.downAt.IsZero() {
 		return
 	}
-	if r.gone {
-		for _, h := range r.copies {
+	for _, h := range r.copies {
+		if h.gone {
+			h.gone = false
 			m.placer.Note(h.lot.name.Index, r.Relay)
 			m.regroup(h.lot)
 		}
 	}
-	r.downAt, r.gone, r.gainedAt = time.Time{}, false, m.now
+	r.downAt = time.Time{}
 	m.reconsider(r)
 	m.touchLotsOf(r)
 	m.touchRelay(r)
+}
+
+// judgeSilence gives up the copies of a relay that is down. While there is time, one that it has
+// signed for is worth the wait for a reboot, which would end one that it is filling.
+func (m *Machine) judgeSilence(r *relay, fresh time.Duration) {
+	if r.downAt.IsZero() || !m.linkWorked(r.downAt) {
+		return
+	}
+	hurry := m.sched.Late(m.now.Add(tuning.Standstill+fresh), 0)
+	for _, h := range r.copies {
+		if !h.gone && (hurry || m.idle(r.downAt) && (h.state < whole || m.now.Sub(r.downAt) > tuning.Reboot)) {
+			h.gone = true
+			m.placer.Drop(h.lot.name.Index, r.ID)
+			m.regroup(h.lot)
+		}
+	}
 }
 
 // inDoubt reports whether silence may be the fault of the sender's own link.
@@ -44,7 +62,7 @@ func (m *Machine) inDoubt() bool {
 		if heard := m.sched.Peer(r.ID).Heard; heard.After(m.heard) {
 			m.heard = heard
 		}
-		if len(r.copies) > 0 && !r.gone {
+		if r.warm && slices.ContainsFunc(r.copies, (*holding).present) {
 			holders, undecided = true, undecided || !r.downAt.IsZero()
 		}
 	}
@@ -73,7 +91,7 @@ func (m *Machine) inDoubt() bool {
 // pingHolders makes sure that a silence is no mere pause.
 func (m *Machine) pingHolders() {
 	for _, r := range m.relays {
-		if len(r.copies) > 0 && r.downAt.IsZero() && !m.sched.Peer(r.ID).Heard.IsZero() {
+		if r.warm && r.downAt.IsZero() && !m.sched.Peer(r.ID).Heard.IsZero() {
 			m.sched.Send(r.Peer(), frame.Ping{})
 		}
 	}
@@ -87,7 +105,6 @@ func (m *Machine) linkWorked(since time.Time) bool {
 func (m *Machine) excuse(by time.Duration) {
 	m.keptAt = m.now
 	for _, r := range m.relays {
-		r.gainedAt = m.now
 		r.debt.postpone(by, m.now)
 	}
 	for _, l := range m.active {

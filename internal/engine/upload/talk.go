@@ -45,19 +45,49 @@ func (r *relay) unsigned() (copies []*holding) {
 	return copies
 }
 
-// tell brings r up to date, and keeps it pinged for as long as it holds lots.
-// One that is down is dialled until it is back, to be told what it may forget.
+// tell brings r up to date, and keeps a connection to it for as long as there is a use for one.
 func (m *Machine) tell(r *relay) {
-	needed := len(r.copies) > 0 || !r.downAt.IsZero()
-	if needed || r.owedForget {
-		m.sched.Warm(r.Peer())
+	if m.needs(r) {
+		m.setWarm(r, true)
 	}
 	// A new connection is told all as it begins. A roll that went out twice on one would
 	// leave an answer over, to be taken for that of a later question.
-	if _, connected := m.sched.PeerOf(r.home); connected && r.downAt.IsZero() {
+	if _, connected := m.sched.PeerOf(r.home); connected && r.warm && r.downAt.IsZero() {
 		m.update(r, func(f frame.Frame) { m.sched.Send(r.Peer(), f) })
 	}
-	if !needed && !r.owedForget {
+	if !m.needs(r) {
+		m.setWarm(r, false)
+	}
+}
+
+// needs reports whether r is to be kept connected and pinged. One that is down is dialled until it
+// is back, to be told what it may forget. One that has signed for all its lots is left alone
+// while the roster lists it, until the roll call. There holders take turns if they are too many.
+func (m *Machine) needs(r *relay) bool {
+	switch turns := m.config.MaxConns * 3 / 4; {
+	case len(r.unsigned()) > 0 || r.owedForget || !r.downAt.IsZero() || r.rows > 0 || r.unlisted && len(r.copies) > 0:
+		return true
+	case !m.rolling || len(r.copies) == 0:
+		return false
+	case r.roll != nil:
+		return true
+	case m.wantsReceipt(r):
+		return r.warm || m.warm < turns
+	default:
+		return r.warm && len(m.relays) <= turns
+	}
+}
+
+func (m *Machine) setWarm(r *relay, warm bool) {
+	switch {
+	case warm && !r.warm:
+		m.warm++
+	case !warm && r.warm:
+		m.warm--
+	}
+	if r.warm = warm; warm {
+		m.sched.Warm(r.Peer())
+	} else {
 		m.sched.Cool(r.ID)
 	}
 }
@@ -73,7 +103,7 @@ func (m *Machine) update(r *relay, send func(frame.Frame)) {
 		grant := !r.granted
 		r.granted = true
 		for _, h := range unordered {
-			h.ordered, h.orderedAt = true, m.now
+			h.ordered = true
 		}
 		m.reserve(r, unordered, grant, send)
 	}
@@ -115,7 +145,7 @@ func (m *Machine) reserve(r *relay, copies []*holding, grant bool, send func(fra
 // fellows returns the other holders of h's lot that are worth asking.
 func (h *holding) fellows() (peers []network.Peer) {
 	for _, other := range h.lot.copies {
-		if other != h && other.present() && !other.relay.hoards && len(peers) < wire.MaxPeers {
+		if other != h && other.present() && len(peers) < wire.MaxPeers {
 			peers = append(peers, other.relay.Peer())
 		}
 	}
@@ -168,14 +198,14 @@ func (m *Machine) have(h *holding, f frame.Have) {
 		rows, state = l.all, whole
 	}
 	if h.state == reserved {
-		h.taken, r.answerTime = delivery.RowSet{}, m.now.Sub(h.orderedAt)
+		h.taken = delivery.RowSet{}
 	}
-	if gain := rows.Without(h.rows).Len(); gain > 0 || state > h.state {
-		m.gain(h, max(gain, 1))
+	d := &h.debt
+	if d.paid += rows.Without(h.rows).Len(); d.owed > 0 && (state > h.state || d.oldest >= 0 && rows.Has(d.oldest)) {
+		m.waits.add(d.age(m.now))
 	}
-	r.showed = r.showed || rows.Len() > 0
 	h.taken, h.alone, h.rooted = h.taken.Without(rows), f.Alone, h.rooted || f.Rooted
-	if h.rows, h.state = rows, state; state == whole && m.rolling {
+	if h.rows, h.state = rows, state; state == whole {
 		m.touchRelay(r)
 	}
 	m.touch(l)

@@ -3,12 +3,13 @@
 //
 // ledger.go has what is known of each copy. place.go gives lots their holders,
 // rows.go encodes and puts the rows that they lack, talk.go exchanges frames with
-// them, and roll.go gathers and records their receipts. late.go finds the holders that
-// are slow to get rows, withheld.go those slow to give them, and silence.go those that are gone.
+// them, and roll.go gathers and records their receipts. debt.go has what each holder owes,
+// late.go helps those that owe too long, and silence.go finds those that are gone.
 // parity.go decides who makes each row's parity, and builders.go chooses and briefs the relays that do.
 package upload
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -38,7 +39,7 @@ type Config struct {
 	Probe time.Duration
 	// Limit is the most bytes a second that the user allows, or 0.
 	Limit float64
-	// MaxConns bounds the connections beyond one to each holder, or is 0.
+	// MaxConns is the most connections that the system allows, or 0.
 	MaxConns int
 	// Rand gives the picks, the nonce and the spots. Relays must not be able to predict it.
 	Rand *rand.Rand
@@ -74,6 +75,7 @@ type Machine struct {
 	relays  []*relay // in the order of their first use
 	byID    map[identity.ID]*relay
 	untold  []*relay
+	warm    int                          // of the relays
 	homes   map[identity.ID]machine.Conn // also of relays that were only picked early
 
 	placing
@@ -92,6 +94,7 @@ type progress struct {
 
 // New returns an upload that starts with its first [machine.Tick].
 func New(config Config) *Machine {
+	config.MaxConns = min(cmp.Or(config.MaxConns, tuning.SenderConns), tuning.SenderConns)
 	g := config.Geometry
 	row := g.Width() * g.SealedBytes()
 	m := &Machine{

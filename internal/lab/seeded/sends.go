@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/geometry"
 	"baton/internal/engine/hold"
 	"baton/internal/lab/seeded/world"
 	"baton/internal/lab/workload"
@@ -15,6 +16,14 @@ func aSend(relays int, bytes float64) func(uint64) workload.Workload {
 	return func(seed uint64) workload.Workload {
 		return plain(seed, relays, 3, single(bytes, workload.Link{Region: int(seed % 3), Mbit: 100}))
 	}
+}
+
+// manyStripes is a send of five minutes, in stripes that take a few seconds each.
+func manyStripes(seed uint64) workload.Workload {
+	link := workload.Link{Region: int(seed % 3), Mbit: 10}
+	d := single(270*link.PayloadRate(), link)
+	d.Geometry = &geometry.Geometry{ListingBytes: listingBytes, ContentBytes: d.Bytes, PieceBytes: 128 << 10, Data: 16, Parity: 3, StripeRows: 4}
+	return plain(seed, 100, 3, d)
 }
 
 // sendEnds is the goal that the first send takes at most so long, puts at most so many
@@ -215,6 +224,44 @@ var sendScenarios = []Scenario{
 			net.eachUser(func(l *world.Link) { l.Limit = 20e3 })
 		},
 		limit: 10 * time.Minute, goals: sendEnds(8*time.Minute, 1.1, 1.05),
+	},
+	{
+		Name: "send-rebooting-holders", About: "in a send of many stripes five holders reboot and one leaves, and only the last one's signed lots must be copied again",
+		work: manyStripes,
+		prepare: func(net *Network) {
+			net.SetTimeScale(1)
+			d := net.Deliveries[0]
+			d.Sender.at(0.2, func() {
+				holders := d.holders(hold.Signed)
+				holders[0].Vanish()
+				for _, r := range holders[1:6] {
+					net.passing(45*time.Second, r.Vanish, r.Restart)
+				}
+			})
+		},
+		goals: func(net *Network) error {
+			t := net.Transfers[0]
+			tail := t.EndedAt - t.LastData
+			return errors.Join(sendEnds(340*time.Second, 1.02, 1.003)(net), miss(tail < 3*time.Second, "it ends %v after its last piece", tail))
+		},
+	},
+	{
+		Name: "send-scattered", About: "relays are so small that a send needs more of them than it may have connections, and calls their roll in turns",
+		work: func(seed uint64) workload.Workload {
+			d := single(200e6, workload.Link{Region: int(seed % 3), Mbit: 100})
+			d.Geometry = &geometry.Geometry{ListingBytes: listingBytes, ContentBytes: d.Bytes, PieceBytes: 128 << 10, Data: 32, Parity: 3, StripeRows: 2}
+			w := plain(seed, 1000, 3, d)
+			for i := range w.Relays {
+				w.Relays[i].DiskBytes = 1.3e6
+			}
+			return w
+		},
+		prepare: func(net *Network) { net.SetTimeScale(1) },
+		limit:   2 * time.Minute,
+		goals: func(net *Network) error {
+			conns, holders := net.Transfers[0].PeakConns, len(net.Deliveries[0].rollCall)
+			return miss(conns <= 512 && holders > 512, "it has %d connections for %d holders", conns, holders)
+		},
 	},
 	{
 		Name: "send-resumed", About: "the sender is killed twice, and goes on from what the relays have",
