@@ -70,6 +70,54 @@ var randomPassing = Scenario{
 	limit: randomFaults.limit, goals: randomFaults.goals,
 }
 
+// randomHarsh has many such faults at once, also of the sender's process, and up to two lasting liars.
+var randomHarsh = Scenario{
+	Name: "random-harsh", About: "five to seven near relays, of which two may lie for good, through up to twenty faults that pass",
+	work: func(seed uint64) workload.Workload {
+		rng, link := rand.New(rand.NewPCG(seed, 5)), workload.Link{Mbit: 1000}
+		return plain(seed, pick(rng, 5, 5, 7), 1, single(pick(rng, 3e4, 2e5, 1e6), link, link))
+	},
+	prepare: func(net *Network) {
+		rng, t := net.Rand, net.Transfers[0]
+		net.SetTimeScale(pick(rng, 1, 60))
+		net.forbidGrudges()
+		for _, r := range net.Relays[:rng.IntN(3)] {
+			r.Lie = pick(rng, Lies...)
+		}
+		soon := func() time.Duration {
+			return time.Duration(rng.Int64N(int64(pick(rng, stormLasts/200, stormLasts/10, stormLasts))))
+		}
+		for i := range 4 + rng.IntN(16) {
+			some := net.Relays[rng.IntN(len(net.Relays)):]
+			if i > 0 && rng.IntN(3) > 0 {
+				some = some[:1]
+			}
+			each := func(do func(*Relay)) func() {
+				return func() {
+					for _, r := range some {
+						do(r)
+					}
+				}
+			}
+			fault := pick(rng, [][2]func(){
+				{each((*Relay).Kill), each((*Relay).Restart)},
+				{each((*Relay).Vanish), each((*Relay).Restart)},
+				{each((*Relay).Freeze), each((*Relay).Thaw)},
+				{each(func(r *Relay) { r.FailWrites(true) }), each(func(r *Relay) { r.FailWrites(false) })},
+				{each(func(r *Relay) { r.Side = 1 }), each(func(r *Relay) { r.Side = 0 })},
+				{t.Freeze, t.Thaw},
+				{t.Kill, t.Restart},
+				{func() { net.setQuorum(false) }, func() { net.setQuorum(true) }},
+			}...)
+			wait, lasts := soon(), soon()
+			t.at(pick(rng, 0, 0.01, rng.Float64(), 0.99), func() {
+				net.After(wait*time.Duration(min(i, 1)), func() { net.passing(lasts, fault[0], fault[1]) })
+			})
+		}
+	},
+	limit: randomFaults.limit,
+}
+
 // setQuorum cuts off just enough record nodes that the others decide nothing, or ends that.
 func (net *Network) setQuorum(up bool) {
 	for _, n := range net.Records[net.Config.Quorum()-1:] {
