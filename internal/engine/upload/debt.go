@@ -93,7 +93,7 @@ type waits struct {
 }
 
 func (w *waits) add(wait time.Duration) {
-	w.last[w.n%len(w.last)] = wait
+	w.last[w.n%len(w.last)] = min(wait, tuning.LongestQueue)
 	w.n++
 }
 

@@ -16,11 +16,11 @@ var ErrWithholds = errors.New("others get no rows from it")
 
 // judging is what the upload knows of its holders as a whole.
 type judging struct {
-	reviewedAt     time.Time
-	keptAt         time.Time // when a piece last came further, or none was to be put
-	waits, answers waits     // for what lots need, and for receipts
-	// usual is how long nearly all holders have lately taken over one thing, and
-	// pending how long most will need for what they owe now.
+	reviewedAt time.Time
+	keptAt     time.Time // when a piece last came further, or none was to be put
+	waits      waits
+	// usual is how long nearly all holders have lately taken over one thing, and usualAnswer how
+	// long most take over a receipt. pending is how long most will need for what they owe now.
 	usual, usualAnswer, pending, roundTrip time.Duration
 	backlog                                time.Duration // of the sender's own link, behind which any question waits
 	// While no relay is heard, the sender's own link may be down. None is taken to
@@ -76,12 +76,13 @@ func (m *Machine) measure() {
 			h.relay.left = max(h.relay.left, h.debt.left(m.now))
 		}
 	}
-	var lefts, trips, rows []time.Duration
+	var lefts, answers, trips, rows []time.Duration
 	owed := 0
 	for _, r := range m.relays {
 		if r.warm && len(r.copies) > 0 && r.downAt.IsZero() {
 			peer := m.sched.Peer(r.ID)
 			lefts, trips, owed = append(lefts, r.left), append(trips, peer.RoundTrip), owed+peer.Owed
+			answers = append(answers, min(max(r.answerTime, r.debt.age(m.now)), tuning.LongestQueue))
 			rows = append(rows, timeFor(m.g.SealedBytes(), r.uplink()))
 		}
 	}
@@ -89,7 +90,7 @@ func (m *Machine) measure() {
 	for _, r := range m.relays {
 		r.thin = timeFor(m.g.SealedBytes(), r.uplink()) > usualRow
 	}
-	m.usual, m.usualAnswer = m.waits.usual(), m.answers.usual()
+	m.usual, m.usualAnswer = m.waits.usual(), most(answers)
 	m.pending, m.roundTrip, m.backlog = most(lefts), most(trips), 0
 	if left := m.sched.Totals().Left + m.unencodedBytes(); left > 0 {
 		m.backlog = min(time.Duration(float64(m.timeLeft())*float64(owed)/float64(left)), tuning.Standstill)
@@ -154,7 +155,7 @@ func (m *Machine) judgeRelay(r *relay) {
 		m.sched.Redial(r.ID)
 	}
 	// It has the bytes, so its receipt is worth as long a wait as another copy would take.
-	fresh += min(m.usualAnswer, tuning.LongestQueue)
+	fresh += 2 * m.usualAnswer
 	late, stuck := m.overdue(&r.debt, fresh), r.debt.age(m.now) > fresh && m.idle(r.debt.since)
 	if late && !r.debt.late || stuck && !r.debt.stuck {
 		r.debt.late, r.debt.stuck = true, stuck

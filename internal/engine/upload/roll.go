@@ -30,14 +30,15 @@ type calling struct {
 
 // A rollEntry is a relay's part in the roll call.
 type rollEntry struct {
-	roll     *frame.Roll // asked, and not yet answered
-	rollSent bool
-	askedAt  time.Time // when it last went out
-	checking *answer   // with a [Verify] job
-	last     *answer   // that was sound
-	audited  bool
-	debt     debt
-	tardy    int // audits that it answered too late to count
+	roll       *frame.Roll // asked, and not yet answered
+	rollSent   bool
+	askedAt    time.Time // when it last went out
+	checking   *answer   // with a [Verify] job
+	last       *answer   // that was sound
+	audited    bool
+	debt       debt
+	answerTime time.Duration // of its last receipt
+	tardy      int           // audits that it answered too late to count
 }
 
 type answer struct {
@@ -159,9 +160,8 @@ func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 	if r.debt.owed == 0 {
 		return false
 	}
-	took := r.debt.age(m.now)
-	slow := len(roll.Spots) > 0 && took > 2*(m.limit()+m.usualAnswer)<<r.tardy
-	m.answers.add(took)
+	r.answerTime = r.debt.age(m.now)
+	slow := len(roll.Spots) > 0 && r.answerTime > max(tuning.QuickAudit, 4*(m.contact()+m.usualAnswer))<<r.tardy
 	if r.debt.since = m.now; slow {
 		r.debt.late, r.suspected = true, m.now
 		m.touchLotsOf(r)
