@@ -80,10 +80,14 @@ func (s *Scheduler) claim(l *lot) bool {
 	if f == nil {
 		return false
 	}
+	// Until a peer has answered a reservation, a put on another flow might pass that and be refused.
+	home := f.peer.home
+	early := l.queue[0].push != nil && f.peer.credit == untold && home != nil && f != home
+	if early && home.open && home.lot == nil && home.claim != s.plans && !home.barred {
+		f, early = home, false
+	}
 	f.claim, f.used = s.plans, s.now
 	s.reviewSoon()
-	// Until a peer has answered a reservation, a put on another flow might pass that and be refused.
-	early := l.queue[0].push != nil && f.peer.credit == untold && f.peer.home != nil && f != f.peer.home
 	if f.open && s.busy < s.places() && !early {
 		s.fillFrom(f, l.source(f.peer.to.ID))
 	}
