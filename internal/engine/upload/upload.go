@@ -230,11 +230,11 @@ func (m *Machine) settle() {
 		}
 	}
 	m.encodeNext()
-	for _, r := range m.untold {
-		r.dirty = false
+	for len(m.untold) > 0 { // telling one may touch another, or itself again
+		r := m.untold[0]
+		m.untold, r.dirty = m.untold[1:], false
 		m.tell(r)
 	}
-	m.untold = m.untold[:0]
 }
 
 // tend brings one lot's holders, puts and debts in line with the ledger.

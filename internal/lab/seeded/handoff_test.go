@@ -89,3 +89,17 @@ func TestNothingWaitsOnceAllFaultsHavePassed(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingWaitsAfterManyFaultsAtOnce(t *testing.T) {
+	t.Parallel()
+	// In these a relay was once never told anything again, or liars set what was usual.
+	seeds := []uint64{1257, 1797, 1896, 2961}
+	for seed := range long.Or[uint64](3*quickSeeds, 20) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		if result := randomHarsh.Run(seed, nil); result.Broken != nil {
+			t.Errorf("batonlab seeded random-harsh --seed %d: %v", seed, result.Broken)
+		}
+	}
+}
