@@ -82,7 +82,7 @@ func (m *Machine) measure() {
 		if r.warm && len(r.copies) > 0 && r.downAt.IsZero() {
 			peer := m.sched.Peer(r.ID)
 			lefts, trips, owed = append(lefts, r.left), append(trips, peer.RoundTrip), owed+peer.Owed
-			answers = append(answers, min(max(r.answerTime, r.debt.age(m.now)), tuning.LongestQueue))
+			answers = append(answers, min(max(r.answerTime, r.debt.age(m.now)), tuning.Standstill))
 			rows = append(rows, timeFor(m.g.SealedBytes(), r.uplink()))
 		}
 	}
@@ -91,7 +91,7 @@ func (m *Machine) measure() {
 		r.thin = timeFor(m.g.SealedBytes(), r.uplink()) > usualRow
 	}
 	m.usual, m.usualAnswer = m.waits.usual(), most(answers)
-	m.pending, m.roundTrip, m.backlog = most(lefts), most(trips), 0
+	m.pending, m.roundTrip, m.backlog = min(most(lefts), tuning.Stall), most(trips), 0
 	if left := m.sched.Totals().Left + m.unencodedBytes(); left > 0 {
 		m.backlog = min(time.Duration(float64(m.timeLeft())*float64(owed)/float64(left)), tuning.Standstill)
 	}
@@ -168,7 +168,7 @@ func (m *Machine) judgeRelay(r *relay) {
 // piece can take longer than a standstill, and so can the reservations of all holders together.
 func (m *Machine) awaitsSender(h *holding) bool {
 	if h.debt.oldest == owesAnswer {
-		return !m.idle(h.debt.since.Add(min(m.pending, tuning.Stall)))
+		return !m.idle(h.debt.since.Add(m.pending))
 	}
 	return (h.debt.oldest == owesRoom || h.debt.oldest >= 0 && h.hungry().Has(h.debt.oldest)) && !m.idle(m.keptAt)
 }
