@@ -155,8 +155,9 @@ func (m *Machine) judgeRelay(r *relay) {
 		m.sched.Redial(r.ID)
 	}
 	// It has the bytes, so its receipt is worth as long a wait as another copy would take.
+	// While others' proofs keep coming, it may be behind them on the sender's own link.
 	fresh += 2 * m.usualAnswer
-	late, stuck := m.overdue(&r.debt, fresh), r.debt.age(m.now) > fresh && m.idle(r.debt.since)
+	late, stuck := m.overdue(&r.debt, fresh) && m.now.Sub(m.provedAt) > m.contact(), r.debt.age(m.now) > fresh && m.idle(r.debt.since)
 	if late && !r.debt.late || stuck && !r.debt.stuck {
 		r.debt.late, r.debt.stuck = true, stuck
 		m.blame(r, len(r.copies), errors.New("it does not answer the roll call"))

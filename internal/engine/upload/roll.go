@@ -17,10 +17,11 @@ import (
 
 // calling is the state of the roll call and of the handoff.
 type calling struct {
-	nonce   custody.Nonce
-	rolling bool // holders are asked for their receipts
-	named   bool
-	short   *lot // the one that last kept the roll call from being clean
+	nonce    custody.Nonce
+	rolling  bool      // holders are asked for their receipts
+	provedAt time.Time // when a holder last passed its audit
+	named    bool
+	short    *lot // the one that last kept the roll call from being clean
 
 	certifying, certified bool
 	uncredited            bool // the record nodes want other holders, and a new roster will show which
@@ -191,7 +192,9 @@ func (m *Machine) verified(e Verified) {
 		}
 	}()
 	// A lot that it disowns proves nothing.
-	r.audited = r.audited || slices.ContainsFunc(a.roll.Spots, func(s custody.Spot) bool { return e.Lots.Has(s.Lot) })
+	if slices.ContainsFunc(a.roll.Spots, func(s custody.Spot) bool { return e.Lots.Has(s.Lot) }) {
+		r.audited, m.provedAt = true, m.now
+	}
 	for _, h := range slices.Clone(r.copies) {
 		switch index := h.lot.name.Index; {
 		case e.Lots.Has(index):
