@@ -63,7 +63,7 @@ func TestAPackageForACrowdLiesOnMoreRelays(t *testing.T) {
 // Each lot's first holder is a fast one, so its others are not, and a boast wins no more than twice an even share.
 func TestFastFirstHoldersGiveABoastNoMoreLots(t *testing.T) {
 	boasted, all := 0, 0
-	for seed := range uint64(12) {
+	for seed := range uint64(100) {
 		rng := seeded(seed)
 		r := network(2000, func(i int, r *roster.Relay) {
 			if r.Uplink = 2e6; i%100 == 0 {
@@ -72,7 +72,7 @@ func TestFastFirstHoldersGiveABoastNoMoreLots(t *testing.T) {
 				r.Uplink = 20e6
 			}
 		})
-		g := plan(t, 200e9)
+		g := plan(t, 10e9)
 		holders, err := placeAll(uploader(g, 3, r, seed), g, 3)
 		if err != nil {
 			t.Fatal(err)

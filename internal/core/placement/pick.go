@@ -57,7 +57,7 @@ type norm struct {
 	share, most    int     // for which a volunteer counts, and that it may be given
 	room, uplink   float64 // medians
 	brisk          float64 // for an upload: the least uplink of a lot's first holder, or 0
-	laterWeight    float64 // of such a relay, for a lot's other copies
+	leftToSlow     float64 // see [norm.evenOut]
 	few            bool    // for an upload: no more than [few] relays are reachable
 	outboundWeight float64
 }
@@ -76,7 +76,7 @@ func (p *Placer) normal() *norm {
 		}
 	}
 	g := p.cfg.Geometry
-	p.norm = &norm{most: g.Width(), room: median(rooms), uplink: median(uplinks), outboundWeight: outboundWeight(relays), laterWeight: 1}
+	p.norm = &norm{most: g.Width(), room: median(rooms), uplink: median(uplinks), outboundWeight: outboundWeight(relays)}
 	if c := p.cfg.Counter; c != nil && c.roster == p.roster {
 		p.norm.share = c.usual // a keeper makes a placer for each round
 	} else {
@@ -86,7 +86,7 @@ func (p *Placer) normal() *norm {
 		p.norm.few = countReachable(p.roster.Relays(), few+1) <= few
 		if !p.norm.few { // among few, [search.pace] gives the fast ones more of every kind
 			p.norm.brisk = briskUplink(uplinks)
-			p.norm.laterWeight = p.norm.weighLater(uplinks, p.cfg.Copies)
+			p.norm.leftToSlow = p.norm.evenOut(uplinks, p.cfg.Copies)
 		}
 		p.norm.most = uploadShare(g, p.cfg.Copies, p.cfg.Spread, p.roster)
 	}
@@ -168,6 +168,7 @@ type search struct {
 	regions []uint32  // of the lot's holders
 	held    []columns // what each of them holds
 	mix
+	leftToSlow bool // see [norm.evenOut]
 
 	best         roster.Relay
 	cost, weight float64 // best's cost, and the weight of all that cost as much
@@ -182,6 +183,9 @@ func (p *Placer) newSearch(lot int, except []string) *search {
 		ofRelay, _ := s.stripe.columnsOf(h.relay, h.volunteer)
 		s.regions, s.held = append(s.regions, h.region), append(s.held, ofRelay)
 		s.add(h.reach)
+	}
+	if s.reach > 0 && p.cfg.Spread > 0 && p.normal().leftToSlow > 0 {
+		s.leftToSlow = p.rng.Float64() < p.normal().leftToSlow
 	}
 	return s
 }
@@ -209,6 +213,9 @@ func (s *search) among(n int, visit func(i int)) {
 func (s *search) consider(r *roster.Relay, cost float64) {
 	pending := s.pending[r.ID]
 	cost += s.reachCost(r)
+	if s.leftToSlow && float64(Uplink(r)) >= s.normal().brisk {
+		cost += costBrisk
+	}
 	if !r.Counts() || math.IsInf(cost, 1) || r.Free < s.bytes+pending || cost > s.cost || slices.Contains(s.except, r.Volunteer) {
 		return
 	}
@@ -255,9 +262,6 @@ func (s *search) consider(r *roster.Relay, cost float64) {
 		weight := float64(min(max(room, s.bytes), Uplink(r)*weighedSeconds))
 		if s.cfg.Spread > 0 {
 			weight = min(weight, mostWeight*max(min(usual.room, usual.uplink*weighedSeconds), float64(s.bytes)))
-			if s.reach > 0 && float64(Uplink(r)) >= usual.brisk {
-				weight *= usual.laterWeight
-			}
 		} else {
 			weight = min(weight, mostRepairWeight*usual.uplink*weighedSeconds)
 		}

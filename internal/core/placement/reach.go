@@ -16,6 +16,8 @@ const (
 	// costSlowEntry is against a slow relay as a lot's first holder in an upload. That one takes the
 	// sender's pieces and passes each on two or three times, and the others need only take them in.
 	costSlowEntry = 30
+	// costBrisk is against a brisk relay for a copy that is left to the slow ones.
+	costBrisk = 3
 	// One lot in this many may be left so, if that holder's link is no slower than the median.
 	// With none, outbound-only relays could never hold more than a third of the copies.
 	lonePart = 3
@@ -70,10 +72,9 @@ func briskUplink(uplinks []int64) float64 {
 	return sum / float64(max(len(sorted), 1)) / 2
 }
 
-// weighLater returns what keeps the brisk relays' share of all copies as it would be if they did not get
-// every first one. A boast would otherwise win more lots, and what the sender places counts for life.
-func (n *norm) weighLater(uplinks []int64, copies int) float64 {
-	const least = 0.01
+// evenOut returns how many of an upload's further copies must go to slow relays, as a share, for the brisk ones to get
+// no more in all than if they did not get every first copy. A boast would otherwise win more lots, which count for life.
+func (n *norm) evenOut(uplinks []int64, copies int) float64 {
 	var brisk, all float64
 	for _, uplink := range uplinks {
 		weight := min(float64(uplink), mostWeight*n.uplink)
@@ -81,7 +82,7 @@ func (n *norm) weighLater(uplinks []int64, copies int) float64 {
 			brisk += weight
 		}
 	}
-	return max(1-all/max(brisk*float64(copies), 1), least)
+	return (all - brisk) / max(brisk*float64(copies-1), 1)
 }
 
 // outboundWeight returns how many reachable relays an outbound-only one weighs, judging by a
