@@ -32,7 +32,8 @@ Leaves have digests. A large live record is named among nodes by those, and a me
 | 100, after | 0.66 ms | 0.07 ms | 2.6 ms | 6.6 kB |
 | 1,000, after | 1.0 ms | 0.10 ms | 6.0 ms | 30 kB |
 
-Those are single runs on a busy machine.
+Those are single runs on a busy machine. With real processes, a recipient's whole receive cost a node 14.8 ms of CPU among 100 and 151 ms among 1,000 before, and 15.4 and 15.6 ms after.
+Three other runs among 1,000 took 17, 22 and 34 ms. The last two had four runnable threads for each core and failed: in one that I examined, the driver ran out of open files and a `status` gave up.
 
 Write and view gain from the shared tables, and the merge's bytes from the leaves' digests alone. They were built together, since the digests need the tables. A merge still grows with a 256th of the record.
 
