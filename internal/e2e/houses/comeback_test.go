@@ -35,4 +35,12 @@ func TestWhoComesBackAfterARevocation(t *testing.T) {
 		run(t, alice, "add", id, "--to-any", "South=bob,dana")
 		ct.Fails(t, bob.Run(ctx, "receive", id, "--out", t.TempDir()), 3, "revoked")
 	})
+	t.Run("one who is withdrawn stops no rerun, but a new delivery", func(t *testing.T) {
+		source, _ := ct.Package(t, 0, 1000, 4)
+		id := run(t, alice, "send", source, "--to", "bob,dana").Delivery
+		ct.Check(t, c.Operator().Run(ctx, "network", "withdraw", "--dir", c.Dir, "dana").Err())
+		ct.Check(t, ct.Want("the delivery", run(t, alice, "send", source, "--to", "bob,dana").Delivery, id))
+		ct.Fails(t, alice.Run(ctx, "send", source, "--to", "bob,dana", "--again"), 2, "withdrawn")
+		ct.Check(t, ct.Want("the delivery after that", run(t, alice, "send", source, "--to", "bob,dana").Delivery, id))
+	})
 }

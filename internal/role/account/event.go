@@ -70,7 +70,7 @@ func (s Status) Events(told func(id string) bool) (events []Event) {
 	return events
 }
 
-// eventsOf returns those of one line of s. A team has them for each member who took the files.
+// eventsOf returns those of one line of s. A team has them for each member.
 func (s Status) eventsOf(line int, house Recipient) (events []Event) {
 	add := func(happened bool, kind EventKind, about Recipient) {
 		var turn string
@@ -86,7 +86,7 @@ func (s Status) eventsOf(line int, house Recipient) (events []Event) {
 	}
 	people := []Recipient{house}
 	if house.Team != nil {
-		people = house.Takers()
+		people = house.Team
 	}
 	for _, r := range people {
 		r.Name, r.Team = house.Name, house.Team

@@ -92,6 +92,9 @@ func (r *run) nameRecipients(ctx context.Context) error {
 	if missing.empty() {
 		return nil
 	}
+	if err := r.lookUp(ctx, missing); err != nil {
+		return err
+	}
 	namings, wrapped, err := nameOnce(r.Home, a, recipientsSeq, missing.namings(r.Home, a.ID, r.known, r.users))
 	if err != nil {
 		return err

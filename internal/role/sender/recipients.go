@@ -35,9 +35,11 @@ func lookUp(ctx context.Context, records *quorum.Client, tracker *progress.Track
 			if fault.NotFound.Has(err) {
 				return fault.Usage.Wrap(err)
 			}
-			mu.Lock()
-			defer mu.Unlock()
-			users[p.id] = user
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				users[p.id] = user
+			}
 			return err
 		})
 	}

@@ -227,15 +227,15 @@ func (o *Options) Scan(ctx context.Context, warn func(string)) (*source.Source, 
 func (s *send) run(ctx context.Context) (result Result, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var fetching errgroup.Group
+	resumed := s.attempt != nil
 	fetching.Go(func() error {
-		err := s.fetchPeers(ctx)
+		err := s.fetchPeers(ctx, resumed)
 		if err != nil {
 			cancel(err)
 		}
 		return err
 	})
 	s.fetched = fetching.Wait
-	resumed := s.attempt != nil
 	if result, err = s.conclude(ctx); err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -277,6 +277,12 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 		if !errors.Is(err, errStartAnew) {
 			return result, err
 		}
+		if err := s.fetched(); err != nil {
+			return Result{}, err
+		}
+		if err := s.lookUp(ctx, s.addressees()); err != nil { // before a new attempt replaces the journal's
+			return Result{}, err
+		}
 	}
 	for s.earlierKind == "" {
 		if err := s.offer(ctx); err != nil {
@@ -290,14 +296,23 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 	return Result{}, errStartAnew
 }
 
-func (s *send) fetchPeers(ctx context.Context) error {
+// fetchPeers leaves the recipients of a resumed send until it has to name them. One who is on record
+// already may have been withdrawn since, and must not keep the others from their delivery.
+func (s *send) fetchPeers(ctx context.Context, resumed bool) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		s.users, err = lookUp(ctx, s.records, s.Progress, s.addressees())
-		return err
-	})
+	if !resumed {
+		group.Go(func() error { return s.lookUp(ctx, s.addressees()) })
+	}
 	group.Go(func() error { return s.Progress.Retry(ctx, func() error { return s.fetchFirstRoster(ctx) }) })
 	return group.Wait()
+}
+
+// lookUp makes sure that s.users has the people among to.
+func (s *send) lookUp(ctx context.Context, to Addressees) (err error) {
+	if slices.ContainsFunc(to.people(), func(p person) bool { _, has := s.users[p.id]; return !has }) {
+		s.users, err = lookUp(ctx, s.records, s.Progress, to)
+	}
+	return err
 }
 
 func (o *Options) fetchRoster(ctx context.Context) (*roster.Roster, error) {
