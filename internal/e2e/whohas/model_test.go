@@ -38,6 +38,7 @@ type download struct {
 
 type delivery struct {
 	id          string
+	cut         int // of the files
 	seats       []*seat
 	downloads   map[string]*download
 	revocations int
@@ -55,6 +56,7 @@ type model struct {
 	withdrawn  map[string]bool
 	to         []house       // the send command's
 	keep       time.Duration // likewise
+	cut        int           // counts the edits of the files, which keep their sizes
 	now        time.Time     // just before the step
 }
 
@@ -185,7 +187,7 @@ func (m *model) mayReceive(who string) bool {
 func (m *model) send(again bool, keep time.Duration) int {
 	if len(m.deliveries) > 0 && !again {
 		d := m.newest()
-		if d.state() == "in_custody" && slices.ContainsFunc(m.to, func(h house) bool { return anyGood(d.seatsIn(h)) }) {
+		if d.state() == "in_custody" && d.cut == m.cut && slices.ContainsFunc(m.to, func(h house) bool { return anyGood(d.seatsIn(h)) }) {
 			if keep != m.keep {
 				d.keep, m.keep = keep, keep
 			}
@@ -202,7 +204,7 @@ func (m *model) send(again bool, keep time.Duration) int {
 		return exitUsage
 	}
 	m.keep = keep
-	m.deliveries = append(m.deliveries, &delivery{keep: keep, downloads: map[string]*download{}})
+	m.deliveries = append(m.deliveries, &delivery{cut: m.cut, keep: keep, downloads: map[string]*download{}})
 	for _, h := range m.to {
 		m.add(h)
 	}

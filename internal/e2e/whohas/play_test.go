@@ -10,13 +10,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"baton/internal/lab/cluster"
 )
 
-// files are the package. Each is one part for --only.
-var files = map[string]string{"a": "picture", "b": "sound"}
+// files returns one cut of the package. Each file is a part for --only.
+func files(cut int) map[string]string {
+	return map[string]string{"a": fmt.Sprintf("picture %03d", cut), "b": "sound"}
+}
 
 // A finding is a way in which the product and the model differ.
 type finding struct {
@@ -99,16 +102,22 @@ func (p *play) setUp() (err error) {
 			return err
 		}
 	}
-	written := map[string]string{"hook": "#!/bin/sh\n{ cat; echo; } >> \"$0.log\"\n", "blocked/reel": "in the way"}
-	for name, text := range files {
-		written["reel/"+name] = text
-	}
-	for name, text := range written {
-		if err := p.write(filepath.Join(p.dir, name), text); err != nil {
-			return err
-		}
+	hook := map[string]string{"hook": "#!/bin/sh\n{ cat; echo; } >> \"$0.log\"\n"}
+	if err := errors.Join(p.write("", hook), p.write("blocked", map[string]string{"reel": "in the way"}), p.write("reel", files(0))); err != nil {
+		return err
 	}
 	p.page, err = openPage(p.ctx, p.users[sender])
+	return err
+}
+
+// write makes files that can run. A process that forked meanwhile would hold one open for writing, and then it could not.
+func (p *play) write(folder string, texts map[string]string) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	err := os.MkdirAll(filepath.Join(p.dir, folder), 0o700)
+	for name, text := range texts {
+		err = errors.Join(err, os.WriteFile(filepath.Join(p.dir, folder, name), []byte(text), 0o700))
+	}
 	return err
 }
 
@@ -187,6 +196,12 @@ func (p *play) take(s step) bool {
 		return p.rename(s)
 	case "receive", "use link", "use first link":
 		return p.fetch(s)
+	}
+	if s.how == "edited" {
+		p.cut++
+		if err := p.write("reel", files(p.cut)); err != nil {
+			return p.find("the files can't be edited", "%v", err)
+		}
 	}
 	args, want := p.command(s)
 	if ran = p.run(sender, args...); racing && time.Now().After(deadline) {
@@ -325,17 +340,17 @@ func (p *play) fetch(s step) bool {
 		return false
 	}
 	if want == exitDone && len(d.downloads[s.who].parts) == 0 {
-		had = files
+		had = files(d.cut)
 		defer os.RemoveAll(out)
 	} else if part, only := strings.CutPrefix(s.how, "only "); only && want == exitDone {
-		had[part] = files[part]
+		had[part] = files(d.cut)[part]
 	}
 	return maps.Equal(arrived(out), had) || p.find("wrong files", "%s has %v, not %v", s.who, arrived(out), had)
 }
 
 func arrived(out string) map[string]string {
 	got := map[string]string{}
-	for name := range files {
+	for name := range files(0) {
 		if text, err := os.ReadFile(filepath.Join(out, "reel", name)); err == nil {
 			got[name] = string(text)
 		}

@@ -8,13 +8,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -70,16 +67,6 @@ func (s *stage) operate(ctx context.Context, args ...string) cluster.Result {
 	s.operator.Lock()
 	defer s.operator.Unlock()
 	return s.Operator().Run(ctx, append([]string{"network", "--dir", s.Dir}, args...)...)
-}
-
-// write makes a file that can run. A process that forked meanwhile would hold it open for writing, and then it could not.
-func (*stage) write(path, text string) error {
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return os.WriteFile(path, []byte(text), 0o700)
 }
 
 func (t *tally) note(log testing.TB, seed int, findings []finding) {

@@ -136,7 +136,7 @@ func drawStep(t *rapid.T, cast []house) step {
 		}
 		return step{verb: verb, house: h}
 	case "rerun":
-		return pick(t, step{verb: verb}, step{verb: verb}, step{verb: verb}, step{verb: verb, how: "again"},
+		return pick(t, step{verb: verb}, step{verb: verb}, step{verb: verb}, step{verb: verb, how: "again"}, step{verb: verb, how: "edited"},
 			step{verb: verb, how: "keep", term: short}, step{verb: verb, how: "keep", term: long})
 	case "contact":
 		return step{verb: verb, who: pick(t, members...), name: pick(t, names...)}

@@ -27,7 +27,8 @@ type status struct {
 
 type recipient struct {
 	ID, Name, State, Standing string
-	Link, Revoked             bool
+	Link, Revoked, Withdrawn  bool
+	Percent                   int
 	Collected                 bool `json:"key_collected"`
 	Time                      time.Time
 	Team                      []recipient
@@ -181,7 +182,17 @@ func (p *play) viewStatus() string {
 	if err != nil {
 		return fails(err)
 	}
-	return p.compare(got, p.newest(), true)
+	difference := p.compare(got, p.newest(), true)
+	for _, line := range got.Recipients {
+		who, pending := p.personWith(line.ID), line.State != "complete" && !line.Revoked
+		if line.Team == nil && pending {
+			difference = cmp.Or(difference, differ("withdrawn", line.Withdrawn, p.withdrawn[who]))
+		}
+		if line.State == "receiving" {
+			difference = cmp.Or(difference, differ("progress", line.Percent > 0, true))
+		}
+	}
+	return difference
 }
 
 // listed compares a list of deliveries with those of want. Only the newest is followed, so the others must merely be there.
