@@ -325,6 +325,7 @@ func (p *play) fetch(s step) bool {
 		args[3] = filepath.Join(p.dir, "blocked")
 	}
 	var want int
+	hadSigned := d.downloads[s.who] != nil && d.downloads[s.who].state == "complete"
 	if s.name == "" {
 		want = p.receive(s.who, s.how)
 	} else {
@@ -335,6 +336,10 @@ func (p *play) fetch(s step) bool {
 	if user := p.users[s.who]; user.ID == "" && want != exitNotYours {
 		me, _ := cluster.Last[struct{ ID string }](p.run(s.who, "id")) // the views show if that fails
 		user.ID = me.ID
+	}
+	if at, soon := d.due(); hadSigned && soon && time.Now().After(at) && ran.Code == exitNotYours && want != exitNotYours {
+		p.undecided.Add(1) // its claim has completed the delivery, and the release came before the download
+		return false
 	}
 	if !p.exits(s, ran, want) {
 		return false

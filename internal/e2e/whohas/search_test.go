@@ -111,7 +111,7 @@ func TestWhoHasWhat(t *testing.T) {
 			ct.Check(t, plays.Wait())
 		})
 	}
-	t.Logf("%d stories of %d steps from seed %d; %d ended early, where an edit raced with a release", tally.played.Load(), tally.steps.Load(), first, tally.undecided.Load())
+	t.Logf("%d stories of %d steps from seed %d; %d ended early, where a step raced with a release", tally.played.Load(), tally.steps.Load(), first, tally.undecided.Load())
 	if len(tally.examples) == 0 {
 		return
 	}
