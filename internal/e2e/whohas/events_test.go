@@ -81,7 +81,7 @@ func (p *play) viewEvents() string {
 	}
 	waiter := p.users[sender].Start(p.ctx, "status", d.id, "--wait", "--exec", filepath.Join(p.dir, "hook"))
 	ended := false
-	for began := time.Now(); !ended && (ends || len(untold()) > 0) && time.Since(began) < patience; {
+	for began := time.Now(); !ended && (ends || len(untold()) > 0) && time.Since(began) < p.hookTime; {
 		select {
 		case <-waiter.Done():
 			ended = true

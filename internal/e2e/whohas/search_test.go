@@ -44,6 +44,7 @@ type stage struct {
 	*tally
 	dir      string
 	operator sync.Mutex
+	hookTime time.Duration // in which a hook must have heard of an event
 }
 
 // A tally is what a search has done, with the shortest example of each kind of finding.
@@ -60,7 +61,7 @@ type example struct {
 }
 
 func newStage(t *testing.T, tally *tally) *stage {
-	return &stage{Cluster: ct.Start(t, cluster.Options{Relays: 3, Records: 4, TimeScale: 10}), tally: tally, dir: t.TempDir()}
+	return &stage{Cluster: ct.Start(t, cluster.Options{Relays: 3, Records: 4, TimeScale: 10}), tally: tally, dir: t.TempDir(), hookTime: patience}
 }
 
 func (s *stage) operate(ctx context.Context, args ...string) cluster.Result {
@@ -116,6 +117,7 @@ func TestWhoHasWhat(t *testing.T) {
 		return
 	}
 	s := newStage(t, tally)
+	s.hookTime = short // the network is idle now, and every try that lacks an event waits this long
 	for _, kind := range slices.Sorted(maps.Keys(tally.examples)) {
 		e := tally.examples[kind]
 		f := s.shrink(t, e)
