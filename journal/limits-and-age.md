@@ -30,7 +30,7 @@ Wrapping a key can't be made repeatable with the standard library, so a rerun re
 
 ## The search
 
-`internal/e2e/limits` plays each story small on a young and an old network, and then at a quarter of its limit, at the limit, and at the limit behind a slow proxy.
+`internal/e2e/limits` plays each story small before and after the network has grown old, and then at a quarter of its limit, at the limit, and at the limit behind a slow proxy.
 One play judges another, so no story has a figure to tune.
 
 Age was the hard part. Ten years are 8.8 million joins and over 100 GB for five stores, and a short past is too quick to time. So it does not use time: the kernel says

@@ -30,6 +30,8 @@ const (
 	nodes           = relays + records
 	// atOnce calls make up the past, so that many share each commit.
 	atOnce = 64
+	// deliveriesEach of the past are one member's.
+	deliveriesEach = 500
 )
 
 // A network has true timers, and users who exist only as keys.
@@ -58,19 +60,31 @@ func startNetwork(t *testing.T) *network {
 	return n
 }
 
-// grow gives the network its members and its past. All of that goes through the nodes' own
-// calls, so it suits the program of any release.
-func (n *network) grow(t *testing.T, a age, members int) {
-	operator := ct.Must(front.NewActor(n.world.Key, n.world.Net, corenetwork.Membership{}))(t)
-	defer operator.Close()
-	for i := range members {
-		n.members = append(n.members, n.world.User(fmt.Sprint("member ", i), 0))
+// operator also brings the network's world up to its newest epoch.
+func (n *network) operator(t *testing.T) *front.Actor {
+	n.world.Net = ct.Must(authority.Open(n.Dir))(t).Network.Newest()
+	actor := ct.Must(front.NewActor(n.world.Key, n.world.Net, corenetwork.Membership{}))(t)
+	t.Cleanup(actor.Close)
+	return actor
+}
+
+// addMembers has users join until there are so many.
+func (n *network) addMembers(t *testing.T, members int) {
+	operator, before := n.operator(t), len(n.members)
+	for len(n.members) < members {
+		n.members = append(n.members, n.world.User(fmt.Sprint("member ", len(n.members)), 0))
 	}
-	each(t, members, func(ctx context.Context, i int) error { return n.join(ctx, operator, n.members[i], nil) })
+	each(t, members-before, func(ctx context.Context, i int) error { return n.join(ctx, operator, n.members[before+i], nil) })
+}
+
+// grow gives the network a past. That goes through the nodes' own calls, so it suits the program of any release.
+func (n *network) grow(t *testing.T, a age) {
+	n.addMembers(t, 1+a.deliveries/deliveriesEach)
+	operator := n.operator(t)
 	each(t, a.joins, func(ctx context.Context, i int) error {
 		relay := n.world.Relay(1_000_000 + i)
 		salt := recordtest.Salt(i)
-		rank := record.RankQuorum{For: record.RankVote{Volunteer: relay.Name, Key: roster.RankKey(salt[:]), Round: 1, Final: true}}
+		rank := record.RankQuorum{For: record.RankVote{Volunteer: relay.Name, Key: roster.RankKey(salt[:]), Round: 1, Final: true, Epoch: n.world.Net.Epoch}}
 		rank.Votes = n.votes(rank.For)
 		return n.join(ctx, operator, relay, &rank)
 	})
@@ -99,7 +113,7 @@ func (n *network) votes(body signed.Body) (votes []signed.Message) {
 
 // join stores what a member's join leaves on every node.
 func (n *network) join(ctx context.Context, as *front.Actor, m *recordtest.Member, rank *record.RankQuorum) (err error) {
-	member := record.Member{Membership: m.Membership, Public: m.Public(), Votes: n.votes(record.Welcome{Serial: m.Serial, Member: m.ID()})}
+	member := record.Member{Membership: m.Membership, Public: m.Public(), Votes: n.votes(record.Welcome{Serial: m.Serial, Member: m.ID(), Epoch: n.world.Net.Epoch})}
 	for _, node := range n.world.Net.Records {
 		_, failure := front.Ask(ctx, as, node, wire.RecordStanding, record.Standing{Serial: m.Serial, Member: &member, Rank: rank})
 		err = cmp.Or(err, failure)
@@ -115,7 +129,7 @@ func (n *network) deliver(ctx context.Context, i int) error {
 		return err
 	}
 	defer sender.Close()
-	d := n.world.Offer(from, 1, statement.Offer{Format: statement.Format2, Salt: recordtest.Salt(i)})
+	d := n.world.Offer(from, 1, statement.Offer{Format: statement.Format2, Salt: recordtest.Salt(i), Epoch: n.world.Net.Epoch})
 	grant, err := sender.Records.Admit(ctx, d.Offer)
 	if err == nil {
 		err = sender.Records.Propose(ctx, d.ID, append(grant.Votes, d.Offer, d.Name(to)), d.Attachments)

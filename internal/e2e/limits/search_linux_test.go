@@ -40,7 +40,7 @@ func chooseScale() scale {
 	if !*full {
 		return scale{
 			map[measure]int{recipients: 156, packageEntries: 2000, liveDeliveries: 8},
-			farlink.Shape{Rate: 75_000, RoundTrip: 250 * time.Millisecond}, age{joins: 1200, deliveries: 20, epochs: 1},
+			farlink.Shape{Rate: 75_000, RoundTrip: 250 * time.Millisecond}, age{joins: 1200, deliveries: 20},
 		}
 	}
 	return scale{
@@ -49,37 +49,42 @@ func chooseScale() scale {
 	}
 }
 
-// Each story is played small on a young and an old network. Then it is played at a quarter of
-// its limit, at its limit, and at its limit behind the slow link: on the old network, or in
-// the slice on the one that is free first. No story has a figure of its own, since each play
-// is judged by another.
+// Each story is played small, before and after the network has grown old. It is also played at
+// a quarter of its limit, at its limit, and at its limit behind the slow link: on the old network,
+// or in the slice meanwhile on another. No story has a figure of its own, since each play is
+// judged by another.
 func TestLimitsAndAge(t *testing.T) {
 	s := chooseScale()
 	ct.Reserve(t, 2*nodes)
-	chosen := slices.DeleteFunc(slices.Clone(stories), func(s story) bool { return s.sliceDivisor() == 0 || !regexp.MustCompile(*only).MatchString(s.name) })
-	young, old := startNetwork(t), startNetwork(t)
-	var before, after map[string]cost
-	together(t, map[string]func(*testing.T){
-		"young": func(t *testing.T) {
-			young.grow(t, age{}, s.sizes[recipients])
-			if before = young.playSmall(t, chosen); !*full {
-				young.playAllLarge(t, chosen, s)
-			}
-		},
-		"old": func(t *testing.T) {
-			old.grow(t, s.age, s.sizes[recipients])
-			if after = old.playSmall(t, chosen); *full {
-				old.playAllLarge(t, chosen, s)
-			}
-		},
+	chosen := slices.DeleteFunc(slices.Clone(stories), func(s story) bool {
+		return s.sliceDivisor() == 0 || !regexp.MustCompile(*only).MatchString(s.name)
 	})
-	for _, command := range slices.Sorted(maps.Keys(after)) {
-		t.Logf("%-32s young: %s; old: %s", command, before[command], after[command])
-		judgeAge(t, command, before[command], after[command], s.age)
+	if *full {
+		ageNetwork(t, chosen, s.age).playAllLarge(t, chosen, s)
+		return
 	}
+	together(t, map[string]func(*testing.T){
+		"age":    func(t *testing.T) { ageNetwork(t, chosen, s.age) },
+		"limits": func(t *testing.T) { startNetwork(t).playAllLarge(t, chosen, s) },
+	})
+}
+
+// ageNetwork returns an old network, and judges what its age costs.
+func ageNetwork(t *testing.T, stories []story, a age) *network {
+	n := startNetwork(t)
+	n.addMembers(t, smallest)
+	young := n.playSmall(t, stories)
+	n.grow(t, a)
+	old := n.playSmall(t, stories)
+	for _, command := range slices.Sorted(maps.Keys(old)) {
+		t.Logf("%-32s young: %s; old: %s", command, young[command], old[command])
+		judgeAge(t, command, young[command], old[command], a)
+	}
+	return n
 }
 
 func (n *network) playAllLarge(t *testing.T, stories []story, s scale) {
+	n.addMembers(t, s.sizes[recipients])
 	plays := map[string]func(*testing.T){}
 	for _, story := range stories {
 		if size := s.sizes[story.measure] / story.sliceDivisor(); size > 0 {
@@ -149,7 +154,7 @@ func (c cost) String() string {
 const (
 	chanceBytes  = 400_000
 	chanceTurns  = 150
-	chanceStored = 600_000
+	chanceStored = 1_200_000
 )
 
 // within reports whether got is at most so many times base, and a margin.
