@@ -154,7 +154,7 @@ func (c cost) String() string {
 const (
 	chanceBytes  = 400_000
 	chanceTurns  = 150
-	chanceStored = 1_200_000
+	chanceStored = 1_800_000
 )
 
 // within reports whether got is at most so many times base, and a margin.
@@ -166,7 +166,7 @@ func within(got, base int64, times float64, margin int64) bool {
 func judgeAge(t *testing.T, command string, young, old cost, a age) {
 	const epochBytes = 5 * 4000
 	if !within(old.bytes, young.bytes, 1.5, chanceBytes+int64(a.epochs)*epochBytes) || !within(old.turns, young.turns, 1.5, chanceTurns) ||
-		!within(old.stored, young.stored, 2, chanceStored) {
+		!within(old.stored, young.stored, 1, chanceStored) {
 		t.Errorf("the cost of %q follows the network's age: %s, against %s", command, old, young)
 	}
 }
