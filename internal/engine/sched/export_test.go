@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// Busy returns how many flows have work.
+func (s *Scheduler) Busy() int { return s.busy }
+
 // Audit checks the invariants of [Scheduler].
 func (s *Scheduler) Audit() error {
 	var errs []error

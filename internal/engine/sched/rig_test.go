@@ -144,12 +144,14 @@ type user struct {
 
 	audited     bool // after every step
 	begun       bool
+	steps       int
 	left, given int // pieces
 	stripe      int // the next to be offered
 	notices     []sched.Notice
 }
 
 func (u *user) Step(now time.Time, event machine.Event, out *machine.Effects) {
+	u.steps++
 	u.s.Step(now, event, out)
 	if e, ok := event.(errand); ok {
 		e.do(out)

@@ -1,0 +1,109 @@
+package sched_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"baton/internal/lab/seeded/world"
+)
+
+// A lasting is a transfer that goes on, and perhaps a change of route 20 s into it.
+type lasting struct {
+	name string
+	trial
+	longer time.Duration
+	others int // users who fetch from the same relays, as fast as those go
+}
+
+func giving(mbit float64) func(*world.World, int) world.Link {
+	return func(_ *world.World, i int) world.Link {
+		return world.Link{Region: i % 3, Up: mbit * 1e6, Down: mbit * 1e6}
+	}
+}
+
+func lossy(l *world.Link) { l.Loss, l.Cubic = 0.02, true }
+
+var lastings = []lasting{
+	{"unequal-5", trial{link: with(link(5), func(l *world.Link) { l.Queue = 250 * time.Millisecond }), relayOf: unequal}, 0, 0},
+	{"unequal-20", trial{link: link(20), relayOf: unequal}, 0, 0},
+	{"unequal-50", trial{link: link(50), relayOf: unequal}, 0, 0},
+	{"unequal-200", trial{link: link(200), relayOf: unequal}, 0, 0},
+	{"far-50", trial{link: link(50)}, 0, 0},
+	{"slow-holders", trial{link: link(50), relayOf: giving(1.2)}, 0, 0},
+	{"slow-holders-new-route", trial{link: link(50), relayOf: giving(1.2)}, 10 * time.Millisecond, 0},
+	{"lossy-cubic", trial{link: with(link(50), lossy)}, 0, 0},
+	{"lossy-cubic-new-route", trial{link: with(link(50), lossy)}, 10 * time.Millisecond, 0},
+	{"cubic-50", trial{link: with(link(50), func(l *world.Link) { l.Cubic = true }), relayOf: unequal}, 0, 0},
+	{"busy-holders", trial{link: link(20), relays: 24, relayOf: giving(10)}, 0, 4},
+}
+
+// A steady is how a transfer went over some time.
+type steady struct {
+	share, flows float64 // of the link; busy on average
+	sent         float64 // onto the link, with what it dropped, for each byte that crossed it
+	frames       float64 // events for each MB
+}
+
+func (r *rig) watch(lasts time.Duration) (s steady) {
+	offered := func() (sum int64) {
+		for _, relay := range r.servers {
+			up, _ := relay.node.Carried()
+			sum += up
+		}
+		return sum
+	}
+	_, crossed := r.node.Carried()
+	kept, sent, steps := r.user.s.Totals().Kept, offered(), r.user.steps
+	for range lasts / time.Second {
+		if err := r.world.Run(time.Second, nil); err != nil {
+			r.t.Fatal(err)
+		}
+		s.flows += float64(r.user.s.Busy()) / lasts.Seconds()
+	}
+	gained := float64(r.user.s.Totals().Kept - kept)
+	_, after := r.node.Carried()
+	s.share, s.frames = gained/lasts.Seconds()/world.PayloadRate(r.link.Down), float64(r.user.steps-steps)/gained*1e6
+	s.sent = float64(offered()-sent) / float64(after-crossed)
+	return s
+}
+
+func (l lasting) start(tb testing.TB, seed uint64, push bool) *rig {
+	l.bytes, l.push = int64(1800*world.PayloadRate(l.link.Down)), push
+	r := newRig(tb, seed, l.trial)
+	r.world.After(20*time.Second, func() { r.node.Lengthen(l.longer) })
+	for i := range l.others {
+		r.push = false
+		r.newUser(r.world.Add(fmt.Sprint("other", i), with(link(50), func(l *world.Link) { l.Region = i % 3 })))
+	}
+	return r
+}
+
+// BenchmarkLasting gives, in modelled time, the first two minutes of a long transfer.
+func BenchmarkLasting(b *testing.B) {
+	for _, way := range []string{"pull", "push"} {
+		for _, l := range lastings {
+			b.Run(way+"/"+l.name, func(b *testing.B) {
+				var first, turn, later steady
+				for seed := range uint64(b.N) {
+					r := l.start(b, seed+1, way == "push")
+					first, turn, later = first.plus(r.watch(20*time.Second)), turn.plus(r.watch(40*time.Second)), later.plus(r.watch(60*time.Second))
+				}
+				runs := float64(b.N)
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(100*first.share/runs, "%to-20s")
+				b.ReportMetric(100*turn.share/runs, "%to-60s")
+				b.ReportMetric(100*later.share/runs, "%to-120s")
+				b.ReportMetric(later.flows/runs, "flows")
+				b.ReportMetric(later.frames/runs, "steps/MB")
+				if way == "pull" && l.others == 0 {
+					b.ReportMetric(later.sent/runs, "sent/crossed")
+				}
+			})
+		}
+	}
+}
+
+func (s steady) plus(t steady) steady {
+	return steady{s.share + t.share, s.flows + t.flows, s.sent + t.sent, s.frames + t.frames}
+}
