@@ -75,7 +75,7 @@ func (s *Scheduler) gotPong(f *flow) {
 		took := s.now.Sub(f.pinged)
 		s.answered(f.pinged)
 		if f.peer.measure(took); slices.Contains(s.gauges, f) {
-			s.readGauge(took - f.peer.roundTrip)
+			s.readGauge(f, took)
 		}
 		f.pinged, f.peer.rest = time.Time{}, backoff{}
 	}

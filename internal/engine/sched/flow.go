@@ -21,13 +21,14 @@ const leastWindow = 2 * leastSpan
 // A flow is a connection and the ranges that are under way on it.
 type flow struct {
 	meter
-	conn    machine.Conn
-	peer    *peer
-	open    bool
-	dialled time.Time
-	used    time.Time // when it last had a use
-	pinged  time.Time // zero once answered
-	claim   int       // the last plan that kept it for a lot
+	conn     machine.Conn
+	peer     *peer
+	open     bool
+	dialled  time.Time
+	used     time.Time     // when it last had a use
+	pinged   time.Time     // zero once answered
+	quickest time.Duration // of a gauge: its pong that took least since the gauges were last believed
+	claim    int           // the last plan that kept it for a lot
 
 	spans   []*span   // in the order of asking
 	stepped time.Time // when it last moved a span's worth, or began to owe

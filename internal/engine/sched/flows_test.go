@@ -29,6 +29,7 @@ var lastings = []lasting{
 	{"unequal-20", trial{link: link(20), relayOf: unequal}, 0, 0},
 	{"unequal-50", trial{link: link(50), relayOf: unequal}, 0, 0},
 	{"unequal-200", trial{link: link(200), relayOf: unequal}, 0, 0},
+	{"unequal-1000", trial{link: link(1000), relayOf: unequal}, 0, 0},
 	{"far-50", trial{link: link(50)}, 0, 0},
 	{"slow-holders", trial{link: link(50), relayOf: giving(1.2)}, 0, 0},
 	{"slow-holders-new-route", trial{link: link(50), relayOf: giving(1.2)}, 10 * time.Millisecond, 0},
@@ -106,4 +107,23 @@ func BenchmarkLasting(b *testing.B) {
 
 func (s steady) plus(t steady) steady {
 	return steady{s.share + t.share, s.flows + t.flows, s.sent + t.sent, s.frames + t.frames}
+}
+
+// Every pong is slower on the new route, as if the link were full.
+func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
+	for _, l := range lastings {
+		for _, push := range []bool{false, true} {
+			if l.longer == 0 {
+				continue
+			}
+			t.Run(fmt.Sprint(l.name, "/push=", push), func(t *testing.T) {
+				t.Parallel()
+				r := l.start(t, 7, push)
+				r.watch(time.Minute)
+				if later := r.watch(time.Minute); later.share < 0.85 {
+					t.Errorf("it uses %.2f of the link, with %.0f flows", later.share, later.flows)
+				}
+			})
+		}
+	}
 }

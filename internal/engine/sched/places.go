@@ -8,22 +8,15 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// gauges is two, since one may be behind its own peer's queue.
-const gauges = 2
-
 // seating is how many flows may be given work: each needs a place. Too few places leave
 // the link idle, and too many overrun its queue, so that flows wait behind lost packets.
-// The link's rate does not tell which is the case, but its queue does. So while places run
-// short, flows without bulk are pinged as gauges: a pong that met no queue adds many
-// places, and any other takes a few.
 type seating struct {
 	width  float64   // the places, with their fraction
 	busy   int       // flows that hold one
 	opened time.Time // when work last came after none
 	// entryTrip is the mean round trip to the nearest holders of what is being put, or 0.
 	entryTrip time.Duration
-	gauges    []*flow
-	gaugeAt   time.Time // of their next ping
+	gauging
 }
 
 // places returns how many flows may be busy.
@@ -92,43 +85,6 @@ func (s *Scheduler) firstWindow() int {
 
 // short reports whether places are what limits the work.
 func (s *Scheduler) short() bool { return float64(s.busy) >= s.width/tuning.Gain }
-
-// watchQueue pings the gauges, and dials those that are missing to the nearest peers.
-func (s *Scheduler) watchQueue() {
-	if !s.short() || s.now.Before(s.gaugeAt) || s.End().Sub(s.now) < tuning.Patience {
-		return
-	}
-	s.gaugeAt = s.now.Add(timeFor(gauges*pingBytes, tuning.PingShare*s.linkRate()))
-	s.gauges = slices.DeleteFunc(s.gauges, func(f *flow) bool { return s.flows[f.conn] == nil })
-	for _, f := range s.gauges {
-		f.used = s.now
-		s.pingOn(f)
-	}
-	if len(s.gauges) == gauges {
-		return
-	}
-	var nearest *peer
-	for _, p := range s.peerList {
-		fits := p.home != nil && p.home.open && !p.rest.holds(s.now) && !slices.ContainsFunc(p.flows, func(f *flow) bool { return f.barred })
-		if fits && (nearest == nil || cmp.Or(cmp.Compare(p.roundTrip/tuning.Review, nearest.roundTrip/tuning.Review), cmp.Compare(nearest.uplink, p.uplink)) < 0) {
-			nearest = p
-		}
-	}
-	if nearest != nil && s.makeRoom() {
-		f := s.dial(nearest)
-		f.barred, s.gauges = true, append(s.gauges, f)
-	}
-}
-
-// readGauge takes the time that a pong spent in queues.
-func (s *Scheduler) readGauge(queued time.Duration) {
-	if queued > tuning.Jitter {
-		s.width *= tuning.Fade
-	} else if s.short() {
-		s.width *= tuning.Gain
-	}
-	s.fitPlaces()
-}
 
 // shed frees the places that are too many: first those of lots that have others, each with its slowest flow.
 func (s *Scheduler) shed() {

@@ -32,6 +32,15 @@ const (
 	// did. They balance where the link is idle for one pong in 24.
 	Gain = 1.12
 	Fade = 0.995
+	// GaugeTrust is how long pongs that all show a queue are believed before the rate checks them.
+	// A link that is just full has a pong without one every second or two.
+	GaugeTrust = 5 * time.Second
+	// TrialStep is how long that check measures a rate. Rates over so long differ by RateNoise by chance.
+	TrialStep = 3 * time.Second
+	RateNoise = 1.05
+	// FullRateDrift raises the rate that the link is taken to have each time that it spares a check.
+	// So one is made every two minutes or so, in case the link has become faster.
+	FullRateDrift = 1.003
 	// Jitter is how much a round trip varies with no queue on its path.
 	Jitter = 4 * time.Millisecond
 	// PaceStep is how much of its rate repair may move at once. A few such steps that

@@ -1,0 +1,126 @@
+package sched
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/engine/tuning"
+)
+
+// gauges is two, since one may be behind its own peer's queue.
+const gauges = 2
+
+// gauging finds out whether the link has room. The link's rate does not tell, but its queue does.
+// So while places run short, flows without bulk are pinged: a pong that met no queue adds many
+// places, and any other takes a few.
+//
+// A longer route or a busy peer looks like a queue too, and would take places for ever. So after
+// a long run of slow pongs the places are doubled for a moment, and the rate decides.
+type gauging struct {
+	gauges   []*flow
+	gaugeAt  time.Time // of their next ping
+	fullRate float64   // at which a trial last gained nothing
+	trial    trial
+}
+
+// A trial measures the rate, doubles the places, lets the new flows gather speed, and measures again.
+type trial struct {
+	step        int
+	next, since time.Time // of the next step, and of this one
+	kept        int64     // at this step
+	width, rate float64   // before the doubling; zero until then
+}
+
+// The steps of a trial that do more than begin to measure.
+const (
+	doubling = 2
+	judging  = 4
+)
+
+// watchQueue pings the gauges, and dials those that are missing to the nearest peers.
+func (s *Scheduler) watchQueue() {
+	s.checkGauges()
+	if !s.short() || s.now.Before(s.gaugeAt) || s.End().Sub(s.now) < tuning.Patience {
+		return
+	}
+	s.gaugeAt = s.now.Add(timeFor(gauges*pingBytes, tuning.PingShare*s.linkRate()))
+	s.gauges = slices.DeleteFunc(s.gauges, func(f *flow) bool { return s.flows[f.conn] == nil })
+	for _, f := range s.gauges {
+		f.used = s.now
+		s.pingOn(f)
+	}
+	if len(s.gauges) == gauges {
+		return
+	}
+	var nearest *peer
+	for _, p := range s.peerList {
+		fits := p.home != nil && p.home.open && !p.rest.holds(s.now) && !slices.ContainsFunc(p.flows, func(f *flow) bool { return f.barred })
+		if fits && (nearest == nil || cmp.Or(cmp.Compare(p.roundTrip/tuning.Review, nearest.roundTrip/tuning.Review), cmp.Compare(nearest.uplink, p.uplink)) < 0) {
+			nearest = p
+		}
+	}
+	if nearest != nil && s.makeRoom() {
+		f := s.dial(nearest)
+		f.barred, s.gauges = true, append(s.gauges, f)
+	}
+}
+
+// readGauge takes the time that a pong took.
+func (s *Scheduler) readGauge(f *flow, took time.Duration) {
+	switch {
+	case took-f.peer.roundTrip <= tuning.Jitter:
+		s.believe()
+		if s.short() {
+			s.width *= tuning.Gain
+		}
+	case s.trial.width == 0:
+		f.quickest = min(cmp.Or(f.quickest, took), took)
+		s.width *= tuning.Fade
+	}
+	s.fitPlaces()
+}
+
+// believe puts the next trial off.
+func (s *Scheduler) believe() {
+	s.trial = trial{next: s.now.Add(tuning.GaugeTrust)}
+	for _, f := range s.gauges {
+		f.quickest = 0
+	}
+}
+
+// checkGauges takes a trial's next step. If more flows carried more, the link was not full, and
+// the quickest of the slow pongs met no queue. Otherwise no trial is needed while that rate holds.
+func (s *Scheduler) checkGauges() {
+	t := &s.trial
+	if s.opening() || t.width == 0 && !s.short() {
+		s.believe()
+	}
+	if s.now.Before(t.next) {
+		return
+	}
+	rate := float64(s.totals.Kept-t.kept) / s.now.Sub(t.since).Seconds()
+	t.next, t.since, t.kept = s.now.Add(tuning.TrialStep), s.now, s.totals.Kept
+	switch t.step++; t.step {
+	case doubling:
+		if rate*tuning.RateNoise > s.fullRate && s.fullRate > 0 {
+			s.fullRate *= tuning.FullRateDrift
+			s.believe()
+			return
+		}
+		t.width, t.rate = s.width, rate
+		s.width *= 2
+		t.next = s.now.Add(tuning.TrialStep / 2)
+	case judging:
+		if s.width = t.width; rate < tuning.RateNoise*t.rate {
+			s.fullRate = max(rate, t.rate)
+			s.believe()
+			return
+		}
+		for _, f := range s.gauges {
+			f.peer.roundTrip = max(f.peer.roundTrip, min(f.quickest, tuning.Patience/2))
+		}
+		s.width *= rate / t.rate
+		s.believe()
+	}
+}
