@@ -2,6 +2,7 @@ package sched
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -25,11 +26,12 @@ func (s *Scheduler) places() int { return int(s.width) }
 // fitPlaces keeps the places within what the link's rate makes sensible.
 func (s *Scheduler) fitPlaces() {
 	base, least, most := float64(max(tuning.LeastFlows, s.config.LeastPlaces)), s.best/tuning.FastFlow, s.best/tuning.SlowFlow
-	far := 1.0
+	far, spread := 1.0, tuning.PullSpread
 	if s.entryTrip > 0 {
+		spread = tuning.PutSpread
 		far = min(max(float64(s.entryTrip)/float64(2*tuning.Review), 0.5), 1)
 	}
-	base, least = base*(1+far)/2, least*far
+	base, least = base*(1+far)/2, min(least, spread*math.Sqrt(least))*far
 	if s.opening() {
 		opening := far * min(float64(s.totals.Left+s.expected)/tuning.OpeningBytes, tuning.OpeningFlows)
 		if s.small() {

@@ -17,6 +17,11 @@ const (
 	// spreads a fast link over enough relays, whatever their own queues seem to say.
 	SlowFlow = 30e3
 	FastFlow = 200e3
+	// PullSpread and PutSpread lower that second bound on a fast link, from n flows to so many times
+	// the root of n: the spare flows only cover the others' ups and downs. Puts need more, since
+	// each piece goes to another relay, on a flow that has to gather speed.
+	PullSpread = 2.0
+	PutSpread  = 6.0
 	// LeastFlows keep a slow link full while some of their peers are slow or frozen.
 	LeastFlows = 6
 	// MostFlows fill 200 Mbit/s of the slowest, and bound sockets and their memory.
