@@ -93,7 +93,7 @@ func (s *Scheduler) believe() {
 // the quickest of the slow pongs met no queue. Otherwise no trial is needed while that rate holds.
 func (s *Scheduler) checkGauges() {
 	t := &s.trial
-	if s.opening() || t.width == 0 && !s.short() {
+	if s.opening() || t.width == 0 && (!s.short() || !s.lasting()) {
 		s.believe()
 	}
 	if s.now.Before(t.next) {

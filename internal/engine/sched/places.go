@@ -31,7 +31,10 @@ func (s *Scheduler) fitPlaces() {
 		spread = tuning.PutSpread
 		far = min(max(float64(s.entryTrip)/float64(2*tuning.Review), 0.5), 1)
 	}
-	base, least = base*(1+far)/2, min(least, spread*math.Sqrt(least))*far
+	if s.lasting() {
+		least = min(least, spread*math.Sqrt(least))
+	}
+	base, least = base*(1+far)/2, least*far
 	if s.opening() {
 		opening := far * min(float64(s.totals.Left+s.expected)/tuning.OpeningBytes, tuning.OpeningFlows)
 		if s.small() {
@@ -71,6 +74,9 @@ func (s *Scheduler) measureEntries(wanting []*lot) {
 func (s *Scheduler) opening() bool {
 	return s.best == 0 || s.now.Sub(s.opened) < tuning.Memory+tuning.Patience
 }
+
+// lasting reports whether so much time is left that the cost of a byte matters more than a slow holder or a slow start.
+func (s *Scheduler) lasting() bool { return s.End().Sub(s.now) > tuning.Lasting }
 
 // small reports whether no link takes long for the whole transfer, so that it is asked for at once.
 func (s *Scheduler) small() bool {

@@ -22,6 +22,9 @@ const (
 	// each piece goes to another relay, on a flow that has to gather speed.
 	PullSpread = 2.0
 	PutSpread  = 6.0
+	// Lasting is the time left above which that lower bound holds, and gauges are checked. A check costs
+	// up to half a second, and near the end many flows hide a slow holder.
+	Lasting = time.Minute
 	// LeastFlows keep a slow link full while some of their peers are slow or frozen.
 	LeastFlows = 6
 	// MostFlows fill 200 Mbit/s of the slowest, and bound sockets and their memory.
