@@ -43,7 +43,7 @@ type pick struct {
 
 func (m *Machine) newPlacer(relays *roster.Roster) *placement.Placer {
 	copies := m.config.Copies
-	return placement.New(placement.Config{Geometry: m.g, Copies: copies, Spread: placement.HandoffSpread(m.g, copies)}, relays.Within(m.config.Holders), m.config.Rand)
+	return placement.New(placement.ForUpload(m.g, copies, m.config.Recipients), relays.Within(m.config.Holders), m.config.Rand)
 }
 
 // pickEarly dials likely holders of the first stripe, which saves two round trips. Each lot gets

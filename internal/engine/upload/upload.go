@@ -30,6 +30,8 @@ import (
 // A Config describes one run of an upload.
 type Config struct {
 	placement.Terms
+	// Recipients is how many may fetch the package at once.
+	Recipients int
 	// Cached is the last roster that the sender saw, or nil. Relays are dialled
 	// from it while the offer waits for admission.
 	Cached *roster.Roster
