@@ -72,7 +72,11 @@ func (l *Lot) write(f *fill, row int, page []byte) error {
 			return err
 		}
 	}
-	return l.put(page, l.slot(l.Admitted().Geometry, row), false)
+	at := l.slot(l.Admitted().Geometry, row)
+	return l.withWriter(func(f File) error {
+		defer f.StartWriteback(at, int64(len(page)))
+		return write(f, page, at, false)
+	})
 }
 
 func (l *Lot) create(f *fill) error {
@@ -91,11 +95,7 @@ func (l *Lot) create(f *fill) error {
 	if err := s.FS.Create(name, l.slot(l.Admitted().Geometry, 0), l.name.bytes); err != nil {
 		return err
 	}
-	mode := Write
-	if l.warm {
-		mode = WriteWarm
-	}
-	writer, err := s.FS.Open(name, mode)
+	writer, err := s.FS.Open(name, Write)
 	if err != nil {
 		return err
 	}
@@ -166,7 +166,7 @@ func (l *Lot) Commit(roots signed.Message, hashes []digest.Hash) (wrong delivery
 // sign makes a whole lot durable. The rename comes after the sync, so a file with the final name is whole.
 func (l *Lot) sign(h *header, root digest.Hash) error {
 	s := l.shelf.store
-	err := errors.Join(l.put(h.pages(), 0, true), l.closeWriter())
+	err := errors.Join(l.withWriter(func(f File) error { return write(f, h.pages(), 0, true) }), l.closeWriter())
 	if err == nil {
 		err = l.rename(signedFile)
 	}

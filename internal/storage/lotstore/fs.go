@@ -33,11 +33,10 @@ type Mode int
 
 // The modes.
 const (
-	Cached    Mode = iota // read through the system's cache
-	Direct                // read from the disk itself
-	Write                 // write past the cache
-	WriteWarm             // write through the cache
-	Uncached              // have later reads come from the disk, also where Direct can't
+	Cached   Mode = iota // read through the system's cache
+	Direct               // read from the disk itself
+	Write                // write through the cache
+	Uncached             // have later reads come from the disk, also where Direct can't
 )
 
 // A File is read and written only in whole pages, at aligned offsets and addresses.
@@ -47,6 +46,8 @@ type File interface {
 	io.Closer
 	Truncate(size int64) error
 	Sync() error
+	// StartWriteback sends written bytes on their way to the disk, so that little is left for Sync.
+	StartWriteback(offset, length int64)
 }
 
 // Dir returns the [FS] of the folder at path, which it makes when the first file
@@ -97,7 +98,7 @@ func (d dir) make() error {
 
 func (d dir) Open(name string, mode Mode) (File, error) {
 	flag := os.O_RDONLY
-	if mode == Write || mode == WriteWarm {
+	if mode == Write {
 		flag = os.O_WRONLY
 	}
 	f, err := os.OpenFile(d.at(name), flag, 0)
@@ -105,19 +106,20 @@ func (d dir) Open(name string, mode Mode) (File, error) {
 		return nil, err
 	}
 	switch mode {
-	case Direct, Write:
-		bypassCache(f)
-		return disk.Async{File: f}, nil
-	case WriteWarm:
-		return warmFile{disk.Async{File: f}}, nil
+	case Direct:
+		return bypassCache(file{f}), nil
 	case Uncached:
 		if err := disk.Uncache(f); err != nil {
 			return nil, errors.Join(err, f.Close())
 		}
-	case Cached:
+	case Cached, Write:
 	}
-	return f, nil
+	return file{f}, nil
 }
+
+type file struct{ *os.File }
+
+func (f file) StartWriteback(offset, length int64) { disk.StartWriteback(f.File, offset, int(length)) }
 
 func (d dir) Size(name string) (int64, error) {
 	info, err := os.Stat(d.at(name))

@@ -8,7 +8,24 @@ import (
 )
 
 // bypassCache asks for direct I/O. A file system that refuses keeps its cache.
-func bypassCache(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
+func bypassCache(f file) File {
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return directFile{f}
+}
+
+type directFile struct{ file }
+
+// ReadAt drops the range from the cache instead, on a disk whose sectors are larger than a page.
+func (f directFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if !errors.Is(err, unix.EINVAL) {
+		return n, err
+	}
+	const largestSector = 64 << 10 // only whole ones are dropped
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, 0)
+	_ = unix.Fadvise(int(f.Fd()), max(0, offset-largestSector), int64(len(p))+2*largestSector, unix.FADV_DONTNEED)
+	return f.File.ReadAt(p, offset)
+}
 
 // allocate claims the file's blocks, so that it lies in one run and a full disk
 // shows at once.

@@ -4,6 +4,6 @@ package lotstore
 
 import "os"
 
-func bypassCache(*os.File) {}
+func bypassCache(f file) File { return f }
 
 func allocate(f *os.File, _, size int64) error { return f.Truncate(size) }

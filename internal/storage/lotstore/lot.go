@@ -31,11 +31,10 @@ type Lot struct {
 
 	state  state
 	aside  bool        // see [Lot.SetAside]
-	warm   bool        // see [Lot.KeepWarm]; set only under the file lock too
+	reader File        // see [Lot.serve]; closed only under the file lock too
 	former *Lot        // the damaged copy whose place it took; kept until this one is signed for
 	fill   *fill       // while filling
 	root   digest.Hash // zero until known
-	served int64       // bytes read since the start
 }
 
 // Index returns the lot's index in its delivery.
@@ -86,14 +85,14 @@ func (l *Lot) slot(g geometry.Geometry, row int) int64 {
 	return l.name.bytes - int64(g.LotRows(l.Index())-row)*slotBytes(g)
 }
 
-// put writes pages to a lot that is filling, and then perhaps syncs it.
-func (l *Lot) put(pages []byte, offset int64, sync bool) error {
+// withWriter has use write to a lot that is filling.
+func (l *Lot) withWriter(use func(File) error) error {
 	l.file.RLock()
 	defer l.file.RUnlock()
 	if l.writer == nil {
 		return ErrAbsent
 	}
-	return write(l.writer, pages, offset, sync)
+	return use(l.writer)
 }
 
 func write(f File, pages []byte, offset int64, sync bool) error {
@@ -122,7 +121,7 @@ func (l *Lot) rename(kind fileKind) error {
 		if l.kind == "" {
 			return ErrAbsent
 		}
-		l.closeIdleReaders()
+		l.closeIdleReader()
 		err := fs.Rename(l.path(), l.named(kind).String())
 		if err == nil {
 			l.kind = kind
@@ -215,7 +214,7 @@ func (s *Store) discard(lots ...*Lot) {
 			lot.file.Lock()
 			name := lot.named(lot.kind)
 			lot.kind = ""
-			lot.closeIdleReaders()
+			lot.closeIdleReader()
 			lot.file.Unlock()
 			_ = lot.closeWriter() // nothing of it is kept
 			if name.kind == "" {

@@ -17,9 +17,6 @@ import (
 // maxHeaders bounds the headers kept in memory, at about 30 KB for a full lot.
 const maxHeaders = 384
 
-// ShortReadBytes is the shortest read that is worth a request to the disk of its own.
-const ShortReadBytes = 4 * BlockBytes
-
 // Head returns the checked hashes of a lot that is or was signed for.
 func (l *Lot) Head() (custody.Head, error) {
 	h, err := l.header()
@@ -42,7 +39,10 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	first := offset / BlockBytes
 	start := first * BlockBytes
 	end := min((offset+length+BlockBytes-1)/BlockBytes*BlockBytes, start+len(scratch), g.SealedBytes())
-	err = l.serve(l.readMode(end-start), scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
+	err = l.serve(func(f File) error {
+		_, err := f.ReadAt(scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
+		return err
+	})
 	if err == nil && !bytes.HasPrefix(sums[first*crc32.Size:], appendSums(nil, scratch[:end-start])) {
 		err = fmt.Errorf("%w: row %d fails its checksum", ErrDamaged, row)
 	}
@@ -50,20 +50,6 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 		return nil, l.blame(err)
 	}
 	return scratch[offset-start : min(offset+length, end)-start], nil
-}
-
-// readMode notes a read of n bytes, and says how to make it. Most lots are read
-// once, and a cache only costs. It pays for short reads, which it joins, and for
-// a lot that many want. A lot that is being written past the cache is never
-// read through it, as reading ahead could keep a row's old bytes.
-func (l *Lot) readMode(n int) Mode {
-	l.shelf.store.mu.Lock()
-	defer l.shelf.store.mu.Unlock()
-	l.served += int64(n)
-	if l.warm && l.state == filling || l.state == held && (l.warm || n < ShortReadBytes || l.served > l.name.bytes*3/2) {
-		return Cached
-	}
-	return Direct
 }
 
 func (l *Lot) sums(row int) ([]byte, error) {

@@ -5,13 +5,13 @@ import "slices"
 // maxReaders bounds the lots whose files are kept open for serving.
 const maxReaders = 128
 
-// serve reads from the lot's file, which it keeps open until the next [Store.Probe].
+// serve has use read from the lot's file, which it keeps open until the next [Store.Probe].
 // So a file that is gone is noticed by then, and a disk can be unmounted.
-func (l *Lot) serve(mode Mode, pages []byte, offset int64) error {
+func (l *Lot) serve(use func(File) error) error {
 	var oldest *Lot
 	defer func() {
 		if oldest != nil {
-			oldest.closeReaders()
+			oldest.closeReader()
 		}
 	}()
 	l.file.RLock()
@@ -21,65 +21,52 @@ func (l *Lot) serve(mode Mode, pages []byte, offset int64) error {
 	}
 	s := l.shelf.store
 	s.mu.Lock()
-	f := s.readers[reader{l, mode}]
+	f := l.reader
 	s.mu.Unlock()
 	if f == nil {
 		var err error
-		if f, err = s.FS.Open(l.path(), mode); err != nil {
+		if f, err = s.FS.Open(l.path(), Cached); err != nil {
 			return err
 		}
 		var kept bool
-		if kept, oldest = s.keepOpen(reader{l, mode}, f); !kept {
+		if kept, oldest = l.keepOpen(f); !kept {
 			defer f.Close()
 		}
 	}
-	_, err := f.ReadAt(pages, offset)
-	return err
+	return use(f)
 }
 
-type reader struct {
-	lot  *Lot
-	mode Mode
-}
-
-// keepOpen returns the lot whose files should be closed to make room, if any.
-func (s *Store) keepOpen(r reader, f File) (kept bool, oldest *Lot) {
+// keepOpen returns the lot whose file should be closed to make room, if any.
+func (l *Lot) keepOpen(f File) (kept bool, oldest *Lot) {
+	s := l.shelf.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.readers[r] != nil || s.closed {
+	if l.reader != nil || s.closed {
 		return false, nil
 	}
-	if s.readers[r] = f; !slices.Contains(s.reading, r.lot) {
-		s.reading = append(s.reading, r.lot)
-	}
+	l.reader, s.reading = f, append(s.reading, l)
 	if len(s.reading) > maxReaders {
 		oldest, s.reading = s.reading[0], slices.Delete(s.reading, 0, 1)
 	}
 	return true, oldest
 }
 
-func (l *Lot) closeReaders() {
+func (l *Lot) closeReader() {
 	l.file.Lock()
 	defer l.file.Unlock()
-	l.closeIdleReaders()
+	l.closeIdleReader()
 }
 
-// closeIdleReaders needs the file lock, exclusively.
-func (l *Lot) closeIdleReaders() {
+// closeIdleReader needs the file lock, exclusively.
+func (l *Lot) closeIdleReader() {
 	s := l.shelf.store
-	var files []File
 	s.mu.Lock()
-	for _, mode := range []Mode{Cached, Direct} {
-		if f := s.readers[reader{l, mode}]; f != nil {
-			files = append(files, f)
-			delete(s.readers, reader{l, mode})
-		}
-	}
-	if len(files) > 0 {
-		s.reading = slices.DeleteFunc(s.reading, func(other *Lot) bool { return other == l })
+	f := l.reader
+	if f != nil {
+		l.reader, s.reading = nil, slices.DeleteFunc(s.reading, func(other *Lot) bool { return other == l })
 	}
 	s.mu.Unlock()
-	for _, f := range files {
+	if f != nil {
 		_ = f.Close() // it was only read
 	}
 }
@@ -89,6 +76,6 @@ func (s *Store) closeReaders() {
 	lots := slices.Clone(s.reading)
 	s.mu.Unlock()
 	for _, lot := range lots {
-		lot.closeReaders()
+		lot.closeReader()
 	}
 }

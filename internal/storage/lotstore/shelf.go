@@ -26,11 +26,10 @@ type Shelf struct {
 	census   sync.Mutex
 	censused time.Time
 
-	admitted  *statement.Admitted // nil until a file was read
-	lots      map[int]*Lot
-	seq       uint64    // the version at which the signed lots last changed
-	changed   time.Time // and when
-	warmBytes int64     // see [Lot.KeepWarm]
+	admitted *statement.Admitted // nil until a file was read
+	lots     map[int]*Lot
+	seq      uint64    // the version at which the signed lots last changed
+	changed  time.Time // and when
 }
 
 // Admitted returns the delivery's checked grant, which it may have to read from a lot.
