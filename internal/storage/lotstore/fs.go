@@ -48,6 +48,8 @@ type File interface {
 	Sync() error
 	// StartWriteback sends written bytes on their way to the disk, so that little is left for Sync.
 	StartWriteback(offset, length int64)
+	// Prefetch starts to read bytes into the cache.
+	Prefetch(offset, length int64)
 }
 
 // Dir returns the [FS] of the folder at path, which it makes when the first file
@@ -118,6 +120,8 @@ func (d dir) Open(name string, mode Mode) (File, error) {
 }
 
 type file struct{ *os.File }
+
+func (f file) Prefetch(offset, length int64) { disk.Prefetch(f.File, offset, length) }
 
 func (f file) StartWriteback(offset, length int64) { disk.StartWriteback(f.File, offset, int(length)) }
 

@@ -26,6 +26,8 @@ type Shelf struct {
 	census   sync.Mutex
 	censused time.Time
 
+	inRuns float64 // the share of the rows that were lately asked for after the one before; guarded by the store's [ahead]
+
 	admitted *statement.Admitted // nil until a file was read
 	lots     map[int]*Lot
 	seq      uint64    // the version at which the signed lots last changed

@@ -25,6 +25,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/share"
 	"baton/internal/core/statement"
+	"baton/internal/system/cache"
 )
 
 // The errors that callers tell apart. Any other comes from the disk.
@@ -53,6 +54,7 @@ type Store struct {
 	Config
 	workers sync.WaitGroup
 	renames renames
+	ahead   ahead
 
 	mu      sync.Mutex // guards the store, its shelves and their lots; never held over I/O
 	closed  bool
@@ -78,7 +80,7 @@ type Usage struct {
 // unless they are whole. It succeeds on a disk that is full or read-only.
 func Open(config Config) (*Store, error) {
 	s := &Store{
-		Config: config, version: 1,
+		Config: config, version: 1, ahead: ahead{rows: cache.New[rowOf, rowState](aheadRows)},
 		shelves: map[delivery.ID]*Shelf{}, headers: map[*Lot]*header{},
 	}
 	names, err := s.FS.List()

@@ -70,3 +70,12 @@ func compareWithDevice(f *os.File, off int64, length int) error {
 func StartWriteback(f *os.File, off int64, length int) {
 	_ = unix.SyncFileRange(int(f.Fd()), off, int64(length), unix.SYNC_FILE_RANGE_WRITE)
 }
+
+// Prefetch starts to read a range into the cache, in order, and does not wait for it.
+func Prefetch(f *os.File, off, length int64) {
+	// Linux cuts each call to the device's longest request, which is a step at least, and skips what it has.
+	const step, most = 128 << 10, 2 << 20
+	for end := off + length; off < end; off += step {
+		_ = unix.Fadvise(int(f.Fd()), off, min(most, end-off), unix.FADV_WILLNEED)
+	}
+}

@@ -222,6 +222,8 @@ type file struct {
 
 func (f file) Close() error { return nil }
 
+func (f file) Prefetch(_, _ int64) {}
+
 func (f file) StartWriteback(_, _ int64) {}
 
 func (f file) Truncate(size int64) error {
