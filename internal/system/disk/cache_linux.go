@@ -73,9 +73,10 @@ func StartWriteback(f *os.File, off int64, length int) {
 
 // Prefetch starts to read a range into the cache, in order, and does not wait for it.
 func Prefetch(f *os.File, off, length int64) {
-	// Linux cuts each call to the device's longest request, which is a step at least, and skips what it has.
-	const step, most = 128 << 10, 2 << 20
-	for end := off + length; off < end; off += step {
-		_ = unix.Fadvise(int(f.Fd()), off, min(most, end-off), unix.FADV_WILLNEED)
+	// Linux cuts each call to the device's longest request, and skips what it has. That
+	// is mostly over a chunk, which then is one request, and always a step at least.
+	const step, chunk = 128 << 10, 1<<20 + 128<<10
+	for at := int64(0); at < length; at += step {
+		_ = unix.Fadvise(int(f.Fd()), off+at, min(chunk-at%chunk, length-at), unix.FADV_WILLNEED)
 	}
 }
