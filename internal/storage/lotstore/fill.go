@@ -46,7 +46,15 @@ func (l *Lot) Write(row int, sealed []byte, check func(digest.Hash) error) error
 	if f == nil {
 		return err
 	}
-	err = l.write(f, row, pages)
+	if err := l.note(f, row, info, l.write(f, row, pages)); err != nil {
+		return err
+	}
+	l.flushBand(f, row)
+	return nil
+}
+
+// note takes the outcome of a row's write.
+func (l *Lot) note(f *fill, row int, info pieceInfo, err error) error {
 	l.shelf.store.mu.Lock()
 	defer l.shelf.store.mu.Unlock()
 	switch {
@@ -72,11 +80,22 @@ func (l *Lot) write(f *fill, row int, page []byte) error {
 			return err
 		}
 	}
-	at := l.slot(l.Admitted().Geometry, row)
-	return l.withWriter(func(f File) error {
-		defer f.StartWriteback(at, int64(len(page)))
-		return write(f, page, at, false)
-	})
+	return l.withWriter(func(f File) error { return write(f, page, l.slot(l.Admitted().Geometry, row), false) })
+}
+
+// flushBand sends a row's band to the disk once it is whole. A spinning disk so seeks once for a band, and the sync has little left to do.
+func (l *Lot) flushBand(f *fill, row int) {
+	first := row / bandRows * bandRows
+	end := min(first+bandRows, f.rows)
+	l.shelf.store.mu.Lock()
+	lacking := delivery.FirstRows(end).Without(delivery.FirstRows(first)).Without(f.have)
+	l.shelf.store.mu.Unlock()
+	if g := l.Admitted().Geometry; lacking.Len() == 0 {
+		_ = l.withWriter(func(file File) error { // it fails only for a lot that is dropped
+			file.StartWriteback(l.slot(g, first), int64(end-first)*slotBytes(g))
+			return nil
+		})
+	}
 }
 
 func (l *Lot) create(f *fill) error {
