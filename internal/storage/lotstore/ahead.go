@@ -22,8 +22,8 @@ const (
 // ahead has whole rows read into the system's cache before any part of them is. Their parts
 // are asked for one by one among those of other lots, and each would cost a spinning disk a seek.
 type ahead struct {
-	mu   sync.Mutex // held while fetching, so that a run's requests stand together in the disk's queue
 	rows *cache.Map[rowOf, rowState]
+	turn sync.Mutex // keeps a run's requests together in the disk's queue
 }
 
 type rowOf struct {
@@ -38,31 +38,39 @@ const (
 	asked
 )
 
-// fetch makes sure of a row. While the delivery's readers take runs of rows, it adds the rest of the band.
+// fetch has a row on its way into the cache. While the delivery's readers take runs of rows, it adds the rest of the band.
 func (a *ahead) fetch(l *Lot, f File, g geometry.Geometry, row int) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	l.fetching.Lock()
+	defer l.fetching.Unlock()
 	state, _ := a.rows.Get(rowOf{l, row})
 	if state == asked {
 		return
 	}
 	a.rows.Add(rowOf{l, row}, asked)
-	if row%bandRows > 0 {
-		inRun := 0.0
-		if before, _ := a.rows.Get(rowOf{l, row - 1}); before == asked {
-			inRun = 1
-		}
-		l.shelf.inRuns += (inRun - l.shelf.inRuns) / guessRows
-	}
+	inRuns := a.noteRun(l, row)
 	if state == fetched {
 		return
 	}
 	end := row + 1
-	for ; l.shelf.inRuns > worthFetching && end%bandRows > 0 && end < g.LotRows(l.Index()); end++ {
-		if _, known := a.rows.Get(rowOf{l, end}); known {
-			break
-		}
+	for ; inRuns && end%bandRows > 0 && end < g.LotRows(l.Index()) && !a.rows.Contains(rowOf{l, end}); end++ {
 		a.rows.Add(rowOf{l, end}, fetched)
 	}
+	a.turn.Lock()
+	defer a.turn.Unlock()
 	f.Prefetch(l.slot(g, row), int64(end-row)*slotBytes(g))
+}
+
+// noteRun counts a row that is newly asked for, and reports whether most such follow the one before them in their band.
+func (a *ahead) noteRun(l *Lot, row int) bool {
+	follows := 0.0
+	if before, _ := a.rows.Peek(rowOf{l, row - 1}); before == asked {
+		follows = 1
+	}
+	h := l.shelf
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	if row%bandRows > 0 {
+		h.inRuns += (follows - h.inRuns) / guessRows
+	}
+	return h.inRuns > worthFetching
 }

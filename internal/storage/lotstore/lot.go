@@ -27,7 +27,8 @@ type Lot struct {
 	file  sync.RWMutex // shared for I/O; exclusive to create, rename or remove the file
 	kind  fileKind     // empty while there is no file
 	// writer stays open until the sync, which then reports every failed writeback.
-	writer File
+	writer   File
+	fetching sync.Mutex // see [ahead.fetch]
 
 	state  state
 	aside  bool        // see [Lot.SetAside]

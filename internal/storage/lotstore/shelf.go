@@ -26,7 +26,7 @@ type Shelf struct {
 	census   sync.Mutex
 	censused time.Time
 
-	inRuns float64 // the share of the rows that were lately asked for after the one before; guarded by the store's [ahead]
+	inRuns float64 // the share of the rows that were lately asked for after the one before
 
 	admitted *statement.Admitted // nil until a file was read
 	lots     map[int]*Lot
