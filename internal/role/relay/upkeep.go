@@ -54,6 +54,20 @@ func (r *relay) tidy(ctx context.Context) error {
 	return nil
 }
 
+// checkHeaders follows up a start that has signed for lots without reading them. It waits
+// until the keepers have heard of those, and then leaves most of the disk's time to others.
+func (r *relay) checkHeaders(ctx context.Context) error {
+	const share = 8
+	for pause := r.net.Timers.Probe; wait.Sleep(ctx, pause) == nil; {
+		began := time.Now()
+		if !r.store.CheckHeader() {
+			break
+		}
+		pause = share * time.Since(began)
+	}
+	return nil
+}
+
 // scrub rereads every signed lot once in Timers.Scrub, at an even pace. The
 // order is random, so a relay that restarts often still covers all.
 func (r *relay) scrub(ctx context.Context) error {

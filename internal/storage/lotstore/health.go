@@ -110,6 +110,9 @@ func (s *Store) Probe() {
 	for _, name := range litter {
 		s.remove(name)
 	}
+	if err := s.saveHints(); err != nil {
+		s.Log.Debug("could not list the lots' roots, which only makes the next start slower", "err", err)
+	}
 	err := s.measureDisk()
 	s.mu.Lock()
 	before := s.health

@@ -159,6 +159,9 @@ func (l *Lot) become(next state) {
 		l.fill = nil
 	}
 	if was == held || next == held {
+		if l.root != (digest.Hash{}) {
+			s.unhinted++
+		}
 		s.version++
 		l.shelf.seq, l.shelf.changed = s.version, time.Now()
 	}

@@ -165,8 +165,9 @@ func (l *Lot) adoptHeader(h *header) (err error) {
 	if l.shelf.admitted == nil {
 		l.shelf.admitted = a
 	}
-	if l.root == (digest.Hash{}) {
-		l.root = roots.Roots[g.Column(h.Lot)]
+	if root := roots.Roots[g.Column(h.Lot)]; l.root != root {
+		l.root = root
+		s.unhinted++
 		s.version++
 		l.shelf.seq = s.version
 	}
@@ -222,7 +223,7 @@ func (l *Lot) Verify(row int, sealed []byte) (custody.Head, error) {
 }
 
 // look withdraws a signed lot whose file is gone or has the wrong size, and
-// learns the root of one that was not read since the start. It fails if it can't tell.
+// learns the root of one that has none yet. It fails if it can't tell.
 func (l *Lot) look() error {
 	s := l.shelf.store
 	l.file.RLock()

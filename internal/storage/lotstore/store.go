@@ -67,6 +67,10 @@ type Store struct {
 	serial  uint64
 	version uint64
 	health  health
+
+	hinted   bool   // there is a file of hints
+	unhinted int    // how many lots have come or gone since it was written
+	unread   []*Lot // whose roots it gave, until [Store.CheckHeader]
 }
 
 // Usage is a store's account.
@@ -88,6 +92,9 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("list the stored lots: %w", err)
 	}
 	s.adoptAll(names)
+	if slices.Contains(names, hintsFile) {
+		s.takeHints()
+	}
 	// A killed relay may have left a name that is not synced, and is about to sign for it.
 	if len(s.shelves) > 0 {
 		if err := s.FS.SyncAfter(func() error { return nil }); err != nil {
@@ -105,6 +112,7 @@ func (s *Store) Close() {
 	s.mu.Unlock()
 	s.workers.Wait()
 	s.closeReaders()
+	_ = s.saveHints() // without them the next start is only slower
 	for _, id := range s.Deliveries() {
 		if shelf := s.Shelf(id); shelf != nil {
 			for _, lot := range shelf.Filling() {
