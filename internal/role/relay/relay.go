@@ -53,8 +53,8 @@ const (
 	SoftMemoryBytes = 176 << 20
 
 	auditBytes = 8 << 20
-	// A scrub, a healing and a rebuild each read one piece at a time.
-	poolBytes = auditBytes + 3*(geometry.MaxPieceBytes+buffer.PageBytes)
+	// A healing and a rebuild each read one piece at a time.
+	poolBytes = auditBytes + scrubBytes + 2*(geometry.MaxPieceBytes+buffer.PageBytes)
 	maxConns  = 1024
 	// The last quarter of the connections is closed to an address that has this many.
 	addressConns = 16

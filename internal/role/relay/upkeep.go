@@ -2,10 +2,8 @@ package relay
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
-	"baton/internal/storage/lotstore"
 	"baton/internal/system/wait"
 )
 
@@ -15,8 +13,6 @@ const (
 	probesShare = 10
 	// However fast the timers, a relay with nothing to do wakes no more often.
 	idleInterval = 4 * time.Second
-	// A scrub takes longer than its timer rather than read faster than this.
-	fastestScrub = 64 << 20
 )
 
 // watchDisk notices a disk that is full, read-only, stalled or missing, and one
@@ -64,51 +60,6 @@ func (r *relay) checkHeaders(ctx context.Context) error {
 			break
 		}
 		pause = share * time.Since(began)
-	}
-	return nil
-}
-
-// scrub rereads every signed lot once in Timers.Scrub, at an even pace. The
-// order is random, so a relay that restarts often still covers all.
-func (r *relay) scrub(ctx context.Context) error {
-	for wait.Sleep(ctx, max(r.net.Timers.Probe, idleInterval)) == nil {
-		var lots []*lotstore.Lot
-		var total int64
-		for _, id := range r.store.Deliveries() {
-			if shelf, _, err := r.shelf(id); err == nil {
-				for _, lot := range shelf.Signed() {
-					lots, total = append(lots, lot), total+lot.Bytes()
-				}
-			}
-		}
-		rand.Shuffle(len(lots), func(i, j int) { lots[i], lots[j] = lots[j], lots[i] })
-		secondsPerByte := max(r.net.Timers.Scrub.Seconds()/float64(total+1), 1.0/fastestScrub)
-		for _, lot := range lots {
-			if wait.Sleep(ctx, time.Duration(secondsPerByte*float64(lot.Bytes())*float64(time.Second))) != nil {
-				return nil
-			}
-			for r.scrubLot(ctx, lot) != nil && lot.IsSigned() { // else the store has withdrawn it
-				if wait.Sleep(ctx, idleInterval) != nil {
-					return nil
-				}
-			}
-		}
-	}
-	return nil
-}
-
-func (r *relay) scrubLot(ctx context.Context, lot *lotstore.Lot) error {
-	g := lot.Admitted().Geometry
-	sealed, err := r.pool.Get(ctx, g.SealedBytes())
-	if err != nil {
-		return err
-	}
-	defer r.pool.Put(sealed)
-	for row := 0; row < g.LotRows(lot.Index()) && ctx.Err() == nil; row++ {
-		if _, err := lot.Verify(row, sealed); err != nil {
-			return err
-		}
-		r.metrics.scrubbedBytes.Add(float64(len(sealed)))
 	}
 	return nil
 }

@@ -39,6 +39,7 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	first := offset / BlockBytes
 	start := first * BlockBytes
 	end := min((offset+length+BlockBytes-1)/BlockBytes*BlockBytes, start+len(scratch), g.SealedBytes())
+	l.shelf.store.uses.Add(1)
 	isWhole := !l.IsFilling() // else it has just been written
 	err = l.serve(func(f File) error {
 		if isWhole {
@@ -198,6 +199,10 @@ func (l *Lot) checkRow(h *header, row int, sealed []byte) error {
 	if err := l.readRow(row, sealed); err != nil {
 		return err
 	}
+	return h.checkPiece(row, sealed)
+}
+
+func (h *header) checkPiece(row int, sealed []byte) error {
 	if merkle.Piece(sealed) != h.Head.Pieces[row] {
 		return fmt.Errorf("%w: row %d misses its hash", ErrDamaged, row)
 	}
@@ -208,18 +213,38 @@ func (l *Lot) checkRow(h *header, row int, sealed []byte) error {
 // buffer of the piece's length, and returns the head that it matches. Row 0 also
 // rereads the header. Damage withdraws the lot.
 func (l *Lot) Verify(row int, sealed []byte) (custody.Head, error) {
-	if !l.IsSigned() {
-		return custody.Head{}, ErrAbsent
-	}
-	load := l.header
-	if row == 0 {
-		load = l.loadHeader
-	}
-	h, err := load()
+	h, err := l.signedHeader(row)
 	if err != nil {
 		return custody.Head{}, err
 	}
 	return h.Head, l.blame(l.checkRow(h, row, sealed))
+}
+
+// Scrub is [Lot.Verify] for as many rows from first on as fit in pages, which it reads in one go. It returns how many.
+func (l *Lot) Scrub(first int, pages []byte) (rows int, err error) {
+	h, err := l.signedHeader(first)
+	if err != nil {
+		return 0, err
+	}
+	g := l.Admitted().Geometry
+	slot := int(slotBytes(g))
+	rows = min(len(pages)/slot, len(h.Head.Pieces)-first)
+	err = l.readAt(pages[:rows*slot], l.slot(g, first))
+	for i := 0; i < rows && err == nil; i++ {
+		err = h.checkPiece(first+i, pages[i*slot:][:g.SealedBytes()])
+	}
+	return rows, l.blame(err)
+}
+
+// signedHeader rereads the header for row 0.
+func (l *Lot) signedHeader(row int) (*header, error) {
+	switch {
+	case !l.IsSigned():
+		return nil, ErrAbsent
+	case row == 0:
+		return l.loadHeader()
+	}
+	return l.header()
 }
 
 // look withdraws a signed lot whose file is gone or has the wrong size, and

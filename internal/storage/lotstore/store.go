@@ -16,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/codec"
@@ -54,6 +55,7 @@ type Store struct {
 	Config
 	workers sync.WaitGroup
 	renames renames
+	uses    atomic.Int64
 	ahead   ahead
 
 	mu      sync.Mutex // guards the store, its shelves and their lots; never held over I/O
@@ -135,6 +137,9 @@ func (s *Store) Usage() Usage {
 	defer s.mu.Unlock()
 	return s.usage
 }
+
+// Uses counts the pieces written and the ranges served. It stands still while the store is idle.
+func (s *Store) Uses() int64 { return s.uses.Load() }
 
 // Deliveries returns the deliveries that the store has or lately had lots of.
 func (s *Store) Deliveries() []delivery.ID {
