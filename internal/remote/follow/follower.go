@@ -218,17 +218,21 @@ func (f *Follower) warnOfClock() {
 
 // saveLoop keeps the roster in the store, and never writes where the store is
 // missing. A failure only makes the next start slower, and the relay reports
-// its own disk's trouble.
+// its own disk's trouble. A relay that has run for a while saves rarely, so that its disk can sleep.
 func (f *Follower) saveLoop(ctx context.Context) {
-	const leastGap = time.Second
-	for f.resave.Await(ctx) {
+	const leastGap, settled, settledGap = time.Second, time.Hour, 12 * time.Hour
+	for began := time.Now(); f.resave.Await(ctx); {
 		f.mu.Lock()
 		data, saved := f.views.encode(), len(f.views.merged.Relays())
 		f.mu.Unlock()
 		if f.config.Node.CheckStore() == nil {
 			_ = disk.WriteFile(f.cacheFile(), data, 0o600)
 		}
-		f.awaitSave(ctx, max(leastGap, 20*f.pace().Push), saved)
+		gap := max(leastGap, 20*f.pace().Push)
+		if time.Since(began) > settled {
+			gap = settledGap
+		}
+		f.awaitSave(ctx, gap, saved)
 	}
 }
 

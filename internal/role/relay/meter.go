@@ -227,14 +227,15 @@ func (m *meter) learnTime(ctx context.Context) error {
 }
 
 // keepTime knows the time, and writes the traffic down now and then, until ctx ends.
+// An idle relay's little traffic can wait, so that its disk can sleep.
 func (m *meter) keepTime(ctx context.Context) {
-	const settleEvery = 10 * time.Minute
+	const settleEvery, settleIdleEvery, idleBytes = 10 * time.Minute, 12 * time.Hour, 256 << 20
 	least := max(m.node.Network.Timers.CheckIn, idleInterval)
-	settled := time.Now()
+	settled, settledCost := time.Now(), int64(0)
 	for pause := least; wait.Sleep(ctx, pause) == nil; {
 		err := m.learnTime(ctx)
-		if time.Since(settled) > settleEvery {
-			err, settled = cmp.Or(m.settle(), err), time.Now()
+		if since, cost := time.Since(settled), m.cost.Load(); since > settleIdleEvery || since > settleEvery && cost-settledCost > idleBytes {
+			err, settled, settledCost = cmp.Or(m.settle(), err), time.Now(), cost
 		}
 		if pause = min(2*pause, settleEvery); err == nil {
 			pause = least

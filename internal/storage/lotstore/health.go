@@ -27,6 +27,7 @@ const (
 type health struct {
 	trouble  error     // why the last write failed
 	probing  time.Time // when the running probe's latest write began
+	probed   bool      // since the start
 	diskFree int64     // when last measured
 	claimed  int64     // reserved, and not yet taken from diskFree
 
@@ -99,8 +100,9 @@ func (s *Store) free() int64 {
 	return max(0, free)
 }
 
-// Probe tries a write, which starts or ends [Store.Trouble], and removes files
-// that were left over. The store's owner calls it at the start and then regularly.
+// Probe looks at the disk, which starts or ends [Store.Trouble], and removes files that were
+// left over. It tries a write, unless the store is well and no lot is filling,
+// so that an idle disk can sleep. The store's owner calls it at the start and then regularly.
 func (s *Store) Probe() {
 	s.mu.Lock()
 	litter := s.litter
@@ -117,8 +119,12 @@ func (s *Store) Probe() {
 	s.mu.Lock()
 	before := s.health
 	bytes, passesFull := s.probeBytes()
+	isIdle := before.probed && before.trouble == nil && !passesFull && before.diskFree >= probeStepBytes && s.usage.Filling == 0
+	s.health.probed = true
 	s.mu.Unlock()
-	err = cmp.Or(s.tryWrite(bytes), err)
+	if err = cmp.Or(s.FS.Present(), err); err == nil && !isIdle {
+		err = s.tryWrite(bytes)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := &s.health
@@ -147,9 +153,6 @@ func (s *Store) probeBytes() (bytes int64, passesFull bool) {
 }
 
 func (s *Store) tryWrite(bytes int64) error {
-	if err := s.FS.Present(); err != nil {
-		return err
-	}
 	err := s.FS.Create(probeFile, 0, bytes)
 	if err == nil {
 		err = s.fillProbe(bytes)
@@ -178,7 +181,7 @@ func (s *Store) fillProbe(bytes int64) error {
 func (s *Store) measureDisk() error {
 	free, err := s.FS.Free()
 	if err != nil {
-		return fmt.Errorf("measure the disk's free space: %w", err)
+		return fmt.Errorf("look at the disk: %w", err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

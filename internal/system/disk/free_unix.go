@@ -2,11 +2,23 @@
 
 package disk
 
-import "golang.org/x/sys/unix"
+import (
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
 
 // Free returns how many bytes this user can still write to the volume of path.
 func Free(path string) (int64, error) {
 	var stat unix.Statfs_t
 	err := unix.Statfs(path, &stat)
 	return int64(stat.Bavail) * int64(stat.Bsize), err //nolint:unconvert // the types differ by system
+}
+
+// CheckWritable fails for a folder that is on a read-only disk, or not this user's to write to. It writes nothing.
+func CheckWritable(dir string) error {
+	if err := unix.Access(dir, unix.W_OK); err != nil {
+		return &fs.PathError{Op: "write to", Path: dir, Err: err}
+	}
+	return nil
 }

@@ -12,3 +12,6 @@ func Free(path string) (int64, error) {
 	err = windows.GetDiskFreeSpaceEx(name, &free, nil, nil)
 	return int64(free), err
 }
+
+// CheckWritable can't tell on Windows, where only a write does.
+func CheckWritable(string) error { return nil }
