@@ -42,9 +42,10 @@ func (r *relay) scrub(ctx context.Context) error {
 
 // scrubLot ends early only if ctx does, or once the store has withdrawn the lot. total is the bytes of the whole pass.
 func (r *relay) scrubLot(ctx context.Context, lot *lotstore.Lot, total int64) {
-	g, bytes := lot.Admitted().Geometry, min(lot.Bytes(), scrubBytes)
-	idle, busy := scrubPauses(r.net.Timers.Scrub, bytes, total)
-	for row := 0; row < g.LotRows(lot.Index()) && lot.IsSigned(); {
+	g := lot.Admitted().Geometry
+	for row, all := 0, g.LotRows(lot.Index()); row < all && lot.IsSigned(); {
+		bytes := min(lot.Bytes()*int64(all-row)/int64(all), scrubBytes)
+		idle, busy := scrubPauses(r.net.Timers.Scrub, bytes, total)
 		uses := r.store.Uses()
 		if wait.Sleep(ctx, idle) != nil || r.store.Uses() != uses && wait.Sleep(ctx, busy-idle) != nil {
 			return
