@@ -79,6 +79,7 @@ type fellow struct {
 	*holder
 	rows, coming delivery.RowSet
 	entered      delivery.RowSet // that were ever coming, which it keeps in memory for a moment
+	heard        bool
 	askedHashes  bool
 	builds       delivery.RowSet // the sender has it make these
 	isBuilder    bool            // and no holder
@@ -94,6 +95,7 @@ type pulling struct {
 	queue     *pullQueue
 	unvouched []unvouched
 	supplied  time.Time // when a working holder last offered a row that is missing
+	sparing
 }
 
 // An unvouched piece has come without a signature, and waits for its lot's hashes.
@@ -218,15 +220,34 @@ func (m *Machine) gotFromHolder(e machine.Got) {
 
 func (m *Machine) gotHave(f *fill, w *fellow, have frame.Have) {
 	w.rows, w.coming = have.Rows.Intersect(f.all), have.Coming.Intersect(f.all)
-	w.entered = w.entered.Union(w.coming)
+	w.entered, w.heard = w.entered.Union(w.coming), true
 	if have.Signed {
 		w.rows = f.all
 		if f.roots == nil || f.missing().Len() > 0 {
 			m.askHashes(f, w)
 		}
 	}
-	m.sched.Offer(f.name(), sched.Source{Peer: w.to, Uplink: w.uplink, Rows: w.rows, Coming: w.coming, Warm: w.entered})
+	if !m.reoffer(f) {
+		m.offer(f, w)
+	}
 	m.offerRows(f)
+}
+
+func (m *Machine) offer(f *fill, w *fellow) {
+	m.sched.Offer(f.name(), sched.Source{Peer: w.to, Uplink: w.uplink, Rows: f.mayGive(w, w.rows), Coming: f.mayGive(w, w.coming), Warm: w.entered})
+}
+
+// reoffer tells the scheduler of all that f's holders may give, if more rows have been opened to them.
+func (m *Machine) reoffer(f *fill) bool {
+	if !m.judgeOutbound(f) {
+		return false
+	}
+	for _, w := range f.fellows {
+		if w.heard {
+			m.offer(f, w)
+		}
+	}
+	return true
 }
 
 func (m *Machine) askHashes(f *fill, w *fellow) {
@@ -280,7 +301,7 @@ func (m *Machine) gotHashes(from identity.ID, got frame.Hashes) {
 // offered returns the missing rows that some holder has or has coming, and that the scheduler has not been given.
 func (f *fill) offered() (rows delivery.RowSet) {
 	for _, w := range f.fellows {
-		rows = rows.Union(w.rows).Union(w.coming)
+		rows = rows.Union(f.mayGive(w, w.rows.Union(w.coming)))
 	}
 	return rows.Intersect(f.missing()).Without(f.asked)
 }
@@ -426,7 +447,10 @@ func (m *Machine) watchPulls(f *fill) {
 	if f.asked != (delivery.RowSet{}) {
 		f.stuck = m.sched.Stuck(f.name())
 	}
-	if f.asked != f.stuck || f.queue != nil || f.missing().Len() == 0 {
+	m.reoffer(f)
+	rows, _, _ := f.reachable()
+	waitsForOutbound := f.asked.Len() == 0 && rows.Intersect(f.missing()).Len() > 0
+	if f.asked != f.stuck || f.queue != nil || f.missing().Len() == 0 || waitsForOutbound {
 		f.supplied = m.now
 	}
 	m.offerRows(f)
