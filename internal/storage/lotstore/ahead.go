@@ -60,7 +60,8 @@ func (a *ahead) fetch(l *Lot, f File, g geometry.Geometry, row int) {
 	f.Prefetch(l.slot(g, row), int64(end-row)*slotBytes(g))
 }
 
-// noteRun counts a row that is newly asked for, and reports whether most such follow the one before them in their band.
+// noteRun counts a row that is newly asked for, and reports whether the rest of its band is
+// worth fetching: the lot is whole, and most such rows follow the one before them.
 func (a *ahead) noteRun(l *Lot, row int) bool {
 	follows := 0.0
 	if before, _ := a.rows.Peek(rowOf{l, row - 1}); before == asked {
@@ -72,5 +73,5 @@ func (a *ahead) noteRun(l *Lot, row int) bool {
 	if row%bandRows > 0 {
 		h.inRuns += (follows - h.inRuns) / guessRows
 	}
-	return h.inRuns > worthFetching
+	return h.inRuns > worthFetching && l.state != filling
 }

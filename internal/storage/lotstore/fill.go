@@ -47,15 +47,7 @@ func (l *Lot) Write(row int, sealed []byte, check func(digest.Hash) error) error
 	if f == nil {
 		return err
 	}
-	if err := l.note(f, row, info, l.write(f, row, pages)); err != nil {
-		return err
-	}
-	l.flushBand(f, row)
-	return nil
-}
-
-// note takes the outcome of a row's write.
-func (l *Lot) note(f *fill, row int, info pieceInfo, err error) error {
+	err = l.write(f, row, pages)
 	l.shelf.store.mu.Lock()
 	defer l.shelf.store.mu.Unlock()
 	switch {
@@ -81,22 +73,7 @@ func (l *Lot) write(f *fill, row int, page []byte) error {
 			return err
 		}
 	}
-	return l.withWriter(func(f File) error { return write(f, page, l.slot(l.Admitted().Geometry, row), false) })
-}
-
-// flushBand sends a row's band to the disk once it is whole. A spinning disk so seeks once for a band, and the sync has little left to do.
-func (l *Lot) flushBand(f *fill, row int) {
-	first := row / bandRows * bandRows
-	end := min(first+bandRows, f.rows)
-	l.shelf.store.mu.Lock()
-	lacking := delivery.FirstRows(end).Without(delivery.FirstRows(first)).Without(f.have)
-	l.shelf.store.mu.Unlock()
-	if g := l.Admitted().Geometry; lacking.Len() == 0 {
-		_ = l.withWriter(func(file File) error { // it fails only for a lot that is dropped
-			file.StartWriteback(l.slot(g, first), int64(end-first)*slotBytes(g))
-			return nil
-		})
-	}
+	return l.put(page, l.slot(l.Admitted().Geometry, row), false)
 }
 
 func (l *Lot) create(f *fill) error {
@@ -186,7 +163,7 @@ func (l *Lot) Commit(roots signed.Message, hashes []digest.Hash) (wrong delivery
 // sign makes a whole lot durable. The rename comes after the sync, so a file with the final name is whole.
 func (l *Lot) sign(h *header, root digest.Hash) error {
 	s := l.shelf.store
-	err := errors.Join(l.withWriter(func(f File) error { return write(f, h.pages(), 0, true) }), l.closeWriter())
+	err := errors.Join(l.put(h.pages(), 0, true), l.closeWriter())
 	if err == nil {
 		err = l.rename(signedFile)
 	}

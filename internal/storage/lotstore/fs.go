@@ -33,9 +33,9 @@ type Mode int
 
 // The modes.
 const (
-	Cached   Mode = iota // read through the system's cache
+	Cached   Mode = iota // read through the system's cache, which fetches only what it is asked for
 	Direct               // read from the disk itself
-	Write                // write through the cache
+	Write                // write past the cache
 	Uncached             // have later reads come from the disk, also where Direct can't
 )
 
@@ -46,8 +46,6 @@ type File interface {
 	io.Closer
 	Truncate(size int64) error
 	Sync() error
-	// StartWriteback sends written bytes on their way to the disk, so that little is left for Sync.
-	StartWriteback(offset, length int64)
 	// Prefetch starts to read bytes into the cache.
 	Prefetch(offset, length int64)
 }
@@ -115,13 +113,14 @@ func (d dir) Open(name string, mode Mode) (File, error) {
 		return nil, err
 	}
 	switch mode {
-	case Direct:
+	case Direct, Write:
 		return bypassCache(file{f}), nil
 	case Uncached:
 		if err := disk.Uncache(f); err != nil {
 			return nil, errors.Join(err, f.Close())
 		}
-	case Cached, Write:
+	case Cached:
+		stopReadahead(f)
 	}
 	return file{f}, nil
 }
@@ -129,8 +128,6 @@ func (d dir) Open(name string, mode Mode) (File, error) {
 type file struct{ *os.File }
 
 func (f file) Prefetch(offset, length int64) { disk.Prefetch(f.File, offset, length) }
-
-func (f file) StartWriteback(offset, length int64) { disk.StartWriteback(f.File, offset, int(length)) }
 
 func (d dir) Size(name string) (int64, error) {
 	info, err := os.Stat(d.at(name))

@@ -86,14 +86,14 @@ func (l *Lot) slot(g geometry.Geometry, row int) int64 {
 	return l.name.bytes - int64(g.LotRows(l.Index())-row)*slotBytes(g)
 }
 
-// withWriter has use write to a lot that is filling.
-func (l *Lot) withWriter(use func(File) error) error {
+// put writes pages to a lot that is filling, and then perhaps syncs it.
+func (l *Lot) put(pages []byte, offset int64, sync bool) error {
 	l.file.RLock()
 	defer l.file.RUnlock()
 	if l.writer == nil {
 		return ErrAbsent
 	}
-	return use(l.writer)
+	return write(l.writer, pages, offset, sync)
 }
 
 func write(f File, pages []byte, offset int64, sync bool) error {

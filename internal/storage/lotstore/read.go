@@ -40,11 +40,8 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	start := first * BlockBytes
 	end := min((offset+length+BlockBytes-1)/BlockBytes*BlockBytes, start+len(scratch), g.SealedBytes())
 	l.shelf.store.uses.Add(1)
-	isWhole := !l.IsFilling() // else it has just been written
 	err = l.serve(func(f File) error {
-		if isWhole {
-			l.shelf.store.ahead.fetch(l, f, g, row)
-		}
+		l.shelf.store.ahead.fetch(l, f, g, row)
 		_, err := f.ReadAt(scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
 		return err
 	})
