@@ -86,6 +86,7 @@ type (
 		Buffer    machine.Buffer
 		Hash      *digest.Hash
 		Signature *identity.Signature
+		Warm      bool // the lot is worth a cache; told with its first rows
 	}
 	// Written ends a [Write].
 	Written struct {

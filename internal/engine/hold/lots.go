@@ -255,7 +255,7 @@ func (w write) isRebuilt() bool { return w.put == nil && w.from == identity.ID{}
 
 func (m *Machine) write(w write, buffer machine.Buffer) {
 	f := w.fill
-	job := Write{Piece: f.piece(w.row), Buffer: buffer, Signature: w.signature}
+	job := Write{Piece: f.piece(w.row), Buffer: buffer, Signature: w.signature, Warm: f.rows.Len() == 0 && m.isWarm(f)}
 	if f.hashes != nil {
 		job.Hash, job.Signature, w.signature = &f.hashes[w.row], nil, nil
 	}

@@ -145,6 +145,9 @@ func (r *relay) write(job hold.Write) hold.Written {
 	written, lot, row := hold.Written{Buffer: job.Buffer}, r.lot(job.Piece.Lot), job.Piece.Row
 	err := lotstore.ErrAbsent
 	if lot != nil {
+		if job.Warm {
+			lot.KeepWarm()
+		}
 		err = lot.Write(row, r.host.Bytes(job.Buffer), func(hash digest.Hash) error {
 			switch {
 			case job.Hash != nil && hash != *job.Hash:

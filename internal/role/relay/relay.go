@@ -41,7 +41,7 @@ import (
 
 // Threads returns how many should run Go code in a process that runs one relay, given its
 // uplink in bytes a second. More only add wake-ups, on a machine that its volunteer uses
-// for other things.
+// for other things. None of them waits for a direct read or write.
 func Threads(uplink int64) int {
 	const least, most, bytesPerThread = 2, 8, 250_000_000
 	return int(min(least+uplink/bytesPerThread, most))

@@ -25,7 +25,8 @@ func traced(ctx context.Context, run func(context.Context)) (leftovers func() st
 		var profile strings.Builder
 		_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // a builder takes all
 		for stack := range strings.SplitSeq(profile.String(), "\n\n") {
-			if strings.Contains(stack, fmt.Sprintf(`"run":%q`, label)) {
+			shared := strings.Contains(stack, "os.(*rawConn).Read") // the process has one queue of disk requests
+			if strings.Contains(stack, fmt.Sprintf(`"run":%q`, label)) && !shared {
 				stacks += stack + "\n\n"
 			}
 		}

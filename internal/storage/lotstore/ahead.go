@@ -2,6 +2,7 @@ package lotstore
 
 import (
 	"sync"
+	"time"
 
 	"baton/internal/core/geometry"
 	"baton/internal/system/cache"
@@ -24,6 +25,10 @@ const (
 type ahead struct {
 	rows *cache.Map[rowOf, rowState]
 	turn sync.Mutex // keeps a run's requests together in the disk's queue
+
+	// When a row was last newly asked for, and of which delivery. The store's lock guards these.
+	latest    time.Time
+	latestFor *Shelf
 }
 
 type rowOf struct {
@@ -70,6 +75,7 @@ func (a *ahead) noteRun(l *Lot, row int) bool {
 	h := l.shelf
 	h.store.mu.Lock()
 	defer h.store.mu.Unlock()
+	a.latest, a.latestFor = time.Now(), h
 	if row%bandRows > 0 {
 		h.inRuns += (follows - h.inRuns) / guessRows
 	}

@@ -1,6 +1,7 @@
 package lotstore_test
 
 import (
+	"errors"
 	"testing"
 
 	"baton/internal/lab/kit/lotkit"
@@ -45,5 +46,23 @@ func TestARowIsFetchedOnceAndABandOnlyForThoseWhoTakeRuns(t *testing.T) {
 				t.Errorf("%d rows took %d fetches of %d bytes in all", asked, disk.fetches, disk.bytes)
 			}
 		})
+	}
+}
+
+func TestALotGoesThroughTheCacheWhileAnotherDeliveryIsRead(t *testing.T) {
+	w, disk := lotkit.NewWorld(12, 1), &modeDisk{Disk: lotkit.NewDisk()}
+	s, shape := open(t, w, disk, 1<<30), lotkit.Shape(2, 1, 2, 4096)
+	wanted, other := w.NewDelivery(shape, 1), w.NewDelivery(shape, 1)
+	check(t, errors.Join(upload(t, s, wanted, 0), intact(s, wanted, 0)))
+	for _, c := range []struct {
+		*lotkit.Delivery
+		want lotstore.Mode
+	}{{wanted, lotstore.Direct}, {other, lotstore.Cached}} {
+		lot, err := s.Reserve(c.Admitted, 1)
+		check(t, errors.Join(err, put(t, c.Delivery, lot, 0)))
+		_, err = read(lot, 0, 0, 1)
+		if check(t, err); disk.last != c.want {
+			t.Errorf("a lot that is filling was read in mode %d, not %d", disk.last, c.want)
+		}
 	}
 }

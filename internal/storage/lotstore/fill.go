@@ -47,7 +47,15 @@ func (l *Lot) Write(row int, sealed []byte, check func(digest.Hash) error) error
 	if f == nil {
 		return err
 	}
-	err = l.write(f, row, pages)
+	if err := l.note(f, row, info, l.write(f, row, pages)); err != nil {
+		return err
+	}
+	l.flushBand(f, row)
+	return nil
+}
+
+// note takes the outcome of a row's write.
+func (l *Lot) note(f *fill, row int, info pieceInfo, err error) error {
 	l.shelf.store.mu.Lock()
 	defer l.shelf.store.mu.Unlock()
 	switch {
@@ -92,7 +100,7 @@ func (l *Lot) create(f *fill) error {
 	if err := s.FS.Create(name, l.slot(l.Admitted().Geometry, 0), l.name.bytes); err != nil {
 		return err
 	}
-	writer, err := s.FS.Open(name, Write)
+	writer, err := s.FS.Open(name, l.writeMode())
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ type FS interface {
 	Remove(name string) error
 	// SyncAfter makes a change to the names, and then all of them durable.
 	SyncAfter(change func() error) error
-	// Free returns the bytes that the disk has left. It fails if the disk is known to take no writes.
+	// Free returns the bytes that the disk has left.
 	Free() (int64, error)
 }
 
@@ -33,10 +33,11 @@ type Mode int
 
 // The modes.
 const (
-	Cached   Mode = iota // read through the system's cache, which fetches only what it is asked for
-	Direct               // read from the disk itself
-	Write                // write past the cache
-	Uncached             // have later reads come from the disk, also where Direct can't
+	Cached    Mode = iota // read through the system's cache
+	Direct                // read from the disk itself
+	Write                 // write past the cache
+	WriteWarm             // write through the cache
+	Uncached              // have later reads come from the disk, also where Direct can't
 )
 
 // A File is read and written only in whole pages, at aligned offsets and addresses.
@@ -48,6 +49,8 @@ type File interface {
 	Sync() error
 	// Prefetch starts to read bytes into the cache.
 	Prefetch(offset, length int64)
+	// StartWriteback sends cached bytes on their way to the disk, so that little is left for Sync.
+	StartWriteback(offset, length int64)
 }
 
 // Dir returns the [FS] of the folder at path, which it makes when the first file
@@ -65,14 +68,7 @@ func (d dir) Present() error                      { return d.present() }
 func (d dir) Rename(from, to string) error        { return disk.Rename(d.at(from), d.at(to)) }
 func (d dir) Remove(name string) error            { return os.Remove(d.at(name)) }
 func (d dir) SyncAfter(change func() error) error { return disk.SyncAfter(d.path, change) }
-
-func (d dir) Free() (int64, error) {
-	store := filepath.Dir(d.path)
-	if err := disk.CheckWritable(store); err != nil {
-		return 0, err
-	}
-	return disk.Free(store)
-}
+func (d dir) Free() (int64, error)                { return disk.Free(filepath.Dir(d.path)) }
 
 func (d dir) List() ([]string, error) {
 	f, err := os.Open(d.path)
@@ -105,7 +101,7 @@ func (d dir) make() error {
 
 func (d dir) Open(name string, mode Mode) (File, error) {
 	flag := os.O_RDONLY
-	if mode == Write {
+	if mode == Write || mode == WriteWarm {
 		flag = os.O_WRONLY
 	}
 	f, err := os.OpenFile(d.at(name), flag, 0)
@@ -114,20 +110,24 @@ func (d dir) Open(name string, mode Mode) (File, error) {
 	}
 	switch mode {
 	case Direct, Write:
-		return bypassCache(file{f}), nil
+		return bypassCache(f), nil
 	case Uncached:
 		if err := disk.Uncache(f); err != nil {
 			return nil, errors.Join(err, f.Close())
 		}
-	case Cached:
-		stopReadahead(f)
+	case Cached, WriteWarm:
 	}
 	return file{f}, nil
 }
 
+// A file is read and written through the cache.
 type file struct{ *os.File }
 
+func (f file) Sync() error { return disk.Async{File: f.File}.Sync() }
+
 func (f file) Prefetch(offset, length int64) { disk.Prefetch(f.File, offset, length) }
+
+func (f file) StartWriteback(offset, length int64) { disk.StartWriteback(f.File, offset, int(length)) }
 
 func (d dir) Size(name string) (int64, error) {
 	info, err := os.Stat(d.at(name))

@@ -5,19 +5,21 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"baton/internal/system/disk"
 )
 
 // bypassCache asks for direct I/O. A file system that refuses keeps its cache.
-func bypassCache(f file) File {
+func bypassCache(f *os.File) File {
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	return directFile{f}
+	return directFile{file{f}}
 }
 
+// A directFile goes through the cache after all on a disk whose sectors are larger than a page.
 type directFile struct{ file }
 
-// WriteAt goes through the cache on a disk whose sectors are larger than a page.
 func (f directFile) WriteAt(p []byte, offset int64) (int, error) {
-	n, err := f.File.WriteAt(p, offset)
+	n, err := disk.Async{File: f.File}.WriteAt(p, offset)
 	if !errors.Is(err, unix.EINVAL) {
 		return n, err
 	}
@@ -25,9 +27,8 @@ func (f directFile) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-// ReadAt drops the range from the cache instead, on a disk whose sectors are larger than a page.
 func (f directFile) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(p, offset)
+	n, err := disk.Async{File: f.File}.ReadAt(p, offset)
 	if !errors.Is(err, unix.EINVAL) {
 		return n, err
 	}
@@ -36,9 +37,6 @@ func (f directFile) ReadAt(p []byte, offset int64) (int, error) {
 	_ = unix.Fadvise(int(f.Fd()), max(0, offset-largestSector), int64(len(p))+2*largestSector, unix.FADV_DONTNEED)
 	return f.File.ReadAt(p, offset)
 }
-
-// stopReadahead keeps the cache from fetching the old bytes of a row that is being written past it.
-func stopReadahead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 
 // allocate claims the file's blocks, so that it lies in one run and a full disk
 // shows at once.

@@ -4,8 +4,6 @@ package lotstore
 
 import "os"
 
-func bypassCache(f file) File { return f }
-
-func stopReadahead(*os.File) {}
+func bypassCache(f *os.File) File { return file{f} }
 
 func allocate(f *os.File, _, size int64) error { return f.Truncate(size) }

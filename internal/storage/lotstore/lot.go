@@ -32,10 +32,11 @@ type Lot struct {
 
 	state  state
 	aside  bool        // see [Lot.SetAside]
-	reader File        // see [Lot.serve]; closed only under the file lock too
+	warm   bool        // see [Lot.KeepWarm]; set only under the file lock too
 	former *Lot        // the damaged copy whose place it took; kept until this one is signed for
 	fill   *fill       // while filling
 	root   digest.Hash // zero until known
+	served int64       // bytes read since the start
 }
 
 // Index returns the lot's index in its delivery.
@@ -122,7 +123,7 @@ func (l *Lot) rename(kind fileKind) error {
 		if l.kind == "" {
 			return ErrAbsent
 		}
-		l.closeIdleReader()
+		l.closeIdleReaders()
 		err := fs.Rename(l.path(), l.named(kind).String())
 		if err == nil {
 			l.kind = kind
@@ -218,7 +219,7 @@ func (s *Store) discard(lots ...*Lot) {
 			lot.file.Lock()
 			name := lot.named(lot.kind)
 			lot.kind = ""
-			lot.closeIdleReader()
+			lot.closeIdleReaders()
 			lot.file.Unlock()
 			_ = lot.closeWriter() // nothing of it is kept
 			if name.kind == "" {

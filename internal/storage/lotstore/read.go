@@ -17,6 +17,9 @@ import (
 // maxHeaders bounds the headers kept in memory, at about 30 KB for a full lot.
 const maxHeaders = 384
 
+// ShortReadBytes is the shortest read that is worth a request to the disk of its own.
+const ShortReadBytes = 4 * BlockBytes
+
 // Head returns the checked hashes of a lot that is or was signed for.
 func (l *Lot) Head() (custody.Head, error) {
 	h, err := l.header()
@@ -40,11 +43,7 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	start := first * BlockBytes
 	end := min((offset+length+BlockBytes-1)/BlockBytes*BlockBytes, start+len(scratch), g.SealedBytes())
 	l.shelf.store.uses.Add(1)
-	err = l.serve(func(f File) error {
-		l.shelf.store.ahead.fetch(l, f, g, row)
-		_, err := f.ReadAt(scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
-		return err
-	})
+	err = l.serve(l.readMode(end-start, g.SealedBytes()), row, scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
 	if err == nil && !bytes.HasPrefix(sums[first*crc32.Size:], appendSums(nil, scratch[:end-start])) {
 		err = fmt.Errorf("%w: row %d fails its checksum", ErrDamaged, row)
 	}
@@ -52,6 +51,20 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 		return nil, l.blame(err)
 	}
 	return scratch[offset-start : min(offset+length, end)-start], nil
+}
+
+// readMode notes a read of n bytes, and says how to make it. Most lots are read
+// once, and a cache only costs. It pays for parts of a piece and short pieces, which it joins,
+// and for a lot that many want. A lot that is being written past the cache is never
+// read through it, as reading ahead could keep a row's old bytes.
+func (l *Lot) readMode(n, pieceBytes int) Mode {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	l.served += int64(n)
+	if l.warm && l.state == filling || l.state == held && (l.warm || n < max(ShortReadBytes, pieceBytes) || l.served > l.name.bytes*3/2) {
+		return Cached
+	}
+	return Direct
 }
 
 func (l *Lot) sums(row int) ([]byte, error) {

@@ -28,10 +28,11 @@ type Shelf struct {
 
 	inRuns float64 // the share of the rows that were lately asked for after the one before
 
-	admitted *statement.Admitted // nil until a file was read
-	lots     map[int]*Lot
-	seq      uint64    // the version at which the signed lots last changed
-	changed  time.Time // and when
+	admitted  *statement.Admitted // nil until a file was read
+	lots      map[int]*Lot
+	seq       uint64    // the version at which the signed lots last changed
+	changed   time.Time // and when
+	warmBytes int64     // see [Lot.KeepWarm]
 }
 
 // Admitted returns the delivery's checked grant, which it may have to read from a lot.

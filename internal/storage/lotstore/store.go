@@ -62,8 +62,9 @@ type Store struct {
 	closed  bool
 	shelves map[delivery.ID]*Shelf
 	headers map[*Lot]*header // of signed lots that were read lately
-	reading []*Lot           // those that have a reader, oldest first
-	litter  []fileName       // files that still count as used, until their removal succeeds
+	readers map[reader]File
+	reading []*Lot     // those that have one, oldest first
+	litter  []fileName // files that still count as used, until their removal succeeds
 	usage   Usage
 	rows    int // of all lots that are filling
 	serial  uint64
@@ -87,7 +88,7 @@ type Usage struct {
 func Open(config Config) (*Store, error) {
 	s := &Store{
 		Config: config, version: 1, ahead: ahead{rows: cache.New[rowOf, rowState](aheadRows)},
-		shelves: map[delivery.ID]*Shelf{}, headers: map[*Lot]*header{},
+		shelves: map[delivery.ID]*Shelf{}, headers: map[*Lot]*header{}, readers: map[reader]File{},
 	}
 	names, err := s.FS.List()
 	if err != nil {

@@ -224,6 +224,8 @@ func (f file) Close() error { return nil }
 
 func (f file) Prefetch(_, _ int64) {}
 
+func (f file) StartWriteback(_, _ int64) {}
+
 func (f file) Truncate(size int64) error {
 	return f.disk.do(Write, f.name, func(*inode) {
 		f.node.data = append(f.node.data, make([]byte, max(0, int(size)-len(f.node.data)))...)[:size]

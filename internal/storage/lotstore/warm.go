@@ -1,0 +1,58 @@
+package lotstore
+
+import (
+	"time"
+
+	"baton/internal/core/delivery"
+)
+
+// maxWarmBytes bounds the warm lots of one delivery. A longer upload would push
+// its own first lots out of a volunteer's cache before anybody asked for them.
+const maxWarmBytes = 1 << 30
+
+// busyTime is how long a disk counts as being read after its last row.
+const busyTime = 10 * time.Second
+
+// KeepWarm has a lot that is not yet begun written and read through the system's
+// cache, so that a recipient who comes soon needs no disk.
+func (l *Lot) KeepWarm() {
+	l.file.RLock()
+	defer l.file.RUnlock()
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	if l.kind == "" && !l.warm && l.shelf.warmBytes+l.name.bytes <= maxWarmBytes {
+		l.warm = true
+		l.shelf.warmBytes += l.name.bytes
+	}
+}
+
+// flushBand sends a row's band of a warm lot to the disk once it is whole. A spinning
+// disk so seeks once for a band, and the sync, which reports every failure, has little left to do.
+func (l *Lot) flushBand(f *fill, row int) {
+	first := row / bandRows * bandRows
+	end := min(first+bandRows, f.rows)
+	l.file.RLock()
+	defer l.file.RUnlock()
+	l.shelf.store.mu.Lock()
+	lacking := delivery.FirstRows(end).Without(delivery.FirstRows(first)).Without(f.have)
+	l.shelf.store.mu.Unlock()
+	if g := l.Admitted().Geometry; l.warm && l.writer != nil && lacking.Len() == 0 {
+		l.writer.StartWriteback(l.slot(g, first), int64(end-first)*slotBytes(g))
+	}
+}
+
+// writeMode chooses how a new lot is written. A direct write costs less processor time, but a spinning
+// disk a seek for each piece, and another to read it back. So a lot is warm too while the disk is
+// being read for another delivery. The file lock is held, exclusively.
+func (l *Lot) writeMode() Mode {
+	s := l.shelf.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ahead.latestFor != l.shelf && time.Since(s.ahead.latest) < busyTime {
+		l.warm = true
+	}
+	if l.warm {
+		return WriteWarm
+	}
+	return Write
+}

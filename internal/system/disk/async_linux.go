@@ -1,0 +1,45 @@
+package disk
+
+import (
+	"os"
+	"syscall"
+)
+
+// An Async is a file whose direct reads and writes, and whose syncs, take no thread
+// while they wait. Go would leave a waiting thread its turn for some milliseconds, and
+// then wake another. Where the kernel refuses, they are the file's own calls.
+type Async struct{ *os.File }
+
+// ReadAt implements [io.ReaderAt].
+func (f Async) ReadAt(p []byte, offset int64) (int, error) {
+	if n, _ := submit(f.File, opRead, p, offset); n == int64(len(p)) {
+		return len(p), nil
+	}
+	return f.File.ReadAt(p, offset) // which tells an error from the end of the file
+}
+
+// WriteAt implements [io.WriterAt].
+func (f Async) WriteAt(p []byte, offset int64) (int, error) {
+	switch n, _ := submit(f.File, opWrite, p, offset); {
+	case n < 0 && n != -int64(syscall.EINTR):
+		return 0, f.failure("write", n)
+	case n == int64(len(p)):
+		return len(p), nil
+	}
+	return f.File.WriteAt(p, offset)
+}
+
+// Sync is [os.File.Sync]. One that failed is not tried again, since that would succeed.
+func (f Async) Sync() error {
+	switch result, taken := submit(f.File, opSync, nil, 0); {
+	case !taken:
+		return f.File.Sync()
+	case result < 0:
+		return f.failure("sync", result)
+	}
+	return nil
+}
+
+func (f Async) failure(op string, result int64) error {
+	return &os.PathError{Op: op, Path: f.Name(), Err: syscall.Errno(-result)}
+}
