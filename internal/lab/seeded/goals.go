@@ -29,9 +29,9 @@ func workloadScenarios() (scenarios []Scenario) {
 		case strings.HasSuffix(name, "-overload"):
 			s.goals, s.limit = overloadGoals, 5*s.limit
 		case strings.HasPrefix(name, "long"):
-			s.goals, s.prepare, s.limit = longGoals, (*Network).suitWorkload, 2*time.Hour
+			s.goals, s.limit = longGoals, 2*time.Hour
 		case strings.HasPrefix(name, "jam"):
-			s.goals, s.prepare, s.limit = nil, (*Network).suitWorkload, time.Hour
+			s.goals, s.limit = nil, time.Hour
 		}
 		s.work = func(seed uint64) workload.Workload {
 			w, _ := workload.Named(name, seed) // the name is one of its own

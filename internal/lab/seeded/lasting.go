@@ -7,9 +7,8 @@ import (
 	"baton/internal/lab/workload"
 )
 
-// suitWorkload gives the network its workload's timers, unequal directions and passing faults.
-func (net *Network) suitWorkload() {
-	net.SetTimeScale(net.Work.Scale())
+// shapeLinks gives the relays' and users' links the workload's rate in each direction.
+func (net *Network) shapeLinks() {
 	shape := func(n *world.Node, receives bool) {
 		link := n.Link()
 		link.Up, link.Down = net.Work.Directions(link.Up, receives)
@@ -20,24 +19,6 @@ func (net *Network) suitWorkload() {
 	}
 	for _, t := range net.Transfers {
 		shape(t.Node, !t.Sends())
-	}
-	for _, f := range net.Work.Faults {
-		net.After(f.At, func() { net.strikeForAWhile(f) })
-	}
-}
-
-func (net *Network) strikeForAWhile(f workload.Fault) {
-	switch f.Kind {
-	case workload.Reboots:
-		r := net.Relays[f.Node]
-		r.Kill()
-		net.After(f.For, r.Restart)
-	case workload.Throttled:
-		r := net.Relays[f.Node]
-		whole, third := r.Link(), r.Link()
-		third.Up *= workload.ThrottledShare
-		r.SetLink(third)
-		net.After(f.For, func() { r.SetLink(whole) })
 	}
 }
 

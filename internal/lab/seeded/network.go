@@ -55,7 +55,7 @@ func New(work workload.Workload) (*Network, error) {
 		Config: &network.Network{Faulty: network.DefaultFaulty(len(work.Records)), Private: true},
 		relays: map[identity.ID]*Relay{}, deliveries: map[delivery.ID]*Delivery{},
 	}
-	net.SetTimeScale(workload.TimeScale)
+	net.SetTimeScale(work.Scale())
 	for i, link := range work.Records {
 		node := net.Add(fmt.Sprint("record", i), modelLink(link))
 		node.SeenByAll = true
@@ -76,6 +76,7 @@ func New(work workload.Workload) (*Network, error) {
 			return nil, err
 		}
 	}
+	net.shapeLinks()
 	for _, fault := range work.Faults {
 		net.After(fault.At, func() { net.strike(fault) })
 	}
@@ -105,6 +106,12 @@ func (net *Network) strike(f workload.Fault) {
 		r.Freeze()
 	case workload.Slows:
 		r.Scale(0.1)
+	case workload.Reboots:
+		net.passing(f.For, r.Kill, r.Restart)
+	case workload.Throttled:
+		whole, third := r.Link(), r.Link()
+		third.Up *= workload.ThrottledShare
+		net.passing(f.For, func() { r.SetLink(third) }, func() { r.SetLink(whole) })
 	case workload.CutOff:
 		net.passing(f.For, func() { r.Side = 1 }, func() { r.Side = 0 })
 	}
