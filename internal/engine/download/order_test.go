@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/engine/frame"
 	"baton/internal/lab/seeded/world"
 )
@@ -50,7 +51,11 @@ var hauls = []haul{
 }
 
 func (h haul) run(tb testing.TB, seed uint64) (*rig, ending) {
-	r := newRigIn(tb, world.New(seed, world.Regions(h.trips[:]...)), planned(tb, h.bytes), h.relays)
+	g := planned(tb, h.bytes)
+	if h.bytes >= 20e9 { // it stands for a part of a huge package
+		g.StripeRows = delivery.MaxRows
+	}
+	r := newRigIn(tb, world.New(seed, world.Regions(h.trips[:]...)), g, h.relays)
 	r.user.SetLink(h.link)
 	for i, m := range r.relays {
 		link := linkOf(h.uplinks[i%len(h.uplinks)])
@@ -106,6 +111,7 @@ func BenchmarkHaul(b *testing.B) {
 				for unit, value := range map[string]float64{
 					"stretch":     end.took.Seconds() / world.TimeFor(h.bytes, world.PayloadRate(h.link.Down)).Seconds(),
 					"MiB-waiting": mean, "most-waiting": most, "MiB-memory": float64(r.user.PeakMemory) / (1 << 20),
+					"tail-s":      (end.took - r.writtenAt[len(r.writtenAt)-200]).Seconds() - world.TimeFor(200*int64(r.g.PieceBytes), world.PayloadRate(h.link.Down)).Seconds(),
 					"piece-reads": r.reads(1), "band-reads": r.reads(4), "dials": float64(r.user.Dials),
 				} {
 					sums[unit] += value

@@ -55,15 +55,16 @@ type rig struct {
 	kept        download.Pieces // by an earlier run
 	rotten      download.Pieces // on the disk
 
-	wanted   download.Pieces
-	got      map[int]bool // whether each piece that was written is right
-	written  []int        // in order
-	steps    []string
-	warnings int
-	waiting  string
-	longest  time.Duration // without a report of progress
-	lastBeat time.Duration
-	searches [download.Everyone + 1]int
+	wanted    download.Pieces
+	got       map[int]bool // whether each piece that was written is right
+	written   []int        // in order
+	writtenAt []time.Duration
+	steps     []string
+	warnings  int
+	waiting   string
+	longest   time.Duration // without a report of progress
+	lastBeat  time.Duration
+	searches  [download.Everyone + 1]int
 }
 
 func newRig(t *testing.T, g geometry.Geometry, relays int, roundTrip time.Duration) *rig {
@@ -216,7 +217,7 @@ func (r *rig) take(job download.Take) download.Taken {
 		r.t.Errorf("piece %d is written twice, or before the key has come", job.Index)
 	}
 	r.got[job.Index], taken.Held = right, true
-	r.written = append(r.written, job.Index)
+	r.written, r.writtenAt = append(r.written, job.Index), append(r.writtenAt, r.Elapsed())
 	return taken
 }
 
