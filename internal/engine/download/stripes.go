@@ -186,7 +186,7 @@ func (m *Machine) pull(l *lot, rows delivery.RowSet) {
 
 // pullOf says how a piece is to be pulled. Padding is left out of one that is only to be taken.
 func (m *Machine) pullOf(l *lot, row int) sched.Pull {
-	pull := sched.Pull{Lot: l.name, Bytes: m.g.SealedBytes(), Rank: int64(l.stripe.index), Priority: wire.Receiving, Single: l.careful}
+	pull := sched.Pull{Lot: l.name, Bytes: m.g.SealedBytes(), Rank: m.rank(l.stripe.index, row), Priority: wire.Receiving, Single: l.careful}
 	if !l.need.Has(row) {
 		return pull
 	}

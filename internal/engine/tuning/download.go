@@ -28,6 +28,10 @@ const (
 	// enough to reach the next stripe's holders.
 	AheadBytes = 4 << 30
 
+	// BandRows of a lot lie together on a holder's disk, and are asked of one holder. A spinning disk
+	// reads them in about three times what a seek takes, and a user's cache holds a band of all lots.
+	BandRows = 4
+
 	// SearchPause is the first pause between searches for holders, and the pace of the
 	// machine's scans. It doubles while searches are in vain, up to LongWait.
 	SearchPause = 250 * time.Millisecond
