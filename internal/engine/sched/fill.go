@@ -14,7 +14,7 @@ func (s *Scheduler) fill(f *flow) bool {
 	for s.hasRoom(f) {
 		var best *source
 		for _, o := range f.peer.sources {
-			if l := o.lot; l.unasked > 0 && (best == nil || f.prefers(o, best)) {
+			if l := o.lot; l.unasked > 0 && (best == nil || s.prefers(f, o, best)) {
 				if c := s.next(o); c != nil && !s.entersElsewhere(c, f.peer) {
 					best = o
 				}
@@ -32,13 +32,22 @@ func (s *Scheduler) fill(f *flow) bool {
 	return true
 }
 
-func (f *flow) prefers(one, other *source) bool {
+func (s *Scheduler) prefers(f *flow, one, other *source) bool {
 	a, b := one.lot, other.lot
 	others := func(l *lot) int {
 		if l == f.lot {
 			return l.flows - 1
 		}
 		return l.flows
+	}
+	if s.inRuns {
+		own := func(l *lot) bool { return l.begun() == 1 && !l.queue[0].isAnothers(f.peer) }
+		if own(a) != own(b) {
+			return own(a)
+		}
+		if sooner := cmp.Compare(one.urgency(others(a)), other.urgency(others(b))); sooner != 0 {
+			return sooner < 0
+		}
 	}
 	return cmp.Or(b.begun()-a.begun(), cmp.Compare(a.rank, b.rank), one.cold()-other.cold(), others(a)-others(b), b.unasked-a.unasked) < 0
 }
@@ -67,9 +76,14 @@ func (s *Scheduler) next(o *source) *piece {
 	if rows.Intersect(l.queued) == (delivery.RowSet{}) {
 		return nil
 	}
+	var anothers *piece
 	for _, c := range l.queue {
 		switch {
 		case !rows.Has(c.Row) || c.bound != nil && c.bound != p:
+		case s.inRuns && c.isAnothers(p):
+			anothers = cmp.Or(anothers, c)
+		case anothers != nil && !c.started && s.needsHelp(anothers, c):
+			return anothers
 		case s.holds(c):
 			return nil
 		case c.bound == p:
@@ -80,7 +94,7 @@ func (s *Scheduler) next(o *source) *piece {
 			return c
 		}
 	}
-	return nil
+	return anothers
 }
 
 // mayStart reports whether there is a buffer or credit for c, and nothing more urgent waits for one.
@@ -111,6 +125,7 @@ func (s *Scheduler) start(c *piece, p *peer) bool {
 		s.countNear(c, p.isNear())
 		s.putting += c.bytes
 	}
+	c.lot.run = run{p, c.rank}
 	if c.started = true; !c.mixed {
 		c.bound, c.began, c.attempts = p, s.now, min(c.attempts+1, 10)
 	}

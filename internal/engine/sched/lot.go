@@ -20,6 +20,7 @@ type lot struct {
 	queued  delivery.RowSet // their rows
 	rank    int64           // of the queue's head, or the last that it had
 
+	run           run
 	left, unasked int
 	flows         int // busy flows whose last span is of this lot
 	claims        int // flows that the present plan keeps for it

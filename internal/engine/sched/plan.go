@@ -17,6 +17,7 @@ type outlook struct {
 	dials    int     // that it may still make for lots that have a flow
 	starved  int64   // the best rank that waits for a place or a buffer
 	neediest float64 // the best claim to a place that it did not meet
+	inRuns   bool    // see [Scheduler.keepsRuns]
 	needRoom int     // the smallest buffer that was not to be had
 }
 
@@ -24,7 +25,7 @@ type outlook struct {
 func (s *Scheduler) plan() {
 	wanting := s.wantingLots()
 	s.measureEntries(wanting)
-	s.outlook = outlook{plans: s.plans + 1, starved: math.MaxInt64}
+	s.outlook = outlook{plans: s.plans + 1, starved: math.MaxInt64, inRuns: s.keepsRuns()}
 	for _, l := range wanting {
 		for _, o := range l.sources {
 			s.askAhead(o)
@@ -63,7 +64,7 @@ func (s *Scheduler) share(wanting []*lot) {
 		}
 	}
 	for claims > 0 && len(wanting) > 0 {
-		slices.SortStableFunc(wanting, compareClaims)
+		slices.SortStableFunc(wanting, s.compareClaims)
 		wanting = slices.DeleteFunc(wanting, func(l *lot) bool {
 			served := claims > 0 && s.claim(l)
 			if served {
@@ -103,9 +104,13 @@ func (s *Scheduler) claim(l *lot) bool {
 	return true
 }
 
-// compareClaims puts first the lot that should have the next place. Each gets one before any gets two.
-func compareClaims(a, b *lot) int {
+// compareClaims puts first the lot that should have the next place. Each gets one before any gets two,
+// but in runs a lot gets one more for each rank that it is behind.
+func (s *Scheduler) compareClaims(a, b *lot) int {
 	has, other := a.flows+a.claims, b.flows+b.claims
+	if behind := cmp.Compare(a.rank+int64(has), b.rank+int64(other)); s.inRuns && has != other && behind != 0 {
+		return behind
+	}
 	if has == 0 || other == 0 {
 		return cmp.Or(min(has, 1)-min(other, 1), b.begun()-a.begun(), cmp.Compare(a.rank, b.rank), cmp.Compare(b.weight, a.weight))
 	}

@@ -38,6 +38,8 @@ type Config struct {
 	FirstConn machine.Conn
 	// LeastPlaces is how many flows may be busy at any rate, if that is more than usual.
 	LeastPlaces int
+	// Runs has one peer give the pieces of a lot that have one rank; see runs.go. Ranks must then count up by one.
+	Runs bool
 	// CalledBack, if set, reports whether outbound-only peers call the machine back.
 	CalledBack func() bool
 	// Greet, if set, is called for each new connection before anything is sent on
