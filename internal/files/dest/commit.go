@@ -121,7 +121,7 @@ func (d *Dest) wantsSyncAll() bool {
 		(d.pins.missed.Load() || entries > fewEntries && d.volume.unwrittenBytes()-cachedBytes < entries*entrySyncBytes)
 }
 
-// wanted counts the wanted entries, and their bytes that go through the page cache.
+// wanted counts the wanted entries, and their bytes that no sweep takes from the page cache.
 func (d *Dest) wanted() (entries, cachedBytes int64) {
 	for i := range d.listing.Entries {
 		if !d.only.Has(i) {
@@ -136,7 +136,7 @@ func (d *Dest) wanted() (entries, cachedBytes int64) {
 
 // complete gives the files their times and modes, and then makes the links.
 func (s *stage) complete(ctx context.Context) error {
-	if err := s.release(); err != nil {
+	if err := s.release(true); err != nil {
 		return err
 	}
 	defer s.tree.Release()

@@ -131,7 +131,7 @@ func (d *Dest) startStage(ctx context.Context) error {
 	if err := d.stage.prepare(ctx, d.resumed); err != nil {
 		return err
 	}
-	d.stage.startFlusher()
+	d.stage.startWriteback()
 	return d.area.mark(readyMark)
 }
 
@@ -161,7 +161,10 @@ func (d *Dest) WriteAt(p []byte, off int64) error {
 	if d.Existing() {
 		return errNotWritable
 	}
-	return d.eachWantedSpan(p, off, d.stage.write)
+	if err := d.eachWantedSpan(p, off, d.stage.write); err != nil || d.stage.sweep == nil {
+		return err
+	}
+	return d.stage.sweep.wrote(Range{Off: off, Length: int64(len(p))})
 }
 
 // ReadAt fills p with the contents from off on, with zeros where nothing was
@@ -234,7 +237,7 @@ func (d *Dest) release() {
 	d.final.tree.Release()
 	d.pins.release()
 	if d.stage != nil {
-		_ = d.stage.release() // only Commit vouches for writes, and it checks this itself
+		_ = d.stage.release(false) // only Commit vouches for writes, and it checks this itself
 		d.stage.closes.close()
 		d.stage.closes = noWatch{}
 	}

@@ -40,9 +40,6 @@ func (s *stage) open(i int) (*stagedFile, error) {
 		f.endWatch = s.closes.watch(opened)
 		shard.Unlock()
 	}
-	if s.isDirect(i) {
-		stopReadahead(opened)
-	}
 	s.pins.add(opened)
 	s.made[i].Store(true)
 	return f, nil
@@ -54,7 +51,10 @@ func (f *stagedFile) change(call func() error) error {
 }
 
 func (f *stagedFile) directHandle() (*os.File, error) {
-	f.openDirect.Do(func() { f.direct, f.directErr = f.stage.openFile(f.entry, directFlag) })
+	f.openDirect.Do(func() {
+		stopReadahead(f.File)
+		f.direct, f.directErr = f.stage.openFile(f.entry, directFlag)
+	})
 	return f.direct, f.directErr
 }
 

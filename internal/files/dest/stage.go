@@ -1,6 +1,7 @@
 package dest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,11 +13,10 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/files/tree"
-	system "baton/internal/system/disk"
 )
 
 // largeFileBytes is the size from which a file gets its space in one go and
-// is written past the page cache, or else flushed from it as it grows.
+// is swept from the page cache as it grows, or else written past it.
 // Smaller files reach the disk faster all together.
 const largeFileBytes = 4 << 20
 
@@ -34,15 +34,18 @@ type stage struct {
 	files   *tree.Pool[int, *stagedFile]
 	pins    *pins
 	flusher flusher
+	sweep   *sweep // or nil
 	guard   guard
 	closes  closeWatch
 
 	syncAllReports bool
+	sweepErr       error
 
 	// made says which files this run has seen. They are not created again, so
 	// that one that is deleted meanwhile can't come back with holes.
 	made   []atomic.Bool
-	direct atomic.Bool
+	direct atomic.Bool // the file system takes direct writes
+	fast   atomic.Bool // they are the better choice
 
 	creating, writing turns // by folder, and by file
 }
@@ -122,7 +125,7 @@ func (s *stage) openIn(folder *os.Root, name string, i, flag int) (*os.File, err
 }
 
 func (s *stage) isDirect(i int) bool {
-	return s.listing.Entries[i].Size >= largeFileBytes && s.direct.Load()
+	return s.listing.Entries[i].Size >= largeFileBytes && s.direct.Load() && s.fast.Load()
 }
 
 func (s *stage) write(i int, p []byte, off int64) error {
@@ -143,9 +146,8 @@ func (s *stage) writeCached(f *stagedFile, p []byte, off int64) error {
 	done := s.writing.take(f.entry)
 	err := s.volume.write(f.File, p, off)
 	done()
-	s.flusher.cached.Add(int64(len(p)))
-	if len(p) >= blockBytes && s.listing.Entries[f.entry].Size >= largeFileBytes {
-		system.StartWriteback(f.File, off, len(p))
+	if s.sweep == nil || s.listing.Entries[f.entry].Size < largeFileBytes {
+		s.flusher.cached.Add(int64(len(p)))
 	}
 	return err
 }
@@ -176,10 +178,24 @@ func (s *stage) failure(action string, i int, err error) error {
 	return fault.WithHint(tree.Failure(action, s.final.Path(i), err), hint)
 }
 
-func (s *stage) release() error {
+// startWriteback has what is written go to the disk meanwhile, so that little is left for the commit.
+func (s *stage) startWriteback() {
+	s.startFlusher()
+	if s.hasLargeFiles() && s.volume.writesBack(s.area.dirPath) {
+		s.sweep = startSweep(s)
+	} else {
+		s.fast.Store(true)
+	}
+}
+
+// release closes the files; with finish, once the sweep has done its work.
+func (s *stage) release(finish bool) error {
+	if s.sweep != nil {
+		s.sweepErr, s.sweep = s.sweep.stop(finish), nil
+	}
 	if s.flusher.stop != nil {
 		s.flusher.stop()
 	}
 	defer s.tree.Release()
-	return tree.Failure("write", s.final.Path(0), s.files.Drain())
+	return cmp.Or(s.sweepErr, tree.Failure("write", s.final.Path(0), s.files.Drain()))
 }

@@ -32,6 +32,9 @@ type volume interface {
 	reserve(f *os.File, size int64) error
 	write(f *os.File, p []byte, off int64) error
 
+	writesBack(dir string) bool                               // whether writeBack does anything
+	writeBack(f *os.File, off, length int64, wait bool) error // makes nothing durable, but with wait may report a failed write
+
 	// What syncFile wrote is durable after a later syncFolder.
 	syncFile(parent tree.Parent, name string) error
 	syncOpen(f *os.File) error // as syncFile

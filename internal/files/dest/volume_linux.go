@@ -53,6 +53,17 @@ func (disk) reserve(f *os.File, size int64) error {
 	return uninterrupted(func() error { return unix.Fallocate(int(f.Fd()), 0, 0, size) })
 }
 
+// writesBack leaves out overlayfs, whose files have no pages of their own.
+func (disk) writesBack(dir string) bool { return fileSystemOf(dir) != unix.OVERLAYFS_SUPER_MAGIC }
+
+func (disk) writeBack(f *os.File, off, length int64, wait bool) error {
+	flags := unix.SYNC_FILE_RANGE_WRITE
+	if wait {
+		flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE
+	}
+	return uninterrupted(func() error { return unix.SyncFileRange(int(f.Fd()), off, length, flags) })
+}
+
 func (disk) syncAll(f *os.File) error { return unix.Syncfs(int(f.Fd())) }
 
 func (disk) syncAllReports(dir string) bool {

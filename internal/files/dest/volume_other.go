@@ -22,4 +22,8 @@ func (disk) syncAll(*os.File) error        { return errors.ErrUnsupported }
 func (disk) syncAllReports(string) bool    { return false }
 func (disk) unwrittenBytes() int64         { return 0 }
 
+func (disk) writesBack(string) bool { return false }
+
+func (disk) writeBack(*os.File, int64, int64, bool) error { return errors.ErrUnsupported }
+
 func (disk) newPinner() (pinner, error) { return nil, errors.ErrUnsupported }
