@@ -59,6 +59,7 @@ type Machine struct {
 	search  search
 	pulse   pulse
 
+	first   int       // see [Plan]
 	wanted  Pieces    // needed, and in no open stripe yet
 	unasked int       // how many those are
 	held    Pieces    // can be read back

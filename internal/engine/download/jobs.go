@@ -27,6 +27,7 @@ type (
 		machine.News
 		Fetch Pieces // are needed too
 		Held  Pieces // are on the disk, or were; a [rebuild.Fold] may read them back
+		First int    // the stripe to begin with, after a [Prepare]; those before it come last
 		Check bool   // a [Check] is due, beside the fetching
 	}
 

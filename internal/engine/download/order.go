@@ -1,9 +1,49 @@
 package download
 
-import "baton/internal/engine/tuning"
+import (
+	"encoding/binary"
+
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/engine/tuning"
+)
+
+// leastTurns is the number of stripes from which a download is long enough to repay its jump from the first.
+const leastTurns = 4
+
+// OwnStripe returns a [Plan.First] for a recipient. A crowd that began at one stripe would stay
+// together, and have only one stripe's holders at a time.
+func OwnStripe(g geometry.Geometry, recipient identity.ID) int {
+	if g.Stripes() < leastTurns {
+		return 0
+	}
+	return int(binary.BigEndian.Uint32(recipient[:]) % uint32(g.Stripes()))
+}
+
+// leads reports whether a row comes before the first stripe of the plan. Those rows are asked
+// for beside the listing, and keep the link busy until that stripe's holders answer.
+func (m *Machine) leads(stripe, row int) bool {
+	return stripe == 0 && row <= m.g.ListingPieces()/m.g.Data+1
+}
 
 // rank orders the pulls by bands of rows, so that the user's disk can be written in order.
 func (m *Machine) rank(stripe, row int) int64 {
-	bands := (m.g.StripeRows + tuning.BandRows - 1) / tuning.BandRows
-	return int64(stripe*bands + row/tuning.BandRows)
+	turn, bands := stripe-m.first, (m.g.StripeRows+tuning.BandRows-1)/tuning.BandRows
+	switch {
+	case m.first > 0 && m.leads(stripe, row):
+		return 0
+	case turn < 0:
+		turn += m.g.Stripes()
+	}
+	return int64(turn*bands + row/tuning.BandRows)
+}
+
+// nextStripe returns the first one, in that order, with pieces that are wanted.
+func (m *Machine) nextStripe() int {
+	index, found := m.wanted.firstFrom(m.g.FirstRow(m.first) * m.g.Data)
+	if !found {
+		index, _ = m.wanted.firstFrom(0)
+	}
+	lot, _ := m.g.Locate(index)
+	return m.g.Stripe(lot)
 }

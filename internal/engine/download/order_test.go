@@ -1,6 +1,7 @@
 package download_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -122,5 +123,32 @@ func BenchmarkHaul(b *testing.B) {
 				b.ReportMetric(sum/float64(b.N), unit)
 			}
 		})
+	}
+}
+
+func TestADownloadMayBeginAtAnyStripe(t *testing.T) {
+	for first := range 5 {
+		r := newRig(t, shape(1<<20, 8, 2, 200, 40), 30, near)
+		r.first = first
+		r.setLink(1000*mbit, 0)
+		r.holders[3] = nil // one of the leading pieces must be rebuilt
+		r.fetch(time.Minute).mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(1000*mbit)/1.1), 0.02)
+		var places [5]int // the sum of each stripe's places in the order of writes
+		for place, index := range r.written {
+			lot, _ := r.g.Locate(index)
+			places[r.g.Stripe(lot)] += place
+		}
+		if !slices.IsSorted(slices.Concat(places[first:], places[:first])) {
+			t.Errorf("beginning at stripe %d, the stripes' places were %v", first, places)
+		}
+	}
+}
+
+func TestBandsComeInOrderAndEachFromOneHolder(t *testing.T) {
+	r, end := haul{"", 4e9, linkOf(200), continents, 100, volunteers, nil}.run(t, 3)
+	end.butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(200*mbit)/1.02), 0)
+	_, most := r.waitingMiB()
+	if t.Logf("%.0f MiB waited; reads: %.2f by pieces, %.2f by bands", most, r.reads(1), r.reads(4)); most > 300 || r.reads(1) > 1.15 || r.reads(4) > 1.7 {
+		t.Error("that is over 300 MiB, 1.15 or 1.7")
 	}
 }

@@ -49,10 +49,10 @@ func (p *Pieces) addAll(other Pieces) {
 	}
 }
 
-// first returns the lowest piece in p.
-func (p Pieces) first() (index int, ok bool) {
-	for i, word := range p.words {
-		if word != 0 {
+// firstFrom returns the lowest piece in p that is not below from.
+func (p Pieces) firstFrom(from int) (index int, ok bool) {
+	for i := from / 64; i < len(p.words); i++ {
+		if word := p.words[i] &^ (1<<max(from-i*64, 0) - 1); word != 0 {
 			return i*64 + bits.TrailingZeros64(word), true
 		}
 	}

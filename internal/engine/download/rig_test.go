@@ -48,6 +48,7 @@ type rig struct {
 	relays  []*relay
 	holders [][]*relay // by lot
 
+	first       int
 	falseParity bool
 	unheard     bool
 	writeTime   time.Duration
@@ -180,7 +181,7 @@ func (r *rig) step(job machine.Job) machine.Event {
 		if r.refuse != nil {
 			return download.Ended{Err: r.refuse}
 		}
-		plan := download.Plan{Held: r.kept, Check: r.kept.Len() > 0}
+		plan := download.Plan{First: r.first, Held: r.kept, Check: r.kept.Len() > 0}
 		for index := range r.g.Pieces() {
 			if r.kept.Has(index) {
 				r.got[index] = !r.rotten.Has(index)

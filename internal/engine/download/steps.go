@@ -61,6 +61,7 @@ func (m *Machine) anyUnproven() bool { return slices.ContainsFunc(m.stripes, (*s
 
 func (m *Machine) plan(p Plan) {
 	if m.step == preparing {
+		m.first = p.First
 		m.dropEarly(p.Fetch)
 		m.out.Add(Collect{})
 	}

@@ -107,7 +107,7 @@ func (m *Machine) stripe(index int) *stripe {
 func (m *Machine) want(pieces Pieces) {
 	m.wanted.addAll(pieces)
 	for _, s := range m.stripes {
-		m.admit(s)
+		m.admit(s, s.index >= m.first)
 	}
 	m.unasked, m.stirred = m.wanted.Len(), true
 	m.expect()
@@ -127,21 +127,19 @@ func (m *Machine) wantsStripe() bool {
 
 func (m *Machine) openStripes() {
 	for m.search.answered && m.wantsStripe() {
-		index, _ := m.wanted.first()
-		lot, _ := m.g.Locate(index)
-		s := m.stripe(m.g.Stripe(lot))
-		m.unasked -= m.admit(s)
+		s := m.stripe(m.nextStripe())
+		m.unasked -= m.admit(s, true)
 		m.expect()
 		m.approach(s)
 	}
 }
 
-// admit pulls the wanted pieces of a stripe, and returns how many there were.
-func (m *Machine) admit(s *stripe) (count int) {
+// admit pulls the wanted pieces of a stripe, or only those that lead, and returns how many there were.
+func (m *Machine) admit(s *stripe, all bool) (count int) {
 	for _, l := range s.lots[:m.g.Data] {
 		var rows delivery.RowSet
 		for row := range m.g.RowsIn(s.index) {
-			if index := m.g.Index(l.name.Index, row); m.wanted.Has(index) {
+			if index := m.g.Index(l.name.Index, row); m.wanted.Has(index) && (all || m.leads(s.index, row)) {
 				m.wanted.remove(index)
 				m.held.remove(index)
 				rows.Add(row)

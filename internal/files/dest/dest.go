@@ -145,6 +145,13 @@ func (d *Dest) Resumed() bool { return d.resumed }
 // or Replace.
 func (d *Dest) Existing() bool { return d.stage == nil }
 
+// TakesAnyOrder reports whether a write may be far beyond what a file holds so far. exFAT,
+// NTFS and some shares would first fill the gap with zeros, which takes hours for terabytes.
+func (d *Dest) TakesAnyOrder() bool {
+	_, huge := d.most(func(e *listing.Entry) int64 { return e.Size / gappedBytes })
+	return !huge || d.volume.isLocal(d.area.dirPath)
+}
+
 // PartialPath names the hidden folder that holds the partial data.
 func (d *Dest) PartialPath() string { return d.area.path("") }
 

@@ -278,7 +278,7 @@ func TestAFileDeletedMeanwhileFailsTheCommit(t *testing.T) {
 	must(t, err)
 	defer d.Close()
 	must(t, d.WriteAt(p.contents[:2], 0))
-	must(t, d.stage.release())
+	must(t, d.stage.release(false))
 	must(t, os.Remove(d.stage.tree.Path(1)))
 	refused(t, d.WriteAt(p.contents[2:], 2), "film/a")
 	_, err = d.Commit(t.Context())

@@ -148,6 +148,7 @@ func (r *recipient) do(job machine.Job) {
 }
 
 func (r *recipient) plan() (plan download.Plan) {
+	plan.First = download.OwnStripe(r.Of.Geometry, r.ID)
 	for index := r.Of.Geometry.ListingPieces(); index < len(r.pieces); index++ {
 		if r.pieces[index] == checked {
 			plan.Held.Add(index)

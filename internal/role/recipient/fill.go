@@ -37,7 +37,11 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 	kept, phase := l.snapshot(), "receiving"
 	plan.Held = setOf(filter(p.wanted(), kept))
 	plan.Fetch = setOf(filter(p.wanted(), func(index int) bool { return !kept(index) }))
-	if plan.Check = plan.Held.Len() > 0; plan.Check {
+	if r.dest.TakesAnyOrder() {
+		plan.First = download.OwnStripe(r.geometry, r.Home.Key.ID())
+	}
+	plan.Check = plan.Held.Len() > 0
+	if plan.Check {
 		phase = "receiving, and checking what was kept"
 	}
 	_, total := p.bytes(p.wanted())
