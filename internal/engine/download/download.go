@@ -78,7 +78,7 @@ func New(config Config) *Machine {
 		relays: map[identity.ID]*relay{}, holders: make([][]*relay, config.Geometry.Lots()),
 		taking: map[machine.Buffer]taking{}, mends: map[*rebuild.Row]*mend{},
 	}
-	m.sched = sched.New(sched.Config{Budget: &m.budget, Spare: rebuildBytes, Runs: true, Limit: config.Limit, MaxConns: config.MaxConns, Greet: func(conn machine.Conn, _ identity.ID, _ bool) {
+	m.sched = sched.New(sched.Config{Budget: &m.budget, Spare: rebuildBytes, Runs: m.inBands(), Limit: config.Limit, MaxConns: config.MaxConns, Greet: func(conn machine.Conn, _ identity.ID, _ bool) {
 		m.out.Add(machine.Send{Conn: conn, Frame: frame.Ticket{Delivery: config.Delivery, Signature: config.Ticket}})
 	}})
 	return m

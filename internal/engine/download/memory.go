@@ -36,10 +36,10 @@ func (m *Machine) fitMemory() {
 	pieces := min(max(len(holders), tuning.LeastOpenPieces), tuning.MostOpenPieces)
 	w.bytes = pieces * max(m.g.PieceBytes, 1<<20)
 	if heard > 0 {
-		// The average lags at the start. Later, a window that followed each burst would shrink after it, and idle the link.
-		rate := totals.Rate
-		if latest := float64(totals.Kept-w.kept) / m.now.Sub(w.at).Seconds(); latest > 1.5*rate {
-			rate = latest
+		// The average lags while the rate doubles. Later, a window that followed each burst would shrink after it, and idle the link.
+		rate, latest := totals.Rate, totals.Kept-w.kept
+		if latest > w.kept/2 {
+			rate = max(rate, float64(latest)/m.now.Sub(w.at).Seconds())
 		}
 		w.bytes = max(w.bytes, int(tuning.OpenTrips*(trips/heard).Seconds()*rate))
 	}

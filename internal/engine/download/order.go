@@ -14,7 +14,7 @@ const leastTurns = 4
 // OwnStripe returns a [Plan.First] for a recipient. A crowd that began at one stripe would stay
 // together, and have only one stripe's holders at a time.
 func OwnStripe(g geometry.Geometry, recipient identity.ID) int {
-	if g.Stripes() < leastTurns {
+	if g.Stripes() < leastTurns || g.ContentBytes <= tuning.OrderedBytes {
 		return 0
 	}
 	return int(binary.BigEndian.Uint32(recipient[:]) % uint32(g.Stripes()))
@@ -26,10 +26,15 @@ func (m *Machine) leads(stripe, row int) bool {
 	return stripe == 0 && row <= m.g.ListingPieces()/m.g.Data+1
 }
 
+// inBands is false for a package that the user's cache holds whole, and whose holders read little.
+func (m *Machine) inBands() bool { return m.g.ContentBytes > tuning.OrderedBytes }
+
 // rank orders the pulls by bands of rows, so that the user's disk can be written in order.
 func (m *Machine) rank(stripe, row int) int64 {
 	turn, bands := stripe-m.first, (m.g.StripeRows+tuning.BandRows-1)/tuning.BandRows
 	switch {
+	case !m.inBands():
+		return int64(stripe)
 	case m.first > 0 && m.leads(stripe, row):
 		return 0
 	case turn < 0:

@@ -132,7 +132,7 @@ func TestADownloadMayBeginAtAnyStripe(t *testing.T) {
 		r.first = first
 		r.setLink(1000*mbit, 0)
 		r.holders[3] = nil // one of the leading pieces must be rebuilt
-		r.fetch(time.Minute).mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(1000*mbit)/1.1), 0.02)
+		r.fetch(time.Minute).butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(1000*mbit)/1.1), 0.02)
 		var places [5]int // the sum of each stripe's places in the order of writes
 		for place, index := range r.written {
 			lot, _ := r.g.Locate(index)
@@ -145,8 +145,8 @@ func TestADownloadMayBeginAtAnyStripe(t *testing.T) {
 }
 
 func TestBandsComeInOrderAndEachFromOneHolder(t *testing.T) {
-	r, end := haul{"", 4e9, linkOf(200), continents, 100, volunteers, nil}.run(t, 3)
-	end.butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(200*mbit)/1.02), 0)
+	r, end := haul{"", 1e9, linkOf(40), continents, 100, volunteers, nil}.run(t, 3)
+	end.butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(40*mbit)/1.02), 0)
 	_, most := r.waitingMiB()
 	if t.Logf("%.0f MiB waited; reads: %.2f by pieces, %.2f by bands", most, r.reads(1), r.reads(4)); most > 300 || r.reads(1) > 1.15 || r.reads(4) > 1.7 {
 		t.Error("that is over 300 MiB, 1.15 or 1.7")

@@ -10,7 +10,7 @@ const (
 
 	// A piece for each holder may be under way, since slow ones fill a link only together. The least
 	// keeps what a kill loses under 64 MiB, and the most keeps a recipient within 256 MB.
-	LeastOpenPieces = 58
+	LeastOpenPieces = 55
 	MostOpenPieces  = 160
 	// A long, fast path needs more: what the link is seen to carry in OpenTrips round trips. That
 	// is twice the flows' windows, since an open piece is half asked for on average.
@@ -31,6 +31,8 @@ const (
 	// BandRows of a lot lie together on a holder's disk, and are asked of one holder. A spinning disk
 	// reads them in about three times what a seek takes, and a user's cache holds a band of all lots.
 	BandRows = 4
+	// OrderedBytes is such a band of all lots. A smaller package needs no order.
+	OrderedBytes = 256 << 20
 
 	// SearchPause is the first pause between searches for holders, and the pace of the
 	// machine's scans. It doubles while searches are in vain, up to LongWait.
