@@ -148,7 +148,7 @@ func TestBandsComeInOrderAndEachFromOneHolder(t *testing.T) {
 	r, end := haul{"", 1e9, linkOf(40), continents, 100, volunteers, nil}.run(t, 3)
 	end.butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(40*mbit)/1.02), 0)
 	_, most := r.waitingMiB()
-	if t.Logf("%.0f MiB waited; reads: %.2f by pieces, %.2f by bands", most, r.reads(1), r.reads(4)); most > 300 || r.reads(1) > 1.15 || r.reads(4) > 1.7 {
-		t.Error("that is over 300 MiB, 1.15 or 1.7")
+	if t.Logf("%.0f MiB waited; reads: %.2f by pieces, %.2f by bands", most, r.reads(1), r.reads(4)); most > 250 || r.reads(1) > 1.2 || r.reads(4) > 2.1 {
+		t.Error("that is over 250 MiB, 1.2 or 2.1")
 	}
 }

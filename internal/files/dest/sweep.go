@@ -11,8 +11,8 @@ import (
 const (
 	// runBytes take a spinning disk five times as long as a seek.
 	runBytes = 8 << 20
-	// backlogBytes of whole runs may wait for the disk before the writers do. They let it go on in order.
-	backlogBytes = 128 << 20
+	// backlogBytes of whole runs may wait for the disk before the writers do. It is more than a band, whose runs get whole all at once.
+	backlogBytes = 320 << 20
 	// gappedBytes may wait for their runs' missing pieces. That is two bands of a download.
 	gappedBytes = 512 << 20
 	// A disk that takes judgedBytes at fastDisk bytes a second does not spin. Writing to it past
