@@ -19,6 +19,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [the-same-send](the-same-send.md): when a second run continues the first.
 - [reruns-and-edits](reruns-and-edits.md): why a rerun keeps its upload, undoes no edit, and counts before it says "safe".
 - [lot-store](lot-store.md): one self-describing file for each lot, and no index.
+- [spinning-disks](spinning-disks.md): whole pieces and bands, a quick start, and what could not be deleted.
 
 ## The transfer engine
 
