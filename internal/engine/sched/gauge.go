@@ -112,7 +112,7 @@ func (s *Scheduler) checkGauges() {
 		s.width *= 2
 		t.next = s.now.Add(tuning.TrialStep / 2)
 	case judging:
-		if s.width = t.width; rate < tuning.RateNoise*t.rate {
+		if s.width = t.width; t.rate <= 0 || rate < tuning.RateNoise*t.rate { // a standstill shows nothing
 			s.fullRate = max(rate, t.rate)
 			s.believe()
 			return
