@@ -24,7 +24,7 @@ type FS interface {
 	Remove(name string) error
 	// SyncAfter makes a change to the names, and then all of them durable.
 	SyncAfter(change func() error) error
-	// Free returns the bytes that the disk has left.
+	// Free returns the bytes that the disk has left. It fails if the disk is known to take no writes.
 	Free() (int64, error)
 }
 
@@ -68,7 +68,14 @@ func (d dir) Present() error                      { return d.present() }
 func (d dir) Rename(from, to string) error        { return disk.Rename(d.at(from), d.at(to)) }
 func (d dir) Remove(name string) error            { return os.Remove(d.at(name)) }
 func (d dir) SyncAfter(change func() error) error { return disk.SyncAfter(d.path, change) }
-func (d dir) Free() (int64, error)                { return disk.Free(filepath.Dir(d.path)) }
+
+func (d dir) Free() (int64, error) {
+	store := filepath.Dir(d.path)
+	if err := disk.CheckWritable(store); err != nil {
+		return 0, err
+	}
+	return disk.Free(store)
+}
 
 func (d dir) List() ([]string, error) {
 	f, err := os.Open(d.path)
