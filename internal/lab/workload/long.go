@@ -10,7 +10,7 @@ import (
 // MainJob is what a transfer needs at least to count as the main job.
 const MainJob = 30 * time.Minute
 
-// A lasting is the recipe for a workload with true timers and the brief's churn.
+// A lasting is the recipe for a workload with true timers and the churn that the network is built for.
 type lasting struct {
 	name string
 	// needs is each measured transfer's time on its own link.

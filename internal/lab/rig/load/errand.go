@@ -145,11 +145,6 @@ func (e *Errand) await(ctx context.Context, what string, told func() bool) {
 // Widen adds the run's wider restriction.
 func (e *Errand) Widen(ctx context.Context) { e.run.widen(ctx, e.first) }
 
-// Cancel cancels the delivery.
-func (e *Errand) Cancel(ctx context.Context) {
-	e.run.persist(ctx, e.run.about(e.first, e.job.from, history.Cancel))
-}
-
 // UseLink has a new home receive by the link.
 func (e *Errand) UseLink(ctx context.Context) { e.run.race(ctx, e.first, e.job.guests[0], e.link) }
 
