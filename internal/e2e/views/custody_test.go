@@ -2,46 +2,23 @@ package views
 
 import (
 	"errors"
-	"io"
-	"net"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/farlink"
 )
 
 // behindFirewall returns user on a machine that can reach only those nodes.
 func behindFirewall(t *testing.T, user *cluster.User, open []*cluster.Node) *cluster.User {
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !slices.ContainsFunc(open, func(n *cluster.Node) bool { return n.Addr == r.Host }) {
-			w.WriteHeader(http.StatusForbidden)
-			return
-		}
-		node, err := new(net.Dialer).DialContext(t.Context(), "tcp", r.Host)
-		if err != nil {
-			w.WriteHeader(http.StatusBadGateway)
-			return
-		}
-		defer node.Close()
-		caller, buffered, err := http.NewResponseController(w).Hijack()
-		if err != nil {
-			return
-		}
-		defer caller.Close()
-		_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
-		go func() {
-			_, _ = io.Copy(node, buffered)
-			node.Close()
-		}()
-		_, _ = io.Copy(caller, node)
-	}))
-	t.Cleanup(proxy.Close)
+	link := farlink.Open(farlink.Shape{}, func(addr string) bool {
+		return slices.ContainsFunc(open, func(n *cluster.Node) bool { return n.Addr == addr })
+	})
+	t.Cleanup(link.Close)
 	walled := *user
-	walled.Env = []string{"HTTPS_PROXY=" + proxy.URL, "NO_PROXY=", "no_proxy="}
+	walled.Env = link.Env()
 	return &walled
 }
 

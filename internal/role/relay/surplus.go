@@ -102,8 +102,8 @@ func (r *relay) isSurplus(ctx context.Context, lot *lotstore.Lot) bool {
 	for _, audit := range [][]int{nil, {index}} {
 		witnesses = counter.Surplus(index, own, r.hear(ctx, a, index, witnesses, stripeLots, audit))
 	}
-	// The three rounds end sooner, unless the relay was paused. Only the wall clock counts a sleep.
-	return witnesses != nil && max(time.Since(asked), time.Since(asked.Round(0))) < 4*askTimeout
+	// The three rounds end sooner, unless the relay was paused or its computer slept.
+	return witnesses != nil && wait.Since(asked) < 4*askTimeout
 }
 
 // hear returns those of some holders that say themselves that they have the lot, and pass the audit.

@@ -15,6 +15,7 @@ import (
 	"baton/internal/engine/tuning"
 	"baton/internal/role/recipient"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // ErrCancelled means that the delivery which a send was to resume has been cancelled.
@@ -79,7 +80,7 @@ func (s *send) count(ctx context.Context, known *record.Record) (result Result, 
 	err = s.Progress.Retry(ctx, func() (err error) {
 		began := time.Now()
 		held, err = recipient.Custody(ctx, recipient.Options{Home: s.Home, Client: s.Client, Progress: quiet, Delivery: known.ID, Records: s.records})
-		switch took := since(began); {
+		switch took := wait.Since(began); {
 		case err != nil:
 			return err
 		case held.Verdict == custody.Unknown && !result.Delivered:
@@ -103,9 +104,6 @@ func (s *send) count(ctx context.Context, known *record.Record) (result Result, 
 
 // longestCount bounds what a slow link adds to the age that the holders' answers may have.
 const longestCount = 110 * time.Second
-
-// since counts a time in which this computer slept, and none by which its clock was set back.
-func since(then time.Time) time.Duration { return max(time.Since(then), time.Now().Round(0).Sub(then)) }
 
 // matchRoot returns errChanged unless the source gives root. It sends nothing, and
 // leaves the hashes of all rows in the journal.

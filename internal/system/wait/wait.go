@@ -9,6 +9,9 @@ import (
 // Sleep waits for d. If ctx ends first, it returns the cause.
 func Sleep(ctx context.Context, d time.Duration) error { return Until(ctx, time.After(d)) }
 
+// Since is [time.Since], but counts a time in which this computer slept. It counts none by which the clock was set back.
+func Since(then time.Time) time.Duration { return max(time.Since(then), time.Since(then.Round(0))) }
+
 // Until waits for a receive on c. If ctx ends first, it returns the cause.
 func Until[T any](ctx context.Context, c <-chan T) error {
 	select {
