@@ -149,7 +149,8 @@ func (s *Set) Stamps(statements []digest.Hash) (entries []Entry) {
 	return entries
 }
 
-// Learn returns s with news, and with key's stamps on those of them and of asked that need any.
+// Learn returns s with news, and with key's stamps on those of them and of asked that need any. A node that
+// learns of a statement with enough stamps adds none, so neither its lateness nor its clock can move the time.
 func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.Time) *Set {
 	merged := s.Merge(news)
 	fresh := merged.since(s)
@@ -164,13 +165,6 @@ func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.
 
 func (s *Set) receiptOf(signer identity.ID) *item {
 	return s.own.get(groupOf(signer), slotOf(kindComplete, signer, digest.Number(0)))
-}
-
-// Stamp returns s with key's stamp on all that is [Set.Undated]. A node that
-// learns of a statement with enough stamps adds none, so neither its lateness nor
-// its clock can move the time.
-func (s *Set) Stamp(key *identity.Key, now time.Time) *Set {
-	return s.stamp(s.Undated(key.ID()), key, now)
 }
 
 func (s *Set) stamp(statements []digest.Hash, key *identity.Key, now time.Time) *Set {

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/lab/kit/recordtest"
 )
 
 var noon = time.Date(2027, 1, 2, 12, 0, 0, 0, time.UTC)
@@ -75,7 +76,7 @@ func TestTimesComeFromStamps(t *testing.T) {
 			t.Errorf("the %s is at %s, want %s", what, times[0], times[1])
 		}
 	}
-	if set.Stamp(s.Nodes[4], noon.AddDate(-1, 0, 0)) != set {
+	if recordtest.Stamped(set, s.Nodes[4], noon.AddDate(-1, 0, 0)) != set {
 		t.Error("a node stamps what has its date already")
 	}
 	entries, _ := set.Brief()

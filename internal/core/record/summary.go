@@ -9,16 +9,15 @@ import (
 
 // A Summary is as much of a [Record] as costs the same for any number of recipients.
 type Summary struct {
-	State       State
-	Seal        *statement.Seal
-	Certificate *statement.Certificate
-	Release     statement.Release
+	State   State
+	Seal    *statement.Seal
+	Release statement.Release
 }
 
 // Summary is zero for an empty set.
 func (s *Set) Summary() Summary {
 	if r := s.head(); r != nil {
-		return Summary{r.State, r.Seal, r.Certificate, r.Release}
+		return Summary{r.State, r.Seal, r.Release}
 	}
 	return Summary{}
 }

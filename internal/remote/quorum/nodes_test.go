@@ -101,7 +101,7 @@ func (n *nodes) routes(i int) http.Handler {
 		if err != nil {
 			return wire.WriteReply{}, err
 		}
-		own.set = set.Stamp(key, own.clock)
+		own.set = recordtest.Stamped(set, key, own.clock)
 		stored := n.Sign(key, record.Stored{Delivery: n.ID, Digest: record.Digest(r.Entries)})
 		return wire.WriteReply{Stored: stored, Late: own.late, Stamps: own.set.Stamps(r.Date)}, nil
 	})

@@ -263,3 +263,12 @@ func (d *Delivery) Set(statements ...signed.Message) *record.Set {
 	}
 	return set
 }
+
+// Stamped returns set as a node has it that is asked to date every statement.
+func Stamped(set *record.Set, node *identity.Key, now time.Time) *record.Set {
+	var all []digest.Hash
+	for _, e := range set.Entries() {
+		all = append(all, e.Statement.Hash())
+	}
+	return set.Learn(set, all, node, now)
+}
