@@ -4,6 +4,7 @@ package dest
 
 import (
 	"fmt"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +19,31 @@ import (
 // reads it as a sender does. Run one shape at a time, with -benchtime=1x: the
 // peak memory is the whole process's.
 func BenchmarkRoundTrip(b *testing.B) { eachShape(b, false) }
+
+// BenchmarkReopenHuge times a rerun until its first write, with 90% of 8 TB there as holes.
+func BenchmarkReopenHuge(b *testing.B) {
+	const size = 8e12
+	l := &listing.Listing{Name: "film", Entries: []listing.Entry{{Kind: listing.File, Mode: 0o644, Size: size}}}
+	out, v := b.TempDir(), roomy{}
+	write := func() {
+		d, err := open(b.Context(), out, l, Options{}, v)
+		must(b, err)
+		must(b, d.WriteAt([]byte("x"), size*0.9))
+		must(b, d.Close())
+	}
+	write()
+	for b.Loop() {
+		write()
+	}
+}
+
+// roomy has space for anything, and reserves none.
+type roomy struct{ disk }
+
+func (roomy) space(string) (space, error) {
+	return space{usage: usage{1 << 60, 1}, totalBytes: 1 << 60}, nil
+}
+func (roomy) reserve(*os.File, int64) error { return nil }
 
 // BenchmarkResume also stops before the commit, and goes on as a rerun does.
 func BenchmarkResume(b *testing.B) { eachShape(b, true) }

@@ -110,8 +110,7 @@ func (s *stage) refuseChanged(ctx context.Context) error {
 		}
 		changed[i] = true
 		s.narrowMode(i)
-		_, err = s.reopenLeaf(i)
-		return err
+		return s.reopenLeaf(i)
 	})
 	if err != nil {
 		return err

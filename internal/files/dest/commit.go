@@ -140,6 +140,9 @@ func (s *stage) complete(ctx context.Context) error {
 		return err
 	}
 	defer s.tree.Release()
+	if err := s.eachLeaf(ctx, s.takeOver); err != nil {
+		return err
+	}
 	for _, step := range []struct {
 		kind   listing.Kind
 		finish func(i int, folder *os.Root, name string) error

@@ -20,6 +20,9 @@ type stagedFile struct {
 }
 
 func (s *stage) open(i int) (*stagedFile, error) {
+	if err := s.takeOver(i); err != nil {
+		return nil, err
+	}
 	flag, first := 0, !s.made[i].Load()
 	if first {
 		flag = os.O_CREATE

@@ -49,7 +49,7 @@ func (s *stage) makeFolder(i int) error {
 type usage struct{ bytes, files int64 }
 
 // reopen undoes what a power cut, a failed write or an unfinished commit did to
-// the tree, and returns what its files already take.
+// the tree's folders, and returns what its files already take.
 func (s *stage) reopen(ctx context.Context) (usage, error) {
 	if err := s.area.dir.MkdirAll(s.area.inner(movingFolder), 0o700); err != nil {
 		return usage{}, tree.Failure("create", s.area.path(movingFolder), err)
@@ -68,22 +68,36 @@ func (s *stage) reopen(ctx context.Context) (usage, error) {
 	}
 	var bytes, files atomic.Int64
 	err = s.eachLeaf(ctx, func(i int) error {
-		if err := s.rewriteName(i); err != nil {
-			return s.failure("resume", i, err)
+		s.inherited[i].Store(true)
+		info, err := s.tree.Lstat(i)
+		if err == nil && info.Mode().IsRegular() && info.Size() <= s.listing.Entries[i].Size {
+			bytes.Add(allocated(info))
+			files.Add(1)
 		}
-		kept, err := s.reopenLeaf(i)
-		bytes.Add(kept.bytes)
-		files.Add(kept.files)
-		return err
+		return nil // any trouble shows when it is taken over
 	})
 	return usage{bytes.Load(), files.Load()}, err
 }
 
+// takeOver does the same for a file or link that an earlier run may have left. That takes
+// a minute for a million, so each waits for its first use, and the download does not.
+func (s *stage) takeOver(i int) error {
+	if !s.inherited[i].Load() {
+		return nil
+	}
+	err := s.failure("resume", i, s.rewriteName(i))
+	if err == nil {
+		err = s.reopenLeaf(i)
+	}
+	s.inherited[i].Store(err != nil)
+	return err
+}
+
 // reopenLeaf removes what has entry i's name, unless it is a file that can be checked and written on.
-func (s *stage) reopenLeaf(i int) (kept usage, err error) {
+func (s *stage) reopenLeaf(i int) error {
 	s.made[i].Store(false)
 	s.guard.prints[i] = fingerprint{}
-	err = s.at(i, func(folder *os.Root, name string) error {
+	return s.failure("resume", i, s.at(i, func(folder *os.Root, name string) error {
 		info, err := folder.Lstat(name)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
@@ -93,7 +107,6 @@ func (s *stage) reopenLeaf(i int) (kept usage, err error) {
 		case !info.Mode().IsRegular() || info.Size() > s.listing.Entries[i].Size:
 			return folder.RemoveAll(name)
 		}
-		kept = usage{allocated(info), 1}
 		if mode := info.Mode().Perm(); mode&0o200 == 0 {
 			if err := s.volume.chmod(folder, name, mode|0o200); err != nil {
 				return err
@@ -101,8 +114,7 @@ func (s *stage) reopenLeaf(i int) (kept usage, err error) {
 		}
 		stat := func() (fs.FileInfo, error) { return folder.Lstat(name) }
 		return s.guard.around(i, stat, func() error { return s.reopenFile(folder, name, info.Size()) })
-	})
-	return kept, s.failure("resume", i, err)
+	}))
 }
 
 // most returns the wanted entry with the highest measure, if any is above zero.
@@ -146,6 +158,9 @@ func (s *stage) tryLargest() error {
 	i, ok := s.most(func(e *listing.Entry) int64 { return e.Size })
 	if !ok {
 		return nil
+	}
+	if err := s.takeOver(i); err != nil {
+		return err
 	}
 	f, err := s.openFile(i, os.O_CREATE)
 	if err != nil {

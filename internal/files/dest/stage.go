@@ -43,9 +43,10 @@ type stage struct {
 
 	// made says which files this run has seen. They are not created again, so
 	// that one that is deleted meanwhile can't come back with holes.
-	made   []atomic.Bool
-	direct atomic.Bool // the file system takes direct writes
-	fast   atomic.Bool // they are the better choice
+	made      []atomic.Bool
+	inherited []atomic.Bool // see [stage.takeOver]
+	direct    atomic.Bool   // the file system takes direct writes
+	fast      atomic.Bool   // they are the better choice
 
 	creating, writing turns // by folder, and by file
 }
@@ -74,9 +75,10 @@ func (t *turns) take(entry int) (done func()) {
 func newStage(d *Dest) *stage {
 	s := &stage{
 		shape: d.shape, area: d.area, volume: d.volume, warn: d.warn, final: d.final.tree, pins: &d.pins,
-		tree:     tree.New(d.area.path(d.stagedName(0)), d.listing),
-		made:     make([]atomic.Bool, len(d.listing.Entries)),
-		creating: newTurns(), writing: newTurns(),
+		tree:      tree.New(d.area.path(d.stagedName(0)), d.listing),
+		made:      make([]atomic.Bool, len(d.listing.Entries)),
+		inherited: make([]atomic.Bool, len(d.listing.Entries)),
+		creating:  newTurns(), writing: newTurns(),
 		guard: guard{prints: make([]fingerprint, len(d.listing.Entries))}, closes: noWatch{},
 		syncAllReports: d.volume.syncAllReports(d.area.dirPath),
 	}
