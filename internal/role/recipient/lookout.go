@@ -26,21 +26,25 @@ func newLookout(ctx context.Context, t *transfer) *lookout {
 
 func (l *lookout) start() {
 	l.spawn(func(ctx context.Context) {
-		began := time.Now()
-		tried, before := began, l.transfer.Progress.Snapshot()
-		for wait.Sleep(ctx, firstLook/5) == nil {
+		began, before := time.Now(), l.transfer.Progress.Snapshot()
+		tried := began
+		for nap := firstLook / 5; wait.Sleep(ctx, nap) == nil; {
 			now, pause := l.transfer.Progress.Snapshot(), min(max(tried.Sub(began)/2, firstLook), longestLook)
-			if now.Total > 0 && now.Total-now.Done < 2*(now.Done-before.Done) { // so the end need not wait for a look
+			left := longestLook
+			if now.Total > 0 && now.Done > before.Done {
+				left = time.Duration(min(float64(now.Total-now.Done)/float64(now.Done-before.Done)*float64(nap), float64(2*longestLook)))
+			}
+			if left < firstLook/2 { // so the end need not wait for a look
 				pause = firstLook / 2
 			}
-			if before = now; time.Since(tried) < pause {
-				continue
+			if time.Since(tried) >= pause {
+				if err := l.look(ctx); err != nil {
+					l.transfer.host.Post(download.Ended{Err: err})
+					return
+				}
+				tried = time.Now()
 			}
-			if err := l.look(ctx); err != nil {
-				l.transfer.host.Post(download.Ended{Err: err})
-				return
-			}
-			tried = time.Now()
+			before, nap = now, max(min(pause-time.Since(tried), left/2), firstLook/5)
 		}
 	})
 }

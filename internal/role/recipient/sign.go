@@ -55,12 +55,14 @@ func (r *reception) report(ctx context.Context, m *meter, l *ledger) {
 		signedAt = time.Now()
 	}
 	chosenBytes := r.pkg.only.Bytes(r.pkg.listing)
-	for last := max(r.me.Step, l.step()); wait.Sleep(ctx, reportEvery) == nil; {
+	began, renewal := time.Now(), r.record.Patience(r.Home.Network)/3
+	pause := func() time.Duration { return max(min(time.Since(began)/100, renewal/10), reportEvery) }
+	for last := max(r.me.Step, l.step()); wait.Sleep(ctx, pause()) == nil; {
 		bytes := m.verifiedBytes()
 		step := r.stepOf(min(bytes, chosenBytes))
 		if step > last && (signedBytes == 0 || bytes >= signedBytes+reportBytes) && l.setStep(step) == nil {
 			last = step
-		} else if bytes == signedBytes || time.Since(signedAt) < r.record.Patience(r.Home.Network)/3 {
+		} else if bytes == signedBytes || time.Since(signedAt) < renewal {
 			continue
 		}
 		signedAt, signedBytes = time.Now(), bytes
