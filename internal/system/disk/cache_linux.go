@@ -23,6 +23,9 @@ func uncache(f *os.File, size int64) error {
 	if err := unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
 		return err
 	}
+	if size > hugeBytes && isUncached(f) {
+		return nil
+	}
 	// That leaves the pages that some program has mapped.
 	return eachWindow(f, size, func(window []byte, off int64) error {
 		cached := make([]byte, (len(window)+os.Getpagesize()-1)/os.Getpagesize())
@@ -41,6 +44,16 @@ func uncache(f *os.File, size int64) error {
 		}
 		return nil
 	})
+}
+
+// hugeBytes is the size from which a look at each page takes long: a second for each terabyte.
+// Nodes have no such files, and their units forbid the call that spares it.
+const hugeBytes = 64 << 30
+
+// isUncached is false before Linux 6.5, which can't tell.
+func isUncached(f *os.File) bool {
+	var stat unix.Cachestat_t
+	return unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &stat, 0) == nil && stat.Cache == 0
 }
 
 // compareWithDevice passes a file system without direct reads, which has no other way to tell.
