@@ -268,6 +268,7 @@ type relay struct {
 	g           geometry.Geometry
 	garble      func(lot, row int) bool
 	crawl       func(lot, row int) bool // a byte a second
+	mute        bool                    // not even that
 	refusal     wire.Code
 	hashes      func(lot int) []digest.Hash // nil from it is no answer
 	hiddenBelow download.Reach
@@ -323,7 +324,9 @@ func (m *relay) answer(conn machine.Conn, got frame.Frame, out *machine.Effects)
 		case m.refusal != "":
 			reply(frame.Lack{Range: f.Range, Refusal: m.refusal.Refuse("not now")})
 		case m.crawl != nil && m.crawl(f.Range.Lot.Index, f.Range.Row):
-			m.crawling = append(m.crawling, crawl{conn, f.Range})
+			if !m.mute {
+				m.crawling = append(m.crawling, crawl{conn, f.Range})
+			}
 		default:
 			m.send(conn, f.Range, out)
 		}
