@@ -110,7 +110,7 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 	case !a.pushed || age > tuning.Standstill:
 		if age > 2*p.aim() {
 			// A relay spends its share while its link is full, and would then wait for its last few ranges.
-			if !a.pushed && s.link.pace(s.now) < s.best/2 && (!a.piece.mixed || s.link.owed <= tuning.LeastFlows*tuning.FirstWindow) {
+			if !a.pushed && s.link.pace(s.now) < s.best/2 && (!a.piece.mixed || min(int64(s.link.owed), s.totals.Left) <= tuning.LeastFlows*tuning.FirstWindow) {
 				return true
 			}
 			share = sureWaste
