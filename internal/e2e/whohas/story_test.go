@@ -157,8 +157,8 @@ var stories = rapid.Custom(func(t *rapid.T) story {
 			s.to = append(s.to, h)
 		}
 	}
-	for range 3 { // rapid's slices are short, and it shrinks only those that may be empty
-		s.steps = append(s.steps, rapid.SliceOfN(rapid.Custom(func(t *rapid.T) step { return drawStep(t, cast) }), 0, 8).Draw(t, "")...)
+	for range 2 { // rapid's slices have five items on average, and it drops items best from those with no bounds
+		s.steps = append(s.steps, rapid.SliceOf(rapid.Custom(func(t *rapid.T) step { return drawStep(t, cast) })).Draw(t, "")...)
 	}
 	return s
 })
