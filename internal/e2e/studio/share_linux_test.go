@@ -1,8 +1,10 @@
 package studio
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 )
 
@@ -21,6 +24,7 @@ type oddFile struct {
 	size, length int64
 	hangsAt      int64 // reads of this byte wait for answer, unless it is 0
 	answer       chan struct{}
+	slowScan     atomic.Bool // a sync, which only a scan asks for, waits for answer
 	hung         atomic.Bool
 }
 
@@ -33,7 +37,12 @@ func (f *oddFile) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut)
 	return 0
 }
 
-func (*oddFile) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno { return 0 }
+func (f *oddFile) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
+	if f.slowScan.Load() {
+		<-f.answer
+	}
+	return 0
+}
 
 func (f *oddFile) Read(_ context.Context, _ fs.FileHandle, p []byte, off int64) (fuse.ReadResult, syscall.Errno) {
 	if f.hangsAt > 0 && off <= f.hangsAt && f.hangsAt < off+int64(len(p)) {
@@ -90,4 +99,27 @@ func TestASendEndsThoughItsShareHangs(t *testing.T) {
 		ct.Fails(t, running.Wait(), code, path+" do not answer")
 		s.send(path)
 	}
+}
+
+func TestAResumedUploadGoesOnDuringASlowScan(t *testing.T) {
+	s := newScene(t)
+	file := &oddFile{size: 160e6, length: 160e6, answer: make(chan struct{})} // of more rows than a send reads ahead
+	send := line("--json", "send", file.mount(t), s.file("notes", "take one"), "--name", "reel", "--to", "bob")
+	first, begun := s.sending(send[2], send[3:6]...)
+	ct.Eventually(t, patience, func() error {
+		kept, _ := filepath.Glob(filepath.Join(s.alice.Home, "work/received", begun, "listing.1"))
+		return ct.Want("the listing is kept", len(kept), 1)
+	})
+	first.Kill()
+	file.slowScan.Store(true)
+	second := s.alice.Start(t.Context(), send...)
+	func() {
+		defer close(file.answer)
+		ct.Eventually(t, patience, func() error { return ct.Want("a lot is whole", len(s.Relays()[0].SignedLots()) > 0, true) })
+		s.wantDelivery(begun, "uploading")
+	}()
+	ct.Check(t, ct.Want("the delivery", ct.Must(cluster.Last[cluster.Transfer](second.Wait()))(t).Delivery, begun))
+	got := ct.Must(s.bob.Receive(t.Context(), begun, t.TempDir()))(t)
+	notes, zeros := ct.Must(os.ReadFile(filepath.Join(got.Path, "notes")))(t), ct.Must(os.ReadFile(filepath.Join(got.Path, "script.gdoc")))(t)
+	ct.Check(t, errors.Join(ct.Want("the notes", string(notes), "take one"), ct.Want("the zeros", int64(bytes.Count(zeros, []byte{0})), file.size)))
 }

@@ -14,13 +14,8 @@ func (s *send) adoptListing() bool {
 	if listingHash(s.listing) == s.attempt.Listing {
 		return true
 	}
-	kept, err := memo.Open(s.Home, s.attempt.id())
-	if err != nil {
-		return false
-	}
-	encoded := kept.Listing()
-	then, err := listing.Decode(encoded)
-	if err != nil || listingHash(encoded) != s.attempt.Listing {
+	encoded, then := s.keptListing()
+	if then == nil {
 		return false
 	}
 	now := *s.source.Listing()
@@ -31,4 +26,18 @@ func (s *send) adoptListing() bool {
 	}
 	s.listing, s.touched, s.retitled = encoded, touched, retitled
 	return true
+}
+
+// keptListing returns the attempt's listing, or nil if the home has lost it.
+func (s *send) keptListing() (encoded []byte, _ *listing.Listing) {
+	kept, err := memo.Open(s.Home, s.attempt.id())
+	if err != nil {
+		return nil, nil
+	}
+	encoded = kept.Listing()
+	then, err := listing.Decode(encoded)
+	if err != nil || listingHash(encoded) != s.attempt.Listing {
+		return nil, nil
+	}
+	return encoded, then
 }

@@ -81,7 +81,11 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 		AlignedAt: crypt.NonceBytes, // as the file's pages are, without which some processors copy slowly
 		Do:        r.do, Lane: lane, Workers: []int{calls: callsAtOnce, work: runtime.GOMAXPROCS(0) + 2, roots: 2, notes: 1},
 	})
-	if s.unsure {
+	if s.unscanned {
+		if err := r.distrustNewRows(config.Earlier.Encoded); err != nil {
+			return Result{}, err
+		}
+	} else if s.unsure {
 		if r.readBack, err = r.beginReadBack(ctx, config.Earlier.Encoded); err != nil {
 			return Result{}, err
 		}
@@ -108,10 +112,11 @@ func (r *run) config() (upload.Config, error) {
 	crand.Read(seed[:])
 	e, offer := r.encoder, r.attempt.terms()
 	config := upload.Config{
-		MaxConns: 2 * transport.MaxFlows(),
-		Terms:    placement.Terms{Delivery: e.id, Geometry: e.g, Copies: offer.Copies, Holders: r.holders(), Unplaced: offer.Format == statement.Format1},
-		Cached:   follow.Cached(r.Home.Network, r.Home.RosterFile()),
-		Probe:    r.Home.Network.Timers.Probe, Limit: r.Client.Link().UpLimit(), Rand: rand.New(rand.NewChaCha8(seed)),
+		MaxConns:   2 * transport.MaxFlows(),
+		Terms:      placement.Terms{Delivery: e.id, Geometry: e.g, Copies: offer.Copies, Holders: r.holders(), Unplaced: offer.Format == statement.Format1},
+		Recipients: len(r.To) + len(r.Teams) + len(r.ToLinks),
+		Cached:     follow.Cached(r.Home.Network, r.Home.RosterFile()),
+		Probe:      r.Home.Network.Timers.Probe, Limit: r.Client.Link().UpLimit(), Rand: rand.New(rand.NewChaCha8(seed)),
 		Place: func(relay identity.ID, lots delivery.LotSet) custody.Placement {
 			return custody.Place(r.Home.Key, r.Home.Network.ID, e.id, relay, lots)
 		},
@@ -158,6 +163,10 @@ func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, e
 	case upload.SignRoots:
 		return r.signRoots(j.Stripe)
 	case upload.CheckSource:
+		if r.unscanned {
+			<-ctx.Done()
+			return nil, context.Cause(ctx)
+		}
 		if err := r.awaitSaved(); err != nil {
 			return nil, err
 		}

@@ -102,6 +102,7 @@ type send struct {
 	listing []byte
 	// The listing may have the times and modes of an earlier scan, or its title and note.
 	touched, retitled bool
+	unscanned         bool // the source is only assumed, for a head start
 	unsure            bool // the source was touched between two runs, and is still to be read back
 	attempt           *attempt
 	earlier           *record.Record // the attempt's, if a run before this one put it on record
@@ -217,10 +218,14 @@ func (o *Options) normalize() (err error) {
 
 // Scan lists what a send with these options takes.
 func (o *Options) Scan(ctx context.Context, warn func(string)) (*source.Source, error) {
-	return source.Scan(ctx, o.Path, source.Options{
+	return source.Scan(ctx, o.Path, o.scanOptions(warn))
+}
+
+func (o *Options) scanOptions(warn func(string)) source.Options {
+	return source.Options{
 		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Links, Warn: warn,
 		Found: func(int) { o.Progress.Advance(0) },
-	})
+	}
 }
 
 // run fetches the roster and the recipients' keys beside the scan and the offer.
@@ -269,7 +274,7 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 		}
 	}
 	s.Progress.Phase("scanning", 0)
-	if err := s.scan(ctx, s.Progress.Warn); err != nil {
+	if err := s.firstScan(ctx); err != nil {
 		return Result{}, err
 	}
 	if s.attempt != nil {

@@ -1,0 +1,27 @@
+package source
+
+import (
+	"slices"
+
+	"baton/internal/core/listing"
+)
+
+// Assume returns the source at path as an earlier scan listed it, without a look at its files. It is only
+// for [Source.ReadAt], which fails for a file that is not as listed or lies behind a followed link.
+func Assume(path string, opts Options, earlier *listing.Listing) (*Source, error) {
+	s, err := locate(path, opts)
+	if err != nil {
+		return nil, err
+	}
+	s.listing.Entries, s.layout = earlier.Entries, earlier.Layout()
+	for i := 1; i < len(earlier.Entries) && s.walker.gathered(); i++ {
+		if e := earlier.Entries[i]; e.Parent == 0 {
+			at := slices.IndexFunc(s.walker.parts, func(p part) bool { return p.name == e.Name })
+			if at < 0 {
+				return nil, errChanged
+			}
+			s.tree.Graft(i, s.walker.parts[at].path)
+		}
+	}
+	return s, nil
+}

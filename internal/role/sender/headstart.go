@@ -1,0 +1,83 @@
+package sender
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/record"
+	"baton/internal/files/source"
+	"baton/internal/system/wait"
+)
+
+// quickScan is how long a rerun waits for its scan. A head start costs about as much, since the upload begins twice.
+const quickScan = 2 * time.Second
+
+// firstScan is [send.scan] for the start of a run. Many files on a cold disk or a share take up to minutes,
+// so an unfinished upload goes on meanwhile, by its own listing. The run then decides as if it had not.
+func (s *send) firstScan(ctx context.Context) error {
+	if s.attempt == nil || s.attempt.HandedOff {
+		return s.scan(ctx, s.Progress.Warn)
+	}
+	var found *source.Source
+	var err error
+	scanning, scanned := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer scanned()
+		found, err = s.Scan(ctx, s.Progress.Warn)
+	}()
+	before := *s.attempt
+	if wait.Sleep(scanning, quickScan) == nil {
+		s.Log.Debug("the head start ends", "err", s.headStart(scanning))
+	}
+	if <-done; err != nil {
+		return err
+	}
+	s.closeSource()
+	if s.useSource(found); s.attempt.Bookmark == before.Bookmark || s.attempt.Bookmark.Stamp != found.Stamp() {
+		return nil
+	}
+	s.attempt.Stamp, s.attempt.Bookmark = before.Stamp, before.Bookmark // the new rows are of the same source as the last
+	return s.journal.save(s.attempt)
+}
+
+// headStart uploads until ctx ends, if the command is the same as the last. It certifies nothing, and
+// its errors mean nothing: the run meets them again if they last.
+func (s *send) headStart(ctx context.Context) error {
+	last := s.lastRequest()
+	known, err := s.read(ctx)
+	if err != nil || known == nil || known.State != record.Uploading || s.tookOver ||
+		s.Copies != known.Admitted.Copies || s.Holders.Key() != last.Holders.Key() || !s.addressees().without(last.To).empty() {
+		return err
+	}
+	encoded, then := s.keptListing()
+	if then == nil {
+		return nil
+	}
+	if s.source, err = source.Assume(s.Path, s.scanOptions(nil), then); err != nil {
+		return err
+	}
+	s.listing, s.unscanned = encoded, true
+	defer func() { s.unscanned = false }()
+	_, err = s.upload(ctx, known)
+	return err
+}
+
+// distrustNewRows makes a later run read back the rows that a head start adds, should this one be killed.
+func (r *run) distrustNewRows(encoded []delivery.RowSet) error {
+	a, g := r.attempt, r.encoder.g
+	mark := *cmp.Or(a.Bookmark, &bookmark{Stamp: a.Stamp, Next: len(encoded)})
+	for stripe, rows := range slices.Backward(encoded[:mark.Next]) {
+		if rows.Len() < g.RowsIn(stripe) {
+			mark.Next = stripe
+		}
+	}
+	mark.End = len(encoded)
+	a.Stamp, a.Bookmark = digest.Hash{}, &mark
+	return r.journal.save(a)
+}
