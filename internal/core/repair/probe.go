@@ -166,7 +166,7 @@ func (d *Duty) audited(c *contact, p Probe, a Answer, now time.Time) {
 }
 
 // Failed takes a probe that got no answer. One is enough for a relay that the
-// roster has dropped too.
+// roster has dropped too, or whose proof is overdue.
 func (d *Duty) Failed(p Probe, f Failure, now time.Time) {
 	c := d.contacts[p.Peer.ID]
 	if c == nil {
@@ -183,7 +183,8 @@ func (d *Duty) Failed(p Probe, f Failure, now time.Time) {
 		c.struckAt = now
 	}
 	c.strikes = min(c.strikes+int(f), downWeight)
-	if !c.isDown() && (c.strikes == downWeight || f == Silent && !c.listed) {
+	overdue := len(p.Audit) > 0 && !c.probedAt.Before(c.proofDue)
+	if !c.isDown() && (c.strikes == downWeight || f == Silent && (!c.listed || overdue)) {
 		d.reassess(now) // so that a copy which has just arrived ends its lot's shortage first
 		c.downAt = now
 		d.link.fell(c)
