@@ -26,7 +26,7 @@ func (l *lab) drainOne(ctx context.Context, random *rand.Rand) {
 	l.check(os.WriteFile(order, nil, 0o600))
 	m.release()
 
-	fault := history.Fault{Kind: "drain that is called off", Nodes: []string{m.name}, Live: live}
+	fault := history.Fault{Kind: "drain that is called off", Nodes: []string{m.name}, Live: live, Leaving: true}
 	select {
 	case <-drained:
 		fault.Kind, fault.Drained = "drained, and wiped", true

@@ -35,7 +35,7 @@ func (m *machine) leave(ctx context.Context, how leaving) (back func()) {
 	undo := how.begin(m, ctx)
 	return func() {
 		m.restartAfter(undo)
-		m.lab.history.Add(history.Event{Start: start, Fault: &history.Fault{Kind: how.name, Nodes: []string{m.name}, Live: live}})
+		m.lab.history.Add(history.Event{Start: start, Fault: &history.Fault{Kind: how.name, Nodes: []string{m.name}, Live: live, Leaving: true}})
 	}
 }
 

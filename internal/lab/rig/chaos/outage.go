@@ -154,7 +154,8 @@ func (l *lab) ruin() {
 			fault.Gone = append(fault.Gone, m.addr)
 		}
 	}
-	if len(fault.Gone) > 0 {
+	witnesses := slices.DeleteFunc(slices.Clone(l.records), func(m *machine) bool { return m.forgot.Load() || m.lie != "" })
+	if len(fault.Gone) > 0 || len(witnesses) <= l.faulty || l.Replace {
 		l.load.Strand(delivery)
 	}
 	l.history.Add(history.Event{Start: start, Fault: &fault})

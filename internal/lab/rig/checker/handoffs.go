@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"baton/internal/lab/rig/history"
@@ -59,13 +60,15 @@ func (c *checker) overstates(d *delivery, send command, repeated bool) string {
 		return ""
 	}
 	c.Counts["handoffs held against the disks"]++
-	safe := sent.Safe == nil || *sent.Safe
+	// A lot is endangered with one source. A leaving relay is a source, but does not count as a copy.
+	safe, sources := sent.Safe == nil || *sent.Safe, min(2, d.Copies)
+	leaving := slices.ContainsFunc(c.faultsIn(span{send.start.Add(-settling), send.end}), func(f fault) bool { return f.Leaving })
 	switch most := c.mostHolders(d, span{later(send.start, send.end.Add(-receiptsAge)), send.end}).fewest(); {
 	case safe && most < d.Copies:
 		return fmt.Sprintf("that it is safe to go offline, and a lot had %d copies at most", most)
 	case most < sent.Copies:
 		return fmt.Sprintf("that it has %d copies, and a lot had %d at most", sent.Copies, most)
-	case !safe && (!repeated && len(d.sends) == 1 || sent.Copies < min(2, d.Copies)):
+	case !safe && (!repeated && len(d.sends) == 1 || most < sources || sent.Copies < sources && !leaving):
 		return fmt.Sprintf("that it has %d copies, and did not make more", sent.Copies)
 	}
 	return ""

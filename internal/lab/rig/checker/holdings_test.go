@@ -86,7 +86,16 @@ func TestEverySendIsHeldAgainstTheDisks(t *testing.T) {
 	says := func(safe bool, copies int) history.Result {
 		return history.Result{Delivery: "d", Safe: &safe, Copies: copies}
 	}
+	whileOneLeaves := func(spoil func(story)) func(story) {
+		return func(s story) {
+			spoil(s)
+			s.strikeMeanwhile(history.Fault{Nodes: allRelays[2:], Leaving: true})
+		}
+	}
 	wantCaught(t, map[string]plant{
+		"one copy counted of two":       {repeat(1, says(false, 1)), []Rule{Handoff}},
+		"the other is leaving":          {whileOneLeaves(repeat(1, says(false, 1))), nil},
+		"the only one is leaving":       {whileOneLeaves(repeat(2, says(false, 0))), []Rule{Handoff}},
 		"a first send with two copies":  {watched(func(s story) { delete(s, "holding2 2") }), []Rule{Handoff}},
 		"still safe":                    {repeat(0, says(true, 3)), nil},
 		"safe with two":                 {repeat(1, says(true, 2)), []Rule{Handoff}},
@@ -96,5 +105,23 @@ func TestEverySendIsHeldAgainstTheDisks(t *testing.T) {
 		"delivered before any receipt":  {repeat(0, history.Result{Delivery: "d", Delivered: true}), []Rule{Handoff}},
 		"another beside a sound one":    {repeat(0, history.Result{Delivery: "e"}), []Rule{Lost, Proof, Repeat}}, // the story has no more of e
 		"another, as the first is lost": {repeat(3, history.Result{Delivery: "e"}), []Rule{Lost, Proof}},
+	})
+}
+
+func TestARuinedReceiveMayWaitOnlyIfNobodyCanVouch(t *testing.T) {
+	waits := func(why string, forgetful ...string) func(story) {
+		return func(s story) {
+			s.loseDelivery()
+			s["setting"] = &history.Event{Setting: &history.Setting{Records: 5, Spare: 1}}
+			s["ruin"] = &history.Event{Start: at(8), End: at(8), Fault: &history.Fault{Ruins: "d"}}
+			s.strikeMeanwhile(history.Fault{Nodes: forgetful, Loses: true})
+			s["receive"].Command.Code, s["receive"].Command.Stderr = exitLater, "baton: no progress for 1m: "+why
+		}
+	}
+	four := []string{"record-0", "record-1", "record-2", "record-3"}
+	wantCaught(t, map[string]plant{
+		"one node remembers":    {waits("no longer has it", four...), nil},
+		"two do":                {waits("no longer has it", four[1:]...), []Rule{ExitCode}},
+		"every copy is damaged": {waits("its copy is damaged", four...), []Rule{ExitCode}},
 	})
 }

@@ -52,7 +52,8 @@ type Setting struct {
 	// Unwatched means that the run ends without waiting for repair.
 	Unwatched bool `json:"unwatched,omitempty"`
 	// Spare is how many record nodes a quorum can do without.
-	Spare int `json:"spare,omitempty"`
+	Spare   int `json:"spare,omitempty"`
+	Records int `json:"records,omitempty"` // how many record nodes an epoch has
 	// Relays is how many there are, and Indirect names those that may be reached only through others.
 	Relays   int      `json:"relays,omitempty"`
 	Indirect []string `json:"indirect,omitempty"`
@@ -227,6 +228,8 @@ type Fault struct {
 	Live bool `json:"live,omitempty"`
 	// Loses means that the nodes lost data that they had synced.
 	Loses bool `json:"loses,omitempty"`
+	// Leaving means that the relay was handing its lots on. They were sources then, and no copies.
+	Leaving bool `json:"leaving,omitempty"`
 	// Drained means that the relay said that others hold its lots, and was then wiped.
 	Drained bool `json:"drained,omitempty"`
 	// Clock is how far the nodes' dates are wrong, from now until their next jump.
