@@ -51,8 +51,8 @@ func (c *checker) checkCommands() {
 			c.Counts["commands by "+cmd.Way+": "+cmd.Verb]++
 		}
 		switch took := cmd.end.Sub(cmd.start); {
-		case cmd.Rerun && cmd.Code == 0:
-			c.broke(Grudge, "%s finished what its last run had waited for in vain", cmd)
+		case cmd.Rerun && cmd.Signal == "" && cmd.Code != exitLater:
+			c.broke(Grudge, "%s exited with %d, where its last run had waited in vain", cmd, cmd.Code)
 		case cmd.isQuery() && took > cmd.limit(), cmd.Signal == history.Overdue && took > queryLimit:
 			c.broke(Hang, "%s: %.600s", cmd, cmd.Stderr)
 		case cmd.Code == 0 && len(cmd.Results) == 0 && cmd.Verb != history.Inbox:
