@@ -8,10 +8,16 @@ import (
 
 // Assume returns the source at path as an earlier scan listed it, without a look at its files. It is only
 // for [Source.ReadAt], which fails for a file that is not as listed or lies behind a followed link.
+// It fails if opts leave out something that the earlier scan took.
 func Assume(path string, opts Options, earlier *listing.Listing) (*Source, error) {
 	s, err := locate(path, opts)
 	if err != nil {
 		return nil, err
+	}
+	for i := 1; i < len(earlier.Entries) && len(opts.Exclude) > 0; i++ {
+		if e := earlier.Entries[i]; s.walker.excludes(earlier.Path(int(e.Parent)), e.Name) {
+			return nil, errChanged
+		}
 	}
 	s.listing.Entries, s.layout = earlier.Entries, earlier.Layout()
 	for i := 1; i < len(earlier.Entries) && s.walker.gathered(); i++ {
