@@ -24,6 +24,10 @@ const (
 	MaxListingBytes = 1 << 30
 )
 
+// BandRows lie together in a lot's file, and a recipient that can takes them from one holder. A spinning disk
+// moves them in about three times what a seek takes, and a user's cache holds a band of all lots.
+const BandRows = 4
+
 // A Geometry is written in the offer. All methods but Validate need a valid one.
 type Geometry struct {
 	_            struct{} `cbor:",toarray"`

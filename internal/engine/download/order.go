@@ -31,7 +31,7 @@ func (m *Machine) inBands() bool { return m.g.ContentBytes > tuning.OrderedBytes
 
 // rank orders the pulls by bands of rows, so that the user's disk can be written in order.
 func (m *Machine) rank(stripe, row int) int64 {
-	turn, bands := stripe-m.first, (m.g.StripeRows+tuning.BandRows-1)/tuning.BandRows
+	turn, bands := stripe-m.first, (m.g.StripeRows+geometry.BandRows-1)/geometry.BandRows
 	switch {
 	case !m.inBands():
 		return int64(stripe)
@@ -40,7 +40,7 @@ func (m *Machine) rank(stripe, row int) int64 {
 	case turn < 0:
 		turn += m.g.Stripes()
 	}
-	return int64(turn*bands + row/tuning.BandRows)
+	return int64(turn*bands + row/geometry.BandRows)
 }
 
 // nextStripe returns the first one, in that order, with pieces that are wanted.

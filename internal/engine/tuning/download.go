@@ -28,10 +28,7 @@ const (
 	// enough to reach the next stripe's holders.
 	AheadBytes = 4 << 30
 
-	// BandRows of a lot lie together on a holder's disk, and are asked of one holder. A spinning disk
-	// reads them in about three times what a seek takes, and a user's cache holds a band of all lots.
-	BandRows = 4
-	// OrderedBytes is such a band of all lots. A smaller package needs no order.
+	// OrderedBytes is a band of rows of all lots. A smaller package needs no order.
 	OrderedBytes = 256 << 20
 
 	// SearchPause is the first pause between searches for holders, and the pace of the

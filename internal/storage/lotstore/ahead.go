@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// bandRows lie together in a lot's file, and a recipient that can takes them from one holder.
-	// A spinning disk moves them in about three times what a seek takes.
-	bandRows = 4
 	// aheadRows are remembered as being in the system's cache. A small board's holds about that many.
 	aheadRows = 256
 	// A further row costs a spinning disk less than half of what it costs with a seek of its own.
@@ -57,7 +54,7 @@ func (a *ahead) fetch(l *Lot, f File, g geometry.Geometry, row int) {
 		return
 	}
 	end := row + 1
-	for ; inRuns && end%bandRows > 0 && end < g.LotRows(l.Index()) && !a.rows.Contains(rowOf{l, end}); end++ {
+	for ; inRuns && end%geometry.BandRows > 0 && end < g.LotRows(l.Index()) && !a.rows.Contains(rowOf{l, end}); end++ {
 		a.rows.Add(rowOf{l, end}, fetched)
 	}
 	a.turn.Lock()
@@ -76,7 +73,7 @@ func (a *ahead) noteRun(l *Lot, row int) bool {
 	h.store.mu.Lock()
 	defer h.store.mu.Unlock()
 	a.latest, a.latestFor = time.Now(), h
-	if row%bandRows > 0 {
+	if row%geometry.BandRows > 0 {
 		h.inRuns += (follows - h.inRuns) / guessRows
 	}
 	return h.inRuns > worthFetching && l.state != filling

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
 )
 
 // maxWarmBytes bounds the warm lots of one delivery. A longer upload would push
@@ -29,8 +30,8 @@ func (l *Lot) KeepWarm() {
 // flushBand sends a row's band of a warm lot to the disk once it is whole. A spinning
 // disk so seeks once for a band, and the sync, which reports every failure, has little left to do.
 func (l *Lot) flushBand(f *fill, row int) {
-	first := row / bandRows * bandRows
-	end := min(first+bandRows, f.rows)
+	first := row / geometry.BandRows * geometry.BandRows
+	end := min(first+geometry.BandRows, f.rows)
 	l.file.RLock()
 	defer l.file.RUnlock()
 	l.shelf.store.mu.Lock()
