@@ -46,7 +46,9 @@ In the model's `small`, on three seeds, `freshRoom` changed nothing, and without
 Direct writes also cost the spinning disk dearly: 0.49 to 0.74 of the floor, since each piece took a seek, and a builder's inputs had to be read back. So both ways stay, and the choice follows the contention:
 a new lot goes through the cache, in bands, if another delivery was read in the last ten seconds. Choosing by the disk's speed was rejected, since a saturated SSD looks slow too, and virtual disks say that they rotate.
 
-As it stands (4f053ac), one run on a busy machine gave 0.57, 0.86 and 0.82 with 1, 8 and 40 recipients, beside the full handoff, in at most 194 MB. With one recipient the disk was 72% busy.
+As it stands (4f053ac), one run on a busy machine gave 0.57, 0.86 and 0.82 with 1, 8 and 40 recipients, beside the full handoff, in at most 194 MB. With one recipient the disk was 72% busy; I did not find what held it back.
+At 300 Mbit/s it gave 1.00 and 0.96 with 1 and 40, where 2609d00 gave 0.58 with 40. Few bands were written within so short a run, but the variant with direct writes gave 1.00 with 40 in each of three.
+`batonlab bench --size 1GiB --relays 6`, four times in turns with the commit before all this on a busy machine: handoffs of 2.1 to 3.6 s (median 2.4) against 2.2 to 2.6 (2.2), and 13.6 to 14.9 CPU-seconds in the relays against 13.3 to 16.0.
 
 ## The start
 
