@@ -13,6 +13,10 @@ const (
 	// SenderConns leaves 512 connections in all with those to record nodes and keepers. Home routers and
 	// proxies hold that many, and it is more than a pool of holders and its flows need.
 	SenderConns = 496
+	// CallConns is what calls to record nodes and keepers need.
+	CallConns = 8
+	// Narrowed is how long a router is taken to allow few connections. Finding it out again takes 10 s.
+	Narrowed = 10 * time.Minute
 	// Spares is how many holders a lot may have beyond its copies. Two late ones
 	// show that the fault is with those who should give them the rows.
 	Spares = 2
@@ -38,6 +42,8 @@ const (
 	Headroom = 4.0
 	// ReceiptLife is the age up to which a receipt shows that its holder is there.
 	ReceiptLife = 10 * time.Second
+	// LongestLife bounds it where holders must take turns to answer.
+	LongestLife = 2 * time.Minute
 	// SpotChecks is how many of its lots each holder must prove a slice of.
 	SpotChecks = 2
 	// QuickAudit is in time however quick the others are, since a busy relay needs seconds for one.

@@ -45,7 +45,7 @@ func (m *Machine) bestCommission(p *rowParity) (best commission) {
 			}
 		}
 	}
-	if !m.linkIsTheLimit(holders) {
+	if m.crowded() || !m.linkIsTheLimit(holders) {
 		return best
 	}
 	least, takes := most(rowTimes)/8, tuning.Stall // so no boast wins every row

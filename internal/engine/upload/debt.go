@@ -67,7 +67,7 @@ func (m *Machine) charge(l *lot) {
 		switch row, lacks := first(rows); {
 		case h.state >= whole || !h.present():
 			owed = 0
-		case h.state == reserved:
+		case h.state == reserved && !h.answered:
 			oldest = owesAnswer
 		case lacks:
 			oldest = row

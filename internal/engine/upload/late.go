@@ -42,6 +42,12 @@ func (m *Machine) judge() {
 		m.excuse(elapsed)
 		return
 	}
+	for _, r := range m.line { // nor one that can't be heard
+		r.debt.postpone(elapsed, m.now)
+		for _, h := range r.copies {
+			h.debt.postpone(elapsed, m.now)
+		}
+	}
 	m.measure()
 	for _, r := range m.relays {
 		m.judgeRelay(r)
@@ -185,7 +191,7 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 	noSpare := l.count((*holding).working) < l.wanted
 	for _, h := range l.copies {
 		d := &h.debt
-		if d.owed == 0 || !h.relay.downAt.IsZero() {
+		if d.owed == 0 || !h.relay.downAt.IsZero() || h.relay.inLine {
 			continue
 		}
 		stuck, blamed := mayRescue && m.idle(d.since) && !m.awaitsSender(h), h.toBlame()

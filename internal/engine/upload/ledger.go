@@ -60,11 +60,12 @@ const (
 
 // A holding is one copy of a lot.
 type holding struct {
-	lot    *lot
-	relay  *relay
-	state  state
-	gone   bool // its relay has been down too long, and the sender's own link is not to blame
-	placed bool // by the sender, not by keepers
+	lot      *lot
+	relay    *relay
+	state    state
+	gone     bool // its relay has been down too long, and the sender's own link is not to blame
+	answered bool // its reservation, on any connection
+	placed   bool // by the sender, not by keepers
 
 	rows    delivery.RowSet // by its last Have
 	given   delivery.RowSet // all that it has ever acknowledged
@@ -83,7 +84,6 @@ type relay struct {
 	roster.Relay
 	copies   []*holding // in the order of their lots
 	home     machine.Conn
-	warm     bool // see [Machine.needs]
 	unlisted bool // by the last roster
 	// granted says that the grant went out on home.
 	granted bool
@@ -109,6 +109,7 @@ type relay struct {
 
 	left time.Duration // for its worst debt, at the last review
 
+	turn
 	rollEntry
 	building
 	dirty bool

@@ -79,6 +79,7 @@ func (m *Machine) dropEarlyPicks() {
 	for _, p := range m.earlyPicks {
 		if m.byID[p.relay] == nil {
 			m.sched.Cool(p.relay)
+			m.sched.HangUp(p.relay)
 		}
 	}
 	m.earlyPicks = nil

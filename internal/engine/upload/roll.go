@@ -51,6 +51,16 @@ type answer struct {
 
 func (m *Machine) age(a *answer) time.Duration { return m.now.Sub(a.at) }
 
+// life returns the age up to which a receipt counts. Where holders take so many turns that the
+// first one's would not last for the last one's, it is longer by that time.
+func (m *Machine) life() time.Duration {
+	pass := time.Duration(len(m.relays)/m.turns()) * 2 * (3*m.roundTrip + tuning.Slack)
+	if pass < tuning.ReceiptLife {
+		return tuning.ReceiptLife
+	}
+	return min(tuning.ReceiptLife+pass, tuning.LongestLife)
+}
+
 // rollIsDue reports whether the roll call should begin: receipts will still be young at the end.
 func (m *Machine) rollIsDue() bool {
 	return !m.rolling && m.placer != nil && m.rootedStripes == len(m.stripes) && m.confirmed && m.timeLeft() < tuning.ReceiptLife/3
@@ -81,7 +91,7 @@ func (m *Machine) wantsReceipt(r *relay) bool {
 	if slices.ContainsFunc(r.copies, func(h *holding) bool { return h.state != attested }) {
 		return true
 	}
-	return m.age(r.last) > tuning.ReceiptLife*2/3 && m.timeLeft() < tuning.ReceiptLife/3
+	return m.age(r.last) > m.life()*2/3 && m.timeLeft() < tuning.ReceiptLife/3
 }
 
 // ask prepares a question for r, if one is due.
@@ -120,7 +130,7 @@ func (m *Machine) chargeReceipt(r *relay) {
 		m.touchLotsOf(r)
 	}
 	r.debt.set(owed, owesAnswer, delivery.RowSet{}, m.now)
-	if r.last != nil && m.age(r.last) > tuning.ReceiptLife {
+	if r.last != nil && m.age(r.last) > m.life() {
 		for _, h := range r.copies {
 			h.state = min(h.state, whole)
 		}
@@ -223,7 +233,7 @@ func (m *Machine) verified(e Verified) {
 // counts reports whether h may stand in a roll call just now.
 func (m *Machine) counts(h *holding) bool {
 	r := h.relay
-	return h.state == attested && r.downAt.IsZero() && m.age(r.last) <= tuning.ReceiptLife
+	return h.state == attested && r.downAt.IsZero() && m.age(r.last) <= m.life()
 }
 
 // handOff records a clean roll call, and ends the upload if one that is on record

@@ -205,7 +205,7 @@ func (m *Machine) supply(l *lot) {
 	var lacking, hunger delivery.RowSet
 	least := withholding
 	for _, h := range l.copies {
-		if hunger = hunger.Union(h.hungry()); h.present() {
+		if hunger = hunger.Union(h.hungry()); h.present() && !h.relay.inLine {
 			least = min(least, h.doubt())
 		}
 	}
@@ -217,7 +217,7 @@ func (m *Machine) supply(l *lot) {
 		if h.doubt() > least || m.wary && h.state == reserved {
 			rows = rows.Intersect(m.sched.Putting(l.name, h.relay.ID))
 		}
-		if rows = rows.Union(h.hungry()); !h.present() || l.done() {
+		if rows = rows.Union(h.hungry()); !h.present() || h.relay.inLine || l.done() {
 			rows = delivery.RowSet{}
 		}
 		m.offer(h, rows)

@@ -48,7 +48,7 @@ func (r *relay) unsigned() (copies []*holding) {
 // tell brings r up to date, and keeps a connection to it for as long as there is a use for one.
 func (m *Machine) tell(r *relay) {
 	if m.needs(r) {
-		m.setWarm(r, true)
+		m.connect(r)
 	}
 	// A new connection is told all as it begins. A roll that went out twice on one would
 	// leave an answer over, to be taken for that of a later question.
@@ -56,39 +56,7 @@ func (m *Machine) tell(r *relay) {
 		m.update(r, func(f frame.Frame) { m.sched.Send(r.Peer(), f) })
 	}
 	if !m.needs(r) {
-		m.setWarm(r, false)
-	}
-}
-
-// needs reports whether r is to be kept connected and pinged. One that is down is dialled until it
-// is back, to be told what it may forget. One that has signed for all its lots is left alone
-// while the roster lists it, until the roll call. There holders take turns if they are too many.
-func (m *Machine) needs(r *relay) bool {
-	switch turns := m.config.MaxConns * 3 / 4; {
-	case len(r.unsigned()) > 0 || r.owedForget || !r.downAt.IsZero() || r.rows > 0 || r.unlisted && len(r.copies) > 0:
-		return true
-	case !m.rolling || len(r.copies) == 0:
-		return false
-	case r.roll != nil:
-		return true
-	case m.wantsReceipt(r):
-		return r.warm || m.warm < turns
-	default:
-		return r.warm && len(m.relays) <= turns
-	}
-}
-
-func (m *Machine) setWarm(r *relay, warm bool) {
-	switch {
-	case warm && !r.warm:
-		m.warm++
-	case !warm && r.warm:
-		m.warm--
-	}
-	if r.warm = warm; warm {
-		m.sched.Warm(r.Peer())
-	} else {
-		m.sched.Cool(r.ID)
+		m.disconnect(r)
 	}
 }
 
@@ -197,7 +165,7 @@ func (m *Machine) have(h *holding, f frame.Have) {
 	if f.Signed {
 		rows, state = l.all, whole
 	}
-	if h.state == reserved {
+	if h.answered = true; h.state == reserved {
 		h.taken = delivery.RowSet{}
 	}
 	d := &h.debt

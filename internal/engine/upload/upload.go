@@ -5,6 +5,7 @@
 // rows.go encodes and puts the rows that they lack, talk.go exchanges frames with
 // them, and roll.go gathers and records their receipts. debt.go has what each holder owes,
 // late.go helps those that owe too long, and silence.go finds those that are gone.
+// turns.go says who is connected.
 // parity.go decides who makes each row's parity, and builders.go chooses and briefs the relays that do.
 package upload
 
@@ -77,10 +78,10 @@ type Machine struct {
 	relays  []*relay // in the order of their first use
 	byID    map[identity.ID]*relay
 	untold  []*relay
-	warm    int                          // of the relays
 	homes   map[identity.ID]machine.Conn // also of relays that were only picked early
 
 	placing
+	turning
 	encoding
 	delegating
 	judging
@@ -101,6 +102,7 @@ func New(config Config) *Machine {
 	row := g.Width() * g.SealedBytes()
 	m := &Machine{
 		config: config, g: g, byID: map[identity.ID]*relay{}, homes: map[identity.ID]machine.Conn{},
+		turning: turning{conns: config.MaxConns},
 		placing: placing{unplaced: map[*lot]bool{}},
 		budget:  machine.Budget{Limit: max(min(tuning.UploadMemory, tuning.RowsAhead*row), 2*row)},
 	}
@@ -224,18 +226,24 @@ func (m *Machine) touchRelays() {
 
 // settle starts whatever the changes of this step call for.
 func (m *Machine) settle() {
+	for again := true; again; again = len(m.dirty) > 0 {
+		m.tendLots()
+		m.encodeNext()
+		for len(m.untold) > 0 { // telling one may touch another, or itself again
+			r := m.untold[0]
+			m.untold, r.dirty = m.untold[1:], false
+			m.tell(r)
+		}
+	}
+}
+
+func (m *Machine) tendLots() {
 	for again := true; again; again = m.openStripe() {
 		for len(m.dirty) > 0 {
 			l := m.dirty[0]
 			m.dirty = m.dirty[1:]
 			m.tend(l)
 		}
-	}
-	m.encodeNext()
-	for len(m.untold) > 0 { // telling one may touch another, or itself again
-		r := m.untold[0]
-		m.untold, r.dirty = m.untold[1:], false
-		m.tell(r)
 	}
 }
 
@@ -268,6 +276,7 @@ func (m *Machine) review() {
 			return !l.active
 		})
 		m.judge()
+		m.takeTurns()
 		m.reviewRelays()
 		m.callRoll()
 	} else if pause = longest; m.now.Sub(m.began) > tuning.Standstill {

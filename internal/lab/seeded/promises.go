@@ -28,7 +28,7 @@ func (s *sender) checkSafe() {
 	copies := make([]int, d.Geometry.Lots())
 	for r, receipt := range s.receipts {
 		for lot := range receipt.lots.All() {
-			if state := r.State(d, lot); s.net.Elapsed()-receipt.at <= freshFor && (state == hold.Signed || state == hold.Damaged) {
+			if state := r.State(d, lot); s.net.Elapsed()-receipt.at <= freshFor+s.rollTakes && (state == hold.Signed || state == hold.Damaged) {
 				copies[lot]++
 			}
 		}

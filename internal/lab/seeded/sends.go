@@ -264,6 +264,25 @@ var sendScenarios = []Scenario{
 		},
 	},
 	{
+		Name: "send-small-router", About: "the sender's router drops all connections beyond 32, and a holder hoards and another dies",
+		work: func(seed uint64) workload.Workload {
+			link := workload.Link{Region: int(seed % 3), Mbit: 10}
+			return plain(seed, 200, 3, single(300*link.PayloadRate(), link))
+		},
+		prepare: func(net *Network) {
+			net.SetTimeScale(1)
+			net.eachUser(func(l *world.Link) { l.MaxConns = 32 })
+			d := net.Deliveries[0]
+			d.Sender.rollTakes = 15 * time.Second
+			d.Sender.at(0.3, func() {
+				holders := d.holders(hold.Filling)
+				holders[0].Lie = Withholds
+				holders[1].Vanish()
+			})
+		},
+		goals: sendEnds(450*time.Second, 1.1, 1.1),
+	},
+	{
 		Name: "send-resumed", About: "the sender is killed twice, and goes on from what the relays have",
 		work: aSend(200, 240e6),
 		prepare: func(net *Network) {

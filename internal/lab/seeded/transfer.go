@@ -39,8 +39,9 @@ type Transfer struct {
 	Kept int64
 
 	admitted   bool
-	stoodStill bool    // see [Network.forbidGrudges]
-	fairBytes  float64 // what its max-min fair share of the relays' uplink would have moved
+	rollTakes  time.Duration // where holders must answer in turns, and that takes over 10 s
+	stoodStill bool          // see [Network.forbidGrudges]
+	fairBytes  float64       // what its max-min fair share of the relays' uplink would have moved
 	cores      world.Worker
 	run        func()
 	advancedAt time.Duration

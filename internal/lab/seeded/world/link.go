@@ -18,6 +18,7 @@ type Link struct {
 	Loss     float64       // the share of packets that is lost at random, each way
 	Cubic    bool          // the node's sockets have CUBIC, and not BBR
 	Limit    float64       // bytes a second that the program lets itself move each way; no limit if zero
+	MaxConns int           // beyond which its router drops the connections that it dials; no limit if zero
 	CutAfter int64         // bytes after which a proxy resets each connection that the node dials; never if zero
 }
 

@@ -55,6 +55,7 @@ type item struct {
 
 // A socket is one end of a connection.
 type socket struct {
+	dropped bool // by its own router
 	node    *Node
 	lane    *lane
 	process *process // nil until a SYN finds one
@@ -85,9 +86,11 @@ func (p *process) dial(to *Node) *socket {
 	p.own(client)
 	client.out.begin(client, syn, clientHello, clientFinished)
 	server.out.begin(server, synAck, serverHello)
-	if to.OutboundOnly {
+	switch client.dropped = p.routerIsFull(); {
+	case client.dropped:
+	case to.OutboundOnly:
 		client.ring()
-	} else {
+	default:
 		client.out.release(syn)
 	}
 	n.AfterAlone(dialTimeout, func() {
@@ -96,6 +99,20 @@ func (p *process) dial(to *Node) *socket {
 		}
 	})
 	return client
+}
+
+// routerIsFull reports whether the process's newest connection is one too many.
+func (p *process) routerIsFull() bool {
+	most, passed := p.node.link.MaxConns, 0
+	if most == 0 {
+		return false
+	}
+	for _, s := range p.sockets {
+		if !s.dropped {
+			passed++
+		}
+	}
+	return passed > most
 }
 
 func (p *process) own(s *socket) {

@@ -1,0 +1,120 @@
+package upload
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/engine/tuning"
+)
+
+// turning shares the connections among the relays. There are nearly always enough for all that
+// need one. If not, they wait in line, and a holder fills its lots from the others meanwhile.
+type turning struct {
+	conns, warm int
+	line        []*relay
+	crowdedAt   time.Time // when a relay last waited in it
+	narrowedAt  time.Time // when a router was taken to allow few connections, or zero
+}
+
+// A turn is a relay's part in that.
+type turn struct {
+	warm, inLine bool
+	warmAt       time.Time
+}
+
+// turns returns how many relays may be connected, which leaves some connections for further flows.
+func (m *Machine) turns() int { return max(m.conns-max(m.conns/16, tuning.LeastFlows), 1) }
+
+// needs reports whether r has a use for a connection. One that is down is dialled until it is back,
+// to be told what it may forget. One that has signed for all its lots is left alone until the
+// roll call, as long as the roster lists it.
+func (m *Machine) needs(r *relay) bool {
+	if len(r.unsigned()) > 0 || r.owedForget || !r.downAt.IsZero() || r.rows > 0 {
+		return true
+	}
+	return len(r.copies) > 0 && (r.unlisted || r.roll != nil || m.wantsReceipt(r) || m.rolling && r.warm && !m.crowded())
+}
+
+func (m *Machine) crowded() bool { return m.now.Sub(m.crowdedAt) < tuning.Standstill }
+
+// connect has r kept connected and pinged, now or in its turn.
+func (m *Machine) connect(r *relay) {
+	switch {
+	case r.inLine:
+	case r.warm:
+		m.sched.Warm(r.Peer()) // its address may be new
+	case m.warm < m.turns():
+		r.warm, r.warmAt = true, m.now
+		m.warm++
+		m.sched.Warm(r.Peer())
+	default:
+		r.inLine, m.line, m.crowdedAt = true, append(m.line, r), m.now
+		m.sched.HangUp(r.ID)
+		m.touchLotsOf(r)
+	}
+}
+
+func (m *Machine) disconnect(r *relay) {
+	if r.warm {
+		r.warm = false
+		m.warm--
+	}
+	if m.sched.Cool(r.ID); m.crowded() {
+		m.sched.HangUp(r.ID)
+	}
+}
+
+// takeTurns gives the first in line the connections of those that have had their turn.
+func (m *Machine) takeTurns() {
+	if !m.narrowedAt.IsZero() && m.now.Sub(m.narrowedAt) > tuning.Narrowed {
+		m.narrowedAt = time.Time{}
+		m.setConns(m.config.MaxConns)
+	}
+	for _, r := range m.relays {
+		if m.warm+len(m.line) > m.turns() && r.warm && m.now.Sub(r.warmAt) > tuning.Patience && !m.inUse(r) {
+			m.disconnect(r)
+			m.touchRelay(r)
+		}
+	}
+	for len(m.line) > 0 && m.warm < m.turns() {
+		r := m.line[0]
+		if m.line, r.inLine, m.crowdedAt = m.line[1:], false, m.now; m.needs(r) {
+			m.connect(r)
+			m.touchLotsOf(r)
+		}
+	}
+}
+
+// inUse reports whether r is taking pieces, or an answer is soon to be expected of it.
+func (m *Machine) inUse(r *relay) bool {
+	return r.downAt.IsZero() && (r.rows > 0 || r.debt.owed > 0 && !r.debt.late || slices.ContainsFunc(r.unsigned(), func(h *holding) bool {
+		return !h.debt.late && (h.state == reserved || h.lot.busy.Intersect(h.offered).Len() > 0)
+	}))
+}
+
+func (m *Machine) setConns(conns int) {
+	m.conns = conns
+	m.sched.SetMaxConns(conns)
+}
+
+// narrow takes it for the sender's own router if most relays are down while many others answer. Some
+// drop all connections beyond a number. The sender then keeps under that, and all begin again.
+func (m *Machine) narrow() {
+	down, open := 0, m.sched.OpenConns()
+	for _, r := range m.relays {
+		if r.warm && !r.downAt.IsZero() {
+			down++
+		}
+	}
+	if down <= max(m.warm/2, tuning.CallConns) || open < 2*tuning.CallConns || !m.narrowedAt.IsZero() {
+		return
+	}
+	m.narrowedAt, m.crowdedAt = m.now, m.now
+	m.setConns(open - tuning.CallConns)
+	for _, r := range m.relays {
+		r.refused = time.Time{}
+		m.up(r.ID)
+		m.disconnect(r)
+		m.touchRelay(r)
+	}
+}
