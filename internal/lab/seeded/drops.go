@@ -11,7 +11,7 @@ import (
 // Drops count what a send has given up on relays that have no fault in the workload.
 type Drops struct {
 	Copies int // placed on such relays beyond those that a lot needs
-	Puts   int // called off
+	Puts   int // called off, though the relay lacked the piece
 }
 
 // dealings is whom a sender has asked for what.
@@ -56,7 +56,7 @@ func (d *dealings) note(to *Relay, sent frame.Frame, copies int) {
 			}
 		}
 	case frame.Cancel:
-		if f.Piece != d.cancelled && to.faultless() {
+		if f.Piece != d.cancelled && to.faultless() && !to.has(f.Piece) {
 			d.cancelled = f.Piece
 			d.Puts++
 		}
