@@ -82,19 +82,14 @@ func (m *Machine) measure() {
 			h.relay.left = max(h.relay.left, h.debt.left(m.now))
 		}
 	}
-	var lefts, answers, trips, rows []time.Duration
+	var lefts, answers, trips []time.Duration
 	owed := 0
 	for _, r := range m.relays {
 		if r.warm && len(r.copies) > 0 && r.downAt.IsZero() {
 			peer := m.sched.Peer(r.ID)
 			lefts, trips, owed = append(lefts, r.left), append(trips, peer.RoundTrip), owed+peer.Owed
 			answers = append(answers, min(max(r.answerTime, r.debt.age(m.now)), tuning.Standstill))
-			rows = append(rows, timeFor(m.g.SealedBytes(), r.uplink()))
 		}
-	}
-	usualRow := most(rows)
-	for _, r := range m.relays {
-		r.thin = timeFor(m.g.SealedBytes(), r.uplink()) > usualRow
 	}
 	m.usual, m.usualAnswer = m.waits.usual(), most(answers)
 	m.pending, m.roundTrip, m.backlog = min(most(lefts), tuning.Stall), most(trips), 0

@@ -99,7 +99,6 @@ type relay struct {
 	liedAt  time.Time
 	refused time.Time // when it last refused a lot, or zero if that is forgiven
 	behind  bool      // it would be late if the upload ended now
-	thin    bool      // its uplink is in the slowest third
 	// suspected is when others last got no rows from it, or zero if that is forgiven.
 	suspected time.Time
 	excluded  bool // from picks

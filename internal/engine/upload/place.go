@@ -286,7 +286,7 @@ func (m *Machine) addHolder(l *lot) bool {
 	if m.starved != nil && m.unplaced[l] {
 		return false // until the next review
 	}
-	entry, err := m.pickFor(l)
+	entry, err := m.placer.Pick(l.name.Index)
 	if err != nil {
 		if needed {
 			m.starved, m.unplaced[l] = err, true
@@ -303,23 +303,6 @@ func (m *Machine) addHolder(l *lot) bool {
 	}
 	m.link(l, m.use(entry)).placed = true
 	return true
-}
-
-// pickFor chooses a holder, and if it can one that will catch up before the end.
-func (m *Machine) pickFor(l *lot) (roster.Relay, error) {
-	var slow []string
-	if bytes := l.sent.Len() * m.g.SealedBytes(); bytes > 0 {
-		for _, r := range m.relays {
-			if r.thin && m.contact()+2*timeFor(bytes, r.uplink()) > m.timeLeft() {
-				slow = append(slow, r.Volunteer)
-			}
-		}
-	}
-	entry, err := m.placer.Pick(l.name.Index, slow...)
-	if err != nil && len(slow) > 0 {
-		return m.placer.Pick(l.name.Index)
-	}
-	return entry, err
 }
 
 // waiting returns what keeps the upload from going on, or nil.

@@ -167,18 +167,9 @@ func (m *Machine) put(l *lot, row int, buffer machine.Buffer, signature identity
 	l.busy.Add(row)
 	m.sched.Push(sched.Push{
 		Piece: frame.Piece{Lot: l.name, Row: row}, From: buffer, Bytes: m.g.SealedBytes(),
-		Signature: signature, Rank: m.rank(l, m.g.FirstRow(l.stripe.index)+row),
+		Signature: signature, Rank: int64(m.g.FirstRow(l.stripe.index) + row),
 	})
 	m.touch(l)
-}
-
-// rank returns the turn of a piece, from its row in the package. In the last row the lots with thin
-// holders go first, so that the very last pieces are those that spread soonest.
-func (m *Machine) rank(l *lot, row int) int64 {
-	if row == m.g.Rows()-1 {
-		row += max(m.config.Copies-l.count(func(h *holding) bool { return h.relay.thin }), 0)
-	}
-	return int64(row)
 }
 
 func (m *Machine) moved(n sched.Moved) {
