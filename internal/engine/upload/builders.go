@@ -76,17 +76,11 @@ func (m *Machine) rowTime(r *relay) time.Duration {
 // linkIsTheLimit reports whether the upload waits for the sender's link. Building adds half
 // to the holders' traffic, and saves nothing where it waits for them, for the source or for cores.
 func (m *Machine) linkIsTheLimit(holders []*relay) bool {
-	headroom, uplink, failed, working := tuning.Headroom, 0.0, 0, 0
+	headroom, uplink := tuning.Headroom, 0.0
 	for _, r := range holders {
-		if uplink += r.uplink(); m.now.Sub(r.benchedAt) < tuning.Standstill {
-			failed++
-		} else if r.rows > 0 || m.now.Sub(r.builtAt) < tuning.Standstill {
-			working++
-		}
+		uplink += r.uplink()
 	}
-	if failed > max(working/2, 1) { // others are using those uplinks
-		headroom *= 2 * tuning.Headroom
-	} else if m.timeLeft() < tuning.Standstill { // a holder that a build holds up has no time to catch up
+	if m.timeLeft() < tuning.Standstill { // a holder that a build holds up has no time to catch up
 		headroom *= tuning.Headroom
 	}
 	keepUp := max(m.usual, m.pending) < min(max(m.timeLeft()/10, tuning.Spread), tuning.Stall/2)
