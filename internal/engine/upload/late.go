@@ -189,7 +189,7 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 		if d.owed == 0 || !h.relay.downAt.IsZero() || h.relay.inLine {
 			continue
 		}
-		stuck, blamed := mayRescue && m.idle(d.since) && !m.awaitsSender(h), h.toBlame()
+		stuck, blamed := mayRescue && m.idle(d.since) && !m.awaitsSender(h), m.toBlame(h)
 		if rescue = rescue || stuck; blamed {
 			d.late, d.stuck = d.late || stuck || m.overdue(d, fresh), d.stuck || stuck
 			h.wasLate = h.wasLate || d.late
@@ -211,13 +211,13 @@ func (h *holding) awaitsOthers() bool {
 }
 
 // toBlame reports whether no other holder explains h's oldest debt. A row that a late one
-// lacks too is kept from both.
-func (h *holding) toBlame() bool {
+// lacks too is kept from both, and where there are queues, others may just have been ahead of it.
+func (m *Machine) toBlame(h *holding) bool {
 	row := h.debt.oldest
 	lacksToo := func(other *holding) bool {
 		return other != h && other.present() && other.debt.late && !other.has().Has(row)
 	}
-	return !h.awaitsOthers() || h.lot.passed().Has(row) && !slices.ContainsFunc(h.lot.copies, lacksToo)
+	return !h.awaitsOthers() || m.queued() == 0 && h.lot.passed().Has(row) && !slices.ContainsFunc(h.lot.copies, lacksToo)
 }
 
 // waitedLong reports whether h has waited for one row longer than a busy machine explains.
