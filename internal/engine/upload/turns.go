@@ -23,7 +23,7 @@ type turn struct {
 }
 
 // turns returns how many relays may be connected, which leaves some connections for further flows.
-func (m *Machine) turns() int { return max(m.conns-max(m.conns/16, tuning.LeastFlows), 1) }
+func (m *Machine) turns() int { return max(m.conns-max(m.conns/8, tuning.LeastFlows), 1) }
 
 // needs reports whether r has a use for a connection. One that is down is dialled until it is back,
 // to be told what it may forget. One that has signed for all its lots is left alone until the
@@ -97,12 +97,12 @@ func (m *Machine) setConns(conns int) {
 	m.sched.SetMaxConns(conns)
 }
 
-// narrow takes it for the sender's own router if most relays are down while many others answer. Some
-// drop all connections beyond a number. The sender then keeps under that, and all begin again.
+// narrow takes it for the sender's own router if most relays have never answered, while many connections stand.
+// Some routers drop all beyond a number. The sender then keeps under that, and all begin again.
 func (m *Machine) narrow() {
 	down, open := 0, m.sched.OpenConns()
 	for _, r := range m.relays {
-		if r.warm && !r.downAt.IsZero() {
+		if r.warm && !r.downAt.IsZero() && m.sched.Peer(r.ID).Heard.IsZero() {
 			down++
 		}
 	}
