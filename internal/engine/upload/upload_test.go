@@ -1,0 +1,111 @@
+package upload
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/engine/tuning"
+)
+
+func (r *rig) wantBeyond(mostPieces, mostCopies int) {
+	r.t.Helper()
+	if pieces, copies := r.beyond(); pieces > mostPieces || copies > mostCopies {
+		r.t.Errorf("%d pieces were put and %d copies reserved beyond the need, not at most %d and %d", pieces, copies, mostPieces, mostCopies)
+	}
+	for lot := range r.g.Lots() {
+		if r.holders(lot) < 3 {
+			r.t.Errorf("lot %d has %d holders", lot, r.holders(lot))
+		}
+	}
+}
+
+func TestEachPieceIsPutOnce(t *testing.T) {
+	r := newRig(t, 12, 3, 0, 10*time.Second)
+	r.ends(11 * time.Second)
+	r.wantBeyond(0, 0)
+}
+
+func TestRowsThatAHolderKeepsAreFedAndNobodyIsReplaced(t *testing.T) {
+	r := newRig(t, 12, 1, 0, 2*time.Second)
+	for _, f := range r.fakes {
+		f.hoards = true
+	}
+	r.ends(2 * time.Minute)
+	r.wantBeyond(2*r.g.Rows()*r.g.Width(), 0)
+}
+
+func TestAHolderThatGetsNoRowsWhichOthersGetIsReplaced(t *testing.T) {
+	r := newRig(t, 12, 1, 0, 10*time.Second)
+	r.run(100 * time.Millisecond)
+	f := r.fakes[slices.IndexFunc(r.fakes, func(f *fake) bool { return len(f.rows) > 0 })]
+	f.pullsNothing = true
+	lots := len(f.rows)
+	r.ends(13 * time.Second)
+	if r.wantBeyond(1, lots); len(f.rows) == lots {
+		t.Error("it has kept all its lots")
+	}
+}
+
+func TestInAJamNobodyIsReplaced(t *testing.T) {
+	r := newRig(t, 12, 6, 0, time.Minute)
+	for _, spread := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second, 16 * time.Second} {
+		r.spread = spread
+		r.run(10 * time.Second)
+	}
+	r.ends(time.Minute)
+	r.wantBeyond(r.g.Rows()*r.g.Width()/10, 0)
+}
+
+func TestSignedLotsOutlastAReboot(t *testing.T) {
+	for away, copied := range map[time.Duration]bool{45 * time.Second: false, 2 * tuning.Reboot: true} {
+		r := newRig(t, 3*6+1, 60, 0, 10*time.Minute)
+		r.run(2 * time.Minute)
+		f := slices.MaxFunc(r.fakes, func(a, b *fake) int { return len(a.rows) - r.signed(a).Len() - len(b.rows) + r.signed(b).Len() })
+		lot := slices.Collect(r.signed(f).All())[0]
+		r.stop(f)
+		r.run(away)
+		f.down = false
+		if r.ends(10 * time.Minute); (r.holders(lot) > 3) != copied {
+			t.Errorf("after %v away its first lot has %d holders", away, r.holders(lot))
+		}
+	}
+}
+
+func TestHoldersTakeTurnsOnFewConnections(t *testing.T) {
+	const conns = 12
+	r := newRig(t, 40, 4, conns, 30*time.Second)
+	r.ends(time.Minute)
+	most := conns + r.m.turns() // a holder whose turn begins does not wait for a busy flow to end
+	if r.wantBeyond(0, 0); r.mostConns > most || len(r.m.relays) <= most || r.oldestAtFinish > tuning.ReceiptLife {
+		t.Errorf("%d holders took %d connections, and a receipt is %v old", len(r.m.relays), r.mostConns, r.oldestAtFinish)
+	}
+}
+
+func TestAHolderThatDrainsIsUsedAgainOnceItHasStopped(t *testing.T) {
+	r := newRig(t, 3, 1, 0, 5*time.Second)
+	r.run(time.Second)
+	r.fakes[0].Draining = true
+	if r.run(time.Minute); r.finished {
+		t.Fatal("the upload has counted a holder that is leaving")
+	}
+	r.fakes[0].Draining = false
+	r.ends(5 * time.Second)
+	r.wantBeyond(0, 0)
+}
+
+func TestWaitsThatNeverEndDoNotBecomeUsual(t *testing.T) {
+	r := newRig(t, 3, 1, 0, time.Second)
+	for _, f := range r.fakes {
+		f.pullsNothing = true
+	}
+	if r.run(8 * time.Second); r.m.limit() > time.Second {
+		t.Errorf("the limit has grown to %v", r.m.limit())
+	}
+	for range tuning.Waits {
+		r.m.waits.add(time.Hour)
+	}
+	if r.m.measure(); r.m.queued() > tuning.LongestQueue || r.m.usual > tuning.LongestQueue {
+		t.Errorf("slow holders have raised what is usual to %v, and the queue to %v", r.m.usual, r.m.queued())
+	}
+}
