@@ -191,6 +191,9 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 		}
 		stuck, blamed := mayRescue && m.idle(d.since) && !m.awaitsSender(h), m.toBlame(h)
 		if rescue = rescue || stuck; blamed {
+			if stuck && !d.stuck {
+				m.rest(h.relay, 1, errors.New("it gains nothing"))
+			}
 			d.late, d.stuck = d.late || stuck || m.overdue(d, fresh), d.stuck || stuck
 			h.wasLate = h.wasLate || d.late
 		}

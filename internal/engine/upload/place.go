@@ -296,7 +296,6 @@ func (m *Machine) addHolder(l *lot) bool {
 	}
 	if worst != nil {
 		m.dismiss(worst)
-		m.rest(worst.relay, 1, errors.New("it gains nothing"))
 	}
 	if !needed {
 		m.spareBytes -= bytes
