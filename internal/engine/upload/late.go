@@ -194,13 +194,17 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 			if stuck && !d.stuck {
 				m.rest(h.relay, 1, errors.New("it gains nothing"))
 			}
-			d.late, d.stuck = d.late || stuck || m.overdue(d, fresh), d.stuck || stuck
+			d.late, d.stuck = d.late || stuck || m.overdue(d, fresh) && (h.hungry().Len() == 0 || l.slow), d.stuck || stuck
 			h.wasLate = h.wasLate || d.late
 		}
 		// A link that has nothing else to do feeds it before a spare is due.
 		if h.awaitsOthers() && !h.spared() && (!blamed || noSpare || m.timeLeft() == 0 && !d.late) {
 			rows, wait := d.rows.Intersect(l.out()).Without(h.has()), m.contact()+m.usual
-			if stuck || d.age(m.now) > wait && m.overdue(d, wait) && m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), m.waitedLong(h)) {
+			// With an idle link and no jam to explain the wait, a rescue need not wait for a standstill.
+			failed := m.waitedLong(h)
+			free := mayRescue && failed && m.timeLeft() == 0 && m.queued() == 0
+			if stuck || d.age(m.now) > wait && m.overdue(d, wait) && (free || m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), failed)) {
+				rescue = rescue || free
 				m.feed(h, rows)
 			}
 		}
