@@ -46,8 +46,6 @@ const (
 	LongestLife = 2 * time.Minute
 	// SpotChecks is how many of its lots each holder must prove a slice of.
 	SpotChecks = 2
-	// QuickAudit is in time however quick the others are, since a busy relay needs seconds for one.
-	QuickAudit = 3 * time.Second
 	// Rest is how long a relay that refused lots gets none, and a roster is used.
 	// Space and members change no faster.
 	Rest = 30 * time.Second

@@ -172,7 +172,7 @@ func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 		return false
 	}
 	r.answerTime = r.debt.age(m.now)
-	slow := len(roll.Spots) > 0 && r.answerTime > max(tuning.QuickAudit, 4*(m.contact()+m.usualAnswer))<<r.tardy
+	slow := len(roll.Spots) > 0 && r.answerTime > 4*(m.contact()+m.usualAnswer)<<r.tardy
 	if r.debt.since = m.now; slow {
 		r.debt.late, r.suspected = true, m.now
 		m.touchLotsOf(r)
