@@ -202,7 +202,7 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 			rows, wait := d.rows.Intersect(l.out()).Without(h.has()), m.contact()+m.usual
 			// With an idle link and no jam to explain the wait, a rescue need not wait for a standstill.
 			failed := m.waitedLong(h)
-			free := mayRescue && failed && m.timeLeft() == 0 && m.queued() == 0
+			free := mayRescue && failed && !blamed && m.timeLeft() == 0 && m.queued() == 0
 			if stuck || d.age(m.now) > wait && m.overdue(d, wait) && (free || m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), failed)) {
 				rescue = rescue || free
 				m.feed(h, rows)
