@@ -27,6 +27,8 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [engine-scheduler](engine-scheduler.md): one scheduler and one rule for lateness, for all three roles.
 - [engine-upload](engine-upload.md): the sender as a state machine.
 - [old-evidence-and-grudges](old-evidence-and-grudges.md): an answer is as old as its question, and no judgement outlives its cause.
+- [long-sends](long-sends.md): where a send of hours lost its last 6%, and sending with few connections.
+- [one-clock](one-clock.md): how a sender judges slow holders without feeding a jam.
 - [engine-hold](engine-hold.md): the relay as a state machine that slows down rather than refuse.
 - [engine-download](engine-download.md): the recipient as a state machine.
 - [receive-window](receive-window.md): how many pieces a recipient has under way, and when it calls one lost.
