@@ -20,7 +20,8 @@ type judging struct {
 	keptAt     time.Time // when a piece last came further, or none was to be put
 	waits      waits
 	// usual is how long nearly all holders have lately taken over one thing, and usualAnswer how
-	// long most take over a receipt. pending is how long most will need for what they owe now.
+	// long a third take over a receipt, which two slow holders in three can't raise.
+	// pending is how long most will need for what they owe now.
 	usual, usualAnswer, pending, roundTrip time.Duration
 	backlog                                time.Duration // of the sender's own link, behind which any question waits
 	// While no relay is heard, the sender's own link may be down. None is taken to
@@ -91,7 +92,7 @@ func (m *Machine) measure() {
 			answers = append(answers, min(max(r.answerTime, r.debt.age(m.now)), tuning.Standstill))
 		}
 	}
-	m.usual, m.usualAnswer = m.waits.usual(), most(answers)
+	m.usual, m.usualAnswer = m.waits.usual(), quantile(answers, 1, 3)
 	m.pending, m.roundTrip, m.backlog = min(most(lefts), tuning.Stall), most(trips), 0
 	if left := m.sched.Totals().Left + m.unencodedBytes(); left > 0 {
 		m.backlog = min(time.Duration(float64(m.timeLeft())*float64(owed)/float64(left)), tuning.Standstill)
