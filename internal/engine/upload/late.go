@@ -200,17 +200,23 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 		}
 		// A link that has nothing else to do feeds it before a spare is due.
 		if h.awaitsOthers() && !h.spared() && (!blamed || noSpare || m.timeLeft() == 0 && !d.late) {
-			rows, wait := d.rows.Intersect(l.out()).Without(h.has()), m.contact()+m.usual
-			// With an idle link and no jam to explain the wait, a rescue need not wait for a standstill.
-			failed := m.waitedLong(h)
-			free := mayRescue && failed && !blamed && m.timeLeft() == 0 && m.queued() == 0
-			if stuck || d.age(m.now) > wait && m.overdue(d, wait) && (free || m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), failed)) {
-				rescue = rescue || free
-				m.feed(h, rows)
-			}
+			rescue = m.feedIfDue(h, stuck, mayRescue && !blamed) || rescue
 		}
 	}
 	return rescue || standstill
+}
+
+// feedIfDue feeds h if it is stuck, or late and there is a budget. It reports whether that took a rescue.
+func (m *Machine) feedIfDue(h *holding, stuck, mayRescue bool) (rescue bool) {
+	d, wait := &h.debt, m.contact()+m.usual
+	rows, failed := d.rows.Intersect(h.lot.out()).Without(h.has()), m.waitedLong(h)
+	// With an idle link and no jam to explain the wait, a rescue need not wait for a standstill.
+	free := mayRescue && failed && m.timeLeft() == 0 && m.queued() == 0
+	if stuck || d.age(m.now) > wait && m.overdue(d, wait) && (free || m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), failed)) {
+		m.feed(h, rows)
+		return stuck || free
+	}
+	return false
 }
 
 // awaitsOthers reports whether the oldest thing that h owes is a row that is to come from another holder.
