@@ -726,3 +726,17 @@ Release 2609d00 itself broke `handoff`, `standing`, `event`, `verdict`, `repeat`
 - The page leaves out `safe` when it is false, and the lab took a missing field for an older program's "safe" (50003).
 - A failed row of the page has no exit code, so a team's second member, who came after the release, broke `exit-code` (50003, 50007).
 - A babbling relay changed the answer to its own check for a copy of itself, under its own key, and stopped itself (50007).
+- `handoff` took a count of one copy for an endangered lot (51034, 51041). A draining holder is a source and no copy, so the send was right to upload nothing. The rule now asks the disks, and excuses the count only while a relay is leaving.
+
+### Found in baton
+
+The runs went on while the transfer engine was being changed, on a machine at a load of 20 to 160. Some used a variant with 40 restricted deliveries in place of 4, which found these faults several times as often.
+
+| What | Seeds | Cause |
+|---|---|---|
+| A send sat silent for over 70 s on a healed network, and a rerun ended in 0.2 s (`grudge`) | 51015, 51016 | A relay that was touched while relays were being told was never told anything again. Mended in 4abed20. Reading the code gave four wrong guesses, among them the clients' clock jumps. |
+| A receive of a ruined delivery never ended (`hang`) | 42019, 51016 | Record nodes forgot at each restart which relays had left, so none could say that the lot had not moved. Mended in d48cd39. |
+| The same, after four of five record nodes had come back on old disks | 51024 | Nobody is left to vouch. The manual now states that limit, and the checker lets such a receive time out, in that case alone. |
+| After `widen`, `custody` said `short` for good (`unmended`) | 51012 and 51016, in the variant | More volunteers mean a smaller share each. The asker knew of the widening, and the keepers did not. Mended in f3639c7. |
+| A send among two withholding relays gained nothing for 25 to 45 s at a time (`hang`, `grudge`) | 51015, in the variant | The waits that they caused counted as usual, and so lengthened the sender's patience with them. |
+| A recipient who was revoked before it had the file list waited for ever (`hang`) | 51024; 51014 in the variant | It began to reread the record only once it had that list. Its first sighting was wrongly put down to a short patience. |
