@@ -17,6 +17,7 @@ After each step every view is read, and everyone tries to receive for whom that 
 | Stories share a network, with users of their own, three to a core | a network for each | most of a story is waiting for terms |
 | A wrong view is noted and the story goes on; a wrong exit code ends it | stop at the first | on the released program one kind would hide all others |
 | rapid shrinks, but only parts of the failing story are played | play all that it proposes | a play takes seconds, and most proposals are unrelated stories |
+| Steps come from slices with no bounds | slices of at most eight | steps stayed in shrunk stories, probably because rapid can seldom drop one from a full slice |
 | Choices are drawn from eight bits | rapid's own ranges | those favour the ends, which skews the mix of steps |
 | Terms are 0, 3 s or an hour. A release that is due is waited for, unless the next step is an edit and there is time | let every step race with it | "late, but never early" then has one right answer. A step that did race ends its story, and is counted |
 
@@ -52,6 +53,8 @@ Two more came from the work around it:
 
 - A delivery that only revoked recipients had signed for went from `cancelled` to `expired` at its release. A change of that hour read the reason in the votes, which is `delivered` whenever the record says so. An existing test caught it when the release won its race, and now waits for the release.
 - Writing the model's rule for teams showed that `--to-any TEAM=bob,new` brought back a Bob who had been revoked alone, since the command named none of his old fellows. The rule is now simpler: he comes back only if he is the only member given.
+
+After these, 567 stories from seed 78392132 and 455 from seed 1003663925, the second at commit 4b19bf2, found nothing. The ten stories of the long tests take 31 s on two busy cores.
 
 ## Where the model was wrong, or the manual silent
 
