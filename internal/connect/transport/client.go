@@ -46,13 +46,14 @@ type Client struct {
 	tcp  func(ctx context.Context, addr string) (net.Conn, error)
 	// board is nil but for a relay.
 	board *Board
-	// givenUp is nil but for a sparing client.
-	givenUp *givenUp
+	// sparing says that it is the result of [Client.Sparing].
+	sparing bool
+	shut    chan struct{} // see [Client.Shut]
 }
 
 // NewClient returns a client that proves key and uses link.
 func NewClient(key *identity.Key, link *Link) *Client {
-	c := &Client{tls: tlsConfig(key), link: link, tcp: dialTCP}
+	c := &Client{tls: tlsConfig(key), link: link, tcp: dialTCP, shut: make(chan struct{})}
 	c.pool = &http.Transport{
 		DialContext:            c.dial,
 		DisableCompression:     true,
@@ -79,12 +80,11 @@ func (c *Client) KeepIdle(most int) { c.pool.MaxIdleConns = min(c.pool.MaxIdleCo
 func (c *Client) Link() *Link { return c.link }
 
 // Close drops the connections that no caller waits on.
-func (c *Client) Close() {
-	if c.givenUp != nil {
-		c.givenUp.end()
-	}
-	c.pool.CloseIdleConnections()
-}
+func (c *Client) Close() { c.pool.CloseIdleConnections() }
+
+// Shut ends the calls of c and of its sparing client for good, also those that have gone on
+// without their callers and have yet to connect. It is called once.
+func (c *Client) Shut() { close(c.shut) }
 
 // Warm makes a connection to peer unless one is idle, so that a later call need
 // not wait for the handshake. Calls side by side make one each.
@@ -114,7 +114,11 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 	if err := errors.Join(idErr, addrErr); err != nil {
 		return nil, err
 	}
-	return c.connect(ctx, network.Peer{ID: identity.ID(want), Addr: string(addr)})
+	conn, err := c.connect(ctx, network.Peer{ID: identity.ID(want), Addr: string(addr)})
+	if err == nil {
+		go conn.(*secureConn).socket.closeOn(c.shut)
+	}
+	return conn, err
 }
 
 // connect opens a connection to any address of peer, and asks for protocols.

@@ -75,6 +75,15 @@ func newSocket(conn net.Conn, link *Link) *socket {
 
 func (s *socket) Close() error { return s.close() }
 
+// closeOn closes s when signal is, and returns once s is closed for any reason.
+func (s *socket) closeOn(signal <-chan struct{}) {
+	select {
+	case <-signal:
+		_ = s.Close()
+	case <-s.closed:
+	}
+}
+
 func (s *socket) Read(p []byte) (int, error) {
 	if n := copy(p, s.peeked); n > 0 {
 		s.peeked = nil

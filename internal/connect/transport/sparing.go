@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"net/http/httptrace"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,24 +20,15 @@ func (c *Client) Sparing() *Client {
 	sparing := *c
 	sparing.pool = c.pool.Clone()
 	sparing.pool.MaxConnsPerHost = sparingConns
-	sparing.givenUp = &givenUp{closed: make(chan struct{})}
+	sparing.sparing = true
 	return &sparing
 }
 
-// givenUp is the exchanges that go on without their callers, until their client is closed.
-type givenUp struct {
-	closed chan struct{}
-	once   sync.Once
-}
-
-func (g *givenUp) end() { g.once.Do(func() { close(g.closed) }) }
-
 // outwait stops an exchange that takes as long as a new connection might.
-func (g *givenUp) outwait(done <-chan struct{}, stop context.CancelFunc) {
+func outwait(done <-chan struct{}, stop context.CancelFunc) {
 	defer stop()
 	select {
 	case <-done:
-	case <-g.closed:
 	case <-time.After(dialTimeout):
 	}
 }
@@ -46,7 +36,7 @@ func (g *givenUp) outwait(done <-chan struct{}, stop context.CancelFunc) {
 // within returns when exchange does, or when ctx ends. A sparing client's exchange that has a connection
 // by then goes on for as long as a new one might take, since HTTP/1.1 cancels only by closing.
 func within[Reply any](ctx context.Context, c *Client, exchange func(context.Context) (Reply, error)) (none Reply, _ error) {
-	if c.givenUp == nil || ctx.Err() != nil {
+	if !c.sparing || ctx.Err() != nil {
 		return exchange(ctx)
 	}
 	var connected atomic.Bool
@@ -66,7 +56,7 @@ func within[Reply any](ctx context.Context, c *Client, exchange func(context.Con
 	case <-ctx.Done():
 	}
 	if connected.Load() {
-		go c.givenUp.outwait(call.Done(), stop)
+		go outwait(call.Done(), stop)
 	} else {
 		stop()
 	}

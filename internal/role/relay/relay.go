@@ -117,8 +117,7 @@ type relay struct {
 
 // serve works until ctx ends, and then returns nil.
 func (r *relay) serve(ctx context.Context) error {
-	defer r.client.Close()
-	defer r.peers.Close()
+	defer r.client.Shut()
 	defer r.store.Close()
 	if err := r.judge(); err != nil {
 		return err
