@@ -40,3 +40,8 @@ Whoever has a shared text can be all of its volunteers. So `--relay NAME --count
 no one who has a VPN. What remains is the bound, which is a key's count. Its default, 20, is the 1% of 2,000 that the simulated weeks bear.
 
 Names are scoped by the key (`guild/ana`). Otherwise one key could share another's rank key, or put a studio's name in a proof.
+
+## A seat whose first node is down
+
+A test in which five volunteers share six places, with one record node down, failed about once in dozens of runs. Each seat has one node that is asked first, so that two racers don't split the vote.
+When that node was down both went on to all the others, and could spoil the seat for good. They now turn to the same next node. A test of 30 such races failed five times in five before, and none in twenty after.

@@ -46,13 +46,21 @@ func (c *Client) Take(ctx context.Context, token network.Token) (network.Members
 var errSpent = fmt.Errorf("%w", ErrRefused)
 
 // usherAllows asks one node for a seat before the others. So two who want the same
-// one don't split the vote, which would spoil it for both.
+// one don't split the vote, which would spoil it for both. If that node does not
+// answer, all turn to the same next one.
 func (c *Client) usherAllows(ctx context.Context, member network.Membership, index int) bool {
-	ctx, cancel := context.WithTimeout(ctx, chain.Patience)
-	defer cancel()
-	_, err := do(ctx, c, c.net.Records[index%len(c.net.Records)], wire.RecordJoin, record.Member{Membership: member, Public: c.key.Public()})
-	refusal, refused := errors.AsType[*wire.Refusal](err)
-	return !refused || !refusal.Spent
+	nodes := c.net.Records
+	for turn := range len(nodes) - c.net.Quorum() + 1 {
+		quick, cancel := context.WithTimeout(ctx, chain.Patience)
+		_, err := do(quick, c, nodes[(index+turn)%len(nodes)], wire.RecordJoin, record.Member{Membership: member, Public: c.key.Public()})
+		cancel()
+		if refusal, refused := errors.AsType[*wire.Refusal](err); refused && refusal.Spent {
+			return false
+		} else if err == nil {
+			break
+		}
+	}
+	return true
 }
 
 // FreeSeats returns which of up to [wire.SeatWindow] seats no honest node is known to
