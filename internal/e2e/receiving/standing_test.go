@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/treetest"
 )
@@ -105,4 +106,21 @@ func TestALossIsToldThoughTheRecordNodesHaveRestarted(t *testing.T) {
 	ct.Check(t, node.Kill())
 	ct.Check(t, node.Restart(t.Context()))
 	ct.Fails(t, s.receive(id, t.TempDir()), 4, "can't be recovered")
+}
+
+func TestOneWhoIsRevokedWhileWaitingForTheFileListStops(t *testing.T) {
+	s := newScene(t)
+	source, _ := ct.Package(t, 0, 1000, 1)
+	id := s.send(source)
+	for _, relay := range s.Relays() {
+		ct.Check(t, relay.Kill())
+	}
+	waiting := []*cluster.Process{s.start(s.bob, "receive", id, "--out", t.TempDir()), s.start(s.bob, "show", id)}
+	for _, command := range waiting {
+		ct.Eventually(t, patience, func() error { return ct.Want("it waits", strings.Contains(command.Stderr(), "no holder gives"), true) })
+	}
+	ct.Check(t, s.start(s.alice, "revoke", id, "--to", "bob").Wait().Err())
+	for _, command := range waiting {
+		ct.Fails(t, command.Wait(), 3, "revoked")
+	}
 }

@@ -57,7 +57,6 @@ type reception struct {
 	filling  *filling
 	differs  differences
 	path     string
-	lookout  *lookout
 	rechecks int // of files that other programs have changed
 }
 
@@ -73,7 +72,6 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if r.marks, err = openMarks(t.pkg.memo); err != nil {
 		return Result{}, err
 	}
-	r.lookout = newLookout(ctx, t)
 	defer r.close()
 	if err := t.run(ctx, r, len(s.Only)+len(s.Entries) == 0); err != nil {
 		return Result{}, err
@@ -91,7 +89,6 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 }
 
 func (r *reception) close() {
-	r.lookout.stop()
 	if r.filling != nil {
 		r.filling.close()
 	}
@@ -150,7 +147,6 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 		return plan, err
 	}
 	p.files = r.dest
-	r.lookout.start()
 	// A full home must not keep a package that is there from its receipt.
 	switch err := places.Note(r.dest.PartialPath()); {
 	case r.dest.Existing():

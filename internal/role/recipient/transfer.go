@@ -51,6 +51,7 @@ type transfer struct {
 	errand  errand
 	pkg     *knownPackage
 	host    *host.Host
+	lookout *lookout
 	answers sync.Map // by lot, a channel for the hashes that were asked for
 	scratch sync.Pool
 	storing atomic.Int32 // pieces that the errand has in hand
@@ -86,6 +87,11 @@ func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
 		Machine: m, Client: t.relays, Do: t.do, Lane: laneOf, Workers: laneWorkers,
 		BufferBytes: tuning.DownloadBytes, AlignedAt: crypt.NonceBytes,
 	})
+	t.lookout = newLookout(ctx, t)
+	defer t.lookout.stop()
+	if _, checks := e.(*inspection); !checks || !t.pkg.kept { // one who is revoked may check what it has
+		t.lookout.start()
+	}
 	return t.host.Run(ctx)
 }
 
