@@ -118,7 +118,7 @@ func (c *checker) lacksWitnesses(d *delivery, receive command) bool {
 	since := span{began(d.sends), receive.end}
 	forgetful := len(slices.DeleteFunc(c.lostData(since), isRelay))
 	for _, ch := range c.changes {
-		if ch.end.After(since.start) {
+		if ch.end.After(since.start) && ch.start.Before(since.end) {
 			forgetful++
 		}
 	}

@@ -119,9 +119,17 @@ func TestARuinedReceiveMayWaitOnlyIfNobodyCanVouch(t *testing.T) {
 		}
 	}
 	four := []string{"record-0", "record-1", "record-2", "record-3"}
+	replacedAt := func(second int) func(story) {
+		return func(s story) {
+			waits("no longer has it", four[1:]...)(s)
+			s["change"] = &history.Event{Start: at(second), End: at(second), Change: &history.Change{Done: true}}
+		}
+	}
 	wantCaught(t, map[string]plant{
-		"one node remembers":    {waits("no longer has it", four...), nil},
-		"two do":                {waits("no longer has it", four[1:]...), []Rule{ExitCode}},
-		"every copy is damaged": {waits("its copy is damaged", four...), []Rule{ExitCode}},
+		"two did, and one was replaced": {replacedAt(30), nil},
+		"that came after the receive":   {replacedAt(100), []Rule{ExitCode}},
+		"one node remembers":            {waits("no longer has it", four...), nil},
+		"two do":                        {waits("no longer has it", four[1:]...), []Rule{ExitCode}},
+		"every copy is damaged":         {waits("its copy is damaged", four...), []Rule{ExitCode}},
 	})
 }
