@@ -59,6 +59,8 @@ The sender of 12 Mbit/s alone, with no fault. One second is 1.45 MB.
 
 What remains of the other bytes is TLS (2.5 s), padding, frames, orders to build and handshakes. Most of the pings that remain are the scheduler's gauges.
 
+The last row's builder is raced once it would end later than half the time of the sender's own parity, since its prediction is a best case. That took one seed of `third-cut-off` from 1.069 to 1.044, and left the mean of eight others as it was.
+
 ## When relays can't keep up
 
 `long-short` with half of each relay's link, seed 1, as median and worst. The rows are of builds with other small changes between them.

@@ -13,7 +13,7 @@ When two were stuck, the source was taken for a hoarder, and the sender put ever
 - **Usual is what has ended.** The limit follows the ninth decile of the last 256 waits that ended. A holder that never pays adds nothing to it, so a few dead ones are found as quickly as before, and a jam raises it.
   Beyond one second that wait counts six times, since in a queue a few sound holders wait far longer than most. It adds one minute at most.
 - **Feed before blaming.** A row that has not spread is put to one holder that lacks it. That relieves the source, costs only a link that is idle by then, and shows whether the holder can take anything.
-  Only a holder that fails at that, or lacks what others got with no queue, gets a spare.
+  Only a holder that fails at that, or that outside a jam lacks what others got, gets a spare.
 
 That replaced the sightings of rows, the counts of who waits for what, the mute copies and the hoarding relays.
 
@@ -41,7 +41,7 @@ repeats had stood in for their uplinks. With placement mended too it gave 1.16. 
 | `jam-fast` | 1.344 | 2.65 | 2.9 |
 | `jam-throttled` | 1.311 | 3.18 | 3.3 |
 
-The goal of one drop is missed, and so is 1.1 for the fast timers over the true ones: it is 1.13.
+These are of before the changes under "Too patient". The goal of one drop is missed, and so is 1.1 for the fast timers over the true ones: it is 1.13.
 
 ## What the old impatience had hidden
 
@@ -59,8 +59,30 @@ A budget of its own for feeding, of 4% and 2 MB, also cured that scenario, but s
 | A row has spread if two holders have it | One that was fed counted, so among hoarders the third got spares for ever. Now a holder must have it from another |
 | Feed a late holder that has a spare | It restarted the spare's clock, and the spare was never fed |
 | What most holders will need, with no ceiling | Two of four that skipped the roll call raised it as fast as they waited, and the send never ended |
-| Three seconds for any audit, for busy relays | A relay that trickles 1,000 bytes a second was sometimes counted |
+| Three seconds for any audit, for busy relays | A relay that trickles 1,000 bytes a second was often counted. The limit now follows the quickest third of the answers, with no floor |
 | Feeding only within the budget | It was often spent, and `send-hidden-pairs` then stood still for 10 s, on 7 of 48 seeds. An idle link may now feed eight lots at a time beyond it |
+
+## Too patient
+
+Real runs of `small` then had a send that sat 73 s after its last byte, and a fault run one that stood still for 45 s at a time among two withholders.
+In the model the guard below rose from 8 s to 19 and 45. There were three causes.
+
+| Cause | Now |
+|---|---|
+| Any queue at all shielded a holder that lacked what others got, so a crawling one was fed and not replaced | Only queues that explain over 10 s do |
+| A holder that was being fed could not be late until the scheduler said so, which it did not while the link's rate faded to the crawl | It can after 2 s |
+| The long waits of a fault stayed among the last 256 for the rest of a small send | A wait counts for its own length, 30 s and a row's time on the sender's link |
+
+I read the third from the log and did not reproduce it: `send-two-hoarders` takes 41 s with or without that change, in rounds of 10 s.
+
+| Also tried | What happened |
+|---|---|
+| The seventh decile for the ninth | The small jam had 15 to 22 drops, and the guard was no better |
+| A ceiling of 20 to 45 s, with no waits of late or fed holders counted | Senders in an overload fed far more: up to 37% beyond in `busy-relays`, and 60% with uplinks at a third |
+| Waits that count for only 10 s more than their length | `busy-relays` and `send-low-limit` missed their goals |
+| Feed a stuck holder all rows that the same others keep | 30 s for 41 among two hoarders, but 23% beyond in `busy-relays` |
+
+This is a real trade-off: what spares a jam also delays a remedy, and the ceiling is still a minute.
 
 ## A silent stall of my own making
 

@@ -88,18 +88,33 @@ func (m *Machine) charge(l *lot) {
 // waits has how long holders lately took over the oldest things that they owed. One that never
 // pays adds nothing to it, so it tells a jam from a few holders that have failed.
 type waits struct {
-	last [tuning.Waits]time.Duration
+	last [tuning.Waits]wait
 	n    int
 }
 
-func (w *waits) add(wait time.Duration) {
-	w.last[w.n%len(w.last)] = min(wait, tuning.LongestQueue)
+// A wait tells of the present only for a while, since in a small send few newer ones
+// come to push out those of a fault that has passed.
+type wait struct {
+	took  time.Duration
+	until time.Time
+}
+
+// add notes a wait, which counts until some time and then for as long as it took.
+func (w *waits) add(took time.Duration, until time.Time) {
+	took = min(took, tuning.LongestQueue)
+	w.last[w.n%len(w.last)] = wait{took, until.Add(took)}
 	w.n++
 }
 
 // usual returns the wait that nine in ten did not pass.
-func (w *waits) usual() time.Duration {
-	return quantile(slices.Clone(w.last[:min(w.n, len(w.last))]), 9, 10)
+func (w *waits) usual(now time.Time) time.Duration {
+	var recent []time.Duration
+	for _, wait := range w.last {
+		if now.Before(wait.until) {
+			recent = append(recent, wait.took)
+		}
+	}
+	return quantile(recent, 9, 10)
 }
 
 // quantile returns the value that so many in so many don't pass. It sorts them.

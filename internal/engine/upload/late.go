@@ -92,7 +92,7 @@ func (m *Machine) measure() {
 			answers = append(answers, min(max(r.answerTime, r.debt.age(m.now)), tuning.Standstill))
 		}
 	}
-	m.usual, m.usualAnswer = m.waits.usual(), quantile(answers, 1, 3)
+	m.usual, m.usualAnswer = m.waits.usual(m.now), quantile(answers, 1, 3)
 	m.pending, m.roundTrip, m.backlog = min(most(lefts), tuning.Stall), most(trips), 0
 	if left := m.sched.Totals().Left + m.unencodedBytes(); left > 0 {
 		m.backlog = min(time.Duration(float64(m.timeLeft())*float64(owed)/float64(left)), tuning.Standstill)
@@ -109,6 +109,9 @@ func (m *Machine) contact() time.Duration {
 func (m *Machine) queued() time.Duration {
 	return min(tuning.QueueTail*max(m.usual-tuning.QuietWait, 0), tuning.LongestQueue)
 }
+
+// jammed reports whether queues explain a longer wait than a standstill.
+func (m *Machine) jammed() bool { return m.queued() > tuning.Standstill }
 
 // limit returns how long a holder may take over one thing before anything is done about it.
 func (m *Machine) limit() time.Duration { return m.contact() + m.usual + m.queued() }
@@ -195,7 +198,7 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 			if stuck && !d.stuck {
 				m.rest(h.relay, 1, errors.New("it gains nothing"))
 			}
-			d.late, d.stuck = d.late || stuck || m.overdue(d, fresh) && (h.hungry().Len() == 0 || l.slow), d.stuck || stuck
+			d.late, d.stuck = d.late || stuck || m.overdue(d, fresh) && (h.hungry().Len() == 0 || m.waitedLong(h)), d.stuck || stuck
 			h.wasLate = h.wasLate || d.late
 		}
 		// A link that has nothing else to do feeds it before a spare is due.
@@ -210,7 +213,7 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 func (m *Machine) feedIfDue(h *holding, stuck, mayRescue bool) (rescue bool) {
 	d, wait := &h.debt, m.contact()+m.usual
 	rows, failed := d.rows.Intersect(h.lot.out()).Without(h.has()), m.waitedLong(h)
-	// With an idle link and no jam to explain the wait, a rescue need not wait for a standstill.
+	// With an idle link and no queue to explain the wait, a rescue need not wait for a standstill.
 	free := mayRescue && failed && m.timeLeft() == 0 && m.queued() == 0
 	if stuck || d.age(m.now) > wait && m.overdue(d, wait) && (free || m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), failed)) {
 		m.feed(h, rows)
@@ -225,13 +228,13 @@ func (h *holding) awaitsOthers() bool {
 }
 
 // toBlame reports whether no other holder explains h's oldest debt. A row that a late one
-// lacks too is kept from both, and where there are queues, others may just have been ahead of it.
+// lacks too is kept from both, and in a jam others may just have been ahead of it.
 func (m *Machine) toBlame(h *holding) bool {
 	row := h.debt.oldest
 	lacksToo := func(other *holding) bool {
 		return other != h && other.present() && other.debt.late && !other.has().Has(row)
 	}
-	return !h.awaitsOthers() || m.queued() == 0 && h.lot.passed().Has(row) && !slices.ContainsFunc(h.lot.copies, lacksToo)
+	return !h.awaitsOthers() || !m.jammed() && h.lot.passed().Has(row) && !slices.ContainsFunc(h.lot.copies, lacksToo)
 }
 
 // waitedLong reports whether h has waited for one row longer than a busy machine explains.

@@ -103,9 +103,20 @@ func TestWaitsThatNeverEndDoNotBecomeUsual(t *testing.T) {
 		t.Errorf("the limit has grown to %v", r.m.limit())
 	}
 	for range tuning.Waits {
-		r.m.waits.add(time.Hour)
+		r.m.waits.add(time.Hour, r.now.Add(time.Second))
 	}
 	if r.m.measure(); r.m.queued() > tuning.LongestQueue || r.m.usual > tuning.LongestQueue {
 		t.Errorf("slow holders have raised what is usual to %v, and the queue to %v", r.m.usual, r.m.queued())
+	}
+}
+
+func TestLongWaitsAreForgottenOnceTheirCauseHasPassed(t *testing.T) {
+	var w waits
+	now := time.Unix(1e9, 0)
+	for range 20 {
+		w.add(5*time.Second, now.Add(10*time.Second))
+	}
+	if during, after := w.usual(now.Add(time.Second)), w.usual(now.Add(20*time.Second)); during != 5*time.Second || after != 0 {
+		t.Errorf("what is usual is %v, and then %v", during, after)
 	}
 }

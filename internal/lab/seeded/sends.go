@@ -184,6 +184,17 @@ var sendScenarios = []Scenario{
 		seeds:   11, goals: sendEnds(25*time.Second, 2, 2),
 	},
 	{
+		Name: "send-two-hoarders", About: "two of five relays pass no row on, and the waits that they cause must not become usual",
+		work: func(seed uint64) workload.Workload {
+			return plain(seed, 5, 1, single(6e6, workload.Link{Mbit: 200}))
+		},
+		prepare: func(net *Network) {
+			net.eachUser(func(l *world.Link) { l.Delay = -9 * time.Millisecond }) // as on one machine, where no guess is made for 10 s
+			net.Relays[3].Lie, net.Relays[4].Lie = Withholds, Withholds
+		},
+		seeds: 3, goals: sendEnds(50*time.Second, 3, 1.7),
+	},
+	{
 		Name: "send-all-hoarders", About: "no relay gives another a row, so the sender must make every copy",
 		work: aSend(200, 20e6), prepare: func(net *Network) { net.lying(Withholds, 0, 1) },
 		limit: 3 * time.Minute, goals: sendEnds(3*time.Minute, 4, 1.7),
