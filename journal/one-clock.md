@@ -82,7 +82,16 @@ I read the third from the log and did not reproduce it: `send-two-hoarders` take
 | Waits that count for only 10 s more than their length | `busy-relays` and `send-low-limit` missed their goals |
 | Feed a stuck holder all rows that the same others keep | 30 s for 41 among two hoarders, but 23% beyond in `busy-relays` |
 
-This is a real trade-off: what spares a jam also delays a remedy, and the ceiling is still a minute.
+This is a real trade-off: what spares a jam also delays a remedy, and the ceiling is still a minute. As it was left:
+
+| | |
+|---|---|
+| The guard on `small`, seeds 1 to 4 | 11.9, 11.9, 10.5 and 9.2 s. **Three miss** the 10. The old sender had 8.7 on seed 1, and was not run on the others |
+| `jam`, seed 2001: median, worst, drops | 1.162, 1.69, 1.8 |
+| `jam-throttled` | 1.376, 3.15, 4.0 |
+
+The scheduler's flows and the relays' choice of sources changed in the same hour, so the guard's rise from 8 s may not all be from these rules. With waits that count for only 10 s more than their length it was 9.8, 9.8, 11.2 and 7.6.
+The worst sends' traces are unread.
 
 ## A silent stall of my own making
 
@@ -103,4 +112,4 @@ Each was switched off alone, on `small`. The guard is the worst send's seconds o
 | The grades of doubt | 8.0, 9.5 | kept, for the same reason |
 | Dialling likely holders during admission | 7.9, 12.2 | kept |
 
-I did not try the scheduler's small rules, and kept the check on slow audits, which the trickling liar needs.
+The package is 144 lines longer than before, since turns on few connections came in. I did not try the scheduler's small rules, and kept the check on slow audits, which the trickling liar needs.
