@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 )
 
@@ -21,14 +22,24 @@ func fitRuntime(transfers int64, threads int) {
 		debug.SetMemoryLimit(transfers * softMemoryBytes)
 	}
 	if os.Getenv("GOGC") == "" {
-		putOffCollecting()
+		paceCollector()
 	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), threads))
 }
 
-// putOffCollecting has the first collection wait for a heap of 32 MB, not 4. A short
-// command then needs none.
-var putOffCollecting = sync.OnceFunc(func() {
-	usual := debug.SetGCPercent(800)
-	runtime.AddCleanup(new([64]byte), func(percent int) { debug.SetGCPercent(percent) }, usual)
-})
+// garbageBytes may always build up between collections. A short command then needs none.
+const garbageBytes = 32 << 20
+
+var paceCollector = sync.OnceFunc(func() { collectAt(100 * garbageBytes / (4 << 20)) }) // Go's first is at 4 MiB
+
+// collectAt sets the growth of the heap at which it is next collected. From then on the garbage follows
+// what a collection has to scan. Go's default counts buffers too, which would double a transfer's memory.
+func collectAt(percent int) {
+	debug.SetGCPercent(percent)
+	runtime.AddCleanup(new([64]byte), func(struct{}) {
+		heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+		metrics.Read(heap)
+		live, scanned := max(heap[0].Value.Uint64(), 1), heap[1].Value.Uint64()
+		collectAt(int(min(100*max(garbageBytes, 3*scanned)/live, 100)))
+	}, struct{}{})
+}
