@@ -32,6 +32,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [one-clock](one-clock.md): how a sender judges slow holders without feeding a jam.
 - [engine-hold](engine-hold.md): the relay as a state machine that slows down rather than refuse.
 - [engine-download](engine-download.md): the recipient as a state machine.
+- [receive-order](receive-order.md): bands of rows from one holder, and a disk that is written in order.
 - [receive-window](receive-window.md): how many pieces a recipient has under way, and when it calls one lost.
 - [engine-tail](engine-tail.md): where the slowest senders' seconds go.
 - [real-costs](real-costs.md): what real processes pay beyond the model, and what slow and fast senders still lose.

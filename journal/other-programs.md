@@ -26,6 +26,8 @@ A tagger rewrote the head of a finished file, or a sync tool added a conflict co
 | Leases | Any reader, such as an indexer, would block for 45 s |
 | fanotify, which tells our writes from others' | Containers forbid it, and it needs file handles |
 
+With those at the commit it adds three or four `stat` calls for each small file.
+
 Our own write hides another's that comes during it. On Linux a large file therefore also has an inotify watch for `IN_CLOSE_WRITE` while we hold it open.
 Any such event is then another's, which is why both our handles of a file now open and close together. A writer that hits that window, writes nothing later
 and keeps the file open past our close is still missed.

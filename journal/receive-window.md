@@ -11,7 +11,7 @@ Busy cores stretch a loopback round trip to 10 ms or more, which added 25 MB or 
 | Stop opening pieces once enough bytes have arrived | Not built. Pieces that open together fill together, so it bounds nothing |
 | Keep partial pieces on disk | Not built. It writes ciphertext twice, to save half a second |
 | The larger of 58 pieces and six round trips | At 200 MB/s and 10 to 50 ms, with a limit or none, a kill loses 40 to 59 MB. It passed every test and workload, and was merged. But holders of 3 to 20 Mbit/s behind 1 Gbit/s had a stretch of 3.03, not 1.11 |
-| And at least a piece for each holder, up to 160 | Chosen: 1.11 again, in 159 MiB for 254 |
+| And at least a piece for each holder, up to 160; the floor later became 55 | Chosen: 1.11 again, in 159 MiB for 254 |
 
 A sum wastes its constant on far paths and its rate on near ones, and the larger of the two does not. The rule of 58 pieces failed the same two tests at first, for reasons that the old slack had hidden.
 It counted bytes where holders need whole pieces, and the sums of rebuilds took their 32 MiB from the pulls.
@@ -20,7 +20,7 @@ No workload had many slow holders behind a fast link; `BenchmarkHaul` now has. T
 With many holders a kill now loses up to 160 pieces, in part. That is the true bound while partial pieces live in memory.
 
 The averaged rate lags at the start, which cost 10 Gbit/s at 80 ms half a second (1.069 for 1.048). Following each quarter-second's rate mended that, and cost a steady 1 Gbit/s 4%:
-after each burst the window shrank below what was open, and nothing could start. The latest rate now counts only while it is half again the average (1.054, and 1.011).
+after each burst the window shrank below what was open, and nothing could start. The latest rate now counts only while the bytes so far grow by half with each look (1.054, and 1.011).
 
 ## Empty holders are no loss
 
@@ -34,7 +34,7 @@ so the receive exited 4 and signed `failed`.
 | Ask the record nodes whether any relay has left since the handoff and not returned | Chosen, on the word of f+1 |
 
 At first a record node forgot its departures when it restarted, and vouched for no earlier time. One fault run in eight then had a ruined delivery whose receive waited for ever,
-so they are now saved with the view. On a network with churn someone is always away, so there a receive exits 4 only
+so they are now saved with the view. A node that has lost its disk still vouches for no earlier time: taking that from its peers would need the same f+1 that the recipient asks. On a network with churn someone is always away, so there a receive exits 4 only
 when it has seen every copy to be bad. `status` gives the verdict on the rest.
 
 "Keeps refusing for five minutes" also counted time in which the recipient slept. It now counts up to the last refusal.
