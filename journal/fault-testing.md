@@ -736,7 +736,7 @@ The runs went on while the transfer engine was being changed, on a machine at a 
 |---|---|---|
 | A send sat silent for over 70 s on a healed network, and a rerun ended in 0.2 s (`grudge`) | 51015, 51016 | A relay that was touched while relays were being told was never told anything again. Mended in 4abed20. Reading the code gave four wrong guesses, among them the clients' clock jumps. |
 | A receive of a ruined delivery never ended (`hang`) | 42019, 51016 | Record nodes forgot at each restart which relays had left, so none could say that the lot had not moved. Mended in d48cd39. |
-| The same, after four of five record nodes had come back on old disks | 51024 | Nobody is left to vouch. The manual now states that limit, and the checker lets such a receive time out, in that case alone. |
+| The same, after four of five record nodes had come back on old disks | 51024 | Nobody is left to vouch. The manual now states that limit. The checker excused the case for twenty minutes. That changed the test in place of the system, so the excuse is gone, and the seed still fails when its faults fall this way. |
 | After `widen`, `custody` said `short` for good (`unmended`) | 51012 and 51016, in the variant | More volunteers mean a smaller share each. The asker knew of the widening, and the keepers did not. Mended in f3639c7. |
 | A send among two withholding relays gained nothing for 25 to 45 s at a time (`hang`, `grudge`) | 51015, in the variant | The waits that they caused counted as usual, and so lengthened the sender's patience with them. |
 | A recipient who was revoked before it had the file list waited for ever (`hang`) | 51024; 51014 in the variant | It began to reread the record only once it had that list. Its first sighting was wrongly put down to a short patience. |

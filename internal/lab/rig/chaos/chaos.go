@@ -134,7 +134,7 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (l *lab) noteSetting() {
-	setting := history.Setting{Seed: l.Seed, Overloaded: l.overloaded, LeftOut: l.leftOut, Spare: l.faulty, Records: l.shape.records, Relays: len(l.relays)}
+	setting := history.Setting{Seed: l.Seed, Overloaded: l.overloaded, LeftOut: l.leftOut, Spare: l.faulty, Relays: len(l.relays)}
 	for _, m := range l.relays {
 		if m.outboundOnly || m.mapped {
 			setting.Indirect = append(setting.Indirect, m.name)

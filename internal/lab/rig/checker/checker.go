@@ -176,7 +176,6 @@ type checker struct {
 	unwatched  bool
 	spare      int
 	relays     int
-	records    int
 	indirect   []string
 	looked     bool // at the relays' disks, throughout
 	skew       time.Duration
@@ -219,7 +218,7 @@ func index(events []history.Event, skew time.Duration) *checker {
 		switch {
 		case e.Setting != nil:
 			c.overloaded, c.LeftOut, c.spare = e.Setting.Overloaded, e.Setting.LeftOut, max(c.spare, e.Setting.Spare)
-			c.unwatched, c.records, c.relays, c.indirect = e.Setting.Unwatched, e.Setting.Records, e.Setting.Relays, e.Setting.Indirect
+			c.unwatched, c.relays, c.indirect = e.Setting.Unwatched, e.Setting.Relays, e.Setting.Indirect
 		case e.Job != nil:
 			c.jobs[cmp.Or(e.Job.Number, e.Job.Bytes)] = &job{Job: e.Job, owners: map[string][]owner{}}
 		case e.Command != nil:

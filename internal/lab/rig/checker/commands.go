@@ -82,7 +82,7 @@ func (c *checker) allowed(cmd command) bool {
 		return cmd.Signal == history.Interrupted
 	case cmd.Code == exitLater:
 		// Only queries, which checkAnswers judges, and commands with --timeout give up.
-		return cmd.mayGiveUp() || cmd.Verb == history.Send && c.overloaded || cmd.Verb == history.Receive && d != nil && (d.awaitsGone(cmd) || c.lacksWitnesses(d, cmd))
+		return cmd.mayGiveUp() || cmd.Verb == history.Send && c.overloaded || cmd.Verb == history.Receive && d != nil && d.awaitsGone(cmd)
 	case cmd.Code == exitUsage:
 		return c.absent(cmd)
 	case d == nil:
@@ -110,21 +110,6 @@ func (c *checker) allowed(cmd command) bool {
 func (d *delivery) awaitsGone(receive command) bool {
 	_, failure, _ := strings.Cut(receive.Stderr, "baton: no progress for ")
 	return receive.Tree == "" && slices.ContainsFunc(d.gone, func(addr string) bool { return strings.Contains(failure, " at "+addr+" ") })
-}
-
-// lacksWitnesses reports whether a receive of a ruined delivery left nothing, and met an empty holder while at most f
-// record nodes had kept their disks since the send. Nobody can then say that the lot has not moved; see docs/data-path.md.
-func (c *checker) lacksWitnesses(d *delivery, receive command) bool {
-	since := span{began(d.sends), receive.end}
-	forgetful := len(slices.DeleteFunc(c.lostData(since), isRelay))
-	for _, ch := range c.changes {
-		if ch.end.After(since.start) && ch.start.Before(since.end) {
-			forgetful++
-		}
-	}
-	_, failure, _ := strings.Cut(receive.Stderr, "baton: no progress for ")
-	empty := strings.Contains(failure, "no longer has it") || strings.Contains(failure, "no relay says that it holds it")
-	return d.ruined && receive.Tree == "" && empty && c.records > 0 && c.records-forgetful <= c.spare
 }
 
 // releasableWithout is releasable as it was before who was added or revoked.

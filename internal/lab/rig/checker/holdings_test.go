@@ -108,28 +108,19 @@ func TestEverySendIsHeldAgainstTheDisks(t *testing.T) {
 	})
 }
 
-func TestARuinedReceiveMayWaitOnlyIfNobodyCanVouch(t *testing.T) {
+func TestARuinedReceiveMayNotWaitForEmptyHolders(t *testing.T) {
 	waits := func(why string, forgetful ...string) func(story) {
 		return func(s story) {
 			s.loseDelivery()
-			s["setting"] = &history.Event{Setting: &history.Setting{Records: 5, Spare: 1}}
 			s["ruin"] = &history.Event{Start: at(8), End: at(8), Fault: &history.Fault{Ruins: "d"}}
 			s.strikeMeanwhile(history.Fault{Nodes: forgetful, Loses: true})
 			s["receive"].Command.Code, s["receive"].Command.Stderr = exitLater, "baton: no progress for 1m: "+why
 		}
 	}
 	four := []string{"record-0", "record-1", "record-2", "record-3"}
-	replacedAt := func(second int) func(story) {
-		return func(s story) {
-			waits("no longer has it", four[1:]...)(s)
-			s["change"] = &history.Event{Start: at(second), End: at(second), Change: &history.Change{Done: true}}
-		}
-	}
 	wantCaught(t, map[string]plant{
-		"two did, and one was replaced": {replacedAt(30), nil},
-		"that came after the receive":   {replacedAt(100), []Rule{ExitCode}},
-		"one node remembers":            {waits("no longer has it", four...), nil},
-		"two do":                        {waits("no longer has it", four[1:]...), []Rule{ExitCode}},
-		"every copy is damaged":         {waits("its copy is damaged", four...), []Rule{ExitCode}},
+		"one node remembers":    {waits("no longer has it", four...), []Rule{ExitCode}},
+		"two do":                {waits("no longer has it", four[1:]...), []Rule{ExitCode}},
+		"every copy is damaged": {waits("its copy is damaged", four...), []Rule{ExitCode}},
 	})
 }

@@ -52,8 +52,7 @@ type Setting struct {
 	// Unwatched means that the run ends without waiting for repair.
 	Unwatched bool `json:"unwatched,omitempty"`
 	// Spare is how many record nodes a quorum can do without.
-	Spare   int `json:"spare,omitempty"`
-	Records int `json:"records,omitempty"` // how many record nodes an epoch has
+	Spare int `json:"spare,omitempty"`
 	// Relays is how many there are, and Indirect names those that may be reached only through others.
 	Relays   int      `json:"relays,omitempty"`
 	Indirect []string `json:"indirect,omitempty"`
