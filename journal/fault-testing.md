@@ -740,3 +740,4 @@ The runs went on while the transfer engine was being changed, on a machine at a 
 | After `widen`, `custody` said `short` for good (`unmended`) | 51012 and 51016, in the variant | More volunteers mean a smaller share each. The asker knew of the widening, and the keepers did not. Mended in f3639c7. |
 | A send among two withholding relays gained nothing for 25 to 45 s at a time (`hang`, `grudge`) | 51015, in the variant | The waits that they caused counted as usual, and so lengthened the sender's patience with them. |
 | A recipient who was revoked before it had the file list waited for ever (`hang`) | 51024; 51014 in the variant | It began to reread the record only once it had that list. Its first sighting was wrongly put down to a short patience. |
+| `inbox` gave up after 11 s, though the record nodes had long served the next epoch (`silent`) | 1 of the replacements, in one of five runs | A batch of reads kept the epoch in which it was made, and each retry used the same batch. 2609d00 has the same code. It now reads singly once its epoch is over. |

@@ -191,8 +191,11 @@ func (c *Client) Batch(ctx context.Context, ids []delivery.ID) *Batch {
 }
 
 // Read is [Client.Read] for one of the batch's ids. A node whose reply failed or
-// left it out is asked for it alone.
+// left it out is asked for it alone. So is every node, once the batch's epoch is over.
 func (b *Batch) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
+	if b.client.now() != b.client {
+		return b.client.Read(ctx, id)
+	}
 	page, place := b.pages[b.places[id]/wire.MaxViews](), b.places[id]%wire.MaxViews
 	return b.client.readBrief(ctx, question{
 		checked: record.NewSet(b.client.net, id), nonce: b.nonce, brief: true,

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
@@ -84,6 +85,17 @@ func TestSavedVotesKeepTheirPromiseInTheNextEpoch(t *testing.T) {
 	check(t, n.as(n.alice).Write(t.Context(), d.ID, saved...))
 	carol, _ := n.read(d).Recipient(n.carol.ID())
 	must(n.as(n.carol).Attachment(t.Context(), d.ID, carol.ListingKey))(t)
+}
+
+func TestABatchIsReadInTheNextEpoch(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	d := n.handOff(statement.Offer{}, n.bob)
+	batch := n.as(n.bob).Batch(t.Context(), []delivery.ID{d.ID})
+	n.changeEpoch(func(*network.Epoch) {})
+	if r := must(batch.Read(t.Context(), d.ID))(t); r.Certificate == nil {
+		t.Errorf("the record lacks its handoff, and is %s", r.State)
+	}
 }
 
 func TestAnInviteIsSpentOnceAcrossEpochs(t *testing.T) {
