@@ -113,4 +113,9 @@ when no fourth holder existed. On a starved machine the healthy holder is late t
 tricklers alone until their 10 s ran out, in 4 of 15 timings. Now it cancels the one that has least, and only for a fresh
 holder. That this was the failure that was seen is not proved.
 
+It failed again, after 15 s at 99%. Wrong guesses: the budget for races, a lack of places, the bands. A dump of the scheduler
+under load showed each race going to another idle flow of the trickler, half a second apiece, since a near holder with the lot
+in memory is the first choice. A holder had up to 48 flows. Now one with two flows that are late with a piece comes after the others.
+On the model 12 seeds took 2.6 to 4.1 s, and now 1.6 to 2.7 s. The dump caught a stall of some seconds, and not the whole 15 s.
+
 Pacing, ranges and second holders changed later: see [far links](far-links.md).

@@ -26,3 +26,21 @@ func TestTheLastPieceComesThoughRacesHaveUsedUpTheirBudget(t *testing.T) {
 		})
 	}
 }
+
+// The nearest holder is the first choice for a range, and has many idle flows at the end.
+func TestTheLastPieceLeavesTheNearestHolderIfThatTrickles(t *testing.T) {
+	const ms = time.Millisecond
+	trips := world.RoundTrips{{ms, 5 * ms, 25 * ms}, {5 * ms, ms, 25 * ms}, {25 * ms, 25 * ms, ms}}
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := newRigIn(t, world.New(seed, trips), planned(t, 20e6), 3)
+			r.setLink(1000*mbit, 0)
+			for _, m := range r.relays {
+				m.SetLink(world.Link{Region: 2, Up: 1000 * mbit, Down: 1000 * mbit})
+			}
+			lot, _ := lastPiece(r)
+			r.holders[lot][0].SetLink(world.Link{Region: 1, Up: 1000 * mbit, Down: 1000 * mbit})
+			r.fetch(time.Minute).mustSucceed(t, 3*time.Second, 0.1)
+		})
+	}
+}

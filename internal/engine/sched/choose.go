@@ -14,13 +14,14 @@ type choice struct {
 	peer  *peer
 	flow  *flow // nil for a new one
 	ready int   // 2 if it is open, and 1 if it is being dialled
+	doubt int   // see [piece.doubt]
 	cold  int
 	rate  float64       // the peer's, shared with its other flows
 	entry time.Duration // for a put
 }
 
 // flowFor returns the best flow that a lot can add, or nil: for a put the best entry,
-// and otherwise the readiest, and then the fastest.
+// and otherwise the readiest, then the least in doubt, and then the fastest.
 func (s *Scheduler) flowFor(l *lot) *flow {
 	promised := l.claims * s.firstWindow()
 	if l.unasked <= promised {
@@ -35,13 +36,14 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 			continue
 		}
 		c := s.choiceOf(o.peer)
-		if c.cold = o.cold(); next.push != nil {
+		c.cold, c.doubt = o.cold(), next.doubt(o.peer)
+		if next.push != nil {
 			c.entry = s.entry(next, o.peer, c.ready)
 		}
 		if c.flow == nil && (!worthDialling || !s.mayDial(o.peer)) {
 			continue
 		}
-		if best.peer == nil || cmp.Or(cmp.Compare(best.entry, c.entry), c.ready-best.ready, best.cold-c.cold, cmp.Compare(c.rate, best.rate)) > 0 {
+		if best.peer == nil || cmp.Or(cmp.Compare(best.entry, c.entry), c.ready-best.ready, best.doubt-c.doubt, best.cold-c.cold, cmp.Compare(c.rate, best.rate)) > 0 {
 			best = c
 		}
 	}
@@ -50,6 +52,18 @@ func (s *Scheduler) flowFor(l *lot) *flow {
 		return s.dial(best.peer)
 	}
 	return best.flow
+}
+
+// doubt counts the flows to p that are late with c, less one: a single flow may only have lost
+// packets. A peer's rate tells of the other pieces that it gave, and is slow to show this.
+func (c *piece) doubt(p *peer) int {
+	flows := 0
+	for _, f := range p.flows {
+		if slices.ContainsFunc(c.spans, func(a *span) bool { return a.spare && a.flow == f }) {
+			flows++
+		}
+	}
+	return max(flows-1, 0)
 }
 
 // entry returns about how long a piece would take to get to a peer, and from there to two others.
