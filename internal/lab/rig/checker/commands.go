@@ -80,6 +80,8 @@ func (c *checker) allowed(cmd command) bool {
 		return cmd.Signal != ""
 	case cmd.Code == exitInterrupted:
 		return cmd.Signal == history.Interrupted
+	case cmd.Code == exitLater && d != nil && c.splitsVote(d, cmd):
+		return true
 	case cmd.Code == exitLater:
 		// Only queries, which checkAnswers judges, and commands with --timeout give up.
 		return cmd.mayGiveUp() || cmd.Verb == history.Send && c.overloaded || cmd.Verb == history.Receive && d != nil && d.awaitsGone(cmd)
@@ -110,6 +112,18 @@ func (c *checker) allowed(cmd command) bool {
 func (d *delivery) awaitsGone(receive command) bool {
 	_, failure, _ := strings.Cut(receive.Stderr, "baton: no progress for ")
 	return receive.Tree == "" && slices.ContainsFunc(d.gone, func(addr string) bool { return strings.Contains(failure, " at "+addr+" ") })
+}
+
+// splitsVote reports whether an edit says that it met the release in a split vote, and can have: the
+// release may have been due, and a record node had a fault. docs/record.md gives that exit code 75.
+func (c *checker) splitsVote(d *delivery, edit command) bool {
+	struck := slices.ContainsFunc(c.faultsIn(edit.span), func(f fault) bool { return !isRelay(f.Nodes[0]) })
+	due := d.releasable()
+	if edit.Target != "" {
+		due = d.releasableWithout(edit.Target)
+	}
+	return slices.Contains([]string{history.Add, history.Revoke, history.Cancel, history.Expire, history.Widen}, edit.Verb) &&
+		strings.Contains(edit.Stderr, "the record nodes are split") && struck && due.Before(edit.end)
 }
 
 // releasableWithout is releasable as it was before who was added or revoked.

@@ -69,3 +69,19 @@ func TestEditsAreInEffect(t *testing.T) {
 		}, []Rule{Edit, Lost, Stale}},
 	})
 }
+
+func TestAnEditMayGiveUpOnlyInASplitVote(t *testing.T) {
+	widen := func(second int, why, struck string) func(story) {
+		return func(s story) {
+			s.run("widen", second, history.Command{Verb: history.Widen, User: "ana", Code: exitLater, Stderr: why})
+			s["fault"] = &history.Event{Start: at(second), End: at(second + 1), Fault: &history.Fault{Nodes: []string{struck}}}
+		}
+	}
+	const split = "the record nodes are split"
+	wantCaught(t, map[string]plant{
+		"beside the release":     {widen(46, split, "record-0"), nil},
+		"before any is due":      {widen(10, split, "record-0"), []Rule{ExitCode}},
+		"with every node up":     {widen(46, split, "relay-0"), []Rule{ExitCode}},
+		"for want of any answer": {widen(46, "no quorum", "record-0"), []Rule{ExitCode}},
+	})
+}
