@@ -738,6 +738,20 @@ The runs went on while the transfer engine was being changed, on a machine at a 
 | A receive of a ruined delivery never ended (`hang`) | 42019, 51016 | Record nodes forgot at each restart which relays had left, so none could say that the lot had not moved. Mended in d48cd39. |
 | The same, after four of five record nodes had come back on old disks | 51024 | Nobody is left to vouch. The manual now states that limit. The checker excused the case for twenty minutes. That changed the test in place of the system, so the excuse is gone, and the seed still fails when its faults fall this way. |
 | After `widen`, `custody` said `short` for good (`unmended`) | 51012 and 51016, in the variant | More volunteers mean a smaller share each. The asker knew of the widening, and the keepers did not. Mended in f3639c7. |
-| A send among two withholding relays gained nothing for 25 to 45 s at a time (`hang`, `grudge`) | 51015, in the variant | The waits that they caused counted as usual, and so lengthened the sender's patience with them. |
+| A send among two withholding relays gained nothing for 25 to 45 s at a time (`hang`, `grudge`) | 51015, in the variant | Thought to be that the waits which they caused counted as usual. **Not mended:** after 3cb22975, which addressed that, the same seed again had a gap of 70 s. |
 | A recipient who was revoked before it had the file list waited for ever (`hang`) | 51024; 51014 in the variant | It began to reread the record only once it had that list. Its first sighting was wrongly put down to a short patience. |
 | `inbox` gave up after 11 s, though the record nodes had long served the next epoch (`silent`) | 1 of the replacements, in one of five runs | A batch of reads kept the epoch in which it was made, and each retry used the same batch. 2609d00 has the same code. It now reads singly once its epoch is over. |
+
+### The runs
+
+Each seed ran once, on whatever commit was newest. No one commit has had 50.
+
+| Seeds | Commits | Failed |
+|---|---|---|
+| 51000 to 51057, four of them with `--replace --for 60s` | 0127a94 to dd2db00e | 51015, 51016 and 51024 by baton; 51034 and 51041 by the rule `handoff` |
+| 42007, 42019, 42027, 43102 | b96e332 | none. On ac69945, 42019 had failed by baton and 43102 by the lab |
+| 53000 to 53015, three at a time: 5 min 24 s on about 11 cores | ff79a18c | 53001, 53008 |
+
+- **53001, in the scene `widen`** (`hang`, `grudge`). The relay that the widening let in refused at first, then took 65 of 68 lots, and gained nothing on the rest for 20 s. A rerun took 10 s.
+  The cause was not found. Four more plays of that scene at 3557fa69 passed, one of them in 30 s where the others took 13.
+- **53008** (`exit-code`). A `widen` met the release in a split vote while record nodes were down, and exited with 75, as the manual says. The rule is older than that behaviour, and allowed no edit to give up.
