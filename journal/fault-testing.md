@@ -754,4 +754,4 @@ Each seed ran once, on whatever commit was newest. No one commit has had 50.
 
 - **53001, in the scene `widen`** (`hang`, `grudge`). The relay that the widening let in refused at first, then took 65 of 68 lots, and gained nothing on the rest for 20 s. A rerun took 10 s.
   The cause was not found. Four more plays of that scene at 3557fa69 passed, one of them in 30 s where the others took 13.
-- **53008** (`exit-code`). A `widen` met the release in a split vote while record nodes were down, and exited with 75, as the manual says. The rule is older than that behaviour, and allowed no edit to give up.
+- **53008** (`exit-code`). A `widen` met the release in a split vote while record nodes were down, and exited with 75, as the manual says. The rule is older than that behaviour, and allowed no edit to give up. It now allows that, only when a release may be due and a record node has a fault.
