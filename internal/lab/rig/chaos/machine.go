@@ -40,7 +40,6 @@ type machine struct {
 
 	claimed atomic.Bool // by a lane of faults
 	gone    atomic.Bool // for good
-	forgot  atomic.Bool // it has lost data
 	absent  atomic.Bool // a record node before or after its time
 	process atomic.Pointer[os.Process]
 	drained atomic.Pointer[chan struct{}] // set once it is told to drain, and closed when it has

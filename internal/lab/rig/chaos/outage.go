@@ -154,8 +154,7 @@ func (l *lab) ruin() {
 			fault.Gone = append(fault.Gone, m.addr)
 		}
 	}
-	witnesses := slices.DeleteFunc(slices.Clone(l.records), func(m *machine) bool { return m.forgot.Load() || m.lie != "" })
-	if len(fault.Gone) > 0 || len(witnesses) <= l.faulty || l.Replace {
+	if len(fault.Gone) > 0 {
 		l.load.Strand(delivery)
 	}
 	l.history.Add(history.Event{Start: start, Fault: &fault})

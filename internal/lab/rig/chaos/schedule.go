@@ -159,7 +159,7 @@ func (b *budget) retire(m *machine) {
 func (b *budget) spent(m *machine) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if m.forgot.Store(true); m == b.forgetful {
+	if m == b.forgetful {
 		b.logged = len(m.log())
 	}
 }

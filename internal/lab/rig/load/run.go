@@ -209,8 +209,8 @@ func (r *Run) Unfetched() string {
 	return ""
 }
 
-// Strand says that a delivery from [Run.Unfetched] may wait for a holder that will never return,
-// or for word that none has left. Its receives are run once more, with a timeout within the patience.
+// Strand says that a delivery from [Run.Unfetched] may wait for a holder that will
+// never return. Its receives are run once more, with a timeout within the patience.
 func (r *Run) Strand(id string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
