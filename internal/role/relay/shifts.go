@@ -72,6 +72,7 @@ func (s *shifts) work(ctx context.Context) error {
 	}
 	err = r.serve(ctx)
 	s.last, s.left = r.status(), *r.standing.Load()
+	_ = s.meter.settle() // a crash at rest must not lose what the shift carried; a failure shows in trouble
 	if errors.Is(err, errShiftOver) || errors.Is(err, ErrDrained) && !r.drain.ordered.Load() {
 		return nil
 	}
