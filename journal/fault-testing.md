@@ -741,6 +741,7 @@ The runs went on while the transfer engine was being changed, on a machine at a 
 | A send among two withholding relays gained nothing for 25 to 45 s at a time (`hang`, `grudge`) | 51015, in the variant | Thought to be that the waits which they caused counted as usual. **Not mended:** after 3cb22975, which addressed that, the same seed again had a gap of 70 s. |
 | A recipient who was revoked before it had the file list waited for ever (`hang`) | 51024; 51014 in the variant | It began to reread the record only once it had that list. Its first sighting was wrongly put down to a short patience. |
 | `inbox` gave up after 11 s, though the record nodes had long served the next epoch (`silent`) | 1 of the replacements, in one of five runs | A batch of reads kept the epoch in which it was made, and each retry used the same batch. 2609d00 has the same code. It now reads singly once its epoch is over. |
+| Three runs of `inbox` took 15 to 16 s across two power cuts (`hang`) | 61017 | A new rule gave queries time for their bytes, as if on the slowest link, and every retry earned more. A query now gets none once a try has failed. Read from the history; the test is of the rule alone. |
 
 ### The runs
 

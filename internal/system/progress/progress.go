@@ -32,6 +32,7 @@ type Tracker struct {
 	advanced time.Time     // the last Advance
 	excused  time.Duration // in all
 	covered  time.Time     // up to when
+	retried  time.Time     // the last failure in Retry
 }
 
 // New returns a tracker that passes warnings to warn.
@@ -85,12 +86,10 @@ func (t *Tracker) Excuse(since time.Time, most time.Duration) {
 }
 
 // Wait says what holds the work up, until the next progress.
-func (t *Tracker) Wait(reason string) { t.waitInLine(reason, fault.Turn{}) }
-
-func (t *Tracker) waitInLine(reason string, turn fault.Turn) {
+func (t *Tracker) Wait(reason string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.state.Waiting, t.state.Turn = reason, turn
+	t.state.Waiting, t.state.Turn = reason, fault.Turn{}
 }
 
 // Limit returns a context that ends after timeout without progress. Its cause
@@ -104,13 +103,18 @@ func (t *Tracker) Limit(ctx context.Context, timeout time.Duration) (context.Con
 
 // Deadline is [Tracker.Limit] for short work: the context ends after total,
 // however many phases there were. It lasts longer only while each Advance comes
-// within gap of the one before.
+// within gap of the one before, or by what is excused. Once a try has failed nothing
+// is, since the next moves the same bytes again.
 func (t *Tracker) Deadline(ctx context.Context, total, gap time.Duration) (context.Context, context.CancelFunc) {
 	t.mu.Lock()
 	began, before := time.Now(), t.excused
 	t.mu.Unlock()
 	return t.endWhen(ctx, fmt.Sprint("no answer in ", total), func() time.Duration {
-		return max(total+t.excused-before-time.Since(began), time.Until(t.advanced.Add(gap)))
+		left := total - time.Since(began)
+		if t.retried.Before(began) {
+			left += t.excused - before
+		}
+		return max(left, time.Until(t.advanced.Add(gap)))
 	})
 }
 
@@ -150,11 +154,17 @@ func (t *Tracker) Retry(ctx context.Context, try func() error) error {
 		if !fault.Later.Has(err) {
 			return err
 		}
-		t.waitInLine(err.Error(), fault.TurnOf(err))
+		t.noteRetry(err)
 		if err := wait.Sleep(ctx, pause/2+rand.N(pause)); err != nil {
 			return err
 		}
 	}
+}
+
+func (t *Tracker) noteRetry(err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.state.Waiting, t.state.Turn, t.retried = err.Error(), fault.TurnOf(err), time.Now()
 }
 
 // Await is [Tracker.Retry] for a call with a result.
