@@ -265,6 +265,7 @@ func (m *Machine) sweep() {
 	for _, s := range slices.Clone(m.active) {
 		m.lapse(s)
 		m.dropPartials(s)
+		m.followAgain(s)
 		for _, f := range slices.Clone(s.filling) {
 			m.watchPulls(f)
 			m.watchMend(f)

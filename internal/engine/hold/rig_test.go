@@ -58,6 +58,7 @@ type relay struct {
 	answer   hold.Answer
 	short    bool // what its surveys say
 	fault    fault
+	bars     identity.ID // the relay that it keeps from restricted deliveries
 }
 
 // A fault may take an event from the relay's machine, and act in its place.
@@ -314,4 +315,4 @@ func (r *rig) settles() {
 	}
 }
 
-func (*relay) Allows(*statement.Admitted, identity.ID) bool { return true }
+func (n *relay) Allows(_ *statement.Admitted, id identity.ID) bool { return id != n.bars }
