@@ -741,6 +741,7 @@ The runs went on while the transfer engine was being changed, on a machine at a 
 | A send among two withholding relays gained nothing for 25 to 45 s at a time (`hang`, `grudge`) | 51015, in the variant | Thought to be that the waits which they caused counted as usual. **Not mended:** after 3cb22975, which addressed that, the same seed again had a gap of 70 s. |
 | A recipient who was revoked before it had the file list waited for ever (`hang`) | 51024; 51014 in the variant | It began to reread the record only once it had that list. Its first sighting was wrongly put down to a short patience. |
 | `inbox` gave up after 11 s, though the record nodes had long served the next epoch (`silent`) | 1 of the replacements, in one of five runs | A batch of reads kept the epoch in which it was made, and each retry used the same batch. 2609d00 has the same code. It now reads singly once its epoch is over. |
+| After `widen` during an upload, the new relay got its last lots 10 to 30 s late (`hang`, `grudge`) | 53001, in the scene `widen` | A holder that did not yet know of the widening refused to be followed. It learnt a moment later, but the new relay never asked again, so those lots waited for the sender's rescue. A relay now asks again at its next sweep, every 250 ms while it is refused. The sender's patience is unchanged. Test: `TestANewlyAllowedRelayGetsItsRowsOnceAHolderLearnsOfIt`. |
 | Three runs of `inbox` took 15 to 16 s across two power cuts (`hang`) | 61017 | A new rule gave queries time for their bytes, as if on the slowest link, and every retry earned more. A query now gets none once a try has failed. Read from the history; the test is of the rule alone. |
 
 ### The runs
@@ -754,5 +755,6 @@ Each seed ran once, on whatever commit was newest. No one commit has had 50.
 | 53000 to 53015, three at a time: 5 min 24 s on about 11 cores | ff79a18c | 53001, 53008 |
 
 - **53001, in the scene `widen`** (`hang`, `grudge`). The relay that the widening let in refused at first, then took 65 of 68 lots, and gained nothing on the rest for 20 s. A rerun took 10 s.
-  The cause was not found. Four more plays of that scene at 3557fa69 passed, one of them in 30 s where the others took 13.
+  The cause is in the table above. With six plays at a time, half of each build, the send took over 11 s from the `widen` in 9 of 30 plays before the change, and two of those broke both rules.
+  After it none of 30 did: the longest took 10.6 s. Most plays still take 7 to 10 s. That fits the standstill for which the sender waits for the killed relay, which starts anew when a widening restarts the upload; it was not traced further.
 - **53008** (`exit-code`). A `widen` met the release in a split vote while record nodes were down, and exited with 75, as the manual says. The rule is older than that behaviour, and allowed no edit to give up. It now allows that, only when a release may be due and a record node has a fault.
