@@ -6,9 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -27,12 +25,33 @@ type play struct {
 	link              farlink.Shape
 	alone             bool // nothing else uses the network, so the nodes' work is the command's
 	costs             map[string]cost
+	remapped          bool // a node mapped its store anew during a command, so its work is missing from a cost
 }
 
+// mostPlays is ample, since a store is mapped anew only when it has doubled.
+const mostPlays = 8
+
+// play returns a story's costs. It tells the story again until every node's work was measured in one telling.
 func (n *network) play(t *testing.T, s story, size int, link farlink.Shape, alone bool) map[string]cost {
-	p := &play{network: n, t: t, size: size, sender: n.newUser(t), recipient: n.newUser(t), link: link, alone: alone, costs: map[string]cost{}}
-	s.tell(p)
-	return p.costs
+	tell := func() *play {
+		p := &play{network: n, t: t, size: size, sender: n.newUser(t), recipient: n.newUser(t), link: link, alone: alone, costs: map[string]cost{}}
+		s.tell(p)
+		return p
+	}
+	p := tell()
+	costs := p.costs
+	for plays := 1; p.remapped; plays++ {
+		if plays == mostPlays {
+			t.Fatalf("a store was mapped anew in each of %d plays of %q", plays, s.name)
+		}
+		t.Logf("a store was mapped anew, so %q is played again", s.name)
+		p = tell()
+		for command, c := range costs {
+			c.stored = max(c.stored, p.costs[command].stored)
+			costs[command] = c
+		}
+	}
+	return costs
 }
 
 // prepare runs a command whose cost is no part of the story.
@@ -68,29 +87,6 @@ func forever() time.Duration {
 		return 30 * time.Minute
 	}
 	return 3 * time.Minute
-}
-
-var storeMapping = regexp.MustCompile(`(?s)/record\.db\n.*?\nReferenced: +(\d+) kB`)
-
-// touched returns the most of its store that a record node read or wrote during work, by the
-// kernel's count of the mapped pages in use. Unlike a time, that is the same on a busy machine.
-func (p *play) touched(work func()) (most int64) {
-	if !p.alone {
-		work()
-		return 0
-	}
-	for _, node := range p.Records() {
-		ct.Check(p.t, os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", node.PID()), []byte("1"), 0))
-	}
-	work()
-	for _, node := range p.Records() {
-		found := storeMapping.FindSubmatch(ct.Must(os.ReadFile(fmt.Sprintf("/proc/%d/smaps", node.PID())))(p.t))
-		if found == nil {
-			p.t.Fatalf("%s has not mapped its store", node.Name)
-		}
-		most = max(most, ct.Must(strconv.ParseInt(string(found[1]), 10, 64))(p.t)<<10)
-	}
-	return most
 }
 
 // newUser joins with an invite of its own, and so has its own limits and caches.
