@@ -119,11 +119,11 @@ func (d *delivery) awaitsGone(receive command) bool {
 func (c *checker) splitsVote(d *delivery, edit command) bool {
 	struck := slices.ContainsFunc(c.faultsIn(edit.span), func(f fault) bool { return !isRelay(f.Nodes[0]) })
 	due := d.releasable()
-	if edit.Target != "" {
+	if edit.Target != "" || edit.Verb == history.Cancel {
 		due = d.releasableWithout(edit.Target)
 	}
 	return slices.Contains([]string{history.Add, history.Revoke, history.Cancel, history.Expire, history.Widen}, edit.Verb) &&
-		strings.Contains(edit.Stderr, "the record nodes are split") && struck && due.Before(edit.end)
+		strings.Contains(edit.Stderr, "the record nodes are split") && struck && !edit.Rerun && due.Before(edit.end)
 }
 
 // releasableWithout is releasable as it was before who was added or revoked.

@@ -81,6 +81,7 @@ func TestAnEditMayGiveUpOnlyInASplitVote(t *testing.T) {
 	wantCaught(t, map[string]plant{
 		"beside the release":     {widen(46, split, "record-0"), nil},
 		"before any is due":      {widen(10, split, "record-0"), []Rule{ExitCode}},
+		"in its last rerun":      {func(s story) { widen(46, split, "record-0")(s); s["widen"].Command.Rerun = true }, []Rule{ExitCode}},
 		"with every node up":     {widen(46, split, "relay-0"), []Rule{ExitCode}},
 		"for want of any answer": {widen(46, "no quorum", "record-0"), []Rule{ExitCode}},
 	})
