@@ -38,6 +38,8 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [real-costs](real-costs.md): what real processes pay beyond the model, and what slow and fast senders still lose.
 - [parity-by-relays](parity-by-relays.md): relays build the parity, and the sender only signs it.
 - [overload](overload.md): what happens at three times the load that relays can carry.
+- [jam](jam.md): the three loops that fed a jam among slow relays, and a fast first holder.
+- [flows-follow-need](flows-follow-need.md): as many connections as the link needs, and what a byte costs on them.
 - [cached-copies](cached-copies.md): no extra copies for a crowd of recipients.
 - [transport](transport.md): mutual TLS with the id in the certificate.
 - [cpu](cpu.md): what a byte costs in CPU, and what was cut.
