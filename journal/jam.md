@@ -71,4 +71,12 @@ These two were not measured apart from loop 2. `internal/core/repair/pace_test.g
 
 ## Spreading by demand
 
-SPREAD
+A package lay on as many relays as its handoff needed, whoever was to fetch it. It now lies on up to eight for each recipient, as far as each has 256 MB to serve, and no lot of it has only one reachable holder.
+`batonlab seeded fleet-1000 --seed 1`, at commit 0784df3 with and without that rule, one run each:
+
+| p99 | Without | With |
+|---|---|---|
+| Recipients: 20 s; 1 to 5 minutes; longer | 1.39; 1.55; 1.104 | 1.33; 1.18; 1.038 |
+| Senders, the same | 3.87; 1.52; 1.249 | 2.95; 1.46; 1.183 |
+
+I had expected senders to pay for the handshakes. They gained too, probably since fewer relays were crowded by recipients. One seed can't tell that from chance.
