@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/home"
 	"baton/internal/lab/kit/long"
+	"baton/internal/lab/kit/recordtest"
 	"baton/internal/role/sender"
 	"baton/internal/system/progress"
 )
@@ -27,6 +28,48 @@ func TestASplitEditEndsAndItsRerunsUseUpNothing(t *testing.T) {
 	n := startNet(t, netOptions{timers: noGossip})
 	d := n.handOff(keep, n.bob)
 	n.stop(1)
+	n.voteAgainst(d)
+	var many sender.Addressees
+	for i := range statement.MaxRecipients * 3 / 4 {
+		many.Links = append(many.Links, fmt.Sprint("house ", i))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	editor := n.editor()
+	for try := range 3 {
+		if _, err := editor.Add(ctx, d.ID, many); !fault.Later.Has(err) || !strings.Contains(err.Error(), "is not changed") {
+			t.Fatalf("try %d: %v", try, err)
+		}
+	}
+	if named := len(must(n.as(n.alice).Read(ctx, d.ID))(t).Recipients); named != 1 {
+		t.Fatalf("the delivery that is not changed has %d recipients", named)
+	}
+	n.start(1)
+	if links := must(editor.Add(ctx, d.ID, many))(t); len(links) != len(many.Links) {
+		t.Fatalf("%d links", len(links))
+	}
+}
+
+func TestAnEditOutlastsOneVoteAgainstAndABriefOutage(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: noGossip})
+	d := n.handOff(keep, n.bob)
+	n.stop(1)
+	n.voteAgainst(d)
+	editor, done := n.editor(), make(chan error, 1)
+	go func() {
+		_, err := editor.Add(t.Context(), d.ID, sender.Addressees{Links: []string{"house"}})
+		done <- err
+	}()
+	eventually(t, "the edit has met the split", func() bool {
+		return len(done) > 0 || strings.Contains(editor.Progress.Snapshot().Waiting, "split")
+	})
+	n.start(1)
+	check(t, <-done)
+}
+
+// voteAgainst replaces the first node with one that reads d truly, and refuses every vote.
+func (n *testNet) voteAgainst(d *recordtest.Delivery) {
 	n.impersonate(0, func(mux *http.ServeMux) {
 		transport.Handle(mux, wire.RecordVote, func(context.Context, identity.ID, wire.VoteRequest) (wire.Votes, error) {
 			return wire.Votes{}, wire.Conflict.Refuse("the delivery is ending")
@@ -41,26 +84,11 @@ func TestASplitEditEndsAndItsRerunsUseUpNothing(t *testing.T) {
 			return wire.WriteReply{Stored: n.Sign(n.Nodes[0], record.Stored{Delivery: d.ID, Digest: record.Digest(r.Entries)})}, nil
 		})
 	})
-	var many sender.Addressees
-	for i := range statement.MaxRecipients * 3 / 4 {
-		many.Links = append(many.Links, fmt.Sprint("house ", i))
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	defer cancel()
-	editor := sender.Editor{
-		Home:   &home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net},
+}
+
+func (n *testNet) editor() sender.Editor {
+	return sender.Editor{
+		Home:   &home.Home{Dir: n.t.TempDir(), Key: n.alice.Key, Network: n.Net},
 		Client: n.transport(n.alice.Key), Records: n.as(n.alice), Progress: progress.New(nil),
-	}
-	for try := range 3 {
-		if _, err := editor.Add(ctx, d.ID, many); !fault.Later.Has(err) || !strings.Contains(err.Error(), "is not changed") {
-			t.Fatalf("try %d: %v", try, err)
-		}
-	}
-	if named := len(must(n.as(n.alice).Read(ctx, d.ID))(t).Recipients); named != 1 {
-		t.Fatalf("the delivery that is not changed has %d recipients", named)
-	}
-	n.start(1)
-	if links := must(editor.Add(ctx, d.ID, many))(t); len(links) != len(many.Links) {
-		t.Fatalf("%d links", len(links))
 	}
 }

@@ -67,17 +67,34 @@ func overtaken(id delivery.ID, how string) error {
 
 func tooLate(err error) error { return fault.WithHint(err, "send the package again") }
 
-// propose makes statements take effect. The record nodes refuse once they have
-// voted to release the data. It does not wait out a split vote, which lasts as long as a node is down.
+// splitPatience lets a node restart, since one liar's vote and one node's absence look like a split.
+const splitPatience = 10 * time.Second
+
+// propose makes statements take effect. The record nodes refuse once they have voted to
+// release the data. It waits only briefly in a split vote, which lasts as long as a node is down.
 func (e Editor) propose(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) error {
 	var split error
+	var since time.Time
+	gaveUp := false
 	err := e.Progress.Retry(ctx, func() error {
 		err := e.Records.Propose(ctx, id, statements, attachments)
-		if errors.Is(err, quorum.ErrSplit) {
-			split, err = err, nil
+		if !errors.Is(err, quorum.ErrSplit) {
+			return err
+		}
+		if split == nil {
+			since = time.Now()
+		}
+		if !errors.Is(split, quorum.ErrUnsettled) { // what some nodes have stored stays so
+			split = err
+		}
+		if gaveUp = time.Since(since) > splitPatience; gaveUp {
+			return nil
 		}
 		return err
 	})
+	if !gaveUp && (err == nil || !errors.Is(split, quorum.ErrUnsettled)) {
+		split = nil
+	}
 	const once = " once `baton network status` shows every record node up"
 	switch {
 	case errors.Is(split, quorum.ErrUnsettled):
