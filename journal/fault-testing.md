@@ -758,3 +758,40 @@ Each seed ran once, on whatever commit was newest. No one commit has had 50.
   The cause is in the table above. With six plays at a time, half of each build, the send took over 11 s from the `widen` in 9 of 30 plays before the change, and two of those broke both rules.
   After it none of 30 did: the longest took 10.6 s. Most plays still take 7 to 10 s. That fits the standstill for which the sender waits for the killed relay, which starts anew when a widening restarts the upload; it was not traced further.
 - **53008** (`exit-code`). A `widen` met the release in a split vote while record nodes were down, and exited with 75, as the manual says. The rule is older than that behaviour, and allowed no edit to give up. It now allows that, only when a release may be due and a record node has a fault.
+
+## The check of the widened runs
+
+Three models that wrote none of the product each ran 50 new seeds, once, on machines of 8 cores. Mends lie between their commits.
+
+| Commit | Runs | Passed | Handed off | Faults on live work | Failed |
+|---|---|---|---|---|---|
+| f5b3373b | 61001 to 61050, the four named seeds, four with `--replace` | 56 of 58 | 2,832 | 4,901 | 61017, 61039 |
+| ce4364e7 | 62001 to 62050, seven old seeds, three with `--replace` | 54 of 60 | 2,951 | 4,967 | 62013, 62036, 62039, 62045, 62101, 62103 |
+| 643507fb | 63001 to 63050, five old seeds, two with `--replace` | 55 of 57 | 2,725 | 4,587 | 63001, 63023 |
+
+Besides one `record`, only `exit-code`, `hang` and `grudge` broke. A script of the first checker's own, for hashes, arrivals and the order of reads, found nothing in 43 histories.
+
+- **A ruined delivery's receive waits** (61039, 62013, 62039, 62045, 63023). **Not mended.** Commit 2609d00 called paused holders a loss, so a receive now waits while a relay that is silent or away may have the lot.
+  On a network with churn that is nearly always. In 62013 and 62039 only liars were about, and in 62039 and 63023 a rerun exited 4 at once, so there the wait is a plain fault. The rule stays as it was, and fails.
+- **A recipient was told `expired`** of a delivered package (63001, `record`). **Not mended.** Its `status --node` took 4.5 s, across the last receipt and the release, with a two-faced record node about. Reads that began later said `delivered`.
+  A slice that has the release, and too few views that say "delivered", falls through to "expired" in `Record.state`. That is read from the code. `Reading.Doubts` is where to ask again.
+- **An edit gave up beside a liar** (62036, 62101). One lying vote and one node that restarts look like a split vote, which an edit no longer waited out. It now waits 10 s (643507fb).
+- **"Is not changed" can be false**, as a reader of that mend showed with a probe. **Not mended.** With one node down, a liar votes yes, calls itself unavailable at the write, and refuses every later vote. Three nodes have stored the edit, and it shows once the fifth is back.
+  Only a split in the write round counts as "may yet take effect", and any failed write round should.
+- **A restricted send exits 75** (62103) while two of its five relays are gone and a third is leaving. The manual says so and the checker does not know it. Neither was changed.
+
+### Changes to tests
+
+| Change | Verdict of a second reader |
+|---|---|
+| A ruined delivery's receive was excused, and also stopped and rerun, when few record nodes had kept their disks | Looser, to fit the product. Both halves are undone (0018af81, 1ea651fa). |
+| An edit may exit 75 in a split vote | The old rule was wrong. The first new one hid an edit that never succeeds beside a liar, and ce4364e7 closed that. It is still looser than the old. Its clause for a cancel has no test. |
+| The search of limits maps a store whole before it counts the pages touched | As strict: it catches a planted scan. The old count rose sixteenfold whenever a store was mapped anew, and failed 21 of 30 runs under load. |
+
+### Seen once, and not mended
+
+- **`random`, seed 3876**, alone of 10,000, breaks the rule on grudges. The model is at fault: two overlapping throttles leave a link 266 bit/s, and four packets queued then hold it until second 189, long after both have ended.
+- **A paused send said "safe" with one copy** in 3 of 192 tries of the script for that fault, and left no log. The script tells that a send has decided by a file that is no longer written; one of the three had no such check, and two had a stand-in.
+  All three came while the machine was at its busiest. No way was found for the machine to end on an old receipt, so the guess is a pause between its decision and its last line. That is not shown.
+- **`TestRelaysBuildTheParity`** failed once in a whole suite on 8 cores, and in 1 of 12 runs that shared four: the sender put all the parity. Commit 2609d00 passed 12 of 12 there. Racing the last row's builder sooner is the suspect.
+- **`whohas -seed 497554988 -stories 1`** fails every time, alone of over 3,000 stories. A recipient is told `delivered` after the sender has revoked another signer, which its part of the record does not show.

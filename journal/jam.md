@@ -45,7 +45,7 @@ So I counted their lots directly, among 2,000 relays of which a fifth are fast (
 | **That, and the other copies left to slow relays as often as evens the shares out** | 1.76% |
 
 A little is left. With no repair run (`--keepers 0`, seeds 301 to 348), colluders alone counted for 3 lots of a stripe in 11 seeds before, 18 with the bare rule and 14 now; 7 is a loss.
-With repair, `sim collusion` reached 4 lots in 10 of seeds 201 to 232, and never 5. Commit 2609d00 reached 4 in 8 of seeds 201 to 240, and 5 in one. Nothing was lost, and so few seeds can't tell the two apart.
+With repair, `sim collusion` reached 4 lots in 14 of seeds 201 to 240, and never 5. Commit 2609d00 reached 4 in 8 of them, and 5 in one. Nothing was lost. So few seeds prove no difference, but all three measures lean the same way.
 
 The rule is off among 64 reachable relays or fewer, where the picks already follow the links. It goes by declared uplinks: a relay that overstates its link is still only found out by being late.
 

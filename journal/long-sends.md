@@ -95,3 +95,9 @@ The router shows itself when most relays have never answered while many connecti
 
 `send-small-router` has a stretch of about 1.2 for five minutes. On real processes, with 110 relays in a network namespace and `ct count over 32 drop` for the sender,
 60 MB at 20 Mbit/s took 28 and 29 s, and the program before gave up after 183. It costs about 6% in bytes once, for the pieces that were under way and the copies moved before the router showed.
+
+## On real machines
+
+`play long --seed 2001` on 120 machines of one core, at commit 38981a7, gave sends 1.031 in the median and 1.058 at worst, and receives 1.015 and 1.039. The model gives 1.010 and 1.005.
+The extra bytes were close to the model's, 0.9% against 0.6%, so the parity is built. The other two points are idle link. Nearly half of the machines passed 70% of their core, and on the one that was looked at
+the hypervisor took a fifth of it and the virtual network over a quarter. How much of the gap that explains was not measured: the next run needs two cores a machine, and commit 2609d00 beside it.
