@@ -793,5 +793,7 @@ Besides one `record`, only `exit-code`, `hang` and `grudge` broke. A script of t
 - **`random`, seed 3876**, alone of 10,000, breaks the rule on grudges. The model is at fault: two overlapping throttles leave a link 266 bit/s, and four packets queued then hold it until second 189, long after both have ended.
 - **A paused send said "safe" with one copy** in 3 of 192 tries of the script for that fault, and left no log. The script tells that a send has decided by a file that is no longer written; one of the three had no such check, and two had a stand-in.
   All three came while the machine was at its busiest. No way was found for the machine to end on an old receipt, so the guess is a pause between its decision and its last line. That is not shown.
-- **`TestRelaysBuildTheParity`** failed once in a whole suite on 8 cores, and in 1 of 12 runs that shared four: the sender put all the parity. Commit 2609d00 passed 12 of 12 there. Racing the last row's builder sooner is the suspect.
+- **`TestRelaysBuildTheParity`** failed once in a whole suite on 8 cores, and in 1 of 12 runs that shared four: the sender put all the parity. Commit 2609d00 passed 12 of 12 there.
+  `TestLyingBuilders/spoil` failed once too, as no holder ever took a piece from a builder. The suspect was df8954ec, which races the last row's builder sooner. But with 24 runs on 8 cores the first test failed 2 with it and 1 without,
+  and without it `third-cut-off` misses its goal. So it stays, and why a busy sender gives up on every builder is not known.
 - **`whohas -seed 497554988 -stories 1`** fails every time, alone of over 3,000 stories. A recipient is told `delivered` after the sender has revoked another signer, which its part of the record does not show.
