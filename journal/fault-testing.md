@@ -773,6 +773,7 @@ Besides one `record`, only `exit-code`, `hang` and `grudge` broke. A script of t
 
 - **A ruined delivery's receive waits** (61039, 62013, 62039, 62045, 63023). **Not mended.** Commit 2609d00 called paused holders a loss, so a receive now waits while a relay that is silent or away may have the lot.
   On a network with churn that is nearly always. In 62013 and 62039 only liars were about, and in 62039 and 63023 a rerun exited 4 at once, so there the wait is a plain fault. The rule stays as it was, and fails.
+  An untested lead: the finder asks `NoneAwaySince` about the handoff's time in the record that it read at its start. If that was not yet dated, the answer is no for good.
 - **A recipient was told `expired`** of a delivered package (63001, `record`). **Not mended.** Its `status --node` took 4.5 s, across the last receipt and the release, with a two-faced record node about. Reads that began later said `delivered`.
   A slice that has the release, and too few views that say "delivered", falls through to "expired" in `Record.state`. That is read from the code. `Reading.Doubts` is where to ask again.
 - **An edit gave up beside a liar** (62036, 62101). One lying vote and one node that restarts look like a split vote, which an edit no longer waited out. It now waits 10 s (643507fb).
@@ -796,4 +797,5 @@ Besides one `record`, only `exit-code`, `hang` and `grudge` broke. A script of t
 - **`TestRelaysBuildTheParity`** failed once in a whole suite on 8 cores, and in 1 of 12 runs that shared four: the sender put all the parity. Commit 2609d00 passed 12 of 12 there.
   `TestLyingBuilders/spoil` failed once too, as no holder ever took a piece from a builder. The suspect was df8954ec, which races the last row's builder sooner. But with 24 runs on 8 cores the first test failed 2 with it and 1 without,
   and without it `third-cut-off` misses its goal. So it stays, and why a busy sender gives up on every builder is not known.
+  It is not `linkIsTheLimit` either: with a print in it, that allowed building at all 360 askings of 72 runs, of which 11 were over the test's bound.
 - **`whohas -seed 497554988 -stories 1`** fails every time, alone of over 3,000 stories. A recipient is told `delivered` after the sender has revoked another signer, which its part of the record does not show.
