@@ -1,6 +1,7 @@
 package baton
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -17,10 +18,12 @@ import (
 // A Client acts as the user of one home. It is safe for concurrent use, also beside
 // other programs in that home. Each send or receive takes up to 240 MiB of buffers.
 type Client struct {
-	home *home.Home
+	home   *home.Home
+	visits visits
 
 	mu     sync.Mutex
 	shared *account.Account // its connections stay warm between queries
+	limits *limits
 }
 
 // Open opens the home in dir. An empty dir is $BATON_HOME, or else the
@@ -36,21 +39,8 @@ func Join(ctx context.Context, dir, invite string) (*Client, error) {
 	return open(dir, func(dir string) (*home.Home, error) { return home.Join(ctx, dir, token, progress.From(ctx)) })
 }
 
-// Visit is [Open] for one who has a link. If dir holds no home it makes a guest's,
-// which can receive and sign, but not send. It does not use the link.
-func Visit(dir, link string) (*Client, error) {
-	parsed, err := network.ParseDeliveryLink(link)
-	if err != nil {
-		return nil, public(err)
-	}
-	return open(dir, func(dir string) (*home.Home, error) { return home.PeekOrVisit(dir, parsed) })
-}
-
-// IsLink reports whether text is meant as a link, be it a whole one or not.
-func IsLink(text string) bool { return network.IsDeliveryLink(text) }
-
 func open(dir string, read func(dir string) (*home.Home, error)) (_ *Client, err error) {
-	c := &Client{}
+	c := &Client{limits: &limits{links: map[int64]*transport.Link{}}}
 	if dir == "" {
 		dir, err = home.DefaultDir()
 	}
@@ -65,6 +55,7 @@ func open(dir string, read func(dir string) (*home.Home, error)) (_ *Client, err
 
 // Close drops the client's connections. No call may be running.
 func (c *Client) Close() {
+	c.visits.close()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.shared != nil {
@@ -125,12 +116,19 @@ func (c *Client) People(who ...string) ([]ID, error) {
 	return ids, public(err)
 }
 
+// CheckRecipients returns what is wrong with who, as far as that shows without the network.
+func (c *Client) CheckRecipients(who Who) error {
+	_, err := account.Address(c.home, who.internal())
+	return public(cmp.Or(err, account.LinkTermsOf(who.internal()).Check()))
+}
+
 // AddContact gives an id a name, unless that is in use for another, and returns the id.
+// That may be written `Name <id>`.
 func (c *Client) AddContact(name, id string) (ID, error) {
 	if err := home.CheckName(name); err != nil {
 		return ID{}, public(err)
 	}
-	parsed, err := identity.ParseID(id)
+	parsed, err := identity.ParseID(home.BareID(id))
 	if err == nil {
 		err = c.home.EditContacts(func(all home.Contacts) error { return all.Add(name, parsed) })
 	}
@@ -164,15 +162,33 @@ func (c *Client) query(tracker *progress.Tracker) (*account.Account, error) {
 }
 
 // transfer opens an account with connections of its own, whose bytes are counted and limited.
-func (c *Client) transfer(bytesPerSecond int64) opener {
+func (c *Client) transfer(bytesPerSecond int64, shared bool) opener {
 	return func(tracker *progress.Tracker) (*account.Account, error) {
 		if c.Locked() {
 			return nil, errLocked
 		} else if bytesPerSecond < 0 {
 			return nil, fault.Usage.Errorf("the speed limit can't be negative")
 		}
-		return account.New(c.home, transport.NewLink(bytesPerSecond, bytesPerSecond), tracker), nil
+		link := transport.NewLink(bytesPerSecond, bytesPerSecond)
+		if shared {
+			link = c.share(bytesPerSecond, link)
+		}
+		return account.New(c.home, link, tracker), nil
 	}
+}
+
+// share returns a branch of the first link that had this limit.
+func (c *Client) share(limit int64, link *transport.Link) *transport.Link {
+	c.limits.mu.Lock()
+	defer c.limits.mu.Unlock()
+	c.limits.links[limit] = cmp.Or(c.limits.links[limit], link)
+	return c.limits.links[limit].Branch()
+}
+
+// limits are those that transfers share, on whichever network.
+type limits struct {
+	mu    sync.Mutex
+	links map[int64]*transport.Link
 }
 
 // call runs work as the user. If ctx cuts it short, it fails with the cause.
@@ -190,12 +206,12 @@ func call[T any](ctx context.Context, open opener, work func(*account.Account) (
 
 // on is [call] for a query or a change of the delivery that text names.
 func on[T any](ctx context.Context, c *Client, text string, work func(*account.Account, DeliveryID) (T, error)) (T, error) {
-	return call(ctx, c.query, func(user *account.Account) (T, error) { return find(ctx, user, text, work) })
+	return call(ctx, c.queryFor(ctx, text), func(user *account.Account) (T, error) { return find(ctx, user, text, work) })
 }
 
 // onPackage is [on] for work that calls relays. It fetches the roster meanwhile.
 func onPackage[T any](ctx context.Context, c *Client, text string, work func(*account.Account, DeliveryID) (T, error)) (T, error) {
-	return call(ctx, c.query, func(user *account.Account) (T, error) {
+	return call(ctx, c.queryFor(ctx, text), func(user *account.Account) (T, error) {
 		user.AskRoster(ctx)
 		return find(ctx, user, text, work)
 	})

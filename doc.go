@@ -3,7 +3,7 @@
 // began, another can resume.
 //
 // A [Client] acts as the user of one home. [Join] makes a home from an invite,
-// [Visit] makes one from a link, and [Open] opens one.
+// [Visit] makes one from a link, and [Open] opens one. [Client.Look] shows what a link is for before it is used.
 //
 //	client, err := baton.Open("")
 //	...
@@ -15,13 +15,15 @@
 //
 // A parameter called delivery is a delivery's id, its root, a unique start of either, or
 // a link that this home has used. What can't be undone needs [LeastToEnd] characters.
+// Every call that may use the network names a delivery so. The few that only look in the home or in
+// a folder take a [DeliveryID], since only the network can say what a shorter name stands for.
 //
 // # Waiting and progress
 //
 // A call waits out passing trouble, such as a full network or record nodes that are down, until
 // its context ends. A send or receive that was cut short resumes when it is called again with the
-// same options. [Observe] returns a context whose calls report progress and warnings, and give
-// up when they stall.
+// same options. The [Observer] in a call's options gets its progress and warnings, and can make it
+// give up when it stalls. [Observe] does the same for any calls, also those that take no options.
 //
 // # Errors
 //

@@ -14,11 +14,11 @@ import (
 const LeastToEnd = 8
 
 // Add names more recipients, or revoked ones again, with no new upload. It returns the record
-// as it then stands, and who's links: a good one again, and a new one for one that is revoked.
+// as it then stands, and who's links: a good one again, and a new one for one that is revoked or has lapsed.
 func (c *Client) Add(ctx context.Context, delivery string, who Who) (status Status, links []Link, err error) {
 	status, err = c.edit(ctx, delivery, func(user *account.Account, id DeliveryID) error {
-		issued, err := user.Add(ctx, id, who)
-		links = linksOf(issued)
+		issued, err := user.Add(ctx, id, who.internal())
+		links = c.linksOf(id, issued)
 		return err
 	})
 	return status, links, err
@@ -27,34 +27,38 @@ func (c *Client) Add(ctx context.Context, delivery string, who Who) (status Stat
 // Revoke takes recipients off a delivery. The name of one of its links or teams will do among
 // who's people. It can't take back a key that has been collected, and warns of that.
 func (c *Client) Revoke(ctx context.Context, delivery string, who Who) (Status, error) {
-	return c.editForGood(ctx, "revoke", delivery, func(user *account.Account, id DeliveryID) error { return user.Revoke(ctx, id, who) })
+	return c.editForGood(ctx, "revoke", delivery, func(user *account.Account, id DeliveryID) error { return user.Revoke(ctx, id, who.internal()) })
 }
 
-// Terms say when a delivery's data is deleted. Nil leaves one as it is.
+// Terms say when a delivery's data is deleted. One that is left out stays as it is.
 type Terms struct {
-	Expires *time.Duration // from now; 0 is never
-	Keep    *time.Duration // from the last receipt
+	Expires   *time.Duration // from now; 0 is never
+	ExpiresAt time.Time      // in place of Expires
+	Keep      *time.Duration // from the last receipt
 }
 
-// SetTerms changes how long the relays hold a delivery.
+// SetTerms changes how long the relays hold a delivery, and warns if that brings its deadline forward.
 func (c *Client) SetTerms(ctx context.Context, delivery string, t Terms) (Status, error) {
 	return c.editForGood(ctx, "expire", delivery, func(user *account.Account, id DeliveryID) error {
-		return user.Editor().SetTerms(ctx, id, t.Expires, t.Keep)
+		return user.SetTerms(ctx, id, account.Terms(t))
 	})
 }
 
-// Holders restrict where a delivery is held: on relays that are in one of Regions, and are run
-// by one of Volunteers. An empty list allows any.
-type Holders = roster.Filter
-
 // Widen adds to the lists that a delivery's [Holders] have, for good.
 func (c *Client) Widen(ctx context.Context, delivery string, more Holders) (Status, error) {
-	return c.editForGood(ctx, "widen", delivery, func(user *account.Account, id DeliveryID) error { return user.Editor().Widen(ctx, id, more) })
+	return c.editForGood(ctx, "widen", delivery, func(user *account.Account, id DeliveryID) error {
+		return user.Editor().Widen(ctx, id, roster.Filter(more))
+	})
 }
 
-// Cancel ends a delivery, and the relays delete it. One that is delivered stays so.
+// Cancel ends a delivery, and the relays delete it. One that is delivered stays so. It warns of data that stays for another version.
 func (c *Client) Cancel(ctx context.Context, delivery string) (Status, error) {
-	return c.editForGood(ctx, "cancel", delivery, func(user *account.Account, id DeliveryID) error { return user.Editor().Cancel(ctx, id) })
+	return c.editForGood(ctx, "cancel", delivery, func(user *account.Account, id DeliveryID) error {
+		if err := user.Editor().Cancel(ctx, id); err != nil {
+			return err
+		}
+		return user.Editor().NameWhatStays(ctx, id)
+	})
 }
 
 // editForGood is [Client.edit] for a change that can't be undone.
@@ -72,6 +76,7 @@ func (c *Client) edit(ctx context.Context, delivery string, change func(*account
 		if err := change(user, id); err != nil {
 			return Status{}, err
 		}
-		return user.Status(ctx, id, "")
+		s, err := user.Status(ctx, id, "")
+		return statusOf(s), err
 	})
 }

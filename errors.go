@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/files/dest"
 	"baton/internal/files/source"
 	"baton/internal/home"
 	"baton/internal/role/sender"
@@ -14,7 +15,7 @@ import (
 var (
 	// ErrUsage means that an option, a contact, an id, an invite or a passphrase is wrong.
 	ErrUsage = fault.Usage.Errorf("wrong usage")
-	// ErrNotFound means that there is no such delivery for this user, or that a link is used or revoked.
+	// ErrNotFound means that there is no such delivery for this user, or that a link is used, revoked or lapsed.
 	ErrNotFound = fault.NotFound.Errorf("no such delivery")
 	// ErrIntegrity means that the data or the proof is wrong, or can't be recovered.
 	ErrIntegrity = fault.Integrity.Errorf("wrong data")
@@ -30,6 +31,10 @@ var (
 	ErrNotJoined = home.ErrNotJoined
 	// ErrLocked means that the call needs [Client.Unlock] first.
 	ErrLocked = home.ErrProtected
+	// ErrLinkLocked means that a link needs [OpenLink] and its passphrase first.
+	ErrLinkLocked = network.ErrLinkLocked
+	// ErrOtherPassphrase means that a link can't be shown again, since [Who] lacks the passphrase that it was issued with.
+	ErrOtherPassphrase = sender.ErrOtherPassphrase
 	// ErrSymlinks means that symbolic links lead out of the package; see [SendOptions].
 	ErrSymlinks = source.ErrLinksOut
 	// ErrCancelled means that the delivery which a send was to resume has been cancelled.
@@ -55,6 +60,16 @@ func (e *Error) Is(target error) bool {
 		}
 	}
 	return false
+}
+
+// As lets [errors.As] find an [*InTheWay].
+func (e *Error) As(target any) bool {
+	wanted, asked := target.(**InTheWay)
+	cause, found := errors.AsType[*dest.InTheWay](e.err)
+	if asked && found {
+		*wanted = inTheWayOf(cause)
+	}
+	return asked && found
 }
 
 // public returns err as an [*Error], or nil.

@@ -48,6 +48,7 @@ const (
 	EventDelivered       = account.Delivered
 	EventCancelled       = account.Cancelled
 	EventExpired         = account.Expired
+	EventReplaced        = account.Replaced // by a later version
 )
 
 // What [Client.Wait] tells of each time that the verdict on the delivery changes.
@@ -71,6 +72,9 @@ type Event struct {
 	FromName string     `json:"from_name,omitempty"`
 	Bytes    int64      `json:"bytes"`
 	Custody  Verdict    `json:"custody,omitempty"` // as last found, for [Client.Wait]
+
+	Replaces   DeliveryID `json:"replaces,omitzero"`
+	ReplacedBy DeliveryID `json:"replaced_by,omitzero"`
 
 	Recipient *Recipient `json:"recipient,omitempty"`
 	Path      string     `json:"-"` // of what was received
@@ -100,7 +104,8 @@ func newEvent(e watch.Event) Event {
 	shown := Event{
 		Kind: e.Kind, ID: e.ID(), Time: noticed(),
 		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Bytes: s.Bytes, Custody: s.Custody,
-		Recipient: e.About, Path: e.Path, Title: e.Title, HashList: e.HashList,
+		Replaces: s.Replaces, ReplacedBy: s.ReplacedBy,
+		Recipient: optional(e.About, recipientOf), Path: e.Path, Title: e.Title, HashList: e.HashList,
 	}
 	shown.Text = fmt.Sprintf("%s: delivery %s, %s from %s", e.Kind, s.Delivery.Short(), humanize.Bytes(uint64(s.Bytes)), shown.sender())
 	if e.About != nil {
@@ -213,6 +218,8 @@ func post(outbox *notify.Outbox, e Event, aboutHook string) error {
 type WaitOptions struct {
 	Hooks
 	Node string // as for [Client.StatusAt]
+	// Observer gets this call's progress and warnings, and has its timeout.
+	Observer Observer
 }
 
 // Wait returns a delivery's record once every recipient has signed, and fails if it ends in another
@@ -223,20 +230,22 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 	if err != nil {
 		return Status{}, public(err)
 	}
-	return on(ctx, c, delivery, func(user *account.Account, id DeliveryID) (Status, error) {
+	ctx, stop := o.Observer.follow(ctx)
+	defer stop()
+	status, err := on(ctx, c, delivery, func(user *account.Account, id DeliveryID) (account.Status, error) {
 		if len(hooks) == 0 {
-			return user.AwaitDelivered(ctx, id, o.Node, func(Status) error { return nil })
+			return user.AwaitDelivered(ctx, id, o.Node, func(account.Status) error { return nil })
 		}
 		dir, err := outboxDir(user, "status", fmt.Sprintf("%s{%q %q}", id, o.Exec, o.Webhook))
 		if err != nil {
-			return Status{}, err
+			return account.Status{}, err
 		}
 		outbox, err := notify.Open(ctx, dir, "baton status", user.Progress, nil, hooks...)
 		if err != nil {
-			return Status{}, err
+			return account.Status{}, err
 		}
 		defer outbox.Close()
-		status, err := user.AwaitDelivered(ctx, id, o.Node, func(s Status) error {
+		status, err := user.AwaitDelivered(ctx, id, o.Node, func(s account.Status) error {
 			for _, e := range s.Events(outbox.Posted) {
 				if outbox.Posted(e.ID()) {
 					continue
@@ -251,6 +260,7 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 		}
 		return status, cmp.Or(outbox.Drain(ctx), err, outbox.Failure())
 	})
+	return statusOf(status), err
 }
 
 const tellingLast = "telling of the last events"

@@ -22,15 +22,14 @@ func ExampleClient_Send() {
 	}
 	defer alice.Close()
 
-	ctx, stop := baton.Observe(context.Background(), baton.Observer{
+	observer := baton.Observer{
 		Progress: func(p baton.Progress) { log.Printf("%s: %d of %d bytes", p.Phase, p.Done, p.Total) },
 		Warning:  func(message string) { log.Print(message) },
 		Timeout:  time.Hour,
-	})
-	defer stop()
-	sent, err := alice.Send(ctx, baton.SendOptions{
+	}
+	sent, err := alice.Send(context.Background(), baton.SendOptions{
 		Paths: []string{"Reel 1", "notes.txt"}, Name: "Final", Title: "Final grade",
-		To: baton.Who{People: []string{"bob"}, Links: []string{"North Post"}},
+		To: baton.Who{People: []string{"bob"}, Links: []string{"North Post"}}, Observer: observer,
 	})
 	if err != nil {
 		log.Panic(err)
@@ -73,6 +72,12 @@ func ExampleClient_Receive() {
 		log.Fatal(err)
 	}
 	defer house.Close()
+
+	seen, err := house.Look(context.Background(), string(link)) // which does not use the link
+	if err != nil {
+		log.Panic(err)
+	}
+	log.Printf("%s has sent %q, in %d files", seen.FromMember, seen.Listing.Title, seen.Listing.Files())
 
 	got, err := house.Receive(context.Background(), string(link), baton.ReceiveOptions{Out: "downloads"})
 	if err != nil {

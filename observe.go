@@ -9,17 +9,28 @@ import (
 	"baton/internal/system/wait"
 )
 
-// Progress is the state of a call at one moment: its Phase, the bytes Done of its Total, any passing
-// trouble that it is Waiting out, and its Delivery once that is known. Total is 0 in a phase without measure.
-// A send that waits for admission has its Turn: its Place in line, and a guess at the Wait, which may be 0.
-type Progress = progress.Snapshot
+// Progress is the state of a call at one moment.
+type Progress struct {
+	Delivery    string // its id, once known
+	Phase       string
+	Done, Total int64  // bytes; Total is 0 in a phase that has no measure
+	Waiting     string // the passing trouble that holds the call up, or ""
+	Turn        Turn   // of a send that waits for admission
+}
 
-// An Observer follows calls. Any field may be left out.
+// A Turn is a place in line. The zero value is in none.
+type Turn struct {
+	Place int           // 1 is the first
+	Wait  time.Duration // a guess, or 0 if there is nothing to go by
+}
+
+// An Observer follows calls. Any field may be left out. Give it in a call's options or through [Observe],
+// and not both: the one in the options would leave the other with no progress to see.
 type Observer struct {
 	// Progress gets the state when it has changed, five times a second at most, and last at the end.
-	Progress func(Progress)
+	Progress func(Progress) `json:"-"`
 	// Warning gets what the user should know, though the work goes on. It must not block.
-	Warning func(message string)
+	Warning func(message string) `json:"-"`
 	// Timeout ends the context after this long without progress. The call then fails with [ErrLater].
 	Timeout time.Duration
 }
@@ -45,7 +56,7 @@ func Observe(ctx context.Context, o Observer) (_ context.Context, stop func()) {
 		for more := o.Progress != nil; more; {
 			more = wait.Sleep(stopped, observeEvery) == nil
 			turn.Lock()
-			if now := tracker.Snapshot(); now != last {
+			if now := progressOf(tracker.Snapshot()); now != last {
 				last = now
 				o.Progress(now)
 			}
@@ -57,4 +68,12 @@ func Observe(ctx context.Context, o Observer) (_ context.Context, stop func()) {
 		markStopped()
 		reporter.Wait()
 	}
+}
+
+// follow is [Observe] for the observer in a call's options. An empty one leaves ctx as it is.
+func (o Observer) follow(ctx context.Context) (_ context.Context, stop func()) {
+	if o.Progress == nil && o.Warning == nil && o.Timeout == 0 {
+		return ctx, func() {}
+	}
+	return Observe(ctx, o)
 }

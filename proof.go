@@ -10,11 +10,13 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/core/network"
 	"baton/internal/core/opening"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/files/tree"
+	"baton/internal/home/memo"
 	"baton/internal/role/account"
 	"baton/internal/role/recipient"
 	"baton/internal/role/report"
@@ -27,11 +29,16 @@ import (
 type Proof struct {
 	Status  Status
 	Signers Signers
+	// Files has the names and sizes in a proof with files, and is nil in any other. They
+	// are the word of the party who saved it, until [Proof.CheckFiles] bears them out.
+	Files *Listing
 
 	data   []byte
 	record *record.Record
 	opened *opening.Opening // nil without files
 	net    *network.Network
+	// versions are the records of the other versions, for a report. They are no part of the proof.
+	versions []*record.Record
 }
 
 // Signers are the record nodes behind a proof.
@@ -46,25 +53,56 @@ type Signers struct {
 // withFiles adds what an outsider needs for [Proof.CheckFiles], and shows the files' names
 // and sizes to anyone. That needs the home that sent or received the package.
 func (c *Client) Prove(ctx context.Context, delivery string, withFiles bool) (*Proof, error) {
-	return on(ctx, c, delivery, func(user *account.Account, id DeliveryID) (*Proof, error) {
-		proven, err := user.Prove(ctx, id)
+	return c.ProveFor(ctx, delivery, "", withFiles)
+}
+
+// ProveFor is a sender's [Client.Prove] that names only one house: a contact, an id, or
+// the name of a link or a team. An empty house is all that the user may see.
+func (c *Client) ProveFor(ctx context.Context, delivery, house string, withFiles bool) (*Proof, error) {
+	return on(ctx, c, delivery, func(user *account.Account, id DeliveryID) (_ *Proof, err error) {
+		var proven *record.Record
+		if house == "" {
+			proven, err = user.Prove(ctx, id)
+		} else {
+			proven, err = user.ProveFor(ctx, id, house)
+		}
 		if err != nil {
 			return nil, err
-		} else if !withFiles {
-			return newProof(proven.Proof(), proven, nil, c.home.Network), nil
 		}
-		data, err := user.WithFiles(ctx, proven)
-		if err != nil {
-			return nil, err
+		proof, err := c.proofOf(ctx, user, proven, withFiles)
+		if err == nil && proof.Status.Versions != nil {
+			proof.versions, err = user.VersionsOf(ctx, proven)
 		}
-		_, opened, err := opening.VerifyProof(data, c.home.Network)
-		return newProof(data, proven, opened, c.home.Network), err
+		return proof, err
 	})
 }
 
-func newProof(data []byte, proven *record.Record, opened *opening.Opening, net *network.Network) *Proof {
+func (c *Client) proofOf(ctx context.Context, user *account.Account, proven *record.Record, withFiles bool) (*Proof, error) {
+	if !withFiles {
+		return newProof(proven.Proof(), proven, nil, c.home.Network)
+	}
+	data, err := user.WithFiles(ctx, proven)
+	if err != nil {
+		return nil, err
+	}
+	_, opened, err := opening.VerifyProof(data, c.home.Network)
+	if err != nil {
+		return nil, err
+	}
+	return newProof(data, proven, opened, c.home.Network)
+}
+
+func newProof(data []byte, proven *record.Record, opened *opening.Opening, net *network.Network) (_ *Proof, err error) {
 	by := proven.Signers
-	return &Proof{account.Viewer{}.Status(proven), Signers{net.ID, len(by.Records), by.Quorum(), uint64(by.Epoch), uint64(net.Epoch)}, data, proven, opened, net}
+	p := &Proof{statusOf(account.Viewer{}.Status(proven)), Signers{net.ID, len(by.Records), by.Quorum(), uint64(by.Epoch), uint64(net.Epoch)}, nil, data, proven, opened, net, nil}
+	if opened == nil {
+		return p, nil
+	}
+	files, err := listing.Decode(opened.Outline)
+	if p.Files = listingOf(files); err != nil || p.Files.ContentBytes() != p.Status.Bytes {
+		return nil, fault.Integrity.Errorf("the proof's list of files is not the delivery's")
+	}
+	return p, nil
 }
 
 // Verify reads the proof in a file, and fails with [ErrIntegrity] unless it is genuine. networkFile is
@@ -91,7 +129,7 @@ func readProof(path string, net *network.Network) (*Proof, error) {
 	if err != nil {
 		return nil, fault.Integrity.Errorf("%s is no valid proof: %w", printable.Text(path), err)
 	}
-	return newProof(data, proven, opened, net), nil
+	return newProof(data, proven, opened, net)
 }
 
 func readEvidence(path string) ([]byte, error) {
@@ -133,13 +171,13 @@ func (p *Proof) Save(path string, overwrite bool) error {
 // the names and bytes that were sent, and returns their listing. A difference is [ErrIntegrity].
 func (p *Proof) CheckFiles(ctx context.Context, path string) (*Listing, error) {
 	tracker := progress.From(ctx)
-	list, err := tree.Abandonable(ctx, tracker, path, func() (*Listing, error) {
+	list, err := tree.Abandonable(ctx, tracker, path, func() (*listing.Listing, error) {
 		if err := resolve(&path); err != nil {
 			return nil, err
 		}
 		return recipient.VerifyFiles(ctx, p.record, p.opened, path, tracker)
 	})
-	return list, public(err)
+	return listingOf(list), public(err)
 }
 
 // A Report is a printable page that carries a proof, and a table for a spreadsheet.
@@ -149,16 +187,23 @@ type Report struct {
 }
 
 // Report returns the report of p. If maker is not nil and is on the proof's network,
-// the report has its title for the delivery, and its names for people.
+// the report has its title for the delivery, its names for people, and its list of the files unless p has one.
 func (p *Proof) Report(maker *Client) (_ Report, err error) {
 	var viewer account.Viewer
 	var title string
+	files := report.Files{Listing: p.Files.internal(), InProof: p.Files != nil}
 	if maker != nil && maker.home.Network.ID == p.net.ID {
 		viewer.ID, title = maker.Identity().ID, maker.Label(p.record.ID).Heading()
 		viewer.Contacts, err = maker.Contacts()
+		if !files.InProof {
+			files.Listing = memo.Files(maker.home, p.record.ID)
+		}
 	}
-	made := report.New(p.record, p.net, viewer, title, time.Now())
-	return Report{made.Status, made}, err
+	made := report.New(p.record, p.data, p.net, viewer, title, files, time.Now())
+	if p.versions != nil {
+		made.Status = viewer.Among(made.Status, p.versions)
+	}
+	return Report{statusOf(made.Status), made}, err
 }
 
 // HTML returns a page that loads nothing and runs no script.

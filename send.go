@@ -12,6 +12,8 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
+	"baton/internal/core/record"
+	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/files/mhl"
 	"baton/internal/files/source"
@@ -27,11 +29,18 @@ const (
 	DefaultKeep   = sender.DefaultKeep
 )
 
+// Never is a [SendOptions.Expires] that a new version does not take from the earlier one.
+const Never = record.Never
+
 // SendOptions describe one send. Only Paths and To are needed.
 type SendOptions struct {
 	Paths []string // files and folders
 	Name  string   // of the folder that Paths go in; needed for several
 	To    Who
+
+	// Replaces is the delivery of which this is a new version. Only what has changed is uploaded, as far as the
+	// relays still hold the rest. An empty To, Title, Note, Holders, Copies, Expires or Keep is then the earlier version's.
+	Replaces string
 
 	Title, Note string   // recipients can read them before they download
 	Exclude     []string // patterns, such as "*.tmp" or "proxies/*"
@@ -45,6 +54,8 @@ type SendOptions struct {
 	// HashList names a file, outside the package, that gets an ASC MHL hash list. That reads the source once more.
 	HashList string
 	Limit    int64 // bytes a second; 0 is none
+	// SharedLimit has all of the client's sends with the same Limit, and with this set, keep to it together.
+	SharedLimit bool
 	// Again makes a new delivery, though the same files are still in custody for the same people.
 	Again bool
 	// Resume is what [Progress] called the delivery of an earlier try, if the caller has kept that.
@@ -54,6 +65,8 @@ type SendOptions struct {
 	// if it can, and adds and revokes recipients to match. If not, it cancels that upload.
 	Edits string
 	Log   *slog.Logger // gets, at debug level, which relays fall out and why
+	// Observer gets this call's progress and warnings, and has its timeout.
+	Observer Observer
 }
 
 // Check finds the faults in o that show without a look at the contacts, the files or the network.
@@ -80,13 +93,17 @@ func (o SendOptions) unaddressed() (options sender.Options, err error) {
 	}
 	options = sender.Options{
 		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Symlinks, Again: o.Again, Log: o.Log,
-		Copies: cmp.Or(o.Copies, DefaultCopies), Holders: o.Holders, Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
+		Copies: cmp.Or(o.Copies, DefaultCopies), Holders: roster.Filter(o.Holders), Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
+		CopiesByDefault: o.Copies == 0, ExpiresByDefault: o.Expires == 0,
+	}
+	if o.Expires == Never {
+		options.Expires = 0
 	}
 	if err := cmp.Or(parseOptional(o.Resume, &options.Resume), parseOptional(o.Edits, &options.Edits)); err != nil {
 		return options, err
 	}
 	for _, path := range o.Paths {
-		if path, err = disk.ResolveParents(path); err != nil {
+		if path, err = disk.LocalPath(path); err != nil {
 			return options, err
 		}
 		options.Parts = append(options.Parts, path)
@@ -117,26 +134,8 @@ type Handoff struct {
 	Delivered bool `json:"delivered"` // every recipient has signed already
 	Repeated  bool `json:"repeated"`  // an earlier call handed it off
 	// Links are those of the options that are not revoked.
-	Links []Link `json:"links,omitempty"`
-}
-
-// A Link lets a house that has not joined receive a delivery. Whoever uses it
-// first gets the files, so it prints and logs without its secret. JSON has that.
-type Link struct {
-	Name   string `json:"name"`
-	Secret string `json:"link"`
-}
-
-func (l Link) String() string { return "the link for " + l.Name }
-
-// LogValue implements [slog.LogValuer].
-func (l Link) LogValue() slog.Value { return slog.StringValue(l.String()) }
-
-func linksOf(issued []sender.Link) (links []Link) {
-	for _, link := range issued {
-		links = append(links, Link{link.Name, link.Secret()})
-	}
-	return links
+	Links    []Link     `json:"links,omitempty"`
+	Replaces DeliveryID `json:"replaces,omitzero"` // the earlier version, which is marked as replaced
 }
 
 // Send encrypts and uploads a package. It returns once it is safe to go offline: each part is
@@ -144,9 +143,11 @@ func linksOf(issued []sender.Link) (links []Link) {
 // fails with [ErrLocal]. Called again while that delivery is in custody, it reports the same one,
 // after uploading any part that is endangered.
 func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
-	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (Handoff, error) {
+	ctx, stop := o.Observer.follow(ctx)
+	defer stop()
+	return call(ctx, c.transfer(o.Limit, o.SharedLimit), func(user *account.Account) (Handoff, error) {
 		sent, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Result, error) { return send(ctx, user, o) })
-		return Handoff{sent.Delivery, sent.Root, sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, linksOf(sent.Links)}, err
+		return Handoff{sent.Delivery, sent.Root, sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, c.linksOf(sent.Delivery, sent.Links), sent.Replaces}, err
 	})
 }
 
@@ -155,11 +156,16 @@ func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Res
 	if err != nil {
 		return sender.Result{}, err
 	}
-	to, err := user.Address(o.To)
+	to, err := user.Address(o.To.internal())
 	if err != nil {
 		return sender.Result{}, err
 	}
-	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
+	options.To, options.Teams, options.ToLinks, options.LinkTerms = to.To, to.Teams, to.Links, account.LinkTermsOf(o.To.internal())
+	if o.Replaces != "" {
+		if options.Replaces, err = user.Find(ctx, o.Replaces); err != nil {
+			return sender.Result{}, err
+		}
+	}
 	if o.HashList == "" {
 		return user.Send(ctx, options)
 	}
@@ -196,10 +202,12 @@ func sendListed(ctx context.Context, user *account.Account, options sender.Optio
 // DryRun returns what [Client.Send] would take, and sends nothing. It checks the names of
 // any recipients that are given.
 func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
+	ctx, stop := o.Observer.follow(ctx)
+	defer stop()
 	return call(ctx, c.query, func(user *account.Account) (*Listing, error) {
 		options, err := o.unaddressed()
 		if err == nil {
-			_, err = user.Address(o.To)
+			_, err = user.Address(o.To.internal())
 		}
 		if err != nil {
 			return nil, err
@@ -208,6 +216,6 @@ func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
 		if err != nil {
 			return nil, err
 		}
-		return files.Listing(), files.Close()
+		return listingOf(files.Listing()), files.Close()
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/files/source"
-	"baton/internal/home/label"
 	"baton/internal/role/account"
 )
 
@@ -19,27 +18,6 @@ type (
 	DeliveryID = delivery.ID
 	// A Root is the hash that stands for all of a package, and prints in hex.
 	Root = digest.Hash
-
-	// Who names recipients: people, lists of people, teams and links.
-	Who = account.Who
-	// A Team is a house for which any one member signs.
-	Team = account.Team
-
-	// A Status is what a delivery's record says. docs/scripting.md describes its fields.
-	Status = account.Status
-	// A Recipient is one house of a [Status]: a person, a link or a team.
-	Recipient = account.Recipient
-	// Custody is what a delivery's holders said just now.
-	Custody = account.Custody
-	// A Holder is a relay that has signed for lots.
-	Holder = account.Holder
-
-	// A Label is a package's name, title and note.
-	Label = label.Label
-	// A Listing is a package's label and its entries. Its method Path gives an entry's path.
-	Listing = listing.Listing
-	// An Entry is a file, a folder or a symbolic link.
-	Entry = listing.Entry
 )
 
 // An EntryKind is the type of an [Entry].

@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"baton/internal/core/fault"
 	"baton/internal/files/tree"
 	"baton/internal/home"
@@ -18,6 +21,7 @@ import (
 	"baton/internal/role/watch"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // DefaultEvery is how often a watch looks for deliveries, unless it is told otherwise.
@@ -29,8 +33,10 @@ const (
 	watchPatience = 2 * time.Minute
 )
 
-// WatchOptions describe a watch. Only From and Out are needed.
+// WatchOptions describe a watch. Only From and Out are needed, or else Sent.
 type WatchOptions struct {
+	// Sent follows all the deliveries that the user sent, with the events of [Client.Wait], and receives nothing.
+	Sent bool
 	From []string // the trusted senders: contacts, ids and @groups, read again at each look
 	Out  string   // each delivery gets a folder of its own in it
 	Hooks
@@ -51,11 +57,11 @@ type WatchOptions struct {
 	Observe func(context.Context) (_ context.Context, stop func())
 }
 
-// Watch receives and signs for every delivery from trusted senders, one at a time, and never
-// overwrites. One that fails is tried again later. No outage ends it: it returns nil when ctx ends,
+// Watch receives and signs for every delivery from trusted senders, one at a time and the most
+// urgent first, and never overwrites. One that fails is tried again later. No outage ends it: it returns nil when ctx ends,
 // and the next watch on Out goes on from there. With Once it fails unless all arrived and no hook failed.
 func (c *Client) Watch(ctx context.Context, o WatchOptions) error {
-	w := &watcher{WatchOptions: o, client: c, places: c.home.Places("watched", "folders")}
+	w := &watcher{WatchOptions: o, client: c, places: c.home.Places("watched", "folders"), fetching: semaphore.NewWeighted(1)}
 	hooks, err := o.list()
 	if err != nil {
 		return public(err)
@@ -68,16 +74,17 @@ func (c *Client) Watch(ctx context.Context, o WatchOptions) error {
 // A watcher is one call of [Client.Watch].
 type watcher struct {
 	WatchOptions
-	client *Client
-	places home.Places
-	seeing sync.Mutex
+	client   *Client
+	places   home.Places
+	seeing   sync.Mutex
+	fetching *semaphore.Weighted // one delivery at a time, from whichever network
 }
 
 func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify.Hook) error {
 	if err := w.prepare(); err != nil {
 		return err
 	}
-	dir, err := outboxDir(user, "watch", w.Out)
+	dir, err := outboxDir(user, "watch", w.Out) // which is empty with Sent
 	if err != nil {
 		return err
 	}
@@ -91,19 +98,30 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 		return err
 	}
 	defer outbox.Close()
-	lock := &watch.Lock{Dir: w.Out, Warn: user.Progress.Warn}
+	lock, run := &watch.Lock{Dir: w.Out, Warn: user.Progress.Warn}, watch.Run
 	defer lock.Release()
-	if err := lock.Hold(); err != nil {
+	if w.Sent {
+		run = watch.FollowSent
+	} else if err := lock.Hold(); err != nil {
 		return err
 	}
 	if w.Started != nil {
 		w.Started(w.Out)
 	}
-	err = watch.Run(ctx, watch.Config{
-		Account: user, Out: w.Out, Every: w.Every, Once: w.Once, Trusted: w.trusted, Fetch: w.fetch, Told: outbox.Posted,
-		Lock: lock, PastFile: filepath.Join(dir, "past.1"),
-		Tell: func(e watch.Event) error { return w.tell(user, outbox, e) },
-	})
+	follow := func(ctx context.Context, there *Client, network string) error {
+		_, err := call(progress.With(ctx, user.Progress), there.query, func(user *account.Account) (none struct{}, _ error) {
+			return none, run(ctx, watch.Config{
+				Account: user, Out: w.Out, Every: w.Every, Once: w.Once, Trusted: w.trusted, Told: outbox.Posted,
+				Fetch: func(ctx context.Context, id DeliveryID, dir string) (watch.Fetched, error) {
+					return w.fetch(ctx, there, id, dir)
+				},
+				Lock: lock, PastFile: filepath.Join(dir, network+"past.1"), Network: network,
+				Tell: func(e watch.Event) error { return w.tell(user, outbox, e) },
+			})
+		})
+		return err
+	}
+	err = w.onEveryNetwork(ctx, follow)
 	if !w.Once {
 		return err
 	}
@@ -113,10 +131,40 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 	return cmp.Or(err, outbox.Drain(ctx), outbox.Failure())
 }
 
+// onEveryNetwork runs follow on the home's own network, and beside that on each from which it has links, now or later.
+func (w *watcher) onEveryNetwork(ctx context.Context, follow func(ctx context.Context, there *Client, network string) error) error {
+	group := new(errgroup.Group)
+	if !w.Once { // with Once, one network's failure must not cut the others short
+		group, ctx = errgroup.WithContext(ctx)
+	}
+	group.Go(func() error { return follow(ctx, w.client, "") })
+	for followed := map[*Client]bool{}; !w.Sent; {
+		others, err := w.client.others()
+		if err != nil {
+			group.Go(func() error { return err })
+		}
+		for _, there := range others {
+			if !followed[there] {
+				followed[there] = true
+				group.Go(func() error { return follow(ctx, there, there.home.Network.ID.Short()+"-") })
+			}
+		}
+		if w.Once || wait.Sleep(ctx, w.Every) != nil {
+			break
+		}
+	}
+	return group.Wait()
+}
+
 // prepare finds at the start what would make every delivery fail.
 func (w *watcher) prepare() error {
 	if w.Every = cmp.Or(w.Every, DefaultEvery); w.Every < shortestEvery {
 		return fault.Usage.Errorf("a watch looks every %s at most", shortestEvery)
+	}
+	if w.Sent && (len(w.From) > 0 || w.Out != "" || w.HashList || w.Limit != 0) {
+		return fault.Usage.Errorf("a watch of what you sent receives nothing, so it takes no senders, folder, hash list or limit")
+	} else if w.Sent {
+		return nil
 	}
 	if trusted, err := w.trusted(); err != nil {
 		return err
@@ -143,6 +191,9 @@ func (w *watcher) tell(user *account.Account, outbox *notify.Outbox, e watch.Eve
 		for _, line := range recipient.Leftovers(user.Home, e.Status.Delivery) {
 			user.Progress.Warn(line)
 		}
+	}
+	if w.Sent {
+		e.Title = w.client.Label(e.Status.Delivery).Title
 	}
 	shown := newEvent(e)
 	err := post(outbox, shown, "")
@@ -177,7 +228,11 @@ func (w *watcher) see(e Event) {
 	}
 }
 
-func (w *watcher) fetch(ctx context.Context, id DeliveryID, dir string) (watch.Fetched, error) {
+func (w *watcher) fetch(ctx context.Context, there *Client, id DeliveryID, dir string) (watch.Fetched, error) {
+	if err := w.fetching.Acquire(ctx, 1); err != nil {
+		return watch.Fetched{}, err
+	}
+	defer w.fetching.Release(1)
 	if err := w.places.CheckMounted(dir); err != nil {
 		return watch.Fetched{}, err
 	}
@@ -190,7 +245,7 @@ func (w *watcher) fetch(ctx context.Context, id DeliveryID, dir string) (watch.F
 	tracker.Advance(0) // the time since the last try was no stall
 	ctx, cancel := tracker.Limit(progress.With(ctx, tracker), cmp.Or(w.Timeout, watchPatience))
 	defer cancel()
-	return call(ctx, w.client.transfer(w.Limit), func(user *account.Account) (watch.Fetched, error) {
+	return call(ctx, there.transfer(w.Limit, false), func(user *account.Account) (watch.Fetched, error) {
 		options := user.Receiving(id)
 		options.Out = dir
 		got, err := tree.Abandonable(ctx, tracker, dir, func() (recipient.Result, error) { return recipient.Receive(ctx, options) })

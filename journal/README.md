@@ -2,7 +2,10 @@
 
 Each page records one design decision: the problem, the options with their numbers, and what went wrong.
 A page tells how things stood when it was written, so it may name code that has since moved. The [manual](../README.md#documentation) describes the present.
-Many pages end with their subject's rules in detail, which the manual only outlines.
+Many pages end with their subject's rules in detail.
+
+- [finer-rules](finer-rules.md): the thresholds and special cases that the manual only outlines.
+- [earlier-figures](earlier-figures.md): the seeds, ranges and earlier builds behind the manual's figures.
 
 ## Formats and files
 
@@ -15,8 +18,12 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [other-programs](other-programs.md): signing only for the package, among taggers, containers and earlier versions.
 - [one-verdict](one-verdict.md): one function each for "lost" and for how a recipient stands, and every place that shows them.
 - [unattended](unattended.md): a watch that accounts for every delivery, and hooks that hang.
+- [who-got-what](who-got-what.md): file lists, one watch for a sender, a proof for one house, and the slips of a working day.
+- [the-way-to-a-node](the-way-to-a-node.md): naming the step that fails, and four smaller mismatches with other systems.
 - [page-rows](page-rows.md): rows that follow the record and the disk, and consent to named files only.
 - [the-same-send](the-same-send.md): when a second run continues the first.
+- [trying-versions](trying-versions.md): what broke when versions and links were first tried in combination.
+- [second-version](second-version.md): sending only what has changed, and keeping the rest alive.
 - [reading-the-source](reading-the-source.md): one read or many, and a resume that does not wait for the disk.
 - [reruns-and-edits](reruns-and-edits.md): why a rerun keeps its upload, undoes no edit, and counts before it says "safe".
 - [lot-store](lot-store.md): one self-describing file for each lot, and no index.
@@ -27,9 +34,12 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [engine-host](engine-host.md): frames, and the host that gives a pure machine its sockets and clock.
 - [engine-scheduler](engine-scheduler.md): one scheduler and one rule for lateness, for all three roles.
 - [engine-upload](engine-upload.md): the sender as a state machine.
+- [reads-across-a-release](reads-across-a-release.md): three true-looking answers that were false, since time passed between their parts.
+- [who-is-away](who-is-away.md): when a receive may call a delivery lost, and why it waited for good.
 - [old-evidence-and-grudges](old-evidence-and-grudges.md): an answer is as old as its question, and no judgement outlives its cause.
 - [long-sends](long-sends.md): where a send of hours lost its last 6%, and sending with few connections.
 - [one-clock](one-clock.md): how a sender judges slow holders without feeding a jam.
+- [standstills](standstills.md): why queues excuse no send that stands still, and the sender's rules taken out in turn.
 - [engine-hold](engine-hold.md): the relay as a state machine that slows down rather than refuse.
 - [engine-download](engine-download.md): the recipient as a state machine.
 - [receive-order](receive-order.md): bands of rows from one holder, and a disk that is written in order.
@@ -37,9 +47,12 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [engine-tail](engine-tail.md): where the slowest senders' seconds go.
 - [real-costs](real-costs.md): what real processes pay beyond the model, and what slow and fast senders still lose.
 - [parity-by-relays](parity-by-relays.md): relays build the parity, and the sender only signs it.
+- [true-size](true-size.md): modelling 8 TB in coarse bytes, what held a send at 1 Gbit/s back, small routers, and the soak.
+- [rows-in-order](rows-in-order.md): why a send among few relays ran column by column.
 - [overload](overload.md): what happens at three times the load that relays can carry.
 - [jam](jam.md): the three loops that fed a jam among slow relays, and a fast first holder.
 - [flows-follow-need](flows-follow-need.md): as many connections as the link needs, and what a byte costs on them.
+- [wake-ups](wake-ups.md): where the processor time goes at users' rates, and a round trip that hid the queue.
 - [cached-copies](cached-copies.md): no extra copies for a crowd of recipients.
 - [transport](transport.md): mutual TLS with the id in the certificate.
 - [cpu](cpu.md): what a byte costs in CPU, and what was cut.
@@ -64,6 +77,7 @@ These are gone, but their lessons shaped the present one.
 - [regions](regions.md): a restriction is a smaller roster.
 - [admission](admission.md): how much the network promises, from measured churn.
 - [months](months.md): admission over whole months, how full to go, and when to keep surplus.
+- [load-held](load-held.md): the bound on the load, who waited at twice the load, and choosing the least busy holder.
 - [lookup](lookup.md): finding holders through eight keepers.
 - [repair](repair.md): keepers take turns, so that each gap is mended once.
 - [lazy-repair](lazy-repair.md): mending at the first missing copy, not the second.
@@ -95,6 +109,7 @@ These are gone, but their lessons shaped the present one.
 - [slices](slices.md): a recipient sees only its own part.
 - [barred-keys](barred-keys.md): how nodes refuse revoked and withdrawn keys.
 - [links](links.md): one owner for a link, and teams.
+- [links-for-strangers](links-for-strangers.md): looking before signing, short links, lapses, passphrases and several networks.
 - [proofs-with-files](proofs-with-files.md): tying a proof to files without giving the key away.
 - [epochs](epochs.md): replacing record nodes and the root key.
 - [valid-now](valid-now.md): what a former key can no longer do, and the types that say so.
@@ -117,6 +132,7 @@ These are gone, but their lessons shaped the present one.
 - [quick-and-long-tests](quick-and-long-tests.md): which tests run when, and why they failed on a busy machine.
 - [upgrade-test](upgrade-test.md): the upgrade test runs the old program.
 - [fault-testing](fault-testing.md): a history checker under overlapping faults, and what each check found.
+- [hollow-past](hollow-past.md): ten years in 20 GB, and deadlines for lists of any length.
 - [who-has-what](who-has-what.md): random stories against a model of the manual, and what they found.
 - [lying-nodes](lying-nodes.md): lies are played by a front before an honest node.
 - [simulator](simulator.md): weeks of churn on the daemons' own rules.

@@ -5,7 +5,7 @@
 Each part had tests by its author, one fault at a time. Nothing showed that the promises hold when faults
 overlap, and an author's test shares the author's blind spots. So the history format and the checker were written
 from the design and the docs, by someone who wrote none of the parts. [docs/promises.md](../docs/promises.md)
-says what they promise and cover today, and this file has every check. [The widened runs](#the-widened-runs) are the latest.
+says what they promise and cover today, and this file has every check. [The check of f7f3f44](#the-check-of-f7f3f44) is the latest.
 
 ## Choices
 
@@ -738,7 +738,7 @@ The runs went on while the transfer engine was being changed, on a machine at a 
 | A receive of a ruined delivery never ended (`hang`) | 42019, 51016 | Record nodes forgot at each restart which relays had left, so none could say that the lot had not moved. Mended in d48cd39. |
 | The same, after four of five record nodes had come back on old disks | 51024 | Nobody is left to vouch. The manual now states that limit. The checker excused the case for twenty minutes. That changed the test in place of the system, so the excuse is gone, and the seed still fails when its faults fall this way. |
 | After `widen`, `custody` said `short` for good (`unmended`) | 51012 and 51016, in the variant | More volunteers mean a smaller share each. The asker knew of the widening, and the keepers did not. Mended in f3639c7. |
-| A send among two withholding relays gained nothing for 25 to 45 s at a time (`hang`, `grudge`) | 51015, in the variant | Thought to be that the waits which they caused counted as usual. **Not mended:** after 3cb22975, which addressed that, the same seed again had a gap of 70 s. |
+| A send among two withholding relays gained nothing for 25 to 45 s at a time (`hang`, `grudge`) | 51015, in the variant | Thought to be that the waits which they caused counted as usual. **Not mended:** after 3cb22975, which addressed that, the same seed again had a gap of 70 s. [Mended since](standstills.md). |
 | A recipient who was revoked before it had the file list waited for ever (`hang`) | 51024; 51014 in the variant | It began to reread the record only once it had that list. Its first sighting was wrongly put down to a short patience. |
 | `inbox` gave up after 11 s, though the record nodes had long served the next epoch (`silent`) | 1 of the replacements, in one of five runs | A batch of reads kept the epoch in which it was made, and each retry used the same batch. 2609d00 has the same code. It now reads singly once its epoch is over. |
 | After `widen` during an upload, the new relay got its last lots 10 to 30 s late (`hang`, `grudge`) | 53001, in the scene `widen` | A holder that did not yet know of the widening refused to be followed. It learnt a moment later, but the new relay never asked again, so those lots waited for the sender's rescue. A relay now asks again at its next sweep, every 250 ms while it is refused. The sender's patience is unchanged. Test: `TestANewlyAllowedRelayGetsItsRowsOnceAHolderLearnsOfIt`. |
@@ -781,6 +781,8 @@ Besides one `record`, only `exit-code`, `hang` and `grudge` broke. A script of t
   Only a split in the write round counts as "may yet take effect", and any failed write round should.
 - **A restricted send exits 75** (62103) while two of its five relays are gone and a third is leaving. The manual says so and the checker does not know it. Neither was changed.
 
+All four that are marked as not mended were mended later: see [reads across a release](reads-across-a-release.md) and [who is away](who-is-away.md).
+
 ### Changes to tests
 
 | Change | Verdict of a second reader |
@@ -791,11 +793,145 @@ Besides one `record`, only `exit-code`, `hang` and `grudge` broke. A script of t
 
 ### Seen once, and not mended
 
-- **`random`, seed 3876**, alone of 10,000, breaks the rule on grudges. The model is at fault: two overlapping throttles leave a link 266 bit/s, and four packets queued then hold it until second 189, long after both have ended.
+- **`random`, seed 3876**, alone of 10,000, breaks the rule on grudges. The model is at fault: two overlapping throttles leave a link 266 bit/s, and four packets queued then hold it until second 189, long after both have ended. A link's backlog now leaves at its new rate, and the seed passes.
 - **A paused send said "safe" with one copy** in 3 of 192 tries of the script for that fault, and left no log. The script tells that a send has decided by a file that is no longer written; one of the three had no such check, and two had a stand-in.
   All three came while the machine was at its busiest. No way was found for the machine to end on an old receipt, so the guess is a pause between its decision and its last line. That is not shown.
 - **`TestRelaysBuildTheParity`** failed once in a whole suite on 8 cores, and in 1 of 12 runs that shared four: the sender put all the parity. Commit 2609d00 passed 12 of 12 there.
   `TestLyingBuilders/spoil` failed once too, as no holder ever took a piece from a builder. The suspect was df8954ec, which races the last row's builder sooner. But with 24 runs on 8 cores the first test failed 2 with it and 1 without,
-  and without it `third-cut-off` misses its goal. So it stays, and why a busy sender gives up on every builder is not known.
+  and without it `third-cut-off` misses its goal. So it stays.
   It is not `linkIsTheLimit` either: with a print in it, that allowed building at all 360 askings of 72 runs, of which 11 were over the test's bound.
+  **Mended:** [rows did not end in order](rows-in-order.md).
 - **`whohas -seed 497554988 -stories 1`** fails every time, alone of over 3,000 stories. A recipient is told `delivered` after the sender has revoked another signer, which its part of the record does not show.
+
+## The check of 7fa8ceb
+
+A model that wrote none of the product ran `batonlab faults` on this one commit, each seed once, one at a time on machines of 8 cores. No kind of fault was left out.
+
+| Seeds | Runs | Passed |
+|---|---|---|
+| 84001 to 84050 | 50 | 49 |
+| 42007, 42019, 42027, 43102, 51024, 62045, 62103, 63001 | 8 | 8 |
+| 85001 and 85002, with `--replace --for 60s` | 2 | 2 |
+
+They ran 70,783 commands under 4,727 faults on live work. They handed off 2,921 deliveries, and 426 versions of which 138 borrow.
+
+A script that shares no code with the checker then read every history. It first caught all eight faults that were planted in one: a wrong tree, a lost delivery, a lost receipt and a lost edit, each in a delivery and in a version.
+All 6,637 completed receives had the source's tree. Every recipient who was not excused got its package. In 59,093 reads, no receipt, edit, handoff or release went back, but for the two below.
+
+### Found
+
+- **`inbox` forgets that a version is replaced** (42027 and 84043; 2 of 1,254 such reads). **Mended in f7f3f44,** and [checked there](#the-check-of-f7f3f44). Both runs passed, since the rule `versions` reads only `status` and `send`.
+  In 42027 a user's `status` showed `replaced_by`, and its `inbox` 21 s later did not. Both runs had a lying record node.
+  The cause is read from the code. Where no quorum agrees on a record's version, `known.current` in `role/account` trusts a cached status that is `final`. But a released record can now still gain a replacement.
+- **84004** (`silent` 37 times, `hang` once). **Not mended.** The record nodes were struck without a break for 17 s. Then 44 sends were handed off within 7 s, and up to 209 commands ran at once, where no other run had over 181.
+  All record nodes were up and released deliveries. Yet a `status` took 8 to 12 s, 37 gave up, and an `inbox` took 16.5 s. It cleared by itself in 25 s, and no answer was wrong.
+  That fits a machine out of CPU, which clients and nodes share. CPU was not recorded, so it is not shown, and the run counts as failed. It [failed again](#seed-84004-again), with the CPU recorded.
+
+### The scripts of release 2609d00's faults
+
+There are 37. They got only the last line of `send --json`, and 32 pass as written. The other five are out of date, or need what the machine lacked.
+
+| Script | As written | With the least change |
+|---|---|---|
+| `lost-when-asker-cut-off` | needs `iptables` | passes with `nft` |
+| `receipt-time-moves-later` | reuses its proof's file | passes |
+| `old-network-cannot-change` | not run: its filler is not in the tree, and without it the script tests nothing | passes with the filler, at 438,000 joins, which is half its size |
+| `split-vote-waits` | counts revoked signers | passes on 8 quiet cores |
+| `paused-send-stale-receipts` | its guard wants a file that is no longer written | without the guard, 4 of 856 tries saw "safe", and 13 ran out of time |
+
+- **The paused send.** The first of the four left no log. The other three had notes of each step, and in each the line was printed before the script took the holders away, so it was true.
+  It came after `SIGSTOP` was sent, which so takes effect late on starved cores. The first guess, that an old receipt could answer a new question, was wrong: only a relay's home connection is heard.
+- **The split vote on a machine at a load of 200.** Both tries there broke "an edit ends", as the record nodes gave no answer in 30 s. In one the driver, which runs 630 receives in one process, also ran out of its 20,000 descriptors.
+  It reported one file as wrong then. It ignores the error of that read, so the descriptors are the likely cause, but the file was not kept.
+
+### Changes to tests since da7122e
+
+| Change | Verdict |
+|---|---|
+| `edits_test.go`: "is not changed" became "may yet take effect" | The old words [could be false](reads-across-a-release.md). As strict: it still wants exit 75 and an unchanged record. |
+| The lab keeps only the last line of `send --json` | As strict. No rule judges the lines before it. |
+| `holdings.go` skips lots past the count that it was asked about | As strict: such a lot was a panic, and never a copy. |
+| The test of a leaver drains a holder that has answered | As strict. With the old fault planted in `recount` it fails on 6 of 8 seeds. The old test misses its own moment on one seed. |
+| `TestHoldersTakeTurnsOnFewConnections`, `TestOnlyAFirstTryGetsTimeForItsBytes` | Unchanged, and the first was rerun and passes. The second was reversed for a while, and is back. |
+| `TestWaitsThatNeverEndDoNotBecomeUsual`, `TestLongWaitsExcuseNoStandstill` | They follow a rule that was replaced. The first bounds two of the old three terms, by half the time. The second now tests a whole upload. |
+| `rows_test.go` waits for the lasting words after a cancel | A little looser: "It was cancelled" of a delivered package is no longer seen. It raced with the release. |
+| `slips_test.go` raises its own toast | A little looser: it tests where a toast stands, and not that the send raised one. The file is new since da7122e. |
+| `gateway_test.go`: `--timeout` from 2 s to 8 s | The same exit code and words are wanted. The file is new too. |
+| The seeded scenarios' limits | None was raised. The hoarders' went from 50 s to 25 s. |
+| The search of limits plays a story again after a scrub, and most of its ten years are hollow | The same bounds, and a replay does not depend on the result. Hollow rows test size and not signatures. |
+| The search of who has what | Wider. It now skips one more case, a failed try by one who has the key of a delivered package, and the events of a replaced delivery. |
+| `loseEveryLot` empties all relays before it restarts any | As strict. Before, repair could undo the loss. |
+| The rest | New cases, fields, columns or names only. |
+
+### What no rule of the fault runs judges
+
+- **Versions:** the order of reads, proofs, stamps, verdicts and hooks, and `replaced_by` in an inbox. Every version of a series names the same people, so "nobody gains bytes of a version that does not name them" has tests, and its rule `versions` does not watch it.
+- **Never driven there:** withdrawn members, looks, lapses and passphrases of links, `--only`, and a revoked key at a relay. These have tests of their own.
+- **Out of their reach:** ranking, admission and surplus among hundreds of relays; hours and terabytes; a network of many machines; relays of an earlier release; and what is on the wire, since `leak` searches what nodes wrote.
+
+## The check of f7f3f44
+
+Another model that wrote none of the product repeated the fault runs on this one commit, each seed once, one at a time on otherwise idle machines of 8 cores. No kind of fault was left out. The scripts of release 2609d00's faults were not run again.
+
+| Seeds | Runs | Passed |
+|---|---|---|
+| 96001 to 96050 | 50 | 50 |
+| 42007, 42019, 42027, 43102, 84043 | 5 | 5 |
+| 84004 | 1 | 0 |
+| 97001 and 97002, with `--replace --for 60s` | 2 | 2 |
+
+They ran 67,838 commands under 4,630 faults on live work. They handed off 2,813 deliveries, and 412 versions of which 125 borrow.
+
+The last check's own script then read every history, unchanged, and found nothing. All 6,415 completed receives had the source's tree, and every recipient who was not excused got its package. In 57,613 reads, no receipt, edit, handoff or release went back.
+It judges trees, arrivals and the order of reads. Copies at the handoff, proofs and leaks have only the lab's rules, and [what no rule judges](#what-no-rule-of-the-fault-runs-judges) is as before.
+
+### The mend of `inbox`
+
+It holds. All 1,328 reads of a replaced version showed `replaced_by`, those of 42027 and 84043 among them. The script still finds both faults in the old histories.
+At 2 faults in 1,254 reads, clean runs alone prove little. The firmer evidence is the code and its test: a kept status is now used only if a quorum gives its version, a replacement changes that version for every reader, and the new test fails on the old `known.go`.
+
+The price is that a listing reads every record on whose version no quorum agrees, finished ones too. That was not measured on a long history. The rule `versions` still does not read `inbox`.
+
+### Seed 84004 again
+
+It broke `silent` 7 times and `hang` 3 times. **Not mended.** Seven `status --node` gave up, and three `inbox` took 15.6 to 16.6 s and then succeeded. No answer was wrong.
+They began 6 s or more after the last fault on a record node, when all five had caught up. The work that had waited out 17 s of faults was then running all at once, and it cleared by itself in 25 s.
+
+| By `vmstat` and the histories | 84004 | The other 57 runs |
+|---|---|---|
+| Most commands at once | 214 | 176 at most |
+| Runnable threads on 8 cores, mean of the worst 20 s | 75 | 17 to 72 |
+| Idle CPU, mean of the worst 20 s | 6.5% | 2.5% to 45% |
+| CPU that the machine's host took away in those 20 s | 26% | none in 46, and 23% at most |
+
+While the ten queries ran, the machine was 4% to 11% idle. So it was short of CPU, which is now shown. That this is the whole cause is not: 13 runs that passed had less idle CPU.
+The seed has failed both its runs, each time with more commands at once than any other. It has not been run on more cores, or with its clients on another machine, which would settle it.
+
+### Four faults put back
+
+Each was put into f7f3f44 by a patch of one line, in the same functions as [before](#can-it-fail), and the scenes of seeds 96001 to 96006 were played once. Those seeds pass without the patches.
+The two machines for this also had an idle test cluster left on them, so no run above used them.
+
+| Put back | Caught by | In seeds | Not in |
+|---|---|---|---|
+| A resumed or repeated send says "safe" unless the delivery is lost | `handoff` | 96003, 96004, 96006 | 96001, 96002, 96005 |
+| A revoked signer counts | `standing`, `event` | all six | |
+| Silence is a loss | `verdict` | 96004, 96006 | 96002; the odd seeds don't play `cut-off` |
+| A send never stops wanting an extra copy | `grudge`, `hang` | 96002, 96004 | 96006; the odd seeds don't play `leave` |
+
+**The rule `verdict` can miss a false `lost`.** In 96002 the patched build said `lost` five times, and the run passed. Its history was not kept. A second play, made to get one, was caught, and is not in the table.
+The likely cause is read from the code. The rule trusts only relays that surely had a lot from the handoff on, and the disks are looked at every 25 ms. If the handoff falls between the same two looks as the last lots, no relay is sure. In the second play the margin was 27 ms.
+
+### Seed 84004 on more cores, and the searches at f7f3f44
+
+Seed 84004 was played four more times to find its cause, not to count as passes. One play on eight cores passed with 1% of the CPU idle for 12 s, and the result of a second was not read.
+Two on 32 cores, without the scenes, passed too. Their slowest `status --node` still took 8 and 10 s of the 11 allowed, and we did not look whether faults explain those.
+So a lack of CPU is likely, and not shown. **It is not mended.** Next to try: measure what one `status --node` costs all nodes together, since it reads the record from a quorum twice.
+
+| Search, at f7f3f44 | Ran | Found |
+|---|---|---|
+| Who has what | two processes of 33 minutes: 2,835 stories | nothing |
+| Merges | two processes of over 32 minutes: 700 small stories, and 8 at the limits | nothing |
+| Limits and age | once in full | nothing, but one story ran out of inodes on a tmpfs of 16 million, so the run failed |
+
+That story, a version of two million files on a near link, passed alone with 40 million inodes. Its comparison with the far link was then missing, so the search has no whole pass on this commit.

@@ -51,3 +51,5 @@ On commit 2609d00, from new seeds, with each finding's check switched off to rea
 The new one: if a link's key itself claims another link, that claim came into the first owner's slice without the naming that it rests on. That owner could then read nothing. A slice now leaves out what its links' keys do as owners.
 
 After the fixes, at commit caf56d5, an hour on one core from new seeds found nothing: 2,825 small stories, and 27 at the limits.
+
+Stories now also sign versions, loans, replacements and expiries, which name their own delivery, a second one or none, and links that lapse. That found nothing.

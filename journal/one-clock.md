@@ -64,6 +64,8 @@ A budget of its own for feeding, of 4% and 2 MB, also cured that scenario, but s
 
 ## Too patient
 
+[Since mended](standstills.md), as are several rules below.
+
 Real runs of `small` then had a send that sat 73 s after its last byte, and a fault run one that stood still for 45 s at a time among two withholders.
 In the model the guard below rose from 8 s to 19 and 45. There were three causes.
 

@@ -70,3 +70,8 @@ are ten times as long. Unused invites exist only in their holders' hands, so the
 | `--private` | a network on a LAN | members could make others dial private addresses |
 | `--ipv6-only` | relays with only IPv6 count | recipients without IPv6 could fetch nothing |
 | `--time-scale` | hours of timers in minutes | probes and audits grow by the same factor |
+
+## Routers that map only for good
+
+UPnP's error 725 means that a router takes no lease. The relay then asked for a permanent mapping, which stayed after a kill and led to whatever got its address next. A warning would
+not have closed it, and removing it at the next start helps only if there is one. Such a relay is now outbound-only, and its status says to forward the port by hand.

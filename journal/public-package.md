@@ -13,6 +13,8 @@ would have had to copy one of them. So the package is now the only way to the ro
 | Types | copies; aliases | Aliases. `Status` is already the documented JSON. The price is that `Listing` shows methods that outsiders don't need |
 | An earlier delivery is good | while every lot has a holder; until it is lost | Until it is lost, by the holders' own word. The first rule uploads terabytes again for one lot that parity rebuilds |
 
+The rows on progress and types were decided again: see "Later" below.
+
 The examples have no `Output`, since they need a network. A test copies them into another module and runs them on one.
 
 ## Files that are already there
@@ -33,3 +35,47 @@ which restores the time, rightly refused that.
 Relays check a ticket that the sender signed, and hear of no revocation. Telling them would put each
 revocation on hundreds of relays, and still leave the key with the recipient. So the recipient's program
 rereads its record. At a fixed 10 s, 300 deliveries to 40 houses would be 1,200 reads a second; slowing to one a minute makes it 200.
+
+## Later: the package owns its types
+
+### The problem
+A review of 2609d00 found that `Status`, `Who`, `Listing`, `Progress` and others were aliases of internal
+types. `go doc baton Status` printed one line, `Status = account.Status`, with no field and no method. And an
+internal change was a public one without anyone's deciding so: since that release `Status.Events` had gained
+a parameter, and `Listing` the field `Recipe`. Progress and timeouts could only travel in the context.
+
+### The options
+| | `go doc baton` shows fields | An internal change stays internal | Cost |
+|---|---|---|---|
+| `type Status account.Status` | no | no | loses the methods |
+| Move the definitions to a small public package that the internals import | only under the second name; `baton.Status` is still an alias | no: there is still one type, so what the internals add is public | the 13 unexported methods of `Status` and `Recipient` become functions; `Listing` would take its codec along |
+| Own structs, converted at the edge | yes | yes | each field is declared twice, and about 130 lines copy them |
+| Own structs, converted through JSON or reflection | yes | yes | few lines, but JSON drops `Custody.ByLot` and bends names that are no UTF-8, and a mistake shows only at run time |
+
+The second is the least code, and meets neither half of the aim. We took the third.
+
+### How it stays right
+- Nothing is worked out in the public package. Each public method converts and calls the internal one.
+- A flat type (`Team`, `Terms`, `Holder`, `Holders`, `Label`, `Entry`, `Missing`, `Turn`) is converted with `T(x)`,
+  which compiles only while the fields are the same.
+- The others are in `convert.go`. `TestEveryFieldIsCarriedOver` fills each internal field with a value of its own,
+  one boolean at a time, and looks for it under the same name. A second test compares the JSON, which the
+  command line and the page print. Nil and empty slices are kept apart for that.
+- `Listing.Path` is called for each of up to millions of entries, so a copy for each call would be quadratic.
+  The two forms share their entries through `unsafe.Slice`. The pointer conversion in it is an ordinary,
+  type-checked one. `Status.HasLater` is called for each recipient, and so converts all but the recipients.
+- `errors.As` finds the public `InTheWay` through `Error.As`, since the cause in the chain is the internal one.
+- `internal/e2e/outside` runs the examples of 2609d00, unchanged, from another module on a real network.
+
+### Progress and timeouts
+`SendOptions`, `ReceiveOptions` and `WaitOptions` have an `Observer`. `Observe` stays: released programs use it, and
+it serves the calls that have no options. `WatchOptions` had its own `Timeout` and `Observe` already.
+
+### What is left
+- The ids (`ID`, `DeliveryID`, `Root`) and the enumerations (`State`, `Verdict` and the like) are still aliases. They
+  have no fields to show, but their internal methods can be reached.
+- Methods that only the alias exposed, and no manual or `go doc` named, are gone: `Status.Events`, `Listing`'s
+  `Encode`, `Hash`, `Layout`, `Select`, `Validate`, `SameFiles`, `Clashes` and `Leaves`, and some that came after that release.
+- A delivery is still named in two ways. Calls that may use the network take text, and `Label`, `HasPartial` and
+  `DiscardPartial`, which never do, take a `DeliveryID`. One type for both would break released programs, and second
+  names would add to a `Client` that has too many methods. The package's doc states the rule.

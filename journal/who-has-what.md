@@ -72,3 +72,32 @@ that revoking a team's last member counts as revoking the team, and which exit c
 
 Faults, commands at the same time, edits before the handoff, `widen`, `watch` and changed programs. A short expiry is not tried after `--only`, which may put it off.
 Of older deliveries in a story only the lists are compared. A rerun after an edit that changes the package's size is not played.
+
+## A revoked signer whom the reader can't see
+
+Seed 497554988 of the time: a team's only signer is revoked, so the sender sees `in_custody`, but another recipient's `inbox` said `delivered`. The record's state stays `delivered`, and the reader's slice lacks the revocation.
+
+| Option | Outcome |
+|---|---|
+| A revoked member's receipt no longer stands for its team | changes what stored records add up to |
+| A second bit in the view | released programs would refuse such views, and their proofs |
+| Tell recipients the sender's standing instead of the state | a revoked signer would see its delivery reopen, which the fault check forbids |
+| Withhold "delivered" only from a reader whose own slice looks complete | Chosen. It needs no new field, and looks to that reader like an added recipient |
+
+A slice's version has a third mark for it, or a list would keep the old answer.
+
+## Links that lapse, and second versions
+
+The model now has looks, failed tries, lapses and passphrases, and in a third of the stories a second version, with steps on either. Their manual was not written yet, so I took the rules from the commands' help and tests,
+and read the sender's code for who inherits a version. There is no third version: whether that borrows from the second is the program's choice, and decides when data may go.
+For the same reason an `add` to a second version may be refused for anyone whom the first does not name. Events of a replaced delivery are not compared.
+
+| Shortest story | Finding | Cause |
+|---|---|---|
+| Carol signs; a second version is sent; the first is cancelled or expires | she downloads the first again. If she is revoked from the second, she waits for ever | a signer was stopped only by a release, and a lent delivery has none |
+| Bob's try fails; his team signs; the data is released; he tries again | he is told to move files out of the way | his home had the listing, so the folder was looked at first. It was there before versions |
+
+The links' stories found nothing. The model was wrong three times: a signer can still look at its link after the release, a rerun refuses another passphrase also for a link that has lapsed,
+and revoking a link of a released version exits 1, but takes its owner off the later one all the same.
+
+With `-released`, which draws only what commit 2609d00 could do, 287 stories from seed 103485738 found the five faults of the table above again on that program.

@@ -58,7 +58,7 @@ func benchText(r rig.BenchReport) string {
 	}
 	var idle string
 	if r.Idle != nil {
-		idle = fmt.Sprintf("idle relay    %.2f%% of a core, and at most %.2f%%\n", 100*r.Idle.Mean, 100*r.Idle.Most)
+		idle = fmt.Sprintf("idle relay    %.2f%% of a core, and at most %.2f%%; %.3f GB a day, in and out\n", 100*r.Idle.Mean, 100*r.Idle.Most, r.Idle.BytesADay/1e9)
 	}
 	return fmt.Sprintf("handoff       %.3f s, sent %.4f times the package, stored %.3f times\n", r.HandoffSeconds, times(r.SentBytes), times(r.StoredBytes/int64(r.Deliveries))) +
 		fmt.Sprintf("fetch         %.3f s, received %.4f times the package\n", r.FetchSeconds, times(r.ReceivedBytes)) +

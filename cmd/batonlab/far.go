@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 	"baton/internal/lab/rig"
+	"baton/internal/lab/rig/spindle"
+	"baton/internal/lab/workload"
 )
 
 func init() {
@@ -56,6 +59,8 @@ func init() {
 	flags.IntVar(&c.MTU, "mtu", 1500, "the users' largest packet, in bytes")
 	flags.DurationVar(&c.Queue, "queue", 50*time.Millisecond, "how much a link queues before it drops")
 	flags.StringVar(&c.Congestion, "congestion", "bbr", "bbr or cubic, on every host, whatever a socket asks for")
+	flags.BoolVar(&c.Beside, "beside", false, "share each user's link with one CUBIC connection, and measure what that gets")
+	flags.IntVar(&c.Router, "router", 0, "put every user behind a router that drops connections beyond this many; it needs nft")
 	flags.IntVar(&c.Relays, "relays", 12, "beside 5 record nodes")
 	flags.Var(&uplink, "uplink", "each relay's rate (default 1Gbit, or with --sites a mix of 100, 250 and 600Mbit)")
 	flags.BoolVar(&c.Sites, "sites", false, "spread everybody over three sites that are 80, 160 and 250 ms apart")
@@ -63,17 +68,30 @@ func init() {
 	flags.IntVar(&c.Kill, "kill", 0, "kill this many of the fullest relays after the handoff, and measure what repair adds to a ping on the others' links")
 	flags.IntVar(&c.Senders, "senders", 1, "who send at once")
 	flags.IntVar(&c.Recipients, "recipients", 1, "of each sender")
+	flags.BoolVar(&c.Busy, "busy", false, "have one more send, at a fifth of --link, go beside the receives")
+	flags.StringVar(&c.Spinning.Relays, "relay-disk", "", "put each relay on a modelled spinning disk of this `KIND`: desktop or usb")
+	flags.StringVar(&c.Spinning.Sources, "source-disk", "", "the same for the senders' files")
+	flags.StringVar(&c.Spinning.Downloads, "download-disk", "", "the same for the recipients' files")
+	flags.IntVar(&c.TimeScale, "time-scale", 1, "divides the network's timers; at 1000 a relay scrubs 4 GB at the pace of 4 TB")
 	flags.BoolVar(&c.SendOnly, "send-only", false, "end after the handoffs")
 	flags.DurationVar(&c.Timeout, "timeout", 5*time.Minute, "after which a command is ended, with its stacks in its log")
 	flags.Uint64Var(&c.Seed, "seed", 1, "of the data and the broken paths")
 	flags.StringVar(&stage.Logs, "keep", "", "a `DIR` for every process's log, and the history")
-	root.AddCommand(cmd)
+	root.AddCommand(cmd, &cobra.Command{
+		Use: spindle.Command + " KIND IMAGE FOLDER", Hidden: true, Args: cobra.ExactArgs(3),
+		RunE: func(_ *cobra.Command, args []string) error { return spindle.Serve(args[0], args[1], args[2]) },
+	})
 }
 
 func checkFar(c rig.Far) error {
+	for _, kind := range []string{c.Spinning.Relays, c.Spinning.Sources, c.Spinning.Downloads} {
+		if _, known := spindle.Kinds[kind]; !known && kind != "" {
+			return fault.Usage.Errorf("a disk is desktop or usb, not %q", kind)
+		}
+	}
 	switch {
-	case c.Bytes < 1 || c.Senders < 1 || c.Recipients < 1 || c.Relays < 3:
-		return fault.Usage.Errorf("a run needs a byte, a sender, a recipient and three relays at least")
+	case c.Bytes < 1 || c.Senders < 1 || c.Recipients < 1 || c.Relays < cmp.Or(c.Copies, workload.Copies):
+		return fault.Usage.Errorf("a run needs a byte, a sender, a recipient and a relay for each copy at least")
 	case c.Mbit <= 0 || c.Timeout <= 0 || c.Trip < 0 || c.Queue < 0:
 		return fault.Usage.Errorf("--link and --timeout must be above 0, and --rtt and --queue can't be negative")
 	case c.LossPercent < 0 || c.LossPercent > 50 || c.BrokenPercent < 0 || c.BrokenPercent > 100:

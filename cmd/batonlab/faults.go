@@ -58,6 +58,8 @@ func init() {
 	flags.IntVar(&f.Deliveries, "deliveries", 30, "in each run; 0 plays only the scenes")
 	flags.StringSliceVar(&f.Scenes, "scenes", nil, "those to play in place of the seed's: none, or some of "+strings.Join(chaos.SceneNames(), ", "))
 	flags.DurationVar(&f.Duration, "for", 20*time.Second, "how long the faults of a run go on")
+	// This also tests changes of epoch. It is off since they need a longer run. Turn it on after a change
+	// to the record or to epochs. See journal/epochs.md.
 	flags.BoolVar(&f.Replace, "replace", false, "replace every record node in turn meanwhile; best with --for 60s")
 	flags.DurationVar(&f.Patience, "patience", 90*time.Second, "how long after them the work may take before it counts as hung")
 	flags.StringVar(&f.Baton, "baton", "", "the `PROGRAM` to test (default: a build of this checkout whose clock can jump)")

@@ -65,10 +65,14 @@ func init() {
 	flags.StringVar(&plan.Congestion, "congestion", plan.Congestion, "bbr or cubic, on every host, whatever a socket asks for")
 	flags.DurationVar(&timeout, "timeout", 0, "after which every trip that still runs has failed (default: the workload's)")
 	flags.IntVar(&timeScale, "time-scale", 0, "divides the network's timers (default: the workload's)")
+	// These two tell a slow machine from a slow baton, and check repair. They are off since each adds
+	// minutes. Turn them on for a run on machines that are new to you. See journal/rig.md.
 	flags.BoolVar(&plan.PlainTCP, "plain-tcp", false, "first time plain TCP on the links of a third of the users")
 	flags.BoolVar(&plan.Mend, "mend", false, "at the end, give every lot two minutes to have all its copies again")
 	flags.StringSliceVar(&stage.Machines, machinesFlag, nil, "each machine's `HOST:PORT`, on a network that only you can reach")
 	flags.IntVar(&stage.Self, "self", 0, "this machine's place in --machines, from 0")
+	// This saves the quarter of a core that the lab's tunnel takes. It is off since the delays must then be
+	// set outside. Turn it on for machines of one or two cores. See journal/rig.md.
 	flags.BoolVar(&stage.OwnNetwork, "own-network", false, "send packets over the machines' network as they are, from port 7500 up")
 	flags.IntVar(&plan.NodeMTU, "mtu", plan.NodeMTU, "the largest packet of fast links; the rate of their payload stays the same")
 	flags.StringVar(&stage.Logs, "keep", "", "a `DIR` for every process's log, the history, and the result as JSON")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"baton"
 	"baton/internal/cli/output"
@@ -51,9 +52,12 @@ func addCommand() *cobra.Command {
 		status, links, err := client.Add(ctx, delivery, who.parse())
 		return edited{status, links}, err
 	})
-	cmd.Long = cmd.Short + ".\n--to-link shows that name's link again, or makes a new one if you have revoked it."
-	cmd.PreRunE = who.require
+	cmd.Long = cmd.Short + ".\n--to-link shows that name's link again, or makes a new one if you have revoked it or it has lapsed."
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
+		return cmp.Or(who.require(cmd, args), who.readPassphrase(cmd))
+	}
 	who.addFlags(cmd)
+	who.addLinkFlags(cmd)
 	return cmd
 }
 
@@ -79,12 +83,17 @@ func cancelCommand() *cobra.Command {
 const expiresFlag, keepFlag = "expires", "keep"
 
 func expireCommand() *cobra.Command {
-	var expires, keep time.Duration
+	var expires units.Deadline
+	var keep time.Duration
 	var cmd *cobra.Command
-	cmd = editCommand("expire DELIVERY --expires D [--keep D]", "Change how long the relays hold a delivery", func(ctx context.Context, client *baton.Client, delivery string) (edited, error) {
-		return withoutLinks(client.SetTerms(ctx, delivery, baton.Terms{Expires: given(cmd, expiresFlag, &expires), Keep: given(cmd, keepFlag, &keep)}))
+	cmd = editCommand("expire DELIVERY --expires D|DATE [--keep D]", "Change how long the relays hold a delivery", func(ctx context.Context, client *baton.Client, delivery string) (edited, error) {
+		terms := baton.Terms{ExpiresAt: expires.At, Keep: given(cmd, keepFlag, &keep)}
+		if expires.At.IsZero() {
+			terms.Expires = given(cmd, expiresFlag, (*time.Duration)(&expires.In))
+		}
+		return withoutLinks(client.SetTerms(ctx, delivery, terms))
 	})
-	addTermsFlags(cmd, "from now", &expires, &keep)
+	addTermsFlags(cmd, "at a date, or this long from now", &expires, &keep)
 	cmd.MarkFlagsOneRequired(expiresFlag, keepFlag)
 	return cmd
 }
@@ -97,7 +106,7 @@ func given[T any](cmd *cobra.Command, flag string, value *T) *T {
 	return nil
 }
 
-func addTermsFlags(cmd *cobra.Command, counted string, expires, keep *time.Duration) {
-	cmd.Flags().Var((*units.Duration)(expires), expiresFlag, "delete the data this long "+counted+", such as 14d; 0 is never")
+func addTermsFlags(cmd *cobra.Command, counted string, expires pflag.Value, keep *time.Duration) {
+	cmd.Flags().Var(expires, expiresFlag, "delete the data "+counted+", such as 14d; 0 is never")
 	cmd.Flags().Var((*units.Duration)(keep), keepFlag, "hold the data this long after the last recipient signs; 0 is not at all")
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -20,7 +21,7 @@ type savedProof struct {
 }
 
 func proofCommand() *cobra.Command {
-	var out string
+	var out, house string
 	var overwrite, withFiles bool
 	cmd := &cobra.Command{
 		Use:   "proof DELIVERY --out FILE",
@@ -32,30 +33,39 @@ files' names and sizes to anyone. Their times and modes, the title and the note 
 only for one who has the files.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
-		PreRunE:           refuseEmpty("out"),
+		PreRunE:           refuseEmpty("out", "for"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			proof, err := prove(cmd, args[0], withFiles)
+			proof, err := prove(cmd, args[0], house, withFiles)
 			if err == nil {
 				err = proof.Save(out, overwrite)
 			}
 			if err != nil {
 				return err
 			}
-			status := proof.Status
+			status, shows := proof.Status, string(proof.Status.Standing)
+			if status.SignedByReader() {
+				shows = "signed for by one recipient, and names no other"
+			}
 			return output.For(cmd).Result("proof", savedProof{status, output.NewPath(out)},
-				fmt.Sprintf("Wrote %s. It shows delivery %s as %s.", printable.Text(out), status.Delivery.Short(), status.Standing))
+				fmt.Sprintf("Wrote %s. It shows delivery %s as %s.", printable.Text(out), status.Delivery.Short(), shows))
 		},
 	}
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write; an earlier proof there is replaced")
 	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "replace FILE also if it is no proof")
 	cmd.Flags().BoolVar(&withFiles, "with-files", false, "add what an outsider needs to check files against the proof")
+	addHouseFlag(cmd, &house)
 	must(cmd.MarkFlagRequired("out"))
 	return cmd
 }
 
-func prove(cmd *cobra.Command, delivery string, withFiles bool) (*baton.Proof, error) {
+func addHouseFlag(cmd *cobra.Command, house *string) {
+	cmd.Flags().StringVar(house, "for", "", "as the sender, name only this recipient, link or team, `WHO`")
+	must(cmd.RegisterFlagCompletionFunc("for", completeContacts))
+}
+
+func prove(cmd *cobra.Command, delivery, house string, withFiles bool) (*baton.Proof, error) {
 	return asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) (*baton.Proof, error) {
-		return client.Prove(ctx, delivery, withFiles)
+		return client.ProveFor(ctx, delivery, house, withFiles)
 	})
 }
 
@@ -64,7 +74,7 @@ func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify FILE --network NETWORK_FILE",
 		Short: "Check a proof offline, with no identity",
-		Long: `Check a proof offline, and print the record that it proves.
+		Long: `Check a proof offline, and print the record that it proves, and any files that it lists.
 Exit code 0 means that the proof is genuine. Its states say who signed.
 With --files it also means that PATH has exactly the files that were sent, whatever
 PATH itself is called, and whatever their times and modes are now.`,
@@ -81,11 +91,17 @@ PATH itself is called, and whatever their times and modes are now.`,
 					return err
 				}
 			}
+			for i := 0; proof.Files != nil && i < len(proof.Files.Entries); i++ {
+				status.Entries = append(status.Entries, newEntry(proof.Files, i))
+			}
 			noteSigners(cmd, proof.Signers, networkFile)
 			if !status.TimesClaimed {
 				output.For(cmd).Notef("They had the handoff and each receipt on record by the time shown. Other times are their signers' own claims.")
 			}
-			return output.For(cmd).Result("status", status, statusText(status.Status)+status.Files.text())
+			if proof.Files != nil && files == "" {
+				output.For(cmd).Notef("The list of files is the word of the party who saved the proof. --files checks it against the files themselves.")
+			}
+			return output.For(cmd).Result("status", status, status.text())
 		},
 	}
 	cmd.Flags().StringVar(&networkFile, "network", "", "the network's public file, `NETWORK_FILE`")
@@ -99,6 +115,19 @@ type verified struct {
 	Epoch   uint64   `json:"epoch"`             // of the nodes that signed
 	Retired bool     `json:"retired,omitempty"` // the network's file has a later one
 	Files   *matched `json:"files,omitempty"`
+	Entries []entry  `json:"entries,omitempty"` // of a proof with files
+}
+
+// text has the files first, so that a terminal still shows the record after a long list.
+func (v verified) text() string {
+	var text strings.Builder
+	for _, e := range v.Entries {
+		text.WriteString(e.text() + "\n")
+	}
+	if v.Entries != nil {
+		text.WriteString("\n")
+	}
+	return text.String() + statusText(v.Status) + v.Files.text()
 }
 
 // matched are files that give a proof's root.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,8 @@ type receipt struct {
 }
 
 func addHashListFlag(cmd *cobra.Command, file *string) {
+	// Film tools check a folder by this list. It is off since it costs another pass over the files. Turn it
+	// on where the next tool asks for one. See journal/studio-workflow.md.
 	cmd.Flags().StringVar(file, "mhl", "", "also write an ASC MHL hash list to `FILE`, outside the delivered folder")
 }
 
@@ -35,8 +38,8 @@ func receiveCommand() *cobra.Command {
 The command exits with 0 only when all is verified and your receipt is on record.
 With --only you take some files, and the record does not say complete.
 
-A LINK needs no invite: the first home to use it becomes the recipient. Give - to
-read it from standard input, where other users of the computer can't see it.`,
+` + aboutLinks + `
+The first home to use a link becomes the recipient. A try that fails on DIR does not use it.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
 		PreRunE:           refuseEmpty("out", "mhl"),
@@ -56,10 +59,11 @@ read it from standard input, where other users of the computer can't see it.`,
 		},
 	}
 	cmd.Flags().StringVar(&options.Out, "out", "", "the folder `DIR` to write into; it is made if need be")
-	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace files that are in the way")
+	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace files that are in the way, and turn an earlier version into this one")
 	cmd.Flags().BoolVar(&options.AddBeside, "add-beside", false, "add the package to a folder of its name that holds other files, and replace nothing")
 	cmd.Flags().StringArrayVar(&options.Only, "only", nil, "take only what matches `PATTERN`, such as '*.wav'; may be repeated")
 	addHashListFlag(cmd, &options.HashList)
+	addLinkPassphraseFlag(cmd)
 	addLimitFlag(cmd, &options.Limit)
 	must(cmd.MarkFlagRequired("out"))
 	must(cmd.MarkFlagDirname("out"))
@@ -71,7 +75,29 @@ func receiptText(r baton.Receipt) string {
 	if !r.Complete {
 		outcome = "That is only a part, so the record does not say complete."
 	}
-	return fmt.Sprintf("Received and verified %s. %s\npath  %s\nroot  %s", units.Size(r.Bytes), outcome, printable.Text(r.Path), r.Root)
+	if m := r.Missing; m.Files > 0 {
+		outcome += fmt.Sprintf("\nTo sign, receive the rest into the same folder: %s of %s, starting with %s.", units.Count(m.Files, "file"), units.Size(m.Bytes), m.First)
+	}
+	return fmt.Sprintf("Received and verified %s. %s\npath  %s\nroot  %s", units.Size(r.Bytes), outcome, printable.Text(r.Path), r.Root) + changesText(r.Changes, "")
+}
+
+func changesText(c *baton.Changes, basis string) string {
+	const mostShown = 20
+	if c == nil {
+		return ""
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "\n\nSince version %s%s: %d added, %d changed, %d removed.", c.Since.Short(), basis, len(c.Added), len(c.Changed), len(c.Removed))
+	for i, paths := range [][]string{c.Added, c.Changed, c.Removed} {
+		verb := [...]string{"added  ", "changed", "removed"}[i]
+		for _, path := range paths[:min(len(paths), mostShown)] {
+			fmt.Fprintf(&text, "\n  %s  %s", verb, printable.Text(path))
+		}
+		if more := len(paths) - mostShown; more > 0 {
+			fmt.Fprintf(&text, "\n  %s  and %d more, which --json lists", verb, more)
+		}
+	}
+	return text.String()
 }
 
 // refuseEmpty catches an unset shell variable given as a path.

@@ -17,7 +17,7 @@ type savedReport struct {
 }
 
 func reportCommand() *cobra.Command {
-	var out, proofFile, networkFile string
+	var out, house, proofFile, networkFile string
 	var overwrite bool
 	cmd := &cobra.Command{
 		Use:   "report DELIVERY [--out FILE]",
@@ -26,10 +26,11 @@ func reportCommand() *cobra.Command {
 beside it. The page carries the proof, and says how to check it.
 With --proof and --network in place of DELIVERY, it works offline and needs no identity.`,
 		Example: `  baton report 59637c9e --out reel-1.html
+  baton report 59637c9e --for "North Post" --out north.html
   baton report --proof reel-1.proof --network network.json`,
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeDelivery,
-		PreRunE:           refuseEmpty("out"),
+		PreRunE:           refuseEmpty("out", "for"),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var proof *baton.Proof
 			switch {
@@ -38,7 +39,7 @@ With --proof and --network in place of DELIVERY, it works offline and needs no i
 			case proofFile != "":
 				proof, err = baton.Verify(proofFile, networkFile)
 			default:
-				proof, err = prove(cmd, args[0], false)
+				proof, err = prove(cmd, args[0], house, false)
 			}
 			if err != nil {
 				return err
@@ -56,6 +57,8 @@ With --proof and --network in place of DELIVERY, it works offline and needs no i
 	flags.BoolVar(&overwrite, "overwrite", false, "replace the files also if they are no report")
 	flags.StringVar(&proofFile, "proof", "", "report on the proof in `FILE`, offline")
 	flags.StringVar(&networkFile, "network", "", "the network's public file, `NETWORK_FILE`, for --proof")
+	addHouseFlag(cmd, &house)
+	cmd.MarkFlagsMutuallyExclusive("proof", "for")
 	cmd.MarkFlagsRequiredTogether("proof", "network")
 	return cmd
 }

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+
+	"baton/internal/cli/program"
 )
 
 // softMemoryBytes is where the collector starts to work harder. It leaves room
@@ -18,8 +20,10 @@ const sendThreads, receiveThreads = 8, 16
 
 // fitRuntime sets Go's memory and threads for so many transfers at once.
 func fitRuntime(transfers int64, threads int) {
+	// Go's own two variables win. Leave them unset unless the machine has less memory than a transfer
+	// takes: a lower limit costs processor time. See journal/receive-order.md.
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(transfers * softMemoryBytes)
+		program.LimitMemory(transfers * softMemoryBytes)
 	}
 	if os.Getenv("GOGC") == "" {
 		paceCollector()

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,18 +16,28 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 	"baton/internal/core/statement"
+	"baton/internal/system/progress"
 )
 
 type handoff struct {
 	baton.Handoff
 	Expires time.Time `json:"-"`
+	// noEarlierLinks says that no recipient came by a link to an earlier version.
+	noEarlierLinks bool
 }
 
 // text gives the expiry as a date, which shows at once that 6m is no six months.
 func (h handoff) text() string {
 	text := fmt.Sprintf("%s\ndelivery  %s\nroot      %s", h.headline(), h.Delivery, h.Root)
+	if h.Replaces != (baton.DeliveryID{}) {
+		text += fmt.Sprintf("\nreplaces  %s\nuploaded  %s", h.Replaces, units.Size(h.SentBytes))
+	}
 	if !h.Expires.IsZero() {
 		text += "\nexpires   " + when(h.Expires)
+	}
+	if h.Replaces != (baton.DeliveryID{}) && !h.noEarlierLinks {
+		text += "\n\nThose who have used a link to the earlier version need no new one. To forward to them:\n" +
+			"  There is a new version. In the folder that you received the last one into, run\n  baton receive " + h.Delivery.Short() + " --out . --overwrite"
 	}
 	return text + linksText(h.Links)
 }
@@ -66,10 +78,16 @@ enough relays have signed for every part of it: you may then go offline.`,
 			if options.Copies < 1 || options.Copies > statement.MaxCopies {
 				return fault.Usage.Errorf("--copies is %d, and must be 1 to %d", options.Copies, statement.MaxCopies)
 			}
-			return refuseEmpty("name", "mhl")(cmd, args)
+			return cmp.Or(refuseEmpty("name", "mhl", "replaces")(cmd, args), who.readPassphrase(cmd))
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			options.Paths, options.To, options.Keep = args, who.parse(), given(cmd, keepFlag, &keep)
+			if !cmd.Flags().Changed("copies") {
+				options.Copies = 0
+			}
+			if cmd.Flags().Changed(expiresFlag) {
+				options.Expires = cmp.Or(options.Expires, baton.Never)
+			}
 			if followLinks {
 				options.Symlinks = baton.FollowSymlinks
 			} else if keepLinks {
@@ -83,13 +101,14 @@ enough relays have signed for every part of it: you may then go offline.`,
 				return err
 			} else if dry {
 				return dryRun(cmd, options)
-			} else if err := who.require(cmd, args); err != nil {
+			} else if err := who.require(cmd, args); err != nil && options.Replaces == "" {
 				return err
 			}
 			if verbose {
 				options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 			}
 			done, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (handoff, error) {
+				defer output.For(cmd).Events(progress.From(ctx))()
 				return send(ctx, client, options, !output.For(cmd).JSON)
 			})
 			if err != nil {
@@ -99,13 +118,18 @@ enough relays have signed for every part of it: you may then go offline.`,
 		},
 	}
 	who.addFlags(cmd)
+	who.addLinkFlags(cmd)
 	where.addFlags(cmd, "keep every copy, for life, on")
 	addLimitFlag(cmd, &options.Limit)
 	addHashListFlag(cmd, &options.HashList)
-	addTermsFlags(cmd, "after the handoff", &options.Expires, &keep)
+	addTermsFlags(cmd, "this long after the handoff", (*units.Duration)(&options.Expires), &keep)
 	flags := cmd.Flags()
 	flags.IntVar(&options.Copies, "copies", baton.DefaultCopies, "how many different volunteers hold each part")
 	flags.StringVar(&options.Name, "name", "", "send the paths as one folder with this `NAME`")
+	flags.StringVar(&options.Replaces, "replaces", "", "send a new version of `DELIVERY`, by default to the same recipients on the same terms, and upload only what has changed")
+	must(cmd.RegisterFlagCompletionFunc("replaces", func(cmd *cobra.Command, _ []string, typed string) ([]cobra.Completion, cobra.ShellCompDirective) {
+		return completeDelivery(cmd, nil, typed)
+	}))
 	flags.BoolVar(&dry, "dry-run", false, "list what would go, and send nothing")
 	flags.StringVar(&options.Title, "title", "", "a `TEXT` that recipients see before they download")
 	flags.StringVar(&options.Note, "note", "", "a longer `TEXT` for the recipients")
@@ -121,12 +145,13 @@ enough relays have signed for every part of it: you may then go offline.`,
 func send(ctx context.Context, client *baton.Client, options baton.SendOptions, dated bool) (handoff, error) {
 	sent, err := client.Send(ctx, options)
 	done := handoff{Handoff: sent}
-	if err == nil && dated && (sent.Repeated || options.Expires > 0) {
+	if err == nil && dated && (sent.Repeated || options.Expires > 0 || options.Replaces != "") {
 		// The date is the record's. The handoff stands also if that can't be read just now.
 		ctx, cancel := context.WithTimeout(ctx, program.Query)
 		defer cancel()
 		if known, err := client.Status(ctx, sent.Delivery.String()); err == nil {
 			done.Expires = known.Expires
+			done.noEarlierLinks = !slices.ContainsFunc(known.Recipients, func(r baton.Recipient) bool { return r.ByEarlierLink })
 		}
 	}
 	return done, err

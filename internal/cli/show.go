@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -18,7 +19,7 @@ import (
 )
 
 type preview struct {
-	Delivery baton.DeliveryID `json:"delivery"`
+	baton.Preview
 	output.Path
 	Title string `json:"title"`
 	Note  string `json:"note"`
@@ -36,29 +37,34 @@ type entry struct {
 }
 
 func showCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:               "show DELIVERY",
-		Short:             "List a delivery's title, note and files without downloading it",
-		Long:              "List a delivery's files, then its title and note. Looking does not count as collecting the key.",
+	cmd := &cobra.Command{
+		Use:               "show DELIVERY|LINK",
+		Short:             "List a delivery's sender, title, note and files without downloading it",
+		Long:              "List a delivery's files, then its sender, title and note. Looking signs nothing, and uses no link.\nThe sender gets them from the home that sent it, also after the data is gone.\n\n" + aboutLinks,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var found baton.DeliveryID
-			list, err := asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) (list *baton.Listing, err error) {
-				found, list, err = client.Files(ctx, args[0])
-				return list, err
+			link, err := readLink(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			seen, err := asUserOrGuest(cmd, link, program.Query, func(ctx context.Context, client *baton.Client) (baton.Preview, error) {
+				return client.Look(ctx, cmp.Or(link, args[0]))
 			})
 			if err != nil {
 				return err
 			}
-			return printListing(output.For(cmd), found, list)
+			return printListing(output.For(cmd), seen)
 		},
 	}
+	addLinkPassphraseFlag(cmd)
+	return cmd
 }
 
 // printListing streams the entries, since there may be a million. The summary
 // comes last, where a terminal still shows it.
-func printListing(p output.Printer, id baton.DeliveryID, list *baton.Listing) error {
+func printListing(p output.Printer, seen baton.Preview) error {
+	list := seen.Listing
 	buffered := bufio.NewWriter(p.Out)
 	p.Out = buffered
 	for i := range list.Entries {
@@ -67,7 +73,7 @@ func printListing(p output.Printer, id baton.DeliveryID, list *baton.Listing) er
 			return err
 		}
 	}
-	summary := preview{id, output.NewPath(list.Name), list.Title, list.Note, list.Files(), list.ContentBytes()}
+	summary := preview{seen, output.NewPath(list.Name), list.Title, list.Note, list.Files(), list.ContentBytes()}
 	if err := p.Result("package", summary, summary.text()); err != nil {
 		return err
 	}
@@ -81,6 +87,9 @@ func newEntry(list *baton.Listing, i int) entry {
 		shown.Target = new(output.NewPath(listed.Target))
 		return shown
 	}
+	if listed.Mode == 0 && listed.ModTime == 0 { // a proof leaves those out
+		return shown
+	}
 	shown.Mode = fs.FileMode(listed.Mode).String()[1:]
 	if listed.Kind == baton.File {
 		shown.Modified = time.Unix(0, listed.ModTime).UTC()
@@ -92,7 +101,7 @@ func (e entry) text() string {
 	switch {
 	case e.Target != nil:
 		return fmt.Sprintf("%8s  %s -> %s", e.Kind, e.Shown(), e.Target.Shown())
-	case e.Modified.IsZero():
+	case e.Kind == baton.Folder.String():
 		return fmt.Sprintf("%8s  %s/", e.Kind, e.Shown())
 	}
 	return fmt.Sprintf("%8s  %s", units.Size(e.Bytes), e.Shown())
@@ -101,11 +110,26 @@ func (e entry) text() string {
 func (p preview) text() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "\nfiles  %d, %s\n", p.Files, units.Size(p.Bytes))
+	if p.From != (baton.ID{}) {
+		fmt.Fprintf(&text, "from   %s\n", who(p.FromName, p.From.String()))
+	}
+	if p.FromMember != "" {
+		fmt.Fprintf(&text, "       whom the network admitted as %s\n", printable.Text(p.FromMember))
+	}
+	if !p.LinkLapses.IsZero() {
+		fmt.Fprintf(&text, "link   lapses %s\n", when(p.LinkLapses))
+	}
 	if p.Title != "" {
 		fmt.Fprintf(&text, "title  %s\n", printable.Text(p.Title))
 	}
 	for line := range strings.Lines(p.Note) {
 		fmt.Fprintf(&text, "note   %s\n", printable.Text(strings.TrimRight(line, "\r\n")))
 	}
-	return text.String()
+	if p.Replaces != (baton.DeliveryID{}) {
+		fmt.Fprintf(&text, "\nThis is a new version, which replaces %s.", p.Replaces.Short())
+	}
+	if p.ReplacedBy != (baton.DeliveryID{}) {
+		fmt.Fprintf(&text, "\nThe sender has replaced it by %s. If that is not in your inbox, ask the sender for it.", p.ReplacedBy.Short())
+	}
+	return text.String() + changesText(p.Changes, ", going by names, sizes and times")
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -86,6 +85,17 @@ func statusText(s baton.Status) string {
 	}
 	field("size", units.Size(s.Bytes).String())
 	field("state", string(s.Standing))
+	if len(s.Versions) > 1 {
+		field("version", fmt.Sprintf("%d of %d", s.VersionOf(s.Delivery), len(s.Versions)))
+	}
+	if s.Replaces != (baton.DeliveryID{}) {
+		field("replaces", s.Replaces.String())
+	}
+	if s.LaterCancelled {
+		field("next", s.ReplacedBy.String()+", which is cancelled")
+	} else if s.Replaced() {
+		field("replaced by", s.ReplacedBy.String())
+	}
 	field("custody", custodyLine(s))
 	field("held on", holdersLine(s))
 	if s.Copies == 1 && !s.Released {
@@ -107,7 +117,7 @@ func statusText(s baton.Status) string {
 	}
 	if len(s.Recipients) > 0 {
 		text.WriteString("\n" + output.Table(s.Recipients, []string{"RECIPIENT", "STATE", "SINCE", "MEMBER"}, func(r baton.Recipient) []string {
-			return []string{who(r.Name, r.ID.String()), recipientState(r), when(r.Time), signer(r)}
+			return []string{who(r.Name, r.ID.String()), recipientState(r) + otherVersion(s, r), when(r.Time), signer(r)}
 		}))
 	}
 	if s.Partial {
@@ -132,6 +142,8 @@ func signer(r baton.Recipient) string {
 		return "a link, not used"
 	case r.Link:
 		return strings.TrimSpace("a link, used by " + r.Owner.String() + " " + printable.Text(r.Member))
+	case r.ByEarlierLink:
+		return strings.TrimSpace("an earlier link, used by " + r.ID.String() + " " + printable.Text(r.Member))
 	case r.Team != nil:
 		return teamText(r)
 	}
@@ -163,6 +175,10 @@ func recipientState(r baton.Recipient) string {
 	switch {
 	case r.Withdrawn:
 		return string(r.State) + ", but its invite is withdrawn"
+	case r.Lapsed:
+		return string(r.State) + ", but its link has lapsed"
+	case r.State == baton.Waiting && !r.LinkLapses.IsZero():
+		return string(r.State) + "; its link lapses " + when(r.LinkLapses)
 	case r.Stalled:
 		return fmt.Sprintf("%s, but stalled at %d%%", r.State, r.Percent)
 	case r.State == baton.Receiving:
@@ -173,6 +189,13 @@ func recipientState(r baton.Recipient) string {
 		return string(r.State) + ", has the key"
 	}
 	return string(r.State)
+}
+
+func otherVersion(s baton.Status, r baton.Recipient) string {
+	if number := s.VersionOf(r.Latest); number > 0 && r.Latest != s.Delivery {
+		return fmt.Sprintf("; has version %d", number)
+	}
+	return ""
 }
 
 // who prefers a contact's name to an id.
@@ -188,49 +211,4 @@ func when(at time.Time) string {
 		return ""
 	}
 	return at.Local().Format("2006-01-02 15:04:05 MST")
-}
-
-func inboxCommand() *cobra.Command {
-	return listCommand("inbox", "List the deliveries that name you", (*baton.Client).Inbox, []string{"FROM", "YOU"}, func(_ *baton.Client, s baton.Status) []string {
-		from, mine := who(s.FromName, s.From.String()), string(s.MyStanding)
-		if s.FromName == "" && s.FromMember != "" {
-			from += " " + printable.Text(s.FromMember)
-		}
-		if s.Partial && s.MyStanding == baton.Waiting && s.Recipients[0].Standing == baton.Complete {
-			mine = "your team has signed"
-		}
-		return []string{from, mine}
-	})
-}
-
-func sentCommand() *cobra.Command {
-	return listCommand("sent", "List the deliveries that you sent", (*baton.Client).Sent, []string{"SIGNED", "TITLE"}, func(client *baton.Client, s baton.Status) []string {
-		complete, named := s.Signed()
-		return []string{fmt.Sprintf("%d of %d", complete, named), printable.Text(client.Label(s.Delivery).Heading())}
-	})
-}
-
-// listCommand returns a command that lists deliveries, with further columns.
-func listCommand(use, short string, list func(*baton.Client, context.Context) ([]baton.Status, error), header []string, cells func(*baton.Client, baton.Status) []string) *cobra.Command {
-	return &cobra.Command{
-		Use: use, Short: short, Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			var user *baton.Client
-			all, err := asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) ([]baton.Status, error) {
-				user = client
-				all, err := list(client, ctx)
-				return client.Judge(ctx, all...), err
-			})
-			if err != nil {
-				return err
-			}
-			printer := output.For(cmd)
-			if len(all) == 0 && !printer.JSON {
-				printer.Notef("There are no deliveries.")
-			}
-			return output.List(printer, "delivery", all, slices.Concat([]string{"DELIVERY", "SENT", "SIZE", "STATE"}, header, []string{"CUSTODY"}), func(s baton.Status) []string {
-				return slices.Concat([]string{s.Delivery.Short(), when(s.Sent()), units.Size(s.Bytes).String(), string(s.Standing)}, cells(user, s), []string{string(s.Custody)})
-			})
-		},
-	}
 }

@@ -38,10 +38,13 @@ func unlock(cmd *cobra.Command, with func(secret string) error) (secret string, 
 	return secret, with(secret)
 }
 
-// openClient opens the user's home with its key. If link is one, a guest's will do.
-func openClient(cmd *cobra.Command, link string) (client *baton.Client, err error) {
+// openClient opens the user's home with its key.
+func openClient(cmd *cobra.Command) (*baton.Client, error) { return openOrVisit(cmd, "", 0) }
+
+// openOrVisit is [openClient] for one who may have only a link.
+func openOrVisit(cmd *cobra.Command, link string, patience time.Duration) (client *baton.Client, err error) {
 	if link != "" {
-		client, err = baton.Visit("", link)
+		client, err = visit(cmd, link, patience)
 	} else {
 		client, err = baton.Open("")
 	}
@@ -58,7 +61,7 @@ func asUser[T any](cmd *cobra.Command, patience time.Duration, work func(context
 
 // asUserOrGuest is [asUser] for one who may have only a link.
 func asUserOrGuest[T any](cmd *cobra.Command, link string, patience time.Duration, work func(context.Context, *baton.Client) (T, error)) (none T, _ error) {
-	client, err := openClient(cmd, link)
+	client, err := openOrVisit(cmd, link, patience)
 	if err != nil {
 		return none, err
 	}
@@ -72,6 +75,8 @@ func asUserOrGuest[T any](cmd *cobra.Command, link string, patience time.Duratio
 }
 
 func addLimitFlag(cmd *cobra.Command, bytesPerSecond *int64) {
+	// A limit leaves the rest of the link to other programs. It is off since it makes the wait longer. Set it
+	// where calls or backups share the link: beside a transfer they get little. See journal/wake-ups.md.
 	cmd.Flags().Var((*units.Rate)(bytesPerSecond), "limit", "use at most this much of the link, such as 200Mbit or 25MB")
 }
 

@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,24 +14,38 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/printable"
 	"baton/internal/system/progress"
+	"baton/internal/system/textfile"
 )
 
 func addHookFlags(cmd *cobra.Command, hooks *baton.Hooks) {
 	hooks.Output = cmd.ErrOrStderr()
 	cmd.Flags().StringVar(&hooks.Exec, "exec", "", "run `PROGRAM` on each event, which it gets as JSON on standard input")
 	cmd.Flags().StringVar(&hooks.Webhook, "webhook", "", "post each event as JSON to `URL`, and retry until it is taken")
+	cmd.Flags().Func(webhookFileFlag, "as --webhook, with the URL in `SECRET_FILE`, where other users of the computer can't see it", func(path string) error {
+		text, err := textfile.Read(path, maxWebhookBytes)
+		if hooks.Webhook = strings.TrimSpace(text); err == nil && hooks.Webhook == "" {
+			return errors.New("the file is empty")
+		}
+		return err
+	})
+	cmd.MarkFlagsMutuallyExclusive("webhook", webhookFileFlag)
 }
+
+const webhookFileFlag, maxWebhookBytes = "webhook-file", 8 << 10
 
 func watchCommand() *cobra.Command {
 	options := baton.WatchOptions{Every: baton.DefaultEvery}
 	cmd := &cobra.Command{
-		Use:   "watch --from WHO[,WHO] --out DIR",
-		Short: "Receive deliveries from trusted senders as they arrive",
+		Use:   "watch --from WHO[,WHO] --out DIR | --sent",
+		Short: "Receive deliveries from trusted senders as they arrive, or follow your own",
 		Long: `Receive every delivery from the senders that you name, each into a new folder in
 DIR, and sign for it. Nothing is overwritten. A delivery that fails is tried again
 later, and stops no other. The command runs until it is stopped, and can be
-restarted at any time.`,
-		Example: `  baton watch --from @clients --out /mnt/ingest --mhl --exec ./ingest.sh`,
+restarted at any time.
+
+With --sent it receives nothing, and tells of what happens to all that you have sent.`,
+		Example: `  baton watch --from @clients --out /mnt/ingest --mhl --exec ./ingest.sh
+  baton watch --sent --webhook-file tracker.url`,
 		Args:    cobra.NoArgs,
 		PreRunE: refuseEmpty("out", "exec", "webhook"),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return watch(cmd, options) },
@@ -37,20 +53,21 @@ restarted at any time.`,
 	flags := cmd.Flags()
 	flags.StringArrayVar(&options.From, "from", nil, "the trusted senders, `WHO`: contacts, ids or @groups")
 	flags.StringVar(&options.Out, "out", "", "the folder `DIR` to write into; it is made if need be")
+	flags.BoolVar(&options.Sent, "sent", false, "follow all the deliveries that you sent: who collects and signs, and how they are held")
 	flags.Var((*units.Duration)(&options.Every), "every", "look for deliveries this often")
 	flags.BoolVar(&options.Once, "once", false, "receive what is there now and exit, with 0 only if all arrived and no hook failed")
 	flags.BoolVar(&options.HashList, "mhl", false, "write an ASC MHL hash list beside each delivery's folder")
 	addHookFlags(cmd, &options.Hooks)
 	addLimitFlag(cmd, &options.Limit)
-	must(cmd.MarkFlagRequired("from"))
-	must(cmd.MarkFlagRequired("out"))
+	cmd.MarkFlagsOneRequired("from", "sent")
+	cmd.MarkFlagsRequiredTogether("from", "out")
 	must(cmd.MarkFlagDirname("out"))
 	must(cmd.RegisterFlagCompletionFunc("from", completeContacts))
 	return cmd
 }
 
 func watch(cmd *cobra.Command, options baton.WatchOptions) error {
-	client, err := openClient(cmd, "")
+	client, err := openClient(cmd)
 	if err != nil {
 		return err
 	}
@@ -62,7 +79,9 @@ func watch(cmd *cobra.Command, options baton.WatchOptions) error {
 	if options.Timeout = program.Patience(cmd, 0); options.Timeout == 0 && cmd.Flags().Changed("timeout") {
 		options.Timeout = -1
 	}
-	if !options.Once {
+	if options.Sent && !options.Once {
+		options.Started = func(string) { printer.Notef("Watching the deliveries that you sent. Ctrl-C ends it.") }
+	} else if !options.Once {
 		options.Started = func(out string) { printer.Notef("Watching for deliveries, which go into %s. Ctrl-C ends it.", out) }
 	}
 	options.Seen = func(e baton.Event) { _ = printEvent(printer, e) } // a closed output must not end the watch

@@ -54,6 +54,8 @@ func TestFolderArrivesAfterSenderAndTwoRelaysAreGone(t *testing.T) {
 func TestUploadAndMemoryStayWithinBounds(t *testing.T) {
 	t.Parallel()
 	config := rig.Bench{Bytes: 100_000_000, Files: 1, Relays: 8, Deliveries: 1, Recipients: 1, Seed: 2}
+	// Full sizes show what grows with them, and need more disk and time than CI has. Set this before a
+	// release. See journal/quick-and-long-tests.md.
 	if os.Getenv("BATON_TEST_LARGE") != "" {
 		config.Bytes = 5_000_000_000 // it needs 22 GB of disk
 	}

@@ -26,7 +26,7 @@ const maxBackedUpBytes = listing.MaxEncodedBytes + 1<<10
 // backedUp are the patterns of the files in a backup, in its order. Beside the
 // identity and the names, they are the titles and file lists that no relay has
 // once a delivery is released.
-var backedUp = []string{keyFile, networkFile, contactsFile, groupsFile, workFolder + "/labels/*/*", workFolder + "/received/*/*", membershipFile}
+var backedUp = []string{keyFile, networkFile, contactsFile, groupsFile, networksFolder + "/*/" + networkFile, workFolder + "/labels/*/*", workFolder + "/received/*/*", membershipFile}
 
 // Backup writes all that another machine needs to be this user: a tar archive,
 // encrypted in the age format. A protected key stays protected inside it.

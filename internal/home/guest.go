@@ -1,58 +1,73 @@
 package home
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/gofrs/flock"
-
+	"baton/internal/connect/transport"
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/core/roster"
 	"baton/internal/core/signed"
+	"baton/internal/remote/chain"
 	"baton/internal/remote/follow"
 	"baton/internal/system/disk"
+	"baton/internal/system/progress"
 )
 
 // Guest reports whether the home has only used links, and has no invite. It can
 // receive and sign, and `baton join` makes it a member under the same id.
 func (h *Home) Guest() bool { return h.Member.Invite.Kind == "" }
 
-// PeekOrVisit is [Peek] for work on the network that a link names. If dir holds
-// no home, it makes a guest's.
-func PeekOrVisit(dir string, link network.DeliveryLink) (*Home, error) {
-	net := link.Network
+// PeekOrVisit is [Peek] for one who has a link. If dir holds no home, it makes a guest's on the link's network.
+func PeekOrVisit(ctx context.Context, dir string, link network.DeliveryLink) (*Home, error) {
 	h, err := Peek(dir)
-	if errors.Is(err, ErrNotJoined) {
-		if err := visit(dir, net); err != nil {
-			return nil, err
-		}
-		h, err = Peek(dir)
+	if !errors.Is(err, ErrNotJoined) {
+		return h, err
+	}
+	net, err := networkOf(ctx, link)
+	if err == nil {
+		err = visit(dir, net)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if h.Network.First().Hash() != net.First().Hash() {
-		return nil, fault.WithHint(fmt.Errorf("the link is for another network than %q, which %s is on", h.Network.Name, dir), "set "+Variable+" to another folder")
-	}
-	if err := h.Network.Follow(net.Links(epoch.First)...); err != nil {
-		return nil, fmt.Errorf("the link's record nodes: %w", err)
-	}
-	h.Network, h.linkRelays = h.Network.Newest(), link.Relays
-	return h, nil
+	return Peek(dir)
 }
 
-// knownRelays returns the cached roster, and the relays of a link that it lacks.
-func (h *Home) knownRelays() *roster.Roster {
-	known := follow.Cached(h.Network, h.RosterFile())
-	for _, relay := range h.linkRelays {
-		if _, listed := known.Get(relay.ID); !listed {
-			known = roster.New(append(slices.Clone(known.Relays()), roster.Relay{ID: relay.ID, Addr: relay.Addr}))
-		}
+// networkOf returns the network that a link carries or names, and waits out passing trouble.
+func networkOf(ctx context.Context, link network.DeliveryLink) (*network.Network, error) {
+	if link.Network != nil {
+		return link.Network, nil
 	}
-	return known
+	client, tracker := transport.NewClient(identity.NewKey(), &transport.Link{}), progress.From(ctx)
+	defer client.Close()
+	tracker.Phase("finding the link's network", 0)
+	return progress.Await(ctx, tracker, func() (*network.Network, error) { return chain.Fetch(ctx, client, link.File, link.Addrs) })
+}
+
+// Heed takes up what a link of h's network says of later epochs, and of whom to ask for them.
+func (h *Home) Heed(link network.DeliveryLink) error {
+	h.linkRelays.Store(new(append(chain.Whoever(link.Addrs), link.Relays...)))
+	if link.Network == nil {
+		return nil
+	} else if err := h.Network.Follow(link.Network.Links(epoch.First)...); err != nil {
+		return fmt.Errorf("the link's record nodes: %w", err)
+	}
+	return nil
+}
+
+// knownRelays returns those of the cached roster, and of a link.
+func (h *Home) knownRelays() (peers []network.Peer) {
+	for _, relay := range follow.Cached(h.Network, h.RosterFile()).Relays() {
+		peers = append(peers, relay.Peer())
+	}
+	if linked := h.linkRelays.Load(); linked != nil {
+		peers = append(peers, *linked...)
+	}
+	return peers
 }
 
 func visit(dir string, net *network.Network) error {
@@ -60,11 +75,11 @@ func visit(dir string, net *network.Network) error {
 	if err := disk.MkdirAll(dir, privateFolder); err != nil {
 		return fault.Local.Wrap(err)
 	}
-	turn := flock.New(h.path("visit.lock")) // receives of several links may start at once
-	if err := turn.Lock(); err != nil {
-		return fault.Local.Wrap(err)
+	endTurn, err := disk.AwaitLock(h.path("visit.lock")) // receives of several links may start at once
+	if err != nil {
+		return err
 	}
-	defer turn.Close()
+	defer endTurn()
 	unlock, err := disk.Lock(h.path("join.lock"), "making a home in "+dir)
 	if err != nil {
 		return err

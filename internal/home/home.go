@@ -10,13 +10,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
-	"baton/internal/remote/follow"
+	"baton/internal/remote/chain"
 	"baton/internal/system/disk"
 )
 
@@ -49,7 +50,8 @@ type Home struct {
 	Member  network.Membership
 	Disk    disk.Disk
 
-	linkRelays []network.Peer // of the link that it was opened for
+	visited    string                         // the folder of Network below Dir, unless it is the home's own
+	linkRelays atomic.Pointer[[]network.Peer] // of the last link that it was opened for
 }
 
 // DefaultDir returns $BATON_HOME, or else a folder in the user's config folder.
@@ -103,11 +105,14 @@ func Peek(dir string) (*Home, error) {
 
 // followEpochs has the home keep its network's file up to date.
 func (h *Home) followEpochs() {
-	h.Network.Hold(follow.Holder(
-		func(newest *network.Network) error {
-			return h.Disk.WriteFile(h.path(networkFile), newest.Marshal(), privateFile)
-		},
-		h.knownRelays))
+	h.Network.Hold(chain.Holder{
+		Save:   func(newest *network.Network) error { _ = h.keepNetwork(newest); return nil }, // or the next run finds it again
+		Relays: h.knownRelays,
+	})
+}
+
+func (h *Home) keepNetwork(newest *network.Network) error {
+	return h.Disk.WriteFile(filepath.Join(h.Dir, h.visited, networkFile), newest.Marshal(), privateFile)
 }
 
 // ID returns the user's id, also while the key is locked.
@@ -120,7 +125,7 @@ func (h *Home) ID() identity.ID {
 }
 
 // RosterFile returns where the roster is cached.
-func (h *Home) RosterFile() string { return h.path(rosterFile) }
+func (h *Home) RosterFile() string { return filepath.Join(h.Dir, h.visited, rosterFile) }
 
 // WorkDir makes and returns a private folder for the resume state of one piece
 // of work. kind and key must be plain file names. The caller removes it.

@@ -39,8 +39,12 @@ func JoinOn(ctx context.Context, d disk.Disk, dir string, token network.Token, t
 		return nil, err
 	}
 	defer unlock()
-	if joined, err := Peek(dir); err == nil && joined.Guest() && joined.Network.ID == token.Network.ID {
-		h.Key = joined.Key
+	if joined, err := Peek(dir); err == nil && joined.Guest() {
+		if h.Key = joined.Key; joined.Network.ID != token.Network.ID {
+			if _, err := joined.addVisited(joined.Network); err != nil {
+				return nil, err
+			}
+		}
 	} else if err == nil {
 		if err := joined.checkJoinedWith(token); err != nil {
 			return joined, err
@@ -72,7 +76,7 @@ func (h *Home) makeKey() (err error) {
 
 // settle stores what makes h a home.
 func (h *Home) settle() error {
-	if err := h.Disk.WriteFile(h.path(networkFile), h.Network.Newest().Marshal(), privateFile); err != nil {
+	if err := h.keepNetwork(h.Network.Newest()); err != nil {
 		return err
 	}
 	h.followEpochs()

@@ -64,6 +64,14 @@ func (p Places) Note(folder string) error {
 	return fault.Local.Wrap(err)
 }
 
+// Folders returns all that were noted.
+func (p Places) Folders() (folders []string) {
+	for _, noted := range p.all() {
+		folders = append(folders, string(noted.Folder))
+	}
+	return folders
+}
+
 // Remaining returns the noted folders that are still there.
 func (p Places) Remaining() (folders []string) {
 	for _, noted := range p.all() {

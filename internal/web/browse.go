@@ -30,7 +30,7 @@ var errNoPlace = fault.Usage.Errorf("no file or folder is chosen")
 
 // path returns p as a full path. A ~ at its start is the user's home folder.
 func (p place) path() (string, error) {
-	path := cmp.Or(string(p.Raw), p.Text)
+	path := cmp.Or(string(p.Raw), unwrapped(p.Text))
 	if path == "" {
 		return "", errNoPlace
 	}
@@ -41,11 +41,26 @@ func (p place) path() (string, error) {
 		}
 		path = dir + path[1:]
 	}
-	if !filepath.IsAbs(path) {
+	resolved, err := disk.LocalPath(path)
+	if !fault.Usage.Has(err) && !filepath.IsAbs(path) {
 		return "", fault.WithHint(fault.Usage.Errorf("%s is no full path", printable.Text(path)), "start it at the top of a drive, or with ~/")
 	}
-	path, err := disk.ResolveParents(path)
-	return filepath.Clean(path), err
+	return filepath.Clean(resolved), err
+}
+
+// unwrapped takes off the spaces and quotes that come with a copied path, unless a file has just that name.
+func unwrapped(text string) string {
+	if _, err := os.Lstat(text); err == nil {
+		return text
+	}
+	text = strings.TrimSpace(text)
+	for _, quotes := range [][2]string{{`"`, `"`}, {"'", "'"}, {"“", "”"}, {"‘", "’"}, {"`", "`"}} {
+		inner, opened := strings.CutPrefix(text, quotes[0])
+		if inner, closed := strings.CutSuffix(inner, quotes[1]); opened && closed {
+			return inner
+		}
+	}
+	return text
 }
 
 type folderQuery struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"baton"
 	"baton/internal/core/fault"
@@ -14,27 +15,33 @@ import (
 type card struct {
 	baton.Status
 	baton.Label
-	Signed int `json:"signed"`
-	Named  int `json:"named"`
+	Signed   int       `json:"signed"`
+	Named    int       `json:"named"`
+	Deadline time.Time `json:"deadline,omitzero"`
 }
 
 func (s *server) cardOf(status baton.Status) card {
 	signed, named := status.Signed()
 	label := cmp.Or(s.client().Label(status.Delivery), s.transfers.uploadLabel(status.Delivery))
-	return card{Status: status, Label: label, Signed: signed, Named: named}
+	return card{Status: status, Label: label, Signed: signed, Named: named, Deadline: status.Deadline()}
 }
 
 // A line is a card in a list, with only the names of its recipients.
 type line struct {
 	card
-	To   []string `json:"to"`   // those that are not revoked
-	Also []string `json:"also"` // other names that a search should find
+	To       []string `json:"to"`   // those that are not revoked
+	Also     []string `json:"also"` // other names that a search should find
+	Unsigned []string `json:"unsigned"`
 }
 
 func lineOf(c card) line {
 	l := line{card: c}
+	called := func(to baton.Recipient) string { return cmp.Or(to.Name, to.Member, to.ID.Short()+"…") }
+	for _, to := range c.Unsigned() {
+		l.Unsigned = append(l.Unsigned, called(to))
+	}
 	for _, to := range c.Recipients {
-		name := cmp.Or(to.Name, to.Member, to.ID.Short()+"…")
+		name := called(to)
 		if to.Standing == baton.Revoked {
 			l.Also = append(l.Also, name)
 		} else {
@@ -86,7 +93,7 @@ func (s *server) verdict(ctx context.Context, id baton.DeliveryID, _ *http.Reque
 }
 
 func (s *server) evidence(ctx context.Context, id baton.DeliveryID, r *http.Request) (download, error) {
-	proof, err := s.client().Prove(ctx, id.String(), r.PathValue("kind") == "files.proof")
+	proof, err := s.client().ProveFor(ctx, id.String(), r.URL.Query().Get("for"), r.PathValue("kind") == "files.proof")
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package web
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"baton"
@@ -13,6 +12,7 @@ import (
 type edit struct {
 	To      houses        `json:"to"`
 	Expires *seconds      `json:"expires"` // from now; nil leaves it
+	Date    time.Time     `json:"date"`    // in place of Expires
 	Keep    *seconds      `json:"keep"`
 	Holders baton.Holders `json:"holders"`
 }
@@ -42,10 +42,10 @@ func (e edit) apply(ctx context.Context, client *baton.Client, id, change string
 	case "cancel":
 		return client.Cancel(ctx, id)
 	case "terms":
-		if e.Expires == nil && e.Keep == nil {
+		if e.Expires == nil && e.Keep == nil && e.Date.IsZero() {
 			return client.Status(ctx, id)
 		}
-		return client.SetTerms(ctx, id, baton.Terms{Expires: e.Expires.optional(), Keep: e.Keep.optional()})
+		return client.SetTerms(ctx, id, baton.Terms{Expires: e.Expires.optional(), ExpiresAt: e.Date, Keep: e.Keep.optional()})
 	case "add":
 		status, _, err := client.Add(ctx, id, e.To.who())
 		return status, err
@@ -62,24 +62,4 @@ func (s *seconds) optional() *time.Duration {
 		return nil
 	}
 	return new(s.duration())
-}
-
-// links returns a delivery's good links, or those of them that the body names. It issues none.
-func (s *server) links(ctx context.Context, id baton.DeliveryID, r *http.Request) ([]baton.Link, error) {
-	asked, err := body[houses](r)
-	if err != nil {
-		return nil, err
-	}
-	status, err := s.client().Status(ctx, id.String())
-	var good baton.Who
-	for _, to := range status.Recipients {
-		if to.Link && !to.Revoked && (asked.Links == nil || slices.ContainsFunc(asked.Links, func(name string) bool { return fold(name) == fold(to.Name) })) {
-			good.Links = append(good.Links, to.Name)
-		}
-	}
-	if good.Links == nil || status.Released {
-		return []baton.Link{}, err
-	}
-	_, links, err := s.client().Add(ctx, id.String(), good)
-	return links, err
 }

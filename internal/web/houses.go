@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
@@ -14,6 +15,10 @@ type houses struct {
 	People []string `json:"people,omitempty"`
 	Teams  []team   `json:"teams,omitempty"`
 	Links  []string `json:"links,omitempty"`
+
+	LinkExpires    seconds `json:"link_expires,omitempty"`
+	LinkPassphrase string  `json:"link_passphrase,omitempty"`
+	LinkLocked     bool    `json:"link_locked,omitempty"` // tells the page of a passphrase that is no longer known
 }
 
 type team struct {
@@ -22,7 +27,7 @@ type team struct {
 }
 
 func (h houses) who() baton.Who {
-	who := baton.Who{People: h.People, Links: h.Links}
+	who := baton.Who{People: h.People, Links: h.Links, LinkExpires: h.LinkExpires.duration(), LinkPassphrase: h.LinkPassphrase}
 	for _, t := range h.Teams {
 		who.Teams = append(who.Teams, baton.Team{Name: t.Name, Members: t.Members})
 	}
@@ -31,6 +36,9 @@ func (h houses) who() baton.Who {
 
 // fix puts h into s with ids for its people, so that a later change of the contacts does not change a send.
 func (h houses) fix(s *sendJob, client *baton.Client) (err error) {
+	if err := client.CheckRecipients(h.who()); err != nil {
+		return err
+	}
 	if s.To, err = client.People(h.People...); err != nil {
 		return err
 	}
@@ -41,7 +49,8 @@ func (h houses) fix(s *sendJob, client *baton.Client) (err error) {
 		}
 		s.Teams = append(s.Teams, team{t.Name, textOf(members)})
 	}
-	if s.ToLinks = h.Links; len(s.To)+len(s.Teams)+len(s.ToLinks) == 0 {
+	s.LinkExpires, s.LinkLocked, s.linkPassphrase = h.LinkExpires, h.LinkPassphrase != "", h.LinkPassphrase
+	if s.ToLinks = h.Links; len(s.To)+len(s.Teams)+len(s.ToLinks) == 0 && s.VersionOf == "" {
 		return fault.Usage.Errorf("no recipients are named")
 	}
 	return nil
@@ -68,4 +77,9 @@ func (s *sendJob) names(contacts map[string]baton.ID) []string {
 		names = append(names, t.Name)
 	}
 	return append(names, s.ToLinks...)
+}
+
+// checkRecipients lets a form show a mistake as soon as it is made.
+func (s *server) checkRecipients(_ context.Context, h houses) (none struct{}, _ error) {
+	return none, s.client().CheckRecipients(h.who())
 }

@@ -77,3 +77,15 @@ func (ts *transfers) discard(number int) error {
 	}
 	return ts.steer(number, "remove")
 }
+
+// checkPlace refuses a download that would find its name taken once another, other than the one that it replaces, has ended.
+func (ts *transfers) checkPlace(j job, replaces *transfer) error {
+	for _, other := range ts.list {
+		mine, theirs := j.Receive, other.Job.Receive
+		if mine != nil && theirs != nil && other != replaces && other.State.active() &&
+			mine.Delivery != theirs.Delivery && mine.Name != "" && fold(mine.Name) == fold(theirs.Name) && bytes.Equal(j.Path, other.Job.Path) {
+			return fault.WithHint(fault.Local.Errorf("another download, “%s”, also arrives as %s in %s", other.Heading, mine.Name, other.Place), "choose another folder")
+		}
+	}
+	return nil
+}

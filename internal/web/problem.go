@@ -20,7 +20,7 @@ type problem struct {
 }
 
 // The remedies for what is in the way of a receive.
-const overwrite, addBeside = "overwrite", "beside"
+const overwrite, addBeside, update = "overwrite", "beside", "update"
 
 // An outage is a query that got no answer in time.
 type outage struct{ error }
@@ -32,11 +32,15 @@ func (o outage) Unwrap() error { return o.error }
 var advice = []struct{ names, hint, remedy string }{
 	{"`baton contact remove", "", "replace"},
 	{"`baton contact", "Check the spelling, add the contact under Contacts, or send to that house by link.", ""},
+	{"`baton passphrase", "Click Make one, for a good one.", ""},
+	{"`baton receive` works", "Ask the network's operator to upgrade them, or receive it unseen.", "unseen"},
+	{"add --link-passphrase-file, or", "Under Edit, name the recipients yourself, and give the links a passphrase.", ""},
 	{"--to-link", "Send to that house by link instead.", ""},
 	{"--follow-links", "Choose in the form what becomes of shortcuts that lead elsewhere.", ""},
 	{"--exclude", "Fix these, or name them under Leave out.", ""},
 	{"--name", "Give the folder a name.", ""},
 	{"--only", "Make room and resume, choose another folder under Edit, or receive only some of the files.", ""},
+	{"--replaces", "Choose New version on the latest one, and name everyone there. That uploads little.", ""},
 	{"--again", "Mount the drive and resume. To send what is there now, cancel the unfinished upload, and tick Make a new delivery under Edit.", ""},
 	{"--copies", "Under Edit, allow more relays or ask for fewer copies. Or try later.", ""},
 	{"`baton receive", "Paste the link again under Receive by link.", ""},
@@ -50,7 +54,9 @@ var rerun = strings.NewReplacer("run the same command again", "resume", "run the
 
 func problemOf(err error) *problem {
 	p := &problem{Error: network.Redact(err.Error()), Hint: network.Redact(rerun.Replace(fault.Hint(err))), Outage: errors.As(err, new(outage))}
-	if blocking, is := errors.AsType[*baton.InTheWay](err); is {
+	if p.aboutLink(err) {
+		return p
+	} else if blocking, is := errors.AsType[*baton.InTheWay](err); is {
 		return p.about(blocking)
 	}
 	for _, known := range advice {
@@ -68,6 +74,8 @@ func (p *problem) about(blocking *baton.InTheWay) *problem {
 	switch {
 	case blocking.Blocked:
 		p.Hint = "A folder with things in it is never replaced, so " + otherwise
+	case blocking.Earlier:
+		p.Hint, p.Remedy = "That looks like an earlier version. Update it to this one, or choose another folder under Edit.", update
 	case len(blocking.Entries) > 0:
 		p.Hint, p.Remedy, p.inTheWay = "Replace them, "+otherwise+" Nothing else is replaced.", overwrite, blocking.Entries
 	default:

@@ -24,6 +24,7 @@ type receiveForm struct {
 	destination
 	Delivery baton.DeliveryID `json:"delivery"`
 	Runs     [][2]int         `json:"runs"` // of the chosen entries; nil means all
+	Update   bool             `json:"update"`
 }
 
 // receive queues a receive. One that replaces another gets the same files.
@@ -32,12 +33,12 @@ func (s *server) receive(ctx context.Context, f receiveForm) (transferView, erro
 	if err != nil {
 		return transferView{}, err
 	}
-	if j.Receive.Delivery = f.Delivery; f.Replaces != 0 {
+	if j.Receive.Delivery, j.Receive.Update = f.Delivery, f.Update; f.Replaces != 0 {
 		earlier, err := s.transfers.job(f.Replaces)
 		if err != nil || earlier.Receive == nil {
 			return transferView{}, errGone
 		}
-		j.Receive.Delivery, j.Receive.Entries = earlier.Receive.Delivery, earlier.Receive.Entries
+		j.Receive.Delivery, j.Receive.Entries, j.Receive.Update = earlier.Receive.Delivery, earlier.Receive.Entries, earlier.Receive.Update
 	}
 	return query(ctx, func(ctx context.Context) (transferView, error) {
 		if f.Runs != nil {
@@ -53,25 +54,6 @@ func (s *server) receive(ctx context.Context, f receiveForm) (transferView, erro
 	})
 }
 
-type linkForm struct {
-	destination
-	Link string `json:"link"`
-}
-
-// receiveByLink uses the link, and queues a receive that has only the delivery's id.
-func (s *server) receiveByLink(ctx context.Context, f linkForm) (transferView, error) {
-	j, err := f.job()
-	if err != nil {
-		return transferView{}, err
-	}
-	return query(ctx, func(ctx context.Context) (transferView, error) {
-		if j.Receive.Delivery, err = s.claim(ctx, f.Link); err != nil {
-			return transferView{}, err
-		}
-		return s.queueReceive(ctx, j, 0)
-	})
-}
-
 func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transferView, error) {
 	id := j.Receive.Delivery
 	status, err := s.client().Status(ctx, id.String())
@@ -82,6 +64,7 @@ func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transfe
 	if s.client().Label(id) == (baton.Label{}) {
 		_, _ = s.lists.get(ctx, s.client(), id) // for the title: the receive itself says what is wrong
 	}
+	j.Receive.Name = s.client().Label(id).Name
 	heading := cmp.Or(s.client().Label(id).Heading(), "Delivery "+id.Short())
 	return s.transfers.add(j, transferView{Heading: heading, Place: placeOf(string(j.Path)).Text, Delivery: id.String()}, replaces)
 }

@@ -84,6 +84,8 @@ type sendForm struct {
 	Holders baton.Holders `json:"holders"`
 	Copies  int           `json:"copies"`
 	Again   bool          `json:"again"`
+	// VersionOf is the delivery that it replaces. With nobody in To, it is for the same houses.
+	VersionOf string `json:"version_of,omitempty"`
 }
 
 // send queues a send, unless the form has a fault that shows at once.
@@ -97,7 +99,7 @@ func (s *server) send(_ context.Context, f sendForm) (transferView, error) {
 	}
 	send := j.Send
 	send.Title, send.Note, send.Holders, send.Copies, send.Again = f.Title, f.Note, f.Holders, f.Copies, f.Again
-	send.Expires, send.Keep = f.Expires.duration(), f.Keep.duration()
+	send.Expires, send.Keep, send.VersionOf = f.Expires.duration(), f.Keep.duration(), f.VersionOf
 	contacts, err := s.client().Contacts()
 	if err = cmp.Or(err, f.To.fix(send, s.client()), j.sendOptions().Check()); err != nil {
 		return transferView{}, err
@@ -117,7 +119,7 @@ func (s *server) send(_ context.Context, f sendForm) (transferView, error) {
 const shownNames = 5
 
 func (j job) label() baton.Label {
-	return label.New(cmp.Or(j.Send.Name, string(j.Path)), j.Send.Title, j.Send.Note)
+	return baton.Label(label.New(cmp.Or(j.Send.Name, string(j.Path)), j.Send.Title, j.Send.Note))
 }
 
 // sendForm returns the form that would make j.
@@ -125,7 +127,7 @@ func (j job) sendForm() sendForm {
 	s := j.Send
 	f := sendForm{
 		contents: contents{Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks}, terms: s.terms(),
-		To: s.houses(), Title: s.Title, Note: s.Note, Holders: s.Holders, Copies: s.Copies, Again: s.Again,
+		To: s.houses(), Title: s.Title, Note: s.Note, Holders: s.Holders, Copies: s.Copies, Again: s.Again, VersionOf: s.VersionOf,
 	}
 	for _, path := range j.paths() {
 		f.Places = append(f.Places, placeOf(path))

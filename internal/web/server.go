@@ -91,7 +91,9 @@ func (s *server) routes() http.Handler {
 	joined.Handle("POST /api/deliveries/{id}/links", about(s.links))
 	joined.Handle("POST /api/deliveries/{id}/{change}", named(s.edit))
 
+	joined.Handle("GET /api/passphrase", answer(newPassphrase))
 	joined.Handle("POST /api/preview", change(s.preview))
+	joined.Handle("POST /api/recipients", change(s.checkRecipients))
 	joined.Handle("POST /api/send", change(s.send))
 	joined.Handle("POST /api/receive", change(s.receive))
 	joined.Handle("GET /api/transfers/{number}/form", answer(s.formOf))
@@ -101,6 +103,7 @@ func (s *server) routes() http.Handler {
 	api.Handle("GET /api/me", answer(s.me))
 	api.Handle("POST /api/folder", change(browse))
 	api.Handle("POST /api/folder/new", change(makeFolder))
+	api.Handle("POST /api/link/look", change(s.look))
 	api.Handle("POST /api/link", change(s.receiveByLink))
 	api.Handle("GET /api/transfers", answer(s.watch))
 	api.Handle("/api/", s.taken(joined))

@@ -1,6 +1,8 @@
 package web
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"baton"
@@ -110,4 +112,19 @@ func (t *transfer) ending(s *baton.Status) state {
 		return revoked
 	}
 	return ""
+}
+
+// statusBehind returns the record of a receive that was refused, so that its row never says that it failed
+// where the sender has taken the delivery back. It is nil for any other end, or if it can't be read.
+func (ts *transfers) statusBehind(ctx context.Context, j job, ended error) *baton.Status {
+	if j.Receive == nil || !errors.Is(ended, baton.ErrNotFound) {
+		return nil
+	}
+	status, err := query(ctx, func(ctx context.Context) (baton.Status, error) {
+		return ts.user.client().Status(ctx, j.Receive.Delivery.String())
+	})
+	if err != nil {
+		return nil
+	}
+	return &status
 }

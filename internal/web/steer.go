@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"baton"
 	"baton/internal/core/fault"
 )
 
@@ -18,7 +19,10 @@ func transferNumber(r *http.Request) int {
 
 func (s *server) steer(r *http.Request) (none struct{}, _ error) {
 	number, action := transferNumber(r), r.PathValue("action")
-	f, err := body[form](r)
+	f, err := body[struct {
+		form
+		Holders baton.Holders `json:"holders"`
+	}](r)
 	if err != nil {
 		return none, err
 	}
@@ -29,6 +33,8 @@ func (s *server) steer(r *http.Request) (none struct{}, _ error) {
 			return none, err
 		}
 		return none, s.transfers.setLimit(number, limit)
+	case "widen":
+		return none, s.transfers.widen(number, f.Holders)
 	case "discard":
 		return none, s.transfers.discard(number)
 	}
@@ -65,9 +71,9 @@ func (ts *transfers) steer(number int, action string) error {
 			t.State = stopped
 		case action == "resume":
 			t.resume()
-		case (action == overwrite || action == addBeside) && t.State.idle() && t.Job.Receive != nil && t.Problem != nil && t.Problem.Remedy == action:
+		case (action == overwrite || action == addBeside || action == update) && t.State.idle() && t.Job.Receive != nil && t.Problem != nil && t.Problem.Remedy == action:
 			r := *t.Job.Receive // others may be reading it
-			r.replace, r.addBeside = slices.Concat(r.replace, t.Problem.inTheWay), true
+			r.replace, r.addBeside, r.overwrite = slices.Concat(r.replace, t.Problem.inTheWay), true, r.overwrite || action == update
 			t.Job.Receive = &r
 			t.resume()
 		case action == "remove" && t.State != running:
@@ -79,14 +85,39 @@ func (ts *transfers) steer(number int, action string) error {
 	})
 }
 
+// setLimit also changes the limit of the transfers that shared it.
 func (ts *transfers) setLimit(number int, limit int64) error {
 	return ts.update(func() (*transfer, error) {
 		t, err := ts.find(number)
-		if err == nil {
-			j := t.Job
-			j.Limit = limit
-			t.change(j)
+		if err != nil {
+			return nil, err
 		}
-		return t, err
+		old := t.Job.Limit
+		for _, other := range ts.list {
+			if j := other.Job; other == t || j.Limit == old && other.Sending == t.Sending && !other.State.final() {
+				j.Limit = limit
+				other.change(j)
+			}
+		}
+		return t, nil
+	})
+}
+
+// widen allows a send more relays, and has it go on with those.
+func (ts *transfers) widen(number int, more baton.Holders) error {
+	return ts.update(func() (*transfer, error) {
+		t, err := ts.find(number)
+		if err != nil || t.Job.Send == nil || t.State.final() {
+			return nil, errGone
+		}
+		j := t.Job
+		j.Send = new(*j.Send) // others may be reading it
+		j.Send.Holders = j.Send.Holders.Widened(more)
+		if err := j.Send.Holders.Check(); err != nil {
+			return nil, err
+		}
+		t.change(j)
+		t.resume()
+		return t, nil
 	})
 }

@@ -38,10 +38,11 @@ type transferView struct {
 	Delivery string `json:"delivery,omitempty"`
 	Limit    int64  `json:"limit"`
 
-	To    []string `json:"to,omitempty"` // the first few of Named
-	Named int      `json:"named,omitempty"`
-	Links int      `json:"links,omitempty"` // how many of them
-	Terms *terms   `json:"terms,omitempty"`
+	To      []string      `json:"to,omitempty"` // the first few of Named
+	Named   int           `json:"named,omitempty"`
+	Links   int           `json:"links,omitempty"` // how many of them
+	Terms   *terms        `json:"terms,omitempty"`
+	Holders baton.Holders `json:"held_only_on,omitzero"`
 
 	Phase       string  `json:"phase"`
 	Done        int64   `json:"done"`
@@ -75,18 +76,18 @@ type transfer struct {
 func (t *transfer) view() transferView {
 	v := t.transferView
 	if v.Limit = t.Job.Limit; t.Job.Send != nil {
-		v.Terms = new(t.Job.Send.terms())
+		v.Terms, v.Holders = new(t.Job.Send.terms()), t.Job.Send.Holders
 	}
 	return v
 }
 
-// errNewLimit ends a run that is to begin again at another speed.
-var errNewLimit = errors.New("the speed limit has changed")
+// errChanged ends a run that is to begin again at another speed, or with more relays.
+var errChanged = errors.New("the transfer has changed")
 
 // change gives t a job that does the same work.
 func (t *transfer) change(j job) {
-	if t.State == running && j.Limit != t.Job.Limit {
-		t.cancel(errNewLimit)
+	if t.State == running && (j.Limit != t.Job.Limit || !sameWork(j, t.Job)) {
+		t.cancel(errChanged)
 	}
 	t.Job = j
 }
@@ -106,7 +107,7 @@ func (t *transfer) finish(result outcome, err, cut error) {
 		t.State, t.Outcome = done, &result
 	case errors.Is(err, baton.ErrCancelled):
 		t.State = cancelled
-	case errors.Is(cut, errNewLimit):
+	case errors.Is(cut, errChanged):
 		t.State = queued
 	case cut != nil:
 		t.State = stopped

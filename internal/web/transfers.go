@@ -116,11 +116,13 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 		})
 		result, err := ts.work(watched, j)
 		stop()
-		leftover := err != nil && ts.hasLeftover(j)
+		leftover, refusal := err != nil && ts.hasLeftover(j), ts.statusBehind(ctx, j, err)
 		_ = ts.update(func() (*transfer, error) {
 			t.finish(result, err, context.Cause(ctx))
 			t.Leftover = leftover && ts.mayOwnData(t)
-			ts.absorb(t)
+			if ts.absorb(t); refusal != nil {
+				ts.follow(t, refusal)
+			}
 			return t, nil
 		})
 		debug.FreeOSMemory() // the page may now idle for days
@@ -149,6 +151,9 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 		old, _ := ts.find(replaces)
 		if old != nil && old.State.idle() && old.Sending && row.Sending {
 			j.Send.Edits = cmp.Or(old.Delivery, old.Job.Send.Edits)
+		}
+		if err := ts.checkPlace(j, old); err != nil {
+			return nil, err
 		}
 		t, err := ts.entry(j, row)
 		if err != nil {

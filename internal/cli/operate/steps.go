@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -91,17 +92,26 @@ func (r rollCall) those(peers []network.Peer, holds func(wire.NodeState) bool) (
 	return names
 }
 
-// silent sorts the peers that gave no state by the cause. One that refused the asker runs, and is in neither.
+// silent sorts the peers that gave no state by the cause. One that refused the asker, or is older, runs, and is in neither.
 func (r rollCall) silent(peers []network.Peer) (stopped, unreached []string) {
 	for _, peer := range peers {
 		switch err := r.failed[peer.ID]; {
 		case notListening(err):
 			stopped = append(stopped, peer.ID.Short())
-		case err != nil && !wire.Forbidden.Has(err):
+		case err != nil && !wire.Forbidden.Has(err) && !errors.Is(err, transport.ErrOlder):
 			unreached = append(unreached, peer.ID.Short()+" at "+peer.Addr)
 		}
 	}
 	return stopped, unreached
+}
+
+func (r rollCall) older(peers []network.Peer) (names []string) {
+	for _, peer := range peers {
+		if errors.Is(r.failed[peer.ID], transport.ErrOlder) {
+			names = append(names, peer.ID.Short())
+		}
+	}
+	return names
 }
 
 func at(stage wire.Stage) func(wire.NodeState) bool {
@@ -120,6 +130,7 @@ func (r rollCall) steps() []string {
 	staying := slices.DeleteFunc(slices.Clone(nodes), func(p network.Peer) bool { return r.draft != nil && !network.Lists(r.next.Records, p.ID) })
 	const replace = "; replace one that is gone for good with `baton network change --remove NODE --add CARD`"
 	const unanswered = "find out why %s does not answer: its machine may be off, or a firewall may drop calls to that port"
+	add(r.older(staying), "upgrade baton on %s")
 	stopped, unreached := r.silent(staying)
 	add(stopped, "start %s"+replace)
 	add(unreached, unanswered+replace)

@@ -87,21 +87,34 @@ type progressLog struct {
 
 func (l *progressLog) lines(state progress.Snapshot, now time.Time) (lines []string) {
 	l.pace.observe(state, now)
-	if state.Delivery != l.shown.Delivery {
-		l.shown.Delivery = state.Delivery
+	if l.learns(state) {
 		lines = append(lines, "delivery "+state.Delivery)
 	}
+	if l.due(state, now) {
+		lines = append(lines, strings.TrimSpace(state.Phase+figures(state, &l.pace)))
+	}
+	return lines
+}
+
+// learns reports whether state is the first to name its delivery.
+func (l *progressLog) learns(state progress.Snapshot) (first bool) {
+	first, l.shown.Delivery = state.Delivery != l.shown.Delivery, state.Delivery
+	return first
+}
+
+// due reports whether state is worth a line, and then takes it as shown.
+func (l *progressLog) due(state progress.Snapshot, now time.Time) bool {
 	since := now.Sub(l.at)
 	switch {
 	case state == l.shown:
-		return lines
+		return false
 	case state.Phase != l.shown.Phase:
 		l.gap = firstGap
 	case since >= l.gap:
 		l.gap = min(2*max(l.gap, firstGap), widestGap)
 	case state.Waiting == "" || l.shown.Waiting != "" || since < firstGap:
-		return lines
+		return false
 	}
 	l.shown, l.at = state, now
-	return append(lines, strings.TrimSpace(state.Phase+figures(state, &l.pace)))
+	return true
 }

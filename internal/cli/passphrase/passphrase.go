@@ -27,17 +27,26 @@ const (
 
 // Ask returns the passphrase that opens what.
 func Ask(ctx context.Context, what string) (string, error) {
-	if file := os.Getenv(Variable); file != "" {
-		return read(file)
+	return AskOr(ctx, what, os.Getenv(Variable), Variable)
+}
+
+// AskOr is [Ask] for a passphrase that is in file, unless that is "". setting is how the user names that file.
+func AskOr(ctx context.Context, what, file, setting string) (string, error) {
+	if file != "" {
+		return Read(file)
 	}
-	return prompt(ctx, "Passphrase for "+what+": ")
+	typed, err := prompt(ctx, "Passphrase for "+what+": ")
+	if errors.Is(err, errNoTerminal) {
+		return "", fault.WithHint(fault.Usage.Errorf("%s needs a passphrase, and there is no terminal to ask on", what), "set "+setting+" to a file that holds it")
+	}
+	return typed, err
 }
 
 // Choose returns a new passphrase for what: the one in file or, if that is "",
 // one that the user types twice.
 func Choose(ctx context.Context, what, file string) (chosen string, err error) {
 	if file != "" {
-		chosen, err = read(file)
+		chosen, err = Read(file)
 	} else {
 		chosen, err = prompt(ctx, "New passphrase for "+what+": ")
 	}
@@ -56,7 +65,8 @@ func Choose(ctx context.Context, what, file string) (chosen string, err error) {
 	return chosen, err
 }
 
-func read(file string) (string, error) {
+// Read returns the passphrase in a file.
+func Read(file string) (string, error) {
 	text, err := textfile.Read(file, maxBytes)
 	if errors.Is(err, os.ErrNotExist) { // the name may be the passphrase itself
 		return "", fault.WithHint(fault.Usage.Errorf("the file with the passphrase does not exist"), "name a file that holds it, not the passphrase itself")
@@ -70,11 +80,13 @@ func read(file string) (string, error) {
 	return line, nil
 }
 
+var errNoTerminal = fault.WithHint(fault.Usage.Errorf("a passphrase is needed, and there is no terminal to ask on"), "set "+Variable+" to a file that holds it")
+
 func prompt(ctx context.Context, question string) (string, error) {
 	stdin := int(os.Stdin.Fd())
 	before, err := term.MakeRaw(stdin)
 	if err != nil {
-		return "", fault.WithHint(fault.Usage.Errorf("a passphrase is needed, and there is no terminal to ask on"), "set "+Variable+" to a file that holds it")
+		return "", errNoTerminal
 	}
 	defer func() { _ = term.Restore(stdin, before) }()
 	type answer struct {

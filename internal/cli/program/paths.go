@@ -18,11 +18,11 @@ func isPath(word string) bool {
 	return slices.Contains(pathWords, strings.ToUpper(strings.Trim(word, "[].")))
 }
 
-// resolvePaths applies [disk.ResolveParents] to each path that cmd was given,
+// resolvePaths applies [disk.LocalPath] to each path that cmd was given,
 // so that no command can read one differently from the system.
 func resolvePaths(cmd *cobra.Command, args []string) (err error) {
 	resolve := func(path string) string {
-		resolved, failed := disk.ResolveParents(path)
+		resolved, failed := disk.LocalPath(path)
 		err = errors.Join(err, failed)
 		return resolved
 	}

@@ -28,6 +28,8 @@ const queryGap = 3 * time.Second
 
 // AddTimeoutFlag gives root and all its commands the flag --timeout.
 func AddTimeoutFlag(root *cobra.Command) {
+	// This bounds a script's wait. A transfer has none by default, since outages of hours pass and it then
+	// goes on by itself. Set it where something else can be done meanwhile. See journal/limits-and-age.md.
 	root.PersistentFlags().Var(new(units.Duration), timeoutFlag, "give up with exit code 75 after this long without progress")
 }
 

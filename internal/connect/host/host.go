@@ -51,20 +51,21 @@ type Host struct {
 	started chan struct{}
 	tasks   sync.WaitGroup // grows only under mu, while running
 
-	mu       sync.Mutex
-	phase    phase
-	clock    *clock
-	spawn    func(func(context.Context)) // starts a task, whose context ends with the run
-	do       func(machine.Job) machine.Event
-	stop     context.CancelFunc
-	result   error
-	out      machine.Effects
-	timer    *time.Timer
-	wakeAt   time.Time
-	lanes    []lane
-	conns    map[machine.Conn]*conn
-	accepted machine.Conn
-	held     int // see [tuning.HeldBytes]
+	mu        sync.Mutex
+	phase     phase
+	clock     *clock
+	spawn     func(func(context.Context)) // starts a task, whose context ends with the run
+	do        func(machine.Job) machine.Event
+	stop      context.CancelFunc
+	result    error
+	out       machine.Effects
+	timer     *time.Timer
+	wakeAt    time.Time
+	steppedAt time.Time
+	lanes     []lane
+	conns     map[machine.Conn]*conn
+	accepted  machine.Conn
+	held      int // see [tuning.HeldBytes]
 }
 
 type phase int
@@ -100,6 +101,9 @@ func (h *Host) Run(ctx context.Context) error {
 	h.tasks.Wait()
 	return h.result
 }
+
+// LastStep returns the date of the machine's last step. It is for after [Host.Run].
+func (h *Host) LastStep() time.Time { return h.steppedAt }
 
 // Post has the machine get an event soon. It runs no step itself, so its caller may
 // hold any lock. Events keep their order, and after the run are dropped.
@@ -147,6 +151,7 @@ func (h *Host) stepWith(event machine.Event, from *conn, data []byte) {
 		return
 	}
 	now := h.clock.now()
+	h.steppedAt = h.clock.date
 	h.config.Machine.Step(now, event, &h.out)
 	if at := h.out.WakeAt; !at.IsZero() && (h.wakeAt.IsZero() || at.Before(h.wakeAt)) {
 		h.wakeAt = at

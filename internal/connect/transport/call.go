@@ -36,7 +36,7 @@ func Do[Request, Reply any](ctx context.Context, c *Client, peer network.Peer, c
 	if vigil != nil {
 		defer vigil.begin(len(body))()
 		if len(body) > slowBatchBytes { // a small one would no longer leave in one packet with its headers
-			req.Body = watchedBody{req.Body, vigil, began}
+			req.Body = watchedBody{req.Body, vigil, func() time.Time { return began }}
 		}
 	}
 	reply, err := within(ctx, c, func(ctx context.Context) (none Reply, _ error) { // it may outlive Do and its results
@@ -45,7 +45,7 @@ func Do[Request, Reply any](ctx context.Context, c *Client, peer network.Peer, c
 			return none, err
 		}
 		if vigil != nil {
-			resp.Body = watchedBody{resp.Body, vigil, began}
+			resp.Body = watchedBody{resp.Body, vigil, func() time.Time { return c.link.inflow.since(began) }}
 		}
 		reply, err := readMessage[Reply](resp, call.MaxReplyBytes)
 		return reply, fault.Later.Wrap(err)

@@ -17,6 +17,7 @@ type Link struct {
 
 	up, down       throttle
 	sent, received atomic.Int64
+	inflow         inflow
 }
 
 // NewLink returns a link with the given limits in bytes a second; 0 is none.
@@ -124,6 +125,9 @@ func (l *Link) read(s *socket, p []byte) (int, error) {
 	turn := l.down.turn(p)
 	n, err := s.Conn.Read(turn)
 	l.received.Add(int64(n))
+	if n > 0 {
+		l.inflow.note()
+	}
 	l.down.take(n, n <= expressBytes && n < len(turn), &s.readLead, s.closed)
 	return n, cmp.Or(err, l.pay(n))
 }

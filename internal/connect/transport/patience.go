@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/system/progress"
@@ -76,10 +77,10 @@ func (v *vigil) begin(bytes int) (end func()) {
 	}
 }
 
-// moved notes bytes of a call that began then.
-func (v *vigil) moved(began time.Time, bytes int) {
+// moved notes bytes of a call, which may have been under way since then.
+func (v *vigil) moved(since time.Time, bytes int) {
 	v.change(func(now time.Time) { v.extend(now, bytes) })
-	v.tracker.Excuse(began, timeFor(int64(bytes), slowestLink))
+	v.tracker.Excuse(since, timeFor(int64(bytes), slowestLink))
 }
 
 // extend needs v.mu. Patience can't be saved up, so a stall after many bytes is noticed as soon as any.
@@ -102,11 +103,41 @@ func (v *vigil) change(apply func(now time.Time)) {
 type watchedBody struct {
 	io.ReadCloser
 	vigil *vigil
-	began time.Time
+	since func() time.Time
 }
 
 func (b watchedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.vigil.moved(b.began, n)
+	b.vigil.moved(b.since(), n)
 	return n, err
+}
+
+// A link that brings no byte for longestLull has stood still. TCP on a long, lossy path pauses for less.
+const longestLull = time.Second
+
+// An inflow tells since when a link has been bringing bytes. The calls' own bodies can't: those
+// that share a slow link complete their TLS records seconds apart, and all at once.
+type inflow struct {
+	began, last atomic.Pointer[time.Time]
+}
+
+func (f *inflow) note() {
+	const precision = longestLull / 16 // which spares a fast link most writes
+	last := f.last.Load()
+	if last != nil && time.Since(*last) < precision {
+		return
+	}
+	now := time.Now()
+	if last == nil || now.Sub(*last) > longestLull {
+		f.began.Store(&now)
+	}
+	f.last.Store(&now)
+}
+
+// since returns from when the reply to a call may have been under way.
+func (f *inflow) since(called time.Time) time.Time {
+	if began := f.began.Load(); began != nil && began.After(called) {
+		return *began
+	}
+	return called
 }

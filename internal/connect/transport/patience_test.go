@@ -68,3 +68,23 @@ func TestMovingBytesPostponeACommandsLimitButNotForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeReplyExcusesNoStallBeforeIt(t *testing.T) {
+	for lull, want := range map[time.Duration]time.Duration{longestLull / 4: 19 * time.Second, 8 * time.Second: 11 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			tracker, began := progress.New(nil), time.Now()
+			command, stop := tracker.Deadline(progress.With(t.Context(), tracker), 11*time.Second, 0)
+			defer stop()
+			ctx, cancel := WhileMoving(command, 12*time.Second)
+			defer cancel()
+			var link inflow
+			for link.note(); time.Since(began) < 8*time.Second; link.note() {
+				time.Sleep(lull)
+			}
+			vigilOf(ctx).moved(link.since(began), 3_000_000)
+			if <-command.Done(); time.Since(began) != want {
+				t.Errorf("with bytes every %v it gave up after %v, want %v", lull, time.Since(began), want)
+			}
+		})
+	}
+}

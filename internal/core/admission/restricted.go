@@ -33,11 +33,12 @@ func checkHolders(o Offer, r *roster.Roster, life time.Duration) (limit int64, e
 }
 
 // CheckWorthWaiting returns why the relays that an offer allows could not keep it even when empty.
-// It goes by what their volunteers gave, since a disk that is full of other files may yet have room.
+// It goes by what their volunteers gave, since a disk that is full of other files may yet have room,
+// and a relay that hands its lots on may only be about to rest.
 func CheckWorthWaiting(o Offer, r *roster.Roster, life time.Duration) error {
 	given := slices.Clone(r.Relays())
 	for i := range given {
-		given[i].Capacity += given[i].Withheld
+		given[i].Capacity, given[i].Draining = given[i].Capacity+given[i].Withheld, false
 	}
 	_, err := checkHolders(o, roster.New(given), life)
 	return err

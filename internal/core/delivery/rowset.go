@@ -87,3 +87,11 @@ func (s RowSet) All() iter.Seq[int] {
 		}
 	}
 }
+
+// First returns the lowest row, if there is one.
+func (s RowSet) First() (row int, found bool) {
+	for row := range s.All() {
+		return row, true
+	}
+	return 0, false
+}

@@ -10,6 +10,8 @@ import (
 	"baton/internal/lab/kit/long"
 )
 
+// These find faults that only larger changes of nodes have, and are too slow for CI. Turn them on after
+// a change to the rules of epochs. See journal/epochs.md.
 var large = flag.Bool("large", false, "also explore the changes that take minutes")
 
 var four, five, seven = epoch.Size{Nodes: 4, Faulty: 1}, epoch.Size{Nodes: 5, Faulty: 1}, epoch.Size{Nodes: 7, Faulty: 2}

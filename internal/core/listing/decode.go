@@ -33,12 +33,18 @@ func parse(data []byte) (*Listing, error) {
 	if !ok || len(rest) == 0 || len(data) > MaxEncodedBytes {
 		return nil, errMalformed
 	}
-	if rest[0] != version {
-		err := fmt.Errorf("it has format %d, and this baton reads format %d", rest[0], version)
+	if rest[0] != version && rest[0] != patchVersion {
+		err := fmt.Errorf("it has format %d, and this baton reads formats %d and %d", rest[0], version, patchVersion)
 		return nil, fault.WithHint(err, "install the version of baton that the sender uses")
 	}
 	r := reader{rest: rest[1:]}
-	l := &Listing{Name: string(r.text()), Title: string(r.text()), Note: string(r.text())}
+	l := &Listing{}
+	if rest[0] == patchVersion {
+		l.Recipe.Bytes = int64(r.number(MaxRecipeBytes))
+		r.require(l.IsPatch() && len(r.rest) >= len(l.Recipe.Hash))
+		r.rest = r.rest[copy(l.Recipe.Hash[:], r.rest):]
+	}
+	l.Name, l.Title, l.Note = string(r.text()), string(r.text()), string(r.text())
 	l.Entries = make([]Entry, r.number(min(MaxEntries, len(r.rest)/minEntryBytes)))
 	textBytes := 0
 	for i := range l.Entries {

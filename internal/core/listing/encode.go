@@ -10,8 +10,9 @@ import (
 // the layout. It is a stream of varints and not CBOR so that a million entries
 // are decoded in one pass, with no second copy of them in memory.
 const (
-	magic   = "baton-listing"
-	version = 1
+	magic        = "baton-listing"
+	version      = 1
+	patchVersion = 3 // has a recipe's length and hash before the rest
 )
 
 // chunkBytes is how much of an encoding is in memory while it is hashed.
@@ -35,6 +36,9 @@ func (l *Listing) Hash() digest.Hash {
 
 func (l *Listing) encode(emit func(chunk []byte)) {
 	out := append([]byte(magic), version)
+	if l.IsPatch() {
+		out = append(binary.AppendUvarint(append([]byte(magic), patchVersion), uint64(l.Recipe.Bytes)), l.Recipe.Hash[:]...)
+	}
 	for _, text := range []string{l.Name, l.Title, l.Note} {
 		out = appendText(out, text)
 	}

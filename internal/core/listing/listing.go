@@ -9,6 +9,8 @@ package listing
 import (
 	"slices"
 	"strings"
+
+	"baton/internal/core/digest"
 )
 
 // The limits of a listing. [Listing.Validate] enforces all but the first.
@@ -65,7 +67,21 @@ type Listing struct {
 	// Entries[0] is the file or folder that was sent. Each folder is followed
 	// by what it holds, depth first, in the order of the names' bytes.
 	Entries []Entry
+
+	Recipe Recipe // zero unless the package is a patch
 }
+
+// A Recipe leads the contents of a patch, and says where the files' bytes are. See package patch.
+type Recipe struct {
+	Bytes int64
+	Hash  digest.Hash
+}
+
+// MaxRecipeBytes is enough for a version of 8 TB.
+const MaxRecipeBytes = 336 << 20
+
+// IsPatch reports whether the package's contents are a recipe and some of the files' bytes.
+func (l *Listing) IsPatch() bool { return l.Recipe.Bytes > 0 }
 
 // Path returns entry i's path with slashes, starting with the package's name.
 func (l *Listing) Path(i int) string {

@@ -19,7 +19,8 @@ type Selection struct {
 // Select picks the entries that match any of the patterns (see [Pattern]),
 // everything inside them, and the folders that lead to them. No patterns pick
 // everything. A pattern that matches nothing is an error of class
-// [fault.Usage]. Entries, given by index, are picked as if they matched.
+// [fault.Usage]. Entries, given by index, are picked as if they matched. To
+// pick every file and link is to pick everything, also the empty folders.
 func (l *Listing) Select(patterns []string, entries ...int) (Selection, error) {
 	if len(patterns) == 0 && len(entries) == 0 {
 		return Selection{}, nil
@@ -40,16 +41,17 @@ func (l *Listing) Select(patterns []string, entries ...int) (Selection, error) {
 	for i, e := range slices.Backward(l.Entries) {
 		picked[e.Parent] |= picked[i]
 	}
-	if !slices.Contains(picked, 0) {
-		return Selection{}, nil
-	}
-	s := Selection{picked: picked}
+	s, whole := Selection{picked: picked}, true
 	var off int64
 	for i, e := range l.Entries {
 		if s.Has(i) && e.Size > 0 {
 			s.add(Range{off, e.Size})
 		}
 		off += e.Size
+		whole = whole && (s.Has(i) || e.Kind == Folder)
+	}
+	if whole {
+		return Selection{}, nil
 	}
 	return s, nil
 }

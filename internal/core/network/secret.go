@@ -24,7 +24,7 @@ type secretForm struct {
 
 var (
 	inviteForm = secretForm{"invite", "an invite", []string{"1", "2"}}
-	linkForm   = secretForm{"link", "a link", []string{"1"}}
+	linkForm   = secretForm{"link", "a link", []string{longLink, shortLink, lockedLink}}
 )
 
 // IsToken reports whether text is meant as an invite or a link, and so must not be shown.
@@ -37,10 +37,14 @@ func Redact(message string) string { return secretWord.ReplaceAllString(message,
 
 func (f secretForm) prefix() string { return "baton-" + f.noun + "-" }
 
-func (f secretForm) isIn(text string) bool { return strings.Contains(visible(text), f.prefix()) }
+func (f secretForm) isIn(text string) bool { return strings.Contains(unwrapped(text), f.prefix()) }
 
 func (f secretForm) write(format string, body []byte) string {
-	return f.prefix() + format + "." + base64.RawURLEncoding.EncodeToString(append(body, f.checksum(body)...))
+	return f.prefix() + format + "." + f.encode(body)
+}
+
+func (f secretForm) encode(body []byte) string {
+	return base64.RawURLEncoding.EncodeToString(append(body, f.checksum(body)...))
 }
 
 // read allows spaces and line breaks anywhere. Its errors never repeat text.

@@ -34,7 +34,7 @@ type Opening struct {
 	Delivery delivery.ID `cbor:"1,keyasint"`
 	Outline  []byte      `cbor:"2,keyasint"` // a listing with no title, note, modes or times
 	LotRoots []byte      `cbor:"3,keyasint"`
-	Locked   []byte      `cbor:"4,keyasint"` // the package key and the listing, sealed under the [Sample]
+	Locked   []byte      `cbor:"4,keyasint"` // the package key, the listing and any recipe, sealed under the [Sample]
 }
 
 // Kind implements [signed.Body].
@@ -62,12 +62,13 @@ func Sample(id delivery.ID, contents Contents, size int64) (digest.Hash, error) 
 type Secrets struct {
 	Key     crypt.Key
 	Listing []byte // encoded
+	Recipe  []byte // of a patch
 }
 
 // New returns the opening of a delivery, whose seal has lotRoots attached.
 func New(id delivery.ID, lotRoots []byte, secrets Secrets, sample digest.Hash) (Opening, error) {
 	outline, err := outlineOf(secrets.Listing)
-	plain := slices.Concat(secrets.Key[:], secrets.Listing)
+	plain := slices.Concat(secrets.Key[:], secrets.Listing, secrets.Recipe)
 	locked := make([]byte, len(plain)+geometry.Overhead)
 	crypt.Key(sample).Seal(locked, plain, 0)
 	return Opening{Delivery: id, Outline: outline, LotRoots: lotRoots, Locked: locked}, err
@@ -94,7 +95,8 @@ func (o *Opening) Unlock(r *record.Record, sample digest.Hash) (Secrets, error) 
 	if crypt.Key(sample).Open(plain, o.Locked, 0) != nil {
 		return Secrets{}, ErrLocked
 	}
-	s, a := Secrets{crypt.Key(plain), plain[len(crypt.Key{}):]}, r.Admitted
+	a, rest := r.Admitted, plain[len(crypt.Key{}):]
+	s := Secrets{crypt.Key(plain), rest[:a.Geometry.ListingBytes], rest[a.Geometry.ListingBytes:]}
 	outline, err := outlineOf(s.Listing)
 	if err != nil || !bytes.Equal(outline, o.Outline) || s.Key.Commitment() != a.PackageKey || s.Key.Listing().Commitment() != a.ListingKey {
 		return Secrets{}, fault.Integrity.Errorf("the proof's key or list of files is not the delivery's")
@@ -105,7 +107,7 @@ func (o *Opening) Unlock(r *record.Record, sample digest.Hash) (Secrets, error) 
 // MaxBytes bounds the proof that begins with start.
 func MaxBytes(start []byte) int {
 	if bytes.HasPrefix(start, []byte(header)) {
-		return record.MaxProofBytes + record.MaxAttachmentBytes + 2*listing.MaxEncodedBytes
+		return record.MaxProofBytes + record.MaxAttachmentBytes + 2*listing.MaxEncodedBytes + listing.MaxRecipeBytes
 	}
 	return record.MaxProofBytes
 }
@@ -148,8 +150,12 @@ func VerifyProof(data []byte, net *network.Network) (*record.Record, *Opening, e
 }
 
 func (o *Opening) check(r *record.Record, maker identity.ID) error {
+	var recipe listing.Recipe
+	if outline, err := listing.Decode(o.Outline); err == nil {
+		recipe = outline.Recipe
+	}
 	if _, named := r.Recipient(maker); !named && maker != r.Sender || o.Delivery != r.ID || r.Seal == nil ||
-		int64(len(o.Locked)) != int64(len(crypt.Key{})+geometry.Overhead)+r.Admitted.Geometry.ListingBytes {
+		int64(len(o.Locked)) != int64(len(crypt.Key{})+geometry.Overhead)+r.Admitted.Geometry.ListingBytes+recipe.Bytes {
 		return fmt.Errorf("it is not by a party to delivery %s, or is of another", r.ID.Short())
 	}
 	_, err := record.OpenLotRoots(r.Admitted, r.Seal.Root, o.LotRoots)

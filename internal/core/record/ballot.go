@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -25,6 +26,8 @@ type Ballot struct {
 	Node  identity.ID
 	Epoch statement.Epoch // in which the node votes to release
 	Set   *Set
+	// Repaid are those of [Ballot.Borrowers] that the node knows to be released. Any other holds back the release.
+	Repaid []delivery.ID
 	Notes
 }
 
@@ -109,7 +112,7 @@ func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
 // VoteAll is [Ballot.Vote] for each of proposals in turn.
 func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, error) {
 	r, known := b.Set.head(), b.known()
-	voted, spent := b.Ending(), spendingOf(known)
+	spent := spendingOf(known)
 	var open []Proposal
 	opened := map[digest.Hash]bool{}
 	for _, m := range proposals {
@@ -119,8 +122,7 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		} else if b.Set.holds(it) || opened[it.hash] {
 			continue
 		}
-		// A revocation or cancellation promises nothing, and may free the others to release.
-		if ending := r.Release != nil || r.Cancelled || voted && it.kind() != kindRevoke; ending && it.kind() != kindCancellation {
+		if b.tooLateFor(it, r) {
 			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
 		}
 		if err := cmp.Or(checkRoot(it, known), spent.check(it, b.Lapsed[it.kind()])); err != nil {
@@ -134,6 +136,19 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		b.Open, b.Heard = append(b.Open, open...), now
 	}
 	return b, nil
+}
+
+// tooLateFor reports whether the delivery, whose head is r, has come too near its end for a vote on it.
+func (b Ballot) tooLateFor(it *item, r *Record) bool {
+	switch it.kind() {
+	case kindCancellation, kindReplacement:
+		return false
+	case kindRevoke: // it promises nothing, and may free the others to release
+		return r.Ended()
+	case kindLoan: // what is kept for one patch can be kept for the next
+		return r.Release != nil || b.Ending()
+	}
+	return r.Ended() || b.Ending() || len(b.expiries()) > 0
 }
 
 // Adopt returns b with those of a peer's open proposals that the sender signed.

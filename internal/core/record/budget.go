@@ -19,6 +19,9 @@ var budgets = map[signed.Kind]int{
 	kindTerms:        256,
 	kindAmendment:    256,
 	kindCancellation: 64,
+	kindVersion:      8,
+	kindLoan:         256,
+	kindReplacement:  64,
 }
 
 // The most bytes in the body of a statement that a node votes for. Invite keys choose the

@@ -4,7 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/epoch"
+	"baton/internal/core/network"
 	"baton/internal/core/statement"
 )
 
@@ -36,10 +38,12 @@ func (s *Set) checkQuorum(it *item) error {
 type ending struct {
 	release             statement.Release
 	delivered, timedOut bool
+	lapsed              bool // see [Lineage]
 }
 
 // ending counts each epoch's votes apart.
 func (s *Set) ending() (end ending) {
+	end.lapsed = s.lapsed()
 	votes := map[statement.Epoch][]*item{}
 	for _, it := range s.frame().common {
 		if it.kind() == kindRelease {
@@ -62,6 +66,28 @@ func (s *Set) ending() (end ending) {
 		end.timedOut = end.timedOut || reasons[statement.Expired]+reasons[statement.Abandoned] >= honest
 	}
 	return end
+}
+
+// straddles reports whether s, a union of views that hold these entries, may have a release without what
+// led to it. Honest nodes may have answered just before the last receipt, and a liar after the release.
+func (s *Set) straddles(views []map[digest.Hash]bool) bool {
+	release := s.ending().release
+	if release == nil {
+		return false
+	}
+	votes := slices.DeleteFunc(slices.Clone(s.frame().common), func(it *item) bool { return it.kind() != kindRelease || it.epoch != release.Epoch() })
+	after := 0
+	for _, held := range views {
+		if shown := slices.DeleteFunc(slices.Clone(votes), func(it *item) bool { return !held[it.hash] }); len(shown) >= len(release) {
+			after++
+		}
+	}
+	return !decisive(s.net, after)
+}
+
+// decisive reports whether so many nodes are more than may lie or have missed a quorum's decision.
+func decisive(net *network.Network, nodes int) bool {
+	return nodes > len(net.Records)-net.Quorum()+net.Faulty
 }
 
 // Ending reports whether the node votes for no more promises: it has voted to

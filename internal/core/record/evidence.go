@@ -161,6 +161,8 @@ func (r *Record) MayFetch(reader identity.ID, hash digest.Hash) error {
 		return errors.New("no such attachment is yours")
 	case r.State == Cancelled && recipient.State != Complete:
 		return errors.New("the sender has cancelled it")
+	case r.Lapsed && recipient.State != Complete:
+		return errors.New("it has expired")
 	case hash == recipient.PackageKey && !recipient.Collected:
 		return errors.New("the package key is handed out only once you have signed for it")
 	}

@@ -25,7 +25,7 @@ type item struct {
 	stage    int
 	seq      int
 	time     int64
-	epoch    statement.Epoch // of a release vote or a stamp
+	epoch    statement.Epoch // of a release vote, an expiry or a stamp
 	owner    identity.ID     // of a claim to a link
 	// The terms that it sets, or nil.
 	expires, keep *time.Duration
@@ -79,6 +79,10 @@ var decoders = map[signed.Kind]func(signed.Message) (signed.Body, error){
 	kindLinkClaim:    decodeAs[statement.LinkClaim],
 	kindRelease:      decodeAs[statement.ReleaseVote],
 	kindStamp:        decodeAs[statement.Stamp],
+	kindVersion:      decodeAs[statement.Version],
+	kindLoan:         decodeAs[statement.Loan],
+	kindReplacement:  decodeAs[statement.Replacement],
+	kindExpiry:       decodeAs[statement.Expiry],
 }
 
 func decodeAs[T signed.Body](m signed.Message) (signed.Body, error) { return signed.Decode[T](m) }
@@ -143,6 +147,16 @@ func (it *item) describe() (part []byte, ok bool) {
 		it.delivery, it.seq, it.time, it.rank = b.Delivery, b.Seq, b.Time, ^b.Time
 	case statement.Cancellation:
 		it.delivery, it.seq = b.Delivery, b.Seq
+	case statement.Version:
+		it.delivery, it.seq = b.Delivery, b.Seq
+		return only, versionWithinLimits(b)
+	case statement.Loan:
+		it.delivery, it.seq = b.Delivery, b.Seq
+	case statement.Replacement:
+		it.delivery, it.seq = b.Delivery, b.Seq
+	case statement.Expiry:
+		it.delivery, it.epoch = b.Delivery, b.Epoch
+		return digest.Number(int(b.Epoch)), true
 	case statement.Collected:
 		it.delivery, it.time, it.rank = b.Delivery, b.Time, ^b.Time
 	case statement.Complete:
@@ -174,6 +188,10 @@ func (it *item) attachments() (hashes []digest.Hash) {
 		hashes = append(hashes, b.LotRoots)
 	case statement.Certificate:
 		hashes = append(hashes, b.Receipts)
+	case statement.Version:
+		if len(b.Lenders) > 0 {
+			hashes = append(hashes, b.Loans)
+		}
 	}
 	return hashes
 }

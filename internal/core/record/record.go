@@ -59,6 +59,8 @@ type Record struct {
 	NextSeq       int               // for the sender's next statement
 	Release       statement.Release // exactly a quorum, of the last epoch that has one
 
+	Lineage
+
 	Signers *network.Network // the epoch whose nodes vouched for it, if it has a proof
 
 	// These are by the record nodes' stamps, and in format 1 by the sender's clock.
@@ -67,21 +69,23 @@ type Record struct {
 	ExpiresAt time.Time
 	KeptUntil time.Time // the end of the grace, once it is delivered; not in format 1
 
-	index    map[identity.ID]int
-	shared   []digest.Hash // the attachments that are for every party
-	answer   *Answer
-	signers  map[identity.ID][]int // for which recipients each key signs
-	census   census
-	timedOut bool // see [ending]
+	index     map[identity.ID]int
+	shared    []digest.Hash // the attachments that are for every party
+	answer    *Answer
+	signers   map[identity.ID][]int // for which recipients each key signs
+	census    census
+	timedOut  bool // see [ending]
+	straddles bool
 }
 
 // A Recipient is one recipient's part of a [Record].
 type Recipient struct {
 	statement.Recipient
-	Member     string      // the name under which the network admitted its signer, or ""
-	Team, Link string      // the sender's name for its team, or for the link that it is
-	Owner      identity.ID // of a link, once it is used
-	TeamSigned bool        // it or another of its team is complete
+	Member     string        // the name under which the network admitted its signer, or ""
+	Team, Link string        // the sender's name for its team, or for the link that it is
+	Owner      identity.ID   // of a link, once it is used
+	Lapse      time.Duration // of a link; see [Record.LinkLapses]
+	TeamSigned bool          // it or another of its team is complete
 
 	State     RecipientState
 	Step      int  // twentieths verified
@@ -94,8 +98,9 @@ type Recipient struct {
 	NextSeq    int // for its next progress or failure
 	Statements int // of its own, on record
 
-	namedAt int  // Seq of its latest naming
-	served  bool // it is complete, or one of its team is who is not revoked
+	issued  time.Time // of its latest naming
+	namedAt int       // Seq of its latest naming
+	served  bool      // it is complete, or one of its team is who is not revoked
 }
 
 // Proof returns the record as a file for [VerifyProof]. It is nil for a record
@@ -143,6 +148,7 @@ func (s *Set) foldOutline(items []*item) Record {
 
 func (r *Record) foldSender(it *item) {
 	r.NextSeq = max(r.NextSeq, it.seq+1)
+	r.fold(it)
 	if it.kind() != kindRecipients {
 		r.shared = append(r.shared, it.attachments()...)
 	}
@@ -155,8 +161,8 @@ func (r *Record) foldSender(it *item) {
 				r.Recipients = append(r.Recipients, Recipient{})
 			}
 			r.Recipients[at] = Recipient{
-				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link,
-				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq,
+				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link, Lapse: b.Lapse,
+				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq, issued: Claimed(b.Time),
 			}
 		}
 		r.SenderName = b.From.Text
@@ -224,6 +230,7 @@ func (r *Recipient) revoke(at time.Time) {
 
 // settle gives r its release and its state.
 func (r *Record) settle(end ending) {
+	r.Lapsed = end.lapsed
 	if r.Release, r.timedOut = end.release, end.timedOut; r.Release != nil && end.delivered {
 		for i, recipient := range r.Recipients {
 			if recipient.Pending() { // named too late
@@ -240,9 +247,9 @@ func (r *Record) state(delivered bool) State {
 	switch {
 	case delivered:
 		return Delivered
-	case r.Cancelled && !r.timedOut:
+	case r.Cancelled && !r.timedOut && !r.Lapsed:
 		return Cancelled
-	case r.Release != nil || r.Cancelled:
+	case r.Ended():
 		return Expired
 	case r.Certificate != nil:
 		return InCustody

@@ -55,7 +55,7 @@ func (b Ballot) Late(entries []Entry) bool {
 
 // promises reports whether it may oblige the relays to keep the data longer.
 func (it *item) promises() bool {
-	return it.kind() == kindCertificate || it.kind() == kindRecipients || it.kind() == kindTerms || it.kind() == kindAmendment
+	return it.kind() == kindCertificate || it.kind() == kindRecipients || it.kind() == kindTerms || it.kind() == kindAmendment || it.kind() == kindLoan
 }
 
 // Due returns the vote that the node may sign at now to release the delivery.
@@ -63,7 +63,7 @@ func (it *item) promises() bool {
 func (b Ballot) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
 	b = b.Lapse(now)
 	at, reason := b.deadline()
-	if at > now {
+	if at > now || b.lent() {
 		return vote, false
 	}
 	vote = statement.ReleaseVote{Delivery: b.Set.id, Reason: reason, Epoch: b.Epoch}

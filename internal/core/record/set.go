@@ -198,7 +198,7 @@ func (s *Set) checkStatement(it *item) error {
 		if it.author != s.admitted.Sender {
 			return fault.Integrity.Errorf("only the sender may sign a %s statement", it.kind())
 		}
-	case it.kind() == kindRelease || it.kind() == kindStamp:
+	case it.kind() == kindRelease || it.kind() == kindExpiry || it.kind() == kindStamp:
 		if voters, err := s.admitted.Voters(s.net, it.epoch); err != nil {
 			return err
 		} else if !voters.IsRecordNode(it.author) {

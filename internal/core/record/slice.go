@@ -147,7 +147,7 @@ func (s *Set) readersOf(older *Set) map[identity.ID]bool {
 
 // SliceVersions returns [Set.Version] in parts, of which none changes with what its reader may not see: one
 // for all recipients, which has the state, and one for each whose slice may differ from an older set's.
-func (s *Set) SliceVersions(older *Set, delivered bool) (common digest.Hash, own map[identity.ID]digest.Hash) {
+func (s *Set) SliceVersions(older *Set, whole Outcome) (common digest.Hash, own map[identity.ID]digest.Hash) {
 	if s.admitted == nil || s.admitted.Format == statement.Format1 {
 		return common, nil
 	}
@@ -168,16 +168,10 @@ func (s *Set) SliceVersions(older *Set, delivered bool) (common digest.Hash, own
 		teams[team], own[reader] = version, version
 	}
 	delete(own, s.admitted.Sender)
-	if common = sum(s.frame().common); delivered {
-		common[0] = deliveredMark
-	} else {
-		common[0] = 0
-	}
+	common = sum(s.frame().common)
+	common[0] = byte(whole)
 	return common, own
 }
-
-// deliveredMark is the first byte of a slice's version while the delivery is delivered.
-const deliveredMark = 1
 
 // SliceVersion joins the two parts from [Set.SliceVersions].
 func SliceVersion(common, own digest.Hash) digest.Hash {
@@ -190,7 +184,7 @@ func SliceVersion(common, own digest.Hash) digest.Hash {
 // whenever the record has that version again. A slice's version can come back, since
 // its reader does not see the others who are added and sign.
 func (r *Record) HoldsAt(version digest.Hash) bool {
-	return r.Slice == identity.ID{} || (version[0] == deliveredMark) == (r.State == Delivered)
+	return r.Slice == identity.ID{} || r.IsToldDelivered(Outcome(version[0])) == (r.State == Delivered)
 }
 
 // Done reports whether a slice's own part is over, so that only others can keep
@@ -235,7 +229,7 @@ func hear(views []signed.Message) (h hearsay) {
 // that takes more nodes than may lie or have missed one, or more than may lie of
 // those that asked a quorum.
 func (h hearsay) sure(net *network.Network) bool {
-	return h.delivered > len(net.Records)-net.Quorum()+net.Faulty || h.checkedAndSaid > net.Faulty
+	return decisive(net, h.delivered) || h.checkedAndSaid > net.Faulty
 }
 
 // record returns what s adds up to, with the state that h gives a slice.

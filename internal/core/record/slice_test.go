@@ -33,7 +33,7 @@ func TestASlicesVersionIsTheDigestOfWhatIsNotCommon(t *testing.T) {
 		t.Fatal(err)
 	}
 	common := s.Set(s.handoff[1:]...).Entries()
-	_, versions := set.SliceVersions(older, false)
+	_, versions := set.SliceVersions(older, set.Summary().Outcome)
 	for _, reader := range []*recordtest.Member{s.bob, s.carol, dave, erin} {
 		if versions[reader.ID()] != record.Digest(record.Lacking(common, set.SeenBy(reader.ID()).Entries())) {
 			t.Errorf("%s has the version of another slice", reader.Name)

@@ -10,6 +10,7 @@ import (
 // A Summary is as much of a [Record] as costs the same for any number of recipients.
 type Summary struct {
 	State   State
+	Outcome Outcome
 	Seal    *statement.Seal
 	Release statement.Release
 }
@@ -17,7 +18,7 @@ type Summary struct {
 // Summary is zero for an empty set.
 func (s *Set) Summary() Summary {
 	if r := s.head(); r != nil {
-		return Summary{r.State, r.Seal, r.Release}
+		return Summary{r.State, r.Outcome(), r.Seal, r.Release}
 	}
 	return Summary{}
 }

@@ -78,6 +78,7 @@ type VoteRequest struct {
 	Entries     codec.List[record.Entry] `cbor:",omitempty"` // stored first
 	Proposals   codec.List[signed.Message]
 	Attachments codec.List[[]byte] `cbor:",omitempty"`
+	Knows       Knowledge          `cbor:",omitempty"`
 }
 
 // Gathered has the votes of several nodes.
@@ -110,6 +111,12 @@ type WriteReply struct {
 	Stamps codec.List[record.Entry] `cbor:",omitempty"`
 }
 
+// Knowledge says which statements a caller can read. A released program gives none.
+type Knowledge int
+
+// KnowsVersions is that of a program that reads statement.Version and those that go with it.
+const KnowsVersions Knowledge = 1
+
 // A ReadRequest asks for a fresh record.
 type ReadRequest struct {
 	Delivery delivery.ID
@@ -122,14 +129,16 @@ type ReadRequest struct {
 	// Check has the node ask a quorum for the state that goes with a slice.
 	Check bool `cbor:",omitempty"`
 	// For is the user whose view a record node asks for.
-	For identity.ID `cbor:",omitzero"`
+	For   identity.ID `cbor:",omitzero"`
+	Knows Knowledge   `cbor:",omitempty"`
 }
 
 // A ViewsRequest names at most [MaxViews] deliveries.
 type ViewsRequest struct {
 	Deliveries codec.List[delivery.ID]
 	Nonce      custody.Nonce
-	Share      bool `cbor:",omitempty"` // see [ReadRequest]
+	Share      bool      `cbor:",omitempty"` // see [ReadRequest]
+	Knows      Knowledge `cbor:",omitempty"`
 }
 
 // A ViewsReply has views of the first of the deliveries, in order.
@@ -149,6 +158,7 @@ type AttachmentRequest struct {
 	Hash     digest.Hash
 	// Collected is stored first. The package key then takes no round trip after the write.
 	Collected *signed.Message `cbor:",omitempty"`
+	Knows     Knowledge       `cbor:",omitempty"`
 }
 
 // An Attachment is to be checked against its hash.
@@ -163,6 +173,7 @@ type ListRequest struct {
 	Show     *custody.Nonce `cbor:",omitempty"`
 	Versions bool           `cbor:",omitempty"`
 	Known    *ListSums      `cbor:",omitempty"` // of the list that the caller has
+	Knows    Knowledge      `cbor:",omitempty"`
 }
 
 // A ListReply is the last page if it is shorter than [MaxListed].

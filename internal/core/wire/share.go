@@ -42,6 +42,16 @@ func (v *ViewReply) Abridge(without func(EntryName) bool) {
 	v.Entries = given
 }
 
+// RecordWriteRest is [RecordWrite] for a reader who has been shown most of the entries by that node.
+var RecordWriteRest = Call[WriteRestRequest, WriteReply]{"/v2/record/write-rest", RecordWrite.MaxRequestBytes, RecordWrite.MaxReplyBytes}
+
+// A WriteRestRequest is refused with [Unknown] if the caller's view lacks an entry that it names.
+type WriteRestRequest struct {
+	Delivery delivery.ID
+	Entries  codec.List[record.Entry]
+	Named    codec.List[EntryName]
+}
+
 // A Hint says, in a fortieth of the bytes of a receipt, where to try for some lots.
 type Hint struct {
 	_     struct{} `cbor:",toarray"`

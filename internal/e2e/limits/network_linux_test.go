@@ -48,6 +48,10 @@ type network struct {
 // An age is what a network has behind it.
 type age struct{ joins, deliveries, epochs int }
 
+func ageOf(years float64, epochs int) age {
+	return age{int(876_000 * years), int(100_000 * years), epochs}
+}
+
 func startNetwork(t *testing.T) *network {
 	options := cluster.Options{Binary: ct.Binary(t), Dir: filepath.Join(t.TempDir(), "net"), Relays: relays, Records: records}
 	n := &network{Cluster: ct.Must(cluster.Start(t.Context(), options))(t)}
@@ -77,8 +81,8 @@ func (n *network) addMembers(t *testing.T, members int) {
 	each(t, members-before, func(ctx context.Context, i int) error { return n.join(ctx, operator, n.members[before+i], nil) })
 }
 
-// grow gives the network a past. That goes through the nodes' own calls, so it suits the program of any release.
-func (n *network) grow(t *testing.T, a age) {
+// grow gives the network a past. All but the hollow part goes through the nodes' own calls, and so suits the program of any release.
+func (n *network) grow(t *testing.T, a, hollow age) {
 	n.addMembers(t, 1+a.deliveries/deliveriesEach)
 	operator := n.operator(t)
 	each(t, a.joins, func(ctx context.Context, i int) error {
@@ -89,6 +93,9 @@ func (n *network) grow(t *testing.T, a age) {
 		return n.join(ctx, operator, relay, &rank)
 	})
 	each(t, a.deliveries, n.deliver)
+	if hollow != (age{}) {
+		n.growHollow(t, hollow)
+	}
 	for range a.epochs {
 		n.changeEpoch(t)
 	}

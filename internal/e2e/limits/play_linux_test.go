@@ -34,9 +34,16 @@ const mostPlays = 8
 // play returns a story's costs. It tells the story again until every node's work was measured in one telling.
 func (n *network) play(t *testing.T, s story, size int, link farlink.Shape, alone bool) map[string]cost {
 	tell := func() *play {
-		p := &play{network: n, t: t, size: size, sender: n.newUser(t), recipient: n.newUser(t), link: link, alone: alone, costs: map[string]cost{}}
-		s.tell(p)
-		return p
+		for range mostPlays {
+			before := scrubbed(t, n.Records()...)
+			p := &play{network: n, t: t, size: size, sender: n.newUser(t), recipient: n.newUser(t), link: link, alone: alone, costs: map[string]cost{}}
+			if s.tell(p); !alone || scrubbed(t, n.Records()...) == before {
+				return p
+			}
+			t.Logf("a node's daily scrub has read a part of its store, so %q is played again", s.name)
+		}
+		t.Fatalf("a store was scrubbed in each of %d plays of %q", mostPlays, s.name)
+		return nil
 	}
 	p := tell()
 	costs := p.costs

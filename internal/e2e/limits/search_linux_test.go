@@ -22,6 +22,7 @@ var (
 	full    = flag.Bool("full", false, "search at the stated limits, and judge times too")
 	only    = flag.String("stories", "", "play only the stories that match this `pattern`")
 	years   = flag.Float64("years", 10, "the old network's age with -full, at 876,000 joins and 100,000 deliveries a year")
+	genuine = flag.Float64("signed", 0.1, "how many of those years are made of signed statements, at 15 GB each; the others are hollow, at 1.6 GB")
 	epochs  = flag.Int("epochs", 40, "the old network's epochs with -full")
 	live    = flag.Int("live", 1024, "a sender's live deliveries with -full")
 	entries = flag.Int("entries", 2_000_000, "the largest package's entries with -full")
@@ -29,9 +30,9 @@ var (
 
 // A scale is how far the search goes.
 type scale struct {
-	sizes map[measure]int
-	link  farlink.Shape
-	age   age
+	sizes       map[measure]int
+	link        farlink.Shape
+	age, hollow age
 }
 
 // The slice has a sixth of the recipients and under a third of the rate. So its largest
@@ -40,12 +41,12 @@ func chooseScale() scale {
 	if !*full {
 		return scale{
 			map[measure]int{recipients: 156, packageEntries: 2000, liveDeliveries: 8},
-			farlink.Shape{Rate: 75_000, RoundTrip: 250 * time.Millisecond}, age{joins: 1200, deliveries: 20},
+			farlink.Shape{Rate: 75_000, RoundTrip: 250 * time.Millisecond}, age{joins: 1200, deliveries: 20}, age{},
 		}
 	}
 	return scale{
 		map[measure]int{recipients: statement.MaxRecipients, packageEntries: *entries, liveDeliveries: *live},
-		farlink.Shape{Rate: 250_000, RoundTrip: 250 * time.Millisecond}, age{int(876_000 * *years), int(100_000 * *years), *epochs},
+		farlink.Shape{Rate: 250_000, RoundTrip: 250 * time.Millisecond}, ageOf(min(*years, *genuine), *epochs), ageOf(max(*years-*genuine, 0), 0),
 	}
 }
 
@@ -60,25 +61,29 @@ func TestLimitsAndAge(t *testing.T) {
 		return s.sliceDivisor() == 0 || !regexp.MustCompile(*only).MatchString(s.name)
 	})
 	if *full {
-		ageNetwork(t, chosen, s.age).playAllLarge(t, chosen, s)
+		ageNetwork(t, chosen, s).playAllLarge(t, chosen, s)
 		return
 	}
 	together(t, map[string]func(*testing.T){
-		"age":    func(t *testing.T) { ageNetwork(t, chosen, s.age) },
+		"age":    func(t *testing.T) { ageNetwork(t, chosen, s) },
 		"limits": func(t *testing.T) { startNetwork(t).playAllLarge(t, chosen, s) },
 	})
 }
 
 // ageNetwork returns an old network, and judges what its age costs.
-func ageNetwork(t *testing.T, stories []story, a age) *network {
+func ageNetwork(t *testing.T, stories []story, s scale) *network {
 	n := startNetwork(t)
 	n.addMembers(t, smallest)
-	young := n.playSmall(t, stories)
-	n.grow(t, a)
-	old := n.playSmall(t, stories)
+	young := n.playSmall(t, stories, 0)
+	n.grow(t, s.age, s.hollow)
+	var settle time.Duration
+	if s.hollow != (age{}) { // or merges of the last story's changes would count, each of which lists a 4,096th of the index
+		settle = n.world.Net.Timers.Gossip * 3 / 2
+	}
+	old := n.playSmall(t, stories, settle)
 	for _, command := range slices.Sorted(maps.Keys(old)) {
 		t.Logf("%-32s young: %s; old: %s", command, young[command], old[command])
-		judgeAge(t, command, young[command], old[command], a)
+		judgeAge(t, command, young[command], old[command], s.age)
 	}
 	return n
 }
@@ -107,9 +112,10 @@ func together(t *testing.T, tests map[string]func(*testing.T)) {
 	_ = group.Wait() // a failure is the subtest's
 }
 
-func (n *network) playSmall(t *testing.T, stories []story) map[string]cost {
+func (n *network) playSmall(t *testing.T, stories []story, settle time.Duration) map[string]cost {
 	costs := map[string]cost{}
 	for _, story := range stories {
+		time.Sleep(settle)
 		for command, c := range n.play(t, story, smallest, farlink.Shape{}, true) {
 			costs[story.name+": "+command] = c
 		}

@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/recordtest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/lies/front"
 )
 
@@ -75,6 +77,9 @@ var stories = []story{
 		id := p.signedByAllButOne()
 		p.run("status --node", p.sender, "status", id, "--node", p.Records()[0].Addr)
 		p.run("proof", p.sender, "proof", id, "--out", p.path("proof"))
+		if *full { // the slice also runs against releases that lack it
+			p.run("proof for one", p.sender, "proof", id, "--for", p.members[1].ID().String(), "--out", p.path("proof"))
+		}
 		p.run("report", p.sender, "report", id, "--out", p.path("report.html"))
 	}},
 	{"be one of many", recipients, 0, func(p *play) {
@@ -84,6 +89,7 @@ var stories = []story{
 		}](p.prepare(p.sender, slices.Concat(p.sendArgs(), p.links()[2:], []string{"--to", p.recipient.ID})...)))(p.t)
 		p.run("receive", p.recipient, "receive", sent.Delivery, "--out", p.path("out"))
 		p.run("proof", p.recipient, "proof", sent.Delivery, "--out", p.path("proof"))
+		p.run("show a link", &cluster.User{Binary: p.Binary, Home: p.path("home")}, "show", sent.Links[0].Link)
 		p.run("receive a link", &cluster.User{Binary: p.Binary, Home: p.path("home")}, "receive", sent.Links[0].Link, "--out", p.path("out"))
 	}},
 	{"many files", packageEntries, 1, func(p *play) {
@@ -93,6 +99,13 @@ var stories = []story{
 		p.run("receive", p.recipient, "receive", id, "--out", out)
 		p.run("check", p.recipient, "check", id, filepath.Join(out, "frames"))
 		p.run("proof with files", p.sender, "proof", id, "--with-files", "--out", p.path("proof"))
+	}},
+	{"a version for many", recipients, 0, func(p *play) {
+		p.secondVersion(p.path("frames"), "--to-file", p.memberList(p.size-1), "--to", p.recipient.ID)
+	}},
+	{"a version of many files", packageEntries, 0, func(p *play) {
+		p.size--
+		p.secondVersion(p.folder(), "--to", p.recipient.ID)
 	}},
 	{"many deliveries", liveDeliveries, 1, func(p *play) {
 		var sends errgroup.Group
@@ -123,6 +136,18 @@ func (p *play) sendArgs() []string { return []string{"send", p.file("note", "a s
 
 func (p *play) sent(flags ...string) cluster.Transfer {
 	return ct.Must(cluster.Last[cluster.Transfer](p.prepare(p.sender, append(p.sendArgs(), flags...)...)))(p.t)
+}
+
+// secondVersion adds a master to a folder, and delivers that before and after a small edit.
+func (p *play) secondVersion(folder string, to ...string) {
+	master, out := filepath.Join(folder, "master.mov"), p.path("out")
+	ct.Check(p.t, cmp.Or(os.MkdirAll(folder, 0o755), sample.File(master, 2_000_000, 1)))
+	first := ct.Must(cluster.Last[cluster.Transfer](p.prepare(p.sender, append([]string{"send", folder}, to...)...)))(p.t).Delivery
+	p.prepare(p.recipient, "receive", first, "--out", out)
+	ct.Check(p.t, os.Truncate(master, 2_000_100))
+	second := ct.Must(cluster.Last[cluster.Transfer](p.run("send", p.sender, "send", folder, "--replaces", first)))(p.t).Delivery
+	p.run("status", p.sender, "status", second)
+	p.run("receive", p.recipient, "receive", second, "--out", out, "--overwrite")
 }
 
 func (p *play) links() (flags []string) {

@@ -30,11 +30,18 @@ func run(t *testing.T, dir string, env []string, program string, args ...string)
 	return string(out)
 }
 
-func TestAnotherModuleRunsTheExamples(t *testing.T) {
+func TestAnotherModuleRunsTheExamples(t *testing.T) { runExamples(t, "example_test.go") }
+
+// The file is that release's own, and is never brought up to date.
+func TestTheExamplesOfRelease2609d00StillRun(t *testing.T) {
+	runExamples(t, "internal/e2e/outside/testdata/2609d00/example_test.go")
+}
+
+func runExamples(t *testing.T, examples string) {
 	long.Only(t)
 	t.Parallel()
 	root, module, desk := checkout(t), t.TempDir(), t.TempDir()
-	for _, file := range []string{"go.mod", "go.sum", "example_test.go", "internal/e2e/outside/testdata/pipeline_test.go"} {
+	for _, file := range []string{"go.mod", "go.sum", examples, "internal/e2e/outside/testdata/pipeline_test.go"} {
 		ct.Check(t, os.WriteFile(filepath.Join(module, filepath.Base(file)), ct.Must(os.ReadFile(filepath.Join(root, file)))(t), 0o644))
 	}
 	run(t, module, nil, "go", "mod", "edit", "-module=example.org/pipeline", "-require=baton@v0.0.0", "-replace=baton="+root)

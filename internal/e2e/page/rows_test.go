@@ -120,7 +120,8 @@ func TestASendersPageSaysWhatIsSoAndAsksFirst(t *testing.T) {
 
 			m.click("Cancel delivery")
 			m.confirm("Cancel the delivery")
-			m.seeIn(".standing", "It was cancelled")
+			m.see("Cancelled. The relays delete the data.")
+			m.seeIn(".standing", "the relays no longer keep it") // the record shows the cancel only until the release
 			m.lack("Cancel delivery")
 		},
 		"a stranger signs for a link": func(m mishaps) {

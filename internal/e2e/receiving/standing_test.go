@@ -79,7 +79,7 @@ func TestHoldersThatAreOnlyPausedAreNoLoss(t *testing.T) {
 		ct.Check(t, relay.Restart(t.Context()))
 	}
 	out := t.TempDir()
-	ct.Fails(t, s.receive(id, out, "--timeout", "30s"), 75, "silent or away")
+	ct.Fails(t, s.receive(id, out, "--timeout", "30s"), 75, "silent or away", later[0].Addr)
 	s.wantSeen(id, "waiting", 0)
 	for _, relay := range later {
 		ct.Check(t, relay.Resume())
@@ -87,17 +87,24 @@ func TestHoldersThatAreOnlyPausedAreNoLoss(t *testing.T) {
 	ct.Receive(t, s.bob, id, want)
 }
 
+// loseEveryLot starts no relay before all are empty, or repair would copy the lots back.
+func (s scene) loseEveryLot() {
+	for _, relay := range s.Relays() {
+		ct.Check(s, relay.Kill())
+		for _, lot := range relay.SignedLots() {
+			ct.Check(s, os.Remove(lot))
+		}
+	}
+	for _, relay := range s.Relays() {
+		ct.Check(s, relay.Restart(s.Context()))
+	}
+}
+
 func TestALossIsToldThoughTheRecordNodesHaveRestarted(t *testing.T) {
 	s := newScene(t)
 	source, _ := ct.Package(t, 0, 300_000, 1)
 	id := s.send(source)
-	for _, relay := range s.Relays() {
-		ct.Check(t, relay.Kill())
-		for _, lot := range relay.SignedLots() {
-			ct.Check(t, os.Remove(lot))
-		}
-		ct.Check(t, relay.Restart(t.Context()))
-	}
+	s.loseEveryLot()
 	node := s.Records()[0]
 	ct.Eventually(t, patience, func() error {
 		_, err := os.Stat(filepath.Join(node.Dir, "store", "roster.cbor"))
@@ -105,6 +112,23 @@ func TestALossIsToldThoughTheRecordNodesHaveRestarted(t *testing.T) {
 	})
 	ct.Check(t, node.Kill())
 	ct.Check(t, node.Restart(t.Context()))
+	ct.Fails(t, s.receive(id, t.TempDir()), 4, "can't be recovered")
+}
+
+func TestALossIsToldThoughEachRecordNodeHasLostItsRoster(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 5, TimeScale: 20})
+	s := scene{c, t, c.User("alice"), c.User("bob")}
+	source, _ := ct.Package(t, 0, 300_000, 1)
+	id := s.send(source)
+	for _, node := range s.Records() {
+		saved := filepath.Join(node.Dir, "store", "roster.cbor")
+		ct.Check(t, node.Kill())
+		ct.Check(t, os.RemoveAll(saved))
+		ct.Check(t, node.Restart(t.Context()))
+		ct.Eventually(t, patience, func() error { _, err := os.Stat(saved); return err })
+	}
+	s.loseEveryLot()
 	ct.Fails(t, s.receive(id, t.TempDir()), 4, "can't be recovered")
 }
 
@@ -122,5 +146,20 @@ func TestOneWhoIsRevokedWhileWaitingForTheFileListStops(t *testing.T) {
 	ct.Check(t, s.start(s.alice, "revoke", id, "--to", "bob").Wait().Err())
 	for _, command := range waiting {
 		ct.Fails(t, command.Wait(), 3, "revoked")
+	}
+}
+
+func TestCustodyGivesItsVerdictWhenItsTimeIsUp(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1, Users: []string{"alice", "bob"}}) // whose roster keeps a silent relay for minutes
+	source, _ := ct.Package(t, 0, 1000, 1)
+	id := ct.Must(c.User("alice").Send(t.Context(), source, "bob"))(t).Delivery
+	for _, relay := range c.Relays() {
+		ct.Check(t, relay.Pause())
+	}
+	run := c.User("alice").JSON(t.Context(), "custody", id, "--timeout", "2s") // which is less than a holder gets
+	ct.Check(t, ct.Want("the verdict", ct.Must(cluster.Last[struct{ Verdict string }](run))(t).Verdict, "unknown"))
+	for _, relay := range c.Relays() {
+		ct.Check(t, relay.Resume())
 	}
 }

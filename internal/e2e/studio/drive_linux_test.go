@@ -117,6 +117,10 @@ func (*driveFile) Setlk(context.Context, uint64, *fuse.FileLock, uint32) syscall
 	return syscall.ENOLCK
 }
 
+func (*driveFile) Setlkw(context.Context, uint64, *fuse.FileLock, uint32) syscall.Errno {
+	return syscall.ENOLCK
+}
+
 func (f *driveFile) Read(ctx context.Context, p []byte, off int64) (fuse.ReadResult, syscall.Errno) {
 	if bad := f.drive.badFrom.Load(); bad > 0 && off+int64(len(p)) > bad {
 		return nil, syscall.EIO

@@ -43,7 +43,7 @@ func TestNoNameActsOnTheTerminal(t *testing.T) {
 	runs := []cluster.Result{s.run(s.alice, line("contact", "add", "a"+nasty+"z", s.carol.ID))}
 	sent, got := s.deliver(reel, "--title", nasty, "--to", s.carol.ID)
 	shown := s.run(s.bob, line("show", sent.Delivery))
-	ct.Check(t, ct.Want("the number of lines", strings.Count(shown.Stdout, "\n"), 6+3))
+	ct.Check(t, ct.Want("the number of lines", strings.Count(shown.Stdout, "\n"), 6+5)) // the entries; a gap, the sum, the sender twice, and the title
 	ct.Check(t, os.Remove(filepath.Join(got.Path, "a\rb")))
 	runs = append(runs, sent.Run, got.Run, shown, s.try(s.bob, "check", sent.Delivery, got.Path), s.bob.JSON(t.Context(), "show", sent.Delivery),
 		s.run(s.alice, line("status", sent.Delivery)), s.run(s.alice, line("contact", "list")), s.run(s.alice, line("group", "add", "all", s.carol.ID)))

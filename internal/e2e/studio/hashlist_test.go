@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	ct "baton/internal/lab/kit/clustertest"
@@ -21,8 +22,10 @@ func wantHashes(t *testing.T, file string, want map[string]string) {
 			Path  string `xml:"path"`
 			XXH64 string `xml:"xxh64"`
 		} `xml:"hashes>hash"`
+		Ignored []string `xml:"processinfo>ignore>pattern"`
 	}
 	ct.Check(t, xml.Unmarshal(ct.Must(os.ReadFile(file))(t), &list))
+	ct.Check(t, ct.Want("its checker ignores what a send skips", slices.Contains(list.Ignored, "Thumbs.db"), true))
 	got := map[string]string{}
 	for _, hash := range list.Hashes {
 		got[hash.Path] = hash.XXH64

@@ -101,6 +101,7 @@ func under(user *cluster.User, limit string) *cluster.User {
 }
 
 // sized returns large if $BATON_TEST_LARGE is set.
+// Full sizes need more disk than CI has, so set it only before a release. See journal/quick-and-long-tests.md.
 func sized[T any](small, large T) T {
 	if os.Getenv("BATON_TEST_LARGE") != "" {
 		return large

@@ -41,8 +41,8 @@ func revokedName(h house, who string) string {
 }
 
 func (p *play) noteEvents() {
-	for _, event := range p.newest().events() {
-		p.couldSay[p.newest().id+event] = true
+	for _, event := range p.current().events() {
+		p.couldSay[p.current().id+event] = true
 	}
 }
 
@@ -55,7 +55,7 @@ func (p *play) heard() (events []string) {
 			Recipient       *recipient
 		}
 		switch {
-		case json.Unmarshal([]byte(line), &e) != nil || e.Delivery != p.newest().id: // a stop can cut a line short
+		case json.Unmarshal([]byte(line), &e) != nil || e.Delivery != p.current().id: // a stop can cut a line short
 		case slices.Contains([]string{"safe", "short", "endangered", "unknown"}, e.Event):
 		case e.Recipient == nil:
 			events = append(events, e.Event)
@@ -69,14 +69,15 @@ func (p *play) heard() (events []string) {
 }
 
 // viewEvents runs `status --wait` until it has told all that is so. It must end with the delivery, and not before.
+// It leaves out a delivery that is replaced.
 func (p *play) viewEvents() string {
-	d := p.newest()
+	d := p.current()
 	untold := func() []string {
 		heard := p.heard()
 		return slices.DeleteFunc(d.events(), func(event string) bool { return slices.Contains(heard, event) })
 	}
 	code, ends := map[string]int{"delivered": exitDone, "cancelled": exitFailed, "expired": exitFailed}[d.state()]
-	if p.eventsWrong || !ends && len(untold()) == 0 {
+	if p.eventsWrong || d.later != nil || !ends && len(untold()) == 0 {
 		return ""
 	}
 	waiter := p.users[sender].Start(p.ctx, "status", d.id, "--wait", "--exec", filepath.Join(p.dir, "hook"))

@@ -22,11 +22,17 @@ type seat struct {
 	house     house  // without members
 	holder    string // the person, or the link's owner
 	secret    string // the link
+	guard     guard
+	issued    time.Time // no later than when its time began to run
+	lapsed    bool
 	claimed   time.Time
 	revokedAt int // counts the revocations from 1; 0 while it is good
 }
 
 func (s *seat) good() bool { return s.revokedAt == 0 }
+
+// mayLapse reports whether s is a link with a time that is still running.
+func (s *seat) mayLapse() bool { return s.guard.lapse > 0 && s.holder == "" && !s.lapsed }
 
 // A download is what one person has done about one delivery, under whatever seat.
 type download struct {
@@ -46,7 +52,12 @@ type delivery struct {
 	keep, expires        time.Duration
 	settled, expiresFrom time.Time // no later than when the two terms began
 	cancelled, released  bool
+	timedOut             bool // while it was lent
 	usedOnly             bool
+
+	earlier, later    *delivery // versions
+	borrows           bool
+	revocationsBefore int // the earlier version's, at the send
 }
 
 // A model is all that the sender has done, and what came of it.
@@ -56,11 +67,20 @@ type model struct {
 	withdrawn  map[string]bool
 	to         []house       // the send command's
 	keep       time.Duration // likewise
+	guard      guard         // likewise
 	cut        int           // counts the edits of the files, which keep their sizes
+	turned     bool          // to the version before the newest delivery
 	now        time.Time     // just before the step
 }
 
-func (m *model) newest() *delivery { return m.deliveries[len(m.deliveries)-1] }
+// current returns the delivery that steps and views are about.
+func (m *model) current() *delivery {
+	newest := m.deliveries[len(m.deliveries)-1]
+	if m.turned {
+		return newest.earlier
+	}
+	return newest
+}
 
 func (m *model) nameOf(who string) string {
 	for name, person := range m.contacts {
@@ -152,22 +172,22 @@ func (d *delivery) state() string {
 		return "delivered"
 	case d.cancelled:
 		return "cancelled"
-	case d.released:
+	case d.released || d.timedOut:
 		return "expired"
 	}
 	return "in_custody"
 }
 
-// due returns the earliest time at which the data may go, if that is within the story.
+// due returns the earliest time at which the data may go, or the time of one that is lent run out, if that is within the story.
 func (d *delivery) due() (at time.Time, soon bool) {
 	var times []time.Time
-	if d.cancelled {
+	if d.ended() && !d.lent() {
 		times = append(times, time.Time{})
 	}
-	if d.state() == "delivered" && d.keep < long {
+	if d.state() == "delivered" && d.keep < long && !d.lent() {
 		times = append(times, d.settled.Add(d.keep))
 	}
-	if d.expires == short {
+	if d.expires == short && !d.ended() {
 		times = append(times, d.expiresFrom.Add(d.expires))
 	}
 	if d.released || len(times) == 0 {
@@ -177,8 +197,8 @@ func (d *delivery) due() (at time.Time, soon bool) {
 }
 
 func (m *model) mayReceive(who string) bool {
-	d := m.newest()
-	return !d.released && !m.withdrawn[who] && anyGood(d.seatsOf(who))
+	d := m.current()
+	return !d.ended() && !m.withdrawn[who] && anyGood(d.seatsOf(who))
 }
 
 // Each of the methods below takes a step, and returns the exit code that it must have.
@@ -186,8 +206,11 @@ func (m *model) mayReceive(who string) bool {
 // send is the first send or a rerun. It makes a delivery unless the last one serves.
 func (m *model) send(again bool, keep time.Duration) int {
 	if len(m.deliveries) > 0 && !again {
-		d := m.newest()
+		d := m.current()
 		if d.state() == "in_custody" && d.cut == m.cut && slices.ContainsFunc(m.to, func(h house) bool { return anyGood(d.seatsIn(h)) }) {
+			if slices.ContainsFunc(m.to, func(h house) bool { return d.contradicts(h, m.guard) }) {
+				return exitUsage
+			}
 			if keep != m.keep {
 				d.keep, m.keep = keep, keep
 			}
@@ -206,7 +229,7 @@ func (m *model) send(again bool, keep time.Duration) int {
 	m.keep = keep
 	m.deliveries = append(m.deliveries, &delivery{cut: m.cut, keep: keep, downloads: map[string]*download{}})
 	for _, h := range m.to {
-		m.add(h)
+		m.add(h, m.guard)
 	}
 	return exitDone
 }
@@ -215,21 +238,38 @@ func (m *model) namesWithdrawn(h house) bool {
 	return slices.ContainsFunc(h.people(), func(who string) bool { return m.withdrawn[who] })
 }
 
-func (m *model) add(h house) int {
-	d := m.newest()
-	all := []house{h}
-	for _, s := range d.seats {
-		if all = append(all, s.house); s.house.kind != "link" {
-			all[len(all)-1].members = s.holder
+// contradicts reports whether h has a link that stands, and was issued on other terms.
+func (d *delivery) contradicts(h house, g guard) bool {
+	return h.kind == "link" && slices.ContainsFunc(d.seatsIn(h), func(s *seat) bool {
+		return s.good() && (g.locked != s.guard.locked || g.lapse != 0 && g.lapse != s.guard.lapse)
+	})
+}
+
+func (m *model) add(h house, g guard) int {
+	d := m.current()
+	clashes := func(s *seat) bool {
+		other := s.house
+		if other.kind != "link" {
+			other.members = s.holder
 		}
+		freed := d.earlier != nil && h.kind == "link" && !s.good() // a second version's teams may have been links
+		return !freed && !fits([]house{h, other})
 	}
 	switch {
-	case d.released:
+	case d.ended():
 		return exitFailed
-	case !fits(all):
+	case slices.ContainsFunc(d.seats, clashes):
 		return exitUsage
-	case h.kind == "link" && !anyGood(d.seatsIn(h)):
-		d.seats, d.settled = append(d.seats, &seat{house: h}), m.now
+	}
+	for _, s := range d.seatsIn(h) {
+		if s.lapsed && s.good() { // a new link replaces it
+			m.revokeSeats(d, []*seat{s})
+		}
+	}
+	if d.contradicts(h, g) {
+		return exitUsage
+	} else if h.kind == "link" && !anyGood(d.seatsIn(h)) {
+		d.seats, d.settled = append(d.seats, &seat{house: h, guard: g, issued: m.now}), m.now
 	}
 	var named []*seat
 	for _, who := range h.people() {
@@ -260,7 +300,7 @@ func (d *delivery) revokedAlone(s *seat) bool {
 
 // revoke takes all that a name means: a contact, a link and a team. Without a name it takes a person.
 func (m *model) revoke(name, who string) int {
-	d := m.newest()
+	d := m.current()
 	who = cmp.Or(m.contacts[name], who)
 	meant := d.where(func(s *seat) bool { return name != "" && s.house.name == name || who != "" && s.holder == who })
 	for _, s := range meant { // whoever is revoked in person or with a team also loses the links that they have used
@@ -268,24 +308,29 @@ func (m *model) revoke(name, who string) int {
 			meant = append(meant, d.seatsOf(s.holder)...)
 		}
 	}
+	m.revokeHeirs(d, meant) // also if d has ended
 	switch {
 	case len(meant) == 0:
 		return exitUsage
-	case d.released && anyGood(meant):
+	case d.ended() && anyGood(meant):
 		return exitFailed
 	}
+	m.revokeSeats(d, meant)
+	return exitDone
+}
+
+func (m *model) revokeSeats(d *delivery, seats []*seat) {
 	d.revocations++
-	for _, s := range meant {
+	for _, s := range seats {
 		if s.good() {
 			s.revokedAt, d.settled = d.revocations, m.now
 		}
 	}
-	return exitDone
 }
 
 func (m *model) setTerm(verb string, term time.Duration) int {
-	switch d := m.newest(); {
-	case d.released:
+	switch d := m.current(); {
+	case d.ended():
 		return exitFailed
 	case verb == "keep":
 		d.keep = term
@@ -296,19 +341,28 @@ func (m *model) setTerm(verb string, term time.Duration) int {
 }
 
 func (m *model) cancel() int {
-	d := m.newest()
-	d.cancelled = d.cancelled || !d.released
+	d := m.current()
+	d.cancelled = d.cancelled || !d.ended()
 	return exitDone
 }
 
-// useLink gives a link to the first who uses it, and then receives.
+// useLink gives a link to the first who uses it, and then receives. A look, or a try that fails on its folder, uses none.
 func (m *model) useLink(link *seat, who, how string) int {
-	d := m.newest()
-	if link.holder == "" && link.good() && !d.released && !m.withdrawn[who] && !m.withdrawn[sender] {
+	d := m.current()
+	open := link.holder == "" && link.good() && !link.lapsed && !d.ended() && !m.withdrawn[who] && !m.withdrawn[sender]
+	switch {
+	case how == "no passphrase" || how == "wrong passphrase":
+		return exitUsage
+	case open && how == "look":
+		return exitDone
+	case open && how == "fails" && !*released:
+		return exitFiles
+	case open:
 		link.holder, link.claimed, d.settled = who, m.now, m.now
-	}
-	if link.holder != who || !link.good() {
+	case link.holder != who || !link.good():
 		return exitNotYours
+	case how == "look" && d.standing(link) == "complete" && !m.withdrawn[who]: // also once the data is gone
+		return exitDone
 	}
 	return m.receive(who, how)
 }
@@ -316,8 +370,10 @@ func (m *model) useLink(link *seat, who, how string) int {
 func (m *model) receive(who, how string) int {
 	if !m.mayReceive(who) {
 		return exitNotYours
+	} else if how == "look" {
+		return exitDone
 	}
-	d := m.newest()
+	d := m.current()
 	if d.downloads[who] == nil {
 		d.downloads[who] = &download{parts: map[string]bool{}}
 	}

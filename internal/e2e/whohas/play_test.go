@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,8 +19,15 @@ import (
 
 // files returns one cut of the package. Each file is a part for --only.
 func files(cut int) map[string]string {
-	return map[string]string{"a": fmt.Sprintf("picture %03d", cut), "b": "sound"}
+	return map[string]string{"a": fmt.Sprintf("picture %03d", cut) + footage[:len(footage)/2], "b": "sound" + footage[len(footage)/2:]}
 }
+
+// footage is enough for a second version to borrow from the first.
+var footage = func() string {
+	data := make([]byte, 400_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // it never fails
+	return string(data)
+}()
 
 // A finding is a way in which the product and the model differ.
 type finding struct {
@@ -51,24 +59,25 @@ func (s *stage) play(ctx context.Context, whole story) ([]finding, error) {
 	}
 	defer os.RemoveAll(dir)
 	p := &play{
-		stage: s, ctx: ctx, dir: dir, users: map[string]*cluster.User{}, couldSay: map[string]bool{}, sofar: story{to: whole.to, keep: whole.keep},
-		model: model{contacts: map[string]string{}, withdrawn: map[string]bool{}, to: whole.to, keep: whole.keep},
+		stage: s, ctx: ctx, dir: dir, users: map[string]*cluster.User{}, couldSay: map[string]bool{}, sofar: story{to: whole.to, keep: whole.keep, guard: whole.guard},
+		model: model{contacts: map[string]string{}, withdrawn: map[string]bool{}, to: whole.to, keep: whole.keep, guard: whole.guard},
 	}
 	if err := p.setUp(); err != nil {
 		return nil, err
 	}
 	defer p.page.close()
-	going := p.take(step{verb: "rerun"}) && p.look()
+	going := p.take(step{verb: "rerun"}) && (p.hurries(whole.steps) || p.look())
 	for i, next := range whole.steps {
 		if !going {
 			break
-		} else if !p.applies(next) {
+		} else if p.turn(next); !p.applies(next) {
 			continue
 		}
 		p.sofar.steps = append(p.sofar.steps, next)
 		p.steps.Add(1)
 		going = p.take(next) && (p.hurries(whole.steps[i+1:]) || p.look())
 	}
+	p.turned = false
 	for _, who := range people { // those who may receive have been spared so far, since it changes the story
 		if _, soon := p.dueNow(); going && !soon && p.mayReceive(who) {
 			last := step{verb: "receive", who: who}
@@ -79,11 +88,16 @@ func (s *stage) play(ctx context.Context, whole story) ([]finding, error) {
 	return p.findings, nil
 }
 
+func (p *play) turn(s step) {
+	p.turned = false
+	p.turned = s.earlier && p.current().earlier != nil
+}
+
 func (p *play) dueNow() (time.Time, bool) {
 	if len(p.deliveries) == 0 {
 		return time.Time{}, true
 	}
-	return p.newest().due()
+	return p.current().due()
 }
 
 func (p *play) setUp() (err error) {
@@ -102,8 +116,8 @@ func (p *play) setUp() (err error) {
 			return err
 		}
 	}
-	hook := map[string]string{"hook": "#!/bin/sh\n{ cat; echo; } >> \"$0.log\"\n"}
-	if err := errors.Join(p.write("", hook), p.write("blocked", map[string]string{"reel": "in the way"}), p.write("reel", files(0))); err != nil {
+	texts := map[string]string{"hook": "#!/bin/sh\n{ cat; echo; } >> \"$0.log\"\n", "passphrase": "plum harbor violet cactus lantern", "wrong passphrase": "plum harbor violet cactus lanyard"}
+	if err := errors.Join(p.write("", texts), p.write("blocked", map[string]string{"reel": "in the way"}), p.write("reel", files(0))); err != nil {
 		return err
 	}
 	p.page, err = openPage(p.ctx, p.users[sender])
@@ -145,17 +159,19 @@ var edits = []string{"add", "revoke", "keep", "expire"}
 
 // applies reports whether a step can be taken, and has one right result.
 func (p *play) applies(s step) bool {
-	d := p.newest()
-	if got := d.downloads[s.who]; s.how == "fails" && got != nil && got.state == "complete" && !p.mayReceive(s.who) {
-		return false // one who has signed may still check a folder
+	d := p.current()
+	if s.how == "fails" && !p.mayReceive(s.who) && d.hasKey(s.who) && (d.state() == "delivered" || d.downloads[s.who].state == "complete") {
+		return false // one who has the key may still check a folder, and sign late
 	}
 	switch s.verb {
+	case "rerun":
+		return d.later == nil && (d.earlier == nil || s.how == "" && d.repeatable())
 	case "use link", "use first link":
-		return p.link(s) != nil
+		return p.link(s) != nil && (p.link(s).guard.locked || !strings.HasSuffix(s.how, "passphrase"))
 	case "receive", "revoke":
 		return s.who != guest || p.users[guest].ID != ""
 	case "expire":
-		return s.term != short || !d.usedOnly // a download may put off the expiry
+		return s.term != short || !d.usedOnly && (!d.lent() || d.state() != "delivered") // a download may put off the expiry, and "delivered" hides it
 	case "withdraw":
 		return !p.withdrawn[s.who]
 	}
@@ -163,7 +179,7 @@ func (p *play) applies(s step) bool {
 }
 
 func (p *play) link(s step) *seat {
-	issued := p.newest().seatsIn(house{kind: "link", name: s.name})
+	issued := p.current().seatsIn(house{kind: "link", name: s.name})
 	if len(issued) == 0 {
 		return nil
 	} else if s.verb == "use first link" {
@@ -172,11 +188,33 @@ func (p *play) link(s step) *seat {
 	return issued[len(issued)-1]
 }
 
-// hurries reports whether the next step is an edit that can come before a release that is pending.
+// hurries reports whether the next step is an edit that can come before a release that is pending,
+// or the use of a link that can come before it lapses.
 func (p *play) hurries(rest []step) bool {
-	p.noteEvents()
-	at, soon := p.newest().due()
-	return soon && time.Until(at) > short/2 && len(rest) > 0 && slices.Contains(edits, rest[0].verb) && p.applies(rest[0])
+	if p.noteEvents(); len(rest) == 0 || p.current().earlier != nil || p.turned || !p.applies(rest[0]) {
+		return false
+	}
+	at, soon := p.current().due()
+	if lapsing := p.lapsing(); len(lapsing) > 0 {
+		link := p.link(rest[0])
+		return !soon && rest[0].verb == "use link" && slices.Contains(lapsing, link) && time.Until(link.issued.Add(short)) > short/2
+	}
+	return soon && time.Until(at) > short/2 && slices.Contains(edits, rest[0].verb)
+}
+
+// lapsing returns the links that lapse within the story, unless they are used.
+func (p *play) lapsing() []*seat {
+	return p.current().where(func(s *seat) bool { return s.mayLapse() && s.guard.lapse == short })
+}
+
+// awaitLapses allows for the nodes' rounding of the handoff's time, and for how well the sender knows their clocks.
+func (p *play) awaitLapses() {
+	if len(p.lapsing()) > 0 {
+		time.Sleep(short + 2*time.Second)
+	}
+	for _, link := range p.lapsing() {
+		link.lapsed = true
+	}
 }
 
 // take takes a step in the model and in the product, and reports whether the story can go on.
@@ -197,7 +235,7 @@ func (p *play) take(s step) bool {
 	case "receive", "use link", "use first link":
 		return p.fetch(s)
 	}
-	if s.how == "edited" {
+	if s.how == "edited" || s.verb == "replace" {
 		p.cut++
 		if err := p.write("reel", files(p.cut)); err != nil {
 			return p.find("the files can't be edited", "%v", err)
@@ -211,27 +249,34 @@ func (p *play) take(s step) bool {
 	if p.withdrawn[sender] {
 		return ran.Code != exitDone || p.find("a withdrawn sender's "+s.verb, "it exits 0")
 	}
+	if s.verb == "add" && ran.Code == exitFailed && p.current().mayRefuse(s.house) {
+		return true
+	}
 	before := len(p.deliveries)
-	return p.exits(s, ran, want()) && (ran.Code != exitDone || s.verb != "rerun" && s.verb != "add" || p.learn(s, ran, len(p.deliveries) > before))
+	return p.exits(s, ran, want()) && (ran.Code != exitDone || args[0] != "send" && s.verb != "add" || p.learn(s, ran, len(p.deliveries) > before))
 }
 
 // command returns the sender's command for a step, and the same step in the model.
 func (p *play) command(s step) (args []string, want func() int) {
-	if s.verb == "rerun" {
+	if s.verb == "replace" || s.verb == "rerun" && len(p.deliveries) > 0 && p.current().earlier != nil {
+		first := cmp.Or(p.current().earlier, p.current())
+		args = []string{"send", filepath.Join(p.dir, "reel"), "--keep", p.keep.String(), "--replaces", first.id}
+		return append(args, p.flags(guard{locked: first.strictestGuard().locked})...), p.replace
+	} else if s.verb == "rerun" {
 		keep := p.keep
 		if s.how == "keep" {
 			keep = s.term
 		}
-		args = append([]string{"send", filepath.Join(p.dir, "reel"), "--keep", keep.String()}, p.flags(p.to...)...)
+		args = append([]string{"send", filepath.Join(p.dir, "reel"), "--keep", keep.String()}, p.flags(p.guard, p.to...)...)
 		if s.how == "again" {
 			args = append(args, "--again")
 		}
 		return args, func() int { return p.send(s.how == "again", keep) }
 	}
-	id := p.newest().id
+	id := p.current().id
 	switch s.verb {
 	case "add":
-		return append([]string{"add", id}, p.flags(s.house)...), func() int { return p.add(s.house) }
+		return append([]string{"add", id}, p.flags(s.guard, s.house)...), func() int { return p.add(s.house, s.guard) }
 	case "revoke":
 		if s.who != "" && s.how != "by id" {
 			s.name = p.nameOf(s.who)
@@ -252,7 +297,13 @@ func (p *play) idOf(who string) string {
 	return ""
 }
 
-func (p *play) flags(houses ...house) (flags []string) {
+func (p *play) flags(g guard, houses ...house) (flags []string) {
+	if g.lapse > 0 {
+		flags = append(flags, "--link-expires", g.lapse.String())
+	}
+	if g.locked {
+		flags = append(flags, "--link-passphrase-file", filepath.Join(p.dir, "passphrase"))
+	}
 	for _, h := range houses {
 		words := h.people()
 		for i, who := range words {
@@ -284,7 +335,7 @@ func (p *play) learn(s step, ran cluster.Result, isNew bool) bool {
 		Delivery string
 		Links    []struct{ Name, Link string }
 	}](ran)
-	d := p.newest()
+	d := p.current()
 	if isNew && !slices.ContainsFunc(p.deliveries, func(old *delivery) bool { return old.id == said.Delivery }) {
 		d.id = said.Delivery
 	}
@@ -316,7 +367,7 @@ func (p *play) rename(s step) bool {
 
 // fetch has someone try to receive, and compares what arrives.
 func (p *play) fetch(s step) bool {
-	d := p.newest()
+	d := p.current()
 	out := filepath.Join(p.dir, "out", d.id, s.who)
 	args := []string{"receive", d.id, "--out", out}
 	if part, only := strings.CutPrefix(s.how, "only "); only {
@@ -324,16 +375,33 @@ func (p *play) fetch(s step) bool {
 	} else if s.how == "fails" {
 		args[3] = filepath.Join(p.dir, "blocked")
 	}
+	if d.earlier != nil && s.how == "" && d.earlier.signedState(&seat{holder: s.who}) == "complete" && len(arrived(out)) == 0 {
+		if err := p.write(filepath.Join("out", d.id, s.who, "reel"), files(d.earlier.cut)); err != nil {
+			return p.find("the files can't be edited", "%v", err)
+		}
+		defer os.RemoveAll(out)
+		args = append(args, "--overwrite")
+	}
 	var want int
+	var link *seat
 	hadSigned := d.downloads[s.who] != nil && d.downloads[s.who].state == "complete"
 	if s.name == "" {
 		want = p.receive(s.who, s.how)
 	} else {
-		args[1], want = p.link(s).secret, p.useLink(p.link(s), s.who, s.how)
+		link = p.link(s)
+		args = p.byLink(args, link, s.how)
+	}
+	racing := slices.Contains(p.lapsing(), link)
+	if link != nil {
+		want = p.useLink(link, s.who, s.how)
 	}
 	had := arrived(out)
 	ran := p.run(s.who, args...)
-	if user := p.users[s.who]; user.ID == "" && want != exitNotYours {
+	if racing && ran.Code == exitNotYours && want != exitNotYours && time.Since(link.issued) > short {
+		p.undecided.Add(1) // the link may have lapsed first
+		return false
+	}
+	if user := p.users[s.who]; user.ID == "" && len(d.seatsOf(s.who)) > 0 {
 		me, _ := cluster.Last[struct{ ID string }](p.run(s.who, "id")) // the views show if that fails
 		user.ID = me.ID
 	}
@@ -344,13 +412,35 @@ func (p *play) fetch(s step) bool {
 	if !p.exits(s, ran, want) {
 		return false
 	}
-	if want == exitDone && len(d.downloads[s.who].parts) == 0 {
+	if want == exitDone && s.how == "look" {
+		seen, err := cluster.Last[struct {
+			Delivery, From string
+			Files          int
+		}](ran)
+		if err != nil || seen.Delivery != d.id || seen.From != p.idOf(sender) || seen.Files != len(files(d.cut)) {
+			return p.find("a wrong look", "%v\n%s", err, ran.Stdout)
+		}
+	} else if want == exitDone && len(d.downloads[s.who].parts) == 0 {
 		had = files(d.cut)
 		defer os.RemoveAll(out)
 	} else if part, only := strings.CutPrefix(s.how, "only "); only && want == exitDone {
 		had[part] = files(d.cut)[part]
 	}
-	return maps.Equal(arrived(out), had) || p.find("wrong files", "%s has %v, not %v", s.who, arrived(out), had)
+	return maps.Equal(arrived(out), had) || p.find("wrong files", "%s has %.11q, not %.11q", s.who, arrived(out), had)
+}
+
+// byLink turns a receive by id into what is done with link.
+func (p *play) byLink(args []string, link *seat, how string) []string {
+	if args[1] = link.secret; how == "look" {
+		args = []string{"show", link.secret}
+	}
+	switch {
+	case !link.guard.locked || how == "no passphrase":
+		return args
+	case how == "wrong passphrase":
+		return append(args, "--link-passphrase-file", filepath.Join(p.dir, how))
+	}
+	return append(args, "--link-passphrase-file", filepath.Join(p.dir, "passphrase"))
 }
 
 func arrived(out string) map[string]string {
@@ -363,15 +453,26 @@ func arrived(out string) map[string]string {
 	return got
 }
 
-// look waits for a release that is due, compares the views, and has everyone try to
-// receive for whom that changes nothing.
+// look looks at the newest delivery, and at the version before it.
 func (p *play) look() bool {
-	if !p.awaitRelease() {
-		return false
+	p.turned = false
+	versions := p.current().earlier != nil
+	for _, look := range []func() bool{p.awaitEnd, p.compareAndTry} {
+		if p.turned = false; !look() {
+			return false
+		}
+		if p.turned = versions; versions && !look() {
+			return false
+		}
 	}
+	return true
+}
+
+// compareAndTry compares the views, and has everyone try to receive for whom that changes nothing.
+func (p *play) compareAndTry() bool {
 	p.compareViews()
 	for _, who := range people {
-		got := p.newest().downloads[who]
+		got := p.current().downloads[who]
 		harmless := !p.mayReceive(who) || got != nil && got.state == "complete"
 		if harmless && p.idOf(who) != "" && !p.fetch(step{verb: "a try to receive", who: who}) {
 			return false
@@ -380,8 +481,10 @@ func (p *play) look() bool {
 	return true
 }
 
-func (p *play) awaitRelease() bool {
-	d := p.newest()
+// awaitEnd waits for the lapses, the release or the expiry that are due.
+func (p *play) awaitEnd() bool {
+	p.awaitLapses()
+	d := p.current()
 	at, soon := d.due()
 	if !soon {
 		return true
@@ -394,7 +497,12 @@ func (p *play) awaitRelease() bool {
 		switch {
 		case err != nil:
 			return p.find("status fails", "%v", err)
-		case got.Released && time.Now().Before(at):
+		case got.Released && d.lent():
+			return p.find("the data goes early", "a later version needs it")
+		case d.lent() && got.Standing == "expired" && !time.Now().Before(at):
+			d.timedOut = true
+			return true
+		case (got.Released || got.Standing == "expired") && time.Now().Before(at):
 			return p.find("the data goes early", "by %v", time.Until(at))
 		case got.Released:
 			d.released = true

@@ -25,6 +25,7 @@ import (
 var (
 	searchFor = flag.Duration("search", 0, "how long the search goes on, from new seeds")
 	firstSeed = flag.Int("seed", 0, "the seed of the first story; by default 1, or with -search a new one")
+	released  = flag.Bool("released", false, "draw only what commit 2609d00 could do")
 	howMany   = flag.Int("stories", 10, "how many stories are played without -search")
 )
 

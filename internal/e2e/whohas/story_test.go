@@ -39,6 +39,22 @@ func (h house) String() string {
 	return strings.Join(strings.Fields(h.kind+" "+h.name+" "+h.members), " ")
 }
 
+// A guard is the terms on which a command issues links.
+type guard struct {
+	lapse  time.Duration
+	locked bool
+}
+
+func (g guard) String() (text string) {
+	if g.lapse > 0 {
+		text = fmt.Sprint(" lapsing in ", g.lapse)
+	}
+	if g.locked {
+		text += " with a passphrase"
+	}
+	return text
+}
+
 // A step means the same wherever it stands, so that a story stays one when steps are left out.
 type step struct {
 	verb  string
@@ -47,25 +63,32 @@ type step struct {
 	house house
 	how   string
 	term  time.Duration
+	guard guard
+	// earlier turns it to the version before the newest delivery, if there is one.
+	earlier bool
 }
 
 func (s step) String() string {
-	text := fmt.Sprint(s.verb, " ", s.who, " ", s.name, " ", s.house, " ", s.how)
+	text := fmt.Sprint(s.verb, " ", s.who, " ", s.name, " ", s.house, " ", s.how, s.guard)
 	if s.verb == "keep" || s.verb == "expire" || s.how == "keep" {
 		text += " " + s.term.String()
+	}
+	if s.earlier {
+		text += ", of the earlier version if any"
 	}
 	return strings.Join(strings.Fields(text), " ")
 }
 
-// A story begins with a send. Its steps are about the newest delivery.
+// A story begins with a send. Its steps are about the newest delivery, or the version before that.
 type story struct {
 	to    []house
 	keep  time.Duration
+	guard guard
 	steps []step
 }
 
 func (s story) String() string {
-	lines := []string{fmt.Sprintf("send to %v, keep %v", s.to, s.keep)}
+	lines := []string{fmt.Sprintf("send to %v%v, keep %v", s.to, s.guard, s.keep)}
 	for _, step := range s.steps {
 		lines = append(lines, step.String())
 	}
@@ -74,7 +97,7 @@ func (s story) String() string {
 
 // partOf reports whether s is whole with some houses and steps left out.
 func (s story) partOf(whole story) bool {
-	return s.keep == whole.keep && subsequence(s.to, whole.to) && subsequence(s.steps, whole.steps)
+	return s.keep == whole.keep && s.guard == whole.guard && subsequence(s.to, whole.to) && subsequence(s.steps, whole.steps)
 }
 
 func subsequence[T comparable](part, whole []T) bool {
@@ -108,6 +131,15 @@ func drawHouse(t *rapid.T) house {
 	return house{"team", pick(t, names...), pick(t, "bob,carol", "carol,dave", "bob,dave", "bob,carol,dave", "dave")}
 }
 
+// drawGuard draws none for houses without a link.
+func drawGuard(t *rapid.T, houses ...house) guard {
+	g := guard{pick(t, 0, 0, 0, 0, 0, long, short, short), pick(t, false, false, false, false, false, true)}
+	if *released || !slices.ContainsFunc(houses, func(h house) bool { return h.kind == "link" }) {
+		return guard{}
+	}
+	return g
+}
+
 // drawStep draws a step that is mostly about the cast.
 func drawStep(t *rapid.T, cast []house) step {
 	h, who := pick(t, cast...), pick(t, people...)
@@ -121,6 +153,9 @@ func drawStep(t *rapid.T, cast []house) step {
 		s := step{verb: "receive", who: who, how: pick(t, "", "", "", "", "", "", "", "only a", "only b", "fails")}
 		if h.kind == "link" {
 			s.name, s.verb = h.name, pick(t, "use link", "use link", "use link", "use link", "use first link")
+			if !*released && pick(t, false, false, false, true) {
+				s.how = pick(t, "look", "look", "look", "look", "no passphrase", "wrong passphrase")
+			}
 		}
 		return s
 	case "revoke":
@@ -134,7 +169,7 @@ func drawStep(t *rapid.T, cast []house) step {
 		} else if pick(t, false, false, false, true) {
 			h = drawHouse(t)
 		}
-		return step{verb: verb, house: h}
+		return step{verb: verb, house: h, guard: drawGuard(t, h)}
 	case "rerun":
 		return pick(t, step{verb: verb}, step{verb: verb}, step{verb: verb}, step{verb: verb, how: "again"}, step{verb: verb, how: "edited"},
 			step{verb: verb, how: "keep", term: short}, step{verb: verb, how: "keep", term: long})
@@ -157,8 +192,20 @@ var stories = rapid.Custom(func(t *rapid.T) story {
 			s.to = append(s.to, h)
 		}
 	}
-	for range 2 { // rapid's slices have five items on average, and it drops items best from those with no bounds
-		s.steps = append(s.steps, rapid.SliceOf(rapid.Custom(func(t *rapid.T) step { return drawStep(t, cast) })).Draw(t, "")...)
+	s.guard = drawGuard(t, s.to...)
+	// rapid's slices have five items on average, and it drops items best from those with no bounds.
+	s.steps = rapid.SliceOf(rapid.Custom(func(t *rapid.T) step { return drawStep(t, cast) })).Draw(t, "")
+	versions := !*released && pick(t, false, false, true)
+	if versions {
+		s.steps = append(s.steps, step{verb: "replace"})
 	}
+	s.steps = append(s.steps, rapid.SliceOf(rapid.Custom(func(t *rapid.T) step {
+		next := drawStep(t, cast)
+		if versions && pick(t, false, false, false, false, false, false, true) {
+			next = pick(t, step{verb: "cancel"}, step{verb: "expire", term: short})
+		}
+		next.earlier = versions && pick(t, false, true)
+		return next
+	})).Draw(t, "")...)
 	return s
 })

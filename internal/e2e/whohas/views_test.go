@@ -19,6 +19,8 @@ type status struct {
 	Delivery, State, Standing string
 	MyStanding                string `json:"my_standing"`
 	Released                  bool
+	Replaces                  string
+	ReplacedBy                string `json:"replaced_by"`
 	Expires                   string
 	KeepSeconds               float64 `json:"keep_seconds"`
 	Recipients                []recipient
@@ -27,7 +29,10 @@ type status struct {
 
 type recipient struct {
 	ID, Name, State, Standing string
+	Latest                    string
 	Link, Revoked, Withdrawn  bool
+	Lapsed                    bool
+	Lapses                    string `json:"link_lapses"`
 	Percent                   int
 	Collected                 bool `json:"key_collected"`
 	Time                      time.Time
@@ -153,8 +158,24 @@ func (p *play) compare(got status, d *delivery, named bool) string {
 		differ("keep", got.KeepSeconds, d.keep.Seconds()),
 		differ("expires", got.Expires != "", d.expires != 0),
 		p.backdated(got, d),
+		d.compareLineage(got),
+		compareLapses(got, d, named),
 		differIfSaid("standing", got.Standing, d.state()),
 		differIfSaid("standings", sorted(standings), sorted(p.standings(d, named))))
+}
+
+// compareLapses judges the links that stand. A proof shows one moment, so only a live view says that one has lapsed.
+func compareLapses(got status, d *delivery, live bool) string {
+	var said, due []string
+	for _, line := range got.Recipients {
+		if line.Link && !line.Revoked {
+			said = append(said, fmt.Sprint(line.Name, " lapses=", line.Lapses != "", " lapsed=", live && line.Lapsed))
+		}
+	}
+	for _, s := range d.where(func(s *seat) bool { return s.house.kind == "link" && s.good() }) {
+		due = append(due, fmt.Sprint(s.house.name, " lapses=", s.mayLapse() || s.lapsed, " lapsed=", live && s.lapsed))
+	}
+	return differ("lapses", sorted(said), sorted(due))
 }
 
 // backdated finds a line that is complete since before its receipt, or before its link was used.
@@ -178,11 +199,11 @@ func (p *play) backdated(got status, d *delivery) string {
 }
 
 func (p *play) viewStatus() string {
-	got, err := cluster.Last[status](p.run(sender, "status", p.newest().id))
+	got, err := cluster.Last[status](p.run(sender, "status", p.current().id))
 	if err != nil {
 		return fails(err)
 	}
-	difference := p.compare(got, p.newest(), true)
+	difference := cmp.Or(p.compare(got, p.current(), true), p.compareLatest(got, p.current()))
 	for _, line := range got.Recipients {
 		who, pending := p.personWith(line.ID), line.State != "complete" && !line.Revoked
 		if line.Team == nil && pending {
@@ -195,18 +216,18 @@ func (p *play) viewStatus() string {
 	return difference
 }
 
-// listed compares a list of deliveries with those of want. Only the newest is followed, so the others must merely be there.
-func listed(all []status, want []*delivery) (last status, difference string) {
+// listed compares a list of deliveries with those of want. It returns the status of d, and the others must merely be there.
+func listed(all []status, want []*delivery, d *delivery) (found status, difference string) {
 	var gotIDs, wantIDs []string
 	for _, s := range all {
-		if gotIDs = append(gotIDs, s.Delivery); len(want) > 0 && s.Delivery == want[len(want)-1].id {
-			last = s
+		if gotIDs = append(gotIDs, s.Delivery); s.Delivery == d.idOrNone() {
+			found = s
 		}
 	}
 	for _, d := range want {
 		wantIDs = append(wantIDs, d.id)
 	}
-	return last, differ("deliveries", sorted(gotIDs), sorted(wantIDs))
+	return found, differ("deliveries", sorted(gotIDs), sorted(wantIDs))
 }
 
 func (p *play) viewSent() string {
@@ -214,8 +235,8 @@ func (p *play) viewSent() string {
 	if err != nil {
 		return fails(err)
 	}
-	got, difference := listed(all, p.deliveries)
-	return cmp.Or(difference, p.compare(got, p.newest(), true))
+	got, difference := listed(all, p.deliveries, p.current())
+	return cmp.Or(difference, p.compare(got, p.current(), true), p.compareLatest(got, p.current()))
 }
 
 func (p *play) viewInboxes() string {
@@ -228,9 +249,13 @@ func (p *play) viewInboxes() string {
 			return fails(err)
 		}
 		want := slices.DeleteFunc(slices.Clone(p.deliveries), func(d *delivery) bool { return len(d.seatsOf(who)) == 0 })
-		got, difference := listed(all, want)
+		d := p.current()
+		if len(want) > 0 && !slices.Contains(want, d) {
+			d = want[len(want)-1]
+		}
+		got, difference := listed(all, want, d)
 		if difference == "" && len(want) > 0 {
-			difference = p.compareSlice(got, want[len(want)-1], who)
+			difference = p.compareSlice(got, d, who)
 		}
 		if difference != "" {
 			return difference + ", to " + who
@@ -255,37 +280,38 @@ func (p *play) compareSlice(got status, d *delivery, who string) string {
 	return cmp.Or(
 		differ("recipients", sorted(p.describeAll(got.Recipients)), sorted(seats)),
 		differ("released", got.Released, d.released),
+		d.compareLineage(got),
 		differIfSaid("my_standing", got.MyStanding, d.standing(own...)),
 		differIfSaid("standing", got.Standing, state))
 }
 
 func (p *play) viewProof() string {
 	proof := filepath.Join(p.dir, "proof")
-	if err := p.run(sender, "proof", p.newest().id, "--out", proof).Err(); err != nil {
+	if err := p.run(sender, "proof", p.current().id, "--out", proof).Err(); err != nil {
 		return fails(err)
 	}
 	got, err := cluster.Last[status](p.Operator().JSON(p.ctx, "verify", proof, "--network", p.NetworkFile))
 	if err != nil {
 		return fails(err)
 	}
-	return p.compare(got, p.newest(), false)
+	return p.compare(got, p.current(), false)
 }
 
 func (p *play) viewPage() string {
-	d := p.newest()
+	d := p.current()
 	var card status
 	var list []status
 	if err := cmp.Or(p.page.get(p.ctx, "/api/deliveries/"+d.id, &card), p.page.get(p.ctx, "/api/deliveries", &list)); err != nil {
 		return fails(err)
 	}
-	row, difference := listed(list, p.deliveries)
+	row, difference := listed(list, p.deliveries, d)
 	count := fmt.Sprint(d.count())
 	return cmp.Or(difference, differ("count", fmt.Sprint(card.Signed, card.Named), count), differ("count", fmt.Sprint(row.Signed, row.Named), count),
 		p.compare(card, d, true), differIfSaid("standing", row.Standing, d.state()))
 }
 
 func (p *play) viewReport() string {
-	d, path := p.newest(), filepath.Join(p.dir, "report-"+p.newest().id)
+	d, path := p.current(), filepath.Join(p.dir, "report-"+p.current().id)
 	if err := p.run(sender, "report", d.id, "--out", path+".html").Err(); err != nil {
 		return fails(err)
 	}
@@ -323,5 +349,11 @@ func (p *play) compareTable(table string, d *delivery) string {
 			return "CSV's people: it leaves out " + who
 		}
 	}
-	return differ("CSV's recipients", sorted(standings), sorted(p.standings(d, true)))
+	want := p.standings(d, true)
+	for i, line := range d.lines() {
+		if d.cameByLink(line) {
+			want[i] = "link" + strings.TrimPrefix(want[i], "team")
+		}
+	}
+	return differ("CSV's recipients", sorted(standings), sorted(want))
 }

@@ -8,6 +8,7 @@
 package download
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -26,10 +27,13 @@ import (
 type Config struct {
 	Delivery delivery.ID
 	Geometry geometry.Geometry
+	Copies   int // that the sender asked for
 	Ticket   identity.Signature
 	Timers   network.Timers
 	Limit    float64 // the bytes a second to which the host holds the program, or 0
 	MaxConns int     // or 0
+	// LeastFlows is [sched.Config.LeastPlaces]. Only a model sets it, whose coarse bytes make a fast link seem slow.
+	LeastFlows int
 	// IsRoot reports whether these piece hashes, one for each row, give the lot's root.
 	IsRoot func(lot int, hashes []digest.Hash) bool
 	// Listed says that the listing is at hand, from an earlier run.
@@ -73,12 +77,13 @@ type Machine struct {
 
 // New returns a download that starts with its first [machine.Tick].
 func New(config Config) *Machine {
+	config.MaxConns = min(cmp.Or(config.MaxConns, tuning.UserConns), tuning.UserConns)
 	m := &Machine{
 		config: config, g: config.Geometry, budget: machine.Budget{Limit: tuning.DownloadBytes},
 		relays: map[identity.ID]*relay{}, holders: make([][]*relay, config.Geometry.Lots()),
 		taking: map[machine.Buffer]taking{}, mends: map[*rebuild.Row]*mend{},
 	}
-	m.sched = sched.New(sched.Config{Budget: &m.budget, Spare: rebuildBytes, Runs: m.inBands(), Limit: config.Limit, MaxConns: config.MaxConns, Greet: func(conn machine.Conn, _ identity.ID, _ bool) {
+	m.sched = sched.New(sched.Config{Budget: &m.budget, Spare: rebuildBytes, Runs: m.inBands(), Limit: config.Limit, MaxConns: config.MaxConns, LeastPlaces: config.LeastFlows, Greet: func(conn machine.Conn, _ identity.ID, _ bool) {
 		m.out.Add(machine.Send{Conn: conn, Frame: frame.Ticket{Delivery: config.Delivery, Signature: config.Ticket}})
 	}})
 	return m
@@ -155,6 +160,10 @@ func (m *Machine) notice(notice sched.Notice) {
 		m.up(m.relays[n.Peer])
 	case sched.Down:
 		m.down(m.relays[n.Peer], n.Err)
+	case sched.Limited:
+		for id, r := range m.relays {
+			r.down = m.sched.Peer(id).Down
+		}
 	case sched.Stuck:
 		if l := m.openLot(n.Lot); l != nil {
 			l.stripe.troubled, m.stirred = true, true

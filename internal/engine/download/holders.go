@@ -199,8 +199,6 @@ func (l *lot) credit(r *relay, row int) {
 }
 
 func lowest(rows delivery.RowSet) int {
-	for row := range rows.All() {
-		return row
-	}
-	return 0
+	row, _ := rows.First()
+	return row
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
@@ -36,7 +37,7 @@ func (m *Machine) outlook(l *lot, row int) outlook {
 	switch {
 	case l.inHand.Has(row) || !l.need.Has(row) && m.isLocal(l, row):
 		return hopeful
-	case m.search.unheard && l.mayHaveMoved(row):
+	case m.mayHaveMoved(l, row):
 		return hopeful
 	case len(open) == 0:
 		return hopeless
@@ -46,9 +47,12 @@ func (m *Machine) outlook(l *lot, row int) outlook {
 	return hopeful
 }
 
-// mayHaveMoved reports whether a piece has no known holder, or one that is simply without it.
-func (l *lot) mayHaveMoved(row int) bool {
-	return len(l.holders) == 0 || slices.ContainsFunc(l.holders, func(h *holding) bool { return h.gone && !h.wrong.Has(row) })
+// mayHaveMoved reports whether a relay that was not heard may have a piece. Repair gives it to
+// none while enough holders keep a copy, be it bad. Those that simply lack it decide nothing,
+// since a rerun may not be told of them.
+func (m *Machine) mayHaveMoved(l *lot, row int) bool {
+	bad := slices.DeleteFunc(slices.Clone(l.holders), func(h *holding) bool { return !h.wrong.Has(row) })
+	return m.search.unheard && len(bad) < m.config.Copies
 }
 
 // judge ends the download if whole searches agree on a loss, and else says what it waits for.
@@ -129,18 +133,32 @@ func (m *Machine) loss(l *lot, row int) error {
 // whyWait names a blocked piece and, if only its row can still give it, one that is out of reach there.
 func (m *Machine) whyWait(l *lot, row int) string {
 	why := fmt.Sprintf("no holder gives %s right now: %s", m.name(l, row), l.account(row))
-	if m.search.unheard && l.mayHaveMoved(row) {
-		why += "; a relay that is silent or away may have it"
-	}
 	away := slices.IndexFunc(l.stripe.lots, func(other *lot) bool {
 		return m.supplyOf(other, row, nil) == unusable && m.outlook(other, row) != hopeless
 	})
 	if away >= 0 && m.outlook(l, row) == hopeless {
-		other := l.stripe.lots[away]
-		why += fmt.Sprintf("; it may yet be rebuilt with %s: %s", m.name(other, row), other.account(row))
+		l = l.stripe.lots[away]
+		why += fmt.Sprintf("; it may yet be rebuilt with %s: %s", m.name(l, row), l.account(row))
+	}
+	if m.mayHaveMoved(l, row) {
+		why += "; a relay that is silent or away may have it" + m.search.namesAwaited()
 	}
 	return why
 }
+
+func (s *search) namesAwaited() string {
+	const mostShown = 5
+	var names []string
+	for _, peer := range s.awaited[:min(len(s.awaited), mostShown)] {
+		names = append(names, address(peer))
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return ", such as " + strings.Join(names, " or ") + " (not heard from)"
+}
+
+func address(peer network.Peer) string { return peer.ID.Short() + " at " + printable.Text(peer.Addr) }
 
 func (m *Machine) name(l *lot, row int) string {
 	if l.column >= m.g.Data {
@@ -156,7 +174,7 @@ func (l *lot) account(row int) string {
 	}
 	var lines []string
 	for _, h := range l.holders {
-		lines = append(lines, fmt.Sprintf("%s at %s (%s)", h.peer.ID.Short(), printable.Text(h.peer.Addr), h.outcome(row)))
+		lines = append(lines, fmt.Sprintf("%s (%s)", address(h.peer), h.outcome(row)))
 	}
 	return "tried " + strings.Join(lines, "; ")
 }

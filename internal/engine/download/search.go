@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/network"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/tuning"
 )
@@ -23,6 +24,7 @@ type search struct {
 	forgivenAt   time.Time
 
 	unheard bool // as the last search of everyone said
+	awaited []network.Peer
 	blocked bool // some piece can be neither fetched nor rebuilt
 	inVain  int  // searches that have ended since
 	lost    int  // and those of everyone that showed a loss
@@ -70,7 +72,7 @@ func (m *Machine) searched(e Searched) {
 		return
 	}
 	if s.reach == Everyone {
-		s.unheard = e.Unheard
+		s.unheard, s.awaited = e.Unheard, e.Awaited
 	}
 	s.keepersAt = m.now
 	s.notBefore = m.now.Add(min(tuning.SearchPause<<min(s.inVain, 8), tuning.LongWait))

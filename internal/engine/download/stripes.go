@@ -122,7 +122,7 @@ func (m *Machine) expect() {
 }
 
 func (m *Machine) wantsStripe() bool {
-	return m.unasked > 0 && int64(m.needed)*int64(m.g.PieceBytes) < tuning.AheadBytes && len(m.stripes) < maxStripes
+	return m.unasked > 0 && m.needed < tuning.AheadPieces && len(m.stripes) < maxStripes
 }
 
 func (m *Machine) openStripes() {
@@ -139,7 +139,7 @@ func (m *Machine) admit(s *stripe, all bool) (count int) {
 	for _, l := range s.lots[:m.g.Data] {
 		var rows delivery.RowSet
 		for row := range m.g.RowsIn(s.index) {
-			if index := m.g.Index(l.name.Index, row); m.wanted.Has(index) && (all || m.leads(s.index, row)) {
+			if index := m.g.Index(l.name.Index, row); m.wanted.Has(index) && (all || m.leads(s.index, row) || l.need.Has(row)) {
 				m.wanted.remove(index)
 				m.held.remove(index)
 				rows.Add(row)

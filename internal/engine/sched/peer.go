@@ -14,6 +14,7 @@ import (
 
 type peer struct {
 	meter
+	sampling
 	to        network.Peer
 	uplink    float64
 	roundTrip time.Duration // the least that was seen, or zero
@@ -181,6 +182,9 @@ func (s *Scheduler) open(f *flow, roundTrip time.Duration) {
 	f.open, f.used, s.stale = true, s.now, true
 	f.peer.measure(roundTrip)
 	s.answered(s.now.Add(-roundTrip))
+	if f.dialled.After(s.passedAt) {
+		s.passedAt = f.dialled
+	}
 	s.hear(f.peer)
 }
 

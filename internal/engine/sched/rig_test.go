@@ -23,6 +23,7 @@ type trial struct {
 	link    world.Link
 	push    bool
 	single  bool
+	runs    bool
 	lan     bool                                   // the first region is one building
 	relays  int                                    // 300 if zero
 	relayOf func(w *world.World, i int) world.Link // far and fast if nil
@@ -78,7 +79,7 @@ func (r *rig) newUser(node *world.Node) *user {
 		r.t.Fatal(err)
 	}
 	u := &user{node: node, g: g, push: r.push, single: r.single, budget: machine.Budget{Limit: cmp.Or(r.memory, 256<<20)}}
-	u.s = sched.New(sched.Config{Budget: &u.budget, Limit: node.Link().Limit, MaxConns: r.conns})
+	u.s = sched.New(sched.Config{Budget: &u.budget, Limit: node.Link().Limit, MaxConns: r.conns, Runs: r.runs})
 	for range g.Lots() {
 		var holders []*server
 		for _, i := range r.world.Rand.Perm(len(r.servers))[:cmp.Or(r.copies, 3)] {
@@ -205,7 +206,7 @@ func (u *user) give(out *machine.Effects) {
 		piece := frame.Piece{Lot: frame.Lot{Index: first + u.given%u.columns}, Row: row}
 		buffer, _ := u.budget.Lend(g.SealedBytes(), out)
 		out.Add(chore{do: func() { u.node.Buffer(buffer).Fill(piece, g.SealedBytes(), true) }})
-		u.s.Push(sched.Push{Piece: piece, From: buffer, Bytes: g.SealedBytes(), Rank: int64(g.Stripe(first))})
+		u.s.Push(sched.Push{Piece: piece, From: buffer, Bytes: g.SealedBytes(), Rank: int64(u.given / u.columns)})
 		u.given++
 	}
 	for !u.push && u.stripe < g.Stripes() && (u.stripe < 2 || all-u.left >= g.FirstRow(u.stripe-1)*u.columns) {

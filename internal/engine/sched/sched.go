@@ -37,10 +37,14 @@ type Config struct {
 	// FirstConn is the number after which those of its connections begin, for a machine that has two schedulers.
 	FirstConn machine.Conn
 	// LeastPlaces is how many flows may be busy at any rate, if that is more than usual.
+	// A builder sets it, since a row needs a piece from each of 64 lots at once. For others more flows
+	// only cost wake-ups. See journal/parity-by-relays.md.
 	LeastPlaces int
 	// Runs has one peer give the pieces of a lot that have one rank; see runs.go. Ranks must then count up by one.
+	// It spares the holders' disks seeks. Only downloads of many rows have runs. See journal/receive-order.md.
 	Runs bool
 	// CalledBack, if set, reports whether outbound-only peers call the machine back.
+	// Such a peer then costs no middle relay's link. Users take no calls, and leave it nil. See journal/reach.md.
 	CalledBack func() bool
 	// Greet, if set, is called for each new connection before anything is sent on
 	// it, and may add effects but not call the scheduler. home says that
@@ -106,6 +110,12 @@ type (
 	}
 	// Up says that a peer has answered, for the first time or after [Down].
 	Up struct{ Peer identity.ID }
+	// Limited says that the scheduler now keeps to so many connections: Fewer than it was
+	// given, since the router seems to drop the rest. No peer that went [Down] for that is to blame.
+	Limited struct {
+		Conns int
+		Fewer bool
+	}
 	// Stuck says that a lot has needed rows which no working source offers. It comes
 	// once each time that this begins; see [Scheduler.Stuck].
 	Stuck struct{ Lot frame.Lot }
@@ -115,6 +125,7 @@ func (Moved) isNotice()   {}
 func (Refused) isNotice() {}
 func (Down) isNotice()    {}
 func (Up) isNotice()      {}
+func (Limited) isNotice() {}
 func (Stuck) isNotice()   {}
 
 // A PeerState is what is known of a peer.
@@ -137,4 +148,7 @@ type Totals struct {
 	Left int64
 	// Rate is the recent speed of all flows together, in bytes a second.
 	Rate float64
+	// LinkRate is what the link is taken to carry, and Backlog how long it needs for all that is owed.
+	LinkRate float64
+	Backlog  time.Duration
 }

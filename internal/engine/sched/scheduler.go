@@ -53,8 +53,10 @@ type Scheduler struct {
 	splices  bool  // some source has been a spliced one
 	tunnel   tunnel
 	seating
+	crowding
 	outlook
 	pulse
+	routing
 }
 
 // New returns a scheduler with nothing to do.
@@ -106,6 +108,7 @@ func (s *Scheduler) Step(now time.Time, event machine.Event, out *machine.Effect
 }
 
 func (s *Scheduler) got(f *flow, got frame.Frame) bool {
+	f.heard = s.now
 	s.hear(f.peer)
 	switch got := got.(type) {
 	case frame.Data:
@@ -189,10 +192,12 @@ func (s *Scheduler) review() {
 			l.served += tuning.Review
 		}
 	}
+	s.watchRouter()
 	s.watchPeers()
 	if len(s.active) > 0 {
 		s.hedge()
 		s.watchQueue()
+		s.samplePeers()
 		s.stale = true
 	}
 }
@@ -208,6 +213,6 @@ func (s *Scheduler) reviewBy(at time.Time) {
 // Totals returns the counts so far.
 func (s *Scheduler) Totals() Totals {
 	totals := s.totals
-	totals.Rate = s.link.rate(0)
+	totals.Rate, totals.LinkRate, totals.Backlog = s.link.rate(0), s.linkRate(), timeFor(s.link.owed, s.linkRate())
 	return totals
 }

@@ -24,9 +24,9 @@ const (
 	// a thirty-second of the package: too little to matter if the destination is then refused.
 	EarlyBytes = 32 << 20
 
-	// AheadBytes of pieces are known to the scheduler. On the fastest link they last long
-	// enough to reach the next stripe's holders.
-	AheadBytes = 4 << 30
+	// AheadPieces are known to the scheduler, whose work grows with their number. On the fastest link
+	// their 4 GiB last long enough to reach the next stripe's holders.
+	AheadPieces = 4096
 
 	// OrderedBytes is a band of rows of all lots. A smaller package needs no order.
 	OrderedBytes = 256 << 20

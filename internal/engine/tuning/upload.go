@@ -10,11 +10,13 @@ const (
 	// RowsAhead is the most rows that are encoded and not yet sent. With fewer, one
 	// slow holder would leave the link idle; more would only reserve lots early.
 	RowsAhead = 4
-	// SenderConns leaves 512 connections in all with those to record nodes and keepers. Home routers and
+	// UserConns leaves a sender or a recipient 512 connections in all with those to record nodes and keepers. Home routers and
 	// proxies hold that many, and it is more than a pool of holders and its flows need.
-	SenderConns = 496
+	UserConns = 496
 	// CallConns is what calls to record nodes and keepers need.
 	CallConns = 8
+	// UsualQueue is what the queue of a user's full link adds to a round trip.
+	UsualQueue = 100 * time.Millisecond
 	// Narrowed is how long a router is taken to allow few connections. Finding it out again takes 10 s.
 	Narrowed = 10 * time.Minute
 	// Spares is how many holders a lot may have beyond its copies. Two late ones
@@ -34,18 +36,19 @@ const (
 	// Reboot is how long a holder that the roster still lists may be down before its signed lots
 	// are copied again. Keepers wait a minute longer.
 	Reboot = 2 * time.Minute
-	// Rescues is how many lots may get help beyond the budgets at one time, so that
-	// a jam of all relays, which looks the same, is not fed.
-	Rescues = 8
 	// Headroom is how many times a sender's copies the holders' uplinks must carry before it has
 	// them build parity. With 3, a send among equal relays was slower for it.
 	Headroom = 4.0
+	// BuildWait is the usual wait from which building would only lengthen the holders' queues.
+	BuildWait = 2 * QuietWait
 	// ReceiptLife is the age up to which a receipt shows that its holder is there.
 	ReceiptLife = 10 * time.Second
 	// LongestLife bounds it where holders must take turns to answer.
 	LongestLife = 2 * time.Minute
 	// SpotChecks is how many of its lots each holder must prove a slice of.
 	SpotChecks = 2
+	// ReceiptBytes is about what a receipt with those proofs takes.
+	ReceiptBytes = 4 << 10
 	// Rest is how long a relay that refused lots gets none, and a roster is used.
 	// Space and members change no faster.
 	Rest = 30 * time.Second

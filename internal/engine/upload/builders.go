@@ -25,8 +25,8 @@ type commission struct {
 
 // building is a relay's part in making parity.
 type building struct {
-	rows, failures     int       // that it is building, and has failed at in a row
-	builtAt, benchedAt time.Time // when it last ended one, and last failed at one
+	rows, failures int       // that it is building, and has failed at in a row
+	benchedAt      time.Time // when it last failed at one
 }
 
 func (p *rowParity) name() frame.Row {
@@ -52,13 +52,10 @@ func (m *Machine) bestCommission(p *rowParity) (best commission) {
 	for _, i := range m.config.Rand.Perm(len(holders)) {
 		r := holders[i]
 		cost := time.Duration(r.rows+1) * max(m.rowTime(r), least)
-		if r.rows == 0 && m.now.Sub(r.builtAt) > tuning.Stall { // it has to dial the holders
-			cost += 3 * m.roundTrip
-		}
 		// A row holds up the lots of a relay that is slower than the sender, which must have time to catch up.
 		// With one copy it holds up the sender too, since no other holder can take their pieces meanwhile.
-		catchesUp := r.uplink() > m.rate || m.config.Copies > 1 && 3*cost < m.timeLeft()
-		if cost < takes && catchesUp && r.Reachable() && !r.excluded && m.now.Sub(r.benchedAt) > tuning.Rest*time.Duration(r.failures*r.failures) {
+		catchesUp := r.uplink() > m.sched.Totals().LinkRate || m.config.Copies > 1 && 3*cost < m.timeLeft()
+		if cost < takes && catchesUp && r.Reachable() && !r.excluded() && m.now.Sub(r.benchedAt) > tuning.Rest*time.Duration(r.failures*r.failures) {
 			best, takes = commission{builder: r, carried: m.now.Add(cost)}, cost
 		}
 	}
@@ -83,9 +80,12 @@ func (m *Machine) linkIsTheLimit(holders []*relay) bool {
 	if m.timeLeft() < tuning.Standstill { // a holder that a build holds up has no time to catch up
 		headroom *= tuning.Headroom
 	}
-	keepUp := max(m.usual, m.pending) < min(max(m.timeLeft()/10, tuning.Spread), tuning.Stall/2)
+	keepUp := m.usual < tuning.BuildWait
+	if slices.ContainsFunc(holders, (*relay).OutboundOnly) { // the inputs come from uplinks that would be idle
+		keepUp = m.usual < min(max(m.timeLeft()/10, tuning.Spread), tuning.Stall/2)
+	}
 	starved := m.unencoded > 0 && m.sched.Totals().Left < int64(m.g.Data*m.g.SealedBytes()/2)
-	return uplink > headroom*float64(m.config.Copies)*m.rate && !starved && keepUp &&
+	return uplink > headroom*float64(m.config.Copies)*m.sched.Totals().LinkRate && !starved && keepUp &&
 		(m.config.Limit > 0 || slices.ContainsFunc(holders, (*relay).isRemote))
 }
 
@@ -95,16 +95,14 @@ func (r *relay) isRemote() bool {
 	return err != nil || !addr.Addr().IsLoopback()
 }
 
-// engage leaves p to a builder. If the sender needs the pieces after all, it encodes the row again.
+// engage leaves p to a builder.
 func (m *Machine) engage(p *rowParity, c commission) {
-	for _, buffer := range p.buffers {
-		m.budget.Return(buffer, m.out)
-	}
+	m.free(p)
 	for _, l := range m.parityLots(p) {
 		l.sent.Add(p.row)
 		m.touch(l)
 	}
-	p.buffers, p.commission = nil, c
+	p.commission = c
 	p.awaiting = map[*holding]machine.Conn{}
 	p.builders++
 	p.builder.rows++
@@ -118,7 +116,7 @@ func (m *Machine) discharge(p *rowParity) {
 	if r.downAt.IsZero() {
 		m.sched.Send(r.Peer(), frame.Scrap{Row: p.name()})
 	}
-	r.rows, r.builtAt, p.commission = r.rows-1, m.now, commission{}
+	r.rows, p.commission = r.rows-1, commission{}
 }
 
 // brief tells the builder where the row's pieces are, and the parity's holders who builds it.
@@ -132,7 +130,7 @@ func (m *Machine) brief(p *rowParity) {
 		if slices.Equal(p.told[column], l.copies) {
 			continue
 		}
-		if input, written := m.input(l, p.row); written {
+		if input, written := m.input(l, p.row); written && !m.awaitsOutbound(p, l) {
 			input.Column, input.Hash = column, p.hashes[column]
 			order.Inputs, p.told[column] = append(order.Inputs, input), slices.Clone(l.copies)
 		}
@@ -148,6 +146,13 @@ func (m *Machine) brief(p *rowParity) {
 			}
 		}
 	}
+}
+
+// awaitsOutbound reports whether p's builder had better wait until an outbound-only holder has l's piece.
+func (m *Machine) awaitsOutbound(p *rowParity, l *lot) bool {
+	isIdle := func(h *holding) bool { return h.present() && h.relay.OutboundOnly() && h.doubt() == sound }
+	return !p.feeding && m.now.Sub(p.fedAt) < min(m.timeLeft()/tuning.DetourPart, tuning.Detour/2) &&
+		l.count(isIdle) > 0 && l.count(func(h *holding) bool { return isIdle(h) && h.rows.Has(p.row) }) == 0
 }
 
 // takers returns the holders of a parity lot that should pull from p's builder. While there is

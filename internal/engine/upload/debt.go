@@ -18,8 +18,7 @@ const (
 // A debt is what a holder owes. It has one clock: the age of the oldest thing in it.
 type debt struct {
 	oldest int
-	since  time.Time       // that has been the oldest
-	rows   delivery.RowSet // that were owed by then
+	since  time.Time // that has been the oldest
 
 	owed, paid int
 	began      time.Time // when the holder last owed nothing
@@ -30,11 +29,11 @@ type debt struct {
 }
 
 // set notes that so many things are owed.
-func (d *debt) set(owed, oldest int, rows delivery.RowSet, now time.Time) {
+func (d *debt) set(owed, oldest int, now time.Time) {
 	if owed == 0 || d.owed == 0 {
-		*d = debt{oldest: oldest, since: now, rows: rows, began: now}
+		*d = debt{oldest: oldest, since: now, began: now}
 	} else if oldest != d.oldest {
-		d.oldest, d.since, d.rows, d.stuck = oldest, now, rows, false
+		d.oldest, d.since, d.stuck = oldest, now, false
 	}
 	d.owed = owed
 }
@@ -64,11 +63,13 @@ func (m *Machine) charge(l *lot) {
 	for _, h := range l.copies {
 		rows := out.Union(h.has()).Without(h.rows)
 		owed, oldest := max(rows.Len(), 1), 0
-		switch row, lacks := first(rows); {
+		switch row, lacks := rows.First(); {
 		case h.state >= whole || !h.present():
 			owed = 0
 		case h.state == reserved && !h.answered:
 			oldest = owesAnswer
+		case h.debt.owed > 0 && h.debt.oldest >= 0 && rows.Has(h.debt.oldest): // a lower row may have come out since
+			oldest = h.debt.oldest
 		case lacks:
 			oldest = row
 		case h.rows == l.all && l.stripe.roots != nil && m.confirmed:
@@ -79,7 +80,7 @@ func (m *Machine) charge(l *lot) {
 			owed = 0
 		}
 		wasLate := h.debt.late
-		if h.debt.set(owed, oldest, rows, m.now); wasLate && owed == 0 {
+		if h.debt.set(owed, oldest, m.now); wasLate && owed == 0 {
 			m.touch(l)
 		}
 	}
@@ -88,34 +89,17 @@ func (m *Machine) charge(l *lot) {
 // waits has how long holders lately took over the oldest things that they owed. One that never
 // pays adds nothing to it, so it tells a jam from a few holders that have failed.
 type waits struct {
-	last [tuning.Waits]wait
+	last [tuning.Waits]time.Duration
 	n    int
 }
 
-// A wait tells of the present only for a while, since in a small send few newer ones
-// come to push out those of a fault that has passed.
-type wait struct {
-	took  time.Duration
-	until time.Time
-}
-
-// add notes a wait, which counts until some time and then for as long as it took.
-func (w *waits) add(took time.Duration, until time.Time) {
-	took = min(took, tuning.LongestQueue)
-	w.last[w.n%len(w.last)] = wait{took, until.Add(took)}
+func (w *waits) add(took time.Duration) {
+	w.last[w.n%len(w.last)] = min(took, tuning.LongestQueue)
 	w.n++
 }
 
-// usual returns the wait that nine in ten did not pass.
-func (w *waits) usual(now time.Time) time.Duration {
-	var recent []time.Duration
-	for _, wait := range w.last {
-		if now.Before(wait.until) {
-			recent = append(recent, wait.took)
-		}
-	}
-	return quantile(recent, 9, 10)
-}
+// usual returns the wait that nine in ten did not pass. It sorts its own copy of them.
+func (w waits) usual() time.Duration { return quantile(w.last[:min(w.n, len(w.last))], 9, 10) }
 
 // quantile returns the value that so many in so many don't pass. It sorts them.
 func quantile(values []time.Duration, many, in int) time.Duration {

@@ -75,11 +75,12 @@ type (
 	// Published ends [Publish].
 	Published struct{ machine.News }
 
-	// Survey asks what is held of the delivery by some relays and, if Menders is
-	// set or one of them is silent, by those that the keepers know of.
+	// Survey asks some relays what they hold of the delivery, so many at once and on connections
+	// that it closes. If Menders is set or one is silent, it adds the keepers' word on all others.
 	Survey struct {
 		machine.Work
 		Relays  []identity.ID
+		AtOnce  int
 		Menders bool
 		Roster  *roster.Roster
 	}

@@ -17,13 +17,11 @@ var ErrWithholds = errors.New("others get no rows from it")
 // judging is what the upload knows of its holders as a whole.
 type judging struct {
 	reviewedAt time.Time
-	keptAt     time.Time // when a piece last came further, or none was to be put
+	advancedAt time.Time // when anything last came further
 	waits      waits
 	// usual is how long nearly all holders have lately taken over one thing, and usualAnswer how
 	// long a third take over a receipt, which two slow holders in three can't raise.
-	// pending is how long most will need for what they owe now.
-	usual, usualAnswer, pending, roundTrip time.Duration
-	backlog                                time.Duration // of the sender's own link, behind which any question waits
+	usual, usualAnswer, roundTrip time.Duration
 	// While no relay is heard, the sender's own link may be down. None is taken to
 	// be gone until doubtUntil, which stays ahead until some peer has answered.
 	heard, outage, doubtUntil time.Time
@@ -35,86 +33,78 @@ func (r *relay) uplink() float64 { return float64(placement.Uplink(&r.Relay)) }
 func (m *Machine) judge() {
 	elapsed := m.now.Sub(m.reviewedAt)
 	m.reviewedAt = m.now
-	if totals := m.sched.Totals(); totals.Kept > m.mostKept || totals.Left == 0 || m.keptAt.IsZero() {
-		m.keptAt = m.now
-	}
 	// Nobody is judged for a time in which the sender slept, or in which its roll call filled its link.
 	if m.inDoubt() || elapsed > tuning.Standstill/2 || m.certifying || m.publishing {
-		m.excuse(elapsed)
+		m.advancedAt = m.now
+		m.postpone(m.relays, elapsed)
 		return
 	}
-	for _, r := range m.line { // nor one that can't be heard
-		r.debt.postpone(elapsed, m.now)
-		for _, h := range r.copies {
-			h.debt.postpone(elapsed, m.now)
-		}
-	}
+	m.postpone(m.line, elapsed) // nor one that can't be heard
 	m.measure()
 	for _, r := range m.relays {
 		m.judgeRelay(r)
 	}
-	rescues := tuning.Rescues
 	for _, l := range m.active {
-		if l.rescued = l.rescued && l.troubled(); l.rescued {
-			rescues--
-		}
-	}
-	for _, l := range m.active {
-		if stuck := m.judgeLot(l, l.rescued || rescues > 0); stuck && !l.rescued {
-			l.rescued = true
-			rescues--
-		}
+		m.judgeLot(l)
 		m.touch(l)
 	}
 }
 
-// troubled reports whether l still has a stuck holder, or one that waits to be fed.
-func (l *lot) troubled() bool {
-	return slices.ContainsFunc(l.copies, func(h *holding) bool { return h.debt.stuck || h.hungry() != delivery.RowSet{} })
+// postpone takes some time out of the ages of these relays' debts.
+func (m *Machine) postpone(relays []*relay, by time.Duration) {
+	for _, r := range relays {
+		r.debt.postpone(by, m.now)
+		for _, h := range r.copies {
+			h.debt.postpone(by, m.now)
+		}
+	}
 }
 
 // measure finds what is usual among the holders.
 func (m *Machine) measure() {
-	for _, r := range m.relays {
-		r.left = r.debt.left(m.now)
-	}
-	for _, l := range m.active {
-		for _, h := range l.copies {
-			h.relay.left = max(h.relay.left, h.debt.left(m.now))
-		}
-	}
-	var lefts, answers, trips []time.Duration
-	owed := 0
+	var answers, trips []time.Duration
 	for _, r := range m.relays {
 		if r.warm && len(r.copies) > 0 && r.downAt.IsZero() {
-			peer := m.sched.Peer(r.ID)
-			lefts, trips, owed = append(lefts, r.left), append(trips, peer.RoundTrip), owed+peer.Owed
+			trips = append(trips, m.sched.Peer(r.ID).RoundTrip)
 			answers = append(answers, min(max(r.answerTime, r.debt.age(m.now)), tuning.Standstill))
 		}
 	}
-	m.usual, m.usualAnswer = m.waits.usual(m.now), quantile(answers, 1, 3)
-	m.pending, m.roundTrip, m.backlog = min(most(lefts), tuning.Stall), most(trips), 0
-	if left := m.sched.Totals().Left + m.unencodedBytes(); left > 0 {
-		m.backlog = min(time.Duration(float64(m.timeLeft())*float64(owed)/float64(left)), tuning.Standstill)
-	}
+	m.usual, m.usualAnswer, m.roundTrip = m.waits.usual(), quantile(answers, 1, 3), most(trips)
 }
 
-// contact returns how long it takes until a new holder has reached the others.
+// contact returns how long it takes until a new holder has reached the others, behind the sender's own queue.
 func (m *Machine) contact() time.Duration {
-	return m.backlog + 3*m.roundTrip + tuning.Slack
+	backlog := m.sched.Totals().Backlog
+	if m.rolling && m.config.Limit > 0 { // which holds for the receipts that come in, too
+		backlog += timeFor(len(m.relays)*tuning.ReceiptBytes, m.config.Limit)
+	}
+	return min(backlog, tuning.Standstill) + 3*m.roundTrip + tuning.Slack
 }
 
-// queued returns the part of the usual wait that only queues explain. Where there are
+// longQueue returns the part of a wait that only queues explain. Where there are
 // any, some sound holders wait many times as long as most.
-func (m *Machine) queued() time.Duration {
+func (m *Machine) longQueue() time.Duration {
 	return min(tuning.QueueTail*max(m.usual-tuning.QuietWait, 0), tuning.LongestQueue)
 }
 
-// jammed reports whether queues explain a longer wait than a standstill.
-func (m *Machine) jammed() bool { return m.queued() > tuning.Standstill }
+// stalled reports whether the whole upload has paused. While much is owed, queues yield something
+// all the time, so they are then not the cause, or little is left to put again.
+func (m *Machine) stalled() bool {
+	return m.now.Sub(m.advancedAt) > m.contact()+sched.Bearable(m.roundTrip)
+}
 
-// limit returns how long a holder may take over one thing before anything is done about it.
-func (m *Machine) limit() time.Duration { return m.contact() + m.usual + m.queued() }
+// queued returns what queues excuse just now.
+func (m *Machine) queued() time.Duration {
+	if m.stalled() {
+		return 0
+	}
+	return m.longQueue()
+}
+
+// bearable returns how long a wait may be that a busy machine or the usual queue explains.
+func (m *Machine) bearable() time.Duration {
+	return m.contact() + min(sched.Bearable(m.roundTrip)+m.usual, tuning.Standstill)
+}
 
 // idle reports whether nothing has happened since then for longer than can be borne.
 func (m *Machine) idle(since time.Time) bool {
@@ -131,7 +121,7 @@ func (m *Machine) fresh(l *lot) time.Duration {
 		}
 	}
 	row := max(timeFor(m.g.SealedBytes(), uplink), min(m.usual, m.queued()))
-	return max(m.limit(), m.contact()+m.pending) + time.Duration(l.sent.Len())*row
+	return m.contact() + m.usual + m.queued() + time.Duration(l.sent.Len())*row
 }
 
 func timeFor(bytes int, rate float64) time.Duration {
@@ -145,11 +135,9 @@ func (m *Machine) overdue(d *debt, remedy time.Duration) bool {
 
 func (m *Machine) judgeRelay(r *relay) {
 	if len(r.copies) == 0 {
-		r.behind = false
 		return
 	}
 	fresh := m.fresh(r.copies[len(r.copies)-1].lot)
-	r.behind = r.left > fresh
 	m.judgeSilence(r, fresh)
 	// It may have lost a frame, and on a new connection all is said again.
 	// It may also be slow, so each new one gets twice as long.
@@ -162,7 +150,7 @@ func (m *Machine) judgeRelay(r *relay) {
 	// It has the bytes, so its receipt is worth as long a wait as another copy would take.
 	// While others' proofs keep coming, it may be behind them on the sender's own link.
 	fresh += 2 * m.usualAnswer
-	late, stuck := m.overdue(&r.debt, fresh) && m.now.Sub(m.provedAt) > m.contact(), r.debt.age(m.now) > fresh && m.idle(r.debt.since)
+	late, stuck := m.overdue(&r.debt, fresh+m.longQueue()) && m.now.Sub(m.provedAt) > m.contact(), r.debt.age(m.now) > fresh && m.idle(r.debt.since)
 	if late && !r.debt.late || stuck && !r.debt.stuck {
 		r.debt.late, r.debt.stuck = true, stuck
 		m.blame(r, len(r.copies), errors.New("it does not answer the roll call"))
@@ -171,88 +159,86 @@ func (m *Machine) judgeRelay(r *relay) {
 }
 
 // awaitsSender reports whether h may only be waiting for the sender's link. On a slow one a
-// piece can take longer than a standstill, and so can the reservations of all holders together.
+// piece can take longer than a standstill.
 func (m *Machine) awaitsSender(h *holding) bool {
-	if h.debt.oldest == owesAnswer {
-		return !m.idle(h.debt.since.Add(m.pending))
-	}
-	return (h.debt.oldest == owesRoom || h.debt.oldest >= 0 && h.hungry().Has(h.debt.oldest)) && !m.idle(m.keptAt)
+	return (h.debt.oldest == owesRoom || h.hungry().Len() > 0) && !m.idle(m.advancedAt)
 }
 
-// judgeLot helps l's holders that owe too long, and reports whether that took a rescue.
+// judgeLot helps l's holders that owe too long.
 //
 // A row that does not spread may be the fault of who has it or of who lacks it. If others have
 // got it, the one that lacks it is to blame, and gets a spare. Otherwise the sender feeds it
 // that row, which also shows whether it can take any.
-func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
-	fresh, standstill := m.fresh(l), mayRescue && l.busy != delivery.RowSet{} && m.idle(m.keptAt)
-	l.slow = standstill || l.busy != delivery.RowSet{} && m.sched.Late(m.sched.EndOf(l.name), fresh)
+func (m *Machine) judgeLot(l *lot) {
+	fresh := m.fresh(l)
+	l.slow = l.busy != delivery.RowSet{} && (m.idle(m.advancedAt) || m.sched.Late(m.sched.EndOf(l.name), fresh))
 	noSpare := l.count((*holding).working) < l.wanted
 	for _, h := range l.copies {
 		d := &h.debt
 		if d.owed == 0 || !h.relay.downAt.IsZero() || h.relay.inLine {
 			continue
 		}
-		stuck, blamed := mayRescue && m.idle(d.since) && !m.awaitsSender(h), m.toBlame(h)
-		if rescue = rescue || stuck; blamed {
+		stuck, blamed := m.idle(d.since) && !m.awaitsSender(h), m.toBlame(h)
+		if blamed {
 			if stuck && !d.stuck {
 				m.rest(h.relay, 1, errors.New("it gains nothing"))
 			}
-			d.late, d.stuck = d.late || stuck || m.overdue(d, fresh) && (h.hungry().Len() == 0 || m.waitedLong(h)), d.stuck || stuck
+			d.late, d.stuck = d.late || stuck || m.overdue(d, fresh) && (h.hungry().Len() == 0 || d.age(m.now) > m.bearable()), d.stuck || stuck
 			h.wasLate = h.wasLate || d.late
 		}
 		// A link that has nothing else to do feeds it before a spare is due.
 		if h.awaitsOthers() && !h.spared() && (!blamed || noSpare || m.timeLeft() == 0 && !d.late) {
-			rescue = m.feedIfDue(h, stuck, mayRescue && !blamed) || rescue
+			m.feedIfDue(h, stuck)
 		}
 	}
-	return rescue || standstill
 }
 
-// feedIfDue feeds h if it is stuck, or late and there is a budget. It reports whether that took a rescue.
-func (m *Machine) feedIfDue(h *holding, stuck, mayRescue bool) (rescue bool) {
-	d, wait := &h.debt, m.contact()+m.usual
-	rows, failed := d.rows.Intersect(h.lot.out()).Without(h.has()), m.waitedLong(h)
-	// With an idle link and no queue to explain the wait, a rescue need not wait for a standstill.
-	free := mayRescue && failed && m.timeLeft() == 0 && m.queued() == 0
-	if stuck || d.age(m.now) > wait && m.overdue(d, wait) && (free || m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), failed)) {
-		m.feed(h, rows)
-		return stuck || free
+// feedIfDue feeds h if it is stuck or late. That has a budget, unless no queue explains the wait
+// and it is a standstill or the link is idle.
+func (m *Machine) feedIfDue(h *holding, stuck bool) {
+	d, wait, rows := &h.debt, m.contact()+m.usual, h.lot.out().Without(h.has())
+	waited, idle := d.age(m.now), m.timeLeft() == 0
+	if idle && d.owed > d.paid { // such as a new holder, whose rows may come steadily but slowly
+		waited = m.now.Sub(d.began)
 	}
-	return false
+	failed, late := waited > m.bearable(), waited > wait && m.overdue(d, wait+m.linkTime(rows.Len()))
+	if m.stalled() && waited > m.contact()+sched.Bearable(m.roundTrip) {
+		failed, late = true, m.overdue(d, m.contact()+m.linkTime(rows.Len()))
+	}
+	free := m.queued() == 0 && (stuck || failed && idle)
+	if (stuck || late) && (free || m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), failed)) {
+		m.feed(h, rows)
+	}
 }
 
-// awaitsOthers reports whether the oldest thing that h owes is a row that is to come from another holder.
+// awaitsOthers reports whether the oldest thing that h owes is a row that is to come from another
+// holder, while it is not being fed.
 func (h *holding) awaitsOthers() bool {
-	return h.debt.oldest >= 0 && !h.has().Union(h.fed).Has(h.debt.oldest)
+	return h.debt.oldest >= 0 && !h.has().Union(h.fed).Has(h.debt.oldest) && h.hungry().Len() == 0
 }
 
 // toBlame reports whether no other holder explains h's oldest debt. A row that a late one
-// lacks too is kept from both, and in a jam others may just have been ahead of it.
+// lacks too is kept from both, and in a queue others may just have been ahead of it.
 func (m *Machine) toBlame(h *holding) bool {
 	row := h.debt.oldest
 	lacksToo := func(other *holding) bool {
 		return other != h && other.present() && other.debt.late && !other.has().Has(row)
 	}
-	return !h.awaitsOthers() || !m.jammed() && h.lot.passed().Has(row) && !slices.ContainsFunc(h.lot.copies, lacksToo)
+	return !h.awaitsOthers() || m.longQueue() == 0 && h.lot.passed().Has(row) && !slices.ContainsFunc(h.lot.copies, lacksToo)
 }
 
-// waitedLong reports whether h has waited for one row longer than a busy machine explains.
-func (m *Machine) waitedLong(h *holding) bool {
-	return h.debt.age(m.now) > sched.Bearable(m.sched.Peer(h.relay.ID).RoundTrip)+m.contact()
-}
-
-// feed has the sender put rows to h that others have. Those get no new rows to pass on for a
-// while, and those that lack the same rows get time to have them from h.
+// feed has the sender put rows to h that others have. One that alone had the first gets no new
+// rows to pass on for a while, and those that wait for it get time to have it from h.
 func (m *Machine) feed(h *holding, rows delivery.RowSet) {
 	l, row := h.lot, h.debt.oldest
-	h.fed = h.fed.Union(rows)
+	has := func(other *holding) bool { return other.present() && other.has().Has(row) }
 	for _, other := range l.copies {
-		if !other.has().Has(row) {
+		if !has(other) && other.hungry().Len() == 0 {
 			other.debt.postpone(other.debt.age(m.now), m.now)
-		} else if !l.passed().Has(row) {
+		} else if has(other) && l.count(has) == 1 {
 			other.relay.suspected = m.now
 			m.out.Add(Note{Relay: other.relay.ID, Lots: 1, Why: ErrWithholds})
 		}
 	}
+	h.fed = h.fed.Union(rows)
 }

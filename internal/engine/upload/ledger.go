@@ -23,6 +23,10 @@ type stripe struct {
 	open     bool
 }
 
+func (s *stripe) atRest() bool {
+	return !slices.ContainsFunc(s.lots, func(l *lot) bool { return l.active })
+}
+
 // A lot is done when wanted holders that the sender relies on have signed for it.
 type lot struct {
 	name   frame.Lot
@@ -41,11 +45,10 @@ type lot struct {
 
 	counted, best int  // rows that are out, and the most that its copies ever had
 	slow          bool // its puts would end late
-	rescued       bool
 
 	dirty, active, needy bool // it is in the machine's list of that name
 
-	noSpareAt time.Time // when no relay was last found for it
+	unplacedAt time.Time // when no relay was last found for it
 }
 
 // A state is how far a copy has come.
@@ -74,6 +77,7 @@ type holding struct {
 	fed     delivery.RowSet // the sender puts these to it, though others have them
 	debt    debt
 	wasLate bool
+	piling  bool // it gets rows faster than it passes them on, which in a long send it would never make up
 
 	offered         delivery.RowSet // what the scheduler may give it
 	ordered, rooted bool            // it was told the present holders; it has or was sent the roots
@@ -98,15 +102,11 @@ type relay struct {
 	lies    int
 	liedAt  time.Time
 	refused time.Time // when it last refused a lot, or zero if that is forgiven
-	behind  bool      // it would be late if the upload ended now
 	// suspected is when others last got no rows from it, or zero if that is forgiven.
 	suspected time.Time
-	excluded  bool // from picks
 
 	workedAt time.Time // when none of its copies was last stuck
 	redials  int       // since then
-
-	left time.Duration // for its worst debt, at the last review
 
 	turn
 	rollEntry
@@ -116,6 +116,17 @@ type relay struct {
 
 // has returns the rows that h is taken to have.
 func (h *holding) has() delivery.RowSet { return h.rows.Union(h.taken).Intersect(h.lot.sent) }
+
+// unpassed returns the rows that only h has.
+func (h *holding) unpassed() delivery.RowSet {
+	rows := h.has()
+	for _, other := range h.lot.copies {
+		if other != h && other.present() {
+			rows = rows.Without(other.has())
+		}
+	}
+	return rows
+}
 
 // spared reports whether another holder is to take h's place.
 func (h *holding) spared() bool {

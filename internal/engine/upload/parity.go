@@ -20,6 +20,7 @@ type rowParity struct {
 	hashes     []digest.Hash // by column
 	signatures []identity.Signature
 	buffers    []machine.Buffer
+	encodedAt  time.Time
 
 	// fedAt is since when the sender has had none of the row's data to put. While it is feeding, that is a forecast.
 	feeding bool
@@ -35,7 +36,6 @@ type rowParity struct {
 type delegating struct {
 	parities          []*rowParity // in the order of their encoding
 	steerAt, firstAck time.Time
-	rate              float64 // of the sender's link
 }
 
 func (m *Machine) dataLots(p *rowParity) []*lot { return p.stripe.lots[:m.g.Data] }
@@ -50,7 +50,7 @@ func (m *Machine) holdBack(e Encoded, fresh bool) {
 	if m.g.Rows() == 1 || s.heldBack.Has(e.Row) || slices.ContainsFunc(s.lots[m.g.Data:], hasIt) || slices.Contains(m.job.Into, 0) {
 		return
 	}
-	p := &rowParity{stripe: s, row: e.Row, hashes: e.Hashes, signatures: e.Signatures, buffers: slices.Clone(m.job.Into[m.g.Data:])}
+	p := &rowParity{stripe: s, row: e.Row, hashes: e.Hashes, signatures: e.Signatures, buffers: slices.Clone(m.job.Into[m.g.Data:]), encodedAt: m.now}
 	clear(m.job.Into[m.g.Data:])
 	s.heldBack.Add(e.Row)
 	for _, l := range m.parityLots(p) {
@@ -72,6 +72,14 @@ func (m *Machine) takeBack(p *rowParity) {
 	m.sched.Expect(m.unencodedBytes())
 }
 
+// free gives p's buffers back. If the sender needs the pieces after all, it encodes the row again.
+func (m *Machine) free(p *rowParity) {
+	for _, buffer := range p.buffers {
+		m.budget.Return(buffer, m.out)
+	}
+	p.buffers = nil
+}
+
 // steer decides who makes each row's parity, and keeps the builders informed.
 func (m *Machine) steer() {
 	if len(m.parities) == 0 || m.placer == nil {
@@ -85,12 +93,8 @@ func (m *Machine) steer() {
 }
 
 func (m *Machine) steerRows() {
-	totals := m.sched.Totals()
-	if totals.Kept > 0 {
+	if m.sched.Totals().Kept > 0 {
 		m.firstAck = cmp.Or(m.firstAck, m.now)
-	}
-	if left := m.timeLeft(); left > 0 {
-		m.rate = float64(totals.Left+m.unencodedBytes()) / left.Seconds()
 	}
 	ahead := 0
 	m.parities = slices.DeleteFunc(m.parities, func(p *rowParity) bool {
@@ -100,6 +104,9 @@ func (m *Machine) steerRows() {
 			p.fedAt = m.now.Add(min(m.linkTime(ahead), m.timeLeft()))
 		} else if p.fedAt.IsZero() || p.fedAt.After(m.now) {
 			p.fedAt = m.now
+		}
+		if m.now.Sub(p.encodedAt) > tuning.Patience+m.linkTime(tuning.RowsAhead*m.g.Width()) {
+			m.free(p) // it waits for a slow lot, and all the rows behind it would leave no room for new ones
 		}
 		if p.builder != nil {
 			m.watch(p)
@@ -112,7 +119,7 @@ func (m *Machine) steerRows() {
 
 // linkTime returns how long the sender's link needs for so many pieces.
 func (m *Machine) linkTime(pieces int) time.Duration {
-	return timeFor(pieces*m.g.SealedBytes(), max(m.rate, 1))
+	return timeFor(pieces*m.g.SealedBytes(), m.sched.Totals().LinkRate)
 }
 
 // unput returns how many of the data pieces in p's row are still the sender's to put.

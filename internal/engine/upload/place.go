@@ -27,13 +27,13 @@ type placing struct {
 	// wary says that a lot was refused, so that pieces wait for the answer to a reservation.
 	wary      bool
 	surveying bool
+	asked     []identity.ID // by a first survey
 	// spareBytes is what is left of [placement.SpareBytes].
 	spareBytes int64
 	// starved is why some lot found no holder since the last review, and trouble
 	// why the last relay fell out.
 	starved, trouble error
 	shortage         error // starved, as of the last review
-	unplaced         map[*lot]bool
 }
 
 type pick struct {
@@ -115,7 +115,7 @@ func (m *Machine) listed(relays *roster.Roster) {
 	m.counter.SetRoster(relays)
 	for _, r := range m.relays {
 		entry, listed := relays.Get(r.ID)
-		if r.unlisted == listed {
+		if r.unlisted == listed || listed && entry.Addr != r.Addr {
 			r.unlisted = !listed
 			m.touchRelay(r)
 		}
@@ -167,8 +167,8 @@ func (m *Machine) deal(lots []*lot) {
 }
 
 func (m *Machine) survey(ids []identity.ID, menders bool) {
-	m.surveying = true
-	m.out.Add(Survey{Relays: slices.Clone(ids), Menders: menders, Roster: m.roster})
+	m.surveying, m.asked = true, slices.Clone(ids)
+	m.out.Add(Survey{Relays: slices.Clone(ids), AtOnce: m.conns / 2, Menders: menders, Roster: m.roster})
 }
 
 // surveyed counts on what relays say they have. A lot that one is filling is taken
@@ -191,6 +191,16 @@ func (m *Machine) surveyed(found []Finding) {
 				}
 			}
 		}
+	}
+	// If many were silent, the sender's router or link may take only a few calls at once.
+	asked := len(m.asked)
+	silent := slices.DeleteFunc(m.asked, func(id identity.ID) bool {
+		_, listed := m.roster.Get(id)
+		return !listed || m.byID[id] != nil
+	})
+	if m.asked = nil; len(silent) > max(asked/4, tuning.CallConns) {
+		m.surveying = true
+		m.out.Add(Survey{Relays: silent, AtOnce: 2 * tuning.CallConns, Roster: m.roster})
 	}
 	for _, l := range m.active {
 		m.touch(l)
@@ -269,7 +279,7 @@ func (m *Machine) surplus(l *lot) *holding {
 func (m *Machine) addHolder(l *lot) bool {
 	bytes := m.g.LotBytes(l.name.Index)
 	needed := l.count((*holding).working) < l.wanted
-	if !needed && (m.spareBytes < bytes || m.now.Sub(l.noSpareAt) < tuning.ShortRest) {
+	if needed && m.starved != nil && !l.unplacedAt.Before(m.reviewedAt) || !needed && (m.spareBytes < bytes || m.now.Sub(l.unplacedAt) < tuning.ShortRest) {
 		return false
 	}
 	var worst *holding // makes room
@@ -283,15 +293,12 @@ func (m *Machine) addHolder(l *lot) bool {
 			return false
 		}
 	}
-	if m.starved != nil && m.unplaced[l] {
-		return false // until the next review
-	}
 	entry, err := m.placer.Pick(l.name.Index)
 	if err != nil {
 		if needed {
-			m.starved, m.unplaced[l] = err, true
+			m.starved = err
 		}
-		l.noSpareAt = m.now
+		l.unplacedAt = m.now
 		return false
 	}
 	if worst != nil {
@@ -346,13 +353,11 @@ func (m *Machine) dismissAll(r *relay, why error) {
 	}
 }
 
+func (r *relay) excluded() bool { return r.barred || !r.downAt.IsZero() || !r.refused.IsZero() }
+
 // reconsider tells the placer whether r may get lots.
 func (m *Machine) reconsider(r *relay) {
-	exclude := r.barred || !r.downAt.IsZero() || !r.refused.IsZero() || r.behind && m.shortage == nil
-	if exclude == r.excluded {
-		return
-	}
-	if r.excluded = exclude; exclude {
+	if r.excluded() {
 		m.placer.Exclude(r.ID)
 	} else {
 		m.placer.Readmit(r.ID)
@@ -362,7 +367,6 @@ func (m *Machine) reconsider(r *relay) {
 // reviewRelays ends rests, and renews the roster.
 func (m *Machine) reviewRelays() {
 	m.shortage, m.starved = m.starved, nil
-	clear(m.unplaced)
 	rest := tuning.Rest
 	if m.shortage != nil || m.uncredited {
 		rest = tuning.ShortRest

@@ -51,10 +51,14 @@ type answer struct {
 
 func (m *Machine) age(a *answer) time.Duration { return m.now.Sub(a.at) }
 
-// life returns the age up to which a receipt counts. Where holders take so many turns that the
-// first one's would not last for the last one's, it is longer by that time.
+// life allows for the turns that holders take.
 func (m *Machine) life() time.Duration {
-	pass := time.Duration(len(m.relays)/m.turns()) * 2 * (3*m.roundTrip + tuning.Slack)
+	return ReceiptLife(time.Duration(len(m.relays)/m.turns()) * 2 * (3*m.roundTrip + tuning.Slack))
+}
+
+// ReceiptLife returns the age up to which a receipt counts, if asking all holders once takes pass.
+// Where the first one's would not last for the last one's, it is longer by that time.
+func ReceiptLife(pass time.Duration) time.Duration {
 	if pass < tuning.ReceiptLife {
 		return tuning.ReceiptLife
 	}
@@ -82,10 +86,7 @@ func (m *Machine) callRoll() {
 
 func (m *Machine) wantsReceipt(r *relay) bool {
 	// On a slow link the roll call that is being handed in would hold up a new one.
-	if !m.rolling || m.certifying || m.publishing || r.checking != nil || len(r.copies) == 0 {
-		return false
-	}
-	if r.roll != nil {
+	if !m.rolling || m.certifying || m.publishing || r.roll != nil || r.checking != nil || len(r.copies) == 0 {
 		return false
 	}
 	if slices.ContainsFunc(r.copies, func(h *holding) bool { return h.state != attested }) {
@@ -129,7 +130,7 @@ func (m *Machine) chargeReceipt(r *relay) {
 	if owed == 0 && r.debt.late {
 		m.touchLotsOf(r)
 	}
-	r.debt.set(owed, owesAnswer, delivery.RowSet{}, m.now)
+	r.debt.set(owed, owesAnswer, m.now)
 	if r.last != nil && m.age(r.last) > m.life() {
 		for _, h := range r.copies {
 			h.state = min(h.state, whole)
@@ -172,7 +173,7 @@ func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 		return false
 	}
 	r.answerTime = r.debt.age(m.now)
-	slow := len(roll.Spots) > 0 && r.answerTime > 4*(m.contact()+m.usualAnswer)<<r.tardy
+	slow := len(roll.Spots) > 0 && r.answerTime > (4*(m.contact()+m.usualAnswer)+m.longQueue())<<r.tardy
 	if r.debt.since = m.now; slow {
 		r.debt.late, r.suspected = true, m.now
 		m.touchLotsOf(r)
@@ -281,9 +282,9 @@ func (m *Machine) handOff() {
 	m.report()
 }
 
-// credit returns the count of each lot, from those of some copies that count now.
+// credited reports whether those of some copies that count now are enough for each lot.
 // They come relay by relay.
-func (m *Machine) credit(copies []*holding) []placement.Count {
+func (m *Machine) credited(copies []*holding) bool {
 	var holdings []placement.Holding
 	for len(copies) > 0 {
 		r := copies[0].relay
@@ -296,11 +297,7 @@ func (m *Machine) credit(copies []*holding) []placement.Count {
 		holdings = append(holdings, placement.Holding{Relay: r.Relay, Lots: delivery.Lots(lots...), Placed: m.placement(r).Lots})
 	}
 	m.counter.Share = m.placer.Share()
-	return m.counter.Count(holdings)
-}
-
-func (m *Machine) credited(copies []*holding) bool {
-	return !slices.ContainsFunc(m.credit(copies), func(n placement.Count) bool { return n.Missing(m.config.Copies) > 0 })
+	return !slices.ContainsFunc(m.counter.Count(holdings), func(n placement.Count) bool { return n.Missing(m.config.Copies) > 0 })
 }
 
 func (m *Machine) recorded(short bool) {

@@ -64,26 +64,16 @@ func (m *Machine) rooted(e Rooted) {
 	m.rootedStripes++
 	for _, l := range s.lots {
 		m.touch(l)
-		for _, h := range l.copies {
-			m.touchRelay(h.relay)
-		}
 	}
 	if m.rootedStripes == len(m.stripes) {
 		m.nextReview = m.now
 	}
 }
 
-func first(rows delivery.RowSet) (int, bool) {
-	for row := range rows.All() {
-		return row, true
-	}
-	return 0, false
-}
-
 // nextRow returns the first row of an open stripe that is still to be encoded.
 func (m *Machine) nextRow() (s *stripe, row int, found bool) {
 	m.needy = slices.DeleteFunc(m.needy, func(l *lot) bool {
-		next, lacks := first(l.lacking.Without(l.busy))
+		next, lacks := l.lacking.Without(l.busy).First()
 		if lacks && (!found || cmp.Or(l.stripe.index-s.index, next-row) < 0) {
 			s, row, found = l.stripe, next, true
 		}
@@ -92,7 +82,7 @@ func (m *Machine) nextRow() (s *stripe, row int, found bool) {
 	})
 	for !found && m.cursor < m.opened {
 		s = m.stripes[m.cursor]
-		if row, found = first(s.lots[0].all.Without(s.encoded)); !found {
+		if row, found = s.lots[0].all.Without(s.encoded).First(); !found {
 			m.cursor++
 		}
 	}
@@ -196,6 +186,7 @@ func (m *Machine) supply(l *lot) {
 	var lacking, hunger delivery.RowSet
 	least := withholding
 	for _, h := range l.copies {
+		h.piling = h.unpassed().Len() > 1 && m.timeLeft() > tuning.Lasting
 		if hunger = hunger.Union(h.hungry()); h.present() && !h.relay.inLine {
 			least = min(least, h.doubt())
 		}
@@ -248,7 +239,7 @@ func (h *holding) doubt() doubt {
 		return withholding
 	case h.state == reserved || h.alone || !r.downAt.IsZero():
 		return cutOff
-	case h.wasLate || r.behind:
+	case h.wasLate || h.piling:
 		return lagging
 	}
 	return sound
@@ -267,11 +258,10 @@ func (m *Machine) offer(h *holding, rows delivery.RowSet) {
 
 // tally counts l's part in the upload's progress.
 func (m *Machine) tally(l *lot) {
-	var anywhere delivery.RowSet
-	held := 0
+	anywhere, held := l.out(), 0
 	for _, h := range l.copies {
 		if h.present() {
-			anywhere, held = anywhere.Union(h.has()), held+h.has().Len()+int(h.state)
+			held += h.has().Len() + int(h.state)
 		}
 	}
 	m.sent += int64(anywhere.Len()-l.counted) * int64(m.g.SealedBytes())

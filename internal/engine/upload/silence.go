@@ -18,7 +18,6 @@ func (m *Machine) down(n sched.Down) {
 		m.blame(r, len(r.copies), cmp.Or(n.Err, errors.New("it does not answer")))
 		m.touchLotsOf(r)
 		m.touchRelay(r)
-		m.narrow()
 	}
 }
 
@@ -101,16 +100,4 @@ func (m *Machine) pingHolders() {
 // linkWorked reports whether some peer has answered since then.
 func (m *Machine) linkWorked(since time.Time) bool {
 	return m.heard.After(since) || !m.outage.IsZero() && !m.rosterAt.Before(m.outage)
-}
-
-func (m *Machine) excuse(by time.Duration) {
-	m.keptAt = m.now
-	for _, r := range m.relays {
-		r.debt.postpone(by, m.now)
-	}
-	for _, l := range m.active {
-		for _, h := range l.copies {
-			h.debt.postpone(by, m.now)
-		}
-	}
 }

@@ -12,7 +12,6 @@ import (
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/sched"
-	"baton/internal/engine/tuning"
 )
 
 // greet begins a connection. What went out on an earlier home may be lost, so all
@@ -171,8 +170,7 @@ func (m *Machine) have(h *holding, f frame.Have) {
 	}
 	d := &h.debt
 	if d.paid += rows.Without(h.rows).Len(); d.owed > 0 && (state > h.state || d.oldest >= 0 && rows.Has(d.oldest)) {
-		row := timeFor(m.g.Width()*m.g.SealedBytes(), max(m.sched.Totals().Rate, 1)) // on a slow link they come in bursts
-		m.waits.add(d.age(m.now), m.now.Add(tuning.Stall+min(row, 2*tuning.LongestQueue)))
+		m.waits.add(d.age(m.now))
 	}
 	h.taken, h.alone, h.rooted = h.taken.Without(rows), f.Alone, h.rooted || f.Rooted
 	if h.rows, h.state = rows, state; state == whole {

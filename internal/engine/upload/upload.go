@@ -97,13 +97,12 @@ type progress struct {
 
 // New returns an upload that starts with its first [machine.Tick].
 func New(config Config) *Machine {
-	config.MaxConns = min(cmp.Or(config.MaxConns, tuning.SenderConns), tuning.SenderConns)
+	config.MaxConns = min(cmp.Or(config.MaxConns, tuning.UserConns), tuning.UserConns)
 	g := config.Geometry
 	row := g.Width() * g.SealedBytes()
 	m := &Machine{
 		config: config, g: g, byID: map[identity.ID]*relay{}, homes: map[identity.ID]machine.Conn{},
 		turning: turning{conns: config.MaxConns},
-		placing: placing{unplaced: map[*lot]bool{}},
 		budget:  machine.Budget{Limit: max(min(tuning.UploadMemory, tuning.RowsAhead*row), 2*row)},
 	}
 	m.sched = sched.New(sched.Config{Budget: &m.budget, Greet: m.greet, Limit: config.Limit, MaxConns: config.MaxConns})
@@ -175,11 +174,12 @@ func (m *Machine) handle(event machine.Event) {
 	case Admitted:
 		m.admitted(e.Grant)
 	case Listed:
-		m.followMoved(e.Roster)
 		m.listed(e.Roster)
 	case Confirmed:
 		m.confirmed = true
-		m.touchRelays()
+		for _, r := range m.relays {
+			m.touchRelay(r)
+		}
 	case Named:
 		m.named = true
 	case Surveyed:
@@ -208,6 +208,8 @@ func (m *Machine) notice(notice sched.Notice) {
 		m.refusedPiece(n)
 	case sched.Down:
 		m.down(n)
+	case sched.Limited:
+		m.limited(n)
 	case sched.Up:
 		m.up(n.Peer)
 	}
@@ -216,12 +218,6 @@ func (m *Machine) notice(notice sched.Notice) {
 func (m *Machine) finish(err error) {
 	m.finished = true
 	m.out.Add(machine.Finish{Err: err})
-}
-
-func (m *Machine) touchRelays() {
-	for _, r := range m.relays {
-		m.touchRelay(r)
-	}
 }
 
 // settle starts whatever the changes of this step call for.
@@ -270,7 +266,7 @@ func (m *Machine) review() {
 	const perTimeLeft, shortest, longest = 20, 50 * time.Millisecond, time.Second
 	pause := min(max(m.timeLeft()/perTimeLeft, shortest), longest)
 	if m.placer != nil {
-		m.recount(m.activeStripes())
+		m.recount(slices.DeleteFunc(slices.Clone(m.stripes), (*stripe).atRest))
 		m.active = slices.DeleteFunc(m.active, func(l *lot) bool {
 			l.active = !l.done()
 			return !l.active
@@ -302,6 +298,9 @@ func (m *Machine) report() {
 	}
 	if kept := m.sched.Totals().Kept; kept > m.mostKept {
 		m.mostKept, m.advanced = kept, true
+	}
+	if m.advanced || m.placer == nil {
+		m.advancedAt = m.now
 	}
 	m.out.Add(Report{Phase: phase, Sent: m.sent, Advanced: m.advanced, Waiting: m.waiting()})
 	m.advanced = false

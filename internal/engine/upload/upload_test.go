@@ -99,24 +99,29 @@ func TestWaitsThatNeverEndDoNotBecomeUsual(t *testing.T) {
 	for _, f := range r.fakes {
 		f.pullsNothing = true
 	}
-	if r.run(8 * time.Second); r.m.limit() > time.Second {
-		t.Errorf("the limit has grown to %v", r.m.limit())
+	if r.run(8 * time.Second); r.m.usual+r.m.queued() > time.Second/2 {
+		t.Errorf("what is usual has grown to %v", r.m.usual)
 	}
 	for range tuning.Waits {
-		r.m.waits.add(time.Hour, r.now.Add(time.Second))
+		r.m.waits.add(time.Hour)
 	}
+	r.m.advancedAt = r.now
 	if r.m.measure(); r.m.queued() > tuning.LongestQueue || r.m.usual > tuning.LongestQueue {
 		t.Errorf("slow holders have raised what is usual to %v, and the queue to %v", r.m.usual, r.m.queued())
 	}
 }
 
-func TestLongWaitsAreForgottenOnceTheirCauseHasPassed(t *testing.T) {
-	var w waits
-	now := time.Unix(1e9, 0)
-	for range 20 {
-		w.add(5*time.Second, now.Add(10*time.Second))
+func TestLongWaitsExcuseNoStandstill(t *testing.T) {
+	r := newRig(t, 5, 2, 0, 30*time.Second)
+	r.spread = 8 * time.Second
+	if r.run(25 * time.Second); r.m.queued() < tuning.Standstill {
+		t.Fatal("the waits are not taken for a jam")
 	}
-	if during, after := w.usual(now.Add(time.Second)), w.usual(now.Add(20*time.Second)); during != 5*time.Second || after != 0 {
-		t.Errorf("what is usual is %v, and then %v", during, after)
+	for _, f := range r.fakes {
+		f.hoards = true
 	}
+	if r.ends(3 * time.Minute); r.longestIdle > tuning.Standstill+time.Second {
+		t.Errorf("the sender's link is idle for %v", r.longestIdle)
+	}
+	r.wantBeyond(2*r.g.Rows()*r.g.Width(), 0)
 }

@@ -1,8 +1,6 @@
 package upload
 
 import (
-	"slices"
-
 	"baton/internal/core/delivery"
 	"baton/internal/core/placement"
 )
@@ -39,14 +37,4 @@ func (m *Machine) recount(stripes []*stripe) {
 			}
 		}
 	}
-}
-
-// activeStripes returns those that have an active lot.
-func (m *Machine) activeStripes() (stripes []*stripe) {
-	for _, l := range m.active {
-		if !slices.Contains(stripes, l.stripe) {
-			stripes = append(stripes, l.stripe)
-		}
-	}
-	return stripes
 }

@@ -168,7 +168,7 @@ func (a *area) reset() error {
 	return tree.Failure("create", a.path(treeName), a.dir.Mkdir(a.inner(treeName), 0o700))
 }
 
-// remove deletes the area and closes it. The marks go first, so that a kill
+// remove deletes the area, durably, and closes it. The marks go first, so that a kill
 // can't leave them on a tree with files missing.
 func (a *area) remove() error {
 	if a.closed() {
@@ -178,12 +178,14 @@ func (a *area) remove() error {
 	if err := a.clear(readyMark, sealedMark, treeName, stateName); err != nil {
 		return err
 	}
-	if a.dir.RemoveAll(a.name) == nil {
-		return nil
+	if a.dir.RemoveAll(a.name) != nil {
+		// Windows and network shares keep a name for as long as its file is open.
+		_ = a.lock.Close()
+		if err := a.clear(""); err != nil {
+			return err
+		}
 	}
-	// Windows and network shares keep a name for as long as its file is open.
-	_ = a.lock.Close()
-	return a.clear("")
+	return a.syncDir()
 }
 
 func (a *area) close() {

@@ -38,6 +38,12 @@ func (d *Dest) Commit(ctx context.Context) (path string, err error) {
 	default:
 		err = d.commitStage(ctx)
 	}
+	if err == nil && d.kept != nil { // they must still be as they were read
+		err = d.kept.refuseChanged(ctx)
+	}
+	if err == nil {
+		err = d.finishEqual(ctx)
+	}
 	if err != nil {
 		return "", err
 	}

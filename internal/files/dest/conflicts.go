@@ -23,6 +23,11 @@ type Consent struct {
 	Overwrite bool  // any file or link that is in the way may be replaced
 	Replace   []int // these entries may, by their index in the listing
 	AddBeside bool  // the package may join a folder that has other files; the two above imply it
+
+	// Spare, if not nil, says where anything that differs is the user's own. Overwrite does not reach those.
+	Spare func(entry int) bool
+	// Clears, if not nil, says where a folder that is in the way is an earlier version's, for [Obsolete.Clear] to empty.
+	Clears func(entry int) bool
 }
 
 func (c Consent) sorted() Consent {
@@ -35,8 +40,10 @@ func (c Consent) ReplacesAny() bool { return c.Overwrite || len(c.Replace) > 0 }
 
 func (c Consent) replaces(i int) bool {
 	_, named := slices.BinarySearch(c.Replace, i)
-	return c.Overwrite || named
+	return c.Overwrite && !c.spares(i) || named
 }
+
+func (c Consent) spares(i int) bool { return c.Spare != nil && c.Spare(i) }
 
 // InTheWay is the error for what is under the package's name, and lacks a [Consent].
 type InTheWay struct {
@@ -44,6 +51,7 @@ type InTheWay struct {
 	Entries []int // that the text names or counts as in the way, and that can be replaced
 	Extra   int   // files and folders that are not in the package, and would stay; 0 if they were not counted
 	Blocked bool  // a folder with things in it is where a file belongs, which no consent cures
+	Earlier bool  // it is an earlier version of the package, which [Consent.Overwrite] updates
 }
 
 func (e *InTheWay) Unwrap() error { return e.error }
@@ -57,13 +65,13 @@ func (d *Dest) Conflicts(wrong []Difference) error {
 // refuseConflicts lists everything in the way that may not be replaced.
 func (d *Dest) refuseConflicts(ctx context.Context, found findings, uncompared bool) error {
 	var problems tree.Problems
-	refusal := &InTheWay{}
+	refusal, spared := &InTheWay{}, false
 	for i, f := range found {
 		switch {
 		case f == isFullFolder:
 			refusal.Blocked = true
 		case f >= otherContent && !d.consent.replaces(i):
-			refusal.Entries = append(refusal.Entries, i)
+			refusal.Entries, spared = append(refusal.Entries, i), spared || d.consent.spares(i)
 		default:
 			continue
 		}
@@ -77,7 +85,7 @@ func (d *Dest) refuseConflicts(ctx context.Context, found findings, uncompared b
 	if refusal.Extra = len(extra); conflicts == nil && len(extra) == 0 {
 		return nil
 	}
-	refusal.error = d.explain(conflicts, extra, refusal.Blocked)
+	refusal.error = d.explain(conflicts, extra, refusal.Blocked || spared)
 	if conflicts != nil && uncompared {
 		refusal.error = errors.Join(refusal.error, d.doubts(found))
 	}

@@ -31,6 +31,10 @@ type Options struct {
 	Consent Consent
 	Only    listing.Selection
 	Warn    func(string) // gets printable lines, one at a time; may be nil
+	// Update leaves a Dest [Dest.Existing] if anything of the right kind has the package's name. [Dest.Keep] must then follow.
+	Update bool
+	// Restamp gives the files that are equal already the package's times and modes, as a new version needs.
+	Restamp bool
 }
 
 // A Dest is a package on its way into a folder. ReadAt and WriteAt are safe
@@ -45,9 +49,10 @@ type Dest struct {
 	present findings      // under the final name, when it was opened
 	prints  []fingerprint // of those files
 	stage   *stage        // nil when the package is under its final name
+	kept    *Dest         // of the files that [Dest.Keep] leaves in place, which shape then lacks; or nil
 
-	resumed, committed bool
-	pins               pins
+	update, restamps, resumed, committed bool
+	pins                                 pins
 }
 
 // A shape is the entries that are wanted from a listing.
@@ -71,7 +76,7 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 	if err := l.Validate(); err != nil {
 		return nil, fault.Integrity.Errorf("the package's listing is not valid: %w", err)
 	}
-	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), warn: &warner{to: opts.Warn}, volume: v}
+	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), warn: &warner{to: opts.Warn}, volume: v, update: opts.Update, restamps: opts.Restamp}
 	if runtime.GOOS == "windows" {
 		// There a backslash or colon in a name would reach another file or a hidden stream.
 		if err := d.checkWindowsNames(); err != nil {
@@ -107,11 +112,19 @@ func (d *Dest) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if d.present = found; !d.resumed && found.complete() {
+	for i, f := range found {
+		if f == isFullFolder && d.consent.Clears != nil && d.consent.Clears(i) { // the commit looks again
+			found[i] = isEmptyFolder
+		}
+	}
+	if d.present = found; (!d.resumed || d.update) && found.complete() {
 		return d.uncache(ctx, d.final.tree, found)
 	}
 	if err := d.refuseConflicts(ctx, found, true); err != nil {
 		return err
+	}
+	if d.update && found[0] == alike {
+		return d.uncache(ctx, d.final.tree, found)
 	}
 	if strings.HasPrefix(d.listing.Name, ".") {
 		d.warn.once("the sender chose a hidden name, such as programs keep their settings under", d.final.tree.Path(0))
@@ -182,6 +195,11 @@ func (d *Dest) ReadAt(p []byte, off int64) error {
 	}
 	if d.Existing() {
 		return d.final.ReadAt(p, off)
+	}
+	if d.kept != nil {
+		if err := d.kept.final.ReadAt(p, off); err != nil {
+			return err
+		}
 	}
 	return d.eachWantedSpan(p, off, d.stage.read)
 }

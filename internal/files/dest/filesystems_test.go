@@ -163,3 +163,21 @@ func TestAShareWithFewFeatures(t *testing.T) {
 		}
 	}
 }
+
+func TestATryByTimesFindsThatAnotherCutHasNoRoom(t *testing.T) {
+	p, out := pack(t, files{"film/a": noise(40_000), "film/b": noise(40_001)}), t.TempDir()
+	p.mustReceive(t, out, Options{}, disk{})
+	try := func(update bool, free int64) error {
+		d, err := open(t.Context(), out, p.listing, Options{Consent: Consent{Overwrite: true}, Update: update}, small{free: usage{free, 9}})
+		must(t, err)
+		defer func() { must(t, d.Discard()) }()
+		return d.TryByTimes(t.Context())
+	}
+	must(t, try(false, 0))
+	must(t, try(true, 0))
+	must(t, os.Chtimes(filepath.Join(out, "film/a"), time.Time{}, time.Unix(1e9, 0)))
+	refused(t, try(false, 50_000), "not enough space")
+	refused(t, try(true, 30_000), "not enough space")
+	must(t, try(true, 50_000))
+	expect(t, out, p.files)
+}

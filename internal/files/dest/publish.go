@@ -31,6 +31,9 @@ func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	err = d.eachLeaf(ctx, func(i int) error {
 		if found[i] != alike || d.listing.Entries[i].Size == 0 || d.moved(i) {
 			return nil
+		} else if d.kept != nil { // or else it would be kept
+			found[i] = otherContent
+			return nil
 		}
 		equal, err := d.equalContent(ctx, staged, i)
 		if !equal {

@@ -18,6 +18,9 @@ const (
 	// A disk that takes judgedBytes at fastDisk bytes a second does not spin. Writing to it past
 	// the page cache is then twice as quick, and order gains nothing.
 	judgedBytes, fastDisk = 128 << 20, 400e6
+	// Until it is first judged a disk is taken for fast, unless the writes fall this far behind that
+	// rate. A spinning one has time for those few seeks, since no run is whole yet.
+	firstLag = 100 * time.Millisecond
 )
 
 // A sweep gives the disk the large files in order. Pieces arrive in any order, and written at once
@@ -31,6 +34,8 @@ type sweep struct {
 	gapped   map[int64]int64 // the bytes that each run has so far
 	gappedBy int64           // their sum
 	whole    []int64         // runs, in order
+	due      time.Time       // when a fast disk would have had all so far, until the first judgement
+	judged   bool
 	stopping bool
 	err      error
 }
@@ -38,6 +43,7 @@ type sweep struct {
 func startSweep(s *stage) *sweep {
 	w := &sweep{stage: s, gapped: map[int64]int64{}}
 	w.changed.L = &w.mu
+	s.fast.Store(true)
 	w.running.Go(w.run)
 	return w
 }
@@ -46,6 +52,12 @@ func startSweep(s *stage) *sweep {
 func (w *sweep) wrote(r Range) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if !w.judged {
+		w.due = cmp.Or(w.due, time.Now()).Add(time.Duration(float64(r.Length) / fastDisk * float64(time.Second)))
+		if time.Since(w.due) > firstLag {
+			w.judge(false)
+		}
+	}
 	for off, end := r.Off, r.Off+r.Length; off < end; {
 		run := off / runBytes
 		bytes := min(end, (run+1)*runBytes) - off
@@ -61,6 +73,12 @@ func (w *sweep) wrote(r Range) error {
 		w.changed.Wait()
 	}
 	return w.err
+}
+
+// judge needs the lock.
+func (w *sweep) judge(fast bool) {
+	w.judged = true
+	w.stage.fast.Store(fast)
 }
 
 func (w *sweep) queue(run int64) {
@@ -102,16 +120,16 @@ func (w *sweep) run() {
 		if last >= 0 {
 			err = cmp.Or(err, w.writeBack(last, true))
 		}
+		w.mu.Lock()
 		if err != nil {
-			w.mu.Lock()
 			w.err = cmp.Or(w.err, err)
 			w.changed.Broadcast()
-			w.mu.Unlock()
 		}
 		if last = run; count%(judgedBytes/runBytes) == 0 {
-			w.stage.fast.Store(judgedBytes/time.Since(since).Seconds() > fastDisk)
+			w.judge(judgedBytes/time.Since(since).Seconds() > fastDisk)
 			since = time.Now()
 		}
+		w.mu.Unlock()
 	}
 }
 

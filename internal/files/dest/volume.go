@@ -61,7 +61,7 @@ func (disk) mkdir(folder *os.Root, name string, mode fs.FileMode) error {
 }
 
 func (disk) openFile(folder *os.Root, name string, flag int, mode fs.FileMode) (*os.File, error) {
-	return folder.OpenFile(name, flag, mode)
+	return folder.OpenFile(name, flag|tree.LargeFile, mode)
 }
 
 func (disk) symlink(folder *os.Root, target, name string) error { return folder.Symlink(target, name) }

@@ -8,34 +8,19 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	system "baton/internal/system/disk"
 )
 
 const directFlag = unix.O_DIRECT
 
-// fileSystemOf returns the magic number of dir's file system, or 0.
-func fileSystemOf(dir string) uint32 {
-	var stat unix.Statfs_t
-	if unix.Statfs(dir, &stat) != nil {
-		return 0
-	}
-	return uint32(stat.Type)
-}
+// ownsItsWrites reports whether dir's file system is known to tell syncfs of its failed writes.
+// Overlayfs syncs the file system below it, and drops the errors.
+func ownsItsWrites(dir string) bool { return system.IsLocal(dir) && !isOverlay(dir) }
 
-// ownsItsWrites lists the file systems that are known to tell syncfs of their failed writes.
-// It leaves out overlayfs, which syncs the file system below it and drops the errors.
-func ownsItsWrites(kind uint32) bool {
-	switch kind {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC:
-		return true
-	}
-	return false
-}
+func isOverlay(dir string) bool { return system.FileSystemOf(dir) == unix.OVERLAYFS_SUPER_MAGIC }
 
-// isLocal leaves out FUSE and shares, where syncfs may not reach the server.
-func (disk) isLocal(dir string) bool {
-	kind := fileSystemOf(dir)
-	return ownsItsWrites(kind) || kind == unix.OVERLAYFS_SUPER_MAGIC
-}
+func (disk) isLocal(dir string) bool { return system.IsLocal(dir) }
 
 // fits seeks, which Linux refuses past the file system's limit. Truncating
 // would tell as well, but FAT and exFAT then write all those zeros.
@@ -44,17 +29,18 @@ func fits(f *os.File, size int64) bool {
 	return !errors.Is(err, unix.EINVAL)
 }
 
-// reserve leaves out tmpfs, which would take every page now while the link waits.
+// reserve leaves out tmpfs, which would take every page now while the link waits. It also leaves out Btrfs,
+// where a snapshot would keep the reserved space and the writes would need as much again.
 func (disk) reserve(f *os.File, size int64) error {
 	var stat unix.Statfs_t
-	if unix.Fstatfs(int(f.Fd()), &stat) == nil && uint32(stat.Type) == unix.TMPFS_MAGIC {
+	if unix.Fstatfs(int(f.Fd()), &stat) == nil && (uint32(stat.Type) == unix.TMPFS_MAGIC || uint32(stat.Type) == unix.BTRFS_SUPER_MAGIC) {
 		return nil
 	}
 	return uninterrupted(func() error { return unix.Fallocate(int(f.Fd()), 0, 0, size) })
 }
 
 // writesBack leaves out overlayfs, whose files have no pages of their own.
-func (disk) writesBack(dir string) bool { return fileSystemOf(dir) != unix.OVERLAYFS_SUPER_MAGIC }
+func (disk) writesBack(dir string) bool { return !isOverlay(dir) }
 
 func (disk) writeBack(f *os.File, off, length int64, wait bool) error {
 	flags := unix.SYNC_FILE_RANGE_WRITE
@@ -68,7 +54,7 @@ func (disk) syncAll(f *os.File) error { return unix.Syncfs(int(f.Fd())) }
 
 func (disk) syncAllReports(dir string) bool {
 	var name unix.Utsname
-	return ownsItsWrites(fileSystemOf(dir)) && unix.Uname(&name) == nil && syncfsReports(unix.ByteSliceToString(name.Release[:]))
+	return ownsItsWrites(dir) && unix.Uname(&name) == nil && syncfsReports(unix.ByteSliceToString(name.Release[:]))
 }
 
 // syncfsReports is false for a kernel before 5.8, whose syncfs always succeeds.

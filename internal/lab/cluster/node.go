@@ -158,6 +158,26 @@ func (n *Node) LogTail(bytes int) string {
 // Usage returns what the node's present process has used. It needs Linux.
 func (n *Node) Usage() (Usage, error) { return usageOf(n.PID()) }
 
+// A Footprint is what a node has in use.
+type Footprint struct {
+	MemoryBytes int64 `json:"memory_bytes"` // resident, without mapped files
+	Descriptors int   `json:"descriptors"`
+	Threads     int   `json:"threads"`
+	LogBytes    int64 `json:"log_bytes"`
+	DiskBytes   int64 `json:"disk_bytes"` // see [Node.DiskBytes]
+}
+
+// Footprint returns that of the node's present process. It needs Linux.
+func (n *Node) Footprint() (Footprint, error) {
+	log, err := os.Stat(n.LogFile())
+	if err != nil {
+		return Footprint{}, err
+	}
+	used, err := footprintOf(n.PID())
+	used.LogBytes, used.DiskBytes = log.Size(), n.DiskBytes()
+	return used, err
+}
+
 // DiskBytes adds up the sizes of the node's files, its log apart.
 func (n *Node) DiskBytes() int64 {
 	var total int64

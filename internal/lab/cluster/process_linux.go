@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -30,6 +31,17 @@ func usageOf(pid int) (Usage, error) {
 	}
 	status, err := process.NewStatus()
 	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(status.VmHWM)}, err
+}
+
+func footprintOf(pid int) (Footprint, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return Footprint{}, err
+	}
+	stat, statErr := process.Stat()
+	status, statusErr := process.NewStatus()
+	descriptors, err := process.FileDescriptorsLen()
+	return Footprint{MemoryBytes: int64(status.RssAnon), Descriptors: descriptors, Threads: stat.NumThreads}, errors.Join(statErr, statusErr, err)
 }
 
 // finalPeak returns an ended process's peak memory, or 0 if that is hidden: the

@@ -18,3 +18,5 @@ func usageOf(int) (Usage, error) { return Usage{}, errors.ErrUnsupported }
 func finalPeak(*os.ProcessState) int64 { return 0 }
 
 func dieWithParent() *syscall.SysProcAttr { return nil }
+
+func footprintOf(int) (Footprint, error) { return Footprint{}, errors.ErrUnsupported }

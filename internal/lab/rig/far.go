@@ -28,6 +28,9 @@ type Far struct {
 	Copies              int    // or 0
 	SendOnly            bool
 	Timeout             time.Duration // of one command
+	Busy                bool          // one more send, at a fifth of the rate, goes beside the receives
+	TimeScale           int
+	Spinning            Spinning
 
 	Users
 	Mbit        float64 // of each user
@@ -47,9 +50,9 @@ type Far struct {
 func (f Far) Plan() Plan {
 	const nodeMTU = 9000 // which spares the machine
 	p := Plan{
-		Workload: workload.Workload{Seed: f.Seed, TimeScale: 1, Timeout: f.Timeout}, RoundTrips: farTrips, Congestion: f.Congestion, NodeMTU: nodeMTU,
+		Workload: workload.Workload{Seed: f.Seed, TimeScale: max(f.TimeScale, 1), Timeout: f.Timeout}, RoundTrips: farTrips, Congestion: f.Congestion, NodeMTU: nodeMTU,
 		Users: f.Users, Broken: map[int]bool{}, Source: f.Source, Copies: cmp.Or(f.Copies, workload.Copies), SendFlags: []string{"--verbose"},
-		InStages: true, Kill: f.Kill, WatchRepair: f.Kill > 0, SendOnly: f.SendOnly,
+		Spinning: f.Spinning, InStages: true, Kill: f.Kill, WatchRepair: f.Kill > 0, SendOnly: f.SendOnly,
 	}
 	if p.Users.Loss = f.LossPercent / 100; f.Kill > 0 {
 		p.TimeScale = workload.TimeScale
@@ -77,6 +80,13 @@ func (f Far) Plan() Plan {
 		}
 		p.Deliveries = append(p.Deliveries, d)
 	}
+	if f.Busy {
+		const share = 0.2
+		p.Deliveries = append(p.Deliveries, workload.Delivery{
+			Bytes:  int64(share * float64(f.Bytes) * float64(f.Senders*f.Recipients)),
+			Sender: workload.Trip{Link: link(0, share*f.Mbit), At: time.Millisecond}, Recipients: []workload.Trip{{Link: link(1, f.Mbit)}},
+		})
+	}
 	return p
 }
 
@@ -92,6 +102,9 @@ type FarTransfer struct {
 	Moved float64 `json:"moved"` // through the command's sockets
 	Wire  float64 `json:"wire"`  // over its link, with headers and what TCP sent again
 	Usual float64 `json:"usual"` // the share of the link that its median second filled
+	// Offered is the payload that holders sent to a recipient, with what was lost or dropped on the way.
+	Offered float64 `json:"offered,omitempty"`
+	Beside  float64 `json:"beside_mbit,omitempty"` // see [Users.Beside]
 	Cost
 	Failure string `json:"failure,omitempty"`
 }
@@ -103,14 +116,23 @@ type FarReport struct {
 	Copies   float64       `json:"copies"` // on the relays' disks after the last handoff
 	Repair   *Repair       `json:"repair,omitempty"`
 	Receives []FarTransfer `json:"receives"`
+	Served   float64       `json:"served_mb_per_second"` // to all recipients, until the last has ended
+	Relays   Cost          `json:"relays"`
+	// CPUPerGB is the CPU-seconds for each GB of the sender, the recipient and a relay.
+	// A relay's GB is one that it stores or serves.
+	CPUPerGB [3]float64 `json:"cpu_seconds_per_gb"`
 }
 
 // Report returns the figures of a run of f's plan.
 func (f Far) Report(played Played) FarReport {
 	const tcpIPBytes = 52
 	size, rate := float64(f.Bytes), f.Mbit*1e6/8
-	r := FarReport{Seed: f.Seed, Copies: round(float64(played.StoredBytes) / size / float64(f.Senders)), Repair: played.Repair}
+	r := FarReport{Seed: f.Seed, Copies: round(float64(played.StoredBytes) / size / float64(f.Senders)), Repair: played.Repair, Relays: played.Relays}
+	var slowest float64
 	for _, trip := range played.Trips {
+		if trip.Delivery == f.Senders { // it only keeps the relays busy
+			continue
+		}
 		seconds := trip.Wait.Seconds()
 		t := FarTransfer{
 			Host: trip.Host, Site: trip.Link.Region, Seconds: round(seconds), Stretch: round(seconds * rate * float64(f.MTU-tcpIPBytes) / float64(f.MTU) / size),
@@ -120,13 +142,27 @@ func (f Far) Report(played Played) FarReport {
 		if f.Trip > 0 {
 			t.Trips = round(seconds / f.Trip.Seconds())
 		}
+		if t.Beside = round(float64(trip.Beside) * 8 / 1e6 / seconds); !trip.Sends() && !f.Beside {
+			t.Offered = round(float64(trip.Offered) * float64(f.MTU-tcpIPBytes) / float64(f.MTU) / size)
+		}
 		if trip.Sends() {
 			r.Sends = append(r.Sends, t)
 		} else {
-			r.Receives = append(r.Receives, t)
+			r.Receives, slowest = append(r.Receives, t), max(slowest, seconds)
+			r.Served = round(size * float64(len(r.Receives)) / 1e6 / slowest)
 		}
 	}
+	// Each copy is stored once, and served once unless it comes from its sender.
+	relayed := 2*float64(played.StoredBytes) + size*float64(len(r.Receives)-len(r.Sends))
+	r.CPUPerGB = [3]float64{cpuPerGB(r.Sends, size), cpuPerGB(r.Receives, size), round(r.Relays.CPUSeconds * 1e9 / max(relayed, 1))}
 	return r
+}
+
+func cpuPerGB(transfers []FarTransfer, size float64) (mean float64) {
+	for _, t := range transfers {
+		mean += t.CPUSeconds * 1e9 / size / float64(len(transfers))
+	}
+	return round(mean)
 }
 
 // Text returns a line for each transfer.
@@ -136,6 +172,12 @@ func (r FarReport) Text() string {
 		for _, t := range transfers {
 			fmt.Fprintf(&text, "%-7s %-7s site %d %7.2f s, stretch %.3f, %.1f round trips, moved %.3f, wire %.3f, usually %.2f of the link, %.1f CPU s, %d MB",
 				verb, t.Host, t.Site, t.Seconds, t.Stretch, t.Trips, t.Moved, t.Wire, t.Usual, t.CPUSeconds, t.PeakBytes/1e6)
+			if t.Offered > 0 {
+				fmt.Fprintf(&text, ", holders sent %.3f", t.Offered)
+			}
+			if t.Beside > 0 {
+				fmt.Fprintf(&text, ", %.2f Mbit/s beside it", t.Beside)
+			}
 			if t.Failure != "" {
 				text.WriteString(" FAILED: " + t.Failure)
 			}
@@ -148,5 +190,7 @@ func (r FarReport) Text() string {
 		fmt.Fprintln(&text, r.Repair)
 	}
 	list("receive", r.Receives)
+	fmt.Fprintf(&text, "%.1f MB/s were served\n", r.Served)
+	fmt.Fprintf(&text, "CPU s a GB: sender %.2f, recipient %.2f, relay %.2f. The largest relay took %d MB\n", r.CPUPerGB[0], r.CPUPerGB[1], r.CPUPerGB[2], r.Relays.PeakBytes/1e6)
 	return text.String()
 }

@@ -61,28 +61,43 @@ func (r *run) chargeNodes(sign float64, nodes ...*hosted.Node) {
 	}
 }
 
-// Idle is the share of a core that relays take while they only hold and keep deliveries.
+// Idle is what relays take while they only hold and keep deliveries: a share of a core, and
+// the bytes a day that one sends and receives on average, without the packets' headers.
 type Idle struct {
-	Mean float64 `json:"mean"`
-	Most float64 `json:"most"`
+	Mean      float64 `json:"mean"`
+	Most      float64 `json:"most"`
+	BytesADay float64 `json:"bytes_a_day"`
+}
+
+// trafficOfRelays returns what they have sent and received, on average.
+func (r *run) trafficOfRelays(ctx context.Context) (bytes float64) {
+	for _, n := range r.network.Relays {
+		status, err := r.network.Status(ctx, n)
+		r.check(err)
+		bytes += float64(status.SentBytes + status.ReceivedBytes)
+	}
+	return bytes / float64(len(r.network.Relays))
 }
 
 // watchIdle first lets the uploads' connections close.
 func (r *run) watchIdle(ctx context.Context) {
 	shares, idle := make([]float64, len(r.relays)), new(Idle)
-	for _, step := range []struct {
-		wait time.Duration
-		sign float64
-	}{{2 * r.Rest, -1}, {r.Rest, 1}} {
-		_ = wait.Sleep(ctx, step.wait)
+	charge := func(sign float64) {
 		for i, n := range r.network.Relays {
 			usage, err := n.Usage()
 			r.check(err)
-			shares[i] += step.sign * usage.CPU.Seconds() / r.Rest.Seconds()
+			shares[i] += sign * usage.CPU.Seconds() / r.Rest.Seconds()
 		}
 	}
+	_ = wait.Sleep(ctx, 2*r.Rest)
+	since, before := time.Now(), r.trafficOfRelays(ctx)
+	charge(-1)
+	_ = wait.Sleep(ctx, r.Rest)
+	charge(1)
+	days := time.Since(since).Hours() / 24
+	idle.BytesADay = (r.trafficOfRelays(ctx) - before) / days
 	for _, share := range shares {
-		*idle = Idle{idle.Mean + share/float64(len(shares)), max(idle.Most, share)}
+		idle.Mean, idle.Most = idle.Mean+share/float64(len(shares)), max(idle.Most, share)
 	}
 	r.note(func(p *Played) { p.Idle = idle })
 }
@@ -190,9 +205,9 @@ func (r *run) countHomes(ctx context.Context) {
 	defer cancel()
 	_ = hosted.Each(len(r.relays), func(i int) error {
 		if relay := r.network.Relays[i]; !relay.Host.Remote {
-			reach, _ := r.network.Reach(ctx, relay)
+			status, _ := r.network.Status(ctx, relay)
 			stored := relay.DiskBytes()
-			r.note(func(p *Played) { p.Homes.Note(relay.Host.OutboundOnly, stored, reach.SplicedBytes) })
+			r.note(func(p *Played) { p.Homes.Note(relay.Host.OutboundOnly, stored, status.Reach.SplicedBytes) })
 		}
 		return nil
 	})

@@ -39,13 +39,15 @@ type Plan struct {
 	Users      Users
 	Broken     map[int]bool // the relays half of whose paths are dead or very lossy
 
+	Spinning Spinning
+
 	Files            int    // in each package; more than 1 make it a folder
 	Source           string // a file to send in place of new data
 	Copies           int
 	Flags, SendFlags []string // of every transfer, and of sends alone
 
 	// InStages has the receives begin together after the last handoff, with a timeout of their own.
-	// The next four need it, and it needs a single machine.
+	// A send with a later start goes beside them. The next four need it, and it needs a single machine.
 	InStages    bool
 	Rest        time.Duration // for which idle relays are watched between the stages, after twice as long
 	Kill        int           // so many of the fullest relays die between the stages
@@ -58,10 +60,14 @@ type Plan struct {
 
 // Users is what all users' hosts have beside a workload's link.
 type Users struct {
-	Trip  time.Duration // that the link adds to a round trip
-	Loss  float64       // the share of packets, each way
-	MTU   int
-	Cores int // to which each is held, or 0
+	Trip time.Duration // that the link adds to a round trip
+	Loss float64       // the share of packets, each way
+	MTU  int
+	// Router is the number of connections beyond which it drops new ones, or 0.
+	Router int
+	Cores  int // to which each is held, or 0
+	// Beside has one CUBIC connection share the link with each transfer, in its direction. It needs a single machine.
+	Beside bool
 }
 
 // PlanOf returns the plan that plays w as the seeded host does.
@@ -104,7 +110,7 @@ func (r *run) cast() {
 	if fault, planned := r.Replaced(); planned {
 		r.successor = add(r.Records[fault.Node], links.Place{Sound: true}, r.NodeMTU)
 	}
-	r.links.Bundling = fastest > links.FastMbit && len(r.Machines) == 0 && r.Users.Loss == 0 && len(r.Broken) == 0 // a loss would take a whole bundle
+	r.links.Bundling = fastest >= links.FastMbit && len(r.Machines) == 0 && r.Users.Loss == 0 && len(r.Broken) == 0 // a loss would take a whole bundle
 	r.links.Deal()
 }
 

@@ -111,6 +111,11 @@ func (r *run) play(ctx context.Context) (err error) {
 		defer func() { r.check(stop()) }()
 	}
 	r.check(r.listHosts())
+	spinDown, err := r.spinUp(ctx)
+	defer spinDown()
+	if err != nil {
+		return err
+	}
 	defer func() { r.check(r.stopNodes()) }()
 	if err := r.startNodes(ctx); err != nil {
 		return err
@@ -119,7 +124,7 @@ func (r *run) play(ctx context.Context) (err error) {
 	if err := r.prepare(ctx); err != nil {
 		return err
 	}
-	if r.PlainTCP {
+	if r.coolDisks(); r.PlainTCP {
 		if err := r.timePlainTCP(ctx); err != nil {
 			return err
 		}
@@ -154,6 +159,7 @@ func (r *run) transfer(ctx context.Context) error {
 	var background, work sync.WaitGroup
 	background.Go(func() { r.strike(aside) })
 	background.Go(func() { r.meter(aside) })
+	background.Go(func() { r.watchFootprints(aside) })
 	background.Go(func() {
 		if cut, ok := r.cut(); ok && r.await(aside, cut.At) == nil {
 			r.noteInReach(cut)

@@ -27,8 +27,10 @@ type Trip struct {
 	Cost
 	Host    string `json:"host"`
 	Machine int    `json:"machine"`
-	Wire    int64  `json:"wire"`  // bytes over its link, with headers and what TCP sent again
-	Usual   int64  `json:"usual"` // of those, in its median second
+	Wire    int64  `json:"wire"`              // bytes over its link, with headers and what TCP sent again
+	Usual   int64  `json:"usual"`             // of those, in its median second
+	Offered int64  `json:"offered,omitempty"` // to its link by other hosts, with what was dropped
+	Beside  int64  `json:"beside,omitempty"`  // that another program's connection moved meanwhile
 	// ID is its delivery's, and Stranded says that too few copies of that were in reach during a cut.
 	ID       string `json:"id"`
 	Stranded bool   `json:"stranded,omitempty"`
@@ -59,6 +61,8 @@ type bulk struct {
 	Events  []history.Event
 	LogEnds []string
 	InReach []Copy // during a cut
+
+	Footprints []Footprint
 }
 
 // A part is what one machine posts.
@@ -81,7 +85,7 @@ func (b bulk) trimmed(users int) bulk {
 func (p *Played) add(other Played) {
 	p.Trips, p.Plain, p.Trouble = append(p.Trips, other.Trips...), append(p.Plain, other.Plain...), append(p.Trouble, other.Trouble...)
 	p.Machines, p.Events, p.LogEnds = append(p.Machines, other.Machines...), append(p.Events, other.Events...), append(p.LogEnds, other.LogEnds...)
-	p.InReach = append(p.InReach, other.InReach...)
+	p.InReach, p.Footprints = append(p.InReach, other.InReach...), append(p.Footprints, other.Footprints...)
 	p.Relays.add(other.Relays)
 	p.Records.add(other.Records)
 	p.Idle = cmp.Or(p.Idle, other.Idle)
@@ -168,6 +172,7 @@ func (p *Played) Text(worst int) string {
 	if p.Replaced > 0 {
 		fmt.Fprintf(&text, "A record node was replaced in %.1f s.\n", p.Replaced.Seconds())
 	}
+	p.writeFootprints(&text)
 	fmt.Fprintf(&text, "Memory: %d MB in a client, %d MB in a relay. ", clientBytes/1e6, p.Relays.PeakBytes/1e6)
 	p.writeMachines(&text, worst)
 	fmt.Fprintf(&text, "The checker finds %d violations in %d commands.", len(p.Verdict.Violations), p.Verdict.Counts["commands"])

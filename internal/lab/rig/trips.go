@@ -72,6 +72,9 @@ func (t *traveller) call(verb, delivery string, args ...string) client.Call {
 func (r *run) prepare(ctx context.Context) error {
 	err := hosted.Each(len(r.users), func(i int) (err error) {
 		r.users[i].user, err = r.network.Join(ctx, r.users[i].port.Host)
+		if at := r.users[i].port; err == nil && r.Users.Router > 0 && !at.Remote {
+			err = at.LimitConns(ctx, r.Users.Router)
+		}
 		return err
 	})
 	if err != nil {
@@ -110,11 +113,19 @@ func (r *run) pack(ctx context.Context, sender *traveller) (err error) {
 	return err
 }
 
-// travelInStages has all send, and then all receive.
+// travelInStages has all send, and then all receive. A delivery whose sender has a later start is one stage behind.
 func (r *run) travelInStages(ctx context.Context) {
 	r.say("sending")
 	before := cluster.DiskBytes(processes(r.network.Relays))
-	r.travelAll(ctx, slices.DeleteFunc(r.local(), func(t *traveller) bool { return !t.sends() }))
+	var stages [3][]*traveller
+	for _, t := range r.local() {
+		stage := int(min(t.users[0].At, 1))
+		if !t.sends() {
+			stage++
+		}
+		stages[stage] = append(stages[stage], t)
+	}
+	r.travelAll(ctx, stages[0])
 	r.note(func(p *Played) { p.StoredBytes = cluster.DiskBytes(processes(r.network.Relays)) - before })
 	if r.Rest > 0 {
 		r.say("resting")
@@ -127,7 +138,9 @@ func (r *run) travelInStages(ctx context.Context) {
 	}
 	if !r.SendOnly {
 		r.say("receiving")
-		r.travelAll(ctx, slices.DeleteFunc(r.local(), (*traveller).sends))
+		r.coolDisks()
+		r.travelAll(ctx, stages[1])
+		r.travelAll(ctx, stages[2])
 	}
 }
 
@@ -194,9 +207,11 @@ func (r *run) tripOf(t *traveller, failure string) Trip {
 
 // time runs a transfer, and notes how it went.
 func (r *run) time(ctx context.Context, t *traveller, c client.Call, then func(*history.Command)) {
-	trip, watched := r.tripOf(t, ""), watchLink(t)
+	beside := r.flowBeside(ctx, t)
+	trip, watched, offered := r.tripOf(t, ""), watchLink(t), t.port.Offered()
 	c.Args, c.Then = append(c.Args, r.Flags...), func(done *history.Command) {
 		trip.Wire, trip.Usual = watched()
+		trip.Offered, trip.Beside = t.port.Offered()-offered, beside()
 		then(done)
 	}
 	command, result := r.clients.Once(ctx, c)

@@ -29,6 +29,7 @@ type Delivery struct {
 	HandedOff, Released bool
 
 	net       *Network
+	crowd     []workload.Trip
 	cancelled bool
 	confirmed bool
 	roots     []signed.Message // by stripe
@@ -37,6 +38,8 @@ type Delivery struct {
 	put       map[frame.Piece]int // the bytes that the sender has put of each
 	built     int64               // the bytes of those that relays have written, and it has not
 	suspects  []*Relay            // that the sender has taken to withhold rows, once for each time
+	signedBy  []int               // how many relays have signed for each lot
+	surplus   int                 // see [Result]
 	rankedOn  *roster.Roster
 	ranked    []roster.Relay
 }
@@ -58,7 +61,7 @@ func (net *Network) addDelivery(plan workload.Delivery) error {
 		grant.Votes = append(grant.Votes, signed.Attach(card, statement.Vote{}, none))
 	}
 	d := &Delivery{
-		Admitted: grant.Trust(net.Config, offer), Number: len(net.Deliveries), net: net,
+		Admitted: grant.Trust(net.Config, offer), Number: len(net.Deliveries), net: net, crowd: plan.Crowd, signedBy: make([]int, g.Lots()),
 		copies: make([][]uint8, g.Lots()), put: map[frame.Piece]int{},
 	}
 	for stripe := range g.Stripes() {
@@ -115,6 +118,10 @@ func (d *Delivery) Release() {
 func (d *Delivery) lookUp(from *world.Node, r *roster.Roster, lots delivery.LotSet, done func([]claim)) {
 	const wanted, hedgeAfter, linger, timeout = roster.FirstKeepers, 700 * time.Millisecond, 50 * time.Millisecond, 20 * time.Second
 	waiting, start := r.Ranked(d.ID, 3*roster.KeeperCount, func(roster.Relay) bool { return true }), d.net.Elapsed()
+	call := from.Call
+	if from == d.Sender.Node {
+		call = from.CallOnce
+	}
 	var claims []claim
 	answers, pending, ended := 0, 0, false
 	end := func() {
@@ -138,7 +145,7 @@ func (d *Delivery) lookUp(from *world.Node, r *roster.Roster, lots delivery.LotS
 		for ; keepers > 0 && len(waiting) > 0 && !ended; keepers-- {
 			to := d.net.relays[waiting[0].ID]
 			waiting, pending = waiting[1:], pending+1
-			from.Call(to.Node, 2*askBytes, timeout, func(reply world.Reply) {
+			call(to.Node, 2*askBytes, timeout, func(reply world.Reply) {
 				found := to.keeper.lookup(d, lots)
 				reply(found.bytes(), func() { heard(found) })
 			}, func(error) { heard(nil) })

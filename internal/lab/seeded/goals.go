@@ -30,6 +30,8 @@ func workloadScenarios() (scenarios []Scenario) {
 			s.goals, s.limit = overloadGoals, 5*s.limit
 		case strings.HasPrefix(name, "long"):
 			s.goals, s.limit = longGoals, 2*time.Hour
+		case name == "soak":
+			s.goals, s.limit = nil, 3*time.Hour
 		case strings.HasPrefix(name, "jam"):
 			s.goals, s.limit = nil, time.Hour
 		}

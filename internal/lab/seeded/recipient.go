@@ -19,6 +19,8 @@ const (
 	wholeRecordBytes = 10_500
 	// hintBytes names a holder of the first stripe in each node's first answer.
 	hintBytes = 12
+	// askAllCalls are under way at once in a search of everyone, as in package lookup.
+	askAllCalls = 64
 )
 
 // What a recipient's disk has of a piece.
@@ -64,8 +66,8 @@ func (r *recipient) run() {
 	}
 	begin := func() {
 		r.begin(download.New(download.Config{
-			Delivery: d.ID, Geometry: d.Geometry, Ticket: ticketOf(r.ID), Timers: r.net.Config.Timers, IsRoot: d.areHashes,
-			Listed: r.listed, Whole: true, Limit: r.Link().Limit,
+			Delivery: d.ID, Geometry: d.Geometry, Copies: d.Copies, Ticket: ticketOf(r.ID), Timers: r.net.Config.Timers, IsRoot: d.areHashes,
+			Listed: r.listed, Whole: true, Limit: r.Link().Limit, LeastFlows: r.leastFlows(),
 		}), r.do)
 	}
 	roots, first := digest.Size*d.Geometry.Lots(), wholeRecordBytes+hintBytes*len(r.signers(d.Geometry.Width()))
@@ -223,7 +225,8 @@ func (r *recipient) found(claims []claim) {
 
 func (r *recipient) search(reach download.Reach) {
 	d, listed := r.Of, r.net.roster
-	end := func() { r.Tell(download.Searched{}) }
+	unheard := false
+	end := func() { r.Tell(download.Searched{Unheard: unheard}) }
 	if reach == download.Signers {
 		if r.found(r.signers(d.Geometry.Width())); d.Geometry.Stripes() == 1 {
 			end()
@@ -240,14 +243,17 @@ func (r *recipient) search(reach download.Reach) {
 			end()
 			return
 		}
-		all(r.net.Relays, end, func(relay *Relay, done func()) {
-			r.Call(relay.Node, askBytes, 5*time.Second, func(reply world.Reply) {
+		some(r.net.Relays, askAllCalls, end, func(relay *Relay, done func()) {
+			r.CallOnce(relay.Node, askBytes, 5*time.Second, func(reply world.Reply) {
 				c, _ := relay.probed(d, nil)
 				reply(recordBytes, func() {
 					r.found([]claim{c})
 					done()
 				})
-			}, func(error) { done() })
+			}, func(error) {
+				unheard = true
+				done()
+			})
 		})
 	})
 }

@@ -49,7 +49,7 @@ func newSender(t *Transfer) *sender {
 
 func (s *sender) run() {
 	config := upload.Config{
-		Terms: placement.TermsOf(s.Of.Admitted), Recipients: len(s.Of.Recipients), Cached: s.net.roster, Limit: s.Link().Limit, Probe: s.net.Config.Timers.Probe, Rand: s.net.newRand(),
+		Terms: placement.TermsOf(s.Of.Admitted), Recipients: len(s.Of.Recipients) + len(s.Of.crowd), Cached: s.net.roster, Limit: s.Link().Limit, Probe: s.net.Config.Timers.Probe, Rand: s.net.newRand(),
 		Place: func(relay identity.ID, lots delivery.LotSet) custody.Placement {
 			return custody.Placement{Relay: relay, Lots: lots, Signature: ticketOf(relay)}
 		},
@@ -234,35 +234,35 @@ func (s *sender) publish(job upload.Publish) {
 
 func (s *sender) survey(job upload.Survey) {
 	var found []upload.Finding
-	asked, more := map[identity.ID]bool{}, job.Menders
-	ask := func(id identity.ID, done func()) {
-		r := s.net.relays[id]
-		if asked[id] {
+	end := func() { s.Tell(upload.Surveyed{Found: found}) }
+	askKeepers := func() {
+		if len(found) == len(job.Relays) && !job.Menders {
+			end()
+			return
+		}
+		s.Of.lookUp(s.Node, job.Roster, delivery.LotSet{}, func(claims []claim) {
+			for _, c := range claims {
+				if !slices.Contains(job.Relays, c.holder.ID) {
+					found = append(found, upload.Finding{Relay: c.holder.ID, Signed: c.record.Lots})
+				}
+			}
+			end()
+		})
+	}
+	some(job.Relays, job.AtOnce, askKeepers, func(id identity.ID, done func()) {
+		if _, listed := job.Roster.Get(id); !listed {
 			done()
 			return
 		}
-		asked[id] = true
-		s.Call(r.Node, askBytes, keeperTimeout, func(reply world.Reply) {
+		r := s.net.relays[id]
+		s.CallOnce(r.Node, askBytes, keeperTimeout, func(reply world.Reply) {
 			c, answer := r.probed(s.Of, nil)
 			reply(recordBytes, func() {
 				found = append(found, upload.Finding{Relay: id, Signed: c.record.Lots, Filling: answer.Filling, Placed: c.placed})
 				done()
 			})
-		}, func(error) {
-			more = true
-			done()
-		})
-	}
-	end := func() { s.Tell(upload.Surveyed{Found: found}) }
-	all(job.Relays, func() {
-		if !more {
-			end()
-			return
-		}
-		s.Of.lookUp(s.Node, job.Roster, delivery.LotSet{}, func(claims []claim) {
-			all(claims, end, func(c claim, done func()) { ask(c.holder.ID, done) })
-		})
-	}, ask)
+		}, func(error) { done() })
+	})
 }
 
 func (s *sender) encode(job upload.Encode) {
@@ -303,5 +303,5 @@ func (s *sender) verify(job upload.Verify) {
 	if err == nil {
 		s.receipts[s.net.relays[job.Relay]] = receipt{record.Lots, signedAt(job.Receipt.Record)}
 	}
-	s.compute(200<<10, func() { s.Tell(upload.Verified{Relay: job.Relay, Lots: record.Lots, Err: err}) })
+	s.compute(200<<10/s.net.Weight, func() { s.Tell(upload.Verified{Relay: job.Relay, Lots: record.Lots, Err: err}) })
 }

@@ -170,15 +170,22 @@ func (w *world) advance(f *fill, target *relay, spareHalves int64) {
 // whether it has sources left.
 func (w *world) draw(f *fill, want, spareHalves int64) (got int64, sourced bool) {
 	if f.rebuild {
-		return w.drawRows(f.delivery, f.stripe, want, spareHalves)
+		got, sourced = w.drawRows(f.delivery, f.stripe, want, spareHalves)
+		w.report.ReachableRepair += got
+		return got, sourced
 	}
 	if f.class == handoff { // one piece in k comes from the sender
 		got = want / int64(f.nSources+1)
 	}
-	for _, i := range f.sources[:f.nSources] {
-		if source := &w.all[i]; w.serves(source) {
-			n := min(want-got, source.up.room(w.turn, spareHalves))
-			got, source.up.left, sourced = got+n, source.up.left-n, true
+	target := &w.all[f.target]
+	for _, i := range w.inOrder(f) {
+		source := &w.all[i]
+		spliced := source.outbound && target.outbound
+		if w.serves(source) && (!spliced || !sourced) {
+			n := w.send(source, want-got, spareHalves, spliced)
+			if got, sourced = got+n, true; f.ordered && (spliced || !source.outbound) {
+				w.report.ReachableRepair += n
+			}
 		}
 	}
 	if !sourced && !f.ordered { // the sender reads the source again
@@ -193,16 +200,21 @@ func (w *world) drawRows(d *job, s *stripe, want, spareHalves int64) (got int64,
 	var taken [256]int64
 	var seen [256]bool
 	each, lots := (want+int64(d.g.Data)-1)/int64(d.g.Data), 0
-	for _, c := range s.copies {
-		source := &w.all[c.relay]
-		if !w.serves(source) {
-			continue
+	draw := func(spliced bool) {
+		for _, c := range s.copies {
+			source := &w.all[c.relay]
+			if !w.serves(source) || source.outbound != spliced || spliced && seen[c.column] {
+				continue
+			}
+			if !seen[c.column] {
+				seen[c.column], lots = true, lots+1
+			}
+			n := w.send(source, min(each-taken[c.column], want-got), spareHalves, spliced)
+			taken[c.column], got = taken[c.column]+n, got+n
 		}
-		if !seen[c.column] {
-			seen[c.column], lots = true, lots+1
-		}
-		n := min(each-taken[c.column], want-got, source.up.room(w.turn, spareHalves))
-		taken[c.column], got, source.up.left = taken[c.column]+n, got+n, source.up.left-n
+	}
+	if draw(false); lots < d.g.Data {
+		draw(true)
 	}
 	if lots < d.g.Data {
 		return 0, false

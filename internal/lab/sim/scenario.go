@@ -46,6 +46,8 @@ type Scenario struct {
 	DoublesAt time.Duration `json:"doubles_at_ns,omitempty"`
 	// Limited is the share of the relays that have a monthly limit, or work only some hours.
 	Limited float64 `json:"limited,omitempty"`
+	// Outbound is the share of the honest relays that are outbound-only.
+	Outbound float64 `json:"outbound,omitempty"`
 	// History is how long the record nodes have watched the relays before the start.
 	History time.Duration `json:"history_ns,omitempty"`
 	// Largest is the share of the relays that the largest volunteer runs. With 0,
@@ -136,8 +138,8 @@ func (s Scenario) validate() error {
 		return fault.Usage.Errorf("the churn must be 0 to 100 an hour, and the largest volunteer's share at least 0 and below 1")
 	case s.Shape != 0 && !(s.Shape >= 0.2 && s.DoublesAt == 0) || !(s.Returns >= 0 && s.Returns <= 1) || s.Returns > 0 && s.Shape == 0:
 		return fault.Usage.Errorf("a shape must be 0.2 or more, and its churn can't double; the share that returns must be 0 to 1, and needs a shape")
-	case !(s.Limited >= 0 && s.Limited <= 1):
-		return fault.Usage.Errorf("the share of limited relays must be 0 to 1")
+	case !(s.Limited >= 0 && s.Limited <= 1) || !(s.Outbound >= 0 && s.Outbound < 1):
+		return fault.Usage.Errorf("the share of limited relays must be 0 to 1, and that of outbound-only ones at least 0 and below 1")
 	case len(s.Jobs) == 0 && (s.Deliveries < 1 || s.Smallest < 1 || s.Biggest < s.Smallest):
 		return fault.Usage.Errorf("there must be a delivery, and the smallest size must not exceed the biggest")
 	case s.Coarse < 1 || s.Coarse > 256:

@@ -71,8 +71,8 @@ var sizes = []size{
 // Names returns what [Named] takes: "full", which runs from seeds, "small" for the
 // processes of one machine, and "machines" for a hundred, and "tiny" for two cores;
 // each also with "-cut", "-overload" and "-homes". "fleet-1000" is for that many machines
-// of one core, and has copies for 100, 10 and 1. "long" is the main job, with true timers, and
-// "jam" is many sends among slow relays.
+// of one core, and has copies for 100, 10 and 1. "long" is the main job, with true timers,
+// "jam" is many sends among slow relays, and "soak" is two hours of light work.
 func Names() (names []string) {
 	for _, s := range sizes {
 		names = append(names, s.name, s.name+"-cut", s.name+"-overload", s.name+"-homes")
@@ -83,7 +83,7 @@ func Names() (names []string) {
 	for _, l := range lastings {
 		names = append(names, l.name)
 	}
-	return append(names, jamNames...)
+	return append(append(names, jamNames...), "soak")
 }
 
 // Named returns a workload.
@@ -112,6 +112,9 @@ func Named(name string, seed uint64) (Workload, error) {
 	}
 	if slices.Contains(jamNames, name) {
 		return jam(name, seed), nil
+	}
+	if name == "soak" {
+		return soak(seed), nil
 	}
 	return Workload{}, fmt.Errorf("there is no workload %q, only %s", name, strings.Join(Names(), ", "))
 }

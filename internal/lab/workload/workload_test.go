@@ -58,6 +58,8 @@ func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
 			hash = homes
 		case strings.HasPrefix(name, "fleet"):
 			hash = fleet
+		case name == "soak": // it gives no figure to compare
+			continue
 		case w.TimeScale != 0:
 			hash = lasting
 			fmt.Fprint(hash, w.TimeScale, w.DownOverUp)

@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
+	"baton/internal/system/wait"
 )
 
 // TellTime serves [wire.Clock].
@@ -22,23 +23,14 @@ func AskTime(ctx context.Context, net *network.Network, client *transport.Client
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	net = net.Newest()
-	type answer struct {
-		millis int64
-		err    error
-	}
-	answers := make(chan answer, len(net.Records))
-	for _, node := range net.Records {
-		go func() {
-			millis, err := transport.Do(ctx, client, node, wire.Clock, wire.None{})
-			answers <- answer{millis, err}
-		}()
-	}
 	var times []int64
 	var failure error
-	for range net.Records {
-		if a := <-answers; a.err != nil {
-			failure = a.err
-		} else if times = append(times, a.millis); len(times) > 2*net.Faulty {
+	for millis, err := range wait.Each(net.Records, func(node network.Peer) (int64, error) {
+		return transport.Do(ctx, client, node, wire.Clock, wire.None{})
+	}) {
+		if err != nil {
+			failure = err
+		} else if times = append(times, millis); len(times) > 2*net.Faulty {
 			slices.Sort(times)
 			return time.UnixMilli(times[net.Faulty]), nil
 		}

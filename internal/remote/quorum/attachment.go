@@ -57,6 +57,7 @@ func (c *Client) Collect(ctx context.Context, id delivery.ID, collected signed.M
 
 func (c *Client) attachment(ctx context.Context, request wire.AttachmentRequest) ([]byte, error) {
 	id, hash := request.Delivery, request.Hash
+	request.Knows = wire.KnowsVersions
 	calls, cancel := transport.WhileMoving(context.WithoutCancel(ctx), attachmentTimeout)
 	defer func() { time.AfterFunc(grace, cancel) }() // a call that is cut short loses its connection
 	nodes := c.preferred(int(c.fetching.Add(1) - 1))

@@ -55,7 +55,7 @@ func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- 
 		return nil, fault.Usage.Errorf("%.80q is not a delivery's id or root, nor the start of one", prefix)
 	}
 	nonce, began := newNonce(), time.Now()
-	l := c.askLists(ctx, wire.ListRequest{Prefix: prefix, Show: &nonce}, Catalog{})
+	l := c.askLists(ctx, wire.ListRequest{Prefix: prefix, Show: &nonce, Knows: wire.KnowsVersions}, Catalog{})
 	defer l.stop()
 	for node := range l.calls {
 		if seen != nil {

@@ -91,10 +91,18 @@ func (c *Client) ReadVia(ctx context.Context, addr string, id delivery.ID) (*rec
 		}
 		return nil, fault.Usage.Errorf("the network has no record node at %.100q", addr)
 	}
-	node, nonce := c.net.Records[at], newNonce()
+	r, err := c.readVia(ctx, c.net.Records[at], id)
+	if err == nil && r.Straddles() {
+		return c.readVia(ctx, c.net.Records[at], id)
+	}
+	return r, err
+}
+
+func (c *Client) readVia(ctx context.Context, node network.Peer, id delivery.ID) (*record.Record, error) {
+	nonce := newNonce()
 	via, cancel := transport.WhileMoving(ctx, roundTimeout+grace)
 	defer cancel()
-	answer, err := do(via, c, node, wire.RecordRead, wire.ReadRequest{Delivery: id, Nonce: nonce})
+	answer, err := do(via, c, node, wire.RecordRead, wire.ReadRequest{Delivery: id, Nonce: nonce, Knows: wire.KnowsVersions})
 	if wire.Unknown.Has(err) {
 		if _, err := c.Read(ctx, id); err != nil { // only a quorum can say that there is none
 			return nil, err
@@ -159,7 +167,7 @@ func (c *Client) readWhole(ctx context.Context, last lastRead, nonce custody.Non
 			return reading, err
 		}
 	}
-	return reading, c.writeBack(ctx, reading)
+	return reading, v.writeBack(ctx, reading)
 }
 
 // whole returns the nodes whose views held all that was read.
@@ -171,27 +179,4 @@ func (c *Client) whole(reading *record.Reading) map[identity.ID]bool {
 		}
 	}
 	return whole
-}
-
-func (c *Client) writeBack(ctx context.Context, reading *record.Reading) error {
-	whole := c.whole(reading)
-	if len(whole) >= c.net.Quorum() {
-		return nil
-	}
-	id, entries := reading.Union().ID(), reading.Union().Entries()
-	return gather(ctx, c, round[wire.WriteReply]{
-		what: "write back the record", delivery: id,
-		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
-			if whole[node.ID] {
-				return wire.WriteReply{}, nil
-			}
-			return c.store(ctx, node, id, entries)
-		},
-		take: func(node network.Peer, reply wire.WriteReply) error {
-			if !whole[node.ID] {
-				reading.AddStored(reply.Stored)
-			}
-			return nil
-		},
-	})
 }

@@ -63,7 +63,7 @@ func (c *Client) askViews(ctx context.Context, q question) *views {
 }
 
 func (v *views) request() wire.ReadRequest {
-	return wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief, Check: v.check, For: v.behalf}
+	return wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief, Check: v.check, For: v.behalf, Knows: wire.KnowsVersions}
 }
 
 // shown returns the entries of the views that reading has taken.
@@ -80,17 +80,20 @@ func (v *views) shown(reading *record.Reading) named {
 func (v *views) reader() identity.ID { return cmp.Or(v.behalf, v.client.key.ID()) }
 
 // gather returns a quorum of views that are all empty, or of which none is. It asks
-// again if they leave a slice's state in doubt.
+// again if they leave a slice's state in doubt, and once more if the release came meanwhile.
 func (v *views) gather(ctx context.Context) (*record.Reading, error) {
 	reading, err := v.gatherOnce(ctx)
-	if err != nil || v.rough || !reading.Doubts() {
+	if err != nil || v.rough {
 		return reading, err
+	}
+	if overtaken := reading.Straddles() && v.checked.Summary().Release == nil; !overtaken && (v.check || !reading.Doubts()) {
+		return reading, nil
 	}
 	q := v.question
 	q.checked, q.check, q.early, q.began = reading.Union(), true, nil, time.Time{}
 	again := v.client.askViews(ctx, q)
 	defer again.stop()
-	return again.gatherOnce(ctx)
+	return again.gather(ctx)
 }
 
 func (v *views) gatherOnce(ctx context.Context) (*record.Reading, error) {
@@ -182,7 +185,7 @@ func (c *Client) Batch(ctx context.Context, ids []delivery.ID) *Batch {
 	}
 	for page := range slices.Chunk(ids, wire.MaxViews) {
 		b.pages = append(b.pages, sync.OnceValue(func() map[identity.ID]*pending[wire.ViewsReply] {
-			calls, stop := begin(ctx, c, calling(c, wire.RecordViews, wire.ViewsRequest{Deliveries: page, Nonce: b.nonce, Share: true}))
+			calls, stop := begin(ctx, c, calling(c, wire.RecordViews, wire.ViewsRequest{Deliveries: page, Nonce: b.nonce, Share: true, Knows: wire.KnowsVersions}))
 			context.AfterFunc(ctx, stop)
 			return calls
 		}))

@@ -83,7 +83,7 @@ func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signe
 	}
 	teach := c.teacher(ctx, id)
 	if len(open) > 0 {
-		decided, err := c.vote(ctx, wire.VoteRequest{Delivery: id, Entries: entries, Proposals: open, Attachments: attachments}, teach)
+		decided, err := c.vote(ctx, wire.VoteRequest{Delivery: id, Entries: entries, Proposals: open, Attachments: attachments, Knows: wire.KnowsVersions}, teach)
 		if err != nil {
 			return err
 		}
@@ -99,16 +99,16 @@ func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signe
 			return reply, err
 		},
 	})
-	if errors.Is(err, ErrSplit) {
-		return fault.Later.Wrap(unsettled{err})
+	if fault.Later.Has(err) {
+		return unsettled{err}
 	}
 	return err
 }
 
-// unsettled is an [ErrSplit] that is also [ErrUnsettled].
+// unsettled is an error that is also [ErrUnsettled].
 type unsettled struct{ error }
 
-func (unsettled) Unwrap() error { return ErrUnsettled }
+func (u unsettled) Unwrap() []error { return []error{u.error, ErrUnsettled} }
 
 // store writes entries to one node, and checks its signature for them. The reply
 // has its stamps on the statements in date.

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/remote/chain"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -40,16 +41,11 @@ func (c confirmer) confirm(ctx context.Context, invite network.Issued) error {
 		return wire.Busy.Refuse("too many relays wait to be attached here")
 	}
 	net := c.net.Newest()
-	answers := make(chan error, len(net.Records))
-	for _, node := range net.Records {
-		go func() {
-			_, err := chain.Do(ctx, c.client, net, node, wire.RecordRelayInvite, invite)
-			answers <- err
-		}()
-	}
 	confirmed, refused := 0, 0
-	for range net.Records {
-		switch err := <-answers; {
+	for _, err := range wait.Each(net.Records, func(node network.Peer) (wire.None, error) {
+		return chain.Do(ctx, c.client, net, node, wire.RecordRelayInvite, invite)
+	}) {
+		switch {
 		case err == nil:
 			confirmed++
 		case wire.Conflict.Has(err) || wire.Unknown.Has(err):

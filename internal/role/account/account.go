@@ -5,6 +5,7 @@ package account
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,7 +69,8 @@ func (a *Account) find(ctx context.Context, text string, seen chan<- quorum.Glim
 	if link, err := network.ParseDeliveryLink(text); err == nil {
 		text = link.Delivery.String()
 	}
-	prefix := strings.ToLower(strings.TrimSpace(text))
+	// A script that takes the field from every line of `send --json` has the id several times.
+	prefix := strings.ToLower(strings.Join(slices.Compact(strings.Fields(text)), " "))
 	if prefix == "" {
 		return nil, fault.Usage.Errorf("the delivery's id is empty")
 	}
@@ -84,6 +86,7 @@ func (a *Account) find(ctx context.Context, text string, seen chan<- quorum.Glim
 	if err != nil {
 		return nil, withListHint(err)
 	}
+	a.Progress.Count(len(found.Recipients))
 	a.ahead.keep(found, time.Since(began)/quorum.ColdCallTrips)
 	return found, nil
 }

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
-	"baton/internal/core/network"
-	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/system/wait"
 )
@@ -18,11 +16,11 @@ import (
 func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, see func(Status) error) (Status, error) {
 	const first, longest = 100 * time.Millisecond, 5 * time.Second
 	var seen string
-	var relays lookout
+	relays := Lookouts{}
 	for pause := first; ; pause = min(pause*5/4, longest) {
 		s, err := a.Status(ctx, id, node)
 		if err == nil {
-			err = see(relays.judge(ctx, a, s))
+			err = see(relays.Judge(ctx, a, []Status{s})[0])
 		}
 		if err != nil || s.Arrived() {
 			return s, err
@@ -32,6 +30,9 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 		if s.Standing == record.Cancelled || s.Standing == record.Expired || s.Released {
 			return s, fmt.Errorf("delivery %s is %s, and %d of %d recipients had signed", id.Short(), s.Standing, complete, named)
 		}
+		if s.Replaced() && named > complete && len(s.Unsigned()) == 0 && !s.Partial {
+			return s, fmt.Errorf("delivery %s is replaced by %s: %d of %d recipients had signed, and the others have signed for a later version", id.Short(), s.ReplacedBy.Short(), complete, named)
+		}
 		if now := fmt.Sprint(s.State, s.Recipients); now != seen {
 			seen = now
 			a.Progress.Phase(fmt.Sprintf("waiting for receipts: %d of %d", complete, named), 0)
@@ -40,47 +41,4 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 			return s, err
 		}
 	}
-}
-
-// A lookout follows the verdict on a delivery for one who waits for its receipts.
-type lookout struct {
-	told   placement.Verdict
-	latest placement.Verdict
-	since  time.Time // when latest was first found
-	next   time.Time
-}
-
-// judge asks once in each of the keepers' rounds, since they learn nothing sooner. It warns of danger, and of its end.
-func (l *lookout) judge(ctx context.Context, a *Account, s Status) Status {
-	if !s.held() || s.Arrived() {
-		return s
-	}
-	if timers, before := a.Home.Network.Timers, l.told; !time.Now().Before(l.next) {
-		verdict := a.Judged(ctx, s).Custody
-		if ctx.Err() != nil || verdict == Released || verdict == Uploading { // the record tells of those
-			return s
-		}
-		l.note(verdict, time.Now(), timers)
-		if l.next = time.Now().Add(timers.Probe); l.told != before && (worrying(l.told) || worrying(before)) {
-			a.Progress.Warn(fmt.Sprintf("delivery %s is %s: %s", s.Delivery.Short(), l.told, Explain(l.told)))
-		}
-	}
-	s.Custody = l.told
-	return s
-}
-
-// note takes a verdict. A relay that reboots makes a safe delivery short, and one that leaves is
-// silent until the roster drops it. Those verdicts are told only if they last well beyond such causes.
-func (l *lookout) note(verdict placement.Verdict, now time.Time, timers network.Timers) {
-	if verdict != l.latest {
-		l.latest, l.since = verdict, now
-	}
-	mayPass := verdict == Unknown || verdict == placement.Short && l.told == placement.Safe
-	if !mayPass || now.Sub(l.since) >= timers.Audit {
-		l.told = verdict
-	}
-}
-
-func worrying(v placement.Verdict) bool {
-	return v == placement.Endangered || v == placement.Lost || v == Unknown
 }

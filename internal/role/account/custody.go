@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/role/recipient"
@@ -54,10 +55,11 @@ type Holder struct {
 	Draining  bool        `json:"draining"`
 }
 
-// Custody asks a delivery's holders what they hold. Short copies are no error.
+// Custody asks a delivery's holders what they hold. Short copies are no error, and
+// holders that have not answered when the command's time is up count as silent.
 func (a *Account) Custody(ctx context.Context, id delivery.ID) (Custody, error) {
 	report, err := recipient.Custody(ctx, a.Receiving(id))
-	if err != nil {
+	if timeIsUp := fault.Later.Has(err) && report.Lots > 0; err != nil && !timeIsUp {
 		return Custody{}, err
 	}
 	return custodyOf(id, report), nil

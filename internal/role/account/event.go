@@ -22,6 +22,7 @@ const (
 	Delivered       EventKind = "delivered"
 	Cancelled       EventKind = "cancelled"
 	Expired         EventKind = "expired"
+	Replaced        EventKind = "replaced"
 )
 
 // An Event is one thing that has happened to a delivery.
@@ -64,7 +65,13 @@ func (s Status) Events(told func(id string) bool) (events []Event) {
 	if last, turns := s.lastVerdict(told); s.Custody != "" && s.Custody != last {
 		events = append(events, s.verdictEvent(s.Custody, turns))
 	}
-	add(s.Standing == record.Delivered, Delivered)
+	if s.Standing == record.Delivered { // which it is again after an add, with more receipts
+		receipts := slices.DeleteFunc(slices.Clone(s.Recipients), func(r Recipient) bool { return r.State != record.Complete })
+		events = append(events, Event{Kind: Delivered, Status: s, Turn: strconv.Itoa(len(receipts))})
+	}
+	if s.Replaced() {
+		events = append(events, Event{Kind: Replaced, Status: s, Turn: s.ReplacedBy.Short()})
+	}
 	add(s.Standing == record.Cancelled, Cancelled)
 	add(s.Standing == record.Expired, Expired)
 	return events

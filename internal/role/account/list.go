@@ -86,7 +86,7 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 				found, err := batch.Read(ctx, id)
 				if err == nil {
 					read[i] = knowing(viewer.Status(found), found, catalog)
-					a.Progress.Phase(readingRecords, 0) // progress for --timeout, but no more time for a plain query
+					a.Progress.Count(1)
 				}
 				return err
 			})
@@ -104,6 +104,7 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 	}
 	slices.SortFunc(all, Older)
 	a.markStalled(ctx, all...)
+	amongEachOther(all)
 	return all, err
 }
 

@@ -23,6 +23,9 @@ func (a *Account) WithFiles(ctx context.Context, r *record.Record) ([]byte, erro
 		return nil, err
 	}
 	secrets, isSender := opening.Secrets{Listing: kept.Listing()}, r.Sender == a.Home.ID()
+	if r.IsPatch() {
+		secrets.Listing, secrets.Recipe = kept.EncodedPatch()
+	}
 	sample, sampled := kept.Sample()
 	if secrets.Listing == nil || !sampled {
 		hint := "receive it, or run `baton check` on the files, and then try again"

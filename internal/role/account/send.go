@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/files/source"
 	"baton/internal/home/label"
+	"baton/internal/home/memo"
 	"baton/internal/role/sender"
 	"baton/internal/system/disk"
 )
@@ -36,6 +37,9 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 				return sender.Result{}, err
 			}
 		}
+	}
+	if earlier := memo.Files(a.Home, options.Replaces); earlier != nil { // a note such as an embargo holds for the next version too
+		options.Title, options.Note = cmp.Or(options.Title, earlier.Title), cmp.Or(options.Note, earlier.Note)
 	}
 	path, _ := filepath.Abs(options.Path) // the send reports a failure of the same
 	written := label.New(path, options.Title, options.Note)

@@ -2,6 +2,7 @@ package account
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/core/record"
 )
@@ -60,6 +61,13 @@ func (s Status) Signed() (complete, named int) {
 // Arrived reports whether every recipient who is not revoked has signed, and there is one.
 func (s Status) Arrived() bool { return s.Standing == record.Delivered }
 
+// SignedByReader reports whether s is one house's part of a record, and that house has signed.
+// What became of the delivery for the others takes nothing from that.
+func (s Status) SignedByReader() bool {
+	complete, named := s.Signed()
+	return s.Partial && named > 0 && complete == named
+}
+
 // Takers returns the members of a team who have collected the key or signed, and so may have the files.
 func (r Recipient) Takers() []Recipient {
 	return slices.DeleteFunc(slices.Clone(r.Team), func(member Recipient) bool { return !member.Collected && member.State != record.Complete })
@@ -68,4 +76,22 @@ func (r Recipient) Takers() []Recipient {
 // SignedThoughRevoked reports whether the record has a receipt of r's that counts for nothing.
 func (r Recipient) SignedThoughRevoked() bool {
 	return r.State == record.Complete && r.Standing == record.Revoked
+}
+
+// Unsigned returns the recipients that must sign, and have not. None must for a delivery that is
+// cancelled, and none who has signed for a later version.
+func (s Status) Unsigned() []Recipient {
+	return slices.DeleteFunc(slices.Clone(s.Recipients), func(r Recipient) bool {
+		return s.Standing == record.Cancelled || r.Standing == record.Complete || r.Standing == record.Revoked || s.HasLater(r)
+	})
+}
+
+// Deadline returns when the relays delete the data at the latest, or the zero time if that is open or past.
+func (s Status) Deadline() time.Time {
+	if !s.held() {
+		return time.Time{}
+	} else if s.Expires.IsZero() || !s.KeptUntil.IsZero() && s.KeptUntil.Before(s.Expires) {
+		return s.KeptUntil
+	}
+	return s.Expires
 }

@@ -31,6 +31,15 @@ type Status struct {
 	// Holders are the only relays that may hold it, if its sender has restricted that.
 	Holders roster.Filter `json:"held_only_on,omitzero"`
 
+	// Replaces and ReplacedBy are the versions before and after it, if there are any.
+	Replaces   delivery.ID `json:"replaces,omitzero"`
+	ReplacedBy delivery.ID `json:"replaced_by,omitzero"`
+	// LaterCancelled says that the reader can see every later version, and that each is cancelled.
+	LaterCancelled bool `json:"later_cancelled,omitempty"`
+	// Versions are all that are known, oldest first, if there are several. Others have signed for one, and are not named in this.
+	Versions []delivery.ID `json:"versions,omitempty"`
+	Others   []Recipient   `json:"others,omitempty"`
+
 	State    record.State `json:"state"`    // by all that is signed
 	Released bool         `json:"released"` // the relays may delete the data
 	// Custody says how well the relays hold it. Only [Account.Judge] sets it.
@@ -72,9 +81,17 @@ type Recipient struct {
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no good invite left.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 
+	// Latest is the newest of [Status.Versions] that the house has signed for.
+	Latest delivery.ID `json:"latest,omitzero"`
+	// ByEarlierLink says that it is a team of one, who owns an earlier version's link of that name.
+	ByEarlierLink bool `json:"by_earlier_link,omitempty"`
+
 	Link  bool        `json:"link,omitempty"`
 	Owner identity.ID `json:"owner,omitzero"` // the key that has used the link
-	Team  []Recipient `json:"team,omitempty"`
+	// LinkLapses is when a link that is still unused can no longer be used, and Lapsed that this time has come.
+	LinkLapses time.Time   `json:"link_lapses,omitzero"`
+	Lapsed     bool        `json:"lapsed,omitempty"`
+	Team       []Recipient `json:"team,omitempty"`
 }
 
 // A Viewer is who looks at a record. The zero value is a stranger.
@@ -93,7 +110,7 @@ func (a *Account) Viewer() (Viewer, error) {
 func (v Viewer) Status(r *record.Record) Status {
 	s := Status{
 		Delivery: r.ID, From: r.Sender, FromName: v.Contacts.NameOf(r.Sender), FromMember: r.SenderName, Partial: r.Slice != identity.ID{},
-		Bytes: r.Admitted.Geometry.ContentBytes, Copies: r.Admitted.Copies,
+		Replaces: r.Replaces(), ReplacedBy: r.ReplacedBy, Versions: versionsBefore(r), Bytes: r.Bytes(), Copies: r.Admitted.Copies,
 		State: r.State, Released: len(r.Release) > 0, Cancelled: endsByCancel(r),
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, KeepSeconds: r.Keep.Seconds(), KeptUntil: r.KeptUntil, TimesClaimed: r.Admitted.Format == statement.Format1,
@@ -122,13 +139,16 @@ func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Stat
 	return a.statusOf(ctx, viewer, read)
 }
 
-// markStalled sets Stalled as of now. A download that advances signs several times in a patience,
+// markStalled sets Stalled and Lapsed as of now. A download that advances signs several times in a patience,
 // and dates that by the record nodes' time.
 func (a *Account) markStalled(ctx context.Context, statuses ...Status) {
 	patience := new(record.Record).Patience(a.Home.Network)
 	now := sync.OnceValue(func() time.Time { return a.clock.Now(ctx) })
 	for _, s := range statuses {
-		s.eachPerson(func(r *Recipient) { r.Stalled = r.State == record.Receiving && now().Sub(r.Time) > patience })
+		s.eachPerson(func(r *Recipient) {
+			r.Stalled = r.State == record.Receiving && now().Sub(r.Time) > patience
+			r.Lapsed = !r.Revoked && !r.LinkLapses.IsZero() && !now().Before(r.LinkLapses)
+		})
 	}
 }
 

@@ -56,18 +56,12 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 			options.Roster = func(context.Context) (follow.Survey, error) { return roster() }
 			if report, err := recipient.Verdict(ctx, options); err == nil {
 				statuses[i].Custody = custodyOf(s.Delivery, report).Verdict
+				tracker.Count(1)
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // what failed is Unknown
-}
-
-// Judged is [Account.Judge] for one delivery.
-func (a *Account) Judged(ctx context.Context, s Status) Status {
-	one := []Status{s}
-	a.Judge(ctx, one)
-	return one[0]
 }
 
 // InDanger reports whether s was judged to be endangered or lost.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/home"
@@ -22,6 +24,10 @@ type Who struct {
 	Lists  []string // text or CSV files that list people
 	Teams  []Team
 	Links  []string // a name for each house that has not joined
+	// LinkExpires makes those links lapse unless they are used within that long of the handoff, or of a later Add.
+	LinkExpires time.Duration
+	// LinkPassphrase makes them need that too. It is not kept, and is needed to show them again.
+	LinkPassphrase string
 }
 
 // A Team is a house for which any one member signs.
@@ -30,20 +36,46 @@ type Team struct {
 	Members []string // as the People of [Who]
 }
 
-// Address returns whom who stands for.
-func (a *Account) Address(who Who) (to sender.Addressees, err error) {
-	if to.To, err = a.Home.People(who.People, who.Lists...); err != nil {
+// Address returns whom who stands for, if one delivery can be for them.
+func (a *Account) Address(who Who) (sender.Addressees, error) { return Address(a.Home, who) }
+
+// Address is [Account.Address] for a home whose key may be locked.
+func Address(h *home.Home, who Who) (to sender.Addressees, err error) {
+	if to.To, err = h.People(who.People, who.Lists...); err != nil {
 		return to, err
 	}
 	for _, team := range who.Teams {
-		members, err := a.Home.People(team.Members)
+		members, err := h.People(team.Members)
 		if err != nil {
 			return to, err
 		}
 		to.Teams = append(to.Teams, sender.Team{Name: team.Name, Members: members})
 	}
 	to.Links = who.Links
-	return to, nil
+	return to, withNames(h, to.Check())
+}
+
+// A namedError has the user's names where its cause has ids.
+type namedError struct {
+	error
+	text string
+}
+
+func (e namedError) Error() string { return e.text }
+
+func (e namedError) Unwrap() error { return e.error }
+
+// withNames is for mistakes in the recipients, which the user has given by name.
+func withNames(h *home.Home, err error) error {
+	if !fault.Usage.Has(err) {
+		return err
+	}
+	contacts, _ := h.Contacts() // without them the ids stay
+	text := err.Error()
+	for _, name := range contacts.Names() {
+		text = strings.ReplaceAll(text, contacts[name].String(), `"`+printable.Text(name)+`"`)
+	}
+	return namedError{err, text}
 }
 
 // Add names more recipients, or revoked ones again, and returns who's links. One whose link
@@ -53,7 +85,15 @@ func (a *Account) Add(ctx context.Context, id delivery.ID, who Who) ([]sender.Li
 	if err != nil {
 		return nil, err
 	}
-	return a.Editor().Add(ctx, id, to)
+	editor := a.Editor()
+	editor.LinkTerms = LinkTermsOf(who)
+	links, err := editor.Add(ctx, id, to)
+	return links, withNames(a.Home, err)
+}
+
+// LinkTermsOf returns the terms of who's links.
+func LinkTermsOf(who Who) sender.LinkTerms {
+	return sender.LinkTerms{Expires: who.LinkExpires, Passphrase: network.PlainPassphrase(who.LinkPassphrase)}
 }
 
 // Revoke is [sender.Editor.Revoke] in the user's words. A name in People or Lists takes all that it means
@@ -68,6 +108,9 @@ func (a *Account) Revoke(ctx context.Context, id delivery.ID, who Who) error {
 		return err
 	}
 	ids, err := a.revoked(known, contacts, who)
+	if err == nil {
+		err = a.revokeHeirs(ctx, known, ids)
+	}
 	if err == nil {
 		err = a.Editor().Revoke(ctx, id, ids)
 	}

@@ -10,8 +10,17 @@ import (
 )
 
 // statusOf is [Viewer.Status], and also tells a sender which of the recipients
-// that it waits for are withdrawn, and a recipient whether the sender is.
+// that it waits for are withdrawn, and a recipient whether the sender is. It knows of other versions.
 func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
+	s, err := a.withWithdrawn(ctx, viewer, r)
+	if err != nil || s.Versions == nil {
+		return s, err
+	}
+	versions, err := a.VersionsOf(ctx, r)
+	return viewer.Among(s, versions), err
+}
+
+func (a *Account) withWithdrawn(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
 	s := viewer.Status(r)
 	a.markStalled(ctx, s)
 	var others []identity.ID

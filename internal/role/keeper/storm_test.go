@@ -116,6 +116,7 @@ func (s *storm) await(t *testing.T, notices ...notice) time.Duration {
 
 // Twenty relays start at once, on the real timers, with 2,500 deliveries each. No
 // record node answers, and for 30 s no keeper does. Then one gets a new delivery.
+// It is too slow for CI, so set BATON_TEST_LARGE before a release. See journal/quick-and-long-tests.md.
 func TestManyRelaysRestartWithABacklog(t *testing.T) {
 	if os.Getenv("BATON_TEST_LARGE") == "" {
 		t.Skip("it takes over a minute and several cores; set BATON_TEST_LARGE=1")

@@ -27,7 +27,11 @@ func Check(ctx context.Context, opts Options, path string) error {
 		return err
 	}
 	c := &inspection{transfer: t, path: path}
-	err = t.run(ctx, c, false)
+	if t.inspects = true; s.record.IsPatch() {
+		err = t.run(ctx, &patchInspection{inspection: c}, false)
+	} else {
+		err = t.run(ctx, c, false)
+	}
 	if c.view != nil {
 		_ = c.view.Close() // it was only read
 	}

@@ -41,6 +41,8 @@ type CustodyReport struct {
 	Silent    int               // relays on the roster that are said to hold lots, and gave no answer
 	Released  bool              // it has ended, so nobody was asked
 	HandedOff bool
+
+	counts []placement.Count
 }
 
 // A Holder is a relay on the roster that answered with a fresh record.
@@ -49,23 +51,43 @@ type Holder struct {
 	Addr, Volunteer, Region string
 	Lots                    int
 	Draining                bool // it counts as no copy
+
+	held delivery.LotSet
 }
 
 // Custody asks a delivery's holders what they hold, and spot-checks each. It is
 // for the sender and the recipients. Short copies are no error, and a holder
-// that does not answer promptly counts as no copy, and as no loss.
+// that does not answer promptly counts as no copy, and as no loss. The lots that a patch borrows follow its own.
+// If ctx ends while they are asked, its cause comes with the report on those that had answered.
 func Custody(ctx context.Context, opts Options) (CustodyReport, error) {
+	return judge(ctx, opts, (*census).count, true)
+}
+
+// OwnCustody is [Custody] without the lots that a patch borrows.
+func OwnCustody(ctx context.Context, opts Options) (CustodyReport, error) {
+	return judge(ctx, opts, (*census).count, false)
+}
+
+func judge(ctx context.Context, opts Options, by func(*census, context.Context) CustodyReport, withLoans bool) (CustodyReport, error) {
 	s := newSession(ctx, opts)
 	defer s.close()
 	c, err := s.newCensus(ctx)
 	if err != nil {
 		return CustodyReport{}, err
 	}
-	if !s.released() {
-		s.Progress.Phase("asking the holders", 0)
+	s.Progress.Advance(0) // so that a query whose time is nearly up still hears the prompt holders
+	if !withLoans {
+		return by(c, ctx), context.Cause(ctx)
+	}
+	return s.withLoans(ctx, by(c, ctx), by)
+}
+
+func (c *census) count(ctx context.Context) CustodyReport {
+	if !c.released() {
+		c.Progress.Phase("asking the holders", 0)
 		c.take(ctx)
 	}
-	return c.report(), context.Cause(ctx)
+	return c.report()
 }
 
 // newCensus waits for the record and the roster.
@@ -82,6 +104,10 @@ func (s *session) newCensus(ctx context.Context) (*census, error) {
 		}
 	}
 	s.finder.aim(rec, s.me.Ticket)
+	return s.startCensus(ctx)
+}
+
+func (s *session) startCensus(ctx context.Context) (*census, error) {
 	relays, err := progress.Await(ctx, s.Progress, func() (*roster.Roster, error) {
 		relays, err := s.finder.roster.wait(ctx)
 		if err != nil {
@@ -193,7 +219,7 @@ func (c *census) audit(ctx context.Context, relay network.Peer, claimed delivery
 func (c *census) note(id identity.ID, answer holder.Answer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.Progress.Advance(0)
+	c.Progress.Count(1)
 	c.heard[id] = true
 	if len(answer.Failed) > 0 {
 		c.Progress.Warn(fmt.Sprintf("relay %s signs for data that it can't show, and is not counted", id.Short()))
@@ -228,12 +254,13 @@ func (c *census) reportOf(evidence custody.Evidence) CustodyReport {
 	report := CustodyReport{Lots: g.Lots(), Wanted: wanted, Released: c.released(), HandedOff: c.record.Certificate != nil}
 	for _, h := range evidence.Shown {
 		relay := h.Relay
-		report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, h.Lots.Len(), relay.Draining})
+		report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, h.Lots.Len(), relay.Draining, h.Lots})
 	}
 	finding := custody.Judge(placement.NewCounter(c.record.Placement(), c.relays), evidence)
 	for _, n := range finding.Counts {
 		report.Copies = append(report.Copies, n.Copies)
 	}
+	report.counts = finding.Counts
 	report.MinCopies, report.Health, report.Verdict = slices.Min(report.Copies), finding.Health, finding.Verdict
 	return report
 }

@@ -19,7 +19,7 @@ func refuseExtra(ctx context.Context, view *dest.View) error {
 	if err != nil || len(extra) == 0 {
 		return err
 	}
-	return fault.Integrity.Errorf("every file that was sent is there unchanged, but so are %d that were not sent:%s", len(extra), listExtra(extra))
+	return fault.Integrity.Errorf("every file that was sent is there unchanged, but there is also what was not sent (%d):%s", len(extra), listExtra(extra))
 }
 
 // nameExtra returns what the folder holds beside the package, such as a frame of an earlier version, and warns of it.

@@ -2,6 +2,7 @@ package recipient
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
@@ -124,12 +126,16 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if reach != download.Signers {
 		ask(&keepersErr, func() (lookup.Holders, error) { return f.askKeepers(ctx, relays, keeperTimeout) })
 	}
-	var released, allAnswered, noneAway bool
+	var released, absencesKnown bool
+	var silent, away []network.Peer
 	if reach == download.Everyone {
-		asking.Go(func() { released = f.releasedOnRecord(ctx) })
-		asking.Go(func() { noneAway = follow.NoneAwaySince(ctx, h.Network, f.session.Client, f.session.record.HandedOff) })
+		asking.Go(func() {
+			rec := f.latestRecord(ctx)
+			released = len(rec.Release) > 0
+			away, absencesKnown = f.awaySince(ctx, rec.HandedOff)
+		})
 		ask(&allErr, func() (holders lookup.Holders, err error) {
-			holders, allAnswered, err = f.lookup.Canvass(ctx, relays)
+			holders, silent, err = f.lookup.Canvass(ctx, relays)
 			return holders, err
 		})
 	}
@@ -140,15 +146,30 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if released || wire.Released.Has(keepersErr) || wire.Released.Has(allErr) {
 		return download.Searched{Released: errReleased}
 	}
-	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil, Unheard: !allAnswered || !noneAway}
+	unheard := slices.Concat(silent, away)
+	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil, Unheard: len(unheard) > 0 || !absencesKnown, Awaited: unheard}
 }
 
-// releasedOnRecord asks the record nodes, since relays forget a release when they restart.
-func (f *finder) releasedOnRecord(ctx context.Context) bool {
+// latestRecord asks the record nodes, since relays forget a release when they restart, and
+// one node's first word may lack the handoff's date. If they are silent it returns the session's.
+func (f *finder) latestRecord(ctx context.Context) *record.Record {
 	ctx, cancel := context.WithTimeout(ctx, keeperTimeout)
 	defer cancel()
-	rec, err := f.session.Records.Read(ctx, f.session.Delivery)
-	return err == nil && len(rec.Release) > 0
+	if rec, err := f.session.Records.Read(ctx, f.session.Delivery); err == nil {
+		return rec
+	}
+	return f.session.record
+}
+
+// awaySince returns relays that have left the roster since a time, the latest first, and whether those are all.
+func (f *finder) awaySince(ctx context.Context, since time.Time) (away []network.Peer, all bool) {
+	absences, ok := follow.AskAbsences(ctx, f.session.Home.Network, f.session.Client)
+	for _, left := range slices.Backward(absences.Latest) {
+		if left.At > since.UnixMilli() {
+			away = append(away, network.Peer{ID: left.Relay, Addr: left.Addr})
+		}
+	}
+	return away, ok && absences.Since <= since.UnixMilli()
 }
 
 func hinted(hints []wire.Hint, relays *roster.Roster) (event download.Found) {

@@ -16,8 +16,10 @@ const markBytes = 4
 // They never pass a piece, so losing them costs only precision.
 type marks struct{ file *os.File }
 
+func marksFile(m *memo.Memo) string { return filepath.Join(m.Dir, "marks.1") }
+
 func openMarks(m *memo.Memo) (marks, error) {
-	file, err := os.OpenFile(filepath.Join(m.Dir, "marks.1"), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(marksFile(m), os.O_RDWR|os.O_CREATE, 0o600)
 	return marks{file}, fault.Local.Wrap(err)
 }
 

@@ -30,7 +30,7 @@ func PackageKey(ctx context.Context, opts Options) (crypt.Key, error) {
 // keepSample reads the sample that locks this user's openings, and stores it beside the
 // caller's further work. Only a later `proof --with-files` needs it.
 func (t *transfer) keepSample() {
-	sample, err := opening.Sample(t.Delivery, t.pkg.files, t.geometry.ContentBytes)
+	sample, err := opening.Sample(t.Delivery, t.pkg.files, t.pkg.listing.ContentBytes())
 	t.spawn(func(context.Context) {
 		if kept, _ := t.pkg.memo.Sample(); err == nil && kept != sample {
 			_ = t.pkg.memo.KeepSample(sample) // a full home must not keep a package from its receipt
@@ -56,7 +56,7 @@ func VerifyFiles(ctx context.Context, r *record.Record, o *opening.Opening, path
 		return nil, suggestInner(err, filepath.Join(path, p.listing.Name))
 	}
 	defer view.Close()
-	sample, err := opening.Sample(r.ID, view, g.ContentBytes)
+	sample, err := opening.Sample(r.ID, view, p.listing.ContentBytes())
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +77,9 @@ func VerifyFiles(ctx context.Context, r *record.Record, o *opening.Opening, path
 	p.files, p.encoded, p.packageKey = view, secrets.Listing, secrets.Key
 	p.listingKey = start(s.tasks, func(context.Context) (crypt.Key, error) { return secrets.Key.Listing(), nil })
 	if s.lotRoots, err = record.OpenLotRoots(r.Admitted, r.Seal.Root, o.LotRoots); err != nil {
+		return nil, err
+	}
+	if err := checkPatch(ctx, p, secrets.Recipe, view, tracker); err != nil {
 		return nil, err
 	}
 	if err := (&transfer{session: s, pkg: p}).checkRoots(ctx, view); err != nil {

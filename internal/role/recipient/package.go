@@ -25,8 +25,10 @@ type knownPackage struct {
 	listingKey *future[crypt.Key]
 	packageKey crypt.Key // once it is collected
 	files      contents
-	memo       *memo.Memo
-	kept       bool // the memo has the listing
+	// borrowed, for a lender, has the only keys that the user has of it.
+	borrowed func(index int) (crypt.PieceKey, bool)
+	memo     *memo.Memo
+	kept     bool // the memo has the listing
 }
 
 // wanted yields the pieces that hold bytes of the wanted files.
@@ -56,13 +58,23 @@ func (p *knownPackage) key(ctx context.Context, span geometry.Span) (crypt.Key, 
 	return p.packageKey, nil
 }
 
+func (p *knownPackage) pieceKey(ctx context.Context, index int) (crypt.PieceKey, error) {
+	if p.borrowed == nil {
+		key, err := p.key(ctx, p.geometry.Span(index))
+		return key.Piece(index), err
+	} else if key, has := p.borrowed(index); has {
+		return key, nil
+	}
+	return crypt.PieceKey{}, errLenders
+}
+
 // pad returns the whole piece that begins with lead, if the rest of its plaintext is zeros.
 func (p *knownPackage) pad(ctx context.Context, index int, lead []byte) ([]byte, error) {
 	span, sealed := p.geometry.Span(index), make([]byte, p.geometry.SealedBytes())
-	key, err := p.key(ctx, span)
+	key, err := p.pieceKey(ctx, index)
 	if err == nil {
 		copy(sealed, lead)
-		key.Pad(sealed, span.Length, index)
+		key.Pad(sealed, span.Length)
 	}
 	return sealed, err
 }
@@ -70,7 +82,7 @@ func (p *knownPackage) pad(ctx context.Context, index int, lead []byte) ([]byte,
 // open decrypts a piece in place, and returns its bytes and their place.
 func (p *knownPackage) open(ctx context.Context, index int, sealed []byte) (plain []byte, off int64, err error) {
 	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
-	key, err := p.key(ctx, span)
+	key, err := p.pieceKey(ctx, index)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -79,6 +91,9 @@ func (p *knownPackage) open(ctx context.Context, index int, sealed []byte) (plai
 
 // seal makes the data piece at index from the listing or the files.
 func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte) error {
+	if p.borrowed != nil {
+		return errBorrowed
+	}
 	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
 	clear(plain[span.Length:])
 	key, err := p.key(ctx, span)

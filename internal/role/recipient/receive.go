@@ -3,7 +3,9 @@ package recipient
 import (
 	"context"
 	"errors"
+	"slices"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/engine/download"
@@ -25,9 +27,9 @@ func Receive(ctx context.Context, opts Options) (Result, error) {
 	if err != nil || !part.looksWhole {
 		return part, err
 	}
-	whole, err := receiveChosen(ctx, Options{Home: opts.Home, Client: opts.Client, Progress: opts.Progress, Delivery: opts.Delivery, Records: opts.Records, Out: opts.Out})
+	whole, err := receiveChosen(ctx, Options{Home: opts.Home, Client: opts.Client, Progress: opts.Progress, Delivery: opts.Delivery, Records: opts.Records, Out: opts.Out, lastPart: &part.consent})
 	if fault.Local.Has(err) {
-		opts.Progress.Warn("every file is there now, but can't be signed for: " + err.Error())
+		opts.Progress.Warn("every file's name is there now, but the folder can't be signed for: " + err.Error())
 		return part, nil
 	}
 	return whole, err
@@ -58,6 +60,12 @@ type reception struct {
 	differs  differences
 	path     string
 	rechecks int // of files that other programs have changed
+
+	// For a new version.
+	patching *patching // if it is a patch, the errand in this one's place
+	earlier  []*earlier
+	obsolete []*dest.Obsolete
+	goesBack bool // the home has received a later version into the same folder
 }
 
 func (s *session) receive(ctx context.Context) (Result, error) {
@@ -73,17 +81,33 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer r.close()
-	if err := t.run(ctx, r, len(s.Only)+len(s.Entries) == 0); err != nil {
-		return Result{}, err
+	if by := s.record.ReplacedBy; by != (delivery.ID{}) && s.lastPart == nil { // the pass for the last part has said it
+		if err := s.confirmed(ctx); err != nil { // if not, the receive begins again
+			return Result{}, err
+		}
+		s.Progress.Warn("this is not the latest version: the sender has replaced it by delivery " + by.Short() + "; if that is not in your inbox, ask the sender for it")
+	}
+	if s.record.IsPatch() {
+		r.patching = &patching{reception: r}
+		defer r.patching.close()
+		err = t.run(ctx, r.patching, false)
+	} else {
+		err = t.run(ctx, r, len(s.Only)+len(s.Entries) == 0)
+	}
+	if err != nil {
+		return Result{}, r.suggestUpdate(err)
 	}
 	extra := r.nameExtra(ctx)
+	if r.filling != nil {
+		r.filling.close() // Windows and FUSE keep the folder of a ledger that is open
+	}
 	if err := r.dest.Finish(); err != nil {
 		r.Progress.Warn(err.Error())
 	}
 	p := r.pkg
-	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra}
+	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra, Changes: r.changes(), consent: r.Consent}
 	if !result.Complete && r.me.State != record.Complete {
-		result.looksWhole = r.reportPart(ctx)
+		result.Missing, result.looksWhole = r.reportPart(ctx)
 	}
 	return result, nil
 }
@@ -131,33 +155,47 @@ func (r *reception) store(ctx context.Context, index int, sealed []byte) (bool, 
 	return false, r.differs.compare(ctx, r.pkg, index, sealed, r.Consent.ReplacesAny())
 }
 
-func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error) {
+func (r *reception) prepare(ctx context.Context) (download.Plan, error) {
+	if err := r.openDest(ctx); err != nil {
+		return download.Plan{}, err
+	} else if r.dest.Existing() {
+		return download.Plan{Check: true}, nil
+	}
+	return r.fill(ctx)
+}
+
+func (r *reception) openDest(ctx context.Context) (err error) {
 	p := r.pkg
 	if p.only, err = p.listing.Select(r.Only, r.Entries...); err != nil {
-		return plan, err
+		return err
 	}
 	places := placesOf(r.Home, r.Delivery)
 	if err := places.CheckMounted(r.Out); err != nil {
-		return plan, err
+		return err
 	}
-	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Only: p.only, Warn: r.Progress.Warn}
+	r.earlier = r.findEarlier()
+	r.Consent.Overwrite = r.Consent.Overwrite || r.Update && !r.goesBack && slices.ContainsFunc(r.earlier, func(e *earlier) bool { return e.inPlace && e.noted })
+	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Only: p.only, Warn: r.Progress.Warn, Update: r.patching != nil}
+	options.Consent.Spare, options.Restamp = r.usersOwn(), r.Consent.Overwrite && r.record.Version != nil
+	if p.only.All() {
+		options.Consent.Clears = r.wasFolder
+	}
 	done := r.localPhase(ctx, "preparing the destination")
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
 	if done(); err != nil {
-		return plan, err
+		return err
 	}
 	p.files = r.dest
 	// A full home must not keep a package that is there from its receipt.
 	switch err := places.Note(r.dest.PartialPath()); {
 	case r.dest.Existing():
-		return download.Plan{Check: true}, nil
 	case err != nil:
-		return plan, err
+		return err
 	case r.released():
 		_ = r.dest.Discard() // at worst a hidden folder stays
-		return plan, ended(r.record)
+		return ended(r.record)
 	}
-	return r.fill(ctx)
+	return nil
 }
 
 // replace deals with a tree under the final name that differs from the package.
@@ -195,9 +233,14 @@ func (r *reception) commit(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.localPhase(ctx, "syncing")()
-	if r.pkg.only.All() {
+	if err := r.findObsolete(ctx); err != nil {
+		return err
+	}
+	if r.keepDescent(); r.pkg.only.All() {
 		r.keepSample()
 	}
-	r.path, err = r.dest.Commit(ctx)
-	return err
+	if r.path, err = r.dest.Commit(ctx); err != nil {
+		return err
+	}
+	return r.removeObsolete(ctx)
 }

@@ -33,9 +33,13 @@ type Options struct {
 	// The rest is for [Receive].
 	Out     string       // the folder that gets the package
 	Consent dest.Consent // to what is in the way
+	Update  bool         // consents to overwrite an earlier version that the home has received into Out
 	Only    []string     // patterns of the wanted entries
 	Glimpse *Glimpse     // if not nil, the record and the holders to begin with
 	Entries []int        // more wanted entries, by index in the listing; with neither, all are wanted
+
+	// lastPart is set for the check that follows a part, and is that part's consent.
+	lastPart *dest.Consent
 }
 
 // A Glimpse is enough to fetch the listing and the first contents. All else waits until it is confirmed.
@@ -52,6 +56,16 @@ type Result struct {
 	Path     string
 	Complete bool     // the receipt is on record; false for a part of the package
 	Extra    []string // what is in Path, and not in the package
+	Changes  *Changes // if the user had an earlier version
+	Missing  Missing  // after a part, unless a receipt is on record
 
 	looksWhole bool // a part has left every file there, and no receipt is on record
+	consent    dest.Consent
+}
+
+// Missing counts the files and links of a package that a folder lacks.
+type Missing struct {
+	Files int    `json:"files"`
+	Bytes int64  `json:"bytes"`
+	First string `json:"first"` // its path, printable
 }

@@ -125,6 +125,8 @@ func (s *session) standing(rec *record.Record) (record.Recipient, error) {
 		return me, fault.NotFound.Errorf("you sent delivery %s, and are not one of its recipients", rec.ID.Short())
 	case !named:
 		return me, fault.NotFound.Errorf("you are not a recipient of delivery %s", rec.ID.Short())
+	case len(rec.Release) > 0 && !me.Collected: // its team has signed
+		return me, ended(rec)
 	case rec.Seal == nil || rec.Certificate == nil:
 		return me, fault.Later.Errorf("the sender is still uploading")
 	}
@@ -141,6 +143,8 @@ func (s *session) barred(rec *record.Record, err error) error {
 	}
 	if me, _ := rec.Recipient(s.Home.Key.ID()); me.Revoked {
 		return revoked(rec)
+	} else if rec.Ended() && len(rec.LentTo) > 0 { // so no relay will show a release
+		return ended(rec)
 	}
 	return nil
 }
@@ -167,7 +171,11 @@ func (s *session) pieceAt(off int64) int {
 	return s.geometry.ListingPieces() + int(off/int64(s.geometry.PieceBytes))
 }
 
-func (s *session) released() bool { return len(s.record.Release) > 0 }
+// released reports whether the relays no longer keep the data for this user. What a later
+// version has borrowed stays after the delivery's end, but not for its recipients.
+func (s *session) released() bool {
+	return len(s.record.Release) > 0 || s.record.Ended() && s.Home.Key.ID() != s.record.Sender
+}
 
 func (s *session) attachment(ctx context.Context, hash digest.Hash) ([]byte, error) {
 	return progress.Await(ctx, s.Progress, func() ([]byte, error) { return s.Records.Attachment(ctx, s.Delivery, hash) })

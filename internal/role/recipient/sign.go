@@ -1,16 +1,18 @@
 package recipient
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"baton/internal/core/crypt"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/core/merkle"
+	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -72,7 +74,7 @@ func (r *reception) report(ctx context.Context, m *meter, l *ledger) {
 
 // stepOf returns so many bytes in twentieths of the package. The last is left to the completion.
 func (s *session) stepOf(bytes int64) int {
-	return min(int(bytes*statement.ProgressSteps/max(s.geometry.ContentBytes, 1)), statement.ProgressSteps-1)
+	return min(int(bytes*statement.ProgressSteps/max(s.record.Bytes(), 1)), statement.ProgressSteps-1)
 }
 
 func (s *session) signProgress(ctx context.Context, step int, verified delivery.LotSet) error {
@@ -85,13 +87,16 @@ func (s *session) signProgress(ctx context.Context, step int, verified delivery.
 
 // reportPart signs for the share of the package that this part and earlier ones have left
 // in the folder. It reports whether every entry seems to be there.
-func (r *reception) reportPart(ctx context.Context) (looksWhole bool) {
+func (r *reception) reportPart(ctx context.Context) (missing Missing, looksWhole bool) {
 	p := r.pkg
 	present, err := dest.Present(ctx, r.path, p.listing)
 	var bytes, off int64
 	for i, entry := range p.listing.Entries {
 		if p.only.Has(i) || err == nil && present[i] && r.marks.has(r.pieceAt(off)) {
 			bytes += entry.Size
+		}
+		if err == nil && !present[i] && entry.Kind != listing.Folder {
+			missing = Missing{missing.Files + 1, missing.Bytes + entry.Size, cmp.Or(missing.First, printable.Text(p.listing.Path(i)))}
 		}
 		off += entry.Size
 	}
@@ -102,7 +107,7 @@ func (r *reception) reportPart(ctx context.Context) (looksWhole bool) {
 			r.Progress.Warn("how much you have received is not on record: " + err.Error())
 		}
 	}
-	return err == nil && !slices.Contains(present, false)
+	return missing, err == nil && missing.Files == 0
 }
 
 func (s *session) nextSeq() int {
@@ -127,7 +132,8 @@ func (s *session) complete(ctx context.Context) error {
 // explain returns the error that a failed run should end with. Data that has vanished may
 // have been cancelled meanwhile. A failure that no waiting cures goes on record.
 func (s *session) explain(ctx context.Context, cause error) error {
-	failed := fault.Integrity.Has(cause) || fault.Local.Has(cause) && !errors.Is(cause, dest.ErrBusy)
+	updating := s.lastPart != nil && s.record.Version != nil // part by part, so the rest is still the earlier version's
+	failed := fault.Integrity.Has(cause) || fault.Local.Has(cause) && !errors.Is(cause, dest.ErrBusy) && !updating
 	if !failed && !fault.NotFound.Has(cause) {
 		return cause
 	}

@@ -55,6 +55,8 @@ type transfer struct {
 	answers sync.Map // by lot, a channel for the hashes that were asked for
 	scratch sync.Pool
 	storing atomic.Int32 // pieces that the errand has in hand
+
+	inspects bool // the errand only checks files
 }
 
 // newTransfer gets the lot roots and the kept listing, and starts on all else that comes from the record.
@@ -67,9 +69,13 @@ func (s *session) newTransfer(ctx context.Context) (*transfer, error) {
 	if s.lotRoots, err = s.readLotRoots(ctx); err != nil {
 		return nil, err
 	}
+	return s.transferOf(p), nil
+}
+
+func (s *session) transferOf(p *knownPackage) *transfer {
 	t := &transfer{session: s, pkg: p}
 	t.scratch.New = func() any { return new(buffer.New(s.geometry.SealedBytes())) }
-	return t, nil
+	return t
 }
 
 // run returns when the errand has ended. With whole, it expects to need all the contents.
@@ -77,22 +83,26 @@ func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
 	if !t.pkg.kept {
 		t.Progress.Phase("reading the file list", 0)
 	}
-	m := download.New(download.Config{
-		MaxConns: 2 * transport.MaxFlows(),
-		Delivery: t.Delivery, Geometry: t.geometry, Ticket: t.me.Ticket, Timers: t.Home.Network.Timers,
-		Limit: t.Client.Link().DownLimit(), IsRoot: t.isRoot, Listed: t.pkg.kept, Whole: whole,
-	})
-	t.errand = e
-	t.host = host.New(host.Config{
-		Machine: m, Client: t.relays, Do: t.do, Lane: laneOf, Workers: laneWorkers,
-		BufferBytes: tuning.DownloadBytes, AlignedAt: crypt.NonceBytes,
-	})
-	t.lookout = newLookout(ctx, t)
+	t.errand, t.lookout = e, newLookout(ctx, t)
 	defer t.lookout.stop()
-	if _, checks := e.(*inspection); !checks || !t.pkg.kept { // one who is revoked may check what it has
+	t.newHost(t.do, whole)
+	if !t.inspects || !t.pkg.kept { // one who is revoked may check what it has
 		t.lookout.start()
 	}
 	return t.host.Run(ctx)
+}
+
+// newHost sets t.host, which has its jobs done by do.
+func (t *transfer) newHost(do func(context.Context, machine.Job) machine.Event, whole bool) {
+	m := download.New(download.Config{
+		MaxConns: 2 * transport.MaxFlows(),
+		Delivery: t.Delivery, Geometry: t.geometry, Copies: t.record.Admitted.Copies, Ticket: t.me.Ticket, Timers: t.Home.Network.Timers,
+		Limit: t.Client.Link().DownLimit(), IsRoot: t.isRoot, Listed: t.pkg.kept, Whole: whole,
+	})
+	t.host = host.New(host.Config{
+		Machine: m, Client: t.relays, Do: do, Lane: laneOf, Workers: laneWorkers,
+		BufferBytes: tuning.DownloadBytes, AlignedAt: crypt.NonceBytes,
+	})
 }
 
 func (s *session) isRoot(lot int, hashes []digest.Hash) bool {
@@ -123,6 +133,9 @@ func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event
 	case download.Prepare:
 		if err = t.confirmed(ctx); err == nil {
 			err = t.pkg.readListing(j.Proven)
+		}
+		if err == nil && t.pkg.listing.IsPatch() != t.record.IsPatch() {
+			err = errLenders
 		}
 		if err == nil {
 			event, err = t.errand.step(ctx, j)

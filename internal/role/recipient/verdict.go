@@ -11,17 +11,15 @@ import (
 // know of enough holders it takes their word, which costs three calls. Otherwise
 // it asks the holders, as [Custody] does.
 func Verdict(ctx context.Context, opts Options) (CustodyReport, error) {
-	s := newSession(ctx, opts)
-	defer s.close()
-	c, err := s.newCensus(ctx)
-	if err != nil {
-		return CustodyReport{}, err
-	}
+	return judge(ctx, opts, (*census).estimate, true)
+}
+
+func (c *census) estimate(ctx context.Context) CustodyReport {
 	if report := c.reportOf(custody.Evidence{Shown: c.byKeepers(ctx)}); report.Released || report.Health.Endangered+report.Health.Lost == 0 {
-		return report, nil
+		return report
 	}
 	c.take(ctx)
-	return c.report(), context.Cause(ctx)
+	return c.report()
 }
 
 // byKeepers returns the holders that pass their keepers' probes.

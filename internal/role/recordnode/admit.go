@@ -1,6 +1,7 @@
 package recordnode
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -97,7 +98,7 @@ func (n *node) checkProposals(b record.Ballot, request wire.VoteRequest) error {
 	if n.store.isWithdrawn(offer.Invite) {
 		return errWithdrawn
 	}
-	if err := n.checkNames(request.Proposals); err != nil {
+	if err := cmp.Or(n.checkNames(request.Proposals), n.checkLoans(b, request.Proposals)); err != nil {
 		return err
 	}
 	onRecord, err := n.recordBytes(offer.Invite)
@@ -116,6 +117,11 @@ func (n *node) checkProposals(b record.Ballot, request wire.VoteRequest) error {
 	})
 	if err := admission.CheckRecordToAdd(onRecord); err != nil && !takesBack {
 		return refusalOf(err)
+	}
+	if proposes(statement.Recipients{}) {
+		if err := checkKnows(request.Knows, b.Set); err != nil {
+			return err
+		}
 	}
 	if proposes(statement.Certificate{}) && b.Set.Record().Release == nil {
 		return refusalOf(n.live.finish(offer, n.registry.Roster()))

@@ -37,12 +37,12 @@ func TestASplitEditEndsAndItsRerunsUseUpNothing(t *testing.T) {
 	defer cancel()
 	editor := n.editor()
 	for try := range 3 {
-		if _, err := editor.Add(ctx, d.ID, many); !fault.Later.Has(err) || !strings.Contains(err.Error(), "is not changed") {
+		if _, err := editor.Add(ctx, d.ID, many); !fault.Later.Has(err) || !strings.Contains(err.Error(), "may yet take effect") {
 			t.Fatalf("try %d: %v", try, err)
 		}
 	}
 	if named := len(must(n.as(n.alice).Read(ctx, d.ID))(t).Recipients); named != 1 {
-		t.Fatalf("the delivery that is not changed has %d recipients", named)
+		t.Fatalf("the delivery whose edit had no quorum has %d recipients", named)
 	}
 	n.start(1)
 	if links := must(editor.Add(ctx, d.ID, many))(t); len(links) != len(many.Links) {

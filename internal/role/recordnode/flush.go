@@ -36,7 +36,7 @@ func derive(set, before *record.Set) derived {
 	if set == before {
 		return o
 	}
-	o.digest, o.versions = set.Sum(), versionsOf(set, before, o.State)
+	o.digest, o.versions = set.Sum(), versionsOf(set, before, o.Outcome)
 	if o.Release != nil {
 		encoded := codec.Encode(set.Entries())
 		o.print = fingerprint(encoded)
@@ -68,11 +68,9 @@ func onAllCores(count int, do func(i int) error) error {
 
 // flush writes the edited ballots, and all that derives from them.
 func (t *txn) flush() error {
-	for id := range t.recount {
-		if get(t.tx, liveBucket, id[:]) != nil {
-			t.err = cmp.Or(t.err, t.edit(id, func(b record.Ballot) (record.Ballot, error) { return b, nil }))
-		}
-	}
+	t.editRecounted()
+	t.reviewEarlier()
+	t.editRecounted()
 	ids := slices.SortedFunc(maps.Keys(t.after), delivery.Compare)
 	all := make([]derived, len(ids))
 	_ = onAllCores(len(ids), func(i int) error {
@@ -91,6 +89,14 @@ func (t *txn) flush() error {
 	}
 	t.putHead()
 	return cmp.Or(t.err, t.putChecks())
+}
+
+func (t *txn) editRecounted() {
+	for id := range t.recount {
+		if get(t.tx, liveBucket, id[:]) != nil {
+			t.err = cmp.Or(t.err, t.edit(id, func(b record.Ballot) (record.Ballot, error) { return b, nil }))
+		}
+	}
 }
 
 // lastRow returns a delivery's live row, if only its recipients' own statements and the notes can have changed since.
@@ -122,6 +128,7 @@ func (t *txn) putBallot(id delivery.ID, o derived) {
 			c.row = last.next(before, b)
 		} else {
 			c.row = newLiveRow(t.tx, b, o.record())
+			t.admitBorrowers(c.row, o.record())
 		}
 		t.put(liveBucket, id[:], codec.Encode(c.row))
 	} else {

@@ -1,6 +1,7 @@
 package recordnode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -45,7 +46,7 @@ func (n *node) voteForClaim(ctx context.Context, from identity.ID, request wire.
 		_, err = cast(b, 0) // a trial, so that no refusal waits for the disk
 	}
 	if err == nil {
-		err = n.checkClaim(b.Set.Record(), link, claim.OwnerID())
+		err = cmp.Or(n.checkClaim(b.Set.Record(), link, claim.OwnerID()), n.checkLapse(ctx, b.Set, link))
 	}
 	if err == nil {
 		if err = n.store.update(ctx, func(t *txn) error {

@@ -25,6 +25,9 @@ func (n *node) read(ctx context.Context, from identity.ID, request wire.ReadRequ
 	if err != nil {
 		return record.Answer{}, err
 	}
+	if request.Knows < wire.KnowsVersions && b.Set.Readable(from) && b.Set.WithoutLineage() != b.Set {
+		return record.Answer{}, errUpgrade
+	}
 	answer, err := n.quorum.Answer(ctx, b.Set, from, request.Nonce)
 	if err != nil {
 		return record.Answer{}, wire.Unavailable.Refuse(err.Error())
@@ -45,6 +48,9 @@ func (n *node) attachment(ctx context.Context, from identity.ID, request wire.At
 	}
 	if !b.Set.Readable(from) {
 		return wire.Attachment{}, errNotYours
+	}
+	if err := checkKnows(request.Knows, b.Set); err != nil {
+		return wire.Attachment{}, err
 	}
 	own := b.Set.SeenBy(from)
 	r := own.Record()

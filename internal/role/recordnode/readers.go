@@ -35,11 +35,21 @@ func (l *liveTable) readers(id delivery.ID) record.Readers {
 
 // viewFor also refuses a peer that reads on behalf of a withdrawn key. So a node that has
 // not heard of the withdrawal yet finds no quorum by which to hand out a package key.
+// A sender, who sees all of its record, may ask for one recipient's slice of it.
 func (n *node) viewFor(ctx context.Context, from identity.ID, request wire.ReadRequest) (wire.ViewReply, error) {
-	if request.For != (identity.ID{}) && n.now().IsRecordNode(from) {
-		if err := n.refuseWithdrawn(errKeyWithdrawn, request.For); err != nil {
-			return wire.ViewReply{}, err
+	var err error
+	switch {
+	case request.For == identity.ID{}:
+	case n.now().IsRecordNode(from):
+		err = n.refuseWithdrawn(errKeyWithdrawn, request.For)
+	default:
+		var b record.Ballot
+		if b, err = n.store.ballot(request.Delivery); err == nil && b.Set.Readable(from) && b.Set.Admitted().Sender == from {
+			from = request.For
 		}
+	}
+	if err != nil {
+		return wire.ViewReply{}, err
 	}
 	return n.view(ctx, from, request)
 }

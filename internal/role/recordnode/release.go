@@ -125,8 +125,14 @@ func (n *node) release(ctx context.Context, id delivery.ID) error {
 		return err
 	}
 	now := n.store.clock.now()
-	if _, due := n.live.judged(b).Due(now); due {
+	repaid, err := n.repaid(b)
+	if err != nil {
+		return err
+	}
+	if _, due := n.judged(b, repaid).Due(now); due {
 		return n.quorum.Release(ctx, id)
+	} else if n.judged(b, repaid).Expiring(now) {
+		return n.expire(ctx, id, repaid)
 	}
 	if len(b.Lapse(now).Open) == len(b.Open) {
 		return nil
@@ -145,18 +151,22 @@ func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.Rele
 		return wire.Votes{}, err
 	}
 	if b.Epoch = term.net.Epoch; b.ReleaseVote() == nil {
-		if _, due := n.live.judged(b).Due(n.store.clock.now()); !due {
+		repaid, err := n.repaid(b)
+		if err != nil {
+			return wire.Votes{}, err
+		}
+		if _, due := n.judged(b, repaid).Due(n.store.clock.now()); !due {
 			return wire.Votes{}, errNotDue
 		}
 		if !request.Vote {
 			return wire.Votes{}, nil
 		}
-		err := n.store.update(ctx, func(t *txn) error {
+		err = n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
 				if b.Epoch = term.net.Epoch; !term.open() || !term.isReady() { // the vote would spread by merges
 					return b, errClosed
 				}
-				if b, ok := n.live.judged(b).Release(n.key, t.now); ok {
+				if b, ok := n.judged(b, repaid).Release(n.key, t.now); ok {
 					return b, nil
 				}
 				return b, errNotDue

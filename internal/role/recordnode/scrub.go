@@ -61,6 +61,7 @@ func (n *node) keepSound(ctx context.Context) {
 	for pause := time.Duration(0); ctx.Err() == nil; pause = n.net.Timers.Scrub / groups {
 		for first := 0; first < groups && ctx.Err() == nil; first++ {
 			began := time.Now()
+			n.log.Debug("scrubbing a part of the store", "part", first)
 			_ = s.inspect(func(tx *bolt.Tx) error { return checkRows(tx, byte(first)) })
 			_ = wait.Sleep(ctx, max(pause, 3*time.Since(began)))
 		}

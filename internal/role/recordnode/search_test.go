@@ -51,6 +51,7 @@ var moves = map[string]func(*story){
 	"name people": (*story).namePeople, "name links": (*story).nameLinks, "claim": (*story).claim, "revoke": (*story).revoke,
 	"change terms": (*story).changeTerms, "seal": (*story).seal, "certify": (*story).certify, "sign": (*story).sign,
 	"cancel": (*story).cancel, "reuse numbers": (*story).reuseNumbers, "show saved votes": (*story).showSaved,
+	"be a version": (*story).beVersion, "lend": (*story).lend, "replace": (*story).replace, "lapse": (*story).lapse,
 	"join": (*story).join, "join again": (*story).join, "unseat": (*story).unseat, "withdraw the invite key": (*story).withdrawGuild, "gossip": (*story).gossip,
 }
 
@@ -89,7 +90,7 @@ func TestSearchOfMergesAtTheLimits(t *testing.T) {
 	}
 	search(t, 1, func(s *story) {
 		s.large = true
-		for _, move := range rapid.Permutation([]string{"name links", "claim", "name people", "revoke", "change terms", "seal", "certify"}).Draw(s.t, "moves") {
+		for _, move := range rapid.Permutation([]string{"name links", "claim", "name people", "revoke", "change terms", "seal", "certify", "be a version", "lend", "replace"}).Draw(s.t, "moves") {
 			moves[move](s)
 		}
 		s.sign()
@@ -243,9 +244,11 @@ func (s *story) checkDerived(n *node) {
 	need(s.t, "restore the record", err)
 	b.Set = fresh
 	r := fresh.Record()
-	want := versionsOf(fresh, record.NewSet(s.Net, s.d.ID), r.State)
+	want := versionsOf(fresh, record.NewSet(s.Net, s.d.ID), r.Outcome())
 	_, err = query(n.store, func(tx *bolt.Tx) (none struct{}, _ error) {
-		if live := get(tx, liveBucket, s.d.ID[:]); r.Release == nil && !bytes.Equal(live, codec.Encode(newLiveRow(tx, b, r))) {
+		row, reading := newLiveRow(tx, b, r), newTxn(n.store)
+		reading.tx = tx
+		if reading.admitBorrowers(row, r); r.Release == nil && !bytes.Equal(get(tx, liveBucket, s.d.ID[:]), codec.Encode(row)) {
 			return none, errors.New("the live row")
 		}
 		for reader, version := range want.slices {
@@ -261,8 +264,9 @@ func (s *story) checkDerived(n *node) {
 // checkViews has parties read the record, through the wire's limits.
 func (s *story) checkViews(n *node) {
 	parties := s.ballot(n).Set.Parties()
+	knows := rapid.SampledFrom([]wire.Knowledge{wire.KnowsVersions, 0}).Draw(s.t, "what the readers know")
 	for _, reader := range parties[max(0, len(parties)-2*fewKeys):] {
-		view, _, err := n.show(context.Background(), reader, wire.ReadRequest{Delivery: s.d.ID})
+		view, _, err := n.show(context.Background(), reader, wire.ReadRequest{Delivery: s.d.ID, Knows: knows})
 		need(s.t, "show the record", err)
 		if size := int64(len(codec.Encode(view))); size > wire.RecordView.MaxReplyBytes {
 			s.t.Fatalf("a view has %d bytes, and may have %d", size, wire.RecordView.MaxReplyBytes)

@@ -2,9 +2,11 @@ package recordnode
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
@@ -179,8 +181,9 @@ func (s *story) namePeople() {
 
 func (s *story) nameLinks() {
 	var namings []signed.Message
+	lapse := rapid.SampledFrom([]time.Duration{0, 0, time.Hour, math.MaxInt64}).Draw(s.t, "lapse")
 	for _, m := range s.crowd(statement.MaxRecipients) {
-		namings, s.links = append(namings, s.d.NameAs(m, statement.Recipients{Link: m.Name})), append(s.links, m)
+		namings, s.links = append(namings, s.d.NameAs(m, statement.Recipients{Link: m.Name, Lapse: lapse})), append(s.links, m)
 	}
 	s.propose(namings)
 }

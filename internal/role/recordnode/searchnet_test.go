@@ -18,6 +18,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/recordtest"
+	"baton/internal/remote/quorum"
 	"baton/internal/role/registry"
 	"baton/internal/storage/nodedir"
 )
@@ -55,6 +56,8 @@ func newStage(t testing.TB) *stage {
 
 func (s *stage) mergeCalls(at *atomic.Pointer[node]) *http.ServeMux {
 	mux := http.NewServeMux()
+	transport.Handle(mux, wire.RecordView, passTo(at, (*node).view)) // a node asks a quorum when a link lapses
+	transport.Handle(mux, wire.RecordWrite, passTo(at, (*node).write))
 	transport.Handle(mux, wire.MergeSums, passTo(at, (*node).serveSums))
 	transport.Handle(mux, wire.MergeIndex, passTo(at, (*node).serveIndex))
 	transport.Handle(mux, wire.MergePrints, passTo(at, (*node).servePrints))
@@ -97,7 +100,7 @@ func (s *stage) start(t tester, i int) *node {
 	ctx, stop := context.WithCancel(context.Background())
 	dir := s.dirs[i]
 	n := &node{
-		net: s.Net, key: dir.Key, log: quiet, client: s.clients[i], dir: dir,
+		net: s.Net, key: dir.Key, log: quiet, client: s.clients[i], quorum: quorum.New(s.Net, dir.Key, s.clients[i]), dir: dir,
 		unreadable: rate.NewLimiter(0, 0), fetching: fetching{keys: map[digest.Hash]bool{}},
 	}
 	folder, err := os.MkdirTemp(dir.Dir, "")

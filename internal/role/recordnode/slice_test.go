@@ -55,6 +55,33 @@ func TestAStateReadAcrossAChangeIsNotKeptUnderTheVersionBeforeIt(t *testing.T) {
 	}
 }
 
+func TestARecipientIsNotToldDeliveredOnTheWordOfARevokedStranger(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	d, dave := n.handOff(statement.Offer{Keep: time.Hour}, n.bob), &recordtest.Member{Key: recordtest.Key("dave"), Name: "dave"}
+	team := statement.Recipients{Team: "team"}
+	check(t, n.propose(d, d.NameAs(n.carol, team), d.NameAs(dave, team)))
+	n.complete(d, n.bob)
+	n.complete(d, n.carol)
+	agree := func(arrived bool) {
+		t.Helper()
+		for _, reader := range []*recordtest.Member{n.alice, n.bob, dave} {
+			if r := must(n.as(reader).Read(t.Context(), d.ID))(t); r.Arrived() != arrived {
+				t.Fatalf("%s reads that it has arrived: %t", reader.Name, !arrived)
+			}
+			eventually(t, reader.Name+" may keep what it has read", func() bool {
+				version := must(n.as(reader).Catalog(t.Context()))(t).Versions[d.ID]
+				return version != digest.Hash{} && must(n.as(reader).Read(t.Context(), d.ID))(t).HoldsAt(version)
+			})
+		}
+	}
+	agree(true)
+	check(t, n.propose(d, d.Revoke(n.carol)))
+	agree(false)
+	n.complete(d, dave)
+	agree(true)
+}
+
 func TestWhatOthersDoChangesNoReplyToARecipient(t *testing.T) {
 	t.Parallel()
 	n := startNet(t, netOptions{timers: quickGossip})

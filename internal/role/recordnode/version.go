@@ -21,8 +21,8 @@ type versions struct {
 	slices map[identity.ID]digest.Hash
 }
 
-func versionsOf(set, before *record.Set, state record.State) versions {
-	common, rows := set.SliceVersions(before, state == record.Delivered)
+func versionsOf(set, before *record.Set, whole record.Outcome) versions {
+	common, rows := set.SliceVersions(before, whole)
 	if len(rows) > 0 {
 		rows[identity.ID{}] = common
 	}

@@ -59,6 +59,9 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 		return reply, nil, err
 	}
 	set := b.Set.SeenBy(reader)
+	if request.Knows < wire.KnowsVersions { // so that one delivery does not fail its whole list
+		set = set.WithoutLineage()
+	}
 	if set.Len() > 0 && set.Admitted().Format == statement.Format1 {
 		reply.Held = b.Held(n.store.clock.now())
 	}
@@ -80,14 +83,15 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 
 // delivered says whether the whole record is, by the node's own copy or by a quorum's.
 func (n *node) delivered(ctx context.Context, whole, slice *record.Set, check bool) (bool, error) {
+	own := slice.Record()
 	if !check {
-		return slice.Record().Done() && whole.Summary().State == record.Delivered, nil
+		return own.Done() && own.IsToldDelivered(whole.Summary().Outcome), nil
 	}
-	r, err := n.quorum.Refresh(ctx, whole)
-	if err != nil { // its text may be about other recipients
-		return false, wire.Unavailable.Refuse("the record node can't reach a quorum")
+	r, err := n.refresh(ctx, whole)
+	if err != nil {
+		return false, err
 	}
-	return r.State == record.Delivered, nil
+	return own.IsToldDelivered(r.Outcome()), nil
 }
 
 func (n *node) views(ctx context.Context, from identity.ID, request wire.ViewsRequest) (reply wire.ViewsReply, _ error) {
@@ -98,7 +102,7 @@ func (n *node) views(ctx context.Context, from identity.ID, request wire.ViewsRe
 		return reply, err
 	}
 	for size := 0; len(reply.Views) < len(request.Deliveries) && size < viewsBytes; {
-		view, _, err := n.show(ctx, from, wire.ReadRequest{Delivery: request.Deliveries[len(reply.Views)], Nonce: request.Nonce, Brief: true})
+		view, _, err := n.show(ctx, from, wire.ReadRequest{Delivery: request.Deliveries[len(reply.Views)], Nonce: request.Nonce, Brief: true, Knows: request.Knows})
 		if err != nil {
 			return reply, err
 		}
@@ -115,7 +119,7 @@ func (n *node) list(ctx context.Context, from identity.ID, request wire.ListRequ
 	if err != nil || request.Show == nil || len(reply.Deliveries) != 1 {
 		return reply, err
 	}
-	view, set, err := n.show(ctx, from, wire.ReadRequest{Delivery: reply.Deliveries[0], Nonce: *request.Show, Brief: true})
+	view, set, err := n.show(ctx, from, wire.ReadRequest{Delivery: reply.Deliveries[0], Nonce: *request.Show, Brief: true, Knows: request.Knows})
 	if err != nil {
 		return reply, err
 	}

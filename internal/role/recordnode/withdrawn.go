@@ -80,17 +80,17 @@ func (n *node) checkClaim(r *record.Record, link, owner identity.ID) error {
 	return n.refuseWithdrawn(errKeyWithdrawn, owner)
 }
 
-// noteWithdrawals returns b, knowing whose invites are withdrawn.
+// noteWithdrawals returns b, knowing whose invites are withdrawn, and who has a later version.
 func (t *txn) noteWithdrawals(b record.Ballot, r *record.Record) record.Ballot {
-	if first, _ := t.tx.Bucket(withdrawnBucket).Cursor().First(); first == nil {
+	if first, _ := t.tx.Bucket(withdrawnBucket).Cursor().First(); first == nil && r.ReplacedBy == (delivery.ID{}) {
 		return b
 	}
 	invite := inviteOf(r.Admitted.Offer).Serial
 	b.Unwanted = t.tx.Bucket(withdrawnBucket).Get(invite[:]) != nil
 	var excused []identity.ID
-	withdrawn := withdrawals(t.tx)
+	withdrawn, served := withdrawals(t.tx), t.servedLater(r)
 	for _, recipient := range r.Recipients {
-		if recipient.Pending() && r.Void(recipient, withdrawn) {
+		if recipient.Pending() && r.Void(recipient, withdrawn) || slices.Contains(served, recipient.ID) {
 			excused = append(excused, recipient.ID)
 		}
 	}

@@ -64,7 +64,7 @@ type Service struct {
 
 	mu         sync.Mutex
 	ledger     *roster.Ledger
-	departures departures
+	departures wire.Absences
 	members    map[identity.ID]*member // those in the ledger's view
 	dialing    map[network.Serial]bool
 	dials      int           // that those may have under way
@@ -144,7 +144,7 @@ func sourceOf(ctx context.Context) netip.Addr { return ctx.Value(sourceKey{}).(n
 // Run drops silent relays, wakes followers and saves the view, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var group errgroup.Group
-	for _, loop := range []func(context.Context){s.sweepLoop, s.pushLoop, s.saveLoop, s.churnLoop} {
+	for _, loop := range []func(context.Context){s.sweepLoop, s.pushLoop, s.saveLoop, s.churnLoop, s.learnDepartures} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	return group.Wait()
@@ -201,7 +201,7 @@ func (s *Service) setBacklog(m *member, backlog wire.Backlog) {
 func (s *Service) drop(id identity.ID, why string) {
 	s.setBacklog(s.members[id], wire.Backlog{})
 	delete(s.members, id)
-	s.departures.add(s.ledger.View()[id])
+	s.noteDeparture(s.ledger.View()[id])
 	s.ledger.Drop(id)
 	s.changed.Raise()
 	s.metrics.dropped.Inc()

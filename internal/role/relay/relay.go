@@ -205,6 +205,7 @@ func lotCapacity(capacity int64) int64 {
 func (r *relay) routes() http.Handler {
 	mux := http.NewServeMux()
 	transport.Handle(mux, wire.Custody, r.serveCustody)
+	transport.Handle(mux, wire.ListingPiece, r.serveListing)
 	transport.Handle(mux, wire.Mend, r.serveMend)
 	transport.Handle(mux, wire.Status, r.serveStatus)
 	transport.Handle(mux, wire.Drain, r.serveDrain)

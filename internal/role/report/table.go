@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/role/account"
@@ -17,13 +18,13 @@ const tableStart = "\ufeffdelivery,title,root,bytes,sender_id,sender_name,handed
 	"recipient_id,recipient_name,recipient_state,percent,key_collected,signed_utc"
 
 // laterColumns are those that a table of the first version lacks.
-const laterColumns = ",sender_member,recipient_member,recipient_kind\r\n"
+const laterColumns = ",sender_member,recipient_member,recipient_kind,replaces,replaced_by,latest_signed\r\n"
 
 // CSV returns a row for each recipient. After a team's come those of its other members
 // who may have the files. No cell can act as a formula.
 func (r Report) CSV() ([]byte, error) {
 	var rows [][]string
-	for _, house := range r.Recipients {
+	for _, house := range byName(r.Recipients) {
 		rows = append(rows, r.row(house, kind(house)))
 		for _, member := range house.Takers() {
 			if member.ID != house.ID {
@@ -48,13 +49,20 @@ func (r Report) row(to account.Recipient, kind string) []string {
 		r.Delivery.String(), cell(r.Title), r.Root, strconv.FormatInt(r.Bytes, 10),
 		r.From.String(), cell(r.FromName), stamp(r.HandedOff), string(r.Standing),
 		to.ID.String(), cell(to.Name), string(to.Standing), strconv.Itoa(to.Percent), strconv.FormatBool(to.Collected), stamp(signed),
-		cell(r.FromMember), cell(to.Member), kind,
+		cell(r.FromMember), cell(to.Member), kind, optional(r.Replaces), optional(r.ReplacedBy), optional(to.Latest),
 	}
+}
+
+func optional(id delivery.ID) string {
+	if id == (delivery.ID{}) {
+		return ""
+	}
+	return id.String()
 }
 
 func kind(r account.Recipient) string {
 	switch {
-	case r.Link:
+	case r.Link || r.ByEarlierLink:
 		return "link"
 	case r.Team != nil:
 		return "team"

@@ -5,16 +5,12 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"baton/internal/core/delivery"
-	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/home"
-	"baton/internal/remote/follow"
 )
 
 // Addressees are those whom a delivery is for.
@@ -28,12 +24,6 @@ type Addressees struct {
 type Team struct {
 	Name    string
 	Members []identity.ID
-}
-
-// A Link is the secret with which one who has not joined receives a delivery.
-type Link struct {
-	Name string
-	network.DeliveryLink
 }
 
 // A person is someone who is named by id, alone or for a team.
@@ -200,7 +190,8 @@ func (a Addressees) fits(known *record.Record) error {
 	}
 	teams := map[identity.ID]string{}
 	for _, line := range known.Recipients {
-		if a.teamAt(line.Link) >= 0 || slices.Contains(a.Links, line.Team) {
+		// A later version names a link's owner as a team, whose name is free again once that is revoked.
+		if a.teamAt(line.Link) >= 0 || slices.Contains(a.Links, line.Team) && (!line.Revoked || known.Version == nil) {
 			return oneName(line.Link + line.Team)
 		}
 		teams[line.ID] = line.Team
@@ -219,31 +210,4 @@ func linksOf(known *record.Record, name string) []record.Recipient {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(known.Recipients), func(line record.Recipient) bool { return line.Link != name })
-}
-
-// linkKey returns the key of name's link: the first that known, which may be nil, has not
-// revoked. It derives from the sender's secret, so no link is ever stored, and a command
-// that is run again gives the same.
-func linkKey(h *home.Home, id delivery.ID, known *record.Record, name string) *identity.Key {
-	for issue, lines := 0, linksOf(known, name); ; issue++ {
-		key := identity.FromSeed(identity.Seed(h.Key.Derive("link", id[:], []byte(name), digest.Number(issue))))
-		if !slices.ContainsFunc(lines, func(line record.Recipient) bool { return line.ID == key.ID() && line.Revoked }) {
-			return key
-		}
-	}
-}
-
-func links(h *home.Home, id delivery.ID, known *record.Record, names []string) (all []Link) {
-	if len(names) == 0 {
-		return nil
-	}
-	link := network.DeliveryLink{Network: h.Network.Newest(), Delivery: id}
-	for _, keeper := range follow.Cached(h.Network, h.RosterFile()).Keepers(id) {
-		link.Relays = append(link.Relays, keeper.Peer())
-	}
-	for _, name := range names {
-		link.Seed = linkKey(h, id, known, name).Seed()
-		all = append(all, Link{name, link})
-	}
-	return all
 }

@@ -32,7 +32,14 @@ func (s *send) offer(ctx context.Context) error {
 		s.useSource(s.source)
 	}
 	s.earlier, s.unsure = nil, false
-	g, err := s.Plan(int64(len(s.listing)), s.source.Listing().ContentBytes())
+	var salt digest.Hash
+	rand.Read(salt[:])
+	edition, err := s.planEdition(ctx, salt)
+	if err != nil {
+		return err
+	}
+	encoded, _, size := s.carried()
+	g, err := s.Plan(int64(len(encoded)), size)
 	if err == nil {
 		err = s.checkHolders(ctx, g)
 	}
@@ -40,16 +47,18 @@ func (s *send) offer(ctx context.Context) error {
 		return err
 	}
 	offer := statement.Offer{
-		Format: statement.Format2, Geometry: g, Copies: s.Copies, Holders: s.Holders, Expires: s.Expires, Keep: s.Keep,
+		Format: statement.Format2, Salt: salt, Geometry: g, Copies: s.Copies, Holders: s.Holders, Expires: s.Expires, Keep: s.Keep,
 		Time: time.Now().UnixMilli(), Member: s.Home.Member.Unnamed(), Epoch: s.Home.Network.Newest().Epoch,
 	}
-	rand.Read(offer.Salt[:])
 	key := crypt.PackageKey(s.Home.Key, offer.Salt)
 	offer.PackageKey, offer.ListingKey = key.Commitment(), key.Listing().Commitment()
 	replaces := s.journal.id != delivery.ID{}
 	s.attempt = &attempt{
 		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer),
-		Listing: listingHash(s.listing), Request: s.request(),
+		Listing: listingHash(s.listing), Request: s.request(), Edition: edition,
+	}
+	if err := s.keepPatch(); err != nil {
+		return err
 	}
 	if s.attempt.note(s.source); s.Offered != nil {
 		s.Offered(s.attempt.id())
@@ -67,10 +76,11 @@ func (s *send) newEncoder() (*encoder, error) {
 	if err != nil {
 		return nil, err
 	}
+	encoded, files, _ := s.carried()
 	return &encoder{
 		id: s.attempt.id(), g: offer.Geometry, key: crypt.PackageKey(s.Home.Key, offer.Salt),
-		listing: s.listing, contents: s.source, sender: s.Home.Key, network: s.Home.Network.ID,
-		journal: s.journal, code: parity.New(offer.Geometry),
+		listing: encoded, contents: files, sender: s.Home.Key, network: s.Home.Network.ID,
+		journal: s.journal, code: parity.New(offer.Geometry), index: s.newIndexer(),
 	}, nil
 }
 
@@ -88,7 +98,7 @@ func (s *send) readOf(ctx context.Context, id delivery.ID) (*record.Record, erro
 }
 
 func (s *send) editor() Editor {
-	return Editor{Home: s.Home, Client: s.Client, Records: s.records, Progress: s.Progress}
+	return Editor{Home: s.Home, Client: s.Client, Records: s.records, Progress: s.Progress, LinkTerms: s.LinkTerms}
 }
 
 // untouched reports whether the last scan is known to give the attempt's bytes.
@@ -111,7 +121,12 @@ func (s *send) matchBytes(compare func() error) error {
 // of the source.
 func (s *send) checkSource(ctx context.Context, e *encoder) error {
 	const rereads = 2
-	compare := func() error { return s.compareAll(ctx, e) }
+	compare := func() error {
+		if err := s.compareBlocks(ctx); err != nil {
+			return err
+		}
+		return s.compareAll(ctx, e)
+	}
 	for read := 0; ; read++ {
 		switch same, err := s.source.Unchanged(ctx); {
 		case err != nil:
@@ -129,7 +144,7 @@ func (s *send) checkSource(ctx context.Context, e *encoder) error {
 		if err := s.checkDrives(true); err != nil {
 			return err
 		}
-		if e.contents = s.source; !s.adoptListing() {
+		if _, e.contents, _ = s.carried(); !s.adoptListing() {
 			return errChanged
 		}
 		if err := s.matchBytes(compare); err != nil {

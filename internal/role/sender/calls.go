@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,7 +47,10 @@ func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) 
 		r.Log.Debug("the offer is on record")
 		return nil, r.beat(ctx)
 	case upload.Name:
-		return upload.Named{}, r.nameRecipients(ctx)
+		if err := r.nameRecipients(ctx); err != nil {
+			return nil, err
+		}
+		return upload.Named{}, r.borrow(ctx)
 	case upload.Greet:
 		r.greet(ctx, j.Roster)
 		return nil, nil //nolint:nilnil // it has no event
@@ -95,11 +99,12 @@ func (r *run) nameRecipients(ctx context.Context) error {
 	if err := r.lookUp(ctx, missing); err != nil {
 		return err
 	}
-	namings, wrapped, err := nameOnce(r.Home, a, recipientsSeq, missing.namings(r.Home, a.ID, r.known, r.users))
+	namings, wrapped, err := nameOnce(r.Home, a, recipientsSeq, r.editor().namings(ctx, missing, a.ID, r.known, r.users), r.attempt.lenders())
 	if err != nil {
 		return err
 	}
-	statements := append(append(namings, a.Grant.Offer), a.Grant.Votes...) // it need not wait for the confirmation
+	version, loans := r.lineage(r.known)
+	statements, wrapped := slices.Concat(namings, version, []signed.Message{a.Grant.Offer}, a.Grant.Votes), append(wrapped, loans...) // it need not wait for the confirmation
 	if err := r.Progress.Retry(ctx, func() error { return r.records.Propose(ctx, a.ID, statements, wrapped) }); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type Editor struct {
 	Client   *transport.Client
 	Records  *quorum.Client
 	Progress *progress.Tracker
+
+	LinkTerms LinkTerms // of the links that it adds or shows
 }
 
 // own returns the record of a delivery that the user sent.
@@ -52,7 +55,7 @@ func (e Editor) live(ctx context.Context, id delivery.ID) (*record.Record, error
 }
 
 func checkLive(known *record.Record) error {
-	if known.Release != nil || known.Cancelled {
+	if known.Ended() {
 		return tooLate(fmt.Errorf("delivery %s is %s, and its data is released", known.ID.Short(), known.State))
 	}
 	return nil
@@ -74,34 +77,24 @@ const splitPatience = 10 * time.Second
 // release the data. It waits only briefly in a split vote, which lasts as long as a node is down.
 func (e Editor) propose(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) error {
 	var split error
-	var since time.Time
-	gaveUp := false
+	var splitSince time.Time
+	unsettled := false
 	err := e.Progress.Retry(ctx, func() error {
 		err := e.Records.Propose(ctx, id, statements, attachments)
+		unsettled = unsettled || errors.Is(err, quorum.ErrUnsettled)
 		if !errors.Is(err, quorum.ErrSplit) {
 			return err
 		}
-		if split == nil {
-			since = time.Now()
-		}
-		if !errors.Is(split, quorum.ErrUnsettled) { // what some nodes have stored stays so
+		if splitSince = cmp.Or(splitSince, time.Now()); time.Since(splitSince) > splitPatience {
 			split = err
-		}
-		if gaveUp = time.Since(since) > splitPatience; gaveUp {
 			return nil
 		}
 		return err
 	})
-	if !gaveUp && (err == nil || !errors.Is(split, quorum.ErrUnsettled)) {
-		split = nil
-	}
-	const once = " once `baton network status` shows every record node up"
 	switch {
-	case errors.Is(split, quorum.ErrUnsettled):
-		return fault.WithHint(fmt.Errorf("the change to delivery %s may yet take effect, but its data may be deleted all the same: %w", id.Short(), split),
-			"see `baton status`"+once+", and send the package again if it is released")
-	case split != nil:
-		return fault.WithHint(fmt.Errorf("delivery %s is not changed, and won't be unless you try again: %w", id.Short(), split), "run the same command again"+once)
+	case split != nil || unsettled && err != nil: // in a split, the node that is against may be a liar who has the others' votes
+		return fault.WithHint(fmt.Errorf("the change to delivery %s may yet take effect, but its data may be deleted all the same: %w", id.Short(), cmp.Or(split, err)),
+			"run the same command again once `baton network status` shows every record node up, and send the package again if it is released")
 	case errors.Is(err, quorum.ErrRefused):
 		return tooLate(fmt.Errorf("delivery %s can't be changed: %w", id.Short(), err))
 	case err == nil:
@@ -115,7 +108,7 @@ func sign[T signed.Body](e Editor, body T) signed.Message {
 }
 
 // Add names more recipients, or revoked ones again, and returns the links among them.
-// A link that is revoked stays so, and its name gets a new one. A team comes back
+// A link that is revoked or has lapsed stays so, and its name gets a new one. A team comes back
 // without the members who were revoked alone.
 func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link, error) {
 	to, err := to.distinct()
@@ -123,10 +116,11 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 		return nil, err
 	}
 	known, err := e.live(ctx, id)
-	if err == nil {
-		err = to.fits(known)
-	}
 	if err != nil {
+		return nil, err
+	}
+	known, lapsed := e.withoutLapsed(ctx, known, to.Links)
+	if err := cmp.Or(to.fits(known), e.checkLinkTerms(ctx, to.Links), e.checkLinks(known, to.Links)); err != nil {
 		return nil, err
 	}
 	to, out := to.withoutOutcasts(known)
@@ -138,20 +132,26 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 			return nil, err
 		}
 	}
+	if err := e.revokeUnused(ctx, id, lapsed); err != nil { // last, since a delivery with nobody to wait for may be deleted
+		return nil, err
+	}
 	if len(to.Links) > 0 {
 		_, _ = follow.Fetch(ctx, e.Home.Network, e.Client, e.Home.RosterFile()) // else the links name the relays that were last seen
 	}
-	return links(e.Home, id, known, to.Links), nil
+	return e.links(ctx, id, known, to.Links), nil
 }
 
 func (e Editor) add(ctx context.Context, known *record.Record, missing Addressees) error {
 	id := known.ID
+	if err := e.checkMayBorrow(ctx, known, missing); err != nil {
+		return err
+	}
 	users, err := lookUp(ctx, e.Records, e.Progress, missing)
 	if err != nil {
 		return err
 	}
-	keys := missing.namings(e.Home, id, known, users)
-	namings, wrapped, err := nameOnce(e.Home, known.Admitted, known.NextSeq, keys)
+	keys := e.namings(ctx, missing, id, known, users)
+	namings, wrapped, err := nameOnce(e.Home, known.Admitted, known.NextSeq, keys, known.Lenders())
 	if err != nil {
 		return err
 	}
@@ -237,7 +237,7 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 			e.Progress.Warn(recipient.Signer().String() + " has collected the key already, and revoking can't take it back")
 		}
 	}
-	return nil
+	return e.warnOfBorrowers(ctx, known, to)
 }
 
 func (e Editor) revoke(ctx context.Context, known *record.Record, seq int, to []identity.ID) error {
@@ -257,7 +257,7 @@ func (e Editor) revoke(ctx context.Context, known *record.Record, seq int, to []
 // Cancel ends a delivery, and the relays delete it. One that is delivered stays so.
 func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	known, err := e.own(ctx, id)
-	if err != nil || known.Cancelled || known.Release != nil {
+	if err != nil || known.Ended() {
 		return err
 	}
 	return e.propose(ctx, id, []signed.Message{sign(e, known.Admitted.Cancelling(known.NextSeq, time.Now()))}, nil)

@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
 	"baton/internal/core/parity"
+	"baton/internal/core/patch"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/files/tree"
@@ -49,6 +50,7 @@ type encoder struct {
 	journal  *journal
 	code     *parity.Code
 	reader   reader
+	index    *indexer
 }
 
 // A piece is one that is being sealed.
@@ -57,6 +59,8 @@ type piece struct {
 	sealed    []byte
 	hash      digest.Hash
 	signature identity.Signature
+	fresh     bool         // its row is read for the first time
+	cells     []patch.Cell // of a data piece that is fresh
 }
 
 // encode seals the pieces of one row into those columns that have room for one, and
@@ -73,7 +77,7 @@ func (e *encoder) encode(ctx context.Context, stripe, row int, into [][]byte) ([
 	}
 	pieces := make([]piece, len(into))
 	for column, sealed := range into {
-		pieces[column] = piece{lot: e.g.Lot(stripe, column), row: row, sealed: sealed}
+		pieces[column] = piece{lot: e.g.Lot(stripe, column), row: row, sealed: sealed, fresh: noted == nil}
 	}
 	if err := e.compute(ctx, pieces, whole); err != nil {
 		return nil, nil, err
@@ -110,7 +114,13 @@ func (e *encoder) seal(ctx context.Context, p *piece, hasRead func()) error {
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	if err := e.sealInto(p.sealed, e.g.Index(p.lot, p.row), hasRead); err != nil {
+	index := e.g.Index(p.lot, p.row)
+	err := e.sealInto(p.sealed, index, func() {
+		if hasRead(); p.fresh {
+			p.cells = e.index.Cells(e.g, e.index.layout, index, crypt.Plain(p.sealed))
+		}
+	})
+	if err != nil {
 		return err
 	}
 	e.sign(p)
@@ -197,6 +207,7 @@ func (e *encoder) note(packageRow int, noted []digest.Hash, pieces []piece) erro
 	if noted != nil {
 		return nil
 	}
+	e.index.add(packageRow, pieces[:e.g.Data])
 	return e.journal.putRow(e.g, packageRow, hashes)
 }
 

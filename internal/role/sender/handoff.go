@@ -25,7 +25,8 @@ func resultOf(a *statement.Admitted, root digest.Hash) Result {
 func (s *send) handOff(ctx context.Context, known *record.Record) (result Result, err error) {
 	s.memo = s.beginMemo()
 	defer func() { s.memo.end(err == nil) }()
-	for result, err = s.upload(ctx, known); errors.Is(err, errWidened); result, err = s.upload(ctx, known) {
+	defer s.sweepIndexes(ctx)()
+	for result, err = s.uploadPatch(ctx, known); errors.Is(err, errWidened); result, err = s.uploadPatch(ctx, known) {
 		if known, err = s.editor().own(ctx, s.attempt.id()); err != nil {
 			return Result{}, err
 		}
@@ -36,6 +37,8 @@ func (s *send) handOff(ctx context.Context, known *record.Record) (result Result
 			return Result{}, err
 		}
 		return Result{}, s.startAnew(ctx, known, otherBytes)
+	case errors.Is(err, errUnborrowed):
+		return Result{}, s.planAnew(ctx)
 	case errors.Is(err, errChanged):
 		s.withdraw(ctx)
 	case errors.Is(err, quorum.ErrReleased), errors.Is(err, quorum.ErrRefused):

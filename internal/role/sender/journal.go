@@ -37,6 +37,7 @@ type attempt struct {
 	HandedOff bool      `cbor:",omitempty"` // a run has said that it is safe to go offline
 	Bookmark  *bookmark `cbor:",omitempty"` // in place of Stamp, while they are compared with a touched source
 	Request   *request  `cbor:",omitempty"`
+	Edition   *edition  `cbor:",omitempty"`
 }
 
 func (a *attempt) mountPoints() (folders []string) {

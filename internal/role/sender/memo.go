@@ -27,6 +27,7 @@ func (s *send) beginMemo() *memoWriter {
 
 // keepSample is for when all rows are read. Sooner, its seeks would slow a spinning disk.
 func (w *memoWriter) keepSample(contents opening.Contents, size int64) {
+	w.writing.Go(func() error { syncIndex(w.send.Home, w.id); return nil })
 	w.write(func(m *memo.Memo) error {
 		sample, err := opening.Sample(w.id, contents, size)
 		if err != nil {
@@ -53,5 +54,6 @@ func (w *memoWriter) end(handedOff bool) {
 		s.Progress.Warn("this home won't be able to save a proof with the files: " + err.Error())
 	} else if !handedOff && s.attempt == nil {
 		_ = os.RemoveAll(s.Home.WorkPath(memo.Kind, w.id.String())) // what stays means nothing
+		_ = os.RemoveAll(s.Home.WorkPath(indexKind, w.id.String()))
 	}
 }

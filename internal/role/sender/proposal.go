@@ -41,13 +41,13 @@ func proposalName(kind signed.Kind, seq int, parties []string) digest.Hash {
 }
 
 // nameOnce is [name] through [signOnce].
-func nameOnce(h *home.Home, a *statement.Admitted, seq int, recipients []naming) (namings []signed.Message, wrapped [][]byte, err error) {
+func nameOnce(h *home.Home, a *statement.Admitted, seq int, recipients []naming, lenders []delivery.ID) (namings []signed.Message, wrapped [][]byte, err error) {
 	parties := make([]string, len(recipients))
 	for i, r := range recipients {
-		parties[i] = strings.Join([]string{r.Card().ID().String(), r.team, r.link}, "\n")
+		parties[i] = strings.Join([]string{r.Card().ID().String(), r.team, r.link, r.lapse.String()}, "\n")
 	}
 	p, err := signOnce(h, a.ID, proposalName(statement.Recipients{}.Kind(), seq, parties), func() (p proposal, err error) {
-		p.Statements, p.Attachments, err = name(h, a, seq, recipients)
+		p.Statements, p.Attachments, err = name(h, a, seq, recipients, lenders)
 		return p, err
 	})
 	return p.Statements, p.Attachments, err

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -50,15 +51,21 @@ func lookUp(ctx context.Context, records *quorum.Client, tracker *progress.Track
 type naming struct {
 	quorum.User
 	team, link string
+	lapse      time.Duration
+	at         time.Time // by the record nodes' clocks, if the lapse may run from it
 }
 
 // namings returns the keys of a. known may be nil.
-func (a Addressees) namings(h *home.Home, id delivery.ID, known *record.Record, users map[identity.ID]quorum.User) (all []naming) {
+func (e Editor) namings(ctx context.Context, a Addressees, id delivery.ID, known *record.Record, users map[identity.ID]quorum.User) (all []naming) {
+	var now time.Time
+	if len(a.Links) > 0 && e.LinkTerms.Expires > 0 {
+		now = e.now(ctx)
+	}
 	for _, p := range a.people() {
 		all = append(all, naming{User: users[p.id], team: p.team})
 	}
 	for _, name := range a.Links {
-		all = append(all, naming{User: quorum.User{Public: linkKey(h, id, known, name).Public()}, link: name})
+		all = append(all, naming{User: quorum.User{Public: e.linkKey(id, known, name).Public()}, link: name, lapse: e.LinkTerms.Expires, at: now})
 	}
 	return all
 }
@@ -74,23 +81,22 @@ func apart[T any](a *statement.Admitted, people []T) iter.Seq[[]T] {
 
 // name returns the statements that name recipients, and the wrapped keys that
 // are their attachments.
-func name(h *home.Home, a *statement.Admitted, seq int, recipients []naming) (namings []signed.Message, wrapped [][]byte, err error) {
+func name(h *home.Home, a *statement.Admitted, seq int, recipients []naming, lenders []delivery.ID) (namings []signed.Message, wrapped [][]byte, err error) {
 	key := crypt.PackageKey(h.Key, a.Salt)
 	var all []statement.Recipient
 	for _, public := range recipients {
 		id := public.Card().ID()
-		for _, k := range []crypt.Key{key, key.Listing()} {
-			attachment, err := k.Wrap(public.Public, a.ID)
-			if err != nil {
-				return nil, nil, fmt.Errorf("wrap the key: %w", err)
-			}
-			wrapped = append(wrapped, attachment)
+		packageKey, errPackage := key.Wrap(public.Public, a.ID)
+		listingKey, errListing := key.Listing().Wrap(public.Public, a.ID, passes(h, a, id, lenders)...)
+		if err := cmp.Or(errPackage, errListing); err != nil {
+			return nil, nil, fmt.Errorf("wrap the key: %w", err)
 		}
+		wrapped = append(wrapped, packageKey, listingKey)
 		all = append(all, statement.Recipient{
 			ID:         id,
 			Ticket:     signed.Sign(h.Key, h.Network.ID, statement.Ticket{Delivery: a.ID, Recipient: id}).Signature,
-			PackageKey: statement.AttachmentHash(wrapped[len(wrapped)-2]),
-			ListingKey: statement.AttachmentHash(wrapped[len(wrapped)-1]),
+			PackageKey: statement.AttachmentHash(packageKey),
+			ListingKey: statement.AttachmentHash(listingKey),
 		})
 	}
 	now := time.Now().UnixMilli()
@@ -99,6 +105,9 @@ func name(h *home.Home, a *statement.Admitted, seq int, recipients []naming) (na
 		if a.Format != statement.Format1 {
 			one := recipients[len(namings)]
 			body.From, body.Member, body.Team, body.Link = h.Member.Name, one.Member, one.team, one.link
+			if body.Lapse = one.lapse; one.lapse > 0 {
+				body.Time = one.at.UnixMilli()
+			}
 		}
 		namings = append(namings, signed.Sign(h.Key, h.Network.ID, body))
 	}

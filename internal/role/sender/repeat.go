@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/engine/tuning"
+	"baton/internal/engine/upload"
 	"baton/internal/role/recipient"
 	"baton/internal/system/progress"
 	"baton/internal/system/wait"
@@ -69,7 +70,7 @@ func (s *send) repeat(ctx context.Context, e *encoder, known *record.Record) (Re
 // Beside the upload's own roll call, it is the only way to [Result.Safe].
 func (s *send) count(ctx context.Context, known *record.Record) (result Result, held recipient.CustodyReport, err error) {
 	result = resultOf(known.Admitted, known.Certificate.Root)
-	result.Delivered = known.Arrived()
+	result.Bytes, result.Delivered = known.Bytes(), known.Arrived()
 	s.Progress.Name(known.ID.String())
 	if result.Delivered && checkLive(known) != nil {
 		return result, held, nil
@@ -80,13 +81,14 @@ func (s *send) count(ctx context.Context, known *record.Record) (result Result, 
 	err = s.Progress.Retry(ctx, func() (err error) {
 		began := time.Now()
 		held, err = recipient.Custody(ctx, recipient.Options{Home: s.Home, Client: s.Client, Progress: quiet, Delivery: known.ID, Records: s.records})
+		result.judgedAt = time.Now()
 		switch took := wait.Since(began); {
 		case err != nil:
 			return err
 		case held.Verdict == custody.Unknown && !result.Delivered:
 			return fault.Later.Errorf("the relays that hold delivery %s do not answer", known.ID.Short())
 		case held.Verdict == placement.Safe && took > life:
-			life = tuning.ReceiptLife + min(took, longestCount)
+			life = upload.ReceiptLife(took)
 			return fault.Later.Errorf("the holders' answers are too old to count")
 		}
 		return nil
@@ -101,9 +103,6 @@ func (s *send) count(ctx context.Context, known *record.Record) (result Result, 
 	result.Copies, result.Safe = min(held.MinCopies, held.Wanted), held.Verdict == placement.Safe
 	return result, held, err
 }
-
-// longestCount bounds what a slow link adds to the age that the holders' answers may have.
-const longestCount = 110 * time.Second
 
 // matchRoot returns errChanged unless the source gives root. It sends nothing, and
 // leaves the hashes of all rows in the journal.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
@@ -69,6 +70,9 @@ func covers(names, others []string) bool {
 
 // follow edits known to be what the command asks for, and returns it as it then stands.
 func (s *send) follow(ctx context.Context, known *record.Record) (_ *record.Record, err error) {
+	if err := s.editor().checkLinks(known, s.ToLinks); err != nil {
+		return nil, err
+	}
 	edits := s.edits(ctx, known)
 	for _, edit := range edits {
 		if err := edit(); err != nil {
@@ -149,7 +153,7 @@ func (s *send) volunteersAnswering(ctx context.Context, known *record.Record) (i
 	if err != nil {
 		return 0, err
 	}
-	found, err := (&run{send: s, admitted: known.Admitted}).askEach(ctx, relays, used)
+	found, err := (&run{send: s, admitted: known.Admitted}).askEach(ctx, relays, used, transport.MaxFlows()/2)
 	volunteers := map[string]bool{}
 	for _, f := range found {
 		if relay, _ := relays.Get(f.Relay); relay.Counts() {

@@ -30,7 +30,10 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	if err := s.checkAttempt(ctx, known, sameFiles); err != nil {
 		return Result{}, err
 	}
-	e, err := s.newEncoder()
+	var e *encoder
+	if err = s.resumePatch(ctx); err == nil {
+		e, err = s.newEncoder()
+	}
 	if err == nil && known != nil && known.State == record.Uploading {
 		s.unsure = !s.untouched()
 	} else if err == nil {
@@ -67,7 +70,7 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles
 			return errStartAnew
 		}
 		return nil
-	case a.HandedOff && known.Arrived() && !s.tookOver:
+	case a.HandedOff && known.Arrived() && !s.tookOver && !s.replaces():
 		return s.startAnew(ctx, known, "")
 	case checkLive(known) != nil && (s.tookOver || !known.Arrived()):
 		return s.startAnew(ctx, known, "has ended ("+string(known.State)+")")
@@ -102,8 +105,10 @@ func (s *send) startAnew(ctx context.Context, known *record.Record, why string) 
 	if known == nil {
 		return errStartAnew
 	}
-	if err := s.checkRevoked(known); err != nil {
-		return err
+	if !s.succeeds(known) {
+		if err := s.checkRevoked(known); err != nil {
+			return err
+		}
 	}
 	if why == "" {
 		return errStartAnew
@@ -130,7 +135,7 @@ func (s *send) checkRevoked(known *record.Record) error {
 		return nil
 	}
 	err := fmt.Errorf("you have revoked %s in delivery %s, which this command made before", s.describe(revoked), known.ID.Short())
-	if s.attempt.HandedOff && s.source.Listing().ContentBytes() != known.Admitted.Geometry.ContentBytes {
+	if s.attempt.HandedOff && s.source.Listing().ContentBytes() != known.Bytes() {
 		s.Progress.Warn(err.Error() + "; this is another package, and they get it")
 		return nil
 	}

@@ -96,7 +96,7 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 		return Result{}, err
 	}
 	result := resultOf(r.admitted, r.root())
-	result.Safe = true // the machine ends only on a fresh roll call
+	result.Safe, result.judgedAt = true, r.host.LastStep() // the machine ends only on a fresh roll call
 	return result, nil
 }
 
@@ -178,8 +178,8 @@ func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, e
 		if err := r.checkSource(ctx, r.encoder); err != nil {
 			return nil, err
 		}
-		r.memo.keepSample(r.source, r.encoder.g.ContentBytes)
-		return upload.SourceChecked{}, nil
+		r.memo.keepSample(r.source, r.source.Listing().ContentBytes())
+		return upload.SourceChecked{}, r.awaitLenders(ctx)
 	case upload.Verify:
 		return r.verify(j)
 	case upload.CheckRelease:
@@ -292,6 +292,10 @@ func (r *run) report(now upload.Report) {
 		r.showPhase(now.Phase)
 	}
 	if now.Waiting != nil {
-		r.Progress.Wait(now.Waiting.Error())
+		why := now.Waiting.Error()
+		if only := r.holders(); !only.IsZero() {
+			why += "; it may be held only on " + only.String()
+		}
+		r.Progress.Wait(why)
 	}
 }

@@ -36,6 +36,7 @@ import (
 	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // Options describe one send. A send of the same paths to the same people resumes
@@ -54,12 +55,15 @@ type Options struct {
 	To          []identity.ID
 	Teams       []Team
 	ToLinks     []string // see [Addressees]
+	LinkTerms   LinkTerms
 	Copies      int
 	Holders     roster.Filter // where it may be held, for life
 	Expires     time.Duration // from the handoff; 0 is never
 	Keep        time.Duration // after the last recipient signs
-	// KeepByDefault says that the user left Keep to the program.
-	KeepByDefault bool
+	// These say what the user left to the program. A new version then has the terms that the earlier one was sent with.
+	CopiesByDefault, ExpiresByDefault, KeepByDefault bool
+	// Replaces, if set, is the earlier version. With no recipients given, the new one has the same.
+	Replaces delivery.ID
 	// Again makes a new delivery, though an earlier one is still in custody.
 	Again bool
 	// Resume, if set, is the delivery of an earlier try. No new one is made if that is finished or cancelled.
@@ -90,6 +94,9 @@ type Result struct {
 	Repeated  bool // an earlier run handed it off
 	Retitled  bool // it keeps an earlier title or note
 	Links     []Link
+	Replaces  delivery.ID // or zero
+
+	judgedAt time.Time // when Safe was decided
 }
 
 // A send is one run of [Send].
@@ -100,10 +107,13 @@ type send struct {
 	journal *journal
 	source  *source.Source
 	listing []byte
+	patch   *patching            // if the attempt is one
+	unlent  map[delivery.ID]bool // the earlier versions that the record nodes would not keep for it
 	// The listing may have the times and modes of an earlier scan, or its title and note.
 	touched, retitled bool
 	unscanned         bool // the source is only assumed, for a head start
 	unsure            bool // the source was touched between two runs, and is still to be read back
+	sameRecipients    bool // the command names none, and takes an earlier version's
 	attempt           *attempt
 	earlier           *record.Record // the attempt's, if a run before this one put it on record
 	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before.
@@ -125,6 +135,18 @@ func Send(ctx context.Context, opts Options) (Result, error) {
 	if err := opts.normalize(); err != nil {
 		return Result{}, err
 	}
+	result, err := sendAnyVersion(ctx, opts)
+	if err != nil || !result.Safe || wait.Since(result.judgedAt) <= tuning.ReceiptLife {
+		return result, err
+	}
+	// The program was paused, or its disk stalled, while it saved its work. Holders may have left since.
+	opts.Resume, opts.Edits, opts.Afterwards = result.Delivery, delivery.ID{}, nil
+	recounted, err := sendAnyVersion(ctx, opts)
+	recounted.Repeated, recounted.Retitled = result.Repeated, result.Retitled
+	return recounted, err
+}
+
+func sendAnyVersion(ctx context.Context, opts Options) (Result, error) {
 	for _, then := range opts.asEarlierVersions() {
 		if _, err := os.Stat(opts.Home.WorkPath(workKind, then.workKey())); err == nil {
 			if result, err := sendWith(ctx, then); !errors.Is(err, errStartAnew) {
@@ -145,7 +167,7 @@ func sendWith(ctx context.Context, opts Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	s := &send{Options: opts, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}
+	s := &send{Options: opts, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client), unlent: map[delivery.ID]bool{}}
 	if s.journal, err = openJournal(opts.Home.Disk, dir, "send "+printable.Text(opts.Path)); err != nil {
 		return Result{}, err
 	}
@@ -154,9 +176,18 @@ func sendWith(ctx context.Context, opts Options) (Result, error) {
 	if s.attempt, err = s.journal.load(); err != nil {
 		return Result{}, err
 	}
-	result, err := s.run(ctx)
+	var result Result
+	if err = s.inherit(ctx); err == nil {
+		err = s.editor().checkLinkTerms(ctx, s.ToLinks)
+	}
 	if err == nil {
-		result.Links, result.Retitled = links(s.Home, result.Delivery, s.earlier, s.namedLinks()), s.retitled
+		result, err = s.run(ctx)
+	}
+	if err == nil {
+		result.Replaces, err = s.markReplaced(ctx, result.Delivery)
+	}
+	if err == nil {
+		result.Links, result.Retitled = s.editor().links(ctx, result.Delivery, s.earlier, s.namedLinks(ctx)), s.retitled
 	}
 	switch {
 	case errors.Is(err, errStartAnew) || s.attempt == nil:
@@ -170,23 +201,33 @@ func sendWith(ctx context.Context, opts Options) (Result, error) {
 	return result, err
 }
 
-// namedLinks returns the names of the command's links that are not revoked.
-func (s *send) namedLinks() []string {
+// namedLinks returns the names of the command's links that are neither revoked nor lapsed.
+func (s *send) namedLinks(ctx context.Context) []string {
 	to := Addressees{Links: s.ToLinks}
-	return to.without(to.revokedIn(s.earlier)).Links
+	known, _ := s.editor().withoutLapsed(ctx, s.earlier, s.ToLinks)
+	for _, name := range to.revokedIn(known).without(to.revokedIn(s.earlier)).Links {
+		s.Progress.Warn("the link for " + printable.Text(name) + " has lapsed; `baton add` issues a new one")
+	}
+	return to.without(to.revokedIn(known)).Links
 }
 
 func (o *Options) addressees() Addressees { return Addressees{o.To, o.Teams, o.ToLinks} }
+
+func (o *Options) address(to Addressees) error {
+	to, err := to.distinct()
+	o.To, o.Teams, o.ToLinks = to.To, to.Teams, to.Links
+	return err
+}
 
 func (o *Options) normalize() (err error) {
 	if o.Home.Guest() {
 		return fault.WithHint(errors.New("this home has only received by link, and can't send"), "ask the network's operator for an invite, and run `baton join`")
 	}
-	to, err := o.addressees().distinct()
-	if err != nil {
-		return err
+	if !o.replaces() || !o.addressees().empty() {
+		if err := o.address(o.addressees()); err != nil {
+			return err
+		}
 	}
-	o.To, o.Teams, o.ToLinks = to.To, to.Teams, to.Links
 	if o.Copies < 1 || o.Copies > statement.MaxCopies {
 		return fault.Usage.Errorf("%d copies were asked for; 1 to %d are possible", o.Copies, statement.MaxCopies)
 	}
@@ -283,6 +324,9 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 			return result, err
 		}
 		if err := s.fetched(); err != nil {
+			return Result{}, err
+		}
+		if err := s.inheritAnew(ctx); err != nil {
 			return Result{}, err
 		}
 		if err := s.lookUp(ctx, s.addressees()); err != nil { // before a new attempt replaces the journal's

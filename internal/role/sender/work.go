@@ -28,7 +28,9 @@ func (o *Options) workKey() string {
 		to = append(to, codec.Encode(slices.Sorted(slices.Values(houses)))...)
 	}
 	what := []byte(strings.Join(append([]string{o.Path}, slices.Sorted(slices.Values(o.Parts))...), "\x00"))
-	if o.earlierKind == "" {
+	if o.replaces() {
+		return digest.Sum("send a version", what, to, o.Replaces[:]).String()[:32]
+	} else if o.earlierKind == "" {
 		return digest.Sum("send 3", what, to).String()[:32]
 	}
 	if !o.Holders.IsZero() {
@@ -39,6 +41,9 @@ func (o *Options) workKey() string {
 
 // asEarlierVersions returns what the same command meant to the versions of baton that may have begun it.
 func (o *Options) asEarlierVersions() []Options {
+	if o.replaces() {
+		return nil
+	}
 	first, second := *o, *o
 	first.earlierKind, second.earlierKind = "send", "send 2"
 	if o.KeepByDefault {

@@ -38,8 +38,9 @@ func (w *watch) look(ctx context.Context) error {
 	})
 	statuses, err := w.Account.Statuses(ctx, catalog)
 	if w.past == nil && err == nil {
-		err = w.notePast(statuses)
+		err = w.notePast(statuses, closed)
 	}
+	var read []*entry
 	for _, s := range statuses {
 		if w.past == nil && closed(s) && !w.told(s, Arrived) { // it may belong to the past
 			continue
@@ -48,9 +49,11 @@ func (w *watch) look(ctx context.Context) error {
 			w.entries[s.Delivery] = &entry{}
 		}
 		if e := w.entries[s.Delivery]; e != w.fetching {
-			e.status = s
-			err = errors.Join(err, w.judge(e, slices.Contains(trusted, s.From)))
+			e.status, read = s, append(read, e)
 		}
+	}
+	for _, e := range read {
+		err = errors.Join(err, w.judge(e, slices.Contains(trusted, e.status.From)))
 	}
 	return err
 }
@@ -68,6 +71,9 @@ func (w *watch) judge(e *entry, trusted bool) error {
 		e.settled = over(s) || s.MyStanding == record.Complete
 	case trusted && arrived && w.mayBeHere(s):
 		e.wanted = true
+	case trusted && w.hasLater(s):
+		e.settled = over(s)
+		return w.tell(s, Event{}, account.Replaced)
 	case !over(s) && s.MyStanding != record.Revoked && trusted:
 		err := w.tell(s, Event{}, Arrived)
 		e.wanted = err == nil
@@ -80,6 +86,16 @@ func (w *watch) judge(e *entry, trusted bool) error {
 		return err
 	}
 	return nil
+}
+
+// hasLater reports whether the watch has fetched the version that replaces s, or can.
+func (w *watch) hasLater(s account.Status) bool {
+	e := w.entries[s.ReplacedBy]
+	if e == nil {
+		return false
+	}
+	later := e.status
+	return later.From == s.From && later.Mine != "" && later.MyStanding != record.Revoked && (!over(later) || w.told(later, Received))
 }
 
 // mayBeHere reports whether a kill may have come between the receipt and the event.
@@ -165,7 +181,7 @@ func (w *watch) note(ctx context.Context, err error) {
 // openSpell returns the turn of the present spell of trouble, or of the next. An earlier run may have begun it.
 func (w *watch) openSpell() (spell Event) {
 	for ; ; w.spells++ {
-		spell.Turn = strconv.Itoa(w.spells + 1)
+		spell.Turn = w.Network + strconv.Itoa(w.spells+1)
 		if !w.Told(eventOf(account.Status{}, spell, Unblocked).ID()) {
 			return spell
 		}

@@ -31,10 +31,10 @@ func readPast(file string) (p past, _ error) {
 }
 
 // notePast takes all of the user's deliveries, at the first look.
-func (w *watch) notePast(statuses []account.Status) error {
+func (w *watch) notePast(statuses []account.Status, ended func(account.Status) bool) error {
 	p := past{}
 	for _, s := range statuses {
-		if closed(s) && !w.told(s, Arrived) {
+		if ended(s) && !w.told(s, Arrived) {
 			p[s.Delivery] = true
 		}
 	}

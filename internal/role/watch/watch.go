@@ -1,8 +1,9 @@
-// Package watch fetches deliveries from trusted senders as they arrive. The
-// record says what is left to do, so a watch can be killed at any moment.
+// Package watch fetches deliveries from trusted senders as they arrive, or follows those
+// that the user sent. The record says what is left to do, so a watch can be killed at any moment.
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,7 @@ type Config struct {
 	Lock     *Lock         // on Out
 	PastFile string        // keeps what had ended before the first look
 	Every    time.Duration // between looks at the record nodes
+	Network  string        // tells its spells of trouble from those of the watches on other networks; "" for the home's own
 	Once     bool          // try what is there now, and return
 
 	// Trusted is asked at each look, so that a change to a group takes effect.
@@ -78,24 +80,31 @@ type entry struct {
 type outcome struct {
 	*entry
 	Fetched
-	err error
+	err       error
+	overtaken bool
 }
 
 type watch struct {
 	Config
 	entries  map[delivery.ID]*entry
 	fetching *entry
+	pause    context.CancelCauseFunc // of that fetch
 	past     past
 	trouble  trouble
 	spells   int // of trouble, whose end has been told
 }
 
+func newWatch(config Config) (w *watch, err error) {
+	w = &watch{Config: config, entries: map[delivery.ID]*entry{}}
+	w.past, err = readPast(w.PastFile)
+	return w, err
+}
+
 // Run watches until ctx ends, and then returns nil. No outage and no delivery
 // ends it. With Once it returns the failures of all deliveries.
 func Run(ctx context.Context, config Config) error {
-	w := &watch{Config: config, entries: map[delivery.ID]*entry{}}
-	var err error
-	if w.past, err = readPast(w.PastFile); err != nil {
+	w, err := newWatch(config)
+	if err != nil {
 		return err
 	}
 	if w.Once {
@@ -115,16 +124,30 @@ func Run(ctx context.Context, config Config) error {
 			looks.Reset(w.Every)
 		case done := <-outcomes:
 			w.fetching = nil
+			w.pause(nil)
 			w.conclude(ctx, done)
 		}
-		if w.fetching == nil && ctx.Err() == nil {
-			if due := w.due(); len(due) > 0 {
-				next, status := due[0], due[0].status
-				w.fetching = next
-				go func() { outcomes <- w.fetch(ctx, next, status) }()
-			}
+		switch due := w.due(); {
+		case ctx.Err() != nil || len(due) == 0:
+		case w.fetching == nil:
+			w.begin(ctx, due[0], outcomes)
+		case due[0].failures == 0 && byDeadline(due[0].status, w.fetching.status) < 0:
+			w.pause(errOvertaken)
 		}
 	}
+}
+
+// errOvertaken ends a fetch that resumes after a more urgent one.
+var errOvertaken = errors.New("a delivery that expires sooner goes first")
+
+func (w *watch) begin(ctx context.Context, e *entry, outcomes chan<- outcome) {
+	ctx, w.pause = context.WithCancelCause(ctx)
+	w.fetching = e
+	go func(s account.Status) {
+		done := w.fetch(ctx, e, s)
+		done.overtaken = errors.Is(context.Cause(ctx), errOvertaken)
+		outcomes <- done
+	}(e.status)
 }
 
 func (w *watch) once(ctx context.Context) error {
@@ -143,7 +166,7 @@ func (w *watch) once(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-// due returns what can be fetched now: first what has failed least, then the oldest.
+// due returns what can be fetched now: first what has failed least, then what expires first, then the oldest.
 func (w *watch) due() (due []*entry) {
 	for _, e := range w.entries {
 		if e.wanted && !time.Now().Before(e.notUntil) {
@@ -151,12 +174,18 @@ func (w *watch) due() (due []*entry) {
 		}
 	}
 	slices.SortFunc(due, func(a, b *entry) int {
-		if a.failures != b.failures {
-			return a.failures - b.failures
-		}
-		return account.Older(a.status, b.status)
+		return cmp.Or(a.failures-b.failures, byDeadline(a.status, b.status), account.Older(a.status, b.status))
 	})
 	return due
+}
+
+// byDeadline puts those without one last.
+func byDeadline(a, b account.Status) int {
+	order := a.Deadline().Compare(b.Deadline())
+	if a.Deadline().IsZero() || b.Deadline().IsZero() {
+		return -order
+	}
+	return order
 }
 
 // folder gives each delivery a place of its own, so that no sender chooses a
@@ -178,7 +207,7 @@ func (w *watch) fetch(ctx context.Context, e *entry, s account.Status) outcome {
 		return outcome{entry: e, err: err}
 	}
 	got, err := w.Fetch(ctx, s.Delivery, w.folder(s))
-	return outcome{e, got, err}
+	return outcome{entry: e, Fetched: got, err: err}
 }
 
 func (w *watch) conclude(ctx context.Context, done outcome) {
@@ -188,7 +217,7 @@ func (w *watch) conclude(ctx context.Context, done outcome) {
 			return
 		}
 	}
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || done.overtaken {
 		return
 	}
 	done.failures++

@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/gofrs/flock"
 
+	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 )
 
@@ -44,7 +46,7 @@ func Lock(path, what string) (unlock func(), err error) {
 	for range lockTries {
 		locked, err := lock.TryLock()
 		if err != nil {
-			return nil, err
+			return nil, lockFailure(path, err)
 		}
 		if locked {
 			name(path, Holder{os.Getpid(), what})
@@ -53,6 +55,20 @@ func Lock(path, what string) (unlock func(), err error) {
 		time.Sleep(lockPause)
 	}
 	return nil, &LockedError{readHolder(path)}
+}
+
+// AwaitLock is [Lock] for a lock that is held only briefly, and so is waited for.
+func AwaitLock(path string) (unlock func(), err error) {
+	lock := flock.New(path)
+	if err := lock.Lock(); err != nil {
+		return nil, lockFailure(path, err)
+	}
+	return func() { _ = lock.Close() }, nil
+}
+
+func lockFailure(path string, err error) error {
+	return fault.WithHint(fault.Local.Errorf("can't take the lock %s in %s: %w", printable.Text(filepath.Base(path)), printable.Text(filepath.Dir(path)), err),
+		"if that folder is on a share without file locks, use one on a local disk")
 }
 
 // HolderOf returns who holds the lock at path, if anyone does. It creates nothing.

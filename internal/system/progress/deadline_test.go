@@ -29,3 +29,19 @@ func TestOnlySteadyAdvancesOutlastADeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAListThatGetsOnOutlastsADeadline(t *testing.T) {
+	for each, want := range map[time.Duration]time.Duration{time.Second: 11 * time.Second, 100 * time.Millisecond: 75 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			tracker, began := New(nil), time.Now()
+			ctx, cancel := tracker.Deadline(t.Context(), 11*time.Second, 3*time.Second)
+			defer cancel()
+			for i := 0; i < 10*itemsPerDeadline && wait.Sleep(ctx, each) == nil; i++ {
+				tracker.Count(1)
+			}
+			if <-ctx.Done(); time.Since(began) != want {
+				t.Errorf("with an item every %v it ended after %v, want %v", each, time.Since(began), want)
+			}
+		})
+	}
+}

@@ -30,3 +30,19 @@ func TestOnlyAFirstTryGetsTimeForItsBytes(t *testing.T) {
 		})
 	}
 }
+
+func TestAListThatGetsOnOutlivesAFailedTry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracker, began := New(nil), time.Now()
+		ctx, cancel := tracker.Deadline(t.Context(), 11*time.Second, 0)
+		defer cancel()
+		tracker.noteRetry(fault.Later.Errorf("no quorum"))
+		time.Sleep(time.Second)
+		tracker.Count(itemsPerDeadline)
+		time.Sleep(5 * time.Second)
+		tracker.Excuse(began, 5*time.Second)
+		if <-ctx.Done(); time.Since(began) != 17*time.Second {
+			t.Errorf("it gave up in %v", time.Since(began))
+		}
+	})
+}

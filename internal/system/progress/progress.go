@@ -28,11 +28,20 @@ type Tracker struct {
 
 	mu       sync.Mutex
 	state    Snapshot
+	trouble  error         // the last failure in Retry
 	moved    time.Time     // the last Phase or Advance
 	advanced time.Time     // the last Advance
 	excused  time.Duration // in all
 	covered  time.Time     // up to when
+	items    int           // of a list, that are done since renewed
+	renewed  moment        // when the deadlines last began anew
 	retried  time.Time     // the last failure in Retry
+}
+
+// A moment is a time, and what had been excused by then.
+type moment struct {
+	time.Time
+	excused time.Duration
 }
 
 // New returns a tracker that passes warnings to warn.
@@ -71,6 +80,20 @@ func (t *Tracker) Advance(bytes int64) {
 	t.advanced = t.moved
 }
 
+// itemsPerDeadline items of a list take a few round trips.
+const itemsPerDeadline = 64
+
+// Count notes that items of a list are done, which counts as progress. A [Tracker.Deadline]
+// begins anew after enough of them, since the list may have any length.
+func (t *Tracker) Count(items int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.state.Waiting, t.state.Turn, t.moved = "", fault.Turn{}, time.Now()
+	if t.items += items; t.items >= itemsPerDeadline {
+		t.items, t.renewed = 0, moment{time.Now(), t.excused}
+	}
+}
+
 // Excuse keeps up to so much of the time since a message set out from counting against a
 // limit. No moment is excused twice, and it is no progress: work that moves the same message
 // again and again still ends.
@@ -103,16 +126,20 @@ func (t *Tracker) Limit(ctx context.Context, timeout time.Duration) (context.Con
 
 // Deadline is [Tracker.Limit] for short work: the context ends after total,
 // however many phases there were. It lasts longer only while each Advance comes
-// within gap of the one before, or by what is excused. Once a try has failed nothing
-// is, since the next moves the same bytes again.
+// within gap of the one before, by what is excused, or by [Tracker.Count]. Nothing is
+// excused once a try has failed, until it begins anew: tries that move the same bytes again
+// and again keep a link as busy as a large answer does.
 func (t *Tracker) Deadline(ctx context.Context, total, gap time.Duration) (context.Context, context.CancelFunc) {
 	t.mu.Lock()
-	began, before := time.Now(), t.excused
+	began := moment{time.Now(), t.excused}
 	t.mu.Unlock()
 	return t.endWhen(ctx, fmt.Sprint("no answer in ", total), func() time.Duration {
-		left := total - time.Since(began)
-		if t.retried.Before(began) {
-			left += t.excused - before
+		if t.renewed.After(began.Time) {
+			began = t.renewed
+		}
+		left := total - time.Since(began.Time)
+		if t.retried.Before(began.Time) {
+			left += t.excused - began.excused
 		}
 		return max(left, time.Until(t.advanced.Add(gap)))
 	})
@@ -128,11 +155,15 @@ func (t *Tracker) endWhen(ctx context.Context, why string, left func() time.Dura
 func (t *Tracker) awaitStall(ctx context.Context, why string, timeLeft func() time.Duration) error {
 	for {
 		t.mu.Lock()
-		left, state := timeLeft(), t.state
+		left, state, trouble := timeLeft(), t.state, t.trouble
 		t.mu.Unlock()
-		if left <= 0 && state.Waiting != "" {
+		switch {
+		case left > 0:
+		case trouble != nil && trouble.Error() == state.Waiting:
+			return fault.WithHint(fault.Later.Errorf("%s: %s", why, state.Waiting), fault.Hint(trouble))
+		case state.Waiting != "":
 			return fault.Later.Errorf("%s: %s", why, state.Waiting)
-		} else if left <= 0 {
+		default:
 			return fault.Later.Errorf("%s while %s", why, state.Phase)
 		}
 		if err := wait.Sleep(ctx, left); err != nil {
@@ -164,7 +195,7 @@ func (t *Tracker) Retry(ctx context.Context, try func() error) error {
 func (t *Tracker) noteRetry(err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.state.Waiting, t.state.Turn, t.retried = err.Error(), fault.TurnOf(err), time.Now()
+	t.state.Waiting, t.state.Turn, t.trouble, t.retried = err.Error(), fault.TurnOf(err), err, time.Now()
 }
 
 // Await is [Tracker.Retry] for a call with a result.

@@ -20,9 +20,14 @@ func Read(path string, maxBytes int64) (string, error) {
 		return "", fault.Local.Wrap(err)
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder())), maxBytes+1))
+	return ReadFrom(file, path, maxBytes)
+}
+
+// ReadFrom is [Read] for a stream, which errors call name.
+func ReadFrom(stream io.Reader, name string, maxBytes int64) (string, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(stream, unicode.BOMOverride(unicode.UTF8.NewDecoder())), maxBytes+1))
 	if err == nil && int64(len(text)) > maxBytes {
-		return "", fault.Local.Errorf("%s holds more than %d bytes of text", path, maxBytes)
+		return "", fault.Local.Errorf("%s holds more than %d bytes of text", name, maxBytes)
 	}
 	return string(text), fault.Local.Wrap(err)
 }

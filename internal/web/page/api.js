@@ -16,7 +16,7 @@ async function request(path, options) {
   if (response.ok) return response;
   const { error, ...advice } = await response.json();
   if (response.status === 401) emit("signedout");
-  throw Object.assign(new Error(error), advice);
+  throw Object.assign(new Error(error), advice, { passing: response.status === 503 });
 }
 
 export const get = async (path, signal) => (await request(path, { signal })).json();

@@ -5,7 +5,7 @@ import { contactsView } from "./contacts.js";
 import { deliveryView } from "./delivery.js";
 import { fill, h, icon } from "./dom.js";
 import { listView } from "./list.js";
-import { linkView } from "./receive.js";
+import { linkView } from "./bylink.js";
 import { sendView } from "./send.js";
 import { transfersView } from "./transfers.js";
 

@@ -12,6 +12,9 @@ export const transfersOf = (id) => board.transfers.filter((t) => t.delivery === 
 
 export const uploadOf = (id) => transfersOf(id).find((t) => t.sending);
 
+// sharedLimit is that of the newest transfer under way, which a new one in its direction joins unless it is given another.
+export const sharedLimit = (sending) => board.transfers.find((t) => isActive(t) && t.sending === sending)?.limit;
+
 const samples = new Map(); // the last ten seconds of each running transfer
 
 function rateOf(t) {
@@ -24,7 +27,8 @@ function rateOf(t) {
 }
 
 function announce(t) {
-  if (t.state === "failed") toast(`Failed: ${t.heading}`);
+  const ending = { failed: "Failed", revoked: "Revoked", cancelled: "Cancelled", expired: "Expired" }[t.state];
+  if (ending) toast(`${ending}: ${t.heading}`);
   if (t.state === "done") toast(`${t.sending ? "Handed off" : t.outcome.partial ? "Saved a part of" : "Received"}: ${t.heading}`);
 }
 

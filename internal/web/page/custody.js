@@ -55,11 +55,12 @@ export function custodyCard(signal, id, atOnce, onverdict) {
     fill(body, h(".pad", problem(error, "This page keeps trying.")));
   });
   repeat(signal, 10_000, async () => {
-    if (wanted && !pictured) return check();
+    const known = async () => (await check()) && pictured !== "unknown";
+    if (wanted && (!pictured || pictured === "unknown")) return known();
     const verdict = await askVerdict(id, signal).catch(() => "unknown");
-    if (pictured) return verdict === pictured || check();
+    if (pictured) return verdict === pictured || known();
     onverdict(verdict);
-    return true;
+    return verdict !== "unknown";
   });
   return card("Copies on the relays", button(".small", "Check now", () => {
     wanted = true;

@@ -10,21 +10,27 @@ import { called, heading, order, senderOf, size, when } from "./format.js";
 import { holdersText } from "./holders.js";
 import { askReceive } from "./receive.js";
 import { recipientsCard } from "./recipients.js";
+import { sendVersion } from "./send.js";
 import { standing } from "./standing.js";
 import { canReceive, deliveryBadge, inboxBadge, isHeld, isOpen } from "./states.js";
 import { isStranger, strangerBadge, strangerNotice } from "./stranger.js";
 import { transferList } from "./transfers.js";
 import { dangerBadge } from "./verdicts.js";
+import { isReplaced, replacedBadge, replacedNotice, versionFact } from "./versions.js";
 
-function facts(d) {
+function facts(d, box) {
   const fact = (name, ...value) => h("", h("dt", name), h("dd", value));
   return h("dl.facts",
     d.from !== me.id && fact("From", h("bdi", senderOf(d)), isStranger(d) && [" ", strangerBadge(d)], d.from_name && d.from_member && d.from_member !== d.from_name && h("bdi.dim", `, admitted as ${d.from_member}`)),
     fact("Size", size(d.bytes)),
+    d.versions && fact("Version", versionFact(d, box)),
     fact("Handed off", when(d.handed_off) || "Not yet"),
     d.held_only_on && fact("Held only", h("bdi", holdersText(d.held_only_on))),
     !d.partial && d.named > 0 && fact("Signed", `${d.signed.toLocaleString()} of ${d.named.toLocaleString()}`));
 }
+
+// A sender's file list is in the home that has the delivery's name.
+const sentFromHere = (d) => Boolean(d.from === me.id && d.name && d.handed_off);
 
 // withNames puts the recipients' names for their ids.
 const withNames = (text, d) => d.recipients.flatMap((r) => r.team ?? r).reduce((text, r) => text.replaceAll(r.id, () => called(r)), text);
@@ -42,11 +48,11 @@ export function deliveryView(signal, id, box) {
     const d = shown, mine = d.from === me.id, busy = transfersOf(id).some((t) => !t.sending && isActive(t));
     document.title = `${heading(d)} · baton`;
     fill(top,
-      h("header.top", h(".title", h("h1", h("bdi", heading(d))), box === "inbox" && d.my_standing ? inboxBadge(d) : deliveryBadge(d), isHeld(d) && dangerBadge(verdict)),
-        h(".tools", mine && isOpen(d) && button("", "Cancel delivery", edit.cancel),
+      h("header.top", h(".title", h("h1", h("bdi", heading(d))), box === "inbox" && d.my_standing ? inboxBadge(d) : deliveryBadge(d), replacedBadge(d), isHeld(d) && dangerBadge(verdict)),
+        h(".tools", mine && d.handed_off && !isReplaced(d) && button("", "New version", () => sendVersion(d)), mine && isOpen(d) && button("", "Cancel delivery", edit.cancel),
           canReceive(d) && button(d.my_standing === "complete" ? "" : ".primary", [icon("down"), busy ? "Receiving…" : d.my_standing === "complete" ? "Receive again" : "Receive all"],
             () => askReceive(d), { "data-key": "receive", disabled: busy }))),
-      strangerNotice(d, true), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note), facts(d));
+      replacedNotice(d, box), strangerNotice(d, true), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note), facts(d, box));
     fill(state, standing(d, verdict, mine && edit));
   }
 
@@ -56,7 +62,7 @@ export function deliveryView(signal, id, box) {
     const until = AbortSignal.any([signal, (leaveStage = new AbortController()).signal]);
     const onlabel = ({ name, title, note }) => show({ ...shown, name, title, note });
     const onverdict = (now) => verdict !== (verdict = now) && drawTop();
-    list = (canReceive(d) || d.my_state === "complete") && filesCard(until, id, canReceive(d) && ((chosen) => askReceive(shown, chosen)), onlabel);
+    list = (canReceive(d) || d.my_state === "complete" || sentFromHere(d)) && filesCard(until, id, canReceive(d) && ((chosen) => askReceive(shown, chosen)), onlabel);
     fill(files, list.el);
     fill(pair, recipients.el, isHeld(d) && custodyCard(until, id, d.from === me.id, onverdict));
     fill(last, evidence.el);
@@ -69,7 +75,7 @@ export function deliveryView(signal, id, box) {
     drawTop();
     recipients.show(d);
     evidence.show(d);
-    if (stage !== (stage = `${isHeld(d)} ${canReceive(d)}`)) drawCards(d);
+    if (stage !== (stage = `${isHeld(d)} ${canReceive(d)} ${sentFromHere(d)}`)) drawCards(d);
   }
 
   const refresh = latest(() => get(`deliveries/${id}`, signal), (d) => { fill(trouble); show(d); }, (error) => {
@@ -87,5 +93,5 @@ export function deliveryView(signal, id, box) {
   }, { signal });
   events.addEventListener("me", () => refresh(), { signal });
   const rows = transferList(signal, (t) => t.delivery === id && (t.state !== "done" || !t.sending));
-  return [h("a.back", { href: `#/${box}` }, icon("back"), box === "inbox" ? "Inbox" : "Sent"), top, trouble, warned, rows, state, files, pair, last];
+  return [h("a.back", { href: `#/${box}` }, icon("back"), box === "inbox" ? "Inbox" : "Sent"), top, trouble, warned, rows, state, box === "sent" ? [pair, files] : [files, pair], last];
 }

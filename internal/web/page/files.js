@@ -1,5 +1,5 @@
 // A package's files, and the choice of which to receive.
-import { post } from "./api.js";
+import { pause, post } from "./api.js";
 import { Choice } from "./choice.js";
 import { arrowKeys, badge, button, card, crumbs, empty, fill, h, icon, latest, loading, pager, problem, searchBox, single, table } from "./dom.js";
 import { count, size, when } from "./format.js";
@@ -55,8 +55,13 @@ export function filesCard(signal, id, receive, onlabel) {
     onlabel((list = found));
     draw();
     rows.scrollTop = scrolled;
-  }, (error) => fill(rows, h(".pad.stack", problem(error), h("", button(".small", "Try again", () => show(at))))));
-  addEventListener("popstate", () => location.hash.endsWith(id) && enter(), { signal });
+  }, (error) => {
+    const failed = at;
+    fill(rows, h(".pad.stack", problem(error, "This page keeps trying."), !error.passing && h("", button(".small", "Try again", () => show(at)))));
+    if (error.passing) pause(2000).then(() => !signal.aborted && at === failed && show(at));
+  });
+  const here = location.hash;
+  addEventListener("popstate", () => location.hash === here && enter(), { signal });
   // The user may have deleted saved files meanwhile. A needless redraw could swallow a click.
   const refresh = () => show(at, rows.scrollTop), marks = (found) => found.rows.map((entry) => entry.received).join();
   addEventListener("focus", () => list && read(at).then((found) => marks(found) !== marks(list) && refresh(), () => {}), { signal });

@@ -18,7 +18,7 @@ export const choice = (name, options, chosen) =>
 // limitField shows bytes a second in the unit that gives the same number back.
 export function limitField(bytes) {
   const [unit, factor] = [["MB", 1e6], ["Mbit", 125e3], ["kB", 1e3], ["B", 1]].find(([, factor]) => bytes % factor === 0) ?? [];
-  return field("Speed limit", input("limit", bytes ? bytes / factor + unit : "", { placeholder: "None, or such as 200Mbit" }));
+  return field("Speed limit", input("limit", bytes ? bytes / factor + unit : "", { placeholder: "None, or such as 200Mbit" }), "For all transfers that have it, together.");
 }
 
 // form runs submit once at a time, and shows the error that it throws. Enter on a tick

@@ -2,7 +2,7 @@
 import { get } from "./api.js";
 import { fill, h, loading, problem } from "./dom.js";
 import { count, lines } from "./format.js";
-import { field, group, textarea } from "./forms.js";
+import { ask, field, group, textarea } from "./forms.js";
 
 // holdersText is empty if any relay may hold it.
 export const holdersText = ({ regions, volunteers } = {}) =>
@@ -20,6 +20,20 @@ export function regionPicker(label, help, { ticked = [], leaveOut = [] }) {
   };
   get("regions").then(draw, (error) => draw({}, problem(error)));
   return { el: group(label, list, help), chosen: () => [...picked] };
+}
+
+// askWider lets submit have the regions and volunteers to add to those that may hold a delivery now.
+export function askWider(now, submit) {
+  const regions = now.regions && regionPicker("Also these regions", "", { leaveOut: now.regions }), volunteers = now.volunteers && volunteerPicker("Also these volunteers");
+  ask({
+    title: "Allow more relays", verb: "Allow",
+    content: [h("p", "It is held only on relays ", h("bdi", holdersText(now)), ". What you allow here can't be taken back, and shows in the proof."), regions?.el, volunteers?.el],
+    submit() {
+      const holders = { regions: regions?.chosen(), volunteers: volunteers?.chosen() };
+      if (!holdersText(holders)) throw new Error("Choose what to allow.");
+      return submit({ holders });
+    },
+  });
 }
 
 export function volunteerPicker(label, help, names = []) {

@@ -1,8 +1,9 @@
 // Picks who gets a delivery: contacts, teams and links.
-import { me } from "./api.js";
-import { button, fill, h, icon } from "./dom.js";
+import { me, post } from "./api.js";
+import { button, fill, h, icon, latest, problem } from "./dom.js";
 import { lines, shortID, some } from "./format.js";
 import { ask, field, group, input, textarea } from "./forms.js";
+import { linkTerms } from "./links.js";
 import { nameKeeper, peoplePicker } from "./people.js";
 
 const nameOf = (who) => Object.keys(me.contacts).find((name) => me.contacts[name] === who) ?? (who.length > 40 ? shortID(who) : who);
@@ -11,17 +12,23 @@ function teamPicker(initial) {
   const teams = new Map(initial.map(({ name, members }) => [name, members])), list = h(".chosen");
   const draw = () => fill(list, [...teams].map(([name, members]) => h(".bar",
     h("span", h("strong", h("bdi", name)), " ", h("bdi.dim", some(members.map(nameOf), members.length, 8))),
-    button(".small.plain.dim", icon("close"), () => { teams.delete(name); draw(); }, { "aria-label": `Remove ${name}` }))));
+    button(".small.plain.dim", icon("close"), () => { teams.delete(name); changed(); }, { "aria-label": `Remove ${name}` }))));
+  function changed() {
+    draw();
+    list.dispatchEvent(new Event("change", { bubbles: true }));
+  }
   function add() {
     const members = peoplePicker();
     ask({
       title: "Add a team", verb: "Add the team",
       content: [field("Name of the house", input("team", "", { required: true })), group("Its people", members.el, "Each can download it, and the first to finish signs for the house.")],
-      submit({ team }) {
+      async submit({ team }) {
+        if (!team.trim()) throw new Error("Give the team a name.");
         if (teams.has(team.trim())) throw new Error("There is a team of that name already.");
         if (members.chosen().length === 0) throw new Error("Choose at least one person.");
+        await post("recipients", { teams: [{ name: team.trim(), members: members.chosen() }] });
         teams.set(team.trim(), members.chosen());
-        draw();
+        changed();
       },
     });
   }
@@ -38,21 +45,29 @@ function teamPicker(initial) {
   };
 }
 
-// housePicker's chosen() returns { people, teams, links }.
+// housePicker's chosen() returns { people, teams, links } and the links' terms, and typed() also when that is nobody, without a passphrase. It shows a mistake once it is made.
 export function housePicker(initial = {}, leaveOut) {
   const people = peoplePicker({ ticked: initial.people ?? [], leaveOut }), teams = teamPicker(initial.teams ?? []);
   const links = textarea("links", initial.links?.join("\n"), { rows: 3, placeholder: "One name a line, such as North Post" });
+  const terms = linkTerms(initial), offerTerms = () => terms.offer(lines(links.value).length > 0);
+  links.addEventListener("input", offerTerms);
+  offerTerms();
+  const typed = () => ({ people: people.chosen(), teams: teams.chosen(), links: lines(links.value), ...terms.typed() }), trouble = h("");
+  const check = latest(() => post("recipients", typed()), () => fill(trouble), (error) => fill(trouble, problem(error)));
+  check();
   return {
-    el: h(".columns.broad", group("Contacts", people.el), h(".stack",
-      field("By link", links, "For houses that have not joined. After the upload you get a link for each, to pass on."), teams.el)),
+    el: h(".stack", { onchange: check }, h(".columns.broad", group("Contacts", people.el), h(".stack",
+      field("By link", links, "For houses that have not joined. After the upload you get a link for each, to pass on."), terms.el, teams.el)), trouble),
+    typed,
     refresh() {
       people.refresh();
       teams.refresh();
+      check();
     },
     chosen() {
-      const who = { people: people.chosen(), teams: teams.chosen(), links: lines(links.value) };
-      if (Object.values(who).flat().length === 0) throw new Error("Choose at least one recipient.");
-      return who;
+      const who = typed();
+      if ([who.people, who.teams, who.links].flat().length === 0) throw new Error("Choose at least one recipient.");
+      return who.links.length > 0 ? { ...who, ...terms.chosen() } : who;
     },
   };
 }

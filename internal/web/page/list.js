@@ -3,9 +3,11 @@ import { events, get, me, repeat } from "./api.js";
 import { board, uploadOf } from "./board.js";
 import { empty, fill, h, latest, loading, paged, problem, searchBox, table } from "./dom.js";
 import { fold, heading, senderOf, size, some, when } from "./format.js";
+import { tickBox } from "./forms.js";
 import { canReceive, deliveryBadge, inboxBadge } from "./states.js";
 import { strangerBadge } from "./stranger.js";
 import { dangerOf } from "./verdicts.js";
+import { numberOf, replacedBadge } from "./versions.js";
 
 const boxes = {
   inbox: {
@@ -14,14 +16,15 @@ const boxes = {
     has: (d) => d.my_standing,
     headings: ["Delivery", "From", "Size", "Sent", "Status"],
     people: (d) => [h("bdi", senderOf(d)), " ", strangerBadge(d)],
-    status: inboxBadge,
+    status: (d) => [inboxBadge(d), d.deadline && d.my_standing !== "complete" && h("small", `until ${when(d.deadline)}`)],
   },
   sent: {
     title: "Sent", lead: "What you have handed to the relays, and who has signed for it.",
     none: ["You have sent nothing yet", "Choose New delivery to send a file or a folder."],
     has: (d) => d.from === me.id,
     headings: ["Delivery", "To", "Size", "Sent", "Status"],
-    people(d) {
+    people(d, unsigned) {
+      if (unsigned) return h("bdi", some(d.unsigned, undefined, 10));
       const { to, named } = d.handed_off ? d : uploadOf(d.delivery) ?? d;
       return h("bdi", some(to ?? [], named));
     },
@@ -33,20 +36,22 @@ let known, knownAt; // the last list, shown while a fresh one is read
 
 export function listView(signal, name) {
   const box = boxes[name], trouble = h(""), asked = new Set();
-  let filter = "";
+  let filter = "", unsigned = false;
   const row = (d) => h("tr",
-    h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))), h("small", d.title ? d.name : d.name && d.delivery.slice(0, 12))),
-    h("td", box.people(d)), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.handed_off ?? d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d)));
+    h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))), h("small", d.title ? d.name : d.name && d.delivery.slice(0, 12), d.versions && ` · version ${numberOf(d)}`)),
+    h("td", box.people(d, unsigned)), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.handed_off ?? d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d), replacedBadge(d)));
   const rows = paged(50, (page) => {
-    if (page.length > 0) return table(".deliveries", box.headings, page.map(row));
+    if (page.length > 0) return table(".deliveries", unsigned ? box.headings.with(1, "Not signed") : box.headings, page.map(row));
+    if (unsigned && !filter) return empty("Nobody has yet to sign", "All who must sign for your deliveries have done so.");
     return filter ? empty("Nothing matches", "Try a title, a name or the start of an id.") : empty(...box.none);
   });
-  const matches = (d) => fold([d.title, d.name, d.delivery, name === "inbox" ? senderOf(d) : [d.to, d.also]].flat(2).join(" ")).includes(filter);
-  const draw = () => known && rows.show(known.filter((d) => box.has(d) && matches(d)));
+  const matches = (d) => fold([d.title, d.name, d.delivery, name === "inbox" ? senderOf(d) : unsigned ? d.unsigned : [d.to, d.also]].flat(2).join(" ")).includes(filter);
+  const draw = () => known && rows.show(known.filter((d) => box.has(d) && (!unsigned || d.unsigned) && matches(d)));
 
-  // A title is on the relays. Only a contact's is fetched unasked.
+  // A title is on the relays. It is fetched unasked only from a contact, or a sender for whom the user has signed before.
   async function readTitles() {
-    for (const d of known.filter((d) => !d.name && d.from_name && canReceive(d) && !asked.has(d.delivery))) {
+    const signedFor = new Set(known.filter((d) => d.my_standing === "complete").map((d) => d.from));
+    for (const d of known.filter((d) => !d.name && (d.from_name || signedFor.has(d.from)) && canReceive(d) && !asked.has(d.delivery))) {
       asked.add(d.delivery);
       Object.assign(d, await get(`deliveries/${d.delivery}/label`, signal).catch(() => null));
       draw();
@@ -67,7 +72,9 @@ export function listView(signal, name) {
   let states;
   events.addEventListener("transfers", () => states !== (states = board.transfers.map((t) => t.state).join()) && draw(), { signal });
   return [
-    h("header.top", h("", h("h1", box.title), h("p.dim", box.lead)), searchBox("Search", (text) => { filter = fold(text); draw(); })),
+    h("header.top", h("", h("h1", box.title), h("p.dim", box.lead)), h(".tools",
+      name === "sent" && h("", { onchange: ({ target }) => { unsigned = target.checked; draw(); } }, tickBox("unsigned", "Only who has not signed")),
+      searchBox("Search", (text) => { filter = fold(text); draw(); }))),
     trouble, h("section.card", rows.el),
   ];
 }

@@ -23,11 +23,11 @@ export function nameKeeper() {
 // peoplePicker's chosen() returns the ticked ids and groups, and the pasted ids.
 // refresh() shows the contacts as they are now, and unticks nobody.
 export function peoplePicker({ ticked = [], leaveOut = new Set() } = {}) {
-  const known = new Set(Object.values(me.contacts)), picked = new Set(ticked.filter((id) => known.has(id)));
+  const known = new Set([...Object.values(me.contacts), ...Object.keys(me.groups ?? {}).map((name) => `@${name}`)]), picked = new Set(ticked.filter((id) => known.has(id)));
   const total = h("span.dim", { "aria-live": "polite" }), list = arrowKeys(h(".people", { role: "group", "aria-label": "Contacts" }), "label");
   const others = textarea("others", ticked.filter((id) => !known.has(id)).join("\n"), { rows: 1, placeholder: "Or paste ids, one a line", "aria-label": "Other people's ids" });
   const search = searchBox("Search contacts", filter);
-  const bar = h(".bar", search, total, button(".small", "All shown", () => tick(rows.filter((row) => !row.el.hidden), true)), button(".small", "None", () => tick(rows, false)));
+  const bar = h(".bar", search, total, button(".small", "All shown", () => tickMany(rows.filter((row) => !row.el.hidden), true)), button(".small", "None", () => tickMany(rows, false)));
   const names = nameKeeper();
   let rows;
   function filter() {
@@ -37,6 +37,10 @@ export function peoplePicker({ ticked = [], leaveOut = new Set() } = {}) {
     for (const row of some) picked[on ? "add" : "delete"](row.id);
     for (const row of rows) row.box.checked = picked.has(row.id);
     total.textContent = picked.size > 0 ? `${picked.size.toLocaleString()} chosen` : "";
+  }
+  function tickMany(some, on) {
+    tick(some, on);
+    list.dispatchEvent(new Event("change", { bubbles: true }));
   }
   function refresh() {
     const groups = Object.entries(me.groups ?? {}).map(([name, members]) => [`@${name}`, `@${name}`, count(members.length, "person", "people")]);

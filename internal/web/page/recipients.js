@@ -5,15 +5,17 @@ import { called, fold, shortID, some, when } from "./format.js";
 import { showLinks } from "./links.js";
 import { isOpen, isPending, mayHaveFiles, recipientBadge } from "./states.js";
 import { befriend } from "./stranger.js";
+import { otherVersion } from "./versions.js";
 
 // about says who stands behind a line.
 function about(r) {
   const admitted = r.member && r.member !== called(r) && `admitted as ${r.member}`;
+  if (r.by_earlier_link) return h("small", "Used a link to an earlier version: ", h("code", { title: r.id }, r.id));
   if (r.team) {
     const took = (member) => `; ${called(member)} ${member.state === "complete" ? "signed" : "has the key"}${member.revoked ? ", but is revoked" : ""}`;
     return h("small", h("bdi", `Team of ${some(r.team.filter((member) => !member.revoked || r.revoked).map(called), undefined, 6)}${r.team.filter(mayHaveFiles).map(took).join("")}`));
   }
-  if (r.link) return h("small", r.owner ? ["Link, used by ", h("code", { title: r.owner }, r.owner), admitted && h("bdi", `, ${admitted}`)] : "Link");
+  if (r.link) return h("small", r.owner ? ["Link, used by ", h("code", { title: r.owner }, r.owner), admitted && h("bdi", `, ${admitted}`)] : r.link_lapses && !r.lapsed && !r.revoked ? `Link, until ${when(r.link_lapses)}` : "Link");
   return (admitted || !r.name) && h("small", h("bdi", admitted || (r.member ? `Not a contact: ${shortID(r.id)}` : "Not a contact")));
 }
 
@@ -23,19 +25,21 @@ export function recipientsCard(edit) {
   const isGood = (r) => r.standing !== "revoked";
   function actions(r) {
     const act = (label, onclick, name = label) => button(".small.plain", label, onclick, { "data-key": `${label} ${r.id}`, "aria-label": `${name} ${called(r)}` });
-    if (isGood(r)) return [r.link && isPending(r) && act("Show link", () => showLinks(d.delivery, [r.name]), "Show the link for"), (r.link || isPending(r)) && act("Revoke", () => edit.revoke(d, r))];
+    if (r.lapsed) return [act("Reissue", () => edit.restore(r)), act("Revoke", () => edit.revoke(d, r))];
+    if (isGood(r)) return [r.link && isPending(r) && act("Show link", () => showLinks(d.delivery, [r.name]), "Show the link for"), (r.link || r.by_earlier_link || isPending(r)) && act("Revoke", () => edit.revoke(d, r))];
     if (r.link) {
       const issued = d.recipients.filter((other) => other.link && other.name === r.name);
       return !issued.some(isGood) && issued.at(-1) === r && act("Reissue", () => edit.restore(r));
     }
-    return r.standing === "revoked" && act("Add again", () => edit.restore(r));
+    if (r.by_earlier_link && d.recipients.some((other) => other.link && other.name === r.name)) return false;
+    return [r.by_earlier_link && act("Reissue", () => edit.restore({ link: true, name: r.name })), act("Add again", () => edit.restore(r))];
   }
   const keepOwner = (r) => d.from === me.id && r.owner && !r.team && isGood(r) && !Object.values(me.contacts).includes(r.owner) &&
     button(".small.plain", "Make a contact", () => befriend("this house", r.owner, r.name), { "data-key": `contact ${r.id}`, "aria-label": `Make a contact of ${called(r)}` });
   const row = (r) => h("tr",
     h("td", h("bdi", { title: r.id }, r.id === me.id && !r.team && !r.link ? "You" : called(r)), about(r)),
     h("td", recipientBadge(d, r), r.standing !== "waiting" && h("small", when(r.time)),
-      r.state === "complete" ? r.revoked && h("small", "took the files and signed, which does not count") : r.key_collected && h("small", "has the key"), r.withdrawn && h("small", "left the network")),
+      r.state === "complete" ? r.revoked && h("small", "took the files and signed, which does not count") : r.key_collected && h("small", "has the key"), r.withdrawn && h("small", "left the network"), otherVersion(d, r)),
     h("td.end", h(".tools", keepOwner(r), mayEdit() && actions(r))));
   const rows = paged(50, (page) => (page.length > 0 ? table(".recipients", ["Recipient", "Status", ""], page.map(row)) : empty("Nobody", filter ? "No recipient matches." : "Recipients are named once the upload is whole.")));
   const words = (r) => [r, ...(r.team ?? [])].flatMap(({ name, member, id }) => [name, member, id]).join(" ");

@@ -7,6 +7,7 @@ import { holdersText } from "./holders.js";
 import { isHeld, isOpen, isPending } from "./states.js";
 import { deletion } from "./terms.js";
 import { verdictBadge } from "./verdicts.js";
+import { hasLater } from "./versions.js";
 
 const meanings = {
   safe: "The relays hold every copy, and can't read it. The sender can be offline.",
@@ -30,14 +31,16 @@ function waiting(d, upload) {
   if (d.standing === "uploading") return ["The upload", upload?.to && [", and then ", h("bdi", some(upload.to, upload.named))], "."];
   if (d.from !== me.id) {
     if (d.my_standing === "complete") return "Nothing from you: you have signed.";
-    if (!isHeld(d)) return "Nothing from you.";
+    if (!isHeld(d) || d.recipients.some((r) => hasLater(d, r))) return "Nothing from you.";
     return d.recipients.some((r) => r.team && r.standing === "complete") ? "Nothing from you: your team has signed." : "You. Receiving all of it signs for it.";
   }
-  const pending = d.recipients.filter(isPending), names = h("bdi", some(pending.map(called), undefined, 5));
-  const unused = pending.filter((r) => r.link && !r.owner).length;
+  if (d.recipients.some(isPending) && d.recipients.filter(isPending).every((r) => hasLater(d, r))) return "Nobody: those who have not signed have a later version.";
+  const pending = d.recipients.filter((r) => isPending(r) && !hasLater(d, r)), names = h("bdi", some(pending.map(called), undefined, 5));
+  const unused = pending.filter((r) => r.link && !r.owner && !r.lapsed).length, lapsed = pending.filter((r) => r.lapsed).length;
   if (pending.length === 0) return d.named > 0 ? "Nobody. All have signed." : d.recipients.length > 0 ? "Nobody: all are revoked." : "Nobody is named.";
   if (!isOpen(d)) return ["Nobody any more. ", names, " did not sign."];
-  return [names, ".", unused > 0 && ` ${unused === 1 ? "One link is" : `${unused.toLocaleString()} links are`} not used yet.`];
+  return [names, ".", unused > 0 && ` ${unused === 1 ? "One link is" : `${unused.toLocaleString()} links are`} not used yet.`,
+    lapsed > 0 && ` ${lapsed === 1 ? "One link has" : `${lapsed.toLocaleString()} links have`} lapsed: reissue or revoke, or the data stays.`];
 }
 
 // standing has the sender's buttons if it is given edit.

@@ -46,9 +46,14 @@ function afterKeep(d, keep) {
   return keep > 0 && end > Date.now() ? `on ${when(end)}` : "at once";
 }
 
-// shortening says what a shorter keep does to a delivery for which all have signed, or else nothing.
-export const shortening = (d, keep) => d.standing === "delivered" && keep !== null && keep < d.keep_seconds &&
-  `All have signed, so the relays delete the data ${afterKeep(d, keep)}. Nobody can then fetch it again, and you can add nobody.`;
+// shortening says how these terms have the data go sooner than is set, or else nothing.
+export function shortening(d, { keep, expires, date }) {
+  if (d.standing === "delivered" && keep !== null && keep < d.keep_seconds) {
+    return `All have signed, so the relays delete the data ${afterKeep(d, keep)}. Nobody can then fetch it again, and you can add nobody. That can't be undone.`;
+  }
+  const end = date ?? (expires > 0 ? Date.now() + 1000 * expires : Infinity);
+  return end < Date.parse(d.deadline) && `The data was to stay until ${when(d.deadline)}. It would now go on ${when(end)}.`;
+}
 
 // afterLast says what the end of the last wait does to the data.
 export function afterLast(d) {

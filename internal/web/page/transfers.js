@@ -4,10 +4,12 @@ import { board, isActive, isIdle, uploadOf } from "./board.js";
 import { badge, button, cause, empty, fill, h, icon, notice, problem, toast } from "./dom.js";
 import { count, duration, sentence, size, some } from "./format.js";
 import { ask, limitField } from "./forms.js";
+import { askWider, holdersText } from "./holders.js";
 import { showLinks } from "./links.js";
 import { editReceive } from "./receive.js";
 import { editSend } from "./send.js";
 import { dangerBadge, dangerOf } from "./verdicts.js";
+import { changesOf } from "./versions.js";
 
 const parts = (...all) => all.filter(Boolean).join(" · ");
 
@@ -28,11 +30,13 @@ const sequels = {
   lost: "Parts of it have since been lost. Unless their relays return, send it again.",
 };
 
+const isShared = (t) => board.transfers.some((other) => other !== t && isActive(other) && other.sending === t.sending && other.limit === t.limit);
+
 const sequelOf = (t) => t.sending && (t.since?.standing ?? t.since?.danger);
 
-function handoffText({ bytes, repeated, safe, delivered, copies }, sequel) {
+function handoffText({ bytes, repeated, safe, delivered, copies, uploaded }, sequel) {
   if (sequels[sequel]) return `Handed off ${size(bytes)}. ${sequels[sequel]}`;
-  const done = repeated ? `The same ${size(bytes)} are already in custody.` : `Handed off ${size(bytes)}.`;
+  const done = repeated ? `The same ${size(bytes)} are already in custody.` : `Handed off ${size(bytes)}${uploaded ? `, by uploading ${size(uploaded)}` : ""}.`;
   if (safe) return `${done} It is safe to go offline.`;
   if (delivered) return `${done} ${sequels.delivered}`;
   return copies ? `${done} Some parts are down to ${copies} copies, and the relays make the missing ones where there is room.` : done;
@@ -50,8 +54,14 @@ function summary(t) {
   if (t.state !== "done") return endings[t.state][t.sending ? 2 : 1];
   if (t.sending) return handoffText(t.outcome, sequelOf(t));
   if (!t.outcome.partial) return `Verified ${size(t.outcome.bytes)}. Your receipt is on record.`;
-  return `Verified ${size(t.outcome.bytes)}. ${t.since?.signed ? "That was a part. You have since signed for the whole." : "That is only a part, so you have not signed for it."}`;
+  return `Verified ${size(t.outcome.bytes)}. ${t.since?.signed ? "That was a part. You have since signed for the whole." : `That is only a part, so you have not signed for it.${missingText(t.outcome)}`}`;
 }
+
+const missingText = ({ missing }) =>
+  (missing ? ` To sign, receive the rest into the same folder: ${count(missing.files, "file")} of ${size(missing.bytes)}, starting with ${missing.first}.` : "");
+
+const heldUp = (t) => notice(h("p", h("strong", "Held up. "), "What is done is kept, and baton keeps trying by itself.",
+  t.held_only_on && [" It may be held only ", h("bdi", holdersText(t.held_only_on)), ". If too few relays are up there, it waits until they return or you allow more."]), cause(t.waiting));
 
 function stateBadge(t) {
   if (t.outcome?.partial) return badge("info", "Part saved");
@@ -75,10 +85,13 @@ function tools(t) {
     title: "Remove it, and leave its partial data?", verb: "Remove", submit: () => steer("remove"),
     content: h("p", "What has arrived stays in a hidden folder in ", h("bdi", t.place), ". Receiving into that folder again goes on from there."),
   });
-  if (isActive(t)) return [act("Speed", speed), act("Stop", () => steer("stop"), "steer")];
+  const widen = t.held_only_on && t.waiting && act("Allow more relays", () => askWider(t.held_only_on, (more) => steer("widen", more)));
+  if (isActive(t)) return [widen, act("Speed", speed), act("Stop", () => steer("stop"), "steer")];
+  const links = t.links ?? t.outcome?.links;
   return [
-    t.state === "done" && t.links > 0 && !endings[sequelOf(t)] && act(t.links > 1 ? `Get the ${t.links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
+    t.state === "done" && links > 0 && !endings[sequelOf(t)] && act(links > 1 ? `Get the ${links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
     isIdle(t) && t.problem?.remedy === "overwrite" && act("Replace them", () => steer("overwrite")),
+    isIdle(t) && t.problem?.remedy === "update" && act("Update it", () => steer("update")),
     isIdle(t) && t.problem?.remedy === "beside" && act("Add beside", () => steer("beside")),
     isIdle(t) && act("Resume", () => steer("resume"), "steer"),
     (isIdle(t) || (t.sending && t.terms && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
@@ -94,11 +107,12 @@ function build(t) {
     h(".body",
       h(".line", h("strong", t.delivery ? h("a", { href: `#/${t.sending ? "sent" : "inbox"}/${t.delivery}`, "data-key": "link" }, title) : title), stateBadge(t)),
       t.to && h("p.to", "To ", h("bdi", some(t.to, t.named, 5))),
-      h("small", parts(`${t.sending ? "From" : "Into"} ${t.outcome?.path ?? t.place}`, unfinished && (t.limit ? `at most ${size(t.limit)}/s` : "no speed limit"))),
+      h("small", parts(`${t.sending ? "From" : "Into"} ${t.outcome?.path ?? t.place}`, unfinished && (t.limit ? `at most ${size(t.limit)}/s${isShared(t) ? ", together with others" : ""}` : "no speed limit"))),
       unfinished && h("progress", { max: 1, "aria-label": "Progress" }),
       h("p.summary"),
-      t.state === "running" && t.waiting && notice(h("p", h("strong", "Held up. "), "What is done is kept, and baton keeps trying by itself."), cause(t.waiting)),
+      t.state === "running" && t.waiting && heldUp(t),
       t.problem && problem(t.problem),
+      changesOf(t.outcome?.changes),
       t.warnings && h("details.warnings", h("summary", count(t.warnings.length, "warning")), h("ul", t.warnings.map((w) => h("li", w))))),
     h(".tools", tools(t)),
   ];
@@ -113,7 +127,7 @@ export function transferList(signal, wanted, none) {
     const shown = board.transfers.filter(wanted);
     for (const t of shown) {
       const row = rows.get(t.number) ?? rows.set(t.number, { el: h("article.transfer") }).get(t.number);
-      const shape = [t.state, t.delivery, t.warnings?.length, t.limit, t.leftover, sequelOf(t), t.problem?.error, Boolean(t.waiting), board.offline].join();
+      const shape = [t.state, t.delivery, t.warnings?.length, t.limit, isShared(t), holdersText(t.held_only_on), t.leftover, sequelOf(t), t.problem?.error, Boolean(t.waiting), board.offline].join();
       if (row.shape !== shape) fill(row.el, build(t)).dataset.state = t.state;
       row.shape = shape;
       row.el.querySelector(".summary").textContent = summary(t);

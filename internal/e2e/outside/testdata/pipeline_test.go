@@ -20,6 +20,39 @@ func TestExamples(*testing.T) {
 	ExampleVerify()
 }
 
+func TestALockedLinkIsOpenedAndLookedAt(t *testing.T) {
+	alice, err := baton.Open("net/users/alice")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer alice.Close()
+	to := baton.Who{Links: []string{"South"}, LinkExpires: time.Hour, LinkPassphrase: baton.NewPassphrase()}
+	sent, err := alice.Send(t.Context(), baton.SendOptions{Paths: []string{"notes.txt"}, Note: "Embargo", To: to})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer alice.Cancel(t.Context(), sent.Delivery.String())
+	if _, err := baton.Visit("south", sent.Links[0].Text); !errors.Is(err, baton.ErrLinkLocked) || !errors.Is(err, baton.ErrUsage) {
+		t.Errorf("without the passphrase: %v", err)
+	}
+	link, err := baton.OpenLink(sent.Links[0].Text, to.LinkPassphrase)
+	if err != nil {
+		t.Fatal(err)
+	}
+	house, err := baton.VisitContext(t.Context(), "south", link)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer house.Close()
+	if _, err := house.UseLinkFor(t.Context(), link, baton.ReceiveOptions{Out: "notes.txt/in"}); !errors.Is(err, baton.ErrLocal) {
+		t.Errorf("with a folder that can't be made: %v", err)
+	}
+	seen, err := house.Look(t.Context(), link)
+	if err != nil || seen.Listing.Note != "Embargo" || seen.From != alice.Identity().ID || seen.LinkLapses.IsZero() || !seen.LinkLapses.Equal(sent.Links[0].Lapses) {
+		t.Errorf("a look gives %+v: %v", seen, err)
+	}
+}
+
 func TestErrorsHaveOneClass(t *testing.T) {
 	alice, err := baton.Open("net/users/alice")
 	if err != nil {
@@ -59,5 +92,43 @@ func TestErrorsHaveOneClass(t *testing.T) {
 				t.Errorf("for %q: errors.Is(%q, %q) is %t", class, err, other, other != class)
 			}
 		}
+	}
+}
+
+func TestAnObserverIsAnOption(t *testing.T) {
+	alice, err := baton.Open("net/users/alice")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer alice.Close()
+	var last baton.Progress
+	observer := baton.Observer{Timeout: time.Second, Progress: func(p baton.Progress) { last = p }}
+	stalls := func(call string, err error) {
+		if !errors.Is(err, baton.ErrLater) || last.Phase == "" {
+			t.Errorf("%s ended at %+v: %v", call, last, err)
+		}
+		last = baton.Progress{}
+	}
+	options := baton.SendOptions{Paths: []string{"notes.txt"}, To: baton.Who{People: []string{"bob"}}, Again: true}
+	sent, err := alice.Send(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer alice.Cancel(t.Context(), sent.Delivery.String())
+	_, err = alice.Wait(t.Context(), sent.Delivery.String(), baton.WaitOptions{Observer: baton.Observer{Timeout: 3 * time.Second, Progress: observer.Progress}})
+	stalls("a wait for one who never signs", err)
+	options.Copies, options.Observer = 8, observer // of 4 relays
+	_, err = alice.Send(t.Context(), options)
+	stalls("a send for which there is no room", err)
+
+	bob, err := baton.Open("net/users/bob")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer bob.Close()
+	observer.Timeout = 0
+	got, err := bob.Receive(t.Context(), sent.Delivery.String(), baton.ReceiveOptions{Out: t.TempDir(), Observer: observer})
+	if err != nil || !got.Complete || last.Phase == "" {
+		t.Errorf("a receive ended at %+v: %v", last, err)
 	}
 }

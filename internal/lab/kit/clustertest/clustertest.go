@@ -42,6 +42,8 @@ var (
 
 	buildDir string
 	build    = sync.OnceValues(func() (string, error) {
+		// Set this to test a release, or a build with -race. Unset, no stale program can pass
+		// for the checkout. See journal/end-to-end-tests.md.
 		if binary := os.Getenv("BATON_TEST_BINARY"); binary != "" {
 			return filepath.Abs(binary)
 		}
@@ -150,6 +152,7 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	Reserve(t, cmp.Or(options.Relays, 8)+cmp.Or(options.Records, 5))
 	options.Dir = Must(os.MkdirTemp("", "baton-cluster-"))(t)
 	t.Cleanup(func() {
+		// Set this to read a failure's logs. Unset, no run fills the disk. See journal/end-to-end-tests.md.
 		if t.Failed() && os.Getenv("BATON_TEST_KEEP") != "" {
 			t.Logf("the cluster's files are kept in %s", options.Dir)
 		} else if err := os.RemoveAll(options.Dir); err != nil {

@@ -31,7 +31,7 @@ var Nowhere = Inlet{path: "/nowhere"}
 
 // RelayInlets returns a relay's inlets.
 func RelayInlets() []Inlet {
-	inlets := posts(wire.Custody.Path, wire.Mend.Path, wire.Announce.Path, wire.Publish.Path, wire.Lookup.Path, wire.Grant.Path)
+	inlets := posts(wire.Custody.Path, wire.Mend.Path, wire.Announce.Path, wire.Publish.Path, wire.Lookup.Path, wire.Grant.Path, wire.ListingPiece.Path)
 	for _, kind := range frame.Samples() {
 		inlets = append(inlets, Inlet{kind: kind})
 	}
@@ -40,7 +40,7 @@ func RelayInlets() []Inlet {
 
 // RecordInlets returns the inlets of a record node that can change what it holds or shows.
 func RecordInlets() []Inlet {
-	return posts(wire.RecordAdmit.Path, wire.RecordVote.Path, wire.RecordWrite.Path, wire.RecordView.Path, wire.RecordJoin.Path, wire.CheckIn.Path)
+	return posts(wire.RecordAdmit.Path, wire.RecordVote.Path, wire.RecordWrite.Path, wire.RecordView.Path, wire.RecordJoin.Path, wire.RecordLook.Path, wire.CheckIn.Path)
 }
 
 func posts(paths ...string) (inlets []Inlet) {

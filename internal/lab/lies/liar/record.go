@@ -112,6 +112,7 @@ func twoFaced(l *liar) {
 		claim, _ := signed.Decode[statement.LinkClaim](request.Claim) // whatever it says
 		return wire.LinkReply{Votes: votes(claim.Delivery, request.Claim)}
 	})
+	l.misleadLookers()
 	release := func(id delivery.ID) signed.Message {
 		return sign(l, statement.ReleaseVote{Delivery: id, Reason: statement.Cancelled, Seen: math.MaxInt32, Epoch: l.epoch()})
 	}

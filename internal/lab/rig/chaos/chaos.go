@@ -227,7 +227,7 @@ func (l *lab) play(ctx context.Context, random *rand.Rand) error {
 		Restricted: (l.Deliveries + 7) / 8, Bait: true, Copies: copies, Kills: 0.25, Slow: true, Overloaded: l.overloaded,
 	}
 	if !l.overloaded {
-		traffic.Large = largeBytes
+		traffic.Large, traffic.Series = largeBytes, (l.Deliveries+9)/10
 	}
 	start, calm := time.Now(), make(chan struct{})
 	if err := l.newLoad(traffic, l.restriction(), calm); err != nil {

@@ -43,6 +43,7 @@ const (
 	Link      Rule = "link"       // a link served two homes, or the record shows another owner
 	Proof     Rule = "proof"      // a true proof failed, or an altered one passed
 	Epoch     Rule = "epoch"      // a change hung, the chain forked or lacked closers, or a past epoch signed a proof
+	Versions  Rule = "versions"   // a version did not name the one before or after it, or an update deleted a file of the user's
 	Leak      Rule = "leak"       // a node wrote plaintext, a name or a key
 	Capacity  Rule = "capacity"   // a relay stored more than it offered
 	ExitCode  Rule = "exit-code"  // a command failed in a way that nothing excuses
@@ -121,6 +122,7 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkMended(d)
 		c.checkRestriction(d)
 	}
+	c.checkVersions()
 	c.checkNodes()
 	c.checkEpochs()
 	return c.Report

@@ -33,7 +33,11 @@ func during(all []holding, s span) (states [][]int) {
 // No release that comes before s excuses a missing copy, or takes one away.
 func (c *checker) mostHolders(d *delivery, s span) holders {
 	s.start = earlier(s.start, d.releasable())
-	found := make(holders, d.shape().lots)
+	return c.holdersDuring(d.holdings, d.shape().lots, s)
+}
+
+func (c *checker) holdersDuring(holdings map[string][]holding, lots int, s span) holders {
+	found := make(holders, lots)
 	var liars []string
 	for _, f := range c.faultsIn(s) {
 		if f.Liar != "" && f.Loses && isRelay(f.Nodes[0]) {
@@ -43,9 +47,9 @@ func (c *checker) mostHolders(d *delivery, s span) holders {
 	for lot := range found {
 		found[lot] = slices.Clone(liars)
 	}
-	for relay, all := range d.holdings {
+	for relay, all := range holdings {
 		for _, lot := range slices.Concat(during(all, s)...) {
-			if !slices.Contains(found[lot], relay) {
+			if lot < lots && !slices.Contains(found[lot], relay) {
 				found[lot] = append(found[lot], relay)
 			}
 		}

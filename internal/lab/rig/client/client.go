@@ -74,6 +74,9 @@ func (r *Recorder) Once(ctx context.Context, c Call) (history.Command, cluster.R
 		r.Ended(c.Command, result)
 	}
 	c.Results, _ = cluster.Lines[history.Result](result) // the checker misses what should be there
+	if c.Verb == history.Send && len(c.Results) > 0 {    // its other lines are progress
+		c.Results = c.Results[len(c.Results)-1:]
+	}
 	if c.Signal == history.Overdue {
 		c.Stderr = result.Stderr[:min(len(result.Stderr), stackBytes)]
 	} else if c.Code != 0 || end.Sub(start) > 10*time.Second {

@@ -28,6 +28,8 @@ type Event struct {
 	End   time.Time `json:"end"`
 
 	Setting *Setting `json:"setting,omitempty"`
+	Edition *Edition `json:"version,omitempty"`
+	Needs   *Needs   `json:"needs,omitempty"`
 	Job     *Job     `json:"job,omitempty"`
 	Command *Command `json:"command,omitempty"`
 	Kept    *Kept    `json:"kept,omitempty"`
@@ -112,7 +114,8 @@ type Command struct {
 	Verb     string `json:"verb"`
 	Way      string `json:"way,omitempty"`
 	User     string `json:"user"`
-	Job      int64  `json:"job,omitempty"` // the job's number, or else its size
+	Job      int64  `json:"job,omitempty"`     // the job's number, or else its size
+	Version  int64  `json:"version,omitempty"` // in its place, the size of an [Edition]
 	Delivery string `json:"delivery,omitempty"`
 	Target   string `json:"target,omitempty"` // the recipient added or revoked, or the record node asked
 	Signal   string `json:"signal,omitempty"`
@@ -124,6 +127,9 @@ type Command struct {
 	Tree string `json:"tree,omitempty"`
 	// Key is the id of a home that was given a link, once it has one.
 	Key string `json:"key,omitempty"`
+	// Updates marks a receive over an earlier version, whose Tree is noted only if it succeeds. Spared says that the user's own file is still there.
+	Updates bool `json:"updates,omitempty"`
+	Spared  bool `json:"spared,omitempty"`
 	// Again marks a receive, into a new folder, by one who has the package already.
 	Again bool `json:"again,omitempty"`
 	// Interim marks a custody that was asked in passing, and may find copies short.
@@ -159,6 +165,8 @@ type Result struct {
 	Copies      int         `json:"copies,omitempty"`
 	MinCopies   int         `json:"min_copies,omitempty"`
 	State       string      `json:"state,omitempty"`
+	Replaces    string      `json:"replaces,omitempty"`
+	ReplacedBy  string      `json:"replaced_by,omitempty"`
 	Released    bool        `json:"released,omitempty"`
 	HandedOff   string      `json:"handed_off,omitempty"`
 	Expires     string      `json:"expires,omitempty"`

@@ -264,9 +264,18 @@ func (w *Network) Replace(ctx context.Context, dead *Node, h *Host) error {
 	return err
 }
 
+// Status asks a relay how it is.
+func (w *Network) Status(ctx context.Context, n *Node) (wire.RelayStatus, error) {
+	volunteer := w.on(n.Host)
+	if w.dev != nil {
+		volunteer = w.dev.Operator()
+	}
+	return cluster.Last[wire.RelayStatus](volunteer.JSON(ctx, "relay", "status", "--dir", n.Dir))
+}
+
 // Reach asks a relay how it is called.
 func (w *Network) Reach(ctx context.Context, n *Node) (wire.ReachStatus, error) {
-	status, err := cluster.Last[wire.RelayStatus](w.on(n.Host).JSON(ctx, "relay", "status", "--dir", n.Dir))
+	status, err := w.Status(ctx, n)
 	return status.Reach, err
 }
 

@@ -110,7 +110,10 @@ func (n *Net) collect(from *Port) {
 		}
 		left, ok := from.pass(&from.up, n.now(), wire)
 		to := n.addressee(buffer[prefix:])
-		if !ok || to == nil {
+		if to == nil {
+			continue
+		}
+		if to.offered.Add(int64(wire)); !ok {
 			continue
 		}
 		from.sent.Add(int64(wire))

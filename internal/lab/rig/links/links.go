@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"slices"
@@ -51,6 +52,7 @@ type Port struct {
 	// The rest is for packets that pass through this process.
 	device         *os.File
 	sent, received atomic.Int64
+	offered        atomic.Int64
 	slowed, cutOff atomic.Bool
 	throttled      atomic.Bool
 
@@ -123,6 +125,23 @@ func (p *Port) Moved() (sent, received int64) {
 		return p.counted()
 	}
 	return p.sent.Load(), p.received.Load()
+}
+
+// Offered returns the bytes that this machine's other hosts have sent to p, also those that were
+// lost or dropped on the way. It is 0 on the machines' own network.
+func (p *Port) Offered() int64 { return p.offered.Load() }
+
+// UseCubic has the connections between two of this machine's hosts use CUBIC.
+func UseCubic(ctx context.Context, a, b *Port) error {
+	const route = "ip -n %[1]s route replace %[2]s/32 dev %[1]s congctl lock cubic\n"
+	return hosted.Script(ctx, fmt.Sprintf(route, a.Name, b.Addr)+fmt.Sprintf(route, b.Name, a.Addr))
+}
+
+// LimitConns has p drop the connections that it dials beyond so many, in silence, as a small router does.
+func (p *Port) LimitConns(ctx context.Context, most int) error {
+	const rules = "add table ip router; add chain ip router out { type filter hook output priority 0; }; " +
+		"add rule ip router out ct state new tcp flags syn ct count over %d drop"
+	return hosted.Script(ctx, fmt.Sprintf("ip netns exec %s nft '"+rules+"'", p.Name, most))
 }
 
 // Backlog returns what the queues of p's link would add to a ping now. It is 0 on the machines' own network.

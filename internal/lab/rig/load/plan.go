@@ -19,6 +19,7 @@ type Traffic struct {
 	Deliveries int
 	Houses     int           // further deliveries, each to a team and a link; their senders and teams must be local
 	Restricted int           // further deliveries, which only some relays may hold
+	Series     int           // further packages, each sent in several versions; all users must be local
 	Bait       bool          // one further delivery is kept, for [Run.AskAfter]
 	Over       time.Duration // in which the sends start
 	Largest    int64         // bytes of a package, roughly

@@ -64,6 +64,8 @@ type Run struct {
 	records    []string // the record nodes' addresses
 	issued     []string // links
 	errs       []error
+
+	versionSizes []int64
 }
 
 // A delivery is a job that has an id. A send that is killed just after its
@@ -126,6 +128,9 @@ func (r *Run) Play(ctx context.Context) {
 		if r.homes[j.from] != nil {
 			r.work.Go(func() { r.send(ctx, j) })
 		}
+	}
+	for index := range r.Series {
+		r.work.Go(func() { r.playSeries(ctx, index) })
 	}
 	for user := range r.homes {
 		r.work.Go(func() { r.watchInbox(ctx, user) })

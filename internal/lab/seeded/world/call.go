@@ -12,6 +12,15 @@ type Reply func(bytes int, then func())
 // serve runs on the other node when the request is there, and may answer later.
 // Either the reply runs on the caller, or failed does, unless its process has ended.
 func (n *Node) Call(to *Node, bytes int, timeout time.Duration, serve func(Reply), failed func(error)) {
+	n.call(to, bytes, timeout, serve, failed, true)
+}
+
+// CallOnce is [Node.Call] on a connection that is closed after it.
+func (n *Node) CallOnce(to *Node, bytes int, timeout time.Duration, serve func(Reply), failed func(error)) {
+	n.call(to, bytes, timeout, serve, failed, false)
+}
+
+func (n *Node) call(to *Node, bytes int, timeout time.Duration, serve func(Reply), failed func(error), keep bool) {
 	p := n.process
 	if p == nil {
 		return
@@ -29,8 +38,11 @@ func (n *Node) Call(to *Node, bytes int, timeout time.Duration, serve func(Reply
 	s.post(bytes, func(server *socket) {
 		serve(func(bytes int, then func()) {
 			server.post(bytes, func(*socket) {
-				ended, s.failed = true, nil
-				p.idle[to] = append(p.idle[to], s)
+				if ended, s.failed = true, nil; keep {
+					p.idle[to] = append(p.idle[to], s)
+				} else {
+					s.close()
+				}
 				then()
 			})
 		})
@@ -74,12 +86,24 @@ func (n *Node) Post(to *Node, bytes int) (time.Duration, bool) {
 	if !n.Reaches(to) || to.OutboundOnly && !to.rings(n) {
 		return 0, false
 	}
-	packets := (bytes + callExtra + payloadBytes - 1) / payloadBytes
-	each, trip := (bytes+callExtra)/packets+headerBytes, w.RoundTrip(n, to)
+	packets, each := packed(bytes)
+	trip := w.RoundTrip(n, to)
 	fitted := n.up.carry(w.now, w.now, packets, each) + to.down.carry(w.now, w.now, packets, each)
 	wait := n.up.backlog(w.now) + trip/2 + to.down.backlog(w.now)
 	if fitted < 2*packets {
 		wait += trip + leastTimeout
 	}
 	return wait, true
+}
+
+// packed returns the packets that a message takes, and the bytes of each.
+func packed(bytes int) (packets, each int) {
+	packets = (bytes + callExtra + payloadBytes - 1) / payloadBytes
+	return packets, (bytes+callExtra)/packets + headerBytes
+}
+
+// OnWire returns what [Node.Post] takes of the links for a message.
+func OnWire(bytes int) int {
+	packets, each := packed(bytes)
+	return packets * each
 }

@@ -33,8 +33,13 @@ type line struct {
 	carried int64
 }
 
-func (l *line) set(bits float64, depth time.Duration) {
-	l.perByte = 8e9 / bits
+// set changes the rate, also for the bytes that are queued.
+func (l *line) set(now time.Duration, bits float64, depth time.Duration) {
+	perByte := 8e9 / bits
+	if l.freeAt > now {
+		l.freeAt = now + time.Duration(float64(l.freeAt-now)*(perByte/l.perByte))
+	}
+	l.perByte = perByte
 	l.depth = max(depth, l.time(4*packetBytes))
 }
 

@@ -1,0 +1,32 @@
+package program
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+// garbageBytes is the least room that the collector is left. With none it would
+// run without a pause, free nothing, and take half the processor. A large
+// heap gets more, or the collector's work would grow with the square of its size.
+const garbageBytes = 16 << 20
+
+// LimitMemory has the collector keep the process under softBytes. While what is
+// in use leaves no room under that, the limit follows it from cycle to cycle.
+func LimitMemory(softBytes int64) {
+	inUse, scanned := memoryInUse()
+	debug.SetMemoryLimit(max(softBytes, inUse+max(garbageBytes, scanned/2)))
+	runtime.AddCleanup(new([64]byte), LimitMemory, softBytes)
+}
+
+// memoryInUse returns what the last collection could not free, and how much of that it had to scan.
+func memoryInUse() (inUse, scanned int64) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"},
+	}
+	metrics.Read(samples)
+	of := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	total, released, free, objects, live := of(0), of(1), of(2), of(3), of(4)
+	return total - released - free - objects + live, of(5)
+}

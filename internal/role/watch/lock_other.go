@@ -1,5 +1,0 @@
-//go:build !linux
-
-package watch
-
-func locksFolders(string) bool { return false }
