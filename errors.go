@@ -34,6 +34,8 @@ var (
 	ErrSymlinks = source.ErrLinksOut
 	// ErrCancelled means that the delivery which a send was to resume has been cancelled.
 	ErrCancelled = sender.ErrCancelled
+	// ErrDiffers means that an earlier delivery is in the way of an exact send; see [SendOptions].
+	ErrDiffers = sender.ErrDiffers
 )
 
 // An Error is what any call fails with. It never repeats a link or an invite.

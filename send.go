@@ -51,8 +51,11 @@ type SendOptions struct {
 	// No new one is then made if it has since been finished, or cancelled: see [ErrCancelled].
 	Resume string
 	// Edits is the delivery of an earlier try with other recipients or paths. This call goes on with its upload
-	// if it can, and adds and revokes recipients to match. If not, it cancels that upload.
+	// if it can, and adds and revokes recipients to match. If not, as for another title or note, it cancels that upload.
 	Edits string
+	// Exact fails with [ErrDiffers] where the call would go on with a delivery that keeps another title, note or number
+	// of copies, or would change the terms of one that is handed off. That of Edits is exempt, and Again makes a new one.
+	Exact bool
 	Log   *slog.Logger // gets, at debug level, which relays fall out and why
 }
 
@@ -79,7 +82,7 @@ func (o SendOptions) unaddressed() (options sender.Options, err error) {
 		return options, err
 	}
 	options = sender.Options{
-		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Symlinks, Again: o.Again, Log: o.Log,
+		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Symlinks, Again: o.Again, Exact: o.Exact, Log: o.Log,
 		Copies: cmp.Or(o.Copies, DefaultCopies), Holders: o.Holders, Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
 	}
 	if err := cmp.Or(parseOptional(o.Resume, &options.Resume), parseOptional(o.Edits, &options.Edits)); err != nil {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"baton"
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 )
@@ -40,7 +41,9 @@ func (s *server) formOf(r *http.Request) (earlierForm, error) {
 	j, err := s.transfers.job(transferNumber(r))
 	f := earlierForm{Place: placeOf(string(j.Path))}
 	if j.Send != nil {
-		f.sendForm = new(j.sendForm())
+		var contacts map[string]baton.ID
+		contacts, err = s.client().Contacts()
+		f.sendForm = new(j.sendForm(contacts))
 	}
 	return f, err
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"baton"
 	"baton/internal/core/fault"
+	"baton/internal/core/printable"
 )
 
 // houses are recipients as the page names them.
@@ -45,6 +47,67 @@ func (h houses) fix(s *sendJob, client *baton.Client) (err error) {
 		return fault.Usage.Errorf("no recipients are named")
 	}
 	return nil
+}
+
+// noteContacts keeps the names that the page has shown for s's people.
+func (s *sendJob) noteContacts(contacts map[string]baton.ID) {
+	people := map[string]bool{}
+	for _, id := range s.houses().people() {
+		people[*id] = true
+	}
+	s.Called = maps.Clone(contacts)
+	maps.DeleteFunc(s.Called, func(_ string, id baton.ID) bool { return !people[id.String()] })
+}
+
+// rekeyed returns, by their old ids, the names of s's people that stand for other ids now.
+func (s *sendJob) rekeyed(contacts map[string]baton.ID) map[string]string {
+	names := map[string]string{}
+	for name, then := range s.Called {
+		if now, has := contacts[name]; has && now != then {
+			names[then.String()] = name
+		}
+	}
+	return names
+}
+
+// checkContacts keeps a send from going to one key under the name of another.
+func (s *sendJob) checkContacts(client *baton.Client) error {
+	contacts, err := client.Contacts()
+	if names := slices.Sorted(maps.Values(s.rekeyed(contacts))); len(names) > 0 {
+		return fault.WithHint(fault.Usage.Errorf("your contact %s stands for another id than when this send began", printable.Text(strings.Join(names, ", "))),
+			"Choose Edit, and send it to the new id. The old one is then revoked.")
+	}
+	return err
+}
+
+// currentHouses returns s's houses with the ids that their names stand for now.
+func (s *sendJob) currentHouses(contacts map[string]baton.ID) houses {
+	h, names := s.houses(), s.rekeyed(contacts)
+	for _, id := range h.people() {
+		if name, has := names[*id]; has {
+			*id = contacts[name].String()
+		}
+	}
+	return h
+}
+
+// houses returns a copy of s's.
+func (s *sendJob) houses() houses {
+	h := houses{People: textOf(s.To), Links: s.ToLinks}
+	for _, t := range s.Teams {
+		h.Teams = append(h.Teams, team{t.Name, slices.Clone(t.Members)})
+	}
+	return h
+}
+
+// people returns where each of h's people is named, alone or in a team.
+func (h houses) people() (all []*string) {
+	for _, t := range append([]team{{Members: h.People}}, h.Teams...) {
+		for i := range t.Members {
+			all = append(all, &t.Members[i])
+		}
+	}
+	return all
 }
 
 func textOf(ids []baton.ID) (texts []string) {

@@ -28,6 +28,8 @@ type sendJob struct {
 	To      []baton.ID `json:"to"`
 	Teams   []team     `json:"teams,omitempty"`
 	ToLinks []string   `json:"to_links,omitempty"` // their names: a link itself is never stored
+	// Called has the contacts that stood for its people when the form was sent.
+	Called map[string]baton.ID `json:"called,omitempty"`
 
 	Holders baton.Holders `json:"holders,omitzero"`
 	Copies  int           `json:"copies"`
@@ -60,6 +62,9 @@ type outcome struct {
 
 func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
 	if j.Send != nil {
+		if err := j.Send.checkContacts(client); err != nil {
+			return outcome{}, err
+		}
 		sent, err := client.Send(ctx, j.sendOptions())
 		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated, Safe: sent.Safe, Delivered: sent.Delivered, Copies: sent.Copies}, err
 	}
@@ -78,12 +83,10 @@ func (j job) paths() []string {
 	return paths
 }
 
-func (s *sendJob) houses() houses { return houses{textOf(s.To), s.Teams, s.ToLinks} }
-
 func (j job) sendOptions() baton.SendOptions {
 	s := j.Send
 	return baton.SendOptions{
 		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Title: s.Title, Note: s.Note, To: s.houses().who(),
-		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Edits: s.Edits,
+		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Edits: s.Edits, Exact: true,
 	}
 }

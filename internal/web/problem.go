@@ -53,6 +53,9 @@ func problemOf(err error) *problem {
 	if blocking, is := errors.AsType[*baton.InTheWay](err); is {
 		return p.about(blocking)
 	}
+	if errors.Is(err, baton.ErrDiffers) {
+		p.Hint = "That one stays as it is. To send this one too, tick Make a new delivery under Edit."
+	}
 	for _, known := range advice {
 		if strings.Contains(p.Hint, known.names) {
 			p.Hint, p.Remedy = known.hint, known.remedy

@@ -24,7 +24,7 @@ func (j job) work() job {
 	if j.Send != nil {
 		send := *j.Send
 		send.To = slices.SortedFunc(slices.Values(send.To), identity.Compare)
-		send.Symlinks, send.Again, send.Edits = baton.RefuseSymlinks, false, ""
+		send.Symlinks, send.Again, send.Edits, send.Called = baton.RefuseSymlinks, false, "", nil
 		j.Send = &send
 	}
 	if j.Receive != nil {

@@ -102,6 +102,7 @@ func (s *server) send(_ context.Context, f sendForm) (transferView, error) {
 	if err = cmp.Or(err, f.To.fix(send, s.client()), j.sendOptions().Check()); err != nil {
 		return transferView{}, err
 	}
+	send.noteContacts(contacts)
 	names := send.names(contacts)
 	row := transferView{
 		Sending: true, Heading: j.label().Heading(), Place: placeOf(string(j.Path)).Text,
@@ -120,12 +121,12 @@ func (j job) label() baton.Label {
 	return label.New(cmp.Or(j.Send.Name, string(j.Path)), j.Send.Title, j.Send.Note)
 }
 
-// sendForm returns the form that would make j.
-func (j job) sendForm() sendForm {
+// sendForm returns the form that would make j, with the contacts as they are now.
+func (j job) sendForm(contacts map[string]baton.ID) sendForm {
 	s := j.Send
 	f := sendForm{
 		contents: contents{Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks}, terms: s.terms(),
-		To: s.houses(), Title: s.Title, Note: s.Note, Holders: s.Holders, Copies: s.Copies, Again: s.Again,
+		To: s.currentHouses(contacts), Title: s.Title, Note: s.Note, Holders: s.Holders, Copies: s.Copies, Again: s.Again,
 	}
 	for _, path := range j.paths() {
 		f.Places = append(f.Places, placeOf(path))

@@ -146,7 +146,10 @@ func (ts *transfers) advance(t *transfer, now baton.Progress) {
 // does the same work, and ends the idle one whose number it replaces.
 func (ts *transfers) add(j job, row transferView, replaces int) (added transferView, err error) {
 	err = ts.update(func() (*transfer, error) {
-		old, _ := ts.find(replaces)
+		old, err := ts.edited(replaces)
+		if err != nil {
+			return nil, err
+		}
 		if old != nil && old.State.idle() && old.Sending && row.Sending {
 			j.Send.Edits = cmp.Or(old.Delivery, old.Job.Send.Edits)
 		}
@@ -156,7 +159,7 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 		}
 		t.resume()
 		ts.takeOver(t)
-		if old != nil && old != t && !old.State.active() {
+		if old != nil && old != t {
 			ts.end(old, replaced)
 		}
 		added = t.view()
@@ -165,11 +168,29 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 	return added, err
 }
 
+// edited returns the transfer that a form takes the place of, if any. It must still be at rest,
+// or the form would make a second one beside it.
+func (ts *transfers) edited(number int) (*transfer, error) {
+	if number == 0 {
+		return nil, nil //nolint:nilnil // the form edits none
+	}
+	t, err := ts.find(number)
+	switch {
+	case err != nil:
+		return nil, fault.WithHint(err, "It can't be edited any more. Sent and Inbox show how its delivery stands.")
+	case t.State.active():
+		return nil, fault.WithHint(fault.Usage.Errorf("the transfer that you edit has been resumed"), "Stop it under Transfers, and then send this form.")
+	case t.State == done:
+		return nil, fault.WithHint(fault.Usage.Errorf("the transfer that you edit has been resumed, and is done as it was"), "Its delivery has a page, where you can change it.")
+	}
+	return t, nil
+}
+
 func (ts *transfers) entry(j job, row transferView) (*transfer, error) {
 	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return !t.State.final() && sameWork(t.Job, j) }); i >= 0 {
 		t := ts.list[i]
 		if t.change(j); t.Sending && t.State != running {
-			t.Delivery = "" // the user asks anew, whatever became of it
+			t.Delivery, t.To = "", row.To // the user asks anew, whatever became of it
 		}
 		return t, nil
 	}

@@ -16,6 +16,7 @@ func onThePage(t *testing.T, user string, cases map[string]func(mishaps)) {
 	t.Parallel()
 	b := openBrowser(t)
 	c := ct.Start(t, cluster.Options{Relays: 3, Records: 4, Users: []string{"alice", "bob", "carol", "dave", "erin"}})
+	ct.Check(t, c.User(user).Run(t.Context(), "group", "add", "houses", c.User("bob").ID, c.User("dave").ID).Err())
 	for name, play := range cases {
 		t.Run(name, func(t *testing.T) {
 			m := mishaps{&tab{t, b.ctx, b.downloads}, c, c.User("alice"), c.User("bob")}
@@ -120,6 +121,11 @@ func TestASendersPageSaysWhatIsSoAndAsksFirst(t *testing.T) {
 
 			m.click("Cancel delivery")
 			m.confirm("Cancel the delivery")
+			ct.Eventually(m.t, patience, func() error {
+				return ct.Want("released", ct.Must(m.alice.Status(m.t.Context(), id))(m.t).Released, true)
+			})
+			m.click("Sent")
+			m.click("Reel 2")
 			m.seeIn(".standing", "It was cancelled")
 			m.lack("Cancel delivery")
 		},
@@ -139,6 +145,21 @@ func TestASendersPageSaysWhatIsSoAndAsksFirst(t *testing.T) {
 			m.click("Reissue North")
 			m.confirm("Issue")
 			m.seeIn(".facts", "0 of 1")
+		},
+		"a group has one who was revoked alone": func(m mishaps) {
+			id := m.sendFromPage("Reel 5", func() {
+				m.click("bob")
+				m.click("carol")
+			})
+			m.click("Reel 5")
+			m.click("Revoke bob")
+			m.confirm("Revoke")
+			m.click("Add")
+			m.click("@houses")
+			m.confirm("Add")
+			to := ct.Must(m.alice.Status(m.t.Context(), id))(m.t)
+			ct.Check(m.t, errors.Join(ct.Want("bob", to.Of(m.bob), "revoked"), ct.Want("dave", to.Of(m.c.User("dave")), "waiting")))
+			m.seeIn(".notice", "bob was revoked alone, and stays out")
 		},
 		"contacts change under a draft": func(m mishaps) {
 			fresh := map[string]string{"bob": m.c.User("dave").ID, "carol": m.c.User("erin").ID}

@@ -38,11 +38,9 @@ func (s Status) standing(r *record.Record) record.State {
 	return record.InCustody
 }
 
-// endsByCancel reports whether a cancel is why r's data goes. One that comes after the release changes nothing.
-// The votes to release a delivered one all give that as their reason, so they don't show which came first.
-func endsByCancel(r *record.Record) bool {
-	return r.Cancelled && r.State != record.Expired && (len(r.Release) == 0 || !r.Arrived())
-}
+// endsByCancel reports whether the sender has cancelled r before it could expire. Nobody cancels what
+// is known to be released, so that holds of a delivered one too, whose votes give only that as their reason.
+func endsByCancel(r *record.Record) bool { return r.Cancelled && r.State != record.Expired }
 
 // Signed counts the recipients that have signed, and all that must. Revoked ones are in neither.
 func (s Status) Signed() (complete, named int) {

@@ -49,7 +49,10 @@ func (a *Account) Address(who Who) (to sender.Addressees, err error) {
 // Add names more recipients, or revoked ones again, and returns who's links. One whose link
 // is revoked gets a new one, and one whose link is good gets that again.
 func (a *Account) Add(ctx context.Context, id delivery.ID, who Who) ([]sender.Link, error) {
-	to, err := a.Address(who)
+	to, err := a.Address(Who{Teams: who.Teams, Links: who.Links})
+	if err == nil {
+		to.To, err = a.withoutOutcasts(ctx, id, who)
+	}
 	if err != nil {
 		return nil, err
 	}

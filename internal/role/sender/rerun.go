@@ -78,6 +78,9 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles
 	case a.HandedOff && s.addressees().without(s.revoked(known)).empty():
 		return s.checkRevoked(known)
 	}
+	if err := s.checkExact(ctx, known); err != nil {
+		return err
+	}
 	why, err := s.unfit(ctx, known)
 	if why != "" {
 		return s.startAnew(ctx, known, why)

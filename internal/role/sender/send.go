@@ -66,6 +66,8 @@ type Options struct {
 	Resume delivery.ID
 	// Edits, if set, is the delivery of an earlier try with other options, whose upload this one takes over.
 	Edits delivery.ID
+	// Exact refuses to go on with a delivery that would keep another title, or whose terms would change, unless it is that of Edits.
+	Exact bool
 
 	// Afterwards, if not nil, is work that follows the handoff. It may take hours, so the copies are then counted again.
 	Afterwards func(context.Context, Result) error

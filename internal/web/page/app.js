@@ -6,7 +6,7 @@ import { deliveryView } from "./delivery.js";
 import { fill, h, icon } from "./dom.js";
 import { listView } from "./list.js";
 import { linkView } from "./receive.js";
-import { sendView } from "./send.js";
+import { editView, sendView } from "./send.js";
 import { transfersView } from "./transfers.js";
 
 const main = document.getElementById("main");
@@ -17,6 +17,7 @@ const views = {
   inbox: (signal, id) => (id ? deliveryView(signal, id, "inbox") : listView(signal, "inbox")),
   sent: (signal, id) => (id ? deliveryView(signal, id, "sent") : listView(signal, "sent")),
   send: sendView,
+  edit: editView,
   link: linkView,
   transfers: transfersView,
   contacts: contactsView,
@@ -25,7 +26,7 @@ const views = {
 let leave = new AbortController();
 
 function route() {
-  const [, name, id] = !me.id ? [, "link"] : location.hash.match(/^#\/(inbox|sent|send|link|transfers|contacts)(?:\/([0-9a-f]{64}))?$/) ?? [, "inbox"];
+  const [, name, id] = !me.id ? [, "link"] : location.hash.match(/^#\/(inbox|sent|send|edit|link|transfers|contacts)(?:\/([0-9a-f]{64}|(?<=edit\/)\d+))?$/) ?? [, "inbox"];
   leave.abort();
   leave = new AbortController();
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();

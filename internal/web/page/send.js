@@ -8,8 +8,8 @@ import { housePicker } from "./houses.js";
 import { sourcePicker } from "./sources.js";
 import { termFields, termsOf } from "./terms.js";
 
-// A draft outlasts visits to other views.
-let draft;
+// Each draft outlasts visits to other views: that of a new delivery under 0, and an edit under its transfer's number.
+const drafts = new Map();
 
 // weigher counts what would go, each time that contents() has changed.
 function weigher(contents) {
@@ -50,31 +50,40 @@ function newDraft(from = {}, replaces = 0) {
         field("Copies on relays", input("copies", from.copies ?? 3, { type: "number", min: 1, max: 16, required: true })), limitField(from.limit_bytes)),
       tickBox("again", "Make a new delivery, even if the relays still hold the same files for the same people", from.again))),
   ];
-  const clear = button("", "Start over", () => el.replaceWith((draft = newDraft()).el));
+  const clear = button("", "Start over", () => el.replaceWith(newDraft(from, replaces).el));
   const el = form(".page", content, [scale.tally, clear, h("button.primary", icon("up"), "Send")], async (values) => {
     await post("send", {
       ...contents(), ...termsOf(values), to: houses.chosen(), holders: { regions: regions.chosen(), volunteers: volunteers.chosen() },
       title: values.title, note: values.note, copies: Number(values.copies), limit: values.limit, again: Boolean(values.again), replaces,
     });
-    draft = null;
+    drafts.delete(replaces);
     location.hash = "#/transfers";
   });
   scale.check();
-  return { el, refresh: houses.refresh };
+  return drafts.set(replaces, { el, refresh: houses.refresh }).get(replaces);
 }
 
 // editSend opens the form of a send that did not finish.
 export async function editSend(t) {
-  draft = newDraft({ ...(await get(`transfers/${t.number}/form`)), limit_bytes: t.limit }, t.number);
-  location.hash = "#/send";
+  newDraft({ ...(await get(`transfers/${t.number}/form`)), limit_bytes: t.limit }, t.number);
+  location.hash = `#/edit/${t.number}`;
 }
+
+function draftView(signal, number) {
+  drafts.get(number).refresh();
+  events.addEventListener("me", () => drafts.get(number)?.refresh(), { signal });
+  get("me", signal).then(setMe, () => {}); // a command may have changed the contacts
+  return drafts.get(number).el;
+}
+
+export const editView = (signal, number) => [
+  h("header.top", h("", h("h1", "Edit a send"), h("p.dim", "It keeps what was uploaded. If you change the files, the title, the note or the copies, or untick a region, the upload begins anew."))),
+  drafts.has(Number(number)) ? draftView(signal, Number(number)) : h("section.card", empty("This form is closed", "Choose Edit under Transfers.")),
+];
 
 export function sendView(signal) {
   const top = h("header.top", h("", h("h1", "New delivery"), h("p.dim", "Encrypted here and uploaded once. You can then go offline.")));
   if (me.guest) return [top, h("section.card", empty("You can receive, but not send", "To send, ask the network's operator for an invite."))];
-  draft?.refresh();
-  draft ??= newDraft();
-  events.addEventListener("me", () => draft?.refresh(), { signal });
-  get("me", signal).then(setMe, () => {}); // a command may have changed the contacts
-  return [top, draft.el];
+  if (!drafts.has(0)) newDraft();
+  return [top, draftView(signal, 0)];
 }

@@ -1,0 +1,75 @@
+package account
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+)
+
+// withoutOutcasts returns who's people, but for those who were revoked alone and come only
+// with a group or a list. As in a team, those come back who were revoked last, and together.
+func (a *Account) withoutOutcasts(ctx context.Context, id delivery.ID, who Who) (meant []identity.ID, _ error) {
+	crowds, err := a.crowds(who)
+	if err != nil || !slices.ContainsFunc(crowds, func(crowd []identity.ID) bool { return len(crowd) > 1 }) {
+		return slices.Concat(crowds...), err
+	}
+	known, err := a.Read(ctx, id, "")
+	if err != nil {
+		return nil, err
+	}
+	for _, crowd := range crowds {
+		meant = append(meant, welcome(known, crowd)...)
+	}
+	for _, line := range known.Recipients {
+		if !slices.Contains(meant, line.Signer()) && slices.ContainsFunc(crowds, func(crowd []identity.ID) bool { return slices.Contains(crowd, line.Signer()) }) {
+			a.Progress.Warn(line.Signer().String() + " was revoked alone, and stays out; to undo that, add only that person")
+		}
+	}
+	return meant, nil
+}
+
+// crowds returns the people of each word and each list of who.
+func (a *Account) crowds(who Who) (crowds [][]identity.ID, _ error) {
+	book, err := a.Home.Book()
+	if err != nil {
+		return nil, err
+	}
+	for word := range strings.SplitSeq(strings.Join(who.People, ","), ",") {
+		if strings.TrimSpace(word) == "" {
+			continue
+		}
+		crowd, err := book.Resolve(word)
+		if err != nil {
+			return nil, err
+		}
+		crowds = append(crowds, crowd)
+	}
+	for _, list := range who.Lists {
+		crowd, err := a.Home.People(nil, list)
+		if err != nil {
+			return nil, err
+		}
+		crowds = append(crowds, crowd)
+	}
+	return crowds, nil
+}
+
+// welcome returns those of crowd who are not revoked in known or, if all are, those who were revoked last.
+func welcome(known *record.Record, crowd []identity.ID) []identity.ID {
+	revokedAt := func(person identity.ID) int {
+		if line, _ := known.Recipient(person); line.Revoked {
+			return line.RevokedAt
+		}
+		return math.MaxInt
+	}
+	last := 0
+	for _, person := range crowd {
+		last = max(last, revokedAt(person))
+	}
+	return slices.DeleteFunc(slices.Clone(crowd), func(person identity.ID) bool { return revokedAt(person) < last })
+}

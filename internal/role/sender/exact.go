@@ -1,0 +1,40 @@
+package sender
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/record"
+)
+
+// ErrDiffers means that an [Options.Exact] send has met an earlier delivery that is not as it asks.
+var ErrDiffers = errors.New("has the same files for the same people")
+
+// checkExact returns nil if an edit, or a send that is [Options.Exact], can go on with known.
+// An edit takes the place of what can't be changed to suit it.
+func (s *send) checkExact(ctx context.Context, known *record.Record) error {
+	edited := s.Edits == known.ID
+	if !edited && !s.Exact {
+		return nil
+	}
+	last, why := s.lastRequest(), ""
+	otherHolders := s.Holders.Key() != last.Holders.Key()
+	switch {
+	case s.retitled:
+		why = "has another title or note"
+	case s.Copies < known.Admitted.Copies:
+		why = fmt.Sprintf("has %d copies for life", known.Admitted.Copies)
+	case otherHolders && known.Holders.Widened(s.Holders).Key() != s.Holders.Key():
+		why = fmt.Sprintf("may be held on any %s, and that can only be added to", known.Holders)
+	case !edited && known.Certificate != nil && (otherHolders || s.Expires != last.Expires || s.Keep != last.Keep):
+		why = "has other terms"
+	default:
+		return nil
+	}
+	if edited || s.Again {
+		return s.startAnew(ctx, known, why)
+	}
+	return fault.WithHint(fault.Usage.Errorf("delivery %s %w, but %s", known.ID.Short(), ErrDiffers, why), "change that one, or add --again")
+}

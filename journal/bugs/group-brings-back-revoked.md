@@ -1,0 +1,12 @@
+# Adding a group brought back a revoked person
+- Rows: P4
+- Scripts: none
+- Tests: TestASendersPageSaysWhatIsSoAndAsksFirst/a_group_has_one_who_was_revoked_alone
+- State: mended
+- Cost: one more read of the record when a group or a list is added
+
+A model that tested the page found it; `add --to @GROUP` and `--to-file` did the same. A group was expanded before anything looked
+at the record, so its members could not be told from people who were named one by one.
+
+`Add` now keeps each group and list apart until it has read the record, and treats it as it does a team: one who was revoked
+alone stays out, with a warning, and a group that was revoked together comes back together.
