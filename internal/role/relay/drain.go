@@ -63,26 +63,34 @@ func (d *drain) active() bool {
 }
 
 func (r *relay) serveDrain(ctx context.Context, from identity.ID, _ wire.None) (Status, error) {
-	if from == r.node.Key.ID() && !r.drain.ordered.Swap(true) {
+	if from == r.node.Key.ID() {
+		if !r.drain.ordered.Swap(true) {
+			r.beginDrain()
+			r.follower.CheckInNow()
+		}
 		r.noteDrain()
-		r.beginDrain()
-		r.follower.CheckInNow()
 	}
 	return r.serveStatus(ctx, from, wire.None{})
 }
 
+// noteDrain is for every order, since the last may have been cancelled, or not saved.
 func (s *shifts) noteDrain() {
-	if toldToDrain(s.Node) {
-		return
+	path := filepath.Join(s.Node.Dir, drainFile)
+	_, err := os.Stat(path)
+	if err != nil {
+		err = disk.WriteFile(path, nil, 0o600)
 	}
-	if err := disk.WriteFile(filepath.Join(s.Node.Dir, drainFile), nil, 0o600); err != nil {
-		s.Log.Warn("a restart will end the drain", "err", err)
+	if !s.drainUnsaved.Swap(err != nil) && err != nil {
+		s.Log.Warn(drainUnsavedText, "err", err)
 	}
 }
 
+const drainUnsavedText = "the order to drain can't be saved; after a restart, give it again"
+
+// toldToDrain takes only a file that is known to be absent for no order.
 func toldToDrain(node *nodedir.Node) bool {
 	_, err := os.Stat(filepath.Join(node.Dir, drainFile))
-	return err == nil
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (r *relay) beginDrain() {
@@ -146,7 +154,7 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) 
 	if wire.Released.Has(err) || errors.Is(err, lotstore.ErrAbsent) {
 		return 0
 	} else if err != nil {
-		return 1
+		return max(1, len(shelf.Signed())+len(shelf.Damaged()))
 	}
 	left = len(shelf.Filling())                                                     // those that are being synced
 	mine := indexes(slices.Concat(shelf.Signed(), shelf.Damaged(), shelf.Signed())) // a lot may change between the two
@@ -174,7 +182,7 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) 
 	_ = group.Wait() // nothing fails
 	counts := placement.NewCounter(r.doubtTerms(a), relays).Count(holdings)
 	for lot := range mine.All() {
-		if n := counts[lot]; n.Copies < a.Copies && (!anywhere || n.Anywhere < a.Copies) {
+		if n := counts[lot]; n.Unreached || n.Copies < a.Copies && (!anywhere || n.Anywhere < a.Copies) {
 			left++
 		}
 	}

@@ -72,3 +72,21 @@ func TestADrainOutlastsARestartUntilItIsCancelled(t *testing.T) {
 	a.start()
 	p.store(1, a)
 }
+
+func TestADrainWaitsForLotsThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 60)
+	a := r.add(nil)
+	p := r.parcel(1, 1, 2, 4096, 1)
+	p.store(0, a)
+	drainFor(t, a)
+	a.stop()
+	file, err := os.OpenFile(a.lotFile(p, 0), os.O_WRONLY, 0)
+	check(t, err)
+	_, err = file.Write(make([]byte, 512))
+	check(t, errors.Join(err, file.Close()))
+	a.start()
+	if s := drainFor(t, a); s.DrainLeft != 1 {
+		t.Fatalf("with the only copy of a lot, the status is %+v", s)
+	}
+}

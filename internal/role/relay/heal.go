@@ -45,7 +45,7 @@ func (r *relay) heal(ctx context.Context) error {
 
 func (r *relay) healShelf(ctx context.Context, id delivery.ID) {
 	shelf, a, err := r.shelf(id)
-	if errors.Is(err, lotstore.ErrAbsent) && shelf != nil && len(shelf.Damaged()) > 0 {
+	if errors.Is(err, lotstore.ErrNoGrant) {
 		if a = r.askForGrant(ctx, id); a == nil {
 			return
 		}

@@ -34,6 +34,8 @@ const (
 	leasesPerLimit = 500
 	// The wall clock has jumped, or the machine has slept, once it is this far from the steady one.
 	clockSlip = time.Minute
+	// Traffic waits this long for a write. It is then counted in memory until the disk answers.
+	savePatience = 3 * time.Second
 )
 
 var errSpent = errors.New("the relay has used up its monthly limit")
@@ -62,6 +64,8 @@ type meter struct {
 	sure    bool      // its clock has run evenly since
 	unsaved error     // why the last write failed
 	closed  bool      // the file is the next start's
+
+	stalled <-chan error // the outcome of a write that has outlasted savePatience
 }
 
 func openMeter(node *nodedir.Node) (*meter, error) {
@@ -96,22 +100,23 @@ func (m *meter) link(ceiling int64) *transport.Link {
 }
 
 // lease lets the traffic go on beyond total, of which the last cost is new.
-func (m *meter) lease(total, cost, ceiling int64) (err error) {
+// A disk that takes no write stops no traffic, since the relay may have the last copy of a lot.
+func (m *meter) lease(total, cost, ceiling int64) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if total <= m.leased.Load() {
 		return nil
 	}
 	m.update()
-	if month := m.tally.Month(); m.closed || month-cost >= ceiling {
-		err = errSpent
-	} else {
-		err = m.save(max(0, min(m.terms.MonthlyLimit/leasesPerLimit, m.terms.Ceiling()-month)))
-	}
-	if err != nil {
+	month := m.tally.Month()
+	if m.closed || month-cost >= ceiling {
 		m.cost.Add(-cost)
+		return errSpent
 	}
-	return err
+	ahead := max(0, min(m.terms.MonthlyLimit/leasesPerLimit, m.terms.Ceiling()-month))
+	_ = m.save(ahead) // a failure shows in trouble
+	m.leased.Store(m.booked + ahead)
+	return nil
 }
 
 // update brings the tally up to date, and returns the time: the record nodes', if they have told it.
@@ -133,16 +138,32 @@ func (m *meter) update() time.Time {
 
 // save writes the tally, with some bytes that are yet to be spent.
 func (m *meter) save(ahead int64) error {
+	if m.stalled != nil {
+		select {
+		case <-m.stalled:
+			m.stalled = nil
+		default:
+			return m.unsaved
+		}
+	}
 	saved := m.tally
 	saved.Spend(ahead)
 	data, _ := json.Marshal(saved) // it has only numbers and a time
 	data = fmt.Appendf(nil, "%-*s\n", trafficBytes-1, data)
-	if err := disk.WriteFile(m.path(), data, 0o600); err != nil && overwrite(m.path(), data) != nil {
-		m.unsaved = fmt.Errorf("write down the traffic: %w", err)
-		return m.unsaved
+	written := make(chan error, 1)
+	go func() { written <- m.write(data) }()
+	select {
+	case m.unsaved = <-written:
+	case <-time.After(savePatience):
+		m.stalled, m.unsaved = written, fmt.Errorf("write down the traffic: the disk has not finished in %s", savePatience)
 	}
-	m.unsaved = nil
-	m.leased.Store(m.booked + ahead)
+	return m.unsaved
+}
+
+func (m *meter) write(data []byte) error {
+	if err := disk.WriteFile(m.path(), data, 0o600); err != nil && overwrite(m.path(), data) != nil {
+		return fmt.Errorf("write down the traffic: %w", err)
+	}
 	return nil
 }
 
@@ -156,7 +177,7 @@ func overwrite(path string, data []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// trouble returns why traffic under a limit can't be written down, and so can't be spent.
+// trouble returns why traffic under a limit is counted only in memory.
 func (m *meter) trouble() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -200,10 +221,11 @@ func (m *meter) read() (tally, time.Time) {
 // judge returns the standing of the relay while it holds some bytes.
 func (m *meter) judge(held int64) (allowance.Standing, time.Time) {
 	tally, now := m.read()
-	if m.trouble() != nil && m.settle() != nil {
-		return allowance.Standing{State: allowance.Resting, ForLimit: true}, now
+	standing := m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate())
+	if m.trouble() != nil && m.settle() != nil { // a restart would forget what it spends, so it only serves
+		standing.Intake = 0
 	}
-	return m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate()), now
+	return standing, now
 }
 
 // learnTime asks the record nodes for the time, unless it was told within a day.

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -45,8 +46,9 @@ func (r *relay) status() Status {
 		status.Leaving = r.explain(*standing)
 	}
 	status.Backlog, status.Reach = r.keeper.Backlog().Lots, r.reach.Status()
+	status.Trouble = r.folderTrouble()
 	if err := r.store.Trouble(); err != nil {
-		status.Trouble = err.Error()
+		status.Trouble = strings.TrimSuffix(err.Error()+"; "+status.Trouble, "; ")
 	}
 	if err := r.follower.Reachability(); err != nil {
 		status.Unreachable = err.Error()

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -31,6 +32,8 @@ type shifts struct {
 	// to pay for, and still stays away until left.Until.
 	left allowance.Standing
 	last Status // at the end of that shift
+
+	drainUnsaved atomic.Bool
 }
 
 // Run serves, within the volunteer's limit and hours, until ctx ends, and then returns
@@ -109,9 +112,6 @@ func (r *relay) keepTerms(ctx context.Context) (err error) {
 }
 
 func (s *shifts) explain(standing allowance.Standing) string {
-	if s.meter.trouble() != nil {
-		return "it can't keep to its monthly limit until it can write to its folder"
-	}
 	why := "its hours are " + s.meter.terms.Hours.String()
 	if standing.ForLimit {
 		why = "its monthly limit is nearly used up"
@@ -182,11 +182,19 @@ func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.
 	if status.Resting, status.Draining = s.explain(standing), toldToDrain(s.Node); status.Draining {
 		status.DrainLeft, status.Drained = status.Lots, s.drainedAtRest() // it can't ask who else has them
 	}
-	if err := s.meter.trouble(); err != nil {
-		status.Trouble = err.Error()
-	}
+	status.Trouble = s.folderTrouble()
 	s.addTraffic(&status)
 	return status, nil
+}
+
+// folderTrouble says what the relay could not write to its folder, if anything.
+func (s *shifts) folderTrouble() string {
+	if s.drainUnsaved.Load() {
+		return drainUnsavedText
+	} else if err := s.meter.trouble(); err != nil {
+		return err.Error()
+	}
+	return ""
 }
 
 func (s *shifts) addTraffic(status *Status) {

@@ -70,13 +70,19 @@ func TestARelayThatLearnsTheTimeLateRestsNoLonger(t *testing.T) {
 	a.await("it works", isWorking)
 }
 
-func TestARelayThatCannotCountItsTrafficSaysSoAndReturns(t *testing.T) {
+func TestARelayThatCannotWriteItsTrafficDownSaysSoAndServes(t *testing.T) {
 	t.Parallel()
-	a := newRig(t, 60).add(nil, capped)
+	r := newRig(t, 60)
+	a, p := r.add(nil, capped), r.parcel(2, 1, 2, 4096, 1)
+	p.store(0, a)
 	eventually(t, "a folder is in the file's place", func() bool {
 		return errors.Join(os.RemoveAll(a.trafficFile()), os.Mkdir(a.trafficFile(), 0o700)) == nil
 	})
-	a.await("it says why it rests", func(s relay.Status) bool { return s.Resting != "" && strings.Contains(s.Trouble, "traffic.json") })
+	a.await("it says why it takes no lots", func(s relay.Status) bool {
+		check(t, p.read(a, 0))
+		return s.Free == 0 && strings.Contains(s.Trouble, "traffic.json")
+	})
+	check(t, p.read(a, 0))
 	check(t, os.Remove(a.trafficFile()))
-	a.await("it works", isWorking)
+	a.await("it works", func(s relay.Status) bool { return isWorking(s) && s.Free > 0 })
 }

@@ -18,6 +18,9 @@ import (
 // censusInterval is the least time between two looks for a shelf's files.
 const censusInterval = time.Second
 
+// ErrNoGrant says that a shelf has lots, of which nothing can be told until [Shelf.Learn].
+var ErrNoGrant = errors.New("no lot of the delivery has a header that can be read")
+
 // A Shelf is the lots of one delivery.
 type Shelf struct {
 	ID    delivery.ID
@@ -36,6 +39,7 @@ type Shelf struct {
 }
 
 // Admitted returns the delivery's checked grant, which it may have to read from a lot.
+// It fails with [ErrAbsent] only if there is no lot, and with [ErrNoGrant] if no header can be made out.
 func (h *Shelf) Admitted() (*statement.Admitted, error) {
 	if a := h.known(); a != nil {
 		return a, nil
@@ -44,9 +48,12 @@ func (h *Shelf) Admitted() (*statement.Admitted, error) {
 	for _, lot := range h.all(held, damaged) {
 		if _, lotErr := lot.header(); lotErr == nil {
 			return h.known(), nil
-		} else if !errors.Is(lotErr, ErrDamaged) {
+		} else if !errors.Is(lotErr, ErrDamaged) && !errors.Is(lotErr, ErrAbsent) {
 			err = lotErr
 		}
+	}
+	if errors.Is(err, ErrAbsent) && len(h.all(held, damaged)) > 0 {
+		err = ErrNoGrant
 	}
 	return nil, err
 }
