@@ -15,8 +15,9 @@ import (
 
 // The commits that released each format.
 const (
-	format1 = "3108eda"
-	format2 = "2609d00"
+	format1          = "3108eda"
+	format2          = "2609d00"
+	format2Additions = "da7122e"
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }

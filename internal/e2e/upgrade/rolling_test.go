@@ -10,11 +10,19 @@ import (
 	ct "baton/internal/lab/kit/clustertest"
 )
 
-// A network of the last release upgrades while users send and receive. Its programs keep working
+// A network of format 2 upgrades while users send and receive. Its programs keep working
 // beside the new ones at every step, and a third of the relays upgrade only after the users.
 func TestUpgradeOfABusyNetworkOfFormat2(t *testing.T) {
 	t.Parallel()
-	old := buildRelease(t, format2)
+	for _, release := range []string{format2, format2Additions} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			upgradeInTurn(t, buildRelease(t, release))
+		})
+	}
+}
+
+func upgradeInTurn(t *testing.T, old string) {
 	c := ct.Start(t, cluster.Options{Binary: old, Relays: 9, Users: []string{"alice", "bob", "carol", "dave"}, TimeScale: 30})
 	l := &legacy{Cluster: c, t: t, alice: c.User("alice"), bob: c.User("bob")}
 	alice, bob, carol, dave := *l.alice, *l.bob, *c.User("carol"), *c.User("dave")
