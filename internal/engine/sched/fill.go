@@ -15,7 +15,7 @@ func (s *Scheduler) fill(f *flow) bool {
 		var best *source
 		for _, o := range f.peer.sources {
 			if l := o.lot; l.unasked > 0 && (best == nil || s.prefers(f, o, best)) {
-				if c := s.next(o); c != nil && !s.entersElsewhere(c, f.peer) {
+				if c := s.next(o); c != nil && (s.rowByRow(c) || !s.entersElsewhere(c, f.peer)) {
 					best = o
 				}
 			}
@@ -49,7 +49,17 @@ func (s *Scheduler) prefers(f *flow, one, other *source) bool {
 			return sooner < 0
 		}
 	}
-	return cmp.Or(b.begun()-a.begun(), cmp.Compare(a.rank, b.rank), one.cold()-other.cold(), others(a)-others(b), b.unasked-a.unasked) < 0
+	return cmp.Or(compareTurns(s.head(one), s.head(other)), one.cold()-other.cold(), others(a)-others(b), b.unasked-a.unasked) < 0
+}
+
+// rowByRow reports whether c is a put under a limit. That makes a piece longer than a window, so its
+// lot would always have one begun and get all its rows first. No row would be whole for a builder.
+func (s *Scheduler) rowByRow(c *piece) bool { return c.push != nil && s.config.Limit > 0 }
+
+// head returns the piece that gives a lot its turn with a source.
+func (s *Scheduler) head(o *source) *piece {
+	counts := func(c *piece) bool { return !s.rowByRow(c) || c.bound == nil || c.bound == o.peer }
+	return o.lot.queue[max(slices.IndexFunc(o.lot.queue, counts), 0)]
 }
 
 // fillFrom asks for as much of a source's next piece as f has room for, and reports whether it could.

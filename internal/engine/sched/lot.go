@@ -132,10 +132,13 @@ func (l *lot) requeue(c *piece) {
 	}
 }
 
-func comparePieces(a, b *piece) int {
+func comparePieces(a, b *piece) int { return cmp.Or(compareTurns(a, b), a.Row-b.Row) }
+
+// compareTurns puts begun pieces first, and then the lowest rank.
+func compareTurns(a, b *piece) int {
 	switch {
 	case a.started == b.started:
-		return cmp.Or(cmp.Compare(a.rank, b.rank), a.Row-b.Row)
+		return cmp.Compare(a.rank, b.rank)
 	case a.started:
 		return -1
 	}

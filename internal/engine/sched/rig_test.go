@@ -23,6 +23,7 @@ type trial struct {
 	link    world.Link
 	push    bool
 	single  bool
+	byRow   bool                                   // each row of puts has its own rank, as in an upload
 	lan     bool                                   // the first region is one building
 	relays  int                                    // 300 if zero
 	relayOf func(w *world.World, i int) world.Link // far and fast if nil
@@ -77,7 +78,7 @@ func (r *rig) newUser(node *world.Node) *user {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	u := &user{node: node, g: g, push: r.push, single: r.single, budget: machine.Budget{Limit: cmp.Or(r.memory, 256<<20)}}
+	u := &user{node: node, g: g, push: r.push, single: r.single, byRow: r.byRow, budget: machine.Budget{Limit: cmp.Or(r.memory, 256<<20)}}
 	u.s = sched.New(sched.Config{Budget: &u.budget, Limit: node.Link().Limit, MaxConns: r.conns})
 	for range g.Lots() {
 		var holders []*server
@@ -132,6 +133,7 @@ type errand struct {
 
 // A user moves a package, two stripes or a memoryful at a time, and checks each piece.
 type user struct {
+	byRow   bool
 	node    *world.Node
 	s       *sched.Scheduler
 	budget  machine.Budget
@@ -205,7 +207,11 @@ func (u *user) give(out *machine.Effects) {
 		piece := frame.Piece{Lot: frame.Lot{Index: first + u.given%u.columns}, Row: row}
 		buffer, _ := u.budget.Lend(g.SealedBytes(), out)
 		out.Add(chore{do: func() { u.node.Buffer(buffer).Fill(piece, g.SealedBytes(), true) }})
-		u.s.Push(sched.Push{Piece: piece, From: buffer, Bytes: g.SealedBytes(), Rank: int64(g.Stripe(first))})
+		rank := g.Stripe(first)
+		if u.byRow {
+			rank = u.given / u.columns
+		}
+		u.s.Push(sched.Push{Piece: piece, From: buffer, Bytes: g.SealedBytes(), Rank: int64(rank)})
 		u.given++
 	}
 	for !u.push && u.stripe < g.Stripes() && (u.stripe < 2 || all-u.left >= g.FirstRow(u.stripe-1)*u.columns) {

@@ -292,3 +292,22 @@ func TestInvariantsHoldAndRunsReplayWhateverHappens(t *testing.T) {
 		}
 	}
 }
+
+// A relay can build a row's parity only once the whole row has left the sender.
+func TestRowsArePutInOrder(t *testing.T) {
+	for seed := range uint64(3) {
+		r := newRig(t, seed, trial{bytes: 36e6, push: true, byRow: true, relays: 6, relayOf: unequal, lan: true, link: world.Link{Up: 1e9, Down: 1e9, Limit: 3e6}})
+		r.run()
+		furthest, behind := 0, 0
+		for _, notice := range r.user.notices {
+			if moved, is := notice.(sched.Moved); is {
+				if furthest = max(furthest, moved.Piece.Row); furthest > moved.Piece.Row+1 {
+					behind++
+				}
+			}
+		}
+		if behind > 5 { // a few flows are slow by chance
+			t.Errorf("seed %d: %d pieces end over a row behind another", seed, behind)
+		}
+	}
+}
