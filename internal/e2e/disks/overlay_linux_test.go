@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"baton/internal/lab/kit/baddisk"
 	ct "baton/internal/lab/kit/clustertest"
@@ -24,7 +25,7 @@ func TestAFailedWriteInAContainerIsNotSignedFor(t *testing.T) {
 				t.Skip("it needs overlayfs:", err)
 			}
 			func() {
-				defer func() { ct.Check(t, baddisk.Run("umount", out)) }()
+				defer ct.Eventually(t, time.Minute, func() error { return baddisk.Run("umount", out) })
 				d.Fail(baddisk.Holding(frameText + "342" + frameText))
 				ct.Fails(t, bob.Run(t.Context(), "receive", id, "--out", out), 5, "input/output error")
 				d.Mend()

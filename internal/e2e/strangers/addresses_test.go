@@ -3,6 +3,7 @@ package strangers
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,15 +17,22 @@ import (
 	"baton/internal/lab/lies/front"
 )
 
-// sparePort returns ":PORT", or skips the test on a machine without IPv6.
+// sparePort returns ":PORT", or skips the test on a machine without IPv6. The port is free in both families,
+// and below those that outgoing connections and dev clusters take.
 func sparePort(t *testing.T) string {
 	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "[::1]:0")
-	if err != nil {
+	free := func(addr string) bool {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", addr)
+		return err == nil && listener.Close() == nil
+	}
+	if !free("[::1]:0") {
 		t.Skip("it needs IPv6 on loopback")
 	}
-	defer listener.Close()
-	return fmt.Sprint(":", listener.Addr().(*net.TCPAddr).Port)
+	for {
+		if port := fmt.Sprint(":", 8000+rand.N(2000)); free("127.0.0.1"+port) && free("[::1]"+port) {
+			return port
+		}
+	}
 }
 
 // editIdentity replaces the first n of some text in a file of a stopped node.

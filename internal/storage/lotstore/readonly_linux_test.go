@@ -16,7 +16,7 @@ func TestAnIdleStoreNoticesThatItsDiskIsReadOnly(t *testing.T) {
 	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, "size=16m"); err != nil {
 		t.Skip("it needs to mount a file system:", err)
 	}
-	t.Cleanup(func() { check(t, unix.Unmount(dir, 0)) })
+	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
 	s := open(t, lotkit.NewWorld(4, 1), lotstore.Dir(filepath.Join(dir, "lots"), func() error { return nil }), 1<<30)
 	s.Probe()
 	check(t, s.Trouble())

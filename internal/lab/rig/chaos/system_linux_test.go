@@ -34,7 +34,7 @@ func TestAPowerCutDropsOnlyWhatWasNotSynced(t *testing.T) {
 	if err != nil {
 		t.Skip(err)
 	}
-	defer func() { must(t, unix.Unmount(d.dir, 0)) }()
+	defer func() { must(t, unix.Unmount(d.dir, unix.MNT_DETACH)) }()
 	synced, unsynced := filepath.Join(d.dir, "synced"), filepath.Join(d.dir, "unsynced")
 	must(t, os.WriteFile(synced, []byte("a kept word"), 0o600), d.sync(), os.WriteFile(unsynced, []byte("a lost word"), 0o600), d.cut(), d.remount())
 	if data, err := os.ReadFile(synced); string(data) != "a kept word" {
