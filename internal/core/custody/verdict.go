@@ -35,7 +35,7 @@ type Finding struct {
 // Judge is the one rule for "safe", "lost" and all between. A relay that is unsure may hold
 // what it is said to, and any lot that repair could have given it.
 func Judge(c *placement.Counter, e Evidence) Finding {
-	counts := c.Count(e.Shown)
+	counts := c.Exposed(c.Count(e.Shown))
 	shown := placement.Judge(c.Geometry, c.Copies, counts)
 	possible := shown
 	if e.Unsettled {

@@ -30,9 +30,12 @@ func TermsOf(a *statement.Admitted) Terms {
 type Counter struct {
 	Terms
 	// Share is the roster's [Share], unless the caller sets another.
-	Share   int
-	roster  *roster.Roster
-	usual   int // the roster's
+	Share  int
+	roster *roster.Roster
+	whole  *roster.Roster // with the relays that the terms leave out
+	usual  int            // the roster's
+	// direct says that a lot needs a reachable holder.
+	direct  bool
 	ranking ranking
 }
 
@@ -44,13 +47,24 @@ func NewCounter(t Terms, r *roster.Roster) *Counter {
 }
 
 // SetRoster moves on to r. It returns the lots of which a copy that
-// [Counter.Stray] has passed may now be a stray.
+// [Counter.Stray] has passed may now be a stray, or for which [Counter.Indirect] has changed.
 func (c *Counter) SetRoster(r *roster.Roster) (fallen []int) {
-	r = r.Within(c.Holders)
+	c.whole, r = r, r.Within(c.Holders)
+	known, direct := c.roster != nil, c.direct
 	c.roster, c.usual = r, Share(c.Geometry, c.Copies, r)
-	c.Share = c.usual
-	return c.ranking.setRoster(r)
+	c.Share, c.direct = c.usual, hasPortsForAll(c.Geometry, c.usual, r)
+	if fallen = c.ranking.setRoster(r); known && direct != c.direct {
+		fallen = make([]int, c.Geometry.Lots())
+		for lot := range fallen {
+			fallen[lot] = lot
+		}
+	}
+	return fallen
 }
+
+// Indirect reports whether a lot that only such relays hold is short of a reachable one.
+// Where open ports are too few for every lot to have one, none is: they serve as middle relays.
+func (c *Counter) Indirect(relay *roster.Relay) bool { return c.direct && relay.OutboundOnly() }
 
 // Stray reports whether a relay's copy of lot is one that it may have chosen for
 // itself: the sender did not place it there, and its volunteer is not among the
@@ -100,7 +114,7 @@ func (c *Counter) count(holdings []Holding, first, lots int) []Count {
 		}
 		for lot := range h.Lots.All() {
 			if lot >= first && lot < first+lots {
-				copies[lot-first] = append(copies[lot-first], Copy{h.Relay.Volunteer, state, c.Stray(lot, &h.Relay, h.Placed), h.Relay.OutboundOnly()})
+				copies[lot-first] = append(copies[lot-first], Copy{h.Relay.Volunteer, state, c.Stray(lot, &h.Relay, h.Placed), c.Indirect(&h.Relay)})
 			}
 		}
 	}

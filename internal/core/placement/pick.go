@@ -319,7 +319,7 @@ func (s *search) overlapCost(r *roster.Relay, ofRelay columns) (cost float64) {
 }
 
 func (s *search) whyNone() error {
-	if err := Feasible(s.cfg.Geometry, max(s.cfg.Copies, len(s.held)+1), s.roster); err != nil {
+	if err := checkVolunteers(max(s.cfg.Copies, len(s.held)+1), s.roster); err != nil {
 		return err
 	}
 	full, silent := 0, 0

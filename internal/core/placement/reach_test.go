@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
@@ -59,5 +60,30 @@ func TestALotWithNoReachableHolderIsShortOfJustThat(t *testing.T) {
 	}
 	if relay, err := placer.Pick(0); err != nil || !relay.Reachable() {
 		t.Errorf("it gets a copy at %q (%v)", relay.Addr, err)
+	}
+}
+
+func TestCopiesCountNoFurtherThanOpenPorts(t *testing.T) {
+	for _, c := range []struct {
+		relays, open int
+		want         placement.Verdict
+	}{{5, 1, placement.Endangered}, {5, 2, placement.Short}, {5, 3, placement.Safe}, {30, 3, placement.Safe}, {30, 4, placement.Safe}, {30, 9, placement.Safe}, {2000, 3, placement.Safe}} {
+		r := network(c.relays, func(i int, r *roster.Relay) {
+			if i >= c.open {
+				halfOutboundOnly(1, r)
+			}
+		})
+		g, holders := mustPlace(t, 1e9, r)
+		var holdings []placement.Holding
+		for lot, of := range holders {
+			for _, relay := range of {
+				holdings = append(holdings, placement.Holding{Relay: relay, Lots: delivery.Lots(lot), Placed: delivery.Lots(lot)})
+			}
+		}
+		counter := placement.NewCounter(placement.Terms{Geometry: g, Copies: 3}, r)
+		got, err := placement.Judge(g, 3, counter.Exposed(counter.Count(holdings))).Verdict(), placement.Feasible(g, 3, r)
+		if got != c.want || (err == nil) != (c.want == placement.Safe) {
+			t.Errorf("with %d open ports of %d it is %s, and admission says %v", c.open, c.relays, got, err)
+		}
 	}
 }

@@ -3,6 +3,7 @@
 package placement
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/core/fault"
@@ -78,19 +79,17 @@ func ForUpload(g geometry.Geometry, copies, recipients int) Config {
 	return Config{Geometry: g, Copies: copies, Spread: max(spread, int(wanted)), Crowd: wanted > int64(spread)}
 }
 
-// Feasible reports whether r has enough volunteers for the copies. If not, the
-// error is of class [fault.Later]. Space is for admission to judge.
+// Feasible reports whether r has enough volunteers for the copies, and enough with an
+// open port. If not, the error is of class [fault.Later]. Space is for admission to judge.
 func Feasible(_ geometry.Geometry, copies int, r *roster.Roster) error {
-	volunteers := make(map[string]bool, copies)
-	for _, relay := range r.Relays() {
-		if relay.Counts() {
-			volunteers[relay.Volunteer] = true
-		}
-		if len(volunteers) >= copies {
-			return nil
-		}
+	return cmp.Or(checkVolunteers(copies, r), CheckPorts(copies, r))
+}
+
+func checkVolunteers(copies int, r *roster.Roster) error {
+	if have := countVolunteers(r, copies, (*roster.Relay).Counts); have < copies {
+		return tooFewVolunteers(have, copies)
 	}
-	return tooFewVolunteers(len(volunteers), copies)
+	return nil
 }
 
 func tooFewVolunteers(have, copies int) error {

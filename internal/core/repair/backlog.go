@@ -43,7 +43,9 @@ func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 	if d.self >= Reporters {
 		return b
 	}
-	whole.Lost = d.lost()
+	if whole.Lost = d.lost(); d.cfg.Copies > 1 && placement.LonePort(d.roster) && d.uploaded {
+		whole.Endangered = d.cfg.Geometry.Lots()
+	}
 	switch verdict := d.verdict(whole); {
 	case verdict == placement.Lost && d.self == 0:
 		b.Lost, b.LostDeliveries = whole.Lost, 1

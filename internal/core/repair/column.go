@@ -126,7 +126,7 @@ func (d *Duty) partOf(c *contact, lot int, l *shortage, now time.Time) part {
 	}
 	stray := c.forfeited.Has(lot) || d.counter.Stray(lot, &c.relay, c.placed)
 	return part{
-		contact: c, holder: c.holder, copy: placement.Copy{Volunteer: c.relay.Volunteer, State: state, Stray: stray, OutboundOnly: c.relay.OutboundOnly()},
+		contact: c, holder: c.holder, copy: placement.Copy{Volunteer: c.relay.Volunteer, State: state, Stray: stray, OutboundOnly: d.counter.Indirect(&c.relay)},
 		counts: !stray || state != placement.Away, settled: !promised && !stray && state != placement.Away,
 	}
 }

@@ -22,8 +22,8 @@ func TestALyingKeeperServesTheOwnerOfALink(t *testing.T) {
 
 // They count on it as a middle relay too, which only the lies strand and meddle spoil.
 func TestALyingKeeperPassesCallsOnAsAMiddleRelay(t *testing.T) {
-	const reachable = copies - 1
-	s := newScene(t, cluster.Options{Relays: copies, OutboundOnly: copies - reachable})
-	s.corrupt("idle", s.Relays()[:reachable]...)
+	s := newScene(t, cluster.Options{Relays: copies + 1, OutboundOnly: 1})
+	ct.Check(t, s.Operator().Run(t.Context(), "relay", "set", "--dir", s.Relays()[0].Dir, "--capacity", "1kB").Err()) // so the outbound-only one is needed
+	s.corrupt("idle", s.Relays()[:copies]...)
 	s.send("through liars")
 }

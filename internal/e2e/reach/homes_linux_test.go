@@ -139,10 +139,15 @@ func TestRelaysBehindHomeRouters(t *testing.T) {
 	})
 	everyHome("once the router maps no more", wire.OutboundOnly, (*home).restartRouter)
 
-	// With five copies every relay holds every lot.
+	// Two open ports bear two copies.
 	sender, recipient := ct.Must(s.Join(ctx, s.host()))(t), ct.Must(s.Join(ctx, s.host()))(t)
 	path, manifest := ct.Package(t, 0, 3_000_000, 1)
-	sent := ct.Must(sender.Send(ctx, path, recipient.ID, "--copies", "5", "--timeout", patience.String()))(t)
+	sent := ct.Must(sender.Send(ctx, path, recipient.ID, "--copies", "2", "--timeout", patience.String()))(t)
+	for _, h := range homes {
+		if len(h.relay.SignedLots()) == 0 {
+			t.Errorf("the relay behind %v holds no lot", h.by)
+		}
+	}
 	ct.Receive(t, recipient, sent.Delivery, manifest)
 
 	everyHome("once it maps again", wire.Mapped, func(h *home) error { h.startMapping(); return nil })

@@ -35,8 +35,11 @@ func newScene(t *testing.T, relays, outboundOnly int) *scene {
 	s := &scene{t: t, Cluster: ct.Start(t, cluster.Options{
 		Relays: relays, OutboundOnly: outboundOnly, Records: 4, TimeScale: 60, Users: []string{"alice", "bob", "carol"},
 	})}
+	if open := relays - outboundOnly; open < 3 {
+		s.addWithoutRoom(3 - open)
+	}
 	for _, relay := range s.with(true) {
-		s.awaitMiddles(relay, min(3, relays-outboundOnly))
+		s.awaitMiddles(relay, 3)
 	}
 	var path string
 	path, s.manifest = ct.Package(t, 0, 3_000_000, 1)
@@ -115,13 +118,18 @@ func (s *scene) receive(user string) { ct.Receive(s.t, s.User(user), s.delivery,
 func (s *scene) leaveOnlyOutbound(middles int) []*cluster.Node {
 	ct.Check(s.t, s.held(s.with(true), 1))
 	first := s.with(false)
-	others := s.add(middles)
-	for _, node := range others {
+	others := s.addWithoutRoom(middles)
+	s.kill(first...)
+	return others
+}
+
+func (s *scene) addWithoutRoom(relays int) []*cluster.Node {
+	added := s.add(relays)
+	for _, node := range added {
 		ct.Check(s.t, s.Operator().Run(s.t.Context(), "relay", "set", "--dir", node.Dir, "--capacity", "1kB").Err())
 		ct.Check(s.t, node.Restart(s.t.Context()))
 	}
-	s.kill(first...)
-	return others
+	return added
 }
 
 func TestTheOnlyHolderLeftIsOutboundOnlyAndItsMiddleRelaysDie(t *testing.T) {
@@ -181,7 +189,7 @@ func TestOutboundOnlyRelaysAreRepairedAuditedAndDrained(t *testing.T) {
 func TestALotWhoseHoldersAreAllOutboundOnlyGetsAReachableOne(t *testing.T) {
 	s := newScene(t, 3, 2)
 	s.add(1, "--outbound-only", "1")
-	s.leaveOnlyOutbound(1)
+	s.leaveOnlyOutbound(3)
 	s.awaitHeld(s.with(true), 3)
 	ct.Eventually(t, patience, func() error {
 		custody, _ := s.User("bob").Custody(t.Context(), s.delivery)
@@ -194,16 +202,16 @@ func TestAVolunteerMakesARelayOutboundOnlyAndReachableAgain(t *testing.T) {
 	s := newScene(t, 3, 0)
 	relay := s.Relays()[0]
 	for _, step := range []struct {
-		flag, says string
-		middles    int
-	}{{"--outbound-only", "outbound-only, via", 2}, {"--outbound-only=false", "public, at " + relay.Addr, 0}} {
+		flag, says, verdict string
+		middles             int
+	}{{"--outbound-only", "outbound-only, via", "short", 2}, {"--outbound-only=false", "public, at " + relay.Addr, "safe", 0}} {
 		ct.Check(t, s.Operator().Run(t.Context(), "relay", "set", "--dir", relay.Dir, step.flag).Err())
 		ct.Check(t, relay.Restart(t.Context()))
 		s.awaitMiddles(relay, step.middles)
 		ct.Eventually(t, patience, func() error {
 			status := s.Operator().Run(t.Context(), "relay", "status", "--dir", relay.Dir).Stdout
 			custody, _ := s.User("bob").Custody(t.Context(), s.delivery)
-			return errors.Join(ct.Want(status+"says "+step.says, strings.Contains(status, step.says), true), ct.Want("the verdict", custody.Verdict, "safe"))
+			return errors.Join(ct.Want(status+"says "+step.says, strings.Contains(status, step.says), true), ct.Want("the verdict", custody.Verdict, step.verdict))
 		})
 	}
 }

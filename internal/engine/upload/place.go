@@ -361,7 +361,9 @@ func (m *Machine) reconsider(r *relay) {
 
 // reviewRelays ends rests, and renews the roster.
 func (m *Machine) reviewRelays() {
-	m.shortage, m.starved = m.starved, nil
+	if m.shortage, m.starved = m.starved, nil; m.shortage == nil && m.roster != nil {
+		m.shortage = placement.CheckPorts(m.config.Copies, m.roster)
+	}
 	clear(m.unplaced)
 	rest := tuning.Rest
 	if m.shortage != nil || m.uncredited {

@@ -180,7 +180,8 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) 
 		}
 	}
 	_ = group.Wait() // nothing fails
-	counts := placement.NewCounter(r.doubtTerms(a), relays).Count(holdings)
+	counter := placement.NewCounter(r.doubtTerms(a), relays)
+	counts := counter.Exposed(counter.Count(holdings))
 	for lot := range mine.All() {
 		if n := counts[lot]; n.Unreached || n.Copies < a.Copies && (!anywhere || n.Anywhere < a.Copies) {
 			left++

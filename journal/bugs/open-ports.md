@@ -1,0 +1,16 @@
+# "Safe" behind one open port, and no end with few
+- Rows: A10, C3
+- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends
+- Tests: TestCopiesCountNoFurtherThanOpenPorts
+- State: mended
+- Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays
+
+Found by models that tested custody and the documented limits.
+
+With one open port among five volunteers a send said "safe" with three copies, and that relay's death cut all of them off. With three among thirty a send never ended,
+since every lot needed a reachable holder and those three had their share.
+
+Both came from asking the wrong thing: whether a lot has one reachable holder. An outbound-only relay replaces its middle relays, so what a delivery needs to outlast k-1 losses is k open ports
+in the network. Admission and the handoff now ask for that, and verdicts and drains count no more copies than there are open ports. A reachable holder is still wanted for speed, but only where the shares allow one for every lot.
+
+Capping the count that repair uses would have had keepers order copies without end, so it keeps the plain one. A larger share for the few reachable volunteers would have helped colluders.
