@@ -121,9 +121,20 @@ func (a *Answer) hearsay() hearsay {
 func (a *Answer) record(set *Set) *Record {
 	r := a.hearsay().record(set)
 	if r != nil {
-		r.answer, r.Signers = a, set.net
+		r.answer, r.Signers, r.straddles = a, set.net, r.Release != nil && set.straddles(a.held())
 	}
 	return r
+}
+
+// Straddles is [Reading.Straddles] for a record from [Answer.Open].
+func (r *Record) Straddles() bool { return r.straddles }
+
+func (a *Answer) held() []map[digest.Hash]bool {
+	hashes, held := hashesOf(a.Entries), make([]map[digest.Hash]bool, len(a.Views))
+	for i, v := range a.Views {
+		held[i] = pick(hashes, v.Holds)
+	}
+	return held
 }
 
 // checkViews returns the nodes whose view is the whole of the answer.

@@ -36,6 +36,7 @@ type Notes struct {
 	Settled time.Duration // when it last learned who must sign, or who has
 	Amended time.Duration `cbor:",omitempty"` // when it last learned of a new time to expire
 	Fetched time.Duration `cbor:",omitempty"` // when it last learned of a download's progress
+	Revoked time.Duration `cbor:",omitempty"` // when it last learned of a revocation
 	Overdue []digest.Hash `cbor:",omitempty"` // the promises that it learned of after its vote to release
 	// Lapsed is what the proposals that it no longer waits for take of the budgets.
 	// Their votes stay good.
@@ -43,7 +44,7 @@ type Notes struct {
 
 	Inherited bool          `cbor:",omitempty"` // an earlier epoch may have released it
 	Unwanted  bool          `cbor:",omitempty"` // the network no longer waits for the handoff
-	Excused   []identity.ID `cbor:",omitempty"` // the pending recipients whose invites are withdrawn
+	Excused   []identity.ID `cbor:",omitempty"` // the recipients who are not served, and whose invites are withdrawn
 	ExcusedAt time.Duration `cbor:",omitempty"` // when it learned of the last of them
 }
 
@@ -64,7 +65,7 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 	certified := old.certified()
 	voted := old.releaseOf(b.Node) != nil
 	for _, it := range b.Set.since(old) {
-		if voted && it.promises() {
+		if voted && b.Set.promises(it) {
 			b.Overdue = append(slices.Clip(b.Overdue), it.hash)
 		}
 		if isProposed(it.kind()) {
@@ -75,19 +76,24 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 			if !certified {
 				b.Handoff, b.Settled = now, now
 			}
-		case kindRecipients, kindRevoke, kindSeal:
+		case kindRecipients, kindSeal:
 			b.Settled = now
+		case kindRevoke:
+			b.Settled, b.Revoked = now, now
 		case kindAmendment:
 			if it.expires != nil {
 				b.Amended = now
 			}
 		case kindProgress:
-			if b.Set.receiving(it.author) {
+			if b.Set.fetching(it.author) {
 				b.Fetched = now
 			}
 		case kindComplete, kindLinkClaim: // a claim makes its owner's earlier receipt count for one more
 			if old.rival(it) == nil && !it.isBid() {
 				b.Settled = now
+			}
+			if it.kind() == kindLinkClaim && b.Set.fetching(it.owner) { // its progress may have come first
+				b.Fetched = now
 			}
 		}
 	}
@@ -119,8 +125,9 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		} else if b.Set.holds(it) || opened[it.hash] {
 			continue
 		}
-		// A revocation or cancellation promises nothing, and may free the others to release.
-		if ending := r.Release != nil || r.Cancelled || voted && it.kind() != kindRevoke; ending && it.kind() != kindCancellation {
+		// A cancellation promises nothing, nor do most revocations, and they may free the others to release.
+		frees := it.kind() == kindRevoke && !b.Set.promises(it)
+		if ending := r.Release != nil || r.Cancelled || voted && !frees; ending && it.kind() != kindCancellation {
 			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
 		}
 		if err := cmp.Or(checkRoot(it, known), spent.check(it, b.Lapsed[it.kind()])); err != nil {

@@ -58,6 +58,7 @@ func TestWhenAReleaseIsDue(t *testing.T) {
 		"signing twice":              {delivered.Merge(s.after(s.Sign(s.bob.Key, statement.Complete{Delivery: s.ID, Time: -1, Root: s.Root})), 4*hour), 5 * hour, statement.Delivered},
 		"an open recipient":          {vote(t, delivered, add, 4*hour), 11 * hour, statement.Expired},
 		"a withdrawn recipient":      {vote(t, delivered, add, 4*hour).Merge(s.after(s.Revoke(s.carol)), 6*hour), 8 * hour, statement.Delivered},
+		"an open revocation":         {vote(t, delivered, s.Revoke(s.bob), 4*hour), 11 * hour, statement.Expired},
 		"an open withdrawal":         {vote(t, vote(t, delivered, add, 4*hour), s.Revoke(s.carol), 4*hour), 11 * hour, statement.Expired},
 		"open terms that extend":     {vote(t, handedOff, forever, 2*hour), 2*hour + abandon, statement.Expired},
 		"open terms that shorten":    {vote(t, handedOff, s.Terms(statement.Terms{Expires: hour}), 2*hour), 11 * hour, statement.Expired},
@@ -105,6 +106,7 @@ func TestVotesThatANodeNeverGives(t *testing.T) {
 		m      signed.Message
 	}{
 		"a recipient after its release vote":  {released, s.Name(s.carol)},
+		"revoking a signer after that vote":   {released, s.Revoke(s.bob)},
 		"terms after its release vote":        {released, s.Terms(statement.Terms{})},
 		"a certificate after a cancellation":  {s.ballot(s.Set(s.handoff[1], s.Cancel()), 0), s.handoff[2]},
 		"a second root":                       {s.ballot(s.after(), 0), otherSeal},

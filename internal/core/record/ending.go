@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/epoch"
 	"baton/internal/core/statement"
 )
@@ -62,6 +63,45 @@ func (s *Set) ending() (end ending) {
 		end.timedOut = end.timedOut || reasons[statement.Expired]+reasons[statement.Abandoned] >= honest
 	}
 	return end
+}
+
+// lastTerms returns the highest Seq of terms that count. Later ones came after the release, which
+// more voters say than may lie or have missed them, and their sender was told that it failed.
+func (s *Set) lastTerms(outline []*item) int {
+	seen, last := map[statement.Epoch][]int{}, MaxSeq
+	for _, it := range outline {
+		if vote, ok := it.body.(statement.ReleaseVote); ok {
+			seen[it.epoch] = append(seen[it.epoch], vote.Seen)
+		}
+	}
+	for in, seqs := range seen {
+		if size := s.size(in); len(seqs) >= size.Quorum() {
+			last = min(last, slices.Sorted(slices.Values(seqs))[size.Witnesses()-1])
+		}
+	}
+	return last
+}
+
+// tooLate reports whether it is a change of terms that does not count.
+func (r *Record) tooLate(it *item) bool {
+	return (it.kind() == kindTerms || it.kind() == kindAmendment) && it.seq > r.lastTerms
+}
+
+// straddles reports whether s, a union of views that hold these entries, may have a release without what
+// led to it. Some nodes may have answered before the last receipt, and one that lacks it after the release.
+func (s *Set) straddles(views []map[digest.Hash]bool) bool {
+	release := s.ending().release
+	if release == nil {
+		return false
+	}
+	votes := slices.DeleteFunc(slices.Clone(s.frame().common), func(it *item) bool { return it.kind() != kindRelease || it.epoch != release.Epoch() })
+	after := 0
+	for _, held := range views {
+		if shown := slices.DeleteFunc(slices.Clone(votes), func(it *item) bool { return !held[it.hash] }); len(shown) >= len(release) {
+			after++
+		}
+	}
+	return after < s.size(release.Epoch()).Witnesses()
 }
 
 // Ending reports whether the node votes for no more promises: it has voted to

@@ -100,7 +100,7 @@ func TestOneReceiptServesATeam(t *testing.T) {
 		"nobody has signed":           {nil, record.InCustody, false},
 		"one has":                     {[]signed.Message{s.Complete(s.bob)}, record.Delivered, true},
 		"the other is revoked":        {[]signed.Message{s.Complete(s.bob), s.Revoke(s.carol)}, record.Delivered, true},
-		"only one who is revoked has": {[]signed.Message{s.Complete(s.bob), s.Revoke(s.bob)}, record.Delivered, false},
+		"only one who is revoked has": {[]signed.Message{s.Complete(s.bob), s.Revoke(s.bob)}, record.InCustody, false},
 	} {
 		set := s.Set(append(c.more, named...)...)
 		if _, due := s.ballot(set, 0).Due(time.Hour); set.Record().State != c.state || due != c.released {

@@ -34,13 +34,14 @@ func races(nodes int) map[string]race {
 	rival, beside := plain.Terms(statement.Terms{}), plain.Name(plain.carol)
 	plain.Seq = 1
 	return map[string]race{
-		"certificate":        {plain, plain.Set(plain.handoff[:2]...), plain.handoff[2]},
-		"recipient":          {plain, plain.after(plain.Complete(plain.bob)), beside},
-		"an old number":      {plain, plain.after(plain.Complete(plain.bob), rival), plain.Name(plain.carol)},
-		"no expiry":          {expiring, expiring.after(), expiring.Terms(statement.Terms{})},
-		"the same term anew": {expiring, expiring.after(), expiring.Terms(statement.Terms{Expires: time.Hour})},
-		"a longer grace":     {kept, kept.after(kept.Complete(kept.bob)), kept.Terms(statement.Terms{Keep: record.Never})},
-		"terms of format 1":  {old, old.after(), old.Terms(statement.Terms{})},
+		"certificate":           {plain, plain.Set(plain.handoff[:2]...), plain.handoff[2]},
+		"recipient":             {plain, plain.after(plain.Complete(plain.bob)), beside},
+		"an old number":         {plain, plain.after(plain.Complete(plain.bob), rival), plain.Name(plain.carol)},
+		"a signer's revocation": {plain, plain.after(plain.Complete(plain.bob)), plain.Revoke(plain.bob)},
+		"no expiry":             {expiring, expiring.after(), expiring.Terms(statement.Terms{})},
+		"the same term anew":    {expiring, expiring.after(), expiring.Terms(statement.Terms{Expires: time.Hour})},
+		"a longer grace":        {kept, kept.after(kept.Complete(kept.bob)), kept.Terms(statement.Terms{Keep: record.Never})},
+		"terms of format 1":     {old, old.after(), old.Terms(statement.Terms{})},
 	}
 }
 

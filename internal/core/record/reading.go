@@ -121,6 +121,16 @@ func (r *Reading) Doubts() bool {
 	return h.delivered > 0 && !h.sure(r.union.net) && h.checked < h.views && r.union.Record().Done()
 }
 
+// Straddles reports whether the release may have come during the read, so that the union lacks what led
+// to it. A read that begins after the release was seen lacks nothing.
+func (r *Reading) Straddles() bool {
+	held := make([]map[digest.Hash]bool, len(r.views))
+	for i, v := range r.views {
+		held[i] = v.held
+	}
+	return r.union.straddles(held)
+}
+
 // Blind reports whether some node showed nothing of a record that exists. It
 // may not know the reader yet, and so may have more than it showed.
 func (r *Reading) Blind() bool {

@@ -22,7 +22,7 @@ type State string
 const (
 	Uploading State = "uploading"
 	InCustody State = "in_custody"
-	Delivered State = "delivered" // someone has signed for it, and so has every recipient who is not revoked
+	Delivered State = "delivered" // every recipient who is not revoked has signed for it, and there is one
 	Cancelled State = "cancelled"
 	Expired   State = "expired" // released for lack of time, before or after the handoff
 )
@@ -67,12 +67,14 @@ type Record struct {
 	ExpiresAt time.Time
 	KeptUntil time.Time // the end of the grace, once it is delivered; not in format 1
 
-	index    map[identity.ID]int
-	shared   []digest.Hash // the attachments that are for every party
-	answer   *Answer
-	signers  map[identity.ID][]int // for which recipients each key signs
-	census   census
-	timedOut bool // see [ending]
+	index     map[identity.ID]int
+	shared    []digest.Hash // the attachments that are for every party
+	answer    *Answer
+	signers   map[identity.ID][]int // for which recipients each key signs
+	census    census
+	timedOut  bool // see [ending]
+	lastTerms int  // see [Set.lastTerms]
+	straddles bool // see [Record.Straddles]
 }
 
 // A Recipient is one recipient's part of a [Record].
@@ -81,12 +83,12 @@ type Recipient struct {
 	Member     string      // the name under which the network admitted its signer, or ""
 	Team, Link string      // the sender's name for its team, or for the link that it is
 	Owner      identity.ID // of a link, once it is used
-	TeamSigned bool        // it or another of its team is complete
 
 	State     RecipientState
 	Step      int  // twentieths verified
 	Collected bool // it has signed for the package key
 	Revoked   bool // also if it is complete
+	Again     bool // its latest progress says that it fetches the package though it is complete
 	RevokedAt int  // Seq of the first revocation that holds, or 0
 	// Time is of the statement that gave it its state: by the stamps for a receipt of
 	// format 2, and otherwise by the author's clock.
@@ -94,9 +96,24 @@ type Recipient struct {
 	NextSeq    int // for its next progress or failure
 	Statements int // of its own, on record
 
-	namedAt int  // Seq of its latest naming
-	served  bool // it is complete, or one of its team is who is not revoked
+	namedAt   int  // Seq of its latest naming
+	advanced  bool // it has signed some progress
+	served    bool // it is complete, or one of its team is who is not revoked
+	signedFor bool // it or another of its team is complete, revoked or not
 }
+
+// Pending reports whether the delivery waits for the recipient.
+func (r Recipient) Pending() bool { return !r.Revoked && !r.served }
+
+// fetching reports whether the recipient may be downloading. A failure does not say
+// otherwise, since it may be another command's.
+func (r Recipient) fetching() bool {
+	return !r.Revoked && (r.Again || r.advanced && r.State != Complete)
+}
+
+// unsigned is [Recipient.Pending] by the rule of earlier versions, for which a revoked member's
+// receipt stood for its team. Their votes to release are still on record.
+func (r Recipient) unsigned() bool { return !r.Revoked && r.State != Complete && !r.signedFor }
 
 // Proof returns the record as a file for [VerifyProof]. It is nil for a record
 // that no quorum vouched for.
@@ -126,10 +143,10 @@ func (s *Set) foldOutline(items []*item) Record {
 	a := s.admitted
 	r := Record{
 		ID: s.id, Admitted: a, Sender: a.Sender, Expires: a.Expires, Keep: a.Keep, Holders: a.Holders, NextSeq: 1,
-		index: map[identity.ID]int{},
+		index: map[identity.ID]int{}, lastTerms: s.lastTerms(items),
 	}
 	for _, it := range items {
-		if it.kind() != kindOffer && (isProposed(it.kind()) || it.kind() == kindCancel) {
+		if it.kind() != kindOffer && (isProposed(it.kind()) || it.kind() == kindCancel) && !r.tooLate(it) {
 			r.foldSender(it)
 		}
 	}
@@ -186,6 +203,7 @@ func (r *Recipient) fold(it *item) {
 		}
 	case statement.Progress:
 		r.Step, r.NextSeq = max(r.Step, b.Step), b.Seq+1
+		r.advanced, r.Again = true, b.Step == statement.ProgressSteps
 	case statement.Failed:
 		state, r.NextSeq = Failed, b.Seq+1
 	case statement.Complete:
@@ -226,12 +244,12 @@ func (r *Recipient) revoke(at time.Time) {
 func (r *Record) settle(end ending) {
 	if r.Release, r.timedOut = end.release, end.timedOut; r.Release != nil && end.delivered {
 		for i, recipient := range r.Recipients {
-			if recipient.Pending() { // named too late
+			if recipient.unsigned() { // named too late
 				r.Recipients[i].revoke(recipient.Time)
 			}
 		}
 		c := &r.census
-		c.pending, c.unrevoked, c.unserved = 0, c.unrevoked-c.pending, c.unserved-c.pending
+		c.unsigned, c.unrevoked, c.pending = 0, c.unrevoked-c.unsigned, c.pending-c.unsigned
 	}
 	r.State = r.state(r.Certificate != nil && r.allSigned())
 }
@@ -251,13 +269,9 @@ func (r *Record) state(delivered bool) State {
 	}
 }
 
-// Arrived reports whether it is delivered, and no revoked recipient's receipt is needed for that.
-func (r *Record) Arrived() bool { return r.State == Delivered && r.releasable() }
+// Arrived reports whether it is delivered, as far as its reader may know: the slice of
+// one who is revoked does not show whether the right people have signed.
+func (r *Record) Arrived() bool { return r.State == Delivered && r.allSigned() }
 
-// releasable reports whether it is delivered by more than the word of those whom
-// the sender has revoked.
-func (r *Record) releasable() bool { return r.census.unrevoked > 0 && r.census.unserved == 0 }
-
-// allSigned is false while everyone is revoked: nobody has the package, and the
-// sender may be about to name someone else.
-func (r *Record) allSigned() bool { return r.census.pending == 0 && r.census.complete > 0 }
+// allSigned is false while everyone is revoked: the sender may be about to name someone else.
+func (r *Record) allSigned() bool { return r.census.unrevoked > 0 && r.census.pending == 0 }

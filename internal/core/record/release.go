@@ -49,12 +49,16 @@ func (b Ballot) Late(entries []Entry) bool {
 	own := b.Set.releaseOf(b.Node)
 	return b.Ending() && slices.ContainsFunc(entries, func(e Entry) bool {
 		it, err := parse(e)
-		return err == nil && it.promises() && (b.Inherited || it.seq > own.body.(statement.ReleaseVote).Seen || slices.Contains(b.Overdue, it.hash))
+		return err == nil && b.Set.promises(it) && (b.Inherited || it.seq > own.body.(statement.ReleaseVote).Seen || slices.Contains(b.Overdue, it.hash))
 	})
 }
 
-// promises reports whether it may oblige the relays to keep the data longer.
-func (it *item) promises() bool {
+// promises reports whether it may oblige the relays to keep the data longer. A revocation
+// does if it takes away a receipt.
+func (s *Set) promises(it *item) bool {
+	if revocation, ok := it.body.(statement.Revoke); ok {
+		return len(s.among(revocation.Revoked, func(line Recipient) bool { return line.State == Complete })) > 0
+	}
 	return it.kind() == kindCertificate || it.kind() == kindRecipients || it.kind() == kindTerms || it.kind() == kindAmendment
 }
 
@@ -135,8 +139,7 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 	if actual.Cancelled {
 		return 0, actual.reason(statement.Cancelled)
 	}
-	// An open revocation is left out: only what promises more holds back a release.
-	open := slices.DeleteFunc(b.proposals(), func(it *item) bool { return it.kind() == kindRevoke })
+	open := b.proposals()
 	known := slices.Concat(b.Set.frame().common, open)
 	if actual.Certificate == nil {
 		if slices.ContainsFunc(known, func(it *item) bool { return it.kind() == kindCertificate }) {
@@ -148,16 +151,20 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 		return after(b.Heard, b.Set.net.Timers.Abandon), statement.Abandoned
 	}
 	slices.SortFunc(known, compareItems)
+	expiry := b.overtime(actual, b.expiry(actual, known))
+	if slices.ContainsFunc(open, func(it *item) bool { return it.kind() == kindRevoke }) { // who is awaited is not settled
+		return expiry, statement.Expired
+	}
 	hope := b.Set.draft()
 	for _, it := range open {
 		hope.put(it)
 	}
 	keep, hoped := b.longestKeep(actual, known), hope.head()
-	expiry := min(b.expiry(actual, known), b.excusedExpiry(hope, keep))
-	if at := after(b.Settled, keep); at <= expiry && actual.releasable() && hoped.releasable() {
-		return at, statement.Delivered
+	expiry = min(expiry, b.overtime(actual, b.excusedExpiry(hope, keep)))
+	if actual.allSigned() && hoped.allSigned() {
+		return min(expiry, b.overtime(actual, max(after(b.Settled, keep), b.replacedBy()))), statement.Delivered
 	}
-	return expiry, hoped.reason(statement.Expired)
+	return expiry, statement.Expired
 }
 
 // reason returns why r is released. Delivered outranks all else.

@@ -62,7 +62,7 @@ func TestStates(t *testing.T) {
 		"key collected":          {s.after(s.Collect(s.bob)), record.InCustody, states{record.Receiving}},
 		"failed":                 {s.after(s.Collect(s.bob), s.Progress(s.bob, 1, 5), s.failed(2)), record.InCustody, states{record.Failed}},
 		"trying again":           {s.after(s.failed(1), s.Progress(s.bob, 2, 1)), record.InCustody, states{record.Receiving}},
-		"complete is final":      {s.after(s.Complete(s.bob), s.failed(9), s.Revoke(s.bob)), record.Delivered, states{record.Complete}},
+		"complete is final":      {s.after(s.Complete(s.bob), s.failed(9), s.Revoke(s.bob)), record.InCustody, states{record.Complete}},
 		"one more to go":         {s.after(s.Complete(s.bob), s.Name(s.carol)), record.InCustody, states{record.Complete, record.Waiting}},
 		"the other is revoked":   {s.after(s.Complete(s.bob), s.Name(s.carol), s.Revoke(s.carol)), record.Delivered, states{record.Complete, record.Revoked}},
 		"everyone is revoked":    {s.after(s.Revoke(s.bob)), record.InCustody, states{record.Revoked}},

@@ -235,7 +235,7 @@ func hear(views []signed.Message) (h hearsay) {
 // that takes more nodes than may lie or have missed one, or more than may lie of
 // those that asked a quorum.
 func (h hearsay) sure(net *network.Network) bool {
-	return h.delivered > len(net.Records)-net.Quorum()+net.Faulty || h.checkedAndSaid > net.Faulty
+	return h.delivered >= net.Size().Witnesses() || h.checkedAndSaid > net.Faulty
 }
 
 // record returns what s adds up to, with the state that h gives a slice.

@@ -202,7 +202,7 @@ func (s *Set) date(r *Record) {
 	var handedOff, amended, lastSigned time.Time
 	for _, it := range s.frame().common {
 		switch at := s.dateOf(it.hash); {
-		case at.IsZero():
+		case at.IsZero() || r.tooLate(it):
 		case it.kind() == kindAmendment:
 			amended = at
 		case r.Certificate != nil && (handedOff.IsZero() || at.Before(handedOff)): // no later certificate moves it
@@ -232,7 +232,7 @@ func (s *Set) date(r *Record) {
 	if r.ExpiresAt = later(r.HandedOff, r.Expires); amended.After(handedOff) {
 		r.ExpiresAt = later(amended, r.Expires)
 	}
-	if r.releasable() && !r.Cancelled {
+	if r.allSigned() && !r.Cancelled {
 		if r.KeptUntil = later(lastSigned.Truncate(resolution), r.Keep); !r.ExpiresAt.IsZero() && r.ExpiresAt.Before(r.KeptUntil) {
 			r.KeptUntil = r.ExpiresAt
 		}

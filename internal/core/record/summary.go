@@ -24,8 +24,9 @@ func (s *Set) Summary() Summary {
 
 // A census counts the lines of a record.
 type census struct {
-	pending, receiving, complete int
-	unrevoked, unserved          int // the second are among the first
+	unrevoked         int
+	pending, unsigned int // each are among the one before
+	fetching          int
 }
 
 // add counts lines, or with a step of -1 takes them out.
@@ -37,11 +38,10 @@ func (c *census) add(lines []Recipient, step int) {
 	}
 	for i := range lines {
 		line := &lines[i]
-		count(&c.pending, line.Pending())
-		count(&c.receiving, line.State == Receiving)
-		count(&c.complete, line.State == Complete)
 		count(&c.unrevoked, !line.Revoked)
-		count(&c.unserved, !line.Revoked && !line.served)
+		count(&c.pending, line.Pending())
+		count(&c.unsigned, line.unsigned())
+		count(&c.fetching, line.fetching())
 	}
 }
 
@@ -97,7 +97,7 @@ func (f *frame) houseOf(at int) []int {
 }
 
 // house returns those lines with what their signers have in own. A receipt stands for its signer's whole
-// team. One from a revoked member does so too, or a revocation could undo a delivery, but it releases nothing.
+// team, unless that signer is revoked.
 func (f *frame) house(places []int, own *table) []Recipient {
 	lines, signed, trusted := make([]Recipient, len(places)), false, false
 	for i, at := range places {
@@ -111,7 +111,7 @@ func (f *frame) house(places []int, own *table) []Recipient {
 		}
 	}
 	for i := range lines {
-		lines[i].TeamSigned, lines[i].served = signed, trusted || lines[i].State == Complete
+		lines[i].signedFor, lines[i].served = signed, trusted || lines[i].State == Complete
 	}
 	return lines
 }
@@ -136,7 +136,16 @@ func (s *Set) line(at int) Recipient {
 	return f.house(places, &s.own)[slices.Index(places, at)]
 }
 
-// receiving reports whether signer is downloading for a line that is not revoked.
-func (s *Set) receiving(signer identity.ID) bool {
-	return slices.ContainsFunc(s.frame().blank.signers[signer], func(at int) bool { return s.line(at).State == Receiving })
+// fetching reports whether signer may be downloading for a line that is not revoked.
+func (s *Set) fetching(signer identity.ID) bool {
+	return slices.ContainsFunc(s.frame().blank.signers[signer], func(at int) bool { return s.line(at).fetching() })
+}
+
+// named returns the line of a key, if it has one.
+func (s *Set) named(key identity.ID) (Recipient, bool) {
+	at, known := s.frame().blank.index[key]
+	if !known {
+		return Recipient{}, false
+	}
+	return s.line(at), true
 }

@@ -9,17 +9,19 @@ import (
 	"baton/internal/core/statement"
 )
 
-// leastPatience outlasts a few round trips and a piece, at any time scale and term.
+// leastPatience outlasts a few round trips and a piece, at any time scale.
 const leastPatience = 10 * time.Second
 
 // Patience returns for how long after its last progress a download holds off the
-// expiry. A recipient shows progress several times in it.
-func (r *Record) Patience(net *network.Network) time.Duration {
-	patience := 3 * net.Timers.Heartbeat
-	if r.Expires > 0 {
-		patience = min(patience, r.Expires)
+// release. A recipient shows progress several times in it.
+func Patience(net *network.Network) time.Duration { return max(3*net.Timers.Heartbeat, leastPatience) }
+
+// overtime returns at, or later while a download is under way.
+func (b Ballot) overtime(actual *Record, at time.Duration) time.Duration {
+	if b.Fetched == 0 || actual.census.fetching == 0 {
+		return at
 	}
-	return max(patience, leastPatience)
+	return min(max(at, after(b.Fetched, Patience(b.Set.net))), after(at, b.Set.lapse()))
 }
 
 // Held returns for how long the node has known of the handoff, from which the
@@ -52,8 +54,7 @@ func (b Ballot) longestKeep(actual *Record, known []*item) time.Duration {
 	return slices.Max(append(b.contenders(known, func(it *item) *time.Duration { return it.keep }), actual.Keep))
 }
 
-// expiry returns when the delivery expires however the open proposals end, with
-// the overtime of a download that is under way.
+// expiry returns when the delivery expires however the open proposals end.
 func (b Ballot) expiry(actual *Record, known []*item) time.Duration {
 	open := b.contenders(known, func(it *item) *time.Duration { return it.expires })
 	terms, start := append([]time.Duration{actual.Expires}, open...), b.Handoff
@@ -66,11 +67,7 @@ func (b Ballot) expiry(actual *Record, known []*item) time.Duration {
 		}
 		start = max(b.Handoff+resolution, b.Amended)
 	}
-	at := after(start, slices.Max(terms))
-	if b.Fetched > 0 && actual.census.receiving > 0 {
-		return min(max(at, after(b.Fetched, actual.Patience(b.Set.net))), after(at, b.Set.lapse()))
-	}
-	return at
+	return after(start, slices.Max(terms))
 }
 
 // Placement returns what the count of the delivery's copies depends on.

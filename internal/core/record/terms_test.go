@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -66,11 +67,96 @@ func TestADownloadHoldsOffTheExpiryForABoundedTime(t *testing.T) {
 	checkDue(t, map[string]dueCase{
 		"one under way":        {fetching, last + patience, statement.Expired},
 		"one that has stalled": {handedOff.Merge(s.after(s.Progress(s.bob, 1, 7)), time.Hour), expiry, statement.Expired},
-		"one that has failed":  {fetching.Merge(s.after(s.failed(2)), last), expiry, statement.Expired},
+		"one beside a failure": {fetching.Merge(s.after(s.failed(2)), last), last + patience, statement.Expired},
+		"one under a new term": {fetching.Merge(s.after(s.amend(9, new(time.Second), nil)), last), last + patience, statement.Expired},
 		"one that has ended":   {fetching.Merge(s.after(s.Complete(s.bob)), last), expiry, statement.Expired},
 		"one that never ends":  {endless, expiry + s.Net.Timers.Abandon, statement.Expired},
 		"one who is revoked":   {revoked.Merge(s.after(s.Progress(s.bob, 1, 7)), last), expiry, statement.Expired},
 	})
+}
+
+func TestADownloadHoldsOffTheReleaseOfADeliveredOne(t *testing.T) {
+	const now, again = time.Hour, statement.ProgressSteps
+	s := newScene(5, statement.Offer{})
+	patience, team, link := record.Patience(s.Net), statement.Recipients{Team: "team"}, s.User("link", 0)
+	teamed := s.ballot(s.after(s.NameAs(s.bob, team), s.NameAs(s.carol, team), s.Progress(s.carol, 1, 7)), now).Merge(s.after(s.Complete(s.bob)), now)
+	south := s.NameAs(link, statement.Recipients{Link: "South"})
+	twice := s.ballot(s.after(s.Complete(s.bob), south, s.Progress(s.bob, 1, again)), now-1).Merge(s.after(south, s.Claim(link, s.bob, 1, true)), now)
+	checkDue(t, map[string]dueCase{
+		"a teammate's":                 {teamed, now + patience, statement.Delivered},
+		"a revoked teammate's":         {teamed.Merge(s.after(s.Revoke(s.carol)), now), now, statement.Delivered},
+		"a signer's, by a link":        {twice, now + patience, statement.Delivered},
+		"a signer's that has ended":    {twice.Merge(s.after(s.Progress(s.bob, 2, again-1)), now), now, statement.Delivered},
+		"one learned with its receipt": {s.ballot(s.after(s.Progress(s.bob, 1, 7), s.Complete(s.bob)), now), now, statement.Delivered},
+	})
+}
+
+func TestTheWaitForWithdrawnRecipients(t *testing.T) {
+	const day = 24 * time.Hour
+	s, kept := newScene(5, statement.Offer{}), newScene(5, statement.Offer{Keep: 5 * day})
+	abandon, bob, team := s.Net.Timers.Abandon, []identity.ID{s.bob.ID()}, statement.Recipients{Team: "team"}
+	carol, dana := s.Name(s.carol), s.User("dana", 0)
+	both := s.ballot(s.after(carol), 0).Excuse(bob, day)
+	last := both.Merge(s.after(carol, s.Complete(s.carol)), 9*day)
+	replaced := last.Merge(s.after(s.Revoke(s.bob)), 10*day)
+	teamed := s.ballot(s.after(s.NameAs(s.carol, team), s.NameAs(dana, team), s.Complete(dana), s.Revoke(dana)), 0)
+	checkDue(t, map[string]dueCase{
+		"beside a good one":           {both, record.Never, ""},
+		"from the other's receipt":    {last, 9*day + abandon, statement.Expired},
+		"from the other's revoking":   {both.Merge(s.after(s.Revoke(s.carol)), 9*day), 9*day + abandon, statement.Expired},
+		"a longer grace":              {kept.ballot(kept.after(), 0).Excuse([]identity.ID{kept.bob.ID()}, day), 6 * day, statement.Expired},
+		"once it is revoked":          {replaced, 10*day + abandon, statement.Delivered},
+		"once its new key has signed": {replaced.Merge(s.after(s.Name(dana), s.Complete(dana)), 11*day), 10*day + abandon, statement.Delivered},
+		"beside a team's good one":    {teamed.Excuse(bob, day), record.Never, ""},
+		"with all of a team":          {teamed.Excuse([]identity.ID{s.bob.ID(), s.carol.ID()}, day), day + abandon, statement.Expired},
+	})
+}
+
+func TestARevokedSignerDeliversNothing(t *testing.T) {
+	s := newScene(5, statement.Offer{})
+	team := statement.Recipients{Team: "team"}
+	alone := []signed.Message{s.Complete(s.bob), s.Revoke(s.bob)}
+	teamed := []signed.Message{s.NameAs(s.bob, team), s.NameAs(s.carol, team), s.Complete(s.bob), s.Revoke(s.bob)}
+	var asDelivered []signed.Message // as an earlier version voted when such a delivery expired
+	for _, node := range s.Nodes[:4] {
+		asDelivered = append(asDelivered, s.Sign(node, statement.ReleaseVote{Delivery: s.ID, Reason: statement.Delivered, Seen: s.Seq}))
+	}
+	for name, c := range map[string]struct {
+		statements []signed.Message
+		state      record.State
+	}{
+		"alone":         {alone, record.InCustody},
+		"and cancelled": {append(alone, s.Cancel()), record.Cancelled},
+		"in a team":     {teamed, record.InCustody},
+		"and released":  {slices.Concat(teamed, asDelivered), record.Expired},
+	} {
+		r := s.after(c.statements...).Record()
+		if carol, named := r.Recipient(s.carol.ID()); r.State != c.state || r.Recipients[0].State != record.Complete || named && !carol.Pending() {
+			t.Errorf("%s: it is %s, its signer %s, and the teammate %s", name, r.State, r.Recipients[0].State, carol.State)
+		}
+	}
+}
+
+func TestTermsThatCameAfterTheReleaseDoNotCount(t *testing.T) {
+	s := newScene(5, statement.Offer{Expires: time.Hour})
+	longer := s.amend(9, new(30*time.Hour), nil)
+	for name, c := range map[string]struct {
+		seen []int
+		want time.Duration
+	}{
+		"no voter had them":                {[]int{8, 8, 8, 8}, time.Hour},
+		"a liar says that it had":          {[]int{8, 8, 8, 9}, time.Hour},
+		"a liar and a laggard had not":     {[]int{8, 8, 9, 9}, 30 * time.Hour},
+		"too few have voted to release it": {[]int{8, 8, 8}, 30 * time.Hour},
+	} {
+		statements := []signed.Message{longer}
+		for i, seen := range c.seen {
+			statements = append(statements, s.Sign(s.Nodes[i], statement.ReleaseVote{Delivery: s.ID, Reason: statement.Expired, Seen: seen}))
+		}
+		if got := s.after(statements...).Record().Expires; got != c.want {
+			t.Errorf("%s: the term is %s, want %s", name, got, c.want)
+		}
+	}
 }
 
 // A sender may have gathered votes before the end, and write them afterwards.
@@ -87,7 +173,6 @@ func TestTheEndIsFinal(t *testing.T) {
 			state           record.State
 		}{
 			"a cancel in the grace":        {[]signed.Message{receipt}, []signed.Message{s.Cancel()}, record.Delivered},
-			"a revocation of the signer":   {[]signed.Message{receipt}, []signed.Message{s.Revoke(s.bob), s.Cancel()}, record.Delivered},
 			"a naming after the release":   {append(asDelivered, receipt), []signed.Message{s.Name(s.carol), s.Cancel()}, record.Delivered},
 			"a cancel after the expiry":    {s.releaseVotes(4), []signed.Message{s.Cancel()}, record.Expired},
 			"a liar's vote after a cancel": {[]signed.Message{s.Cancel()}, s.releaseVotes(2), record.Cancelled},

@@ -7,10 +7,10 @@ import (
 	"baton/internal/core/identity"
 )
 
-// Pending reports whether the recipient is still expected to sign.
-func (r Recipient) Pending() bool { return r.State != Complete && r.State != Revoked && !r.TeamSigned }
+// Served reports whether the recipient has signed, or one of its team has who is not revoked.
+func (r Recipient) Served() bool { return r.served }
 
-// Excuse returns b, knowing at now which of its recipients have no good invite left.
+// Excuse returns b, knowing at now which of its recipients are not served and have no good invite left.
 func (b Ballot) Excuse(withdrawn []identity.ID, now time.Duration) Ballot {
 	if slices.ContainsFunc(withdrawn, func(id identity.ID) bool { return !slices.Contains(b.Excused, id) }) {
 		b.ExcusedAt = now
@@ -23,21 +23,35 @@ func (b Ballot) Excuse(withdrawn []identity.ID, now time.Duration) Ballot {
 // withdrawn, or [Never]. The sender first has as long as a silent one to name
 // others, since a withdrawal often stands for a lost key.
 func (b Ballot) excusedExpiry(hoped *Set, keep time.Duration) time.Duration {
-	if len(b.Excused) == 0 || !b.waitsOnlyForExcused(b.Set) || !b.waitsOnlyForExcused(hoped) {
+	if !b.waitsOnlyForExcused(b.Set) || !b.waitsOnlyForExcused(hoped) {
 		return Never
 	}
-	return max(after(b.Settled, keep), after(max(b.ExcusedAt, b.Handoff), b.Set.net.Timers.Abandon))
+	return after(max(b.Settled, b.ExcusedAt, b.Handoff), max(keep, b.Set.net.Timers.Abandon))
+}
+
+// replacedBy returns until when the sender may still name others for the withdrawn
+// recipients whom it has revoked.
+func (b Ballot) replacedBy() time.Duration {
+	if len(b.Set.among(b.Excused, func(line Recipient) bool { return line.Revoked })) == 0 {
+		return 0
+	}
+	return after(max(b.Revoked, b.ExcusedAt), b.Set.net.Timers.Abandon)
 }
 
 func (b Ballot) waitsOnlyForExcused(s *Set) bool {
-	pending := s.head().census.pending
-	return pending > 0 && pending == len(s.Pending(b.Excused))
+	excused := len(s.among(b.Excused, Recipient.Pending))
+	return excused > 0 && excused == s.head().census.pending
 }
 
-// Pending returns those of some named keys whose lines are [Recipient.Pending].
-func (s *Set) Pending(named []identity.ID) []identity.ID {
-	return slices.DeleteFunc(slices.Clone(named), func(id identity.ID) bool {
-		at, known := s.frame().blank.index[id]
-		return !known || !s.line(at).Pending()
+// Unserved returns those of some named keys whose lines are not [Recipient.Served].
+func (s *Set) Unserved(keys []identity.ID) []identity.ID {
+	return s.among(keys, func(line Recipient) bool { return !line.served })
+}
+
+// among returns those of keys that are named, and whose lines fit.
+func (s *Set) among(keys []identity.ID, fits func(Recipient) bool) []identity.ID {
+	return slices.DeleteFunc(slices.Clone(keys), func(key identity.ID) bool {
+		line, named := s.named(key)
+		return !named || !fits(line)
 	})
 }

@@ -18,6 +18,9 @@ type Collected struct {
 
 // Progress says that Step twentieths of the package are verified. A recipient
 // may skip steps, and signs a long one again to show that it goes on.
+//
+// The last step is only for one who is complete, and says that it fetches the package
+// again. A later statement with any other step ends that.
 type Progress struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID

@@ -109,7 +109,7 @@ func (c *Client) User(ctx context.Context, id identity.ID) (User, error) {
 	case err != nil:
 		return User{}, err
 	case withdrawn > c.net.Faulty:
-		return User{}, fault.WithHint(fault.NotFound.Errorf("the invite of %s is withdrawn", id), "the network's operator can give a new one")
+		return User{}, fault.WithHint(fault.NotFound.Errorf("the invite of %s is withdrawn", id), "they can join with a new invite in a new home, which gives them a new id")
 	case public == nil:
 		return User{}, fault.WithHint(fault.NotFound.Errorf("%s has not joined this network", id), "the recipient runs `baton join` first, or you send with --to-link")
 	}

@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -22,6 +23,7 @@ import (
 type node struct {
 	mu     sync.Mutex
 	set    *record.Set
+	next   *record.Set // if not nil, what it holds once it has given a view
 	clock  time.Time
 	down   bool
 	ending bool // it votes for nothing
@@ -90,10 +92,14 @@ func (n *nodes) routes(i int) http.Handler {
 		view, have := record.View{Delivery: n.ID, Nonce: r.Nonce}, map[wire.EntryName]bool{}
 		reply.Entries, view.Digest = own.set.Brief()
 		reply.View = n.Sign(key, view)
+		whole := own.next != nil
+		own.set, own.next = cmp.Or(own.next, own.set), nil
 		for _, name := range r.Have {
 			have[name] = true
 		}
-		reply.Abridge(func(name wire.EntryName) bool { return have[name] || r.Share && name.Share(len(n.Nodes)) != i })
+		reply.Abridge(func(name wire.EntryName) bool {
+			return have[name] || r.Share && !whole && name.Share(len(n.Nodes)) != i
+		})
 		return reply, nil
 	})
 	serve(mux, own, wire.RecordWrite, func(r wire.WriteRequest) (wire.WriteReply, error) {

@@ -4,12 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/fault"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 	"baton/internal/lab/kit/recordtest"
 	"baton/internal/remote/quorum"
 )
@@ -88,6 +92,28 @@ func TestASplitVoteIsToldFromARefusalAndFromAnOutage(t *testing.T) {
 				t.Fatalf("got %v, want %+v", err, c)
 			}
 		})
+	}
+}
+
+// Honest nodes answer just before the last receipt. A liar then shows the release, and hides that receipt.
+func TestAReadAcrossTheReleaseHasWhatLedToIt(t *testing.T) {
+	n := start(t)
+	bob := n.User("bob", 0)
+	handoff := n.Handoff(n.Relays(3), bob)
+	var votes []signed.Message
+	for _, key := range n.Nodes[:n.Net.Quorum()] {
+		votes = append(votes, n.Sign(key, statement.ReleaseVote{Delivery: n.ID, Reason: statement.Delivered}))
+	}
+	n.give(handoff...)
+	for i := range 3 {
+		n.change(i, func(own *node) { own.next = n.Set(slices.Concat(handoff, votes, []signed.Message{n.Complete(bob)})...) })
+	}
+	n.change(3, func(own *node) { own.set = n.Set(slices.Concat(handoff, votes)...) })
+	n.change(4, func(own *node) { own.down = true })
+	r, err := n.client.Read(t.Context(), n.ID)
+	check(t, err)
+	if r.State != record.Delivered || r.Recipients[0].State != record.Complete {
+		t.Fatalf("the delivery is %s, and its recipient %s", r.State, r.Recipients[0].State)
 	}
 }
 

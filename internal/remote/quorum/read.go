@@ -91,7 +91,15 @@ func (c *Client) ReadVia(ctx context.Context, addr string, id delivery.ID) (*rec
 		}
 		return nil, fault.Usage.Errorf("the network has no record node at %.100q", addr)
 	}
-	node, nonce := c.net.Records[at], newNonce()
+	r, err := c.readVia(ctx, c.net.Records[at], id)
+	if err == nil && r.Straddles() {
+		return c.readVia(ctx, c.net.Records[at], id)
+	}
+	return r, err
+}
+
+func (c *Client) readVia(ctx context.Context, node network.Peer, id delivery.ID) (*record.Record, error) {
+	nonce := newNonce()
 	via, cancel := transport.WhileMoving(ctx, roundTimeout+grace)
 	defer cancel()
 	answer, err := do(via, c, node, wire.RecordRead, wire.ReadRequest{Delivery: id, Nonce: nonce})

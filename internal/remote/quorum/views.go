@@ -80,17 +80,21 @@ func (v *views) shown(reading *record.Reading) named {
 func (v *views) reader() identity.ID { return cmp.Or(v.behalf, v.client.key.ID()) }
 
 // gather returns a quorum of views that are all empty, or of which none is. It asks
-// again if they leave a slice's state in doubt.
+// again if they leave a slice's state in doubt, or if the release came meanwhile.
 func (v *views) gather(ctx context.Context) (*record.Reading, error) {
 	reading, err := v.gatherOnce(ctx)
-	if err != nil || v.rough || !reading.Doubts() {
+	if err != nil || v.rough {
 		return reading, err
 	}
+	overtaken, doubted := v.checked.Summary().Release == nil && reading.Straddles(), !v.check && reading.Doubts()
+	if !overtaken && !doubted {
+		return reading, nil
+	}
 	q := v.question
-	q.checked, q.check, q.early, q.began = reading.Union(), true, nil, time.Time{}
+	q.checked, q.check, q.early, q.began = reading.Union(), v.check || doubted, nil, time.Time{}
 	again := v.client.askViews(ctx, q)
 	defer again.stop()
-	return again.gatherOnce(ctx)
+	return again.gather(ctx)
 }
 
 func (v *views) gatherOnce(ctx context.Context) (*record.Reading, error) {

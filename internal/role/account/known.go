@@ -3,7 +3,6 @@ package account
 import (
 	"encoding/json"
 	"path/filepath"
-	"slices"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -32,24 +31,13 @@ func knowing(s Status, found *record.Record, catalog quorum.Catalog) knownStatus
 // current returns the status of id, if it is still the latest.
 func (k known) current(id delivery.ID, catalog quorum.Catalog) (Status, bool) {
 	kept, ok := k[id]
-	return kept.Status, ok && (kept.Status.final() || kept.Version != digest.Hash{} && kept.Version == catalog.Versions[id])
-}
-
-// final reports whether nobody is left who could add to the record.
-func (s Status) final() bool {
-	return s.Released && s.State == record.Delivered && !slices.ContainsFunc(s.Recipients, func(r Recipient) bool {
-		return r.mayAdd() || slices.ContainsFunc(r.Team, func(member Recipient) bool { return member.Collected && member.mayAdd() })
-	})
-}
-
-func (r Recipient) mayAdd() bool {
-	return r.State != record.Complete && (r.State != record.Revoked || r.Collected)
+	return kept.Status, ok && kept.Version != digest.Hash{} && kept.Version == catalog.Versions[id]
 }
 
 // knownFile has the number of its format in its name.
 func (a *Account) knownFile() (string, error) {
 	dir, err := a.Home.WorkDir("finished", a.Home.Key.ID().String())
-	return filepath.Join(dir, "statuses.6"), err
+	return filepath.Join(dir, "statuses.7"), err
 }
 
 func (a *Account) readKnown() known {

@@ -4,8 +4,12 @@ import (
 	"context"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 	"baton/internal/home/memo"
 )
 
@@ -20,7 +24,12 @@ func (a *Account) UseLink(ctx context.Context, link network.DeliveryLink) (deliv
 		member = &a.Home.Member
 	}
 	a.Progress.Phase("claiming the link", 0)
-	if err := a.Progress.Retry(ctx, func() error { return a.Records.Claim(ctx, link.Delivery, key, member) }); err != nil {
+	if err := a.Progress.Retry(ctx, func() error {
+		if err := a.holdForLink(ctx, link.Delivery, key.ID()); err != nil {
+			return err
+		}
+		return a.Records.Claim(ctx, link.Delivery, key, member)
+	}); err != nil {
 		return delivery.ID{}, err
 	}
 	kept, err := memo.Open(a.Home, link.Delivery)
@@ -28,4 +37,21 @@ func (a *Account) UseLink(ctx context.Context, link network.DeliveryLink) (deliv
 		err = kept.KeepLink(key)
 	}
 	return link.Delivery, err
+}
+
+// holdForLink says that one who has signed already is about to fetch the package again. Its
+// receipt counts for the link too, so the claim alone could have the data released.
+func (a *Account) holdForLink(ctx context.Context, id delivery.ID, link identity.ID) error {
+	r, err := a.Records.Read(ctx, id)
+	if fault.NotFound.Has(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	me, _ := r.Recipient(a.Home.Key.ID())
+	if line, _ := r.Recipient(link); me.State != record.Complete || line.Owner != (identity.ID{}) || r.Release != nil {
+		return nil
+	}
+	again := statement.Progress{Delivery: id, Seq: me.NextSeq, Time: a.clock.Now(ctx).UnixMilli(), Step: statement.ProgressSteps}
+	return a.Records.Write(ctx, id, signed.Sign(a.Home.Key, a.Home.Network.ID, again))
 }

@@ -125,7 +125,7 @@ func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Stat
 // markStalled sets Stalled as of now. A download that advances signs several times in a patience,
 // and dates that by the record nodes' time.
 func (a *Account) markStalled(ctx context.Context, statuses ...Status) {
-	patience := new(record.Record).Patience(a.Home.Network)
+	patience := record.Patience(a.Home.Network)
 	now := sync.OnceValue(func() time.Time { return a.clock.Now(ctx) })
 	for _, s := range statuses {
 		s.eachPerson(func(r *Recipient) { r.Stalled = r.State == record.Receiving && now().Sub(r.Time) > patience })

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"baton/internal/core/listing"
-	"baton/internal/core/record"
 	"baton/internal/engine/download"
 	"baton/internal/system/buffer"
 )
@@ -47,7 +46,7 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 	_, total := p.bytes(p.wanted())
 	meter := newMeter(r.geometry, r.Progress, phase, total)
 	f := &filling{r, l, kept, earlier, meter, newTasks(ctx)}
-	if r.filling = f; r.me.State != record.Complete {
+	if r.filling = f; !r.released() {
 		f.reporter.spawn(func(ctx context.Context) { r.report(ctx, meter, l) })
 	}
 	return plan, nil

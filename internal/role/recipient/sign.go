@@ -51,11 +51,8 @@ func (s *session) collect(ctx context.Context) (crypt.Key, error) {
 func (r *reception) report(ctx context.Context, m *meter, l *ledger) {
 	var signedAt time.Time
 	var signedBytes int64
-	if r.record.Expires == 0 && r.me.State != record.Failed { // a failure on record is outdated at once
-		signedAt = time.Now()
-	}
 	chosenBytes := r.pkg.only.Bytes(r.pkg.listing)
-	began, renewal := time.Now(), r.record.Patience(r.Home.Network)/3
+	began, renewal := time.Now(), record.Patience(r.Home.Network)/3
 	pause := func() time.Duration { return max(min(time.Since(began)/100, renewal/10), reportEvery) }
 	for last := max(r.me.Step, l.step()); wait.Sleep(ctx, pause()) == nil; {
 		bytes := m.verifiedBytes()
@@ -75,7 +72,16 @@ func (s *session) stepOf(bytes int64) int {
 	return min(int(bytes*statement.ProgressSteps/max(s.geometry.ContentBytes, 1)), statement.ProgressSteps-1)
 }
 
+// signProgress gives the last step for one who is complete, since no other holds off the release then.
 func (s *session) signProgress(ctx context.Context, step int, verified delivery.LotSet) error {
+	if s.me.State == record.Complete {
+		step = statement.ProgressSteps
+	}
+	return s.signStep(ctx, step, verified)
+}
+
+func (s *session) signStep(ctx context.Context, step int, verified delivery.LotSet) error {
+	s.me.Again = step == statement.ProgressSteps
 	body := statement.Progress{
 		Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).UnixMilli(), Step: step,
 		Verified: merkle.Subset(s.Delivery, verified, func(lot int) digest.Hash { return s.lotRoots[lot] }),
@@ -113,6 +119,7 @@ func (s *session) nextSeq() int {
 // complete puts the receipt on record, unless it is there.
 func (s *session) complete(ctx context.Context) error {
 	if s.me.State == record.Complete {
+		s.endAgain(ctx)
 		return nil
 	}
 	s.Progress.Phase("signing the receipt", 0)
@@ -122,6 +129,16 @@ func (s *session) complete(ctx context.Context) error {
 	}
 	m := sign(s, receipt)
 	return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, m) })
+}
+
+// endAgain lets the release go ahead that a download after the receipt has held off. If that
+// is not on record, the release is only late.
+func (s *session) endAgain(ctx context.Context) {
+	if s.me.Again {
+		ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
+		defer cancel()
+		_ = s.signStep(ctx, statement.ProgressSteps-1, delivery.LotSet{})
+	}
 }
 
 // explain returns the error that a failed run should end with. Data that has vanished may

@@ -107,7 +107,7 @@ func (t *txn) lastRow(id delivery.ID) *liveRow {
 func (t *txn) putBallot(id delivery.ID, o derived) {
 	before, b, last := t.before[id], t.after[id], t.lastRow(id)
 	if last != nil {
-		b.Excused = b.Set.Pending(b.Excused)
+		b.Excused = b.Set.Unserved(b.Excused)
 	} else {
 		b = t.noteWithdrawals(b, o.record())
 	}

@@ -15,6 +15,7 @@ import (
 var (
 	errWithdrawn = wire.Conflict.Refuse("the network's operator has withdrawn the invite")
 	errSpent     = wire.ErrSpent
+	errOldKey    = wire.Conflict.Refuse("the network's operator has withdrawn this key; join with a new one, in a new home or folder")
 )
 
 func (n *node) join(ctx context.Context, from identity.ID, member record.Member) (wire.Votes, error) {
@@ -36,6 +37,9 @@ func (n *node) claim(ctx context.Context, membership network.Membership, member 
 	invite, serial := membership.Signed(), membership.Terms().Serial
 	if n.store.isWithdrawn(serial) {
 		return errWithdrawn
+	}
+	if err := n.refuseWithdrawn(errOldKey, member); err != nil {
+		return err
 	}
 	if rivalled, err := n.store.rivalled(serial, member); err != nil || rivalled {
 		return cmp.Or(err, error(errSpent))

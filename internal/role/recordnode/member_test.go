@@ -67,3 +67,14 @@ func TestInviteSpentUnderFormat1StaysItsRelays(t *testing.T) {
 	wantError(t, "another key", n.as(twin).JoinAsRelay(ctx, old.Token.Claim(twin.ID())), quorum.ErrRefused)
 	check(t, n.as(old).JoinAsRelay(ctx, old.Membership))
 }
+
+func TestAWithdrawnKeyCannotUseAnotherInvite(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{}), t.Context()
+	check(t, n.as(n.bob).Join(ctx, n.bob.Membership))
+	check(t, n.caller(n.Key).quorum.Withdraw(ctx, n.bob.Serial))
+	terms := network.Invite{Role: network.User, Serial: network.Serial{9}, Issuer: n.Net.ID}
+	again := &recordtest.Member{Key: n.bob.Key, Membership: network.NewToken(n.Net, n.Key, terms, identity.NewKey()).Claim(n.bob.ID())}
+	wantError(t, "its join", n.as(again).Join(ctx, again.Membership), quorum.ErrRefused)
+	wantError(t, "its offer", n.admit(n.offer(again, 1, keep)), quorum.ErrRefused)
+}

@@ -49,7 +49,13 @@ func (n *node) attachment(ctx context.Context, from identity.ID, request wire.At
 	own := b.Set.SeenBy(from)
 	r := own.Record()
 	if from != r.Sender && !r.Shared(request.Hash) {
-		if r, err = n.recordForKey(ctx, from, own); err != nil {
+		r, err = n.recordForKey(ctx, from, own)
+		// That read may only just have put the signature for the key on a quorum. A revocation that
+		// a second one misses is done later, so its sender is told that the key is collected.
+		if err == nil && r.MayFetch(from, request.Hash) == nil && r.IsPackageKey(request.Hash) {
+			r, err = n.recordForKey(ctx, from, own)
+		}
+		if err != nil {
 			return wire.Attachment{}, err
 		}
 	}

@@ -90,7 +90,7 @@ func (t *txn) noteWithdrawals(b record.Ballot, r *record.Record) record.Ballot {
 	var excused []identity.ID
 	withdrawn := withdrawals(t.tx)
 	for _, recipient := range r.Recipients {
-		if recipient.Pending() && r.Void(recipient, withdrawn) {
+		if !recipient.Served() && r.Void(recipient, withdrawn) {
 			excused = append(excused, recipient.ID)
 		}
 	}

@@ -1,0 +1,19 @@
+# The data was deleted under a download that advanced
+- Rows: A12
+- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download
+- Tests: TestADownloadHoldsOffTheExpiryForABoundedTime, TestADownloadHoldsOffTheReleaseOfADeliveredOne
+- State: mended
+- Cost: A release can come 30 minutes after a download stops, however short the term. Using a link takes one more round trip.
+
+**Found by** the models that tested the record and the known limits.
+
+**How it showed.** A receive exited 3 in mid-download: after a second, mistyped receive of the same user, after the sender shortened the term, and when one who had signed opened a link with `--keep 0`.
+
+**Cause.** The overtime rested on things that pass. It needed a recipient in the state `receiving`, which any `failed` ends. Its patience shrank with the term, while the recipient kept the pace that it began with.
+And only `expired` had an overtime: a teammate's download, or a signer's second one, held off no `delivered` release.
+
+**Fix.** The patience is fixed. Any progress of one who is neither revoked nor complete holds off both kinds of release. One who is complete signs step 20, which no release ever signed, and ends that with another step.
+It signs that before it claims a link, since the claim alone completes the delivery.
+
+**Not taken.** A new field in `progress` would have made the record unreadable for older programs, which decode strictly. Counting all progress of a signer would delay every release, since a node often learns the last step with the receipt or after it.
+A node keeps one time for all downloads, so a teammate who stopped long ago can add 30 minutes after another's download. A time for each would make every commit cost as much as there are recipients.
