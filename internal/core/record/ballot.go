@@ -127,7 +127,7 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		}
 		// A cancellation promises nothing, nor do most revocations, and they may free the others to release.
 		frees := it.kind() == kindRevoke && !b.Set.promises(it)
-		if ending := r.Release != nil || r.Cancelled || voted && !frees; ending && it.kind() != kindCancellation {
+		if r.Release != nil || (r.Cancelled || voted && !frees) && it.kind() != kindCancellation {
 			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
 		}
 		if err := cmp.Or(checkRoot(it, known), spent.check(it, b.Lapsed[it.kind()])); err != nil {

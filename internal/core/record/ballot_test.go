@@ -115,6 +115,7 @@ func TestVotesThatANodeNeverGives(t *testing.T) {
 		"a second root long after a seal":     {vote(t, s.ballot(s.Set(), 0), s.handoff[1], 0).Lapse(1000 * time.Hour), otherSeal},
 		"recipient 1,001":                     {old.ballot(old.after(), 0), s.Sign(s.Sender.Key, crowd)},
 		"a revocation after the release":      {s.ballot(s.after(s.releaseVotes(4)...), 0), s.Revoke(s.bob)},
+		"a cancellation after the release":    {s.ballot(s.after(s.releaseVotes(4)...), 0), s.Cancel()},
 		"a revocation after a cancellation":   {s.ballot(s.after(s.Cancel()), 0), s.Revoke(s.bob)},
 		"certificate 65":                      {spent, s.handoff[2]},
 	} {

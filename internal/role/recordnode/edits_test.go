@@ -37,7 +37,7 @@ func TestASplitEditEndsAndItsRerunsUseUpNothing(t *testing.T) {
 	defer cancel()
 	editor := n.editor()
 	for try := range 3 {
-		if _, err := editor.Add(ctx, d.ID, many); !fault.Later.Has(err) || !strings.Contains(err.Error(), "is not changed") {
+		if _, err := editor.Add(ctx, d.ID, many); !fault.Later.Has(err) || !strings.Contains(err.Error(), "may yet take effect") {
 			t.Fatalf("try %d: %v", try, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,34 +75,25 @@ const splitPatience = 10 * time.Second
 // release the data. It waits only briefly in a split vote, which lasts as long as a node is down.
 func (e Editor) propose(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) error {
 	var split error
-	var since time.Time
-	gaveUp := false
+	var splitSince time.Time
+	unsettled := false
 	err := e.Progress.Retry(ctx, func() error {
 		err := e.Records.Propose(ctx, id, statements, attachments)
+		unsettled = unsettled || errors.Is(err, quorum.ErrUnsettled)
 		if !errors.Is(err, quorum.ErrSplit) {
 			return err
 		}
-		if split == nil {
-			since = time.Now()
-		}
-		if !errors.Is(split, quorum.ErrUnsettled) { // what some nodes have stored stays so
+		if splitSince = cmp.Or(splitSince, time.Now()); time.Since(splitSince) > splitPatience {
 			split = err
-		}
-		if gaveUp = time.Since(since) > splitPatience; gaveUp {
 			return nil
 		}
 		return err
 	})
-	if !gaveUp && (err == nil || !errors.Is(split, quorum.ErrUnsettled)) {
-		split = nil
-	}
-	const once = " once `baton network status` shows every record node up"
 	switch {
-	case errors.Is(split, quorum.ErrUnsettled):
-		return fault.WithHint(fmt.Errorf("the change to delivery %s may yet take effect, but its data may be deleted all the same: %w", id.Short(), split),
-			"see `baton status`"+once+", and send the package again if it is released")
-	case split != nil:
-		return fault.WithHint(fmt.Errorf("delivery %s is not changed, and won't be unless you try again: %w", id.Short(), split), "run the same command again"+once)
+	// In a split, the node that is against may be a liar who has the others' votes.
+	case split != nil || unsettled && err != nil && !errors.Is(err, quorum.ErrReleased):
+		return fault.WithHint(fmt.Errorf("the change to delivery %s may yet take effect, but its data may be deleted all the same: %w", id.Short(), cmp.Or(split, err)),
+			"run the same command again once `baton network status` shows every record node up, and send the package again if it is released")
 	case errors.Is(err, quorum.ErrRefused):
 		return tooLate(fmt.Errorf("delivery %s can't be changed: %w", id.Short(), err))
 	case err == nil:
@@ -260,5 +252,9 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	if err != nil || known.Cancelled || known.Release != nil {
 		return err
 	}
-	return e.propose(ctx, id, []signed.Message{sign(e, known.Admitted.Cancelling(known.NextSeq, time.Now()))}, nil)
+	err = e.propose(ctx, id, []signed.Message{sign(e, known.Admitted.Cancelling(known.NextSeq, time.Now()))}, nil)
+	if errors.Is(err, quorum.ErrReleased) { // it has just ended by itself
+		return nil
+	}
+	return err
 }
