@@ -140,11 +140,6 @@ func (b Ballot) checkRollCall(roll custody.RollCall, roots []digest.Hash, e Evid
 // Shared reports whether hash names lot roots or a roll call of the delivery.
 func (r *Record) Shared(hash digest.Hash) bool { return slices.Contains(r.shared, hash) }
 
-// IsPackageKey reports whether hash names some recipient's wrapped package key.
-func (r *Record) IsPackageKey(hash digest.Hash) bool {
-	return slices.ContainsFunc(r.Recipients, func(line Recipient) bool { return line.PackageKey == hash })
-}
-
 // MayFetch says why reader may not have the attachment with hash, or returns nil.
 func (r *Record) MayFetch(reader identity.ID, hash digest.Hash) error {
 	recipient, named := r.Recipient(reader)

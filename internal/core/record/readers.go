@@ -90,3 +90,8 @@ func AgreedReaders(answers []Readers, faulty int) Readers {
 	slices.SortFunc(agreed.Marks, compareMarks)
 	return agreed
 }
+
+// IsPackageKey reports whether hash names some recipient's wrapped package key.
+func (r *Record) IsPackageKey(hash digest.Hash) bool {
+	return slices.ContainsFunc(r.Recipients, func(line Recipient) bool { return line.PackageKey == hash })
+}

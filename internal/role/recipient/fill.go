@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"baton/internal/core/listing"
+	"baton/internal/core/record"
 	"baton/internal/engine/download"
 	"baton/internal/system/buffer"
 )
@@ -46,7 +47,7 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 	_, total := p.bytes(p.wanted())
 	meter := newMeter(r.geometry, r.Progress, phase, total)
 	f := &filling{r, l, kept, earlier, meter, newTasks(ctx)}
-	if r.filling = f; !r.released() {
+	if r.filling = f; r.me.State != record.Complete {
 		f.reporter.spawn(func(ctx context.Context) { r.report(ctx, meter, l) })
 	}
 	return plan, nil
