@@ -15,6 +15,7 @@ import (
 type Pattern struct {
 	glob     string
 	anchored bool
+	inner    bool
 }
 
 // ParsePattern returns an error of class [fault.Usage] for an empty pattern.
@@ -24,7 +25,13 @@ func ParsePattern(text string) (Pattern, error) {
 	if glob == "." || glob == "" {
 		return Pattern{}, fault.Usage.Errorf("the pattern \"%s\" names no file", printable.Text(text))
 	}
-	return Pattern{glob, strings.Contains(text, "/")}, nil
+	return Pattern{glob: glob, anchored: strings.Contains(text, "/")}, nil
+}
+
+// Inner returns p for a path that is known to begin below the package's name.
+func (p Pattern) Inner() Pattern {
+	p.inner = true
+	return p
 }
 
 // Matches reports whether p picks the entry with this [Listing.Path].
@@ -33,12 +40,29 @@ func (p Pattern) Matches(entryPath string) bool {
 		return p.matches(path.Base(entryPath))
 	}
 	_, inner, _ := strings.Cut(entryPath, "/")
-	return p.matches(entryPath) || inner != "" && p.matches(inner)
+	return !p.inner && p.matches(entryPath) || inner != "" && p.matches(inner)
 }
 
+// matches takes each step of a path as a pattern or as a name, so that one with brackets can lead to a pattern.
 func (p Pattern) matches(text string) bool {
-	matched, _ := path.Match(p.glob, text) // a malformed pattern can still be a name
-	return matched || p.glob == text
+	if matched, _ := path.Match(p.glob, text); matched { // its brackets may hold a slash
+		return true
+	}
+	for glob := p.glob; ; {
+		step, moreSteps, goesOn := strings.Cut(glob, "/")
+		name, moreNames, deeper := strings.Cut(text, "/")
+		matched, _ := path.Match(step, name) // a malformed pattern can still be a name
+		if matched = (matched || step == name) && goesOn == deeper; !matched || !goesOn {
+			return matched
+		}
+		glob, text = moreSteps, moreNames
+	}
+}
+
+// IsPartial reports whether a receive keeps unfinished data under such a name.
+func IsPartial(name string) bool {
+	name = strings.ToLower(name)
+	return strings.HasPrefix(name, ".baton-") && strings.HasSuffix(name, ".partial")
 }
 
 // IsJunk reports whether a file manager or an editing program keeps its own

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -24,9 +25,19 @@ func (s *Source) findMountPoints() {
 			note(folder)
 		}
 	}
-	for i, e := range s.listing.Entries {
-		if e.Kind == listing.Folder && (i > 0 || !s.walker.gathered()) {
-			note(s.tree.Path(i))
+	for folder := range s.Folders() {
+		note(folder)
+		s.walker.advance()
+	}
+}
+
+// Folders returns the real paths of the folders that the scan has listed.
+func (s *Source) Folders() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for i, e := range s.listing.Entries {
+			if e.Kind == listing.Folder && (i > 0 || !s.walker.gathered()) && !yield(s.tree.Path(i)) {
+				return
+			}
 		}
 	}
 }

@@ -1,9 +1,13 @@
 package source
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 
 	"baton/internal/core/listing"
 )
@@ -13,17 +17,74 @@ import (
 // after inPackage.
 func exclusions(texts []string, top, inPackage string) (patterns []listing.Pattern, err error) {
 	for _, text := range texts {
-		pattern, err := listing.ParsePattern(text)
+		pattern, err := parse(text)
 		if err != nil {
 			return nil, err
 		}
 		patterns = append(patterns, pattern)
 		rest := below(top, filepath.ToSlash(text))
-		if inner, err := listing.ParsePattern(inPackage + rest); err == nil && rest != "" {
+		if inner, err := parse(inPackage + asStored(top, rest)); err == nil && rest != "" {
+			patterns = append(patterns, inner)
+		}
+		if stored := asStored(top, text); stored != text && inPackage == "./" {
+			inner, _ := parse(inPackage + stored)
 			patterns = append(patterns, inner)
 		}
 	}
 	return patterns, nil
+}
+
+// parse returns a pattern for paths whose accents are composed, since a keyboard can't tell the ways apart.
+func parse(text string) (listing.Pattern, error) {
+	pattern, err := listing.ParsePattern(norm.NFC.String(text))
+	if strings.HasPrefix(text, "./") {
+		pattern = pattern.Inner()
+	}
+	return pattern, err
+}
+
+func matchesAny(patterns []listing.Pattern, path string) bool {
+	path = norm.NFC.String(path)
+	return slices.ContainsFunc(patterns, func(p listing.Pattern) bool { return p.Matches(path) })
+}
+
+// asStored returns a path below folder in the case that its names have there, as far as it
+// leads somewhere. They differ only on a file system that ignores case.
+func asStored(folder, path string) string {
+	steps := strings.Split(path, "/")
+	for i, step := range steps {
+		if _, err := os.Lstat(filepath.Join(folder, step)); err != nil {
+			break
+		}
+		entries, _ := os.ReadDir(folder) // the scan reports an error
+		if !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == step }) {
+			if at := slices.IndexFunc(entries, func(e fs.DirEntry) bool { return strings.EqualFold(e.Name(), step) }); at >= 0 {
+				steps[i] = listing.Literal(entries[at].Name())
+			}
+		}
+		folder = filepath.Join(folder, step)
+	}
+	return strings.Join(steps, "/")
+}
+
+// fullPaths returns the patterns that are full paths, with the links in their plain beginning resolved.
+func fullPaths(texts []string) (patterns []listing.Pattern) {
+	for _, text := range texts {
+		if !filepath.IsAbs(text) {
+			continue
+		}
+		text = filepath.Clean(text)
+		for folder := filepath.Dir(text); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+			if resolved, err := filepath.EvalSymlinks(folder); err == nil {
+				text = resolved + text[len(folder):]
+				break
+			}
+		}
+		if pattern, err := parse(filepath.ToSlash(text)); err == nil {
+			patterns = append(patterns, pattern)
+		}
+	}
+	return patterns
 }
 
 // throughParent returns the patterns that reach one of several paths, which arrives
@@ -31,8 +92,8 @@ func exclusions(texts []string, top, inPackage string) (patterns []listing.Patte
 func throughParent(texts []string, part, name string) (patterns []listing.Pattern) {
 	for _, text := range texts {
 		first, rest, _ := strings.Cut(below(filepath.Dir(part), filepath.ToSlash(text)), "/")
-		if step, err := listing.ParsePattern(first); err == nil && step.Matches(name) {
-			if inner, err := listing.ParsePattern("./" + listing.Literal(name) + "/" + rest); err == nil {
+		if step, err := parse(first); err == nil && step.Matches(norm.NFC.String(name)) {
+			if inner, err := parse("./" + listing.Literal(name) + "/" + rest); err == nil {
 				patterns = append(patterns, inner)
 			}
 		}

@@ -24,7 +24,7 @@ type part struct {
 
 // gather returns the walker of a folder called name that holds the paths.
 func gather(name string, paths []string, opts Options) (walker, error) {
-	w := walker{name: name, links: opts.Links}
+	w := walker{name: name}
 	if err := (&listing.Listing{Name: name, Entries: []listing.Entry{{Kind: listing.Folder}}}).Validate(); err != nil {
 		return w, fault.Usage.Errorf("%.80q can't be a folder's name: %w", name, err)
 	}

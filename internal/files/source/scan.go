@@ -5,9 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"maps"
-	"path/filepath"
-	"slices"
+	"os"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/fault"
@@ -16,18 +15,15 @@ import (
 	"baton/internal/files/tree"
 )
 
-// foundEvery is how many files pass between two calls of [Options.Found].
-const foundEvery = 1024
-
-// Options adjust a scan. Scan calls the functions, which may be nil, from its
-// caller's goroutine.
+// Options adjust a scan. The functions may be nil.
 type Options struct {
 	Parts       []string // if any, they go as one folder, and the path is its name
 	Title, Note string
 	Exclude     []string // see [listing.Pattern]
 	Links       Links
-	Warn        func(string)    // gets printable lines: skipped junk and the listing's warnings
-	Found       func(files int) // gets the count so far
+	Home        string       // if set, the folder with the user's key, of which nothing is sent
+	Warn        func(string) // gets printable lines: what is skipped, and the listing's warnings
+	Advance     func()       // is called from any goroutine for each entry that is found, examined or read
 }
 
 // Scan lists the file or folder at path, and opens each file once to see that
@@ -36,9 +32,6 @@ type Options struct {
 func Scan(ctx context.Context, path string, opts Options) (*Source, error) {
 	if opts.Warn == nil {
 		opts.Warn = func(string) {}
-	}
-	if opts.Found == nil {
-		opts.Found = func(int) {}
 	}
 	s, err := locate(path, opts)
 	if err != nil {
@@ -49,8 +42,9 @@ func Scan(ctx context.Context, path string, opts Options) (*Source, error) {
 	if err := s.findNames(ctx, opts, &problems); err != nil {
 		return nil, err
 	}
-	s.fingerprints = make([]fingerprint, len(s.listing.Entries))
+	s.fingerprints, s.wasRead = make([]fingerprint, len(s.listing.Entries)), make([]atomic.Bool, len(s.listing.Entries))
 	err = tree.Each(ctx, len(s.fingerprints), func(i int) error {
+		defer s.walker.advance()
 		if err := s.examine(i); err != nil {
 			problems.AddError(s.tree.Path(i), err)
 		}
@@ -101,23 +95,49 @@ func locate(path string, opts Options) (*Source, error) {
 
 func newWalker(path string, opts Options) (w walker, err error) {
 	if len(opts.Parts) > 0 {
-		return gather(path, opts.Parts, opts)
+		w, err = gather(path, opts.Parts, opts)
+	} else {
+		w, err = single(path, opts)
 	}
+	if err != nil {
+		return w, err
+	}
+	if w.advance = opts.Advance; w.advance == nil {
+		w.advance = func() {}
+	}
+	if w.links, w.onDisk = opts.Links, fullPaths(opts.Exclude); opts.Home != "" {
+		if w.home, err = os.Stat(opts.Home); err != nil {
+			return w, fault.Local.Wrap(err)
+		}
+	}
+	if w.gathered() {
+		return w, nil
+	}
+	// A folder's name is no entry of the package, and a pattern may mean one like it below.
+	top := w.parts[0]
+	if why := w.skipsPart(top); why != "" {
+		return w, fault.Usage.Errorf("%s is never sent: %s", printable.Text(path), why)
+	} else if !top.mode.IsDir() && (w.excludes("", top.name) || w.excludesOnDisk(top.path)) {
+		return w, fault.Usage.Errorf("%s is excluded, so there is nothing to send", printable.Text(path))
+	}
+	return w, nil
+}
+
+func single(path string, opts Options) (w walker, err error) {
 	if w.exclude, err = exclusions(opts.Exclude, path, "./"); err != nil {
 		return w, err
 	}
 	top, err := findPart(path)
-	w.top, w.name, w.links, w.parts = top.path, top.name, opts.Links, []part{top}
+	w.top, w.name, w.parts = top.path, top.name, []part{top}
 	return w, err
 }
 
 func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Problems) error {
 	l := s.listing
 	if l.Entries[0].Kind != listing.Folder {
-		opts.Found(1)
 		return nil
 	}
-	files, skipped := 0, junkTally{}
+	var skipped skipTally
 	err := s.walker.walk(ctx, visitor{
 		entry: func(e listing.Entry, followed string) error {
 			if len(l.Entries) == listing.MaxEntries {
@@ -127,23 +147,18 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 			if followed != "" {
 				s.tree.Graft(len(l.Entries), followed)
 			}
-			if l.Entries = append(l.Entries, e); e.Kind == listing.File {
-				if files++; files%foundEvery == 0 {
-					opts.Found(files)
-				}
-			}
+			l.Entries = append(l.Entries, e)
 			return nil
 		},
 		problem: func(path string, err error) error {
 			problems.AddError(path, err)
 			return nil
 		},
-		junk: skipped.add,
+		skip: skipped.add,
 	})
 	if err != nil {
 		return err
 	}
-	opts.Found(files)
 	skipped.report(opts.Warn)
 	return nil
 }
@@ -202,28 +217,4 @@ func (s *Source) openAndStat(i int) (fs.FileInfo, error) {
 // modTime is in nanoseconds since 1970. Times before 1678 and after 2262 stop at those years.
 func modTime(info fs.FileInfo) int64 {
 	return int64(info.ModTime().Sub(time.Unix(0, 0)))
-}
-
-// A junkTally notes where each kind of junk was skipped first, and how often.
-type junkTally map[string]struct {
-	first string
-	count int
-}
-
-func (t junkTally) add(folder, name string) {
-	seen := t[name]
-	if seen.count++; seen.count == 1 {
-		seen.first = filepath.Join(folder, name)
-	}
-	t[name] = seen
-}
-
-func (t junkTally) report(warn func(string)) {
-	for _, name := range slices.Sorted(maps.Keys(t)) {
-		what := printable.Text(t[name].first)
-		if more := t[name].count - 1; more > 0 {
-			what += fmt.Sprintf(" and %d more of that name", more)
-		}
-		warn("skipped " + what + ": programs keep their own notes there")
-	}
 }

@@ -5,20 +5,31 @@ import (
 	"time"
 )
 
+// longestWrite is how long one call is taken to go on writing, where the system won't say whether a file has a writer.
+const longestWrite = time.Hour
+
 // settle makes every later write to file move its times on from m, and reports
-// whether that could be done. Two kinds of write would not by themselves: one in
-// the same tick of the file system's clock as the last, and one through a memory
+// whether that could be done. It can't where the file system has no change time of its own, or while a
+// write may be under way, since a call moves the times only as it begins. Two more kinds of write would not
+// by themselves: one in the same tick of the file system's clock as the last, and one through a memory
 // map to a page that is dirty already. So m is noted first, the tick is waited
-// out, and then mapped pages are made clean.
+// out, and then the writers are looked for.
 func (s *Source) settle(file *os.File, m fingerprint) bool {
-	tick := 20 * time.Millisecond // the kernel's, and exFAT's
-	if m.changeTime%int64(time.Second) == 0 {
-		tick = 2 * time.Second // FAT's
+	if s.unsettled.Load() || !s.volumes.keepsChangeTimes(file) {
+		return false
 	}
-	if age := time.Since(time.Unix(0, m.changeTime)); age.Abs() < tick {
+	tick := 20 * time.Millisecond // the kernel's
+	if m.changeTime%int64(time.Second) == 0 {
+		tick = 2 * time.Second
+	}
+	age := time.Since(time.Unix(0, m.changeTime))
+	if age.Abs() < tick {
 		time.Sleep(tick - age)
 	}
-	return s.volumes.cleanMappedPages(file)
+	if written, known := hasWriter(file); known {
+		return !written
+	}
+	return age > longestWrite && s.volumes.cleanMappedPages(file)
 }
 
 // TimesTell reports whether [Source.Stamp] and [Source.Unchanged] show every

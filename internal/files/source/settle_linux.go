@@ -26,24 +26,31 @@ func (v *volumes) typeOf(fd int) uint32 {
 	return magic
 }
 
-func (v *volumes) cleanMappedPages(file *os.File) bool {
-	fd := int(file.Fd())
-	switch v.typeOf(fd) {
-	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC: // their pages are never clean
-		return false
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC:
-		return hasNoWriter(file) || unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) == nil
+const zfsMagic = 0x2fc12fc1
+
+// keepsChangeTimes is false for shares and FUSE, where others can write unseen, and for tmpfs and
+// the overlays that may lie on it, where a mapped write moves no time.
+func (v *volumes) keepsChangeTimes(file *os.File) bool {
+	switch v.typeOf(int(file.Fd())) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsMagic:
+		return true
 	}
-	err := unix.Fdatasync(fd)
-	return err == nil || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) // as on a disc, which nothing writes
+	return false
 }
 
-// hasNoWriter spares a freshly written file the wait for the disk. Its owner gets
-// a read lease only while no program has it open or mapped for writing.
-func hasNoWriter(file *os.File) bool {
+func (v *volumes) cleanMappedPages(file *os.File) bool {
+	fd := int(file.Fd())
+	if v.typeOf(fd) == zfsMagic {
+		return unix.Fdatasync(fd) == nil
+	}
+	return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) == nil
+}
+
+// hasWriter asks for a read lease, which a file's owner gets only while no program has it open or mapped for writing.
+func hasWriter(file *os.File) (written, known bool) {
 	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); err != nil {
-		return false
+		return true, errors.Is(err, unix.EAGAIN)
 	}
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // closing the file ends it too
-	return true
+	return false, true
 }

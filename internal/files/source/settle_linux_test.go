@@ -38,3 +38,15 @@ func TestABusyMappedWriterIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+// A write that is under way has moved the times already.
+func TestTimesTellNothingWhileAFileHasAWriter(t *testing.T) {
+	path := filepath.Join(film(t, treetest.Files{"a": "frame"}), "a")
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	must(t, err)
+	during, _ := scan(t, path)
+	must(t, file.Close())
+	if after, _ := scan(t, path); during.TimesTell() || after.TimesTell() && after.Stamp() == during.Stamp() {
+		t.Error("a scan beside a writer is trusted")
+	}
+}

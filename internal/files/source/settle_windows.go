@@ -4,5 +4,9 @@ import "os"
 
 type volumes struct{}
 
-// cleanMappedPages has no means on Windows, where mapped writes may move no time.
-func (*volumes) cleanMappedPages(*os.File) bool { return true }
+// keepsChangeTimes is false on Windows, where a program can put every time back, and mapped writes may move none.
+func (*volumes) keepsChangeTimes(*os.File) bool { return false }
+
+func (*volumes) cleanMappedPages(*os.File) bool { return false }
+
+func hasWriter(*os.File) (written, known bool) { return false, false }

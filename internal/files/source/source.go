@@ -23,6 +23,7 @@ type Source struct {
 	tree         *tree.Tree
 	walker       walker
 	fingerprints []fingerprint // by entry
+	wasRead      []atomic.Bool // to its end, since the scan or the last check
 	mounts       []string
 	sideData     tree.Problems
 
@@ -53,7 +54,9 @@ func (s *Source) ReadAt(p []byte, off int64) error {
 			err = s.checkAfterRead(i)
 		}
 		if err == nil && fileOff+int64(len(part)) == s.listing.Entries[i].Size {
-			err = s.tree.CheckEnd(i)
+			if err = s.tree.CheckEnd(i); s.wasRead != nil && !s.wasRead[i].Swap(true) {
+				s.walker.advance() // a piece can hold thousands of files
+			}
 		}
 		if err == nil {
 			return nil
@@ -77,9 +80,12 @@ func (s *Source) sameFile(i int, info fs.FileInfo) bool {
 }
 
 // Stamp hashes each file's size, modification time, change time and inode as
-// they were during the scan.
+// they were during the scan. It is zero unless [Source.TimesTell].
 func (s *Source) Stamp() digest.Hash {
 	var stamp digest.Hash
+	if !s.TimesTell() {
+		return stamp
+	}
 	const chunkBytes = 64 << 10
 	chunk := make([]byte, 0, chunkBytes)
 	for i, m := range s.fingerprints {
@@ -132,7 +138,7 @@ func (s *Source) compareNames(ctx context.Context) error {
 			}
 			return tree.Failure("read", path, err)
 		},
-		junk: func(string, string) {},
+		skip: func(string, reason) {},
 	})
 	if err == nil && count < len(entries) {
 		return errChanged
@@ -141,6 +147,8 @@ func (s *Source) compareNames(ctx context.Context) error {
 }
 
 func (s *Source) compareEntry(i int) error {
+	defer s.walker.advance()
+	s.wasRead[i].Store(false)
 	var err error
 	switch e := &s.listing.Entries[i]; e.Kind {
 	case listing.File:

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -191,5 +192,20 @@ func TestSkippedFilesAreNoChange(t *testing.T) {
 	again, _ := scan(t, dir, "cache")
 	if got, _ := contents(s); got != "xy" || !bytes.Equal(s.Listing().Encode(), again.Listing().Encode()) || s.Stamp() != again.Stamp() {
 		t.Errorf("the contents are %q, or a second scan differs", got)
+	}
+}
+
+func TestEveryFileThatIsLookedAtIsProgress(t *testing.T) {
+	files := treetest.Files{}
+	for i := range 100 {
+		files[fmt.Sprint(i)] = "frame"
+	}
+	var steps atomic.Int64
+	s, err := source.Scan(t.Context(), film(t, files), source.Options{Advance: func() { steps.Add(1) }})
+	must(t, err)
+	defer s.Close()
+	scanning := steps.Swap(0)
+	if _, err := s.Unchanged(t.Context()); err != nil || min(scanning, steps.Load()) < 200 { // its name is found, and it is examined
+		t.Errorf("the scan has %d steps, and the check %d, %v", scanning, steps.Load(), err)
 	}
 }

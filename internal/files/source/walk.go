@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"baton/internal/core/listing"
 	"baton/internal/files/tree"
@@ -21,7 +23,10 @@ type walker struct {
 	top, name string // top is "" if the parts are gathered
 	parts     []part
 	exclude   []listing.Pattern
+	onDisk    []listing.Pattern // those that are full paths, and so also reach behind a followed link
 	links     Links
+	home      fs.FileInfo // or nil
+	advance   func()
 }
 
 // A visitor is told what a walk finds. An error from it ends the walk.
@@ -29,7 +34,7 @@ type visitor struct {
 	// entry gets only Name, Parent and Kind, and the real path if a link was followed.
 	entry   func(e listing.Entry, followed string) error
 	problem func(path string, err error) error
-	junk    func(folder, name string)
+	skip    func(path string, why reason)
 }
 
 // A spot is a folder that a walk has come to.
@@ -52,6 +57,7 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 	var descend func(in spot) error
 	take := func(in spot, e listing.Entry, followed string) error {
 		last++
+		w.advance()
 		if err := v.entry(e, followed); err != nil || e.Kind != listing.Folder {
 			return err
 		}
@@ -59,36 +65,43 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 	}
 	visit := func(in spot, parent int32, name string, mode fs.FileMode) (err error) {
 		var followed string
-		if mode == fs.ModeSymlink && w.links == FollowLinks {
-			followed, mode, err = in.follow(name)
+		path := filepath.Join(in.folder, name)
+		why := w.skips(path, mode)
+		if why == "" && mode == fs.ModeSymlink && w.links == FollowLinks {
+			if followed, mode, err = in.follow(name); w.excludesOnDisk(followed) {
+				return nil
+			} else if followed != "" {
+				why = w.skipsTarget(followed, mode)
+			}
+		}
+		if why != "" {
+			v.skip(path, why)
+			return nil
 		}
 		kind := tree.KindOf(mode)
 		if err == nil && kind == 0 {
 			err = special(mode)
 		}
 		if err != nil {
-			return v.problem(filepath.Join(in.folder, name), err)
+			return v.problem(path, err)
 		}
 		return take(in, listing.Entry{Name: name, Parent: parent, Kind: kind}, followed)
 	}
 	descend = func(in spot) error {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		children, err := os.ReadDir(in.folder)
-		if err != nil {
+		children, err := w.readFolder(ctx, in.folder)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
 			return v.problem(in.folder, err)
 		}
 		parent := last
 		for _, child := range children {
-			switch name := child.Name(); {
-			case w.excludes(in.entryPath, name):
-			case listing.IsJunk(name):
-				v.junk(in.folder, name)
-			default:
-				if err := visit(in, parent, name, child.Type()); err != nil {
-					return err
-				}
+			name := child.Name()
+			if w.excludes(in.entryPath, name) || len(in.left) > 0 && w.excludesOnDisk(filepath.Join(in.folder, name)) {
+				continue
+			}
+			if err := visit(in, parent, name, child.Type()); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -97,12 +110,48 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 		return descend(spot{folder: w.top, entryPath: w.name})
 	}
 	return w.eachPart(func(p part) error {
+		if why := w.skipsPart(p); why != "" {
+			v.skip(p.path, why)
+			return nil
+		}
 		return take(spot{entryPath: w.name}, listing.Entry{Name: p.name, Kind: tree.KindOf(p.mode)}, p.path)
 	})
 }
 
+// readFolder is [os.ReadDir] in steps, since a share can take minutes to list a folder of frames.
+func (w walker) readFolder(ctx context.Context, path string) (children []fs.DirEntry, err error) {
+	folder, err := os.Open(path + string(filepath.Separator)) // which is no FIFO
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	for ctx.Err() == nil {
+		const namesAtOnce = 256
+		some, err := folder.ReadDir(namesAtOnce)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		children = append(children, some...)
+		w.advance()
+	}
+	slices.SortFunc(children, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+	return children, nil
+}
+
 func (w walker) excludes(folderPath, name string) bool {
-	return slices.ContainsFunc(w.exclude, func(p listing.Pattern) bool { return p.Matches(folderPath + "/" + name) })
+	return len(w.exclude) > 0 && matchesAny(w.exclude, folderPath+"/"+name)
+}
+
+// excludesOnDisk reports whether a pattern picks a real path, which may be "", or a folder above it.
+func (w walker) excludesOnDisk(path string) bool {
+	for ; len(w.onDisk) > 0 && path != filepath.Dir(path); path = filepath.Dir(path) {
+		if matchesAny(w.onDisk, filepath.ToSlash(path)) {
+			return true
+		}
+	}
+	return false
 }
 
 func special(mode fs.FileMode) error {

@@ -71,6 +71,8 @@ type Options struct {
 
 	// Afterwards, if not nil, is work that follows the handoff. It may take hours, so the copies are then counted again.
 	Afterwards func(context.Context, Result) error
+	// Scanned, if not nil, may refuse what a scan has found.
+	Scanned func(*source.Source) error
 	// Offered, if not nil, is told of each new delivery before its upload, and must not block.
 	Offered func(delivery.ID)
 
@@ -220,13 +222,19 @@ func (o *Options) normalize() (err error) {
 
 // Scan lists what a send with these options takes.
 func (o *Options) Scan(ctx context.Context, warn func(string)) (*source.Source, error) {
-	return source.Scan(ctx, o.Path, o.scanOptions(warn))
+	found, err := source.Scan(ctx, o.Path, o.scanOptions(warn))
+	if err == nil && o.Scanned != nil {
+		if err := o.Scanned(found); err != nil {
+			return nil, errors.Join(err, found.Close())
+		}
+	}
+	return found, err
 }
 
 func (o *Options) scanOptions(warn func(string)) source.Options {
 	return source.Options{
-		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Links, Warn: warn,
-		Found: func(int) { o.Progress.Advance(0) },
+		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Links, Home: o.Home.Dir, Warn: warn,
+		Advance: func() { o.Progress.Advance(0) },
 	}
 }
 

@@ -6,26 +6,27 @@ import (
 	"strings"
 )
 
-// AwaitsDrive returns folder, a real path, if it is an empty mount point on which
-// the system's table has a drive, and none is mounted. Otherwise it returns "".
-func AwaitsDrive(folder string) string {
+// Awaited returns a test of whether a real path is an empty mount point on which
+// the system's table has a drive, and none is mounted.
+func Awaited() func(folder string) bool {
 	table, _ := ReadFile("/etc/fstab") // a system without one awaits none
-	if !awaitsDrive(string(table), folder) {
-		return ""
-	}
-	return folder
+	return awaited(string(table))
 }
 
 var fstabEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`)
 
-func awaitsDrive(table, folder string) bool {
+func awaited(table string) func(folder string) bool {
+	listed := map[string]bool{}
 	for line := range strings.Lines(table) {
-		fields := strings.Fields(line)
-		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") || filepath.Clean(fstabEscapes.Replace(fields[1])) != folder {
-			continue
+		if fields := strings.Fields(line); len(fields) >= 2 && !strings.HasPrefix(fields[0], "#") {
+			listed[filepath.Clean(fstabEscapes.Replace(fields[1]))] = true
+		}
+	}
+	return func(folder string) bool {
+		if !listed[folder] {
+			return false
 		}
 		entries, err := os.ReadDir(folder)
 		return err == nil && len(entries) == 0 && !IsMountPoint(folder)
 	}
-	return false
 }

@@ -15,11 +15,11 @@ func TestOnlyAnEmptyMountPointOfTheTableAwaitsADrive(t *testing.T) {
 		if err := os.MkdirAll(filepath.Join(top, folder), 0o700); err != nil {
 			t.Fatal(err)
 		}
-		if got := awaitsDrive(table, filepath.Join(top, folder)); got != want {
+		if got := awaited(table)(filepath.Join(top, folder)); got != want {
 			t.Errorf("%s awaits a drive: %v", folder, got)
 		}
 	}
-	if awaitsDrive(table, filepath.Join(top, "used")) {
+	if awaited(table)(filepath.Join(top, "used")) {
 		t.Error("a folder that is in use awaits a drive")
 	}
 }

@@ -6,6 +6,12 @@ import (
 	"path/filepath"
 )
 
+// HasDrive reports whether a file system begins at a real path.
+func HasDrive(folder string) bool {
+	mount, err := mountPoint(folder)
+	return err == nil && mount == folder
+}
+
 // Locate returns the absolute path, without links, that path has or would get,
 // and the mount point of the file system that it is or would be on.
 func Locate(path string) (resolved, mount string, err error) {

@@ -1,0 +1,60 @@
+//go:build linux
+
+package source_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"baton/internal/core/fault"
+	"baton/internal/files/source"
+	"baton/internal/lab/kit/treetest"
+)
+
+func TestWhatIsNeverSentStaysOutHoweverItIsReached(t *testing.T) {
+	const partial = ".baton-0123456789abcdef.partial"
+	dir := film(t, treetest.Files{
+		"a": "1", "Thumbs.db": "x", "$RECYCLE.BIN/old": "x", partial + "/plain": "x", "cut [2]/fees [net].xls": "x", "cut [2]/b.xls": "x",
+		"settings": treetest.Link("../config"), "key": treetest.Link("../config/baton/key"), "fee": treetest.Link("../config/fees/may"),
+		"../config/baton/key": "x", "../config/look": "2", "../config/fees/may": "x",
+	})
+	at := func(name string) string { return filepath.Join(dir, name) }
+	must(t, os.Symlink("config", at("../alias")))
+	options := source.Options{
+		Links: source.FollowLinks, Home: at("../alias/baton"),
+		Exclude: []string{at("cut [2]/fees [net].xls"), "cut [2]/b.*", at("../alias/fees"), "*.tmp"},
+	}
+	named := []string{at("a"), at("Thumbs.db"), at("$RECYCLE.BIN"), at(partial), at("cut [2]"), at("key"), at("settings"), at("../config/baton")}
+	for _, parts := range [][]string{nil, named} {
+		path, warnings := dir, ""
+		if options.Parts, options.Warn = parts, func(w string) { warnings += w }; parts != nil {
+			path = "film"
+		}
+		s, err := source.Scan(t.Context(), path, options)
+		must(t, err)
+		if got, err := contents(s); got != "12" {
+			t.Errorf("with the parts %q it sends %q, %v", parts, got, err)
+		}
+		if same, err := s.Unchanged(t.Context()); !same || !strings.Contains(warnings, "your key") || !strings.Contains(warnings, "unfinished download") {
+			t.Errorf("Unchanged is %v, %v, and the warnings are %q", same, err, warnings)
+		}
+		must(t, s.Close())
+	}
+	options.Parts = nil
+	must(t, os.WriteFile(at("b.tmp"), nil, 0o600))
+	for _, name := range []string{"key", "../config/baton", partial, partial + "/plain", "$RECYCLE.BIN", "b.tmp", "cut [2]/fees [net].xls"} {
+		if _, err := source.Scan(t.Context(), at(name), options); !fault.Usage.Has(err) {
+			t.Errorf("a send of %s alone gives %v", name, err)
+		}
+	}
+}
+
+func TestAPathLeavesOutOnlyWhatItNames(t *testing.T) {
+	dir := film(t, treetest.Files{"cache/keep": "1", "film/cache/junk": "x", "mix.wav": "2", "reel/scratch.wav": "x", "Prive\u0301/fees": "x"})
+	s, _ := scan(t, dir, dir+"/*/*.wav", dir+"/film/cache", "Priv\u00e9")
+	if got, err := contents(s); got != "12" {
+		t.Errorf("it sends %q, %v", got, err)
+	}
+}

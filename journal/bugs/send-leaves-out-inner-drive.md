@@ -1,0 +1,11 @@
+# A send left out a drive that belongs inside its source
+- Rows: A7
+- Scripts: inner-drive-missing
+- Tests: its scripts
+- State: mended
+- Cost: one note in the home for each mount point inside a source
+
+A model that tested files found it. With the media drive unmounted, a send of the project folder around it handed off six bytes and exited 0.
+
+The check looked only at and above the named path. Now each scan's folders are compared with the known mount points and `/etc/fstab`, also behind followed links, and the mount points that it finds are noted.
+An excluded folder is not in the scan, so it needs no drive.

@@ -1,0 +1,15 @@
+# A send took along the key, partial downloads, junk and excluded files
+- Rows: A2
+- Scripts: follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents
+- Tests: TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
+- State: mended
+- Cost: one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
+
+Models that tested files, connectors and the sender's filters found it. A recipient got the sender's secret key through `--follow-links`, another delivery's plaintext from a partial folder,
+`$RECYCLE.BIN` from `send drive/*`, and a file that `--exclude` named. A full path with `*` also left out files that it did not name.
+
+There are three ways into a package: a folder's child, a named path and a followed link. Each filter guarded only some. The home was an exclusion that was worked out from the named paths.
+Now the walk asks one question of all three (`files/source/skip.go`), and knows the home by its inode.
+
+Patterns are matched step by step, so a name with brackets can lead to a wildcard. One that is made from a path no longer lets `*` stand for the package's name.
+Full paths also apply behind followed links. Accents are composed before the match, and a path gets the case that its names have on the disk.
