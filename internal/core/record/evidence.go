@@ -33,6 +33,15 @@ var (
 	ErrNoAttachment = errors.New("an attachment is missing")
 )
 
+// Uncredited is the error of a short roll call, with the relays whose receipts a node can't count, since it does not list them.
+type Uncredited struct {
+	Err    error
+	Relays []identity.ID
+}
+
+func (u Uncredited) Error() string { return u.Err.Error() }
+func (u Uncredited) Unwrap() error { return u.Err }
+
 // Evidence is what a node has at hand to check a statement.
 type Evidence struct {
 	// Attachment returns the attachment with a hash, or nil.
@@ -112,6 +121,7 @@ func (b Ballot) checkRollCall(roll custody.RollCall, roots []digest.Hash, e Evid
 		placed[p.Relay] = p.Lots
 	}
 	var holdings []placement.Holding
+	var unlisted []identity.ID
 	relays := map[identity.ID]bool{}
 	for _, receipt := range roll.Receipts {
 		relay := receipt.Record.Author.ID()
@@ -125,13 +135,15 @@ func (b Ballot) checkRollCall(roll custody.RollCall, roots []digest.Hash, e Evid
 		relays[relay] = true
 		if entry, ok := e.Relay(relay); ok {
 			holdings = append(holdings, placement.Holding{Relay: entry, Lots: held.Lots, Placed: placed[relay]})
+		} else {
+			unlisted = append(unlisted, relay)
 		}
 	}
 	counter := placement.NewCounter(b.Set.Record().Placement(), e.Roster)
 	counter.Share = min(max(roll.Share, 0), a.Geometry.Width())
 	for lot, count := range counter.Count(holdings) {
 		if count.Copies < a.Copies {
-			return fmt.Errorf("%w: lot %d has %d of %d on the roster's relays", ErrShort, lot, count.Copies, a.Copies)
+			return Uncredited{fmt.Errorf("%w: lot %d has %d of %d on the roster's relays", ErrShort, lot, count.Copies, a.Copies), unlisted}
 		}
 	}
 	return nil

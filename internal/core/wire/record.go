@@ -78,6 +78,8 @@ type VoteRequest struct {
 	Entries     codec.List[record.Entry] `cbor:",omitempty"` // stored first
 	Proposals   codec.List[signed.Message]
 	Attachments codec.List[[]byte] `cbor:",omitempty"`
+	// Trial asks only whether the node would vote. It stores nothing, and gives no votes.
+	Trial bool `cbor:",omitempty"`
 }
 
 // Gathered has the votes of several nodes.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/statement"
 )
 
@@ -45,6 +46,8 @@ type Refusal struct {
 	Release    statement.Release `cbor:",omitempty"`
 	Spent      bool              `cbor:",omitempty"` // of a conflict: the invite or seat is someone else's
 	Turn       fault.Turn        `cbor:",omitzero"`  // of an offer that stands in line
+	Ending     bool              `cbor:",omitempty"` // of a conflict: the node has voted to release the data
+	Unlisted   []identity.ID     `cbor:",omitempty"` // of a short roll call: some holders that the node does not count
 }
 
 // FormerPrefix starts the paths that programs of the first version call.

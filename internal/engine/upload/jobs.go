@@ -63,7 +63,8 @@ type (
 	// Certified ends [Certify].
 	Certified struct {
 		machine.News
-		Short bool // nothing is on record, since the nodes count too few copies
+		Short    bool          // nothing is on record, since the nodes count too few copies
+		Unlisted []identity.ID // the holders that some of them say they can't count
 	}
 
 	// Publish gives a roll call to the first keepers, so that repair can start at once.

@@ -41,6 +41,8 @@ type rig struct {
 	linkAt time.Time
 	// spread is how long a row takes from one holder to another.
 	spread time.Duration
+	// unlisted are the relays that a record node does not count.
+	unlisted []identity.ID
 
 	finished       bool
 	put, reserved  int // pieces, and copies
@@ -190,7 +192,8 @@ func (r *rig) do(job machine.Job) {
 	case Verify:
 		r.tell(Verified{Relay: j.Relay, Lots: r.signed(r.fakes[j.Relay[0]-1])})
 	case Certify:
-		r.tell(Certified{})
+		short := slices.ContainsFunc(r.unlisted, func(id identity.ID) bool { return len(r.m.byID[id].copies) > 0 })
+		r.tell(Certified{Short: short, Unlisted: r.unlisted})
 	case Publish:
 		r.tell(Published{})
 	case Survey:

@@ -37,6 +37,7 @@ type rollEntry struct {
 	checking   *answer   // with a [Verify] job
 	last       *answer   // that was sound
 	audited    bool
+	doubted    bool // a record node did not count it in the last roll call
 	debt       debt
 	answerTime time.Duration // of its last receipt
 	tardy      int           // audits that it answered too late to count
@@ -303,9 +304,24 @@ func (m *Machine) credited(copies []*holding) bool {
 	return !slices.ContainsFunc(m.credit(copies), func(n placement.Count) bool { return n.Missing(m.config.Copies) > 0 })
 }
 
-func (m *Machine) recorded(short bool) {
-	m.certifying, m.certified, m.uncredited = false, !short, short
-	if short {
-		m.rosterAt = m.now // the nodes' own rosters need a moment to agree
+func (m *Machine) recorded(e Certified) {
+	m.certifying, m.certified, m.uncredited = false, !e.Short, e.Short
+	if !e.Short {
+		return
 	}
+	m.rosterAt = m.now // the nodes' own rosters need a moment to agree
+	for _, r := range m.relays {
+		again := r.doubted
+		if r.doubted = slices.Contains(e.Unlisted, r.ID); again && r.doubted && m.canSpare(r) {
+			r.doubted = false
+			m.dismissAll(r, errors.New("a record node that is needed does not list it"))
+		}
+	}
+}
+
+// canSpare reports whether others can pass on all of r's lots, so that no node's word makes the sender upload everything again.
+func (m *Machine) canSpare(r *relay) bool {
+	return !slices.ContainsFunc(r.copies, func(h *holding) bool {
+		return h.lot.wanted > 1 && h.lot.count(func(other *holding) bool { return other != h && other.state >= whole }) == 0
+	})
 }

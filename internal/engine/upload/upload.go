@@ -193,7 +193,7 @@ func (m *Machine) handle(event machine.Event) {
 	case Verified:
 		m.verified(e)
 	case Certified:
-		m.recorded(e.Short)
+		m.recorded(e)
 		m.nextReview = m.now
 	case Published:
 		m.publishing, m.nextReview = false, m.now

@@ -94,6 +94,14 @@ func TestAHolderThatDrainsIsUsedAgainOnceItHasStopped(t *testing.T) {
 	r.wantBeyond(0, 0)
 }
 
+func TestAHolderThatARecordNodeDoesNotCountIsReplaced(t *testing.T) {
+	r := newRig(t, 8, 1, 0, 5*time.Second)
+	r.run(time.Second)
+	r.unlisted = append(r.unlisted, r.m.relays[0].ID)
+	r.ends(15 * time.Second)
+	r.wantBeyond(0, r.g.Lots())
+}
+
 func TestWaitsThatNeverEndDoNotBecomeUsual(t *testing.T) {
 	r := newRig(t, 3, 1, 0, time.Second)
 	for _, f := range r.fakes {

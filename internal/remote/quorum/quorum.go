@@ -31,6 +31,8 @@ var (
 	ErrRefused = errors.New("the record nodes refused")
 	// ErrReleased means that the delivery has ended. It implies [ErrRefused].
 	ErrReleased = fmt.Errorf("%w: the delivery has ended", ErrRefused)
+	// ErrEnding is [ErrRefused] where some record nodes have voted to release the data.
+	ErrEnding = fmt.Errorf("%w", ErrRefused)
 	// ErrSplit means that some record nodes will never vote for a statement, and the others
 	// make a quorum only with nodes that don't answer. It is of class [fault.Later].
 	ErrSplit = errors.New("the record nodes are split")
@@ -39,6 +41,7 @@ var (
 	ErrUnsettled = fmt.Errorf("%w", ErrSplit)
 	// ErrShort means that a certificate's roll call credits too few copies by the
 	// record nodes' rosters. It is of class [fault.Later]: hold another roll call.
+	// It comes in a [record.Uncredited].
 	ErrShort = errors.New("the roll call is short")
 )
 

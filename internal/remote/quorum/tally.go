@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
+	"baton/internal/core/record"
 	"baton/internal/core/wire"
 )
 
@@ -85,6 +86,7 @@ func (t *tally) joined(refusal *wire.Refusal) *wire.Refusal {
 		if other.Code == refusal.Code && !slices.Contains(reasons, other.Reason) {
 			reasons, all.Spent = append(reasons, other.Reason), all.Spent || other.Spent
 		}
+		all.Ending = all.Ending || other.Ending
 	}
 	all.Reason = strings.Join(reasons, "; another record node says: ")
 	return &all
@@ -111,6 +113,8 @@ func (t *tally) explain(refusal *wire.Refusal) error {
 	case wire.Conflict:
 		if refusal.Spent {
 			return fmt.Errorf("%w: %s", errSpent, refusal.Reason)
+		} else if refusal.Ending {
+			return fmt.Errorf("%w: %s", ErrEnding, refusal.Reason)
 		}
 		return fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
 	case wire.Released: // by an earlier epoch
@@ -118,7 +122,11 @@ func (t *tally) explain(refusal *wire.Refusal) error {
 	case wire.Withdrawn:
 		return ErrWithdrawn
 	case wire.Short:
-		return fault.Later.Errorf("%w: %s", ErrShort, refusal.Reason)
+		short := record.Uncredited{Err: fmt.Errorf("%w: %s", ErrShort, refusal.Reason)}
+		for _, other := range t.refusals {
+			short.Relays = append(short.Relays, other.Unlisted...)
+		}
+		return fault.Later.Wrap(short)
 	case wire.Full, wire.Busy:
 		return hinted(withTurn(fault.Later.Wrap(reason{refusal}), t.refusals), refusal)
 	case wire.TooLarge:

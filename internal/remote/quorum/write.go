@@ -94,7 +94,7 @@ func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signe
 		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
 			reply, err := taught(ctx, teach, node, func() (wire.WriteReply, error) { return c.store(ctx, node, id, entries) })
 			if err == nil && reply.Late {
-				err = wire.Conflict.Refuse("the delivery is ending")
+				err = &wire.Refusal{Code: wire.Conflict, Reason: "the delivery is ending", Ending: true}
 			}
 			return reply, err
 		},
@@ -103,6 +103,18 @@ func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signe
 		return fault.Later.Wrap(unsettled{err})
 	}
 	return err
+}
+
+// Try returns the error that the vote in [Client.Propose] would give just now. It uses up none of the delivery's limits.
+func (c *Client) Try(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) error {
+	c = c.now()
+	teach, ask := c.teacher(ctx, id), calling(c, wire.RecordVote, wire.VoteRequest{Delivery: id, Proposals: statements, Attachments: attachments, Trial: true})
+	return gather(ctx, c, round[wire.Votes]{
+		what: "gather votes", delivery: id,
+		ask: func(ctx context.Context, node network.Peer) (wire.Votes, error) {
+			return taught(ctx, teach, node, func() (wire.Votes, error) { return ask(ctx, node) })
+		},
+	})
 }
 
 // unsettled is an [ErrSplit] that is also [ErrUnsettled].

@@ -69,7 +69,10 @@ func handle[Request, Reply any](n *node, mux *http.ServeMux, call wire.Call[Requ
 		case errors.Is(err, record.ErrConflict):
 			err = wire.Conflict.Refuse(err.Error())
 		case errors.Is(err, record.ErrShort):
-			err = wire.Short.Refuse(err.Error())
+			const mostNamed = 64 // a refusal is small
+			refusal := wire.Short.Refuse(err.Error())
+			short, _ := errors.AsType[record.Uncredited](err)
+			refusal.Unlisted, err = short.Relays[:min(len(short.Relays), mostNamed)], refusal
 		}
 		n.metrics.noteCall(name, err)
 		return reply, err

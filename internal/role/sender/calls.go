@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/digest"
+	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -136,14 +137,23 @@ func (r *run) certify(ctx context.Context, call custody.RollCall) (machine.Event
 	statements := []signed.Message{
 		signed.Sign(key, network, statement.Seal{Delivery: id, Seq: sealSeq, Root: root, LotRoots: statement.AttachmentHash(lotRoots)}),
 		signed.Sign(key, network, statement.Certificate{
-			Delivery: id, Seq: certificateSeq + int(r.certificates.Add(1)-1), Time: time.Now().UnixMilli(),
+			Delivery: id, Seq: certificateSeq + int(r.certificates.Load()), Time: time.Now().UnixMilli(),
 			Root: root, Receipts: statement.AttachmentHash(receipts),
 		}),
 	}
+	attachments := [][]byte{lotRoots, receipts}
 	var result upload.Certified
-	err := r.Progress.Retry(ctx, func() error {
-		err := r.records.Propose(ctx, id, statements, [][]byte{lotRoots, receipts})
-		if result.Short = errors.Is(err, quorum.ErrShort); result.Short {
+	err := r.Progress.Retry(ctx, func() (err error) {
+		// Each certificate counts against the delivery's limit at the nodes that vote for it, also if too few do.
+		if r.known != nil || r.certificates.Load() > 0 {
+			err = r.records.Try(ctx, id, statements, attachments)
+		}
+		if err == nil {
+			r.certificates.Add(1)
+			err = r.records.Propose(ctx, id, statements, attachments)
+		}
+		if short, is := errors.AsType[record.Uncredited](err); is {
+			result = upload.Certified{Short: true, Unlisted: short.Relays}
 			r.Progress.Wait(err.Error())
 			return nil
 		}

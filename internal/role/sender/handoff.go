@@ -79,7 +79,14 @@ func (s *send) explainEnd(ctx context.Context, cause error) (Result, error) {
 			return Result{}, fmt.Errorf("delivery %s has expired", known.ID.Short())
 		}
 		return Result{}, s.startAnew(ctx, known, "was dropped after the sender's long silence")
-	default: // a split vote, which only a withdrawal frees
+	default:
+		if known.Certificate != nil {
+			return Result{}, cause
+		} else if !errors.Is(cause, quorum.ErrEnding) {
+			return Result{}, fault.WithHint(fmt.Errorf("delivery %s can't be handed off: %w", known.ID.Short(), cause),
+				"its upload is kept; if this lasts, run `baton cancel "+known.ID.Short()+"` and send again")
+		}
+		// The vote to release it is split, and only a withdrawal frees the space.
 		if err := s.editor().Cancel(ctx, known.ID); err != nil {
 			return Result{}, errors.Join(cause, err)
 		}

@@ -44,7 +44,7 @@ type run struct {
 	lotRoots []digest.Hash
 
 	confirmed    atomic.Bool  // the offer is on record
-	certificates atomic.Int64 // that this run has signed
+	certificates atomic.Int64 // that this run has put to the vote
 	comparing    atomic.Bool  // the source check has the user's attention
 	shown        upload.Report
 }
