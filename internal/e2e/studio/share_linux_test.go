@@ -24,7 +24,7 @@ type oddFile struct {
 	size, length int64
 	hangsAt      int64 // reads of this byte wait for answer, unless it is 0
 	answer       chan struct{}
-	slowScan     atomic.Bool // a sync, which only a scan asks for, waits for answer
+	slowScan     atomic.Bool // the list of its attributes, which only a scan asks for, waits for answer
 	hung         atomic.Bool
 }
 
@@ -37,11 +37,11 @@ func (f *oddFile) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut)
 	return 0
 }
 
-func (f *oddFile) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
+func (f *oddFile) Listxattr(context.Context, []byte) (uint32, syscall.Errno) {
 	if f.slowScan.Load() {
 		<-f.answer
 	}
-	return 0
+	return 0, 0
 }
 
 func (f *oddFile) Read(_ context.Context, _ fs.FileHandle, p []byte, off int64) (fuse.ReadResult, syscall.Errno) {

@@ -63,16 +63,11 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 		}
 		return descend(in.enter(e.Name, followed))
 	}
-	visit := func(in spot, parent int32, name string, mode fs.FileMode) (err error) {
-		var followed string
+	visit := func(in spot, parent int32, name string, mode fs.FileMode) error {
 		path := filepath.Join(in.folder, name)
-		why := w.skips(path, mode)
-		if why == "" && mode == fs.ModeSymlink && w.links == FollowLinks {
-			if followed, mode, err = in.follow(name); w.excludesOnDisk(followed) {
-				return nil
-			} else if followed != "" {
-				why = w.skipsTarget(followed, mode)
-			}
+		followed, mode, why, err := w.resolve(in, name, mode)
+		if w.excludesOnDisk(followed) {
+			return nil
 		}
 		if why != "" {
 			v.skip(path, why)
@@ -116,6 +111,16 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 		}
 		return take(spot{entryPath: w.name}, listing.Entry{Name: p.name, Kind: tree.KindOf(p.mode)}, p.path)
 	})
+}
+
+// resolve is [spot.follow] for any entry, and also returns why that is never sent.
+func (w walker) resolve(in spot, name string, mode fs.FileMode) (followed string, _ fs.FileMode, why reason, err error) {
+	if why = w.skips(filepath.Join(in.folder, name), mode); why == "" && mode == fs.ModeSymlink && w.links == FollowLinks {
+		if followed, mode, err = in.follow(name); followed != "" {
+			why = w.skipsTarget(followed, mode)
+		}
+	}
+	return followed, mode, why, err
 }
 
 // readFolder is [os.ReadDir] in steps, since a share can take minutes to list a folder of frames.

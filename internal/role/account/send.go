@@ -94,4 +94,3 @@ func Sources(options sender.Options) []string {
 	}
 	return []string{options.Path}
 }
-

@@ -18,7 +18,7 @@ func TestATrialVoteUsesUpNoLimit(t *testing.T) {
 		check(t, client.Try(t.Context(), d.ID, []signed.Message{seal, d.Certify(d.RollCall(n.relays))}, d.Attachments))
 	}
 	err := client.Try(t.Context(), d.ID, []signed.Message{seal, d.Certify(d.RollCall(append(n.relays[:1:1], n.bob)))}, d.Attachments)
-	if short, _ := errors.AsType[record.Uncredited](err); len(short.Relays) == 0 || short.Relays[0] != n.bob.Key.ID() {
+	if short, _ := errors.AsType[record.Uncredited](err); len(short.Relays) == 0 || short.Relays[0] != n.bob.ID() {
 		t.Errorf("a holder that is no relay gives %v, and names %v", err, short.Relays)
 	}
 	check(t, n.propose(d, seal, d.Certify(d.RollCall(n.relays))))
