@@ -1,6 +1,7 @@
 package baton
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -28,12 +29,28 @@ type Client struct {
 func Open(dir string) (*Client, error) { return open(dir, home.Peek) }
 
 // Join is [Open] for a home that it makes by spending an invite. Repeating it changes nothing.
+// A guest whose key is protected gets [ErrLocked], and needs [Client.Join].
 func Join(ctx context.Context, dir, invite string) (*Client, error) {
 	token, err := network.ParseToken(invite)
 	if err != nil {
 		return nil, public(err)
 	}
 	return open(dir, func(dir string) (*home.Home, error) { return home.Join(ctx, dir, token, progress.From(ctx)) })
+}
+
+// Join makes a guest a member, under the same id and passphrase. No other call may be running.
+func (c *Client) Join(ctx context.Context, invite string) error {
+	token, err := network.ParseToken(invite)
+	if err != nil {
+		return public(err)
+	}
+	joined, err := c.home.Join(ctx, token, progress.From(ctx))
+	if err == nil {
+		c.Close()
+		joined.Key = cmp.Or(joined.Key, c.home.Key)
+		c.home = joined
+	}
+	return public(err)
 }
 
 // Visit is [Open] for one who has a link. If dir holds no home it makes a guest's,
@@ -175,17 +192,23 @@ func (c *Client) transfer(bytesPerSecond int64) opener {
 	}
 }
 
-// call runs work as the user. If ctx cuts it short, it fails with the cause.
-func call[T any](ctx context.Context, open opener, work func(*account.Account) (T, error)) (result T, _ error) {
+// call is [act] for the package's users.
+func call[T any](ctx context.Context, open opener, work func(*account.Account) (T, error)) (T, error) {
+	result, err := act(ctx, open, work)
+	return result, public(err)
+}
+
+// act runs work as the user. If ctx cuts it short, it fails with the cause.
+func act[T any](ctx context.Context, open opener, work func(*account.Account) (T, error)) (result T, _ error) {
 	user, err := open(progress.From(ctx))
 	if err != nil {
-		return result, public(err)
+		return result, err
 	}
 	defer user.Close()
 	if result, err = work(user); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = context.Cause(ctx)
 	}
-	return result, public(err)
+	return result, err
 }
 
 // on is [call] for a query or a change of the delivery that text names.

@@ -206,7 +206,8 @@ func post(outbox *notify.Outbox, e Event, aboutHook string) error {
 	} {
 		m.Env = append(m.Env, []byte("BATON_"+variable))
 	}
-	return outbox.Post(m)
+	outbox.Post(m)
+	return nil
 }
 
 // WaitOptions are those of [Client.Wait]. None is needed.
@@ -215,8 +216,8 @@ type WaitOptions struct {
 	Node string // as for [Client.StatusAt]
 }
 
-// Wait returns a delivery's record once every recipient has signed, and fails if it ends in another
-// way or a hook fails. It returns only when the hooks have been told all. Called again with the same
+// Wait returns a delivery's record once every recipient has signed, and fails if a hook does, or with
+// [ErrNotFound] if it ends in another way. It returns only when the hooks have been told all. Called again with the same
 // hooks, it tells only of what they have not taken. A recipient's step counts as progress.
 func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Status, error) {
 	hooks, err := o.list()
@@ -225,7 +226,7 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 	}
 	return on(ctx, c, delivery, func(user *account.Account, id DeliveryID) (Status, error) {
 		if len(hooks) == 0 {
-			return user.AwaitDelivered(ctx, id, o.Node, func(Status) error { return nil })
+			return user.AwaitDelivered(ctx, id, o.Node, nil, func(Status) error { return nil })
 		}
 		dir, err := outboxDir(user, "status", fmt.Sprintf("%s{%q %q}", id, o.Exec, o.Webhook))
 		if err != nil {
@@ -236,11 +237,13 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 			return Status{}, err
 		}
 		defer outbox.Close()
-		status, err := user.AwaitDelivered(ctx, id, o.Node, func(s Status) error {
-			for _, e := range s.Events(outbox.Posted) {
-				if outbox.Posted(e.ID()) {
-					continue
-				} else if err := post(outbox, newEvent(watch.Event{Event: e}), ""); err != nil {
+		status, err := user.AwaitDelivered(ctx, id, o.Node, outbox.History(id.String()), func(s Status) error {
+			viewer, err := user.Viewer()
+			if err != nil {
+				return err
+			}
+			for _, e := range viewer.Events(s, outbox.History(id.String())) {
+				if err := post(outbox, newEvent(watch.Event{Event: e}), ""); err != nil {
 					return err
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -119,10 +120,14 @@ func (p *Proof) Save(path string, overwrite bool) error {
 	if err := resolve(&path); err != nil {
 		return public(err)
 	}
+	var unverified error
 	err := disk.CheckPlace(path, "proof", overwrite, func() bool {
-		_, err := readProof(path, p.net)
-		return err == nil
+		_, unverified = readProof(path, p.net)
+		return unverified == nil
 	})
+	if errors.Is(unverified, record.ErrOtherNetwork) {
+		err = fault.WithHint(fault.Local.Errorf("%s is in the way, and is a proof from another network", printable.Text(path)), fault.Hint(err))
+	}
 	if err == nil {
 		err = fault.Local.Wrap(disk.WriteFile(path, p.data, 0o644))
 	}

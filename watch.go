@@ -5,16 +5,20 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/files/tree"
-	"baton/internal/home"
+	"baton/internal/home/memo"
 	"baton/internal/home/notify"
 	"baton/internal/role/account"
-	"baton/internal/role/recipient"
 	"baton/internal/role/watch"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
@@ -39,7 +43,7 @@ type WatchOptions struct {
 	Once     bool          // receive what is there now, and return
 	HashList bool          // write an ASC MHL hash list beside each delivery's folder
 	Limit    int64         // bytes a second; 0 is none
-	// Timeout ends a try that makes no progress, and with Once the wait for the hooks.
+	// Timeout ends a try that makes no progress and, with Once, the wait for record nodes or hooks that are away.
 	// If it is 0 a try has two minutes, and the hooks as long as they take. Below 0, both have.
 	Timeout time.Duration
 
@@ -52,10 +56,10 @@ type WatchOptions struct {
 }
 
 // Watch receives and signs for every delivery from trusted senders, one at a time, and never
-// overwrites. One that fails is tried again later. No outage ends it: it returns nil when ctx ends,
-// and the next watch on Out goes on from there. With Once it fails unless all arrived and no hook failed.
+// overwrites. One that fails is tried again later. No outage ends it: it returns nil when ctx ends, or [ErrLater] if that
+// was for an [Observer]'s timeout, and the next watch on Out goes on from there. With Once it fails unless all arrived and no hook failed.
 func (c *Client) Watch(ctx context.Context, o WatchOptions) error {
-	w := &watcher{WatchOptions: o, client: c, places: c.home.Places("watched", "folders")}
+	w := &watcher{WatchOptions: o, client: c}
 	hooks, err := o.list()
 	if err != nil {
 		return public(err)
@@ -69,15 +73,21 @@ func (c *Client) Watch(ctx context.Context, o WatchOptions) error {
 type watcher struct {
 	WatchOptions
 	client *Client
-	places home.Places
 	seeing sync.Mutex
 }
 
+// patience is how long a try may stall.
+func (w *watcher) patience() time.Duration { return cmp.Or(w.Timeout, watchPatience) }
+
 func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify.Hook) error {
-	if err := w.prepare(); err != nil {
+	if err := w.prepare(ctx, user); err != nil {
 		return err
 	}
 	dir, err := outboxDir(user, "watch", w.Out)
+	if err != nil {
+		return err
+	}
+	began, err := notify.FirstOpened(dir)
 	if err != nil {
 		return err
 	}
@@ -91,18 +101,22 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 		return err
 	}
 	defer outbox.Close()
-	lock := &watch.Lock{Dir: w.Out, Warn: user.Progress.Warn}
-	defer lock.Release()
-	if err := lock.Hold(); err != nil {
+	folder, err := watch.OpenFolder(ctx, w.Out, w.patience(), user.Progress.Warn)
+	if err != nil {
 		return err
+	}
+	defer folder.Close()
+	if err := outbox.Inherit(w.owner()); err != nil {
+		user.Progress.Warn("events of a watch on another folder may be left: " + err.Error())
 	}
 	if w.Started != nil {
 		w.Started(w.Out)
 	}
 	err = watch.Run(ctx, watch.Config{
-		Account: user, Out: w.Out, Every: w.Every, Once: w.Once, Trusted: w.trusted, Fetch: w.fetch, Told: outbox.Posted,
-		Lock: lock, PastFile: filepath.Join(dir, "past.1"),
-		Tell: func(e watch.Event) error { return w.tell(user, outbox, e) },
+		Account: user, Folder: folder, Began: began, PastFile: filepath.Join(dir, "past.1"), Every: w.Every, Patience: w.patience(), Once: w.Once,
+		Trusted: w.trusted, Fetch: w.fetch, Discard: w.client.DiscardPartial,
+		Tell:    func(e watch.Event) error { return w.tell(outbox, e) },
+		History: func(id DeliveryID) account.History { return slices.DeleteFunc(outbox.History(id.String()), isSetback) },
 	})
 	if !w.Once {
 		return err
@@ -113,8 +127,17 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 	return cmp.Or(err, outbox.Drain(ctx), outbox.Failure())
 }
 
+// owner is the same for a watch that has only been given another folder.
+func (w *watcher) owner() string {
+	program, _ := exec.LookPath(w.Exec) // there may be none
+	if program != "" {
+		program, _ = filepath.Abs(program)
+	}
+	return digest.Sum("watch", fmt.Appendf(nil, "%q %q %q", slices.Sorted(slices.Values(w.From)), program, w.Webhook)).String()
+}
+
 // prepare finds at the start what would make every delivery fail.
-func (w *watcher) prepare() error {
+func (w *watcher) prepare(ctx context.Context, user *account.Account) error {
 	if w.Every = cmp.Or(w.Every, DefaultEvery); w.Every < shortestEvery {
 		return fault.Usage.Errorf("a watch looks every %s at most", shortestEvery)
 	}
@@ -123,33 +146,38 @@ func (w *watcher) prepare() error {
 	} else if len(trusted) == 0 || w.Out == "" {
 		return fault.Usage.Errorf("a watch needs a sender to trust, and a folder")
 	}
-	if err := cmp.Or(resolve(&w.Out), w.places.CheckMounted(w.Out)); err != nil {
-		return err
-	}
-	err := os.MkdirAll(w.Out, 0o777)
-	if err == nil {
-		w.Out, err = disk.RealPath(w.Out)
-	}
-	if err == nil {
-		err = w.places.Note(w.Out)
-	}
-	return fault.Local.Wrap(err)
+	user.Progress.Phase("opening the folder", 0)
+	ctx, cancel := user.Progress.Limit(ctx, w.patience())
+	defer cancel()
+	out := w.Out
+	made, err := tree.Abandonable(ctx, user.Progress, w.Out, func() (string, error) {
+		if err := resolve(&out); err != nil {
+			return "", err
+		} else if err := user.UseDrive(out); err != nil {
+			return "", err
+		} else if err := os.MkdirAll(out, 0o777); err != nil {
+			return "", fault.Local.Wrap(err)
+		}
+		made, err := disk.RealPath(out)
+		return made, fault.Local.Wrap(err)
+	})
+	w.Out = made
+	return err
 }
 
 func (w *watcher) trusted() ([]ID, error) { return w.client.home.People(w.From) }
 
-func (w *watcher) tell(user *account.Account, outbox *notify.Outbox, e watch.Event) error {
-	if e.Kind == watch.Ended {
-		for _, line := range recipient.Leftovers(user.Home, e.Status.Delivery) {
-			user.Progress.Warn(line)
-		}
-	}
+func (w *watcher) tell(outbox *notify.Outbox, e watch.Event) error {
 	shown := newEvent(e)
-	err := post(outbox, shown, "")
-	if err == nil {
-		w.see(shown)
+	if err := post(outbox, shown, ""); err != nil {
+		return err
 	}
-	return err
+	w.see(shown)
+	return nil
+}
+
+func isSetback(id string) bool {
+	return strings.Contains(id, "."+string(EventHookLate)) || strings.Contains(id, "."+string(EventHookFailed))
 }
 
 // tellSetback tells of one hook's trouble with an event. Trouble with that in turn is only warned of.
@@ -178,9 +206,6 @@ func (w *watcher) see(e Event) {
 }
 
 func (w *watcher) fetch(ctx context.Context, id DeliveryID, dir string) (watch.Fetched, error) {
-	if err := w.places.CheckMounted(dir); err != nil {
-		return watch.Fetched{}, err
-	}
 	if w.Observe != nil {
 		var stop func()
 		ctx, stop = w.Observe(ctx)
@@ -188,29 +213,45 @@ func (w *watcher) fetch(ctx context.Context, id DeliveryID, dir string) (watch.F
 	}
 	tracker := progress.From(ctx)
 	tracker.Advance(0) // the time since the last try was no stall
-	ctx, cancel := tracker.Limit(progress.With(ctx, tracker), cmp.Or(w.Timeout, watchPatience))
+	ctx, cancel := tracker.Limit(progress.With(ctx, tracker), w.patience())
 	defer cancel()
-	return call(ctx, w.client.transfer(w.Limit), func(user *account.Account) (watch.Fetched, error) {
-		options := user.Receiving(id)
-		options.Out = dir
-		got, err := tree.Abandonable(ctx, tracker, dir, func() (recipient.Result, error) { return recipient.Receive(ctx, options) })
-		if err != nil {
-			return watch.Fetched{}, err
-		}
-		list, err := previewHashList(ctx, user, id, ReceiveOptions{})
-		if err != nil {
-			return watch.Fetched{}, err
-		}
-		fetched := watch.Fetched{Path: got.Path, Title: list.Listing.Title}
-		if !w.HashList {
-			return fetched, nil
-		}
-		file := filepath.Clean(dir) + ".mhl"
-		if err := list.CheckPlace(file, got.Path); err != nil { // no later try would do better
-			user.Progress.Warn(err.Error())
-			return fetched, nil
-		}
-		fetched.HashList = file
-		return fetched, list.Save(ctx, file, got.Path, user.Progress)
+	return act(ctx, w.client.transfer(w.Limit), func(user *account.Account) (watch.Fetched, error) {
+		return tree.Abandonable(ctx, tracker, dir, func() (watch.Fetched, error) { return w.receive(ctx, user, id, dir) })
 	})
+}
+
+func (w *watcher) receive(ctx context.Context, user *account.Account, id DeliveryID, dir string) (watch.Fetched, error) {
+	options := user.Receiving(id)
+	options.Out = dir
+	got, err := user.Receive(ctx, options)
+	if err != nil {
+		return watch.Fetched{}, err
+	}
+	list, err := previewHashList(ctx, user, id, ReceiveOptions{})
+	if fault.NotFound.Has(err) { // revoked as it signed: the files are here all the same
+		return watch.Fetched{Path: got.Path, Title: keptTitle(user, id)}, nil
+	} else if err != nil {
+		return watch.Fetched{}, err
+	}
+	fetched := watch.Fetched{Path: got.Path, Title: list.Listing.Title}
+	if !w.HashList {
+		return fetched, nil
+	}
+	file := filepath.Clean(dir) + ".mhl"
+	if err := list.CheckPlace(file, got.Path); err != nil { // no later try would do better
+		user.Progress.Warn(err.Error())
+		return fetched, nil
+	}
+	fetched.HashList = file
+	return fetched, list.Save(ctx, file, got.Path, user.Progress)
+}
+
+// keptTitle returns the title in the file list that the home has, if it has one.
+func keptTitle(user *account.Account, id DeliveryID) string {
+	if kept, err := memo.Open(user.Home, id); err == nil {
+		if list, err := listing.Decode(kept.Listing()); err == nil {
+			return list.Title
+		}
+	}
+	return ""
 }

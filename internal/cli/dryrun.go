@@ -14,7 +14,7 @@ import (
 )
 
 type plannedFile struct {
-	Path  string `json:"path"`
+	output.Path
 	Kind  string `json:"kind"`
 	Bytes int64  `json:"bytes"`
 }
@@ -38,7 +38,7 @@ func dryRun(cmd *cobra.Command, options baton.SendOptions) error {
 		case baton.Folder:
 			text = fmt.Sprintf("%9s  %s/", "", text)
 		}
-		if err := printer.Result("entry", plannedFile{printable.Text(l.Path(i)), e.Kind.String(), e.Size}, text); err != nil {
+		if err := printer.Result("entry", plannedFile{output.NewPath(l.Path(i)), e.Kind.String(), e.Size}, text); err != nil {
 			return err
 		}
 	}

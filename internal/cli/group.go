@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
@@ -31,13 +30,17 @@ func groupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ids, err := h.People(args[1:], files...)
+			book, err := h.Book()
 			if err != nil {
 				return err
-			} else if len(ids) == 0 {
+			}
+			members, err := book.Members(args[1:], files...)
+			if err != nil {
+				return err
+			} else if len(members) == 0 {
 				return fault.Usage.Errorf("name the people to add, or give --file")
 			}
-			return editGroup(cmd, h, args[0], adding(ids))
+			return editGroup(cmd, h, args[0], func(book home.Book, name string) error { return book.Groups.Add(name, members) })
 		},
 	}
 	add.Flags().StringArrayVar(&files, "file", nil, "a text or CSV `FILE` that lists people")
@@ -50,16 +53,6 @@ func groupCommand() *cobra.Command {
 		},
 	)
 	return cmd
-}
-
-func adding(ids []baton.ID) func(home.Book, string) error {
-	return func(book home.Book, name string) error {
-		members := make([]string, len(ids))
-		for i, id := range ids {
-			members[i] = book.Member(id)
-		}
-		return book.Groups.Add(name, members)
-	}
 }
 
 func removeFromGroup(cmd *cobra.Command, args []string) error {

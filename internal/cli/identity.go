@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -28,6 +29,11 @@ INVITE is the invite itself, a file that holds it, or - for standard input.`,
 			client, err := program.Track(cmd, program.Patient, func(ctx context.Context, _ *progress.Tracker) (*baton.Client, error) {
 				return baton.Join(ctx, "", token.String())
 			})
+			if errors.Is(err, baton.ErrLocked) {
+				client, err = asUser(cmd, program.Patient, func(ctx context.Context, guest *baton.Client) (*baton.Client, error) {
+					return guest, guest.Join(ctx, token.String())
+				})
+			}
 			if err != nil {
 				return err
 			}

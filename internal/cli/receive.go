@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -15,11 +16,27 @@ import (
 	"baton/internal/core/printable"
 )
 
-// A receipt has the path in the form that JSON can hold.
+// A receipt has the paths in the form that JSON can hold.
 type receipt struct {
 	baton.Receipt
-	Path    string `json:"path"`
-	RawPath []byte `json:"path_base64,omitempty"`
+	Path    string   `json:"path"`
+	RawPath []byte   `json:"path_base64,omitempty"`
+	Extra   []string `json:"extra,omitempty"`
+	// RawExtra has all of Extra, if any is not UTF-8.
+	RawExtra [][]byte `json:"extra_base64,omitempty"`
+}
+
+func receiptOf(got baton.Receipt) receipt {
+	path := output.NewPath(got.Path)
+	r, exact := receipt{Receipt: got, Path: path.Path, RawPath: path.Raw}, true
+	for _, extra := range got.Extra {
+		r.Extra, r.RawExtra = append(r.Extra, output.NewPath(extra).Path), append(r.RawExtra, []byte(extra))
+		exact = exact && utf8.ValidString(extra)
+	}
+	if exact {
+		r.RawExtra = nil
+	}
+	return r
 }
 
 func addHashListFlag(cmd *cobra.Command, file *string) {
@@ -51,8 +68,7 @@ read it from standard input, where other users of the computer can't see it.`,
 			if err != nil {
 				return err
 			}
-			path := output.NewPath(got.Path)
-			return output.For(cmd).Result("receipt", receipt{got, path.Path, path.Raw}, receiptText(got))
+			return output.For(cmd).Result("receipt", receiptOf(got), receiptText(got))
 		},
 	}
 	cmd.Flags().StringVar(&options.Out, "out", "", "the folder `DIR` to write into; it is made if need be")

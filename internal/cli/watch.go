@@ -57,6 +57,9 @@ func watch(cmd *cobra.Command, options baton.WatchOptions) error {
 	defer client.Close()
 	fitRuntime(1, receiveThreads)
 	printer := output.Unattended(cmd)
+	events := output.NewBacklog(printer.Out)
+	defer events.Flush(cmd.Context())
+	printer.Out, options.Output = events, printer.Err
 	// To the package 0 means the default, and to these flags it does not.
 	options.Every = max(options.Every, 1)
 	if options.Timeout = program.Patience(cmd, 0); options.Timeout == 0 && cmd.Flags().Changed("timeout") {
@@ -65,7 +68,7 @@ func watch(cmd *cobra.Command, options baton.WatchOptions) error {
 	if !options.Once {
 		options.Started = func(out string) { printer.Notef("Watching for deliveries, which go into %s. Ctrl-C ends it.", out) }
 	}
-	options.Seen = func(e baton.Event) { _ = printEvent(printer, e) } // a closed output must not end the watch
+	options.Seen = func(e baton.Event) { _ = printEvent(printer, e) }
 	options.Observe = func(ctx context.Context) (context.Context, func()) {
 		tracker, stop := printer.Watch()
 		return progress.With(ctx, tracker), stop

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -81,13 +82,34 @@ func (b Book) Resolve(who string) ([]identity.ID, error) {
 	return ids, err
 }
 
-// Member returns what stands for id in a group.
-func (b Book) Member(id identity.ID) string {
-	if name := b.Contacts.NameOf(id); name != "" {
-		return name
+// Members returns what stands in a group for those whom who and the lists in files name, as for [Home.People].
+// An id may have several names, so a contact keeps the one that was given.
+func (b Book) Members(who []string, files ...string) (members []string, _ error) {
+	for _, word := range Words(who) {
+		ids, err := b.Resolve(word)
+		if err != nil {
+			return nil, err
+		}
+		if group, isGroup := strings.CutPrefix(word, GroupMark); isGroup {
+			theirs, _ := b.Groups.Members(group) // it has just been resolved
+			members = append(members, theirs...)
+		} else {
+			members = append(members, cmp.Or(b.contactIn([]string{word}, ids[0]), b.member(ids[0])))
+		}
 	}
-	return id.String()
+	for _, file := range files {
+		listed, err := b.ReadList(file)
+		if err != nil {
+			return nil, err
+		}
+		for _, person := range listed {
+			members = append(members, cmp.Or(person.Contact, b.member(person.ID)))
+		}
+	}
+	return members, nil
 }
+
+func (b Book) member(id identity.ID) string { return cmp.Or(b.Contacts.NameOf(id), id.String()) }
 
 // RemoveMembers takes people out of a group under every name that they have in
 // it. A group that is left empty is removed.

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,17 +31,26 @@ func Join(ctx context.Context, dir string, token network.Token, tracker *progres
 
 // JoinOn is [Join] on a given disk.
 func JoinOn(ctx context.Context, d disk.Disk, dir string, token network.Token, tracker *progress.Tracker) (*Home, error) {
+	return (&Home{Dir: dir, Disk: d}).Join(ctx, token, tracker)
+}
+
+// Join is [Join] in the folder of a home that may be unlocked. It returns the home as it then is.
+// A guest's whose key is locked gives [ErrProtected].
+func (h *Home) Join(ctx context.Context, token network.Token, tracker *progress.Tracker) (*Home, error) {
+	d, dir, unlocked := h.Disk, h.Dir, h.Key
 	if err := d.FS().MkdirAll(dir, privateFolder); err != nil {
 		return nil, fault.Local.Wrap(err)
 	}
-	h := &Home{Dir: dir, Network: token.Network, Disk: d}
+	h = &Home{Dir: dir, Network: token.Network, Disk: d}
 	unlock, err := disk.Lock(h.path("join.lock"), "joining in "+dir)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
 	if joined, err := Peek(dir); err == nil && joined.Guest() && joined.Network.ID == token.Network.ID {
-		h.Key = joined.Key
+		if h.Key = cmp.Or(joined.Key, unlocked); h.Key == nil {
+			return nil, fault.Usage.Wrap(ErrProtected)
+		}
 	} else if err == nil {
 		if err := joined.checkJoinedWith(token); err != nil {
 			return joined, err

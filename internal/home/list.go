@@ -24,6 +24,8 @@ type Listed struct {
 	Line int
 	Name string // what stands beside an id, or ""
 	ID   identity.ID
+	// Contact is the user's name for ID that the line has, or "".
+	Contact string
 }
 
 // ReadList reads people from a text or CSV file; docs/guide.md has its forms.
@@ -62,7 +64,7 @@ func (b Book) parseList(text string) (people []Listed, err error) {
 			faults = append(faults, fmt.Errorf("line %d: %w", r.line, err))
 		}
 		for _, id := range ids {
-			people = append(people, Listed{r.line, name, id})
+			people = append(people, Listed{r.line, name, id, b.contactIn(append([]string{name, r.join(names)}, r.cells...), id)})
 		}
 	}
 	if len(people)+len(faults) == 0 {
@@ -92,6 +94,15 @@ func (b Book) namesSomeone(cell string) bool {
 	ids, _, damaged := cutIDs(cell)
 	_, unknown := b.Resolve(cell)
 	return len(ids) > 0 || damaged != nil || unknown == nil
+}
+
+func (b Book) contactIn(words []string, id identity.ID) string {
+	for _, word := range words {
+		if word = composed(strings.TrimSpace(word)); b.Contacts[word] == id {
+			return word
+		}
+	}
+	return ""
 }
 
 func (b Book) readRow(header row, names []int, r row) (ids []identity.ID, name string, err error) {
@@ -167,7 +178,7 @@ func (o owners) claim(line int, name string, ids []identity.ID) error {
 		switch first, named := o[id]; {
 		case name == "":
 		case !named:
-			o[id] = Listed{line, name, id}
+			o[id] = Listed{Line: line, Name: name, ID: id}
 		case !strings.EqualFold(first.Name, name):
 			return fmt.Errorf("%.80q has the same id as %.80q on line %d", name, first.Name, first.Line)
 		}

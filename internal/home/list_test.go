@@ -65,7 +65,7 @@ func TestLists(t *testing.T) {
 }
 
 func TestImportNeverMovesAName(t *testing.T) {
-	for _, person := range []Listed{{7, "ann", ben.ID()}, {7, "", cat.ID()}, {7, "M\uFFFDller", cat.ID()}, {7, "\x1b[32mCat", cat.ID()}} {
+	for _, person := range []Listed{{7, "ann", ben.ID(), ""}, {7, "", cat.ID(), ""}, {7, "M\uFFFDller", cat.ID(), ""}, {7, "\x1b[32mCat", cat.ID(), ""}} {
 		if _, err := (Contacts{"ann": ann.ID()}).Import([]Listed{person}); !fault.Usage.Has(err) || !strings.HasPrefix(err.Error(), "line 7") {
 			t.Errorf("importing %q gives %v", person.Name, err)
 		}
@@ -73,7 +73,7 @@ func TestImportNeverMovesAName(t *testing.T) {
 }
 
 func TestImportNamesBothLinesOfANameThatIsUsedTwice(t *testing.T) {
-	if _, err := (Contacts{}).Import([]Listed{{2, "Acme", ann.ID()}, {5, "Acme", ben.ID()}}); !strings.Contains(fmt.Sprint(err), "line 5: \"Acme\" has another id on line 2") {
+	if _, err := (Contacts{}).Import([]Listed{{2, "Acme", ann.ID(), ""}, {5, "Acme", ben.ID(), ""}}); !strings.Contains(fmt.Sprint(err), "line 5: \"Acme\" has another id on line 2") {
 		t.Error(err)
 	}
 }

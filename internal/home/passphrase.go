@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"runtime/debug"
 
 	"filippo.io/age"
@@ -55,7 +56,11 @@ func (h *Home) Protect(passphrase string) error {
 		}
 		stored = text.Bytes()
 	}
-	return fault.Local.Wrap(h.Disk.WriteFile(h.path(keyFile), stored, privateFile))
+	path, err := filepath.EvalSymlinks(h.path(keyFile)) // to replace a link would leave the key as it was
+	if err != nil {
+		return fault.Local.Wrap(err)
+	}
+	return fault.Local.Wrap(h.Disk.WriteFile(path, stored, privateFile))
 }
 
 // readKey returns [ErrProtected] for a key that needs [Home.Unlock].

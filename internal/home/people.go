@@ -6,6 +6,16 @@ import (
 	"baton/internal/core/identity"
 )
 
+// Words returns the contacts, ids and @groups in who, one by one.
+func Words(who []string) (words []string) {
+	for word := range strings.SplitSeq(strings.Join(who, ","), ",") {
+		if word = strings.TrimSpace(word); word != "" {
+			words = append(words, word)
+		}
+	}
+	return words
+}
+
 // People returns the distinct ids that who and the lists in files stand for.
 // who has contacts, ids and @groups, several to an element if commas part them.
 func (h *Home) People(who []string, files ...string) (ids []identity.ID, err error) {
@@ -21,10 +31,7 @@ func (h *Home) People(who []string, files ...string) (ids []identity.ID, err err
 			}
 		}
 	}
-	for name := range strings.SplitSeq(strings.Join(who, ","), ",") {
-		if strings.TrimSpace(name) == "" {
-			continue
-		}
+	for _, name := range Words(who) {
 		named, err := book.Resolve(name)
 		if err != nil {
 			return nil, err

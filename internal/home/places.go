@@ -2,7 +2,10 @@ package home
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,10 +21,18 @@ const placePrefix = "place.1."
 
 // Places are the folders that the runs of one piece of work have used, with
 // the drives that they were on.
-type Places struct{ dir string }
+type Places struct {
+	dir     string
+	earlier string // another folder of notes, which is only read
+}
 
 // Places returns those that are noted in that [Home.WorkDir]. It creates nothing.
-func (h *Home) Places(kind, key string) Places { return Places{h.WorkPath(kind, key)} }
+func (h *Home) Places(kind, key string) Places { return Places{dir: h.WorkPath(kind, key)} }
+
+// Drives returns the mount points of all that the user has sent and received. Watches used to keep a list of their own.
+func (h *Home) Drives() Places {
+	return Places{h.WorkPath("drives", "used"), h.WorkPath("watched", "folders")}
+}
 
 // A place has its paths as bytes, since they need not be text.
 type place struct {
@@ -31,20 +42,34 @@ type place struct {
 	note string // the file that says so
 }
 
-func (p Places) all() (places []place) {
-	entries, _ := os.ReadDir(p.dir)
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), placePrefix) {
-			continue
+// all returns the places that it can read, and why it can't read the others.
+func (p Places) all() (places []place, unread error) {
+	for _, dir := range []string{p.dir, p.earlier} {
+		entries, err := os.ReadDir(dir)
+		if !errors.Is(err, fs.ErrNotExist) {
+			unread = cmp.Or(unread, err)
 		}
-		note := filepath.Join(p.dir, entry.Name())
-		data, _ := disk.ReadFile(note)
-		if found, err := codec.Decode[place](data); err == nil {
-			found.note = note
-			places = append(places, found)
+		for _, entry := range entries {
+			if !strings.HasPrefix(entry.Name(), placePrefix) {
+				continue
+			}
+			if found, err := readPlace(filepath.Join(dir, entry.Name())); err == nil {
+				places = append(places, found)
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				unread = cmp.Or(unread, err)
+			}
 		}
 	}
-	return places
+	if unread != nil {
+		return places, fault.WithHint(fault.Local.Errorf("a note of which drives were used can't be read: %w", unread), "mend or delete it, once you have seen that the drives are mounted")
+	}
+	return places, nil
+}
+
+func readPlace(note string) (place, error) {
+	found, err := parseFile(note, codec.Decode[place])
+	found.note = note
+	return found, err
 }
 
 // Note adds the folder at an absolute path. It writes only what is news.
@@ -66,7 +91,8 @@ func (p Places) Note(folder string) error {
 
 // Remaining returns the noted folders that are still there.
 func (p Places) Remaining() (folders []string) {
-	for _, noted := range p.all() {
+	places, _ := p.all() // they are only named to the user
+	for _, noted := range places {
 		if _, err := os.Lstat(string(noted.Folder)); err == nil {
 			folders = append(folders, string(noted.Folder))
 		}
@@ -78,27 +104,28 @@ func (p Places) Remaining() (folders []string) {
 // none is there. What went into it would fill the disk beneath, and vanish under
 // the drive when that comes back.
 func (p Places) CheckMounted(folder string) error {
-	drive, note := p.AbsentDrive(folder)
+	drive, note, err := p.AbsentDrive(folder)
 	if drive == "" {
-		return nil
+		return err
 	}
-	err := fault.Local.Errorf("an earlier run used a drive at %s, which is not mounted", printable.Text(drive))
+	err = fault.Local.Errorf("an earlier run used a drive at %s, which is not mounted", printable.Text(drive))
 	return fault.WithHint(err, "mount it, or receive into another place; if the drive is gone for good, delete "+printable.Text(note))
 }
 
 // AbsentDrive returns a mount point at or above path that had a drive and has
 // none now, and the file that says so. Both are empty if there is none.
-func (p Places) AbsentDrive(path string) (drive, note string) {
+func (p Places) AbsentDrive(path string) (drive, note string, _ error) {
 	resolved, mount, err := disk.Locate(path)
 	if err != nil {
-		return "", "" // whoever opens the path says what is wrong with it
+		return "", "", nil // whoever opens the path says what is wrong with it
 	}
-	for _, noted := range p.all() {
+	places, err := p.all()
+	for _, noted := range places {
 		if drive := string(noted.Mount); within(resolved, drive) && !within(mount, drive) {
-			return drive, noted.note
+			return drive, noted.note, nil
 		}
 	}
-	return "", ""
+	return "", "", err
 }
 
 func within(path, folder string) bool {

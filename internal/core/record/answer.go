@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,6 +24,9 @@ const MaxProofBytes = 32 << 20
 
 // proofHeader is a proof's first line, which has the format of its delivery.
 func proofHeader(format statement.Format) []byte { return fmt.Appendf(nil, "baton proof %d\n", format) }
+
+// ErrOtherNetwork means that an answer or a proof is not of the network that checks it.
+var ErrOtherNetwork = errors.New("the record is of another network")
 
 // Stored is a record node's word that it has synced the entries with this digest.
 type Stored struct {
@@ -81,7 +85,7 @@ func VerifyProof(data []byte, net *network.Network) (*Record, error) {
 // for the caller to check that a.Delivery and a.Nonce are its own.
 func (a *Answer) Open(net *network.Network) (*Record, error) {
 	if a.Network != net.ID {
-		return nil, fault.Integrity.Errorf("the record is of network %s, not of %s", a.Network.Short(), net.ID.Short())
+		return nil, fault.Integrity.Errorf("%w: %s, not %s", ErrOtherNetwork, a.Network.Short(), net.ID.Short())
 	}
 	net, err := net.Along(a.Chain)
 	if err != nil {

@@ -67,7 +67,7 @@ func TestAReceiveThatFindsTheDataLostNamesItsPartialData(t *testing.T) {
 	ct.Fails(t, bob.Run(t.Context(), "receive", id, "--out", out, "--timeout", patience.String()), 4, partial, "can be deleted")
 }
 
-func TestAWatchNamesThePartialDataOfADeliveryThatHasEnded(t *testing.T) {
+func TestAWatchKeepsPartialDataOnlyWhileItsDeliveryMayReturn(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1})
 	path, _ := ct.Package(t, 0, 40<<20, 8)
@@ -76,6 +76,9 @@ func TestAWatchNamesThePartialDataOfADeliveryThatHasEnded(t *testing.T) {
 	running := bob.Start(t.Context(), watch...)
 	partial := awaitPartial(t, filepath.Join(out, "*"))
 	running.Kill()
-	ct.Check(t, c.User("alice").Run(t.Context(), "cancel", id).Err())
+	ct.Check(t, c.User("alice").Run(t.Context(), "revoke", id, "--to", "bob").Err())
 	ct.Fails(t, bob.Run(t.Context(), watch...), 0, partial, "can be deleted")
+	ct.Check(t, c.User("alice").Run(t.Context(), "cancel", id).Err())
+	ct.Check(t, bob.Run(t.Context(), watch...).Err())
+	ct.Check(t, ct.Want("what is left in the folder", len(ct.Must(os.ReadDir(out))(t)), 0))
 }

@@ -82,5 +82,5 @@ func TestARevokedRecipientsReceiptEndsNoWait(t *testing.T) {
 	ct.Fails(t, alice.Run(ctx, "status", id.String(), "--wait", "--timeout", "2s"), 75)
 	ct.Check(t, alice.Run(ctx, "cancel", id.String()).Err())
 	awaitReleased(t, c, id)
-	ct.Fails(t, alice.Run(ctx, "status", id.String(), "--wait"), 1)
+	ct.Fails(t, alice.Run(ctx, "status", id.String(), "--wait"), 3)
 }

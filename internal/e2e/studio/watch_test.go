@@ -182,7 +182,7 @@ func TestAWaitingSenderIsToldOfEachEvent(t *testing.T) {
 
 	ended := s.send(path, "--title", "another")
 	s.run(s.alice, line("cancel", ended.Delivery))
-	ct.Fails(t, s.try(s.alice, "status", ended.Delivery, "--wait", "--webhook", hook.URL), 1, "cancelled")
+	ct.Fails(t, s.try(s.alice, "status", ended.Delivery, "--wait", "--webhook", hook.URL), 3, "cancelled")
 	hook.await(t, ended.Delivery, "handed_off cancelled")
 }
 

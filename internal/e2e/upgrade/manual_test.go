@@ -63,7 +63,11 @@ func followTheGuide(r *reader) {
 	r.keep("D", "delivery", r.json(0, "alice send reel/a.mov --to-file crew.csv"))
 	r.all("alice cancel $D", "alice report $D")
 	r.read("delivery-" + r.vars["D"][:12] + ".csv")
-	r.json(1, "alice status $D --wait")
+	if r.binary == ct.Binary(t) { // a step of the changelog
+		r.json(3, "alice status $D --wait")
+	} else {
+		r.json(1, "alice status $D --wait")
+	}
 	r.json(3, "bob receive $D --out late")
 	workUnattended(r)
 	for _, shell := range []string{"bash", "zsh", "fish", "powershell"} {

@@ -75,7 +75,7 @@ func (p *play) viewEvents() string {
 		heard := p.heard()
 		return slices.DeleteFunc(d.events(), func(event string) bool { return slices.Contains(heard, event) })
 	}
-	code, ends := map[string]int{"delivered": exitDone, "cancelled": exitFailed, "expired": exitFailed}[d.state()]
+	code, ends := map[string]int{"delivered": exitDone, "cancelled": exitNotYours, "expired": exitNotYours}[d.state()]
 	if p.eventsWrong || !ends && len(untold()) == 0 {
 		return ""
 	}

@@ -45,9 +45,7 @@ func TestEventsOutlastARestartInOrder(t *testing.T) {
 			}
 			defer o.Close()
 			for _, id := range ids {
-				if err := o.Post(Message{ID: id}); err != nil {
-					t.Fatal(err)
-				}
+				o.Post(Message{ID: id})
 			}
 			time.Sleep(time.Hour)
 		}
@@ -101,7 +99,9 @@ func TestAFailedCommandIsRepeatedAndHoldsUpNoOtherEvent(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer o.Close()
-		if err := errors.Join(o.Post(Message{ID: "a"}), o.Post(Message{ID: "b"}), o.Drain(t.Context())); err != nil || o.Failure() == nil {
+		o.Post(Message{ID: "a"})
+		o.Post(Message{ID: "b"})
+		if err := o.Drain(t.Context()); err != nil || o.Failure() == nil {
 			t.Fatalf("the outbox gives %v, and the failure %v", err, o.Failure())
 		}
 		time.Sleep(24 * time.Hour)
@@ -112,16 +112,16 @@ func TestAFailedCommandIsRepeatedAndHoldsUpNoOtherEvent(t *testing.T) {
 }
 
 // So it looks after a long holiday, or when the clock was far behind at the post.
-func TestAnOldEventOutlastsAShortAbsenceOfItsHook(t *testing.T) {
+func TestAnOldEventOutlastsALongAbsenceOfItsHook(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir, tries := t.TempDir(), 0
-		event := filepath.Join(dir, format, "hook", "1")
+		event := filepath.Join(dir, format, "hook", "0000000000000000001")
 		if err := errors.Join(os.MkdirAll(filepath.Dir(event), 0o700), os.WriteFile(event, []byte("{}"), 0o600),
-			os.Chtimes(event, time.Time{}, time.Now().Add(-2*giveUpAfter))); err != nil {
+			os.Chtimes(event, time.Time{}, time.Now().Add(-2*longestCall))); err != nil {
 			t.Fatal(err)
 		}
 		o, err := Open(t.Context(), dir, "a test", progress.New(func(string) {}), nil, fake{"hook", func(Message) error {
-			if tries++; tries < 4 {
+			if tries++; tries < 20 {
 				return fault.Later.Errorf("still starting")
 			}
 			return nil
@@ -130,8 +130,23 @@ func TestAnOldEventOutlastsAShortAbsenceOfItsHook(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer o.Close()
-		if err := errors.Join(o.Drain(t.Context()), o.Failure()); err != nil {
-			t.Error(err)
+		if err := errors.Join(o.Drain(t.Context()), o.Failure()); err != nil || tries != 20 {
+			t.Errorf("after %d tries: %v", tries, err)
 		}
 	})
+}
+
+func TestABadRedirectShowsNoSecret(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Location", "http://[bad"+r.URL.Path)
+		w.WriteHeader(http.StatusFound)
+	}))
+	defer server.Close()
+	hook, err := Webhook(server.URL + "/token")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := hook.Tell(t.Context(), Message{}); !fault.Later.Has(err) || strings.Contains(err.Error(), "token") {
+		t.Errorf("it gives %v", err)
+	}
 }

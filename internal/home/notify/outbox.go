@@ -6,14 +6,10 @@ package notify
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -25,7 +21,8 @@ import (
 
 const (
 	// format names the folder that holds an outbox's files.
-	format = "1"
+	format   = "1"
+	lockName = "lock"
 	// The pauses between tries of a hook that is away.
 	firstPause, longestPause = 500 * time.Millisecond, time.Minute
 	// repeatAfter is the pause before a command gets an event on which it failed.
@@ -33,8 +30,8 @@ const (
 	// lateAfter is how long a message may keep others waiting before that is reported, and
 	// passAfter how long one call of a hook may do so at all.
 	lateAfter, passAfter = time.Minute, time.Hour
-	// giveUpAfter bounds the queue of a hook that never comes back.
-	giveUpAfter = 7 * 24 * time.Hour
+	// longestCall ends a call of a hook that never returns. Its message is repeated.
+	longestCall = 7 * 24 * time.Hour
 )
 
 // errMendable marks a failure that someone may put right. Its message stays
@@ -46,11 +43,13 @@ func Mendable(err error) error { return fmt.Errorf("%w; %w", err, errMendable) }
 
 // A Message is one event.
 type Message struct {
-	ID   string   // the same in every run; a plain file name
+	ID   string   // the same in every run; a plain file name, whose part before any dot is its subject
 	Body []byte   // JSON
 	Env  [][]byte // NAME=value, for a command
 	// About is the kind of hook whose [Setback] this tells of, if it does. That hook does not get it.
 	About string `json:",omitempty"`
+
+	file string // that holds it for the hook, unless the disk has refused
 }
 
 // A Hook is told of messages, one at a time unless a call takes over an hour.
@@ -69,88 +68,121 @@ type Outbox struct {
 	stop    func()
 	setback func(*Outbox, Setback)
 
-	mu      sync.Mutex
-	last    int64 // the highest number of a queued message
-	failure error // the first with which a hook failed on a message
-}
-
-type queue struct {
-	Hook
-	dir     string
-	wake    wait.Signal
-	failed  map[string]bool // the messages that wait for their repeat; under the outbox's mu
-	running map[string]bool // those that it is being told of; likewise
+	mu      sync.Mutex // also for the queues' letters
+	posted  *ledger
+	unsaved []posting // oldest first
+	last    int64     // the highest number of a queued message
+	failure error     // the first with which a hook failed on a message
 }
 
 // Open takes the outbox in dir for the work named by what, and starts telling
 // hooks of what it holds. A hook that fails or hangs holds up no other. Their
 // trouble goes to tracker, and to setback unless that is nil. The caller closes the outbox.
 func Open(ctx context.Context, dir, what string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
-	unlock, err := disk.Lock(filepath.Join(dir, "lock"), what)
+	unlock, err := disk.Lock(filepath.Join(dir, lockName), what)
 	if err != nil {
 		return nil, err
 	}
-	o := &Outbox{dir: filepath.Join(dir, format), tracker: tracker, setback: setback}
-	err = disk.MkdirAll(o.postedPath(""), 0o700)
-	for _, hook := range hooks {
-		q := &queue{hook, filepath.Join(o.dir, hook.Kind()), wait.NewSignal(), map[string]bool{}, map[string]bool{}}
-		o.queues, err = append(o.queues, q), errors.Join(err, disk.MkdirAll(q.dir, 0o700))
-		for _, name := range q.pending() {
-			number, _ := strconv.ParseInt(name, 10, 64)
-			o.last = max(o.last, number)
-		}
-	}
-	if err != nil {
+	o := &Outbox{dir: dir, tracker: tracker, setback: setback}
+	if err := o.load(hooks); err != nil {
 		unlock()
 		return nil, fault.Local.Wrap(err)
 	}
-	o.warnOfStranded()
 	ctx, cancel := context.WithCancel(ctx)
 	var tellers sync.WaitGroup
 	for _, q := range o.queues {
 		tellers.Go(func() { o.serve(ctx, q) })
 	}
+	tellers.Go(func() {
+		for more := true; more; {
+			more = wait.Sleep(ctx, longestPause) == nil
+			o.mu.Lock()
+			_ = o.save() // its first failure was warned of
+			o.mu.Unlock()
+		}
+	})
 	o.stop = func() { cancel(); tellers.Wait(); unlock() }
 	return o, nil
+}
+
+func (o *Outbox) load(hooks []Hook) (err error) {
+	if o.posted, err = readLedger(filepath.Join(o.dir, format, ledgerName)); err != nil {
+		return err
+	}
+	for _, hook := range hooks {
+		q, err := openQueue(hook, filepath.Join(o.dir, format, hook.Kind()))
+		if err != nil {
+			return err
+		}
+		o.queues, o.last = append(o.queues, q), max(o.last, q.lastNumber())
+	}
+	for _, q := range o.queues {
+		for _, l := range q.letters {
+			if l.Place > 0 && !o.posted.has(l.ID) { // a kill came in the middle of its post
+				o.enter(l.posting)
+			}
+		}
+	}
+	return o.warnOfStranded()
 }
 
 // Close stops the hooks. What they have not been told stays for the next run.
 func (o *Outbox) Close() { o.stop() }
 
-func (o *Outbox) postedPath(id string) string { return filepath.Join(o.dir, "posted", id) }
-
 // Posted reports whether this or an earlier run has posted a message.
 func (o *Outbox) Posted(id string) bool {
-	_, err := os.Lstat(o.postedPath(id))
-	return err == nil
-}
-
-// Post queues m for every hook, unless it was posted before. Once it returns
-// nil, m survives a power cut.
-func (o *Outbox) Post(m Message) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.Posted(m.ID) {
-		return nil
+	return o.posted.has(id)
+}
+
+// History returns the ids that this and earlier runs have posted of a subject, oldest first.
+func (o *Outbox) History(subject string) []string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Clone(o.posted.ids[subject])
+}
+
+// Post queues m for every hook, unless it was posted before. It then survives a power cut. While the
+// disk refuses it, the hooks get it from memory, and a later run takes it for not posted.
+func (o *Outbox) Post(m Message) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.posted.has(m.ID) {
+		o.last++
+		o.enter(posting{m, o.posted.nextPlace(m.ID), o.last})
 	}
-	data, err := json.Marshal(m)
-	if err != nil {
-		return err
-	}
-	o.last++
+}
+
+func (o *Outbox) enter(p posting) {
+	o.posted.add(p.ID)
 	for _, q := range o.queues {
-		if q.Kind() == m.About {
-			continue
-		}
-		if err := disk.WriteFile(filepath.Join(q.dir, fmt.Sprintf("%019d", o.last)), data, 0o600); err != nil {
-			return fault.Local.Wrap(err)
+		if q.Kind() != p.About && q.find(p.number) == nil {
+			q.add(&letter{posting: p})
 		}
 	}
-	err = disk.WriteFile(o.postedPath(m.ID), nil, 0o600)
-	for _, q := range o.queues {
-		q.wake.Raise()
+	o.unsaved = append(o.unsaved, p)
+	if first, err := len(o.unsaved) == 1, o.save(); err != nil && first {
+		o.tracker.Warn("events are told, but not kept for the next run until this is mended: " + err.Error())
 	}
-	return fault.Local.Wrap(err)
+}
+
+// save notes a message as posted only once each hook has it on disk, or has taken it.
+func (o *Outbox) save() error {
+	for ; len(o.unsaved) > 0; o.unsaved = o.unsaved[1:] {
+		p := o.unsaved[0]
+		for _, q := range o.queues {
+			if l := q.find(p.number); l != nil {
+				if err := q.store(l); err != nil {
+					return err
+				}
+			}
+		}
+		if err := o.posted.store(p.ID, p.Place); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Drain returns once every hook has taken each message, or failed on it.
@@ -173,10 +205,18 @@ func (o *Outbox) Failure() error {
 	return fault.Other.Errorf("not every event was taken: %w", o.failure)
 }
 
-func (o *Outbox) begin(q *queue, name string) {
+// begin returns the message that the hook is to be told of next, or nil.
+func (o *Outbox) begin(q *queue) *telling {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	q.running[name] = true
+	due := q.due()
+	if len(due) == 0 {
+		return nil
+	}
+	l := due[0]
+	l.running = true
+	err := q.load(l)
+	return &telling{Message: l.Message, letter: l, unread: err, done: make(chan struct{})}
 }
 
 // conclude takes a message off those that are due. It reports a failure first, so that
@@ -188,20 +228,28 @@ func (o *Outbox) conclude(q *queue, t *telling, failure error) {
 	o.tracker.Advance(0)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	delete(q.running, t.name)
-	if o.failure = cmp.Or(o.failure, failure); errors.Is(failure, errMendable) {
-		q.failed[t.name] = true
-	} else if err := os.Remove(filepath.Join(q.dir, t.name)); err != nil {
-		q.failed[t.name] = true
-		o.tracker.Warn(err.Error())
+	t.letter.running, t.letter.failed = false, true
+	if o.failure = cmp.Or(o.failure, failure); !errors.Is(failure, errMendable) {
+		if err := q.remove(t.letter); err != nil {
+			o.tracker.Warn(err.Error())
+		}
 	}
 }
 
-// due returns the messages that the hook is to be told of next.
-func (o *Outbox) due(q *queue) []string {
+// repeat makes the messages on which the hook has failed due again.
+func (o *Outbox) repeat(q *queue) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return slices.DeleteFunc(q.pending(), func(name string) bool { return q.failed[name] || q.running[name] })
+	for _, l := range q.letters {
+		l.failed = false
+	}
+}
+
+// waiting counts the messages that are due.
+func (o *Outbox) waiting(q *queue) int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(q.due())
 }
 
 // busy reports whether some hook has a message that it has neither taken nor failed on.
@@ -209,31 +257,6 @@ func (o *Outbox) busy() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return slices.ContainsFunc(o.queues, func(q *queue) bool {
-		return slices.ContainsFunc(q.pending(), func(name string) bool { return !q.failed[name] })
+		return slices.ContainsFunc(q.letters, func(l *letter) bool { return !l.failed })
 	})
-}
-
-// pending returns the names of the queued messages, oldest first.
-func (q *queue) pending() (names []string) {
-	entries, _ := os.ReadDir(q.dir) // if it is gone, the next Post says so
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), ".") {
-			names = append(names, entry.Name())
-		}
-	}
-	return names
-}
-
-// warnOfStranded tells of messages that wait for a kind of hook which this run lacks.
-func (o *Outbox) warnOfStranded() {
-	entries, _ := os.ReadDir(o.dir) // Open has just made it
-	for _, entry := range entries {
-		left := queue{dir: filepath.Join(o.dir, entry.Name())}
-		if left.dir == o.postedPath("") || slices.ContainsFunc(o.queues, func(q *queue) bool { return q.dir == left.dir }) {
-			continue
-		}
-		if waiting := len(left.pending()); waiting > 0 {
-			o.tracker.Warn(fmt.Sprintf("this run has no %s, and %d of the earlier events wait for one", entry.Name(), waiting))
-		}
-	}
 }

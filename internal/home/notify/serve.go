@@ -2,16 +2,12 @@ package notify
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"baton/internal/core/fault"
-	"baton/internal/system/disk"
 	"baton/internal/system/wait"
 )
 
@@ -26,9 +22,10 @@ type Setback struct {
 // A telling is a hook's work on one message.
 type telling struct {
 	Message
-	name  string
-	since atomic.Pointer[time.Time] // of the hook's present call; nil between calls
-	done  chan struct{}
+	letter *letter
+	unread error                     // why its file can't be read, if so
+	since  atomic.Pointer[time.Time] // of the hook's present call; nil between calls
+	done   chan struct{}
 }
 
 func (o *Outbox) serve(ctx context.Context, q *queue) {
@@ -37,13 +34,7 @@ func (o *Outbox) serve(ctx context.Context, q *queue) {
 	repeats := time.NewTicker(repeatAfter)
 	defer repeats.Stop()
 	for {
-		for _, name := range o.due(q) {
-			t := &telling{name: name, done: make(chan struct{})}
-			if err := read(filepath.Join(q.dir, name), &t.Message); err != nil {
-				o.conclude(q, t, fmt.Errorf("an event for the %s is lost: %w", q.Kind(), err))
-				continue
-			}
-			o.begin(q, name)
+		for t := o.begin(q); t != nil; t = o.begin(q) {
 			tellings.Go(func() {
 				defer close(t.done)
 				if err := o.tell(ctx, q, t); err == nil || ctx.Err() == nil {
@@ -57,9 +48,7 @@ func (o *Outbox) serve(ctx context.Context, q *queue) {
 		select {
 		case <-q.wake:
 		case <-repeats.C:
-			o.mu.Lock()
-			clear(q.failed)
-			o.mu.Unlock()
+			o.repeat(q)
 		case <-ctx.Done():
 			return
 		}
@@ -82,7 +71,7 @@ func (o *Outbox) await(q *queue, t *telling) {
 			o.report(Setback{q.Kind(), t.Message, true, fmt.Errorf("the %s has not finished the event %s in an hour, so later events go ahead", q.Kind(), t.ID)})
 			return
 		}
-		if waiting := len(o.due(q)); waiting > 0 && !reported {
+		if waiting := o.waiting(q); waiting > 0 && !reported {
 			reported = true
 			o.report(Setback{q.Kind(), t.Message, false, fmt.Errorf("the %s has not finished the event %s yet, and holds up %d more", q.Kind(), t.ID, waiting)})
 		}
@@ -95,32 +84,15 @@ func (o *Outbox) report(s Setback) {
 	}
 }
 
-func read(path string, m *Message) error {
-	data, err := disk.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(data, m)
-}
-
 func (o *Outbox) tell(ctx context.Context, q *queue, t *telling) error {
-	info, err := os.Stat(filepath.Join(q.dir, t.name))
-	if err != nil {
-		return fmt.Errorf("an event for the %s is lost: %w", q.Kind(), err)
+	if t.unread != nil {
+		return t.unread
 	}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		t.since.Store(new(time.Now()))
-		call, cancel := context.WithTimeout(ctx, giveUpAfter)
-		err := q.Tell(call, t.Message)
-		cancel()
-		t.since.Store(nil)
-		away, old := fault.Later.Has(err), time.Since(info.ModTime()) > giveUpAfter
-		switch {
-		case err == nil:
+		err := o.call(ctx, q, t)
+		if err == nil {
 			return nil
-		case old && (!away || pause == longestPause): // after a holiday, the hook may only be starting
-			return fmt.Errorf("the %s has not taken the event %s in a week, so it is dropped", q.Kind(), t.ID)
-		case !away:
+		} else if !fault.Later.Has(err) {
 			return fmt.Errorf("the %s failed on the event %s: %w", q.Kind(), t.ID, err)
 		}
 		trouble := fmt.Sprintf("the %s is tried again: %s", q.Kind(), err)
@@ -131,4 +103,16 @@ func (o *Outbox) tell(ctx context.Context, q *queue, t *telling) error {
 			return err
 		}
 	}
+}
+
+// call keeps a timeout from ending a hook that is at work. A webhook that takes long is only away.
+func (o *Outbox) call(ctx context.Context, q *queue, t *telling) error {
+	t.since.Store(new(time.Now()))
+	defer t.since.Store(nil)
+	if _, remote := q.Hook.(webhook); !remote {
+		defer o.tracker.Busy()()
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestCall)
+	defer cancel()
+	return q.Tell(ctx, t.Message)
 }

@@ -50,7 +50,7 @@ func (a *Account) Reporting(tracker *progress.Tracker) *Account {
 // Close ends the account's work, and drops the connections that are its own.
 func (a *Account) Close() {
 	if a.ahead.close(); !a.borrowed {
-		a.Client.Close()
+		a.Client.Shut()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
@@ -14,11 +15,14 @@ import (
 
 // AwaitDelivered returns the status once every recipient has signed. It fails if the delivery
 // ends in another way. A recipient's step counts as progress. see gets each status that it
-// reads, with the latest verdict that is worth telling, if there is one.
-func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, see func(Status) error) (Status, error) {
+// reads, with the latest verdict that is worth telling after h, if there is one.
+func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, h History, see func(Status) error) (Status, error) {
 	const first, longest = 100 * time.Millisecond, 5 * time.Second
 	var seen string
 	var relays lookout
+	if len(h) > 0 {
+		relays.told, _ = Status{Delivery: id}.lastVerdict(h)
+	}
 	for pause := first; ; pause = min(pause*5/4, longest) {
 		s, err := a.Status(ctx, id, node)
 		if err == nil {
@@ -30,7 +34,7 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 		a.Progress.Wait("")
 		complete, named := s.Signed()
 		if s.Standing == record.Cancelled || s.Standing == record.Expired || s.Released {
-			return s, fmt.Errorf("delivery %s is %s, and %d of %d recipients had signed", id.Short(), s.Standing, complete, named)
+			return s, fault.NotFound.Errorf("delivery %s is %s, and %d of %d recipients had signed", id.Short(), s.Standing, complete, named)
 		}
 		if now := fmt.Sprint(s.State, s.Recipients); now != seen {
 			seen = now

@@ -9,16 +9,24 @@ import (
 )
 
 // drives are the mount points of all that the user has sent and received.
-func (a *Account) drives() home.Places { return a.Home.Places("drives", "used") }
+func (a *Account) drives() home.Places { return a.Home.Drives() }
 
 // Receive is [recipient.Receive], unless the folder lies where an earlier
 // transfer found a drive and none is mounted.
 func (a *Account) Receive(ctx context.Context, options recipient.Options) (recipient.Result, error) {
-	if err := a.drives().CheckMounted(options.Out); err != nil {
+	if err := a.UseDrive(options.Out); err != nil {
 		return recipient.Result{}, err
 	}
-	if _, mount, err := disk.Locate(options.Out); err == nil {
+	return recipient.Receive(ctx, options)
+}
+
+// UseDrive makes that check of a folder, and notes its drive for later transfers.
+func (a *Account) UseDrive(folder string) error {
+	if err := a.drives().CheckMounted(folder); err != nil {
+		return err
+	}
+	if _, mount, err := disk.Locate(folder); err == nil {
 		_ = a.drives().Note(mount) // a full home must not keep a package from its receipt
 	}
-	return recipient.Receive(ctx, options)
+	return nil
 }

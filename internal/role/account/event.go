@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
@@ -30,6 +31,7 @@ type Event struct {
 	Status Status
 	About  *Recipient // if it concerns one of several
 	Turn   string     // tells it from others of its kind, if that can happen again
+	again  int        // how often it has been told before, and been undone
 }
 
 // ID is the same whenever, and in whichever run, the event is noticed.
@@ -41,61 +43,77 @@ func (e Event) ID() string {
 	if e.Turn != "" {
 		id += "." + e.Turn
 	}
+	if e.again > 0 {
+		id += againMark + strconv.Itoa(e.again)
+	}
 	return id
 }
 
-// Events returns all that s shows to have happened, with causes before effects. told reports
-// whether the event with an id has been told, by which it knows what verdict was told last.
-func (s Status) Events(told func(id string) bool) (events []Event) {
-	add := func(happened bool, kind EventKind) {
-		if happened {
-			events = append(events, Event{Kind: kind, Status: s})
+// Events returns what s shows v to have happened and h has not told, with causes before effects.
+// It includes what has become true again since h told otherwise.
+func (v Viewer) Events(s Status, h History) (events []Event) {
+	h = slices.Clip(h)
+	add := func(happened bool, e Event, undoneBy func(Told) bool) {
+		if !happened {
+			return
 		}
-	}
-	var ofRecipients []Event
-	for line, r := range s.Recipients {
-		ofRecipients = append(ofRecipients, s.eventsOf(line, r)...)
+		if e, news := h.Anew(e, undoneBy); news {
+			events, h = append(events, e), append(h, e.ID())
+		}
 	}
 	// A certificate can reach the record after its holders have gone. While that is all
 	// there is to tell, the handoff waits for the relays.
 	relied := s.Custody == placement.Safe || s.Custody == placement.Short
-	add(!s.HandedOff.IsZero() && (relied || !s.held() || len(ofRecipients) > 0), HandedOff)
-	events = append(events, ofRecipients...)
-	if last, turns := s.lastVerdict(told); s.Custody != "" && s.Custody != last {
-		events = append(events, s.verdictEvent(s.Custody, turns))
+	stirred := slices.ContainsFunc(s.Recipients, func(r Recipient) bool {
+		return r.Collected || r.Standing != record.Waiting && r.Standing != record.Receiving
+	})
+	add(!s.HandedOff.IsZero() && (relied || !s.held() || stirred), Event{Kind: HandedOff, Status: s}, nil)
+	for line := range s.Recipients {
+		v.eventsOf(s, line, add)
 	}
-	add(s.Standing == record.Delivered, Delivered)
-	add(s.Standing == record.Cancelled, Cancelled)
-	add(s.Standing == record.Expired, Expired)
+	last, turns := s.lastVerdict(h)
+	add(s.Custody != "" && s.Custody != last, s.verdictEvent(s.Custody, turns), nil)
+	if end := EventKind(s.Standing); slices.Contains(ends, end) {
+		add(true, Event{Kind: end, Status: s}, func(t Told) bool { return t.Kind == Signed || t.Kind == Revoked || slices.Contains(ends, t.Kind) })
+	}
 	return events
 }
 
-// eventsOf returns those of one line of s. A team has them for each member.
-func (s Status) eventsOf(line int, house Recipient) (events []Event) {
-	add := func(happened bool, kind EventKind, about Recipient) {
-		var turn string
-		if about.Link { // one key may own several
-			turn = strconv.Itoa(line)
-		}
+// ends are the events that are called as a delivery's standing.
+var ends = []EventKind{Delivered, Cancelled, Expired}
+
+// eventsOf passes on those of one line of s. A team has them for each member.
+func (v Viewer) eventsOf(s Status, line int, add func(bool, Event, func(Told) bool)) {
+	house, link := s.Recipients[line], ""
+	if house.Link { // one key may own several
+		link = strconv.Itoa(line)
+	}
+	event := func(kind EventKind, about Recipient) Event {
+		turn := link
 		if about.State == record.Failed && kind == RecipientFailed || about.State == record.Revoked && kind == Revoked {
 			turn += "t" + strconv.FormatInt(about.Time.UnixMilli(), 10)
 		}
-		if happened {
-			events = append(events, Event{kind, s, &about, turn})
+		if about.Name, about.Team = house.Name, house.Team; s.From != v.ID { // the sender has named its links and teams
+			about.Name = v.Contacts.NameOf(about.ID)
 		}
+		return Event{Kind: kind, Status: s, About: &about, Turn: turn}
 	}
 	people := []Recipient{house}
 	if house.Team != nil {
 		people = house.Team
 	}
-	for _, r := range people {
-		r.Name, r.Team = house.Name, house.Team
-		add(r.Collected, Collected, r)
-		add(r.Standing == record.Failed, RecipientFailed, r)
-		add(r.Standing == record.Complete, Signed, r)
+	undoneBy := func(kinds ...EventKind) func(Told) bool {
+		return func(t Told) bool {
+			ofLink, _, _ := strings.Cut(t.turn, "t")
+			return slices.Contains(kinds, t.Kind) && ofLink == link && slices.ContainsFunc(people, func(r Recipient) bool { return r.ID.String() == t.about })
+		}
 	}
-	add(house.Standing == record.Revoked, Revoked, house)
-	return events
+	for _, r := range people {
+		add(r.Collected, event(Collected, r), nil)
+		add(r.Standing == record.Failed, event(RecipientFailed, r), undoneBy(Revoked))
+		add(r.Standing == record.Complete, event(Signed, r), undoneBy(Revoked))
+	}
+	add(house.Standing == record.Revoked, event(Revoked, house), undoneBy(Signed, RecipientFailed))
 }
 
 // verdictEvent returns the change to v that follows so many others.
@@ -108,10 +126,10 @@ func (s Status) verdictEvent(v placement.Verdict, turns int) Event {
 }
 
 // lastVerdict follows the changes that have been told. Before any, a delivery is taken for safe.
-func (s Status) lastVerdict(told func(id string) bool) (last placement.Verdict, turns int) {
+func (s Status) lastVerdict(h History) (last placement.Verdict, turns int) {
 	verdicts := []placement.Verdict{placement.Lost, placement.Endangered, placement.Short, placement.Safe, Unknown}
 	for last = placement.Safe; ; turns++ {
-		at := slices.IndexFunc(verdicts, func(v placement.Verdict) bool { return told(s.verdictEvent(v, turns).ID()) })
+		at := slices.IndexFunc(verdicts, func(v placement.Verdict) bool { return slices.Contains(h, s.verdictEvent(v, turns).ID()) })
 		if at < 0 {
 			return last, turns
 		}

@@ -4,11 +4,11 @@ import (
 	"context"
 	"math"
 	"slices"
-	"strings"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/home"
 )
 
 // withoutOutcasts returns who's people, but for those who were revoked alone and come only
@@ -39,10 +39,7 @@ func (a *Account) crowds(who Who) (crowds [][]identity.ID, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	for word := range strings.SplitSeq(strings.Join(who.People, ","), ",") {
-		if strings.TrimSpace(word) == "" {
-			continue
-		}
+	for _, word := range home.Words(who.People) {
 		crowd, err := book.Resolve(word)
 		if err != nil {
 			return nil, err

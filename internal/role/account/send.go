@@ -29,10 +29,12 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 			"mount it and run the same command again; to send what is there now, add --again")
 	}
 	for _, given := range Sources(options) {
-		if folder, note := drives.AbsentDrive(given); folder != "" {
-			if err := absent(folder, note); err != nil {
-				return sender.Result{}, err
-			}
+		folder, note, err := drives.AbsentDrive(given)
+		if folder != "" {
+			err = absent(folder, note)
+		}
+		if err != nil {
+			return sender.Result{}, err
 		}
 		if _, mount, unknown := disk.Locate(given); unknown == nil { // the scan says what is wrong with a path
 			if err := drives.Note(mount); err != nil {
@@ -64,7 +66,11 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 
 // checkFolders calls absent for each folder of a source that lacks its drive, and notes the drives that are there.
 func checkFolders(drives home.Places, found *source.Source, absent func(folder, note string) error) error {
-	notes, awaited := drives.Mounts(), disk.Awaited()
+	notes, err := drives.Mounts()
+	if err != nil {
+		return err
+	}
+	awaited := disk.Awaited()
 	for folder := range found.Folders() {
 		if note, noted := notes[folder]; noted && !disk.HasDrive(folder) || awaited(folder) {
 			if err := absent(folder, note); err != nil {

@@ -19,7 +19,8 @@ func (s *send) checkExact(ctx context.Context, known *record.Record) error {
 	if !edited && !s.Exact {
 		return nil
 	}
-	last, why := s.lastRequest(), ""
+	var why string
+	last := s.lastRequest()
 	otherHolders := s.Holders.Key() != last.Holders.Key()
 	switch {
 	case s.retitled:

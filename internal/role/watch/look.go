@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/role/account"
+	"baton/internal/role/recipient"
 )
 
 // look reads the records that may have changed, and tells of what is new.
@@ -30,7 +31,7 @@ func (w *watch) look(ctx context.Context) error {
 	}
 	catalog.IDs = slices.DeleteFunc(catalog.IDs, func(id delivery.ID) bool {
 		e := w.entries[id]
-		if e != nil && !slices.Contains(trusted, e.status.From) && (e.status.Mine == "" || w.told(e.status, Untrusted)) {
+		if e != nil && !slices.Contains(trusted, e.status.From) && (e.status.Mine == "" || w.told(e.status, Untrusted) && !w.told(e.status, Arrived)) {
 			e.wanted = false
 			return true
 		}
@@ -49,7 +50,7 @@ func (w *watch) look(ctx context.Context) error {
 		}
 		if e := w.entries[s.Delivery]; e != w.fetching {
 			e.status = s
-			err = errors.Join(err, w.judge(e, slices.Contains(trusted, s.From)))
+			err = errors.Join(err, w.judge(ctx, e, slices.Contains(trusted, s.From)))
 		}
 	}
 	return err
@@ -57,23 +58,23 @@ func (w *watch) look(ctx context.Context) error {
 
 // judge decides whether a delivery is to be fetched. One that the user's key has received
 // elsewhere is fetched too, since a receipt puts no files here.
-func (w *watch) judge(e *entry, trusted bool) error {
+func (w *watch) judge(ctx context.Context, e *entry, trusted bool) error {
 	s := e.status
 	e.wanted, e.settled = false, false
 	arrived := w.told(s, Arrived)
 	switch {
 	case w.told(s, Received):
 		e.settled = true
-	case s.Mine == "" || s.HandedOff.IsZero() || closed(s) && w.past[s.Delivery] && !arrived:
+	case s.Mine == "" || s.HandedOff.IsZero() || w.past.excuses(s) && !arrived:
 		e.settled = over(s) || s.MyStanding == record.Complete
-	case trusted && arrived && w.mayBeHere(s):
-		e.wanted = true
 	case !over(s) && s.MyStanding != record.Revoked && trusted:
 		err := w.tell(s, Event{}, Arrived)
 		e.wanted = err == nil
 		return err
+	case trusted && arrived && w.mayBeHere(ctx, s):
+		e.wanted = true
 	case trusted || arrived && closed(s):
-		return w.end(e)
+		return w.end(ctx, e)
 	default:
 		err := w.tell(s, Event{}, Untrusted)
 		e.settled = err == nil && over(s)
@@ -83,17 +84,17 @@ func (w *watch) judge(e *entry, trusted bool) error {
 }
 
 // mayBeHere reports whether a kill may have come between the receipt and the event.
-func (w *watch) mayBeHere(s account.Status) bool {
-	if s.Mine != record.Complete || w.told(s, Ended) {
+func (w *watch) mayBeHere(ctx context.Context, s account.Status) bool {
+	if _, news := w.news(s, Event{}, Ended); s.MyStanding != record.Complete || !news {
 		return false
 	}
-	_, err := os.Lstat(w.folder(s))
-	return err == nil && s.MyStanding == record.Complete
+	path, err := w.Folder.find(ctx, s, nil)
+	return path != "" || err != nil // the fetch says what is wrong
 }
 
-// end tells why a delivery will not be received. One who is revoked may be named again, so
-// the delivery's own end is another event.
-func (w *watch) end(e *entry) error {
+// end tells why a delivery will not be received, and deletes its partial data once it is over.
+// One who is revoked may be named again, so the delivery's own end is another event.
+func (w *watch) end(ctx context.Context, e *entry) error {
 	s, event := e.status, Event{}
 	switch {
 	case s.MyStanding == record.Revoked:
@@ -105,32 +106,60 @@ func (w *watch) end(e *entry) error {
 	default:
 		event.Err = fault.NotFound.Errorf("it is %s", s.Standing)
 	}
-	if e.wanted = false; !w.Told(eventOf(s, event, Ended).ID()) {
-		if err := w.tell(s, event, Ended); err != nil {
-			return err
+	_, news := w.news(s, event, Ended)
+	if e.wanted = false; w.told(s, Arrived) && (news || over(s)) {
+		if event.Path = w.remains(ctx, s); ctx.Err() != nil {
+			return context.Cause(ctx)
 		}
-		if s.MyStanding != record.Revoked && s.Standing != record.Cancelled { // what the sender has taken back is not missed
-			e.missed = event.Err
-		}
+	}
+	if err := w.tell(s, event, Ended); err != nil {
+		return err
+	}
+	if news && s.MyStanding != record.Revoked && s.Standing != record.Cancelled { // what the sender has taken back is not missed
+		e.missed = event.Err
 	}
 	e.settled = over(s)
 	return nil
 }
 
-func eventOf(s account.Status, e Event, kind account.EventKind) Event {
+// remains returns the package of a delivery that has ended, if it had got its final name by then.
+func (w *watch) remains(ctx context.Context, s account.Status) string {
+	path, err := w.Folder.find(ctx, s, func(place string) (err error) {
+		if over(s) {
+			err = w.Discard(s.Delivery, place)
+		}
+		for _, line := range recipient.Leftovers(w.Account.Home, s.Delivery) {
+			w.Account.Progress.Warn(line)
+		}
+		return err
+	})
+	if err != nil && ctx.Err() == nil {
+		w.Account.Progress.Warn(fmt.Sprintf("delivery %s may have left files: %s", s.Delivery.Short(), err))
+	}
+	return path
+}
+
+// undoneBy has the kinds after which an event is told again, if it is so again.
+var undoneBy = map[account.EventKind][]account.EventKind{
+	Arrived: {Untrusted, Ended}, Untrusted: {Arrived, Ended}, Failed: {Arrived}, Ended: {Arrived, Untrusted, Failed},
+}
+
+// news returns e as an event of a kind about s, and whether that is to be told.
+func (w *watch) news(s account.Status, e Event, kind account.EventKind) (_ Event, news bool) {
 	e.Kind, e.Status = kind, s
-	return e
+	e.Event, news = w.History(s.Delivery).Anew(e.Event, func(t account.Told) bool { return slices.Contains(undoneBy[kind], t.Kind) })
+	return e, news
 }
 
 func (w *watch) told(s account.Status, kind account.EventKind) bool {
-	return w.Told(eventOf(s, Event{}, kind).ID())
+	return w.History(s.Delivery).Has(kind)
 }
 
 func (w *watch) tell(s account.Status, e Event, kind account.EventKind) error {
-	if e = eventOf(s, e, kind); w.Told(e.ID()) {
-		return nil
+	if e, news := w.news(s, e, kind); news {
+		return w.Tell(e)
 	}
-	return w.Tell(e)
+	return nil
 }
 
 // A trouble keeps the watch from looking.
@@ -153,9 +182,9 @@ func (w *watch) note(ctx context.Context, err error) {
 	}
 	var none account.Status
 	spell := w.openSpell()
-	blocked := w.Told(eventOf(none, spell, Blocked).ID())
+	_, unblocked := w.news(none, spell, Blocked)
 	switch spell.Err = err; {
-	case err == nil && blocked:
+	case err == nil && !unblocked:
 		_ = w.tell(none, spell, Unblocked) // or at the next look
 	case err != nil && (!fault.Later.Has(err) || time.Since(w.trouble.since) >= w.Account.Home.Network.Timers.Heartbeat):
 		_ = w.tell(none, spell, Blocked) // likewise
@@ -166,7 +195,7 @@ func (w *watch) note(ctx context.Context, err error) {
 func (w *watch) openSpell() (spell Event) {
 	for ; ; w.spells++ {
 		spell.Turn = strconv.Itoa(w.spells + 1)
-		if !w.Told(eventOf(account.Status{}, spell, Unblocked).ID()) {
+		if _, open := w.news(account.Status{}, spell, Unblocked); open {
 			return spell
 		}
 	}

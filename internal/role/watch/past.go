@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -13,8 +14,15 @@ import (
 )
 
 // The past of a watch is the deliveries that had been received, or had ended, when it first
-// looked. It owes nothing for those, and files or an event for every other.
+// looked. It owes nothing for those, and files or an event for every other. One from
+// which the user was only revoked is in it as false: the sender may undo that.
 type past map[delivery.ID]bool
+
+// excuses reports whether the watch owes nothing for s as it stands now.
+func (p past) excuses(s account.Status) bool {
+	forGood, has := p[s.Delivery]
+	return forGood && closed(s) || has && s.MyStanding == record.Revoked
+}
 
 // maxPastBytes has room for a million deliveries.
 const maxPastBytes = 80 << 20
@@ -30,12 +38,14 @@ func readPast(file string) (p past, _ error) {
 	return p, fault.Local.Wrap(err)
 }
 
-// notePast takes all of the user's deliveries, at the first look.
+// notePast takes all of the user's deliveries, at the first look. An earlier run
+// may have noted none, and what has come and gone since that began is no past.
 func (w *watch) notePast(statuses []account.Status) error {
 	p := past{}
 	for _, s := range statuses {
-		if closed(s) && !w.told(s, Arrived) {
-			p[s.Delivery] = true
+		cameSince := !w.Began.IsZero() && s.Mine != record.Complete && !s.HandedOff.Before(w.Began.Truncate(time.Second))
+		if closed(s) && !w.told(s, Arrived) && !cameSince {
+			p[s.Delivery] = over(s) || s.Mine == record.Complete
 		}
 	}
 	data, err := json.Marshal(p)

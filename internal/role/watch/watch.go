@@ -3,19 +3,18 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/role/account"
+	"baton/internal/system/wait"
 )
 
 // What a watch tells of.
@@ -49,20 +48,23 @@ type Event struct {
 type Config struct {
 	// Account reads the records. Its tracker gets the warnings.
 	Account  *account.Account
-	Out      string
-	Lock     *Lock         // on Out
+	Folder   *Folder
+	Began    time.Time     // when an earlier run first watched it, if one has
 	PastFile string        // keeps what had ended before the first look
 	Every    time.Duration // between looks at the record nodes
+	Patience time.Duration // of Once with an outage; 0 or less is for ever
 	Once     bool          // try what is there now, and return
 
-	// Trusted is asked at each look, so that a change to a group takes effect.
+	// Trusted is asked at each look and during a download, so that a change to a group takes effect.
 	Trusted func() ([]identity.ID, error)
 	// Fetch receives a delivery into dir, or gives up when it stalls. It is called
 	// for one delivery at a time.
 	Fetch func(ctx context.Context, id delivery.ID, dir string) (Fetched, error)
-	// Tell gets an event that Told does not know. Told knows it from then on, also in later runs.
-	Tell func(Event) error
-	Told func(eventID string) bool
+	// Discard deletes the partial data that Fetch has left in dir.
+	Discard func(id delivery.ID, dir string) error
+	// Tell gets an event that is not in its delivery's History. It is from then on, also in later runs.
+	Tell    func(Event) error
+	History func(delivery.ID) account.History
 }
 
 // An entry is what the watch knows of one delivery.
@@ -90,7 +92,7 @@ type watch struct {
 	spells   int // of trouble, whose end has been told
 }
 
-// Run watches until ctx ends, and then returns nil. No outage and no delivery
+// Run watches until ctx ends, and then returns nil, unless that was for a timeout. No outage and no delivery
 // ends it. With Once it returns the failures of all deliveries.
 func Run(ctx context.Context, config Config) error {
 	w := &watch{Config: config, entries: map[delivery.ID]*entry{}}
@@ -108,6 +110,9 @@ func Run(ctx context.Context, config Config) error {
 		case <-ctx.Done():
 			if w.fetching != nil {
 				<-outcomes
+			}
+			if fault.Later.Has(context.Cause(ctx)) {
+				return context.Cause(ctx)
 			}
 			return nil
 		case <-looks.C:
@@ -128,10 +133,10 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (w *watch) once(ctx context.Context) error {
-	failures := []error{w.look(ctx)}
+	failures := []error{w.lookPatiently(ctx)}
 	for _, e := range w.due() {
 		done := w.fetch(ctx, e, e.status)
-		if w.conclude(ctx, done); done.err != nil {
+		if w.conclude(ctx, done); done.err != nil && !errors.Is(done.err, errDistrusted) {
 			failures = append(failures, fmt.Errorf("delivery %s: %w", e.status.Delivery.Short(), done.err))
 		}
 	}
@@ -141,6 +146,20 @@ func (w *watch) once(ctx context.Context) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// lookPatiently waits out passing trouble for as long as a try would.
+func (w *watch) lookPatiently(ctx context.Context) error {
+	var since time.Time
+	for {
+		err := w.look(ctx)
+		if since = cmp.Or(since, time.Now()); !fault.Later.Has(err) || w.Patience > 0 && time.Since(since) >= w.Patience {
+			return err
+		}
+		if err := wait.Sleep(ctx, min(w.Every, time.Second)); err != nil {
+			return err
+		}
+	}
 }
 
 // due returns what can be fetched now: first what has failed least, then the oldest.
@@ -159,25 +178,41 @@ func (w *watch) due() (due []*entry) {
 	return due
 }
 
-// folder gives each delivery a place of its own, so that no sender chooses a
-// name in Out, and two packages of one name never meet. One that is begun stays,
-// though a late stamp may move the date of the handoff.
-func (w *watch) folder(s account.Status) string {
-	suffix := "_" + s.Delivery.Short()
-	entries, _ := os.ReadDir(w.Out) // the fetch says what is wrong with it
-	for _, entry := range entries {
-		if date, same := strings.CutSuffix(entry.Name(), suffix); same && len(date) == len(time.DateOnly) {
-			return filepath.Join(w.Out, entry.Name())
-		}
+// errDistrusted ends the download of a delivery whose sender is no longer trusted.
+var errDistrusted = errors.New("its sender is no longer trusted")
+
+// trustEvery is how soon a download ends for that, however far apart the looks are.
+const trustEvery = 500 * time.Millisecond
+
+func (w *watch) checkTrust(s account.Status) error {
+	trusted, err := w.Trusted()
+	if err == nil && !slices.Contains(trusted, s.From) {
+		return errDistrusted
 	}
-	return filepath.Join(w.Out, s.Sent().Format(time.DateOnly)+suffix)
+	return err
 }
 
 func (w *watch) fetch(ctx context.Context, e *entry, s account.Status) outcome {
-	if err := w.Lock.Hold(); err != nil { // Out is not made again, which could fill the disk under a lost mount
+	if err := w.checkTrust(s); err != nil {
 		return outcome{entry: e, err: err}
 	}
-	got, err := w.Fetch(ctx, s.Delivery, w.folder(s))
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for wait.Sleep(ctx, trustEvery) == nil {
+			if err := w.checkTrust(s); err != nil {
+				cancel(err)
+			}
+		}
+	}()
+	place, err := w.Folder.enter(ctx, s)
+	if err != nil {
+		return outcome{entry: e, err: err}
+	}
+	got, err := w.Fetch(ctx, s.Delivery, place)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
 	return outcome{e, got, err}
 }
 
@@ -191,6 +226,12 @@ func (w *watch) conclude(ctx context.Context, done outcome) {
 	if ctx.Err() != nil {
 		return
 	}
+	if errors.Is(done.err, errDistrusted) {
+		if err := w.judge(ctx, done.entry, false); err != nil {
+			w.note(ctx, err)
+		}
+		return
+	}
 	done.failures++
 	pause := min(min(w.Every, longestPause)<<min(done.failures, 20), longestPause)
 	done.notUntil = time.Now().Add(pause)
@@ -200,7 +241,7 @@ func (w *watch) conclude(ctx context.Context, done outcome) {
 	var err error
 	switch refused := fault.NotFound.Has(done.err); {
 	case refused && over(done.status):
-		err = w.end(done.entry)
+		err = w.end(ctx, done.entry)
 	case !refused || done.failures > 1: // after the first refusal, the next look may tell of an end
 		err = w.tell(done.status, Event{Err: done.err}, Failed)
 	}

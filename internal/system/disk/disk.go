@@ -29,17 +29,17 @@ func (d Disk) FS() FS {
 	return d.Through
 }
 
-// WriteFile replaces path with data. Once it returns nil, the file survives a
+// WriteFile replaces path with data, under perm less the umask. Once it returns nil, the file survives a
 // power cut. After an error or a crash, path has its old content or the new.
 func (d Disk) WriteFile(path string, data []byte, perm fs.FileMode) error {
 	dir := filepath.Dir(path)
 	name := filepath.Join(dir, "."+filepath.Base(path)+"."+rand.Text()[:10]+".tmp")
-	temp, err := d.FS().OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	temp, err := d.FS().OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, perm)
 	if err != nil {
 		return err
 	}
 	_, err = temp.WriteAt(data, 0)
-	if err = errors.Join(err, temp.Chmod(perm), temp.Sync(), temp.Close()); err == nil {
+	if err = errors.Join(err, temp.Sync(), temp.Close()); err == nil {
 		err = d.FS().SyncAfter(dir, func() error { return d.FS().Rename(name, path) })
 	}
 	if err != nil {

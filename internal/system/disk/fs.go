@@ -24,7 +24,6 @@ type File interface {
 	io.Closer
 	Name() string
 	Stat() (fs.FileInfo, error)
-	Chmod(perm fs.FileMode) error
 	Truncate(size int64) error
 	Sync() error
 }

@@ -32,6 +32,7 @@ type Tracker struct {
 	advanced time.Time     // the last Advance
 	excused  time.Duration // in all
 	covered  time.Time     // up to when
+	busy     int           // calls of Busy that are not done
 	retried  time.Time     // the last failure in Retry
 }
 
@@ -85,6 +86,21 @@ func (t *Tracker) Excuse(since time.Time, most time.Duration) {
 	t.moved, t.advanced = t.moved.Add(min(spent, time.Since(t.moved))), t.advanced.Add(min(spent, time.Since(t.advanced)))
 }
 
+// Busy stops the clock of [Tracker.Limit] until done is called. It is for work that can't
+// report its progress, and is none itself.
+func (t *Tracker) Busy() (done func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.busy++
+	began := time.Now()
+	return func() {
+		t.Excuse(began, time.Since(began))
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.busy--
+	}
+}
+
 // Wait says what holds the work up, until the next progress.
 func (t *Tracker) Wait(reason string) {
 	t.mu.Lock()
@@ -98,7 +114,12 @@ func (t *Tracker) Limit(ctx context.Context, timeout time.Duration) (context.Con
 	if timeout <= 0 {
 		return context.WithCancel(ctx)
 	}
-	return t.endWhen(ctx, fmt.Sprint("no progress for ", timeout), func() time.Duration { return timeout - time.Since(t.moved) })
+	return t.endWhen(ctx, fmt.Sprint("no progress for ", timeout), func() time.Duration {
+		if t.busy > 0 {
+			return timeout / 4
+		}
+		return timeout - time.Since(t.moved)
+	})
 }
 
 // Deadline is [Tracker.Limit] for short work: the context ends after total,

@@ -98,7 +98,7 @@ func (c *checker) allowed(cmd command) bool {
 	case cmd.Verb == history.Status:
 		return cmd.Code == exitNotFound && began(d.runs(history.Revoke, cmd.User)).Before(cmd.end)
 	case cmd.Verb == history.Wait:
-		return cmd.Code == exitOther && began(d.runs(history.Cancel, "")).Before(cmd.end)
+		return cmd.Code == exitNotFound && began(d.runs(history.Cancel, "")).Before(cmd.end)
 	case cmd.Verb == history.Widen:
 		return cmd.Code == exitOther && d.releasable().Before(cmd.end)
 	case cmd.Verb == history.Add, cmd.Verb == history.Revoke, cmd.Verb == history.Cancel:

@@ -1,0 +1,93 @@
+package notify
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/system/wait"
+)
+
+const (
+	signalLag = 250 * time.Millisecond
+	// exitTempFail is the exit code with which a command asks for another try.
+	exitTempFail = int(fault.Later)
+	// outputLag is how long a child that a command has left running is taken for the command.
+	outputLag = time.Second
+)
+
+type command struct {
+	path   string
+	output io.Writer
+}
+
+// Command returns a hook that runs program with no arguments and no shell. It
+// gets a message's body on standard input, and its variables.
+func Command(program string, output io.Writer) (Hook, error) {
+	path, err := exec.LookPath(program)
+	if err != nil {
+		return nil, fault.WithHint(fault.Usage.Wrap(err), "name one program or script, such as ./ingest.sh: it gets no arguments, and no shell reads the name")
+	}
+	return command{path, output}, nil
+}
+
+func (command) Kind() string { return "command" }
+
+func (c command) Tell(ctx context.Context, m Message) error {
+	cmd := exec.Command(c.path) //nolint:noctx // runWhole ends it, with all that it has started
+	cmd.Stdin, cmd.Env, cmd.WaitDelay = bytes.NewReader(m.Body), os.Environ(), outputLag
+	for _, variable := range m.Env {
+		cmd.Env = append(cmd.Env, string(variable))
+	}
+	flush, err := c.passOutput(cmd)
+	if err != nil {
+		return fault.Later.Wrap(err)
+	}
+	err = runWhole(ctx, cmd, m.file)
+	if flush(); err == nil || errors.Is(err, exec.ErrWaitDelay) { // it succeeded, and left a child running
+		return nil
+	} else if cmd.ProcessState.ExitCode() == exitTempFail || lacksMeans(err) {
+		return fault.Later.Wrap(err)
+	}
+	// A service manager signals the command too, and it may end first. If ctx follows, that is no failure.
+	_ = wait.Sleep(ctx, signalLag)
+	return Mendable(err)
+}
+
+// lacksMeans reports whether a command could not be started for now. It has then not failed, and later events wait.
+func lacksMeans(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.EMFILE || errno == syscall.ENFILE || errno == syscall.ENOMEM || errno == syscall.EAGAIN
+}
+
+// passOutput gives cmd a pipe that is read to its end, whatever becomes of c's output.
+func (c command) passOutput(cmd *exec.Cmd) (flush func(), _ error) {
+	if c.output == nil {
+		return func() {}, nil
+	}
+	from, to, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	cmd.Stdout, cmd.Stderr = to, to
+	passed := make(chan struct{})
+	go func() {
+		defer close(passed)
+		defer from.Close()
+		_, _ = io.Copy(struct{ io.Writer }{c.output}, struct{ io.Reader }{from})
+		_, _ = io.Copy(io.Discard, from)
+	}()
+	return func() {
+		_ = to.Close()
+		select {
+		case <-passed:
+		case <-time.After(outputLag):
+		}
+	}, nil
+}

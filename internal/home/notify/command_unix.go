@@ -1,0 +1,60 @@
+//go:build unix
+
+package notify
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"baton/internal/system/wait"
+)
+
+const (
+	// cleanupTime is how long a command gets between SIGTERM and SIGKILL.
+	cleanupTime = 5 * time.Second
+	lookEvery   = 20 * time.Millisecond
+)
+
+// runWhole runs cmd as a group of processes, all of which end with ctx. They hold a lock on the
+// file of their message, so that after a kill the next run waits for them.
+func runWhole(ctx context.Context, cmd *exec.Cmd, file string) error {
+	if lock, err := os.Open(file); err == nil {
+		defer lock.Close()
+		for began := time.Now(); errors.Is(unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) && time.Since(began) < passAfter; {
+			if err := wait.Sleep(ctx, signalLag); err != nil {
+				return err
+			}
+		}
+		defer func() { _ = unix.Flock(int(lock.Fd()), unix.LOCK_UN) }() // also for a child that is left running
+		cmd.ExtraFiles = []*os.File{lock}
+	}
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- cmd.Wait() }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	group := -cmd.Process.Pid
+	_ = unix.Kill(group, unix.SIGTERM)
+	for began := time.Now(); unix.Kill(group, 0) == nil; time.Sleep(lookEvery) {
+		if time.Since(began) > cleanupTime {
+			_ = unix.Kill(group, unix.SIGKILL)
+			break
+		}
+	}
+	return context.Cause(ctx) // a script that cleans up may exit with 0
+}

@@ -1,0 +1,107 @@
+package notify
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+	"baton/internal/system/disk"
+)
+
+// ownerName is the file that says whose hooks an outbox serves.
+const ownerName = "owner"
+
+// FirstOpened returns when the outbox in dir was made, or the zero time if it has never been opened.
+func FirstOpened(dir string) (time.Time, error) {
+	info, err := os.Stat(filepath.Join(dir, lockName)) // which nothing writes to
+	if errors.Is(err, fs.ErrNotExist) {
+		return time.Time{}, nil
+	} else if err != nil {
+		return time.Time{}, fault.Local.Wrap(err)
+	}
+	return info.ModTime(), nil
+}
+
+// warnOfStranded tells of messages that wait for a kind of hook which this run lacks.
+func (o *Outbox) warnOfStranded() error {
+	entries, err := os.ReadDir(filepath.Join(o.dir, format))
+	for _, entry := range entries {
+		if entry.Name() == ledgerName || !entry.IsDir() || slices.ContainsFunc(o.queues, func(q *queue) bool { return q.Kind() == entry.Name() }) {
+			continue
+		}
+		if waiting, _ := numbersIn(filepath.Join(o.dir, format, entry.Name())); len(waiting) > 0 { // the run that has the hook says what is wrong
+			o.tracker.Warn(fmt.Sprintf("this run has no %s, and %d of the earlier events wait for one", entry.Name(), len(waiting)))
+		}
+	}
+	return err
+}
+
+// Inherit takes over the messages that wait in the closed outboxes beside o, if they were last
+// used for the same owner, which stands for the hooks. It warns of those that it leaves.
+func (o *Outbox) Inherit(owner string) error {
+	if err := o.own(owner); err != nil {
+		o.tracker.Warn(err.Error())
+	}
+	others, err := os.ReadDir(filepath.Dir(o.dir))
+	for _, other := range others {
+		if dir := filepath.Join(filepath.Dir(o.dir), other.Name()); other.IsDir() && dir != filepath.Clean(o.dir) {
+			for _, q := range o.queues {
+				err = errors.Join(err, o.inherit(q, dir, owner))
+			}
+		}
+	}
+	return fault.Local.Wrap(err)
+}
+
+func (o *Outbox) own(owner string) error {
+	if noted, _ := disk.ReadFile(filepath.Join(o.dir, ownerName)); string(noted) == owner {
+		return nil
+	}
+	return disk.WriteFile(filepath.Join(o.dir, ownerName), []byte(owner), 0o600)
+}
+
+func (o *Outbox) inherit(q *queue, dir, owner string) error {
+	folder := filepath.Join(dir, format, q.Kind())
+	waiting, err := numbersIn(folder)
+	if len(waiting) == 0 {
+		return err
+	}
+	if theirs, _ := disk.ReadFile(filepath.Join(dir, ownerName)); string(theirs) != owner {
+		o.tracker.Warn(fmt.Sprintf("%d events in %s wait for the %s of a watch on another folder", len(waiting), printable.Text(folder), q.Kind()))
+		return nil
+	}
+	unlock, err := disk.Lock(filepath.Join(dir, lockName), "a watch that takes over its events")
+	if _, open := errors.AsType[*disk.LockedError](err); open {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer unlock()
+	from, err := openQueue(q.Hook, folder)
+	if err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, l := range slices.Clone(from.letters) {
+		if err := from.load(l); err != nil {
+			return err
+		}
+		o.last++
+		moved := &letter{posting: posting{Message: l.Message, number: o.last}}
+		q.add(moved)
+		if err := q.store(moved); err != nil {
+			return err
+		}
+		if err := from.remove(l); err != nil {
+			return err
+		}
+	}
+	return nil
+}

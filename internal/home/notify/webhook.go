@@ -1,0 +1,56 @@
+package notify
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"baton/internal/core/fault"
+)
+
+const webhookTimeout = 30 * time.Second
+
+type webhook struct{ url *url.URL }
+
+// Webhook returns a hook that posts each message's body to address, and follows
+// no redirect. Its errors show only the host, since the rest is often a secret.
+func Webhook(address string) (Hook, error) {
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "https" && parsed.Scheme != "http" {
+		return nil, fault.Usage.Errorf("a webhook's address starts with https:// or http:// and a host")
+	}
+	return webhook{parsed}, nil
+}
+
+func (webhook) Kind() string { return "webhook" }
+
+func (w webhook) Tell(ctx context.Context, m Message) error {
+	ctx, cancel := context.WithTimeout(ctx, webhookTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url.String(), bytes.NewReader(m.Body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Idempotency-Key", m.ID)
+	if user := w.url.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+	}
+	response, err := http.DefaultTransport.RoundTrip(request) // a client's errors would quote the address, or where it redirects to
+	if err != nil {
+		return fault.Later.Errorf("%s: %w", w.url.Host, err)
+	}
+	defer response.Body.Close()
+	err = fmt.Errorf("%s answers %d %s", w.url.Host, response.StatusCode, http.StatusText(response.StatusCode))
+	switch code := response.StatusCode; {
+	case code/100 == 2:
+		return nil
+	case code == http.StatusBadRequest || code == http.StatusRequestEntityTooLarge || code == http.StatusUnprocessableEntity:
+		return err // it refuses this event, and may take the next
+	}
+	return fault.Later.Wrap(err)
+}

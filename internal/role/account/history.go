@@ -1,0 +1,41 @@
+package account
+
+import (
+	"slices"
+	"strings"
+)
+
+// againMark parts an event's id from the count of its earlier comings.
+const againMark = ".again"
+
+// A History is the ids of the events that have been told of one delivery, oldest first.
+type History []string
+
+// A Told is an event as far as its id shows it. about and turn are those of an event about a recipient.
+type Told struct {
+	Kind        EventKind
+	about, turn string
+}
+
+func parseID(id string) Told {
+	id, _, _ = strings.Cut(id, againMark)
+	parts := append(strings.Split(id, "."), "", "", "")
+	return Told{EventKind(parts[1]), parts[2], parts[3]}
+}
+
+// Has reports whether an event of a kind has been told.
+func (h History) Has(kind EventKind) bool {
+	return slices.ContainsFunc(h, func(id string) bool { return parseID(id).Kind == kind })
+}
+
+// Anew reports whether e is news: it was never told, or something that undoes it has been told since.
+// It then returns e with an id that has not been used. undoes may be nil.
+func (h History) Anew(e Event, undoes func(Told) bool) (_ Event, news bool) {
+	first, since := e.ID(), 0
+	for i, id := range h {
+		if rest, same := strings.CutPrefix(id, first); same && (rest == "" || strings.HasPrefix(rest, againMark)) {
+			e.again, since = e.again+1, i+1
+		}
+	}
+	return e, e.again == 0 || undoes != nil && slices.ContainsFunc(h[since:], func(id string) bool { return undoes(parseID(id)) })
+}

@@ -1,0 +1,117 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+	"baton/internal/role/account"
+	"baton/internal/system/wait"
+)
+
+// A Folder is where a watch puts deliveries. It may be a share that stops answering, and nothing
+// can end a system call there. So each use has a limit, and at most one is ever left behind.
+type Folder struct {
+	lock
+	patience time.Duration // 0 or less is for ever
+	turn     chan struct{}
+}
+
+// OpenFolder locks dir against other watches. The caller closes it.
+func OpenFolder(ctx context.Context, dir string, patience time.Duration, warn func(string)) (*Folder, error) {
+	f := &Folder{lock{dir: dir, warn: warn}, patience, make(chan struct{}, 1)}
+	_, err := f.use(ctx, func() (string, error) { return "", f.hold() })
+	return f, err
+}
+
+// Close gives up the lock, unless the folder does not answer.
+func (f *Folder) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_, _ = f.use(ctx, func() (string, error) { f.release(); return "", nil })
+}
+
+// use returns the path that work gives.
+func (f *Folder) use(ctx context.Context, work func() (string, error)) (string, error) {
+	if f.patience > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, f.patience, fault.Later.Errorf("the files at %s do not answer", printable.Text(f.dir)))
+		defer cancel()
+	}
+	select {
+	case f.turn <- struct{}{}:
+	case <-ctx.Done():
+		return "", context.Cause(ctx)
+	}
+	var path string
+	var err error
+	done := make(chan struct{})
+	go func() {
+		path, err = work()
+		<-f.turn
+		close(done)
+	}()
+	if err := wait.Until(ctx, done); err != nil {
+		return "", err
+	}
+	return path, err
+}
+
+// enter returns the place of a delivery that is to be fetched. It does not make the
+// folder again, which could fill the disk under a lost mount.
+func (f *Folder) enter(ctx context.Context, s account.Status) (string, error) {
+	return f.use(ctx, func() (string, error) {
+		if err := f.hold(); err != nil {
+			return "", err
+		}
+		return f.placeOf(s)
+	})
+}
+
+// placeOf gives each delivery a place of its own, so that no sender chooses a
+// name in the folder, and two packages of one name never meet. One that is begun stays,
+// though a late stamp may move the date of the handoff.
+func (f *Folder) placeOf(s account.Status) (string, error) {
+	suffix := "_" + s.Delivery.Short()
+	entries, err := os.ReadDir(f.dir)
+	for _, entry := range entries {
+		if date, same := strings.CutSuffix(entry.Name(), suffix); same && len(date) == len(time.DateOnly) {
+			return filepath.Join(f.dir, entry.Name()), nil
+		}
+	}
+	return filepath.Join(f.dir, s.Sent().Format(time.DateOnly)+suffix), fault.Local.Wrap(err)
+}
+
+// find returns a delivery's package, or "" if it does not have its final name here. It first calls
+// tidy with the delivery's place, unless that is nil, and then removes the place if it is empty.
+func (f *Folder) find(ctx context.Context, s account.Status, tidy func(place string) error) (string, error) {
+	return f.use(ctx, func() (string, error) {
+		place, err := f.placeOf(s)
+		if err != nil {
+			return "", err
+		}
+		var kept error
+		if tidy != nil {
+			kept = tidy(place)
+		}
+		entries, err := os.ReadDir(place)
+		if errors.Is(err, fs.ErrNotExist) {
+			return "", kept
+		}
+		for _, entry := range entries {
+			if partial, _ := filepath.Match(".baton-*.partial", entry.Name()); !partial {
+				return filepath.Join(place, entry.Name()), kept
+			}
+		}
+		if err == nil && len(entries) == 0 && tidy != nil {
+			err = os.Remove(place)
+		}
+		return "", errors.Join(kept, fault.Local.Wrap(err))
+	})
+}

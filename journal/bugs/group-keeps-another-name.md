@@ -1,0 +1,9 @@
+# A group kept another name than the one given
+- Rows: none
+- Scripts: group-keeps-another-name
+- Tests: its scripts
+- State: mended
+- Cost: none
+
+A model that tested contacts found it. `group add` turned names into ids and back, which gave the first name in the alphabet. When the contact that was
+meant got a new id, the group went on sending to the old key. A group now keeps the name that was typed or listed.

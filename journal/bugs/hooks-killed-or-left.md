@@ -1,0 +1,13 @@
+# Hooks were killed at work, or outlived their watch
+- Rows: C9, D5
+- Scripts: timeout-kills-working-hook, hook-outlives-watch, closed-stderr-kills-hook
+- Tests: its scripts
+- State: mended
+- Cost: a hook can't read from the terminal, and one that hangs is not ended by `--timeout`
+
+Models that tested hooks found these.
+
+- `--timeout` killed a hook that worked for longer, at every run. The clock now stops while a program or a function runs. A webhook that is slow still counts as away.
+- A stop killed only the hook's shell, so its copy ran on beside the next run's. A hook is now a process group, which gets SIGTERM and after 5 s SIGKILL.
+  It inherits a lock on its event's file, so after a kill of baton the next run waits for it.
+- A hook wrote straight to baton's standard error, and died when that was closed. It now writes to a pipe that baton always reads.

@@ -1,0 +1,17 @@
+# A hook's last event was false
+- Rows: B12
+- Scripts: reopened-never-told-delivered, signer-added-again-stays-revoked, second-revocation-not-told, ended-though-files-are-here, wait-tells-short-at-once
+- Tests: TestWhatIsSoAgainIsToldAgain
+- State: mended
+- Cost: none
+
+A model that tested `watch`, hooks and JSON found these. An event's id named a state, so the second coming of that state was taken for told.
+
+The outbox now keeps the order in which a delivery's events were posted. An event is told again, with `.again` and a count after its first id,
+if something that undoes it has been told since. First ids are as they were, so an upgrade repeats nothing. Earlier versions' marks are ordered by their times.
+
+- A watch read the title from the network after the receipt. For one who was revoked just then that failed, and passed for the delivery's end.
+  It now takes the home's copy, and `ended` names a package that has its final name.
+- A wait that was started again knew no earlier verdict, so it told `short` at once. It starts from the one that was told last.
+
+An event on which a command failed is still repeated after later ones, as documented; its `time` shows its age.
