@@ -62,6 +62,7 @@ func TestAReceiveThatIsRerunAfterAFailedSyncSignsOnlyForWhatIsOnTheDevice(t *tes
 		"a large file":        {baddisk.Ext4, 1, 5_000_001, frameText},
 		"the names of files":  {baddisk.NoJournal, 200, 5_000, "frame-0003.dpx"},
 		"the package's place": {baddisk.NoJournal, 5, 5_000, "next-to-the-package"},
+		"with a user's file":  {baddisk.NoJournal, 5, 5_000, "next-to-the-package"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -81,8 +82,15 @@ func TestAReceiveThatIsRerunAfterAFailedSyncSignsOnlyForWhatIsOnTheDevice(t *tes
 			ct.Fails(t, bob.Run(t.Context(), "receive", id, "--out", out), 5, "input/output error")
 			_ = baddisk.Run("sync", "-f", out) // all that is pending fails too
 			d.Mend()
+			mine := filepath.Join(out, "the-reel", "notes")
+			if name == "with a user's file" {
+				ct.Check(t, os.WriteFile(mine, nil, 0o600))
+			}
 			got := receiveAtLast(t, bob, id, out)
 			d.PowerCut()
+			if name == "with a user's file" {
+				ct.Check(t, os.Remove(mine))
+			}
 			ct.Check(t, want.Check(got.Path))
 		})
 	}

@@ -25,7 +25,7 @@ const (
 	treeName     = "tree"
 	movingFolder = "moving" // holds an entry of the tree for an instant
 	readyMark    = "ready"  // the tree passed its checks and may hold content
-	sealedMark   = "sealed" // the tree is whole and synced, and is moving to its final name
+	sealedMark   = "sealed" // a merge has begun, so what the tree lacks was moved to its final name
 )
 
 // ErrBusy means that another process has the partial data.
@@ -34,6 +34,7 @@ var ErrBusy = errors.New("already receiving this delivery")
 // An area is the locked temporary folder of one package.
 type area struct {
 	dir     *os.Root // the folder that the package arrives in; nil once closed
+	own     *os.Root // the area itself, so that no link leads out of it
 	since   *os.File // dir again, open from the start so that syncAll reports every failed write
 	dirPath string
 	name    string
@@ -89,8 +90,8 @@ func (a *area) claim(warn *warner) error {
 	if err := a.dir.Mkdir(a.name, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return tree.Failure("receive into", a.dirPath, err)
 	}
-	if info, err := a.dir.Lstat(a.name); err != nil || !info.IsDir() {
-		return tree.Failure("keep partial data in", a.path(""), errors.New("something else has that name"))
+	if err := a.enter(); err != nil {
+		return fault.WithHint(tree.Failure("keep partial data in", a.path(""), err), "move it away, or receive into another folder")
 	}
 	switch locked, err := a.volume.tryLock(a.lock); {
 	case unsupported(err):
@@ -103,7 +104,41 @@ func (a *area) claim(warn *warner) error {
 	host, _ := os.Hostname()
 	owner := fmt.Appendf(nil, "process %d on %s", os.Getpid(), host)
 	// A full disk must not keep a finished package from its receipt.
-	_ = a.dir.WriteFile(a.inner(ownerName), owner, 0o600)
+	_ = a.own.WriteFile(ownerName, owner, 0o600)
+	return nil
+}
+
+var errNotOurs = errors.New("something that baton did not make has that name")
+
+// enter opens the area, unless somebody else has made it: anyone can know its name.
+func (a *area) enter() error {
+	info, err := a.dir.Lstat(a.name)
+	if err != nil {
+		return err
+	} else if !info.IsDir() {
+		return errNotOurs
+	}
+	if a.own, err = a.dir.OpenRoot(a.name); err != nil {
+		return err
+	}
+	if info, err = a.own.Stat("."); err != nil {
+		return err
+	}
+	if err := checkOwner(a.own, info); err != nil {
+		return err
+	}
+	for name, kind := range map[string]fs.FileMode{
+		lockName: 0, ownerName: 0, stateName: 0, readyMark: 0, sealedMark: 0, treeName: fs.ModeDir, movingFolder: fs.ModeDir,
+	} {
+		if info, err := a.own.Lstat(name); err == nil && info.Mode().Type() != kind {
+			return errNotOurs
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if info.Mode().Perm()&0o077 != 0 {
+		_ = a.own.Chmod(".", 0o700) // not every file system has modes
+	}
 	return nil
 }
 
@@ -118,7 +153,7 @@ func (a *area) lockIsInPlace() bool {
 }
 
 func (a *area) busy() error {
-	owner, _ := a.dir.ReadFile(a.inner(ownerName))
+	owner, _ := a.own.ReadFile(ownerName)
 	if len(owner) == 0 {
 		owner = []byte("another process")
 	}
@@ -130,20 +165,22 @@ func (a *area) busy() error {
 func (a *area) inner(name string) string { return filepath.Join(a.name, name) }
 func (a *area) path(name string) string  { return filepath.Join(a.dirPath, a.name, name) }
 
-func (a *area) has(name string) bool {
-	if a.closed() {
-		return false
+// has reports whether any of these is there.
+func (a *area) has(names ...string) (bool, error) {
+	for _, name := range names {
+		if _, err := a.own.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
+			return err == nil, tree.Failure("examine", a.path(name), err)
+		}
 	}
-	_, err := a.dir.Lstat(a.inner(name))
-	return err == nil
+	return false, nil
 }
 
 // mark sets a mark, durably.
 func (a *area) mark(name string) error {
-	if a.has(name) {
-		return nil
+	if set, err := a.has(name); set || err != nil {
+		return err
 	}
-	err := a.dir.WriteFile(a.inner(name), nil, 0o600)
+	err := a.own.WriteFile(name, nil, 0o600)
 	if err == nil {
 		err = a.volume.syncFolder(a.dir, a.name)
 	}
@@ -153,7 +190,7 @@ func (a *area) mark(name string) error {
 // clear removes these, in order.
 func (a *area) clear(names ...string) error {
 	for _, name := range names {
-		if err := a.dir.RemoveAll(a.inner(name)); err != nil {
+		if err := a.own.RemoveAll(name); err != nil {
 			return tree.Failure("remove", a.path(name), err)
 		}
 	}
@@ -165,10 +202,10 @@ func (a *area) reset() error {
 	if err := a.clear(readyMark, sealedMark, stateName, treeName, movingFolder); err != nil {
 		return err
 	}
-	return tree.Failure("create", a.path(treeName), a.dir.Mkdir(a.inner(treeName), 0o700))
+	return tree.Failure("create", a.path(treeName), a.own.Mkdir(treeName, 0o700))
 }
 
-// remove deletes the area and closes it. The marks go first, so that a kill
+// remove deletes the area, durably, and closes it. The marks go first, so that a kill
 // can't leave them on a tree with files missing.
 func (a *area) remove() error {
 	if a.closed() {
@@ -178,18 +215,24 @@ func (a *area) remove() error {
 	if err := a.clear(readyMark, sealedMark, treeName, stateName); err != nil {
 		return err
 	}
-	if a.dir.RemoveAll(a.name) == nil {
-		return nil
-	}
 	// Windows and network shares keep a name for as long as its file is open.
-	_ = a.lock.Close()
-	return a.clear("")
+	_ = a.own.Close()
+	if a.dir.RemoveAll(a.name) != nil {
+		_ = a.lock.Close()
+		if err := a.dir.RemoveAll(a.name); err != nil {
+			return tree.Failure("remove", a.path(""), err)
+		}
+	}
+	return a.syncDir()
 }
 
 func (a *area) close() {
 	if !a.closed() {
 		_ = a.lock.Close()
 		_ = a.since.Close()
+		if a.own != nil {
+			_ = a.own.Close()
+		}
 		_ = a.dir.Close()
 		a.dir = nil
 	}

@@ -179,9 +179,9 @@ func (s *stage) removeStrays(ctx context.Context) error {
 		return err
 	}
 	for _, path := range strays {
-		inner, err := filepath.Rel(s.area.dirPath, path)
+		inner, err := filepath.Rel(s.area.path(""), path)
 		if err == nil {
-			err = s.area.dir.RemoveAll(inner)
+			err = s.area.own.RemoveAll(inner)
 		}
 		if err != nil {
 			return tree.Failure("remove", path, err)

@@ -84,10 +84,18 @@ func (d *Dest) syncExisting(ctx context.Context) error {
 	if err := d.sync(ctx, d.final.tree, false); err != nil {
 		return err
 	}
-	if err := d.area.syncDir(); err != nil {
+	if err := d.refuseChanged(ctx); err != nil {
 		return err
 	}
-	return d.refuseChanged(ctx)
+	if len(d.moved) > 0 {
+		if err := d.rewriteMoved(ctx); err != nil {
+			return err
+		}
+		if err := d.sync(ctx, d.final.tree, false); err != nil {
+			return err
+		}
+	}
+	return d.syncMoves(d.moved)
 }
 
 func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {

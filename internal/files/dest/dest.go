@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -45,6 +46,7 @@ type Dest struct {
 	present findings      // under the final name, when it was opened
 	prints  []fingerprint // of those files
 	stage   *stage        // nil when the package is under its final name
+	moved   []int         // the entries that an earlier run gave their final names, and never saw synced
 
 	resumed, committed bool
 	pins               pins
@@ -78,6 +80,10 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 			return nil, err
 		}
 	}
+	if listing.IsPartial(l.Name) {
+		err := fault.Local.Errorf("the package is called %s, and baton keeps such names for its partial data", printable.Text(l.Name))
+		return nil, fault.WithHint(err, "ask the sender to send it under another name")
+	}
 	id := digest.Sum("temporary area", []byte(opts.Tag), digest.Join([]digest.Hash{l.Hash(), opts.Only.Hash()}))
 	var err error
 	if d.area, err = openArea(dir, id, v, d.warn); err != nil {
@@ -93,21 +99,16 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 
 // begin works out how far an earlier run got, and goes on from there.
 func (d *Dest) begin(ctx context.Context) error {
-	if err := d.sealIfMoved(ctx); err != nil {
-		return err
-	}
-	if d.area.has(sealedMark) {
-		if err := d.resumePublishing(ctx); err != nil {
-			return err
-		}
-	}
-	d.resumed = d.area.has(readyMark) && (d.area.has(d.stagedName(0)) || d.area.has(movingName(0)))
 	d.prints = make([]fingerprint, len(d.listing.Entries))
 	found, err := d.examine(ctx, d.final.tree, d.prints)
 	if err != nil {
 		return err
 	}
-	if d.present = found; !d.resumed && found.complete() {
+	d.present = found
+	if err := d.survey(ctx); err != nil {
+		return err
+	}
+	if found.complete() {
 		return d.uncache(ctx, d.final.tree, found)
 	}
 	if err := d.refuseConflicts(ctx, found, true); err != nil {
@@ -132,12 +133,15 @@ func (d *Dest) startStage(ctx context.Context) error {
 		return err
 	}
 	d.stage.startWriteback()
+	if err := d.copyMovedBack(ctx); err != nil {
+		return err
+	}
 	return d.area.mark(readyMark)
 }
 
 // Resumed reports whether an earlier run left partial data. None of it can be
 // trusted before it is read back and checked. ReadAt gets it from the device.
-func (d *Dest) Resumed() bool { return d.resumed }
+func (d *Dest) Resumed() bool { return d.resumed && !d.Existing() }
 
 // Existing reports whether everything wanted is already under the final name,
 // with the right kinds, sizes and link targets. The caller then checks the
@@ -155,9 +159,12 @@ func (d *Dest) TakesAnyOrder() bool {
 // PartialPath names the hidden folder that holds the partial data.
 func (d *Dest) PartialPath() string { return d.area.path("") }
 
-// StatePath names a file for the caller's own notes. It lasts as long as the
+// OpenState opens a file for the caller's own notes. It lasts as long as the
 // partial data does.
-func (d *Dest) StatePath() string { return d.area.path(stateName) }
+func (d *Dest) OpenState() (*os.File, error) {
+	f, err := d.area.own.OpenFile(stateName, os.O_RDWR|os.O_CREATE, 0o600)
+	return f, tree.Failure("open", d.area.path(stateName), err)
+}
 
 // WriteAt stores p at off in the contents, dropping the bytes of files that
 // are not wanted. They are durable only after Commit. It does not keep p.
@@ -234,7 +241,10 @@ func (d *Dest) Close() error {
 // abandon leaves the temporary area behind only if it can hold content.
 func (d *Dest) abandon() {
 	d.release()
-	if !d.area.has(readyMark) && !d.area.has(sealedMark) {
+	if d.area.closed() {
+		return
+	}
+	if marked, err := d.area.has(readyMark, sealedMark); !marked && err == nil {
 		_ = d.area.remove() // at worst an empty hidden folder stays
 	}
 	d.area.close()
@@ -251,6 +261,8 @@ func (d *Dest) release() {
 }
 
 func (d *Dest) stagedName(i int) string { return filepath.Join(treeName, d.listing.Path(i)) }
+
+func (d *Dest) stagedTree() *tree.Tree { return tree.NewIn(d.area.own, d.stagedName(0), d.listing) }
 
 func (d *Dest) checkWindowsNames() error {
 	var problems tree.Problems

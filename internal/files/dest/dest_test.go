@@ -172,7 +172,7 @@ func TestASecondReceiveNamesTheFirst(t *testing.T) {
 	p, out := pack(t, files{"film/a": "x"}), t.TempDir()
 	first, err := Open(t.Context(), out, p.listing, Options{})
 	must(t, err)
-	must(t, os.WriteFile(first.StatePath(), []byte("notes"), 0o600))
+	must(t, os.WriteFile(first.area.path(stateName), []byte("notes"), 0o600))
 	_, err = Open(t.Context(), out, p.listing, Options{})
 	refused(t, err, fmt.Sprint("process ", os.Getpid()), "already receiving")
 	must(t, first.Close())
@@ -181,7 +181,7 @@ func TestASecondReceiveNamesTheFirst(t *testing.T) {
 	}
 	second, err := Open(t.Context(), out, p.listing, Options{})
 	must(t, err)
-	if notes, err := os.ReadFile(second.StatePath()); first.Resumed() || !second.Resumed() || string(notes) != "notes" {
+	if notes, err := os.ReadFile(second.area.path(stateName)); first.Resumed() || !second.Resumed() || string(notes) != "notes" {
 		t.Errorf("did not resume: %q, %v", notes, err)
 	}
 	must(t, second.Discard())

@@ -5,12 +5,15 @@ package dest
 // this run did not write itself counts only after the steps in this file.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
 	"baton/internal/files/tree"
 	system "baton/internal/system/disk"
@@ -46,43 +49,38 @@ func movingName(i int) string { return filepath.Join(movingFolder, strconv.Itoa(
 // rewriteName moves entry i out of its folder and back, so that the next sync
 // writes its name. It also brings back one that a kill has left outside.
 func (s *stage) rewriteName(i int) error {
-	inside, outside := s.area.inner(filepath.Join(treeName, s.listing.Path(i))), s.area.inner(movingName(i))
+	inside, outside := filepath.Join(treeName, s.listing.Path(i)), movingName(i)
 	for _, move := range [][2]string{{inside, outside}, {outside, inside}} {
-		if err := s.volume.replace(s.area.dir, move[0], move[1]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.volume.replace(s.area.own, move[0], move[1]); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
 }
 
-// takeBack undoes the moves of a run that never saw them synced, so that they
-// are made again. The area is sealed.
-func (d *Dest) takeBack(ctx context.Context) error {
-	found, err := d.examine(ctx, d.final.tree, nil)
+// rewriteMoved does the same for the moves of an earlier run, once the package is verified.
+// A folder that has gained other files stays where it is. A name is made and removed
+// beside it instead, which has a folder of one block written.
+func (d *Dest) rewriteMoved(ctx context.Context) error {
+	extra, err := d.final.extra(ctx, func(int) bool { return true }, d.only)
 	if err != nil {
 		return err
 	}
-	for i := range found {
-		staged := d.stagedName(i)
-		if found[i] != alike || d.area.has(staged) || !d.area.has(filepath.Dir(staged)) {
-			continue
+	if err := d.area.own.MkdirAll(movingFolder, 0o700); err != nil {
+		return tree.Failure("create", d.area.path(movingFolder), err)
+	}
+	for _, i := range d.moved {
+		name, outside := filepath.FromSlash(d.listing.Path(i)), d.area.inner(movingName(i))
+		inside := d.final.tree.Path(i) + string(filepath.Separator)
+		if at, _ := slices.BinarySearch(extra, inside); at < len(extra) && strings.HasPrefix(extra[at], inside) {
+			beside := filepath.Join(filepath.Dir(name), d.area.name+".sync")
+			err = cmp.Or(d.area.dir.WriteFile(beside, nil, 0o600), d.area.dir.Remove(beside))
+		} else if err = d.volume.replace(d.area.dir, name, outside); err == nil {
+			err = d.volume.renameNew(d.area.dir, outside, name)
 		}
-		if err := d.volume.renameNew(d.area.dir, filepath.FromSlash(d.listing.Path(i)), d.area.inner(staged)); err != nil {
+		if err != nil {
 			return tree.Failure("move", d.final.tree.Path(i), err)
 		}
 	}
 	return nil
-}
-
-// sealIfMoved seals the area of a run that gave the package a free name, and
-// ended before it saw that synced.
-func (d *Dest) sealIfMoved(ctx context.Context) error {
-	if !d.area.has(readyMark) || !d.area.has(treeName) || d.area.has(d.stagedName(0)) || d.area.has(movingName(0)) {
-		return nil
-	}
-	found, err := d.examine(ctx, d.final.tree, nil)
-	if err != nil || !found.complete() {
-		return err
-	}
-	return d.area.mark(sealedMark)
 }

@@ -51,17 +51,14 @@ type usage struct{ bytes, files int64 }
 // reopen undoes what a power cut, a failed write or an unfinished commit did to
 // the tree's folders, and returns what its files already take.
 func (s *stage) reopen(ctx context.Context) (usage, error) {
-	if err := s.area.dir.MkdirAll(s.area.inner(movingFolder), 0o700); err != nil {
+	if err := s.area.own.MkdirAll(movingFolder, 0o700); err != nil {
 		return usage{}, tree.Failure("create", s.area.path(movingFolder), err)
 	}
 	err := s.eachFolder(ctx, func(i int) error {
 		if err := s.rewriteName(i); err != nil {
 			return s.failure("resume", i, err)
 		}
-		if err := s.makeFolder(i); !errors.Is(err, fs.ErrExist) {
-			return s.failure("create", i, err)
-		}
-		return nil
+		return s.failure("create", i, s.reopenFolder(i))
 	})
 	if err != nil {
 		return usage{}, err
@@ -77,6 +74,20 @@ func (s *stage) reopen(ctx context.Context) (usage, error) {
 		return nil // any trouble shows when it is taken over
 	})
 	return usage{bytes.Load(), files.Load()}, err
+}
+
+// reopenFolder makes entry i a real folder, if it is missing or something else has its name.
+func (s *stage) reopenFolder(i int) error {
+	switch info, err := s.tree.Lstat(i); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil || info.IsDir():
+		return err
+	default:
+		if err := s.at(i, (*os.Root).Remove); err != nil {
+			return err
+		}
+	}
+	return s.makeFolder(i)
 }
 
 // takeOver does the same for a file or link that an earlier run may have left. That takes
@@ -138,7 +149,7 @@ func (s *stage) tryLinks() error {
 	if err := s.area.clear(probe); err != nil {
 		return err
 	}
-	refusal := s.volume.symlink(s.area.dir, s.listing.Entries[longest].Target, s.area.inner(probe))
+	refusal := s.volume.symlink(s.area.own, s.listing.Entries[longest].Target, probe)
 	var problems tree.Problems
 	for i := range s.listing.Entries {
 		if s.listing.Entries[i].Kind != listing.Link || !s.only.Has(i) {

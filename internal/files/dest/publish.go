@@ -29,7 +29,7 @@ func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 		return nil, err
 	}
 	err = d.eachLeaf(ctx, func(i int) error {
-		if found[i] != alike || d.listing.Entries[i].Size == 0 || d.moved(i) {
+		if found[i] != alike || d.listing.Entries[i].Size == 0 {
 			return nil
 		}
 		equal, err := d.equalContent(ctx, staged, i)
@@ -43,9 +43,6 @@ func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	}
 	return found, d.refuseConflicts(ctx, found, false)
 }
-
-// moved reports whether an earlier run gave entry i its final name.
-func (d *Dest) moved(i int) bool { return d.stage == nil && !d.area.has(d.stagedName(i)) }
 
 func (d *Dest) equalContent(ctx context.Context, staged *tree.Tree, i int) (bool, error) {
 	size := d.listing.Entries[i].Size
@@ -72,8 +69,9 @@ func (d *Dest) equalContent(ctx context.Context, staged *tree.Tree, i int) (bool
 // publish moves whatever the final tree lacks into it. Where the final name is
 // free, that is one rename.
 func (d *Dest) publish(ctx context.Context, plan findings) error {
+	var moved []int
 	for i, found := range plan {
-		if found == unwanted || found == alike || !plan.reachable(d.listing, i) || d.moved(i) {
+		if found == unwanted || found == alike || !plan.reachable(d.listing, i) {
 			continue
 		}
 		if err := ctx.Err(); err != nil {
@@ -82,14 +80,37 @@ func (d *Dest) publish(ctx context.Context, plan findings) error {
 		if err := d.move(i, found); err != nil {
 			return tree.Failure("create", d.final.tree.Path(i), err)
 		}
+		moved = append(moved, i)
 	}
 	if plan[0] == alike { // some of the files are not the ones that were synced
 		if err := d.sync(ctx, d.final.tree, false); err != nil {
 			return err
 		}
 	}
+	return d.syncMoves(moved)
+}
+
+// syncMoves makes both ends of some entries' moves durable. With no journal, a folder that the area still
+// lists, or that still names its old parent, is put back there after a power cut.
+func (d *Dest) syncMoves(moved []int) error {
+	defer d.final.tree.Release()
 	if err := d.area.syncDir(); err != nil {
 		return err
+	}
+	left := map[string]bool{}
+	for _, i := range moved {
+		left[filepath.Dir(d.stagedName(i))] = true
+		if d.listing.Entries[i].Kind != listing.Folder {
+			continue
+		}
+		if err := d.final.tree.At(i, d.volume.syncFolder); err != nil {
+			return tree.Failure("sync", d.final.tree.Path(i), err)
+		}
+	}
+	for folder := range left {
+		if err := d.volume.syncFolder(d.area.own, folder); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return tree.Failure("sync", d.area.path(folder), err)
+		}
 	}
 	return d.area.clear(readyMark, sealedMark)
 }
@@ -105,16 +126,4 @@ func (d *Dest) move(i int, found finding) error {
 		}
 	}
 	return d.volume.renameNew(d.area.dir, from, to)
-}
-
-// resumePublishing ends what a run was doing when it was killed, or failed, after the seal.
-func (d *Dest) resumePublishing(ctx context.Context) error {
-	if err := d.takeBack(ctx); err != nil {
-		return err
-	}
-	plan, err := d.plan(ctx, tree.New(d.area.path(d.stagedName(0)), d.listing))
-	if err != nil {
-		return err
-	}
-	return d.publish(ctx, plan)
 }

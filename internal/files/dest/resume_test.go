@@ -204,7 +204,68 @@ func TestEverythingIsSyncedBeforeItGetsItsName(t *testing.T) {
 			t.Errorf("no sync%s between the last change and the rename: %q", want, calls)
 		}
 	}
-	if !slices.Contains(calls[rename:], "syncFolder .") {
-		t.Errorf("the final name is not synced: %q", calls)
+	for _, folder := range []string{".", "film", treeName} {
+		if !slices.Contains(calls[rename:], "syncFolder "+folder) {
+			t.Errorf("%s is not synced after the rename: %q", folder, calls)
+		}
+	}
+}
+
+// stopMerge leaves out as a merge does that has moved film/r into place, and not yet film/s.
+func stopMerge(t *testing.T, p *parcel) (out string) {
+	t.Helper()
+	out = treetest.Write(t, t.TempDir(), files{"film/a": p.files["film/a"]})
+	_, err := p.receive(t.Context(), out, Options{}, spy{before: func(call, name string) error {
+		return map[string]error{"rename film/s": syscall.EIO}[call+" "+name]
+	}})
+	refused(t, err, "input/output error")
+	return out
+}
+
+func TestAnInterruptedMergeMovesNothingOfTheUsers(t *testing.T) {
+	p := pack(t, sample)
+	out := treetest.Write(t, stopMerge(t, p), files{"film/notes": "mine", "film/r/notes": "mine too"})
+	before := treetest.Read(t, filepath.Join(out, "film"))
+	_, err := p.receive(t.Context(), out, Options{}, disk{})
+	refused(t, err, "not in the package")
+	expect(t, filepath.Join(out, "film"), before)
+	if n := p.mustReceive(t, out, Options{Consent: Consent{AddBeside: true}}, disk{}); n > 0 {
+		t.Errorf("%d pieces were lost", n)
+	}
+	want := maps.Clone(p.files)
+	maps.Copy(want, files{"film/notes": "mine", "film/r/notes": "mine too"})
+	expect(t, out, want)
+}
+
+func TestWhatAnInterruptedMergeLeftIsCheckedAgain(t *testing.T) {
+	p := pack(t, sample)
+	out := treetest.Write(t, stopMerge(t, p), files{areaOf(t, p) + "/tree/film/s/d": "XX"})
+	p.mustReceive(t, out, Options{}, disk{})
+	expect(t, out, p.files)
+}
+
+func TestFilesThatAnEarlierReleaseHidAreNotDeleted(t *testing.T) {
+	p := pack(t, sample)
+	hidden := areaOf(t, p) + "/tree/film/s/notes"
+	out := treetest.Write(t, stopMerge(t, p), files{hidden: "mine"})
+	_, err := p.receive(t.Context(), out, Options{}, disk{})
+	refused(t, err, hidden, "your own")
+	must(t, os.Remove(filepath.Join(out, hidden)))
+	p.mustReceive(t, out, Options{}, disk{})
+	expect(t, out, p.files)
+}
+
+func TestPartialDataThatCannotBeExaminedIsKept(t *testing.T) {
+	p, out := pack(t, sample), t.TempDir()
+	d, err := Open(t.Context(), out, p.listing, Options{})
+	must(t, err)
+	must(t, d.WriteAt(p.contents, 0))
+	must(t, d.area.own.Close()) // every look into the area fails from here on
+	if _, err := d.area.has(readyMark); err == nil || d.survey(t.Context()) == nil {
+		t.Error("a failed look passes for absence")
+	}
+	must(t, d.Close())
+	if n := p.mustReceive(t, out, Options{}, disk{}); n > 0 {
+		t.Errorf("%d pieces were lost", n)
 	}
 }

@@ -75,7 +75,7 @@ func (t *turns) take(entry int) (done func()) {
 func newStage(d *Dest) *stage {
 	s := &stage{
 		shape: d.shape, area: d.area, volume: d.volume, warn: d.warn, final: d.final.tree, pins: &d.pins,
-		tree:      tree.New(d.area.path(d.stagedName(0)), d.listing),
+		tree:      d.stagedTree(),
 		made:      make([]atomic.Bool, len(d.listing.Entries)),
 		inherited: make([]atomic.Bool, len(d.listing.Entries)),
 		creating:  newTurns(), writing: newTurns(),
@@ -100,7 +100,7 @@ func (s *stage) at(i int, use func(folder *os.Root, name string) error) error {
 	if e := &s.listing.Entries[i]; i > 0 {
 		return s.tree.InFolder(e.Parent, func(folder *os.Root) error { return use(folder, e.Name) })
 	}
-	folder, err := s.area.dir.OpenRoot(s.area.inner(treeName))
+	folder, err := s.area.own.OpenRoot(treeName)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@
 package dest
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -76,4 +77,32 @@ func uninterrupted(call func() error) error {
 			return err
 		}
 	}
+}
+
+// checkOwner fails if the folder that info describes is another user's. Some file systems
+// give all files one owner, so a new file shows who this user is there.
+func checkOwner(folder *os.Root, info fs.FileInfo) error {
+	if ownerOf(info) == os.Geteuid() {
+		return nil
+	}
+	name := "probe-" + rand.Text()
+	probe, err := folder.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if isFull(err) && info.Mode().Perm()&0o077 == 0 {
+		return nil // a full disk must not keep a finished package from its receipt
+	} else if err != nil {
+		return err
+	}
+	mine, err := probe.Stat()
+	if err := errors.Join(err, probe.Close(), folder.Remove(name)); err != nil {
+		return err
+	}
+	if ownerOf(mine) != ownerOf(info) {
+		return errors.New("it belongs to another user")
+	}
+	return nil
+}
+
+func ownerOf(info fs.FileInfo) int {
+	stat, _ := info.Sys().(*syscall.Stat_t)
+	return int(stat.Uid)
 }

@@ -62,3 +62,6 @@ func (disk) trySize(f *os.File, size int64) error {
 	}
 	return nil
 }
+
+// checkOwner passes all: a folder there gets the access rights of the one around it.
+func checkOwner(*os.Root, fs.FileInfo) error { return nil }

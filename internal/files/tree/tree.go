@@ -46,6 +46,8 @@ type Parent interface {
 type Tree struct {
 	listing *listing.Listing
 	grafts  map[int]string // the entries that are reached by a path of their own, as entry 0 is
+	root    *os.Root       // if not nil, no link leads out of it
+	top     string         // entry 0's path in root
 	folders *Pool[int32, *os.Root]
 	files   *Pool[int, *os.File]
 }
@@ -55,6 +57,13 @@ func New(top string, l *listing.Listing) *Tree {
 	t := &Tree{listing: l, grafts: map[int]string{0: top}}
 	t.folders = NewPool(maxFolders, t.openFolder)
 	t.files = NewPool(MaxFiles, t.Open)
+	return t
+}
+
+// NewIn returns the tree whose entry 0 is at top in root. It takes no grafts.
+func NewIn(root *os.Root, top string, l *listing.Listing) *Tree {
+	t := New(filepath.Join(root.Name(), top), l)
+	t.root, t.top = root, top
 	return t
 }
 
@@ -69,6 +78,9 @@ func (t *Tree) openFolder(i int32) (*os.Root, error) {
 	var inner string
 	for ; t.grafts[int(i)] == "" && i != 0; i = t.listing.Entries[i].Parent {
 		inner = filepath.Join(t.listing.Entries[i].Name, inner)
+	}
+	if t.root != nil {
+		return t.root.OpenRoot(filepath.Join(t.top, inner))
 	}
 	top, err := os.OpenRoot(t.grafts[int(i)])
 	if err != nil || inner == "" {
@@ -96,7 +108,9 @@ func (t *Tree) InFolder(i int32, use func(*os.Root) error) error { return t.fold
 
 // At calls use with the folder around entry i and the entry's name there.
 func (t *Tree) At(i int, use func(parent Parent, name string) error) error {
-	if path, grafted := t.grafts[i]; grafted {
+	if i == 0 && t.root != nil {
+		return use(t.root, t.top)
+	} else if path, grafted := t.grafts[i]; grafted {
 		return use(ByPath, path)
 	}
 	e := &t.listing.Entries[i]

@@ -25,7 +25,11 @@ type filling struct {
 // fill plans to fetch what is missing while it checks what was kept.
 func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 	p := r.pkg
-	l, err := openLedger(r.dest.StatePath(), r.geometry.Pieces(), r.dest.Resumed())
+	state, err := r.dest.OpenState()
+	if err != nil {
+		return plan, err
+	}
+	l, err := newLedger(state, r.geometry.Pieces(), r.dest.Resumed())
 	if err != nil {
 		return plan, err
 	}

@@ -25,12 +25,8 @@ type ledger struct {
 	data []byte
 }
 
-// openLedger goes on from the file at path if resume is set, and else empties it.
-func openLedger(path string, pieces int, resume bool) (*ledger, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, fault.Local.Wrap(err)
-	}
+// newLedger takes file over. It goes on from that if resume is set, and else empties it.
+func newLedger(file *os.File, pieces int, resume bool) (*ledger, error) {
 	l := &ledger{file: file, data: make([]byte, bitsAt+(pieces+7)/8)}
 	if _, err := io.ReadFull(file, l.data); err == nil && resume && l.data[0] == ledgerFormat {
 		return l, nil

@@ -19,8 +19,14 @@ func TestLedgerResumesOnlyFromItsOwnFormat(t *testing.T) {
 	const pieces = 20
 	golden := []byte{1, 7, 0b1, 0b10, 0b1000}
 	path := filepath.Join(t.TempDir(), "ledger")
-	l, err := openLedger(path, pieces, true)
-	check(t, err)
+	open := func(resume bool) *ledger {
+		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		check(t, err)
+		l, err := newLedger(file, pieces, resume)
+		check(t, err)
+		return l
+	}
+	l := open(true)
 	for _, index := range []int{0, 5, 9, 19} {
 		check(t, l.add(index))
 	}
@@ -42,8 +48,7 @@ func TestLedgerResumesOnlyFromItsOwnFormat(t *testing.T) {
 	}
 	for name, c := range cases {
 		check(t, os.WriteFile(path, c.stored, 0o600))
-		l, err := openLedger(path, pieces, c.resume)
-		check(t, err)
+		l := open(c.resume)
 		if got := slices.Collect(filter(between(0, pieces), l.has)); !slices.Equal(got, c.want) {
 			t.Errorf("%s: it has %v", name, got)
 		}

@@ -1,0 +1,21 @@
+# The rerun of an interrupted merge moved the user's files
+- Rows: A3
+- Scripts: merge-hides-users-files, power-cut-after-merge, sealed-partial-unchecked
+- Tests: TestAnInterruptedMergeMovesNothingOfTheUsers, TestWhatAnInterruptedMergeLeftIsCheckedAgain, TestFilesThatAnEarlierReleaseHidAreNotDeleted, TestPartialDataThatCannotBeExaminedIsKept, TestAReceiveThatIsRerunAfterAFailedSyncSignsOnlyForWhatIsOnTheDevice
+- State: mended
+- Cost: the rerun of a merge that was stopped among its renames copies the moved files again, and needs room for them; a resumed `--overwrite` of a folder with all the right sizes reads that folder again
+
+Found by a model that tested `send`, `receive` and the user's files. A rerun exited 5, yet had moved a delivered folder, with the user's own work in it,
+into the hidden folder, and a later run deleted that. It also gave changed partial data its final name unchecked.
+
+**Cause.** A merge had a recovery of its own. It trusted the mark `sealed` for the bytes, and took whole folders back so as to rename them again, before any refusal.
+
+**Fix.** That recovery is gone. A complete final tree is checked in place. Otherwise it is an ordinary resume, which first copies the moved
+files back, and checks them with the rest. The hidden folder's removal is synced, so a power cut does not bring it back.
+If an earlier release has already hidden somebody's files there, the receive names them and stops.
+
+Taking back also cured a rename whose sync had failed, which a second sync does not write. Now the rename is made again only after the package is verified,
+and only for what holds nothing else. Beside a folder that has gained other files, a name is made and removed. That rewrites a folder of one block,
+and may miss in a larger one: it takes a failed write of that folder, no journal, a new file of the user's before the rerun, and then a power cut.
+
+The same code took any failed `Lstat` of a mark for "not there", and then discarded the partial data. That was found by reading. Only "does not exist" counts now.
