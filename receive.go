@@ -86,9 +86,9 @@ func receive(ctx context.Context, user *account.Account, id DeliveryID, o Receiv
 	options.Consent = dest.Consent{Overwrite: o.Overwrite, Replace: o.Replace, AddBeside: o.AddBeside}
 	var got recipient.Result
 	top := func(name string) string { return filepath.Join(o.Out, name) }
-	err := withHashList(ctx, user, id, o, top, func() (err error) {
+	err := withHashList(ctx, user, id, o, top, func() (_ *recipient.Sums, err error) {
 		got, err = user.Receive(ctx, options)
-		return err
+		return got.Sums, err
 	})
 	return Receipt{got.Delivery, got.Root, got.Bytes, user.Client.Link().Received(), got.Complete, got.Path, got.Extra}, err
 }
@@ -131,18 +131,19 @@ func (c *Client) Check(ctx context.Context, delivery, path, hashList string) (De
 			if err := resolve(&path, &hashList); err != nil {
 				return id, err
 			}
-			return id, withHashList(ctx, user, id, ReceiveOptions{HashList: hashList}, func(string) string { return path }, func() error {
+			return id, withHashList(ctx, user, id, ReceiveOptions{HashList: hashList}, func(string) string { return path }, func() (*recipient.Sums, error) {
 				return recipient.Check(ctx, user.Receiving(id), path)
 			})
 		})
 	})
 }
 
-// withHashList runs work, which leaves the package at top(name), and then writes
+// withHashList runs work, which verifies the package at top(name), and then writes
 // the hash list if o asks for one. What would stop that is found before work.
-func withHashList(ctx context.Context, user *account.Account, id DeliveryID, o ReceiveOptions, top func(name string) string, work func() error) error {
+func withHashList(ctx context.Context, user *account.Account, id DeliveryID, o ReceiveOptions, top func(name string) string, work func() (*recipient.Sums, error)) error {
 	if o.HashList == "" {
-		return work()
+		_, err := work()
+		return err
 	}
 	list, err := previewHashList(ctx, user, id, o)
 	if err != nil {
@@ -152,10 +153,22 @@ func withHashList(ctx context.Context, user *account.Account, id DeliveryID, o R
 	if err := list.CheckPlace(o.HashList, path); err != nil {
 		return err
 	}
-	if err := work(); err != nil {
+	sums, err := work()
+	if err != nil {
 		return err
 	}
-	return list.Save(ctx, o.HashList, path, user.Progress)
+	return saveHashList(ctx, user, list, o.HashList, path, sums)
+}
+
+// saveHashList writes the list of the package at path to file, unless its bytes are no longer those behind sums.
+func saveHashList(ctx context.Context, user *account.Account, list mhl.List, file, path string, sums *recipient.Sums) error {
+	return sums.Read(path, func(read func([]byte, int64) error) error {
+		hashes, err := list.Hash(ctx, read, user.Progress)
+		if err != nil {
+			return err
+		}
+		return list.Store(file, hashes)
+	})
 }
 
 // previewHashList returns the list of the files that o chooses.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -187,11 +188,24 @@ func sendListed(ctx context.Context, user *account.Account, options sender.Optio
 			return sender.Result{}, err
 		}
 	}
+	var before mhl.Hashes
+	if !files.TimesTell() { // so a read on each side of the send must show that nothing changed
+		if before, err = list.Hash(ctx, files.ReadAt, user.Progress); err != nil {
+			return sender.Result{}, err
+		}
+	}
 	options.Afterwards = func(ctx context.Context, sent sender.Result) error {
-		if same, err := files.Unchanged(ctx); err != nil || !same {
+		hashes, err := list.Hash(ctx, files.ReadAt, user.Progress)
+		same := err == nil && (before == nil || slices.Equal(before, hashes))
+		if same {
+			same, err = files.Unchanged(ctx)
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if !same {
 			return fault.Local.Errorf("delivery %s is handed off, but no hash list is written: %w", sent.Delivery.Short(), cmp.Or(err, errors.New("the source was touched meanwhile")))
 		}
-		return list.SaveFrom(ctx, o.HashList, files.ReadAt, user.Progress)
+		return list.Store(o.HashList, hashes)
 	}
 	return user.Send(ctx, options)
 }

@@ -92,7 +92,7 @@ func (l *Listing) Clashes() iter.Seq2[int, int] {
 			parent int32
 			folded string
 		}
-		keyOf := func(i int) key { return key{l.Entries[i].Parent, fold(l.Entries[i].Name)} }
+		keyOf := func(i int) key { return key{l.Entries[i].Parent, Fold(l.Entries[i].Name)} }
 		seed, seen := maphash.MakeSeed(), make(map[uint64]int32, len(l.Entries))
 		for i := 1; i < len(l.Entries); i++ {
 			k := keyOf(i)
@@ -106,7 +106,8 @@ func (l *Listing) Clashes() iter.Seq2[int, int] {
 	}
 }
 
-func fold(name string) string {
+// Fold returns the same text for names that some file system takes for the same.
+func Fold(name string) string {
 	name = strings.TrimRight(name, ". ")
 	if IsASCII(name) {
 		return strings.ToLower(name)

@@ -3,6 +3,7 @@
 package dest
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"syscall"
@@ -113,7 +114,10 @@ func roundTrip(b *testing.B, l *listing.Listing, resume bool) {
 		eachPiece(d.ReadAt)
 		lap("readback-s")
 	}
-	path, err := d.Commit(b.Context())
+	path, err := d.Commit(b.Context(), func(_ context.Context, files *View, _ []Range) ([]Range, error) {
+		eachPiece(files.ReadAt)
+		return nil, nil
+	})
 	must(b, err)
 	must(b, d.Finish())
 	lap("commit-s")

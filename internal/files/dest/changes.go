@@ -1,24 +1,34 @@
 package dest
 
-// A tagger or a sync tool may change a file between its check and the commit. Reading
-// everything back would double the disk's work, so the files' times say which to read.
+// A tagger or a sync tool may write to a file at any moment, also during one of baton's own
+// writes. So every byte is read back once its file is finished. Times only tell that a file
+// is still as it was read, and only where no write can leave them as they were.
 
 import (
 	"context"
-	"errors"
 	"hash/maphash"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"sync"
+	"slices"
+	"time"
 
 	"baton/internal/core/fault"
-	"baton/internal/core/listing"
 	"baton/internal/files/tree"
+	"baton/internal/system/wait"
 )
 
-// A Changed is the error of a [Dest.Commit] that found the work of another program. The Dest
-// is still open: the caller checks Ranges through ReadAt, mends them, and commits again.
+const (
+	// maxReads bounds the race with a program that keeps touching the files.
+	maxReads = 3
+	// kernelTick is longer than the step of the clock that dates writes.
+	kernelTick = 20 * time.Millisecond
+)
+
+// A Check reads some ranges of the contents from files, and returns where they are not the verified bytes.
+type Check func(ctx context.Context, files *View, ranges []Range) (wrong []Range, err error)
+
+// A Changed is the error of a [Dest.Commit] that found the work of another program. The Dest is still
+// open: the caller writes Ranges again, or checks an existing package again, and then commits again.
 type Changed struct {
 	error
 	Ranges []Range
@@ -26,14 +36,11 @@ type Changed struct {
 
 func (c *Changed) Unwrap() error { return c.error }
 
-// A fingerprint changes with each write to a file. The zero value is that of no file.
+// A fingerprint changes when a file is written. The zero value is that of no file.
 type fingerprint struct {
 	written uint32 // of its size and modification time
 	touched uint32 // of its change time, which no program can set back
 }
-
-// disturbed stands for the fingerprint of a file that another program has changed.
-var disturbed = fingerprint{touched: 1}
 
 var fingerprintSeed = maphash.MakeSeed()
 
@@ -42,133 +49,107 @@ func fingerprintOf(info fs.FileInfo) fingerprint {
 	return fingerprint{sum(info.Size(), info.ModTime().UnixNano()) | 1, sum(changeTime(info), 0)}
 }
 
-// A guard tells a stage's own writes from those of others. It is safe for concurrent use.
-type guard struct {
-	prints []fingerprint // by entry, after the last of its own writes
-	shards [64]guardShard
+// same leaves out the change time where it proves nothing: some shares move it at a sync.
+func (f fingerprint) same(other fingerprint, timesTell bool) bool {
+	return f.written == other.written && (f.touched == other.touched || !timesTell)
 }
 
-type guardShard struct {
-	sync.Mutex
-	writers map[int]int // by entry
-}
-
-func (g *guard) lock(i int) *guardShard {
-	shard := &g.shards[i%len(g.shards)]
-	shard.Lock()
-	if shard.writers == nil {
-		shard.writers = map[int]int{}
+// awaitTick makes a later write move the fingerprints that were just taken. One through a
+// memory map does so only if the file is also synced, or dropped from the cache, after this.
+func (d *Dest) awaitTick(ctx context.Context) error {
+	if !d.timesTell {
+		return nil
 	}
-	return shard
+	tick := kernelTick
+	if info, err := d.area.own.Stat("."); err != nil || changeTime(info)%int64(time.Second) == 0 {
+		tick += time.Second
+	}
+	return wait.Sleep(ctx, tick)
 }
 
-// around runs a change of the stage's own to entry i, which stat describes. Writes that overlap count as one.
-func (g *guard) around(i int, stat func() (fs.FileInfo, error), change func() error) error {
-	shard := g.lock(i)
-	if shard.writers[i] == 0 && g.prints[i] != (fingerprint{}) && g.prints[i] != fingerprintNow(stat) {
-		g.prints[i] = disturbed
-	}
-	shard.writers[i]++
-	shard.Unlock()
-
-	err := change()
-
-	defer g.lock(i).Unlock()
-	if shard.writers[i]--; shard.writers[i] == 0 {
-		delete(shard.writers, i)
-		if g.prints[i] != disturbed {
-			g.prints[i] = fingerprintNow(stat)
+// readBack returns a [Changed] unless the chosen files of t hold the verified bytes.
+func (d *Dest) readBack(ctx context.Context, t *tree.Tree, chosen []bool, check Check) error {
+	defer t.Release()
+	var ranges []Range
+	for i := range chosen {
+		size := d.listing.Entries[i].Size
+		switch last := len(ranges) - 1; {
+		case !chosen[i] || size == 0:
+		case last >= 0 && ranges[last].Off+ranges[last].Length == d.layout[i]-size:
+			ranges[last].Length += size
+		default:
+			ranges = append(ranges, Range{Off: d.layout[i] - size, Length: size})
 		}
 	}
-	return err
-}
-
-func fingerprintNow(stat func() (fs.FileInfo, error)) fingerprint {
-	info, err := stat()
-	if err != nil {
-		return disturbed
-	}
-	return fingerprintOf(info)
-}
-
-// refuseChanged returns a [Changed] if a staged file or link is not as it was completed.
-// It makes those ready to be checked and written again.
-func (s *stage) refuseChanged(ctx context.Context) error {
-	defer s.tree.Release()
-	// Some shares move a file's change time when it is synced.
-	local := s.volume.isLocal(s.area.dirPath)
-	changed := make([]bool, len(s.listing.Entries))
-	err := s.eachLeaf(ctx, func(i int) error {
-		found, now, err := s.look(s.tree, i)
-		if err != nil {
-			return s.failure("examine", i, err)
-		}
-		was := s.guard.prints[i]
-		same := was.written == now.written && (was.touched == now.touched || !local)
-		if found == alike && (same || s.listing.Entries[i].Kind == listing.Link) {
-			return nil
-		}
-		changed[i] = true
-		s.narrowMode(i)
-		return s.reopenLeaf(i)
-	})
-	if err != nil {
+	wrong, err := check(ctx, &View{d.shape, t}, ranges)
+	if err != nil || len(wrong) == 0 {
 		return err
 	}
-	return s.changes(s.final, changed)
+	differences := make([]Difference, len(wrong))
+	for at, r := range wrong {
+		differences[at] = Difference{r}
+	}
+	var problems tree.Problems
+	for i, certain := range d.final.suspects(differences) {
+		problems.Add(d.final.tree.Path(i), map[bool]string{true: "changed", false: "may have changed"}[certain]+" after it was verified")
+	}
+	return &Changed{meddled(&problems), wrong}
 }
 
-// narrowMode takes from a file that was put in entry i's place the permissions that the package does not give.
-func (s *stage) narrowMode(i int) {
-	_ = s.at(i, func(folder *os.Root, name string) error { // not every file system has modes
-		info, err := folder.Lstat(name)
-		if err != nil || !info.Mode().IsRegular() {
+// refuseRestless returns the error for entries that were touched after each of their reads.
+func (d *Dest) refuseRestless(chosen []bool) error {
+	var problems tree.Problems
+	for i := range chosen {
+		if chosen[i] {
+			problems.Add(d.final.tree.Path(i), "is touched again each time that it is verified")
+		}
+	}
+	return meddled(&problems)
+}
+
+func meddled(problems *tree.Problems) error {
+	return fault.WithHint(problems.Err("another program changes the files, or the disk loses what is written"),
+		"keep taggers and sync tools out of that folder, and run the same command again")
+}
+
+// confirm returns nil if the whole package was under its final name at one moment. Its files were
+// each found right while they had the fingerprints in d.prints. Where those can't show that a file
+// has stayed so, a second read does.
+func (d *Dest) confirm(ctx context.Context, check Check) error {
+	for reads := 0; ; reads++ {
+		before := d.prints
+		d.prints = make([]fingerprint, len(before))
+		found, err := d.examine(ctx, d.final.tree, d.prints)
+		if err != nil {
 			return err
 		}
-		return s.volume.chmod(folder, name, info.Mode().Perm()&(fs.FileMode(s.listing.Entries[i].Mode)|0o600))
-	})
-}
-
-// refuseChanged is [stage.refuseChanged] for a package that was found under its final name.
-func (d *Dest) refuseChanged(ctx context.Context) error {
-	before := d.prints
-	d.prints = make([]fingerprint, len(before))
-	found, err := d.examine(ctx, d.final.tree, d.prints)
-	if err != nil {
-		return err
-	}
-	changed := make([]bool, len(found))
-	for i, f := range found {
-		changed[i] = f != unwanted && (f != alike || d.prints[i] != before[i])
-	}
-	refusal := d.changes(d.final.tree, changed)
-	if refusal == nil {
-		return nil
-	} else if !found.complete() { // no check can pass, and a rerun says what is in the way
-		return errors.Unwrap(refusal)
-	}
-	if err := d.uncache(ctx, d.final.tree, found); err != nil {
-		return err
-	}
-	return refusal
-}
-
-// changes returns a [Changed] for those entries, or nil if there are none.
-func (s *shape) changes(final *tree.Tree, changed []bool) error {
-	var problems tree.Problems
-	var ranges []Range
-	for i := range changed {
-		if changed[i] {
-			size := s.listing.Entries[i].Size
-			problems.Add(final.Path(i), "changed after it was verified")
-			ranges = append(ranges, Range{Off: s.layout[i] - size, Length: size})
+		var problems tree.Problems
+		doubtful := make([]bool, len(found))
+		for i, f := range found {
+			if e := &d.listing.Entries[i]; f == alike {
+				doubtful[i] = e.Size > 0 && (!d.prints[i].same(before[i], d.timesTell) || reads == 0 && !d.timesTell)
+			} else if f != unwanted && found.reachable(d.listing, i) {
+				problems.Add(d.final.tree.Path(i), f.describe(e))
+			}
+		}
+		switch {
+		case !found.complete():
+			return meddled(&problems)
+		case !slices.Contains(doubtful, true):
+			return nil
+		case reads == maxReads:
+			return d.refuseRestless(doubtful)
+		}
+		if err := d.awaitTick(ctx); err != nil {
+			return err
+		}
+		if err := d.uncache(ctx, d.final.tree, func(i int) bool { return doubtful[i] }); err != nil {
+			return err
+		}
+		if err := d.readBack(ctx, d.final.tree, doubtful, check); err != nil {
+			return err
 		}
 	}
-	err := problems.Err("another program changes the files")
-	if err == nil {
-		return nil
-	}
-	return &Changed{fault.WithHint(err, "keep taggers and sync tools out of that folder, and run the same command again"), ranges}
 }
 
 // removeStrays deletes what other programs have put among the staged files.
@@ -190,17 +171,3 @@ func (s *stage) removeStrays(ctx context.Context) error {
 	}
 	return nil
 }
-
-// A closeWatch tells when another program has had a file open for writing. The file's times
-// don't show a write that comes during one of the stage's own.
-type closeWatch interface {
-	// watch returns a function that ends the watch, and says whether any writer has closed f since.
-	watch(f *os.File) (end func() bool)
-	close()
-}
-
-// noWatch is the closeWatch of a system that has none.
-type noWatch struct{}
-
-func (noWatch) watch(*os.File) func() bool { return func() bool { return false } }
-func (noWatch) close()                     {}

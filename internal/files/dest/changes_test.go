@@ -3,10 +3,12 @@
 package dest
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"baton/internal/lab/kit/treetest"
@@ -19,9 +21,9 @@ func tag(t *testing.T, path string) {
 	must(t, errors.Join(err, f.Close()))
 }
 
-func wantChanged(t *testing.T, d *Dest, want ...Range) {
+func wantChanged(t *testing.T, p *parcel, d *Dest, want ...Range) {
 	t.Helper()
-	_, err := d.Commit(t.Context())
+	_, err := d.Commit(t.Context(), p.check)
 	if changed, ok := errors.AsType[*Changed](err); !ok || !slices.Equal(changed.Ranges, want) {
 		t.Fatalf("got %v, want changes in %v", err, want)
 	}
@@ -45,9 +47,9 @@ func TestAChangeIsNoticedAtAnyMoment(t *testing.T) {
 		must(t, d.WriteAt(p.contents[:1<<20], 0))
 		pending = true
 		must(t, d.WriteAt(p.contents[1<<20:], 1<<20))
-		wantChanged(t, d, Range{Off: 5, Length: largeFileBytes})
+		wantChanged(t, p, d, Range{Off: 5, Length: largeFileBytes})
 		must(t, d.WriteAt(p.contents[5:], 5))
-		_, err = d.Commit(t.Context())
+		_, err = d.Commit(t.Context(), p.check)
 		must(t, errors.Join(err, d.Finish()))
 		expect(t, out, p.files)
 	}
@@ -60,7 +62,7 @@ func TestAPackageThatIsThereMustNotChangeWhileItIsChecked(t *testing.T) {
 	must(t, err)
 	defer d.Close()
 	tag(t, filepath.Join(out, "film/b"))
-	wantChanged(t, d, Range{Off: 5, Length: 6})
+	wantChanged(t, p, d, Range{Off: 5, Length: 6})
 }
 
 func TestConsentReplacesOnlyWhatWasNamed(t *testing.T) {
@@ -80,10 +82,129 @@ func TestConsentReplacesOnlyWhatWasNamed(t *testing.T) {
 	expect(t, filepath.Join(out, "film"), files{"a": "longer", "b": "theirs", "mine": "notes"})
 }
 
-func TestADecomposedNameIsExtraOnlyBesideItsTwin(t *testing.T) {
+func TestARespelledNameIsExtraOnlyIfItIsAnotherFile(t *testing.T) {
 	const composed, decomposed = "\u00e9", "e\u0301"
-	v := (&shape{listing: pack(t, files{"film/" + composed: "1"}).listing}).view("")
-	if alone, beside := v.unlisted([]string{decomposed}, []int32{1}), v.unlisted([]string{composed, decomposed}, []int32{1}); len(alone) > 0 || len(beside) != 1 {
-		t.Errorf("extra are %q alone, and %q beside the listed name", alone, beside)
+	for sent, listed := range map[string]string{composed: decomposed, decomposed: composed, "Renders": "renders"} {
+		v := (&shape{listing: pack(t, files{"film/" + sent: "1"}).listing}).view("")
+		extra := func(opens bool, names ...string) []string {
+			return v.unlisted(names, []int32{1}, func(int) bool { return opens })
+		}
+		if alone, beside, instead := extra(true, listed), extra(true, sent, listed), extra(false, listed); len(alone) > 0 || len(beside) != 1 || len(instead) != 1 {
+			t.Errorf("extra are %q alone, %q beside the listed name, and %q where that is missing", alone, beside, instead)
+		}
 	}
+}
+
+// untimed is a file system whose times don't show every write.
+type untimed struct{ spy }
+
+func (untimed) timesTell(string) bool { return false }
+
+// tagQuietly writes to a file, and puts its time back.
+func tagQuietly(t *testing.T, path string) {
+	before, err := os.Stat(path)
+	must(t, err)
+	tag(t, path)
+	must(t, os.Chtimes(path, before.ModTime(), before.ModTime()))
+}
+
+func TestAWriteDuringBatonsOwnToASmallFileIsNoticed(t *testing.T) {
+	p := pack(t, files{"film/a": "first", "film/b": "second"})
+	var d *Dest
+	var kept *os.File
+	d, err := open(t.Context(), t.TempDir(), p.listing, Options{}, spy{before: func(call, _ string) (err error) {
+		if call == "write" && kept != nil {
+			_, err = kept.WriteAt([]byte("X"), 0)
+		}
+		return err
+	}})
+	must(t, err)
+	defer d.Close()
+	must(t, d.WriteAt(p.contents[:8], 0))
+	kept, err = os.OpenFile(d.stage.tree.Path(2), os.O_WRONLY, 0)
+	must(t, err)
+	defer kept.Close()
+	must(t, d.WriteAt(p.contents[8:], 8))
+	wantChanged(t, p, d, Range{Off: 5, Length: 6})
+}
+
+func TestAFileThatChangesOnceItIsReadBackIsNotCommitted(t *testing.T) {
+	p, quiet := pack(t, files{"film/a": "first", "film/b": "second"}), failing(nil)
+	for name, v := range map[string]volume{"true times": quiet, "no such times": untimed{quiet}} {
+		for _, there := range []files{nil, {"film/a": "first", "film/b": "second"}} {
+			out := treetest.Write(t, t.TempDir(), there)
+			d, err := open(t.Context(), out, p.listing, Options{}, v)
+			must(t, err)
+			check := p.check
+			if d.Existing() {
+				tagQuietly(t, filepath.Join(out, "film/a"))
+			} else {
+				must(t, d.WriteAt(p.contents, 0))
+				once := sync.OnceFunc(func() { tagQuietly(t, d.stage.tree.Path(1)) })
+				check = func(ctx context.Context, files *View, ranges []Range) ([]Range, error) {
+					defer once()
+					return p.check(ctx, files, ranges)
+				}
+			}
+			if _, err = d.Commit(t.Context(), check); err == nil {
+				t.Fatalf("%s: wrong bytes were committed", name)
+			}
+			refused(t, err, "film/a: changed after")
+			must(t, d.Close())
+		}
+	}
+}
+
+func TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves(t *testing.T) {
+	p := pack(t, files{"film/a": "there", "film/b": "moved", "film/c": "last"})
+	for _, name := range []string{"film/a", "film/b"} {
+		out := treetest.Write(t, t.TempDir(), files{"film/a": "there"})
+		_, err := p.receive(t.Context(), out, Options{}, spy{before: func(call, to string) error {
+			if call == "rename" && to == "film/c" {
+				tagQuietly(t, filepath.Join(out, name))
+			}
+			return nil
+		}})
+		refused(t, err, name+": changed after")
+	}
+}
+
+func TestASecondMergeWaitsUntilTheFirstIsClosed(t *testing.T) {
+	out, waiting := treetest.Write(t, t.TempDir(), files{"film/a": "0", "film/z": "0"}), make(chan struct{})
+	one, two := pack(t, files{"film/a": "11", "film/z": "0"}), pack(t, files{"film/a": "0", "film/z": "22"})
+	options := Options{Consent: Consent{Overwrite: true}}
+	first, err := Open(t.Context(), out, one.listing, options)
+	must(t, err)
+	must(t, first.WriteAt(one.contents, 0))
+	_, err = first.Commit(t.Context(), one.check)
+	must(t, err)
+	told, done := sync.OnceFunc(func() { close(waiting) }), make(chan error, 1)
+	options.Wait = func(reason string) {
+		if reason != "" {
+			told()
+		}
+	}
+	go func() {
+		_, err := two.receive(t.Context(), out, options, disk{})
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		t.Fatalf("it did not wait: %v", err)
+	case <-waiting:
+	}
+	expect(t, filepath.Join(out, "film"), files{"a": "11", "z": "0"})
+	must(t, errors.Join(first.Finish(), <-done))
+	expect(t, out, two.files)
+}
+
+func TestAFolderThatIsDeletedFromThePartialDataIsMadeAgain(t *testing.T) {
+	p, out := pack(t, files{"film/a": "1", "film/empty/too": treetest.Folder}), t.TempDir()
+	d, err := Open(t.Context(), out, p.listing, Options{})
+	must(t, err)
+	must(t, d.WriteAt(p.contents, 0))
+	must(t, os.RemoveAll(d.stage.tree.Path(2)))
+	_, err = d.Commit(t.Context(), p.check)
+	must(t, errors.Join(err, d.Finish()))
+	expect(t, out, p.files)
 }

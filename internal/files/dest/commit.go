@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
+	"slices"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"baton/internal/core/listing"
+	"baton/internal/core/printable"
 	"baton/internal/files/tree"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -18,25 +22,21 @@ const (
 	// Syncing one more file takes about as long as writing this much.
 	entrySyncBytes = 64 << 10
 
-	// timeSlack is FAT's rounding.
-	timeSlack = 2 * time.Second
-
-	lostModes = "this file system does not keep file modes"
-	lostTimes = "this file system does not keep modification times"
+	lockPause = 100 * time.Millisecond
 )
 
-// Commit gives the package its final name, and returns that path. The caller
-// must have written and verified every wanted byte. Once Commit returns nil
-// the package survives a power cut. A folder that is already there keeps what
-// the package does not have, and the files that are equal. After a [Changed] it may be called again.
-func (d *Dest) Commit(ctx context.Context) (path string, err error) {
+// Commit gives the package its final name, and returns that path. The caller must have written
+// or verified every wanted byte, and check must know them. Once Commit returns nil, all of the
+// package has been under that name at once, and survives a power cut. A folder that is already there
+// keeps what the package does not have, and the files that are equal. After a [Changed] it may be called again.
+func (d *Dest) Commit(ctx context.Context, check Check) (path string, err error) {
 	switch {
 	case d.area.closed():
 		err = fs.ErrClosed
 	case d.Existing():
-		err = d.syncExisting(ctx)
+		err = d.commitExisting(ctx, check)
 	default:
-		err = d.commitStage(ctx)
+		err = d.commitStage(ctx, check)
 	}
 	if err != nil {
 		return "", err
@@ -45,46 +45,110 @@ func (d *Dest) Commit(ctx context.Context) (path string, err error) {
 	return d.final.tree.Path(0), nil
 }
 
-func (d *Dest) commitStage(ctx context.Context) error {
-	if err := d.stage.complete(ctx); err != nil {
+func (d *Dest) commitStage(ctx context.Context, check Check) error {
+	plan, err := d.settle(ctx, check)
+	if err != nil {
+		return err
+	}
+	err = d.publish(ctx, plan)
+	if plan[0] == absent && errors.Is(err, fs.ErrExist) { // as when another part of the package has just arrived
+		if plan, err = d.settle(ctx, check); err == nil {
+			err = d.publish(ctx, plan)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	d.present = plan
+	for i, found := range plan {
+		if found != alike {
+			d.prints[i] = d.stage.prints[i]
+		}
+	}
+	if d.stage = nil; plan[0] != alike && d.timesTell { // it was one rename
+		return nil
+	}
+	err = d.confirm(ctx, check)
+	if changed, ok := errors.AsType[*Changed](err); ok {
+		return changed.error // the files are the user's now
+	}
+	return err
+}
+
+// settle syncs the stage and reads it back, until that finds it right and it stays untouched. It returns the plan for its move.
+func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err error) {
+	for reads := 0; ; reads++ {
+		fresh, err := d.stage.finish(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case reads > 0 && !slices.Contains(fresh, true):
+			return plan, nil
+		case reads == maxReads:
+			return nil, d.refuseRestless(fresh)
+		}
+		if err := d.checkStage(ctx, fresh, check); err != nil {
+			return nil, err
+		}
+		if err := d.lockFinal(ctx); err != nil {
+			return nil, err
+		}
+		if plan, err = d.plan(ctx, d.stage.tree); err != nil {
+			return nil, err
+		}
+		if err := d.stage.removeStrays(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// checkStage syncs the stage, and reads some of its files back.
+func (d *Dest) checkStage(ctx context.Context, fresh []bool, check Check) error {
+	if err := d.awaitTick(ctx); err != nil {
 		return err
 	}
 	if err := d.sync(ctx, d.stage.tree, true); err != nil {
 		return err
 	}
-	if err := d.volume.syncFolder(d.area.dir, d.area.inner(treeName)); err != nil {
+	if err := d.volume.syncFolder(d.area.own, treeName); err != nil {
 		return tree.Failure("sync", d.area.path(treeName), err)
 	}
-	plan, err := d.plan(ctx, d.stage.tree)
-	if err != nil {
-		return err
-	}
-	if err := d.stage.removeStrays(ctx); err != nil {
-		return err
-	}
-	if err := d.stage.refuseChanged(ctx); err != nil {
-		return err
-	}
-	d.present = plan
-	if plan[0] != absent { // or else it is one rename, which leaves nothing to resume
-		if err := d.area.mark(sealedMark); err != nil {
+	if !d.stage.syncAllReports { // a failed write may have gone unreported, so the cache is no witness
+		if err := d.uncache(ctx, d.stage.tree, func(i int) bool { return fresh[i] }); err != nil {
 			return err
 		}
 	}
-	if err := d.publish(ctx, plan); err != nil {
-		return err
-	}
-	d.stage.closes.close()
-	d.stage = nil
-	return nil
+	return d.readBack(ctx, d.stage.tree, fresh, check)
 }
 
-// syncExisting syncs a tree that anyone may have put there a moment ago.
-func (d *Dest) syncExisting(ctx context.Context) error {
+// lockFinal waits until no other receive is merging into the folder under the final name, and keeps
+// them out until d is closed. Where a folder can't be locked, [Dest.confirm] finds their work.
+func (d *Dest) lockFinal(ctx context.Context) error {
+	if info, err := d.final.tree.Lstat(0); d.finalLock != nil || err != nil || !info.IsDir() {
+		return nil //nolint:nilerr // whoever examines it next says what is wrong
+	}
+	defer d.wait("")
+	d.finalLock = flock.New(d.final.tree.Path(0), flock.SetFlag(tree.ReadOnly))
+	for {
+		if locked, err := d.volume.tryLock(d.finalLock); locked || err != nil {
+			return nil //nolint:nilerr // see above
+		}
+		d.wait("another receive, or another program, has locked " + printable.Text(d.final.tree.Path(0)))
+		if err := wait.Sleep(ctx, lockPause); err != nil {
+			return err
+		}
+	}
+}
+
+// commitExisting syncs a tree that anyone may have put there a moment ago.
+func (d *Dest) commitExisting(ctx context.Context, check Check) error {
+	if err := d.lockFinal(ctx); err != nil {
+		return err
+	}
 	if err := d.sync(ctx, d.final.tree, false); err != nil {
 		return err
 	}
-	if err := d.refuseChanged(ctx); err != nil {
+	if err := d.confirm(ctx, check); err != nil {
 		return err
 	}
 	if len(d.moved) > 0 {
@@ -140,73 +204,4 @@ func (d *Dest) wanted() (entries, cachedBytes int64) {
 		}
 	}
 	return entries, cachedBytes
-}
-
-// complete gives the files their times and modes, and then makes the links.
-func (s *stage) complete(ctx context.Context) error {
-	if err := s.release(true); err != nil {
-		return err
-	}
-	defer s.tree.Release()
-	if err := s.eachLeaf(ctx, s.takeOver); err != nil {
-		return err
-	}
-	for _, step := range []struct {
-		kind   listing.Kind
-		finish func(i int, folder *os.Root, name string) error
-	}{{listing.File, s.finishFile}, {listing.Link, s.makeLink}} {
-		err := s.eachLeaf(ctx, func(i int) error {
-			if s.listing.Entries[i].Kind != step.kind {
-				return nil
-			}
-			return s.failure("finish", i, s.at(i, func(folder *os.Root, name string) error {
-				return step.finish(i, folder, name)
-			}))
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// finishFile leaves a file that another program has changed to [stage.refuseChanged].
-func (s *stage) finishFile(i int, folder *os.Root, name string) error {
-	e, known := &s.listing.Entries[i], &s.guard.prints[i]
-	mode, modTime := fs.FileMode(e.Mode), time.Unix(0, e.ModTime)
-	stat := func() (fs.FileInfo, error) { return folder.Lstat(name) }
-	if e.Size == 0 && *known == (fingerprint{}) {
-		f, err := s.openIn(folder, name, i, os.O_CREATE)
-		if err != nil {
-			return err
-		}
-		_ = f.Close() // nothing was written
-	} else if *known == disturbed || *known != fingerprintNow(stat) {
-		*known = disturbed
-		return nil
-	}
-	timeErr := s.volume.chtimes(folder, name, modTime)
-	info, err := stat()
-	if err != nil {
-		return err
-	}
-	*known = fingerprintOf(info)
-	if timeErr != nil || info.ModTime().Sub(modTime).Abs() > timeSlack {
-		s.warn.once(lostTimes, s.area.dirPath)
-	}
-	has := info.Mode().Perm()
-	if mode&0o200 == 0 && s.volume.chmod(folder, name, has&^0o222) != nil || (has^mode)&0o100 != 0 {
-		s.warn.once(lostModes, s.area.dirPath)
-	}
-	if mode&0o200 == 0 {
-		*known = fingerprintNow(stat)
-	}
-	return nil
-}
-
-func (s *stage) makeLink(i int, folder *os.Root, name string) error {
-	if err := folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return s.volume.symlink(folder, s.listing.Entries[i].Target, name)
 }

@@ -123,7 +123,7 @@ func (d *Dest) strangers(ctx context.Context, found findings) ([]string, error) 
 	if d.consent.AddBeside || d.consent.ReplacesAny() || found[0] != alike || d.listing.Entries[0].Kind != listing.Folder || found.complete() {
 		return nil, nil
 	}
-	return d.final.extra(ctx, func(folder int) bool { return found[folder] == alike }, listing.Selection{})
+	return d.final.extra(ctx, found.isAlike, listing.Selection{})
 }
 
 // Extra returns the paths under the committed package's name that it does not have, as [View.Extra] does.

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/gofrs/flock"
+
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
@@ -32,6 +34,7 @@ type Options struct {
 	Consent Consent
 	Only    listing.Selection
 	Warn    func(string) // gets printable lines, one at a time; may be nil
+	Wait    func(string) // is told what holds the work up, and then ""; may be nil
 }
 
 // A Dest is a package on its way into a folder. ReadAt and WriteAt are safe
@@ -40,6 +43,7 @@ type Dest struct {
 	*shape
 	consent Consent
 	warn    *warner
+	wait    func(string)
 	volume  volume
 	area    *area
 	final   *View
@@ -49,7 +53,9 @@ type Dest struct {
 	moved   []int         // the entries that an earlier run gave their final names, and never saw synced
 
 	resumed, committed bool
+	timesTell          bool // see [volume]
 	pins               pins
+	finalLock          *flock.Flock // nil until the commit
 }
 
 // A shape is the entries that are wanted from a listing.
@@ -74,6 +80,9 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 		return nil, fault.Integrity.Errorf("the package's listing is not valid: %w", err)
 	}
 	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), warn: &warner{to: opts.Warn}, volume: v}
+	if d.wait = opts.Wait; d.wait == nil {
+		d.wait = func(string) {}
+	}
 	if runtime.GOOS == "windows" {
 		// There a backslash or colon in a name would reach another file or a hidden stream.
 		if err := d.checkWindowsNames(); err != nil {
@@ -89,7 +98,7 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 	if d.area, err = openArea(dir, id, v, d.warn); err != nil {
 		return nil, err
 	}
-	d.final = d.view(filepath.Join(d.area.dirPath, l.Name))
+	d.final, d.timesTell = d.view(filepath.Join(d.area.dirPath, l.Name)), v.timesTell(d.area.dirPath)
 	if err := d.begin(ctx); err != nil {
 		d.abandon()
 		return nil, err
@@ -109,7 +118,7 @@ func (d *Dest) begin(ctx context.Context) error {
 		return err
 	}
 	if found.complete() {
-		return d.uncache(ctx, d.final.tree, found)
+		return d.readyToRead(ctx, found)
 	}
 	if err := d.refuseConflicts(ctx, found, true); err != nil {
 		return err
@@ -255,8 +264,9 @@ func (d *Dest) release() {
 	d.pins.release()
 	if d.stage != nil {
 		_ = d.stage.release(false) // only Commit vouches for writes, and it checks this itself
-		d.stage.closes.close()
-		d.stage.closes = noWatch{}
+	}
+	if d.finalLock != nil {
+		_ = d.finalLock.Close()
 	}
 }
 

@@ -248,7 +248,7 @@ func TestANameTakenAtTheLastMomentIsNotReplaced(t *testing.T) {
 		}
 		return nil
 	}})
-	refused(t, err, "exists")
+	refused(t, err, "in the way")
 	_, err = p.receive(t.Context(), out, Options{}, disk{})
 	refused(t, err, "in the way")
 	if got := treetest.Read(t, out)["film"]; got != "theirs" {
@@ -257,6 +257,22 @@ func TestANameTakenAtTheLastMomentIsNotReplaced(t *testing.T) {
 	if n := p.mustReceive(t, out, Options{Consent: Consent{Overwrite: true}}, disk{}); n > 0 {
 		t.Errorf("wrote %d pieces again", n)
 	}
+	expect(t, out, p.files)
+}
+
+func TestAPartJoinsAnotherThatTookTheNameAtTheLastMoment(t *testing.T) {
+	p, out := pack(t, files{"film/a": "1111", "film/b": "2222"}), t.TempDir()
+	part := func(name string) Options {
+		only, err := p.listing.Select([]string{name})
+		must(t, err)
+		return Options{Only: only}
+	}
+	p.mustReceive(t, out, part("a"), spy{before: func(call, name string) error {
+		if call == "rename" && name == "film" {
+			p.mustReceive(t, out, part("b"), disk{})
+		}
+		return nil
+	}})
 	expect(t, out, p.files)
 }
 
@@ -281,7 +297,7 @@ func TestAFileDeletedMeanwhileFailsTheCommit(t *testing.T) {
 	must(t, d.stage.release(false))
 	must(t, os.Remove(d.stage.tree.Path(1)))
 	refused(t, d.WriteAt(p.contents[2:], 2), "film/a")
-	_, err = d.Commit(t.Context())
+	_, err = d.Commit(t.Context(), p.check)
 	refused(t, err, "film/a")
 	if d.Finish() == nil {
 		t.Error("finished without a commit")

@@ -19,11 +19,22 @@ import (
 	system "baton/internal/system/disk"
 )
 
-// uncache has the files that were found alike in t read from the device.
-func (s *shape) uncache(ctx context.Context, t *tree.Tree, found findings) error {
+// readyToRead goes between taking the fingerprints of the files under the final name, and reading them.
+func (d *Dest) readyToRead(ctx context.Context, found findings) error {
+	if found[0] != alike {
+		return nil
+	}
+	if err := d.awaitTick(ctx); err != nil {
+		return err
+	}
+	return d.uncache(ctx, d.final.tree, found.isAlike)
+}
+
+// uncache has some files of t read from the device.
+func (s *shape) uncache(ctx context.Context, t *tree.Tree, chosen func(i int) bool) error {
 	defer t.Release()
 	return s.eachLeaf(ctx, func(i int) error {
-		if found[i] != alike || s.listing.Entries[i].Size == 0 {
+		if !chosen(i) || s.listing.Entries[i].Size == 0 {
 			return nil
 		}
 		return tree.Failure("read", t.Path(i), t.At(i, func(parent tree.Parent, name string) error {

@@ -40,6 +40,8 @@ func (f findings) complete() bool {
 	return true
 }
 
+func (f findings) isAlike(i int) bool { return f[i] == alike }
+
 // reachable reports whether the folder around entry i is there, as a real folder.
 func (f findings) reachable(l *listing.Listing, i int) bool {
 	return i == 0 || f[l.Entries[i].Parent] == alike

@@ -84,6 +84,22 @@ func (p *parcel) missing(d *Dest) (bad []Range, err error) {
 	return bad, nil
 }
 
+// check is a [Check].
+func (p *parcel) check(_ context.Context, files *View, ranges []Range) (wrong []Range, _ error) {
+	for _, r := range ranges {
+		for span := range files.layout.Spans(r) {
+			want := p.contents[r.Off+span.From : r.Off+span.To]
+			got := make([]byte, len(want))
+			if err := files.ReadAt(got, r.Off+span.From); err != nil {
+				return nil, err
+			} else if !bytes.Equal(got, want) {
+				wrong = append(wrong, Range{Off: r.Off + span.From, Length: int64(len(want))})
+			}
+		}
+	}
+	return wrong, nil
+}
+
 // receive does what a recipient does, and counts the pieces that it wrote.
 func (p *parcel) receive(ctx context.Context, dir string, opts Options, v volume) (written int, err error) {
 	d, err := open(ctx, dir, p.listing, opts, v)
@@ -112,7 +128,7 @@ func (p *parcel) receive(ctx context.Context, dir string, opts Options, v volume
 		return err
 	})
 	if err == nil {
-		_, err = d.Commit(ctx)
+		_, err = d.Commit(ctx, p.check)
 	}
 	if err == nil {
 		err = d.Finish()

@@ -58,7 +58,8 @@ func (s *stage) reopen(ctx context.Context) (usage, error) {
 		if err := s.rewriteName(i); err != nil {
 			return s.failure("resume", i, err)
 		}
-		return s.failure("create", i, s.reopenFolder(i))
+		_, err := s.reopenFolder(i)
+		return s.failure("create", i, err)
 	})
 	if err != nil {
 		return usage{}, err
@@ -77,17 +78,17 @@ func (s *stage) reopen(ctx context.Context) (usage, error) {
 }
 
 // reopenFolder makes entry i a real folder, if it is missing or something else has its name.
-func (s *stage) reopenFolder(i int) error {
+func (s *stage) reopenFolder(i int) (made bool, _ error) {
 	switch info, err := s.tree.Lstat(i); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil || info.IsDir():
-		return err
+		return false, err
 	default:
 		if err := s.at(i, (*os.Root).Remove); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return s.makeFolder(i)
+	return true, s.makeFolder(i)
 }
 
 // takeOver does the same for a file or link that an earlier run may have left. That takes
@@ -107,7 +108,7 @@ func (s *stage) takeOver(i int) error {
 // reopenLeaf removes what has entry i's name, unless it is a file that can be checked and written on.
 func (s *stage) reopenLeaf(i int) error {
 	s.made[i].Store(false)
-	s.guard.prints[i] = fingerprint{}
+	s.prints[i] = fingerprint{}
 	return s.failure("resume", i, s.at(i, func(folder *os.Root, name string) error {
 		info, err := folder.Lstat(name)
 		switch {
@@ -123,8 +124,7 @@ func (s *stage) reopenLeaf(i int) error {
 				return err
 			}
 		}
-		stat := func() (fs.FileInfo, error) { return folder.Lstat(name) }
-		return s.guard.around(i, stat, func() error { return s.reopenFile(folder, name, info.Size()) })
+		return s.reopenFile(folder, name, info.Size())
 	}))
 }
 

@@ -21,11 +21,12 @@ const compareBytes = 256 << 10
 func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	defer staged.Release()
 	defer d.final.tree.Release()
-	found, err := d.examine(ctx, d.final.tree, nil)
+	d.prints = make([]fingerprint, len(d.listing.Entries))
+	found, err := d.examine(ctx, d.final.tree, d.prints)
 	if err != nil {
 		return nil, err
 	}
-	if err := d.uncache(ctx, d.final.tree, found); err != nil {
+	if err := d.readyToRead(ctx, found); err != nil {
 		return nil, err
 	}
 	err = d.eachLeaf(ctx, func(i int) error {
@@ -69,6 +70,11 @@ func (d *Dest) equalContent(ctx context.Context, staged *tree.Tree, i int) (bool
 // publish moves whatever the final tree lacks into it. Where the final name is
 // free, that is one rename.
 func (d *Dest) publish(ctx context.Context, plan findings) error {
+	if plan[0] == alike { // or else there is nothing to resume
+		if err := d.area.mark(sealedMark); err != nil {
+			return err
+		}
+	}
 	var moved []int
 	for i, found := range plan {
 		if found == unwanted || found == alike || !plan.reachable(d.listing, i) {

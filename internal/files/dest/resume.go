@@ -36,7 +36,7 @@ func (d *Dest) survey(ctx context.Context) error {
 		}
 	}
 	// Earlier releases took moved folders back, with all that was in them.
-	strays, err := staged.extra(ctx, func(i int) bool { return found[i] == alike }, d.only)
+	strays, err := staged.extra(ctx, found.isAlike, d.only)
 	if err != nil {
 		return err
 	}

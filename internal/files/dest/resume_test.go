@@ -154,7 +154,7 @@ func TestAStopBetweenCommitAndFinish(t *testing.T) {
 	d, err := Open(t.Context(), out, p.listing, Options{})
 	must(t, err)
 	must(t, d.WriteAt(p.contents, 0))
-	path, err := d.Commit(t.Context())
+	path, err := d.Commit(t.Context(), p.check)
 	must(t, err)
 	must(t, d.Close())
 	d, err = Open(t.Context(), out, p.listing, Options{})

@@ -34,11 +34,11 @@ type stage struct {
 	files   *tree.Pool[int, *stagedFile]
 	pins    *pins
 	flusher flusher
-	sweep   *sweep // or nil
-	guard   guard
-	closes  closeWatch
+	sweep   *sweep        // or nil
+	prints  []fingerprint // of the files that are finished, from before they were read back
 
 	syncAllReports bool
+	timesTell      bool
 	sweepErr       error
 
 	// made says which files this run has seen. They are not created again, so
@@ -79,11 +79,8 @@ func newStage(d *Dest) *stage {
 		made:      make([]atomic.Bool, len(d.listing.Entries)),
 		inherited: make([]atomic.Bool, len(d.listing.Entries)),
 		creating:  newTurns(), writing: newTurns(),
-		guard: guard{prints: make([]fingerprint, len(d.listing.Entries))}, closes: noWatch{},
+		prints: make([]fingerprint, len(d.listing.Entries)), timesTell: d.timesTell,
 		syncAllReports: d.volume.syncAllReports(d.area.dirPath),
-	}
-	if s.hasLargeFiles() {
-		s.closes = newCloseWatch()
 	}
 	s.files = tree.NewPool(openFiles, s.open)
 	s.direct.Store(d.volume.isLocal(d.area.dirPath) && directFlag != 0)
@@ -132,12 +129,10 @@ func (s *stage) isDirect(i int) bool {
 
 func (s *stage) write(i int, p []byte, off int64) error {
 	return s.failure("write", i, s.files.Use(i, func(f *stagedFile) error {
-		return f.change(func() error {
-			if s.isDirect(i) {
-				return s.writeDirect(f, p, off)
-			}
-			return s.writeCached(f, p, off)
-		})
+		if s.isDirect(i) {
+			return s.writeDirect(f, p, off)
+		}
+		return s.writeCached(f, p, off)
 	}))
 }
 
@@ -162,7 +157,7 @@ func (s *stage) read(i int, p []byte, off int64) error {
 		}
 		// If zeros are the right bytes nobody will write them, so the file must hold them now.
 		clear(p[n:])
-		return f.change(func() error { return s.volume.resize(f.File, s.listing.Entries[i].Size) })
+		return s.volume.resize(f.File, s.listing.Entries[i].Size)
 	}))
 }
 

@@ -41,7 +41,7 @@ func TestARunGoesToTheDiskOnceItIsWhole(t *testing.T) {
 		runs = append(runs, <-v.started)
 	}
 	must(t, d.WriteAt(p.contents[4*runBytes:], 4*runBytes))
-	_, err = d.Commit(t.Context())
+	_, err = d.Commit(t.Context(), p.check)
 	must(t, err)
 	if runs = append(runs, <-v.started); !slices.Equal(runs, []int64{1, 3, 2, 0, 4}) {
 		t.Errorf("the runs went in the order %v", runs)

@@ -2,11 +2,11 @@ package dest
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/unicode/norm"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
@@ -23,15 +23,23 @@ type View struct {
 
 func (s *shape) view(path string) *View { return &View{s, tree.New(path, s.listing)} }
 
-// Inspect opens the file or folder at path, whatever it is called now, as the
-// package that l describes, to be read from the device. If entries are missing, or are of another kind,
-// size or link target, the error lists them and is of class [fault.Integrity].
-func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error) {
+// ViewOf returns the view of some entries of l, in the file or folder at path.
+func ViewOf(path string, l *listing.Listing, only listing.Selection) (*View, error) {
 	top, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return nil, tree.Failure("examine", path, err)
 	}
-	v := (&shape{listing: l, layout: l.Layout()}).view(top)
+	return (&shape{l, l.Layout(), only}).view(top), nil
+}
+
+// Inspect opens the file or folder at path, whatever it is called now, as the
+// package that l describes, to be read from the device. If entries are missing, or are of another kind,
+// size or link target, the error lists them and is of class [fault.Integrity].
+func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error) {
+	v, err := ViewOf(path, l, listing.Selection{})
+	if err != nil {
+		return nil, err
+	}
 	found, err := v.examine(ctx, v.tree, nil)
 	if err != nil {
 		return nil, err
@@ -45,7 +53,7 @@ func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error
 	if err := problems.Err(printable.Text(path) + " is not what was sent"); err != nil {
 		return nil, fault.Integrity.Wrap(err)
 	}
-	return v, v.uncache(ctx, v.tree, found)
+	return v, v.uncache(ctx, v.tree, found.isAlike)
 }
 
 // Present reports for each entry of l whether it is at path, with its kind, size and link target.
@@ -85,7 +93,7 @@ func (v *View) extra(ctx context.Context, lookIn func(folder int) bool, expected
 		}
 		names, err := v.tree.Names(i, 0)
 		listed := slices.DeleteFunc(children[int32(i)], func(child int32) bool { return !expected.Has(int(child)) })
-		for _, name := range v.unlisted(names, listed) {
+		for _, name := range v.unlisted(names, listed, v.opens) {
 			extra = append(extra, filepath.Join(v.tree.Path(i), name))
 		}
 		return tree.Failure("read", v.tree.Path(i), err)
@@ -94,8 +102,14 @@ func (v *View) extra(ctx context.Context, lookIn func(folder int) bool, expected
 	return extra, err
 }
 
+// opens is false if nothing has entry i's name.
+func (v *View) opens(i int) bool {
+	_, err := v.tree.Lstat(i)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // unlisted returns the names that are neither junk nor those of some entries, which are in order.
-func (v *View) unlisted(names []string, entries []int32) []string {
+func (v *View) unlisted(names []string, entries []int32, opens func(i int) bool) []string {
 	byName := func(entry int32, name string) int { return strings.Compare(v.listing.Entries[entry].Name, name) }
 	met := make([]bool, len(entries))
 	names = slices.DeleteFunc(names, func(name string) bool {
@@ -105,14 +119,17 @@ func (v *View) unlisted(names []string, entries []int32) []string {
 		}
 		return listed || listing.IsJunk(name)
 	})
-	// HFS+ stores accents decomposed, and finds the file under either form.
-	decomposed := map[string]bool{}
+	if len(names) == 0 {
+		return nil
+	}
+	// A drive may list a name in another case, or with its accents in another form, and find it under both.
+	respelled := map[string]bool{}
 	for at, entry := range entries {
-		if !met[at] {
-			decomposed[norm.NFD.String(v.listing.Entries[entry].Name)] = true
+		if !met[at] && opens(int(entry)) {
+			respelled[listing.Fold(v.listing.Entries[entry].Name)] = true
 		}
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return decomposed[name] })
+	return slices.DeleteFunc(names, func(name string) bool { return respelled[listing.Fold(name)] })
 }
 
 // children returns the entries in each folder, in the order of their names.

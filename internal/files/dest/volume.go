@@ -17,7 +17,8 @@ import (
 type volume interface {
 	tryLock(lock *flock.Flock) (bool, error)
 	space(dir string) (space, error)
-	isLocal(dir string) bool // whether syncAll and direct writes are known to work
+	isLocal(dir string) bool   // whether syncAll and direct writes are known to work
+	timesTell(dir string) bool // whether every write to a synced file is known to move its change time
 
 	mkdir(folder *os.Root, name string, mode fs.FileMode) error
 	openFile(folder *os.Root, name string, flag int, mode fs.FileMode) (*os.File, error)

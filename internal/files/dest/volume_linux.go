@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -35,6 +37,17 @@ func ownsItsWrites(kind uint32) bool {
 func (disk) isLocal(dir string) bool {
 	kind := fileSystemOf(dir)
 	return ownsItsWrites(kind) || kind == unix.OVERLAYFS_SUPER_MAGIC
+}
+
+// timesTell leaves out tmpfs, where a write through a memory map moves no time, and overlayfs, which may lie on it.
+func (disk) timesTell(dir string) bool {
+	kind := fileSystemOf(dir)
+	return ownsItsWrites(kind) && kind != unix.TMPFS_MAGIC
+}
+
+func changeTime(info fs.FileInfo) int64 {
+	stat, _ := info.Sys().(*syscall.Stat_t)
+	return stat.Ctim.Nano()
 }
 
 // fits seeks, which Linux refuses past the file system's limit. Truncating
@@ -99,7 +112,7 @@ func (disk) newPinner() (pinner, error) {
 }
 
 func (w watches) pin(f *os.File) error {
-	_, err := addWatch(int(w), f, unix.IN_DELETE_SELF)
+	_, err := unix.InotifyAddWatch(int(w), fmt.Sprint("/proc/self/fd/", f.Fd()), unix.IN_DELETE_SELF)
 	return err
 }
 

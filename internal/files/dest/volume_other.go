@@ -14,8 +14,7 @@ const (
 
 func stopReadahead(*os.File) {}
 
-func newCloseWatch() closeWatch { return noWatch{} }
-
+func (disk) timesTell(string) bool         { return false }
 func (disk) isLocal(string) bool           { return false }
 func (disk) reserve(*os.File, int64) error { return errors.ErrUnsupported }
 func (disk) syncAll(*os.File) error        { return errors.ErrUnsupported }

@@ -18,6 +18,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
+	"baton/internal/files/dest"
 	"baton/internal/files/tree"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
@@ -95,41 +96,28 @@ func isNoXML(r rune) bool {
 	return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xFFFE || r == 0xFFFF
 }
 
-// Save reads the package at top, and writes its list to file, whole or not at all.
+// A reader fills part with the package's contents, end to end, from off on.
+type reader = func(part []byte, off int64) error
+
+// Hashes has one for each entry.
+type Hashes []uint64
+
+// Save reads the package at top, and stores its list.
 func (l List) Save(ctx context.Context, file, top string, tracker *progress.Tracker) error {
-	top, err := filepath.EvalSymlinks(top)
-	if err != nil {
-		return fault.Local.Wrap(err)
-	}
-	files := tree.New(top, l.Listing)
-	defer files.Release()
-	return l.save(ctx, file, tracker, func(i int, part []byte, off int64) error {
-		if err := files.ReadAt(i, part, off); err != nil {
-			return tree.Failure("read", files.Path(i), err)
-		}
-		return nil
-	})
-}
-
-// SaveFrom is [List.Save] for the package's contents, end to end, which read fills part with.
-func (l List) SaveFrom(ctx context.Context, file string, read func(part []byte, off int64) error, tracker *progress.Tracker) error {
-	ends := l.Listing.Layout()
-	return l.save(ctx, file, tracker, func(i int, part []byte, off int64) error {
-		return read(part, ends[i]-l.Listing.Entries[i].Size+off)
-	})
-}
-
-// A reader fills part with the bytes of entry i from off on.
-type reader func(i int, part []byte, off int64) error
-
-func (l List) save(ctx context.Context, file string, tracker *progress.Tracker, read reader) error {
-	if err := l.Check(); err != nil {
-		return err
-	}
-	sums, err := l.sums(ctx, read, tracker)
+	view, err := dest.ViewOf(top, l.Listing, l.Only)
 	if err != nil {
 		return err
 	}
+	defer view.Close()
+	hashes, err := l.Hash(ctx, view.ReadAt, tracker)
+	if err != nil {
+		return err
+	}
+	return l.Store(file, hashes)
+}
+
+// Store writes the list to file, whole or not at all. [List.CheckPlace] must have passed.
+func (l List) Store(file string, sums Hashes) error {
 	// A million files make a list of 300 MB, so it is not built in memory.
 	temp, err := os.CreateTemp(filepath.Dir(file), "."+filepath.Base(file)+".*.tmp")
 	if err != nil {
@@ -138,6 +126,9 @@ func (l List) save(ctx context.Context, file string, tracker *progress.Tracker, 
 	defer os.Remove(temp.Name())
 	_ = temp.Chmod(0o644) // a share may have no modes
 	if err = errors.Join(l.write(temp, sums, time.Now()), temp.Sync(), temp.Close()); err == nil {
+		err = l.checkFree(file) // another program may have made it meanwhile
+	}
+	if err == nil {
 		err = disk.Rename(temp.Name(), file)
 	}
 	if err == nil {
@@ -146,17 +137,18 @@ func (l List) save(ctx context.Context, file string, tracker *progress.Tracker, 
 	return fault.Local.Wrap(err)
 }
 
-// sums reads one file at a time, which a spinning disk needs.
-func (l List) sums(ctx context.Context, read reader, tracker *progress.Tracker) ([]uint64, error) {
+// Hash reads the package one file at a time, which a spinning disk needs.
+func (l List) Hash(ctx context.Context, read reader, tracker *progress.Tracker) (Hashes, error) {
 	tracker.Phase("making the hash list", l.Only.Bytes(l.Listing))
-	sums, buffer, sum := make([]uint64, len(l.Listing.Entries)), make([]byte, readBytes), xxhash.New()
+	sums, buffer, sum := make(Hashes, len(l.Listing.Entries)), make([]byte, readBytes), xxhash.New()
+	ends := l.Listing.Layout()
 	for i, entry := range l.Listing.Entries {
 		sum.Reset()
 		for off := int64(0); l.has(i) && off < entry.Size; off += readBytes {
 			part := buffer[:min(readBytes, entry.Size-off)]
 			if ctx.Err() != nil {
 				return nil, context.Cause(ctx)
-			} else if err := read(i, part, off); err != nil {
+			} else if err := read(part, ends[i]-entry.Size+off); err != nil {
 				return nil, err
 			}
 			_, _ = sum.Write(part) // it never fails
@@ -169,7 +161,7 @@ func (l List) sums(ctx context.Context, read reader, tracker *progress.Tracker) 
 
 func date(at time.Time) string { return at.UTC().Format("2006-01-02T15:04:05-07:00") }
 
-func (l List) write(to io.Writer, sums []uint64, now time.Time) error {
+func (l List) write(to io.Writer, sums Hashes, now time.Time) error {
 	out := bufio.NewWriter(to) // keeps its first error for Flush
 	_, _ = out.WriteString(opening + "\n")
 	encoder := xml.NewEncoder(struct{ io.Writer }{out}) // so that it does not flush out after each element

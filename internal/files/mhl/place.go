@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/system/disk"
 )
@@ -21,7 +22,7 @@ func (l List) CheckPlace(file, top string) error {
 	if err := errors.Join(fileErr, topErr); err != nil {
 		return fault.Local.Wrap(err)
 	}
-	if within(realFile, realTop) {
+	if within(listing.Fold(realFile), listing.Fold(realTop)) { // the drive may ignore case
 		return fault.WithHint(fault.Usage.Errorf("the hash list would be part of %s, which stays as it was sent", printable.Text(top)), "put it beside that")
 	}
 	if folder := filepath.Dir(realFile); !within(realTop, folder) { // which a receive makes
@@ -29,10 +30,17 @@ func (l List) CheckPlace(file, top string) error {
 			return fault.Local.Wrap(err)
 		}
 	}
+	if err := l.checkFree(file); err != nil {
+		return err
+	}
+	return l.Check()
+}
+
+func (l List) checkFree(file string) error {
 	if err := disk.CheckPlace(file, "hash list of this delivery", false, func() bool { return wrote(file, l.Comment) }); err != nil {
 		return fault.WithHint(err, "choose another name for the hash list")
 	}
-	return l.Check()
+	return nil
 }
 
 func within(path, folder string) bool {

@@ -16,22 +16,22 @@ import (
 // delivery that this user has collected. It needs no relay, so it works after the
 // release. A difference is an error of class [fault.Integrity] that names the
 // files. So is a file that the package does not have.
-func Check(ctx context.Context, opts Options, path string) error {
+func Check(ctx context.Context, opts Options, path string) (*Sums, error) {
 	s := newSession(ctx, opts)
 	defer s.close()
 	if err := s.loadCollected(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	t, err := s.newTransfer(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c := &inspection{transfer: t, path: path}
 	err = t.run(ctx, c, false)
 	if c.view != nil {
 		_ = c.view.Close() // it was only read
 	}
-	return err
+	return t.pkg.sums, err
 }
 
 func (s *session) loadCollected(ctx context.Context) error {
@@ -56,7 +56,7 @@ func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event
 		if c.view, err = dest.Inspect(ctx, c.path, c.pkg.listing); err != nil {
 			return nil, suggestInner(err, filepath.Join(c.path, c.pkg.listing.Name))
 		}
-		c.pkg.files = c.view
+		c.pkg.files, c.pkg.sums = c.view, newSums(c.pkg)
 		return download.Plan{Check: true}, nil
 	case download.Check:
 		return c.checkBytes(ctx)

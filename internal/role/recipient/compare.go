@@ -48,6 +48,7 @@ func (d *differences) compare(ctx context.Context, p *knownPackage, index int, s
 	if err != nil {
 		return err
 	}
+	p.sums.note(index, plain)
 	stored := slices.Clone(plain) // ReadAt leaves the bytes of unwanted files as they are
 	if err = p.files.ReadAt(stored, off); err != nil && (!mending || !disk.Lost(err)) {
 		return err

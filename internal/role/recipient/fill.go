@@ -87,21 +87,12 @@ func (f *filling) close() {
 	f.ledger.close()
 }
 
-// distrust plans to check some ranges again, which another program has changed.
-func (f *filling) distrust(ranges []listing.Range) (plan download.Plan) {
-	g, changed := f.geometry, download.Pieces{}
-	for _, r := range ranges {
-		for index := f.pieceAt(r.Off); r.Length > 0 && index <= f.pieceAt(r.Off+r.Length-1); index++ {
-			changed.Add(index)
-		}
-	}
-	f.kept = func(index int) bool { return changed.Has(index) && f.pkg.whole(index) }
-	f.earlier = func(int) bool { return false }
-	_, total := f.pkg.bytes(filter(f.pkg.wanted(), changed.Has))
-	f.meter = newMeter(g, f.Progress, "checking the files that changed", total)
-	plan.Fetch = setOf(filter(f.pkg.wanted(), func(index int) bool { return changed.Has(index) && !f.kept(index) }))
-	plan.Check = true
-	return plan
+// mend plans to fetch some ranges again, which another program has changed.
+func (f *filling) mend(ranges []listing.Range) download.Plan {
+	pieces := slices.Values(piecesOf(f.geometry, ranges))
+	_, total := f.pkg.bytes(pieces)
+	f.meter = newMeter(f.geometry, f.Progress, "mending the files that changed", total)
+	return download.Plan{Fetch: setOf(pieces)}
 }
 
 // recheck plans to fetch the kept pieces that do not pass.
@@ -132,6 +123,7 @@ func (f *filling) write(ctx context.Context, index int, sealed []byte) (held boo
 	if err := f.dest.WriteAt(plain, off); err != nil {
 		return false, err
 	}
+	f.pkg.sums.note(index, plain)
 	f.marks.set(index, sealed)
 	f.meter.see(index)
 	f.meter.pass(index)

@@ -27,12 +27,18 @@ func PackageKey(ctx context.Context, opts Options) (crypt.Key, error) {
 	return s.collect(ctx)
 }
 
-// keepSample reads the sample that locks this user's openings, and stores it beside the
-// caller's further work. Only a later `proof --with-files` needs it.
+// keepSample reads the sample that locks this user's openings, unless it has that, and stores it beside
+// the caller's further work. Only a later `proof --with-files` needs it. Bytes that have changed give none.
 func (t *transfer) keepSample() {
-	sample, err := opening.Sample(t.Delivery, t.pkg.files, t.geometry.ContentBytes)
+	if t.sampled || !t.pkg.only.All() {
+		return
+	}
+	sample, err := opening.Sample(t.Delivery, t.pkg.sums.guard(t.pkg.files), t.geometry.ContentBytes)
+	if t.sampled = err == nil; !t.sampled {
+		return
+	}
 	t.spawn(func(context.Context) {
-		if kept, _ := t.pkg.memo.Sample(); err == nil && kept != sample {
+		if kept, _ := t.pkg.memo.Sample(); kept != sample {
 			_ = t.pkg.memo.KeepSample(sample) // a full home must not keep a package from its receipt
 		}
 	})

@@ -25,6 +25,7 @@ type knownPackage struct {
 	listingKey *future[crypt.Key]
 	packageKey crypt.Key // once it is collected
 	files      contents
+	sums       *Sums // of files; nil if nothing reads them again
 	memo       *memo.Memo
 	kept       bool // the memo has the listing
 }
@@ -77,8 +78,8 @@ func (p *knownPackage) open(ctx context.Context, index int, sealed []byte) (plai
 	return plain[:span.Length], span.Offset, key.Open(plain, sealed, index)
 }
 
-// seal makes the data piece at index from the listing or the files.
-func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte) error {
+// seal makes the data piece at index from the listing or the files. It notes what it reads in sums, unless that is nil.
+func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte, sums *Sums) error {
 	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
 	clear(plain[span.Length:])
 	key, err := p.key(ctx, span)
@@ -86,7 +87,9 @@ func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte) error
 	case span.Listing:
 		copy(plain, p.encoded[span.Offset:])
 	case span.Length > 0:
-		err = p.files.ReadAt(plain[:span.Length], span.Offset)
+		if err = p.files.ReadAt(plain[:span.Length], span.Offset); err == nil && sums != nil {
+			sums.note(index, plain[:span.Length])
+		}
 	}
 	if err == nil {
 		key.Seal(sealed, plain, index)
@@ -94,11 +97,13 @@ func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte) error
 	return err
 }
 
-// ranges returns where pieces lie in the contents.
-func (p *knownPackage) ranges(pieces []int) []listing.Range {
+func (p *knownPackage) ranges(pieces []int) []listing.Range { return rangesOf(p.geometry, pieces) }
+
+// rangesOf returns where pieces lie in the contents.
+func rangesOf(g geometry.Geometry, pieces []int) []listing.Range {
 	var ranges []listing.Range
 	for _, index := range pieces {
-		span := p.geometry.Span(index)
+		span := g.Span(index)
 		ranges = append(ranges, listing.Range{Off: span.Offset, Length: int64(span.Length)})
 	}
 	return ranges

@@ -81,7 +81,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 		r.Progress.Warn(err.Error())
 	}
 	p := r.pkg
-	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra}
+	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra, Sums: p.sums}
 	if !result.Complete && r.me.State != record.Complete {
 		result.looksWhole = r.reportPart(ctx)
 	}
@@ -140,13 +140,13 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	if err := places.CheckMounted(r.Out); err != nil {
 		return plan, err
 	}
-	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Only: p.only, Warn: r.Progress.Warn}
+	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Only: p.only, Warn: r.Progress.Warn, Wait: r.Progress.Wait}
 	done := r.localPhase(ctx, "preparing the destination")
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
 	if done(); err != nil {
 		return plan, err
 	}
-	p.files = r.dest
+	p.files, p.sums = r.dest, newSums(p)
 	// A full home must not keep a package that is there from its receipt.
 	switch err := places.Note(r.dest.PartialPath()); {
 	case r.dest.Existing():
@@ -177,11 +177,12 @@ func (r *reception) replace(ctx context.Context, wrong []dest.Difference) (plan 
 // checkAgain plans to verify what another program has changed, and to mend it.
 func (r *reception) checkAgain(changed *dest.Changed) download.Plan {
 	r.rechecks++
-	r.Progress.Warn(changed.Error() + "\nthey are checked again")
 	if r.filling == nil {
+		r.Progress.Warn(changed.Error() + "\nthey are checked again")
 		return download.Plan{Check: true}
 	}
-	return r.filling.distrust(changed.Ranges)
+	r.Progress.Warn(changed.Error() + "\nthose parts are fetched again")
+	return r.filling.mend(changed.Ranges)
 }
 
 func (r *reception) commit(ctx context.Context) (err error) {
@@ -195,9 +196,13 @@ func (r *reception) commit(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.localPhase(ctx, "syncing")()
-	if r.pkg.only.All() {
+	r.keepSample() // the files may be taken away as soon as they have their name
+	r.path, err = r.dest.Commit(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
+		defer r.Progress.Phase("syncing", 0)
+		return r.pkg.sums.readBack(ctx, files, ranges, r.Progress)
+	})
+	if err == nil {
 		r.keepSample()
 	}
-	r.path, err = r.dest.Commit(ctx)
 	return err
 }

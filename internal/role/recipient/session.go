@@ -65,8 +65,9 @@ func (s *session) localPhase(ctx context.Context, name string) (done func()) {
 	pulse := newTasks(ctx)
 	pulse.spawn(func(ctx context.Context) {
 		for wait.Sleep(ctx, reportEvery) == nil {
-			dest.Ping(s.Out)
-			s.Progress.Advance(0)
+			if dest.Ping(s.Out); s.Progress.Snapshot().Waiting == "" {
+				s.Progress.Advance(0)
+			}
 		}
 	})
 	return pulse.stop
@@ -163,9 +164,11 @@ func ended(rec *record.Record) error {
 }
 
 // pieceAt returns the piece that holds a byte of the contents.
-func (s *session) pieceAt(off int64) int {
-	return s.geometry.ListingPieces() + int(off/int64(s.geometry.PieceBytes))
+func pieceAt(g geometry.Geometry, off int64) int {
+	return g.ListingPieces() + int(off/int64(g.PieceBytes))
 }
+
+func (s *session) pieceAt(off int64) int { return pieceAt(s.geometry, off) }
 
 func (s *session) released() bool { return len(s.record.Release) > 0 }
 

@@ -52,6 +52,7 @@ type transfer struct {
 	pkg     *knownPackage
 	host    *host.Host
 	lookout *lookout
+	sampled bool     // see [transfer.keepSample]
 	answers sync.Map // by lot, a channel for the hashes that were asked for
 	scratch sync.Pool
 	storing atomic.Int32 // pieces that the errand has in hand
@@ -185,7 +186,7 @@ func (t *transfer) fold(ctx context.Context, job rebuild.Fold) rebuild.Folded {
 			return bytes(part.Buffer)
 		}
 		piece := job.Recipe.Piece(part.Column)
-		if ctx.Err() != nil || t.pkg.seal(ctx, t.geometry.Index(piece.Lot.Index, piece.Row), *scratch) != nil {
+		if ctx.Err() != nil || t.pkg.seal(ctx, t.geometry.Index(piece.Lot.Index, piece.Row), *scratch, nil) != nil {
 			return nil // the machine fetches it
 		}
 		return *scratch

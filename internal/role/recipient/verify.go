@@ -101,7 +101,7 @@ func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error)
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				}
-				switch err := v.pkg.seal(ctx, index, sealed); {
+				switch err := v.pkg.seal(ctx, index, sealed, v.pkg.sums); {
 				case err == nil:
 					pieces[index-from] = resealed{merkle.Piece(sealed), [markBytes]byte(sealed), true}
 				case v.mending && disk.Lost(err):

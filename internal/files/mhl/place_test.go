@@ -1,0 +1,27 @@
+package mhl
+
+import (
+	"path/filepath"
+	"testing"
+
+	"baton/internal/core/listing"
+	"baton/internal/lab/kit/treetest"
+)
+
+var list = List{Listing: &listing.Listing{Name: "film", Entries: []listing.Entry{{Kind: listing.Folder}}}, Comment: "a test"}
+
+func TestAHashListReplacesNoFileThatWasMadeMeanwhile(t *testing.T) {
+	dir, mine := t.TempDir(), treetest.Files{"list.mhl": "my own"}
+	file := filepath.Join(dir, "list.mhl")
+	treetest.Must(t, list.CheckPlace(file, filepath.Join(dir, "film")))
+	treetest.Write(t, dir, mine)
+	treetest.Refused(t, list.Store(file, Hashes{0}), "in the way")
+	treetest.Expect(t, dir, mine)
+}
+
+func TestAHashListStaysOutOfThePackageInAnySpelling(t *testing.T) {
+	dir := treetest.Write(t, t.TempDir(), treetest.Files{"FILM": treetest.Folder})
+	if list.CheckPlace(filepath.Join(dir, "FILM", "list.mhl"), filepath.Join(dir, "film")) == nil {
+		t.Error("a drive that ignores case would have it inside")
+	}
+}

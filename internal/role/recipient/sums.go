@@ -1,0 +1,152 @@
+package recipient
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/files/dest"
+	"baton/internal/files/tree"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
+)
+
+// readBackWorkers hide a share's round trips, and are few enough for a spinning disk to read in order.
+const readBackWorkers = 8
+
+// Sums hold a checksum of the wanted bytes of each piece, as those were when the piece was verified.
+// So they tell whether a file has changed since, with no key and no holder. They are safe for concurrent use.
+type Sums struct {
+	geometry geometry.Geometry
+	listing  *listing.Listing
+	layout   listing.Layout
+	only     listing.Selection
+	byPiece  []atomic.Uint64
+}
+
+func newSums(p *knownPackage) *Sums {
+	return &Sums{p.geometry, p.listing, p.listing.Layout(), p.only, make([]atomic.Uint64, p.geometry.Pieces())}
+}
+
+func (s *Sums) of(index int, plain []byte) uint64 {
+	sum := xxhash.New()
+	for span := range s.layout.Spans(listing.Range{Off: s.geometry.Span(index).Offset, Length: int64(len(plain))}) {
+		if s.only.Has(span.Entry) {
+			_, _ = sum.Write(plain[span.From:span.To]) // it never fails
+		}
+	}
+	return sum.Sum64()
+}
+
+// note takes a piece's plaintext. If that then fails its check, the right one must be noted before any use.
+func (s *Sums) note(index int, plain []byte) { s.byPiece[index].Store(s.of(index, plain)) }
+
+// read reads a piece into room, and reports whether it is as it was noted.
+func (s *Sums) read(files contents, index int, room []byte) (plain []byte, same bool, err error) {
+	span := s.geometry.Span(index)
+	plain = room[:span.Length]
+	err = files.ReadAt(plain, span.Offset)
+	return plain, err == nil && s.of(index, plain) == s.byPiece[index].Load(), err
+}
+
+// piecesOf returns the pieces that hold some ranges, which are in order.
+func piecesOf(g geometry.Geometry, ranges []listing.Range) (pieces []int) {
+	for _, r := range ranges {
+		pieces = slices.AppendSeq(pieces, between(pieceAt(g, r.Off), pieceAt(g, r.Off+r.Length-1)+1))
+	}
+	return slices.Compact(pieces)
+}
+
+// readBack does the work of a [dest.Check].
+func (s *Sums) readBack(ctx context.Context, files contents, ranges []listing.Range, tracker *progress.Tracker) ([]listing.Range, error) {
+	pieces, total := piecesOf(s.geometry, ranges), int64(0)
+	for _, index := range pieces {
+		total += int64(s.geometry.Span(index).Length)
+	}
+	tracker.Phase("reading the files back", total)
+	var next atomic.Int64
+	var mu sync.Mutex
+	var wrong []int
+	workers, ctx := errgroup.WithContext(ctx)
+	for range min(readBackWorkers, len(pieces)) {
+		workers.Go(func() error {
+			room := make([]byte, s.geometry.PieceBytes)
+			for at := int(next.Add(1)); at <= len(pieces) && ctx.Err() == nil; at = int(next.Add(1)) {
+				plain, same, err := s.read(files, pieces[at-1], room)
+				if err != nil && !disk.Lost(err) && !errors.Is(err, tree.ErrShort) && !errors.Is(err, fs.ErrNotExist) {
+					return err
+				} else if !same {
+					mu.Lock()
+					wrong = append(wrong, pieces[at-1])
+					mu.Unlock()
+				}
+				tracker.Advance(int64(len(plain)))
+			}
+			return context.Cause(ctx)
+		})
+	}
+	err := workers.Wait()
+	slices.Sort(wrong)
+	return rangesOf(s.geometry, wrong), err
+}
+
+// verified are contents that give only the bytes which were verified. They are not for concurrent use.
+type verified struct {
+	sums  *Sums
+	files contents
+	index int // of the piece in plain, or 0, which is of the listing
+	plain []byte
+}
+
+func (s *Sums) guard(files contents) *verified {
+	return &verified{sums: s, files: files, plain: make([]byte, s.geometry.PieceBytes)}
+}
+
+func (v *verified) ReadAt(p []byte, off int64) error {
+	for g := v.sums.geometry; len(p) > 0; {
+		if index := pieceAt(g, off); index != v.index {
+			v.index = 0
+			plain, same, err := v.sums.read(v.files, index, v.plain)
+			if err != nil {
+				return err
+			} else if !same {
+				return v.changed(index)
+			}
+			v.index, v.plain = index, plain
+		}
+		n := copy(p, v.plain[off-g.Span(v.index).Offset:])
+		p, off = p[n:], off+int64(n)
+	}
+	return nil
+}
+
+func (v *verified) changed(index int) error {
+	s := v.sums
+	var problems tree.Problems
+	for span := range s.layout.Spans(rangesOf(s.geometry, []int{index})[0]) {
+		if s.only.Has(span.Entry) {
+			problems.Add(s.listing.Path(span.Entry), "may have changed")
+		}
+	}
+	return fault.WithHint(problems.Err(printable.Text(s.listing.Name)+" is no longer as it was verified"), "keep other programs out of it, and run the same command again")
+}
+
+// Read calls use with a reader of the package at path, which fails for bytes that are no longer the verified ones.
+func (s *Sums) Read(path string, use func(read func(p []byte, off int64) error) error) error {
+	view, err := dest.ViewOf(path, s.listing, s.only)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	return use(s.guard(view).ReadAt)
+}
