@@ -15,11 +15,14 @@ import (
 
 func TestOfTwoCopiesOfARelayTheLaterOneStops(t *testing.T) {
 	t.Parallel()
-	c := ct.Start(t, cluster.Options{Relays: 5, OutboundOnly: 1, TimeScale: 60})
+	c := ct.Start(t, cluster.Options{Relays: 6, OutboundOnly: 1, TimeScale: 60})
+	fifthPort := c.Relays()[4] // with no room, so that the outbound-only one has every lot
+	ct.Check(t, c.Operator().Run(t.Context(), "relay", "set", "--dir", fifthPort.Dir, "--capacity", "1kB").Err())
+	ct.Check(t, fifthPort.Restart(t.Context()))
 	alice := c.User("alice")
 	path, want := ct.Package(t, 0, 3e6, 1)
 	id := ct.Must(alice.Send(t.Context(), path, "bob", "--copies", "5"))(t).Delivery
-	for _, relay := range []*cluster.Node{c.Relays()[0], c.Relays()[4]} {
+	for _, relay := range []*cluster.Node{c.Relays()[0], c.Relays()[5]} {
 		twin := &cluster.Node{Dir: filepath.Join(t.TempDir(), "copy")}
 		ct.Check(t, relay.Pause())
 		ct.Check(t, errors.Join(os.CopyFS(twin.Dir, os.DirFS(relay.Dir)), relay.Resume()))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -141,14 +142,14 @@ func TestRelaysBehindHomeRouters(t *testing.T) {
 
 	// Two open ports bear two copies.
 	sender, recipient := ct.Must(s.Join(ctx, s.host()))(t), ct.Must(s.Join(ctx, s.host()))(t)
-	path, manifest := ct.Package(t, 0, 3_000_000, 1)
-	sent := ct.Must(sender.Send(ctx, path, recipient.ID, "--copies", "2", "--timeout", patience.String()))(t)
-	for _, h := range homes {
-		if len(h.relay.SignedLots()) == 0 {
-			t.Errorf("the relay behind %v holds no lot", h.by)
-		}
-	}
-	ct.Receive(t, recipient, sent.Delivery, manifest)
+	seed := uint64(0)
+	ct.Eventually(t, patience, func() error { // a sender passes over a relay until its middle relays are on the roster
+		seed++
+		path, manifest := ct.Package(t, 0, 3_000_000, seed)
+		sent := ct.Must(sender.Send(ctx, path, recipient.ID, "--copies", "2", "--again", "--timeout", patience.String()))(t)
+		ct.Receive(t, recipient, sent.Delivery, manifest)
+		return ct.Want("whether a relay behind a router holds no lot", slices.ContainsFunc(homes, func(h *home) bool { return len(h.relay.SignedLots()) == 0 }), false)
+	})
 
 	everyHome("once it maps again", wire.Mapped, func(h *home) error { h.startMapping(); return nil })
 }

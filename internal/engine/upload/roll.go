@@ -254,6 +254,9 @@ func (m *Machine) handOff() {
 			}
 		}
 	}
+	if placement.CheckPorts(m.config.Copies, m.roster) != nil {
+		return
+	}
 	if m.certified && m.published != nil && m.credited(m.published) {
 		m.finish(nil)
 		return
