@@ -1,6 +1,6 @@
 # A proof's sample and a hash list were made of unverified bytes
 - Rows: B9
-- Scripts: proof-disowns-true-files, hash-list-of-other-bytes
+- Scripts: proof-disowns-true-files, hash-list-of-other-bytes, hash-list-replaces-other-file
 - Tests: TestAGuardGivesOnlyVerifiedBytes, TestAHashListReplacesNoFileThatWasMadeMeanwhile
 - State: mended
 - Cost: `send --mhl` reads a source whose times don't show every write once more, before the send

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gofrs/flock"
+
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/treetest"
@@ -123,4 +125,23 @@ func TestOneWhoIsRevokedWhileWaitingForTheFileListStops(t *testing.T) {
 	for _, command := range waiting {
 		ct.Fails(t, command.Wait(), 3, "revoked")
 	}
+}
+
+// The lock holds the receive before its receipt, with nothing to download. Only progress outdates a failure.
+func TestAReceiveThatOnlyChecksWhatIsThereSignsProgress(t *testing.T) {
+	s := newScene(t)
+	files := treetest.Files{"v.mov": "the cut"}
+	id, there := s.send(s.reel(files)), s.reel(files)
+	ct.Fails(t, s.receive(id, filepath.Dir(s.reel(treetest.Files{"v.mov": "in the way"}))), 5)
+	lock := flock.New(there, flock.SetFlag(os.O_RDONLY))
+	if err := lock.Lock(); err != nil {
+		t.Skip("it needs to lock a folder:", err)
+	}
+	running := s.start(s.bob, "receive", id, "--out", filepath.Dir(there))
+	ct.Eventually(t, patience, func() error {
+		return ct.Want("it says why it waits", strings.Contains(running.Stderr(), "has locked"), true)
+	})
+	s.awaitReceiving(id)
+	ct.Check(t, lock.Unlock())
+	ct.Check(t, running.Wait().Err())
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"baton/internal/core/listing"
-	"baton/internal/core/record"
 	"baton/internal/engine/download"
 	"baton/internal/system/buffer"
 )
@@ -15,11 +14,10 @@ import (
 // A filling writes pieces into a destination.
 type filling struct {
 	*reception
-	ledger   *ledger
-	kept     func(index int) bool // from an earlier run, or from files under the final name
-	earlier  func(index int) bool // the former
-	meter    *meter
-	reporter *tasks
+	ledger  *ledger
+	kept    func(index int) bool // from an earlier run, or from files under the final name
+	earlier func(index int) bool // the former
+	meter   *meter
 }
 
 // fill plans to fetch what is missing while it checks what was kept.
@@ -50,10 +48,8 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 	}
 	_, total := p.bytes(p.wanted())
 	meter := newMeter(r.geometry, r.Progress, phase, total)
-	f := &filling{r, l, kept, earlier, meter, newTasks(ctx)}
-	if r.filling = f; r.me.State != record.Complete {
-		f.reporter.spawn(func(ctx context.Context) { r.report(ctx, meter, l) })
-	}
+	r.filling = &filling{r, l, kept, earlier, meter}
+	r.tally.Store(&tally{meter, l, p.only.Bytes(p.listing)})
 	return plan, nil
 }
 
@@ -75,16 +71,6 @@ func (r *reception) adopt(ctx context.Context, l *ledger) error {
 		}
 	}
 	return nil
-}
-
-func (f *filling) finish() {
-	f.reporter.stop()
-	f.meter.finish()
-}
-
-func (f *filling) close() {
-	f.reporter.stop()
-	f.ledger.close()
 }
 
 // mend plans to fetch some ranges again, which another program has changed.

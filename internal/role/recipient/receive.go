@@ -3,6 +3,7 @@ package recipient
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
@@ -25,7 +26,7 @@ func Receive(ctx context.Context, opts Options) (Result, error) {
 	if err != nil || !part.looksWhole {
 		return part, err
 	}
-	whole, err := receiveChosen(ctx, Options{Home: opts.Home, Client: opts.Client, Progress: opts.Progress, Delivery: opts.Delivery, Records: opts.Records, Out: opts.Out})
+	whole, err := receiveChosen(ctx, Options{Home: opts.Home, Client: opts.Client, Progress: opts.Progress, Delivery: opts.Delivery, Records: opts.Records, Out: opts.Out, unasked: true})
 	if fault.Local.Has(err) {
 		opts.Progress.Warn("every file is there now, but can't be signed for: " + err.Error())
 		return part, nil
@@ -58,6 +59,10 @@ type reception struct {
 	differs  differences
 	path     string
 	rechecks int // of files that other programs have changed
+
+	reporter *tasks
+	opened   atomic.Bool // the destination has passed its checks
+	tally    atomic.Pointer[tally]
 }
 
 func (s *session) receive(ctx context.Context) (Result, error) {
@@ -68,11 +73,14 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	r := &reception{transfer: t}
+	r := &reception{transfer: t, reporter: newTasks(ctx)}
 	if r.marks, err = openMarks(t.pkg.memo); err != nil {
 		return Result{}, err
 	}
 	defer r.close()
+	if !r.released() {
+		r.reporter.spawn(r.report)
+	}
 	if err := t.run(ctx, r, len(s.Only)+len(s.Entries) == 0); err != nil {
 		return Result{}, err
 	}
@@ -89,8 +97,8 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 }
 
 func (r *reception) close() {
-	if r.filling != nil {
-		r.filling.close()
+	if r.reporter.stop(); r.filling != nil {
+		r.filling.ledger.close()
 	}
 	if r.dest != nil {
 		_ = r.dest.Close() // it gives no error
@@ -117,7 +125,8 @@ func (r *reception) step(ctx context.Context, job machine.Job) (machine.Event, e
 		}
 		return download.Committed{}, err
 	}
-	if !r.pkg.only.All() {
+	if r.reporter.stop(); !r.pkg.only.All() {
+		r.endAgain(ctx)
 		return download.Ended{}, nil
 	}
 	return download.Ended{}, r.complete(ctx)
@@ -147,6 +156,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 		return plan, err
 	}
 	p.files, p.sums = r.dest, newSums(p)
+	r.opened.Store(true)
 	// A full home must not keep a package that is there from its receipt.
 	switch err := places.Note(r.dest.PartialPath()); {
 	case r.dest.Existing():
@@ -187,10 +197,12 @@ func (r *reception) checkAgain(changed *dest.Changed) download.Plan {
 
 func (r *reception) commit(ctx context.Context) (err error) {
 	if r.filling != nil {
-		r.filling.finish()
+		r.filling.meter.finish()
 	}
-	if err := r.lookout.finish(ctx); err != nil {
-		return err
+	if r.dest.Existing() { // or else the lookout goes on until the files are read back
+		if err := r.lookout.finish(ctx); err != nil {
+			return err
+		}
 	}
 	if err := r.pkg.keepListing(); err != nil {
 		return err
@@ -199,7 +211,11 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	r.keepSample() // the files may be taken away as soon as they have their name
 	r.path, err = r.dest.Commit(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
 		defer r.Progress.Phase("syncing", 0)
-		return r.pkg.sums.readBack(ctx, files, ranges, r.Progress)
+		wrong, err := r.pkg.sums.readBack(ctx, files, ranges, r.Progress)
+		if err == nil && len(wrong) == 0 {
+			err = r.lookout.finish(ctx)
+		}
+		return wrong, err
 	})
 	if err == nil {
 		r.keepSample()

@@ -36,6 +36,8 @@ type Options struct {
 	Only    []string     // patterns of the wanted entries
 	Glimpse *Glimpse     // if not nil, the record and the holders to begin with
 	Entries []int        // more wanted entries, by index in the listing; with neither, all are wanted
+
+	unasked bool // the user has asked for a part only, so trouble with the other files is no failure
 }
 
 // A Glimpse is enough to fetch the listing and the first contents. All else waits until it is confirmed.

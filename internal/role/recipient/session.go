@@ -3,6 +3,7 @@ package recipient
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -34,6 +35,9 @@ type session struct {
 	geometry geometry.Geometry
 
 	lotRoots []digest.Hash // set by newTransfer
+
+	stirs   atomic.Int64 // counts the progress that no meter shows
+	seenSeq atomic.Int64 // NextSeq when the record was last read, which another command may have raised
 }
 
 // newSession starts fetching the roster. The caller must close the session.
@@ -66,6 +70,7 @@ func (s *session) localPhase(ctx context.Context, name string) (done func()) {
 	pulse.spawn(func(ctx context.Context) {
 		for wait.Sleep(ctx, reportEvery) == nil {
 			if dest.Ping(s.Out); s.Progress.Snapshot().Waiting == "" {
+				s.stirs.Add(1)
 				s.Progress.Advance(0)
 			}
 		}
@@ -133,15 +138,19 @@ func (s *session) standing(rec *record.Record) (record.Recipient, error) {
 }
 
 // barred takes the result of reading the record, and returns why this user may fetch nothing
-// more, or nil. That holds also for one who has signed. Record nodes that are away bar nobody.
+// more, or nil. A revocation holds also for one who has signed. Record nodes that are away bar nobody.
 func (s *session) barred(rec *record.Record, err error) error {
 	if errors.Is(err, quorum.ErrWithdrawn) {
 		return fault.NotFound.Wrap(err)
 	} else if err != nil {
 		return nil //nolint:nilerr // see above
 	}
-	if me, _ := rec.Recipient(s.Home.Key.ID()); me.Revoked {
+	me, _ := rec.Recipient(s.Home.Key.ID())
+	switch s.seenSeq.Store(int64(me.NextSeq)); {
+	case me.Revoked:
 		return revoked(rec)
+	case me.State != record.Complete && (rec.State == record.Cancelled || rec.State == record.Expired):
+		return ended(rec)
 	}
 	return nil
 }

@@ -16,17 +16,10 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/files/dest"
 	"baton/internal/system/progress"
-	"baton/internal/system/wait"
 )
 
-const (
-	// reportEvery keeps a quick transfer from signing every step.
-	reportEvery = 500 * time.Millisecond
-	// reportBytes keeps the statements under a thousandth of a small package.
-	reportBytes = 4 << 20
-	// farewellTimeout bounds the calls of a run that has failed.
-	farewellTimeout = 10 * time.Second
-)
+// farewellTimeout bounds the calls of a run that has failed.
+const farewellTimeout = 10 * time.Second
 
 func sign[T signed.Body](s *session, body T) signed.Message {
 	return signed.Sign(s.Home.Key, s.Home.Network.ID, body)
@@ -43,28 +36,6 @@ func (s *session) collect(ctx context.Context) (crypt.Key, error) {
 		return crypt.Key{}, err
 	}
 	return crypt.Unwrap(wrapped, s.named, s.Delivery, s.record.Admitted.PackageKey)
-}
-
-// report signs progress until ctx ends. A step is noted in the ledger before it
-// leaves, so no run signs it again for being new, even if it reached too few nodes
-// to be read. A long step is signed again while it advances, which holds off an expiry and shows that it has not stalled.
-func (r *reception) report(ctx context.Context, m *meter, l *ledger) {
-	var signedAt time.Time
-	var signedBytes int64
-	chosenBytes := r.pkg.only.Bytes(r.pkg.listing)
-	began, renewal := time.Now(), record.Patience(r.Home.Network)/3
-	pause := func() time.Duration { return max(min(time.Since(began)/100, renewal/10), reportEvery) }
-	for last := max(r.me.Step, l.step()); wait.Sleep(ctx, pause()) == nil; {
-		bytes := m.verifiedBytes()
-		step := r.stepOf(min(bytes, chosenBytes))
-		if step > last && (signedBytes == 0 || bytes >= signedBytes+reportBytes) && l.setStep(step) == nil {
-			last = step
-		} else if bytes == signedBytes || time.Since(signedAt) < renewal {
-			continue
-		}
-		signedAt, signedBytes = time.Now(), bytes
-		_ = r.signProgress(ctx, last, m.lots()) // the next step or the completion says more
-	}
 }
 
 // stepOf returns so many bytes in twentieths of the package. The last is left to the completion.
@@ -96,7 +67,7 @@ func (r *reception) reportPart(ctx context.Context) (looksWhole bool) {
 	present, err := dest.Present(ctx, r.path, p.listing)
 	var bytes, off int64
 	for i, entry := range p.listing.Entries {
-		if p.only.Has(i) || err == nil && present[i] && r.marks.has(r.pieceAt(off)) {
+		if p.only.Has(i) || err == nil && present[i] && r.marks.has(r.pieceAt(off+entry.Size/2)) { // its first piece may have come for a neighbour
 			bytes += entry.Size
 		}
 		off += entry.Size
@@ -112,7 +83,7 @@ func (r *reception) reportPart(ctx context.Context) (looksWhole bool) {
 }
 
 func (s *session) nextSeq() int {
-	s.me.NextSeq++
+	s.me.NextSeq = max(s.me.NextSeq, int(s.seenSeq.Load())) + 1
 	return s.me.NextSeq - 1
 }
 
@@ -144,7 +115,7 @@ func (s *session) endAgain(ctx context.Context) {
 // explain returns the error that a failed run should end with. Data that has vanished may
 // have been cancelled meanwhile. A failure that no waiting cures goes on record.
 func (s *session) explain(ctx context.Context, cause error) error {
-	failed := fault.Integrity.Has(cause) || fault.Local.Has(cause) && !errors.Is(cause, dest.ErrBusy)
+	failed := fault.Integrity.Has(cause) || fault.Local.Has(cause) && !s.unasked && !errors.Is(cause, dest.ErrBusy)
 	if !failed && !fault.NotFound.Has(cause) {
 		return cause
 	}

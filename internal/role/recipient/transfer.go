@@ -164,11 +164,13 @@ func (t *transfer) take(ctx context.Context, job download.Take) (taken download.
 	case job.Discard || job.Hash != nil && *job.Hash != taken.Hash:
 	case job.Index < t.geometry.ListingPieces():
 		taken.Held, err = true, p.storeListing(ctx, job.Index, sealed)
+		t.stirs.Add(1)
 		t.Progress.Advance(0)
 	default:
 		t.storing.Add(1)
 		taken.Held, err = t.errand.store(ctx, job.Index, sealed)
 		t.storing.Add(-1)
+		t.stirs.Add(1)
 	}
 	return taken, err
 }

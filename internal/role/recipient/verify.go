@@ -110,6 +110,7 @@ func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error)
 					return err
 				}
 				if v.wants(index) {
+					v.stirs.Add(1)
 					v.read(index)
 				}
 			}

@@ -1,0 +1,65 @@
+package recipient
+
+import (
+	"context"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/record"
+	"baton/internal/system/wait"
+)
+
+const (
+	// reportEvery keeps a quick transfer from signing every step.
+	reportEvery = 500 * time.Millisecond
+	// reportBytes keeps the statements under a thousandth of a small package.
+	reportBytes = 4 << 20
+)
+
+// A tally is how far a [filling] has come.
+type tally struct {
+	meter       *meter
+	ledger      *ledger
+	chosenBytes int64
+}
+
+// A motion differs from an earlier one if the work has advanced since.
+type motion struct{ stirs, done int64 }
+
+func (r *reception) motion() motion { return motion{r.stirs.Load(), r.Progress.Snapshot().Done} }
+
+// report signs progress until ctx ends: as soon as the work advances, at each step, and again while a long step
+// advances, in whatever phase. That holds off the release, and shows that the receive has not stalled. A step is noted
+// in the ledger before it leaves, so no run signs it again for being new, even if it reached too few nodes to be read.
+func (r *reception) report(ctx context.Context) {
+	if r.confirmed(ctx) != nil {
+		return
+	}
+	var signedAt time.Time
+	var signedBytes int64
+	var signedFor motion
+	began, renewal := time.Now(), record.Patience(r.Home.Network)/3
+	pause := func() time.Duration { return max(min(time.Since(began)/100, renewal/10), reportEvery) }
+	for last := r.me.Step; wait.Sleep(ctx, pause()) == nil; {
+		now, t, bytes := r.motion(), r.tally.Load(), int64(0)
+		// A run that is refused at once signs no progress.
+		due := now != signedFor && time.Since(signedAt) >= renewal && (r.opened.Load() || time.Since(began) > firstLook)
+		if t != nil {
+			last, bytes = max(last, t.ledger.step()), t.meter.verifiedBytes()
+			step := r.stepOf(min(bytes, t.chosenBytes))
+			if step > last && (signedBytes == 0 || bytes >= signedBytes+reportBytes) && t.ledger.setStep(step) == nil {
+				last, due = step, true
+			}
+		}
+		if !due {
+			continue
+		}
+		var verified delivery.LotSet
+		if t != nil {
+			verified = t.meter.lots()
+		}
+		if signedAt, signedBytes, signedFor = time.Now(), bytes, now; r.signProgress(ctx, last, verified) != nil {
+			signedAt = signedAt.Add(-renewal * 9 / 10) // it is tried again soon
+		}
+	}
+}

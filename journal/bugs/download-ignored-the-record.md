@@ -1,0 +1,14 @@
+# A download went on after a cancel, and one that exited 0 recorded a failure
+- Rows: B8
+- Scripts: cancelled-download-goes-on, only-exits-0-records-failed
+- Tests: its scripts
+- State: mended
+- Cost: none
+
+Found by the models that tested the record and the user's files.
+
+**A cancel.** The lookout read the record, but asked only about revocation. A cancel or an expiry was learnt from a relay's refusal, so with the relays cut off from the record nodes the
+download ended and signed. The lookout now ends it. It also keeps running while the files are read back, and looks once more before they get their name.
+
+**A part.** After `--only`, a folder that looks whole gets a second pass that nobody asked for. It put `failed` on record before its error became a warning. Trouble with local files
+in that pass is no longer recorded. The share that is signed for had also counted an old file whose first piece came for its neighbour; it goes by the middle piece now.
