@@ -49,7 +49,8 @@ type SendOptions struct {
 	// Again makes a new delivery, though the same files are still in custody for the same people.
 	Again bool
 	// Resume is what [Progress] called the delivery of an earlier try, if the caller has kept that.
-	// No new one is then made if it has since been finished, or cancelled: see [ErrCancelled].
+	// No new one is then made if it has since been finished, or cancelled: see [ErrCancelled]. Other terms are
+	// applied to it. Other recipients need Edits too.
 	Resume string
 	// Edits is the delivery of an earlier try with other recipients or paths. This call goes on with its upload
 	// if it can, and adds and revokes recipients to match. If not, as for another title or note, it cancels that upload.
@@ -115,11 +116,12 @@ type Handoff struct {
 	Bytes     int64      `json:"bytes"`      // of the files
 	SentBytes int64      `json:"sent_bytes"` // by this call
 	Copies    int        `json:"copies"`     // that the part with fewest has now; once the data is deleted, that it had at the handoff
-	// Safe says that every part has all its copies now. It is false only if the delivery is Delivered, or
-	// if an earlier call was told so, and the relays have since lost no more than they repair by themselves.
+	// Safe says that every part has all its copies now. It is false only if the delivery is Delivered.
 	Safe      bool `json:"safe"`
 	Delivered bool `json:"delivered"` // every recipient has signed already
 	Repeated  bool `json:"repeated"`  // an earlier call handed it off
+	// Expires is when the data is deleted. It is zero if no time is set, or the record nodes did not say in time.
+	Expires time.Time `json:"-"`
 	// Links are those of the options that are not revoked.
 	Links []Link `json:"links,omitempty"`
 }
@@ -146,11 +148,11 @@ func linksOf(issued []sender.Link) (links []Link) {
 // Send encrypts and uploads a package. It returns once it is safe to go offline: each part is
 // synced on enough relays, and their receipts are on record. If the source changes meanwhile, it
 // fails with [ErrLocal]. Called again while that delivery is in custody, it reports the same one,
-// after uploading any part that is endangered.
+// after uploading the copies that it lacks.
 func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
 	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (Handoff, error) {
 		sent, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Result, error) { return send(ctx, user, o) })
-		return Handoff{sent.Delivery, sent.Root, sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, linksOf(sent.Links)}, err
+		return Handoff{sent.Delivery, sent.Root, sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, sent.Expires, linksOf(sent.Links)}, err
 	})
 }
 

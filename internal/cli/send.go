@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,10 +15,7 @@ import (
 	"baton/internal/core/statement"
 )
 
-type handoff struct {
-	baton.Handoff
-	Expires time.Time `json:"-"`
-}
+type handoff struct{ baton.Handoff }
 
 // text gives the expiry as a date, which shows at once that 6m is no six months.
 func (h handoff) text() string {
@@ -39,13 +35,10 @@ func (h handoff) headline() string {
 	if h.Repeated {
 		done = fmt.Sprintf("The same %s are already in custody, with %s; --again makes a new delivery.", size, copies)
 	}
-	switch {
-	case h.Safe:
-		return done + " It is safe to go offline."
-	case h.Delivered:
+	if !h.Safe {
 		return fmt.Sprintf("Handed off %s, and every recipient has signed for it.", size)
 	}
-	return done + " Some parts have lost a copy since the handoff, which the relays make again where there is room."
+	return done + " It is safe to go offline."
 }
 
 func sendCommand() *cobra.Command {
@@ -90,7 +83,8 @@ enough relays have signed for every part of it: you may then go offline.`,
 				options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 			}
 			done, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (handoff, error) {
-				return send(ctx, client, options, !output.For(cmd).JSON)
+				sent, err := client.Send(ctx, options)
+				return handoff{sent}, err
 			})
 			if err != nil {
 				return err
@@ -116,18 +110,4 @@ enough relays have signed for every part of it: you may then go offline.`,
 	flags.BoolVar(&options.Again, "again", false, "make a new delivery, though the same files are still in custody for the same people")
 	cmd.MarkFlagsMutuallyExclusive("follow-links", "keep-links")
 	return cmd
-}
-
-func send(ctx context.Context, client *baton.Client, options baton.SendOptions, dated bool) (handoff, error) {
-	sent, err := client.Send(ctx, options)
-	done := handoff{Handoff: sent}
-	if err == nil && dated && (sent.Repeated || options.Expires > 0) {
-		// The date is the record's. The handoff stands also if that can't be read just now.
-		ctx, cancel := context.WithTimeout(ctx, program.Query)
-		defer cancel()
-		if known, err := client.Status(ctx, sent.Delivery.String()); err == nil {
-			done.Expires = known.Expires
-		}
-	}
-	return done, err
 }

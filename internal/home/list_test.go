@@ -46,6 +46,7 @@ var lists = map[string]string{
 	"$A\nann,$B":                                             "!line 2: \"ann\" stands for someone other",
 	"name,id,manager\nAnn,$A,$B":                             "!more than one id",
 	"$A\n\"Ben,$B\n$C":                                       "!line 2: a quotation mark",
+	"$A\n#N/A;$B":                                            "!line 2: is that a comment",
 	"$A\n# $SECRET":                                          "!line 2: that is a secret",
 	"name,id\n":                                              "!names nobody",
 	"PK\x03\x04\x00":                                         "!not text",

@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 )
 
 // A row is a line of a list that is not blank.
@@ -23,6 +24,16 @@ type row struct {
 // "#1" and "#," start the rows and the header of a numbered table.
 var remark = regexp.MustCompile("^(#($|[^0-9,;|\t])|sep=|```)")
 
+// mayBeRow reports whether a remark such as "#N/A;ID" has cells or an id, and no space after its mark.
+func mayBeRow(line string) bool {
+	text := strings.TrimLeft(line, "#")
+	isID := func(word string) bool {
+		_, err := identity.ParseID(word)
+		return err == nil
+	}
+	return text != line && text == trim(text) && (strings.ContainsAny(text, ",;|\t") || slices.ContainsFunc(words(text), isID))
+}
+
 // readRows cuts text into rows of trimmed cells. It leaves out comments.
 func readRows(text string) (rows []row, err error) {
 	if strings.ContainsRune(text, 0) {
@@ -33,7 +44,10 @@ func readRows(text string) (rows []row, err error) {
 		if isSecret(line) {
 			return nil, fault.Usage.Errorf("line %d: that is a secret, not an id: keep it private, and share what `baton id` prints", i+1)
 		}
-		if remark.MatchString(trim(line)) {
+		if line = trim(line); remark.MatchString(line) {
+			if mayBeRow(line) {
+				return nil, fault.Usage.Errorf("line %d: is that a comment or a row? Put a space after the #, or give the row another name", i+1)
+			}
 			lines[i] = ""
 		}
 	}

@@ -1,6 +1,6 @@
 # A source changed with no change of its times, and two versions were mixed
 - Rows: A6
-- Scripts: no-ctime-mixes-versions, long-write-mixes-versions
+- Scripts: no-ctime-mixes-versions, long-write-mixes-versions, mapped-write-on-overlay-mixes-versions
 - Tests: TestTimesTellNothingWhileAFileHasAWriter
 - State: mended
 - Cost: a source on a share, exFAT, FUSE, overlayfs or Windows, or with a writer, is read twice, and again by each rerun: 9 hours more for 6 TB at 180 MB/s, by arithmetic

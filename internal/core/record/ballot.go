@@ -41,6 +41,8 @@ type Notes struct {
 	// Lapsed is what the proposals that it no longer waits for take of the budgets.
 	// Their votes stay good.
 	Lapsed map[signed.Kind]int `cbor:",omitempty"`
+	// Forsaken are the edits among them, which a later edit must still outrank.
+	Forsaken []Proposal `cbor:",omitempty"`
 
 	Inherited bool          `cbor:",omitempty"` // an earlier epoch may have released it
 	Unwanted  bool          `cbor:",omitempty"` // the network no longer waits for the handoff
@@ -130,7 +132,7 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		if r.Release != nil || (r.Cancelled || voted && !frees) && it.kind() != kindCancellation {
 			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
 		}
-		if err := cmp.Or(checkRoot(it, known), spent.check(it, b.Lapsed[it.kind()])); err != nil {
+		if err := cmp.Or(checkRoot(it, known), b.Set.checkHouse(it), spent.check(it, b.Lapsed[it.kind()])); err != nil {
 			return b, err
 		}
 		spent.add(it)

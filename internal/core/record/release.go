@@ -114,6 +114,9 @@ func (b Ballot) Lapse(now time.Duration) Ballot {
 	for _, p := range b.Open {
 		if it, err := parse(Entry{Statement: p.Statement}); err == nil && lapses(p) {
 			lapsed[it.kind()] += it.cost()
+			if isEdit(it.kind()) {
+				b.Forsaken = append(slices.Clip(b.Forsaken), p)
+			}
 		}
 	}
 	b.Lapsed = lapsed

@@ -123,6 +123,8 @@ type ReadRequest struct {
 	Share bool `cbor:",omitempty"`
 	// Check has the node ask a quorum for the state that goes with a slice.
 	Check bool `cbor:",omitempty"`
+	// Open has the node tell a sender of its edits that are not on record.
+	Open bool `cbor:",omitempty"`
 	// For is the user whose view a record node asks for.
 	For identity.ID `cbor:",omitzero"`
 }
@@ -141,8 +143,9 @@ type ViewsReply struct{ Views codec.List[ViewReply] }
 type ViewReply struct {
 	View    signed.Message // record.View
 	Entries codec.List[record.Entry]
-	Named   codec.List[EntryName] `cbor:",omitempty"` // its other entries, if the request allows that
-	Held    time.Duration         `cbor:",omitempty"` // of format 1: see [record.Ballot.Held]
+	Named   codec.List[EntryName]      `cbor:",omitempty"` // its other entries, if the request allows that
+	Held    time.Duration              `cbor:",omitempty"` // of format 1: see [record.Ballot.Held]
+	Open    codec.List[signed.Message] `cbor:",omitempty"` // see [record.Ballot.Unsettled]
 }
 
 // An AttachmentRequest names an attachment.

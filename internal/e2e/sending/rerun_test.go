@@ -160,9 +160,9 @@ func TestARepeatedSendSaysSafeOnlyOfAllItsCopies(t *testing.T) {
 	r.wantSaid(r.try().Stdout, "safe to go offline")
 
 	ct.Check(t, c.Relays()[1].Kill())
-	ct.Check(t, ct.Want("it says that two copies are safe", strings.Contains(r.try().Stdout, "safe to go offline"), false))
-	short, _ := r.send()
-	ct.Check(t, errors.Join(ct.Want("the copies", short.Copies, 2), ct.Want("safe", short.Safe, false)))
+	short := r.try("--timeout", "3s")
+	ct.Fails(t, short, 75, "2 of its 3 copies")
+	ct.Check(t, ct.Want("it says that two copies are safe", strings.Contains(short.Stdout, "safe to go offline"), false))
 
 	ct.Check(t, c.Relays()[2].Kill())
 	ct.Fails(t, r.try("--timeout", "3s"), 75, "1 of its 3 copies")

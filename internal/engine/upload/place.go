@@ -147,7 +147,7 @@ func (m *Machine) startPlacing() {
 	m.spareBytes = placement.SpareBytes(m.g, m.config.Copies, m.roster.Within(m.config.Holders))
 	m.reviewedAt, m.nextReview = m.now, m.now
 	if m.config.Earlier != nil {
-		m.survey(m.remembered, false)
+		m.survey(m.remembered, m.config.Earlier.Certified)
 	}
 	m.deal(m.active)
 	for _, l := range m.active {

@@ -213,6 +213,17 @@ func (m *Machine) notice(notice sched.Notice) {
 	}
 }
 
+// Lapses returns when the first of the receipts on which the upload has ended well is too old.
+func (m *Machine) Lapses() time.Time {
+	oldest := m.now
+	for _, h := range m.published {
+		if m.counts(h) && h.relay.last.at.Before(oldest) {
+			oldest = h.relay.last.at
+		}
+	}
+	return oldest.Add(m.life())
+}
+
 func (m *Machine) finish(err error) {
 	m.finished = true
 	m.out.Add(machine.Finish{Err: err})

@@ -4,6 +4,8 @@
 package memo
 
 import (
+	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -34,6 +36,9 @@ func Open(h *home.Home, id delivery.ID) (*Memo, error) {
 // Listing returns the encoded listing, or nil if it is missing or damaged.
 func (m *Memo) Listing() []byte { return m.read("listing", listing.MaxEncodedBytes) }
 
+// ReadListing is [Memo.Listing], but fails if the file is there and can't be read.
+func (m *Memo) ReadListing() ([]byte, error) { return m.load("listing", listing.MaxEncodedBytes) }
+
 // KeepListing stores the encoded listing.
 func (m *Memo) KeepListing(encoded []byte) error { return m.keep("listing", encoded) }
 
@@ -61,11 +66,18 @@ func (m *Memo) KeepLink(key *identity.Key) error {
 }
 
 func (m *Memo) read(name string, most int64) []byte {
+	data, _ := m.load(name, most)
+	return data
+}
+
+func (m *Memo) load(name string, most int64) ([]byte, error) {
 	stored, err := disk.ReadAtMost(m.file(name), digest.Size+most)
-	if err != nil || len(stored) < digest.Size || digest.Hash(stored) != m.sum(name, stored[digest.Size:]) {
-		return nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fault.Local.Wrap(err)
+	} else if len(stored) < digest.Size || digest.Hash(stored) != m.sum(name, stored[digest.Size:]) {
+		return nil, nil
 	}
-	return stored[digest.Size:]
+	return stored[digest.Size:], nil
 }
 
 func (m *Memo) keep(name string, data []byte) error {

@@ -148,6 +148,9 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 			return nil, err
 		}
 	}
+	if q.open != nil {
+		q.open.set = reading.Union()
+	}
 	if q.remember {
 		c.shown.Add(q.checked.ID(), lastRead{v.shown(reading), reading.Union()})
 	}

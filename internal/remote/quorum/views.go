@@ -29,6 +29,7 @@ type question struct {
 	// have has entries that views need only name, and remember keeps those shown for the next read.
 	have     named
 	remember bool
+	open     *openEdits // if not nil, gets what the views show of those
 	// early, if not nil, returns the view that a node gave in another call, or nil.
 	early func(context.Context, network.Peer) *wire.ViewReply
 	began time.Time // of that call
@@ -63,7 +64,7 @@ func (c *Client) askViews(ctx context.Context, q question) *views {
 }
 
 func (v *views) request() wire.ReadRequest {
-	return wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief, Check: v.check, For: v.behalf}
+	return wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief, Check: v.check, For: v.behalf, Open: v.open != nil}
 }
 
 // shown returns the entries of the views that reading has taken.
@@ -161,6 +162,9 @@ func (v *views) take(ctx context.Context, checked *record.Set, known []record.En
 		take: func(node network.Peer, reply wire.ViewReply) error {
 			if known != nil && len(reply.Entries) == 0 {
 				return errors.New("it denies a record that it was given")
+			}
+			if v.open != nil {
+				v.open.proposals = append(v.open.proposals, reply.Open...)
 			}
 			return reading.AddView(node.ID, reply.View, reply.Entries)
 		},

@@ -48,20 +48,19 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 	var labelling sync.WaitGroup
 	options.Offered = func(id delivery.ID) { labelling.Go(func() { a.KeepLabel(id, written) }) }
 	options.Home, options.Client, options.Progress = a.Home, a.Client, a.Progress
-	sent, err := sender.Send(ctx, options)
-	if labelling.Wait(); err != nil {
-		return sent, err
+	options.Noted = func(sent sender.Result) {
+		if labelling.Wait(); !sent.Retitled {
+			a.KeepLabel(sent.Delivery, written) // if an earlier run made the offer
+		}
+		for _, note := range notes {
+			_ = os.Remove(note) // at worst --again is needed once more
+		}
+		if sent.Bytes == 0 {
+			a.Progress.Warn(printable.Text(options.Path) + " holds no data: only names were sent")
+		}
 	}
-	if !sent.Retitled {
-		a.KeepLabel(sent.Delivery, written) // if an earlier run made the offer
-	}
-	for _, note := range notes {
-		_ = os.Remove(note) // at worst --again is needed once more
-	}
-	if sent.Bytes == 0 {
-		a.Progress.Warn(printable.Text(options.Path) + " holds no data: only names were sent")
-	}
-	return sent, nil
+	defer labelling.Wait()
+	return sender.Send(ctx, options)
 }
 
 // checkFolders calls absent for each folder of a source that lacks its drive, and notes the drives that are there.

@@ -62,6 +62,9 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 	if set.Len() > 0 && set.Admitted().Format == statement.Format1 {
 		reply.Held = b.Held(n.store.clock.now())
 	}
+	if request.Open && set.Len() > 0 && set.Admitted().Sender == reader {
+		reply.Open = b.Unsettled()
+	}
 	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Slice: set.SliceOf(reader), Epoch: n.now().Epoch}
 	if view.Slice != (identity.ID{}) {
 		view.Checked = request.Check

@@ -157,13 +157,23 @@ func (a Addressees) revokedIn(known *record.Record) Addressees {
 	return a.missing(known, true).without(a.missing(known, false))
 }
 
-// keysIn returns the keys under which known names a.
-func (a Addressees) keysIn(known *record.Record) (ids []identity.ID) {
-	people := a.people()
-	for _, line := range known.Recipients {
-		if slices.Contains(a.Links, line.Link) || slices.Contains(people, person{line.ID, line.Team}) {
-			ids = append(ids, line.ID)
-		}
+// with returns a and others together. Someone may then be in two houses.
+func (a Addressees) with(others Addressees) (all Addressees) {
+	others = others.without(a)
+	for _, p := range append(a.people(), others.people()...) {
+		all.add(p)
+	}
+	all.Links = slices.Concat(a.Links, others.Links)
+	return all
+}
+
+// keys returns those under which known names a, or would.
+func (a Addressees) keys(h *home.Home, known *record.Record) (ids []identity.ID) {
+	for _, p := range a.people() {
+		ids = append(ids, p.id)
+	}
+	for _, name := range a.Links {
+		ids = append(ids, linkKey(h, known.ID, known, name).ID())
 	}
 	return ids
 }

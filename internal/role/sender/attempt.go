@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -18,6 +19,14 @@ import (
 
 func (a *attempt) id() delivery.ID { return delivery.ID(a.Offer.Hash()) }
 
+// lastHandedOff returns a, which may be nil, or what it was to replace.
+func (a *attempt) lastHandedOff() *attempt {
+	if a == nil || a.HandedOff {
+		return a
+	}
+	return a.Before
+}
+
 // terms returns the attempt's offer, which this user signed.
 func (a *attempt) terms() statement.Offer {
 	offer, _ := signed.Decode[statement.Offer](a.Offer) // newEncoder reports a damaged one
@@ -31,7 +40,7 @@ func (s *send) offer(ctx context.Context) error {
 	if s.touched || s.retitled {
 		s.useSource(s.source)
 	}
-	s.earlier, s.unsure = nil, false
+	s.earlier, s.unsure, s.tookOver = nil, false, false
 	g, err := s.Plan(int64(len(s.listing)), s.source.Listing().ContentBytes())
 	if err == nil {
 		err = s.checkHolders(ctx, g)
@@ -49,7 +58,7 @@ func (s *send) offer(ctx context.Context) error {
 	replaces := s.journal.id != delivery.ID{}
 	s.attempt = &attempt{
 		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer),
-		Listing: listingHash(s.listing), Request: s.request(),
+		Listing: listingHash(s.listing), Request: s.request(), RealKey: s.realKey(), Before: s.attempt.lastHandedOff(),
 	}
 	if s.attempt.note(s.source); s.Offered != nil {
 		s.Offered(s.attempt.id())
@@ -129,8 +138,9 @@ func (s *send) checkSource(ctx context.Context, e *encoder) error {
 		if err := s.checkDrives(true); err != nil {
 			return err
 		}
-		if e.contents = s.source; !s.adoptListing() {
-			return errChanged
+		e.contents = s.source
+		if same, err := s.adoptListing(); !same {
+			return cmp.Or(err, errChanged)
 		}
 		if err := s.matchBytes(compare); err != nil {
 			return err

@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/engine/machine"
+	"baton/internal/engine/tuning"
 	"baton/internal/engine/upload"
 	"baton/internal/home/memo"
 	"baton/internal/remote/quorum"
@@ -35,6 +36,8 @@ func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) 
 	case upload.FetchRoster:
 		if r.widened(ctx) {
 			return nil, errWidened
+		} else if r.arrived(ctx) {
+			return nil, errArrived
 		}
 		relays, err := r.freshRoster(ctx)
 		return upload.Listed{Roster: relays}, err
@@ -96,12 +99,12 @@ func (r *run) nameRecipients(ctx context.Context) error {
 	if err := r.lookUp(ctx, missing); err != nil {
 		return err
 	}
-	namings, wrapped, err := nameOnce(r.Home, a, recipientsSeq, missing.namings(r.Home, a.ID, r.known, r.users))
+	named, err := nameOnce(r.Home, a, at(recipientsSeq), missing.namings(r.Home, a.ID, r.known, r.users))
 	if err != nil {
 		return err
 	}
-	statements := append(append(namings, a.Grant.Offer), a.Grant.Votes...) // it need not wait for the confirmation
-	if err := r.Progress.Retry(ctx, func() error { return r.records.Propose(ctx, a.ID, statements, wrapped) }); err != nil {
+	statements := append(append(named.Statements, a.Grant.Offer), a.Grant.Votes...) // it need not wait for the confirmation
+	if err := r.Progress.Retry(ctx, func() error { return r.records.Propose(ctx, a.ID, statements, named.Attachments) }); err != nil {
 		return err
 	}
 	memo.ForgetProposal(r.Home, a.ID)
@@ -159,7 +162,28 @@ func (r *run) certify(ctx context.Context, call custody.RollCall) (machine.Event
 		}
 		return err
 	})
+	if err == nil && !result.Short && r.Expires > 0 {
+		r.readExpiry(ctx)
+	}
 	return result, err
+}
+
+// readExpiry comes before the last roll call, which nothing slow may follow. The handoff stands also if it fails.
+func (r *run) readExpiry(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, tuning.ReceiptLife)
+	defer cancel()
+	if known, err := r.records.Read(ctx, r.admitted.ID); err == nil {
+		r.expires = known.ExpiresAt
+	}
+}
+
+// arrived reports whether all have signed for a delivery whose missing copies the run uploads.
+func (r *run) arrived(ctx context.Context) bool {
+	if r.known == nil || r.known.Certificate == nil {
+		return false
+	}
+	now, err := r.records.Read(ctx, r.known.ID)
+	return err == nil && now.Arrived() // or the next roster asks again
 }
 
 func (r *run) publish(ctx context.Context, call custody.RollCall, relays *roster.Roster) error {

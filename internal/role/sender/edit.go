@@ -34,22 +34,47 @@ type Editor struct {
 	Progress *progress.Tracker
 }
 
+// A basis is a record that the user may edit, and what may yet get onto it.
+type basis struct {
+	*record.Record
+	open record.Unsettled
+}
+
 // own returns the record of a delivery that the user sent.
 func (e Editor) own(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	known, err := progress.Await(ctx, e.Progress, func() (*record.Record, error) { return e.Records.Read(ctx, id) })
-	if err == nil && known.Sender != e.Home.Key.ID() {
-		return nil, fault.NotFound.Errorf("delivery %s is not yours to change: only its sender can", id.Short())
-	}
-	return known, err
-}
-
-// live is own for a delivery whose data the relays still keep.
-func (e Editor) live(ctx context.Context, id delivery.ID) (*record.Record, error) {
-	known, err := e.own(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	return known, checkLive(known)
+	return known, e.checkOwn(known)
+}
+
+func (e Editor) checkOwn(known *record.Record) error {
+	if known.Sender != e.Home.Key.ID() {
+		return fault.NotFound.Errorf("delivery %s is not yours to change: only its sender can", known.ID.Short())
+	}
+	return nil
+}
+
+// editable is own for an edit that must outrank all earlier ones.
+func (e Editor) editable(ctx context.Context, id delivery.ID) (known basis, err error) {
+	err = e.Progress.Retry(ctx, func() (err error) {
+		known.Record, known.open, err = e.Records.ReadToEdit(ctx, id)
+		return err
+	})
+	if err != nil {
+		return known, err
+	}
+	return known, e.checkOwn(known.Record)
+}
+
+// live is editable for a delivery whose data the relays still keep.
+func (e Editor) live(ctx context.Context, id delivery.ID) (basis, error) {
+	known, err := e.editable(ctx, id)
+	if err != nil {
+		return known, err
+	}
+	return known, checkLive(known.Record)
 }
 
 func checkLive(known *record.Record) error {
@@ -116,73 +141,92 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	}
 	known, err := e.live(ctx, id)
 	if err == nil {
-		err = to.fits(known)
+		err = to.fits(known.Record)
 	}
 	if err != nil {
 		return nil, err
 	}
-	to, out := to.withoutOutcasts(known)
+	to, out := to.withoutOutcasts(known.Record)
 	for _, p := range out {
 		e.Progress.Warn(fmt.Sprintf("%s was revoked alone, and stays out of the team \"%s\"; to undo that, add the team with only that member", p.id, printable.Text(p.team)))
 	}
-	if missing := to.missing(known, true); !missing.empty() {
-		if err := e.add(ctx, known, missing); err != nil {
-			return nil, err
-		}
+	if err := e.add(ctx, known, to); err != nil {
+		return nil, err
 	}
 	if len(to.Links) > 0 {
 		_, _ = follow.Fetch(ctx, e.Home.Network, e.Client, e.Home.RosterFile()) // else the links name the relays that were last seen
 	}
-	return links(e.Home, id, known, to.Links), nil
+	return links(e.Home, id, known.Record, to.Links), nil
 }
 
-func (e Editor) add(ctx context.Context, known *record.Record, missing Addressees) error {
-	id := known.ID
+// add names those of to who are not named, or are revoked, or may yet be.
+func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
+	id, missing := known.ID, to.missing(known.Record, true).with(e.inDoubt(known, to))
+	if missing.empty() {
+		return nil
+	}
 	users, err := lookUp(ctx, e.Records, e.Progress, missing)
 	if err != nil {
 		return err
 	}
-	keys := missing.namings(e.Home, id, known, users)
-	namings, wrapped, err := nameOnce(e.Home, known.Admitted, known.NextSeq, keys)
+	keys := missing.namings(e.Home, id, known.Record, users)
+	named, err := nameOnce(e.Home, known.Admitted, known.open.NextSeq, keys)
 	if err != nil {
 		return err
 	}
-	var to []identity.ID
+	if err = e.propose(ctx, id, named.Statements, named.Attachments); errors.Is(err, quorum.ErrRefused) {
+		return cmp.Or(e.withdraw(ctx, id, missing, keys, named), err)
+	} else if err != nil {
+		return err
+	}
+	if known, err = e.editable(ctx, id); err != nil {
+		return err
+	}
 	for _, key := range keys {
-		to = append(to, key.Card().ID())
-	}
-	if err = e.propose(ctx, id, namings, wrapped); errors.Is(err, quorum.ErrRefused) {
-		e.withdraw(ctx, known, to, wrapped)
-	}
-	if err != nil {
-		return err
-	}
-	if known, err = e.own(ctx, id); err != nil {
-		return err
-	}
-	for _, who := range to {
+		who := key.Card().ID()
 		if recipient, _ := known.Recipient(who); recipient.Revoked {
 			return overtaken(id, "revoked "+who.String())
+		} else if recipient.Team != key.team || known.open.MayMove(who, key.team) {
+			return overtaken(id, "named "+who.String()+" for another house")
 		}
 	}
 	return nil
 }
 
-// withdraw frees the nodes that voted for refused namings to release the data. It
-// spares those whom another command has named meanwhile.
-func (e Editor) withdraw(ctx context.Context, before *record.Record, to []identity.ID, wrapped [][]byte) {
-	known, err := e.live(ctx, before.ID)
+// inDoubt returns those of to whom an edit that is not on record would take out.
+func (e Editor) inDoubt(known basis, to Addressees) (doubted Addressees) {
+	for _, p := range to.people() {
+		if known.open.MayRevoke(p.id) || known.open.MayMove(p.id, p.team) {
+			doubted.add(p)
+		}
+	}
+	for _, name := range to.Links {
+		if known.open.MayRevoke(linkKey(e.Home, known.ID, known.Record, name).ID()) {
+			doubted.Links = append(doubted.Links, name)
+		}
+	}
+	return doubted
+}
+
+// withdraw frees the nodes that voted for refused namings to release the data. It spares
+// those whom another command has named meanwhile, and returns an error if that was the cause.
+func (e Editor) withdraw(ctx context.Context, id delivery.ID, to Addressees, keys []naming, refused proposal) error {
+	known, err := e.live(ctx, id)
 	if err != nil {
-		return
+		return nil //nolint:nilerr // the refusal says more
 	}
 	own := map[digest.Hash]bool{}
-	for _, key := range wrapped {
+	for _, key := range refused.Attachments {
 		own[statement.AttachmentHash(key)] = true
 	}
-	_ = e.revoke(ctx, known, before.NextSeq, slices.DeleteFunc(to, func(who identity.ID) bool {
-		recipient, named := known.Recipient(who)
-		return named && !recipient.Revoked && !own[recipient.PackageKey]
-	}))
+	var ids []identity.ID
+	for _, key := range keys {
+		if recipient, named := known.Recipient(key.Card().ID()); !named || recipient.Revoked || own[recipient.PackageKey] {
+			ids = append(ids, key.Card().ID())
+		}
+	}
+	_ = e.revoke(ctx, known.Admitted, at(refused.Seq), ids)
+	return to.fits(known.Record)
 }
 
 // Revoke keeps recipients from collecting the key, and their receipts from releasing
@@ -192,31 +236,42 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 	if err != nil {
 		return err
 	}
-	to = once.To
-	known, err := e.own(ctx, id)
+	known, err := e.editable(ctx, id)
 	if err != nil {
 		return err
 	}
-	var active []identity.ID
-	for _, who := range to {
-		lines := known.Lines(who)
-		if len(lines) == 0 {
+	for _, who := range once.To {
+		if len(known.Lines(who)) == 0 && !known.open.MayName(who) {
 			return fault.Usage.Errorf("%s is no recipient of delivery %s", who, id.Short())
 		}
+	}
+	return e.shutOut(ctx, known, once.To)
+}
+
+// shutOut is Revoke also for those who are not named yet.
+func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err error) {
+	var active []identity.ID
+	id, live := known.ID, checkLive(known.Record) == nil
+	for _, who := range to {
+		lines := known.Lines(who)
+		if live && (len(lines) == 0 || known.open.MayName(who)) {
+			active = append(active, who)
+		}
 		for _, line := range lines {
-			if !line.Revoked && !slices.Contains(active, line.ID) {
+			if !line.Revoked || live && known.open.MayName(line.ID) {
 				active = append(active, line.ID)
 			}
 		}
 	}
-	if len(active) > 0 {
-		if checkLive(known) != nil {
+	slices.SortFunc(active, identity.Compare)
+	if active = slices.Compact(active); len(active) > 0 {
+		if !live {
 			return fmt.Errorf("delivery %s is %s: nobody can fetch it any more, and its record is final", id.Short(), known.State)
 		}
-		if err := e.revoke(ctx, known, known.NextSeq, active); err != nil {
+		if err := e.revoke(ctx, known.Admitted, known.open.NextSeq, active); err != nil {
 			return err
 		}
-		if known, err = e.own(ctx, id); err != nil { // a key may have been collected meanwhile
+		if known.Record, err = e.own(ctx, id); err != nil { // a key may have been collected meanwhile
 			return err
 		}
 	}
@@ -232,18 +287,18 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 	return nil
 }
 
-func (e Editor) revoke(ctx context.Context, known *record.Record, seq int, to []identity.ID) error {
+func (e Editor) revoke(ctx context.Context, a *statement.Admitted, next ranking, to []identity.ID) error {
 	parties := make([]string, len(to))
 	for i, who := range to {
 		parties[i] = who.String()
 	}
-	revocations, _ := signOnce(e.Home, known.ID, proposalName(statement.Revoke{}.Kind(), seq, parties), func() (p proposal, _ error) {
-		for revoked := range apart(known.Admitted, to) {
-			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: known.ID, Seq: seq, Time: time.Now().UnixMilli(), Revoked: revoked}))
+	revocations, _ := signOnce(e.Home, a.ID, statement.Revoke{}.Kind(), parties, next, func(p *proposal) error {
+		for revoked := range apart(a, to) {
+			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: a.ID, Seq: p.Seq, Time: time.Now().UnixMilli(), Revoked: revoked}))
 		}
-		return p, nil
+		return nil
 	})
-	return e.propose(ctx, known.ID, revocations.Statements, nil)
+	return e.propose(ctx, a.ID, revocations.Statements, nil)
 }
 
 // Cancel ends a delivery, and the relays delete it. One that is delivered stays so.

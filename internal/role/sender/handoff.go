@@ -13,6 +13,9 @@ import (
 	"baton/internal/remote/quorum"
 )
 
+// errArrived ends an upload of missing copies that nobody waits for any more.
+var errArrived = errors.New("every recipient has signed")
+
 // cancelTime bounds the courtesy of freeing the space of a failed send.
 const cancelTime = 5 * time.Second
 
@@ -38,7 +41,7 @@ func (s *send) handOff(ctx context.Context, known *record.Record) (result Result
 		return Result{}, s.startAnew(ctx, known, otherBytes)
 	case errors.Is(err, errChanged):
 		s.withdraw(ctx)
-	case errors.Is(err, quorum.ErrReleased), errors.Is(err, quorum.ErrRefused):
+	case errors.Is(err, errArrived), errors.Is(err, quorum.ErrReleased), errors.Is(err, quorum.ErrRefused):
 		return s.explainEnd(ctx, err)
 	}
 	return result, err
@@ -55,8 +58,11 @@ func (s *send) withdraw(ctx context.Context) {
 
 // forget drops an attempt that has ended, unless a rerun must learn from it who was revoked.
 func (s *send) forget(known *record.Record) {
-	if s.revoked(known).empty() {
-		s.attempt = nil
+	if !s.revoked(known).empty() {
+		return
+	}
+	if s.attempt = s.attempt.Before; known.Certificate == nil {
+		s.discarded = known.ID
 	}
 }
 

@@ -52,12 +52,12 @@ func (s *send) headStart(ctx context.Context) error {
 	last := s.lastRequest()
 	known, err := s.read(ctx)
 	if err != nil || known == nil || known.State != record.Uploading || s.tookOver ||
-		s.Copies != known.Admitted.Copies || s.Holders.Key() != last.Holders.Key() || !s.addressees().without(last.To).empty() {
+		s.Copies != known.Admitted.Copies || s.Holders.Key() != last.Holders.Key() {
 		return err
 	}
-	encoded, then := s.keptListing()
+	encoded, then, err := s.keptListing()
 	if then == nil {
-		return nil
+		return err
 	}
 	if s.source, err = source.Assume(s.Path, s.scanOptions(nil), then); err != nil {
 		return err

@@ -37,6 +37,10 @@ type attempt struct {
 	HandedOff bool      `cbor:",omitempty"` // a run has said that it is safe to go offline
 	Bookmark  *bookmark `cbor:",omitempty"` // in place of Stamp, while they are compared with a touched source
 	Request   *request  `cbor:",omitempty"`
+
+	RealKey string      `cbor:",omitempty"` // see [Options.realKey]
+	Touched digest.Hash `cbor:",omitzero"`  // the source's entries at the handoff, if their times or modes were not the listing's
+	Before  *attempt    `cbor:",omitempty"` // until the handoff: the last one that the same command handed off
 }
 
 func (a *attempt) mountPoints() (folders []string) {
@@ -101,7 +105,7 @@ func (j *journal) closeFiles() {
 
 // finish notes that a was handed off. Its rows and relays go only after that.
 func (j *journal) finish(a *attempt) error {
-	a.HandedOff = true
+	a.HandedOff, a.Before = true, nil
 	_ = os.Remove(filepath.Join(j.dir, "listing")) // which an earlier version kept
 	return j.begin(a)
 }

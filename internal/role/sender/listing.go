@@ -3,6 +3,7 @@ package sender
 import (
 	"slices"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/listing"
 	"baton/internal/home/memo"
 )
@@ -10,34 +11,38 @@ import (
 // adoptListing reports whether the last scan has the attempt's files. It may have another title
 // and note, and before the handoff other times and modes. The send then goes on with the
 // attempt's listing, which relays already hold.
-func (s *send) adoptListing() bool {
+func (s *send) adoptListing() (bool, error) {
 	if listingHash(s.listing) == s.attempt.Listing {
-		return true
+		return true, nil
 	}
-	encoded, then := s.keptListing()
+	encoded, then, err := s.keptListing()
 	if then == nil {
-		return false
+		return false, err
 	}
 	now := *s.source.Listing()
 	retitled := now.Title != then.Title || now.Note != then.Note
 	touched := !slices.Equal(now.Entries, then.Entries)
-	if now.Title, now.Note = then.Title, then.Note; !then.SameFiles(&now) || touched && s.attempt.HandedOff {
-		return false
+	if now.Title, now.Note = then.Title, then.Note; !then.SameFiles(&now) || touched && s.attempt.HandedOff && s.entriesHash() != s.attempt.Touched {
+		return false, nil
 	}
 	s.listing, s.touched, s.retitled = encoded, touched, retitled
-	return true
+	return true, nil
+}
+
+// entriesHash names the last scan's entries, with their times and modes.
+func (s *send) entriesHash() digest.Hash {
+	return listingHash((&listing.Listing{Name: s.source.Listing().Name, Entries: s.source.Listing().Entries}).Encode())
 }
 
 // keptListing returns the attempt's listing, or nil if the home has lost it.
-func (s *send) keptListing() (encoded []byte, _ *listing.Listing) {
+func (s *send) keptListing() (encoded []byte, _ *listing.Listing, _ error) {
 	kept, err := memo.Open(s.Home, s.attempt.id())
-	if err != nil {
-		return nil, nil
+	if err == nil {
+		encoded, err = kept.ReadListing()
 	}
-	encoded = kept.Listing()
-	then, err := listing.Decode(encoded)
 	if err != nil || listingHash(encoded) != s.attempt.Listing {
-		return nil, nil
+		return nil, nil, err
 	}
-	return encoded, then
+	then, err := listing.Decode(encoded)
+	return encoded, then, err
 }

@@ -46,12 +46,12 @@ func (w *memoWriter) write(keep func(*memo.Memo) error) {
 	})
 }
 
-// end waits for the memo, and deletes that of an attempt which has failed for good.
+// end waits for the memo, and deletes that of an attempt which has ended before its handoff.
 func (w *memoWriter) end(handedOff bool) {
 	s := w.send
 	if err := w.writing.Wait(); handedOff && err != nil {
 		s.Progress.Warn("this home won't be able to save a proof with the files: " + err.Error())
-	} else if !handedOff && s.attempt == nil {
+	} else if s.discarded == w.id {
 		_ = os.RemoveAll(s.Home.WorkPath(memo.Kind, w.id.String())) // what stays means nothing
 	}
 }

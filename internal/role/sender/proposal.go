@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -16,20 +17,30 @@ import (
 // A proposal is statements that are put to the vote together.
 type proposal struct {
 	Asked       digest.Hash // what the command asked for
+	Seq         int         `cbor:",omitempty"`
 	Statements  []signed.Message
 	Attachments [][]byte
 }
 
-// signOnce returns the proposal that an earlier run signed for the same request, or else
+// A ranking returns the lowest Seq that outranks all but some statements, as [record.Unsettled.NextSeq] does.
+type ranking func(except ...signed.Message) int
+
+func at(seq int) ranking { return func(...signed.Message) int { return seq } }
+
+// signOnce returns the proposal that an earlier run signed for the same request, if nothing has outranked it, or else
 // a new one. Record nodes count all that they vote for against a delivery's limits, also
 // what never gets its quorum, so reruns that signed anew would use those up.
-func signOnce(h *home.Home, id delivery.ID, asked digest.Hash, sign func() (proposal, error)) (proposal, error) {
+func signOnce(h *home.Home, id delivery.ID, kind signed.Kind, parties []string, next ranking, sign func(*proposal) error) (proposal, error) {
 	m, unkept := memo.Open(h, id)
-	if earlier, err := codec.Decode[proposal](m.Proposal()); unkept == nil && err == nil && earlier.Asked == asked {
-		return earlier, nil
+	if earlier, err := codec.Decode[proposal](m.Proposal()); unkept == nil && err == nil {
+		least := next(earlier.Statements...)
+		if earlier.Seq = cmp.Or(earlier.Seq, least); earlier.Seq >= least && earlier.Asked == proposalName(kind, earlier.Seq, parties) {
+			return earlier, nil
+		}
 	}
-	p, err := sign()
-	if p.Asked = asked; err == nil && unkept == nil {
+	p := proposal{Asked: proposalName(kind, next(), parties), Seq: next()}
+	err := sign(&p)
+	if err == nil && unkept == nil {
 		_ = m.KeepProposal(codec.Encode(p)) // a full disk must not keep anyone from being revoked
 	}
 	return p, err
@@ -41,14 +52,13 @@ func proposalName(kind signed.Kind, seq int, parties []string) digest.Hash {
 }
 
 // nameOnce is [name] through [signOnce].
-func nameOnce(h *home.Home, a *statement.Admitted, seq int, recipients []naming) (namings []signed.Message, wrapped [][]byte, err error) {
+func nameOnce(h *home.Home, a *statement.Admitted, next ranking, recipients []naming) (proposal, error) {
 	parties := make([]string, len(recipients))
 	for i, r := range recipients {
 		parties[i] = strings.Join([]string{r.Card().ID().String(), r.team, r.link}, "\n")
 	}
-	p, err := signOnce(h, a.ID, proposalName(statement.Recipients{}.Kind(), seq, parties), func() (p proposal, err error) {
-		p.Statements, p.Attachments, err = name(h, a, seq, recipients)
-		return p, err
+	return signOnce(h, a.ID, statement.Recipients{}.Kind(), parties, next, func(p *proposal) (err error) {
+		p.Statements, p.Attachments, err = name(h, a, p.Seq, recipients)
+		return err
 	})
-	return p.Statements, p.Attachments, err
 }

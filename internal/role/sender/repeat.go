@@ -14,7 +14,6 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/engine/tuning"
 	"baton/internal/role/recipient"
-	"baton/internal/system/progress"
 	"baton/internal/system/wait"
 )
 
@@ -33,77 +32,120 @@ func (s *send) finishedElsewhere(ctx context.Context) (_ Result, finished bool, 
 		return Result{}, false, nil
 	}
 	s.Again = false // it has made its delivery
-	result, held, err := s.count(ctx, known)
-	neverTold := s.attempt != nil && s.attempt.id() == known.ID && !s.attempt.HandedOff
-	finished = result.Safe || result.Delivered || held.Verdict == placement.Short && !neverTold
-	if finished {
-		s.earlier = known
+	own := s.attempt != nil && s.attempt.id() == known.ID
+	switch {
+	case !own || checkLive(known) != nil:
+		s.earlier, err = known, s.checkResumed(known)
+	case s.tookOver: // which needs the source
+		return Result{}, false, nil
+	default:
+		known, err = s.followResumed(ctx, known)
 	}
-	return result, finished, err
+	if errors.Is(err, errStartAnew) {
+		return Result{}, false, nil
+	} else if err != nil {
+		return Result{}, false, err
+	}
+	return s.awaitCopies(ctx, known, own)
 }
 
-// repeat reports a delivery that an earlier run was told is safe, after uploading what is endangered.
-func (s *send) repeat(ctx context.Context, e *encoder, known *record.Record) (Result, error) {
+// checkResumed refuses a delivery that this command can't edit, and which is for others than it names.
+func (s *send) checkResumed(known *record.Record) error {
+	others := s.addressees().missing(known, false)
+	a := s.attempt
+	if a == nil || a.id() != known.ID {
+		_, a, _ = s.findJournal(known.ID) // without it, the record is all that is known
+	}
+	if others.empty() && checkLive(known) == nil && a != nil && a.Request != nil {
+		dropped := a.Request.everyone().without(s.addressees())
+		others = dropped.without(dropped.missing(known, true))
+	}
+	if others.empty() {
+		return nil
+	}
+	err := fault.Usage.Errorf("delivery %s, which was to be resumed, differs from this send in its recipients: %s", known.ID.Short(), s.describe(others))
+	return fault.WithHint(err, "edit that delivery, or send without resuming it")
+}
+
+// followResumed is [send.follow] for a delivery that no other may replace.
+func (s *send) followResumed(ctx context.Context, known *record.Record) (*record.Record, error) {
+	if s.earlier = known; s.lastRequest().isLike(s.request()) {
+		return known, nil
+	}
+	if err := s.checkExact(ctx, known); err != nil {
+		return nil, err
+	}
+	if why, err := s.unfit(ctx, known); err != nil {
+		return nil, err
+	} else if why != "" {
+		return nil, fault.Usage.Errorf("delivery %s, which was to be resumed, %s", known.ID.Short(), why)
+	}
+	return s.follow(ctx, known)
+}
+
+// awaitCopies waits for the relays to repair a delivery that this run can't upload. It is
+// not finished if the run can, or if only an upload would help.
+func (s *send) awaitCopies(ctx context.Context, known *record.Record, own bool) (_ Result, finished bool, _ error) {
+	for first := true; ; first = false {
+		result, held, err := s.count(ctx, known)
+		if err != nil || result.Safe || result.Delivered {
+			return result, err == nil, err
+		}
+		if held.Verdict != placement.Short && held.Verdict != custody.Unknown || first && own && s.hasFiles(ctx) {
+			return Result{}, false, nil
+		}
+		s.Progress.Wait(shortage(known, held) + ", and this send does not have its files to upload")
+		if err := wait.Sleep(ctx, tuning.ReceiptLife); err != nil {
+			return Result{}, false, err
+		}
+		if known, err = s.editor().own(ctx, known.ID); err != nil {
+			return Result{}, false, err
+		}
+	}
+}
+
+// hasFiles reports whether the source is there, and lists the attempt's files.
+func (s *send) hasFiles(ctx context.Context) bool {
+	if s.scan(ctx, nil) != nil {
+		return false
+	}
+	same, err := s.adoptListing()
+	return same && err == nil
+}
+
+func shortage(known *record.Record, held recipient.CustodyReport) string {
+	if held.Verdict == custody.Unknown {
+		return fmt.Sprintf("relays that hold delivery %s do not answer, and a part of it shows %d of its %d copies", known.ID.Short(), min(held.MinCopies, held.Wanted), held.Wanted)
+	}
+	return fmt.Sprintf("delivery %s is %s: a part of it has %d of its %d copies", known.ID.Short(), held.Verdict, held.MinCopies, held.Wanted)
+}
+
+// repeat reports a delivery that an earlier run was told is safe, after uploading the copies that it lacks.
+func (s *send) repeat(ctx context.Context, e *encoder, known *record.Record) (result Result, err error) {
+	defer func() { result.Repeated = result.Delivery == known.ID }()
 	result, held, err := s.count(ctx, known)
-	result.Repeated = true
-	if err != nil || result.Safe || result.Delivered || held.Verdict == placement.Short {
+	if err != nil || result.Safe || result.Delivered {
 		return result, err
 	}
-	s.Progress.Warn(fmt.Sprintf("delivery %s is %s: a part of it has %d of its %d copies; uploading what is missing", known.ID.Short(), held.Verdict, held.MinCopies, held.Wanted))
+	s.Progress.Warn(shortage(known, held) + "; uploading what is missing")
+	began := time.Now()
 	if err := s.matchRoot(ctx, e, known.Certificate.Root); errors.Is(err, errChanged) {
 		return Result{}, s.startAnew(ctx, known, otherBytes)
 	} else if err != nil {
 		return Result{}, err
+	}
+	if wait.Since(began) > tuning.ReceiptLife { // the relays may have repaired it meanwhile
+		if result, held, err = s.count(ctx, known); err != nil || result.Safe || result.Delivered {
+			return result, err
+		}
 	}
 	for n, holder := range held.Holders {
 		if err := s.journal.putRelay(n, holder.ID); err != nil {
 			return Result{}, err
 		}
 	}
-	result, err = s.handOff(ctx, known)
-	result.Repeated = result.Delivery == known.ID
-	return result, err
+	return s.handOff(ctx, known)
 }
-
-// count returns the result for a delivery that is certified, by what its holders show now.
-// Beside the upload's own roll call, it is the only way to [Result.Safe].
-func (s *send) count(ctx context.Context, known *record.Record) (result Result, held recipient.CustodyReport, err error) {
-	result = resultOf(known.Admitted, known.Certificate.Root)
-	result.Delivered = known.Arrived()
-	s.Progress.Name(known.ID.String())
-	if result.Delivered && checkLive(known) != nil {
-		return result, held, nil
-	}
-	s.Progress.Phase("asking the holders", 0)
-	quiet := progress.New(s.Progress.Warn) // to ask again is no progress
-	life := tuning.ReceiptLife
-	err = s.Progress.Retry(ctx, func() (err error) {
-		began := time.Now()
-		held, err = recipient.Custody(ctx, recipient.Options{Home: s.Home, Client: s.Client, Progress: quiet, Delivery: known.ID, Records: s.records})
-		switch took := wait.Since(began); {
-		case err != nil:
-			return err
-		case held.Verdict == custody.Unknown && !result.Delivered:
-			return fault.Later.Errorf("the relays that hold delivery %s do not answer", known.ID.Short())
-		case held.Verdict == placement.Safe && took > life:
-			life = tuning.ReceiptLife + min(took, longestCount)
-			return fault.Later.Errorf("the holders' answers are too old to count")
-		}
-		return nil
-	})
-	if err == nil && held.Released { // since known was read
-		if known, err = s.editor().own(ctx, known.ID); err == nil && !known.Arrived() {
-			err = checkLive(known)
-		}
-		result.Delivered = err == nil
-		return result, held, err
-	}
-	result.Copies, result.Safe = min(held.MinCopies, held.Wanted), held.Verdict == placement.Safe
-	return result, held, err
-}
-
-// longestCount bounds what a slow link adds to the age that the holders' answers may have.
-const longestCount = 110 * time.Second
 
 // matchRoot returns errChanged unless the source gives root. It sends nothing, and
 // leaves the hashes of all rows in the journal.

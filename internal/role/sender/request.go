@@ -8,9 +8,13 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
+	"baton/internal/engine/tuning"
+	"baton/internal/system/wait"
 )
 
 // A request is the part of a command that the record can be edited to follow. A rerun
@@ -18,18 +22,52 @@ import (
 type request struct {
 	To            Addressees
 	Holders       roster.Filter
-	Expires, Keep time.Duration
+	Expires, Keep time.Duration // or unsure
+
+	// Unsure are those whom an interrupted run was adding or dropping. They are not in To.
+	Unsure Addressees `cbor:",omitzero"`
+	// Adding are those among them whom no run has revoked.
+	Adding Addressees `cbor:",omitzero"`
 }
 
-func (o *Options) request() *request { return &request{o.addressees(), o.Holders, o.Expires, o.Keep} }
+// unsure stands for a term that an interrupted run was changing.
+const unsure time.Duration = -1
+
+func (o *Options) request() *request {
+	return &request{To: o.addressees(), Holders: o.Holders, Expires: o.Expires, Keep: o.Keep}
+}
+
+// everyone returns those whom the record may name because of r.
+func (r *request) everyone() Addressees { return r.To.with(r.Unsure) }
+
+// isFor reports whether r has left no recipients to be added or dropped, for a command that names to.
+func (r *request) isFor(to Addressees) bool {
+	return to.without(r.To).empty() && r.everyone().without(to).empty()
+}
+
+func (r *request) isLike(other *request) bool {
+	return r.isFor(other.To) && r.Holders.Key() == other.Holders.Key() && r.Expires == other.Expires && r.Keep == other.Keep
+}
+
+// settle takes in those whom the user has revoked since an interrupted run added them, so that they stay out.
+func (r *request) settle(known *record.Record) {
+	if r != nil {
+		revoked := r.Adding.revokedIn(known)
+		r.To, r.Unsure, r.Adding = r.To.with(revoked), r.Unsure.without(revoked), r.Adding.without(revoked)
+	}
+}
 
 // lastRequest returns that of the attempt's last run.
 func (s *send) lastRequest() *request {
 	if s.attempt.Request != nil {
 		return s.attempt.Request
 	}
-	offer := s.attempt.terms() // an earlier version's journal is found only by the same command
-	return &request{s.addressees(), offer.Holders, offer.Expires, offer.Keep}
+	offer := s.attempt.terms() // an earlier version's journal is found only by the same recipients
+	last := &request{To: s.addressees(), Holders: offer.Holders, Expires: offer.Expires, Keep: offer.Keep}
+	if s.KeepByDefault && s.earlierKind == firstKind { // whose default was another
+		last.Keep = s.Keep
+	}
+	return last
 }
 
 // offersTheSame reports whether a new offer would have the attempt's terms.
@@ -46,20 +84,31 @@ func (s *send) unfit(ctx context.Context, known *record.Record) (string, error) 
 		return "can't take these recipients: " + err.Error(), nil //nolint:nilerr // it is the reason
 	}
 	switch {
-	case s.tookOver && s.attempt.Request == nil:
+	case s.attempt.Request == nil && s.earlierKind == "":
 		return "was begun by an earlier version, and can't be edited", nil
 	case s.Copies > copies:
 		return fmt.Sprintf("has %d copies for life", copies), nil
-	case otherHolders && (!covers(s.Holders.Regions, known.Holders.Regions) || !covers(s.Holders.Volunteers, known.Holders.Volunteers)):
+	case !allows(s.Holders, last.Holders) && !allows(s.Holders, known.Holders):
 		return fmt.Sprintf("may be held on any %s, and that can't be narrowed", known.Holders), nil
 	case known.Certificate != nil || s.Copies == copies && (!otherHolders || known.Holders.Widened(s.Holders).Key() == s.Holders.Key()):
 		return "", nil
 	}
 	// It asks more of the network than the command does, perhaps because the user has found that too much.
-	if answer, err := s.volunteersAnswering(ctx, known); err != nil || answer >= copies {
-		return "", err
+	for began := time.Now(); time.Since(began) < tuning.Rest; { // relays that restart are back by then
+		if answer, err := s.volunteersAnswering(ctx, known); err != nil || answer >= copies {
+			return "", err
+		}
+		s.Progress.Wait(fmt.Sprintf("too few of the relays that hold delivery %s answer", known.ID.Short()))
+		if err := wait.Sleep(ctx, tuning.ShortRest); err != nil {
+			return "", err
+		}
 	}
 	return fmt.Sprintf("needs %d copies on %s, and too few of those answer", copies, known.Holders), nil
+}
+
+// allows reports whether a filter allows all that another does.
+func allows(f, other roster.Filter) bool {
+	return covers(f.Regions, other.Regions) && covers(f.Volunteers, other.Volunteers)
 }
 
 // covers reports whether a filter's list allows all that another does.
@@ -69,45 +118,85 @@ func covers(names, others []string) bool {
 
 // follow edits known to be what the command asks for, and returns it as it then stands.
 func (s *send) follow(ctx context.Context, known *record.Record) (_ *record.Record, err error) {
-	edits := s.edits(ctx, known)
-	for _, edit := range edits {
-		if err := edit(); err != nil {
+	if !s.lastRequest().isLike(s.request()) || known.Holders.Widened(s.Holders).Key() != known.Holders.Key() {
+		if err := s.edit(ctx, known); err != nil {
 			return nil, err
 		}
-	}
-	if len(edits) > 0 {
 		if known, err = s.editor().own(ctx, known.ID); err != nil {
 			return nil, err
 		}
-		s.attempt.Request = s.request()
-		if err := s.journal.save(s.attempt); err != nil {
-			return nil, err
-		}
 	}
-	s.earlier = known
+	s.earlier, s.tookOver = known, false
 	s.warnOfDifferences(known)
 	return known, nil
 }
 
-// edits adds before it revokes, since a delivery with nobody left to wait for may be deleted.
-func (s *send) edits(ctx context.Context, known *record.Record) (edits []func() error) {
-	e, id, last := s.editor(), known.ID, s.lastRequest()
-	if added := s.addressees().without(last.To); !added.empty() {
-		edits = append(edits, func() error {
-			_, err := e.Add(ctx, id, added)
+// edit notes what it is about to change, since any of that may take effect though the run is interrupted.
+// It adds before it revokes, since a delivery with nobody left to wait for may be deleted.
+func (s *send) edit(ctx context.Context, known *record.Record) error {
+	e, id, last, want := s.editor(), known.ID, s.lastRequest(), s.request()
+	added, dropped := want.To.without(last.To), last.everyone().without(want.To)
+	expires, keep := changed(last.Expires, want.Expires), changed(last.Keep, want.Keep)
+	begun := *want
+	begun.To, begun.Unsure = want.To.without(added), added.with(dropped)
+	begun.Adding = added.without(added.revokedIn(known)).without(last.Unsure.without(last.Adding))
+	if expires != nil {
+		begun.Expires = unsure
+	}
+	if keep != nil {
+		begun.Keep = unsure
+	}
+	note := func(r request) error {
+		s.attempt.Request = &r
+		return s.journal.save(s.attempt)
+	}
+	if err := note(begun); err != nil {
+		return err
+	}
+	if !added.empty() {
+		if err := e.addAll(ctx, id, added); err != nil {
 			return err
-		})
+		}
+		begun.To, begun.Unsure, begun.Adding = want.To, dropped, Addressees{}
+		if err := note(begun); err != nil {
+			return err
+		}
 	}
-	if expires, keep := changed(last.Expires, s.Expires), changed(last.Keep, s.Keep); expires != nil || keep != nil {
-		edits = append(edits, func() error { return e.SetTerms(ctx, id, expires, keep) })
+	if expires != nil || keep != nil {
+		if err := e.SetTerms(ctx, id, expires, keep); err != nil {
+			return err
+		}
 	}
-	if dropped := last.To.without(s.addressees()).keysIn(known); len(dropped) > 0 {
-		edits = append(edits, func() error { return e.Revoke(ctx, id, dropped) })
+	if !dropped.empty() {
+		if err := e.drop(ctx, id, dropped, want.To); err != nil {
+			return err
+		}
 	}
-	if s.Holders.Key() != last.Holders.Key() {
-		edits = append(edits, func() error { return e.Widen(ctx, id, known.Holders.Widened(s.Holders)) })
+	if wider := known.Holders.Widened(want.Holders); wider.Key() != known.Holders.Key() {
+		if err := e.Widen(ctx, id, wider); err != nil {
+			return err
+		}
 	}
-	return edits
+	return note(*want)
+}
+
+// addAll is [Editor.Add] also for the members of a team whom an earlier run has dropped.
+func (e Editor) addAll(ctx context.Context, id delivery.ID, to Addressees) error {
+	known, err := e.live(ctx, id)
+	if err != nil {
+		return err
+	}
+	return e.add(ctx, known, to)
+}
+
+// drop revokes some, whether their naming is on record yet or not, but for those who stay in another house.
+func (e Editor) drop(ctx context.Context, id delivery.ID, dropped, staying Addressees) error {
+	known, err := e.editable(ctx, id)
+	if err != nil {
+		return err
+	}
+	stay := staying.keys(e.Home, known.Record)
+	return e.shutOut(ctx, known, slices.DeleteFunc(dropped.keys(e.Home, known.Record), func(key identity.ID) bool { return slices.Contains(stay, key) }))
 }
 
 // changed returns nil if a term is as it was.
@@ -127,7 +216,7 @@ func (s *send) warnOfDifferences(known *record.Record) {
 	}
 	revoked := s.revoked(known)
 	warn(!revoked.empty(), "is not for "+s.describe(revoked)+", whom you have revoked; `baton add` undoes that")
-	warn(known.Expires != s.Expires || known.Keep != s.Keep, "keeps the terms that you have given it with `baton expire`")
+	warn(known.Expires != s.Expires || known.Keep != s.Keep && (s.earlierKind != firstKind || known.Keep != known.Admitted.Keep), "keeps the terms that you have given it with `baton expire`")
 	warn(known.Admitted.Copies != s.Copies, fmt.Sprintf("keeps its %d copies", known.Admitted.Copies))
 	warn(known.Holders.Key() != s.Holders.Key(), fmt.Sprintf("is held on %s", known.Holders))
 	warn(s.retitled, "keeps its first title and note, which were uploaded with it; to change them, add --again, which uploads everything anew")

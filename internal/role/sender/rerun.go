@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
@@ -23,10 +24,14 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	s.earlier = known
+	s.attempt.Request.settle(known)
 	if err := s.checkDrives(known != nil && known.State == record.Uploading); err != nil {
 		return Result{}, err
 	}
-	sameFiles := s.adoptListing()
+	sameFiles, err := s.adoptListing()
+	if err != nil {
+		return Result{}, err
+	}
 	if err := s.checkAttempt(ctx, known, sameFiles); err != nil {
 		return Result{}, err
 	}
@@ -56,6 +61,21 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	return s.handOff(ctx, known)
 }
 
+// resumeBefore goes back to the delivery that an attempt was to replace, once that attempt is over. The
+// source may be as it was again, and whoever was revoked there must not get it anew.
+func (s *send) resumeBefore(ctx context.Context) (Result, error) {
+	before := s.attempt.Before
+	if before == nil || s.Again || s.tookOver || before.Request == nil || !before.Request.isFor(s.addressees()) {
+		return Result{}, errStartAnew
+	}
+	s.attempt, s.unsure = before, false
+	if err := s.journal.begin(before); err != nil {
+		return Result{}, err
+	}
+	s.useSource(s.source)
+	return s.resume(ctx)
+}
+
 // checkAttempt returns nil if the command can go on with the attempt, as far as that shows without its bytes.
 func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles bool) error {
 	a := s.attempt
@@ -77,6 +97,8 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles
 		return s.startAnew(ctx, known, "has another title or note")
 	case a.HandedOff && s.addressees().without(s.revoked(known)).empty():
 		return s.checkRevoked(known)
+	case s.addressees().without(s.revoked(known)).empty() && !slices.ContainsFunc(known.Recipients, func(r record.Recipient) bool { return !r.Revoked }):
+		return s.startAnew(ctx, known, "has no recipient left")
 	}
 	if err := s.checkExact(ctx, known); err != nil {
 		return err

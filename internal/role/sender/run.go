@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"baton/internal/connect/host"
 	"baton/internal/connect/transport"
@@ -47,6 +48,7 @@ type run struct {
 	certificates atomic.Int64 // that this run has put to the vote
 	comparing    atomic.Bool  // the source check has the user's attention
 	shown        upload.Report
+	expires      time.Time // by the record
 }
 
 // Why a receipt is false.
@@ -76,8 +78,9 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 		return Result{}, err
 	}
 	const callsAtOnce = 16 // more than the machine has kinds of
+	uploading := upload.New(config)
 	r.host = host.New(host.Config{
-		Machine: upload.New(config), Client: s.Client, BufferBytes: tuning.BesideListing(e.g.ListingBytes),
+		Machine: uploading, Client: s.Client, BufferBytes: tuning.BesideListing(e.g.ListingBytes),
 		AlignedAt: crypt.NonceBytes, // as the file's pages are, without which some processors copy slowly
 		Do:        r.do, Lane: lane, Workers: []int{calls: callsAtOnce, work: runtime.GOMAXPROCS(0) + 2, roots: 2, notes: 1},
 	})
@@ -91,12 +94,15 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 		}
 		defer r.readBack.close()
 	}
+	if known != nil {
+		r.expires = known.ExpiresAt
+	}
 	r.showPhase(upload.Admitting)
 	if err := r.host.Run(ctx); err != nil {
 		return Result{}, err
 	}
 	result := resultOf(r.admitted, r.root())
-	result.Safe = true // the machine ends only on a fresh roll call
+	result.Safe, result.lapses, result.Expires = true, uploading.Lapses(), r.expires // the machine ends only on a fresh roll call
 	return result, nil
 }
 

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -36,6 +35,7 @@ import (
 	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // Options describe one send. A send of the same paths to the same people resumes
@@ -73,6 +73,8 @@ type Options struct {
 	Afterwards func(context.Context, Result) error
 	// Scanned, if not nil, may refuse what a scan has found.
 	Scanned func(*source.Source) error
+	// Noted, if not nil, keeps the caller's own notes of the result. It is the last thing that may take time.
+	Noted func(Result)
 	// Offered, if not nil, is told of each new delivery before its upload, and must not block.
 	Offered func(delivery.ID)
 
@@ -80,7 +82,8 @@ type Options struct {
 	Plan func(listingBytes, contentBytes int64) (geometry.Geometry, error)
 
 	earlierKind string // of an earlier version's journal, whose attempt it may finish; it begins none
-	tookOver    bool   // the journal was another command's
+	key         string // of its journal
+	tookOver    bool   // the journal was another command's, and the recipients are still to be edited
 }
 
 // A Result names a delivery that was handed off.
@@ -94,6 +97,9 @@ type Result struct {
 	Repeated  bool // an earlier run handed it off
 	Retitled  bool // it keeps an earlier title or note
 	Links     []Link
+	Expires   time.Time // zero if it does not, or the record could not be read
+
+	lapses time.Time // when the answers are too old on which Safe rests
 }
 
 // A send is one run of [Send].
@@ -110,6 +116,7 @@ type send struct {
 	unsure            bool // the source was touched between two runs, and is still to be read back
 	attempt           *attempt
 	earlier           *record.Record // the attempt's, if a run before this one put it on record
+	discarded         delivery.ID    // an attempt that has ended before its handoff
 	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before.
 	saved func() error
 
@@ -123,21 +130,37 @@ type send struct {
 
 // Send returns once it is safe for the sender to go offline: every lot is synced
 // on Copies relays that signed for it, and a quorum of record nodes has their
-// receipts. It waits out passing trouble until ctx ends. Its result is not Safe only if the
-// delivery has arrived, or was safe once and lacks no more than repair is there for.
+// receipts. It waits out passing trouble until ctx ends. Its result is Safe, or Delivered, or both.
 func Send(ctx context.Context, opts Options) (Result, error) {
 	if err := opts.normalize(); err != nil {
 		return Result{}, err
 	}
-	for _, then := range opts.asEarlierVersions() {
-		if _, err := os.Stat(opts.Home.WorkPath(workKind, then.workKey())); err == nil {
-			if result, err := sendWith(ctx, then); !errors.Is(err, errStartAnew) {
-				return result, err
-			}
+	result, err := sendAnyVersion(ctx, opts)
+	if err == nil && opts.Noted != nil {
+		opts.Noted(result)
+	}
+	first := result
+	opts.Resume, opts.Edits, opts.Afterwards = first.Delivery, delivery.ID{}, nil
+	for err == nil && result.Safe && wait.Since(result.lapses) > 0 { // a pause, or a slow disk under the home
+		if result, err = sendAnyVersion(ctx, opts); result.Delivery == first.Delivery {
+			result.Repeated, result.Retitled = first.Repeated, first.Retitled
+		}
+	}
+	return result, err
+}
+
+func sendAnyVersion(ctx context.Context, opts Options) (Result, error) {
+	earlier, err := opts.locate()
+	if err != nil {
+		return Result{}, err
+	}
+	for _, then := range earlier {
+		if result, err := sendWith(ctx, then); !errors.Is(err, errStartAnew) {
+			return result, err
 		}
 	}
 	if opts.Edits != (delivery.ID{}) {
-		if err := opts.takeOver(); err != nil {
+		if err := opts.takeOver(ctx); err != nil {
 			return Result{}, err
 		}
 	}
@@ -145,7 +168,7 @@ func Send(ctx context.Context, opts Options) (Result, error) {
 }
 
 func sendWith(ctx context.Context, opts Options) (Result, error) {
-	dir, err := opts.Home.WorkDir(workKind, opts.workKey())
+	dir, err := opts.Home.WorkDir(workKind, opts.key)
 	if err != nil {
 		return Result{}, err
 	}
@@ -158,6 +181,10 @@ func sendWith(ctx context.Context, opts Options) (Result, error) {
 	if s.attempt, err = s.journal.load(); err != nil {
 		return Result{}, err
 	}
+	if a := s.attempt; a != nil {
+		a.RealKey = s.realKey()
+		s.tookOver = s.tookOver || a.Request != nil && !a.Request.isFor(s.addressees()) // by a run that was interrupted
+	}
 	result, err := s.run(ctx)
 	if err == nil {
 		result.Links, result.Retitled = links(s.Home, result.Delivery, s.earlier, s.namedLinks()), s.retitled
@@ -165,13 +192,24 @@ func sendWith(ctx context.Context, opts Options) (Result, error) {
 	switch {
 	case errors.Is(err, errStartAnew) || s.attempt == nil:
 		err = errors.Join(err, s.journal.remove())
+	case s.attempt.id() != s.journal.id: // the one before is back
+		err = errors.Join(err, s.journal.begin(s.attempt))
 	case err == nil && result.Delivery == s.attempt.id():
-		err = s.journal.finish(s.attempt)
-		if s.touched {
-			s.Progress.Warn("times or permissions changed during the upload; the files arrive with those that they had when it began")
-		}
+		err = s.finish()
 	}
 	return result, err
+}
+
+// finish notes a handoff. It writes nothing after a mere count, so that a slow disk can't outdate every one.
+func (s *send) finish() error {
+	if s.touched {
+		s.Progress.Warn("times or permissions changed during the upload; the files arrive with those that they had when it began")
+		s.attempt.Touched = s.entriesHash()
+	}
+	if s.attempt.HandedOff && s.source == nil {
+		return nil
+	}
+	return s.journal.finish(s.attempt)
 }
 
 // namedLinks returns the names of the command's links that are not revoked.
@@ -289,6 +327,9 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 	}
 	if s.attempt != nil {
 		result, err := s.resume(ctx)
+		if errors.Is(err, errStartAnew) {
+			result, err = s.resumeBefore(ctx)
+		}
 		if !errors.Is(err, errStartAnew) {
 			return result, err
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
@@ -31,11 +32,16 @@ func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *tim
 	if known.Admitted.Format == statement.Format1 {
 		return e.replaceTerms(ctx, known, expires, keep)
 	}
-	amendment := statement.Amendment{Delivery: id, Seq: known.NextSeq, Expires: expires, Keep: keep}
-	if err := e.propose(ctx, id, []signed.Message{sign(e, amendment)}, nil); err != nil {
+	asked := []string{string(codec.Encode(statement.Amendment{Expires: expires, Keep: keep}))}
+	amendment, _ := signOnce(e.Home, id, statement.Amendment{}.Kind(), asked, known.open.NextSeq, func(p *proposal) error {
+		p.Statements = append(p.Statements, sign(e, statement.Amendment{Delivery: id, Seq: p.Seq, Expires: expires, Keep: keep}))
+		return nil
+	})
+	if err := e.propose(ctx, id, amendment.Statements, nil); err != nil {
 		return err
 	}
-	if known, err = e.own(ctx, id); err == nil && !hasTerms(known, expires, keep) {
+	now, err := e.own(ctx, id)
+	if err == nil && !hasTerms(now, expires, keep) {
 		return overtaken(id, "set another term")
 	}
 	return err
@@ -47,7 +53,7 @@ func hasTerms(known *record.Record, expires, keep *time.Duration) bool {
 
 // replaceTerms is SetTerms for format 1, where a statement holds both terms. So it
 // goes on until they have its own change and those that were made beside it.
-func (e Editor) replaceTerms(ctx context.Context, known *record.Record, expires, keep *time.Duration) error {
+func (e Editor) replaceTerms(ctx context.Context, known basis, expires, keep *time.Duration) error {
 	if expires != nil && *expires > 0 && known.Certificate != nil { // the record counts from the handoff
 		held, err := progress.Await(ctx, e.Progress, func() (time.Duration, error) { return e.Records.Held(ctx, known.ID) })
 		if err != nil {
@@ -57,12 +63,12 @@ func (e Editor) replaceTerms(ctx context.Context, known *record.Record, expires,
 		expires = new(*expires + min(passed, record.Never-*expires))
 	}
 	for want := (statement.Terms{Delivery: known.ID, Expires: known.Expires, Keep: known.Keep}); ; {
-		before := *known
-		want.Seq, want.Time = known.NextSeq, time.Now().UnixMilli()
+		before := known.Record
+		want.Seq, want.Time = known.open.NextSeq(), time.Now().UnixMilli()
 		want.Expires, want.Keep = *cmp.Or(expires, &want.Expires), *cmp.Or(keep, &want.Keep)
 		err := e.propose(ctx, known.ID, []signed.Message{sign(e, want)}, nil)
 		if err == nil {
-			known, err = e.own(ctx, known.ID)
+			known, err = e.editable(ctx, known.ID)
 		}
 		if err != nil {
 			return err
@@ -78,7 +84,7 @@ func (e Editor) replaceTerms(ctx context.Context, known *record.Record, expires,
 				want.Keep = other.Keep
 			}
 		}
-		if hasTerms(known, &want.Expires, &want.Keep) {
+		if hasTerms(known.Record, &want.Expires, &want.Keep) {
 			return nil
 		}
 	}

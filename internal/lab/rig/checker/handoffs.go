@@ -2,7 +2,6 @@ package checker
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"baton/internal/lab/rig/history"
@@ -30,7 +29,7 @@ func (c *checker) checkHandoffs(d *delivery) {
 		if repeated {
 			c.Counts["sends repeated after their handoff"]++
 		}
-		if why := c.overstates(d, send, repeated); why != "" {
+		if why := c.overstates(d, send); why != "" {
 			c.broke(Handoff, "%s says of %.12s %s", send, d.id, why)
 		}
 	}
@@ -51,7 +50,7 @@ func (d *delivery) done(who string) time.Time {
 	return earlier(began(d.finishing(who)), began(d.runs(history.Revoke, who)))
 }
 
-func (c *checker) overstates(d *delivery, send command, repeated bool) string {
+func (c *checker) overstates(d *delivery, send command) string {
 	sent := send.Results[0]
 	if sent.Delivered {
 		if d.awaited(send.end) {
@@ -60,15 +59,13 @@ func (c *checker) overstates(d *delivery, send command, repeated bool) string {
 		return ""
 	}
 	c.Counts["handoffs held against the disks"]++
-	// A lot is endangered with one source. A leaving relay is a source, but does not count as a copy.
-	safe, sources := sent.Safe == nil || *sent.Safe, min(2, d.Copies)
-	leaving := slices.ContainsFunc(c.faultsIn(span{send.start.Add(-settling), send.end}), func(f fault) bool { return f.Leaving })
+	safe := sent.Safe == nil || *sent.Safe
 	switch most := c.mostHolders(d, span{later(send.start, send.end.Add(-receiptsAge)), send.end}).fewest(); {
 	case safe && most < d.Copies:
 		return fmt.Sprintf("that it is safe to go offline, and a lot had %d copies at most", most)
 	case most < sent.Copies:
 		return fmt.Sprintf("that it has %d copies, and a lot had %d at most", sent.Copies, most)
-	case !safe && (!repeated && len(d.sends) == 1 || most < sources || sent.Copies < sources && !leaving):
+	case !safe:
 		return fmt.Sprintf("that it has %d copies, and did not make more", sent.Copies)
 	}
 	return ""

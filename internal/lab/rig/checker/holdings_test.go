@@ -94,12 +94,12 @@ func TestEverySendIsHeldAgainstTheDisks(t *testing.T) {
 	}
 	wantCaught(t, map[string]plant{
 		"one copy counted of two":       {repeat(1, says(false, 1)), []Rule{Handoff}},
-		"the other is leaving":          {whileOneLeaves(repeat(1, says(false, 1))), nil},
+		"the other is leaving":          {whileOneLeaves(repeat(1, says(false, 1))), []Rule{Handoff}},
 		"the only one is leaving":       {whileOneLeaves(repeat(2, says(false, 0))), []Rule{Handoff}},
 		"a first send with two copies":  {watched(func(s story) { delete(s, "holding2 2") }), []Rule{Handoff}},
 		"still safe":                    {repeat(0, says(true, 3)), nil},
 		"safe with two":                 {repeat(1, says(true, 2)), []Rule{Handoff}},
-		"short, and says so":            {repeat(1, says(false, 2)), nil},
+		"short, and says so":            {repeat(1, says(false, 2)), []Rule{Handoff}},
 		"short, with a wrong count":     {repeat(1, says(false, 3)), []Rule{Handoff}},
 		"endangered, and left so":       {repeat(2, says(false, 1)), []Rule{Handoff}},
 		"delivered before any receipt":  {repeat(0, history.Result{Delivery: "d", Delivered: true}), []Rule{Handoff}},

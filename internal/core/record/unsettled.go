@@ -1,0 +1,119 @@
+package record
+
+import (
+	"fmt"
+	"slices"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// isEdit reports whether statements of a kind can undo each other.
+func isEdit(kind signed.Kind) bool {
+	return kind == kindRecipients || kind == kindRevoke || kind == kindTerms || kind == kindAmendment
+}
+
+// Unsettled returns the edits for which the node may have voted, and which it has not seen take effect.
+func (b Ballot) Unsettled() (edits []signed.Message) {
+	for _, p := range slices.Concat(b.Open, b.Forsaken) {
+		if isEdit(p.Statement.Kind) && !b.Set.closes(p) {
+			edits = append(edits, p.Statement)
+		}
+	}
+	return edits
+}
+
+// Unsettled are a sender's edits that are not on record, and may yet get there: a quorum's votes
+// stay good, and one node may have them. A later edit must outrank them.
+type Unsettled struct {
+	open           []*item
+	next           int                 // by the record alone
+	named, revoked map[identity.ID]int // the highest Seq on record
+}
+
+// Unsettled keeps those of the nodes' proposals that the sender has signed, and that s lacks.
+func (s *Set) Unsettled(proposals []signed.Message) Unsettled {
+	u := Unsettled{next: s.head().NextSeq, named: map[identity.ID]int{}, revoked: map[identity.ID]int{}}
+	seen := map[digest.Hash]bool{}
+	for _, m := range proposals {
+		if !isEdit(m.Kind) || seen[m.Hash()] {
+			continue
+		}
+		if it, err := (Ballot{Set: s}).proposed(m); err == nil && !s.holds(it) {
+			u.open, seen[it.hash] = append(u.open, it), true
+		}
+	}
+	for it := range s.outline.all() {
+		last := u.named
+		if it.kind() == kindRevoke {
+			last = u.revoked
+		}
+		for _, id := range it.parties() {
+			last[id] = max(last[id], it.seq)
+		}
+	}
+	return u
+}
+
+// parties returns the keys that it names or revokes.
+func (it *item) parties() (ids []identity.ID) {
+	if revocation, ok := it.body.(statement.Revoke); ok {
+		return revocation.Revoked
+	}
+	for _, l := range it.lines() {
+		ids = append(ids, l.key)
+	}
+	return ids
+}
+
+// NextSeq returns the lowest Seq that outranks the record, and all of u but the statements in except.
+func (u Unsettled) NextSeq(except ...signed.Message) int {
+	own := map[digest.Hash]bool{}
+	for _, m := range except {
+		own[m.Hash()] = true
+	}
+	next := u.next
+	for _, it := range u.open {
+		if !own[it.hash] {
+			next = max(next, it.seq+1)
+		}
+	}
+	return next
+}
+
+// MayName reports whether a key that is revoked, or was never named, may yet be named.
+func (u Unsettled) MayName(id identity.ID) bool { return u.has(kindRecipients, id, u.revoked[id]+1) }
+
+// MayRevoke reports whether a key's latest naming may yet be revoked.
+func (u Unsettled) MayRevoke(id identity.ID) bool { return u.has(kindRevoke, id, u.named[id]) }
+
+// MayMove reports whether a key may yet be named for another team than it is, "" being none.
+func (u Unsettled) MayMove(id identity.ID, team string) bool {
+	return slices.ContainsFunc(u.open, func(it *item) bool {
+		naming, ok := it.body.(statement.Recipients)
+		return ok && naming.Team != team && it.seq >= u.named[id] && slices.Contains(it.parties(), id)
+	})
+}
+
+func (u Unsettled) has(kind signed.Kind, id identity.ID, fromSeq int) bool {
+	return slices.ContainsFunc(u.open, func(it *item) bool {
+		return it.kind() == kind && it.seq >= fromSeq && slices.Contains(it.parties(), id)
+	})
+}
+
+// checkHouse refuses a naming that would take a key out of the house for which s names it.
+func (s *Set) checkHouse(it *item) error {
+	naming, ok := it.body.(statement.Recipients)
+	if !ok {
+		return nil
+	}
+	r := &s.frame().blank
+	for _, id := range it.parties() {
+		if at, named := r.index[id]; named && r.Recipients[at].Team != naming.Team && r.Recipients[at].namedAt <= it.seq {
+			return fmt.Errorf("%w: %s is named for another house", ErrConflict, id.Short())
+		}
+	}
+	return nil
+}

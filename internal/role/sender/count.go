@@ -1,0 +1,81 @@
+package sender
+
+import (
+	"context"
+	"time"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/fault"
+	"baton/internal/core/placement"
+	"baton/internal/core/record"
+	"baton/internal/engine/tuning"
+	"baton/internal/role/recipient"
+	"baton/internal/system/progress"
+	"baton/internal/system/wait"
+)
+
+const countingPhase = "asking the holders"
+
+// count returns the result for a delivery that is certified, by what its holders show now.
+// Beside the upload's own roll call, it is the only way to [Result.Safe].
+func (s *send) count(ctx context.Context, known *record.Record) (result Result, held recipient.CustodyReport, err error) {
+	result = resultOf(known.Admitted, known.Certificate.Root)
+	result.Delivered, result.Expires = known.Arrived(), known.ExpiresAt
+	s.Progress.Name(known.ID.String())
+	if result.Delivered && checkLive(known) != nil {
+		return result, held, nil
+	}
+	if s.Progress.Snapshot().Phase != countingPhase {
+		s.Progress.Phase(countingPhase, 0)
+	}
+	quiet := progress.New(s.Progress.Warn) // to ask again is no progress
+	err = s.Progress.Retry(ctx, func() (err error) {
+		began, stop := time.Now(), timePauses()
+		held, err = recipient.Custody(ctx, recipient.Options{Home: s.Home, Client: s.Client, Progress: quiet, Delivery: known.ID, Records: s.records})
+		paused := stop()
+		awake, life := wait.Since(began)-paused, tuning.ReceiptLife
+		if awake > life { // a slow link
+			life = min(life+awake, tuning.LongestLife)
+		}
+		switch result.lapses = began.Add(life); {
+		case err != nil || held.Verdict != placement.Safe:
+		case awake > life:
+			held.Verdict = custody.Unknown // an upload's roll call may be quicker
+		case wait.Since(result.lapses) > 0:
+			return fault.Later.Errorf("the holders' answers are too old to count")
+		}
+		return err
+	})
+	if err == nil && held.Released { // since known was read
+		if known, err = s.editor().own(ctx, known.ID); err == nil && !known.Arrived() {
+			err = checkLive(known)
+		}
+		result.Delivered = err == nil
+		return result, held, err
+	}
+	result.Copies, result.Safe = min(held.MinCopies, held.Wanted), held.Verdict == placement.Safe
+	return result, held, err
+}
+
+// timePauses adds up the times for which this program is stopped or its computer sleeps, until stop is called.
+func timePauses() (stop func() time.Duration) {
+	const tick, least = 100 * time.Millisecond, time.Second
+	ctx, cancel := context.WithCancel(context.Background())
+	total, last := make(chan time.Duration), time.Now()
+	go func() {
+		var paused time.Duration
+		for more := true; more; {
+			more = wait.Sleep(ctx, tick) == nil
+			now := time.Now()
+			if gap := wait.Since(last); gap > least {
+				paused += gap
+			}
+			last = now
+		}
+		total <- paused
+	}()
+	return func() time.Duration {
+		cancel()
+		return <-total
+	}
+}

@@ -1,0 +1,10 @@
+# A list's row that began with # was dropped in silence
+- Rows: B10
+- Scripts: import-skips-hash-row
+- Tests: TestLists
+- State: mended
+- Cost: none
+
+A model that tested files found it. A spreadsheet's row for "#N/A" had a valid id, and `contact import` and `send --to-file` left it out and exited 0.
+
+Any line that began with `#` and a letter was a comment. Taking such a line as a row could send to someone who was commented out, so one that has cells or an id is now refused, with its number.
