@@ -21,6 +21,8 @@ type Evidence struct {
 	// Unsure has the relays that may hold lots and have shown none, with any lots that they
 	// are said to hold. Each relay on a fresh roster that gave no answer belongs here.
 	Unsure map[identity.ID]delivery.LotSet
+	// Remnants are only their holders' word, so they can leave a loss in doubt, and no more.
+	Remnants Remnants
 	// Unsettled says that the roster may lack relays that are up, as just after the record nodes restart.
 	Unsettled bool
 }
@@ -32,16 +34,18 @@ type Finding struct {
 	Health  placement.Health  // Lost has only the lots that are known to be so
 }
 
-// Judge is the one rule for "safe", "lost" and all between. A relay that is unsure may hold
-// what it is said to, and any lot that repair could have given it.
+// Judge is the one rule for "safe", "lost" and all between.
 func Judge(c *placement.Counter, e Evidence) Finding {
 	counts := c.Exposed(c.Count(e.Shown))
 	shown := placement.Judge(c.Geometry, c.Copies, counts)
 	possible := shown
-	if e.Unsettled {
+	if shown.Endangered > 0 {
+		possible.Endangered = placement.Judge(c.Geometry, c.Copies, c.Exposed(e.withUnsure(counts))).Endangered
+	}
+	if e.Unsettled || len(e.Unsure) > 0 { // repair may have given any lot to any relay, on an earlier roster
 		possible.Lost = 0
-	} else if shown.Lost > 0 && len(e.Unsure) > 0 {
-		possible = placement.Judge(c.Geometry, c.Copies, e.withUnsure(c, counts))
+	} else if shown.Lost > 0 {
+		possible.Lost = e.Remnants.lost(c.Geometry, counts)
 	}
 	finding := Finding{Verdict(shown, possible), counts, shown}
 	finding.Health.Lost = possible.Lost
@@ -51,33 +55,19 @@ func Judge(c *placement.Counter, e Evidence) Finding {
 // Verdict is that of [Judge], for a caller that keeps its own counts. shown is the health by
 // the copies that were shown, and possible is that if every silent holder has its copies too.
 func Verdict(shown, possible placement.Health) placement.Verdict {
-	if shown.Lost > 0 && possible.Lost == 0 {
+	if shown.Lost > 0 && possible.Lost == 0 || shown.Lost == 0 && shown.Endangered > 0 && possible.Endangered == 0 {
 		return Unknown
 	}
 	return shown.Verdict()
 }
 
-// withUnsure returns counts, with a source for each lot that an unsure relay may hold.
-func (e Evidence) withUnsure(c *placement.Counter, counts []placement.Count) []placement.Count {
+// withUnsure returns counts, with a sure source for each lot that an unsure relay is said to hold.
+func (e Evidence) withUnsure(counts []placement.Count) []placement.Count {
 	counts = slices.Clone(counts)
 	for _, lots := range e.Unsure {
 		for lot := range lots.All() {
-			counts[lot].Sources++
-		}
-	}
-	for lot := range counts {
-		if counts[lot].Sources == 0 && e.unsureCandidate(c, lot) {
-			counts[lot].Sources++
+			counts[lot].Sure++
 		}
 	}
 	return counts
-}
-
-func (e Evidence) unsureCandidate(c *placement.Counter, lot int) bool {
-	for relay := range c.Candidates(lot) {
-		if _, unsure := e.Unsure[relay.ID]; unsure {
-			return true
-		}
-	}
-	return false
 }

@@ -37,7 +37,9 @@ func TestOnlyEvidenceMakesADeliveryLost(t *testing.T) {
 		{name: "the record nodes have yet to hear from them", unsettled: true, want: custody.Unknown},
 		{name: "repair may have moved it to a silent relay", relays: 6, unsure: 1, want: custody.Unknown},
 		{name: "its holder is silent in a large network", relays: 2000, unsure: 1, said: all, want: custody.Unknown},
-		{name: "a few others are silent in a large network", relays: 2000, unsure: 5, want: placement.Lost},
+		{name: "an earlier roster may have put it on any silent relay", relays: 2000, unsure: 1, want: custody.Unknown},
+		{name: "silence explains the danger", relays: 3, shown: 1, unsure: 2, said: all, want: custody.Unknown},
+		{name: "the silent one is no holder", relays: 4, shown: 1, unsure: 1, want: placement.Endangered},
 	} {
 		relays, evidence := make([]roster.Relay, c.relays), custody.Evidence{Unsure: map[identity.ID]delivery.LotSet{}, Unsettled: c.unsettled}
 		for i := range relays {

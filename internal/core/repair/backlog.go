@@ -63,6 +63,12 @@ func (d *Duty) Reports(now time.Time) bool {
 	return d.filled && d.Keeping() && d.self < Reporters && d.verdict(placement.Health{Lost: d.lost()}) != custody.Unknown
 }
 
+// SeemsLost reports whether this keeper is one that reports losses, and knows too few holders of some stripe.
+func (d *Duty) SeemsLost(now time.Time) bool {
+	d.reassess(now)
+	return d.Keeping() && d.self < Reporters && d.lost() > 0
+}
+
 // verdict takes silence for no evidence of a loss. A relay that does not answer may hold
 // anything, unless a fresh roster has dropped it.
 func (d *Duty) verdict(shown placement.Health) placement.Verdict {
@@ -72,10 +78,30 @@ func (d *Duty) verdict(shown placement.Health) placement.Verdict {
 			possible.Lost = 0
 		}
 	}
-	if !d.fresh {
+	if !d.fresh || possible.Lost > 0 && d.remnantsMaySave() {
 		possible.Lost = 0
 	}
 	return custody.Verdict(shown, possible)
+}
+
+// remnantsMaySave reports whether damaged lots may have enough rows for every stripe that is lost without them.
+func (d *Duty) remnantsMaySave() bool {
+	remnants := custody.Remnants{}
+	for _, c := range d.contacts {
+		if !c.isDown() && !c.distrusted() {
+			remnants.Add(c.remnants)
+		}
+	}
+	for index, s := range d.stripes {
+		counts := make([]placement.Count, d.cfg.Geometry.Width())
+		if s != nil {
+			counts = s.Counts
+		}
+		if len(remnants) == 0 || !remnants.Save(d.cfg.Geometry, index, counts) {
+			return false
+		}
+	}
+	return true
 }
 
 // eachOverdue visits the short lots that repair is behind with. It leaves out those that

@@ -16,6 +16,8 @@ type contact struct {
 	holder   placement.Holder
 	listed   bool
 	listedAt time.Time // when its entry last changed
+	// shutOutAt is since when it has answered, though a fresh roster lacks it.
+	shutOutAt time.Time
 
 	boot     roster.Boot
 	seq      uint64
@@ -27,6 +29,8 @@ type contact struct {
 	// counts only once it has been proved. restored has those that it has proved
 	// so, and forfeited those that it then withdrew again, which are strays for good.
 	dropped, restored, forfeited delivery.LotSet
+
+	remnants []custody.Remnant // as of its last probe
 
 	filling  delivery.LotSet
 	ordering int  // orders that it has not answered yet

@@ -138,6 +138,9 @@ func (d *Duty) relist(id identity.ID, now time.Time) {
 		c.listed, c.listedAt, c.shunnedUntil = listed, now, time.Time{}
 		d.hurry(c)
 	}
+	if listed && relay.Free == 0 && c.relay.Free > 0 && c.lots.Len() > 0 { // as it says once its disk is missing or hangs
+		d.hurry(c)
+	}
 	if listed {
 		holder := placement.HolderOf(&relay)
 		if holder != c.holder || relay.RankKey != c.relay.RankKey {

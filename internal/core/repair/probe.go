@@ -28,6 +28,7 @@ type Answer struct {
 	Record   custody.Record
 	Draining bool
 	Filling  delivery.LotSet
+	Remnants []custody.Remnant
 	Failed   []int // audited lots that it signed for and could not prove
 }
 
@@ -122,15 +123,28 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 		a.Filling = a.Filling.Union(c.filling)
 	}
 	d.setFilling(c, a.Filling)
+	c.remnants = a.Remnants
 	d.audited(c, p, a, now)
-	// Recipients look for holders on the roster, so one that stays off it is no copy.
-	c.draining = a.Draining || c.relay.OutOfReach || !d.cfg.Holders.Allows(&c.relay) || !c.listed && now.Sub(c.listedAt) > d.cfg.Policy.Linger
+	c.draining = a.Draining || c.relay.OutOfReach || !d.cfg.Holders.Allows(&c.relay) || d.staysUnlisted(c, now)
 	if c.relay.ID != d.cfg.Self {
 		d.heard(now)
 	}
 	c.strikes, c.downAt, c.secondedAt = 0, time.Time{}, time.Time{}
 	d.settle(c, before, now)
 	return taken
+}
+
+// staysUnlisted takes an answer of c's. Recipients look for holders on the roster, so one that stays off it is no
+// copy. One that has just come back is listed within a call's time, unless the record nodes are down.
+func (d *Duty) staysUnlisted(c *contact, now time.Time) bool {
+	if c.listed || !d.fresh {
+		c.shutOutAt = time.Time{}
+		return !c.listed && (c.draining || now.Sub(c.listedAt) > d.cfg.Policy.Linger)
+	}
+	if c.shutOutAt.IsZero() || c.isDown() {
+		c.shutOutAt = now
+	}
+	return now.Sub(c.shutOutAt) >= d.cfg.Policy.Call
 }
 
 // noteDropped takes the audited lots that c still claims for proved, and the
@@ -208,7 +222,7 @@ func (d *Duty) settle(c *contact, before standing, now time.Time) {
 	switch {
 	case d.needless(c, now):
 		d.forget(c)
-	case c.urgent || !c.isDown() && (c.strikes > 0 || c.sweep > 0 || c.unproved().Len() > 0):
+	case c.urgent || !c.isDown() && (c.strikes > 0 || c.sweep > 0 || c.unproved().Len() > 0 || !c.shutOutAt.IsZero() && !c.draining):
 		c.urgent = false
 		d.schedule(c, now.Add(d.cfg.Policy.Retry))
 	default:
@@ -230,7 +244,7 @@ func (d *Duty) needless(c *contact, now time.Time) bool {
 	if c.isDown() {
 		return !c.listed && now.Sub(c.downAt) > d.cfg.Policy.Linger
 	}
-	return c.lots.Len() == 0 && c.filling.Len() == 0 && c.dropped.Len() == 0 && c.ordering == 0 && c.strikes == 0 &&
+	return c.lots.Len() == 0 && c.filling.Len() == 0 && c.dropped.Len() == 0 && len(c.remnants) == 0 && c.ordering == 0 && c.strikes == 0 &&
 		!c.distrusted() && now.After(c.shunnedUntil) && now.After(c.avoidedUntil) && !d.isKeeper(c.relay.ID)
 }
 

@@ -1,8 +1,11 @@
 package repair
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"baton/internal/core/roster"
 )
 
 func TestAKeeperThatHearsNobodyReportsNoLoss(t *testing.T) {
@@ -19,5 +22,16 @@ func TestAKeeperThatHearsNobodyReportsNoLoss(t *testing.T) {
 		if b := first.duty.Backlog(w.now).Worst(); b.Lost+b.LostDeliveries > 0 || first.duty.Reports(w.now) {
 			t.Errorf("with a fresh roster: %v, it reports %+v, and says so: %v", fresh, b, first.duty.Reports(w.now))
 		}
+	}
+}
+
+// So it is with a relay whose invite is withdrawn.
+func TestAHolderThatAnswersOffTheRosterIsReplaced(t *testing.T) {
+	w := newWorld(t, 12, stripes(1), 8).handOff()
+	w.run(time.Minute)
+	gone := w.holdersOf(0)[0]
+	w.roster = roster.New(slices.DeleteFunc(slices.Clone(w.roster.Relays()), func(r roster.Relay) bool { return r.ID == gone.ID }))
+	if w.run(w.policy.Grace); len(w.holdersOf(0)) <= copies {
+		t.Fatalf("after %s the lot has %d holders, that one among them", w.policy.Grace, len(w.holdersOf(0)))
 	}
 }

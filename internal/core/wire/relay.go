@@ -21,9 +21,10 @@ var (
 
 // The limits of the lists below.
 const (
-	MaxOrders = 1024
-	MaxPeers  = 2 * statement.MaxCopies
-	MaxSpots  = 8
+	MaxOrders   = 1024
+	MaxPeers    = 2 * statement.MaxCopies
+	MaxSpots    = 8
+	MaxRemnants = 8192
 )
 
 // A LotOrder is a lot and its other holders.
@@ -44,11 +45,12 @@ type CustodyRequest struct {
 // A CustodyReply is signed after the spots were read, so it leaves out a lot
 // that they showed to be damaged.
 type CustodyReply struct {
-	Record    signed.Message            // custody.Record
-	Proofs    codec.List[custody.Proof] // one for each spot
-	Placement custody.Placement         `cbor:",omitzero"`
-	Draining  bool                      `cbor:",omitempty"`
-	Filling   delivery.LotSet           // lots that it is still fetching
+	Record    signed.Message              // custody.Record
+	Proofs    codec.List[custody.Proof]   // one for each spot
+	Placement custody.Placement           `cbor:",omitzero"`
+	Draining  bool                        `cbor:",omitempty"`
+	Filling   delivery.LotSet             // lots that it is still fetching
+	Remnants  codec.List[custody.Remnant] `cbor:",omitempty"` // at most MaxRemnants
 }
 
 // A MendRequest is answered once the lots are queued, not once they are held.

@@ -35,7 +35,7 @@ type rebuilding struct {
 
 type column struct {
 	peers   []network.Peer // that have not failed
-	local   bool           // this relay has it
+	local   bool           // this relay has it, and is asked first
 	hashes  []digest.Hash
 	asked   time.Time // for the hashes, of the first peer
 	pulling bool
@@ -55,8 +55,8 @@ func (m *Machine) beginRebuild(l *lot, stripe [][]network.Peer, by charge) *rebu
 	r := &rebuilding{charge: by, lot: l, columns: make([]column, l.shelf.admitted.Geometry.Width()), stale: true}
 	for i := range r.columns {
 		c, held := &r.columns[i], m.lot(r.name(i))
-		c.local = held != nil && held.state == Signed
-		if i >= len(stripe) || c.local || held != nil && held.fill != nil {
+		c.local = held != nil && (held.state == Signed || held.state == Damaged && held != l)
+		if i >= len(stripe) || held != nil && held.fill != nil {
 			continue
 		}
 		for _, peer := range stripe[i] {
@@ -244,7 +244,7 @@ func (m *Machine) folded(e rebuild.Folded) {
 	}
 	for _, column := range e.False {
 		if c := &r.columns[column]; c.local {
-			m.loseColumn(r, column)
+			m.dropInput(r.name(column), m.Self)
 		} else {
 			m.distrust(c.from)
 			m.dropInput(r.name(column), c.from)
@@ -298,8 +298,9 @@ func (m *Machine) dropInput(name frame.Lot, id identity.ID) {
 	if c.pulling {
 		m.sched.Withdraw(name, id)
 	}
+	c.local = c.local && id != m.Self
 	c.peers, c.asked, r.stale = slices.DeleteFunc(c.peers, func(p network.Peer) bool { return p.ID == id }), time.Time{}, true
-	if len(c.peers) == 0 {
+	if c.lost() {
 		m.loseColumn(r, column)
 	}
 }
@@ -343,7 +344,7 @@ func (m *Machine) watchRebuild() {
 		switch c := &r.columns[i]; {
 		case c.pulling && m.sched.Stuck(r.name(i)).Len() > 0:
 			m.loseColumn(r, i)
-		case c.hashes == nil && !c.asked.IsZero() && len(c.peers) > 0 && (m.sched.Peer(c.peers[0].ID).Down || m.now.Sub(c.asked) > tuning.Partial):
+		case c.hashes == nil && !c.asked.IsZero() && !c.local && len(c.peers) > 0 && (m.sched.Peer(c.peers[0].ID).Down || m.now.Sub(c.asked) > tuning.Partial):
 			m.dropInput(r.name(i), c.peers[0].ID)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	mathrand "math/rand/v2"
+	"slices"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
@@ -34,6 +35,7 @@ type Answer struct {
 	Placement custody.Placement
 	Draining  bool
 	Filling   delivery.LotSet
+	Remnants  []custody.Remnant
 	// Failed has the audited lots that the relay signed for and could not prove.
 	Failed []int
 }
@@ -42,6 +44,15 @@ type Answer struct {
 func (a Answer) Holding(relay roster.Relay) placement.Holding {
 	relay.Draining = relay.Draining || a.Draining
 	return placement.Holding{Relay: relay, Lots: a.Lots, Placed: a.Placement.Lots}
+}
+
+// Sources returns the lots of which the relay may give rows: the signed ones and its remnants.
+func (a Answer) Sources() delivery.LotSet {
+	lots := make([]int, len(a.Remnants))
+	for i, remnant := range a.Remnants {
+		lots[i] = remnant.Lot
+	}
+	return a.Lots.Union(delivery.Lots(lots...))
 }
 
 // NewNonce returns a nonce that no relay can have signed before.
@@ -67,13 +78,16 @@ func (a Auditor) Ask(ctx context.Context, peer network.Peer, nonce custody.Nonce
 	if err == nil && (reply.Record.Author.ID() != peer.ID || record.Nonce != nonce || !reply.Filling.Below(g.Lots())) {
 		err = fault.Integrity.Errorf("its custody record is not a fresh one of its own")
 	}
+	if err == nil && slices.ContainsFunc(reply.Remnants, func(r custody.Remnant) bool { return !g.HasPiece(r.Lot, 0) }) {
+		err = fault.Integrity.Errorf("it names a damaged lot that is not of the delivery")
+	}
 	if err == nil {
 		err = reply.Placement.Check(a.Network.ID, a.Delivery, peer.ID)
 	}
 	if err != nil {
 		return Answer{}, transport.Blame(peer, err)
 	}
-	answer := Answer{Record: record, Signed: reply.Record, Placement: reply.Placement, Draining: reply.Draining, Filling: reply.Filling}
+	answer := Answer{Record: record, Signed: reply.Record, Placement: reply.Placement, Draining: reply.Draining, Filling: reply.Filling, Remnants: reply.Remnants}
 	for i, spot := range request.Spots {
 		if record.Lots.Has(spot.Lot) && (i >= len(reply.Proofs) || reply.Proofs[i].Check(a.Delivery, spot) != nil) {
 			answer.Failed = append(answer.Failed, spot.Lot)

@@ -47,10 +47,10 @@ func (f Finder) Canvass(ctx context.Context, r *roster.Roster) (_ Holders, allAn
 			if err == nil || wire.Unknown.Has(err) {
 				answers.Add(1)
 			}
-			if err == nil && answer.Lots.Len() > 0 {
+			if err == nil && answer.Sources().Len() > 0 {
 				mu.Lock()
 				defer mu.Unlock()
-				found.add(Holder{relay.Peer(), answer.Record, answer.Signed, true, answer.Placement})
+				found.add(Holder{Peer: relay.Peer(), Record: answer.Record, Signed: answer.Signed, Current: true, Placement: answer.Placement, Sources: answer.Sources()})
 			}
 			return nil
 		})

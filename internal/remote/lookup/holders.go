@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
@@ -19,8 +20,12 @@ type Holder struct {
 	// Current is false if the record is from another start of the relay than the
 	// roster knows, or if the roster lacks the relay. Either may be out of date.
 	Current bool
+	// Agreed says that more than one keeper answered, and that each named it with just these lots.
+	Agreed bool
 	// Placement is set only by [Finder.AskAll].
 	Placement custody.Placement
+	// Sources has the record's lots and, from [Finder.AskAll], the damaged ones that may still give rows.
+	Sources delivery.LotSet
 }
 
 // beats reports whether h says more about its relay than other does.
@@ -87,7 +92,7 @@ func (c claims) holders() Holders {
 		}
 	})
 	for i, holder := range h.all {
-		for lot := range holder.Record.Lots.All() {
+		for lot := range holder.Sources.All() {
 			h.byLot[lot] = append(h.byLot[lot], int32(i))
 		}
 	}
@@ -107,7 +112,7 @@ func (f Finder) take(found claims, r *roster.Roster, m signed.Message, addr stri
 	}
 	record, err := custody.Open(m, f.Network.ID, f.Delivery.ID, f.Delivery.Geometry.Lots())
 	if err == nil {
-		found.add(Holder{Peer: network.Peer{ID: id, Addr: addr}, Record: record, Signed: m, Current: listed && relay.Boot == record.Boot})
+		found.add(Holder{Peer: network.Peer{ID: id, Addr: addr}, Record: record, Signed: m, Current: listed && relay.Boot == record.Boot, Sources: record.Lots})
 	}
 }
 

@@ -64,15 +64,18 @@ func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.Lo
 	defer calls.stop()
 	found, answers, covered := claims{}, 0, false
 	var holders Holders
+	var said []map[identity.ID]signed.Message // by each keeper
 	for !covered || answers < roster.FirstKeepers {
 		reply, ok := calls.next()
 		if !ok {
 			break
 		}
+		records := map[identity.ID]signed.Message{}
 		for _, m := range reply.Records[:min(len(reply.Records), len(r.Relays()))] {
 			f.take(found, r, m, "")
+			records[m.Author.ID()] = m
 		}
-		answers++
+		said, answers = append(said, records), answers+1
 		holders = found.holders()
 		if covered = f.covered(holders, lots); covered {
 			calls.endWithin(time.Since(start) + lingerCovered)
@@ -85,6 +88,13 @@ func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.Lo
 	}
 	if calls.released != nil || len(found) == 0 {
 		return Holders{}, calls.failure("no keeper knows a holder")
+	}
+	for i := range holders.all {
+		h := &holders.all[i]
+		h.Agreed = answers > 1 && !slices.ContainsFunc(said, func(records map[identity.ID]signed.Message) bool {
+			record, err := signed.Decode[custody.Record](records[h.ID]) // unchecked, since it is only the keeper's word that counts
+			return err != nil || !record.Lots.Equal(h.Record.Lots)
+		})
 	}
 	return holders, nil
 }

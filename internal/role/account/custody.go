@@ -38,7 +38,7 @@ func Explain(v placement.Verdict) string {
 		placement.Short:      "it can be received, and the relays make the missing copies where there is room",
 		placement.Endangered: "it can be received now, but parts of it are down to one copy or to parity",
 		placement.Lost:       "parts of it can be neither read nor rebuilt; unless their holders return, it must be sent again",
-		Unknown:              "the relays that may hold it gave this machine no answer in time",
+		Unknown:              "no relay that answers has a part of it, or only one does; others that may hold it gave this machine no answer in time, or have damaged copies",
 		Uploading:            "the sender has not handed it off yet",
 		Released:             "the delivery has ended, and the relays delete it",
 	}[v]

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/remote/follow"
+	"baton/internal/remote/holder"
 	"baton/internal/role/recipient"
 	"baton/internal/system/progress"
 )
@@ -44,6 +45,7 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 	roster := sync.OnceValues(func() (follow.Survey, error) {
 		return follow.Ask(ctx, a.Home.Network, a.Client, a.Home.RosterFile())
 	})
+	window := holder.NewWindow(a.Client.Link())
 	var group errgroup.Group
 	group.SetLimit(judgedAtOnce)
 	for i, s := range slices.Backward(statuses) { // the newest first
@@ -54,7 +56,7 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 		group.Go(func() error {
 			options := quiet.Receiving(s.Delivery)
 			options.Roster = func(context.Context) (follow.Survey, error) { return roster() }
-			if report, err := recipient.Verdict(ctx, options); err == nil {
+			if report, err := recipient.Verdict(ctx, options, window); err == nil {
 				statuses[i].Custody = custodyOf(s.Delivery, report).Verdict
 			}
 			return nil

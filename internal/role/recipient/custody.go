@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -23,7 +22,7 @@ import (
 )
 
 const (
-	// answerTime, and six round trips, is how long a holder or keeper may take.
+	// answerTime, and six round trips, is how long a keeper may take, or a holder's answer stand still.
 	answerTime = 2 * time.Second
 	// sweepTime bounds the asking of relays that nobody named as holders.
 	sweepTime = 5 * time.Second
@@ -57,7 +56,7 @@ type Holder struct {
 func Custody(ctx context.Context, opts Options) (CustodyReport, error) {
 	s := newSession(ctx, opts)
 	defer s.close()
-	c, err := s.newCensus(ctx)
+	c, err := s.newCensus(ctx, holder.NewWindow(opts.Client.Link()))
 	if err != nil {
 		return CustodyReport{}, err
 	}
@@ -69,7 +68,7 @@ func Custody(ctx context.Context, opts Options) (CustodyReport, error) {
 }
 
 // newCensus waits for the record and the roster.
-func (s *session) newCensus(ctx context.Context) (*census, error) {
+func (s *session) newCensus(ctx context.Context, window *holder.Window) (*census, error) {
 	rec, err := progress.Await(ctx, s.Progress, func() (*record.Record, error) { return s.read(ctx) })
 	if err != nil {
 		return nil, err
@@ -94,8 +93,8 @@ func (s *session) newCensus(ctx context.Context) (*census, error) {
 	}
 	return &census{
 		session: s, relays: relays, nonce: holder.NewNonce(), timeout: answerTime + 6*s.RoundTrip,
-		slots: make(chan struct{}, transport.MaxFlows()), asked: map[identity.ID]bool{}, answers: map[identity.ID]holder.Answer{},
-		named: map[identity.ID]lookup.Holder{}, heard: map[identity.ID]bool{},
+		window: window, asked: map[identity.ID]bool{}, answers: map[identity.ID]holder.Answer{},
+		named: map[identity.ID]lookup.Holder{}, heard: map[identity.ID]bool{}, remnants: custody.Remnants{},
 	}, nil
 }
 
@@ -105,14 +104,17 @@ type census struct {
 	relays  *roster.Roster
 	nonce   custody.Nonce
 	timeout time.Duration
-	slots   chan struct{}
+	window  *holder.Window
 	calls   sync.WaitGroup
+	// vouched has the lots of the holders on which the keepers agree. They audit those, so no proof is asked for.
+	vouched map[identity.ID]delivery.LotSet
 
-	mu      sync.Mutex
-	asked   map[identity.ID]bool
-	named   map[identity.ID]lookup.Holder // by the roll call or the keepers, with the lots of both
-	heard   map[identity.ID]bool          // those that have said what they hold
-	answers map[identity.ID]holder.Answer // of those that hold something
+	mu       sync.Mutex
+	asked    map[identity.ID]bool
+	named    map[identity.ID]lookup.Holder // by the roll call or the keepers, with the lots of both
+	heard    map[identity.ID]bool          // those that have said what they hold
+	answers  map[identity.ID]holder.Answer // of those that hold something
+	remnants custody.Remnants
 }
 
 // take asks those that the roll call and the keepers name and, if copies are
@@ -128,10 +130,14 @@ func (c *census) take(ctx context.Context) {
 		}
 	}
 	c.calls.Go(func() { named(c.finder.askKeepers(ctx, c.relays, c.timeout)) })
+	for id, lots := range c.vouched {
+		relay, _ := c.relays.Get(id)
+		c.ask(ctx, relay.Peer(), lots)
+	}
 	named(c.finder.signers(ctx, c.relays))
 	c.calls.Wait()
 	report := c.report()
-	if report.MinCopies >= report.Wanted {
+	if report.Verdict == placement.Safe {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, sweepTime)
@@ -163,27 +169,31 @@ func (c *census) ask(ctx context.Context, relay network.Peer, claimed delivery.L
 	}
 	c.asked[relay.ID] = true
 	c.calls.Go(func() {
-		c.slots <- struct{}{}
-		defer func() { <-c.slots }()
-		ctx, cancel := context.WithTimeout(ctx, c.timeout)
-		defer cancel()
-		// Any other error may pass, and so does not say that the relay holds nothing.
-		if answer, err := c.audit(ctx, relay, claimed); err == nil || wire.Unknown.Has(err) {
+		c.window.Do(ctx, c.timeout, c.RoundTrip, func(ctx context.Context) bool {
+			answer, err := c.audit(ctx, relay, claimed)
+			if err != nil && !wire.Unknown.Has(err) { // it may pass, and so does not say that the relay holds nothing
+				return false
+			}
 			c.note(relay.ID, answer)
-		}
+			return true
+		})
 	})
 }
 
 // audit returns an answer that names the lot which was audited, or none. A holder withdraws
-// a lot in which the audit finds damage, and must then prove another.
+// a lot in which the audit finds damage, and must then prove another. One that is vouched for need not, while it has just those lots.
 func (c *census) audit(ctx context.Context, relay network.Peer, claimed delivery.LotSet) (holder.Answer, error) {
+	vouched := c.vouched[relay.ID]
+	if vouched.Len() > 0 {
+		claimed = delivery.LotSet{}
+	}
 	for {
 		var lots []int
 		if claimed.Len() > 0 {
 			lots = append(lots, claimed.At(rand.N(claimed.Len())))
 		}
 		answer, err := holder.Auditor(c.finder.lookup).Ask(ctx, relay, c.nonce, lots...)
-		if err != nil || answer.Lots.Len() == 0 || slices.ContainsFunc(lots, answer.Lots.Has) {
+		if err != nil || answer.Lots.Len() == 0 || len(lots) == 0 && answer.Lots.Equal(vouched) || slices.ContainsFunc(lots, answer.Lots.Has) {
 			return answer, err
 		}
 		claimed = answer.Lots
@@ -197,17 +207,21 @@ func (c *census) note(id identity.ID, answer holder.Answer) {
 	c.heard[id] = true
 	if len(answer.Failed) > 0 {
 		c.Progress.Warn(fmt.Sprintf("relay %s signs for data that it can't show, and is not counted", id.Short()))
-	} else if answer.Lots.Len() > 0 {
+		return
+	}
+	if c.remnants.Add(answer.Remnants); answer.Lots.Len() > 0 {
 		c.answers[id] = answer
 	}
 }
 
 // report judges the answers so far.
 func (c *census) report() CustodyReport {
-	evidence, silent := custody.Evidence{Unsure: map[identity.ID]delivery.LotSet{}, Unsettled: !c.finder.settled.Load()}, 0
+	evidence, silent := custody.Evidence{Unsure: map[identity.ID]delivery.LotSet{}, Remnants: c.remnants, Unsettled: !c.finder.settled.Load()}, 0
 	for _, relay := range c.relays.Relays() {
 		if answer, holds := c.answers[relay.ID]; holds {
 			evidence.Shown = append(evidence.Shown, answer.Holding(relay))
+		} else if lots, vouched := c.vouched[relay.ID]; vouched && !c.asked[relay.ID] {
+			evidence.Shown = append(evidence.Shown, placement.Holding{Relay: relay, Lots: lots, Placed: lots})
 		} else if !c.heard[relay.ID] {
 			said := c.named[relay.ID].Record.Lots
 			evidence.Unsure[relay.ID], silent = said, silent+min(said.Len(), 1)

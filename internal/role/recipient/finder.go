@@ -167,7 +167,7 @@ func hinted(hints []wire.Hint, relays *roster.Roster) (event download.Found) {
 func found(holders lookup.Holders, relays *roster.Roster, unlisted bool) (event download.Found) {
 	for _, h := range holders.All() {
 		if relay, listed := relays.Get(h.ID); listed || unlisted {
-			event.Holders = append(event.Holders, download.Holder{Peer: h.Peer, Uplink: float64(relay.Uplink), Lots: h.Record.Lots})
+			event.Holders = append(event.Holders, download.Holder{Peer: h.Peer, Uplink: float64(relay.Uplink), Lots: h.Sources})
 		}
 	}
 	return event

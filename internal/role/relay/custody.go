@@ -35,6 +35,11 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	if err != nil {
 		return reply, err
 	}
+	if !isRelay {
+		if err := r.vouch(ctx, shelf, a); err != nil {
+			return reply, err
+		}
+	}
 	r.announcer.Probed(a.ID, from)
 	// Filling is read first, so that a lot which is signed meanwhile is in one of the two.
 	reply.Filling = indexes(shelf.Filling())
@@ -45,11 +50,23 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	if err != nil {
 		return reply, err
 	}
-	if record.Seq == 0 && reply.Filling.Len() == 0 {
+	reply.Remnants = shelf.Remnants()
+	reply.Remnants = reply.Remnants[:min(len(reply.Remnants), wire.MaxRemnants)]
+	if record.Seq == 0 && reply.Filling.Len() == 0 && len(reply.Remnants) == 0 {
 		return reply, lotstore.ErrAbsent
 	}
 	reply.Record, reply.Draining, reply.Placement = r.sign(record, request.Nonce), r.drain.active(), r.placement(a.ID)
 	return reply, nil
+}
+
+var errServesNoUser = wire.Unavailable.Refuse("the relay serves this delivery only to other relays just now")
+
+// vouch fails unless a user could fetch from the relay. It has the disk read, since most users ask for no proof.
+func (r *relay) vouch(ctx context.Context, shelf *lotstore.Shelf, a *statement.Admitted) error {
+	if self, _ := r.follower.Roster().Get(r.node.Key.ID()); !a.Holders.IsZero() && self.OutboundOnly() || r.drain.active() && r.standing.Load().ForLimit {
+		return errServesNoUser
+	}
+	return r.withPiece(ctx, share.Sender(a.Sender), a, func(sealed []byte) error { return shelf.SpotCheck(ctx, r.net.Timers.Probe/2, sealed) })
 }
 
 func indexes(lots []*lotstore.Lot) delivery.LotSet {
@@ -90,6 +107,26 @@ func (r *relay) audit(ctx context.Context, from share.Account, shelf *lotstore.S
 	if len(spots) == 0 {
 		return nil
 	}
+	return r.withPiece(ctx, from, a, func(sealed []byte) error {
+		for i, spot := range spots {
+			lot := shelf.Lot(spot.Lot)
+			if lot == nil {
+				continue
+			}
+			head, err := lot.Verify(spot.Row, sealed)
+			if err == nil {
+				err = prove(i, head, sealed)
+			}
+			if err != nil && !errors.Is(err, lotstore.ErrAbsent) && !errors.Is(err, lotstore.ErrDamaged) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// withPiece lends use a buffer for one piece, when it is that account's turn to audit.
+func (r *relay) withPiece(ctx context.Context, from share.Account, a *statement.Admitted, use func(sealed []byte) error) error {
 	size := a.Geometry.SealedBytes()
 	leave, err := r.audits.enter(ctx, from, buffer.RoundUp(size))
 	if err != nil {
@@ -101,20 +138,7 @@ func (r *relay) audit(ctx context.Context, from share.Account, shelf *lotstore.S
 		return err
 	}
 	defer r.pool.Put(sealed)
-	for i, spot := range spots {
-		lot := shelf.Lot(spot.Lot)
-		if lot == nil {
-			continue
-		}
-		head, err := lot.Verify(spot.Row, sealed)
-		if err == nil {
-			err = prove(i, head, sealed)
-		}
-		if err != nil && !errors.Is(err, lotstore.ErrAbsent) && !errors.Is(err, lotstore.ErrDamaged) {
-			return err
-		}
-	}
-	return nil
+	return use(sealed)
 }
 
 // announcement returns the relay's record on a delivery, for its keepers.

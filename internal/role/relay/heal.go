@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -17,6 +18,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/hold"
+	"baton/internal/remote/lookup"
 	"baton/internal/storage/lotstore"
 	"baton/internal/system/wait"
 )
@@ -53,8 +55,31 @@ func (r *relay) healShelf(ctx context.Context, id delivery.ID) {
 	} else if err != nil {
 		return
 	}
-	for _, lot := range shelf.Damaged() {
-		if err := r.healLot(ctx, a, lot); err != nil {
+	lots := shelf.Damaged()
+	if len(lots) == 0 {
+		return
+	}
+	sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes())
+	if err != nil {
+		return
+	}
+	defer r.pool.Put(sealed)
+	for _, lot := range lots {
+		_ = lot.Survey(sealed) // or the next round does
+	}
+	// Keepers name no damaged lots, so where they know of too few others, every relay is asked.
+	everyone := sync.OnceValue(func() lookup.Holders {
+		found, err := r.finder(a).AskAll(ctx, r.follower.Roster())
+		r.refused(id, err)
+		return found
+	})
+	for _, lot := range lots {
+		stripe := a.Geometry.Stripe(lot.Index())
+		err := r.healLot(ctx, lot, byColumn(a, stripe, r.findStripe(ctx, a, stripe)), sealed)
+		if fault.Later.Has(err) || errors.Is(err, lotstore.ErrDamaged) {
+			err = r.healLot(ctx, lot, byColumn(a, stripe, everyone()), sealed)
+		}
+		if err != nil {
 			r.log.Debug("could not heal a lot", "delivery", id.Short(), "lot", lot.Index(), "err", err)
 		}
 	}
@@ -76,15 +101,11 @@ func (r *relay) askForGrant(ctx context.Context, id delivery.ID) *statement.Admi
 	return nil
 }
 
-func (r *relay) healLot(ctx context.Context, a *statement.Admitted, lot *lotstore.Lot) error {
+// healLot takes rows from holders, which has those of the lot's stripe by column.
+func (r *relay) healLot(ctx context.Context, lot *lotstore.Lot, holders [][]network.Peer, sealed []byte) error {
+	a := lot.Admitted()
 	stripe := a.Geometry.Stripe(lot.Index())
-	holders := byColumn(a, stripe, r.findStripe(ctx, a, stripe))
-	sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes())
-	if err != nil {
-		return err
-	}
-	defer r.pool.Put(sealed)
-	err = lot.Heal(sealed, lotstore.Source{
+	err := lot.Heal(sealed, lotstore.Source{
 		Piece: func(row int) error { return r.fetchRow(ctx, lot, row, holders, sealed) },
 		Roots: func() (signed.Message, error) { return r.askForRoots(ctx, a, stripe, holders) },
 	})

@@ -1,6 +1,9 @@
 package relay_test
 
 import (
+	"errors"
+	"os"
+	"strings"
 	"testing"
 
 	"baton/internal/core/wire"
@@ -41,5 +44,32 @@ func TestARebuildStopsWhenAHolderReturns(t *testing.T) {
 				t.Errorf("%d bytes of the stripe were read, and the mender has %d lots", sent, lots)
 			}
 		})
+	}
+}
+
+// No lot is whole, and every row has enough pieces.
+func TestDamagedLotsHealEachOther(t *testing.T) {
+	t.Parallel()
+	const data, rows, pieceBytes = 2, 3, 4096
+	r := newRig(t, 60)
+	a, b := r.add(nil), r.add(nil)
+	p, holders := r.parcel(data, 1, rows, pieceBytes, 1), []*node{a, a, b}
+	for lot, n := range holders {
+		p.store(lot, n)
+	}
+	a.stop()
+	b.stop()
+	for lot, n := range holders {
+		file := n.lotFile(p, lot)
+		bytes, err := os.ReadFile(file)
+		check(t, err)
+		bytes[len(bytes)-(lot+1)*2*pieceBytes]++ // a slot has two pages
+		check(t, errors.Join(os.WriteFile(strings.TrimSuffix(file, "lot")+"bad", bytes, 0o600), os.Remove(file)))
+	}
+	a.start()
+	b.start()
+	eventually(t, "all are healed", func() bool { return a.status().Lots == 2 && b.status().Lots == 1 })
+	for lot, n := range holders {
+		check(t, p.read(n, lot))
 	}
 }

@@ -67,6 +67,7 @@ func (l *Lot) Heal(sealed []byte, from Source) error {
 		if err := l.healRow(h, row, sealed, from); err != nil {
 			return err
 		}
+		l.noteSound(row)
 		healed.Sums = appendSums(healed.Sums, sealed)
 	}
 	if err := l.healHeader(healed); err != nil {

@@ -28,6 +28,7 @@ type health struct {
 	trouble  error     // why the last write failed
 	probing  time.Time // when the running probe's latest write began
 	probed   bool      // since the start
+	hanging  int       // reads that have taken longer than stallTime, and go on
 	diskFree int64     // when last measured
 	claimed  int64     // reserved, and not yet taken from diskFree
 
@@ -39,6 +40,8 @@ type health struct {
 
 func (h *health) err() error {
 	switch {
+	case h.hanging > 0:
+		return errReadsHang
 	case disk.Full(h.trouble):
 		return fmt.Errorf("%w: the disk is full: %w", ErrFull, cause(h.trouble))
 	case errors.Is(h.trouble, syscall.EROFS):
@@ -47,6 +50,32 @@ func (h *health) err() error {
 		return fmt.Errorf("the disk has not finished a write in %s", stallTime)
 	}
 	return h.trouble
+}
+
+var errReadsHang = fmt.Errorf("the disk has not finished a read in %s", stallTime)
+
+// watchRead notes a read, until done is called.
+func (s *Store) watchRead() (done func()) {
+	count := func(n int) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.health.hanging += n
+	}
+	late := time.AfterFunc(stallTime, func() { count(1) })
+	return func() {
+		if !late.Stop() {
+			count(-1)
+		}
+	}
+}
+
+func (s *Store) readsHang() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.health.hanging > 0 {
+		return errReadsHang
+	}
+	return nil
 }
 
 // cause leaves out the path, since peers are told why a disk is full.

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/geometry"
 	"baton/internal/core/statement"
@@ -31,12 +32,13 @@ type Lot struct {
 	fetching sync.Mutex // see [ahead.fetch]
 
 	state  state
-	aside  bool        // see [Lot.SetAside]
-	warm   bool        // see [Lot.KeepWarm]; set only under the file lock too
-	former *Lot        // the damaged copy whose place it took; kept until this one is signed for
-	fill   *fill       // while filling
-	root   digest.Hash // zero until known
-	served int64       // bytes read since the start
+	aside  bool             // see [Lot.SetAside]
+	warm   bool             // see [Lot.KeepWarm]; set only under the file lock too
+	former *Lot             // the damaged copy whose place it took; kept until this one is signed for
+	fill   *fill            // while filling
+	root   digest.Hash      // zero until known
+	bad    *delivery.RowSet // of a damaged lot, once [Lot.Survey] has looked
+	served int64            // bytes read since the start
 }
 
 // Index returns the lot's index in its delivery.
@@ -150,7 +152,7 @@ func (l *Lot) count(n int) {
 func (l *Lot) become(next state) {
 	s, was := l.shelf.store, l.state
 	l.count(-1)
-	l.state, l.aside = next, false
+	l.state, l.aside, l.bad = next, false, nil
 	l.count(1)
 	if was == filling {
 		s.rows -= l.fill.rows

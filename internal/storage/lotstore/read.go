@@ -87,6 +87,7 @@ func (l *Lot) sums(row int) ([]byte, error) {
 }
 
 func (l *Lot) readAt(pages []byte, offset int64) error {
+	defer l.shelf.store.watchRead()()
 	return l.withFile(Direct, func(f File) error {
 		_, err := f.ReadAt(pages, offset)
 		return err

@@ -33,9 +33,10 @@ type Shelf struct {
 
 	admitted  *statement.Admitted // nil until a file was read
 	lots      map[int]*Lot
-	seq       uint64    // the version at which the signed lots last changed
-	changed   time.Time // and when
-	warmBytes int64     // see [Lot.KeepWarm]
+	seq       uint64     // the version at which the signed lots last changed
+	changed   time.Time  // and when
+	spotCheck *spotCheck // the latest
+	warmBytes int64      // see [Lot.KeepWarm]
 }
 
 // Admitted returns the delivery's checked grant, which it may have to read from a lot.
@@ -98,8 +99,11 @@ func (h *Shelf) all(states ...state) []*Lot {
 
 // Record returns what the relay can sign for now, without Boot and Nonce. It
 // first looks for the lots' files, and withdraws those that are gone or cut
-// short. It fails while it can't tell, as when the disk is not mounted.
+// short. It fails while it can't tell, as when the disk is not mounted or its reads hang.
 func (h *Shelf) Record() (custody.Record, error) {
+	if err := h.store.readsHang(); err != nil {
+		return custody.Record{}, err
+	}
 	if err := h.takeCensus(); err != nil {
 		return custody.Record{}, err
 	}

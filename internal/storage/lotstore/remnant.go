@@ -1,0 +1,68 @@
+package lotstore
+
+import (
+	"errors"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/system/disk"
+)
+
+// Remnants returns the damaged lots. The shelf must know its delivery.
+func (h *Shelf) Remnants() (remnants []custody.Remnant) {
+	g, lots := h.known().Geometry, h.Damaged()
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	for _, l := range lots {
+		if !g.HasPiece(l.Index(), 0) {
+			continue
+		}
+		rows := delivery.FirstRows(g.LotRows(l.Index()))
+		if l.bad != nil {
+			rows = rows.Without(*l.bad)
+		}
+		remnants = append(remnants, custody.Remnant{Lot: l.Index(), Rows: rows})
+	}
+	return remnants
+}
+
+// Survey finds out which rows of a damaged lot are bad, unless that is known. sealed is
+// a page-aligned buffer of the piece's length. The shelf must know its delivery.
+func (l *Lot) Survey(sealed []byte) error {
+	s := l.shelf.store
+	s.mu.Lock()
+	known := l.bad != nil
+	s.mu.Unlock()
+	if known {
+		return nil
+	}
+	h, err := l.header()
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	bad := delivery.FirstRows(delivery.MaxRows) // without a header it serves none
+	for row := 0; h != nil && row < len(h.Head.Pieces); row++ {
+		if err := l.checkRow(h, row, sealed); err == nil {
+			bad.Remove(row)
+		} else if disk.Passing(err) {
+			return err
+		}
+	}
+	if err := s.FS.Present(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.state == damaged {
+		l.bad = &bad
+	}
+	return nil
+}
+
+func (l *Lot) noteSound(row int) {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	if l.bad != nil {
+		l.bad.Remove(row)
+	}
+}
