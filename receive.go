@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 
 	"baton/internal/core/fault"
@@ -68,9 +69,16 @@ func findAndReceive(ctx context.Context, user *account.Account, delivery string,
 		return got, err
 	}
 	if IsLink(delivery) {
-		if _, err := useLink(ctx, user, delivery); err != nil {
+		if err := dest.CheckWritable(o.Out); err != nil {
+			return got, fmt.Errorf("%w\nthis try has not used the link", err)
+		} else if _, err := useLink(ctx, user, delivery); err != nil {
 			return got, err
 		}
+		defer func() {
+			if fault.Local.Has(err) {
+				err = fmt.Errorf("%w\nthe link belongs to this home now: try again here, or ask the sender for another link", err)
+			}
+		}()
 	}
 	user.AskRoster(ctx)
 	err = user.FindEarly(ctx, delivery, func(ctx context.Context, id DeliveryID) (err error) {

@@ -2,6 +2,7 @@ package listing
 
 import (
 	"path"
+	"slices"
 	"strings"
 
 	"baton/internal/core/fault"
@@ -68,13 +69,12 @@ func IsPartial(name string) bool {
 // IsJunk reports whether a file manager or an editing program keeps its own
 // notes under this name. They change without the user's doing, so they are
 // neither sent nor counted in a received folder.
-func IsJunk(name string) bool {
-	switch name {
-	case ".DS_Store", ".Spotlight-V100", ".fseventsd", ".Trashes", ".TemporaryItems", ".fcpcache",
-		"Thumbs.db", "desktop.ini", "Desktop.ini", "$RECYCLE.BIN", "System Volume Information":
-		return true
-	}
-	return false
+func IsJunk(name string) bool { return slices.Contains(Junk, name) }
+
+// Junk are the names for which [IsJunk] holds.
+var Junk = []string{
+	".DS_Store", ".Spotlight-V100", ".fseventsd", ".Trashes", ".TemporaryItems", ".fcpcache",
+	"Thumbs.db", "desktop.ini", "Desktop.ini", "$RECYCLE.BIN", "System Volume Information",
 }
 
 var globEscapes = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)

@@ -110,3 +110,21 @@ func TestVerifyBlamesNoIntactFile(t *testing.T) {
 	ct.Check(s, ct.Want("the frames that are named", strings.Count(run.Stderr, ".dpx"), len(changed)))
 	s.wantUnsaid(run, "sound.wav")
 }
+
+func TestAKeptPartIsCheckedThoughItsPiecesHoldOtherFiles(t *testing.T) {
+	s := newScene(t)
+	const head = "a frame of film "
+	files, want := treetest.Files{}, treetest.Files{}
+	for i := range 100 {
+		name := fmt.Sprint(i, ".dpx")
+		want[name] = strings.Repeat(head, 5000)
+		files[name], files[name+".json"] = want[name], "{}"
+	}
+	id, out := s.send(s.reel(files)), s.TempDir()
+	running := s.start(s.bob, "receive", id, "--out", out, "--only", "*.dpx", "--limit", "300kB")
+	s.arrived(out, "*", head)
+	running.Kill()
+	s.overwriteHead(s.arrived(out, "*", head))
+	ct.Check(t, s.receive(id, out, "--only", "*.dpx").Err())
+	treetest.Expect(t, filepath.Join(out, "reel"), want)
+}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -217,11 +218,15 @@ func (a *area) remove() error {
 	}
 	// Windows and network shares keep a name for as long as its file is open.
 	_ = a.own.Close()
-	if a.dir.RemoveAll(a.name) != nil {
-		_ = a.lock.Close()
-		if err := a.dir.RemoveAll(a.name); err != nil {
+	for pause := time.Millisecond; ; pause *= 2 {
+		err := a.dir.RemoveAll(a.name)
+		if err == nil {
+			break
+		} else if pause > time.Second {
 			return tree.Failure("remove", a.path(""), err)
 		}
+		_ = a.lock.Close()
+		time.Sleep(pause) // FUSE learns of a close a little later
 	}
 	return a.syncDir()
 }

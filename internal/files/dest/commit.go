@@ -38,6 +38,9 @@ func (d *Dest) Commit(ctx context.Context, check Check) (path string, err error)
 	default:
 		err = d.commitStage(ctx, check)
 	}
+	if err == nil {
+		err = d.dressEqual(ctx)
+	}
 	if err != nil {
 		return "", err
 	}

@@ -77,6 +77,31 @@ func TestModesAndTimes(t *testing.T) {
 	}
 }
 
+func TestOverwriteGivesEqualFilesTheirModesAndTimes(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o022))
+	dir, when := treetest.Write(t, t.TempDir(), files{"film/tool": "x", "film/linked": "y", "film/notes": "new"}), time.Unix(1e9, 5)
+	for _, name := range []string{"film/tool", "film/linked"} {
+		must(t, os.Chmod(filepath.Join(dir, name), 0o777))
+		must(t, os.Chtimes(filepath.Join(dir, name), when, when))
+	}
+	p := packDir(t, dir)
+	for _, notes := range []string{"new", "a merge"} {
+		out := treetest.Write(t, t.TempDir(), files{"film/tool": "x", "film/linked": "y", "film/notes": notes})
+		must(t, os.Link(filepath.Join(out, "film/linked"), filepath.Join(out, "mine")))
+		var warnings string
+		p.mustReceive(t, out, Options{Consent: Consent{Overwrite: true}, Warn: func(w string) { warnings += w }}, disk{})
+		for name, want := range map[string]fs.FileMode{"film/tool": 0o755, "mine": 0o600} {
+			info, err := os.Stat(filepath.Join(out, name))
+			if must(t, err); info.Mode() != want || info.ModTime().Equal(when) != (name != "mine") {
+				t.Errorf("%s has mode %v and time %v", name, info.Mode(), info.ModTime())
+			}
+		}
+		if !strings.Contains(warnings, "film/linked") {
+			t.Errorf("the warnings are %q", warnings)
+		}
+	}
+}
+
 func TestOtherProgramsWritesAreNotWaitedFor(t *testing.T) {
 	content := files{}
 	for i := range 300 {

@@ -62,7 +62,7 @@ func (disk) mkdir(folder *os.Root, name string, mode fs.FileMode) error {
 }
 
 func (disk) openFile(folder *os.Root, name string, flag int, mode fs.FileMode) (*os.File, error) {
-	return folder.OpenFile(name, flag, mode)
+	return tree.OpenFile(folder, name, flag, mode)
 }
 
 func (disk) symlink(folder *os.Root, target, name string) error { return folder.Symlink(target, name) }
@@ -71,8 +71,9 @@ func (disk) chmod(folder *os.Root, name string, mode fs.FileMode) error {
 	return folder.Chmod(name, mode)
 }
 
+// chtimes sets the access time too, or libfuse 2 would ignore the call.
 func (disk) chtimes(folder *os.Root, name string, modTime time.Time) error {
-	return folder.Chtimes(name, time.Time{}, modTime)
+	return folder.Chtimes(name, time.Now(), modTime)
 }
 
 func (disk) replace(dir *os.Root, from, to string) error { return dir.Rename(from, to) }
@@ -87,9 +88,6 @@ func (disk) write(f *os.File, p []byte, off int64) error {
 func (disk) syncFolder(parent tree.Parent, name string) error {
 	return withFile(parent, name, tree.ReadOnly, system.SyncFolder)
 }
-
-// Ping returns once the file system of dir has answered a question that no cache can.
-func Ping(dir string) { _, _ = disk{}.space(dir) } // an error is an answer too
 
 // renameIfFree is for file systems that can't refuse to replace in the rename itself.
 func renameIfFree(dir *os.Root, from, to string) error {
@@ -108,7 +106,7 @@ func unsupported(err error) bool {
 
 // withFile opens a file for the length of use.
 func withFile(parent tree.Parent, name string, flag int, use func(*os.File) error) error {
-	f, err := parent.OpenFile(name, flag, 0)
+	f, err := tree.OpenFile(parent, name, flag, 0)
 	if err != nil {
 		return err
 	}

@@ -57,10 +57,11 @@ func fits(f *os.File, size int64) bool {
 	return !errors.Is(err, unix.EINVAL)
 }
 
-// reserve leaves out tmpfs, which would take every page now while the link waits.
+// reserve leaves out tmpfs, which would take every page now while the link waits. It also leaves out Btrfs,
+// where a snapshot would keep the reserved space and the writes would need as much again.
 func (disk) reserve(f *os.File, size int64) error {
 	var stat unix.Statfs_t
-	if unix.Fstatfs(int(f.Fd()), &stat) == nil && uint32(stat.Type) == unix.TMPFS_MAGIC {
+	if unix.Fstatfs(int(f.Fd()), &stat) == nil && (uint32(stat.Type) == unix.TMPFS_MAGIC || uint32(stat.Type) == unix.BTRFS_SUPER_MAGIC) {
 		return nil
 	}
 	return uninterrupted(func() error { return unix.Fallocate(int(f.Fd()), 0, 0, size) })
@@ -123,4 +124,17 @@ func stopReadahead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_R
 
 func renameExclusive(fromFolder int, from string, toFolder int, to string) error {
 	return unix.Renameat2(fromFolder, from, toFolder, to, unix.RENAME_NOREPLACE)
+}
+
+// deviceWork returns how many requests dir's block device has answered, and whether some are waiting.
+// Both are zero where no one device is known, as on Btrfs.
+func deviceWork(dir string) (served uint64, busy bool) {
+	var stat unix.Stat_t
+	if unix.Stat(dir, &stat) != nil {
+		return 0, false
+	}
+	text, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(stat.Dev), unix.Minor(stat.Dev)))
+	var reads, writes, waiting, other uint64
+	_, _ = fmt.Sscan(string(text), &reads, &other, &other, &other, &writes, &other, &other, &other, &waiting)
+	return reads + writes, waiting > 0
 }

@@ -106,3 +106,9 @@ func ownerOf(info fs.FileInfo) int {
 	stat, _ := info.Sys().(*syscall.Stat_t)
 	return int(stat.Uid)
 }
+
+// isShared reports whether a file has another name too.
+func isShared(info fs.FileInfo) bool {
+	stat, _ := info.Sys().(*syscall.Stat_t)
+	return stat.Nlink > 1
+}

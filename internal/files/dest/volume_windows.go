@@ -65,3 +65,6 @@ func (disk) trySize(f *os.File, size int64) error {
 
 // checkOwner passes all: a folder there gets the access rights of the one around it.
 func checkOwner(*os.Root, fs.FileInfo) error { return nil }
+
+// isShared can't tell from what package os reports.
+func isShared(fs.FileInfo) bool { return false }

@@ -169,7 +169,7 @@ func (l List) write(to io.Writer, sums Hashes, now time.Time) error {
 	host, _ := os.Hostname() // the field may be empty
 	err := errors.Join(
 		encoder.Encode(creator{Date: date(now), Host: host, Tool: tool{l.Version, "baton"}, Comment: l.Comment}),
-		encoder.Encode(process{Process: "transfer", Ignore: []string{".DS_Store"}}))
+		encoder.Encode(process{Process: "transfer", Ignore: listing.Junk}))
 	hashes, started := xml.StartElement{Name: xml.Name{Local: "hashes"}}, false
 	for i, entry := range l.Listing.Entries {
 		if err != nil || !l.has(i) {

@@ -2,6 +2,7 @@ package mhl
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"baton/internal/core/listing"
@@ -23,5 +24,13 @@ func TestAHashListStaysOutOfThePackageInAnySpelling(t *testing.T) {
 	dir := treetest.Write(t, t.TempDir(), treetest.Files{"FILM": treetest.Folder})
 	if list.CheckPlace(filepath.Join(dir, "FILM", "list.mhl"), filepath.Join(dir, "film")) == nil {
 		t.Error("a drive that ignores case would have it inside")
+	}
+}
+
+func TestAHashListHasItsCheckerIgnoreWhatASendSkips(t *testing.T) {
+	dir := t.TempDir()
+	treetest.Must(t, list.Store(filepath.Join(dir, "list.mhl"), Hashes{0}))
+	if text := treetest.Read(t, dir)["list.mhl"]; !strings.Contains(text, "<pattern>Thumbs.db</pattern>") {
+		t.Error(text)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -130,10 +131,23 @@ func (byPath) OpenFile(name string, flag int, perm fs.FileMode) (*os.File, error
 	return os.OpenFile(name, flag, perm)
 }
 
+// OpenFile opens a file of any size. A file server may hold a lease on it, and is then asked to give
+// that up. An open that does not wait, as with [ReadOnly], is tried again until it has.
+func OpenFile(parent Parent, name string, flag int, perm fs.FileMode) (*os.File, error) {
+	const leaseTime, longestPause = time.Minute, 100 * time.Millisecond // Linux breaks a lease after 45 s
+	for began, pause := time.Now(), time.Millisecond; ; pause = min(2*pause, longestPause) {
+		f, err := parent.OpenFile(name, flag|largeFile, perm)
+		if !errors.Is(err, syscall.EAGAIN) || time.Since(began) > leaseTime {
+			return f, err
+		}
+		time.Sleep(pause)
+	}
+}
+
 // Open opens entry i for reading.
 func (t *Tree) Open(i int) (f *os.File, err error) {
 	err = t.At(i, func(parent Parent, name string) error {
-		f, err = parent.OpenFile(name, ReadOnly, 0)
+		f, err = OpenFile(parent, name, ReadOnly, 0)
 		return err
 	})
 	return f, err

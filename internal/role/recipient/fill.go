@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/listing"
+	"baton/internal/core/merkle"
 	"baton/internal/engine/download"
 	"baton/internal/system/buffer"
 )
@@ -37,12 +39,13 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 		return plan, err
 	}
 	kept, phase := l.snapshot(), "receiving"
-	plan.Held = setOf(filter(p.wanted(), kept))
+	plan.Held = setOf(filter(filter(p.wanted(), kept), p.whole))
 	plan.Fetch = setOf(filter(p.wanted(), func(index int) bool { return !kept(index) }))
 	if r.dest.TakesAnyOrder() {
 		plan.First = download.OwnStripe(r.geometry, r.Home.Key.ID())
 	}
-	plan.Check = plan.Held.Len() > 0
+	count, _ := p.bytes(filter(p.wanted(), kept))
+	plan.Check = count > 0
 	if plan.Check {
 		phase = "receiving, and checking what was kept"
 	}
@@ -83,7 +86,7 @@ func (f *filling) mend(ranges []listing.Range) download.Plan {
 
 // recheck plans to fetch the kept pieces that do not pass.
 func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
-	v := &verifier{transfer: f.transfer, marks: f.marks, has: f.kept, read: f.meter.see, passed: f.meter.pass, mending: true}
+	v := &verifier{transfer: f.transfer, marks: f.marks, has: f.kept, read: f.meter.see, passed: f.meter.pass, mending: true, ledger: f.ledger}
 	found, err := v.run(ctx)
 	if err != nil {
 		return plan, err
@@ -102,6 +105,10 @@ func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
 }
 
 func (f *filling) write(ctx context.Context, index int, sealed []byte) (held bool, err error) {
+	var piece digest.Hash
+	if held = f.pkg.whole(index); !held {
+		piece = merkle.Piece(sealed)
+	}
 	plain, off, err := f.pkg.open(ctx, index, sealed)
 	if err != nil {
 		return false, err
@@ -113,8 +120,10 @@ func (f *filling) write(ctx context.Context, index int, sealed []byte) (held boo
 	f.marks.set(index, sealed)
 	f.meter.see(index)
 	f.meter.pass(index)
-	if !f.pkg.whole(index) {
-		return false, nil // it can't be checked from disk, so a later run fetches it again
+	if !held {
+		if err := f.ledger.setWitness(index, f.pkg.sums.witness(index, piece, plain)); err != nil {
+			return false, err
+		}
 	}
-	return true, f.ledger.add(index)
+	return held, f.ledger.add(index)
 }

@@ -7,12 +7,14 @@ import (
 	"slices"
 	"sync"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 )
 
 const (
 	ledgerFormat = 1
 	// The file is the format, the last progress step signed, and a bit for each piece.
+	// After that comes room for a witness of each piece, which is mostly a hole.
 	stepAt, bitsAt = 1, 2
 )
 
@@ -60,6 +62,26 @@ func (l *ledger) add(index int) error {
 
 func (l *ledger) remove(index int) error {
 	return l.update(bitsAt+index/8, func(b byte) byte { return b &^ (1 << (index % 8)) })
+}
+
+// A witness stands in for the bytes of a piece that are not wanted, and so not on disk.
+type witness struct {
+	piece  digest.Hash // of the sealed piece
+	wanted digest.Hash // of that hash, and the piece's wanted bytes
+}
+
+func (l *ledger) witnessAt(index int) int64 { return int64(len(l.data)) + int64(index)*2*digest.Size }
+
+func (l *ledger) setWitness(index int, w witness) error {
+	_, err := l.file.WriteAt(slices.Concat(w.piece[:], w.wanted[:]), l.witnessAt(index))
+	return fault.Local.Wrap(err)
+}
+
+// witness returns one that fits no bytes, if none can be read.
+func (l *ledger) witness(index int) witness {
+	var both [2 * digest.Size]byte
+	_, _ = l.file.ReadAt(both[:], l.witnessAt(index))
+	return witness{digest.Hash(both[:digest.Size]), digest.Hash(both[digest.Size:])}
 }
 
 func (l *ledger) step() int {

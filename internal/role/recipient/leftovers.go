@@ -1,11 +1,15 @@
 package recipient
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
+	"baton/internal/files/dest"
 	"baton/internal/home"
 	"baton/internal/home/memo"
 )
@@ -32,4 +36,20 @@ func (s *session) nameLeftovers(cause error) error {
 		}
 	}
 	return cause
+}
+
+// discardParts deletes what interrupted receives of parts have left beside the whole package.
+func (r *reception) discardParts() {
+	out, err := os.Stat(r.Out)
+	if err != nil {
+		return
+	}
+	for _, folder := range PartialPaths(r.Home, r.Delivery) {
+		if around, err := os.Stat(filepath.Dir(folder)); err != nil || !os.SameFile(around, out) || folder == r.dest.PartialPath() {
+			continue
+		}
+		if err := dest.DiscardAt(folder); err != nil && !errors.Is(err, dest.ErrBusy) {
+			r.Progress.Warn(err.Error())
+		}
+	}
 }

@@ -85,10 +85,16 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	extra := r.nameExtra(ctx)
+	if r.filling != nil {
+		r.filling.ledger.close() // Windows and FUSE keep the folder of a file that is open
+	}
 	if err := r.dest.Finish(); err != nil {
 		r.Progress.Warn(err.Error())
 	}
 	p := r.pkg
+	if p.only.All() {
+		r.discardParts()
+	}
 	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra, Sums: p.sums}
 	if !result.Complete && r.me.State != record.Complete {
 		result.looksWhole = r.reportPart(ctx)

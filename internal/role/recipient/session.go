@@ -68,8 +68,8 @@ func (s *session) localPhase(ctx context.Context, name string) (done func()) {
 	s.Progress.Phase(name, 0)
 	pulse := newTasks(ctx)
 	pulse.spawn(func(ctx context.Context) {
-		for wait.Sleep(ctx, reportEvery) == nil {
-			if dest.Ping(s.Out); s.Progress.Snapshot().Waiting == "" {
+		for disk := (dest.Pulse{Dir: s.Out}); wait.Sleep(ctx, reportEvery) == nil; {
+			if disk.Beats() && s.Progress.Snapshot().Waiting == "" {
 				s.stirs.Add(1)
 				s.Progress.Advance(0)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
@@ -38,12 +39,24 @@ func newSums(p *knownPackage) *Sums {
 	return &Sums{p.geometry, p.listing, p.listing.Layout(), p.only, make([]atomic.Uint64, p.geometry.Pieces())}
 }
 
-func (s *Sums) of(index int, plain []byte) uint64 {
-	sum := xxhash.New()
+// wanted returns the parts of a piece's plaintext that go to disk.
+func (s *Sums) wanted(index int, plain []byte) (parts [][]byte) {
 	for span := range s.layout.Spans(listing.Range{Off: s.geometry.Span(index).Offset, Length: int64(len(plain))}) {
 		if s.only.Has(span.Entry) {
-			_, _ = sum.Write(plain[span.From:span.To]) // it never fails
+			parts = append(parts, plain[span.From:span.To])
 		}
+	}
+	return parts
+}
+
+func (s *Sums) witness(index int, piece digest.Hash, plain []byte) witness {
+	return witness{piece, digest.Sum("wanted bytes", piece[:], slices.Concat(s.wanted(index, plain)...))}
+}
+
+func (s *Sums) of(index int, plain []byte) uint64 {
+	sum := xxhash.New()
+	for _, part := range s.wanted(index, plain) {
+		_, _ = sum.Write(part) // it never fails
 	}
 	return sum.Sum64()
 }

@@ -26,6 +26,7 @@ type verifier struct {
 	read    func(index int)      // is told of each as it is read back
 	passed  func(index int)      // and when it has passed
 	mending bool                 // a piece that the disk has lost is wrong, and no error
+	ledger  *ledger              // has the witnesses, if some of the pieces are not whole
 
 	mu sync.Mutex
 	findings
@@ -101,9 +102,9 @@ func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error)
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				}
-				switch err := v.pkg.seal(ctx, index, sealed, v.pkg.sums); {
+				switch piece, err := v.resealOne(ctx, index, sealed); {
 				case err == nil:
-					pieces[index-from] = resealed{merkle.Piece(sealed), [markBytes]byte(sealed), true}
+					pieces[index-from] = piece
 				case v.mending && disk.Lost(err):
 					pieces[index-from].made = true
 				default:
@@ -118,6 +119,20 @@ func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error)
 		})
 	}
 	return pieces, workers.Wait()
+}
+
+// resealOne takes the hash of a piece that is only partly on disk from its witness, if that fits the bytes.
+func (v *verifier) resealOne(ctx context.Context, index int, sealed []byte) (resealed, error) {
+	if v.pkg.implied(index) || v.pkg.whole(index) {
+		err := v.pkg.seal(ctx, index, sealed, v.pkg.sums)
+		return resealed{merkle.Piece(sealed), [markBytes]byte(sealed), true}, err
+	}
+	plain, _, err := v.pkg.sums.read(v.pkg.files, index, sealed)
+	v.pkg.sums.note(index, plain)
+	if kept := v.ledger.witness(index); kept == v.pkg.sums.witness(index, kept.piece, plain) {
+		return resealed{kept.piece, v.marks.get(index), true}, err
+	}
+	return resealed{made: true}, err
 }
 
 func (v *verifier) checkLot(ctx context.Context, lot int, rows []resealed) error {

@@ -1,0 +1,28 @@
+package dest
+
+import (
+	"os"
+	"path/filepath"
+)
+
+// neverThere is a name that no package may have.
+const neverThere = ".baton-none.partial"
+
+// A Pulse tells whether the disk under a folder works, during calls that show no progress for long.
+type Pulse struct {
+	Dir string
+
+	served uint64 // the requests that its device had answered at the last beat
+}
+
+// Beats does not return while the file system is frozen or its server is silent. It is false
+// if the device has requests, and has answered none since the last call.
+func (p *Pulse) Beats() bool {
+	dir := nearest(p.Dir)
+	_, _ = disk{}.space(dir)                      // no cache of a share answers this, and an error is an answer too
+	_ = os.Remove(filepath.Join(dir, neverThere)) // it changes nothing, but waits like any change
+	before := p.served
+	var busy bool
+	p.served, busy = deviceWork(dir)
+	return !busy || p.served != before
+}

@@ -1,0 +1,13 @@
+# A link was spent by a try that wrote nothing
+- Rows: D7
+- Scripts: link-spent-by-a-failed-try
+- Tests: its scripts
+- State: partly: a destination that is too small or in the way still uses the link, and the error says so
+- Cost: none
+
+Found by a model that tested the known limits. A receive by link onto a read-only or small disk exited 5, and the link then worked on no other machine. Neither error said why.
+
+**Cause.** The link is claimed before the destination is looked at, since only its owner may read the file list.
+
+**Fix.** A destination that can't be written is found before the claim. Room and conflicts can't be judged without the file list, and looking at a link before its use would be a new feature.
+So that error now says that the link belongs to this home, where another try works.

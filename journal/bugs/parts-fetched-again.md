@@ -1,0 +1,14 @@
+# A part was fetched again, or left hidden data behind
+- Rows: D2
+- Scripts: only-resumes-from-zero, partial-stays-after-only
+- Tests: TestAKeptPartIsCheckedThoughItsPiecesHoldOtherFiles
+- State: mended
+- Cost: with `--only`, 64 bytes of notes and two more hashes for each piece that also holds unwanted files
+
+Found by the models that tested the user's files and the known limits.
+
+**Resuming.** A kept piece is checked by sealing it again, which takes all its bytes. With `--only`, a piece that also holds an unwanted file was therefore never kept.
+The ledger now has a witness for such a piece: its hash, and a hash of that with its wanted bytes. A rerun checks the bytes against the witness, and the witness against the lot's root.
+Witnesses follow the old ledger in its file, so one of an earlier release reads as it is.
+
+**Leftovers.** Each selection has a hidden folder of its own, and the whole package's receipt left the others. It now deletes those of the same delivery in the same destination, unless one is in use.
