@@ -133,7 +133,8 @@ func deviceWork(dir string) (served uint64, busy bool) {
 	if unix.Stat(dir, &stat) != nil {
 		return 0, false
 	}
-	text, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(stat.Dev), unix.Minor(stat.Dev)))
+	device := uint64(stat.Dev) //nolint:unconvert // its type differs between processors
+	text, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
 	var reads, writes, waiting, other uint64
 	_, _ = fmt.Sscan(string(text), &reads, &other, &other, &other, &writes, &other, &other, &other, &waiting)
 	return reads + writes, waiting > 0
