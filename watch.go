@@ -238,12 +238,17 @@ func (w *watcher) receive(ctx context.Context, user *account.Account, id Deliver
 		return fetched, nil
 	}
 	file := filepath.Clean(dir) + ".mhl"
-	if err := list.CheckPlace(file, got.Path); err != nil { // no later try would do better
-		user.Progress.Warn(err.Error())
-		return fetched, nil
+	if err = list.CheckPlace(file, got.Path); err == nil {
+		err = saveHashList(ctx, user, list, file, got.Path, got.Sums)
 	}
-	fetched.HashList = file
-	return fetched, list.Save(ctx, file, got.Path, user.Progress)
+	if err == nil {
+		fetched.HashList = file
+	} else if ctx.Err() != nil {
+		return watch.Fetched{}, err
+	} else { // it is signed for, and another try would fetch again what was moved away
+		user.Progress.Warn("no hash list is written: " + err.Error())
+	}
+	return fetched, nil
 }
 
 // keptTitle returns the title in the file list that the home has, if it has one.

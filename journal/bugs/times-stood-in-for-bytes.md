@@ -1,7 +1,7 @@
 # A recipient signed for bytes that another program had changed
 - Rows: A4, A5, K7 (a forgotten write on a share), D4 (read-only files)
 - Scripts: small-file-tagger, coarse-times-tagger, share-tagger-while-syncing, open-writer-signed-for, merge-signs-changed-file, two-receives-sign-a-mixture, read-only-files-not-mended, parallel-parts-collide
-- Tests: TestAWriteDuringBatonsOwnToASmallFileIsNoticed, TestAFileThatChangesOnceItIsReadBackIsNotCommitted, TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves, TestASecondMergeWaitsUntilTheFirstIsClosed, TestAPartJoinsAnotherThatTookTheNameAtTheLastMoment, TestAReadBackFindsThePiecesWhoseWantedBytesChanged
+- Tests: TestAWriteDuringBatonsOwnToASmallFileIsNoticed, TestAFileThatChangesOnceItIsReadBackIsNotCommitted, TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves, TestASecondMergeWaitsUntilTheFirstIsClosed, TestAPartJoinsAnotherThatTookTheNameAtTheLastMoment, TestAReadBackFindsThePiecesWhoseWantedBytesChanged, TestAWriteThatAShareLosesWithNoErrorIsMended, TestAFolderMayBeMovedOnAsSoonAsItHasItsName
 - State: mended
 - Cost: every receive reads all that it wrote once more, and twice except on ext4, XFS, Btrfs and F2FS; each pass over 6 TB takes 9 hours at 180 MB/s
 
@@ -23,6 +23,8 @@ Mending opened the finished neighbours of a changed file for writing, which fail
 | into a free name | the package once | twice |
 | a merge | the package once, and again each file that is moved by itself | twice |
 | all is there already | nothing | once |
+
+**A slip.** The first version found the package by its name after the rename, so a program that moved it on at once failed the receive. The folder is now held open. A lone file is still found by its name.
 
 **Rejected.** Sealing the files again, as a resume does: it costs the download's CPU again, and with `--only` needs holders at the end.
 A lock file for the name: it stays behind after a kill, and two parts of one delivery could not download side by side. The folder's lock does not reach other machines, but the last read does.

@@ -1,6 +1,6 @@
 # A proof's sample and a hash list were made of unverified bytes
-- Rows: B9
-- Scripts: proof-disowns-true-files, hash-list-of-other-bytes, hash-list-replaces-other-file
+- Rows: B9, D2 (moved away)
+- Scripts: proof-disowns-true-files, hash-list-of-other-bytes, hash-list-replaces-other-file, signed-then-moved-fetched-again
 - Tests: TestAGuardGivesOnlyVerifiedBytes, TestAHashListReplacesNoFileThatWasMadeMeanwhile
 - State: mended
 - Cost: `send --mhl` reads a source whose times don't show every write once more, before the send
@@ -13,3 +13,5 @@ Found by a model that tested the user's files. `verify --files` disowned the sen
 list's read, and not before. Where times can't tell, it hashes on both sides of the send.
 
 The list's place was checked only before the work, and with exact spelling. It is now checked again before the rename, and a path that differs from the package's only in case counts as inside it.
+
+A watch took a failed list for a failed delivery, though that was signed for, and fetched again a package that had been moved away. It now warns, and tells `received` with no list.

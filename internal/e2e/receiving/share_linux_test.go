@@ -2,6 +2,7 @@ package receiving
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -20,6 +21,7 @@ type share struct {
 	hangsAt string
 	hung    atomic.Bool
 	answer  chan struct{}
+	loses   atomic.Bool // its next large write fails unreported
 }
 
 func (s *share) await(call string) {
@@ -45,6 +47,9 @@ func (s *share) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 func (s *share) Writev(cancel <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
 	if in.Offset > 1e6 {
 		s.await("write")
+	}
+	if in.Size > 1000 && s.loses.CompareAndSwap(true, false) {
+		data = [][]byte{make([]byte, in.Size)}
 	}
 	return s.RawFileSystem.Writev(cancel, in, data)
 }
@@ -103,4 +108,14 @@ func TestAReceiveEndsThoughItsShareHangs(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAWriteThatAShareLosesWithNoErrorIsMended(t *testing.T) {
+	s := newScene(t)
+	source, want := ct.Package(t, 3, 3e6, 1)
+	id := s.send(source)
+	share, out := mountShare(t, "no call")
+	share.loses.Store(true)
+	ct.Fails(t, s.receive(id, out), 0, "the disk loses what is written")
+	ct.Check(t, want.Check(filepath.Join(out, filepath.Base(source))))
 }

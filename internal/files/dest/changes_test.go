@@ -208,3 +208,18 @@ func TestAFolderThatIsDeletedFromThePartialDataIsMadeAgain(t *testing.T) {
 	must(t, errors.Join(err, d.Finish()))
 	expect(t, out, p.files)
 }
+
+func TestAFolderMayBeMovedOnAsSoonAsItHasItsName(t *testing.T) {
+	p := pack(t, sample)
+	for _, timed := range []bool{true, false} {
+		out, next := t.TempDir(), t.TempDir()
+		mover := spy{before: func(call, name string) error {
+			if call == "syncFolder" && name == "." {
+				_ = os.Rename(filepath.Join(out, "film"), filepath.Join(next, "film")) // once it is there
+			}
+			return nil
+		}}
+		p.mustReceive(t, out, Options{}, map[bool]volume{true: mover, false: untimed{mover}}[timed])
+		expect(t, next, p.files)
+	}
+}

@@ -56,6 +56,7 @@ type Dest struct {
 	timesTell          bool // see [volume]
 	pins               pins
 	finalLock          *flock.Flock // nil until the commit
+	finalTop           *os.Root     // see [Dest.followFinal]
 }
 
 // A shape is the entries that are wanted from a listing.
@@ -267,6 +268,9 @@ func (d *Dest) release() {
 	}
 	if d.finalLock != nil {
 		_ = d.finalLock.Close()
+	}
+	if d.finalTop != nil {
+		_ = d.finalTop.Close()
 	}
 }
 

@@ -209,7 +209,11 @@ func (s spy) syncFile(in tree.Parent, name string) error {
 }
 
 func (s spy) syncFolder(in tree.Parent, name string) error {
-	return s.around("syncFolder", name, func() error { return s.disk.syncFolder(in, name) })
+	shown := name
+	if root, ok := in.(*os.Root); ok && name == "." && filepath.Base(root.Name()) == "film" {
+		shown = "film"
+	}
+	return s.around("syncFolder", shown, func() error { return s.disk.syncFolder(in, name) })
 }
 
 // syncAll is not passed on, so that tests don't wait for other programs' writes.

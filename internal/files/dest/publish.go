@@ -88,12 +88,24 @@ func (d *Dest) publish(ctx context.Context, plan findings) error {
 		}
 		moved = append(moved, i)
 	}
+	d.followFinal()
 	if plan[0] == alike { // some of the files are not the ones that were synced
 		if err := d.sync(ctx, d.final.tree, false); err != nil {
 			return err
 		}
 	}
 	return d.syncMoves(moved)
+}
+
+// followFinal keeps hold of the package's folder, which a program that waits for it may move on at once.
+func (d *Dest) followFinal() {
+	if d.listing.Entries[0].Kind != listing.Folder {
+		return
+	}
+	if top, err := d.area.dir.OpenRoot(d.listing.Name); err == nil { // or else it is reached by its name
+		d.final.tree.Release()
+		d.finalTop, d.final.tree = top, tree.NewIn(top, ".", d.listing)
+	}
 }
 
 // syncMoves makes both ends of some entries' moves durable. With no journal, a folder that the area still
@@ -109,7 +121,7 @@ func (d *Dest) syncMoves(moved []int) error {
 		if d.listing.Entries[i].Kind != listing.Folder {
 			continue
 		}
-		if err := d.final.tree.At(i, d.volume.syncFolder); err != nil {
+		if err := d.final.tree.At(i, d.volume.syncFolder); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return tree.Failure("sync", d.final.tree.Path(i), err)
 		}
 	}

@@ -18,7 +18,6 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
-	"baton/internal/files/dest"
 	"baton/internal/files/tree"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
@@ -101,20 +100,6 @@ type reader = func(part []byte, off int64) error
 
 // Hashes has one for each entry.
 type Hashes []uint64
-
-// Save reads the package at top, and stores its list.
-func (l List) Save(ctx context.Context, file, top string, tracker *progress.Tracker) error {
-	view, err := dest.ViewOf(top, l.Listing, l.Only)
-	if err != nil {
-		return err
-	}
-	defer view.Close()
-	hashes, err := l.Hash(ctx, view.ReadAt, tracker)
-	if err != nil {
-		return err
-	}
-	return l.Store(file, hashes)
-}
 
 // Store writes the list to file, whole or not at all. [List.CheckPlace] must have passed.
 func (l List) Store(file string, sums Hashes) error {
