@@ -44,7 +44,12 @@ func TestEditsLeaveTheRecipientsThatTheLastOneNames(t *testing.T) {
 		"a resume for fewer people": func(r resend) {
 			sent, _ := r.send("--to", "carol")
 			_, err := alice.Send(r.Context(), baton.SendOptions{Paths: []string{r.path}, To: baton.Who{People: []string{"bob"}}, Resume: sent.Delivery})
-			ct.Check(r, ct.Want("it is refused", err != nil, true))
+			ct.Check(r, ct.Want("it is refused", errors.Is(err, baton.ErrUsage), true))
+		},
+		"a resume with more copies": func(r resend) {
+			sent, _ := r.send()
+			_, err := alice.Send(r.Context(), baton.SendOptions{Paths: []string{r.path}, To: baton.Who{People: []string{"bob"}}, Resume: sent.Delivery, Copies: 4})
+			ct.Check(r, ct.Want("it is refused", errors.Is(err, baton.ErrUsage), true))
 		},
 	} {
 		t.Run(name, func(t *testing.T) { story(newResend(t, c)) })

@@ -14,6 +14,8 @@ type turning struct {
 	line        []*relay
 	crowdedAt   time.Time // when a relay last waited in it
 	narrowedAt  time.Time // when a router was taken to allow few connections, or zero
+	mostOpen    int       // the most connections that have stood at once of late
+	mostOpenAt  time.Time
 }
 
 // A turn is a relay's part in that.
@@ -66,6 +68,9 @@ func (m *Machine) disconnect(r *relay) {
 
 // takeTurns gives the first in line the connections of those that have had their turn.
 func (m *Machine) takeTurns() {
+	if open := m.sched.OpenConns(); open >= m.mostOpen || m.now.Sub(m.mostOpenAt) > tuning.ReceiptLife {
+		m.mostOpen, m.mostOpenAt = open, m.now
+	}
 	if !m.narrowedAt.IsZero() && m.now.Sub(m.narrowedAt) > tuning.Narrowed {
 		m.narrowedAt = time.Time{}
 		m.setConns(m.config.MaxConns)
@@ -99,6 +104,7 @@ func (m *Machine) setConns(conns int) {
 
 // narrow takes it for the sender's own router if most relays have never answered, while many connections stand.
 // Some routers drop all beyond a number. The sender then keeps under that, and all begin again.
+// If far more have just stood, it is only a burst of dials that has lost packets.
 func (m *Machine) narrow() {
 	down, open := 0, m.sched.OpenConns()
 	for _, r := range m.relays {
@@ -106,7 +112,7 @@ func (m *Machine) narrow() {
 			down++
 		}
 	}
-	if down <= max(m.warm/2, tuning.CallConns) || open < 2*tuning.CallConns || !m.narrowedAt.IsZero() {
+	if down <= max(m.warm/2, tuning.CallConns) || open < max(2*tuning.CallConns, m.mostOpen/2) || !m.narrowedAt.IsZero() {
 		return
 	}
 	m.narrowedAt, m.crowdedAt = m.now, m.now

@@ -195,6 +195,20 @@ func TestSkippedFilesAreNoChange(t *testing.T) {
 	}
 }
 
+func TestAPathAtTheLimitIsSentFromAnyPlace(t *testing.T) {
+	dir := film(t, treetest.Files{"a": "1"})
+	root, err := os.OpenRoot(dir)
+	must(t, err)
+	defer root.Close()
+	deep := strings.Repeat(strings.Repeat("d", 254)+"/", 16)
+	must(t, root.MkdirAll(deep, 0o700))
+	must(t, root.WriteFile(deep+"b", []byte("2"), 0o600))
+	s, _ := scan(t, dir)
+	if got, err := contents(s); got != "12" {
+		t.Errorf("it sends %q, %v", got, err)
+	}
+}
+
 func TestEveryFileThatIsLookedAtIsProgress(t *testing.T) {
 	files := treetest.Files{}
 	for i := range 100 {

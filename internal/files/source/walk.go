@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"baton/internal/core/listing"
 	"baton/internal/files/tree"
@@ -125,7 +126,7 @@ func (w walker) resolve(in spot, name string, mode fs.FileMode) (followed string
 
 // readFolder is [os.ReadDir] in steps, since a share can take minutes to list a folder of frames.
 func (w walker) readFolder(ctx context.Context, path string) (children []fs.DirEntry, err error) {
-	folder, err := os.Open(path + string(filepath.Separator)) // which is no FIFO
+	folder, err := openFolder(path)
 	if err != nil {
 		return nil, err
 	}
@@ -143,6 +144,16 @@ func (w walker) readFolder(ctx context.Context, path string) (children []fs.DirE
 	}
 	slices.SortFunc(children, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
 	return children, nil
+}
+
+// openFolder also takes a path that is too long for the system, as one within the package's limit may be below its top.
+func openFolder(path string) (*os.File, error) {
+	const slash = string(filepath.Separator)
+	folder, err := os.Open(path + slash) // which is no FIFO
+	for above := filepath.Dir(path); errors.Is(err, syscall.ENAMETOOLONG) && above != filepath.Dir(above); above = filepath.Dir(above) {
+		folder, err = os.OpenInRoot(above, path[len(above)+1:]+slash)
+	}
+	return folder, err
 }
 
 func (w walker) excludes(folderPath, name string) bool {

@@ -46,6 +46,18 @@ func TestScenariosMeetTheirGoals(t *testing.T) {
 	}
 }
 
+// In these seeds the roll call's dials lose so many packets that most holders seem to be behind a router's limit.
+func TestABurstOfDialsMakesNoReceiptCountLonger(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	scattered := sendScenarios[slices.IndexFunc(sendScenarios, func(s Scenario) bool { return s.Name == "send-scattered" })]
+	for _, seed := range []uint64{6, 12} {
+		if result := scattered.Run(seed, nil); result.Broken != nil {
+			t.Errorf("batonlab seeded send-scattered --seed %d: %v", seed, result.Broken)
+		}
+	}
+}
+
 // In these seeds all the holders of some lots that answer the roll call are outbound-only.
 func TestASendGivesEveryLotAReachableHolder(t *testing.T) {
 	long.Only(t)

@@ -34,6 +34,8 @@ func (s *send) finishedElsewhere(ctx context.Context) (_ Result, finished bool, 
 	s.Again = false // it has made its delivery
 	own := s.attempt != nil && s.attempt.id() == known.ID
 	switch {
+	case s.Edits != known.ID && checkLive(known) == nil && (s.Copies > known.Admitted.Copies || !allows(s.Holders, known.Admitted.Holders)):
+		err = fault.Usage.Errorf("delivery %s, which was to be resumed, has %d copies on any %s for life", known.ID.Short(), known.Admitted.Copies, known.Admitted.Holders)
 	case !own || checkLive(known) != nil:
 		s.earlier, err = known, s.checkResumed(known)
 	case s.tookOver: // which needs the source
