@@ -241,11 +241,12 @@ func (w *watcher) receive(ctx context.Context, user *account.Account, id Deliver
 	if err = list.CheckPlace(file, got.Path); err == nil {
 		err = saveHashList(ctx, user, list, file, got.Path, got.Sums)
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		fetched.HashList = file
-	} else if ctx.Err() != nil {
+	case ctx.Err() != nil:
 		return watch.Fetched{}, err
-	} else { // it is signed for, and another try would fetch again what was moved away
+	default: // it is signed for, and another try would fetch again what was moved away
 		user.Progress.Warn("no hash list is written: " + err.Error())
 	}
 	return fetched, nil

@@ -17,8 +17,10 @@ import (
 // release. A difference is an error of class [fault.Integrity] that names the
 // files. So is a file that the package does not have.
 func Check(ctx context.Context, opts Options, path string) (*Sums, error) {
-	s := newSession(ctx, opts)
-	defer s.close()
+	return inSession(ctx, opts, func(s *session) (*Sums, error) { return s.check(ctx, path) })
+}
+
+func (s *session) check(ctx context.Context, path string) (*Sums, error) {
 	if err := s.loadCollected(ctx); err != nil {
 		return nil, err
 	}

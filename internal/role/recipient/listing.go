@@ -14,8 +14,10 @@ import (
 // Preview returns a delivery's title, note and files. It uses the listing key
 // alone, so the record does not show the delivery as collected.
 func Preview(ctx context.Context, opts Options) (*listing.Listing, error) {
-	s := newSession(ctx, opts)
-	defer s.close()
+	return inSession(ctx, opts, func(s *session) (*listing.Listing, error) { return s.preview(ctx) })
+}
+
+func (s *session) preview(ctx context.Context) (*listing.Listing, error) {
 	if err := s.load(ctx); err != nil {
 		return nil, err
 	}

@@ -35,8 +35,10 @@ func Receive(ctx context.Context, opts Options) (Result, error) {
 }
 
 func receiveChosen(ctx context.Context, opts Options) (Result, error) {
-	s := newSession(ctx, opts)
-	defer s.close()
+	return inSession(ctx, opts, func(s *session) (Result, error) { return s.loadAndReceive(ctx) })
+}
+
+func (s *session) loadAndReceive(ctx context.Context) (Result, error) {
 	if err := s.load(ctx); err != nil {
 		return Result{}, s.nameLeftovers(err)
 	}

@@ -3,6 +3,7 @@ package recipient
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -119,7 +120,7 @@ func (s *session) load(ctx context.Context) error {
 // standing returns this user's entry in rec, or why there is nothing to receive.
 // One who has signed may go on after the delivery's end, to check what they got.
 func (s *session) standing(rec *record.Record) (record.Recipient, error) {
-	me, named := rec.Recipient(s.Home.Key.ID())
+	me, named := s.line(rec)
 	switch {
 	case named && me.State == record.Complete:
 		return me, nil
@@ -151,6 +152,9 @@ func (s *session) barred(rec *record.Record, err error) error {
 		return revoked(rec)
 	case me.State != record.Complete && (rec.State == record.Cancelled || rec.State == record.Expired):
 		return ended(rec)
+	}
+	if slices.ContainsFunc(rec.Lines(s.Home.Key.ID()), func(line record.Recipient) bool { return line.ID == s.me.ID && line.Revoked }) {
+		return errOtherKey
 	}
 	return nil
 }
