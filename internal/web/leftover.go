@@ -2,16 +2,63 @@ package web
 
 import (
 	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
+	"syscall"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/files/dest"
+	"baton/internal/home"
+	"baton/internal/home/memo"
+	"baton/internal/system/disk"
 )
 
-// The downloads of one delivery into one folder share their partial data. It belongs to the
+// The downloads of the same files into one folder share their partial data. It belongs to the
 // newest of their rows, and only that one offers to delete it.
 
+// keptListing returns the file list of a receive, or nil if the home has none yet.
+func (ts *transfers) keptListing(r *receiveJob) *listing.Listing {
+	kept, err := memo.Open(&home.Home{Dir: ts.user.dir}, r.Delivery)
+	if err != nil {
+		return nil
+	}
+	list, err := listing.Decode(kept.Listing())
+	if err != nil {
+		return nil
+	}
+	return list
+}
+
+// locate returns the real path of the hidden folder that j would use. It is nil for a send,
+// and before the file list is read, when there is no such folder either.
+func (ts *transfers) locate(j job) []byte {
+	if j.Receive == nil {
+		return nil
+	}
+	list := ts.keptListing(j.Receive)
+	if list == nil {
+		return nil
+	}
+	only, badChoice := list.Select(nil, j.Receive.Entries...)
+	out, _, err := disk.Locate(string(j.Path))
+	if badChoice != nil || err != nil {
+		return nil
+	}
+	return []byte(filepath.Join(out, dest.PartialName(list, dest.Options{Tag: j.Receive.Delivery.String(), Only: only})))
+}
+
+// mayExist is true also of a hidden folder that can't be looked at.
+func mayExist(hidden []byte) bool {
+	_, err := os.Lstat(string(hidden))
+	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
+}
+
 func (t *transfer) sharesData(other *transfer) bool {
-	return t != other && !t.Sending && !other.Sending && t.Delivery == other.Delivery && bytes.Equal(t.Job.Path, other.Job.Path)
+	return t != other && t.Hidden != nil && bytes.Equal(t.Hidden, other.Hidden)
 }
 
 // takeOver gives t the partial data of other rows, and drops those that were listed only for it.
@@ -22,40 +69,43 @@ func (ts *transfers) takeOver(t *transfer) {
 	}
 }
 
-// mayOwnData reports whether partial data in t's folder would be t's to delete.
+// mayOwnData reports whether partial data in t's hidden folder would be t's to delete.
 func (ts *transfers) mayOwnData(t *transfer) bool {
 	return !t.Sending && t.State != done && !t.State.active() && !slices.ContainsFunc(ts.list, func(other *transfer) bool {
 		return t.sharesData(other) && (other.State.active() || other.State != done && other.Number > t.Number)
 	})
 }
 
-func (ts *transfers) hasLeftover(j job) bool {
-	client := ts.user.client()
-	return j.Receive != nil && client != nil && client.HasPartial(j.Receive.Delivery, string(j.Path))
-}
-
 // findLeftovers looks at the disk, where the user or another program may have been at work.
 func (ts *transfers) findLeftovers() {
-	jobs := map[*transfer]job{}
+	looked := map[*transfer]*transfer{} // a copy of each, which gets what is found
 	ts.mu.Lock()
 	for _, t := range ts.list {
 		if ts.mayOwnData(t) {
-			jobs[t] = t.Job
+			looked[t] = new(*t)
 		}
 	}
 	ts.mu.Unlock()
-	found := map[*transfer]bool{}
-	for t, j := range jobs {
-		found[t] = ts.hasLeftover(j)
+	for _, found := range looked {
+		if found.Hidden == nil {
+			found.Hidden = ts.locate(found.Job)
+		}
+		found.Leftover = mayExist(found.Hidden)
 	}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	for _, t := range ts.list {
-		has, looked := found[t]
-		if has = (has || !looked && t.Leftover) && ts.mayOwnData(t); has != t.Leftover {
-			t.Leftover = has
-			ts.announce()
+	for _, t := range slices.Clone(ts.list) {
+		has := t.Leftover
+		if found := looked[t]; found != nil && found.runs == t.runs {
+			t.Hidden, has = found.Hidden, found.Leftover
 		}
+		if has = has && ts.mayOwnData(t); has == t.Leftover {
+			continue
+		}
+		if t.Leftover = has; t.State == replaced { // it is listed only for its data
+			ts.end(t, replaced)
+		}
+		ts.announce()
 	}
 }
 
@@ -67,13 +117,23 @@ func (ts *transfers) discard(number int) error {
 		ts.mu.Unlock()
 		return err
 	}
-	owner, j := ts.mayOwnData(t), t.Job
+	owner, hidden := ts.mayOwnData(t), t.Hidden
 	ts.mu.Unlock()
 	if !owner {
 		return fault.Usage.Errorf("another download in the list now uses that data")
 	}
-	if err := ts.user.client().DiscardPartial(j.Receive.Delivery, string(j.Path)); err != nil {
-		return err
+	if mayExist(hidden) {
+		if err := dest.DiscardAt(string(hidden)); err != nil {
+			return err
+		}
 	}
-	return ts.steer(number, "remove")
+	return ts.update(func() (*transfer, error) {
+		ts.drop(func(other *transfer) bool { return other == t && t.State != running })
+		for _, other := range ts.list {
+			if t.sharesData(other) && other.State.idle() {
+				other.Done = 0
+			}
+		}
+		return t, nil
+	})
 }

@@ -22,6 +22,9 @@ type problem struct {
 // The remedies for what is in the way of a receive.
 const overwrite, addBeside = "overwrite", "beside"
 
+// abandon is the remedy for partial data that keeps its row in the list.
+const abandon = "abandon"
+
 // An outage is a query that got no answer in time.
 type outage struct{ error }
 
@@ -37,6 +40,7 @@ var advice = []struct{ names, hint, remedy string }{
 	{"--exclude", "Fix these, or name them under Leave out.", ""},
 	{"--name", "Give the folder a name.", ""},
 	{"--only", "Make room and resume, choose another folder under Edit, or receive only some of the files.", ""},
+	{"leave them out, or add --again", "Under Edit, leave them out, or tick Make a new delivery to send to them after all.", ""},
 	{"--again", "Mount the drive and resume. To send what is there now, cancel the unfinished upload, and tick Make a new delivery under Edit.", ""},
 	{"--copies", "Under Edit, allow more relays or ask for fewer copies. Or try later.", ""},
 	{"`baton receive", "Paste the link again under Receive by link.", ""},
@@ -53,8 +57,11 @@ func problemOf(err error) *problem {
 	if blocking, is := errors.AsType[*baton.InTheWay](err); is {
 		return p.about(blocking)
 	}
-	if errors.Is(err, baton.ErrDiffers) {
+	switch {
+	case errors.Is(err, baton.ErrDiffers):
 		p.Hint = "That one stays as it is. To send this one too, tick Make a new delivery under Edit."
+	case errors.Is(err, errLeftover):
+		p.Remedy = abandon
 	}
 	for _, known := range advice {
 		if strings.Contains(p.Hint, known.names) {

@@ -82,6 +82,9 @@ func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transfe
 	if s.client().Label(id) == (baton.Label{}) {
 		_, _ = s.lists.get(ctx, s.client(), id) // for the title: the receive itself says what is wrong
 	}
+	if ctx.Err() != nil { // the user has closed the dialog, or sees it fail
+		return transferView{}, context.Cause(ctx)
+	}
 	heading := cmp.Or(s.client().Label(id).Heading(), "Delivery "+id.Short())
 	return s.transfers.add(j, transferView{Heading: heading, Place: placeOf(string(j.Path)).Text, Delivery: id.String()}, replaces)
 }

@@ -1,8 +1,10 @@
 package web
 
 import (
+	"bytes"
 	"context"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 
@@ -12,7 +14,8 @@ import (
 // A saving is what one finished download has put on the disk.
 type saving struct {
 	out     string
-	entries []int // each with all that is inside it
+	entries []int           // each with all that is inside it
+	lost    map[string]bool // the paths that have since been replaced, with all that is inside them
 }
 
 // savings returns those of a delivery's listed downloads.
@@ -25,25 +28,67 @@ func (ts *transfers) savings(id baton.DeliveryID) (all []saving) {
 		if !t.Outcome.Partial {
 			entries = []int{0}
 		}
-		all = append(all, saving{string(t.Job.Path), entries})
+		lost := map[string]bool{}
+		for _, name := range t.Overwritten {
+			lost[string(name)] = true
+		}
+		all = append(all, saving{string(t.Job.Path), entries, lost})
 	}
 	return all
+}
+
+// mostOverwritten bounds the paths that a row keeps. Beyond it, the whole package counts as replaced.
+const mostOverwritten = 1000
+
+// replacedBy returns the paths that the user has let j replace.
+func (ts *transfers) replacedBy(j job) (paths [][]byte) {
+	if j.Receive == nil || len(j.Receive.replace) == 0 {
+		return nil
+	}
+	list := ts.keptListing(j.Receive)
+	if list == nil {
+		return nil
+	} else if len(j.Receive.replace) > mostOverwritten {
+		return [][]byte{[]byte(list.Path(0))}
+	}
+	for _, i := range j.Receive.replace {
+		paths = append(paths, []byte(list.Path(i)))
+	}
+	return paths
+}
+
+// noteOverwritten tells the finished downloads of other deliveries into t's folder what t has replaced.
+func (ts *transfers) noteOverwritten(t *transfer, paths [][]byte) {
+	for _, other := range ts.list {
+		if other.State == done && !other.Sending && other.Delivery != t.Delivery && t.sharesFolder(other) {
+			other.Overwritten = slices.Concat(other.Overwritten, paths)
+		}
+	}
+}
+
+func (t *transfer) sharesFolder(other *transfer) bool {
+	return bytes.Equal(t.Job.Path, other.Job.Path) || t.Hidden != nil && filepath.Dir(string(t.Hidden)) == filepath.Dir(string(other.Hidden))
 }
 
 // saved reports whether a download has saved entry i, and all of it is still there.
 func (t *tree) saved(ctx context.Context, i int, savings []saving) bool {
 	return slices.ContainsFunc(savings, func(s saving) bool {
 		chosen := slices.ContainsFunc(s.entries, func(top int) bool { return top <= i && i < t.spans[top].End })
-		return chosen && t.onDisk(ctx, i, s.out)
+		return chosen && t.onDisk(ctx, i, s)
 	})
 }
 
 // onDisk goes by names and sizes. To compare the bytes is the work of `baton check`.
-func (t *tree) onDisk(ctx context.Context, top int, out string) bool {
+func (t *tree) onDisk(ctx context.Context, top int, s saving) bool {
+	for above := t.Path(top); above != "."; above = path.Dir(above) {
+		if s.lost[above] {
+			return false
+		}
+	}
 	for i := top; i < t.spans[top].End; i++ {
 		e := t.Entries[i]
-		info, err := os.Lstat(filepath.Join(out, filepath.FromSlash(t.Path(i))))
-		if err != nil || ctx.Err() != nil || e.Kind == baton.File && (!info.Mode().IsRegular() || info.Size() != e.Size) {
+		info, err := os.Lstat(filepath.Join(s.out, filepath.FromSlash(t.Path(i))))
+		if err != nil || ctx.Err() != nil || s.lost[t.Path(i)] || e.Kind == baton.File && (!info.Mode().IsRegular() || info.Size() != e.Size) {
 			return false
 		}
 	}

@@ -73,7 +73,7 @@ func (ts *transfers) follow(t *transfer, s *baton.Status) (changed bool) {
 	switch {
 	case t.State == done:
 		t.Since.take(s)
-		return t.Since != before
+		return t.Sending && t.readdress(s) || t.Since != before
 	case t.State.idle() && ending != "", t.State == revoked && ending != revoked && ending != "":
 		ts.end(t, ending)
 		return true
@@ -82,6 +82,23 @@ func (ts *transfers) follow(t *transfer, s *baton.Status) (changed bool) {
 		return true
 	}
 	return false
+}
+
+// readdress gives a send that is done the recipients that s has now, and reports whether those are others.
+func (t *transfer) readdress(s *baton.Status) bool {
+	if s.HandedOff.IsZero() { // it was read before
+		return false
+	}
+	names, links := lineOf(card{Status: *s}).To, 0
+	for _, to := range s.Recipients {
+		if to.Link && to.Standing != baton.Revoked {
+			links++
+		}
+	}
+	first := names[:min(len(names), shownNames)]
+	same := slices.Equal(t.To, first) && t.Named == len(names) && t.Links == links
+	t.To, t.Named, t.Links = first, len(names), links
+	return !same
 }
 
 func (n *since) take(s *baton.Status) {

@@ -1,7 +1,6 @@
 package web
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -10,6 +9,9 @@ import (
 )
 
 var errGone = fault.NotFound.Errorf("that transfer is no longer in the list")
+
+// errLeftover refuses to remove a row that the page took to have no partial data.
+var errLeftover = fault.Usage.Errorf("that download has left partial data")
 
 func transferNumber(r *http.Request) int {
 	number, _ := strconv.Atoi(r.PathValue("number")) // none has 0
@@ -31,6 +33,8 @@ func (s *server) steer(r *http.Request) (none struct{}, _ error) {
 		return none, s.transfers.setLimit(number, limit)
 	case "discard":
 		return none, s.transfers.discard(number)
+	case "remove":
+		s.transfers.findLeftovers()
 	}
 	return none, s.transfers.steer(number, action)
 }
@@ -53,24 +57,26 @@ func (ts *transfers) job(number int) (job, error) {
 	return t.Job, nil
 }
 
-// steer stops, resumes or removes a transfer, or lets a receive past what its failure has named.
+// steer stops, resumes, removes or abandons a transfer, or lets a receive past what its failure has named.
 func (ts *transfers) steer(number int, action string) error {
 	return ts.update(func() (*transfer, error) {
 		t, err := ts.find(number)
 		switch {
 		case err != nil:
 		case action == "stop" && t.State == running:
-			t.cancel(context.Canceled)
+			t.cut(stopped)
 		case action == "stop" && t.State == queued:
 			t.State = stopped
 		case action == "resume":
 			t.resume()
 		case (action == overwrite || action == addBeside) && t.State.idle() && t.Job.Receive != nil && t.Problem != nil && t.Problem.Remedy == action:
 			r := *t.Job.Receive // others may be reading it
-			r.replace, r.addBeside = slices.Concat(r.replace, t.Problem.inTheWay), true
+			r.replace, r.addBeside = slices.Concat(r.replace, t.InTheWay), true
 			t.Job.Receive = &r
 			t.resume()
-		case action == "remove" && t.State != running:
+		case action == "remove" && t.Leftover:
+			err = errLeftover
+		case (action == "remove" || action == abandon) && t.State != running:
 			ts.drop(func(other *transfer) bool { return other == t })
 		default:
 			err = fault.Usage.Errorf("a transfer that is %s does not allow that", t.State)

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -68,8 +69,16 @@ type since struct {
 type transfer struct {
 	transferView
 	Job job `json:"job"`
+	// Hidden is where a receive keeps its partial data, once that is known.
+	Hidden []byte `json:"hidden,omitempty"`
+	// InTheWay has the entries that the problem of a receive names or counts.
+	InTheWay []int `json:"in_the_way,omitempty"`
+	// Overwritten has the paths, from the folder of a receive that is done, which a later one has replaced.
+	Overwritten [][]byte `json:"overwritten,omitempty"`
 
-	cancel context.CancelCauseFunc // while it runs
+	cancel context.CancelFunc // while it runs
+	then   state              // what it becomes once a run that the user has cut is over
+	runs   int                // how often it has been started
 }
 
 func (t *transfer) view() transferView {
@@ -80,13 +89,16 @@ func (t *transfer) view() transferView {
 	return v
 }
 
-// errNewLimit ends a run that is to begin again at another speed.
-var errNewLimit = errors.New("the speed limit has changed")
+// cut ends t's run. Until that is over, the user may say otherwise what follows it.
+func (t *transfer) cut(then state) {
+	t.then = then
+	t.cancel()
+}
 
 // change gives t a job that does the same work.
 func (t *transfer) change(j job) {
 	if t.State == running && j.Limit != t.Job.Limit {
-		t.cancel(errNewLimit)
+		t.cut(cmp.Or(t.then, queued))
 	}
 	t.Job = j
 }
@@ -99,18 +111,18 @@ func (t *transfer) resume() {
 
 // finish ends a run. cut is why its context has ended, if it has.
 func (t *transfer) finish(result outcome, err, cut error) {
-	t.cancel(nil)
-	t.cancel, t.Waiting = nil, ""
+	then := cmp.Or(t.then, stopped)
+	t.cancel()
+	t.cancel, t.then, t.Waiting = nil, "", ""
 	switch {
 	case err == nil:
 		t.State, t.Outcome = done, &result
 	case errors.Is(err, baton.ErrCancelled):
 		t.State = cancelled
-	case errors.Is(cut, errNewLimit):
-		t.State = queued
 	case cut != nil:
-		t.State = stopped
+		t.State = then
 	default:
 		t.State, t.Problem = failed, problemOf(err)
+		t.InTheWay = t.Problem.inTheWay
 	}
 }

@@ -56,6 +56,9 @@ func openTransfers(user *seat) (*transfers, error) {
 		if t.State.active() {
 			t.State = stopped
 		}
+		if t.Problem != nil && t.Problem.Remedy == overwrite && t.InTheWay == nil { // an earlier version kept none, so Resume asks again
+			t.Problem.Remedy = ""
+		}
 	}
 	ts.findLeftovers()
 	return ts, nil
@@ -103,8 +106,9 @@ func (ts *transfers) next() (first *transfer) {
 
 // start marks t as running, and returns its work.
 func (ts *transfers) start(ctx context.Context, t *transfer) func() {
-	ctx, t.cancel = context.WithCancelCause(ctx)
+	ctx, t.cancel = context.WithCancel(ctx)
 	t.State, t.Problem, t.Warnings, t.Leftover = running, nil, nil, false
+	t.InTheWay, t.runs = nil, t.runs+1
 	ts.takeOver(t)
 	ts.announce()
 	j := t.Job
@@ -116,10 +120,17 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 		})
 		result, err := ts.work(watched, j)
 		stop()
-		leftover := err != nil && ts.hasLeftover(j)
+		hidden := ts.locate(j)
+		leftover := err != nil && mayExist(hidden)
+		var overwritten [][]byte
+		if err == nil {
+			overwritten = ts.replacedBy(j)
+		}
 		_ = ts.update(func() (*transfer, error) {
 			t.finish(result, err, context.Cause(ctx))
+			t.Hidden = hidden
 			t.Leftover = leftover && ts.mayOwnData(t)
+			ts.noteOverwritten(t, overwritten)
 			ts.absorb(t)
 			return t, nil
 		})
@@ -145,6 +156,7 @@ func (ts *transfers) advance(t *transfer, now baton.Progress) {
 // add queues a job under row's words. It takes the row of an unfinished one that
 // does the same work, and ends the idle one whose number it replaces.
 func (ts *transfers) add(j job, row transferView, replaces int) (added transferView, err error) {
+	hidden := ts.locate(j)
 	err = ts.update(func() (*transfer, error) {
 		old, err := ts.edited(replaces)
 		if err != nil {
@@ -157,6 +169,7 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 		if err != nil {
 			return nil, err
 		}
+		t.Hidden = hidden
 		t.resume()
 		ts.takeOver(t)
 		if old != nil && old != t {
@@ -195,7 +208,7 @@ func (ts *transfers) entry(j job, row transferView) (*transfer, error) {
 		return t, nil
 	}
 	if len(ts.list) >= maxTransfers {
-		oldest := slices.IndexFunc(ts.list, func(t *transfer) bool { return t.State.final() })
+		oldest := slices.IndexFunc(ts.list, func(t *transfer) bool { return t.State.final() && !t.Leftover })
 		if oldest < 0 {
 			return nil, fault.Later.Errorf("%d transfers are unfinished, which is the most that the list holds", maxTransfers)
 		}

@@ -81,3 +81,27 @@ func TestTransfersTakeTurnsAndOutliveTheProgram(t *testing.T) {
 		}
 	})
 }
+
+func TestStopOutranksANewLimitThatIsUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ts, err := openTransfers(&seat{dir: t.TempDir()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer ts.close()
+		ended := make(chan struct{})
+		ts.work = func(ctx context.Context, _ job) (outcome, error) {
+			<-ctx.Done()
+			<-ended
+			return outcome{}, ctx.Err()
+		}
+		go ts.run(t.Context())
+		_, err = ts.add(job{Send: &sendJob{}}, transferView{Sending: true}, 0)
+		synctest.Wait()
+		err = errors.Join(err, ts.setLimit(1, 5), ts.steer(1, "stop"))
+		close(ended)
+		if synctest.Wait(); err != nil || ts.list[0].State != stopped {
+			t.Errorf("it is %s, and the error is %v", ts.list[0].State, err)
+		}
+	})
+}

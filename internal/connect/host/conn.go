@@ -120,7 +120,8 @@ func (c *conn) leave() {
 		c.hangUp()
 		return
 	}
-	_ = c.stream.SetDeadline(time.Now().Add(tuning.Farewell))
+	stream := c.stream
+	time.AfterFunc(tuning.Farewell, func() { _ = stream.Close() }) // a deadline would not end a wait for the speed limit
 	c.rouse()
 }
 

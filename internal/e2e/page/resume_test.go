@@ -20,7 +20,7 @@ type upload struct {
 func newUpload(t *testing.T) upload {
 	t.Parallel()
 	u := upload{tab: openBrowser(t)}
-	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol"}})
+	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol", "dave"}})
 	u.network, u.alice, u.bob = c, c.User("alice"), c.User("bob")
 	u.source, _ = ct.Package(t, 3, 20e6, 1)
 	u.open(ct.StartUI(t, u.alice).Link(t))

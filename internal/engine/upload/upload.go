@@ -308,7 +308,7 @@ func (m *Machine) report() {
 	switch {
 	case m.placer == nil:
 		phase = Admitting
-	case m.sourceChecked && len(m.active) == 0 || m.certifying || m.certified && m.rolling:
+	case m.sourceChecked && m.opened == len(m.stripes) && len(m.active) == 0 || m.certifying || m.certified && m.rolling:
 		phase = CallingTheRoll
 	}
 	if kept := m.sched.Totals().Kept; kept > m.mostKept {

@@ -25,7 +25,7 @@ func (a *Account) UseLink(ctx context.Context, link network.DeliveryLink) (deliv
 	}
 	a.Progress.Phase("claiming the link", 0)
 	if err := a.Progress.Retry(ctx, func() error {
-		if err := a.holdForLink(ctx, link.Delivery, key.ID()); err != nil {
+		if err := a.beforeClaim(ctx, link.Delivery, key.ID()); err != nil {
 			return err
 		}
 		return a.Records.Claim(ctx, link.Delivery, key, member)
@@ -39,9 +39,10 @@ func (a *Account) UseLink(ctx context.Context, link network.DeliveryLink) (deliv
 	return link.Delivery, err
 }
 
-// holdForLink says that one who has signed already is about to fetch the package again. Its
+// beforeClaim refuses the sender, who would use up a house's link. It also says
+// that one who has signed already is about to fetch the package again. Its
 // receipt counts for the link too, so the claim alone could have the data released.
-func (a *Account) holdForLink(ctx context.Context, id delivery.ID, link identity.ID) error {
+func (a *Account) beforeClaim(ctx context.Context, id delivery.ID, link identity.ID) error {
 	r, err := a.Records.Read(ctx, id)
 	if fault.NotFound.Has(err) {
 		return nil
@@ -49,7 +50,11 @@ func (a *Account) holdForLink(ctx context.Context, id delivery.ID, link identity
 		return err
 	}
 	me, _ := r.Recipient(a.Home.Key.ID())
-	if line, _ := r.Recipient(link); me.State != record.Complete || line.Owner != (identity.ID{}) || r.Release != nil {
+	line, _ := r.Recipient(link)
+	if r.Sender == a.Home.Key.ID() && line.Owner == (identity.ID{}) {
+		return fault.WithHint(fault.Usage.Errorf("that is your own link, and using it would lock out the house that it is for"), "pass it on: it is still unused")
+	}
+	if me.State != record.Complete || line.Owner != (identity.ID{}) || r.Release != nil {
 		return nil
 	}
 	again := statement.Progress{Delivery: id, Seq: me.NextSeq, Time: a.clock.Now(ctx).UnixMilli(), Step: statement.ProgressSteps}

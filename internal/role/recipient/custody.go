@@ -82,6 +82,9 @@ func (s *session) newCensus(ctx context.Context, window *holder.Window) (*census
 	}
 	s.finder.aim(rec, s.me.Ticket)
 	relays, err := progress.Await(ctx, s.Progress, func() (*roster.Roster, error) {
+		if s.released() { // no relay is asked, and a guest is no longer shown the roster
+			return roster.New(nil), nil
+		}
 		relays, err := s.finder.roster.wait(ctx)
 		if err != nil {
 			s.finder.refreshRoster()

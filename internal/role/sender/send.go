@@ -113,6 +113,7 @@ type send struct {
 	// The listing may have the times and modes of an earlier scan, or its title and note.
 	touched, retitled bool
 	unscanned         bool // the source is only assumed, for a head start
+	unread            bool // the delivery was found finished, with no look at the source
 	unsure            bool // the source was touched between two runs, and is still to be read back
 	attempt           *attempt
 	earlier           *record.Record // the attempt's, if a run before this one put it on record
@@ -306,6 +307,11 @@ func (s *send) conclude(ctx context.Context) (Result, error) {
 	if err != nil || s.Afterwards == nil {
 		return result, err
 	}
+	if s.unread {
+		if err := s.checkResumedSource(ctx, result.Delivery); err != nil {
+			return result, err
+		}
+	}
 	if err := s.Afterwards(ctx, result); err != nil {
 		return result, err
 	}
@@ -318,6 +324,7 @@ func (s *send) conclude(ctx context.Context) (Result, error) {
 func (s *send) attempts(ctx context.Context) (Result, error) {
 	if s.Resume != (delivery.ID{}) {
 		if result, finished, err := s.finishedElsewhere(ctx); finished || err != nil {
+			s.unread = true
 			return result, err
 		}
 	}

@@ -161,8 +161,8 @@ func (o *Options) takeOver(ctx context.Context) error {
 		return err
 	}
 	for _, folder := range []string{dir, own} {
-		if holder, held := disk.HolderOf(lockFile(folder)); folder != "" && held {
-			return &disk.LockedError{Holder: holder}
+		if err := disk.CheckUnlocked(lockFile(folder)); folder != "" && err != nil {
+			return err
 		}
 	}
 	s := &send{Options: *o, records: quorum.New(o.Home.Network, o.Home.Key, o.Client)}

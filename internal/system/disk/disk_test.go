@@ -43,3 +43,16 @@ func TestLockNamesItsHolder(t *testing.T) {
 		unlock()
 	}
 }
+
+func TestALockThatCannotBeLookedAtIsNotFree(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "lock")
+	if err := disk.CheckUnlocked(path); err != nil {
+		t.Errorf("a lock that was never taken gives %v", err)
+	}
+	if err := os.Symlink(path, path); err != nil {
+		t.Skip(err)
+	}
+	if disk.CheckUnlocked(path) == nil {
+		t.Error("a lock that can't be opened passes for free")
+	}
+}

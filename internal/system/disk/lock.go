@@ -1,8 +1,11 @@
 package disk
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
@@ -55,15 +58,23 @@ func Lock(path, what string) (unlock func(), err error) {
 	return nil, &LockedError{readHolder(path)}
 }
 
-// HolderOf returns who holds the lock at path, if anyone does. It creates nothing.
-func HolderOf(path string) (holder Holder, held bool) {
+// CheckUnlocked returns nil only if nobody holds the lock at path, and a [*LockedError] if someone does. It creates nothing.
+func CheckUnlocked(path string) error {
 	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
 	free, err := lock.TryRLock()
 	_ = lock.Unlock()
-	if free || err != nil {
-		return Holder{}, false
+	if free || errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return readHolder(path), true
+	return cmp.Or[error](err, &LockedError{readHolder(path)})
+}
+
+// HolderOf returns who is known to hold the lock at path, for a message. Before acting on its absence, use [CheckUnlocked].
+func HolderOf(path string) (holder Holder, held bool) {
+	if locked, held := errors.AsType[*LockedError](CheckUnlocked(path)); held {
+		return locked.Holder, true
+	}
+	return Holder{}, false
 }
 
 // holderPath is apart from the lock, because Windows lets nobody read a locked file.

@@ -23,33 +23,43 @@ function revoking(d, r) {
 
 // changes passes show the new record, and what baton warned of.
 export function changes(id, show) {
-  const change = async (name, body) => {
-    const { warnings, ...d } = await post(`deliveries/${id}/${name}`, body);
+  const change = async (name, body, signal) => {
+    const { warnings, ...d } = await post(`deliveries/${id}/${name}`, body, signal);
     show(d, warnings ?? []);
   };
-  const add = async (to) => {
-    await change("add", { to });
+  const add = async (to, signal) => {
+    await change("add", { to }, signal);
     if (to.links?.length) showLinks(id, to.links);
   };
   return {
     add(d) {
       const houses = housePicker({}, new Set(d.recipients.filter((r) => r.standing !== "revoked" && !r.team).map((r) => r.id)));
-      ask({ title: "Add recipients", spec: ".wide", verb: "Add", content: houses.el, submit: () => add(houses.chosen()) });
+      ask({
+        title: "Add recipients", spec: ".wide", verb: "Add", content: houses.el,
+        submit(_, signal) {
+          const to = houses.chosen(), taken = to.teams.map((team) => team.name).filter((name) => d.recipients.some((r) => r.team && r.name === name));
+          if (taken.length === 0) return add(to, signal);
+          ask({
+            title: "Join a team of this delivery?", verb: "Add them to it", submit: (_, signal) => add(to, signal),
+            content: h("p", "It already has a team called ", h("strong", h("bdi", taken.join(", "))), ". These people would join it: they see its members, and any one signs for all. Another house needs another name."),
+          });
+        },
+      });
     },
     revoke: (d, r) => ask({
       title: `Revoke this ${r.link ? "link" : r.team ? "team" : "recipient"}?`, verb: "Revoke", tone: ".danger",
-      content: revoking(d, r), submit: () => change("revoke", { to: house(r) }),
+      content: revoking(d, r), submit: (_, signal) => change("revoke", { to: house(r) }, signal),
     }),
     restore: (r) => ask({
-      title: r.link ? "Issue a new link?" : "Add again?", verb: r.link ? "Issue" : "Add", submit: () => add(house(r, r.team?.map((member) => member.id))),
+      title: r.link ? "Issue a new link?" : "Add again?", verb: r.link ? "Issue" : "Add", submit: (_, signal) => add(house(r, r.team?.map((member) => member.id)), signal),
       content: h("p", h("strong", h("bdi", called(r))), r.link ? " gets a new link. The old one stays revoked." : " can then receive the delivery."),
     }),
     terms: (d) => ask({
       title: "Change when it is deleted", verb: "Change",
-      async submit(values) {
-        const terms = termsOf(values), loss = shortening(await get(`deliveries/${id}`), terms.keep); // the last may have just signed
-        if (!loss) return change("terms", terms);
-        ask({ title: "Delete the data sooner?", verb: "Delete it", tone: ".danger", content: h("p", loss, " That can't be undone."), submit: () => change("terms", terms) });
+      async submit(values, signal) {
+        const terms = termsOf(values), loss = shortening(await get(`deliveries/${id}`, signal), terms.keep); // the last may have just signed
+        if (!loss) return change("terms", terms, signal);
+        ask({ title: "Delete the data sooner?", verb: "Delete it", tone: ".danger", content: h("p", loss, " That can't be undone."), submit: (_, signal) => change("terms", terms, signal) });
       },
       content: [h("p", deletion(d)), termFields(null, null), h("small", "A new deadline counts from now. Nothing is uploaded again.")],
     }),
@@ -58,15 +68,15 @@ export function changes(id, show) {
       ask({
         title: "Allow more relays", verb: "Allow",
         content: [h("p", "It is held only on relays ", h("bdi", holdersText(now)), ". What you allow here can't be taken back, and shows in the proof."), regions?.el, volunteers?.el],
-        submit() {
+        submit(_, signal) {
           const holders = { regions: regions?.chosen(), volunteers: volunteers?.chosen() };
           if (!holdersText(holders)) throw new Error("Choose what to allow.");
-          return change("widen", { holders });
+          return change("widen", { holders }, signal);
         },
       });
     },
     cancel: () => ask({
-      title: "Cancel this delivery?", verb: "Cancel the delivery", tone: ".danger", submit: () => change("cancel").then(() => toast("Cancelled. The relays delete the data.")),
+      title: "Cancel this delivery?", verb: "Cancel the delivery", tone: ".danger", submit: (_, signal) => change("cancel", {}, signal).then(() => toast("Cancelled. The relays delete the data.")),
       content: h("p", "The relays delete it, and nobody else can receive it. This can't be undone. The record stays."),
     }),
   };

@@ -1,4 +1,5 @@
 // Builds elements. A string child is always a text node, never markup.
+import { sentence } from "./format.js";
 
 // h("a.row.big", {href}, child, ...) returns an element. The attributes may be
 // left out. Children that are null or false are skipped.
@@ -68,6 +69,9 @@ export const notice = (...children) => h(".notice", children);
 // cause folds away words that only an operator needs.
 export const cause = (text) => h("details.cause", h("summary", "Details"), h("p", text));
 
+// An error may start with a path or a name, whose case must stay. These words are baton's own.
+const ownStart = /^(an?|another|can't|delivery|each|it|links lead|no|none|not|nothing|only|that|the|there|these|this|you|your) /;
+
 // problem shows an error. next says what happens after an outage.
 export function problem(error, next = "Try again in a moment.") {
   const text = error.message ?? error.error;
@@ -75,7 +79,7 @@ export function problem(error, next = "Try again in a moment.") {
     return notice(h("p", { role: "alert" }, h("strong", "The network does not answer just now. "),
       `What was handed off stays on the relays, and receipts stay on record. ${next}`), cause(text));
   }
-  return h(".problem", { role: "alert" }, h("p", text), error.hint && h("p.hint", error.hint));
+  return h(".problem", { role: "alert" }, h("p", ownStart.test(text) ? sentence(text) : text), error.hint && h("p.hint", sentence(error.hint)));
 }
 
 export const copy = (text, said) => navigator.clipboard.writeText(text).then(() => toast(said), (error) => toast(error.message));

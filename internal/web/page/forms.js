@@ -49,10 +49,12 @@ export function form(spec, content, buttons, submit) {
 }
 
 // ask opens a dialog, which closes once submit has succeeded. Without a verb it only shows.
+// submit also gets a signal that aborts when the dialog closes, so that Close calls off what still waits.
 export function ask({ title, content, verb, tone = ".primary", spec = "", submit }) {
-  const dialog = h(`dialog${spec}`, { "aria-label": title, onclose: () => dialog.remove() });
+  const open = new AbortController();
+  const dialog = h(`dialog${spec}`, { "aria-label": title, onclose() { open.abort(); dialog.remove(); } });
   dialog.append(h("h2", title), form("", content, [button("", "Close", () => dialog.close()), verb && h(`button${tone}`, verb)], async (values) => {
-    await submit?.(values);
+    await submit?.(values, open.signal);
     dialog.close();
   }));
   document.body.appendChild(dialog).showModal();

@@ -18,9 +18,10 @@ function teamPicker(initial) {
       title: "Add a team", verb: "Add the team",
       content: [field("Name of the house", input("team", "", { required: true })), group("Its people", members.el, "Each can download it, and the first to finish signs for the house.")],
       submit({ team }) {
-        if (teams.has(team.trim())) throw new Error("There is a team of that name already.");
+        const name = team.trim().normalize();
+        if (teams.has(name)) throw new Error("There is a team of that name already.");
         if (members.chosen().length === 0) throw new Error("Choose at least one person.");
-        teams.set(team.trim(), members.chosen());
+        teams.set(name, members.chosen());
         draw();
       },
     });

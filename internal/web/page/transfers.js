@@ -1,7 +1,7 @@
 // The rows that show sends and receives.
 import { events, get, me, post, repeat } from "./api.js";
 import { board, isActive, isIdle, uploadOf } from "./board.js";
-import { badge, button, cause, empty, fill, h, icon, notice, problem, toast } from "./dom.js";
+import { badge, button, cause, empty, fill, h, icon, notice, problem, single, toast } from "./dom.js";
 import { count, duration, sentence, size, some } from "./format.js";
 import { ask, limitField } from "./forms.js";
 import { showLinks } from "./links.js";
@@ -63,18 +63,19 @@ function stateBadge(t) {
 
 function tools(t) {
   const steer = (action, body) => post(`transfers/${t.number}/${action}`, body);
-  const act = (label, work, key = label, spec = ".small") => button(spec, label, async () => {
+  const act = (label, work, key = label, spec = ".small") => button(spec, label, single(async () => {
     try { await work(); } catch (error) { toast(error.message); }
-  }, { "data-key": key, disabled: board.offline });
+  }), { "data-key": key, disabled: board.offline });
   const speed = () => ask({ title: "Change the speed limit", verb: "Change", content: limitField(t.limit), submit: (values) => steer("limit", values) });
   const discard = () => ask({
     title: "Delete the partial download?", verb: "Delete", tone: ".danger", submit: () => steer("discard"),
     content: h("p", "This frees the space that the unfinished download takes in ", h("bdi", t.place), ". Files that have arrived whole under their own names stay."),
   });
   const abandon = () => ask({
-    title: "Remove it, and leave its partial data?", verb: "Remove", submit: () => steer("remove"),
+    title: "Remove it, and leave its partial data?", verb: "Remove", submit: () => steer("abandon"),
     content: h("p", "What has arrived stays in a hidden folder in ", h("bdi", t.place), ". Receiving into that folder again goes on from there."),
   });
+  const remove = () => steer("remove").catch((error) => (error.remedy === "abandon" ? abandon() : toast(error.message)));
   if (isActive(t)) return [act("Speed", speed), act("Stop", () => steer("stop"), "steer")];
   return [
     t.state === "done" && t.links > 0 && !endings[sequelOf(t)] && act(t.links > 1 ? `Get the ${t.links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
@@ -83,7 +84,7 @@ function tools(t) {
     isIdle(t) && act("Resume", () => steer("resume"), "steer"),
     (isIdle(t) || (t.sending && t.terms && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
     t.leftover && act("Delete partial data", discard),
-    act("Remove", t.leftover ? abandon : () => steer("remove")),
+    act("Remove", remove),
   ];
 }
 
@@ -113,7 +114,7 @@ export function transferList(signal, wanted, none) {
     const shown = board.transfers.filter(wanted);
     for (const t of shown) {
       const row = rows.get(t.number) ?? rows.set(t.number, { el: h("article.transfer") }).get(t.number);
-      const shape = [t.state, t.delivery, t.warnings?.length, t.limit, t.leftover, sequelOf(t), t.problem?.error, Boolean(t.waiting), board.offline].join();
+      const shape = [t.state, t.delivery, t.warnings?.length, t.limit, t.leftover, t.to, t.named, t.links, sequelOf(t), t.problem?.error, Boolean(t.waiting), board.offline].join();
       if (row.shape !== shape) fill(row.el, build(t)).dataset.state = t.state;
       row.shape = shape;
       row.el.querySelector(".summary").textContent = summary(t);
