@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"reflect"
+	"runtime"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -159,6 +161,14 @@ func (h Hooks) list() (hooks []notify.Hook, err error) {
 	return hooks, nil
 }
 
+// funcName tells one Func from another, also across runs of a program. It is "" for none.
+func (h Hooks) funcName() string {
+	if h.Func == nil {
+		return ""
+	}
+	return runtime.FuncForPC(reflect.ValueOf(h.Func).Pointer()).Name()
+}
+
 type funcHook func(context.Context, Event) error
 
 func (funcHook) Kind() string { return "function" }
@@ -218,7 +228,7 @@ type WaitOptions struct {
 
 // Wait returns a delivery's record once every recipient has signed, and fails if a hook does, or with
 // [ErrNotFound] if it ends in another way. It returns only when the hooks have been told all. Called again with the same
-// hooks, it tells only of what they have not taken. A recipient's step counts as progress.
+// hooks, it tells only of what they have not taken; a Func is known by its name in the program. A recipient's step counts as progress.
 func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Status, error) {
 	hooks, err := o.list()
 	if err != nil {
@@ -228,7 +238,7 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 		if len(hooks) == 0 {
 			return user.AwaitDelivered(ctx, id, o.Node, nil, func(Status) error { return nil })
 		}
-		dir, err := outboxDir(user, "status", fmt.Sprintf("%s{%q %q}", id, o.Exec, o.Webhook))
+		dir, err := outboxDir(user, "status", fmt.Sprintf("%s{%q %q}%s", id, o.Exec, o.Webhook, o.funcName()))
 		if err != nil {
 			return Status{}, err
 		}

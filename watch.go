@@ -64,6 +64,7 @@ func (c *Client) Watch(ctx context.Context, o WatchOptions) error {
 	if err != nil {
 		return public(err)
 	}
+	progress.From(ctx).Phase("watching", 0)
 	looks := progress.With(ctx, progress.New(progress.From(ctx).Warn)) // which are no progress of a download
 	_, err = call(looks, c.query, func(user *account.Account) (none struct{}, _ error) { return none, w.run(ctx, user, hooks) })
 	return err

@@ -6,6 +6,7 @@ import (
 
 	"baton"
 	"baton/internal/core/fault"
+	"baton/internal/files/dest"
 )
 
 // A destination has the fields of every receive.
@@ -63,6 +64,9 @@ func (s *server) receiveByLink(ctx context.Context, f linkForm) (transferView, e
 	j, err := f.job()
 	if err != nil {
 		return transferView{}, err
+	}
+	if err := dest.CheckWritable(string(j.Path)); err != nil {
+		return transferView{}, fault.WithHint(err, "The link is still unused. Choose another folder.")
 	}
 	return query(ctx, func(ctx context.Context) (transferView, error) {
 		if j.Receive.Delivery, err = s.claim(ctx, f.Link); err != nil {

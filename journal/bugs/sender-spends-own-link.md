@@ -6,4 +6,4 @@
 - Cost: none
 
 A model that tested the page found it; `receive LINK` did the same. The house then showed as signed, and was locked out. Using a link now reads the record first, and refuses
-the delivery's sender while the link is unused.
+the delivery's sender while the link is unused. The page also makes sure first that it can write to the folder, as `receive` does.

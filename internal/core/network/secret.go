@@ -36,9 +36,9 @@ var (
 // IsToken reports whether text is meant as an invite or a link, and so must not be shown.
 func IsToken(text string) bool { return inviteForm.isIn(text) || linkForm.isIn(text) }
 
-var secretWord = regexp.MustCompile(`(baton-(invite|link)-\d+\.)[\w-]+`)
+var secretWord = regexp.MustCompile(`(?i)(baton-(invite|link)-\d+\.|baton-secret-)[\w-]+`)
 
-// Redact takes invites and links out of a message, which may repeat one that was given as something else.
+// Redact takes invites, links and secret keys out of a message, which may repeat one that was given as something else.
 func Redact(message string) string { return secretWord.ReplaceAllString(message, "$1(a secret)") }
 
 func (f secretForm) prefix() string { return "baton-" + f.noun + "-" }

@@ -114,3 +114,19 @@ func TestAWatchAccountsForEveryDelivery(t *testing.T) {
 		ct.Eventually(t, patience, func() error { return ct.Want("the events", told(), "blocked unblocked") })
 	})
 }
+
+func TestEachFunctionThatWaitsHearsAll(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1})
+	id := run(t, c.User("alice"), "send", file(t, "reel", "take one"), "--to", "bob").Delivery
+	run(t, c.User("bob"), "receive", id, "--out", t.TempDir())
+	client := ct.Must(baton.Open(c.User("alice").Home))(t)
+	defer client.Close()
+	var billed, shown int
+	bill := func(context.Context, baton.Event) error { billed++; return nil }
+	show := func(context.Context, baton.Event) error { shown++; return nil }
+	for _, hook := range []func(context.Context, baton.Event) error{bill, show, bill} {
+		ct.Must(client.Wait(t.Context(), id, baton.WaitOptions{Hooks: baton.Hooks{Func: hook}}))(t)
+	}
+	ct.Check(t, errors.Join(ct.Want("the first one's events", billed, 4), ct.Want("the second one's", shown, 4)))
+}

@@ -18,7 +18,6 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
@@ -94,9 +93,8 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 		err := fault.Local.Errorf("the package is called %s, and baton keeps such names for its partial data", printable.Text(l.Name))
 		return nil, fault.WithHint(err, "ask the sender to send it under another name")
 	}
-	id := digest.Sum("temporary area", []byte(opts.Tag), digest.Join([]digest.Hash{l.Hash(), opts.Only.Hash()}))
 	var err error
-	if d.area, err = openArea(dir, id, v, d.warn); err != nil {
+	if d.area, err = openArea(dir, areaID(l, opts), v, d.warn); err != nil {
 		return nil, err
 	}
 	d.final, d.timesTell = d.view(filepath.Join(d.area.dirPath, l.Name)), v.timesTell(d.area.dirPath)

@@ -104,12 +104,11 @@ type Hashes []uint64
 // Store writes the list to file, whole or not at all. [List.CheckPlace] must have passed.
 func (l List) Store(file string, sums Hashes) error {
 	// A million files make a list of 300 MB, so it is not built in memory.
-	temp, err := os.CreateTemp(filepath.Dir(file), "."+filepath.Base(file)+".*.tmp")
+	temp, err := os.OpenFile(disk.TempName(file), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return fault.Local.Wrap(err)
 	}
 	defer os.Remove(temp.Name())
-	_ = temp.Chmod(0o644) // a share may have no modes
 	if err = errors.Join(l.write(temp, sums, time.Now()), temp.Sync(), temp.Close()); err == nil {
 		err = l.checkFree(file) // another program may have made it meanwhile
 	}

@@ -5,17 +5,20 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 type fake struct {
@@ -149,4 +152,25 @@ func TestABadRedirectShowsNoSecret(t *testing.T) {
 	if err := hook.Tell(t.Context(), Message{}); !fault.Later.Has(err) || strings.Contains(err.Error(), "token") {
 		t.Errorf("it gives %v", err)
 	}
+}
+
+// slowServer accepts a post after so long.
+type slowServer time.Duration
+
+func (s slowServer) RoundTrip(r *http.Request) (*http.Response, error) {
+	if err := wait.Sleep(r.Context(), time.Duration(s)); err != nil {
+		return nil, err
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func TestASlowWebhookGetsLongerToAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hook := webhook{&url.URL{Scheme: "http", Host: "127.0.0.1"}, slowServer(100 * time.Second), new(atomic.Int64)}
+		for _, accepted := range []bool{false, false, true, true} {
+			if err := hook.Tell(t.Context(), Message{}); (err == nil) != accepted {
+				t.Fatalf("it gives %v", err)
+			}
+		}
+	})
 }

@@ -6,14 +6,20 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/fault"
 )
 
-const webhookTimeout = 30 * time.Second
+// A webhook's time to answer starts at firstTimeout, and doubles whenever that was too short.
+const firstTimeout, mostDoublings = 30 * time.Second, 6
 
-type webhook struct{ url *url.URL }
+type webhook struct {
+	url       *url.URL
+	transport http.RoundTripper // a client's errors would quote the address, or where it redirects to
+	timeouts  *atomic.Int64
+}
 
 // Webhook returns a hook that posts each message's body to address, and follows
 // no redirect. Its errors show only the host, since the rest is often a secret.
@@ -22,13 +28,13 @@ func Webhook(address string) (Hook, error) {
 	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "https" && parsed.Scheme != "http" {
 		return nil, fault.Usage.Errorf("a webhook's address starts with https:// or http:// and a host")
 	}
-	return webhook{parsed}, nil
+	return webhook{parsed, http.DefaultTransport, new(atomic.Int64)}, nil
 }
 
 func (webhook) Kind() string { return "webhook" }
 
 func (w webhook) Tell(ctx context.Context, m Message) error {
-	ctx, cancel := context.WithTimeout(ctx, webhookTimeout)
+	ctx, cancel := context.WithTimeout(ctx, firstTimeout<<min(w.timeouts.Load(), mostDoublings))
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url.String(), bytes.NewReader(m.Body))
 	if err != nil {
@@ -40,8 +46,11 @@ func (w webhook) Tell(ctx context.Context, m Message) error {
 		password, _ := user.Password()
 		request.SetBasicAuth(user.Username(), password)
 	}
-	response, err := http.DefaultTransport.RoundTrip(request) // a client's errors would quote the address, or where it redirects to
+	response, err := w.transport.RoundTrip(request)
 	if err != nil {
+		if ctx.Err() != nil {
+			w.timeouts.Add(1)
+		}
 		return fault.Later.Errorf("%s: %w", w.url.Host, err)
 	}
 	defer response.Body.Close()

@@ -32,8 +32,7 @@ func (d Disk) FS() FS {
 // WriteFile replaces path with data, under perm less the umask. Once it returns nil, the file survives a
 // power cut. After an error or a crash, path has its old content or the new.
 func (d Disk) WriteFile(path string, data []byte, perm fs.FileMode) error {
-	dir := filepath.Dir(path)
-	name := filepath.Join(dir, "."+filepath.Base(path)+"."+rand.Text()[:10]+".tmp")
+	dir, name := filepath.Dir(path), TempName(path)
 	temp, err := d.FS().OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, perm)
 	if err != nil {
 		return err
@@ -46,6 +45,11 @@ func (d Disk) WriteFile(path string, data []byte, perm fs.FileMode) error {
 		_ = d.FS().Remove(name) // it is gone if only the folder's sync failed
 	}
 	return err
+}
+
+// TempName returns a hidden name beside path, for a file that is to take its place.
+func TempName(path string) string {
+	return filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"."+rand.Text()[:10]+".tmp")
 }
 
 // Rewrite makes a small file that an earlier run wrote survive a power cut. A
