@@ -1,7 +1,7 @@
 # A recipient signed for bytes that another program had changed
 - Rows: A4, A5, K7 (a forgotten write on a share), D4 (read-only files)
 - Scripts: small-file-tagger, coarse-times-tagger, share-tagger-while-syncing, open-writer-signed-for, merge-signs-changed-file, two-receives-sign-a-mixture, read-only-files-not-mended, parallel-parts-collide
-- Tests: TestAWriteDuringBatonsOwnToASmallFileIsNoticed, TestAFileThatChangesOnceItIsReadBackIsNotCommitted, TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves, TestASecondMergeWaitsUntilTheFirstIsClosed, TestAPartJoinsAnotherThatTookTheNameAtTheLastMoment, TestAReadBackFindsThePiecesWhoseWantedBytesChanged, TestAWriteThatAShareLosesWithNoErrorIsMended, TestAFolderMayBeMovedOnAsSoonAsItHasItsName
+- Tests: TestAWriteDuringBatonsOwnToASmallFileIsNoticed, TestAFileThatChangesOnceItIsReadBackIsNotCommitted, TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves, TestASecondMergeWaitsUntilTheFirstIsClosed, TestAPartJoinsAnotherThatTookTheNameAtTheLastMoment, TestAReadBackFindsThePiecesWhoseWantedBytesChanged, TestAWriteThatAShareLosesWithNoErrorIsMended, TestAFolderMayBeMovedOnAsSoonAsItHasItsName, TestFilesThatAreTouchedAtEveryReadStillArrive
 - State: mended
 - Cost: every receive reads all that it wrote once more, and twice except on ext4, XFS, Btrfs and F2FS; each pass over 6 TB takes 9 hours at 180 MB/s
 
@@ -24,7 +24,19 @@ Mending opened the finished neighbours of a changed file for writing, which fail
 | a merge | the package once, and again each file that is moved by itself | twice |
 | all is there already | nothing | once |
 
-**A slip.** The first version found the package by its name after the rename, so a program that moved it on at once failed the receive. The folder is now held open. A lone file is still found by its name.
+Measured with 100 files of 10 MB from four relays on loopback, on a busy 32-core machine. The bytes are the process's `rchar`, which includes the network. The read-back on ext4 came from the cache.
+
+| Receive | da7122e | With this fix |
+|---|---|---|
+| ext4, a free name, three runs | 1.00 GB; 0.64 to 0.70 s | 2.03 GB; 1.00 to 1.19 s |
+| ext4, a merge that lacks a tenth | 3.70 GB | 4.83 GB |
+| ext4, all is there | 1.00 GB | 1.03 GB |
+| bindfs, a free name, three runs | 1.00 GB; 6.8 to 9.8 s | 3.03 GB; 9.4 to 10.1 s |
+| bindfs, that merge | 3.70 GB | 5.73 GB |
+| bindfs, all is there | 1.00 GB | 2.03 GB |
+
+**Two slips.** The first version found the package by its name after the rename, so a program that moved it on at once failed the receive. The folder is now held open. A lone file is still found by its name.
+It also gave up on files whose change time moved during each of three reads, as a job that sets permissions every few minutes would cause. Those now get the read under the final name.
 
 **Rejected.** Sealing the files again, as a resume does: it costs the download's CPU again, and with `--only` needs holders at the end.
 A lock file for the name: it stays behind after a kill, and two parts of one delivery could not download side by side. The folder's lock does not reach other machines, but the last read does.

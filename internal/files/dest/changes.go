@@ -114,7 +114,7 @@ func meddled(problems *tree.Problems) error {
 
 // confirm returns nil if the whole package was under its final name at one moment. Its files were
 // each found right while they had the fingerprints in d.prints. Where those can't show that a file
-// has stayed so, a second read does.
+// has stayed so, a second read does. So it does for one whose change time never rests.
 func (d *Dest) confirm(ctx context.Context, check Check) error {
 	for reads := 0; ; reads++ {
 		before := d.prints
@@ -124,10 +124,10 @@ func (d *Dest) confirm(ctx context.Context, check Check) error {
 			return err
 		}
 		var problems tree.Problems
-		doubtful := make([]bool, len(found))
+		doubtful, strict := make([]bool, len(found)), d.timesTell && reads < maxReads
 		for i, f := range found {
 			if e := &d.listing.Entries[i]; f == alike {
-				doubtful[i] = e.Size > 0 && (!d.prints[i].same(before[i], d.timesTell) || reads == 0 && !d.timesTell)
+				doubtful[i] = e.Size > 0 && (!d.prints[i].same(before[i], strict) || reads == 0 && !d.timesTell)
 			} else if f != unwanted && found.reachable(d.listing, i) {
 				problems.Add(d.final.tree.Path(i), f.describe(e))
 			}

@@ -223,3 +223,20 @@ func TestAFolderMayBeMovedOnAsSoonAsItHasItsName(t *testing.T) {
 		expect(t, next, p.files)
 	}
 }
+
+// A job that sets permissions every few minutes moves the change times during each read of a large package.
+func TestFilesThatAreTouchedAtEveryReadStillArrive(t *testing.T) {
+	p := pack(t, files{"film/a": "first", "film/b": "second"})
+	for _, there := range []files{nil, {"film/a": "first"}} {
+		out := treetest.Write(t, t.TempDir(), there)
+		d, err := Open(t.Context(), out, p.listing, Options{})
+		must(t, err)
+		must(t, d.WriteAt(p.contents, 0))
+		_, err = d.Commit(t.Context(), func(ctx context.Context, files *View, ranges []Range) ([]Range, error) {
+			must(t, os.Chmod(files.tree.Path(2), 0o600))
+			return p.check(ctx, files, ranges)
+		})
+		must(t, errors.Join(err, d.Finish()))
+		expect(t, out, p.files)
+	}
+}

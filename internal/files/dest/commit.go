@@ -89,6 +89,8 @@ func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err erro
 			return plan, nil
 		case reads == maxReads:
 			return nil, d.refuseRestless(fresh)
+		case reads == maxReads-1: // the change times never rest, so a read under the final name must decide
+			d.timesTell, d.stage.timesTell = false, false
 		}
 		if err := d.checkStage(ctx, fresh, check); err != nil {
 			return nil, err
